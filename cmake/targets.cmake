@@ -1,0 +1,24 @@
+# Builds every *_test.cc of the current directory into <name>_test, linked with ARGN.
+function(vantage_add_tests name)
+  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
+  if(NOT BUILD_TESTING OR NOT test_sources)
+    return()
+  endif()
+  add_executable(${name}_test ${test_sources})
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST)
+endfunction()
+
+# Builds the current directory into the static library vantage_<name>, and its tests.
+# main.cc and *_fuzzer.cc are left for the caller.
+function(vantage_add_library name)
+  cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "DEPENDS;TEST_DEPENDS")
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  list(FILTER sources EXCLUDE REGEX "(_test|_fuzzer|_benchmark|/main)\\.cc$")
+  add_library(vantage_${name} STATIC ${sources})
+  # Headers are included as "base/units.h" from src/ and as "network/scenario.h" from tools/.
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH include_root)
+  target_include_directories(vantage_${name} PUBLIC $<BUILD_INTERFACE:${include_root}>)
+  target_link_libraries(vantage_${name} PUBLIC ${argument_DEPENDS})
+  vantage_add_tests(${name} vantage_${name} ${argument_TEST_DEPENDS})
+endfunction()

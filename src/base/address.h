@@ -1,0 +1,37 @@
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <string>
+
+namespace vantage {
+
+// An IPv6 address, or an IPv4 address in IPv4-mapped form. All zeros means unspecified.
+using IpAddress = std::array<uint8_t, 16>;
+
+struct SocketAddress {
+  IpAddress ip{};
+  uint16_t port = 0;
+
+  // `ip` is in host byte order.
+  static SocketAddress FromIpv4(uint32_t ip, uint16_t port);
+
+  bool IsIpv4() const;
+  // Returns "192.0.2.1:7400" or "[2001:db8::1]:7400".
+  std::string ToString() const;
+
+  auto operator<=>(const SocketAddress&) const = default;
+};
+
+// The two ends of a datagram, as seen from this node.
+struct AddressPair {
+  SocketAddress remote;
+  // The address that the peer dialled, which replies must leave from. Unspecified lets the host
+  // choose.
+  IpAddress local{};
+
+  auto operator<=>(const AddressPair&) const = default;
+};
+
+}  // namespace vantage
