@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/address.h"
+#include "base/bytes.h"
+
+namespace vantage {
+
+// The UDP payload of a 1,500-byte IPv4 packet. No node sends more.
+inline constexpr size_t kMaxDatagramSize = 1472;
+
+// Takes the datagrams that the core sends. The core builds each one in the sink's own buffer.
+class DatagramSink {
+ public:
+  virtual ~DatagramSink() = default;
+
+  // Returns kMaxDatagramSize writable bytes, which stay the same until SendDatagram().
+  virtual MutableByteView GetBuffer() = 0;
+  // Sends the first `size` bytes of the buffer with fragmentation prohibited, in call order. The
+  // sink may batch datagrams until the current call into the core returns, and may drop them.
+  virtual void SendDatagram(const AddressPair& address, size_t size) = 0;
+};
+
+}  // namespace vantage

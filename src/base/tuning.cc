@@ -1,0 +1,31 @@
+#include "base/tuning.h"
+
+#include <map>
+
+namespace vantage {
+
+Result<> Tuning::Set(std::string_view name, std::string_view value) {
+  const std::map<std::string_view, std::string*> text_fields = {
+      {"controller", &controller},
+      {"routing", &routing},
+  };
+  const std::map<std::string_view, bool*> boolean_fields = {
+      {"link_control", &link_control},       {"egress_shaping", &egress_shaping},
+      {"ingress_ceiling", &ingress_ceiling}, {"erasure_coding", &erasure_coding},
+      {"standby_copy", &standby_copy},
+  };
+  if (text_fields.contains(name)) {
+    *text_fields.at(name) = value;
+    return {};
+  }
+  if (!boolean_fields.contains(name)) {
+    return MakeError(ErrorCode::kInvalidArgument, "unknown tuning field \"{}\"", name);
+  }
+  if (value != "true" && value != "false") {
+    return MakeError(ErrorCode::kInvalidArgument, "{}=\"{}\": expected true or false", name, value);
+  }
+  *boolean_fields.at(name) = value == "true";
+  return {};
+}
+
+}  // namespace vantage

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+#include "base/datagram_sink.h"
+#include "base/state_store.h"
+#include "base/timer.h"
+#include "base/tuning.h"
+#include "link/neighbors.h"
+#include "transport/route_policy.h"
+
+namespace vantage {
+
+struct Identity;
+class MemberStore;
+class Router;
+class StreamHost;
+class VerificationCache;
+
+struct NodeConfig {
+  // Resolved addresses of offices. May be empty, unreachable or include this node.
+  std::vector<SocketAddress> seeds;
+  // Addresses of the host's interfaces at which this node listens.
+  std::vector<SocketAddress> local_addresses;
+  // Names to publish in this node's record. Listeners are registered with the StreamHost.
+  std::vector<std::string> service_names;
+
+  bool relay_enabled = true;
+  std::optional<Bandwidth> relay_max_rate;
+  // Relayed bytes per calendar month (UTC), counted across restarts in the StateStore.
+  std::optional<uint64_t> relay_monthly_quota;
+
+  size_t max_streams = 131'072;
+  Duration stall_timeout = 10s;
+  Tuning tuning;
+};
+
+struct NodeCounters {
+  // Datagrams, and their IP bytes.
+  uint64_t datagrams_sent = 0;
+  uint64_t datagrams_received = 0;
+  uint64_t bytes_sent = 0;
+  uint64_t bytes_received = 0;
+  // Dropped because they were malformed, forged, replayed or of an unknown link.
+  uint64_t invalid_datagrams = 0;
+  // Handshakes of another protocol version.
+  uint64_t incompatible_datagrams = 0;
+  uint64_t handshakes_refused = 0;
+  uint64_t relayed_bytes = 0;
+  uint64_t relay_drops = 0;
+  uint64_t packets_lost = 0;
+  uint64_t packets_repaired = 0;
+  uint64_t failovers = 0;
+};
+
+struct NodeStatus {
+  std::string name;
+  bool ready = false;
+  size_t member_count = 0;
+  size_t stream_count = 0;
+  size_t relayed_circuit_count = 0;
+  uint64_t relayed_bytes_this_month = 0;
+  AccessMetrics access;
+  NodeCounters counters;
+};
+
+// The whole protocol of one node, with no I/O, clock or thread. The owner runs this loop:
+//
+//   runtime.SetTime(...);
+//   node.HandleDatagram(...) for each datagram, and any StreamHost or Router calls;
+//   node.Poll();
+//   sleep until node.GetNextDeadline(), the next datagram or the next application event.
+//
+// Send timestamps are the Runtime's time, so set it again just before Poll() after slow work.
+class Node {
+ public:
+  // `runtime`, `sink` and `state_store` must outlive the node. Nodes of one thread may share
+  // `verification_cache`.
+  Node(Runtime& runtime, DatagramSink& sink, StateStore& state_store, const Identity& identity,
+       std::shared_ptr<VerificationCache> verification_cache, const NodeConfig& config);
+  ~Node();
+
+  // `receive_time` is when the host received the datagram, ideally from a kernel timestamp; it is
+  // not after the Runtime's time. `datagram` is decrypted in place.
+  void HandleDatagram(Instant receive_time, const AddressPair& address, MutableByteView datagram);
+  // Runs expired timers and stream callbacks, then sends what pacing allows.
+  void Poll();
+  // Valid after Poll(). May be in the past if Poll() stopped to let input in.
+  Instant GetNextDeadline() const;
+
+  // Applies everything but `config.tuning`, without affecting open streams.
+  void Reconfigure(const NodeConfig& config);
+  // Switches to a renewed certificate of the same name and signing key.
+  void RenewIdentity(const Identity& identity);
+  // Refuses new streams and circuits, tells the sources of relayed circuits to move, and saves
+  // state. The node may exit without disturbing others once IsDrained().
+  void StartDrain();
+  bool IsDrained() const;
+
+  StreamHost& GetStreams();
+  Router& GetRouter();
+  const MemberStore& GetMembers() const;
+  const Neighbors& GetNeighbors() const;
+  NodeStatus GetStatus() const;
+  std::vector<SessionMetrics> ListSessions() const;
+
+ private:
+  class Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace vantage

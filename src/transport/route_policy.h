@@ -1,0 +1,108 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/error.h"
+#include "base/node_id.h"
+#include "base/units.h"
+#include "wire/route.h"
+
+namespace vantage {
+
+// Identifies a circuit within its session. Never reused.
+using CircuitNumber = uint32_t;
+
+inline constexpr size_t kMaxCircuitsPerSession = 12;
+
+enum class CircuitState : uint8_t {
+  // Nothing has been acknowledged yet.
+  kConnecting,
+  kWorking,
+  // Data-sized packets timed out in at least one direction. The transport avoids the circuit and
+  // keeps probing it, so it returns to kWorking by itself.
+  kFailing,
+  // A relay refused the circuit or is draining. Final; traffic continues only if nothing else
+  // works.
+  kRefused,
+};
+
+struct CircuitMetrics {
+  CircuitNumber number = 0;
+  Route route;
+  CircuitState state = CircuitState::kConnecting;
+  // Interactive round trips: the minimum of recent samples, and their average. Zero until measured.
+  Duration base_rtt{};
+  Duration smoothed_rtt{};
+  // From the latest probe, in the order of travel; empty until one has returned.
+  RouteMetrics outbound_hops;
+  RouteMetrics inbound_hops;
+  Instant last_probe_reply_time = kDistantPast;
+  // Totals of bulk packets acknowledged by the peer, and received from it.
+  uint64_t bulk_bytes_delivered = 0;
+  uint64_t bulk_bytes_received = 0;
+};
+
+// Applies to both directions. A circuit with no role is a candidate: it is probed on request only,
+// and carries data only while no circuit with a role works.
+struct CircuitRoles {
+  CircuitNumber interactive = 0;
+  // Gets a copy of interactive packets while `interactive` is unconfirmed or has a timeout pending,
+  // and takes over when that fails.
+  std::optional<CircuitNumber> standby;
+  // Bulk spreads over those that work, each as fast as it allows; together they take one fair share
+  // of a common bottleneck. With none, bulk follows interactive traffic.
+  std::vector<CircuitNumber> bulk;
+
+  bool operator==(const CircuitRoles&) const = default;
+};
+
+struct SessionMetrics {
+  NodeId peer{};
+  bool is_opener = false;
+  bool is_established = false;
+  // Streams are open and no circuit has worked for 3 s.
+  bool is_stalled = false;
+  size_t stream_count = 0;
+  CircuitRoles roles;
+  std::vector<CircuitMetrics> circuits;
+};
+
+// A session that this node opened, as routing uses it. It stays the same object when the transport
+// repeats the handshake after a peer's restart. Its methods never call the RoutePolicy.
+class RoutedSession {
+ public:
+  virtual ~RoutedSession() = default;
+
+  virtual NodeId GetPeer() const = 0;
+  virtual SessionMetrics GetMetrics() const = 0;
+
+  // Sets up and probes a circuit, with no round trip before it can carry data. The first circuit
+  // takes the interactive role. Returns std::nullopt if the MemberStore has no record of the peer
+  // or the session has kMaxCircuitsPerSession circuits.
+  virtual std::optional<CircuitNumber> AddCircuit(const Route& route) = 0;
+  // Unacknowledged data is sent again on the other circuits.
+  virtual void RemoveCircuit(CircuitNumber number) = 0;
+  virtual void SetRoles(const CircuitRoles& roles) = 0;
+  // Refreshes the circuit's metrics. Circuits with a role are probed regularly without this.
+  virtual void ProbeCircuit(CircuitNumber number) = 0;
+  // Fails every stream with `error` and closes the session after the current event.
+  virtual void Abort(const Error& error) = 0;
+};
+
+// Chooses the circuits of the sessions that this node opens.
+class RoutePolicy {
+ public:
+  virtual ~RoutePolicy() = default;
+
+  // The first stream is waiting. The policy adds circuits now, or once it has found the peer's
+  // record, or aborts the session.
+  virtual void HandleSessionOpened(RoutedSession& session) = 0;
+  // A circuit changed its state, or a probe of it returned.
+  virtual void HandleCircuitUpdate(RoutedSession& session, CircuitNumber number) = 0;
+  // `session` is destroyed after this call.
+  virtual void HandleSessionClosed(RoutedSession& session) = 0;
+};
+
+}  // namespace vantage
