@@ -1,0 +1,52 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <initializer_list>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/bytes.h"
+
+struct evp_md_ctx_st;
+
+namespace vantage {
+
+using Sha256Digest = std::array<uint8_t, 32>;
+// Uniformly random key material.
+using Secret = std::array<uint8_t, 32>;
+
+// Incremental SHA-256. Distinct instances may be used on distinct threads.
+class Sha256Hasher {
+ public:
+  Sha256Hasher();
+
+  void Update(ByteView bytes);
+  // Returns the digest and restarts with empty input.
+  Sha256Digest Finish();
+
+ private:
+  std::unique_ptr<evp_md_ctx_st, void (*)(evp_md_ctx_st*)> context_;
+};
+
+Sha256Digest ComputeSha256(ByteView bytes);
+// Hashes the concatenation of `parts`.
+Sha256Digest ComputeSha256(std::initializer_list<ByteView> parts);
+// Authenticates the concatenation of `parts`.
+Sha256Digest ComputeHmac(const Secret& key, std::initializer_list<ByteView> parts);
+
+// Derives an independent secret for each (`label`, `context`). `label` is at most 255 bytes.
+Secret DeriveSecret(const Secret& secret, std::string_view label, ByteView context = {});
+// As above, with `context` encoded as 8 big-endian bytes.
+Secret DeriveSecret(const Secret& secret, std::string_view label, uint64_t context);
+
+// The running time depends only on the sizes.
+bool IsEqualConstantTime(ByteView left, ByteView right);
+// Overwrites `bytes` with zeros in a way that the compiler cannot elide.
+void EraseSecret(MutableByteView bytes);
+
+// Returns lower-case hexadecimal.
+std::string EncodeHex(ByteView bytes);
+
+}  // namespace vantage

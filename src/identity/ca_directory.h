@@ -1,0 +1,53 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "base/random.h"
+#include "base/units.h"
+#include "membership/certificate.h"
+#include "membership/identity.h"
+#include "membership/revocation.h"
+
+// The CA directory: the root key, and the certificates and revocations that it signed.
+// docs/security.md has the layout.
+
+namespace vantage {
+
+// Creates the directory and the root key, and returns the public key. Never replaces a root key.
+Result<VerifyingKey> InitCa(const std::filesystem::path& ca_directory, RandomSource& random);
+
+Result<Issuer> LoadRootIssuer(const std::filesystem::path& ca_directory);
+
+struct IssueOptions {
+  std::string name;
+  Role role = Role::kHome;
+  std::vector<std::string> groups;
+  std::chrono::seconds lifetime = kDefaultCertificateLifetime;
+  // Offices only: also issue an intermediate, with which the office enrols members and renews
+  // certificates. Whoever controls that office can then obtain a certificate for any name.
+  bool with_intermediate = false;
+};
+
+// Issues a new identity into `state_directory`. Fails if that directory holds an identity, or if
+// the name has a certificate that is neither revoked nor expired.
+Result<Identity> IssueIdentity(const std::filesystem::path& ca_directory,
+                               const IssueOptions& options,
+                               const std::filesystem::path& state_directory, WallTime now,
+                               RandomSource& random);
+
+// Gives the office whose identity is in `state_directory` an intermediate, replacing any other.
+Result<> AddIntermediate(const std::filesystem::path& ca_directory,
+                         const std::filesystem::path& state_directory, WallTime now,
+                         RandomSource& random);
+
+// Signs and records a revocation of every certificate issued for `name` so far. The name need not
+// be in the directory, because offices issue certificates too. The caller distributes the result.
+Result<Revocation> CreateRevocation(const std::filesystem::path& ca_directory,
+                                    std::string_view name, WallTime now);
+
+}  // namespace vantage

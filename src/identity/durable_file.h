@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+
+#include "base/bytes.h"
+#include "base/error.h"
+
+namespace vantage {
+
+enum class ExistingFile : uint8_t { kRefuse, kReplace };
+
+// Writes a file with mode 0600, atomically, and syncs it and its directory. Creates a missing
+// parent directory with mode 0700.
+Result<> WriteDurableFile(const std::filesystem::path& path, ByteView content,
+                          ExistingFile existing_file);
+
+// Fails if the file is larger than `max_size` bytes.
+Result<Bytes> ReadBoundedFile(const std::filesystem::path& path, size_t max_size);
+
+}  // namespace vantage

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "base/node_id.h"
+#include "base/units.h"
+#include "crypto/keys.h"
+#include "membership/name.h"
+#include "membership/verification_cache.h"
+#include "wire/byte_io.h"
+
+namespace vantage {
+
+// A credential (certificate and one signature) is in every packet of a cold first flight.
+inline constexpr size_t kMaxCredentialSize = 480;
+inline constexpr size_t kMaxCertificateSize = kMaxCredentialSize - kSignatureSize;
+inline constexpr std::chrono::days kDefaultCertificateLifetime{365};
+
+// The root's statement that the office `name` may sign certificates and revocations with `key`.
+struct IntermediateCertificate {
+  std::string name;
+  VerifyingKey key;
+  WallTime issued_at;
+  WallTime expires_at;
+  Signature signature{};
+
+  // Invalidates `reader` on malformed input. Verifies no signature.
+  static IntermediateCertificate Read(ByteReader& reader);
+  void Write(ByteWriter& writer) const;
+  bool IsSignedBy(const VerifyingKey& ca_key, VerificationCache& cache) const;
+
+  bool operator==(const IntermediateCertificate&) const = default;
+};
+
+// A key that signs certificates and revocations: the root if `intermediate` is empty.
+struct Issuer {
+  SigningKey key;
+  std::optional<IntermediateCertificate> intermediate;
+};
+
+// The statement that a certificate makes.
+struct CertificateClaims {
+  std::string name;
+  Role role = Role::kHome;
+  std::vector<std::string> groups;
+  VerifyingKey key;
+  // The time of enrolment. It is compared with revocations and never with a clock. A renewal keeps
+  // it, so a renewal that races a revocation is revoked too.
+  WallTime issued_at;
+  WallTime expires_at;
+
+  bool operator==(const CertificateClaims&) const = default;
+};
+
+// Names are normalized and `groups` is sorted.
+struct Certificate : CertificateClaims {
+  // Empty if the root signed.
+  std::optional<IntermediateCertificate> intermediate;
+  Signature signature{};
+
+  // Invalidates `reader` on malformed input. Verifies no signature.
+  static Certificate Read(ByteReader& reader);
+  static Result<Certificate> Decode(ByteView encoded);
+  void Write(ByteWriter& writer) const;
+  Bytes Encode() const;
+
+  NodeId GetId() const { return GetNodeId(name); }
+  // Fails with kDenied unless the signatures lead to `ca_key`.
+  Result<> VerifyChain(const VerifyingKey& ca_key, VerificationCache& cache) const;
+  // Fails with kDenied if this certificate or its intermediate has expired.
+  Result<> CheckExpiry(WallTime now) const;
+
+  bool operator==(const Certificate&) const = default;
+};
+
+// Normalizes and validates `claims`, and signs them. An intermediate signs homes and its own
+// office only, and `expires_at` is limited to its own.
+Result<Certificate> IssueCertificate(const Issuer& issuer, CertificateClaims claims);
+
+Result<IntermediateCertificate> IssueIntermediate(const SigningKey& root_key, std::string_view name,
+                                                  const VerifyingKey& key, WallTime issued_at,
+                                                  WallTime expires_at);
+
+}  // namespace vantage

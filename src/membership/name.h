@@ -1,0 +1,42 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/error.h"
+#include "base/node_id.h"
+
+namespace vantage {
+
+inline constexpr size_t kMaxNameSize = 63;
+
+// True for a lower-case DNS label: 1 to 63 letters, digits and interior hyphens.
+bool IsNormalizedName(std::string_view name);
+// Validates a node, group or service name and returns it in lower case.
+Result<std::string> NormalizeName(std::string_view name);
+
+// Ignores case. Never returns NodeId{0}.
+NodeId GetNodeId(std::string_view name);
+
+// Both names are normalized.
+struct ServiceAddress {
+  std::string service;
+  std::string node;
+
+  // Parses "SERVICE.NODE" or "SERVICE.NODE.vantage".
+  static Result<ServiceAddress> Parse(std::string_view text);
+  // Returns "SERVICE.NODE".
+  std::string ToString() const;
+
+  auto operator<=>(const ServiceAddress&) const = default;
+};
+
+enum class Role : uint8_t { kHome = 0, kOffice = 1 };
+
+// Returns "home" or "office".
+std::string_view GetRoleName(Role role);
+Result<Role> ParseRole(std::string_view text);
+
+}  // namespace vantage

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <memory>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "crypto/hash.h"
+#include "crypto/keys.h"
+
+namespace vantage {
+
+class MemberRecord;
+
+// Remembers valid signatures and verified records. It affects speed only, so any number of nodes
+// on one thread may share an instance, with the same CA or not.
+class VerificationCache {
+ public:
+  // Holds at most 2 * `generation_size` entries.
+  explicit VerificationCache(size_t generation_size = 8192) : generation_size_(generation_size) {}
+
+  bool VerifySignature(const VerifyingKey& key, std::string_view label, ByteView message,
+                       const Signature& signature);
+
+  // `digest` covers the CA key and the encoded record. Returns null on a miss.
+  std::shared_ptr<const MemberRecord> FindRecord(const Sha256Digest& digest);
+  void InsertRecord(const Sha256Digest& digest, const std::shared_ptr<const MemberRecord>& record);
+
+  // Returns the number of Ed25519 verifications performed.
+  size_t GetMissCount() const { return miss_count_; }
+
+ private:
+  // A signature's entry is an empty pointer.
+  using Entry = std::weak_ptr<const MemberRecord>;
+
+  const Entry* FindEntry(const Sha256Digest& digest);
+  const Entry& InsertEntry(const Sha256Digest& digest, Entry entry);
+
+  size_t generation_size_;
+  std::map<Sha256Digest, Entry> young_;
+  std::map<Sha256Digest, Entry> old_;
+  size_t miss_count_ = 0;
+};
+
+}  // namespace vantage
