@@ -1,0 +1,106 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "base/timer.h"
+#include "stream/stream_types.h"
+
+namespace vantage {
+
+class StreamMultiplexer;
+class StreamTable;
+
+// The application interface to all streams of one node. No call blocks or runs a callback, except
+// DispatchEvents(). Every handle must be released by exactly one of Close(), Reset() and Refuse(),
+// also after the stream failed. A call with a released handle does nothing, or returns
+// kInvalidArgument. The host must outlive its multiplexers.
+class StreamHost {
+ public:
+  // Returns the multiplexer for new streams to a node, creating its session if needed.
+  using MultiplexerProvider = std::function<Result<StreamMultiplexer*>(NodeId destination)>;
+
+  StreamHost(Runtime& runtime, const StreamLimits& limits, MultiplexerProvider provider);
+  StreamHost(const StreamHost&) = delete;
+  StreamHost& operator=(const StreamHost&) = delete;
+  ~StreamHost();
+
+  // Routes streams for the lower-case `service` to `listener`. Fails if the service has a listener.
+  // A stream for a service with no listener is refused with kUnknownService.
+  Result<> Listen(std::string_view service, StreamListener& listener);
+  void StopListening(std::string_view service);
+
+  // The stream is writable at once; data written before the node next sends leaves with the open.
+  // `service` has 1 to 63 bytes and is compared without case.
+  Result<StreamHandle> Open(NodeId destination, std::string_view service,
+                            const StreamOptions& options);
+  // Makes an incoming stream readable and writable. Data or a failure that arrived earlier raises
+  // its event now.
+  void Accept(StreamHandle handle, const StreamOptions& options);
+  // Releases an incoming stream that was not accepted. The opener gets `error`, with
+  // peer_may_have_data false. Equals Reset() on any other stream.
+  void Refuse(StreamHandle handle, const Error& error);
+  // Replaces the handler. Before Accept(), a handler gets only the `failed` event.
+  void SetHandler(StreamHandle handle, StreamHandler* handler);
+
+  // Copies a prefix of `data` and returns its size. After a short write, `writable` follows. Fails
+  // if the stream failed, or with kReset if the peer stopped reading, which leaves the reading
+  // direction intact.
+  Result<size_t> Write(StreamHandle handle, ByteView data);
+  // Returns up to 16 KB of send buffer to fill in place; if it is empty, `writable` follows. Call
+  // FinishWrite() before any other call on the host, with the number of bytes filled, even zero.
+  Result<MutableByteView> ReserveWrite(StreamHandle handle);
+  void FinishWrite(StreamHandle handle, size_t size);
+  // Ends the sending direction after the data written so far.
+  void ShutdownWrite(StreamHandle handle);
+
+  // Returns no bytes and no end if nothing has arrived; `readable` follows only for data that
+  // arrives later. Fails if the stream failed before all of the peer's data and its end arrived; a
+  // complete direction stays readable after any failure.
+  Result<ReadableData> Peek(StreamHandle handle);
+  // `size` must not exceed the size that Peek() returned.
+  void Consume(StreamHandle handle, size_t size);
+  // Discards unread and future data, and makes the peer's writes fail. Sending is unaffected.
+  void StopReading(StreamHandle handle);
+
+  // Tells the peer that the bytes below `offset` are durably handled. Legal until the handle is
+  // released. Fails if `offset` exceeds the bytes consumed, or if the stream failed.
+  Result<> Commit(StreamHandle handle, uint64_t offset);
+  PeerCommit GetPeerCommit(StreamHandle handle) const;
+
+  // Queues an unreliable, unordered datagram, which is delivered at most once. A full queue drops
+  // its oldest datagram. Fails if the stream failed or the size exceeds kMaxStreamDatagramSize.
+  Result<> SendDatagram(StreamHandle handle, ByteView datagram);
+  std::optional<Bytes> ReceiveDatagram(StreamHandle handle);
+
+  // Orderly release: implies ShutdownWrite() and StopReading(). Written data and the last commit
+  // are still delivered. The peer sees a clean end, so use Reset() on every error path.
+  void Close(StreamHandle handle);
+  // Abortive release: discards both directions. The peer's stream fails with kReset and `reason`.
+  void Reset(StreamHandle handle, std::string_view reason = "reset by the peer's application");
+
+  // Returns why the stream failed, or std::nullopt if it has not.
+  std::optional<Error> GetError(StreamHandle handle) const;
+  std::optional<StreamInfo> GetInfo(StreamHandle handle) const;
+  // Returns at most `max_count` streams, in no particular order.
+  std::vector<StreamInfo> ListStreams(size_t max_count) const;
+  StreamStatistics GetStatistics() const;
+  // Lower limits end no stream, except under memory pressure.
+  void SetLimits(const StreamLimits& limits);
+
+  bool HasPendingEvents() const;
+  // Runs listeners and handlers until no event is pending. They may call any other method.
+  void DispatchEvents();
+
+ private:
+  friend class StreamMultiplexer;
+
+  std::unique_ptr<StreamTable> table_;
+  MultiplexerProvider provider_;
+};
+
+}  // namespace vantage

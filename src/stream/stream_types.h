@@ -1,0 +1,124 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/node_id.h"
+#include "membership/certificate.h"
+#include "wire/stream_class.h"
+
+namespace vantage {
+
+// Names a stream on one StreamHost. Never reused; the default value names no stream.
+enum class StreamHandle : uint64_t {};
+
+inline constexpr size_t kMaxStreamDatagramSize = 65'535;
+
+// What changed since the last callback. Events are edge-triggered and coalesced.
+struct StreamEvents {
+  // The peer's application accepted the stream. Openers only.
+  bool accepted = false;
+  // Peek() has new data, the end of the stream, or an error.
+  bool readable = false;
+  // A write that was cut short can continue, or writing now fails.
+  bool writable = false;
+  // ReceiveDatagram() has a datagram.
+  bool datagram = false;
+  // GetPeerCommit() changed.
+  bool committed = false;
+  // The stream was refused, reset or lost; GetError() says why. Comes with `readable` and
+  // `writable`. The handle stays valid until the application releases it.
+  bool failed = false;
+};
+
+class StreamHandler {
+ public:
+  virtual ~StreamHandler() = default;
+  virtual void HandleStreamEvents(StreamHandle stream, StreamEvents events) = 0;
+};
+
+struct IncomingStream {
+  StreamHandle handle{};
+  std::string service;
+  NodeId peer{};
+  std::shared_ptr<const Certificate> peer_certificate;
+};
+
+class StreamListener {
+ public:
+  virtual ~StreamListener() = default;
+  // The listener owns the handle, and calls Accept() or Refuse() now or later.
+  virtual void HandleIncomingStream(const IncomingStream& stream) = 0;
+};
+
+struct StreamOptions {
+  // Must outlive the handle. Null discards events.
+  StreamHandler* handler = nullptr;
+  // A class other than kAuto pins both directions. The acceptor's pin overrides the opener's.
+  StreamClass stream_class = StreamClass::kAuto;
+};
+
+struct ReadableData {
+  // The next contiguous bytes; more may follow after Consume(). Valid until the next Consume(),
+  // StopReading() or release of this stream, or the next input to the node.
+  ByteView bytes;
+  // True if the peer's clean end of stream follows `bytes`, which may be empty.
+  bool is_end = false;
+};
+
+struct PeerCommit {
+  // The peer's application has durably handled the bytes below this offset.
+  uint64_t offset = 0;
+  // True once `offset` can no longer grow: the peer closed the stream, or the stream failed.
+  bool is_final = false;
+};
+
+struct StreamInfo {
+  StreamHandle handle{};
+  NodeId peer{};
+  std::string service;
+  bool is_opener = false;
+  bool is_accepted = false;
+  // The current class of the sending direction.
+  bool is_bulk = false;
+  // True if data waits because the peer's application does not read.
+  bool is_flow_blocked = false;
+  uint64_t written_bytes = 0;
+  // Received by the peer's transport, which does not mean saved.
+  uint64_t acknowledged_bytes = 0;
+  uint64_t read_bytes = 0;
+  uint64_t receive_window = 0;
+  uint64_t buffer_bytes = 0;
+};
+
+struct StreamLimits {
+  // Streams to services whose name does not start with "_".
+  size_t max_streams = 131'072;
+  // Streams to services whose name starts with "_".
+  size_t max_internal_streams = 32'768;
+  // All send and receive buffers of the node.
+  size_t max_buffer_bytes = size_t{512} << 20;
+  // The part of `max_buffer_bytes` that bulk windows never grow into.
+  size_t interactive_reserve_bytes = size_t{64} << 20;
+  // The buffers of the streams to and from one peer.
+  size_t max_peer_buffer_bytes = size_t{256} << 20;
+};
+
+struct StreamStatistics {
+  // Includes closed streams that still deliver their data.
+  size_t stream_count = 0;
+  size_t internal_stream_count = 0;
+  size_t buffer_bytes = 0;
+  // Totals since the start. `overloaded_count` counts refusals by a limit of this node, and
+  // `evicted_count` resets under memory pressure.
+  uint64_t opened_count = 0;
+  uint64_t accepted_count = 0;
+  uint64_t overloaded_count = 0;
+  uint64_t evicted_count = 0;
+  uint64_t dropped_datagram_count = 0;
+};
+
+}  // namespace vantage
