@@ -13,7 +13,16 @@ include(cmake/targets.cmake)
 
 file(GLOB module_files CONFIGURE_DEPENDS src/*/CMakeLists.txt tools/*/CMakeLists.txt
      tests/*/CMakeLists.txt)
+# Builds the executables that users and benchmarks run (vantage and vantage-*), without the tests.
+add_custom_target(programs)
 foreach(module_file IN LISTS module_files)
   cmake_path(GET module_file PARENT_PATH module_directory)
   add_subdirectory(${module_directory})
+  get_directory_property(module_targets DIRECTORY ${module_directory} BUILDSYSTEM_TARGETS)
+  foreach(target IN LISTS module_targets)
+    get_target_property(target_type ${target} TYPE)
+    if(target_type STREQUAL EXECUTABLE AND NOT target MATCHES "_(test|fuzzer|benchmark)$")
+      add_dependencies(programs ${target})
+    endif()
+  endforeach()
 endforeach()

@@ -1,3 +1,5 @@
+add_custom_target(gtests)
+
 # Builds every *_test.cc of the current directory into <name>_test, linked with ARGN.
 function(vantage_add_tests name)
   file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
@@ -6,7 +8,8 @@ function(vantage_add_tests name)
   endif()
   add_executable(${name}_test ${test_sources})
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST)
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
+  add_dependencies(gtests ${name}_test)
 endfunction()
 
 # Builds the current directory into the static library vantage_<name>, and its tests.
