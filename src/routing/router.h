@@ -1,0 +1,85 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/address.h"
+#include "base/error.h"
+#include "base/state_store.h"
+#include "base/timer.h"
+#include "base/tuning.h"
+#include "link/neighbors.h"
+#include "routing/reports.h"
+#include "transport/route_policy.h"
+
+namespace vantage {
+
+struct Identity;
+class MemberStore;
+class SetupKeyRing;
+class StreamHost;
+
+struct RouterConfig {
+  std::vector<SocketAddress> seeds;
+  std::vector<SocketAddress> local_addresses;
+  std::vector<std::string> service_names;
+  // Pass false while the node drains or its relay quota is used up, so that peers avoid it.
+  bool relay_enabled = true;
+  Tuning tuning;
+};
+
+// The control plane of one node: its signed record and setup key rotation, the directory, the
+// neighbour set, NAT traversal, and the routes of the sessions that it opens.
+//
+// Each asynchronous operation runs its callback exactly once, from a timer or a stream event and
+// never before the call returns, unless the router is destroyed first.
+class Router {
+ public:
+  template <typename T>
+  using Callback = std::function<void(Result<T>)>;
+
+  // Calls no method of `neighbors` or `streams` before Start(), and none from the destructor. All
+  // references but `identity` must outlive the router, and none may call it after its destruction.
+  Router(Runtime& runtime, const Identity& identity, MemberStore& members, SetupKeyRing& setup_keys,
+         StateStore& state_store, Neighbors& neighbors, StreamHost& streams,
+         const RouterConfig& config);
+  ~Router();
+
+  NeighborObserver& GetNeighborObserver();
+  RoutePolicy& GetRoutePolicy();
+
+  // Loads the saved directory, signs this node's record and contacts the seeds. `ready_callback`
+  // runs once, when IsReady() becomes true.
+  void Start(std::function<void()> ready_callback = {});
+  // Applies everything but `config.tuning`.
+  void Reconfigure(const RouterConfig& config);
+  // Installs the certificate in the SetupKeyRing and publishes a record with it.
+  void RenewIdentity(const Identity& identity);
+
+  // True once the revocations have been compared with an office, and at most 3 s after Start().
+  // Until then the node must hold back incoming streams, except those to services whose name starts
+  // with "_".
+  bool IsReady() const;
+  // Includes this node. A home reports its offices' count, which exceeds the records that it holds.
+  size_t GetMemberCount() const;
+  // Returns the member's name if its record is held, else its ID in hexadecimal.
+  std::string GetMemberName(NodeId id) const;
+  RoutingDiagnostics GetDiagnostics() const;
+
+  // Takes about 2 s, or about 8 s `with_load`. Fails as a stream to `node` would.
+  void Ping(std::string_view node, bool with_load, Callback<PingReport> callback);
+  // Asks the offices. Takes at most 5 s.
+  void ListMembers(Callback<MemberList> callback);
+  // Stores the encoded Revocation here and at every office. Takes at most 10 s. Fails if the
+  // revocation is invalid.
+  void Revoke(ByteView revocation, Callback<RevocationReport> callback);
+
+ private:
+  class Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace vantage
