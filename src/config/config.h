@@ -1,0 +1,95 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+#include "base/error.h"
+#include "base/tuning.h"
+#include "base/units.h"
+#include "membership/access_rule.h"
+#include "membership/name.h"
+#include "wire/stream_class.h"
+
+// The configuration file, validated. Names are normalized and paths are absolute.
+// docs/configuration.md describes each key.
+
+namespace vantage {
+
+// A host name or IP address, and a port.
+struct HostPort {
+  std::string host;
+  uint16_t port = 0;
+
+  // Parses "HOST:PORT" or "[IPV6]:PORT".
+  static Result<HostPort> Parse(std::string_view text);
+  // Returns std::nullopt if `host` is a name.
+  std::optional<SocketAddress> GetAddress() const;
+  std::string ToString() const;
+
+  auto operator<=>(const HostPort&) const = default;
+};
+
+enum class Protocol : uint8_t { kTcp, kUdp };
+
+struct ServiceConfig {
+  std::string name;
+  // Absent if a program offers the service through the client library.
+  std::optional<HostPort> target;
+  AccessList allow;
+  StreamClass stream_class = StreamClass::kAuto;
+  Protocol protocol = Protocol::kTcp;
+
+  bool operator==(const ServiceConfig&) const = default;
+};
+
+struct ShareConfig {
+  std::string name;
+  std::filesystem::path path;
+  AccessList allow;
+  AccessList allow_write;
+
+  bool operator==(const ShareConfig&) const = default;
+};
+
+struct ForwardConfig {
+  SocketAddress listen;
+  ServiceAddress to;
+  Protocol protocol = Protocol::kTcp;
+
+  auto operator<=>(const ForwardConfig&) const = default;
+};
+
+struct RelayConfig {
+  bool enabled = true;
+  std::optional<Bandwidth> max_rate;
+  // Absent selects the default of the node's role.
+  std::optional<uint64_t> monthly_quota_bytes;
+};
+
+struct Config {
+  std::filesystem::path state_directory;
+  // The daemon's Unix socket.
+  std::filesystem::path socket_path;
+  SocketAddress listen;
+  std::vector<HostPort> seeds;
+  std::vector<ServiceConfig> services;
+  std::vector<ShareConfig> shares;
+  std::vector<ForwardConfig> forwards;
+  std::optional<SocketAddress> proxy_listen;
+  std::optional<SocketAddress> metrics_listen;
+  RelayConfig relay;
+  size_t max_streams = 131'072;
+  Duration stall_timeout = 10s;
+  Tuning tuning;
+};
+
+// An error names the file, the line and the key.
+Result<Config> LoadConfig(const std::filesystem::path& path);
+// Parses `text` as if it were the content of the file at `path`.
+Result<Config> ParseConfig(std::string_view text, const std::filesystem::path& path);
+
+}  // namespace vantage

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include "base/timer.h"
+#include "io/descriptor.h"
+
+namespace boost::asio {
+class io_context;  // NOLINT(readability-identifier-naming)
+}  // namespace boost::asio
+
+namespace vantage {
+
+// The daemon's thread. Each turn collects ready descriptors, sets the Runtime's time, runs their
+// callbacks and the posted tasks, and then runs the turn handler, which polls the core. Callbacks
+// may therefore call the core freely and never need to poll it. Timers are those of GetRuntime().
+class EventLoop {
+ public:
+  using Task = std::function<void()>;
+  // Runs the Runtime's expired timers and returns when the next turn is due.
+  using TurnHandler = std::function<Instant()>;
+
+  EventLoop();
+  EventLoop(const EventLoop&) = delete;
+  EventLoop& operator=(const EventLoop&) = delete;
+  ~EventLoop();
+
+  // Its clock counts suspend, and its RandomSource is cryptographic.
+  Runtime& GetRuntime();
+  // Sets the Runtime's time from the system clocks.
+  void UpdateTime();
+  // For Asio-based libraries. Their handlers reach the core through Post().
+  boost::asio::io_context& GetContext();
+
+  // Runs `task` in the next turn. The only method that other threads may call.
+  void Post(Task task);
+  // Runs `work`, which may block, on a worker thread, and then `completion` in a turn. If the loop
+  // is destroyed first, `completion` never runs.
+  void RunBlocking(Task work, Task completion);
+  // Runs `handler` in a turn after each delivery of the signal.
+  void AddSignalHandler(int signal_number, Task handler);
+
+  // Runs turns until Stop().
+  void Run(const TurnHandler& turn_handler);
+  void Stop();
+
+ private:
+  friend class WatchedDescriptor;
+  class Implementation;
+
+  std::unique_ptr<Implementation> implementation_;
+};
+
+enum class Readiness : uint8_t {
+  kReadable,
+  kWritable,
+  // An error, or a socket whose two directions have both ended. These also end the other waits.
+  kFailed,
+};
+
+// A non-blocking descriptor whose readiness the loop reports. Waits are one-shot and
+// level-triggered: a callback does a bounded amount of work and waits again, which lets other
+// descriptors run in between. The callback may destroy this object, and never runs afterwards.
+class WatchedDescriptor {
+ public:
+  using Callback = std::function<void(Readiness readiness)>;
+
+  WatchedDescriptor(EventLoop& loop, Descriptor descriptor, Callback callback);
+  WatchedDescriptor(const WatchedDescriptor&) = delete;
+  WatchedDescriptor& operator=(const WatchedDescriptor&) = delete;
+  ~WatchedDescriptor();
+
+  int Get() const;
+  // Does nothing if that wait is already pending.
+  void Wait(Readiness readiness);
+  // Cancels all waits and gives up the descriptor. Only destruction is legal afterwards.
+  Descriptor Release();
+
+ private:
+  friend class EventLoop;
+  struct State;
+
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace vantage
