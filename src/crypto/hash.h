@@ -36,7 +36,13 @@ Sha256Digest ComputeSha256(std::initializer_list<ByteView> parts);
 // Authenticates the concatenation of `parts`.
 Sha256Digest ComputeHmac(const Secret& key, std::initializer_list<ByteView> parts);
 
-// Derives an independent secret for each (`label`, `context`). `label` is at most 255 bytes.
+// Returns the first 8 bytes of the SHA-256 digest, big-endian.
+uint64_t ComputeFingerprint(ByteView bytes);
+
+// Returns an injective encoding of (`label`, `message`), for domain separation.
+Bytes PrependLabel(std::string_view label, ByteView message);
+
+// Derives an independent secret for each (`label`, `context`).
 Secret DeriveSecret(const Secret& secret, std::string_view label, ByteView context = {});
 // As above, with `context` encoded as 8 big-endian bytes.
 Secret DeriveSecret(const Secret& secret, std::string_view label, uint64_t context);

@@ -21,7 +21,6 @@ using Signature = std::array<uint8_t, kSignatureSize>;
 struct VerifyingKey {
   std::array<uint8_t, kPublicKeySize> bytes{};
 
-  // Takes about 60 us.
   bool VerifySignature(std::string_view label, ByteView message, const Signature& signature) const;
 
   auto operator<=>(const VerifyingKey&) const = default;
@@ -33,8 +32,7 @@ class SigningKey {
   explicit SigningKey(const Secret& seed);
   static SigningKey Generate(RandomSource& random) { return SigningKey(random.DrawBytes<32>()); }
 
-  // `label` names the message type, so that a signature is valid for no other type. It is at most
-  // 255 bytes. Takes about 25 us.
+  // `label` names the message type, so that a signature is valid for no other type.
   Signature SignMessage(std::string_view label, ByteView message) const;
 
   const VerifyingKey& GetVerifyingKey() const { return verifying_key_; }
@@ -63,7 +61,7 @@ class DhKeyPair {
   ~DhKeyPair() { EraseSecret(private_key_); }
 
   const DhPublicKey& GetPublicKey() const { return public_key_; }
-  // Returns std::nullopt if `peer_key` has low order. Takes about 45 us.
+  // Returns std::nullopt if `peer_key` has low order.
   std::optional<Secret> ComputeSharedSecret(const DhPublicKey& peer_key) const;
 
  private:

@@ -12,11 +12,9 @@ inline constexpr size_t kLinkTagSize = 8;
 using LinkTag = std::array<uint8_t, kLinkTagSize>;
 
 // SipHash-2-4 over a sequence number and two byte ranges, for one direction of one link. The
-// boundary between the ranges is authenticated. Their total size is at most kMaxInputSize.
+// boundary between the ranges is authenticated.
 class LinkMac {
  public:
-  static constexpr size_t kMaxInputSize = 65535;
-
   explicit LinkMac(const Secret& secret);
 
   LinkTag ComputeTag(uint64_t sequence_number, ByteView first, ByteView second = {}) const;

@@ -10,7 +10,7 @@ namespace vantage {
 //
 // The channel is a Gilbert model with mean `loss_rate`, in which a packet that follows a lost one
 // is lost with `burst_continuation_probability`. Values below `loss_rate`, such as 0, mean
-// independent loss.
+// independent loss. `source_count` is limited to kMaxSourceCount.
 size_t GetRepairCount(size_t source_count, double loss_rate, double burst_continuation_probability,
                       double residual_target);
 

@@ -18,4 +18,7 @@ Result<> WriteDurableFile(const std::filesystem::path& path, ByteView content,
 // Fails if the file is larger than `max_size` bytes.
 Result<Bytes> ReadBoundedFile(const std::filesystem::path& path, size_t max_size);
 
+// Unlike std::filesystem::exists(), never throws: an inaccessible path counts as missing.
+bool IsExistingPath(const std::filesystem::path& path);
+
 }  // namespace vantage

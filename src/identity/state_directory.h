@@ -12,6 +12,9 @@ namespace vantage {
 // Loads and validates the identity. The caller checks expiry with Certificate::CheckExpiry().
 Result<Identity> LoadIdentity(const std::filesystem::path& state_directory);
 
+// Fails if the directory holds an identity, valid or not.
+Result<> CheckIdentityAbsent(const std::filesystem::path& state_directory);
+
 // Creates the directory if necessary. Fails if it already holds an identity.
 Result<> SaveNewIdentity(const std::filesystem::path& state_directory, const Identity& identity);
 

@@ -21,6 +21,9 @@ inline constexpr size_t kMaxCredentialSize = 480;
 inline constexpr size_t kMaxCertificateSize = kMaxCredentialSize - kSignatureSize;
 inline constexpr std::chrono::days kDefaultCertificateLifetime{365};
 
+// Returns RFC 3339 in UTC, such as "2030-01-31T12:00:00Z".
+std::string FormatWallTime(WallTime time);
+
 // The root's statement that the office `name` may sign certificates and revocations with `key`.
 struct IntermediateCertificate {
   std::string name;
@@ -36,6 +39,11 @@ struct IntermediateCertificate {
 
   bool operator==(const IntermediateCertificate&) const = default;
 };
+
+// Returns the key of `intermediate`, or `ca_key` if there is none, or null if `ca_key` did not sign
+// `intermediate`.
+const VerifyingKey* FindIssuerKey(const std::optional<IntermediateCertificate>& intermediate,
+                                  const VerifyingKey& ca_key, VerificationCache& cache);
 
 // A key that signs certificates and revocations: the root if `intermediate` is empty.
 struct Issuer {

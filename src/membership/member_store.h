@@ -32,7 +32,7 @@ class MemberStore {
               size_t max_record_count = kDefaultMaxRecordCount)
       : ca_key_(ca_key), cache_(std::move(cache)), max_record_count_(max_record_count) {}
 
-  // Callbacks run after the change, in order of registration, and may modify the store. They
+  // Callbacks run after the change, in order of registration, and may modify the records. They
   // cannot be removed, so what they capture must outlive the last modification.
   void AddRecordCallback(RecordCallback callback);
   // One revocation can affect many members: recheck each live peer with CheckCertificate().

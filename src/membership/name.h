@@ -12,6 +12,10 @@ namespace vantage {
 
 inline constexpr size_t kMaxNameSize = 63;
 
+constexpr bool IsPrintableAscii(char character) { return character >= ' ' && character <= '~'; }
+// Returns untrusted `text` quoted, escaped and truncated, for a log or an error message.
+std::string QuoteText(std::string_view text);
+
 // True for a lower-case DNS label: 1 to 63 letters, digits and interior hyphens.
 bool IsNormalizedName(std::string_view name);
 // Validates a node, group or service name and returns it in lower case.

@@ -3,9 +3,9 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
-#include <utility>
 
 #include "base/bytes.h"
 #include "base/error.h"
@@ -67,11 +67,12 @@ class RevocationSet {
 
   bool IsRevoked(const std::optional<IntermediateCertificate>& intermediate) const;
   void IndexEntry(uint64_t fingerprint, const Revocation& revocation);
+  void RemoveEntriesOfRevokedSigners();
 
   std::map<uint64_t, Revocation> entries_;
   std::map<std::string, Cutoffs> cutoffs_;
-  // The number of entries that each intermediate's office signed.
-  std::map<std::string, size_t> signer_counts_;
+  // The offices whose intermediates signed an entry.
+  std::set<std::string> signers_;
   size_t delegated_count_ = 0;
   uint64_t digest_ = 0;
 };

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "base/bytes.h"
@@ -13,8 +14,8 @@ namespace vantage {
 
 class MemberRecord;
 
-// Remembers valid signatures and verified records. It affects speed only, so any number of nodes
-// on one thread may share an instance, with the same CA or not.
+// Remembers valid signatures, and verified records that are still in use. It affects speed only, so
+// any number of nodes on one thread may share an instance, with the same CA or not.
 class VerificationCache {
  public:
   // Holds at most 2 * `generation_size` entries.
@@ -23,7 +24,8 @@ class VerificationCache {
   bool VerifySignature(const VerifyingKey& key, std::string_view label, ByteView message,
                        const Signature& signature);
 
-  // `digest` covers the CA key and the encoded record. Returns null on a miss.
+  static Sha256Digest GetRecordDigest(const VerifyingKey& ca_key, ByteView encoded);
+  // Returns null on a miss.
   std::shared_ptr<const MemberRecord> FindRecord(const Sha256Digest& digest);
   void InsertRecord(const Sha256Digest& digest, const std::shared_ptr<const MemberRecord>& record);
 
@@ -34,8 +36,8 @@ class VerificationCache {
   // A signature's entry is an empty pointer.
   using Entry = std::weak_ptr<const MemberRecord>;
 
-  const Entry* FindEntry(const Sha256Digest& digest);
-  const Entry& InsertEntry(const Sha256Digest& digest, Entry entry);
+  std::optional<Entry> FindEntry(const Sha256Digest& digest);
+  void InsertEntry(const Sha256Digest& digest, Entry entry);
 
   size_t generation_size_;
   std::map<Sha256Digest, Entry> young_;

@@ -1,0 +1,1 @@
+vantage_add_library(fec DEPENDS vantage_wire PkgConfig::isal)

@@ -1,0 +1,1 @@
+vantage_add_library(identity DEPENDS vantage_membership)

@@ -1,0 +1,230 @@
+#include "identity/ca_directory.h"
+
+#include <sys/file.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "identity/state_directory.h"
+#include "identity/tagged_file.h"
+#include "wire/byte_io.h"
+
+namespace vantage {
+namespace {
+
+constexpr std::string_view kRootKeyType = "root-key";
+constexpr std::string_view kCertificateType = "certificate";
+constexpr std::string_view kRevocationType = "revocation";
+constexpr std::chrono::days kIntermediateLifetime{3650};
+
+std::filesystem::path GetRootKeyPath(const std::filesystem::path& ca_directory) {
+  return ca_directory / "root.key";
+}
+
+// The stored state of one name. Holds an exclusive lock on the CA directory while it exists.
+class CaEntry {
+ public:
+  static Result<CaEntry> Open(const std::filesystem::path& ca_directory, std::string_view name) {
+    Result<Issuer> root = LoadRootIssuer(ca_directory);
+    if (!root) {
+      return tl::unexpected(root.error());
+    }
+    Result<std::string> normalized = NormalizeName(name);
+    if (!normalized) {
+      return tl::unexpected(normalized.error());
+    }
+    CaEntry entry(ca_directory, std::move(*root), std::move(*normalized));
+    if (!entry.lock_ || flock(fileno(entry.lock_.get()), LOCK_EX) != 0) {
+      return MakeError(ErrorCode::kIo, "cannot lock the CA directory {}", ca_directory.string());
+    }
+    return entry.LoadCertificate().and_then([&] { return entry.LoadRevocation(); }).map([&] {
+      return std::move(entry);
+    });
+  }
+
+  const Issuer& GetRoot() const { return root_; }
+  const VerifyingKey& GetCaKey() const { return root_.key.GetVerifyingKey(); }
+
+  bool IsRevoked(const Certificate& certificate) const {
+    return certificate.issued_at <= revoked_until_;
+  }
+  Result<> CheckNameAvailable(WallTime now) const {
+    if (certificate_ && !IsRevoked(*certificate_) && certificate_->CheckExpiry(now)) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "the name {} already has a certificate, valid until {}; revoke it first",
+                       name_, FormatWallTime(certificate_->expires_at));
+    }
+    return {};
+  }
+  // Follows the name's last certificate and revocation, whatever the clock says.
+  WallTime GetNextIssueTime(WallTime now) const { return std::max(now, GetLastEventTime() + 1s); }
+  WallTime GetLastEventTime() const {
+    return certificate_ ? std::max(certificate_->issued_at, revoked_until_) : revoked_until_;
+  }
+
+  // Records the certificate first: after a crash the name is then reserved, never issued twice.
+  Result<> SaveIdentity(const Identity& identity, const std::filesystem::path& state_directory) {
+    return SaveCertificate(identity.certificate).and_then([&] {
+      Result<> saved = SaveNewIdentity(state_directory, identity);
+      if (!saved) {
+        RestoreCertificate();
+      }
+      return saved;
+    });
+  }
+  Result<> SaveRevocation(const Revocation& revocation) {
+    return WriteTaggedFile(GetRevocationPath(), kRevocationType, revocation.Encode(),
+                           ExistingFile::kReplace);
+  }
+
+ private:
+  CaEntry(const std::filesystem::path& ca_directory, Issuer root, std::string name)
+      : directory_(ca_directory),
+        root_(std::move(root)),
+        name_(std::move(name)),
+        lock_(std::fopen(ca_directory.c_str(), "re"), std::fclose) {}
+
+  std::filesystem::path GetCertificatePath() const { return directory_ / "issued" / name_; }
+  std::filesystem::path GetRevocationPath() const { return directory_ / "revoked" / name_; }
+
+  Result<> LoadCertificate() {
+    if (!IsExistingPath(GetCertificatePath())) {
+      return {};
+    }
+    return ReadTaggedFile(GetCertificatePath(), kCertificateType)
+        .and_then(Certificate::Decode)
+        .map([this](Certificate certificate) { certificate_ = std::move(certificate); });
+  }
+  Result<> LoadRevocation() {
+    if (!IsExistingPath(GetRevocationPath())) {
+      return {};
+    }
+    VerificationCache cache;
+    return ReadTaggedFile(GetRevocationPath(), kRevocationType)
+        .and_then([&](const Bytes& body) { return Revocation::Verify(body, GetCaKey(), cache); })
+        .map([this](const Revocation& revocation) { revoked_until_ = revocation.issued_until; });
+  }
+  Result<> SaveCertificate(const Certificate& certificate) {
+    return WriteTaggedFile(GetCertificatePath(), kCertificateType, certificate.Encode(),
+                           ExistingFile::kReplace);
+  }
+  // A failure here only leaves the name reserved.
+  void RestoreCertificate() {
+    if (certificate_) {
+      SaveCertificate(*certificate_);
+    } else {
+      std::error_code ignored;
+      std::filesystem::remove(GetCertificatePath(), ignored);
+    }
+  }
+
+  std::filesystem::path directory_;
+  Issuer root_;
+  std::string name_;
+  std::unique_ptr<FILE, int (*)(FILE*)> lock_;
+  std::optional<Certificate> certificate_;
+  WallTime revoked_until_ = WallTime::min();
+};
+
+// The intermediate has the certificate's `issued_at`, so that one revocation covers both.
+Result<> AttachIntermediate(const Issuer& root, WallTime now, RandomSource& random,
+                            Identity& identity) {
+  const Certificate& certificate = identity.certificate;
+  if (certificate.role != Role::kOffice) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "only an office can hold an intermediate: name={}, role={}", certificate.name,
+                     GetRoleName(certificate.role));
+  }
+  const SigningKey key = SigningKey::Generate(random);
+  return IssueIntermediate(root.key, certificate.name, key.GetVerifyingKey(), certificate.issued_at,
+                           now + kIntermediateLifetime)
+      .map([&](IntermediateCertificate intermediate) {
+        identity.issuer = {.key = key, .intermediate = std::move(intermediate)};
+      });
+}
+
+}  // namespace
+
+Result<VerifyingKey> InitCa(const std::filesystem::path& ca_directory, RandomSource& random) {
+  if (IsExistingPath(GetRootKeyPath(ca_directory))) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} already holds a CA", ca_directory.string());
+  }
+  const SigningKey key = SigningKey::Generate(random);
+  return WriteTaggedFile(GetRootKeyPath(ca_directory), kRootKeyType, key.GetSeed(),
+                         ExistingFile::kRefuse)
+      .map([&] { return key.GetVerifyingKey(); });
+}
+
+Result<Issuer> LoadRootIssuer(const std::filesystem::path& ca_directory) {
+  const Result<Bytes> body = ReadTaggedFile(GetRootKeyPath(ca_directory), kRootKeyType);
+  if (!body || body->size() != sizeof(Secret)) {
+    return MakeError(body ? ErrorCode::kInvalidArgument : body.error().code,
+                     "no usable CA in {}: {} (`vantage ca init` creates one)",
+                     ca_directory.string(), body ? "malformed root key" : body.error().message);
+  }
+  return Issuer{.key = SigningKey(ByteReader(*body).ReadArray<sizeof(Secret)>())};
+}
+
+Result<Identity> IssueIdentity(const std::filesystem::path& ca_directory,
+                               const IssueOptions& options,
+                               const std::filesystem::path& state_directory, WallTime now,
+                               RandomSource& random) {
+  Result<CaEntry> entry = CaEntry::Open(ca_directory, options.name);
+  if (!entry) {
+    return tl::unexpected(entry.error());
+  }
+  Result<Identity> identity = GenerateIdentity(entry->GetRoot(), entry->GetCaKey(),
+                                               {.name = options.name,
+                                                .role = options.role,
+                                                .groups = options.groups,
+                                                .issued_at = entry->GetNextIssueTime(now),
+                                                .expires_at = now + options.lifetime},
+                                               random);
+  if (!identity) {
+    return identity;
+  }
+  return entry->CheckNameAvailable(now)
+      .and_then([&] { return CheckIdentityAbsent(state_directory); })
+      .and_then([&] {
+        return options.with_intermediate
+                   ? AttachIntermediate(entry->GetRoot(), now, random, *identity)
+                   : Result<>();
+      })
+      .and_then([&] { return entry->SaveIdentity(*identity, state_directory); })
+      .and_then([&] { return identity; });
+}
+
+Result<> AddIntermediate(const std::filesystem::path& ca_directory,
+                         const std::filesystem::path& state_directory, WallTime now,
+                         RandomSource& random) {
+  Result<Identity> identity = LoadIdentity(state_directory);
+  if (!identity) {
+    return tl::unexpected(identity.error());
+  }
+  const Result<CaEntry> entry = CaEntry::Open(ca_directory, identity->certificate.name);
+  if (!entry) {
+    return tl::unexpected(entry.error());
+  }
+  if (identity->ca_key != entry->GetCaKey() || entry->IsRevoked(identity->certificate)) {
+    return MakeError(ErrorCode::kDenied, "the certificate of {} is revoked or not issued by {}",
+                     identity->certificate.name, ca_directory.string());
+  }
+  return AttachIntermediate(entry->GetRoot(), now, random, *identity).and_then([&] {
+    return UpdateIdentity(state_directory, *identity);
+  });
+}
+
+Result<Revocation> CreateRevocation(const std::filesystem::path& ca_directory,
+                                    std::string_view name, WallTime now) {
+  return CaEntry::Open(ca_directory, name).and_then([&](CaEntry entry) {
+    return Revocation::Sign(entry.GetRoot(), name, std::max(now, entry.GetLastEventTime()))
+        .and_then([&](Revocation revocation) {
+          return entry.SaveRevocation(revocation).map([&] { return std::move(revocation); });
+        });
+  });
+}
+
+}  // namespace vantage

@@ -1,0 +1,104 @@
+#include "identity/durable_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdio>
+#include <cstdlib>
+#include <memory>
+#include <string>
+#include <system_error>
+
+namespace vantage {
+namespace {
+
+using File = std::unique_ptr<FILE, int (*)(FILE*)>;
+
+// Reports the current errno.
+tl::unexpected<Error> MakeFileError(std::string_view operation, const std::filesystem::path& path) {
+  const std::string reason = std::generic_category().message(errno);
+  return MakeError(ErrorCode::kIo, "cannot {} {}: {}", operation, path.string(), reason);
+}
+
+Result<> SyncDirectory(const std::filesystem::path& directory) {
+  const File file(std::fopen(directory.c_str(), "re"), std::fclose);
+  if (!file || fsync(fileno(file.get())) != 0) {
+    return MakeFileError("sync", directory);
+  }
+  return {};
+}
+
+// `directory` is absolute.
+Result<> CreateDurableDirectory(const std::filesystem::path& directory) {
+  if (IsExistingPath(directory)) {
+    return {};
+  }
+  return CreateDurableDirectory(directory.parent_path()).and_then([&]() -> Result<> {
+    if (mkdir(directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
+      return MakeFileError("create the directory", directory);
+    }
+    return SyncDirectory(directory.parent_path());
+  });
+}
+
+Result<> WriteAndRename(const std::filesystem::path& path, ByteView content,
+                        ExistingFile existing_file) {
+  std::string temporary_path = path.string() + ".XXXXXX";
+  // mkostemp() creates the file with mode 0600.
+  const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);
+  if (descriptor < 0) {
+    return MakeFileError("create", path);
+  }
+  const File file(fdopen(descriptor, "w"), std::fclose);
+  const unsigned flags = existing_file == ExistingFile::kRefuse ? RENAME_NOREPLACE : 0;
+  if (!file ||
+      (!content.empty() && std::fwrite(content.data(), content.size(), 1, file.get()) != 1) ||
+      std::fflush(file.get()) != 0 || fsync(descriptor) != 0 ||
+      renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, path.c_str(), flags) != 0) {
+    tl::unexpected<Error> error = MakeFileError("write", path);
+    unlink(temporary_path.c_str());
+    return error;
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> WriteDurableFile(const std::filesystem::path& path, ByteView content,
+                          ExistingFile existing_file) {
+  std::error_code error;
+  const std::filesystem::path directory = std::filesystem::absolute(path, error).parent_path();
+  if (error) {
+    return MakeError(ErrorCode::kIo, "cannot resolve {}: {}", path.string(), error.message());
+  }
+  return CreateDurableDirectory(directory)
+      .and_then([&] { return WriteAndRename(path, content, existing_file); })
+      .and_then([&] { return SyncDirectory(directory); });
+}
+
+Result<Bytes> ReadBoundedFile(const std::filesystem::path& path, size_t max_size) {
+  const File file(std::fopen(path.c_str(), "re"), std::fclose);
+  struct stat status = {};
+  if (!file || fstat(fileno(file.get()), &status) != 0) {
+    return MakeFileError("read", path);
+  }
+  const auto size = static_cast<size_t>(status.st_size);
+  if (size > max_size) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} is too large: size={}, max_size={}",
+                     path.string(), size, max_size);
+  }
+  Bytes content(size);
+  if (size > 0) {
+    content.resize(std::fread(content.data(), 1, size, file.get()));
+  }
+  if (std::ferror(file.get()) != 0) {
+    return MakeFileError("read", path);
+  }
+  return content;
+}
+
+bool IsExistingPath(const std::filesystem::path& path) { return access(path.c_str(), F_OK) == 0; }
+
+}  // namespace vantage

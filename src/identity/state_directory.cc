@@ -1,0 +1,87 @@
+#include "identity/state_directory.h"
+
+#include "identity/tagged_file.h"
+#include "membership/field_codec.h"
+#include "wire/byte_io.h"
+
+namespace vantage {
+namespace {
+
+constexpr std::string_view kFileType = "identity";
+
+// One file holds keys and certificates, so that a crash cannot leave them inconsistent.
+std::filesystem::path GetIdentityPath(const std::filesystem::path& state_directory) {
+  return state_directory / "identity.key";
+}
+
+Result<> WriteIdentity(const std::filesystem::path& state_directory, const Identity& identity,
+                       ExistingFile existing_file) {
+  return identity.Validate().and_then([&] {
+    Bytes body;
+    ByteWriter writer(body);
+    writer.WriteBytes(identity.signing_key.GetSeed());
+    identity.certificate.Write(writer);
+    writer.WriteBytes(identity.ca_key.bytes);
+    WriteOptionalIntermediate(writer,
+                              identity.issuer ? identity.issuer->intermediate : std::nullopt);
+    if (identity.issuer) {
+      writer.WriteBytes(identity.issuer->key.GetSeed());
+    }
+    return WriteTaggedFile(GetIdentityPath(state_directory), kFileType, body, existing_file);
+  });
+}
+
+Result<Identity> DecodeIdentity(ByteView body) {
+  ByteReader reader(body);
+  Identity identity{.signing_key = SigningKey(reader.ReadArray<sizeof(Secret)>()),
+                    .certificate = Certificate::Read(reader),
+                    .ca_key = {reader.ReadArray<kPublicKeySize>()}};
+  if (const auto intermediate = ReadOptionalIntermediate(reader)) {
+    identity.issuer = {.key = SigningKey(reader.ReadArray<sizeof(Secret)>()),
+                       .intermediate = intermediate};
+  }
+  if (!reader.IsComplete()) {
+    return MakeError(ErrorCode::kInvalidArgument, "malformed identity: size={}", body.size());
+  }
+  return identity.Validate().map([&] { return identity; });
+}
+
+}  // namespace
+
+Result<Identity> LoadIdentity(const std::filesystem::path& state_directory) {
+  return ReadTaggedFile(GetIdentityPath(state_directory), kFileType)
+      .and_then(DecodeIdentity)
+      .map_error([&](Error error) {
+        error.message = fmt::format(
+            "no usable identity in {}: {} (`vantage ca issue` or `vantage join` creates one)",
+            state_directory.string(), error.message);
+        return error;
+      });
+}
+
+Result<> CheckIdentityAbsent(const std::filesystem::path& state_directory) {
+  if (IsExistingPath(GetIdentityPath(state_directory))) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} already holds an identity",
+                     state_directory.string());
+  }
+  return {};
+}
+
+Result<> SaveNewIdentity(const std::filesystem::path& state_directory, const Identity& identity) {
+  return CheckIdentityAbsent(state_directory).and_then([&] {
+    return WriteIdentity(state_directory, identity, ExistingFile::kRefuse);
+  });
+}
+
+Result<> UpdateIdentity(const std::filesystem::path& state_directory, const Identity& identity) {
+  return LoadIdentity(state_directory).and_then([&](const Identity& stored) -> Result<> {
+    if (stored.certificate.key != identity.certificate.key) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "cannot update the identity of {} in {}: the signing key differs",
+                       stored.certificate.name, state_directory.string());
+    }
+    return WriteIdentity(state_directory, identity, ExistingFile::kReplace);
+  });
+}
+
+}  // namespace vantage

@@ -1,0 +1,1 @@
+vantage_add_library(membership DEPENDS vantage_crypto)

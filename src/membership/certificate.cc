@@ -1,0 +1,195 @@
+#include "membership/certificate.h"
+
+#include <fmt/chrono.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "membership/field_codec.h"
+
+namespace vantage {
+namespace {
+
+constexpr std::string_view kIntermediateLabel = "vantage intermediate";
+constexpr std::string_view kCertificateLabel = "vantage certificate";
+
+Bytes EncodeSignedFields(const IntermediateCertificate& intermediate) {
+  Bytes encoded;
+  ByteWriter writer(encoded);
+  writer.WriteText(intermediate.name);
+  writer.WriteBytes(intermediate.key.bytes);
+  WriteWallTime(writer, intermediate.issued_at);
+  WriteWallTime(writer, intermediate.expires_at);
+  return encoded;
+}
+
+Bytes EncodeSignedFields(const Certificate& certificate) {
+  Bytes encoded;
+  ByteWriter writer(encoded);
+  writer.WriteU8(kMembershipFormatVersion);
+  writer.WriteText(certificate.name);
+  writer.WriteU8(static_cast<uint8_t>(certificate.role));
+  WriteNameList(writer, certificate.groups);
+  writer.WriteBytes(certificate.key.bytes);
+  WriteWallTime(writer, certificate.issued_at);
+  WriteWallTime(writer, certificate.expires_at);
+  WriteOptionalIntermediate(writer, certificate.intermediate);
+  return encoded;
+}
+
+Result<> CheckIssuerScope(const Certificate& certificate) {
+  if (certificate.intermediate && certificate.role == Role::kOffice &&
+      certificate.name != certificate.intermediate->name) {
+    return MakeError(ErrorCode::kDenied,
+                     "the intermediate of {} cannot sign the office certificate of {}",
+                     certificate.intermediate->name, certificate.name);
+  }
+  return {};
+}
+
+Result<> NormalizeClaims(CertificateClaims& claims) {
+  Result<std::string> name = NormalizeName(claims.name);
+  if (!name) {
+    return tl::unexpected(name.error());
+  }
+  claims.name = std::move(*name);
+  for (std::string& group : claims.groups) {
+    Result<std::string> normalized = NormalizeName(group);
+    if (!normalized) {
+      return tl::unexpected(normalized.error());
+    }
+    group = std::move(*normalized);
+  }
+  std::ranges::sort(claims.groups);
+  claims.groups.erase(std::ranges::unique(claims.groups).begin(), claims.groups.end());
+  claims.issued_at = ClampWallTime(claims.issued_at);
+  claims.expires_at = ClampWallTime(claims.expires_at);
+  return {};
+}
+
+}  // namespace
+
+std::string FormatWallTime(WallTime time) {
+  return fmt::format("{:%Y-%m-%dT%H:%M:%SZ}",
+                     fmt::gmtime(ClampWallTime(time).time_since_epoch().count()));
+}
+
+IntermediateCertificate IntermediateCertificate::Read(ByteReader& reader) {
+  return {.name = ReadName(reader),
+          .key = {reader.ReadArray<kPublicKeySize>()},
+          .issued_at = ReadWallTime(reader),
+          .expires_at = ReadWallTime(reader),
+          .signature = reader.ReadArray<kSignatureSize>()};
+}
+
+void IntermediateCertificate::Write(ByteWriter& writer) const {
+  writer.WriteBytes(EncodeSignedFields(*this));
+  writer.WriteBytes(signature);
+}
+
+bool IntermediateCertificate::IsSignedBy(const VerifyingKey& ca_key,
+                                         VerificationCache& cache) const {
+  return cache.VerifySignature(ca_key, kIntermediateLabel, EncodeSignedFields(*this), signature);
+}
+
+const VerifyingKey* FindIssuerKey(const std::optional<IntermediateCertificate>& intermediate,
+                                  const VerifyingKey& ca_key, VerificationCache& cache) {
+  if (!intermediate) {
+    return &ca_key;
+  }
+  return intermediate->IsSignedBy(ca_key, cache) ? &intermediate->key : nullptr;
+}
+
+Certificate Certificate::Read(ByteReader& reader) {
+  const size_t initial_size = reader.PeekRemaining().size();
+  Certificate certificate;
+  ReadFormatVersion(reader);
+  certificate.name = ReadName(reader);
+  certificate.role = static_cast<Role>(ReadFlags(reader, static_cast<uint8_t>(Role::kOffice)));
+  certificate.groups = ReadNameList(reader);
+  certificate.key = {reader.ReadArray<kPublicKeySize>()};
+  certificate.issued_at = ReadWallTime(reader);
+  certificate.expires_at = ReadWallTime(reader);
+  certificate.intermediate = ReadOptionalIntermediate(reader);
+  certificate.signature = reader.ReadArray<kSignatureSize>();
+  if (initial_size - reader.PeekRemaining().size() > kMaxCertificateSize) {
+    reader.Invalidate();
+  }
+  return certificate;
+}
+
+Result<Certificate> Certificate::Decode(ByteView encoded) {
+  ByteReader reader(encoded);
+  Certificate certificate = Read(reader);
+  if (!reader.IsComplete()) {
+    return MakeDecodeError("certificate", encoded);
+  }
+  return certificate;
+}
+
+void Certificate::Write(ByteWriter& writer) const { writer.WriteBytes(Encode()); }
+
+Bytes Certificate::Encode() const {
+  Bytes encoded = EncodeSignedFields(*this);
+  ByteWriter(encoded).WriteBytes(signature);
+  return encoded;
+}
+
+Result<> Certificate::VerifyChain(const VerifyingKey& ca_key, VerificationCache& cache) const {
+  const VerifyingKey* issuer_key = FindIssuerKey(intermediate, ca_key, cache);
+  if (issuer_key == nullptr || !cache.VerifySignature(*issuer_key, kCertificateLabel,
+                                                      EncodeSignedFields(*this), signature)) {
+    return MakeError(ErrorCode::kDenied,
+                     "the certificate of {} was not issued by this mesh's CA: ca_key={}", name,
+                     EncodeHex(ca_key.bytes));
+  }
+  return CheckIssuerScope(*this);
+}
+
+Result<> Certificate::CheckExpiry(WallTime now) const {
+  const WallTime expiry =
+      intermediate ? std::min(expires_at, intermediate->expires_at) : expires_at;
+  if (now >= expiry) {
+    return MakeError(ErrorCode::kDenied,
+                     "the certificate of {} expired at {}; the local time is {}", name,
+                     FormatWallTime(expiry), FormatWallTime(now));
+  }
+  return {};
+}
+
+Result<Certificate> IssueCertificate(const Issuer& issuer, CertificateClaims claims) {
+  if (issuer.intermediate) {
+    claims.expires_at = std::min(claims.expires_at, issuer.intermediate->expires_at);
+  }
+  Certificate certificate{std::move(claims), issuer.intermediate};
+  if (const Result<> valid =
+          NormalizeClaims(certificate).and_then([&] { return CheckIssuerScope(certificate); });
+      !valid) {
+    return tl::unexpected(valid.error());
+  }
+  const Bytes signed_fields = EncodeSignedFields(certificate);
+  if (const size_t size = signed_fields.size() + kSignatureSize; size > kMaxCertificateSize) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the certificate of {} is too large: size={}, max_size={}, group_count={}; "
+                     "use fewer or shorter group names",
+                     certificate.name, size, kMaxCertificateSize, certificate.groups.size());
+  }
+  certificate.signature = issuer.key.SignMessage(kCertificateLabel, signed_fields);
+  return certificate;
+}
+
+Result<IntermediateCertificate> IssueIntermediate(const SigningKey& root_key, std::string_view name,
+                                                  const VerifyingKey& key, WallTime issued_at,
+                                                  WallTime expires_at) {
+  return NormalizeName(name).map([&](std::string normalized) {
+    IntermediateCertificate intermediate{.name = std::move(normalized),
+                                         .key = key,
+                                         .issued_at = ClampWallTime(issued_at),
+                                         .expires_at = ClampWallTime(expires_at)};
+    intermediate.signature =
+        root_key.SignMessage(kIntermediateLabel, EncodeSignedFields(intermediate));
+    return intermediate;
+  });
+}
+
+}  // namespace vantage

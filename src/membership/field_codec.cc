@@ -1,0 +1,94 @@
+#include "membership/field_codec.h"
+
+#include <algorithm>
+
+#include "membership/name.h"
+
+namespace vantage {
+namespace {
+
+constexpr size_t kWallTimeSize = 5;
+constexpr WallTime kMaxWallTime{std::chrono::seconds((int64_t{1} << (8 * kWallTimeSize)) - 1)};
+
+}  // namespace
+
+void ReadFormatVersion(ByteReader& reader) {
+  if (reader.ReadU8() != kMembershipFormatVersion) {
+    reader.Invalidate();
+  }
+}
+
+tl::unexpected<Error> MakeDecodeError(std::string_view type_name, ByteView encoded) {
+  if (!encoded.empty() && encoded[0] != kMembershipFormatVersion) {
+    return MakeError(ErrorCode::kInvalidArgument, "unsupported {} format: version={}, expected={}",
+                     type_name, encoded[0], kMembershipFormatVersion);
+  }
+  return MakeError(ErrorCode::kInvalidArgument, "malformed {}: size={}", type_name, encoded.size());
+}
+
+uint8_t ReadFlags(ByteReader& reader, uint8_t valid_mask) {
+  const uint8_t flags = reader.ReadU8();
+  if ((flags & ~valid_mask) != 0) {
+    reader.Invalidate();
+  }
+  return flags & valid_mask;
+}
+
+size_t ReadCount(ByteReader& reader, size_t max_count) {
+  const size_t count = reader.ReadU8();
+  if (count > max_count) {
+    reader.Invalidate();
+    return 0;
+  }
+  return count;
+}
+
+std::string ReadName(ByteReader& reader) {
+  const std::string_view name = AsText(reader.ReadBytes(reader.ReadU8()));
+  if (!IsNormalizedName(name)) {
+    reader.Invalidate();
+  }
+  return std::string(name);
+}
+
+std::vector<std::string> ReadNameList(ByteReader& reader) {
+  std::vector<std::string> names;
+  for (size_t count = reader.ReadU8(); count > 0 && reader.IsValid(); --count) {
+    names.push_back(ReadName(reader));
+  }
+  return names;
+}
+
+void WriteNameList(ByteWriter& writer, const std::vector<std::string>& names) {
+  writer.WriteU8(static_cast<uint8_t>(names.size()));
+  for (const std::string& name : names) {
+    writer.WriteText(name);
+  }
+}
+
+WallTime ClampWallTime(WallTime time) { return std::clamp(time, WallTime{}, kMaxWallTime); }
+
+WallTime ReadWallTime(ByteReader& reader) {
+  return WallTime(std::chrono::seconds(reader.ReadUnsigned(kWallTimeSize)));
+}
+
+void WriteWallTime(ByteWriter& writer, WallTime time) {
+  writer.WriteUnsigned(ClampWallTime(time).time_since_epoch().count(), kWallTimeSize);
+}
+
+std::optional<IntermediateCertificate> ReadOptionalIntermediate(ByteReader& reader) {
+  if (ReadFlags(reader, 1) == 0) {
+    return std::nullopt;
+  }
+  return IntermediateCertificate::Read(reader);
+}
+
+void WriteOptionalIntermediate(ByteWriter& writer,
+                               const std::optional<IntermediateCertificate>& intermediate) {
+  writer.WriteU8(intermediate ? 1 : 0);
+  if (intermediate) {
+    intermediate->Write(writer);
+  }
+}
+
+}  // namespace vantage

@@ -1,0 +1,93 @@
+#include "membership/name.h"
+
+#include <algorithm>
+
+#include "crypto/hash.h"
+
+namespace vantage {
+namespace {
+
+constexpr std::string_view kDomainSuffix = "vantage";
+
+// Independent of the locale.
+std::string ToLowerAscii(std::string_view text) {
+  std::string lower(text);
+  for (char& character : lower) {
+    if (character >= 'A' && character <= 'Z') {
+      character = static_cast<char>(character - 'A' + 'a');
+    }
+  }
+  return lower;
+}
+
+}  // namespace
+
+std::string QuoteText(std::string_view text) {
+  constexpr size_t kMaxQuotedSize = 160;
+  std::string quoted = "\"";
+  for (const uint8_t byte : AsBytes(text.substr(0, kMaxQuotedSize))) {
+    if (IsPrintableAscii(static_cast<char>(byte)) && byte != '"' && byte != '\\') {
+      quoted += static_cast<char>(byte);
+    } else {
+      quoted += fmt::format("\\x{:02x}", byte);
+    }
+  }
+  return quoted + (text.size() > kMaxQuotedSize ? "\"..." : "\"");
+}
+
+bool IsNormalizedName(std::string_view name) {
+  return !name.empty() && name.size() <= kMaxNameSize && name.front() != '-' &&
+         name.back() != '-' && std::ranges::all_of(name, [](char character) {
+           return (character >= 'a' && character <= 'z') ||
+                  (character >= '0' && character <= '9') || character == '-';
+         });
+}
+
+Result<std::string> NormalizeName(std::string_view name) {
+  std::string lower = ToLowerAscii(name);
+  if (!IsNormalizedName(lower)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "invalid name {}: expected 1 to {} letters, digits and interior hyphens",
+                     QuoteText(name), kMaxNameSize);
+  }
+  return lower;
+}
+
+NodeId GetNodeId(std::string_view name) {
+  const Bytes labelled = PrependLabel("vantage node id", AsBytes(ToLowerAscii(name)));
+  return NodeId{std::max<uint64_t>(ComputeFingerprint(labelled), 1)};
+}
+
+Result<ServiceAddress> ServiceAddress::Parse(std::string_view text) {
+  const std::string lower = ToLowerAscii(text);
+  if (const size_t first_dot = lower.find('.'); first_dot != std::string::npos) {
+    const std::string remainder = lower.substr(first_dot + 1);
+    const size_t second_dot = remainder.find('.');
+    ServiceAddress address{.service = lower.substr(0, first_dot),
+                           .node = remainder.substr(0, second_dot)};
+    if (IsNormalizedName(address.service) && IsNormalizedName(address.node) &&
+        (second_dot == std::string::npos || remainder.substr(second_dot + 1) == kDomainSuffix)) {
+      return address;
+    }
+  }
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "invalid service address {}: expected SERVICE.NODE or SERVICE.NODE.{}, where "
+                   "both names are DNS labels",
+                   QuoteText(text), kDomainSuffix);
+}
+
+std::string ServiceAddress::ToString() const { return fmt::format("{}.{}", service, node); }
+
+std::string_view GetRoleName(Role role) { return role == Role::kOffice ? "office" : "home"; }
+
+Result<Role> ParseRole(std::string_view text) {
+  for (const Role role : {Role::kHome, Role::kOffice}) {
+    if (text == GetRoleName(role)) {
+      return role;
+    }
+  }
+  return MakeError(ErrorCode::kInvalidArgument, R"(invalid role {}: expected "home" or "office")",
+                   QuoteText(text));
+}
+
+}  // namespace vantage
