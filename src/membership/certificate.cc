@@ -62,6 +62,16 @@ Result<> NormalizeClaims(CertificateClaims& claims) {
   }
   std::ranges::sort(claims.groups);
   claims.groups.erase(std::ranges::unique(claims.groups).begin(), claims.groups.end());
+  size_t names_size = claims.name.size();
+  for (const std::string& group : claims.groups) {
+    names_size += 1 + group.size();
+  }
+  if (names_size > kMaxCertifiedNamesSize) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the name and groups of {} are too long for a certificate: size={}, "
+                     "max_size={}, group_count={}",
+                     claims.name, names_size, kMaxCertifiedNamesSize, claims.groups.size());
+  }
   claims.issued_at = ClampWallTime(claims.issued_at);
   claims.expires_at = ClampWallTime(claims.expires_at);
   return {};
@@ -167,14 +177,8 @@ Result<Certificate> IssueCertificate(const Issuer& issuer, CertificateClaims cla
       !valid) {
     return tl::unexpected(valid.error());
   }
-  const Bytes signed_fields = EncodeSignedFields(certificate);
-  if (const size_t size = signed_fields.size() + kSignatureSize; size > kMaxCertificateSize) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "the certificate of {} is too large: size={}, max_size={}, group_count={}; "
-                     "use fewer or shorter group names",
-                     certificate.name, size, kMaxCertificateSize, certificate.groups.size());
-  }
-  certificate.signature = issuer.key.SignMessage(kCertificateLabel, signed_fields);
+  certificate.signature =
+      issuer.key.SignMessage(kCertificateLabel, EncodeSignedFields(certificate));
   return certificate;
 }
 

@@ -19,6 +19,9 @@ namespace vantage {
 // A credential (certificate and one signature) is in every packet of a cold first flight.
 inline constexpr size_t kMaxCredentialSize = 480;
 inline constexpr size_t kMaxCertificateSize = kMaxCredentialSize - kSignatureSize;
+// Limits a name plus its groups, with one more byte per group. Any intermediate can then renew the
+// certificate within kMaxCertificateSize.
+inline constexpr size_t kMaxCertifiedNamesSize = 135;
 inline constexpr std::chrono::days kDefaultCertificateLifetime{365};
 
 // Returns RFC 3339 in UTC, such as "2030-01-31T12:00:00Z".
