@@ -1,0 +1,1 @@
+vantage_add_library(congestion DEPENDS vantage_wire)

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/units.h"
+#include "congestion/circuit_controller.h"
+
+namespace vantage {
+
+// Counts round trips. A round ends when a packet sent during it is acknowledged.
+class RoundCounter {
+ public:
+  // Returns true if `sample` starts a new round.
+  bool HandleAck(const AckSample& sample) {
+    if (sample.send_time < round_start_) {
+      return false;
+    }
+    round_start_ = sample.now;
+    ++round_count_;
+    return true;
+  }
+
+  uint64_t GetRoundCount() const { return round_count_; }
+
+ private:
+  Instant round_start_ = kDistantPast;
+  uint64_t round_count_ = 0;
+};
+
+}  // namespace vantage
