@@ -1,0 +1,204 @@
+#include <algorithm>
+#include <functional>
+
+#include "checker/stream_checks.h"
+
+namespace vantage::checker {
+namespace {
+
+// Covers the delay between a timer's expiry and the application recording the error.
+constexpr Duration kReportingDelay = 200ms;
+
+struct Interval {
+  Duration begin{};
+  Duration end{};
+
+  Duration GetLength() const { return end - begin; }
+};
+
+// Returns the longest part of `span` that no exclusion overlaps.
+Interval FindLongestGap(Interval span, std::vector<Interval> exclusions) {
+  exclusions.push_back({span.end, span.end});
+  std::ranges::sort(exclusions, {}, &Interval::begin);
+  Interval longest{span.begin, span.begin};
+  Duration begin = span.begin;
+  for (const Interval& exclusion : exclusions) {
+    const Interval gap{begin, std::min(exclusion.begin, span.end)};
+    longest = gap.GetLength() > longest.GetLength() ? gap : longest;
+    begin = std::max(begin, exclusion.end);
+  }
+  return longest;
+}
+
+class LivenessCheck {
+ public:
+  LivenessCheck(const StreamRecord& stream, std::span<const Event* const> faults,
+                const Limits& limits)
+      : stream_(stream),
+        limits_(limits),
+        lifetime_{stream.GetOpen().time, stream.GetEvents().back()->time} {
+    for (const Event* fault : faults) {
+      if ((fault->node == stream.GetNode(Side::kOpener) ||
+           fault->node == stream.GetNode(Side::kAcceptor)) &&
+          fault->time <= lifetime_.end &&
+          fault->GetEndTime() + limits.resume_time >= lifetime_.begin) {
+        (fault->type == EventType::kOverload ? overloads_ : outages_).push_back(fault);
+      }
+    }
+  }
+
+  void Run() const {
+    CheckAvailability();
+    CheckResumeTime();
+    CheckFailureTime(Side::kOpener, limits_.stall_timeout + limits_.resume_time);
+    // An acceptor that still hears the opener waits for the opener's timeout, then for its own.
+    CheckFailureTime(Side::kAcceptor, (2 * limits_.stall_timeout) + limits_.resume_time);
+    CheckOpenWithoutRoute();
+    CheckRefusalTime();
+  }
+
+ private:
+  // Returns whether an outage that began by `time` permits the stream to fail. An established
+  // stream must survive an outage that ends early enough to resume before the stall timeout.
+  bool MayFailBy(Duration time) const {
+    const Event* accept = stream_.FindFirst(EventType::kAccept);
+    Interval merged{-kDistantFuture.time_since_epoch(), -kDistantFuture.time_since_epoch()};
+    for (const Event* outage : outages_) {
+      if (outage->time > time) {
+        break;
+      }
+      if (outage->time > merged.end + limits_.resume_time) {
+        merged.begin = outage->time;
+      }
+      merged.end = std::max(merged.end, outage->GetEndTime());
+      // An address change loses only packets in flight, so it fails no stream.
+      const bool is_unanswered =
+          merged.GetLength() > 0s && (accept == nullptr || accept->time + 1s > merged.begin);
+      if (outage->type == EventType::kCrash || is_unanswered ||
+          merged.GetLength() >= limits_.stall_timeout - limits_.resume_time) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  // Returns the instants of progress, and the periods in which an application was idle or one of
+  // the selected outages lasted.
+  std::vector<Interval> ListExclusions(const std::function<bool(const Event&)>& is_selected) const {
+    std::vector<Interval> exclusions;
+    for (const Event* event : stream_.GetEvents()) {
+      if (event->type == EventType::kIdle) {
+        exclusions.push_back({event->time, event->GetEndTime()});
+      } else if (event->type != EventType::kWrite) {
+        exclusions.push_back({event->time, event->time});
+      }
+    }
+    for (const Event* outage : outages_) {
+      if (is_selected(*outage)) {
+        exclusions.push_back({outage->time, outage->GetEndTime()});
+      }
+    }
+    return exclusions;
+  }
+
+  void CheckAvailability() const {
+    const Event* error = stream_.FindFirst(EventType::kError);
+    if (error == nullptr || MayFailBy(error->time)) {
+      return;
+    }
+    const Event* reset = stream_.FindFirst(EventType::kReset);
+    const bool is_reset = reset != nullptr && reset->time <= error->time;
+    // Under memory pressure a node may also reset a stream whose reader has stalled.
+    const bool is_shed = !overloads_.empty() && (error->error == "overloaded" ||
+                                                 stream_.FindFirst(EventType::kIdle) != nullptr);
+    if (!is_reset && !is_shed) {
+      stream_.AddViolation(Property::kAvailability, error->time,
+                           fmt::format("{} got error={} although a route existed",
+                                       GetSideName(error->side), error->error));
+    }
+  }
+
+  void CheckResumeTime() const {
+    if (MayFailBy(lifetime_.end)) {
+      return;
+    }
+    const Interval gap =
+        FindLongestGap(lifetime_, ListExclusions([](const Event&) { return true; }));
+    Duration& longest_stall = stream_.GetVerdict().longest_stall;
+    longest_stall = std::max(longest_stall, gap.GetLength());
+    if (gap.GetLength() >= limits_.resume_time) {
+      stream_.AddViolation(Property::kResumeTime, gap.begin,
+                           fmt::format("no progress for {:.3f}s although a route existed",
+                                       ToSeconds(gap.GetLength())));
+    }
+  }
+
+  void CheckFailureTime(Side side, Duration limit) const {
+    const Event* last = stream_.FindLast(side);
+    if (last == nullptr) {
+      return;
+    }
+    const Duration begin = side == Side::kOpener || stream_.FindFirst(EventType::kAccept) == nullptr
+                               ? lifetime_.begin
+                               : stream_.FindFirst(EventType::kAccept)->time;
+    const Interval gap = FindLongestGap(
+        {begin, last->time},
+        ListExclusions([&](const Event& outage) { return IsPauseOf(outage, side); }));
+    if (gap.GetLength() > limit) {
+      stream_.AddViolation(Property::kFailureTime, gap.begin,
+                           fmt::format("{} got neither data nor an error for {:.3f}s",
+                                       GetSideName(side), ToSeconds(gap.GetLength())));
+    }
+  }
+
+  void CheckOpenWithoutRoute() const {
+    const Duration deadline = lifetime_.begin + limits_.resume_time + kReportingDelay;
+    const Duration end = stream_.FindLast(Side::kOpener)->time;
+    const bool has_no_route = std::ranges::any_of(outages_, [&](const Event* outage) {
+      // A crashed node runs again up to `resume_time` before it is due to be ready.
+      const Duration margin = outage->type == EventType::kCrash ? limits_.resume_time : 0s;
+      return outage->time <= lifetime_.begin && outage->GetEndTime() - margin >= deadline;
+    });
+    const bool is_opener_inactive = stream_.FindFirst(EventType::kIdle, Side::kOpener) != nullptr ||
+                                    std::ranges::any_of(outages_, [&](const Event* outage) {
+                                      return IsPauseOf(*outage, Side::kOpener);
+                                    });
+    if (has_no_route && !is_opener_inactive && end > deadline) {
+      stream_.AddViolation(Property::kFailureTime, lifetime_.begin,
+                           fmt::format("opened without a route, but still open after {:.3f}s",
+                                       ToSeconds(end - lifetime_.begin)));
+    }
+  }
+
+  void CheckRefusalTime() const {
+    const Event* error = stream_.FindFirst(EventType::kError, Side::kOpener);
+    if (error != nullptr && error->error == "overloaded" && outages_.empty() &&
+        stream_.FindFirst(EventType::kIdle) == nullptr &&
+        error->time - lifetime_.begin > limits_.refusal_time) {
+      stream_.AddViolation(
+          Property::kRefusalTime, error->time,
+          fmt::format("refused after {:.3f}s, limit={:.3f}s",
+                      ToSeconds(error->time - lifetime_.begin), ToSeconds(limits_.refusal_time)));
+    }
+  }
+
+  bool IsPauseOf(const Event& outage, Side side) const {
+    return outage.type == EventType::kPause && outage.node == stream_.GetNode(side);
+  }
+
+  const StreamRecord& stream_;
+  const Limits& limits_;
+  Interval lifetime_;
+  // The faults of either endpoint that overlap the lifetime or end just before it, in time order.
+  std::vector<const Event*> outages_;
+  std::vector<const Event*> overloads_;
+};
+
+}  // namespace
+
+void CheckLiveness(const StreamRecord& stream, std::span<const Event* const> faults,
+                   const Limits& limits) {
+  LivenessCheck(stream, faults, limits).Run();
+}
+
+}  // namespace vantage::checker

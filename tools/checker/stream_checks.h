@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "checker/checker.h"
+
+namespace vantage::checker {
+
+// The events of one stream, in time order. The first is its kOpen.
+class StreamRecord {
+ public:
+  StreamRecord(std::vector<const Event*> events, Verdict& verdict)
+      : events_(std::move(events)), verdict_(verdict) {}
+
+  const std::vector<const Event*>& GetEvents() const { return events_; }
+  const Event& GetOpen() const { return *events_.front(); }
+  uint32_t GetNode(Side side) const {
+    return side == Side::kOpener ? GetOpen().node : static_cast<uint32_t>(GetOpen().value);
+  }
+  // These return null if there is no such event.
+  const Event* FindFirst(EventType type, std::optional<Side> side = std::nullopt) const;
+  const Event* FindLast(Side side) const;
+
+  Verdict& GetVerdict() const { return verdict_; }
+  void AddViolation(Property property, Duration time, std::string message) const {
+    verdict_.violations.push_back({property, GetOpen().stream, time, std::move(message)});
+  }
+
+ private:
+  std::vector<const Event*> events_;
+  Verdict& verdict_;
+};
+
+// Checks the properties that hold whatever the faults: kIntegrity to kTermination.
+void CheckSafety(const StreamRecord& stream);
+// Checks the properties that a fault of an endpoint relaxes: kAvailability to kRefusalTime.
+void CheckLiveness(const StreamRecord& stream, std::span<const Event* const> faults,
+                   const Limits& limits);
+
+}  // namespace vantage::checker
