@@ -117,21 +117,24 @@ class Listener {
 // event callback.
 class Client {
  public:
-  // `state_directory` is the daemon's `state_dir`. Fails with kUnreachable if no daemon runs there.
-  static Result<Client> Open(const std::filesystem::path& state_directory);
+  // `socket_path` is STATE_DIR/vantage.sock by default. Fails with kUnreachable if no daemon
+  // listens there.
+  static Result<Client> Open(const std::filesystem::path& socket_path);
 
   // Opens a stream to "SERVICE.NODE" without waiting for the daemon or the peer; a refusal is
   // returned by the stream's calls. `early_data`, at most kMaxEarlyDataSize bytes, leaves with the
   // open and is delivered at most once.
   Result<Stream> Connect(std::string_view address, ByteView early_data = {},
                          TrafficClass traffic_class = TrafficClass::kAuto);
-  // Offers `service` to the members that match `allow`: "*", "group:GROUP" or "node:NODE". `allow`
-  // must not be empty.
+  // Offers `service` to the members that match `allow`: "*", "group:GROUP" or "node:NODE". If the
+  // configuration has a [[service]] of that name, its `allow` list must match too, and `allow` may
+  // be empty.
   Result<Listener> Listen(std::string_view service, const std::vector<std::string>& allow,
                           TrafficClass traffic_class = TrafficClass::kAuto,
                           Timeout timeout = kNoTimeout);
-  // Sends a JSON control request to the daemon and returns its JSON response.
-  Result<std::string> Call(std::string_view request_json, Timeout timeout = kNoTimeout);
+  // Runs a control command, such as "status". The request and the response are JSON objects.
+  Result<std::string> Call(std::string_view command, std::string_view request_json = "{}",
+                           Timeout timeout = kNoTimeout);
 
   static constexpr size_t kMaxEarlyDataSize = size_t{128} << 10;
 

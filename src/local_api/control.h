@@ -1,18 +1,38 @@
 #pragma once
 
+#include <boost/json/object.hpp>
+#include <filesystem>
 #include <functional>
+#include <map>
 #include <string>
 #include <string_view>
 
 #include "base/error.h"
+#include "base/units.h"
 
 namespace vantage {
 
-// Completes one control request with a JSON response of less than 16 MiB, or an error. Call it
-// once, on the event loop, now or later. It does nothing if the client has disconnected.
-using ControlResponder = std::function<void(const Result<std::string>& response_json)>;
+// Completes one control request. Call it once, on the event loop, now or later. It does nothing if
+// the client has disconnected.
+using ControlReply = std::function<void(const Result<boost::json::object>& response)>;
+// `request` is untrusted and valid only during the call.
+using ControlHandler = std::function<void(const boost::json::object& request, ControlReply reply)>;
 
-// Serves client::Client::Call(). `request_json` is untrusted and valid only during the call.
-using ControlHandler = std::function<void(std::string_view request_json, ControlResponder respond)>;
+// The control commands of a daemon, by name.
+class ControlTable {
+ public:
+  void AddCommand(const std::string& name, ControlHandler handler);
+  // Replies with kInvalidArgument if `name` is unknown or `request_json` is not a JSON object.
+  void RunCommand(std::string_view name, std::string_view request_json, ControlReply reply) const;
+
+ private:
+  std::map<std::string, ControlHandler, std::less<>> handlers_;
+};
+
+// Runs one control command on the daemon that listens at `socket_path`, and blocks for its reply.
+Result<boost::json::object> CallDaemon(const std::filesystem::path& socket_path,
+                                       std::string_view name,
+                                       const boost::json::object& request = {},
+                                       Duration timeout = 30s);
 
 }  // namespace vantage
