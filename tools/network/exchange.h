@@ -37,7 +37,7 @@ class ExchangeEndpoint {
   static ExchangeEndpoint MakeClient(const Exchange& exchange);
   static ExchangeEndpoint MakeServer();
 
-  // Returns the next bytes to write; empty if there are none for now. Valid until the next call.
+  // Returns the next bytes to write; empty if there are none for now. Valid until the next input.
   ByteView PeekOutput() const;
   void ConsumeOutput(size_t size) { sent_bytes_ += size; }
   // Returns false if `data` is not the expected continuation of the stream.
@@ -52,6 +52,7 @@ class ExchangeEndpoint {
  private:
   ExchangeEndpoint() = default;
   bool ReadHeader(ByteView& data);
+  uint64_t GetKey(bool is_request) const;
 
   bool is_client_ = false;
   std::optional<Exchange> exchange_;

@@ -2,11 +2,12 @@
 
 #include <cstdint>
 #include <functional>
-#include <memory>
 #include <optional>
+#include <queue>
 #include <vector>
 
 #include "base/bytes.h"
+#include "network/network_stages.h"
 #include "network/scenario.h"
 
 namespace vantage::testbed {
@@ -27,21 +28,6 @@ struct NetworkPacket {
   Duration queue_delay{};
 };
 
-enum class DropReason : uint8_t { kRandomLoss, kOverflow, kTooLarge, kIsolated, kUnreachable };
-
-// Counters since construction for one direction of an access link.
-struct AccessCounters {
-  uint64_t packet_count = 0;  // Accepted by the FIFO.
-  uint64_t byte_count = 0;
-  uint64_t overflow_count = 0;
-  Duration total_queue_delay{};
-};
-
-struct NodeCounters {
-  AccessCounters uplink;
-  AccessCounters downlink;
-};
-
 // Carries packets through the source's uplink, the core path and the destination's downlink. It has
 // no clock: `now` comes from the caller and must not decrease. Results depend only on the
 // scenario's seed and the calls made, and not on how late Poll() is called. The cost per packet is
@@ -57,11 +43,8 @@ class NetworkModel {
 
   // `scenario` must outlive the model. An empty `is_local` makes every node local.
   explicit NetworkModel(const Scenario& scenario, std::vector<bool> is_local = {});
-  NetworkModel(const NetworkModel&) = delete;
-  NetworkModel& operator=(const NetworkModel&) = delete;
-  ~NetworkModel();
 
-  void SetDropHandler(DropHandler handler);
+  void SetDropHandler(DropHandler handler) { drop_handler_ = std::move(handler); }
 
   // The source must be local.
   void Send(NetworkPacket packet, Duration now);
@@ -70,16 +53,41 @@ class NetworkModel {
   // Returns the next packet that is due at a local node, or that leaves for a remote one.
   std::optional<NetworkPacket> Poll(Duration now);
   // Returns when Poll() has work next, or kNever.
-  Duration GetNextDeadline() const;
+  Duration GetNextDeadline() const { return steps_.empty() ? kNever : steps_.top().time; }
 
   // Applies set_rate, set_path, set_mtu, isolate and heal to `event.nodes`; ignores other actions.
-  void ApplyEvent(const EventSpec& event);
+  void ApplyEvent(const EventSpec& event) { stages_.ApplyEvent(event); }
 
-  const NodeCounters& GetCounters(NodeIndex node) const;
+  const NodeCounters& GetCounters(NodeIndex node) const { return stages_.GetCounters(node); }
+  const NetworkStages& GetStages() const { return stages_; }
 
  private:
-  class Impl;
-  std::unique_ptr<Impl> impl_;
+  enum class Stage : uint8_t { kCore, kDownlink, kExit };
+  struct Step {
+    Duration time{};
+    uint64_t sequence = 0;  // Keeps simultaneous packets in order.
+    uint32_t slot = 0;
+    Stage stage = Stage::kCore;
+
+    bool operator>(const Step& other) const {
+      return time != other.time ? time > other.time : sequence > other.sequence;
+    }
+  };
+
+  uint32_t StorePacket(NetworkPacket packet);
+  NetworkPacket TakePacket(uint32_t slot);
+  void Schedule(uint32_t slot, Stage stage, Duration time);
+  // Updates the packet. Returns false, having freed `slot`, if it was dropped.
+  bool ApplyResult(uint32_t slot, const StageResult& result);
+  void CrossCore(uint32_t slot, Duration now);
+
+  NetworkStages stages_;
+  std::vector<bool> is_local_;
+  DropHandler drop_handler_;
+  std::vector<NetworkPacket> packets_;
+  std::vector<uint32_t> free_slots_;
+  std::priority_queue<Step, std::vector<Step>, std::greater<>> steps_;
+  uint64_t next_sequence_ = 0;
 };
 
 }  // namespace vantage::testbed

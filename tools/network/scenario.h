@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
@@ -20,6 +21,9 @@ using SiteIndex = uint32_t;
 
 // Follows every time in a scenario; adding a real duration to it does not overflow.
 inline constexpr Duration kNever = kDistantFuture.time_since_epoch();
+
+// The FIFO size of a core bottleneck that gives no `buffer_ms`.
+inline constexpr Duration kDefaultPathBuffer = 100ms;
 
 struct Range {
   double low = 0;
@@ -61,6 +65,8 @@ struct NodeSpec {
   NatKind nat = NatKind::kNone;
 };
 
+struct EventSpec;
+
 // The core path between two sites. The two directions are alike and independent.
 struct PathSpec {
   Duration rtt = kNever;
@@ -74,6 +80,8 @@ struct PathSpec {
 
   bool IsReachable() const { return rtt != kNever; }
   bool HasBottleneck() const { return rate < Bandwidth::Unlimited(); }
+  // Takes the values of a set_path event.
+  void ApplyEvent(const EventSpec& event);
 };
 
 // The `class` of the service that a workload uses.
@@ -123,6 +131,8 @@ enum class EventAction : uint8_t {
   kIsolate,
   kHeal,
 };
+inline constexpr std::array<std::string_view, 9> kActionNames = {
+    "set_rate", "set_path", "set_mtu", "kill", "restart", "pause", "resume", "isolate", "heal"};
 std::string_view GetActionName(EventAction action);
 
 // How an event's nodes are chosen. EventSchedule resolves all but kListed while the scenario runs.

@@ -1,0 +1,1 @@
+vantage_add_library(network DEPENDS vantage_base vantage_wire tomlplusplus::tomlplusplus)

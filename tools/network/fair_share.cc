@@ -1,0 +1,171 @@
+#include "network/fair_share.h"
+
+#include <algorithm>
+#include <limits>
+#include <numeric>
+
+namespace vantage::testbed {
+namespace {
+
+// Bytes per second below which a resource counts as full; absorbs rounding.
+constexpr double kMinResidual = 1;
+
+size_t GetUplinkResource(NodeIndex node) { return 2 * size_t{node}; }
+size_t GetDownlinkResource(NodeIndex node) { return GetUplinkResource(node) + 1; }
+
+}  // namespace
+
+FairShareSolver::FairShareSolver(const Topology& topology, Duration begin, Duration end)
+    : topology_(topology), scenario_(topology.GetScenario()) {
+  for (NodeIndex node = 0; node < scenario_.nodes.size(); ++node) {
+    for (const CapacityCurve* link : {&topology.GetUplink(node), &topology.GetDownlink(node)}) {
+      const double byte_count = link->GetCumulativeBytes(end) - link->GetCumulativeBytes(begin);
+      resources_.push_back(
+          {.residual = topology.IsLive(node) ? byte_count / ToSeconds(end - begin) : 0});
+    }
+  }
+}
+
+size_t FairShareSolver::GetPathResource(SiteIndex from, SiteIndex to) {
+  const auto [entry, is_new] =
+      path_resources_.emplace(scenario_.GetPathIndex(from, to), resources_.size());
+  if (is_new) {
+    resources_.push_back({.residual = topology_.FindPath(from, to)->rate.ToBytesPerSecond()});
+  }
+  return entry->second;
+}
+
+void FairShareSolver::AppendHop(NodeIndex sender, NodeIndex receiver, ResourceList& resources) {
+  resources.push_back(GetUplinkResource(sender));
+  resources.push_back(GetDownlinkResource(receiver));
+  const SiteIndex from = scenario_.nodes[sender].site;
+  const SiteIndex to = scenario_.nodes[receiver].site;
+  if (const PathSpec* path = topology_.FindPath(from, to);
+      path != nullptr && path->HasBottleneck()) {
+    resources.push_back(GetPathResource(from, to));
+  }
+}
+
+void FairShareSolver::Reserve(std::span<const NodeIndex> nodes, bool is_forward, Bandwidth rate) {
+  ResourceList resources;
+  for (size_t hop = 1; hop < nodes.size(); ++hop) {
+    AppendHop(nodes[is_forward ? hop - 1 : hop], nodes[is_forward ? hop : hop - 1], resources);
+  }
+  for (const size_t resource : resources) {
+    resources_[resource].residual -= rate.ToBytesPerSecond();
+  }
+}
+
+bool FairShareSolver::HasRoom(size_t resource) const {
+  return resources_[resource].residual > kMinResidual;
+}
+
+bool FairShareSolver::IsHopOpen(NodeIndex sender, NodeIndex receiver) const {
+  const SiteIndex from = scenario_.nodes[sender].site;
+  const SiteIndex to = scenario_.nodes[receiver].site;
+  if (sender == receiver || topology_.FindPath(from, to) == nullptr) {
+    return false;
+  }
+  const auto found = path_resources_.find(scenario_.GetPathIndex(from, to));
+  return found == path_resources_.end() || HasRoom(found->second);
+}
+
+void FairShareSolver::RankRelays() {
+  const auto get_room = [&](size_t resource) {
+    return HasRoom(resource) ? resources_[resource].residual /
+                                   static_cast<double>(resources_[resource].flow_count + 1)
+                             : 0;
+  };
+  std::vector<std::pair<double, NodeIndex>> best(scenario_.sites.size());
+  for (NodeIndex node = 0; node < scenario_.nodes.size(); ++node) {
+    auto& site_best = best[scenario_.nodes[node].site];
+    site_best = std::max(
+        site_best,
+        {std::min(get_room(GetUplinkResource(node)), get_room(GetDownlinkResource(node))), node});
+  }
+  std::ranges::sort(best, std::greater());
+  relays_.clear();
+  for (const auto& [room, node] : best) {
+    if (room > 0) {
+      relays_.push_back(node);
+    }
+  }
+}
+
+std::vector<NodeIndex> FairShareSolver::FindOpenRoute(const FlowDemand& demand) const {
+  const NodeIndex sender = demand.sender;
+  const NodeIndex receiver = demand.receiver;
+  if (!HasRoom(GetUplinkResource(sender)) || !HasRoom(GetDownlinkResource(receiver))) {
+    return {};
+  }
+  if (IsHopOpen(sender, receiver)) {
+    return {sender, receiver};
+  }
+  if (!demand.may_use_relays) {
+    return {};
+  }
+  for (const NodeIndex relay : relays_) {
+    if (IsHopOpen(sender, relay) && IsHopOpen(relay, receiver)) {
+      return {sender, relay, receiver};
+    }
+  }
+  for (const NodeIndex first : relays_) {
+    if (!IsHopOpen(sender, first)) {
+      continue;
+    }
+    for (const NodeIndex second : relays_) {
+      if (IsHopOpen(first, second) && IsHopOpen(second, receiver)) {
+        return {sender, first, second, receiver};
+      }
+    }
+  }
+  return {};
+}
+
+void FairShareSolver::Reroute(const FlowDemand& demand, ResourceList& resources) {
+  for (const size_t resource : resources) {
+    --resources_[resource].flow_count;
+  }
+  resources.clear();
+  const std::vector<NodeIndex> nodes = FindOpenRoute(demand);
+  for (size_t hop = 1; hop < nodes.size(); ++hop) {
+    AppendHop(nodes[hop - 1], nodes[hop], resources);
+  }
+  for (const size_t resource : resources) {
+    ++resources_[resource].flow_count;
+  }
+}
+
+std::vector<Bandwidth> FairShareSolver::Solve(std::span<const FlowDemand> demands) {
+  std::vector<Bandwidth> rates(demands.size());
+  std::vector<ResourceList> routes(demands.size());
+  std::vector<size_t> rising(demands.size());
+  std::iota(rising.begin(), rising.end(), 0);
+  double level = 0;
+  while (true) {
+    RankRelays();
+    for (const size_t flow : rising) {
+      rates[flow] = Bandwidth::FromBytesPerSecond(level);
+      if (routes[flow].empty() ||
+          !std::ranges::all_of(routes[flow], [&](size_t resource) { return HasRoom(resource); })) {
+        Reroute(demands[flow], routes[flow]);
+      }
+    }
+    std::erase_if(rising, [&](size_t flow) { return routes[flow].empty(); });
+    if (rising.empty()) {
+      return rates;
+    }
+    double step = std::numeric_limits<double>::max();
+    for (const Resource& resource : resources_) {
+      if (resource.flow_count > 0) {
+        step = std::min(step, resource.residual / static_cast<double>(resource.flow_count));
+      }
+    }
+    for (Resource& resource : resources_) {
+      resource.residual -= step * static_cast<double>(resource.flow_count);
+    }
+    level += step;
+  }
+}
+
+}  // namespace vantage::testbed

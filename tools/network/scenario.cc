@@ -1,0 +1,54 @@
+#include "network/scenario.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+namespace vantage::testbed {
+
+double Range::InterpolateLinear(double fraction) const { return std::lerp(low, high, fraction); }
+
+double Range::InterpolateLogarithmic(double fraction) const {
+  // A range that starts at zero has no logarithm.
+  return low > 0 ? low * std::pow(high / low, fraction) : InterpolateLinear(fraction);
+}
+
+void PathSpec::ApplyEvent(const EventSpec& event) {
+  if (event.path_rate && !HasBottleneck()) {
+    buffer_bytes = event.path_rate->GetBytesIn(kDefaultPathBuffer);
+  }
+  rtt = event.rtt.value_or(rtt);
+  loss = event.loss.value_or(loss);
+  rate = event.path_rate.value_or(rate);
+}
+
+std::string_view GetActionName(EventAction action) {
+  return kActionNames.at(static_cast<size_t>(action));
+}
+
+std::optional<NodeIndex> Scenario::FindNode(std::string_view node_name) const {
+  const auto found = std::ranges::find(nodes, node_name, &NodeSpec::name);
+  if (found == nodes.end()) {
+    return std::nullopt;
+  }
+  return static_cast<NodeIndex>(found - nodes.begin());
+}
+
+std::vector<bool> Scenario::FindEndpoints() const {
+  std::vector<bool> is_endpoint(nodes.size());
+  const auto mark_endpoints = [&](const auto& specs) {
+    for (const auto& spec : specs) {
+      for (const auto* list : {&spec.traffic.clients, &spec.traffic.servers}) {
+        for (const NodeIndex node : *list) {
+          is_endpoint[node] = true;
+        }
+      }
+    }
+  };
+  mark_endpoints(interactive);
+  mark_endpoints(bulk);
+  mark_endpoints(idle);
+  return is_endpoint;
+}
+
+}  // namespace vantage::testbed
