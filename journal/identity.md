@@ -29,7 +29,7 @@ master, whatever the clocks say.
 | Open | 0.45 us | 1.00 us |
 | Link MAC | 0.05 us | 0.70 us |
 
-A handshake costs 570 us for both sides together, and one signature check 77 us. About 0.45 us of a
-packet is independent of its size: OpenSSL 3.0 passes the nonce size and the tag through named
-parameters. SipHash costs as much per byte as AES-GCM or more, so a link MAC over the whole packet
-is the larger part of a relay's cryptographic work.
+A handshake costs 570 us for both sides together, and one signature check 77 us. In a profile of the
+40-byte seal, 30% is OpenSSL 3.0 looking up the nonce size and the tag as named parameters, which
+the EVP interface cannot avoid. A link MAC over a whole packet costs most of what its encryption
+does.
