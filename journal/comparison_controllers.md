@@ -11,7 +11,8 @@ of buffer).
 
 - As published, Vegas and LEDBAT halve their window on loss, and use under 20% of the link at 2%
   random loss. That says nothing about their delay laws, so each also has a variant that ignores
-  loss, which uses over 95%.
+  loss, which uses over 95% (`vegas_delay_only`, and `ledbat_delay_only`, whose target is 5 ms
+  instead of 25 ms).
 - The first BBR kept a standing queue of 46 ms after the rate fell to 5 Mbit/s. It used the
   transport's delivery rate, whose interval starts when the packet is sent. The bytes in that
   sample accumulate from the previous acknowledgment, so it overestimates by up to one packet per
