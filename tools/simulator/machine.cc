@@ -1,0 +1,217 @@
+#include "simulator/machine.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "membership/name.h"
+#include "wire/byte_io.h"
+
+namespace vantage::testbed {
+namespace {
+
+// A public address is 10.0.0.0 + (generation << kIndexBits) + index + 1.
+constexpr uint32_t kPublicNetwork = 10U << 24;
+constexpr int kIndexBits = 17;
+constexpr uint32_t kGenerationCount = 128;
+// Each NAT has a private network of its own, in 172.16.0.0/12.
+constexpr uint32_t kPrivateNetwork = 0xac100000;
+constexpr uint16_t kPort = 7400;
+constexpr uint32_t kIpAndUdpHeaderSize = 28;
+// About 3 MB of full datagrams.
+constexpr size_t kSocketQueueLimit = 2048;
+
+NodeClock DrawClock(FastRandom& random, double max_drift_ppm) {
+  // The offset exceeds any settling time, so instants are positive as on a real machine.
+  const Duration offset = 48h + Scale(240h, random.DrawFraction());
+  return {offset, max_drift_ppm * 1e-6 * ((2 * random.DrawFraction()) - 1)};
+}
+
+}  // namespace
+
+Simulator::Machine::Machine(Simulator& simulator, NodeIndex index, Identity identity)
+    : simulator_(simulator),
+      index_(index),
+      identity_(std::move(identity)),
+      id_(GetNodeId(identity_.certificate.name)),
+      random_(simulator.scenario_.seed, (5ULL << 56) + index),
+      clock_(DrawClock(random_, simulator.options_.max_drift_ppm)),
+      send_buffer_(kMaxDatagramSize),
+      process_random_(random_.DrawInteger()) {
+  if (const NatKind kind = simulator.scenario_.nodes[index].nat; kind != NatKind::kNone) {
+    nat_.emplace(kind);
+  }
+}
+
+uint64_t Simulator::Machine::PackAddresses(UdpEndpoint source, uint16_t destination_port) {
+  return (uint64_t{source.ip} << 32) | (uint64_t{source.port} << 16) | destination_port;
+}
+
+UdpEndpoint Simulator::Machine::GetPublicEndpoint() const {
+  return {.ip = kPublicNetwork + (address_generation_ << kIndexBits) + index_ + 1, .port = kPort};
+}
+
+SocketAddress Simulator::Machine::GetLocalAddress() const {
+  return SocketAddress::FromIpv4(nat_ ? kPrivateNetwork + index_ + 1 : GetPublicEndpoint().ip,
+                                 kPort);
+}
+
+void Simulator::Machine::Start() {
+  const Duration now = simulator_.now_;
+  runtime_.emplace(process_random_, clock_.ToInstant(now), clock_.ToWallTime(now));
+  node_ = std::make_unique<Node>(*runtime_, *this, *this, identity_, simulator_.verification_cache_,
+                                 simulator_.MakeConfig(index_));
+  if (const auto& make_application = simulator_.options_.make_application) {
+    application_ = make_application({.index = index_, .node = *node_, .runtime = *runtime_});
+  }
+  RequestRun(now);
+}
+
+void Simulator::Machine::Kill() {
+  // Pausing first keeps the destructors from sending or saving anything.
+  is_paused_ = true;
+  application_.reset();
+  node_.reset();
+  runtime_.reset();
+  receive_queue_.clear();
+  is_paused_ = false;
+}
+
+void Simulator::Machine::SetPaused(bool is_paused) {
+  is_paused_ = is_paused && node_;
+  Wake();
+}
+
+void Simulator::Machine::UpdateClock() {
+  runtime_->SetTime(clock_.ToInstant(simulator_.now_), clock_.ToWallTime(simulator_.now_));
+}
+
+Node* Simulator::Machine::Wake() {
+  if (!IsRunning()) {
+    return nullptr;
+  }
+  UpdateClock();
+  RequestRun(simulator_.now_);
+  return node_.get();
+}
+
+void Simulator::Machine::ChangeAddress() {
+  address_generation_ = (address_generation_ + 1) % kGenerationCount;
+  if (nat_) {
+    nat_->Clear();
+  }
+}
+
+void Simulator::Machine::Reconfigure() {
+  needs_reconfiguration_ = true;
+  Wake();
+}
+
+Duration Simulator::Machine::DrawWakeupLatency() {
+  const Duration mean = simulator_.options_.wakeup_latency;
+  return mean > 0s ? Scale(mean, random_.DrawExponential(1)) : 0s;
+}
+
+void Simulator::Machine::RequestRun(Duration time) {
+  run_time_ = std::min(run_time_, time);
+  if (run_time_ < wakeup_time_) {
+    wakeup_time_ = run_time_;
+    simulator_.wakeups_.emplace(wakeup_time_, index_);
+  }
+}
+
+void Simulator::Machine::HandleWakeup() {
+  if (simulator_.now_ != wakeup_time_) {
+    return;
+  }
+  wakeup_time_ = kNever;
+  if (!IsRunning()) {
+    run_time_ = kNever;
+  } else if (run_time_ <= simulator_.now_) {
+    Run();
+  } else {
+    RequestRun(run_time_);
+  }
+}
+
+void Simulator::Machine::Run() {
+  UpdateClock();
+  if (std::exchange(needs_reconfiguration_, false)) {
+    node_->Reconfigure(simulator_.MakeConfig(index_));
+  }
+  for (NetworkPacket& packet : receive_queue_) {
+    const AddressPair address{
+        .remote = SocketAddress::FromIpv4(static_cast<uint32_t>(packet.tag >> 32),
+                                          static_cast<uint16_t>(packet.tag >> 16)),
+        .local = GetLocalAddress().ip};
+    node_->HandleDatagram(clock_.ToInstant(packet.time), address, packet.data);
+    simulator_.free_buffers_.push_back(std::move(packet.data));
+  }
+  receive_queue_.clear();
+  node_->Poll();
+  // A deadline in the past still costs time, so a busy loop cannot freeze the simulation.
+  const Duration deadline =
+      std::max(clock_.ToSimulationTime(node_->GetNextDeadline()), simulator_.now_ + 1us);
+  run_time_ = kNever;
+  RequestRun(deadline + DrawWakeupLatency());
+}
+
+void Simulator::Machine::Receive(NetworkPacket packet) {
+  const UdpEndpoint source{.ip = static_cast<uint32_t>(packet.tag >> 32),
+                           .port = static_cast<uint16_t>(packet.tag >> 16)};
+  const auto port = static_cast<uint16_t>(packet.tag);
+  const bool is_admitted = nat_ ? nat_->AdmitInbound(source, port, simulator_.now_) : port == kPort;
+  if (!is_admitted || !node_ || receive_queue_.size() >= kSocketQueueLimit) {
+    return;
+  }
+  if (packet.corruption != 0) {
+    const size_t bit = packet.corruption % (8 * packet.data.size());
+    packet.data[bit / 8] ^= 1U << (bit % 8);
+  }
+  receive_queue_.push_back(std::move(packet));
+  if (is_paused_) {
+    return;
+  }
+  if (simulator_.options_.wakeup_latency == 0s) {
+    Run();
+  } else if (receive_queue_.size() == 1) {
+    RequestRun(simulator_.now_ + DrawWakeupLatency());
+  }
+}
+
+void Simulator::Machine::SendDatagram(const AddressPair& address, size_t size) {
+  const UdpEndpoint remote{.ip = ByteReader(ByteView(address.remote.ip).last(4)).ReadU32(),
+                           .port = address.remote.port};
+  const NodeIndex destination = (remote.ip % (1U << kIndexBits)) - 1;
+  if (is_paused_ || destination >= simulator_.machines_.size() ||
+      simulator_.machines_[destination]->GetPublicEndpoint().ip != remote.ip) {
+    return;
+  }
+  UdpEndpoint source = GetPublicEndpoint();
+  if (nat_) {
+    source.port = nat_->TranslateOutbound(remote, simulator_.now_);
+  }
+  NetworkPacket packet{.source = index_,
+                       .destination = destination,
+                       .size = static_cast<uint32_t>(size) + kIpAndUdpHeaderSize,
+                       .tag = PackAddresses(source, remote.port)};
+  if (std::vector<Bytes>& free_buffers = simulator_.free_buffers_; !free_buffers.empty()) {
+    packet.data = std::move(free_buffers.back());
+    free_buffers.pop_back();
+  }
+  packet.data.assign(send_buffer_.data(), send_buffer_.data() + size);
+  simulator_.Transmit(std::move(packet));
+}
+
+std::optional<Bytes> Simulator::Machine::Load(std::string_view name) {
+  const auto found = disk_.find(name);
+  return found != disk_.end() ? std::optional(found->second) : std::nullopt;
+}
+
+Result<> Simulator::Machine::Save(std::string_view name, ByteView value) {
+  if (!is_paused_) {
+    disk_.insert_or_assign(std::string(name), CopyBytes(value));
+  }
+  return {};
+}
+
+}  // namespace vantage::testbed

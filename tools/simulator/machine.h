@@ -1,0 +1,79 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "network/fast_random.h"
+#include "simulator/nat.h"
+#include "simulator/node_clock.h"
+#include "simulator/simulator.h"
+
+namespace vantage::testbed {
+
+// One simulated computer: its clocks, disk, address, UDP socket and, unless killed, its process.
+class Simulator::Machine final : public DatagramSink, public StateStore {
+ public:
+  Machine(Simulator& simulator, NodeIndex index, Identity identity);
+  Machine(const Machine&) = delete;
+  Machine& operator=(const Machine&) = delete;
+  ~Machine() override = default;
+
+  static uint64_t PackAddresses(UdpEndpoint source, uint16_t destination_port);
+
+  void Start();
+  void Kill();
+  void SetPaused(bool is_paused);
+  Node* Wake();
+  // Handles an entry of Simulator::wakeups_, which may be obsolete.
+  void HandleWakeup();
+  void Receive(NetworkPacket packet);
+  void ChangeAddress();
+  // Gives the process its current configuration, now or when it resumes.
+  void Reconfigure();
+
+  Node* GetNode() const { return node_.get(); }
+  Application* GetApplication() const { return application_.get(); }
+  NodeId GetId() const { return id_; }
+  UdpEndpoint GetPublicEndpoint() const;
+  SocketAddress GetLocalAddress() const;
+  DiskImage& GetDisk() { return disk_; }
+  NodeClock& GetClock() { return clock_; }
+
+  MutableByteView GetBuffer() override { return send_buffer_; }
+  void SendDatagram(const AddressPair& address, size_t size) override;
+  std::optional<Bytes> Load(std::string_view name) override;
+  Result<> Save(std::string_view name, ByteView value) override;
+
+ private:
+  bool IsRunning() const { return node_ && !is_paused_; }
+  void UpdateClock();
+  Duration DrawWakeupLatency();
+  // Makes the process run at `time` unless it will earlier.
+  void RequestRun(Duration time);
+  void Run();
+
+  Simulator& simulator_;
+  NodeIndex index_;
+  Identity identity_;
+  NodeId id_;
+  FastRandom random_;
+  NodeClock clock_;
+  DiskImage disk_;
+  uint32_t address_generation_ = 0;
+  std::optional<Nat> nat_;
+  Bytes send_buffer_;
+
+  bool is_paused_ = false;
+  bool needs_reconfiguration_ = false;
+  std::vector<NetworkPacket> receive_queue_;
+  Duration run_time_ = kNever;
+  // The earliest entry in Simulator::wakeups_. It is not moved when `run_time_` becomes later.
+  Duration wakeup_time_ = kNever;
+  SeededRandom process_random_;  // Continues across restarts, so each process has new keys.
+  std::optional<Runtime> runtime_;
+  std::unique_ptr<Node> node_;
+  std::unique_ptr<Application> application_;
+};
+
+}  // namespace vantage::testbed

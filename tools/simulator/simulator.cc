@@ -1,0 +1,205 @@
+#include "simulator/simulator.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "simulator/machine.h"
+
+namespace vantage::testbed {
+namespace {
+
+constexpr size_t kMaxSeedCount = 3;
+// The cache should hold every member's certificate, record and credential.
+constexpr size_t kCacheEntriesPerNode = 16;
+
+}  // namespace
+
+Simulator::Simulator(const Scenario& scenario, SimulatorOptions options)
+    : scenario_(scenario),
+      options_(std::move(options)),
+      now_(-scenario.settle),
+      network_(scenario),
+      events_(scenario, [this](NodeIndex node) { return network_.GetCounters(node); }),
+      authority_(scenario.seed),
+      verification_cache_(std::make_shared<VerificationCache>(
+          1024 + (kCacheEntriesPerNode * scenario.nodes.size()))) {
+  network_.SetDropHandler([this](const NetworkPacket& packet, DropReason reason) {
+    for (PacketObserver* observer : observers_) {
+      observer->HandleDropped(packet, reason);
+    }
+  });
+  FastRandom random(scenario.seed, 6ULL << 56);
+  for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
+    const NodeSpec& spec = scenario.nodes[node];
+    Identity identity =
+        authority_.CreateIdentity(spec.name, spec.is_office ? Role::kOffice : Role::kHome);
+    if (options_.adjust_identity) {
+      options_.adjust_identity(node, identity);
+    }
+    machines_.push_back(std::make_unique<Machine>(*this, node, std::move(identity)));
+    if (spec.is_office) {
+      offices_.push_back(node);
+    }
+    Schedule(now_ + Scale(options_.start_spread, random.DrawFraction()),
+             [this, node] { Restart(node); });
+  }
+  Schedule(now_, [this] { PollEvents(); });
+}
+
+Simulator::~Simulator() {
+  for (const auto& machine : machines_) {
+    machine->Kill();
+  }
+}
+
+NodeConfig Simulator::MakeConfig(NodeIndex node) const {
+  NodeConfig config{.local_addresses = {machines_[node]->GetLocalAddress()},
+                    .tuning = options_.tuning};
+  const SiteIndex site = scenario_.nodes[node].site;
+  // Consecutive offices from a different one for each node keep the seed graph connected.
+  for (size_t step = 1; step <= offices_.size() && config.seeds.size() < kMaxSeedCount; ++step) {
+    const NodeIndex office = offices_[(node + step) % offices_.size()];
+    if (office != node && scenario_.GetPath(site, scenario_.nodes[office].site).IsReachable()) {
+      config.seeds.push_back(GetAddress(office));
+    }
+  }
+  if (options_.configure) {
+    options_.configure(node, config);
+  }
+  return config;
+}
+
+void Simulator::PollEvents() {
+  while (const std::optional<EventSpec> event = events_.Poll(now_)) {
+    event_nodes_[event->index] = event->nodes;
+    ApplyEvent(*event);
+  }
+  if (const Duration deadline = events_.GetNextDeadline(); deadline != kNever) {
+    Schedule(deadline, [this] { PollEvents(); });
+  }
+}
+
+void Simulator::ApplyEvent(EventSpec event) {
+  event.time = now_;
+  network_.ApplyEvent(event);
+  for (const NodeIndex node : event.nodes) {
+    if (event.action == EventAction::kKill) {
+      Kill(node);
+    } else if (event.action == EventAction::kRestart) {
+      Restart(node);
+    } else if (event.action == EventAction::kPause) {
+      Pause(node);
+    } else if (event.action == EventAction::kResume) {
+      Resume(node);
+    }
+  }
+}
+
+void Simulator::Schedule(Duration time, std::function<void()> callback) {
+  callbacks_.emplace(std::max(time, now_), std::move(callback));
+}
+
+bool Simulator::RunStep(Duration limit) {
+  const Duration callback_time = callbacks_.empty() ? kNever : callbacks_.begin()->first;
+  const Duration wakeup_time = wakeups_.empty() ? kNever : wakeups_.top().first;
+  const Duration next_time = std::min({callback_time, wakeup_time, network_.GetNextDeadline()});
+  now_ = std::max(now_, std::min(next_time, limit));
+  if (next_time > limit) {
+    return false;
+  }
+  if (next_time == callback_time) {
+    callbacks_.extract(callbacks_.begin()).mapped()();
+  } else if (next_time == wakeup_time) {
+    const NodeIndex node = wakeups_.top().second;
+    wakeups_.pop();
+    machines_[node]->HandleWakeup();
+  } else if (std::optional<NetworkPacket> packet = network_.Poll(now_)) {
+    if (!filter_ || filter_(*packet)) {
+      Deliver(*std::move(packet));
+    }
+  }
+  return true;
+}
+
+void Simulator::RunUntil(Duration time) {
+  while (RunStep(time)) {
+  }
+}
+
+bool Simulator::RunUntil(const std::function<bool()>& condition, Duration timeout) {
+  const Duration limit = now_ + timeout;
+  while (!condition()) {
+    if (!RunStep(limit)) {
+      return condition();
+    }
+  }
+  return true;
+}
+
+void Simulator::Transmit(NetworkPacket packet) {
+  for (PacketObserver* observer : observers_) {
+    observer->HandleSent(packet);
+  }
+  network_.Send(std::move(packet), now_);
+}
+
+void Simulator::Deliver(NetworkPacket packet) {
+  packet.time = now_;
+  for (PacketObserver* observer : observers_) {
+    observer->HandleDelivered(packet);
+  }
+  if (!packet.data.empty()) {
+    Machine& machine = *machines_[packet.destination];
+    machine.Receive(std::move(packet));
+  }
+}
+
+NetworkPacket Simulator::MakePacket(NodeIndex source, NodeIndex destination, Bytes data) const {
+  return {.source = source,
+          .destination = destination,
+          .size = static_cast<uint32_t>(data.size()),
+          .tag = Machine::PackAddresses(machines_[source]->GetPublicEndpoint(),
+                                        machines_[destination]->GetPublicEndpoint().port),
+          .data = std::move(data)};
+}
+
+void Simulator::InjectPacket(Duration time, NetworkPacket packet) {
+  Schedule(time, [this, packet = std::move(packet)]() mutable { Deliver(std::move(packet)); });
+}
+
+Node* Simulator::WakeNode(NodeIndex node) { return machines_[node]->Wake(); }
+const Node* Simulator::FindNode(NodeIndex node) const { return machines_[node]->GetNode(); }
+Application* Simulator::FindApplication(NodeIndex node) const {
+  return machines_[node]->GetApplication();
+}
+NodeId Simulator::GetId(NodeIndex node) const { return machines_[node]->GetId(); }
+DiskImage& Simulator::GetDisk(NodeIndex node) { return machines_[node]->GetDisk(); }
+
+SocketAddress Simulator::GetAddress(NodeIndex node) const {
+  const UdpEndpoint endpoint = machines_[node]->GetPublicEndpoint();
+  return SocketAddress::FromIpv4(endpoint.ip, endpoint.port);
+}
+
+void Simulator::Kill(NodeIndex node) { machines_[node]->Kill(); }
+void Simulator::Pause(NodeIndex node) { machines_[node]->SetPaused(true); }
+void Simulator::Resume(NodeIndex node) { machines_[node]->SetPaused(false); }
+
+void Simulator::Restart(NodeIndex node) {
+  machines_[node]->Kill();
+  machines_[node]->Start();
+}
+
+void Simulator::ChangeAddress(NodeIndex node) {
+  machines_[node]->ChangeAddress();
+  if (scenario_.nodes[node].is_office) {
+    for (const auto& machine : machines_) {
+      machine->Reconfigure();
+    }
+  }
+}
+
+void Simulator::StepWallClock(NodeIndex node, std::chrono::seconds step) {
+  machines_[node]->GetClock().StepWallClock(step);
+}
+
+}  // namespace vantage::testbed

@@ -1,0 +1,159 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <queue>
+#include <string>
+#include <vector>
+
+#include "base/node_id.h"
+#include "membership/test_authority.h"
+#include "network/event_schedule.h"
+#include "network/network_model.h"
+#include "network/scenario.h"
+#include "node/node.h"
+
+namespace vantage::testbed {
+
+// The part of a simulated process beside its Node. It is created after the node, and destroyed just
+// before it when the process is killed; nothing that it does in its destructor reaches the network.
+class Application {
+ public:
+  virtual ~Application() = default;
+};
+
+struct ProcessContext {
+  NodeIndex index;
+  Node& node;
+  // The node's own clock. A Timer on it stops while the process is paused.
+  Runtime& runtime;
+};
+
+// The contents of a node's StateStore.
+using DiskImage = std::map<std::string, Bytes, std::less<>>;
+
+// Sees every packet. `packet.data` is the UDP payload, and is empty for cross traffic.
+class PacketObserver {
+ public:
+  virtual ~PacketObserver() = default;
+  virtual void HandleSent(const NetworkPacket& /*packet*/) {}
+  virtual void HandleDropped(const NetworkPacket& /*packet*/, DropReason /*reason*/) {}
+  // The packet reached its destination's machine, whether or not a process runs there.
+  virtual void HandleDelivered(const NetworkPacket& /*packet*/) {}
+};
+
+struct SimulatorOptions {
+  Tuning tuning;
+  double max_drift_ppm = 100;
+  // The mean of an exponentially distributed delay between a timer or datagram and its handling.
+  Duration wakeup_latency{};
+  // Processes start at random times within this interval, from -Scenario::settle.
+  Duration start_spread = 100ms;
+  // Adjusts a node's configuration before each start.
+  std::function<void(NodeIndex, NodeConfig&)> configure;
+  // Replaces the identity from GetAuthority(), once per node.
+  std::function<void(NodeIndex, Identity&)> adjust_identity;
+  // Called at each start. May return null.
+  std::function<std::unique_ptr<Application>(const ProcessContext&)> make_application;
+};
+
+// Runs a production Node for each node of a scenario, on its network and through its events, in
+// virtual time. A run depends only on the scenario, the options and the calls made. Time starts at
+// -Scenario::settle. Each node's seeds are up to three offices. The scenario's workload is not run
+// here: see WorkloadRunner.
+//
+// Call the methods that change a process from outside the run or from a Schedule() callback, never
+// from a node's own callback.
+class Simulator {
+ public:
+  // Returns false to discard the packet.
+  using PacketFilter = std::function<bool(const NetworkPacket&)>;
+
+  // `scenario` must outlive the simulator.
+  explicit Simulator(const Scenario& scenario, SimulatorOptions options = {});
+  Simulator(const Simulator&) = delete;
+  Simulator& operator=(const Simulator&) = delete;
+  ~Simulator();
+
+  Duration GetNow() const { return now_; }
+  void RunUntil(Duration time);
+  void RunFor(Duration duration) { RunUntil(now_ + duration); }
+  // Checks `condition` after every step. Returns false if `timeout` passed first.
+  bool RunUntil(const std::function<bool()>& condition, Duration timeout);
+  // Callbacks of equal time run in the order scheduled.
+  void Schedule(Duration time, std::function<void()> callback);
+
+  // Returns the node with its clock set, and has it polled before time advances. Use it for every
+  // call into a node from outside its own callbacks. Returns null if it is killed or paused.
+  Node* WakeNode(NodeIndex node);
+  // For reading state. Returns null if the node is killed.
+  const Node* FindNode(NodeIndex node) const;
+  Application* FindApplication(NodeIndex node) const;
+  NodeId GetId(NodeIndex node) const;
+  // The address outside any NAT.
+  SocketAddress GetAddress(NodeIndex node) const;
+
+  // Each is a no-op if the process is already in the resulting state.
+  void Kill(NodeIndex node);
+  void Pause(NodeIndex node);
+  void Resume(NodeIndex node);
+  // Kills the process if it runs, and starts a new one on the current disk.
+  void Restart(NodeIndex node);
+  // Copy it to take a snapshot; assign to it before Restart() to restore one.
+  DiskImage& GetDisk(NodeIndex node);
+  // Moves the machine to a new public IP address without telling the process. Other nodes' seeds
+  // follow, as names in DNS would.
+  void ChangeAddress(NodeIndex node);
+  void StepWallClock(NodeIndex node, std::chrono::seconds step);
+  // Applies any action to `event.nodes` now.
+  void ApplyEvent(EventSpec event);
+
+  // `observer` must outlive the run.
+  void AddObserver(PacketObserver& observer) { observers_.push_back(&observer); }
+  // Runs just before each delivery. With InjectPacket() it can delay, alter or replay packets.
+  void SetPacketFilter(PacketFilter filter) { filter_ = std::move(filter); }
+  // Returns a datagram between the nodes' current addresses.
+  NetworkPacket MakePacket(NodeIndex source, NodeIndex destination, Bytes data) const;
+  // Delivers `packet` at `time`, bypassing the network and the filter. Its tag holds its addresses.
+  void InjectPacket(Duration time, NetworkPacket packet);
+  // Sends a packet without data, which only observers see.
+  void SendCrossTraffic(NetworkPacket packet) { network_.Send(std::move(packet), now_); }
+
+  const Scenario& GetScenario() const { return scenario_; }
+  const NetworkModel& GetNetwork() const { return network_; }
+  TestAuthority& GetAuthority() { return authority_; }
+  // The nodes that the scenario's events have hit so far, as in RawResults.
+  const std::map<uint32_t, std::vector<NodeIndex>>& GetEventNodes() const { return event_nodes_; }
+
+ private:
+  class Machine;
+  using Wakeup = std::pair<Duration, NodeIndex>;
+
+  NodeConfig MakeConfig(NodeIndex node) const;
+  void PollEvents();
+  // Runs the next step that is due by `limit`. Returns false, having advanced to it, if none is.
+  bool RunStep(Duration limit);
+  void Transmit(NetworkPacket packet);
+  void Deliver(NetworkPacket packet);
+
+  const Scenario& scenario_;
+  SimulatorOptions options_;
+  Duration now_;
+  NetworkModel network_;
+  EventSchedule events_;
+  std::map<uint32_t, std::vector<NodeIndex>> event_nodes_;
+  TestAuthority authority_;
+  std::shared_ptr<VerificationCache> verification_cache_;
+  std::vector<NodeIndex> offices_;
+  std::multimap<Duration, std::function<void()>> callbacks_;
+  std::priority_queue<Wakeup, std::vector<Wakeup>, std::greater<>> wakeups_;
+  std::vector<Bytes> free_buffers_;
+  std::vector<PacketObserver*> observers_;
+  PacketFilter filter_;
+  std::vector<std::unique_ptr<Machine>> machines_;
+};
+
+}  // namespace vantage::testbed
