@@ -1,6 +1,7 @@
 #include "base/range_set.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace vantage {
 namespace {
@@ -38,25 +39,30 @@ uint64_t RangeSet::Insert(uint64_t begin, uint64_t end) {
   return merged.GetSize() - existing_count;
 }
 
-void RangeSet::Erase(uint64_t begin, uint64_t end) {
+uint64_t RangeSet::Erase(uint64_t begin, uint64_t end) {
   auto first = FindRangeEndingAfter(ranges_, begin);
   if (begin >= end || first == ranges_.end()) {
-    return;
+    return 0;
   }
+  uint64_t erased_count = 0;
   if (first->begin < begin) {
-    const Range upper_part{end, first->end};
-    first->end = begin;
+    const uint64_t old_end = std::exchange(first->end, begin);
     ++first;
-    if (upper_part.begin < upper_part.end) {
-      ranges_.insert(first, upper_part);
-      return;
+    if (end < old_end) {
+      ranges_.insert(first, {end, old_end});
+      return end - begin;
     }
+    erased_count = old_end - begin;
   }
-  const auto last = FindRangeEndingAfter(ranges_, end);
-  if (last != ranges_.end()) {
-    last->begin = std::max(last->begin, end);
+  auto last = first;
+  for (; last != ranges_.end() && last->end <= end; ++last) {
+    erased_count += last->GetSize();
+  }
+  if (last != ranges_.end() && last->begin < end) {
+    erased_count += end - std::exchange(last->begin, end);
   }
   ranges_.erase(first, last);
+  return erased_count;
 }
 
 bool RangeSet::Contains(uint64_t begin, uint64_t end) const {

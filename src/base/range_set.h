@@ -22,8 +22,8 @@ class RangeSet {
  public:
   // Adds [begin, end) and returns the number of values that were not in the set.
   uint64_t Insert(uint64_t begin, uint64_t end);
-  // Removes [begin, end).
-  void Erase(uint64_t begin, uint64_t end);
+  // Removes [begin, end) and returns the number of values that were in the set.
+  uint64_t Erase(uint64_t begin, uint64_t end);
   // The set must not be empty.
   void DropLowest() { ranges_.erase(ranges_.begin()); }
   // Also releases the storage.

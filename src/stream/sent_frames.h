@@ -3,6 +3,8 @@
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
 
+#include "base/range_set.h"
+
 namespace vantage {
 
 // What the multiplexer needs to handle the acknowledgment or loss of one frame.
@@ -15,6 +17,9 @@ struct SentFrame {
   uint16_t size = 0;
   Kind kind = Kind::kData;
   bool has_fin = false;
+
+  // For kData. The FIN occupies the position after the last byte.
+  Range GetRange() const { return {offset, offset + size + (has_fin ? 1 : 0)}; }
 };
 
 // The reliable frames of one packet. Empty if the packet holds only datagrams.

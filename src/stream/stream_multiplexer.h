@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <list>
 #include <memory>
 #include <optional>
 
@@ -7,6 +9,9 @@
 #include "base/units.h"
 #include "stream/sent_frames.h"
 #include "stream/stream_host.h"
+#include "stream/stream_table.h"
+#include "stream/frame_scheduler.h"
+#include "base/range_set.h"
 #include "wire/byte_io.h"
 #include "wire/lane.h"
 
@@ -38,12 +43,12 @@ class StreamMultiplexer {
   ~StreamMultiplexer();
 
   // The smoothed round-trip time, which scales flow-control windows.
-  void SetRtt(Duration rtt);
+  void SetRtt(Duration rtt) { rtt_ = rtt; }
   // While set, new local and incoming streams are refused with this error. Internal services are
   // exempt from a kOverloaded refusal.
-  void SetRefusal(std::optional<Error> refusal);
+  void SetRefusal(std::optional<Error> refusal) { refusal_ = std::move(refusal); }
 
-  bool HasData(Lane lane) const;
+  bool HasData(Lane lane) const { return scheduler_.HasData(lane); }
   // Fills the remaining room of the fixed-size `writer`, or a part of it, and appends to `record`.
   // The last frame may extend to the end of the packet, so nothing may follow it. Returns true if
   // the packet ended an interactive message.
@@ -56,18 +61,18 @@ class StreamMultiplexer {
   void HandleLost(const SentFrames& record);
 
   // Counts the streams that still exchange frames, including closed ones that linger.
-  size_t GetStreamCount() const;
+  size_t GetStreamCount() const { return stream_count_; }
   // True if there is no stream and no unacknowledged reset or refusal.
-  bool IsIdle() const;
+  bool IsIdle() const { return stream_count_ == 0 && scheduler_.GetAbortCount() == 0; }
   // Counts the bulk streams that have data to send and credit for it.
-  size_t GetBackloggedBulkStreamCount() const;
+  size_t GetBackloggedBulkStreamCount() const { return scheduler_.GetBulkStreamCount(); }
   // Returns the bytes that could be sent on the urgent and interactive lanes now.
-  uint64_t GetInteractiveBacklogBytes() const;
+  uint64_t GetInteractiveBacklogBytes() const { return scheduler_.GetInteractiveBytes(); }
   // Returns when the oldest local stream was opened for which the peer has sent neither an
   // acknowledgment nor a frame, or kDistantFuture if there is none.
   Instant GetOldestUnansweredOpenTime() const;
 
-  // These set `error.peer_may_have_data` per stream: false only if nothing of it ever left.
+  // These set `error.peer_may_have_data` per stream: false only if none of its data ever left.
   void FailAll(const Error& error);
   // Fails the unanswered streams that were opened at or before `opened_by`. The session goes on.
   void FailUnanswered(const Error& error, Instant opened_by = kDistantFuture);
@@ -77,6 +82,74 @@ class StreamMultiplexer {
 
  private:
   friend class StreamHost;
+  friend class StreamTable;
+
+  struct DeferredAccept {
+    uint64_t stream_id = 0;
+    Instant deadline;
+  };
+
+  // Lifetime of streams (stream_multiplexer.cc).
+  Result<Stream*> OpenStream(std::string_view service);
+  void AttachUnanswered(Stream& stream);
+  void Detach(Stream& stream);
+  Stream* FindStream(uint64_t stream_id) const;
+  void FailStream(Stream& stream, Error error, StreamTable::Notification notification);
+  void FailStreams(const Error& error, StreamTable::Notification notification);
+  void AnnounceAccept(Stream& stream);
+  void SendDeferredAccepts();
+
+  // Sending (stream_multiplexer_output.cc). Each Write method returns false if there is no room.
+  bool WriteAborts(ByteWriter& writer, SentFrames& record);
+  bool WriteStates(ByteWriter& writer, SentFrames& record);
+  StreamFrameHeader GetFrameHeader(const Stream& stream) const;
+  void MarkFrameSent(Stream& stream);
+  // What writing one frame of data or of a datagram achieved.
+  struct WrittenFrame {
+    size_t data_size = 0;
+    bool ends_message = false;
+    bool ends_packet = false;
+  };
+  std::optional<WrittenFrame> WriteData(Stream& stream, ByteWriter& writer, SentFrames& record);
+  std::optional<WrittenFrame> WriteDatagram(Stream& stream, ByteWriter& writer);
+
+  // Receiving (stream_multiplexer_input.cc).
+  Result<> HandleFrame(const StreamAbortFrame& frame);
+  template <typename Frame>
+  Result<> HandleFrame(const Frame& frame);
+  // Returns null if the stream is closed or was just refused.
+  Result<Stream*> ResolveStream(const StreamFrameHeader& header);
+  // Returns true if the peer has not used `stream_id` before.
+  Result<bool> RegisterStreamId(uint64_t stream_id);
+  Stream* AdmitStream(const StreamFrameHeader& header);
+  Result<> ApplyFrame(Stream& stream, const StreamDataFrame& frame);
+  Result<> ApplyFrame(Stream& stream, const StreamStateFrame& frame);
+  Result<> ApplyFrame(Stream& stream, const StreamDatagramFrame& frame);
+  void HandlePeerStoppedReading(Stream& stream);
+  void HandlePeerClosed(Stream& stream);
+
+  Instant GetNow() const { return table_.GetRuntime().GetNow(); }
+
+  StreamTable& table_;
+  const Role role_;
+  const NodeId peer_;
+  const std::shared_ptr<const Certificate> peer_certificate_;
+  Duration rtt_ = 100ms;
+  std::optional<Error> refusal_;
+
+  FrameScheduler scheduler_;
+  // The attached streams that have an ID. The others are in `unanswered_`.
+  boost::unordered_flat_map<uint64_t, Stream*> streams_;
+  size_t stream_count_ = 0;
+
+  // Openers only. `unanswered_` is in order of opening.
+  uint64_t next_stream_id_ = 1;
+  IntrusiveList<UnansweredOpen, &UnansweredOpen::hook> unanswered_;
+
+  // Acceptors only. An ID that is in `used_stream_ids_` and not in `streams_` is closed for good.
+  RangeSet used_stream_ids_;
+  std::list<DeferredAccept> deferred_accepts_;
+  Timer accept_timer_;
 };
 
 }  // namespace vantage

@@ -9,13 +9,12 @@
 #include "base/node_id.h"
 #include "membership/certificate.h"
 #include "wire/stream_class.h"
+#include "wire/stream_frames.h"
 
 namespace vantage {
 
 // Names a stream on one StreamHost. Never reused; the default value names no stream.
 enum class StreamHandle : uint64_t {};
-
-inline constexpr size_t kMaxStreamDatagramSize = 65'535;
 
 // What changed since the last callback. Events are edge-triggered and coalesced.
 struct StreamEvents {

@@ -1,0 +1,1 @@
+vantage_add_library(stream DEPENDS vantage_base vantage_membership vantage_wire)

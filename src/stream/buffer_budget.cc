@@ -1,0 +1,73 @@
+#include "stream/buffer_budget.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace vantage {
+namespace {
+
+constexpr size_t kMaxFreeChunkCount = 64;
+
+size_t SubtractSaturating(size_t minuend, size_t subtrahend) {
+  return minuend - std::min(minuend, subtrahend);
+}
+
+std::vector<Chunk>& GetFreeChunks(BufferPool& pool, size_t size) {
+  return pool.free_chunks[size == kChunkSize ? 1 : 0];
+}
+
+}  // namespace
+
+size_t GetBulkBudget(const StreamLimits& limits) {
+  return limits.max_buffer_bytes -
+         std::min(limits.interactive_reserve_bytes, limits.max_buffer_bytes / 2);
+}
+
+bool IsPoolExhausted(const BufferPool& pool) {
+  // The upper half of the reserve is left for received data, which cannot be declined.
+  return pool.used_bytes >= (GetBulkBudget(pool.limits) + pool.limits.max_buffer_bytes) / 2;
+}
+
+Chunk BufferAccount::AllocateChunk(size_t size) {
+  Charge(size);
+  std::vector<Chunk>& free_chunks = GetFreeChunks(pool_, size);
+  if (free_chunks.empty()) {
+    return std::make_unique_for_overwrite<uint8_t[]>(size);  // NOLINT(*-avoid-c-arrays)
+  }
+  Chunk chunk = std::move(free_chunks.back());
+  free_chunks.pop_back();
+  return chunk;
+}
+
+void BufferAccount::ReleaseChunk(Chunk chunk, size_t size) {
+  Refund(size);
+  std::vector<Chunk>& free_chunks = GetFreeChunks(pool_, size);
+  free_chunks.push_back(std::move(chunk));
+  // The free list shrinks with the load, so an idle node keeps two chunks of each size.
+  const size_t max_count = std::min(kMaxFreeChunkCount, 2 + (pool_.used_bytes / kChunkSize));
+  if (free_chunks.size() > max_count) {
+    free_chunks.resize(max_count);
+  }
+}
+
+void BufferAccount::Charge(size_t size) {
+  used_bytes_ += size;
+  pool_.used_bytes += size;
+}
+
+void BufferAccount::Refund(size_t size) {
+  used_bytes_ -= size;
+  pool_.used_bytes -= size;
+}
+
+size_t BufferAccount::GetGrowthAllowance() const {
+  return std::min(SubtractSaturating(GetBulkBudget(pool_.limits), pool_.used_bytes),
+                  SubtractSaturating(pool_.limits.max_peer_buffer_bytes, used_bytes_)) /
+         2;
+}
+
+bool BufferAccount::IsExhausted() const {
+  return IsPoolExhausted(pool_) || used_bytes_ >= pool_.limits.max_peer_buffer_bytes;
+}
+
+}  // namespace vantage

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "stream/stream_types.h"
+
+namespace vantage {
+
+inline constexpr size_t kChunkSize = size_t{16} << 10;
+// Holds a short message, so that many streams with one each need little memory.
+inline constexpr size_t kSmallChunkSize = 512;
+
+// Uninitialized storage of kChunkSize or kSmallChunkSize bytes.
+using Chunk = std::unique_ptr<uint8_t[]>;  // NOLINT(*-avoid-c-arrays)
+
+// The node-wide state of stream buffer memory.
+struct BufferPool {
+  StreamLimits limits;
+  size_t used_bytes = 0;
+  // Unused small and full-size chunks.
+  std::array<std::vector<Chunk>, 2> free_chunks;
+};
+
+// Allocates the buffers of one peer's streams and charges them to the peer and the node.
+// Allocation always succeeds; callers consult the budget before they admit data.
+class BufferAccount {
+ public:
+  explicit BufferAccount(BufferPool& pool) : pool_(pool) {}
+
+  Chunk AllocateChunk(size_t size);
+  void ReleaseChunk(Chunk chunk, size_t size);
+  // For memory that is not in chunks.
+  void Charge(size_t size);
+  void Refund(size_t size);
+
+  size_t GetUsedBytes() const { return used_bytes_; }
+  // Returns the bytes that one stream may buffer beyond its initial window: half of what is left of
+  // the bulk budget or the peer's quota. Streams therefore converge on equal shares and always
+  // leave some memory free (Choudhury and Hahne, "Dynamic queue length thresholds", 1998).
+  size_t GetGrowthAllowance() const;
+  // True if the node or the peer has too little memory left to take data from an application.
+  bool IsExhausted() const;
+
+ private:
+  BufferPool& pool_;
+  size_t used_bytes_ = 0;
+};
+
+// Returns the memory that windows may grow into.
+size_t GetBulkBudget(const StreamLimits& limits);
+// True if the node has too little memory left for new streams and for data from applications.
+bool IsPoolExhausted(const BufferPool& pool);
+
+}  // namespace vantage

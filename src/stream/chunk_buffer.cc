@@ -1,0 +1,106 @@
+#include "stream/chunk_buffer.h"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+namespace vantage {
+
+MutableByteView ChunkBuffer::Reserve(uint64_t offset, size_t size) {
+  const size_t index = (offset - origin_) / kChunkSize;
+  const size_t start = (offset - origin_) % kChunkSize;
+  size = std::min(size, kChunkSize - start);
+  if (index == 0) {
+    if (start + size > first_chunk_size_) {
+      ResizeFirstChunk(start + size <= kSmallChunkSize ? kSmallChunkSize : kChunkSize);
+    }
+    return {first_chunk_.get() + start, size};
+  }
+  if (!later_chunks_) {
+    later_chunks_ = std::make_unique<std::deque<Chunk>>();
+  }
+  if (later_chunks_->size() < index) {
+    later_chunks_->resize(index);
+  }
+  Chunk& chunk = (*later_chunks_)[index - 1];
+  if (!chunk) {
+    chunk = Allocate(kChunkSize);
+  }
+  return {chunk.get() + start, size};
+}
+
+void ChunkBuffer::Write(uint64_t offset, ByteView data) {
+  while (!data.empty()) {
+    const MutableByteView storage = Reserve(offset, data.size());
+    std::memcpy(storage.data(), data.data(), storage.size());
+    offset += storage.size();
+    data = data.subspan(storage.size());
+  }
+}
+
+ByteView ChunkBuffer::Peek(uint64_t offset, uint64_t size) const {
+  const size_t index = (offset - origin_) / kChunkSize;
+  const size_t start = (offset - origin_) % kChunkSize;
+  const Chunk& chunk = index == 0 ? first_chunk_ : (*later_chunks_)[index - 1];
+  return {chunk.get() + start, std::min(size, kChunkSize - start)};
+}
+
+void ChunkBuffer::Read(uint64_t offset, MutableByteView output) const {
+  while (!output.empty()) {
+    const ByteView data = Peek(offset, output.size());
+    std::memcpy(output.data(), data.data(), data.size());
+    offset += data.size();
+    output = output.subspan(data.size());
+  }
+}
+
+void ChunkBuffer::ShrinkToFit(uint64_t end) {
+  if (first_chunk_size_ == kChunkSize && end - origin_ <= kSmallChunkSize) {
+    ResizeFirstChunk(kSmallChunkSize);
+  }
+}
+
+void ChunkBuffer::ReleaseBelow(uint64_t offset) {
+  while (offset - origin_ >= kChunkSize) {
+    Release(first_chunk_, first_chunk_size_);
+    first_chunk_ = std::move(later_chunks_->front());
+    first_chunk_size_ = first_chunk_ ? kChunkSize : 0;
+    later_chunks_->pop_front();
+    origin_ += kChunkSize;
+  }
+}
+
+void ChunkBuffer::Clear(uint64_t origin) {
+  Release(first_chunk_, std::exchange(first_chunk_size_, 0));
+  if (later_chunks_) {
+    for (Chunk& chunk : *later_chunks_) {
+      Release(chunk, kChunkSize);
+    }
+    later_chunks_.reset();
+  }
+  origin_ = origin;
+}
+
+Chunk ChunkBuffer::Allocate(size_t size) {
+  allocated_bytes_ += static_cast<uint32_t>(size);
+  return account_.AllocateChunk(size);
+}
+
+void ChunkBuffer::Release(Chunk& chunk, size_t size) {
+  if (chunk) {
+    allocated_bytes_ -= static_cast<uint32_t>(size);
+    account_.ReleaseChunk(std::move(chunk), size);
+  }
+}
+
+void ChunkBuffer::ResizeFirstChunk(size_t size) {
+  Chunk resized = Allocate(size);
+  if (first_chunk_) {
+    std::memcpy(resized.get(), first_chunk_.get(), kSmallChunkSize);
+  }
+  Release(first_chunk_, first_chunk_size_);
+  first_chunk_ = std::move(resized);
+  first_chunk_size_ = static_cast<uint32_t>(size);
+}
+
+}  // namespace vantage

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "base/error.h"
+#include "base/node_id.h"
+#include "stream/buffer_budget.h"
+#include "stream/stream.h"
+
+namespace vantage {
+
+// The buffer memory of the streams to and from one peer.
+struct PeerMemory {
+  static constexpr size_t kSizeClassCount = 16;
+
+  PeerMemory(NodeId peer_id, BufferPool& pool) : id(peer_id), account(pool) {}
+
+  NodeId id;
+  BufferAccount account;
+  size_t stream_count = 0;
+  // The streams that hold memory, by the logarithm of its size, least recent progress first.
+  std::array<IntrusiveList<Stream, &Stream::holder_hook>, kSizeClassCount> holders;
+};
+
+// Enforces the node's memory budget and the peers' quotas. Credit is not reserved, because most of
+// it is never used; instead, windows shrink as memory fills, and this class names the streams to
+// reset if that is not enough.
+class MemoryGuard {
+ public:
+  struct Eviction {
+    Stream* stream = nullptr;
+    Error error;
+  };
+
+  explicit MemoryGuard(const StreamLimits& limits) : pool_{.limits = limits} {}
+
+  // Each stream holds one reference to its peer.
+  PeerMemory& AcquirePeer(NodeId id);
+  void ReleasePeer(PeerMemory& peer);
+
+  // Fails with kOverloaded if there is no memory for a new stream of `peer`.
+  Result<> CheckAdmission(NodeId peer) const;
+  // Call after the memory of `stream` may have changed. Progress is data consumed or acknowledged.
+  static void UpdateHolder(Stream& stream, bool has_progressed, Instant now);
+  // Returns a stream to reset, if the node or `active_peer`, which just sent a packet, has too
+  // little memory left. Takes constant time unless it has.
+  std::optional<Eviction> FindEviction(NodeId active_peer, Instant now);
+
+  // Remembers a writer that an exhausted account blocks.
+  void AddWaiter(Stream& stream);
+  void RemoveWaiter(Stream& stream);
+  // Returns a waiter whose account is no longer exhausted.
+  std::optional<StreamHandle> FindReadyWaiter() const;
+
+  const StreamLimits& GetLimits() const { return pool_.limits; }
+  void SetLimits(const StreamLimits& limits) { pool_.limits = limits; }
+  size_t GetUsedBytes() const { return pool_.used_bytes; }
+
+ private:
+  Stream* FindNodeVictim(bool is_over_limit, Instant now);
+
+  BufferPool pool_;
+  std::map<NodeId, PeerMemory> peers_;
+  std::map<NodeId, std::set<StreamHandle>> waiters_;
+  // Limits how often all peers are searched in vain for a stalled stream.
+  Instant next_search_time_ = kDistantPast;
+};
+
+}  // namespace vantage

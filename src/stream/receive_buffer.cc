@@ -1,0 +1,117 @@
+#include "stream/receive_buffer.h"
+
+#include <algorithm>
+
+namespace vantage {
+namespace {
+
+// The window in bandwidth-delay products. Each retransmission of the lowest missing byte holds the
+// window for another round trip, and at 3% loss some byte of every flight needs three or four.
+constexpr double kWindowGain = 8;
+constexpr uint64_t kMaxWindow = uint64_t{96} << 20;
+// The sender keeps credit for one whole interactive message between updates.
+constexpr uint64_t kMinCreditIncrease = kInitialStreamWindow / 2;
+// On shorter paths the scheduling delays of the two processes dominate the round trip.
+constexpr Duration kMinWindowInterval = 10ms;
+
+// Allows for the loss of every second packet of a window, and of many tiny messages.
+constexpr size_t kBaseGapCount = 2048;
+constexpr uint64_t kBytesPerGap = 2048;
+
+Duration GetWindowInterval(Duration rtt) { return std::max(rtt, kMinWindowInterval); }
+
+}  // namespace
+
+Result<> ReceiveBuffer::Insert(uint64_t offset, ByteView data, bool has_fin, Instant now,
+                               Duration rtt) {
+  if (is_discarded_) {
+    return {};
+  }
+  const uint64_t end = offset + data.size();
+  if (end > credit_limit_) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "stream data exceeds the credit: end_offset={}, credit_limit={}", end,
+                     credit_limit_);
+  }
+  const bool is_end_known = final_size_ != kUnknownSize;
+  if (end > final_size_ || (has_fin && end < (is_end_known ? final_size_ : GetHighestOffset()))) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "stream data contradicts the end of the stream: end_offset={}, has_fin={}", end,
+                     has_fin);
+  }
+  const size_t max_gap_count = kBaseGapCount + ((credit_limit_ - consumed_) / kBytesPerGap);
+  if (out_of_order_.GetRangeCount() > max_gap_count) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "stream data is too fragmented: gap_count={}, max_gap_count={}",
+                     out_of_order_.GetRangeCount(), max_gap_count);
+  }
+  if (has_fin) {
+    final_size_ = end;
+  }
+  if (offset == contiguous_ && out_of_order_.IsEmpty()) {
+    chunks_.Write(offset, data);
+    contiguous_ = end;
+    recent_bytes_.Add(data.size(), now, GetWindowInterval(rtt));
+  } else if (end > contiguous_) {
+    recent_bytes_.Add(StoreOutOfOrder(offset, data), now, GetWindowInterval(rtt));
+  }
+  return {};
+}
+
+uint64_t ReceiveBuffer::StoreOutOfOrder(uint64_t offset, ByteView data) {
+  const uint64_t begin = std::max(offset, contiguous_);
+  const uint64_t end = offset + data.size();
+  for (Range gap = out_of_order_.FindFirstGap(begin, end); gap.GetSize() > 0;
+       gap = out_of_order_.FindFirstGap(gap.end, end)) {
+    chunks_.Write(gap.begin, data.subspan(gap.begin - offset, gap.GetSize()));
+  }
+  const uint64_t new_bytes = out_of_order_.Insert(begin, end);
+  if (begin == contiguous_) {
+    contiguous_ = out_of_order_.GetLowest().end;
+    out_of_order_.DropLowest();
+    if (out_of_order_.IsEmpty()) {
+      out_of_order_.Clear();
+    }
+  }
+  return new_bytes;
+}
+
+ByteView ReceiveBuffer::Peek() const {
+  return GetUnreadBytes() == 0 ? ByteView() : chunks_.Peek(consumed_, GetUnreadBytes());
+}
+
+void ReceiveBuffer::Consume(uint64_t size) {
+  consumed_ += size;
+  if (consumed_ == GetHighestOffset()) {
+    chunks_.Clear(consumed_);
+  } else {
+    chunks_.ReleaseBelow(consumed_);
+  }
+}
+
+void ReceiveBuffer::Discard() {
+  is_discarded_ = true;
+  chunks_.Clear(consumed_);
+  out_of_order_.Clear();
+}
+
+bool ReceiveBuffer::UpdateCredit(Instant now, Duration rtt) {
+  if (is_discarded_ || final_size_ != kUnknownSize || GetHighestOffset() <= kMinCreditIncrease) {
+    return false;
+  }
+  // Arrivals measure the path even while a gap blocks the reader. Unread bytes are subtracted, so
+  // the window of a slow reader follows the reader.
+  const double target_window = kWindowGain * (recent_bytes_.GetValue(now, GetWindowInterval(rtt)) -
+                                              static_cast<double>(GetUnreadBytes()));
+  const uint64_t max_window =
+      std::min(kMaxWindow, kInitialStreamWindow + chunks_.GetAccount().GetGrowthAllowance());
+  const auto window = static_cast<uint64_t>(std::clamp(
+      target_window, static_cast<double>(kInitialStreamWindow), static_cast<double>(max_window)));
+  if (consumed_ + window < credit_limit_ + std::max(kMinCreditIncrease, window / 16)) {
+    return false;
+  }
+  credit_limit_ = consumed_ + window;
+  return true;
+}
+
+}  // namespace vantage

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+
+#include "base/error.h"
+#include "base/range_set.h"
+#include "base/units.h"
+#include "stream/chunk_buffer.h"
+#include "stream/decaying_counter.h"
+
+namespace vantage {
+
+// The credit that each direction of a stream starts with. Part of the protocol.
+inline constexpr uint64_t kInitialStreamWindow = uint64_t{64} << 10;
+
+// The receiving direction of a stream: reassembly and the flow-control window.
+class ReceiveBuffer {
+ public:
+  explicit ReceiveBuffer(BufferAccount& account) : chunks_(account) {}
+
+  // Stores the new bytes of a frame; bytes that arrived before never change. Fails, storing nothing,
+  // if the frame exceeds the credit or contradicts the stream's end, or if there are more gaps than loss can explain.
+  Result<> Insert(uint64_t offset, ByteView data, bool has_fin, Instant now, Duration rtt);
+
+  ByteView Peek() const;
+  // `size` must not exceed GetUnreadBytes().
+  void Consume(uint64_t size);
+  // Releases the data and ignores all later frames.
+  void Discard();
+
+  // Raises the credit limit and returns true if the increase is worth a frame.
+  bool UpdateCredit(Instant now, Duration rtt);
+
+  uint64_t GetCreditLimit() const { return credit_limit_; }
+  uint64_t GetConsumedOffset() const { return consumed_; }
+  // Returns the offset below which every byte has arrived.
+  uint64_t GetContiguousOffset() const { return contiguous_; }
+  uint64_t GetUnreadBytes() const { return is_discarded_ ? 0 : contiguous_ - consumed_; }
+  // True if every byte and the end have arrived.
+  bool IsComplete() const { return contiguous_ == final_size_; }
+  bool IsDiscarded() const { return is_discarded_; }
+  size_t GetAllocatedBytes() const { return chunks_.GetAllocatedBytes(); }
+
+ private:
+  static constexpr uint64_t kUnknownSize = std::numeric_limits<uint64_t>::max();
+
+  uint64_t GetHighestOffset() const {
+    return out_of_order_.IsEmpty() ? contiguous_ : out_of_order_.GetHighest().end;
+  }
+  // Returns the number of new bytes.
+  uint64_t StoreOutOfOrder(uint64_t offset, ByteView data);
+
+  ChunkBuffer chunks_;
+  // The bytes above `contiguous_` that have arrived.
+  RangeSet out_of_order_;
+  // The new bytes of about the last round trip.
+  DecayingCounter recent_bytes_;
+  uint64_t consumed_ = 0;
+  uint64_t contiguous_ = 0;
+  uint64_t final_size_ = kUnknownSize;
+  uint64_t credit_limit_ = kInitialStreamWindow;
+  bool is_discarded_ = false;
+};
+
+}  // namespace vantage

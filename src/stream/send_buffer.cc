@@ -1,0 +1,130 @@
+#include "stream/send_buffer.h"
+
+#include <algorithm>
+
+namespace vantage {
+namespace {
+
+// Unsent data covers this much time at the stream's rate. The writer is woken at half of it.
+constexpr Duration kUnsentInterval = 30ms;
+constexpr uint64_t kMinBulkUnsentLimit = kChunkSize;
+// Exceeds the interactive allowance, so that a large message is recognized before any of it leaves.
+constexpr uint64_t kMinInteractiveUnsentLimit = kInitialStreamWindow;
+constexpr uint64_t kMaxUnsentLimit = uint64_t{4} << 20;
+// The data taken beyond the peer's credit, which a stalled reader would leave here.
+constexpr uint64_t kMaxBytesBeyondCredit = kChunkSize;
+// What a stream may buffer when the bulk budget is used up.
+constexpr uint64_t kBaseAllowance = kInitialStreamWindow + (2 * kChunkSize);
+constexpr uint64_t kMinWakeBytes = kChunkSize / 2;
+
+}  // namespace
+
+uint64_t SendBuffer::GetUnsentLimit(bool is_bulk, Instant now) const {
+  return std::clamp(static_cast<uint64_t>(recent_bytes_.GetValue(now, kUnsentInterval)),
+                    is_bulk ? kMinBulkUnsentLimit : kMinInteractiveUnsentLimit, kMaxUnsentLimit);
+}
+
+uint64_t SendBuffer::GetWritableBytes(bool is_bulk, Instant now) const {
+  const uint64_t end =
+      std::min({sent_ + GetUnsentLimit(is_bulk, now), credit_limit_ + kMaxBytesBeyondCredit,
+                acked_ + kBaseAllowance + chunks_.GetAccount().GetGrowthAllowance()});
+  return end - std::min(end, written_);
+}
+
+bool SendBuffer::ShouldWakeWriter(bool is_bulk, Instant now) const {
+  return GetUnsentBytes() <= GetUnsentLimit(is_bulk, now) / 2 &&
+         GetWritableBytes(is_bulk, now) >= kMinWakeBytes;
+}
+
+void SendBuffer::Append(ByteView data) {
+  chunks_.Write(written_, data);
+  written_ += data.size();
+}
+
+void SendBuffer::FinishAppend(size_t size) {
+  written_ += size;
+  ReleaseAckedChunks();
+  chunks_.ShrinkToFit(written_);
+}
+
+uint64_t SendBuffer::GetSendableEnd() const {
+  return written_ > credit_limit_ ? credit_limit_ : written_ + (has_fin_ ? 1 : 0);
+}
+
+Range SendBuffer::GetNextRange() const {
+  return HasLostData() ? gaps_->lost.GetLowest() : Range{sent_, GetSendableEnd()};
+}
+
+uint64_t SendBuffer::GetPendingSize() const {
+  return is_discarded_ ? 0 : GetSendableEnd() - sent_ + (gaps_ ? gaps_->lost_size : 0);
+}
+
+void SendBuffer::Transmit(Range range, MutableByteView output, Instant now) {
+  chunks_.Read(range.begin, output);
+  if (range.begin < sent_) {
+    gaps_->lost_size -= gaps_->lost.Erase(range.begin, range.end);
+  } else {
+    sent_ = range.end;
+    recent_bytes_.Add(range.GetSize(), now, kUnsentInterval);
+  }
+}
+
+SendBuffer::Gaps& SendBuffer::GetGaps() {
+  if (!gaps_) {
+    gaps_ = std::make_unique<Gaps>();
+  }
+  return *gaps_;
+}
+
+void SendBuffer::HandleAcked(Range range) {
+  if (is_discarded_ || range.end <= acked_) {
+    return;
+  }
+  if (!gaps_ && range.begin <= acked_) {
+    acked_ = range.end;
+  } else {
+    Gaps& gaps = GetGaps();
+    gaps.lost_size -= gaps.lost.Erase(range.begin, range.end);
+    gaps.acked.Insert(std::max(range.begin, acked_), range.end);
+    if (range.begin <= acked_) {
+      acked_ = gaps.acked.GetLowest().end;
+      gaps.acked.DropLowest();
+    }
+    if (gaps.acked.IsEmpty() && gaps.lost.IsEmpty()) {
+      gaps_.reset();
+    }
+  }
+  ReleaseAckedChunks();
+}
+
+void SendBuffer::HandleLost(Range range) {
+  if (is_discarded_ || range.end <= acked_) {
+    return;
+  }
+  Gaps& gaps = GetGaps();
+  for (Range gap = gaps.acked.FindFirstGap(std::max(range.begin, acked_), range.end);
+       gap.GetSize() > 0; gap = gaps.acked.FindFirstGap(gap.end, range.end)) {
+    gaps.lost_size += gaps.lost.Insert(gap.begin, gap.end);
+  }
+}
+
+void SendBuffer::ReleaseAckedChunks() {
+  if (acked_ >= written_) {
+    chunks_.Clear(written_);
+  } else {
+    chunks_.ReleaseBelow(acked_);
+  }
+}
+
+void SendBuffer::Rewind() {
+  sent_ = 0;
+  gaps_.reset();
+}
+
+void SendBuffer::Discard() {
+  is_discarded_ = true;
+  gaps_.reset();
+  chunks_.Clear(written_);
+}
+
+}  // namespace vantage

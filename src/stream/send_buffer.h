@@ -1,0 +1,85 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "base/range_set.h"
+#include "base/units.h"
+#include "stream/chunk_buffer.h"
+#include "stream/decaying_counter.h"
+#include "stream/receive_buffer.h"
+
+namespace vantage {
+
+// The sending direction of a stream: unacknowledged bytes, what to retransmit, and the peer's
+// credit. In ranges, the end of the stream (FIN) occupies the position after the last byte, so it
+// is sent, lost and acknowledged like data.
+class SendBuffer {
+ public:
+  explicit SendBuffer(BufferAccount& account) : chunks_(account) {}
+
+  // Returns how many bytes to take from the application now: enough to keep the lane busy at the
+  // recent rate, and little more.
+  uint64_t GetWritableBytes(bool is_bulk, Instant now) const;
+  // True if enough room is free to be worth waking a blocked writer.
+  bool ShouldWakeWriter(bool is_bulk, Instant now) const;
+  void Append(ByteView data);
+  // Returns storage for a non-empty prefix of `size` bytes. FinishAppend() must follow.
+  MutableByteView Reserve(size_t size) { return chunks_.Reserve(written_, size); }
+  void FinishAppend(size_t size);
+  void AppendFin() { has_fin_ = true; }
+
+  // Returns the lowest lost range, else the new data that credit allows. May be empty.
+  Range GetNextRange() const;
+  // Copies the bytes of `range`, a prefix of GetNextRange(), to `output` and marks them as sent.
+  void Transmit(Range range, MutableByteView output, Instant now);
+  void HandleAcked(Range range);
+  void HandleLost(Range range);
+  void RaiseCreditLimit(uint64_t limit) { credit_limit_ = std::max(credit_limit_, limit); }
+  // Marks everything as unsent. Nothing may have been acknowledged.
+  void Rewind();
+  // Releases the data and sends nothing more.
+  void Discard();
+
+  // Returns the positions that could be sent now.
+  uint64_t GetPendingSize() const;
+  bool HasLostData() const { return gaps_ && gaps_->lost_size > 0; }
+  uint64_t GetUnsentBytes() const { return written_ - GetSentOffset(); }
+  uint64_t GetWrittenOffset() const { return written_; }
+  uint64_t GetSentOffset() const { return std::min(sent_, written_); }
+  uint64_t GetAckedOffset() const { return std::min(acked_, written_); }
+  bool HasFin() const { return has_fin_; }
+  bool HasSentFin() const { return sent_ > written_; }
+  bool IsFlowBlocked() const { return !is_discarded_ && sent_ == credit_limit_ && written_ > sent_; }
+  bool IsDiscarded() const { return is_discarded_; }
+  // True if the FIN and all data were acknowledged, or discarded.
+  bool IsFinished() const { return is_discarded_ || acked_ > written_; }
+  size_t GetAllocatedBytes() const { return chunks_.GetAllocatedBytes(); }
+
+ private:
+  // The state of the positions between `acked_` and `sent_`. Exists only after loss or reordering.
+  struct Gaps {
+    RangeSet acked;
+    RangeSet lost;
+    uint64_t lost_size = 0;
+  };
+
+  uint64_t GetUnsentLimit(bool is_bulk, Instant now) const;
+  uint64_t GetSendableEnd() const;
+  Gaps& GetGaps();
+  void ReleaseAckedChunks();
+
+  ChunkBuffer chunks_;
+  std::unique_ptr<Gaps> gaps_;
+  DecayingCounter recent_bytes_;
+  // Every position below is acknowledged.
+  uint64_t acked_ = 0;
+  // Every position below has been sent at least once.
+  uint64_t sent_ = 0;
+  uint64_t written_ = 0;
+  uint64_t credit_limit_ = kInitialStreamWindow;
+  bool has_fin_ = false;
+  bool is_discarded_ = false;
+};
+
+}  // namespace vantage

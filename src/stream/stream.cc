@@ -1,0 +1,77 @@
+#include "stream/stream.h"
+
+#include "stream/memory_guard.h"
+
+namespace vantage {
+
+Stream::Stream(StreamHandle stream_handle, PeerMemory& peer_memory, std::string_view service_name,
+               bool opens)
+    : handle(stream_handle),
+      peer(peer_memory),
+      service(service_name),
+      send(peer_memory.account),
+      receive(peer_memory.account),
+      is_opener(opens) {}
+
+bool Stream::IsFinished() const {
+  if (is_peer_closed) {
+    // The peer reads no more state, but it delivers its data until it hears that reading stopped.
+    return receive.IsComplete() || (receive.IsDiscarded() && state.IsAcked());
+  }
+  return is_released && send.IsFinished() && state.IsAcked();
+}
+
+bool Stream::IsBlockedByReader() const {
+  return receive.GetUnreadBytes() > 0 || send.IsFlowBlocked() ||
+         (datagrams && datagrams->HasIncoming());
+}
+
+size_t Stream::GetAllocatedBytes() const {
+  return send.GetAllocatedBytes() + receive.GetAllocatedBytes() +
+         (datagrams ? datagrams->GetAllocatedBytes() : 0);
+}
+
+void Stream::StopReading() {
+  if (!receive.IsDiscarded() && !receive.IsComplete()) {
+    state.MarkChanged();
+  }
+  receive.Discard();
+}
+
+void Stream::Close() {
+  StopReading();
+  // A FIN that has yet to leave reports the close, unless there is a commit to report with it.
+  if (send.IsDiscarded() || send.HasSentFin() || committed_offset > 0) {
+    state.MarkChanged();
+  }
+  send.AppendFin();
+  is_released = true;
+}
+
+void Stream::Restart() {
+  id = 0;
+  send.Rewind();
+  if (!state.IsAcked()) {
+    state.MarkChanged();
+  }
+  is_announced = false;
+  is_mid_message = false;
+  has_sent_datagram = false;
+}
+
+StreamInfo Stream::GetInfo() const {
+  return {.handle = handle,
+          .peer = peer.id,
+          .service = service,
+          .is_opener = is_opener,
+          .is_accepted = is_accepted,
+          .is_bulk = classifier.IsBulk(),
+          .is_flow_blocked = send.IsFlowBlocked(),
+          .written_bytes = send.GetWrittenOffset(),
+          .acknowledged_bytes = send.GetAckedOffset(),
+          .read_bytes = receive.GetConsumedOffset(),
+          .receive_window = receive.GetCreditLimit() - receive.GetConsumedOffset(),
+          .buffer_bytes = GetAllocatedBytes()};
+}
+
+}  // namespace vantage

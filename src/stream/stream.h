@@ -1,0 +1,145 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <boost/intrusive/set.hpp>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/error.h"
+#include "stream/datagram_channel.h"
+#include "stream/receive_buffer.h"
+#include "stream/send_buffer.h"
+#include "stream/stream_classifier.h"
+#include "stream/stream_types.h"
+#include "wire/lane.h"
+
+namespace vantage {
+
+class StreamMultiplexer;
+struct PeerMemory;
+struct Stream;
+
+using ListHook =
+    boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+template <typename Element, ListHook Element::* Hook>
+using IntrusiveList =
+    boost::intrusive::list<Element, boost::intrusive::member_hook<Element, ListHook, Hook>,
+                           boost::intrusive::constant_time_size<false>>;
+
+// Exists from Open() until the peer acknowledges or sends any frame of the stream.
+struct UnansweredOpen {
+  Stream* stream = nullptr;
+  Instant open_time;
+  Instant first_send_time = kDistantFuture;
+  ListHook hook;
+};
+
+// Tracks the delivery of a stream's state frame. Every change makes a new version, and only the
+// newest is retransmitted.
+class StateVersions {
+ public:
+  void MarkChanged() {
+    // A version that has not been sent yet absorbs further changes.
+    version_ += phase_ == Phase::kChanged ? 0 : 1;
+    phase_ = Phase::kChanged;
+  }
+  // Returns the version that was sent.
+  uint32_t MarkSent() {
+    phase_ = Phase::kInFlight;
+    return version_;
+  }
+  void HandleAcked(uint64_t version) {
+    if (version == version_) {
+      phase_ = Phase::kAcked;
+    }
+  }
+  void HandleLost(uint64_t version) {
+    if (version == version_ && phase_ == Phase::kInFlight) {
+      phase_ = Phase::kLost;
+    }
+  }
+  bool ShouldSend() const { return phase_ == Phase::kChanged || phase_ == Phase::kLost; }
+  bool IsAcked() const { return phase_ == Phase::kAcked; }
+
+ private:
+  enum class Phase : uint8_t { kChanged, kInFlight, kLost, kAcked };
+
+  uint32_t version_ = 0;
+  Phase phase_ = Phase::kAcked;
+};
+
+// The state of one stream, shared by the classes of this directory. StreamTable owns it until the
+// application has released its handle and it has left its multiplexer. After any change, call
+// StreamTable::Update().
+struct Stream {
+  Stream(StreamHandle stream_handle, PeerMemory& peer_memory, std::string_view service_name,
+         bool opens);
+
+  bool IsInternal() const { return IsInternalService(service); }
+  static bool IsInternalService(std::string_view name) { return name.starts_with('_'); }
+  // An incoming stream is neither readable nor writable, and sends nothing, before Accept().
+  bool IsUsable() const { return is_opener || is_accepted; }
+  bool HasOutgoingDatagram() const { return datagrams && datagrams->HasOutgoing(); }
+  bool HasSentData() const { return send.GetSentOffset() > 0 || has_sent_datagram; }
+  // True if no frame needs to be sent or received any more.
+  bool IsFinished() const;
+  // True if the stream holds data only because one of the two applications does not read.
+  bool IsBlockedByReader() const;
+  size_t GetAllocatedBytes() const;
+  StreamInfo GetInfo() const;
+
+  void StopReading();
+  void Close();
+  // Forgets that anything was sent, for a stream that the peer provably never saw.
+  void Restart();
+
+  const StreamHandle handle;
+  PeerMemory& peer;
+  const std::string service;
+  StreamHandler* handler = nullptr;
+  // Null once the stream has failed or finished.
+  StreamMultiplexer* multiplexer = nullptr;
+  // Assigned when the first frame leaves, so that the peer eventually sees every ID. Zero before.
+  uint64_t id = 0;
+
+  SendBuffer send;
+  ReceiveBuffer receive;
+  StreamClassifier classifier;
+  StateVersions state;
+  uint64_t committed_offset = 0;
+  uint64_t peer_committed_offset = 0;
+  std::unique_ptr<UnansweredOpen> unanswered;
+  std::unique_ptr<DatagramChannel> datagrams;
+  std::unique_ptr<Error> error;
+
+  // Used by FrameScheduler.
+  boost::intrusive::set_member_hook<boost::intrusive::optimize_size<true>> lane_hook;
+  ListHook control_hook;
+  uint64_t lane_priority = 0;
+  uint32_t queued_bytes = 0;
+  uint16_t turn_bytes = 0;
+  Lane lane = Lane::kUrgent;
+  // True while the rest of a message that began on the interactive lane is pending.
+  bool is_mid_message : 1 = false;
+
+  const bool is_opener : 1;
+  bool is_accepted : 1 = false;
+  // True once a reliable frame has left, which tells the peer of the open or the accept.
+  bool is_announced : 1 = false;
+  bool has_sent_datagram : 1 = false;
+  bool is_released : 1 = false;
+  bool is_peer_closed : 1 = false;
+  bool is_write_blocked : 1 = false;
+  bool is_waiting_for_memory : 1 = false;
+  // A bit for each StreamEvent that awaits dispatch.
+  uint8_t pending_events = 0;
+
+  // Used by MemoryGuard.
+  uint8_t size_class = 0;
+  ListHook holder_hook;
+  Instant progress_time;
+};
+
+}  // namespace vantage

@@ -1,0 +1,282 @@
+#include "stream/stream_host.h"
+
+#include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <locale>
+#include <string>
+#include <utility>
+
+#include "stream/stream_multiplexer.h"
+#include "stream/stream_table.h"
+
+namespace vantage {
+namespace {
+
+Result<Stream*> FindUsableStream(const StreamTable& table, StreamHandle handle) {
+  Stream* stream = table.FindStream(handle);
+  if (stream == nullptr || !stream->IsUsable()) {
+    return MakeError(ErrorCode::kInvalidArgument, "stream handle={} is released or not accepted",
+                     static_cast<uint64_t>(handle));
+  }
+  return stream;
+}
+
+Result<Stream*> FindIntactStream(const StreamTable& table, StreamHandle handle) {
+  return FindUsableStream(table, handle).and_then([](Stream* stream) -> Result<Stream*> {
+    if (stream->error) {
+      return tl::unexpected(*stream->error);
+    }
+    return stream;
+  });
+}
+
+tl::unexpected<Error> MakePeerStoppedError() {
+  return tl::unexpected(
+      Error{ErrorCode::kReset, "the peer stopped reading", /*peer_may_have_data=*/true});
+}
+
+Result<Stream*> FindWritableStream(const StreamTable& table, StreamHandle handle) {
+  return FindIntactStream(table, handle).and_then([](Stream* stream) -> Result<Stream*> {
+    if (stream->send.IsDiscarded()) {
+      return MakePeerStoppedError();
+    }
+    if (stream->send.HasFin()) {
+      return MakeError(ErrorCode::kInvalidArgument, "write after ShutdownWrite()");
+    }
+    return stream;
+  });
+}
+
+// Returns how many of `requested_size` bytes the stream takes. If they are fewer than
+// `required_size`, arranges for the `writable` event.
+size_t BeginWrite(StreamTable& table, Stream& stream, Duration rtt, size_t requested_size,
+                  size_t required_size) {
+  if (stream.peer.account.IsExhausted()) {
+    table.GetMemory().AddWaiter(stream);
+    return 0;
+  }
+  const Instant now = table.GetRuntime().GetNow();
+  if (stream.send.GetUnsentBytes() == 0) {
+    stream.classifier.HandleIdle(now, rtt);
+  }
+  const size_t size =
+      std::min(requested_size, stream.send.GetWritableBytes(stream.classifier.IsBulk(), now));
+  stream.is_write_blocked = stream.is_write_blocked || size < required_size;
+  return size;
+}
+
+}  // namespace
+
+StreamHost::StreamHost(Runtime& runtime, const StreamLimits& limits, MultiplexerProvider provider)
+    : table_(std::make_unique<StreamTable>(runtime, limits)), provider_(std::move(provider)) {}
+
+StreamHost::~StreamHost() = default;
+
+Result<> StreamHost::Listen(std::string_view service, StreamListener& listener) {
+  return table_->AddListener(service, listener);
+}
+
+void StreamHost::StopListening(std::string_view service) { table_->RemoveListener(service); }
+
+Result<StreamHandle> StreamHost::Open(NodeId destination, std::string_view service,
+                                      const StreamOptions& options) {
+  if (service.empty() || service.size() > kMaxServiceNameSize) {
+    return MakeError(ErrorCode::kInvalidArgument, "service name has {} bytes; expected 1 to {}",
+                     service.size(), kMaxServiceNameSize);
+  }
+  const std::string name = boost::to_lower_copy(std::string(service), std::locale::classic());
+  return provider_(destination)
+      .and_then([&](StreamMultiplexer* multiplexer) { return multiplexer->OpenStream(name); })
+      .map([&](Stream* stream) {
+        stream->handler = options.handler;
+        stream->classifier.SetPinnedClass(options.stream_class);
+        table_->Update(*stream);
+        return stream->handle;
+      });
+}
+
+void StreamHost::Accept(StreamHandle handle, const StreamOptions& options) {
+  Stream* stream = table_->FindStream(handle);
+  if (stream == nullptr || stream->IsUsable()) {
+    return;
+  }
+  stream->is_accepted = true;
+  stream->handler = options.handler;
+  if (options.stream_class != StreamClass::kAuto) {
+    stream->classifier.SetPinnedClass(options.stream_class);
+  }
+  table_->CountAccept();
+  if (stream->multiplexer != nullptr) {
+    stream->multiplexer->AnnounceAccept(*stream);
+  }
+  table_->RaiseCurrentEvents(*stream);
+  table_->Update(*stream, /*has_progressed=*/true);
+}
+
+void StreamHost::Refuse(StreamHandle handle, const Error& error) {
+  if (Stream* stream = table_->FindStream(handle)) {
+    table_->Abort(*stream, stream->IsUsable() ? Error{ErrorCode::kReset, error.message} : error);
+  }
+}
+
+void StreamHost::SetHandler(StreamHandle handle, StreamHandler* handler) {
+  if (Stream* stream = table_->FindStream(handle)) {
+    stream->handler = handler;
+  }
+}
+
+Result<size_t> StreamHost::Write(StreamHandle handle, ByteView data) {
+  return FindWritableStream(*table_, handle).map([&](Stream* stream) {
+    const size_t size =
+        BeginWrite(*table_, *stream, stream->multiplexer->rtt_, data.size(), data.size());
+    stream->send.Append(data.first(size));
+    stream->classifier.HandleWrite(size);
+    table_->Update(*stream);
+    return size;
+  });
+}
+
+Result<MutableByteView> StreamHost::ReserveWrite(StreamHandle handle) {
+  return FindWritableStream(*table_, handle).map([&](Stream* stream) {
+    const size_t size = BeginWrite(*table_, *stream, stream->multiplexer->rtt_, kChunkSize, 1);
+    return size == 0 ? MutableByteView() : stream->send.Reserve(size);
+  });
+}
+
+void StreamHost::FinishWrite(StreamHandle handle, size_t size) {
+  if (const Result<Stream*> stream = FindWritableStream(*table_, handle)) {
+    (*stream)->send.FinishAppend(size);
+    (*stream)->classifier.HandleWrite(size);
+    table_->Update(**stream);
+  }
+}
+
+void StreamHost::ShutdownWrite(StreamHandle handle) {
+  if (const Result<Stream*> stream = FindUsableStream(*table_, handle)) {
+    (*stream)->send.AppendFin();
+    table_->Update(**stream);
+  }
+}
+
+Result<ReadableData> StreamHost::Peek(StreamHandle handle) {
+  return FindUsableStream(*table_, handle).and_then([](Stream* stream) -> Result<ReadableData> {
+    const ReceiveBuffer& receive = stream->receive;
+    if (receive.IsDiscarded()) {
+      return tl::unexpected(stream->error ? *stream->error
+                                          : Error{.message = "read after StopReading()"});
+    }
+    const ByteView bytes = receive.Peek();
+    return ReadableData{bytes, receive.IsComplete() && bytes.size() == receive.GetUnreadBytes()};
+  });
+}
+
+void StreamHost::Consume(StreamHandle handle, size_t size) {
+  Stream* stream = FindUsableStream(*table_, handle).value_or(nullptr);
+  if (stream == nullptr || size == 0 || stream->receive.IsDiscarded()) {
+    return;
+  }
+  CheckInvariant(size <= stream->receive.GetUnreadBytes(), "Consume() stays within the data");
+  stream->receive.Consume(size);
+  if (stream->multiplexer != nullptr &&
+      stream->receive.UpdateCredit(table_->GetRuntime().GetNow(), stream->multiplexer->rtt_)) {
+    stream->state.MarkChanged();
+  }
+  table_->Update(*stream, /*has_progressed=*/true);
+}
+
+void StreamHost::StopReading(StreamHandle handle) {
+  if (const Result<Stream*> stream = FindUsableStream(*table_, handle)) {
+    (*stream)->StopReading();
+    table_->Update(**stream);
+  }
+}
+
+Result<> StreamHost::Commit(StreamHandle handle, uint64_t offset) {
+  return FindIntactStream(*table_, handle).and_then([&](Stream* stream) -> Result<> {
+    if (offset > stream->receive.GetConsumedOffset()) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "commit exceeds the data read: offset={}, read_bytes={}", offset,
+                       stream->receive.GetConsumedOffset());
+    }
+    if (offset > stream->committed_offset) {
+      stream->committed_offset = offset;
+      stream->state.MarkChanged();
+      table_->Update(*stream);
+    }
+    return {};
+  });
+}
+
+PeerCommit StreamHost::GetPeerCommit(StreamHandle handle) const {
+  const Stream* stream = table_->FindStream(handle);
+  if (stream == nullptr) {
+    return {.is_final = true};
+  }
+  return {stream->peer_committed_offset, stream->is_peer_closed || stream->error != nullptr};
+}
+
+Result<> StreamHost::SendDatagram(StreamHandle handle, ByteView datagram) {
+  return FindIntactStream(*table_, handle).and_then([&](Stream* stream) -> Result<> {
+    if (datagram.size() > kMaxStreamDatagramSize) {
+      return MakeError(ErrorCode::kInvalidArgument, "datagram has {} bytes; the maximum is {}",
+                       datagram.size(), kMaxStreamDatagramSize);
+    }
+    if (stream->is_peer_closed) {
+      return MakePeerStoppedError();
+    }
+    table_->GetDatagramChannel(*stream).Send(datagram);
+    table_->Update(*stream);
+    return {};
+  });
+}
+
+std::optional<Bytes> StreamHost::ReceiveDatagram(StreamHandle handle) {
+  Stream* stream = FindUsableStream(*table_, handle).value_or(nullptr);
+  if (stream == nullptr || !stream->datagrams) {
+    return std::nullopt;
+  }
+  std::optional<Bytes> datagram = stream->datagrams->Receive();
+  table_->Update(*stream, /*has_progressed=*/datagram.has_value());
+  return datagram;
+}
+
+void StreamHost::Close(StreamHandle handle) {
+  Stream* stream = table_->FindStream(handle);
+  if (stream == nullptr) {
+    return;
+  }
+  if (!stream->IsUsable()) {
+    table_->Abort(*stream, {ErrorCode::kConnectionRefused, "the stream was not accepted"});
+    return;
+  }
+  stream->Close();
+  table_->Update(*stream);
+}
+
+void StreamHost::Reset(StreamHandle handle, std::string_view reason) {
+  Refuse(handle, {ErrorCode::kReset, std::string(reason)});
+}
+
+std::optional<Error> StreamHost::GetError(StreamHandle handle) const {
+  const Stream* stream = table_->FindStream(handle);
+  return stream != nullptr && stream->error ? std::optional(*stream->error) : std::nullopt;
+}
+
+std::optional<StreamInfo> StreamHost::GetInfo(StreamHandle handle) const {
+  const Stream* stream = table_->FindStream(handle);
+  return stream != nullptr ? std::optional(stream->GetInfo()) : std::nullopt;
+}
+
+std::vector<StreamInfo> StreamHost::ListStreams(size_t max_count) const {
+  return table_->ListStreams(max_count);
+}
+
+StreamStatistics StreamHost::GetStatistics() const { return table_->GetStatistics(); }
+
+void StreamHost::SetLimits(const StreamLimits& limits) { table_->GetMemory().SetLimits(limits); }
+
+bool StreamHost::HasPendingEvents() const { return table_->HasPendingEvents(); }
+
+void StreamHost::DispatchEvents() { table_->DispatchEvents(); }
+
+}  // namespace vantage

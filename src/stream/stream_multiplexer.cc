@@ -1,0 +1,163 @@
+#include "stream/stream_multiplexer.h"
+
+#include <utility>
+#include <vector>
+
+namespace vantage {
+namespace {
+
+// A reply that is written within this time also tells the opener of the accept.
+constexpr Duration kAcceptDelay = 25ms;
+
+}  // namespace
+
+StreamMultiplexer::StreamMultiplexer(StreamHost& host, Delegate& delegate, Role role, NodeId peer,
+                                     std::shared_ptr<const Certificate> peer_certificate)
+    : table_(*host.table_),
+      role_(role),
+      peer_(peer),
+      peer_certificate_(std::move(peer_certificate)),
+      scheduler_([&delegate](Lane lane) { delegate.HandleLaneReady(lane); }),
+      accept_timer_(table_.GetRuntime(), [this] { SendDeferredAccepts(); }) {}
+
+StreamMultiplexer::~StreamMultiplexer() {
+  FailStreams({ErrorCode::kReset, "the session closed"}, StreamTable::Notification::kNone);
+}
+
+Result<Stream*> StreamMultiplexer::OpenStream(std::string_view service) {
+  CheckInvariant(role_ == Role::kOpener, "only the opener of a session opens streams");
+  return table_.CreateStream(peer_, service, /*is_opener=*/true, refusal_).map([this](Stream* stream) {
+    AttachUnanswered(*stream);
+    return stream;
+  });
+}
+
+void StreamMultiplexer::AttachUnanswered(Stream& stream) {
+  stream.multiplexer = this;
+  ++stream_count_;
+  stream.unanswered = std::make_unique<UnansweredOpen>();
+  stream.unanswered->stream = &stream;
+  stream.unanswered->open_time = GetNow();
+  unanswered_.push_back(*stream.unanswered);
+}
+
+void StreamMultiplexer::Detach(Stream& stream) {
+  scheduler_.Remove(stream);
+  streams_.erase(stream.id);
+  stream.unanswered.reset();
+  stream.multiplexer = nullptr;
+  --stream_count_;
+}
+
+Stream* StreamMultiplexer::FindStream(uint64_t stream_id) const {
+  const auto entry = streams_.find(stream_id);
+  return entry == streams_.end() ? nullptr : entry->second;
+}
+
+void StreamMultiplexer::AnnounceAccept(Stream& stream) {
+  // An opener that sent no data may be waiting for the accept before it does.
+  if (stream.receive.GetAllocatedBytes() == 0) {
+    stream.state.MarkChanged();
+    return;
+  }
+  deferred_accepts_.push_back({stream.id, GetNow() + kAcceptDelay});
+  accept_timer_.ArmNoLaterThan(deferred_accepts_.front().deadline);
+}
+
+void StreamMultiplexer::SendDeferredAccepts() {
+  for (; !deferred_accepts_.empty(); deferred_accepts_.pop_front()) {
+    const DeferredAccept& accept = deferred_accepts_.front();
+    Stream* stream = FindStream(accept.stream_id);
+    if (stream == nullptr || stream->is_announced) {
+      continue;
+    }
+    if (accept.deadline > GetNow()) {
+      accept_timer_.ArmAt(accept.deadline);
+      return;
+    }
+    stream->state.MarkChanged();
+    table_.Update(*stream);
+  }
+}
+
+Instant StreamMultiplexer::GetOldestUnansweredOpenTime() const {
+  return unanswered_.empty() ? kDistantFuture : unanswered_.front().open_time;
+}
+
+void StreamMultiplexer::FailStream(Stream& stream, Error error,
+                                   StreamTable::Notification notification) {
+  error.peer_may_have_data = stream.HasSentData();
+  table_.Fail(stream, std::move(error), notification);
+}
+
+void StreamMultiplexer::FailStreams(const Error& error, StreamTable::Notification notification) {
+  while (!unanswered_.empty()) {
+    FailStream(*unanswered_.front().stream, error, notification);
+  }
+  for (const auto& [stream_id, stream] : std::exchange(streams_, {})) {
+    FailStream(*stream, error, notification);
+  }
+}
+
+void StreamMultiplexer::FailAll(const Error& error) {
+  FailStreams(error, StreamTable::Notification::kAbort);
+}
+
+void StreamMultiplexer::FailUnanswered(const Error& error, Instant opened_by) {
+  while (!unanswered_.empty() && unanswered_.front().open_time <= opened_by) {
+    FailStream(*unanswered_.front().stream, error, StreamTable::Notification::kAbort);
+  }
+}
+
+void StreamMultiplexer::MoveStreams(StreamMultiplexer& target, Instant first_sent_since,
+                                    const Error& error) {
+  CheckInvariant(&target != this && target.role_ == Role::kOpener && target.peer_ == peer_,
+                 "streams move to another opener for the same peer");
+  while (!unanswered_.empty()) {
+    Stream& stream = *unanswered_.front().stream;
+    if (stream.unanswered->first_send_time < first_sent_since) {
+      FailStream(stream, error, StreamTable::Notification::kAbort);
+      continue;
+    }
+    Detach(stream);
+    stream.Restart();
+    target.AttachUnanswered(stream);
+    table_.Update(stream);
+  }
+  FailAll(error);
+}
+
+void StreamMultiplexer::HandleAcked(const SentFrames& record) {
+  for (const SentFrame& frame : record) {
+    if (frame.kind == SentFrame::Kind::kAbort) {
+      scheduler_.HandleAbortAcked(frame.stream_id);
+    } else if (Stream* stream = FindStream(frame.stream_id)) {
+      stream->unanswered.reset();
+      const bool is_data = frame.kind == SentFrame::Kind::kData;
+      if (is_data) {
+        stream->send.HandleAcked(frame.GetRange());
+      } else {
+        stream->state.HandleAcked(frame.offset);
+      }
+      table_.Update(*stream, /*has_progressed=*/is_data);
+    }
+  }
+  table_.RelieveMemoryPressure(peer_);
+}
+
+void StreamMultiplexer::HandleLost(const SentFrames& record) {
+  for (const SentFrame& frame : record) {
+    if (frame.kind == SentFrame::Kind::kAbort) {
+      scheduler_.HandleAbortLost(frame.stream_id);
+    } else if (Stream* stream = FindStream(frame.stream_id)) {
+      if (frame.kind == SentFrame::Kind::kData) {
+        stream->send.HandleLost(frame.GetRange());
+      } else {
+        stream->state.HandleLost(frame.offset);
+      }
+      table_.Update(*stream);
+    }
+  }
+}
+
+}  // namespace vantage

@@ -1,0 +1,199 @@
+// The part of StreamMultiplexer that handles the peer's frames.
+
+#include <algorithm>
+#include <string>
+#include <variant>
+
+#include "stream/stream_multiplexer.h"
+
+namespace vantage {
+namespace {
+
+// A gap in the IDs is an open that is being retransmitted, and an abort waits for one
+// acknowledgment. An honest peer stays far below both bounds.
+constexpr size_t kMaxStreamIdGapCount = size_t{1} << 16;
+constexpr size_t kMaxAbortCount = size_t{1} << 18;
+
+// The peer's text appears in logs and terminals.
+std::string ReplaceUnprintable(std::string_view text) {
+  std::string printable(text);
+  std::ranges::replace_if(
+      printable, [](char character) { return character < ' ' || character > '~'; }, '?');
+  return printable;
+}
+
+}  // namespace
+
+template <typename Frame>
+Result<> StreamMultiplexer::HandleFrame(const Frame& frame) {
+  const Result<Stream*> stream = ResolveStream(frame.header);
+  if (!stream) {
+    return tl::unexpected(stream.error());
+  }
+  if (*stream == nullptr) {
+    return {};
+  }
+  Result<> result = ApplyFrame(**stream, frame);
+  table_.Update(**stream);
+  return result;
+}
+
+Result<> StreamMultiplexer::HandleFrames(ByteView frames) {
+  ByteReader reader(frames);
+  while (!reader.IsEmpty()) {
+    const uint8_t type = reader.PeekRemaining().front();
+    const std::optional<StreamFrame> frame = ReadStreamFrame(reader);
+    if (!frame) {
+      return MakeError(ErrorCode::kInvalidArgument, "malformed stream frame: type={:#04x}", type);
+    }
+    if (Result<> result = std::visit([this](const auto& body) { return HandleFrame(body); }, *frame);
+        !result) {
+      return result;
+    }
+  }
+  table_.RelieveMemoryPressure(peer_);
+  return {};
+}
+
+Result<bool> StreamMultiplexer::RegisterStreamId(uint64_t stream_id) {
+  if (role_ == Role::kOpener) {
+    if (stream_id >= next_stream_id_) {
+      return MakeError(ErrorCode::kInvalidArgument, "frame for an unopened stream: stream_id={}",
+                       stream_id);
+    }
+    return false;
+  }
+  if (used_stream_ids_.GetRangeCount() > kMaxStreamIdGapCount ||
+      scheduler_.GetAbortCount() > kMaxAbortCount) {
+    return MakeError(ErrorCode::kOverloaded,
+                     "too many incomplete opens: id_gap_count={} (limit {}), "
+                     "unacknowledged_abort_count={} (limit {})",
+                     used_stream_ids_.GetRangeCount(), kMaxStreamIdGapCount,
+                     scheduler_.GetAbortCount(), kMaxAbortCount);
+  }
+  return used_stream_ids_.Insert(stream_id, stream_id + 1) > 0;
+}
+
+Result<Stream*> StreamMultiplexer::ResolveStream(const StreamFrameHeader& header) {
+  if (Stream* stream = FindStream(header.stream_id)) {
+    // Every frame from the acceptor, other than an abort, implies the accept.
+    if (stream->is_opener && !stream->is_accepted) {
+      stream->is_accepted = true;
+      stream->unanswered.reset();
+      stream->classifier.SetPinnedClass(header.stream_class);
+      table_.RaiseEvent(*stream, StreamEvent::kAccepted);
+    }
+    return stream;
+  }
+  return RegisterStreamId(header.stream_id).and_then([&](bool is_new) -> Result<Stream*> {
+    if (is_new && header.service.empty()) {
+      return MakeError(ErrorCode::kInvalidArgument, "first frame names no service: stream_id={}",
+                       header.stream_id);
+    }
+    return is_new ? AdmitStream(header) : nullptr;
+  });
+}
+
+Stream* StreamMultiplexer::AdmitStream(const StreamFrameHeader& header) {
+  const Result<Stream*> created = table_.FindListener(header.service).and_then([&](StreamListener*) {
+    return table_.CreateStream(peer_, header.service, /*is_opener=*/false, refusal_);
+  });
+  if (!created) {
+    // The ID is already recorded as used, so a second copy of the open creates nothing.
+    scheduler_.QueueAbort(header.stream_id, /*is_refusal=*/true, created.error());
+    return nullptr;
+  }
+  Stream& stream = **created;
+  stream.id = header.stream_id;
+  stream.multiplexer = this;
+  stream.classifier.SetPinnedClass(header.stream_class);
+  streams_[stream.id] = &stream;
+  ++stream_count_;
+  table_.AnnounceIncoming({stream.handle, stream.service, peer_, peer_certificate_});
+  return &stream;
+}
+
+Result<> StreamMultiplexer::HandleFrame(const StreamAbortFrame& frame) {
+  Stream* stream = FindStream(frame.stream_id);
+  if (stream == nullptr) {
+    // A reset may overtake its open, which must then be ignored.
+    return RegisterStreamId(frame.stream_id).map([](bool) {});
+  }
+  const bool is_refused = frame.is_refusal && stream->is_opener && !stream->is_accepted;
+  table_.Fail(*stream, {frame.code, ReplaceUnprintable(frame.reason), !is_refused},
+              StreamTable::Notification::kNone);
+  return {};
+}
+
+Result<> StreamMultiplexer::ApplyFrame(Stream& stream, const StreamDataFrame& frame) {
+  ReceiveBuffer& receive = stream.receive;
+  const uint64_t old_offset = receive.GetContiguousOffset();
+  const bool was_complete = receive.IsComplete();
+  if (Result<> inserted = receive.Insert(frame.offset, frame.data, frame.has_fin, GetNow(), rtt_);
+      !inserted) {
+    return inserted;
+  }
+  if (receive.GetContiguousOffset() > old_offset) {
+    stream.classifier.HandlePeerData();
+  }
+  if (receive.GetContiguousOffset() > old_offset || receive.IsComplete() != was_complete) {
+    table_.RaiseEvent(stream, StreamEvent::kReadable);
+  } else if (stream.IsUsable() && receive.UpdateCredit(GetNow(), rtt_)) {
+    // The window also grows while a gap keeps the reader from consuming.
+    stream.state.MarkChanged();
+  }
+  if (frame.is_closed) {
+    HandlePeerClosed(stream);
+  }
+  return {};
+}
+
+Result<> StreamMultiplexer::ApplyFrame(Stream& stream, const StreamStateFrame& frame) {
+  if (frame.committed_offset > stream.send.GetSentOffset()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "commit exceeds the data sent: committed_offset={}, sent_offset={}",
+                     frame.committed_offset, stream.send.GetSentOffset());
+  }
+  stream.send.RaiseCreditLimit(frame.credit_limit);
+  if (frame.committed_offset > stream.peer_committed_offset && !stream.is_peer_closed) {
+    stream.peer_committed_offset = frame.committed_offset;
+    table_.RaiseEvent(stream, StreamEvent::kCommitted);
+  }
+  if (frame.is_closed) {
+    HandlePeerClosed(stream);
+  } else if (frame.has_stopped_reading) {
+    HandlePeerStoppedReading(stream);
+  }
+  return {};
+}
+
+Result<> StreamMultiplexer::ApplyFrame(Stream& stream, const StreamDatagramFrame& frame) {
+  if (!stream.is_released && table_.GetDatagramChannel(stream).HandleFrame(frame)) {
+    table_.RaiseEvent(stream, StreamEvent::kDatagram);
+  }
+  return {};
+}
+
+void StreamMultiplexer::HandlePeerStoppedReading(Stream& stream) {
+  if (stream.send.IsFinished()) {
+    return;
+  }
+  stream.send.Discard();
+  if (!stream.send.HasFin()) {
+    table_.RaiseEvent(stream, StreamEvent::kWritable);
+  }
+  // The FIN that would have reported this side's close is no longer sent.
+  if (stream.is_released) {
+    stream.state.MarkChanged();
+  }
+}
+
+void StreamMultiplexer::HandlePeerClosed(Stream& stream) {
+  if (!stream.is_peer_closed) {
+    stream.is_peer_closed = true;
+    HandlePeerStoppedReading(stream);
+    table_.RaiseEvent(stream, StreamEvent::kCommitted);
+  }
+}
+
+}  // namespace vantage

@@ -1,0 +1,168 @@
+// The part of StreamMultiplexer that fills packets.
+
+#include <algorithm>
+
+#include "stream/stream_multiplexer.h"
+
+namespace vantage {
+namespace {
+
+// A message is not split to use less room than this.
+constexpr size_t kMinFragmentSize = 64;
+// A data or datagram frame with the longest service name and the largest numbers.
+constexpr size_t kMaxFrameOverhead = 89;
+// The largest length that fits the two bytes that GetFrameOverhead() allows.
+constexpr size_t kMaxFrameDataSize = 16'383;
+
+// Returns how many of `size` pending bytes go into a frame with `overhead` bytes of header, or
+// std::nullopt if the frame should wait for the next packet.
+std::optional<size_t> GetFragmentSize(Lane lane, uint64_t size, size_t overhead,
+                                      const ByteWriter& writer) {
+  const size_t room = std::min(writer.GetRemainingSize(), kMaxFrameDataSize);
+  if (overhead + size <= room) {
+    return size;
+  }
+  if (room < overhead + kMinFragmentSize) {
+    return std::nullopt;
+  }
+  const size_t capacity = room - overhead;
+  if (lane == Lane::kBulk) {
+    return capacity;
+  }
+  // A repair packet is as long as the longest packet that it covers, so all get the same size.
+  const uint64_t packet_count = (size + capacity - 1) / capacity;
+  return (size + packet_count - 1) / packet_count;
+}
+
+}  // namespace
+
+bool StreamMultiplexer::WriteFrames(Lane lane, ByteWriter& writer, SentFrames& record) {
+  const size_t initial_size = writer.GetSize();
+  if (lane == Lane::kUrgent && !(WriteAborts(writer, record) && WriteStates(writer, record))) {
+    return false;
+  }
+  bool ends_message = false;
+  while (Stream* stream = scheduler_.GetNextDataStream(lane)) {
+    // Splitting an urgent message would double its exposure to loss, so it waits for a new packet.
+    if (lane == Lane::kUrgent && writer.GetSize() > initial_size &&
+        writer.GetRemainingSize() < std::min<size_t>(stream->queued_bytes, FrameScheduler::kMaxUrgentSize) + kMaxFrameOverhead) {
+      break;
+    }
+    const std::optional<WrittenFrame> frame = stream->HasOutgoingDatagram()
+                                                  ? WriteDatagram(*stream, writer)
+                                                  : WriteData(*stream, writer, record);
+    if (!frame) {
+      break;
+    }
+    ends_message = frame->ends_message && lane != Lane::kBulk;
+    MarkFrameSent(*stream);
+    scheduler_.HandleServed(*stream, frame->data_size);
+    table_.Update(*stream);
+    if (frame->ends_packet) {
+      break;
+    }
+  }
+  return ends_message;
+}
+
+bool StreamMultiplexer::WriteAborts(ByteWriter& writer, SentFrames& record) {
+  while (const std::optional<StreamAbortFrame> frame = scheduler_.GetNextAbort()) {
+    if (GetFrameOverhead(*frame) > writer.GetRemainingSize()) {
+      return false;
+    }
+    WriteFrame(*frame, writer);
+    record.push_back({.stream_id = frame->stream_id, .kind = SentFrame::Kind::kAbort});
+    scheduler_.HandleAbortSent(frame->stream_id);
+  }
+  return true;
+}
+
+bool StreamMultiplexer::WriteStates(ByteWriter& writer, SentFrames& record) {
+  while (Stream* stream = scheduler_.GetNextStateStream()) {
+    const StreamStateFrame frame{.header = GetFrameHeader(*stream),
+                                 .credit_limit = stream->receive.GetCreditLimit(),
+                                 .committed_offset = stream->committed_offset,
+                                 .has_stopped_reading = stream->receive.IsDiscarded(),
+                                 .is_closed = stream->is_released};
+    if (GetFrameOverhead(frame) > writer.GetRemainingSize()) {
+      return false;
+    }
+    WriteFrame(frame, writer);
+    record.push_back({.stream_id = frame.header.stream_id,
+                      .offset = stream->state.MarkSent(),
+                      .kind = SentFrame::Kind::kState});
+    stream->is_announced = true;
+    MarkFrameSent(*stream);
+    table_.Update(*stream);
+  }
+  return true;
+}
+
+StreamFrameHeader StreamMultiplexer::GetFrameHeader(const Stream& stream) const {
+  return {.stream_id = stream.id == 0 ? next_stream_id_ : stream.id,
+          .stream_class = stream.classifier.GetPinnedClass(),
+          .service = stream.unanswered ? std::string_view(stream.service) : std::string_view()};
+}
+
+void StreamMultiplexer::MarkFrameSent(Stream& stream) {
+  if (stream.id == 0) {
+    stream.id = next_stream_id_++;
+    stream.unanswered->first_send_time = GetNow();
+    streams_[stream.id] = &stream;
+  }
+}
+
+std::optional<StreamMultiplexer::WrittenFrame> StreamMultiplexer::WriteData(Stream& stream,
+                                                                            ByteWriter& writer,
+                                                                            SentFrames& record) {
+  SendBuffer& send = stream.send;
+  const Range pending = send.GetNextRange();
+  const uint64_t pending_bytes = std::min(pending.end, send.GetWrittenOffset()) - pending.begin;
+  StreamDataFrame frame{.header = GetFrameHeader(stream), .offset = pending.begin};
+  const std::optional<size_t> size =
+      GetFragmentSize(stream.lane, pending_bytes, GetFrameOverhead(frame), writer);
+  if (!size) {
+    return std::nullopt;
+  }
+  // An interactive packet holds one frame, so that a loss delays one message.
+  frame.has_length = stream.lane != Lane::kInteractive && *size == pending_bytes &&
+                     GetFrameOverhead(frame) + *size + kMinFragmentSize < writer.GetRemainingSize();
+  frame.has_fin = *size == pending_bytes && pending.end > send.GetWrittenOffset();
+  frame.is_closed = frame.has_fin && stream.is_released && stream.committed_offset == 0;
+
+  record.push_back({.stream_id = frame.header.stream_id,
+                    .offset = pending.begin,
+                    .size = static_cast<uint16_t>(*size),
+                    .kind = SentFrame::Kind::kData,
+                    .has_fin = frame.has_fin});
+  if (pending.begin == send.GetSentOffset()) {
+    stream.classifier.HandleSend(GetNow());
+  }
+  send.Transmit(record.back().GetRange(), WriteFrame(frame, *size, writer), GetNow());
+  stream.is_announced = true;
+  return WrittenFrame{*size, send.GetPendingSize() == 0, !frame.has_length};
+}
+
+std::optional<StreamMultiplexer::WrittenFrame> StreamMultiplexer::WriteDatagram(
+    Stream& stream, ByteWriter& writer) {
+  StreamDatagramFrame frame = stream.datagrams->PeekOutgoing();
+  frame.header = GetFrameHeader(stream);
+  const ByteView pending = frame.data;
+  if (GetFrameOverhead(frame) + pending.size() >
+      std::min(writer.GetRemainingSize(), kMaxFrameDataSize)) {
+    // A fragment has a longer header than a whole datagram.
+    frame.data = {};
+  }
+  const std::optional<size_t> size =
+      GetFragmentSize(stream.lane, pending.size(), GetFrameOverhead(frame), writer);
+  if (!size) {
+    return std::nullopt;
+  }
+  frame.data = pending.first(*size);
+  WriteFrame(frame, writer);
+  stream.datagrams->ConsumeOutgoing(*size);
+  stream.has_sent_datagram = true;
+  return WrittenFrame{*size, *size == pending.size(), stream.lane == Lane::kInteractive};
+}
+
+}  // namespace vantage

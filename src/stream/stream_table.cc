@@ -1,0 +1,245 @@
+#include "stream/stream_table.h"
+
+#include <utility>
+
+#include "stream/stream_multiplexer.h"
+
+namespace vantage {
+namespace {
+
+StreamEvents DecodeEvents(uint8_t bits) {
+  const auto has_event = [bits](StreamEvent event) {
+    return (bits & static_cast<uint8_t>(event)) != 0;
+  };
+  return {.accepted = has_event(StreamEvent::kAccepted),
+          .readable = has_event(StreamEvent::kReadable),
+          .writable = has_event(StreamEvent::kWritable),
+          .datagram = has_event(StreamEvent::kDatagram),
+          .committed = has_event(StreamEvent::kCommitted),
+          .failed = has_event(StreamEvent::kFailed)};
+}
+
+}  // namespace
+
+Result<> StreamTable::AddListener(std::string_view service, StreamListener& listener) {
+  if (!listeners_.emplace(service, &listener).second) {
+    return MakeError(ErrorCode::kInvalidArgument, "service \"{}\" already has a listener", service);
+  }
+  return {};
+}
+
+void StreamTable::RemoveListener(std::string_view service) {
+  listeners_.erase(std::string(service));
+}
+
+Result<StreamListener*> StreamTable::FindListener(std::string_view service) const {
+  const auto entry = listeners_.find(service);
+  if (entry == listeners_.end()) {
+    return MakeError(ErrorCode::kUnknownService, "the node does not offer service \"{}\"", service);
+  }
+  return entry->second;
+}
+
+Result<> StreamTable::CheckAdmission(NodeId peer, bool is_internal,
+                                     const std::optional<Error>& refusal) const {
+  if (refusal && !(is_internal && refusal->code == ErrorCode::kOverloaded)) {
+    return tl::unexpected(Error{refusal->code, refusal->message});
+  }
+  const StreamLimits& limits = memory_.GetLimits();
+  const size_t count = is_internal ? statistics_.internal_stream_count : statistics_.stream_count;
+  const size_t max_count = is_internal ? limits.max_internal_streams : limits.max_streams;
+  if (count >= max_count) {
+    return MakeError(ErrorCode::kOverloaded, "stream refused: stream_count={}, {}={}", count,
+                     is_internal ? "max_internal_streams" : "max_streams", max_count);
+  }
+  return is_internal ? Result<>() : memory_.CheckAdmission(peer);
+}
+
+size_t& StreamTable::GetStreamCount(const Stream& stream) {
+  return stream.IsInternal() ? statistics_.internal_stream_count : statistics_.stream_count;
+}
+
+Result<Stream*> StreamTable::CreateStream(NodeId peer, std::string_view service, bool is_opener,
+                                          const std::optional<Error>& refusal) {
+  if (Result<> admitted = CheckAdmission(peer, Stream::IsInternalService(service), refusal);
+      !admitted) {
+    statistics_.overloaded_count += admitted.error().code == ErrorCode::kOverloaded ? 1 : 0;
+    return tl::unexpected(std::move(admitted.error()));
+  }
+  const StreamHandle handle{++last_handle_};
+  std::unique_ptr<Stream>& stream = streams_[handle];
+  stream = std::make_unique<Stream>(handle, memory_.AcquirePeer(peer), service, is_opener);
+  ++GetStreamCount(*stream);
+  statistics_.opened_count += is_opener ? 1 : 0;
+  return stream.get();
+}
+
+Stream* StreamTable::FindStream(StreamHandle handle) const {
+  const auto entry = streams_.find(handle);
+  return entry == streams_.end() || entry->second->is_released ? nullptr : entry->second.get();
+}
+
+DatagramChannel& StreamTable::GetDatagramChannel(Stream& stream) {
+  if (!stream.datagrams) {
+    stream.datagrams =
+        std::make_unique<DatagramChannel>(stream.peer.account, statistics_.dropped_datagram_count);
+  }
+  return *stream.datagrams;
+}
+
+void StreamTable::Update(Stream& stream, bool has_progressed) {
+  if (stream.multiplexer != nullptr) {
+    if (stream.IsFinished()) {
+      stream.multiplexer->Detach(stream);
+    } else {
+      stream.multiplexer->scheduler_.Schedule(stream);
+    }
+  }
+  if (stream.is_released && stream.multiplexer == nullptr) {
+    Destroy(stream);
+    return;
+  }
+  const Instant now = runtime_.GetNow();
+  MemoryGuard::UpdateHolder(stream, has_progressed, now);
+  if (stream.is_write_blocked && stream.send.ShouldWakeWriter(stream.classifier.IsBulk(), now)) {
+    stream.is_write_blocked = false;
+    RaiseEvent(stream, StreamEvent::kWritable);
+  }
+}
+
+void StreamTable::Destroy(Stream& stream) {
+  memory_.RemoveWaiter(stream);
+  --GetStreamCount(stream);
+  PeerMemory& peer = stream.peer;
+  streams_.erase(StreamHandle{stream.handle});
+  memory_.ReleasePeer(peer);
+}
+
+void StreamTable::Fail(Stream& stream, Error error, Notification notification) {
+  if (StreamMultiplexer* multiplexer = stream.multiplexer) {
+    multiplexer->Detach(stream);
+    if (notification == Notification::kAbort && stream.id != 0) {
+      multiplexer->scheduler_.QueueAbort(stream.id, !stream.IsUsable(), error);
+    }
+  }
+  stream.send.Discard();
+  if (!stream.receive.IsComplete()) {
+    stream.receive.Discard();
+  }
+  stream.datagrams.reset();
+  if (!stream.error) {
+    stream.error = std::make_unique<Error>(std::move(error));
+  }
+  RaiseCurrentEvents(stream);
+  Update(stream);
+}
+
+void StreamTable::Abort(Stream& stream, const Error& error) {
+  stream.is_released = true;
+  Fail(stream, error, Notification::kAbort);
+}
+
+void StreamTable::RelieveMemoryPressure(NodeId active_peer) {
+  while (auto eviction = memory_.FindEviction(active_peer, runtime_.GetNow())) {
+    ++statistics_.evicted_count;
+    Stream& stream = *eviction->stream;
+    stream.receive.Discard();
+    eviction->error.peer_may_have_data = stream.HasSentData();
+    Fail(stream, std::move(eviction->error), Notification::kAbort);
+  }
+}
+
+void StreamTable::RaiseEvent(Stream& stream, StreamEvent event) {
+  if (stream.is_released || (!stream.IsUsable() && event != StreamEvent::kFailed)) {
+    return;
+  }
+  if (stream.pending_events == 0) {
+    signalled_.push_back(stream.handle);
+  }
+  stream.pending_events |= static_cast<uint8_t>(event);
+}
+
+void StreamTable::RaiseCurrentEvents(Stream& stream) {
+  if (stream.error) {
+    RaiseEvent(stream, StreamEvent::kFailed);
+  }
+  if (stream.error || stream.receive.GetUnreadBytes() > 0 || stream.receive.IsComplete()) {
+    RaiseEvent(stream, StreamEvent::kReadable);
+  }
+  if (stream.send.IsDiscarded()) {
+    RaiseEvent(stream, StreamEvent::kWritable);
+  }
+  if (stream.error || stream.is_peer_closed) {
+    RaiseEvent(stream, StreamEvent::kCommitted);
+  }
+  if (stream.datagrams && stream.datagrams->HasIncoming()) {
+    RaiseEvent(stream, StreamEvent::kDatagram);
+  }
+}
+
+bool StreamTable::HasPendingEvents() const {
+  return !incoming_.empty() || !signalled_.empty() || memory_.FindReadyWaiter();
+}
+
+void StreamTable::DispatchEvents() {
+  while (true) {
+    if (!incoming_.empty()) {
+      const IncomingStream incoming = std::move(incoming_.front());
+      incoming_.pop_front();
+      DispatchIncoming(incoming);
+    } else if (!signalled_.empty()) {
+      const StreamHandle handle = signalled_.front();
+      signalled_.pop_front();
+      DispatchStreamEvents(handle);
+    } else if (const std::optional<StreamHandle> waiter = memory_.FindReadyWaiter()) {
+      // One at a time, so that each writer sees what the previous one left.
+      Stream& stream = *streams_.at(*waiter);
+      memory_.RemoveWaiter(stream);
+      RaiseEvent(stream, StreamEvent::kWritable);
+    } else {
+      return;
+    }
+  }
+}
+
+void StreamTable::DispatchIncoming(const IncomingStream& incoming) {
+  Stream* stream = FindStream(incoming.handle);
+  if (stream == nullptr) {
+    return;
+  }
+  const Result<StreamListener*> listener = FindListener(incoming.service);
+  if (!listener) {
+    Abort(*stream, listener.error());
+  } else if (stream->error) {
+    Abort(*stream, Error(*stream->error));
+  } else {
+    (*listener)->HandleIncomingStream(incoming);
+  }
+}
+
+void StreamTable::DispatchStreamEvents(StreamHandle handle) {
+  Stream* stream = FindStream(handle);
+  if (stream == nullptr) {
+    return;
+  }
+  const StreamEvents events = DecodeEvents(std::exchange(stream->pending_events, 0));
+  if (stream->handler != nullptr) {
+    stream->handler->HandleStreamEvents(handle, events);
+  }
+}
+
+StreamStatistics StreamTable::GetStatistics() const {
+  StreamStatistics statistics = statistics_;
+  statistics.buffer_bytes = memory_.GetUsedBytes();
+  return statistics;
+}
+
+std::vector<StreamInfo> StreamTable::ListStreams(size_t max_count) const {
+  std::vector<StreamInfo> infos;
+  for (auto entry = streams_.begin(); entry != streams_.end() && infos.size() < max_count; ++entry) {
+    infos.push_back(entry->second->GetInfo());
+  }
+  return infos;
+}
+
+}  // namespace vantage

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "base/timer.h"
+#include "stream/memory_guard.h"
+#include "stream/stream.h"
+
+namespace vantage {
+
+// The bits of Stream::pending_events, one for each field of StreamEvents.
+enum class StreamEvent : uint8_t {
+  kAccepted = 1 << 0,
+  kReadable = 1 << 1,
+  kWritable = 1 << 2,
+  kDatagram = 1 << 3,
+  kCommitted = 1 << 4,
+  kFailed = 1 << 5,
+};
+
+// Owns the streams of a node: admission, lifetime, failure and the delivery of events.
+class StreamTable {
+ public:
+  // What the peer is told when a stream fails.
+  enum class Notification : uint8_t { kNone, kAbort };
+
+  StreamTable(Runtime& runtime, const StreamLimits& limits) : runtime_(runtime), memory_(limits) {}
+
+  Result<> AddListener(std::string_view service, StreamListener& listener);
+  void RemoveListener(std::string_view service);
+  Result<StreamListener*> FindListener(std::string_view service) const;
+
+  // Fails with kOverloaded at a limit, or with `refusal`. The caller attaches the stream to its
+  // multiplexer.
+  Result<Stream*> CreateStream(NodeId peer, std::string_view service, bool is_opener,
+                               const std::optional<Error>& refusal);
+  // Returns null if the handle is unknown or released.
+  Stream* FindStream(StreamHandle handle) const;
+  DatagramChannel& GetDatagramChannel(Stream& stream);
+
+  // Brings the scheduler, the writer and the memory index up to date. May destroy `stream`.
+  void Update(Stream& stream, bool has_progressed = false);
+  // Ends both directions, except that a complete inbound direction stays readable. May destroy
+  // `stream`.
+  void Fail(Stream& stream, Error error, Notification notification);
+  // Fails the stream and releases its handle. Destroys `stream`.
+  void Abort(Stream& stream, const Error& error);
+  // Resets streams until memory is within its limits. Call after input from `active_peer`.
+  void RelieveMemoryPressure(NodeId active_peer);
+
+  void RaiseEvent(Stream& stream, StreamEvent event);
+  // Raises every event that the stream's state calls for, after Accept() or a failure.
+  void RaiseCurrentEvents(Stream& stream);
+  void AnnounceIncoming(IncomingStream incoming) { incoming_.push_back(std::move(incoming)); }
+  bool HasPendingEvents() const;
+  void DispatchEvents();
+
+  Runtime& GetRuntime() const { return runtime_; }
+  MemoryGuard& GetMemory() { return memory_; }
+  StreamStatistics GetStatistics() const;
+  void CountAccept() { ++statistics_.accepted_count; }
+  std::vector<StreamInfo> ListStreams(size_t max_count) const;
+
+ private:
+  Result<> CheckAdmission(NodeId peer, bool is_internal, const std::optional<Error>& refusal) const;
+  size_t& GetStreamCount(const Stream& stream);
+  void Destroy(Stream& stream);
+  void DispatchIncoming(const IncomingStream& incoming);
+  void DispatchStreamEvents(StreamHandle handle);
+
+  Runtime& runtime_;
+  MemoryGuard memory_;
+  StreamStatistics statistics_;
+  boost::unordered_flat_map<StreamHandle, std::unique_ptr<Stream>> streams_;
+  uint64_t last_handle_ = 0;
+  std::map<std::string, StreamListener*, std::less<>> listeners_;
+  std::deque<IncomingStream> incoming_;
+  // The streams whose `pending_events` is not zero.
+  std::deque<StreamHandle> signalled_;
+};
+
+}  // namespace vantage

@@ -1,0 +1,183 @@
+#include "wire/stream_frames.h"
+
+namespace vantage {
+namespace {
+
+// Bits of every type byte but the abort frame's.
+constexpr uint8_t kOpenBit = 0x40;
+constexpr uint8_t kClassMask = 0x03;
+// Data and state frames.
+constexpr uint8_t kClosedBit = 0x08;
+
+constexpr uint8_t kDataType = 0x80;
+constexpr uint8_t kLengthBit = 0x20;
+constexpr uint8_t kFinBit = 0x10;
+constexpr uint8_t kOffsetBit = 0x04;
+
+constexpr uint8_t kStateType = 0x10;
+constexpr uint8_t kStoppedBit = 0x04;
+
+constexpr uint8_t kDatagramType = 0x20;
+constexpr uint8_t kFragmentBit = 0x04;
+
+constexpr uint8_t kResetType = 0x30;
+constexpr uint8_t kRefusalType = 0x31;
+
+constexpr size_t kLengthSize = 2;
+
+constexpr uint8_t GetBitIf(bool condition, uint8_t bit) { return condition ? bit : 0; }
+
+size_t GetTextSize(std::string_view text) { return GetVarintSize(text.size()) + text.size(); }
+
+size_t GetHeaderSize(const StreamFrameHeader& header) {
+  return 1 + GetVarintSize(header.stream_id) +
+         (header.service.empty() ? 0 : GetTextSize(header.service));
+}
+
+void WriteHeader(uint8_t type, const StreamFrameHeader& header, ByteWriter& writer) {
+  writer.WriteU8(type | GetBitIf(!header.service.empty(), kOpenBit) |
+                 static_cast<uint8_t>(header.stream_class));
+  writer.WriteVarint(header.stream_id);
+  if (!header.service.empty()) {
+    writer.WriteText(header.service);
+  }
+}
+
+StreamFrameHeader ReadHeader(uint8_t type, ByteReader& reader) {
+  const bool is_open = (type & kOpenBit) != 0;
+  const StreamFrameHeader header{.stream_id = reader.ReadVarint(),
+                                 .stream_class = static_cast<StreamClass>(type & kClassMask),
+                                 .service = is_open ? reader.ReadText() : std::string_view()};
+  if (header.stream_id == 0 || header.stream_class > StreamClass::kBulk ||
+      is_open == header.service.empty() || header.service.size() > kMaxServiceNameSize) {
+    reader.Invalidate();
+  }
+  return header;
+}
+
+StreamDataFrame ReadDataFrame(uint8_t type, ByteReader& reader) {
+  const bool has_length = (type & kLengthBit) != 0;
+  return {.header = ReadHeader(type, reader),
+          .offset = (type & kOffsetBit) != 0 ? reader.ReadVarint() : 0,
+          .has_fin = (type & kFinBit) != 0,
+          .is_closed = (type & kClosedBit) != 0,
+          .has_length = has_length,
+          .data = has_length ? reader.ReadBlob() : reader.ReadRemaining()};
+}
+
+StreamStateFrame ReadStateFrame(uint8_t type, ByteReader& reader) {
+  return {.header = ReadHeader(type, reader),
+          .credit_limit = reader.ReadVarint(),
+          .committed_offset = reader.ReadVarint(),
+          .has_stopped_reading = (type & kStoppedBit) != 0,
+          .is_closed = (type & kClosedBit) != 0};
+}
+
+StreamDatagramFrame ReadDatagramFrame(uint8_t type, ByteReader& reader) {
+  StreamDatagramFrame frame{.header = ReadHeader(type, reader), .sequence = reader.ReadVarint()};
+  frame.data = reader.ReadBlob();
+  frame.total_size = frame.data.size();
+  if ((type & kFragmentBit) != 0) {
+    frame.total_size = reader.ReadU16();
+    frame.offset = reader.ReadU16();
+  }
+  if (frame.offset + frame.data.size() > frame.total_size ||
+      frame.total_size > kMaxStreamDatagramSize) {
+    reader.Invalidate();
+  }
+  return frame;
+}
+
+StreamAbortFrame ReadAbortFrame(uint8_t type, ByteReader& reader) {
+  StreamAbortFrame frame{.stream_id = reader.ReadVarint(),
+                         .is_refusal = type == kRefusalType,
+                         .code = static_cast<ErrorCode>(reader.ReadU8()),
+                         .reason = reader.ReadText()};
+  if (frame.stream_id == 0 || frame.reason.size() > kMaxAbortReasonSize) {
+    reader.Invalidate();
+  }
+  // A newer peer may know more error codes.
+  if (frame.code < ErrorCode::kOverloaded || frame.code > kLastErrorCode) {
+    frame.code = ErrorCode::kReset;
+  }
+  return frame;
+}
+
+}  // namespace
+
+std::optional<StreamFrame> ReadStreamFrame(ByteReader& reader) {
+  const uint8_t type = reader.ReadU8();
+  const int kind = type & ~(kOpenBit | kClassMask | kStoppedBit);
+  std::optional<StreamFrame> frame;
+  if ((type & kDataType) != 0) {
+    frame = ReadDataFrame(type, reader);
+  } else if ((kind & ~kClosedBit) == kStateType) {
+    frame = ReadStateFrame(type, reader);
+  } else if (kind == kDatagramType) {
+    frame = ReadDatagramFrame(type, reader);
+  } else if (type == kResetType || type == kRefusalType) {
+    frame = ReadAbortFrame(type, reader);
+  }
+  return reader.IsValid() ? frame : std::nullopt;
+}
+
+size_t GetFrameOverhead(const StreamDataFrame& frame) {
+  return GetHeaderSize(frame.header) + (frame.offset == 0 ? 0 : GetVarintSize(frame.offset)) +
+         (frame.has_length ? kLengthSize : 0);
+}
+
+size_t GetFrameOverhead(const StreamStateFrame& frame) {
+  return GetHeaderSize(frame.header) + GetVarintSize(frame.credit_limit) +
+         GetVarintSize(frame.committed_offset);
+}
+
+size_t GetFrameOverhead(const StreamDatagramFrame& frame) {
+  return GetHeaderSize(frame.header) + GetVarintSize(frame.sequence) + kLengthSize +
+         (frame.data.size() == frame.total_size ? 0 : 2 * sizeof(uint16_t));
+}
+
+size_t GetFrameOverhead(const StreamAbortFrame& frame) {
+  return 2 + GetVarintSize(frame.stream_id) + GetTextSize(frame.reason);
+}
+
+MutableByteView WriteFrame(const StreamDataFrame& frame, size_t data_size, ByteWriter& writer) {
+  WriteHeader(kDataType | GetBitIf(frame.has_length, kLengthBit) |
+                  GetBitIf(frame.has_fin, kFinBit) | GetBitIf(frame.is_closed, kClosedBit) |
+                  GetBitIf(frame.offset != 0, kOffsetBit),
+              frame.header, writer);
+  if (frame.offset != 0) {
+    writer.WriteVarint(frame.offset);
+  }
+  if (frame.has_length) {
+    writer.WriteVarint(data_size);
+  }
+  return writer.Reserve(data_size);
+}
+
+void WriteFrame(const StreamStateFrame& frame, ByteWriter& writer) {
+  WriteHeader(kStateType | GetBitIf(frame.has_stopped_reading, kStoppedBit) |
+                  GetBitIf(frame.is_closed, kClosedBit),
+              frame.header, writer);
+  writer.WriteVarint(frame.credit_limit);
+  writer.WriteVarint(frame.committed_offset);
+}
+
+void WriteFrame(const StreamDatagramFrame& frame, ByteWriter& writer) {
+  const bool is_fragment = frame.data.size() != frame.total_size;
+  WriteHeader(kDatagramType | GetBitIf(is_fragment, kFragmentBit), frame.header, writer);
+  writer.WriteVarint(frame.sequence);
+  writer.WriteBlob(frame.data);
+  if (is_fragment) {
+    writer.WriteU16(static_cast<uint16_t>(frame.total_size));
+    writer.WriteU16(static_cast<uint16_t>(frame.offset));
+  }
+}
+
+void WriteFrame(const StreamAbortFrame& frame, ByteWriter& writer) {
+  writer.WriteU8(frame.is_refusal ? kRefusalType : kResetType);
+  writer.WriteVarint(frame.stream_id);
+  writer.WriteU8(static_cast<uint8_t>(frame.code));
+  writer.WriteText(frame.reason);
+}
+
+}  // namespace vantage
