@@ -11,7 +11,8 @@ constexpr uint64_t kRetransmissionPriority = 0;
 
 std::optional<Lane> SelectLane(const Stream& stream) {
   if (stream.HasOutgoingDatagram()) {
-    const bool is_small = stream.datagrams->PeekOutgoing().total_size <= FrameScheduler::kMaxUrgentSize;
+    const bool is_small =
+        stream.datagrams->PeekOutgoing().total_size <= FrameScheduler::kMaxUrgentSize;
     return is_small ? Lane::kUrgent : Lane::kInteractive;
   }
   const uint64_t pending_size = stream.send.GetPendingSize();
@@ -21,8 +22,9 @@ std::optional<Lane> SelectLane(const Stream& stream) {
   if (stream.classifier.IsBulk()) {
     return Lane::kBulk;
   }
-  return pending_size <= FrameScheduler::kMaxUrgentSize && !stream.is_mid_message ? Lane::kUrgent
-                                                                  : Lane::kInteractive;
+  return pending_size <= FrameScheduler::kMaxUrgentSize && !stream.is_mid_message
+             ? Lane::kUrgent
+             : Lane::kInteractive;
 }
 
 uint64_t GetInteractiveSize(const Stream& stream) {

@@ -58,7 +58,8 @@ class FrameScheduler {
     }
   };
   using LaneQueue = boost::intrusive::multiset<
-      Stream, boost::intrusive::member_hook<Stream, decltype(Stream::lane_hook), &Stream::lane_hook>,
+      Stream,
+      boost::intrusive::member_hook<Stream, decltype(Stream::lane_hook), &Stream::lane_hook>,
       boost::intrusive::compare<PriorityOrder>>;
 
   void ScheduleData(Stream& stream);

@@ -42,9 +42,10 @@ Stream* FindLargestHolder(PeerMemory& peer) {
 }
 
 MemoryGuard::Eviction MakeEviction(Stream& stream, std::string_view limit_name, size_t limit) {
-  return {&stream,
-          {ErrorCode::kReset, fmt::format("stream reset under memory pressure: buffer_bytes={}, {}={}",
-                                          stream.GetAllocatedBytes(), limit_name, limit)}};
+  return {
+      &stream,
+      {ErrorCode::kReset, fmt::format("stream reset under memory pressure: buffer_bytes={}, {}={}",
+                                      stream.GetAllocatedBytes(), limit_name, limit)}};
 }
 
 }  // namespace

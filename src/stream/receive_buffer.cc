@@ -36,8 +36,8 @@ Result<> ReceiveBuffer::Insert(uint64_t offset, ByteView data, bool has_fin, Ins
   const bool is_end_known = final_size_ != kUnknownSize;
   if (end > final_size_ || (has_fin && end < (is_end_known ? final_size_ : GetHighestOffset()))) {
     return MakeError(ErrorCode::kInvalidArgument,
-                     "stream data contradicts the end of the stream: end_offset={}, has_fin={}", end,
-                     has_fin);
+                     "stream data contradicts the end of the stream: end_offset={}, has_fin={}",
+                     end, has_fin);
   }
   const size_t max_gap_count = kBaseGapCount + ((credit_limit_ - consumed_) / kBytesPerGap);
   if (out_of_order_.GetRangeCount() > max_gap_count) {

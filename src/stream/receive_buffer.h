@@ -19,8 +19,9 @@ class ReceiveBuffer {
  public:
   explicit ReceiveBuffer(BufferAccount& account) : chunks_(account) {}
 
-  // Stores the new bytes of a frame; bytes that arrived before never change. Fails, storing nothing,
-  // if the frame exceeds the credit or contradicts the stream's end, or if there are more gaps than loss can explain.
+  // Stores the new bytes of a frame; bytes that arrived before never change. Fails, storing
+  // nothing, if the frame exceeds the credit or contradicts the stream's end, or if there are more
+  // gaps than loss can explain.
   Result<> Insert(uint64_t offset, ByteView data, bool has_fin, Instant now, Duration rtt);
 
   ByteView Peek() const;

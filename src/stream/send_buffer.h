@@ -50,7 +50,9 @@ class SendBuffer {
   uint64_t GetAckedOffset() const { return std::min(acked_, written_); }
   bool HasFin() const { return has_fin_; }
   bool HasSentFin() const { return sent_ > written_; }
-  bool IsFlowBlocked() const { return !is_discarded_ && sent_ == credit_limit_ && written_ > sent_; }
+  bool IsFlowBlocked() const {
+    return !is_discarded_ && sent_ == credit_limit_ && written_ > sent_;
+  }
   bool IsDiscarded() const { return is_discarded_; }
   // True if the FIN and all data were acknowledged, or discarded.
   bool IsFinished() const { return is_discarded_ || acked_ > written_; }

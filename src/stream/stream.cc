@@ -40,8 +40,9 @@ void Stream::StopReading() {
 
 void Stream::Close() {
   StopReading();
-  // A FIN that has yet to leave reports the close, unless there is a commit to report with it.
-  if (send.IsDiscarded() || send.HasSentFin() || committed_offset > 0) {
+  // A clean FIN that has yet to leave reports the close, unless there is a commit to report with
+  // it.
+  if (send.IsDiscarded() || send.HasSentFin() || committed_offset > 0 || sends_reset_end) {
     state.MarkChanged();
   }
   send.AppendFin();

@@ -130,6 +130,9 @@ struct Stream {
   bool is_announced : 1 = false;
   bool has_sent_datagram : 1 = false;
   bool is_released : 1 = false;
+  // True if the FIN of the sending or the receiving direction is not a clean end.
+  bool sends_reset_end : 1 = false;
+  bool has_reset_end : 1 = false;
   bool is_peer_closed : 1 = false;
   bool is_write_blocked : 1 = false;
   bool is_waiting_for_memory : 1 = false;

@@ -30,15 +30,14 @@ Result<Stream*> FindIntactStream(const StreamTable& table, StreamHandle handle) 
   });
 }
 
-tl::unexpected<Error> MakePeerStoppedError() {
-  return tl::unexpected(
-      Error{ErrorCode::kReset, "the peer stopped reading", /*peer_may_have_data=*/true});
+tl::unexpected<Error> MakeResetError(std::string message) {
+  return tl::unexpected(Error{ErrorCode::kReset, std::move(message), /*peer_may_have_data=*/true});
 }
 
 Result<Stream*> FindWritableStream(const StreamTable& table, StreamHandle handle) {
   return FindIntactStream(table, handle).and_then([](Stream* stream) -> Result<Stream*> {
     if (stream->send.IsDiscarded()) {
-      return MakePeerStoppedError();
+      return MakeResetError("the peer stopped reading");
     }
     if (stream->send.HasFin()) {
       return MakeError(ErrorCode::kInvalidArgument, "write after ShutdownWrite()");
@@ -166,7 +165,11 @@ Result<ReadableData> StreamHost::Peek(StreamHandle handle) {
                                           : Error{.message = "read after StopReading()"});
     }
     const ByteView bytes = receive.Peek();
-    return ReadableData{bytes, receive.IsComplete() && bytes.size() == receive.GetUnreadBytes()};
+    const bool is_last = receive.IsComplete() && bytes.size() == receive.GetUnreadBytes();
+    if (is_last && bytes.empty() && stream->has_reset_end) {
+      return MakeResetError("the peer reset the stream after its data");
+    }
+    return ReadableData{bytes, is_last && !stream->has_reset_end};
   });
 }
 
@@ -222,7 +225,7 @@ Result<> StreamHost::SendDatagram(StreamHandle handle, ByteView datagram) {
                        datagram.size(), kMaxStreamDatagramSize);
     }
     if (stream->is_peer_closed) {
-      return MakePeerStoppedError();
+      return MakeResetError("the peer closed the stream");
     }
     table_->GetDatagramChannel(*stream).Send(datagram);
     table_->Update(*stream);
@@ -253,6 +256,13 @@ void StreamHost::Close(StreamHandle handle) {
   table_->Update(*stream);
 }
 
+void StreamHost::CloseWithReset(StreamHandle handle) {
+  if (Stream* stream = table_->FindStream(handle)) {
+    stream->sends_reset_end = !stream->send.HasFin();
+    Close(handle);
+  }
+}
+
 void StreamHost::Reset(StreamHandle handle, std::string_view reason) {
   Refuse(handle, {ErrorCode::kReset, std::string(reason)});
 }
@@ -274,6 +284,10 @@ std::vector<StreamInfo> StreamHost::ListStreams(size_t max_count) const {
 StreamStatistics StreamHost::GetStatistics() const { return table_->GetStatistics(); }
 
 void StreamHost::SetLimits(const StreamLimits& limits) { table_->GetMemory().SetLimits(limits); }
+
+void StreamHost::SetTransmitObserver(TransmitObserver observer) {
+  table_->SetTransmitObserver(std::move(observer));
+}
 
 bool StreamHost::HasPendingEvents() const { return table_->HasPendingEvents(); }
 

@@ -80,6 +80,9 @@ class StreamHost {
   // Orderly release: implies ShutdownWrite() and StopReading(). Written data and the last commit
   // are still delivered. The peer sees a clean end, so use Reset() on every error path.
   void Close(StreamHandle handle);
+  // Like Close(), but after the written data the peer's Peek() fails with kReset instead of
+  // reporting a clean end. Equals Close() after ShutdownWrite().
+  void CloseWithReset(StreamHandle handle);
   // Abortive release: discards both directions. The peer's stream fails with kReset and `reason`.
   void Reset(StreamHandle handle, std::string_view reason = "reset by the peer's application");
 
@@ -91,6 +94,10 @@ class StreamHost {
   StreamStatistics GetStatistics() const;
   // Lower limits end no stream, except under memory pressure.
   void SetLimits(const StreamLimits& limits);
+
+  // For measurement: `observer` runs for each data frame put into a packet, retransmissions
+  // included. It must not call the host.
+  void SetTransmitObserver(TransmitObserver observer);
 
   bool HasPendingEvents() const;
   // Runs listeners and handlers until no event is pending. They may call any other method.

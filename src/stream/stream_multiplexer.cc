@@ -26,10 +26,11 @@ StreamMultiplexer::~StreamMultiplexer() {
 
 Result<Stream*> StreamMultiplexer::OpenStream(std::string_view service) {
   CheckInvariant(role_ == Role::kOpener, "only the opener of a session opens streams");
-  return table_.CreateStream(peer_, service, /*is_opener=*/true, refusal_).map([this](Stream* stream) {
-    AttachUnanswered(*stream);
-    return stream;
-  });
+  return table_.CreateStream(peer_, service, /*is_opener=*/true, refusal_)
+      .map([this](Stream* stream) {
+        AttachUnanswered(*stream);
+        return stream;
+      });
 }
 
 void StreamMultiplexer::AttachUnanswered(Stream& stream) {

@@ -6,12 +6,12 @@
 #include <optional>
 
 #include "base/error.h"
+#include "base/range_set.h"
 #include "base/units.h"
+#include "stream/frame_scheduler.h"
 #include "stream/sent_frames.h"
 #include "stream/stream_host.h"
 #include "stream/stream_table.h"
-#include "stream/frame_scheduler.h"
-#include "base/range_set.h"
 #include "wire/byte_io.h"
 #include "wire/lane.h"
 

@@ -46,7 +46,8 @@ Result<> StreamMultiplexer::HandleFrames(ByteView frames) {
     if (!frame) {
       return MakeError(ErrorCode::kInvalidArgument, "malformed stream frame: type={:#04x}", type);
     }
-    if (Result<> result = std::visit([this](const auto& body) { return HandleFrame(body); }, *frame);
+    if (Result<> result =
+            std::visit([this](const auto& body) { return HandleFrame(body); }, *frame);
         !result) {
       return result;
     }
@@ -95,9 +96,10 @@ Result<Stream*> StreamMultiplexer::ResolveStream(const StreamFrameHeader& header
 }
 
 Stream* StreamMultiplexer::AdmitStream(const StreamFrameHeader& header) {
-  const Result<Stream*> created = table_.FindListener(header.service).and_then([&](StreamListener*) {
-    return table_.CreateStream(peer_, header.service, /*is_opener=*/false, refusal_);
-  });
+  const Result<Stream*> created =
+      table_.FindListener(header.service).and_then([&](StreamListener*) {
+        return table_.CreateStream(peer_, header.service, /*is_opener=*/false, refusal_);
+      });
   if (!created) {
     // The ID is already recorded as used, so a second copy of the open creates nothing.
     scheduler_.QueueAbort(header.stream_id, /*is_refusal=*/true, created.error());
@@ -129,7 +131,8 @@ Result<> StreamMultiplexer::ApplyFrame(Stream& stream, const StreamDataFrame& fr
   ReceiveBuffer& receive = stream.receive;
   const uint64_t old_offset = receive.GetContiguousOffset();
   const bool was_complete = receive.IsComplete();
-  if (Result<> inserted = receive.Insert(frame.offset, frame.data, frame.has_fin, GetNow(), rtt_);
+  if (Result<> inserted =
+          receive.Insert(frame.offset, frame.data, frame.end != StreamEnd::kNone, GetNow(), rtt_);
       !inserted) {
     return inserted;
   }
@@ -142,7 +145,9 @@ Result<> StreamMultiplexer::ApplyFrame(Stream& stream, const StreamDataFrame& fr
     // The window also grows while a gap keeps the reader from consuming.
     stream.state.MarkChanged();
   }
-  if (frame.is_closed) {
+  if (frame.end == StreamEnd::kReset) {
+    stream.has_reset_end = true;
+  } else if (frame.end == StreamEnd::kCleanAndClosed) {
     HandlePeerClosed(stream);
   }
   return {};

@@ -34,6 +34,14 @@ std::optional<size_t> GetFragmentSize(Lane lane, uint64_t size, size_t overhead,
   return (size + packet_count - 1) / packet_count;
 }
 
+StreamEnd GetStreamEnd(const Stream& stream) {
+  if (stream.sends_reset_end) {
+    return StreamEnd::kReset;
+  }
+  return stream.is_released && stream.committed_offset == 0 ? StreamEnd::kCleanAndClosed
+                                                            : StreamEnd::kClean;
+}
+
 }  // namespace
 
 bool StreamMultiplexer::WriteFrames(Lane lane, ByteWriter& writer, SentFrames& record) {
@@ -45,7 +53,9 @@ bool StreamMultiplexer::WriteFrames(Lane lane, ByteWriter& writer, SentFrames& r
   while (Stream* stream = scheduler_.GetNextDataStream(lane)) {
     // Splitting an urgent message would double its exposure to loss, so it waits for a new packet.
     if (lane == Lane::kUrgent && writer.GetSize() > initial_size &&
-        writer.GetRemainingSize() < std::min<size_t>(stream->queued_bytes, FrameScheduler::kMaxUrgentSize) + kMaxFrameOverhead) {
+        writer.GetRemainingSize() <
+            std::min<size_t>(stream->queued_bytes, FrameScheduler::kMaxUrgentSize) +
+                kMaxFrameOverhead) {
       break;
     }
     const std::optional<WrittenFrame> frame = stream->HasOutgoingDatagram()
@@ -127,19 +137,20 @@ std::optional<StreamMultiplexer::WrittenFrame> StreamMultiplexer::WriteData(Stre
   // An interactive packet holds one frame, so that a loss delays one message.
   frame.has_length = stream.lane != Lane::kInteractive && *size == pending_bytes &&
                      GetFrameOverhead(frame) + *size + kMinFragmentSize < writer.GetRemainingSize();
-  frame.has_fin = *size == pending_bytes && pending.end > send.GetWrittenOffset();
-  frame.is_closed = frame.has_fin && stream.is_released && stream.committed_offset == 0;
+  const bool has_fin = *size == pending_bytes && pending.end > send.GetWrittenOffset();
+  frame.end = has_fin ? GetStreamEnd(stream) : StreamEnd::kNone;
 
   record.push_back({.stream_id = frame.header.stream_id,
                     .offset = pending.begin,
                     .size = static_cast<uint16_t>(*size),
                     .kind = SentFrame::Kind::kData,
-                    .has_fin = frame.has_fin});
+                    .has_fin = has_fin});
   if (pending.begin == send.GetSentOffset()) {
     stream.classifier.HandleSend(GetNow());
   }
   send.Transmit(record.back().GetRange(), WriteFrame(frame, *size, writer), GetNow());
   stream.is_announced = true;
+  table_.ReportTransmission(stream.handle, pending.begin, *size);
   return WrittenFrame{*size, send.GetPendingSize() == 0, !frame.has_length};
 }
 

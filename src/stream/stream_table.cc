@@ -236,7 +236,8 @@ StreamStatistics StreamTable::GetStatistics() const {
 
 std::vector<StreamInfo> StreamTable::ListStreams(size_t max_count) const {
   std::vector<StreamInfo> infos;
-  for (auto entry = streams_.begin(); entry != streams_.end() && infos.size() < max_count; ++entry) {
+  for (auto entry = streams_.begin(); entry != streams_.end() && infos.size() < max_count;
+       ++entry) {
     infos.push_back(entry->second->GetInfo());
   }
   return infos;

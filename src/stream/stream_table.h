@@ -63,6 +63,13 @@ class StreamTable {
   bool HasPendingEvents() const;
   void DispatchEvents();
 
+  void SetTransmitObserver(TransmitObserver observer) { transmit_observer_ = std::move(observer); }
+  void ReportTransmission(StreamHandle handle, uint64_t offset, size_t size) const {
+    if (transmit_observer_) {
+      transmit_observer_(handle, offset, size);
+    }
+  }
+
   Runtime& GetRuntime() const { return runtime_; }
   MemoryGuard& GetMemory() { return memory_; }
   StreamStatistics GetStatistics() const;
@@ -79,6 +86,7 @@ class StreamTable {
   Runtime& runtime_;
   MemoryGuard memory_;
   StreamStatistics statistics_;
+  TransmitObserver transmit_observer_;
   boost::unordered_flat_map<StreamHandle, std::unique_ptr<Stream>> streams_;
   uint64_t last_handle_ = 0;
   std::map<std::string, StreamListener*, std::less<>> listeners_;

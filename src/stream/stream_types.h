@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -52,6 +53,8 @@ class StreamListener {
   // The listener owns the handle, and calls Accept() or Refuse() now or later.
   virtual void HandleIncomingStream(const IncomingStream& stream) = 0;
 };
+
+using TransmitObserver = std::function<void(StreamHandle stream, uint64_t offset, size_t size)>;
 
 struct StreamOptions {
   // Must outlive the handle. Null discards events.

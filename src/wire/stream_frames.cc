@@ -6,15 +6,15 @@ namespace {
 // Bits of every type byte but the abort frame's.
 constexpr uint8_t kOpenBit = 0x40;
 constexpr uint8_t kClassMask = 0x03;
-// Data and state frames.
-constexpr uint8_t kClosedBit = 0x08;
 
 constexpr uint8_t kDataType = 0x80;
 constexpr uint8_t kLengthBit = 0x20;
-constexpr uint8_t kFinBit = 0x10;
+constexpr int kEndShift = 3;
+constexpr uint8_t kEndMask = 0x18;
 constexpr uint8_t kOffsetBit = 0x04;
 
 constexpr uint8_t kStateType = 0x10;
+constexpr uint8_t kClosedBit = 0x08;
 constexpr uint8_t kStoppedBit = 0x04;
 
 constexpr uint8_t kDatagramType = 0x20;
@@ -59,8 +59,7 @@ StreamDataFrame ReadDataFrame(uint8_t type, ByteReader& reader) {
   const bool has_length = (type & kLengthBit) != 0;
   return {.header = ReadHeader(type, reader),
           .offset = (type & kOffsetBit) != 0 ? reader.ReadVarint() : 0,
-          .has_fin = (type & kFinBit) != 0,
-          .is_closed = (type & kClosedBit) != 0,
+          .end = static_cast<StreamEnd>((type & kEndMask) >> kEndShift),
           .has_length = has_length,
           .data = has_length ? reader.ReadBlob() : reader.ReadRemaining()};
 }
@@ -142,7 +141,7 @@ size_t GetFrameOverhead(const StreamAbortFrame& frame) {
 
 MutableByteView WriteFrame(const StreamDataFrame& frame, size_t data_size, ByteWriter& writer) {
   WriteHeader(kDataType | GetBitIf(frame.has_length, kLengthBit) |
-                  GetBitIf(frame.has_fin, kFinBit) | GetBitIf(frame.is_closed, kClosedBit) |
+                  (static_cast<uint8_t>(frame.end) << kEndShift) |
                   GetBitIf(frame.offset != 0, kOffsetBit),
               frame.header, writer);
   if (frame.offset != 0) {

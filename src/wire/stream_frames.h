@@ -30,12 +30,20 @@ struct StreamFrameHeader {
   bool operator==(const StreamFrameHeader&) const = default;
 };
 
+// What follows the data of a frame. The numeric values appear in the wire protocol.
+enum class StreamEnd : uint8_t {
+  kNone = 0,
+  // The last byte, after which the reader gets an error instead of a clean end.
+  kReset = 1,
+  kClean = 2,
+  // Also says that the sender released the stream and never committed.
+  kCleanAndClosed = 3,
+};
+
 struct StreamDataFrame {
   StreamFrameHeader header;
   uint64_t offset = 0;
-  bool has_fin = false;
-  // The sender released the stream and never committed.
-  bool is_closed = false;
+  StreamEnd end = StreamEnd::kNone;
   // False if `data` extends to the end of the packet.
   bool has_length = false;
   ByteView data;
