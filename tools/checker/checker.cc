@@ -66,14 +66,16 @@ Verdict CheckHistory(History history, const Limits& limits) {
   Verdict verdict;
   for (auto& [id, events] : streams) {
     const StreamRecord stream(std::move(events), verdict);
-    if (stream.GetOpen().type != EventType::kOpen) {
+    if (stream.GetOpen().type != EventType::kOpen || stream.GetOpen().side != Side::kOpener) {
       stream.AddViolation(Property::kIntegrity, stream.GetOpen().time,
                           "received a stream that nobody opened");
       continue;
     }
     ++verdict.stream_count;
     CheckSafety(stream);
-    CheckLiveness(stream, faults, limits);
+    if (limits.checks_liveness) {
+      CheckLiveness(stream, faults, limits);
+    }
   }
   std::ranges::stable_sort(verdict.violations, {}, &Violation::time);
   return verdict;

@@ -9,11 +9,16 @@
 int main(int argc, char** argv) {
   namespace checker = vantage::checker;
   if (argc < 2) {
-    fmt::print(stderr, "usage: vantage-check-history FILE...\n");
+    fmt::print(stderr, "usage: vantage-check-history [--safety-only] FILE...\n");
     return 2;
   }
   checker::History history;
+  checker::Limits limits;
   for (const char* path : std::span(argv, argc).subspan(1)) {
+    if (std::string_view(path) == "--safety-only") {
+      limits.checks_liveness = false;
+      continue;
+    }
     std::ifstream file(path);
     if (!file) {
       fmt::print(stderr, "{}: cannot open the file\n", path);
@@ -28,7 +33,7 @@ int main(int argc, char** argv) {
     }
     history.insert(history.end(), events->begin(), events->end());
   }
-  const checker::Verdict verdict = checker::CheckHistory(std::move(history));
+  const checker::Verdict verdict = checker::CheckHistory(std::move(history), limits);
   for (const checker::Violation& violation : verdict.violations) {
     fmt::print("{}\n", violation.ToString());
   }

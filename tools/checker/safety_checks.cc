@@ -11,6 +11,9 @@ constexpr std::array<std::string_view, 10> kStreamErrorNames = {
     "overloaded",         "unreachable", "unknown_node", "unknown_service", "denied",
     "connection_refused", "reset",       "timeout",      "peer_restarted",  "outcome_unknown"};
 
+// No application reads more at once. Bounds the checker's memory.
+constexpr uint64_t kMaxReadSize = 1 << 20;
+
 void CheckDirection(const StreamRecord& stream, Side writer) {
   uint64_t written_size = 0;
   uint64_t read_size = 0;
@@ -21,7 +24,7 @@ void CheckDirection(const StreamRecord& stream, Side writer) {
       written_size += event->type == EventType::kWrite ? event->value : 0;
       is_shut_down |= event->type == EventType::kShutdown || event->type == EventType::kClose;
     } else if (event->type == EventType::kRead) {
-      if (event->value > written_size - read_size) {
+      if (event->value > std::min(written_size - read_size, kMaxReadSize)) {
         stream.AddViolation(Property::kIntegrity, event->time,
                             fmt::format("{} read {} bytes of {} written", GetSideName(event->side),
                                         read_size + event->value, written_size));

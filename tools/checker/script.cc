@@ -18,7 +18,6 @@ constexpr uint64_t kBehaviorCount = static_cast<uint64_t>(Behavior::kAcceptorRes
 // Half of the smallest request still holds the stream ID.
 constexpr uint64_t kMinSize = 16;
 constexpr uint64_t kSizeUnit = 67;
-constexpr uint64_t kMaxInteractiveSize = 20'000;
 
 uint64_t EncodeSize(uint64_t size) {
   CheckInvariant(size <= Script::kMaxSize, "script size <= kMaxSize");
@@ -28,7 +27,8 @@ uint64_t EncodeSize(uint64_t size) {
 uint64_t DecodeSize(uint64_t bits) { return kMinSize + ((bits & kSizeMask) * kSizeUnit); }
 
 uint64_t DrawLogUniformSize(RandomSource& random) {
-  return static_cast<uint64_t>(100 * std::pow(kMaxInteractiveSize / 100, random.DrawFraction()));
+  return static_cast<uint64_t>(100 *
+                               std::pow(Script::kMaxInteractiveSize / 100, random.DrawFraction()));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/random.h"
@@ -22,6 +23,7 @@ enum class Behavior : uint8_t {
 // learns it from the first bytes.
 struct Script {
   static constexpr uint32_t kMaxSequence = (1 << 24) - 1;
+  static constexpr uint64_t kMaxInteractiveSize = 20'000;
   static constexpr uint64_t kMaxSize = 16'000'000;
 
   // Unique within a history.
@@ -33,6 +35,7 @@ struct Script {
 
   static Script Decode(uint64_t stream);
   uint64_t Encode() const;
+  bool IsBulk() const { return std::max(request_size, response_size) > kMaxInteractiveSize; }
   // Between 0.2 s and 15 s, which exceeds the default stall timeout.
   Duration GetIdleDuration() const;
 };

@@ -60,6 +60,10 @@ class ScriptedStream {
   void RecordCrash();
 
   bool IsFinished() const { return is_finished_; }
+  // Returns whether this is the opener of a bulk script that is neither finished nor idle.
+  bool IsOpenBulk() const {
+    return side_ == Side::kOpener && !is_finished_ && !idle_deadline_ && script_.IsBulk();
+  }
   // Returns when the script's idle period ends, if it has begun.
   std::optional<Duration> GetIdleDeadline() const { return idle_deadline_; }
 
