@@ -1,0 +1,232 @@
+"""The blocking client. Every method may be called from any thread.
+
+Timeouts are in seconds; None waits without limit. A call that times out raises VantageError with
+the code `timeout` and leaves the object usable.
+"""
+
+import contextlib
+import functools
+import json
+import os
+import select
+import socket
+import threading
+import time
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, Self, TypeVar
+
+from vantage._errors import make_timeout_error
+from vantage._protocol import (
+    DEFAULT_READ_SIZE, DEFAULT_RESET_REASON, Buffer, Channel, Protocol, StreamProperties,
+    TrafficClass)
+from vantage._socket import DRAIN_TIMEOUT_S, PathArgument, connect_to_daemon
+
+_T = TypeVar("_T")
+_RECEIVE_SIZE = 256 << 10
+
+
+class _Connection:
+    """Drives a Protocol. Callers send without blocking; a thread reads, and sends the remainder."""
+
+    def __init__(self, connection: socket.socket) -> None:
+        self.protocol = Protocol()
+        self._socket = connection
+        self._lock = threading.Lock()
+        self._output_drained = threading.Condition(self._lock)
+        self._wakeup = os.eventfd(0)
+        self._thread = threading.Thread(target=self._run_io_thread, name="vantage-io", daemon=True)
+        self._thread.start()
+
+    def run(self, operation: Callable[[], _T]) -> _T:
+        with self._lock:
+            result = operation()
+            self._flush()
+            return result
+
+    def wait_for(self, channel: Channel, operation: Callable[[], _T | None],
+                 timeout: float | None, start_time: float | None = None) -> _T:
+        """Repeats `operation` until it returns a value, or `timeout` after `start_time`."""
+        with self._lock:
+            result = operation()
+            if result is None:
+                elapsed = 0 if start_time is None else time.monotonic() - start_time
+                changed = threading.Condition(self._lock)
+                channel.waiters.append(changed.notify)
+                try:
+                    result = changed.wait_for(
+                        operation, None if timeout is None else timeout - elapsed)
+                finally:
+                    channel.waiters.remove(changed.notify)
+            if result is None:
+                raise make_timeout_error(timeout)
+            self._flush()
+            return result
+
+    def close(self) -> None:
+        with self._lock:
+            self._output_drained.wait_for(lambda: not self.protocol.output, DRAIN_TIMEOUT_S)
+            if not self.protocol.error:
+                self.protocol.handle_disconnection(message="the client is closed")
+                self._socket.shutdown(socket.SHUT_RDWR)
+        self._thread.join()
+
+    def _flush(self) -> None:
+        self._send_output()
+        if self.protocol.output:
+            os.eventfd_write(self._wakeup, 1)
+
+    def _send_output(self) -> None:
+        output = self.protocol.output
+        if output:
+            try:
+                del output[:self._socket.send(output, socket.MSG_NOSIGNAL)]
+            except BlockingIOError:
+                pass
+            except ConnectionError:
+                # The reading side reports it, after the daemon's last frames.
+                output.clear()
+
+    def _run_io_thread(self) -> None:
+        poller = select.poll()
+        poller.register(self._wakeup, select.POLLIN)
+        while not self.protocol.error:
+            poller.register(
+                self._socket, select.POLLIN | (select.POLLOUT if self.protocol.output else 0))
+            if self._wakeup in dict(poller.poll()):
+                os.eventfd_read(self._wakeup)
+            with self._lock:
+                self._receive_input()
+                self._send_output()
+                self._output_drained.notify_all()
+        self._socket.close()
+        os.close(self._wakeup)
+
+    def _receive_input(self) -> None:
+        try:
+            data = self._socket.recv(_RECEIVE_SIZE)
+        except BlockingIOError:
+            return
+        except ConnectionError:
+            data = b""
+        if data:
+            self.protocol.receive_data(data)
+        else:
+            self.protocol.handle_disconnection()
+
+
+class Stream(StreamProperties):
+    """An ordered, reliable, bidirectional byte stream.
+
+    Release it with close() or reset(). A `with` block closes it, or resets it on an exception.
+    """
+
+    def __init__(self, connection: _Connection, channel: Channel) -> None:
+        self._connection = connection
+        self._channel = channel
+
+    def read(self, max_size: int = DEFAULT_READ_SIZE, timeout: float | None = None) -> bytes:
+        """Returns 1 to `max_size` bytes, or b"" at the peer's clean end of stream."""
+        return self._connection.wait_for(
+            self._channel, lambda: self._channel.try_read(max_size), timeout)
+
+    def write(self, data: Buffer, timeout: float | None = None) -> None:
+        """Queues all of `data`. After an error, `write_offset` says how much was queued."""
+        start_time = time.monotonic()
+        view = memoryview(data).cast("B")
+        while view:
+            view = self._connection.wait_for(
+                self._channel, functools.partial(self._channel.try_write, view), timeout,
+                start_time)
+
+    def shutdown_write(self) -> None:
+        """Ends the sending direction after the data written so far."""
+        self._connection.run(self._channel.shutdown_write)
+
+    def commit(self, offset: int) -> None:
+        """Tells the peer that the bytes below `offset` are durably handled."""
+        self._connection.run(lambda: self._channel.commit(offset))
+
+    def wait_committed(self, offset: int, timeout: float | None = None) -> None:
+        """Returns once the peer's application has committed `offset` or more."""
+        self._connection.wait_for(
+            self._channel, lambda: self._channel.try_wait_committed(offset), timeout)
+
+    def close(self) -> None:
+        """Delivers the written data, a clean end and the last commit, and discards unread data."""
+        self._connection.run(self._channel.close)
+
+    def reset(self, reason: str = DEFAULT_RESET_REASON) -> None:
+        """Discards both directions. The peer's stream fails with `reset` and `reason`."""
+        self._connection.run(lambda: self._channel.reset(reason))
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
+        if exception_type is None:
+            self.close()
+        else:
+            self.reset()
+
+
+class Listener(contextlib.AbstractContextManager["Listener"]):
+    """A service offered to the mesh until close()."""
+
+    def __init__(self, connection: _Connection, channel: Channel) -> None:
+        self._connection = connection
+        self._channel = channel
+
+    def accept(self, timeout: float | None = None) -> Stream:
+        return Stream(self._connection,
+                      self._connection.wait_for(self._channel, self._channel.try_accept, timeout))
+
+    def close(self) -> None:
+        """Refuses the streams not yet accepted, and fails blocked and later accept() calls."""
+        self._connection.run(self._channel.close)
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+class Client(contextlib.AbstractContextManager["Client"]):
+    """One socket to the local daemon, shared by any number of streams and listeners."""
+
+    def __init__(self, socket_path: PathArgument | None = None) -> None:
+        """`socket_path` defaults to find_socket_path()."""
+        self._connection = _Connection(connect_to_daemon(socket_path))
+
+    def connect(self, address: str, early_data: Buffer = b"",
+                traffic_class: TrafficClass = TrafficClass.AUTO) -> Stream:
+        """Opens a stream to "SERVICE.NODE" without waiting; the stream's calls raise a refusal."""
+        connection = self._connection
+        return Stream(connection, connection.run(
+            lambda: connection.protocol.connect(address, early_data, traffic_class)))
+
+    def listen(self, service: str, allow: Sequence[str] = (),
+               traffic_class: TrafficClass = TrafficClass.AUTO,
+               timeout: float | None = None) -> Listener:
+        """Offers `service` to the members that match `allow`: "*", "group:G" or "node:N"."""
+        connection = self._connection
+        channel = connection.run(lambda: connection.protocol.listen(service, allow, traffic_class))
+        with contextlib.ExitStack() as cleanup:
+            listener = cleanup.enter_context(Listener(connection, channel))
+            connection.wait_for(channel, channel.try_get_result, timeout)
+            cleanup.pop_all()
+        return listener
+
+    def call(self, command: str, request: Mapping[str, Any] | None = None,
+             timeout: float | None = None) -> dict[str, Any]:
+        """Runs a control command, such as "status"."""
+        connection = self._connection
+        channel = connection.run(lambda: connection.protocol.call(command, request))
+        try:
+            return dict(json.loads(connection.wait_for(channel, channel.try_get_result, timeout)))
+        finally:
+            connection.run(channel.close)
+
+    def close(self) -> None:
+        """Hands the queued data to the daemon, which resets the streams that are not closed."""
+        self._connection.close()
+
+    def __exit__(self, *_: object) -> None:
+        self.close()

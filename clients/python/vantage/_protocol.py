@@ -1,0 +1,280 @@
+"""The client's side of the local protocol, with no I/O, lock or clock.
+
+A `try_` method returns None if the call would block; the channel's waiters run once it may succeed.
+After any call, the owner sends `Protocol.output`.
+"""
+
+import collections
+import copy
+import dataclasses
+import enum
+import json
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any
+
+from vantage import _frames
+from vantage._errors import ErrorCode, VantageError
+from vantage._frames import FrameType
+
+MAX_EARLY_DATA_SIZE = _frames.WINDOW_SIZE
+DEFAULT_READ_SIZE = _frames.WINDOW_SIZE
+DEFAULT_RESET_REASON = "reset by the peer's application"
+
+Buffer = bytes | bytearray | memoryview
+
+# The bits of a FAILURE frame.
+_READ, _WRITE, _WAIT_COMMITTED = _OPERATIONS = (1, 2, 4)
+_ALL_OPERATIONS = sum(_OPERATIONS)
+_MAX_RESET_REASON_SIZE = 1024
+
+
+class TrafficClass(enum.IntEnum):
+    AUTO = 0
+    INTERACTIVE = 1
+    BULK = 2
+
+
+@dataclasses.dataclass(frozen=True)
+class Peer:
+    """The authenticated identity of the member that opened a stream."""
+
+    name: str
+    groups: tuple[str, ...]
+
+
+class Channel:
+    """One stream, listener or call."""
+
+    def __init__(self, protocol: "Protocol", channel_id: int, peer: Peer | None = None) -> None:
+        self.id = channel_id
+        self.peer = peer
+        self.read_offset = 0
+        self.write_offset = 0
+        self.waiters: list[Callable[[], object]] = []
+        self._protocol = protocol
+        self._errors: dict[int, VantageError] = {}
+        self._received = bytearray()
+        self._has_received_end = False
+        self._unreturned_credit = 0
+        self._write_credit = _frames.WINDOW_SIZE
+        self._has_sent_end = False
+        self._peer_commit_offset = 0
+        self._result: bytes | None = None
+        self._backlog: collections.deque[Channel] | None = None
+
+    def get_error(self) -> VantageError | None:
+        return self._errors.get(_READ) or self._errors.get(_WRITE)
+
+    def try_read(self, max_size: int) -> bytes | None:
+        if max_size <= 0:
+            raise VantageError(ErrorCode.INVALID_ARGUMENT, f"max_size={max_size} is not positive")
+        if not self._received:
+            if self._has_received_end:
+                return b""
+            self._raise_if_failed(_READ)
+            return None
+        data = bytes(memoryview(self._received)[:max_size])
+        del self._received[:max_size]
+        self.read_offset += len(data)
+        self._unreturned_credit += len(data)
+        if self._unreturned_credit >= _frames.WINDOW_SIZE // 4:
+            self._send(FrameType.CREDIT, self._unreturned_credit.to_bytes(8))
+            self._unreturned_credit = 0
+        return data
+
+    def try_write(self, data: memoryview) -> memoryview | None:
+        """Returns the part of `data` that exceeded the credit."""
+        if self._has_sent_end:
+            raise VantageError(ErrorCode.INVALID_ARGUMENT, "write after shutdown_write()", True)
+        self._raise_if_failed(_WRITE)
+        size = min(len(data), self._write_credit)
+        if size == 0:
+            return None
+        self._send(FrameType.DATA, data[:size])
+        self._write_credit -= size
+        self.write_offset += size
+        return data[size:]
+
+    def shutdown_write(self) -> None:
+        if not self._has_sent_end:
+            self._has_sent_end = True
+            self._send(FrameType.END)
+            self._wake_waiters()
+
+    def commit(self, offset: int) -> None:
+        if not 0 <= offset <= self.read_offset:
+            raise VantageError(
+                ErrorCode.INVALID_ARGUMENT,
+                f"cannot commit unread data: offset={offset}, read_offset={self.read_offset}")
+        self._raise_if_failed(_READ)
+        self._send(FrameType.COMMIT, offset.to_bytes(8))
+
+    def try_wait_committed(self, offset: int) -> int | None:
+        if self._peer_commit_offset >= offset:
+            return self._peer_commit_offset
+        self._raise_if_failed(_WAIT_COMMITTED)
+        return None
+
+    def try_get_result(self) -> bytes | None:
+        if self._result is None:
+            self._raise_if_failed(_READ)
+        return self._result
+
+    def try_accept(self) -> "Channel | None":
+        self._raise_if_failed(_READ)
+        if not self._backlog:
+            return None
+        stream = self._backlog.popleft()
+        stream._send(FrameType.ACCEPT)
+        return stream
+
+    def close(self) -> None:
+        self._release(FrameType.CLOSE)
+
+    def reset(self, reason: str) -> None:
+        self._release(FrameType.RESET, reason.encode()[:_MAX_RESET_REASON_SIZE])
+
+    def fail(self, operations: int, error: VantageError) -> None:
+        for operation in _OPERATIONS:
+            if operations & operation:
+                self._errors.setdefault(operation, error)
+        self._wake_waiters()
+
+    def handle_frame(self, frame_type: int, payload: bytes) -> None:
+        match frame_type:
+            case FrameType.DATA:
+                self._received += payload
+            case FrameType.END:
+                self._has_received_end = True
+            case FrameType.CREDIT:
+                self._write_credit += int.from_bytes(payload)
+            case FrameType.COMMIT:
+                self._peer_commit_offset = int.from_bytes(payload)
+            case FrameType.RESULT:
+                self._result = payload
+            case FrameType.INCOMING:
+                name, *groups = _frames.decode_texts(payload[8:])
+                stream = Channel(
+                    self._protocol, int.from_bytes(payload[:8]), Peer(name, tuple(groups)))
+                self._protocol.channels[stream.id] = stream
+                self._backlog = self._backlog or collections.deque()
+                self._backlog.append(stream)
+            case FrameType.FAILURE:
+                self.fail(payload[0], _frames.decode_error(payload[1:]))
+        self._wake_waiters()
+
+    def _release(self, frame_type: FrameType, payload: bytes = b"") -> None:
+        self._send(frame_type, payload)
+        # The daemon refuses a listener's backlog when the listener closes.
+        for channel in (self, *(self._backlog or ())):
+            self._protocol.channels.pop(channel.id, None)
+        self._received.clear()
+        self._has_received_end = False
+        self.fail(_ALL_OPERATIONS, VantageError(
+            ErrorCode.INVALID_ARGUMENT, "the stream or listener is closed", True))
+
+    def _send(self, frame_type: FrameType, payload: Buffer = b"") -> None:
+        if self.id in self._protocol.channels:
+            self._protocol.send_frame(frame_type, self.id, payload)
+
+    def _raise_if_failed(self, operation: int) -> None:
+        if operation in self._errors:
+            # A copy, because raising attaches a traceback to the instance.
+            raise copy.copy(self._errors[operation])
+
+    def _wake_waiters(self) -> None:
+        for waiter in self.waiters:
+            waiter()
+
+
+class Protocol:
+    """One connection to the daemon."""
+
+    def __init__(self) -> None:
+        self.output = bytearray()
+        self.channels: dict[int, Channel] = {}
+        self.error: VantageError | None = None
+        self._decoder = _frames.FrameDecoder()
+        self._next_channel_id = 1
+        self.send_frame(FrameType.HELLO, 0, _frames.HELLO_PAYLOAD)
+
+    def connect(self, address: str, early_data: Buffer, traffic_class: TrafficClass) -> Channel:
+        view = memoryview(early_data).cast("B")
+        _check_size("early_data", len(view), MAX_EARLY_DATA_SIZE)
+        channel = self._open_channel(
+            FrameType.CONNECT, bytes([traffic_class]) + _frames.encode_texts([address]))
+        channel.try_write(view)
+        return channel
+
+    def listen(self, service: str, allow: Sequence[str], traffic_class: TrafficClass) -> Channel:
+        return self._open_channel(
+            FrameType.LISTEN, bytes([traffic_class]) + _frames.encode_texts([service, *allow]))
+
+    def call(self, command: str, request: Mapping[str, Any] | None) -> Channel:
+        return self._open_channel(
+            FrameType.CALL, _frames.encode_texts([command, json.dumps(dict(request or {}))]))
+
+    def send_frame(self, frame_type: FrameType, channel_id: int, payload: Buffer) -> None:
+        self.output += _frames.encode_header(frame_type, channel_id, len(payload))
+        self.output += payload
+
+    def receive_data(self, data: bytes) -> None:
+        for frame_type, channel_id, payload in self._decoder.decode(data):
+            if channel_id == 0 and frame_type == FrameType.FAILURE:
+                error = _frames.decode_error(payload[1:])
+                self.handle_disconnection(error.code, error.message)
+            # A frame for any other channel crossed that channel's release.
+            elif channel_id in self.channels:
+                self.channels[channel_id].handle_frame(frame_type, payload)
+
+    def handle_disconnection(
+        self,
+        code: ErrorCode = ErrorCode.RESET,
+        message: str = "the connection to the local daemon was lost",
+    ) -> None:
+        self.error = self.error or VantageError(code, message, True)
+        for channel in self.channels.values():
+            channel.fail(_ALL_OPERATIONS, self.error)
+        self.channels.clear()
+        self.output.clear()
+
+    def _open_channel(self, frame_type: FrameType, payload: bytes) -> Channel:
+        if self.error:
+            raise VantageError(ErrorCode.UNREACHABLE, self.error.message)
+        _check_size("request", len(payload), _frames.MAX_REQUEST_PAYLOAD_SIZE)
+        channel = Channel(self, self._next_channel_id)
+        self._next_channel_id += 2
+        self.channels[channel.id] = channel
+        self.send_frame(frame_type, channel.id, payload)
+        return channel
+
+
+class StreamProperties:
+    """The read-only state of a blocking or asyncio stream."""
+
+    _channel: Channel
+
+    @property
+    def peer(self) -> Peer | None:
+        """The opener of an accepted stream; None for a stream from connect()."""
+        return self._channel.peer
+
+    @property
+    def read_offset(self) -> int:
+        return self._channel.read_offset
+
+    @property
+    def write_offset(self) -> int:
+        """The number of bytes written so far, including early data."""
+        return self._channel.write_offset
+
+    @property
+    def error(self) -> VantageError | None:
+        """Why reading, or else writing, has failed. An expired call timeout does not set it."""
+        return self._channel.get_error()
+
+
+def _check_size(name: str, size: int, max_size: int) -> None:
+    if size > max_size:
+        raise VantageError(
+            ErrorCode.INVALID_ARGUMENT, f"{name} is too large: size={size}, max_size={max_size}")

@@ -1,0 +1,230 @@
+#include "client/connection.h"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/socket.h>
+
+#include <cerrno>
+
+#include "client/unix_socket.h"
+
+namespace vantage::client {
+namespace {
+
+using local_protocol::Frame;
+using local_protocol::FrameType;
+
+constexpr size_t kSocketBufferSize = size_t{256} << 10;
+// Expires only if the daemon is paused. It then resets the streams whose close it did not receive.
+constexpr std::chrono::seconds kDrainTimeout{10};
+
+}  // namespace
+
+void Channel::Fail(uint8_t failed_operations, const Error& error) {
+  const auto latch = [&](uint8_t operation, std::optional<Error>& latched_error) {
+    if ((failed_operations & operation) != 0 && !latched_error) {
+      latched_error = error;
+    }
+  };
+  latch(local_protocol::kReadFailed, read_error);
+  latch(local_protocol::kWriteFailed, write_error);
+  latch(local_protocol::kWaitCommittedFailed, wait_committed_error);
+}
+
+Result<std::shared_ptr<Connection>> Connection::Open(const std::filesystem::path& socket_path) {
+  Descriptor wakeup(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!wakeup.IsOpen()) {
+    return MakeSystemError("eventfd", errno);
+  }
+  return ConnectUnixSocket(socket_path).map([&](Descriptor socket) {
+    return std::make_shared<Connection>(std::move(socket), std::move(wakeup));
+  });
+}
+
+Connection::Connection(Descriptor socket, Descriptor wakeup)
+    : socket_(std::move(socket)),
+      wakeup_(std::move(wakeup)),
+      output_(kSocketBufferSize),
+      decoder_(local_protocol::kMaxResponsePayloadSize) {
+  Bytes hello;
+  ByteWriter writer(hello);
+  writer.WriteU32(local_protocol::kMagic);
+  writer.WriteU16(local_protocol::kVersion);
+  AppendFrame({FrameType::kHello, local_protocol::kConnectionChannel, hello}, output_);
+  io_thread_ = std::thread(&Connection::RunIoThread, this);
+}
+
+Connection::~Connection() {
+  {
+    Lock lock = AcquireLock();
+    output_drained_.wait_for(lock, kDrainTimeout, [this] { return !is_output_blocked_; });
+  }
+  shutdown(socket_.Get(), SHUT_RDWR);
+  io_thread_.join();
+}
+
+Result<std::shared_ptr<Channel>> Connection::OpenChannel(FrameType type, ByteView payload) {
+  if (error_) {
+    return MakeError(ErrorCode::kUnreachable, "{}", error_->message);
+  }
+  if (payload.size() > local_protocol::kMaxRequestPayloadSize) {
+    return MakeError(ErrorCode::kInvalidArgument, "request is too large: size={}, max_size={}",
+                     payload.size(), local_protocol::kMaxRequestPayloadSize);
+  }
+  auto channel = std::make_shared<Channel>();
+  channel->id = std::exchange(next_channel_id_, next_channel_id_ + 2);
+  channels_.emplace(channel->id, channel);
+  QueueFrame(type, *channel, payload);
+  return channel;
+}
+
+void Connection::QueueFrame(FrameType type, const Channel& channel, ByteView payload) {
+  if (!error_ && !channel.is_released) {
+    AppendFrame({type, channel.id, payload}, output_);
+  }
+}
+
+void Connection::ReleaseChannel(Channel& channel, FrameType type, ByteView payload) {
+  // The daemon refuses a listener's backlog when the listener closes.
+  for (const std::shared_ptr<Channel>& stream : std::exchange(channel.backlog, {})) {
+    channels_.erase(stream->id);
+  }
+  QueueFrame(type, channel, payload);
+  channel.is_released = true;
+  channel.received.Clear();
+  channel.has_received_end = false;
+  channel.Fail(local_protocol::kAllFailed,
+               {ErrorCode::kInvalidArgument, "the stream or listener is closed", true});
+  channel.changed.notify_all();
+  channels_.erase(channel.id);
+}
+
+void Connection::Flush() {
+  if (is_output_blocked_) {
+    return;
+  }
+  SendQueuedBytes(socket_.Get(), output_);
+  if (!output_.IsEmpty()) {
+    is_output_blocked_ = true;
+    eventfd_write(wakeup_.Get(), 1);
+  }
+}
+
+void Connection::RunIoThread() {
+  Bytes buffer(kSocketBufferSize);
+  Result<> status;
+  while (status) {
+    std::array<pollfd, 2> waits = {pollfd{socket_.Get(), POLLIN}, pollfd{wakeup_.Get(), POLLIN}};
+    if (const Lock lock = AcquireLock(); is_output_blocked_) {
+      SendQueuedBytes(socket_.Get(), output_);
+      is_output_blocked_ = !output_.IsEmpty();
+      waits[0].events |= is_output_blocked_ ? POLLOUT : 0;
+      output_drained_.notify_all();
+    }
+    poll(waits.data(), waits.size(), -1);
+    if (eventfd_t count = 0; waits[1].revents != 0) {
+      eventfd_read(wakeup_.Get(), &count);
+    }
+    if ((waits[0].revents & ~POLLOUT) != 0) {
+      status = ReceiveFrames(buffer);
+    }
+    if (!status) {
+      const Lock lock = AcquireLock();
+      FailAllChannels(status.error());
+    }
+    NotifyChangedChannels();
+  }
+}
+
+Result<> Connection::ReceiveFrames(MutableByteView buffer) {
+  const ssize_t size = recv(socket_.Get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+  if (size < 0 && errno == EAGAIN) {
+    return {};
+  }
+  if (size <= 0) {
+    return MakeError(ErrorCode::kReset, "the connection to the local daemon was lost");
+  }
+  const Lock lock = AcquireLock();
+  return decoder_.Decode(buffer.first(size),
+                         [this](const Frame& frame) { return HandleFrame(frame); });
+}
+
+Result<> Connection::HandleFrame(const Frame& frame) {
+  ByteReader reader(frame.payload);
+  if (frame.channel == local_protocol::kConnectionChannel && frame.type == FrameType::kFailure) {
+    reader.ReadU8();
+    return tl::unexpected(local_protocol::ReadError(reader));
+  }
+  const auto entry = channels_.find(frame.channel);
+  if (entry == channels_.end()) {
+    return {};  // The frame crossed the channel's release.
+  }
+  if (changed_channels_.empty() || changed_channels_.back() != entry->second) {
+    changed_channels_.push_back(entry->second);
+  }
+  Channel& channel = *entry->second;
+  switch (frame.type) {
+    case FrameType::kResult:
+      channel.result = AsText(reader.ReadRemaining());
+      break;
+    case FrameType::kIncoming:
+      AddIncomingStream(channel, reader);
+      break;
+    case FrameType::kData:
+      channel.received.Append(reader.ReadRemaining());
+      break;
+    case FrameType::kEnd:
+      channel.has_received_end = true;
+      break;
+    case FrameType::kCredit:
+      channel.write_credit += reader.ReadU64();
+      break;
+    case FrameType::kCommit:
+      channel.peer_commit_offset = reader.ReadU64();
+      break;
+    case FrameType::kFailure: {
+      const uint8_t failed_operations = reader.ReadU8();
+      channel.Fail(failed_operations, local_protocol::ReadError(reader));
+      break;
+    }
+    default:
+      reader.Invalidate();
+  }
+  return reader.IsComplete() ? Result<>() : MakeFrameError(frame);
+}
+
+void Connection::AddIncomingStream(Channel& listener, ByteReader& reader) {
+  auto stream = std::make_shared<Channel>();
+  stream->id = reader.ReadU64();
+  stream->peer.name = reader.ReadText();
+  stream->peer.groups = local_protocol::ReadTextList(reader);
+  channels_.emplace(stream->id, stream);
+  listener.backlog.push_back(std::move(stream));
+}
+
+void Connection::FailAllChannels(Error error) {
+  error.peer_may_have_data = true;
+  for (const auto& [id, channel] : channels_) {
+    channel->Fail(local_protocol::kAllFailed, error);
+    changed_channels_.push_back(channel);
+  }
+  error_ = std::move(error);
+  output_.Clear();
+  is_output_blocked_ = false;
+  output_drained_.notify_all();
+}
+
+void Connection::NotifyChangedChannels() {
+  for (const std::shared_ptr<Channel>& channel : changed_channels_) {
+    Lock lock = AcquireLock();
+    const auto callback = channel->is_released ? nullptr : channel->event_callback;
+    lock.unlock();
+    channel->changed.notify_all();
+    if (callback) {
+      (*callback)();
+    }
+  }
+  changed_channels_.clear();
+}
+
+}  // namespace vantage::client

@@ -1,0 +1,79 @@
+#include "client/unix_socket.h"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <system_error>
+
+namespace vantage {
+namespace {
+
+// Calls connect() or bind() and returns errno, or zero. sockaddr_un holds only 107 bytes, so the
+// directory is named through a descriptor.
+int CallWithAddress(int (*function)(int, const sockaddr*, socklen_t), const Descriptor& socket,
+                    const std::filesystem::path& path) {
+  const Descriptor directory(open((path.parent_path() / ".").c_str(), O_PATH | O_CLOEXEC));
+  if (!directory.IsOpen() || !socket.IsOpen()) {
+    return errno;
+  }
+  const std::string short_path =
+      fmt::format("/proc/self/fd/{}/{}", directory.Get(), path.filename().native());
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (short_path.size() >= sizeof(address.sun_path)) {
+    return ENAMETOOLONG;
+  }
+  short_path.copy(address.sun_path, short_path.size());
+  const int status = function(socket.Get(), reinterpret_cast<sockaddr*>(&address), sizeof(address));
+  return status == 0 ? 0 : errno;
+}
+
+}  // namespace
+
+Result<Descriptor> ConnectUnixSocket(const std::filesystem::path& path) {
+  Descriptor connection(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const int error_number = CallWithAddress(connect, connection, path);
+  if (error_number == 0) {
+    return connection;
+  }
+  const std::string description = std::generic_category().message(error_number);
+  if (error_number == EACCES) {
+    return MakeError(ErrorCode::kDenied, "only the daemon's user and group may use {}: {}",
+                     path.native(), description);
+  }
+  return MakeError(ErrorCode::kUnreachable, "cannot reach the daemon at {}: {}; is it running?",
+                   path.native(), description);
+}
+
+Result<Descriptor> ListenOnUnixSocket(const std::filesystem::path& path) {
+  if (std::error_code error; std::filesystem::is_socket(path, error)) {
+    unlink(path.c_str());
+  }
+  Descriptor listener(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  if (const int error_number = CallWithAddress(bind, listener, path); error_number != 0) {
+    return MakeSystemError(fmt::format("bind {}", path.native()), error_number);
+  }
+  // Nobody can connect before listen(), so the initial mode grants nothing.
+  if (chmod(path.c_str(), 0660) != 0 || listen(listener.Get(), SOMAXCONN) != 0) {
+    return MakeSystemError(fmt::format("listen on {}", path.native()), errno);
+  }
+  return listener;
+}
+
+void SendQueuedBytes(int socket, ByteQueue& output) {
+  if (output.IsEmpty()) {
+    return;
+  }
+  const ssize_t size =
+      send(socket, output.Peek().data(), output.GetSize(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (size >= 0) {
+    output.Consume(size);
+  } else if (errno == EPIPE || errno == ECONNRESET) {
+    output.Clear();
+  }
+}
+
+}  // namespace vantage

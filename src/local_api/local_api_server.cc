@@ -1,0 +1,65 @@
+#include "local_api/local_api_server.h"
+
+#include <unistd.h>
+
+#include "client/unix_socket.h"
+#include "local_api/local_connection.h"
+
+namespace vantage {
+namespace {
+
+// Holds a whole window, so that an open and its early data reach the core in the same turn.
+constexpr size_t kReceiveBufferSize = 2 * local_protocol::kWindowSize;
+constexpr size_t kMaxConnectionCount = 4096;
+
+}  // namespace
+
+Result<std::unique_ptr<LocalApiServer>> LocalApiServer::Start(EventLoop& loop, StreamHost& streams,
+                                                              ServiceRegistry& services,
+                                                              const Config& config) {
+  return ListenOnUnixSocket(config.socket_path).map([&](Descriptor listener) {
+    std::unique_ptr<LocalApiServer> server(
+        new LocalApiServer(loop, streams, services, config.socket_path, std::move(listener)));
+    server->Reconfigure(config);
+    return server;
+  });
+}
+
+LocalApiServer::LocalApiServer(EventLoop& loop, StreamHost& streams, ServiceRegistry& services,
+                               std::filesystem::path socket_path, Descriptor listener)
+    : socket_path_(std::move(socket_path)),
+      context_(new LocalApiContext{.loop = loop,
+                                   .streams = streams,
+                                   .services = services,
+                                   .receive_buffer = Bytes(kReceiveBufferSize)}),
+      acceptor_(loop, std::move(listener),
+                [this](Descriptor socket) { AddConnection(std::move(socket)); }) {}
+
+LocalApiServer::~LocalApiServer() { unlink(socket_path_.c_str()); }
+
+void LocalApiServer::AddCommand(const std::string& name, ControlHandler handler) {
+  context_->commands.AddCommand(name, std::move(handler));
+}
+
+void LocalApiServer::Reconfigure(const Config& config) {
+  context_->configured_services = config.services;
+}
+
+void LocalApiServer::AddConnection(Descriptor socket) {
+  if (connections_.size() >= kMaxConnectionCount) {
+    const Error error{ErrorCode::kOverloaded,
+                      fmt::format("too many local clients: max_connections={}", kMaxConnectionCount)};
+    ByteQueue output;
+    local_protocol::AppendFrame({local_protocol::FrameType::kFailure,
+                                 local_protocol::kConnectionChannel,
+                                 EncodeFailure(local_protocol::kAllFailed, error)},
+                                output);
+    SendQueuedBytes(socket.Get(), output);
+    return;
+  }
+  const uint64_t id = next_connection_id_++;
+  connections_.emplace(id, std::make_shared<LocalConnection>(*context_, std::move(socket),
+                                                             [this, id] { connections_.erase(id); }));
+}
+
+}  // namespace vantage

@@ -1,0 +1,216 @@
+#include "local_api/local_stream.h"
+
+#include <algorithm>
+
+namespace vantage {
+namespace {
+
+using local_protocol::EncodeNumber;
+using local_protocol::FrameType;
+using local_protocol::kWindowSize;
+
+// What one stream sends before the next one's turn.
+constexpr size_t kReadQuantum = size_t{32} << 10;
+
+}  // namespace
+
+Bytes EncodeFailure(uint8_t failed_operations, const Error& error) {
+  Bytes payload;
+  ByteWriter writer(payload);
+  writer.WriteU8(failed_operations);
+  local_protocol::WriteError(error, writer);
+  return payload;
+}
+
+LocalStream::LocalStream(Owner& owner, StreamHost& host, size_t& pending_byte_total,
+                         local_protocol::ChannelId channel, StreamHandle handle)
+    : owner_(owner),
+      host_(host),
+      pending_byte_total_(pending_byte_total),
+      channel_(channel),
+      handle_(handle) {
+  host_.SetHandler(handle_, this);
+}
+
+LocalStream::~LocalStream() {
+  ConsumePending(pending_.GetSize());
+  host_.Reset(handle_, "the peer's application exited without closing the stream");
+}
+
+void LocalStream::Accept(StreamClass stream_class) {
+  host_.Accept(handle_, {.handler = this, .stream_class = stream_class});
+}
+
+void LocalStream::Refuse(const Error& error) { host_.Refuse(handle_, error); }
+
+Result<> LocalStream::HandleFrame(const local_protocol::Frame& frame) {
+  ByteReader reader(frame.payload);
+  switch (frame.type) {
+    case FrameType::kData: {
+      const size_t used_credit = pending_.GetSize() + write_credit_.GetUnreturnedSize();
+      if (has_received_end_ || frame.payload.size() > kWindowSize - used_credit) {
+        return MakeFrameError(frame);
+      }
+      WriteData(frame.payload);
+      return {};
+    }
+    case FrameType::kCredit: {
+      const uint64_t credit = reader.ReadU64();
+      if (!reader.IsComplete() || credit > kWindowSize - read_credit_) {
+        return MakeFrameError(frame);
+      }
+      read_credit_ += credit;
+      ScheduleRead();
+      return {};
+    }
+    case FrameType::kCommit: {
+      const uint64_t offset = reader.ReadU64();
+      if (!reader.IsComplete()) {
+        return MakeFrameError(frame);
+      }
+      // A failure of the stream reaches the client through the `failed` event.
+      const bool is_illegal =
+          !host_.Commit(handle_, offset) && host_.GetInfo(handle_) && !host_.GetError(handle_);
+      return is_illegal ? MakeFrameError(frame) : Result<>();
+    }
+    case FrameType::kClose:
+      is_closing_ = true;
+      host_.StopReading(handle_);
+      [[fallthrough]];
+    case FrameType::kEnd:
+      has_received_end_ = true;
+      FinishWriting();
+      return {};
+    case FrameType::kReset:
+      host_.Reset(handle_, AsText(frame.payload));
+      owner_.RemoveStream(channel_);
+      return {};
+    default:
+      return MakeFrameError(frame);
+  }
+}
+
+void LocalStream::SendReadableData() {
+  is_read_scheduled_ = false;
+  if (is_closing_ || (reported_failures_ & local_protocol::kReadFailed) != 0) {
+    return;
+  }
+  for (size_t sent_size = 0; sent_size < kReadQuantum;) {
+    const Result<ReadableData> readable = host_.Peek(handle_);
+    if (!readable) {
+      ReportFailure(local_protocol::kReadFailed, readable.error());
+      return;
+    }
+    const size_t size = std::min(readable->bytes.size(), read_credit_);
+    if (size != 0) {
+      SendFrame(FrameType::kData, readable->bytes.first(size));
+      host_.Consume(handle_, size);
+      read_credit_ -= size;
+      sent_size += size;
+    }
+    if (readable->is_end && size == readable->bytes.size()) {
+      has_sent_end_ = true;
+      SendFrame(FrameType::kEnd);
+      return;
+    }
+    if (size == 0) {
+      return;
+    }
+  }
+  ScheduleRead();
+}
+
+void LocalStream::Abort(const Error& error) {
+  host_.Reset(handle_, error.message);
+  ReportFailure(local_protocol::kAllFailed, error);
+  ConsumePending(pending_.GetSize());
+  FinishWriting();
+}
+
+void LocalStream::HandleStreamEvents(StreamHandle /*stream*/, StreamEvents events) {
+  if (events.committed || events.failed) {
+    ReportCommit();
+  }
+  if (events.failed) {
+    ReportFailure(local_protocol::kWriteFailed, *host_.GetError(handle_));
+  }
+  if (events.readable || events.failed) {
+    ScheduleRead();
+  }
+  if (events.writable && !pending_.IsEmpty()) {
+    ConsumePending(WriteToHost(pending_.Peek()));
+    FinishWriting();
+  }
+}
+
+void LocalStream::WriteData(ByteView data) {
+  if (pending_.IsEmpty()) {
+    data = data.subspan(WriteToHost(data));
+  }
+  pending_.Append(data);
+  pending_byte_total_ += data.size();
+}
+
+size_t LocalStream::WriteToHost(ByteView data) {
+  const Result<size_t> size = host_.Write(handle_, data);
+  if (!size) {
+    ReportFailure(local_protocol::kWriteFailed, size.error());
+    return data.size();
+  }
+  if (const uint64_t credit = write_credit_.AddConsumedBytes(*size); credit != 0) {
+    SendFrame(FrameType::kCredit, EncodeNumber(credit));
+  }
+  return *size;
+}
+
+void LocalStream::ConsumePending(size_t size) {
+  pending_.Consume(size);
+  pending_byte_total_ -= size;
+}
+
+void LocalStream::FinishWriting() {
+  if (!has_received_end_ || !pending_.IsEmpty()) {
+    return;
+  }
+  if (is_closing_) {
+    host_.Close(handle_);
+    owner_.RemoveStream(channel_);
+  } else {
+    host_.ShutdownWrite(handle_);
+  }
+}
+
+void LocalStream::ScheduleRead() {
+  if (!has_sent_end_ && !std::exchange(is_read_scheduled_, true)) {
+    owner_.ScheduleRead(channel_);
+  }
+}
+
+void LocalStream::ReportCommit() {
+  const PeerCommit commit = host_.GetPeerCommit(handle_);
+  if (commit.offset > reported_commit_offset_) {
+    reported_commit_offset_ = commit.offset;
+    SendFrame(FrameType::kCommit, EncodeNumber(commit.offset));
+  }
+  if (commit.is_final) {
+    ReportFailure(
+        local_protocol::kWaitCommittedFailed,
+        host_.GetError(handle_).value_or(
+            Error{ErrorCode::kReset,
+                  fmt::format("the peer closed the stream: committed_offset={}", commit.offset),
+                  /*peer_may_have_data=*/true}));
+  }
+}
+
+void LocalStream::ReportFailure(uint8_t failed_operations, const Error& error) {
+  if ((failed_operations & ~reported_failures_) != 0) {
+    reported_failures_ |= failed_operations;
+    SendFrame(FrameType::kFailure, EncodeFailure(failed_operations, error));
+  }
+}
+
+void LocalStream::SendFrame(FrameType type, ByteView payload) {
+  owner_.SendFrame({type, channel_, payload});
+}
+
+}  // namespace vantage
