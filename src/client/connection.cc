@@ -11,6 +11,7 @@
 namespace vantage::client {
 namespace {
 
+using local_protocol::AppendFrame;
 using local_protocol::Frame;
 using local_protocol::FrameType;
 

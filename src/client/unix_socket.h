@@ -16,8 +16,8 @@ Result<Descriptor> ConnectUnixSocket(const std::filesystem::path& path);
 // existing socket.
 Result<Descriptor> ListenOnUnixSocket(const std::filesystem::path& path);
 
-// Sends and consumes as much of `output` as `socket` takes without blocking. If the peer has closed,
-// discards `output`; the reading side reports that after the peer's last bytes.
+// Sends and consumes as much of `output` as `socket` takes without blocking. If the peer has
+// closed, discards `output`; the reading side reports that after the peer's last bytes.
 void SendQueuedBytes(int socket, ByteQueue& output);
 
 }  // namespace vantage

@@ -47,19 +47,21 @@ void LocalApiServer::Reconfigure(const Config& config) {
 
 void LocalApiServer::AddConnection(Descriptor socket) {
   if (connections_.size() >= kMaxConnectionCount) {
-    const Error error{ErrorCode::kOverloaded,
-                      fmt::format("too many local clients: max_connections={}", kMaxConnectionCount)};
+    const Error error{
+        ErrorCode::kOverloaded,
+        fmt::format("too many local clients: max_connections={}", kMaxConnectionCount)};
     ByteQueue output;
-    local_protocol::AppendFrame({local_protocol::FrameType::kFailure,
-                                 local_protocol::kConnectionChannel,
-                                 EncodeFailure(local_protocol::kAllFailed, error)},
-                                output);
+    local_protocol::AppendFrame(
+        {local_protocol::FrameType::kFailure, local_protocol::kConnectionChannel,
+         EncodeFailure(local_protocol::kAllFailed, error)},
+        output);
     SendQueuedBytes(socket.Get(), output);
     return;
   }
   const uint64_t id = next_connection_id_++;
-  connections_.emplace(id, std::make_shared<LocalConnection>(*context_, std::move(socket),
-                                                             [this, id] { connections_.erase(id); }));
+  connections_.emplace(id,
+                       std::make_shared<LocalConnection>(*context_, std::move(socket),
+                                                         [this, id] { connections_.erase(id); }));
 }
 
 }  // namespace vantage

@@ -298,9 +298,10 @@ Result<> LocalConnection::AddListener(ChannelId channel, std::string_view servic
   const AccessList any_member = {{.kind = AccessRule::Kind::kAnyMember}};
   return CheckLimit("listeners", listeners_.size(), kMaxListenerCount)
       .and_then([&] {
-        return context_.services.AddService(
-            *name, any_member,
-            [this, channel](const IncomingStream& stream) { HandleIncomingStream(channel, stream); });
+        return context_.services.AddService(*name, any_member,
+                                            [this, channel](const IncomingStream& stream) {
+                                              HandleIncomingStream(channel, stream);
+                                            });
       })
       .map([&] {
         listeners_.emplace(channel, Listener{*name, std::move(*rules), stream_class});

@@ -193,12 +193,11 @@ void LocalStream::ReportCommit() {
     SendFrame(FrameType::kCommit, EncodeNumber(commit.offset));
   }
   if (commit.is_final) {
-    ReportFailure(
-        local_protocol::kWaitCommittedFailed,
-        host_.GetError(handle_).value_or(
-            Error{ErrorCode::kReset,
-                  fmt::format("the peer closed the stream: committed_offset={}", commit.offset),
-                  /*peer_may_have_data=*/true}));
+    ReportFailure(local_protocol::kWaitCommittedFailed,
+                  host_.GetError(handle_).value_or(Error{
+                      ErrorCode::kReset,
+                      fmt::format("the peer closed the stream: committed_offset={}", commit.offset),
+                      /*peer_may_have_data=*/true}));
   }
 }
 

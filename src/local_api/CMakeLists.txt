@@ -1,0 +1,1 @@
+vantage_add_library(local_api DEPENDS vantage_client vantage_config vantage_gateway vantage_stream)
