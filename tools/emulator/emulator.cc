@@ -1,0 +1,194 @@
+#include "emulator/emulator.h"
+
+#include <fmt/core.h>
+#include <sys/epoll.h>
+
+#include <algorithm>
+#include <array>
+#include <limits>
+#include <span>
+#include <stdexcept>
+
+#include "emulator/ip_packet.h"
+
+namespace vantage::testbed {
+namespace {
+
+// Every other epoll token is a node index.
+constexpr uint32_t kTunnelToken = std::numeric_limits<uint32_t>::max();
+constexpr uint32_t kCallerToken = kTunnelToken - 1;
+// Reading and delivering alternate in batches, so that neither delays the other by much more than
+// 100 us.
+constexpr int kMaxBatchSize = 64;
+constexpr Duration kMaxSleep = 1s;
+
+}  // namespace
+
+Emulator::Emulator(const Scenario& scenario, MachineOptions machine)
+    : scenario_(scenario),
+      machine_(std::move(machine)),
+      epoll_(epoll_create1(EPOLL_CLOEXEC), "epoll_create1") {
+  if (machine_.hosts.size() > 1) {
+    tunnel_.emplace(machine_.hosts, machine_.host_index, machine_.port);
+    WatchDescriptor(tunnel_->GetDescriptor(), kTunnelToken);
+  } else {
+    machine_.placement.assign(scenario.nodes.size(), machine_.host_index);
+  }
+  if (machine_.placement.size() != scenario.nodes.size() ||
+      (tunnel_ && std::ranges::max(machine_.placement) >= machine_.hosts.size())) {
+    throw std::runtime_error(fmt::format("placement must give each of {} nodes an index below {}",
+                                         scenario.nodes.size(), machine_.hosts.size()));
+  }
+  for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
+    if (machine_.placement[node] == machine_.host_index) {
+      const auto entry = namespaces_.emplace(node, GetNodeAddress(node)).first;
+      WatchDescriptor(entry->second.GetTunDescriptor(), node);
+    }
+  }
+  SetOrigin(ReadMachineClock());
+}
+
+void Emulator::RunUntilReadable(int descriptor) {
+  WatchDescriptor(descriptor, kCallerToken);
+  while (!RunIteration()) {
+  }
+  CheckSystemCall(epoll_ctl(epoll_.Get(), EPOLL_CTL_DEL, descriptor, nullptr), "epoll_ctl");
+}
+
+void Emulator::RunUntilSynchronized(Duration timeout) {
+  const Instant deadline = ReadMachineClock() + timeout;
+  while (tunnel_ && !tunnel_->IsSynchronized()) {
+    if (ReadMachineClock() > deadline) {
+      throw std::runtime_error(fmt::format("no clock reply from {} on UDP port {} within {} s",
+                                           machine_.hosts[0], machine_.port, ToSeconds(timeout)));
+    }
+    RunIteration();
+  }
+}
+
+void Emulator::SetOrigin(Instant origin) {
+  std::vector<bool> is_local(scenario_.nodes.size());
+  for (const auto& [node, node_namespace] : namespaces_) {
+    is_local[node] = true;
+  }
+  origin_ = origin;
+  model_ = std::make_unique<NetworkModel>(scenario_, std::move(is_local));
+  timing_error_ = {};
+  results_ = {};
+  next_sample_time_ = 0s;
+  sampled_byte_counts_.clear();
+}
+
+void Emulator::ApplyEvent(EventSpec event) {
+  event.time = ReadScenarioTime();
+  model_->ApplyEvent(event);
+}
+
+uint64_t Emulator::ReadUnintendedDropCount() const {
+  uint64_t count = failed_write_count_;
+  for (const auto& [node, node_namespace] : namespaces_) {
+    count += node_namespace.ReadQueueDropCount();
+  }
+  return count;
+}
+
+void Emulator::WatchDescriptor(int descriptor, uint32_t token) {
+  epoll_event event{.events = EPOLLIN, .data = {.u32 = token}};
+  CheckSystemCall(epoll_ctl(epoll_.Get(), EPOLL_CTL_ADD, descriptor, &event), "epoll_ctl");
+}
+
+bool Emulator::RunIteration() {
+  Instant deadline = origin_ + std::min(model_->GetNextDeadline(), next_sample_time_);
+  if (tunnel_) {
+    deadline = std::min(deadline, tunnel_->SendMaintenance(ReadMachineClock()));
+  }
+  const Duration sleep = std::clamp(deadline - ReadMachineClock(), 0ns, kMaxSleep);
+  const timespec timeout{.tv_sec = sleep / 1s, .tv_nsec = (sleep % 1s).count()};
+  std::array<epoll_event, kMaxBatchSize> events{};
+  // The only failure is EINTR, after this process was stopped and continued.
+  const int event_count =
+      std::max(0, epoll_pwait2(epoll_.Get(), events.data(), kMaxBatchSize, &timeout, nullptr));
+
+  bool is_caller_readable = false;
+  for (const epoll_event event : std::span(events).first(static_cast<size_t>(event_count))) {
+    if (event.data.u32 == kCallerToken) {
+      is_caller_readable = true;
+    } else if (event.data.u32 == kTunnelToken) {
+      ReadFromTunnel();
+    } else {
+      ReadFromNode(event.data.u32);
+    }
+  }
+  DeliverDuePackets();
+  SampleSentBytes();
+  return is_caller_readable;
+}
+
+void Emulator::ReadFromNode(NodeIndex source) {
+  const int tun = namespaces_.at(source).GetTunDescriptor();
+  std::array<uint8_t, kEmulatedMtu> buffer{};
+  for (int index = 0; index < kMaxBatchSize; ++index) {
+    const ssize_t size = read(tun, buffer.data(), buffer.size());
+    if (size < 0) {
+      return;
+    }
+    const ByteView packet = ByteView(buffer).first(static_cast<size_t>(size));
+    if (const auto destination = FindDestinationNode(packet, scenario_.nodes.size())) {
+      model_->Send({.source = source,
+                    .destination = *destination,
+                    .size = static_cast<uint32_t>(size),
+                    .data = CopyBytes(packet)},
+                   ReadScenarioTime());
+    }
+  }
+}
+
+void Emulator::ReadFromTunnel() {
+  tunnel_->ReceivePackets([this](NetworkPacket packet) {
+    if (packet.source < scenario_.nodes.size() && namespaces_.contains(packet.destination)) {
+      packet.time -= origin_.time_since_epoch();
+      model_->Receive(std::move(packet));
+    }
+  });
+}
+
+void Emulator::DeliverDuePackets() {
+  for (int index = 0; index < kMaxBatchSize; ++index) {
+    const Duration now = ReadScenarioTime();
+    std::optional<NetworkPacket> packet = model_->Poll(now);
+    if (!packet) {
+      return;
+    }
+    const auto destination = namespaces_.find(packet->destination);
+    if (destination == namespaces_.end()) {
+      packet->time += origin_.time_since_epoch();
+      tunnel_->SendPacket(machine_.placement[packet->destination], *packet);
+      continue;
+    }
+    if (now >= 0s) {
+      timing_error_.AddSample(now - packet->time);
+    }
+    if (packet->corruption != 0) {
+      CorruptPayload(packet->data, packet->corruption);
+    }
+    if (write(destination->second.GetTunDescriptor(), packet->data.data(), packet->size) < 0) {
+      ++failed_write_count_;
+    }
+  }
+}
+
+void Emulator::SampleSentBytes() {
+  if (ReadScenarioTime() < next_sample_time_) {
+    return;
+  }
+  for (const auto& [node, node_namespace] : namespaces_) {
+    const uint64_t byte_count = model_->GetCounters(node).uplink.byte_count;
+    const uint64_t previous_count = std::exchange(sampled_byte_counts_[node], byte_count);
+    if (next_sample_time_ > 0s) {
+      results_.sent_bytes[node].push_back(byte_count - previous_count);
+    }
+  }
+  next_sample_time_ = next_sample_time_ < scenario_.duration ? next_sample_time_ + 1s : kNever;
+}
+
+}  // namespace vantage::testbed

@@ -1,0 +1,76 @@
+#include <sched.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+#include <fstream>
+#include <iostream>
+#include <iterator>
+
+#include "emulator/control_channel.h"
+#include "emulator/emulator.h"
+#include "emulator/scenario_options.h"
+
+namespace vantage::testbed {
+namespace {
+
+constexpr Duration kSynchronizationTimeout = 120s;
+
+// A packet must leave on time even when the programs under test keep every core busy. Where the
+// kernel refuses the priority, the reported timing error shows the effect.
+void RequestPreciseTiming() {
+  prctl(PR_SET_TIMERSLACK, 1);
+  const sched_param parameters{.sched_priority = 1};
+  sched_setscheduler(0, SCHED_RR, &parameters);
+}
+
+void RunEmulator(ScenarioOptions options, const MachineOptions& machine) {
+  const Scenario scenario = GetOrThrow(LoadScenario(options.file, options.overrides));
+  if (options.overrides.data_directory.empty()) {
+    options.overrides.data_directory = std::filesystem::path(options.file).parent_path();
+  }
+  std::ifstream file(options.file);
+  Emulator emulator(scenario, machine);
+  ControlChannel channel(scenario, {std::istreambuf_iterator<char>(file), {}}, options.overrides,
+                         emulator);
+  RequestPreciseTiming();
+  emulator.RunUntilSynchronized(kSynchronizationTimeout);
+
+  std::string input;
+  std::vector<char> buffer(1 << 16);
+  while (true) {
+    emulator.RunUntilReadable(STDIN_FILENO);
+    const ssize_t size = read(STDIN_FILENO, buffer.data(), buffer.size());
+    if (size <= 0) {
+      return;
+    }
+    input.append(buffer.data(), static_cast<size_t>(size));
+    for (size_t end = input.find('\n'); end != std::string::npos; end = input.find('\n')) {
+      std::cout << channel.HandleCommand(input.substr(0, end)) << '\n' << std::flush;
+      input.erase(0, end + 1);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace vantage::testbed
+
+int main(int argc, char** argv) try {
+  CLI::App app(
+      "Emulates a scenario's network, with one network namespace per node. Reads JSON commands "
+      "from standard input, one per line, and exits at end of file.");
+  vantage::testbed::ScenarioOptions options;
+  options.AddTo(app);
+  vantage::testbed::MachineOptions machine;
+  app.add_option("--hosts", machine.hosts, "Addresses of all machines")->delimiter(',');
+  app.add_option("--host-index", machine.host_index, "This machine's index in --hosts");
+  app.add_option("--port", machine.port, "UDP port of the tunnel between machines");
+  app.add_option("--placement", machine.placement, "Each node's host index")->delimiter(',');
+  CLI11_PARSE(app, argc, argv);
+  vantage::testbed::RunEmulator(options, machine);
+  return 0;
+} catch (const std::exception& error) {
+  std::cerr << "vantage-emulator: " << error.what() << '\n';
+  return 1;
+}

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "emulator/system.h"
+
+namespace vantage::testbed {
+
+inline constexpr size_t kEmulatedMtu = 1500;
+
+// An anonymous network namespace with a loopback device and the TUN device "wan0". The kernel
+// removes both once this object and every process inside are gone, however they ended.
+class NodeNamespace {
+ public:
+  // Gives wan0 the IPv4 `address` (host byte order) with a /8 prefix. Needs CAP_SYS_ADMIN and
+  // CAP_NET_ADMIN; throws std::system_error otherwise.
+  explicit NodeNamespace(uint32_t address);
+
+  // Non-blocking; one IP packet per read or write.
+  int GetTunDescriptor() const { return tun_.Get(); }
+  // Returns the path that `nsenter --net` takes.
+  std::string GetPath() const;
+  // Counts packets that the kernel dropped because the TUN queue was not read in time.
+  uint64_t ReadQueueDropCount() const;
+
+ private:
+  void Configure(uint32_t address);
+
+  OwnedDescriptor namespace_;
+  OwnedDescriptor tun_;
+  OwnedDescriptor device_statistics_;
+};
+
+}  // namespace vantage::testbed

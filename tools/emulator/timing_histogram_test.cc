@@ -1,0 +1,22 @@
+#include "emulator/timing_histogram.h"
+
+#include <gtest/gtest.h>
+
+namespace vantage::testbed {
+namespace {
+
+TEST(TimingHistogramTest, ReportsQuantilesAndExactMaximum) {
+  TimingHistogram histogram;
+  EXPECT_EQ(histogram.GetQuantile(0.99), 0s);
+  for (int index = 0; index < 98; ++index) {
+    histogram.AddSample(25us);
+  }
+  histogram.AddSample(1995us);
+  histogram.AddSample(3s);
+  EXPECT_EQ(histogram.GetQuantile(0.5), 30us);
+  EXPECT_EQ(histogram.GetQuantile(0.99), 2ms);
+  EXPECT_EQ(histogram.GetMax(), 3s);
+}
+
+}  // namespace
+}  // namespace vantage::testbed

@@ -1,0 +1,169 @@
+#include "emulator/tunnel.h"
+
+#include <fmt/core.h>
+#include <netdb.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <cstring>
+#include <stdexcept>
+
+#include "emulator/node_namespace.h"
+
+namespace vantage::testbed {
+namespace {
+
+// A datagram is a version, a type and a body. Times are nanoseconds in 8 bytes.
+constexpr uint8_t kVersion = 1;
+enum class DatagramType : uint8_t {
+  kPacket,        // Reference time, corruption, source, destination, IP packet.
+  kClockRequest,  // Sender's time.
+  kClockReply,    // The request's time, reference time.
+  kKeepalive,
+};
+
+using DatagramBuffer = std::array<uint8_t, kEmulatedMtu + 32>;
+
+constexpr int kSocketBufferSize = 32 << 20;
+constexpr int kMaxBatchSize = 256;
+constexpr size_t kMinClockSampleCount = 8;
+constexpr Duration kMaintenanceInterval = 250ms;
+// Every peer gets a datagram once in this many intervals (10 s). That keeps neighbour caches and
+// overlay networks from delaying the first packet after a pause.
+constexpr size_t kKeepaliveIntervalCount = 40;
+
+sockaddr_in ResolveHost(const std::string& host, uint16_t port) {
+  const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_DGRAM};
+  addrinfo* results = nullptr;
+  if (const int status = getaddrinfo(host.c_str(), nullptr, &hints, &results); status != 0) {
+    throw std::runtime_error(fmt::format("resolve host {}: {}", host, gai_strerror(status)));
+  }
+  sockaddr_in address{};
+  std::memcpy(&address, results->ai_addr, sizeof(address));
+  freeaddrinfo(results);
+  address.sin_port = htons(port);
+  return address;
+}
+
+ByteWriter StartDatagram(DatagramBuffer& buffer, DatagramType type) {
+  ByteWriter writer(buffer);
+  writer.WriteU8(kVersion);
+  writer.WriteU8(static_cast<uint8_t>(type));
+  return writer;
+}
+
+void WriteTime(ByteWriter& writer, Instant time) {
+  writer.WriteU64(static_cast<uint64_t>(time.time_since_epoch().count()));
+}
+
+Instant ReadTime(ByteReader& reader) {
+  return Instant(Duration(static_cast<int64_t>(reader.ReadU64())));
+}
+
+}  // namespace
+
+Tunnel::Tunnel(const std::vector<std::string>& hosts, size_t host_index, uint16_t port)
+    : host_index_(host_index),
+      socket_(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"),
+      next_keepalive_host_(host_index) {
+  for (const std::string& host : hosts) {
+    hosts_.push_back(ResolveHost(host, port));
+  }
+  for (const int option : {SO_RCVBUFFORCE, SO_SNDBUFFORCE}) {
+    CheckSystemCall(setsockopt(socket_.Get(), SOL_SOCKET, option, &kSocketBufferSize, sizeof(int)),
+                    "set the tunnel's socket buffer size");
+  }
+  const auto* local = reinterpret_cast<const sockaddr*>(&hosts_.at(host_index));
+  CheckSystemCall(bind(socket_.Get(), local, sizeof(sockaddr_in)),
+                  fmt::format("bind the tunnel to {}:{}", hosts[host_index], port));
+}
+
+void Tunnel::SendPacket(size_t host_index, const NetworkPacket& packet) {
+  DatagramBuffer buffer;
+  ByteWriter writer = StartDatagram(buffer, DatagramType::kPacket);
+  const Instant time(packet.time);
+  WriteTime(writer, time + clock_.GetOffset(time));
+  writer.WriteU32(packet.corruption);
+  writer.WriteU32(packet.source);
+  writer.WriteU32(packet.destination);
+  writer.WriteBytes(packet.data);
+  SendDatagram(hosts_[host_index], writer.GetWritten());
+  ++sent_count_;
+}
+
+void Tunnel::ReceivePackets(const PacketHandler& handle_packet) {
+  DatagramBuffer buffer;
+  for (int index = 0; index < kMaxBatchSize; ++index) {
+    sockaddr_in sender{};
+    socklen_t sender_size = sizeof(sender);
+    const ssize_t size = recvfrom(socket_.Get(), buffer.data(), buffer.size(), 0,
+                                  reinterpret_cast<sockaddr*>(&sender), &sender_size);
+    if (size < 0) {
+      return;
+    }
+    ByteReader reader(ByteView(buffer).first(static_cast<size_t>(size)));
+    if (reader.ReadU8() == kVersion) {
+      HandleDatagram(sender, reader, handle_packet);
+    }
+  }
+}
+
+void Tunnel::HandleDatagram(const sockaddr_in& sender, ByteReader& reader,
+                            const PacketHandler& handle_packet) {
+  const Instant now = ReadMachineClock();
+  const auto type = static_cast<DatagramType>(reader.ReadU8());
+  const Instant time = ReadTime(reader);
+  if (type == DatagramType::kPacket) {
+    NetworkPacket packet{.time = time.time_since_epoch() - clock_.GetOffset(now)};
+    packet.corruption = reader.ReadU32();
+    packet.source = reader.ReadU32();
+    packet.destination = reader.ReadU32();
+    packet.data = CopyBytes(reader.ReadRemaining());
+    packet.size = static_cast<uint32_t>(packet.data.size());
+    if (reader.IsValid() && packet.data.size() <= kEmulatedMtu) {
+      ++received_count_;
+      handle_packet(std::move(packet));
+    }
+  } else if (type == DatagramType::kClockRequest && reader.IsComplete()) {
+    DatagramBuffer buffer;
+    ByteWriter writer = StartDatagram(buffer, DatagramType::kClockReply);
+    WriteTime(writer, time);
+    WriteTime(writer, now);
+    SendDatagram(sender, writer.GetWritten());
+  } else if (type == DatagramType::kClockReply) {
+    const Instant reference = ReadTime(reader);
+    if (reader.IsComplete()) {
+      clock_.AddExchange(time, reference, now);
+    }
+  }
+}
+
+Instant Tunnel::SendMaintenance(Instant now) {
+  if (now < next_maintenance_) {
+    return next_maintenance_;
+  }
+  DatagramBuffer buffer;
+  if (host_index_ != 0) {
+    ByteWriter writer = StartDatagram(buffer, DatagramType::kClockRequest);
+    WriteTime(writer, ReadMachineClock());
+    SendDatagram(hosts_[0], writer.GetWritten());
+  }
+  const ByteView keepalive = StartDatagram(buffer, DatagramType::kKeepalive).GetWritten();
+  for (size_t count = 0; count <= hosts_.size() / kKeepaliveIntervalCount; ++count) {
+    SendDatagram(hosts_[++next_keepalive_host_ % hosts_.size()], keepalive);
+  }
+  next_maintenance_ = now + kMaintenanceInterval;
+  return next_maintenance_;
+}
+
+bool Tunnel::IsSynchronized() const {
+  return host_index_ == 0 || clock_.GetSampleCount() >= kMinClockSampleCount;
+}
+
+void Tunnel::SendDatagram(const sockaddr_in& address, ByteView datagram) {
+  // A failure is a lost datagram, which the sent and received counts expose.
+  sendto(socket_.Get(), datagram.data(), datagram.size(), 0,
+         reinterpret_cast<const sockaddr*>(&address), sizeof(address));
+}
+
+}  // namespace vantage::testbed

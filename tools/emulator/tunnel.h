@@ -1,0 +1,57 @@
+#pragma once
+
+#include <netinet/in.h>
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "emulator/clock_estimator.h"
+#include "emulator/system.h"
+#include "network/network_model.h"
+#include "wire/byte_io.h"
+
+namespace vantage::testbed {
+
+// Carries packets between the emulators of several machines over UDP. Packet times travel in the
+// clock of machine 0, so real transit time is absorbed into the emulated delay.
+class Tunnel {
+ public:
+  // `hosts` are names or IPv4 addresses, the same list on every machine. Binds `port` on
+  // hosts[host_index]; throws std::runtime_error if that or name resolution fails.
+  Tunnel(const std::vector<std::string>& hosts, size_t host_index, uint16_t port);
+
+  int GetDescriptor() const { return socket_.Get(); }
+
+  using PacketHandler = std::function<void(NetworkPacket)>;
+
+  // Here a packet's `time` counts from the epoch of this machine's clock.
+  void SendPacket(size_t host_index, const NetworkPacket& packet);
+  // Reads a bounded batch of datagrams.
+  void ReceivePackets(const PacketHandler& handle_packet);
+  // Sends the clock requests and keepalives that are due, and returns when to call again.
+  Instant SendMaintenance(Instant now);
+
+  bool IsSynchronized() const;
+  const ClockEstimator& GetClock() const { return clock_; }
+  // Summed over all machines, the difference of these is the number of packets lost in transit.
+  uint64_t GetSentCount() const { return sent_count_; }
+  uint64_t GetReceivedCount() const { return received_count_; }
+
+ private:
+  void SendDatagram(const sockaddr_in& address, ByteView datagram);
+  void HandleDatagram(const sockaddr_in& sender, ByteReader& reader,
+                      const PacketHandler& handle_packet);
+
+  std::vector<sockaddr_in> hosts_;
+  size_t host_index_;
+  OwnedDescriptor socket_;
+  ClockEstimator clock_;
+  Instant next_maintenance_ = kDistantPast;
+  size_t next_keepalive_host_;
+  uint64_t sent_count_ = 0;
+  uint64_t received_count_ = 0;
+};
+
+}  // namespace vantage::testbed
