@@ -1,0 +1,160 @@
+#include <algorithm>
+#include <array>
+#include <boost/json.hpp>
+#include <iostream>
+#include <set>
+
+#include "base/address.h"
+#include "emulator/ip_packet.h"
+#include "emulator/scenario_options.h"
+#include "loadgen/commands.h"
+#include "loadgen/node_workload.h"
+#include "network/report.h"
+#include "network/topology.h"
+
+namespace vantage::testbed {
+namespace {
+
+namespace json = boost::json;
+
+struct Traffic {
+  const TrafficSpec* spec = nullptr;
+  bool is_overlay = true;
+};
+
+std::vector<Traffic> ListTraffic(const Scenario& scenario) {
+  std::vector<Traffic> traffic;
+  traffic.reserve(scenario.interactive.size() + scenario.bulk.size() + scenario.idle.size());
+  for (const InteractiveSpec& spec : scenario.interactive) {
+    traffic.push_back({&spec.traffic});
+  }
+  for (const BulkSpec& spec : scenario.bulk) {
+    traffic.push_back({&spec.traffic, spec.is_overlay});
+  }
+  for (const IdleSpec& spec : scenario.idle) {
+    traffic.push_back({&spec.traffic});
+  }
+  return traffic;
+}
+
+bool HasBottleneck(const Scenario& scenario, SiteIndex site) {
+  for (SiteIndex other = 0; other < scenario.sites.size(); ++other) {
+    if (scenario.GetPath(site, other).HasBottleneck()) {
+      return true;
+    }
+  }
+  return false;
+}
+
+json::object DescribeNode(const Scenario& scenario, NodeIndex index) {
+  constexpr std::array<std::string_view, 3> kNatNames = {"none", "port-restricted", "symmetric"};
+  const NodeSpec& node = scenario.nodes[index];
+  const std::string address = SocketAddress::FromIpv4(GetNodeAddress(index), 0).ToString();
+  return {{"index", index},
+          {"name", node.name},
+          {"role", node.is_office ? "office" : "home"},
+          {"address", address.substr(0, address.find(':'))},
+          {"site", node.site},
+          {"site_has_bottleneck", HasBottleneck(scenario, node.site)},
+          {"nat", kNatNames.at(static_cast<size_t>(node.nat))},
+          {"up_mbit", node.uplink.rate.ToMbps()},
+          {"down_mbit", node.downlink.rate.ToMbps()}};
+}
+
+json::object DescribeRoute(const Topology& topology, const IdealRoute& route) {
+  json::array names;
+  for (const NodeIndex node : route.nodes) {
+    names.emplace_back(topology.GetScenario().nodes[node].name);
+  }
+  constexpr double kProbeBytes = 1e5;
+  const Duration time = topology.GetSerializationTime(route, /*is_forward=*/false, 0s, kProbeBytes);
+  return {{"nodes", names},
+          {"rtt_ms", ToMilliseconds(route.rtt)},
+          {"rate_mbit", Bandwidth::FromBytes(kProbeBytes, time).ToMbps()}};
+}
+
+// Makes every node that is not in `present_names` count as killed at time zero.
+void ExcludeMissingNodes(const std::set<std::string>& present_names, Scenario& scenario,
+                         RawResults& results) {
+  EventSpec kill{.action = EventAction::kKill};
+  for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
+    if (!present_names.contains(scenario.nodes[node].name)) {
+      kill.nodes.push_back(node);
+    }
+  }
+  if (kill.nodes.empty()) {
+    return;
+  }
+  // Inserting renumbers the events, so resolve the recorded ones first.
+  for (const auto& [index, nodes] : std::exchange(results.event_nodes, {})) {
+    scenario.events.at(index).nodes = nodes;
+    scenario.events.at(index).target = EventTarget::kListed;
+  }
+  scenario.events.insert(std::ranges::upper_bound(scenario.events, 0ns, {}, &EventSpec::time),
+                         kill);
+  for (uint32_t index = 0; EventSpec & event : scenario.events) {
+    event.index = index++;
+  }
+}
+
+}  // namespace
+
+void PrintDescription(const Scenario& scenario) {
+  json::array nodes;
+  for (NodeIndex index = 0; index < scenario.nodes.size(); ++index) {
+    nodes.push_back(DescribeNode(scenario, index));
+  }
+  json::array traffic;
+  for (const auto& [spec, is_overlay] : ListTraffic(scenario)) {
+    traffic.push_back({{"clients", json::value_from(spec->clients)},
+                       {"servers", json::value_from(spec->servers)},
+                       {"channel", GetChannelName(*spec, is_overlay)}});
+  }
+  std::cout << json::object{{"name", scenario.name},
+                            {"settle_s", ToSeconds(scenario.settle)},
+                            {"warmup_s", ToSeconds(scenario.warmup)},
+                            {"duration_s", ToSeconds(scenario.duration)},
+                            {"drain_timeout_s", ToSeconds(kDrainTimeout)},
+                            {"nodes", nodes},
+                            {"traffic", traffic}};
+}
+
+void PrintRoutes(const Scenario& scenario) {
+  std::set<std::pair<NodeIndex, NodeIndex>> pairs;
+  for (const auto& [spec, is_overlay] : ListTraffic(scenario)) {
+    for (const NodeIndex client : spec->clients) {
+      for (const NodeIndex server : spec->servers) {
+        if (is_overlay && client != server) {
+          pairs.emplace(client, server);
+        }
+      }
+    }
+  }
+  Topology topology(scenario);
+  json::array routes;
+  for (const auto& [client, server] : pairs) {
+    const IdealRoute* route = topology.FindBestRoute(client, server);
+    if (route == nullptr) {
+      throw std::runtime_error(fmt::format("no route from {} to {}", scenario.nodes[client].name,
+                                           scenario.nodes[server].name));
+    }
+    routes.push_back(DescribeRoute(topology, *route));
+  }
+  std::cout << json::object{{"routes", routes}};
+}
+
+void PrintReport(Scenario scenario) {
+  const json::value request = json::parse(std::cin);
+  RawResults results;
+  for (const json::value& share : request.at("results").as_array()) {
+    results.Merge(GetOrThrow(ParseRawResults(json::serialize(share))));
+  }
+  ExcludeMissingNodes(json::value_to<std::set<std::string>>(request.at("nodes")), scenario,
+                      results);
+  const Metrics metrics = ComputeMetrics(scenario, PlanWorkload(scenario), results);
+  std::cout << json::object{{"metrics", json::parse(FormatJsonReport(metrics))},
+                            {"text", FormatTextReport(metrics)},
+                            {"headline", FormatHeadline(metrics)}};
+}
+
+}  // namespace vantage::testbed
