@@ -1,0 +1,149 @@
+"""`./dev bench` end to end: the baselines, events, cleanup, and several machines."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from bench.cluster import place_nodes
+from bench.network import EmulatedNetwork
+from bench.programs import REPOSITORY
+from bench.systems import BASELINES
+from emulation import (make_lookups, make_node, make_path, make_scenario, make_traffic,
+                       requires_emulator, write_scenario)
+
+BENCH = ["env", f"PYTHONPATH={REPOSITORY / 'tools'}", sys.executable, "-m", "bench"]
+# The relayed route has a round trip of 60 ms.
+DETOUR = [make_node("home", down_mbit=10, buffer_ms=100), make_node("relay", "office"),
+          make_node("spare", "office"), make_node("office", "office"),
+          make_path("home", "office", 200), make_path("home", "relay", 30),
+          make_path("relay", "office", 30)]
+
+
+def run_bench(directory, *arguments):
+    """Return the first system's report."""
+    json_file = directory / "report.json"
+    output = subprocess.run([*BENCH, "--json", json_file, *arguments], check=True, text=True,
+                            stdout=subprocess.PIPE, timeout=300).stdout
+    report = json.loads(json_file.read_text())[0]
+    assert output.splitlines()[-1] == report["headline"]
+    return report
+
+
+def list_processes_naming(directory):
+    pids = []
+    for file in Path("/proc").glob("[0-9]*/cmdline"):
+        with contextlib.suppress(OSError):
+            if os.fsencode(directory) in file.read_bytes():
+                pids.append(int(file.parent.name))
+    return pids
+
+
+def wait_until(condition, timeout_s=60):
+    deadline = time.monotonic() + timeout_s
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+
+
+def test_unknown_scenario_lists_the_known_ones():
+    result = subprocess.run([*BENCH, "nonesuch"], capture_output=True, text=True)
+    assert result.returncode == 1
+    assert "'nonesuch'" in result.stderr and "bufferbloat" in result.stderr
+
+
+def test_placement_spreads_offices_and_keeps_a_bottlenecked_site_together(tmp_path):
+    scenario = make_scenario(
+        tmp_path, make_node("office", "office", count=3), make_node("home", count=12),
+        make_node("slow", count=3), make_node("far"),
+        make_path("slow", "far", 50, rate_mbit=5, buffer_ms=100))
+    placement = dict(zip(scenario.node_names, place_nodes(scenario, 4)))
+    assert len({placement[f"office-{index}"] for index in range(3)}) == 3
+    assert len({placement[f"slow-{index}"] for index in range(3)}) == 1
+    assert set(placement.values()) == {0, 1, 2, 3}
+
+
+@requires_emulator
+@pytest.mark.parametrize("system", BASELINES)
+def test_baseline_carries_the_workload_on_its_route(tmp_path, system):
+    file = write_scenario(tmp_path, *DETOUR, make_lookups(rate_per_s=10),
+                          make_traffic("bulk", streams=1, direction="pull"), settle_s=5)
+    metrics = run_bench(tmp_path, file, "--system", system)["metrics"]
+    assert metrics["labels"][0]["failed_count"] == metrics["bulk"]["failed_count"] == 0
+    assert 0 < metrics["bulk"]["goodput_mbit"] < 10
+    expected_relays = ["relay"] if system in ("haproxy", "kcptun") else []
+    assert [relay["name"] for relay in metrics["relays"]] == expected_relays
+
+
+@requires_emulator
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
+def test_signal_leaves_no_process_behind(tmp_path, signal_number):
+    file = write_scenario(tmp_path, *DETOUR, make_lookups(), duration_s=600)
+    with subprocess.Popen([*BENCH, file, "--system=ssh", "--keep-logs", tmp_path]) as bench:
+        try:
+            wait_until(lambda: any("Accepted" in log.read_text()
+                                   for log in tmp_path.glob("*/ssh/office/sshd.log")))
+            # The runner, the emulator, two load generators, ssh and sshd.
+            assert len(list_processes_naming(tmp_path)) >= 6
+        finally:
+            bench.send_signal(signal_number)
+    wait_until(lambda: not list_processes_naming(tmp_path))
+
+
+@contextlib.contextmanager
+def create_machines(directory, count):
+    """Yield a network whose nodes stand for machines 4 ms apart, and their --hosts file."""
+    directory.mkdir()
+    scenario = make_scenario(directory, make_node("machine", count=count))
+    with EmulatedNetwork(scenario, directory) as network:
+        hosts_file = directory / "hosts"
+        hosts_file.write_text("\n".join(map(network.get_address, network.local_nodes)))
+        yield network, hosts_file
+
+
+def run_on_machines(directory, count, *arguments):
+    """Run a share on each of `count` machines whose clocks differ. Return the result files."""
+    with create_machines(directory / "machines", count) as (network, hosts_file):
+        files = [directory / f"share-{index}.json.gz" for index in range(count)]
+        processes = [
+            subprocess.Popen(network.wrap_command(node, [
+                "unshare", "--time", f"--monotonic={1000 * index}", "--kill-child", *BENCH,
+                *arguments, "--hosts", hosts_file, f"--host-index={index}",
+                "--output", files[index]]))
+            for index, node in enumerate(network.local_nodes)]
+        try:
+            assert [process.wait(timeout=300) for process in processes] == [0] * count
+        finally:
+            for process in processes:
+                process.kill()
+    return files
+
+
+@requires_emulator
+def test_machines_share_a_scenario_and_its_events(tmp_path):
+    file = write_scenario(
+        tmp_path, *DETOUR, make_lookups("before", stop_s=2),
+        make_lookups("during", start_s=4, stop_s=5), make_lookups("after", start_s=8),
+        ("event", {"at_s": 3, "action": "kill", "node": "busiest-relay"}),
+        ("event", {"at_s": 6.5, "action": "restart", "node": "previous"}), settle_s=3, duration_s=9)
+    files = run_on_machines(tmp_path, 3, file, "--system=haproxy")
+    report = run_bench(tmp_path, "--merge", *files)
+
+    labels = {label["label"]: label for label in report["metrics"]["labels"]}
+    assert labels["before"]["failed_count"] == labels["after"]["failed_count"] == 0
+    assert labels["during"]["failed_count"] == labels["during"]["time_ms"]["count"] > 0
+    # The handshake with the relay, then the relay's with the office, then the exchange.
+    assert labels["before"]["time_ms"]["p50"] >= 118
+    offsets_s = [machine["clock_offset_ns"] / 1e9 for machine in report["machines"]]
+    assert offsets_s == pytest.approx([0, -1000, -2000], abs=0.01)
+    assert sum(machine["tunnel_received_count"] for machine in report["machines"]) > 0
+
+    partial_report = run_bench(tmp_path, "--merge", *files[1:])
+    assert partial_report["missing_hosts"] == [0]
+    assert partial_report["metrics"]["no_route_count"] > 0

@@ -1,0 +1,173 @@
+"""The emulator against its scenario and against the kernel's token bucket filter.
+
+A busy machine only ever adds delay, so the tests compare minima, medians and counts.
+"""
+
+import contextlib
+import socket
+import statistics
+import struct
+import time
+
+import pytest
+
+from bench.network import EmulatedNetwork
+from bench.programs import BenchError
+from emulation import make_node, make_path, make_scenario, requires_emulator
+
+pytestmark = requires_emulator
+
+PORT = 5000
+IP_PACKET_BYTES = 1250
+PAYLOAD_BYTES = IP_PACKET_BYTES - 28
+SO_SNDBUFFORCE, SO_RCVBUFFORCE, SO_TIMESTAMPNS = 32, 33, 35
+
+
+class Flow:
+    """Numbered UDP datagrams from node "a" to node "b", with kernel arrival times."""
+
+    def __init__(self, network):
+        self.network = network
+        self.sender = network.create_socket("a", socket.SOCK_DGRAM)
+        self.sender.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, 1 << 25)
+        self.receiver = network.create_socket("b", socket.SOCK_DGRAM)
+        self.receiver.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 25)
+        self.receiver.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+        self.receiver.bind(("", PORT))
+        self.receiver.settimeout(1.5)
+
+    def send_datagrams(self, count, interval_s=0):
+        """Return the send times."""
+        times = []
+        for index in range(count):
+            times.append(time.time())
+            self.sender.sendto(make_payload(index), (self.network.get_address("b"), PORT))
+            if interval_s:
+                time.sleep(interval_s)
+        return times
+
+    def receive_datagrams(self):
+        """Return (arrival time, payload) pairs, up to the first silence."""
+        arrivals = []
+        with contextlib.suppress(TimeoutError):
+            while True:
+                payload, control, _, _ = self.receiver.recvmsg(2000, 100)
+                seconds, nanoseconds = struct.unpack("qq", control[0][2])
+                arrivals.append((seconds + nanoseconds / 1e9, payload))
+        return arrivals
+
+    def count_deliveries(self, count):
+        self.send_datagrams(count)
+        return len(self.receive_datagrams())
+
+
+def make_payload(index):
+    return index.to_bytes(4).ljust(PAYLOAD_BYTES, b"\0")
+
+
+def estimate_rate_mbit(arrivals):
+    span = len(arrivals) // 2
+    intervals = [later[0] - earlier[0] for earlier, later in zip(arrivals, arrivals[span:])]
+    return span * IP_PACKET_BYTES * 8 / statistics.median(intervals) / 1e6
+
+
+@pytest.fixture
+def open_flow(tmp_path):
+    with contextlib.ExitStack() as stack:
+        def open_network(a=(), b=(), rtt_ms=10, **path):
+            scenario = make_scenario(tmp_path, make_node("a", **dict(a)), make_node("b", **dict(b)),
+                                     make_path("a", "b", rtt_ms, **path))
+            flow = Flow(stack.enter_context(EmulatedNetwork(scenario, tmp_path)))
+            stack.enter_context(flow.sender)
+            stack.enter_context(flow.receiver)
+            return flow
+
+        yield open_network
+
+
+def test_one_way_delay_is_half_the_rtt_plus_access_delays(open_flow):
+    flow = open_flow(a={"access_delay_ms": 3}, b={"access_delay_ms": 7}, rtt_ms=80)
+    send_times = flow.send_datagrams(100, interval_s=0.01)
+    arrivals = flow.receive_datagrams()
+    assert [payload for _, payload in arrivals] == [make_payload(index) for index in range(100)]
+    assert 0.050 <= min(arrival[0] - sent for arrival, sent in zip(arrivals, send_times)) < 0.052
+    status = flow.network.call_emulator("get_status")
+    assert status["unintended_drop_count"] == 0
+    assert 0 < status["timing_error_p50_ms"] <= status["timing_error_max_ms"]
+    assert flow.network.get_sent_bytes() == {"a": 100 * IP_PACKET_BYTES, "b": 0}
+
+
+@pytest.mark.parametrize("bottleneck", [
+    {"a": {"up_mbit": 5, "buffer_ms": 5000}},
+    {"b": {"down_mbit": 5, "buffer_ms": 5000}},
+    {"rate_mbit": 5, "buffer_ms": 5000}], ids=["uplink", "downlink", "core"])
+def test_each_bottleneck_limits_ip_bytes(open_flow, bottleneck):
+    flow = open_flow(**bottleneck)
+    flow.send_datagrams(600)
+    arrivals = flow.receive_datagrams()
+    assert len(arrivals) == 600
+    assert estimate_rate_mbit(arrivals) == pytest.approx(5, rel=0.02)
+
+
+def test_loss_rate_matches_the_scenario(open_flow):
+    # The tolerance is five standard deviations.
+    assert open_flow(loss_percent=10).count_deliveries(5000) == pytest.approx(4500, abs=106)
+
+
+def test_corruption_flips_one_bit_that_the_application_sees(open_flow):
+    flow = open_flow(corrupt_percent=100)
+    flow.send_datagrams(50)
+    assert [(int.from_bytes(payload) ^ int.from_bytes(make_payload(index))).bit_count()
+            for index, (_, payload) in enumerate(flow.receive_datagrams())] == [1] * 50
+
+
+def test_rate_and_buffer_agree_with_the_kernel_token_bucket_filter(open_flow):
+    emulated = open_flow(a={"up_mbit": 0.5, "buffer_ms": 2000})
+    kernel = open_flow()
+    kernel.network.run_command(
+        "a", "tc qdisc add dev wan0 root tbf rate 500kbit burst 1500 limit 125000".split())
+    emulated.send_datagrams(150)
+    kernel.send_datagrams(150)
+    actual, expected = emulated.receive_datagrams(), kernel.receive_datagrams()
+    assert 100 <= len(expected) < 150
+    assert len(actual) == pytest.approx(len(expected), rel=0.1)
+    assert estimate_rate_mbit(actual) == pytest.approx(estimate_rate_mbit(expected), rel=0.03)
+
+
+def test_isolate_drops_everything_until_heal(open_flow):
+    flow = open_flow()
+    flow.network.inject_event("isolate", node="b")
+    assert flow.count_deliveries(10) == 0
+    flow.network.inject_event("heal", node="b")
+    assert flow.count_deliveries(10) == 10
+
+
+def test_set_rate_and_set_path_take_effect(open_flow):
+    flow = open_flow()
+    flow.network.inject_event("set_rate", node="b", down_mbit=4)
+    flow.network.inject_event("set_path", between=["a", "b"], rtt_ms=400)
+    send_times = flow.send_datagrams(500)
+    arrivals = flow.receive_datagrams()
+    assert arrivals[0][0] - send_times[0] >= 0.2
+    assert estimate_rate_mbit(arrivals) == pytest.approx(4, rel=0.02)
+
+
+def test_bad_commands_are_refused_and_forwarding_continues(open_flow):
+    flow = open_flow()
+    with pytest.raises(BenchError, match="nobody"):
+        flow.network.inject_event("isolate", node="nobody")
+    with pytest.raises(BenchError, match="command=explode"):
+        flow.network.call_emulator("explode")
+    assert flow.count_deliveries(10) == 10
+
+
+def test_nat_translates_outbound_and_drops_unsolicited_datagrams(open_flow):
+    assert open_flow(b={"nat": "port-restricted"}).count_deliveries(5) == 0
+    flow = open_flow(a={"nat": "port-restricted"})
+    flow.sender.bind(("", 7400))
+    flow.send_datagrams(1)
+    _, public_address = flow.receiver.recvfrom(2000)
+    assert public_address[1] != 7400
+    flow.receiver.sendto(b"reply", public_address)
+    flow.sender.settimeout(30)
+    assert flow.sender.recv(100) == b"reply"

@@ -1,0 +1,1 @@
+"""Runs scenarios against real processes on an emulated WAN. See docs/testbed.md."""

@@ -1,0 +1,129 @@
+"""Runs a scenario on Vantage and the baselines. The first system's headline is printed last."""
+
+import argparse
+import gzip
+import json
+import tempfile
+from collections import defaultdict
+from pathlib import Path
+
+from bench.cli import run_main
+from bench.cluster import DEFAULT_PORT, Cluster
+from bench.load import DEFAULT_MAX_TCP_IDLE_COUNT, Load
+from bench.network import EmulatedNetwork, can_emulate
+from bench.programs import VANTAGE, BenchError, Json
+from bench.report import build_report, format_comparison, format_details, has_violation
+from bench.runner import run_scenario
+from bench.scenario import Scenario
+from bench.systems import BASELINES, Vantage
+
+SYSTEM_NAMES = ["vantage", *BASELINES]
+
+
+def parse_system_names(text: str) -> list[str]:
+    names = SYSTEM_NAMES if text == "all" else list(dict.fromkeys(text.split(",")))
+    if unknown := set(names) - set(SYSTEM_NAMES):
+        raise argparse.ArgumentTypeError(f"{sorted(unknown)} not among {SYSTEM_NAMES}")
+    return names
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="./dev bench", description=__doc__)
+    source = parser.add_mutually_exclusive_group(required=True)
+    source.add_argument("scenario", nargs="?", help="a file, or a name in bench/scenarios")
+    source.add_argument("--merge", nargs="+", type=Path, metavar="FILE",
+                        help="report on the --output files of a run instead")
+    add = parser.add_argument
+    add("--system", type=parse_system_names, default=["vantage"],
+        help=f"'all', or a comma-separated list of {', '.join(SYSTEM_NAMES)} (default: vantage)")
+    add("--no-loss", action="store_true", help="remove random loss")
+    add("--seed", type=int, help="replace the scenario's seed")
+    add("--duration", type=float, metavar="SECONDS", help="replace the scenario's duration_s")
+    add("--scale", type=float, help="multiply node counts")
+    add("--data-directory", type=Path, help="where the scenario's traces and matrices are")
+    add("--json", type=Path, metavar="FILE", help="also write the full report there")
+    add("--keep-logs", type=Path, metavar="DIRECTORY",
+        help="keep each node's configuration, log and status in a new directory there")
+    add("--vantage", type=Path, default=VANTAGE, metavar="FILE", help="the binary to test")
+    add("--vantage-config", type=Path, metavar="FILE",
+        help="TOML tables to append to every node's configuration")
+    add("--max-tcp-idle", type=int, default=DEFAULT_MAX_TCP_IDLE_COUNT, metavar="COUNT",
+        help="idle streams per node beyond which the client library holds them")
+    add = parser.add_argument_group("several machines").add_argument
+    add("--hosts", type=Path, metavar="FILE", help="all machines' addresses, one per line")
+    add("--host-index", type=int, default=0, help="this machine's line in --hosts, from 0")
+    add("--port", type=int, default=DEFAULT_PORT, help="TCP and UDP port between machines")
+    add("--output", type=Path, metavar="FILE", help="write this machine's results for --merge")
+    arguments = parser.parse_args()
+    if arguments.hosts and not arguments.output:
+        parser.error("--hosts requires --output")
+    return arguments
+
+
+def load_scenario(arguments: argparse.Namespace) -> Scenario:
+    values = {"seed": arguments.seed, "duration": arguments.duration, "scale": arguments.scale,
+              "data-directory": arguments.data_directory}
+    options = [f"--{name}={value}" for name, value in values.items() if value is not None]
+    return Scenario(arguments.scenario, *options, *(["--no-loss"] if arguments.no_loss else []))
+
+
+def run_systems(arguments: argparse.Namespace, directory: Path) -> dict[str, Json]:
+    """Return this machine's results by system."""
+    scenario = load_scenario(arguments)
+    if not can_emulate():
+        raise BenchError("the emulator needs root, network namespaces and /dev/net/tun")
+    cluster = (Cluster(arguments.hosts.read_text().split(), arguments.host_index, arguments.port)
+               if arguments.hosts else Cluster())
+    extra_config = arguments.vantage_config.read_text() if arguments.vantage_config else ""
+    shares = {}
+    for name in arguments.system:
+        with EmulatedNetwork(scenario, directory / name, cluster) as network:
+            system = (BASELINES[name](network) if name in BASELINES
+                      else Vantage(network, arguments.vantage.resolve(), extra_config))
+            with Load(system, arguments.max_tcp_idle) as load:
+                shares[name] = run_scenario(system, load)
+    return shares
+
+
+def read_shares(files: list[Path]) -> dict[str, list[Json]]:
+    shares = defaultdict(list)
+    for file in files:
+        try:
+            for name, share in json.loads(gzip.decompress(file.read_bytes())).items():
+                shares[name].append(share)
+        except (gzip.BadGzipFile, EOFError, ValueError) as error:
+            raise BenchError(f"{file} is not a complete --output file: {error}") from error
+    return shares
+
+
+def print_reports(shares: dict[str, list[Json]], json_file: Path | None) -> int:
+    """Return the exit status."""
+    reports = [build_report(name, system_shares) for name, system_shares in shares.items()]
+    if json_file:
+        json_file.write_text(json.dumps(reports, indent=1) + "\n")
+    print(*map(format_details, reports), format_comparison(reports), sep="\n")
+    print(reports[0]["headline"])
+    return int(any(map(has_violation, reports)))
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    if arguments.merge:
+        return print_reports(read_shares(arguments.merge), arguments.json)
+    if arguments.keep_logs:
+        arguments.keep_logs.mkdir(parents=True, exist_ok=True)
+        directory = tempfile.mkdtemp(prefix="run-", dir=arguments.keep_logs.resolve())
+        print(f"logs: {directory}")
+        shares = run_systems(arguments, Path(directory))
+    else:
+        with tempfile.TemporaryDirectory(prefix="vantage-bench-") as directory:
+            shares = run_systems(arguments, Path(directory))
+    if arguments.output:
+        arguments.output.write_bytes(gzip.compress(json.dumps(shares).encode()))
+    if arguments.hosts:
+        return 0
+    return print_reports({name: [share] for name, share in shares.items()}, arguments.json)
+
+
+if __name__ == "__main__":
+    run_main(main)

@@ -1,0 +1,251 @@
+"""The hosts that programs under test run on: emulated ones, or the loopback device."""
+
+import ctypes
+import json
+import os
+import signal
+import socket
+import subprocess
+import threading
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, Self
+
+from bench.cluster import Cluster, place_nodes
+from bench.programs import EMULATOR, BenchError, Command, Json, JsonProcess, run_checked
+from bench.scenario import Scenario
+from bench.usage import ProcessSnapshot, Usage
+
+CONTROL_PROTOCOL_VERSION = 1
+# The node's own host does the translation: its UDP leaves from another port, and only replies to a
+# mapping get in.
+NAT_RULES = """table ip nat {{
+  chain outbound {{ type nat hook postrouting priority srcnat; oifname wan0 {translation}; }}
+  chain inbound {{ type filter hook input priority filter; iifname wan0 ct state new drop; }}
+}}"""
+NAT_TRANSLATIONS = {
+    "port-restricted": "udp sport 7400 masquerade to :17400",
+    "symmetric": "meta l4proto udp masquerade fully-random",
+}
+
+
+def can_emulate() -> bool:
+    """Return whether this process may create network namespaces with TUN devices."""
+    command = ["unshare", "--net", "test", "-w", "/dev/net/tun"]
+    return subprocess.run(command, stderr=subprocess.DEVNULL).returncode == 0
+
+
+class Daemon:
+    """A background program that can be killed and started again."""
+
+    def __init__(self, command: Command, log_file: Path) -> None:
+        self.log_file = log_file
+        self._command = command
+        self._finished_usage = Usage()
+        self._process: subprocess.Popen[bytes] | None = None
+        self._is_paused = False
+
+    def start(self) -> None:
+        """The program is killed when the calling thread ends. Does nothing if it is running."""
+        if self._process is None:
+            with self.log_file.open("ab") as log:
+                self._process = subprocess.Popen(
+                    ["setpriv", "--pdeathsig=KILL", *self._command], stdin=subprocess.DEVNULL,
+                    stdout=log, stderr=log, start_new_session=True)
+
+    def send_signal(self, signal_number: int) -> None:
+        if self._process is not None and self._process.returncode is None:
+            os.killpg(self._process.pid, signal_number)
+            self._is_paused = signal_number == signal.SIGSTOP
+
+    def kill(self) -> None:
+        self.send_signal(signal.SIGKILL)
+        if self._process is not None and self._process.returncode is None:
+            _, self._process.returncode, resources = os.wait4(self._process.pid, 0)
+            self._finished_usage += Usage(resources.ru_utime + resources.ru_stime)
+        self._process = None
+
+    def has_exited(self) -> bool:
+        """Return whether the program ended other than through kill()."""
+        return self._process is not None and self._process.poll() is not None
+
+    def is_responsive(self) -> bool:
+        """Return whether the program is running and not paused."""
+        return self._process is not None and not self._is_paused and not self.has_exited()
+
+    def get_usage(self, snapshot: ProcessSnapshot) -> Usage:
+        if self._process is None:
+            return self._finished_usage
+        return self._finished_usage + snapshot.get_tree_usage(self._process.pid)
+
+
+class Network:
+    """Runs every node of a scenario on this machine's loopback device, unshaped.
+
+    As a context manager it ends every program that it started. Files go under `directory`.
+    """
+
+    # Where a server listens to be reachable from every node.
+    LISTEN_ADDRESS = "127.0.0.1"
+
+    def __init__(self, scenario: Scenario, directory: Path, cluster: Cluster | None = None) -> None:
+        self.scenario = scenario
+        self.directory = directory
+        self.cluster = cluster or Cluster()
+        self.local_nodes = scenario.node_names
+        # The system under test, by node: what kill, restart, pause and resume act on.
+        self.daemons: dict[str, list[Daemon]] = defaultdict(list)
+        self._background: list[Daemon] = []
+        self._ports: dict[tuple[str, int], int] = {}
+        directory.mkdir(parents=True, exist_ok=True)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        for daemons in [self._background, *self.daemons.values()]:
+            for daemon in daemons:
+                daemon.kill()
+
+    def get_address(self, node: str) -> str:
+        return "127.0.0.1"
+
+    def get_port(self, node: str, port: int) -> int:
+        """Return the real port that stands for the node's `port`."""
+        while (node, port) not in self._ports:
+            with socket.create_server(("127.0.0.1", 0)) as probe:
+                if probe.getsockname()[1] not in self._ports.values():
+                    self._ports[node, port] = probe.getsockname()[1]
+        return self._ports[node, port]
+
+    def wrap_command(self, node: str, command: Command) -> Command:
+        """Return a command that runs `command` on the node, in the same process."""
+        return command
+
+    def get_node_directory(self, node: str) -> Path:
+        (self.directory / node).mkdir(exist_ok=True)
+        return self.directory / node
+
+    def run_command(self, node: str, command: Command) -> str:
+        """Run `command` on the node and return its output; raises BenchError if it fails."""
+        return run_checked(self.wrap_command(node, command))
+
+    def set_congestion_control(self, algorithm: str) -> None:
+        """Select the algorithm of TCP connections between nodes. Loopback keeps the machine's."""
+
+    def start_background(self, node: str, command: Command) -> Daemon:
+        """Start an application on the node. Events do not affect it."""
+        daemon = self._make_daemon(node, "application", command)
+        self._background.append(daemon)
+        daemon.start()
+        return daemon
+
+    def add_daemon(self, node: str, name: str, command: Command) -> None:
+        """Register a program of the system under test, which logs to NODE/NAME.log."""
+        self.daemons[node].append(self._make_daemon(node, name, command))
+
+    def start_daemons(self) -> None:
+        for daemons in self.daemons.values():
+            for daemon in daemons:
+                daemon.start()
+
+    def apply_process_action(self, action: str, node: str) -> None:
+        """Apply kill, restart, pause or resume to the node's daemons; ignore other actions."""
+        for daemon in self.daemons.get(node, []):
+            if action in ("kill", "restart"):
+                daemon.kill()
+            if action == "restart":
+                daemon.start()
+            if action in ("pause", "resume"):
+                daemon.send_signal(signal.SIGSTOP if action == "pause" else signal.SIGCONT)
+
+    def _make_daemon(self, node: str, name: str, command: Command) -> Daemon:
+        log_file = self.get_node_directory(node) / f"{name}.log"
+        return Daemon(self.wrap_command(node, command), log_file)
+
+
+class EmulatedNetwork(Network):
+    """Gives each of this machine's nodes a network namespace on the emulated WAN. Needs root."""
+
+    LISTEN_ADDRESS = "0.0.0.0"
+
+    def __init__(self, scenario: Scenario, directory: Path, cluster: Cluster | None = None) -> None:
+        super().__init__(scenario, directory, cluster)
+        self.placement = place_nodes(scenario, len(self.cluster.hosts))
+        self.emulator = JsonProcess("vantage-emulator", [
+            EMULATOR, *scenario.arguments, f"--hosts={','.join(self.cluster.hosts)}",
+            f"--host-index={self.cluster.host_index}", f"--port={self.cluster.port}",
+            f"--placement={','.join(map(str, self.placement))}"])
+        self._control_lock = threading.Lock()
+        reply = self.call_emulator("list_namespaces")
+        if reply["version"] != CONTROL_PROTOCOL_VERSION:
+            raise BenchError(f"vantage-emulator has control protocol version {reply['version']}, "
+                             f"expected {CONTROL_PROTOCOL_VERSION}: rebuild it")
+        self.namespace_paths: dict[str, str] = reply["namespaces"]
+        self.local_nodes = list(self.namespace_paths)
+        for node in self.local_nodes:
+            if translation := NAT_TRANSLATIONS.get(scenario.nodes[node].nat):
+                self.run_command(node, ["nft", NAT_RULES.format(translation=translation)])
+                self.run_command(
+                    node, ["sysctl", "net.netfilter.nf_conntrack_udp_timeout_stream=30"])
+
+    def close(self) -> None:
+        super().close()
+        self.emulator.close()
+
+    def get_address(self, node: str) -> str:
+        return self.scenario.nodes[node].address
+
+    def get_port(self, node: str, port: int) -> int:
+        return port
+
+    def wrap_command(self, node: str, command: Command) -> Command:
+        return ["nsenter", f"--net={self.namespace_paths[node]}", *command]
+
+    def set_congestion_control(self, algorithm: str) -> None:
+        # A namespace's default may only be an algorithm that the whole machine allows; a route's
+        # may be any.
+        for node in self.local_nodes:
+            self.run_command(node, ["ip", "route", "replace", "10.0.0.0/8", "dev", "wan0",
+                                    "congctl", algorithm])
+
+    def create_socket(self, node: str, kind: socket.SocketKind) -> socket.socket:
+        """Return an IPv4 socket of this process that belongs to the node's namespace."""
+        def create_in_namespace() -> socket.socket:
+            with open(self.namespace_paths[node]) as namespace:
+                if ctypes.CDLL(None, use_errno=True).setns(namespace.fileno(), 0) != 0:
+                    raise OSError(ctypes.get_errno(), f"enter the network namespace of {node}")
+            return socket.socket(socket.AF_INET, kind)
+
+        # setns() moves only the calling thread, so a temporary thread leaves the caller in place.
+        with ThreadPoolExecutor(1) as executor:
+            return executor.submit(create_in_namespace).result()
+
+    def call_emulator(self, command: str, **arguments: Any) -> Json:
+        with self._control_lock:
+            self.emulator.send_message({"command": command, **arguments})
+            return self.emulator.receive_message()
+
+    def get_sent_bytes(self) -> dict[str, int]:
+        """Return the IP bytes that each local node has sent."""
+        return {self.scenario.node_names[index]: sent_bytes
+                for index, sent_bytes, _ in self.call_emulator("list_counters")["counters"]}
+
+    def inject_event(self, action: str, **fields: Any) -> None:
+        """Apply an event now. The arguments are the keys of a scenario's [[event]] table."""
+        lines = [f"{key} = {json.dumps(value)}"
+                 for key, value in {"action": action, **fields}.items()]
+        self._apply_to_processes(self.call_emulator("inject_event", fields="\n".join(lines)))
+
+    def apply_scenario_event(self, event: Json) -> None:
+        """Apply an event that the emulator's poll_events command returned."""
+        self.call_emulator("apply_event", index=event["index"], nodes=event["nodes"])
+        self._apply_to_processes(event)
+
+    def _apply_to_processes(self, event: Json) -> None:
+        for index in event["nodes"]:
+            self.apply_process_action(event["action"], self.scenario.node_names[index])

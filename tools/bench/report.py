@@ -1,0 +1,118 @@
+"""Merges the machines' results of a run, and formats reports."""
+
+import json
+import math
+import statistics
+from collections import Counter
+from collections.abc import Sequence
+from operator import itemgetter
+
+from bench.programs import LOAD_GENERATOR, BenchError, Json, run_checked
+from bench.runner import RESULT_VERSION
+
+
+def build_report(system: str, shares: list[Json]) -> Json:
+    """Merge what run_scenario() returned on each machine.
+
+    The nodes of a machine without a share count as killed at time zero.
+    """
+    for share in shares:
+        if share["version"] != RESULT_VERSION:
+            raise BenchError(f"result version is {share['version']}, expected {RESULT_VERSION}")
+        if share["scenario_arguments"] != shares[0]["scenario_arguments"]:
+            raise BenchError(f"results are of different runs: {share['scenario_arguments']} and "
+                             f"{shares[0]['scenario_arguments']}")
+    machines = sorted((share["machine"] for share in shares), key=itemgetter("host_index"))
+    host_indices = {machine["host_index"] for machine in machines}
+    if len(host_indices) < len(machines):
+        raise BenchError("results contain the same host_index twice")
+    request = {"nodes": [node for share in shares for node in share["nodes"]],
+               "results": [results for share in shares for results in share["raw_results"]]}
+    report: Json = json.loads(run_checked(
+        [LOAD_GENERATOR, "report", *shares[0]["scenario_arguments"]], json.dumps(request)))
+    stream_counts: Counter[str] = Counter()
+    for share in shares:
+        stream_counts.update(share["stream_counts"])
+    cores = sum(daemon["cores"] for machine in machines for daemon in machine["daemons"])
+    gigabytes_per_s = report["metrics"]["bulk"]["goodput_mbit"] / 8000
+    return report | {
+        "system": system, "stream_counts": dict(stream_counts), "machines": machines,
+        "missing_hosts": sorted(set(range(shares[0]["host_count"])) - host_indices),
+        "cpu_s_per_gb": cores / gigabytes_per_s if cores and gigabytes_per_s else None}
+
+
+def has_violation(report: Json) -> bool:
+    """Return whether data was wrong or delivered twice, or a daemon exited by itself."""
+    return (any(report["stream_counts"].get(name) for name in ("corrupt", "duplicated"))
+            or any(machine["exited_daemons"] for machine in report["machines"]))
+
+
+def format_table(rows: Sequence[Sequence[str]]) -> str:
+    """Align the first column to the left and the others to the right."""
+    widths = [max(map(len, column)) for column in zip(*rows)]
+    return "\n".join("  ".join([row[0].ljust(widths[0]), *map(str.rjust, row[1:], widths[1:])])
+                     for row in rows)
+
+
+def decode_number(value: float | None) -> float:
+    """The JSON report writes infinity as null."""
+    return math.inf if value is None else value
+
+
+def format_machines(report: Json) -> str:
+    """Return how trustworthy the test bed was, and what the daemons cost."""
+    machines = report["machines"]
+
+    def find_max(key: str) -> float:
+        return float(max(machine.get(key, 0) for machine in machines))
+
+    def sum_counts(key: str) -> int:
+        return sum(machine.get(key, 0) for machine in machines)
+
+    lines = [
+        "streams: " + ", ".join(f"{key} {count}" for key, count in report["stream_counts"].items()),
+        f"emulator: timing error p50 {find_max('timing_error_p50_ms'):.2f} ms, "
+        f"p99 {find_max('timing_error_p99_ms'):.2f} ms, "
+        f"max {find_max('timing_error_max_ms'):.2f} ms, "
+        f"{sum_counts('unintended_drop_count')} unintended drops, "
+        f"{find_max('emulator_cores'):.2f} cores; machine CPU load {find_max('cpu_load'):.0%}"]
+    if len(machines) + len(report["missing_hosts"]) > 1:
+        lines.append(
+            f"machines: {len(machines)} (worst shown above), missing {report['missing_hosts']}, "
+            f"median CPU load {statistics.median(each['cpu_load'] for each in machines):.0%}, "
+            f"clock error at most {find_max('clock_error_bound_ms'):.2f} ms, tunnels delivered "
+            f"{sum_counts('tunnel_received_count')} of {sum_counts('tunnel_sent_count')} packets")
+    for role in ("home", "office"):
+        daemons = [daemon for machine in machines for daemon in machine["daemons"]
+                   if daemon["role"] == role]
+        if daemons:
+            cores, rss_mb = ([daemon[key] for daemon in daemons] for key in ("cores", "rss_mb"))
+            lines.append(f"{role} daemons: {len(daemons)}, cores median "
+                         f"{statistics.median(cores):.3f} max {max(cores):.3f}, RSS median "
+                         f"{statistics.median(rss_mb):.0f} MB max {max(rss_mb):.0f} MB")
+    lines += [f"EXITED: {name}; its log ends with:\n{log}"
+              for machine in machines for name, log in machine["exited_daemons"].items()]
+    return "\n".join(lines)
+
+
+def format_details(report: Json) -> str:
+    return f"== {report['system']}\n{report['text'].rstrip()}\n{format_machines(report)}\n"
+
+
+def format_comparison(reports: list[Json]) -> str:
+    """Return a row per system. Latencies are those of each system's worst label."""
+    rows = [["system", "p99/floor", "goodput ratio", "bulk Mbit/s", "p50 ms", "p99 ms",
+             "slowest ms", "failed", "CPU s/GB"]]
+    for report in reports:
+        metrics = report["metrics"]
+        labels = metrics["labels"]
+        p50_ms, p99_ms = (max((decode_number(label["time_ms"][key]) for label in labels), default=0)
+                          for key in ("p50", "p99"))
+        failed_count = (sum(label["failed_count"] for label in labels)
+                        + metrics["bulk"]["failed_count"] + metrics["idle_failed_count"])
+        rows.append([
+            report["system"], f"{decode_number(metrics['headline']):.2f}",
+            f"{metrics['bulk']['goodput_ratio']:.2f}", f"{metrics['bulk']['goodput_mbit']:.1f}",
+            f"{p50_ms:.0f}", f"{p99_ms:.0f}", f"{decode_number(metrics['slowest_request_ms']):.0f}",
+            str(failed_count), f"{report['cpu_s_per_gb']:.1f}" if report["cpu_s_per_gb"] else "-"])
+    return format_table(rows)

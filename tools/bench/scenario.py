@@ -1,0 +1,74 @@
+"""What the runner needs to know of a scenario. The C++ reader parses the file."""
+
+import json
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+
+from bench.programs import LOAD_GENERATOR, REPOSITORY, BenchError, Json, run_checked
+
+SCENARIO_DIRECTORY = REPOSITORY / "bench" / "scenarios"
+CROSS_TRAFFIC = "cross"
+
+
+@dataclass(frozen=True)
+class Node:
+    index: int
+    name: str
+    role: str
+    address: str
+    site: int
+    site_has_bottleneck: bool
+    nat: str
+    up_mbit: float
+    down_mbit: float
+
+
+@dataclass(frozen=True)
+class Channel:
+    """The traffic from one client to one server that enters through one local port."""
+
+    client: str
+    server: str
+    name: str  # The service's class, or CROSS_TRAFFIC.
+
+
+@dataclass(frozen=True)
+class Route:
+    nodes: list[str]  # From the client to the server.
+    rtt_ms: float
+    rate_mbit: float  # Of the narrowest link from the server to the client.
+
+
+class Scenario:
+    def __init__(self, source: str | Path, *options: str) -> None:
+        """`source` is a file or a name in bench/scenarios; `options` are flags like --no-loss."""
+        file = Path(source) if Path(source).is_file() else SCENARIO_DIRECTORY / f"{source}.toml"
+        if not file.is_file():
+            names = ", ".join(sorted(path.stem for path in SCENARIO_DIRECTORY.glob("*.toml")))
+            raise BenchError(f"scenario {str(source)!r} is neither a file nor one of: {names}")
+        self.arguments = [str(file), *options]
+        description = self._run_query("describe")
+        self.name: str = description["name"]
+        self.settle_s: float = description["settle_s"]
+        self.warmup_s: float = description["warmup_s"]
+        self.duration_s: float = description["duration_s"]
+        self.drain_timeout_s: float = description["drain_timeout_s"]
+        self.nodes = {fields["name"]: Node(**fields) for fields in description["nodes"]}
+        self.node_names = list(self.nodes)
+        self.channels = list(dict.fromkeys(
+            Channel(self.node_names[client], self.node_names[server], traffic["channel"])
+            for traffic in description["traffic"]
+            for client in traffic["clients"] for server in traffic["servers"] if client != server))
+        self.overlay_channels = [
+            channel for channel in self.channels if channel.name != CROSS_TRAFFIC]
+
+    @cached_property
+    def routes(self) -> dict[tuple[str, str], Route]:
+        """The route with the lowest round trip, by client and server, before any event."""
+        routes = (Route(**fields) for fields in self._run_query("routes")["routes"])
+        return {(route.nodes[0], route.nodes[-1]): route for route in routes}
+
+    def _run_query(self, subcommand: str) -> Json:
+        reply: Json = json.loads(run_checked([LOAD_GENERATOR, subcommand, *self.arguments]))
+        return reply

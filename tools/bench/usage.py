@@ -1,0 +1,51 @@
+"""CPU time and memory of processes and of the machine, from /proc."""
+
+import contextlib
+import os
+from collections import defaultdict
+from dataclasses import dataclass
+from pathlib import Path
+
+TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")
+
+
+@dataclass(frozen=True)
+class Usage:
+    cpu_s: float = 0
+    rss_mb: float = 0
+
+    def __add__(self, other: "Usage") -> "Usage":
+        return Usage(self.cpu_s + other.cpu_s, self.rss_mb + other.rss_mb)
+
+
+class ProcessSnapshot:
+    """The usage of every process at the time of construction."""
+
+    def __init__(self) -> None:
+        self._usage: dict[int, Usage] = {}
+        self._children: dict[int, list[int]] = defaultdict(list)
+        for directory in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                # In proc(5), the fields after the command name start at number 3.
+                fields = (directory / "stat").read_bytes().rpartition(b")")[2].split()
+                self._children[int(fields[1])].append(int(directory.name))
+                self._usage[int(directory.name)] = Usage(
+                    sum(map(int, fields[11:15])) / TICKS_PER_SECOND,
+                    int(fields[21]) * PAGE_BYTES / 1e6)
+
+    def get_tree_usage(self, pid: int) -> Usage:
+        """Return the sum over the process and its descendants."""
+        return sum(map(self.get_tree_usage, self._children[pid]), self._usage.get(pid, Usage()))
+
+
+def read_machine_cpu_s() -> float:
+    """Return the CPU time that this process's allowed cores did not spend idle, since boot."""
+    cores = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    busy_ticks = 0
+    for line in Path("/proc/stat").read_text().splitlines():
+        name, *fields = line.split()
+        if name in cores:
+            user, nice, system, _idle, _iowait, irq, softirq, steal = map(int, fields[:8])
+            busy_ticks += user + nice + system + irq + softirq + steal
+    return busy_ticks / TICKS_PER_SECOND
