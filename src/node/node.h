@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/address.h"
+#include "base/counters.h"
 #include "base/datagram_sink.h"
 #include "base/state_store.h"
 #include "base/timer.h"
@@ -37,24 +38,6 @@ struct NodeConfig {
   size_t max_streams = 131'072;
   Duration stall_timeout = 10s;
   Tuning tuning;
-};
-
-struct NodeCounters {
-  // Datagrams, and their IP bytes.
-  uint64_t datagrams_sent = 0;
-  uint64_t datagrams_received = 0;
-  uint64_t bytes_sent = 0;
-  uint64_t bytes_received = 0;
-  // Dropped because they were malformed, forged, replayed or of an unknown link.
-  uint64_t invalid_datagrams = 0;
-  // Handshakes of another protocol version.
-  uint64_t incompatible_datagrams = 0;
-  uint64_t handshakes_refused = 0;
-  uint64_t relayed_bytes = 0;
-  uint64_t relay_drops = 0;
-  uint64_t packets_lost = 0;
-  uint64_t packets_repaired = 0;
-  uint64_t failovers = 0;
 };
 
 struct NodeStatus {

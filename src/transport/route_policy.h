@@ -7,14 +7,10 @@
 #include "base/error.h"
 #include "base/node_id.h"
 #include "base/units.h"
+#include "wire/circuit_frames.h"
 #include "wire/route.h"
 
 namespace vantage {
-
-// Identifies a circuit within its session. Never reused.
-using CircuitNumber = uint32_t;
-
-inline constexpr size_t kMaxCircuitsPerSession = 12;
 
 enum class CircuitState : uint8_t {
   // Nothing has been acknowledged yet.
@@ -42,20 +38,6 @@ struct CircuitMetrics {
   // Totals of bulk packets acknowledged by the peer, and received from it.
   uint64_t bulk_bytes_delivered = 0;
   uint64_t bulk_bytes_received = 0;
-};
-
-// Applies to both directions. A circuit with no role is a candidate: it is probed on request only,
-// and carries data only while no circuit with a role works.
-struct CircuitRoles {
-  CircuitNumber interactive = 0;
-  // Gets a copy of interactive packets while `interactive` is unconfirmed or has a timeout pending,
-  // and takes over when that fails.
-  std::optional<CircuitNumber> standby;
-  // Bulk spreads over those that work, each as fast as it allows; together they take one fair share
-  // of a common bottleneck. With none, bulk follows interactive traffic.
-  std::vector<CircuitNumber> bulk;
-
-  bool operator==(const CircuitRoles&) const = default;
 };
 
 struct SessionMetrics {

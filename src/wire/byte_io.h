@@ -95,6 +95,8 @@ class ByteWriter {
   size_t GetSize() const { return size_; }
   // Meaningful for a fixed buffer only.
   size_t GetRemainingSize() const { return buffer_.size() - size_; }
+  // A caller may fill a prefix of this and then Reserve() it.
+  MutableByteView GetUnwritten() const { return buffer_.subspan(size_); }
   MutableByteView GetWritten() const { return buffer_.first(size_); }
 
   // Appends `size` bytes for the caller to fill. The view is valid until the next write.

@@ -1,0 +1,176 @@
+#include "wire/circuit_frames.h"
+
+#include <algorithm>
+
+#include "wire/circuit_packet.h"
+
+namespace vantage {
+namespace {
+
+enum FrameType : uint8_t {
+  kPadding = 0,
+  // Plus the lane's index.
+  kAck = 1,
+  kPing = 4,
+  kProbe = 5,
+  kRepair = 6,
+  kClose = 7,
+  kFirstStreamFrame = 0x10,
+};
+
+constexpr Duration kAckDelayUnit = 64us;
+constexpr uint64_t kMaxAckDelayUnits = 1 << 20;
+
+AckFrame ReadAckFrame(Lane lane, ByteReader& reader) {
+  AckFrame ack;
+  ack.lane = lane;
+  uint64_t end = reader.ReadVarint();
+  ack.ack_delay =
+      static_cast<int64_t>(std::min(reader.ReadVarint(), kMaxAckDelayUnits)) * kAckDelayUnit;
+  ack.queue_delay = lane == Lane::kBulk ? reader.ReadU8() : 0;
+  while (reader.IsValid()) {
+    const uint64_t size = reader.ReadVarint();
+    const uint64_t gap = reader.ReadVarint();
+    if (size == 0 || size + gap > end || ack.ranges.size() == AckFrame::kMaxRangeCount) {
+      reader.Invalidate();
+      break;
+    }
+    ack.ranges.push_back({end - size, end});
+    if (gap == 0) {
+      break;
+    }
+    end -= size + gap;
+  }
+  return ack;
+}
+
+void WriteNumbers(const std::vector<CircuitNumber>& numbers, ByteWriter& writer) {
+  writer.WriteVarint(numbers.size());
+  for (const CircuitNumber number : numbers) {
+    writer.WriteVarint(number);
+  }
+}
+
+CircuitNumber ReadNumber(ByteReader& reader) {
+  return static_cast<CircuitNumber>(reader.ReadVarint());
+}
+
+std::vector<CircuitNumber> ReadNumbers(ByteReader& reader) {
+  const uint64_t count = reader.ReadVarint();
+  if (count > kMaxCircuitsPerSession) {
+    reader.Invalidate();
+    return {};
+  }
+  std::vector<CircuitNumber> numbers(count);
+  std::ranges::generate(numbers, [&] { return ReadNumber(reader); });
+  return numbers;
+}
+
+ProbeFrame ReadProbeFrame(ByteReader& reader) {
+  ProbeFrame probe;
+  probe.is_failing = reader.ReadU8() != 0;
+  probe.echoed_hops = ReadRouteMetrics(reader);
+  CircuitPlan& plan = probe.plan;
+  plan.version = reader.ReadVarint();
+  plan.roles.interactive = ReadNumber(reader);
+  if (const CircuitNumber standby_plus_one = ReadNumber(reader); standby_plus_one != 0) {
+    plan.roles.standby = standby_plus_one - 1;
+  }
+  plan.roles.bulk = ReadNumbers(reader);
+  plan.open_circuits = ReadNumbers(reader);
+  plan.next_number = ReadNumber(reader);
+  return probe;
+}
+
+RepairFrame ReadRepairFrame(uint64_t packet_number, ByteReader& reader) {
+  RepairFrame repair;
+  repair.source_count = reader.ReadU8();
+  repair.index = reader.ReadU8();
+  if (repair.source_count == 0 || repair.source_count + repair.index > packet_number) {
+    reader.Invalidate();
+  }
+  repair.first_packet_number = packet_number - repair.source_count - repair.index;
+  repair.symbol = reader.ReadRemaining();
+  return repair;
+}
+
+}  // namespace
+
+void WriteAckFrame(const AckFrame& ack, size_t max_size, ByteWriter& writer) {
+  const size_t size_limit = writer.GetSize() + max_size;
+  writer.WriteU8(static_cast<uint8_t>(kAck + GetIndex(ack.lane)));
+  writer.WriteVarint(ack.ranges.front().end);
+  writer.WriteVarint(static_cast<uint64_t>(ack.ack_delay / kAckDelayUnit));
+  if (ack.lane == Lane::kBulk) {
+    writer.WriteU8(ack.queue_delay);
+  }
+  writer.WriteVarint(ack.ranges.front().GetSize());
+  for (size_t index = 1; index < ack.ranges.size(); ++index) {
+    const uint64_t gap = ack.ranges[index - 1].begin - ack.ranges[index].end;
+    const uint64_t size = ack.ranges[index].GetSize();
+    if (writer.GetSize() + GetVarintSize(gap) + GetVarintSize(size) >= size_limit) {
+      break;
+    }
+    writer.WriteVarint(gap);
+    writer.WriteVarint(size);
+  }
+  writer.WriteVarint(0);
+}
+
+void WritePingFrame(ByteWriter& writer) { writer.WriteU8(kPing); }
+
+void WriteProbeFrame(const ProbeFrame& probe, ByteWriter& writer) {
+  const CircuitPlan& plan = probe.plan;
+  writer.WriteU8(kProbe);
+  writer.WriteU8(probe.is_failing ? 1 : 0);
+  WriteRouteMetrics(probe.echoed_hops, writer);
+  writer.WriteVarint(plan.version);
+  writer.WriteVarint(plan.roles.interactive);
+  writer.WriteVarint(plan.roles.standby ? uint64_t{*plan.roles.standby} + 1 : 0);
+  WriteNumbers(plan.roles.bulk, writer);
+  WriteNumbers(plan.open_circuits, writer);
+  writer.WriteVarint(plan.next_number);
+}
+
+void WriteCloseFrame(ByteWriter& writer) { writer.WriteU8(kClose); }
+
+void WriteRepairFrame(const RepairFrame& repair, ByteWriter& writer) {
+  writer.WriteU8(kRepair);
+  writer.WriteU8(static_cast<uint8_t>(repair.source_count));
+  writer.WriteU8(static_cast<uint8_t>(repair.index));
+  writer.WriteBytes(repair.symbol);
+}
+
+void WritePadding(size_t size, ByteWriter& writer) {
+  std::ranges::fill(writer.Reserve(size), kPadding);
+}
+
+bool ParsePacketFrames(ByteView plaintext, uint64_t packet_number, PacketFrames& frames) {
+  ByteReader reader(plaintext);
+  while (!reader.IsEmpty()) {
+    if (reader.PeekRemaining().front() >= kFirstStreamFrame) {
+      frames.stream_frames = reader.ReadRemaining();
+      break;
+    }
+    const uint8_t type = reader.ReadU8();
+    if (type == kPadding) {
+      break;
+    }
+    if (type < kAck + kLaneCount && frames.acks.size() < kLaneCount) {
+      frames.acks.push_back(ReadAckFrame(kLanes[type - kAck], reader));
+    } else if (type == kPing) {
+      frames.has_ping = true;
+    } else if (type == kProbe) {
+      frames.probe = ReadProbeFrame(reader);
+    } else if (type == kRepair) {
+      frames.repair = ReadRepairFrame(packet_number, reader);
+    } else if (type == kClose) {
+      frames.has_close = true;
+    } else {
+      return false;
+    }
+  }
+  return reader.IsValid();
+}
+
+}  // namespace vantage

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/range_set.h"
+#include "wire/byte_io.h"
+#include "wire/lane.h"
+#include "wire/route.h"
+
+// The encrypted frames that belong to a circuit. They precede a packet's stream frames.
+// docs/protocol.md has the layouts.
+
+namespace vantage {
+
+// Identifies a circuit within its session. Never reused.
+using CircuitNumber = uint32_t;
+
+inline constexpr size_t kMaxCircuitsPerSession = 12;
+
+struct AckFrame {
+  static constexpr size_t kMaxRangeCount = 40;
+
+  Lane lane = Lane::kUrgent;
+  // Since the arrival of the highest packet.
+  Duration ack_delay{};
+  // Bulk lane only: the encoded queueing delay in that packet's header.
+  uint8_t queue_delay = 0;
+  // Not empty, in descending order.
+  boost::container::static_vector<Range, kMaxRangeCount> ranges;
+};
+
+// Applies to both directions. A circuit with no role is a candidate: it is probed on request only,
+// and carries data only while no circuit with a role works.
+struct CircuitRoles {
+  CircuitNumber interactive = 0;
+  // Gets a copy of interactive packets while `interactive` is unconfirmed or has a timeout pending,
+  // and takes over when that fails.
+  std::optional<CircuitNumber> standby;
+  // Bulk spreads over those that work, each as fast as it allows; together they take one fair share
+  // of a common bottleneck. With none, bulk follows interactive traffic.
+  std::vector<CircuitNumber> bulk;
+
+  bool operator==(const CircuitRoles&) const = default;
+};
+
+// The opener's description of a session's circuits.
+struct CircuitPlan {
+  uint64_t version = 0;
+  CircuitRoles roles;
+  // A circuit whose number is below `next_number` and not in `open_circuits` is closed.
+  std::vector<CircuitNumber> open_circuits;
+  CircuitNumber next_number = 0;
+};
+
+// The opener's probe, or the responder's reply to one.
+struct ProbeFrame {
+  // The hops of the receiver's sending direction, from the last probe that it sent.
+  RouteMetrics echoed_hops;
+  // In a reply, only `version` is set: that of the newest plan that the responder has.
+  CircuitPlan plan;
+  // The sender's data-sized packets time out on this circuit.
+  bool is_failing = false;
+};
+
+// One repair symbol for the interactive packets [first_packet_number, +source_count).
+struct RepairFrame {
+  static constexpr size_t kHeaderSize = 3;
+
+  uint64_t first_packet_number = 0;
+  size_t source_count = 0;
+  size_t index = 0;
+  ByteView symbol;
+};
+
+// The plaintext of one packet.
+struct PacketFrames {
+  boost::container::static_vector<AckFrame, kLaneCount> acks;
+  bool has_ping = false;
+  std::optional<ProbeFrame> probe;
+  std::optional<RepairFrame> repair;
+  // The opener has abandoned the session.
+  bool has_close = false;
+  ByteView stream_frames;
+
+  bool IsAckEliciting() const { return has_ping || probe || repair || !stream_frames.empty(); }
+};
+
+// Writes as many of the highest ranges as fit in `max_size` bytes, and at least one.
+void WriteAckFrame(const AckFrame& ack, size_t max_size, ByteWriter& writer);
+void WritePingFrame(ByteWriter& writer);
+void WriteProbeFrame(const ProbeFrame& probe, ByteWriter& writer);
+void WriteCloseFrame(ByteWriter& writer);
+// Both extend to the end of the packet. The block of `repair` directly precedes its repair packets,
+// which are numbered consecutively, so `first_packet_number` is implied.
+void WriteRepairFrame(const RepairFrame& repair, ByteWriter& writer);
+void WritePadding(size_t size, ByteWriter& writer);
+
+// The views in `frames` point into `plaintext`.
+[[nodiscard]] bool ParsePacketFrames(ByteView plaintext, uint64_t packet_number,
+                                     PacketFrames& frames);
+
+}  // namespace vantage

@@ -1,0 +1,186 @@
+#include "wire/circuit_packet.h"
+
+#include <algorithm>
+
+#include "base/datagram_sink.h"
+#include "wire/link_packet.h"
+#include "wire/log_scale.h"
+
+namespace vantage {
+namespace {
+
+constexpr uint8_t kLaneMask = 0x03;
+constexpr uint8_t kSetupFlag = 0x04;
+constexpr uint8_t kResponseFlag = 0x08;
+constexpr uint8_t kHopsFlag = 0x10;
+constexpr uint8_t kRejectionFlag = 0x20;
+constexpr Duration kRttUnit = 100us;
+constexpr Duration kMaxUnusableDuration = 24h * 365;
+
+void WriteNodeId(NodeId id, ByteWriter& writer) { writer.WriteU64(static_cast<uint64_t>(id)); }
+NodeId ReadNodeId(ByteReader& reader) { return NodeId{reader.ReadU64()}; }
+
+// Reads a one-byte count, and invalidates `reader` if it exceeds `max_count`.
+size_t ReadCount(ByteReader& reader, size_t max_count) {
+  const size_t count = reader.ReadU8();
+  if (count > max_count) {
+    reader.Invalidate();
+    return 0;
+  }
+  return count;
+}
+
+void WriteSetup(const CircuitSetup& setup, ByteWriter& writer) {
+  WriteNodeId(setup.opener, writer);
+  writer.WriteU8(static_cast<uint8_t>(setup.relays.size()));
+  for (const NodeId relay : setup.relays) {
+    WriteNodeId(relay, writer);
+  }
+  WriteNodeId(setup.responder, writer);
+  writer.WriteVarint(setup.circuit_number);
+  writer.WriteBlob(setup.initiation);
+  if (setup.IsEarly()) {
+    writer.WriteU64(setup.key_hint);
+  } else {
+    writer.WriteBytes(setup.token);
+  }
+}
+
+CircuitSetup ReadSetup(ByteReader& reader) {
+  CircuitSetup setup;
+  setup.opener = ReadNodeId(reader);
+  setup.relays.resize(ReadCount(reader, kMaxRelayCount));
+  for (NodeId& relay : setup.relays) {
+    relay = ReadNodeId(reader);
+  }
+  setup.responder = ReadNodeId(reader);
+  setup.circuit_number = static_cast<uint32_t>(reader.ReadVarint());
+  setup.initiation = reader.ReadBlob();
+  if (setup.IsEarly()) {
+    setup.key_hint = reader.ReadU64();
+  } else {
+    setup.token = reader.ReadArray<sizeof(SessionToken)>();
+  }
+  return setup;
+}
+
+}  // namespace
+
+void WriteCircuitHeader(const CircuitHeader& header, ByteWriter& writer) {
+  writer.WriteU32(header.circuit_id);
+  writer.WriteU8(static_cast<uint8_t>(header.lane) | (header.setup ? kSetupFlag : 0) |
+                 (header.handshake_response.empty() ? 0 : kResponseFlag) |
+                 (header.hops ? kHopsFlag : 0) | (header.is_rejection ? kRejectionFlag : 0));
+  writer.WriteU24(header.packet_number);
+  if (header.lane == Lane::kBulk) {
+    writer.WriteU8(header.weight);
+    writer.WriteU8(header.queue_delay);
+  }
+  if (header.setup) {
+    WriteSetup(*header.setup, writer);
+  }
+  if (!header.handshake_response.empty()) {
+    writer.WriteBlob(header.handshake_response);
+  }
+  if (header.hops) {
+    WriteRouteMetrics(*header.hops, writer);
+  }
+}
+
+CircuitHeader ReadCircuitHeader(ByteReader& reader) {
+  CircuitHeader header;
+  header.circuit_id = reader.ReadU32();
+  const uint8_t flags = reader.ReadU8();
+  if ((flags & kLaneMask) >= kLaneCount || flags >= 2 * kRejectionFlag) {
+    reader.Invalidate();
+    return header;
+  }
+  header.lane = static_cast<Lane>(flags & kLaneMask);
+  header.is_rejection = (flags & kRejectionFlag) != 0;
+  header.packet_number = reader.ReadU24();
+  if (header.lane == Lane::kBulk) {
+    header.weight = reader.ReadU8();
+    header.queue_delay = reader.ReadU8();
+  }
+  if ((flags & kSetupFlag) != 0) {
+    header.setup = ReadSetup(reader);
+  }
+  if ((flags & kResponseFlag) != 0) {
+    header.handshake_response = reader.ReadBlob();
+  }
+  if ((flags & kHopsFlag) != 0) {
+    header.hops = ReadRouteMetrics(reader);
+  }
+  return header;
+}
+
+void SetQueueDelay(MutableByteView packet, uint8_t queue_delay) {
+  packet[CircuitHeader::kMinBulkSize - 1] = queue_delay;
+}
+
+void WriteRouteMetrics(const RouteMetrics& hops, ByteWriter& writer) {
+  writer.WriteU8(static_cast<uint8_t>(hops.size()));
+  for (const HopMetrics& hop : hops) {
+    writer.WriteU16(static_cast<uint16_t>(std::clamp<int64_t>(hop.base_rtt / kRttUnit, 0, 0xffff)));
+    writer.WriteU8(EncodeDelay(hop.queue_delay));
+    writer.WriteU16(static_cast<uint16_t>(hop.loss.rate * 0xffff));
+    writer.WriteU16(static_cast<uint16_t>(hop.loss.continuation * 0xffff));
+    writer.WriteU16(EncodeRate(hop.allowed_rate));
+    writer.WriteU16(EncodeRate(hop.available_rate));
+    writer.WriteU16(hop.max_datagram_size);
+  }
+}
+
+RouteMetrics ReadRouteMetrics(ByteReader& reader) {
+  RouteMetrics hops(ReadCount(reader, RouteMetrics::static_capacity));
+  for (HopMetrics& hop : hops) {
+    hop.base_rtt = reader.ReadU16() * kRttUnit;
+    hop.queue_delay = DecodeDelay(reader.ReadU8());
+    hop.loss.rate = reader.ReadU16() / 65535.0;
+    hop.loss.continuation = reader.ReadU16() / 65535.0;
+    hop.allowed_rate = DecodeRate(reader.ReadU16());
+    hop.available_rate = DecodeRate(reader.ReadU16());
+    hop.max_datagram_size =
+        std::clamp<uint16_t>(reader.ReadU16(), kBaseDatagramSize, kMaxDatagramSize);
+  }
+  return hops;
+}
+
+void WriteCircuitNotice(const CircuitNotice& notice, ByteWriter& writer) {
+  writer.WriteU32(notice.circuit_id);
+  writer.WriteU8(static_cast<uint8_t>(notice.reason));
+}
+
+std::optional<CircuitNotice> ParseCircuitNotice(ByteView payload) {
+  ByteReader reader(payload);
+  const CircuitNotice notice{reader.ReadU32(), CircuitNotice::Reason{reader.ReadU8()}};
+  if (!reader.IsComplete() || notice.reason > CircuitNotice::Reason::kDraining) {
+    return std::nullopt;
+  }
+  return notice;
+}
+
+void WriteSessionRejection(const SessionRejection& rejection, ByteWriter& writer) {
+  writer.WriteU8(static_cast<uint8_t>(rejection.code));
+  writer.WriteVarint(
+      static_cast<uint64_t>(std::min(rejection.unusable_duration, kMaxUnusableDuration) / 1ms));
+  writer.WriteBytes(rejection.setup_key);
+  writer.WriteText(rejection.message);
+}
+
+SessionRejection ReadSessionRejection(ByteReader& reader) {
+  SessionRejection rejection;
+  rejection.code = ErrorCode{reader.ReadU8()};
+  const uint64_t milliseconds = reader.ReadVarint();
+  if (rejection.code < ErrorCode::kOverloaded || rejection.code > kLastErrorCode ||
+      milliseconds > static_cast<uint64_t>(kMaxUnusableDuration / 1ms)) {
+    reader.Invalidate();
+    return {};
+  }
+  rejection.unusable_duration = static_cast<int64_t>(milliseconds) * 1ms;
+  rejection.setup_key = reader.ReadArray<sizeof(rejection.setup_key)>();
+  rejection.message = reader.ReadText();
+  return rejection;
+}
+
+}  // namespace vantage

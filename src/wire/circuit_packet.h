@@ -1,0 +1,109 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "base/node_id.h"
+#include "wire/byte_io.h"
+#include "wire/lane.h"
+#include "wire/route.h"
+
+// The part of a circuit packet that relays read. docs/protocol.md has the layouts.
+
+namespace vantage {
+
+// Chosen at random by the session's opener, and the same on every hop and in both directions.
+using CircuitId = uint32_t;
+// Names an established session. It is derived from the final handshake secret, so nobody can
+// present it before the responder has the session.
+using SessionToken = std::array<uint8_t, 12>;
+
+inline constexpr int kPacketNumberBits = 24;
+
+// Everything that a relay or the responder needs to create a circuit.
+struct CircuitSetup {
+  NodeId opener{};
+  Route relays;
+  NodeId responder{};
+  uint32_t circuit_number = 0;
+  // Noise message 1 and the responder key that it is for, until the session is established. The
+  // packet is then protected with the early key.
+  uint64_t key_hint = 0;
+  ByteView initiation;
+  // Used if `initiation` is empty.
+  SessionToken token{};
+
+  bool IsEarly() const { return !initiation.empty(); }
+};
+
+struct CircuitHeader {
+  // Of a bulk packet without optional parts.
+  static constexpr size_t kMinBulkSize = 10;
+  static constexpr size_t kHopMetricsSize = 13;
+
+  CircuitId circuit_id = 0;
+  Lane lane = Lane::kUrgent;
+  // Truncated to kPacketNumberBits.
+  uint32_t packet_number = 0;
+  // Bulk lane only, encoded as in log_scale.h: the circuit's scheduling weight, and the queueing
+  // delay that the packet has accumulated.
+  uint8_t weight = 0;
+  uint8_t queue_delay = 0;
+  // The body is a signed SessionRejection instead of encrypted frames.
+  bool is_rejection = false;
+  // From the opener only.
+  std::optional<CircuitSetup> setup;
+  // From the responder only: Noise message 2, until the opener has shown that it has it.
+  ByteView handshake_response;
+  // On a probe: one entry from each node that has sent the packet.
+  std::optional<RouteMetrics> hops;
+
+  bool HasOptionalParts() const { return setup || hops || !handshake_response.empty(); }
+};
+
+void WriteCircuitHeader(const CircuitHeader& header, ByteWriter& writer);
+// The header's views point into the reader's input.
+CircuitHeader ReadCircuitHeader(ByteReader& reader);
+// Rewrites `queue_delay` in an encoded packet of the bulk lane.
+void SetQueueDelay(MutableByteView packet, uint8_t queue_delay);
+
+void WriteRouteMetrics(const RouteMetrics& hops, ByteWriter& writer);
+RouteMetrics ReadRouteMetrics(ByteReader& reader);
+
+// A node's message to its neighbour about a circuit. Relays pass it on to the endpoint.
+struct CircuitNotice {
+  enum class Reason : uint8_t {
+    // The node has no state for the circuit. The opener repeats the setup.
+    kUnknown = 0,
+    // The node does not relay, or is out of capacity or quota.
+    kRefused = 1,
+    // The relay still forwards but is about to exit.
+    kDraining = 2,
+  };
+  static constexpr size_t kSize = 5;
+
+  CircuitId circuit_id = 0;
+  Reason reason = Reason::kUnknown;
+};
+
+void WriteCircuitNotice(const CircuitNotice& notice, ByteWriter& writer);
+std::optional<CircuitNotice> ParseCircuitNotice(ByteView payload);
+
+// The responder's statement that it will not accept packets of a session. A signature by its
+// identity key follows, over these bytes and the setup's key hint and initiation, or its token.
+struct SessionRejection {
+  // kPeerRestarted if the responder lacks the setup key or the session; otherwise a refusal.
+  ErrorCode code = ErrorCode::kPeerRestarted;
+  // For at least this long, no packet of the session can have been accepted.
+  Duration unusable_duration{};
+  std::array<uint8_t, 32> setup_key{};
+  std::string_view message;
+};
+
+void WriteSessionRejection(const SessionRejection& rejection, ByteWriter& writer);
+SessionRejection ReadSessionRejection(ByteReader& reader);
+
+}  // namespace vantage

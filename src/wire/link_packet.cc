@@ -1,0 +1,108 @@
+#include "wire/link_packet.h"
+
+#include "wire/log_scale.h"
+
+namespace vantage {
+namespace {
+
+constexpr uint32_t kMagic = 0x565447;  // "VTG"
+constexpr uint8_t kLinkPacketFlag = 0x80;
+constexpr uint8_t kReportFlag = 0x20;
+constexpr int kUrgencyShift = 3;
+constexpr int64_t kTimestampModulus = int64_t{1} << kTimestampBits;
+
+}  // namespace
+
+void WriteSetupHeader(SetupType type, ByteWriter& writer) {
+  writer.WriteU8(static_cast<uint8_t>(type));
+  writer.WriteU24(kMagic);
+  writer.WriteU8(kProtocolVersion);
+}
+
+std::optional<SetupDatagram> ParseSetupDatagram(ByteView datagram) {
+  ByteReader reader(datagram);
+  const auto type = static_cast<SetupType>(reader.ReadU8());
+  const uint32_t magic = reader.ReadU24();
+  const uint8_t version = reader.ReadU8();
+  if (!reader.IsValid() || magic != kMagic) {
+    return std::nullopt;
+  }
+  return SetupDatagram{type, version, reader.ReadRemaining()};
+}
+
+void WriteHello(const Hello& hello, ByteWriter& writer) {
+  WriteSetupHeader(SetupType::kHello, writer);
+  writer.WriteU32(hello.link_id);
+  writer.WriteU64(hello.key_hint);
+  writer.WriteBytes(hello.noise_message);
+}
+
+std::optional<Hello> ParseHello(ByteView body) {
+  ByteReader reader(body);
+  const Hello hello{reader.ReadU32(), reader.ReadU64(), reader.ReadRemaining()};
+  return reader.IsValid() ? std::optional(hello) : std::nullopt;
+}
+
+uint32_t ToTimestamp(Instant time) {
+  return static_cast<uint32_t>((time.time_since_epoch() / kTimestampTick) &
+                               (kTimestampModulus - 1));
+}
+
+Duration ExpandTimestampDifference(uint32_t ticks, Duration reference) {
+  const int64_t lowest = (reference / kTimestampTick) - (kTimestampModulus / 2);
+  return (lowest + ((ticks - lowest) & (kTimestampModulus - 1))) * kTimestampTick;
+}
+
+void WriteLinkHeader(const LinkHeader& header, ByteWriter& writer) {
+  writer.WriteU8(kLinkPacketFlag | (header.has_report ? kReportFlag : 0) |
+                 (static_cast<uint8_t>(header.urgency) << kUrgencyShift) |
+                 static_cast<uint8_t>(header.payload_kind));
+  writer.WriteU32(header.link_id);
+  writer.WriteU24(header.sequence);
+  writer.WriteU24(header.timestamp);
+  writer.WriteU8(header.demand);
+}
+
+LinkHeader ReadLinkHeader(ByteReader& reader) {
+  const uint8_t flags = reader.ReadU8();
+  if ((flags & 0xc0) != kLinkPacketFlag ||
+      (flags & 7) > static_cast<uint8_t>(PayloadKind::kCircuitBulk)) {
+    reader.Invalidate();
+    return {};
+  }
+  return {.payload_kind = static_cast<PayloadKind>(flags & 7),
+          .urgency = static_cast<ReportUrgency>((flags >> kUrgencyShift) & 3),
+          .has_report = (flags & kReportFlag) != 0,
+          .link_id = reader.ReadU32(),
+          .sequence = reader.ReadU24(),
+          .timestamp = reader.ReadU24(),
+          .demand = reader.ReadU8()};
+}
+
+void WriteDelayReport(const DelayReport& report, ByteWriter& writer) {
+  writer.WriteU24(report.first_sequence);
+  writer.WriteU16(EncodeRate(report.ceiling));
+  writer.WriteU24(report.base_delay_ticks);
+  for (const uint16_t offset : report.offsets) {
+    writer.WriteU16(offset);
+  }
+  writer.WriteU8(static_cast<uint8_t>(report.offsets.size()));
+}
+
+std::optional<size_t> ParseTrailingDelayReport(ByteView body, DelayReport& report) {
+  if (body.empty() || body.size() < DelayReport::GetEncodedSize(body.back())) {
+    return std::nullopt;
+  }
+  const size_t payload_size = body.size() - DelayReport::GetEncodedSize(body.back());
+  ByteReader reader(body.subspan(payload_size));
+  report.first_sequence = reader.ReadU24();
+  report.ceiling = DecodeRate(reader.ReadU16());
+  report.base_delay_ticks = reader.ReadU24();
+  report.offsets.resize(body.back());
+  for (uint16_t& offset : report.offsets) {
+    offset = reader.ReadU16();
+  }
+  return payload_size;
+}
+
+}  // namespace vantage

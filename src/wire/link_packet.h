@@ -1,0 +1,122 @@
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+#include <cstdint>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/units.h"
+#include "wire/byte_io.h"
+
+// The outer layer of every datagram. docs/protocol.md has the layouts.
+
+namespace vantage {
+
+inline constexpr uint8_t kProtocolVersion = 1;
+// Every path is assumed to carry this UDP payload; larger sizes need a successful probe.
+inline constexpr size_t kBaseDatagramSize = 1200;
+
+// Chosen at random by the side that opens a link, and used in both directions.
+using LinkId = uint32_t;
+
+// Datagrams that need no link. Their first five bytes are the same in every protocol version.
+enum class SetupType : uint8_t {
+  // Body: link ID, setup key hint, Noise message 1.
+  kHello = 1,
+  // Body: padding, so that the reply is no larger than the query.
+  kRecordQuery = 2,
+  // Body: the sender's signed record.
+  kRecordReply = 3,
+  // Body: the ID of a link that the sender does not have.
+  kUnknownLink = 4,
+  // Answers a datagram of another version. No body.
+  kVersionMismatch = 5,
+};
+
+struct SetupDatagram {
+  SetupType type{};
+  uint8_t version = kProtocolVersion;
+  ByteView body;
+};
+
+inline constexpr size_t kSetupHeaderSize = 5;
+void WriteSetupHeader(SetupType type, ByteWriter& writer);
+// Does not validate `type` or `version`.
+std::optional<SetupDatagram> ParseSetupDatagram(ByteView datagram);
+
+struct Hello {
+  LinkId link_id = 0;
+  uint64_t key_hint = 0;
+  ByteView noise_message;
+};
+
+void WriteHello(const Hello& hello, ByteWriter& writer);
+std::optional<Hello> ParseHello(ByteView body);
+
+// Timestamps count ticks of the sender's clock modulo 2^24, which wraps after 67 s.
+inline constexpr Duration kTimestampTick = 4us;
+inline constexpr int kTimestampBits = 24;
+inline constexpr int kSequenceBits = 24;
+uint32_t ToTimestamp(Instant time);
+// Returns the duration closest to `reference` that equals `ticks` modulo the timestamp range.
+Duration ExpandTimestampDifference(uint32_t ticks, Duration reference);
+
+// The fate of consecutive packets of the opposite direction.
+struct DelayReport {
+  static constexpr size_t kMaxPacketCount = 255;
+  static constexpr uint16_t kMissing = 0xffff;
+  static constexpr Duration kOffsetUnit = 16us;
+
+  // Truncated to kSequenceBits.
+  uint32_t first_sequence = 0;
+  // The share of the reporter's downlink that the link may use.
+  Bandwidth ceiling = Bandwidth::Unlimited();
+  // The lowest receive timestamp minus send timestamp. It includes the clock offset.
+  uint32_t base_delay_ticks = 0;
+  // Each packet's delay above that, or kMissing.
+  boost::container::static_vector<uint16_t, kMaxPacketCount> offsets;
+
+  static constexpr size_t GetEncodedSize(size_t packet_count) { return 9 + (2 * packet_count); }
+};
+
+enum class PayloadKind : uint8_t {
+  kNone = 0,
+  // Padding of a path MTU probe.
+  kPadding = 1,
+  // A message of the routing layer.
+  kMessage = 2,
+  kCircuitNotice = 3,
+  kCircuit = 4,
+  // A circuit packet of the bulk lane with a minimal header. The link's tag covers that header and
+  // the end-to-end tag but not the ciphertext between them, which saves relays a pass over it.
+  kCircuitBulk = 5,
+};
+
+// How soon the receiver must report a packet.
+enum class ReportUrgency : uint8_t { kNone = 0, kLazy = 1, kPrompt = 2, kImmediate = 3 };
+
+struct LinkHeader {
+  static constexpr size_t kSize = 12;
+
+  PayloadKind payload_kind = PayloadKind::kNone;
+  ReportUrgency urgency = ReportUrgency::kNone;
+  // A DelayReport follows the payload.
+  bool has_report = false;
+  LinkId link_id = 0;
+  // Truncated to kSequenceBits.
+  uint32_t sequence = 0;
+  uint32_t timestamp = 0;
+  // The encoded weight of the bulk streams that wait for this link's rate; 0 if none does.
+  uint8_t demand = 0;
+};
+
+inline bool IsLinkPacket(ByteView datagram) { return !datagram.empty() && datagram[0] >= 0x80; }
+void WriteLinkHeader(const LinkHeader& header, ByteWriter& writer);
+LinkHeader ReadLinkHeader(ByteReader& reader);
+
+// A report ends with its packet count, so that it can be appended once the payload's size is known.
+void WriteDelayReport(const DelayReport& report, ByteWriter& writer);
+// Parses the report at the end of `body` and returns the size of the payload before it.
+std::optional<size_t> ParseTrailingDelayReport(ByteView body, DelayReport& report);
+
+}  // namespace vantage
