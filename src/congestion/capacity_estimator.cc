@@ -1,0 +1,86 @@
+#include "congestion/capacity_estimator.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "congestion/delay_sample.h"
+
+namespace vantage {
+namespace {
+
+// Below every link controller's target, so that the access link's limit takes over from them.
+constexpr Duration kBusyDelay = 400us;
+constexpr double kDrainGain = 0.4;
+constexpr double kMaxDrainFraction = 0.5;
+constexpr Duration kHoldTime = 400ms;
+// The queue that growth builds before the sender learns that it has passed the capacity.
+constexpr Duration kGrowthQueue = 1ms;
+constexpr double kMaxSlowGrowthPerSecond = 0.06;
+constexpr double kMaxGrowthPerSecond = 2;
+constexpr Bandwidth kMinCapacity = Bandwidth::FromMbps(0.25);
+
+}  // namespace
+
+void CommonDelay::Add(uint32_t link, Duration delay) {
+  min_delay = std::min(min_delay, delay);
+  has_several_links = has_several_links || (first_link != 0 && link != first_link);
+  first_link = first_link != 0 ? first_link : link;
+}
+
+void CommonDelay::Merge(const CommonDelay& other) {
+  if (other.first_link != 0) {
+    Add(other.first_link, other.min_delay);
+    has_several_links = has_several_links || other.has_several_links;
+  }
+}
+
+void CapacityEstimator::AddWindow(Instant now, const Window& window) {
+  competition_.AddSample(now, window.send_time, window.common_delay);
+  if (competition_.IsCompeting()) {
+    // The rate of Vantage's own packets says nothing about the capacity.
+    capacity_.reset();
+    busy_window_count_ = 0;
+    return;
+  }
+  const Bandwidth rate = std::max(window.rate, kMinCapacity);
+  const Duration excess = window.common_delay - kBusyDelay -
+                          (capacity_.value_or(rate).GetTransferTime(kFullPacketSize) / 2);
+  if (excess <= Duration::zero()) {
+    busy_window_count_ = 0;
+    drain_fraction_ = 0;
+    AddUnsampledInterval(now, window);
+    return;
+  }
+  // One window can be a stalled host or another program's burst.
+  if (++busy_window_count_ < 2 || (!capacity_ && busy_window_count_ < 4)) {
+    return;
+  }
+  const bool is_far = !capacity_ || std::abs((rate / *capacity_) - 1) > 0.25;
+  measured_capacity_ = capacity_ ? *capacity_ + ((rate - *capacity_) * (is_far ? 0.5 : 0.3)) : rate;
+  capacity_ = measured_capacity_;
+  drain_fraction_ = std::min(
+      kMaxDrainFraction, kDrainGain * ToSeconds(excess) / ToSeconds(window.loop_delay + excess));
+  last_busy_time_ = now;
+}
+
+void CapacityEstimator::AddUnsampledInterval(Instant now, const Window& window) {
+  if (!capacity_ || !window.is_limit_in_use || now - last_busy_time_ < kHoldTime) {
+    return;
+  }
+  drain_fraction_ = 0;
+  const double loop_delay = ToSeconds(window.loop_delay);
+  const double slow_growth =
+      std::min(kMaxSlowGrowthPerSecond, 2 * ToSeconds(kGrowthQueue) / (loop_delay * loop_delay));
+  // Well above the last measurement, that measurement is evidently obsolete.
+  const double obsolescence = std::max(0.0, (*capacity_ / measured_capacity_) - 1.06);
+  const double growth =
+      std::min(kMaxGrowthPerSecond, slow_growth + (0.7 * obsolescence / (loop_delay + 0.05)));
+  *capacity_ *= 1 + (growth * ToSeconds(std::min<Duration>(window.duration, 200ms)));
+  capacity_ = std::min(*capacity_, Bandwidth::Unlimited());
+}
+
+Bandwidth CapacityEstimator::GetLimit(double headroom) const {
+  return capacity_ ? *capacity_ * (1 - headroom - drain_fraction_) : Bandwidth::Unlimited();
+}
+
+}  // namespace vantage

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <optional>
+
+#include "base/units.h"
+#include "congestion/competition_detector.h"
+
+namespace vantage {
+
+// The lowest queueing delay among the packets that crossed an access link in some interval. One
+// link's delay may come from anywhere on its path; delay common to several comes from the access
+// link.
+struct CommonDelay {
+  Duration min_delay = Duration::max();
+  // Identifies the first link sampled. Zero before that.
+  uint32_t first_link = 0;
+  bool has_several_links = false;
+
+  void Add(uint32_t link, Duration delay);
+  void Merge(const CommonDelay& other);
+};
+
+// Learns the capacity of one direction of a node's access link from the intervals in which it was
+// busy, and derives a rate limit just below it.
+class CapacityEstimator {
+ public:
+  struct Window {
+    // When the window's packets were sent.
+    Instant send_time;
+    Duration duration{};
+    Duration common_delay{};
+    // The rate at which the access link served packets.
+    Bandwidth rate;
+    // From a change of the limit to a window that shows it.
+    Duration loop_delay{};
+    // Senders were held back by the limit.
+    bool is_limit_in_use = false;
+  };
+
+  void AddWindow(Instant now, const Window& window);
+  // Lets the estimate grow while the limit is in use but no window has samples of several links.
+  void AddUnsampledInterval(Instant now, const Window& window);
+
+  std::optional<Bandwidth> GetCapacity() const { return capacity_; }
+  // Returns the capacity less the fraction `headroom`, and less what drains the current queue.
+  Bandwidth GetLimit(double headroom) const;
+  bool IsBusy() const { return busy_window_count_ > 0; }
+  // The access link was busy within the last few seconds.
+  bool IsSaturated(Instant now) const { return now - last_busy_time_ < 4s; }
+
+ private:
+  std::optional<Bandwidth> capacity_;
+  // The capacity before it began to grow.
+  Bandwidth measured_capacity_;
+  double drain_fraction_ = 0;
+  int busy_window_count_ = 0;
+  Instant last_busy_time_ = kDistantPast;
+  CompetitionDetector competition_;
+};
+
+}  // namespace vantage

@@ -1,0 +1,133 @@
+#include "congestion/delay_estimator.h"
+
+#include <algorithm>
+
+namespace vantage {
+namespace {
+
+constexpr Duration kEpochDuration = 500ms;
+// Twice the tolerance of one clock, with a margin.
+constexpr double kMaxDrift = 300e-6;
+// A larger rise of the minimum delay is queueing, not drift.
+constexpr Duration kMaxDriftExcess = 1ms;
+
+// Packets sent closer together queue behind each other's jitter and so hide it.
+constexpr Duration kJitterSampleGap = 8ms;
+constexpr int kJitterSampleCount = 12;
+constexpr Duration kMaxJitter = 15ms;
+
+constexpr int kPlateauEpochCount = 3;
+constexpr double kLightEpochBytes = 8000;
+
+}  // namespace
+
+void DelayEstimator::Spread::Add(Duration value) {
+  min = std::min(min, value);
+  max = std::max(max, value);
+  ++count;
+}
+
+Duration DelayEstimator::AddSample(Instant now, Direction direction, const DelaySample& sample,
+                                   bool is_consecutive) {
+  State& state = states_[static_cast<size_t>(direction)];
+  State& opposite = states_[1 - static_cast<size_t>(direction)];
+  const auto size = static_cast<double>(sample.size);
+
+  state.peak_rate.AddPacket(sample, is_consecutive);
+  const Duration serialization =
+      state.peak_rate.GetMeanRate().value_or(Bandwidth::Unlimited()).GetTransferTime(size);
+  UpdateJitter(state, sample, sample.delay - serialization);
+  state.latest_delay = sample.delay;
+  state.latest_send_time = sample.send_time;
+
+  if (now - state.epoch_start >= kEpochDuration) {
+    FinishEpoch(now, state, opposite);
+  }
+  state.epoch_min = std::min(state.epoch_min, sample.delay);
+  state.epoch_bytes += size;
+  UpdateBases(now, state, opposite, sample.delay);
+
+  return std::max(Duration::zero(), sample.delay - state.base - serialization - state.jitter);
+}
+
+// Load only adds to the spread, so the estimate falls quickly and rises slowly.
+void DelayEstimator::UpdateJitter(State& state, const DelaySample& sample, Duration delay) {
+  const Duration gap = sample.send_time - state.latest_send_time;
+  if (gap < kJitterSampleGap) {
+    return;
+  }
+  if (gap > kEpochDuration) {
+    state.jitter_samples = {};  // Clock drift would count as jitter.
+  }
+  state.jitter_samples.Add(delay);
+  if (state.jitter_samples.count < kJitterSampleCount) {
+    return;
+  }
+  const Duration spread = std::min(state.jitter_samples.GetSize(), kMaxJitter);
+  if (!state.has_jitter) {
+    state.jitter = spread;
+  } else if (spread < state.jitter / 2) {
+    state.jitter = (state.jitter + (3 * spread)) / 4;
+  } else {
+    state.jitter += (std::min(spread, 2 * state.jitter) - state.jitter) / 64;
+  }
+  state.has_jitter = true;
+  state.jitter_samples = {};
+}
+
+void DelayEstimator::UpdateBases(Instant now, State& state, State& opposite, Duration delay) {
+  state.base = std::min(state.base, delay);
+  if (now - opposite.epoch_start < 2 * kEpochDuration) {
+    base_rtt_ = std::min(base_rtt_.value_or(kUnknown),
+                         std::max(Duration::zero(), delay + opposite.epoch_min));
+  }
+  if (base_rtt_) {
+    opposite.base = *base_rtt_ - state.base;
+  }
+}
+
+void DelayEstimator::FinishEpoch(Instant now, State& state, State& opposite) {
+  if (state.epoch_min != kUnknown && base_rtt_) {
+    // A standing queue hides a falling base delay. The lighter direction then shows the drift.
+    const Duration excess = state.epoch_min - state.base;
+    if (2 * state.epoch_bytes < opposite.previous_epoch_bytes && excess > Duration::zero() &&
+        excess < kMaxDriftExcess + state.jitter) {
+      state.base += std::min(excess, Scale(now - state.epoch_start, kMaxDrift));
+    }
+    DetectRouteChange(state);
+  }
+  state.previous_epoch_bytes = state.epoch_bytes;
+  state.epoch_start = now;
+  state.epoch_min = kUnknown;
+  state.epoch_bytes = 0;
+}
+
+// A delay that stays constant is propagation, not a queue, if it is above any controller's target
+// or did not respond when the sender halved its rate.
+void DelayEstimator::DetectRouteChange(State& state) {
+  state.plateau.Add(state.epoch_min);
+  state.plateau_max_bytes = std::max(state.plateau_max_bytes, state.epoch_bytes);
+  const bool is_light = state.plateau_max_bytes < kLightEpochBytes;
+  // Sparse epochs of a light direction are further apart, so drift separates their minima more.
+  if (state.plateau.GetSize() > state.jitter + (is_light ? 2500us : 400us)) {
+    state.plateau = {};
+    state.plateau.Add(state.epoch_min);
+    state.plateau_max_bytes = state.epoch_bytes;
+  }
+  if (state.plateau.count < kPlateauEpochCount) {
+    return;
+  }
+  const Duration serialization = state.peak_rate.GetMeanRate()
+                                     .value_or(Bandwidth::Unlimited())
+                                     .GetTransferTime(is_light ? 0 : kFullPacketSize);
+  const Duration excess = state.plateau.min - state.base - serialization;
+  const bool has_backed_off = !is_light && 2 * state.epoch_bytes < state.plateau_max_bytes;
+  if (excess - state.jitter > (has_backed_off ? 1500us : 7ms)) {
+    state.base += excess;
+    base_rtt_ = base_rtt_.value_or(Duration::zero()) + excess;
+    state.plateau = {};
+    state.plateau_max_bytes = 0;
+  }
+}
+
+}  // namespace vantage

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "congestion/delay_sample.h"
+#include "congestion/peak_rate_estimator.h"
+
+namespace vantage {
+
+enum class Direction : uint8_t { kOutbound, kInbound };
+
+// Separates queueing from propagation in the one-way delays of both directions of a link.
+//
+// The two base delays each include the unknown offset between the clocks, but their sum is the base
+// round trip. Clock drift therefore moves them in opposite directions, and only a route change
+// moves their sum.
+class DelayEstimator {
+ public:
+  // Returns the packet's queueing delay, net of serialization and jitter. `is_consecutive` is false
+  // if the packet before it was not sampled.
+  Duration AddSample(Instant now, Direction direction, const DelaySample& sample,
+                     bool is_consecutive);
+
+  // std::nullopt until both directions have a sample.
+  std::optional<Duration> GetBaseRtt() const { return base_rtt_; }
+  // The spread of delays on the idle path.
+  Duration GetJitter(Direction direction) const { return GetState(direction).jitter; }
+  const PeakRateEstimator& GetPeakRate(Direction direction) const {
+    return GetState(direction).peak_rate;
+  }
+  // The reference for expanding a truncated delay. Zero before the first sample.
+  Duration GetLatestDelay(Direction direction) const { return GetState(direction).latest_delay; }
+
+ private:
+  static constexpr Duration kUnknown = Duration::max() / 4;
+
+  struct Spread {
+    Duration min = kUnknown;
+    Duration max = -kUnknown;
+    int count = 0;
+
+    void Add(Duration value);
+    Duration GetSize() const { return max - min; }
+  };
+
+  struct State {
+    Duration base = kUnknown;
+    Duration latest_delay{};
+    Instant latest_send_time = kDistantPast;
+    PeakRateEstimator peak_rate;
+
+    // The current epoch, of about half a second.
+    Instant epoch_start = kDistantPast;
+    Duration epoch_min = kUnknown;
+    double epoch_bytes = 0;
+    double previous_epoch_bytes = 0;
+
+    // Consecutive epochs with nearly the same minimum, and the most bytes in one of them.
+    Spread plateau;
+    double plateau_max_bytes = 0;
+
+    Spread jitter_samples;
+    Duration jitter{};
+    bool has_jitter = false;
+  };
+
+  const State& GetState(Direction direction) const {
+    return states_[static_cast<size_t>(direction)];
+  }
+  static void UpdateJitter(State& state, const DelaySample& sample, Duration delay);
+  void UpdateBases(Instant now, State& state, State& opposite, Duration delay);
+  void FinishEpoch(Instant now, State& state, State& opposite);
+  void DetectRouteChange(State& state);
+
+  std::array<State, 2> states_;
+  std::optional<Duration> base_rtt_;
+};
+
+}  // namespace vantage

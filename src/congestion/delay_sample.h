@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/units.h"
+
+namespace vantage {
+
+// The IP size of a full packet, as the controllers assume it.
+inline constexpr double kFullPacketSize = 1500;
+
+// One packet's passage over one direction of a link.
+struct DelaySample {
+  // By the sender's clock.
+  Instant send_time;
+  // Receiver's clock at arrival minus `send_time`, so it includes the offset between the clocks.
+  Duration delay{};
+  // IP bytes.
+  size_t size = 0;
+
+  Instant GetArrivalTime() const { return send_time + delay; }
+};
+
+}  // namespace vantage

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+
+#include "congestion/capacity_estimator.h"
+#include "congestion/rate_meter.h"
+
+namespace vantage {
+
+// Divides a node's downlink among the links that send to it. Only the receiver sees all of them.
+class DownlinkAllocator {
+ public:
+  // The allocator's state for one link, owned by that link.
+  class Sender : public boost::intrusive::list_base_hook<
+                     boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+   private:
+    friend class DownlinkAllocator;
+
+    // Zero unless bulk waits for the link's rate.
+    double weight_ = 0;
+    Instant last_demand_time_;
+    RateMeter rate_{150ms};
+    Duration window_min_delay_ = Duration::max();
+    // Average evidence, from 0 to 1, that a queue elsewhere on the link's path limits it.
+    double remote_bottleneck_ = 0;
+    Bandwidth demand_;
+    Bandwidth ceiling_ = Bandwidth::Unlimited();
+  };
+
+  struct Packet {
+    // Any non-zero value that identifies the link.
+    uint32_t link = 0;
+    Instant arrival_time;
+    size_t size = 0;
+    Duration queue_delay{};
+    Duration base_rtt{};
+    // The weight that the link's header declares.
+    double demand_weight = 0;
+    bool is_bulk = false;
+  };
+
+  explicit DownlinkAllocator(bool is_enabled) : is_enabled_(is_enabled) {}
+
+  void HandlePacket(Instant now, Sender& sender, const Packet& packet);
+  // The rate at which the sender's packets may arrive.
+  Bandwidth GetCeiling(const Sender& sender) const;
+
+  const CapacityEstimator& GetEstimator() const { return estimator_; }
+  Bandwidth GetReceiveRate(Instant now) const { return receive_rate_.GetRate(now); }
+
+ private:
+  void FinishWindow(Instant now, Instant end_time);
+  void AllocateCeilings(Instant now);
+
+  bool is_enabled_;
+  CapacityEstimator estimator_;
+  // The senders with a weight.
+  boost::intrusive::list<Sender, boost::intrusive::constant_time_size<false>> senders_;
+  // The ceiling of the others.
+  Bandwidth default_ceiling_ = Bandwidth::Unlimited();
+  bool is_limit_in_use_ = false;
+
+  RateMeter receive_rate_{1s};
+  // Traffic of links without a weight, which no ceiling holds back, and its interactive part.
+  RateMeter unmanaged_rate_{500ms};
+  RateMeter unmanaged_interactive_rate_{1s};
+  // Weighted by bytes.
+  Duration mean_rtt_ = 100ms;
+
+  Instant window_start_ = kDistantPast;
+  double window_bytes_ = 0;
+  CommonDelay window_delay_;
+};
+
+}  // namespace vantage

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "congestion/packet_feedback.h"
+
+namespace vantage {
+
+// The state of a link's path over the last few tens of milliseconds of feedback.
+struct PathSample {
+  Instant send_time;
+  // Since the previous sample, by the sender's clock.
+  Duration interval{};
+  // The minimum in the newest group of packets, and over the whole window.
+  Duration queue_delay{};
+  Duration window_queue_delay{};
+  // The window's bytes, lost ones included, over its span at the sender and at the receiver. They
+  // are equal unless the queue changed. Zero while the window is too short.
+  Bandwidth send_rate;
+  Bandwidth arrival_rate;
+};
+
+// Reduces per-packet feedback to samples that are free of the link's own bursts and of most noise:
+// each group of a few milliseconds is represented by its least delayed packet.
+class FeedbackSampler {
+ public:
+  std::optional<PathSample> AddFeedback(const PacketFeedback& feedback, Duration jitter);
+
+ private:
+  PathSample FinishGroup(const PacketFeedback& best, Duration jitter);
+
+  std::optional<PacketFeedback> group_best_;
+  Instant group_start_;
+  // Representatives of recent groups, oldest first.
+  std::vector<PacketFeedback> window_;
+};
+
+}  // namespace vantage

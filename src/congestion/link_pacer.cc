@@ -1,0 +1,96 @@
+#include "congestion/link_pacer.h"
+
+#include <algorithm>
+
+namespace vantage {
+namespace {
+
+constexpr int kTrainLength = 3;
+// Bulk repays at most this much interactive traffic, and is never silent for much longer.
+constexpr Duration kMaxDebtDuration = 60ms;
+constexpr double kMinDebtLimit = 32 * 1024;
+constexpr Duration kMaxBulkGap = 400ms;
+// Urgent packets pass a paced interactive burst, up to this many bytes.
+constexpr double kUrgentAllowance = 32 * 1024;
+constexpr Duration kRestartIdleTime = 1s;
+constexpr Duration kCalibrationInterval = 1s;
+
+}  // namespace
+
+void LinkPacer::Refill(Instant now) {
+  const Bandwidth rate = controller_.GetRate();
+  const Duration credit = now <= calibration_end_time_ + kPacingTick
+                              ? kPacingCredit + controller_.GetTargetDelay()
+                              : kPacingCredit;
+  unused_rate_.Add(now, budget_.Refill(now, rate, rate.GetBytesIn(credit)));
+  const Bandwidth burst_rate = controller_.GetBurstRate();
+  burst_budget_.Refill(
+      now, burst_rate,
+      std::max((kTrainLength - 1) * kFullPacketSize, burst_rate.GetBytesIn(300us)));
+}
+
+Instant LinkPacer::GetReleaseTime(Instant now, Lane lane) {
+  Refill(now);
+  if (lane == Lane::kBulk) {
+    return GetBulkReleaseTime(now);
+  }
+  return burst_budget_.GetReleaseTime(lane == Lane::kUrgent ? kUrgentAllowance : 0);
+}
+
+Instant LinkPacer::GetBulkReleaseTime(Instant now) {
+  if (now - last_bulk_time_ > kRestartIdleTime) {
+    controller_.Restart(now);
+    budget_.LimitDebt(0);
+    last_bulk_time_ = now;
+    train_packet_count_ = 0;
+    next_calibration_time_ = now + random_.DrawInterval(kCalibrationInterval);
+  }
+  const PulseProbe& pulse = controller_.GetPulse();
+  const Instant budget_time = std::min(budget_.GetReleaseTime(), last_bulk_time_ + kMaxBulkGap);
+  if (!pulse.IsSending(now) && budget_time <= now) {
+    controller_.StartPulseIfDue(now);
+  }
+  if (pulse.IsSending(now)) {
+    return pulse.GetReleaseTime();
+  }
+  if (now >= next_calibration_time_ && budget_time <= now) {
+    next_calibration_time_ = now + random_.DrawInterval(kCalibrationInterval);
+    calibration_end_time_ =
+        now + std::min(controller_.GetQueueDelay(), controller_.GetTargetDelay());
+    train_packet_count_ = kTrainLength;
+  }
+  if (train_packet_count_ > 0) {
+    return calibration_end_time_;
+  }
+  return budget_time <= now ? now : RoundUpToTick(budget_time);
+}
+
+PacingMark LinkPacer::HandlePacketSent(Instant now, Lane lane, size_t size) {
+  Refill(now);
+  PulseProbe& pulse = controller_.GetPulse();
+  const PacingMark mark{.is_behind_burst = budget_.GetTokens() < -200,
+                        .is_in_pulse = lane == Lane::kBulk && pulse.IsSending(now)};
+  if (pulse.IsSending(now)) {
+    pulse.HandlePacketSent(now, size);
+  }
+  const auto byte_count = static_cast<double>(size);
+  budget_.Consume(byte_count);
+  budget_.LimitDebt(std::max(kMinDebtLimit, controller_.GetRate().GetBytesIn(kMaxDebtDuration)));
+  if (lane == Lane::kBulk) {
+    last_bulk_time_ = now;
+    train_packet_count_ = std::max(0, train_packet_count_ - 1);
+  } else {
+    burst_budget_.Consume(byte_count);
+    interactive_rate_.Add(now, byte_count);
+    controller_.HandleInteractiveLoad(interactive_rate_.GetRate(now));
+  }
+  return mark;
+}
+
+bool LinkPacer::IsSendingBulk(Instant now) const { return now - last_bulk_time_ < kMaxBulkGap; }
+
+bool LinkPacer::IsRateLimited(Instant now) const {
+  return IsSendingBulk(now) && unused_rate_.GetRate(now) < controller_.GetRate() * 0.15;
+}
+
+}  // namespace vantage

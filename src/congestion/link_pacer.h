@@ -1,0 +1,48 @@
+#pragma once
+
+#include "congestion/link_rate_controller.h"
+#include "congestion/rate_meter.h"
+#include "congestion/token_bucket.h"
+#include "wire/lane.h"
+
+namespace vantage {
+
+// Decides when each lane of a link may send. Interactive packets leave at the path's raw rate and
+// overdraw the link's budget; bulk waits until the debt is repaid, so the FIFO is empty again for
+// the next burst.
+class LinkPacer {
+ public:
+  explicit LinkPacer(RandomSource& random) : random_(random), controller_(random) {}
+
+  LinkRateController& GetController() { return controller_; }
+  const LinkRateController& GetController() const { return controller_; }
+
+  // Call only if `lane` has a packet to send. A result that is not after `now` means "send".
+  Instant GetReleaseTime(Instant now, Lane lane);
+  // `size` is in IP bytes.
+  PacingMark HandlePacketSent(Instant now, Lane lane, size_t size);
+
+  bool IsSendingBulk(Instant now) const;
+  // Bulk has recently used nearly all of the rate.
+  bool IsRateLimited(Instant now) const;
+
+ private:
+  void Refill(Instant now);
+  Instant GetBulkReleaseTime(Instant now);
+
+  RandomSource& random_;
+  LinkRateController controller_;
+  TokenBucket budget_;
+  TokenBucket burst_budget_;
+  RateMeter unused_rate_{100ms};
+  RateMeter interactive_rate_{400ms};
+  Instant last_bulk_time_ = kDistantPast;
+
+  // About once a second bulk pauses until the standing queue is gone, which shows the base delay,
+  // and then sends a train, which shows the peak rate.
+  Instant next_calibration_time_ = kDistantPast;
+  Instant calibration_end_time_ = kDistantPast;
+  int train_packet_count_ = 0;
+};
+
+}  // namespace vantage

@@ -1,0 +1,206 @@
+#include "congestion/link_rate_controller.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace vantage {
+namespace {
+
+constexpr Bandwidth kMinRate = Bandwidth::FromMbps(0.064);
+// The fraction of the queue's error that is corrected per loop delay. Above 1/e the loop
+// overshoots.
+constexpr double kDrainGain = 0.5;
+constexpr double kMinRateFraction = 0.4;
+// The mean time that feedback waits for a report.
+constexpr Duration kReportDelay = 15ms;
+
+constexpr Duration kMinTargetDelay = 600us;
+constexpr Duration kMaxTargetDelay = 6ms;
+
+constexpr double kMinStep = 0.05;
+constexpr double kStepGrowth = 3;
+constexpr double kMinPulseGain = 0.4;
+// The part of the measured spare capacity that is taken. Others may be measuring the same.
+constexpr double kPulseAdoption = 0.8;
+
+// The part of a link that bulk holds against loss-based traffic.
+constexpr double kCompetingFraction = 0.5;
+constexpr Duration kPolicedDuration = 4s;
+
+}  // namespace
+
+// A slower link tolerates a longer queue, which equalizes the rates at a shared bottleneck.
+Duration LinkRateController::GetTargetDelay() const {
+  const double packet_milliseconds = ToMilliseconds(share_.GetTransferTime(kFullPacketSize));
+  return std::min(kMaxTargetDelay,
+                  kMinTargetDelay + FromMilliseconds(1.2 * std::sqrt(packet_milliseconds)));
+}
+
+Duration LinkRateController::GetLoopDelay() const {
+  return path_.base_rtt + kReportDelay +
+         std::min<Duration>(share_.GetTransferTime(kFullPacketSize), 100ms);
+}
+
+Bandwidth LinkRateController::GetLimit(Instant now) const {
+  return now < policed_until_ ? std::min(ceiling_, policed_rate_) : ceiling_;
+}
+
+Bandwidth LinkRateController::GetBurstRate() const {
+  if (!IsCompeting() && smoothed_queue_delay_ > GetTargetDelay() + 20ms) {
+    return share_;
+  }
+  return std::max(path_.max_peak_rate.value_or(Bandwidth::Unlimited()), share_) * 1.1;
+}
+
+void LinkRateController::SetCeiling(Instant now, Bandwidth ceiling) {
+  ceiling = std::max(ceiling, kMinRate);
+  if (IsAtCeiling() && ceiling > share_ * 1.1) {
+    // The receiver has made room.
+    max_step_ = kMaxStep;
+    next_pulse_time_ = now;
+  }
+  ceiling_ = ceiling;
+  UpdateRate(now);
+}
+
+void LinkRateController::HandleInteractiveLoad(Bandwidth load) {
+  if (smoothed_queue_delay_ < GetTargetDelay()) {
+    share_ = std::max(share_, load * 1.2);
+  }
+}
+
+void LinkRateController::Restart(Instant now) {
+  share_ = std::min(share_, std::max(kInitialRate, share_ / (1 + kMaxStep)));
+  if (smoothed_queue_delay_ < GetTargetDelay()) {
+    share_ = std::max(share_, kInitialRate / 2);
+  }
+  max_step_ = kMaxStep;
+  next_pulse_time_ = now;
+  UpdateRate(now);
+}
+
+void LinkRateController::HandleFeedback(Instant now, const PacketFeedback& feedback) {
+  if (const auto delivered_rate = loss_guard_.AddFeedback(now, feedback)) {
+    HandleExcessLoss(now, *delivered_rate);
+  }
+  if (const auto measurement = pulse_.AddFeedback(feedback, path_)) {
+    HandlePulse(now, *measurement);
+  }
+  if (const auto sample = sampler_.AddFeedback(feedback, path_.jitter)) {
+    HandleSample(now, *sample);
+  }
+}
+
+void LinkRateController::HandleSample(Instant now, const PathSample& sample) {
+  // Two samples must agree before the rate reacts, so that one delayed packet does not count.
+  const Duration agreed_delay = std::min(queue_delay_, sample.queue_delay);
+  queue_delay_ = sample.queue_delay;
+  const double gain =
+      std::min(1.0, ToSeconds(sample.interval) / ToSeconds(12ms + 4 * path_.jitter));
+  smoothed_queue_delay_ += Scale(agreed_delay - smoothed_queue_delay_, gain);
+
+  UpdateCompetition(now, sample);
+  if (!IsCompeting()) {
+    UpdateShare(sample);
+  }
+  const Duration target = GetTargetDelay();
+  if (smoothed_queue_delay_ < 2 * target) {
+    uncongested_share_ = share_;
+  }
+  if (smoothed_queue_delay_ > target / 2) {
+    const bool is_full = sample.window_queue_delay > target / 2;
+    max_step_ = is_full ? kMinStep : max_step_;
+    next_pulse_time_ = std::max(next_pulse_time_, now + (is_full ? GetLoopDelay() + 100ms : 10ms));
+  }
+  UpdateRate(now);
+}
+
+void LinkRateController::UpdateShare(const PathSample& sample) {
+  const Duration target = GetTargetDelay();
+  const double loop_delay = ToSeconds(GetLoopDelay());
+  const double gain = std::min(0.5, ToSeconds(sample.interval) / std::max(loop_delay, 0.05));
+  const bool has_rates = sample.arrival_rate > Bandwidth();
+  const bool is_queued = has_rates && sample.window_queue_delay > target / 2;
+  const bool is_rate_limited = sample.send_rate > rate_ * 0.8;
+
+  if (is_queued && sample.window_queue_delay > target + 8ms &&
+      sample.arrival_rate < sample.send_rate * 0.8) {
+    share_ = std::min(share_, sample.arrival_rate);  // The capacity has dropped.
+  } else if (is_queued && is_rate_limited && !IsAtCeiling()) {
+    share_ += (std::min(sample.arrival_rate, share_ * 2) - share_) * gain;
+  } else if (is_rate_limited || smoothed_queue_delay_ > target) {
+    const double error = ToSeconds(target - smoothed_queue_delay_) / loop_delay;
+    share_ *= 1 + (gain * std::max(-0.3, kDrainGain * error / 2));
+  }
+}
+
+void LinkRateController::UpdateCompetition(Instant now, const PathSample& sample) {
+  const bool was_competing = IsCompeting();
+  competition_.AddSample(now, sample.send_time, sample.queue_delay);
+  if (IsCompeting() && !was_competing) {
+    // Trains pass a FIFO together, so they measure its rate even while others fill it.
+    const Bandwidth capacity = path_.mean_peak_rate.value_or(uncongested_share_);
+    competing_rate_ = capacity * kCompetingFraction;
+    share_ = std::min(competing_rate_, std::max(share_, uncongested_share_ * kCompetingFraction));
+  } else if (IsCompeting()) {
+    share_ =
+        std::min(competing_rate_, share_ * (1 + std::min(0.2, 2 * ToSeconds(sample.interval))));
+  } else if (was_competing) {
+    max_step_ = kMaxStep;
+  }
+}
+
+void LinkRateController::StartPulseIfDue(Instant now) {
+  if (now < next_pulse_time_ || !pulse_.IsIdle() || IsCompeting() ||
+      share_ > GetLimit(now) * 0.97) {
+    return;
+  }
+  // Sending far above the narrowest link adds nothing to the measurement.
+  const Bandwidth useful_rate = path_.max_peak_rate.value_or(Bandwidth::Unlimited()) * 1.3;
+  const Bandwidth pulse_rate =
+      std::max(share_ * (1 + kMinPulseGain),
+               std::min(useful_rate, share_ * (1 + max_step_ / kPulseAdoption)));
+  pulse_.Start(now, share_, pulse_rate, path_);
+}
+
+void LinkRateController::HandlePulse(Instant now, const PulseProbe::Measurement& measurement) {
+  const double spare_fraction = (measurement.available_rate / share_) - 1;
+  const double step = std::clamp(kPulseAdoption * spare_fraction, 0.0, max_step_);
+  if (smoothed_queue_delay_ < GetTargetDelay()) {
+    share_ *= 1 + step;
+  }
+  if (step >= max_step_ || step > 0.1) {
+    max_step_ = std::min(kMaxStep, max_step_ * kStepGrowth);
+  } else {
+    next_pulse_time_ =
+        std::max(next_pulse_time_, now + random_.DrawInterval(GetLoopDelay() + 200ms));
+  }
+  UpdateRate(now);
+}
+
+void LinkRateController::HandleExcessLoss(Instant now, Bandwidth delivered_rate) {
+  if (IsCompeting()) {
+    // Several Vantage links may be competing with each other, which only backing off resolves.
+    competing_rate_ = std::max(kMinRate, std::min(competing_rate_, delivered_rate) * 0.8);
+  } else if (delivered_rate > rate_ * 0.1) {
+    share_ = std::min(share_, delivered_rate * 0.98);
+    max_step_ = kMinStep;
+    if (smoothed_queue_delay_ < GetTargetDelay()) {
+      policed_rate_ = std::max(kMinRate, share_);
+      policed_until_ = now + random_.DrawInterval(kPolicedDuration);
+    }
+  }
+  UpdateRate(now);
+}
+
+void LinkRateController::UpdateRate(Instant now) {
+  const Bandwidth limit = GetLimit(now);
+  // The margin lets the rate follow small changes of the limit without a pulse.
+  share_ = std::clamp(share_, kMinRate, limit * 1.06);
+  const double error = ToSeconds(GetTargetDelay() - smoothed_queue_delay_) /
+                       ToSeconds(GetLoopDelay() + smoothed_queue_delay_);
+  const double fraction = IsCompeting() ? 1 : std::max(kMinRateFraction, 1 + (kDrainGain * error));
+  rate_ = std::clamp(share_ * fraction, kMinRate, limit);
+}
+
+}  // namespace vantage

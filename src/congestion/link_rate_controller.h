@@ -1,0 +1,86 @@
+#pragma once
+
+#include "base/random.h"
+#include "congestion/competition_detector.h"
+#include "congestion/feedback_sampler.h"
+#include "congestion/loss_guard.h"
+#include "congestion/pulse_probe.h"
+
+namespace vantage {
+
+// Chooses the rate of one direction of a link so that the network's FIFOs hold about a millisecond.
+//
+// `share_` estimates the rate that the path gives this link. While a queue stands it follows the
+// arrival rate; otherwise it grows slowly, and quickly through pulses. The sending rate is
+// `share_`, corrected to move the queue to its target within about two round trips.
+class LinkRateController {
+ public:
+  explicit LinkRateController(RandomSource& random) : random_(random) {}
+
+  void SetPath(const PathProperties& path) { path_ = path; }
+  // The receiver's limit.
+  void SetCeiling(Instant now, Bandwidth ceiling);
+  // Packets in sending order.
+  void HandleFeedback(Instant now, const PacketFeedback& feedback);
+  // Interactive traffic that the path carries without a queue is a lower bound on the share.
+  void HandleInteractiveLoad(Bandwidth load);
+  // Bulk starts after a pause, during which others may have taken the share.
+  void Restart(Instant now);
+
+  // Call when bulk waits for the rate. Starts a pulse if one is due.
+  void StartPulseIfDue(Instant now);
+  PulseProbe& GetPulse() { return pulse_; }
+  const PulseProbe& GetPulse() const { return pulse_; }
+
+  // For all lanes together.
+  Bandwidth GetRate() const { return rate_; }
+  // The rate at which an interactive burst leaves.
+  Bandwidth GetBurstRate() const;
+  const PathProperties& GetPath() const { return path_; }
+  Duration GetQueueDelay() const { return smoothed_queue_delay_; }
+  Duration GetTargetDelay() const;
+  bool IsCompeting() const { return competition_.IsCompeting(); }
+  Bandwidth GetCeiling() const { return ceiling_; }
+  bool IsAtCeiling() const { return rate_ >= ceiling_; }
+
+ private:
+  static constexpr Bandwidth kInitialRate = Bandwidth::FromMbps(2);
+  static constexpr double kMaxStep = 3;
+
+  // The time from a change of rate to feedback about it.
+  Duration GetLoopDelay() const;
+  Bandwidth GetLimit(Instant now) const;
+  void HandleSample(Instant now, const PathSample& sample);
+  void UpdateShare(const PathSample& sample);
+  void UpdateCompetition(Instant now, const PathSample& sample);
+  void HandlePulse(Instant now, const PulseProbe::Measurement& measurement);
+  void HandleExcessLoss(Instant now, Bandwidth delivered_rate);
+  void UpdateRate(Instant now);
+
+  RandomSource& random_;
+  PathProperties path_{.base_rtt = 100ms};
+  FeedbackSampler sampler_;
+  PulseProbe pulse_;
+  LossGuard loss_guard_;
+  CompetitionDetector competition_;
+
+  Bandwidth share_ = kInitialRate;
+  Bandwidth rate_ = kInitialRate;
+  Bandwidth ceiling_ = Bandwidth::Unlimited();
+  Duration queue_delay_{};
+  Duration smoothed_queue_delay_{};
+
+  // The largest relative increase that the next pulse may cause. It is small after the path was
+  // last seen full, because a token bucket passes any pulse, and grows with each success.
+  double max_step_ = kMaxStep;
+  Instant next_pulse_time_ = kDistantPast;
+
+  // The last share that met the delay target, and the rate held against competing traffic.
+  Bandwidth uncongested_share_ = kInitialRate;
+  Bandwidth competing_rate_;
+
+  Bandwidth policed_rate_ = Bandwidth::Unlimited();
+  Instant policed_until_ = kDistantPast;
+};
+
+}  // namespace vantage

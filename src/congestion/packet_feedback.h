@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "congestion/delay_sample.h"
+
+namespace vantage {
+
+// What the pacer knew about a packet when it left.
+struct PacingMark {
+  // The link's earlier packets had overdrawn its rate, so part of this packet's delay is the link's
+  // own doing and is already being repaid.
+  bool is_behind_burst = false;
+  // A bulk packet of a probing pulse.
+  bool is_in_pulse = false;
+};
+
+// The reported fate of one packet that a link sent.
+struct PacketFeedback {
+  // `sample.delay` and `queue_delay` are meaningless for a lost packet.
+  DelaySample sample;
+  Duration queue_delay{};
+  bool is_lost = false;
+  // IP bytes that the link had sent before this packet.
+  uint64_t preceding_bytes = 0;
+  PacingMark mark;
+};
+
+// What is known about a link's outbound path, apart from its load.
+struct PathProperties {
+  Duration base_rtt{};
+  Duration jitter{};
+  // See PeakRateEstimator.
+  std::optional<Bandwidth> mean_peak_rate;
+  std::optional<Bandwidth> max_peak_rate;
+};
+
+}  // namespace vantage

@@ -1,0 +1,53 @@
+#include "congestion/peak_rate_estimator.h"
+
+#include <algorithm>
+
+namespace vantage {
+namespace {
+
+constexpr size_t kMinPacketSize = 900;
+constexpr int kMinTrainLength = 3;
+constexpr Duration kMinSpan = 4us;
+
+}  // namespace
+
+void PeakRateEstimator::AddPacket(const DelaySample& sample, bool is_consecutive) {
+  const bool is_large = sample.size >= kMinPacketSize;
+  if (packet_count_ > 0 && is_large && is_consecutive && sample.send_time == first_.send_time) {
+    current_.byte_count += static_cast<double>(sample.size);
+    current_.span = sample.delay - first_.delay;
+    ++packet_count_;
+    return;
+  }
+  FinishTrain();
+  first_ = sample;
+  current_ = {};
+  packet_count_ = is_large ? 1 : 0;
+}
+
+void PeakRateEstimator::FinishTrain() {
+  if (packet_count_ < kMinTrainLength || current_.span < Duration::zero()) {
+    return;
+  }
+  current_.span = std::max(current_.span, kMinSpan);
+  if (mean_rate_) {
+    // A host that stalls in the middle of one train must not dominate the sum.
+    current_.span = std::min(
+        current_.span, (4 * mean_rate_->GetTransferTime(current_.byte_count)) + Duration(500us));
+  }
+  trains_[next_index_++ % trains_.size()] = current_;
+
+  Train total;
+  Bandwidth max_rate;
+  for (const Train& train : trains_) {
+    if (train.byte_count > 0) {
+      total.byte_count += train.byte_count;
+      total.span += train.span;
+      max_rate = std::max(max_rate, Bandwidth::FromBytes(train.byte_count, train.span));
+    }
+  }
+  mean_rate_ = Bandwidth::FromBytes(total.byte_count, total.span);
+  max_rate_ = max_rate;
+}
+
+}  // namespace vantage

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "congestion/delay_sample.h"
+
+namespace vantage {
+
+// Estimates the raw rate of a path's narrowest link from how far it spreads packets that were sent
+// back to back. Cross traffic biases the result low; a token bucket or aggregation biases it high.
+class PeakRateEstimator {
+ public:
+  // Packets in sending order. `is_consecutive` is false after a lost one.
+  void AddPacket(const DelaySample& sample, bool is_consecutive);
+
+  // Total bytes over total time of recent trains, which is robust against noise in single ones.
+  std::optional<Bandwidth> GetMeanRate() const { return mean_rate_; }
+  // The fastest of recent trains: rarely below the true rate.
+  std::optional<Bandwidth> GetMaxRate() const { return max_rate_; }
+
+ private:
+  struct Train {
+    double byte_count = 0;
+    Duration span{};
+  };
+
+  void FinishTrain();
+
+  // The train in progress. Its first packet only marks the start.
+  DelaySample first_;
+  Train current_;
+  int packet_count_ = 0;
+
+  std::array<Train, 8> trains_{};
+  size_t next_index_ = 0;
+  std::optional<Bandwidth> mean_rate_;
+  std::optional<Bandwidth> max_rate_;
+};
+
+}  // namespace vantage

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <optional>
+
+#include "congestion/packet_feedback.h"
+
+namespace vantage {
+
+// Measures spare capacity with a few milliseconds of faster sending, which a pause then repays. A
+// pulse that finds no capacity queues only its own excess, however long the round trip is.
+class PulseProbe {
+ public:
+  struct Measurement {
+    // The highest rate that would not have built a queue.
+    Bandwidth available_rate;
+    // The pulse built no queue, so the true value may be higher.
+    bool is_lower_bound = false;
+  };
+
+  // Starts a pulse at `pulse_rate`, which exceeds the link's current `rate`.
+  void Start(Instant now, Bandwidth rate, Bandwidth pulse_rate, const PathProperties& path);
+
+  bool IsIdle() const { return phase_ == Phase::kIdle; }
+  // A pulse that ran out of data ends by itself.
+  bool IsSending(Instant now) const { return phase_ == Phase::kSending && now < end_deadline_; }
+  // While IsSending(): when the next bulk packet is due.
+  Instant GetReleaseTime() const { return release_time_; }
+  // While IsSending(), for packets of any lane.
+  void HandlePacketSent(Instant now, size_t size);
+
+  // Returns the result once feedback has passed the end of the pulse.
+  std::optional<Measurement> AddFeedback(const PacketFeedback& feedback,
+                                         const PathProperties& path);
+
+ private:
+  enum class Phase : uint8_t { kIdle, kSending, kWaiting };
+
+  Measurement Evaluate(const PathProperties& path) const;
+
+  Phase phase_ = Phase::kIdle;
+  Bandwidth pulse_rate_;
+  Bandwidth assumed_capacity_;
+  double remaining_bytes_ = 0;
+  Instant release_time_;
+  Instant end_deadline_;
+
+  // Least-squares sums of delay over send time, in seconds relative to `first_`.
+  struct Regression {
+    double count = 0;
+    double time_sum = 0;
+    double delay_sum = 0;
+    double time_square_sum = 0;
+    double product_sum = 0;
+  };
+  Regression regression_;
+  int lost_count_ = 0;
+  PacketFeedback first_;
+  PacketFeedback last_;
+};
+
+}  // namespace vantage

@@ -1,0 +1,123 @@
+#include "congestion/uplink_shaper.h"
+
+#include <algorithm>
+
+namespace vantage {
+namespace {
+
+constexpr double kHeadroom = 0.015;
+constexpr Duration kMinWindowDuration = 20ms;
+constexpr Duration kMaxWindowDuration = 200ms;
+constexpr double kMinWindowBytes = 12 * kFullPacketSize;
+constexpr Duration kMaxFeedbackAge = 400ms;
+constexpr Duration kMaxDebtDuration = 60ms;
+// Interactive bursts up to this size go straight to the modem, whatever the capacity estimate is.
+constexpr double kInteractiveAllowance = 48 * 1024;
+// More loss than this on all links together is overflow of the uplink's own buffer.
+constexpr double kMaxRandomLoss = 0.08;
+
+}  // namespace
+
+void UplinkShaper::Refill(Instant now) {
+  const Bandwidth limit = is_enabled_ ? estimator_.GetLimit(kHeadroom) : Bandwidth::Unlimited();
+  budget_.Refill(now, limit, limit.GetBytesIn(kPacingCredit));
+  budget_.LimitDebt(std::max(kInteractiveAllowance, limit.GetBytesIn(kMaxDebtDuration)));
+  interactive_budget_.Refill(now, limit, kInteractiveAllowance);
+}
+
+Instant UplinkShaper::GetReleaseTime(Instant now, Lane lane) {
+  Refill(now);
+  if (lane == Lane::kUrgent) {
+    return now;
+  }
+  const Instant release_time =
+      (lane == Lane::kBulk ? budget_ : interactive_budget_).GetReleaseTime();
+  if (release_time <= now) {
+    return now;
+  }
+  last_blocked_time_ = now;
+  return lane == Lane::kBulk ? RoundUpToTick(release_time) : release_time;
+}
+
+void UplinkShaper::HandlePacketSent(Instant now, Lane lane, size_t size) {
+  const auto byte_count = static_cast<double>(size);
+  Refill(now);
+  budget_.Consume(byte_count);
+  if (lane != Lane::kBulk) {
+    interactive_budget_.Consume(byte_count);
+  }
+  send_rate_.Add(now, byte_count);
+
+  const int64_t index = GetBinIndex(now);
+  if (GetBin(index).index != index) {
+    EvaluateBins(now);
+    GetBin(index) = {.index = index};
+  }
+  GetBin(index).sent_bytes += byte_count;
+}
+
+void UplinkShaper::HandleFeedback(Instant now, uint32_t link, const PacketFeedback& feedback) {
+  const Duration age = std::min(now - feedback.sample.send_time, kMaxFeedbackAge);
+  feedback_age_ += Scale(age - feedback_age_, static_cast<double>(feedback.sample.size) / 2e5);
+
+  const int64_t index = GetBinIndex(feedback.sample.send_time);
+  Bin& bin = GetBin(index);
+  if (bin.index != index) {
+    return;
+  }
+  ++bin.reported_count;
+  if (feedback.is_lost) {
+    ++bin.lost_count;
+  } else {
+    bin.delay.Add(link, feedback.queue_delay);
+  }
+}
+
+void UplinkShaper::EvaluateBins(Instant now) {
+  const int64_t end_index = GetBinIndex(now - feedback_age_ - 20ms);
+  if (end_index - next_bin_index_ > std::ssize(bins_)) {
+    next_bin_index_ = end_index;
+    window_ = {};
+    window_bin_count_ = 0;
+  }
+  for (; next_bin_index_ < end_index; ++next_bin_index_) {
+    if (const Bin& bin = GetBin(next_bin_index_); bin.index == next_bin_index_) {
+      window_.sent_bytes += bin.sent_bytes;
+      window_.reported_count += bin.reported_count;
+      window_.lost_count += bin.lost_count;
+      window_.delay.Merge(bin.delay);
+    }
+    const Duration duration = ++window_bin_count_ * kBinDuration;
+    if (duration >= kMaxWindowDuration ||
+        (duration >= kMinWindowDuration && window_.sent_bytes >= kMinWindowBytes &&
+         window_.delay.has_several_links)) {
+      FinishWindow(now);
+    }
+  }
+}
+
+void UplinkShaper::FinishWindow(Instant now) {
+  CapacityEstimator::Window window{.send_time = Instant(next_bin_index_ * kBinDuration),
+                                   .duration = window_bin_count_ * kBinDuration,
+                                   .common_delay = window_.delay.min_delay,
+                                   .loop_delay = feedback_age_ + 40ms,
+                                   .is_limit_in_use = IsLimiting(now)};
+  if (window_.delay.has_several_links && window_.sent_bytes >= kMinWindowBytes) {
+    // What was sent took longer to leave by as much as the queue grew.
+    const Duration growth = window.common_delay - previous_window_delay_;
+    const double loss_rate = static_cast<double>(window_.lost_count) / window_.reported_count;
+    const double served_fraction = window_.lost_count >= 8 && loss_rate > kMaxRandomLoss
+                                       ? 1 - loss_rate + (kMaxRandomLoss / 2)
+                                       : 1;
+    window.rate = Bandwidth::FromBytes(window_.sent_bytes * served_fraction,
+                                       std::max(window.duration + growth, window.duration / 4));
+    previous_window_delay_ = window.common_delay;
+    estimator_.AddWindow(now, window);
+  } else {
+    estimator_.AddUnsampledInterval(now, window);
+  }
+  window_ = {};
+  window_bin_count_ = 0;
+}
+
+}  // namespace vantage

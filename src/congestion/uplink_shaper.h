@@ -1,0 +1,69 @@
+#pragma once
+
+#include <array>
+
+#include "congestion/capacity_estimator.h"
+#include "congestion/packet_feedback.h"
+#include "congestion/rate_meter.h"
+#include "congestion/token_bucket.h"
+#include "wire/lane.h"
+
+namespace vantage {
+
+// Paces all of a node's links together just under its uplink's capacity, so that the queue forms in
+// the node's scheduler instead of the modem.
+class UplinkShaper {
+ public:
+  explicit UplinkShaper(bool is_enabled) : is_enabled_(is_enabled) {}
+
+  // Call only if `lane` has a packet to send. A result that is not after `now` means "send".
+  Instant GetReleaseTime(Instant now, Lane lane);
+  void HandlePacketSent(Instant now, Lane lane, size_t size);
+  // `link` is any non-zero value that identifies the link.
+  void HandleFeedback(Instant now, uint32_t link, const PacketFeedback& feedback);
+
+  const CapacityEstimator& GetEstimator() const { return estimator_; }
+  Bandwidth GetSendRate(Instant now) const { return send_rate_.GetRate(now); }
+  // The scheduler gave `byte_count` bytes per unit of weight to every backlogged bulk source.
+  void HandleBulkService(Instant now, double byte_count) { fair_rate_.Add(now, byte_count); }
+  // While IsLimiting(): the rate that one backlogged bulk stream gets.
+  Bandwidth GetFairRate(Instant now) const { return fair_rate_.GetRate(now); }
+  // Bulk has recently waited for the shaper.
+  bool IsLimiting(Instant now) const { return now - last_blocked_time_ < 100ms; }
+
+ private:
+  static constexpr Duration kBinDuration = 5ms;
+
+  // The packets sent in one interval. Feedback about them arrives at each link's own round trip.
+  struct Bin {
+    int64_t index = -1;
+    double sent_bytes = 0;
+    int reported_count = 0;
+    int lost_count = 0;
+    CommonDelay delay;
+  };
+
+  static int64_t GetBinIndex(Instant time) { return time.time_since_epoch() / kBinDuration; }
+  Bin& GetBin(int64_t index) { return bins_[static_cast<size_t>(index) % bins_.size()]; }
+  void Refill(Instant now);
+  void EvaluateBins(Instant now);
+  void FinishWindow(Instant now);
+
+  bool is_enabled_;
+  CapacityEstimator estimator_;
+  TokenBucket budget_;
+  TokenBucket interactive_budget_;
+  RateMeter send_rate_{1s};
+  RateMeter fair_rate_{1s};
+  Instant last_blocked_time_ = kDistantPast;
+
+  std::array<Bin, 128> bins_;
+  // The mean age of feedback. Bins are evaluated when they are this old.
+  Duration feedback_age_ = 100ms;
+  int64_t next_bin_index_ = 0;
+  Bin window_;
+  int window_bin_count_ = 0;
+  Duration previous_window_delay_{};
+};
+
+}  // namespace vantage

@@ -1,0 +1,145 @@
+#include "scheduler/egress_scheduler.h"
+
+#include <algorithm>
+
+namespace vantage {
+namespace {
+
+constexpr int kMaxPacketsPerCall = 192;
+// Consecutive packets to one neighbour can leave in one system call.
+constexpr int kMaxPacketsPerTurn = 32;
+constexpr double kMinWeight = 1.0 / 64;
+
+}  // namespace
+
+PacketSource::~PacketSource() {
+  if (is_linked()) {
+    port_.RemoveSource(*this);
+  }
+}
+
+void PacketSource::Activate() {
+  if (!is_linked()) {
+    port_.AddSource(*this);
+  }
+}
+
+EgressPort::LaneQueue::LaneQueue(EgressPort& owner, Lane own_lane)
+    : port(owner),
+      lane(own_lane),
+      release_timer(owner.scheduler_.runtime_, [this] { port.WakeLane(*this); }) {}
+
+EgressPort::EgressPort(EgressScheduler& scheduler)
+    : scheduler_(scheduler),
+      queues_{{{*this, Lane::kUrgent}, {*this, Lane::kInteractive}, {*this, Lane::kBulk}}} {}
+
+EgressPort::~EgressPort() {
+  for (LaneQueue& queue : queues_) {
+    if (queue.is_linked()) {
+      scheduler_.ready_ports_[GetIndex(queue.lane)].Remove(queue);
+    }
+  }
+}
+
+void EgressPort::WakeLanes() {
+  for (LaneQueue& queue : queues_) {
+    WakeLane(queue);
+  }
+}
+
+void EgressPort::WakeLane(LaneQueue& queue) {
+  if (!queue.is_linked() && !queue.sources.IsEmpty()) {
+    queue.release_timer.Cancel();
+    scheduler_.ready_ports_[GetIndex(queue.lane)].Push(queue);
+  }
+}
+
+void EgressPort::AddSource(PacketSource& source) {
+  LaneQueue& queue = queues_[GetIndex(source.lane_)];
+  source.queued_weight_ = std::max(kMinWeight, source.GetWeight());
+  queue.total_weight += source.queued_weight_;
+  queue.sources.Push(source);
+  if (!queue.release_timer.IsArmed()) {
+    WakeLane(queue);
+  }
+}
+
+void EgressPort::RemoveSource(PacketSource& source) {
+  LaneQueue& queue = queues_[GetIndex(source.lane_)];
+  queue.sources.Remove(source);
+  queue.total_weight = queue.sources.IsEmpty() ? 0 : queue.total_weight - source.queued_weight_;
+}
+
+size_t EgressPort::ServeSource(LaneQueue& queue) {
+  PacketSource& source = queue.sources.GetFront();
+  if (queue.lane == Lane::kBulk) {
+    bulk_weight_ = queue.total_weight;
+  }
+  const size_t size = source.HasPacket() ? SendPacket(source) : 0;
+  RemoveSource(source);
+  if (size > 0) {
+    queue.sources.Charge(source, static_cast<double>(size), source.queued_weight_);
+    if (source.HasPacket()) {
+      source.Activate();
+    }
+  }
+  return size;
+}
+
+void EgressScheduler::SendPackets() {
+  resume_timer_.Cancel();
+  for (int packet_count = 0; packet_count < kMaxPacketsPerCall;) {
+    const std::optional<Lane> lane = SelectLane();
+    if (!lane) {
+      return;
+    }
+    packet_count += ServePort(ready_ports_[GetIndex(*lane)].GetFront());
+  }
+  resume_timer_.ArmAt(runtime_.GetNow());
+}
+
+std::optional<Lane> EgressScheduler::SelectLane() {
+  for (const Lane lane : kLanes) {
+    if (ready_ports_[GetIndex(lane)].IsEmpty()) {
+      continue;
+    }
+    const Instant release_time = shaper_.GetReleaseTime(runtime_.GetNow(), lane);
+    if (release_time <= runtime_.GetNow()) {
+      return lane;
+    }
+    resume_timer_.ArmNoLaterThan(release_time);
+  }
+  return std::nullopt;
+}
+
+int EgressScheduler::ServePort(EgressPort::LaneQueue& queue) {
+  const Instant now = runtime_.GetNow();
+  const double weight = std::max(kMinWeight, queue.total_weight);
+  int packet_count = 0;
+  size_t byte_count = 0;
+  Instant release_time = now;
+  while (!queue.sources.IsEmpty() && packet_count < kMaxPacketsPerTurn) {
+    release_time = queue.port.GetReleaseTime(queue.lane);
+    if (release_time > now || (packet_count > 0 && shaper_.GetReleaseTime(now, queue.lane) > now)) {
+      break;
+    }
+    const size_t size = queue.port.ServeSource(queue);
+    byte_count += size;
+    packet_count += size > 0 ? 1 : 0;
+  }
+
+  FairQueue<EgressPort::LaneQueue>& ready_ports = ready_ports_[GetIndex(queue.lane)];
+  ready_ports.Remove(queue);
+  if (byte_count > 0) {
+    const double service = ready_ports.Charge(queue, static_cast<double>(byte_count), weight);
+    shaper_.HandleBulkService(now, queue.lane == Lane::kBulk ? service : 0);
+  }
+  if (release_time > now) {
+    queue.release_timer.ArmAt(release_time);
+  } else {
+    queue.port.WakeLane(queue);
+  }
+  return packet_count;
+}
+
+}  // namespace vantage

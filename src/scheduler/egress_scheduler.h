@@ -1,0 +1,127 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/timer.h"
+#include "congestion/uplink_shaper.h"
+#include "scheduler/fair_queue.h"
+#include "wire/byte_io.h"
+#include "wire/lane.h"
+#include "wire/link_packet.h"
+
+namespace vantage {
+
+class EgressPort;
+class EgressScheduler;
+
+// The payload of a link packet, which a PacketSource writes in place.
+struct OutgoingPayload {
+  // Has room for the largest payload that the link carries.
+  ByteWriter writer;
+  PayloadKind kind = PayloadKind::kCircuit;
+  ReportUrgency urgency = ReportUrgency::kPrompt;
+};
+
+// Produces the packets of one lane for one port. They are built when they leave, so they carry
+// current data and never wait in a queue of their own.
+class PacketSource : public FairQueueItem {
+ public:
+  // `port` must outlive the source.
+  PacketSource(EgressPort& port, Lane lane) : port_(port), lane_(lane) {}
+  PacketSource(const PacketSource&) = delete;
+  PacketSource& operator=(const PacketSource&) = delete;
+  virtual ~PacketSource();
+
+  // Makes the scheduler poll this source. Call whenever HasPacket() may have become true.
+  void Activate();
+  Lane GetLane() const { return lane_; }
+
+  virtual bool HasPacket() = 0;
+  // Called after HasPacket() returned true. May write nothing. Must not destroy a source.
+  virtual void WritePacket(OutgoingPayload& payload) = 0;
+  // In bulk streams. Positive.
+  virtual double GetWeight() const { return 1; }
+
+ private:
+  friend class EgressPort;
+
+  EgressPort& port_;
+  Lane lane_;
+  double queued_weight_ = 0;
+};
+
+// The way out to one neighbour, with that link's pacing.
+class EgressPort {
+ public:
+  explicit EgressPort(EgressScheduler& scheduler);
+  EgressPort(const EgressPort&) = delete;
+  EgressPort& operator=(const EgressPort&) = delete;
+  virtual ~EgressPort();
+
+  // The total weight of the bulk sources when one of them last sent.
+  double GetBulkWeight() const { return bulk_weight_; }
+
+ protected:
+  // Call when a release time may have moved earlier.
+  void WakeLanes();
+
+  // A result that is not after the current time allows a packet. kDistantFuture waits for
+  // WakeLanes().
+  virtual Instant GetReleaseTime(Lane lane) = 0;
+  // Sends one packet of `source` and returns its IP size, or 0 if the source wrote nothing.
+  virtual size_t SendPacket(PacketSource& source) = 0;
+
+ private:
+  friend class EgressScheduler;
+  friend class PacketSource;
+
+  // Is in the scheduler's queue while it has sources, unless it waits for its release time.
+  struct LaneQueue : FairQueueItem {
+    LaneQueue(EgressPort& owner, Lane own_lane);
+
+    EgressPort& port;
+    Lane lane;
+    FairQueue<PacketSource> sources;
+    double total_weight = 0;
+    Timer release_timer;
+  };
+
+  void AddSource(PacketSource& source);
+  void RemoveSource(PacketSource& source);
+  void WakeLane(LaneQueue& queue);
+  // Sends one packet of the front source, and returns its size or 0.
+  size_t ServeSource(LaneQueue& queue);
+
+  EgressScheduler& scheduler_;
+  std::array<LaneQueue, kLaneCount> queues_;
+  double bulk_weight_ = 0;
+};
+
+// Orders everything that a node sends: lanes in strict priority, and within a lane fairly across
+// ports and across each port's sources, by weight.
+class EgressScheduler {
+ public:
+  EgressScheduler(Runtime& runtime, UplinkShaper& shaper)
+      : runtime_(runtime), shaper_(shaper), resume_timer_(runtime, [] {}) {}
+
+  // Sends what pacing allows, up to a bound that keeps input from waiting. Arms a timer for the
+  // rest.
+  void SendPackets();
+
+ private:
+  friend class EgressPort;
+
+  // Returns the highest lane with a ready port that the shaper releases.
+  std::optional<Lane> SelectLane();
+  // Returns the number of packets sent.
+  int ServePort(EgressPort::LaneQueue& queue);
+
+  Runtime& runtime_;
+  UplinkShaper& shaper_;
+  std::array<FairQueue<EgressPort::LaneQueue>, kLaneCount> ready_ports_;
+  // Only wakes the node, which then calls SendPackets().
+  Timer resume_timer_;
+};
+
+}  // namespace vantage
