@@ -1,0 +1,1 @@
+vantage_add_library(link DEPENDS vantage_membership vantage_scheduler)

@@ -1,0 +1,58 @@
+#include "link/handshake_service.h"
+
+#include <utility>
+
+namespace vantage {
+namespace {
+
+// A handshake costs about 0.35 ms, so this is about a third of a core.
+constexpr Bandwidth kHandshakeRate = Bandwidth::FromBytesPerSecond(1000);
+constexpr double kHandshakeBurst = 300;
+
+}  // namespace
+
+Result<NoiseInitiator> HandshakeService::Initiate(const DhPublicKey& responder_key,
+                                                  ByteView prologue) {
+  return NoiseInitiator::Create(setup_keys_.GetCurrentKey(), responder_key, prologue,
+                                setup_keys_.GetCredential(), runtime_.GetRandom());
+}
+
+Result<HandshakeService::Acceptance> HandshakeService::Accept(SetupKeyHint hint, ByteView prologue,
+                                                              ByteView message) {
+  const DhKeyPair* key = setup_keys_.FindKey(hint);
+  if (key == nullptr) {
+    return MakeError(ErrorCode::kPeerRestarted, "the setup key is not usable");
+  }
+  if (!TryConsumeBudget()) {
+    return MakeError(ErrorCode::kOverloaded, "handshake refused: max_handshakes_per_second={}",
+                     kHandshakeRate.ToBytesPerSecond());
+  }
+  Result<NoiseResponder> noise = NoiseResponder::ReadMessage1(*key, prologue, message);
+  if (!noise) {
+    return MakeError(ErrorCode::kInvalidArgument, "{}", noise.error().message);
+  }
+  Result<Certificate> certificate = members_.VerifyCredential(
+      noise->GetPayload(), noise->GetInitiatorKey(), runtime_.GetWallTime());
+  if (!certificate) {
+    ++counters_.handshakes_refused;
+    return MakeError(ErrorCode::kDenied, "{}", certificate.error().message);
+  }
+  return Acceptance{std::move(*noise),
+                    std::make_shared<const Certificate>(std::move(*certificate))};
+}
+
+bool HandshakeService::TryConsumeBudget() {
+  budget_.Refill(runtime_.GetNow(), kHandshakeRate, kHandshakeBurst);
+  if (budget_.GetTokens() < 1) {
+    ++counters_.handshakes_refused;
+    return false;
+  }
+  budget_.Consume(1);
+  return true;
+}
+
+bool HandshakeService::IsStillAuthorized(const Certificate& certificate) const {
+  return members_.CheckCertificate(certificate, WallTime()).has_value();
+}
+
+}  // namespace vantage

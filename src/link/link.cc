@@ -1,0 +1,330 @@
+#include "link/link.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "crypto/packet_protector.h"
+#include "wire/circuit_packet.h"
+#include "wire/log_scale.h"
+
+namespace vantage {
+namespace {
+
+// Longer than the transport holds an acknowledgment, so that the report normally rides on one.
+constexpr Duration kPromptReportDelay = 24ms;
+constexpr Duration kLazyReportDelay = 100ms;
+// Unreported packets that make a report due lazily, and at once.
+constexpr size_t kLazyReportCount = 8;
+constexpr size_t kImmediateReportCount = 128;
+
+constexpr Duration kMinProbeInterval = 150ms;
+// Bulk stops when a report is overdue by this much, which bounds what an outage leaves in flight.
+constexpr Duration kStallMargin = 50ms;
+// One reply of 20 KB with its repair packets, in base-sized datagrams.
+constexpr int64_t kUnvalidatedAllowance = 48 * 1024;
+
+// The link's controller drains any longer queue itself, or has found that it is other programs'.
+constexpr Duration kMaxControlledDelay = 3ms;
+
+constexpr int kJitterProbeCount = 14;
+constexpr Duration kJitterProbeInterval = 16ms;
+
+constexpr size_t kBulkCoveredPrefix = LinkHeader::kSize + CircuitHeader::kMinBulkSize;
+constexpr size_t kMinBulkPayloadSize = CircuitHeader::kMinBulkSize + kPacketTagSize;
+
+LinkMac DeriveMac(const Secret& secret, bool is_initiator_sending) {
+  return LinkMac(DeriveSecret(secret, is_initiator_sending ? "link initiator" : "link responder"));
+}
+
+}  // namespace
+
+Link::Link(LinkContext& context, Owner& owner, Parameters parameters)
+    : context_(context),
+      owner_(owner),
+      id_(parameters.id),
+      address_(parameters.address),
+      peer_certificate_(std::move(parameters.peer_certificate)),
+      peer_setup_key_(parameters.peer_setup_key),
+      send_mac_(DeriveMac(parameters.secret, !parameters.hello.empty())),
+      receive_mac_(DeriveMac(parameters.secret, parameters.hello.empty())),
+      hello_(std::move(parameters.hello)),
+      // Below half the range, so that the peer expands the first truncated number correctly.
+      path_(context, id_, context.runtime.GetRandom()() >> (65 - kSequenceBits)),
+      last_receive_time_(context.runtime.GetNow()),
+      report_timer_(context.runtime, [this] { SendControlPacket(ReportUrgency::kNone); }),
+      liveness_timer_(context.runtime, [this] { HandleLivenessTimer(); }),
+      calibration_timer_(context.runtime, [this] { HandleCalibrationTimer(); }) {
+  StartAddressValidation();
+}
+
+void Link::StartAddressValidation() {
+  validation_sequence_ = path_.GetNextSequence();
+  unvalidated_allowance_ = kUnvalidatedAllowance;
+}
+
+// `packet` excludes the tag.
+LinkTag Link::ComputeTag(const LinkMac& mac, uint64_t sequence, PayloadKind kind, ByteView packet,
+                         size_t payload_size) {
+  if (kind != PayloadKind::kCircuitBulk || payload_size < kMinBulkPayloadSize) {
+    return mac.ComputeTag(sequence, packet);
+  }
+  return mac.ComputeTag(sequence, packet.first(kBulkCoveredPrefix),
+                        packet.subspan(LinkHeader::kSize + payload_size - kPacketTagSize));
+}
+
+Instant Link::GetReleaseTime(Lane lane) {
+  const Instant now = context_.runtime.GetNow();
+  if (IsDown() && lane != Lane::kBulk) {
+    // A packet that waited here could never time out. Probes keep to the allowance.
+    return now;
+  }
+  if (validation_sequence_ && !IsAwaitingPeer() && unvalidated_allowance_ <= 0) {
+    return kDistantFuture;
+  }
+  if (lane == Lane::kBulk && (!is_up_ || now > GetReportDeadline() + kStallMargin)) {
+    return kDistantFuture;
+  }
+  return context_.tuning.link_control ? path_.GetPacer().GetReleaseTime(now, lane) : now;
+}
+
+size_t Link::SendPacket(PacketSource& source) {
+  // Any one packet of a first flight may be the first to arrive.
+  if (IsAwaitingPeer() && !IsDown()) {
+    SendHello();
+  }
+  const size_t max_datagram_size = path_.GetMtu().GetMaxDatagramSize();
+  OutgoingPayload payload = StartPacket(max_datagram_size);
+  source.WritePacket(payload);
+  if (payload.writer.GetSize() == 0) {
+    return 0;
+  }
+  if (IsDown() && validation_sequence_ && unvalidated_allowance_ <= 0) {
+    return payload.writer.GetSize();
+  }
+  return FinishPacket(source.GetLane(), payload, max_datagram_size);
+}
+
+OutgoingPayload Link::StartPacket(size_t max_datagram_size) {
+  return {ByteWriter(
+      context_.sink.GetBuffer().subspan(LinkHeader::kSize, max_datagram_size - kOverhead))};
+}
+
+size_t Link::FinishPacket(Lane lane, const OutgoingPayload& payload, size_t max_datagram_size) {
+  const Instant now = context_.runtime.GetNow();
+  const uint64_t sequence = path_.GetNextSequence();
+  const size_t payload_size = payload.writer.GetSize();
+  const size_t unreported_count = path_.GetUnreportedCount();
+  const bool has_report =
+      unreported_count > 0 &&
+      kOverhead + payload_size + DelayReport::GetEncodedSize(unreported_count) <= max_datagram_size;
+
+  ByteWriter writer(context_.sink.GetBuffer());
+  WriteLinkHeader(
+      {.payload_kind = payload.kind,
+       .urgency = payload.urgency,
+       .has_report = has_report,
+       .link_id = id_,
+       .sequence = static_cast<uint32_t>(sequence),
+       .timestamp = ToTimestamp(now),
+       .demand = EncodeWeight(path_.GetPacer().IsRateLimited(now) ? owner_.GetDemandWeight() : 0)},
+      writer);
+  writer.Reserve(payload_size);
+  if (has_report) {
+    WriteDelayReport(path_.TakeReport(), writer);
+    report_timer_.Cancel();
+  }
+  writer.WriteBytes(
+      ComputeTag(send_mac_, sequence, payload.kind, writer.GetWritten(), payload_size));
+
+  const size_t ip_size = context_.SendDatagram(address_, lane, writer.GetSize());
+  path_.HandlePacketSent(lane, writer.GetSize(), ip_size);
+  unvalidated_allowance_ -= static_cast<int64_t>(ip_size);
+  if (payload.urgency >= ReportUrgency::kPrompt) {
+    last_eliciting_sequence_ = sequence;
+    unanswered_since_ = std::min(unanswered_since_, now);
+    if (!liveness_timer_.IsArmed()) {
+      liveness_timer_.ArmAt(std::max(GetReportDeadline(), now + (IsDown() ? 1s : 0s)));
+    }
+  }
+  return ip_size;
+}
+
+void Link::SendControlPacket(ReportUrgency urgency, size_t padded_size) {
+  const size_t max_datagram_size = padded_size > 0 ? padded_size : kBaseDatagramSize;
+  OutgoingPayload payload = StartPacket(max_datagram_size);
+  payload.kind = padded_size > 0 ? PayloadKind::kPadding : PayloadKind::kNone;
+  payload.urgency = urgency;
+  if (padded_size > 0) {
+    std::ranges::fill(payload.writer.Reserve(payload.writer.GetRemainingSize()), 0);
+  }
+  FinishPacket(Lane::kUrgent, payload, max_datagram_size);
+}
+
+void Link::SendHello() {
+  std::ranges::copy(hello_, context_.sink.GetBuffer().begin());
+  context_.SendDatagram(address_, Lane::kUrgent, hello_.size());
+}
+
+void Link::SendProbe() {
+  last_probe_time_ = context_.runtime.GetNow();
+  if (IsAwaitingPeer()) {
+    SendHello();
+  }
+  SendControlPacket(ReportUrgency::kImmediate);
+}
+
+std::optional<IncomingPayload> Link::HandleDatagram(Instant receive_time,
+                                                    const AddressPair& address,
+                                                    const LinkHeader& header,
+                                                    MutableByteView datagram) {
+  if (datagram.size() < kOverhead) {
+    return std::nullopt;
+  }
+  const MutableByteView packet = datagram.first(datagram.size() - kLinkTagSize);
+  const MutableByteView body = packet.subspan(LinkHeader::kSize);
+  DelayReport report;
+  const std::optional<size_t> payload_size =
+      header.has_report ? ParseTrailingDelayReport(body, report) : body.size();
+  const uint64_t expected_sequence = replay_window_.GetNextExpected();
+  const uint64_t sequence =
+      ExpandTruncatedNumber(header.sequence, kSequenceBits, expected_sequence);
+  if (!payload_size || !replay_window_.IsFresh(sequence) ||
+      !IsEqualConstantTime(
+          datagram.last(kLinkTagSize),
+          ComputeTag(receive_mac_, sequence, header.payload_kind, packet, *payload_size))) {
+    return std::nullopt;
+  }
+  replay_window_.Insert(sequence);
+  last_receive_time_ = context_.runtime.GetNow();
+  hello_ = {};
+
+  const bool has_moved = sequence >= expected_sequence && address.remote != address_.remote;
+  if (sequence >= expected_sequence) {
+    address_ = address;
+  }
+  if (has_moved) {
+    StartAddressValidation();
+  }
+  const Duration queue_delay = path_.HandlePacketReceived(
+      receive_time, header, sequence, GetIpSize(address.remote, datagram.size()));
+  ScheduleReport(header.urgency);
+  if (header.has_report) {
+    HandleReport(report);
+  }
+  if (has_moved || (!is_up_ && !is_unknown_at_peer_ &&
+                    last_receive_time_ - last_probe_time_ > kMinProbeInterval)) {
+    SendProbe();
+  }
+  return IncomingPayload{
+      header.payload_kind, header.urgency, body.first(*payload_size), receive_time,
+      context_.tuning.link_control ? std::min(queue_delay, kMaxControlledDelay) : queue_delay};
+}
+
+void Link::ScheduleReport(ReportUrgency urgency) {
+  const Instant now = context_.runtime.GetNow();
+  const size_t count = path_.GetUnreportedCount();
+  if (count == 0) {
+    return;
+  }
+  if (urgency == ReportUrgency::kImmediate || count >= kImmediateReportCount) {
+    report_timer_.ArmNoLaterThan(now);
+  } else if (urgency == ReportUrgency::kPrompt) {
+    report_timer_.ArmNoLaterThan(now + kPromptReportDelay);
+  } else if (urgency == ReportUrgency::kLazy || count >= kLazyReportCount) {
+    report_timer_.ArmNoLaterThan(now + kLazyReportDelay);
+  }
+}
+
+void Link::HandleReport(const DelayReport& report) {
+  const std::optional<uint64_t> sequence = path_.HandleReport(report);
+  if (!sequence) {
+    return;
+  }
+  if (validation_sequence_ && *sequence >= *validation_sequence_) {
+    validation_sequence_.reset();
+    has_been_up_ = true;
+  }
+  probe_count_ = 0;
+  if (*sequence >= last_eliciting_sequence_) {
+    unanswered_since_ = kDistantFuture;
+    liveness_timer_.Cancel();
+  } else {
+    unanswered_since_ = path_.GetOldestUnreportedTime();
+    liveness_timer_.ArmNoLaterThan(GetReportDeadline());
+  }
+  if (has_been_up_) {
+    calibration_timer_.ArmNoLaterThan(
+        std::max(path_.GetMtu().GetProbeTime(), context_.runtime.GetNow() + kJitterProbeInterval));
+  }
+  UpdateState();
+  owner_.HandleLinkFeedback();
+}
+
+void Link::HandleUnknownAtPeer() {
+  is_unknown_at_peer_ = true;
+  UpdateState();
+}
+
+Instant Link::GetReportDeadline() const {
+  return unanswered_since_ + path_.GetRtt().GetUpperBound() + kPromptReportDelay;
+}
+
+void Link::HandleLivenessTimer() {
+  const Instant now = context_.runtime.GetNow();
+  if (now < GetReportDeadline()) {
+    liveness_timer_.ArmAt(GetReportDeadline());
+    return;
+  }
+  if (is_unknown_at_peer_) {
+    return;
+  }
+  probe_count_ = std::min(probe_count_ + 1, kMaxProbeCount + 1);
+  SendProbe();
+  if (IsDown()) {
+    // The next packet that the link sends restarts the timer.
+    liveness_timer_.Cancel();
+    UpdateState();
+    owner_.HandleLinkFeedback();
+  } else {
+    liveness_timer_.ArmAfter(context_.runtime.GetRandom().DrawInterval(
+        std::max(kMinProbeInterval, path_.GetRtt().GetUpperBound()) + (probe_count_ * 50ms), 0.2));
+  }
+}
+
+// Spaced probes show the jitter of the idle path, which load would hide. MTU probes follow.
+void Link::HandleCalibrationTimer() {
+  const Instant now = context_.runtime.GetNow();
+  if (!is_up_) {
+    return;
+  }
+  if (jitter_probe_count_ < kJitterProbeCount) {
+    ++jitter_probe_count_;
+    SendControlPacket(ReportUrgency::kLazy);
+    calibration_timer_.ArmAfter(
+        context_.runtime.GetRandom().DrawInterval(kJitterProbeInterval, 0.4));
+    return;
+  }
+  MtuDiscovery& mtu = path_.GetMtu();
+  if (now >= mtu.GetProbeTime()) {
+    const size_t upper_limit = static_cast<size_t>(kFullPacketSize) - GetIpSize(address_.remote, 0);
+    const std::vector<size_t> sizes =
+        mtu.TakeProbeSizes(now, upper_limit, path_.GetRtt().GetUpperBound() + kLazyReportDelay);
+    for (const size_t size : sizes) {
+      SendControlPacket(ReportUrgency::kNone, size);
+    }
+    if (!sizes.empty()) {
+      SendControlPacket(ReportUrgency::kPrompt);
+    }
+  }
+  calibration_timer_.ArmAt(mtu.GetProbeTime());
+}
+
+void Link::UpdateState() {
+  const bool is_up = has_been_up_ && !IsDown();
+  if (is_up != is_up_) {
+    is_up_ = is_up;
+    owner_.HandleLinkStateChange(*this);
+  }
+}
+
+}  // namespace vantage

@@ -1,0 +1,137 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "crypto/keys.h"
+#include "crypto/link_mac.h"
+#include "crypto/replay_window.h"
+#include "link/link_path.h"
+#include "membership/certificate.h"
+#include "scheduler/egress_scheduler.h"
+
+namespace vantage {
+
+// An authenticated payload from a neighbour.
+struct IncomingPayload {
+  PayloadKind kind = PayloadKind::kNone;
+  ReportUrgency urgency = ReportUrgency::kNone;
+  MutableByteView bytes;
+  Instant receive_time;
+  // The last hop's contribution to the queueing delay that a circuit's controller sees.
+  Duration queue_delay{};
+};
+
+// One authenticated UDP hop: its keys, address, liveness and probes.
+//
+// The keys come from Noise message 1 alone, so both sides can send at once. A replayed hello
+// creates a link too, but one that never comes up: that takes a report of this side's random
+// sequence numbers.
+class Link {
+ public:
+  // The bytes of a datagram that are not payload.
+  static constexpr size_t kOverhead = LinkHeader::kSize + kLinkTagSize;
+
+  // Callbacks must not destroy the link.
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // IsUp() changed.
+    virtual void HandleLinkStateChange(Link& link) = 0;
+    // A release time may have moved earlier.
+    virtual void HandleLinkFeedback() = 0;
+    virtual double GetDemandWeight() const = 0;
+  };
+
+  struct Parameters {
+    LinkId id = 0;
+    AddressPair address;
+    Secret secret{};
+    std::shared_ptr<const Certificate> peer_certificate;
+    DhPublicKey peer_setup_key;
+    // The encoded hello if this node opens the link; otherwise empty.
+    Bytes hello;
+  };
+
+  Link(LinkContext& context, Owner& owner, Parameters parameters);
+
+  // Returns std::nullopt unless `datagram`, which starts with `header`, is authentic and fresh.
+  std::optional<IncomingPayload> HandleDatagram(Instant receive_time, const AddressPair& address,
+                                                const LinkHeader& header, MutableByteView datagram);
+  // The peer says that it lacks this link.
+  void HandleUnknownAtPeer();
+
+  // See EgressPort.
+  Instant GetReleaseTime(Lane lane);
+  size_t SendPacket(PacketSource& source);
+  // Sends a packet that the peer reports at once, and more until it does or the link is down.
+  void SendProbe();
+
+  LinkId GetId() const { return id_; }
+  const AddressPair& GetAddress() const { return address_; }
+  const std::shared_ptr<const Certificate>& GetPeerCertificate() const { return peer_certificate_; }
+  const DhPublicKey& GetPeerSetupKey() const { return peer_setup_key_; }
+  const LinkPath& GetPath() const { return path_; }
+  // The creation time until a packet arrives.
+  Instant GetLastReceiveTime() const { return last_receive_time_; }
+
+  bool IsUp() const { return is_up_; }
+  // Probes have timed out, or the peer lacks the link.
+  bool IsDown() const { return is_unknown_at_peer_ || probe_count_ > kMaxProbeCount; }
+  bool IsUnknownAtPeer() const { return is_unknown_at_peer_; }
+  // This node opened the link and has received nothing on it.
+  bool IsAwaitingPeer() const { return !hello_.empty(); }
+
+ private:
+  static constexpr int kMaxProbeCount = 5;
+
+  static LinkTag ComputeTag(const LinkMac& mac, uint64_t sequence, PayloadKind kind,
+                            ByteView packet, size_t payload_size);
+  OutgoingPayload StartPacket(size_t max_datagram_size);
+  size_t FinishPacket(Lane lane, const OutgoingPayload& payload, size_t max_datagram_size);
+  void SendControlPacket(ReportUrgency urgency, size_t padded_size = 0);
+  void SendHello();
+  void ScheduleReport(ReportUrgency urgency);
+  void HandleReport(const DelayReport& report);
+  void StartAddressValidation();
+
+  Instant GetReportDeadline() const;
+  void HandleLivenessTimer();
+  void HandleCalibrationTimer();
+  void UpdateState();
+
+  LinkContext& context_;
+  Owner& owner_;
+  LinkId id_;
+  AddressPair address_;
+  std::shared_ptr<const Certificate> peer_certificate_;
+  DhPublicKey peer_setup_key_;
+  LinkMac send_mac_;
+  LinkMac receive_mac_;
+  ReplayWindow replay_window_;
+  Bytes hello_;
+  LinkPath path_;
+
+  bool is_up_ = false;
+  bool has_been_up_ = false;
+  bool is_unknown_at_peer_ = false;
+  Instant last_receive_time_;
+
+  // A report of this sequence number or a later one proves that the peer is at `address_`. Until
+  // then only `unvalidated_allowance_` more bytes may go there.
+  std::optional<uint64_t> validation_sequence_;
+  int64_t unvalidated_allowance_ = 0;
+
+  // Since when a report has been due, the last packet that asked for one, and the probes since.
+  Instant unanswered_since_ = kDistantFuture;
+  uint64_t last_eliciting_sequence_ = 0;
+  int probe_count_ = 0;
+  Instant last_probe_time_ = kDistantPast;
+  int jitter_probe_count_ = 0;
+
+  Timer report_timer_;
+  Timer liveness_timer_;
+  Timer calibration_timer_;
+};
+
+}  // namespace vantage

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "base/counters.h"
+#include "base/datagram_sink.h"
+#include "base/timer.h"
+#include "base/tuning.h"
+#include "congestion/downlink_allocator.h"
+#include "congestion/uplink_shaper.h"
+
+namespace vantage {
+
+// Returns the bytes that a UDP payload occupies on the wire.
+inline size_t GetIpSize(const SocketAddress& address, size_t datagram_size) {
+  return datagram_size + (address.IsIpv4() ? 28 : 48);
+}
+
+// What all links of a node share.
+struct LinkContext {
+  Runtime& runtime;
+  DatagramSink& sink;
+  const Tuning& tuning;
+  NodeCounters& counters;
+  UplinkShaper uplink{tuning.link_control && tuning.egress_shaping};
+  DownlinkAllocator downlink{tuning.link_control && tuning.ingress_ceiling};
+
+  // Sends the first `size` bytes of the sink's buffer, and returns their IP size.
+  size_t SendDatagram(const AddressPair& address, Lane lane, size_t size) {
+    const size_t ip_size = GetIpSize(address.remote, size);
+    sink.SendDatagram(address, size);
+    uplink.HandlePacketSent(runtime.GetNow(), lane, ip_size);
+    ++counters.datagrams_sent;
+    counters.bytes_sent += ip_size;
+    return ip_size;
+  }
+};
+
+}  // namespace vantage

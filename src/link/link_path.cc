@@ -1,0 +1,201 @@
+#include "link/link_path.h"
+
+#include <algorithm>
+
+#include "wire/log_scale.h"
+
+namespace vantage {
+namespace {
+
+constexpr size_t kMaxUnreportedCount = 1 << 16;
+constexpr uint64_t kMaxCountedGap = 16;
+
+}  // namespace
+
+LinkPath::LinkPath(LinkContext& context, LinkId link_id, uint64_t first_sequence)
+    : context_(context),
+      link_id_(link_id),
+      pacer_(context.runtime.GetRandom()),
+      first_unreported_(first_sequence) {}
+
+void LinkPath::HandlePacketSent(Lane lane, size_t datagram_size, size_t ip_size) {
+  const Instant now = context_.runtime.GetNow();
+  if (sent_packets_.size() == kMaxUnreportedCount) {
+    DropOldestPacket();
+  }
+  PushGrowing(sent_packets_,
+              {now, sent_bytes_, static_cast<uint16_t>(datagram_size),
+               static_cast<uint16_t>(ip_size), pacer_.HandlePacketSent(now, lane, ip_size)});
+  sent_bytes_ += ip_size;
+  send_rate_.Add(now, static_cast<double>(ip_size));
+}
+
+void LinkPath::DropOldestPacket() {
+  sent_packets_.pop_front();
+  ++first_unreported_;
+}
+
+Instant LinkPath::GetOldestUnreportedTime() const {
+  return sent_packets_.empty() ? kDistantFuture : sent_packets_.front().send_time;
+}
+
+std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report) {
+  const uint64_t first =
+      ExpandTruncatedNumber(report.first_sequence, kSequenceBits, first_unreported_);
+  const uint64_t end = first + report.offsets.size();
+  if (end <= first_unreported_ || end > GetNextSequence() || report.offsets.empty() ||
+      report.offsets.back() == DelayReport::kMissing) {
+    return std::nullopt;
+  }
+  // The fate of packets in a report that was lost stays unknown.
+  while (first_unreported_ < first) {
+    DropOldestPacket();
+    was_previous_delivered_ = false;
+  }
+  LinkRateController& controller = pacer_.GetController();
+  const PeakRateEstimator& peak_rate = delays_.GetPeakRate(Direction::kOutbound);
+  controller.SetPath({delays_.GetBaseRtt().value_or(rtt_.GetSmoothed()),
+                      delays_.GetJitter(Direction::kOutbound), peak_rate.GetMeanRate(),
+                      peak_rate.GetMaxRate()});
+  controller.SetCeiling(context_.runtime.GetNow(), report.ceiling);
+
+  // The two directions' delays add up to a round trip, which resolves the timestamps' wrap-around.
+  const Duration inbound_delay = delays_.GetLatestDelay(Direction::kInbound);
+  const Duration base_delay = ExpandTimestampDifference(report.base_delay_ticks, -inbound_delay);
+  while (first_unreported_ < end) {
+    const uint16_t offset = report.offsets[first_unreported_ - first];
+    HandleFeedback(sent_packets_.front(),
+                   offset == DelayReport::kMissing
+                       ? std::nullopt
+                       : std::optional(base_delay + (offset * DelayReport::kOffsetUnit)));
+    DropOldestPacket();
+  }
+  ShrinkIfSparse(sent_packets_);
+  rtt_.AddSample(delays_.GetLatestDelay(Direction::kOutbound) + inbound_delay);
+  return end - 1;
+}
+
+void LinkPath::HandleFeedback(const SentPacket& packet, std::optional<Duration> delay) {
+  const Instant now = context_.runtime.GetNow();
+  const bool is_failed_probe = !delay && packet.datagram_size > mtu_.GetMaxDatagramSize();
+  mtu_.HandleFeedback(now, packet.datagram_size, !delay);
+  PacketFeedback feedback{.sample = {packet.send_time, delay.value_or(Duration()), packet.ip_size},
+                          .is_lost = !delay,
+                          .preceding_bytes = packet.preceding_bytes,
+                          .mark = packet.mark};
+  if (delay) {
+    feedback.queue_delay =
+        delays_.AddSample(now, Direction::kOutbound, feedback.sample, was_previous_delivered_);
+  }
+  was_previous_delivered_ = delay.has_value();
+  if (!is_failed_probe) {
+    outbound_loss_.AddPacket(feedback.is_lost);
+    pacer_.GetController().HandleFeedback(now, feedback);
+    context_.uplink.HandleFeedback(now, link_id_, feedback);
+  }
+}
+
+Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& header,
+                                        uint64_t sequence, size_t ip_size) {
+  const Instant now = context_.runtime.GetNow();
+  const Duration delay = ExpandTimestampDifference(ToTimestamp(receive_time) - header.timestamp,
+                                                   delays_.GetLatestDelay(Direction::kInbound));
+  report_builder_.AddPacket(sequence, delay);
+  receive_rate_.Add(now, static_cast<double>(ip_size));
+
+  const uint64_t expected = highest_received_ ? *highest_received_ + 1 : sequence;
+  if (sequence >= expected) {
+    for (uint64_t gap = std::min(sequence - expected, kMaxCountedGap); gap > 0; --gap) {
+      inbound_loss_.AddPacket(true);
+    }
+    inbound_loss_.AddPacket(false);
+    highest_received_ = sequence;
+  }
+
+  const DelaySample sample{Instant(header.timestamp * kTimestampTick), delay, ip_size};
+  const Duration queue_delay =
+      delays_.AddSample(now, Direction::kInbound, sample, sequence == expected);
+  inbound_queue_delay_ += (queue_delay - inbound_queue_delay_) / 8;
+
+  if (header.demand != 0 && header.demand != demand_code_) {
+    demand_code_ = header.demand;
+    demand_weight_ = DecodeWeight(header.demand);
+  }
+  // Without a base, the first packets of a link would always show an empty queue.
+  if (const std::optional<Duration> base_rtt = delays_.GetBaseRtt()) {
+    context_.downlink.HandlePacket(now, downlink_share_,
+                                   {.link = link_id_,
+                                    .arrival_time = receive_time,
+                                    .size = ip_size,
+                                    .queue_delay = queue_delay,
+                                    .base_rtt = *base_rtt,
+                                    .demand_weight = header.demand != 0 ? demand_weight_ : 0,
+                                    .is_bulk = header.payload_kind == PayloadKind::kCircuitBulk});
+  }
+  return queue_delay;
+}
+
+DelayReport LinkPath::TakeReport() {
+  DelayReport report = report_builder_.TakeReport();
+  // Packets lost on the way never load the downlink.
+  report.ceiling = context_.downlink.GetCeiling(downlink_share_) /
+                   (1 - std::min(0.1, inbound_loss_.GetStatistics().rate));
+  return report;
+}
+
+Bandwidth LinkPath::GetPeakRate(Direction direction) const {
+  return delays_.GetPeakRate(direction).GetMeanRate().value_or(Bandwidth());
+}
+
+SendLimit LinkPath::GetSendLimit() const {
+  const Instant now = context_.runtime.GetNow();
+  const LinkRateController& controller = pacer_.GetController();
+  if (controller.IsCompeting()) {
+    return SendLimit::kCompetingTraffic;
+  }
+  if (pacer_.IsRateLimited(now)) {
+    return controller.IsAtCeiling() ? SendLimit::kPeerDownlink : SendLimit::kPath;
+  }
+  return pacer_.IsSendingBulk(now) && context_.uplink.IsLimiting(now) ? SendLimit::kOwnUplink
+                                                                      : SendLimit::kNone;
+}
+
+HopMetrics LinkPath::GetOutboundMetrics(double bulk_weight) const {
+  const Instant now = context_.runtime.GetNow();
+  const LinkRateController& controller = pacer_.GetController();
+  const Bandwidth send_rate = send_rate_.GetRate(now);
+
+  Bandwidth available_rate = send_rate / (bulk_weight + 1);
+  if (GetSendLimit() == SendLimit::kNone) {
+    const Bandwidth capacity = std::min(
+        std::max(GetPeakRate(Direction::kOutbound), controller.GetRate()), controller.GetCeiling());
+    Bandwidth spare_rate = capacity - send_rate;
+    if (const auto uplink_capacity = context_.uplink.GetEstimator().GetCapacity()) {
+      spare_rate =
+          std::min(spare_rate, std::max(*uplink_capacity - context_.uplink.GetSendRate(now),
+                                        context_.uplink.GetFairRate(now)));
+    }
+    available_rate = std::max(available_rate, spare_rate);
+  }
+  return {.base_rtt = delays_.GetBaseRtt().value_or(Duration()),
+          .queue_delay = controller.GetQueueDelay(),
+          .loss = outbound_loss_.GetStatistics(),
+          .allowed_rate = controller.GetRate(),
+          .available_rate = available_rate,
+          .max_datagram_size = static_cast<uint16_t>(mtu_.GetMaxDatagramSize())};
+}
+
+LinkMetrics LinkPath::GetMetrics(double bulk_weight) const {
+  const Instant now = context_.runtime.GetNow();
+  return {
+      .smoothed_rtt = rtt_.GetSmoothed(),
+      .jitter = delays_.GetJitter(Direction::kOutbound) + delays_.GetJitter(Direction::kInbound),
+      .outbound = GetOutboundMetrics(bulk_weight),
+      .inbound_queue_delay = inbound_queue_delay_,
+      .inbound_loss = inbound_loss_.GetStatistics(),
+      .send_rate = send_rate_.GetRate(now),
+      .receive_rate = receive_rate_.GetRate(now),
+      .send_limit = GetSendLimit()};
+}
+
+}  // namespace vantage

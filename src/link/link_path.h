@@ -1,0 +1,91 @@
+#pragma once
+
+#include <optional>
+
+#include "base/ring_queue.h"
+#include "congestion/delay_estimator.h"
+#include "congestion/link_pacer.h"
+#include "congestion/loss_estimator.h"
+#include "congestion/rtt_estimator.h"
+#include "link/link_context.h"
+#include "link/mtu_discovery.h"
+#include "link/neighbors.h"
+#include "link/report_builder.h"
+
+namespace vantage {
+
+// Measures both directions of a link from its packets and reports, and feeds the link's controller
+// and the node's uplink shaper and downlink allocator.
+class LinkPath {
+ public:
+  // `first_sequence` is the number of the first packet that the link sends.
+  LinkPath(LinkContext& context, LinkId link_id, uint64_t first_sequence);
+
+  uint64_t GetNextSequence() const { return first_unreported_ + sent_packets_.size(); }
+  // Consumes the next sequence number.
+  void HandlePacketSent(Lane lane, size_t datagram_size, size_t ip_size);
+  // Returns the highest sequence number that `report` newly shows as received.
+  std::optional<uint64_t> HandleReport(const DelayReport& report);
+  // Returns the send time of the oldest packet that no report has covered, or kDistantFuture.
+  Instant GetOldestUnreportedTime() const;
+
+  // Returns the packet's queueing delay.
+  Duration HandlePacketReceived(Instant receive_time, const LinkHeader& header, uint64_t sequence,
+                                size_t ip_size);
+  size_t GetUnreportedCount() const { return report_builder_.GetPacketCount(); }
+  // GetUnreportedCount() must be positive.
+  DelayReport TakeReport();
+
+  LinkPacer& GetPacer() { return pacer_; }
+  MtuDiscovery& GetMtu() { return mtu_; }
+  const MtuDiscovery& GetMtu() const { return mtu_; }
+  // Excludes the time that the peer holds a report.
+  const RttEstimator& GetRtt() const { return rtt_; }
+
+  LossStatistics GetOutboundLoss() const { return outbound_loss_.GetStatistics(); }
+  // `bulk_weight` is the weight of the bulk that the link carries.
+  HopMetrics GetOutboundMetrics(double bulk_weight) const;
+  // Fills the measured fields.
+  LinkMetrics GetMetrics(double bulk_weight) const;
+  Bandwidth GetPeakRate(Direction direction) const;
+
+ private:
+  struct SentPacket {
+    Instant send_time;
+    uint64_t preceding_bytes = 0;
+    uint16_t datagram_size = 0;
+    uint16_t ip_size = 0;
+    PacingMark mark;
+  };
+
+  // `delay` is empty for a lost packet.
+  void HandleFeedback(const SentPacket& packet, std::optional<Duration> delay);
+  void DropOldestPacket();
+  SendLimit GetSendLimit() const;
+
+  LinkContext& context_;
+  LinkId link_id_;
+  DelayEstimator delays_;
+  RttEstimator rtt_;
+
+  LinkPacer pacer_;
+  MtuDiscovery mtu_;
+  LossEstimator outbound_loss_;
+  RateMeter send_rate_{1s};
+  uint64_t sent_bytes_ = 0;
+  uint64_t first_unreported_;
+  RingQueue<SentPacket> sent_packets_;
+  bool was_previous_delivered_ = false;
+
+  ReportBuilder report_builder_;
+  DownlinkAllocator::Sender downlink_share_;
+  LossEstimator inbound_loss_;
+  RateMeter receive_rate_{1s};
+  std::optional<uint64_t> highest_received_;
+  Duration inbound_queue_delay_{};
+  // The last nonzero demand code and its value.
+  uint8_t demand_code_ = 0;
+  double demand_weight_ = 0;
+};
+
+}  // namespace vantage

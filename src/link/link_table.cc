@@ -1,0 +1,324 @@
+#include "link/link_table.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace vantage {
+namespace {
+
+constexpr size_t kMaxLinkCount = 200'000;
+constexpr Duration kExpiryInterval = 10s;
+constexpr Bandwidth kMaxReplyRate = Bandwidth::FromMbps(16);
+constexpr double kMaxReplyBurst = 256 * 1024;
+// A reply to an unauthenticated datagram is at most this many times its size (RFC 9000, 8.1).
+constexpr size_t kMaxAmplification = 3;
+constexpr size_t kRecordQuerySize = (kMaxRecordSize / kMaxAmplification) + 1;
+
+Bytes BuildPrologue(LinkId id) {
+  Bytes prologue;
+  ByteWriter writer(prologue);
+  writer.WriteText("vantage link");
+  writer.WriteU8(kProtocolVersion);
+  writer.WriteU32(id);
+  return prologue;
+}
+
+}  // namespace
+
+void SendCircuitNotice(Neighbor& neighbor, const CircuitNotice& notice) {
+  std::array<uint8_t, CircuitNotice::kSize> payload{};
+  ByteWriter writer(payload);
+  WriteCircuitNotice(notice, writer);
+  neighbor.SendPayload(PayloadKind::kCircuitNotice, payload);
+}
+
+LinkTable::LinkTable(LinkContext& context, EgressScheduler& scheduler, HandshakeService& handshakes,
+                     MemberStore& members)
+    : context_(context),
+      scheduler_(scheduler),
+      handshakes_(handshakes),
+      members_(members),
+      own_id_(handshakes.GetSetupKeys().GetIdentity().certificate.GetId()),
+      expiry_timer_(context.runtime, [this] { RemoveExpiredLinks(); }) {
+  expiry_timer_.ArmAfter(kExpiryInterval);
+  members_.AddRevocationCallback(
+      [this](const Revocation&) { expiry_timer_.ArmAt(context_.runtime.GetNow()); });
+}
+
+void LinkTable::SetHandlers(NeighborObserver& observer, CircuitHandler& circuit_handler) {
+  observer_ = &observer;
+  circuit_handler_ = &circuit_handler;
+}
+
+void LinkTable::HandleDatagram(Instant receive_time, const AddressPair& address,
+                               MutableByteView datagram) {
+  ++context_.counters.datagrams_received;
+  context_.counters.bytes_received += GetIpSize(address.remote, datagram.size());
+  const bool is_valid = datagram.size() <= kMaxDatagramSize &&
+                        (IsLinkPacket(datagram) ? HandleLinkPacket(receive_time, address, datagram)
+                                                : HandleSetupDatagram(address, datagram));
+  context_.counters.invalid_datagrams += is_valid ? 0 : 1;
+}
+
+bool LinkTable::HandleLinkPacket(Instant receive_time, const AddressPair& address,
+                                 MutableByteView datagram) {
+  ByteReader reader(datagram);
+  const LinkHeader header = ReadLinkHeader(reader);
+  if (!reader.IsValid()) {
+    return false;
+  }
+  const auto entry = links_.find(header.link_id);
+  if (entry == links_.end()) {
+    if (header.urgency >= ReportUrgency::kPrompt) {
+      SendSetupReply(address, SetupType::kUnknownLink, datagram.subspan(1, sizeof(LinkId)));
+    }
+    return false;
+  }
+  const auto [neighbor, link] = entry->second;
+  const auto payload = link->HandleDatagram(receive_time, address, header, datagram);
+  if (!payload) {
+    return false;
+  }
+  neighbor->HandlePacketReceived(*link);
+  switch (payload->kind) {
+    case PayloadKind::kNone:
+    case PayloadKind::kPadding:
+      return true;
+    case PayloadKind::kMessage:
+      observer_->HandleMessage(neighbor->GetId(), payload->bytes);
+      return true;
+    case PayloadKind::kCircuitNotice: {
+      const std::optional<CircuitNotice> notice = ParseCircuitNotice(payload->bytes);
+      if (notice) {
+        circuit_handler_->HandleCircuitNotice(*neighbor, *notice);
+      }
+      return notice.has_value();
+    }
+    case PayloadKind::kCircuit:
+    case PayloadKind::kCircuitBulk:
+      return circuit_handler_->HandleCircuitPacket(*neighbor, *payload);
+  }
+  return false;
+}
+
+bool LinkTable::HandleSetupDatagram(const AddressPair& address, ByteView datagram) {
+  const std::optional<SetupDatagram> setup = ParseSetupDatagram(datagram);
+  if (!setup) {
+    return false;
+  }
+  if (setup->version != kProtocolVersion) {
+    ++context_.counters.incompatible_datagrams;
+    if (setup->type != SetupType::kVersionMismatch) {
+      SendSetupReply(address, SetupType::kVersionMismatch, {});
+    }
+    observer_->HandleInvalidRecord(
+        address.remote, fmt::format("the peer speaks protocol version {} and this node version {}",
+                                    setup->version, kProtocolVersion));
+    return true;
+  }
+  switch (setup->type) {
+    case SetupType::kHello:
+      return HandleHello(address, setup->body);
+    case SetupType::kRecordQuery:
+      if (setup->body.size() >= kRecordQuerySize) {
+        SendSetupReply(address, SetupType::kRecordReply, observer_->GetOwnRecord());
+      }
+      return setup->body.size() >= kRecordQuerySize;
+    case SetupType::kRecordReply:
+      return HandleRecordReply(address.remote, setup->body);
+    case SetupType::kUnknownLink:
+      return HandleUnknownLink(address.remote, setup->body);
+    case SetupType::kVersionMismatch:
+      break;
+  }
+  return false;
+}
+
+bool LinkTable::HandleHello(const AddressPair& address, ByteView body) {
+  const std::optional<Hello> hello = ParseHello(body);
+  if (!hello || hello->link_id == 0) {
+    return false;
+  }
+  if (links_.contains(hello->link_id)) {
+    return true;  // A repeat.
+  }
+  if (links_.size() >= kMaxLinkCount) {
+    ++context_.counters.handshakes_refused;
+    return true;
+  }
+  const auto acceptance = handshakes_.Accept(SetupKeyHint{hello->key_hint},
+                                             BuildPrologue(hello->link_id), hello->noise_message);
+  if (!acceptance) {
+    const ErrorCode code = acceptance.error().code;
+    if (code == ErrorCode::kPeerRestarted &&
+        observer_->GetOwnRecord().size() <=
+            kMaxAmplification * (body.size() + kSetupHeaderSize + 28)) {
+      SendSetupReply(address, SetupType::kRecordReply, observer_->GetOwnRecord());
+    }
+    return code == ErrorCode::kPeerRestarted || code == ErrorCode::kOverloaded;
+  }
+  const NodeId peer = acceptance->certificate->GetId();
+  if (peer == own_id_) {
+    return false;
+  }
+  AcquireNeighbor(peer)->AddLink({.id = hello->link_id,
+                                  .address = address,
+                                  .secret = acceptance->noise.GetEarlySecret(),
+                                  .peer_certificate = acceptance->certificate,
+                                  .peer_setup_key = acceptance->noise.GetInitiatorKey()});
+  return true;
+}
+
+bool LinkTable::HandleRecordReply(const SocketAddress& address, ByteView body) {
+  if (!handshakes_.TryConsumeBudget()) {
+    return true;
+  }
+  const Result<MemberRecordPtr> record =
+      members_.VerifyRecord(body, context_.runtime.GetWallTime());
+  if (!record) {
+    observer_->HandleInvalidRecord(address, record.error().message);
+    return false;
+  }
+  const NodeId peer = (*record)->GetId();
+  if (peer != own_id_ && !members_.InsertRecord(*record)) {
+    return false;
+  }
+  // The reply's key is used even if the store has a higher version, as it does when the peer
+  // restarted from an old disk.
+  if (const auto neighbor = neighbors_.find(peer); neighbor != neighbors_.end()) {
+    neighbor->second->HandleRecordReply(address, **record);
+  }
+  observer_->HandleRecordReply(address, peer);
+  return true;
+}
+
+// Anyone who has seen the link's ID can forge this, but it only costs a new handshake.
+bool LinkTable::HandleUnknownLink(const SocketAddress& address, ByteView body) {
+  ByteReader reader(body);
+  const auto entry = links_.find(reader.ReadU32());
+  if (!reader.IsComplete() || entry == links_.end() ||
+      entry->second.link->GetAddress().remote != address) {
+    return false;
+  }
+  entry->second.neighbor->HandleUnknownAtPeer(*entry->second.link);
+  return true;
+}
+
+void LinkTable::SendSetupReply(const AddressPair& address, SetupType type, ByteView body) {
+  reply_budget_.Refill(context_.runtime.GetNow(), kMaxReplyRate, kMaxReplyBurst);
+  if (reply_budget_.GetTokens() < 0) {
+    return;
+  }
+  ByteWriter writer(context_.sink.GetBuffer());
+  WriteSetupHeader(type, writer);
+  writer.WriteBytes(body);
+  reply_budget_.Consume(
+      static_cast<double>(context_.SendDatagram(address, Lane::kUrgent, writer.GetSize())));
+}
+
+std::optional<Link::Parameters> LinkTable::InitiateLink(const SocketAddress& address,
+                                                        const DhPublicKey& setup_key) {
+  LinkId id = 0;
+  while (id == 0 || links_.contains(id)) {
+    id = static_cast<LinkId>(context_.runtime.GetRandom()());
+  }
+  const Result<NoiseInitiator> noise = handshakes_.Initiate(setup_key, BuildPrologue(id));
+  if (!noise) {
+    return std::nullopt;
+  }
+  Link::Parameters parameters{.id = id,
+                              .address = {address},
+                              .secret = noise->GetEarlySecret(),
+                              .peer_setup_key = setup_key};
+  ByteWriter writer(parameters.hello);
+  WriteHello({id, static_cast<uint64_t>(GetSetupKeyHint(setup_key)), noise->GetMessage1()}, writer);
+  return parameters;
+}
+
+void LinkTable::RemoveExpiredLinks() {
+  std::erase_if(neighbors_, [](const auto& entry) {
+    return entry.second->RemoveExpiredLinks() && entry.second.use_count() == 1;
+  });
+  expiry_timer_.ArmAfter(context_.runtime.GetRandom().DrawInterval(kExpiryInterval));
+}
+
+std::shared_ptr<Neighbor> LinkTable::AcquireNeighbor(NodeId peer) {
+  std::shared_ptr<Neighbor>& neighbor = neighbors_[peer];
+  if (!neighbor) {
+    neighbor = std::make_shared<Neighbor>(*this, peer);
+  }
+  return neighbor;
+}
+
+bool LinkTable::IsKnown(NodeId peer) const {
+  return members_.FindRecord(peer) != nullptr || GetLinkMetrics(peer).has_value();
+}
+
+void LinkTable::QueryRecord(const SocketAddress& address) {
+  ByteWriter writer(context_.sink.GetBuffer());
+  WriteSetupHeader(SetupType::kRecordQuery, writer);
+  std::ranges::fill(writer.Reserve(kRecordQuerySize), 0);
+  context_.SendDatagram({address}, Lane::kUrgent, writer.GetSize());
+}
+
+void LinkTable::Connect(NodeId peer, std::optional<SocketAddress> address) {
+  if (peer != own_id_) {
+    AcquireNeighbor(peer)->Connect(address);
+  }
+}
+
+void LinkTable::SetKeepalive(NodeId peer, std::optional<Duration> interval) {
+  if (peer != own_id_) {
+    AcquireNeighbor(peer)->SetKeepalive(interval);
+  }
+}
+
+void LinkTable::SendMessage(NodeId peer, ByteView message) {
+  if (peer != own_id_ && !message.empty()) {
+    AcquireNeighbor(peer)->SendPayload(PayloadKind::kMessage, message);
+  }
+}
+
+std::optional<LinkMetrics> LinkTable::GetLinkMetrics(NodeId peer) const {
+  const auto neighbor = neighbors_.find(peer);
+  if (neighbor == neighbors_.end() || neighbor->second->GetActiveLink() == nullptr) {
+    return std::nullopt;
+  }
+  const Link& link = *neighbor->second->GetActiveLink();
+  LinkMetrics metrics = link.GetPath().GetMetrics(neighbor->second->GetBulkWeight());
+  metrics.peer = peer;
+  metrics.address = link.GetAddress();
+  metrics.is_up = link.IsUp();
+  metrics.last_receive_time = link.GetLastReceiveTime();
+  return metrics;
+}
+
+std::vector<NodeId> LinkTable::ListNeighbors() const {
+  std::vector<NodeId> peers;
+  for (const auto& [peer, neighbor] : neighbors_) {
+    if (neighbor->IsUp()) {
+      peers.push_back(peer);
+    }
+  }
+  return peers;
+}
+
+AccessMetrics LinkTable::GetAccessMetrics() const {
+  const Instant now = context_.runtime.GetNow();
+  AccessMetrics metrics{.uplink_capacity = context_.uplink.GetEstimator().GetCapacity(),
+                        .downlink_capacity = context_.downlink.GetEstimator().GetCapacity(),
+                        .send_rate = context_.uplink.GetSendRate(now),
+                        .receive_rate = context_.downlink.GetReceiveRate(now),
+                        .is_uplink_saturated = context_.uplink.IsLimiting(now),
+                        .is_downlink_saturated = context_.downlink.GetEstimator().IsSaturated(now)};
+  for (const auto& [id, entry] : links_) {
+    const LinkPath& path = entry.link->GetPath();
+    metrics.uplink_peak_rate =
+        std::max(metrics.uplink_peak_rate, path.GetPeakRate(Direction::kOutbound));
+    metrics.downlink_peak_rate =
+        std::max(metrics.downlink_peak_rate, path.GetPeakRate(Direction::kInbound));
+  }
+  return metrics;
+}
+
+}  // namespace vantage

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <memory>
+
+#include "link/handshake_service.h"
+#include "link/neighbor.h"
+#include "link/neighbors.h"
+#include "wire/circuit_packet.h"
+
+namespace vantage {
+
+// Receives the circuit traffic of all links.
+class CircuitHandler {
+ public:
+  virtual ~CircuitHandler() = default;
+  // Returns false if the packet is invalid.
+  virtual bool HandleCircuitPacket(Neighbor& from, const IncomingPayload& payload) = 0;
+  virtual void HandleCircuitNotice(Neighbor& from, const CircuitNotice& notice) = 0;
+};
+
+void SendCircuitNotice(Neighbor& neighbor, const CircuitNotice& notice);
+
+// All links of a node. Demultiplexes incoming datagrams and answers those that set up links.
+class LinkTable final : public Neighbors {
+ public:
+  LinkTable(LinkContext& context, EgressScheduler& scheduler, HandshakeService& handshakes,
+            MemberStore& members);
+
+  // Must precede every other call.
+  void SetHandlers(NeighborObserver& observer, CircuitHandler& circuit_handler);
+
+  void HandleDatagram(Instant receive_time, const AddressPair& address, MutableByteView datagram);
+  // Creates the neighbour if necessary. It connects when it first has a packet to send.
+  std::shared_ptr<Neighbor> AcquireNeighbor(NodeId peer);
+  // True if there is a link to `peer`, or a record with which to open one.
+  bool IsKnown(NodeId peer) const;
+
+  void QueryRecord(const SocketAddress& address) override;
+  void Connect(NodeId peer, std::optional<SocketAddress> address) override;
+  void SetKeepalive(NodeId peer, std::optional<Duration> interval) override;
+  void SendMessage(NodeId peer, ByteView message) override;
+  std::optional<LinkMetrics> GetLinkMetrics(NodeId peer) const override;
+  std::vector<NodeId> ListNeighbors() const override;
+  AccessMetrics GetAccessMetrics() const override;
+
+ private:
+  friend class Neighbor;
+
+  struct LinkEntry {
+    Neighbor* neighbor = nullptr;
+    Link* link = nullptr;
+  };
+
+  // Each returns false if the datagram is invalid.
+  bool HandleLinkPacket(Instant receive_time, const AddressPair& address, MutableByteView datagram);
+  bool HandleSetupDatagram(const AddressPair& address, ByteView datagram);
+  bool HandleHello(const AddressPair& address, ByteView body);
+  bool HandleRecordReply(const SocketAddress& address, ByteView body);
+  bool HandleUnknownLink(const SocketAddress& address, ByteView body);
+
+  // Answers an unauthenticated datagram, within a rate limit.
+  void SendSetupReply(const AddressPair& address, SetupType type, ByteView body);
+  // Fills all but the peer's certificate.
+  std::optional<Link::Parameters> InitiateLink(const SocketAddress& address,
+                                               const DhPublicKey& setup_key);
+  void RemoveExpiredLinks();
+
+  LinkContext& context_;
+  EgressScheduler& scheduler_;
+  HandshakeService& handshakes_;
+  MemberStore& members_;
+  NodeId own_id_;
+  NeighborObserver* observer_ = nullptr;
+  CircuitHandler* circuit_handler_ = nullptr;
+
+  boost::unordered_flat_map<LinkId, LinkEntry> links_;
+  std::map<NodeId, std::shared_ptr<Neighbor>> neighbors_;
+  TokenBucket reply_budget_;
+  Timer expiry_timer_;
+};
+
+}  // namespace vantage

@@ -1,0 +1,271 @@
+#include "link/neighbor.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "link/link_table.h"
+
+namespace vantage {
+namespace {
+
+constexpr size_t kMaxLinkCount = 8;
+constexpr size_t kMaxQueuedPayloadCount = 256;
+constexpr Duration kLinkIdleTimeout = 75s;
+// A link that has been silent this long yields to one that the peer is using.
+constexpr Duration kSilenceBeforeSwitch = 500ms;
+constexpr Duration kReconnectInterval = 700ms;
+constexpr int kMaxBackoffExponent = 3;
+
+}  // namespace
+
+void Neighbor::PayloadQueue::Push(PayloadKind kind, ByteView payload) {
+  if (payloads_.size() < kMaxQueuedPayloadCount) {
+    PushGrowing(payloads_, {kind, CopyBytes(payload)});
+    Activate();
+  }
+}
+
+void Neighbor::PayloadQueue::WritePacket(OutgoingPayload& payload) {
+  payload.kind = payloads_.front().first;
+  payload.writer.WriteBytes(payloads_.front().second);
+  payloads_.pop_front();
+  ShrinkIfSparse(payloads_);
+}
+
+Neighbor::Neighbor(LinkTable& table, NodeId id)
+    : EgressPort(table.scheduler_),
+      table_(table),
+      runtime_(table.context_.runtime),
+      id_(id),
+      keepalive_timer_(runtime_, [this] { HandleKeepaliveTimer(); }),
+      notification_timer_(runtime_, [this] { NotifyObserver(); }) {}
+
+Neighbor::~Neighbor() = default;
+
+HopMetrics Neighbor::GetOutboundMetrics() const {
+  if (active_link_ == nullptr) {
+    return {.loss = GetOutboundLoss(), .max_datagram_size = kBaseDatagramSize};
+  }
+  return active_link_->GetPath().GetOutboundMetrics(GetBulkWeight());
+}
+
+LossStatistics Neighbor::GetOutboundLoss() const {
+  return active_link_ == nullptr ? LossEstimator().GetStatistics()
+                                 : active_link_->GetPath().GetOutboundLoss();
+}
+
+size_t Neighbor::GetMaxDatagramSize() const {
+  return active_link_ == nullptr ? kBaseDatagramSize
+                                 : active_link_->GetPath().GetMtu().GetMaxDatagramSize();
+}
+
+void Neighbor::SendPayload(PayloadKind kind, ByteView payload) {
+  CheckInvariant(payload.size() + Link::kOverhead <= kBaseDatagramSize, "payload fits any link");
+  payload_queue_.Push(kind, payload);
+}
+
+Instant Neighbor::GetReleaseTime(Lane lane) {
+  if (active_link_ == nullptr || active_link_->IsDown()) {
+    ReconnectIfDue();
+  }
+  if (active_link_ != nullptr) {
+    return active_link_->GetReleaseTime(lane);
+  }
+  return lane == Lane::kBulk ? kDistantFuture : runtime_.GetNow();
+}
+
+size_t Neighbor::SendPacket(PacketSource& source) {
+  if (active_link_ != nullptr) {
+    return active_link_->SendPacket(source);
+  }
+  // With no address to send to, the packet is lost like any other and its sender times out.
+  std::array<uint8_t, kBaseDatagramSize - Link::kOverhead> buffer{};
+  OutgoingPayload payload{ByteWriter(buffer)};
+  source.WritePacket(payload);
+  return payload.writer.GetSize();
+}
+
+void Neighbor::ReconnectIfDue() {
+  if (runtime_.GetNow() >= next_connect_time_) {
+    Connect(std::nullopt);
+  }
+}
+
+void Neighbor::Connect(std::optional<SocketAddress> address) {
+  const MemberRecordPtr record = table_.members_.FindRecord(id_);
+  if (IsUp() || (!record && active_link_ == nullptr)) {
+    return;
+  }
+  std::vector<SocketAddress> addresses;
+  if (address) {
+    addresses.push_back(*address);
+  } else {
+    const int exponent = std::min(failed_connect_count_++, kMaxBackoffExponent);
+    next_connect_time_ =
+        runtime_.GetNow() + runtime_.GetRandom().DrawInterval(kReconnectInterval * (1 << exponent));
+    addresses = record ? record->addresses : addresses;
+    if (active_link_ != nullptr &&
+        std::ranges::find(addresses, active_link_->GetAddress().remote) == addresses.end()) {
+      addresses.push_back(active_link_->GetAddress().remote);
+    }
+  }
+  const DhPublicKey setup_key = record ? record->setup_key : active_link_->GetPeerSetupKey();
+  const std::shared_ptr<const Certificate> certificate =
+      record ? std::shared_ptr<const Certificate>(record, &record->GetCertificate())
+             : active_link_->GetPeerCertificate();
+  for (const SocketAddress& candidate : addresses) {
+    // A peer that has lost the link, or the key, answers the probe by saying so.
+    const auto existing = std::ranges::find_if(links_, [&](const auto& link) {
+      return link->GetAddress().remote == candidate && !link->IsUnknownAtPeer();
+    });
+    if (existing != links_.end()) {
+      (*existing)->SendProbe();
+    } else {
+      OpenLink(candidate, setup_key, certificate);
+    }
+  }
+}
+
+void Neighbor::OpenLink(const SocketAddress& address, const DhPublicKey& setup_key,
+                        std::shared_ptr<const Certificate> certificate) {
+  if (std::optional<Link::Parameters> parameters = table_.InitiateLink(address, setup_key)) {
+    parameters->peer_certificate = std::move(certificate);
+    AddLink(std::move(*parameters)).SendProbe();
+  }
+}
+
+Link& Neighbor::AddLink(Link::Parameters parameters) {
+  if (links_.size() == kMaxLinkCount) {
+    RemoveLink(**std::ranges::min_element(links_, {}, [&](const auto& link) {
+      return std::tuple(link.get() == active_link_, link->IsUp(), link->GetLastReceiveTime());
+    }));
+  }
+  Link::Owner& owner = *this;
+  Link& link =
+      *links_.emplace_back(std::make_unique<Link>(table_.context_, owner, std::move(parameters)));
+  table_.links_.emplace(link.GetId(), LinkTable::LinkEntry{this, &link});
+  SelectActiveLink();
+  return link;
+}
+
+void Neighbor::RemoveLink(const Link& link) {
+  table_.links_.erase(link.GetId());
+  if (active_link_ == &link) {
+    SetActiveLink(nullptr);
+  }
+  std::erase_if(links_, [&](const auto& candidate) { return candidate.get() == &link; });
+  SelectActiveLink();
+}
+
+void Neighbor::HandlePacketReceived(Link& link) {
+  if (&link == active_link_ || link.IsUnknownAtPeer()) {
+    return;
+  }
+  // After a simultaneous open, both sides settle on the lower ID. A link that is not up yet wins if
+  // it comes from a new process of the peer, whose first request must not wait for a validation.
+  const bool is_preferred =
+      link.IsUp() ? link.GetId() < active_link_->GetId()
+                  : !link.IsDown() && link.GetPeerSetupKey() != active_link_->GetPeerSetupKey();
+  if (is_preferred || !active_link_->IsUp() ||
+      runtime_.GetNow() - active_link_->GetLastReceiveTime() > kSilenceBeforeSwitch) {
+    SetActiveLink(&link);
+  }
+}
+
+void Neighbor::HandleUnknownAtPeer(Link& link) {
+  if (link.IsAwaitingPeer() || link.IsUnknownAtPeer()) {
+    return;
+  }
+  link.HandleUnknownAtPeer();
+  SelectActiveLink();
+  Connect(link.GetAddress().remote);
+}
+
+void Neighbor::HandleRecordReply(const SocketAddress& address, const MemberRecord& record) {
+  const auto stale = std::ranges::find_if(links_, [&](const auto& link) {
+    return link->IsAwaitingPeer() && link->GetAddress().remote == address &&
+           link->GetPeerSetupKey() != record.setup_key;
+  });
+  if (stale != links_.end()) {
+    RemoveLink(**stale);
+    OpenLink(address, record.setup_key,
+             std::make_shared<const Certificate>(record.GetCertificate()));
+  }
+}
+
+void Neighbor::HandleLinkStateChange(Link& link) {
+  if (link.IsUp()) {
+    failed_connect_count_ = 0;
+    next_connect_time_ = kDistantPast;
+  }
+  SelectActiveLink();
+  notification_timer_.ArmAt(runtime_.GetNow());
+}
+
+void Neighbor::SelectActiveLink() {
+  if (IsUp() || links_.empty()) {
+    return;
+  }
+  const auto best = std::ranges::max_element(links_, {}, [&](const auto& link) {
+    return std::tuple(link->IsUp(), !link->IsUnknownAtPeer(), !link->IsDown(),
+                      !link->IsAwaitingPeer(), link.get() == active_link_);
+  });
+  SetActiveLink(best->get());
+}
+
+void Neighbor::SetActiveLink(Link* link) {
+  if (link != active_link_) {
+    active_link_ = link;
+    notification_timer_.ArmAt(runtime_.GetNow());
+    WakeLanes();
+  }
+}
+
+void Neighbor::NotifyObserver() {
+  if (IsUp() && announced_link_ != active_link_->GetId()) {
+    announced_link_ = active_link_->GetId();
+    table_.observer_->HandleLinkUp(id_);
+  } else if (announced_link_ && std::ranges::none_of(links_, &Link::IsUp)) {
+    announced_link_.reset();
+    table_.observer_->HandleLinkDown(id_);
+  }
+}
+
+void Neighbor::SetKeepalive(std::optional<Duration> interval) {
+  keepalive_interval_ = interval;
+  if (interval) {
+    keepalive_timer_.ArmNoLaterThan(runtime_.GetNow() +
+                                    runtime_.GetRandom().DrawInterval(*interval, 0.25));
+  } else {
+    keepalive_timer_.Cancel();
+  }
+}
+
+void Neighbor::HandleKeepaliveTimer() {
+  const Instant now = runtime_.GetNow();
+  const Duration interval =
+      runtime_.GetRandom().DrawInterval(keepalive_interval_.value_or(kLinkIdleTimeout), 0.25);
+  if (!IsUp()) {
+    ReconnectIfDue();
+    keepalive_timer_.ArmAt(std::max(next_connect_time_, now + kReconnectInterval));
+  } else if (const Instant due_time = active_link_->GetLastReceiveTime() + interval;
+             due_time > now) {
+    keepalive_timer_.ArmAt(due_time);
+  } else {
+    active_link_->SendProbe();
+    keepalive_timer_.ArmAfter(std::min<Duration>(interval, 3s));
+  }
+}
+
+bool Neighbor::RemoveExpiredLinks() {
+  for (size_t index = links_.size(); index-- > 0;) {
+    const Link& link = *links_[index];
+    if (runtime_.GetNow() - link.GetLastReceiveTime() > kLinkIdleTimeout ||
+        !table_.handshakes_.IsStillAuthorized(*link.GetPeerCertificate())) {
+      RemoveLink(link);
+    }
+  }
+  return links_.empty() && !keepalive_interval_ && !announced_link_;
+}
+
+}  // namespace vantage

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/ring_queue.h"
+#include "link/link.h"
+
+namespace vantage {
+
+class LinkTable;
+
+// Another node as a next hop. It outlives any one link, so that queues and circuits survive a
+// reconnection. Several links exist while an old one expires or when both sides connect at once;
+// one of them carries the traffic.
+class Neighbor final : public EgressPort, private Link::Owner {
+ public:
+  Neighbor(LinkTable& table, NodeId id);
+  ~Neighbor() override;
+
+  NodeId GetId() const { return id_; }
+  bool IsUp() const { return active_link_ != nullptr && active_link_->IsUp(); }
+  // Null if there is no link.
+  const Link* GetActiveLink() const { return active_link_; }
+  // Cautious defaults if there is no link.
+  HopMetrics GetOutboundMetrics() const;
+  LossStatistics GetOutboundLoss() const;
+  size_t GetMaxDatagramSize() const;
+
+  // Queues one unreliable packet in the urgent lane.
+  void SendPayload(PayloadKind kind, ByteView payload);
+  // See Neighbors.
+  void Connect(std::optional<SocketAddress> address);
+  void SetKeepalive(std::optional<Duration> interval);
+
+  // The rest is for the LinkTable.
+  Link& AddLink(Link::Parameters parameters);
+  void HandlePacketReceived(Link& link);
+  void HandleUnknownAtPeer(Link& link);
+  // The peer at `address` has shown `record`. Repeats a hello that used another setup key.
+  void HandleRecordReply(const SocketAddress& address, const MemberRecord& record);
+  // Removes idle links and those of a revoked peer. Returns true if nothing else needs this object.
+  bool RemoveExpiredLinks();
+
+ private:
+  class PayloadQueue final : public PacketSource {
+   public:
+    explicit PayloadQueue(EgressPort& port) : PacketSource(port, Lane::kUrgent) {}
+    void Push(PayloadKind kind, ByteView payload);
+    bool HasPacket() override { return !payloads_.empty(); }
+    void WritePacket(OutgoingPayload& payload) override;
+
+   private:
+    RingQueue<std::pair<PayloadKind, Bytes>> payloads_;
+  };
+
+  Instant GetReleaseTime(Lane lane) override;
+  size_t SendPacket(PacketSource& source) override;
+  void HandleLinkStateChange(Link& link) override;
+  void HandleLinkFeedback() override { WakeLanes(); }
+  double GetDemandWeight() const override { return GetBulkWeight(); }
+
+  void OpenLink(const SocketAddress& address, const DhPublicKey& setup_key,
+                std::shared_ptr<const Certificate> certificate);
+  void ReconnectIfDue();
+  void SelectActiveLink();
+  void SetActiveLink(Link* link);
+  void RemoveLink(const Link& link);
+  void HandleKeepaliveTimer();
+  void NotifyObserver();
+
+  LinkTable& table_;
+  Runtime& runtime_;
+  NodeId id_;
+  std::vector<std::unique_ptr<Link>> links_;
+  Link* active_link_ = nullptr;
+  PayloadQueue payload_queue_{*this};
+
+  Instant next_connect_time_ = kDistantPast;
+  int failed_connect_count_ = 0;
+  std::optional<Duration> keepalive_interval_;
+  Timer keepalive_timer_;
+
+  // The link that the observer last heard of as up. It is told from a timer, outside any link call.
+  std::optional<LinkId> announced_link_;
+  Timer notification_timer_;
+};
+
+}  // namespace vantage

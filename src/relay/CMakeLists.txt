@@ -1,0 +1,1 @@
+vantage_add_library(relay DEPENDS vantage_link)

@@ -1,0 +1,142 @@
+#include "relay/relay_queue.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "wire/circuit_packet.h"
+#include "wire/log_scale.h"
+
+namespace vantage {
+namespace {
+
+// About 64 MB in all, of which bulk may take 48 MB and one queue 12 MB.
+constexpr size_t kMaxPacketCount = 42'000;
+constexpr size_t kMaxBulkPacketCount = 32'000;
+constexpr size_t kMaxQueueLength = 8000;
+constexpr size_t kMaxFreePacketCount = 512;
+// A packet that has waited longer has been retransmitted or has failed over.
+constexpr Duration kMaxWaitTime = 1s;
+constexpr double kMaxWeight = 1024;
+// Interactive packets may overdraw the rate cap by this much; bulk repays it.
+constexpr Duration kInteractiveRateDebt = 100ms;
+
+}  // namespace
+
+RelayResources::RelayResources(Runtime& runtime, NodeCounters& counters)
+    : runtime_(runtime),
+      counters_(counters),
+      release_timer_(runtime, [this] { ActivateWaitingQueues(); }) {}
+
+std::unique_ptr<RelayResources::Packet> RelayResources::AllocatePacket(Lane lane) {
+  if (allocated_count_ >= (lane == Lane::kBulk ? kMaxBulkPacketCount : kMaxPacketCount)) {
+    return nullptr;
+  }
+  ++allocated_count_;
+  if (free_packets_.empty()) {
+    return std::make_unique_for_overwrite<Packet>();
+  }
+  std::unique_ptr<Packet> packet = std::move(free_packets_.back());
+  free_packets_.pop_back();
+  return packet;
+}
+
+void RelayResources::ReleasePacket(std::unique_ptr<Packet> packet) {
+  --allocated_count_;
+  if (free_packets_.size() < kMaxFreePacketCount) {
+    free_packets_.push_back(std::move(packet));
+  }
+}
+
+bool RelayResources::CheckRateCap(RelayQueue& queue) {
+  if (!max_rate_) {
+    return true;
+  }
+  const Instant now = runtime_.GetNow();
+  rate_budget_.Refill(now, *max_rate_, max_rate_->GetBytesIn(kPacingCredit));
+  const Instant release_time = rate_budget_.GetReleaseTime(
+      queue.GetLane() == Lane::kBulk ? 0 : max_rate_->GetBytesIn(kInteractiveRateDebt));
+  if (release_time <= now) {
+    return true;
+  }
+  if (WaitHook& hook = queue; !hook.is_linked()) {
+    waiting_queues_.push_back(hook);
+  }
+  release_timer_.ArmNoLaterThan(RoundUpToTick(release_time));
+  return false;
+}
+
+void RelayResources::ActivateWaitingQueues() {
+  waiting_queues_.clear_and_dispose(
+      [](WaitHook* hook) { static_cast<RelayQueue*>(hook)->Activate(); });
+}
+
+RelayQueue::~RelayQueue() {
+  while (!packets_.empty()) {
+    PopPacket();
+  }
+}
+
+RelayResources::Packet* RelayQueue::AppendPacket() {
+  while (GetWaitTime() > kMaxWaitTime) {
+    PopPacket();
+    ++resources_.counters_.relay_drops;
+  }
+  std::unique_ptr<RelayResources::Packet> packet =
+      packets_.size() < kMaxQueueLength ? resources_.AllocatePacket(GetLane()) : nullptr;
+  if (!packet) {
+    ++resources_.counters_.relay_drops;
+    return nullptr;
+  }
+  packet->enqueue_time = resources_.runtime_.GetNow();
+  Activate();
+  return PushGrowing(packets_, std::move(packet)).get();
+}
+
+void RelayQueue::SetWeight(uint8_t declared_code, double factor) {
+  if (declared_code != weight_code_) {
+    weight_code_ = declared_code;
+    weight_ = std::min(DecodeWeight(declared_code), kMaxWeight) * factor;
+  }
+}
+
+Duration RelayQueue::GetWaitTime() const {
+  return packets_.empty() ? Duration()
+                          : resources_.runtime_.GetNow() - packets_.front()->enqueue_time;
+}
+
+bool RelayQueue::HasPacket() { return !packets_.empty() && resources_.CheckRateCap(*this); }
+
+void RelayQueue::WritePacket(OutgoingPayload& payload) {
+  while (!packets_.empty() && (packets_.front()->size > payload.writer.GetRemainingSize() ||
+                               GetWaitTime() > kMaxWaitTime)) {
+    PopPacket();
+    ++resources_.counters_.relay_drops;
+  }
+  if (packets_.empty()) {
+    return;
+  }
+  const RelayResources::Packet& packet = *packets_.front();
+  payload.kind = packet.kind;
+  payload.urgency = packet.urgency;
+  payload.writer.WriteBytes(ByteView(packet.bytes).first(packet.size));
+  if (packet.queue_delay) {
+    SetQueueDelay(payload.writer.GetWritten(), EncodeDelay(*packet.queue_delay + GetWaitTime()));
+  }
+  // As on an IPv4 link.
+  const size_t ip_size = packet.size + Link::kOverhead + 28;
+  resources_.counters_.relayed_bytes += ip_size;
+  if (resources_.max_rate_) {
+    resources_.rate_budget_.Consume(static_cast<double>(ip_size));
+  }
+  PopPacket();
+}
+
+void RelayQueue::PopPacket() {
+  resources_.ReleasePacket(std::move(packets_.front()));
+  packets_.pop_front();
+  if (packets_.empty() && packets_.capacity() > 256) {
+    ShrinkIfSparse(packets_);
+  }
+}
+
+}  // namespace vantage

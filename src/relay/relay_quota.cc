@@ -1,0 +1,67 @@
+#include "relay/relay_quota.h"
+
+#include <algorithm>
+#include <string_view>
+
+#include "wire/byte_io.h"
+
+namespace vantage {
+namespace {
+
+constexpr std::string_view kStateName = "relay_quota";
+constexpr uint8_t kFormatVersion = 1;
+
+uint64_t GetMonth(WallTime time) {
+  const std::chrono::year_month_day date(std::chrono::floor<std::chrono::days>(time));
+  return (static_cast<uint64_t>(std::max(0, static_cast<int>(date.year()))) * 12) +
+         static_cast<unsigned>(date.month()) - 1;
+}
+
+}  // namespace
+
+RelayQuota::RelayQuota(Runtime& runtime, StateStore& state_store, const NodeCounters& counters)
+    : runtime_(runtime),
+      state_store_(state_store),
+      counters_(counters),
+      month_(GetMonth(runtime.GetWallTime())) {
+  const Bytes saved = state_store.Load(kStateName).value_or(Bytes());
+  ByteReader reader(saved);
+  const uint8_t version = reader.ReadU8();
+  const uint64_t month = reader.ReadVarint();
+  const uint64_t used_bytes = reader.ReadVarint();
+  if (reader.IsComplete() && version == kFormatVersion && month >= month_) {
+    used_bytes_ = used_bytes;
+  }
+}
+
+void RelayQuota::Update() {
+  // A clock that steps back keeps the count.
+  const uint64_t month = GetMonth(runtime_.GetWallTime());
+  if (month > month_) {
+    used_bytes_ = 0;
+    counted_bytes_ = counters_.relayed_bytes;
+  }
+  month_ = month;
+  const uint64_t unsaved_bytes = counters_.relayed_bytes - counted_bytes_;
+  if (limit_ && unsaved_bytes > 0 && (unsaved_bytes > *limit_ / 100 || IsExhausted())) {
+    Save();
+  }
+}
+
+void RelayQuota::Save() {
+  if (counters_.relayed_bytes == counted_bytes_) {
+    return;
+  }
+  Bytes encoded;
+  ByteWriter writer(encoded);
+  writer.WriteU8(kFormatVersion);
+  writer.WriteVarint(month_);
+  writer.WriteVarint(GetUsedBytes());
+  // After a failure the bytes stay unsaved, so the next update tries again.
+  if (state_store_.Save(kStateName, encoded)) {
+    used_bytes_ = GetUsedBytes();
+    counted_bytes_ = counters_.relayed_bytes;
+  }
+}
+
+}  // namespace vantage

@@ -1,0 +1,221 @@
+#include "relay/relay_table.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "congestion/rate_meter.h"
+#include "wire/log_scale.h"
+
+namespace vantage {
+namespace {
+
+constexpr size_t kMaxOfficeCircuitCount = 100'000;
+constexpr size_t kMaxHomeCircuitCount = 2000;
+constexpr size_t kMaxCircuitCountPerNeighbor = 10'000;
+constexpr Duration kCircuitIdleTimeout = 60s;
+constexpr Duration kMaintenanceInterval = 3s;
+constexpr Duration kNoticeInterval = 200ms;
+constexpr Duration kDrainQuietTime = 500ms;
+
+// The weight of a relayed stream, relative to one of the node's own.
+constexpr double kOfficeWeightFactor = 0.7;
+constexpr double kHomeWeightFactor = 0.1;
+
+// A circuit whose interactive lanes exceed this rate, or stay backlogged, is scheduled as bulk.
+constexpr Bandwidth kMaxInteractiveRate = Bandwidth::FromMbps(40);
+constexpr Duration kMaxInteractiveWait = 150ms;
+// Smaller packets are acknowledgments and probes.
+constexpr size_t kMinDataSize = 300;
+
+}  // namespace
+
+// The direction of a circuit that leads to `next_hop`.
+struct RelayTable::Leg {
+  Leg(RelayResources& resources, std::shared_ptr<Neighbor> neighbor)
+      : next_hop(std::move(neighbor)),
+        queues{{{resources, *next_hop, Lane::kUrgent},
+                {resources, *next_hop, Lane::kInteractive},
+                {resources, *next_hop, Lane::kBulk}}} {}
+
+  std::shared_ptr<Neighbor> next_hop;
+  std::array<RelayQueue, kLaneCount> queues;
+  RateMeter interactive_rate{1s};
+};
+
+struct RelayTable::Circuit {
+  Leg to_opener;
+  Leg to_responder;
+  Instant last_packet_time;
+  Instant last_notice_time = kDistantPast;
+
+  // Returns the leg that continues a packet from `from`, or null if `from` is not on the circuit.
+  Leg* FindLeg(const Neighbor& from) {
+    if (&from == to_opener.next_hop.get()) {
+      return &to_responder;
+    }
+    return &from == to_responder.next_hop.get() ? &to_opener : nullptr;
+  }
+};
+
+RelayTable::RelayTable(LinkContext& context, LinkTable& links, StateStore& state_store,
+                       const Certificate& own_certificate,
+                       std::function<void()> willingness_callback)
+    : context_(context),
+      links_(links),
+      own_id_(own_certificate.GetId()),
+      is_office_(own_certificate.role == Role::kOffice),
+      willingness_callback_(std::move(willingness_callback)),
+      resources_(context.runtime, context.counters),
+      quota_(context.runtime, state_store, context.counters),
+      maintenance_timer_(context.runtime, [this] { HandleMaintenanceTimer(); }) {}
+
+RelayTable::~RelayTable() = default;
+
+void RelayTable::Reconfigure(const RelayConfig& config) {
+  // A cap of zero leaves nothing to relay with.
+  is_enabled_ = config.enabled && config.max_rate != Bandwidth();
+  resources_.SetMaxRate(is_enabled_ ? config.max_rate : std::nullopt);
+  quota_.SetLimit(config.monthly_quota);
+  maintenance_timer_.ArmAt(context_.runtime.GetNow());
+}
+
+void RelayTable::StartDrain() {
+  is_draining_ = true;
+  if (!circuits_.empty()) {
+    last_data_time_ = context_.runtime.GetNow();
+  }
+  for (const auto& [id, circuit] : circuits_) {
+    NotifyOpener(id, *circuit, CircuitNotice::Reason::kDraining);
+  }
+  quota_.Save();
+  maintenance_timer_.ArmAt(context_.runtime.GetNow());
+}
+
+bool RelayTable::IsDrained() const {
+  return context_.runtime.GetNow() - last_data_time_ >= kDrainQuietTime;
+}
+
+bool RelayTable::ForwardPacket(Neighbor& from, const IncomingPayload& payload,
+                               const CircuitHeader& header, ByteView body) {
+  const CircuitId id = header.circuit_id;
+  const bool sets_up_relay = header.setup && header.setup->responder != own_id_;
+  const auto entry = circuits_.find(id);
+  Circuit* circuit = entry != circuits_.end() ? entry->second.get() : nullptr;
+  if (circuit == nullptr && sets_up_relay) {
+    circuit = CreateCircuit(from, id, *header.setup);
+  }
+  Leg* leg = circuit != nullptr ? circuit->FindLeg(from) : nullptr;
+  if (leg == nullptr) {
+    if (sets_up_relay) {
+      SendCircuitNotice(from, {id, CircuitNotice::Reason::kRefused});
+    }
+    return sets_up_relay;
+  }
+  if (!is_enabled_ || quota_.IsExhausted()) {
+    NotifyOpener(id, *circuit, CircuitNotice::Reason::kRefused);
+    return true;
+  }
+  if (is_draining_) {
+    NotifyOpener(id, *circuit, CircuitNotice::Reason::kDraining);
+  }
+  circuit->last_packet_time = context_.runtime.GetNow();
+  EnqueuePacket(*leg, payload, header, body);
+  return true;
+}
+
+RelayTable::Circuit* RelayTable::CreateCircuit(Neighbor& from, CircuitId id,
+                                               const CircuitSetup& setup) {
+  const auto position = std::ranges::find(setup.relays, own_id_);
+  if (position == setup.relays.end() || !IsWilling() ||
+      circuits_.size() >= (is_office_ ? kMaxOfficeCircuitCount : kMaxHomeCircuitCount)) {
+    return nullptr;
+  }
+  const NodeId previous = position == setup.relays.begin() ? setup.opener : *(position - 1);
+  const NodeId next = position + 1 == setup.relays.end() ? setup.responder : *(position + 1);
+  if (previous != from.GetId() || next == previous || next == own_id_ || !links_.IsKnown(next) ||
+      circuit_counts_[previous] >= kMaxCircuitCountPerNeighbor) {
+    return nullptr;
+  }
+  ++circuit_counts_[previous];
+  // Not make_unique, which cannot initialize an aggregate of immovable members.
+  std::unique_ptr<Circuit> circuit(new Circuit{{resources_, links_.AcquireNeighbor(previous)},
+                                               {resources_, links_.AcquireNeighbor(next)}});
+  return circuits_.emplace(id, std::move(circuit)).first->second.get();
+}
+
+void RelayTable::EnqueuePacket(Leg& leg, const IncomingPayload& payload,
+                               const CircuitHeader& header, ByteView body) {
+  const Instant now = context_.runtime.GetNow();
+  const bool is_data = header.lane != Lane::kUrgent || body.size() >= kMinDataSize;
+  RelayQueue* queue = &leg.queues[GetIndex(header.lane)];
+  RelayQueue& bulk_queue = leg.queues[GetIndex(Lane::kBulk)];
+  if (header.lane == Lane::kBulk) {
+    queue->SetWeight(header.weight, is_office_ ? kOfficeWeightFactor : kHomeWeightFactor);
+  } else if (is_data) {
+    leg.interactive_rate.Add(now, static_cast<double>(payload.bytes.size()));
+    if (queue->GetWaitTime() > kMaxInteractiveWait ||
+        leg.interactive_rate.GetRate(now) > kMaxInteractiveRate) {
+      queue = &bulk_queue;
+    }
+  }
+  last_data_time_ = is_data ? now : last_data_time_;
+
+  const bool adds_hop = header.hops && header.hops->size() < RouteMetrics::static_capacity &&
+                        payload.bytes.size() + CircuitHeader::kHopMetricsSize <= kMaxDatagramSize;
+  RelayResources::Packet* packet = queue->AppendPacket();
+  if (packet == nullptr) {
+    return;
+  }
+  ByteWriter writer(packet->bytes);
+  if (adds_hop) {
+    CircuitHeader extended = header;
+    extended.hops.value().push_back(leg.next_hop->GetOutboundMetrics());
+    WriteCircuitHeader(extended, writer);
+    writer.WriteBytes(body);
+  } else {
+    writer.WriteBytes(payload.bytes);
+  }
+  packet->size = writer.GetSize();
+  packet->kind = payload.kind;
+  packet->urgency = payload.urgency;
+  packet->queue_delay.reset();
+  if (header.lane == Lane::kBulk) {
+    packet->queue_delay = DecodeDelay(header.queue_delay) + payload.queue_delay;
+  }
+}
+
+bool RelayTable::ForwardNotice(const Neighbor& from, const CircuitNotice& notice) {
+  const auto entry = circuits_.find(notice.circuit_id);
+  const Leg* leg = entry != circuits_.end() ? entry->second->FindLeg(from) : nullptr;
+  if (leg != nullptr) {
+    SendCircuitNotice(*leg->next_hop, notice);
+  }
+  return leg != nullptr;
+}
+
+void RelayTable::NotifyOpener(CircuitId id, Circuit& circuit, CircuitNotice::Reason reason) {
+  if (context_.runtime.GetNow() - circuit.last_notice_time >= kNoticeInterval) {
+    circuit.last_notice_time = context_.runtime.GetNow();
+    SendCircuitNotice(*circuit.to_opener.next_hop, {id, reason});
+  }
+}
+
+void RelayTable::HandleMaintenanceTimer() {
+  Runtime& runtime = context_.runtime;
+  boost::unordered::erase_if(circuits_, [&](const auto& entry) {
+    const bool is_idle = runtime.GetNow() - entry.second->last_packet_time > kCircuitIdleTimeout;
+    const NodeId creator = entry.second->to_opener.next_hop->GetId();
+    if (is_idle && --circuit_counts_[creator] == 0) {
+      circuit_counts_.erase(creator);
+    }
+    return is_idle;
+  });
+  quota_.Update();
+  maintenance_timer_.ArmAfter(
+      is_draining_ ? kDrainQuietTime / 4 : runtime.GetRandom().DrawInterval(kMaintenanceInterval));
+  if (std::exchange(was_willing_, IsWilling()) != IsWilling()) {
+    willingness_callback_();
+  }
+}
+
+}  // namespace vantage

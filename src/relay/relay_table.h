@@ -1,0 +1,75 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "link/link_table.h"
+#include "relay/relay_queue.h"
+#include "relay/relay_quota.h"
+
+namespace vantage {
+
+struct RelayConfig {
+  bool enabled = true;
+  std::optional<Bandwidth> max_rate;
+  std::optional<uint64_t> monthly_quota;
+};
+
+// The circuits that pass through this node. All of it is soft state, which the opener's next probe
+// recreates.
+class RelayTable {
+ public:
+  // `willingness_callback` runs from a timer when IsWilling() has changed.
+  RelayTable(LinkContext& context, LinkTable& links, StateStore& state_store,
+             const Certificate& own_certificate, std::function<void()> willingness_callback);
+  ~RelayTable();
+
+  void Reconfigure(const RelayConfig& config);
+  // Refuses new circuits and asks the openers of the others to move.
+  void StartDrain();
+  // No data has been relayed for a while.
+  bool IsDrained() const;
+  bool IsWilling() const { return is_enabled_ && !is_draining_ && !quota_.IsExhausted(); }
+
+  // Returns false if the packet belongs to no relayed circuit and sets none up. `body` follows
+  // `header` in `payload`.
+  bool ForwardPacket(Neighbor& from, const IncomingPayload& payload, const CircuitHeader& header,
+                     ByteView body);
+  // Returns false if the notice is about no relayed circuit.
+  bool ForwardNotice(const Neighbor& from, const CircuitNotice& notice);
+
+  size_t GetCircuitCount() const { return circuits_.size(); }
+  uint64_t GetMonthlyBytes() const { return quota_.GetUsedBytes(); }
+
+ private:
+  struct Leg;
+  struct Circuit;
+
+  // Returns null, and refuses the circuit, if it cannot be relayed.
+  Circuit* CreateCircuit(Neighbor& from, CircuitId id, const CircuitSetup& setup);
+  void EnqueuePacket(Leg& leg, const IncomingPayload& payload, const CircuitHeader& header,
+                     ByteView body);
+  // Tells the opener, at most a few times a second.
+  void NotifyOpener(CircuitId id, Circuit& circuit, CircuitNotice::Reason reason);
+  void HandleMaintenanceTimer();
+
+  LinkContext& context_;
+  LinkTable& links_;
+  NodeId own_id_;
+  bool is_office_;
+  std::function<void()> willingness_callback_;
+  RelayResources resources_;
+  RelayQuota quota_;
+  bool is_enabled_ = true;
+  bool is_draining_ = false;
+  bool was_willing_ = true;
+  Instant last_data_time_ = kDistantPast;
+  boost::unordered_flat_map<CircuitId, std::unique_ptr<Circuit>> circuits_;
+  // By the neighbour that set them up, which is authenticated, unlike the opener.
+  boost::unordered_flat_map<NodeId, size_t> circuit_counts_;
+  Timer maintenance_timer_;
+};
+
+}  // namespace vantage
