@@ -75,6 +75,8 @@ Result<> StreamHost::Listen(std::string_view service, StreamListener& listener) 
   return table_->AddListener(service, listener);
 }
 
+void StreamHost::HoldIncomingStreams(bool is_holding) { table_->HoldIncoming(is_holding); }
+
 void StreamHost::StopListening(std::string_view service) { table_->RemoveListener(service); }
 
 Result<StreamHandle> StreamHost::Open(NodeId destination, std::string_view service,

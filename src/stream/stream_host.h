@@ -33,6 +33,8 @@ class StreamHost {
   // A stream for a service with no listener is refused with kUnknownService.
   Result<> Listen(std::string_view service, StreamListener& listener);
   void StopListening(std::string_view service);
+  // While set, listeners get only the streams of services whose name starts with "_". Others wait.
+  void HoldIncomingStreams(bool is_holding);
 
   // The stream is writable at once; data written before the node next sends leaves with the open.
   // `service` has 1 to 63 bytes and is compared without case.

@@ -28,6 +28,13 @@ Result<> StreamTable::AddListener(std::string_view service, StreamListener& list
   return {};
 }
 
+void StreamTable::HoldIncoming(bool is_holding) {
+  is_holding_ = is_holding;
+  for (IncomingStream& incoming : std::exchange(held_, {})) {
+    incoming_.push_back(std::move(incoming));
+  }
+}
+
 void StreamTable::RemoveListener(std::string_view service) {
   listeners_.erase(std::string(service));
 }
@@ -205,6 +212,10 @@ void StreamTable::DispatchEvents() {
 void StreamTable::DispatchIncoming(const IncomingStream& incoming) {
   Stream* stream = FindStream(incoming.handle);
   if (stream == nullptr) {
+    return;
+  }
+  if (is_holding_ && !incoming.service.starts_with('_')) {
+    held_.push_back(incoming);
     return;
   }
   const Result<StreamListener*> listener = FindListener(incoming.service);

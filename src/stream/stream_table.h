@@ -36,6 +36,7 @@ class StreamTable {
 
   Result<> AddListener(std::string_view service, StreamListener& listener);
   void RemoveListener(std::string_view service);
+  void HoldIncoming(bool is_holding);
   Result<StreamListener*> FindListener(std::string_view service) const;
 
   // Fails with kOverloaded at a limit, or with `refusal`. The caller attaches the stream to its
@@ -90,6 +91,8 @@ class StreamTable {
   boost::unordered_flat_map<StreamHandle, std::unique_ptr<Stream>> streams_;
   uint64_t last_handle_ = 0;
   std::map<std::string, StreamListener*, std::less<>> listeners_;
+  bool is_holding_ = false;
+  std::vector<IncomingStream> held_;
   std::deque<IncomingStream> incoming_;
   // The streams whose `pending_events` is not zero.
   std::deque<StreamHandle> signalled_;

@@ -1,0 +1,1 @@
+vantage_add_library(transport DEPENDS vantage_fec vantage_link vantage_stream)

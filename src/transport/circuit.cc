@@ -1,0 +1,368 @@
+#include "transport/circuit.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "wire/log_scale.h"
+
+namespace vantage {
+namespace {
+
+// An urgent packet's acknowledgment waits for the application's reply, which then carries it.
+constexpr Duration kUrgentAckDelay = 4ms;
+// An interactive flight is acknowledged once, after its repair packets.
+constexpr Duration kInteractiveAckDelay = 10ms;
+constexpr Duration kRepairAckDelay = 1ms;
+constexpr Duration kBulkAckDelay = 20ms;
+constexpr size_t kBulkPacketsPerAck = 6;
+// Keeps the losses of one interval within the ranges of one frame.
+constexpr size_t kMaxBulkPacketsPerAck = 120;
+
+constexpr Duration kInteractiveReorderWindow = 4ms;
+constexpr Duration kBulkReorderWindow = 12ms;
+constexpr Duration kMinHealthTimeout = 50ms;
+// Assumed for each hop that has not been measured.
+constexpr Duration kUnknownHopRtt = 100ms;
+constexpr Duration kMinRttPeriod = 10s;
+
+}  // namespace
+
+Circuit::Circuit(LinkContext& context, CircuitOwner& owner, const SessionKeys& keys, bool is_opener,
+                 CircuitIdentity identity, std::shared_ptr<Neighbor> next_hop)
+    : context_(context),
+      runtime_(context.runtime),
+      owner_(owner),
+      keys_(keys),
+      is_opener_(is_opener),
+      identity_(std::move(identity)),
+      next_hop_(std::move(next_hop)),
+      controller_(CreateCircuitController(context.tuning.controller).value()),
+      needs_setup_(is_opener),
+      remote_max_datagram_size_(identity_.route.empty() ? kMaxDatagramSize : kBaseDatagramSize),
+      sources_{{{*this, Lane::kUrgent}, {*this, Lane::kInteractive}, {*this, Lane::kBulk}}},
+      send_timer_(runtime_, [this] { HandleSendTimer(); }),
+      recovery_timer_(runtime_, [this] { HandleRecoveryTimer(); }) {
+  if (const Duration rtt = next_hop_->GetOutboundMetrics().base_rtt; rtt > Duration::zero()) {
+    rtt_.SetInitialRtt(rtt + (std::ssize(identity_.route) * kUnknownHopRtt));
+  }
+}
+
+bool Circuit::IsAuthentic(PacketProtector protector, const CircuitHeader& header, ByteView body) {
+  std::array<uint8_t, kMaxDatagramSize> plaintext{};
+  return protector.Open(header.lane, header.packet_number, {}, body, plaintext).has_value();
+}
+
+PacketProtector* Circuit::GetOpeningProtector(const CircuitHeader& header) {
+  if (!is_opener_ && header.setup && header.setup->IsEarly()) {
+    if (!early_protector_) {
+      early_protector_ = DeriveProtector(keys_.early_secret, identity_, true);
+    }
+    return &*early_protector_;
+  }
+  if (!receive_protector_ && keys_.final_secret) {
+    receive_protector_ = DeriveProtector(*keys_.final_secret, identity_, !is_opener_);
+  }
+  return receive_protector_ ? &*receive_protector_ : nullptr;
+}
+
+bool Circuit::HandlePacket(const CircuitHeader& header, MutableByteView body,
+                           const IncomingPayload& payload) {
+  const Lane lane = header.lane;
+  ReceivedPackets& received = received_[GetIndex(lane)];
+  const uint64_t number =
+      ExpandTruncatedNumber(header.packet_number, kPacketNumberBits, received.GetNextExpected());
+  if (!received.IsFresh(number)) {
+    return true;  // A repetition, or a packet that was recovered before it arrived.
+  }
+  PacketProtector* protector = GetOpeningProtector(header);
+  const auto plaintext =
+      protector != nullptr ? protector->Open(lane, number, {}, body) : std::nullopt;
+  if (!plaintext) {
+    return false;
+  }
+  last_receive_time_ = runtime_.GetNow();
+  bulk_bytes_received_ += lane == Lane::kBulk ? payload.bytes.size() : 0;
+  if (!HandlePlaintext(lane, number, *plaintext, header, payload)) {
+    owner_.HandleProtocolViolation("malformed frame");
+  }
+  return true;
+}
+
+bool Circuit::HandlePlaintext(Lane lane, uint64_t number, ByteView plaintext,
+                              const CircuitHeader& header, const IncomingPayload& payload) {
+  PacketFrames frames;
+  if (!ParsePacketFrames(plaintext, number, frames) ||
+      (frames.repair && lane != Lane::kInteractive)) {
+    return false;
+  }
+  ReceivedPackets& received = received_[GetIndex(lane)];
+  uint8_t queue_delay = header.queue_delay;
+  if (lane == Lane::kBulk && payload.queue_delay > Duration::zero()) {
+    queue_delay = EncodeDelay(DecodeDelay(queue_delay) + payload.queue_delay);
+  }
+  received.AddPacket(number, payload.receive_time, frames.IsAckEliciting(), queue_delay);
+  ScheduleAck(lane, frames);
+  for (const AckFrame& ack : frames.acks) {
+    HandleAck(ack, payload.receive_time);
+  }
+  if (frames.probe) {
+    HandleProbe(*frames.probe, header);
+  }
+  owner_.HandleFrames(*this, lane, frames);
+  if (lane == Lane::kInteractive) {
+    for (const auto& packet : frames.repair
+                                  ? repair_decoder_.AddRepair(*frames.repair, received)
+                                  : repair_decoder_.AddSource(number, plaintext, received)) {
+      context_.counters.packets_repaired += 1;
+      if (received.IsFresh(packet.number) &&
+          !HandlePlaintext(lane, packet.number, packet.plaintext, header, payload)) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
+void Circuit::HandleProbe(const ProbeFrame& probe, const CircuitHeader& header) {
+  const bool had_inbound_hops = !inbound_hops_.empty();
+  const size_t hop_count = identity_.route.size() + 1;
+  if (header.hops && header.hops->size() == hop_count) {
+    inbound_hops_ = *header.hops;
+  }
+  if (probe.echoed_hops.size() == hop_count) {
+    outbound_hops_ = probe.echoed_hops;
+    remote_max_datagram_size_ = kMaxDatagramSize;
+    for (size_t index = 1; index < hop_count; ++index) {
+      remote_max_datagram_size_ =
+          std::min<size_t>(remote_max_datagram_size_, outbound_hops_[index].max_datagram_size);
+    }
+  }
+  is_ack_critical_ = true;
+  last_probe_reply_time_ = runtime_.GetNow();
+  if (is_opener_) {
+    is_failing_at_peer_ = probe.is_failing;
+    NotifyHealthChange();
+  }
+  // The responder learns about its remote hops only from the opener's next probe.
+  if (!is_opener_ || (!had_inbound_hops && hop_count > 1)) {
+    SendProbe();
+  }
+}
+
+void Circuit::ScheduleAck(Lane lane, const PacketFrames& frames) {
+  if (!frames.IsAckEliciting()) {
+    return;
+  }
+  const Instant now = runtime_.GetNow();
+  Instant deadline = now;
+  if (lane == Lane::kBulk) {
+    const size_t count = received_[GetIndex(lane)].GetUnacknowledgedCount();
+    const Duration min_interval = std::clamp<Duration>(GetRtt() / 8, 2ms, kBulkAckDelay / 2);
+    const bool is_due = count >= kMaxBulkPacketsPerAck ||
+                        (count >= kBulkPacketsPerAck && now - last_ack_sent_time_ >= min_interval);
+    deadline += is_due ? 0ms : kBulkAckDelay;
+  } else if (lane == Lane::kInteractive) {
+    deadline += frames.repair ? kRepairAckDelay : kInteractiveAckDelay;
+  } else if (!frames.stream_frames.empty()) {
+    deadline += kUrgentAckDelay;
+  }
+  ack_deadline_ = std::min(ack_deadline_, deadline);
+  if (deadline == now) {
+    Activate(Lane::kUrgent);
+  } else {
+    send_timer_.ArmNoLaterThan(ack_deadline_);
+  }
+}
+
+void Circuit::HandleAck(const AckFrame& ack, Instant receive_time) {
+  const Instant now = runtime_.GetNow();
+  SentPackets& sent = sent_[GetIndex(ack.lane)];
+  const auto result = sent.HandleAck(now, ack, owner_.GetStreams());
+  if (!result) {
+    owner_.HandleProtocolViolation("acknowledgment of a packet that was not sent");
+    return;
+  }
+  const Duration queue_delay = DecodeDelay(ack.queue_delay);
+  if (result->highest_send_time) {
+    UpdateRtt(ack.lane, receive_time - *result->highest_send_time - ack.ack_delay, queue_delay);
+  }
+  const size_t lost_bytes = DetectLosses(ack.lane);
+  if (result->acked_bytes > 0) {
+    needs_setup_ = false;
+    health_.HandleAck(
+        now, result->largest_acked_size >= SentPackets::kLargePacketSize,
+        std::ranges::any_of(sent_, [](const auto& lane) { return lane.GetBytesInFlight() > 0; }),
+        std::ranges::any_of(sent_, &SentPackets::HasLargePacketInFlight));
+    NotifyHealthChange();
+  }
+  if (ack.lane == Lane::kBulk && result->highest_send_time) {
+    controller_->HandleAck(
+        {.now = now,
+         .send_time = *result->highest_send_time,
+         .rtt = bulk_rtt_.GetLatest(),
+         .queue_delay = queue_delay,
+         .delivery_rate = result->delivery_rate,
+         .acked_bytes = result->acked_bytes,
+         .lost_bytes = lost_bytes + std::exchange(unreported_lost_bytes_, 0),
+         .bytes_in_flight = sent.GetBytesInFlight(),
+         .is_controller_limited = last_controller_limited_time_ >= *result->highest_send_time});
+  } else if (ack.lane == Lane::kInteractive) {
+    interactive_delivery_rate_.Add(now, static_cast<double>(result->acked_bytes));
+  }
+  if (ack.lane != Lane::kUrgent && owner_.HasStreamData(*this, ack.lane)) {
+    Activate(ack.lane);
+  }
+  ArmRecoveryTimer();
+}
+
+void Circuit::UpdateRtt(Lane lane, Duration rtt, Duration queue_delay) {
+  const Instant now = runtime_.GetNow();
+  if (lane == Lane::kBulk) {
+    bulk_rtt_.AddSample(rtt);
+    network_rtt_ = rtt - queue_delay;
+    network_rtt_time_ = now;
+    return;
+  }
+  rtt_.AddSample(rtt);
+  bulk_rtt_.SetInitialRtt(rtt_.GetSmoothed());
+  if (now - min_rtt_period_start_ > kMinRttPeriod) {
+    min_rtts_ = {Duration::max(), min_rtts_[0]};
+    min_rtt_period_start_ = now;
+  }
+  min_rtts_[0] = std::min(min_rtts_[0], rtt_.GetLatest());
+}
+
+void Circuit::HandleNotice(CircuitNotice::Reason reason) {
+  if (reason != CircuitNotice::Reason::kUnknown) {
+    is_refused_ = true;
+    NotifyHealthChange();
+  } else if (is_opener_ && !needs_setup_) {
+    // Whatever was sent since the state was lost is gone.
+    needs_setup_ = true;
+    DeclareAllLost();
+    SendProbe();
+  }
+}
+
+SentPackets::Timing Circuit::GetTiming(Lane lane) const {
+  if (lane == Lane::kBulk) {
+    return {std::max(bulk_rtt_.GetLatest(), bulk_rtt_.GetSmoothed()),
+            bulk_rtt_.GetUpperBound() + kBulkReorderWindow, kBulkReorderWindow, kBulkAckDelay};
+  }
+  // Bulk is sampled far more often, so it is the first to show a queue in the network.
+  const Duration network_rtt =
+      runtime_.GetNow() - network_rtt_time_ < 200ms ? network_rtt_ : Duration();
+  return {std::max({rtt_.GetLatest(), rtt_.GetSmoothed(), network_rtt}),
+          std::max(rtt_.GetUpperBound(), Scale(network_rtt, 1.1)), kInteractiveReorderWindow,
+          lane == Lane::kUrgent ? kUrgentAckDelay + 1ms : kInteractiveAckDelay};
+}
+
+Duration Circuit::GetHealthTimeout() const {
+  const bool has_bulk = sent_[GetIndex(Lane::kBulk)].GetBytesInFlight() > 0;
+  return std::max(kMinHealthTimeout, GetTiming(Lane::kInteractive).rtt_upper_bound +
+                                         (has_bulk ? 2 * kBulkAckDelay : kInteractiveAckDelay));
+}
+
+size_t Circuit::DetectLosses(Lane lane) {
+  const SentPackets::LossResult result =
+      sent_[GetIndex(lane)].DetectLosses(runtime_.GetNow(), GetTiming(lane), owner_.GetStreams());
+  context_.counters.packets_lost += result.lost_count;
+  if (result.has_timed_out && lane != Lane::kBulk) {
+    copy_until_ = runtime_.GetNow() + GetRtt();
+  }
+  if (result.has_timed_out && lane == Lane::kBulk && health_.IsInDoubt()) {
+    controller_->HandleTimeout();
+  }
+  if (result.lost_count > 0 && owner_.HasStreamData(*this, lane)) {
+    Activate(lane);
+  }
+  return result.lost_bytes;
+}
+
+void Circuit::DeclareAllLost() {
+  for (SentPackets& sent : sent_) {
+    sent.DeclareAllLost(owner_.GetStreams());
+  }
+}
+
+// The timer may fire early, which is cheaper than moving it for every packet.
+void Circuit::ArmRecoveryTimer() {
+  Instant deadline = health_.GetDeadline(GetHealthTimeout());
+  for (const Lane lane : kLanes) {
+    if (sent_[GetIndex(lane)].GetBytesInFlight() > 0) {
+      deadline = std::min(deadline, sent_[GetIndex(lane)].GetLossDeadline(GetTiming(lane)));
+    }
+  }
+  recovery_timer_.ArmNoLaterThan(deadline);
+}
+
+void Circuit::HandleRecoveryTimer() {
+  const Instant now = runtime_.GetNow();
+  if (now >= health_.GetDeadline(GetHealthTimeout())) {
+    health_.HandleTimeout(now);
+    needs_setup_ = is_opener_;
+    if (health_.IsFailing()) {
+      // A later hop may have stopped carrying the size that its last probe showed.
+      remote_max_datagram_size_ = identity_.route.empty() ? kMaxDatagramSize : kBaseDatagramSize;
+    }
+    SendProbe();
+    NotifyHealthChange();
+  }
+  DetectLosses(Lane::kUrgent);
+  DetectLosses(Lane::kInteractive);
+  unreported_lost_bytes_ += DetectLosses(Lane::kBulk);
+  ArmRecoveryTimer();
+}
+
+void Circuit::NotifyHealthChange() {
+  const std::pair health(GetState(), IsInDoubt());
+  const CircuitState previous_state = notified_health_.first;
+  if (std::exchange(notified_health_, health) == health) {
+    return;
+  }
+  if (health.first != previous_state && health.first >= CircuitState::kFailing) {
+    DeclareAllLost();
+  }
+  if (!is_opener_ && previous_state == CircuitState::kFailing) {
+    SendProbe();  // Tells the opener that this direction works again.
+  }
+  owner_.HandleHealthChange(*this);
+}
+
+CircuitState Circuit::GetState() const {
+  if (is_refused_) {
+    return CircuitState::kRefused;
+  }
+  if (!IsAlive()) {
+    return CircuitState::kFailing;
+  }
+  return IsConfirmed() ? CircuitState::kWorking : CircuitState::kConnecting;
+}
+
+Duration Circuit::GetRelayWait() const {
+  if (identity_.route.empty() || !rtt_.HasSample()) {
+    return {};
+  }
+  Duration network_rtt = std::ranges::min(min_rtts_);
+  for (const RouteMetrics* hops : {&outbound_hops_, &inbound_hops_}) {
+    for (const HopMetrics& hop : *hops) {
+      network_rtt += hop.queue_delay;
+    }
+  }
+  return std::max(Duration(), std::min(rtt_.GetLatest(), GetRtt()) - network_rtt);
+}
+
+CircuitMetrics Circuit::GetMetrics() const {
+  return {.number = identity_.number,
+          .route = identity_.route,
+          .state = GetState(),
+          .base_rtt = rtt_.HasSample() ? std::ranges::min(min_rtts_) : Duration(),
+          .smoothed_rtt = rtt_.HasSample() ? GetRtt() : Duration(),
+          .outbound_hops = outbound_hops_,
+          .inbound_hops = inbound_hops_,
+          .last_probe_reply_time = last_probe_reply_time_,
+          .bulk_bytes_delivered = GetDeliveredBytes(Lane::kBulk),
+          .bulk_bytes_received = bulk_bytes_received_};
+}
+
+}  // namespace vantage

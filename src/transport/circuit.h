@@ -1,0 +1,235 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+
+#include "congestion/circuit_controller.h"
+#include "link/link_table.h"
+#include "transport/circuit_health.h"
+#include "transport/received_packets.h"
+#include "transport/repair_decoder.h"
+#include "transport/repair_encoder.h"
+#include "transport/route_policy.h"
+#include "transport/sent_packets.h"
+#include "transport/session_keys.h"
+
+namespace vantage {
+
+class Circuit;
+
+// The session, as its circuits see it. No method may destroy a circuit.
+class CircuitOwner {
+ public:
+  virtual ~CircuitOwner() = default;
+
+  virtual StreamMultiplexer& GetStreams() = 0;
+  // True if `circuit` is the one to carry the session's waiting data of `lane`.
+  virtual bool HasStreamData(const Circuit& circuit, Lane lane) = 0;
+  // As StreamMultiplexer::WriteFrames(), using at most `max_size` bytes.
+  virtual bool WriteStreamFrames(Lane lane, size_t max_size, ByteWriter& writer,
+                                 SentFrames& record) = 0;
+  virtual double GetBulkWeight(const Circuit& circuit) const = 0;
+  virtual CircuitPlan GetPlan() const = 0;
+
+  // Called for every authentic packet, before its stream frames count as received.
+  virtual void HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) = 0;
+  // GetState() or IsInDoubt() changed.
+  virtual void HandleHealthChange(Circuit& circuit) = 0;
+  virtual void HandleProtocolViolation(std::string_view reason) = 0;
+};
+
+// A session's use of one route, in both directions: packet protection, acknowledgments, loss
+// recovery and the end-to-end window. circuit.cc receives and circuit_sender.cc sends.
+class Circuit {
+ public:
+  // `keys` must outlive the circuit.
+  Circuit(LinkContext& context, CircuitOwner& owner, const SessionKeys& keys, bool is_opener,
+          CircuitIdentity identity, std::shared_ptr<Neighbor> next_hop);
+  Circuit(const Circuit&) = delete;
+  Circuit& operator=(const Circuit&) = delete;
+  ~Circuit() = default;
+
+  const CircuitIdentity& GetIdentity() const { return identity_; }
+  CircuitNumber GetNumber() const { return identity_.number; }
+  const Neighbor& GetNextHop() const { return *next_hop_; }
+
+  // Returns false if the packet is not authentic. `body` follows `header` in `payload`.
+  bool HandlePacket(const CircuitHeader& header, MutableByteView body,
+                    const IncomingPayload& payload);
+  void HandleNotice(CircuitNotice::Reason reason);
+  // Returns true if `body` decrypts under `protector`. Changes nothing.
+  static bool IsAuthentic(PacketProtector protector, const CircuitHeader& header, ByteView body);
+
+  // Call when the owner may have data of `lane` for this circuit.
+  void Activate(Lane lane) { sources_[GetIndex(lane)].Activate(); }
+  // Sends stream frames that another circuit has sent too. They are not retransmitted.
+  void SendCopy(Lane lane, ByteView stream_frames);
+  // A probe measures the route and recreates the relays' state; a ping is only acknowledged.
+  void SendProbe();
+  void SendPing();
+  // Sends one unreliable packet that outlives this object.
+  void SendClose();
+  // Hands every unacknowledged frame back to the streams.
+  void DeclareAllLost();
+
+  CircuitState GetState() const;
+  bool IsInDoubt() const { return health_.IsInDoubt(); }
+  bool IsConfirmed() const { return health_.IsConfirmed(); }
+  // The circuit may not be delivering, so interactive packets should take another one too.
+  bool NeedsCopies() const {
+    return IsInDoubt() || (is_opener_ && !IsConfirmed()) || runtime_.GetNow() < copy_until_;
+  }
+  // Packets get through, even if a relay is draining.
+  bool IsAlive() const { return !health_.IsFailing() && !is_failing_at_peer_; }
+  Duration GetRtt() const { return rtt_.GetSmoothed(); }
+  // The delay of interactive packets in the relays' own queues.
+  Duration GetRelayWait() const;
+  Instant GetLastReceiveTime() const { return last_receive_time_; }
+  Instant GetLastProbeTime() const { return last_probe_time_; }
+  uint64_t GetDeliveredBytes(Lane lane) const { return sent_[GetIndex(lane)].GetDeliveredBytes(); }
+  // The most stream frames that a packet of `lane` holds.
+  size_t GetMaxStreamFramesSize(Lane lane) const;
+  CircuitSetup GetSetup() const;
+  CircuitMetrics GetMetrics() const;
+
+ private:
+  class Source final : public PacketSource {
+   public:
+    Source(Circuit& circuit, Lane lane)
+        : PacketSource(*circuit.next_hop_, lane), circuit_(circuit) {}
+    bool HasPacket() override { return circuit_.HasPacket(GetLane()); }
+    void WritePacket(OutgoingPayload& payload) override {
+      circuit_.WritePacket(GetLane(), payload);
+    }
+    double GetWeight() const override {
+      return GetLane() == Lane::kBulk ? circuit_.owner_.GetBulkWeight(circuit_) : 1;
+    }
+
+   private:
+    Circuit& circuit_;
+  };
+
+  // A packet under construction.
+  struct Draft {
+    Lane lane = Lane::kUrgent;
+    // Has room for the plaintext only.
+    ByteWriter frames;
+    SentFrames record;
+    bool is_tracked = false;
+  };
+
+  // Extra copies of a sealed urgent packet. The receiver discards them by packet number.
+  struct Repetition {
+    Instant due_time;
+    Duration gap{};
+    Bytes packet;
+    size_t remaining_count = 0;
+    ReportUrgency urgency = ReportUrgency::kNone;
+  };
+
+  // Receiving.
+  PacketProtector* GetOpeningProtector(const CircuitHeader& header);
+  // Returns false if the plaintext is malformed.
+  bool HandlePlaintext(Lane lane, uint64_t number, ByteView plaintext, const CircuitHeader& header,
+                       const IncomingPayload& payload);
+  void HandleProbe(const ProbeFrame& probe, const CircuitHeader& header);
+  void ScheduleAck(Lane lane, const PacketFrames& frames);
+  void HandleAck(const AckFrame& ack, Instant receive_time);
+  void UpdateRtt(Lane lane, Duration rtt, Duration queue_delay);
+
+  // Timeouts.
+  SentPackets::Timing GetTiming(Lane lane) const;
+  Duration GetHealthTimeout() const;
+  size_t DetectLosses(Lane lane);
+  void ArmRecoveryTimer();
+  void HandleRecoveryTimer();
+  void NotifyHealthChange();
+
+  // Sending.
+  bool HasPacket(Lane lane);
+  bool HasInteractiveData();
+  bool CanSendBulk();
+  void WritePacket(Lane lane, OutgoingPayload& payload);
+  void WriteUrgentPacket(OutgoingPayload& payload);
+  void WriteProbePacket(OutgoingPayload& payload);
+  void WriteInteractivePacket(OutgoingPayload& payload);
+  void WriteBulkPacket(OutgoingPayload& payload);
+  void WriteRepetition(OutgoingPayload& payload);
+  void WriteAcks(ByteWriter& writer);
+  // Writes waiting copies or else the session's data. Returns true if that ended a message.
+  bool WriteStreamFrames(Draft& draft, size_t reserved_size);
+  CircuitHeader BuildHeader(Lane lane) const;
+  Draft StartPacket(const CircuitHeader& header, OutgoingPayload& payload);
+  void FinishPacket(Draft& draft, OutgoingPayload& payload);
+  void ScheduleRepetition(const OutgoingPayload& payload);
+  void HandleSendTimer();
+  size_t GetMaxPacketSize() const;
+  LossStatistics GetOutboundLoss() const;
+
+  LinkContext& context_;
+  Runtime& runtime_;
+  CircuitOwner& owner_;
+  const SessionKeys& keys_;
+  bool is_opener_;
+  CircuitIdentity identity_;
+  std::shared_ptr<Neighbor> next_hop_;
+  std::optional<PacketProtector> early_protector_;
+  std::optional<PacketProtector> send_protector_;
+  std::optional<PacketProtector> receive_protector_;
+
+  std::array<ReceivedPackets, kLaneCount> received_;
+  RepairDecoder repair_decoder_;
+  Instant last_receive_time_ = kDistantPast;
+  uint64_t bulk_bytes_received_ = 0;
+  Instant last_ack_sent_time_ = kDistantPast;
+  Instant ack_deadline_ = kDistantFuture;
+  // The next acknowledgment decides whether the peer gives up the circuit, so it is repeated.
+  bool is_ack_critical_ = false;
+
+  std::array<SentPackets, kLaneCount> sent_{SentPackets(false), SentPackets(false),
+                                            SentPackets(true)};
+  RepairEncoder repair_encoder_;
+  RingQueue<Repetition> repetitions_;
+  std::array<RingQueue<Bytes>, 2> copies_;
+  RateMeter interactive_delivery_rate_{300ms};
+  std::unique_ptr<CircuitController> controller_;
+  TokenBucket bulk_budget_;
+  Instant bulk_release_time_ = kDistantFuture;
+  Instant last_controller_limited_time_ = kDistantPast;
+  // Declared lost by the timer, for the controller's next sample.
+  size_t unreported_lost_bytes_ = 0;
+  std::pair<double, uint8_t> encoded_weight_;
+
+  RttEstimator rtt_;
+  RttEstimator bulk_rtt_;
+  // The latest bulk round trip less its time in relays' queues, and when it was measured.
+  Duration network_rtt_{};
+  Instant network_rtt_time_ = kDistantPast;
+  // Minima of the current and the previous period.
+  std::array<Duration, 2> min_rtts_{Duration::max(), Duration::max()};
+  Instant min_rtt_period_start_ = kDistantPast;
+
+  CircuitHealth health_;
+  Instant copy_until_ = kDistantPast;
+  bool is_refused_ = false;
+  bool is_failing_at_peer_ = false;
+  // Every packet of the opener carries the route until one is acknowledged.
+  bool needs_setup_;
+  std::pair<CircuitState, bool> notified_health_{CircuitState::kConnecting, false};
+
+  bool is_probe_due_ = false;
+  bool is_ping_due_ = false;
+  Instant last_probe_time_ = kDistantPast;
+  Instant last_probe_reply_time_ = kDistantPast;
+  RouteMetrics outbound_hops_;
+  RouteMetrics inbound_hops_;
+  // Of the hops after the first.
+  size_t remote_max_datagram_size_;
+
+  std::array<Source, kLaneCount> sources_;
+  Timer send_timer_;
+  Timer recovery_timer_;
+};
+
+}  // namespace vantage

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/units.h"
+
+namespace vantage {
+
+// Judges from acknowledgments whether a circuit's sending direction works. Large packets are judged
+// apart from small ones, because a route may drop only those.
+//
+// The first timeout only raises doubt, since one lost acknowledgment causes it too. The circuit
+// fails if the probes sent then go unanswered as well.
+class CircuitHealth {
+ public:
+  void HandlePacketSent(Instant now, bool is_large) {
+    unanswered_since_ = std::min(unanswered_since_, now);
+    if (is_large) {
+      large_unanswered_since_ = std::min(large_unanswered_since_, now);
+    }
+  }
+
+  void HandleAck(Instant now, bool is_large, bool has_packet_in_flight,
+                 bool has_large_packet_in_flight) {
+    is_confirmed_ = true;
+    unanswered_since_ = has_packet_in_flight ? now : kDistantFuture;
+    if (is_large) {
+      large_unanswered_since_ = has_large_packet_in_flight ? now : kDistantFuture;
+    }
+    if (is_large || !NeedsLargeProbe()) {
+      timeout_count_ = 0;
+    }
+  }
+
+  // Call at GetDeadline(), and send a probe.
+  void HandleTimeout(Instant now) {
+    ++timeout_count_;
+    last_timeout_time_ = now;
+  }
+
+  // `timeout` is the time within which a packet is normally acknowledged.
+  Instant GetDeadline(Duration timeout) const {
+    if (timeout_count_ == 0) {
+      return std::min(unanswered_since_, large_unanswered_since_) + timeout;
+    }
+    const Duration backoff = IsFailing() ? std::min(timeout_count_, 10) * 100ms : 0ms;
+    return last_timeout_time_ + std::max(timeout, backoff);
+  }
+
+  bool IsConfirmed() const { return is_confirmed_; }
+  bool IsInDoubt() const { return timeout_count_ > 0; }
+  // A new circuit gets one more timeout, because its round trip is a guess.
+  bool IsFailing() const { return timeout_count_ >= (is_confirmed_ ? 2 : 3); }
+  bool NeedsLargeProbe() const { return large_unanswered_since_ != kDistantFuture; }
+
+ private:
+  bool is_confirmed_ = false;
+  Instant unanswered_since_ = kDistantFuture;
+  Instant large_unanswered_since_ = kDistantFuture;
+  int timeout_count_ = 0;
+  Instant last_timeout_time_;
+};
+
+}  // namespace vantage

@@ -1,0 +1,360 @@
+#include <algorithm>
+#include <utility>
+
+#include "transport/circuit.h"
+#include "wire/log_scale.h"
+
+namespace vantage {
+namespace {
+
+constexpr size_t kMaxAckSize = 90;
+constexpr size_t kMaxQueuedCopyCount = 256;
+// Under bursty loss, copies that leave apart are less likely to share a burst.
+constexpr double kBurstyContinuation = 0.25;
+constexpr Duration kBurstyRepetitionGap = 2ms;
+// Interactive packets have a window only once they wait this long inside a relay.
+constexpr Duration kMaxRelayWait = 40ms;
+constexpr double kMinInteractiveWindow = 32 * 1024;
+
+}  // namespace
+
+bool Circuit::HasPacket(Lane lane) {
+  const Instant now = runtime_.GetNow();
+  switch (lane) {
+    case Lane::kUrgent:
+      return is_probe_due_ || is_ping_due_ || ack_deadline_ <= now ||
+             (!repetitions_.empty() && repetitions_.front().due_time <= now) ||
+             !copies_[GetIndex(lane)].empty() || owner_.HasStreamData(*this, lane);
+    case Lane::kInteractive:
+      return repair_encoder_.HasRepair() || repair_encoder_.GetOpenSourceCount() > 0 ||
+             HasInteractiveData();
+    case Lane::kBulk:
+      return owner_.HasStreamData(*this, lane) && CanSendBulk();
+  }
+  return false;
+}
+
+bool Circuit::HasInteractiveData() {
+  if (copies_[GetIndex(Lane::kInteractive)].empty() &&
+      !owner_.HasStreamData(*this, Lane::kInteractive)) {
+    return false;
+  }
+  const auto in_flight =
+      static_cast<double>(sent_[GetIndex(Lane::kInteractive)].GetBytesInFlight());
+  const Duration relay_wait = in_flight < kMinInteractiveWindow ? Duration() : GetRelayWait();
+  return relay_wait < kMaxRelayWait ||
+         in_flight < interactive_delivery_rate_.GetRate(runtime_.GetNow())
+                         .GetBytesIn(GetRtt() - relay_wait + kMaxRelayWait);
+}
+
+bool Circuit::CanSendBulk() {
+  const Instant now = runtime_.GetNow();
+  const Bandwidth rate = controller_->GetPacingRate();
+  bulk_budget_.Refill(now, rate, rate.GetBytesIn(2 * kPacingCredit) + (2 * kFullPacketSize));
+  const Instant release_time = bulk_budget_.GetReleaseTime();
+  const bool is_window_open =
+      sent_[GetIndex(Lane::kBulk)].GetBytesInFlight() < controller_->GetWindow();
+  if (is_window_open && release_time <= now) {
+    return true;
+  }
+  last_controller_limited_time_ = now;
+  if (is_window_open) {
+    bulk_release_time_ = RoundUpToTick(release_time);
+    send_timer_.ArmNoLaterThan(bulk_release_time_);
+  }
+  return false;
+}
+
+void Circuit::HandleSendTimer() {
+  const Instant now = runtime_.GetNow();
+  const Instant repetition_time =
+      repetitions_.empty() ? kDistantFuture : repetitions_.front().due_time;
+  if (std::min(ack_deadline_, repetition_time) <= now) {
+    Activate(Lane::kUrgent);
+  }
+  if (bulk_release_time_ <= now) {
+    bulk_release_time_ = kDistantFuture;
+    Activate(Lane::kBulk);
+  }
+  for (const Instant deadline : {ack_deadline_, repetition_time, bulk_release_time_}) {
+    send_timer_.ArmNoLaterThan(deadline > now ? deadline : kDistantFuture);
+  }
+}
+
+void Circuit::SendCopy(Lane lane, ByteView stream_frames) {
+  if (RingQueue<Bytes>& copies = copies_[GetIndex(lane)]; copies.size() < kMaxQueuedCopyCount) {
+    PushGrowing(copies, CopyBytes(stream_frames));
+    Activate(lane);
+  }
+}
+
+void Circuit::SendProbe() {
+  is_probe_due_ = true;
+  last_probe_time_ = runtime_.GetNow();
+  Activate(Lane::kUrgent);
+}
+
+void Circuit::SendPing() {
+  is_ping_due_ = true;
+  Activate(Lane::kUrgent);
+}
+
+void Circuit::SendClose() {
+  std::array<uint8_t, kBaseDatagramSize - Link::kOverhead> buffer{};
+  OutgoingPayload payload{ByteWriter(buffer)};
+  Draft draft = StartPacket(BuildHeader(Lane::kUrgent), payload);
+  WriteCloseFrame(draft.frames);
+  FinishPacket(draft, payload);
+  next_hop_->SendPayload(payload.kind, payload.writer.GetWritten());
+}
+
+void Circuit::WritePacket(Lane lane, OutgoingPayload& payload) {
+  if (lane == Lane::kBulk) {
+    WriteBulkPacket(payload);
+  } else if (lane == Lane::kInteractive) {
+    WriteInteractivePacket(payload);
+  } else if (!repetitions_.empty() && repetitions_.front().due_time <= runtime_.GetNow()) {
+    WriteRepetition(payload);
+  } else if (is_probe_due_ && !owner_.HasStreamData(*this, lane)) {
+    WriteProbePacket(payload);
+  } else {
+    WriteUrgentPacket(payload);
+  }
+}
+
+void Circuit::WriteUrgentPacket(OutgoingPayload& payload) {
+  Draft draft = StartPacket(BuildHeader(Lane::kUrgent), payload);
+  const bool is_ack_critical = is_ack_critical_;
+  if (copies_[GetIndex(Lane::kUrgent)].empty()) {
+    WriteAcks(draft.frames);
+    if (std::exchange(is_ping_due_, false)) {
+      WritePingFrame(draft.frames);
+      draft.is_tracked = true;
+    }
+  }
+  const size_t control_size = draft.frames.GetSize();
+  WriteStreamFrames(draft, 0);
+  FinishPacket(draft, payload);
+  if (is_ack_critical || draft.frames.GetSize() > control_size) {
+    ScheduleRepetition(payload);
+  }
+}
+
+void Circuit::WriteProbePacket(OutgoingPayload& payload) {
+  is_probe_due_ = false;
+  CircuitHeader header = BuildHeader(Lane::kUrgent);
+  header.hops = RouteMetrics{next_hop_->GetOutboundMetrics()};
+  if (is_opener_) {
+    header.setup = GetSetup();
+  }
+  Draft draft = StartPacket(header, payload);
+  WriteAcks(draft.frames);
+  WriteProbeFrame({inbound_hops_, owner_.GetPlan(), health_.IsFailing()}, draft.frames);
+  if (health_.IsInDoubt() && health_.NeedsLargeProbe()) {
+    // As large as a packet that fits every route, after each relay has added its hop.
+    const size_t packet_size =
+        kBaseDatagramSize - Link::kOverhead - (kMaxRelayCount * CircuitHeader::kHopMetricsSize);
+    const size_t unpadded_size = payload.writer.GetSize() + draft.frames.GetSize() + kPacketTagSize;
+    WritePadding(packet_size - std::min(packet_size, unpadded_size), draft.frames);
+  }
+  draft.is_tracked = true;
+  FinishPacket(draft, payload);
+  if (!health_.IsFailing() && (health_.IsInDoubt() || !IsConfirmed() || !is_opener_)) {
+    ScheduleRepetition(payload);
+  }
+}
+
+void Circuit::WriteInteractivePacket(OutgoingPayload& payload) {
+  const bool has_data = HasInteractiveData();
+  if (repair_encoder_.GetOpenSourceCount() > 0 && (repair_encoder_.IsFull() || !has_data)) {
+    repair_encoder_.CloseBlock(GetOutboundLoss());
+  }
+  Draft draft = StartPacket(BuildHeader(Lane::kInteractive), payload);
+  size_t protected_count = 0;
+  if (repair_encoder_.HasRepair()) {
+    protected_count = repair_encoder_.WriteRepair(draft.frames.GetRemainingSize(), draft.frames);
+  }
+  if (protected_count == 0 && has_data) {
+    if (copies_[GetIndex(Lane::kInteractive)].empty()) {
+      WriteAcks(draft.frames);
+    }
+    const bool ends_message = WriteStreamFrames(draft, RepairEncoder::kOverhead);
+    if (context_.tuning.erasure_coding && draft.frames.GetSize() > 0) {
+      repair_encoder_.AddSource(draft.frames.GetWritten(), ends_message);
+      protected_count = repair_encoder_.GetOpenSourceCount();
+    }
+  }
+  FinishPacket(draft, payload);
+  sent_[GetIndex(Lane::kInteractive)].PostponeLoss(protected_count, runtime_.GetNow());
+}
+
+void Circuit::WriteBulkPacket(OutgoingPayload& payload) {
+  CircuitHeader header = BuildHeader(Lane::kBulk);
+  if (const double weight = owner_.GetBulkWeight(*this); weight != encoded_weight_.first) {
+    encoded_weight_ = {weight, EncodeWeight(weight)};
+  }
+  header.weight = encoded_weight_.second;
+  payload.kind = header.HasOptionalParts() ? PayloadKind::kCircuit : PayloadKind::kCircuitBulk;
+  Draft draft = StartPacket(header, payload);
+  owner_.WriteStreamFrames(Lane::kBulk, draft.frames.GetRemainingSize(), draft.frames,
+                           draft.record);
+  draft.is_tracked = true;
+  FinishPacket(draft, payload);
+  bulk_budget_.Consume(static_cast<double>(payload.writer.GetSize()));
+}
+
+void Circuit::WriteRepetition(OutgoingPayload& payload) {
+  Repetition repetition = std::move(repetitions_.front());
+  repetitions_.pop_front();
+  if (repetition.packet.size() <= payload.writer.GetRemainingSize()) {
+    payload.writer.WriteBytes(repetition.packet);
+    payload.urgency = repetition.urgency;
+  }
+  if (--repetition.remaining_count > 0) {
+    repetition.due_time = runtime_.GetNow() + repetition.gap;
+    PushGrowing(repetitions_, std::move(repetition));
+  }
+  ShrinkIfSparse(repetitions_);
+  if (!repetitions_.empty()) {
+    send_timer_.ArmNoLaterThan(repetitions_.front().due_time);
+  }
+}
+
+void Circuit::ScheduleRepetition(const OutgoingPayload& payload) {
+  const LossStatistics loss = GetOutboundLoss();
+  const size_t count = context_.tuning.erasure_coding ? GetCopyCount(loss) : 0;
+  if (count == 0 || payload.writer.GetSize() == 0 || repetitions_.size() >= kMaxQueuedCopyCount) {
+    return;
+  }
+  const Duration gap = loss.continuation > kBurstyContinuation ? kBurstyRepetitionGap : 0ms;
+  const Instant now = runtime_.GetNow();
+  PushGrowing(repetitions_,
+              {now + gap, gap, CopyBytes(payload.writer.GetWritten()), count, payload.urgency});
+  if (gap > Duration::zero()) {
+    send_timer_.ArmNoLaterThan(now + gap);
+    sent_[GetIndex(Lane::kUrgent)].PostponeLoss(1, now + (static_cast<int64_t>(count) * gap));
+  }
+}
+
+void Circuit::WriteAcks(ByteWriter& writer) {
+  for (const Lane lane : kLanes) {
+    if (ReceivedPackets& received = received_[GetIndex(lane)];
+        received.GetUnacknowledgedCount() > 0) {
+      WriteAckFrame(received.TakeAck(runtime_.GetNow(), lane), kMaxAckSize, writer);
+      last_ack_sent_time_ = runtime_.GetNow();
+    }
+  }
+  ack_deadline_ = kDistantFuture;
+  is_ack_critical_ = false;
+}
+
+bool Circuit::WriteStreamFrames(Draft& draft, size_t reserved_size) {
+  const Lane lane = draft.lane;
+  const size_t max_size = draft.frames.GetRemainingSize() - reserved_size;
+  const size_t initial_size = draft.frames.GetSize();
+  bool ends_message = false;
+  if (RingQueue<Bytes>& copies = copies_[GetIndex(lane)]; !copies.empty()) {
+    if (copies.front().size() <= max_size) {
+      draft.frames.WriteBytes(copies.front());
+    }
+    copies.pop_front();
+    ShrinkIfSparse(copies);
+  } else if (owner_.HasStreamData(*this, lane)) {
+    ends_message = owner_.WriteStreamFrames(lane, max_size, draft.frames, draft.record);
+  }
+  draft.is_tracked = draft.is_tracked || draft.frames.GetSize() > initial_size;
+  return ends_message;
+}
+
+CircuitSetup Circuit::GetSetup() const {
+  return {.opener = keys_.opener,
+          .relays = identity_.route,
+          .responder = keys_.responder,
+          .circuit_number = identity_.number,
+          .key_hint = keys_.key_hint,
+          .initiation = keys_.handshake_message,
+          .token = keys_.token};
+}
+
+CircuitHeader Circuit::BuildHeader(Lane lane) const {
+  CircuitHeader header;
+  header.circuit_id = identity_.id;
+  header.lane = lane;
+  header.packet_number = static_cast<uint32_t>(sent_[GetIndex(lane)].GetNextNumber());
+  if (!is_opener_) {
+    header.handshake_response = keys_.handshake_message;
+  } else if (needs_setup_ || !keys_.final_secret) {
+    header.setup = GetSetup();
+  }
+  return header;
+}
+
+size_t Circuit::GetMaxPacketSize() const {
+  return std::min(next_hop_->GetMaxDatagramSize(), remote_max_datagram_size_) - Link::kOverhead;
+}
+
+size_t Circuit::GetMaxStreamFramesSize(Lane lane) const {
+  std::array<uint8_t, kMaxDatagramSize> buffer;
+  ByteWriter writer(buffer);
+  WriteCircuitHeader(BuildHeader(lane), writer);
+  return GetMaxPacketSize() - writer.GetSize() - kPacketTagSize - RepairEncoder::kOverhead;
+}
+
+Circuit::Draft Circuit::StartPacket(const CircuitHeader& header, OutgoingPayload& payload) {
+  const size_t max_size = std::min(GetMaxPacketSize(), payload.writer.GetRemainingSize());
+  WriteCircuitHeader(header, payload.writer);
+  const size_t max_plaintext_size = max_size - payload.writer.GetSize() - kPacketTagSize;
+  return {header.lane, ByteWriter(payload.writer.GetUnwritten().first(max_plaintext_size))};
+}
+
+void Circuit::FinishPacket(Draft& draft, OutgoingPayload& payload) {
+  if (draft.frames.GetSize() == 0) {
+    payload.writer = ByteWriter(MutableByteView());
+    return;
+  }
+  const Secret& secret = keys_.final_secret ? *keys_.final_secret : keys_.early_secret;
+  std::optional<PacketProtector>& protector =
+      keys_.final_secret ? send_protector_ : early_protector_;
+  if (!protector) {
+    protector = DeriveProtector(secret, identity_, is_opener_);
+  }
+  SentPackets& sent = sent_[GetIndex(draft.lane)];
+  protector->Seal(draft.lane, sent.GetNextNumber(), {},
+                  payload.writer.Reserve(draft.frames.GetSize() + kPacketTagSize));
+
+  const Instant now = runtime_.GetNow();
+  const size_t size = payload.writer.GetSize();
+  const bool was_idle = sent.GetBytesInFlight() == 0;
+  sent.AddPacket(now, size, draft.is_tracked, std::move(draft.record));
+  payload.urgency = draft.is_tracked || draft.lane != Lane::kUrgent ? ReportUrgency::kPrompt
+                                                                    : ReportUrgency::kNone;
+  if (draft.is_tracked) {
+    health_.HandlePacketSent(now, size >= SentPackets::kLargePacketSize);
+    if (was_idle || !recovery_timer_.IsArmed()) {
+      ArmRecoveryTimer();
+    }
+  }
+}
+
+// The first hop is measured here; the others come from the last probe, or resemble the opposite
+// direction until one has returned.
+LossStatistics Circuit::GetOutboundLoss() const {
+  LossStatistics total = next_hop_->GetOutboundLoss();
+  for (size_t index = 1; index <= identity_.route.size(); ++index) {
+    LossStatistics hop = LossEstimator().GetStatistics();
+    if (!outbound_hops_.empty()) {
+      hop = outbound_hops_[index].loss;
+    } else if (!inbound_hops_.empty()) {
+      hop = inbound_hops_[identity_.route.size() - index].loss;
+    }
+    const double rate_sum = std::max(total.rate + hop.rate, 1e-9);
+    // A hop's burst continues, or the other hop loses the next packet independently.
+    total.continuation = ((total.rate * (total.continuation + hop.rate)) +
+                          (hop.rate * (hop.continuation + total.rate))) /
+                         rate_sum;
+    total.rate = 1 - ((1 - total.rate) * (1 - hop.rate));
+  }
+  return {std::min(total.rate, 0.5), std::min(total.continuation, 0.9)};
+}
+
+}  // namespace vantage

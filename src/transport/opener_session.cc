@@ -1,0 +1,324 @@
+#include "transport/opener_session.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace vantage {
+namespace {
+
+constexpr Duration kMinKeepaliveInterval = 500ms;
+constexpr Duration kActiveProbeInterval = 2s;
+constexpr Duration kIdleProbeInterval = 18s;
+// A session counts as active for this long after a stream frame.
+constexpr Duration kActiveTime = 2s;
+// With no working route, a new stream fails after this long (P2 allows 3 s).
+constexpr Duration kOpenTimeout = 2800ms;
+constexpr Duration kStallCheckInterval = 100ms;
+// The peer's clock may run faster than ours by far less than this.
+constexpr double kClockRateMargin = 0.001;
+
+}  // namespace
+
+OpenerSession::OpenerSession(SessionContext& context, RoutePolicy& policy, NodeId peer)
+    : Session(context, true, {.opener = context.own_id, .responder = peer}, nullptr),
+      policy_(policy),
+      policy_timer_(runtime_, [this] { NotifyPolicy(); }) {}
+
+StreamMultiplexer* OpenerSession::PrepareForNewStream() {
+  const Instant now = runtime_.GetNow();
+  // After a suspend, the timers have not yet seen how long the session has been silent.
+  if (now - last_receive_time_ > kIdleTimeout / 2) {
+    Abort({ErrorCode::kTimeout, "the session expired"});
+  }
+  if (IsClosed()) {
+    return nullptr;
+  }
+  last_activity_time_ = now;
+  ScheduleMaintenance(now + kMinKeepaliveInterval);
+  UpdateRefusal();
+  return streams_.get();
+}
+
+bool OpenerSession::StartHandshake(const DhPublicKey& setup_key) {
+  Result<NoiseInitiator> handshake =
+      context_.handshakes.Initiate(setup_key, BuildSessionPrologue(keys_.opener, keys_.responder));
+  if (!handshake) {
+    Close({ErrorCode::kUnreachable, handshake.error().message});
+    return false;
+  }
+  keys_ = {.opener = keys_.opener,
+           .responder = keys_.responder,
+           .key_hint = static_cast<uint64_t>(GetSetupKeyHint(setup_key)),
+           .handshake_message = handshake->GetMessage1(),
+           .early_secret = handshake->GetEarlySecret()};
+  handshake_ = std::move(*handshake);
+  return true;
+}
+
+bool OpenerSession::FinishHandshake(ByteView response) {
+  if (!handshake_) {
+    return true;
+  }
+  const Result<NoiseCompletion> completion = handshake_->ReadMessage2(response);
+  if (completion) {
+    keys_.SetFinalSecret(completion->final_secret);
+    keys_.handshake_message = {};
+    handshake_.reset();
+  }
+  return completion.has_value();
+}
+
+bool OpenerSession::HandlePacket(Circuit& circuit, const CircuitHeader& header,
+                                 MutableByteView body, const IncomingPayload& payload) {
+  if (header.is_rejection) {
+    return HandleRejection(circuit, body);
+  }
+  return FinishHandshake(header.handshake_response) && circuit.HandlePacket(header, body, payload);
+}
+
+bool OpenerSession::HandleRejection(const Circuit& circuit, ByteView body) {
+  ByteReader reader(body);
+  const SessionRejection rejection = ReadSessionRejection(reader);
+  const ByteView encoded = body.first(body.size() - reader.PeekRemaining().size());
+  const Signature signature = reader.ReadArray<kSignatureSize>();
+  // A member that was enrolled again signs with the key of its newer record.
+  if (const MemberRecordPtr record = context_.members.FindRecord(GetPeer())) {
+    peer_certificate_ = std::shared_ptr<const Certificate>(record, &record->GetCertificate());
+  }
+  if (!reader.IsComplete() || !context_.handshakes.TryConsumeBudget() ||
+      !peer_certificate_->key.VerifySignature(
+          kRejectionLabel, BuildRejectionTranscript(encoded, circuit.GetSetup()), signature)) {
+    return false;
+  }
+  const Error error{rejection.code, std::string(rejection.message)};
+  if (rejection.code == ErrorCode::kPeerRestarted) {
+    Restart(rejection);
+    return true;
+  }
+  if (rejection.code == ErrorCode::kOverloaded) {
+    // This refusal is final, so no data was accepted. Restarted streams record that.
+    std::unique_ptr<StreamMultiplexer> refused = std::exchange(streams_, CreateMultiplexer());
+    refused->MoveStreams(*streams_, kDistantPast, error);
+  }
+  Close(error);
+  return true;
+}
+
+void OpenerSession::Restart(const SessionRejection& rejection) {
+  // The rejection was signed no later than now, so the peer has accepted nothing since this time.
+  const Instant unusable_since =
+      runtime_.GetNow() - Scale(rejection.unusable_duration, 1 - kClockRateMargin);
+  std::vector<CircuitIdentity> identities;
+  while (!circuits_.empty()) {
+    identities.push_back(circuits_.front()->GetIdentity());
+    DestroyCircuit(*circuits_.front());
+  }
+  std::unique_ptr<StreamMultiplexer> lost = std::exchange(streams_, CreateMultiplexer());
+  lost->FailUnanswered({ErrorCode::kOutcomeUnknown,
+                        "the peer lost the session after the stream's data may have arrived"},
+                       unusable_since);
+  lost->MoveStreams(*streams_, unusable_since,
+                    {ErrorCode::kPeerRestarted, std::string(rejection.message)});
+  lost.reset();
+
+  if (StartHandshake(DhPublicKey{rejection.setup_key})) {
+    last_receive_time_ = runtime_.GetNow();
+    confirmed_plan_version_ = 0;
+    for (const CircuitIdentity& identity : identities) {
+      QueuePolicyUpdate(OpenCircuit(identity.number, identity.route));
+    }
+    SelectCircuits();
+  }
+}
+
+std::optional<CircuitNumber> OpenerSession::AddCircuit(const Route& route) {
+  if (IsClosed() || circuits_.size() >= kMaxCircuitsPerSession) {
+    return std::nullopt;
+  }
+  if (!peer_certificate_) {
+    const MemberRecordPtr record = context_.members.FindRecord(GetPeer());
+    if (!record || !StartHandshake(record->setup_key)) {
+      return std::nullopt;
+    }
+    peer_certificate_ = std::shared_ptr<const Certificate>(record, &record->GetCertificate());
+  }
+  const CircuitNumber number = plan_.next_number++;
+  OpenCircuit(number, route);
+  SelectCircuits();
+  return number;
+}
+
+Circuit& OpenerSession::OpenCircuit(CircuitNumber number, const Route& route) {
+  CircuitIdentity identity{.number = number, .route = route};
+  do {
+    identity.id = static_cast<CircuitId>(runtime_.GetRandom()());
+  } while (context_.circuits.contains(identity.id));
+  Circuit& circuit = CreateCircuit(identity, route.empty() ? GetPeer() : route.front());
+  circuit.SendProbe();
+  return circuit;
+}
+
+void OpenerSession::RemoveCircuit(CircuitNumber number) {
+  if (const Circuit* circuit = FindCircuit(number); circuit != nullptr && !IsClosed()) {
+    DestroyCircuit(*circuit);
+    SelectCircuits();
+  }
+}
+
+void OpenerSession::SetRoles(const CircuitRoles& roles) {
+  if (roles != roles_ && !IsClosed()) {
+    roles_ = roles;
+    SelectCircuits();
+  }
+}
+
+void OpenerSession::ProbeCircuit(CircuitNumber number) {
+  if (Circuit* circuit = FindCircuit(number)) {
+    circuit->SendProbe();
+  }
+}
+
+void OpenerSession::Abort(const Error& error) {
+  if (interactive_ != nullptr && !IsClosed()) {
+    interactive_->SendClose();
+  }
+  Close(error);
+}
+
+// The responder is told the circuits in use rather than the assigned roles, so that it follows a
+// failover that it has not noticed itself.
+void OpenerSession::HandleSelectionChange() {
+  CircuitRoles roles;
+  roles.interactive = interactive_ != nullptr ? interactive_->GetNumber() : 0;
+  roles.standby = standby_ != nullptr ? std::optional(standby_->GetNumber()) : std::nullopt;
+  for (const BulkCircuit& entry : bulk_) {
+    roles.bulk.push_back(entry.circuit->GetNumber());
+  }
+  std::vector<CircuitNumber> open_circuits;
+  open_circuits.reserve(circuits_.size());
+  for (const auto& circuit : circuits_) {
+    open_circuits.push_back(circuit->GetNumber());
+  }
+  // A change of the other fields can wait for the next regular probe.
+  const bool is_urgent =
+      roles.interactive != plan_.roles.interactive || roles.bulk != plan_.roles.bulk;
+  if (roles == plan_.roles && open_circuits == plan_.open_circuits) {
+    return;
+  }
+  plan_.roles = std::move(roles);
+  plan_.open_circuits = std::move(open_circuits);
+  ++plan_.version;
+  if (is_urgent && interactive_ != nullptr) {
+    urgent_plan_version_ = plan_.version;
+    interactive_->SendProbe();
+    ScheduleMaintenance(runtime_.GetNow() + (2 * interactive_->GetRtt()));
+  }
+}
+
+void OpenerSession::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) {
+  Session::HandleFrames(circuit, lane, frames);
+  if (frames.probe) {
+    confirmed_plan_version_ = std::max(confirmed_plan_version_, frames.probe->plan.version);
+    QueuePolicyUpdate(circuit);
+  }
+  if (!frames.stream_frames.empty() && !IsClosed()) {
+    ScheduleMaintenance(runtime_.GetNow() + kMinKeepaliveInterval);
+  }
+}
+
+void OpenerSession::HandleHealthChange(Circuit& circuit) {
+  // If the cause is common to several routes, they are all found out in the same two timeouts.
+  if (&circuit == interactive_ && circuit.IsInDoubt()) {
+    for (const auto& other : circuits_) {
+      if (!other->IsInDoubt() &&
+          runtime_.GetNow() - other->GetLastReceiveTime() > other->GetRtt()) {
+        other->SendPing();
+      }
+    }
+  }
+  Session::HandleHealthChange(circuit);
+  QueuePolicyUpdate(circuit);
+}
+
+void OpenerSession::QueuePolicyUpdate(const Circuit& circuit) {
+  if (std::ranges::find(updated_circuits_, circuit.GetNumber()) == updated_circuits_.end()) {
+    updated_circuits_.push_back(circuit.GetNumber());
+  }
+  policy_timer_.ArmNoLaterThan(runtime_.GetNow());
+}
+
+void OpenerSession::NotifyPolicy() {
+  for (const CircuitNumber number : std::exchange(updated_circuits_, {})) {
+    if (!IsClosed() && FindCircuit(number) != nullptr) {
+      policy_.HandleCircuitUpdate(*this, number);
+    }
+  }
+}
+
+Instant OpenerSession::Maintain() {
+  const Instant idle_deadline = last_activity_time_ + (kIdleTimeout / 2);
+  if (streams_->IsIdle() && runtime_.GetNow() >= idle_deadline) {
+    Abort({ErrorCode::kTimeout, "the session expired"});
+    return kDistantFuture;
+  }
+  if (interactive_ == nullptr) {
+    return peer_certificate_ ? FailUnreachableStreams() : runtime_.GetNow() + kMinKeepaliveInterval;
+  }
+  return std::min({SendProbes(), SendKeepalive(), FailUnreachableStreams()});
+}
+
+Instant OpenerSession::SendProbes() {
+  const Instant now = runtime_.GetNow();
+  const bool is_active = now - last_activity_time_ < kActiveTime;
+  Instant next_time = now + kIdleProbeInterval;
+  for (const auto& circuit : circuits_) {
+    const CircuitNumber number = circuit->GetNumber();
+    const bool carries_data = circuit.get() == interactive_ || number == roles_.interactive ||
+                              std::ranges::find(roles_.bulk, number) != roles_.bulk.end();
+    if (!carries_data && number != roles_.standby) {
+      continue;
+    }
+    Duration interval =
+        Scale(is_active ? kActiveProbeInterval * (carries_data ? 1 : 3) : kIdleProbeInterval,
+              interval_factor_);
+    if (circuit.get() == interactive_ && confirmed_plan_version_ < urgent_plan_version_) {
+      interval = std::min<Duration>(interval, (2 * circuit->GetRtt()) + 10ms);
+    }
+    if (now - circuit->GetLastProbeTime() >= interval) {
+      circuit->SendProbe();
+      interval_factor_ = 0.7 + (0.6 * runtime_.GetRandom().DrawFraction());
+    }
+    next_time = std::min(next_time, circuit->GetLastProbeTime() + interval);
+  }
+  return next_time;
+}
+
+// During a pull the opener has nothing in flight, so only this shows it that the route has failed.
+Instant OpenerSession::SendKeepalive() {
+  if (streams_->IsIdle()) {
+    return kDistantFuture;
+  }
+  const Instant now = runtime_.GetNow();
+  const Instant silent_since = std::max(last_receive_time_, last_keepalive_time_);
+  const Duration interval =
+      std::clamp<Duration>(2 * (silent_since - last_data_receive_time_), kMinKeepaliveInterval,
+                           Scale(kMaxKeepaliveInterval, 0.8 + (interval_factor_ / 6.5)));
+  if (now - silent_since < interval) {
+    return silent_since + interval;
+  }
+  interactive_->SendPing();
+  last_keepalive_time_ = now;
+  return now + interval;
+}
+
+Instant OpenerSession::FailUnreachableStreams() {
+  if (!IsStalled()) {
+    return kDistantFuture;
+  }
+  streams_->FailUnanswered(
+      {ErrorCode::kUnreachable, fmt::format("no working route to {}", peer_certificate_->name)},
+      runtime_.GetNow() - kOpenTimeout);
+  return runtime_.GetNow() + kStallCheckInterval;
+}
+
+}  // namespace vantage

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "transport/session.h"
+
+namespace vantage {
+
+// The end of a session that opens its streams. It starts the handshake, owns the circuits' routes
+// and roles, and sends the probes and keepalives.
+class OpenerSession final : public Session, public RoutedSession {
+ public:
+  OpenerSession(SessionContext& context, RoutePolicy& policy, NodeId peer);
+
+  // Returns null if the session must not take new streams.
+  StreamMultiplexer* PrepareForNewStream();
+  bool HandlePacket(Circuit& circuit, const CircuitHeader& header, MutableByteView body,
+                    const IncomingPayload& payload) override;
+
+  NodeId GetPeer() const override { return GetPeerId(); }
+  SessionMetrics GetMetrics() const override { return GetSessionMetrics(); }
+  std::optional<CircuitNumber> AddCircuit(const Route& route) override;
+  void RemoveCircuit(CircuitNumber number) override;
+  void SetRoles(const CircuitRoles& roles) override;
+  void ProbeCircuit(CircuitNumber number) override;
+  void Abort(const Error& error) override;
+
+ private:
+  CircuitPlan GetPlan() const override { return plan_; }
+  void HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) override;
+  void HandleHealthChange(Circuit& circuit) override;
+  void HandleSelectionChange() override;
+  Instant Maintain() override;
+
+  bool StartHandshake(const DhPublicKey& setup_key);
+  bool FinishHandshake(ByteView response);
+  Circuit& OpenCircuit(CircuitNumber number, const Route& route);
+  bool HandleRejection(const Circuit& circuit, ByteView body);
+  // Starts a new handshake on the same routes, with the streams whose data the peer cannot have.
+  void Restart(const SessionRejection& rejection);
+
+  // Each returns when it is next due.
+  Instant SendProbes();
+  Instant SendKeepalive();
+  Instant FailUnreachableStreams();
+  void QueuePolicyUpdate(const Circuit& circuit);
+  void NotifyPolicy();
+
+  RoutePolicy& policy_;
+  std::optional<NoiseInitiator> handshake_;
+  CircuitPlan plan_;
+  // Probes repeat quickly until the responder has the last plan that moved traffic.
+  uint64_t urgent_plan_version_ = 0;
+  uint64_t confirmed_plan_version_ = 0;
+  Instant last_keepalive_time_ = kDistantPast;
+  // Randomizes the periodic probes, so that sessions do not synchronize.
+  double interval_factor_ = 1;
+
+  // The policy may destroy circuits, so it is told from a timer.
+  std::vector<CircuitNumber> updated_circuits_;
+  Timer policy_timer_;
+};
+
+}  // namespace vantage

@@ -1,0 +1,56 @@
+#include "transport/repair_encoder.h"
+
+#include <algorithm>
+
+#include "fec/repair_count.h"
+
+namespace vantage {
+namespace {
+
+// A block ends with a message if it has this many packets, and anywhere at twice as many.
+constexpr size_t kPreferredSourceCount = 16;
+// The fraction of messages that may still need a retransmission. The two directions of a request
+// together stay well under the 1% that would show at p99.
+constexpr double kBlockResidualLoss = 0.003;
+constexpr double kCopyResidualLoss = 0.001;
+constexpr size_t kMaxCopyCount = 5;
+
+}  // namespace
+
+void RepairEncoder::AddSource(ByteView plaintext, bool ends_message) {
+  sources_.push_back(CopyBytes(plaintext));
+  is_full_ = sources_.size() >= (ends_message ? 1 : 2) * kPreferredSourceCount;
+}
+
+void RepairEncoder::CloseBlock(const LossStatistics& loss) {
+  source_count_ = sources_.size();
+  // Beyond doubling the traffic, redundancy would feed the overload that causes such loss.
+  const size_t repair_count =
+      std::min(GetRepairCount(source_count_, loss.rate, loss.continuation, kBlockResidualLoss),
+               source_count_ + 2);
+  const std::vector<ByteView> views(sources_.begin(), sources_.end());
+  symbols_ = repair_count > 0 ? EncodeRepairSymbols(views, repair_count) : std::vector<Bytes>();
+  next_index_ = 0;
+  sources_.clear();
+  is_full_ = false;
+}
+
+size_t RepairEncoder::WriteRepair(size_t max_size, ByteWriter& writer) {
+  const size_t index = next_index_++;
+  const bool fits = RepairFrame::kHeaderSize + symbols_[index].size() <= max_size;
+  if (fits) {
+    WriteRepairFrame({.source_count = source_count_, .index = index, .symbol = symbols_[index]},
+                     writer);
+  }
+  if (!fits || !HasRepair()) {
+    symbols_.clear();
+  }
+  return fits ? source_count_ + index + 1 : 0;
+}
+
+size_t GetCopyCount(const LossStatistics& loss) {
+  return std::min(kMaxCopyCount,
+                  GetRepairCount(1, loss.rate, loss.continuation, kCopyResidualLoss));
+}
+
+}  // namespace vantage

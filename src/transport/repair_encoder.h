@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "fec/erasure_code.h"
+#include "wire/circuit_frames.h"
+
+namespace vantage {
+
+// Groups a circuit's interactive packets into blocks and produces each block's repair packets.
+class RepairEncoder {
+ public:
+  // A repair packet is this much longer than the longest plaintext of its block.
+  static constexpr size_t kOverhead = RepairFrame::kHeaderSize + kRepairOverhead;
+
+  // No repair frame may be pending.
+  void AddSource(ByteView plaintext, bool ends_message);
+  // Zero once the block is closed.
+  size_t GetOpenSourceCount() const { return sources_.size(); }
+  // The block should not take another packet.
+  bool IsFull() const { return is_full_; }
+  // Sizes the redundancy for `loss`.
+  void CloseBlock(const LossStatistics& loss);
+
+  bool HasRepair() const { return next_index_ < symbols_.size(); }
+  // Writes the next repair frame and returns the number of packets from the block's first to this
+  // one. If it does not fit in `max_size`, abandons the block and returns 0.
+  size_t WriteRepair(size_t max_size, ByteWriter& writer);
+
+ private:
+  std::vector<Bytes> sources_;
+  bool is_full_ = false;
+
+  size_t source_count_ = 0;
+  std::vector<Bytes> symbols_;
+  size_t next_index_ = 0;
+};
+
+// Returns how many extra copies of a single small packet to send.
+size_t GetCopyCount(const LossStatistics& loss);
+
+}  // namespace vantage

@@ -1,0 +1,111 @@
+#include "transport/responder_session.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace vantage {
+namespace {
+
+// The opener may have replaced all its circuits before its plan arrives.
+constexpr size_t kMaxCircuitCount = 2 * kMaxCircuitsPerSession;
+constexpr size_t kMaxUsedRangeCount = 1024;
+
+SessionKeys AnswerHandshake(const CircuitSetup& setup, const NoiseResponder& noise,
+                            RandomSource& random) {
+  NoiseCompletion completion = noise.WriteMessage2({}, random);
+  SessionKeys keys{.opener = setup.opener,
+                   .responder = setup.responder,
+                   .key_hint = setup.key_hint,
+                   .handshake_message = std::move(completion.output),
+                   .early_secret = noise.GetEarlySecret()};
+  keys.SetFinalSecret(completion.final_secret);
+  return keys;
+}
+
+}  // namespace
+
+ResponderSession::ResponderSession(SessionContext& context, const CircuitSetup& setup,
+                                   const HandshakeService::Acceptance& acceptance)
+    : Session(context, false,
+              AnswerHandshake(setup, acceptance.noise, context.link_context.runtime.GetRandom()),
+              acceptance.certificate),
+      initiation_digest_(ComputeSha256(setup.initiation)) {}
+
+Circuit* ResponderSession::AcceptCircuit(NodeId previous_hop, const CircuitHeader& header,
+                                         const CircuitSetup& setup, ByteView body) {
+  const CircuitIdentity identity{header.circuit_id, setup.circuit_number, setup.relays};
+  const Secret& secret = setup.IsEarly() ? keys_.early_secret : keys_.final_secret.value();
+  // A second circuit with a used number would restart packet numbers under the same key.
+  if (used_numbers_.Contains(identity.number) || IsClosedByPlan(identity.number) ||
+      !Circuit::IsAuthentic(DeriveProtector(secret, identity, true), header, body)) {
+    return nullptr;
+  }
+  used_numbers_.Insert(identity.number, uint64_t{identity.number} + 1);
+  if (used_numbers_.GetRangeCount() > kMaxUsedRangeCount) {
+    used_numbers_.Insert(0, used_numbers_.GetLowest().end + 1);
+  }
+  if (circuits_.size() == kMaxCircuitCount) {
+    DestroyCircuit(**std::ranges::min_element(circuits_, {}, &Circuit::GetLastReceiveTime));
+  }
+  if (circuits_.empty() && plan_.version == 0) {
+    roles_.interactive = identity.number;
+  }
+  Circuit& circuit = CreateCircuit(identity, previous_hop);
+  SelectCircuits();
+  return &circuit;
+}
+
+bool ResponderSession::HandlePacket(Circuit& circuit, const CircuitHeader& header,
+                                    MutableByteView body, const IncomingPayload& payload) {
+  const Instant previous_receive_time = circuit.GetLastReceiveTime();
+  if (header.is_rejection || !circuit.HandlePacket(header, body, payload)) {
+    return false;
+  }
+  const bool is_early = header.setup && header.setup->IsEarly();
+  if (!is_early && circuit.GetLastReceiveTime() != previous_receive_time) {
+    keys_.handshake_message = {};
+  }
+  if (std::exchange(has_new_plan_, false) && !IsClosed()) {
+    ApplyPlan();
+  }
+  return true;
+}
+
+void ResponderSession::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) {
+  Session::HandleFrames(circuit, lane, frames);
+  if (frames.probe && frames.probe->plan.version > plan_.version) {
+    plan_ = frames.probe->plan;
+    has_new_plan_ = true;
+  }
+}
+
+bool ResponderSession::IsClosedByPlan(CircuitNumber number) const {
+  return number < plan_.next_number &&
+         std::ranges::find(plan_.open_circuits, number) == plan_.open_circuits.end();
+}
+
+void ResponderSession::ApplyPlan() {
+  for (size_t index = circuits_.size(); index-- > 0;) {
+    if (IsClosedByPlan(circuits_[index]->GetNumber())) {
+      DestroyCircuit(*circuits_[index]);
+    }
+  }
+  roles_ = plan_.roles;
+  SelectCircuits();
+}
+
+Instant ResponderSession::Maintain() {
+  const Instant now = runtime_.GetNow();
+  // An opener with streams sends keepalives, so its silence means that no route works.
+  const Instant stall_deadline =
+      last_receive_time_ + kMaxKeepaliveInterval + context_.stall_timeout;
+  const Instant deadline =
+      streams_->GetStreamCount() > 0 ? stall_deadline : last_receive_time_ + kIdleTimeout;
+  if (now >= deadline) {
+    Close({ErrorCode::kTimeout, fmt::format("no packet from the peer for stall_timeout_s={}",
+                                            ToSeconds(context_.stall_timeout))});
+  }
+  return std::min(deadline, now + context_.stall_timeout);
+}
+
+}  // namespace vantage

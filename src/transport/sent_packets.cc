@@ -1,0 +1,140 @@
+#include "transport/sent_packets.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace vantage {
+namespace {
+
+constexpr int kMaxBackoffExponent = 2;
+// A packet that timed out is remembered this long, so that a late acknowledgment still measures the
+// round trip.
+constexpr Duration kRetentionTime = 3s;
+
+}  // namespace
+
+void SentPackets::AddPacket(Instant now, size_t size, bool is_tracked, SentFrames frames) {
+  PushGrowing(packets_, {now, now, delivered_bytes_, static_cast<uint16_t>(size),
+                         is_tracked ? State::kInFlight : State::kUntracked, std::move(frames)});
+  if (is_tracked) {
+    bytes_in_flight_ += size;
+    large_count_ += size >= kLargePacketSize ? 1 : 0;
+  } else {
+    Trim(now);
+  }
+}
+
+void SentPackets::PostponeLoss(size_t packet_count, Instant time) {
+  for (size_t index = packets_.size() - std::min(packet_count, packets_.size());
+       index < packets_.size(); ++index) {
+    packets_[index].last_redundancy_time = time;
+  }
+}
+
+void SentPackets::RemoveFromFlight(Packet& packet, State state) {
+  if (packet.state == State::kInFlight) {
+    bytes_in_flight_ -= packet.size;
+    large_count_ -= packet.size >= kLargePacketSize ? 1 : 0;
+  }
+  packet.state = state;
+}
+
+std::optional<SentPackets::AckResult> SentPackets::HandleAck(Instant now, const AckFrame& ack,
+                                                             StreamMultiplexer& streams) {
+  const uint64_t end = ack.ranges.front().end;
+  if (end > GetNextNumber()) {
+    return std::nullopt;
+  }
+  AckResult result;
+  uint64_t delivered_bytes_at_send = 0;
+  if (end > acked_end_ && end > first_number_) {
+    result.highest_send_time = GetPacket(end - 1).send_time;
+    delivered_bytes_at_send = GetPacket(end - 1).delivered_bytes_at_send;
+  }
+  acked_end_ = std::max(acked_end_, end);
+
+  for (auto range = ack.ranges.rbegin(); range != ack.ranges.rend(); ++range) {
+    for (uint64_t number = std::max(range->begin, first_number_); number < range->end; ++number) {
+      Packet& packet = GetPacket(number);
+      if (packet.state == State::kInFlight || packet.state == State::kLost) {
+        result.acked_bytes += packet.size;
+        result.largest_acked_size = std::max<size_t>(result.largest_acked_size, packet.size);
+        RemoveFromFlight(packet, State::kAcked);
+        streams.HandleAcked(packet.frames);
+      }
+    }
+  }
+  delivered_bytes_ += result.acked_bytes;
+  if (result.acked_bytes > 0) {
+    last_ack_time_ = now;
+    backoff_exponent_ = 0;
+  }
+  if (result.highest_send_time && now > *result.highest_send_time) {
+    result.delivery_rate =
+        Bandwidth::FromBytes(static_cast<double>(delivered_bytes_ - delivered_bytes_at_send),
+                             now - *result.highest_send_time);
+  }
+  Trim(now);
+  return result;
+}
+
+Instant SentPackets::GetLossDeadline(const Timing& timing) const {
+  if (oldest_in_flight_ == GetNextNumber()) {
+    return kDistantFuture;
+  }
+  const Instant send_time = packets_[oldest_in_flight_ - first_number_].last_redundancy_time;
+  if (oldest_in_flight_ < acked_end_) {
+    return send_time + timing.rtt + timing.reorder_window;
+  }
+  return (is_bulk_ ? std::max(send_time, last_ack_time_) : send_time) +
+         ((timing.rtt_upper_bound + timing.max_ack_delay) * (1 << backoff_exponent_));
+}
+
+SentPackets::LossResult SentPackets::DetectLosses(Instant now, const Timing& timing,
+                                                  StreamMultiplexer& streams) {
+  LossResult result;
+  bool is_repeated_timeout = false;
+  while (GetLossDeadline(timing) <= now) {
+    Packet& packet = GetPacket(oldest_in_flight_);
+    if (oldest_in_flight_ >= acked_end_) {
+      result.has_timed_out = true;
+      is_repeated_timeout = is_repeated_timeout || (packet.send_time >= last_backoff_time_ &&
+                                                    packet.send_time >= last_ack_time_);
+    }
+    result.lost_bytes += packet.size;
+    ++result.lost_count;
+    RemoveFromFlight(packet, State::kLost);
+    streams.HandleLost(packet.frames);
+    Trim(now);
+  }
+  if (is_repeated_timeout) {
+    backoff_exponent_ = std::min(backoff_exponent_ + 1, kMaxBackoffExponent);
+    last_backoff_time_ = now;
+  }
+  return result;
+}
+
+void SentPackets::DeclareAllLost(StreamMultiplexer& streams) {
+  for (; oldest_in_flight_ < GetNextNumber(); ++oldest_in_flight_) {
+    if (Packet& packet = GetPacket(oldest_in_flight_); packet.state == State::kInFlight) {
+      RemoveFromFlight(packet, State::kLost);
+      streams.HandleLost(packet.frames);
+    }
+  }
+}
+
+void SentPackets::Trim(Instant now) {
+  while (oldest_in_flight_ < GetNextNumber() &&
+         GetPacket(oldest_in_flight_).state != State::kInFlight) {
+    ++oldest_in_flight_;
+  }
+  while (first_number_ < oldest_in_flight_ &&
+         (first_number_ < acked_end_ || packets_.front().state == State::kUntracked ||
+          now - packets_.front().send_time > kRetentionTime)) {
+    packets_.pop_front();
+    ++first_number_;
+  }
+  ShrinkIfSparse(packets_);
+}
+
+}  // namespace vantage

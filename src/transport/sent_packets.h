@@ -1,0 +1,98 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/ring_queue.h"
+#include "congestion/rtt_estimator.h"
+#include "stream/stream_multiplexer.h"
+#include "wire/circuit_frames.h"
+
+namespace vantage {
+
+// The packets sent on one lane of a circuit: numbers them, applies acknowledgments and detects
+// losses by time (after RFC 8985).
+class SentPackets {
+ public:
+  // Packets of this size show whether a route carries data; some routes pass only smaller ones.
+  static constexpr size_t kLargePacketSize = 600;
+
+  struct Timing {
+    Duration rtt{};
+    Duration rtt_upper_bound{};
+    // How much later than its successors a packet may be acknowledged.
+    Duration reorder_window{};
+    Duration max_ack_delay{};
+  };
+
+  struct AckResult {
+    // Of tracked packets.
+    size_t acked_bytes = 0;
+    size_t largest_acked_size = 0;
+    // Set if the highest number in the frame was new.
+    std::optional<Instant> highest_send_time;
+    Bandwidth delivery_rate;
+  };
+
+  struct LossResult {
+    size_t lost_bytes = 0;
+    size_t lost_count = 0;
+    // A packet was lost without a later one being acknowledged.
+    bool has_timed_out = false;
+  };
+
+  // A bulk lane times out only when its acknowledgments stop, because it may wait inside relays.
+  explicit SentPackets(bool is_bulk) : is_bulk_(is_bulk) {}
+
+  uint64_t GetNextNumber() const { return first_number_ + packets_.size(); }
+  // Only a tracked packet counts as in flight and can be lost.
+  void AddPacket(Instant now, size_t size, bool is_tracked, SentFrames frames);
+  // Redundancy for the last `packet_count` packets leaves at `time`, so their loss cannot be known
+  // until a round trip after that.
+  void PostponeLoss(size_t packet_count, Instant time);
+
+  // Returns std::nullopt if `ack` covers a packet that was never sent.
+  std::optional<AckResult> HandleAck(Instant now, const AckFrame& ack, StreamMultiplexer& streams);
+  // When DetectLosses() is next due, or kDistantFuture.
+  Instant GetLossDeadline(const Timing& timing) const;
+  LossResult DetectLosses(Instant now, const Timing& timing, StreamMultiplexer& streams);
+  void DeclareAllLost(StreamMultiplexer& streams);
+
+  size_t GetBytesInFlight() const { return bytes_in_flight_; }
+  bool HasLargePacketInFlight() const { return large_count_ > 0; }
+  uint64_t GetDeliveredBytes() const { return delivered_bytes_; }
+
+ private:
+  enum class State : uint8_t { kUntracked, kInFlight, kLost, kAcked };
+
+  struct Packet {
+    Instant send_time;
+    Instant last_redundancy_time;
+    uint64_t delivered_bytes_at_send = 0;
+    uint16_t size = 0;
+    State state = State::kUntracked;
+    SentFrames frames;
+  };
+
+  Packet& GetPacket(uint64_t number) { return packets_[number - first_number_]; }
+  void RemoveFromFlight(Packet& packet, State state);
+  // Advances `oldest_in_flight_` and drops the packets that no acknowledgment can still matter to.
+  void Trim(Instant now);
+
+  bool is_bulk_;
+  RingQueue<Packet> packets_;
+  uint64_t first_number_ = 0;
+  // GetNextNumber() if none is in flight.
+  uint64_t oldest_in_flight_ = 0;
+  // The highest acknowledged number plus one.
+  uint64_t acked_end_ = 0;
+  size_t bytes_in_flight_ = 0;
+  size_t large_count_ = 0;
+  uint64_t delivered_bytes_ = 0;
+
+  Instant last_ack_time_ = kDistantPast;
+  int backoff_exponent_ = 0;
+  Instant last_backoff_time_ = kDistantPast;
+};
+
+}  // namespace vantage

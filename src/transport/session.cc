@@ -1,0 +1,364 @@
+#include "transport/session.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+namespace vantage {
+namespace {
+
+constexpr Duration kStalledThreshold = 3s;
+// The longest that a failure can have gone unnoticed: a keepalive interval and two timeouts.
+constexpr Duration kMaxDetectionTime = 2500ms;
+constexpr Duration kShareUpdateInterval = 250ms;
+// Lets a circuit that carries little find out whether it could carry more.
+constexpr double kMinBulkShare = 0.1;
+
+bool IsUsable(const Circuit& circuit) { return circuit.GetState() < CircuitState::kFailing; }
+
+}  // namespace
+
+Session::Session(SessionContext& context, bool is_opener, SessionKeys keys,
+                 std::shared_ptr<const Certificate> peer_certificate)
+    : context_(context),
+      runtime_(context.link_context.runtime),
+      keys_(std::move(keys)),
+      peer_certificate_(std::move(peer_certificate)),
+      last_receive_time_(runtime_.GetNow()),
+      last_activity_time_(runtime_.GetNow()),
+      is_opener_(is_opener),
+      maintenance_timer_(runtime_, [this] { HandleMaintenanceTimer(); }) {
+  streams_ = CreateMultiplexer();
+  stalled_since_ = runtime_.GetNow();
+  ScheduleMaintenance(runtime_.GetNow() + kShareUpdateInterval);
+}
+
+Session::~Session() {
+  is_closed_ = true;
+  streams_.reset();
+  context_.interactive_backlog_bytes -= backlog_bytes_;
+  for (const auto& circuit : circuits_) {
+    context_.circuits.erase(circuit->GetIdentity().id);
+  }
+}
+
+std::unique_ptr<StreamMultiplexer> Session::CreateMultiplexer() {
+  is_refusing_ = false;
+  StreamMultiplexer::Delegate& delegate = *this;
+  return std::make_unique<StreamMultiplexer>(
+      context_.streams, delegate,
+      is_opener_ ? StreamMultiplexer::Role::kOpener : StreamMultiplexer::Role::kAcceptor,
+      GetPeerId(), peer_certificate_);
+}
+
+void Session::Close(const Error& error) {
+  if (!std::exchange(is_closed_, true)) {
+    close_reason_ = error;
+    streams_->FailAll(error);
+    maintenance_timer_.Cancel();
+    context_.retire_session(*this);
+  }
+}
+
+void Session::CheckAuthorization() {
+  if (peer_certificate_ && !context_.handshakes.IsStillAuthorized(*peer_certificate_)) {
+    Close({ErrorCode::kDenied, fmt::format("member {} has been revoked", peer_certificate_->name)});
+  }
+}
+
+void Session::HandleProtocolViolation(std::string_view reason) {
+  Close({ErrorCode::kReset, fmt::format("the peer violated the protocol: {}", reason)});
+}
+
+Circuit& Session::CreateCircuit(const CircuitIdentity& identity, NodeId next_hop) {
+  CircuitOwner& owner = *this;
+  Circuit& circuit = *circuits_.emplace_back(
+      std::make_unique<Circuit>(context_.link_context, owner, keys_, is_opener_, identity,
+                                context_.links.AcquireNeighbor(next_hop)));
+  context_.circuits[identity.id] = {this, &circuit};
+  return circuit;
+}
+
+void Session::DestroyCircuit(const Circuit& circuit) {
+  const auto position = std::ranges::find(circuits_, &circuit, &std::unique_ptr<Circuit>::get);
+  (*position)->DeclareAllLost();
+  interactive_ = interactive_ == &circuit ? nullptr : interactive_;
+  standby_ = standby_ == &circuit ? nullptr : standby_;
+  std::erase_if(bulk_, [&](const BulkCircuit& entry) { return entry.circuit == &circuit; });
+  context_.circuits.erase(circuit.GetIdentity().id);
+  circuits_.erase(position);
+}
+
+Circuit* Session::FindCircuit(CircuitNumber number) const {
+  const auto position = std::ranges::find(circuits_, number, &Circuit::GetNumber);
+  return position != circuits_.end() ? position->get() : nullptr;
+}
+
+Circuit* Session::FindBestCircuit(std::optional<CircuitNumber> preferred,
+                                  const Circuit* excluded) const {
+  const auto get_rank = [&](const Circuit& circuit) {
+    return std::tuple(!IsUsable(circuit), !circuit.IsAlive(), circuit.GetNumber() != preferred,
+                      circuit.IsInDoubt(), circuit.GetNumber() != roles_.standby,
+                      !circuit.IsConfirmed(), circuit.GetRtt());
+  };
+  Circuit* best = nullptr;
+  for (const auto& circuit : circuits_) {
+    if (circuit.get() != excluded && (best == nullptr || get_rank(*circuit) < get_rank(*best))) {
+      best = circuit.get();
+    }
+  }
+  return best;
+}
+
+void Session::SelectCircuits() {
+  interactive_ = FindBestCircuit(roles_.interactive, nullptr);
+  // Copies exist for when the interactive circuit is in doubt, so they go to one that is not.
+  const Circuit* assigned = roles_.standby ? FindCircuit(*roles_.standby) : nullptr;
+  standby_ = FindBestCircuit(
+      assigned != nullptr && !assigned->IsInDoubt() ? roles_.standby : std::nullopt, interactive_);
+  SelectBulkCircuits();
+  UpdateStall();
+  for (const Lane lane : kLanes) {
+    if (streams_->HasData(lane)) {
+      HandleLaneReady(lane);
+    }
+  }
+  HandleSelectionChange();
+}
+
+void Session::SelectBulkCircuits() {
+  std::vector<Circuit*> selected;
+  bool is_one_missing = roles_.bulk.empty();
+  for (const CircuitNumber number : roles_.bulk) {
+    Circuit* circuit = FindCircuit(number);
+    if (circuit != nullptr && IsUsable(*circuit)) {
+      selected.push_back(circuit);
+    }
+    is_one_missing = is_one_missing || circuit == nullptr || !IsUsable(*circuit);
+  }
+  if (is_one_missing && interactive_ != nullptr &&
+      std::ranges::find(selected, interactive_) == selected.end()) {
+    selected.push_back(interactive_);
+  }
+  if (!std::ranges::equal(selected, bulk_, {}, {}, &BulkCircuit::circuit)) {
+    bulk_.clear();
+    for (Circuit* circuit : selected) {
+      bulk_.push_back({circuit, 1.0 / static_cast<double>(selected.size()),
+                       circuit->GetDeliveredBytes(Lane::kBulk)});
+    }
+  }
+}
+
+void Session::UpdateStall() {
+  const Instant now = runtime_.GetNow();
+  // The responder has received a packet on each of its circuits; the opener needs an answer.
+  if (std::ranges::any_of(circuits_, [&](const auto& circuit) {
+        return circuit->IsAlive() && (circuit->IsConfirmed() || !is_opener_);
+      })) {
+    stalled_since_ = kDistantFuture;
+  } else if (!IsStalled()) {
+    stalled_since_ = std::max(last_receive_time_, now - kMaxDetectionTime);
+    ScheduleMaintenance(now);
+  }
+}
+
+void Session::HandleHealthChange(Circuit& circuit) {
+  const bool was_in_use = &circuit == interactive_ ||
+                          std::ranges::find(bulk_, &circuit, &BulkCircuit::circuit) != bulk_.end();
+  if (was_in_use && !IsUsable(circuit) && !IsStalled()) {
+    ++context_.link_context.counters.failovers;
+  }
+  if (!is_closed_) {
+    SelectCircuits();
+  }
+}
+
+void Session::HandleLaneReady(Lane lane) {
+  if (is_closed_) {
+    return;
+  }
+  if (lane == Lane::kBulk) {
+    for (const BulkCircuit& entry : bulk_) {
+      entry.circuit->Activate(lane);
+    }
+  } else if (interactive_ != nullptr) {
+    interactive_->Activate(lane);
+    UpdateBacklog();
+  }
+}
+
+bool Session::HasStreamData(const Circuit& circuit, Lane lane) {
+  if (is_closed_ || !streams_->HasData(lane)) {
+    return false;
+  }
+  return lane == Lane::kBulk
+             ? std::ranges::find(bulk_, &circuit, &BulkCircuit::circuit) != bulk_.end()
+             : &circuit == interactive_;
+}
+
+Circuit* Session::GetCopyTarget() const {
+  if (runtime_.GetNow() < peer_alternative_until_) {
+    if (Circuit* circuit = FindCircuit(peer_alternative_); circuit != interactive_) {
+      return circuit;
+    }
+  }
+  const bool needs_copy = interactive_->NeedsCopies() || context_.link_context.tuning.standby_copy;
+  return needs_copy && standby_ != nullptr && standby_->IsAlive() ? standby_ : nullptr;
+}
+
+bool Session::WriteStreamFrames(Lane lane, size_t max_size, ByteWriter& writer,
+                                SentFrames& record) {
+  const Instant now = runtime_.GetNow();
+  last_activity_time_ = now;
+  Circuit* copy_target = lane != Lane::kBulk ? GetCopyTarget() : nullptr;
+  if (copy_target != nullptr) {
+    max_size = std::min(max_size, copy_target->GetMaxStreamFramesSize(lane));
+  }
+  ByteWriter frames(writer.GetUnwritten().first(max_size));
+  const bool ends_message = streams_->WriteFrames(lane, frames, record);
+  writer.Reserve(frames.GetSize());
+  if (copy_target != nullptr && frames.GetSize() > 0) {
+    copy_target->SendCopy(lane, frames.GetWritten());
+  }
+  if (lane != Lane::kBulk) {
+    interactive_send_rate_.Add(now, static_cast<double>(frames.GetSize()));
+    UpdateBacklog();
+  } else if (bulk_.size() > 1 && now - last_share_update_time_ >= kShareUpdateInterval) {
+    UpdateBulkShares();
+  }
+  return ends_message;
+}
+
+double Session::GetBulkWeight(const Circuit& circuit) const {
+  const auto entry = std::ranges::find(bulk_, &circuit, &BulkCircuit::circuit);
+  const auto stream_count = std::max<size_t>(1, streams_->GetBackloggedBulkStreamCount());
+  return static_cast<double>(stream_count) * (entry != bulk_.end() ? entry->share : 1);
+}
+
+// Weights follow throughput, as in coupled multipath congestion control (RFC 6356). The shares add
+// up to one, so a common bottleneck sees one session; and weight moves to where it buys most, which
+// balances the load among relays.
+void Session::UpdateBulkShares() {
+  last_share_update_time_ = runtime_.GetNow();
+  const auto get_new_bytes = [](const BulkCircuit& entry) {
+    return static_cast<double>(entry.circuit->GetDeliveredBytes(Lane::kBulk) -
+                               entry.delivered_bytes);
+  };
+  double total_bytes = 1;
+  for (const BulkCircuit& entry : bulk_) {
+    total_bytes += get_new_bytes(entry);
+  }
+  double total_share = 0;
+  for (BulkCircuit& entry : bulk_) {
+    entry.share +=
+        0.3 * (std::max(kMinBulkShare, get_new_bytes(entry) / total_bytes) - entry.share);
+    entry.delivered_bytes = entry.circuit->GetDeliveredBytes(Lane::kBulk);
+    total_share += entry.share;
+  }
+  for (BulkCircuit& entry : bulk_) {
+    entry.share /= total_share;
+  }
+}
+
+void Session::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) {
+  const Instant now = runtime_.GetNow();
+  last_receive_time_ = now;
+  if (is_closed_) {
+    return;
+  }
+  if (frames.has_close) {
+    Close({ErrorCode::kReset, "the peer closed the session"});
+    return;
+  }
+  if (interactive_ != nullptr && (!frames.acks.empty() || frames.probe)) {
+    streams_->SetRtt(interactive_->GetRtt());
+  }
+  if (frames.stream_frames.empty()) {
+    return;
+  }
+  last_activity_time_ = last_data_receive_time_ = now;
+  if (lane != Lane::kBulk && &circuit != interactive_) {
+    peer_alternative_ = circuit.GetNumber();
+    peer_alternative_until_ = now + circuit.GetRtt();
+  }
+  if (lane != Lane::kBulk || context_.is_draining) {
+    UpdateRefusal();
+  }
+  if (const Result<> result = streams_->HandleFrames(frames.stream_frames); !result) {
+    HandleProtocolViolation(result.error().message);
+  }
+}
+
+void Session::UpdateBacklog() {
+  const uint64_t backlog_bytes = IsStalled() ? 0 : streams_->GetInteractiveBacklogBytes();
+  context_.interactive_backlog_bytes +=
+      backlog_bytes - std::exchange(backlog_bytes_, backlog_bytes);
+  if (backlog_bytes == 0 &&
+      (interactive_ == nullptr || interactive_->GetIdentity().route.empty())) {
+    overload_.Update(runtime_.GetNow(), Duration(), Duration());
+  }
+}
+
+void Session::UpdateRefusal() {
+  const Instant now = runtime_.GetNow();
+  UpdateBacklog();
+  const Duration short_wait =
+      std::max<Duration>(5ms, interactive_ != nullptr ? interactive_->GetRtt() / 6 : 0ms);
+  const Bandwidth rate = std::max(interactive_send_rate_.GetRate(now), Bandwidth::FromMbps(0.1));
+  const Duration wait = rate.GetTransferTime(static_cast<double>(backlog_bytes_));
+  const Bandwidth uplink = context_.link_context.uplink.GetEstimator().GetLimit(0);
+  const Duration uplink_wait =
+      uplink.GetTransferTime(static_cast<double>(context_.interactive_backlog_bytes));
+
+  std::optional<Error> refusal;
+  if (context_.is_draining) {
+    refusal = {ErrorCode::kOverloaded, "stream refused: the node is shutting down"};
+  } else if (context_.uplink_overload.Update(now, uplink_wait, 8ms)) {
+    refusal = {ErrorCode::kOverloaded,
+               fmt::format("stream refused: interactive demand exceeds uplink_mbit={:.1f}, "
+                           "queue_ms={:.0f}",
+                           uplink.ToMbps(), ToMilliseconds(uplink_wait))};
+  } else if (overload_.Update(now, wait, short_wait)) {
+    refusal = {ErrorCode::kOverloaded,
+               fmt::format("stream refused: interactive demand exceeds route_mbit={:.1f}, "
+                           "queue_ms={:.0f}",
+                           rate.ToMbps(), ToMilliseconds(wait))};
+  }
+  if (std::exchange(is_refusing_, refusal.has_value()) || refusal) {
+    streams_->SetRefusal(std::move(refusal));
+  }
+}
+
+void Session::HandleMaintenanceTimer() {
+  const Instant now = runtime_.GetNow();
+  const Instant stall_deadline = stalled_since_ + context_.stall_timeout;
+  if (now >= stall_deadline) {
+    Close({keys_.final_secret ? ErrorCode::kTimeout : ErrorCode::kUnreachable,
+           fmt::format("no working route for stall_timeout_s={}",
+                       ToSeconds(context_.stall_timeout))});
+    return;
+  }
+  UpdateBacklog();
+  const Instant next_time = Maintain();
+  if (!is_closed_) {
+    ScheduleMaintenance(std::max(now + 1ms, std::min(next_time, stall_deadline)));
+  }
+}
+
+SessionMetrics Session::GetSessionMetrics() const {
+  const Instant now = runtime_.GetNow();
+  SessionMetrics metrics{
+      .peer = GetPeerId(),
+      .is_opener = is_opener_,
+      .is_established = keys_.final_secret.has_value(),
+      .is_stalled = streams_->GetStreamCount() > 0 &&
+                    now - std::min(stalled_since_, last_receive_time_) >= kStalledThreshold,
+      .stream_count = streams_->GetStreamCount(),
+      .roles = roles_};
+  for (const auto& circuit : circuits_) {
+    metrics.circuits.push_back(circuit->GetMetrics());
+  }
+  return metrics;
+}
+
+}  // namespace vantage

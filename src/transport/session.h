@@ -1,0 +1,123 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "transport/circuit.h"
+#include "transport/session_context.h"
+
+namespace vantage {
+
+// What both ends of a session do: own the streams and the circuits, decide which circuit carries
+// which lane, fail over, and end the session when no circuit works.
+class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
+ public:
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+  ~Session() override;
+
+  NodeId GetPeerId() const { return is_opener_ ? keys_.responder : keys_.opener; }
+  const SessionKeys& GetKeys() const { return keys_; }
+  bool IsClosed() const { return is_closed_; }
+  // Meaningful if IsClosed().
+  const Error& GetCloseReason() const { return close_reason_; }
+  SessionMetrics GetSessionMetrics() const;
+
+  // Returns false if the packet is not authentic. `body` follows `header` in `payload`.
+  virtual bool HandlePacket(Circuit& circuit, const CircuitHeader& header, MutableByteView body,
+                            const IncomingPayload& payload) = 0;
+  // Fails every stream with `error`. The session takes no more input and is destroyed soon.
+  void Close(const Error& error);
+  // Closes the session if the peer's certificate has been revoked.
+  void CheckAuthorization();
+
+ protected:
+  // The longest that an opener with streams stays silent.
+  static constexpr Duration kMaxKeepaliveInterval = 1700ms;
+  // The responder forgets a session after this much silence, and the opener stops using it at half.
+  static constexpr Duration kIdleTimeout = 240s;
+
+  Session(SessionContext& context, bool is_opener, SessionKeys keys,
+          std::shared_ptr<const Certificate> peer_certificate);
+
+  StreamMultiplexer& GetStreams() override { return *streams_; }
+  void HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) override;
+  void HandleHealthChange(Circuit& circuit) override;
+
+  // Does the subclass's periodic work and returns when it is next due.
+  virtual Instant Maintain() = 0;
+  // The circuits in use may have changed.
+  virtual void HandleSelectionChange() {}
+
+  std::unique_ptr<StreamMultiplexer> CreateMultiplexer();
+  Circuit& CreateCircuit(const CircuitIdentity& identity, NodeId next_hop);
+  // Its unacknowledged frames are sent again. Call SelectCircuits() afterwards.
+  void DestroyCircuit(const Circuit& circuit);
+  Circuit* FindCircuit(CircuitNumber number) const;
+  // Applies `roles_` to the circuits that work.
+  void SelectCircuits();
+  // Refuses new streams while the node drains or interactive demand exceeds a link.
+  void UpdateRefusal();
+  void ScheduleMaintenance(Instant time) { maintenance_timer_.ArmNoLaterThan(time); }
+  bool IsStalled() const { return stalled_since_ != kDistantFuture; }
+
+  struct BulkCircuit {
+    Circuit* circuit = nullptr;
+    // The part of the session's weight that this circuit declares.
+    double share = 1;
+    uint64_t delivered_bytes = 0;
+  };
+
+  SessionContext& context_;
+  Runtime& runtime_;
+  SessionKeys keys_;
+  std::shared_ptr<const Certificate> peer_certificate_;
+  std::unique_ptr<StreamMultiplexer> streams_;
+  std::vector<std::unique_ptr<Circuit>> circuits_;
+
+  // As routing assigned them, and the circuits that they come down to while some do not work.
+  CircuitRoles roles_;
+  Circuit* interactive_ = nullptr;
+  Circuit* standby_ = nullptr;
+  std::vector<BulkCircuit> bulk_;
+
+  Instant last_receive_time_;
+  // When stream frames were last sent or received, and last received.
+  Instant last_activity_time_;
+  Instant last_data_receive_time_ = kDistantPast;
+
+ private:
+  bool HasStreamData(const Circuit& circuit, Lane lane) override;
+  bool WriteStreamFrames(Lane lane, size_t max_size, ByteWriter& writer,
+                         SentFrames& record) override;
+  double GetBulkWeight(const Circuit& circuit) const override;
+  void HandleProtocolViolation(std::string_view reason) override;
+  void HandleLaneReady(Lane lane) override;
+
+  // Returns the best circuit but `excluded`: `preferred` if it works, else the fastest that does.
+  Circuit* FindBestCircuit(std::optional<CircuitNumber> preferred, const Circuit* excluded) const;
+  void SelectBulkCircuits();
+  // Returns the circuit that gets a copy of interactive packets now, or null.
+  Circuit* GetCopyTarget() const;
+  void UpdateStall();
+  void UpdateBulkShares();
+  void UpdateBacklog();
+  void HandleMaintenanceTimer();
+
+  bool is_opener_;
+  bool is_closed_ = false;
+  Error close_reason_;
+  Instant stalled_since_ = kDistantFuture;
+  // The peer recently sent interactive data on this other circuit, so it doubts the usual one.
+  CircuitNumber peer_alternative_ = 0;
+  Instant peer_alternative_until_ = kDistantPast;
+  Instant last_share_update_time_ = kDistantPast;
+
+  uint64_t backlog_bytes_ = 0;
+  RateMeter interactive_send_rate_{500ms};
+  OverloadDetector overload_;
+  bool is_refusing_ = false;
+  Timer maintenance_timer_;
+};
+
+}  // namespace vantage

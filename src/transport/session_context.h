@@ -1,0 +1,41 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+
+#include "link/link_table.h"
+#include "stream/stream_host.h"
+#include "transport/overload_detector.h"
+
+namespace vantage {
+
+class Circuit;
+class Session;
+
+// What all sessions of a node share.
+struct SessionContext {
+  struct CircuitEntry {
+    Session* session = nullptr;
+    Circuit* circuit = nullptr;
+  };
+
+  LinkContext& link_context;
+  LinkTable& links;
+  HandshakeService& handshakes;
+  const MemberStore& members;
+  StreamHost& streams;
+  NodeId own_id{};
+  // Takes a session that has closed, and destroys it after the current event.
+  std::function<void(Session&)> retire_session;
+
+  Duration stall_timeout = 10s;
+  bool is_draining = false;
+  // Every circuit that ends at this node.
+  boost::unordered_flat_map<CircuitId, CircuitEntry> circuits;
+
+  // The interactive data of all sessions that waits for the uplink.
+  uint64_t interactive_backlog_bytes = 0;
+  OverloadDetector uplink_overload;
+};
+
+}  // namespace vantage

@@ -1,0 +1,245 @@
+#include "transport/session_table.h"
+
+#include <utility>
+
+namespace vantage {
+namespace {
+
+constexpr size_t kMaxSessionCount = 65'536;
+// One is normal; more remain for a while after the peer restarts.
+constexpr size_t kMaxSessionCountPerPeer = 64;
+constexpr size_t kMaxClosedSessionCount = 16'384;
+constexpr size_t kMaxRejectionMessageSize = 200;
+
+}  // namespace
+
+SessionTable::SessionTable(LinkContext& link_context, LinkTable& links,
+                           HandshakeService& handshakes, MemberStore& members, StreamHost& streams)
+    : context_{.link_context = link_context,
+               .links = links,
+               .handshakes = handshakes,
+               .members = members,
+               .streams = streams,
+               .own_id = handshakes.GetSetupKeys().GetIdentity().certificate.GetId(),
+               .retire_session = [this](Session& session) { RetireSession(session); }},
+      runtime_(link_context.runtime),
+      forgotten_time_(runtime_.GetNow()),
+      retirement_timer_(runtime_,
+                        [this] {
+                          AnnounceClosedSessions();
+                          retired_sessions_.clear();
+                        }),
+      revocation_timer_(runtime_, [this] {
+        for (Session* session : ListOpenSessions()) {
+          session->CheckAuthorization();
+        }
+      }) {
+  members.AddRevocationCallback(
+      [this](const Revocation&) { revocation_timer_.ArmAt(runtime_.GetNow()); });
+}
+
+SessionTable::~SessionTable() = default;
+
+Result<StreamMultiplexer*> SessionTable::AcquireMultiplexer(NodeId destination) {
+  if (destination == context_.own_id) {
+    return MakeError(ErrorCode::kUnreachable, "the destination is this node itself");
+  }
+  if (const auto entry = openers_.find(destination); entry != openers_.end()) {
+    if (StreamMultiplexer* streams = entry->second->PrepareForNewStream()) {
+      return streams;
+    }
+  }
+  if (openers_.size() >= kMaxSessionCount) {
+    return MakeError(ErrorCode::kOverloaded, "session refused: max_sessions={}", kMaxSessionCount);
+  }
+  // The policy must have seen the end of the previous session to this peer.
+  AnnounceClosedSessions();
+  const auto [entry, is_new] = openers_.try_emplace(destination);
+  if (is_new) {
+    entry->second = std::make_unique<OpenerSession>(context_, *policy_, destination);
+  }
+  OpenerSession& session = *entry->second;
+  if (is_new) {
+    policy_->HandleSessionOpened(session);
+  }
+  if (StreamMultiplexer* streams = session.PrepareForNewStream()) {
+    return streams;
+  }
+  return tl::unexpected(session.GetCloseReason());
+}
+
+const SessionContext::CircuitEntry* SessionTable::FindCircuit(const Neighbor& from,
+                                                              CircuitId id) const {
+  const auto entry = context_.circuits.find(id);
+  const bool is_match = entry != context_.circuits.end() && !entry->second.session->IsClosed() &&
+                        &entry->second.circuit->GetNextHop() == &from;
+  return is_match ? &entry->second : nullptr;
+}
+
+bool SessionTable::HandlePacket(Neighbor& from, const IncomingPayload& payload,
+                                const CircuitHeader& header, MutableByteView body) {
+  const CircuitId id = header.circuit_id;
+  if (const SessionContext::CircuitEntry* entry = FindCircuit(from, id)) {
+    return entry->session->HandlePacket(*entry->circuit, header, body, payload);
+  }
+  if (!header.setup) {
+    // Only the opener can act on this, and each of its flights has an urgent or a first packet.
+    if (!header.is_rejection && (header.lane != Lane::kBulk || header.packet_number % 16 == 0)) {
+      SendCircuitNotice(from, {id, CircuitNotice::Reason::kUnknown});
+    }
+    return true;
+  }
+  const CircuitSetup& setup = *header.setup;
+  if (from.GetId() != (setup.relays.empty() ? setup.opener : setup.relays.back()) ||
+      context_.circuits.contains(id)) {
+    return false;
+  }
+  ResponderSession* session = FindSession(from, id, setup);
+  if (session == nullptr) {
+    return true;
+  }
+  Circuit* circuit = session->AcceptCircuit(from.GetId(), header, setup, body);
+  return circuit != nullptr && session->HandlePacket(*circuit, header, body, payload);
+}
+
+void SessionTable::HandleNotice(const Neighbor& from, const CircuitNotice& notice) {
+  if (const SessionContext::CircuitEntry* entry = FindCircuit(from, notice.circuit_id)) {
+    entry->circuit->HandleNotice(notice.reason);
+  }
+}
+
+ResponderSession* SessionTable::FindSession(Neighbor& from, CircuitId id,
+                                            const CircuitSetup& setup) {
+  if (setup.IsEarly()) {
+    // A repeat joins the live session, even if its setup key has been retired since.
+    const auto entry = responders_by_initiation_.find(ComputeSha256(setup.initiation));
+    return entry != responders_by_initiation_.end() ? entry->second
+                                                    : AcceptSession(from, id, setup);
+  }
+  if (const auto entry = responders_.find(setup.token); entry != responders_.end()) {
+    return entry->second.get();
+  }
+  const auto closed = close_times_.find(setup.token);
+  const bool is_remembered = closed != close_times_.end();
+  SendRejection(from, id, setup,
+                {ErrorCode::kPeerRestarted,
+                 is_remembered ? "the peer has closed the session" : "the peer has restarted"},
+                runtime_.GetNow() - (is_remembered ? closed->second : forgotten_time_));
+  return nullptr;
+}
+
+ResponderSession* SessionTable::AcceptSession(Neighbor& from, CircuitId id,
+                                              const CircuitSetup& setup) {
+  SetupKeyRing& setup_keys = context_.handshakes.GetSetupKeys();
+  const SetupKeyHint hint{setup.key_hint};
+  const auto acceptance = context_.handshakes.Accept(
+      hint, BuildSessionPrologue(setup.opener, setup.responder), setup.initiation);
+  if (!acceptance) {
+    // A spent handshake budget is not answered: a later copy of this setup may be accepted.
+    if (const Error& error = acceptance.error();
+        error.code == ErrorCode::kPeerRestarted || error.code == ErrorCode::kDenied) {
+      SendRejection(from, id, setup, error,
+                    setup_keys.GetUnusableDuration(hint, runtime_.GetNow()));
+    }
+    return nullptr;
+  }
+  if (acceptance->certificate->GetId() != setup.opener) {
+    return nullptr;
+  }
+  const SetupAdmission admission =
+      setup_keys.AdmitSetup(hint, acceptance->noise.GetHandshakeHash());
+  if (admission == SetupAdmission::kRepeated) {
+    SendRejection(from, id, setup, {ErrorCode::kPeerRestarted, "the peer has closed the session"},
+                  {});
+    return nullptr;
+  }
+  const auto peer_count = responder_counts_.find(setup.opener);
+  if (admission != SetupAdmission::kAccepted || responders_.size() >= kMaxSessionCount ||
+      (peer_count != responder_counts_.end() && peer_count->second >= kMaxSessionCountPerPeer)) {
+    SendRejection(from, id, setup,
+                  {ErrorCode::kOverloaded,
+                   fmt::format("session refused: max_sessions={}, max_sessions_per_peer={}",
+                               kMaxSessionCount, kMaxSessionCountPerPeer)},
+                  {});
+    return nullptr;
+  }
+  auto session = std::make_unique<ResponderSession>(context_, setup, *acceptance);
+  ++responder_counts_[setup.opener];
+  responders_by_initiation_[session->GetInitiationDigest()] = session.get();
+  return (responders_[session->GetKeys().token] = std::move(session)).get();
+}
+
+void SessionTable::SendRejection(Neighbor& to, CircuitId id, const CircuitSetup& setup,
+                                 const Error& error, Duration unusable_duration) {
+  if (!context_.handshakes.TryConsumeBudget()) {
+    return;
+  }
+  const SetupKeyRing& setup_keys = context_.handshakes.GetSetupKeys();
+  Bytes packet;
+  ByteWriter writer(packet);
+  WriteCircuitHeader({.circuit_id = id, .is_rejection = true}, writer);
+  const size_t header_size = writer.GetSize();
+  WriteSessionRejection(
+      {error.code, unusable_duration, setup_keys.GetCurrentKey().GetPublicKey().bytes,
+       std::string_view(error.message).substr(0, kMaxRejectionMessageSize)},
+      writer);
+  writer.WriteBytes(setup_keys.GetIdentity().signing_key.SignMessage(
+      kRejectionLabel, BuildRejectionTranscript(ByteView(packet).subspan(header_size), setup)));
+  to.SendPayload(PayloadKind::kCircuit, packet);
+}
+
+void SessionTable::RetireSession(Session& session) {
+  retirement_timer_.ArmAt(runtime_.GetNow());
+  if (const auto opener = openers_.find(session.GetPeerId());
+      opener != openers_.end() && opener->second.get() == &session) {
+    unannounced_openers_.push_back(opener->second.get());
+    retired_sessions_.push_back(std::move(openers_.extract(opener).mapped()));
+    return;
+  }
+  auto responder = responders_.extract(session.GetKeys().token);
+  responders_by_initiation_.erase(responder.mapped()->GetInitiationDigest());
+  if (--responder_counts_[session.GetPeerId()] == 0) {
+    responder_counts_.erase(session.GetPeerId());
+  }
+  RememberClosedSession(responder.key());
+  retired_sessions_.push_back(std::move(responder.mapped()));
+}
+
+void SessionTable::RememberClosedSession(const SessionToken& token) {
+  close_times_[token] = runtime_.GetNow();
+  close_order_.push_back(token);
+  if (close_order_.size() > kMaxClosedSessionCount) {
+    forgotten_time_ = close_times_.extract(close_order_.front()).mapped();
+    close_order_.pop_front();
+  }
+}
+
+void SessionTable::AnnounceClosedSessions() {
+  while (!unannounced_openers_.empty()) {
+    OpenerSession* session = unannounced_openers_.back();
+    unannounced_openers_.pop_back();
+    policy_->HandleSessionClosed(*session);
+  }
+}
+
+std::vector<Session*> SessionTable::ListOpenSessions() const {
+  std::vector<Session*> sessions;
+  sessions.reserve(openers_.size() + responders_.size());
+  for (const auto& [peer, session] : openers_) {
+    sessions.push_back(session.get());
+  }
+  for (const auto& [token, session] : responders_) {
+    sessions.push_back(session.get());
+  }
+  return sessions;
+}
+
+std::vector<SessionMetrics> SessionTable::ListSessions() const {
+  std::vector<SessionMetrics> metrics;
+  for (const Session* session : ListOpenSessions()) {
+    metrics.push_back(session->GetSessionMetrics());
+  }
+  return metrics;
+}
+
+}  // namespace vantage

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "transport/opener_session.h"
+#include "transport/responder_session.h"
+
+namespace vantage {
+
+// The sessions that end at this node. Dispatches their packets, accepts each setup at most once,
+// and rejects the rest with a signed statement that lets the opener decide whether to retry.
+class SessionTable {
+ public:
+  SessionTable(LinkContext& link_context, LinkTable& links, HandshakeService& handshakes,
+               MemberStore& members, StreamHost& streams);
+  ~SessionTable();
+
+  // Must precede every other call.
+  void SetRoutePolicy(RoutePolicy& policy) { policy_ = &policy; }
+  void SetStallTimeout(Duration timeout) { context_.stall_timeout = timeout; }
+  // Refuses every new stream.
+  void StartDrain() { context_.is_draining = true; }
+
+  // Returns the multiplexer for a new stream to `destination`, opening a session if necessary.
+  Result<StreamMultiplexer*> AcquireMultiplexer(NodeId destination);
+
+  // Returns false if the packet is invalid. `body` follows `header` in `payload`.
+  bool HandlePacket(Neighbor& from, const IncomingPayload& payload, const CircuitHeader& header,
+                    MutableByteView body);
+  void HandleNotice(const Neighbor& from, const CircuitNotice& notice);
+
+  std::vector<SessionMetrics> ListSessions() const;
+
+ private:
+  // Returns null unless the circuit exists, is open and leads to `from`.
+  const SessionContext::CircuitEntry* FindCircuit(const Neighbor& from, CircuitId id) const;
+  // Each returns the session that `setup` names. If there is none, it may send a rejection.
+  ResponderSession* FindSession(Neighbor& from, CircuitId id, const CircuitSetup& setup);
+  ResponderSession* AcceptSession(Neighbor& from, CircuitId id, const CircuitSetup& setup);
+  void SendRejection(Neighbor& to, CircuitId id, const CircuitSetup& setup, const Error& error,
+                     Duration unusable_duration);
+
+  void RetireSession(Session& session);
+  void RememberClosedSession(const SessionToken& token);
+  void AnnounceClosedSessions();
+  std::vector<Session*> ListOpenSessions() const;
+
+  SessionContext context_;
+  Runtime& runtime_;
+  RoutePolicy* policy_ = nullptr;
+
+  std::map<NodeId, std::unique_ptr<OpenerSession>> openers_;
+  std::map<SessionToken, std::unique_ptr<ResponderSession>> responders_;
+  std::map<Sha256Digest, ResponderSession*> responders_by_initiation_;
+  std::map<NodeId, size_t> responder_counts_;
+
+  // When recent sessions closed. Any other unknown session has been gone since `forgotten_time_`.
+  std::map<SessionToken, Instant> close_times_;
+  std::deque<SessionToken> close_order_;
+  Instant forgotten_time_;
+
+  std::vector<std::unique_ptr<Session>> retired_sessions_;
+  // Retired sessions whose end the policy has not been told yet.
+  std::vector<OpenerSession*> unannounced_openers_;
+  Timer retirement_timer_;
+  Timer revocation_timer_;
+};
+
+}  // namespace vantage
