@@ -28,7 +28,7 @@ class Descriptor {
   int value_ = -1;
 };
 
-// Returns "<operation>: <description of error_number>". Exhausted descriptors, ports and kernel
+// Returns "<operation>: <description of error_number>". Exhausted descriptors and kernel
 // memory are kOverloaded, and connection failures have their stream error codes.
 tl::unexpected<Error> MakeSystemError(std::string_view operation, int error_number);
 

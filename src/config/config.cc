@@ -1,0 +1,233 @@
+#include "config/config.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "config/table_reader.h"
+#include "identity/durable_file.h"
+#include "io/socket_address.h"
+
+namespace vantage {
+namespace {
+
+constexpr size_t kMaxFileSize = size_t{4} << 20;
+constexpr uint16_t kDefaultPort = 7400;
+constexpr size_t kMaxSeedCount = 256;
+constexpr std::string_view kReservedServicePrefix = "vantage-";
+
+Result<SocketAddress> ParseListenAddress(std::string_view text) {
+  return HostPort::Parse(text).and_then([](const HostPort& parsed) -> Result<SocketAddress> {
+    if (parsed.host == "localhost") {
+      return SocketAddress::FromIpv4(INADDR_LOOPBACK, parsed.port);
+    }
+    if (const std::optional<SocketAddress> address = parsed.GetAddress()) {
+      return *address;
+    }
+    return MakeError(ErrorCode::kInvalidArgument, "{:?} is not an IP address", parsed.host);
+  });
+}
+
+Result<std::string> ParseServiceName(std::string_view text) {
+  Result<std::string> name = NormalizeName(text);
+  if (name && name->starts_with(kReservedServicePrefix)) {
+    return MakeError(ErrorCode::kInvalidArgument, "names that start with {:?} are reserved",
+                     kReservedServicePrefix);
+  }
+  return name;
+}
+
+Protocol ReadProtocol(TableReader& table) {
+  return static_cast<Protocol>(table.ReadChoice("protocol", {"tcp", "udp"}).value_or(0));
+}
+
+class ConfigParser {
+ public:
+  ConfigParser(const toml::table& document, std::filesystem::path directory,
+               std::vector<std::string>& errors)
+      : root_(document, "",
+              {"state_dir", "listen", "seeds", "service", "share", "forward", "proxy", "metrics",
+               "relay", "limits", "tuning"},
+              errors),
+        directory_(std::move(directory)) {}
+
+  Config Parse() && {
+    root_.Require({"state_dir"});
+    config_.state_directory = ReadPath(root_, "state_dir");
+    config_.listen = root_.ReadString("listen", ParseListenAddress)
+                         .value_or(SocketAddress::FromIpv4(INADDR_ANY, kDefaultPort));
+    listen_addresses_.emplace(Protocol::kUdp, config_.listen);
+    config_.seeds = root_.ReadStringArray("seeds", HostPort::Parse);
+    if (config_.seeds.size() > kMaxSeedCount) {
+      root_.AddError("seeds", fmt::format("{} seeds exceed the limit of {}", config_.seeds.size(),
+                                          kMaxSeedCount));
+    }
+    ReadServices();
+    ReadShares();
+    ReadForwards();
+    config_.proxy_listen = ReadListenerTable("proxy", "lends this node's identity");
+    config_.metrics_listen = ReadListenerTable("metrics", "shows this node's peers and traffic");
+    ReadRelay();
+    ReadLimits();
+    ReadTuning();
+    return std::move(config_);
+  }
+
+ private:
+  std::filesystem::path ReadPath(TableReader& table, std::string_view key) {
+    const auto parse = [this](std::string_view text) -> Result<std::filesystem::path> {
+      if (text.empty() || text.find('\0') != std::string_view::npos) {
+        return MakeError(ErrorCode::kInvalidArgument, "{:?} is not a path", text);
+      }
+      return directory_ / text;
+    };
+    return table.ReadString(key, parse).value_or("");
+  }
+
+  template <typename Parser>
+  static std::string ReadUniqueName(TableReader& table, Parser parse, std::set<std::string>& names) {
+    const std::optional<std::string> name = table.ReadString("name", parse);
+    if (name && !names.insert(*name).second) {
+      table.AddError("name", fmt::format("{:?} is defined twice", *name));
+    }
+    return name.value_or("");
+  }
+
+  // `remote_risk` completes the sentence "listening beyond loopback ...".
+  SocketAddress ReadLocalListener(TableReader& table, Protocol protocol,
+                                  std::string_view remote_risk) {
+    const bool allow_remote = table.ReadBoolean("allow_remote").value_or(false);
+    const std::optional<SocketAddress> address = table.ReadString("listen", ParseListenAddress);
+    if (address && !allow_remote && !IsLoopback(*address)) {
+      table.AddError("listen", fmt::format("{} is not a loopback address; listening there {} to "
+                                           "other hosts and needs allow_remote = true",
+                                           address->ToString(), remote_risk));
+    }
+    if (address && !listen_addresses_.emplace(protocol, *address).second) {
+      table.AddError("listen", fmt::format("{} is used twice", address->ToString()));
+    }
+    return address.value_or(SocketAddress{});
+  }
+
+  void ReadServices() {
+    std::set<std::string> names;
+    for (TableReader& table :
+         root_.ReadTableArray("service", {"name", "target", "allow", "class", "protocol"})) {
+      table.Require({"name", "target", "allow"});
+      config_.services.push_back({
+          .name = ReadUniqueName(table, ParseServiceName, names),
+          .target = table.ReadString("target", HostPort::Parse).value_or(HostPort{}),
+          .allow = table.ReadStringArray("allow", AccessRule::Parse),
+          .stream_class = static_cast<StreamClass>(
+              table.ReadChoice("class", {"auto", "interactive", "bulk"}).value_or(0)),
+          .protocol = ReadProtocol(table),
+      });
+    }
+  }
+
+  void ReadShares() {
+    std::set<std::string> names;
+    for (TableReader& table :
+         root_.ReadTableArray("share", {"name", "path", "allow", "allow_write"})) {
+      table.Require({"name", "path", "allow"});
+      config_.shares.push_back({
+          .name = ReadUniqueName(table, NormalizeName, names),
+          .path = ReadPath(table, "path"),
+          .allow = table.ReadStringArray("allow", AccessRule::Parse),
+          .allow_write = table.ReadStringArray("allow_write", AccessRule::Parse),
+      });
+    }
+  }
+
+  void ReadForwards() {
+    for (TableReader& table :
+         root_.ReadTableArray("forward", {"listen", "to", "allow_remote", "protocol"})) {
+      table.Require({"listen", "to"});
+      const Protocol protocol = ReadProtocol(table);
+      config_.forwards.push_back({
+          .listen = ReadLocalListener(table, protocol, "lends this node's identity"),
+          .to = table.ReadString("to", ServiceAddress::Parse).value_or(ServiceAddress{}),
+          .protocol = protocol,
+      });
+    }
+  }
+
+  std::optional<SocketAddress> ReadListenerTable(std::string_view key,
+                                                 std::string_view remote_risk) {
+    std::optional<TableReader> table = root_.ReadTable(key, {"listen", "allow_remote"});
+    if (!table) {
+      return std::nullopt;
+    }
+    table->Require({"listen"});
+    return ReadLocalListener(*table, Protocol::kTcp, remote_risk);
+  }
+
+  void ReadRelay() {
+    std::optional<TableReader> table =
+        root_.ReadTable("relay", {"enabled", "max_rate_mbit", "monthly_quota_gb"});
+    if (!table) {
+      return;
+    }
+    config_.relay.enabled = table->ReadBoolean("enabled").value_or(true);
+    if (const auto rate = table->ReadNumber("max_rate_mbit", 0.01, 1e6)) {
+      config_.relay.max_rate = Bandwidth::FromMbps(*rate);
+    }
+    if (const auto quota = table->ReadNumber("monthly_quota_gb", 0, 1e9)) {
+      config_.relay.monthly_quota_bytes = static_cast<uint64_t>(*quota * 1e9);
+    }
+  }
+
+  void ReadLimits() {
+    std::optional<TableReader> table = root_.ReadTable("limits", {"max_streams", "stall_timeout_s"});
+    if (!table) {
+      return;
+    }
+    if (const auto count = table->ReadInteger("max_streams", 1, 16'777'216)) {
+      config_.max_streams = *count;
+    }
+    if (const auto timeout = table->ReadNumber("stall_timeout_s", 1, 86'400)) {
+      config_.stall_timeout = FromSeconds(*timeout);
+    }
+  }
+
+  void ReadTuning() {
+    root_.VisitFreeFormTable("tuning", [this](std::string_view name, std::string_view value) {
+      return config_.tuning.Set(name, value);
+    });
+  }
+
+  TableReader root_;
+  std::filesystem::path directory_;
+  Config config_;
+  std::set<std::pair<Protocol, SocketAddress>> listen_addresses_;
+};
+
+}  // namespace
+
+Result<Config> LoadConfig(const std::filesystem::path& path) {
+  const Result<Bytes> content = ReadBoundedFile(path, kMaxFileSize);
+  if (!content) {
+    return MakeError(ErrorCode::kInvalidArgument, "{}", content.error().message);
+  }
+  return ParseConfig(AsText(*content), path);
+}
+
+Result<Config> ParseConfig(std::string_view text, const std::filesystem::path& path) {
+  toml::table document;
+  try {
+    document = toml::parse(text, path.string());
+  } catch (const toml::parse_error& error) {
+    return MakeError(ErrorCode::kInvalidArgument, "{}:{}: {}", path.string(),
+                     error.source().begin.line, error.description());
+  }
+  std::vector<std::string> errors;
+  Config config =
+      ConfigParser(document, std::filesystem::absolute(path).parent_path(), errors).Parse();
+  if (!errors.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "{}", fmt::join(errors, "\n"));
+  }
+  return config;
+}
+
+}  // namespace vantage

@@ -1,0 +1,57 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "config/config.h"
+#include "io/socket_address.h"
+
+namespace vantage {
+namespace {
+
+constexpr size_t kMaxHostNameSize = 253;
+
+// A name of digits and dots only is a malformed IPv4 address.
+bool IsHostName(std::string_view text) {
+  const auto is_name_character = [](unsigned char character) {
+    return std::isalnum(character) != 0 || character == '-' || character == '.' || character == '_';
+  };
+  return text.size() <= kMaxHostNameSize && std::ranges::all_of(text, is_name_character) &&
+         text.find_first_not_of("0123456789.") != std::string_view::npos;
+}
+
+}  // namespace
+
+Result<HostPort> HostPort::Parse(std::string_view text) {
+  const size_t separator = text.rfind(':');
+  if (separator == std::string_view::npos) {
+    return MakeError(ErrorCode::kInvalidArgument, "{:?} has no port: expected \"HOST:PORT\"", text);
+  }
+  const std::string_view port = text.substr(separator + 1);
+  HostPort result{.host = std::string(text.substr(0, separator))};
+  const auto [end, error] = std::from_chars(port.begin(), port.end(), result.port);
+  if (error != std::errc() || end != port.end() || result.port == 0) {
+    return MakeError(ErrorCode::kInvalidArgument, "the port of {:?} is not between 1 and 65535",
+                     text);
+  }
+  const bool has_brackets = result.host.starts_with('[') && result.host.ends_with(']');
+  if (has_brackets) {
+    result.host = result.host.substr(1, result.host.size() - 2);
+  }
+  const bool is_ipv6 = result.host.find(':') != std::string::npos;
+  if (is_ipv6 != has_brackets || result.host.find('\0') != std::string::npos ||
+      !(result.GetAddress() || IsHostName(result.host))) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the host of {:?} is not a name, an IPv4 address or an [IPv6] address", text);
+  }
+  return result;
+}
+
+std::optional<SocketAddress> HostPort::GetAddress() const { return ParseIpAddress(host, port); }
+
+std::string HostPort::ToString() const {
+  const std::optional<SocketAddress> address = GetAddress();
+  return address ? address->ToString() : fmt::format("{}:{}", host, port);
+}
+
+}  // namespace vantage

@@ -1,0 +1,2 @@
+vantage_add_library(io DEPENDS vantage_base OpenSSL::Crypto spdlog::spdlog
+                    Threads::Threads)

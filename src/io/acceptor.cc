@@ -1,0 +1,49 @@
+#include "io/acceptor.h"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+
+#include <cerrno>
+#include <utility>
+
+namespace vantage {
+namespace {
+
+constexpr int kMaxAcceptsPerTurn = 32;
+
+Descriptor OpenSpareDescriptor() { return Descriptor(open("/dev/null", O_RDONLY | O_CLOEXEC)); }
+
+Descriptor AcceptConnection(int listener) {
+  return Descriptor(accept4(listener, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+}
+
+}  // namespace
+
+Acceptor::Acceptor(EventLoop& loop, Descriptor listener, Callback callback)
+    : callback_(std::move(callback)),
+      spare_descriptor_(OpenSpareDescriptor()),
+      listener_(loop, std::move(listener), [this](Readiness) { AcceptConnections(); }) {
+  listener_.Wait(Readiness::kReadable);
+}
+
+void Acceptor::AcceptConnections() {
+  for (int count = 0; count < kMaxAcceptsPerTurn; ++count) {
+    Descriptor connection = AcceptConnection(listener_.Get());
+    if (connection.IsOpen()) {
+      callback_(std::move(connection));
+      continue;
+    }
+    if (errno != EMFILE && errno != ENFILE) {
+      break;
+    }
+    spare_descriptor_ = Descriptor();
+    const bool has_refused = AcceptConnection(listener_.Get()).IsOpen();
+    spare_descriptor_ = OpenSpareDescriptor();
+    if (!has_refused) {
+      break;
+    }
+  }
+  listener_.Wait(Readiness::kReadable);
+}
+
+}  // namespace vantage

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <array>
+#include <boost/container/static_vector.hpp>
+#include <cstdint>
+#include <span>
+
+#include "base/address.h"
+#include "base/bytes.h"
+#include "base/datagram_sink.h"
+
+namespace vantage {
+
+// Outgoing datagrams of one UDP socket. Consecutive datagrams of equal address and size become one
+// GSO message, and all messages leave in one system call. What the kernel refuses is dropped.
+class DatagramBatch {
+ public:
+  // `family` is that of `socket`.
+  DatagramBatch(int socket, int family) : socket_(socket), family_(family) {}
+
+  // As DatagramSink::GetBuffer().
+  MutableByteView GetBuffer() { return {&buffer_[size_], kMaxDatagramSize}; }
+  // Adds the first `size` bytes of the buffer, and flushes a full batch.
+  void Append(const AddressPair& address, size_t size);
+  void Flush();
+
+  uint64_t GetDropCount() const { return drop_count_; }
+
+ private:
+  // Below the largest UDP payload, so that any run of datagrams fits one message.
+  static constexpr size_t kCapacity = 65'000;
+  // UDP_MAX_SEGMENTS of older kernels.
+  static constexpr size_t kMaxDatagramCount = 64;
+
+  // Datagrams of `segment_size` bytes each; the last may be shorter.
+  struct Message {
+    AddressPair address;
+    size_t offset = 0;
+    size_t size = 0;
+    size_t segment_size = 0;
+  };
+
+  // Returns the number of leading messages that the kernel took. If that is 0, errno says why.
+  size_t SendMessages(std::span<const Message> messages);
+  void RetryMessage(const Message& message, int error_number);
+
+  int socket_;
+  int family_;
+  // Flushes left until GSO is tried again after the kernel refused it.
+  uint32_t segmentation_backoff_ = 0;
+  uint64_t drop_count_ = 0;
+  size_t size_ = 0;
+  size_t datagram_count_ = 0;
+  boost::container::static_vector<Message, kMaxDatagramCount> messages_;
+  std::array<uint8_t, kCapacity> buffer_{};
+};
+
+}  // namespace vantage

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include "base/address.h"
+#include "base/datagram_sink.h"
+#include "base/error.h"
+#include "io/event_loop.h"
+#include "io/system.h"
+
+namespace vantage {
+
+class DatagramBatch;
+
+struct MeshSocketStatistics {
+  // The kernel's limit, which counts its own overhead.
+  size_t receive_buffer_size = 0;
+  // Datagrams that the kernel dropped because the receive buffer was full.
+  uint64_t receive_drop_count = 0;
+  // Datagrams that the kernel refused to send.
+  uint64_t send_drop_count = 0;
+};
+
+// The node's UDP socket. Receives with recvmmsg(), GRO and kernel timestamps, and sends with
+// sendmmsg() and GSO, with fragmentation prohibited.
+class MeshSocket final : public DatagramSink {
+ public:
+  static constexpr int kRequestedBufferSize = 4 << 20;
+
+  using Receiver = std::function<void(Instant receive_time, const AddressPair& address,
+                                      MutableByteView datagram)>;
+
+  // Either unspecified address binds IPv4 and IPv6 together.
+  static Result<Descriptor> Bind(const SocketAddress& address);
+
+  // `socket` comes from Bind().
+  MeshSocket(EventLoop& loop, Descriptor socket, Receiver receiver);
+  ~MeshSocket() override;
+
+  MutableByteView GetBuffer() override;
+  void SendDatagram(const AddressPair& address, size_t size) override;
+  // Sends the batched datagrams. Call it at the end of each turn.
+  void Flush();
+
+  SocketAddress GetAddress() const;
+  MeshSocketStatistics GetStatistics() const;
+
+ private:
+  struct ReceiveBuffers;
+
+  void ReceiveDatagrams();
+
+  EventLoop& loop_;
+  Receiver receiver_;
+  WatchedDescriptor socket_;
+  std::unique_ptr<DatagramBatch> batch_;
+  std::unique_ptr<ReceiveBuffers> receive_buffers_;
+  TimestampConverter timestamp_converter_;
+  // True from a step of the wall clock until the socket has been emptied.
+  bool has_stale_timestamps_ = false;
+  Instant last_receive_time_ = kDistantPast;
+};
+
+}  // namespace vantage

@@ -1,0 +1,145 @@
+#include "io/socket.h"
+
+#include <linux/sockios.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
+
+#include <cerrno>
+
+#include "io/socket_address.h"
+
+namespace vantage {
+namespace {
+
+// The kernel doubles this. It covers several 64 KB loopback segments, and 2 Gbit/s on a LAN with a
+// round trip of 1 ms.
+constexpr int kSocketBufferSize = 256 << 10;
+constexpr int kKeepaliveIdleSeconds = 60;
+constexpr int kKeepaliveIntervalSeconds = 10;
+constexpr int kListenBacklog = 65'535;
+
+void SetAbortOnClose(int socket, bool is_enabled) {
+  const linger setting{.l_onoff = is_enabled ? 1 : 0, .l_linger = 0};
+  setsockopt(socket, SOL_SOCKET, SO_LINGER, &setting, sizeof(setting));
+}
+
+Descriptor OpenSocket(const SocketAddress& address, int type) {
+  Descriptor result(socket(GetFamily(address), type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (result.IsOpen()) {
+    SetSocketOption(result.Get(), SOL_SOCKET, SO_SNDBUF, kSocketBufferSize);
+    SetSocketOption(result.Get(), SOL_SOCKET, SO_RCVBUF, kSocketBufferSize);
+  }
+  return result;
+}
+
+void SetTcpOptions(int socket, const SocketAddress& address) {
+  SetAbortOnClose(socket, true);
+  SetSocketOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // Another host can vanish without a reset.
+  if (!IsLoopback(address)) {
+    SetSocketOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+    SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+    SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+  }
+}
+
+bool Bind(int socket, const SocketAddress& address) {
+  const NativeAddress native = NativeAddress::From(address, GetFamily(address));
+  return bind(socket, &native.generic, native.GetSize()) == 0;
+}
+
+bool Connect(int socket, const SocketAddress& address) {
+  const NativeAddress native = NativeAddress::From(address, GetFamily(address));
+  return connect(socket, &native.generic, native.GetSize()) == 0;
+}
+
+// Describes errno.
+tl::unexpected<Error> MakeSocketError(std::string_view operation, const SocketAddress& address) {
+  const int error_number = errno;
+  return MakeSystemError(fmt::format("cannot {} {}", operation, address.ToString()), error_number);
+}
+
+}  // namespace
+
+Result<Descriptor> ListenTcp(const SocketAddress& address) {
+  Descriptor listener = OpenSocket(address, SOCK_STREAM);
+  if (listener.IsOpen()) {
+    SetTcpOptions(listener.Get(), address);
+    SetSocketOption(listener.Get(), SOL_SOCKET, SO_REUSEADDR, 1);
+    if (Bind(listener.Get(), address) && listen(listener.Get(), kListenBacklog) == 0) {
+      return listener;
+    }
+  }
+  return MakeSocketError("listen on TCP", address);
+}
+
+Result<Descriptor> ConnectTcp(const SocketAddress& target,
+                              const std::optional<SocketAddress>& source) {
+  Descriptor connection = OpenSocket(target, SOCK_STREAM);
+  if (!connection.IsOpen()) {
+    return MakeSocketError("open a socket for", target);
+  }
+  SetTcpOptions(connection.Get(), target);
+  if (source) {
+    SetSocketOption(connection.Get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+    if (!Bind(connection.Get(), *source)) {
+      return MakeSocketError("bind", *source);
+    }
+  }
+  if (Connect(connection.Get(), target) || errno == EINPROGRESS) {
+    return connection;
+  }
+  if (errno == EADDRNOTAVAIL) {
+    return MakeError(ErrorCode::kOverloaded,
+                     "no port of net.ipv4.ip_local_port_range is free for a connection to {}",
+                     target.ToString());
+  }
+  return MakeSocketError("connect to", target);
+}
+
+Result<bool> PollConnection(int socket, const SocketAddress& target) {
+  if (Connect(socket, target)) {
+    return true;
+  }
+  if (errno == EALREADY) {
+    return false;
+  }
+  return MakeSocketError("connect to", target);
+}
+
+void EnableOrderlyClose(int socket) { SetAbortOnClose(socket, false); }
+
+size_t GetUnacknowledgedSize(int socket) {
+  int size = 0;
+  ioctl(socket, SIOCOUTQ, &size);
+  return size;
+}
+
+Result<Descriptor> BindUdp(const SocketAddress& address) {
+  Descriptor result = OpenSocket(address, SOCK_DGRAM);
+  if (result.IsOpen() && Bind(result.Get(), address)) {
+    return result;
+  }
+  return MakeSocketError("listen on UDP", address);
+}
+
+Result<Descriptor> ConnectUdp(const SocketAddress& target) {
+  Descriptor result = OpenSocket(target, SOCK_DGRAM);
+  if (result.IsOpen() && Connect(result.Get(), target)) {
+    return result;
+  }
+  return MakeSocketError("open a UDP socket to", target);
+}
+
+int TakeSocketError(int socket) {
+  int error_number = 0;
+  socklen_t size = sizeof(error_number);
+  getsockopt(socket, SOL_SOCKET, SO_ERROR, &error_number, &size);
+  return error_number;
+}
+
+bool SetSocketOption(int socket, int level, int option, int value) {
+  return setsockopt(socket, level, option, &value, sizeof(value)) == 0;
+}
+
+}  // namespace vantage

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+
+#include "base/address.h"
+#include "base/bytes.h"
+#include "base/error.h"
+#include "io/descriptor.h"
+
+// Non-blocking sockets to local applications.
+//
+// TCP sockets send without delay and have bounded kernel buffers. From the moment they open,
+// closing them sends a reset, so that a crash of this process never looks like an end of file.
+
+namespace vantage {
+
+// Accepted sockets inherit the options.
+Result<Descriptor> ListenTcp(const SocketAddress& address);
+// Starts a connection, from `source` if given. Fails with kOverloaded if no local port is free.
+Result<Descriptor> ConnectTcp(const SocketAddress& target,
+                              const std::optional<SocketAddress>& source);
+// Returns true once the connection that ConnectTcp() started is established.
+Result<bool> PollConnection(int socket, const SocketAddress& target);
+// Makes close() deliver the remaining data and an end of file.
+void EnableOrderlyClose(int socket);
+// Bytes, counting an end of file as one, that the other end has not acknowledged.
+size_t GetUnacknowledgedSize(int socket);
+
+Result<Descriptor> BindUdp(const SocketAddress& address);
+Result<Descriptor> ConnectUdp(const SocketAddress& target);
+
+// Returns and clears the socket's pending errno value, or returns 0.
+int TakeSocketError(int socket);
+bool SetSocketOption(int socket, int level, int option, int value);
+
+}  // namespace vantage

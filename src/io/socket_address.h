@@ -1,0 +1,44 @@
+#pragma once
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+#include "base/error.h"
+
+namespace vantage {
+
+// A SocketAddress in the form of the socket calls.
+union NativeAddress {
+  sockaddr_in6 ipv6;
+  sockaddr_in ipv4;
+  sockaddr generic;
+
+  // `family` may be AF_INET only for an IPv4 address.
+  static NativeAddress From(const SocketAddress& address, int family);
+  socklen_t GetSize() const { return generic.sa_family == AF_INET ? sizeof(ipv4) : sizeof(ipv6); }
+};
+
+// Returns AF_INET or AF_INET6.
+int GetFamily(const SocketAddress& address);
+// `address` is of the family AF_INET or AF_INET6.
+SocketAddress ToSocketAddress(const sockaddr& address);
+SocketAddress GetLocalAddress(int socket);
+
+// Returns std::nullopt unless `text` is a numeric IPv4 or IPv6 address.
+std::optional<SocketAddress> ParseIpAddress(const std::string& text, uint16_t port);
+bool IsLoopback(const SocketAddress& address);
+// True for 0.0.0.0 and ::.
+bool IsUnspecified(const SocketAddress& address);
+
+// Blocks. Returns at least one address, in the system's order of preference.
+Result<std::vector<SocketAddress>> ResolveHost(const std::string& host, uint16_t port);
+
+// The addresses at which other hosts may reach a socket bound to `listen`, sorted with IPv4 first.
+std::vector<SocketAddress> ListLocalAddresses(const SocketAddress& listen);
+
+}  // namespace vantage

@@ -1,0 +1,78 @@
+#include "io/system.h"
+
+#include <fcntl.h>
+#include <malloc.h>
+#include <openssl/rand.h>
+#include <sys/file.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <ctime>
+
+namespace vantage {
+namespace {
+
+Duration ReadClock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+}  // namespace
+
+Instant ReadMonotonicClock() { return Instant(ReadClock(CLOCK_BOOTTIME)); }
+
+WallTime ReadWallClock() {
+  return WallTime(std::chrono::floor<std::chrono::seconds>(ReadClock(CLOCK_REALTIME)));
+}
+
+bool TimestampConverter::UpdateOffset() {
+  constexpr Duration kTolerance = 20us;
+  // The two wall clock readings bracket the true offset even if the thread is preempted.
+  const Duration before = ReadClock(CLOCK_REALTIME);
+  const Duration monotonic = ReadClock(CLOCK_BOOTTIME);
+  const Duration after = ReadClock(CLOCK_REALTIME);
+  if (offset_ >= before - monotonic - kTolerance && offset_ <= after - monotonic + kTolerance) {
+    return false;
+  }
+  // The lower bound errs towards late times, which cannot lower a link's base delay.
+  offset_ = before - monotonic;
+  return true;
+}
+
+void SystemRandom::Fill(MutableByteView output) {
+  for (uint8_t& byte : output) {
+    if (available_size_ == 0) {
+      CheckInvariant(RAND_bytes(buffer_.data(), static_cast<int>(buffer_.size())) == 1,
+                     "RAND_bytes() succeeds");
+      available_size_ = buffer_.size();
+    }
+    byte = std::exchange(buffer_[--available_size_], 0);
+  }
+}
+
+size_t RaiseDescriptorLimit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
+}
+
+Result<std::optional<Descriptor>> TryLockFile(const std::filesystem::path& path) {
+  Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (file.IsOpen() && flock(file.Get(), LOCK_EX | LOCK_NB) == 0) {
+    return file;
+  }
+  const int error_number = errno;
+  if (error_number == EWOULDBLOCK) {
+    return std::nullopt;
+  }
+  return MakeSystemError("cannot lock " + path.string(), error_number);
+}
+
+void TrimHeap() { malloc_trim(0); }
+
+}  // namespace vantage
