@@ -47,14 +47,16 @@ class ConfigParser {
   ConfigParser(const toml::table& document, std::filesystem::path directory,
                std::vector<std::string>& errors)
       : root_(document, "",
-              {"state_dir", "listen", "seeds", "service", "share", "forward", "proxy", "metrics",
-               "relay", "limits", "tuning"},
+              {"state_dir", "socket", "listen", "seeds", "service", "share", "forward", "proxy",
+               "metrics", "relay", "limits", "tuning"},
               errors),
         directory_(std::move(directory)) {}
 
   Config Parse() && {
     root_.Require({"state_dir"});
-    config_.state_directory = ReadPath(root_, "state_dir");
+    config_.state_directory = ReadPath(root_, "state_dir").value_or("");
+    config_.socket_path =
+        ReadPath(root_, "socket").value_or(config_.state_directory / "vantage.sock");
     config_.listen = root_.ReadString("listen", ParseListenAddress)
                          .value_or(SocketAddress::FromIpv4(INADDR_ANY, kDefaultPort));
     listen_addresses_.emplace(Protocol::kUdp, config_.listen);
@@ -75,18 +77,19 @@ class ConfigParser {
   }
 
  private:
-  std::filesystem::path ReadPath(TableReader& table, std::string_view key) {
+  std::optional<std::filesystem::path> ReadPath(TableReader& table, std::string_view key) {
     const auto parse = [this](std::string_view text) -> Result<std::filesystem::path> {
       if (text.empty() || text.find('\0') != std::string_view::npos) {
         return MakeError(ErrorCode::kInvalidArgument, "{:?} is not a path", text);
       }
       return directory_ / text;
     };
-    return table.ReadString(key, parse).value_or("");
+    return table.ReadString(key, parse);
   }
 
   template <typename Parser>
-  static std::string ReadUniqueName(TableReader& table, Parser parse, std::set<std::string>& names) {
+  static std::string ReadUniqueName(TableReader& table, Parser parse,
+                                    std::set<std::string>& names) {
     const std::optional<std::string> name = table.ReadString("name", parse);
     if (name && !names.insert(*name).second) {
       table.AddError("name", fmt::format("{:?} is defined twice", *name));
@@ -114,10 +117,10 @@ class ConfigParser {
     std::set<std::string> names;
     for (TableReader& table :
          root_.ReadTableArray("service", {"name", "target", "allow", "class", "protocol"})) {
-      table.Require({"name", "target", "allow"});
+      table.Require({"name", "allow"});
       config_.services.push_back({
           .name = ReadUniqueName(table, ParseServiceName, names),
-          .target = table.ReadString("target", HostPort::Parse).value_or(HostPort{}),
+          .target = table.ReadString("target", HostPort::Parse),
           .allow = table.ReadStringArray("allow", AccessRule::Parse),
           .stream_class = static_cast<StreamClass>(
               table.ReadChoice("class", {"auto", "interactive", "bulk"}).value_or(0)),
@@ -133,7 +136,7 @@ class ConfigParser {
       table.Require({"name", "path", "allow"});
       config_.shares.push_back({
           .name = ReadUniqueName(table, NormalizeName, names),
-          .path = ReadPath(table, "path"),
+          .path = ReadPath(table, "path").value_or(""),
           .allow = table.ReadStringArray("allow", AccessRule::Parse),
           .allow_write = table.ReadStringArray("allow_write", AccessRule::Parse),
       });
@@ -179,7 +182,8 @@ class ConfigParser {
   }
 
   void ReadLimits() {
-    std::optional<TableReader> table = root_.ReadTable("limits", {"max_streams", "stall_timeout_s"});
+    std::optional<TableReader> table =
+        root_.ReadTable("limits", {"max_streams", "stall_timeout_s"});
     if (!table) {
       return;
     }

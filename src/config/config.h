@@ -37,7 +37,8 @@ enum class Protocol : uint8_t { kTcp, kUdp };
 
 struct ServiceConfig {
   std::string name;
-  HostPort target;
+  // Absent if a program offers the service through the client library.
+  std::optional<HostPort> target;
   AccessList allow;
   StreamClass stream_class = StreamClass::kAuto;
   Protocol protocol = Protocol::kTcp;
@@ -71,6 +72,8 @@ struct RelayConfig {
 
 struct Config {
   std::filesystem::path state_directory;
+  // The daemon's Unix socket.
+  std::filesystem::path socket_path;
   SocketAddress listen;
   std::vector<HostPort> seeds;
   std::vector<ServiceConfig> services;

@@ -27,7 +27,8 @@ size_t GetEditDistance(std::string_view text, std::string_view candidate) {
 }
 
 // Prefers a candidate that extends `text`, as "max_rate_mbit" extends "max_rate".
-std::string_view FindNearest(std::string_view text, const std::vector<std::string_view>& candidates) {
+std::string_view FindNearest(std::string_view text,
+                             const std::vector<std::string_view>& candidates) {
   return std::ranges::min(candidates, {}, [text](std::string_view candidate) {
     return std::pair(!candidate.starts_with(text), GetEditDistance(text, candidate));
   });
@@ -96,7 +97,8 @@ std::optional<int64_t> TableReader::ReadInteger(std::string_view key, int64_t mi
   return ReadNumber(key, static_cast<double>(minimum), static_cast<double>(maximum));
 }
 
-std::optional<double> TableReader::ReadNumber(std::string_view key, double minimum, double maximum) {
+std::optional<double> TableReader::ReadNumber(std::string_view key, double minimum,
+                                              double maximum) {
   const toml::node* node = FindValue(key, &toml::node::is_number, "a number");
   if (node == nullptr) {
     return std::nullopt;
@@ -173,7 +175,7 @@ void TableReader::VisitFreeFormTable(
   }
   for (const auto& [name, node] : *table->as_table()) {
     const std::string value =
-        node.value_or(fmt::format("{}", fmt::streamed(toml::toml_formatter(node))));
+        node.value_or(fmt::format("{}", fmt::streamed(toml::node_view(node))));
     if (const Result<> result = visitor(name.str(), value); !result) {
       AddError(key, node, result.error().message);
     }

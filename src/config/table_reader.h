@@ -34,7 +34,8 @@ class TableReader {
                                    const std::vector<std::string_view>& choices);
 
   // `parse` maps a std::string_view to a Result.
-  template <typename Parser, typename T = typename std::invoke_result_t<Parser, std::string_view>::value_type>
+  template <typename Parser,
+            typename T = typename std::invoke_result_t<Parser, std::string_view>::value_type>
   std::optional<T> ReadString(std::string_view key, Parser parse) {
     std::optional<T> value;
     if (const toml::node* node = table_.get(key)) {
@@ -44,7 +45,8 @@ class TableReader {
     }
     return value;
   }
-  template <typename Parser, typename T = typename std::invoke_result_t<Parser, std::string_view>::value_type>
+  template <typename Parser,
+            typename T = typename std::invoke_result_t<Parser, std::string_view>::value_type>
   std::vector<T> ReadStringArray(std::string_view key, Parser parse) {
     std::vector<T> values;
     VisitStringArray(key, [&](std::string_view text) {

@@ -108,9 +108,8 @@ class EventLoop::Implementation {
 EventLoop::EventLoop() : implementation_(std::make_unique<Implementation>()) {
   Descriptor timer(timerfd_create(CLOCK_BOOTTIME, TFD_NONBLOCK | TFD_CLOEXEC));
   CheckInvariant(timer.IsOpen(), "timerfd_create() succeeds");
-  implementation_->wakeup.emplace(*this, std::move(timer), [this](Readiness) {
-    implementation_->wakeup_time = kDistantPast;
-  });
+  implementation_->wakeup.emplace(
+      *this, std::move(timer), [this](Readiness) { implementation_->wakeup_time = kDistantPast; });
 }
 
 EventLoop::~EventLoop() { implementation_->workers.reset(); }

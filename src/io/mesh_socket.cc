@@ -109,7 +109,8 @@ struct MeshSocket::ReceiveBuffers {
 };
 
 Result<Descriptor> MeshSocket::Bind(const SocketAddress& address) {
-  SocketAddress bind_address = IsUnspecified(address) ? SocketAddress{.port = address.port} : address;
+  SocketAddress bind_address =
+      IsUnspecified(address) ? SocketAddress{.port = address.port} : address;
   Descriptor result = OpenUdpSocket(GetFamily(bind_address));
   if (!result.IsOpen() && address.IsIpv4()) {
     // The kernel has no IPv6.

@@ -1,0 +1,1 @@
+vantage_add_library(gateway DEPENDS vantage_config vantage_io vantage_stream)

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "config/config.h"
+#include "gateway/gateway_context.h"
+#include "gateway/service_registry.h"
+
+namespace vantage {
+
+class DatagramForward;
+class ServiceTarget;
+
+// Connects unmodified programs to the mesh: the services with a target, the forwards and the proxy.
+class Gateway {
+ public:
+  // `loop`, `streams` and `services` must outlive the gateway.
+  Gateway(EventLoop& loop, StreamHost& streams, ServiceRegistry& services, size_t max_socket_count);
+  // Resets all connections.
+  ~Gateway();
+
+  // Open TCP connections are unaffected. After an error, such as a port in use, everything else in
+  // `config` has been applied.
+  Result<> Configure(const Config& config);
+  // Closes the listening TCP sockets.
+  void StopAccepting();
+
+  size_t GetSocketCount() const { return context_.socket_count; }
+  size_t GetMaxSocketCount() const { return context_.max_socket_count; }
+  const FailureLog& GetFailures() const { return context_.failures; }
+
+ private:
+  class TcpListener;
+
+  void ConfigureServices(const Config& config, std::vector<Error>& errors);
+  void ConfigureTcpListeners(const Config& config, std::vector<Error>& errors);
+  void ConfigureDatagramForwards(const Config& config, std::vector<Error>& errors);
+
+  GatewayContext context_;
+  ServiceRegistry& services_;
+  std::map<std::string, std::unique_ptr<ServiceTarget>> targets_;
+  std::map<SocketAddress, std::unique_ptr<TcpListener>> tcp_listeners_;
+  std::map<SocketAddress, std::unique_ptr<DatagramForward>> datagram_forwards_;
+};
+
+}  // namespace vantage

@@ -1,0 +1,29 @@
+#include "gateway/gateway_context.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+namespace vantage {
+
+void FailureLog::Record(std::string_view subject, const Error& error) {
+  Entry& entry = entries_[static_cast<size_t>(error.code)];
+  ++entry.count;
+  if (runtime_.GetNow() < entry.next_log_time) {
+    return;
+  }
+  entry.next_log_time = runtime_.GetNow() + 1s;
+  // The message may come from a peer, so it is escaped.
+  spdlog::warn("{} failed: {}: {:?} (total={})", subject, GetErrorName(error.code), error.message,
+               entry.count);
+}
+
+Result<> GatewayContext::CheckSocketLimit() const {
+  if (socket_count < max_socket_count) {
+    return {};
+  }
+  return MakeError(ErrorCode::kOverloaded,
+                   "out of descriptors: socket_count={}, max_socket_count={} (from RLIMIT_NOFILE)",
+                   socket_count, max_socket_count);
+}
+
+}  // namespace vantage

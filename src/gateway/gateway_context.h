@@ -1,0 +1,64 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+#include "base/error.h"
+#include "gateway/owning_list.h"
+#include "io/event_loop.h"
+#include "stream/stream_host.h"
+
+namespace vantage {
+
+// Counts failed and refused connections, and logs at most one per second and error code.
+class FailureLog {
+ public:
+  explicit FailureLog(const Runtime& runtime) : runtime_(runtime) {}
+
+  // `subject` says what failed, such as "forward to assets.london".
+  void Record(std::string_view subject, const Error& error);
+  uint64_t GetCount(ErrorCode code) const { return entries_[static_cast<size_t>(code)].count; }
+
+ private:
+  struct Entry {
+    uint64_t count = 0;
+    Instant next_log_time = kDistantPast;
+  };
+
+  const Runtime& runtime_;
+  std::array<Entry, static_cast<size_t>(kLastErrorCode) + 1> entries_;
+};
+
+// What the forwards, services and the proxy of one daemon share.
+struct GatewayContext {
+  // Fails with kOverloaded if one more socket would exceed `max_socket_count`.
+  Result<> CheckSocketLimit() const;
+
+  EventLoop& loop;
+  StreamHost& streams;
+  // Below RLIMIT_NOFILE, so that a full daemon still answers commands and saves its state.
+  size_t max_socket_count = 0;
+  size_t socket_count = 0;
+  FailureLog failures{loop.GetRuntime()};
+  // They outlive the forward or service that created them, so a reload does not end them.
+  OwningList connections;
+};
+
+// An element of GatewayContext::connections that counts as one socket.
+class GatewayConnection : public OwnedObject {
+ public:
+  explicit GatewayConnection(GatewayContext& context) : context_(context) {
+    ++context_.socket_count;
+  }
+  ~GatewayConnection() override { --context_.socket_count; }
+
+ protected:
+  GatewayContext& GetContext() const { return context_; }
+  StreamHost& GetStreams() const { return context_.streams; }
+
+ private:
+  GatewayContext& context_;
+};
+
+}  // namespace vantage

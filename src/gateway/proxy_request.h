@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/error.h"
+#include "membership/name.h"
+
+namespace vantage {
+
+// The limit on a proxy handshake, including an HTTP request's header.
+inline constexpr size_t kMaxProxyHandshakeSize = 16 << 10;
+
+// What to do with the bytes that a proxy client has sent so far.
+struct ProxyStep {
+  // All bytes to send to the client so far. As the input grows, this only grows.
+  std::string reply;
+  // False if the handshake needs more input.
+  bool is_complete = false;
+  // Set if the handshake is complete and the connection is to be bridged. Otherwise it closes after
+  // `reply`.
+  std::optional<ServiceAddress> destination;
+  // Precedes the rest of the socket's data on the stream: a rewritten HTTP header, and input that
+  // followed the handshake.
+  std::string stream_prefix;
+  // Why the request is rejected.
+  std::optional<Error> error;
+};
+
+// Interprets a SOCKS5 (RFC 1928) or HTTP (RFC 9112) proxy handshake, or a request for /proxy.pac.
+// Success is replied at once, so that the client's data leaves with the stream's open. Only names
+// of the form SERVICE.NODE.vantage are served. `proxy_address` is "HOST:PORT", for the PAC file.
+ProxyStep ParseProxyHandshake(std::string_view input, std::string_view proxy_address);
+
+}  // namespace vantage

@@ -1,0 +1,191 @@
+#include "gateway/service_target.h"
+
+#include <optional>
+#include <utility>
+
+#include "gateway/datagram_bridge.h"
+#include "io/socket.h"
+#include "io/socket_address.h"
+
+namespace vantage {
+namespace {
+
+constexpr size_t kMaxPendingCount = 1024;
+// Per address. Covers two retransmissions of the SYN.
+constexpr Duration kConnectTimeout = 5s;
+// One source address has about 28,000 ports per target, and connect() slows down once half of them
+// are used. Beyond this count, connections to a loopback target come from further addresses of
+// 127/8; below it they come from 127.0.0.1, which some servers require.
+constexpr int64_t kMaxConnectionsFromDefaultSource = 4096;
+constexpr uint32_t kFirstExtraSource = 0x7f'01'00'01;
+constexpr uint32_t kExtraSourceCount = 128;
+
+}  // namespace
+
+// Outlives the ServiceTarget while connections are pending.
+struct ServiceTarget::Shared {
+  void Refuse(GatewayContext& context, StreamHandle stream, const Error& error) const {
+    context.failures.Record(*label, error);
+    context.streams.Refuse(stream, error);
+  }
+
+  Result<Descriptor> Connect(const SocketAddress& target) {
+    const bool has_extra_sources = target.IsIpv4() && IsLoopback(target);
+    if (!has_extra_sources || label.use_count() <= kMaxConnectionsFromDefaultSource) {
+      Result<Descriptor> socket = ConnectTcp(target, std::nullopt);
+      if (socket || !has_extra_sources || socket.error().code != ErrorCode::kOverloaded) {
+        return socket;
+      }
+    }
+    source_index = (source_index + 1) % kExtraSourceCount;
+    return ConnectTcp(target, SocketAddress::FromIpv4(kFirstExtraSource + source_index, 0));
+  }
+
+  ConnectionLabel label;
+  StreamClass stream_class;
+  size_t pending_count = 0;
+  uint32_t source_index = 0;
+  // A connection failed, so the target's name may point elsewhere by now.
+  bool has_failed = false;
+};
+
+// Tries the target's addresses in order.
+class ServiceTarget::PendingConnection final : public GatewayConnection, private StreamHandler {
+ public:
+  PendingConnection(GatewayContext& context, std::shared_ptr<Shared> shared, StreamHandle stream,
+                    std::vector<SocketAddress> addresses)
+      : GatewayConnection(context),
+        shared_(std::move(shared)),
+        stream_(stream),
+        addresses_(std::move(addresses)),
+        timer_(context.loop.GetRuntime(), [this] {
+          HandleFailure(MakeError(ErrorCode::kUnreachable, "{} did not answer within {} s",
+                                  GetAddress().ToString(), kConnectTimeout / 1s)
+                            .value());
+        }) {
+    ++shared_->pending_count;
+    GetStreams().SetHandler(stream_, this);
+  }
+  ~PendingConnection() override {
+    --shared_->pending_count;
+    GetStreams().Reset(stream_);
+  }
+
+  // May destroy this object, as may the methods below.
+  void Connect() {
+    Result<Descriptor> socket = shared_->Connect(GetAddress());
+    if (!socket) {
+      HandleFailure(socket.error());
+      return;
+    }
+    // A loopback connection is usually established by now, which saves a turn.
+    const Result<bool> is_connected = PollConnection(socket->Get(), GetAddress());
+    if (!is_connected) {
+      HandleFailure(is_connected.error());
+    } else if (*is_connected) {
+      AcceptStream(std::move(*socket));
+    } else {
+      socket_.emplace(GetContext().loop, std::move(*socket),
+                      [this](Readiness) { HandleWritable(); });
+      socket_->Wait(Readiness::kWritable);
+      timer_.ArmAfter(kConnectTimeout);
+    }
+  }
+
+ private:
+  const SocketAddress& GetAddress() const { return addresses_[address_index_]; }
+
+  void HandleStreamEvents(StreamHandle /*stream*/, StreamEvents /*events*/) override { Destroy(); }
+
+  void HandleWritable() {
+    const Result<bool> is_connected = PollConnection(socket_->Get(), GetAddress());
+    if (!is_connected) {
+      HandleFailure(is_connected.error());
+    } else if (*is_connected) {
+      AcceptStream(socket_->Release());
+    } else {
+      socket_->Wait(Readiness::kWritable);
+    }
+  }
+
+  void HandleFailure(const Error& error) {
+    socket_.reset();
+    if (++address_index_ < addresses_.size()) {
+      Connect();
+      return;
+    }
+    shared_->has_failed = true;
+    shared_->Refuse(GetContext(), stream_, error);
+    Destroy();
+  }
+
+  void AcceptStream(Descriptor socket) {
+    const StreamHandle stream = std::exchange(stream_, {});
+    GetStreams().Accept(stream, {.stream_class = shared_->stream_class});
+    StartBridge(GetContext(), std::move(socket), stream, shared_->label);
+    Destroy();
+  }
+
+  std::shared_ptr<Shared> shared_;
+  StreamHandle stream_;
+  std::vector<SocketAddress> addresses_;
+  size_t address_index_ = 0;
+  std::optional<WatchedDescriptor> socket_;
+  Timer timer_;
+};
+
+ServiceTarget::ServiceTarget(GatewayContext& context, ServiceConfig config)
+    : context_(context),
+      config_(std::move(config)),
+      shared_(std::make_shared<Shared>(
+          Shared{.label = std::make_shared<std::string>("connection to service " + config_.name),
+                 .stream_class = config_.stream_class})),
+      resolver_(context.loop, config_.target->host, config_.target->port,
+                [this] { ConnectWaitingStreams(); }) {}
+
+ServiceTarget::~ServiceTarget() {
+  for (const StreamHandle stream : waiting_streams_) {
+    context_.streams.Refuse(stream, {ErrorCode::kUnknownService, "the service was reconfigured"});
+  }
+}
+
+void ServiceTarget::HandleStream(StreamHandle stream) {
+  if (std::exchange(shared_->has_failed, false)) {
+    resolver_.Refresh();
+  }
+  const size_t pending_count = shared_->pending_count + waiting_streams_.size();
+  if (pending_count >= kMaxPendingCount) {
+    shared_->Refuse(context_, stream,
+                    {ErrorCode::kOverloaded,
+                     fmt::format("{} is not accepting connections: pending_count={}, "
+                                 "max_pending_count={}",
+                                 config_.target->ToString(), pending_count, kMaxPendingCount)});
+  } else if (resolver_.GetAddresses().empty() && !resolver_.GetError()) {
+    waiting_streams_.push_back(stream);
+  } else {
+    ConnectStream(stream);
+  }
+}
+
+void ServiceTarget::ConnectStream(StreamHandle stream) {
+  const std::vector<SocketAddress>& addresses = resolver_.GetAddresses();
+  if (addresses.empty()) {
+    shared_->Refuse(context_, stream, *resolver_.GetError());
+  } else if (const Result<> admission = context_.CheckSocketLimit(); !admission) {
+    shared_->Refuse(context_, stream, admission.error());
+  } else if (config_.protocol == Protocol::kTcp) {
+    context_.connections.Emplace<PendingConnection>(context_, shared_, stream, addresses).Connect();
+  } else if (Result<Descriptor> socket = ConnectUdp(addresses.front())) {
+    StartDatagramBridge(context_, std::move(*socket), stream);
+  } else {
+    shared_->Refuse(context_, stream, socket.error());
+  }
+}
+
+void ServiceTarget::ConnectWaitingStreams() {
+  for (const StreamHandle stream : std::exchange(waiting_streams_, {})) {
+    ConnectStream(stream);
+  }
+}
+
+}  // namespace vantage

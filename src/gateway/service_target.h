@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "config/config.h"
+#include "gateway/gateway_context.h"
+#include "gateway/socket_bridge.h"
+#include "io/host_resolver.h"
+
+namespace vantage {
+
+// Connects the incoming streams of one [[service]] to its target. A stream is accepted only once
+// the target has taken the connection, so every earlier failure is a refusal that is safe to retry.
+class ServiceTarget {
+ public:
+  // `config.target` is set.
+  ServiceTarget(GatewayContext& context, ServiceConfig config);
+  ServiceTarget(const ServiceTarget&) = delete;
+  ServiceTarget& operator=(const ServiceTarget&) = delete;
+  // Refuses the streams that wait for the first DNS lookup. Others are unaffected.
+  ~ServiceTarget();
+
+  const ServiceConfig& GetConfig() const { return config_; }
+  // Takes ownership of `stream`.
+  void HandleStream(StreamHandle stream);
+
+ private:
+  class PendingConnection;
+  struct Shared;
+
+  void ConnectStream(StreamHandle stream);
+  void ConnectWaitingStreams();
+
+  GatewayContext& context_;
+  ServiceConfig config_;
+  std::shared_ptr<Shared> shared_;
+  std::vector<StreamHandle> waiting_streams_;
+  HostResolver resolver_;
+};
+
+}  // namespace vantage

@@ -1,0 +1,287 @@
+#include "gateway/socket_bridge.h"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <utility>
+
+#include "io/socket.h"
+
+namespace vantage {
+namespace {
+
+// Per direction. Takes some tens of microseconds, after which other sockets get their turn.
+constexpr size_t kMaxBytesPerTurn = 128 << 10;
+// An application that is blocked in a write reads no reply, so input that the peer no longer takes
+// is discarded, up to this size.
+constexpr size_t kMaxDiscardSize = size_t{64} << 20;
+// How long a reset waits for an application that does not read the data before it.
+constexpr Duration kDrainTimeout = 60s;
+constexpr Duration kMinDrainPollInterval = 1ms;
+constexpr Duration kMaxDrainPollInterval = 250ms;
+
+enum class DirectionState : uint8_t {
+  kOpen,
+  // The source's end of file has been passed on.
+  kEnded,
+  // The source was reset, after all the data that it still had.
+  kSourceReset,
+  // The destination takes no more data.
+  kDestinationClosed,
+};
+
+// "Input" is the direction from the socket to the stream, and "output" the other.
+class SocketBridge final : public GatewayConnection, private StreamHandler {
+ public:
+  SocketBridge(GatewayContext& context, Descriptor socket, StreamHandle stream,
+               ConnectionLabel label)
+      : GatewayConnection(context),
+        socket_(context.loop, std::move(socket),
+                [this](Readiness readiness) { HandleSocketEvent(readiness); }),
+        stream_(stream),
+        label_(std::move(label)) {}
+  // Unless Advance() has released them in an orderly way, both sides are reset.
+  ~SocketBridge() override { GetStreams().Reset(stream_, "the local connection was aborted"); }
+
+  void Start() {
+    GetStreams().SetHandler(stream_, this);
+    CopyOutput();
+    CopyInput();
+    Advance();
+  }
+
+ private:
+  // Exists while a reset of the socket waits for the output to be delivered.
+  struct Drain {
+    Drain(Runtime& runtime, std::function<void()> callback)
+        : timer(runtime, std::move(callback)), last_progress_time(runtime.GetNow()) {}
+
+    Timer timer;
+    Instant last_progress_time;
+    Duration poll_interval = kMinDrainPollInterval;
+    size_t unacknowledged_size = 0;
+    size_t discarded_size = 0;
+  };
+
+  void HandleStreamEvents(StreamHandle /*stream*/, StreamEvents events) override {
+    if (events.failed) {
+      const Error error = *GetStreams().GetError(stream_);
+      // Applications reset connections routinely.
+      if (error.code != ErrorCode::kReset) {
+        GetContext().failures.Record(*label_, error);
+      }
+    }
+    if (events.readable && !is_output_blocked_) {
+      CopyOutput();
+    }
+    if (events.writable) {
+      CopyInput();
+    }
+    if (events.failed && input_ == DirectionState::kEnded) {
+      input_ = DirectionState::kDestinationClosed;
+    }
+    Advance();
+  }
+
+  void HandleSocketEvent(Readiness readiness) {
+    if (readiness == Readiness::kWritable) {
+      CopyOutput();
+    } else if (readiness == Readiness::kReadable) {
+      CopyInput();
+    } else if (const int error_number = TakeSocketError(socket_.Get()); error_number != 0) {
+      HandleSocketError(error_number);
+    } else {
+      // A hang-up or urgent data, either of which would end every later wait at once.
+      can_wait_for_failure_ = false;
+    }
+    Advance();
+  }
+
+  // The kernel reports an error once, and afterwards read() returns 0 as for an end of file. EPIPE
+  // means that the application's end of file preceded its reset.
+  void HandleSocketError(int error_number) {
+    if (!has_socket_failed_) {
+      has_socket_failed_ = true;
+      is_input_truncated_ = error_number != EPIPE;
+    }
+    if (output_ == DirectionState::kOpen) {
+      output_ = DirectionState::kDestinationClosed;
+      GetStreams().StopReading(stream_);
+    }
+  }
+
+  void CopyInput() {
+    for (size_t total_size = 0; input_ == DirectionState::kOpen;) {
+      const Result<MutableByteView> buffer = GetStreams().ReserveWrite(stream_);
+      if (!buffer) {
+        input_ = DirectionState::kDestinationClosed;
+        break;
+      }
+      if (buffer->empty()) {
+        GetStreams().FinishWrite(stream_, 0);
+        WaitForFailure();
+        return;
+      }
+      // Reading on after a short read lets the end of file leave in the packet of the last data.
+      const ssize_t size = recv(socket_.Get(), buffer->data(), buffer->size(), 0);
+      const int error_number = size < 0 ? errno : 0;
+      GetStreams().FinishWrite(stream_, std::max<ssize_t>(size, 0));
+      if (size == 0 || (size < 0 && error_number != EAGAIN)) {
+        EndInput(error_number);
+      } else if (size < 0 || (total_size += size) >= kMaxBytesPerTurn) {
+        socket_.Wait(Readiness::kReadable);
+        return;
+      }
+    }
+    if (drain_) {
+      DiscardInput();
+    }
+  }
+
+  void EndInput(int error_number) {
+    if (error_number != 0) {
+      HandleSocketError(error_number);
+    }
+    if (is_input_truncated_) {
+      input_ = DirectionState::kSourceReset;
+      return;
+    }
+    input_ = DirectionState::kEnded;
+    GetStreams().ShutdownWrite(stream_);
+    WaitForFailure();
+  }
+
+  // Notices a reset while the socket is not being read.
+  void WaitForFailure() {
+    if (can_wait_for_failure_ && output_ == DirectionState::kOpen) {
+      socket_.Wait(Readiness::kFailed);
+    }
+  }
+
+  void DiscardInput() {
+    const ssize_t size = recv(socket_.Get(), nullptr, kMaxBytesPerTurn, MSG_TRUNC);
+    if (size < 0 && errno != EAGAIN) {
+      HandleSocketError(errno);
+    } else if (size != 0 &&
+               (drain_->discarded_size += std::max<ssize_t>(size, 0)) < kMaxDiscardSize) {
+      socket_.Wait(Readiness::kReadable);
+    }
+  }
+
+  void CopyOutput() {
+    is_output_blocked_ = false;
+    for (size_t total_size = 0; output_ == DirectionState::kOpen;) {
+      const Result<ReadableData> data = GetStreams().Peek(stream_);
+      if (!data) {
+        output_ = DirectionState::kSourceReset;
+      } else if (data->bytes.empty() && data->is_end) {
+        output_ = DirectionState::kEnded;
+        shutdown(socket_.Get(), SHUT_WR);
+      } else if (data->bytes.empty()) {
+        return;
+      } else if (total_size >= kMaxBytesPerTurn || !SendOutput(*data)) {
+        is_output_blocked_ = true;
+        socket_.Wait(Readiness::kWritable);
+        return;
+      } else {
+        total_size += data->bytes.size();
+      }
+    }
+  }
+
+  // Returns false if the socket is full.
+  bool SendOutput(const ReadableData& data) {
+    // With MSG_MORE the shutdown that follows sends the data and the end of file in one segment.
+    const ssize_t size = send(socket_.Get(), data.bytes.data(), data.bytes.size(),
+                              MSG_NOSIGNAL | (data.is_end ? MSG_MORE : 0));
+    if (size < 0) {
+      if (errno == EAGAIN) {
+        return false;
+      }
+      HandleSocketError(errno);
+      return true;
+    }
+    GetStreams().Consume(stream_, size);
+    if (drain_) {
+      drain_->last_progress_time = GetContext().loop.GetRuntime().GetNow();
+    }
+    return static_cast<size_t>(size) == data.bytes.size();
+  }
+
+  // Ends the connection if its directions allow it. May destroy this object.
+  void Advance() {
+    if (input_ == DirectionState::kSourceReset) {
+      GetStreams().CloseWithReset(stream_);
+      Destroy();
+    } else if (input_ == DirectionState::kEnded && output_ == DirectionState::kDestinationClosed) {
+      GetStreams().Close(stream_);
+      Destroy();
+    } else if (input_ == DirectionState::kEnded && output_ == DirectionState::kEnded) {
+      EnableOrderlyClose(socket_.Get());
+      GetStreams().Close(stream_);
+      Destroy();
+    } else if (input_ == DirectionState::kDestinationClosed ||
+               output_ == DirectionState::kSourceReset) {
+      AdvanceDrain();
+    }
+  }
+
+  // The socket must be reset, which would discard the output that the application has not taken.
+  void AdvanceDrain() {
+    if (has_socket_failed_ || IsOutputLost() ||
+        (output_ != DirectionState::kOpen && GetUnacknowledgedSize(socket_.Get()) == 0)) {
+      Destroy();
+      return;
+    }
+    if (!drain_) {
+      input_ = DirectionState::kDestinationClosed;
+      drain_ = std::make_unique<Drain>(GetContext().loop.GetRuntime(), [this] { PollDrain(); });
+      drain_->timer.ArmAfter(drain_->poll_interval);
+      socket_.Wait(Readiness::kReadable);
+    }
+  }
+
+  // True if the output is incomplete for another reason than a reset by the peer's application.
+  bool IsOutputLost() {
+    const Result<ReadableData> data = GetStreams().Peek(stream_);
+    return !data && data.error().code != ErrorCode::kReset;
+  }
+
+  // No event tells that a send queue has become empty.
+  void PollDrain() {
+    const Instant now = GetContext().loop.GetRuntime().GetNow();
+    const size_t size = GetUnacknowledgedSize(socket_.Get());
+    if (std::exchange(drain_->unacknowledged_size, size) != size) {
+      drain_->last_progress_time = now;
+    }
+    if (now >= drain_->last_progress_time + kDrainTimeout || TakeSocketError(socket_.Get()) != 0) {
+      Destroy();
+      return;
+    }
+    drain_->poll_interval = std::min(2 * drain_->poll_interval, kMaxDrainPollInterval);
+    drain_->timer.ArmAfter(drain_->poll_interval);
+    Advance();
+  }
+
+  WatchedDescriptor socket_;
+  StreamHandle stream_;
+  ConnectionLabel label_;
+  std::unique_ptr<Drain> drain_;
+  DirectionState input_ = DirectionState::kOpen;
+  DirectionState output_ = DirectionState::kOpen;
+  bool is_output_blocked_ = false;
+  bool has_socket_failed_ = false;
+  bool is_input_truncated_ = false;
+  bool can_wait_for_failure_ = true;
+};
+
+}  // namespace
+
+void StartBridge(GatewayContext& context, Descriptor socket, StreamHandle stream,
+                 ConnectionLabel label) {
+  context.connections.Emplace<SocketBridge>(context, std::move(socket), stream, std::move(label))
+      .Start();
+}
+
+}  // namespace vantage
