@@ -214,7 +214,7 @@ void StreamTable::DispatchIncoming(const IncomingStream& incoming) {
   if (stream == nullptr) {
     return;
   }
-  if (is_holding_ && !incoming.service.starts_with('_')) {
+  if (is_holding_ && !stream->IsInternal()) {
     held_.push_back(incoming);
     return;
   }
