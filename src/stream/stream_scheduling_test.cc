@@ -1,0 +1,126 @@
+// Classification and the order of streams within a lane.
+
+#include <gtest/gtest.h>
+
+#include "stream/test_stream_pair.h"
+
+namespace vantage {
+namespace {
+
+uint64_t GetLaneBytes(const TestEndpoint& endpoint, Lane lane) {
+  return endpoint.sent_bytes[GetIndex(lane)];
+}
+
+// Returns the stream ID of each recorded data packet, which must be below 128.
+std::vector<int> ListStreamIds(const TestEndpoint& endpoint, Lane lane) {
+  std::vector<int> stream_ids;
+  for (const TestPacket& packet : endpoint.packets) {
+    if (packet.lane == lane) {
+      stream_ids.push_back(packet.frames[1]);
+    }
+  }
+  return stream_ids;
+}
+
+TEST(StreamSchedulingTest, MessageIsSplitIntoEqualInteractivePackets) {
+  TestStreamPair pair;
+  pair.Open().Send(10'000);
+  EXPECT_EQ(pair.client.multiplexer->GetInteractiveBacklogBytes(), 10'000U);
+  pair.RunFor(10ms);
+  const std::vector<TestPacket>& packets = pair.client.packets;
+  ASSERT_EQ(packets.size(), 8U);
+  for (const TestPacket& packet : packets) {
+    EXPECT_EQ(packet.lane, Lane::kInteractive);
+    EXPECT_NEAR(packet.frames.size(), 1259, 3);
+    EXPECT_EQ(packet.ends_message, &packet == &packets.back());
+  }
+  EXPECT_EQ(pair.client.multiplexer->GetInteractiveBacklogBytes(), 0U);
+}
+
+TEST(StreamSchedulingTest, ShortMessagePassesAndEqualMessagesDoNotInterleave) {
+  TestStreamPair pair;
+  pair.Open().Send(5000);
+  pair.Open().Send(5000);
+  pair.RunFor(1us);
+  pair.Open().Send(1000);
+  pair.RunFor(10ms);
+  EXPECT_EQ(ListStreamIds(pair.client, Lane::kInteractive), (std::vector{1, 2, 1, 1, 1, 3, 3, 3, 3}));
+}
+
+TEST(StreamSchedulingTest, LookupPassesABackloggedPinnedStream) {
+  TestStreamPair pair({.rate = Bandwidth::FromMbps(20)});
+  TestApplication& display = pair.Open("test", StreamClass::kInteractive);
+  display.Send(100'000'000);
+  pair.RunFor(1s);
+  pair.Open().Send(10'000, /*shuts_down=*/true);
+  pair.RunFor(75ms);
+  EXPECT_TRUE(pair.GetAccepted(1).has_read_end);
+  EXPECT_EQ(GetLaneBytes(pair.client, Lane::kBulk), 0U);
+}
+
+TEST(StreamSchedulingTest, LargeMessagesAreBulkFromTheFirstByteAndShareEqually) {
+  TestStreamPair pair;
+  for (int index = 0; index < 3; ++index) {
+    pair.Open().Send(1'000'000);
+  }
+  EXPECT_EQ(pair.client.multiplexer->GetBackloggedBulkStreamCount(), 3U);
+  pair.RunUntil([&] { return pair.client.packets.size() == 6; });
+  EXPECT_EQ(ListStreamIds(pair.client, Lane::kBulk), (std::vector{1, 2, 3, 1, 2, 3}));
+  pair.RunFor(5s);
+  EXPECT_EQ(GetLaneBytes(pair.client, Lane::kInteractive), 0U);
+  EXPECT_EQ(pair.client.multiplexer->GetBackloggedBulkStreamCount(), 0U);
+}
+
+TEST(StreamSchedulingTest, ConnectionIsReclassifiedForEachExchange) {
+  TestStreamPair pair({.rtt = 2ms});
+  TestApplication& client = pair.Open();
+  pair.RunFor(10ms);
+  TestApplication& server = pair.GetAccepted();
+  for (const uint64_t size : {32'000, 32'000, 32'000, 2'000'000, 32'000, 32'000, 500'000, 10'000}) {
+    client.Send(100);
+    ASSERT_TRUE(pair.RunUntil([&] { return server.read == client.written; }));
+    const Lane unexpected_lane = size > 32'000 ? Lane::kInteractive : Lane::kBulk;
+    const uint64_t old_bytes = GetLaneBytes(pair.server, unexpected_lane);
+    server.Send(size);
+    ASSERT_TRUE(pair.RunUntil([&] { return client.read == server.send_target; }));
+    EXPECT_EQ(GetLaneBytes(pair.server, unexpected_lane), old_bytes) << "size=" << size;
+  }
+}
+
+TEST(StreamSchedulingTest, SustainedStreamIsBulkUntilItPauses) {
+  TestStreamPair pair;
+  TestApplication& client = pair.Open();
+  pair.RunFor(1s);
+  for (int index = 0; index < 200; ++index) {
+    client.Send(12'000);
+    if (index > 10) {
+      pair.GetAccepted().Send(10);
+    }
+    pair.RunFor(10ms);
+  }
+  EXPECT_LT(GetLaneBytes(pair.client, Lane::kInteractive), 80'000U);
+
+  pair.RunFor(300ms);
+  const uint64_t bulk_bytes = GetLaneBytes(pair.client, Lane::kBulk);
+  for (int index = 0; index < 2000; ++index) {
+    client.Send(100);
+    pair.RunFor(4ms);
+    ASSERT_EQ(pair.client.packets.back().lane, Lane::kUrgent);
+  }
+  EXPECT_EQ(GetLaneBytes(pair.client, Lane::kBulk), bulk_bytes);
+}
+
+TEST(StreamSchedulingTest, ServicePinsBothDirections) {
+  TestStreamPair pair;
+  pair.service_class = StreamClass::kBulk;
+  TestApplication& client = pair.Open("test", StreamClass::kInteractive);
+  pair.RunFor(1s);
+  client.Send(100);
+  pair.GetAccepted().Send(100);
+  pair.RunFor(1ms);
+  EXPECT_EQ(pair.client.packets.back().lane, Lane::kBulk);
+  EXPECT_EQ(pair.server.packets.back().lane, Lane::kBulk);
+}
+
+}  // namespace
+}  // namespace vantage
