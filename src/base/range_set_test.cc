@@ -36,8 +36,9 @@ TEST(RangeSetTest, MatchesABitmapUnderRandomOperations) {
     const auto present_count = static_cast<uint64_t>(std::count(first, last, true));
 
     const auto gap_first = std::find(first, last, false);
-    const Range expected_gap{static_cast<uint64_t>(gap_first - bits.begin()),
-                             static_cast<uint64_t>(std::find(gap_first, last, true) - bits.begin())};
+    const Range expected_gap{
+        static_cast<uint64_t>(gap_first - bits.begin()),
+        static_cast<uint64_t>(std::find(gap_first, last, true) - bits.begin())};
     ASSERT_EQ(set.FindFirstGap(begin, end), expected_gap);
     ASSERT_EQ(set.Contains(begin), bits[begin]);
     ASSERT_TRUE(begin == end || set.Contains(begin, end) == (present_count == end - begin));

@@ -23,6 +23,10 @@ size_t GetBulkBudget(const StreamLimits& limits) {
          std::min(limits.interactive_reserve_bytes, limits.max_buffer_bytes / 2);
 }
 
+size_t GetPeerBulkBudget(const StreamLimits& limits) {
+  return limits.max_peer_buffer_bytes / 4 * 3;
+}
+
 bool IsPoolExhausted(const BufferPool& pool) {
   // The upper half of the reserve is left for received data, which cannot be declined.
   return pool.used_bytes >= (GetBulkBudget(pool.limits) + pool.limits.max_buffer_bytes) / 2;
@@ -62,7 +66,7 @@ void BufferAccount::Refund(size_t size) {
 
 size_t BufferAccount::GetGrowthAllowance() const {
   return std::min(SubtractSaturating(GetBulkBudget(pool_.limits), pool_.used_bytes),
-                  SubtractSaturating(pool_.limits.max_peer_buffer_bytes, used_bytes_)) /
+                  SubtractSaturating(GetPeerBulkBudget(pool_.limits), used_bytes_)) /
          2;
 }
 

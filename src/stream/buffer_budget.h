@@ -39,7 +39,7 @@ class BufferAccount {
 
   size_t GetUsedBytes() const { return used_bytes_; }
   // Returns the bytes that one stream may buffer beyond its initial window: half of what is left of
-  // the bulk budget or the peer's quota. Streams therefore converge on equal shares and always
+  // the node's or the peer's bulk budget. Streams therefore converge on equal shares and always
   // leave some memory free (Choudhury and Hahne, "Dynamic queue length thresholds", 1998).
   size_t GetGrowthAllowance() const;
   // True if the node or the peer has too little memory left to take data from an application.
@@ -50,8 +50,9 @@ class BufferAccount {
   size_t used_bytes_ = 0;
 };
 
-// Returns the memory that windows may grow into.
+// Each returns the memory that windows may grow into: of the node, and of one peer.
 size_t GetBulkBudget(const StreamLimits& limits);
+size_t GetPeerBulkBudget(const StreamLimits& limits);
 // True if the node has too little memory left for new streams and for data from applications.
 bool IsPoolExhausted(const BufferPool& pool);
 

@@ -7,21 +7,29 @@
 namespace vantage {
 namespace {
 
-// A stream is stalled if a reader has blocked it for this long.
+// A stream is stalled if a reader has blocked it for this long. The shorter time applies once the
+// bulk budget is used up, so that stalled streams are reset before new ones are refused.
 constexpr Duration kStallTime = 2s;
+constexpr Duration kShortStallTime = 500ms;
 constexpr Duration kSearchInterval = 100ms;
 // Streams that wait for the network are skipped, up to this many per size class.
 constexpr size_t kMaxSkippedCount = 8;
 
-// Above this, windows have shrunk enough to slow active streams, so stalled ones are reset.
-size_t GetPressureThreshold(size_t budget) { return budget / 4 * 3; }
+// Returns the time before which a holder must have made its last progress to count as stalled, or
+// std::nullopt if enough of `bulk_budget` is left for the windows of active streams.
+std::optional<Instant> GetStallCutoff(size_t used_bytes, size_t bulk_budget, Instant now) {
+  if (used_bytes <= bulk_budget / 4 * 3) {
+    return std::nullopt;
+  }
+  return now - (used_bytes < bulk_budget ? kStallTime : kShortStallTime);
+}
 
-Stream* FindLargestStalledHolder(PeerMemory& peer, Instant now) {
+Stream* FindLargestStalledHolder(PeerMemory& peer, Instant cutoff) {
   // Size class 0 holds less than a chunk, which is not worth a reset.
   for (auto& holders : peer.holders | std::views::drop(1) | std::views::reverse) {
     size_t skipped_count = 0;
     for (Stream& stream : holders) {
-      if (now - stream.progress_time < kStallTime || skipped_count++ == kMaxSkippedCount) {
+      if (stream.progress_time > cutoff || skipped_count++ == kMaxSkippedCount) {
         break;
       }
       if (stream.IsBlockedByReader()) {
@@ -93,40 +101,45 @@ void MemoryGuard::UpdateHolder(Stream& stream, bool has_progressed, Instant now)
 }
 
 std::optional<MemoryGuard::Eviction> MemoryGuard::FindEviction(NodeId active_peer, Instant now) {
-  const StreamLimits& limits = pool_.limits;
-  const size_t quota = limits.max_peer_buffer_bytes;
-  if (pool_.used_bytes > GetPressureThreshold(GetBulkBudget(limits))) {
-    if (Stream* victim = FindNodeVictim(pool_.used_bytes > limits.max_buffer_bytes, now)) {
-      return MakeEviction(*victim, "max_buffer_bytes", limits.max_buffer_bytes);
-    }
+  if (Stream* victim = FindNodeVictim(now)) {
+    return MakeEviction(*victim, "max_buffer_bytes", pool_.limits.max_buffer_bytes);
   }
-  if (pool_.used_bytes <= GetPressureThreshold(quota)) {
-    return std::nullopt;
+  if (Stream* victim = FindPeerVictim(active_peer, now)) {
+    return MakeEviction(*victim, "max_peer_buffer_bytes", pool_.limits.max_peer_buffer_bytes);
   }
-  const auto entry = peers_.find(active_peer);
-  if (entry == peers_.end() ||
-      entry->second.account.GetUsedBytes() <= GetPressureThreshold(quota)) {
-    return std::nullopt;
-  }
-  Stream* victim = FindLargestStalledHolder(entry->second, now);
-  // Writes and new streams stop at the quota. The margin is for data that already had credit.
-  if (victim == nullptr && entry->second.account.GetUsedBytes() > quota + (quota / 4)) {
-    victim = FindLargestHolder(entry->second);
-  }
-  if (victim == nullptr) {
-    return std::nullopt;
-  }
-  return MakeEviction(*victim, "max_peer_buffer_bytes", quota);
+  return std::nullopt;
 }
 
-Stream* MemoryGuard::FindNodeVictim(bool is_over_limit, Instant now) {
-  if (!is_over_limit && now < next_search_time_) {
+Stream* MemoryGuard::FindPeerVictim(NodeId id, Instant now) {
+  const size_t bulk_budget = GetPeerBulkBudget(pool_.limits);
+  // The node's usage bounds the peer's, which usually saves the lookup.
+  const auto entry =
+      GetStallCutoff(pool_.used_bytes, bulk_budget, now) ? peers_.find(id) : peers_.end();
+  if (entry == peers_.end()) {
+    return nullptr;
+  }
+  PeerMemory& peer = entry->second;
+  const size_t used_bytes = peer.account.GetUsedBytes();
+  const std::optional<Instant> cutoff = GetStallCutoff(used_bytes, bulk_budget, now);
+  Stream* victim = cutoff ? FindLargestStalledHolder(peer, *cutoff) : nullptr;
+  // Writes and new streams stop at the quota. The margin is for data that already had credit.
+  if (victim == nullptr && used_bytes > pool_.limits.max_peer_buffer_bytes / 4 * 5) {
+    return FindLargestHolder(peer);
+  }
+  return victim;
+}
+
+Stream* MemoryGuard::FindNodeVictim(Instant now) {
+  const std::optional<Instant> cutoff =
+      GetStallCutoff(pool_.used_bytes, GetBulkBudget(pool_.limits), now);
+  const bool is_over_limit = pool_.used_bytes > pool_.limits.max_buffer_bytes;
+  if (!cutoff || (!is_over_limit && now < next_search_time_)) {
     return nullptr;
   }
   Stream* victim = nullptr;
   PeerMemory* largest_peer = nullptr;
   for (auto& [id, peer] : peers_) {
-    Stream* stalled = FindLargestStalledHolder(peer, now);
+    Stream* stalled = FindLargestStalledHolder(peer, *cutoff);
     if (stalled != nullptr && (victim == nullptr || stalled->size_class > victim->size_class)) {
       victim = stalled;
     }

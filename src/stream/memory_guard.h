@@ -61,7 +61,8 @@ class MemoryGuard {
   size_t GetUsedBytes() const { return pool_.used_bytes; }
 
  private:
-  Stream* FindNodeVictim(bool is_over_limit, Instant now);
+  Stream* FindNodeVictim(Instant now);
+  Stream* FindPeerVictim(NodeId id, Instant now);
 
   BufferPool pool_;
   std::map<NodeId, PeerMemory> peers_;

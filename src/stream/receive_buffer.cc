@@ -8,6 +8,7 @@ namespace {
 // The window in bandwidth-delay products. Each retransmission of the lowest missing byte holds the
 // window for another round trip, and at 3% loss some byte of every flight needs three or four.
 constexpr double kWindowGain = 8;
+constexpr double kSlowReaderGain = 2;
 constexpr uint64_t kMaxWindow = uint64_t{96} << 20;
 // The sender keeps credit for one whole interactive message between updates.
 constexpr uint64_t kMinCreditIncrease = kInitialStreamWindow / 2;
@@ -40,37 +41,40 @@ Result<> ReceiveBuffer::Insert(uint64_t offset, ByteView data, bool has_fin, Ins
                      end, has_fin);
   }
   const size_t max_gap_count = kBaseGapCount + ((credit_limit_ - consumed_) / kBytesPerGap);
-  if (out_of_order_.GetRangeCount() > max_gap_count) {
+  if (out_of_order_ && out_of_order_->GetRangeCount() > max_gap_count) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "stream data is too fragmented: gap_count={}, max_gap_count={}",
-                     out_of_order_.GetRangeCount(), max_gap_count);
+                     out_of_order_->GetRangeCount(), max_gap_count);
   }
   if (has_fin) {
     final_size_ = end;
   }
-  if (offset == contiguous_ && out_of_order_.IsEmpty()) {
+  if (offset == contiguous_ && !out_of_order_) {
     chunks_.Write(offset, data);
     contiguous_ = end;
-    recent_bytes_.Add(data.size(), now, GetWindowInterval(rtt));
-  } else if (end > contiguous_) {
-    recent_bytes_.Add(StoreOutOfOrder(offset, data), now, GetWindowInterval(rtt));
+    recent_arrivals_.Add(data.size(), now, GetWindowInterval(rtt));
+  } else if (end > contiguous_ && !data.empty()) {
+    recent_arrivals_.Add(StoreOutOfOrder(offset, data), now, GetWindowInterval(rtt));
   }
   return {};
 }
 
 uint64_t ReceiveBuffer::StoreOutOfOrder(uint64_t offset, ByteView data) {
+  if (!out_of_order_) {
+    out_of_order_ = std::make_unique<RangeSet>();
+  }
   const uint64_t begin = std::max(offset, contiguous_);
   const uint64_t end = offset + data.size();
-  for (Range gap = out_of_order_.FindFirstGap(begin, end); gap.GetSize() > 0;
-       gap = out_of_order_.FindFirstGap(gap.end, end)) {
+  for (Range gap = out_of_order_->FindFirstGap(begin, end); gap.GetSize() > 0;
+       gap = out_of_order_->FindFirstGap(gap.end, end)) {
     chunks_.Write(gap.begin, data.subspan(gap.begin - offset, gap.GetSize()));
   }
-  const uint64_t new_bytes = out_of_order_.Insert(begin, end);
+  const uint64_t new_bytes = out_of_order_->Insert(begin, end);
   if (begin == contiguous_) {
-    contiguous_ = out_of_order_.GetLowest().end;
-    out_of_order_.DropLowest();
-    if (out_of_order_.IsEmpty()) {
-      out_of_order_.Clear();
+    contiguous_ = out_of_order_->GetLowest().end;
+    out_of_order_->DropLowest();
+    if (out_of_order_->IsEmpty()) {
+      out_of_order_.reset();
     }
   }
   return new_bytes;
@@ -80,7 +84,8 @@ ByteView ReceiveBuffer::Peek() const {
   return GetUnreadBytes() == 0 ? ByteView() : chunks_.Peek(consumed_, GetUnreadBytes());
 }
 
-void ReceiveBuffer::Consume(uint64_t size) {
+void ReceiveBuffer::Consume(uint64_t size, Instant now, Duration rtt) {
+  recent_reads_.Add(size, now, GetWindowInterval(rtt));
   consumed_ += size;
   if (consumed_ == GetHighestOffset()) {
     chunks_.Clear(consumed_);
@@ -92,7 +97,7 @@ void ReceiveBuffer::Consume(uint64_t size) {
 void ReceiveBuffer::Discard() {
   is_discarded_ = true;
   chunks_.Clear(consumed_);
-  out_of_order_.Clear();
+  out_of_order_.reset();
 }
 
 bool ReceiveBuffer::UpdateCredit(Instant now, Duration rtt) {
@@ -100,9 +105,11 @@ bool ReceiveBuffer::UpdateCredit(Instant now, Duration rtt) {
     return false;
   }
   // Arrivals measure the path even while a gap blocks the reader. Unread bytes are subtracted, so
-  // the window of a slow reader follows the reader.
-  const double target_window = kWindowGain * (recent_bytes_.GetValue(now, GetWindowInterval(rtt)) -
-                                              static_cast<double>(GetUnreadBytes()));
+  // that only the second term counts when the reader is the bottleneck.
+  const Duration interval = GetWindowInterval(rtt);
+  const double target_window = std::max(kWindowGain * (recent_arrivals_.GetValue(now, interval) -
+                                                       static_cast<double>(GetUnreadBytes())),
+                                        kSlowReaderGain * recent_reads_.GetValue(now, interval));
   const uint64_t max_window =
       std::min(kMaxWindow, kInitialStreamWindow + chunks_.GetAccount().GetGrowthAllowance());
   const auto window = static_cast<uint64_t>(std::clamp(

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <limits>
+#include <memory>
 
 #include "base/error.h"
 #include "base/range_set.h"
@@ -26,7 +27,7 @@ class ReceiveBuffer {
 
   ByteView Peek() const;
   // `size` must not exceed GetUnreadBytes().
-  void Consume(uint64_t size);
+  void Consume(uint64_t size, Instant now, Duration rtt);
   // Releases the data and ignores all later frames.
   void Discard();
 
@@ -47,16 +48,17 @@ class ReceiveBuffer {
   static constexpr uint64_t kUnknownSize = std::numeric_limits<uint64_t>::max();
 
   uint64_t GetHighestOffset() const {
-    return out_of_order_.IsEmpty() ? contiguous_ : out_of_order_.GetHighest().end;
+    return out_of_order_ ? out_of_order_->GetHighest().end : contiguous_;
   }
   // Returns the number of new bytes.
   uint64_t StoreOutOfOrder(uint64_t offset, ByteView data);
 
   ChunkBuffer chunks_;
-  // The bytes above `contiguous_` that have arrived.
-  RangeSet out_of_order_;
-  // The new bytes of about the last round trip.
-  DecayingCounter recent_bytes_;
+  // The bytes above `contiguous_` that have arrived. Null if there are none.
+  std::unique_ptr<RangeSet> out_of_order_;
+  // The bytes that arrived and that were consumed in about the last round trip.
+  DecayingCounter recent_arrivals_;
+  DecayingCounter recent_reads_;
   uint64_t consumed_ = 0;
   uint64_t contiguous_ = 0;
   uint64_t final_size_ = kUnknownSize;

@@ -32,7 +32,8 @@ TEST_P(ReceiveBufferTest, ReassemblesOverlappingFramesInAnyOrder) {
 
     const ByteView data = buffer_.Peek();
     ASSERT_TRUE(std::ranges::equal(data, GetTestData(buffer_.GetConsumedOffset(), data.size())));
-    buffer_.Consume(random() % 2 == 0 ? data.size() : random() % (data.size() + 1));
+    buffer_.Consume(random() % 2 == 0 ? data.size() : random() % (data.size() + 1), Instant(),
+                    100ms);
     buffer_.UpdateCredit(Instant(), 100ms);
   }
   EXPECT_EQ(buffer_.GetConsumedOffset(), final_size);

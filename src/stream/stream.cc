@@ -4,7 +4,7 @@
 
 namespace vantage {
 
-Stream::Stream(StreamHandle stream_handle, PeerMemory& peer_memory, std::string_view service_name,
+Stream::Stream(StreamHandle stream_handle, PeerMemory& peer_memory, const std::string& service_name,
                bool opens)
     : handle(stream_handle),
       peer(peer_memory),

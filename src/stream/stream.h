@@ -64,17 +64,17 @@ class StateVersions {
   bool IsAcked() const { return phase_ == Phase::kAcked; }
 
  private:
-  enum class Phase : uint8_t { kChanged, kInFlight, kLost, kAcked };
+  enum class Phase : uint32_t { kChanged, kInFlight, kLost, kAcked };
 
-  uint32_t version_ = 0;
-  Phase phase_ = Phase::kAcked;
+  uint32_t version_ : 30 = 0;
+  Phase phase_ : 2 = Phase::kAcked;
 };
 
 // The state of one stream, shared by the classes of this directory. StreamTable owns it until the
 // application has released its handle and it has left its multiplexer. After any change, call
 // StreamTable::Update().
 struct Stream {
-  Stream(StreamHandle stream_handle, PeerMemory& peer_memory, std::string_view service_name,
+  Stream(StreamHandle stream_handle, PeerMemory& peer_memory, const std::string& service_name,
          bool opens);
 
   bool IsInternal() const { return IsInternalService(service); }
@@ -97,7 +97,8 @@ struct Stream {
 
   const StreamHandle handle;
   PeerMemory& peer;
-  const std::string service;
+  // Owned by the table, which keeps one copy of each name.
+  const std::string& service;
   StreamHandler* handler = nullptr;
   // Null once the stream has failed or finished.
   StreamMultiplexer* multiplexer = nullptr;
@@ -107,18 +108,23 @@ struct Stream {
   SendBuffer send;
   ReceiveBuffer receive;
   StreamClassifier classifier;
-  StateVersions state;
   uint64_t committed_offset = 0;
   uint64_t peer_committed_offset = 0;
   std::unique_ptr<UnansweredOpen> unanswered;
   std::unique_ptr<DatagramChannel> datagrams;
   std::unique_ptr<Error> error;
 
+  // Used by MemoryGuard.
+  ListHook holder_hook;
+  Instant progress_time;
+
   // Used by FrameScheduler.
   boost::intrusive::set_member_hook<boost::intrusive::optimize_size<true>> lane_hook;
   ListHook control_hook;
   uint64_t lane_priority = 0;
+  // The stream's share of FrameScheduler::GetInteractiveBytes().
   uint32_t queued_bytes = 0;
+  // The bytes sent since `lane_priority` was set.
   uint16_t turn_bytes = 0;
   Lane lane = Lane::kUrgent;
   // True while the rest of a message that began on the interactive lane is pending.
@@ -138,11 +144,9 @@ struct Stream {
   bool is_waiting_for_memory : 1 = false;
   // A bit for each StreamEvent that awaits dispatch.
   uint8_t pending_events = 0;
-
-  // Used by MemoryGuard.
+  // The list of PeerMemory::holders that `holder_hook` is in.
   uint8_t size_class = 0;
-  ListHook holder_hook;
-  Instant progress_time;
+  StateVersions state;
 };
 
 }  // namespace vantage

@@ -68,12 +68,12 @@ TEST(StreamFlowControlTest, WindowFollowsASlowReader) {
   client.read_limit = 0;
   pair.RunFor(1s);
   for (int step = 0; step < 1000; ++step) {
-    client.read_limit += 10'000;
+    client.read_limit = client.read + 10'000;
     client.ReadData();
     pair.RunFor(10ms);
     ASSERT_LT(pair.client.host.GetStatistics().buffer_bytes, kMegabyte);
   }
-  EXPECT_EQ(client.read, client.read_limit);
+  EXPECT_GT(client.read, 9'700'000U) << "the window starved the reader";
 }
 
 TEST(StreamFlowControlTest, StalledReadersStayWithinTheBudgetAndSlowNoOtherStream) {
@@ -96,7 +96,8 @@ TEST(StreamFlowControlTest, StalledReadersStayWithinTheBudgetAndSlowNoOtherStrea
     EXPECT_GT(pair.client.host.GetStatistics().evicted_count, 0U);
 
     for (const auto& client : pair.client.applications) {
-      EXPECT_TRUE(!client->error || client->error->message.find("buffer_bytes=") != std::string::npos);
+      EXPECT_TRUE(!client->error ||
+                  client->error->message.find("buffer_bytes=") != std::string::npos);
       pair.client.host.Reset(client->handle);
     }
     pair.RunFor(1s);

@@ -181,9 +181,11 @@ void StreamHost::Consume(StreamHandle handle, size_t size) {
     return;
   }
   CheckInvariant(size <= stream->receive.GetUnreadBytes(), "Consume() stays within the data");
-  stream->receive.Consume(size);
-  if (stream->multiplexer != nullptr &&
-      stream->receive.UpdateCredit(table_->GetRuntime().GetNow(), stream->multiplexer->rtt_)) {
+  const Instant now = table_->GetRuntime().GetNow();
+  // A stream without a multiplexer is complete, so it needs no more credit.
+  const Duration rtt = stream->multiplexer != nullptr ? stream->multiplexer->rtt_ : Duration();
+  stream->receive.Consume(size, now, rtt);
+  if (stream->receive.UpdateCredit(now, rtt)) {
     stream->state.MarkChanged();
   }
   table_->Update(*stream, /*has_progressed=*/true);

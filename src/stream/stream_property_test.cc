@@ -134,7 +134,8 @@ class RandomWorkload {
     if (application.written == application.send_target) {
       application.host.ShutdownWrite(application.handle);
     }
-    const bool has_written = application.written == application.send_target || application.write_error;
+    const bool has_written =
+        application.written == application.send_target || application.write_error;
     if (has_written && (application.has_read_end || application.read_error)) {
       Commit(actor);
       application.host.Close(application.handle);

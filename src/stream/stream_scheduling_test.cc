@@ -44,7 +44,8 @@ TEST(StreamSchedulingTest, ShortMessagePassesAndEqualMessagesDoNotInterleave) {
   pair.RunFor(1us);
   pair.Open().Send(1000);
   pair.RunFor(10ms);
-  EXPECT_EQ(ListStreamIds(pair.client, Lane::kInteractive), (std::vector{1, 2, 1, 1, 1, 3, 3, 3, 3}));
+  EXPECT_EQ(ListStreamIds(pair.client, Lane::kInteractive),
+            (std::vector{1, 2, 1, 1, 1, 3, 3, 3, 3}));
 }
 
 TEST(StreamSchedulingTest, LookupPassesABackloggedPinnedStream) {

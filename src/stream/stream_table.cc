@@ -75,7 +75,9 @@ Result<Stream*> StreamTable::CreateStream(NodeId peer, std::string_view service,
   }
   const StreamHandle handle{++last_handle_};
   std::unique_ptr<Stream>& stream = streams_[handle];
-  stream = std::make_unique<Stream>(handle, memory_.AcquirePeer(peer), service, is_opener);
+  auto& [name, reference_count] = *service_names_.try_emplace(std::string(service)).first;
+  ++reference_count;
+  stream = std::make_unique<Stream>(handle, memory_.AcquirePeer(peer), name, is_opener);
   ++GetStreamCount(*stream);
   statistics_.opened_count += is_opener ? 1 : 0;
   return stream.get();
@@ -118,7 +120,11 @@ void StreamTable::Destroy(Stream& stream) {
   memory_.RemoveWaiter(stream);
   --GetStreamCount(stream);
   PeerMemory& peer = stream.peer;
+  const auto name = service_names_.find(stream.service);
   streams_.erase(StreamHandle{stream.handle});
+  if (--name->second == 0) {
+    service_names_.erase(name);
+  }
   memory_.ReleasePeer(peer);
 }
 

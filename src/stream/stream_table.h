@@ -88,6 +88,8 @@ class StreamTable {
   MemoryGuard memory_;
   StreamStatistics statistics_;
   TransmitObserver transmit_observer_;
+  // The service names in use, with the number of streams that refer to each.
+  std::map<std::string, size_t> service_names_;
   boost::unordered_flat_map<StreamHandle, std::unique_ptr<Stream>> streams_;
   uint64_t last_handle_ = 0;
   std::map<std::string, StreamListener*, std::less<>> listeners_;

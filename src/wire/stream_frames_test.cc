@@ -70,13 +70,14 @@ TEST(StreamFramesTest, RandomFramesRoundTrip) {
     const StreamDataFrame data_frame{header, draw_number(), static_cast<StreamEnd>(random() % 4),
                                      draw_flag(), data};
     ExpectRoundTrip(data_frame, data.size(), data_frame.has_length);
-    ExpectRoundTrip(StreamStateFrame{header, draw_number(), draw_number(), draw_flag(), draw_flag()},
-                    0);
+    ExpectRoundTrip(
+        StreamStateFrame{header, draw_number(), draw_number(), draw_flag(), draw_flag()}, 0);
     const uint64_t offset = draw_flag() ? 0 : random() % 30'000;
     const uint64_t total_size = offset + data.size() + (draw_flag() ? 0 : random() % 30'000);
     ExpectRoundTrip(StreamDatagramFrame{header, draw_number(), total_size, offset, data},
                     data.size());
-    ExpectRoundTrip(StreamAbortFrame{header.stream_id, draw_flag(), ErrorCode::kDenied, service}, 0);
+    ExpectRoundTrip(StreamAbortFrame{header.stream_id, draw_flag(), ErrorCode::kDenied, service},
+                    0);
   }
 }
 
@@ -91,8 +92,8 @@ TEST(StreamFramesTest, RejectsIllegalFields) {
   EXPECT_FALSE(Decode(Encode(StreamDataFrame{.header = {.stream_id = 0}})));
   EXPECT_FALSE(Decode(Encode(StreamDataFrame{.header = {.stream_id = 1, .service = long_text}})));
   EXPECT_FALSE(Decode(Encode(StreamAbortFrame{.stream_id = 1, .reason = long_text})));
-  EXPECT_FALSE(Decode(Encode(
-      StreamDatagramFrame{.header = {.stream_id = 1}, .total_size = 12, .offset = 3, .data = data})));
+  EXPECT_FALSE(Decode(Encode(StreamDatagramFrame{
+      .header = {.stream_id = 1}, .total_size = 12, .offset = 3, .data = data})));
   EXPECT_FALSE(Decode(Bytes{0x83, 1})) << "class 3";
   EXPECT_FALSE(Decode(Bytes{0xc0, 1, 0})) << "open with an empty service name";
   EXPECT_FALSE(Decode(Bytes{0x0f, 1, 0, 0})) << "type of the transport";
