@@ -20,6 +20,7 @@ target_link_libraries(fuzz_target PUBLIC vantage_base)
 vantage_add_fuzzer(erasure_code vantage_fec vantage_wire)
 vantage_add_fuzzer(history vantage_checker)
 vantage_add_fuzzer(membership vantage_membership)
+vantage_add_fuzzer(stream vantage_stream)
 vantage_add_fuzzer(scenario vantage_network)
 target_compile_definitions(scenario_fuzzer
   PRIVATE SCENARIO_DIRECTORY="${PROJECT_SOURCE_DIR}/bench/scenarios")
