@@ -1,0 +1,7 @@
+if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/node/CMakeLists.txt)
+  return()
+endif()
+vantage_add_library(simulator DEPENDS vantage_network vantage_node vantage_membership vantage_stream)
+
+add_executable(vantage-sim main.cc)
+target_link_libraries(vantage-sim PRIVATE vantage_simulator)

@@ -1,0 +1,170 @@
+// vantage-sim: runs one scenario in virtual time and prints its metrics.
+
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <cstdio>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "network/random_scenario.h"
+#include "network/report.h"
+#include "simulator/budget.h"
+#include "simulator/timeline.h"
+#include "simulator/workload_runner.h"
+
+namespace vantage::testbed {
+namespace {
+
+constexpr int kExitFailure = 1;
+constexpr int kExitUsage = 2;
+
+struct Arguments {
+  std::string scenario_file;
+  std::optional<uint32_t> random_seed;
+  bool prints_scenario = false;
+  ScenarioOverrides overrides;
+  std::vector<std::string> settings;
+  double wakeup_us = 0;
+  double start_spread_s = 0.1;
+  bool prints_json = false;
+  bool prints_budget = false;
+  size_t slowest_count = 0;
+  std::string timeline_format;
+  std::vector<std::string> timeline_nodes;
+};
+
+void DefineOptions(CLI::App& app, Arguments& arguments) {
+  CLI::App* source = app.add_option_group("Scenario")->require_option(1);
+  source->add_option("scenario", arguments.scenario_file, "A scenario file");
+  CLI::Option* random =
+      source->add_option("--random", arguments.random_seed, "Generate the scenario from this seed");
+  app.add_flag("--print-scenario", arguments.prints_scenario,
+               "Print the generated scenario and exit")
+      ->needs(random);
+  ScenarioOverrides& overrides = arguments.overrides;
+  app.add_option("--seed", overrides.seed, "Replace the scenario's seed");
+  app.add_option("--duration", overrides.duration_s, "Replace duration_s");
+  app.add_option("--scale", overrides.scale, "Multiply node and site counts")
+      ->check(CLI::Range(1e-4, 100.0));
+  app.add_flag("--no-loss", overrides.disable_loss, "Remove random loss");
+  app.add_option("--data-dir", overrides.data_directory, "Directory of trace and matrix files");
+  app.add_option("--set", arguments.settings, "Set a tuning field of every node: NAME=VALUE")
+      ->allow_extra_args(false);
+  app.add_option("--wakeup-us", arguments.wakeup_us, "Mean wake-up latency of a process")
+      ->check(CLI::Range(0.0, 1e6));
+  app.add_option("--start-spread", arguments.start_spread_s, "Seconds over which the nodes start")
+      ->check(CLI::Range(0.0, 1e5));
+  app.add_flag("--json", arguments.prints_json, "Print only the metrics, as JSON");
+  app.add_flag("--budget", arguments.prints_budget, "Print where the busiest links' capacity went");
+  app.add_option("--slowest", arguments.slowest_count,
+                 "Print where this many slowest requests' time went")
+      ->check(CLI::Range(0, 100));
+  app.add_option("--timeline", arguments.timeline_format,
+                 "Print a row per 100 ms; csv prints nothing else")
+      ->check(CLI::IsMember({"text", "csv"}));
+  app.add_option("--nodes", arguments.timeline_nodes, "Comma-separated nodes of the timeline")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+}
+
+Result<SimulatorOptions> MakeOptions(const Arguments& arguments) {
+  SimulatorOptions options{.wakeup_latency = FromMilliseconds(arguments.wakeup_us / 1000),
+                           .start_spread = FromSeconds(arguments.start_spread_s)};
+  for (const std::string_view setting : arguments.settings) {
+    const size_t separator = setting.find('=');
+    if (separator == std::string_view::npos) {
+      return MakeError(ErrorCode::kInvalidArgument, "--set {}: expected NAME=VALUE", setting);
+    }
+    if (const Result<> result =
+            options.tuning.Set(setting.substr(0, separator), setting.substr(separator + 1));
+        !result) {
+      return tl::unexpected(result.error());
+    }
+  }
+  return options;
+}
+
+Result<std::vector<NodeIndex>> FindNodes(const Scenario& scenario,
+                                         const std::vector<std::string>& names) {
+  std::vector<NodeIndex> nodes;
+  for (const std::string& name : names) {
+    const std::optional<NodeIndex> node = scenario.FindNode(name);
+    if (!node) {
+      return MakeError(ErrorCode::kInvalidArgument, "--nodes: the scenario has no node '{}'", name);
+    }
+    nodes.push_back(*node);
+  }
+  return nodes;
+}
+
+std::string FormatDetails(const Arguments& arguments, const WorkloadRunner& runner,
+                          const Metrics& metrics) {
+  std::string text;
+  if (arguments.slowest_count > 0) {
+    text += FormatSlowestRequests(runner, metrics, arguments.slowest_count);
+  }
+  if (arguments.prints_budget) {
+    text += FormatByteBudget(runner);
+  }
+  for (const auto& [message, count] : runner.GetErrors()) {
+    text += fmt::format("error x{}: {}\n", count, message);
+  }
+  return text;
+}
+
+// Returns the exit code.
+Result<int> RunScenario(const Arguments& arguments, const Scenario& scenario) {
+  const auto options = MakeOptions(arguments);
+  const auto timeline_nodes = FindNodes(scenario, arguments.timeline_nodes);
+  if (!options || !timeline_nodes) {
+    return tl::unexpected(options ? timeline_nodes.error() : options.error());
+  }
+  WorkloadRunner runner(scenario, *options, arguments.prints_budget);
+  std::optional<Timeline> timeline;
+  if (!arguments.timeline_format.empty()) {
+    timeline.emplace(runner, *timeline_nodes);
+  }
+  const Metrics metrics = runner.Run();
+  if (arguments.prints_json) {
+    fmt::print("{}\n", FormatJsonReport(metrics));
+  } else if (arguments.timeline_format == "csv") {
+    fmt::print("{}", timeline->Format(true));
+  } else {
+    fmt::print("{}{}{}", timeline ? timeline->Format(false) : "",
+               FormatDetails(arguments, runner, metrics), FormatTextReport(metrics));
+  }
+  return metrics.corrupt_count > 0 ? kExitFailure : 0;
+}
+
+int RunProgram(int argc, char** argv) {
+  CLI::App app("Runs a scenario on production nodes in virtual time.", "vantage-sim");
+  Arguments arguments;
+  DefineOptions(app, arguments);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kExitUsage;
+  }
+  const std::string generated =
+      arguments.random_seed ? GenerateRandomScenario(*arguments.random_seed) : "";
+  if (arguments.prints_scenario) {
+    fmt::print("{}", generated);
+    return 0;
+  }
+  const Result<Scenario> scenario =
+      arguments.random_seed ? ParseScenario(generated, "--random", arguments.overrides)
+                            : LoadScenario(arguments.scenario_file, arguments.overrides);
+  const Result<int> exit_code =
+      scenario.and_then([&](const Scenario& value) { return RunScenario(arguments, value); });
+  if (!exit_code) {
+    fmt::print(stderr, "vantage-sim: {}\n", exit_code.error().message);
+  }
+  return exit_code.value_or(kExitUsage);
+}
+
+}  // namespace
+}  // namespace vantage::testbed
+
+int main(int argc, char** argv) { return vantage::testbed::RunProgram(argc, argv); }

@@ -1,0 +1,139 @@
+#include "simulator/workload_runner.h"
+
+#include <set>
+#include <tuple>
+#include <utility>
+
+namespace vantage::testbed {
+namespace {
+
+constexpr Duration kPausedRetryInterval = 100ms;
+
+}  // namespace
+
+WorkloadRunner::WorkloadRunner(const Scenario& scenario, SimulatorOptions options,
+                               bool counts_bytes)
+    : scenario_(scenario),
+      plan_(PlanWorkload(scenario)),
+      simulator_(scenario, AddApplications(std::move(options))),
+      tracer_(simulator_, plan_.requests.size(), counts_bytes),
+      context_{.simulator = simulator_, .plan = plan_, .tracer = tracer_} {
+  SchedulePools();
+  ScheduleStreams();
+  ScheduleRequest(0);
+  simulator_.Schedule(0s, [this] { SampleSentBytes(); });
+}
+
+SimulatorOptions WorkloadRunner::AddApplications(SimulatorOptions options) {
+  std::vector<bool> is_server(scenario_.nodes.size());
+  for (const PlannedRequest& request : plan_.requests) {
+    is_server[request.server] = true;
+  }
+  for (const auto* streams : {&plan_.bulk, &plan_.idle}) {
+    for (const PlannedStream& stream : *streams) {
+      is_server[stream.server] = true;
+    }
+  }
+  options.configure = [is_server, configure = std::move(options.configure)](NodeIndex node,
+                                                                            NodeConfig& config) {
+    if (is_server[node]) {
+      config.service_names.assign(kServiceNames.begin(), kServiceNames.end());
+    }
+    if (configure) {
+      configure(node, config);
+    }
+  };
+  options.make_application = [this](const ProcessContext& process) {
+    return std::make_unique<WorkloadApplication>(context_, process.node.GetStreams());
+  };
+  return options;
+}
+
+void WorkloadRunner::RunAction(NodeIndex client, Action action, uint32_t index) {
+  if (simulator_.WakeNode(client) != nullptr) {
+    (dynamic_cast<WorkloadApplication&>(*simulator_.FindApplication(client)).*action)(index);
+  } else if (simulator_.FindNode(client) != nullptr) {
+    ScheduleAction(simulator_.GetNow() + kPausedRetryInterval, client, action, index);
+  }
+}
+
+void WorkloadRunner::ScheduleAction(Duration time, NodeIndex client, Action action,
+                                    uint32_t index) {
+  simulator_.Schedule(time, [this, client, action, index] { RunAction(client, action, index); });
+}
+
+void WorkloadRunner::SchedulePools() {
+  std::set<std::tuple<uint32_t, NodeIndex, NodeIndex>> pools;
+  for (uint32_t index = 0; index < plan_.requests.size(); ++index) {
+    const PlannedRequest& request = plan_.requests[index];
+    const InteractiveSpec& spec = scenario_.interactive[request.spec_index];
+    if (spec.is_persistent &&
+        pools.emplace(request.spec_index, request.client, request.server).second) {
+      ScheduleAction(FromSeconds(spec.traffic.start_s.low), request.client,
+                     &WorkloadApplication::FillPool, index);
+    }
+  }
+}
+
+void WorkloadRunner::ScheduleStreams() {
+  for (uint32_t index = 0; index < plan_.bulk.size(); ++index) {
+    const PlannedStream& stream = plan_.bulk[index];
+    if (const BulkSpec& spec = scenario_.bulk[stream.spec_index]; !spec.is_overlay) {
+      cross_traffic_.emplace_back(simulator_, index, stream, spec.is_push,
+                                  [this, index](size_t byte_count) {
+                                    context_.results.bulk[index].RecordDelivery(
+                                        simulator_.GetNow(), byte_count, scenario_.warmup);
+                                  });
+      continue;
+    }
+    ScheduleAction(stream.start, stream.client, &WorkloadApplication::StartBulk, index);
+    ScheduleAction(stream.stop, stream.client, &WorkloadApplication::StopBulk, index);
+  }
+  for (uint32_t index = 0; index < plan_.idle.size(); ++index) {
+    const PlannedStream& stream = plan_.idle[index];
+    ScheduleAction(stream.start, stream.client, &WorkloadApplication::OpenIdle, index);
+    ScheduleAction(stream.stop, stream.client, &WorkloadApplication::FinishIdle, index);
+  }
+}
+
+void WorkloadRunner::ScheduleRequest(uint32_t index) {
+  if (index < plan_.requests.size()) {
+    simulator_.Schedule(plan_.requests[index].start, [this, index] {
+      RunAction(plan_.requests[index].client, &WorkloadApplication::StartRequest, index);
+      ScheduleRequest(index + 1);
+    });
+  }
+}
+
+void WorkloadRunner::SampleSentBytes() {
+  const bool is_first = sampled_bytes_.empty();
+  sampled_bytes_.resize(scenario_.nodes.size());
+  for (NodeIndex node = 0; node < scenario_.nodes.size(); ++node) {
+    const uint64_t total = simulator_.GetNetwork().GetCounters(node).uplink.byte_count;
+    const uint64_t previous = std::exchange(sampled_bytes_[node], total);
+    if (!is_first) {
+      context_.results.sent_bytes[node].push_back(total - previous);
+    }
+  }
+  simulator_.Schedule(simulator_.GetNow() + 1s, [this] { SampleSentBytes(); });
+}
+
+Metrics WorkloadRunner::Run() {
+  RawResults& results = context_.results;
+  simulator_.RunUntil(scenario_.duration);
+  simulator_.RunUntil(
+      [&] {
+        return results.requests.size() >= plan_.requests.size() &&
+               results.idle.size() >= plan_.idle.size();
+      },
+      kDrainTimeout);
+  for (RequestResult& result : results.requests) {
+    const RequestTrace& trace = tracer_.GetRequests().at(result.index);
+    result.lost_packet = trace.request.lost_count + trace.response.lost_count > 0;
+  }
+  results.tracks_packet_loss = true;
+  results.event_nodes = simulator_.GetEventNodes();
+  return ComputeMetrics(scenario_, plan_, results);
+}
+
+}  // namespace vantage::testbed

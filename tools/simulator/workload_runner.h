@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+
+#include "network/metrics.h"
+#include "simulator/cross_traffic.h"
+#include "simulator/packet_tracer.h"
+#include "simulator/simulator.h"
+#include "simulator/workload_application.h"
+
+namespace vantage::testbed {
+
+// Runs a scenario's workload on a simulator of its own, and records the results.
+class WorkloadRunner {
+ public:
+  // `scenario` must outlive the runner. `options.make_application` is replaced. `counts_bytes` is
+  // as in PacketTracer.
+  explicit WorkloadRunner(const Scenario& scenario, SimulatorOptions options = {},
+                          bool counts_bytes = false);
+  WorkloadRunner(const WorkloadRunner&) = delete;
+  WorkloadRunner& operator=(const WorkloadRunner&) = delete;
+  ~WorkloadRunner() = default;
+
+  // Runs until the scenario's end, and then until every request has finished or kDrainTimeout has
+  // passed. The simulator may have been advanced before.
+  Metrics Run();
+
+  Simulator& GetSimulator() { return simulator_; }
+  const Simulator& GetSimulator() const { return simulator_; }
+  const WorkloadPlan& GetPlan() const { return plan_; }
+  const RawResults& GetResults() const { return context_.results; }
+  const PacketTracer& GetTracer() const { return tracer_; }
+  const std::map<std::string, size_t>& GetErrors() const { return context_.errors; }
+
+ private:
+  using Action = void (WorkloadApplication::*)(uint32_t);
+
+  SimulatorOptions AddApplications(SimulatorOptions options);
+  // Runs `action` on the client's application, later if the process is paused, never if it is
+  // killed.
+  void RunAction(NodeIndex client, Action action, uint32_t index);
+  void ScheduleAction(Duration time, NodeIndex client, Action action, uint32_t index);
+  void SchedulePools();
+  void ScheduleStreams();
+  void ScheduleRequest(uint32_t index);
+  void SampleSentBytes();
+
+  const Scenario& scenario_;
+  WorkloadPlan plan_;
+  Simulator simulator_;
+  PacketTracer tracer_;
+  WorkloadContext context_;
+  std::deque<CubicFlow> cross_traffic_;
+  std::vector<uint64_t> sampled_bytes_;  // By node.
+};
+
+}  // namespace vantage::testbed
