@@ -79,6 +79,11 @@ Result<> Gateway::Configure(const Config& config) {
 
 void Gateway::StopAccepting() { tcp_listeners_.clear(); }
 
+void Gateway::ResetConnections() {
+  datagram_forwards_.clear();
+  context_.connections.Clear();
+}
+
 void Gateway::ConfigureServices(const Config& config, std::vector<Error>& errors) {
   std::erase_if(targets_, [&](const auto& entry) {
     const bool is_obsolete =

@@ -26,6 +26,8 @@ class Gateway {
   Result<> Configure(const Config& config);
   // Closes the listening TCP sockets.
   void StopAccepting();
+  // Resets all connections, and closes the UDP forwards.
+  void ResetConnections();
 
   size_t GetSocketCount() const { return context_.socket_count; }
   size_t GetMaxSocketCount() const { return context_.max_socket_count; }

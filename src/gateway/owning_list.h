@@ -25,7 +25,9 @@ class OwningList {
   OwningList() = default;
   OwningList(const OwningList&) = delete;
   OwningList& operator=(const OwningList&) = delete;
-  ~OwningList() { objects_.clear_and_dispose(std::default_delete<OwnedObject>()); }
+  ~OwningList() { Clear(); }
+
+  void Clear() { objects_.clear_and_dispose(std::default_delete<OwnedObject>()); }
 
   template <typename T, typename... Arguments>
   T& Emplace(Arguments&&... arguments) {

@@ -1,0 +1,101 @@
+#include "cli/command_line.h"
+
+#include <CLI/CLI.hpp>
+#include <utility>
+
+namespace vantage {
+namespace {
+
+constexpr int kFailureExitCode = 1;
+constexpr int kUsageExitCode = 2;
+
+int ReportResult(const Result<>& result) {
+  if (result) {
+    return 0;
+  }
+  const Error& error = result.error();
+  // The other codes are the stable names of stream errors, which scripts match.
+  const bool has_name = error.code != ErrorCode::kInvalidArgument && error.code != ErrorCode::kIo;
+  std::fflush(stdout);
+  fmt::print(stderr, "vantage: {}\n", has_name ? error.ToString() : error.message);
+  return error.code == ErrorCode::kInvalidArgument ? kUsageExitCode : kFailureExitCode;
+}
+
+}  // namespace
+
+struct Command::Invocation {
+  std::string config_path = "/etc/vantage/vantage.toml";
+  Action action;
+};
+
+int Command::RunProgram(int argument_count, const char* const* arguments,
+                        const std::function<void(Command root)>& add_commands) {
+  Invocation invocation;
+  CLI::App app("Moves byte streams between the machines of a mesh over the fastest route.",
+               "vantage");
+  app.set_version_flag("--version", "vantage " VANTAGE_VERSION);
+  app.add_option("-c,--config", invocation.config_path, "The node's configuration file")
+      ->envname("VANTAGE_CONFIG")
+      ->type_name("FILE")
+      ->capture_default_str();
+  // Subcommands inherit these, so --config may stand anywhere.
+  app.fallthrough();
+  app.footer("Exit codes: 0 success, 1 the operation failed, 2 bad usage or configuration.");
+  add_commands(Command(app, invocation));
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kUsageExitCode;
+  }
+  if (!invocation.action) {
+    fmt::print(stderr, "{}", app.help());
+    return kUsageExitCode;
+  }
+  return ReportResult(invocation.action());
+}
+
+Command Command::AddSubcommand(const std::string& name, const std::string& description) {
+  app_->require_subcommand(0, 1);
+  return {*app_->add_subcommand(name, description), *invocation_};
+}
+
+template <typename T>
+Command& Command::AddOption(const std::string& name, T& value, const std::string& description,
+                            Presence presence) {
+  CLI::Option* option = app_->add_option(name, value, description);
+  if (presence == Presence::kRequired) {
+    option->required();
+  } else if (value != T{}) {
+    option->capture_default_str();
+  }
+  return *this;
+}
+
+template Command& Command::AddOption(const std::string&, std::string&, const std::string&,
+                                     Presence);
+template Command& Command::AddOption(const std::string&, std::vector<std::string>&,
+                                     const std::string&, Presence);
+template Command& Command::AddOption(const std::string&, uint32_t&, const std::string&, Presence);
+template Command& Command::AddOption(const std::string&, double&, const std::string&, Presence);
+
+Command& Command::AddFlag(const std::string& name, bool& value, const std::string& description) {
+  app_->add_flag(name, value, description);
+  return *this;
+}
+
+void Command::SetAction(Action action) {
+  app_->callback(
+      [invocation = invocation_, action = std::move(action)] { invocation->action = action; });
+}
+
+void Command::SetConfigAction(ConfigAction action) {
+  app_->footer("Reads the configuration named by --config FILE, else VANTAGE_CONFIG, else " +
+               invocation_->config_path + ".");
+  SetAction([invocation = invocation_, action = std::move(action)] {
+    return LoadConfig(invocation->config_path).and_then(action);
+  });
+}
+
+const std::string& Command::GetConfigPath() const { return invocation_->config_path; }
+
+}  // namespace vantage

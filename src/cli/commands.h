@@ -1,0 +1,17 @@
+#pragma once
+
+#include "cli/command_line.h"
+
+// Each function adds the subcommands that one source file implements.
+
+namespace vantage {
+
+// run, config check
+void AddDaemonCommands(Command root);
+// status, ping, members
+void AddReportCommands(Command root);
+void AddDoctorCommand(Command root);
+// init, issue, revoke
+void AddCaCommands(Command ca);
+
+}  // namespace vantage

@@ -1,0 +1,211 @@
+#include <array>
+#include <cmath>
+#include <filesystem>
+
+#include "cli/commands.h"
+#include "cli/report_format.h"
+#include "identity/state_directory.h"
+#include "io/mesh_socket.h"
+#include "io/system.h"
+#include "local_api/control.h"
+
+namespace vantage {
+namespace {
+
+namespace json = boost::json;
+
+constexpr std::chrono::days kExpiryWarningPeriod{30};
+constexpr double kMaxClockOffsetSeconds = 60;
+constexpr double kMinSocketCount = 4096;
+
+enum class Severity : uint8_t { kOk, kWarning, kError };
+
+class Doctor {
+ public:
+  void Examine(const std::string& config_path) {
+    const Result<Config> config = LoadConfig(config_path);
+    if (!config) {
+      Add("configuration", Severity::kError, config.error().message,
+          "Correct the file, or name another with --config.");
+      exit_error_code_ = ErrorCode::kInvalidArgument;
+      return;
+    }
+    Add("configuration", Severity::kOk, config_path + " is valid");
+    CheckShares(*config);
+    const Result<json::object> status = CallDaemon(config->socket_path, "status");
+    CheckCertificate(*config, status.has_value());
+    if (!status) {
+      Add("daemon", Severity::kError, status.error().message,
+          "Start it with \"vantage run\" or \"systemctl start vantage\". The network checks need "
+          "it.");
+      return;
+    }
+    Add("daemon", Severity::kOk, fmt::format("vantage {} is running", GetText(*status, "version")));
+    const json::value& network = status->at("network");
+    CheckReachability(*status, network);
+    CheckNat(*status, network);
+    CheckClock(network.at("clock_offset_s"));
+    CheckResources(*status, network);
+    for (const json::value& finding : status->at("diagnosis").as_array()) {
+      Add("traffic", Severity::kOk, std::string(GetText(finding, "detail")));
+    }
+  }
+
+  Result<> Report(bool is_json) const {
+    if (is_json) {
+      PrintJson({{"ok", error_count_ == 0}, {"checks", checks_}});
+    } else {
+      std::ranges::for_each(checks_, PrintCheck);
+    }
+    if (error_count_ > 0) {
+      return MakeError(exit_error_code_, "{} of {} checks failed", error_count_, checks_.size());
+    }
+    return {};
+  }
+
+ private:
+  static void PrintCheck(const json::value& check) {
+    fmt::print("{:8} {:14} {}\n", GetText(check, "result"), GetText(check, "name"),
+               GetText(check, "detail"));
+    if (!GetText(check, "fix").empty()) {
+      fmt::print("{:23} Fix: {}\n", "", GetText(check, "fix"));
+    }
+  }
+
+  void Add(std::string_view name, Severity severity, const std::string& detail,
+           const std::string& fix = "") {
+    constexpr std::array kResultNames = {"ok", "warning", "error"};
+    error_count_ += severity == Severity::kError ? 1 : 0;
+    checks_.push_back(json::object{{"name", name},
+                                   {"result", kResultNames.at(static_cast<size_t>(severity))},
+                                   {"detail", detail},
+                                   {"fix", severity == Severity::kOk ? "" : fix}});
+  }
+
+  void CheckShares(const Config& config) {
+    for (const ShareConfig& share : config.shares) {
+      std::error_code error;
+      if (!std::filesystem::is_directory(share.path, error)) {
+        Add("share", Severity::kWarning,
+            fmt::format("{} is not an accessible directory", share.path.string()),
+            fmt::format("Create it, or correct the path of share {}.", share.name));
+      }
+    }
+  }
+
+  void CheckCertificate(const Config& config, bool is_daemon_running) {
+    const Result<Identity> identity = LoadIdentity(config.state_directory);
+    if (!identity) {
+      // A user who may command the daemon need not be able to read its key.
+      Add("certificate", is_daemon_running ? Severity::kWarning : Severity::kError,
+          identity.error().message,
+          "Run this as the daemon's user. A new node gets its state_dir from \"vantage join\" or "
+          "\"vantage ca issue\".");
+      return;
+    }
+    const Certificate& certificate = identity->certificate;
+    const std::string fix =
+        "Keep the daemon running while an office with an intermediate key is up, which renews it. "
+        "Otherwise enrol the node again.";
+    if (const Result<> validity = certificate.CheckExpiry(ReadWallClock()); !validity) {
+      Add("certificate", Severity::kError, validity.error().message, fix);
+      return;
+    }
+    const bool expires_soon = !certificate.CheckExpiry(ReadWallClock() + kExpiryWarningPeriod);
+    Add("certificate", expires_soon ? Severity::kWarning : Severity::kOk,
+        fmt::format("{} is valid until {}", certificate.name,
+                    FormatWallTime(certificate.expires_at)),
+        fix);
+  }
+
+  void CheckReachability(const json::value& status, const json::value& network) {
+    for (const json::value& error : network.at("dns_errors").as_array()) {
+      Add("dns", Severity::kWarning, std::string(error.as_string()),
+          "Check the seed's name and this host's resolver.");
+    }
+    for (const json::value& seed : network.at("seeds").as_array()) {
+      const std::string_view address = GetText(seed, "address");
+      if (seed.at("state") == "no_answer") {
+        Add("udp", Severity::kWarning, fmt::format("seed {} does not answer", address),
+            "Check that it runs, and that firewalls pass UDP to that port.");
+      } else if (seed.at("state") == "rejected") {
+        Add("udp", Severity::kError,
+            fmt::format("seed {} is rejected: {}", address, GetText(seed, "detail")),
+            "Both nodes need valid certificates of the same CA, and correct clocks.");
+      }
+    }
+    const double link_count = GetNumber(status, "link_count");
+    const Severity isolation = status.at("role") == "home" ? Severity::kError : Severity::kWarning;
+    Add("udp", link_count > 0 ? Severity::kOk : isolation,
+        fmt::format("{} links are up, {} of them to offices", link_count,
+                    GetNumber(network, "linked_office_count")),
+        "List a running office in seeds, and let firewalls pass UDP. Vantage has no TCP fallback.");
+    if (GetNumber(status.at("counters"), "incompatible_datagrams") > 0) {
+      Add("version", Severity::kWarning,
+          "a node with an incompatible protocol version made contact",
+          "Upgrade the older nodes; \"vantage members\" lists the versions.");
+    }
+  }
+
+  void CheckNat(const json::value& status, const json::value& network) {
+    const std::string_view kind = GetText(network, "nat");
+    const std::string addresses = JoinTexts(network.at("observed_addresses"));
+    if (kind == "unknown") {
+      Add("nat", Severity::kOk, "no other office has reported this node's address");
+    } else if (kind == "none") {
+      Add("nat", Severity::kOk, "none; offices see " + addresses);
+    } else {
+      Add("nat", kind == "symmetric" ? Severity::kWarning : Severity::kOk,
+          fmt::format("{}; offices see {}", kind, addresses),
+          fmt::format("Nodes that are behind NAT too reach this {} only through a relay. Forward a "
+                      "UDP port on the router to {}.",
+                      GetText(status, "role"), GetText(network, "listen")));
+    }
+  }
+
+  void CheckClock(const json::value& offset) {
+    if (offset.is_null()) {
+      Add("clock", Severity::kOk, "no other office to compare with");
+      return;
+    }
+    const auto seconds = offset.to_number<double>();
+    Add("clock", std::abs(seconds) > kMaxClockOffsetSeconds ? Severity::kWarning : Severity::kOk,
+        fmt::format("differs from the offices' by {:.0f} s", std::abs(seconds)),
+        "Certificate expiry depends on it. Run \"timedatectl set-ntp true\".");
+  }
+
+  void CheckResources(const json::value& status, const json::value& network) {
+    const double buffer_size = GetNumber(network, "receive_buffer_bytes");
+    Add("socket buffers",
+        buffer_size < MeshSocket::kRequestedBufferSize ? Severity::kWarning : Severity::kOk,
+        fmt::format("the UDP receive buffer is {}, and has dropped {} datagrams",
+                    FormatByteCount(buffer_size),
+                    GetNumber(status.at("counters"), "socket_receive_drops")),
+        fmt::format("Run \"sysctl -w net.core.rmem_max={0} net.core.wmem_max={0}\" and restart the "
+                    "daemon.",
+                    MeshSocket::kRequestedBufferSize));
+    const double socket_count = GetNumber(status, "socket_count");
+    const double max_socket_count = GetNumber(status, "max_socket_count");
+    const bool is_limited = max_socket_count < std::max(kMinSocketCount, 1.25 * socket_count);
+    Add("descriptors", is_limited ? Severity::kWarning : Severity::kOk,
+        fmt::format("{} of at most {} connections are open", socket_count, max_socket_count),
+        "Raise the daemon's hard limit (ulimit -Hn, or LimitNOFILE in its systemd unit).");
+  }
+
+  json::array checks_;
+  size_t error_count_ = 0;
+  ErrorCode exit_error_code_ = ErrorCode::kIo;
+};
+
+}  // namespace
+
+void AddDoctorCommand(Command root) {
+  Command command = root.AddSubcommand("doctor", "Check this node's setup and say how to fix it");
+  command.SetAction([root, is_json = AddJsonFlag(command)] {
+    Doctor doctor;
+    doctor.Examine(root.GetConfigPath());
+    return doctor.Report(*is_json);
+  });
+}
+
+}  // namespace vantage

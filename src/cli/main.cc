@@ -1,0 +1,11 @@
+#include "cli/commands.h"
+
+int main(int argument_count, char** arguments) {
+  return vantage::Command::RunProgram(argument_count, arguments, [](vantage::Command root) {
+    AddDaemonCommands(root);
+    AddReportCommands(root);
+    AddDoctorCommand(root);
+    const vantage::Command ca = root.AddSubcommand("ca", "Manage the mesh's membership");
+    AddCaCommands(ca);
+  });
+}

@@ -1,0 +1,217 @@
+#include <boost/algorithm/string/case_conv.hpp>
+#include <memory>
+
+#include "cli/commands.h"
+#include "cli/report_format.h"
+#include "local_api/control.h"
+
+namespace vantage {
+namespace {
+
+namespace json = boost::json;
+using Rows = std::vector<std::vector<std::string>>;
+
+std::string FormatMilliseconds(const json::value& object, std::string_view key) {
+  return fmt::format("{:.1f} ms", GetNumber(object, key));
+}
+
+std::string FormatRelays(const json::value& relays) {
+  return relays.as_array().empty() ? "direct" : "via " + JoinTexts(relays);
+}
+
+// Of a link or a hop: outbound / inbound.
+std::string FormatQueueing(const json::value& hop) {
+  return fmt::format("{:.1f} / {:.1f} ms", GetNumber(hop, "outbound_queue_ms"),
+                     GetNumber(hop, "inbound_queue_ms"));
+}
+
+std::string FormatLoss(const json::value& hop) {
+  return fmt::format("{:.1f} / {:.1f} %", 100 * GetNumber(hop, "outbound_loss"),
+                     100 * GetNumber(hop, "inbound_loss"));
+}
+
+// `direction` is "uplink" or "downlink".
+std::string FormatAccess(const json::value& access, const std::string& direction,
+                         std::string_view rate_key) {
+  const json::value& capacity = access.at(direction + "_capacity_mbit");
+  const double peak = GetNumber(access, direction + "_peak_mbit");
+  std::string description = "not measured yet";
+  if (!capacity.is_null()) {
+    description = fmt::format("{:.1f} Mbit/s", capacity.to_number<double>());
+  } else if (peak > 0) {
+    description = fmt::format("at least {:.1f} Mbit/s", peak);
+  }
+  return fmt::format("{:.1f} Mbit/s in use, capacity {}", GetNumber(access, rate_key), description);
+}
+
+void PrintLinks(const json::array& links) {
+  Rows rows = {{"LINK", "ADDRESS", "RTT", "QUEUE OUT/IN", "LOSS OUT/IN", "MBIT/S OUT/IN", "LIMIT"}};
+  for (const json::value& link : links) {
+    rows.push_back({std::string(GetText(link, "peer")), std::string(GetText(link, "address")),
+                    FormatMilliseconds(link, "rtt_ms"), FormatQueueing(link), FormatLoss(link),
+                    fmt::format("{:.1f} / {:.1f}", GetNumber(link, "send_mbit"),
+                                GetNumber(link, "receive_mbit")),
+                    std::string(GetText(link, "send_limit"))});
+  }
+  PrintTable(rows);
+}
+
+void PrintSessions(const json::array& sessions) {
+  Rows rows = {{"SESSION", "STREAMS", "ROUTE", "CARRIES", "STATE", "RTT"}};
+  for (const json::value& session : sessions) {
+    std::string name =
+        fmt::format("{} {}{}", session.at("opener") == true ? "to" : "from",
+                    GetText(session, "peer"), session.at("stalled") == true ? " (stalled)" : "");
+    std::string stream_count = fmt::format("{}", GetNumber(session, "stream_count"));
+    for (const json::value& route : session.at("routes").as_array()) {
+      if (!route.at("roles").as_array().empty()) {
+        rows.push_back({std::exchange(name, ""), std::exchange(stream_count, ""),
+                        FormatRelays(route.at("relays")), JoinTexts(route.at("roles")),
+                        std::string(GetText(route, "state")), FormatMilliseconds(route, "rtt_ms")});
+      }
+    }
+  }
+  PrintTable(rows);
+}
+
+void PrintStreams(const json::array& streams) {
+  constexpr size_t kMaxRowCount = 10;
+  Rows rows = {{"BUSIEST STREAMS", "SENDS AS", "SENT", "RECEIVED"}};
+  for (size_t index = 0; index < std::min(streams.size(), kMaxRowCount); ++index) {
+    const json::value& stream = streams[index];
+    rows.push_back(
+        {fmt::format("{}{}{}", GetText(stream, "service"),
+                     stream.at("opener") == true ? "." : " from ", GetText(stream, "peer")),
+         std::string(GetText(stream, "class")), FormatByteCount(GetNumber(stream, "bytes_sent")),
+         FormatByteCount(GetNumber(stream, "bytes_received"))});
+  }
+  PrintTable(rows);
+}
+
+void PrintStatus(const json::value& status) {
+  fmt::print("{} ({}), vantage {}, {}\n", GetText(status, "name"), GetText(status, "role"),
+             GetText(status, "version"), status.at("ready") == true ? "ready" : "starting");
+  fmt::print("Mesh:      {} members, {} links, {} sessions, {} streams\n",
+             GetNumber(status, "member_count"), GetNumber(status, "link_count"),
+             GetNumber(status, "session_count"), GetNumber(status, "stream_count"));
+  fmt::print("Uplink:    {}\n", FormatAccess(status.at("access"), "uplink", "send_mbit"));
+  fmt::print("Downlink:  {}\n", FormatAccess(status.at("access"), "downlink", "receive_mbit"));
+  fmt::print("Relayed:   {} circuits, {} this month\n", GetNumber(status, "relayed_circuit_count"),
+             FormatByteCount(GetNumber(status, "relayed_bytes_this_month")));
+  const json::array& findings = status.at("diagnosis").as_array();
+  if (findings.empty()) {
+    fmt::print("Limit:     none in the network; the applications set the rate\n");
+  }
+  for (const json::value& finding : findings) {
+    fmt::print("Limit:     {}\n", GetText(finding, "detail"));
+  }
+  PrintLinks(status.at("links").as_array());
+  PrintSessions(status.at("sessions").as_array());
+  PrintStreams(status.at("streams").as_array());
+}
+
+void AppendRouteRows(Rows& rows, std::string_view title, const json::value& route) {
+  const std::string name = fmt::format("{}: {}", title, FormatRelays(route.at("relays")));
+  if (route.at("working") != true) {
+    rows.push_back({name, "no answer"});
+    return;
+  }
+  rows.push_back({name, FormatMilliseconds(route, "base_rtt_ms")});
+  for (const json::value& hop : route.at("hops").as_array()) {
+    rows.push_back({fmt::format("  {} -> {}", GetText(hop, "from"), GetText(hop, "to")),
+                    FormatMilliseconds(hop, "base_rtt_ms"), FormatQueueing(hop), FormatLoss(hop)});
+  }
+}
+
+std::string FormatLatency(const json::value& latency) {
+  return fmt::format("min/median/max {:.1f}/{:.1f}/{:.1f} ms over {} round trips",
+                     GetNumber(latency, "min_ms"), GetNumber(latency, "median_ms"),
+                     GetNumber(latency, "max_ms"), GetNumber(latency, "sample_count"));
+}
+
+void PrintPing(const json::value& ping) {
+  fmt::print("{} idle:   {}\n", GetText(ping, "node"), FormatLatency(ping.at("latency")));
+  Rows rows = {{"ROUTE", "BASE RTT", "QUEUE OUT/IN", "LOSS OUT/IN"}};
+  AppendRouteRows(rows, "in use", ping.at("route"));
+  if (!ping.at("route").at("relays").as_array().empty()) {
+    AppendRouteRows(rows, "for comparison", ping.at("direct"));
+  }
+  if (!ping.at("standby").is_null()) {
+    AppendRouteRows(rows, "standby", ping.at("standby"));
+  }
+  if (const json::value& load = ping.at("load"); !load.is_null()) {
+    json::array bulk_routes;
+    for (const json::value& relays : load.at("bulk_routes").as_array()) {
+      bulk_routes.emplace_back(FormatRelays(relays));
+    }
+    fmt::print("{} loaded: {}, beside a pull of {:.1f} Mbit/s ({})\n", GetText(ping, "node"),
+               FormatLatency(load.at("latency")), GetNumber(load, "goodput_mbit"),
+               JoinTexts(bulk_routes, "; "));
+    AppendRouteRows(rows, "under load", load.at("route"));
+  }
+  PrintTable(rows);
+}
+
+void PrintMembers(const json::value& list) {
+  const json::array& members = list.at("members").as_array();
+  fmt::print("{} members{}\n", members.size(),
+             list.at("complete") == true ? "" : " known to this node; no office answered");
+  Rows rows = {{"NAME", "ROLE", "VERSION", "CERTIFICATE EXPIRES", "LAST CONTACT"}};
+  for (const json::value& member : members) {
+    const json::value& age = member.at("last_contact_s");
+    rows.push_back(
+        {std::string(GetText(member, "name")), std::string(GetText(member, "role")),
+         std::string(GetText(member, "version")),
+         std::string(GetText(member, "certificate_expiry")),
+         age.is_null() ? "unknown" : fmt::format("{:.0f} s ago", age.to_number<double>())});
+  }
+  PrintTable(rows);
+}
+
+// Makes `command` print the daemon's response to the control command `name`.
+void SetReportAction(Command command, const std::string& name, void (*print)(const json::value&),
+                     const std::function<Result<json::object>()>& build_request = {}) {
+  command.SetConfigAction([=, is_json = AddJsonFlag(command)](const Config& config) {
+    return (build_request ? build_request() : json::object())
+        .and_then([&](const json::object& request) {
+          return CallDaemon(config.socket_path, name, request);
+        })
+        .map([&](const json::object& report) { *is_json ? PrintJson(report) : print(report); });
+  });
+}
+
+struct PingOptions {
+  std::string node;
+  bool with_load = false;
+};
+
+Result<json::object> BuildPingRequest(const PingOptions& options) {
+  constexpr std::string_view kSuffix = ".vantage";
+  std::string name = boost::to_lower_copy(options.node);
+  if (name.ends_with(kSuffix)) {
+    name.resize(name.size() - kSuffix.size());
+  }
+  return NormalizeName(name).map([&](const std::string& node) {
+    return json::object{{"node", node}, {"load", options.with_load}};
+  });
+}
+
+}  // namespace
+
+void AddReportCommands(Command root) {
+  SetReportAction(
+      root.AddSubcommand("status", "Show this node's links, routes and what limits them"), "status",
+      PrintStatus);
+
+  const auto options = std::make_shared<PingOptions>();
+  SetReportAction(
+      root.AddSubcommand("ping", "Measure the route to a node beside the direct path, hop by hop")
+          .AddOption("NODE", options->node, "The node's name", Command::Presence::kRequired)
+          .AddFlag("--load", options->with_load, "Also measure beside a bulk pull"),
+      "ping", PrintPing, [options] { return BuildPingRequest(*options); });
+
+  SetReportAction(root.AddSubcommand("members", "List the members of the mesh"), "members",
+                  PrintMembers);
+}
+
+}  // namespace vantage

@@ -1,0 +1,66 @@
+#include "cli/report_format.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/json/serialize.hpp>
+
+namespace vantage {
+
+std::shared_ptr<const bool> AddJsonFlag(Command& command) {
+  auto is_json = std::make_shared<bool>(false);
+  command.AddFlag("--json", *is_json, "Print the report as JSON");
+  return is_json;
+}
+
+void PrintJson(const boost::json::object& report) {
+  fmt::print("{}\n", boost::json::serialize(report));
+}
+
+std::string_view GetText(const boost::json::value& object, std::string_view key) {
+  return object.at(key).as_string();
+}
+
+double GetNumber(const boost::json::value& object, std::string_view key) {
+  return object.at(key).to_number<double>();
+}
+
+std::string JoinTexts(const boost::json::value& array, std::string_view separator) {
+  std::vector<std::string_view> texts;
+  for (const boost::json::value& element : array.as_array()) {
+    texts.emplace_back(element.as_string());
+  }
+  return fmt::format("{}", fmt::join(texts, separator));
+}
+
+std::string FormatByteCount(double byte_count) {
+  constexpr std::array kUnits = {"B", "KB", "MB", "GB", "TB"};
+  size_t index = 0;
+  for (; byte_count >= 1000 && index + 1 < kUnits.size(); ++index) {
+    byte_count /= 1000;
+  }
+  return fmt::format("{:.{}f} {}", byte_count, index == 0 ? 0 : 1, kUnits[index]);
+}
+
+void PrintTable(const std::vector<std::vector<std::string>>& rows) {
+  if (rows.size() < 2) {
+    return;
+  }
+  std::vector<size_t> widths(rows.front().size());
+  for (const std::vector<std::string>& row : rows) {
+    for (size_t index = 0; index < row.size(); ++index) {
+      widths[index] = std::max(widths[index], row[index].size());
+    }
+  }
+  fmt::print("\n");
+  for (const std::vector<std::string>& row : rows) {
+    std::string line;
+    for (size_t index = 0; index < row.size(); ++index) {
+      line += fmt::format("{:{}}  ", row[index], widths[index]);
+    }
+    fmt::print("{}\n", line.substr(0, line.find_last_not_of(' ') + 1));
+  }
+}
+
+}  // namespace vantage

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <boost/json/value.hpp>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cli/command_line.h"
+
+// Helpers for the commands that print a daemon's JSON response. The accessors throw if the response
+// lacks the key.
+
+namespace vantage {
+
+// Returns the value of the command's --json flag.
+std::shared_ptr<const bool> AddJsonFlag(Command& command);
+void PrintJson(const boost::json::object& report);
+
+std::string_view GetText(const boost::json::value& object, std::string_view key);
+double GetNumber(const boost::json::value& object, std::string_view key);
+// Joins an array of strings with `separator`.
+std::string JoinTexts(const boost::json::value& array, std::string_view separator = ", ");
+// Returns a size with a decimal prefix, such as "1.5 GB".
+std::string FormatByteCount(double byte_count);
+
+// Prints left-aligned columns after an empty line. Prints nothing if there is only the header row.
+void PrintTable(const std::vector<std::vector<std::string>>& rows);
+
+}  // namespace vantage

@@ -1,0 +1,257 @@
+#include "daemon/daemon.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <csignal>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "daemon/control_commands.h"
+#include "daemon/event_logger.h"
+#include "daemon/file_state_store.h"
+#include "daemon/seed_list.h"
+#include "daemon/status_report.h"
+#include "gateway/gateway.h"
+#include "identity/state_directory.h"
+#include "io/mesh_socket.h"
+#include "io/socket_address.h"
+#include "local_api/local_api_server.h"
+#include "node/node.h"
+#include "routing/router.h"
+
+namespace vantage {
+namespace {
+
+constexpr uint64_t kDefaultHomeQuotaBytes = 100'000'000'000;
+constexpr Duration kMaintenanceInterval = 2s;
+// How long SIGTERM waits for relayed circuits to move and for this node's streams to end.
+constexpr Duration kDrainTimeout = 5s;
+// How long the resets of the remaining streams then get to reach the peers.
+constexpr Duration kResetTimeout = 500ms;
+// Descriptors that forwards and services leave for commands, clients, files and DNS.
+constexpr size_t kMaxReservedDescriptorCount = 512;
+// The heap is trimmed once stream memory has fallen by half and by this much.
+constexpr size_t kMinTrimSize = size_t{4} << 20;
+constexpr size_t kApproximateStreamSize = 1024;
+
+class Daemon {
+ public:
+  Daemon(std::filesystem::path config_path, Config config, Identity identity, Descriptor socket)
+      : config_path_(std::move(config_path)),
+        config_(std::move(config)),
+        identity_(std::move(identity)),
+        state_store_(config_.state_directory),
+        socket_(loop_, std::move(socket),
+                [this](Instant receive_time, const AddressPair& address, MutableByteView datagram) {
+                  node_->HandleDatagram(receive_time, address, datagram);
+                }),
+        local_addresses_(ListLocalAddresses(config_.listen)) {}
+
+  Result<> Run() {
+    seeds_.SetSeeds(config_.seeds);
+    node_.emplace(loop_.GetRuntime(), socket_, state_store_, identity_,
+                  std::make_shared<VerificationCache>(), BuildNodeConfig());
+    services_.emplace(node_->GetStreams(), [this] { is_node_config_stale_ = true; });
+    if (Result<> result = StartServers(); !result) {
+      return result;
+    }
+    loop_.AddSignalHandler(SIGHUP, [this] { Reload(); });
+    loop_.AddSignalHandler(SIGTERM, [this] { AdvanceShutdown(); });
+    loop_.AddSignalHandler(SIGINT, [this] { AdvanceShutdown(); });
+    maintenance_timer_.ArmAfter(kMaintenanceInterval);
+    spdlog::info("vantage {} runs as {} {} on UDP {}", VANTAGE_VERSION,
+                 GetRoleName(identity_.certificate.role), identity_.certificate.name,
+                 config_.listen.ToString());
+    loop_.Run([this] { return RunTurn(); });
+    spdlog::info("stopped");
+    return {};
+  }
+
+ private:
+  enum class Phase : uint8_t { kRunning, kDraining, kResetting };
+
+  Result<> StartServers() {
+    const size_t descriptor_limit = RaiseDescriptorLimit();
+    gateway_.emplace(
+        loop_, node_->GetStreams(), *services_,
+        descriptor_limit - std::min(descriptor_limit / 4, kMaxReservedDescriptorCount));
+    if (Result<> result = gateway_->Configure(config_); !result) {
+      return result;
+    }
+    return LocalApiServer::Start(loop_, node_->GetStreams(), *services_, config_)
+        .map([this](std::unique_ptr<LocalApiServer> server) {
+          local_api_ = std::move(server);
+          AddControlCommands(*local_api_, GetView());
+        });
+  }
+
+  DaemonView GetView() {
+    return {.runtime = loop_.GetRuntime(),
+            .config = config_,
+            .identity = identity_,
+            .node = *node_,
+            .socket = socket_,
+            .gateway = *gateway_,
+            .seeds = seeds_};
+  }
+
+  NodeConfig BuildNodeConfig() const {
+    NodeConfig result{.seeds = seeds_.GetAddresses(),
+                      .local_addresses = local_addresses_,
+                      .relay_enabled = config_.relay.enabled,
+                      .relay_max_rate = config_.relay.max_rate,
+                      .relay_monthly_quota = config_.relay.monthly_quota_bytes,
+                      .max_streams = config_.max_streams,
+                      .stall_timeout = config_.stall_timeout,
+                      .tuning = config_.tuning};
+    if (!result.relay_monthly_quota && identity_.certificate.role == Role::kHome) {
+      result.relay_monthly_quota = kDefaultHomeQuotaBytes;
+    }
+    // Before the registry exists, the node's first record takes the names from the configuration.
+    if (services_) {
+      result.service_names = services_->ListPublishedNames();
+    } else {
+      for (const ServiceConfig& service : config_.services) {
+        result.service_names.push_back(service.name);
+      }
+      std::ranges::sort(result.service_names);
+    }
+    return result;
+  }
+
+  Instant RunTurn() {
+    if (std::exchange(is_node_config_stale_, false) && phase_ == Phase::kRunning) {
+      node_->Reconfigure(BuildNodeConfig());
+    }
+    node_->Poll();
+    socket_.Flush();
+    peak_stream_memory_ = std::max(peak_stream_memory_, GetStreamMemory());
+    if (phase_ != Phase::kRunning && node_->GetStreams().GetStatistics().stream_count == 0 &&
+        (phase_ == Phase::kResetting || node_->IsDrained())) {
+      loop_.Stop();
+    }
+    // A timer may have changed the services.
+    return is_node_config_stale_ ? kDistantPast : node_->GetNextDeadline();
+  }
+
+  size_t GetStreamMemory() {
+    const StreamStatistics statistics = node_->GetStreams().GetStatistics();
+    return statistics.buffer_bytes + (statistics.stream_count * kApproximateStreamSize);
+  }
+
+  void RunMaintenance() {
+    const RoutingDiagnostics diagnostics = node_->GetRouter().GetDiagnostics();
+    event_logger_.LogChanges(node_->GetStatus(), diagnostics, loop_.GetRuntime().GetNow());
+    std::vector<SocketAddress> addresses = ListLocalAddresses(config_.listen);
+    const bool has_moved = addresses != local_addresses_;
+    if (has_moved) {
+      spdlog::info("the host's addresses changed");
+      local_addresses_ = std::move(addresses);
+      is_node_config_stale_ = true;
+    }
+    if (has_moved ||
+        (diagnostics.linked_office_count == 0 && identity_.certificate.role == Role::kHome)) {
+      seeds_.Refresh();
+    }
+    if (peak_stream_memory_ > (2 * GetStreamMemory()) + kMinTrimSize) {
+      peak_stream_memory_ = 0;
+      TrimHeap();
+    }
+    maintenance_timer_.ArmAfter(loop_.GetRuntime().GetRandom().DrawInterval(kMaintenanceInterval));
+  }
+
+  void Reload() {
+    if (phase_ != Phase::kRunning) {
+      return;
+    }
+    Result<Config> config = LoadConfig(config_path_);
+    if (config &&
+        (config->state_directory != config_.state_directory ||
+         config->socket_path != config_.socket_path || config->listen != config_.listen)) {
+      config = MakeError(ErrorCode::kInvalidArgument,
+                         "a change of state_dir, socket or listen needs a restart");
+    }
+    if (!config) {
+      spdlog::error("reload failed; the previous configuration stays: {}", config.error().message);
+      return;
+    }
+    config_ = std::move(*config);
+    is_node_config_stale_ = true;
+    seeds_.SetSeeds(config_.seeds);
+    local_api_->Reconfigure(config_);
+    if (const Result<> result = gateway_->Configure(config_); !result) {
+      spdlog::error("reload incomplete: {}", result.error().message);
+      return;
+    }
+    spdlog::info("reloaded {}", config_path_.string());
+  }
+
+  // A signal or the end of the current phase's timeout starts the next phase.
+  void AdvanceShutdown() {
+    if (phase_ == Phase::kRunning) {
+      spdlog::info("draining");
+      phase_ = Phase::kDraining;
+      gateway_->StopAccepting();
+      node_->StartDrain();
+      shutdown_timer_.ArmAfter(kDrainTimeout);
+    } else if (phase_ == Phase::kDraining) {
+      phase_ = Phase::kResetting;
+      local_api_.reset();
+      gateway_->ResetConnections();
+      shutdown_timer_.ArmAfter(kResetTimeout);
+    } else {
+      loop_.Stop();
+    }
+  }
+
+  std::filesystem::path config_path_;
+  Config config_;
+  Identity identity_;
+  EventLoop loop_;
+  FileStateStore state_store_;
+  MeshSocket socket_;
+  std::vector<SocketAddress> local_addresses_;
+  bool is_node_config_stale_ = false;
+  SeedList seeds_{loop_, [this] { is_node_config_stale_ = true; }};
+  std::optional<Node> node_;
+  std::optional<ServiceRegistry> services_;
+  std::optional<Gateway> gateway_;
+  std::unique_ptr<LocalApiServer> local_api_;
+  EventLogger event_logger_;
+  size_t peak_stream_memory_ = 0;
+  Phase phase_ = Phase::kRunning;
+  Timer maintenance_timer_{loop_.GetRuntime(), [this] { RunMaintenance(); }};
+  Timer shutdown_timer_{loop_.GetRuntime(), [this] { AdvanceShutdown(); }};
+};
+
+}  // namespace
+
+Result<> RunDaemon(const std::filesystem::path& config_path, const Config& config) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("vantage"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l: %v", spdlog::pattern_time_type::utc);
+  std::signal(SIGPIPE, SIG_IGN);
+
+  Result<Identity> identity = LoadIdentity(config.state_directory);
+  if (!identity) {
+    return MakeError(ErrorCode::kInvalidArgument, "state_dir: {}", identity.error().message);
+  }
+  const Result<std::optional<Descriptor>> lock = TryLockFile(config.state_directory / "lock");
+  if (!lock) {
+    return tl::unexpected(lock.error());
+  }
+  if (!*lock) {
+    return MakeError(ErrorCode::kIo, "another vantage process is running with state_dir {}",
+                     config.state_directory.string());
+  }
+  if (const Result<> validity = identity->certificate.CheckExpiry(ReadWallClock()); !validity) {
+    spdlog::error("{}; members refuse this node until it is renewed", validity.error().message);
+  }
+  return MeshSocket::Bind(config.listen).and_then([&](Descriptor socket) {
+    return Daemon(config_path, config, std::move(*identity), std::move(socket)).Run();
+  });
+}
+
+}  // namespace vantage

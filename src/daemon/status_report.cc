@@ -1,0 +1,222 @@
+#include "daemon/status_report.h"
+
+#include <algorithm>
+
+#include "daemon/diagnosis.h"
+#include "daemon/json_values.h"
+#include "daemon/seed_list.h"
+#include "gateway/gateway.h"
+#include "io/mesh_socket.h"
+#include "membership/identity.h"
+#include "node/node.h"
+#include "routing/router.h"
+
+namespace vantage {
+namespace {
+
+namespace json = boost::json;
+
+constexpr size_t kMaxListSize = 64;
+// The busiest streams are chosen among this many.
+constexpr size_t kMaxExaminedStreamCount = 2048;
+
+template <typename T, typename Projection>
+std::vector<T> SelectLargest(std::vector<T> elements, Projection projection) {
+  const size_t count = std::min(elements.size(), kMaxListSize);
+  std::ranges::partial_sort(elements, elements.begin() + count, std::greater(), projection);
+  elements.resize(count);
+  return elements;
+}
+
+json::object DescribeAccess(const AccessMetrics& access) {
+  return {{"uplink_capacity_mbit", ToJsonOrNull(access.uplink_capacity, &Bandwidth::ToMbps)},
+          {"downlink_capacity_mbit", ToJsonOrNull(access.downlink_capacity, &Bandwidth::ToMbps)},
+          {"uplink_peak_mbit", access.uplink_peak_rate.ToMbps()},
+          {"downlink_peak_mbit", access.downlink_peak_rate.ToMbps()},
+          {"send_mbit", access.send_rate.ToMbps()},
+          {"receive_mbit", access.receive_rate.ToMbps()},
+          {"uplink_saturated", access.is_uplink_saturated},
+          {"downlink_saturated", access.is_downlink_saturated}};
+}
+
+json::object DescribeLink(const LinkMetrics& link, const Router& router) {
+  constexpr std::array kLimitNames = {"none", "path", "uplink", "peer_downlink", "other_traffic"};
+  return {{"peer", router.GetMemberName(link.peer)},
+          {"address", link.address.remote.ToString()},
+          {"base_rtt_ms", ToMilliseconds(link.outbound.base_rtt)},
+          {"rtt_ms", ToMilliseconds(link.smoothed_rtt)},
+          {"jitter_ms", ToMilliseconds(link.jitter)},
+          {"outbound_queue_ms", ToMilliseconds(link.outbound.queue_delay)},
+          {"inbound_queue_ms", ToMilliseconds(link.inbound_queue_delay)},
+          {"outbound_loss", link.outbound.loss.rate},
+          {"inbound_loss", link.inbound_loss.rate},
+          {"send_mbit", link.send_rate.ToMbps()},
+          {"receive_mbit", link.receive_rate.ToMbps()},
+          {"allowed_mbit", link.outbound.allowed_rate.ToMbps()},
+          {"max_datagram_size", link.outbound.max_datagram_size},
+          {"send_limit", kLimitNames.at(static_cast<size_t>(link.send_limit))}};
+}
+
+json::object DescribeCircuit(const CircuitMetrics& circuit, const CircuitRoles& roles,
+                             const Router& router) {
+  constexpr std::array kStateNames = {"connecting", "working", "failing", "refused"};
+  json::array role_names;
+  if (roles.interactive == circuit.number) {
+    role_names.emplace_back("interactive");
+  }
+  if (roles.standby == circuit.number) {
+    role_names.emplace_back("standby");
+  }
+  if (CarriesBulk(circuit, roles)) {
+    role_names.emplace_back("bulk");
+  }
+  return {
+      {"relays", ToJsonArray(circuit.route, [&](NodeId id) { return router.GetMemberName(id); })},
+      {"roles", std::move(role_names)},
+      {"state", kStateNames.at(static_cast<size_t>(circuit.state))},
+      {"base_rtt_ms", ToMilliseconds(circuit.base_rtt)},
+      {"rtt_ms", ToMilliseconds(circuit.smoothed_rtt)},
+      {"bulk_bytes_sent", circuit.bulk_bytes_delivered},
+      {"bulk_bytes_received", circuit.bulk_bytes_received}};
+}
+
+json::object DescribeSession(const SessionMetrics& session, const Router& router) {
+  return {{"peer", router.GetMemberName(session.peer)},
+          {"opener", session.is_opener},
+          {"established", session.is_established},
+          {"stalled", session.is_stalled},
+          {"stream_count", session.stream_count},
+          {"routes", ToJsonArray(session.circuits, [&](const CircuitMetrics& circuit) {
+             return DescribeCircuit(circuit, session.roles, router);
+           })}};
+}
+
+json::object DescribeStream(const StreamInfo& stream, const Router& router) {
+  return {{"peer", router.GetMemberName(stream.peer)},
+          {"service", stream.service},
+          {"opener", stream.is_opener},
+          {"class", stream.is_bulk ? "bulk" : "interactive"},
+          {"flow_blocked", stream.is_flow_blocked},
+          {"bytes_sent", stream.acknowledged_bytes},
+          {"bytes_received", stream.read_bytes},
+          {"buffer_bytes", stream.buffer_bytes}};
+}
+
+json::object DescribeCounters(const NodeCounters& node, const StreamStatistics& streams,
+                              const MeshSocketStatistics& socket) {
+  return {{"datagrams_sent", node.datagrams_sent},
+          {"datagrams_received", node.datagrams_received},
+          {"bytes_sent", node.bytes_sent},
+          {"bytes_received", node.bytes_received},
+          {"invalid_datagrams", node.invalid_datagrams},
+          {"incompatible_datagrams", node.incompatible_datagrams},
+          {"handshakes_refused", node.handshakes_refused},
+          {"relayed_bytes", node.relayed_bytes},
+          {"relay_drops", node.relay_drops},
+          {"packets_lost", node.packets_lost},
+          {"packets_repaired", node.packets_repaired},
+          {"failovers", node.failovers},
+          {"streams_opened", streams.opened_count},
+          {"streams_accepted", streams.accepted_count},
+          {"streams_overloaded", streams.overloaded_count},
+          {"streams_evicted", streams.evicted_count},
+          {"socket_receive_drops", socket.receive_drop_count},
+          {"socket_send_drops", socket.send_drop_count}};
+}
+
+json::object DescribeFailures(const FailureLog& failures) {
+  json::object counts;
+  for (auto value = static_cast<uint8_t>(ErrorCode::kOverloaded);
+       value <= static_cast<uint8_t>(kLastErrorCode); ++value) {
+    const auto code = static_cast<ErrorCode>(value);
+    counts[GetErrorName(code)] = failures.GetCount(code);
+  }
+  return counts;
+}
+
+json::object DescribeSeed(const SeedReport& seed) {
+  constexpr std::array kStateNames = {"no_answer", "member", "this_node", "rejected"};
+  return {{"address", seed.address.ToString()},
+          {"state", kStateNames.at(static_cast<size_t>(seed.state))},
+          {"detail", seed.detail}};
+}
+
+json::object DescribeNetwork(const DaemonView& daemon) {
+  const RoutingDiagnostics routing = daemon.node.GetRouter().GetDiagnostics();
+  return {{"listen", daemon.config.listen.ToString()},
+          {"seeds", ToJsonArray(routing.seeds, DescribeSeed)},
+          {"dns_errors", ToJsonArray(daemon.seeds.GetErrors(), &Error::message)},
+          {"observed_addresses", ToJsonArray(routing.observed_addresses, &SocketAddress::ToString)},
+          {"nat", GetNatKindName(routing.nat_kind)},
+          {"rendezvous_offices", ToJsonArray(routing.rendezvous_offices)},
+          {"known_office_count", routing.known_office_count},
+          {"linked_office_count", routing.linked_office_count},
+          {"clock_offset_s", ToJsonOrNull(routing.clock_offset, ToSeconds)},
+          {"receive_buffer_bytes", daemon.socket.GetStatistics().receive_buffer_size}};
+}
+
+json::object DescribeFinding(const Finding& finding) {
+  return {{"cause", finding.cause}, {"detail", finding.detail}};
+}
+
+}  // namespace
+
+json::object BuildStatusReport(const DaemonView& daemon) {
+  Node& node = daemon.node;
+  const Router& router = node.GetRouter();
+  const NodeStatus status = node.GetStatus();
+  const StreamStatistics stream_statistics = node.GetStreams().GetStatistics();
+  std::vector<LinkMetrics> links;
+  for (const NodeId peer : node.GetNeighbors().ListNeighbors()) {
+    links.push_back(node.GetNeighbors().GetLinkMetrics(peer).value());
+  }
+  std::vector<SessionMetrics> sessions = node.ListSessions();
+  std::vector<StreamInfo> streams = node.GetStreams().ListStreams(kMaxExaminedStreamCount);
+  std::erase_if(streams, [](const StreamInfo& stream) { return stream.service.starts_with('_'); });
+  const size_t link_count = links.size();
+  const size_t session_count = sessions.size();
+  const TrafficSnapshot traffic{
+      .access = status.access,
+      .links =
+          SelectLargest(std::move(links),
+                        [](const LinkMetrics& link) { return link.send_rate + link.receive_rate; }),
+      .sessions = SelectLargest(std::move(sessions),
+                                [](const SessionMetrics& session) {
+                                  return std::pair(session.is_stalled, session.stream_count);
+                                }),
+      .streams = SelectLargest(std::move(streams), [](const StreamInfo& stream) {
+        return stream.written_bytes + stream.read_bytes;
+      })};
+  const auto get_name = [&](NodeId id) { return router.GetMemberName(id); };
+  return {
+      {"name", status.name},
+      {"role", GetRoleName(daemon.identity.certificate.role)},
+      {"version", VANTAGE_VERSION},
+      {"certificate_expiry", FormatWallTime(daemon.identity.certificate.expires_at)},
+      {"ready", status.ready},
+      {"member_count", status.member_count},
+      {"link_count", link_count},
+      {"session_count", session_count},
+      {"stream_count", status.stream_count},
+      {"buffer_bytes", stream_statistics.buffer_bytes},
+      {"socket_count", daemon.gateway.GetSocketCount()},
+      {"max_socket_count", daemon.gateway.GetMaxSocketCount()},
+      {"relayed_circuit_count", status.relayed_circuit_count},
+      {"relayed_bytes_this_month", status.relayed_bytes_this_month},
+      {"diagnosis", ToJsonArray(DiagnoseTraffic(traffic, get_name), DescribeFinding)},
+      {"access", DescribeAccess(status.access)},
+      {"network", DescribeNetwork(daemon)},
+      {"links",
+       ToJsonArray(traffic.links, [&](const auto& link) { return DescribeLink(link, router); })},
+      {"sessions",
+       ToJsonArray(traffic.sessions,
+                   [&](const auto& session) { return DescribeSession(session, router); })},
+      {"streams", ToJsonArray(traffic.streams,
+                              [&](const auto& stream) { return DescribeStream(stream, router); })},
+      {"counters",
+       DescribeCounters(status.counters, stream_statistics, daemon.socket.GetStatistics())},
+      {"connection_failures", DescribeFailures(daemon.gateway.GetFailures())},
+  };
+}
+
+}  // namespace vantage
