@@ -137,6 +137,9 @@ class Network:
     def set_congestion_control(self, algorithm: str) -> None:
         """Select the algorithm of TCP connections between nodes. Loopback keeps the machine's."""
 
+    def enlarge_tcp_buffers(self) -> None:
+        """Let one connection fill a long, fast, lossy path. Loopback keeps the machine's limits."""
+
     def start_background(self, node: str, command: Command) -> Daemon:
         """Start an application on the node. Events do not affect it."""
         daemon = self._make_daemon(node, "application", command)
@@ -212,6 +215,11 @@ class EmulatedNetwork(Network):
         for node in self.local_nodes:
             self.run_command(node, ["ip", "route", "replace", "10.0.0.0/8", "dev", "wan0",
                                     "congctl", algorithm])
+
+    def enlarge_tcp_buffers(self) -> None:
+        for node in self.local_nodes:
+            self.run_command(node, ["sysctl", "net.ipv4.tcp_rmem=4096 131072 67108864",
+                                    "net.ipv4.tcp_wmem=4096 16384 67108864"])
 
     def create_socket(self, node: str, kind: socket.SocketKind) -> socket.socket:
         """Return an IPv4 socket of this process that belongs to the node's namespace."""

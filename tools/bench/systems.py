@@ -50,6 +50,10 @@ class System(ABC):
 
 
 class DirectTcp(System):
+    def __init__(self, network: Network, congestion_control: str = "cubic") -> None:
+        super().__init__(network, congestion_control)
+        network.enlarge_tcp_buffers()
+
     def get_endpoint(self, channel: Channel) -> Endpoint:
         return self.get_direct_endpoint(channel.server)
 
@@ -82,7 +86,7 @@ class Vantage(System):
                     self.mesh.run_cli(node, "status", "--json"))
 
 
-class HaProxy(System):
+class HaProxy(DirectTcp):
     """Split TCP with BBR: a proxy on each relay of the best route."""
 
     def __init__(self, network: Network) -> None:
@@ -182,7 +186,7 @@ class Kcptun(TunnelSystem):
                     # The fixed source port lets a tunnel survive the forwarder's restart.
                     network.add_daemon(relay, "socat", [
                         "socat", f"UDP4-LISTEN:{port},rcvbuf=4000000",
-                        f"UDP4:{addresses[next_node]},sourceport={port + 1},rcvbuf=4000000"])
+                        f"UDP4-SENDTO:{addresses[next_node]},bind=:{port + 1},rcvbuf=4000000"])
             if client in self.local_nodes:
                 rate_mbit = min(route.rate_mbit, *(
                     network.scenario.nodes[node].up_mbit / tunnel_counts[node]

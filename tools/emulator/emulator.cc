@@ -21,6 +21,9 @@ constexpr uint32_t kCallerToken = kTunnelToken - 1;
 // 100 us.
 constexpr int kMaxBatchSize = 64;
 constexpr Duration kMaxSleep = 1s;
+// A wake-up costs as much as ten packets (up to 60 us in a virtual machine), so timed ones happen
+// only at multiples of this.
+constexpr Duration kTick = 200us;
 
 }  // namespace
 
@@ -102,7 +105,9 @@ bool Emulator::RunIteration() {
   if (tunnel_) {
     deadline = std::min(deadline, tunnel_->SendMaintenance(ReadMachineClock()));
   }
-  const Duration sleep = std::clamp(deadline - ReadMachineClock(), 0ns, kMaxSleep);
+  const Instant now = ReadMachineClock();
+  const Duration rounding = kTick - deadline.time_since_epoch() % kTick;
+  const Duration sleep = deadline <= now ? 0ns : std::min(deadline + rounding - now, kMaxSleep);
   const timespec timeout{.tv_sec = sleep / 1s, .tv_nsec = (sleep % 1s).count()};
   std::array<epoll_event, kMaxBatchSize> events{};
   // The only failure is EINTR, after this process was stopped and continued.

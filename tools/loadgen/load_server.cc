@@ -8,10 +8,11 @@
 namespace vantage::testbed {
 
 LoadServer::LoadServer(LoadContext& context, const TcpEndpoint& endpoint,
-                       std::set<uint32_t> cross_traffic)
+                       std::set<uint32_t> cross_traffic, std::filesystem::path socket_path)
     : context_(context),
       acceptor_(context.io, endpoint),
-      cross_traffic_(std::move(cross_traffic)) {}
+      cross_traffic_(std::move(cross_traffic)),
+      socket_path_(std::move(socket_path)) {}
 
 Task<> LoadServer::AcceptTcpStreams() {
   while (true) {
@@ -21,9 +22,9 @@ Task<> LoadServer::AcceptTcpStreams() {
   }
 }
 
-Task<> LoadServer::AcceptLibraryStreams(std::filesystem::path socket_path) {
+Task<> LoadServer::AcceptLibraryStreams() {
   co_await context_.SleepUntil(-500ms);
-  client::Client daemon = GetOrThrow(client::Client::Open(socket_path));
+  client::Client daemon = GetOrThrow(client::Client::Open(socket_path_));
   client::Listener listener = GetOrThrow(daemon.Listen(kLibraryServiceName, {"*"}));
   LibrarySignal signal(context_.io.get_executor());
   listener.SetEventCallback(signal.MakeCallback());

@@ -15,11 +15,12 @@ namespace vantage::testbed {
 class LoadServer {
  public:
   // Listens at once. `cross_traffic` holds the indices of bulk streams that must use CUBIC.
-  LoadServer(LoadContext& context, const TcpEndpoint& endpoint, std::set<uint32_t> cross_traffic);
+  LoadServer(LoadContext& context, const TcpEndpoint& endpoint, std::set<uint32_t> cross_traffic,
+             std::filesystem::path socket_path);
 
   Task<> AcceptTcpStreams();
   // Offers kLibraryServiceName through the daemon at `socket_path`, shortly before time zero.
-  Task<> AcceptLibraryStreams(std::filesystem::path socket_path);
+  Task<> AcceptLibraryStreams();
 
  private:
   // `tcp_stream` is `stream`, or null for a library stream.
@@ -29,6 +30,7 @@ class LoadServer {
   LoadContext& context_;
   boost::asio::ip::tcp::acceptor acceptor_;
   std::set<uint32_t> cross_traffic_;
+  std::filesystem::path socket_path_;
   std::unordered_set<uint32_t> seen_requests_;
 };
 

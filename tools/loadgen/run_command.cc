@@ -58,10 +58,10 @@ void RunLoad(const Scenario& scenario) {
   NodeWorkload workload = SelectNodeWorkload(
       scenario, PlanWorkload(scenario), value_to<NodeIndex>(config.at("node")), max_tcp_idle_count);
 
-  LoadServer server(context, ParseEndpoint(config), workload.served_cross_traffic);
+  LoadServer server(context, ParseEndpoint(config), workload.served_cross_traffic, socket_path);
   context.SpawnTask(server.AcceptTcpStreams());
   if (workload.serves_library_streams) {
-    context.SpawnTask(server.AcceptLibraryStreams(socket_path));
+    context.SpawnTask(server.AcceptLibraryStreams());
   }
   LoadClient client(context, std::move(workload), ParseChannels(config.at("channels").as_array()),
                     socket_path);
