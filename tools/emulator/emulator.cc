@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <sys/epoll.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -30,7 +31,7 @@ constexpr Duration kTick = 200us;
 Emulator::Emulator(const Scenario& scenario, MachineOptions machine)
     : scenario_(scenario),
       machine_(std::move(machine)),
-      epoll_(epoll_create1(EPOLL_CLOEXEC), "epoll_create1") {
+      epoll_(AdoptDescriptor(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {
   if (machine_.hosts.size() > 1) {
     tunnel_.emplace(machine_.hosts, machine_.host_index, machine_.port);
     WatchDescriptor(tunnel_->GetDescriptor(), kTunnelToken);

@@ -64,7 +64,7 @@ class Emulator {
 
   const Scenario& scenario_;
   MachineOptions machine_;
-  OwnedDescriptor epoll_;
+  Descriptor epoll_;
   std::map<NodeIndex, NodeNamespace> namespaces_;
   std::optional<Tunnel> tunnel_;
   Instant origin_;

@@ -8,6 +8,7 @@
 #include <sched.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <array>
 #include <cstring>
@@ -53,7 +54,7 @@ NodeNamespace::NodeNamespace(uint32_t address) {
 void NodeNamespace::Configure(uint32_t address) {
   CheckSystemCall(unshare(CLONE_NEWNET), "create a network namespace (requires root)");
   const auto open_file = [](const char* path, int flags) {
-    return OwnedDescriptor(open(path, flags | O_CLOEXEC), fmt::format("open {}", path));
+    return AdoptDescriptor(open(path, flags | O_CLOEXEC), fmt::format("open {}", path));
   };
   namespace_ = open_file("/proc/thread-self/ns/net", O_RDONLY);
   device_statistics_ = open_file("/proc/thread-self/net/dev", O_RDONLY);
@@ -63,7 +64,8 @@ void NodeNamespace::Configure(uint32_t address) {
   request.ifr_flags = IFF_TUN | IFF_NO_PI;
   CheckSystemCall(ioctl(tun_.Get(), TUNSETIFF, &request), "TUNSETIFF");
 
-  const OwnedDescriptor control(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket");
+  const Descriptor control =
+      AdoptDescriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket");
   request.ifr_qlen = kTunQueueLength;
   CheckSystemCall(ioctl(control.Get(), SIOCSIFTXQLEN, &request), "SIOCSIFTXQLEN");
   request.ifr_mtu = kEmulatedMtu;

@@ -27,9 +27,9 @@ class NodeNamespace {
  private:
   void Configure(uint32_t address);
 
-  OwnedDescriptor namespace_;
-  OwnedDescriptor tun_;
-  OwnedDescriptor device_statistics_;
+  Descriptor namespace_;
+  Descriptor tun_;
+  Descriptor device_statistics_;
 };
 
 }  // namespace vantage::testbed

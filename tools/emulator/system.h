@@ -1,14 +1,12 @@
 #pragma once
 
-#include <unistd.h>
-
 #include <cerrno>
 #include <chrono>
 #include <string>
 #include <system_error>
-#include <utility>
 
 #include "base/units.h"
+#include "io/descriptor.h"
 
 namespace vantage::testbed {
 
@@ -26,29 +24,9 @@ inline Instant ReadMachineClock() {
   return Instant(std::chrono::steady_clock::now().time_since_epoch());
 }
 
-// Owns a file descriptor.
-class OwnedDescriptor {
- public:
-  OwnedDescriptor() = default;
-  // Takes the result of the system call `operation`; throws std::system_error if it failed.
-  OwnedDescriptor(int result, const std::string& operation)
-      : descriptor_(CheckSystemCall(result, operation)) {}
-  OwnedDescriptor(OwnedDescriptor&& other) noexcept
-      : descriptor_(std::exchange(other.descriptor_, -1)) {}
-  OwnedDescriptor& operator=(OwnedDescriptor&& other) noexcept {
-    std::swap(descriptor_, other.descriptor_);
-    return *this;
-  }
-  ~OwnedDescriptor() {
-    if (descriptor_ >= 0) {
-      close(descriptor_);
-    }
-  }
-
-  int Get() const { return descriptor_; }
-
- private:
-  int descriptor_ = -1;
-};
+// Takes ownership of the result of the system call `operation`; throws as CheckSystemCall() does.
+inline Descriptor AdoptDescriptor(int result, const std::string& operation) {
+  return Descriptor(CheckSystemCall(result, operation));
+}
 
 }  // namespace vantage::testbed

@@ -64,7 +64,8 @@ Instant ReadTime(ByteReader& reader) {
 
 Tunnel::Tunnel(const std::vector<std::string>& hosts, size_t host_index, uint16_t port)
     : host_index_(host_index),
-      socket_(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"),
+      socket_(
+          AdoptDescriptor(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket")),
       next_keepalive_host_(host_index) {
   for (const std::string& host : hosts) {
     hosts_.push_back(ResolveHost(host, port));

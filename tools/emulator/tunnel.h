@@ -46,7 +46,7 @@ class Tunnel {
 
   std::vector<sockaddr_in> hosts_;
   size_t host_index_;
-  OwnedDescriptor socket_;
+  Descriptor socket_;
   ClockEstimator clock_;
   Instant next_maintenance_ = kDistantPast;
   size_t next_keepalive_host_;
