@@ -1,0 +1,24 @@
+#include "directory/control_context.h"
+
+namespace vantage {
+
+void ControlContext::Send(NodeId peer, const ControlMessage& message) const {
+  neighbors.SendMessage(peer, EncodeControlMessage(message));
+}
+
+std::optional<LinkMetrics> ControlContext::FindLink(NodeId peer) const {
+  const std::optional<LinkMetrics> link = neighbors.GetLinkMetrics(peer);
+  return link && link->is_up ? link : std::nullopt;
+}
+
+bool ControlContext::IsOffice(NodeId id) const {
+  const MemberRecordPtr record = members.FindRecord(id);
+  return record && record->IsOffice();
+}
+
+std::string ControlContext::GetName(NodeId id) const {
+  const MemberRecordPtr record = members.FindRecord(id);
+  return record ? record->GetName() : fmt::format("{:016x}", static_cast<uint64_t>(id));
+}
+
+}  // namespace vantage

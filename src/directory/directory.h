@@ -1,0 +1,80 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "directory/backoff_timer.h"
+#include "directory/broadcaster.h"
+#include "directory/own_record.h"
+#include "directory/replica.h"
+#include "directory/synchronizer.h"
+
+namespace vantage {
+
+// Spreads records and revocations, and decides when this node is ready. Changes are pushed
+// unreliably. Status messages carry digests, and a mismatch starts anti-entropy.
+class Directory {
+ public:
+  // A node is ready this long after it starts, even if no office has answered.
+  static constexpr Duration kMaxCatchUpTime = 2800ms;
+
+  Directory(const ControlContext& context, SetupKeyRing& setup_keys, StateStore& state_store,
+            Rpc& rpc);
+
+  void Start(std::function<void()> ready_callback);
+  bool IsReady() const { return is_ready_; }
+  size_t GetMemberCount() const;
+
+  OwnRecord& GetOwnRecord() { return own_record_; }
+  const OwnRecord& GetOwnRecord() const { return own_record_; }
+  Replica& GetReplica() { return replica_; }
+  const Replica& GetReplica() const { return replica_; }
+  // Answers the synchronization requests of the "_directory" service.
+  Result<DirectoryMessage> Respond(const DirectoryMessage& request);
+
+  // The offices that a home publishes its record to and follows, nearest first.
+  void SetRendezvousOffices(std::vector<NodeId> offices);
+  const std::vector<NodeId>& GetRendezvousOffices() const { return rendezvous_offices_; }
+  // Stores an encoded revocation and, if it is new, sends it to every neighbour.
+  Result<> AddRevocation(ByteView encoded);
+
+  void HandleLinkUp(NodeId peer);
+  void Handle(NodeId peer, const StatusMessage& status);
+  void Handle(NodeId peer, const RecordMessage& message);
+  void Handle(NodeId peer, const RevocationMessage& message);
+
+ private:
+  StatusMessage CreateStatus() const;
+  void SendStatus(NodeId peer, bool wants_reply);
+  void PollStatus();
+  void CompareStatus(NodeId peer, const StatusMessage& status);
+  void HandleComparison(NodeId peer);
+  void ContactMembers();
+  void BecomeReady();
+  void PublishOwnRecord();
+  void AnnouncePublicRecords();
+  void AnnounceRevocationDigest();
+
+  const ControlContext& context_;
+  Replica replica_;
+  OwnRecord own_record_;
+  Synchronizer synchronizer_;
+  Broadcaster broadcaster_;
+  std::function<void()> ready_callback_;
+  bool is_ready_ = false;
+  std::vector<NodeId> rendezvous_offices_;
+  size_t reported_member_count_ = 0;
+  Instant next_record_synchronization_time_ = kDistantPast;
+  // Public records that an office has not yet sent to its homes.
+  std::set<NodeId> unannounced_members_;
+  size_t pending_digest_announcement_count_ = 0;
+  BackoffTimer status_timer_;
+  Timer contact_timer_;
+  Timer ready_timer_;
+  Timer record_announcement_timer_;
+  Timer digest_announcement_timer_;
+};
+
+}  // namespace vantage

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "directory/control_context.h"
+#include "membership/setup_key_ring.h"
+
+namespace vantage {
+
+// Signs this node's record whenever its content changes, and rotates the setup keys.
+class OwnRecord {
+ public:
+  // `change_callback` runs after each new version.
+  OwnRecord(const ControlContext& context, SetupKeyRing& setup_keys,
+            std::function<void()> change_callback);
+
+  // Signs the first version, above any that the MemberStore holds.
+  void Start();
+  // Null before Start().
+  const MemberRecordPtr& Get() const { return record_; }
+
+  // Changes are coalesced into one version.
+  void SetAddresses(std::vector<SocketAddress> addresses);
+  void SetRendezvousOffices(std::vector<NodeId> offices);
+  void SetOffers(std::vector<std::string> services, bool relay_enabled);
+  void SetCertificate(const Certificate& certificate);
+
+ private:
+  template <typename T>
+  void SetField(T& field, T value);
+  void ScheduleSigning();
+  void Sign();
+  void RotateKeysIfDue();
+
+  const ControlContext& context_;
+  SetupKeyRing& setup_keys_;
+  std::function<void()> change_callback_;
+  RecordContent content_;
+  MemberRecordPtr record_;
+  // The earliest time of the next version.
+  Instant next_signing_time_ = kDistantPast;
+  Timer signing_timer_;
+  Timer rotation_timer_;
+};
+
+}  // namespace vantage

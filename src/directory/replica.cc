@@ -1,0 +1,178 @@
+#include "directory/replica.h"
+
+#include <algorithm>
+#include <string_view>
+
+namespace vantage {
+namespace {
+
+constexpr std::string_view kRevocationsName = "revocations";
+constexpr std::string_view kRecordsName = "records";
+// Saved records only have to lead back into the mesh, and saving blocks the node.
+constexpr size_t kMaxSavedRecordCount = 128;
+constexpr Duration kRecordSaveDelay = 3s;
+constexpr Duration kRecordSaveInterval = 5min;
+constexpr Duration kSaveRetryInterval = 10s;
+
+}  // namespace
+
+Replica::Replica(const ControlContext& context, StateStore& state_store)
+    : context_(context),
+      state_store_(state_store),
+      revocation_save_timer_(context.runtime,
+                             [this] {
+                               if (!SaveRevocations()) {
+                                 revocation_save_timer_.ArmAfter(kSaveRetryInterval);
+                               }
+                             }),
+      record_save_timer_(context.runtime, [this] { SaveRecords(); }) {
+  context.members.AddRecordCallback(
+      [this](const MemberRecordPtr& previous, const MemberRecordPtr& current) {
+        HandleRecordChange(previous, current);
+      });
+  context.members.AddRevocationCallback([this](const Revocation&) {
+    revocation_save_timer_.ArmNoLaterThan(context_.GetNow() + 100ms);
+  });
+}
+
+// A damaged file or item is skipped: synchronization restores it.
+void Replica::Load() {
+  for (const std::string_view name : {kRevocationsName, kRecordsName}) {
+    const DirectoryItems items =
+        DecodeDirectoryMessageAs<DirectoryItems>(state_store_.Load(name).value_or(Bytes()))
+            .value_or(DirectoryItems());
+    for (const Bytes& revocation : items.revocations) {
+      std::ignore = context_.members.AddRevocation(revocation);
+    }
+    for (const Bytes& record : items.records) {
+      std::ignore = context_.members.AddRecord(record, context_.runtime.GetWallTime());
+    }
+  }
+  saved_revocation_digest_ = context_.members.GetRevocations().GetDigest();
+}
+
+Result<> Replica::SaveRevocations() {
+  const uint64_t digest = context_.members.GetRevocations().GetDigest();
+  if (digest == saved_revocation_digest_) {
+    return {};
+  }
+  const DirectoryItems items =
+      CollectItems(DirectoryScope::kRevocations, [](uint64_t) { return true; }, SIZE_MAX);
+  return state_store_.Save(kRevocationsName, EncodeDirectoryMessage(items)).map([&] {
+    saved_revocation_digest_ = digest;
+  });
+}
+
+void Replica::SaveRecords() {
+  std::vector<MemberRecordPtr> records;
+  for (const auto& [id, record] : context_.members.GetRecords()) {
+    records.push_back(record);
+  }
+  std::ranges::stable_partition(records, [this](const MemberRecordPtr& record) {
+    return record->IsOffice() || record->GetId() == context_.self;
+  });
+  records.resize(std::min(records.size(), kMaxSavedRecordCount));
+  DirectoryItems items;
+  for (const MemberRecordPtr& record : records) {
+    items.records.push_back(CopyBytes(record->GetEncoded()));
+  }
+  // Without the file, the next start depends on the seeds alone.
+  std::ignore = state_store_.Save(kRecordsName, EncodeDirectoryMessage(items));
+  if (records.size() > 1) {
+    next_record_save_time_ = context_.GetNow() + context_.DrawInterval(kRecordSaveInterval);
+  }
+}
+
+uint64_t Replica::GetRecordDigest(DirectoryScope scope) const {
+  if (scope == DirectoryScope::kRevocations) {
+    return 0;
+  }
+  return scope == DirectoryScope::kPublicRecords ? public_digest_ : full_digest_;
+}
+
+std::vector<NodeId> Replica::ListLinkedOffices() const {
+  std::vector<NodeId> offices;
+  std::ranges::copy_if(offices_, std::back_inserter(offices),
+                       [this](NodeId office) { return context_.FindLink(office).has_value(); });
+  return offices;
+}
+
+std::vector<uint64_t> Replica::ListFingerprints(DirectoryScope scope) const {
+  std::vector<uint64_t> fingerprints;
+  for (const auto& [fingerprint, revocation] : context_.members.GetRevocations().GetEntries()) {
+    fingerprints.push_back(fingerprint);
+  }
+  VisitRecords(
+      scope, [&](const MemberRecord& record) { fingerprints.push_back(record.GetFingerprint()); });
+  return fingerprints;
+}
+
+DirectoryItems Replica::CollectItems(DirectoryScope scope,
+                                     const std::function<bool(uint64_t)>& is_wanted,
+                                     size_t max_count) const {
+  DirectoryItems items;
+  for (const auto& [fingerprint, revocation] : context_.members.GetRevocations().GetEntries()) {
+    if (items.GetCount() < max_count && is_wanted(fingerprint)) {
+      items.revocations.push_back(revocation.Encode());
+    }
+  }
+  VisitRecords(scope, [&](const MemberRecord& record) {
+    if (items.GetCount() < max_count && is_wanted(record.GetFingerprint())) {
+      items.records.push_back(CopyBytes(record.GetEncoded()));
+    }
+  });
+  return items;
+}
+
+// Public records come first, because routing needs them first.
+void Replica::VisitRecords(DirectoryScope scope,
+                           const std::function<void(const MemberRecord&)>& visit) const {
+  if (scope == DirectoryScope::kRevocations) {
+    return;
+  }
+  for (const NodeId id : public_members_) {
+    visit(*context_.members.FindRecord(id));
+  }
+  if (scope == DirectoryScope::kAllRecords) {
+    for (const auto& [id, record] : context_.members.GetRecords()) {
+      if (!IsPublic(*record)) {
+        visit(*record);
+      }
+    }
+  }
+}
+
+void Replica::HandleRecordChange(const MemberRecordPtr& previous, const MemberRecordPtr& current) {
+  if (previous) {
+    IndexRecord(*previous, false);
+  }
+  if (!current) {
+    return;
+  }
+  IndexRecord(*current, true);
+  const bool is_new_contact = !previous || previous->addresses != current->addresses;
+  if (is_new_contact && (context_.is_office || IsPublic(*current))) {
+    record_save_timer_.ArmNoLaterThan(
+        std::max(context_.GetNow() + kRecordSaveDelay, next_record_save_time_));
+  }
+}
+
+void Replica::IndexRecord(const MemberRecord& record, bool is_present) {
+  const auto update_index = [&](std::set<NodeId>& index) {
+    if (is_present) {
+      index.insert(record.GetId());
+    } else {
+      index.erase(record.GetId());
+    }
+  };
+  full_digest_ ^= record.GetFingerprint();
+  if (IsPublic(record)) {
+    public_digest_ ^= record.GetFingerprint();
+    update_index(public_members_);
+  }
+  if (record.IsOffice() && record.GetId() != context_.self) {
+    update_index(offices_);
+  }
+}
+
+}  // namespace vantage

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <set>
+#include <vector>
+
+#include "base/state_store.h"
+#include "directory/control_context.h"
+#include "wire/directory_message.h"
+
+namespace vantage {
+
+// This node's copy of the directory: indexes and digests of the MemberStore, and its saved state.
+class Replica {
+ public:
+  Replica(const ControlContext& context, StateStore& state_store);
+
+  // Adds the saved revocations and records to the MemberStore, and saves later changes.
+  void Load();
+  // Makes every revocation in the MemberStore durable.
+  Result<> SaveRevocations();
+
+  // The XOR of the fingerprints of the records that `scope` adds to the revocations.
+  uint64_t GetRecordDigest(DirectoryScope scope) const;
+  // Every known office but this node.
+  const std::set<NodeId>& GetOffices() const { return offices_; }
+  std::vector<NodeId> ListLinkedOffices() const;
+
+  // Revocations come first.
+  std::vector<uint64_t> ListFingerprints(DirectoryScope scope) const;
+  // Returns the first `max_count` items whose fingerprint satisfies `is_wanted`.
+  DirectoryItems CollectItems(DirectoryScope scope, const std::function<bool(uint64_t)>& is_wanted,
+                              size_t max_count) const;
+
+ private:
+  void HandleRecordChange(const MemberRecordPtr& previous, const MemberRecordPtr& current);
+  // Adds `record` to the indexes and digests, or removes it.
+  void IndexRecord(const MemberRecord& record, bool is_present);
+  void VisitRecords(DirectoryScope scope,
+                    const std::function<void(const MemberRecord&)>& visit) const;
+  void SaveRecords();
+
+  const ControlContext& context_;
+  StateStore& state_store_;
+  std::set<NodeId> offices_;
+  std::set<NodeId> public_members_;
+  uint64_t public_digest_ = 0;
+  uint64_t full_digest_ = 0;
+  uint64_t saved_revocation_digest_ = 0;
+  Instant next_record_save_time_ = kDistantPast;
+  Timer revocation_save_timer_;
+  Timer record_save_timer_;
+};
+
+}  // namespace vantage

@@ -1,0 +1,1 @@
+vantage_add_library(routing DEPENDS vantage_directory)

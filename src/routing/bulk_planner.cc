@@ -1,0 +1,301 @@
+#include "routing/bulk_planner.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+namespace vantage {
+namespace {
+
+constexpr size_t kMaxRouteCount = 5;
+constexpr Duration kSampleInterval = 200ms;
+constexpr Duration kRateWindow = 2s;
+constexpr Duration kHistoryLength = 3s;
+constexpr Duration kIdleTimeout = 10s;
+constexpr Duration kMinRampTime = 1500ms;
+constexpr int kRampRoundTripCount = 10;
+constexpr double kLevelGrowthFactor = 1.2;
+constexpr Duration kMaxLoadAge = 2s;
+// An access link below this fraction of its capacity is not the bottleneck.
+constexpr double kHeadroomFraction = 0.7;
+// A route's reordering memory grows with its round trip.
+constexpr double kMaxRttFactor = 2;
+constexpr Duration kMaxRttExcess = 40ms;
+
+// What a probe must promise, as a fraction of the present rate.
+constexpr double kMinOfficeShare = 0.05;
+constexpr double kMinHomeShare = 0.3;
+constexpr double kMinTrialGain = 1.15;
+constexpr double kMinRateAfterRemoval = 0.95;
+constexpr Duration kGrowthInterval = 1s;
+constexpr Duration kSteadyInterval = 8s;
+constexpr Duration kMinTrialBackoff = 30s;
+constexpr Duration kMaxTrialBackoff = 10min;
+constexpr Duration kRejectionLifetime = 2min;
+constexpr size_t kMaxRejectionCount = 64;
+constexpr Duration kMaxRecoveryWait = 30s;
+
+bool HasHeadroom(const AccessLoad& load) {
+  return !load.is_saturated && load.rate < load.capacity * kHeadroomFraction;
+}
+
+Bandwidth GetAvailableRate(const RouteMetrics& hops) {
+  Bandwidth rate = Bandwidth::Unlimited();
+  for (const HopMetrics& hop : hops) {
+    rate = std::min(rate, hop.available_rate);
+  }
+  return rate;
+}
+
+}  // namespace
+
+BulkPlanner::BulkPlanner(const RoutingContext& context, NodeId peer, CircuitTable& circuits,
+                         RouteRanker& ranker)
+    : context_(context),
+      peer_(peer),
+      circuits_(circuits),
+      ranker_(ranker),
+      trial_backoff_(kMinTrialBackoff) {}
+
+void BulkPlanner::Update(const Route& interactive_route) {
+  const Instant now = context_.GetNow();
+  interactive_route_ = interactive_route;
+  rtt_ = circuits_.Find(interactive_route)->base_rtt;
+  RecordSample();
+  DropBrokenRoutes();
+  if (GetRate(1s) <= Bandwidth()) {
+    start_time_.reset();
+    nominees_.clear();
+    if (trial_) {
+      FinishTrial();
+    }
+    if (now > last_active_time_ + kIdleTimeout) {
+      routes_.clear();
+    }
+    return;
+  }
+  last_active_time_ = now;
+  start_time_ = start_time_.value_or(now);
+  AdmitNominees();
+  if (trial_ && now >= trial_->end_time) {
+    FinishTrial();
+  }
+  if (!trial_ && nominees_.empty() && now >= next_decision_time_ && HasLevelledOff()) {
+    Decide();
+  }
+}
+
+bool BulkPlanner::NeedsCircuit(const Route& route) const {
+  return (trial_ && trial_->route == route) ||
+         std::ranges::count(nominees_, route, &Nominee::route) > 0;
+}
+
+void BulkPlanner::RecordSample() {
+  const Instant now = context_.GetNow();
+  if (samples_.size() >= 2 && now < samples_[samples_.size() - 2].time + kSampleInterval) {
+    samples_.pop_back();
+  }
+  samples_.push_back({now, circuits_.GetBulkBytesSent(), circuits_.GetBulkBytesReceived()});
+  while (samples_.size() > 2 && samples_[1].time + kHistoryLength < now) {
+    samples_.pop_front();
+  }
+}
+
+// Returns the newest sample that is at least `age` old, or else the oldest.
+const BulkPlanner::Sample& BulkPlanner::FindSample(Duration age) const {
+  const auto found = std::find_if(samples_.rbegin(), samples_.rend(), [&](const Sample& sample) {
+    return sample.time + age <= context_.GetNow();
+  });
+  return found == samples_.rend() ? samples_.front() : *found;
+}
+
+Bandwidth BulkPlanner::GetRate(Duration from_age, Duration to_age) const {
+  const Sample& first = FindSample(from_age);
+  const Sample& last = FindSample(to_age);
+  const uint64_t byte_count = last.sent - first.sent + last.received - first.received;
+  return Bandwidth::FromBytes(static_cast<double>(byte_count),
+                              std::max<Duration>(last.time - first.time, 1ms));
+}
+
+bool BulkPlanner::IsPull() const {
+  return samples_.back().received - samples_.front().received >=
+         samples_.back().sent - samples_.front().sent;
+}
+
+bool BulkPlanner::HasLevelledOff() const {
+  return context_.GetNow() >= *start_time_ + std::max(kMinRampTime, kRampRoundTripCount * rtt_) &&
+         GetRate(kRateWindow / 3) <=
+             GetRate(kRateWindow * 2 / 3, kRateWindow / 3) * kLevelGrowthFactor;
+}
+
+// A failing circuit stays for a while: the transport avoids it, and resumes it when it recovers.
+void BulkPlanner::DropBrokenRoutes() {
+  const Instant now = context_.GetNow();
+  std::erase_if(routes_, [&](const Route& route) {
+    const TrackedCircuit* circuit = circuits_.Find(route);
+    return circuit == nullptr || circuit->state == CircuitState::kRefused ||
+           (!circuit->IsWorking() && now > circuit->state_time + kMaxRecoveryWait);
+  });
+  const bool has_working_route = std::ranges::any_of(
+      routes_, [this](const Route& route) { return circuits_.Find(route)->IsWorking(); });
+  if (!routes_.empty() && !has_working_route && !Contains(routes_, interactive_route_)) {
+    routes_.push_back(interactive_route_);
+  }
+  if (routes_.size() == 1 && routes_.front() == interactive_route_) {
+    routes_.clear();
+  }
+}
+
+void BulkPlanner::AdmitNominees() {
+  std::erase_if(nominees_, [this](const Nominee& nominee) {
+    const TrackedCircuit* circuit = circuits_.Find(nominee.route);
+    if (circuit == nullptr || circuit->HasFailed(context_.GetNow())) {
+      return true;
+    }
+    if (!circuit->IsWorking() || circuit->inbound_hops.empty()) {
+      return false;
+    }
+    const bool has_home = !std::ranges::all_of(
+        nominee.route, [this](NodeId relay) { return context_.control.IsOffice(relay); });
+    if (!nominee.route.empty() &&
+        GetAvailableRate(IsPull() ? circuit->inbound_hops : circuit->outbound_hops) <
+            GetRate(kRateWindow) * (has_home ? kMinHomeShare : kMinOfficeShare)) {
+      Reject(nominee.route);
+      return true;
+    }
+    AddRoute(nominee.route);
+    if (nominee.needs_trial) {
+      StartTrial(nominee.route, false);
+    }
+    return true;
+  });
+}
+
+void BulkPlanner::Decide() {
+  std::vector<RouteCandidate> candidates = ListEligibleCandidates();
+  if (candidates.empty() && routes_.size() < 2) {
+    PostponeDecision(kGrowthInterval);
+    return;
+  }
+  const Instant now = context_.GetNow();
+  const LinkMap::Report* report = context_.links.FindReport(peer_);
+  if (report == nullptr || report->load_time + kMaxLoadAge < now) {
+    if (load_query_time_ + kMaxLoadAge < now) {
+      load_query_time_ = now;
+      context_.exchange.QuerySessionPeer(peer_, LinkQuery::Scope::kLoadOnly);
+    }
+    return;
+  }
+  const NodeLoad own_load = context_.links.GetOwnLoad();
+  const AccessLoad& local = IsPull() ? own_load.downlink : own_load.uplink;
+  const AccessLoad& remote = IsPull() ? report->load.uplink : report->load.downlink;
+  const bool is_saturated = local.is_saturated || remote.is_saturated;
+  const bool has_headroom = HasHeadroom(local) && HasHeadroom(remote);
+  for (const RouteCandidate& candidate : candidates) {
+    const bool is_free = candidate.route.empty() ||
+                         (has_headroom && context_.control.IsOffice(candidate.route.front()));
+    if (is_free && std::max<size_t>(routes_.size(), 1) + nominees_.size() < kMaxRouteCount) {
+      Nominate(candidate, false);
+    }
+  }
+  PostponeDecision(nominees_.empty() ? kSteadyInterval : kGrowthInterval);
+  if (!nominees_.empty() || now < next_trial_time_) {
+    return;
+  }
+  if (is_saturated) {
+    StartRemovalTrial();
+  } else if (!candidates.empty() && routes_.size() < kMaxRouteCount) {
+    Nominate(candidates.front(), true);
+  }
+}
+
+// The direct path first, then offices, then homes, each sampled by spare capacity.
+std::vector<RouteCandidate> BulkPlanner::ListEligibleCandidates() {
+  const std::vector<Route> used = routes_.empty() ? std::vector{interactive_route_} : routes_;
+  const Duration max_rtt = Scale(rtt_, kMaxRttFactor) + kMaxRttExcess;
+  const Bandwidth min_home_capacity = GetRate(kRateWindow) * kMinHomeShare;
+  std::erase_if(rejections_,
+                [this](const auto& entry) { return entry.second < context_.GetNow(); });
+  const auto has_home = [this](const Route& route) {
+    return !route.empty() && !context_.control.IsOffice(route.front());
+  };
+  std::vector<RouteCandidate> candidates = ranker_.ListCandidates();
+  std::erase_if(candidates, [&](const RouteCandidate& candidate) {
+    const Route& route = candidate.route;
+    return candidate.is_suspect || !candidate.is_estimated || route.size() > 1 ||
+           (!route.empty() && candidate.rtt > max_rtt) || rejections_.contains(route) ||
+           (has_home(route) && ranker_.EstimateSpareCapacity(route) < min_home_capacity) ||
+           std::ranges::any_of(used, [&](const Route& other) {
+             return other == route || ShareRelay(other, route);
+           });
+  });
+  std::ranges::stable_sort(candidates, {}, [&](const RouteCandidate& candidate) {
+    return std::tuple(candidate.route.size(), has_home(candidate.route),
+                      -ranker_.GetSamplingKey(candidate.route));
+  });
+  return candidates;
+}
+
+void BulkPlanner::Nominate(const RouteCandidate& candidate, bool needs_trial) {
+  if (circuits_.Open(candidate) != nullptr) {
+    nominees_.push_back({candidate.route, needs_trial});
+  }
+}
+
+// Tries the relayed route that carries least.
+void BulkPlanner::StartRemovalTrial() {
+  if (routes_.size() < 2) {
+    return;
+  }
+  const auto slowest = std::ranges::min_element(routes_, {}, [this](const Route& route) {
+    return route.empty() ? Bandwidth::Unlimited() : circuits_.Find(route)->bulk_rate;
+  });
+  StartTrial(*slowest, true);
+  routes_.erase(slowest);
+}
+
+// The rate is compared over the last kRateWindow of the trial, after the circuits have adapted.
+void BulkPlanner::StartTrial(const Route& route, bool is_removal) {
+  trial_ = {route, is_removal, GetRate(kRateWindow),
+            context_.GetNow() + std::max<Duration>(1s, kRampRoundTripCount * rtt_) + kRateWindow};
+}
+
+void BulkPlanner::FinishTrial() {
+  const Trial trial = *std::exchange(trial_, std::nullopt);
+  const bool is_success =
+      GetRate(kRateWindow) >=
+      trial.baseline * (trial.is_removal ? kMinRateAfterRemoval : kMinTrialGain);
+  if (is_success != trial.is_removal) {
+    if (!Contains(routes_, trial.route) && circuits_.Find(trial.route) != nullptr) {
+      AddRoute(trial.route);
+    }
+  } else {
+    std::erase(routes_, trial.route);
+    Reject(trial.route);
+  }
+  if (is_success) {
+    next_decision_time_ = context_.GetNow();
+  } else {
+    next_trial_time_ = context_.GetNow() + context_.control.DrawInterval(trial_backoff_);
+    trial_backoff_ = std::min(2 * trial_backoff_, kMaxTrialBackoff);
+  }
+}
+
+void BulkPlanner::AddRoute(const Route& route) {
+  if (routes_.empty() && route != interactive_route_) {
+    routes_.push_back(interactive_route_);
+  }
+  routes_.push_back(route);
+}
+
+void BulkPlanner::Reject(const Route& route) {
+  if (rejections_.size() < kMaxRejectionCount) {
+    rejections_[route] = context_.GetNow() + context_.control.DrawInterval(kRejectionLifetime);
+  }
+}
+
+void BulkPlanner::PostponeDecision(Duration delay) {
+  next_decision_time_ = context_.GetNow() + context_.control.DrawInterval(delay);
+}
+
+}  // namespace vantage

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "routing/circuit_table.h"
+
+namespace vantage {
+
+// Chooses the relay-disjoint routes that carry a session's bulk. Once the rate has levelled off:
+//
+// - If both endpoints' access links have room, the bottleneck lies between them, so it adds
+// offices.
+// - If one of them is saturated, more routes cannot help, so it tries to do without a relay.
+// - Otherwise it tries one more route, and keeps it only if the total rate rises.
+//
+// The direct path costs no other member anything, so it always takes part.
+class BulkPlanner {
+ public:
+  BulkPlanner(const RoutingContext& context, NodeId peer, CircuitTable& circuits,
+              RouteRanker& ranker);
+
+  void Update(const Route& interactive_route);
+
+  // Each has a circuit. Empty if bulk should follow interactive traffic.
+  const std::vector<Route>& GetRoutes() const { return routes_; }
+  // True if `route` waits for the probe that admits it, or may soon be restored.
+  bool NeedsCircuit(const Route& route) const;
+
+ private:
+  struct Sample {
+    Instant time;
+    uint64_t sent = 0;
+    uint64_t received = 0;
+  };
+  struct Nominee {
+    Route route;
+    bool needs_trial = false;
+  };
+  struct Trial {
+    Route route;
+    bool is_removal = false;
+    Bandwidth baseline;
+    Instant end_time;
+  };
+
+  void RecordSample();
+  // Both directions together, between `from_age` and `to_age` ago.
+  Bandwidth GetRate(Duration from_age, Duration to_age = Duration::zero()) const;
+  const Sample& FindSample(Duration age) const;
+  bool IsPull() const;
+  bool HasLevelledOff() const;
+
+  void DropBrokenRoutes();
+  void AdmitNominees();
+  void Decide();
+  std::vector<RouteCandidate> ListEligibleCandidates();
+  void Nominate(const RouteCandidate& candidate, bool needs_trial);
+  void StartRemovalTrial();
+  void StartTrial(const Route& route, bool is_removal);
+  void FinishTrial();
+  void AddRoute(const Route& route);
+  void Reject(const Route& route);
+  void PostponeDecision(Duration delay);
+
+  const RoutingContext& context_;
+  NodeId peer_;
+  CircuitTable& circuits_;
+  RouteRanker& ranker_;
+  Route interactive_route_;
+  Duration rtt_{};
+  std::vector<Route> routes_;
+  std::vector<Nominee> nominees_;
+  std::optional<Trial> trial_;
+  // Routes that gained nothing, and when they may be nominated again.
+  std::map<Route, Instant> rejections_;
+  // Oldest first.
+  std::deque<Sample> samples_;
+  // Set while bulk flows.
+  std::optional<Instant> start_time_;
+  Instant last_active_time_ = kDistantPast;
+  Instant next_decision_time_ = kDistantPast;
+  Instant next_trial_time_ = kDistantPast;
+  Instant load_query_time_ = kDistantPast;
+  Duration trial_backoff_;
+};
+
+}  // namespace vantage

@@ -1,0 +1,120 @@
+#include "routing/circuit_table.h"
+
+#include <algorithm>
+
+namespace vantage {
+namespace {
+
+constexpr Duration kAnswerMargin = 100ms;
+constexpr Duration kUnknownRttAnswerTime = 400ms;
+constexpr Duration kConnectTimeout = 2500ms;
+constexpr Duration kRateAveragingTime = 2s;
+// Bulk adds less queueing than this to the interactive lanes; more shows an overloaded hop.
+constexpr Duration kNormalQueueDelay = 20ms;
+
+double ComputeOneWayLoss(const CircuitMetrics& metrics) {
+  double sum = 0;
+  for (const RouteMetrics* hops : {&metrics.outbound_hops, &metrics.inbound_hops}) {
+    for (const HopMetrics& hop : *hops) {
+      sum += hop.loss.rate;
+    }
+  }
+  return sum / 2;
+}
+
+}  // namespace
+
+bool TrackedCircuit::IsPending(Instant now) const {
+  const Duration answer_time =
+      expected_rtt > Duration::zero() ? 2 * expected_rtt + kAnswerMargin : kUnknownRttAnswerTime;
+  return state == CircuitState::kConnecting && now < creation_time + answer_time;
+}
+
+bool TrackedCircuit::HasFailed(Instant now) const {
+  return state == CircuitState::kFailing || state == CircuitState::kRefused ||
+         (!IsWorking() && now >= creation_time + kConnectTimeout + 2 * expected_rtt);
+}
+
+void CircuitTable::Refresh() {
+  const SessionMetrics metrics = session_.GetMetrics();
+  stream_count_ = metrics.stream_count;
+  const auto find_metrics = [&](const TrackedCircuit& circuit) {
+    return std::ranges::find(metrics.circuits, circuit.number, &CircuitMetrics::number);
+  };
+  std::erase_if(circuits_, [&](const TrackedCircuit& circuit) {
+    return find_metrics(circuit) == metrics.circuits.end();
+  });
+  for (TrackedCircuit& circuit : circuits_) {
+    Update(circuit, *find_metrics(circuit), context_.GetNow() - refresh_time_);
+  }
+  refresh_time_ = context_.GetNow();
+}
+
+void CircuitTable::Update(TrackedCircuit& circuit, const CircuitMetrics& metrics,
+                          Duration elapsed) {
+  // The totals restart when the transport repeats the handshake.
+  const auto get_increase = [](uint64_t before, uint64_t after) {
+    return after - std::min(before, after);
+  };
+  const uint64_t sent = get_increase(circuit.bulk_bytes_delivered, metrics.bulk_bytes_delivered);
+  const uint64_t received = get_increase(circuit.bulk_bytes_received, metrics.bulk_bytes_received);
+  bulk_bytes_sent_ += sent;
+  bulk_bytes_received_ += received;
+  const Duration window = std::max(elapsed, kRateAveragingTime);
+  circuit.bulk_rate = circuit.bulk_rate * (1 - ToSeconds(elapsed) / ToSeconds(window)) +
+                      Bandwidth::FromBytes(static_cast<double>(sent + received), window);
+  if (metrics.state != circuit.state) {
+    circuit.state_time = context_.GetNow();
+  }
+  if (metrics.last_probe_reply_time != circuit.last_probe_reply_time) {
+    ++circuit.probe_reply_count;
+  }
+  static_cast<CircuitMetrics&>(circuit) = metrics;
+  // The load term is bounded, as in the revised ARPANET metric.
+  const Duration overload_delay =
+      std::clamp(metrics.smoothed_rtt - metrics.base_rtt - kNormalQueueDelay, Duration::zero(),
+                 metrics.base_rtt);
+  circuit.cost = ranker_.ComputeCost(metrics.route, metrics.base_rtt, ComputeOneWayLoss(metrics)) +
+                 overload_delay / 2;
+}
+
+const TrackedCircuit* CircuitTable::Find(const Route& route) const {
+  const auto found = std::ranges::find(circuits_, route, &TrackedCircuit::route);
+  return found == circuits_.end() ? nullptr : &*found;
+}
+
+const TrackedCircuit* CircuitTable::Open(const RouteCandidate& candidate) {
+  if (const TrackedCircuit* existing = Find(candidate.route)) {
+    return existing;
+  }
+  const std::optional<CircuitNumber> number = session_.AddCircuit(candidate.route);
+  if (!number) {
+    return nullptr;
+  }
+  TrackedCircuit& circuit = circuits_.emplace_back();
+  circuit.number = *number;
+  circuit.route = candidate.route;
+  circuit.creation_time = circuit.state_time = context_.GetNow();
+  circuit.expected_rtt = candidate.is_estimated ? candidate.rtt : Duration::zero();
+  return &circuit;
+}
+
+void CircuitTable::RemoveIf(const std::function<bool(const TrackedCircuit&)>& predicate) {
+  std::vector<CircuitNumber> removed;
+  for (const TrackedCircuit& circuit : circuits_) {
+    if (!predicate(circuit)) {
+      continue;
+    }
+    if (circuit.IsWorking()) {
+      ranker_.RecordMeasurement(circuit.route, circuit.base_rtt, circuit.cost);
+    } else if (!circuit.IsPending(context_.GetNow())) {
+      ranker_.RecordFailure(circuit.route);
+    }
+    session_.RemoveCircuit(circuit.number);
+    removed.push_back(circuit.number);
+  }
+  std::erase_if(circuits_,
+                [&](const TrackedCircuit& circuit) { return Contains(removed, circuit.number); });
+}
+
+}  // namespace vantage

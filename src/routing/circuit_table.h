@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+
+#include "routing/route_ranker.h"
+#include "transport/route_policy.h"
+
+namespace vantage {
+
+struct TrackedCircuit : CircuitMetrics {
+  Instant creation_time;
+  // When `state` last changed.
+  Instant state_time;
+  // From the candidate; zero if unknown.
+  Duration expected_rtt{};
+  size_t probe_reply_count = 0;
+  // Valid if IsWorking().
+  Duration cost{};
+  // Bulk bytes in both directions, averaged over about two seconds.
+  Bandwidth bulk_rate;
+
+  bool IsWorking() const { return state == CircuitState::kWorking && base_rtt > Duration::zero(); }
+  // True while a first answer can still be expected.
+  bool IsPending(Instant now) const;
+  // True if the circuit should be given up rather than waited for.
+  bool HasFailed(Instant now) const;
+};
+
+// The circuits of one session with their history. It has at most one circuit per route.
+class CircuitTable {
+ public:
+  CircuitTable(const RoutingContext& context, RoutedSession& session, RouteRanker& ranker)
+      : context_(context), session_(session), ranker_(ranker) {}
+
+  // Reads the session's metrics.
+  void Refresh();
+  size_t GetStreamCount() const { return stream_count_; }
+  // Totals over all circuits, removed ones included.
+  uint64_t GetBulkBytesSent() const { return bulk_bytes_sent_; }
+  uint64_t GetBulkBytesReceived() const { return bulk_bytes_received_; }
+
+  // Oldest first. Pointers stay valid until RemoveIf().
+  const std::deque<TrackedCircuit>& GetCircuits() const { return circuits_; }
+  const TrackedCircuit* Find(const Route& route) const;
+  bool IsFull() const { return circuits_.size() >= kMaxCircuitsPerSession; }
+
+  // Returns the circuit on the candidate's route, which it adds if necessary, or null if the
+  // session refuses.
+  const TrackedCircuit* Open(const RouteCandidate& candidate);
+  // Tells the ranker what each removed circuit has shown.
+  void RemoveIf(const std::function<bool(const TrackedCircuit&)>& predicate);
+
+ private:
+  void Update(TrackedCircuit& circuit, const CircuitMetrics& metrics, Duration elapsed);
+
+  const RoutingContext& context_;
+  RoutedSession& session_;
+  RouteRanker& ranker_;
+  std::deque<TrackedCircuit> circuits_;
+  Instant refresh_time_ = kDistantPast;
+  size_t stream_count_ = 0;
+  uint64_t bulk_bytes_sent_ = 0;
+  uint64_t bulk_bytes_received_ = 0;
+};
+
+}  // namespace vantage

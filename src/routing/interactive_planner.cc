@@ -1,0 +1,249 @@
+#include "routing/interactive_planner.h"
+
+#include <algorithm>
+
+namespace vantage {
+namespace {
+
+constexpr Duration kConvergenceTime = 10s;
+// A new route must save this fraction of the cost; during a hold-down, the larger one.
+constexpr double kSwitchGain = 0.02;
+constexpr double kHoldDownSwitchGain = 0.25;
+constexpr Duration kMinSwitchSaving = 500us;
+// Drawn intervals are at least half of this, so voluntary changes are 5 minutes apart.
+constexpr Duration kMeanHoldDown = 10min;
+// A better route must stay better for about this long. It doubles while a route flaps.
+constexpr Duration kMinSwitchDelay = 1500ms;
+constexpr Duration kMaxSwitchDelay = 60s;
+constexpr Duration kFlapInterval = 10s;
+// The transport already uses the standby meanwhile, so a short outage changes nothing.
+constexpr Duration kFailoverDelay = 500ms;
+constexpr Duration kMaxRecoveryWait = 60s;
+constexpr double kStandbySwitchGain = 0.15;
+
+constexpr size_t kMaxTrialCount = 3;
+constexpr size_t kTrialProbeCount = 2;
+constexpr size_t kRaceWidth = 3;
+constexpr Duration kMinRaceInterval = 400ms;
+constexpr Duration kMaxRaceInterval = 3s;
+
+}  // namespace
+
+InteractivePlanner::InteractivePlanner(const RoutingContext& context, CircuitTable& circuits,
+                                       RouteRanker& ranker)
+    : context_(context),
+      circuits_(circuits),
+      ranker_(ranker),
+      switch_delay_(kMinSwitchDelay),
+      race_interval_(kMinRaceInterval) {
+  StartConvergence();
+}
+
+void InteractivePlanner::StartConvergence() {
+  convergence_end_ = context_.GetNow() + kConvergenceTime;
+}
+
+void InteractivePlanner::Update() {
+  const TrackedCircuit* current = circuits_.Find(route_);
+  if (current == nullptr) {
+    current = circuits_.Open(ranker_.ListCandidates().front());
+    if (current == nullptr) {
+      return;
+    }
+    route_ = current->route;
+  }
+  if (current->IsWorking()) {
+    AdoptBetterRoute(*current);
+  } else {
+    ReplaceBrokenRoute(*current);
+  }
+  UpdateStandby();
+  current = circuits_.Find(route_);
+  if (current->IsWorking()) {
+    race_interval_ = kMinRaceInterval;
+    OpenTrials(*current);
+  } else {
+    RaceCandidates();
+  }
+}
+
+bool InteractivePlanner::NeedsCircuit(const TrackedCircuit& circuit) const {
+  const Instant now = context_.GetNow();
+  if (circuit.state == CircuitState::kFailing) {
+    return circuit.route == displaced_route_ && now < circuit.state_time + kMaxRecoveryWait;
+  }
+  if (!circuit.IsWorking()) {
+    return !circuit.HasFailed(now);
+  }
+  const TrackedCircuit* current = circuits_.Find(route_);
+  return circuit.probe_reply_count < kTrialProbeCount || !current->IsWorking() ||
+         circuit.cost < GetSwitchThreshold(*current);
+}
+
+Duration InteractivePlanner::GetSwitchThreshold(const TrackedCircuit& current) const {
+  const bool is_held = !IsConverging() && context_.GetNow() < hold_down_end_ && !displaced_route_;
+  return Scale(current.cost, 1 - (is_held ? kHoldDownSwitchGain : kSwitchGain)) - kMinSwitchSaving;
+}
+
+const TrackedCircuit* InteractivePlanner::FindBest(
+    const std::function<bool(const TrackedCircuit&)>& predicate) const {
+  const TrackedCircuit* best = nullptr;
+  for (const TrackedCircuit& circuit : circuits_.GetCircuits()) {
+    if (circuit.IsWorking() && predicate(circuit) &&
+        (best == nullptr ||
+         ranker_.Perturb(circuit.route, circuit.cost) < ranker_.Perturb(best->route, best->cost))) {
+      best = &circuit;
+    }
+  }
+  return best;
+}
+
+void InteractivePlanner::ReplaceBrokenRoute(const TrackedCircuit& current) {
+  const Instant now = context_.GetNow();
+  const bool is_failing = current.state == CircuitState::kFailing;
+  const TrackedCircuit* standby = standby_ ? circuits_.Find(*standby_) : nullptr;
+  const bool is_covered = standby != nullptr && standby->IsWorking();
+  if ((current.IsPending(now) && current.expected_rtt > Duration::zero()) ||
+      (is_failing && is_covered && now < current.state_time + kFailoverDelay)) {
+    return;
+  }
+  const TrackedCircuit* best = FindBest([](const TrackedCircuit&) { return true; });
+  if (best == nullptr) {
+    return;
+  }
+  if (current.state != CircuitState::kConnecting) {
+    displaced_route_ = displaced_route_.value_or(route_);
+    const bool is_flapping = now < last_failure_time_ + kFlapInterval + 2 * switch_delay_;
+    switch_delay_ = is_flapping ? std::min(2 * switch_delay_, kMaxSwitchDelay) : kMinSwitchDelay;
+    last_failure_time_ = now;
+  }
+  SetRoute(best->route);
+}
+
+void InteractivePlanner::AdoptBetterRoute(const TrackedCircuit& current) {
+  const Duration threshold = GetSwitchThreshold(current);
+  const TrackedCircuit* best =
+      FindBest([&](const TrackedCircuit& circuit) { return circuit.cost < threshold; });
+  if (best == nullptr) {
+    switch_time_.reset();
+    const TrackedCircuit* displaced =
+        displaced_route_ ? circuits_.Find(*displaced_route_) : nullptr;
+    if (displaced != nullptr && displaced->IsWorking() &&
+        context_.GetNow() > displaced->state_time + kConvergenceTime) {
+      displaced_route_.reset();
+    }
+    return;
+  }
+  if (!switch_time_) {
+    const bool is_immediate = IsConverging() && !displaced_route_;
+    switch_time_ = context_.GetNow() +
+                   (is_immediate ? Duration::zero() : context_.control.DrawInterval(switch_delay_));
+  }
+  if (context_.GetNow() >= *switch_time_) {
+    hold_down_end_ = context_.GetNow() + context_.control.DrawInterval(kMeanHoldDown);
+    SetRoute(best->route);
+    if (!route_.empty()) {
+      context_.neighbor_selector.AddUsefulRelay(route_.front());
+    }
+  }
+}
+
+void InteractivePlanner::SetRoute(const Route& route) {
+  route_ = route;
+  switch_time_.reset();
+  if (displaced_route_ == route) {
+    displaced_route_.reset();
+  }
+}
+
+void InteractivePlanner::OpenTrials(const TrackedCircuit& current) {
+  auto trial_count = static_cast<size_t>(
+      std::ranges::count_if(circuits_.GetCircuits(), [this](const TrackedCircuit& circuit) {
+        return circuit.probe_reply_count < kTrialProbeCount &&
+               !circuit.HasFailed(context_.GetNow());
+      }));
+  const Duration threshold = GetSwitchThreshold(current);
+  for (const RouteCandidate& candidate : ranker_.ListCandidates()) {
+    if (trial_count >= kMaxTrialCount) {
+      return;
+    }
+    if (!candidate.is_suspect && (candidate.is_estimated || candidate.route.empty()) &&
+        candidate.cost < threshold && circuits_.Find(candidate.route) == nullptr) {
+      circuits_.Open(candidate);
+      ++trial_count;
+    }
+  }
+}
+
+void InteractivePlanner::UpdateStandby() {
+  const Instant now = context_.GetNow();
+  const auto is_disjoint = [this](const Route& route) {
+    return route != route_ && !ShareRelay(route, route_);
+  };
+  const TrackedCircuit* standby =
+      standby_ && is_disjoint(*standby_) ? circuits_.Find(*standby_) : nullptr;
+  const bool is_usable = standby != nullptr && standby->IsWorking();
+  const Duration threshold =
+      is_usable ? Scale(standby->cost, 1 - kStandbySwitchGain) : Duration::max();
+  if (const TrackedCircuit* better = FindBest([&](const TrackedCircuit& circuit) {
+        return is_disjoint(circuit.route) && circuit.cost < threshold;
+      })) {
+    standby_ = better->route;
+    return;
+  }
+  // A standby that has failed keeps its role, and its probes, until another can replace it.
+  if (standby == nullptr || standby->state == CircuitState::kRefused) {
+    standby = nullptr;
+    standby_.reset();
+  } else if (!is_usable && !standby->HasFailed(now)) {
+    return;
+  }
+  for (const RouteCandidate& candidate : ranker_.ListCandidates()) {
+    const TrackedCircuit* circuit = circuits_.Find(candidate.route);
+    if (candidate.is_suspect || !is_disjoint(candidate.route) ||
+        (circuit != nullptr && circuit->HasFailed(now))) {
+      continue;
+    }
+    if (!is_usable && circuits_.Open(candidate) != nullptr) {
+      standby_ = candidate.route;
+    } else if (is_usable && candidate.is_estimated && candidate.cost < threshold) {
+      circuits_.Open(candidate);
+    }
+    return;
+  }
+}
+
+// Tries the best remaining candidate and random others: the best ones often fail together.
+void InteractivePlanner::RaceCandidates() {
+  const Instant now = context_.GetNow();
+  if (now < next_race_time_ || circuits_.GetStreamCount() == 0 ||
+      std::ranges::any_of(
+          circuits_.GetCircuits(),
+          [&](const TrackedCircuit& circuit) {
+            return circuit.IsWorking() || (circuit.IsPending(now) && circuit.route == route_);
+          })) {
+    return;
+  }
+  next_race_time_ = now + context_.control.DrawInterval(race_interval_);
+  race_interval_ = std::min(Scale(race_interval_, 1.3), kMaxRaceInterval);
+  std::vector<RouteCandidate> candidates = ranker_.ListCandidates();
+  std::erase_if(candidates, [this](const RouteCandidate& candidate) {
+    return circuits_.Find(candidate.route) != nullptr;
+  });
+  if (candidates.empty()) {
+    return;
+  }
+  circuits_.Open(candidates.front());
+  candidates.erase(candidates.begin());
+  context_.control.KeepRandom(candidates, candidates.size());
+  std::ranges::stable_sort(candidates, {}, [this](const RouteCandidate& candidate) {
+    return std::pair(candidate.is_suspect,
+                     !candidate.route.empty() && !context_.control.IsOffice(candidate.route[0]));
+  });
+  candidates.resize(std::min(candidates.size(), kRaceWidth - 1));
+  for (const RouteCandidate& candidate : candidates) {
+    circuits_.Open(candidate);
+  }
+}
+
+}  // namespace vantage

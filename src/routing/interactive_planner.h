@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+
+#include "routing/circuit_table.h"
+
+namespace vantage {
+
+// Chooses a session's interactive route and a standby that shares no relay with it. Estimates only
+// nominate: after the first choice, a route is adopted once its own circuit has measured better.
+class InteractivePlanner {
+ public:
+  InteractivePlanner(const RoutingContext& context, CircuitTable& circuits, RouteRanker& ranker);
+
+  // Opens the circuits that it needs, and updates both choices.
+  void Update();
+  // For the next seconds, follows every improvement without a hold-down.
+  void StartConvergence();
+
+  // Has a circuit after the first Update(), unless the session refused to add one.
+  const Route& GetRoute() const { return route_; }
+  const std::optional<Route>& GetStandby() const { return standby_; }
+  // True if `circuit` is under trial, or expected to recover, and so should stay without a role.
+  bool NeedsCircuit(const TrackedCircuit& circuit) const;
+
+ private:
+  bool IsConverging() const { return context_.GetNow() < convergence_end_; }
+  // The cost that a route must undercut to replace `current` now.
+  Duration GetSwitchThreshold(const TrackedCircuit& current) const;
+  // Returns the best working circuit that satisfies `predicate`, or null.
+  const TrackedCircuit* FindBest(const std::function<bool(const TrackedCircuit&)>& predicate) const;
+  void ReplaceBrokenRoute(const TrackedCircuit& current);
+  void AdoptBetterRoute(const TrackedCircuit& current);
+  void SetRoute(const Route& route);
+  void OpenTrials(const TrackedCircuit& current);
+  void UpdateStandby();
+  void RaceCandidates();
+
+  const RoutingContext& context_;
+  CircuitTable& circuits_;
+  RouteRanker& ranker_;
+  Route route_;
+  std::optional<Route> standby_;
+  // The route that a failure displaced. It returns without a hold-down.
+  std::optional<Route> displaced_route_;
+  Instant convergence_end_;
+  Instant hold_down_end_ = kDistantPast;
+  // Set while a better route exists: when it is adopted.
+  std::optional<Instant> switch_time_;
+  Duration switch_delay_;
+  Instant last_failure_time_ = kDistantPast;
+  Instant next_race_time_ = kDistantPast;
+  Duration race_interval_;
+};
+
+}  // namespace vantage

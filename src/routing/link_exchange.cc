@@ -1,0 +1,106 @@
+#include "routing/link_exchange.h"
+
+#include <algorithm>
+#include <string>
+
+namespace vantage {
+namespace {
+
+constexpr std::string_view kLinksService = "_links";
+constexpr Duration kQueryTimeout = 3s;
+constexpr size_t kReportedOfficeCount = 48;
+constexpr size_t kReportedNearHomeCount = 20;
+constexpr size_t kMaxWaitingQueryCount = 32;
+constexpr Duration kMaxTargetMeasurementAge = 10min;
+
+template <typename T>
+std::optional<T> DecodeAs(ByteView encoded) {
+  const std::optional<ControlMessage> message = DecodeControlMessage(encoded);
+  const T* alternative = message ? std::get_if<T>(&*message) : nullptr;
+  return alternative != nullptr ? std::optional(*alternative) : std::nullopt;
+}
+
+}  // namespace
+
+void LinkExchange::Start() {
+  rpc_.Serve(std::string(kLinksService), [this](NodeId, ByteView request) -> Result<Bytes> {
+    const std::optional<LinkQuery> query = DecodeAs<LinkQuery>(request);
+    if (!query) {
+      return MakeError(ErrorCode::kInvalidArgument, "malformed link query");
+    }
+    return EncodeControlMessage(CreateReport(*query));
+  });
+}
+
+void LinkExchange::QuerySessionPeer(NodeId peer, LinkQuery::Scope scope) {
+  rpc_.Call(peer, kLinksService, EncodeControlMessage(LinkQuery{scope}), kQueryTimeout,
+            [this, peer](const Result<Bytes>& response) {
+              if (const auto report = DecodeAs<LinkReport>(response.value_or(Bytes()))) {
+                links_.StoreReport(peer, *report);
+              }
+            });
+}
+
+void LinkExchange::Handle(NodeId peer, const LinkQuery& query) {
+  // An office answers from its tables only, so that its work does not grow with its clients'.
+  if (query.scope == LinkQuery::Scope::kTarget && !context_.is_office &&
+      waiting_queries_.size() < kMaxWaitingQueryCount) {
+    const LinkMap::Measurement* known = links_.FindMeasurement(query.target);
+    if (known == nullptr || known->time + kMaxTargetMeasurementAge < context_.GetNow()) {
+      prober_.Probe(query.target);
+    }
+    if (prober_.IsProbing(query.target)) {
+      waiting_queries_.emplace(query.target, peer);
+      return;
+    }
+  }
+  context_.Send(peer, CreateReport(query));
+}
+
+void LinkExchange::HandleProbeResult(NodeId member) {
+  auto query = waiting_queries_.lower_bound({member, NodeId{}});
+  while (query != waiting_queries_.end() && query->first == member) {
+    context_.Send(query->second, CreateReport({LinkQuery::Scope::kTarget, member}));
+    query = waiting_queries_.erase(query);
+  }
+}
+
+LinkReport LinkExchange::CreateReport(const LinkQuery& query) {
+  LinkReport report{.is_complete = query.scope == LinkQuery::Scope::kAllLinks,
+                    .load = links_.GetOwnLoad()};
+  if (report.is_complete) {
+    report.links = SelectReportedLinks();
+  } else if (query.scope == LinkQuery::Scope::kTarget) {
+    links_.RecordLink(query.target);
+    const LinkMap::Measurement* measurement = links_.FindMeasurement(query.target);
+    if (measurement != nullptr && measurement->is_reachable) {
+      report.links.push_back(measurement->link);
+    }
+  }
+  return report;
+}
+
+// The nearest offices and homes, then the other neighbours, then random measurements.
+std::vector<ReportedLink> LinkExchange::SelectReportedLinks() {
+  links_.RecordAllLinks();
+  std::vector<ReportedLink> selected;
+  std::vector<ReportedLink> others;
+  size_t office_count = 0;
+  size_t home_count = 0;
+  for (const ReportedLink& link : links_.ListOwnRelayLinks()) {
+    const bool is_near = link.is_office ? ++office_count <= kReportedOfficeCount
+                                        : ++home_count <= kReportedNearHomeCount;
+    (is_near ? selected : others).push_back(link);
+  }
+  context_.KeepRandom(others, others.size());
+  if (!context_.is_office) {
+    std::ranges::stable_partition(others, [this](const ReportedLink& link) {
+      return context_.FindLink(link.peer).has_value();
+    });
+  }
+  others.resize(std::min(others.size(), kMaxReportedLinkCount - selected.size()));
+  selected.insert(selected.end(), others.begin(), others.end());
+  return selected;
+}
+
+}  // namespace vantage

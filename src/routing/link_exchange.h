@@ -1,0 +1,39 @@
+#pragma once
+
+#include <set>
+#include <utility>
+
+#include "directory/rpc.h"
+#include "routing/link_map.h"
+#include "routing/rtt_prober.h"
+
+namespace vantage {
+
+// Exchanges link measurements: with neighbours in link messages, and with the peer of a session,
+// which may have no direct link, on an internal stream.
+class LinkExchange {
+ public:
+  LinkExchange(const ControlContext& context, LinkMap& links, RttProber& prober, Rpc& rpc)
+      : context_(context), links_(links), prober_(prober), rpc_(rpc) {}
+
+  void Start();
+  // The answer enters the LinkMap.
+  void QuerySessionPeer(NodeId peer, LinkQuery::Scope scope);
+
+  void Handle(NodeId peer, const LinkQuery& query);
+  void Handle(NodeId peer, const LinkReport& report) { links_.StoreReport(peer, report); }
+  void HandleProbeResult(NodeId member);
+
+ private:
+  LinkReport CreateReport(const LinkQuery& query);
+  std::vector<ReportedLink> SelectReportedLinks();
+
+  const ControlContext& context_;
+  LinkMap& links_;
+  RttProber& prober_;
+  Rpc& rpc_;
+  // The target and the sender of each query that waits for a probe.
+  std::set<std::pair<NodeId, NodeId>> waiting_queries_;
+};
+
+}  // namespace vantage

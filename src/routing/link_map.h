@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "directory/control_context.h"
+
+namespace vantage {
+
+// The part of the mesh's graph that this node knows: its own measurements, and the reports of its
+// neighbours and session peers. Both tables have a fixed bound.
+class LinkMap {
+ public:
+  struct Measurement {
+    ReportedLink link;
+    Instant time;
+    bool is_reachable = false;
+  };
+
+  struct Report {
+    // Sorted by peer.
+    std::vector<ReportedLink> links;
+    Instant links_time = kDistantPast;
+    NodeLoad load;
+    Instant load_time = kDistantPast;
+
+    const ReportedLink* FindLink(NodeId peer) const;
+  };
+
+  explicit LinkMap(const ControlContext& context) : context_(context) {}
+
+  // Changes whenever a route estimate may have changed.
+  uint64_t GetVersion() const { return version_; }
+
+  // `rtt` is std::nullopt if `peer` did not answer.
+  void RecordProbe(NodeId peer, std::optional<Duration> rtt);
+  // Copies the metrics of the link to `peer`, if one is up.
+  void RecordLink(NodeId peer);
+  // Calls RecordLink() for every office and a bounded sample of the other neighbours, at most once
+  // per second.
+  void RecordAllLinks();
+  void ForgetMeasurement(NodeId peer);
+  const std::map<NodeId, Measurement>& GetMeasurements() const { return measurements_; }
+  const Measurement* FindMeasurement(NodeId peer) const;
+  // The reachable members that relay, nearest first.
+  std::vector<ReportedLink> ListOwnRelayLinks() const;
+
+  void StoreReport(NodeId reporter, const LinkReport& report);
+  const std::map<NodeId, Report>& GetReports() const { return reports_; }
+  const Report* FindReport(NodeId reporter) const;
+  // The link between two other nodes, from the report of either. Returns null if neither lists it.
+  const ReportedLink* FindReportedLink(NodeId first, NodeId second) const;
+
+  NodeLoad GetOwnLoad() const;
+
+ private:
+  void StoreMeasurement(const Measurement& measurement);
+
+  const ControlContext& context_;
+  std::map<NodeId, Measurement> measurements_;
+  std::map<NodeId, Report> reports_;
+  Instant next_sampling_time_ = kDistantPast;
+  uint64_t version_ = 1;
+};
+
+}  // namespace vantage

@@ -1,0 +1,301 @@
+#include "routing/neighbor_selector.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace vantage {
+namespace {
+
+constexpr size_t kOfficeMeshSize = 64;
+constexpr size_t kNearOfficeCount = 6;
+constexpr size_t kNearHomeCount = 12;
+constexpr size_t kUsefulRelayCount = 8;
+constexpr size_t kProbedOfficeCount = 64;
+constexpr size_t kNominationsPerRound = 8;
+
+constexpr Duration kMinRoundInterval = 400ms;
+constexpr Duration kMaxRoundInterval = 60s;
+constexpr Duration kSelectionDelay = 100ms;
+constexpr Duration kMinQuerySpacing = 30ms;
+constexpr Duration kRemeasurementAge = 10min;
+// Even 1.5 times these intervals keeps a NAT mapping of 30 s open.
+constexpr Duration kOfficeKeepaliveInterval = 8s;
+constexpr Duration kCandidateKeepaliveInterval = 15s;
+
+// A current neighbour is replaced only by a member that is clearly nearer.
+Duration ApplyIncumbentBonus(Duration rtt, bool is_incumbent) {
+  return is_incumbent ? Scale(rtt, 0.8) - 2ms : rtt;
+}
+
+std::vector<NodeId> SelectNearest(std::vector<ReportedLink> links, size_t count,
+                                  const std::function<bool(NodeId)>& is_incumbent) {
+  for (ReportedLink& link : links) {
+    link.rtt = ApplyIncumbentBonus(link.rtt, is_incumbent(link.peer));
+  }
+  std::ranges::stable_sort(links, {}, &ReportedLink::rtt);
+  std::vector<NodeId> nearest;
+  for (size_t index = 0; index < std::min(count, links.size()); ++index) {
+    nearest.push_back(links[index].peer);
+  }
+  return nearest;
+}
+
+}  // namespace
+
+NeighborSelector::NeighborSelector(const ControlContext& context, Directory& directory,
+                                   LinkMap& links, RttProber& prober)
+    : context_(context),
+      directory_(directory),
+      links_(links),
+      prober_(prober),
+      round_timer_(context.runtime, kMinRoundInterval, kMaxRoundInterval, [this] { RunRound(); }),
+      selection_timer_(context.runtime, [this] { SelectNeighbors(); }),
+      query_timer_(context.runtime, [this] { QueryOldestReport(); }) {}
+
+void NeighborSelector::Start() {
+  ProbeOffices();
+  round_timer_.Restart();
+  QueryOldestReport();
+}
+
+void NeighborSelector::AddUsefulRelay(NodeId relay) {
+  std::erase(useful_relays_, relay);
+  useful_relays_.push_front(relay);
+  useful_relays_.resize(std::min(useful_relays_.size(), kUsefulRelayCount));
+  ScheduleSelection();
+}
+
+void NeighborSelector::HandleRecordChange(const MemberRecordPtr& previous,
+                                          const MemberRecordPtr& current) {
+  if (!current) {
+    links_.ForgetMeasurement(previous->GetId());
+    ScheduleSelection();
+    return;
+  }
+  const bool has_moved = previous && (previous->incarnation != current->incarnation ||
+                                      previous->addresses != current->addresses);
+  if (has_moved) {
+    const LinkMap::Measurement* measurement = links_.FindMeasurement(current->GetId());
+    if (measurement != nullptr && !measurement->is_reachable) {
+      links_.ForgetMeasurement(current->GetId());
+    }
+  }
+  if (current->IsOffice() && (!previous || has_moved)) {
+    ScheduleSelection();
+  }
+}
+
+void NeighborSelector::HandleLinkUp(NodeId peer) {
+  const bool is_office = context_.IsOffice(peer);
+  if (is_office || !context_.is_office) {
+    links_.RecordLink(peer);
+  }
+  if (const auto found = neighbors_.find(peer); found != neighbors_.end()) {
+    QueryReport(peer, found->second);
+  }
+  if (!is_office) {
+    return;
+  }
+  if (directory_.GetReplica().ListLinkedOffices().size() == 1) {
+    // The node has started, resumed or regained its network.
+    round_timer_.Restart();
+    query_timer_.ArmNoLaterThan(context_.GetNow() + kMinRoundInterval);
+    SelectNeighbors();
+  }
+  ScheduleSelection();
+}
+
+// The link to a member that is not selected expires when idle, which says nothing about the path.
+void NeighborSelector::HandleLinkDown(NodeId peer) {
+  if (IsSelected(peer)) {
+    links_.RecordProbe(peer, std::nullopt);
+    prober_.Probe(peer);
+  }
+}
+
+void NeighborSelector::ScheduleSelection() {
+  selection_timer_.ArmNoLaterThan(context_.GetNow() + kSelectionDelay);
+}
+
+void NeighborSelector::RunRound() {
+  links_.RecordAllLinks();
+  SelectNeighbors();
+  ProbeOldestMeasurement();
+  if (!context_.is_office) {
+    ProbeReportedMembers();
+  }
+}
+
+void NeighborSelector::ProbeOffices() {
+  std::vector<NodeId> unmeasured;
+  size_t measured_count = 0;
+  for (const NodeId office : directory_.GetReplica().GetOffices()) {
+    if (links_.FindMeasurement(office) != nullptr || prober_.IsProbing(office)) {
+      ++measured_count;
+    } else {
+      unmeasured.push_back(office);
+    }
+  }
+  context_.KeepRandom(unmeasured,
+                      kProbedOfficeCount - std::min(measured_count, kProbedOfficeCount));
+  for (const NodeId office : unmeasured) {
+    prober_.Probe(office);
+  }
+}
+
+// Probes the unmeasured members that are nearest by way of a neighbour, and one random member.
+void NeighborSelector::ProbeReportedMembers() {
+  std::vector<ReportedLink> own_links = links_.ListOwnRelayLinks();
+  std::erase_if(own_links, [](const ReportedLink& link) { return link.is_office; });
+  const Duration radius =
+      own_links.size() < kNearHomeCount ? Duration::max() : own_links[kNearHomeCount - 1].rtt;
+  std::vector<std::pair<Duration, NodeId>> nominees;
+  std::vector<NodeId> unmeasured;
+  for (const auto& [reporter, report] : links_.GetReports()) {
+    const LinkMap::Measurement* first_hop = links_.FindMeasurement(reporter);
+    if (first_hop == nullptr || !first_hop->is_reachable) {
+      continue;
+    }
+    for (const ReportedLink& link : report.links) {
+      if (link.peer == context_.self || links_.FindMeasurement(link.peer) != nullptr) {
+        continue;
+      }
+      unmeasured.push_back(link.peer);
+      // By the triangle inequality, a member is rarely nearer than this difference.
+      if (std::chrono::abs(first_hop->link.rtt - link.rtt) < ApplyIncumbentBonus(radius, true)) {
+        nominees.emplace_back(first_hop->link.rtt + link.rtt, link.peer);
+      }
+    }
+  }
+  context_.KeepRandom(nominees, nominees.size());
+  std::ranges::stable_sort(nominees, {}, &std::pair<Duration, NodeId>::first);
+  size_t probe_count = 0;
+  for (size_t index = 0; index < nominees.size() && probe_count < kNominationsPerRound; ++index) {
+    probe_count += prober_.Probe(nominees[index].second) ? 1 : 0;
+  }
+  context_.KeepRandom(unmeasured, 1);
+  for (const NodeId member : unmeasured) {
+    prober_.Probe(member);
+  }
+}
+
+// Offices that did not answer are retried in every round.
+void NeighborSelector::ProbeOldestMeasurement() {
+  std::vector<NodeId> unreachable_offices;
+  const LinkMap::Measurement* oldest = nullptr;
+  for (const auto& [peer, measurement] : links_.GetMeasurements()) {
+    if (measurement.link.is_office && !measurement.is_reachable) {
+      unreachable_offices.push_back(peer);
+    } else if (measurement.link.is_office &&
+               (oldest == nullptr || measurement.time < oldest->time)) {
+      oldest = &measurement;
+    }
+  }
+  if (oldest != nullptr && oldest->time + kRemeasurementAge < context_.GetNow()) {
+    prober_.Probe(oldest->link.peer);
+  }
+  context_.KeepRandom(unreachable_offices, kNominationsPerRound);
+  for (const NodeId office : unreachable_offices) {
+    prober_.Probe(office);
+  }
+}
+
+// An office that stopped answering stays selected until another can replace it.
+std::vector<NodeId> NeighborSelector::SelectRendezvousOffices() const {
+  const std::vector<NodeId>& current = directory_.GetRendezvousOffices();
+  std::vector<ReportedLink> offices;
+  for (const auto& [peer, measurement] : links_.GetMeasurements()) {
+    const MemberRecordPtr record = context_.members.FindRecord(peer);
+    if (record && record->IsOffice() && (measurement.is_reachable || Contains(current, peer))) {
+      const Duration penalty = !measurement.is_reachable ? 1h : record->relay_enabled ? 0s : 10s;
+      offices.push_back({.peer = peer, .rtt = measurement.link.rtt + penalty});
+    }
+  }
+  std::vector<NodeId> selected = SelectNearest(
+      offices, kMaxRendezvousOfficeCount, [&](NodeId office) { return Contains(current, office); });
+  // A new order alone is not worth a new record, unless the primary office is down.
+  const bool is_reordered = std::ranges::is_permutation(selected, current) && !current.empty() &&
+                            context_.FindLink(current.front());
+  return is_reordered ? current : selected;
+}
+
+void NeighborSelector::SelectNeighbors() {
+  ProbeOffices();
+  std::vector<ReportedLink> offices;
+  std::vector<ReportedLink> homes;
+  for (const ReportedLink& link : links_.ListOwnRelayLinks()) {
+    (link.is_office ? offices : homes).push_back(link);
+  }
+  std::map<NodeId, Duration> intervals;
+  const auto select = [&](const auto& members, Duration interval) {
+    for (const NodeId member : members) {
+      if (context_.members.FindRecord(member)) {
+        intervals.try_emplace(member, interval);
+      }
+    }
+  };
+  const auto is_selected = [this](NodeId member) { return IsSelected(member); };
+  if (context_.is_office) {
+    const std::set<NodeId>& known = directory_.GetReplica().GetOffices();
+    if (known.size() <= kOfficeMeshSize) {
+      select(known, kOfficeKeepaliveInterval);
+    }
+    select(SelectNearest(offices, kOfficeMeshSize, is_selected), kOfficeKeepaliveInterval);
+  } else {
+    directory_.SetRendezvousOffices(SelectRendezvousOffices());
+    select(directory_.GetRendezvousOffices(), kOfficeKeepaliveInterval);
+    select(SelectNearest(offices, kNearOfficeCount, is_selected), kCandidateKeepaliveInterval);
+    select(SelectNearest(homes, kNearHomeCount, is_selected), kCandidateKeepaliveInterval);
+    std::erase_if(useful_relays_, [this](NodeId relay) {
+      const LinkMap::Measurement* measurement = links_.FindMeasurement(relay);
+      return measurement != nullptr && !measurement->is_reachable;
+    });
+    select(useful_relays_, kCandidateKeepaliveInterval);
+  }
+  ApplySelection(intervals);
+}
+
+void NeighborSelector::ApplySelection(const std::map<NodeId, Duration>& intervals) {
+  std::erase_if(neighbors_, [&](const auto& entry) {
+    const bool is_dropped = !intervals.contains(entry.first);
+    if (is_dropped) {
+      context_.neighbors.SetKeepalive(entry.first, std::nullopt);
+    }
+    return is_dropped;
+  });
+  for (const auto& [member, interval] : intervals) {
+    const auto [entry, is_new] = neighbors_.try_emplace(member);
+    if (std::exchange(entry->second.keepalive_interval, interval) != interval) {
+      context_.neighbors.SetKeepalive(member, interval);
+    }
+    if (is_new && context_.FindLink(member)) {
+      QueryReport(member, entry->second);
+    } else if (is_new) {
+      context_.neighbors.Connect(member, std::nullopt);
+    }
+  }
+}
+
+void NeighborSelector::QueryReport(NodeId peer, Neighbor& neighbor) {
+  neighbor.query_time = context_.GetNow();
+  context_.Send(peer, LinkQuery{});
+}
+
+// Queries are spread evenly, so that their answers never queue on a narrow downlink. Each neighbour
+// is queried about once in two rounds.
+void NeighborSelector::QueryOldestReport() {
+  const Duration cycle = 2 * round_timer_.GetInterval();
+  const auto count = static_cast<int64_t>(std::max<size_t>(neighbors_.size(), 2));
+  query_timer_.ArmAfter(context_.DrawInterval(std::max(cycle / count, kMinQuerySpacing)));
+  const auto oldest = std::ranges::min_element(
+      neighbors_, {}, [](const auto& entry) { return entry.second.query_time; });
+  if (oldest == neighbors_.end()) {
+    return;
+  }
+  oldest->second.query_time = context_.GetNow();
+  if (context_.FindLink(oldest->first)) {
+    QueryReport(oldest->first, oldest->second);
+  }
+}
+
+}  // namespace vantage

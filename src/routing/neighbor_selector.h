@@ -1,0 +1,61 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "directory/backoff_timer.h"
+#include "directory/directory.h"
+#include "routing/link_map.h"
+#include "routing/rtt_prober.h"
+
+namespace vantage {
+
+// Keeps links alive to a bounded set of members, and their reports current. An office selects other
+// offices. A home selects its rendezvous offices, the nearest offices and homes, and relays that
+// have proved useful. It finds near homes in its neighbours' reports. Rounds are frequent after the
+// start and then rare.
+class NeighborSelector {
+ public:
+  NeighborSelector(const ControlContext& context, Directory& directory, LinkMap& links,
+                   RttProber& prober);
+
+  void Start();
+  void AddUsefulRelay(NodeId relay);
+  bool IsSelected(NodeId member) const { return neighbors_.contains(member); }
+
+  void HandleRecordChange(const MemberRecordPtr& previous, const MemberRecordPtr& current);
+  void HandleLinkUp(NodeId peer);
+  void HandleLinkDown(NodeId peer);
+  void ScheduleSelection();
+
+ private:
+  struct Neighbor {
+    Duration keepalive_interval{};
+    Instant query_time = kDistantPast;
+  };
+
+  void RunRound();
+  void ProbeOffices();
+  void ProbeReportedMembers();
+  void ProbeOldestMeasurement();
+  void SelectNeighbors();
+  std::vector<NodeId> SelectRendezvousOffices() const;
+  // `intervals` has the keepalive interval of each selected member.
+  void ApplySelection(const std::map<NodeId, Duration>& intervals);
+  void QueryReport(NodeId peer, Neighbor& neighbor);
+  void QueryOldestReport();
+
+  const ControlContext& context_;
+  Directory& directory_;
+  LinkMap& links_;
+  RttProber& prober_;
+  std::map<NodeId, Neighbor> neighbors_;
+  // Most recent first.
+  std::deque<NodeId> useful_relays_;
+  BackoffTimer round_timer_;
+  Timer selection_timer_;
+  Timer query_timer_;
+};
+
+}  // namespace vantage

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "routing/routing_context.h"
+#include "wire/route.h"
+
+namespace vantage {
+
+struct RouteCandidate {
+  Route route;
+  Duration rtt{};
+  // The expected time of a request: see RouteRanker::ComputeCost().
+  Duration cost{};
+  // False if `rtt` is a guess because a hop has not been measured.
+  bool is_estimated = false;
+  // The route failed recently, or its first hop does not answer.
+  bool is_suspect = false;
+};
+
+bool ShareRelay(const Route& first, const Route& second);
+
+// Nominates routes to one peer from the LinkMap, and remembers what circuits have measured on them.
+class RouteRanker {
+ public:
+  RouteRanker(const RoutingContext& context, NodeId peer);
+
+  // Best first, suspect routes last. Includes the direct path. Valid until the next call.
+  const std::vector<RouteCandidate>& ListCandidates();
+
+  // The round trip, raised for `loss` (one way) and for relays that are narrower than this node's
+  // link. Bulk load does not enter, so it cannot make interactive routes oscillate.
+  Duration ComputeCost(const Route& route, Duration rtt, double loss) const;
+  // Adds up to 2% to `cost`. The amount is fixed per session and route, and makes each of several
+  // near-equal routes win with a probability proportional to its spare capacity.
+  Duration Perturb(const Route& route, Duration cost) const;
+  // Returns a fixed random key in (0, 1). The route with the highest key is a sample weighted by
+  // spare capacity.
+  double GetSamplingKey(const Route& route) const;
+  // The least unused capacity of the route's relays, or a guess if they have not reported it.
+  Bandwidth EstimateSpareCapacity(const Route& route) const;
+
+  void RecordMeasurement(const Route& route, Duration rtt, Duration cost);
+  // Makes the route suspect for a time that doubles with each consecutive failure.
+  void RecordFailure(const Route& route);
+  // Lifts the suspicion from the routes whose first hop is `neighbor`.
+  void ForgetFailures(NodeId neighbor);
+
+ private:
+  struct Trial {
+    // Until this time the trial overrides the LinkMap.
+    Instant expiry;
+    Duration rtt{};
+    Duration cost{};
+    int failure_count = 0;
+  };
+
+  void AddCandidate(const Route& route, Duration rtt, double loss, bool is_estimated);
+  void AddDirectCandidate();
+  void AddRelayCandidates(const std::vector<ReportedLink>& first_hops);
+  void AddTwoRelayCandidates(const std::vector<ReportedLink>& first_hops);
+  void AddRendezvousCandidates();
+  void SortCandidates();
+  bool CanRelay(NodeId member) const;
+  std::optional<Bandwidth> FindRelayCapacity(NodeId relay) const;
+  Trial& InsertTrial(const Route& route);
+
+  const RoutingContext& context_;
+  NodeId peer_;
+  uint64_t salt_;
+  std::map<Route, Trial> trials_;
+  std::vector<RouteCandidate> candidates_;
+  uint64_t link_map_version_ = 0;
+  Instant ranking_time_ = kDistantPast;
+};
+
+}  // namespace vantage

@@ -1,0 +1,74 @@
+#include "routing/route_search.h"
+
+#include <algorithm>
+#include <array>
+
+namespace vantage {
+namespace {
+
+constexpr std::array<Duration, 4> kRoundIntervals = {2s, 3s, 30s, 3min};
+constexpr size_t kProbesPerRound = 16;
+constexpr size_t kQueriesPerRound = 16;
+// No relay gains enough on a shorter route.
+constexpr Duration kMinSearchRtt = 10ms;
+
+}  // namespace
+
+void RouteSearch::Advance() {
+  const Instant now = context_.GetNow();
+  const LinkMap::Report* report = context_.links.FindReport(peer_);
+  if (query_time_ && report != nullptr && report->links_time > *query_time_) {
+    query_time_.reset();
+    if (const Duration best_rtt = GetBestRtt(); best_rtt > kMinSearchRtt) {
+      ProbePeerNeighbors(best_rtt);
+      QueryOwnNeighbors(best_rtt);
+    }
+  }
+  if (now < next_round_time_) {
+    return;
+  }
+  const size_t index = std::min(round_count_++, kRoundIntervals.size() - 1);
+  next_round_time_ = now + context_.control.DrawInterval(kRoundIntervals.at(index));
+  context_.hole_puncher.RequestIntroduction(peer_);
+  if (context_.options.use_relays) {
+    query_time_ = now;
+    context_.exchange.QuerySessionPeer(peer_, LinkQuery::Scope::kAllLinks);
+  }
+}
+
+Duration RouteSearch::GetBestRtt() {
+  Duration best_rtt = Duration::max();
+  for (const RouteCandidate& candidate : ranker_.ListCandidates()) {
+    if (candidate.is_estimated && !candidate.is_suspect) {
+      best_rtt = std::min(best_rtt, candidate.rtt);
+    }
+  }
+  return best_rtt;
+}
+
+void RouteSearch::ProbePeerNeighbors(Duration best_rtt) {
+  std::vector<ReportedLink> links = context_.links.FindReport(peer_)->links;
+  context_.control.KeepRandom(links, links.size());
+  std::ranges::stable_sort(links, {}, &ReportedLink::rtt);
+  size_t probe_count = 0;
+  for (const ReportedLink& link : links) {
+    if (probe_count < kProbesPerRound && link.rtt < best_rtt &&
+        context_.links.FindMeasurement(link.peer) == nullptr && context_.prober.Probe(link.peer)) {
+      ++probe_count;
+    }
+  }
+}
+
+void RouteSearch::QueryOwnNeighbors(Duration best_rtt) {
+  size_t query_count = 0;
+  for (const ReportedLink& link : context_.links.ListOwnRelayLinks()) {
+    if (query_count < kQueriesPerRound && link.rtt < best_rtt && link.peer != peer_ &&
+        context_.control.FindLink(link.peer) &&
+        context_.links.FindReportedLink(link.peer, peer_) == nullptr) {
+      ++query_count;
+      context_.control.Send(link.peer, LinkQuery{LinkQuery::Scope::kTarget, peer_});
+    }
+  }
+}
+
+}  // namespace vantage

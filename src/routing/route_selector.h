@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "routing/session_router.h"
+
+namespace vantage {
+
+// The RoutePolicy: finds the peer's record for each new session, then gives it a SessionRouter.
+class RouteSelector final : public RoutePolicy {
+ public:
+  explicit RouteSelector(const RoutingContext& context);
+
+  void HandleSessionOpened(RoutedSession& session) override;
+  void HandleCircuitUpdate(RoutedSession& session, CircuitNumber number) override;
+  void HandleSessionClosed(RoutedSession& session) override;
+
+  void HandleRecordAdded(NodeId member);
+  void HandleLookupFailure(NodeId member, const Error& error);
+  void HandleLinkUp(NodeId neighbor);
+
+  bool HasSession(NodeId peer) const { return sessions_.contains(peer); }
+  // Calls SessionRouter::Inspect() on the newest session to `peer`, and returns its metrics.
+  std::optional<SessionMetrics> InspectSession(NodeId peer, Duration duration);
+
+ private:
+  struct Entry {
+    RoutedSession* session = nullptr;
+    // Null until the peer's record is held.
+    std::unique_ptr<SessionRouter> router;
+  };
+  // A session that is no longer reused can coexist with its successor, which follows it.
+  using SessionMap = std::multimap<NodeId, Entry>;
+
+  SessionMap::iterator Find(const RoutedSession& session);
+  void StartWaitingSessions();
+
+  const RoutingContext& context_;
+  SessionMap sessions_;
+  Timer start_timer_;
+};
+
+}  // namespace vantage

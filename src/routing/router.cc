@@ -1,0 +1,261 @@
+#include "routing/router.h"
+
+#include <list>
+#include <utility>
+
+#include "directory/administration.h"
+#include "routing/address_observer.h"
+#include "routing/ping_client.h"
+#include "routing/ping_server.h"
+#include "routing/route_selector.h"
+#include "routing/seed_client.h"
+
+namespace vantage {
+namespace {
+
+constexpr Duration kCleanupInterval = 2min;
+constexpr size_t kMaxPingCount = 64;
+
+}  // namespace
+
+// Owns the control plane's components and passes each event to those that it concerns.
+class Router::Components final : public NeighborObserver {
+ public:
+  Components(const ControlContext& control_context, SetupKeyRing& setup_keys,
+             StateStore& state_store, RouterConfig router_config)
+      : context(control_context),
+        config(std::move(router_config)),
+        directory(context, setup_keys, state_store, rpc) {}
+
+  void Start(std::function<void()> ready_callback) {
+    ApplyRecordConfig();
+    directory.Start(std::move(ready_callback));
+    context.members.AddRecordCallback(
+        [this](const MemberRecordPtr& previous, const MemberRecordPtr& current) {
+          HandleRecordChange(previous, current);
+        });
+    rpc.Serve(std::string(kDirectoryService),
+              [this](NodeId, ByteView request) { return ServeDirectory(request); });
+    exchange.Start();
+    ping_server.Start();
+    seeds.SetSeeds(config.seeds);
+    neighbor_selector.Start();
+    cleanup_timer_.ArmAfter(context.DrawInterval(kCleanupInterval));
+  }
+
+  void ApplyRecordConfig() {
+    directory.GetOwnRecord().SetOffers(config.service_names, config.relay_enabled);
+    addresses.SetLocalAddresses(config.local_addresses);
+  }
+
+  // Returns a callback that passes its result to `callback` from a timer.
+  template <typename T>
+  Callback<T> Defer(Callback<T> callback) {
+    return [this, callback = std::move(callback)](Result<T> result) {
+      deferred_calls_.emplace_back([callback, result = std::move(result)] { callback(result); });
+      deferral_timer_.ArmAfter(Duration::zero());
+    };
+  }
+
+  ByteView GetOwnRecord() const override {
+    const MemberRecordPtr& record = directory.GetOwnRecord().Get();
+    return record ? record->GetEncoded() : ByteView();
+  }
+
+  void HandleRecordReply(const SocketAddress& address, NodeId member) override {
+    prober.HandleRecordReply(member);
+    seeds.HandleRecordReply(address, member);
+    hole_puncher.HandleRecordReply(address, member);
+  }
+
+  void HandleInvalidRecord(const SocketAddress& address, std::string_view reason) override {
+    seeds.HandleInvalidRecord(address, reason);
+  }
+
+  void HandleLinkUp(NodeId peer) override {
+    neighbor_selector.HandleLinkUp(peer);
+    directory.HandleLinkUp(peer);
+    route_selector.HandleLinkUp(peer);
+  }
+
+  void HandleLinkDown(NodeId peer) override {
+    neighbor_selector.HandleLinkDown(peer);
+    seeds.HandleLinkDown(peer);
+    addresses.HandleLinkDown(peer);
+  }
+
+  void HandleMessage(NodeId peer, ByteView encoded) override {
+    if (const std::optional<ControlMessage> message = DecodeControlMessage(encoded)) {
+      std::visit(
+          [&](const auto& alternative) {
+            Dispatch(peer, alternative, directory, resolver, exchange, addresses, hole_puncher);
+          },
+          *message);
+      administration.RecordContact(peer);
+    }
+  }
+
+  ControlContext context;
+  RouterConfig config;
+  Rpc rpc{context};
+  Directory directory;
+  Administration administration{context, directory, rpc};
+  RecordResolver resolver{context, directory, [this](NodeId member, const Error& error) {
+                            route_selector.HandleLookupFailure(member, error);
+                          }};
+  SeedClient seeds{context, directory.GetReplica()};
+  AddressObserver addresses{context, directory.GetOwnRecord()};
+  HolePuncher hole_puncher{context};
+  LinkMap links{context};
+  RttProber prober{context, links, resolver, [this](NodeId member) {
+                     exchange.HandleProbeResult(member);
+                     neighbor_selector.ScheduleSelection();
+                   }};
+  LinkExchange exchange{context, links, prober, rpc};
+  NeighborSelector neighbor_selector{context, directory, links, prober};
+  RoutingContext routing{context,     RoutingOptions::Parse(config.tuning.routing).value(),
+                         rpc,         resolver,
+                         links,       prober,
+                         exchange,    neighbor_selector,
+                         hole_puncher};
+  RouteSelector route_selector{routing};
+  PingServer ping_server{context};
+  std::list<std::optional<PingClient>> pings;
+
+ private:
+  // Passes `message` to each component that has a Handle() for its type.
+  static void Dispatch(NodeId peer, const auto& message, auto&... components) {
+    const auto offer = [&](auto& component) {
+      if constexpr (requires { component.Handle(peer, message); }) {
+        component.Handle(peer, message);
+      }
+    };
+    (offer(components), ...);
+  }
+
+  Result<Bytes> ServeDirectory(ByteView encoded) {
+    const std::optional<DirectoryMessage> request = DecodeDirectoryMessage(encoded);
+    if (!request) {
+      return MakeError(ErrorCode::kInvalidArgument, "malformed directory request");
+    }
+    if (const auto* list_request = std::get_if<MemberListRequest>(&*request)) {
+      return EncodeDirectoryMessage(administration.Respond(*list_request));
+    }
+    return directory.Respond(*request).map(EncodeDirectoryMessage);
+  }
+
+  void HandleRecordChange(const MemberRecordPtr& previous, const MemberRecordPtr& current) {
+    neighbor_selector.HandleRecordChange(previous, current);
+    if (!previous) {
+      prober.HandleRecordAdded(current->GetId());
+      route_selector.HandleRecordAdded(current->GetId());
+    }
+  }
+
+  // Besides the public records, a home keeps only those of the members that it measures or uses.
+  void RemoveUnusedRecords() {
+    cleanup_timer_.ArmAfter(context.DrawInterval(kCleanupInterval));
+    context.members.RemoveExpiredRecords(context.runtime.GetWallTime());
+    if (context.is_office) {
+      return;
+    }
+    std::vector<NodeId> unused;
+    for (const auto& [id, record] : context.members.GetRecords()) {
+      if (id != context.self && !IsPublic(*record) && links.FindMeasurement(id) == nullptr &&
+          !prober.IsProbing(id) && !route_selector.HasSession(id) && !context.FindLink(id)) {
+        unused.push_back(id);
+      }
+    }
+    for (const NodeId id : unused) {
+      context.members.RemoveRecord(id);
+    }
+  }
+
+  void RunDeferredCalls() {
+    for (const std::function<void()>& call : std::exchange(deferred_calls_, {})) {
+      call();
+    }
+  }
+
+  Timer cleanup_timer_{context.runtime, [this] { RemoveUnusedRecords(); }};
+  std::vector<std::function<void()>> deferred_calls_;
+  Timer deferral_timer_{context.runtime, [this] { RunDeferredCalls(); }};
+};
+
+Router::Router(Runtime& runtime, const Identity& identity, MemberStore& members,
+               SetupKeyRing& setup_keys, StateStore& state_store, Neighbors& neighbors,
+               StreamHost& streams, const RouterConfig& config)
+    : components_(std::make_unique<Components>(
+          ControlContext{runtime, members, neighbors, streams, identity.certificate.GetId(),
+                         identity.certificate.role == Role::kOffice},
+          setup_keys, state_store, config)) {}
+
+Router::~Router() = default;
+
+NeighborObserver& Router::GetNeighborObserver() { return *components_; }
+
+RoutePolicy& Router::GetRoutePolicy() { return components_->route_selector; }
+
+void Router::Start(std::function<void()> ready_callback) {
+  components_->Start(std::move(ready_callback));
+}
+
+void Router::Reconfigure(const RouterConfig& config) {
+  components_->config = config;
+  components_->ApplyRecordConfig();
+  components_->seeds.SetSeeds(config.seeds);
+}
+
+void Router::RenewIdentity(const Identity& identity) {
+  components_->directory.GetOwnRecord().SetCertificate(identity.certificate);
+}
+
+bool Router::IsReady() const { return components_->directory.IsReady(); }
+
+size_t Router::GetMemberCount() const { return components_->directory.GetMemberCount(); }
+
+std::string Router::GetMemberName(NodeId id) const { return components_->context.GetName(id); }
+
+RoutingDiagnostics Router::GetDiagnostics() const {
+  const Components& components = *components_;
+  const Replica& replica = components.directory.GetReplica();
+  RoutingDiagnostics diagnostics{.seeds = components.seeds.GetSeeds(),
+                                 .observed_addresses = components.addresses.ListObservedAddresses(),
+                                 .nat_kind = components.addresses.GetNatKind(),
+                                 .known_office_count = replica.GetOffices().size(),
+                                 .linked_office_count = replica.ListLinkedOffices().size(),
+                                 .clock_offset = components.addresses.GetClockOffset()};
+  for (const NodeId office : components.directory.GetRendezvousOffices()) {
+    diagnostics.rendezvous_offices.push_back(GetMemberName(office));
+  }
+  return diagnostics;
+}
+
+void Router::Ping(std::string_view node, bool with_load, Callback<PingReport> callback) {
+  auto& pings = components_->pings;
+  Result<std::string> name = NormalizeName(node);
+  if (pings.size() >= kMaxPingCount) {
+    name = MakeError(ErrorCode::kOverloaded, "ping refused: max_ping_count={}", kMaxPingCount);
+  }
+  Callback<PingReport> deferred = components_->Defer(std::move(callback));
+  if (!name) {
+    deferred(tl::unexpected(name.error()));
+    return;
+  }
+  const auto entry = pings.emplace(pings.end());
+  entry->emplace(components_->context, components_->route_selector, std::move(*name), with_load,
+                 [&pings, entry, deferred = std::move(deferred)](Result<PingReport> result) {
+                   deferred(std::move(result));
+                   pings.erase(entry);
+                 });
+}
+
+void Router::ListMembers(Callback<MemberList> callback) {
+  components_->administration.ListMembers(components_->Defer(std::move(callback)));
+}
+
+void Router::Revoke(ByteView revocation, Callback<RevocationReport> callback) {
+  components_->administration.Revoke(revocation, components_->Defer(std::move(callback)));
+}
+
+}  // namespace vantage

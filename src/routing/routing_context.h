@@ -1,0 +1,30 @@
+#pragma once
+
+#include "directory/control_context.h"
+#include "directory/record_resolver.h"
+#include "directory/rpc.h"
+#include "routing/hole_puncher.h"
+#include "routing/link_exchange.h"
+#include "routing/link_map.h"
+#include "routing/neighbor_selector.h"
+#include "routing/routing_options.h"
+#include "routing/rtt_prober.h"
+
+namespace vantage {
+
+// The node-wide components that the routing of each session uses.
+struct RoutingContext {
+  const ControlContext& control;
+  RoutingOptions options;
+  Rpc& rpc;
+  RecordResolver& resolver;
+  LinkMap& links;
+  RttProber& prober;
+  LinkExchange& exchange;
+  NeighborSelector& neighbor_selector;
+  HolePuncher& hole_puncher;
+
+  Instant GetNow() const { return control.GetNow(); }
+};
+
+}  // namespace vantage

@@ -1,0 +1,125 @@
+#include "routing/session_router.h"
+
+#include <algorithm>
+
+namespace vantage {
+namespace {
+
+constexpr Duration kBusyUpdateInterval = 100ms;
+constexpr Duration kActiveUpdateInterval = 400ms;
+constexpr Duration kIdleUpdateInterval = 1s;
+constexpr Duration kProbeInterval = 300ms;
+constexpr Duration kRecordRequestInterval = 1s;
+constexpr Duration kUseTimeout = 6s;
+
+}  // namespace
+
+SessionRouter::SessionRouter(const RoutingContext& context, RoutedSession& session)
+    : context_(context),
+      session_(session),
+      ranker_(context, session.GetPeer()),
+      circuits_(context, session, ranker_),
+      interactive_(context, circuits_, ranker_),
+      bulk_(context, session.GetPeer(), circuits_, ranker_),
+      search_(context, session.GetPeer(), ranker_),
+      next_record_request_time_(context.GetNow() + kRecordRequestInterval / 2),
+      timer_(context.control.runtime, [this] { Update(); }) {
+  if (!context.rpc.IsCalling(session.GetPeer())) {
+    last_use_time_ = context.GetNow();
+  }
+  context.links.RecordAllLinks();
+  Update();
+}
+
+void SessionRouter::ScheduleUpdate() { timer_.ArmNoLaterThan(context_.GetNow()); }
+
+void SessionRouter::HandleLinkUp(NodeId neighbor) { ranker_.ForgetFailures(neighbor); }
+
+void SessionRouter::Inspect(Duration duration) {
+  inspection_end_ = std::max(inspection_end_, context_.GetNow() + duration);
+  ScheduleUpdate();
+}
+
+void SessionRouter::Update() {
+  const Instant now = context_.GetNow();
+  timer_.ArmAfter(context_.control.DrawInterval(kIdleUpdateInterval));
+  circuits_.Refresh();
+  TrackUse();
+  interactive_.Update();
+  const TrackedCircuit* current = circuits_.Find(interactive_.GetRoute());
+  if (current == nullptr) {
+    return;
+  }
+  const bool is_working = current->IsWorking();
+  const bool is_in_use = now < last_use_time_ + kUseTimeout;
+  if (is_working && is_in_use) {
+    search_.Advance();
+  } else if (!is_working && circuits_.GetStreamCount() > 0 && now >= next_record_request_time_) {
+    // The peer may have moved to another address or office.
+    next_record_request_time_ = now + context_.control.DrawInterval(kRecordRequestInterval);
+    context_.resolver.RequestRecord(session_.GetPeer());
+    context_.hole_puncher.RequestIntroduction(session_.GetPeer());
+  }
+  if (context_.options.use_multipath) {
+    bulk_.Update(interactive_.GetRoute());
+  }
+  if (now < inspection_end_) {
+    circuits_.Open({});
+  }
+  ApplyRoles();
+  circuits_.RemoveIf([&](const TrackedCircuit& circuit) {
+    return !HasRole(circuit.number) && !interactive_.NeedsCircuit(circuit) &&
+           !bulk_.NeedsCircuit(circuit.route) && !(circuit.route.empty() && now < inspection_end_);
+  });
+  ProbeCandidates();
+  if (is_in_use || circuits_.GetStreamCount() > 0) {
+    timer_.ArmNoLaterThan(now + context_.control.DrawInterval(is_working ? kActiveUpdateInterval
+                                                                         : kBusyUpdateInterval));
+  }
+}
+
+void SessionRouter::TrackUse() {
+  if (circuits_.GetStreamCount() == 0 || context_.rpc.IsCalling(session_.GetPeer())) {
+    return;
+  }
+  if (last_use_time_ == kDistantPast) {
+    interactive_.StartConvergence();
+  }
+  last_use_time_ = context_.GetNow();
+}
+
+void SessionRouter::ApplyRoles() {
+  CircuitRoles roles{.interactive = circuits_.Find(interactive_.GetRoute())->number};
+  if (const std::optional<Route>& standby = interactive_.GetStandby()) {
+    roles.standby = circuits_.Find(*standby)->number;
+  }
+  for (const Route& route : bulk_.GetRoutes()) {
+    if (const TrackedCircuit* circuit = circuits_.Find(route)) {
+      roles.bulk.push_back(circuit->number);
+    }
+  }
+  if (roles != roles_) {
+    roles_ = roles;
+    session_.SetRoles(roles_);
+  }
+}
+
+void SessionRouter::ProbeCandidates() {
+  const Instant now = context_.GetNow();
+  if (now < next_probe_time_) {
+    return;
+  }
+  next_probe_time_ = now + kProbeInterval;
+  for (const TrackedCircuit& circuit : circuits_.GetCircuits()) {
+    if (circuit.state == CircuitState::kWorking &&
+        (!HasRole(circuit.number) || now < inspection_end_)) {
+      session_.ProbeCircuit(circuit.number);
+    }
+  }
+}
+
+bool SessionRouter::HasRole(CircuitNumber number) const {
+  return number == roles_.interactive || number == roles_.standby || Contains(roles_.bulk, number);
+}
+
+}  // namespace vantage

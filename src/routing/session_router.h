@@ -1,0 +1,44 @@
+#pragma once
+
+#include "routing/bulk_planner.h"
+#include "routing/interactive_planner.h"
+#include "routing/route_search.h"
+
+namespace vantage {
+
+// Manages the circuits of one session that this node opened, once the peer's record is held.
+class SessionRouter {
+ public:
+  // Adds the first circuits.
+  SessionRouter(const RoutingContext& context, RoutedSession& session);
+
+  // Reconsiders the circuits after the current event.
+  void ScheduleUpdate();
+  void HandleLinkUp(NodeId neighbor);
+  // Keeps a circuit on the direct path and probes every circuit for `duration`.
+  void Inspect(Duration duration);
+
+ private:
+  void Update();
+  void TrackUse();
+  void ApplyRoles();
+  void ProbeCandidates();
+  bool HasRole(CircuitNumber number) const;
+
+  const RoutingContext& context_;
+  RoutedSession& session_;
+  RouteRanker ranker_;
+  CircuitTable circuits_;
+  InteractivePlanner interactive_;
+  BulkPlanner bulk_;
+  RouteSearch search_;
+  CircuitRoles roles_;
+  // When an application last had a stream open. The control plane's own calls do not count.
+  Instant last_use_time_ = kDistantPast;
+  Instant inspection_end_ = kDistantPast;
+  Instant next_probe_time_ = kDistantPast;
+  Instant next_record_request_time_;
+  Timer timer_;
+};
+
+}  // namespace vantage

@@ -1,0 +1,135 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "base/address.h"
+#include "base/bytes.h"
+#include "base/node_id.h"
+#include "base/units.h"
+
+namespace vantage {
+
+// The unreliable messages that neighbours exchange on a link. Each fits in one datagram.
+
+// A summary of the sender's directory. A digest is the XOR of the fingerprints in a set.
+struct StatusMessage {
+  bool wants_reply = false;
+  bool is_ready = false;
+  uint64_t revocation_digest = 0;
+  uint64_t public_digest = 0;
+  uint64_t full_digest = 0;
+  uint64_t member_count = 0;
+  // Of the receiver's record as the sender holds it, or 0.
+  uint64_t held_fingerprint = 0;
+  // The receiver's address as the sender sees it.
+  SocketAddress observed_address;
+  WallTime wall_time;
+
+  bool operator==(const StatusMessage&) const = default;
+};
+
+struct RecordMessage {
+  Bytes encoded;
+
+  bool operator==(const RecordMessage&) const = default;
+};
+
+struct RevocationMessage {
+  Bytes encoded;
+
+  bool operator==(const RevocationMessage&) const = default;
+};
+
+// Answered with a RecordMessage or an UnknownMemberMessage.
+struct LookupMessage {
+  NodeId member{};
+
+  bool operator==(const LookupMessage&) const = default;
+};
+
+struct UnknownMemberMessage {
+  NodeId member{};
+  // False if the sender is still catching up.
+  bool is_final = false;
+
+  bool operator==(const UnknownMemberMessage&) const = default;
+};
+
+// Answered with a LinkReport.
+struct LinkQuery {
+  enum class Scope : uint8_t { kLoadOnly, kTarget, kAllLinks };
+
+  Scope scope = Scope::kAllLinks;
+  // kTarget only. A home that has not measured `target` does so before it answers.
+  NodeId target{};
+
+  bool operator==(const LinkQuery&) const = default;
+};
+
+// One direction of a node's access link.
+struct AccessLoad {
+  // The capacity, or a lower bound on it. Zero if unknown.
+  Bandwidth capacity;
+  Bandwidth rate;
+  bool is_saturated = false;
+
+  bool operator==(const AccessLoad&) const = default;
+};
+
+struct NodeLoad {
+  AccessLoad uplink;
+  AccessLoad downlink;
+
+  bool operator==(const NodeLoad&) const = default;
+};
+
+struct ReportedLink {
+  NodeId peer{};
+  // Encoded in steps of 0.1 ms, up to 6.5 s.
+  Duration rtt{};
+  // The mean of both directions, encoded in steps of 1/255.
+  float loss = 0;
+  bool is_office = false;
+
+  bool operator==(const ReportedLink&) const = default;
+};
+
+inline constexpr size_t kMaxReportedLinkCount = 88;
+
+struct LinkReport {
+  // True if `links` replaces the sender's earlier reports, false if it adds to them.
+  bool is_complete = false;
+  NodeLoad load;
+  std::vector<ReportedLink> links;
+
+  bool operator==(const LinkReport&) const = default;
+};
+
+// Asks an office to send an Introduction to the sender and to `target`.
+struct IntroductionRequest {
+  NodeId target{};
+
+  bool operator==(const IntroductionRequest&) const = default;
+};
+
+// Tells the receiver to open a NAT mapping towards `peer`.
+struct Introduction {
+  NodeId peer{};
+  SocketAddress address;
+
+  bool operator==(const Introduction&) const = default;
+};
+
+// The index of an alternative is its type on the wire: append only.
+using ControlMessage =
+    std::variant<StatusMessage, RecordMessage, RevocationMessage, LookupMessage,
+                 UnknownMemberMessage, LinkQuery, LinkReport, IntroductionRequest, Introduction>;
+
+Bytes EncodeControlMessage(const ControlMessage& message);
+// Returns std::nullopt for a malformed message or one of another version.
+std::optional<ControlMessage> DecodeControlMessage(ByteView encoded);
+
+}  // namespace vantage
