@@ -1,0 +1,1 @@
+vantage_add_library(node DEPENDS vantage_relay vantage_routing vantage_transport)

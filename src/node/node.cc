@@ -1,0 +1,155 @@
+#include "node/node.h"
+
+#include <utility>
+
+#include "relay/relay_table.h"
+#include "routing/router.h"
+#include "transport/session_table.h"
+
+namespace vantage {
+namespace {
+
+// Timers and stream callbacks can make each other due. After this many rounds input gets a turn.
+constexpr int kMaxRoundsPerPoll = 4;
+
+}  // namespace
+
+// Members are destroyed in reverse order: each may use those before it.
+class Node::Components final : public CircuitHandler {
+ public:
+  Components(Runtime& runtime, DatagramSink& sink, StateStore& state_store,
+             const Identity& identity, std::shared_ptr<VerificationCache> verification_cache,
+             NodeConfig initial_config)
+      : config(std::move(initial_config)),
+        members(identity.ca_key, std::move(verification_cache)),
+        setup_keys(identity, runtime.GetRandom(), runtime.GetNow()),
+        link_context{runtime, sink, config.tuning, counters},
+        scheduler(runtime, link_context.uplink),
+        handshakes(runtime, setup_keys, members, counters),
+        links(link_context, scheduler, handshakes, members),
+        relay(link_context, links, state_store, identity.certificate,
+              [this] { router.Reconfigure(BuildRouterConfig()); }),
+        streams(runtime, {}, [this](NodeId peer) { return sessions.AcquireMultiplexer(peer); }),
+        sessions(link_context, links, handshakes, members, streams),
+        router(runtime, identity, members, setup_keys, state_store, links, streams,
+               BuildRouterConfig()) {
+    links.SetHandlers(router.GetNeighborObserver(), *this);
+    sessions.SetRoutePolicy(router.GetRoutePolicy());
+    ApplyConfig();
+    // An old disk may lack a revocation, so no stream is accepted until the lists are compared.
+    streams.HoldIncomingStreams(true);
+    router.Start([this] { streams.HoldIncomingStreams(false); });
+  }
+
+  RouterConfig BuildRouterConfig() const {
+    return {config.seeds, config.local_addresses, config.service_names,
+            config.relay_enabled && relay.IsWilling(), config.tuning};
+  }
+
+  void ApplyConfig() {
+    relay.Reconfigure({config.relay_enabled, config.relay_max_rate, config.relay_monthly_quota});
+    streams.SetLimits({.max_streams = config.max_streams});
+    sessions.SetStallTimeout(config.stall_timeout);
+  }
+
+  bool HandleCircuitPacket(Neighbor& from, const IncomingPayload& payload) override {
+    ByteReader reader(payload.bytes);
+    const CircuitHeader header = ReadCircuitHeader(reader);
+    // The link's tag covers only a minimal header of such a packet.
+    if (!reader.IsValid() || (payload.kind == PayloadKind::kCircuitBulk &&
+                              (header.lane != Lane::kBulk || header.HasOptionalParts()))) {
+      return false;
+    }
+    const MutableByteView body = payload.bytes.last(reader.PeekRemaining().size());
+    return relay.ForwardPacket(from, payload, header, body) ||
+           sessions.HandlePacket(from, payload, header, body);
+  }
+
+  void HandleCircuitNotice(Neighbor& from, const CircuitNotice& notice) override {
+    if (!relay.ForwardNotice(from, notice)) {
+      sessions.HandleNotice(from, notice);
+    }
+  }
+
+  NodeConfig config;
+  NodeCounters counters;
+  MemberStore members;
+  SetupKeyRing setup_keys;
+  LinkContext link_context;
+  EgressScheduler scheduler;
+  HandshakeService handshakes;
+  LinkTable links;
+  RelayTable relay;
+  StreamHost streams;
+  SessionTable sessions;
+  Router router;
+};
+
+Node::Node(Runtime& runtime, DatagramSink& sink, StateStore& state_store, const Identity& identity,
+           std::shared_ptr<VerificationCache> verification_cache, const NodeConfig& config)
+    : components_(std::make_unique<Components>(runtime, sink, state_store, identity,
+                                               std::move(verification_cache), config)) {}
+
+Node::~Node() = default;
+
+void Node::HandleDatagram(Instant receive_time, const AddressPair& address,
+                          MutableByteView datagram) {
+  components_->links.HandleDatagram(receive_time, address, datagram);
+}
+
+void Node::Poll() {
+  Runtime& runtime = components_->link_context.runtime;
+  for (int round = 0; round < kMaxRoundsPerPoll; ++round) {
+    runtime.RunExpiredTimers();
+    components_->streams.DispatchEvents();
+    if (runtime.GetNextDeadline() > runtime.GetNow()) {
+      break;
+    }
+  }
+  components_->scheduler.SendPackets();
+}
+
+Instant Node::GetNextDeadline() const {
+  const Runtime& runtime = components_->link_context.runtime;
+  return components_->streams.HasPendingEvents() ? runtime.GetNow() : runtime.GetNextDeadline();
+}
+
+void Node::Reconfigure(const NodeConfig& config) {
+  const Tuning tuning = components_->config.tuning;
+  components_->config = config;
+  components_->config.tuning = tuning;
+  components_->ApplyConfig();
+  components_->router.Reconfigure(components_->BuildRouterConfig());
+}
+
+void Node::RenewIdentity(const Identity& identity) { components_->router.RenewIdentity(identity); }
+
+void Node::StartDrain() {
+  components_->relay.StartDrain();
+  components_->sessions.StartDrain();
+}
+
+bool Node::IsDrained() const { return components_->relay.IsDrained(); }
+
+StreamHost& Node::GetStreams() { return components_->streams; }
+Router& Node::GetRouter() { return components_->router; }
+const MemberStore& Node::GetMembers() const { return components_->members; }
+const Neighbors& Node::GetNeighbors() const { return components_->links; }
+
+NodeStatus Node::GetStatus() const {
+  const Components& components = *components_;
+  return {.name = components.setup_keys.GetIdentity().certificate.name,
+          .ready = components.router.IsReady(),
+          .member_count = components.router.GetMemberCount(),
+          .stream_count = components.streams.GetStatistics().stream_count,
+          .relayed_circuit_count = components.relay.GetCircuitCount(),
+          .relayed_bytes_this_month = components.relay.GetMonthlyBytes(),
+          .access = components.links.GetAccessMetrics(),
+          .counters = components.counters};
+}
+
+std::vector<SessionMetrics> Node::ListSessions() const {
+  return components_->sessions.ListSessions();
+}
+
+}  // namespace vantage
