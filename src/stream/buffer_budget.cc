@@ -54,6 +54,20 @@ void BufferAccount::ReleaseChunk(Chunk chunk, size_t size) {
   }
 }
 
+std::unique_ptr<ChunkIndex> BufferAccount::AllocateIndex() {
+  return pool_.free_index ? std::move(pool_.free_index) : std::make_unique<ChunkIndex>();
+}
+
+void BufferAccount::ReleaseIndex(std::unique_ptr<ChunkIndex> index) {
+  for (Chunk& chunk : *index) {
+    if (chunk) {
+      ReleaseChunk(std::move(chunk), kChunkSize);
+    }
+  }
+  index->clear();
+  pool_.free_index = std::move(index);
+}
+
 void BufferAccount::Charge(size_t size) {
   used_bytes_ += size;
   pool_.used_bytes += size;

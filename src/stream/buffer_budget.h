@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -17,12 +18,17 @@ inline constexpr size_t kSmallChunkSize = 512;
 // Uninitialized storage of kChunkSize or kSmallChunkSize bytes.
 using Chunk = std::unique_ptr<uint8_t[]>;  // NOLINT(*-avoid-c-arrays)
 
+using ChunkIndex = std::deque<Chunk>;
+
 // The node-wide state of stream buffer memory.
 struct BufferPool {
   StreamLimits limits;
   size_t used_bytes = 0;
   // Unused small and full-size chunks.
   std::array<std::vector<Chunk>, 2> free_chunks;
+  // A reader that keeps up empties its buffer after every batch of packets and needs an index again
+  // for the next.
+  std::unique_ptr<ChunkIndex> free_index;
 };
 
 // Allocates the buffers of one peer's streams and charges them to the peer and the node.
@@ -33,6 +39,9 @@ class BufferAccount {
 
   Chunk AllocateChunk(size_t size);
   void ReleaseChunk(Chunk chunk, size_t size);
+  std::unique_ptr<ChunkIndex> AllocateIndex();
+  // Releases the chunks too.
+  void ReleaseIndex(std::unique_ptr<ChunkIndex> index);
   // For memory that is not in chunks.
   void Charge(size_t size);
   void Refund(size_t size);

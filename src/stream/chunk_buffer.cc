@@ -17,7 +17,7 @@ MutableByteView ChunkBuffer::Reserve(uint64_t offset, size_t size) {
     return {first_chunk_.get() + start, size};
   }
   if (!later_chunks_) {
-    later_chunks_ = std::make_unique<std::deque<Chunk>>();
+    later_chunks_ = account_.AllocateIndex();
   }
   if (later_chunks_->size() < index) {
     later_chunks_->resize(index);
@@ -62,7 +62,7 @@ void ChunkBuffer::ShrinkToFit(uint64_t end) {
 
 void ChunkBuffer::ReleaseBelow(uint64_t offset) {
   while (offset - origin_ >= kChunkSize) {
-    Release(first_chunk_, first_chunk_size_);
+    ReleaseFirstChunk();
     first_chunk_ = std::move(later_chunks_->front());
     first_chunk_size_ = first_chunk_ ? kChunkSize : 0;
     later_chunks_->pop_front();
@@ -71,13 +71,11 @@ void ChunkBuffer::ReleaseBelow(uint64_t offset) {
 }
 
 void ChunkBuffer::Clear(uint64_t origin) {
-  Release(first_chunk_, std::exchange(first_chunk_size_, 0));
+  ReleaseFirstChunk();
   if (later_chunks_) {
-    for (Chunk& chunk : *later_chunks_) {
-      Release(chunk, kChunkSize);
-    }
-    later_chunks_.reset();
+    account_.ReleaseIndex(std::move(later_chunks_));
   }
+  allocated_bytes_ = 0;
   origin_ = origin;
 }
 
@@ -86,10 +84,10 @@ Chunk ChunkBuffer::Allocate(size_t size) {
   return account_.AllocateChunk(size);
 }
 
-void ChunkBuffer::Release(Chunk& chunk, size_t size) {
-  if (chunk) {
-    allocated_bytes_ -= static_cast<uint32_t>(size);
-    account_.ReleaseChunk(std::move(chunk), size);
+void ChunkBuffer::ReleaseFirstChunk() {
+  if (first_chunk_) {
+    allocated_bytes_ -= first_chunk_size_;
+    account_.ReleaseChunk(std::move(first_chunk_), std::exchange(first_chunk_size_, 0));
   }
 }
 
@@ -98,7 +96,7 @@ void ChunkBuffer::ResizeFirstChunk(size_t size) {
   if (first_chunk_) {
     std::memcpy(resized.get(), first_chunk_.get(), kSmallChunkSize);
   }
-  Release(first_chunk_, first_chunk_size_);
+  ReleaseFirstChunk();
   first_chunk_ = std::move(resized);
   first_chunk_size_ = static_cast<uint32_t>(size);
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <memory>
 
 #include "base/bytes.h"
@@ -37,7 +36,7 @@ class ChunkBuffer {
 
  private:
   Chunk Allocate(size_t size);
-  void Release(Chunk& chunk, size_t size);
+  void ReleaseFirstChunk();
   void ResizeFirstChunk(size_t size);
 
   BufferAccount& account_;
@@ -45,7 +44,7 @@ class ChunkBuffer {
   uint64_t origin_ = 0;
   // Kept apart from the rest, so that a buffer of one chunk allocates no index.
   Chunk first_chunk_;
-  std::unique_ptr<std::deque<Chunk>> later_chunks_;
+  std::unique_ptr<ChunkIndex> later_chunks_;
   uint32_t allocated_bytes_ = 0;
   uint32_t first_chunk_size_ = 0;
 };

@@ -58,6 +58,22 @@ TEST(StreamLifecycleTest, RefusalIsFinalAndProvesThatNothingWasRead) {
   EXPECT_EQ(pair.server.applications.size(), 1U);
 }
 
+TEST(StreamLifecycleTest, StreamThatFailsBeforeItsAcceptYieldsNoData) {
+  TestStreamPair pair;
+  pair.accepts_streams = false;
+  TestApplication& client = pair.Open();
+  client.Send(100, /*shuts_down=*/true);
+  pair.RunFor(1s);
+  pair.server.multiplexer->FailAll(kTimeoutError);
+  TestApplication& server = pair.GetAccepted();
+  pair.server.host.Accept(server.handle, {&server});
+  pair.RunFor(1s);
+
+  ExpectError(client.error, ErrorCode::kTimeout, /*peer_may_have_data=*/false);
+  EXPECT_TRUE(server.error && server.read_error);
+  EXPECT_EQ(server.read, 0U);
+}
+
 TEST(StreamLifecycleTest, UnknownServiceIsRefused) {
   TestStreamPair pair;
   TestApplication& client = pair.Open("missing");

@@ -136,7 +136,9 @@ void StreamTable::Fail(Stream& stream, Error error, Notification notification) {
     }
   }
   stream.send.Discard();
-  if (!stream.receive.IsComplete()) {
+  // The abort of a stream that was not accepted is a refusal, so a later Accept() must find no
+  // data.
+  if (!stream.receive.IsComplete() || !stream.IsUsable()) {
     stream.receive.Discard();
   }
   stream.datagrams.reset();
