@@ -1,0 +1,147 @@
+#include "transfer/message_stream.h"
+
+#include <array>
+
+#include "base/units.h"
+#include "client/local_protocol.h"
+#include "wire/byte_io.h"
+
+namespace vantage::transfer {
+namespace {
+
+// Type (1 byte), then the payload size as a varint.
+constexpr size_t kMaxHeaderSize = 4;
+constexpr size_t kFlushThreshold = size_t{64} << 10;
+constexpr size_t kRetainedCapacity = 4 * kMaxChunkSize;
+// Exceeds the receiver's answers to a full window of entries.
+constexpr size_t kMaxReadAheadSize = size_t{1} << 20;
+constexpr Duration kReadAheadInterval = 100ms;
+
+Error DecodePeerError(ByteView payload) {
+  ByteReader reader(payload);
+  Error error = local_protocol::ReadError(reader);
+  if (!reader.IsComplete() || error.code > kLastErrorCode) {
+    return MakeProtocolError("malformed error").value();
+  }
+  // The message reaches a terminal or a log.
+  std::ranges::replace_if(
+      error.message, [](unsigned char character) { return character < ' ' || character == 0x7f; },
+      '?');
+  return error;
+}
+
+}  // namespace
+
+MessageStream::MessageStream(client::Stream& stream)
+    : stream_(stream),
+      input_(kRetainedCapacity),
+      output_(kRetainedCapacity),
+      read_buffer_(kMaxChunkSize) {}
+
+Result<> MessageStream::Send(MessageType type, ByteView payload) {
+  std::array<uint8_t, kMaxHeaderSize> header;
+  ByteWriter writer(header);
+  writer.WriteU8(static_cast<uint8_t>(type));
+  writer.WriteVarint(payload.size());
+  output_.Append(writer.GetWritten());
+  output_.Append(payload);
+  return output_.GetSize() < kFlushThreshold ? Result<>() : Flush();
+}
+
+Result<> MessageStream::Flush() {
+  while (!output_.IsEmpty()) {
+    const uint64_t start_offset = stream_.GetWriteOffset();
+    const Result<> status = stream_.Write(output_.Peek(), kReadAheadInterval);
+    output_.Consume(stream_.GetWriteOffset() - start_offset);
+    if (status) {
+      break;
+    }
+    if (const std::optional<Error> error = stream_.GetError()) {
+      return tl::unexpected(FindPeerError(*error));
+    }
+    // Both sides may be blocked in a write. Reading ahead lets the peer's write finish.
+    while (input_.GetSize() < kMaxReadAheadSize && ReadInput(0s)) {
+    }
+  }
+  return {};
+}
+
+void MessageStream::CloseWithError(const Error& error) {
+  Bytes payload;
+  ByteWriter writer(payload);
+  local_protocol::WriteError(error, writer);
+  if (Send(MessageType::kError, payload) && Flush()) {
+    stream_.Close();
+  }
+}
+
+Result<Message> MessageStream::Receive(client::Timeout timeout) {
+  while (true) {
+    const Result<std::optional<Message>> message = ParseMessage();
+    if (!message) {
+      return tl::unexpected(message.error());
+    }
+    if (*message) {
+      if ((*message)->type == MessageType::kError) {
+        return tl::unexpected(DecodePeerError((*message)->payload));
+      }
+      return **message;
+    }
+    // Flushing may read ahead, so the input is parsed again before blocking.
+    if (Result<> status = output_.IsEmpty() ? ReadInput(timeout) : Flush(); !status) {
+      return tl::unexpected(status.error());
+    }
+  }
+}
+
+Result<ByteView> MessageStream::ReceivePayload(MessageType type, client::Timeout timeout) {
+  return Receive(timeout).and_then([type](const Message& message) -> Result<ByteView> {
+    if (message.type != type) {
+      return MakeProtocolError(fmt::format("message_type={}, expected_type={}",
+                                           static_cast<int>(message.type), static_cast<int>(type)));
+    }
+    return message.payload;
+  });
+}
+
+Result<> MessageStream::ReadInput(client::Timeout timeout) {
+  return stream_.Read(read_buffer_, timeout).and_then([this](size_t size) -> Result<> {
+    if (size == 0) {
+      return MakeProtocolError("the stream ended before the transfer");
+    }
+    input_.Append(ByteView(read_buffer_).first(size));
+    return {};
+  });
+}
+
+Result<std::optional<Message>> MessageStream::ParseMessage() {
+  input_.Consume(std::exchange(returned_size_, 0));
+  ByteReader reader(input_.Peek());
+  Message message{.type = static_cast<MessageType>(reader.ReadU8())};
+  const uint64_t payload_size = reader.ReadVarint();
+  if (payload_size > kMaxChunkSize || (!reader.IsValid() && input_.GetSize() >= kMaxHeaderSize)) {
+    return MakeProtocolError(fmt::format("message exceeds max_size={}", kMaxChunkSize));
+  }
+  message.payload = reader.ReadBytes(payload_size);
+  if (!reader.IsValid()) {
+    return std::nullopt;
+  }
+  returned_size_ = input_.GetSize() - reader.PeekRemaining().size();
+  has_received_message_ = true;
+  return message;
+}
+
+// A peer that fails sends kError and stops reading, so its explanation is in the unread input.
+Error MessageStream::FindPeerError(Error write_error) {
+  while (true) {
+    const Result<std::optional<Message>> message = ParseMessage();
+    if (message && *message && (*message)->type == MessageType::kError) {
+      return DecodePeerError((*message)->payload);
+    }
+    if (!message || (!*message && !ReadInput(client::kNoTimeout))) {
+      return write_error;
+    }
+  }
+}
+
+}  // namespace vantage::transfer

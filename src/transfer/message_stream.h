@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+
+#include "client/byte_queue.h"
+#include "client/client.h"
+#include "transfer/messages.h"
+
+namespace vantage::transfer {
+
+struct Message {
+  MessageType type{};
+  ByteView payload;
+};
+
+// Exchanges messages over a stream, from one thread. Sends are buffered until the buffer is full or
+// Receive() has to read. A kError message from the peer is returned as its error.
+class MessageStream {
+ public:
+  explicit MessageStream(client::Stream& stream);
+
+  Result<> Send(MessageType type, ByteView payload = {});
+  Result<> Flush();
+  // Sends `error` and closes the stream.
+  void CloseWithError(const Error& error);
+  // The payload is valid until the next call of any method. `timeout` limits each read.
+  Result<Message> Receive(client::Timeout timeout = client::kNoTimeout);
+  // As Receive(), but fails for a message of another type.
+  Result<ByteView> ReceivePayload(MessageType type, client::Timeout timeout = client::kNoTimeout);
+
+  client::Stream& GetStream() { return stream_; }
+  // True once the peer has sent a message.
+  bool HasReceivedMessage() const { return has_received_message_; }
+
+ private:
+  Result<> ReadInput(client::Timeout timeout);
+  // Consumes the next message, if it is complete.
+  Result<std::optional<Message>> ParseMessage();
+  Error FindPeerError(Error write_error);
+
+  client::Stream& stream_;
+  ByteQueue input_;
+  ByteQueue output_;
+  Bytes read_buffer_;
+  // The size of the last message returned, which is still at the front of `input_`.
+  size_t returned_size_ = 0;
+  bool has_received_message_ = false;
+};
+
+}  // namespace vantage::transfer

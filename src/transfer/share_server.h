@@ -1,0 +1,51 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <list>
+#include <mutex>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "client/client.h"
+#include "config/config.h"
+#include "transfer/message_stream.h"
+
+namespace vantage::transfer {
+
+// Serves the [[share]] entries to `vantage get` and `vantage put`. It is a client of its own
+// daemon's local API, with one thread per transfer, so disk I/O and hashing never run on the event
+// loop. Without shares it has no thread and offers no service.
+class ShareServer {
+ public:
+  // The LocalApiServer must already listen.
+  explicit ShareServer(const Config& config);
+  // Resets the running transfers and waits for their threads.
+  ~ShareServer();
+
+  // Affects later transfers only.
+  void Reconfigure(const Config& config);
+
+ private:
+  struct Worker {
+    client::Stream stream;
+    std::atomic<bool> is_finished = false;
+    std::jthread thread;
+  };
+
+  void AcceptTransfers(const std::stop_token& stop);
+  // Fails unless `peer` may use some share and is within the limits.
+  Result<> AdmitPeer(const client::Peer& peer) const;
+  Result<> ServeTransfer(MessageStream& messages) const;
+  Result<ShareConfig> AuthorizeRequest(const Request& request, const client::Peer& peer) const;
+
+  const std::filesystem::path socket_path_;
+  mutable std::mutex shares_mutex_;
+  std::vector<ShareConfig> shares_;
+  // Used by `accept_thread_` only.
+  std::list<Worker> workers_;
+  std::jthread accept_thread_;
+};
+
+}  // namespace vantage::transfer
