@@ -4,7 +4,7 @@
 
 #include <deque>
 #include <future>
-#include <stop_token>
+#include <thread>
 
 #include "base/units.h"
 #include "crypto/hash.h"
