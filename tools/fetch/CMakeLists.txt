@@ -1,0 +1,2 @@
+add_executable(vantage-fetch main.cc)
+target_link_libraries(vantage-fetch PRIVATE vantage_client)
