@@ -12,7 +12,7 @@
 #include "base/units.h"
 #include "transfer/progress.h"
 
-namespace vantage::transfer {
+namespace vantage {
 
 struct ProgressSnapshot {
   uint64_t finished_byte_count = 0;
@@ -23,9 +23,7 @@ struct ProgressSnapshot {
   std::string detail;
 };
 
-// Returns a size in decimal units, such as "1.50 GB".
-std::string FormatByteCount(double byte_count);
-// Returns a line such as "[##--]  50% 1.00 GB of 2.00 GB  10.0 MB/s  1:40 left  via paris". There is
+// Returns a line such as "[##--]  50% 1.0 GB of 2.0 GB  10.0 MB/s  1:40 left  via paris". There is
 // no bar if `bar_width` is zero.
 std::string FormatProgress(const ProgressSnapshot& snapshot, size_t bar_width);
 
@@ -34,7 +32,7 @@ std::string FormatProgress(const ProgressSnapshot& snapshot, size_t bar_width);
 class ProgressDisplay {
  public:
   // `describe_route` may block briefly.
-  ProgressDisplay(const Progress& progress, std::function<std::string()> describe_route);
+  ProgressDisplay(const transfer::Progress& progress, std::function<std::string()> describe_route);
   ~ProgressDisplay();
 
   // Prints the first error of each interruption. Any thread may call it.
@@ -45,7 +43,7 @@ class ProgressDisplay {
   void PrintLine(const ProgressSnapshot& snapshot) const;
   void EraseBar() const;
 
-  const Progress& progress_;
+  const transfer::Progress& progress_;
   const std::function<std::string()> describe_route_;
   const bool is_terminal_;
   // Guards stderr and `interrupted_byte_count_`.
@@ -55,4 +53,4 @@ class ProgressDisplay {
   std::jthread thread_;
 };
 
-}  // namespace vantage::transfer
+}  // namespace vantage

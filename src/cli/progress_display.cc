@@ -1,13 +1,14 @@
-#include "transfer/progress_display.h"
+#include "cli/progress_display.h"
 
 #include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 
-namespace vantage::transfer {
+#include "cli/report_format.h"
+
+namespace vantage {
 namespace {
 
 constexpr Duration kTerminalInterval = 250ms;
@@ -36,16 +37,6 @@ size_t GetColumnCount() {
 
 }  // namespace
 
-std::string FormatByteCount(double byte_count) {
-  constexpr std::array kUnits = {"B", "kB", "MB", "GB", "TB"};
-  size_t unit_index = 0;
-  for (; byte_count >= 999.5 && unit_index + 1 < kUnits.size(); ++unit_index) {
-    byte_count /= 1000;
-  }
-  const int precision = unit_index == 0 || byte_count >= 99.95 ? 0 : byte_count >= 9.995 ? 1 : 2;
-  return fmt::format("{:.{}f} {}", byte_count, precision, kUnits[unit_index]);
-}
-
 std::string FormatProgress(const ProgressSnapshot& snapshot, size_t bar_width) {
   const auto finished = static_cast<double>(snapshot.finished_byte_count);
   const std::string rate = FormatByteCount(snapshot.bytes_per_second);
@@ -63,7 +54,7 @@ std::string FormatProgress(const ProgressSnapshot& snapshot, size_t bar_width) {
                      snapshot.detail);
 }
 
-ProgressDisplay::ProgressDisplay(const Progress& progress,
+ProgressDisplay::ProgressDisplay(const transfer::Progress& progress,
                                  std::function<std::string()> describe_route)
     : progress_(progress),
       describe_route_(std::move(describe_route)),
@@ -136,4 +127,4 @@ void ProgressDisplay::EraseBar() const {
   }
 }
 
-}  // namespace vantage::transfer
+}  // namespace vantage
