@@ -11,6 +11,10 @@ void AddDaemonCommands(Command root);
 // status, ping, members
 void AddReportCommands(Command root);
 void AddDoctorCommand(Command root);
+// nc
+void AddStreamCommands(Command root);
+// get, put
+void AddTransferCommands(Command root);
 // init, issue, revoke
 void AddCaCommands(Command ca);
 

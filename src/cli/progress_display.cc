@@ -46,12 +46,11 @@ std::string FormatProgress(const ProgressSnapshot& snapshot, size_t bar_width) {
   const double total = std::max(static_cast<double>(*snapshot.total_byte_count), finished);
   const double fraction = total == 0 ? 1 : finished / total;
   const std::string filled(static_cast<size_t>(fraction * static_cast<double>(bar_width)), '#');
-  return fmt::format("{}{:3}% {} of {}  {}/s  {} left  {}",
-                     bar_width == 0 ? "" : fmt::format("[{:-<{}}] ", filled, bar_width),
-                     static_cast<int>(fraction * 100), FormatByteCount(finished),
-                     FormatByteCount(total), rate,
-                     FormatRemainingTime(total - finished, snapshot.bytes_per_second),
-                     snapshot.detail);
+  return fmt::format(
+      "{}{:3}% {} of {}  {}/s  {} left  {}",
+      bar_width == 0 ? "" : fmt::format("[{:-<{}}] ", filled, bar_width),
+      static_cast<int>(fraction * 100), FormatByteCount(finished), FormatByteCount(total), rate,
+      FormatRemainingTime(total - finished, snapshot.bytes_per_second), snapshot.detail);
 }
 
 ProgressDisplay::ProgressDisplay(const transfer::Progress& progress,
@@ -97,8 +96,9 @@ void ProgressDisplay::RunUpdates(const std::stop_token& stop) {
     }
     const auto now = std::chrono::steady_clock::now();
     const uint64_t byte_count = progress_.transferred_byte_count;
-    recent_byte_count = recent_byte_count * decay +
-                        static_cast<double>(byte_count - std::exchange(previous_byte_count, byte_count));
+    recent_byte_count =
+        recent_byte_count * decay +
+        static_cast<double>(byte_count - std::exchange(previous_byte_count, byte_count));
     recent_seconds = recent_seconds * decay + ToSeconds(now - std::exchange(previous_time, now));
     PrintLine({.finished_byte_count = progress_.finished_byte_count,
                .total_byte_count = progress_.has_totals

@@ -15,10 +15,6 @@ std::string FormatMilliseconds(const json::value& object, std::string_view key) 
   return fmt::format("{:.1f} ms", GetNumber(object, key));
 }
 
-std::string FormatRelays(const json::value& relays) {
-  return relays.as_array().empty() ? "direct" : "via " + JoinTexts(relays);
-}
-
 // Of a link or a hop: outbound / inbound.
 std::string FormatQueueing(const json::value& hop) {
   return fmt::format("{:.1f} / {:.1f} ms", GetNumber(hop, "outbound_queue_ms"),

@@ -34,6 +34,10 @@ std::string JoinTexts(const boost::json::value& array, std::string_view separato
   return fmt::format("{}", fmt::join(texts, separator));
 }
 
+std::string FormatRelays(const boost::json::value& relays) {
+  return relays.as_array().empty() ? "direct" : "via " + JoinTexts(relays);
+}
+
 std::string FormatByteCount(double byte_count) {
   constexpr std::array kUnits = {"B", "KB", "MB", "GB", "TB"};
   size_t index = 0;

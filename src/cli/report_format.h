@@ -22,6 +22,8 @@ std::string_view GetText(const boost::json::value& object, std::string_view key)
 double GetNumber(const boost::json::value& object, std::string_view key);
 // Joins an array of strings with `separator`.
 std::string JoinTexts(const boost::json::value& array, std::string_view separator = ", ");
+// Returns "direct", or "via" and the names in the array `relays`.
+std::string FormatRelays(const boost::json::value& relays);
 // Returns a size with a decimal prefix, such as "1.5 GB".
 std::string FormatByteCount(double byte_count);
 

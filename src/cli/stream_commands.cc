@@ -38,7 +38,8 @@ Result<> CopyFromStdin(client::Stream& stream, const Descriptor& stop_event) {
       stream.Reset(error.value().message);
       return error;
     }
-    if (Result<> status = stream.Write(ByteView(buffer).first(std::max<ssize_t>(size, 0))); !status) {
+    if (Result<> status = stream.Write(ByteView(buffer).first(std::max<ssize_t>(size, 0)));
+        !status) {
       return status;
     }
   }
@@ -95,7 +96,8 @@ Result<> BridgeStandardStreams(client::Stream stream) {
   }
   const Result<> upload_status = upload.get();
   // Each direction's failure resets the stream, which fails the other one with kInvalidArgument.
-  if (!download_status && (upload_status || download_status.error().code != ErrorCode::kInvalidArgument)) {
+  if (!download_status &&
+      (upload_status || download_status.error().code != ErrorCode::kInvalidArgument)) {
     return download_status;
   }
   return upload_status.map([&] { stream.Close(); });
@@ -109,7 +111,8 @@ void AddStreamCommands(Command root) {
       .AddOption("ADDRESS", *address, "SERVICE.NODE", Command::Presence::kRequired)
       .SetConfigAction([address](const Config& config) {
         return ServiceAddress::Parse(*address)
-            .and_then([&](const ServiceAddress&) { return client::Client::Open(config.socket_path); })
+            .and_then(
+                [&](const ServiceAddress&) { return client::Client::Open(config.socket_path); })
             .and_then([&](client::Client client) { return client.Connect(*address); })
             .and_then(BridgeStandardStreams);
       });

@@ -123,7 +123,8 @@ void AddTransferCommand(Command command, Operation operation) {
 void AddTransferCommands(Command root) {
   AddTransferCommand(root.AddSubcommand("get", "Pull a file or a tree from a share"),
                      Operation::kGet);
-  AddTransferCommand(root.AddSubcommand("put", "Push a file or a tree to a share"), Operation::kPut);
+  AddTransferCommand(root.AddSubcommand("put", "Push a file or a tree to a share"),
+                     Operation::kPut);
 }
 
 }  // namespace vantage

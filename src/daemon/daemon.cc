@@ -21,6 +21,7 @@
 #include "local_api/local_api_server.h"
 #include "node/node.h"
 #include "routing/router.h"
+#include "transfer/share_server.h"
 
 namespace vantage {
 namespace {
@@ -85,6 +86,7 @@ class Daemon {
         .map([this](std::unique_ptr<LocalApiServer> server) {
           local_api_ = std::move(server);
           AddControlCommands(*local_api_, GetView());
+          share_server_.emplace(config_);
         });
   }
 
@@ -182,6 +184,7 @@ class Daemon {
     is_node_config_stale_ = true;
     seeds_.SetSeeds(config_.seeds);
     local_api_->Reconfigure(config_);
+    share_server_->Reconfigure(config_);
     if (const Result<> result = gateway_->Configure(config_); !result) {
       spdlog::error("reload incomplete: {}", result.error().message);
       return;
@@ -219,6 +222,8 @@ class Daemon {
   std::optional<Node> node_;
   std::optional<ServiceRegistry> services_;
   std::optional<Gateway> gateway_;
+  // Destroyed after `local_api_`, whose end fails the calls that its threads are blocked in.
+  std::optional<transfer::ShareServer> share_server_;
   std::unique_ptr<LocalApiServer> local_api_;
   EventLogger event_logger_;
   size_t peak_stream_memory_ = 0;

@@ -8,7 +8,8 @@ namespace vantage::transfer {
 namespace {
 
 TEST(MessagesTest, EntrySurvivesEncoding) {
-  const Entry entry{EntryType::kSymlink, "name \xff\n", 0751, {-5, 999'999'999}, 1ULL << 40, "../x"};
+  const Entry entry{EntryType::kSymlink, "name \xff\n", 0751,
+                    {-5, 999'999'999},   1ULL << 40,    "../x"};
   EXPECT_EQ(Entry::Decode(entry.Encode()).value(), entry);
 }
 

@@ -13,8 +13,6 @@ namespace {
 constexpr size_t kMaxTransferCount = 1024;
 constexpr size_t kMaxPeerTransferCount = 64;
 constexpr Duration kRequestTimeout = 30s;
-// Expires only if the event loop never runs.
-constexpr Duration kListenTimeout = 60s;
 
 bool IsPeerAllowed(const AccessList& rules, const client::Peer& peer) {
   return IsAllowed(rules, {.name = peer.name, .groups = peer.groups});
@@ -39,7 +37,7 @@ void ShareServer::Reconfigure(const Config& config) {
 void ShareServer::AcceptTransfers(const std::stop_token& stop) {
   Result<client::Listener> listener =
       client::Client::Open(socket_path_).and_then([](client::Client client) {
-        return client.Listen(kServiceName, {"*"}, client::TrafficClass::kAuto, kListenTimeout);
+        return client.Listen(kServiceName, {"*"});
       });
   if (!listener) {
     spdlog::error("cannot serve shares: {}", listener.error().ToString());

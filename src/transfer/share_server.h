@@ -21,7 +21,7 @@ class ShareServer {
  public:
   // The LocalApiServer must already listen.
   explicit ShareServer(const Config& config);
-  // Resets the running transfers and waits for their threads.
+  // Resets the running transfers and waits for their threads. Destroy the LocalApiServer first.
   ~ShareServer();
 
   // Affects later transfers only.

@@ -21,7 +21,7 @@ def find_socket_path(config_path: PathArgument | None = None) -> Path:
     path = Path(config_path or os.environ.get("VANTAGE_CONFIG") or "/etc/vantage/vantage.toml")
     try:
         config = tomllib.loads(path.read_text(encoding="utf-8"))
-        return Path(path.parent, config["state_dir"], "vantage.sock")
+        return Path(path.parent, config.get("socket") or Path(config["state_dir"], "vantage.sock"))
     except (OSError, ValueError, KeyError, TypeError) as error:
         raise VantageError(
             ErrorCode.INVALID_ARGUMENT, f"cannot read state_dir from {path}: {error!r}") from error
