@@ -1,0 +1,183 @@
+#include "network/network_model.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "network/event_schedule.h"
+#include "network/test_scenarios.h"
+
+namespace vantage::testbed {
+namespace {
+
+using Times = std::vector<Duration>;
+
+// A 1,000-byte packet takes 1 ms on the uplink, 10 ms in the core and 2 ms on the downlink.
+Scenario MakePair(std::string_view receiver_extra = "buffer_ms = 100",
+                  std::string_view path_extra = "", const std::string& events = "") {
+  return MakeTestScenario(FormatNode("a", 8, 8) + FormatNode("b", 8, 4, receiver_extra) +
+                          FormatPath("a", "b", 20, path_extra) + events);
+}
+
+// Sends `count` packets from node 0 to node 1, tagged with their index, and returns the deliveries.
+std::vector<NetworkPacket> Transfer(NetworkModel& model, size_t count, Duration interval = 0s,
+                                    Duration start = 0s) {
+  std::vector<NetworkPacket> delivered;
+  const auto poll = [&](Duration now) {
+    while (auto packet = model.Poll(now)) {
+      delivered.push_back(*packet);
+    }
+  };
+  for (size_t index = 0; index < count; ++index) {
+    const Duration now = start + (static_cast<int64_t>(index) * interval);
+    poll(now);
+    model.Send({.source = 0, .destination = 1, .size = 1000, .tag = index}, now);
+  }
+  poll(24h);
+  return delivered;
+}
+
+std::vector<NetworkPacket> Transfer(const Scenario& scenario, size_t count,
+                                    Duration interval = 0s) {
+  NetworkModel model(scenario);
+  return Transfer(model, count, interval);
+}
+
+Times GetTimes(const std::vector<NetworkPacket>& packets) {
+  Times times;
+  for (const NetworkPacket& packet : packets) {
+    times.push_back(std::chrono::round<std::chrono::microseconds>(packet.time));
+  }
+  return times;
+}
+
+TEST(NetworkModelTest, AddsSerializationPropagationAndQueueing) {
+  const auto packets = Transfer(MakePair("buffer_ms = 100\naccess_delay_ms = 3"), 3);
+  EXPECT_EQ(GetTimes(packets), (Times{16ms, 18ms, 20ms}));
+  EXPECT_NEAR(ToMilliseconds(packets[2].queue_delay), 4, 1e-3);
+}
+
+TEST(NetworkModelTest, FullFifoDropsTheTail) {
+  // The buffer holds 2,600 bytes. The backlog grows by 500 per arrival, and the fifth makes 3,000.
+  const auto packets = Transfer(MakePair("buffer_ms = 5.2"), 6);
+  ASSERT_EQ(packets.size(), 5);
+  EXPECT_EQ(packets[4].tag, 5);
+}
+
+TEST(NetworkModelTest, CoreBottleneckQueues) {
+  EXPECT_EQ(GetTimes(Transfer(MakePair("buffer_ms = 100", "rate_mbit = 1"), 2)),
+            (Times{21ms, 29ms}));
+}
+
+TEST(NetworkModelTest, RateChangeSlowsPacketsAlreadyQueued) {
+  // At 14 ms half of the second packet is out; the rest takes 4 ms at 1 Mbit/s.
+  const Scenario scenario =
+      MakePair("buffer_ms = 100", "", FormatEvent(0.014, "set_rate", "node = 'b'\ndown_mbit = 1"));
+  EXPECT_EQ(GetTimes(Transfer(scenario, 3)), (Times{13ms, 18ms, 26ms}));
+}
+
+TEST(NetworkModelTest, ZeroRateHoldsPacketsUntilCapacityReturns) {
+  Scenario scenario = MakePair();
+  scenario.nodes[1].downlink.trace = {{.time = 12ms},
+                                      {.time = 100ms, .rate = Bandwidth::FromMbps(4)}};
+  EXPECT_EQ(GetTimes(Transfer(scenario, 2)), (Times{101ms, 103ms}));
+}
+
+TEST(NetworkModelTest, TokenBucketPassesBurstThenShapesOrPolices) {
+  // 2,100 bytes of tokens and 500 more per millisecond cover three packets and 600 bytes of the
+  // fourth.
+  EXPECT_EQ(GetTimes(Transfer(MakePair("buffer_ms = 100\nburst_kb = 2.1"), 5)),
+            (Times{11ms, 12ms, 13ms, 14800us, 16800us}));
+  EXPECT_EQ(GetTimes(Transfer(MakePair("buffer_ms = 0\nburst_kb = 2.1"), 5)),
+            (Times{11ms, 12ms, 13ms, 15ms}));
+}
+
+TEST(NetworkModelTest, JitterIsBoundedAndKeepsOrder) {
+  const auto packets = Transfer(MakePair("buffer_ms = 100\njitter_ms = 6"), 1000, 2ms);
+  EXPECT_TRUE(std::ranges::is_sorted(packets, {}, &NetworkPacket::tag));
+  Times extra_delays;
+  for (const NetworkPacket& packet : packets) {
+    extra_delays.push_back(packet.time - (static_cast<int64_t>(packet.tag) * 2ms) - 13ms);
+  }
+  EXPECT_NEAR(ToMilliseconds(std::ranges::min(extra_delays)), 0.25, 0.25);
+  EXPECT_NEAR(ToMilliseconds(std::ranges::max(extra_delays)), 5.9, 0.1);
+}
+
+TEST(NetworkModelTest, LossHasTheConfiguredRateAndBurstLength) {
+  for (const double burst_length : {1.0, 3.0}) {
+    const auto packets =
+        Transfer(MakePair("buffer_ms = 100",
+                          fmt::format("loss_percent = 2\nburst_length = {}", burst_length)),
+                 200'000, 2ms);
+    double burst_count = 0;
+    for (size_t index = 1; index < packets.size(); ++index) {
+      burst_count += packets[index].tag != packets[index - 1].tag + 1 ? 1 : 0;
+    }
+    const double lost_count = 200'000 - static_cast<double>(packets.size());
+    EXPECT_NEAR(lost_count, 4000, 400);
+    EXPECT_NEAR(lost_count / burst_count, burst_length, 0.2);
+  }
+}
+
+TEST(NetworkModelTest, ReordersDuplicatesAndCorrupts) {
+  const auto packets =
+      Transfer(MakePair("buffer_ms = 100",
+                        "reorder_percent = 100\nduplicate_percent = 100\ncorrupt_percent = 100"),
+               1);
+  ASSERT_EQ(GetTimes(packets), (Times{23ms, 25ms}));
+  EXPECT_NE(packets[0].corruption, 0);
+}
+
+TEST(NetworkModelTest, EventsIsolateOneDirectionLimitSizeAndChangeThePath) {
+  const Scenario scenario =
+      MakePair("buffer_ms = 100", "",
+               FormatEvent(1, "isolate", "node = 'b'\ndirection = 'outbound'") +
+                   FormatEvent(2, "isolate", "node = 'b'\ndirection = 'inbound'") +
+                   FormatEvent(3, "heal", "node = 'b'") +
+                   FormatEvent(4, "set_path", "between = ['b', 'a']\nrtt_ms = 40") +
+                   FormatEvent(5, "set_mtu", "node = 'b'\nmtu = 999"));
+  NetworkModel model(scenario);
+  std::vector<DropReason> drops;
+  model.SetDropHandler([&](const NetworkPacket&, DropReason reason) { drops.push_back(reason); });
+  std::vector<Times> deliveries;
+  for (const EventSpec& event : scenario.events) {
+    model.ApplyEvent(event);
+    deliveries.push_back(GetTimes(Transfer(model, 1, 0s, event.time)));
+  }
+  EXPECT_EQ(deliveries, (std::vector<Times>{{1013ms}, {}, {3013ms}, {4023ms}, {}}));
+  EXPECT_EQ(drops, (std::vector{DropReason::kIsolated, DropReason::kTooLarge}));
+}
+
+TEST(NetworkModelTest, SplitModelsEqualOneModel) {
+  const Scenario scenario =
+      MakePair("buffer_ms = 20\njitter_ms = 2", "loss_percent = 5\nrate_mbit = 6");
+  NetworkModel sender(scenario, {true, false});
+  NetworkModel receiver(scenario, {false, true});
+  for (const NetworkPacket& packet : Transfer(sender, 500, 1500us)) {
+    receiver.Receive(packet);
+  }
+  EXPECT_EQ(GetTimes(Transfer(receiver, 0)), GetTimes(Transfer(scenario, 500, 1500us)));
+}
+
+TEST(EventScheduleTest, ResolvesRelaysFromTheLastTwoSeconds) {
+  const Scenario scenario = MakeTestScenario(FormatNode("home", 1, 1) + FormatNode("office", 1, 1) +
+                                             FormatNode("relay", 1, 1, "buffer_ms = 1\ncount = 2") +
+                                             FormatTraffic("bulk", "home", "office") +
+                                             FormatEvent(5, "kill", "node = 'busiest-relay'") +
+                                             FormatEvent(5, "restart", "node = 'previous'") +
+                                             FormatEvent(5, "pause", "node = 'active-relays'"));
+  std::vector<NodeCounters> counters(4);
+  EventSchedule schedule(scenario, [&](NodeIndex node) { return counters[node]; });
+  counters[2].uplink.byte_count = 9'000'000;
+  ASSERT_EQ(schedule.GetNextDeadline(), 3s);
+  EXPECT_FALSE(schedule.Poll(3s));
+  counters[1].uplink.byte_count = 5'000'000;
+  counters[3].uplink.byte_count = counters[3].downlink.byte_count = 1'000'000;
+  for (size_t index = 0; index < 3; ++index) {
+    EXPECT_EQ(schedule.Poll(5s).value().nodes, std::vector<NodeIndex>{3});
+  }
+  EXPECT_EQ(schedule.GetNextDeadline(), kNever);
+}
+
+}  // namespace
+}  // namespace vantage::testbed
