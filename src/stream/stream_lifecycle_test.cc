@@ -139,6 +139,21 @@ TEST(StreamLifecycleTest, CommitArrivesAfterBothDirectionsEnded) {
   EXPECT_EQ(client.peer_commit.offset, 4000U);
 }
 
+TEST(StreamLifecycleTest, CloseIsReportedWhenItsFinIsNeverSent) {
+  TestStreamPair pair;
+  TestApplication& client = pair.Open();
+  client.read_limit = 0;
+  client.Send(100, /*shuts_down=*/true);
+  pair.RunFor(1s);
+  TestApplication& server = pair.GetAccepted();
+  server.Send(kInitialStreamWindow);
+  pair.RunFor(1s);
+  server.Send(1);
+  pair.server.host.Close(server.handle);
+  pair.client.host.StopReading(client.handle);
+  EXPECT_TRUE(pair.RunUntil([&] { return client.peer_commit.is_final; }));
+}
+
 TEST(StreamLifecycleTest, OnlyCompleteDataOutlivesTheSession) {
   TestStreamPair pair;
   pair.after_incoming = [&](TestApplication& server) {
