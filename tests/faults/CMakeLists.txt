@@ -1,0 +1,1 @@
+vantage_add_tests(faults vantage_fault_simulation)

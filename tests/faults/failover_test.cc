@@ -1,0 +1,143 @@
+// P2: streams move to another route, or fail explicitly and on time.
+
+#include "relayed_mesh.h"
+
+namespace vantage::testbed {
+namespace {
+
+using enum checker::EventType;
+using enum checker::Side;
+
+uint64_t GetSentBytes(FaultHarness& harness, NodeIndex node) {
+  return harness.GetSimulator().GetNetwork().GetCounters(node).uplink.byte_count;
+}
+
+std::string FormatFaultName(const testing::TestParamInfo<Fault>& info) {
+  return std::string(GetFaultName(info.param));
+}
+
+class RelayFaultTest : public testing::TestWithParam<Fault> {
+ protected:
+  // Fails the `relay_count` best relays under load, and returns the longest stall of any stream.
+  static Duration MeasureStall(size_t relay_count) {
+    FaultHarness harness(MakeRelayedScenario(/*loss_percent=*/0.5));
+    harness.AddWorkload(kClient, {kServer}, {.requests_per_second = 10, .bulk_stream_count = 2});
+    harness.GetSimulator().RunFor(4s);
+    for (size_t index = 0; index < relay_count; ++index) {
+      harness.InjectFault(kRelays[index], GetParam(), 5s);
+    }
+    harness.GetSimulator().RunFor(8s);
+    const checker::Verdict verdict = ExpectNoViolation(harness);
+    EXPECT_GT(verdict.completed_count, 80);
+    return verdict.longest_stall;
+  }
+};
+
+TEST_P(RelayFaultTest, StreamsResumeOnStandby) { EXPECT_LT(MeasureStall(1), 1s); }
+
+TEST_P(RelayFaultTest, StreamsResumeWhenStandbyFailsToo) { EXPECT_LT(MeasureStall(2), 3s); }
+
+INSTANTIATE_TEST_SUITE_P(Faults, RelayFaultTest,
+                         testing::Values(Fault::kCrash, Fault::kCrashOldDisk, Fault::kPause,
+                                         Fault::kCut, Fault::kCutInbound, Fault::kCutOutbound,
+                                         Fault::kDropLarge, Fault::kShrinkMtu,
+                                         Fault::kChangeAddress),
+                         FormatFaultName);
+
+TEST(FailoverTest, TrafficReturnsToRecoveredRelay) {
+  FaultHarness harness(MakeRelayedScenario());
+  Simulator& simulator = harness.GetSimulator();
+  harness.AddWorkload(kClient, {kServer}, {.requests_per_second = 10, .bulk_stream_count = 0});
+  simulator.RunFor(3s);
+  harness.InjectFault(kRelays[0], Fault::kCrash, 10s);
+  simulator.RunFor(40s);
+  const uint64_t best_bytes = GetSentBytes(harness, kRelays[0]);
+  const uint64_t second_bytes = GetSentBytes(harness, kRelays[1]);
+  simulator.RunFor(5s);
+  EXPECT_GT(GetSentBytes(harness, kRelays[0]) - best_bytes,
+            2 * (GetSentBytes(harness, kRelays[1]) - second_bytes));
+  ExpectNoViolation(harness);
+}
+
+class EndpointFaultTest : public testing::TestWithParam<Fault> {};
+
+TEST_P(EndpointFaultTest, StreamsSurviveShortOutage) {
+  for (const NodeIndex node : {kClient, kServer}) {
+    FaultHarness harness(MakeRelayedScenario());
+    harness.OpenStream(kClient, kServer, kPull);
+    harness.GetSimulator().RunFor(2s);
+    harness.InjectFault(node, GetParam(), 6s);
+    EXPECT_EQ(ExpectNoViolation(harness).completed_count, 1);
+  }
+}
+
+TEST_P(EndpointFaultTest, NewStreamsWorkAfterOutageOfMinutes) {
+  for (const NodeIndex node : {kClient, kServer}) {
+    FaultHarness harness(MakeRelayedScenario());
+    harness.OpenStream(kClient, kServer, kPull);
+    harness.GetSimulator().RunFor(2s);
+    harness.InjectFault(node, GetParam(), 5min);
+    harness.GetSimulator().RunFor(5min + 3s);
+    const uint64_t stream = harness.OpenStream(kClient, kServer, kLookup);
+    ExpectNoViolation(harness);
+    EXPECT_TRUE(FindEvent(harness, stream, kOpener, kClose));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, EndpointFaultTest,
+                         testing::Values(Fault::kPause, Fault::kCut, Fault::kCutInbound,
+                                         Fault::kCutOutbound, Fault::kDropLarge,
+                                         Fault::kChangeAddress),
+                         FormatFaultName);
+
+TEST(NoRouteTest, OpenStreamShowsStalledThenTimesOut) {
+  constexpr Duration kStallTimeout = 7s;
+  FaultHarness harness(MakeRelayedScenario(), {.configure = [&](NodeIndex, NodeConfig& config) {
+                         config.stall_timeout = kStallTimeout;
+                       }});
+  Simulator& simulator = harness.GetSimulator();
+  const uint64_t stream = harness.OpenStream(kClient, kServer, kPull);
+  simulator.RunFor(2s);
+  const Duration cut_time = simulator.GetNow();
+  harness.InjectFault(kServer, Fault::kCut, 60s);
+  simulator.RunFor(3200ms);
+  EXPECT_TRUE(std::ranges::any_of(
+      simulator.WakeNode(kClient)->ListSessions(), [&](const SessionMetrics& session) {
+        return session.peer == simulator.GetId(kServer) && session.is_stalled;
+      }));
+  ExpectNoViolation(harness, {.stall_timeout = kStallTimeout});
+
+  for (const checker::Side side : {kOpener, kAcceptor}) {
+    const checker::Event error = FindEvent(harness, stream, side, kError).value();
+    EXPECT_EQ(error.error, "timeout");
+    EXPECT_GT(error.time - cut_time, kStallTimeout - 500ms);
+    // The acceptor also waits for the opener's longest keepalive interval.
+    EXPECT_LT(error.time - cut_time, kStallTimeout + (side == kOpener ? 500ms : 2s));
+  }
+}
+
+TEST(NoRouteTest, NewStreamsFailWithinThreeSeconds) {
+  FaultHarness harness(MakeRelayedScenario());
+  harness.OpenStream(kClient, kServer, kPull);
+  harness.GetSimulator().RunFor(2s);
+  harness.InjectFault(kServer, Fault::kCut, 60s);
+  for (int index = 0; index < 30; ++index) {
+    harness.OpenStream(kClient, kServer, kLookup);
+    harness.GetSimulator().RunFor(700ms);
+  }
+  EXPECT_EQ(ExpectNoViolation(harness).completed_count, 0);
+}
+
+TEST(NoRouteTest, RestartOfPeerFailsOpenStreamBeforeTimeout) {
+  FaultHarness harness(MakeRelayedScenario());
+  const uint64_t stream = harness.OpenStream(kClient, kServer, kPull);
+  harness.GetSimulator().RunFor(2s);
+  harness.InjectFault(kServer, Fault::kCrash, 100ms);
+  ExpectNoViolation(harness);
+  const checker::Event error = FindEvent(harness, stream, kOpener, kError).value();
+  EXPECT_EQ(error.error, "peer_restarted");
+  EXPECT_LT(error.time, 5s);
+}
+
+}  // namespace
+}  // namespace vantage::testbed

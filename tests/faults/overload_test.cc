@@ -1,0 +1,153 @@
+// P5: new streams are refused quickly, and memory is bounded.
+
+#include "relayed_mesh.h"
+
+namespace vantage::testbed {
+namespace {
+
+using enum checker::EventType;
+using enum checker::Side;
+
+constexpr checker::Limits kRefusalLimits = {.refusal_time = kRoundTrip + 100ms};
+
+// Accepts every stream and writes to it without end.
+class EndlessSource final : public StreamListener, public StreamHandler {
+ public:
+  explicit EndlessSource(StreamHost& host) : host_(host) {
+    EXPECT_TRUE(host.Listen("endless", *this));
+  }
+
+  void HandleIncomingStream(const IncomingStream& stream) override {
+    host_.Accept(stream.handle, {.handler = this});
+    HandleStreamEvents(stream.handle, {});
+  }
+  void HandleStreamEvents(StreamHandle stream, StreamEvents /*events*/) override {
+    Result<size_t> size;
+    do {
+      size = host_.Write(stream, chunk_);
+    } while (size.value_or(0) > 0);
+    if (!size) {
+      host_.Reset(stream);
+    }
+  }
+
+ private:
+  StreamHost& host_;
+  Bytes chunk_ = Bytes(16'384);
+};
+
+StreamHost& WakeStreams(FaultHarness& harness, NodeIndex node) {
+  return harness.GetSimulator().WakeNode(node)->GetStreams();
+}
+
+// Returns the times of the streams that opened at or after `begin` and completed, in order.
+std::vector<Duration> ListCompletionTimes(const FaultHarness& harness, Duration begin) {
+  std::map<uint64_t, Duration> open_times;
+  std::vector<Duration> times;
+  for (const checker::Event& event : harness.GetHistory()) {
+    if (event.type == kOpen && event.time >= begin) {
+      open_times[event.stream] = event.time;
+    } else if (event.type == kClose && event.side == kOpener && open_times.contains(event.stream)) {
+      times.push_back(event.time - open_times[event.stream]);
+    }
+  }
+  std::ranges::sort(times);
+  return times;
+}
+
+void OpenLookups(FaultHarness& harness, int count, Duration interval) {
+  for (int index = 0; index < count; ++index) {
+    harness.OpenStream(kClient, kServer, kLookup);
+    harness.GetSimulator().RunFor(interval);
+  }
+}
+
+TEST(OverloadTest, StreamLimitRefusesInOneRoundTripAndNamesItself) {
+  for (const NodeIndex limited_node : {kClient, kServer}) {
+    FaultHarness harness(MakeRelayedScenario(),
+                         {.configure = [&](NodeIndex node, NodeConfig& config) {
+                           config.max_streams = node == limited_node ? 2 : 1000;
+                         }});
+    harness.DeclareOverload(limited_node);
+    harness.OpenStream(kClient, kServer, kPull);
+    harness.OpenStream(kClient, kServer, kPull);
+    harness.GetSimulator().RunFor(2s);
+    OpenLookups(harness, 200, 10ms);
+
+    StreamHost& host = WakeStreams(harness, kClient);
+    const auto stream = host.Open(harness.GetSimulator().GetId(kServer), "scripted", {});
+    harness.GetSimulator().RunFor(kRefusalLimits.refusal_time);
+    const Error error = stream ? host.GetError(*stream).value() : stream.error();
+    EXPECT_NE(error.message.find("max_streams=2"), std::string::npos) << error.message;
+    EXPECT_FALSE(error.peer_may_have_data);
+    WakeStreams(harness, kClient).Reset(stream.value_or(StreamHandle{}));
+
+    checker::Verdict verdict = ExpectNoViolation(harness, kRefusalLimits);
+    EXPECT_EQ(verdict.completed_count, 2);
+    EXPECT_EQ(verdict.opener_error_counts["overloaded"], 200);
+  }
+}
+
+TEST(OverloadTest, InteractiveDemandBeyondLinkIsRefusedThenRecovers) {
+  FaultHarness harness(MakeRelayedScenario());
+  harness.DeclareOverload(kServer);
+  OpenLookups(harness, 20, 100ms);
+  // 20 Mbit/s of responses on links of 10.
+  OpenLookups(harness, 2500, 4ms);
+  const std::vector<Duration> loaded_times = ListCompletionTimes(harness, 5s);
+  harness.GetSimulator().RunFor(3s);
+  const Duration recovery_time = harness.GetSimulator().GetNow();
+  OpenLookups(harness, 20, 100ms);
+
+  checker::Verdict verdict = ExpectNoViolation(harness, kRefusalLimits);
+  EXPECT_GT(verdict.opener_error_counts["overloaded"], 1000);
+  // Half of the link's capacity is 437 lookups in those 7 s.
+  ASSERT_GT(loaded_times.size(), 437);
+  const Duration floor = kRoundTrip + Bandwidth::FromMbps(10).GetTransferTime(10'200);
+  EXPECT_LT(loaded_times[loaded_times.size() * 99 / 100], floor * 3 / 2);
+  EXPECT_EQ(ListCompletionTimes(harness, recovery_time).size(), 20);
+}
+
+TEST(OverloadTest, StalledReadersNeitherSlowOthersNorExceedBudget) {
+  constexpr size_t kBudget = size_t{4} << 20;
+  FaultHarness harness(MakeRelayedScenario());
+  Simulator& simulator = harness.GetSimulator();
+  for (const NodeIndex node : {kClient, kServer}) {
+    WakeStreams(harness, node)
+        .SetLimits({.max_buffer_bytes = kBudget,
+                    .interactive_reserve_bytes = kBudget / 8,
+                    .max_peer_buffer_bytes = kBudget});
+  }
+  EndlessSource source(WakeStreams(harness, kServer));
+  std::vector<StreamHandle> stalled_streams;
+  size_t peak_bytes = 0;
+  for (int index = 0; index < 400; ++index) {
+    if (const auto stream =
+            WakeStreams(harness, kClient).Open(simulator.GetId(kServer), "endless", {})) {
+      stalled_streams.push_back(*stream);
+    }
+    simulator.RunFor(50ms);
+    for (const NodeIndex node : {kClient, kServer}) {
+      peak_bytes = std::max(peak_bytes, WakeStreams(harness, node).GetStatistics().buffer_bytes);
+    }
+  }
+  EXPECT_GT(stalled_streams.size(), 200);
+  EXPECT_GT(peak_bytes, kBudget / 2);
+  EXPECT_LE(peak_bytes, kBudget);
+
+  const Duration begin = simulator.GetNow();
+  OpenLookups(harness, 50, 100ms);
+  harness.OpenStream(kClient, kServer, kPull);
+  simulator.RunFor(10s);
+  const std::vector<Duration> times = ListCompletionTimes(harness, begin);
+  ASSERT_EQ(times.size(), 51);
+  EXPECT_LT(times[49], kRoundTrip * 3 / 2);
+
+  for (const StreamHandle stream : stalled_streams) {
+    WakeStreams(harness, kClient).Reset(stream);
+  }
+  ExpectNoViolation(harness);
+}
+
+}  // namespace
+}  // namespace vantage::testbed

@@ -1,0 +1,34 @@
+#include <gtest/gtest.h>
+
+#include "fault_simulation/random_run.h"
+
+namespace vantage::testbed {
+namespace {
+
+constexpr uint64_t kSeedsPerBatch = 10;
+constexpr uint64_t kBatchCount = 20;
+
+void ExpectSeedPasses(uint64_t seed) {
+  const RandomRunResult result = RunRandomFaults(seed);
+  for (const checker::Violation& violation : result.verdict.violations) {
+    ADD_FAILURE() << "vantage-fault-sim --seed " << seed << ": " << violation.ToString();
+  }
+  EXPECT_GT(result.verdict.completed_count, 0) << "seed=" << seed;
+}
+
+class RandomFaultsTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(RandomFaultsTest, KeepsEveryPromise) {
+  for (uint64_t index = 1; index <= kSeedsPerBatch; ++index) {
+    ExpectSeedPasses((GetParam() * kSeedsPerBatch) + index);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Batches, RandomFaultsTest, testing::Range(uint64_t{0}, kBatchCount));
+
+TEST(RandomRunTest, DependsOnlyOnSeed) {
+  EXPECT_TRUE(RunRandomFaults(3).history == RunRandomFaults(3).history);
+}
+
+}  // namespace
+}  // namespace vantage::testbed

@@ -1,0 +1,1 @@
+"""Injects faults into a loaded mesh of real daemons, and checks the applications' history."""

@@ -1,0 +1,25 @@
+"""Command line of the fault campaign on real processes. Needs root."""
+
+import argparse
+import sys
+import tempfile
+from pathlib import Path
+
+from bench.programs import BenchError
+from fault_injection.campaign import run_campaign
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="fault_injection", description=__doc__)
+    parser.add_argument("--faults", type=int, default=300, help="number of faults to inject")
+    parser.add_argument("--seed", type=int, default=1)
+    arguments = parser.parse_args()
+    directory = Path(tempfile.mkdtemp(prefix="vantage-faults-"))
+    print(f"Logs and histories are in {directory}", flush=True)
+    try:
+        print(run_campaign(directory, arguments.faults, arguments.seed, safety_only=False))
+    except BenchError as error:
+        sys.exit(str(error))
+
+
+main()

@@ -1,0 +1,120 @@
+"""Draws random faults, applies them on time, and records those that hit an endpoint."""
+
+import heapq
+import itertools
+import random
+import shutil
+import time
+from collections import Counter
+from collections.abc import Callable
+
+from bench.mesh import Mesh
+from bench.network import EmulatedNetwork
+
+Action = Callable[[], None]
+
+HISTORY_HEADER = "vantage-history 1"
+# A restarted daemon is due to be ready after this long.
+READY_TIME_S = 3
+# A repaired relay counts as a route again after this long.
+RELAY_RECOVERY_S = 2
+MAX_FAULTY_RELAY_COUNT = 2
+ENDPOINT_FAULT_GAP_S = 6
+RELAY_FAULTS = ["kill", "kill_old_disk", "pause", "cut", "cut_inbound", "cut_outbound", "small_mtu"]
+ENDPOINT_FAULTS = RELAY_FAULTS[:-1]
+
+
+class Injector:
+    """Keeps faults on the relays and, one at a time, on the endpoints of a running mesh."""
+
+    def __init__(self, network: EmulatedNetwork, mesh: Mesh, seed: int) -> None:
+        self.fault_counts: Counter[str] = Counter()
+        self.history_lines = [HISTORY_HEADER]
+        self._network = network
+        self._mesh = mesh
+        self._random = random.Random(seed)
+        names = network.scenario.node_names
+        self._healthy_relays = [name for name in names if name.startswith("relay")]
+        self._endpoints = [name for name in names if name not in self._healthy_relays]
+        self._timers: list[tuple[float, int, Action]] = []
+        self._timer_ids = itertools.count()
+        self._remaining_count = 0
+        for name in names:
+            shutil.copytree(mesh.get_state_directory(name),
+                            network.get_node_directory(name) / "old_state",
+                            ignore=shutil.ignore_patterns("*.sock"))
+
+    def run(self, fault_count: int) -> None:
+        """Inject `fault_count` faults, and return when the last one is repaired."""
+        self._remaining_count = fault_count
+        for _ in range(MAX_FAULTY_RELAY_COUNT):
+            self._schedule(0, self._fail_relay)
+        self._schedule(1, self._fail_endpoint)
+        while self._timers:
+            deadline, _, action = heapq.heappop(self._timers)
+            time.sleep(max(0.0, deadline - time.monotonic()))
+            action()
+
+    def _schedule(self, delay_s: float, action: Action) -> None:
+        heapq.heappush(self._timers, (time.monotonic() + delay_s, next(self._timer_ids), action))
+
+    def _fail_relay(self) -> None:
+        if self._remaining_count == 0:
+            return
+        relay = self._healthy_relays.pop(self._random.randrange(len(self._healthy_relays)))
+        repair = self._apply_fault(relay, self._random.choice(RELAY_FAULTS))
+        duration_s = self._random.uniform(0.3, 4.5)
+        self._schedule(duration_s, repair)
+        self._schedule(duration_s + RELAY_RECOVERY_S, lambda: self._healthy_relays.append(relay))
+        self._schedule(duration_s + self._random.uniform(0.1, 1), self._fail_relay_if_spare)
+
+    def _fail_relay_if_spare(self) -> None:
+        if len(self._healthy_relays) > 1:
+            self._fail_relay()
+        else:
+            self._schedule(0.1, self._fail_relay_if_spare)
+
+    def _fail_endpoint(self) -> None:
+        if self._remaining_count == 0:
+            return
+        node = self._random.choice(self._endpoints)
+        fault = self._random.choice(ENDPOINT_FAULTS)
+        begin_ns = time.monotonic_ns()
+        repair = self._apply_fault(node, fault)
+
+        def finish_fault() -> None:
+            repair()
+            self._record_fault(node, fault, begin_ns)
+            self._schedule(ENDPOINT_FAULT_GAP_S, self._fail_endpoint)
+
+        self._schedule(self._random.choice([0.5, 2, 5, 15]), finish_fault)
+
+    def _record_fault(self, node: str, fault: str, begin_ns: int) -> None:
+        duration_ns = time.monotonic_ns() - begin_ns
+        event_type = fault.partition("_")[0]
+        if event_type == "kill":
+            event_type, duration_ns = "crash", duration_ns + READY_TIME_S * 10**9
+        index = self._network.scenario.nodes[node].index
+        self.history_lines.append(f"{begin_ns} {index} {event_type} 0 opener {duration_ns} 0 -")
+
+    def _apply_fault(self, node: str, fault: str) -> Action:
+        """Return the action that repairs the fault."""
+        self._remaining_count -= 1
+        self.fault_counts[fault] += 1
+        print(f"{time.monotonic():.3f} {fault} {node}", flush=True)
+        inject = self._network.inject_event
+        if fault == "small_mtu":
+            inject("set_mtu", node=node, mtu=self._random.choice([576, 1280]))
+            return lambda: inject("set_mtu", node=node, mtu=1500)
+        if fault == "pause":
+            inject("pause", node=node)
+            return lambda: inject("resume", node=node)
+        if fault.startswith("cut"):
+            inject("isolate", node=node, direction=fault.partition("_")[2] or "both")
+            return lambda: inject("heal", node=node)
+        inject("kill", node=node)
+        if fault == "kill_old_disk":
+            shutil.rmtree(self._mesh.get_state_directory(node))
+            shutil.copytree(self._network.get_node_directory(node) / "old_state",
+                            self._mesh.get_state_directory(node))
+        return lambda: inject("restart", node=node)

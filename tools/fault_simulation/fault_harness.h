@@ -1,0 +1,95 @@
+#pragma once
+
+#include <list>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "checker/checker.h"
+#include "checker/workload.h"
+#include "fault_simulation/scripted_application.h"
+#include "simulator/simulator.h"
+
+namespace vantage::testbed {
+
+enum class Fault : uint8_t {
+  kCrash,
+  // Restarts with the disk from the last SnapshotDisks(), or else an empty one.
+  kCrashOldDisk,
+  kPause,
+  kCut,
+  kCutInbound,
+  kCutOutbound,
+  // Drops every packet that is larger than 576 bytes.
+  kDropLarge,
+  // Lowers the MTU to 1,280 bytes, which leaves the route usable.
+  kShrinkMtu,
+  kChangeAddress,
+};
+std::string_view GetFaultName(Fault fault);
+
+// A simulated mesh whose nodes run ScriptedApplications, with its history. It records each fault
+// against the node that it hits, so the caller must leave every pair of endpoints some route.
+class FaultHarness {
+ public:
+  // A restarted node is due to be ready after this long.
+  static constexpr Duration kReadyTime = 3s;
+
+  struct Options {
+    std::function<void(NodeIndex, NodeConfig&)> configure;
+    ScriptedApplication::ConnectShim shim;
+  };
+
+  // Runs the mesh until it has settled, which is time zero. Aborts on an invalid scenario.
+  explicit FaultHarness(std::string_view scenario_text, const Options& options = {});
+
+  Simulator& GetSimulator() { return simulator_; }
+  NodeIndex GetIndex(std::string_view name) const { return scenario_.FindNode(name).value(); }
+  // Returns null if the node is killed or paused.
+  ScriptedApplication* WakeApplication(NodeIndex node);
+  const checker::History& GetHistory() const { return history_; }
+  // One line per fault, for diagnosis.
+  const std::string& GetFaultLog() const { return fault_log_; }
+
+  // Opens a stream now, and returns its ID. Assigns `script.sequence`. `source` must be running.
+  uint64_t OpenStream(NodeIndex source, NodeIndex destination, checker::Script script);
+  // Has `source` open streams to random `destinations` from now on.
+  void AddWorkload(NodeIndex source, std::vector<NodeIndex> destinations,
+                   const checker::WorkloadOptions& options);
+  void SetWorkloadsEnabled(bool is_enabled) { are_workloads_enabled_ = is_enabled; }
+
+  // Applies `fault` now and repairs it after `duration`.
+  void InjectFault(NodeIndex node, Fault fault, Duration duration);
+  // Declares that `node` may refuse streams from now on.
+  void DeclareOverload(NodeIndex node);
+  void SnapshotDisks();
+
+  // Stops the workloads, runs until every stream has had time to end, and checks the history. A
+  // node that still holds a stream or a buffer afterwards violates kTermination.
+  checker::Verdict DrainAndCheck(const checker::Limits& limits = {});
+
+ private:
+  struct Client {
+    NodeIndex node;
+    std::vector<NodeIndex> destinations;
+    std::unique_ptr<checker::Workload> workload;
+  };
+
+  SimulatorOptions MakeSimulatorOptions(const Options& options);
+  void PollClient(Client& client);
+  void RecordFault(NodeIndex node, checker::EventType type, Duration duration);
+  // Returns a node that holds a stream of an application, if any does.
+  std::optional<NodeIndex> FindBusyNode();
+
+  Scenario scenario_;
+  checker::History history_;
+  std::string fault_log_;
+  std::list<Client> clients_;
+  bool are_workloads_enabled_ = true;
+  uint32_t opened_count_ = 0;
+  std::vector<DiskImage> old_disks_;
+  // Last, because its applications write to the history until they are destroyed.
+  Simulator simulator_;
+};
+
+}  // namespace vantage::testbed

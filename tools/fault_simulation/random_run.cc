@@ -1,0 +1,186 @@
+#include "fault_simulation/random_run.h"
+
+#include <algorithm>
+#include <array>
+
+#include "fault_simulation/fault_harness.h"
+#include "fault_simulation/packet_replayer.h"
+#include "fault_simulation/random_topology.h"
+#include "fault_simulation/state_tracer.h"
+
+namespace vantage::testbed {
+namespace {
+
+using enum Fault;
+
+constexpr Duration kFaultPhaseDuration = 12s;
+// Keeps the outages of endpoints distinct, so that each has its own deadlines.
+constexpr Duration kEndpointFaultGap = 4s;
+constexpr size_t kOverloadedStreamLimit = 6;
+
+class RandomRun {
+ public:
+  explicit RandomRun(uint64_t seed)
+      : random_(seed),
+        topology_(DrawTopology(seed, random_)),
+        is_overloaded_(DrawChance(0.1)),
+        harness_(topology_.scenario_text,
+                 {.configure =
+                      [this](NodeIndex node, NodeConfig& config) {
+                        if (is_overloaded_ && node == topology_.servers[0]) {
+                          config.max_streams = kOverloadedStreamLimit;
+                        }
+                      }}),
+        simulator_(harness_.GetSimulator()),
+        replayer_(simulator_,
+                  {.capture_probability = 0.1, .delay_probability = DrawChance(0.3) ? 0.003 : 0},
+                  random_()),
+        healthy_times_(simulator_.GetScenario().nodes.size()) {}
+
+  RandomRunResult Run(bool is_traced) {
+    const auto tracer = is_traced ? std::make_unique<StateTracer>(simulator_) : nullptr;
+    StartWorkloads();
+    harness_.SnapshotDisks();
+    while (simulator_.GetNow() < kFaultPhaseDuration) {
+      simulator_.RunFor(FromSeconds(DrawLogUniform(random_, 0.05, 3)));
+      InjectRandomFault();
+    }
+    if (DrawChance(0.15)) {
+      SuspendNodes();
+    }
+    // Nothing excuses a stream that opens in the last second.
+    WaitUntilHealthy();
+    replayer_.ReplayPackets(0.3, 1s);
+    simulator_.RunFor(1s);
+    return {harness_.DrainAndCheck(), harness_.GetHistory(), topology_.scenario_text,
+            harness_.GetFaultLog()};
+  }
+
+ private:
+  bool DrawChance(double probability) { return random_.DrawFraction() < probability; }
+  template <typename Container>
+  auto DrawElement(const Container& elements) {
+    return elements[random_() % elements.size()];
+  }
+  NodeIndex DrawEndpoint() {
+    return DrawElement(DrawChance(0.5) ? topology_.clients : topology_.servers);
+  }
+
+  void StartWorkloads() {
+    for (const NodeIndex client : topology_.clients) {
+      // Without bulk and at a low rate, sessions go idle and setups meet faults.
+      const size_t bulk_stream_count = random_() % 3;
+      harness_.AddWorkload(client, topology_.servers,
+                           {.requests_per_second = DrawLogUniform(random_, 0.5, 8),
+                            .bulk_stream_count = bulk_stream_count,
+                            .max_bulk_size = 1'500'000});
+    }
+    if (DrawChance(0.3)) {
+      harness_.AddWorkload(topology_.servers[0], topology_.clients,
+                           {.requests_per_second = 1, .bulk_stream_count = 0});
+    }
+    if (is_overloaded_) {
+      harness_.DeclareOverload(topology_.servers[0]);
+    }
+  }
+
+  void InjectRandomFault() {
+    const double choice = random_.DrawFraction();
+    if (choice < 0.55) {
+      FailRelays();
+    } else if (choice < 0.75) {
+      FailEndpoint();
+    } else if (choice < 0.85) {
+      // Up to ten years in either direction.
+      const auto step = static_cast<int64_t>(DrawLogUniform(random_, 1, 3e8));
+      const NodeIndex node = random_() % healthy_times_.size();
+      simulator_.StepWallClock(node, std::chrono::seconds(DrawChance(0.5) ? step : -step));
+    } else {
+      replayer_.ReplayPackets(0.3, FromSeconds(DrawLogUniform(random_, 0.01, 2)));
+    }
+  }
+
+  // Fails one relay, or all but one at the same moment. The busiest go first, more often than not.
+  void FailRelays() {
+    static constexpr std::array kFaults = {kCrash,     kCrashOldDisk, kPause,
+                                           kCut,       kCutInbound,   kCutOutbound,
+                                           kDropLarge, kShrinkMtu,    kChangeAddress};
+    std::vector<NodeIndex> relays;
+    std::ranges::copy_if(topology_.relays, std::back_inserter(relays), [&](NodeIndex relay) {
+      return healthy_times_[relay] <= simulator_.GetNow();
+    });
+    if (DrawChance(0.7)) {
+      std::ranges::stable_sort(relays, std::greater(), [&](NodeIndex relay) {
+        return simulator_.GetNetwork().GetCounters(relay).uplink.byte_count;
+      });
+    } else {
+      std::ranges::shuffle(relays, random_);
+    }
+    relays.resize(std::min(relays.size() - 1, DrawChance(0.4) ? relays.size() : 1));
+    for (const NodeIndex relay : relays) {
+      const Fault fault = DrawElement(kFaults);
+      InjectFault(relay, fault, FromSeconds(DrawLogUniform(random_, 0.2, 12)));
+    }
+  }
+
+  void FailEndpoint() {
+    static constexpr std::array kFaults = {kCrash,      kCrashOldDisk, kPause,     kCut,
+                                           kCutInbound, kCutOutbound,  kShrinkMtu, kChangeAddress};
+    if (simulator_.GetNow() >= next_endpoint_fault_time_) {
+      const NodeIndex node = DrawEndpoint();
+      const Fault fault = DrawElement(kFaults);
+      InjectFault(node, fault, FromSeconds(DrawLogUniform(random_, 0.05, 25)));
+      next_endpoint_fault_time_ = healthy_times_[node] + kEndpointFaultGap;
+    }
+  }
+
+  void InjectFault(NodeIndex node, Fault fault, Duration duration) {
+    duration = fault == kChangeAddress ? 0s : duration;
+    harness_.InjectFault(node, fault, duration);
+    healthy_times_[node] = simulator_.GetNow() + duration + FaultHarness::kReadyTime;
+  }
+
+  // Suspends one endpoint for minutes, perhaps moving it, or every node for long enough to rotate
+  // its setup keys.
+  void SuspendNodes() {
+    WaitUntilHealthy();
+    const bool is_everyone = DrawChance(0.3);
+    const Duration duration = is_everyone ? 8h : FromSeconds(DrawLogUniform(random_, 40, 400));
+    const NodeIndex endpoint = DrawEndpoint();
+    for (NodeIndex node = 0; node < healthy_times_.size(); ++node) {
+      if (is_everyone || node == endpoint) {
+        InjectFault(node, kPause, duration);
+      }
+    }
+    if (DrawChance(0.3)) {
+      harness_.InjectFault(endpoint, kChangeAddress, 0s);
+    }
+    simulator_.RunFor(5s);
+    harness_.SetWorkloadsEnabled(false);
+    simulator_.RunFor(duration - 6s);
+    harness_.SetWorkloadsEnabled(true);
+  }
+
+  void WaitUntilHealthy() {
+    simulator_.RunUntil(std::max(simulator_.GetNow(), std::ranges::max(healthy_times_)) +
+                        FaultHarness::kReadyTime);
+  }
+
+  SeededRandom random_;
+  RandomTopology topology_;
+  bool is_overloaded_;
+  FaultHarness harness_;
+  Simulator& simulator_;
+  PacketReplayer replayer_;
+  // By node: from when it counts as a working relay or endpoint again.
+  std::vector<Duration> healthy_times_;
+  Duration next_endpoint_fault_time_{};
+};
+
+}  // namespace
+
+RandomRunResult RunRandomFaults(uint64_t seed, bool is_traced) {
+  return RandomRun(seed).Run(is_traced);
+}
+
+}  // namespace vantage::testbed

@@ -1,0 +1,62 @@
+#include "fault_simulation/state_tracer.h"
+
+#include <algorithm>
+#include <array>
+
+namespace vantage::testbed {
+
+StateTracer::StateTracer(Simulator& simulator)
+    : simulator_(simulator), descriptions_(simulator.GetScenario().nodes.size()) {
+  for (NodeIndex node = 0; node < descriptions_.size(); ++node) {
+    indexes_[simulator.GetId(node)] = node;
+  }
+  PrintChanges();
+}
+
+void StateTracer::PrintChanges() {
+  for (NodeIndex index = 0; index < descriptions_.size(); ++index) {
+    const Node* node = simulator_.FindNode(index);
+    std::string description = node != nullptr ? DescribeNode(*node) : "killed";
+    if (description != descriptions_[index]) {
+      fmt::print("{:.3f}s node {}: {}\n", ToSeconds(simulator_.GetNow()), index, description);
+      descriptions_[index] = std::move(description);
+    }
+  }
+  simulator_.Schedule(simulator_.GetNow() + 50ms, [this] { PrintChanges(); });
+}
+
+std::string StateTracer::DescribeNode(const Node& node) const {
+  std::string text = "links=";
+  for (const auto& [id, index] : indexes_) {
+    const auto link = node.GetNeighbors().GetLinkMetrics(id);
+    text += link && link->is_up ? fmt::format("{},", index) : "";
+  }
+  for (const SessionMetrics& session : node.ListSessions()) {
+    if (session.stream_count == 0) {
+      continue;
+    }
+    text += fmt::format(" | {} {}{}:", session.is_opener ? "to" : "from", indexes_.at(session.peer),
+                        session.is_established ? "" : " (no keys)");
+    for (const CircuitMetrics& circuit : session.circuits) {
+      text += DescribeCircuit(circuit, session.roles);
+    }
+  }
+  return text;
+}
+
+// Returns, for example, " 2[4,5]ib=working": the number, relays, roles and state.
+std::string StateTracer::DescribeCircuit(const CircuitMetrics& circuit,
+                                         const CircuitRoles& roles) const {
+  static constexpr std::array kStateNames = {"connecting", "working", "failing", "refused"};
+  std::string relays;
+  for (const NodeId relay : circuit.route) {
+    relays += fmt::format("{}{}", relays.empty() ? "" : ",", indexes_.at(relay));
+  }
+  return fmt::format(" {}[{}]{}{}{}={}", circuit.number, relays,
+                     roles.interactive == circuit.number ? "i" : "",
+                     roles.standby == circuit.number ? "s" : "",
+                     std::ranges::count(roles.bulk, circuit.number) > 0 ? "b" : "",
+                     kStateNames[static_cast<size_t>(circuit.state)]);
+}
+
+}  // namespace vantage::testbed
