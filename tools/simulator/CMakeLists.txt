@@ -1,6 +1,3 @@
-if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/node/CMakeLists.txt)
-  return()
-endif()
 vantage_add_library(simulator DEPENDS vantage_network vantage_node vantage_membership vantage_stream)
 
 add_executable(vantage-sim main.cc)

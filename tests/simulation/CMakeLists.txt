@@ -1,0 +1,5 @@
+vantage_add_tests(simulation vantage_simulator)
+if(BUILD_TESTING)
+  target_compile_definitions(simulation_test
+                             PRIVATE VANTAGE_SCENARIO_DIRECTORY="${PROJECT_SOURCE_DIR}/bench/scenarios")
+endif()
