@@ -57,6 +57,24 @@ Unsent data is limited to 30 ms at the stream's recent rate. With 1,000 pulls on
 of 16 KB holds 33 MB. A floor of 256 KB holds 82 MB, where the limit of 16 KB beyond the credit
 stops it.
 
+## On the whole core
+
+In the simulator I counted the times that a bulk stream sent its last permitted byte:
+
+| Scenario, seed 1 | Bulk packets | Out of credit | Writer too late | Peak buffers of a sender |
+|---|---|---|---|---|
+| `long_haul` | 605,186 | 0 | 0 | 24 MB |
+| `long_haul` with 1,000 pulls | 602,512 | 0 | 0 | 66 MB |
+| `bufferbloat` (4 pulls) | 140,934 | 4 | 0 | 0.7 MB |
+| `churn` (5 transfers) | 279,851 | 4 | 0 | 6.4 MB |
+| `relay_failure` (6 pulls) | 564,125 | 31 | 6 | 22 MB |
+
+On short paths a pull runs out of its first 64 KB of credit once, so a reply above 64 KB takes at
+least two round trips. A larger initial window would avoid that, and every stalled reader would hold
+that much more. I suspected that the window, which uses the interactive route's RTT, held back bulk
+on longer routes. It does not: over four seeds each of `detour` and `relay_failure`, the mean
+goodput ratio was 0.80 with a gain of 8 and 0.78 with 32, well within the spread between seeds.
+
 ## Cost
 
 Write, frame, reassemble, consume and acknowledge take about 550 ns per 1,400-byte packet for both

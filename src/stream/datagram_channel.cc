@@ -7,7 +7,8 @@ namespace vantage {
 namespace {
 
 constexpr size_t kMaxQueueBytes = size_t{256} << 10;
-constexpr size_t kMaxQueueLength = 512;
+// Approximates a queue entry and its allocation, so that tiny datagrams count against the budget.
+constexpr size_t kEntryOverhead = 64;
 constexpr size_t kMaxPartialCount = 8;
 constexpr size_t kMaxFragmentGapCount = 256;
 constexpr size_t kMaxSequenceGapCount = 64;
@@ -15,20 +16,20 @@ constexpr size_t kMaxSequenceGapCount = 64;
 }  // namespace
 
 bool DatagramChannel::IsFull(const Queue& queue, size_t added_size) {
-  return queue.size + added_size > kMaxQueueBytes || queue.datagrams.size() >= kMaxQueueLength;
+  return queue.size + added_size + kEntryOverhead > kMaxQueueBytes;
 }
 
 void DatagramChannel::Push(Queue& queue, Bytes datagram) {
-  queue.size += datagram.size();
-  account_.Charge(datagram.size());
+  queue.size += datagram.size() + kEntryOverhead;
+  account_.Charge(datagram.size() + kEntryOverhead);
   queue.datagrams.push_back(std::move(datagram));
 }
 
 Bytes DatagramChannel::Pop(Queue& queue) {
   Bytes datagram = std::move(queue.datagrams.front());
   queue.datagrams.pop_front();
-  queue.size -= datagram.size();
-  account_.Refund(datagram.size());
+  queue.size -= datagram.size() + kEntryOverhead;
+  account_.Refund(datagram.size() + kEntryOverhead);
   return datagram;
 }
 
