@@ -42,7 +42,14 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
         stream_(stream),
         label_(std::move(label)) {}
   // Unless Advance() has released them in an orderly way, both sides are reset.
-  ~SocketBridge() override { GetStreams().Reset(stream_, "the local connection was aborted"); }
+  ~SocketBridge() override {
+    // Applications reset connections routinely, so that is no failure.
+    if (const std::optional<Error> error = GetStreams().GetError(stream_);
+        error && error->code != ErrorCode::kReset) {
+      GetContext().failures.Record(*label_, *error);
+    }
+    GetStreams().Reset(stream_, "the local connection was aborted");
+  }
 
   void Start() {
     GetStreams().SetHandler(stream_, this);
@@ -65,21 +72,11 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
   };
 
   void HandleStreamEvents(StreamHandle /*stream*/, StreamEvents events) override {
-    if (events.failed) {
-      const Error error = *GetStreams().GetError(stream_);
-      // Applications reset connections routinely.
-      if (error.code != ErrorCode::kReset) {
-        GetContext().failures.Record(*label_, error);
-      }
-    }
-    if (events.readable && !is_output_blocked_) {
+    if (events.failed || (events.readable && !is_output_blocked_)) {
       CopyOutput();
     }
     if (events.writable) {
       CopyInput();
-    }
-    if (events.failed && input_ == DirectionState::kEnded) {
-      input_ = DirectionState::kDestinationClosed;
     }
     Advance();
   }

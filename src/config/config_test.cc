@@ -1,0 +1,111 @@
+#include "config/config.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace vantage {
+namespace {
+
+using testing::HasSubstr;
+
+Result<Config> Parse(const std::string& text) {
+  return ParseConfig("state_dir = 'state'\n" + text, "/etc/vantage/node.toml");
+}
+
+TEST(ConfigTest, AppliesDefaults) {
+  const Config config = Parse("").value();
+  EXPECT_EQ(config.state_directory, "/etc/vantage/state");
+  EXPECT_EQ(config.socket_path, "/etc/vantage/state/vantage.sock");
+  EXPECT_EQ(config.listen.ToString(), "0.0.0.0:7400");
+  EXPECT_TRUE(config.relay.enabled);
+  EXPECT_FALSE(config.relay.monthly_quota_bytes || config.proxy_listen || config.metrics_listen);
+  EXPECT_EQ(config.max_streams, 131'072);
+  EXPECT_EQ(config.stall_timeout, 10s);
+}
+
+TEST(ConfigTest, ReadsEveryKey) {
+  const Config config = Parse(R"(
+    socket = "/run/vantage/vantage.sock"
+    listen = "[::1]:7401"
+    seeds = ["montreal.example.com:7400", "[2001:db8::1]:1"]
+    service = [{name = "Desk", target = "pc:5", allow = ["*"], class = "bulk", protocol = "udp"}]
+    share = [{name = "builds", path = "out", allow = ["group:Artists"], allow_write = ["node:ci"]}]
+    forward = [{listen = "0.0.0.0:9000", to = "Assets.london.vantage", allow_remote = true}]
+    proxy.listen = "localhost:1080"
+    metrics.listen = "127.0.0.1:9400"
+    relay = {enabled = false, max_rate_mbit = 2.5, monthly_quota_gb = 7}
+    limits = {max_streams = 12, stall_timeout_s = 30}
+    tuning = {controller = "bbr", link_control = false})")
+                            .value();
+  EXPECT_EQ(config.socket_path, "/run/vantage/vantage.sock");
+  EXPECT_EQ(config.listen.ToString(), "[::1]:7401");
+  EXPECT_THAT(config.seeds, testing::ElementsAre(HostPort{"montreal.example.com", 7400},
+                                                 HostPort{"2001:db8::1", 1}));
+  EXPECT_EQ(config.services.at(0), (ServiceConfig{"desk",
+                                                  HostPort{"pc", 5},
+                                                  {AccessRule::Parse("*").value()},
+                                                  StreamClass::kBulk,
+                                                  Protocol::kUdp}));
+  EXPECT_EQ(config.shares.at(0), (ShareConfig{"builds",
+                                              "/etc/vantage/out",
+                                              {{AccessRule::Kind::kGroup, "artists"}},
+                                              {{AccessRule::Kind::kNode, "ci"}}}));
+  EXPECT_EQ(config.forwards.at(0).to.ToString(), "assets.london");
+  EXPECT_EQ(config.proxy_listen->ToString(), "127.0.0.1:1080");
+  EXPECT_EQ(config.metrics_listen->port, 9400);
+  EXPECT_FALSE(config.relay.enabled);
+  EXPECT_EQ(config.relay.max_rate, Bandwidth::FromMbps(2.5));
+  EXPECT_EQ(config.relay.monthly_quota_bytes, 7'000'000'000);
+  EXPECT_EQ(config.max_streams, 12);
+  EXPECT_EQ(config.stall_timeout, 30s);
+  EXPECT_EQ(config.tuning.controller, "bbr");
+  EXPECT_FALSE(config.tuning.link_control);
+}
+
+TEST(ConfigTest, AcceptsByteOrderMarkAndCarriageReturns) {
+  EXPECT_EQ(ParseConfig("\xef\xbb\xbfstate_dir = '/a'\r\n", "a.toml").value().state_directory,
+            "/a");
+}
+
+TEST(ConfigTest, ErrorsNameFileLineAndKey) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"sedes = []", R"(:2: sedes: unknown key; the nearest valid key is "seeds")"},
+      {"[[services]]", R"(:2: services: unknown key; the nearest valid key is "service")"},
+      {"[relay]\nmax_rate = 1", R"(the nearest valid key is "max_rate_mbit")"},
+      {"[service]", ":2: service: expected [[service]] tables, found a value of type table"},
+      {"[[proxy]]", ":2: proxy: expected a [proxy] table"},
+      {"seeds = 'a:1'", ":2: seeds: expected an array of strings"},
+      {"seeds = ['a:1',\n'b']", R"(:3: seeds: "b" has no port)"},
+      {"seeds = ['a:65536']", "is not between 1 and 65535"},
+      {"seeds = ['10.0.0.256:1']", "is not a name, an IPv4 address or an [IPv6] address"},
+      {"seeds = ['::1:7400']", "is not a name, an IPv4 address or an [IPv6] address"},
+      {"listen = 7400", ":2: listen: expected a string, found a value of type integer"},
+      {"listen = 'host:7400'", R"("host" is not an IP address)"},
+      {"[[service]]\nname = 'a'", ":2: service.allow: this key is required"},
+      {"[[service]]\nname = 'a.b'", ":3: service.name: "},
+      {"[[service]]\nname = 'vantage-share'", "are reserved"},
+      {"[[service]]\nallow = ['artists']", ":3: service.allow: "},
+      {"[[service]]\nclass = 'fast'", "is not one of: auto, interactive, bulk"},
+      {"[[share]]\nname = 'a'\n[[share]]\nname = 'A'", R"(:5: share.name: "a" is defined twice)"},
+      {"[[forward]]\nto = 'london'", ":3: forward.to: "},
+      {"[[forward]]\nlisten = '0.0.0.0:1'", "needs allow_remote = true"},
+      {"[proxy]\nlisten = '10.0.0.1:1'", "needs allow_remote = true"},
+      {"proxy.listen = '127.0.0.1:1'\nmetrics.listen = '127.0.0.1:1'", "is used twice"},
+      {"limits.max_streams = 0", ":2: limits.max_streams: 0 is not between 1 and"},
+      {"limits.max_streams = 1.5", "expected an integer"},
+      {"relay.max_rate_mbit = nan", "nan is not between"},
+      {"relay.enabled = 'yes'", "expected true or false"},
+      {"tuning.speed = 1", "unknown tuning field"},
+      {"listen = ", "node.toml:2: "},
+  };
+  for (const auto& [text, expected] : cases) {
+    const Result<Config> config = Parse(text);
+    ASSERT_FALSE(config) << text;
+    EXPECT_EQ(config.error().code, ErrorCode::kInvalidArgument);
+    EXPECT_THAT(config.error().message, testing::StartsWith("/etc/vantage/node.toml:"));
+    EXPECT_THAT(config.error().message, HasSubstr(expected));
+  }
+}
+
+}  // namespace
+}  // namespace vantage

@@ -1,0 +1,56 @@
+#include "gateway/proxy_request.h"
+
+#include <gtest/gtest.h>
+
+namespace vantage {
+namespace {
+
+using std::string_literals::operator""s;
+
+ProxyStep Parse(std::string_view input) { return ParseProxyHandshake(input, "127.0.0.1:1080"); }
+
+TEST(ProxyRequestTest, EveryPrefixIsIncompleteAndRepliesOnlyGrow) {
+  for (const std::string& handshake : {"\x05\x02\x02\0\x05\x01\0\x03\x0bx.Y.vantage\0\x50"s,
+                                       "CONNECT x.Y.vantage.:80 HTTP/1.1\r\nA: b\r\n\r\n"s}) {
+    const ProxyStep last = Parse(handshake + "data");
+    EXPECT_EQ(last.destination, (ServiceAddress{"x", "y"}));
+    EXPECT_EQ(last.stream_prefix, "data");
+    for (size_t size = 0; size < handshake.size(); ++size) {
+      const ProxyStep step = Parse(handshake.substr(0, size));
+      EXPECT_FALSE(step.is_complete) << size;
+      EXPECT_TRUE(last.reply.starts_with(step.reply)) << size;
+    }
+  }
+}
+
+TEST(ProxyRequestTest, RewritesAnAbsoluteFormRequest) {
+  const ProxyStep step = Parse(
+      "POST http://a.b.vantage:8?q HTTP/1.1\r\nHost: other\r\nProxy-Authorization: secret\r\n"
+      "Connection: keep-alive\r\nContent-Length: 9000000000\r\n\r\nbody");
+  EXPECT_EQ(step.reply, "");
+  EXPECT_EQ(step.stream_prefix,
+            "POST /?q HTTP/1.1\r\nHost: a.b.vantage:8\r\nContent-Length: 9000000000\r\n"
+            "Connection: close\r\n\r\nbody");
+}
+
+TEST(ProxyRequestTest, RejectsWhatIsNotAMeshConnection) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"\x05\x01\x02", "\x05\xff"},
+      {"\x05\x01\0\x05\x02\0\x03\x01"s, "\x05\0\x05\x07"s},
+      {"\x05\x01\0\x05\x01\0\x01\x7f"s, "\x05\0\x05\x08"s},
+      {"\x05\x01\0\x05\x01\0\x03\x03x.y\0\x50"s, "\x05\0\x05\x02"s},
+      {"\x04\x01", "HTTP/1.1 400"},
+      {"GET / HTTP/1.1\r\n\r\n", "HTTP/1.1 400"},
+      {"CONNECT example.com:443 HTTP/1.1\r\n\r\n", "HTTP/1.1 403"},
+      {"CONNECT london.vantage:443 HTTP/1.1\r\n\r\n", "HTTP/1.1 403"},
+      {"GET /" + std::string(kMaxProxyHandshakeSize, 'a'), "HTTP/1.1 431"},
+  };
+  for (const auto& [input, expected_reply] : cases) {
+    const ProxyStep step = Parse(input);
+    EXPECT_TRUE(step.is_complete && step.error && !step.destination) << input;
+    EXPECT_TRUE(step.reply.starts_with(expected_reply)) << input;
+  }
+}
+
+}  // namespace
+}  // namespace vantage

@@ -1,0 +1,105 @@
+#include "io/mesh_socket.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "io/socket.h"
+#include "io/socket_address.h"
+
+namespace vantage {
+namespace {
+
+struct ReceivedDatagram {
+  Instant time;
+  AddressPair address;
+  Bytes content;
+};
+
+class MeshSocketTest : public testing::Test {
+ protected:
+  MeshSocketTest() {
+    Descriptor socket = MeshSocket::Bind(SocketAddress::FromIpv4(INADDR_ANY, 0)).value();
+    sender_descriptor_ = socket.Get();
+    sender_.emplace(loop_, std::move(socket), [](auto...) {});
+  }
+
+  AddressPair GetDestination() const { return {.remote = receiver_.GetAddress()}; }
+
+  // Sends datagrams of distinct content.
+  std::vector<Bytes> Send(const AddressPair& address, const std::vector<size_t>& sizes) {
+    std::vector<Bytes> datagrams;
+    for (const size_t size : sizes) {
+      datagrams.emplace_back(size, static_cast<uint8_t>(datagrams.size()));
+      std::ranges::copy(datagrams.back(), sender_->GetBuffer().begin());
+      sender_->SendDatagram(address, size);
+    }
+    sender_->Flush();
+    return datagrams;
+  }
+
+  void ExpectReceived(const std::vector<Bytes>& expected) {
+    const Instant deadline = ReadMonotonicClock() + 30s;
+    loop_.Run([&] {
+      if (received_.size() >= expected.size() || ReadMonotonicClock() >= deadline) {
+        loop_.Stop();
+      }
+      return deadline;
+    });
+    EXPECT_TRUE(std::ranges::equal(received_, expected, {}, &ReceivedDatagram::content));
+  }
+
+  int GetSenderDescriptor() const { return sender_descriptor_; }
+  const std::vector<ReceivedDatagram>& GetReceived() const { return received_; }
+
+ private:
+  EventLoop loop_;
+  std::vector<ReceivedDatagram> received_;
+  int sender_descriptor_;
+  std::optional<MeshSocket> sender_;
+  MeshSocket receiver_{loop_, MeshSocket::Bind(SocketAddress::FromIpv4(0x7f000005, 0)).value(),
+                       [this](Instant time, const AddressPair& address, ByteView datagram) {
+                         received_.push_back({time, address, CopyBytes(datagram)});
+                       }};
+};
+
+TEST_F(MeshSocketTest, KeepsBoundariesAndOrderAcrossBatches) {
+  std::vector<size_t> sizes = {1200, 1200, 700, 700, 1200, 1, kMaxDatagramSize};
+  sizes.insert(sizes.end(), 60, 1400);
+  sizes.insert(sizes.end(), 70, 30);
+  ExpectReceived(Send(GetDestination(), sizes));
+}
+
+TEST_F(MeshSocketTest, DeliversWhenTheKernelRefusesSegmentation) {
+  // GSO needs checksums, so it now fails as on a device without offload.
+  ASSERT_TRUE(SetSocketOption(GetSenderDescriptor(), SOL_SOCKET, SO_NO_CHECK, 1));
+  ExpectReceived(Send(GetDestination(), {1200, 1200, 1200, 100}));
+}
+
+TEST_F(MeshSocketTest, SendsFromTheRequestedAddress) {
+  const IpAddress source = SocketAddress::FromIpv4(0x7f000009, 0).ip;
+  ExpectReceived(Send({.remote = GetDestination().remote, .local = source}, {10}));
+  EXPECT_EQ(GetReceived().at(0).address.remote.ip, source);
+  EXPECT_EQ(GetReceived().at(0).address.local, GetDestination().remote.ip);
+}
+
+TEST_F(MeshSocketTest, SendsFromAnotherAddressIfTheRequestedOneIsGone) {
+  const IpAddress source = ParseIpAddress("192.0.2.77", 0)->ip;
+  ExpectReceived(Send({.remote = GetDestination().remote, .local = source}, {10, 10}));
+}
+
+TEST_F(MeshSocketTest, ReportsTheKernelsReceiveTime) {
+  // The kernel enables timestamping asynchronously.
+  std::this_thread::sleep_for(500ms);
+  const Instant send_time = ReadMonotonicClock();
+  const std::vector<Bytes> datagrams = Send(GetDestination(), {10});
+  std::this_thread::sleep_for(500ms);
+  const Instant read_time = ReadMonotonicClock();
+  ExpectReceived(datagrams);
+  EXPECT_GE(GetReceived().at(0).time, send_time - 100us);
+  EXPECT_LT(GetReceived().at(0).time, read_time);
+}
+
+}  // namespace
+}  // namespace vantage

@@ -1,0 +1,145 @@
+"""A failure is a TCP reset, and an end of file is only ever the peer's end of file."""
+
+import concurrent.futures
+import contextlib
+import random
+import signal
+import socket
+import threading
+import time
+
+import pytest
+from cluster import TIMEOUT, connect, wait_until
+from servers import (abort, assert_echoes, echo, exchange, receive_exactly, receive_until_end,
+                     send_forever)
+
+
+def add_observed_tunnel(add_tunnel):
+    """Returns a forward, and a future for how its server's first connection ends."""
+    ending = concurrent.futures.Future()
+
+    def greet_and_receive(connection):
+        connection.sendall(b"hello")
+        ending.set_result(receive_until_end(connection))
+
+    return add_tunnel(greet_and_receive), ending
+
+
+@pytest.mark.parametrize("victim", ["home", "office"])
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
+def test_stopped_daemon_resets_both_applications(cluster, office, home, add_tunnel, victim,
+                                                 signal_number):
+    forward, server_ending = add_observed_tunnel(add_tunnel)
+    for node in (office, home):
+        node.config["limits"] = {"stall_timeout_s": 4}
+    cluster.start()
+
+    with connect(forward) as connection:
+        receive_exactly(connection, 5)
+        {"home": home, "office": office}[victim].stop(signal_number)
+        assert receive_until_end(connection) == (b"", "reset")
+    assert server_ending.result(2 * TIMEOUT) == (b"", "reset")
+
+
+def test_restarted_office_resets_old_connections_and_serves_new_ones(cluster, office, add_tunnel):
+    forward = add_tunnel(echo)
+    cluster.start()
+
+    with connect(forward) as connection:
+        assert_echoes(connection)
+        office.stop(signal.SIGKILL)
+        office.start()
+        assert receive_until_end(connection) == (b"", "reset")
+    wait_until(lambda: exchange(forward) == (b"ping", "eof"), "the service answers again")
+
+
+def test_client_reset_follows_its_data_to_the_server(cluster, add_tunnel):
+    forward, server_ending = add_observed_tunnel(add_tunnel)
+    cluster.start()
+
+    connection = connect(forward)
+    receive_exactly(connection, 5)
+    connection.sendall(b"partial")
+    abort(connection)
+    assert server_ending.result(TIMEOUT) == (b"partial", "reset")
+
+
+def test_server_reset_reaches_a_client_that_has_sent_its_end_of_file(cluster, add_tunnel):
+    def reply_and_abort(connection):
+        receive_until_end(connection)
+        connection.sendall(b"partial")
+        abort(connection)
+
+    forward = add_tunnel(reply_and_abort)
+    cluster.start()
+
+    assert exchange(forward) == (b"partial", "reset")
+
+
+def test_complete_reply_reaches_a_slow_reader(cluster, add_tunnel):
+    reply = random.randbytes(3_000_000)
+    forward = add_tunnel(lambda connection: (receive_until_end(connection),
+                                             connection.sendall(reply)))
+    cluster.start()
+
+    with socket.socket() as connection:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16_384)
+        connection.settimeout(TIMEOUT)
+        connection.connect(forward)
+        connection.shutdown(socket.SHUT_WR)
+        # By the last pause the rest of the reply is in the daemon's socket, which it has closed.
+        received = receive_exactly(connection, len(reply) - 100_000)
+        time.sleep(2)
+        remainder, ending = receive_until_end(connection)
+    assert (received + remainder, ending) == (reply, "eof")
+
+
+@pytest.mark.parametrize("is_upload_endless", [False, True])
+def test_reply_survives_a_server_that_closes_with_the_upload_unread(cluster, add_tunnel,
+                                                                    is_upload_endless):
+    # Fits the socket buffers, so that the server's own kernel discards none of it.
+    reply = random.randbytes(60_000)
+
+    def reply_early(connection):
+        connection.recv(1)
+        connection.sendall(reply)
+        time.sleep(0.5)
+
+    def upload(connection):
+        with contextlib.suppress(OSError):
+            send_forever(connection) if is_upload_endless else connection.sendall(bytes(100_000))
+
+    forward = add_tunnel(reply_early)
+    cluster.start()
+
+    with socket.socket() as connection:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)
+        connection.settimeout(TIMEOUT)
+        connection.connect(forward)
+        uploader = threading.Thread(target=upload, args=(connection,))
+        uploader.start()
+        time.sleep(2)
+        assert receive_exactly(connection, len(reply)) == reply
+        uploader.join(TIMEOUT)
+        assert not uploader.is_alive()
+        if not is_upload_endless:
+            assert receive_until_end(connection) == (b"", "reset")
+
+
+def test_closed_client_stops_an_endless_server(cluster, office, home, add_tunnel):
+    stopped = threading.Event()
+
+    def send_until_error(connection):
+        with contextlib.suppress(OSError):
+            send_forever(connection)
+        stopped.set()
+
+    forward = add_tunnel(send_until_error)
+    cluster.start()
+
+    with connect(forward) as connection:
+        receive_exactly(connection, 1_000_000)
+    assert stopped.wait(TIMEOUT)
+    for node in (office, home):
+        wait_until(lambda: (status := node.get_status())["stream_count"] == 0
+                   and status["socket_count"] == 0, f"{node.name} has released the connection")

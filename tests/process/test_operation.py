@@ -1,0 +1,136 @@
+"""Reports, reloading, draining and revocation."""
+
+import json
+import signal
+import socket
+
+import pytest
+from cluster import TIMEOUT, connect, format_address, wait_until
+from servers import assert_echoes, echo, exchange, is_listening, receive_until_end
+
+
+def test_status_shows_the_open_stream(cluster, office, home, add_tunnel):
+    forward = add_tunnel(echo)
+    cluster.start()
+    wait_until(lambda: home.get_status()["member_count"] == 2, "the home has the member count")
+
+    with connect(forward) as connection:
+        assert_echoes(connection)
+        status = home.get_status()
+        text = home.run("status").stdout
+    assert (status["name"], status["ready"], status["stream_count"]) == ("home-17", True, 1)
+    assert [link["peer"] for link in status["links"]] == ["london"]
+    assert status["streams"][0]["bytes_received"] == 4
+    assert "2 members" in text and "to london" in text and format_address(office.address) in text
+
+
+def test_ping_reports_hops_and_load(cluster, home):
+    cluster.start()
+
+    assert "home-17 -> london" in home.run("ping", "London.vantage").stdout
+    report = json.loads(home.run("ping", "london", "--load", "--json").stdout)
+    assert report["route"]["working"] and report["latency"]["sample_count"] > 0
+    assert report["load"]["goodput_mbit"] > 0 and report["load"]["latency"]["sample_count"] > 0
+
+
+def test_members_lists_every_node(cluster, home):
+    cluster.add_node("home-18")
+    cluster.start()
+
+    def list_members():
+        members = json.loads(home.run("members", "--json").stdout)["members"]
+        return [(member["name"], member["role"]) for member in members]
+
+    wait_until(lambda: list_members() == [("home-17", "home"), ("home-18", "home"),
+                                          ("london", "office")], "all members are listed")
+    assert "home-18" in home.run("members").stdout
+
+
+def test_doctor_finds_each_missing_piece(cluster, office, home):
+    def get_failed_checks():
+        result = home.run("doctor", "--json", expected_code=None)
+        checks = [check for check in json.loads(result.stdout)["checks"]
+                  if check["result"] == "error"]
+        assert all(check["fix"] for check in checks)
+        assert result.returncode == (1 if checks else 0)
+        return [check["name"] for check in checks]
+
+    home.write_config()
+    assert get_failed_checks() == ["daemon"]
+    home.start()
+    assert get_failed_checks() == ["udp"]
+    office.start()
+    wait_until(lambda: not get_failed_checks(), "the home reaches the office")
+
+
+def test_reload_changes_services_and_forwards_without_dropping_streams(
+        cluster, office, home, add_tunnel):
+    old_forward = add_tunnel(echo)
+    cluster.start()
+
+    with connect(old_forward) as connection:
+        assert_echoes(connection)
+        del office.config["service"], home.config["forward"]
+        new_forward = add_tunnel(echo)
+        office.reload()
+        home.reload()
+        assert_echoes(connection)
+    assert exchange(new_forward) == (b"ping", "eof")
+    assert not is_listening(old_forward)
+
+    office.config["service"][0]["allow"] = []
+    office.reload()
+    assert exchange(new_forward) == (b"", "reset")
+
+
+@pytest.mark.parametrize("key, value", [("sedes", []), ("listen", "127.0.0.1:1")])
+def test_failed_reload_keeps_the_configuration(cluster, home, add_tunnel, key, value):
+    forward = add_tunnel(echo)
+    cluster.start()
+
+    del home.config["forward"]
+    home.config[key] = value
+    home.reload()
+    assert "reload failed" in home.read_log() and key in home.read_log()
+    assert exchange(forward) == (b"ping", "eof")
+
+
+def test_sigterm_lets_an_open_request_finish(cluster, home, add_tunnel):
+    forward = add_tunnel(echo)
+    cluster.start()
+
+    with connect(forward) as connection:
+        assert_echoes(connection)
+        home.send_signal(signal.SIGTERM)
+        home.wait_for_log("draining")
+        connection.sendall(b"last")
+        connection.shutdown(socket.SHUT_WR)
+        assert receive_until_end(connection) == (b"last", "eof")
+    assert home.process.wait(TIMEOUT) == 0
+    assert not home.socket_path.exists()
+
+
+def test_revocation_closes_the_members_streams(cluster, office, home, add_tunnel):
+    forward = add_tunnel(echo)
+    cluster.start()
+
+    with connect(forward) as connection:
+        assert_echoes(connection)
+        result = office.run("ca", "revoke", "--dir", cluster.ca_directory, "home-17")
+        assert "Stored by: london" in result.stdout
+        assert receive_until_end(connection) == (b"", "reset")
+    office.stop()
+    office.start()
+    assert exchange(forward) == (b"", "reset")
+
+
+def test_revoke_lists_an_office_that_is_down(cluster, office, home):
+    montreal = cluster.add_node("montreal", "office")
+    cluster.start()
+    wait_until(lambda: office.get_status()["member_count"] == 3, "london knows montreal")
+    montreal.stop(signal.SIGKILL)
+
+    result = office.run("ca", "revoke", "--dir", cluster.ca_directory, "home-17", "--json",
+                        expected_code=1)
+    assert json.loads(result.stdout) == {"stored": ["london"], "not_stored": ["montreal"]}
+    assert "montreal" in result.stderr
