@@ -16,7 +16,9 @@ RESULT_VERSION = 1
 # Added to the settle time for each local node, so that the last daemon to start gets all of it.
 NODE_START_S = 0.01
 # A machine that answers later than this during a run counts as lost.
-EVENT_TIMEOUT_S = 2.0
+EVENT_TIMEOUT_S = 5.0
+# Precedes every event.
+DISTANT_PAST_NS = -10**18
 
 
 def sleep_until(deadline_ns: int) -> None:
@@ -29,7 +31,8 @@ class EventPlayer:
     def __init__(self, network: EmulatedNetwork, origin_ns: int) -> None:
         self._network = network
         self._origin_ns = origin_ns
-        self._next_time_ns: int | None = -int(network.scenario.settle_s * 1e9)
+        self._next_time_ns: int | None = network.call_emulator(
+            "poll_events", time_ns=DISTANT_PAST_NS, counters=[])["next_time_ns"]
 
     def play_until(self, time_ns: int) -> None:
         while self._next_time_ns is not None and self._next_time_ns <= time_ns:
@@ -76,7 +79,7 @@ def describe_machine(network: Network, first: UsageSample, last: UsageSample) ->
     """CPU figures are in cores, averaged between the two samples."""
     interval_s = last.time_s - first.time_s
     core_count = len(os.sched_getaffinity(0))
-    machine = {
+    return {
         "host_index": network.cluster.host_index,
         "core_count": core_count,
         "cpu_load": (last.machine_cpu_s - first.machine_cpu_s) / interval_s / core_count,
@@ -91,9 +94,6 @@ def describe_machine(network: Network, first: UsageSample, last: UsageSample) ->
             for node, daemons in network.daemons.items()
             for daemon in daemons if daemon.has_exited()},
     }
-    if isinstance(network, EmulatedNetwork):
-        machine |= network.call_emulator("get_status")
-    return machine
 
 
 def agree_on_origin(network: Network) -> int:
@@ -120,18 +120,17 @@ def run_scenario(system: System, load: Load) -> Json:
             events.play_until(int(time_s * 1e9))
         sleep_until(origin_ns + int(time_s * 1e9))
         samples.append(sample_usage(network, load))
-    machine = describe_machine(network, *samples)
-    system.save_diagnostics()
 
     deadline_ns = origin_ns + int((scenario.duration_s + scenario.drain_timeout_s) * 1e9)
     load.wait_until_finished(deadline_ns)
     if network.cluster.is_distributed:
         sleep_until(deadline_ns)  # Clients on other machines may still need this one.
     raw_results, stream_counts = load.collect_results()
+    machine = describe_machine(network, *samples)
     if isinstance(network, EmulatedNetwork):
         raw_results.append(network.call_emulator("get_results")["results"])
-        machine |= {key: value for key, value in network.call_emulator("get_status").items()
-                    if key.startswith("tunnel_")}
+        machine |= network.call_emulator("get_status")
+    system.save_diagnostics()
     return {"version": RESULT_VERSION, "scenario_arguments": scenario.arguments,
             "host_count": len(network.cluster.hosts), "nodes": network.local_nodes,
             "machine": machine, "raw_results": raw_results, "stream_counts": dict(stream_counts)}

@@ -1,6 +1,7 @@
 """The systems under test. Each leads a local TCP port on a client to the load server's port."""
 
 import getpass
+import json
 from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Callable
@@ -9,7 +10,7 @@ from pathlib import Path
 
 from bench.mesh import FIRST_FORWARD_PORT, Mesh
 from bench.network import Network
-from bench.programs import VANTAGE, run_checked
+from bench.programs import VANTAGE, BenchError, run_checked
 from bench.scenario import Channel
 
 SERVER_PORT = 7000
@@ -82,8 +83,12 @@ class Vantage(System):
     def save_diagnostics(self) -> None:
         for node in self.network.local_nodes:
             if self.network.daemons[node][0].is_responsive():
+                try:
+                    status = self.mesh.get_status(node)
+                except BenchError as error:
+                    status = {"error": str(error)}
                 (self.network.get_node_directory(node) / "status.json").write_text(
-                    self.mesh.run_cli(node, "status", "--json"))
+                    json.dumps(status, indent=1))
 
 
 class HaProxy(DirectTcp):

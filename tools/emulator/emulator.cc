@@ -1,6 +1,7 @@
 #include "emulator/emulator.h"
 
 #include <fmt/core.h>
+#include <sched.h>
 #include <sys/epoll.h>
 #include <unistd.h>
 
@@ -18,13 +19,20 @@ namespace {
 // Every other epoll token is a node index.
 constexpr uint32_t kTunnelToken = std::numeric_limits<uint32_t>::max();
 constexpr uint32_t kCallerToken = kTunnelToken - 1;
-// Reading and delivering alternate in batches, so that neither delays the other by much more than
-// 100 us.
+// Bounds how long reading can postpone deliveries.
 constexpr int kMaxBatchSize = 64;
+constexpr int kMaxWriterCount = 8;
 constexpr Duration kMaxSleep = 1s;
 // A wake-up costs as much as ten packets (up to 60 us in a virtual machine), so timed ones happen
 // only at multiples of this.
 constexpr Duration kTick = 200us;
+
+// Leaves half of the cores to the programs under test.
+size_t ChooseWriterCount() {
+  cpu_set_t cores;
+  CheckSystemCall(sched_getaffinity(0, sizeof(cores), &cores), "sched_getaffinity");
+  return static_cast<size_t>(std::clamp(CPU_COUNT(&cores) / 2, 1, kMaxWriterCount));
+}
 
 }  // namespace
 
@@ -43,10 +51,15 @@ Emulator::Emulator(const Scenario& scenario, MachineOptions machine)
     throw std::runtime_error(fmt::format("placement must give each of {} nodes an index below {}",
                                          scenario.nodes.size(), machine_.hosts.size()));
   }
+  for (size_t count = ChooseWriterCount(); count > 0; --count) {
+    writers_.emplace_back(timing_error_);
+  }
+  node_writers_.resize(scenario.nodes.size());
   for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
     if (machine_.placement[node] == machine_.host_index) {
       const auto entry = namespaces_.emplace(node, GetNodeAddress(node)).first;
       WatchDescriptor(entry->second.GetTunDescriptor(), node);
+      node_writers_[node] = &writers_[namespaces_.size() % writers_.size()];
     }
   }
   SetOrigin(ReadMachineClock());
@@ -77,7 +90,6 @@ void Emulator::SetOrigin(Instant origin) {
   }
   origin_ = origin;
   model_ = std::make_unique<NetworkModel>(scenario_, std::move(is_local));
-  timing_error_ = {};
   results_ = {};
   next_sample_time_ = 0s;
   sampled_byte_counts_.clear();
@@ -89,7 +101,10 @@ void Emulator::ApplyEvent(EventSpec event) {
 }
 
 uint64_t Emulator::ReadUnintendedDropCount() const {
-  uint64_t count = failed_write_count_;
+  uint64_t count = 0;
+  for (const PacketWriter& writer : writers_) {
+    count += writer.GetDropCount();
+  }
   for (const auto& [node, node_namespace] : namespaces_) {
     count += node_namespace.ReadQueueDropCount();
   }
@@ -126,7 +141,7 @@ bool Emulator::RunIteration() {
     }
   }
   DeliverDuePackets();
-  SampleSentBytes();
+  SampleStatistics();
   return is_caller_readable;
 }
 
@@ -159,33 +174,33 @@ void Emulator::ReadFromTunnel() {
 }
 
 void Emulator::DeliverDuePackets() {
-  for (int index = 0; index < kMaxBatchSize; ++index) {
-    const Duration now = ReadScenarioTime();
-    std::optional<NetworkPacket> packet = model_->Poll(now);
-    if (!packet) {
-      return;
-    }
+  const Duration now = ReadScenarioTime();
+  while (std::optional<NetworkPacket> packet = model_->Poll(now)) {
     const auto destination = namespaces_.find(packet->destination);
     if (destination == namespaces_.end()) {
       packet->time += origin_.time_since_epoch();
       tunnel_->SendPacket(machine_.placement[packet->destination], *packet);
       continue;
     }
-    if (now >= 0s) {
-      timing_error_.AddSample(now - packet->time);
-    }
     if (packet->corruption != 0) {
       CorruptPayload(packet->data, packet->corruption);
     }
-    if (write(destination->second.GetTunDescriptor(), packet->data.data(), packet->size) < 0) {
-      ++failed_write_count_;
-    }
+    const int tun = destination->second.GetTunDescriptor();
+    node_writers_[packet->destination]->Deliver(
+        {.descriptor = tun, .packet = std::move(packet->data), .due = origin_ + packet->time},
+        ReadMachineClock());
+  }
+  for (PacketWriter& writer : writers_) {
+    writer.Flush();
   }
 }
 
-void Emulator::SampleSentBytes() {
+void Emulator::SampleStatistics() {
   if (ReadScenarioTime() < next_sample_time_) {
     return;
+  }
+  if (next_sample_time_ == 0s) {
+    timing_error_.Clear();
   }
   for (const auto& [node, node_namespace] : namespaces_) {
     const uint64_t byte_count = model_->GetCounters(node).uplink.byte_count;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "emulator/node_namespace.h"
+#include "emulator/packet_writer.h"
 #include "emulator/timing_histogram.h"
 #include "emulator/tunnel.h"
 #include "network/network_model.h"
@@ -24,7 +26,7 @@ struct MachineOptions {
 };
 
 // Moves IP packets between the TUN devices of this machine's nodes, and the tunnel, through the
-// network model in real time. Single-threaded. Failures throw std::exception.
+// network model in real time. Not thread-safe. Failures throw std::exception.
 class Emulator {
  public:
   // `scenario` must outlive the emulator.
@@ -60,7 +62,7 @@ class Emulator {
   void ReadFromNode(NodeIndex source);
   void ReadFromTunnel();
   void DeliverDuePackets();
-  void SampleSentBytes();
+  void SampleStatistics();
 
   const Scenario& scenario_;
   MachineOptions machine_;
@@ -71,7 +73,8 @@ class Emulator {
   std::unique_ptr<NetworkModel> model_;
 
   TimingHistogram timing_error_;
-  uint64_t failed_write_count_ = 0;
+  std::deque<PacketWriter> writers_;
+  std::vector<PacketWriter*> node_writers_;  // One per node keeps its packets in order.
   RawResults results_;
   Duration next_sample_time_{};
   std::map<NodeIndex, uint64_t> sampled_byte_counts_;

@@ -18,7 +18,8 @@ namespace {
 constexpr Duration kSynchronizationTimeout = 120s;
 
 // A packet must leave on time even when the programs under test keep every core busy. Where the
-// kernel refuses the priority, the reported timing error shows the effect.
+// kernel refuses the priority, the reported timing error shows the effect. Threads inherit both
+// settings.
 void RequestPreciseTiming() {
   prctl(PR_SET_TIMERSLACK, 1);
   const sched_param parameters{.sched_priority = 1};
@@ -31,10 +32,10 @@ void RunEmulator(ScenarioOptions options, const MachineOptions& machine) {
     options.overrides.data_directory = std::filesystem::path(options.file).parent_path();
   }
   std::ifstream file(options.file);
+  RequestPreciseTiming();
   Emulator emulator(scenario, machine);
   ControlChannel channel(scenario, {std::istreambuf_iterator<char>(file), {}}, options.overrides,
                          emulator);
-  RequestPreciseTiming();
   emulator.RunUntilSynchronized(kSynchronizationTimeout);
 
   std::string input;
