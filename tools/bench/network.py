@@ -198,6 +198,8 @@ class EmulatedNetwork(Network):
 
     def close(self) -> None:
         super().close()
+        self.emulator.close_input()
+        self.emulator.process.wait()
         self.emulator.close()
 
     def get_address(self, node: str) -> str:

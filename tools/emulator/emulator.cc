@@ -10,6 +10,7 @@
 #include <limits>
 #include <span>
 #include <stdexcept>
+#include <thread>
 
 #include "emulator/ip_packet.h"
 
@@ -63,6 +64,16 @@ Emulator::Emulator(const Scenario& scenario, MachineOptions machine)
     }
   }
   SetOrigin(ReadMachineClock());
+}
+
+Emulator::~Emulator() {
+  writers_.clear();
+  // Closing a TUN device waits about 60 ms for RCU grace periods, which concurrent closes share.
+  std::vector<std::jthread> threads;
+  while (!namespaces_.empty()) {
+    threads.emplace_back(
+        [entry = namespaces_.extract(namespaces_.begin())]() mutable { entry = {}; });
+  }
 }
 
 void Emulator::RunUntilReadable(int descriptor) {

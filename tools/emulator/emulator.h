@@ -31,6 +31,9 @@ class Emulator {
  public:
   // `scenario` must outlive the emulator.
   Emulator(const Scenario& scenario, MachineOptions machine);
+  Emulator(const Emulator&) = delete;
+  Emulator& operator=(const Emulator&) = delete;
+  ~Emulator();
 
   // Forwards packets until `descriptor` is readable or closed.
   void RunUntilReadable(int descriptor);
