@@ -16,13 +16,13 @@ constexpr uint32_t kHeaderMagic = 0x565801;
 constexpr uint64_t kPatternPeriod = 262'139;
 
 const Bytes& GetPatternTable() {
-  static const Bytes table = [] {
+  static const Bytes kTable = [] {
     Bytes bytes(kPatternPeriod);
     FastRandom random(0, 0);
     std::ranges::generate(bytes, [&] { return static_cast<uint8_t>(random.DrawInteger()); });
     return bytes;
   }();
-  return table;
+  return kTable;
 }
 
 }  // namespace

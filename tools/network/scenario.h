@@ -189,6 +189,7 @@ struct ScenarioOverrides {
   double scale = 1;
   // Removes random loss from access links, paths and events.
   bool disable_loss = false;
+  bool disable_bulk = false;
   // Trace and matrix files are resolved against this. LoadScenario() defaults it to the scenario's
   // directory.
   std::filesystem::path data_directory;

@@ -352,7 +352,9 @@ class ScenarioReader {
     spec.stream_count = ReadStreamCount(table, spec.traffic);
     spec.is_push = table.ReadChoice("direction", Names{"pull", "push"}, "pull") == 1;
     spec.is_overlay = table.ReadFlag("overlay", true);
-    scenario_.bulk.push_back(std::move(spec));
+    if (!overrides_.disable_bulk) {
+      scenario_.bulk.push_back(std::move(spec));
+    }
   }
 
   void ReadIdle(TableReader& table) {

@@ -49,6 +49,8 @@ void DefineOptions(CLI::App& app, Arguments& arguments) {
   app.add_option("--scale", overrides.scale, "Multiply node and site counts")
       ->check(CLI::Range(1e-4, 100.0));
   app.add_flag("--no-loss", overrides.disable_loss, "Remove random loss");
+  app.add_flag("--no-bulk", overrides.disable_bulk,
+               "Remove bulk traffic, for the unloaded latency");
   app.add_option("--data-dir", overrides.data_directory, "Directory of trace and matrix files");
   app.add_option("--set", arguments.settings, "Set a tuning field of every node: NAME=VALUE")
       ->allow_extra_args(false);
@@ -108,8 +110,9 @@ std::string FormatDetails(const Arguments& arguments, const WorkloadRunner& runn
   if (arguments.prints_budget) {
     text += FormatByteBudget(runner);
   }
-  for (const auto& [message, count] : runner.GetErrors()) {
-    text += fmt::format("error x{}: {}\n", count, message);
+  for (const auto& [code, summary] : runner.GetErrors()) {
+    text += fmt::format("{} x {}, first at {:.3f} s: {}\n", summary.count, GetErrorName(code),
+                        ToSeconds(summary.first_time), summary.first_message);
   }
   return text;
 }

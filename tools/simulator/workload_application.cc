@@ -6,8 +6,6 @@
 namespace vantage::testbed {
 namespace {
 
-constexpr size_t kMaxDistinctErrorCount = 100;
-
 static_assert(static_cast<StreamClass>(PinnedClass::kInteractive) == StreamClass::kInteractive &&
               static_cast<StreamClass>(PinnedClass::kBulk) == StreamClass::kBulk);
 
@@ -257,8 +255,9 @@ void WorkloadApplication::FailStream(StreamHandle handle, const Error& error) {
 }
 
 void WorkloadApplication::RecordFailure(const Exchange& exchange, const Error& error) {
-  const bool has_room = context_.errors.size() < kMaxDistinctErrorCount;
-  ++context_.errors[has_room ? error.ToString() : std::string(GetErrorName(error.code))];
+  const ErrorSummary first{.first_time = context_.simulator.GetNow(),
+                           .first_message = error.message};
+  ++context_.errors.try_emplace(error.code, first).first->second.count;
   RecordOutcome(exchange, GetOutcome(error));
 }
 

@@ -17,14 +17,19 @@
 
 namespace vantage::testbed {
 
+struct ErrorSummary {
+  size_t count = 0;
+  Duration first_time{};
+  std::string first_message;
+};
+
 // What the applications of all nodes share.
 struct WorkloadContext {
   const Simulator& simulator;
   const WorkloadPlan& plan;
   PacketTracer& tracer;
   RawResults results;
-  // The count of each error message that a client saw.
-  std::map<std::string, size_t> errors;
+  std::map<ErrorCode, ErrorSummary> errors;
 };
 
 // The service that accepts streams of each PinnedClass.

@@ -2,7 +2,7 @@
 
 #include <deque>
 #include <map>
-#include <string>
+#include <vector>
 
 #include "network/metrics.h"
 #include "simulator/cross_traffic.h"
@@ -32,7 +32,7 @@ class WorkloadRunner {
   const WorkloadPlan& GetPlan() const { return plan_; }
   const RawResults& GetResults() const { return context_.results; }
   const PacketTracer& GetTracer() const { return tracer_; }
-  const std::map<std::string, size_t>& GetErrors() const { return context_.errors; }
+  const std::map<ErrorCode, ErrorSummary>& GetErrors() const { return context_.errors; }
 
  private:
   using Action = void (WorkloadApplication::*)(uint32_t);
