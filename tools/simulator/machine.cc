@@ -19,6 +19,7 @@ constexpr uint16_t kPort = 7400;
 constexpr uint32_t kIpAndUdpHeaderSize = 28;
 // About 3 MB of full datagrams.
 constexpr size_t kSocketQueueLimit = 2048;
+constexpr size_t kMaxFreeBufferCount = 1024;
 
 NodeClock DrawClock(FastRandom& random, double max_drift_ppm) {
   // The offset exceeds any settling time, so instants are positive as on a real machine.
@@ -144,7 +145,9 @@ void Simulator::Machine::Run() {
                                           static_cast<uint16_t>(packet.tag >> 16)),
         .local = GetLocalAddress().ip};
     node_->HandleDatagram(clock_.ToInstant(packet.time), address, packet.data);
-    simulator_.free_buffers_.push_back(std::move(packet.data));
+    if (simulator_.free_buffers_.size() < kMaxFreeBufferCount) {
+      simulator_.free_buffers_.push_back(std::move(packet.data));
+    }
   }
   receive_queue_.clear();
   node_->Poll();

@@ -11,6 +11,7 @@
 #include "network/random_scenario.h"
 #include "network/report.h"
 #include "simulator/budget.h"
+#include "simulator/parallel_runner.h"
 #include "simulator/timeline.h"
 #include "simulator/workload_runner.h"
 
@@ -28,6 +29,7 @@ struct Arguments {
   std::vector<std::string> settings;
   double wakeup_us = 0;
   double start_spread_s = 0.1;
+  size_t thread_count = 1;
   bool prints_json = false;
   bool prints_budget = false;
   size_t slowest_count = 0;
@@ -69,6 +71,9 @@ void DefineOptions(CLI::App& app, Arguments& arguments) {
   app.add_option("--nodes", arguments.timeline_nodes, "Comma-separated nodes of the timeline")
       ->delimiter(',')
       ->allow_extra_args(false);
+  app.add_option("--threads", arguments.thread_count, "Divide the sites among this many threads")
+      ->check(CLI::Range(1, 256))
+      ->excludes("--budget", "--slowest", "--timeline");
 }
 
 Result<SimulatorOptions> MakeOptions(const Arguments& arguments) {
@@ -101,6 +106,15 @@ Result<std::vector<NodeIndex>> FindNodes(const Scenario& scenario,
   return nodes;
 }
 
+std::string FormatErrors(const std::map<ErrorCode, ErrorSummary>& errors) {
+  std::string text;
+  for (const auto& [code, summary] : errors) {
+    text += fmt::format("{} x {}, first at {:.3f} s: {}\n", summary.count, GetErrorName(code),
+                        ToSeconds(summary.first_time), summary.first_message);
+  }
+  return text;
+}
+
 std::string FormatDetails(const Arguments& arguments, const WorkloadRunner& runner,
                           const Metrics& metrics) {
   std::string text;
@@ -110,11 +124,19 @@ std::string FormatDetails(const Arguments& arguments, const WorkloadRunner& runn
   if (arguments.prints_budget) {
     text += FormatByteBudget(runner);
   }
-  for (const auto& [code, summary] : runner.GetErrors()) {
-    text += fmt::format("{} x {}, first at {:.3f} s: {}\n", summary.count, GetErrorName(code),
-                        ToSeconds(summary.first_time), summary.first_message);
+  return text + FormatErrors(runner.GetErrors());
+}
+
+// `details` precede a text report. Returns the exit code.
+int PrintReport(const Arguments& arguments, const Metrics& metrics, const std::string& details) {
+  if (arguments.prints_json) {
+    fmt::print("{}\n", FormatJsonReport(metrics));
+  } else if (arguments.timeline_format == "csv") {
+    fmt::print("{}", details);
+  } else {
+    fmt::print("{}{}", details, FormatTextReport(metrics));
   }
-  return text;
+  return metrics.corrupt_count > 0 ? kExitFailure : 0;
 }
 
 // Returns the exit code.
@@ -124,21 +146,22 @@ Result<int> RunScenario(const Arguments& arguments, const Scenario& scenario) {
   if (!options || !timeline_nodes) {
     return tl::unexpected(options ? timeline_nodes.error() : options.error());
   }
+  if (arguments.thread_count > 1) {
+    return RunInParallel(scenario, *options, arguments.thread_count)
+        .map([&](const ParallelResults& results) {
+          return PrintReport(arguments, results.metrics, FormatErrors(results.errors));
+        });
+  }
   WorkloadRunner runner(scenario, *options, arguments.prints_budget);
   std::optional<Timeline> timeline;
   if (!arguments.timeline_format.empty()) {
     timeline.emplace(runner, *timeline_nodes);
   }
   const Metrics metrics = runner.Run();
-  if (arguments.prints_json) {
-    fmt::print("{}\n", FormatJsonReport(metrics));
-  } else if (arguments.timeline_format == "csv") {
-    fmt::print("{}", timeline->Format(true));
-  } else {
-    fmt::print("{}{}{}", timeline ? timeline->Format(false) : "",
-               FormatDetails(arguments, runner, metrics), FormatTextReport(metrics));
-  }
-  return metrics.corrupt_count > 0 ? kExitFailure : 0;
+  const bool is_csv = arguments.timeline_format == "csv";
+  return PrintReport(arguments, metrics,
+                     (timeline ? timeline->Format(is_csv) : "") +
+                         (is_csv ? "" : FormatDetails(arguments, runner, metrics)));
 }
 
 int RunProgram(int argc, char** argv) {

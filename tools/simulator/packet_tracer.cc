@@ -34,9 +34,11 @@ std::optional<CircuitPacketId> IdentifyCircuitPacket(ByteView datagram, bool inc
 
 PacketTracer::PacketTracer(Simulator& simulator, size_t request_count, bool counts_bytes)
     : simulator_(simulator),
-      requests_(request_count),
+      requests_(simulator.IsShard() ? 0 : request_count),
       byte_counts_(counts_bytes ? simulator.GetScenario().nodes.size() : 0) {
-  simulator.AddObserver(*this);
+  if (!simulator.IsShard()) {
+    simulator.AddObserver(*this);
+  }
 }
 
 MessageTrace& PacketTracer::GetMessage(const Exchange& exchange, bool is_request) {
@@ -45,7 +47,7 @@ MessageTrace& PacketTracer::GetMessage(const Exchange& exchange, bool is_request
 }
 
 void PacketTracer::RecordWrite(const Exchange& exchange, bool is_request) {
-  if (exchange.kind == ExchangeKind::kRequest) {
+  if (exchange.kind == ExchangeKind::kRequest && !requests_.empty()) {
     Duration& write_time = GetMessage(exchange, is_request).write_time;
     write_time = std::min(write_time, simulator_.GetNow());
   }
@@ -58,7 +60,7 @@ void PacketTracer::AddStreamData(const Exchange& exchange, bool is_request, size
                                     : ByteCategory::kInteractivePayload;
   pending_.payload_bytes.at(
       static_cast<size_t>(is_retransmission ? ByteCategory::kRetransmission : category)) += size;
-  if (exchange.kind != ExchangeKind::kRequest) {
+  if (exchange.kind != ExchangeKind::kRequest || requests_.empty()) {
     return;
   }
   MessageTrace& message = GetMessage(exchange, is_request);

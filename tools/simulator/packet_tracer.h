@@ -50,7 +50,8 @@ struct NodeByteCounts {
 // packet; relays leave the ciphertext alone, so that identifies the packet on later hops.
 class PacketTracer final : public PacketObserver {
  public:
-  // `counts_bytes` costs a table entry per bulk packet.
+  // `counts_bytes` costs a table entry per bulk packet. A shard sees only a part of each packet's
+  // way, so on one the tracer does nothing.
   PacketTracer(Simulator& simulator, size_t request_count, bool counts_bytes);
 
   // The data goes into the next packet that is sent.

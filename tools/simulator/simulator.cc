@@ -18,7 +18,7 @@ Simulator::Simulator(const Scenario& scenario, SimulatorOptions options)
     : scenario_(scenario),
       options_(std::move(options)),
       now_(-scenario.settle),
-      network_(scenario),
+      network_(scenario, options_.shard_nodes),
       events_(scenario, [this](NodeIndex node) { return network_.GetCounters(node); }),
       authority_(scenario.seed),
       verification_cache_(std::make_shared<VerificationCache>(
@@ -43,7 +43,9 @@ Simulator::Simulator(const Scenario& scenario, SimulatorOptions options)
     Schedule(now_ + Scale(options_.start_spread, random.DrawFraction()),
              [this, node] { Restart(node); });
   }
-  Schedule(now_, [this] { PollEvents(); });
+  if (!IsShard()) {
+    Schedule(now_, [this] { PollEvents(); });
+  }
 }
 
 Simulator::~Simulator() {
@@ -114,7 +116,9 @@ bool Simulator::RunStep(Duration limit) {
     wakeups_.pop();
     machines_[node]->HandleWakeup();
   } else if (std::optional<NetworkPacket> packet = network_.Poll(now_)) {
-    if (!filter_ || filter_(*packet)) {
+    if (!IsLocal(packet->destination)) {
+      exported_packets_.push_back(*std::move(packet));
+    } else if (!filter_ || filter_(*packet)) {
       Deliver(*std::move(packet));
     }
   }
@@ -186,7 +190,9 @@ void Simulator::Resume(NodeIndex node) { machines_[node]->SetPaused(false); }
 
 void Simulator::Restart(NodeIndex node) {
   machines_[node]->Kill();
-  machines_[node]->Start();
+  if (IsLocal(node)) {
+    machines_[node]->Start();
+  }
 }
 
 void Simulator::ChangeAddress(NodeIndex node) {

@@ -7,6 +7,7 @@
 #include <optional>
 #include <queue>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/node_id.h"
@@ -52,6 +53,9 @@ struct SimulatorOptions {
   Duration wakeup_latency{};
   // Processes start at random times within this interval, from -Scenario::settle.
   Duration start_spread = 100ms;
+  // If not empty, this simulator is one shard of a parallel run. It runs only the marked nodes, and
+  // its owner applies the scenario's events and moves packets between the shards.
+  std::vector<bool> shard_nodes;
   // Adjusts a node's configuration before each start.
   std::function<void(NodeIndex, NodeConfig&)> configure;
   // Replaces the identity from GetAuthority(), once per node.
@@ -122,6 +126,12 @@ class Simulator {
   // Sends a packet without data, which only observers see.
   void SendCrossTraffic(NetworkPacket packet) { network_.Send(std::move(packet), now_); }
 
+  bool IsShard() const { return !options_.shard_nodes.empty(); }
+  bool IsLocal(NodeIndex node) const { return !IsShard() || options_.shard_nodes[node]; }
+  // Returns the packets that have left for other shards, each due there at its `time`.
+  std::vector<NetworkPacket> TakeExportedPackets() { return std::exchange(exported_packets_, {}); }
+  void ImportPacket(NetworkPacket packet) { network_.Receive(std::move(packet)); }
+
   const Scenario& GetScenario() const { return scenario_; }
   const NetworkModel& GetNetwork() const { return network_; }
   TestAuthority& GetAuthority() { return authority_; }
@@ -151,6 +161,7 @@ class Simulator {
   std::multimap<Duration, std::function<void()>> callbacks_;
   std::priority_queue<Wakeup, std::vector<Wakeup>, std::greater<>> wakeups_;
   std::vector<Bytes> free_buffers_;
+  std::vector<NetworkPacket> exported_packets_;
   std::vector<PacketObserver*> observers_;
   PacketFilter filter_;
   std::vector<std::unique_ptr<Machine>> machines_;

@@ -2,9 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include "network/report.h"
 #include "network/test_scenarios.h"
 #include "simulator/nat.h"
 #include "simulator/node_clock.h"
+#include "simulator/parallel_runner.h"
 #include "simulator/workload_runner.h"
 
 namespace vantage::testbed {
@@ -113,6 +115,26 @@ TEST(WorkloadRunnerTest, TracerAttributesLossesAndBytesAcrossARelay) {
   const ByteCounts& relayed = runner.GetTracer().GetByteCounts().at(1).sent;
   EXPECT_NEAR(relayed[static_cast<size_t>(ByteCategory::kInteractivePayload)] / request_count,
               10'200, 200);
+}
+
+TEST(ParallelRunnerTest, EqualsTheSingleThreadedRun) {
+  const Scenario scenario = MakeTestScenario(
+      FormatNode("home", 20, 20, "buffer_ms = 100\ncount = 4\nsite_count = 2") +
+          FormatNode("relay", 30, 30) + FormatNode("office", 50, 50) +
+          FormatPath("*", "*", 20, "loss_percent = 1") +
+          FormatPath("home-*", "office", 100, "rate_mbit = 5") +
+          FormatTraffic("interactive", "home-*", "office",
+                        "rate_per_s = 10\nrequest_bytes = 200\nresponse_bytes = 10000") +
+          FormatTraffic("bulk", "home-*", "office") +
+          FormatEvent(3, "kill", "node = 'busiest-relay'") +
+          FormatEvent(4, "restart", "node = 'previous'"),
+      "settle_s = 5\nduration_s = 8");
+  Metrics expected = WorkloadRunner(scenario).Run();
+  expected.labels.at(0).lossless_rtt_ratio = expected.labels.at(0).lossy_rtt_ratio = {};
+
+  EXPECT_GT(expected.bulk.goodput_mbit, 5);
+  EXPECT_EQ(FormatTextReport(RunInParallel(scenario, {}, 3).value().metrics),
+            FormatTextReport(expected));
 }
 
 }  // namespace

@@ -59,7 +59,9 @@ void WorkloadRunner::RunAction(NodeIndex client, Action action, uint32_t index) 
 
 void WorkloadRunner::ScheduleAction(Duration time, NodeIndex client, Action action,
                                     uint32_t index) {
-  simulator_.Schedule(time, [this, client, action, index] { RunAction(client, action, index); });
+  if (simulator_.IsLocal(client)) {
+    simulator_.Schedule(time, [this, client, action, index] { RunAction(client, action, index); });
+  }
 }
 
 void WorkloadRunner::SchedulePools() {
@@ -111,7 +113,7 @@ void WorkloadRunner::SampleSentBytes() {
   for (NodeIndex node = 0; node < scenario_.nodes.size(); ++node) {
     const uint64_t total = simulator_.GetNetwork().GetCounters(node).uplink.byte_count;
     const uint64_t previous = std::exchange(sampled_bytes_[node], total);
-    if (!is_first) {
+    if (!is_first && simulator_.IsLocal(node)) {
       context_.results.sent_bytes[node].push_back(total - previous);
     }
   }
@@ -121,12 +123,8 @@ void WorkloadRunner::SampleSentBytes() {
 Metrics WorkloadRunner::Run() {
   RawResults& results = context_.results;
   simulator_.RunUntil(scenario_.duration);
-  simulator_.RunUntil(
-      [&] {
-        return results.requests.size() >= plan_.requests.size() &&
-               results.idle.size() >= plan_.idle.size();
-      },
-      kDrainTimeout);
+  simulator_.RunUntil([&] { return GetResultCount() >= plan_.requests.size() + plan_.idle.size(); },
+                      kDrainTimeout);
   for (RequestResult& result : results.requests) {
     const RequestTrace& trace = tracer_.GetRequests().at(result.index);
     result.lost_packet = trace.request.lost_count + trace.response.lost_count > 0;

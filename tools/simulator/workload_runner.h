@@ -31,6 +31,8 @@ class WorkloadRunner {
   const Simulator& GetSimulator() const { return simulator_; }
   const WorkloadPlan& GetPlan() const { return plan_; }
   const RawResults& GetResults() const { return context_.results; }
+  // Counts the requests and idle streams that have finished or failed.
+  size_t GetResultCount() const { return GetResults().requests.size() + GetResults().idle.size(); }
   const PacketTracer& GetTracer() const { return tracer_; }
   const std::map<ErrorCode, ErrorSummary>& GetErrors() const { return context_.errors; }
 

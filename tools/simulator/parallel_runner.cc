@@ -1,0 +1,190 @@
+#include "simulator/parallel_runner.h"
+
+#include <algorithm>
+#include <barrier>
+#include <memory>
+#include <numeric>
+#include <thread>
+#include <utility>
+#include <vector>
+
+namespace vantage::testbed {
+namespace {
+
+constexpr Duration kMinStep = 10us;
+constexpr Duration kMaxStep = 100ms;
+
+// Returns each site's shard. Every packet of a home meets an office, so the offices together weigh
+// about as much as the homes.
+std::vector<size_t> AssignSites(const Scenario& scenario, size_t shard_count) {
+  const auto office_count =
+      static_cast<size_t>(std::ranges::count_if(scenario.nodes, &NodeSpec::is_office));
+  std::vector<size_t> weights(scenario.sites.size());
+  for (const NodeSpec& node : scenario.nodes) {
+    weights[node.site] += node.is_office ? scenario.nodes.size() / office_count : 1;
+  }
+  std::vector<SiteIndex> sites(weights.size());
+  std::iota(sites.begin(), sites.end(), 0);
+  std::ranges::stable_sort(sites, std::greater(), [&](SiteIndex site) { return weights[site]; });
+  std::vector<size_t> site_shards(sites.size());
+  std::vector<size_t> loads(shard_count);
+  for (const SiteIndex site : sites) {
+    const auto lightest = std::ranges::min_element(loads);
+    *lightest += weights[site];
+    site_shards[site] = lightest - loads.begin();
+  }
+  return site_shards;
+}
+
+Duration FindLookahead(const Scenario& scenario, const std::vector<size_t>& site_shards) {
+  Duration lookahead = kMaxStep;
+  const auto add_path = [&](SiteIndex from, SiteIndex to, Duration rtt) {
+    if (site_shards[from] != site_shards[to]) {
+      lookahead = std::min(lookahead, rtt / 2);
+    }
+  };
+  for (SiteIndex from = 0; from < site_shards.size(); ++from) {
+    for (SiteIndex to = 0; to < from; ++to) {
+      add_path(from, to, scenario.GetPath(from, to).rtt);
+    }
+  }
+  for (const EventSpec& event : scenario.events) {
+    for (const auto& [from, to] : event.site_pairs) {
+      add_path(from, to, event.rtt.value_or(kNever));
+    }
+  }
+  return lookahead;
+}
+
+class ParallelRun {
+ public:
+  ParallelRun(const Scenario& scenario, std::vector<size_t> site_shards, size_t shard_count,
+              Duration step)
+      : scenario_(scenario),
+        site_shards_(std::move(site_shards)),
+        step_(step),
+        shards_(shard_count),
+        events_(
+            scenario,
+            [this](NodeIndex node) {
+              return shards_[GetShardIndex(node)].runner->GetSimulator().GetNetwork().GetCounters(
+                  node);
+            }),
+        barrier_(static_cast<ptrdiff_t>(shard_count)),
+        step_end_(-scenario.settle) {}
+
+  ParallelResults Run(const SimulatorOptions& options) {
+    std::vector<std::jthread> threads;
+    threads.reserve(shards_.size());
+    for (size_t index = 0; index < shards_.size(); ++index) {
+      threads.emplace_back([this, index, &options] { RunShard(index, options); });
+    }
+    threads.clear();
+
+    ParallelResults merged;
+    for (const Shard& shard : shards_) {
+      results_.Merge(shard.runner->GetResults());
+      for (const auto& [code, summary] : shard.runner->GetErrors()) {
+        ErrorSummary& total = merged.errors[code];
+        const size_t count = total.count + summary.count;
+        if (total.count == 0 || summary.first_time < total.first_time) {
+          total = summary;
+        }
+        total.count = count;
+      }
+    }
+    merged.metrics = ComputeMetrics(scenario_, shards_[0].runner->GetPlan(), results_);
+    return merged;
+  }
+
+ private:
+  struct Shard {
+    std::unique_ptr<WorkloadRunner> runner;
+    std::vector<std::vector<NetworkPacket>> outboxes;  // By destination shard.
+  };
+
+  size_t GetShardIndex(NodeIndex node) const { return site_shards_[scenario_.nodes[node].site]; }
+
+  // Each step has two phases, separated by barriers: all shards advance, then they exchange
+  // packets.
+  void RunShard(size_t index, SimulatorOptions options) {
+    for (NodeIndex node = 0; node < scenario_.nodes.size(); ++node) {
+      options.shard_nodes.push_back(GetShardIndex(node) == index);
+    }
+    Shard& shard = shards_[index];
+    shard.runner = std::make_unique<WorkloadRunner>(scenario_, std::move(options));
+    shard.outboxes.resize(shards_.size());
+    Simulator& simulator = shard.runner->GetSimulator();
+    while (!is_finished_) {
+      for (const EventSpec& event : due_events_) {
+        simulator.ApplyEvent(event);
+      }
+      simulator.RunUntil(step_end_);
+      for (NetworkPacket& packet : simulator.TakeExportedPackets()) {
+        shard.outboxes[GetShardIndex(packet.destination)].push_back(std::move(packet));
+      }
+      barrier_.arrive_and_wait();
+      for (Shard& source : shards_) {
+        for (NetworkPacket& packet : std::exchange(source.outboxes[index], {})) {
+          simulator.ImportPacket(std::move(packet));
+        }
+      }
+      if (index == 0) {
+        PlanNextStep();
+      }
+      barrier_.arrive_and_wait();
+    }
+  }
+
+  // Reads only counters and results, which importing packets leaves alone.
+  void PlanNextStep() {
+    const Duration now = step_end_;
+    due_events_.clear();
+    while (std::optional<EventSpec> event = events_.Poll(now)) {
+      results_.event_nodes[event->index] = event->nodes;
+      due_events_.push_back(*std::move(event));
+    }
+    step_end_ = std::min(now + step_, events_.GetNextDeadline());
+    size_t result_count = 0;
+    for (const Shard& shard : shards_) {
+      result_count += shard.runner->GetResultCount();
+    }
+    const WorkloadPlan& plan = shards_[0].runner->GetPlan();
+    const bool is_drained = result_count >= plan.requests.size() + plan.idle.size();
+    is_finished_ = now >= scenario_.duration + (is_drained ? 0s : kDrainTimeout);
+  }
+
+  const Scenario& scenario_;
+  std::vector<size_t> site_shards_;
+  Duration step_;
+  std::vector<Shard> shards_;
+  EventSchedule events_;
+  RawResults results_;
+  std::barrier<> barrier_;
+
+  // Written by the first shard's thread between the two barriers.
+  Duration step_end_;
+  std::vector<EventSpec> due_events_;
+  bool is_finished_ = false;
+};
+
+}  // namespace
+
+Result<ParallelResults> RunInParallel(const Scenario& scenario, const SimulatorOptions& options,
+                                      size_t thread_count) {
+  if (!std::ranges::all_of(scenario.bulk, &BulkSpec::is_overlay)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "bulk traffic with overlay=false needs a single thread");
+  }
+  const size_t shard_count = std::min(thread_count, scenario.sites.size());
+  std::vector<size_t> site_shards = AssignSites(scenario, shard_count);
+  const Duration step = FindLookahead(scenario, site_shards);
+  if (step < kMinStep) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "a path between sites with rtt_ms={} needs a single thread",
+                     ToMilliseconds(2 * step));
+  }
+  return ParallelRun(scenario, std::move(site_shards), shard_count, step).Run(options);
+}
+
+}  // namespace vantage::testbed

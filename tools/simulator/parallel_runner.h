@@ -1,0 +1,23 @@
+#pragma once
+
+#include <map>
+
+#include "network/metrics.h"
+#include "simulator/workload_runner.h"
+
+namespace vantage::testbed {
+
+struct ParallelResults {
+  Metrics metrics;
+  std::map<ErrorCode, ErrorSummary> errors;
+};
+
+// Like WorkloadRunner::Run(), with the sites divided among `thread_count` shards. The shards
+// advance in lockstep, by the least one-way delay between them, so no packet can arrive in a
+// shard's past (conservative parallel discrete-event simulation). The result does not depend on
+// thread timing. Packet losses are not attributed to requests. The callbacks in `options` must be
+// thread-safe. Fails if the scenario has traffic outside the overlay, or no delay between shards.
+Result<ParallelResults> RunInParallel(const Scenario& scenario, const SimulatorOptions& options,
+                                      size_t thread_count);
+
+}  // namespace vantage::testbed
