@@ -23,6 +23,7 @@ constexpr Duration kBulkReorderWindow = 12ms;
 constexpr Duration kMinHealthTimeout = 50ms;
 // Assumed for each hop that has not been measured.
 constexpr Duration kUnknownHopRtt = 100ms;
+constexpr Duration kRttOutlierMargin = 100ms;
 constexpr Duration kMinRttPeriod = 10s;
 
 }  // namespace
@@ -184,7 +185,8 @@ void Circuit::HandleAck(const AckFrame& ack, Instant receive_time) {
   }
   const Duration queue_delay = DecodeDelay(ack.queue_delay);
   if (result->highest_send_time) {
-    UpdateRtt(ack.lane, receive_time - *result->highest_send_time - ack.ack_delay, queue_delay);
+    UpdateRtt(ack.lane, *result->highest_send_time,
+              receive_time - *result->highest_send_time - ack.ack_delay, queue_delay);
   }
   const size_t lost_bytes = DetectLosses(ack.lane);
   if (result->acked_bytes > 0) {
@@ -215,8 +217,18 @@ void Circuit::HandleAck(const AckFrame& ack, Instant receive_time) {
   ArmRecoveryTimer();
 }
 
-void Circuit::UpdateRtt(Lane lane, Duration rtt, Duration queue_delay) {
+void Circuit::UpdateRtt(Lane lane, Instant send_time, Duration rtt, Duration queue_delay) {
   const Instant now = runtime_.GetNow();
+  // Packets that waited in a paused node would inflate every timeout for long afterwards. A flight
+  // therefore yields at most one outlier, clamped; a real increase still doubles the bound per flight.
+  if (send_time < last_outlier_time_) {
+    return;
+  }
+  if (const Duration limit = (2 * GetTiming(lane).rtt_upper_bound) + kRttOutlierMargin;
+      rtt > limit) {
+    last_outlier_time_ = now;
+    rtt = limit;
+  }
   if (lane == Lane::kBulk) {
     bulk_rtt_.AddSample(rtt);
     network_rtt_ = rtt - queue_delay;

@@ -136,7 +136,7 @@ class Circuit {
   void HandleProbe(const ProbeFrame& probe, const CircuitHeader& header);
   void ScheduleAck(Lane lane, const PacketFrames& frames);
   void HandleAck(const AckFrame& ack, Instant receive_time);
-  void UpdateRtt(Lane lane, Duration rtt, Duration queue_delay);
+  void UpdateRtt(Lane lane, Instant send_time, Duration rtt, Duration queue_delay);
 
   // Timeouts.
   SentPackets::Timing GetTiming(Lane lane) const;
@@ -203,6 +203,7 @@ class Circuit {
 
   RttEstimator rtt_;
   RttEstimator bulk_rtt_;
+  Instant last_outlier_time_ = kDistantPast;
   // The latest bulk round trip less its time in relays' queues, and when it was measured.
   Duration network_rtt_{};
   Instant network_rtt_time_ = kDistantPast;
