@@ -11,11 +11,19 @@ constexpr std::array<size_t, 5> kReductions = {8, 40, 80, 140, 220};
 constexpr int kRoundCount = 4;
 constexpr Duration kSearchInterval = 60s;
 constexpr int kBlackHoleLossCount = 16;
+// A sender whose large packets vanish soon sends few, so after this many probes settle the matter.
+constexpr int kSuspectLossCount = 3;
+constexpr size_t kVerificationProbeCount = 7;
 
 }  // namespace
 
 std::vector<size_t> MtuDiscovery::TakeProbeSizes(Instant now, size_t upper_limit,
                                                  Duration timeout) {
+  if (large_loss_count_ >= kSuspectLossCount) {
+    probe_time_ = now + timeout;
+    std::vector<size_t> sizes(kVerificationProbeCount, max_datagram_size_);
+    return sizes;
+  }
   if (max_datagram_size_ >= upper_limit) {
     max_datagram_size_ = upper_limit;
     probe_time_ = kDistantFuture;
@@ -45,8 +53,10 @@ void MtuDiscovery::HandleFeedback(Instant now, size_t datagram_size, bool is_los
       large_loss_count_ = std::max(0, large_loss_count_ - 1);
     }
   } else if (datagram_size > kBaseDatagramSize && datagram_size <= max_datagram_size_ &&
-             ++large_loss_count_ >= kBlackHoleLossCount) {
-    *this = {};
+             ++large_loss_count_ >= kSuspectLossCount) {
+    if (large_loss_count_ >= kBlackHoleLossCount) {
+      *this = {};
+    }
     probe_time_ = now;
   }
 }

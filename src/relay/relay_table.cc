@@ -119,7 +119,12 @@ bool RelayTable::ForwardPacket(Neighbor& from, const IncomingPayload& payload,
     NotifyOpener(id, *circuit, CircuitNotice::Reason::kDraining);
   }
   circuit->last_packet_time = context_.runtime.GetNow();
-  EnqueuePacket(*leg, payload, header, body);
+  if (payload.bytes.size() + Link::kOverhead > leg->next_hop->GetMaxDatagramSize()) {
+    ++context_.counters.relay_drops;
+    SendCircuitNotice(from, {id, CircuitNotice::Reason::kTooLarge});
+  } else {
+    EnqueuePacket(*leg, payload, header, body);
+  }
   return true;
 }
 

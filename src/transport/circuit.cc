@@ -220,7 +220,8 @@ void Circuit::HandleAck(const AckFrame& ack, Instant receive_time) {
 void Circuit::UpdateRtt(Lane lane, Instant send_time, Duration rtt, Duration queue_delay) {
   const Instant now = runtime_.GetNow();
   // Packets that waited in a paused node would inflate every timeout for long afterwards. A flight
-  // therefore yields at most one outlier, clamped; a real increase still doubles the bound per flight.
+  // therefore yields at most one outlier, clamped; a real increase still doubles the bound per
+  // flight.
   if (send_time < last_outlier_time_) {
     return;
   }
@@ -245,7 +246,9 @@ void Circuit::UpdateRtt(Lane lane, Instant send_time, Duration rtt, Duration que
 }
 
 void Circuit::HandleNotice(CircuitNotice::Reason reason) {
-  if (reason != CircuitNotice::Reason::kUnknown) {
+  if (reason == CircuitNotice::Reason::kTooLarge) {
+    remote_max_datagram_size_ = kBaseDatagramSize;
+  } else if (reason != CircuitNotice::Reason::kUnknown) {
     is_refused_ = true;
     NotifyHealthChange();
   } else if (is_opener_ && !needs_setup_) {

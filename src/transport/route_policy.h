@@ -83,7 +83,7 @@ class RoutePolicy {
   virtual void HandleSessionOpened(RoutedSession& session) = 0;
   // A circuit changed its state, or a probe of it returned.
   virtual void HandleCircuitUpdate(RoutedSession& session, CircuitNumber number) = 0;
-  // `session` is destroyed after this call.
+  // `session` is destroyed after this call. A new session to its peer may already have opened.
   virtual void HandleSessionClosed(RoutedSession& session) = 0;
 };
 

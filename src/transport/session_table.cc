@@ -52,8 +52,6 @@ Result<StreamMultiplexer*> SessionTable::AcquireMultiplexer(NodeId destination) 
   if (openers_.size() >= kMaxSessionCount) {
     return MakeError(ErrorCode::kOverloaded, "session refused: max_sessions={}", kMaxSessionCount);
   }
-  // The policy must have seen the end of the previous session to this peer.
-  AnnounceClosedSessions();
   const auto [entry, is_new] = openers_.try_emplace(destination);
   if (is_new) {
     entry->second = std::make_unique<OpenerSession>(context_, *policy_, destination);

@@ -154,7 +154,7 @@ void WriteCircuitNotice(const CircuitNotice& notice, ByteWriter& writer) {
 std::optional<CircuitNotice> ParseCircuitNotice(ByteView payload) {
   ByteReader reader(payload);
   const CircuitNotice notice{reader.ReadU32(), CircuitNotice::Reason{reader.ReadU8()}};
-  if (!reader.IsComplete() || notice.reason > CircuitNotice::Reason::kDraining) {
+  if (!reader.IsComplete() || notice.reason > CircuitNotice::Reason::kTooLarge) {
     return std::nullopt;
   }
   return notice;

@@ -82,6 +82,8 @@ struct CircuitNotice {
     kRefused = 1,
     // The relay still forwards but is about to exit.
     kDraining = 2,
+    // A packet exceeded the MTU of the relay's next link. Goes to the endpoint that sent it.
+    kTooLarge = 3,
   };
   static constexpr size_t kSize = 5;
 
