@@ -4,6 +4,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "client/client.h"
+#include "membership/name.h"
 
 namespace vantage {
 namespace {
@@ -27,7 +28,7 @@ void ControlTable::RunCommand(std::string_view name, std::string_view request_js
                               ControlReply reply) const {
   const auto handler = handlers_.find(name);
   if (handler == handlers_.end()) {
-    reply(MakeError(ErrorCode::kInvalidArgument, "unknown control command {:?}", name));
+    reply(MakeError(ErrorCode::kInvalidArgument, "unknown control command {}", QuoteText(name)));
     return;
   }
   const Result<boost::json::object> request = ParseObject(request_json);

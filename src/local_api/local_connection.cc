@@ -291,8 +291,8 @@ Result<> LocalConnection::AddListener(ChannelId channel, std::string_view servic
   }
   if (rules->empty() && FindConfiguredService(*name) == nullptr) {
     return MakeError(ErrorCode::kInvalidArgument,
-                     "service {:?} needs an allow list, in the call or in a [[service]] entry",
-                     *name);
+                     "service {} needs an allow list, in the call or in a [[service]] entry",
+                     QuoteText(*name));
   }
   // HandleIncomingStream() checks access, because the configured list can change on reload.
   const AccessList any_member = {{.kind = AccessRule::Kind::kAnyMember}};
@@ -317,7 +317,8 @@ void LocalConnection::RemoveListener(ChannelId channel) {
       return false;
     }
     streams_.at(entry.first)
-        .Refuse({ErrorCode::kConnectionRefused, fmt::format("service {:?} closed", service)});
+        .Refuse(
+            {ErrorCode::kConnectionRefused, fmt::format("service {} closed", QuoteText(service))});
     streams_.erase(entry.first);
     return true;
   });
@@ -331,10 +332,9 @@ void LocalConnection::HandleIncomingStream(ChannelId listener_channel,
   const bool is_allowed =
       (listener.allow.empty() ? configured != nullptr : IsAllowed(listener.allow, peer)) &&
       (configured == nullptr || IsAllowed(configured->allow, peer));
-  const Result<> status = is_allowed
-                              ? CheckLimit("backlog", listener.backlog_size, kMaxBacklogSize)
-                              : MakeError(ErrorCode::kDenied, "service {:?} does not allow {:?}",
-                                          listener.service, peer.name);
+  const Result<> status = is_allowed ? CheckLimit("backlog", listener.backlog_size, kMaxBacklogSize)
+                                     : MakeError(ErrorCode::kDenied, "service {} does not allow {}",
+                                                 QuoteText(listener.service), QuoteText(peer.name));
   if (!status) {
     context_.streams.Refuse(stream.handle, status.error());
     return;

@@ -4,6 +4,8 @@
 
 #include <cerrno>
 
+#include "membership/name.h"
+
 namespace vantage::transfer {
 namespace {
 
@@ -72,8 +74,8 @@ Result<> Destination::PrepareDirectory(const std::string& path) {
     if (struct stat status;
         fstatat(parent->Get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0 &&
         S_ISLNK(status.st_mode)) {
-      return MakeError(ErrorCode::kDenied, "{:?} is a symlink, which could leave the destination",
-                       GetDisplayPath(path));
+      return MakeError(ErrorCode::kDenied, "{} is a symlink, which could leave the destination",
+                       QuoteText(GetDisplayPath(path)));
     }
     return parent->OpenDirectory(name).and_then(MakeWritable);
   });
@@ -90,8 +92,8 @@ Result<bool> Destination::KeepIfUnchanged(const DestinationEntry& file) {
     return false;
   }
   if (S_ISDIR(status.st_mode)) {
-    return MakeError(ErrorCode::kIo, "cannot replace directory {:?} with a file",
-                     GetDisplayPath(file.path));
+    return MakeError(ErrorCode::kIo, "cannot replace directory {} with a file",
+                     QuoteText(GetDisplayPath(file.path)));
   }
   if (!S_ISREG(status.st_mode) || static_cast<uint64_t>(status.st_size) != file.entry.size ||
       ToFileTime(status.st_mtim) != file.entry.modification_time) {

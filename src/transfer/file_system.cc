@@ -9,6 +9,8 @@
 #include <cerrno>
 #include <memory>
 
+#include "membership/name.h"
+
 namespace vantage::transfer {
 namespace {
 
@@ -50,7 +52,8 @@ Result<Descriptor> Directory::OpenFile(const std::string& path, int flags) const
     return file;
   }
   if (errno == EXDEV) {
-    return MakeError(ErrorCode::kDenied, "path {:?} leaves {:?}", path, display_path_);
+    return MakeError(ErrorCode::kDenied, "path {} leaves {}", QuoteText(path),
+                     QuoteText(display_path_));
   }
   return MakeFileError("open", GetDisplayPath(path));
 }
@@ -106,7 +109,8 @@ std::string GetFileName(std::string_view path) {
 
 tl::unexpected<Error> MakeFileError(std::string_view operation, std::string_view display_path) {
   const int error_number = errno;
-  return MakeSystemError(fmt::format("cannot {} {:?}", operation, display_path), error_number);
+  return MakeSystemError(fmt::format("cannot {} {}", operation, QuoteText(display_path)),
+                         error_number);
 }
 
 FileTime ToFileTime(const timespec& time) {
@@ -149,7 +153,7 @@ Result<> ReadChunks(const Descriptor& file, uint64_t size, std::string_view disp
 }
 
 tl::unexpected<Error> MakeChangedFileError(std::string_view display_path) {
-  return MakeError(ErrorCode::kIo, "{:?} changed during the transfer", display_path);
+  return MakeError(ErrorCode::kIo, "{} changed during the transfer", QuoteText(display_path));
 }
 
 }  // namespace vantage::transfer

@@ -4,6 +4,7 @@
 #include <climits>
 #include <filesystem>
 
+#include "membership/name.h"
 #include "wire/byte_io.h"
 
 namespace vantage::transfer {
@@ -127,8 +128,8 @@ Result<> CheckSymlinkTarget(std::string_view path, std::string_view target) {
     }
   }
   if (!is_contained) {
-    return MakeError(ErrorCode::kDenied, "symlink {:?} can leave the transferred tree: target={:?}",
-                     path, target.substr(0, kMaxPathSize));
+    return MakeError(ErrorCode::kDenied, "symlink {} can leave the transferred tree: target={}",
+                     QuoteText(path), QuoteText(target));
   }
   return {};
 }

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "crypto/hash.h"
+#include "membership/name.h"
 #include "transfer/prefix_hash.h"
 
 namespace vantage::transfer {
@@ -93,7 +94,7 @@ class Receiver {
     if (!IsValidName(entry.name) || path.size() > kMaxPathSize ||
         open_directories_.size() > kMaxDirectoryDepth ||
         (entry.type != EntryType::kSymlink && !entry.content.empty())) {
-      return MakeProtocolError(fmt::format("illegal entry {:?}", path.substr(0, kMaxPathSize)));
+      return MakeProtocolError(fmt::format("illegal entry {}", QuoteText(path)));
     }
     DestinationEntry child{std::move(entry), std::move(path)};
     if (child.entry.type == EntryType::kFile) {
@@ -162,9 +163,10 @@ class Receiver {
       destination_->GetStaging().Discard(queue_.front().path);
       // kReset is retried, and the next attempt starts this file from its beginning.
       return prefix_digest
-                 ? MakeError(ErrorCode::kReset, "the partial copy of {:?} differs from its source",
-                             display_path)
-                 : MakeError(ErrorCode::kIo, "the SHA-256 digest of {:?} is wrong", display_path);
+                 ? MakeError(ErrorCode::kReset, "the partial copy of {} differs from its source",
+                             QuoteText(display_path))
+                 : MakeError(ErrorCode::kIo, "the SHA-256 digest of {} is wrong",
+                             QuoteText(display_path));
     }
     if (prefix_digest) {
       return {};

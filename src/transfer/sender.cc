@@ -8,6 +8,7 @@
 
 #include "base/units.h"
 #include "crypto/hash.h"
+#include "membership/name.h"
 #include "transfer/prefix_hash.h"
 #include "transfer/tree_walker.h"
 
@@ -199,7 +200,8 @@ Result<> SendSource(MessageStream& messages, const Directory& base, const std::s
     return MakeFileError("inspect", display_path);
   }
   if (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode)) {
-    return MakeError(ErrorCode::kIo, "{:?} is not a regular file or directory", display_path);
+    return MakeError(ErrorCode::kIo, "{} is not a regular file or directory",
+                     QuoteText(display_path));
   }
   Sender sender(messages, progress);
   const Result<> sent =

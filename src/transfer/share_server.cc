@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "membership/name.h"
 #include "transfer/receiver.h"
 #include "transfer/sender.h"
 
@@ -75,7 +76,7 @@ Result<> ShareServer::AdmitPeer(const client::Peer& peer) const {
   if (std::ranges::none_of(shares_, [&](const ShareConfig& share) {
         return IsPeerAllowed(share.allow, peer) || IsPeerAllowed(share.allow_write, peer);
       })) {
-    return MakeError(ErrorCode::kDenied, "no share allows {:?}", peer.name);
+    return MakeError(ErrorCode::kDenied, "no share allows {}", QuoteText(peer.name));
   }
   const size_t peer_transfer_count = std::ranges::count_if(
       workers_, [&](const Worker& worker) { return worker.stream.GetPeer().name == peer.name; });
@@ -114,11 +115,12 @@ Result<ShareConfig> ShareServer::AuthorizeRequest(const Request& request,
   }
   const bool is_get = request.operation == Operation::kGet;
   if (!IsPeerAllowed(is_get ? share->allow : share->allow_write, peer)) {
-    return MakeError(ErrorCode::kDenied, "{:?} is not in the {} list of share {:?}", peer.name,
-                     is_get ? "allow" : "allow_write", share->name);
+    return MakeError(ErrorCode::kDenied, "{} is not in the {} list of share {}",
+                     QuoteText(peer.name), is_get ? "allow" : "allow_write",
+                     QuoteText(share->name));
   }
   if (request.path.find(kStagingPrefix) != std::string::npos) {
-    return MakeError(ErrorCode::kDenied, "path {:?} names partial data", request.path);
+    return MakeError(ErrorCode::kDenied, "path {} names partial data", QuoteText(request.path));
   }
   return *share;
 }

@@ -10,6 +10,7 @@
 
 #include "base/units.h"
 #include "crypto/hash.h"
+#include "membership/name.h"
 #include "wire/byte_io.h"
 
 namespace vantage::transfer {
@@ -56,8 +57,8 @@ Result<std::unique_ptr<StagingDirectory>> StagingDirectory::Open(
   struct stat status;
   if (flock(directory->Get(), LOCK_EX | LOCK_NB) != 0 || fstat(directory->Get(), &status) != 0 ||
       status.st_nlink == 0) {
-    return MakeError(ErrorCode::kOverloaded, "another transfer is writing {:?}",
-                     parent.GetDisplayPath(destination_name));
+    return MakeError(ErrorCode::kOverloaded, "another transfer is writing {}",
+                     QuoteText(parent.GetDisplayPath(destination_name)));
   }
   return std::make_unique<StagingDirectory>(parent, std::move(name), std::move(*directory));
 }

@@ -92,7 +92,8 @@ class TransferClient {
     if (status) {
       stream->Close();
     } else if (status.error().code == ErrorCode::kUnknownService) {
-      status.error().message = fmt::format("node {:?} offers no share", options_.remote.node);
+      status.error().message =
+          fmt::format("node {} offers no share", QuoteText(options_.remote.node));
     }
     return status;
   }

@@ -6,6 +6,8 @@
 #include <cerrno>
 #include <climits>
 
+#include "membership/name.h"
+
 namespace vantage::transfer {
 
 SourceEntry SourceEntry::FromStatus(std::string path, const struct stat& status) {
@@ -51,8 +53,8 @@ Result<SourceEntry> TreeWalker::ReadEntry() {
 
 Result<SourceEntry> TreeWalker::DescribeChild(int parent, const char* name, std::string path) {
   if (path.size() > kMaxPathSize || levels_.size() > kMaxDirectoryDepth) {
-    return MakeError(ErrorCode::kIo, "path {:?} exceeds max_path_size={} or max_depth={}", path,
-                     kMaxPathSize, kMaxDirectoryDepth);
+    return MakeError(ErrorCode::kIo, "path {} exceeds max_path_size={} or max_depth={}",
+                     QuoteText(path), kMaxPathSize, kMaxDirectoryDepth);
   }
   struct stat status;
   if (fstatat(parent, name, &status, AT_SYMLINK_NOFOLLOW) != 0) {
@@ -65,8 +67,8 @@ Result<SourceEntry> TreeWalker::DescribeChild(int parent, const char* name, std:
     return SourceEntry::FromStatus(std::move(path), status);
   }
   if (!S_ISLNK(status.st_mode)) {
-    return MakeError(ErrorCode::kIo, "{:?} is not a regular file, directory or symlink",
-                     root_.GetDisplayPath(path));
+    return MakeError(ErrorCode::kIo, "{} is not a regular file, directory or symlink",
+                     QuoteText(root_.GetDisplayPath(path)));
   }
   std::string target(PATH_MAX, '\0');
   const ssize_t target_size = readlinkat(parent, name, target.data(), target.size());

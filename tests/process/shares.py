@@ -1,0 +1,147 @@
+"""Helpers for the tests of `vantage get` and `vantage put`."""
+
+import contextlib
+import hashlib
+import json
+import math
+import os
+import random
+import select
+import socket
+import stat
+import subprocess
+import threading
+
+from cluster import TIMEOUT, VANTAGE, format_toml, wait_until
+
+STAGING_PATTERN = ".vantage-partial-*"
+
+
+def add_share(office, path):
+    """Offers `path` as the share "builds", which the group "artists" may read and write."""
+    path.mkdir(exist_ok=True)
+    office.config["share"] = [{"name": "builds", "path": str(path), "allow": ["group:artists"],
+                               "allow_write": ["group:artists"]}]
+    return path
+
+
+def write_random_file(path, size):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_bytes(random.randbytes(size))
+    return path
+
+
+def describe_tree(root):
+    """Returns the mode, time and content of a file, or of everything in a tree, by path."""
+    status = root.lstat()
+    if stat.S_ISDIR(status.st_mode):
+        content = {child.name: describe_tree(child) for child in root.iterdir()}
+    elif stat.S_ISLNK(status.st_mode):
+        content = os.readlink(root)
+    else:
+        content = hashlib.sha256(root.read_bytes()).hexdigest()
+    return stat.filemode(status.st_mode), status.st_mtime_ns, content
+
+
+class Transfer:
+    """Runs one of `get` and `put` between a share and a local directory, by the same calls."""
+
+    def __init__(self, operation, home, share, local_directory):
+        self.operation = operation
+        self._home = home
+        self._local_directory = local_directory
+        local_directory.mkdir(exist_ok=True)
+        directories = (share, local_directory) if operation == "get" else (local_directory, share)
+        self.source_directory, self.destination_directory = directories
+        self.source, self.destination = (directory / "game" for directory in directories)
+
+    def get_arguments(self, source="game", destination="game"):
+        """The paths are relative to `source_directory` and `destination_directory`."""
+        prefixes = ["london:builds/", f"{self._local_directory}/"]
+        source_prefix, destination_prefix = prefixes if self.operation == "get" else prefixes[::-1]
+        return [self.operation, source_prefix + source, destination_prefix + destination]
+
+    def run(self, *paths):
+        """Returns the summary."""
+        return json.loads(self._home.run(*self.get_arguments(*paths), "--json").stdout)
+
+    def run_failing(self, *paths):
+        """Returns the error message."""
+        return self._home.run(*self.get_arguments(*paths), "--quiet", expected_code=1).stderr
+
+    def assert_copied(self):
+        assert describe_tree(self.destination) == describe_tree(self.source)
+        assert not list(self.destination_directory.glob(STAGING_PATTERN))
+
+    @contextlib.contextmanager
+    def start_paused(self, byte_count, *options):
+        """Yields a running command that has exchanged `byte_count` bytes with its daemon."""
+        with contextlib.closing(ThrottledCommand(
+                self._home, [*self.get_arguments(), "--json", *options])) as command:
+            command.advance(byte_count)
+            yield command
+
+
+class ThrottledCommand:
+    """A `vantage` command whose local socket passes only as many bytes as the test allows.
+
+    This interrupts a transfer at a known offset, however fast the machine is.
+    """
+
+    def __init__(self, node, arguments):
+        self._daemon_directory = os.open(node.state_directory, os.O_PATH)
+        self._allowance = 0
+        self._changed = threading.Condition()
+        socket_path = node.state_directory / "throttled.sock"
+        socket_path.unlink(missing_ok=True)
+        self._listener = socket.create_server(self._get_address(socket_path.name),
+                                              family=socket.AF_UNIX)
+        threading.Thread(target=self._accept_connections, daemon=True).start()
+        config_path = node.config_path.with_name("throttled.toml")
+        config_path.write_text(format_toml(node.config | {"socket": str(socket_path)}))
+        self.process = subprocess.Popen([VANTAGE, *arguments, "--config", config_path], text=True,
+                                        stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+
+    def advance(self, byte_count):
+        self._set_allowance(byte_count)
+        wait_until(lambda: self._allowance <= 0, f"{byte_count} bytes have passed")
+
+    def finish(self, expected_code=0):
+        """Lifts the limit, and returns the command's stdout and stderr."""
+        self._set_allowance(math.inf)
+        output = self.process.communicate(timeout=TIMEOUT)
+        assert self.process.returncode == expected_code, output
+        return output
+
+    def close(self):
+        with self.process, self._listener:
+            self.process.kill()
+            self._set_allowance(math.inf)
+            self._listener.shutdown(socket.SHUT_RDWR)
+        os.close(self._daemon_directory)
+
+    def _get_address(self, name):
+        return f"/proc/self/fd/{self._daemon_directory}/{name}"
+
+    def _set_allowance(self, byte_count):
+        with self._changed:
+            self._allowance = byte_count
+            self._changed.notify_all()
+
+    def _accept_connections(self):
+        with contextlib.suppress(OSError):
+            while True:
+                threading.Thread(target=self._relay, args=[self._listener.accept()[0]],
+                                 daemon=True).start()
+
+    def _relay(self, client):
+        with client, socket.socket(socket.AF_UNIX) as daemon, contextlib.suppress(OSError):
+            daemon.connect(self._get_address("vantage.sock"))
+            while True:
+                source = select.select([client, daemon], [], [])[0][0]
+                if not (data := source.recv(1 << 16)):
+                    return
+                with self._changed:
+                    self._changed.wait_for(lambda: self._allowance > 0)
+                    self._allowance -= len(data)
+                (daemon if source is client else client).sendall(data)

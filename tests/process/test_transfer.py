@@ -1,0 +1,269 @@
+"""`vantage get` and `vantage put`: results, interruptions and refusals."""
+
+import hashlib
+import json
+import os
+import pty
+import re
+import signal
+import struct
+import subprocess
+import time
+
+import pytest
+import vantage
+from cluster import TIMEOUT, VANTAGE, wait_until
+from emulation import make_node, make_path, make_scenario, requires_emulator
+from shares import STAGING_PATTERN, Transfer, add_share, describe_tree, write_random_file
+
+from bench.mesh import Mesh
+from bench.network import EmulatedNetwork
+
+LARGE_SIZE = 24_000_000
+
+
+@pytest.fixture
+def share(cluster, office, home, tmp_path):
+    path = add_share(office, tmp_path / "share")
+    cluster.start()
+    return path
+
+
+@pytest.fixture(params=["get", "put"])
+def transfer(request, home, share, tmp_path):
+    return Transfer(request.param, home, share, tmp_path / "local")
+
+
+def write_varied_tree(root):
+    for index, size in enumerate([0, 1, 65_536, 131_072, 131_073, 3_000_000]):
+        path = write_random_file(root / f"level-{index % 2}" / "deep" / f"file-{size}", size)
+        path.chmod([0o644, 0o400, 0o755][index % 3])
+        os.utime(path, ns=(0, index * 10**17 - 123_456_789))
+    for name in ["x" * 255, "new\nline", "-ü \x1b[0m", os.fsdecode(b"\x87\xc5")]:
+        write_random_file(root / name, 10)
+    (root / "empty").mkdir(0o750)
+    (root / "level-0/link").symlink_to("../level-1/deep")
+    (root / "dangling").symlink_to("missing")
+    (root / "level-1/deep").chmod(0o555)
+
+
+def advance_to_checkpoint(transfer, command):
+    """A checkpoint is taken by the first write after one second."""
+    def has_checkpoint():
+        time.sleep(0.5)
+        command.advance(200_000)
+        return any(path.stat().st_size for path in
+                   transfer.destination_directory.glob(f"{STAGING_PATTERN}/*.checkpoint"))
+    wait_until(has_checkpoint, "the receiver has a checkpoint")
+
+
+@pytest.mark.parametrize("size", [0, 65_536, 65_537])
+def test_file_is_copied_once(transfer, size):
+    write_random_file(transfer.source, size).chmod(0o640)
+    assert transfer.run()["transferred_bytes"] == size
+    transfer.assert_copied()
+    inode = transfer.destination.stat().st_ino
+    assert transfer.run()["unchanged_file_count"] == 1
+    assert transfer.destination.stat().st_ino == inode
+
+
+def test_tree_is_copied_and_a_rerun_sends_only_changes(transfer):
+    write_varied_tree(transfer.source)
+    assert transfer.run()["file_count"] == 10
+    transfer.assert_copied()
+
+    write_random_file(transfer.source / "new\nline", 11)
+    (transfer.source / "level-0/deep/file-0").chmod(0o600)
+    summary = transfer.run()
+    assert (summary["unchanged_file_count"], summary["transferred_bytes"]) == (9, 11)
+    transfer.assert_copied()
+
+
+def test_tree_with_more_entries_than_the_window_is_copied(transfer):
+    for index in range(17_000):
+        write_random_file(transfer.source / str(index % 50) / str(index), index % 30)
+    assert transfer.run()["file_count"] == 17_000
+    transfer.assert_copied()
+
+
+def test_destination_with_a_final_slash_is_a_directory(transfer):
+    write_random_file(transfer.source / "asset", 100)
+    transfer.run("game/", "new/incoming/")
+    transfer.run("game/asset", "new")
+    assert sorted(os.listdir(transfer.destination_directory / "new")) == ["asset", "incoming"]
+    assert (describe_tree(transfer.destination_directory / "new/incoming/game")
+            == describe_tree(transfer.source))
+
+
+def test_rerun_resumes_after_the_command_was_killed(transfer):
+    write_random_file(transfer.source, LARGE_SIZE)
+    previous_version = describe_tree(write_random_file(transfer.destination, 100))
+    with transfer.start_paused(LARGE_SIZE // 2, "--quiet") as command:
+        advance_to_checkpoint(transfer, command)
+    assert describe_tree(transfer.destination) == previous_version
+    assert transfer.run()["transferred_bytes"] < LARGE_SIZE * 0.75
+    transfer.assert_copied()
+
+
+@pytest.mark.parametrize("victim", ["office", "home"])
+def test_transfer_resumes_by_itself_after_a_daemon_was_killed(transfer, victim, request):
+    write_random_file(transfer.source, LARGE_SIZE * 2)
+    node = request.getfixturevalue(victim)
+    with transfer.start_paused(LARGE_SIZE // 2) as command:
+        advance_to_checkpoint(transfer, command)
+        node.stop(signal.SIGKILL)
+        node.start()
+        summary, errors = command.finish()
+    assert "interrupted, will resume" in errors
+    assert json.loads(summary)["total_bytes"] == LARGE_SIZE * 2
+    transfer.assert_copied()
+
+
+@pytest.mark.parametrize("suffix", ["", ".checkpoint"])
+def test_corrupt_partial_state_is_detected_and_replaced(transfer, suffix):
+    write_random_file(transfer.source, LARGE_SIZE)
+    with transfer.start_paused(LARGE_SIZE // 2, "--quiet") as command:
+        advance_to_checkpoint(transfer, command)
+    [checkpoint] = transfer.destination_directory.glob(f"{STAGING_PATTERN}/*.checkpoint")
+    # The receiver's lock is held until it has written its last checkpoint.
+    subprocess.run(["flock", checkpoint.parent, "true"], check=True, timeout=TIMEOUT)
+    with checkpoint.with_suffix(suffix).open("r+b") as file:
+        file.write(b"corrupt!")
+    assert transfer.run()["transferred_bytes"] >= LARGE_SIZE
+    transfer.assert_copied()
+
+
+def test_source_that_changes_midway_is_an_error(transfer):
+    write_random_file(transfer.source, LARGE_SIZE * 2)
+    with transfer.start_paused(1_000_000, "--quiet") as command:
+        with transfer.source.open("r+b") as file:
+            file.write(b"changed")
+        assert "changed during the transfer" in command.finish(expected_code=1)[1]
+    assert not transfer.destination.exists()
+    transfer.run()
+    transfer.assert_copied()
+
+
+@pytest.mark.parametrize("path", ["../outside/secret", "link/secret", "absolute/secret"])
+def test_path_cannot_leave_the_share(home, share, tmp_path, path):
+    secret = write_random_file(tmp_path / "outside/secret", 10)
+    (share / "link").symlink_to("../outside")
+    (share / "absolute").symlink_to(secret.parent)
+    outside = describe_tree(secret.parent)
+    for arguments in [("get", f"london:builds/{path}", tmp_path / "copy"),
+                      ("put", home.config_path, f"london:builds/{path}"),
+                      ("put", home.config_path, f"london:builds/{path}-directory/")]:
+        assert re.search("denied: .* leaves", home.run(*arguments, expected_code=1).stderr)
+    assert not (tmp_path / "copy").exists()
+    assert describe_tree(secret.parent) == outside
+
+
+def test_symlink_within_the_share_is_a_valid_source(home, share, tmp_path):
+    write_random_file(share / "game-1042/asset", 10)
+    (share / "latest").symlink_to("game-1042")
+    home.run("get", "london:builds/latest", ".", cwd=tmp_path)
+    assert describe_tree(tmp_path / "latest") == describe_tree(share / "game-1042")
+
+
+def test_tree_with_an_escaping_symlink_or_a_fifo_is_refused(transfer):
+    transfer.source.mkdir()
+    (transfer.source / "link").symlink_to("../outside")
+    assert 'symlink "link" can leave' in transfer.run_failing()
+    (transfer.source / "link").unlink()
+    os.mkfifo(transfer.source / "fifo")
+    assert "not a regular file" in transfer.run_failing()
+    assert "not a regular file" in transfer.run_failing("game/fifo")
+
+
+def test_symlink_at_the_destination_is_not_followed(transfer, tmp_path):
+    write_random_file(transfer.source / "directory/asset", 10)
+    (tmp_path / "outside").mkdir()
+    transfer.destination.mkdir()
+    (transfer.destination / "directory").symlink_to(tmp_path / "outside")
+    assert "is a symlink" in transfer.run_failing()
+    assert not os.listdir(tmp_path / "outside")
+
+
+def encode_entry(entry_type, name=b"", size=0, content=b""):
+    return 3, (bytes([entry_type, len(name)]) + name + struct.pack(">HqI", 0o755, 0, 0)
+               + bytes([size]) + content)
+
+
+@pytest.mark.parametrize("messages, expected_error", [
+    ([encode_entry(0, b"../escaped")], "illegal entry"),
+    ([encode_entry(1, b"..")], "illegal entry"),
+    ([encode_entry(3, b"link", content=b"..")], "can leave"),
+    ([encode_entry(0, b"file", 2), (5, b"abc")], "unexpected chunk"),
+    ([encode_entry(0, b"file", 2), (5, b"a"), (6, hashlib.sha256(b"a").digest())],
+     "unexpected digest"),
+    ([encode_entry(0, b"file", 2), (5, b"ab"), (6, hashlib.sha256(b"xy").digest())], "is wrong"),
+    ([encode_entry(0, b"file", 2), (5, b"ab")], "ended before the transfer")])
+def test_invalid_messages_from_a_sender_create_no_file(cluster, office, home, tmp_path, messages,
+                                                       expected_error):
+    cluster.start()
+    with vantage.Client(office.socket_path) as client:
+        listener = client.listen("vantage-share", ["*"])
+        with subprocess.Popen([VANTAGE, "get", "london:builds/game", tmp_path / "local/game",
+                               "--config", home.config_path], stderr=subprocess.PIPE) as process:
+            stream = listener.accept(TIMEOUT)
+            for message_type, payload in [encode_entry(1), *messages]:
+                stream.write(bytes([message_type, len(payload)]) + payload)
+            stream.shutdown_write()
+            assert expected_error in process.communicate(timeout=TIMEOUT)[1].decode()
+    assert process.returncode == 1
+    assert [path.name for path in (tmp_path / "local").rglob("*")
+            if ".vantage-partial" not in str(path)] == ["game"]
+
+
+def test_access_lists_apply_after_a_reload(office, home, share, tmp_path):
+    asset = write_random_file(share / "asset", 10)
+    office.config["share"][0]["allow_write"] = []
+    office.reload()
+    home.run("get", "london:builds/asset", tmp_path / "copy")
+    assert "denied" in home.run("put", asset, "london:builds/new", expected_code=1).stderr
+    office.config["share"][0]["allow"] = ["group:finance"]
+    office.reload()
+    assert "denied" in home.run("get", "london:builds/asset", tmp_path, expected_code=1).stderr
+    assert os.listdir(share) == ["asset"]
+
+
+def test_wrong_names_fail_without_a_retry(home, share, tmp_path):
+    for source, code, message in [
+            ("london:builds/missing", 1, 'cannot open "builds/missing": No such file'),
+            ("london:other/file", 1, 'share "other" does not exist'),
+            ("nowhere:builds/file", 1, "unknown_node"), ("london", 2, "NODE:SHARE/PATH")]:
+        assert message in home.run("get", source, tmp_path / "copy", expected_code=code).stderr
+    assert not (tmp_path / "copy").exists()
+
+
+def test_retry_timeout_ends_an_interrupted_transfer(transfer, home):
+    write_random_file(transfer.source, LARGE_SIZE)
+    with transfer.start_paused(LARGE_SIZE // 2, "--retry-timeout=1") as command:
+        home.stop(signal.SIGKILL)
+        command.finish(expected_code=1)
+    assert not transfer.destination.exists()
+
+
+@requires_emulator
+def test_get_shows_its_progress_and_resumes_after_an_outage(tmp_path):
+    source = write_random_file(tmp_path / "share/game", 6_000_000)
+    scenario = make_scenario(tmp_path, make_node("home", down_mbit=10),
+                             make_node("office", "office"), make_path("home", "office", 20))
+    with EmulatedNetwork(scenario, tmp_path) as network:
+        mesh = Mesh(network)
+        mesh.add_table("office", "[[share]]", name="builds", path=str(source.parent), allow=["*"])
+        mesh.add_table("home", "[limits]", stall_timeout_s=4)
+        mesh.start()
+        terminal, command_terminal = pty.openpty()
+        with (open(terminal, newline="\r") as lines,
+              subprocess.Popen(["timeout", str(2 * TIMEOUT), VANTAGE, "get", "office:builds/game",
+                                tmp_path, "--config", mesh.get_config_file("home")],
+                               stderr=command_terminal, stdout=subprocess.PIPE) as process):
+            os.close(command_terminal)
+            bar = r"\[#+-+\] +\d+% [\d.]+ MB of 6.0 MB  [\d.]+ .B/s  \d+:\d\d left  direct"
+            assert any(re.match(bar, line) for line in lines)
+            network.inject_event("isolate", node="home")
+            assert any("waiting to resume" in line for line in lines)
+            network.inject_event("reconnect", node="home")
+            assert b"transferred 6.0 MB" in process.stdout.read()
+    assert describe_tree(tmp_path / "game") == describe_tree(source)
