@@ -264,6 +264,6 @@ def test_get_shows_its_progress_and_resumes_after_an_outage(tmp_path):
             assert any(re.match(bar, line) for line in lines)
             network.inject_event("isolate", node="home")
             assert any("waiting to resume" in line for line in lines)
-            network.inject_event("reconnect", node="home")
+            network.inject_event("heal", node="home")
             assert b"transferred 6.0 MB" in process.stdout.read()
     assert describe_tree(tmp_path / "game") == describe_tree(source)
