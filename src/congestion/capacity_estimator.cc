@@ -12,7 +12,11 @@ namespace {
 constexpr Duration kBusyDelay = 400us;
 constexpr double kDrainGain = 0.4;
 constexpr double kMaxDrainFraction = 0.5;
-constexpr Duration kHoldTime = 400ms;
+// After a busy period the estimate stays fixed for a time, which doubles whenever the next busy
+// period confirms it.
+constexpr Duration kMinHoldTime = 400ms;
+constexpr Duration kMaxHoldTime = 3200ms;
+constexpr double kConfirmationTolerance = 0.04;
 // The queue that growth builds before the sender learns that it has passed the capacity.
 constexpr Duration kGrowthQueue = 1ms;
 constexpr double kMaxSlowGrowthPerSecond = 0.06;
@@ -52,8 +56,15 @@ void CapacityEstimator::AddWindow(Instant now, const Window& window) {
     return;
   }
   // One window can be a stalled host or another program's burst.
-  if (++busy_window_count_ < 2 || (!capacity_ && busy_window_count_ < 4)) {
+  if (++busy_window_count_ < (capacity_ ? 2 : 4)) {
     return;
+  }
+  if (capacity_ && std::abs((rate / measured_capacity_) - 1) > 2 * kConfirmationTolerance) {
+    hold_time_ = kMinHoldTime;
+  } else if (capacity_ && *capacity_ > measured_capacity_) {
+    const bool is_confirmed = std::abs((rate / measured_capacity_) - 1) < kConfirmationTolerance;
+    hold_time_ = std::clamp(hold_time_ * (is_confirmed ? 2 : 1), kMinHoldTime, kMaxHoldTime);
+    capacity_ = is_confirmed ? measured_capacity_ : *capacity_;
   }
   const bool is_far = !capacity_ || std::abs((rate / *capacity_) - 1) > 0.25;
   measured_capacity_ = capacity_ ? *capacity_ + ((rate - *capacity_) * (is_far ? 0.5 : 0.3)) : rate;
@@ -64,7 +75,7 @@ void CapacityEstimator::AddWindow(Instant now, const Window& window) {
 }
 
 void CapacityEstimator::AddUnsampledInterval(Instant now, const Window& window) {
-  if (!capacity_ || !window.is_limit_in_use || now - last_busy_time_ < kHoldTime) {
+  if (!capacity_ || !window.is_limit_in_use || now - last_busy_time_ < std::max(hold_time_, kMinHoldTime)) {
     return;
   }
   drain_fraction_ = 0;

@@ -46,13 +46,14 @@ class CapacityEstimator {
   Bandwidth GetLimit(double headroom) const;
   bool IsBusy() const { return busy_window_count_ > 0; }
   // The access link was busy within the last few seconds.
-  bool IsSaturated(Instant now) const { return now - last_busy_time_ < 4s; }
+  bool IsSaturated(Instant now) const { return now - last_busy_time_ < hold_time_ + 3s; }
 
  private:
   std::optional<Bandwidth> capacity_;
   // The capacity before it began to grow.
   Bandwidth measured_capacity_;
   double drain_fraction_ = 0;
+  Duration hold_time_{};
   int busy_window_count_ = 0;
   Instant last_busy_time_ = kDistantPast;
   CompetitionDetector competition_;

@@ -19,6 +19,10 @@ constexpr double kMinHeadroom = 0.015;
 constexpr double kHeadroomPerLoad = 0.7;
 constexpr double kMaxHeadroom = 0.06;
 
+// What a sender may ask for: this multiple of its rate, and at least kMinDemand.
+constexpr double kMaxGrowth = 3;
+constexpr Bandwidth kMinDemand = Bandwidth::FromMbps(2);
+
 constexpr Duration kRemoteQueueDelay = 500us;
 constexpr Duration kRemoteEvidenceTime = 500ms;
 
@@ -32,7 +36,8 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
     sender.weight_ = packet.demand_weight;
     sender.last_demand_time_ = now;
     if (!sender.is_linked()) {
-      sender.ceiling_ = default_ceiling_;
+      sender.max_share_ = Bandwidth::Unlimited();
+      sender.grant_ = sender.rate_.GetRate(now);
       senders_.push_back(sender);
     }
   }
@@ -85,47 +90,78 @@ void DownlinkAllocator::FinishWindow(Instant now, Instant end_time) {
   window_delay_ = {};
 }
 
-// Weighted max-min fairness. A sender below its share reserves only what it could reach in a round
-// trip or two, so that the others keep the rest busy meanwhile.
+// A sender below its share reserves only what it could reach in a round trip or two, so that the
+// others keep the rest busy meanwhile.
+void DownlinkAllocator::ComputeFairShares(Instant now, Bandwidth budget) {
+  std::vector<Sender*> senders;
+  double total_weight = 0;
+  for (Sender& sender : senders_) {
+    const Bandwidth rate = sender.rate_.GetRate(now);
+    sender.share_ =
+        sender.IsLimitedRemotely() ? rate * 1.03 : std::max(rate * kMaxGrowth, kMinDemand);
+    senders.push_back(&sender);
+    total_weight += sender.weight_;
+  }
+  std::ranges::stable_sort(senders, {},
+                           [](const Sender* sender) { return sender->share_ / sender->weight_; });
+  for (Sender* sender : senders) {
+    sender->max_share_ = budget * (sender->weight_ / std::max(total_weight, sender->weight_));
+    sender->share_ = std::min(sender->share_, sender->max_share_);
+    budget -= sender->share_;
+    total_weight -= sender->weight_;
+  }
+}
+
+// A grant falls to the weighted max-min fair share at once, but rises only into capacity that the
+// other senders have already vacated. Otherwise a near sender would speed up before a far one slows.
 void DownlinkAllocator::AllocateCeilings(Instant now) {
   const std::optional<Bandwidth> capacity = estimator_.GetCapacity();
   if (!capacity) {
-    default_ceiling_ = Bandwidth::Unlimited();
     for (Sender& sender : senders_) {
-      sender.ceiling_ = default_ceiling_;
+      sender.grant_ = sender.rate_.GetRate(now);
     }
     return;
   }
   const double interactive_load = unmanaged_interactive_rate_.GetRate(now) / *capacity;
   const Bandwidth limit = estimator_.GetLimit(
       std::min(kMaxHeadroom, kMinHeadroom + (kHeadroomPerLoad * interactive_load)));
-  Bandwidth budget = std::max(limit - unmanaged_rate_.GetRate(now), limit / 8);
+  const Bandwidth budget = std::max(limit - unmanaged_rate_.GetRate(now), limit / 8);
+  ComputeFairShares(now, budget);
 
-  std::vector<Sender*> senders;
-  double total_weight = 0;
-  for (Sender& sender : senders_) {
-    sender.demand_ = sender.rate_.GetRate(now) * (sender.remote_bottleneck_ > 0.4 ? 1.03 : 2.5);
-    senders.push_back(&sender);
-    total_weight += sender.weight_;
-  }
-  default_ceiling_ = limit / std::min(2.0, 1 + total_weight);
+  spare_rate_ = budget;
+  Bandwidth total_shortfall;
   is_limit_in_use_ = receive_rate_.GetRate(now) > limit * 0.8;
-
-  std::ranges::stable_sort(senders, {},
-                           [](const Sender* sender) { return sender->demand_ / sender->weight_; });
-  for (Sender* sender : senders) {
-    sender->ceiling_ = budget * (sender->weight_ / std::max(total_weight, sender->weight_));
-    budget -= std::min(sender->ceiling_, sender->demand_);
-    total_weight -= sender->weight_;
-    is_limit_in_use_ = is_limit_in_use_ || sender->rate_.GetRate(now) > sender->ceiling_ * 0.9;
+  for (Sender& sender : senders_) {
+    const Bandwidth rate = sender.rate_.GetRate(now);
+    sender.grant_ = std::min(sender.grant_, sender.share_);
+    // A few percent above the grant is measurement noise.
+    spare_rate_ -= std::max(sender.grant_, rate * 0.97);
+    total_shortfall += sender.share_ - sender.grant_;
+    is_limit_in_use_ = is_limit_in_use_ || rate > sender.max_share_ * 0.9;
+  }
+  spare_rate_ = std::max(spare_rate_, Bandwidth());
+  if (total_shortfall > Bandwidth()) {
+    const double fraction = std::min(1.0, spare_rate_ / total_shortfall);
+    for (Sender& sender : senders_) {
+      sender.grant_ += (sender.share_ - sender.grant_) * fraction;
+    }
+    spare_rate_ -= total_shortfall * fraction;
   }
 }
 
-Bandwidth DownlinkAllocator::GetCeiling(const Sender& sender) const {
-  if (!is_enabled_) {
+Bandwidth DownlinkAllocator::GetCeiling(Instant now, const Sender& sender) const {
+  const std::optional<Bandwidth> capacity = estimator_.GetCapacity();
+  if (!is_enabled_ || !capacity) {
     return Bandwidth::Unlimited();
   }
-  return sender.is_linked() ? sender.ceiling_ : default_ceiling_;
+  const Bandwidth rate = sender.rate_.GetRate(now);
+  if (!sender.is_linked()) {
+    return (rate * 1.25) + spare_rate_ + (*capacity / 64);
+  }
+  // A sender that is limited elsewhere must stay free to find out when that ends.
+  const Bandwidth ceiling = sender.IsLimitedRemotely() ? rate * 1.25 : sender.grant_;
+  return std::min(sender.max_share_,
+                  std::max(ceiling + (spare_rate_ / 2), std::min(kMinDemand, *capacity / 64)));
 }
 
 }  // namespace vantage

@@ -16,15 +16,20 @@ class DownlinkAllocator {
    private:
     friend class DownlinkAllocator;
 
+    bool IsLimitedRemotely() const { return remote_bottleneck_ > 0.4; }
+
     // Zero unless bulk waits for the link's rate.
     double weight_ = 0;
     Instant last_demand_time_;
-    RateMeter rate_{150ms};
+    RateMeter rate_{100ms};
     Duration window_min_delay_ = Duration::max();
     // Average evidence, from 0 to 1, that a queue elsewhere on the link's path limits it.
     double remote_bottleneck_ = 0;
-    Bandwidth demand_;
-    Bandwidth ceiling_ = Bandwidth::Unlimited();
+    // The fair share if the sender could use any rate, and given what it can use.
+    Bandwidth max_share_;
+    Bandwidth share_;
+    // The part of `share_` that is free.
+    Bandwidth grant_;
   };
 
   struct Packet {
@@ -43,21 +48,22 @@ class DownlinkAllocator {
 
   void HandlePacket(Instant now, Sender& sender, const Packet& packet);
   // The rate at which the sender's packets may arrive.
-  Bandwidth GetCeiling(const Sender& sender) const;
+  Bandwidth GetCeiling(Instant now, const Sender& sender) const;
 
   const CapacityEstimator& GetEstimator() const { return estimator_; }
   Bandwidth GetReceiveRate(Instant now) const { return receive_rate_.GetRate(now); }
 
  private:
   void FinishWindow(Instant now, Instant end_time);
+  void ComputeFairShares(Instant now, Bandwidth budget);
   void AllocateCeilings(Instant now);
 
   bool is_enabled_;
   CapacityEstimator estimator_;
   // The senders with a weight.
   boost::intrusive::list<Sender, boost::intrusive::constant_time_size<false>> senders_;
-  // The ceiling of the others.
-  Bandwidth default_ceiling_ = Bandwidth::Unlimited();
+  // Capacity that is neither used nor granted.
+  Bandwidth spare_rate_;
   bool is_limit_in_use_ = false;
 
   RateMeter receive_rate_{1s};

@@ -40,6 +40,8 @@ PathSample FeedbackSampler::FinishGroup(const PacketFeedback& best, Duration jit
   PathSample sample{.send_time = best.sample.send_time, .queue_delay = best.queue_delay};
   if (!window_.empty()) {
     sample.interval = best.sample.send_time - window_.back().sample.send_time;
+    sample.arrival_interval = std::max(
+        Duration(), best.sample.GetArrivalTime() - window_.back().sample.GetArrivalTime());
   }
   window_.push_back(best);
 

@@ -10,8 +10,9 @@ namespace vantage {
 // The state of a link's path over the last few tens of milliseconds of feedback.
 struct PathSample {
   Instant send_time;
-  // Since the previous sample, by the sender's clock.
+  // Since the previous sample, at the sender and at the receiver.
   Duration interval{};
+  Duration arrival_interval{};
   // The minimum in the newest group of packets, and over the whole window.
   Duration queue_delay{};
   Duration window_queue_delay{};

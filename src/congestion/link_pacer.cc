@@ -12,6 +12,7 @@ constexpr double kMinDebtLimit = 32 * 1024;
 constexpr Duration kMaxBulkGap = 400ms;
 // Urgent packets pass a paced interactive burst, up to this many bytes.
 constexpr double kUrgentAllowance = 32 * 1024;
+constexpr Duration kShallowBatchDuration = 250us;
 constexpr Duration kRestartIdleTime = 1s;
 constexpr Duration kCalibrationInterval = 1s;
 
@@ -62,7 +63,11 @@ Instant LinkPacer::GetBulkReleaseTime(Instant now) {
   if (train_packet_count_ > 0) {
     return calibration_end_time_;
   }
-  return budget_time <= now ? now : RoundUpToTick(budget_time);
+  if (budget_time <= now || controller_.GetPath().buffer_depth) {
+    // A shallow buffer has no room for a batch.
+    return std::max(budget_time, budget_time <= now ? now : now + kShallowBatchDuration);
+  }
+  return RoundUpToTick(budget_time);
 }
 
 PacingMark LinkPacer::HandlePacketSent(Instant now, Lane lane, size_t size) {

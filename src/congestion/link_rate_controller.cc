@@ -10,7 +10,7 @@ constexpr Bandwidth kMinRate = Bandwidth::FromMbps(0.064);
 // The fraction of the queue's error that is corrected per loop delay. Above 1/e the loop
 // overshoots.
 constexpr double kDrainGain = 0.5;
-constexpr double kMinRateFraction = 0.4;
+constexpr double kMinRateFraction = 0.25;
 // The mean time that feedback waits for a report.
 constexpr Duration kReportDelay = 15ms;
 
@@ -19,7 +19,7 @@ constexpr Duration kMaxTargetDelay = 6ms;
 
 constexpr double kMinStep = 0.05;
 constexpr double kStepGrowth = 3;
-constexpr double kMinPulseGain = 0.4;
+constexpr double kMinPulseGain = 0.25;
 // The part of the measured spare capacity that is taken. Others may be measuring the same.
 constexpr double kPulseAdoption = 0.8;
 
@@ -32,7 +32,7 @@ constexpr Duration kPolicedDuration = 4s;
 // A slower link tolerates a longer queue, which equalizes the rates at a shared bottleneck.
 Duration LinkRateController::GetTargetDelay() const {
   const double packet_milliseconds = ToMilliseconds(share_.GetTransferTime(kFullPacketSize));
-  return std::min(kMaxTargetDelay,
+  return std::min(path_.buffer_depth ? *path_.buffer_depth / 8 : kMaxTargetDelay,
                   kMinTargetDelay + FromMilliseconds(1.2 * std::sqrt(packet_milliseconds)));
 }
 
@@ -48,6 +48,9 @@ Bandwidth LinkRateController::GetLimit(Instant now) const {
 Bandwidth LinkRateController::GetBurstRate() const {
   if (!IsCompeting() && smoothed_queue_delay_ > GetTargetDelay() + 20ms) {
     return share_;
+  }
+  if (path_.buffer_depth) {
+    return std::max(path_.mean_peak_rate.value_or(share_), share_);
   }
   return std::max(path_.max_peak_rate.value_or(Bandwidth::Unlimited()), share_) * 1.1;
 }
@@ -96,8 +99,15 @@ void LinkRateController::HandleSample(Instant now, const PathSample& sample) {
   const Duration agreed_delay = std::min(queue_delay_, sample.queue_delay);
   queue_delay_ = sample.queue_delay;
   const double gain =
-      std::min(1.0, ToSeconds(sample.interval) / ToSeconds(12ms + 4 * path_.jitter));
+      std::min(1.0, ToSeconds(sample.arrival_interval) / ToSeconds(12ms + 4 * path_.jitter));
   smoothed_queue_delay_ += Scale(agreed_delay - smoothed_queue_delay_, gain);
+
+  const bool is_collapsing = agreed_delay > GetTargetDelay() + 4ms + path_.jitter &&
+                             sample.interval > Duration::zero() &&
+                             sample.arrival_interval > 2 * sample.interval && !IsCompeting();
+  collapse_rate_ = is_collapsing ? share_ * (ToSeconds(sample.interval) /
+                                             ToSeconds(sample.arrival_interval))
+                                 : Bandwidth::Unlimited();
 
   UpdateCompetition(now, sample);
   if (!IsCompeting()) {
@@ -156,7 +166,8 @@ void LinkRateController::StartPulseIfDue(Instant now) {
     return;
   }
   // Sending far above the narrowest link adds nothing to the measurement.
-  const Bandwidth useful_rate = path_.max_peak_rate.value_or(Bandwidth::Unlimited()) * 1.3;
+  const Bandwidth useful_rate =
+      std::min(GetLimit(now), path_.max_peak_rate.value_or(Bandwidth::Unlimited())) * 1.2;
   const Bandwidth pulse_rate =
       std::max(share_ * (1 + kMinPulseGain),
                std::min(useful_rate, share_ * (1 + max_step_ / kPulseAdoption)));
@@ -169,8 +180,11 @@ void LinkRateController::HandlePulse(Instant now, const PulseProbe::Measurement&
   if (smoothed_queue_delay_ < GetTargetDelay()) {
     share_ *= 1 + step;
   }
-  if (step >= max_step_ || step > 0.1) {
+  if (measurement.is_lower_bound && step >= std::min(max_step_, 0.1)) {
     max_step_ = std::min(kMaxStep, max_step_ * kStepGrowth);
+  } else if (max_step_ > kMinPulseGain && !measurement.is_lower_bound) {
+    // A gentler pulse measures the rest more accurately.
+    max_step_ /= kStepGrowth;
   } else {
     next_pulse_time_ =
         std::max(next_pulse_time_, now + random_.DrawInterval(GetLoopDelay() + 200ms));
@@ -198,9 +212,9 @@ void LinkRateController::UpdateRate(Instant now) {
   // The margin lets the rate follow small changes of the limit without a pulse.
   share_ = std::clamp(share_, kMinRate, limit * 1.06);
   const double error = ToSeconds(GetTargetDelay() - smoothed_queue_delay_) /
-                       ToSeconds(GetLoopDelay() + smoothed_queue_delay_);
+                       ToSeconds(GetLoopDelay() + (smoothed_queue_delay_ / 2));
   const double fraction = IsCompeting() ? 1 : std::max(kMinRateFraction, 1 + (kDrainGain * error));
-  rate_ = std::clamp(share_ * fraction, kMinRate, limit);
+  rate_ = std::clamp(std::min(share_ * fraction, collapse_rate_), kMinRate, limit);
 }
 
 }  // namespace vantage

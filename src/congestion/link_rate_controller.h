@@ -67,6 +67,9 @@ class LinkRateController {
   Bandwidth share_ = kInitialRate;
   Bandwidth rate_ = kInitialRate;
   Bandwidth ceiling_ = Bandwidth::Unlimited();
+  // While the newest packets arrive at under half their sending rate: that rate. Every millisecond
+  // spent waiting for a full window of such samples would queue many more.
+  Bandwidth collapse_rate_ = Bandwidth::Unlimited();
   Duration queue_delay_{};
   Duration smoothed_queue_delay_{};
 

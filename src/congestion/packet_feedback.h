@@ -34,6 +34,8 @@ struct PathProperties {
   // See PeakRateEstimator.
   std::optional<Bandwidth> mean_peak_rate;
   std::optional<Bandwidth> max_peak_rate;
+  // See BufferDepthEstimator.
+  std::optional<Duration> buffer_depth;
 };
 
 }  // namespace vantage

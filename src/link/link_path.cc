@@ -56,7 +56,7 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report) {
   const PeakRateEstimator& peak_rate = delays_.GetPeakRate(Direction::kOutbound);
   controller.SetPath({delays_.GetBaseRtt().value_or(rtt_.GetSmoothed()),
                       delays_.GetJitter(Direction::kOutbound), peak_rate.GetMeanRate(),
-                      peak_rate.GetMaxRate()});
+                      peak_rate.GetMaxRate(), buffer_depth_.GetDepth()});
   controller.SetCeiling(context_.runtime.GetNow(), report.ceiling);
 
   // The two directions' delays add up to a round trip, which resolves the timestamps' wrap-around.
@@ -90,6 +90,7 @@ void LinkPath::HandleFeedback(const SentPacket& packet, std::optional<Duration> 
   was_previous_delivered_ = delay.has_value();
   if (!is_failed_probe) {
     outbound_loss_.AddPacket(feedback.is_lost);
+    buffer_depth_.AddFeedback(feedback);
     pacer_.GetController().HandleFeedback(now, feedback);
     context_.uplink.HandleFeedback(now, link_id_, feedback);
   }
@@ -138,7 +139,7 @@ Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& 
 DelayReport LinkPath::TakeReport() {
   DelayReport report = report_builder_.TakeReport();
   // Packets lost on the way never load the downlink.
-  report.ceiling = context_.downlink.GetCeiling(downlink_share_) /
+  report.ceiling = context_.downlink.GetCeiling(context_.runtime.GetNow(), downlink_share_) /
                    (1 - std::min(0.1, inbound_loss_.GetStatistics().rate));
   return report;
 }

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/ring_queue.h"
+#include "congestion/buffer_depth_estimator.h"
 #include "congestion/delay_estimator.h"
 #include "congestion/link_pacer.h"
 #include "congestion/loss_estimator.h"
@@ -71,6 +72,7 @@ class LinkPath {
   LinkPacer pacer_;
   MtuDiscovery mtu_;
   LossEstimator outbound_loss_;
+  BufferDepthEstimator buffer_depth_;
   RateMeter send_rate_{1s};
   uint64_t sent_bytes_ = 0;
   uint64_t first_unreported_;
