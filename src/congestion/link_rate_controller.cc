@@ -32,7 +32,7 @@ constexpr Duration kPolicedDuration = 4s;
 // A slower link tolerates a longer queue, which equalizes the rates at a shared bottleneck.
 Duration LinkRateController::GetTargetDelay() const {
   const double packet_milliseconds = ToMilliseconds(share_.GetTransferTime(kFullPacketSize));
-  return std::min(path_.buffer_depth ? *path_.buffer_depth / 8 : kMaxTargetDelay,
+  return std::min(path_.buffer_depth ? *path_.buffer_depth / 6 : kMaxTargetDelay,
                   kMinTargetDelay + FromMilliseconds(1.2 * std::sqrt(packet_milliseconds)));
 }
 
@@ -137,7 +137,9 @@ void LinkRateController::UpdateShare(const PathSample& sample) {
       sample.arrival_rate < sample.send_rate * 0.8) {
     share_ = std::min(share_, sample.arrival_rate);  // The capacity has dropped.
   } else if (is_queued && is_rate_limited && !IsAtCeiling()) {
-    share_ += (std::min(sample.arrival_rate, share_ * 2) - share_) * gain;
+    // The arrival rate counts lost packets, which a buffer that overflows has not served.
+    const Bandwidth limit = path_.buffer_depth ? path_.mean_peak_rate.value_or(share_) : share_ * 2;
+    share_ += (std::min(sample.arrival_rate, limit) - share_) * gain;
   } else if (is_rate_limited || smoothed_queue_delay_ > target) {
     const double error = ToSeconds(target - smoothed_queue_delay_) / loop_delay;
     share_ *= 1 + (gain * std::max(-0.3, kDrainGain * error / 2));

@@ -9,8 +9,9 @@ namespace {
 constexpr Duration kQueueBudget = 2ms;
 constexpr double kMinPulseBytes = 5 * kFullPacketSize;
 constexpr Duration kMaxPulseDuration = 40ms;
-// Cross traffic makes trains understate the capacity, which would overstate the spare rate.
-constexpr double kPeakRateMargin = 1.25;
+// Cross traffic makes trains understate the capacity, which would overstate the spare rate. It
+// can be as large as the part of the capacity that this link does not use.
+constexpr double kPeakRateMargin = 0.35;
 // A smaller rise in delay is noise.
 constexpr Duration kNoiseFloor = 250us;
 // Packets that are due within this time leave together.
@@ -23,7 +24,8 @@ void PulseProbe::Start(Instant now, Bandwidth rate, Bandwidth pulse_rate,
   *this = {};
   phase_ = Phase::kSending;
   pulse_rate_ = pulse_rate;
-  assumed_capacity_ = std::clamp(path.mean_peak_rate.value_or(rate) * kPeakRateMargin, rate, pulse_rate * 8);
+  const Bandwidth peak_rate = std::max(rate, path.mean_peak_rate.value_or(rate));
+  assumed_capacity_ = std::min(peak_rate + ((peak_rate - rate) * kPeakRateMargin), pulse_rate * 8);
   const double excess_bytes = assumed_capacity_.GetBytesIn(std::min(kQueueBudget, path.buffer_depth.value_or(1s) / 3) + Scale(path.jitter, 1.5));
   remaining_bytes_ = std::max(kMinPulseBytes, std::min(excess_bytes / (1 - (rate / pulse_rate)),
                                                        pulse_rate.GetBytesIn(kMaxPulseDuration)));
