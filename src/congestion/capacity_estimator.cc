@@ -75,7 +75,8 @@ void CapacityEstimator::AddWindow(Instant now, const Window& window) {
 }
 
 void CapacityEstimator::AddUnsampledInterval(Instant now, const Window& window) {
-  if (!capacity_ || !window.is_limit_in_use || now - last_busy_time_ < std::max(hold_time_, kMinHoldTime)) {
+  if (!capacity_ || !window.is_limit_in_use ||
+      now - last_busy_time_ < std::max(hold_time_, kMinHoldTime)) {
     return;
   }
   drain_fraction_ = 0;

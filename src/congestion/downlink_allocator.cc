@@ -113,7 +113,8 @@ void DownlinkAllocator::ComputeFairShares(Instant now, Bandwidth budget) {
 }
 
 // A grant falls to the weighted max-min fair share at once, but rises only into capacity that the
-// other senders have already vacated. Otherwise a near sender would speed up before a far one slows.
+// other senders have already vacated. Otherwise a near sender would speed up before a far one
+// slows.
 void DownlinkAllocator::AllocateCeilings(Instant now) {
   const std::optional<Bandwidth> capacity = estimator_.GetCapacity();
   if (!capacity) {

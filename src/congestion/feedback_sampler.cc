@@ -20,7 +20,7 @@ std::optional<PathSample> FeedbackSampler::AddFeedback(const PacketFeedback& fee
       window_.empty() ||
       feedback.sample.send_time - window_.back().sample.send_time > kMaxBurstDuration;
   if (feedback.is_lost || feedback.mark.is_in_pulse ||
-      (feedback.mark.is_behind_burst && (group_best_ || !is_starved))) {
+      (feedback.mark.is_behind_burst && !is_starved)) {
     return std::nullopt;
   }
   const Instant arrival_time = feedback.sample.GetArrivalTime();
@@ -40,8 +40,8 @@ PathSample FeedbackSampler::FinishGroup(const PacketFeedback& best, Duration jit
   PathSample sample{.send_time = best.sample.send_time, .queue_delay = best.queue_delay};
   if (!window_.empty()) {
     sample.interval = best.sample.send_time - window_.back().sample.send_time;
-    sample.arrival_interval = std::max(
-        Duration(), best.sample.GetArrivalTime() - window_.back().sample.GetArrivalTime());
+    sample.arrival_interval =
+        std::max(Duration(), best.sample.GetArrivalTime() - window_.back().sample.GetArrivalTime());
   }
   window_.push_back(best);
 

@@ -8,6 +8,7 @@ namespace {
 constexpr int kTrainLength = 3;
 // Bulk repays at most this much interactive traffic, and is never silent for much longer.
 constexpr Duration kMaxDebtDuration = 60ms;
+constexpr Duration kRampDebtDuration = 8ms;
 constexpr double kMinDebtLimit = 32 * 1024;
 constexpr Duration kMaxBulkGap = 400ms;
 // Urgent packets pass a paced interactive burst, up to this many bytes.
@@ -24,6 +25,7 @@ void LinkPacer::Refill(Instant now) {
                               ? kPacingCredit + controller_.GetTargetDelay()
                               : kPacingCredit;
   unused_rate_.Add(now, budget_.Refill(now, rate, rate.GetBytesIn(credit)));
+  own_queue_.Refill(now, std::max(rate, controller_.GetPath().mean_peak_rate.value_or(rate)), 0);
   const Bandwidth burst_rate = controller_.GetBurstRate();
   burst_budget_.Refill(
       now, burst_rate,
@@ -73,14 +75,20 @@ Instant LinkPacer::GetBulkReleaseTime(Instant now) {
 PacingMark LinkPacer::HandlePacketSent(Instant now, Lane lane, size_t size) {
   Refill(now);
   PulseProbe& pulse = controller_.GetPulse();
-  const PacingMark mark{.is_behind_burst = budget_.GetTokens() < -200,
-                        .is_in_pulse = lane == Lane::kBulk && pulse.IsSending(now)};
+  const PacingMark mark{
+      .is_behind_burst = budget_.GetTokens() < -200 && own_queue_.GetTokens() < -200,
+      .is_in_pulse = lane == Lane::kBulk && pulse.IsSending(now)};
   if (pulse.IsSending(now)) {
     pulse.HandlePacketSent(now, size);
   }
   const auto byte_count = static_cast<double>(size);
   budget_.Consume(byte_count);
-  budget_.LimitDebt(std::max(kMinDebtLimit, controller_.GetRate().GetBytesIn(kMaxDebtDuration)));
+  own_queue_.Consume(byte_count);
+  // Far below the path's capacity a burst leaves no queue, and repaying it would only starve bulk.
+  const Bandwidth rate = controller_.GetRate();
+  budget_.LimitDebt(controller_.IsRampingUp()
+                        ? std::max(2 * kFullPacketSize, rate.GetBytesIn(kRampDebtDuration))
+                        : std::max(kMinDebtLimit, rate.GetBytesIn(kMaxDebtDuration)));
   if (lane == Lane::kBulk) {
     last_bulk_time_ = now;
     train_packet_count_ = std::max(0, train_packet_count_ - 1);

@@ -34,6 +34,8 @@ class LinkPacer {
   LinkRateController controller_;
   TokenBucket budget_;
   TokenBucket burst_budget_;
+  // In debt by the bytes that this link alone would keep queued at its narrowest hop.
+  TokenBucket own_queue_;
   RateMeter unused_rate_{100ms};
   RateMeter interactive_rate_{400ms};
   Instant last_bulk_time_ = kDistantPast;

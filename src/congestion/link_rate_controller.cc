@@ -55,6 +55,11 @@ Bandwidth LinkRateController::GetBurstRate() const {
   return std::max(path_.max_peak_rate.value_or(Bandwidth::Unlimited()), share_) * 1.1;
 }
 
+bool LinkRateController::IsRampingUp() const {
+  return max_step_ >= 1 && !IsCompeting() && smoothed_queue_delay_ < GetTargetDelay() &&
+         share_ * 1.5 < std::min(ceiling_, path_.mean_peak_rate.value_or(share_));
+}
+
 void LinkRateController::SetCeiling(Instant now, Bandwidth ceiling) {
   ceiling = std::max(ceiling, kMinRate);
   if (IsAtCeiling() && ceiling > share_ * 1.1) {
@@ -105,9 +110,9 @@ void LinkRateController::HandleSample(Instant now, const PathSample& sample) {
   const bool is_collapsing = agreed_delay > GetTargetDelay() + 4ms + path_.jitter &&
                              sample.interval > Duration::zero() &&
                              sample.arrival_interval > 2 * sample.interval && !IsCompeting();
-  collapse_rate_ = is_collapsing ? share_ * (ToSeconds(sample.interval) /
-                                             ToSeconds(sample.arrival_interval))
-                                 : Bandwidth::Unlimited();
+  collapse_rate_ = is_collapsing
+                       ? share_ * (ToSeconds(sample.interval) / ToSeconds(sample.arrival_interval))
+                       : Bandwidth::Unlimited();
 
   UpdateCompetition(now, sample);
   if (!IsCompeting()) {

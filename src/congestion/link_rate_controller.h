@@ -39,6 +39,8 @@ class LinkRateController {
   const PathProperties& GetPath() const { return path_; }
   Duration GetQueueDelay() const { return smoothed_queue_delay_; }
   Duration GetTargetDelay() const;
+  // The rate is still well below what the path has been seen to carry.
+  bool IsRampingUp() const;
   bool IsCompeting() const { return competition_.IsCompeting(); }
   Bandwidth GetCeiling() const { return ceiling_; }
   bool IsAtCeiling() const { return rate_ >= ceiling_; }

@@ -7,7 +7,7 @@ namespace {
 
 // The queue that a pulse builds on a full path.
 constexpr Duration kQueueBudget = 2ms;
-constexpr double kMinPulseBytes = 5 * kFullPacketSize;
+constexpr double kMinPulseBytes = 6 * kFullPacketSize;
 constexpr Duration kMaxPulseDuration = 40ms;
 // Cross traffic makes trains understate the capacity, which would overstate the spare rate. It
 // can be as large as the part of the capacity that this link does not use.
@@ -26,7 +26,8 @@ void PulseProbe::Start(Instant now, Bandwidth rate, Bandwidth pulse_rate,
   pulse_rate_ = pulse_rate;
   const Bandwidth peak_rate = std::max(rate, path.mean_peak_rate.value_or(rate));
   assumed_capacity_ = std::min(peak_rate + ((peak_rate - rate) * kPeakRateMargin), pulse_rate * 8);
-  const double excess_bytes = assumed_capacity_.GetBytesIn(std::min(kQueueBudget, path.buffer_depth.value_or(1s) / 3) + Scale(path.jitter, 1.5));
+  const double excess_bytes = assumed_capacity_.GetBytesIn(
+      std::min(kQueueBudget, path.buffer_depth.value_or(1s) / 3) + Scale(path.jitter, 1.5));
   remaining_bytes_ = std::max(kMinPulseBytes, std::min(excess_bytes / (1 - (rate / pulse_rate)),
                                                        pulse_rate.GetBytesIn(kMaxPulseDuration)));
   release_time_ = now;
@@ -51,17 +52,11 @@ std::optional<PulseProbe::Measurement> PulseProbe::AddFeedback(const PacketFeedb
   if (feedback.mark.is_in_pulse && feedback.is_lost) {
     ++lost_count_;
   } else if (feedback.mark.is_in_pulse) {
-    if (regression_.count == 0) {
-      first_ = feedback;
+    if (samples_.empty()) {
+      first_preceding_bytes_ = feedback.preceding_bytes;
     }
-    last_ = feedback;
-    const double time = ToSeconds(feedback.sample.send_time - first_.sample.send_time);
-    const double delay = ToSeconds(feedback.sample.delay - first_.sample.delay);
-    regression_.count += 1;
-    regression_.time_sum += time;
-    regression_.delay_sum += delay;
-    regression_.time_square_sum += time * time;
-    regression_.product_sum += time * delay;
+    last_preceding_bytes_ = feedback.preceding_bytes;
+    samples_.push_back(feedback.sample);
   }
   if (feedback.sample.send_time < end_deadline_) {
     return std::nullopt;
@@ -70,28 +65,46 @@ std::optional<PulseProbe::Measurement> PulseProbe::AddFeedback(const PacketFeedb
   return Evaluate(path);
 }
 
-PulseProbe::Measurement PulseProbe::Evaluate(const PathProperties& path) const {
-  const Regression& sums = regression_;
-  const Duration span = last_.sample.send_time - first_.sample.send_time;
-  if (sums.count < 3 || span <= Duration::zero()) {
-    return {};
+// The median slope between packets half a pulse apart (after Theil), which a stalled host does not
+// distort as it would a least-squares fit.
+double PulseProbe::EstimateSlope() const {
+  const size_t distance = (samples_.size() + 1) / 2;
+  std::vector<double> slopes;
+  for (size_t index = distance; index < samples_.size(); ++index) {
+    const DelaySample& earlier = samples_[index - distance];
+    const Duration interval =
+        std::max<Duration>(samples_[index].send_time - earlier.send_time, 50us);
+    slopes.push_back(ToSeconds(samples_[index].delay - earlier.delay) / ToSeconds(interval));
+  }
+  std::ranges::sort(slopes);
+  return (slopes[(slopes.size() - 1) / 2] + slopes[slopes.size() / 2]) / 2;
+}
+
+std::optional<PulseProbe::Measurement> PulseProbe::Evaluate(const PathProperties& path) const {
+  const Duration span =
+      samples_.size() < 3 ? Duration() : samples_.back().send_time - samples_.front().send_time;
+  if (span <= Duration::zero()) {
+    return Measurement();
   }
   Bandwidth rate = std::min(
       pulse_rate_, Bandwidth::FromBytes(
-                       static_cast<double>(last_.preceding_bytes - first_.preceding_bytes), span));
-  const double loss_rate = lost_count_ / (lost_count_ + sums.count);
+                       static_cast<double>(last_preceding_bytes_ - first_preceding_bytes_), span));
+  const double loss_rate = lost_count_ / static_cast<double>(lost_count_ + std::ssize(samples_));
   const bool has_overflowed = lost_count_ >= 3 && loss_rate > 0.12;
   if (has_overflowed) {
     rate *= 1 - loss_rate;
   }
-  const double slope = ((sums.count * sums.product_sum) - (sums.time_sum * sums.delay_sum)) /
-                       ((sums.count * sums.time_square_sum) - (sums.time_sum * sums.time_sum));
-  if (Scale(span, slope) < kNoiseFloor + (path.jitter / 2)) {
-    return {rate, !has_overflowed};
+  const double slope = EstimateSlope();
+  const Duration noise = kNoiseFloor + (path.jitter / 2);
+  if (Scale(span, slope) < -(kQueueBudget + noise)) {
+    return std::nullopt;
+  }
+  if (Scale(span, slope) < noise) {
+    return Measurement{rate, !has_overflowed};
   }
   // A FIFO of capacity C that is offered an excess E delays packets at a slope of E / C.
   const Bandwidth output_rate = rate / (1 + slope);
-  return {rate - (std::max(assumed_capacity_, output_rate) * slope), false};
+  return Measurement{rate - (std::max(assumed_capacity_, output_rate) * slope), false};
 }
 
 }  // namespace vantage

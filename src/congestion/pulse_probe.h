@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "congestion/packet_feedback.h"
 
@@ -28,14 +29,16 @@ class PulseProbe {
   // While IsSending(), for packets of any lane.
   void HandlePacketSent(Instant now, size_t size);
 
-  // Returns the result once feedback has passed the end of the pulse.
+  // Returns the result once feedback has passed the end of the pulse, unless noise spoiled it.
   std::optional<Measurement> AddFeedback(const PacketFeedback& feedback,
                                          const PathProperties& path);
 
  private:
   enum class Phase : uint8_t { kIdle, kSending, kWaiting };
 
-  Measurement Evaluate(const PathProperties& path) const;
+  // Returns how fast the delay rose, in seconds per second.
+  double EstimateSlope() const;
+  std::optional<Measurement> Evaluate(const PathProperties& path) const;
 
   Phase phase_ = Phase::kIdle;
   Bandwidth pulse_rate_;
@@ -44,18 +47,12 @@ class PulseProbe {
   Instant release_time_;
   Instant end_deadline_;
 
-  // Least-squares sums of delay over send time, in seconds relative to `first_`.
-  struct Regression {
-    double count = 0;
-    double time_sum = 0;
-    double delay_sum = 0;
-    double time_square_sum = 0;
-    double product_sum = 0;
-  };
-  Regression regression_;
+  // The pulse's packets that arrived.
+  std::vector<DelaySample> samples_;
   int lost_count_ = 0;
-  PacketFeedback first_;
-  PacketFeedback last_;
+  // What the link had sent before the first and the last of them.
+  uint64_t first_preceding_bytes_ = 0;
+  uint64_t last_preceding_bytes_ = 0;
 };
 
 }  // namespace vantage

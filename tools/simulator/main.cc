@@ -28,6 +28,7 @@ struct Arguments {
   ScenarioOverrides overrides;
   std::vector<std::string> settings;
   double wakeup_us = 0;
+  double timing_error_us = 0;
   double start_spread_s = 0.1;
   size_t thread_count = 1;
   bool prints_json = false;
@@ -56,6 +57,7 @@ void DefineOptions(CLI::App& app, Arguments& arguments) {
   app.add_option("--data-dir", overrides.data_directory, "Directory of trace and matrix files");
   app.add_option("--set", arguments.settings, "Set a tuning field of every node: NAME=VALUE")
       ->allow_extra_args(false);
+  app.add_option("--timing-error-us", arguments.timing_error_us, "Median lateness of the network");
   app.add_option("--wakeup-us", arguments.wakeup_us, "Mean wake-up latency of a process")
       ->check(CLI::Range(0.0, 1e6));
   app.add_option("--start-spread", arguments.start_spread_s, "Seconds over which the nodes start")
@@ -77,8 +79,10 @@ void DefineOptions(CLI::App& app, Arguments& arguments) {
 }
 
 Result<SimulatorOptions> MakeOptions(const Arguments& arguments) {
-  SimulatorOptions options{.wakeup_latency = FromMilliseconds(arguments.wakeup_us / 1000),
-                           .start_spread = FromSeconds(arguments.start_spread_s)};
+  SimulatorOptions options{
+      .wakeup_latency = FromMilliseconds(arguments.wakeup_us / 1000),
+      .network_timing_error = FromMilliseconds(arguments.timing_error_us / 1000),
+      .start_spread = FromSeconds(arguments.start_spread_s)};
   for (const std::string_view setting : arguments.settings) {
     const size_t separator = setting.find('=');
     if (separator == std::string_view::npos) {

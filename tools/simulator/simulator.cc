@@ -1,6 +1,7 @@
 #include "simulator/simulator.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "simulator/machine.h"
@@ -104,7 +105,8 @@ void Simulator::Schedule(Duration time, std::function<void()> callback) {
 bool Simulator::RunStep(Duration limit) {
   const Duration callback_time = callbacks_.empty() ? kNever : callbacks_.begin()->first;
   const Duration wakeup_time = wakeups_.empty() ? kNever : wakeups_.top().first;
-  const Duration next_time = std::min({callback_time, wakeup_time, network_.GetNextDeadline()});
+  const Duration next_time = std::min(
+      {callback_time, wakeup_time, std::max(network_.GetNextDeadline(), network_resume_time_)});
   now_ = std::max(now_, std::min(next_time, limit));
   if (next_time > limit) {
     return false;
@@ -120,6 +122,12 @@ bool Simulator::RunStep(Duration limit) {
       exported_packets_.push_back(*std::move(packet));
     } else if (!filter_ || filter_(*packet)) {
       Deliver(*std::move(packet));
+    }
+    if (options_.network_timing_error > 0s && network_.GetNextDeadline() > now_) {
+      // Log-logistic, with the exponent that makes p99 / p50 = 20.
+      const double fraction = timing_error_random_.DrawFraction() * 0.9985;
+      network_resume_time_ =
+          now_ + Scale(options_.network_timing_error, std::pow(fraction / (1 - fraction), 0.65));
     }
   }
   return true;

@@ -51,6 +51,9 @@ struct SimulatorOptions {
   double max_drift_ppm = 100;
   // The mean of an exponentially distributed delay between a timer or datagram and its handling.
   Duration wakeup_latency{};
+  // The median of a heavy-tailed delay before the network delivers what is due, as on an emulator
+  // whose host is busy. The 99th percentile is 20 times as long.
+  Duration network_timing_error{};
   // Processes start at random times within this interval, from -Scenario::settle.
   Duration start_spread = 100ms;
   // If not empty, this simulator is one shard of a parallel run. It runs only the marked nodes, and
@@ -159,6 +162,9 @@ class Simulator {
   std::shared_ptr<VerificationCache> verification_cache_;
   std::vector<NodeIndex> offices_;
   std::multimap<Duration, std::function<void()>> callbacks_;
+  // The network delivers nothing before this time.
+  Duration network_resume_time_ = -kNever;
+  FastRandom timing_error_random_{1, 0};
   std::priority_queue<Wakeup, std::vector<Wakeup>, std::greater<>> wakeups_;
   std::vector<Bytes> free_buffers_;
   std::vector<NetworkPacket> exported_packets_;
