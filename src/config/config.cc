@@ -13,7 +13,8 @@ namespace vantage {
 namespace {
 
 constexpr size_t kMaxFileSize = size_t{4} << 20;
-constexpr uint16_t kDefaultPort = 7400;
+constexpr uint16_t kDefaultProxyPort = 1080;
+constexpr uint16_t kDefaultMetricsPort = 9400;
 constexpr size_t kMaxSeedCount = 256;
 constexpr std::string_view kReservedServicePrefix = "vantage-";
 
@@ -25,15 +26,16 @@ Result<SocketAddress> ParseListenAddress(std::string_view text) {
     if (const std::optional<SocketAddress> address = parsed.GetAddress()) {
       return *address;
     }
-    return MakeError(ErrorCode::kInvalidArgument, "{:?} is not an IP address", parsed.host);
+    return MakeError(ErrorCode::kInvalidArgument, "{} is not an IP address",
+                     QuoteText(parsed.host));
   });
 }
 
 Result<std::string> ParseServiceName(std::string_view text) {
   Result<std::string> name = NormalizeName(text);
   if (name && name->starts_with(kReservedServicePrefix)) {
-    return MakeError(ErrorCode::kInvalidArgument, "names that start with {:?} are reserved",
-                     kReservedServicePrefix);
+    return MakeError(ErrorCode::kInvalidArgument, "names that start with {} are reserved",
+                     QuoteText(kReservedServicePrefix));
   }
   return name;
 }
@@ -58,7 +60,7 @@ class ConfigParser {
     config_.socket_path =
         ReadPath(root_, "socket").value_or(config_.state_directory / "vantage.sock");
     config_.listen = root_.ReadString("listen", ParseListenAddress)
-                         .value_or(SocketAddress::FromIpv4(INADDR_ANY, kDefaultPort));
+                         .value_or(SocketAddress::FromIpv4(INADDR_ANY, kDefaultMeshPort));
     listen_addresses_.emplace(Protocol::kUdp, config_.listen);
     config_.seeds = root_.ReadStringArray("seeds", HostPort::Parse);
     if (config_.seeds.size() > kMaxSeedCount) {
@@ -68,8 +70,8 @@ class ConfigParser {
     ReadServices();
     ReadShares();
     ReadForwards();
-    config_.proxy_listen = ReadListenerTable("proxy", "lends this node's identity");
-    config_.metrics_listen = ReadListenerTable("metrics", "shows this node's peers and traffic");
+    ReadProxy();
+    ReadMetrics();
     ReadRelay();
     ReadLimits();
     ReadTuning();
@@ -80,7 +82,7 @@ class ConfigParser {
   std::optional<std::filesystem::path> ReadPath(TableReader& table, std::string_view key) {
     const auto parse = [this](std::string_view text) -> Result<std::filesystem::path> {
       if (text.empty() || text.find('\0') != std::string_view::npos) {
-        return MakeError(ErrorCode::kInvalidArgument, "{:?} is not a path", text);
+        return MakeError(ErrorCode::kInvalidArgument, "{} is not a path", QuoteText(text));
       }
       return directory_ / text;
     };
@@ -92,25 +94,32 @@ class ConfigParser {
                                     std::set<std::string>& names) {
     const std::optional<std::string> name = table.ReadString("name", parse);
     if (name && !names.insert(*name).second) {
-      table.AddError("name", fmt::format("{:?} is defined twice", *name));
+      table.AddError("name", fmt::format("{} is defined twice", QuoteText(*name)));
     }
     return name.value_or("");
   }
 
-  // `remote_risk` completes the sentence "listening beyond loopback ...".
-  SocketAddress ReadLocalListener(TableReader& table, Protocol protocol,
-                                  std::string_view remote_risk) {
-    const bool allow_remote = table.ReadBoolean("allow_remote").value_or(false);
-    const std::optional<SocketAddress> address = table.ReadString("listen", ParseListenAddress);
-    if (address && !allow_remote && !IsLoopback(*address)) {
-      table.AddError("listen", fmt::format("{} is not a loopback address; listening there {} to "
-                                           "other hosts and needs allow_remote = true",
-                                           address->ToString(), remote_risk));
+  SocketAddress ReadListenAddress(TableReader& table, Protocol protocol, uint16_t default_port) {
+    const SocketAddress address =
+        table.ReadString("listen", ParseListenAddress)
+            .value_or(SocketAddress::FromIpv4(INADDR_LOOPBACK, default_port));
+    if (address.port != 0 && !listen_addresses_.emplace(protocol, address).second) {
+      table.AddError("listen", fmt::format("{} is used twice", address.ToString()));
     }
-    if (address && !listen_addresses_.emplace(protocol, *address).second) {
-      table.AddError("listen", fmt::format("{} is used twice", address->ToString()));
+    return address;
+  }
+
+  // For a socket whose users act as this node.
+  SocketAddress ReadGuardedListenAddress(TableReader& table, Protocol protocol,
+                                         uint16_t default_port) {
+    const SocketAddress address = ReadListenAddress(table, protocol, default_port);
+    if (!table.ReadBoolean("allow_remote").value_or(false) && !IsLoopback(address)) {
+      table.AddError("listen",
+                     fmt::format("{} is not a loopback address; listening there lends this node's "
+                                 "identity to other hosts and needs allow_remote = true",
+                                 address.ToString()));
     }
-    return address.value_or(SocketAddress{});
+    return address;
   }
 
   void ReadServices() {
@@ -149,21 +158,23 @@ class ConfigParser {
       table.Require({"listen", "to"});
       const Protocol protocol = ReadProtocol(table);
       config_.forwards.push_back({
-          .listen = ReadLocalListener(table, protocol, "lends this node's identity"),
+          .listen = ReadGuardedListenAddress(table, protocol, /*default_port=*/0),
           .to = table.ReadString("to", ServiceAddress::Parse).value_or(ServiceAddress{}),
           .protocol = protocol,
       });
     }
   }
 
-  std::optional<SocketAddress> ReadListenerTable(std::string_view key,
-                                                 std::string_view remote_risk) {
-    std::optional<TableReader> table = root_.ReadTable(key, {"listen", "allow_remote"});
-    if (!table) {
-      return std::nullopt;
+  void ReadProxy() {
+    if (std::optional<TableReader> table = root_.ReadTable("proxy", {"listen", "allow_remote"})) {
+      config_.proxy_listen = ReadGuardedListenAddress(*table, Protocol::kTcp, kDefaultProxyPort);
     }
-    table->Require({"listen"});
-    return ReadLocalListener(*table, Protocol::kTcp, remote_risk);
+  }
+
+  void ReadMetrics() {
+    if (std::optional<TableReader> table = root_.ReadTable("metrics", {"listen"})) {
+      config_.metrics_listen = ReadListenAddress(*table, Protocol::kTcp, kDefaultMetricsPort);
+    }
   }
 
   void ReadRelay() {

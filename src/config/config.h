@@ -19,6 +19,8 @@
 
 namespace vantage {
 
+inline constexpr uint16_t kDefaultMeshPort = 7400;
+
 // A host name or IP address, and a port.
 struct HostPort {
   std::string host;

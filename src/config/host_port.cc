@@ -25,14 +25,15 @@ bool IsHostName(std::string_view text) {
 Result<HostPort> HostPort::Parse(std::string_view text) {
   const size_t separator = text.rfind(':');
   if (separator == std::string_view::npos) {
-    return MakeError(ErrorCode::kInvalidArgument, "{:?} has no port: expected \"HOST:PORT\"", text);
+    return MakeError(ErrorCode::kInvalidArgument, "{} has no port: expected \"HOST:PORT\"",
+                     QuoteText(text));
   }
   const std::string_view port = text.substr(separator + 1);
   HostPort result{.host = std::string(text.substr(0, separator))};
   const auto [end, error] = std::from_chars(port.begin(), port.end(), result.port);
   if (error != std::errc() || end != port.end() || result.port == 0) {
-    return MakeError(ErrorCode::kInvalidArgument, "the port of {:?} is not between 1 and 65535",
-                     text);
+    return MakeError(ErrorCode::kInvalidArgument, "the port of {} is not between 1 and 65535",
+                     QuoteText(text));
   }
   const bool has_brackets = result.host.starts_with('[') && result.host.ends_with(']');
   if (has_brackets) {
@@ -42,7 +43,8 @@ Result<HostPort> HostPort::Parse(std::string_view text) {
   if (is_ipv6 != has_brackets || result.host.find('\0') != std::string::npos ||
       !(result.GetAddress() || IsHostName(result.host))) {
     return MakeError(ErrorCode::kInvalidArgument,
-                     "the host of {:?} is not a name, an IPv4 address or an [IPv6] address", text);
+                     "the host of {} is not a name, an IPv4 address or an [IPv6] address",
+                     QuoteText(text));
   }
   return result;
 }

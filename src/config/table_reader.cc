@@ -7,6 +7,8 @@
 #include <numeric>
 #include <utility>
 
+#include "membership/name.h"
+
 namespace vantage {
 namespace {
 
@@ -68,7 +70,7 @@ void TableReader::AddError(std::string_view key, std::string_view problem) {
 
 void TableReader::AddError(std::string_view key, const toml::node& node, std::string_view problem) {
   const toml::source_region& source = node.source();
-  const std::string quoted_key = fmt::format("{:?}", key);
+  const std::string quoted_key = QuoteText(key);
   errors_.push_back(fmt::format("{}:{}: {}{}: {}", *source.path, source.begin.line, prefix_,
                                 quoted_key.substr(1, quoted_key.size() - 2), problem));
 }
@@ -117,7 +119,7 @@ std::optional<size_t> TableReader::ReadChoice(std::string_view key,
   return ReadString(key, [&](std::string_view text) -> Result<size_t> {
     const auto choice = std::ranges::find(choices, text);
     if (choice == choices.end()) {
-      return MakeError(ErrorCode::kInvalidArgument, "{:?} is not one of: {}", text,
+      return MakeError(ErrorCode::kInvalidArgument, "{} is not one of: {}", QuoteText(text),
                        fmt::join(choices, ", "));
     }
     return choice - choices.begin();

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "membership/name.h"
+
 namespace vantage {
 
 void FailureLog::Record(std::string_view subject, const Error& error) {
@@ -12,9 +14,8 @@ void FailureLog::Record(std::string_view subject, const Error& error) {
     return;
   }
   entry.next_log_time = runtime_.GetNow() + 1s;
-  // The message may come from a peer, so it is escaped.
-  spdlog::warn("{} failed: {}: {:?} (total={})", subject, GetErrorName(error.code), error.message,
-               entry.count);
+  spdlog::warn("{} failed: {}: {} (total={})", subject, GetErrorName(error.code),
+               MaskUnprintable(error.message), entry.count);
 }
 
 Result<> GatewayContext::CheckSocketLimit() const {

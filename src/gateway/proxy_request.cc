@@ -30,7 +30,8 @@ Result<ServiceAddress> ParseMeshName(std::string_view host) {
     host.remove_suffix(1);
   }
   if (!boost::iends_with(host, ".vantage") || std::ranges::count(host, '.') != 2) {
-    return MakeError(ErrorCode::kDenied, "{:?} is not of the form SERVICE.NODE.vantage", host);
+    return MakeError(ErrorCode::kDenied, "{} is not of the form SERVICE.NODE.vantage",
+                     QuoteText(host));
   }
   return ServiceAddress::Parse(host);
 }

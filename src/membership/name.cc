@@ -1,6 +1,7 @@
 #include "membership/name.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "crypto/hash.h"
 
@@ -33,6 +34,12 @@ std::string QuoteText(std::string_view text) {
     }
   }
   return quoted + (text.size() > kMaxQuotedSize ? "\"..." : "\"");
+}
+
+std::string MaskUnprintable(std::string_view message) {
+  std::string masked(message);
+  std::ranges::replace_if(masked, std::not_fn(IsPrintableAscii), '?');
+  return masked;
 }
 
 bool IsNormalizedName(std::string_view name) {
