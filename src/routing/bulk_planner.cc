@@ -35,8 +35,11 @@ constexpr Duration kRejectionLifetime = 2min;
 constexpr size_t kMaxRejectionCount = 64;
 constexpr Duration kMaxRecoveryWait = 30s;
 
-bool HasHeadroom(const AccessLoad& load) {
-  return !load.is_saturated && load.rate < load.capacity * kHeadroomFraction;
+// A node notices that its access link is full only while several links use it. `link_rate` is the
+// rate of the session's busiest circuit.
+bool HasHeadroom(const AccessLoad& load, Bandwidth link_rate) {
+  return !load.is_saturated &&
+         (load.rate < load.capacity * kHeadroomFraction || link_rate < load.rate * kHeadroomFraction);
 }
 
 Bandwidth GetAvailableRate(const RouteMetrics& hops) {
@@ -77,7 +80,7 @@ void BulkPlanner::Update(const Route& interactive_route) {
   last_active_time_ = now;
   start_time_ = start_time_.value_or(now);
   AdmitNominees();
-  if (trial_ && now >= trial_->end_time) {
+  if (trial_ && (now >= trial_->end_time || !AreRoutesWorking())) {
     FinishTrial();
   }
   if (!trial_ && nominees_.empty() && now >= next_decision_time_ && HasLevelledOff()) {
@@ -146,6 +149,11 @@ void BulkPlanner::DropBrokenRoutes() {
   }
 }
 
+bool BulkPlanner::AreRoutesWorking() const {
+  return std::ranges::all_of(
+      routes_, [this](const Route& route) { return circuits_.Find(route)->IsWorking(); });
+}
+
 void BulkPlanner::AdmitNominees() {
   std::erase_if(nominees_, [this](const Nominee& nominee) {
     const TrackedCircuit* circuit = circuits_.Find(nominee.route);
@@ -190,7 +198,12 @@ void BulkPlanner::Decide() {
   const AccessLoad& local = IsPull() ? own_load.downlink : own_load.uplink;
   const AccessLoad& remote = IsPull() ? report->load.uplink : report->load.downlink;
   const bool is_saturated = local.is_saturated || remote.is_saturated;
-  const bool has_headroom = HasHeadroom(local) && HasHeadroom(remote);
+  Bandwidth link_rate;
+  for (const TrackedCircuit& circuit : circuits_.GetCircuits()) {
+    link_rate = std::max(link_rate, circuit.bulk_rate);
+  }
+  link_rate = routes_.empty() ? GetRate(1s) : link_rate;
+  const bool has_headroom = HasHeadroom(local, link_rate) && HasHeadroom(remote, link_rate);
   for (const RouteCandidate& candidate : candidates) {
     const bool is_free = candidate.route.empty() ||
                          (has_headroom && context_.control.IsOffice(candidate.route.front()));
@@ -199,11 +212,14 @@ void BulkPlanner::Decide() {
     }
   }
   PostponeDecision(nominees_.empty() ? kSteadyInterval : kGrowthInterval);
-  if (!nominees_.empty() || now < next_trial_time_) {
+  const bool was_saturated = std::exchange(was_saturated_, is_saturated);
+  if (!nominees_.empty() || now < next_trial_time_ || !AreRoutesWorking()) {
     return;
   }
   if (is_saturated) {
-    StartRemovalTrial();
+    if (was_saturated) {
+      StartRemovalTrial();
+    }
   } else if (!candidates.empty() && routes_.size() < kMaxRouteCount) {
     Nominate(candidates.front(), true);
   }
@@ -263,6 +279,7 @@ void BulkPlanner::StartTrial(const Route& route, bool is_removal) {
 void BulkPlanner::FinishTrial() {
   const Trial trial = *std::exchange(trial_, std::nullopt);
   const bool is_success =
+      AreRoutesWorking() &&
       GetRate(kRateWindow) >=
       trial.baseline * (trial.is_removal ? kMinRateAfterRemoval : kMinTrialGain);
   if (is_success != trial.is_removal) {
@@ -271,7 +288,9 @@ void BulkPlanner::FinishTrial() {
     }
   } else {
     std::erase(routes_, trial.route);
-    Reject(trial.route);
+    if (!trial.is_removal) {
+      Reject(trial.route);
+    }
   }
   if (is_success) {
     next_decision_time_ = context_.GetNow();

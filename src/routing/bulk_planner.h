@@ -52,6 +52,7 @@ class BulkPlanner {
   const Sample& FindSample(Duration age) const;
   bool IsPull() const;
   bool HasLevelledOff() const;
+  bool AreRoutesWorking() const;
 
   void DropBrokenRoutes();
   void AdmitNominees();
@@ -85,6 +86,7 @@ class BulkPlanner {
   Instant next_trial_time_ = kDistantPast;
   Instant load_query_time_ = kDistantPast;
   Duration trial_backoff_;
+  bool was_saturated_ = false;
 };
 
 }  // namespace vantage

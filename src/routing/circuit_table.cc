@@ -83,6 +83,13 @@ const TrackedCircuit* CircuitTable::Find(const Route& route) const {
   return found == circuits_.end() ? nullptr : &*found;
 }
 
+bool CircuitTable::IsImplicated(const Route& route) const {
+  return std::ranges::any_of(circuits_, [&](const TrackedCircuit& circuit) {
+    return circuit.HasFailed(context_.GetNow()) &&
+           (circuit.route == route || ShareRelay(circuit.route, route));
+  });
+}
+
 const TrackedCircuit* CircuitTable::Open(const RouteCandidate& candidate) {
   if (const TrackedCircuit* existing = Find(candidate.route)) {
     return existing;

@@ -44,7 +44,8 @@ class CircuitTable {
   // Oldest first. Pointers stay valid until RemoveIf().
   const std::deque<TrackedCircuit>& GetCircuits() const { return circuits_; }
   const TrackedCircuit* Find(const Route& route) const;
-  bool IsFull() const { return circuits_.size() >= kMaxCircuitsPerSession; }
+  // True if `route` has failed, or shares a relay with a circuit that has.
+  bool IsImplicated(const Route& route) const;
 
   // Returns the circuit on the candidate's route, which it adds if necessary, or null if the
   // session refuses.

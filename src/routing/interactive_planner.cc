@@ -19,7 +19,7 @@ constexpr Duration kFlapInterval = 10s;
 // The transport already uses the standby meanwhile, so a short outage changes nothing.
 constexpr Duration kFailoverDelay = 500ms;
 constexpr Duration kMaxRecoveryWait = 60s;
-constexpr double kStandbySwitchGain = 0.15;
+constexpr double kStandbySwitchGain = 0.25;
 
 constexpr size_t kMaxTrialCount = 3;
 constexpr size_t kTrialProbeCount = 2;
@@ -168,7 +168,8 @@ void InteractivePlanner::OpenTrials(const TrackedCircuit& current) {
       return;
     }
     if (!candidate.is_suspect && (candidate.is_estimated || candidate.route.empty()) &&
-        candidate.cost < threshold && circuits_.Find(candidate.route) == nullptr) {
+        candidate.cost < threshold && circuits_.Find(candidate.route) == nullptr &&
+ !circuits_.IsImplicated(candidate.route)) {
       circuits_.Open(candidate);
       ++trial_count;
     }
@@ -199,9 +200,8 @@ void InteractivePlanner::UpdateStandby() {
     return;
   }
   for (const RouteCandidate& candidate : ranker_.ListCandidates()) {
-    const TrackedCircuit* circuit = circuits_.Find(candidate.route);
     if (candidate.is_suspect || !is_disjoint(candidate.route) ||
-        (circuit != nullptr && circuit->HasFailed(now))) {
+        circuits_.IsImplicated(candidate.route)) {
       continue;
     }
     if (!is_usable && circuits_.Open(candidate) != nullptr) {

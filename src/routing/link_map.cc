@@ -15,13 +15,16 @@ constexpr size_t kSampledHomeCount = 128;
 constexpr Duration kMinSamplingInterval = 1s;
 constexpr size_t kMaxReportCount = 96;
 constexpr size_t kMaxStoredLinkCount = kMaxReportedLinkCount + 16;
-// A link whose rate is this close to its measured capacity counts as saturated.
-constexpr double kSaturationFraction = 0.8;
+constexpr double kCapacityFraction = 0.8;
+constexpr double kPeakRateFraction = 0.6;
 
+// Several links that each have a queue of their own look like a full access link, so packet trains
+// must confirm it.
 AccessLoad CreateAccessLoad(std::optional<Bandwidth> capacity, Bandwidth peak_rate, Bandwidth rate,
                             bool is_saturated) {
-  return {capacity.value_or(peak_rate), rate,
-          is_saturated || (capacity && rate > *capacity * kSaturationFraction)};
+  const bool is_full = is_saturated || (capacity && rate > *capacity * kCapacityFraction);
+  return {std::max(capacity.value_or(Bandwidth()), peak_rate), rate,
+          is_full && rate > peak_rate * kPeakRateFraction};
 }
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include "network/report.h"
 #include "simulator/budget.h"
 #include "simulator/parallel_runner.h"
+#include "simulator/route_monitor.h"
 #include "simulator/timeline.h"
 #include "simulator/workload_runner.h"
 
@@ -33,6 +34,7 @@ struct Arguments {
   size_t thread_count = 1;
   bool prints_json = false;
   bool prints_budget = false;
+  bool prints_routes = false;
   size_t slowest_count = 0;
   std::string timeline_format;
   std::vector<std::string> timeline_nodes;
@@ -64,6 +66,8 @@ void DefineOptions(CLI::App& app, Arguments& arguments) {
       ->check(CLI::Range(0.0, 1e5));
   app.add_flag("--json", arguments.prints_json, "Print only the metrics, as JSON");
   app.add_flag("--budget", arguments.prints_budget, "Print where the busiest links' capacity went");
+  app.add_flag("--routes", arguments.prints_routes,
+               "Print the quality of the routes, and each change of those of --nodes");
   app.add_option("--slowest", arguments.slowest_count,
                  "Print where this many slowest requests' time went")
       ->check(CLI::Range(0, 100));
@@ -161,10 +165,15 @@ Result<int> RunScenario(const Arguments& arguments, const Scenario& scenario) {
   if (!arguments.timeline_format.empty()) {
     timeline.emplace(runner, *timeline_nodes);
   }
+  std::optional<RouteMonitor> routes;
+  if (arguments.prints_routes) {
+    routes.emplace(runner.GetSimulator(), *timeline_nodes);
+  }
   const Metrics metrics = runner.Run();
   const bool is_csv = arguments.timeline_format == "csv";
   return PrintReport(arguments, metrics,
                      (timeline ? timeline->Format(is_csv) : "") +
+                         (routes ? routes->GetLog() + routes->FormatQuality() : "") +
                          (is_csv ? "" : FormatDetails(arguments, runner, metrics)));
 }
 
