@@ -16,8 +16,6 @@ constexpr Duration kMinRampTime = 1500ms;
 constexpr int kRampRoundTripCount = 10;
 constexpr double kLevelGrowthFactor = 1.2;
 constexpr Duration kMaxLoadAge = 2s;
-// An access link below this fraction of its capacity is not the bottleneck.
-constexpr double kHeadroomFraction = 0.7;
 // A route's reordering memory grows with its round trip.
 constexpr double kMaxRttFactor = 2;
 constexpr Duration kMaxRttExcess = 40ms;
@@ -27,20 +25,17 @@ constexpr double kMinOfficeShare = 0.05;
 constexpr double kMinHomeShare = 0.3;
 constexpr double kMinTrialGain = 1.15;
 constexpr double kMinRateAfterRemoval = 0.95;
-constexpr Duration kGrowthInterval = 1s;
-constexpr Duration kSteadyInterval = 8s;
+constexpr Duration kMinDecisionInterval = 1s;
+constexpr Duration kMaxDecisionInterval = 15s;
+// A session that has most of a link, less headers and interactive traffic, always experiments.
+constexpr double kTrialShareFactor = 1.5;
 constexpr Duration kMinTrialBackoff = 30s;
 constexpr Duration kMaxTrialBackoff = 10min;
+constexpr Duration kConfirmationLifetime = 10min;
+constexpr double kMinConfirmedLoad = 0.4;
 constexpr Duration kRejectionLifetime = 2min;
 constexpr size_t kMaxRejectionCount = 64;
 constexpr Duration kMaxRecoveryWait = 30s;
-
-// A node notices that its access link is full only while several links use it. `link_rate` is the
-// rate of the session's busiest circuit.
-bool HasHeadroom(const AccessLoad& load, Bandwidth link_rate) {
-  return !load.is_saturated &&
-         (load.rate < load.capacity * kHeadroomFraction || link_rate < load.rate * kHeadroomFraction);
-}
 
 Bandwidth GetAvailableRate(const RouteMetrics& hops) {
   Bandwidth rate = Bandwidth::Unlimited();
@@ -125,6 +120,15 @@ bool BulkPlanner::IsPull() const {
          samples_.back().sent - samples_.front().sent;
 }
 
+AccessLoad BulkPlanner::GetLocalLoad() const {
+  const NodeLoad load = context_.links.GetOwnLoad();
+  return IsPull() ? load.downlink : load.uplink;
+}
+
+Instant& BulkPlanner::GetConfirmationExpiry() const {
+  return IsPull() ? context_.bottlenecks.downlink_expiry : context_.bottlenecks.uplink_expiry;
+}
+
 bool BulkPlanner::HasLevelledOff() const {
   return context_.GetNow() >= *start_time_ + std::max(kMinRampTime, kRampRoundTripCount * rtt_) &&
          GetRate(kRateWindow / 3) <=
@@ -163,11 +167,9 @@ void BulkPlanner::AdmitNominees() {
     if (!circuit->IsWorking() || circuit->inbound_hops.empty()) {
       return false;
     }
-    const bool has_home = !std::ranges::all_of(
-        nominee.route, [this](NodeId relay) { return context_.control.IsOffice(relay); });
     if (!nominee.route.empty() &&
         GetAvailableRate(IsPull() ? circuit->inbound_hops : circuit->outbound_hops) <
-            GetRate(kRateWindow) * (has_home ? kMinHomeShare : kMinOfficeShare)) {
+            GetRate(kRateWindow) * (circuit->has_home_relay ? kMinHomeShare : kMinOfficeShare)) {
       Reject(nominee.route);
       return true;
     }
@@ -182,7 +184,7 @@ void BulkPlanner::AdmitNominees() {
 void BulkPlanner::Decide() {
   std::vector<RouteCandidate> candidates = ListEligibleCandidates();
   if (candidates.empty() && routes_.size() < 2) {
-    PostponeDecision(kGrowthInterval);
+    PostponeDecision(kMinDecisionInterval);
     return;
   }
   const Instant now = context_.GetNow();
@@ -194,33 +196,35 @@ void BulkPlanner::Decide() {
     }
     return;
   }
-  const NodeLoad own_load = context_.links.GetOwnLoad();
-  const AccessLoad& local = IsPull() ? own_load.downlink : own_load.uplink;
+  AccessLoad local = GetLocalLoad();
+  // A link that a trial has shown to be the bottleneck stays one through dips in its rate.
+  const bool is_confirmed =
+      local.rate > local.capacity * kMinConfirmedLoad && now < GetConfirmationExpiry();
+  local.is_saturated |= is_confirmed;
   const AccessLoad& remote = IsPull() ? report->load.uplink : report->load.downlink;
-  const bool is_saturated = local.is_saturated || remote.is_saturated;
-  Bandwidth link_rate;
-  for (const TrackedCircuit& circuit : circuits_.GetCircuits()) {
-    link_rate = std::max(link_rate, circuit.bulk_rate);
+  // The session's part of the traffic on the saturated access links.
+  double share = 1;
+  for (const AccessLoad* load : {&std::as_const(local), &remote}) {
+    share = load->is_saturated ? std::min(share, GetRate(1s) / load->rate) : share;
   }
-  link_rate = routes_.empty() ? GetRate(1s) : link_rate;
-  const bool has_headroom = HasHeadroom(local, link_rate) && HasHeadroom(remote, link_rate);
+  const bool is_saturated = local.is_saturated || remote.is_saturated;
   for (const RouteCandidate& candidate : candidates) {
-    const bool is_free = candidate.route.empty() ||
-                         (has_headroom && context_.control.IsOffice(candidate.route.front()));
+    const bool is_free = candidate.route.empty() || (!is_saturated && !candidate.has_home_relay);
     if (is_free && std::max<size_t>(routes_.size(), 1) + nominees_.size() < kMaxRouteCount) {
       Nominate(candidate, false);
     }
   }
-  PostponeDecision(nominees_.empty() ? kSteadyInterval : kGrowthInterval);
-  const bool was_saturated = std::exchange(was_saturated_, is_saturated);
-  if (!nominees_.empty() || now < next_trial_time_ || !AreRoutesWorking()) {
+  PostponeDecision(
+      std::clamp<Duration>((now - *start_time_) / 3, kMinDecisionInterval, kMaxDecisionInterval));
+  // Of the sessions that share a saturated link, about one experiments at a time.
+  if (!nominees_.empty() || now < next_trial_time_ || !AreRoutesWorking() ||
+      context_.control.runtime.GetRandom().DrawFraction() > share * kTrialShareFactor) {
     return;
   }
-  if (is_saturated) {
-    if (was_saturated) {
-      StartRemovalTrial();
-    }
-  } else if (!candidates.empty() && routes_.size() < kMaxRouteCount) {
+  if (is_saturated && routes_.size() > 1 &&
+      (candidates.empty() || is_confirmed || !has_removal_failed_)) {
+    StartRemovalTrial();
+  } else if (!candidates.empty() && !is_confirmed && routes_.size() < kMaxRouteCount) {
     Nominate(candidates.front(), true);
   }
 }
@@ -232,21 +236,18 @@ std::vector<RouteCandidate> BulkPlanner::ListEligibleCandidates() {
   const Bandwidth min_home_capacity = GetRate(kRateWindow) * kMinHomeShare;
   std::erase_if(rejections_,
                 [this](const auto& entry) { return entry.second < context_.GetNow(); });
-  const auto has_home = [this](const Route& route) {
-    return !route.empty() && !context_.control.IsOffice(route.front());
-  };
   std::vector<RouteCandidate> candidates = ranker_.ListCandidates();
   std::erase_if(candidates, [&](const RouteCandidate& candidate) {
     const Route& route = candidate.route;
     return candidate.is_suspect || !candidate.is_estimated || route.size() > 1 ||
            (!route.empty() && candidate.rtt > max_rtt) || rejections_.contains(route) ||
-           (has_home(route) && ranker_.EstimateSpareCapacity(route) < min_home_capacity) ||
+           (candidate.has_home_relay && ranker_.EstimateSpareCapacity(route) < min_home_capacity) ||
            std::ranges::any_of(used, [&](const Route& other) {
              return other == route || ShareRelay(other, route);
            });
   });
   std::ranges::stable_sort(candidates, {}, [&](const RouteCandidate& candidate) {
-    return std::tuple(candidate.route.size(), has_home(candidate.route),
+    return std::tuple(candidate.route.size(), candidate.has_home_relay,
                       -ranker_.GetSamplingKey(candidate.route));
   });
   return candidates;
@@ -260,9 +261,6 @@ void BulkPlanner::Nominate(const RouteCandidate& candidate, bool needs_trial) {
 
 // Tries the relayed route that carries least.
 void BulkPlanner::StartRemovalTrial() {
-  if (routes_.size() < 2) {
-    return;
-  }
   const auto slowest = std::ranges::min_element(routes_, {}, [this](const Route& route) {
     return route.empty() ? Bandwidth::Unlimited() : circuits_.Find(route)->bulk_rate;
   });
@@ -281,7 +279,7 @@ void BulkPlanner::FinishTrial() {
   const bool is_success =
       AreRoutesWorking() &&
       GetRate(kRateWindow) >=
-      trial.baseline * (trial.is_removal ? kMinRateAfterRemoval : kMinTrialGain);
+          trial.baseline * (trial.is_removal ? kMinRateAfterRemoval : kMinTrialGain);
   if (is_success != trial.is_removal) {
     if (!Contains(routes_, trial.route) && circuits_.Find(trial.route) != nullptr) {
       AddRoute(trial.route);
@@ -292,6 +290,11 @@ void BulkPlanner::FinishTrial() {
       Reject(trial.route);
     }
   }
+  if (trial.is_removal == is_success && AreRoutesWorking() && GetLocalLoad().is_saturated) {
+    GetConfirmationExpiry() =
+        context_.GetNow() + context_.control.DrawInterval(kConfirmationLifetime);
+  }
+  has_removal_failed_ = trial.is_removal && !is_success;
   if (is_success) {
     next_decision_time_ = context_.GetNow();
   } else {

@@ -11,10 +11,9 @@ namespace vantage {
 
 // Chooses the relay-disjoint routes that carry a session's bulk. Once the rate has levelled off:
 //
-// - If both endpoints' access links have room, the bottleneck lies between them, so it adds
-// offices.
-// - If one of them is saturated, more routes cannot help, so it tries to do without a relay.
-// - Otherwise it tries one more route, and keeps it only if the total rate rises.
+// - If both endpoints' access links have room, the bottleneck lies between them: it adds offices.
+// - Otherwise, and for a home, it adds or removes one route on trial. It keeps a relay only if the
+//   total rate is higher with it.
 //
 // The direct path costs no other member anything, so it always takes part.
 class BulkPlanner {
@@ -51,6 +50,9 @@ class BulkPlanner {
   Bandwidth GetRate(Duration from_age, Duration to_age = Duration::zero()) const;
   const Sample& FindSample(Duration age) const;
   bool IsPull() const;
+  // Both concern this node's access link, in the direction of the bulk.
+  AccessLoad GetLocalLoad() const;
+  Instant& GetConfirmationExpiry() const;
   bool HasLevelledOff() const;
   bool AreRoutesWorking() const;
 
@@ -86,7 +88,7 @@ class BulkPlanner {
   Instant next_trial_time_ = kDistantPast;
   Instant load_query_time_ = kDistantPast;
   Duration trial_backoff_;
-  bool was_saturated_ = false;
+  bool has_removal_failed_ = false;
 };
 
 }  // namespace vantage

@@ -101,6 +101,7 @@ const TrackedCircuit* CircuitTable::Open(const RouteCandidate& candidate) {
   TrackedCircuit& circuit = circuits_.emplace_back();
   circuit.number = *number;
   circuit.route = candidate.route;
+  circuit.has_home_relay = candidate.has_home_relay;
   circuit.creation_time = circuit.state_time = context_.GetNow();
   circuit.expected_rtt = candidate.is_estimated ? candidate.rtt : Duration::zero();
   return &circuit;

@@ -15,6 +15,7 @@ struct TrackedCircuit : CircuitMetrics {
   Instant state_time;
   // From the candidate; zero if unknown.
   Duration expected_rtt{};
+  bool has_home_relay = false;
   size_t probe_reply_count = 0;
   // Valid if IsWorking().
   Duration cost{};

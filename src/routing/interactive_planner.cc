@@ -20,6 +20,7 @@ constexpr Duration kFlapInterval = 10s;
 constexpr Duration kFailoverDelay = 500ms;
 constexpr Duration kMaxRecoveryWait = 60s;
 constexpr double kStandbySwitchGain = 0.25;
+constexpr Duration kHomeStandbyPenalty = 1s;
 
 constexpr size_t kMaxTrialCount = 3;
 constexpr size_t kTrialProbeCount = 2;
@@ -41,6 +42,7 @@ InteractivePlanner::InteractivePlanner(const RoutingContext& context, CircuitTab
 
 void InteractivePlanner::StartConvergence() {
   convergence_end_ = context_.GetNow() + kConvergenceTime;
+  ranker_.ExpectChanges();
 }
 
 void InteractivePlanner::Update() {
@@ -169,47 +171,58 @@ void InteractivePlanner::OpenTrials(const TrackedCircuit& current) {
     }
     if (!candidate.is_suspect && (candidate.is_estimated || candidate.route.empty()) &&
         candidate.cost < threshold && circuits_.Find(candidate.route) == nullptr &&
- !circuits_.IsImplicated(candidate.route)) {
+        !circuits_.IsImplicated(candidate.route)) {
       circuits_.Open(candidate);
       ++trial_count;
     }
   }
 }
 
+// Copies and probes would load a home's narrow link, so a home is a standby only as a last resort:
+// never for the direct path, whose faults a near home shares.
+bool InteractivePlanner::CanBeStandby(const Route& route, bool has_home_relay) const {
+  return route != route_ && !ShareRelay(route, route_) && !(has_home_relay && route_.empty());
+}
+
 void InteractivePlanner::UpdateStandby() {
-  const Instant now = context_.GetNow();
-  const auto is_disjoint = [this](const Route& route) {
-    return route != route_ && !ShareRelay(route, route_);
+  const auto get_rank = [](bool has_home_relay, Duration cost) {
+    return has_home_relay ? cost + kHomeStandbyPenalty : cost;
   };
-  const TrackedCircuit* standby =
-      standby_ && is_disjoint(*standby_) ? circuits_.Find(*standby_) : nullptr;
+  const TrackedCircuit* standby = standby_ ? circuits_.Find(*standby_) : nullptr;
+  if (standby != nullptr && (standby->state == CircuitState::kRefused ||
+                             !CanBeStandby(standby->route, standby->has_home_relay))) {
+    standby = nullptr;
+  }
   const bool is_usable = standby != nullptr && standby->IsWorking();
   const Duration threshold =
-      is_usable ? Scale(standby->cost, 1 - kStandbySwitchGain) : Duration::max();
+      is_usable ? get_rank(standby->has_home_relay, Scale(standby->cost, 1 - kStandbySwitchGain))
+                : Duration::max();
   if (const TrackedCircuit* better = FindBest([&](const TrackedCircuit& circuit) {
-        return is_disjoint(circuit.route) && circuit.cost < threshold;
+        return CanBeStandby(circuit.route, circuit.has_home_relay) &&
+               get_rank(circuit.has_home_relay, circuit.cost) < threshold;
       })) {
     standby_ = better->route;
     return;
   }
   // A standby that has failed keeps its role, and its probes, until another can replace it.
-  if (standby == nullptr || standby->state == CircuitState::kRefused) {
-    standby = nullptr;
+  if (standby == nullptr) {
     standby_.reset();
-  } else if (!is_usable && !standby->HasFailed(now)) {
+  } else if (!is_usable && !standby->HasFailed(context_.GetNow())) {
     return;
   }
+  const RouteCandidate* best = nullptr;
   for (const RouteCandidate& candidate : ranker_.ListCandidates()) {
-    if (candidate.is_suspect || !is_disjoint(candidate.route) ||
-        circuits_.IsImplicated(candidate.route)) {
-      continue;
+    if ((best == nullptr || (best->has_home_relay && !candidate.has_home_relay)) &&
+        !candidate.is_suspect && CanBeStandby(candidate.route, candidate.has_home_relay) &&
+        !circuits_.IsImplicated(candidate.route)) {
+      best = &candidate;
     }
-    if (!is_usable && circuits_.Open(candidate) != nullptr) {
-      standby_ = candidate.route;
-    } else if (is_usable && candidate.is_estimated && candidate.cost < threshold) {
-      circuits_.Open(candidate);
-    }
-    return;
+  }
+  if (best != nullptr && !is_usable && circuits_.Open(*best) != nullptr) {
+    standby_ = best->route;
+  } else if (best != nullptr && best->is_estimated &&
+             get_rank(best->has_home_relay, best->cost) < threshold) {
+    circuits_.Open(*best);
   }
 }
 
@@ -226,6 +239,7 @@ void InteractivePlanner::RaceCandidates() {
   }
   next_race_time_ = now + context_.control.DrawInterval(race_interval_);
   race_interval_ = std::min(Scale(race_interval_, 1.3), kMaxRaceInterval);
+  ranker_.ExpectChanges();
   std::vector<RouteCandidate> candidates = ranker_.ListCandidates();
   std::erase_if(candidates, [this](const RouteCandidate& candidate) {
     return circuits_.Find(candidate.route) != nullptr;
@@ -236,9 +250,8 @@ void InteractivePlanner::RaceCandidates() {
   circuits_.Open(candidates.front());
   candidates.erase(candidates.begin());
   context_.control.KeepRandom(candidates, candidates.size());
-  std::ranges::stable_sort(candidates, {}, [this](const RouteCandidate& candidate) {
-    return std::pair(candidate.is_suspect,
-                     !candidate.route.empty() && !context_.control.IsOffice(candidate.route[0]));
+  std::ranges::stable_sort(candidates, {}, [](const RouteCandidate& candidate) {
+    return std::pair(candidate.is_suspect, candidate.has_home_relay);
   });
   candidates.resize(std::min(candidates.size(), kRaceWidth - 1));
   for (const RouteCandidate& candidate : candidates) {

@@ -33,6 +33,7 @@ class InteractivePlanner {
   void AdoptBetterRoute(const TrackedCircuit& current);
   void SetRoute(const Route& route);
   void OpenTrials(const TrackedCircuit& current);
+  bool CanBeStandby(const Route& route, bool has_home_relay) const;
   void UpdateStandby();
   void RaceCandidates();
 

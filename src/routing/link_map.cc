@@ -1,7 +1,7 @@
 #include "routing/link_map.h"
 
 #include <algorithm>
-#include <utility>
+#include <cmath>
 
 namespace vantage {
 namespace {
@@ -15,16 +15,27 @@ constexpr size_t kSampledHomeCount = 128;
 constexpr Duration kMinSamplingInterval = 1s;
 constexpr size_t kMaxReportCount = 96;
 constexpr size_t kMaxStoredLinkCount = kMaxReportedLinkCount + 16;
-constexpr double kCapacityFraction = 0.8;
-constexpr double kPeakRateFraction = 0.6;
+// A link measurement that moves less than this keeps its old values, and the rankings stay valid.
+constexpr double kMinRttChange = 0.01;
+constexpr float kMinLossChange = 0.01F;
+constexpr double kMinSaturatedFraction = 0.75;
+constexpr double kMaxSaturatedFraction = 1.08;
 
-// Several links that each have a queue of their own look like a full access link, so packet trains
-// must confirm it.
-AccessLoad CreateAccessLoad(std::optional<Bandwidth> capacity, Bandwidth peak_rate, Bandwidth rate,
-                            bool is_saturated) {
-  const bool is_full = is_saturated || (capacity && rate > *capacity * kCapacityFraction);
+// The link layer's saturation flags are not used, because several links that each have a bottleneck
+// of their own raise them too. Packet trains tell these cases apart: a node that exceeds the peak
+// rate of each of its links has an access link faster than all of them.
+AccessLoad CreateAccessLoad(std::optional<Bandwidth> capacity, Bandwidth peak_rate,
+                            Bandwidth rate) {
   return {std::max(capacity.value_or(Bandwidth()), peak_rate), rate,
-          is_full && rate > peak_rate * kPeakRateFraction};
+          rate > peak_rate * kMinSaturatedFraction && rate < peak_rate * kMaxSaturatedFraction};
+}
+
+bool IsSimilar(const LinkMap::Measurement& first, const LinkMap::Measurement& second) {
+  return first.is_reachable == second.is_reachable &&
+         first.link.is_office == second.link.is_office &&
+         std::chrono::abs(first.link.rtt - second.link.rtt) <=
+             Scale(first.link.rtt, kMinRttChange) &&
+         std::abs(first.link.loss - second.link.loss) <= kMinLossChange;
 }
 
 }  // namespace
@@ -73,8 +84,14 @@ void LinkMap::RecordAllLinks() {
 }
 
 void LinkMap::StoreMeasurement(const Measurement& measurement) {
-  ++version_;
-  if (!measurements_.insert_or_assign(measurement.link.peer, measurement).second) {
+  const auto [entry, is_new] = measurements_.try_emplace(measurement.link.peer, measurement);
+  if (!is_new && IsSimilar(entry->second, measurement)) {
+    entry->second.time = measurement.time;
+    return;
+  }
+  entry->second = measurement;
+  InvalidateOwnLinks(true);
+  if (!is_new) {
     return;
   }
   const bool is_office = measurement.link.is_office;
@@ -91,15 +108,25 @@ void LinkMap::StoreMeasurement(const Measurement& measurement) {
   }
 }
 
-void LinkMap::ForgetMeasurement(NodeId peer) { version_ += measurements_.erase(peer); }
+void LinkMap::ForgetMeasurement(NodeId peer) { InvalidateOwnLinks(measurements_.erase(peer) > 0); }
+
+void LinkMap::InvalidateOwnLinks(bool has_changed) {
+  if (has_changed) {
+    ++version_;
+    own_relay_links_.reset();
+  }
+}
 
 const LinkMap::Measurement* LinkMap::FindMeasurement(NodeId peer) const {
   const auto found = measurements_.find(peer);
   return found == measurements_.end() ? nullptr : &found->second;
 }
 
-std::vector<ReportedLink> LinkMap::ListOwnRelayLinks() const {
-  std::vector<ReportedLink> links;
+const std::vector<ReportedLink>& LinkMap::ListOwnRelayLinks() {
+  if (own_relay_links_) {
+    return *own_relay_links_;
+  }
+  std::vector<ReportedLink>& links = own_relay_links_.emplace();
   for (const auto& [peer, measurement] : measurements_) {
     const MemberRecordPtr record = context_.members.FindRecord(peer);
     if (measurement.is_reachable && record && record->relay_enabled) {
@@ -140,26 +167,16 @@ const LinkMap::Report* LinkMap::FindReport(NodeId reporter) const {
   return found == reports_.end() ? nullptr : &found->second;
 }
 
-const ReportedLink* LinkMap::FindReportedLink(NodeId first, NodeId second) const {
-  const ReportedLink* newest = nullptr;
-  Instant newest_time = kDistantPast;
-  for (const auto& [reporter, peer] : {std::pair(first, second), std::pair(second, first)}) {
-    const Report* report = FindReport(reporter);
-    const ReportedLink* link = report != nullptr ? report->FindLink(peer) : nullptr;
-    if (link != nullptr && report->links_time >= newest_time) {
-      newest = link;
-      newest_time = report->links_time;
-    }
-  }
-  return newest;
+bool LinkMap::HasReportedLink(NodeId first, NodeId second) const {
+  const Report* report = FindReport(first);
+  return report != nullptr && report->FindLink(second) != nullptr;
 }
 
 NodeLoad LinkMap::GetOwnLoad() const {
   const AccessMetrics access = context_.neighbors.GetAccessMetrics();
-  return {CreateAccessLoad(access.uplink_capacity, access.uplink_peak_rate, access.send_rate,
-                           access.is_uplink_saturated),
-          CreateAccessLoad(access.downlink_capacity, access.downlink_peak_rate, access.receive_rate,
-                           access.is_downlink_saturated)};
+  return {
+      CreateAccessLoad(access.uplink_capacity, access.uplink_peak_rate, access.send_rate),
+      CreateAccessLoad(access.downlink_capacity, access.downlink_peak_rate, access.receive_rate)};
 }
 
 }  // namespace vantage

@@ -44,23 +44,27 @@ class LinkMap {
   void ForgetMeasurement(NodeId peer);
   const std::map<NodeId, Measurement>& GetMeasurements() const { return measurements_; }
   const Measurement* FindMeasurement(NodeId peer) const;
-  // The reachable members that relay, nearest first.
-  std::vector<ReportedLink> ListOwnRelayLinks() const;
+  // The reachable members that relay, nearest first. Valid until the next change.
+  const std::vector<ReportedLink>& ListOwnRelayLinks();
+  // Call when a member's record has changed.
+  void HandleRecordChange(NodeId member) { InvalidateOwnLinks(measurements_.contains(member)); }
 
   void StoreReport(NodeId reporter, const LinkReport& report);
   const std::map<NodeId, Report>& GetReports() const { return reports_; }
   const Report* FindReport(NodeId reporter) const;
-  // The link between two other nodes, from the report of either. Returns null if neither lists it.
-  const ReportedLink* FindReportedLink(NodeId first, NodeId second) const;
+  // True if `first` has reported a link to `second`.
+  bool HasReportedLink(NodeId first, NodeId second) const;
 
   NodeLoad GetOwnLoad() const;
 
  private:
   void StoreMeasurement(const Measurement& measurement);
+  void InvalidateOwnLinks(bool has_changed);
 
   const ControlContext& context_;
   std::map<NodeId, Measurement> measurements_;
   std::map<NodeId, Report> reports_;
+  std::optional<std::vector<ReportedLink>> own_relay_links_;
   Instant next_sampling_time_ = kDistantPast;
   uint64_t version_ = 1;
 };

@@ -72,6 +72,7 @@ void NeighborSelector::HandleRecordChange(const MemberRecordPtr& previous,
     ScheduleSelection();
     return;
   }
+  links_.HandleRecordChange(current->GetId());
   const bool has_moved = previous && (previous->incarnation != current->incarnation ||
                                       previous->addresses != current->addresses);
   if (has_moved) {

@@ -7,15 +7,12 @@
 namespace vantage {
 namespace {
 
-constexpr size_t kMaxOneRelayCount = 40;
-constexpr size_t kMaxTwoRelayCount = 6;
 constexpr size_t kMaxTrialCount = 64;
-constexpr Duration kMinRankingInterval = 200ms;
-constexpr Duration kMaxRankingInterval = 5s;
+constexpr Duration kMinEnumerationInterval = 200ms;
+constexpr Duration kMaxEnumerationInterval = 20s;
 constexpr Duration kMeasurementLifetime = 5min;
 constexpr Duration kMinFailureLifetime = 4s;
 constexpr int kMaxFailureDoublingCount = 5;
-constexpr Duration kUnmeasuredHopRtt = 150ms;
 
 // Repair packets hide a little loss but not much: 3% adds 1% to the cost, and 20% adds 40%.
 constexpr double kLossWeight = 10;
@@ -34,158 +31,89 @@ bool ShareRelay(const Route& first, const Route& second) {
 }
 
 RouteRanker::RouteRanker(const RoutingContext& context, NodeId peer)
-    : context_(context), peer_(peer), salt_(context.control.runtime.GetRandom()()) {}
+    : context_(context),
+      peer_(peer),
+      salt_(context.control.runtime.GetRandom()()),
+      attention_time_(context.GetNow()) {}
 
+// Enumeration is the costly part, so it becomes rarer as the session ages.
 const std::vector<RouteCandidate>& RouteRanker::ListCandidates() {
-  const bool has_changed = link_map_version_ != context_.links.GetVersion();
-  if (context_.GetNow() <
-      ranking_time_ + (has_changed ? kMinRankingInterval : kMaxRankingInterval)) {
-    return candidates_;
+  const Instant now = context_.GetNow();
+  if (now >= next_enumeration_time_ && link_map_version_ != context_.links.GetVersion()) {
+    context_.links.RecordLink(peer_);
+    if (context_.options.use_relays) {
+      estimates_ = EnumerateRelayedRoutes(context_.control, context_.links, peer_);
+    }
+    link_map_version_ = context_.links.GetVersion();
+    next_enumeration_time_ =
+        now + std::clamp<Duration>((now - attention_time_) / 3, kMinEnumerationInterval,
+                                   kMaxEnumerationInterval);
+    ranking_expiry_ = kDistantPast;
   }
-  context_.links.RecordLink(peer_);
-  candidates_.clear();
-  AddDirectCandidate();
-  if (context_.options.use_relays) {
-    std::vector<ReportedLink> first_hops = context_.links.ListOwnRelayLinks();
-    std::erase_if(first_hops, [this](const ReportedLink& link) { return link.peer == peer_; });
-    AddRelayCandidates(first_hops);
-    AddTwoRelayCandidates(first_hops);
-    AddRendezvousCandidates();
+  if (now >= ranking_expiry_) {
+    RankCandidates();
   }
-  SortCandidates();
-  link_map_version_ = context_.links.GetVersion();
-  ranking_time_ = context_.GetNow();
   return candidates_;
 }
 
-void RouteRanker::AddCandidate(const Route& route, Duration rtt, double loss, bool is_estimated) {
-  RouteCandidate candidate{route, rtt, ComputeCost(route, rtt, loss), is_estimated};
-  if (const auto found = trials_.find(route);
-      found != trials_.end() && context_.GetNow() < found->second.expiry) {
-    const Trial& trial = found->second;
-    candidate.is_suspect = trial.failure_count > 0;
-    if (!candidate.is_suspect) {
-      candidate = {route, trial.rtt, trial.cost, true};
-    }
-  }
-  candidates_.push_back(candidate);
+void RouteRanker::ExpectChanges() {
+  attention_time_ = context_.GetNow();
+  next_enumeration_time_ =
+      std::min(next_enumeration_time_, attention_time_ + kMinEnumerationInterval);
 }
 
-// An unmeasured direct path ranks first, so that it gets measured. The standby covers for it.
-void RouteRanker::AddDirectCandidate() {
+void RouteRanker::RankCandidates() {
+  ranking_expiry_ = kDistantFuture;
+  // An unmeasured direct path ranks first, so that it gets measured. The standby covers for it.
   const LinkMap::Measurement* direct = context_.links.FindMeasurement(peer_);
-  if (direct != nullptr && direct->is_reachable) {
-    AddCandidate({}, direct->link.rtt, direct->link.loss, true);
-    return;
+  const bool is_reachable = direct != nullptr && direct->is_reachable;
+  RouteCandidate first =
+      CreateCandidate(is_reachable ? RouteEstimate{{}, direct->link.rtt, direct->link.loss}
+                                   : RouteEstimate{.basis = RouteEstimate::Basis::kGuess});
+  first.is_suspect |= direct != nullptr && !first.is_estimated &&
+                      context_.GetNow() < direct->time + kMeasurementLifetime;
+  using Rank = std::tuple<bool, RouteEstimate::Basis, Duration>;
+  std::vector<std::pair<Rank, RouteCandidate>> ranked = {
+      {{first.is_suspect, RouteEstimate::Basis::kMeasured, first.cost}, first}};
+  for (const RouteEstimate& estimate : estimates_) {
+    const RouteCandidate candidate = CreateCandidate(estimate);
+    ranked.push_back({{candidate.is_suspect,
+                       candidate.is_estimated ? RouteEstimate::Basis::kMeasured : estimate.basis,
+                       Perturb(candidate.route, candidate.cost)},
+                      candidate});
   }
-  AddCandidate({}, Duration::zero(), 0, false);
-  RouteCandidate& candidate = candidates_.back();
-  candidate.is_suspect |= direct != nullptr && !candidate.is_estimated &&
-                          context_.GetNow() < direct->time + kMeasurementLifetime;
-}
-
-void RouteRanker::AddRelayCandidates(const std::vector<ReportedLink>& first_hops) {
-  for (const ReportedLink& first : first_hops) {
-    if (const ReportedLink* second = context_.links.FindReportedLink(first.peer, peer_)) {
-      AddCandidate({first.peer}, first.rtt + second->rtt, first.loss + second->loss, true);
-    } else if (first.is_office) {
-      AddCandidate({first.peer}, first.rtt + kUnmeasuredHopRtt, first.loss, false);
-    }
-  }
-}
-
-void RouteRanker::AddTwoRelayCandidates(const std::vector<ReportedLink>& first_hops) {
-  Duration best_rtt = Duration::max();
-  for (const RouteCandidate& candidate : candidates_) {
-    if (candidate.is_estimated && !candidate.is_suspect) {
-      best_rtt = std::min(best_rtt, candidate.rtt);
-    }
-  }
-  // The last hop is listed by the peer or by the second relay.
-  std::vector<ReportedLink> last_hops;
-  if (const LinkMap::Report* report = context_.links.FindReport(peer_)) {
-    last_hops = report->links;
-  }
-  for (const auto& [reporter, report] : context_.links.GetReports()) {
-    const ReportedLink* link = report.FindLink(peer_);
-    if (link != nullptr && std::ranges::count(last_hops, reporter, &ReportedLink::peer) == 0) {
-      last_hops.push_back({reporter, link->rtt, link->loss});
-    }
-  }
-  for (const ReportedLink& last : last_hops) {
-    const bool has_report = context_.links.FindReport(last.peer) != nullptr;
-    for (const ReportedLink& first : first_hops) {
-      if (first.rtt + last.rtt >= best_rtt) {
-        break;
-      }
-      const ReportedLink* middle = has_report || context_.links.FindReport(first.peer) != nullptr
-                                       ? context_.links.FindReportedLink(first.peer, last.peer)
-                                       : nullptr;
-      if (middle != nullptr && first.rtt + middle->rtt + last.rtt < best_rtt &&
-          first.peer != last.peer && CanRelay(last.peer)) {
-        AddCandidate({first.peer, last.peer}, first.rtt + middle->rtt + last.rtt,
-                     first.loss + middle->loss + last.loss, true);
-      }
-    }
-  }
-}
-
-// The peer's own offices reach it even behind NAT. They are near it, so they rank ahead of other
-// offices whose last hop is unknown.
-void RouteRanker::AddRendezvousCandidates() {
-  const MemberRecordPtr record = context_.control.members.FindRecord(peer_);
-  for (const NodeId office : record ? record->rendezvous_offices : std::vector<NodeId>()) {
-    const Route route = {office};
-    if (!CanRelay(office) || std::ranges::any_of(candidates_, [&](const RouteCandidate& other) {
-          return other.route == route && other.is_estimated;
-        })) {
-      continue;
-    }
-    std::erase_if(candidates_, [&](const RouteCandidate& other) { return other.route == route; });
-    const LinkMap::Measurement* first = context_.links.FindMeasurement(office);
-    if (first == nullptr || first->is_reachable) {
-      AddCandidate(route, first != nullptr ? first->link.rtt + 1ms : kUnmeasuredHopRtt, 0, false);
-    } else if (!context_.control.is_office) {
-      for (const ReportedLink& link : context_.links.ListOwnRelayLinks()) {
-        if (link.is_office && link.peer != peer_) {
-          AddCandidate({link.peer, office}, link.rtt + kUnmeasuredHopRtt, 0, false);
-          break;
-        }
-      }
-    }
-  }
-}
-
-void RouteRanker::SortCandidates() {
-  const MemberRecordPtr record = context_.control.members.FindRecord(peer_);
-  std::vector<std::pair<std::tuple<bool, int, Duration>, RouteCandidate>> ranked;
-  for (const RouteCandidate& candidate : candidates_) {
-    const Route& route = candidate.route;
-    const bool is_rendezvous =
-        record && !route.empty() && Contains(record->rendezvous_offices, route.back());
-    const int tier = candidate.is_estimated || route.empty() ? 0 : is_rendezvous ? 1 : 2;
-    ranked.push_back({{candidate.is_suspect, tier, Perturb(route, candidate.cost)}, candidate});
-  }
-  std::ranges::stable_sort(ranked, {}, [](const auto& entry) { return entry.first; });
+  std::ranges::stable_sort(ranked, {}, &std::pair<Rank, RouteCandidate>::first);
   candidates_.clear();
-  // Offices have a quota of their own: near homes all share the fate of the direct path.
-  std::array<size_t, 3> counts{};
   for (const auto& [rank, candidate] : ranked) {
-    const Route& route = candidate.route;
-    const bool is_kept = route.empty() || (route.size() == 2 ? ++counts[0] <= kMaxTwoRelayCount
-                                           : context_.control.IsOffice(route[0])
-                                               ? ++counts[1] <= kMaxOneRelayCount
-                                               : ++counts[2] <= kMaxOneRelayCount / 2);
-    if (is_kept) {
-      candidates_.push_back(candidate);
-    }
+    candidates_.push_back(candidate);
   }
 }
 
-// A second relay's record need not be held: its neighbours report only members that relay.
-bool RouteRanker::CanRelay(NodeId member) const {
-  const MemberRecordPtr record = context_.control.members.FindRecord(member);
-  return member != context_.control.self && member != peer_ && (!record || record->relay_enabled);
+RouteCandidate RouteRanker::CreateCandidate(const RouteEstimate& estimate) {
+  const Route& route = estimate.route;
+  RouteCandidate candidate{.route = route,
+                           .rtt = estimate.rtt,
+                           .cost = ComputeCost(route, estimate.rtt, estimate.loss),
+                           .is_estimated = estimate.basis == RouteEstimate::Basis::kMeasured,
+                           .has_home_relay = HasHomeRelay(route)};
+  const auto found = trials_.find(route);
+  if (found == trials_.end() || context_.GetNow() >= found->second.expiry) {
+    return candidate;
+  }
+  const Trial& trial = found->second;
+  ranking_expiry_ = std::min(ranking_expiry_, trial.expiry);
+  candidate.is_suspect = trial.failure_count > 0;
+  if (!candidate.is_suspect) {
+    candidate.rtt = trial.rtt;
+    candidate.cost = trial.cost;
+    candidate.is_estimated = true;
+  }
+  return candidate;
+}
+
+bool RouteRanker::HasHomeRelay(const Route& route) const {
+  return !std::ranges::all_of(route,
+                              [this](NodeId relay) { return context_.control.IsOffice(relay); });
 }
 
 std::optional<Bandwidth> RouteRanker::FindRelayCapacity(NodeId relay) const {
@@ -237,7 +165,7 @@ Duration RouteRanker::Perturb(const Route& route, Duration cost) const {
 }
 
 RouteRanker::Trial& RouteRanker::InsertTrial(const Route& route) {
-  ranking_time_ = kDistantPast;
+  ranking_expiry_ = kDistantPast;
   if (trials_.size() >= kMaxTrialCount && !trials_.contains(route)) {
     trials_.erase(std::ranges::min_element(trials_, {},
                                            [](const auto& entry) { return entry.second.expiry; }));
@@ -251,6 +179,7 @@ void RouteRanker::RecordMeasurement(const Route& route, Duration rtt, Duration c
 }
 
 void RouteRanker::RecordFailure(const Route& route) {
+  ExpectChanges();
   Trial& trial = InsertTrial(route);
   const int factor = 1 << std::min(trial.failure_count++, kMaxFailureDoublingCount);
   trial.expiry = context_.GetNow() + context_.control.DrawInterval(kMinFailureLifetime * factor);
@@ -261,7 +190,7 @@ void RouteRanker::ForgetFailures(NodeId neighbor) {
         const auto& [route, trial] = entry;
         return trial.failure_count > 0 && (route.empty() ? peer_ : route.front()) == neighbor;
       }) > 0) {
-    ranking_time_ = kDistantPast;
+    ranking_expiry_ = kDistantPast;
   }
 }
 

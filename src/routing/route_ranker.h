@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "routing/route_enumerator.h"
 #include "routing/routing_context.h"
 #include "wire/route.h"
 
@@ -17,6 +18,7 @@ struct RouteCandidate {
   Duration cost{};
   // False if `rtt` is a guess because a hop has not been measured.
   bool is_estimated = false;
+  bool has_home_relay = false;
   // The route failed recently, or its first hop does not answer.
   bool is_suspect = false;
 };
@@ -30,6 +32,9 @@ class RouteRanker {
 
   // Best first, suspect routes last. Includes the direct path. Valid until the next call.
   const std::vector<RouteCandidate>& ListCandidates();
+  // Makes the candidates follow the LinkMap closely again, as they do in a new session.
+  void ExpectChanges();
+  bool HasHomeRelay(const Route& route) const;
 
   // The round trip, raised for `loss` (one way) and for relays that are narrower than this node's
   // link. Bulk load does not enter, so it cannot make interactive routes oscillate.
@@ -58,13 +63,8 @@ class RouteRanker {
     int failure_count = 0;
   };
 
-  void AddCandidate(const Route& route, Duration rtt, double loss, bool is_estimated);
-  void AddDirectCandidate();
-  void AddRelayCandidates(const std::vector<ReportedLink>& first_hops);
-  void AddTwoRelayCandidates(const std::vector<ReportedLink>& first_hops);
-  void AddRendezvousCandidates();
-  void SortCandidates();
-  bool CanRelay(NodeId member) const;
+  void RankCandidates();
+  RouteCandidate CreateCandidate(const RouteEstimate& estimate);
   std::optional<Bandwidth> FindRelayCapacity(NodeId relay) const;
   Trial& InsertTrial(const Route& route);
 
@@ -72,9 +72,12 @@ class RouteRanker {
   NodeId peer_;
   uint64_t salt_;
   std::map<Route, Trial> trials_;
+  std::vector<RouteEstimate> estimates_;
   std::vector<RouteCandidate> candidates_;
   uint64_t link_map_version_ = 0;
-  Instant ranking_time_ = kDistantPast;
+  Instant attention_time_;
+  Instant next_enumeration_time_ = kDistantPast;
+  Instant ranking_expiry_ = kDistantPast;
 };
 
 }  // namespace vantage

@@ -63,8 +63,8 @@ void RouteSearch::QueryOwnNeighbors(Duration best_rtt) {
   size_t query_count = 0;
   for (const ReportedLink& link : context_.links.ListOwnRelayLinks()) {
     if (query_count < kQueriesPerRound && link.rtt < best_rtt && link.peer != peer_ &&
-        context_.control.FindLink(link.peer) &&
-        context_.links.FindReportedLink(link.peer, peer_) == nullptr) {
+        context_.control.FindLink(link.peer) && !context_.links.HasReportedLink(link.peer, peer_) &&
+        !context_.links.HasReportedLink(peer_, link.peer)) {
       ++query_count;
       context_.control.Send(link.peer, LinkQuery{LinkQuery::Scope::kTarget, peer_});
     }

@@ -113,11 +113,12 @@ class Router::Components final : public NeighborObserver {
                    }};
   LinkExchange exchange{context, links, prober, rpc};
   NeighborSelector neighbor_selector{context, directory, links, prober};
-  RoutingContext routing{context,     RoutingOptions::Parse(config.tuning.routing).value(),
-                         rpc,         resolver,
-                         links,       prober,
-                         exchange,    neighbor_selector,
-                         hole_puncher};
+  ConfirmedBottlenecks bottlenecks;
+  RoutingContext routing{context,      RoutingOptions::Parse(config.tuning.routing).value(),
+                         rpc,          resolver,
+                         links,        prober,
+                         exchange,     neighbor_selector,
+                         hole_puncher, bottlenecks};
   RouteSelector route_selector{routing};
   PingServer ping_server{context};
   std::list<std::optional<PingClient>> pings;

@@ -12,6 +12,13 @@
 
 namespace vantage {
 
+// Until when this node's access link is known to limit its bulk: a trial found that another route
+// gains nothing, so no session needs to repeat it.
+struct ConfirmedBottlenecks {
+  Instant uplink_expiry = kDistantPast;
+  Instant downlink_expiry = kDistantPast;
+};
+
 // The node-wide components that the routing of each session uses.
 struct RoutingContext {
   const ControlContext& control;
@@ -23,6 +30,7 @@ struct RoutingContext {
   LinkExchange& exchange;
   NeighborSelector& neighbor_selector;
   HolePuncher& hole_puncher;
+  ConfirmedBottlenecks& bottlenecks;
 
   Instant GetNow() const { return control.GetNow(); }
 };

@@ -24,7 +24,8 @@ RouteMonitor::RouteMonitor(Simulator& simulator, std::vector<NodeIndex> logged_n
 void RouteMonitor::Sample() {
   for (NodeIndex index = 0; index < scenario_.nodes.size(); ++index) {
     const Node* node = simulator_.FindNode(index);
-    for (const SessionMetrics& session : node ? node->ListSessions() : std::vector<SessionMetrics>()) {
+    for (const SessionMetrics& session :
+         node ? node->ListSessions() : std::vector<SessionMetrics>()) {
       if (session.is_opener && session.is_established && session.stream_count > 0) {
         RecordSession(index, session);
       }
@@ -92,7 +93,7 @@ Duration RouteMonitor::ComputeRtt(NodeIndex source, const std::vector<NodeIndex>
 RouteQuality RouteMonitor::ComputeQuality() const {
   RouteQuality quality{.session_count = sessions_.size()};
   Duration saving{};
-  Duration best_saving = 1ns;
+  Duration best_saving{};
   for (const auto& [pair, history] : sessions_) {
     const auto [source, destination] = pair;
     ++quality.route_counts.at(history.route.size());
@@ -118,7 +119,8 @@ RouteQuality RouteMonitor::ComputeQuality() const {
     quality.worst_direct_ratio =
         std::max(quality.worst_direct_ratio, ToSeconds(rtt) / ToSeconds(direct_rtt));
   }
-  quality.captured_gain = ToSeconds(saving) / ToSeconds(best_saving);
+  quality.captured_gain =
+      best_saving > Duration::zero() ? ToSeconds(saving) / ToSeconds(best_saving) : 1;
   return quality;
 }
 

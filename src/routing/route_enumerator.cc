@@ -1,0 +1,167 @@
+#include "routing/route_enumerator.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace vantage {
+namespace {
+
+constexpr size_t kMaxOfficeRouteCount = 16;
+constexpr size_t kMaxHomeRouteCount = 8;
+constexpr size_t kMaxTwoRelayRouteCount = 4;
+constexpr Duration kUnmeasuredHopRtt = 150ms;
+
+using Basis = RouteEstimate::Basis;
+
+// Calls `visit` with each pair of links to the same peer. Both inputs are sorted by peer.
+void JoinLinks(const std::vector<ReportedLink>& left, const std::vector<ReportedLink>& right,
+               const auto& visit) {
+  auto other = right.begin();
+  for (const ReportedLink& link : left) {
+    while (other != right.end() && other->peer < link.peer) {
+      ++other;
+    }
+    if (other != right.end() && other->peer == link.peer) {
+      visit(link, *other);
+    }
+  }
+}
+
+class RouteEnumerator {
+ public:
+  RouteEnumerator(const ControlContext& context, LinkMap& links, NodeId peer)
+      : context_(context), links_(links), peer_(peer), first_hops_(links.ListOwnRelayLinks()) {
+    std::erase_if(first_hops_, [peer](const ReportedLink& link) { return link.peer == peer; });
+    std::ranges::sort(first_hops_, {}, &ReportedLink::peer);
+    if (const LinkMap::Measurement* direct = links.FindMeasurement(peer);
+        direct != nullptr && direct->is_reachable) {
+      best_rtt_ = direct->link.rtt;
+    }
+  }
+
+  std::vector<RouteEstimate> Enumerate() {
+    CollectLastHops();
+    AddOneRelayRoutes();
+    AddTwoRelayRoutes();
+    AddRendezvousRoutes();
+    return std::move(routes_);
+  }
+
+ private:
+  // The links to the peer that it or their other end has reported.
+  void CollectLastHops() {
+    for (const auto& [reporter, report] : links_.GetReports()) {
+      if (reporter == peer_) {
+        last_hops_.insert(last_hops_.begin(), report.links.begin(), report.links.end());
+      } else if (const ReportedLink* link = report.FindLink(peer_)) {
+        last_hops_.push_back({reporter, link->rtt, link->loss});
+      }
+    }
+    std::ranges::stable_sort(last_hops_, {}, &ReportedLink::peer);
+    last_hops_.erase(std::ranges::unique(last_hops_, {}, &ReportedLink::peer).begin(),
+                     last_hops_.end());
+  }
+
+  void AddOneRelayRoutes() {
+    std::vector<RouteEstimate> office_routes;
+    std::vector<RouteEstimate> home_routes;
+    JoinLinks(first_hops_, last_hops_, [&](const ReportedLink& first, const ReportedLink& last) {
+      (first.is_office ? office_routes : home_routes)
+          .push_back({{first.peer}, first.rtt + last.rtt, first.loss + last.loss});
+      best_rtt_ = std::min(best_rtt_, first.rtt + last.rtt);
+    });
+    for (const ReportedLink& first : first_hops_) {
+      if (first.is_office &&
+          !std::ranges::binary_search(last_hops_, first.peer, {}, &ReportedLink::peer)) {
+        office_routes.push_back(
+            {{first.peer}, first.rtt + kUnmeasuredHopRtt, first.loss, Basis::kGuess});
+      }
+    }
+    AddFastest(std::move(office_routes), kMaxOfficeRouteCount);
+    AddFastest(std::move(home_routes), kMaxHomeRouteCount);
+  }
+
+  // Adds only routes that beat every shorter one. Either relay may have reported the middle hop.
+  void AddTwoRelayRoutes() {
+    std::vector<RouteEstimate> routes;
+    const auto add = [&](const ReportedLink& first, const ReportedLink& middle,
+                         const ReportedLink& last) {
+      const Duration rtt = first.rtt + middle.rtt + last.rtt;
+      if (rtt < best_rtt_ && first.peer != last.peer && CanRelay(last.peer)) {
+        routes.push_back({{first.peer, last.peer}, rtt, first.loss + middle.loss + last.loss});
+      }
+    };
+    for (const ReportedLink& first : first_hops_) {
+      if (const LinkMap::Report* report = FindUsefulReport(first)) {
+        JoinLinks(report->links, last_hops_,
+                  [&](const auto& middle, const auto& last) { add(first, middle, last); });
+      }
+    }
+    for (const ReportedLink& last : last_hops_) {
+      if (const LinkMap::Report* report = FindUsefulReport(last)) {
+        JoinLinks(first_hops_, report->links,
+                  [&](const auto& first, const auto& middle) { add(first, middle, last); });
+      }
+    }
+    AddFastest(std::move(routes), kMaxTwoRelayRouteCount);
+  }
+
+  void AddRendezvousRoutes() {
+    const MemberRecordPtr record = context_.members.FindRecord(peer_);
+    for (const NodeId office : record ? record->rendezvous_offices : std::vector<NodeId>()) {
+      const auto known = std::ranges::find(routes_, Route{office}, &RouteEstimate::route);
+      const LinkMap::Measurement* first = links_.FindMeasurement(office);
+      if (known != routes_.end()) {
+        known->basis = std::min(known->basis, Basis::kRendezvous);
+      } else if (CanRelay(office) && (first == nullptr || first->is_reachable)) {
+        const Duration rtt = first != nullptr ? first->link.rtt : kUnmeasuredHopRtt;
+        routes_.push_back({{office}, rtt + kUnmeasuredHopRtt, 0, Basis::kRendezvous});
+      } else if (const auto other = std::ranges::find_if(first_hops_, &ReportedLink::is_office);
+                 CanRelay(office) && other != first_hops_.end()) {
+        routes_.push_back(
+            {{other->peer, office}, other->rtt + 2 * kUnmeasuredHopRtt, 0, Basis::kRendezvous});
+      }
+    }
+  }
+
+  void AddFastest(std::vector<RouteEstimate> routes, size_t max_count) {
+    std::ranges::stable_sort(routes, {}, [](const RouteEstimate& estimate) {
+      return std::tuple(estimate.basis, estimate.rtt);
+    });
+    const size_t max_size = routes_.size() + max_count;
+    for (const RouteEstimate& estimate : routes) {
+      if (routes_.size() < max_size &&
+          std::ranges::count(routes_, estimate.route, &RouteEstimate::route) == 0) {
+        routes_.push_back(estimate);
+      }
+    }
+  }
+
+  const LinkMap::Report* FindUsefulReport(const ReportedLink& link) const {
+    return link.rtt < best_rtt_ ? links_.FindReport(link.peer) : nullptr;
+  }
+
+  // The record need not be held, because nodes report links only to members that relay.
+  bool CanRelay(NodeId member) const {
+    const MemberRecordPtr record = context_.members.FindRecord(member);
+    return member != context_.self && member != peer_ && (!record || record->relay_enabled);
+  }
+
+  const ControlContext& context_;
+  const LinkMap& links_;
+  NodeId peer_;
+  // Both are sorted by peer.
+  std::vector<ReportedLink> first_hops_;
+  std::vector<ReportedLink> last_hops_;
+  Duration best_rtt_ = Duration::max();
+  std::vector<RouteEstimate> routes_;
+};
+
+}  // namespace
+
+std::vector<RouteEstimate> EnumerateRelayedRoutes(const ControlContext& context, LinkMap& links,
+                                                  NodeId peer) {
+  return RouteEnumerator(context, links, peer).Enumerate();
+}
+
+}  // namespace vantage

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <vector>
+
+#include "routing/link_map.h"
+#include "wire/route.h"
+
+namespace vantage {
+
+// What the LinkMap says about one route.
+struct RouteEstimate {
+  // How much is known of a route, in descending order of preference.
+  enum class Basis : uint8_t {
+    // Every hop has been measured by someone.
+    kMeasured,
+    // It ends with an office to which the peer keeps a link, so it works even behind NAT.
+    kRendezvous,
+    kGuess,
+  };
+
+  Route route;
+  Duration rtt{};
+  // One way.
+  double loss = 0;
+  Basis basis = Basis::kMeasured;
+};
+
+// Returns a bounded number of relayed routes to `peer`, in no particular order: the fastest through
+// one home, through one office and through two relays, and those through the peer's rendezvous
+// offices. Offices have a quota of their own, because near homes share the direct path's faults.
+std::vector<RouteEstimate> EnumerateRelayedRoutes(const ControlContext& context, LinkMap& links,
+                                                  NodeId peer);
+
+}  // namespace vantage
