@@ -23,6 +23,9 @@ constexpr Duration kMaxRttExcess = 40ms;
 // What a probe must promise, as a fraction of the present rate.
 constexpr double kMinOfficeShare = 0.05;
 constexpr double kMinHomeShare = 0.3;
+constexpr Bandwidth kMaxIdleHomeRate = Bandwidth::FromMbps(0.3);
+// A route that carries more of the total than this is evidently needed.
+constexpr double kMaxRemovedShare = 0.7;
 constexpr double kMinTrialGain = 1.15;
 constexpr double kMinRateAfterRemoval = 0.95;
 constexpr Duration kMinDecisionInterval = 1s;
@@ -164,13 +167,15 @@ void BulkPlanner::AdmitNominees() {
     if (circuit == nullptr || circuit->HasFailed(context_.GetNow())) {
       return true;
     }
-    if (!circuit->IsWorking() || circuit->inbound_hops.empty()) {
+    if (!circuit->IsWorking() || circuit->inbound_hops.empty() ||
+        (circuit->has_home_relay && circuit->probe_reply_count < 2)) {
       return false;
     }
-    if (!nominee.route.empty() &&
-        GetAvailableRate(IsPull() ? circuit->inbound_hops : circuit->outbound_hops) <
-            GetRate(kRateWindow) * (circuit->has_home_relay ? kMinHomeShare : kMinOfficeShare)) {
+    if (!nominee.route.empty() && !IsAdmissible(*circuit)) {
       Reject(nominee.route);
+      if (nominee.needs_trial) {
+        next_trial_time_ = context_.GetNow() + context_.control.DrawInterval(kMaxDecisionInterval);
+      }
       return true;
     }
     AddRoute(nominee.route);
@@ -179,6 +184,21 @@ void BulkPlanner::AdmitNominees() {
     }
     return true;
   });
+}
+
+// A home relays bulk only while it is nearly idle: its owner comes first, and a busy home near this
+// one probably competes for the same bottleneck.
+bool BulkPlanner::IsAdmissible(const TrackedCircuit& circuit) const {
+  const Bandwidth available_rate =
+      GetAvailableRate(IsPull() ? circuit.inbound_hops : circuit.outbound_hops);
+  const Bandwidth rate = GetRate(kRateWindow);
+  if (!circuit.has_home_relay) {
+    return available_rate >= rate * kMinOfficeShare;
+  }
+  const LinkMap::Report* report = context_.links.FindReport(circuit.route.front());
+  return available_rate >= rate * kMinHomeShare && report != nullptr &&
+         report->load_time + kMaxLoadAge >= context_.GetNow() &&
+         std::max(report->load.uplink.rate, report->load.downlink.rate) <= kMaxIdleHomeRate;
 }
 
 void BulkPlanner::Decide() {
@@ -254,6 +274,9 @@ std::vector<RouteCandidate> BulkPlanner::ListEligibleCandidates() {
 }
 
 void BulkPlanner::Nominate(const RouteCandidate& candidate, bool needs_trial) {
+  if (candidate.has_home_relay) {
+    context_.control.Send(candidate.route.front(), LinkQuery{LinkQuery::Scope::kLoadOnly});
+  }
   if (circuits_.Open(candidate) != nullptr) {
     nominees_.push_back({candidate.route, needs_trial});
   }
@@ -264,8 +287,11 @@ void BulkPlanner::StartRemovalTrial() {
   const auto slowest = std::ranges::min_element(routes_, {}, [this](const Route& route) {
     return route.empty() ? Bandwidth::Unlimited() : circuits_.Find(route)->bulk_rate;
   });
-  StartTrial(*slowest, true);
-  routes_.erase(slowest);
+  if (circuits_.Find(*slowest)->bulk_rate <= GetRate(kRateWindow) * kMaxRemovedShare &&
+      context_.GetNow() >= last_addition_time_ + 2 * kRateWindow) {
+    StartTrial(*slowest, true);
+    routes_.erase(slowest);
+  }
 }
 
 // The rate is compared over the last kRateWindow of the trial, after the circuits have adapted.
@@ -308,6 +334,7 @@ void BulkPlanner::AddRoute(const Route& route) {
     routes_.push_back(interactive_route_);
   }
   routes_.push_back(route);
+  last_addition_time_ = context_.GetNow();
 }
 
 void BulkPlanner::Reject(const Route& route) {

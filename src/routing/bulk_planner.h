@@ -58,6 +58,7 @@ class BulkPlanner {
 
   void DropBrokenRoutes();
   void AdmitNominees();
+  bool IsAdmissible(const TrackedCircuit& circuit) const;
   void Decide();
   std::vector<RouteCandidate> ListEligibleCandidates();
   void Nominate(const RouteCandidate& candidate, bool needs_trial);
@@ -85,6 +86,7 @@ class BulkPlanner {
   std::optional<Instant> start_time_;
   Instant last_active_time_ = kDistantPast;
   Instant next_decision_time_ = kDistantPast;
+  Instant last_addition_time_ = kDistantPast;
   Instant next_trial_time_ = kDistantPast;
   Instant load_query_time_ = kDistantPast;
   Duration trial_backoff_;
