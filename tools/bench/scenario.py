@@ -45,7 +45,8 @@ class Scenario:
         """`source` is a file or a name in bench/scenarios; `options` are flags like --no-loss."""
         file = Path(source) if Path(source).is_file() else SCENARIO_DIRECTORY / f"{source}.toml"
         if not file.is_file():
-            names = ", ".join(sorted(path.stem for path in SCENARIO_DIRECTORY.glob("*.toml")))
+            names = ", ".join(sorted(str(path.relative_to(SCENARIO_DIRECTORY).with_suffix(""))
+                                     for path in SCENARIO_DIRECTORY.rglob("*.toml")))
             raise BenchError(f"scenario {str(source)!r} is neither a file nor one of: {names}")
         self.arguments = [str(file), *options]
         description = self._run_query("describe")

@@ -11,7 +11,7 @@ from pathlib import Path
 from bench.mesh import FIRST_FORWARD_PORT, Mesh
 from bench.network import Network
 from bench.programs import VANTAGE, BenchError, run_checked
-from bench.scenario import Channel
+from bench.scenario import Channel, Route
 
 SERVER_PORT = 7000
 TUNNEL_SERVER_PORT = 7100
@@ -181,7 +181,7 @@ class Kcptun(TunnelSystem):
             network.add_daemon(server, "kcptun", [
                 "kcptun-server", *self.OPTIONS, f"--listen=:{TUNNEL_SERVER_PORT}",
                 f"--target=127.0.0.1:{SERVER_PORT}", "--sndwnd=16384", "--rcvwnd=16384"])
-        tunnel_counts = Counter(node for route in routes.values() for node in route.nodes[1:])
+        self._tunnel_counts = Counter(node for route in routes.values() for node in route.nodes)
         for index, ((client, server), route) in enumerate(routes.items()):
             port = FIRST_RELAY_PORT + 2 * index
             addresses = {node: f"{network.get_address(node)}:{port}" for node in route.nodes}
@@ -193,15 +193,19 @@ class Kcptun(TunnelSystem):
                         "socat", f"UDP4-LISTEN:{port},rcvbuf=4000000",
                         f"UDP4-SENDTO:{addresses[next_node]},bind=:{port + 1},rcvbuf=4000000"])
             if client in self.local_nodes:
-                rate_mbit = min(route.rate_mbit, *(
-                    network.scenario.nodes[node].up_mbit / tunnel_counts[node]
-                    for node in route.nodes[1:]))
-                window = max(self.MIN_WINDOW,
-                             round(rate_mbit * 125 * route.rtt_ms / self.PACKET_BYTES))
                 network.add_daemon(client, "kcptun", [
                     "kcptun-client", *self.OPTIONS, f"--remoteaddr={addresses[route.nodes[1]]}",
                     f"--localaddr=127.0.0.1:{self.get_local_port(server)}",
-                    f"--sndwnd={window}", f"--rcvwnd={window}"])
+                    f"--sndwnd={self._compute_window(route, route.nodes)}",
+                    f"--rcvwnd={self._compute_window(route, route.nodes[::-1])}"])
+
+    def _compute_window(self, route: Route, names: list[str]) -> int:
+        """Return the window in packets for data that crosses the route's nodes in that order."""
+        nodes = self.network.scenario.nodes
+        rate_mbit = min(route.rate_mbit,
+                        *(nodes[name].up_mbit / self._tunnel_counts[name] for name in names[:-1]),
+                        *(nodes[name].down_mbit / self._tunnel_counts[name] for name in names[1:]))
+        return max(self.MIN_WINDOW, round(rate_mbit * 125 * route.rtt_ms / self.PACKET_BYTES))
 
 
 BASELINES: dict[str, Callable[[Network], System]] = {
