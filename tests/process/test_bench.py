@@ -6,7 +6,6 @@ import os
 import signal
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 import pytest
@@ -14,7 +13,9 @@ import pytest
 from bench.cluster import place_nodes
 from bench.network import EmulatedNetwork
 from bench.programs import REPOSITORY
+from bench.scenario import Scenario
 from bench.systems import BASELINES
+from cluster import wait_until
 from emulation import (make_lookups, make_node, make_path, make_scenario, make_traffic,
                        requires_emulator, write_scenario)
 
@@ -43,13 +44,6 @@ def list_processes_naming(directory):
             if os.fsencode(directory) in file.read_bytes():
                 pids.append(int(file.parent.name))
     return pids
-
-
-def wait_until(condition, timeout_s=60):
-    deadline = time.monotonic() + timeout_s
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.05)
 
 
 def test_unknown_scenario_lists_the_known_ones():
@@ -88,41 +82,35 @@ def test_signal_leaves_no_process_behind(tmp_path, signal_number):
     with subprocess.Popen([*BENCH, file, "--system=ssh", "--keep-logs", tmp_path]) as bench:
         try:
             wait_until(lambda: any("Accepted" in log.read_text()
-                                   for log in tmp_path.glob("*/ssh/office/sshd.log")))
+                                   for log in tmp_path.glob("*/ssh/office/sshd.log")), "ssh logs in")
             # The runner, the emulator, two load generators, ssh and sshd.
             assert len(list_processes_naming(tmp_path)) >= 6
         finally:
             bench.send_signal(signal_number)
-    wait_until(lambda: not list_processes_naming(tmp_path))
+    wait_until(lambda: not list_processes_naming(tmp_path), "every process ends")
 
 
 @contextlib.contextmanager
-def create_machines(directory, count):
-    """Yield a network whose nodes stand for machines 4 ms apart, and their --hosts file."""
-    directory.mkdir()
-    scenario = make_scenario(directory, make_node("machine", count=count))
-    with EmulatedNetwork(scenario, directory) as network:
-        hosts_file = directory / "hosts"
+def start_machines(directory, *arguments):
+    """Start a share on each of three machines, and yield the processes and their result files.
+
+    The machines are nodes of an outer emulated network, 4 ms apart, with clocks 1,000 s apart.
+    """
+    outer_directory = directory / "machines"
+    outer_directory.mkdir()
+    scenario = make_scenario(outer_directory, make_node("machine", count=3))
+    with EmulatedNetwork(scenario, outer_directory) as network, contextlib.ExitStack() as stack:
+        hosts_file = outer_directory / "hosts"
         hosts_file.write_text("\n".join(map(network.get_address, network.local_nodes)))
-        yield network, hosts_file
-
-
-def run_on_machines(directory, count, *arguments):
-    """Run a share on each of `count` machines whose clocks differ. Return the result files."""
-    with create_machines(directory / "machines", count) as (network, hosts_file):
-        files = [directory / f"share-{index}.json.gz" for index in range(count)]
-        processes = [
-            subprocess.Popen(network.wrap_command(node, [
+        processes, files = [], []
+        for index, node in enumerate(network.local_nodes):
+            files.append(directory / f"share-{index}.json.gz")
+            processes.append(stack.enter_context(subprocess.Popen(network.wrap_command(node, [
                 "unshare", "--time", f"--monotonic={1000 * index}", "--kill-child", *BENCH,
                 *arguments, "--hosts", hosts_file, f"--host-index={index}",
-                "--output", files[index]]))
-            for index, node in enumerate(network.local_nodes)]
-        try:
-            assert [process.wait(timeout=300) for process in processes] == [0] * count
-        finally:
-            for process in processes:
-                process.kill()
-    return files
+                "--output", files[index], "--keep-logs", directory]))))
+            stack.callback(processes[index].kill)
+        yield processes, files
 
 
 @requires_emulator
@@ -132,7 +120,8 @@ def test_machines_share_a_scenario_and_its_events(tmp_path):
         make_lookups("during", start_s=4, stop_s=5), make_lookups("after", start_s=8),
         ("event", {"at_s": 3, "action": "kill", "node": "busiest-relay"}),
         ("event", {"at_s": 6.5, "action": "restart", "node": "previous"}), settle_s=3, duration_s=9)
-    files = run_on_machines(tmp_path, 3, file, "--system=haproxy")
+    with start_machines(tmp_path, file, "--system=haproxy") as (processes, files):
+        assert [process.wait(timeout=300) for process in processes] == [0, 0, 0]
     report = run_bench(tmp_path, "--merge", *files)
 
     labels = {label["label"]: label for label in report["metrics"]["labels"]}
@@ -144,6 +133,24 @@ def test_machines_share_a_scenario_and_its_events(tmp_path):
     assert offsets_s == pytest.approx([0, -1000, -2000], abs=0.01)
     assert sum(machine["tunnel_received_count"] for machine in report["machines"]) > 0
 
-    partial_report = run_bench(tmp_path, "--merge", *files[1:])
-    assert partial_report["missing_hosts"] == [0]
-    assert partial_report["metrics"]["no_route_count"] > 0
+    report_without_home = run_bench(tmp_path, "--merge", *files[1:])
+    assert report_without_home["metrics"]["labels"] == []
+    assert report_without_home["metrics"]["no_route_count"] > 0
+
+
+@requires_emulator
+def test_run_and_its_events_survive_the_loss_of_a_machine(tmp_path):
+    file = write_scenario(
+        tmp_path, *DETOUR, make_lookups("before", stop_s=1), make_lookups("after", start_s=4),
+        ("event", {"at_s": 3, "action": "kill", "node": "relay"}), settle_s=3, duration_s=5)
+    spare_host = place_nodes(Scenario(file), 3)[2]
+    with start_machines(tmp_path, file, "--system=haproxy") as (processes, files):
+        wait_until(lambda: list(tmp_path.glob("*/haproxy/relay/haproxy.log")), "the run starts")
+        processes.pop(spare_host).kill()
+        assert [process.wait(timeout=300) for process in processes] == [0, 0]
+    report = run_bench(tmp_path, "--merge", *filter(Path.exists, files))
+
+    assert report["missing_hosts"] == [spare_host]
+    labels = {label["label"]: label for label in report["metrics"]["labels"]}
+    assert labels["before"]["failed_count"] == 0
+    assert labels["after"]["failed_count"] == labels["after"]["time_ms"]["count"] > 0
