@@ -82,7 +82,8 @@ def test_signal_leaves_no_process_behind(tmp_path, signal_number):
     with subprocess.Popen([*BENCH, file, "--system=ssh", "--keep-logs", tmp_path]) as bench:
         try:
             wait_until(lambda: any("Accepted" in log.read_text()
-                                   for log in tmp_path.glob("*/ssh/office/sshd.log")), "ssh logs in")
+                                   for log in tmp_path.glob("*/ssh/office/sshd.log")),
+                       "ssh logs in")
             # The runner, the emulator, two load generators, ssh and sshd.
             assert len(list_processes_naming(tmp_path)) >= 6
         finally:

@@ -37,10 +37,11 @@ def parse_arguments() -> argparse.Namespace:
     add("--system", type=parse_system_names, default=["vantage"],
         help=f"'all', or a comma-separated list of {', '.join(SYSTEM_NAMES)} (default: vantage)")
     add("--no-loss", action="store_true", help="remove random loss")
+    add("--no-bulk", action="store_true", help="remove bulk traffic, for the unloaded latency")
     add("--seed", type=int, help="replace the scenario's seed")
     add("--duration", type=float, metavar="SECONDS", help="replace the scenario's duration_s")
     add("--scale", type=float, help="multiply node counts")
-    add("--data-directory", type=Path, help="where the scenario's traces and matrices are")
+    add("--data-dir", type=Path, help="where the scenario's traces and matrices are")
     add("--json", type=Path, metavar="FILE", help="also write the full report there")
     add("--keep-logs", type=Path, metavar="DIRECTORY",
         help="keep each node's configuration, log and status in a new directory there")
@@ -62,9 +63,11 @@ def parse_arguments() -> argparse.Namespace:
 
 def load_scenario(arguments: argparse.Namespace) -> Scenario:
     values = {"seed": arguments.seed, "duration": arguments.duration, "scale": arguments.scale,
-              "data-directory": arguments.data_directory}
-    options = [f"--{name}={value}" for name, value in values.items() if value is not None]
-    return Scenario(arguments.scenario, *options, *(["--no-loss"] if arguments.no_loss else []))
+              "data-dir": arguments.data_dir}
+    flags = {"--no-loss": arguments.no_loss, "--no-bulk": arguments.no_bulk}
+    return Scenario(arguments.scenario,
+                    *(f"--{name}={value}" for name, value in values.items() if value is not None),
+                    *(flag for flag, is_set in flags.items() if is_set))
 
 
 def run_systems(arguments: argparse.Namespace, directory: Path) -> dict[str, Json]:

@@ -5,6 +5,7 @@
 #include <string>
 #include <utility>
 
+#include "network/override_options.h"
 #include "network/scenario.h"
 
 namespace vantage::testbed {
@@ -25,11 +26,7 @@ struct ScenarioOptions {
 
   void AddTo(CLI::App& app) {
     app.add_option("scenario", file, "Scenario file")->required();
-    app.add_option("--seed", overrides.seed, "Replaces the scenario's seed");
-    app.add_option("--duration", overrides.duration_s, "Replaces duration_s");
-    app.add_option("--scale", overrides.scale, "Multiplies node counts");
-    app.add_flag("--no-loss", overrides.disable_loss, "Removes random loss");
-    app.add_option("--data-directory", overrides.data_directory, "Holds traces and matrices");
+    AddOverrideOptions(app, overrides);
   }
 };
 
