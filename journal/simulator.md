@@ -1,0 +1,55 @@
+# The network model and the simulator
+
+## FIFOs without packets
+
+`rate_drop` depends on packets that are already queued draining at the new rate. Fixing a packet's departure from the rate at
+its arrival gets this wrong; a real queue gets it right but costs an event per packet per queue, and does not split across
+machines. The model keeps each link's rate as a curve known in advance (events and traces), and a FIFO as one position on
+that curve's integral. A departure is the inverse of the integral, a token bucket is permission to start one burst earlier,
+and an outage is a flat segment. A packet costs two heap operations, or three with a core bottleneck. The cost: a rate change
+whose target is chosen at run time, or in the core, misses packets already queued.
+
+## Which requests lost a packet
+
+P4 needs this, and packets are encrypted. Two options were rejected without building them: counting any drop on the path
+during the request, which at 1% loss beside bulk marks nearly every request; and polling each open stream at every send.
+The stream layer instead reports each frame that it writes, and the first eight bytes of ciphertext identify the packet on
+later hops. Check: across a relay with 2% loss on one hop, the marked share is within the test's 17% +- 4% for nine packets.
+
+## The fair total
+
+Max-min fairness over all routes is a sequence of linear programs, with 6,000 commodities at full scale. Progressive filling
+that prefers fewer relays gives the hand-computed totals (120 Mbit/s for the detour topology), but it is a lower bound where
+streams compete for different relays, which flatters the goodput ratio there. No LP was built to measure that gap.
+
+Subtracting all interactive payload from the total, as the definition reads, would also charge bulk for lookups on links
+that bulk does not use. The payload is reserved on its own route instead, which is the same on a single bottleneck.
+
+## Speed
+
+A 40 s run takes 1.1 s for `bufferbloat`, 5.9 s for `long_haul` and 47 s for `herd`. In `herd`, the test bed's own code is 14%
+of the profile and OpenSSL 14%; the rest is spread thinly over the core. So a null cipher, the obvious shortcut, would gain
+little and was not built.
+
+600 homes (`studio/few_pull --scale 0.1`) took 352 s on one thread, which puts full scale at an hour or more. The model
+already split into a sender and a receiver half for the emulator, and sites are at least 10 ms apart one way, so shards of
+sites can advance in lockstep by that much. Every link and node has its own generator, and a test confirms that three shards
+report the same figures as one thread. Barriers make it sensitive to other load: beside 40 runnable processes on 20 cores,
+14 threads got 4.6 cores.
+
+## Wake-up latency
+
+Virtual time wakes a process exactly when it asks, which hides any dependence on punctual timers. `--wakeup-us` found one
+in the first working pacer:
+
+| Mean lateness | `bufferbloat` | `head_of_line` |
+|---|---|---|
+| 0 | 1.11 at 0.90 | 1.04 at 0.89 |
+| 200 us | 1.13 at 0.90 | 1.05 at 0.89 |
+| 1 ms | 1.27 at 0.82 | 1.12 at 0.30 |
+
+## A wrong test
+
+The first cold-start test kept two nodes strangers by dropping their packets until the request. It measured two round trips,
+the length of the way through the office, since the direct path had been dead until that moment. The test now disables
+relaying, so that the nodes have no reason to meet, and asserts that they did not.

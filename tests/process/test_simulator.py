@@ -1,0 +1,75 @@
+"""The command line of vantage-sim and its sweep."""
+
+import csv
+import json
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from bench.programs import BINARY_DIRECTORY
+
+ROOT = Path(__file__).resolve().parents[2]
+SIMULATOR = BINARY_DIRECTORY / "vantage-sim"
+SCENARIO = ROOT / "bench/scenarios/bufferbloat.toml"
+
+
+def run_program(*command: str | Path) -> subprocess.CompletedProcess[str]:
+    return subprocess.run(command, capture_output=True, text=True, timeout=300)
+
+
+def run_short_scenario(*options: str) -> str:
+    process = run_program(SIMULATOR, SCENARIO, "--duration=10", *options)
+    assert process.returncode == 0, process.stderr
+    return process.stdout
+
+
+def test_text_json_and_timeline_describe_the_same_run() -> None:
+    metrics = json.loads(run_short_scenario("--json"))
+    lines = run_short_scenario("--budget", "--slowest=3").splitlines()
+    rows = list(csv.DictReader(run_short_scenario("--timeline=csv").splitlines()))
+
+    assert lines[-1].startswith(f"headline {metrics['headline']:.3f} ")
+    goodput_mbit = metrics["bulk"]["goodput_mbit"]
+    assert sum(float(row["goodput"]) for row in rows[80:]) / 20 == pytest.approx(goodput_mbit, 1e-3)
+    budget = next(line for line in lines if line.startswith("home.down")).split()
+    assert float(budget[1]) * float(budget[2]) / 100 == pytest.approx(goodput_mbit, 0.05)
+
+
+def test_printed_random_scenario_reproduces_the_run(tmp_path: Path) -> None:
+    file = tmp_path / "random.toml"
+    file.write_text(run_program(SIMULATOR, "--random=8", "--print-scenario").stdout)
+
+    from_file = run_program(SIMULATOR, file, "--duration=10").stdout
+
+    assert "headline" in from_file
+    assert from_file == run_program(SIMULATOR, "--random=8", "--duration=10").stdout
+
+
+@pytest.mark.parametrize(
+    ("option", "expected"),
+    [
+        ("--set=colour=red", "colour"),
+        ("--set=controller", "expected NAME=VALUE"),
+        ("--nodes=mars", "no node 'mars'"),
+        ("--duration=1", "must exceed warmup_s=8"),
+    ],
+)
+def test_bad_option_is_a_usage_error(option: str, expected: str) -> None:
+    process = run_program(SIMULATOR, SCENARIO, option)
+
+    assert process.returncode == 2
+    assert expected in process.stderr
+
+
+def test_sweep_lists_a_run_without_result_first_and_fails(tmp_path: Path) -> None:
+    sweep = ROOT / "tools/simulator/sweep.py"
+    missing_file = tmp_path / "missing.toml"
+
+    process = run_program(sweep, SCENARIO, missing_file, "--duration=10", f"--program={SIMULATOR}")
+
+    assert process.returncode == 1
+    assert [line.split()[0] for line in process.stdout.splitlines()[1:3]] == [
+        "missing",
+        "bufferbloat",
+    ]
