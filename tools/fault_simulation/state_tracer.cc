@@ -29,7 +29,10 @@ std::string StateTracer::DescribeNode(const Node& node) const {
   std::string text = "links=";
   for (const auto& [id, index] : indexes_) {
     const auto link = node.GetNeighbors().GetLinkMetrics(id);
-    text += link && link->is_up ? fmt::format("{},", index) : "";
+    if (link && link->is_up) {
+      const bool is_slow = link->outbound.allowed_rate < Bandwidth::FromMbps(0.3);
+      text += fmt::format("{}{},", index, is_slow ? "(slow)" : "");
+    }
   }
   for (const SessionMetrics& session : node.ListSessions()) {
     if (session.stream_count == 0) {
