@@ -24,6 +24,7 @@ constexpr Duration kMinHealthTimeout = 50ms;
 // Assumed for each hop that has not been measured.
 constexpr Duration kUnknownHopRtt = 100ms;
 constexpr Duration kRttOutlierMargin = 100ms;
+constexpr Duration kMinStaleAge = 1s;
 constexpr Duration kMinRttPeriod = 10s;
 
 }  // namespace
@@ -82,6 +83,10 @@ bool Circuit::HandlePacket(const CircuitHeader& header, MutableByteView body,
     return false;
   }
   last_receive_time_ = runtime_.GetNow();
+  // The other direction may have recovered with this one, so the backoff does not apply.
+  if (health_.IsFailing() && last_receive_time_ - last_probe_time_ > GetRtt()) {
+    SendProbe();
+  }
   bulk_bytes_received_ += lane == Lane::kBulk ? payload.bytes.size() : 0;
   if (!HandlePlaintext(lane, number, *plaintext, header, payload)) {
     owner_.HandleProtocolViolation("malformed frame");
@@ -189,7 +194,8 @@ void Circuit::HandleAck(const AckFrame& ack, Instant receive_time) {
               receive_time - *result->highest_send_time - ack.ack_delay, queue_delay);
   }
   const size_t lost_bytes = DetectLosses(ack.lane);
-  if (result->acked_bytes > 0) {
+  // A relay that resumes delivers old acknowledgments, which say nothing about the route now.
+  if (now - result->newest_acked_send_time < std::max(kMinStaleAge, 2 * GetHealthTimeout())) {
     needs_setup_ = false;
     health_.HandleAck(
         now, result->largest_acked_size >= SentPackets::kLargePacketSize,

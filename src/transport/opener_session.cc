@@ -6,7 +6,6 @@
 namespace vantage {
 namespace {
 
-constexpr Duration kMinKeepaliveInterval = 500ms;
 constexpr Duration kActiveProbeInterval = 2s;
 constexpr Duration kIdleProbeInterval = 18s;
 // A session counts as active for this long after a stream frame.

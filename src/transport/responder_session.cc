@@ -9,6 +9,8 @@ namespace {
 // The opener may have replaced all its circuits before its plan arrives.
 constexpr size_t kMaxCircuitCount = 2 * kMaxCircuitsPerSession;
 constexpr size_t kMaxUsedRangeCount = 1024;
+// The opener's keepalive is overdue after this much more than its interval.
+constexpr Duration kKeepaliveMargin = 200ms;
 
 SessionKeys AnswerHandshake(const CircuitSetup& setup, const NoiseResponder& noise,
                             RandomSource& random) {
@@ -73,6 +75,9 @@ bool ResponderSession::HandlePacket(Circuit& circuit, const CircuitHeader& heade
 
 void ResponderSession::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) {
   Session::HandleFrames(circuit, lane, frames);
+  if (!frames.stream_frames.empty() && !IsClosed()) {
+    ScheduleMaintenance(runtime_.GetNow() + kMinKeepaliveInterval + kKeepaliveMargin);
+  }
   if (frames.probe && frames.probe->plan.version > plan_.version) {
     plan_ = frames.probe->plan;
     has_new_plan_ = true;
@@ -105,7 +110,27 @@ Instant ResponderSession::Maintain() {
     Close({ErrorCode::kTimeout, fmt::format("no packet from the peer for stall_timeout_s={}",
                                             ToSeconds(context_.stall_timeout))});
   }
-  return std::min(deadline, now + context_.stall_timeout);
+  return std::min({deadline, now + context_.stall_timeout, PingSilentOpener()});
+}
+
+// If this node's address has changed, nothing reaches it until it sends.
+Instant ResponderSession::PingSilentOpener() {
+  if (streams_->GetStreamCount() == 0 || interactive_ == nullptr) {
+    return kDistantFuture;
+  }
+  const Instant due_time =
+      last_receive_time_ + kKeepaliveMargin +
+      std::clamp(2 * (last_receive_time_ - last_activity_time_), kMinKeepaliveInterval,
+                 kMaxKeepaliveInterval);
+  if (runtime_.GetNow() < due_time) {
+    return due_time;
+  }
+  for (Circuit* circuit : {interactive_, standby_}) {
+    if (circuit != nullptr && !circuit->IsInDoubt()) {
+      circuit->SendPing();
+    }
+  }
+  return runtime_.GetNow() + kMaxKeepaliveInterval;
 }
 
 }  // namespace vantage

@@ -26,6 +26,8 @@ class ResponderSession final : public Session {
   void HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) override;
   Instant Maintain() override;
   void ApplyPlan();
+  // Returns when it is next due.
+  Instant PingSilentOpener();
   bool IsClosedByPlan(CircuitNumber number) const;
 
   Sha256Digest initiation_digest_;

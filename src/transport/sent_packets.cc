@@ -59,6 +59,7 @@ std::optional<SentPackets::AckResult> SentPackets::HandleAck(Instant now, const 
       if (packet.state == State::kInFlight || packet.state == State::kLost) {
         result.acked_bytes += packet.size;
         result.largest_acked_size = std::max<size_t>(result.largest_acked_size, packet.size);
+        result.newest_acked_send_time = packet.send_time;
         RemoveFromFlight(packet, State::kAcked);
         streams.HandleAcked(packet.frames);
       }

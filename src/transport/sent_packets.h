@@ -29,6 +29,7 @@ class SentPackets {
     // Of tracked packets.
     size_t acked_bytes = 0;
     size_t largest_acked_size = 0;
+    Instant newest_acked_send_time = kDistantPast;
     // Set if the highest number in the frame was new.
     std::optional<Instant> highest_send_time;
     Bandwidth delivery_rate;

@@ -32,7 +32,8 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   void CheckAuthorization();
 
  protected:
-  // The longest that an opener with streams stays silent.
+  // An opener with streams stays silent for the former just after data, and at most the latter.
+  static constexpr Duration kMinKeepaliveInterval = 500ms;
   static constexpr Duration kMaxKeepaliveInterval = 1700ms;
   // The responder forgets a session after this much silence, and the opener stops using it at half.
   static constexpr Duration kIdleTimeout = 240s;
