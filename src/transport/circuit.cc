@@ -25,6 +25,8 @@ constexpr Duration kMinHealthTimeout = 50ms;
 constexpr Duration kUnknownHopRtt = 100ms;
 constexpr Duration kRttOutlierMargin = 100ms;
 constexpr Duration kMinStaleAge = 1s;
+// A relay drops a packet that has waited longer.
+constexpr Duration kMaxBulkQueueDelay = 1s;
 constexpr Duration kMinRttPeriod = 10s;
 
 }  // namespace
@@ -267,8 +269,10 @@ void Circuit::HandleNotice(CircuitNotice::Reason reason) {
 
 SentPackets::Timing Circuit::GetTiming(Lane lane) const {
   if (lane == Lane::kBulk) {
-    return {std::max(bulk_rtt_.GetLatest(), bulk_rtt_.GetSmoothed()),
-            bulk_rtt_.GetUpperBound() + kBulkReorderWindow, kBulkReorderWindow, kBulkAckDelay};
+    const Duration limit = rtt_.GetUpperBound() + kMaxBulkQueueDelay;
+    return {std::min(limit, std::max(bulk_rtt_.GetLatest(), bulk_rtt_.GetSmoothed())),
+            std::min(limit, bulk_rtt_.GetUpperBound()) + kBulkReorderWindow, kBulkReorderWindow,
+            kBulkAckDelay};
   }
   // Bulk is sampled far more often, so it is the first to show a queue in the network.
   const Duration network_rtt =
@@ -291,8 +295,11 @@ size_t Circuit::DetectLosses(Lane lane) {
   if (result.has_timed_out && lane != Lane::kBulk) {
     copy_until_ = runtime_.GetNow() + GetRtt();
   }
-  if (result.has_timed_out && lane == Lane::kBulk && health_.IsInDoubt()) {
-    controller_->HandleTimeout();
+  if (result.has_timed_out && lane == Lane::kBulk) {
+    owner_.HandleBulkTimeout(*this);
+    if (health_.IsInDoubt()) {
+      controller_->HandleTimeout();
+    }
   }
   if (result.lost_count > 0 && owner_.HasStreamData(*this, lane)) {
     Activate(lane);

@@ -36,6 +36,8 @@ class CircuitOwner {
   virtual void HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) = 0;
   // GetState() or IsInDoubt() changed.
   virtual void HandleHealthChange(Circuit& circuit) = 0;
+  // Bulk packets timed out with no later one acknowledged.
+  virtual void HandleBulkTimeout(const Circuit& circuit) = 0;
   virtual void HandleProtocolViolation(std::string_view reason) = 0;
 };
 

@@ -118,10 +118,9 @@ Instant ResponderSession::PingSilentOpener() {
   if (streams_->GetStreamCount() == 0 || interactive_ == nullptr) {
     return kDistantFuture;
   }
-  const Instant due_time =
-      last_receive_time_ + kKeepaliveMargin +
-      std::clamp(2 * (last_receive_time_ - last_activity_time_), kMinKeepaliveInterval,
-                 kMaxKeepaliveInterval);
+  const Instant due_time = last_receive_time_ + kKeepaliveMargin +
+                           std::clamp(2 * (last_receive_time_ - last_activity_time_),
+                                      kMinKeepaliveInterval, kMaxKeepaliveInterval);
   if (runtime_.GetNow() < due_time) {
     return due_time;
   }

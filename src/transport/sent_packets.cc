@@ -7,6 +7,8 @@ namespace vantage {
 namespace {
 
 constexpr int kMaxBackoffExponent = 2;
+// Leaves time for several attempts within the 3 s in which a stream must resume.
+constexpr Duration kMaxBackoffTimeout = 600ms;
 // A packet that timed out is remembered this long, so that a late acknowledgment still measures the
 // round trip.
 constexpr Duration kRetentionTime = 3s;
@@ -87,8 +89,9 @@ Instant SentPackets::GetLossDeadline(const Timing& timing) const {
   if (oldest_in_flight_ < acked_end_) {
     return send_time + timing.rtt + timing.reorder_window;
   }
+  const Duration timeout = timing.rtt_upper_bound + timing.max_ack_delay;
   return (is_bulk_ ? std::max(send_time, last_ack_time_) : send_time) +
-         ((timing.rtt_upper_bound + timing.max_ack_delay) * (1 << backoff_exponent_));
+         std::max(timeout, std::min(timeout * (1 << backoff_exponent_), kMaxBackoffTimeout));
 }
 
 SentPackets::LossResult SentPackets::DetectLosses(Instant now, const Timing& timing,

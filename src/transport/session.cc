@@ -13,6 +13,8 @@ constexpr Duration kMaxDetectionTime = 2500ms;
 constexpr Duration kShareUpdateInterval = 250ms;
 // Lets a circuit that carries little find out whether it could carry more.
 constexpr double kMinBulkShare = 0.1;
+// With the largest header of an established session, this fits kBaseDatagramSize.
+constexpr size_t kRecoveryFramesSize = 1080;
 
 bool IsUsable(const Circuit& circuit) { return circuit.GetState() < CircuitState::kFailing; }
 
@@ -191,9 +193,21 @@ bool Session::HasStreamData(const Circuit& circuit, Lane lane) {
   if (is_closed_ || !streams_->HasData(lane)) {
     return false;
   }
-  return lane == Lane::kBulk
-             ? std::ranges::find(bulk_, &circuit, &BulkCircuit::circuit) != bulk_.end()
-             : &circuit == interactive_;
+  if (lane != Lane::kBulk) {
+    return &circuit == interactive_;
+  }
+  const bool is_avoided = bulk_.size() > 1 && circuit.GetNumber() == timed_out_circuit_ &&
+                          runtime_.GetNow() < bulk_recovery_end_;
+  return !is_avoided && std::ranges::find(bulk_, &circuit, &BulkCircuit::circuit) != bulk_.end();
+}
+
+// The circuit's probes may pass while its bulk does not, because of a reduced MTU or a starved
+// queue at a relay. A retransmission that took the same way could then block its stream
+// indefinitely.
+void Session::HandleBulkTimeout(const Circuit& circuit) {
+  timed_out_circuit_ = circuit.GetNumber();
+  bulk_recovery_end_ = runtime_.GetNow() + circuit.GetRtt();
+  ScheduleMaintenance(runtime_.GetNow());
 }
 
 Circuit* Session::GetCopyTarget() const {
@@ -213,6 +227,9 @@ bool Session::WriteStreamFrames(Lane lane, size_t max_size, ByteWriter& writer,
   Circuit* copy_target = lane != Lane::kBulk ? GetCopyTarget() : nullptr;
   if (copy_target != nullptr) {
     max_size = std::min(max_size, copy_target->GetMaxStreamFramesSize(lane));
+  }
+  if (lane == Lane::kBulk && now < bulk_recovery_end_) {
+    max_size = std::min(max_size, kRecoveryFramesSize);
   }
   ByteWriter frames(writer.GetUnwritten().first(max_size));
   const bool ends_message = streams_->WriteFrames(lane, frames, record);
@@ -339,7 +356,11 @@ void Session::HandleMaintenanceTimer() {
     return;
   }
   UpdateBacklog();
-  const Instant next_time = Maintain();
+  if (streams_->HasData(Lane::kBulk)) {
+    HandleLaneReady(Lane::kBulk);
+  }
+  const Instant next_time =
+      std::min(Maintain(), now < bulk_recovery_end_ ? bulk_recovery_end_ : kDistantFuture);
   if (!is_closed_) {
     ScheduleMaintenance(std::max(now + 1ms, std::min(next_time, stall_deadline)));
   }

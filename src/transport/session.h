@@ -92,6 +92,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   bool WriteStreamFrames(Lane lane, size_t max_size, ByteWriter& writer,
                          SentFrames& record) override;
   double GetBulkWeight(const Circuit& circuit) const override;
+  void HandleBulkTimeout(const Circuit& circuit) override;
   void HandleProtocolViolation(std::string_view reason) override;
   void HandleLaneReady(Lane lane) override;
 
@@ -113,6 +114,9 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   CircuitNumber peer_alternative_ = 0;
   Instant peer_alternative_until_ = kDistantPast;
   Instant last_share_update_time_ = kDistantPast;
+  // Until this time bulk avoids that circuit, if it can, and large packets.
+  Instant bulk_recovery_end_ = kDistantPast;
+  CircuitNumber timed_out_circuit_ = 0;
 
   uint64_t backlog_bytes_ = 0;
   RateMeter interactive_send_rate_{500ms};
