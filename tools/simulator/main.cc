@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "network/override_options.h"
 #include "network/random_scenario.h"
 #include "network/report.h"
 #include "simulator/budget.h"
@@ -48,15 +49,7 @@ void DefineOptions(CLI::App& app, Arguments& arguments) {
   app.add_flag("--print-scenario", arguments.prints_scenario,
                "Print the generated scenario and exit")
       ->needs(random);
-  ScenarioOverrides& overrides = arguments.overrides;
-  app.add_option("--seed", overrides.seed, "Replace the scenario's seed");
-  app.add_option("--duration", overrides.duration_s, "Replace duration_s");
-  app.add_option("--scale", overrides.scale, "Multiply node and site counts")
-      ->check(CLI::Range(1e-4, 100.0));
-  app.add_flag("--no-loss", overrides.disable_loss, "Remove random loss");
-  app.add_flag("--no-bulk", overrides.disable_bulk,
-               "Remove bulk traffic, for the unloaded latency");
-  app.add_option("--data-dir", overrides.data_directory, "Directory of trace and matrix files");
+  AddOverrideOptions(app, arguments.overrides);
   app.add_option("--set", arguments.settings, "Set a tuning field of every node: NAME=VALUE")
       ->allow_extra_args(false);
   app.add_option("--timing-error-us", arguments.timing_error_us, "Median lateness of the network");
