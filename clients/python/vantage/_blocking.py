@@ -47,18 +47,18 @@ class _Connection:
                  timeout: float | None, start_time: float | None = None) -> _T:
         """Repeats `operation` until it returns a value, or `timeout` after `start_time`."""
         with self._lock:
-            result = operation()
-            if result is None:
-                elapsed = 0 if start_time is None else time.monotonic() - start_time
+            while (result := operation()) is None:
+                now = time.monotonic()
+                start_time = start_time or now
+                remaining = None if timeout is None else start_time + timeout - now
+                if remaining is not None and remaining <= 0:
+                    raise make_timeout_error(timeout)
                 changed = threading.Condition(self._lock)
                 channel.waiters.append(changed.notify)
                 try:
-                    result = changed.wait_for(
-                        operation, None if timeout is None else timeout - elapsed)
+                    changed.wait(remaining)
                 finally:
                     channel.waiters.remove(changed.notify)
-            if result is None:
-                raise make_timeout_error(timeout)
             self._flush()
             return result
 
