@@ -26,6 +26,9 @@ constexpr double kMinHomeShare = 0.3;
 constexpr Bandwidth kMaxIdleHomeRate = Bandwidth::FromMbps(0.3);
 // A route that carries more of the total than this is evidently needed.
 constexpr double kMaxRemovedShare = 0.7;
+constexpr Duration kMaxExcessQueueDelay = 40ms;
+constexpr Duration kSheddingInterval = 1s;
+constexpr double kSheddingProbability = 0.25;
 constexpr double kMinTrialGain = 1.15;
 constexpr double kMinRateAfterRemoval = 0.95;
 constexpr Duration kMinDecisionInterval = 1s;
@@ -78,6 +81,10 @@ void BulkPlanner::Update(const Route& interactive_route) {
   last_active_time_ = now;
   start_time_ = start_time_.value_or(now);
   AdmitNominees();
+  if (now >= next_shedding_time_) {
+    next_shedding_time_ = now + context_.control.DrawInterval(kSheddingInterval);
+    ShedOverloadedRoute();
+  }
   if (trial_ && (now >= trial_->end_time || !AreRoutesWorking())) {
     FinishTrial();
   }
@@ -161,6 +168,37 @@ bool BulkPlanner::AreRoutesWorking() const {
       routes_, [this](const Route& route) { return circuits_.Find(route)->IsWorking(); });
 }
 
+// More sessions can share a narrow path than it has room for at their minimum rates. Its queue and
+// its losses then stall each stream that uses it. A random part of the sessions leaves at a time,
+// so that the rest keep it full.
+void BulkPlanner::ShedOverloadedRoute() {
+  const auto overloaded = std::ranges::find_if(
+      routes_, [this](const Route& route) { return IsOverloaded(*circuits_.Find(route)); });
+  if (overloaded != routes_.end() && !trial_ &&
+      context_.control.runtime.GetRandom().DrawFraction() < kSheddingProbability) {
+    Reject(*overloaded);
+    routes_.erase(overloaded);
+  }
+}
+
+// Queueing that the session's other circuits see too is on an access link, and does not count.
+bool BulkPlanner::IsOverloaded(const TrackedCircuit& circuit) const {
+  const auto get_queue_delay = [](const TrackedCircuit& other) {
+    return other.smoothed_rtt - other.base_rtt;
+  };
+  const auto get_hop_delay = [&](const TrackedCircuit& other) {
+    Duration delay{};
+    for (const HopMetrics& hop : IsPull() ? other.inbound_hops : other.outbound_hops) {
+      delay += hop.queue_delay;
+    }
+    return std::max(delay, get_queue_delay(other));
+  };
+  return std::ranges::any_of(circuits_.GetCircuits(), [&](const TrackedCircuit& other) {
+    return other.IsWorking() && other.bulk_rate > circuit.bulk_rate &&
+           get_hop_delay(circuit) > get_hop_delay(other) + kMaxExcessQueueDelay;
+  });
+}
+
 void BulkPlanner::AdmitNominees() {
   std::erase_if(nominees_, [this](const Nominee& nominee) {
     const TrackedCircuit* circuit = circuits_.Find(nominee.route);
@@ -171,7 +209,7 @@ void BulkPlanner::AdmitNominees() {
         (circuit->has_home_relay && circuit->probe_reply_count < 2)) {
       return false;
     }
-    if (!nominee.route.empty() && !IsAdmissible(*circuit)) {
+    if (!IsAdmissible(*circuit)) {
       Reject(nominee.route);
       if (nominee.needs_trial) {
         next_trial_time_ = context_.GetNow() + context_.control.DrawInterval(kMaxDecisionInterval);
@@ -189,11 +227,14 @@ void BulkPlanner::AdmitNominees() {
 // A home relays bulk only while it is nearly idle: its owner comes first, and a busy home near this
 // one probably competes for the same bottleneck.
 bool BulkPlanner::IsAdmissible(const TrackedCircuit& circuit) const {
+  if (IsOverloaded(circuit)) {
+    return false;
+  }
   const Bandwidth available_rate =
       GetAvailableRate(IsPull() ? circuit.inbound_hops : circuit.outbound_hops);
   const Bandwidth rate = GetRate(kRateWindow);
   if (!circuit.has_home_relay) {
-    return available_rate >= rate * kMinOfficeShare;
+    return circuit.route.empty() || available_rate >= rate * kMinOfficeShare;
   }
   const LinkMap::Report* report = context_.links.FindReport(circuit.route.front());
   return available_rate >= rate * kMinHomeShare && report != nullptr &&

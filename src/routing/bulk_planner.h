@@ -57,6 +57,8 @@ class BulkPlanner {
   bool AreRoutesWorking() const;
 
   void DropBrokenRoutes();
+  void ShedOverloadedRoute();
+  bool IsOverloaded(const TrackedCircuit& circuit) const;
   void AdmitNominees();
   bool IsAdmissible(const TrackedCircuit& circuit) const;
   void Decide();
@@ -87,6 +89,7 @@ class BulkPlanner {
   Instant last_active_time_ = kDistantPast;
   Instant next_decision_time_ = kDistantPast;
   Instant last_addition_time_ = kDistantPast;
+  Instant next_shedding_time_ = kDistantPast;
   Instant next_trial_time_ = kDistantPast;
   Instant load_query_time_ = kDistantPast;
   Duration trial_backoff_;

@@ -288,7 +288,12 @@ void Session::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& fram
     return;
   }
   if (interactive_ != nullptr && (!frames.acks.empty() || frames.probe)) {
-    streams_->SetRtt(interactive_->GetRtt());
+    // A gap in a stream lasts as long as the slowest of its circuits takes to fill it.
+    Duration rtt = interactive_->GetRtt();
+    for (const BulkCircuit& entry : bulk_) {
+      rtt = std::max(rtt, entry.circuit->GetRtt());
+    }
+    streams_->SetRtt(rtt);
   }
   if (frames.stream_frames.empty()) {
     return;
