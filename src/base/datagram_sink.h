@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 
 #include "base/address.h"
@@ -20,6 +21,12 @@ class DatagramSink {
   // Sends the first `size` bytes of the buffer with fragmentation prohibited, in call order. The
   // sink may batch datagrams until the current call into the core returns, and may drop them.
   virtual void SendDatagram(const AddressPair& address, size_t size) = 0;
+
+  // Sends a datagram of at most kMaxDatagramSize bytes that was built elsewhere.
+  void SendCopy(const AddressPair& address, ByteView datagram) {
+    std::ranges::copy(datagram, GetBuffer().begin());
+    SendDatagram(address, datagram.size());
+  }
 };
 
 }  // namespace vantage

@@ -11,16 +11,16 @@ namespace vantage {
 namespace {
 
 constexpr auto kRequired = Command::Presence::kRequired;
-constexpr uint32_t kMaxLifetimeDays = 7300;
 
 struct CaOptions {
   std::string directory;
   std::string name;
   std::string role = "home";
   std::vector<std::string> groups;
-  std::string output_directory;
-  uint32_t lifetime_days = kDefaultCertificateLifetime.count();
+  std::string state_directory;
+  std::string lifetime;
   bool with_intermediate = false;
+  bool without_intermediate = false;
 };
 
 Result<> RunInit(const CaOptions& options) {
@@ -31,26 +31,49 @@ Result<> RunInit(const CaOptions& options) {
   });
 }
 
-Result<> RunIssue(const CaOptions& options) {
-  if (options.lifetime_days == 0 || options.lifetime_days > kMaxLifetimeDays) {
-    return MakeError(ErrorCode::kInvalidArgument, "--days {} is not between 1 and {}",
-                     options.lifetime_days, kMaxLifetimeDays);
-  }
-  SystemRandom random;
-  return ParseRole(options.role)
-      .and_then([&](Role role) {
-        return IssueIdentity(options.directory,
-                             {.name = options.name,
+Result<IssueOptions> BuildIssueOptions(const CaOptions& options) {
+  return ParseRole(options.role).and_then([&](Role role) {
+    // No other office's intermediate can renew an office, so it lasts as long as an intermediate.
+    const std::chrono::seconds default_lifetime =
+        role == Role::kOffice ? kIntermediateLifetime : kDefaultCertificateLifetime;
+    return (options.lifetime.empty() ? default_lifetime
+                                     : ParseDurationOption("--lifetime", options.lifetime))
+        .map([&](std::chrono::seconds lifetime) {
+          // Invitations and renewals need one signing office; each further one is a further risk.
+          const bool is_first_office = role == Role::kOffice && !HasIssuedOffice(options.directory);
+          return IssueOptions{.name = options.name,
                               .role = role,
                               .groups = options.groups,
-                              .lifetime = std::chrono::days(options.lifetime_days),
-                              .with_intermediate = options.with_intermediate},
-                             options.output_directory, ReadWallClock(), random);
+                              .lifetime = lifetime,
+                              .with_intermediate = !options.without_intermediate &&
+                                                   (options.with_intermediate || is_first_office)};
+        });
+  });
+}
+
+Result<> RunIssue(const CaOptions& options) {
+  SystemRandom random;
+  return BuildIssueOptions(options)
+      .and_then([&](const IssueOptions& issue_options) {
+        return IssueIdentity(options.directory, issue_options, options.state_directory,
+                             ReadWallClock(), random);
       })
       .map([&](const Identity& identity) {
         fmt::print("Issued {} {}, valid until {}. Use {} as that node's state_dir.\n", options.role,
                    identity.certificate.name, FormatWallTime(identity.certificate.expires_at),
-                   options.output_directory);
+                   options.state_directory);
+        if (identity.issuer) {
+          fmt::print("It holds an intermediate key, with which it enrols and renews homes.\n");
+        }
+      });
+}
+
+Result<> RunDelegate(const CaOptions& options) {
+  SystemRandom random;
+  return AddIntermediate(options.directory, options.state_directory, ReadWallClock(), random)
+      .map([&] {
+        fmt::print("{} now holds an intermediate key. Restart that office.\n",
+                   options.state_directory);
       });
 }
 
@@ -101,11 +124,17 @@ void AddCaCommands(Command ca) {
       .AddOption("--name", options->name, "The member's name, a DNS label", kRequired)
       .AddOption("--role", options->role, "office or home")
       .AddOption("--group", options->groups, "A group for allow lists; repeatable")
-      .AddOption("--out", options->output_directory, "The member's new state_dir", kRequired)
-      .AddOption("--days", options->lifetime_days, "The certificate's lifetime")
+      .AddOption("--out", options->state_directory, "The member's new state_dir", kRequired)
+      .AddOption("--lifetime", options->lifetime,
+                 "Until the first renewal; default: 365d for a home, 3650d for an office")
       .AddFlag("--intermediate", options->with_intermediate,
-               "Let this office enrol members and renew certificates")
+               "Let this office enrol and renew homes; the default for the first office")
+      .AddFlag("--no-intermediate", options->without_intermediate, "Override that default")
       .SetAction([options] { return RunIssue(*options); });
+
+  add_command("delegate", "Let an existing office enrol and renew homes")
+      .AddOption("STATE_DIR", options->state_directory, "The office's state_dir", kRequired)
+      .SetAction([options] { return RunDelegate(*options); });
 
   Command revoke = add_command("revoke", "Remove a member from the mesh, through the local daemon");
   revoke.AddOption("NAME", options->name, "The member's name", kRequired)

@@ -1,6 +1,8 @@
 #include "cli/command_line.h"
 
 #include <CLI/CLI.hpp>
+#include <charconv>
+#include <map>
 #include <utility>
 
 namespace vantage {
@@ -23,8 +25,22 @@ int ReportResult(const Result<>& result) {
 
 }  // namespace
 
+Result<std::chrono::seconds> ParseDurationOption(std::string_view option, std::string_view text) {
+  constexpr std::chrono::days kMaxDuration{7300};
+  const std::map<std::string_view, std::chrono::seconds> units = {
+      {"s", 1s}, {"m", 1min}, {"h", 1h}, {"d", 24h}};
+  uint32_t count = 0;
+  const auto unit = units.find({std::from_chars(text.begin(), text.end(), count).ptr, text.end()});
+  if (unit == units.end() || count == 0 || count * unit->second > kMaxDuration) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{} {}: expected a duration from 1s to {}d, such as 30m, 12h or 7d", option,
+                     QuoteText(text), kMaxDuration.count());
+  }
+  return count * unit->second;
+}
+
 struct Command::Invocation {
-  std::string config_path = "/etc/vantage/vantage.toml";
+  std::string config_path{kDefaultConfigPath};
   Action action;
 };
 

@@ -14,6 +14,11 @@ class App;
 
 namespace vantage {
 
+inline constexpr std::string_view kDefaultConfigPath = "/etc/vantage/vantage.toml";
+
+// Parses the value of `option`: a positive integer and one of the units s, m, h and d.
+Result<std::chrono::seconds> ParseDurationOption(std::string_view option, std::string_view text);
+
 // One command of the `vantage` program. Keeps CLI11, which compiles slowly, in one source file.
 // The variables given to its methods must outlive the parse: share them with the action.
 class Command {

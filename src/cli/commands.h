@@ -15,7 +15,9 @@ void AddDoctorCommand(Command root);
 void AddStreamCommands(Command root);
 // get, put
 void AddTransferCommands(Command root);
-// init, issue, revoke
+// ca init, ca issue, ca delegate, ca revoke
 void AddCaCommands(Command ca);
+// join, ca invite
+void AddEnrolmentCommands(Command root, Command ca);
 
 }  // namespace vantage

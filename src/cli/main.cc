@@ -9,5 +9,6 @@ int main(int argument_count, char** arguments) {
     AddTransferCommands(root);
     const vantage::Command ca = root.AddSubcommand("ca", "Manage the mesh's membership");
     AddCaCommands(ca);
+    AddEnrolmentCommands(root, ca);
   });
 }

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "daemon/control_commands.h"
+#include "daemon/enrolment_service.h"
 #include "daemon/event_logger.h"
 #include "daemon/file_state_store.h"
 #include "daemon/seed_list.h"
@@ -47,7 +48,7 @@ class Daemon {
         state_store_(config_.state_directory),
         socket_(loop_, std::move(socket),
                 [this](Instant receive_time, const AddressPair& address, MutableByteView datagram) {
-                  node_->HandleDatagram(receive_time, address, datagram);
+                  HandleDatagram(receive_time, address, datagram);
                 }),
         local_addresses_(ListLocalAddresses(config_.listen)) {}
 
@@ -86,6 +87,7 @@ class Daemon {
         .map([this](std::unique_ptr<LocalApiServer> server) {
           local_api_ = std::move(server);
           AddControlCommands(*local_api_, GetView());
+          enrolment_.emplace(GetView(), identity_, socket_, state_store_, *local_api_);
           share_server_.emplace(config_);
         });
   }
@@ -122,6 +124,14 @@ class Daemon {
       std::ranges::sort(result.service_names);
     }
     return result;
+  }
+
+  void HandleDatagram(Instant receive_time, const AddressPair& address, MutableByteView datagram) {
+    if (const std::optional<SetupDatagram> enrolment = ParseEnrolmentDatagram(datagram)) {
+      enrolment_->HandleDatagram(address, *enrolment);
+    } else {
+      node_->HandleDatagram(receive_time, address, datagram);
+    }
   }
 
   Instant RunTurn() {
@@ -222,6 +232,7 @@ class Daemon {
   std::optional<Node> node_;
   std::optional<ServiceRegistry> services_;
   std::optional<Gateway> gateway_;
+  std::optional<EnrolmentService> enrolment_;
   // Destroyed after `local_api_`, whose end fails the calls that its threads are blocked in.
   std::optional<transfer::ShareServer> share_server_;
   std::unique_ptr<LocalApiServer> local_api_;

@@ -18,7 +18,6 @@ namespace {
 constexpr std::string_view kRootKeyType = "root-key";
 constexpr std::string_view kCertificateType = "certificate";
 constexpr std::string_view kRevocationType = "revocation";
-constexpr std::chrono::days kIntermediateLifetime{3650};
 
 std::filesystem::path GetRootKeyPath(const std::filesystem::path& ca_directory) {
   return ca_directory / "root.key";
@@ -166,6 +165,16 @@ Result<Issuer> LoadRootIssuer(const std::filesystem::path& ca_directory) {
                      ca_directory.string(), body ? "malformed root key" : body.error().message);
   }
   return Issuer{.key = SigningKey(ByteReader(*body).ReadArray<sizeof(Secret)>())};
+}
+
+bool HasIssuedOffice(const std::filesystem::path& ca_directory) {
+  std::error_code ignored;
+  return std::ranges::any_of(
+      std::filesystem::directory_iterator(ca_directory / "issued", ignored), [](const auto& entry) {
+        const Result<Certificate> certificate =
+            ReadTaggedFile(entry.path(), kCertificateType).and_then(Certificate::Decode);
+        return certificate && certificate->role == Role::kOffice;
+      });
 }
 
 Result<Identity> IssueIdentity(const std::filesystem::path& ca_directory,

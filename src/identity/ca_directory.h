@@ -18,10 +18,14 @@
 
 namespace vantage {
 
+inline constexpr std::chrono::days kIntermediateLifetime{3650};
+
 // Creates the directory and the root key, and returns the public key. Never replaces a root key.
 Result<VerifyingKey> InitCa(const std::filesystem::path& ca_directory, RandomSource& random);
 
 Result<Issuer> LoadRootIssuer(const std::filesystem::path& ca_directory);
+
+bool HasIssuedOffice(const std::filesystem::path& ca_directory);
 
 struct IssueOptions {
   std::string name;

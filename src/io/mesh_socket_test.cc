@@ -32,8 +32,7 @@ class MeshSocketTest : public testing::Test {
     std::vector<Bytes> datagrams;
     for (const size_t size : sizes) {
       datagrams.emplace_back(size, static_cast<uint8_t>(datagrams.size()));
-      std::ranges::copy(datagrams.back(), sender_->GetBuffer().begin());
-      sender_->SendDatagram(address, size);
+      sender_->SendCopy(address, datagrams.back());
     }
     sender_->Flush();
     return datagrams;

@@ -129,6 +129,9 @@ bool LinkTable::HandleSetupDatagram(const AddressPair& address, ByteView datagra
     case SetupType::kUnknownLink:
       return HandleUnknownLink(address.remote, setup->body);
     case SetupType::kVersionMismatch:
+    case SetupType::kJoinRequest:
+    case SetupType::kRenewalRequest:
+    case SetupType::kCertificateReply:
       break;
   }
   return false;

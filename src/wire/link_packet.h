@@ -31,6 +31,10 @@ enum class SetupType : uint8_t {
   kUnknownLink = 4,
   // Answers a datagram of another version. No body.
   kVersionMismatch = 5,
+  // Handled outside the node: see enrolment/messages.h.
+  kJoinRequest = 6,
+  kRenewalRequest = 7,
+  kCertificateReply = 8,
 };
 
 struct SetupDatagram {

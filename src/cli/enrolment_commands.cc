@@ -1,0 +1,174 @@
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <boost/json/serialize.hpp>
+#include <climits>
+#include <memory>
+
+#include "cli/commands.h"
+#include "cli/report_format.h"
+#include "daemon/json_values.h"
+#include "enrolment/join_client.h"
+#include "identity/durable_file.h"
+#include "identity/state_directory.h"
+#include "io/mesh_socket.h"
+#include "local_api/control.h"
+
+namespace vantage {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kSystemStateDirectory = "/var/lib/vantage";
+
+struct InviteOptions {
+  std::vector<std::string> groups;
+  std::string lifetime = "7d";
+  uint32_t use_count = 1;
+  std::string name;
+  std::vector<std::string> addresses;
+};
+
+Result<> RunInvite(const InviteOptions& options, const Config& config, bool is_json) {
+  return ParseDurationOption("--expires", options.lifetime)
+      .and_then([&](std::chrono::seconds lifetime) {
+        return CallDaemon(config.socket_path, "invite",
+                          {{"groups", ToJsonArray(options.groups)},
+                           {"lifetime_s", lifetime.count()},
+                           {"uses", options.use_count},
+                           {"name", options.name},
+                           {"addresses", ToJsonArray(options.addresses)}});
+      })
+      .map([&](const boost::json::object& report) {
+        if (is_json) {
+          PrintJson(report);
+          return;
+        }
+        fmt::print(stderr,
+                   "Run \"vantage join TOKEN\" on the new machine with this token. It is secret, "
+                   "admits {} machine(s) until {}, and leads to {}.\n",
+                   options.use_count, GetText(report, "expires"),
+                   JoinTexts(report.at("addresses")));
+        fmt::print("{}\n", GetText(report, "token"));
+      });
+}
+
+struct JoinOptions {
+  std::string token;
+  std::string name;
+};
+
+Result<std::string> ChooseName(const JoinOptions& options, const JoinToken& token) {
+  if (!options.name.empty() || !token.name.empty()) {
+    return NormalizeName(options.name.empty() ? token.name : options.name);
+  }
+  std::array<char, HOST_NAME_MAX + 1> buffer{};
+  gethostname(buffer.data(), buffer.size() - 1);
+  const std::string_view host_name = buffer.data();
+  return NormalizeName(host_name.substr(0, host_name.find('.'))).map_error([](Error error) {
+    error.message = "the host name is unsuitable; pass --name: " + error.message;
+    return error;
+  });
+}
+
+// Prefers the standard port. Another daemon on this machine may have it.
+uint16_t ChooseMeshPort() {
+  constexpr uint16_t kMaxAttemptCount = 100;
+  for (uint16_t port = kDefaultMeshPort; port < kDefaultMeshPort + kMaxAttemptCount; ++port) {
+    if (MeshSocket::Bind(SocketAddress::FromIpv4(0, port))) {
+      return port;
+    }
+  }
+  return kDefaultMeshPort;
+}
+
+std::string FormatConfig(const JoinToken& token, std::string_view state_directory) {
+  // A JSON array of strings is valid TOML.
+  return fmt::format(
+      "state_dir = \"{}\"\n"
+      "listen = \"0.0.0.0:{}\"\n"
+      "seeds = {}\n\n"
+      "# Offers a service of the mesh at a local port:\n"
+      "# [[forward]]\n"
+      "# listen = \"127.0.0.1:9000\"\n"
+      "# to = \"SERVICE.{}\"\n",
+      state_directory, ChooseMeshPort(),
+      boost::json::serialize(ToJsonArray(token.addresses, &HostPort::ToString)), token.office);
+}
+
+// The configuration holds no secret, and the daemon and its users read it under other accounts.
+Result<> WriteConfig(const fs::path& path, const std::string& text) {
+  std::error_code error;
+  fs::create_directories(fs::absolute(path).parent_path(), error);
+  return WriteDurableFile(path, AsBytes(text), ExistingFile::kRefuse).map([&] {
+    fs::permissions(path, fs::perms::group_read | fs::perms::others_read, fs::perm_options::add,
+                    error);
+  });
+}
+
+// Fails before a token is spent on an identity that could not be saved.
+Result<> CheckStateDirectory(const fs::path& directory) {
+  const fs::path probe = directory / "join.probe";
+  return CheckIdentityAbsent(directory)
+      .and_then([&] { return WriteDurableFile(probe, {}, ExistingFile::kReplace); })
+      .map([&] { fs::remove(probe); });
+}
+
+Result<> RunJoin(const JoinOptions& options, const std::string& config_path) {
+  const Result<JoinToken> token = JoinToken::Parse(options.token);
+  const Result<std::string> name =
+      token.and_then([&](const JoinToken& parsed) { return ChooseName(options, parsed); });
+  if (!name) {
+    return tl::unexpected(name.error());
+  }
+  const bool has_config = IsExistingPath(config_path);
+  const bool is_system_node = config_path == kDefaultConfigPath;
+  const std::string state_directory =
+      is_system_node ? std::string(kSystemStateDirectory) : *name + "-state";
+  const Result<> written =
+      has_config ? Result<>() : WriteConfig(config_path, FormatConfig(*token, state_directory));
+  const Result<> joined =
+      written.and_then([&] { return LoadConfig(config_path); }).and_then([&](const Config& config) {
+        return CheckStateDirectory(config.state_directory)
+            .and_then([&] { return JoinMesh(*token, *name); })
+            .and_then([&](const Identity& identity) {
+              return SaveNewIdentity(config.state_directory, identity);
+            });
+      });
+  if (joined) {
+    fmt::print(
+        "Joined as {}. {} {}. Start the node with \"{}\".\n", *name, has_config ? "Kept" : "Wrote",
+        config_path,
+        is_system_node ? "systemctl enable --now vantage" : "vantage run --config " + config_path);
+  } else if (written && !has_config) {
+    fs::remove(config_path);
+  }
+  return joined;
+}
+
+}  // namespace
+
+void AddEnrolmentCommands(Command root, Command ca) {
+  const auto invite_options = std::make_shared<InviteOptions>();
+  Command invite =
+      ca.AddSubcommand("invite", "Create a token for \"vantage join\", on a running office");
+  invite.AddOption("--group", invite_options->groups, "A group of the new members; repeatable")
+      .AddOption("--expires", invite_options->lifetime,
+                 "The token's lifetime, such as 30m, 12h or 7d")
+      .AddOption("--uses", invite_options->use_count, "How many machines may join")
+      .AddOption("--name", invite_options->name, "The only name that may join")
+      .AddOption("--address", invite_options->addresses,
+                 "HOST:PORT of this office, if its seeds and interfaces lack it; repeatable")
+      .SetConfigAction([invite_options, is_json = AddJsonFlag(invite)](const Config& config) {
+        return RunInvite(*invite_options, config, *is_json);
+      });
+
+  const auto join_options = std::make_shared<JoinOptions>();
+  root.AddSubcommand("join", "Enrol this machine, and write the file that --config names")
+      .AddOption("TOKEN", join_options->token, "From \"vantage ca invite\"",
+                 Command::Presence::kRequired)
+      .AddOption("--name", join_options->name, "The member's name; default: the host name")
+      .SetAction([root, join_options] { return RunJoin(*join_options, root.GetConfigPath()); });
+}
+
+}  // namespace vantage

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "base/timer.h"
+#include "config/config.h"
+
+namespace vantage {
+
+class Gateway;
+struct Identity;
+class MeshSocket;
+class Node;
+class SeedList;
+
+// The parts of a running daemon. They outlive everything that holds a view.
+struct DaemonView {
+  Runtime& runtime;
+  const Config& config;
+  const Identity& identity;
+  Node& node;
+  const MeshSocket& socket;
+  const Gateway& gateway;
+  const SeedList& seeds;
+};
+
+}  // namespace vantage

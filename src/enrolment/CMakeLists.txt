@@ -1,0 +1,1 @@
+vantage_add_library(enrolment DEPENDS vantage_config vantage_membership vantage_wire PkgConfig::sodium)

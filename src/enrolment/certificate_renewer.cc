@@ -1,0 +1,78 @@
+#include "enrolment/certificate_renewer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace vantage {
+namespace {
+
+constexpr Duration kMeanLeadTime = std::chrono::days(90);
+constexpr double kLeadTimeSpread = 1.0 / 3;
+// The expiry is a wall time, and the wall clock may step, so it is polled.
+constexpr Duration kCheckInterval = 1min;
+constexpr Duration kMinRetryInterval = 1s;
+constexpr Duration kMaxRetryInterval = 1h;
+constexpr Duration kMaxRetryIntervalNearExpiry = 30s;
+constexpr int kMaxVerificationsPerRequest = 64;
+
+}  // namespace
+
+CertificateRenewer::CertificateRenewer(Runtime& runtime, const Identity& identity,
+                                       const MemberStore& members, RequestSender sender,
+                                       ResultHandler handler)
+    : runtime_(runtime),
+      identity_(identity),
+      members_(members),
+      sender_(std::move(sender)),
+      handler_(std::move(handler)),
+      lead_time_(runtime.GetRandom().DrawInterval(kMeanLeadTime, kLeadTimeSpread)),
+      retry_interval_(kMinRetryInterval),
+      timer_(runtime, [this] { HandleTimer(); }) {
+  timer_.ArmAfter(runtime.GetRandom().DrawInterval(kMinRetryInterval));
+}
+
+bool CertificateRenewer::IsDue() const {
+  return identity_.certificate.expires_at - runtime_.GetWallTime() <
+         std::chrono::floor<std::chrono::seconds>(lead_time_);
+}
+
+void CertificateRenewer::HandleTimer() {
+  if (!IsDue()) {
+    retry_interval_ = kMinRetryInterval;
+    timer_.ArmAfter(runtime_.GetRandom().DrawInterval(kCheckInterval));
+    return;
+  }
+  const bool is_near_expiry = identity_.certificate.expires_at < runtime_.GetWallTime() + 2h;
+  retry_interval_ = std::min(2 * retry_interval_,
+                             is_near_expiry ? kMaxRetryIntervalNearExpiry : kMaxRetryInterval);
+  timer_.ArmAfter(runtime_.GetRandom().DrawInterval(retry_interval_));
+  remaining_verification_count_ = kMaxVerificationsPerRequest;
+  has_reported_refusal_ = false;
+  sender_(RenewalRequest::Create(identity_).EncodeDatagram());
+}
+
+void CertificateRenewer::HandleReply(const CertificateReply& reply) {
+  const Certificate& current = identity_.certificate;
+  if (reply.key != current.key || !IsDue()) {
+    return;
+  }
+  if (!reply.certificate) {
+    if (!std::exchange(has_reported_refusal_, true)) {
+      handler_(reply.certificate);
+    }
+    return;
+  }
+  CertificateClaims expected = current;
+  expected.expires_at = reply.certificate->expires_at;
+  if (expected != static_cast<const CertificateClaims&>(*reply.certificate) ||
+      expected.expires_at <= current.expires_at || remaining_verification_count_ == 0) {
+    return;
+  }
+  --remaining_verification_count_;
+  if (reply.certificate->VerifyChain(identity_.ca_key, members_.GetCache()) &&
+      members_.CheckCertificate(*reply.certificate, runtime_.GetWallTime())) {
+    handler_(reply.certificate);
+  }
+}
+
+}  // namespace vantage

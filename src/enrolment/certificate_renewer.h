@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+
+#include "base/timer.h"
+#include "enrolment/messages.h"
+#include "membership/member_store.h"
+
+namespace vantage {
+
+// Asks for a new certificate from a random time 60 to 120 days before the expiry until it has one.
+// Performs no I/O.
+class CertificateRenewer {
+ public:
+  // Sends the datagram to every office that might sign.
+  using RequestSender = std::function<void(ByteView datagram)>;
+  // Gets a verified certificate, which it must install in the identity for the requests to stop, or
+  // an office's refusal.
+  using ResultHandler = std::function<void(const Result<Certificate>& certificate)>;
+
+  // All references must outlive the renewer.
+  CertificateRenewer(Runtime& runtime, const Identity& identity, const MemberStore& members,
+                     RequestSender sender, ResultHandler handler);
+
+  void HandleReply(const CertificateReply& reply);
+
+ private:
+  bool IsDue() const;
+  void HandleTimer();
+
+  Runtime& runtime_;
+  const Identity& identity_;
+  const MemberStore& members_;
+  RequestSender sender_;
+  ResultHandler handler_;
+  Duration lead_time_;
+  Duration retry_interval_;
+  // Bounds the work and the log lines that unauthenticated replies cause, per request.
+  int remaining_verification_count_ = 0;
+  bool has_reported_refusal_ = true;
+  Timer timer_;
+};
+
+}  // namespace vantage

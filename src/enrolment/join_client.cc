@@ -1,0 +1,114 @@
+#include "enrolment/join_client.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <list>
+#include <optional>
+
+#include "enrolment/messages.h"
+#include "io/host_resolver.h"
+#include "io/mesh_socket.h"
+
+namespace vantage {
+namespace {
+
+constexpr Duration kRetransmissionInterval = 500ms;
+constexpr Duration kJoinTimeout = 15s;
+
+class JoinClient {
+ public:
+  JoinClient(const JoinToken& token, const std::string& name, Descriptor socket)
+      : token_(token),
+        key_(SigningKey::Generate(loop_.GetRuntime().GetRandom())),
+        request_(JoinRequest::Create(token.office, token.secret, name, key_.GetVerifyingKey())),
+        socket_(loop_, std::move(socket), [this](Instant, const AddressPair&, ByteView datagram) {
+          HandleDatagram(datagram);
+        }) {
+    for (const HostPort& address : token.addresses) {
+      resolvers_.emplace_back(loop_, address.host, address.port, [this] { SendRequests(); });
+    }
+  }
+
+  Result<Identity> Run() {
+    Runtime& runtime = loop_.GetRuntime();
+    Timer timeout(runtime, [this] { result_ = MakeTimeoutError(); });
+    timeout.ArmAfter(kJoinTimeout);
+    SendRequests();
+    loop_.Run([&] {
+      runtime.RunExpiredTimers();
+      if (result_) {
+        loop_.Stop();
+      }
+      return runtime.GetNextDeadline();
+    });
+    return *result_;
+  }
+
+ private:
+  void SendRequests() {
+    for (const HostResolver& resolver : resolvers_) {
+      for (const SocketAddress& address : resolver.GetAddresses()) {
+        socket_.SendCopy({.remote = address}, request_.EncodeDatagram());
+      }
+    }
+    socket_.Flush();
+    retransmission_timer_.ArmAfter(kRetransmissionInterval);
+  }
+
+  void HandleDatagram(ByteView datagram) {
+    const std::optional<SetupDatagram> setup = ParseSetupDatagram(datagram);
+    if (!setup || result_) {
+      return;
+    }
+    if (setup->version != kProtocolVersion) {
+      incompatible_version_ = setup->version;
+      return;
+    }
+    const std::optional<CertificateReply> reply = CertificateReply::Parse(setup->body);
+    if (setup->type != SetupType::kCertificateReply || !reply || reply->key != request_.key) {
+      return;
+    }
+    if (!reply->certificate) {
+      result_ = tl::unexpected(reply->certificate.error());
+      return;
+    }
+    const Identity identity{key_, *reply->certificate, token_.ca_key};
+    if (identity.certificate.name == request_.name && identity.Validate()) {
+      result_ = identity;
+    }
+  }
+
+  tl::unexpected<Error> MakeTimeoutError() const {
+    if (incompatible_version_) {
+      return MakeError(ErrorCode::kUnreachable,
+                       "the mesh speaks protocol version {} and this program version {}",
+                       *incompatible_version_, kProtocolVersion);
+    }
+    std::vector<std::string> addresses;
+    std::ranges::transform(token_.addresses, std::back_inserter(addresses), &HostPort::ToString);
+    return MakeError(ErrorCode::kUnreachable,
+                     "office {} did not answer at {}; check that it runs and that UDP passes",
+                     token_.office, fmt::join(addresses, ", "));
+  }
+
+  const JoinToken& token_;
+  EventLoop loop_;
+  SigningKey key_;
+  JoinRequest request_;
+  MeshSocket socket_;
+  std::list<HostResolver> resolvers_;
+  Timer retransmission_timer_{loop_.GetRuntime(), [this] { SendRequests(); }};
+  std::optional<uint8_t> incompatible_version_;
+  std::optional<Result<Identity>> result_;
+};
+
+}  // namespace
+
+Result<Identity> JoinMesh(const JoinToken& token, const std::string& name) {
+  return MeshSocket::Bind(SocketAddress::FromIpv4(0, 0)).and_then([&](Descriptor socket) {
+    return JoinClient(token, name, std::move(socket)).Run();
+  });
+}
+
+}  // namespace vantage
