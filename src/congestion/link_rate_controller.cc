@@ -17,6 +17,10 @@ constexpr Duration kReportDelay = 15ms;
 constexpr Duration kMinTargetDelay = 600us;
 constexpr Duration kMaxTargetDelay = 6ms;
 
+// The relative change of the share per second and per millisecond between target and mean queue.
+constexpr double kEqualizationRate = 0.15;
+constexpr Duration kEqualizationTime = 600ms;
+
 constexpr double kMinStep = 0.05;
 constexpr double kStepGrowth = 3;
 constexpr double kMinPulseGain = 0.25;
@@ -24,8 +28,9 @@ constexpr double kMinPulseGain = 0.25;
 constexpr double kPulseAdoption = 0.8;
 
 // The part of a link that bulk holds against loss-based traffic.
-constexpr double kCompetingFraction = 0.5;
-constexpr Duration kPolicedDuration = 4s;
+constexpr double kCompetingFraction = 0.56;
+constexpr Duration kMinPolicedDuration = 2s;
+constexpr Duration kMaxPolicedDuration = 60s;
 
 }  // namespace
 
@@ -46,13 +51,16 @@ Bandwidth LinkRateController::GetLimit(Instant now) const {
 }
 
 Bandwidth LinkRateController::GetBurstRate() const {
-  if (!IsCompeting() && smoothed_queue_delay_ > GetTargetDelay() + 20ms) {
-    return share_;
+  // A burst would overflow a full buffer, and gains little beside its delay.
+  if (smoothed_queue_delay_ > GetTargetDelay() + 20ms) {
+    return IsCompeting() ? competing_rate_ : share_;
   }
-  if (path_.buffer_depth) {
-    return std::max(path_.mean_peak_rate.value_or(share_), share_);
+  if (!path_.mean_peak_rate || !path_.max_peak_rate) {
+    return Bandwidth::Unlimited();
   }
-  return std::max(path_.max_peak_rate.value_or(Bandwidth::Unlimited()), share_) * 1.1;
+  const Bandwidth peak_rate = std::max(*path_.mean_peak_rate, share_);
+  return path_.buffer_depth ? peak_rate
+                            : std::clamp(*path_.max_peak_rate * 1.1, peak_rate * 1.1, peak_rate * 1.4);
 }
 
 bool LinkRateController::IsRampingUp() const {
@@ -117,6 +125,7 @@ void LinkRateController::HandleSample(Instant now, const PathSample& sample) {
   UpdateCompetition(now, sample);
   if (!IsCompeting()) {
     UpdateShare(sample);
+    EqualizeShare(sample);
   }
   const Duration target = GetTargetDelay();
   if (smoothed_queue_delay_ < 2 * target) {
@@ -149,6 +158,21 @@ void LinkRateController::UpdateShare(const PathSample& sample) {
     const double error = ToSeconds(target - smoothed_queue_delay_) / loop_delay;
     share_ *= 1 + (gain * std::max(-0.3, kDrainGain * error / 2));
   }
+}
+
+// The queue at a shared bottleneck settles near the targets of its fastest links, so a link whose
+// target is above the mean queue is slower than they are. The main loop would close that gap at a
+// pace that falls with the square of the round trip; this term's pace is the same for all.
+void LinkRateController::EqualizeShare(const PathSample& sample) {
+  const double interval = std::min(0.1, ToSeconds(sample.interval));
+  mean_queue_delay_ += Scale(std::min(smoothed_queue_delay_, 2 * kMaxTargetDelay) - mean_queue_delay_,
+                             interval / ToSeconds(kEqualizationTime));
+  if (mean_queue_delay_ < kMinTargetDelay || sample.send_rate < rate_ * 0.8 || IsAtCeiling()) {
+    return;
+  }
+  const double others_fraction = std::max(0.0, 1 - (share_ / path_.mean_peak_rate.value_or(share_)));
+  const double gap = std::clamp(ToMilliseconds(GetTargetDelay() - mean_queue_delay_), -1.0, 2.0);
+  share_ *= 1 + (kEqualizationRate * others_fraction * gap * interval);
 }
 
 void LinkRateController::UpdateCompetition(Instant now, const PathSample& sample) {
@@ -204,11 +228,16 @@ void LinkRateController::HandleExcessLoss(Instant now, Bandwidth delivered_rate)
     // Several Vantage links may be competing with each other, which only backing off resolves.
     competing_rate_ = std::max(kMinRate, std::min(competing_rate_, delivered_rate) * 0.8);
   } else if (delivered_rate > rate_ * 0.1) {
-    share_ = std::min(share_, delivered_rate * 0.98);
+    // One outage or burst of loss must not count as the path's rate.
+    share_ = std::min(share_, std::max(delivered_rate * 0.97, share_ / 2));
     max_step_ = kMinStep;
     if (smoothed_queue_delay_ < GetTargetDelay()) {
+      // Only loss can show this limit, so it is tested ever more rarely while it stays the same.
+      const bool is_confirmed = now > policed_until_ && std::abs((share_ / policed_rate_) - 1) < 0.1;
+      policed_duration_ =
+          is_confirmed ? std::min(policed_duration_ * 5, kMaxPolicedDuration) : kMinPolicedDuration;
       policed_rate_ = std::max(kMinRate, share_);
-      policed_until_ = now + random_.DrawInterval(kPolicedDuration);
+      policed_until_ = now + random_.DrawInterval(policed_duration_, 0.25);
     }
   }
   UpdateRate(now);

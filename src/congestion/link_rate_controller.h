@@ -54,6 +54,7 @@ class LinkRateController {
   Bandwidth GetLimit(Instant now) const;
   void HandleSample(Instant now, const PathSample& sample);
   void UpdateShare(const PathSample& sample);
+  void EqualizeShare(const PathSample& sample);
   void UpdateCompetition(Instant now, const PathSample& sample);
   void HandlePulse(Instant now, const PulseProbe::Measurement& measurement);
   void HandleExcessLoss(Instant now, Bandwidth delivered_rate);
@@ -74,6 +75,7 @@ class LinkRateController {
   Bandwidth collapse_rate_ = Bandwidth::Unlimited();
   Duration queue_delay_{};
   Duration smoothed_queue_delay_{};
+  Duration mean_queue_delay_{};
 
   // The largest relative increase that the next pulse may cause. It is small after the path was
   // last seen full, because a token bucket passes any pulse, and grows with each success.
@@ -85,6 +87,7 @@ class LinkRateController {
   Bandwidth competing_rate_;
 
   Bandwidth policed_rate_ = Bandwidth::Unlimited();
+  Duration policed_duration_{};
   Instant policed_until_ = kDistantPast;
 };
 

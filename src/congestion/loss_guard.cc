@@ -1,16 +1,19 @@
 #include "congestion/loss_guard.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace vantage {
 namespace {
 
-constexpr int kMinPacketCount = 200;
-// Heavy loss is significant after fewer packets.
-constexpr int kEarlyRunCount = 14;
-constexpr Duration kMinInterval = 40ms;
-constexpr double kBackgroundRisePerSecond = 0.002;
+// Loss below the background times this factor, plus this rate, counts against the sum.
+constexpr double kToleranceFactor = 1.3;
+constexpr double kToleranceRate = 0.01;
+// Random loss passes the threshold in about one of e^kSignificance excursions.
+constexpr double kSignificance = 14;
+constexpr double kMinThreshold = 9;
+constexpr Duration kMinInterval = 30ms;
+constexpr double kBackgroundPacketCount = 20'000;
+constexpr double kMaxBackgroundRate = 0.15;
 
 }  // namespace
 
@@ -18,42 +21,60 @@ std::optional<Bandwidth> LossGuard::AddFeedback(Instant now, const PacketFeedbac
   if (feedback.sample.send_time < reaction_time_) {
     return std::nullopt;
   }
-  if (packet_count_++ == 0) {
+  if (excursion_.packets == 0) {
     first_ = feedback;
   }
-  lost_count_ += feedback.is_lost ? 1 : 0;
-  run_count_ += feedback.is_lost && !is_in_run_ ? 1 : 0;
+  const double loss = feedback.is_lost ? 1 : 0;
+  excursion_.packets += 1;
+  excursion_.losses += loss;
+  excursion_.runs += is_in_run_ ? 0 : loss;
   is_in_run_ = feedback.is_lost;
-  if ((packet_count_ < kMinPacketCount && run_count_ < kEarlyRunCount) ||
-      feedback.sample.send_time - first_.sample.send_time < kMinInterval) {
+  excess_sum_ += loss - (background_.GetLossRate() * kToleranceFactor) - kToleranceRate;
+  if (excess_sum_ <= 0) {
+    AbsorbExcursion();
     return std::nullopt;
   }
-  const std::optional<Bandwidth> delivered_rate = Evaluate(now, feedback);
-  packet_count_ = lost_count_ = run_count_ = 0;
-  return delivered_rate;
+  if (!feedback.is_lost && excess_sum_ > kMinThreshold && excess_sum_ > GetThreshold() &&
+      feedback.sample.send_time - first_.sample.send_time >= kMinInterval) {
+    return React(now, feedback);
+  }
+  return std::nullopt;
 }
 
-std::optional<Bandwidth> LossGuard::Evaluate(Instant now, const PacketFeedback& last) {
-  const Duration interval = last.sample.send_time - first_.sample.send_time;
-  const double loss_rate = static_cast<double>(lost_count_) / packet_count_;
-  const double expected_count = (background_rate_ + 0.005) * packet_count_;
-  const bool is_excess = run_count_ > expected_count + (3.5 * std::sqrt(expected_count)) + 1;
-  if (!is_excess) {
-    const double gain = std::min(1.0, packet_count_ / 2000.0);
-    background_rate_ += std::min(gain * (loss_rate - background_rate_),
-                                 kBackgroundRisePerSecond * ToSeconds(interval));
-    previous_excess_rate_.reset();
-    return std::nullopt;
+// The sum is a random walk with negative drift; its maximum has an exponential tail.
+double LossGuard::GetThreshold() const {
+  const double rate = background_.GetLossRate();
+  const double drift = (rate * (kToleranceFactor - 1)) + kToleranceRate;
+  const double mean_run_length = (background_.losses + 1) / (background_.runs + 1);
+  return kSignificance * (rate + drift / 2) * ((2 * mean_run_length) - 1) / (2 * drift);
+}
+
+void LossGuard::AbsorbExcursion() {
+  const double decay = std::min(1.0, kBackgroundPacketCount / background_.packets);
+  background_ = {(background_.packets * decay) + excursion_.packets,
+                 (background_.losses * decay) + excursion_.losses,
+                 (background_.runs * decay) + excursion_.runs};
+  resolved_packet_count_ += excursion_.packets;
+  excursion_ = {};
+  excess_sum_ = 0;
+}
+
+Bandwidth LossGuard::React(Instant now, const PacketFeedback& last) {
+  const double loss_rate = excursion_.GetLossRate();
+  // Reactions that follow each other directly have not helped, so this loss is not ours.
+  unresolved_count_ = resolved_packet_count_ < excursion_.packets ? unresolved_count_ + 1 : 0;
+  if (unresolved_count_ >= 2) {
+    const double rate = std::min(kMaxBackgroundRate, (background_.GetLossRate() + loss_rate) / 2);
+    const double packets = std::min(background_.packets, 1000.0);
+    background_ = {packets, packets * rate, packets * rate * excursion_.runs / excursion_.losses};
   }
-  if (previous_excess_rate_ && loss_rate > 0.7 * *previous_excess_rate_) {
-    // The last reduction did not help, so at least part of this loss is not ours.
-    background_rate_ = std::min(0.15, (background_rate_ + loss_rate) / 2);
-  }
-  previous_excess_rate_ = loss_rate;
   reaction_time_ = now;
+  resolved_packet_count_ = 0;
+  excursion_ = {};
+  excess_sum_ = 0;
   const auto sent_bytes = static_cast<double>(last.preceding_bytes - first_.preceding_bytes);
-  return Bandwidth::FromBytes(sent_bytes, interval) *
-         std::min(1.0, (1 - loss_rate) / (1 - background_rate_));
+  return Bandwidth::FromBytes(sent_bytes, last.sample.send_time - first_.sample.send_time) *
+         std::min(1.0, (1 - loss_rate) / (1 - background_.GetLossRate()));
 }
 
 }  // namespace vantage

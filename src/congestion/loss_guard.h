@@ -6,28 +6,41 @@
 
 namespace vantage {
 
-// Detects loss that rises with the rate, as at a policer or a buffer too small to show delay.
-// Random loss does not fall when the rate does, and is learned as background.
+// Detects loss that rises with the rate, as at a policer or a buffer too small to show delay, with
+// a cumulative-sum test against the background loss. Random loss does not fall when the rate does,
+// and so becomes the background.
 class LossGuard {
  public:
   // Returns the rate that the path delivered if the loss is significantly above the background.
   std::optional<Bandwidth> AddFeedback(Instant now, const PacketFeedback& feedback);
 
  private:
-  std::optional<Bandwidth> Evaluate(Instant now, const PacketFeedback& last);
+  struct Counts {
+    double packets = 0;
+    double losses = 0;
+    // Runs of consecutive losses. Bursty loss varies more, so it takes more to be significant.
+    double runs = 0;
 
-  double background_rate_ = 0.03;
+    double GetLossRate() const { return losses / packets; }
+  };
+
+  double GetThreshold() const;
+  void AbsorbExcursion();
+  Bandwidth React(Instant now, const PacketFeedback& last);
+
+  // Starts from a prior of 3%.
+  Counts background_{.packets = 200, .losses = 6, .runs = 4};
+  // The packets since the sum was last zero.
+  Counts excursion_;
+  PacketFeedback first_;
+  double excess_sum_ = 0;
+  bool is_in_run_ = false;
+
   // Packets sent before the last reaction say nothing about the new rate.
   Instant reaction_time_ = kDistantPast;
-  // The loss rate that caused the last reaction, if the interval before this one had one.
-  std::optional<double> previous_excess_rate_;
-
-  PacketFeedback first_;
-  int packet_count_ = 0;
-  int lost_count_ = 0;
-  // Runs of consecutive losses. Counting these keeps bursty random loss from looking significant.
-  int run_count_ = 0;
-  bool is_in_run_ = false;
+  // Packets with background loss since then, and consecutive reactions with hardly any between.
+  double resolved_packet_count_ = 0;
+  int unresolved_count_ = 0;
 };
 
 }  // namespace vantage

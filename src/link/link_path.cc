@@ -9,6 +9,9 @@ namespace {
 
 constexpr size_t kMaxUnreportedCount = 1 << 16;
 constexpr uint64_t kMaxCountedGap = 16;
+// A buffer that is shallow, or that others fill, overflows in episodes, which an average understates.
+constexpr double kShallowOverflowRate = 0.01;
+constexpr double kCompetingOverflowRate = 0.04;
 
 }  // namespace
 
@@ -148,6 +151,16 @@ Bandwidth LinkPath::GetPeakRate(Direction direction) const {
   return delays_.GetPeakRate(direction).GetMeanRate().value_or(Bandwidth());
 }
 
+LossStatistics LinkPath::GetOutboundLoss() const {
+  const LossStatistics measured = outbound_loss_.GetStatistics();
+  double overflow_rate = buffer_depth_.GetDepth() ? kShallowOverflowRate : 0;
+  if (pacer_.GetController().IsCompeting()) {
+    overflow_rate = kCompetingOverflowRate;
+  }
+  return {std::min(1.0, measured.rate + overflow_rate),
+          std::min(1.0, measured.continuation + overflow_rate)};
+}
+
 SendLimit LinkPath::GetSendLimit() const {
   const Instant now = context_.runtime.GetNow();
   const LinkRateController& controller = pacer_.GetController();
@@ -180,7 +193,7 @@ HopMetrics LinkPath::GetOutboundMetrics(double bulk_weight) const {
   }
   return {.base_rtt = delays_.GetBaseRtt().value_or(Duration()),
           .queue_delay = controller.GetQueueDelay(),
-          .loss = outbound_loss_.GetStatistics(),
+          .loss = GetOutboundLoss(),
           .allowed_rate = controller.GetRate(),
           .available_rate = available_rate,
           .max_datagram_size = static_cast<uint16_t>(mtu_.GetMaxDatagramSize())};

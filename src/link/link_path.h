@@ -43,7 +43,8 @@ class LinkPath {
   // Excludes the time that the peer holds a report.
   const RttEstimator& GetRtt() const { return rtt_; }
 
-  LossStatistics GetOutboundLoss() const { return outbound_loss_.GetStatistics(); }
+  // The loss that repair packets should be sized for.
+  LossStatistics GetOutboundLoss() const;
   // `bulk_weight` is the weight of the bulk that the link carries.
   HopMetrics GetOutboundMetrics(double bulk_weight) const;
   // Fills the measured fields.
