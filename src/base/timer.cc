@@ -1,5 +1,7 @@
 #include "base/timer.h"
 
+#include <algorithm>
+
 namespace vantage {
 
 void Timer::ArmAt(Instant deadline) {
@@ -13,6 +15,10 @@ void Timer::ArmAt(Instant deadline) {
 void Timer::ArmAfter(Duration delay) { ArmAt(runtime_.GetNow() + delay); }
 
 void Runtime::RunExpiredTimers() {
+  if (const Instant deadline = GetNextDeadline(); deadline > last_run_time_ && deadline <= now_) {
+    mean_lateness_ += (std::min<Duration>(now_ - deadline, 5ms) - mean_lateness_) / 128;
+  }
+  last_run_time_ = now_;
   while (GetNextDeadline() <= now_) {
     Timer& timer = *timers_.begin();
     timer.unlink();

@@ -63,6 +63,8 @@ class Runtime {
   }
   // Runs every timer whose deadline is not after the current time, in deadline order.
   void RunExpiredTimers();
+  // How late the owner has recently been in running timers.
+  Duration GetMeanLateness() const { return mean_lateness_; }
   // Returns kDistantFuture if no timer is armed.
   Instant GetNextDeadline() const {
     return timers_.empty() ? kDistantFuture : timers_.begin()->deadline_;
@@ -74,6 +76,8 @@ class Runtime {
   RandomSource& random_;
   Instant now_;
   WallTime wall_time_;
+  Instant last_run_time_ = kDistantFuture;
+  Duration mean_lateness_{};
   boost::intrusive::multiset<Timer, boost::intrusive::constant_time_size<false>> timers_;
 };
 

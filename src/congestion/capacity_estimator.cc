@@ -10,6 +10,8 @@ namespace {
 
 // Below every link controller's target, so that the access link's limit takes over from them.
 constexpr Duration kBusyDelay = 400us;
+// A witness has fewer packets, so its minimum is higher by a pacing batch or so.
+constexpr Duration kWitnessTolerance = 1500us;
 constexpr double kDrainGain = 0.4;
 constexpr double kMaxDrainFraction = 0.5;
 // After a busy period the estimate stays fixed for a time, which doubles whenever the next busy
@@ -25,17 +27,24 @@ constexpr Bandwidth kMinCapacity = Bandwidth::FromMbps(0.25);
 
 }  // namespace
 
-void CommonDelay::Add(uint32_t link, Duration delay) {
+void CommonDelay::Add(uint32_t link, Duration delay, bool is_witness) {
   min_delay = std::min(min_delay, delay);
+  min_witness_delay = is_witness ? std::min(min_witness_delay, delay) : min_witness_delay;
   has_several_links = has_several_links || (first_link != 0 && link != first_link);
   first_link = first_link != 0 ? first_link : link;
 }
 
 void CommonDelay::Merge(const CommonDelay& other) {
   if (other.first_link != 0) {
-    Add(other.first_link, other.min_delay);
+    Add(other.first_link, other.min_delay, false);
+    min_witness_delay = std::min(min_witness_delay, other.min_witness_delay);
     has_several_links = has_several_links || other.has_several_links;
   }
+}
+
+bool CommonDelay::IsConclusive() const {
+  return has_several_links &&
+         (min_delay < kBusyDelay || min_witness_delay < Scale(min_delay, 1.3) + kWitnessTolerance);
 }
 
 void CapacityEstimator::AddWindow(Instant now, const Window& window) {

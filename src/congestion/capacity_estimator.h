@@ -9,15 +9,23 @@ namespace vantage {
 
 // The lowest queueing delay among the packets that crossed an access link in some interval. One
 // link's delay may come from anywhere on its path; delay common to several comes from the access
-// link.
+// link, unless each has filled a narrow hop of its own.
 struct CommonDelay {
   Duration min_delay = Duration::max();
+  // Among the links that are too slow to have built a queue themselves.
+  Duration min_witness_delay = Duration::max();
   // Identifies the first link sampled. Zero before that.
   uint32_t first_link = 0;
   bool has_several_links = false;
 
-  void Add(uint32_t link, Duration delay);
+  // `rate` is the link's current rate, and `peak_rate` that of its narrowest hop.
+  static bool IsWitness(Bandwidth rate, std::optional<Bandwidth> peak_rate) {
+    return !peak_rate || rate < *peak_rate * 0.8;
+  }
+  void Add(uint32_t link, Duration delay, bool is_witness);
   void Merge(const CommonDelay& other);
+  // True if `min_delay` is the access link's: it is negligible, or a witness saw the same.
+  bool IsConclusive() const;
 };
 
 // Learns the capacity of one direction of a node's access link from the intervals in which it was

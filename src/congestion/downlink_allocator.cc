@@ -18,6 +18,7 @@ constexpr Duration kDemandTimeout = 250ms;
 constexpr double kMinHeadroom = 0.015;
 constexpr double kHeadroomPerLoad = 0.7;
 constexpr double kMaxHeadroom = 0.06;
+constexpr double kMinSharedLoad = 0.012;
 
 // What a sender may ask for: this multiple of its rate, and at least kMinDemand.
 constexpr double kMaxGrowth = 3;
@@ -50,11 +51,12 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
   mean_rtt_ += Scale(packet.base_rtt - mean_rtt_, size / 2e5);
 
   window_bytes_ += size;
-  window_delay_.Add(packet.link, packet.queue_delay);
+  window_delay_.Add(packet.link, packet.queue_delay,
+                    !sender.is_linked() || CommonDelay::IsWitness(sender.recent_rate_, packet.peak_rate));
   const Duration duration = packet.arrival_time - window_start_;
   if (duration >= kMaxWindowDuration ||
       (duration >= kMinWindowDuration && window_bytes_ >= kMinWindowBytes &&
-       window_delay_.has_several_links)) {
+       window_delay_.IsConclusive())) {
     FinishWindow(now, packet.arrival_time);
   }
 }
@@ -67,7 +69,7 @@ void DownlinkAllocator::FinishWindow(Instant now, Instant end_time) {
                                          .rate = Bandwidth::FromBytes(window_bytes_, duration),
                                          .loop_delay = mean_rtt_ + 30ms,
                                          .is_limit_in_use = is_limit_in_use_};
-  if (window_delay_.has_several_links && window_bytes_ >= kMinWindowBytes) {
+  if (window_delay_.IsConclusive() && window_bytes_ >= kMinWindowBytes) {
     estimator_.AddWindow(now, window);
   } else {
     estimator_.AddUnsampledInterval(now, window);
@@ -80,6 +82,7 @@ void DownlinkAllocator::FinishWindow(Instant now, Instant end_time) {
       sender.remote_bottleneck_ += gain * ((is_remote ? 1 : 0) - sender.remote_bottleneck_);
     }
     sender.window_min_delay_ = Duration::max();
+    sender.recent_rate_ = sender.rate_.GetRate(now);
   }
   senders_.remove_if(
       [&](const Sender& sender) { return now - sender.last_demand_time_ > kDemandTimeout; });
@@ -128,6 +131,8 @@ void DownlinkAllocator::AllocateCeilings(Instant now) {
       std::min(kMaxHeadroom, kMinHeadroom + (kHeadroomPerLoad * interactive_load)));
   const Bandwidth budget = std::max(limit - unmanaged_rate_.GetRate(now), limit / 8);
   ComputeFairShares(now, budget);
+  is_shared_ = interactive_load > kMinSharedLoad ||
+               (!senders_.empty() && std::next(senders_.begin()) != senders_.end());
 
   spare_rate_ = budget;
   Bandwidth total_shortfall;
@@ -158,6 +163,10 @@ Bandwidth DownlinkAllocator::GetCeiling(Instant now, const Sender& sender) const
   const Bandwidth rate = sender.rate_.GetRate(now);
   if (!sender.is_linked()) {
     return (rate * 1.25) + spare_rate_ + (*capacity / 64);
+  }
+  // A link that is alone on the downlink keeps the queue empty by itself, and needs no headroom.
+  if (!is_shared_ && sender.max_share_ < Bandwidth::Unlimited()) {
+    return Bandwidth::Unlimited();
   }
   // A sender that is limited elsewhere must stay free to find out when that ends.
   const Bandwidth ceiling = sender.IsLimitedRemotely() ? rate * 1.25 : sender.grant_;

@@ -20,6 +20,8 @@ class DownlinkAllocator {
 
     // Zero unless bulk waits for the link's rate.
     double weight_ = 0;
+    // As of the last window.
+    Bandwidth recent_rate_;
     Instant last_demand_time_;
     RateMeter rate_{100ms};
     Duration window_min_delay_ = Duration::max();
@@ -39,6 +41,7 @@ class DownlinkAllocator {
     size_t size = 0;
     Duration queue_delay{};
     Duration base_rtt{};
+    std::optional<Bandwidth> peak_rate;
     // The weight that the link's header declares.
     double demand_weight = 0;
     bool is_bulk = false;
@@ -65,6 +68,7 @@ class DownlinkAllocator {
   // Capacity that is neither used nor granted.
   Bandwidth spare_rate_;
   bool is_limit_in_use_ = false;
+  bool is_shared_ = false;
 
   RateMeter receive_rate_{1s};
   // Traffic of links without a weight, which no ceiling holds back, and its interactive part.

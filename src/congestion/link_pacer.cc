@@ -22,8 +22,8 @@ constexpr Duration kCalibrationInterval = 1s;
 void LinkPacer::Refill(Instant now) {
   const Bandwidth rate = controller_.GetRate();
   const Duration credit = now <= calibration_end_time_ + kPacingTick
-                              ? kPacingCredit + controller_.GetTargetDelay()
-                              : kPacingCredit;
+                              ? GetPacingCredit(runtime_) + controller_.GetTargetDelay()
+                              : GetPacingCredit(runtime_);
   unused_rate_.Add(now, budget_.Refill(now, rate, rate.GetBytesIn(credit)));
   own_queue_.Refill(now, std::max(rate, controller_.GetPath().mean_peak_rate.value_or(rate)), 0);
   const Bandwidth burst_rate = controller_.GetBurstRate();
@@ -46,7 +46,7 @@ Instant LinkPacer::GetBulkReleaseTime(Instant now) {
     budget_.LimitDebt(0);
     last_bulk_time_ = now;
     train_packet_count_ = 0;
-    next_calibration_time_ = now + random_.DrawInterval(kCalibrationInterval);
+    next_calibration_time_ = now + runtime_.GetRandom().DrawInterval(kCalibrationInterval);
   }
   const PulseProbe& pulse = controller_.GetPulse();
   const Instant budget_time = std::min(budget_.GetReleaseTime(), last_bulk_time_ + kMaxBulkGap);
@@ -57,7 +57,7 @@ Instant LinkPacer::GetBulkReleaseTime(Instant now) {
     return pulse.GetReleaseTime();
   }
   if (now >= next_calibration_time_ && budget_time <= now) {
-    next_calibration_time_ = now + random_.DrawInterval(kCalibrationInterval);
+    next_calibration_time_ = now + runtime_.GetRandom().DrawInterval(kCalibrationInterval);
     calibration_end_time_ =
         now + std::min(controller_.GetQueueDelay(), controller_.GetTargetDelay());
     train_packet_count_ = kTrainLength;

@@ -12,7 +12,7 @@ namespace vantage {
 // the next burst.
 class LinkPacer {
  public:
-  explicit LinkPacer(RandomSource& random) : random_(random), controller_(random) {}
+  explicit LinkPacer(Runtime& runtime) : runtime_(runtime), controller_(runtime.GetRandom()) {}
 
   LinkRateController& GetController() { return controller_; }
   const LinkRateController& GetController() const { return controller_; }
@@ -30,7 +30,7 @@ class LinkPacer {
   void Refill(Instant now);
   Instant GetBulkReleaseTime(Instant now);
 
-  RandomSource& random_;
+  Runtime& runtime_;
   LinkRateController controller_;
   TokenBucket budget_;
   TokenBucket burst_budget_;

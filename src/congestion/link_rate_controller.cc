@@ -53,7 +53,9 @@ Bandwidth LinkRateController::GetLimit(Instant now) const {
 Bandwidth LinkRateController::GetBurstRate() const {
   // A burst would overflow a full buffer, and gains little beside its delay.
   if (smoothed_queue_delay_ > GetTargetDelay() + 20ms) {
-    return IsCompeting() ? competing_rate_ : share_;
+    // A share that bulk alone has driven down says nothing about what requests may have.
+    return std::max(IsCompeting() ? competing_rate_ : share_,
+                    path_.mean_peak_rate.value_or(kInitialRate) / 4);
   }
   if (!path_.mean_peak_rate || !path_.max_peak_rate) {
     return Bandwidth::Unlimited();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/timer.h"
 #include "base/units.h"
 
 namespace vantage {
@@ -37,8 +38,12 @@ class TokenBucket {
 
 // Bulk leaves in batches on a grid of this period, so that one wake-up serves every link.
 inline constexpr Duration kPacingTick = 1ms;
-// The credit that a bulk pacer keeps: one tick, and slack for a late wake-up.
-inline constexpr Duration kPacingCredit = kPacingTick + 600us;
+
+// Returns the credit that a bulk pacer keeps: one tick, and what the host's late wake-ups would
+// otherwise cost. More would turn a single stall into a standing queue.
+inline Duration GetPacingCredit(const Runtime& runtime) {
+  return kPacingTick + std::clamp<Duration>(4 * runtime.GetMeanLateness(), 600us, 8ms);
+}
 
 inline Instant RoundUpToTick(Instant time) {
   return time + (kPacingTick - (time.time_since_epoch() % kPacingTick)) % kPacingTick;

@@ -6,6 +6,7 @@ namespace vantage {
 namespace {
 
 constexpr double kHeadroom = 0.015;
+constexpr double kMinSharedFraction = 0.015;
 constexpr Duration kMinWindowDuration = 20ms;
 constexpr Duration kMaxWindowDuration = 200ms;
 constexpr double kMinWindowBytes = 12 * kFullPacketSize;
@@ -20,14 +21,15 @@ constexpr double kMaxRandomLoss = 0.08;
 
 void UplinkShaper::Refill(Instant now) {
   const Bandwidth limit = is_enabled_ ? estimator_.GetLimit(kHeadroom) : Bandwidth::Unlimited();
-  budget_.Refill(now, limit, limit.GetBytesIn(kPacingCredit));
-  budget_.LimitDebt(std::max(kInteractiveAllowance, limit.GetBytesIn(kMaxDebtDuration)));
+  budget_.Refill(now, limit, limit.GetBytesIn(GetPacingCredit(runtime_)));
+  budget_.LimitDebt(is_shared_ ? std::max(kInteractiveAllowance, limit.GetBytesIn(kMaxDebtDuration)) : 0);
   interactive_budget_.Refill(now, limit, kInteractiveAllowance);
 }
 
 Instant UplinkShaper::GetReleaseTime(Instant now, Lane lane) {
   Refill(now);
-  if (lane == Lane::kUrgent) {
+  // A link that is alone on the uplink keeps the queue empty by itself, and needs no headroom.
+  if (lane == Lane::kUrgent || (lane == Lane::kBulk && !is_shared_)) {
     return now;
   }
   const Instant release_time =
@@ -39,7 +41,7 @@ Instant UplinkShaper::GetReleaseTime(Instant now, Lane lane) {
   return lane == Lane::kBulk ? RoundUpToTick(release_time) : release_time;
 }
 
-void UplinkShaper::HandlePacketSent(Instant now, Lane lane, size_t size) {
+void UplinkShaper::HandlePacketSent(Instant now, uint32_t link, Lane lane, size_t size) {
   const auto byte_count = static_cast<double>(size);
   Refill(now);
   budget_.Consume(byte_count);
@@ -47,16 +49,21 @@ void UplinkShaper::HandlePacketSent(Instant now, Lane lane, size_t size) {
     interactive_budget_.Consume(byte_count);
   }
   send_rate_.Add(now, byte_count);
+  if (link != last_bulk_link_) {
+    other_links_rate_.Add(now, byte_count);
+    last_bulk_link_ = lane == Lane::kBulk ? link : last_bulk_link_;
+  }
 
   const int64_t index = GetBinIndex(now);
   if (GetBin(index).index != index) {
     EvaluateBins(now);
+    is_shared_ = other_links_rate_.GetRate(now) > estimator_.GetLimit(0) * kMinSharedFraction;
     GetBin(index) = {.index = index};
   }
   GetBin(index).sent_bytes += byte_count;
 }
 
-void UplinkShaper::HandleFeedback(Instant now, uint32_t link, const PacketFeedback& feedback) {
+void UplinkShaper::HandleFeedback(Instant now, uint32_t link, bool is_witness, const PacketFeedback& feedback) {
   const Duration age = std::min(now - feedback.sample.send_time, kMaxFeedbackAge);
   feedback_age_ += Scale(age - feedback_age_, static_cast<double>(feedback.sample.size) / 2e5);
 
@@ -69,7 +76,7 @@ void UplinkShaper::HandleFeedback(Instant now, uint32_t link, const PacketFeedba
   if (feedback.is_lost) {
     ++bin.lost_count;
   } else {
-    bin.delay.Add(link, feedback.queue_delay);
+    bin.delay.Add(link, feedback.queue_delay, is_witness);
   }
 }
 
@@ -90,7 +97,7 @@ void UplinkShaper::EvaluateBins(Instant now) {
     const Duration duration = ++window_bin_count_ * kBinDuration;
     if (duration >= kMaxWindowDuration ||
         (duration >= kMinWindowDuration && window_.sent_bytes >= kMinWindowBytes &&
-         window_.delay.has_several_links)) {
+         window_.delay.IsConclusive())) {
       FinishWindow(now);
     }
   }
@@ -101,8 +108,8 @@ void UplinkShaper::FinishWindow(Instant now) {
                                    .duration = window_bin_count_ * kBinDuration,
                                    .common_delay = window_.delay.min_delay,
                                    .loop_delay = feedback_age_ + 40ms,
-                                   .is_limit_in_use = IsLimiting(now)};
-  if (window_.delay.has_several_links && window_.sent_bytes >= kMinWindowBytes) {
+                                   .is_limit_in_use = IsLimiting(now) || GetSendRate(now) > estimator_.GetLimit(kHeadroom)};
+  if (window_.delay.IsConclusive() && window_.sent_bytes >= kMinWindowBytes) {
     // What was sent took longer to leave by as much as the queue grew.
     const Duration growth = window.common_delay - previous_window_delay_;
     const double loss_rate = static_cast<double>(window_.lost_count) / window_.reported_count;

@@ -14,13 +14,13 @@ namespace vantage {
 // the node's scheduler instead of the modem.
 class UplinkShaper {
  public:
-  explicit UplinkShaper(bool is_enabled) : is_enabled_(is_enabled) {}
+  UplinkShaper(const Runtime& runtime, bool is_enabled) : runtime_(runtime), is_enabled_(is_enabled) {}
 
   // Call only if `lane` has a packet to send. A result that is not after `now` means "send".
   Instant GetReleaseTime(Instant now, Lane lane);
-  void HandlePacketSent(Instant now, Lane lane, size_t size);
-  // `link` is any non-zero value that identifies the link.
-  void HandleFeedback(Instant now, uint32_t link, const PacketFeedback& feedback);
+  // `link` is any non-zero value that identifies the link. See CommonDelay for `is_witness`.
+  void HandlePacketSent(Instant now, uint32_t link, Lane lane, size_t size);
+  void HandleFeedback(Instant now, uint32_t link, bool is_witness, const PacketFeedback& feedback);
 
   const CapacityEstimator& GetEstimator() const { return estimator_; }
   Bandwidth GetSendRate(Instant now) const { return send_rate_.GetRate(now); }
@@ -49,12 +49,17 @@ class UplinkShaper {
   void EvaluateBins(Instant now);
   void FinishWindow(Instant now);
 
+  const Runtime& runtime_;
   bool is_enabled_;
   CapacityEstimator estimator_;
   TokenBucket budget_;
   TokenBucket interactive_budget_;
   RateMeter send_rate_{1s};
   RateMeter fair_rate_{1s};
+  // Packets of any link but the one that last sent bulk.
+  uint32_t last_bulk_link_ = 0;
+  RateMeter other_links_rate_{500ms};
+  bool is_shared_ = false;
   Instant last_blocked_time_ = kDistantPast;
 
   std::array<Bin, 128> bins_;

@@ -136,7 +136,7 @@ size_t Link::FinishPacket(Lane lane, const OutgoingPayload& payload, size_t max_
   writer.WriteBytes(
       ComputeTag(send_mac_, sequence, payload.kind, writer.GetWritten(), payload_size));
 
-  const size_t ip_size = context_.SendDatagram(address_, lane, writer.GetSize());
+  const size_t ip_size = context_.SendDatagram(address_, lane, writer.GetSize(), id_);
   path_.HandlePacketSent(lane, writer.GetSize(), ip_size);
   unvalidated_allowance_ -= static_cast<int64_t>(ip_size);
   if (payload.urgency >= ReportUrgency::kPrompt) {

@@ -6,6 +6,7 @@
 #include "base/tuning.h"
 #include "congestion/downlink_allocator.h"
 #include "congestion/uplink_shaper.h"
+#include "wire/link_packet.h"
 
 namespace vantage {
 
@@ -20,14 +21,14 @@ struct LinkContext {
   DatagramSink& sink;
   const Tuning& tuning;
   NodeCounters& counters;
-  UplinkShaper uplink{tuning.link_control && tuning.egress_shaping};
+  UplinkShaper uplink{runtime, tuning.link_control && tuning.egress_shaping};
   DownlinkAllocator downlink{tuning.link_control && tuning.ingress_ceiling};
 
   // Sends the first `size` bytes of the sink's buffer, and returns their IP size.
-  size_t SendDatagram(const AddressPair& address, Lane lane, size_t size) {
+  size_t SendDatagram(const AddressPair& address, Lane lane, size_t size, LinkId link = 0) {
     const size_t ip_size = GetIpSize(address.remote, size);
     sink.SendDatagram(address, size);
-    uplink.HandlePacketSent(runtime.GetNow(), lane, ip_size);
+    uplink.HandlePacketSent(runtime.GetNow(), link, lane, ip_size);
     ++counters.datagrams_sent;
     counters.bytes_sent += ip_size;
     return ip_size;

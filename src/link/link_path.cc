@@ -18,7 +18,7 @@ constexpr double kCompetingOverflowRate = 0.04;
 LinkPath::LinkPath(LinkContext& context, LinkId link_id, uint64_t first_sequence)
     : context_(context),
       link_id_(link_id),
-      pacer_(context.runtime.GetRandom()),
+      pacer_(context.runtime),
       first_unreported_(first_sequence) {}
 
 void LinkPath::HandlePacketSent(Lane lane, size_t datagram_size, size_t ip_size) {
@@ -65,9 +65,11 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report) {
   // The two directions' delays add up to a round trip, which resolves the timestamps' wrap-around.
   const Duration inbound_delay = delays_.GetLatestDelay(Direction::kInbound);
   const Duration base_delay = ExpandTimestampDifference(report.base_delay_ticks, -inbound_delay);
+  const bool is_witness = !pacer_.IsRateLimited(context_.runtime.GetNow()) ||
+                          CommonDelay::IsWitness(controller.GetRate(), peak_rate.GetMeanRate());
   while (first_unreported_ < end) {
     const uint16_t offset = report.offsets[first_unreported_ - first];
-    HandleFeedback(sent_packets_.front(),
+    HandleFeedback(sent_packets_.front(), is_witness,
                    offset == DelayReport::kMissing
                        ? std::nullopt
                        : std::optional(base_delay + (offset * DelayReport::kOffsetUnit)));
@@ -78,7 +80,7 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report) {
   return end - 1;
 }
 
-void LinkPath::HandleFeedback(const SentPacket& packet, std::optional<Duration> delay) {
+void LinkPath::HandleFeedback(const SentPacket& packet, bool is_witness, std::optional<Duration> delay) {
   const Instant now = context_.runtime.GetNow();
   const bool is_failed_probe = !delay && packet.datagram_size > mtu_.GetMaxDatagramSize();
   mtu_.HandleFeedback(now, packet.datagram_size, !delay);
@@ -95,7 +97,7 @@ void LinkPath::HandleFeedback(const SentPacket& packet, std::optional<Duration> 
     outbound_loss_.AddPacket(feedback.is_lost);
     buffer_depth_.AddFeedback(feedback);
     pacer_.GetController().HandleFeedback(now, feedback);
-    context_.uplink.HandleFeedback(now, link_id_, feedback);
+    context_.uplink.HandleFeedback(now, link_id_, is_witness, feedback);
   }
 }
 
@@ -133,6 +135,7 @@ Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& 
                                     .size = ip_size,
                                     .queue_delay = queue_delay,
                                     .base_rtt = *base_rtt,
+.peak_rate = delays_.GetPeakRate(Direction::kInbound).GetMeanRate(),
                                     .demand_weight = header.demand != 0 ? demand_weight_ : 0,
                                     .is_bulk = header.payload_kind == PayloadKind::kCircuitBulk});
   }

@@ -52,7 +52,7 @@ bool RelayResources::CheckRateCap(RelayQueue& queue) {
     return true;
   }
   const Instant now = runtime_.GetNow();
-  rate_budget_.Refill(now, *max_rate_, max_rate_->GetBytesIn(kPacingCredit));
+  rate_budget_.Refill(now, *max_rate_, max_rate_->GetBytesIn(GetPacingCredit(runtime_)));
   const Instant release_time = rate_budget_.GetReleaseTime(
       queue.GetLane() == Lane::kBulk ? 0 : max_rate_->GetBytesIn(kInteractiveRateDebt));
   if (release_time <= now) {
