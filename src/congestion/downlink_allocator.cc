@@ -51,8 +51,9 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
   mean_rtt_ += Scale(packet.base_rtt - mean_rtt_, size / 2e5);
 
   window_bytes_ += size;
-  window_delay_.Add(packet.link, packet.queue_delay,
-                    !sender.is_linked() || CommonDelay::IsWitness(sender.recent_rate_, packet.peak_rate));
+  window_delay_.Add(
+      packet.link, packet.queue_delay,
+      !sender.is_linked() || CommonDelay::IsWitness(sender.recent_rate_, packet.peak_rate));
   const Duration duration = packet.arrival_time - window_start_;
   if (duration >= kMaxWindowDuration ||
       (duration >= kMinWindowDuration && window_bytes_ >= kMinWindowBytes &&

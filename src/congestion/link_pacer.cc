@@ -19,6 +19,16 @@ constexpr Duration kCalibrationInterval = 1s;
 
 }  // namespace
 
+int LinkPacer::GetTrainLength() const {
+  const PathProperties& path = controller_.GetPath();
+  if (!path.buffer_depth) {
+    return kTrainLength;
+  }
+  const double buffer_size =
+      path.mean_peak_rate.value_or(Bandwidth()).GetBytesIn(*path.buffer_depth);
+  return std::clamp(static_cast<int>(buffer_size / (3 * kFullPacketSize)), 1, kTrainLength);
+}
+
 void LinkPacer::Refill(Instant now) {
   const Bandwidth rate = controller_.GetRate();
   const Duration credit = now <= calibration_end_time_ + kPacingTick
@@ -29,7 +39,7 @@ void LinkPacer::Refill(Instant now) {
   const Bandwidth burst_rate = controller_.GetBurstRate();
   burst_budget_.Refill(
       now, burst_rate,
-      std::max((kTrainLength - 1) * kFullPacketSize, burst_rate.GetBytesIn(300us)));
+      std::max((GetTrainLength() - 1) * kFullPacketSize, burst_rate.GetBytesIn(300us)));
 }
 
 Instant LinkPacer::GetReleaseTime(Instant now, Lane lane) {
@@ -51,7 +61,7 @@ Instant LinkPacer::GetBulkReleaseTime(Instant now) {
   const PulseProbe& pulse = controller_.GetPulse();
   const Instant budget_time = std::min(budget_.GetReleaseTime(), last_bulk_time_ + kMaxBulkGap);
   if (!pulse.IsSending(now) && budget_time <= now) {
-    controller_.StartPulseIfDue(now);
+    controller_.StartPulseIfDue(now, runtime_.GetMeanLateness());
   }
   if (pulse.IsSending(now)) {
     return pulse.GetReleaseTime();
@@ -60,7 +70,7 @@ Instant LinkPacer::GetBulkReleaseTime(Instant now) {
     next_calibration_time_ = now + runtime_.GetRandom().DrawInterval(kCalibrationInterval);
     calibration_end_time_ =
         now + std::min(controller_.GetQueueDelay(), controller_.GetTargetDelay());
-    train_packet_count_ = kTrainLength;
+    train_packet_count_ = std::max(2, GetTrainLength());
   }
   if (train_packet_count_ > 0) {
     return calibration_end_time_;

@@ -27,6 +27,8 @@ class LinkPacer {
   bool IsRateLimited(Instant now) const;
 
  private:
+  // The packets that may leave back to back.
+  int GetTrainLength() const;
   void Refill(Instant now);
   Instant GetBulkReleaseTime(Instant now);
 

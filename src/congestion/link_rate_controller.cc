@@ -23,6 +23,9 @@ constexpr Duration kEqualizationTime = 600ms;
 
 constexpr double kMinStep = 0.05;
 constexpr double kStepGrowth = 3;
+constexpr Duration kRampResumeTime = 1500ms;
+// Far below the peak rate, a pulse that finds nothing is more often noise than a full path.
+constexpr int kRampAttemptCount = 3;
 constexpr double kMinPulseGain = 0.25;
 // The part of the measured spare capacity that is taken. Others may be measuring the same.
 constexpr double kPulseAdoption = 0.8;
@@ -61,8 +64,9 @@ Bandwidth LinkRateController::GetBurstRate() const {
     return Bandwidth::Unlimited();
   }
   const Bandwidth peak_rate = std::max(*path_.mean_peak_rate, share_);
-  return path_.buffer_depth ? peak_rate
-                            : std::clamp(*path_.max_peak_rate * 1.1, peak_rate * 1.1, peak_rate * 1.4);
+  return path_.buffer_depth
+             ? peak_rate
+             : std::clamp(*path_.max_peak_rate * 1.1, peak_rate * 1.1, peak_rate * 1.4);
 }
 
 bool LinkRateController::IsRampingUp() const {
@@ -136,6 +140,7 @@ void LinkRateController::HandleSample(Instant now, const PathSample& sample) {
   if (smoothed_queue_delay_ > target / 2) {
     const bool is_full = sample.window_queue_delay > target / 2;
     max_step_ = is_full ? kMinStep : max_step_;
+    last_full_time_ = is_full ? now : last_full_time_;
     next_pulse_time_ = std::max(next_pulse_time_, now + (is_full ? GetLoopDelay() + 100ms : 10ms));
   }
   UpdateRate(now);
@@ -167,12 +172,14 @@ void LinkRateController::UpdateShare(const PathSample& sample) {
 // pace that falls with the square of the round trip; this term's pace is the same for all.
 void LinkRateController::EqualizeShare(const PathSample& sample) {
   const double interval = std::min(0.1, ToSeconds(sample.interval));
-  mean_queue_delay_ += Scale(std::min(smoothed_queue_delay_, 2 * kMaxTargetDelay) - mean_queue_delay_,
-                             interval / ToSeconds(kEqualizationTime));
+  mean_queue_delay_ +=
+      Scale(std::min(smoothed_queue_delay_, 2 * kMaxTargetDelay) - mean_queue_delay_,
+            interval / ToSeconds(kEqualizationTime));
   if (mean_queue_delay_ < kMinTargetDelay || sample.send_rate < rate_ * 0.8 || IsAtCeiling()) {
     return;
   }
-  const double others_fraction = std::max(0.0, 1 - (share_ / path_.mean_peak_rate.value_or(share_)));
+  const double others_fraction =
+      std::max(0.0, 1 - (share_ / path_.mean_peak_rate.value_or(share_)));
   const double gap = std::clamp(ToMilliseconds(GetTargetDelay() - mean_queue_delay_), -1.0, 2.0);
   share_ *= 1 + (kEqualizationRate * others_fraction * gap * interval);
 }
@@ -193,10 +200,14 @@ void LinkRateController::UpdateCompetition(Instant now, const PathSample& sample
   }
 }
 
-void LinkRateController::StartPulseIfDue(Instant now) {
+void LinkRateController::StartPulseIfDue(Instant now, Duration timer_lateness) {
   if (now < next_pulse_time_ || !pulse_.IsIdle() || IsCompeting() ||
       share_ > GetLimit(now) * 0.97) {
     return;
+  }
+  // Noise can end the ramp early. A long-empty queue far below the peak rate resumes it.
+  if (now - last_full_time_ > kRampResumeTime && path_.mean_peak_rate > share_ * 1.5) {
+    max_step_ = std::max(max_step_, 1.0);
   }
   // Sending far above the narrowest link adds nothing to the measurement.
   const Bandwidth useful_rate =
@@ -204,7 +215,7 @@ void LinkRateController::StartPulseIfDue(Instant now) {
   const Bandwidth pulse_rate =
       std::max(share_ * (1 + kMinPulseGain),
                std::min(useful_rate, share_ * (1 + max_step_ / kPulseAdoption)));
-  pulse_.Start(now, share_, pulse_rate, path_);
+  pulse_.Start(now, share_, pulse_rate, path_, timer_lateness);
 }
 
 void LinkRateController::HandlePulse(Instant now, const PulseProbe::Measurement& measurement) {
@@ -215,10 +226,12 @@ void LinkRateController::HandlePulse(Instant now, const PulseProbe::Measurement&
   }
   if (measurement.is_lower_bound && step >= std::min(max_step_, 0.1)) {
     max_step_ = std::min(kMaxStep, max_step_ * kStepGrowth);
-  } else if (max_step_ > kMinPulseGain && !measurement.is_lower_bound) {
+  } else if (step > 0 && max_step_ > kMinPulseGain && !measurement.is_lower_bound) {
     // A gentler pulse measures the rest more accurately.
     max_step_ /= kStepGrowth;
-  } else {
+  } else if (!IsRampingUp() || ++failed_pulse_count_ % kRampAttemptCount == 0) {
+    max_step_ =
+        measurement.is_lower_bound ? max_step_ : std::max(kMinStep, max_step_ / kStepGrowth);
     next_pulse_time_ =
         std::max(next_pulse_time_, now + random_.DrawInterval(GetLoopDelay() + 200ms));
   }
@@ -233,9 +246,11 @@ void LinkRateController::HandleExcessLoss(Instant now, Bandwidth delivered_rate)
     // One outage or burst of loss must not count as the path's rate.
     share_ = std::min(share_, std::max(delivered_rate * 0.97, share_ / 2));
     max_step_ = kMinStep;
+    last_full_time_ = kDistantFuture;
     if (smoothed_queue_delay_ < GetTargetDelay()) {
       // Only loss can show this limit, so it is tested ever more rarely while it stays the same.
-      const bool is_confirmed = now > policed_until_ && std::abs((share_ / policed_rate_) - 1) < 0.1;
+      const bool is_confirmed =
+          now > policed_until_ && std::abs((share_ / policed_rate_) - 1) < 0.1;
       policed_duration_ =
           is_confirmed ? std::min(policed_duration_ * 5, kMaxPolicedDuration) : kMinPolicedDuration;
       policed_rate_ = std::max(kMinRate, share_);

@@ -28,7 +28,7 @@ class LinkRateController {
   void Restart(Instant now);
 
   // Call when bulk waits for the rate. Starts a pulse if one is due.
-  void StartPulseIfDue(Instant now);
+  void StartPulseIfDue(Instant now, Duration timer_lateness);
   PulseProbe& GetPulse() { return pulse_; }
   const PulseProbe& GetPulse() const { return pulse_; }
 
@@ -81,6 +81,9 @@ class LinkRateController {
   // last seen full, because a token bucket passes any pulse, and grows with each success.
   double max_step_ = kMaxStep;
   Instant next_pulse_time_ = kDistantPast;
+  uint64_t failed_pulse_count_ = 0;
+  // When a queue last stood. kDistantFuture after the path has shown its limit by loss instead.
+  Instant last_full_time_ = kDistantPast;
 
   // The last share that met the delay target, and the rate held against competing traffic.
   Bandwidth uncongested_share_ = kInitialRate;

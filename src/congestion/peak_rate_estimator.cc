@@ -6,6 +6,7 @@ namespace vantage {
 namespace {
 
 constexpr size_t kMinPacketSize = 900;
+// Pairs are noisier, and are used only where a buffer is too small for this many.
 constexpr int kMinTrainLength = 3;
 constexpr Duration kMinSpan = 4us;
 
@@ -26,8 +27,12 @@ void PeakRateEstimator::AddPacket(const DelaySample& sample, bool is_consecutive
 }
 
 void PeakRateEstimator::FinishTrain() {
-  if (packet_count_ < kMinTrainLength || current_.span < Duration::zero()) {
+  const bool accepts_pairs = std::chrono::abs(first_.send_time - last_long_train_time_) > 3s;
+  if (packet_count_ < (accepts_pairs ? 2 : kMinTrainLength) || current_.span < Duration::zero()) {
     return;
+  }
+  if (packet_count_ >= kMinTrainLength) {
+    last_long_train_time_ = first_.send_time;
   }
   current_.span = std::max(current_.span, kMinSpan);
   if (mean_rate_) {

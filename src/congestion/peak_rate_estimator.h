@@ -32,6 +32,7 @@ class PeakRateEstimator {
   Train current_;
   int packet_count_ = 0;
 
+  Instant last_long_train_time_ = kDistantPast;
   std::array<Train, 8> trains_{};
   size_t next_index_ = 0;
   std::optional<Bandwidth> mean_rate_;

@@ -14,28 +14,30 @@ constexpr Duration kMaxPulseDuration = 40ms;
 constexpr double kPeakRateMargin = 0.35;
 // A smaller rise in delay is noise.
 constexpr Duration kNoiseFloor = 250us;
-// Packets that are due within this time leave together.
-constexpr Duration kBatchDuration = 100us;
+// How far a pulse catches up after a late wake-up, on a punctual host.
+constexpr Duration kMinCredit = 300us;
 
 }  // namespace
 
 void PulseProbe::Start(Instant now, Bandwidth rate, Bandwidth pulse_rate,
-                       const PathProperties& path) {
+                       const PathProperties& path, Duration lateness) {
   *this = {};
+  credit_ = kMinCredit + (4 * lateness);
   phase_ = Phase::kSending;
   pulse_rate_ = pulse_rate;
   const Bandwidth peak_rate = std::max(rate, path.mean_peak_rate.value_or(rate));
   assumed_capacity_ = std::min(peak_rate + ((peak_rate - rate) * kPeakRateMargin), pulse_rate * 8);
-  const double excess_bytes = assumed_capacity_.GetBytesIn(
-      std::min(kQueueBudget, path.buffer_depth.value_or(1s) / 3) + Scale(path.jitter, 1.5));
+  const double excess_bytes =
+      assumed_capacity_.GetBytesIn(std::min(kQueueBudget, path.buffer_depth.value_or(1s) / 3) +
+                                   Scale(path.jitter, 1.5) + lateness);
   remaining_bytes_ = std::max(kMinPulseBytes, std::min(excess_bytes / (1 - (rate / pulse_rate)),
                                                        pulse_rate.GetBytesIn(kMaxPulseDuration)));
   release_time_ = now;
-  end_deadline_ = now + (2 * pulse_rate.GetTransferTime(remaining_bytes_)) + 5ms;
+  end_deadline_ = now + (2 * pulse_rate.GetTransferTime(remaining_bytes_)) + 5ms + credit_;
 }
 
 void PulseProbe::HandlePacketSent(Instant now, size_t size) {
-  release_time_ = std::max(release_time_, now - (3 * kBatchDuration)) +
+  release_time_ = std::max(release_time_, now - credit_) +
                   pulse_rate_.GetTransferTime(static_cast<double>(size));
   remaining_bytes_ -= static_cast<double>(size);
   if (remaining_bytes_ <= 0) {

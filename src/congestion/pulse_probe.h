@@ -18,8 +18,10 @@ class PulseProbe {
     bool is_lower_bound = false;
   };
 
-  // Starts a pulse at `pulse_rate`, which exceeds the link's current `rate`.
-  void Start(Instant now, Bandwidth rate, Bandwidth pulse_rate, const PathProperties& path);
+  // Starts a pulse at `pulse_rate`, which exceeds the link's current `rate`. `lateness` is that of
+  // the host's timers.
+  void Start(Instant now, Bandwidth rate, Bandwidth pulse_rate, const PathProperties& path,
+             Duration lateness);
 
   bool IsIdle() const { return phase_ == Phase::kIdle; }
   // A pulse that ran out of data ends by itself.
@@ -44,6 +46,7 @@ class PulseProbe {
   Bandwidth pulse_rate_;
   Bandwidth assumed_capacity_;
   double remaining_bytes_ = 0;
+  Duration credit_{};
   Instant release_time_;
   Instant end_deadline_;
 

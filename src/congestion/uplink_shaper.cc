@@ -22,7 +22,8 @@ constexpr double kMaxRandomLoss = 0.08;
 void UplinkShaper::Refill(Instant now) {
   const Bandwidth limit = is_enabled_ ? estimator_.GetLimit(kHeadroom) : Bandwidth::Unlimited();
   budget_.Refill(now, limit, limit.GetBytesIn(GetPacingCredit(runtime_)));
-  budget_.LimitDebt(is_shared_ ? std::max(kInteractiveAllowance, limit.GetBytesIn(kMaxDebtDuration)) : 0);
+  budget_.LimitDebt(is_shared_ ? std::max(kInteractiveAllowance, limit.GetBytesIn(kMaxDebtDuration))
+                               : 0);
   interactive_budget_.Refill(now, limit, kInteractiveAllowance);
 }
 
@@ -63,7 +64,8 @@ void UplinkShaper::HandlePacketSent(Instant now, uint32_t link, Lane lane, size_
   GetBin(index).sent_bytes += byte_count;
 }
 
-void UplinkShaper::HandleFeedback(Instant now, uint32_t link, bool is_witness, const PacketFeedback& feedback) {
+void UplinkShaper::HandleFeedback(Instant now, uint32_t link, bool is_witness,
+                                  const PacketFeedback& feedback) {
   const Duration age = std::min(now - feedback.sample.send_time, kMaxFeedbackAge);
   feedback_age_ += Scale(age - feedback_age_, static_cast<double>(feedback.sample.size) / 2e5);
 
@@ -104,11 +106,12 @@ void UplinkShaper::EvaluateBins(Instant now) {
 }
 
 void UplinkShaper::FinishWindow(Instant now) {
-  CapacityEstimator::Window window{.send_time = Instant(next_bin_index_ * kBinDuration),
-                                   .duration = window_bin_count_ * kBinDuration,
-                                   .common_delay = window_.delay.min_delay,
-                                   .loop_delay = feedback_age_ + 40ms,
-                                   .is_limit_in_use = IsLimiting(now) || GetSendRate(now) > estimator_.GetLimit(kHeadroom)};
+  CapacityEstimator::Window window{
+      .send_time = Instant(next_bin_index_ * kBinDuration),
+      .duration = window_bin_count_ * kBinDuration,
+      .common_delay = window_.delay.min_delay,
+      .loop_delay = feedback_age_ + 40ms,
+      .is_limit_in_use = IsLimiting(now) || GetSendRate(now) > estimator_.GetLimit(kHeadroom)};
   if (window_.delay.IsConclusive() && window_.sent_bytes >= kMinWindowBytes) {
     // What was sent took longer to leave by as much as the queue grew.
     const Duration growth = window.common_delay - previous_window_delay_;

@@ -14,7 +14,8 @@ namespace vantage {
 // the node's scheduler instead of the modem.
 class UplinkShaper {
  public:
-  UplinkShaper(const Runtime& runtime, bool is_enabled) : runtime_(runtime), is_enabled_(is_enabled) {}
+  UplinkShaper(const Runtime& runtime, bool is_enabled)
+      : runtime_(runtime), is_enabled_(is_enabled) {}
 
   // Call only if `lane` has a packet to send. A result that is not after `now` means "send".
   Instant GetReleaseTime(Instant now, Lane lane);

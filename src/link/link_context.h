@@ -21,7 +21,7 @@ struct LinkContext {
   DatagramSink& sink;
   const Tuning& tuning;
   NodeCounters& counters;
-  UplinkShaper uplink{runtime, tuning.link_control && tuning.egress_shaping};
+  UplinkShaper uplink{runtime, tuning.link_control&& tuning.egress_shaping};
   DownlinkAllocator downlink{tuning.link_control && tuning.ingress_ceiling};
 
   // Sends the first `size` bytes of the sink's buffer, and returns their IP size.

@@ -9,7 +9,8 @@ namespace {
 
 constexpr size_t kMaxUnreportedCount = 1 << 16;
 constexpr uint64_t kMaxCountedGap = 16;
-// A buffer that is shallow, or that others fill, overflows in episodes, which an average understates.
+// A buffer that is shallow, or that others fill, overflows in episodes, which an average
+// understates.
 constexpr double kShallowOverflowRate = 0.01;
 constexpr double kCompetingOverflowRate = 0.04;
 
@@ -80,7 +81,8 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report) {
   return end - 1;
 }
 
-void LinkPath::HandleFeedback(const SentPacket& packet, bool is_witness, std::optional<Duration> delay) {
+void LinkPath::HandleFeedback(const SentPacket& packet, bool is_witness,
+                              std::optional<Duration> delay) {
   const Instant now = context_.runtime.GetNow();
   const bool is_failed_probe = !delay && packet.datagram_size > mtu_.GetMaxDatagramSize();
   mtu_.HandleFeedback(now, packet.datagram_size, !delay);
@@ -129,15 +131,16 @@ Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& 
   }
   // Without a base, the first packets of a link would always show an empty queue.
   if (const std::optional<Duration> base_rtt = delays_.GetBaseRtt()) {
-    context_.downlink.HandlePacket(now, downlink_share_,
-                                   {.link = link_id_,
-                                    .arrival_time = receive_time,
-                                    .size = ip_size,
-                                    .queue_delay = queue_delay,
-                                    .base_rtt = *base_rtt,
-.peak_rate = delays_.GetPeakRate(Direction::kInbound).GetMeanRate(),
-                                    .demand_weight = header.demand != 0 ? demand_weight_ : 0,
-                                    .is_bulk = header.payload_kind == PayloadKind::kCircuitBulk});
+    context_.downlink.HandlePacket(
+        now, downlink_share_,
+        {.link = link_id_,
+         .arrival_time = receive_time,
+         .size = ip_size,
+         .queue_delay = queue_delay,
+         .base_rtt = *base_rtt,
+         .peak_rate = delays_.GetPeakRate(Direction::kInbound).GetMeanRate(),
+         .demand_weight = header.demand != 0 ? demand_weight_ : 0,
+         .is_bulk = header.payload_kind == PayloadKind::kCircuitBulk});
   }
   return queue_delay;
 }

@@ -50,7 +50,8 @@ bool Circuit::HasInteractiveData() {
 bool Circuit::CanSendBulk() {
   const Instant now = runtime_.GetNow();
   const Bandwidth rate = controller_->GetPacingRate();
-  bulk_budget_.Refill(now, rate, rate.GetBytesIn(2 * GetPacingCredit(runtime_)) + (2 * kFullPacketSize));
+  bulk_budget_.Refill(now, rate,
+                      rate.GetBytesIn(2 * GetPacingCredit(runtime_)) + (2 * kFullPacketSize));
   const Instant release_time = bulk_budget_.GetReleaseTime();
   const bool is_window_open =
       sent_[GetIndex(Lane::kBulk)].GetBytesInFlight() < controller_->GetWindow();

@@ -299,7 +299,9 @@ void Session::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& fram
     return;
   }
   last_activity_time_ = last_data_receive_time_ = now;
-  if (lane != Lane::kBulk && &circuit != interactive_) {
+  // Only the responder follows, or each side's copies would keep the other's going.
+  if (!is_opener_ && lane != Lane::kBulk && &circuit != interactive_ && interactive_ != nullptr &&
+      now - interactive_->GetLastReceiveTime() > interactive_->GetRtt() / 2) {
     peer_alternative_ = circuit.GetNumber();
     peer_alternative_until_ = now + circuit.GetRtt();
   }
