@@ -1,0 +1,86 @@
+# Baselines
+
+## Problem
+
+A ratio to the floor means little until the alternatives are measured on the same emulator, and a
+badly configured alternative flatters Vantage.
+
+## Method
+
+`./dev bench SCENARIO --system NAME`, loss on, on 12 cores of a busy virtual machine, with up to 11
+runs side by side. The settings are in `docs/testbed.md`. Three figures in a cell are seeds 1, 2 and
+3; one figure is seed 1 alone, so it carries no estimate of spread. "p99/floor" is the worst label's.
+HAProxy equals BBR where the best route is direct and is mostly left out there.
+
+The timing error is the worst p99 of the cell's runs. The values above 5 ms are seed-1 runs from
+before the emulator had writer threads (`emulator.md`); their other seeds give the same results.
+
+| Scenario | System | p99/floor | Bulk Mbit/s | Goodput ratio | Slowest s | Failed | CPU s/GB | Timing error ms |
+|---|---|---|---|---|---|---|---|---|
+| `bufferbloat` | cubic | 26.4 | 11.5 | 0.26 | 1.4 | 0 | - | 2.0 |
+| `bufferbloat` | bbr | 29.5 / 29.8 / 29.3 | 41.9 / 42.0 / 41.9 | 0.94 / 0.94 / 0.94 | 1.4 / 1.5 / 2.2 | 0 / 0 / 0 | - | 1.8 |
+| `bufferbloat` | ssh | inf | 0.3 | 0.01 | inf | 1020 | - | 1.8 |
+| `bufferbloat` | kcptun | 2.3 | 22.4 | 0.50 | 0.1 | 0 | 338 | 0.8 |
+| `churn` | cubic | 12.0 | 6.1 | 0.07 | 1.1 | 0 | - | 1.6 |
+| `churn` | bbr | 91.4 / 74.7 / 77.9 | 69.6 / 76.0 / 75.0 | 0.78 / 0.84 / 0.84 | 4.3 / 3.9 / 3.5 | 0 / 0 / 0 | - | 2.1 |
+| `churn` | ssh | 53.9 | 3.8 | 0.04 | 1.5 | 0 | - | 2.0 |
+| `churn` | kcptun | 4.1 | 33.7 | 0.38 | 0.2 | 0 | 258 | 1.9 |
+| `detour` | cubic | 15.5 | 3.0 | 0.03 | 2.4 | 0 | - | 1.6 |
+| `detour` | bbr | 80.0 | 13.1 | 0.11 | 21.0 | 0 | - | 1.2 |
+| `detour` | haproxy | 16.7 / 16.8 / 16.1 | 85.7 / 85.9 / 85.6 | 0.75 / 0.75 / 0.75 | 2.0 / 1.8 / 1.7 | 0 / 0 / 0 | 13 / 10 / 11 | 33.4 |
+| `detour` | ssh | inf | 0.8 | 0.01 | inf | 1383 | - | 1.6 |
+| `detour` | kcptun | 2.6 | 47.7 | 0.42 | 0.3 | 0 | 287 | 2.1 |
+| `head_of_line` | cubic | 16.7 | 2.1 | 0.02 | 2.3 | 0 | - | 2.5 |
+| `head_of_line` | bbr | 20.8 / 21.2 / 21.0 | 81.7 / 81.7 / 81.4 | 0.91 / 0.91 / 0.91 | 3.7 / 2.8 / 5.1 | 0 / 0 / 0 | - | 1.9 |
+| `head_of_line` | ssh | inf | 0.0 | 0.00 | inf | 4197 | - | 1.6 |
+| `head_of_line` | kcptun | 1.9 | 51.0 | 0.57 | 0.2 | 0 | 221 | 0.8 |
+| `herd` | cubic | 62.4 | 11.5 | 0.04 | 12.3 | 0 | - | 1.0 |
+| `herd` | bbr | inf | 12.9 | 0.04 | inf | 445 | - | 1.9 |
+| `herd` | haproxy | inf / 148.0 / inf | 28.6 / 27.6 / 28.0 | 0.09 / 0.09 / 0.09 | inf / inf / inf | 99 / 3 / 69 | 53 / 64 / 52 | 4.0 |
+| `herd` | ssh | inf | 13.4 | 0.04 | inf | 416 | - | 1.0 |
+| `herd` | kcptun | 33.8 | 15.4 | 0.05 | 3.5 | 0 | 1413 | 2.1 |
+| `household` | cubic | 22.9 | 1.9 | 0.05 | 1.8 | 0 | - | 2.3 |
+| `household` | bbr | 23.6 / 31.1 / 22.9 | 33.2 / 36.6 / 32.9 | 0.90 / 0.99 / 0.89 | 2.1 / 2.2 / 3.7 | 0 / 0 / 0 | - | 2.4 |
+| `household` | ssh | inf | 0.1 | 0.00 | inf | 387 | - | 1.0 |
+| `household` | kcptun | 7.6 | 18.1 | 0.49 | 0.6 | 0 | 351 | 1.3 |
+| `last_mile` | cubic | 16.4 | 9.5 | 0.07 | 2.2 | 0 | - | 1.7 |
+| `last_mile` | bbr | 27.9 / 28.7 / 29.4 | 132.6 / 133.2 / 133.4 | 0.93 / 0.93 / 0.93 | 4.9 / 4.5 / 5.0 | 0 / 0 / 0 | - | 99.9 |
+| `last_mile` | ssh | inf | 0.5 | 0.00 | inf | 968 | - | 1.8 |
+| `last_mile` | kcptun | 9.2 | 46.8 | 0.33 | 0.8 | 0 | 233 | 2.1 |
+| `long_haul` | cubic | 8.1 | 0.4 | 0.00 | 4.5 | 0 | - | 1.6 |
+| `long_haul` | bbr | 8.3 / 8.3 / 8.0 | 30.0 / 169.0 / 19.3 | 0.15 / 0.87 / 0.10 | 3.1 / 3.2 / 4.5 | 0 / 0 / 0 | - | 2.2 |
+| `long_haul` | haproxy | 9.0 | 166.5 | 0.86 | 5.5 | 0 | - | 5.4 |
+| `long_haul` | ssh | inf | 0.0 | 0.00 | inf | 2161 | - | 1.9 |
+| `long_haul` | kcptun | 3.1 | 88.6 | 0.46 | 0.8 | 0 | 126 | 0.7 |
+| `rate_drop` | cubic | 7.9 | 5.5 | 0.11 | 1.3 | 0 | - | 2.6 |
+| `rate_drop` | bbr | 199.7 / 217.5 / 212.4 | 48.7 / 46.4 / 48.7 | 0.93 / 0.89 / 0.94 | inf / 23.6 / inf | 1 / 0 / 1 | - | 2.2 |
+| `rate_drop` | ssh | inf | 0.1 | 0.00 | inf | 1457 | - | 1.7 |
+| `rate_drop` | kcptun | 24.4 | 28.1 | 0.54 | 2.3 | 0 | 257 | 0.6 |
+| `relay_failure` | cubic | 15.4 | 3.1 | 0.02 | 2.4 | 0 | - | 1.3 |
+| `relay_failure` | bbr | 103.2 | 13.2 | 0.07 | inf | 1 | - | 1.3 |
+| `relay_failure` | haproxy | inf / inf / inf | 48.4 / 51.0 / 49.2 | 0.27 / 0.28 / 0.27 | inf / inf / inf | 468 / 428 / 463 | 13 / 14 / 15 | 63.5 |
+| `relay_failure` | ssh | inf | 0.6 | 0.00 | inf | 1658 | - | 1.8 |
+| `relay_failure` | kcptun | 70.6 | 27.2 | 0.15 | 7.2 | 0 | 368 | 2.1 |
+| `slow_link` | cubic | 13.8 | 16.6 | 0.35 | 2.2 | 0 | - | 1.2 |
+| `slow_link` | bbr | 15.8 / 16.1 / 18.1 | 44.3 / 44.5 / 44.5 | 0.94 / 0.94 / 0.94 | 4.1 / 2.2 / 4.1 | 0 / 0 / 0 | - | 2.6 |
+| `slow_link` | ssh | inf | 14.1 | 0.30 | inf | 3495 | - | 1.0 |
+| `slow_link` | kcptun | 2.8 | 22.6 | 0.48 | 0.3 | 0 | 756 | 1.9 |
+
+## Observations
+
+- No alternative has both: those with a goodput ratio of 0.85 are at 8 to 217 times the floor, and
+  kcptun, at 1.9 or more, uses at most 57% of the link.
+- `ssh -L` collapses because one CUBIC connection under 1-2% loss carries less than the requests
+  alone need, so its queue grows without limit.
+- BBR on `long_haul` is bimodal: 19, 30, 167 and 169 Mbit/s in four runs of the same settings. We did
+  not look for the cause. Compare against the good mode.
+- In `relay_failure` at seed 1, HAProxy ended 58 streams early with a clean end of file. No other
+  system truncated a stream there.
+
+## Wrong first attempts
+
+| Attempt | Result | Fix |
+|---|---|---|
+| All 11 kcptun runs at once on 12 cores | 97% CPU. `head_of_line` gave 63 at 4 Mbit/s, against 1.9 at 51 | At most five at once, and `herd` alone. A kcptun pair needs about one core here |
+| One kcptun window for both directions, from the whole downlink | `churn` gave 1,170: three tunnels and an upload overfilled the home's links | A window per direction from the tunnel's share of each link: 4.1. `churn` and `slow_link` were run again; the other rows have the first rule, which differs there in the upload window only |
+| The kernel's default 4 MB send buffer | Caps one connection at 128 Mbit/s over 250 ms | 64 MB limits for the TCP baselines |

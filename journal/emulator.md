@@ -1,0 +1,74 @@
+# The WAN emulator
+
+## Problem
+
+Real daemons need the simulator's network model behind real sockets, with an error well below the
+few milliseconds that the controller regulates, at up to 1 Gbit/s and on hundreds of machines.
+`netem` is absent from some kernels, and would be a second model to keep in step.
+
+All figures are from a 32-core virtual machine that other builds kept busy.
+
+## Namespaces and cleanup
+
+Named namespaces (`ip netns`) outlive a crash. Anonymous ones, held by the emulator's descriptors and
+entered through `/proc/PID/fd/N`, vanish with their last process. Children die with the runner: the
+emulator and load generators at end of input, the others through `PR_SET_PDEATHSIG`. `sshd` forks
+into new sessions and escapes both, so it gets a PID namespace.
+
+Closing a TUN device waits for RCU grace periods. Closing 300 in turn took 19 s; with a thread each,
+1 s.
+
+## Throughput
+
+A write to a TUN device runs the receiver's network stack, and for a TCP acknowledgment the sender's
+too, so writes dominate.
+
+| Design | CUBIC over 1 Gbit/s | Mbit/s | Timing error p50 / p99 ms | Cores |
+|---|---|---|---|---|
+| One thread | 1 stream | 742 | over 100 | 0.99 |
+| One thread | 300 nodes | 187 | over 100 | 0.95 |
+| Writer threads when behind | 1 stream | 964 | 0.27 / 3.6 | 1.4 |
+| Writer threads when behind | 300 nodes | 939 | 1.0 / 89, and 7,515 TUN drops | 3.3 |
+
+The one-thread rows ran on busier cores than the others, so they overstate the gain. The main thread
+still writes whatever is less than 300 us late, so light load pays for no hand-over. The last row is
+beyond what the emulator does accurately; the likely limit is the one thread that serves the office.
+
+## Timing error
+
+A wake-up cost about 60 us of CPU: 4,500 a second used 0.29 cores, nearly half of it in the
+scheduler. Timed wake-ups are therefore rounded up to a 200 us grid, which bounds their rate and
+moved the median error from 0.04 ms to 0.11 ms. Its saving was not measured alone.
+
+We expected busy cores to be the worst case. The opposite holds, because a halted virtual core wakes
+late. On `bufferbloat` with Vantage, side by side:
+
+| Cores | Error p99 / max ms | Headline |
+|---|---|---|
+| Otherwise idle | 1.07 / 7.6 | 1.27 |
+| Kept awake by `SCHED_IDLE` loops | 0.24 / 0.84 | 1.27 |
+
+The headline did not move, so the test bed does not spin.
+
+The error covers delivery only. Time that a packet waits in the TUN queue before it is read is not
+measured, though the same stalls cause both.
+
+## Several machines
+
+The source's machine runs the uplink and the core path, and sends the packet on at once with its due
+time. Transit then overlaps the emulated delay. Due times travel in the first machine's clock: one
+estimate per machine instead of one per pair. The estimate is a line through the fastest exchange of
+each half of a 32 s window; in the unit test it stays within 0.3 ms under 200 ppm of drift and
+one-sided queueing.
+
+A core bottleneck is one queue. Routing its packets through an owning machine would add a hop, so
+placement keeps such a site on one machine instead.
+
+Rehearsal with namespaces as machines, 4 ms apart and with clocks 1,000 s apart:
+`studio/mass_failure --scale 0.01` on four machines had a timing error of 0.12 ms at p50 and 2.9 ms at
+p99, which includes the outer emulator's.
+
+## Many streams
+
+One office held 75,000 idle streams, 12,000 on TCP and 63,000 through the client library, under a
+limit of 20,000 descriptors per process.
