@@ -148,7 +148,10 @@ Result<int> RunScenario(const Arguments& arguments, const Scenario& scenario) {
     return tl::unexpected(options ? timeline_nodes.error() : options.error());
   }
   if (arguments.thread_count > 1) {
-    return RunInParallel(scenario, *options, arguments.thread_count)
+    const auto report_progress = [&](Duration now) {
+      fmt::print(stderr, "t = {:.0f} of {:.0f} s\r", ToSeconds(now), ToSeconds(scenario.duration));
+    };
+    return RunInParallel(scenario, *options, arguments.thread_count, report_progress)
         .map([&](const ParallelResults& results) {
           return PrintReport(arguments, results.metrics, FormatErrors(results.errors));
         });

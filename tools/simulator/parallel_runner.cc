@@ -73,7 +73,8 @@ class ParallelRun {
         barrier_(static_cast<ptrdiff_t>(shard_count)),
         step_end_(-scenario.settle) {}
 
-  ParallelResults Run(const SimulatorOptions& options) {
+  ParallelResults Run(const SimulatorOptions& options, const ProgressHandler& report_progress) {
+    report_progress_ = report_progress;
     std::vector<std::jthread> threads;
     threads.reserve(shards_.size());
     for (size_t index = 0; index < shards_.size(); ++index) {
@@ -145,6 +146,9 @@ class ParallelRun {
       due_events_.push_back(*std::move(event));
     }
     step_end_ = std::min(now + step_, events_.GetNextDeadline());
+    if (report_progress_ && std::chrono::floor<std::chrono::seconds>(step_end_) > now) {
+      report_progress_(step_end_);
+    }
     size_t result_count = 0;
     for (const Shard& shard : shards_) {
       result_count += shard.runner->GetResultCount();
@@ -160,6 +164,7 @@ class ParallelRun {
   std::vector<Shard> shards_;
   EventSchedule events_;
   RawResults results_;
+  ProgressHandler report_progress_;
   std::barrier<> barrier_;
 
   // Written by the first shard's thread between the two barriers.
@@ -171,7 +176,7 @@ class ParallelRun {
 }  // namespace
 
 Result<ParallelResults> RunInParallel(const Scenario& scenario, const SimulatorOptions& options,
-                                      size_t thread_count) {
+                                      size_t thread_count, const ProgressHandler& report_progress) {
   if (!std::ranges::all_of(scenario.bulk, &BulkSpec::is_overlay)) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "bulk traffic with overlay=false needs a single thread");
@@ -184,7 +189,8 @@ Result<ParallelResults> RunInParallel(const Scenario& scenario, const SimulatorO
                      "a path between sites with rtt_ms={} needs a single thread",
                      ToMilliseconds(2 * step));
   }
-  return ParallelRun(scenario, std::move(site_shards), shard_count, step).Run(options);
+  return ParallelRun(scenario, std::move(site_shards), shard_count, step)
+      .Run(options, report_progress);
 }
 
 }  // namespace vantage::testbed

@@ -1,11 +1,15 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "network/metrics.h"
 #include "simulator/workload_runner.h"
 
 namespace vantage::testbed {
+
+// Called from a shard's thread about once per simulated second.
+using ProgressHandler = std::function<void(Duration now)>;
 
 struct ParallelResults {
   Metrics metrics;
@@ -18,6 +22,7 @@ struct ParallelResults {
 // thread timing. Packet losses are not attributed to requests. The callbacks in `options` must be
 // thread-safe. Fails if the scenario has traffic outside the overlay, or no delay between shards.
 Result<ParallelResults> RunInParallel(const Scenario& scenario, const SimulatorOptions& options,
-                                      size_t thread_count);
+                                      size_t thread_count,
+                                      const ProgressHandler& report_progress = {});
 
 }  // namespace vantage::testbed
