@@ -13,7 +13,7 @@ runs side by side. The settings are in `docs/testbed.md`. Three figures in a cel
 HAProxy equals BBR where the best route is direct and is mostly left out there.
 
 The timing error is the worst p99 of the cell's runs. The values above 5 ms are seed-1 runs from
-before the emulator had writer threads (`emulator.md`); their other seeds give the same results.
+before the emulator had writer threads (`emulator.md`); the later runs were all below 2.3 ms.
 
 | Scenario | System | p99/floor | Bulk Mbit/s | Goodput ratio | Slowest s | Failed | CPU s/GB | Timing error ms |
 |---|---|---|---|---|---|---|---|---|

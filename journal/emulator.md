@@ -71,4 +71,12 @@ p99, which includes the outer emulator's.
 ## Many streams
 
 One office held 75,000 idle streams, 12,000 on TCP and 63,000 through the client library, under a
-limit of 20,000 descriptors per process.
+limit of 20,000 descriptors per process: none failed, and the office's daemon used 42 MB. An earlier
+run on cores that were 96% busy left 4,521 of them failed or unfinished.
+
+## Many processes
+
+`measured/rtt_matrix` runs 200 daemons on 12 cores. One run settled at 33% CPU load with a timing
+error of 0.95 ms at p99. An earlier one, of an older build, stayed at 100%, dropped 2.3 million
+packets in TUN queues and failed 98% of its requests. Its cause was not isolated. Read the CPU load
+and the unintended drops before any other figure of a large run.
