@@ -18,8 +18,10 @@
 #include "gateway/gateway.h"
 #include "identity/state_directory.h"
 #include "io/mesh_socket.h"
+#include "io/socket.h"
 #include "io/socket_address.h"
 #include "local_api/local_api_server.h"
+#include "monitoring/monitoring_server.h"
 #include "node/node.h"
 #include "routing/router.h"
 #include "transfer/share_server.h"
@@ -80,7 +82,7 @@ class Daemon {
     gateway_.emplace(
         loop_, node_->GetStreams(), *services_,
         descriptor_limit - std::min(descriptor_limit / 4, kMaxReservedDescriptorCount));
-    if (Result<> result = gateway_->Configure(config_); !result) {
+    if (Result<> result = ConfigureListeners(); !result) {
       return result;
     }
     return LocalApiServer::Start(loop_, node_->GetStreams(), *services_, config_)
@@ -90,6 +92,27 @@ class Daemon {
           enrolment_.emplace(GetView(), identity_, socket_, state_store_, *local_api_);
           share_server_.emplace(config_);
         });
+  }
+
+  Result<> ConfigureListeners() {
+    const Result<> gateway_result = gateway_->Configure(config_);
+    const Result<> monitoring_result = ConfigureMonitoring();
+    return gateway_result ? monitoring_result : gateway_result;
+  }
+
+  Result<> ConfigureMonitoring() {
+    if (monitoring_server_ && monitoring_address_ == config_.metrics_listen) {
+      return {};
+    }
+    monitoring_server_.reset();
+    if (!config_.metrics_listen) {
+      return {};
+    }
+    monitoring_address_ = *config_.metrics_listen;
+    return ListenTcp(monitoring_address_).map([this](Descriptor listener) {
+      monitoring_server_.emplace(loop_, std::move(listener),
+                                 [this] { return BuildStatusReport(GetView()); });
+    });
   }
 
   DaemonView GetView() {
@@ -195,7 +218,7 @@ class Daemon {
     seeds_.SetSeeds(config_.seeds);
     local_api_->Reconfigure(config_);
     share_server_->Reconfigure(config_);
-    if (const Result<> result = gateway_->Configure(config_); !result) {
+    if (const Result<> result = ConfigureListeners(); !result) {
       spdlog::error("reload incomplete: {}", result.error().message);
       return;
     }
@@ -208,6 +231,7 @@ class Daemon {
       spdlog::info("draining");
       phase_ = Phase::kDraining;
       gateway_->StopAccepting();
+      monitoring_server_.reset();
       node_->StartDrain();
       shutdown_timer_.ArmAfter(kDrainTimeout);
     } else if (phase_ == Phase::kDraining) {
@@ -236,6 +260,8 @@ class Daemon {
   // Destroyed after `local_api_`, whose end fails the calls that its threads are blocked in.
   std::optional<transfer::ShareServer> share_server_;
   std::unique_ptr<LocalApiServer> local_api_;
+  SocketAddress monitoring_address_;
+  std::optional<MonitoringServer> monitoring_server_;
   EventLogger event_logger_;
   size_t peak_stream_memory_ = 0;
   Phase phase_ = Phase::kRunning;

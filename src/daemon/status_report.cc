@@ -8,6 +8,7 @@
 #include "gateway/gateway.h"
 #include "io/mesh_socket.h"
 #include "membership/identity.h"
+#include "membership/member_store.h"
 #include "node/node.h"
 #include "routing/router.h"
 
@@ -159,6 +160,37 @@ json::object DescribeFinding(const Finding& finding) {
   return {{"cause", finding.cause}, {"detail", finding.detail}};
 }
 
+std::string_view DescribeHealth(const DaemonView& daemon, bool is_ready, size_t link_count) {
+  const Certificate& certificate = daemon.identity.certificate;
+  if (!daemon.node.GetMembers().CheckCertificate(certificate, daemon.runtime.GetWallTime())) {
+    return "the certificate is expired or revoked";
+  }
+  if (!is_ready) {
+    return "starting";
+  }
+  return certificate.role == Role::kHome && link_count == 0 ? "no member is reachable" : "ok";
+}
+
+TrafficSnapshot TakeTrafficSnapshot(Node& node, const std::vector<NodeId>& neighbors,
+                                    std::vector<SessionMetrics> sessions) {
+  std::vector<LinkMetrics> links;
+  links.reserve(neighbors.size());
+  for (const NodeId peer : neighbors) {
+    links.push_back(node.GetNeighbors().GetLinkMetrics(peer).value());
+  }
+  std::vector<StreamInfo> streams = node.GetStreams().ListStreams(kMaxExaminedStreamCount);
+  std::erase_if(streams, [](const StreamInfo& stream) { return stream.service.starts_with('_'); });
+  const auto get_link_rate = [](const LinkMetrics& link) { return link.send_rate + link.receive_rate; };
+  const auto get_session_rank = [](const SessionMetrics& session) {
+    return std::pair(session.is_stalled, session.stream_count);
+  };
+  const auto get_stream_size = [](const StreamInfo& stream) { return stream.written_bytes + stream.read_bytes; };
+  return {.access = node.GetNeighbors().GetAccessMetrics(),
+          .links = SelectLargest(std::move(links), get_link_rate),
+          .sessions = SelectLargest(std::move(sessions), get_session_rank),
+          .streams = SelectLargest(std::move(streams), get_stream_size)};
+}
+
 }  // namespace
 
 json::object BuildStatusReport(const DaemonView& daemon) {
@@ -166,38 +198,27 @@ json::object BuildStatusReport(const DaemonView& daemon) {
   const Router& router = node.GetRouter();
   const NodeStatus status = node.GetStatus();
   const StreamStatistics stream_statistics = node.GetStreams().GetStatistics();
-  std::vector<LinkMetrics> links;
-  for (const NodeId peer : node.GetNeighbors().ListNeighbors()) {
-    links.push_back(node.GetNeighbors().GetLinkMetrics(peer).value());
-  }
+  const std::vector<NodeId> neighbors = node.GetNeighbors().ListNeighbors();
   std::vector<SessionMetrics> sessions = node.ListSessions();
-  std::vector<StreamInfo> streams = node.GetStreams().ListStreams(kMaxExaminedStreamCount);
-  std::erase_if(streams, [](const StreamInfo& stream) { return stream.service.starts_with('_'); });
-  const size_t link_count = links.size();
   const size_t session_count = sessions.size();
-  const TrafficSnapshot traffic{
-      .access = status.access,
-      .links =
-          SelectLargest(std::move(links),
-                        [](const LinkMetrics& link) { return link.send_rate + link.receive_rate; }),
-      .sessions = SelectLargest(std::move(sessions),
-                                [](const SessionMetrics& session) {
-                                  return std::pair(session.is_stalled, session.stream_count);
-                                }),
-      .streams = SelectLargest(std::move(streams), [](const StreamInfo& stream) {
-        return stream.written_bytes + stream.read_bytes;
-      })};
+  const auto stalled_count = std::ranges::count_if(sessions, &SessionMetrics::is_stalled);
+  const TrafficSnapshot traffic = TakeTrafficSnapshot(node, neighbors, std::move(sessions));
+  const WallTime expiry = daemon.identity.certificate.expires_at;
   const auto get_name = [&](NodeId id) { return router.GetMemberName(id); };
   return {
       {"name", status.name},
       {"role", GetRoleName(daemon.identity.certificate.role)},
       {"version", VANTAGE_VERSION},
-      {"certificate_expiry", FormatWallTime(daemon.identity.certificate.expires_at)},
+      {"certificate_expiry", FormatWallTime(expiry)},
+      {"certificate_remaining_s", (expiry - daemon.runtime.GetWallTime()).count()},
+      {"health", DescribeHealth(daemon, status.ready, neighbors.size())},
       {"ready", status.ready},
       {"member_count", status.member_count},
-      {"link_count", link_count},
+      {"link_count", neighbors.size()},
       {"session_count", session_count},
+      {"stalled_session_count", stalled_count},
       {"stream_count", status.stream_count},
+      {"max_stream_count", daemon.config.max_streams},
       {"buffer_bytes", stream_statistics.buffer_bytes},
       {"socket_count", daemon.gateway.GetSocketCount()},
       {"max_socket_count", daemon.gateway.GetMaxSocketCount()},

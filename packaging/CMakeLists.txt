@@ -1,0 +1,28 @@
+include(GNUInstallDirs)
+
+install(TARGETS vantage)
+install(FILES vantage.service DESTINATION lib/systemd/system)
+install(FILES 30-vantage.conf DESTINATION lib/sysctl.d)
+install(FILES vantage.1 DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
+install(FILES vantage.bash RENAME vantage
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
+install(FILES vantage.toml alerts.yml DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
+install(FILES ../LICENSE RENAME copyright TYPE DOC)
+install(DIRECTORY ../docs/ TYPE DOC)
+
+set(CPACK_GENERATOR DEB TGZ)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_PACKAGE_CONTACT "The Vantage authors")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Low-latency peer relay overlay")
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
+    "Moves byte streams between homes and offices over the fastest route, and keeps
+small requests fast while bulk transfers fill the same links.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "libexpected-dev, libfmt-dev")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/postinst
+                                       ${CMAKE_CURRENT_SOURCE_DIR}/prerm)
+include(CPack)

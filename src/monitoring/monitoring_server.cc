@@ -1,0 +1,160 @@
+#include "monitoring/monitoring_server.h"
+
+#include <boost/asio/io_context.hpp>
+#include <boost/beast/core/basic_stream.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/empty_body.hpp>
+#include <boost/beast/http/read.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <boost/beast/http/write.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/json/serialize.hpp>
+#include <utility>
+
+#include "io/socket.h"
+#include "io/socket_address.h"
+#include "monitoring/prometheus_metrics.h"
+
+namespace vantage {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using Request = http::request<http::empty_body>;
+using Response = http::response<http::string_body>;
+
+constexpr int64_t kMaxSessionCount = 64;
+constexpr Duration kSessionTimeout = 10s;
+// Clients share one report for this long, so that they cannot take the event loop's time.
+constexpr Duration kReportLifetime = 500ms;
+constexpr std::string_view kStatusPage =
+#include "status_page.inc"
+    ;
+
+Response BuildResponse(http::status status, const char* content_type, std::string body) {
+  Response response(status, /*version=*/11, std::move(body));
+  response.set(http::field::content_type, content_type);
+  response.set(http::field::cache_control, "no-store");
+  response.set("X-Content-Type-Options", "nosniff");
+  response.keep_alive(false);
+  response.prepare_payload();
+  return response;
+}
+
+Response BuildTextResponse(http::status status, std::string body) {
+  return BuildResponse(status, "text/plain; charset=utf-8", std::move(body));
+}
+
+// Another name means that a web page has rebound it to this machine in order to read the report.
+bool IsLocalHostName(std::string_view authority) {
+  const std::string host(authority.substr(0, authority.find(':')));
+  return host.empty() || host.starts_with('[') || host == "localhost" || host.ends_with(".vantage") ||
+         ParseIpAddress(host, 0);
+}
+
+}  // namespace
+
+class MonitoringServer::Responder {
+ public:
+  Responder(EventLoop& loop, StatusProvider provider, bool is_loopback)
+      : loop_(loop), provider_(std::move(provider)), is_loopback_(is_loopback) {}
+
+  Response Respond(const Request& request) {
+    const std::string_view path = request.target().substr(0, request.target().find('?'));
+    if (request.method() != http::verb::get && request.method() != http::verb::head) {
+      Response response = BuildTextResponse(http::status::method_not_allowed, "read-only\n");
+      response.set(http::field::allow, "GET, HEAD");
+      return response;
+    }
+    if (path == "/") {
+      return BuildResponse(http::status::ok, "text/html; charset=utf-8", std::string(kStatusPage));
+    }
+    if (path == "/metrics") {
+      return BuildResponse(http::status::ok, "text/plain; version=0.0.4; charset=utf-8",
+                           FormatPrometheusMetrics(GetReport()));
+    }
+    if (path == "/healthz") {
+      const std::string_view health = GetReport().at("health").as_string();
+      return BuildTextResponse(health == "ok" ? http::status::ok : http::status::service_unavailable,
+                               fmt::format("{}\n", health));
+    }
+    if (path != "/status.json") {
+      return BuildTextResponse(http::status::not_found, "not found\n");
+    }
+    if (is_loopback_ && !IsLocalHostName(request[http::field::host])) {
+      return BuildTextResponse(http::status::forbidden, "use localhost or an IP address\n");
+    }
+    return BuildResponse(http::status::ok, "application/json", boost::json::serialize(GetReport()));
+  }
+
+ private:
+  const boost::json::value& GetReport() {
+    loop_.UpdateTime();
+    if (loop_.GetRuntime().GetNow() >= report_time_ + kReportLifetime) {
+      report_time_ = loop_.GetRuntime().GetNow();
+      report_ = provider_();
+    }
+    return report_;
+  }
+
+  EventLoop& loop_;
+  StatusProvider provider_;
+  bool is_loopback_;
+  boost::json::value report_;
+  Instant report_time_ = kDistantPast;
+};
+
+// Serves one request. Its pending Asio operation owns it.
+class MonitoringServer::Session : public std::enable_shared_from_this<Session> {
+ public:
+  Session(asio::io_context& context, Descriptor socket, const std::shared_ptr<Responder>& responder,
+          std::shared_ptr<void> session_counter)
+      : stream_(context), responder_(responder), session_counter_(std::move(session_counter)) {
+    EnableOrderlyClose(socket.Get());
+    const bool is_ipv4 = GetLocalAddress(socket.Get()).IsIpv4();
+    stream_.socket().assign(is_ipv4 ? asio::ip::tcp::v4() : asio::ip::tcp::v6(), socket.Release());
+  }
+
+  void ReadRequest() {
+    stream_.expires_after(kSessionTimeout);
+    http::async_read(stream_, buffer_, request_,
+                     [self = shared_from_this()](boost::system::error_code error, size_t) {
+                       self->WriteResponse(error);
+                     });
+  }
+
+ private:
+  void WriteResponse(boost::system::error_code read_error) {
+    const std::shared_ptr<Responder> responder = responder_.lock();
+    if (!responder) {
+      return;
+    }
+    response_ = read_error ? BuildTextResponse(http::status::bad_request, "malformed request\n")
+                           : responder->Respond(request_);
+    if (request_.method() == http::verb::head) {
+      response_.body().clear();
+    }
+    http::async_write(stream_, response_, [self = shared_from_this()](boost::system::error_code, size_t) {});
+  }
+
+  boost::beast::basic_stream<asio::ip::tcp, asio::io_context::executor_type> stream_;
+  std::weak_ptr<Responder> responder_;
+  std::shared_ptr<void> session_counter_;
+  boost::beast::flat_buffer buffer_;
+  Request request_;
+  Response response_;
+};
+
+MonitoringServer::MonitoringServer(EventLoop& loop, Descriptor listener, StatusProvider provider)
+    : responder_(std::make_shared<Responder>(loop, std::move(provider),
+                                             IsLoopback(GetLocalAddress(listener.Get())))),
+      acceptor_(loop, std::move(listener),
+                [this, &loop, session_counter = std::make_shared<bool>()](Descriptor socket) {
+                  if (session_counter.use_count() <= kMaxSessionCount) {
+                    std::make_shared<Session>(loop.GetContext(), std::move(socket), responder_,
+                                              session_counter)
+                        ->ReadRequest();
+                  }
+                }) {}
+
+}  // namespace vantage
