@@ -180,11 +180,15 @@ TrafficSnapshot TakeTrafficSnapshot(Node& node, const std::vector<NodeId>& neigh
   }
   std::vector<StreamInfo> streams = node.GetStreams().ListStreams(kMaxExaminedStreamCount);
   std::erase_if(streams, [](const StreamInfo& stream) { return stream.service.starts_with('_'); });
-  const auto get_link_rate = [](const LinkMetrics& link) { return link.send_rate + link.receive_rate; };
+  const auto get_link_rate = [](const LinkMetrics& link) {
+    return link.send_rate + link.receive_rate;
+  };
   const auto get_session_rank = [](const SessionMetrics& session) {
     return std::pair(session.is_stalled, session.stream_count);
   };
-  const auto get_stream_size = [](const StreamInfo& stream) { return stream.written_bytes + stream.read_bytes; };
+  const auto get_stream_size = [](const StreamInfo& stream) {
+    return stream.written_bytes + stream.read_bytes;
+  };
   return {.access = node.GetNeighbors().GetAccessMetrics(),
           .links = SelectLargest(std::move(links), get_link_rate),
           .sessions = SelectLargest(std::move(sessions), get_session_rank),

@@ -238,6 +238,12 @@ std::optional<Link::Parameters> LinkTable::InitiateLink(const SocketAddress& add
   return parameters;
 }
 
+void LinkTable::AbandonHandshakes() {
+  for (const auto& [id, neighbor] : neighbors_) {
+    neighbor->AbandonHandshakes();
+  }
+}
+
 void LinkTable::RemoveExpiredLinks() {
   std::erase_if(neighbors_, [](const auto& entry) {
     return entry.second->RemoveExpiredLinks() && entry.second.use_count() == 1;

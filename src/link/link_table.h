@@ -36,6 +36,8 @@ class LinkTable final : public Neighbors {
   std::shared_ptr<Neighbor> AcquireNeighbor(NodeId peer);
   // True if there is a link to `peer`, or a record with which to open one.
   bool IsKnown(NodeId peer) const;
+  // Call after a renewal: an unanswered hello would keep repeating the old certificate.
+  void AbandonHandshakes();
 
   void QueryRecord(const SocketAddress& address) override;
   void Connect(NodeId peer, std::optional<SocketAddress> address) override;

@@ -257,6 +257,14 @@ void Neighbor::HandleKeepaliveTimer() {
   }
 }
 
+void Neighbor::AbandonHandshakes() {
+  for (size_t index = links_.size(); index-- > 0;) {
+    if (links_[index]->IsAwaitingPeer()) {
+      RemoveLink(*links_[index]);
+    }
+  }
+}
+
 bool Neighbor::RemoveExpiredLinks() {
   for (size_t index = links_.size(); index-- > 0;) {
     const Link& link = *links_[index];

@@ -42,6 +42,8 @@ class Neighbor final : public EgressPort, private Link::Owner {
   void HandleRecordReply(const SocketAddress& address, const MemberRecord& record);
   // Removes idle links and those of a revoked peer. Returns true if nothing else needs this object.
   bool RemoveExpiredLinks();
+  // Removes the links whose hello is unanswered, so that the next attempt makes a new one.
+  void AbandonHandshakes();
 
  private:
   class PayloadQueue final : public PacketSource {

@@ -1,13 +1,13 @@
 #include "monitoring/monitoring_server.h"
 
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
 #include <boost/beast/core/basic_stream.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/empty_body.hpp>
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/string_body.hpp>
 #include <boost/beast/http/write.hpp>
-#include <boost/asio/ip/tcp.hpp>
 #include <boost/json/serialize.hpp>
 #include <utility>
 
@@ -48,8 +48,8 @@ Response BuildTextResponse(http::status status, std::string body) {
 // Another name means that a web page has rebound it to this machine in order to read the report.
 bool IsLocalHostName(std::string_view authority) {
   const std::string host(authority.substr(0, authority.find(':')));
-  return host.empty() || host.starts_with('[') || host == "localhost" || host.ends_with(".vantage") ||
-         ParseIpAddress(host, 0);
+  return host.empty() || host.starts_with('[') || host == "localhost" ||
+         host.ends_with(".vantage") || ParseIpAddress(host, 0);
 }
 
 }  // namespace
@@ -75,8 +75,9 @@ class MonitoringServer::Responder {
     }
     if (path == "/healthz") {
       const std::string_view health = GetReport().at("health").as_string();
-      return BuildTextResponse(health == "ok" ? http::status::ok : http::status::service_unavailable,
-                               fmt::format("{}\n", health));
+      return BuildTextResponse(
+          health == "ok" ? http::status::ok : http::status::service_unavailable,
+          fmt::format("{}\n", health));
     }
     if (path != "/status.json") {
       return BuildTextResponse(http::status::not_found, "not found\n");
@@ -134,7 +135,8 @@ class MonitoringServer::Session : public std::enable_shared_from_this<Session> {
     if (request_.method() == http::verb::head) {
       response_.body().clear();
     }
-    http::async_write(stream_, response_, [self = shared_from_this()](boost::system::error_code, size_t) {});
+    http::async_write(stream_, response_,
+                      [self = shared_from_this()](boost::system::error_code, size_t) {});
   }
 
   boost::beast::basic_stream<asio::ip::tcp, asio::io_context::executor_type> stream_;

@@ -39,8 +39,10 @@ constexpr auto kGauges = std::to_array<GaugeDefinition>({
     {"max_sockets", "/max_socket_count", "The limit on those connections"},
     {"relayed_circuits", "/relayed_circuit_count", "Circuits that this node relays"},
     {"relayed_month_bytes", "/relayed_bytes_this_month", "Bytes counted against the relay quota"},
-    {"certificate_remaining_seconds", "/certificate_remaining_s", "Time until the certificate expires"},
-    {"clock_offset_seconds", "/network/clock_offset_s", "The offices' wall clock minus this node's"},
+    {"certificate_remaining_seconds", "/certificate_remaining_s",
+     "Time until the certificate expires"},
+    {"clock_offset_seconds", "/network/clock_offset_s",
+     "The offices' wall clock minus this node's"},
     {"uplink_capacity_bytes_per_second", "/access/uplink_capacity_mbit", "Measured uplink capacity",
      kBytesPerMegabit},
     {"downlink_capacity_bytes_per_second", "/access/downlink_capacity_mbit",
@@ -89,7 +91,8 @@ void AddLinkGauge(const GaugeDefinition& gauge, const json::array& links, Metric
     return;
   }
   std::ranges::sort(values);
-  metrics.AddFamily(gauge.name, fmt::format("{} of the busiest links", gauge.help), MetricType::Gauge);
+  metrics.AddFamily(gauge.name, fmt::format("{} of the busiest links", gauge.help),
+                    MetricType::Gauge);
   metrics.AddSeries(values[values.size() / 2], {{"statistic", "median"}});
   metrics.AddSeries(values.back(), {{"statistic", "max"}});
 }

@@ -122,7 +122,10 @@ void Node::Reconfigure(const NodeConfig& config) {
   components_->router.Reconfigure(components_->BuildRouterConfig());
 }
 
-void Node::RenewIdentity(const Identity& identity) { components_->router.RenewIdentity(identity); }
+void Node::RenewIdentity(const Identity& identity) {
+  components_->router.RenewIdentity(identity);
+  components_->links.AbandonHandshakes();
+}
 
 void Node::StartDrain() {
   components_->relay.StartDrain();

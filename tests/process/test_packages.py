@@ -1,0 +1,69 @@
+"""The .deb and the tarball work outside the checkout."""
+
+import re
+import shutil
+import subprocess
+
+import cluster as cluster_module
+import pytest
+from cluster import REPOSITORY, VANTAGE, run_vantage
+from servers import echo, exchange
+
+BUILD_TIMEOUT = 600
+
+
+def run(*command, **options):
+    return subprocess.check_output(command, text=True, timeout=BUILD_TIMEOUT, **options)
+
+
+@pytest.fixture(params=["DEB", "TGZ"])
+def prefix(request, tmp_path, monkeypatch):
+    """Unpacks a new package, and makes its program the one that nodes run."""
+    run("cpack", "-G", request.param, "--config", VANTAGE.parents[1] / "CPackConfig.cmake",
+        cwd=tmp_path)
+    if request.param == "DEB":
+        (package,) = tmp_path.glob("vantage_*.deb")
+        assert "libsodium" in run("dpkg-deb", "--field", package, "Depends")
+        run("dpkg-deb", "--extract", package, tmp_path)
+        directory = tmp_path / "usr"
+    else:
+        (package,) = tmp_path.glob("vantage-*.tar.gz")
+        shutil.unpack_archive(package, tmp_path)
+        directory = tmp_path / package.name.removesuffix(".tar.gz")
+    monkeypatch.setattr(cluster_module, "VANTAGE", directory / "bin/vantage")
+    return directory
+
+
+def test_package_runs_a_mesh_and_has_its_companion_files(prefix, cluster, add_tunnel):
+    forward = add_tunnel(echo)
+    cluster.start()
+    assert exchange(forward) == (b"ping", "eof")
+
+    run_vantage("config", "check", "--config", prefix / "share/doc/vantage/examples/vantage.toml")
+    assert "User=vantage" in (prefix / "lib/systemd/system/vantage.service").read_text()
+    assert list(prefix.glob("lib/**/cmake/vantage/vantage-config.cmake"))
+    assert (prefix / "share/man/man1/vantage.1").exists()
+    assert (prefix / "share/bash-completion/completions/vantage").exists()
+
+
+def complete(*words):
+    script = ('source "$0"; COMP_WORDS=("$@"); COMP_CWORD=$(($# - 1)); _vantage;'
+              'echo "${COMPREPLY[@]}"')
+    return run("bash", "-c", script, REPOSITORY / "packaging/vantage.bash", VANTAGE, *words).split()
+
+
+def test_completion_offers_subcommands_and_options():
+    assert complete("ca", "i") == ["init", "invite", "issue"]
+    assert complete("--config", "a.toml", "ping", "london", "--l") == ["--load"]
+    assert complete("--config", "") == []
+
+
+def test_references_cover_every_command():
+    man_page = (REPOSITORY / "packaging/vantage.1").read_text()
+    reference = (REPOSITORY / "docs/commands.md").read_text()
+    commands = [f"{name} {subcommand}".strip()
+                for name in complete("") for subcommand in complete(name, "") or [""]]
+    assert "ca revoke" in commands
+    for command in commands:
+        assert re.search(rf'^\.BI? "?{command}\b', man_page, re.MULTILINE), command
+        assert f"`vantage {command}" in reference
