@@ -85,6 +85,10 @@ class Circuit {
   // Packets get through, even if a relay is draining.
   bool IsAlive() const { return !health_.IsFailing() && !is_failing_at_peer_; }
   Duration GetRtt() const { return rtt_.GetSmoothed(); }
+  // How far the latest interactive round trip exceeded the lowest.
+  Duration GetQueueDelay() const {
+    return rtt_.HasSample() ? rtt_.GetLatest() - std::ranges::min(min_rtts_) : Duration();
+  }
   // The delay of interactive packets in the relays' own queues.
   Duration GetRelayWait() const;
   Instant GetLastReceiveTime() const { return last_receive_time_; }

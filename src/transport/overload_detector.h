@@ -1,37 +1,62 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 
 #include "base/units.h"
+#include "congestion/rate_meter.h"
 
 namespace vantage {
 
-// Decides from the expected wait of interactive data whether to refuse new streams (P5). A burst
-// may queue for a while. Once the queue has stayed long, demand exceeds the link, and streams are
-// admitted only while the wait is short.
+// The interactive stream data of a session or a node.
+struct InteractiveLoad {
+  uint64_t backlog_bytes = 0;
+  uint64_t sent_bytes = 0;
+  RateMeter send_rate{300ms};
+
+  void AddSentBytes(Instant now, size_t size) {
+    sent_bytes += size;
+    send_rate.Add(now, static_cast<double>(size));
+  }
+  // Positive.
+  Bandwidth GetRate(Instant now) const {
+    return std::max(send_rate.GetRate(now), Bandwidth::FromMbps(0.1));
+  }
+};
+
+// Decides whether to refuse new streams because interactive demand exceeds a link (P5).
+//
+// A burst may queue for a while. Once a large backlog has persisted, streams are admitted only as
+// far as their data fits a rate limit, which adapts to keep the queueing delay short. That ends
+// when demand no longer fills the limit.
 class OverloadDetector {
  public:
-  // `short_wait` is the wait that admitted streams can afford. Returns true to refuse.
-  bool Update(Instant now, Duration wait, Duration short_wait) {
-    if (wait <= short_wait) {
-      backlogged_since_ = kDistantFuture;
-      return false;
-    }
-    backlogged_since_ = std::min(backlogged_since_, now);
-    if (now < overloaded_until_ || (wait > kLongWait && now - backlogged_since_ > kPersistence)) {
-      overloaded_until_ = now + kRecoveryTime;
-      return true;
-    }
-    return false;
-  }
+  // `delay` is a sample of the queueing delay of interactive data, on a route whose round trip is
+  // otherwise `rtt`. Returns true to refuse.
+  bool Update(Instant now, const InteractiveLoad& load, Duration delay, Duration rtt);
+  // Meaningful while Update() refuses.
+  Bandwidth GetRateLimit() const { return limit_; }
 
  private:
-  static constexpr Duration kLongWait = 400ms;
-  static constexpr Duration kPersistence = 800ms;
-  static constexpr Duration kRecoveryTime = 500ms;
+  void AdaptLimit(Instant now, const InteractiveLoad& load);
+  // Goes by the majority of samples, which may come from different routes.
+  bool IsDelayed() const { return delayed_fraction_ > 0.5; }
 
-  Instant backlogged_since_ = kDistantFuture;
-  Instant overloaded_until_ = kDistantPast;
+  double delayed_fraction_ = 0;
+  Instant delayed_since_ = kDistantFuture;
+  // kDistantFuture during overload.
+  Instant overload_end_ = kDistantPast;
+
+  Bandwidth limit_;
+  Bandwidth min_limit_;
+  double budget_bytes_ = 0;
+  Instant update_time_;
+  uint64_t update_sent_bytes_ = 0;
+
+  Instant period_start_;
+  uint64_t period_sent_bytes_ = 0;
+  // The smoothed fraction of the limit that was used.
+  double utilization_ = 1;
 };
 
 }  // namespace vantage

@@ -38,7 +38,7 @@ Session::Session(SessionContext& context, bool is_opener, SessionKeys keys,
 Session::~Session() {
   is_closed_ = true;
   streams_.reset();
-  context_.interactive_backlog_bytes -= backlog_bytes_;
+  context_.load.backlog_bytes -= load_.backlog_bytes;
   for (const auto& circuit : circuits_) {
     context_.circuits.erase(circuit->GetIdentity().id);
   }
@@ -238,7 +238,8 @@ bool Session::WriteStreamFrames(Lane lane, size_t max_size, ByteWriter& writer,
     copy_target->SendCopy(lane, frames.GetWritten());
   }
   if (lane != Lane::kBulk) {
-    interactive_send_rate_.Add(now, static_cast<double>(frames.GetSize()));
+    load_.AddSentBytes(now, frames.GetSize());
+    context_.load.AddSentBytes(now, frames.GetSize());
     UpdateBacklog();
   } else if (bulk_.size() > 1 && now - last_share_update_time_ >= kShareUpdateInterval) {
     UpdateBulkShares();
@@ -305,7 +306,7 @@ void Session::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& fram
     peer_alternative_ = circuit.GetNumber();
     peer_alternative_until_ = now + circuit.GetRtt();
   }
-  if (lane != Lane::kBulk || context_.is_draining) {
+  if (lane != Lane::kBulk || context_.is_draining || is_refusing_) {
     UpdateRefusal();
   }
   if (const Result<> result = streams_->HandleFrames(frames.stream_frames); !result) {
@@ -315,38 +316,32 @@ void Session::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& fram
 
 void Session::UpdateBacklog() {
   const uint64_t backlog_bytes = IsStalled() ? 0 : streams_->GetInteractiveBacklogBytes();
-  context_.interactive_backlog_bytes +=
-      backlog_bytes - std::exchange(backlog_bytes_, backlog_bytes);
-  if (backlog_bytes == 0 &&
-      (interactive_ == nullptr || interactive_->GetIdentity().route.empty())) {
-    overload_.Update(runtime_.GetNow(), Duration(), Duration());
-  }
+  context_.load.backlog_bytes += backlog_bytes - std::exchange(load_.backlog_bytes, backlog_bytes);
 }
 
 void Session::UpdateRefusal() {
   const Instant now = runtime_.GetNow();
   UpdateBacklog();
-  const Duration short_wait =
-      std::max<Duration>(5ms, interactive_ != nullptr ? interactive_->GetRtt() / 6 : 0ms);
-  const Bandwidth rate = std::max(interactive_send_rate_.GetRate(now), Bandwidth::FromMbps(0.1));
-  const Duration wait = rate.GetTransferTime(static_cast<double>(backlog_bytes_));
+  const Duration network_delay = interactive_ != nullptr ? interactive_->GetQueueDelay() : 0ms;
+  const Duration rtt = interactive_ != nullptr ? interactive_->GetRtt() - network_delay : 0ms;
+  const auto update = [&](OverloadDetector& detector, const InteractiveLoad& load, Bandwidth rate) {
+    const Duration wait = rate.GetTransferTime(static_cast<double>(load.backlog_bytes));
+    return detector.Update(now, load, wait + network_delay, rtt);
+  };
+  // Other sessions' backlogs delay this one only if they wait for the uplink.
   const Bandwidth uplink = context_.link_context.uplink.GetEstimator().GetLimit(0);
-  const Duration uplink_wait =
-      uplink.GetTransferTime(static_cast<double>(context_.interactive_backlog_bytes));
+  const bool is_uplink_overloaded = update(context_.uplink_overload, context_.load, uplink);
+  const bool is_route_overloaded = update(overload_, load_, load_.GetRate(now));
 
   std::optional<Error> refusal;
   if (context_.is_draining) {
     refusal = {ErrorCode::kOverloaded, "stream refused: the node is shutting down"};
-  } else if (context_.uplink_overload.Update(now, uplink_wait, 8ms)) {
-    refusal = {ErrorCode::kOverloaded,
-               fmt::format("stream refused: interactive demand exceeds uplink_mbit={:.1f}, "
-                           "queue_ms={:.0f}",
-                           uplink.ToMbps(), ToMilliseconds(uplink_wait))};
-  } else if (overload_.Update(now, wait, short_wait)) {
-    refusal = {ErrorCode::kOverloaded,
-               fmt::format("stream refused: interactive demand exceeds route_mbit={:.1f}, "
-                           "queue_ms={:.0f}",
-                           rate.ToMbps(), ToMilliseconds(wait))};
+  } else if (is_route_overloaded || is_uplink_overloaded) {
+    const OverloadDetector& detector = is_route_overloaded ? overload_ : context_.uplink_overload;
+    refusal = {
+        ErrorCode::kOverloaded,
+        fmt::format("stream refused: interactive demand exceeds {}_mbit={:.1f}",
+                    is_route_overloaded ? "route" : "uplink", detector.GetRateLimit().ToMbps())};
   }
   if (std::exchange(is_refusing_, refusal.has_value()) || refusal) {
     streams_->SetRefusal(std::move(refusal));

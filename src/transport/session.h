@@ -118,8 +118,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   Instant bulk_recovery_end_ = kDistantPast;
   CircuitNumber timed_out_circuit_ = 0;
 
-  uint64_t backlog_bytes_ = 0;
-  RateMeter interactive_send_rate_{500ms};
+  InteractiveLoad load_;
   OverloadDetector overload_;
   bool is_refusing_ = false;
   Timer maintenance_timer_;

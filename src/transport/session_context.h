@@ -33,8 +33,8 @@ struct SessionContext {
   // Every circuit that ends at this node.
   boost::unordered_flat_map<CircuitId, CircuitEntry> circuits;
 
-  // The interactive data of all sessions that waits for the uplink.
-  uint64_t interactive_backlog_bytes = 0;
+  // Of all sessions together.
+  InteractiveLoad load;
   OverloadDetector uplink_overload;
 };
 

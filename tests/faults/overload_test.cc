@@ -1,5 +1,7 @@
 // P5: new streams are refused quickly, and memory is bounded.
 
+#include <numeric>
+
 #include "relayed_mesh.h"
 
 namespace vantage::testbed {
@@ -40,14 +42,15 @@ StreamHost& WakeStreams(FaultHarness& harness, NodeIndex node) {
   return harness.GetSimulator().WakeNode(node)->GetStreams();
 }
 
-// Returns the times of the streams that opened at or after `begin` and completed, in order.
-std::vector<Duration> ListCompletionTimes(const FaultHarness& harness, Duration begin) {
+// Returns the times of the streams that opened at or after `begin` and ended in `type`, in order.
+std::vector<Duration> ListCompletionTimes(const FaultHarness& harness, Duration begin,
+                                          checker::EventType type = kClose) {
   std::map<uint64_t, Duration> open_times;
   std::vector<Duration> times;
   for (const checker::Event& event : harness.GetHistory()) {
     if (event.type == kOpen && event.time >= begin) {
       open_times[event.stream] = event.time;
-    } else if (event.type == kClose && event.side == kOpener && open_times.contains(event.stream)) {
+    } else if (event.type == type && event.side == kOpener && open_times.contains(event.stream)) {
       times.push_back(event.time - open_times[event.stream]);
     }
   }
@@ -55,9 +58,10 @@ std::vector<Duration> ListCompletionTimes(const FaultHarness& harness, Duration 
   return times;
 }
 
-void OpenLookups(FaultHarness& harness, int count, Duration interval) {
+void OpenLookups(FaultHarness& harness, int count, Duration interval,
+                 const std::vector<NodeIndex>& clients = {kClient}) {
   for (int index = 0; index < count; ++index) {
-    harness.OpenStream(kClient, kServer, kLookup);
+    harness.OpenStream(clients[index % clients.size()], kServer, kLookup);
     harness.GetSimulator().RunFor(interval);
   }
 }
@@ -88,24 +92,47 @@ TEST(OverloadTest, StreamLimitRefusesInOneRoundTripAndNamesItself) {
   }
 }
 
-TEST(OverloadTest, InteractiveDemandBeyondLinkIsRefusedThenRecovers) {
-  FaultHarness harness(MakeRelayedScenario());
+// Has `clients` demand twice the 10 Mbit/s that the bottleneck carries, then little.
+void ExpectRefusalsAndRecovery(FaultHarness& harness, const std::vector<NodeIndex>& clients) {
   harness.DeclareOverload(kServer);
-  OpenLookups(harness, 20, 100ms);
-  // 20 Mbit/s of responses on links of 10.
-  OpenLookups(harness, 2500, 4ms);
+  OpenLookups(harness, 20, 100ms, clients);
+  OpenLookups(harness, 2500, 4ms, clients);
   const std::vector<Duration> loaded_times = ListCompletionTimes(harness, 5s);
   harness.GetSimulator().RunFor(3s);
   const Duration recovery_time = harness.GetSimulator().GetNow();
-  OpenLookups(harness, 20, 100ms);
+  OpenLookups(harness, 20, 100ms, clients);
 
-  checker::Verdict verdict = ExpectNoViolation(harness, kRefusalLimits);
-  EXPECT_GT(verdict.opener_error_counts["overloaded"], 1000);
+  // The first refusals wait behind what was sent before any feedback could show the overload.
+  checker::Verdict verdict = ExpectNoViolation(harness, {.refusal_time = 1s});
+  ASSERT_GT(verdict.opener_error_counts["overloaded"], 1000);
+  EXPECT_LT(ListCompletionTimes(harness, 4s, kError).back(), kRefusalLimits.refusal_time);
   // Half of the link's capacity is 437 lookups in those 7 s.
   ASSERT_GT(loaded_times.size(), 437);
   const Duration floor = kRoundTrip + Bandwidth::FromMbps(10).GetTransferTime(10'200);
   EXPECT_LT(loaded_times[loaded_times.size() * 99 / 100], floor * 3 / 2);
   EXPECT_EQ(ListCompletionTimes(harness, recovery_time).size(), 20);
+}
+
+TEST(OverloadTest, InteractiveDemandBeyondRouteIsRefusedThenRecovers) {
+  FaultHarness harness(MakeRelayedScenario());
+  ExpectRefusalsAndRecovery(harness, {kClient});
+}
+
+TEST(OverloadTest, InteractiveDemandBeyondUplinkIsRefusedThenRecovers) {
+  FaultHarness harness(R"(
+    name = "star"
+    settle_s = 10
+    duration_s = 1
+    warmup_s = 0
+    node = [
+      {name="idle", role="home", site="a", up_mbit=50, down_mbit=50, buffer_ms=300},
+      {name="server", role="office", site="b", up_mbit=10, down_mbit=10, buffer_ms=300},
+      {name="client", count=19, role="home", site="a", up_mbit=50, down_mbit=50, buffer_ms=300},
+    ]
+    path = [{between=["a", "b"], rtt_ms=80}])");
+  std::vector<NodeIndex> clients(19);
+  std::iota(clients.begin(), clients.end(), kServer + 1);
+  ExpectRefusalsAndRecovery(harness, clients);
 }
 
 TEST(OverloadTest, StalledReadersNeitherSlowOthersNorExceedBudget) {

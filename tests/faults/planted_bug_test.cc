@@ -85,7 +85,8 @@ class FaultyIo final : public StreamIo {
   Duration error_time_ = kNever;
 };
 
-// Runs a lookup, a refusal, and a pull that the network cuts, and returns the violated properties.
+// Runs a lookup, a refusal, and a pull and a lookup that the network cuts, and returns the violated
+// properties.
 std::set<Property> RunWithBug(Bug bug) {
   Simulator* simulator = nullptr;
   std::vector<std::unique_ptr<StreamIo>> first_attempts;
@@ -118,7 +119,9 @@ std::set<Property> RunWithBug(Bug bug) {
   simulator->Schedule(11s, [&] { harness.InjectFault(kServer, Fault::kCut, 30s); });
   run_for(4s);
   harness.OpenStream(kClient, kServer, kPull);
-  run_for(30s);
+  run_for(2s);
+  harness.OpenStream(kClient, kServer, kLookup);
+  run_for(28s);
 
   std::set<Property> properties;
   for (const checker::Violation& violation : harness.DrainAndCheck().violations) {

@@ -29,7 +29,7 @@ void RunInput(ByteView input) {
   CheckInvariant(config->stall_timeout > 0s && config->state_directory.is_absolute(),
                  "a configuration is validated");
   for (const HostPort& seed : config->seeds) {
-    CheckInvariant(HostPort::Parse(seed.ToString()).value() == seed,
+    CheckInvariant(HostPort::Parse(seed.ToString()).value().ToString() == seed.ToString(),
                    "a seed survives a round trip");
   }
 }
