@@ -31,6 +31,8 @@ class CircuitOwner {
                                  SentFrames& record) = 0;
   virtual double GetBulkWeight(const Circuit& circuit) const = 0;
   virtual CircuitPlan GetPlan() const = 0;
+  // Interactive demand fills a queue, so redundancy would cause more loss than it repairs.
+  virtual bool IsCongested() const = 0;
 
   // Called for every authentic packet, before its stream frames count as received.
   virtual void HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) = 0;
@@ -85,10 +87,9 @@ class Circuit {
   // Packets get through, even if a relay is draining.
   bool IsAlive() const { return !health_.IsFailing() && !is_failing_at_peer_; }
   Duration GetRtt() const { return rtt_.GetSmoothed(); }
-  // How far the latest interactive round trip exceeded the lowest.
-  Duration GetQueueDelay() const {
-    return rtt_.HasSample() ? rtt_.GetLatest() - std::ranges::min(min_rtts_) : Duration();
-  }
+  // The lowest recent interactive round trip, and how far the latest one exceeded it.
+  Duration GetMinRtt() const { return rtt_.HasSample() ? std::ranges::min(min_rtts_) : GetRtt(); }
+  Duration GetQueueDelay() const { return rtt_.GetLatest() - GetMinRtt(); }
   // The delay of interactive packets in the relays' own queues.
   Duration GetRelayWait() const;
   Instant GetLastReceiveTime() const { return last_receive_time_; }

@@ -340,6 +340,9 @@ void Circuit::FinishPacket(Draft& draft, OutgoingPayload& payload) {
 // The first hop is measured here; the others come from the last probe, or resemble the opposite
 // direction until one has returned.
 LossStatistics Circuit::GetOutboundLoss() const {
+  if (owner_.IsCongested()) {
+    return {};
+  }
   LossStatistics total = next_hop_->GetOutboundLoss();
   for (size_t index = 1; index <= identity_.route.size(); ++index) {
     LossStatistics hop = LossEstimator().GetStatistics();

@@ -17,7 +17,10 @@ constexpr double kTypicalMessageSize = 10'000;
 constexpr Duration kMaxSerializationTime = 15ms;
 
 constexpr Duration kPeriod = 150ms;
-constexpr double kIncrease = 1.04;
+constexpr double kIncrease = 1.02;
+constexpr double kFastIncrease = 1.08;
+// Of the limit at which delay last appeared.
+constexpr double kFastIncreaseEnd = 0.8;
 constexpr double kDecrease = 0.88;
 // The limit rises above the former utilization, and the overload ends below the latter.
 constexpr double kHighUtilization = 0.7;
@@ -44,7 +47,7 @@ bool OverloadDetector::Update(Instant now, const InteractiveLoad& load, Duration
       return false;
     }
     overload_end_ = kDistantFuture;
-    limit_ = load.GetRate(now);
+    peak_limit_ = limit_ = load.GetRate(now);
     min_limit_ = limit_ / 4;
     update_time_ = period_start_ = now;
     update_sent_bytes_ = period_sent_bytes_ = load.sent_bytes;
@@ -70,13 +73,14 @@ void OverloadDetector::AdaptLimit(Instant now, const InteractiveLoad& load) {
   utilization_ += std::min(1.0, ToSeconds(period) / 0.6) * ((rate / limit_) - utilization_);
   if (load.backlog_bytes > kMinBacklogBytes / 4) {
     // The backlog from before the refusals is still draining, and shows what the link carries.
-    limit_ = std::max(min_limit_, (limit_ + (rate * kDecrease)) / 2);
+    peak_limit_ = limit_ = std::max(min_limit_, (limit_ + (rate * kDecrease)) / 2);
   } else if (utilization_ < kLowUtilization) {
     overload_end_ = period_start_ + kPeriod;
   } else if (IsDelayed()) {
+    peak_limit_ = delayed_since_ >= period_start_ ? limit_ : peak_limit_;
     limit_ = std::max(min_limit_, limit_ * kDecrease);
   } else if (utilization_ > kHighUtilization) {
-    limit_ *= kIncrease;
+    limit_ *= limit_ < peak_limit_ * kFastIncreaseEnd ? kFastIncrease : kIncrease;
   }
   period_start_ = now;
   period_sent_bytes_ = load.sent_bytes;

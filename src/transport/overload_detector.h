@@ -34,6 +34,8 @@ class OverloadDetector {
   // `delay` is a sample of the queueing delay of interactive data, on a route whose round trip is
   // otherwise `rtt`. Returns true to refuse.
   bool Update(Instant now, const InteractiveLoad& load, Duration delay, Duration rtt);
+  // Demand exceeds the link, and the queue has not been drained yet.
+  bool IsCongested() const { return overload_end_ == kDistantFuture && IsDelayed(); }
   // Meaningful while Update() refuses.
   Bandwidth GetRateLimit() const { return limit_; }
 
@@ -49,6 +51,7 @@ class OverloadDetector {
 
   Bandwidth limit_;
   Bandwidth min_limit_;
+  Bandwidth peak_limit_;
   double budget_bytes_ = 0;
   Instant update_time_;
   uint64_t update_sent_bytes_ = 0;

@@ -210,7 +210,14 @@ void Session::HandleBulkTimeout(const Circuit& circuit) {
   ScheduleMaintenance(runtime_.GetNow());
 }
 
+bool Session::IsCongested() const {
+  return overload_.IsCongested() || context_.uplink_overload.IsCongested();
+}
+
 Circuit* Session::GetCopyTarget() const {
+  if (IsCongested()) {
+    return nullptr;
+  }
   if (runtime_.GetNow() < peer_alternative_until_) {
     if (Circuit* circuit = FindCircuit(peer_alternative_); circuit != interactive_) {
       return circuit;
@@ -323,7 +330,7 @@ void Session::UpdateRefusal() {
   const Instant now = runtime_.GetNow();
   UpdateBacklog();
   const Duration network_delay = interactive_ != nullptr ? interactive_->GetQueueDelay() : 0ms;
-  const Duration rtt = interactive_ != nullptr ? interactive_->GetRtt() - network_delay : 0ms;
+  const Duration rtt = interactive_ != nullptr ? interactive_->GetMinRtt() : 0ms;
   const auto update = [&](OverloadDetector& detector, const InteractiveLoad& load, Bandwidth rate) {
     const Duration wait = rate.GetTransferTime(static_cast<double>(load.backlog_bytes));
     return detector.Update(now, load, wait + network_delay, rtt);
