@@ -32,6 +32,9 @@ constexpr double kPulseAdoption = 0.8;
 
 // The part of a link that bulk holds against loss-based traffic.
 constexpr double kCompetingFraction = 0.56;
+// An overshoot this soon after a pulse raised the rate shows that pulses mislead on this path.
+constexpr Duration kOvershootWindow = 400ms;
+constexpr Duration kBucketMemory = 20s;
 constexpr Duration kMinPolicedDuration = 2s;
 constexpr Duration kMaxPolicedDuration = 60s;
 
@@ -130,7 +133,7 @@ void LinkRateController::HandleSample(Instant now, const PathSample& sample) {
 
   UpdateCompetition(now, sample);
   if (!IsCompeting()) {
-    UpdateShare(sample);
+    UpdateShare(now, sample);
     EqualizeShare(sample);
   }
   const Duration target = GetTargetDelay();
@@ -146,7 +149,7 @@ void LinkRateController::HandleSample(Instant now, const PathSample& sample) {
   UpdateRate(now);
 }
 
-void LinkRateController::UpdateShare(const PathSample& sample) {
+void LinkRateController::UpdateShare(Instant now, const PathSample& sample) {
   const Duration target = GetTargetDelay();
   const double loop_delay = ToSeconds(GetLoopDelay());
   const double gain = std::min(0.5, ToSeconds(sample.interval) / std::max(loop_delay, 0.05));
@@ -156,11 +159,19 @@ void LinkRateController::UpdateShare(const PathSample& sample) {
 
   if (is_queued && sample.window_queue_delay > target + 8ms &&
       sample.arrival_rate < sample.send_rate * 0.8) {
-    share_ = std::min(share_, sample.arrival_rate);  // The capacity has dropped.
+    // The capacity has dropped, or a token bucket that passed every pulse has run empty.
+    if (now - last_pulse_gain_time_ < kOvershootWindow + (2 * GetLoopDelay()) &&
+        pulse_peak_rate_ > path_.mean_peak_rate.value_or(share_) * 1.5) {
+      bucket_rate_ = sample.arrival_rate;
+      bucket_until_ = now + kBucketMemory;
+    }
+    share_ = std::min(share_, sample.arrival_rate);
   } else if (is_queued && is_rate_limited && !IsAtCeiling()) {
     // The arrival rate counts lost packets, which a buffer that overflows has not served.
     const Bandwidth limit = path_.buffer_depth ? path_.mean_peak_rate.value_or(share_) : share_ * 2;
     share_ += (std::min(sample.arrival_rate, limit) - share_) * gain;
+  } else if (is_queued && sample.arrival_rate > std::max(sample.send_rate, share_ * 0.9)) {
+    return;  // The queue is already draining.
   } else if (is_rate_limited || smoothed_queue_delay_ > target) {
     const double error = ToSeconds(target - smoothed_queue_delay_) / loop_delay;
     share_ *= 1 + (gain * std::max(-0.3, kDrainGain * error / 2));
@@ -222,7 +233,13 @@ void LinkRateController::HandlePulse(Instant now, const PulseProbe::Measurement&
   const double spare_fraction = (measurement.available_rate / share_) - 1;
   const double step = std::clamp(kPulseAdoption * spare_fraction, 0.0, max_step_);
   if (smoothed_queue_delay_ < GetTargetDelay()) {
-    share_ *= 1 + step;
+    const Bandwidth limit = now < bucket_until_ ? bucket_rate_ : Bandwidth::Unlimited();
+    const Bandwidth raised = std::max(share_, std::min(share_ * (1 + step), limit));
+    if (raised > share_ * 1.1) {
+      last_pulse_gain_time_ = now;
+      pulse_peak_rate_ = path_.mean_peak_rate.value_or(share_);
+    }
+    share_ = raised;
   }
   if (measurement.is_lower_bound && step >= std::min(max_step_, 0.1)) {
     max_step_ = std::min(kMaxStep, max_step_ * kStepGrowth);

@@ -53,7 +53,7 @@ class LinkRateController {
   Duration GetLoopDelay() const;
   Bandwidth GetLimit(Instant now) const;
   void HandleSample(Instant now, const PathSample& sample);
-  void UpdateShare(const PathSample& sample);
+  void UpdateShare(Instant now, const PathSample& sample);
   void EqualizeShare(const PathSample& sample);
   void UpdateCompetition(Instant now, const PathSample& sample);
   void HandlePulse(Instant now, const PulseProbe::Measurement& measurement);
@@ -84,6 +84,13 @@ class LinkRateController {
   uint64_t failed_pulse_count_ = 0;
   // When a queue last stood. kDistantFuture after the path has shown its limit by loss instead.
   Instant last_full_time_ = kDistantPast;
+
+  // The last pulse that raised the share, and the peak rate then. Pulses do not raise the share
+  // above `bucket_rate_` until `bucket_until_`.
+  Instant last_pulse_gain_time_ = kDistantPast;
+  Bandwidth pulse_peak_rate_;
+  Bandwidth bucket_rate_;
+  Instant bucket_until_ = kDistantPast;
 
   // The last share that met the delay target, and the rate held against competing traffic.
   Bandwidth uncongested_share_ = kInitialRate;
