@@ -12,34 +12,44 @@ namespace {
 constexpr Duration kBusyDelay = 400us;
 // A witness has fewer packets, so its minimum is higher by a pacing batch or so.
 constexpr Duration kWitnessTolerance = 1500us;
+constexpr double kMaxWitnessLoad = 0.8;
 constexpr double kDrainGain = 0.4;
 constexpr double kMaxDrainFraction = 0.5;
 // After a busy period the estimate stays fixed for a time, which doubles whenever the next busy
 // period confirms it.
 constexpr Duration kMinHoldTime = 400ms;
 constexpr Duration kMaxHoldTime = 3200ms;
-constexpr double kConfirmationTolerance = 0.04;
+// While the links' peak rate agrees with it.
+constexpr Duration kPinnedHoldTime = 15s;
+constexpr double kMaxNoise = 0.15;
 // The queue that growth builds before the sender learns that it has passed the capacity.
 constexpr Duration kGrowthQueue = 1ms;
-constexpr double kMaxSlowGrowthPerSecond = 0.06;
+constexpr double kMaxSlowGrowthPerSecond = 0.04;
+constexpr double kMaxLead = 1.15;
 constexpr double kMaxGrowthPerSecond = 2;
 constexpr Bandwidth kMinCapacity = Bandwidth::FromMbps(0.25);
 
 }  // namespace
 
-void CommonDelay::Add(uint32_t link, Duration delay, bool is_witness) {
-  min_delay = std::min(min_delay, delay);
-  min_witness_delay = is_witness ? std::min(min_witness_delay, delay) : min_witness_delay;
-  has_several_links = has_several_links || (first_link != 0 && link != first_link);
-  first_link = first_link != 0 ? first_link : link;
+void CommonDelay::Add(const SampledLink& link, Duration delay) {
+  const bool is_witness = !link.peak_rate || link.bulk_rate < *link.peak_rate * kMaxWitnessLoad;
+  Merge({.min_delay = delay,
+         .min_witness_delay = is_witness ? delay : Duration::max(),
+         .bulk_rate = link.bulk_rate,
+         .peak_rate = link.peak_rate.value_or(Bandwidth()),
+         .first_link = link.id});
 }
 
 void CommonDelay::Merge(const CommonDelay& other) {
-  if (other.first_link != 0) {
-    Add(other.first_link, other.min_delay, false);
-    min_witness_delay = std::min(min_witness_delay, other.min_witness_delay);
-    has_several_links = has_several_links || other.has_several_links;
+  min_delay = std::min(min_delay, other.min_delay);
+  min_witness_delay = std::min(min_witness_delay, other.min_witness_delay);
+  if (other.bulk_rate > bulk_rate) {
+    bulk_rate = other.bulk_rate;
+    peak_rate = other.peak_rate;
   }
+  has_several_links = has_several_links || other.has_several_links ||
+                      (first_link != 0 && other.first_link != 0 && other.first_link != first_link);
+  first_link = first_link != 0 ? first_link : other.first_link;
 }
 
 bool CommonDelay::IsConclusive() const {
@@ -68,36 +78,56 @@ void CapacityEstimator::AddWindow(Instant now, const Window& window) {
   if (++busy_window_count_ < (capacity_ ? 2 : 4)) {
     return;
   }
-  if (capacity_ && std::abs((rate / measured_capacity_) - 1) > 2 * kConfirmationTolerance) {
-    hold_time_ = kMinHoldTime;
-  } else if (capacity_ && *capacity_ > measured_capacity_) {
-    const bool is_confirmed = std::abs((rate / measured_capacity_) - 1) < kConfirmationTolerance;
-    hold_time_ = std::clamp(hold_time_ * (is_confirmed ? 2 : 1), kMinHoldTime, kMaxHoldTime);
-    capacity_ = is_confirmed ? measured_capacity_ : *capacity_;
-  }
-  const bool is_far = !capacity_ || std::abs((rate / *capacity_) - 1) > 0.25;
-  measured_capacity_ = capacity_ ? *capacity_ + ((rate - *capacity_) * (is_far ? 0.5 : 0.3)) : rate;
-  capacity_ = measured_capacity_;
+  MeasureCapacity(rate, window.duration);
   drain_fraction_ = std::min(
       kMaxDrainFraction, kDrainGain * ToSeconds(excess) / ToSeconds(window.loop_delay + excess));
   last_busy_time_ = now;
+  carried_rate_ = std::min(carried_rate_, measured_capacity_);
+}
+
+void CapacityEstimator::MeasureCapacity(Bandwidth rate, Duration duration) {
+  const bool has_changed = !capacity_ || std::abs((rate / measured_capacity_) - 1) > kMaxNoise;
+  if (has_changed) {
+    hold_time_ = kMinHoldTime;
+  } else if (*capacity_ > measured_capacity_) {
+    hold_time_ = std::min(2 * hold_time_, kMaxHoldTime);
+  }
+  const double retained = !capacity_ ? 0 : (has_changed ? 0.3 : 0.85);
+  busy_bytes_ = (busy_bytes_ * retained) + rate.GetBytesIn(duration);
+  busy_duration_ = Scale(busy_duration_, retained) + duration;
+  capacity_ = measured_capacity_ = Bandwidth::FromBytes(busy_bytes_, busy_duration_);
+}
+
+// Packet trains give a second opinion, which costs no queue.
+Duration CapacityEstimator::GetHoldTime() const {
+  const double ratio = capacity_ ? peak_rate_ / measured_capacity_ : 0;
+  if (ratio > 1 + kMaxNoise) {
+    return ratio > 1.5 ? kMinHoldTime : hold_time_;
+  }
+  return ratio > 1 - kMaxNoise ? kPinnedHoldTime : hold_time_;
 }
 
 void CapacityEstimator::AddUnsampledInterval(Instant now, const Window& window) {
+  if (window.peak_rate > Bandwidth()) {
+    peak_rate_ += (window.peak_rate - peak_rate_) * std::min(1.0, 3 * ToSeconds(window.duration));
+  }
+  carried_rate_ += (window.rate - carried_rate_) * std::min(1.0, 6 * ToSeconds(window.duration));
   if (!capacity_ || !window.is_limit_in_use ||
-      now - last_busy_time_ < std::max(hold_time_, kMinHoldTime)) {
+      now - last_busy_time_ < GetHoldTime()) {
     return;
   }
   drain_fraction_ = 0;
   const double loop_delay = ToSeconds(window.loop_delay);
   const double slow_growth =
       std::min(kMaxSlowGrowthPerSecond, 2 * ToSeconds(kGrowthQueue) / (loop_delay * loop_delay));
-  // Well above the last measurement, that measurement is evidently obsolete.
-  const double obsolescence = std::max(0.0, (*capacity_ / measured_capacity_) - 1.06);
+  // A measurement that the traffic has exceeded without a queue is evidently obsolete.
+  const double obsolescence = std::max(0.0, (carried_rate_ / measured_capacity_) - 1.03);
   const double growth =
       std::min(kMaxGrowthPerSecond, slow_growth + (0.7 * obsolescence / (loop_delay + 0.05)));
-  *capacity_ *= 1 + (growth * ToSeconds(std::min<Duration>(window.duration, 200ms)));
-  capacity_ = std::min(*capacity_, Bandwidth::Unlimited());
+  // The estimate stays within reach of what has been carried.
+  if (*capacity_ < carried_rate_ * (kMaxLead + obsolescence)) {
+    *capacity_ *= 1 + (growth * ToSeconds(std::min<Duration>(window.duration, 200ms)));
+  }
 }
 
 Bandwidth CapacityEstimator::GetLimit(double headroom) const {

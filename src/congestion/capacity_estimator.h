@@ -7,6 +7,16 @@
 
 namespace vantage {
 
+// The link that a delay sample comes from.
+struct SampledLink {
+  // Not zero.
+  uint32_t id = 0;
+  // The rate at which bulk holds the link, or zero if it does not.
+  Bandwidth bulk_rate;
+  // Of its narrowest hop.
+  std::optional<Bandwidth> peak_rate;
+};
+
 // The lowest queueing delay among the packets that crossed an access link in some interval. One
 // link's delay may come from anywhere on its path; delay common to several comes from the access
 // link, unless each has filled a narrow hop of its own.
@@ -14,15 +24,14 @@ struct CommonDelay {
   Duration min_delay = Duration::max();
   // Among the links that are too slow to have built a queue themselves.
   Duration min_witness_delay = Duration::max();
+  // The rate and peak rate of the fastest link that bulk holds, or zero.
+  Bandwidth bulk_rate;
+  Bandwidth peak_rate;
   // Identifies the first link sampled. Zero before that.
   uint32_t first_link = 0;
   bool has_several_links = false;
 
-  // `rate` is the link's current rate, and `peak_rate` that of its narrowest hop.
-  static bool IsWitness(Bandwidth rate, std::optional<Bandwidth> peak_rate) {
-    return !peak_rate || rate < *peak_rate * 0.8;
-  }
-  void Add(uint32_t link, Duration delay, bool is_witness);
+  void Add(const SampledLink& link, Duration delay);
   void Merge(const CommonDelay& other);
   // True if `min_delay` is the access link's: it is negligible, or a witness saw the same.
   bool IsConclusive() const;
@@ -37,6 +46,8 @@ class CapacityEstimator {
     Instant send_time;
     Duration duration{};
     Duration common_delay{};
+    // See CommonDelay.
+    Bandwidth peak_rate;
     // The rate at which the access link served packets.
     Bandwidth rate;
     // From a change of the limit to a window that shows it.
@@ -54,12 +65,21 @@ class CapacityEstimator {
   Bandwidth GetLimit(double headroom) const;
   bool IsBusy() const { return busy_window_count_ > 0; }
   // The access link was busy within the last few seconds.
-  bool IsSaturated(Instant now) const { return now - last_busy_time_ < hold_time_ + 3s; }
+  bool IsSaturated(Instant now) const { return now - last_busy_time_ < GetHoldTime() + 3s; }
 
  private:
+  void MeasureCapacity(Bandwidth rate, Duration duration);
+  Duration GetHoldTime() const;
+
   std::optional<Bandwidth> capacity_;
   // The capacity before it began to grow.
   Bandwidth measured_capacity_;
+  // Recent busy windows, with older ones discounted.
+  double busy_bytes_ = 0;
+  Duration busy_duration_{};
+  Bandwidth peak_rate_;
+  // What the access link has recently carried without a queue.
+  Bandwidth carried_rate_;
   double drain_fraction_ = 0;
   Duration hold_time_{};
   int busy_window_count_ = 0;

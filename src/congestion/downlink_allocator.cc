@@ -18,6 +18,7 @@ constexpr Duration kDemandTimeout = 250ms;
 constexpr double kMinHeadroom = 0.015;
 constexpr double kHeadroomPerLoad = 0.7;
 constexpr double kMaxHeadroom = 0.06;
+constexpr Duration kSharedHoldTime = 3s;
 constexpr double kMinSharedLoad = 0.012;
 
 // What a sender may ask for: this multiple of its rate, and at least kMinDemand.
@@ -25,9 +26,14 @@ constexpr double kMaxGrowth = 3;
 constexpr Bandwidth kMinDemand = Bandwidth::FromMbps(2);
 
 constexpr Duration kRemoteQueueDelay = 500us;
+constexpr double kRemoteEvidenceThreshold = 0.5;
 constexpr Duration kRemoteEvidenceTime = 500ms;
 
 }  // namespace
+
+bool DownlinkAllocator::Sender::IsLimitedElsewhere(Instant now) const {
+  return remote_bottleneck_ > kRemoteEvidenceThreshold || now - last_demand_time_ > kDemandTimeout;
+}
 
 void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& packet) {
   const auto size = static_cast<double>(packet.size);
@@ -36,6 +42,9 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
   if (packet.demand_weight > 0) {
     sender.weight_ = packet.demand_weight;
     sender.last_demand_time_ = now;
+  }
+  if (packet.is_bulk || packet.demand_weight > 0) {
+    sender.last_bulk_time_ = now;
     if (!sender.is_linked()) {
       sender.max_share_ = Bandwidth::Unlimited();
       sender.grant_ = sender.rate_.GetRate(now);
@@ -46,14 +55,11 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
     sender.window_min_delay_ = std::min(sender.window_min_delay_, packet.queue_delay);
   } else {
     unmanaged_rate_.Add(now, size);
-    unmanaged_interactive_rate_.Add(now, packet.is_bulk ? 0 : size);
   }
   mean_rtt_ += Scale(packet.base_rtt - mean_rtt_, size / 2e5);
 
   window_bytes_ += size;
-  window_delay_.Add(
-      packet.link, packet.queue_delay,
-      !sender.is_linked() || CommonDelay::IsWitness(sender.recent_rate_, packet.peak_rate));
+  window_delay_.Add({packet.link, now - sender.last_demand_time_ < kDemandTimeout ? sender.recent_rate_ : Bandwidth(), packet.peak_rate}, packet.queue_delay);
   const Duration duration = packet.arrival_time - window_start_;
   if (duration >= kMaxWindowDuration ||
       (duration >= kMinWindowDuration && window_bytes_ >= kMinWindowBytes &&
@@ -67,6 +73,7 @@ void DownlinkAllocator::FinishWindow(Instant now, Instant end_time) {
   const CapacityEstimator::Window window{.send_time = now - mean_rtt_ - window_delay_.min_delay,
                                          .duration = duration,
                                          .common_delay = window_delay_.min_delay,
+.peak_rate = window_delay_.peak_rate,
                                          .rate = Bandwidth::FromBytes(window_bytes_, duration),
                                          .loop_delay = mean_rtt_ + 30ms,
                                          .is_limit_in_use = is_limit_in_use_};
@@ -86,7 +93,7 @@ void DownlinkAllocator::FinishWindow(Instant now, Instant end_time) {
     sender.recent_rate_ = sender.rate_.GetRate(now);
   }
   senders_.remove_if(
-      [&](const Sender& sender) { return now - sender.last_demand_time_ > kDemandTimeout; });
+      [&](const Sender& sender) { return now - sender.last_bulk_time_ > kDemandTimeout; });
   AllocateCeilings(now);
 
   window_start_ = end_time;
@@ -102,7 +109,7 @@ void DownlinkAllocator::ComputeFairShares(Instant now, Bandwidth budget) {
   for (Sender& sender : senders_) {
     const Bandwidth rate = sender.rate_.GetRate(now);
     sender.share_ =
-        sender.IsLimitedRemotely() ? rate * 1.03 : std::max(rate * kMaxGrowth, kMinDemand);
+        sender.IsLimitedElsewhere(now) ? rate * 1.03 : std::max(rate * kMaxGrowth, kMinDemand);
     senders.push_back(&sender);
     total_weight += sender.weight_;
   }
@@ -127,13 +134,15 @@ void DownlinkAllocator::AllocateCeilings(Instant now) {
     }
     return;
   }
-  const double interactive_load = unmanaged_interactive_rate_.GetRate(now) / *capacity;
+  const double interactive_load = unmanaged_rate_.GetRate(now) / *capacity;
   const Bandwidth limit = estimator_.GetLimit(
       std::min(kMaxHeadroom, kMinHeadroom + (kHeadroomPerLoad * interactive_load)));
   const Bandwidth budget = std::max(limit - unmanaged_rate_.GetRate(now), limit / 8);
   ComputeFairShares(now, budget);
-  is_shared_ = interactive_load > kMinSharedLoad ||
-               (!senders_.empty() && std::next(senders_.begin()) != senders_.end());
+  if (interactive_load > kMinSharedLoad ||
+               (!senders_.empty() && std::next(senders_.begin()) != senders_.end())) {
+ shared_until_ = now + kSharedHoldTime;
+}
 
   spare_rate_ = budget;
   Bandwidth total_shortfall;
@@ -163,14 +172,14 @@ Bandwidth DownlinkAllocator::GetCeiling(Instant now, const Sender& sender) const
   }
   const Bandwidth rate = sender.rate_.GetRate(now);
   if (!sender.is_linked()) {
-    return (rate * 1.25) + spare_rate_ + (*capacity / 64);
+    return rate + (spare_rate_ / 2) + (*capacity / 64);
   }
   // A link that is alone on the downlink keeps the queue empty by itself, and needs no headroom.
-  if (!is_shared_ && sender.max_share_ < Bandwidth::Unlimited()) {
+  if (now > shared_until_ && sender.max_share_ < Bandwidth::Unlimited()) {
     return Bandwidth::Unlimited();
   }
   // A sender that is limited elsewhere must stay free to find out when that ends.
-  const Bandwidth ceiling = sender.IsLimitedRemotely() ? rate * 1.25 : sender.grant_;
+  const Bandwidth ceiling = sender.IsLimitedElsewhere(now) ? rate * 1.25 : sender.grant_;
   return std::min(sender.max_share_,
                   std::max(ceiling + (spare_rate_ / 2), std::min(kMinDemand, *capacity / 64)));
 }

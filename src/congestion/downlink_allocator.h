@@ -16,13 +16,14 @@ class DownlinkAllocator {
    private:
     friend class DownlinkAllocator;
 
-    bool IsLimitedRemotely() const { return remote_bottleneck_ > 0.4; }
+    // By another hop of its path, the sending node, or the application.
+    bool IsLimitedElsewhere(Instant now) const;
 
-    // Zero unless bulk waits for the link's rate.
-    double weight_ = 0;
+    double weight_ = 1;
     // As of the last window.
     Bandwidth recent_rate_;
-    Instant last_demand_time_;
+    Instant last_demand_time_ = kDistantPast;
+    Instant last_bulk_time_;
     RateMeter rate_{100ms};
     Duration window_min_delay_ = Duration::max();
     // Average evidence, from 0 to 1, that a queue elsewhere on the link's path limits it.
@@ -63,17 +64,16 @@ class DownlinkAllocator {
 
   bool is_enabled_;
   CapacityEstimator estimator_;
-  // The senders with a weight.
+  // The senders of bulk.
   boost::intrusive::list<Sender, boost::intrusive::constant_time_size<false>> senders_;
   // Capacity that is neither used nor granted.
   Bandwidth spare_rate_;
   bool is_limit_in_use_ = false;
-  bool is_shared_ = false;
+  Instant shared_until_ = kDistantPast;
 
   RateMeter receive_rate_{1s};
-  // Traffic of links without a weight, which no ceiling holds back, and its interactive part.
-  RateMeter unmanaged_rate_{500ms};
-  RateMeter unmanaged_interactive_rate_{1s};
+  // Traffic of links without bulk, which no ceiling holds back.
+  RateMeter unmanaged_rate_{700ms};
   // Weighted by bytes.
   Duration mean_rtt_ = 100ms;
 

@@ -53,6 +53,7 @@ Instant LinkPacer::GetReleaseTime(Instant now, Lane lane) {
 Instant LinkPacer::GetBulkReleaseTime(Instant now) {
   if (now - last_bulk_time_ > kRestartIdleTime) {
     controller_.Restart(now);
+    unused_rate_ = RateMeter(kUsageAveragingTime);
     budget_.LimitDebt(0);
     last_bulk_time_ = now;
     train_packet_count_ = 0;

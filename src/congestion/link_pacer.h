@@ -27,6 +27,8 @@ class LinkPacer {
   bool IsRateLimited(Instant now) const;
 
  private:
+  static constexpr Duration kUsageAveragingTime = 100ms;
+
   // The packets that may leave back to back.
   int GetTrainLength() const;
   void Refill(Instant now);
@@ -38,7 +40,7 @@ class LinkPacer {
   TokenBucket burst_budget_;
   // In debt by the bytes that this link alone would keep queued at its narrowest hop.
   TokenBucket own_queue_;
-  RateMeter unused_rate_{100ms};
+  RateMeter unused_rate_{kUsageAveragingTime};
   RateMeter interactive_rate_{400ms};
   Instant last_bulk_time_ = kDistantPast;
 

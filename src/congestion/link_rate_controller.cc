@@ -26,6 +26,9 @@ constexpr double kStepGrowth = 3;
 constexpr Duration kRampResumeTime = 1500ms;
 // Far below the peak rate, a pulse that finds nothing is more often noise than a full path.
 constexpr int kRampAttemptCount = 3;
+// The logarithmic growth per loop delay towards the receiver's ceiling.
+constexpr double kFollowGain = 0.5;
+constexpr Duration kOtherLimitMemory = 3s;
 constexpr double kMinPulseGain = 0.25;
 // The part of the measured spare capacity that is taken. Others may be measuring the same.
 constexpr double kPulseAdoption = 0.8;
@@ -144,9 +147,21 @@ void LinkRateController::HandleSample(Instant now, const PathSample& sample) {
     const bool is_full = sample.window_queue_delay > target / 2;
     max_step_ = is_full ? kMinStep : max_step_;
     last_full_time_ = is_full ? now : last_full_time_;
+    if (sample.window_queue_delay > target && share_ < ceiling_ * 0.8) {
+      other_limit_until_ = now + kOtherLimitMemory;
+    }
     next_pulse_time_ = std::max(next_pulse_time_, now + (is_full ? GetLoopDelay() + 100ms : 10ms));
   }
   UpdateRate(now);
+}
+
+// The receiver grants only capacity that is free, so the share needs no pulse to rise to it, unless
+// something else on the path may be the limit.
+bool LinkRateController::CanFollowCeiling(Instant now) const {
+  return ceiling_ < Bandwidth::Unlimited() && share_ < ceiling_ &&
+         smoothed_queue_delay_ < GetTargetDelay() / 2 &&
+         now > other_limit_until_ &&
+         share_ < path_.mean_peak_rate.value_or(Bandwidth()) * 0.8;
 }
 
 void LinkRateController::UpdateShare(Instant now, const PathSample& sample) {
@@ -172,6 +187,8 @@ void LinkRateController::UpdateShare(Instant now, const PathSample& sample) {
     share_ += (std::min(sample.arrival_rate, limit) - share_) * gain;
   } else if (is_queued && sample.arrival_rate > std::max(sample.send_rate, share_ * 0.9)) {
     return;  // The queue is already draining.
+  } else if (is_rate_limited && CanFollowCeiling(now)) {
+    share_ *= 1 + (kFollowGain * gain);
   } else if (is_rate_limited || smoothed_queue_delay_ > target) {
     const double error = ToSeconds(target - smoothed_queue_delay_) / loop_delay;
     share_ *= 1 + (gain * std::max(-0.3, kDrainGain * error / 2));
@@ -264,6 +281,7 @@ void LinkRateController::HandleExcessLoss(Instant now, Bandwidth delivered_rate)
     share_ = std::min(share_, std::max(delivered_rate * 0.97, share_ / 2));
     max_step_ = kMinStep;
     last_full_time_ = kDistantFuture;
+    other_limit_until_ = now + kOtherLimitMemory;
     if (smoothed_queue_delay_ < GetTargetDelay()) {
       // Only loss can show this limit, so it is tested ever more rarely while it stays the same.
       const bool is_confirmed =

@@ -53,6 +53,7 @@ class LinkRateController {
   Duration GetLoopDelay() const;
   Bandwidth GetLimit(Instant now) const;
   void HandleSample(Instant now, const PathSample& sample);
+  bool CanFollowCeiling(Instant now) const;
   void UpdateShare(Instant now, const PathSample& sample);
   void EqualizeShare(const PathSample& sample);
   void UpdateCompetition(Instant now, const PathSample& sample);
@@ -84,6 +85,9 @@ class LinkRateController {
   uint64_t failed_pulse_count_ = 0;
   // When a queue last stood. kDistantFuture after the path has shown its limit by loss instead.
   Instant last_full_time_ = kDistantPast;
+
+  // Until then, the path counts as having a limit below the receiver's ceiling.
+  Instant other_limit_until_ = kDistantPast;
 
   // The last pulse that raised the share, and the peak rate then. Pulses do not raise the share
   // above `bucket_rate_` until `bucket_until_`.

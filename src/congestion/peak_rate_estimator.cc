@@ -9,6 +9,7 @@ constexpr size_t kMinPacketSize = 900;
 // Pairs are noisier, and are used only where a buffer is too small for this many.
 constexpr int kMinTrainLength = 3;
 constexpr Duration kMinSpan = 4us;
+constexpr Duration kAveragingSpan = 25ms;
 
 }  // namespace
 
@@ -40,19 +41,16 @@ void PeakRateEstimator::FinishTrain() {
     current_.span = std::min(
         current_.span, (4 * mean_rate_->GetTransferTime(current_.byte_count)) + Duration(500us));
   }
-  trains_[next_index_++ % trains_.size()] = current_;
+  // Timing noise is a fixed time, so the sum spans more trains where each is short.
+  const double retained =
+      std::clamp(1 - (ToSeconds(current_.span) / ToSeconds(kAveragingSpan)), 0.85, 0.985);
+  total_ = {(total_.byte_count * retained) + current_.byte_count,
+            Scale(total_.span, retained) + current_.span};
+  mean_rate_ = Bandwidth::FromBytes(total_.byte_count, total_.span);
 
-  Train total;
-  Bandwidth max_rate;
-  for (const Train& train : trains_) {
-    if (train.byte_count > 0) {
-      total.byte_count += train.byte_count;
-      total.span += train.span;
-      max_rate = std::max(max_rate, Bandwidth::FromBytes(train.byte_count, train.span));
-    }
-  }
-  mean_rate_ = Bandwidth::FromBytes(total.byte_count, total.span);
-  max_rate_ = max_rate;
+  recent_rates_[next_index_++ % recent_rates_.size()] =
+      Bandwidth::FromBytes(current_.byte_count, current_.span);
+  max_rate_ = std::ranges::max(recent_rates_);
 }
 
 }  // namespace vantage

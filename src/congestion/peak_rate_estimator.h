@@ -33,7 +33,8 @@ class PeakRateEstimator {
   int packet_count_ = 0;
 
   Instant last_long_train_time_ = kDistantPast;
-  std::array<Train, 8> trains_{};
+  Train total_;
+  std::array<Bandwidth, 8> recent_rates_{};
   size_t next_index_ = 0;
   std::optional<Bandwidth> mean_rate_;
   std::optional<Bandwidth> max_rate_;

@@ -19,9 +19,9 @@ class UplinkShaper {
 
   // Call only if `lane` has a packet to send. A result that is not after `now` means "send".
   Instant GetReleaseTime(Instant now, Lane lane);
-  // `link` is any non-zero value that identifies the link. See CommonDelay for `is_witness`.
+  // `link` is any non-zero value that identifies the link.
   void HandlePacketSent(Instant now, uint32_t link, Lane lane, size_t size);
-  void HandleFeedback(Instant now, uint32_t link, bool is_witness, const PacketFeedback& feedback);
+  void HandleFeedback(Instant now, const SampledLink& link, const PacketFeedback& feedback);
 
   const CapacityEstimator& GetEstimator() const { return estimator_; }
   Bandwidth GetSendRate(Instant now) const { return send_rate_.GetRate(now); }

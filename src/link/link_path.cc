@@ -66,11 +66,10 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report) {
   // The two directions' delays add up to a round trip, which resolves the timestamps' wrap-around.
   const Duration inbound_delay = delays_.GetLatestDelay(Direction::kInbound);
   const Duration base_delay = ExpandTimestampDifference(report.base_delay_ticks, -inbound_delay);
-  const bool is_witness = !pacer_.IsRateLimited(context_.runtime.GetNow()) ||
-                          CommonDelay::IsWitness(controller.GetRate(), peak_rate.GetMeanRate());
+  const SampledLink link{link_id_, pacer_.IsRateLimited(context_.runtime.GetNow()) ? controller.GetRate() : Bandwidth(), peak_rate.GetMeanRate()};
   while (first_unreported_ < end) {
     const uint16_t offset = report.offsets[first_unreported_ - first];
-    HandleFeedback(sent_packets_.front(), is_witness,
+    HandleFeedback(sent_packets_.front(), link,
                    offset == DelayReport::kMissing
                        ? std::nullopt
                        : std::optional(base_delay + (offset * DelayReport::kOffsetUnit)));
@@ -81,7 +80,7 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report) {
   return end - 1;
 }
 
-void LinkPath::HandleFeedback(const SentPacket& packet, bool is_witness,
+void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
                               std::optional<Duration> delay) {
   const Instant now = context_.runtime.GetNow();
   const bool is_failed_probe = !delay && packet.datagram_size > mtu_.GetMaxDatagramSize();
@@ -99,7 +98,7 @@ void LinkPath::HandleFeedback(const SentPacket& packet, bool is_witness,
     outbound_loss_.AddPacket(feedback.is_lost);
     buffer_depth_.AddFeedback(feedback);
     pacer_.GetController().HandleFeedback(now, feedback);
-    context_.uplink.HandleFeedback(now, link_id_, is_witness, feedback);
+    context_.uplink.HandleFeedback(now, link, feedback);
   }
 }
 
