@@ -13,18 +13,20 @@ constexpr Duration kBusyDelay = 400us;
 // A witness has fewer packets, so its minimum is higher by a pacing batch or so.
 constexpr Duration kWitnessTolerance = 1500us;
 constexpr double kMaxWitnessLoad = 0.8;
+constexpr double kMinBusyLoad = 0.6;
+constexpr Duration kMaxCoincidentDelay = 15ms;
 constexpr double kDrainGain = 0.4;
 constexpr double kMaxDrainFraction = 0.5;
 // After a busy period the estimate stays fixed for a time, which doubles whenever the next busy
 // period confirms it.
-constexpr Duration kMinHoldTime = 400ms;
+constexpr Duration kMinHoldTime = 600ms;
 constexpr Duration kMaxHoldTime = 3200ms;
 // While the links' peak rate agrees with it.
 constexpr Duration kPinnedHoldTime = 15s;
 constexpr double kMaxNoise = 0.15;
 // The queue that growth builds before the sender learns that it has passed the capacity.
 constexpr Duration kGrowthQueue = 1ms;
-constexpr double kMaxSlowGrowthPerSecond = 0.04;
+constexpr double kMaxSlowGrowthPerSecond = 0.03;
 constexpr double kMaxLead = 1.15;
 constexpr double kMaxGrowthPerSecond = 2;
 constexpr Bandwidth kMinCapacity = Bandwidth::FromMbps(0.25);
@@ -68,7 +70,10 @@ void CapacityEstimator::AddWindow(Instant now, const Window& window) {
   const Bandwidth rate = std::max(window.rate, kMinCapacity);
   const Duration excess = window.common_delay - kBusyDelay -
                           (capacity_.value_or(rate).GetTransferTime(kFullPacketSize) / 2);
-  if (excess <= Duration::zero()) {
+  // Far below the peak rate, a short queue on every link is a coincidence of separate bottlenecks.
+  const bool is_coincidence =
+      rate < std::max(peak_rate_, window.peak_rate) * kMinBusyLoad && excess < kMaxCoincidentDelay;
+  if (excess <= Duration::zero() || is_coincidence) {
     busy_window_count_ = 0;
     drain_fraction_ = 0;
     AddUnsampledInterval(now, window);
@@ -102,7 +107,7 @@ void CapacityEstimator::MeasureCapacity(Bandwidth rate, Duration duration) {
 Duration CapacityEstimator::GetHoldTime() const {
   const double ratio = capacity_ ? peak_rate_ / measured_capacity_ : 0;
   if (ratio > 1 + kMaxNoise) {
-    return ratio > 1.5 ? kMinHoldTime : hold_time_;
+    return ratio * kMinBusyLoad > 1 ? kMinHoldTime : hold_time_;
   }
   return ratio > 1 - kMaxNoise ? kPinnedHoldTime : hold_time_;
 }
@@ -112,11 +117,14 @@ void CapacityEstimator::AddUnsampledInterval(Instant now, const Window& window) 
     peak_rate_ += (window.peak_rate - peak_rate_) * std::min(1.0, 3 * ToSeconds(window.duration));
   }
   carried_rate_ += (window.rate - carried_rate_) * std::min(1.0, 6 * ToSeconds(window.duration));
-  if (!capacity_ || !window.is_limit_in_use ||
-      now - last_busy_time_ < GetHoldTime()) {
+  if (!capacity_ || !window.is_limit_in_use || now - last_busy_time_ < GetHoldTime()) {
     return;
   }
   drain_fraction_ = 0;
+  if (*capacity_ < peak_rate_ * kMinBusyLoad) {
+    capacity_.reset();  // The links' own pulses will find the new capacity sooner.
+    return;
+  }
   const double loop_delay = ToSeconds(window.loop_delay);
   const double slow_growth =
       std::min(kMaxSlowGrowthPerSecond, 2 * ToSeconds(kGrowthQueue) / (loop_delay * loop_delay));

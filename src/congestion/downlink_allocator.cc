@@ -59,7 +59,11 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
   mean_rtt_ += Scale(packet.base_rtt - mean_rtt_, size / 2e5);
 
   window_bytes_ += size;
-  window_delay_.Add({packet.link, now - sender.last_demand_time_ < kDemandTimeout ? sender.recent_rate_ : Bandwidth(), packet.peak_rate}, packet.queue_delay);
+  window_delay_.Add(
+      {packet.link,
+       now - sender.last_demand_time_ < kDemandTimeout ? sender.recent_rate_ : Bandwidth(),
+       packet.peak_rate},
+      packet.queue_delay);
   const Duration duration = packet.arrival_time - window_start_;
   if (duration >= kMaxWindowDuration ||
       (duration >= kMinWindowDuration && window_bytes_ >= kMinWindowBytes &&
@@ -73,7 +77,7 @@ void DownlinkAllocator::FinishWindow(Instant now, Instant end_time) {
   const CapacityEstimator::Window window{.send_time = now - mean_rtt_ - window_delay_.min_delay,
                                          .duration = duration,
                                          .common_delay = window_delay_.min_delay,
-.peak_rate = window_delay_.peak_rate,
+                                         .peak_rate = window_delay_.peak_rate,
                                          .rate = Bandwidth::FromBytes(window_bytes_, duration),
                                          .loop_delay = mean_rtt_ + 30ms,
                                          .is_limit_in_use = is_limit_in_use_};
@@ -140,9 +144,9 @@ void DownlinkAllocator::AllocateCeilings(Instant now) {
   const Bandwidth budget = std::max(limit - unmanaged_rate_.GetRate(now), limit / 8);
   ComputeFairShares(now, budget);
   if (interactive_load > kMinSharedLoad ||
-               (!senders_.empty() && std::next(senders_.begin()) != senders_.end())) {
- shared_until_ = now + kSharedHoldTime;
-}
+      (!senders_.empty() && std::next(senders_.begin()) != senders_.end())) {
+    shared_until_ = now + kSharedHoldTime;
+  }
 
   spare_rate_ = budget;
   Bandwidth total_shortfall;

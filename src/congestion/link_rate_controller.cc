@@ -37,6 +37,7 @@ constexpr double kPulseAdoption = 0.8;
 constexpr double kCompetingFraction = 0.56;
 // An overshoot this soon after a pulse raised the rate shows that pulses mislead on this path.
 constexpr Duration kOvershootWindow = 400ms;
+constexpr Duration kPeakDoublingJitter = 15ms;
 constexpr Duration kBucketMemory = 20s;
 constexpr Duration kMinPolicedDuration = 2s;
 constexpr Duration kMaxPolicedDuration = 60s;
@@ -159,8 +160,7 @@ void LinkRateController::HandleSample(Instant now, const PathSample& sample) {
 // something else on the path may be the limit.
 bool LinkRateController::CanFollowCeiling(Instant now) const {
   return ceiling_ < Bandwidth::Unlimited() && share_ < ceiling_ &&
-         smoothed_queue_delay_ < GetTargetDelay() / 2 &&
-         now > other_limit_until_ &&
+         smoothed_queue_delay_ < GetTargetDelay() / 2 && now > other_limit_until_ &&
          share_ < path_.mean_peak_rate.value_or(Bandwidth()) * 0.8;
 }
 
@@ -250,7 +250,10 @@ void LinkRateController::HandlePulse(Instant now, const PulseProbe::Measurement&
   const double spare_fraction = (measurement.available_rate / share_) - 1;
   const double step = std::clamp(kPulseAdoption * spare_fraction, 0.0, max_step_);
   if (smoothed_queue_delay_ < GetTargetDelay()) {
-    const Bandwidth limit = now < bucket_until_ ? bucket_rate_ : Bandwidth::Unlimited();
+    // Jitter makes short trains understate the peak rate.
+    const Bandwidth peak_rate = path_.mean_peak_rate.value_or(Bandwidth::Unlimited()) *
+                                (1 + (ToSeconds(path_.jitter) / ToSeconds(kPeakDoublingJitter)));
+    const Bandwidth limit = now < bucket_until_ ? bucket_rate_ : peak_rate;
     const Bandwidth raised = std::max(share_, std::min(share_ * (1 + step), limit));
     if (raised > share_ * 1.1) {
       last_pulse_gain_time_ = now;

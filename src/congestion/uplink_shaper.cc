@@ -64,7 +64,8 @@ void UplinkShaper::HandlePacketSent(Instant now, uint32_t link, Lane lane, size_
   GetBin(index).sent_bytes += byte_count;
 }
 
-void UplinkShaper::HandleFeedback(Instant now, const SampledLink& link, const PacketFeedback& feedback) {
+void UplinkShaper::HandleFeedback(Instant now, const SampledLink& link,
+                                  const PacketFeedback& feedback) {
   const Duration age = std::min(now - feedback.sample.send_time, kMaxFeedbackAge);
   feedback_age_ += Scale(age - feedback_age_, static_cast<double>(feedback.sample.size) / 2e5);
 
@@ -109,9 +110,9 @@ void UplinkShaper::FinishWindow(Instant now) {
       .send_time = Instant(next_bin_index_ * kBinDuration),
       .duration = window_bin_count_ * kBinDuration,
       .common_delay = window_.delay.min_delay,
-.peak_rate = window_.delay.peak_rate,
+      .peak_rate = window_.delay.peak_rate,
       .rate = Bandwidth::FromBytes(window_.sent_bytes, window_bin_count_ * kBinDuration),
-.loop_delay = feedback_age_ + 40ms,
+      .loop_delay = feedback_age_ + 40ms,
       .is_limit_in_use = IsLimiting(now) || GetSendRate(now) > estimator_.GetLimit(kHeadroom)};
   if (window_.delay.IsConclusive() && window_.sent_bytes >= kMinWindowBytes) {
     // What was sent took longer to leave by as much as the queue grew.

@@ -61,7 +61,8 @@ class LinkPath {
   };
 
   // `delay` is empty for a lost packet.
-  void HandleFeedback(const SentPacket& packet, const SampledLink& link, std::optional<Duration> delay);
+  void HandleFeedback(const SentPacket& packet, const SampledLink& link,
+                      std::optional<Duration> delay);
   void DropOldestPacket();
   SendLimit GetSendLimit() const;
 

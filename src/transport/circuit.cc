@@ -20,6 +20,7 @@ constexpr size_t kMaxBulkPacketsPerAck = 120;
 
 constexpr Duration kInteractiveReorderWindow = 4ms;
 constexpr Duration kBulkReorderWindow = 12ms;
+constexpr Duration kFlightSilenceMargin = 30ms;
 constexpr Duration kMinHealthTimeout = 50ms;
 // Assumed for each hop that has not been measured.
 constexpr Duration kUnknownHopRtt = 100ms;
@@ -279,7 +280,8 @@ SentPackets::Timing Circuit::GetTiming(Lane lane) const {
       runtime_.GetNow() - network_rtt_time_ < 200ms ? network_rtt_ : Duration();
   return {std::max({rtt_.GetLatest(), rtt_.GetSmoothed(), network_rtt}),
           std::max(rtt_.GetUpperBound(), Scale(network_rtt, 1.1)), kInteractiveReorderWindow,
-          lane == Lane::kUrgent ? kUrgentAckDelay + 1ms : kInteractiveAckDelay};
+          lane == Lane::kUrgent ? kUrgentAckDelay + 1ms : kInteractiveAckDelay,
+          lane == Lane::kUrgent ? 0ms : kFlightSilenceMargin};
 }
 
 Duration Circuit::GetHealthTimeout() const {

@@ -62,6 +62,7 @@ std::optional<SentPackets::AckResult> SentPackets::HandleAck(Instant now, const 
         result.acked_bytes += packet.size;
         result.largest_acked_size = std::max<size_t>(result.largest_acked_size, packet.size);
         result.newest_acked_send_time = packet.send_time;
+        acked_redundancy_time_ = packet.last_redundancy_time;
         RemoveFromFlight(packet, State::kAcked);
         streams.HandleAcked(packet.frames);
       }
@@ -89,7 +90,11 @@ Instant SentPackets::GetLossDeadline(const Timing& timing) const {
   if (oldest_in_flight_ < acked_end_) {
     return send_time + timing.rtt + timing.reorder_window;
   }
-  const Duration timeout = timing.rtt_upper_bound + timing.max_ack_delay;
+  // Redundancy makes the loss of a whole flight rarer than a delay or a lost acknowledgment, and
+  // resending flights into a queue that has just grown would make it grow further.
+  const bool is_partly_acked = send_time == acked_redundancy_time_;
+  const Duration timeout = timing.rtt_upper_bound + timing.max_ack_delay +
+                           (is_partly_acked ? Duration() : timing.silence_margin);
   return (is_bulk_ ? std::max(send_time, last_ack_time_) : send_time) +
          std::max(timeout, std::min(timeout * (1 << backoff_exponent_), kMaxBackoffTimeout));
 }

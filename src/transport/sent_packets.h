@@ -23,6 +23,8 @@ class SentPackets {
     // How much later than its successors a packet may be acknowledged.
     Duration reorder_window{};
     Duration max_ack_delay{};
+    // Added to the timeout of a flight of which nothing has been acknowledged.
+    Duration silence_margin{};
   };
 
   struct AckResult {
@@ -92,6 +94,8 @@ class SentPackets {
   uint64_t delivered_bytes_ = 0;
 
   Instant last_ack_time_ = kDistantPast;
+  // Identifies the flight of the packet that was last acknowledged.
+  Instant acked_redundancy_time_ = kDistantPast;
   int backoff_exponent_ = 0;
   Instant last_backoff_time_ = kDistantPast;
 };
