@@ -35,7 +35,8 @@ little and was not built.
 already split into a sender and a receiver half for the emulator, and sites are at least 10 ms apart one way, so shards of
 sites can advance in lockstep by that much. Every link and node has its own generator, and a test confirms that three shards
 report the same figures as one thread. Barriers make it sensitive to other load: beside 40 runnable processes on 20 cores,
-14 threads got 4.6 cores.
+14 threads got 5 to 7 cores. The estimate of an hour was too low: with the first route search, whose enumeration was about
+7 times dearer than its successor's, `studio/all_pull` was stopped unfinished after 2.3 CPU-hours, at 29 GB and growing.
 
 ## Wake-up latency
 

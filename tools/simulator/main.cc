@@ -72,7 +72,7 @@ void DefineOptions(CLI::App& app, Arguments& arguments) {
       ->allow_extra_args(false);
   app.add_option("--threads", arguments.thread_count, "Divide the sites among this many threads")
       ->check(CLI::Range(1, 256))
-      ->excludes("--budget", "--slowest", "--timeline");
+      ->excludes("--budget", "--slowest", "--timeline", "--routes");
 }
 
 Result<SimulatorOptions> MakeOptions(const Arguments& arguments) {
