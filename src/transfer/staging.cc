@@ -117,10 +117,14 @@ Result<std::unique_ptr<StagedFile>> StagedFile::Open(const StagingDirectory& sta
     staging.Discard(path);
     file = staging.GetDirectory().OpenFile(staged_name, flags);
   }
-  return std::move(file).map([&](Descriptor descriptor) {
-    return std::make_unique<StagedFile>(staging, std::move(staged_name), entry, offset,
-                                        std::move(display_path), std::move(descriptor));
-  });
+  if (!file) {
+    return tl::unexpected(file.error());
+  }
+  auto staged_file = std::make_unique<StagedFile>(staging, std::move(staged_name), entry, offset,
+                                                  std::move(display_path), std::move(*file));
+  // Allocating the checkpoint now lets the last one be written when the disk is full.
+  return (entry.size < kMinResumableSize ? Result<>() : staged_file->WriteCheckpoint(offset))
+      .map([&] { return std::move(staged_file); });
 }
 
 StagedFile::StagedFile(const StagingDirectory& staging, std::string staged_name, Entry entry,
@@ -136,7 +140,7 @@ StagedFile::~StagedFile() {
   const bool is_intact = !checkpoint_.valid() || checkpoint_.get();
   if (needs_final_checkpoint_ && is_intact && entry_.size >= kMinResumableSize) {
     // On failure the previous checkpoint stays valid.
-    static_cast<void>(WriteCheckpoint(size_));
+    static_cast<void>(SyncAndCheckpoint(size_));
   }
 }
 
@@ -158,7 +162,7 @@ Result<> StagedFile::Append(ByteView bytes) {
   needs_final_checkpoint_ = status.has_value();
   if (status) {
     checkpoint_time_ = now;
-    checkpoint_ = std::async(std::launch::async, &StagedFile::WriteCheckpoint, this, size_);
+    checkpoint_ = std::async(std::launch::async, &StagedFile::SyncAndCheckpoint, this, size_);
   }
   return status;
 }
@@ -171,12 +175,13 @@ Result<> StagedFile::Finish() {
   });
 }
 
+Result<> StagedFile::SyncAndCheckpoint(uint64_t size) const {
+  return SyncFile(file_.Get(), display_path_).and_then([&] { return WriteCheckpoint(size); });
+}
+
 // The checkpoint itself is not synced: an older or missing one only resumes from earlier, and the
 // digest of the prefix exposes a wrong one.
 Result<> StagedFile::WriteCheckpoint(uint64_t size) const {
-  if (fdatasync(file_.Get()) != 0) {
-    return MakeFileError("sync", display_path_);
-  }
   return staging_.GetDirectory()
       .OpenFile(GetCheckpointName(staged_name_), O_WRONLY | O_CREAT)
       .and_then([&](const Descriptor& file) -> Result<> {

@@ -62,6 +62,7 @@ class StagedFile {
   Result<> Finish();
 
  private:
+  Result<> SyncAndCheckpoint(uint64_t size) const;
   Result<> WriteCheckpoint(uint64_t size) const;
 
   const StagingDirectory& staging_;

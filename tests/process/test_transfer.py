@@ -1,7 +1,6 @@
 """`vantage get` and `vantage put`: results, interruptions and refusals."""
 
 import hashlib
-import json
 import os
 import pty
 import re
@@ -52,7 +51,7 @@ def advance_to_checkpoint(transfer, command):
     def has_checkpoint():
         time.sleep(0.5)
         command.advance(200_000)
-        return any(path.stat().st_size for path in
+        return any(int.from_bytes(path.read_bytes()[-8:]) > LARGE_SIZE // 4 for path in
                    transfer.destination_directory.glob(f"{STAGING_PATTERN}/*.checkpoint"))
     wait_until(has_checkpoint, "the receiver has a checkpoint")
 
@@ -111,11 +110,12 @@ def test_transfer_resumes_by_itself_after_a_daemon_was_killed(transfer, victim, 
     node = request.getfixturevalue(victim)
     with transfer.start_paused(LARGE_SIZE // 2) as command:
         advance_to_checkpoint(transfer, command)
-        node.stop(signal.SIGKILL)
-        node.start()
-        summary, errors = command.finish()
-    assert "interrupted, will resume" in errors
-    assert json.loads(summary)["total_bytes"] == LARGE_SIZE * 2
+        [checkpoint] = transfer.destination_directory.glob(f"{STAGING_PATTERN}/*.checkpoint")
+        with checkpoint.with_suffix("").open() as partial_file:
+            node.stop(signal.SIGKILL)
+            node.start()
+            assert "interrupted, will resume" in command.finish()[1]
+            assert os.path.samestat(os.fstat(partial_file.fileno()), transfer.destination.stat())
     transfer.assert_copied()
 
 
