@@ -72,6 +72,8 @@ void MessageStream::CloseWithError(const Error& error) {
   local_protocol::WriteError(error, writer);
   if (Send(MessageType::kError, payload) && Flush()) {
     stream_.Close();
+  } else {
+    stream_.Reset();
   }
 }
 

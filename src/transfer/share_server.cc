@@ -19,6 +19,15 @@ bool IsPeerAllowed(const AccessList& rules, const client::Peer& peer) {
   return IsAllowed(rules, {.name = peer.name, .groups = peer.groups});
 }
 
+// Reaching the process's thread limit refuses one transfer instead of ending the daemon.
+Result<> CatchThreadFailure(const std::function<Result<>()>& function) {
+  try {
+    return function();
+  } catch (const std::system_error& error) {
+    return MakeError(ErrorCode::kOverloaded, "cannot start a thread: {}", error.what());
+  }
+}
+
 }  // namespace
 
 ShareServer::ShareServer(const Config& config) : socket_path_(config.socket_path) {
@@ -51,24 +60,35 @@ void ShareServer::AcceptTransfers(const std::stop_token& stop) {
       MessageStream(*stream).CloseWithError(admission.error());
       continue;
     }
-    Worker& worker = workers_.emplace_back(std::move(*stream));
-    worker.thread = std::jthread([this, &worker] {
-      MessageStream messages(worker.stream);
-      if (const Result<> status = ServeTransfer(messages); status) {
-        worker.stream.Close();
-      } else {
-        spdlog::info("transfer of {} failed: {}", worker.stream.GetPeer().name,
-                     QuoteText(status.error().ToString()));
-        messages.CloseWithError(status.error());
-        worker.stream.Reset();
-      }
-      worker.is_finished = true;
-    });
+    StartWorker(workers_.emplace_back(std::move(*stream)));
   }
   for (Worker& worker : workers_) {
     worker.stream.Reset("the peer's daemon is stopping");
   }
   workers_.clear();
+}
+
+void ShareServer::StartWorker(Worker& worker) {
+  const auto run_transfer = [this, &worker] {
+    MessageStream messages(worker.stream);
+    if (const Result<> status = CatchThreadFailure([&] { return ServeTransfer(messages); });
+        status) {
+      worker.stream.Close();
+    } else {
+      spdlog::info("transfer of {} failed: {}", worker.stream.GetPeer().name,
+                   QuoteText(status.error().ToString()));
+      messages.CloseWithError(status.error());
+    }
+    worker.is_finished = true;
+  };
+  const Result<> status = CatchThreadFailure([&] {
+    worker.thread = std::jthread(run_transfer);
+    return Result<>();
+  });
+  if (!status) {
+    MessageStream(worker.stream).CloseWithError(status.error());
+    worker.is_finished = true;
+  }
 }
 
 Result<> ShareServer::AdmitPeer(const client::Peer& peer) const {

@@ -35,6 +35,7 @@ class ShareServer {
   };
 
   void AcceptTransfers(const std::stop_token& stop);
+  void StartWorker(Worker& worker);
   // Fails unless `peer` may use some share and is within the limits.
   Result<> AdmitPeer(const client::Peer& peer) const;
   Result<> ServeTransfer(MessageStream& messages) const;

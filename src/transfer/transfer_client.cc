@@ -82,12 +82,17 @@ class TransferClient {
     const Request request{options_.operation, options_.remote.share, options_.remote.path,
                           is_get ? "" : source_name_};
     MessageStream messages(*stream);
-    Result<> status = messages.Send(MessageType::kRequest, request.Encode()).and_then([&] {
-      return is_get
-                 ? ReceiveSource(messages, {working_directory, options_.local_path, source_name_},
-                                 progress_)
-                 : SendSource(messages, working_directory, options_.local_path, progress_);
-    });
+    // Flushing now overlaps the rest of the setup, such as OpenSSL's, with the first round trip.
+    Result<> status =
+        messages.Send(MessageType::kRequest, request.Encode())
+            .and_then([&] { return messages.Flush(); })
+            .and_then([&] {
+              return is_get
+                         ? ReceiveSource(messages,
+                                         {working_directory, options_.local_path, source_name_},
+                                         progress_)
+                         : SendSource(messages, working_directory, options_.local_path, progress_);
+            });
     has_peer_answered_ |= messages.HasReceivedMessage();
     if (status) {
       stream->Close();

@@ -78,6 +78,29 @@ def test_tree_is_copied_and_a_rerun_sends_only_changes(transfer):
     transfer.assert_copied()
 
 
+def test_read_only_tree_is_updated_without_privileges(home, share, tmp_path):
+    wrapper = ["setpriv", "--bounding-set=-all"] if os.geteuid() == 0 else []
+    asset = write_random_file(share / "game/directory/asset", 10)
+    for path in (asset.parent, share / "game"):
+        path.chmod(0o555)
+    for size in (11, 12):
+        write_random_file(asset, size)
+        subprocess.run([*wrapper, VANTAGE, "get", "london:builds/game", tmp_path / "game",
+                        "--config", home.config_path], check=True, timeout=TIMEOUT)
+        assert describe_tree(tmp_path / "game") == describe_tree(share / "game")
+
+
+def test_second_transfer_to_a_destination_waits_for_the_first(transfer, home):
+    write_random_file(transfer.source, LARGE_SIZE)
+    with transfer.start_paused(LARGE_SIZE // 2, "--quiet") as command:
+        wait_until(lambda: list(transfer.destination_directory.glob(f"{STAGING_PATTERN}/*")),
+                   "the first transfer has started")
+        second = home.run(*transfer.get_arguments(), "--retry-timeout=1", expected_code=1)
+        assert "will resume: overloaded: another transfer is writing" in second.stderr
+        command.finish()
+    transfer.assert_copied()
+
+
 def test_tree_with_more_entries_than_the_window_is_copied(transfer):
     for index in range(17_000):
         write_random_file(transfer.source / str(index % 50) / str(index), index % 30)

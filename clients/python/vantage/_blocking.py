@@ -33,7 +33,8 @@ class _Connection:
         self._socket = connection
         self._lock = threading.Lock()
         self._output_drained = threading.Condition(self._lock)
-        self._wakeup = os.eventfd(0)
+        self._wakeup_reader, self._wakeup_writer = os.pipe()
+        self._is_wakeup_pending = False
         self._thread = threading.Thread(target=self._run_io_thread, name="vantage-io", daemon=True)
         self._thread.start()
 
@@ -72,8 +73,9 @@ class _Connection:
 
     def _flush(self) -> None:
         self._send_output()
-        if self.protocol.output:
-            os.eventfd_write(self._wakeup, 1)
+        if self.protocol.output and not self._is_wakeup_pending:
+            self._is_wakeup_pending = True
+            os.write(self._wakeup_writer, b"\0")
 
     def _send_output(self) -> None:
         output = self.protocol.output
@@ -88,18 +90,21 @@ class _Connection:
 
     def _run_io_thread(self) -> None:
         poller = select.poll()
-        poller.register(self._wakeup, select.POLLIN)
+        poller.register(self._wakeup_reader, select.POLLIN)
         while not self.protocol.error:
             poller.register(
                 self._socket, select.POLLIN | (select.POLLOUT if self.protocol.output else 0))
-            if self._wakeup in dict(poller.poll()):
-                os.eventfd_read(self._wakeup)
+            poller.poll()
             with self._lock:
+                if self._is_wakeup_pending:
+                    self._is_wakeup_pending = False
+                    os.read(self._wakeup_reader, 1)
                 self._receive_input()
                 self._send_output()
                 self._output_drained.notify_all()
         self._socket.close()
-        os.close(self._wakeup)
+        os.close(self._wakeup_reader)
+        os.close(self._wakeup_writer)
 
     def _receive_input(self) -> None:
         try:

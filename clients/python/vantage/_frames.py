@@ -66,8 +66,8 @@ def decode_texts(payload: bytes) -> list[str]:
 
 def decode_error(payload: bytes) -> VantageError:
     """Decodes an error code that this version does not know as `io_error`."""
-    code = dict(enumerate(ErrorCode, start=1)).get(payload[0], ErrorCode.IO_ERROR)
-    return VantageError(code, decode_texts(payload[2:])[0], payload[1] != 0)
+    name = dict(enumerate(ErrorCode, start=1)).get(payload[0], "io_error")
+    return VantageError(ErrorCode(name), decode_texts(payload[2:])[0], payload[1] != 0)
 
 
 class FrameDecoder:
