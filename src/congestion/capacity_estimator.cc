@@ -15,6 +15,8 @@ constexpr Duration kWitnessTolerance = 1500us;
 constexpr double kMaxWitnessLoad = 0.8;
 constexpr double kMinBusyLoad = 0.6;
 constexpr Duration kMaxCoincidentDelay = 15ms;
+constexpr double kFloorRise = 0.001;
+constexpr Duration kMaxDelayFloor = 4ms;
 constexpr double kDrainGain = 0.4;
 constexpr double kMaxDrainFraction = 0.5;
 // After a busy period the estimate stays fixed for a time, which doubles whenever the next busy
@@ -27,6 +29,7 @@ constexpr double kMaxNoise = 0.15;
 // The queue that growth builds before the sender learns that it has passed the capacity.
 constexpr Duration kGrowthQueue = 1ms;
 constexpr double kMaxSlowGrowthPerSecond = 0.03;
+constexpr double kUnconfirmedGrowthFactor = 4;
 constexpr double kMaxLead = 1.15;
 constexpr double kMaxGrowthPerSecond = 2;
 constexpr Bandwidth kMinCapacity = Bandwidth::FromMbps(0.25);
@@ -68,7 +71,10 @@ void CapacityEstimator::AddWindow(Instant now, const Window& window) {
     return;
   }
   const Bandwidth rate = std::max(window.rate, kMinCapacity);
-  const Duration excess = window.common_delay - kBusyDelay -
+  // Under the limit a real queue empties. What remains is an error in the links' base delays.
+  delay_floor_ += Scale(window.duration, capacity_ && window.is_limit_in_use ? kFloorRise : 0);
+  delay_floor_ = std::min({delay_floor_, window.common_delay, kMaxDelayFloor});
+  const Duration excess = window.common_delay - delay_floor_ - kBusyDelay -
                           (capacity_.value_or(rate).GetTransferTime(kFullPacketSize) / 2);
   // Far below the peak rate, a short queue on every link is a coincidence of separate bottlenecks.
   const bool is_coincidence =
@@ -126,8 +132,10 @@ void CapacityEstimator::AddUnsampledInterval(Instant now, const Window& window) 
     return;
   }
   const double loop_delay = ToSeconds(window.loop_delay);
+  const bool is_confirmed = hold_time_ > kMinHoldTime || GetHoldTime() > kMinHoldTime;
   const double slow_growth =
-      std::min(kMaxSlowGrowthPerSecond, 2 * ToSeconds(kGrowthQueue) / (loop_delay * loop_delay));
+      std::min(kMaxSlowGrowthPerSecond, 2 * ToSeconds(kGrowthQueue) / (loop_delay * loop_delay)) *
+      (is_confirmed ? 1 : kUnconfirmedGrowthFactor);
   // A measurement that the traffic has exceeded without a queue is evidently obsolete.
   const double obsolescence = std::max(0.0, (carried_rate_ / measured_capacity_) - 1.03);
   const double growth =

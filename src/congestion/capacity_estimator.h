@@ -80,6 +80,7 @@ class CapacityEstimator {
   Bandwidth peak_rate_;
   // What the access link has recently carried without a queue.
   Bandwidth carried_rate_;
+  Duration delay_floor_{};
   double drain_fraction_ = 0;
   Duration hold_time_{};
   int busy_window_count_ = 0;

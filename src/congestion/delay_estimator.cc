@@ -9,7 +9,8 @@ constexpr Duration kEpochDuration = 500ms;
 // Twice the tolerance of one clock, with a margin.
 constexpr double kMaxDrift = 300e-6;
 // A larger rise of the minimum delay is queueing, not drift.
-constexpr Duration kMaxDriftExcess = 1ms;
+constexpr Duration kMaxDriftExcess = 3ms;
+constexpr Duration kAmbiguousExcess = 1ms;
 
 // Packets sent closer together queue behind each other's jitter and so hide it.
 constexpr Duration kJitterSampleGap = 8ms;
@@ -34,8 +35,7 @@ Duration DelayEstimator::AddSample(Instant now, Direction direction, const Delay
   const auto size = static_cast<double>(sample.size);
 
   state.peak_rate.AddPacket(sample, is_consecutive);
-  const Duration serialization =
-      state.peak_rate.GetMeanRate().value_or(Bandwidth::Unlimited()).GetTransferTime(size);
+  const Duration serialization = EstimateSerialization(state, size);
   UpdateJitter(state, sample, sample.delay - serialization);
   state.latest_delay = sample.delay;
   state.latest_send_time = sample.send_time;
@@ -45,9 +45,18 @@ Duration DelayEstimator::AddSample(Instant now, Direction direction, const Delay
   }
   state.epoch_min = std::min(state.epoch_min, sample.delay);
   state.epoch_bytes += size;
+  ++state.epoch_packet_count;
+  // A direction that carries only full packets must still show a falling base at once.
+  if (const std::optional<Bandwidth> max_rate = state.peak_rate.GetMaxRate()) {
+    state.base = std::min(state.base, sample.delay - max_rate->GetTransferTime(size * 0.9));
+  }
   UpdateBases(now, state, opposite, sample.delay);
 
   return std::max(Duration::zero(), sample.delay - state.base - serialization - state.jitter);
+}
+
+Duration DelayEstimator::EstimateSerialization(const State& state, double size) {
+  return state.peak_rate.GetMeanRate().value_or(Bandwidth::Unlimited()).GetTransferTime(size);
 }
 
 // Load only adds to the spread, so the estimate falls quickly and rises slowly.
@@ -87,16 +96,26 @@ void DelayEstimator::UpdateBases(Instant now, State& state, State& opposite, Dur
 }
 
 void DelayEstimator::FinishEpoch(Instant now, State& state, State& opposite) {
+  const bool is_loaded = state.epoch_bytes > state.epoch_packet_count * kFullPacketSize / 2;
   if (state.epoch_min != kUnknown && base_rtt_) {
-    // A standing queue hides a falling base delay. The lighter direction then shows the drift.
+    // A standing queue in one direction hides drift, which then looks like a queue in the other.
+    // A loaded direction empties regularly, so a small lasting excess is more likely the lighter
+    // one's; a larger excess of the lighter one is drift that the loaded one hides.
     const Duration excess = state.epoch_min - state.base;
-    if (2 * state.epoch_bytes < opposite.previous_epoch_bytes && excess > Duration::zero() &&
-        excess < kMaxDriftExcess + state.jitter) {
-      state.base += std::min(excess, Scale(now - state.epoch_start, kMaxDrift));
+    const Duration opposite_excess = opposite.previous_epoch_min - opposite.base;
+    Duration drift{};
+    if (!is_loaded && opposite.was_loaded) {
+      drift = excess < kMaxDriftExcess + state.jitter ? excess - kAmbiguousExcess : Duration();
+    } else if (is_loaded && !opposite.was_loaded && excess < kAmbiguousExcess) {
+      drift = std::min(excess - EstimateSerialization(state, kFullPacketSize),
+                       kAmbiguousExcess - opposite_excess);
     }
+    state.base += std::clamp(drift, Duration(), Scale(now - state.epoch_start, kMaxDrift));
     DetectRouteChange(state);
   }
-  state.previous_epoch_bytes = state.epoch_bytes;
+  state.was_loaded = is_loaded;
+  state.epoch_packet_count = 0;
+  state.previous_epoch_min = state.epoch_min;
   state.epoch_start = now;
   state.epoch_min = kUnknown;
   state.epoch_bytes = 0;
@@ -117,9 +136,7 @@ void DelayEstimator::DetectRouteChange(State& state) {
   if (state.plateau.count < kPlateauEpochCount) {
     return;
   }
-  const Duration serialization = state.peak_rate.GetMeanRate()
-                                     .value_or(Bandwidth::Unlimited())
-                                     .GetTransferTime(is_light ? 0 : kFullPacketSize);
+  const Duration serialization = EstimateSerialization(state, is_light ? 0 : kFullPacketSize);
   const Duration excess = state.plateau.min - state.base - serialization;
   const bool has_backed_off = !is_light && 2 * state.epoch_bytes < state.plateau_max_bytes;
   if (excess - state.jitter > (has_backed_off ? 1500us : 7ms)) {

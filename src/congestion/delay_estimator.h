@@ -53,8 +53,11 @@ class DelayEstimator {
     // The current epoch, of about half a second.
     Instant epoch_start = kDistantPast;
     Duration epoch_min = kUnknown;
+    Duration previous_epoch_min = kUnknown;
     double epoch_bytes = 0;
-    double previous_epoch_bytes = 0;
+    int epoch_packet_count = 0;
+    // Most packets of the previous epoch were full.
+    bool was_loaded = false;
 
     // Consecutive epochs with nearly the same minimum, and the most bytes in one of them.
     Spread plateau;
@@ -68,6 +71,7 @@ class DelayEstimator {
   const State& GetState(Direction direction) const {
     return states_[static_cast<size_t>(direction)];
   }
+  static Duration EstimateSerialization(const State& state, double size);
   static void UpdateJitter(State& state, const DelaySample& sample, Duration delay);
   void UpdateBases(Instant now, State& state, State& opposite, Duration delay);
   void FinishEpoch(Instant now, State& state, State& opposite);

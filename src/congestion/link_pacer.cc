@@ -15,6 +15,8 @@ constexpr Duration kMaxBulkGap = 400ms;
 constexpr double kUrgentAllowance = 32 * 1024;
 constexpr Duration kShallowBatchDuration = 250us;
 constexpr Duration kRestartIdleTime = 1s;
+// Longer than the queue that clock drift can hide between two calibrations.
+constexpr Duration kCalibrationMargin = 700us;
 constexpr Duration kCalibrationInterval = 1s;
 
 }  // namespace
@@ -69,8 +71,9 @@ Instant LinkPacer::GetBulkReleaseTime(Instant now) {
   }
   if (now >= next_calibration_time_ && budget_time <= now) {
     next_calibration_time_ = now + runtime_.GetRandom().DrawInterval(kCalibrationInterval);
-    calibration_end_time_ =
-        now + std::min(controller_.GetQueueDelay(), controller_.GetTargetDelay());
+    calibration_end_time_ = now +
+                            std::min(controller_.GetQueueDelay(), controller_.GetTargetDelay()) +
+                            kCalibrationMargin;
     train_packet_count_ = std::max(2, GetTrainLength());
   }
   if (train_packet_count_ > 0) {

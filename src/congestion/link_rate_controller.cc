@@ -109,6 +109,7 @@ void LinkRateController::Restart(Instant now) {
 }
 
 void LinkRateController::HandleFeedback(Instant now, const PacketFeedback& feedback) {
+  delivery_rate_.Add(now, feedback.is_lost ? 0 : static_cast<double>(feedback.sample.size));
   if (const auto delivered_rate = loss_guard_.AddFeedback(now, feedback)) {
     HandleExcessLoss(now, *delivered_rate);
   }
@@ -281,7 +282,7 @@ void LinkRateController::HandleExcessLoss(Instant now, Bandwidth delivered_rate)
     competing_rate_ = std::max(kMinRate, std::min(competing_rate_, delivered_rate) * 0.8);
   } else if (delivered_rate > rate_ * 0.1) {
     // One outage or burst of loss must not count as the path's rate.
-    share_ = std::min(share_, std::max(delivered_rate * 0.97, share_ / 2));
+    share_ = std::min(share_, std::max(delivered_rate * 0.97, delivery_rate_.GetRate(now) * 0.9));
     max_step_ = kMinStep;
     last_full_time_ = kDistantFuture;
     other_limit_until_ = now + kOtherLimitMemory;
@@ -293,6 +294,10 @@ void LinkRateController::HandleExcessLoss(Instant now, Bandwidth delivered_rate)
           is_confirmed ? std::min(policed_duration_ * 5, kMaxPolicedDuration) : kMinPolicedDuration;
       policed_rate_ = std::max(kMinRate, share_);
       policed_until_ = now + random_.DrawInterval(policed_duration_, 0.25);
+      if (is_confirmed) {
+        bucket_rate_ = policed_rate_;
+        bucket_until_ = policed_until_ + kMinPolicedDuration;
+      }
     }
   }
   UpdateRate(now);

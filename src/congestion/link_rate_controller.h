@@ -5,6 +5,7 @@
 #include "congestion/feedback_sampler.h"
 #include "congestion/loss_guard.h"
 #include "congestion/pulse_probe.h"
+#include "congestion/rate_meter.h"
 
 namespace vantage {
 
@@ -67,6 +68,7 @@ class LinkRateController {
   PulseProbe pulse_;
   LossGuard loss_guard_;
   CompetitionDetector competition_;
+  RateMeter delivery_rate_{200ms};
 
   Bandwidth share_ = kInitialRate;
   Bandwidth rate_ = kInitialRate;

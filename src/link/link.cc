@@ -17,6 +17,8 @@ constexpr Duration kLazyReportDelay = 100ms;
 constexpr size_t kLazyReportCount = 8;
 constexpr size_t kImmediateReportCount = 128;
 
+constexpr Duration kDelayJump = 4ms;
+
 constexpr Duration kMinProbeInterval = 150ms;
 // Bulk stops when a report is overdue by this much, which bounds what an outage leaves in flight.
 constexpr Duration kStallMargin = 50ms;
@@ -207,7 +209,11 @@ std::optional<IncomingPayload> Link::HandleDatagram(Instant receive_time,
   }
   const Duration queue_delay = path_.HandlePacketReceived(
       receive_time, header, sequence, GetIpSize(address.remote, datagram.size()));
-  ScheduleReport(header.urgency);
+  // After a drop in capacity, every millisecond that the sender does not know queues many more.
+  const bool has_delay_jumped = header.urgency == ReportUrgency::kPrompt && header.demand != 0 &&
+                                queue_delay > alarm_delay_ + kDelayJump;
+  alarm_delay_ = has_delay_jumped ? queue_delay : std::min(alarm_delay_, queue_delay);
+  ScheduleReport(has_delay_jumped ? ReportUrgency::kImmediate : header.urgency);
   if (header.has_report) {
     HandleReport(report);
   }

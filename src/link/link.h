@@ -128,6 +128,8 @@ class Link {
   int probe_count_ = 0;
   Instant last_probe_time_ = kDistantPast;
   int jitter_probe_count_ = 0;
+  // The inbound queueing delay from which a jump is measured.
+  Duration alarm_delay_{};
 
   Timer report_timer_;
   Timer liveness_timer_;
