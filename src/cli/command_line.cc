@@ -67,7 +67,12 @@ int Command::RunProgram(int argument_count, const char* const* arguments,
     fmt::print(stderr, "{}", app.help());
     return kUsageExitCode;
   }
-  return ReportResult(invocation.action());
+  try {
+    return ReportResult(invocation.action());
+  } catch (const std::exception& error) {
+    // Such as a report from a daemon of another version, or exhausted kernel resources.
+    return ReportResult(MakeError(ErrorCode::kIo, "{}", error.what()));
+  }
 }
 
 Command Command::AddSubcommand(const std::string& name, const std::string& description) {

@@ -87,7 +87,7 @@ Result<> BridgeStandardStreams(client::Stream stream) {
   }
   std::future<Result<>> upload =
       std::async(std::launch::async, [&] { return CopyFromStdin(stream, stop_event); });
-  const Result<> download_status = CopyToStdout(stream);
+  Result<> download_status = CopyToStdout(stream);
   if (!download_status) {
     stream.Reset();
   }

@@ -55,6 +55,9 @@ class Daemon {
         local_addresses_(ListLocalAddresses(config_.listen)) {}
 
   Result<> Run() {
+    loop_.AddSignalHandler(SIGHUP, [this] { Reload(); });
+    loop_.AddSignalHandler(SIGTERM, [this] { AdvanceShutdown(); });
+    loop_.AddSignalHandler(SIGINT, [this] { AdvanceShutdown(); });
     seeds_.SetSeeds(config_.seeds);
     node_.emplace(loop_.GetRuntime(), socket_, state_store_, identity_,
                   std::make_shared<VerificationCache>(), BuildNodeConfig());
@@ -62,9 +65,6 @@ class Daemon {
     if (Result<> result = StartServers(); !result) {
       return result;
     }
-    loop_.AddSignalHandler(SIGHUP, [this] { Reload(); });
-    loop_.AddSignalHandler(SIGTERM, [this] { AdvanceShutdown(); });
-    loop_.AddSignalHandler(SIGINT, [this] { AdvanceShutdown(); });
     maintenance_timer_.ArmAfter(kMaintenanceInterval);
     spdlog::info("vantage {} runs as {} {} on UDP {}", VANTAGE_VERSION,
                  GetRoleName(identity_.certificate.role), identity_.certificate.name,

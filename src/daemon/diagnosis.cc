@@ -40,11 +40,21 @@ class Diagnosis {
     }
   }
 
+  // Links that each have a bottleneck of their own look like a saturated access link, unless packet
+  // trains have shown that it is faster.
+  static bool IsFull(bool is_saturated, Bandwidth rate, Bandwidth peak_rate) {
+    return is_saturated && rate >= peak_rate * kSaturatedShare;
+  }
+  bool IsDownlinkFull() const {
+    const AccessMetrics& access = traffic_.access;
+    return IsFull(access.is_downlink_saturated, access.receive_rate, access.downlink_peak_rate);
+  }
+
   void ExamineAccess(const AccessMetrics& access) {
-    if (access.is_uplink_saturated) {
+    if (IsFull(access.is_uplink_saturated, access.send_rate, access.uplink_peak_rate)) {
       Add("uplink", "this node's uplink is full at {:.1f} Mbit/s", access.send_rate.ToMbps());
     }
-    if (access.is_downlink_saturated) {
+    if (IsDownlinkFull()) {
       Add("downlink", "this node's downlink is full at {:.1f} Mbit/s",
           access.receive_rate.ToMbps());
     }
@@ -85,7 +95,7 @@ class Diagnosis {
     if (index > 0) {
       Add("relay", "the hop between relay {} and {} carries at most {:.1f} Mbit/s",
           get_name_(nodes[index - 1]), get_name_(nodes[index]), narrowest->allowed_rate.ToMbps());
-    } else if (is_pull && !traffic_.access.is_downlink_saturated) {
+    } else if (is_pull && !IsDownlinkFull()) {
       Add("path",
           "the path from {} (its uplink, this node's downlink or the network between) is "
           "full at {:.1f} Mbit/s",

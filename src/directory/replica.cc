@@ -77,7 +77,7 @@ void Replica::SaveRecords() {
     items.records.push_back(CopyBytes(record->GetEncoded()));
   }
   // Without the file, the next start depends on the seeds alone.
-  std::ignore = state_store_.Save(kRecordsName, EncodeDirectoryMessage(items));
+  state_store_.SaveInBackground(kRecordsName, EncodeDirectoryMessage(items));
   if (records.size() > 1) {
     next_record_save_time_ = context_.GetNow() + context_.DrawInterval(kRecordSaveInterval);
   }

@@ -15,8 +15,6 @@ constexpr size_t kMaxFlowCount = 4096;
 constexpr Duration kFlowIdleTimeout = 2min;
 // A failed flow drops its source's datagrams for this long before it opens another stream.
 constexpr Duration kFlowRetryDelay = 1s;
-constexpr std::string_view kProtocolMismatch =
-    "received stream data on a UDP service: the forward needs protocol = \"udp\"";
 
 // Passes waiting datagrams to `receiver`, and waits for more.
 void ReadSocket(
@@ -65,7 +63,10 @@ class DatagramBridge final : public GatewayConnection, private StreamHandler {
       send(socket_.Get(), datagram->data(), datagram->size(), 0);
     }
     if (events.readable && HasEnded(GetStreams(), stream_)) {
-      GetStreams().Reset(stream_, kProtocolMismatch);
+      if (!GetStreams().GetError(stream_)) {
+        GetContext().failures.Record("connection to a UDP service",
+                                     {ErrorCode::kReset, "the forward lacks protocol = \"udp\""});
+      }
       Destroy();
     }
   }

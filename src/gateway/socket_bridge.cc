@@ -19,7 +19,7 @@ constexpr size_t kMaxDiscardSize = size_t{64} << 20;
 // How long a reset waits for an application that does not read the data before it.
 constexpr Duration kDrainTimeout = 60s;
 constexpr Duration kMinDrainPollInterval = 1ms;
-constexpr Duration kMaxDrainPollInterval = 250ms;
+constexpr Duration kMaxDrainPollInterval = 1s;
 
 enum class DirectionState : uint8_t {
   kOpen,
@@ -124,9 +124,10 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
       const ssize_t size = recv(socket_.Get(), buffer->data(), buffer->size(), 0);
       const int error_number = size < 0 ? errno : 0;
       GetStreams().FinishWrite(stream_, std::max<ssize_t>(size, 0));
+      total_size += std::max<ssize_t>(size, 0);
       if (size == 0 || (size < 0 && error_number != EAGAIN)) {
         EndInput(error_number);
-      } else if (size < 0 || (total_size += size) >= kMaxBytesPerTurn) {
+      } else if (size < 0 || total_size >= kMaxBytesPerTurn) {
         socket_.Wait(Readiness::kReadable);
         return;
       }
@@ -158,10 +159,10 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
 
   void DiscardInput() {
     const ssize_t size = recv(socket_.Get(), nullptr, kMaxBytesPerTurn, MSG_TRUNC);
+    drain_->discarded_size += std::max<ssize_t>(size, 0);
     if (size < 0 && errno != EAGAIN) {
       HandleSocketError(errno);
-    } else if (size != 0 &&
-               (drain_->discarded_size += std::max<ssize_t>(size, 0)) < kMaxDiscardSize) {
+    } else if (size != 0 && drain_->discarded_size < kMaxDiscardSize) {
       socket_.Wait(Readiness::kReadable);
     }
   }
@@ -252,7 +253,12 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
     if (std::exchange(drain_->unacknowledged_size, size) != size) {
       drain_->last_progress_time = now;
     }
-    if (now >= drain_->last_progress_time + kDrainTimeout || TakeSocketError(socket_.Get()) != 0) {
+    // A reply that can still end cleanly waits for its reader without limit, unless that reader is
+    // blocked in a write.
+    const bool has_timeout =
+        output_ == DirectionState::kSourceReset || drain_->discarded_size >= kMaxDiscardSize;
+    if ((has_timeout && now >= drain_->last_progress_time + kDrainTimeout) ||
+        TakeSocketError(socket_.Get()) != 0) {
       Destroy();
       return;
     }

@@ -137,10 +137,10 @@ void EventLoop::RunBlocking(Task work, Task completion) {
              });
 }
 
-void EventLoop::AddSignalHandler(int signal_number, Task handler) {
+void EventLoop::AddSignalHandler(int signal_number, const Task& handler) {
   asio::signal_set& signals =
       implementation_->signal_sets.emplace_back(implementation_->context, signal_number);
-  implementation_->WaitForSignal(signals, std::move(handler));
+  implementation_->WaitForSignal(signals, handler);
 }
 
 void EventLoop::Run(const TurnHandler& turn_handler) {

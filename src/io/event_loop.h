@@ -40,7 +40,7 @@ class EventLoop {
   // is destroyed first, `completion` never runs.
   void RunBlocking(Task work, Task completion);
   // Runs `handler` in a turn after each delivery of the signal.
-  void AddSignalHandler(int signal_number, Task handler);
+  void AddSignalHandler(int signal_number, const Task& handler);
 
   // Runs turns until Stop().
   void Run(const TurnHandler& turn_handler);

@@ -57,11 +57,9 @@ void RelayQuota::Save() {
   writer.WriteU8(kFormatVersion);
   writer.WriteVarint(month_);
   writer.WriteVarint(GetUsedBytes());
-  // After a failure the bytes stay unsaved, so the next update tries again.
-  if (state_store_.Save(kStateName, encoded)) {
-    used_bytes_ = GetUsedBytes();
-    counted_bytes_ = counters_.relayed_bytes;
-  }
+  state_store_.SaveInBackground(kStateName, encoded);
+  used_bytes_ = GetUsedBytes();
+  counted_bytes_ = counters_.relayed_bytes;
 }
 
 }  // namespace vantage
