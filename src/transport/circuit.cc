@@ -278,8 +278,11 @@ SentPackets::Timing Circuit::GetTiming(Lane lane) const {
   // Bulk is sampled far more often, so it is the first to show a queue in the network.
   const Duration network_rtt =
       runtime_.GetNow() - network_rtt_time_ < 200ms ? network_rtt_ : Duration();
-  return {std::max({rtt_.GetLatest(), rtt_.GetSmoothed(), network_rtt}),
-          std::max(rtt_.GetUpperBound(), Scale(network_rtt, 1.1)), kInteractiveReorderWindow,
+  // A standby has few samples, so one outlier would otherwise delay its timeouts for a minute.
+  const Duration limit = (2 * rtt_.GetLatest()) + kRttOutlierMargin;
+  return {std::max({rtt_.GetLatest(), std::min(limit, rtt_.GetSmoothed()), network_rtt}),
+          std::max(std::min(limit, rtt_.GetUpperBound()), Scale(network_rtt, 1.1)),
+          kInteractiveReorderWindow,
           lane == Lane::kUrgent ? kUrgentAckDelay + 1ms : kInteractiveAckDelay,
           lane == Lane::kUrgent ? 0ms : kFlightSilenceMargin};
 }

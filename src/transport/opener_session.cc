@@ -311,8 +311,11 @@ Instant OpenerSession::SendKeepalive() {
 }
 
 Instant OpenerSession::FailUnreachableStreams() {
-  if (!IsStalled()) {
-    return kDistantFuture;
+  // Where round trips are long, silence shows the failure before the circuits' timeouts do.
+  const Instant deadline =
+      std::max(last_receive_time_, streams_->GetOldestUnansweredOpenTime()) + kOpenTimeout;
+  if (!IsStalled() && runtime_.GetNow() < deadline) {
+    return deadline;
   }
   streams_->FailUnanswered(
       {ErrorCode::kUnreachable, fmt::format("no working route to {}", peer_certificate_->name)},

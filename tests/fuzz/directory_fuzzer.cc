@@ -1,0 +1,36 @@
+#include "fuzz/fuzz_target.h"
+#include "wire/control_message.h"
+#include "wire/directory_message.h"
+
+namespace vantage::fuzz {
+namespace {
+
+template <typename Decode, typename Encode>
+void CheckCodec(ByteView input, Decode decode, Encode encode) {
+  if (const auto message = decode(input)) {
+    const auto decoded = decode(encode(*message));
+    CheckInvariant(decoded && decoded->index() == message->index(), "a message encodes again");
+  }
+}
+
+}  // namespace
+
+std::vector<Bytes> ListSeedInputs() {
+  const DirectoryItems items = {{Bytes(3)}, {Bytes(5), Bytes(2)}};
+  return {EncodeControlMessage(StatusMessage{}),
+          EncodeControlMessage(RecordMessage{Bytes(10)}),
+          EncodeControlMessage(LinkReport{.links = {{NodeId{1}, 20ms}}}),
+          EncodeControlMessage(Introduction{}),
+          EncodeDirectoryMessage(items),
+          EncodeDirectoryMessage(BucketDigests{.digests = {1, 2}}),
+          EncodeDirectoryMessage(DifferenceRequest{.bucket_mask = {1, 0}, .fingerprints = {3}}),
+          EncodeDirectoryMessage(DifferenceResponse{.items = items}),
+          EncodeDirectoryMessage(MemberListResponse{{{.name = "london"}}})};
+}
+
+void RunInput(ByteView input) {
+  CheckCodec(input, DecodeControlMessage, EncodeControlMessage);
+  CheckCodec(input, DecodeDirectoryMessage, EncodeDirectoryMessage);
+}
+
+}  // namespace vantage::fuzz
