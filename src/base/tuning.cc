@@ -10,10 +10,22 @@ Result<> Tuning::Set(std::string_view name, std::string_view value) {
       {"routing", &routing},
   };
   const std::map<std::string_view, bool*> boolean_fields = {
-      {"link_control", &link_control},       {"egress_shaping", &egress_shaping},
-      {"ingress_ceiling", &ingress_ceiling}, {"erasure_coding", &erasure_coding},
+      {"link_control", &link_control},
+      {"egress_shaping", &egress_shaping},
+      {"ingress_ceiling", &ingress_ceiling},
+      {"erasure_coding", &erasure_coding},
       {"standby_copy", &standby_copy},
+      {"own_probes", &remedies.own_probes},
+      {"random_choice", &remedies.random_choice},
+      {"hysteresis", &remedies.hysteresis},
+      {"admission", &remedies.admission},
+      {"random_timers", &remedies.random_timers},
   };
+  if (name == "routing" && value != "default" && value != "direct" && value != "single_path" &&
+      value != "naive") {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "routing=\"{}\": expected default, direct, single_path or naive", value);
+  }
   if (text_fields.contains(name)) {
     *text_fields.at(name) = value;
     return {};

@@ -7,6 +7,16 @@
 
 namespace vantage {
 
+// The remedies for herding that routing="naive" adds, to measure each alone. The default policy has
+// all of them. See journal/herding.md.
+struct HerdingRemedies {
+  bool own_probes = false;
+  bool random_choice = false;
+  bool hysteresis = false;
+  bool admission = false;
+  bool random_timers = false;
+};
+
 // Selects the alternatives that the simulator and the benchmarks compare with the default design.
 // Users never set these.
 struct Tuning {
@@ -21,8 +31,10 @@ struct Tuning {
   bool erasure_coding = true;
   // Sends every interactive packet on the standby circuit too.
   bool standby_copy = false;
-  // "default", or an alternative route policy such as "direct" or "naive".
+  // "default"; "direct" uses no relay; "single_path" sends bulk on the interactive route; "naive"
+  // sends it through the relay that looked best in shared, stale reports.
   std::string routing = "default";
+  HerdingRemedies remedies;
 
   // Sets the field called `name` from its text form.
   Result<> Set(std::string_view name, std::string_view value);

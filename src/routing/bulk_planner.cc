@@ -43,14 +43,6 @@ constexpr Duration kRejectionLifetime = 2min;
 constexpr size_t kMaxRejectionCount = 64;
 constexpr Duration kMaxRecoveryWait = 30s;
 
-Bandwidth GetAvailableRate(const RouteMetrics& hops) {
-  Bandwidth rate = Bandwidth::Unlimited();
-  for (const HopMetrics& hop : hops) {
-    rate = std::min(rate, hop.available_rate);
-  }
-  return rate;
-}
-
 }  // namespace
 
 BulkPlanner::BulkPlanner(const RoutingContext& context, NodeId peer, CircuitTable& circuits,
@@ -316,7 +308,9 @@ std::vector<RouteCandidate> BulkPlanner::ListEligibleCandidates() {
 
 void BulkPlanner::Nominate(const RouteCandidate& candidate, bool needs_trial) {
   if (candidate.has_home_relay) {
-    context_.control.Send(candidate.route.front(), LinkQuery{LinkQuery::Scope::kLoadOnly});
+    context_.control.Send(
+        candidate.route.front(),
+        LinkQuery{.scope = LinkQuery::Scope::kLoadOnly, .reserved_rate = GetRate(kRateWindow)});
   }
   if (circuits_.Open(candidate) != nullptr) {
     nominees_.push_back({candidate.route, needs_trial});

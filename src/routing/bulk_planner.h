@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "routing/bulk_policy.h"
 #include "routing/circuit_table.h"
 
 namespace vantage {
@@ -16,17 +17,14 @@ namespace vantage {
 //   total rate is higher with it.
 //
 // The direct path costs no other member anything, so it always takes part.
-class BulkPlanner {
+class BulkPlanner final : public BulkPolicy {
  public:
   BulkPlanner(const RoutingContext& context, NodeId peer, CircuitTable& circuits,
               RouteRanker& ranker);
 
-  void Update(const Route& interactive_route);
-
-  // Each has a circuit. Empty if bulk should follow interactive traffic.
-  const std::vector<Route>& GetRoutes() const { return routes_; }
-  // True if `route` waits for the probe that admits it, or may soon be restored.
-  bool NeedsCircuit(const Route& route) const;
+  void Update(const Route& interactive_route) override;
+  const std::vector<Route>& GetRoutes() const override { return routes_; }
+  bool NeedsCircuit(const Route& route) const override;
 
  private:
   struct Sample {

@@ -24,6 +24,14 @@ double ComputeOneWayLoss(const CircuitMetrics& metrics) {
 
 }  // namespace
 
+Bandwidth GetAvailableRate(const RouteMetrics& hops) {
+  Bandwidth rate = Bandwidth::Unlimited();
+  for (const HopMetrics& hop : hops) {
+    rate = std::min(rate, hop.available_rate);
+  }
+  return rate;
+}
+
 bool TrackedCircuit::IsPending(Instant now) const {
   const Duration answer_time =
       expected_rtt > Duration::zero() ? 2 * expected_rtt + kAnswerMargin : kUnknownRttAnswerTime;

@@ -9,6 +9,9 @@
 
 namespace vantage {
 
+// The rate that one more bulk stream would get on all of `hops`.
+Bandwidth GetAvailableRate(const RouteMetrics& hops);
+
 struct TrackedCircuit : CircuitMetrics {
   Instant creation_time;
   // When `state` last changed.

@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::string_view kLinksService = "_links";
 constexpr Duration kQueryTimeout = 3s;
+constexpr Duration kReservationLifetime = 3s;
 constexpr size_t kReportedOfficeCount = 48;
 constexpr size_t kReportedNearHomeCount = 20;
 constexpr size_t kMaxWaitingQueryCount = 32;
@@ -68,6 +69,14 @@ void LinkExchange::HandleProbeResult(NodeId member) {
 LinkReport LinkExchange::CreateReport(const LinkQuery& query) {
   LinkReport report{.is_complete = query.scope == LinkQuery::Scope::kAllLinks,
                     .load = links_.GetOwnLoad()};
+  if (context_.GetNow() >= reservation_expiry_) {
+    reserved_rate_ = {};
+    reservation_expiry_ =
+        query.reserved_rate > Bandwidth() ? context_.GetNow() + kReservationLifetime : kDistantPast;
+  }
+  report.load.uplink.rate += reserved_rate_;
+  report.load.downlink.rate += reserved_rate_;
+  reserved_rate_ += query.reserved_rate;
   if (report.is_complete) {
     report.links = SelectReportedLinks();
   } else if (query.scope == LinkQuery::Scope::kTarget) {

@@ -32,6 +32,8 @@ class LinkExchange {
   LinkMap& links_;
   RttProber& prober_;
   Rpc& rpc_;
+  Bandwidth reserved_rate_;
+  Instant reservation_expiry_ = kDistantPast;
   // The target and the sender of each query that waits for a probe.
   std::set<std::pair<NodeId, NodeId>> waiting_queries_;
 };

@@ -41,7 +41,7 @@ const std::vector<RouteCandidate>& RouteRanker::ListCandidates() {
   const Instant now = context_.GetNow();
   if (now >= next_enumeration_time_ && link_map_version_ != context_.links.GetVersion()) {
     context_.links.RecordLink(peer_);
-    if (context_.options.use_relays) {
+    if (context_.UsesRelays()) {
       estimates_ = EnumerateRelayedRoutes(context_.control, context_.links, peer_);
     }
     link_map_version_ = context_.links.GetVersion();

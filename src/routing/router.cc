@@ -114,11 +114,8 @@ class Router::Components final : public NeighborObserver {
   LinkExchange exchange{context, links, prober, rpc};
   NeighborSelector neighbor_selector{context, directory, links, prober};
   ConfirmedBottlenecks bottlenecks;
-  RoutingContext routing{context,      RoutingOptions::Parse(config.tuning.routing).value(),
-                         rpc,          resolver,
-                         links,        prober,
-                         exchange,     neighbor_selector,
-                         hole_puncher, bottlenecks};
+  RoutingContext routing{context,  config.tuning,     rpc,          resolver,   links, prober,
+                         exchange, neighbor_selector, hole_puncher, bottlenecks};
   RouteSelector route_selector{routing};
   PingServer ping_server{context};
   std::list<std::optional<PingClient>> pings;

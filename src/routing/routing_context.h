@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/tuning.h"
 #include "directory/control_context.h"
 #include "directory/record_resolver.h"
 #include "directory/rpc.h"
@@ -7,7 +8,6 @@
 #include "routing/link_exchange.h"
 #include "routing/link_map.h"
 #include "routing/neighbor_selector.h"
-#include "routing/routing_options.h"
 #include "routing/rtt_prober.h"
 
 namespace vantage {
@@ -22,7 +22,7 @@ struct ConfirmedBottlenecks {
 // The node-wide components that the routing of each session uses.
 struct RoutingContext {
   const ControlContext& control;
-  RoutingOptions options;
+  Tuning tuning;
   Rpc& rpc;
   RecordResolver& resolver;
   LinkMap& links;
@@ -32,6 +32,7 @@ struct RoutingContext {
   HolePuncher& hole_puncher;
   ConfirmedBottlenecks& bottlenecks;
 
+  bool UsesRelays() const { return tuning.routing != "direct"; }
   Instant GetNow() const { return control.GetNow(); }
 };
 

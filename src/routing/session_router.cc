@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "routing/bulk_planner.h"
+#include "routing/naive_bulk_planner.h"
+
 namespace vantage {
 namespace {
 
@@ -12,6 +15,14 @@ constexpr Duration kProbeInterval = 300ms;
 constexpr Duration kRecordRequestInterval = 1s;
 constexpr Duration kUseTimeout = 6s;
 
+std::unique_ptr<BulkPolicy> CreateBulkPolicy(const RoutingContext& context, NodeId peer,
+                                             CircuitTable& circuits, RouteRanker& ranker) {
+  if (context.tuning.routing == "naive") {
+    return std::make_unique<NaiveBulkPlanner>(context, circuits, ranker);
+  }
+  return std::make_unique<BulkPlanner>(context, peer, circuits, ranker);
+}
+
 }  // namespace
 
 SessionRouter::SessionRouter(const RoutingContext& context, RoutedSession& session)
@@ -20,7 +31,7 @@ SessionRouter::SessionRouter(const RoutingContext& context, RoutedSession& sessi
       ranker_(context, session.GetPeer()),
       circuits_(context, session, ranker_),
       interactive_(context, circuits_, ranker_),
-      bulk_(context, session.GetPeer(), circuits_, ranker_),
+      bulk_(CreateBulkPolicy(context, session.GetPeer(), circuits_, ranker_)),
       search_(context, session.GetPeer(), ranker_),
       next_record_request_time_(context.GetNow() + kRecordRequestInterval / 2),
       timer_(context.control.runtime, [this] { Update(); }) {
@@ -60,8 +71,8 @@ void SessionRouter::Update() {
     context_.resolver.RequestRecord(session_.GetPeer());
     context_.hole_puncher.RequestIntroduction(session_.GetPeer());
   }
-  if (context_.options.use_multipath) {
-    bulk_.Update(interactive_.GetRoute());
+  if (context_.tuning.routing != "single_path") {
+    bulk_->Update(interactive_.GetRoute());
   }
   if (now < inspection_end_) {
     circuits_.Open({});
@@ -69,7 +80,7 @@ void SessionRouter::Update() {
   ApplyRoles();
   circuits_.RemoveIf([&](const TrackedCircuit& circuit) {
     return !HasRole(circuit.number) && !interactive_.NeedsCircuit(circuit) &&
-           !bulk_.NeedsCircuit(circuit.route) && !(circuit.route.empty() && now < inspection_end_);
+           !bulk_->NeedsCircuit(circuit.route) && !(circuit.route.empty() && now < inspection_end_);
   });
   ProbeCandidates();
   if (is_in_use || circuits_.GetStreamCount() > 0) {
@@ -93,7 +104,7 @@ void SessionRouter::ApplyRoles() {
   if (const std::optional<Route>& standby = interactive_.GetStandby()) {
     roles.standby = circuits_.Find(*standby)->number;
   }
-  for (const Route& route : bulk_.GetRoutes()) {
+  for (const Route& route : bulk_->GetRoutes()) {
     if (const TrackedCircuit* circuit = circuits_.Find(route)) {
       roles.bulk.push_back(circuit->number);
     }

@@ -1,6 +1,8 @@
 #pragma once
 
-#include "routing/bulk_planner.h"
+#include <memory>
+
+#include "routing/bulk_policy.h"
 #include "routing/interactive_planner.h"
 #include "routing/route_search.h"
 
@@ -30,7 +32,7 @@ class SessionRouter {
   RouteRanker ranker_;
   CircuitTable circuits_;
   InteractivePlanner interactive_;
-  BulkPlanner bulk_;
+  std::unique_ptr<BulkPolicy> bulk_;
   RouteSearch search_;
   CircuitRoles roles_;
   // When an application last had a stream open. The control plane's own calls do not count.

@@ -6,6 +6,7 @@ namespace vantage {
 namespace {
 
 constexpr uint8_t kVersion = 1;
+constexpr Bandwidth kRateStep = Bandwidth::FromBytesPerSecond(1000);
 
 }  // namespace
 
@@ -43,15 +44,15 @@ struct FieldList<LinkQuery> {
   static void Visit(auto& codec, auto& query) {
     codec.Enumerate(query.scope, LinkQuery::Scope::kAllLinks);
     codec(query.target);
+    codec.Quantize(query.reserved_rate, kRateStep, 3);
   }
 };
 
 template <>
 struct FieldList<AccessLoad> {
   static void Visit(auto& codec, auto& load) {
-    constexpr Bandwidth kStep = Bandwidth::FromBytesPerSecond(1000);
-    codec.Quantize(load.capacity, kStep, 3);
-    codec.Quantize(load.rate, kStep, 3);
+    codec.Quantize(load.capacity, kRateStep, 3);
+    codec.Quantize(load.rate, kRateStep, 3);
     codec(load.is_saturated);
   }
 };

@@ -65,6 +65,9 @@ struct LinkQuery {
   Scope scope = Scope::kAllLinks;
   // kTarget only. A home that has not measured `target` does so before it answers.
   NodeId target{};
+  // Bulk that the sender is about to relay through the receiver. Later reports count it as load
+  // until it can have started, so that simultaneous senders do not all see the same spare capacity.
+  Bandwidth reserved_rate;
 
   bool operator==(const LinkQuery&) const = default;
 };

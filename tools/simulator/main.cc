@@ -36,6 +36,8 @@ struct Arguments {
   bool prints_json = false;
   bool prints_budget = false;
   bool prints_routes = false;
+  bool prints_footprint = false;
+  bool prints_relay_timeline = false;
   size_t slowest_count = 0;
   std::string timeline_format;
   std::vector<std::string> timeline_nodes;
@@ -61,6 +63,10 @@ void DefineOptions(CLI::App& app, Arguments& arguments) {
   app.add_flag("--budget", arguments.prints_budget, "Print where the busiest links' capacity went");
   app.add_flag("--routes", arguments.prints_routes,
                "Print the quality of the routes, and each change of those of --nodes");
+  app.add_flag("--footprint", arguments.prints_footprint,
+               "Print the nodes' control state and sent traffic, by role");
+  app.add_flag("--relay-timeline", arguments.prints_relay_timeline,
+               "Print each relay's Mbit/s in each second");
   app.add_option("--slowest", arguments.slowest_count,
                  "Print where this many slowest requests' time went")
       ->check(CLI::Range(0, 100));
@@ -116,9 +122,17 @@ std::string FormatErrors(const std::map<ErrorCode, ErrorSummary>& errors) {
   return text;
 }
 
+std::string FormatNodeDetails(const Arguments& arguments, const Scenario& scenario,
+                              const Footprints& footprints, const RawResults& results) {
+  return (arguments.prints_footprint ? FormatFootprints(scenario, footprints, results) : "") +
+         (arguments.prints_relay_timeline ? FormatRelayTimeline(scenario, results) : "");
+}
+
 std::string FormatDetails(const Arguments& arguments, const WorkloadRunner& runner,
                           const Metrics& metrics) {
-  std::string text;
+  const Simulator& simulator = runner.GetSimulator();
+  std::string text = FormatNodeDetails(arguments, simulator.GetScenario(),
+                                       CollectFootprints(simulator), runner.GetResults());
   if (arguments.slowest_count > 0) {
     text += FormatSlowestRequests(runner, metrics, arguments.slowest_count);
   }
@@ -153,7 +167,10 @@ Result<int> RunScenario(const Arguments& arguments, const Scenario& scenario) {
     };
     return RunInParallel(scenario, *options, arguments.thread_count, report_progress)
         .map([&](const ParallelResults& results) {
-          return PrintReport(arguments, results.metrics, FormatErrors(results.errors));
+          return PrintReport(
+              arguments, results.metrics,
+              FormatNodeDetails(arguments, scenario, results.footprints, results.raw) +
+                  FormatErrors(results.errors));
         });
   }
   WorkloadRunner runner(scenario, *options, arguments.prints_budget);

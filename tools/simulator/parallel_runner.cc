@@ -85,6 +85,7 @@ class ParallelRun {
     ParallelResults merged;
     for (const Shard& shard : shards_) {
       results_.Merge(shard.runner->GetResults());
+      merged.footprints.merge(CollectFootprints(shard.runner->GetSimulator()));
       for (const auto& [code, summary] : shard.runner->GetErrors()) {
         ErrorSummary& total = merged.errors[code];
         const size_t count = total.count + summary.count;
@@ -95,6 +96,7 @@ class ParallelRun {
       }
     }
     merged.metrics = ComputeMetrics(scenario_, shards_[0].runner->GetPlan(), results_);
+    merged.raw = std::move(results_);
     return merged;
   }
 

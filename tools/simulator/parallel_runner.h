@@ -4,6 +4,7 @@
 #include <map>
 
 #include "network/metrics.h"
+#include "simulator/footprint.h"
 #include "simulator/workload_runner.h"
 
 namespace vantage::testbed {
@@ -14,6 +15,8 @@ using ProgressHandler = std::function<void(Duration now)>;
 struct ParallelResults {
   Metrics metrics;
   std::map<ErrorCode, ErrorSummary> errors;
+  RawResults raw;
+  Footprints footprints;
 };
 
 // Like WorkloadRunner::Run(), with the sites divided among `thread_count` shards. The shards
