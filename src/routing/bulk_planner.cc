@@ -8,6 +8,8 @@ namespace vantage {
 namespace {
 
 constexpr size_t kMaxRouteCount = 5;
+constexpr Bandwidth kMinRouteRate = Bandwidth::FromMbps(1.5);
+constexpr double kMinReplacementGain = 1.3;
 constexpr Duration kSampleInterval = 200ms;
 constexpr Duration kRateWindow = 2s;
 constexpr Duration kHistoryLength = 3s;
@@ -180,7 +182,7 @@ bool BulkPlanner::IsOverloaded(const TrackedCircuit& circuit) const {
   };
   const auto get_hop_delay = [&](const TrackedCircuit& other) {
     Duration delay{};
-    for (const HopMetrics& hop : IsPull() ? other.inbound_hops : other.outbound_hops) {
+    for (const HopMetrics& hop : GetHops(other)) {
       delay += hop.queue_delay;
     }
     return std::max(delay, get_queue_delay(other));
@@ -203,13 +205,17 @@ void BulkPlanner::AdmitNominees() {
     }
     if (!IsAdmissible(*circuit)) {
       Reject(nominee.route);
-      if (nominee.needs_trial) {
+      if (nominee.purpose == Purpose::kTrial) {
         next_trial_time_ = context_.GetNow() + context_.control.DrawInterval(kMaxDecisionInterval);
       }
       return true;
     }
+    if (nominee.purpose == Purpose::kReplacement) {
+      ReplaceSlowestRoute(*circuit);
+      return true;
+    }
     AddRoute(nominee.route);
-    if (nominee.needs_trial) {
+    if (nominee.purpose == Purpose::kTrial) {
       StartTrial(nominee.route, false);
     }
     return true;
@@ -222,8 +228,7 @@ bool BulkPlanner::IsAdmissible(const TrackedCircuit& circuit) const {
   if (IsOverloaded(circuit)) {
     return false;
   }
-  const Bandwidth available_rate =
-      GetAvailableRate(IsPull() ? circuit.inbound_hops : circuit.outbound_hops);
+  const Bandwidth available_rate = GetAvailableRate(GetHops(circuit));
   const Bandwidth rate = GetRate(kRateWindow);
   if (!circuit.has_home_relay) {
     return circuit.route.empty() || available_rate >= rate * kMinOfficeShare;
@@ -263,9 +268,12 @@ void BulkPlanner::Decide() {
   const bool is_saturated = local.is_saturated || remote.is_saturated;
   for (const RouteCandidate& candidate : candidates) {
     const bool is_free = candidate.route.empty() || (!is_saturated && !candidate.has_home_relay);
-    if (is_free && std::max<size_t>(routes_.size(), 1) + nominees_.size() < kMaxRouteCount) {
-      Nominate(candidate, false);
+    if (is_free && std::max<size_t>(routes_.size(), 1) + nominees_.size() < GetMaxRouteCount()) {
+      Nominate(candidate, Purpose::kAddition);
     }
+  }
+  if (nominees_.empty() && !is_saturated && routes_.size() >= GetMaxRouteCount()) {
+    NominateReplacement(candidates);
   }
   PostponeDecision(
       std::clamp<Duration>((now - *start_time_) / 3, kMinDecisionInterval, kMaxDecisionInterval));
@@ -277,8 +285,8 @@ void BulkPlanner::Decide() {
   if (is_saturated && routes_.size() > 1 &&
       (candidates.empty() || is_confirmed || !has_removal_failed_)) {
     StartRemovalTrial();
-  } else if (!candidates.empty() && !is_confirmed && routes_.size() < kMaxRouteCount) {
-    Nominate(candidates.front(), true);
+  } else if (!candidates.empty() && !is_confirmed && routes_.size() < GetMaxRouteCount()) {
+    Nominate(candidates.front(), Purpose::kTrial);
   }
 }
 
@@ -306,15 +314,50 @@ std::vector<RouteCandidate> BulkPlanner::ListEligibleCandidates() {
   return candidates;
 }
 
-void BulkPlanner::Nominate(const RouteCandidate& candidate, bool needs_trial) {
+void BulkPlanner::Nominate(const RouteCandidate& candidate, Purpose purpose) {
   if (candidate.has_home_relay) {
     context_.control.Send(
         candidate.route.front(),
         LinkQuery{.scope = LinkQuery::Scope::kLoadOnly, .reserved_rate = GetRate(kRateWindow)});
   }
   if (circuits_.Open(candidate) != nullptr) {
-    nominees_.push_back({candidate.route, needs_trial});
+    nominees_.push_back({candidate.route, purpose});
   }
+}
+
+// A link's rate control needs a few packets per round trip, so a slow session is split less.
+size_t BulkPlanner::GetMaxRouteCount() const {
+  return std::clamp<size_t>(static_cast<size_t>(GetRate(kRateWindow) / kMinRouteRate), 2,
+                            kMaxRouteCount);
+}
+
+void BulkPlanner::NominateReplacement(std::vector<RouteCandidate> candidates) {
+  std::erase_if(candidates,
+                [](const RouteCandidate& candidate) { return candidate.has_home_relay; });
+  context_.control.KeepRandom(candidates, 1);
+  for (const RouteCandidate& candidate : candidates) {
+    Nominate(candidate, Purpose::kReplacement);
+  }
+}
+
+// The chance of moving grows with the gain. Sessions that probe the same relay at the same time
+// therefore move in about the number that evens out the rates.
+void BulkPlanner::ReplaceSlowestRoute(const TrackedCircuit& nominee) {
+  const auto get_rate = [this](const Route& route) {
+    const TrackedCircuit& circuit = *circuits_.Find(route);
+    return circuit.IsWorking() ? GetAvailableRate(GetHops(circuit)) : Bandwidth();
+  };
+  const auto slowest = std::ranges::min_element(routes_, {}, get_rate);
+  const Bandwidth draw =
+      GetAvailableRate(GetHops(nominee)) * context_.control.runtime.GetRandom().DrawFraction();
+  if (slowest != routes_.end() && get_rate(*slowest) * kMinReplacementGain < draw) {
+    routes_.erase(slowest);
+    routes_.push_back(nominee.route);
+  }
+}
+
+const RouteMetrics& BulkPlanner::GetHops(const TrackedCircuit& circuit) const {
+  return IsPull() ? circuit.inbound_hops : circuit.outbound_hops;
 }
 
 // Tries the relayed route that carries least.

@@ -32,9 +32,10 @@ class BulkPlanner final : public BulkPolicy {
     uint64_t sent = 0;
     uint64_t received = 0;
   };
+  enum class Purpose : uint8_t { kAddition, kTrial, kReplacement };
   struct Nominee {
     Route route;
-    bool needs_trial = false;
+    Purpose purpose = Purpose::kAddition;
   };
   struct Trial {
     Route route;
@@ -51,6 +52,7 @@ class BulkPlanner final : public BulkPolicy {
   // Both concern this node's access link, in the direction of the bulk.
   AccessLoad GetLocalLoad() const;
   Instant& GetConfirmationExpiry() const;
+  const RouteMetrics& GetHops(const TrackedCircuit& circuit) const;
   bool HasLevelledOff() const;
   bool AreRoutesWorking() const;
 
@@ -61,7 +63,10 @@ class BulkPlanner final : public BulkPolicy {
   bool IsAdmissible(const TrackedCircuit& circuit) const;
   void Decide();
   std::vector<RouteCandidate> ListEligibleCandidates();
-  void Nominate(const RouteCandidate& candidate, bool needs_trial);
+  void Nominate(const RouteCandidate& candidate, Purpose purpose);
+  size_t GetMaxRouteCount() const;
+  void NominateReplacement(std::vector<RouteCandidate> candidates);
+  void ReplaceSlowestRoute(const TrackedCircuit& nominee);
   void StartRemovalTrial();
   void StartTrial(const Route& route, bool is_removal);
   void FinishTrial();

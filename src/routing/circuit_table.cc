@@ -5,6 +5,8 @@
 namespace vantage {
 namespace {
 
+// The interactive circuit and its standby.
+constexpr size_t kFreeCircuitCount = 2;
 constexpr Duration kAnswerMargin = 100ms;
 constexpr Duration kUnknownRttAnswerTime = 400ms;
 constexpr Duration kConnectTimeout = 2500ms;
@@ -102,7 +104,10 @@ const TrackedCircuit* CircuitTable::Open(const RouteCandidate& candidate) {
   if (const TrackedCircuit* existing = Find(candidate.route)) {
     return existing;
   }
-  const std::optional<CircuitNumber> number = session_.AddCircuit(candidate.route);
+  const bool is_allowed =
+      circuits_.size() < kFreeCircuitCount || context_.circuit_budget.TryConsume(context_.GetNow());
+  const std::optional<CircuitNumber> number =
+      is_allowed ? session_.AddCircuit(candidate.route) : std::nullopt;
   if (!number) {
     return nullptr;
   }

@@ -52,7 +52,7 @@ class CircuitTable {
   bool IsImplicated(const Route& route) const;
 
   // Returns the circuit on the candidate's route, which it adds if necessary, or null if the
-  // session refuses.
+  // session or the CircuitBudget refuses.
   const TrackedCircuit* Open(const RouteCandidate& candidate);
   // Tells the ranker what each removed circuit has shown.
   void RemoveIf(const std::function<bool(const TrackedCircuit&)>& predicate);

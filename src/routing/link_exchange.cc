@@ -11,6 +11,7 @@ constexpr Duration kQueryTimeout = 3s;
 constexpr Duration kReservationLifetime = 3s;
 constexpr size_t kReportedOfficeCount = 48;
 constexpr size_t kReportedNearHomeCount = 20;
+constexpr size_t kMaxHomeNeighborCount = 48;
 constexpr size_t kMaxWaitingQueryCount = 32;
 constexpr Duration kMaxTargetMeasurementAge = 10min;
 
@@ -67,8 +68,10 @@ void LinkExchange::HandleProbeResult(NodeId member) {
 }
 
 LinkReport LinkExchange::CreateReport(const LinkQuery& query) {
-  LinkReport report{.is_complete = query.scope == LinkQuery::Scope::kAllLinks,
-                    .load = links_.GetOwnLoad()};
+  LinkReport report{
+      .is_complete = query.scope == LinkQuery::Scope::kAllLinks,
+      .is_crowded = !context_.is_office && links_.GetNeighborCount() > kMaxHomeNeighborCount,
+      .load = links_.GetOwnLoad()};
   if (context_.GetNow() >= reservation_expiry_) {
     reserved_rate_ = {};
     reservation_expiry_ =

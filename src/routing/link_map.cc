@@ -8,11 +8,12 @@ namespace {
 
 // Offices and homes are bounded separately, so that neither displaces the other.
 constexpr size_t kMaxMeasuredOfficeCount = 96;
-constexpr size_t kMaxMeasuredHomeCount = 160;
+constexpr size_t kMaxMeasuredHomeCount = 128;
 // An office reports the nearest of a changing sample, so that thousands of its clients do not all
 // probe the same few homes.
-constexpr size_t kSampledHomeCount = 128;
+constexpr size_t kSampledHomeCount = 96;
 constexpr Duration kMinSamplingInterval = 1s;
+constexpr Duration kOwnLoadLifetime = 250ms;
 constexpr size_t kMaxReportCount = 96;
 constexpr size_t kMaxStoredLinkCount = kMaxReportedLinkCount + 16;
 // A link measurement that moves less than this keeps its old values, and the rankings stay valid.
@@ -70,7 +71,9 @@ void LinkMap::RecordAllLinks() {
   }
   next_sampling_time_ = context_.GetNow() + kMinSamplingInterval;
   std::vector<NodeId> homes;
-  for (const NodeId peer : context_.neighbors.ListNeighbors()) {
+  const std::vector<NodeId> neighbors = context_.neighbors.ListNeighbors();
+  neighbor_count_ = neighbors.size();
+  for (const NodeId peer : neighbors) {
     if (context_.IsOffice(peer)) {
       RecordLink(peer);
     } else {
@@ -145,6 +148,7 @@ void LinkMap::StoreReport(NodeId reporter, const LinkReport& report) {
   }
   Report& stored = reports_[reporter];
   stored.load = report.load;
+  stored.is_crowded = report.is_crowded;
   stored.load_time = context_.GetNow();
   if (report.is_complete) {
     stored.links.clear();
@@ -172,11 +176,16 @@ bool LinkMap::HasReportedLink(NodeId first, NodeId second) const {
   return report != nullptr && report->FindLink(second) != nullptr;
 }
 
-NodeLoad LinkMap::GetOwnLoad() const {
+const NodeLoad& LinkMap::GetOwnLoad() {
+  if (context_.GetNow() < own_load_expiry_) {
+    return own_load_;
+  }
+  own_load_expiry_ = context_.GetNow() + kOwnLoadLifetime;
   const AccessMetrics access = context_.neighbors.GetAccessMetrics();
-  return {
+  own_load_ = {
       CreateAccessLoad(access.uplink_capacity, access.uplink_peak_rate, access.send_rate),
       CreateAccessLoad(access.downlink_capacity, access.downlink_peak_rate, access.receive_rate)};
+  return own_load_;
 }
 
 }  // namespace vantage

@@ -23,6 +23,7 @@ class LinkMap {
     // Sorted by peer.
     std::vector<ReportedLink> links;
     Instant links_time = kDistantPast;
+    bool is_crowded = false;
     NodeLoad load;
     Instant load_time = kDistantPast;
 
@@ -55,7 +56,10 @@ class LinkMap {
   // True if `first` has reported a link to `second`.
   bool HasReportedLink(NodeId first, NodeId second) const;
 
-  NodeLoad GetOwnLoad() const;
+  // Reads every link, so the result is reused for a moment.
+  const NodeLoad& GetOwnLoad();
+  // As of the last RecordAllLinks().
+  size_t GetNeighborCount() const { return neighbor_count_; }
 
  private:
   void StoreMeasurement(const Measurement& measurement);
@@ -66,6 +70,9 @@ class LinkMap {
   std::map<NodeId, Report> reports_;
   std::optional<std::vector<ReportedLink>> own_relay_links_;
   Instant next_sampling_time_ = kDistantPast;
+  size_t neighbor_count_ = 0;
+  NodeLoad own_load_;
+  Instant own_load_expiry_ = kDistantPast;
   uint64_t version_ = 1;
 };
 

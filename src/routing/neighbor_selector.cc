@@ -91,16 +91,20 @@ void NeighborSelector::HandleLinkUp(NodeId peer) {
   if (is_office || !context_.is_office) {
     links_.RecordLink(peer);
   }
-  if (const auto found = neighbors_.find(peer); found != neighbors_.end()) {
+  // Thousands of homes reconnect to a restarted office at once, and its old report is still good.
+  if (const auto found = neighbors_.find(peer);
+      found != neighbors_.end() && links_.FindReport(peer) == nullptr) {
     QueryReport(peer, found->second);
   }
   if (!is_office) {
     return;
   }
   if (directory_.GetReplica().ListLinkedOffices().size() == 1) {
-    // The node has started, resumed or regained its network.
-    round_timer_.Restart();
-    query_timer_.ArmNoLaterThan(context_.GetNow() + kMinRoundInterval);
+    // The node has started or regained its network, unless only the offices were away.
+    if (context_.neighbors.ListNeighbors().size() <= kMaxRendezvousOfficeCount) {
+      round_timer_.Restart();
+      query_timer_.ArmNoLaterThan(context_.GetNow() + kMinRoundInterval);
+    }
     SelectNeighbors();
   }
   ScheduleSelection();
@@ -225,7 +229,9 @@ void NeighborSelector::SelectNeighbors() {
   std::vector<ReportedLink> offices;
   std::vector<ReportedLink> homes;
   for (const ReportedLink& link : links_.ListOwnRelayLinks()) {
-    (link.is_office ? offices : homes).push_back(link);
+    if (!IsCrowded(link.peer)) {
+      (link.is_office ? offices : homes).push_back(link);
+    }
   }
   std::map<NodeId, Duration> intervals;
   const auto select = [&](const auto& members, Duration interval) {
@@ -249,11 +255,16 @@ void NeighborSelector::SelectNeighbors() {
     select(SelectNearest(homes, kNearHomeCount, is_selected), kCandidateKeepaliveInterval);
     std::erase_if(useful_relays_, [this](NodeId relay) {
       const LinkMap::Measurement* measurement = links_.FindMeasurement(relay);
-      return measurement != nullptr && !measurement->is_reachable;
+      return (measurement != nullptr && !measurement->is_reachable) || IsCrowded(relay);
     });
     select(useful_relays_, kCandidateKeepaliveInterval);
   }
   ApplySelection(intervals);
+}
+
+bool NeighborSelector::IsCrowded(NodeId member) const {
+  const LinkMap::Report* report = links_.FindReport(member);
+  return report != nullptr && report->is_crowded;
 }
 
 void NeighborSelector::ApplySelection(const std::map<NodeId, Duration>& intervals) {

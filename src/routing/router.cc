@@ -114,8 +114,10 @@ class Router::Components final : public NeighborObserver {
   LinkExchange exchange{context, links, prober, rpc};
   NeighborSelector neighbor_selector{context, directory, links, prober};
   ConfirmedBottlenecks bottlenecks;
-  RoutingContext routing{context,  config.tuning,     rpc,          resolver,   links, prober,
-                         exchange, neighbor_selector, hole_puncher, bottlenecks};
+  CircuitBudget circuit_budget;
+  RoutingContext routing{context,      config.tuning, rpc,           resolver,
+                         links,        prober,        exchange,      neighbor_selector,
+                         hole_puncher, bottlenecks,   circuit_budget};
   RouteSelector route_selector{routing};
   PingServer ping_server{context};
   std::list<std::optional<PingClient>> pings;

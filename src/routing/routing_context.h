@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/tuning.h"
 #include "directory/control_context.h"
 #include "directory/record_resolver.h"
@@ -19,6 +21,27 @@ struct ConfirmedBottlenecks {
   Instant downlink_expiry = kDistantPast;
 };
 
+// Limits the circuits that all sessions together open for trials and races. When timeouts come from
+// overload, an unlimited response would add to it and keep the mesh from recovering.
+class CircuitBudget {
+ public:
+  bool TryConsume(Instant now) {
+    const Instant full_time = std::max(full_time_, now) + kInterval;
+    if (full_time > now + kBurstCount * kInterval) {
+      return false;
+    }
+    full_time_ = full_time;
+    return true;
+  }
+
+ private:
+  static constexpr Duration kInterval = 100ms;
+  static constexpr int kBurstCount = 40;
+
+  // When the budget will be full again.
+  Instant full_time_ = kDistantPast;
+};
+
 // The node-wide components that the routing of each session uses.
 struct RoutingContext {
   const ControlContext& control;
@@ -31,6 +54,7 @@ struct RoutingContext {
   NeighborSelector& neighbor_selector;
   HolePuncher& hole_puncher;
   ConfirmedBottlenecks& bottlenecks;
+  CircuitBudget& circuit_budget;
 
   bool UsesRelays() const { return tuning.routing != "direct"; }
   Instant GetNow() const { return control.GetNow(); }

@@ -13,6 +13,7 @@ constexpr Duration kActiveUpdateInterval = 400ms;
 constexpr Duration kIdleUpdateInterval = 1s;
 constexpr Duration kProbeInterval = 300ms;
 constexpr Duration kRecordRequestInterval = 1s;
+constexpr Duration kMaxRecordRequestInterval = 5s;
 constexpr Duration kUseTimeout = 6s;
 
 std::unique_ptr<BulkPolicy> CreateBulkPolicy(const RoutingContext& context, NodeId peer,
@@ -67,7 +68,9 @@ void SessionRouter::Update() {
     search_.Advance();
   } else if (!is_working && circuits_.GetStreamCount() > 0 && now >= next_record_request_time_) {
     // The peer may have moved to another address or office.
-    next_record_request_time_ = now + context_.control.DrawInterval(kRecordRequestInterval);
+    const Duration interval =
+        std::clamp(now - current->state_time, kRecordRequestInterval, kMaxRecordRequestInterval);
+    next_record_request_time_ = now + context_.control.DrawInterval(interval);
     context_.resolver.RequestRecord(session_.GetPeer());
     context_.hole_puncher.RequestIntroduction(session_.GetPeer());
   }

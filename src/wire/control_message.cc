@@ -69,7 +69,8 @@ struct FieldList<ReportedLink> {
 template <>
 struct FieldList<LinkReport> {
   static void Visit(auto& codec, auto& report) {
-    codec(report.is_complete, report.load.uplink, report.load.downlink, report.links);
+    codec(report.is_complete, report.is_crowded, report.load.uplink, report.load.downlink,
+          report.links);
   }
 };
 
