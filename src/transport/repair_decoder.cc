@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include <iterator>
+
 #include "fec/erasure_code.h"
 
 namespace vantage {
@@ -17,8 +19,12 @@ std::vector<RepairDecoder::RecoveredPacket> RepairDecoder::AddSource(
   EraseOldPackets(received);
   sources_.emplace(number, CopyBytes(plaintext));
   // A block is already known only if this packet was overtaken by one of its repair packets.
-  auto block = blocks_.upper_bound(number);
-  if (block == blocks_.begin() || (--block, number >= block->first + block->second.source_count)) {
+  const auto next_block = blocks_.upper_bound(number);
+  if (next_block == blocks_.begin()) {
+    return {};
+  }
+  const auto block = std::prev(next_block);
+  if (number >= block->first + block->second.source_count) {
     return {};
   }
   return DecodeBlock(block, received);

@@ -1,1 +1,1 @@
-vantage_add_library(wire DEPENDS vantage_base TEST_DEPENDS rapidcheck)
+vantage_add_library(wire DEPENDS vantage_base)

@@ -1,0 +1,94 @@
+#include "base/timer.h"
+
+#include <gtest/gtest.h>
+
+#include <memory>
+#include <string>
+
+namespace vantage {
+namespace {
+
+class TimerTest : public testing::Test {
+ protected:
+  void RunAt(Duration time) {
+    runtime.SetTime(Instant(time), {});
+    runtime.RunExpiredTimers();
+  }
+
+  SeededRandom random{1};
+  Runtime runtime{random, Instant(), {}};
+  std::string calls;
+  Timer first{runtime, [this] { calls += '1'; }};
+  Timer second{runtime, [this] { calls += '2'; }};
+  Timer third{runtime, [this] { calls += '3'; }};
+};
+
+TEST_F(TimerTest, RunsOnceInDeadlineOrderAndThenInArmingOrder) {
+  first.ArmAfter(20ms);
+  third.ArmAfter(10ms);
+  second.ArmAfter(10ms);
+  EXPECT_EQ(runtime.GetNextDeadline(), Instant(10ms));
+
+  RunAt(10ms - 1ns);
+  EXPECT_EQ(calls, "");
+  RunAt(20ms);
+  RunAt(1h);
+
+  EXPECT_EQ(calls, "321");
+  EXPECT_EQ(runtime.GetNextDeadline(), kDistantFuture);
+}
+
+TEST_F(TimerTest, ArmAtReplacesTheDeadlineAndArmNoLaterThanOnlyLowersIt) {
+  first.ArmNoLaterThan(Instant(10ms));
+  first.ArmNoLaterThan(Instant(20ms));
+  EXPECT_EQ(first.GetDeadline(), Instant(10ms));
+  first.ArmNoLaterThan(Instant(5ms));
+  EXPECT_EQ(first.GetDeadline(), Instant(5ms));
+  first.ArmAt(Instant(30ms));
+  EXPECT_EQ(runtime.GetNextDeadline(), Instant(30ms));
+}
+
+TEST_F(TimerTest, CancellationDestructionAndDistantFutureDisarm) {
+  first.ArmAfter(1ms);
+  first.Cancel();
+  second.ArmAfter(1ms);
+  second.ArmAt(kDistantFuture);
+  Timer(runtime, [this] { calls += 'x'; }).ArmAfter(1ms);
+
+  EXPECT_FALSE(first.IsArmed() || second.IsArmed());
+  RunAt(1s);
+  EXPECT_EQ(calls, "");
+}
+
+TEST_F(TimerTest, CallbackMayChangeOtherTimersAndDestroyItsOwn) {
+  std::unique_ptr<Timer> timer;
+  timer = std::make_unique<Timer>(runtime, [&] {
+    first.Cancel();
+    second.ArmAfter(0ms);
+    third.ArmAfter(1ns);
+    timer.reset();
+  });
+  timer->ArmAfter(1ms);
+  first.ArmAfter(2ms);
+
+  RunAt(2ms);
+
+  EXPECT_EQ(calls, "2");
+  EXPECT_EQ(timer, nullptr);
+  EXPECT_TRUE(third.IsArmed());
+}
+
+TEST_F(TimerTest, MeanLatenessFollowsLateWakeupsButNotOneSuspend) {
+  for (int index = 0; index < 2000; ++index) {
+    first.ArmAfter(5ms);
+    RunAt(first.GetDeadline().time_since_epoch() + 1ms);
+  }
+  EXPECT_NEAR(ToMilliseconds(runtime.GetMeanLateness()), 1, 0.05);
+
+  first.ArmAfter(5ms);
+  RunAt(1h);
+  EXPECT_LT(runtime.GetMeanLateness(), 1500us);
+}
+
+}  // namespace
+}  // namespace vantage

@@ -1,0 +1,200 @@
+#include "scheduler/egress_scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <array>
+#include <string>
+
+#include "scheduler/fair_queue.h"
+
+namespace vantage {
+namespace {
+
+struct TestItem : FairQueueItem {
+  double weight = 1;
+  double packet_size = 1000;
+  double served_bytes = 0;
+};
+
+// Serves `items` while all are backlogged, and removes them again.
+void ServeItems(FairQueue<TestItem>& queue, std::span<TestItem> items, int packet_count) {
+  for (TestItem& item : items) {
+    queue.Push(item);
+  }
+  for (int index = 0; index < packet_count; ++index) {
+    TestItem& item = queue.GetFront();
+    queue.Remove(item);
+    queue.Charge(item, item.packet_size, item.weight);
+    item.served_bytes += item.packet_size;
+    queue.Push(item);
+  }
+  for (TestItem& item : items) {
+    queue.Remove(item);
+  }
+}
+
+TEST(FairQueueTest, BytesFollowWeightsWhateverThePacketSize) {
+  std::array<TestItem, 3> items = {{{.packet_size = 100}, {.packet_size = 1500}, {.weight = 4}}};
+  FairQueue<TestItem> queue;
+  ServeItems(queue, items, 10'000);
+
+  EXPECT_NEAR(items[1].served_bytes, items[0].served_bytes, 1600);
+  EXPECT_NEAR(items[2].served_bytes / 4, items[0].served_bytes, 1600);
+  EXPECT_TRUE(queue.IsEmpty());
+}
+
+TEST(FairQueueTest, IdleTimeEarnsNoCredit) {
+  std::array<TestItem, 2> items;
+  FairQueue<TestItem> queue;
+  ServeItems(queue, std::span(items).first(1), 1000);
+  ServeItems(queue, items, 100);
+
+  EXPECT_NEAR(items[1].served_bytes, 50'000, 1000);
+}
+
+class TestPort final : public EgressPort {
+ public:
+  using EgressPort::EgressPort;
+  using EgressPort::WakeLanes;
+
+  Instant bulk_release_time = kDistantPast;
+
+ private:
+  Instant GetReleaseTime(Lane lane) override {
+    return lane == Lane::kBulk ? bulk_release_time : kDistantPast;
+  }
+  size_t SendPacket(PacketSource& source) override {
+    std::array<uint8_t, 1000> buffer{};
+    OutgoingPayload payload{ByteWriter(buffer)};
+    source.WritePacket(payload);
+    return payload.writer.GetSize();
+  }
+};
+
+// Appends its name to `log` for each packet.
+class TestSource final : public PacketSource {
+ public:
+  TestSource(EgressPort& port, Lane lane, std::string& log, char name, int packet_count,
+             double weight = 1)
+      : PacketSource(port, lane),
+        log_(log),
+        name_(name),
+        packet_count_(packet_count),
+        weight_(weight) {
+    Activate();
+  }
+
+  bool HasPacket() override { return packet_count_ > 0; }
+  void WritePacket(OutgoingPayload& payload) override {
+    --packet_count_;
+    log_ += name_;
+    payload.writer.Reserve(1000);
+  }
+  double GetWeight() const override { return weight_; }
+
+ private:
+  std::string& log_;
+  char name_;
+  int packet_count_;
+  double weight_;
+};
+
+class EgressSchedulerTest : public testing::Test {
+ protected:
+  void Poll(Duration time = 0s) {
+    runtime.SetTime(Instant(time), {});
+    runtime.RunExpiredTimers();
+    scheduler.SendPackets();
+  }
+
+  double GetShare(char name) const {
+    return static_cast<double>(std::ranges::count(log, name)) / static_cast<double>(log.size());
+  }
+
+  SeededRandom random{1};
+  Runtime runtime{random, Instant(), {}};
+  UplinkShaper shaper{runtime, false};
+  EgressScheduler scheduler{runtime, shaper};
+  TestPort port{scheduler};
+  TestPort other_port{scheduler};
+  std::string log;
+};
+
+TEST_F(EgressSchedulerTest, LanesHaveStrictPriorityAcrossPorts) {
+  const TestSource bulk(port, Lane::kBulk, log, 'b', 2, 1000);
+  const TestSource interactive(other_port, Lane::kInteractive, log, 'i', 2);
+  const TestSource urgent(port, Lane::kUrgent, log, 'u', 2);
+  Poll();
+
+  EXPECT_EQ(log, "uuiibb");
+  EXPECT_EQ(runtime.GetNextDeadline(), kDistantFuture);
+}
+
+TEST_F(EgressSchedulerTest, SourcesShareByWeightWhicheverPortTheyUse) {
+  const TestSource first(port, Lane::kBulk, log, '1', 1'000'000, 1);
+  const TestSource second(port, Lane::kBulk, log, '2', 1'000'000, 2);
+  const TestSource third(other_port, Lane::kBulk, log, '3', 1'000'000, 7);
+  while (log.size() < 20'000) {
+    Poll();
+  }
+
+  EXPECT_NEAR(GetShare('1'), 0.1, 0.01);
+  EXPECT_NEAR(GetShare('2'), 0.2, 0.01);
+  EXPECT_NEAR(GetShare('3'), 0.7, 0.01);
+  EXPECT_DOUBLE_EQ(port.GetBulkWeight(), 3);
+}
+
+TEST_F(EgressSchedulerTest, BacklogYieldsToInputAndThenToUrgentPackets) {
+  const TestSource bulk(port, Lane::kBulk, log, 'b', 1'000'000);
+  Poll();
+  EXPECT_LT(log.size(), 1000);
+  EXPECT_EQ(runtime.GetNextDeadline(), runtime.GetNow());
+
+  log.clear();
+  const TestSource urgent(port, Lane::kUrgent, log, 'u', 1);
+  Poll();
+  EXPECT_TRUE(log.starts_with("ub"));
+}
+
+TEST_F(EgressSchedulerTest, PacedLaneDelaysNoOtherLaneOrPort) {
+  port.bulk_release_time = Instant(5ms);
+  const TestSource paced(port, Lane::kBulk, log, 'p', 1);
+  const TestSource interactive(port, Lane::kInteractive, log, 'i', 1);
+  const TestSource other(other_port, Lane::kBulk, log, 'o', 1);
+  Poll();
+  EXPECT_EQ(log, "io");
+  EXPECT_EQ(runtime.GetNextDeadline(), Instant(5ms));
+
+  Poll(5ms);
+  EXPECT_EQ(log, "iop");
+}
+
+TEST_F(EgressSchedulerTest, BlockedLaneResumesAfterWakeLanes) {
+  port.bulk_release_time = kDistantFuture;
+  const TestSource bulk(port, Lane::kBulk, log, 'b', 1);
+  Poll();
+  port.bulk_release_time = kDistantPast;
+  Poll(1s);
+  EXPECT_EQ(log, "");
+
+  port.WakeLanes();
+  Poll(1s);
+  EXPECT_EQ(log, "b");
+}
+
+TEST_F(EgressSchedulerTest, DestroyedSourcesAndPortsLeaveTheQueues) {
+  {
+    TestPort temporary_port(scheduler);
+    const TestSource on_temporary_port(temporary_port, Lane::kBulk, log, 'x', 1);
+    const TestSource temporary(port, Lane::kBulk, log, 'y', 1, 5);
+  }
+  const TestSource bulk(port, Lane::kBulk, log, 'b', 1);
+  Poll();
+
+  EXPECT_EQ(log, "b");
+  EXPECT_DOUBLE_EQ(port.GetBulkWeight(), 1);
+}
+
+}  // namespace
+}  // namespace vantage

@@ -1,0 +1,170 @@
+#include "wire/circuit_packet.h"
+
+#include <gtest/gtest.h>
+
+#include <tuple>
+
+#include "base/datagram_sink.h"
+#include "wire/link_packet.h"
+#include "wire/test_values.h"
+
+namespace vantage {
+namespace {
+
+auto GetFields(const CircuitSetup& setup) {
+  return std::tuple(setup.opener, setup.relays, setup.responder, setup.circuit_number,
+                    setup.key_hint, CopyBytes(setup.initiation), setup.token);
+}
+
+auto GetFields(const CircuitHeader& header) {
+  return std::tuple(header.circuit_id, header.lane, header.packet_number, header.weight,
+                    header.queue_delay, header.is_rejection, CopyBytes(header.handshake_response),
+                    header.hops.has_value(), header.setup.has_value(),
+                    GetFields(header.setup.value_or(CircuitSetup())));
+}
+
+CircuitSetup DrawSetup(TestValues& values, ByteView initiation) {
+  CircuitSetup setup{.opener = values.DrawInteger<NodeId>(),
+                     .relays = Route(values.DrawBelow(kMaxRelayCount + 1)),
+                     .responder = values.DrawInteger<NodeId>(),
+                     .circuit_number = values.DrawInteger<uint32_t>()};
+  std::ranges::generate(setup.relays, [&] { return values.DrawInteger<NodeId>(); });
+  if (values.DrawFlag()) {
+    setup.initiation = initiation;
+    setup.key_hint = values.DrawInteger();
+  } else {
+    std::ranges::generate(setup.token, [&] { return values.DrawInteger<uint8_t>(); });
+  }
+  return setup;
+}
+
+bool IsValidHeader(ByteView encoded) {
+  ByteReader reader(encoded);
+  ReadCircuitHeader(reader);
+  return reader.IsValid();
+}
+
+TEST(CircuitPacketTest, HeaderRoundTripsAndRejectsTruncation) {
+  CheckProperty([](TestValues& values) {
+    const Bytes handshake_message = values.DrawBytes(1, 200);
+    CircuitHeader header{
+        .circuit_id = values.DrawInteger<CircuitId>(),
+        .lane = kLanes[values.DrawBelow(kLaneCount)],
+        .packet_number = values.DrawInteger<uint32_t>(kPacketNumberBits),
+        .is_rejection = values.DrawFlag(),
+        .setup =
+            values.DrawFlag() ? std::optional(DrawSetup(values, handshake_message)) : std::nullopt,
+        .handshake_response = values.DrawFlag() ? ByteView(handshake_message) : ByteView(),
+        .hops = values.DrawFlag() ? std::optional(values.DrawHops()) : std::nullopt};
+    if (header.lane == Lane::kBulk) {
+      header.weight = values.DrawInteger<uint8_t>();
+      header.queue_delay = values.DrawInteger<uint8_t>();
+    }
+    const Bytes encoded = EncodeWith(WriteCircuitHeader, header);
+    ByteReader reader(encoded);
+    const CircuitHeader parsed = ReadCircuitHeader(reader);
+
+    EXPECT_TRUE(reader.IsComplete());
+    EXPECT_EQ(GetFields(parsed), GetFields(header));
+    ExpectSameHops(parsed.hops.value_or(RouteMetrics()), header.hops.value_or(RouteMetrics()));
+    ExpectPrefixesInvalid(encoded, ReadCircuitHeader);
+  });
+}
+
+TEST(CircuitPacketTest, BulkHeaderHasTheDocumentedLayoutAndARewritableDelay) {
+  Bytes encoded = EncodeWith(
+      WriteCircuitHeader,
+      CircuitHeader{.circuit_id = 1, .lane = Lane::kBulk, .packet_number = 3, .weight = 4});
+  SetQueueDelay(encoded, 5);
+  EXPECT_EQ(encoded, Bytes({0, 0, 0, 1, 2, 0, 0, 3, 4, 5}));
+  EXPECT_EQ(encoded.size(), CircuitHeader::kMinBulkSize);
+}
+
+TEST(CircuitPacketTest, IllegalFlagsAndCountsAreInvalid) {
+  const auto make_header = [](uint8_t flags, size_t count_offset = 8, uint8_t count = 0) {
+    Bytes encoded(200);
+    encoded[4] = flags;
+    encoded[count_offset] = count;
+    return encoded;
+  };
+  EXPECT_FALSE(IsValidHeader(make_header(0x03)));
+  EXPECT_FALSE(IsValidHeader(make_header(0x40)));
+  EXPECT_FALSE(IsValidHeader(make_header(0x80)));
+  EXPECT_TRUE(IsValidHeader(make_header(0x04, 16, kMaxRelayCount)));
+  EXPECT_FALSE(IsValidHeader(make_header(0x04, 16, kMaxRelayCount + 1)));
+  EXPECT_TRUE(IsValidHeader(make_header(0x10, 8, kMaxRelayCount + 1)));
+  EXPECT_FALSE(IsValidHeader(make_header(0x10, 8, kMaxRelayCount + 2)));
+}
+
+// A relay encodes a parsed header again, in a buffer that it sized from the input.
+TEST(CircuitPacketTest, ArbitraryHeaderNeverGrowsWhenEncodedAgain) {
+  int valid_count = 0;
+  CheckProperty([&](TestValues& values) {
+    Bytes input(80);
+    std::ranges::generate(input, [&] { return values.DrawInteger<uint8_t>(); });
+    ByteReader reader(input);
+    const CircuitHeader header = ReadCircuitHeader(reader);
+    if (reader.IsValid()) {
+      ++valid_count;
+      EXPECT_LE(EncodeWith(WriteCircuitHeader, header).size(),
+                input.size() - reader.PeekRemaining().size());
+    }
+  });
+  EXPECT_GT(valid_count, 100);
+}
+
+TEST(CircuitPacketTest, HopMetricsAreClampedToTheirRanges) {
+  const Bytes encoded =
+      EncodeWith(WriteRouteMetrics, RouteMetrics{{.base_rtt = -1s, .max_datagram_size = 0},
+                                                 {.base_rtt = 1h, .max_datagram_size = 9000}});
+  ByteReader reader(encoded);
+  const RouteMetrics hops = ReadRouteMetrics(reader);
+
+  EXPECT_EQ(encoded.size(), 1 + (2 * CircuitHeader::kHopMetricsSize));
+  EXPECT_EQ(hops.at(0).base_rtt, 0s);
+  EXPECT_EQ(hops.at(0).max_datagram_size, kBaseDatagramSize);
+  EXPECT_GT(hops.at(1).base_rtt, 6s);
+  EXPECT_EQ(hops.at(1).max_datagram_size, kMaxDatagramSize);
+}
+
+TEST(CircuitPacketTest, NoticeNeedsItsExactSizeAndAKnownReason) {
+  Bytes encoded =
+      EncodeWith(WriteCircuitNotice, CircuitNotice{7, CircuitNotice::Reason::kTooLarge});
+  const CircuitNotice parsed = ParseCircuitNotice(encoded).value();
+  EXPECT_EQ(parsed.circuit_id, 7);
+  EXPECT_EQ(parsed.reason, CircuitNotice::Reason::kTooLarge);
+
+  EXPECT_FALSE(ParseCircuitNotice(ByteView(encoded).first(CircuitNotice::kSize - 1)));
+  EXPECT_FALSE(ParseCircuitNotice(Bytes({0, 0, 0, 7, 0xff})));
+  encoded.push_back(0);
+  EXPECT_FALSE(ParseCircuitNotice(encoded));
+}
+
+TEST(CircuitPacketTest, RejectionRoundTripsAndNeverOverstatesItsDuration) {
+  CheckProperty([](TestValues& values) {
+    const Bytes message = values.DrawBytes(0, 200);
+    const SessionRejection rejection{
+        .code = static_cast<ErrorCode>(1 + values.DrawBelow(static_cast<int>(kLastErrorCode))),
+        .unusable_duration = Duration(values.DrawInteger(62)),
+        .setup_key = {values.DrawInteger<uint8_t>()},
+        .message = AsText(message)};
+    Bytes encoded = EncodeWith(WriteSessionRejection, rejection);
+    ByteReader reader(encoded);
+    const SessionRejection parsed = ReadSessionRejection(reader);
+
+    EXPECT_TRUE(reader.IsComplete());
+    EXPECT_EQ(std::tie(parsed.code, parsed.setup_key, parsed.message),
+              std::tie(rejection.code, rejection.setup_key, rejection.message));
+    EXPECT_LE(parsed.unusable_duration, rejection.unusable_duration);
+    EXPECT_GT(parsed.unusable_duration + 1ms, std::min<Duration>(rejection.unusable_duration, 24h));
+    ExpectPrefixesInvalid(encoded, ReadSessionRejection);
+
+    encoded[0] = values.DrawFlag() ? 0 : 0xff;
+    ByteReader unknown_code_reader(encoded);
+    ReadSessionRejection(unknown_code_reader);
+    EXPECT_FALSE(unknown_code_reader.IsValid());
+  });
+}
+
+}  // namespace
+}  // namespace vantage
