@@ -7,6 +7,10 @@ namespace vantage {
 namespace {
 
 constexpr Duration kMaxShallowDepth = 16ms;
+constexpr Duration kClumpGap = 35us;
+constexpr double kMaxDelayStep = 1.06;
+// A queue above the depth disproves it once it has stood this long.
+constexpr Duration kDeepQueueTime = 40ms;
 constexpr Duration kMinDepth = 400us;
 constexpr Duration kDepthLifetime = 5min;
 // The additional loss near the maximum delay that the test looks for.
@@ -21,20 +25,32 @@ void BufferDepthEstimator::AddFeedback(const PacketFeedback& feedback) {
   // The maximum forgets outliers, such as a stalled host.
   if (time - aging_time_ > 1s) {
     aging_time_ = time;
-    max_delay_ = std::max(depth_.value_or(kMinDepth), Scale(max_delay_, 0.9));
+    max_delay_ = std::max(depth_.value_or(kMinDepth), Scale(max_delay_, 0.75));
     if (time - detection_time_ > kDepthLifetime) {
       depth_.reset();
     }
   }
-  if (previous_delay_) {
+  // Packets that arrive together were held by a stalled host, not by the buffer.
+  const Instant arrival_time = feedback.sample.GetArrivalTime();
+  const bool is_clumped = !feedback.is_lost && arrival_time - previous_arrival_time_ < kClumpGap;
+  if (previous_delay_ && !is_clumped) {
+    AddDelay(time, *previous_delay_);
     AddOutcome(time, *previous_delay_, feedback.is_lost);
   }
-  previous_delay_ = feedback.is_lost ? std::nullopt : std::optional(feedback.queue_delay);
-  if (previous_delay_ > Scale(max_delay_, 1.5)) {
-    log_likelihood_ratio_ = 0;
+  previous_delay_ =
+      feedback.is_lost || is_clumped ? std::nullopt : std::optional(feedback.queue_delay);
+  previous_arrival_time_ = feedback.is_lost ? previous_arrival_time_ : arrival_time;
+}
+
+void BufferDepthEstimator::AddDelay(Instant time, Duration delay) {
+  // The maximum rises in steps, so that a few outliers move it little.
+  max_delay_ = std::max(max_delay_, std::min(delay, Scale(max_delay_, kMaxDelayStep)));
+  if (!depth_ || delay < (2 * *depth_) + 2ms) {
+    deep_since_ = kDistantFuture;
+    return;
   }
-  max_delay_ = std::max(max_delay_, previous_delay_.value_or(Duration()));
-  if (depth_ && max_delay_ > (2 * *depth_) + 2ms) {
+  deep_since_ = std::min(deep_since_, time);
+  if (time - deep_since_ > kDeepQueueTime) {
     depth_.reset();
   }
 }

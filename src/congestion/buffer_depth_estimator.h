@@ -18,12 +18,15 @@ class BufferDepthEstimator {
   std::optional<Duration> GetDepth() const { return depth_; }
 
  private:
+  void AddDelay(Instant time, Duration delay);
   void AddOutcome(Instant time, Duration preceding_delay, bool is_lost);
 
   Duration max_delay_{};
   Instant aging_time_ = kDistantPast;
   // Empty after a loss: only the first loss of a run is evidence.
   std::optional<Duration> previous_delay_;
+  Instant previous_arrival_time_ = kDistantPast;
+  Instant deep_since_ = kDistantFuture;
 
   // Packets that followed a low delay, with a prior of 3% loss.
   double low_delay_count_ = 100;

@@ -33,9 +33,13 @@ int LinkPacer::GetTrainLength() const {
 
 void LinkPacer::Refill(Instant now) {
   const Bandwidth rate = controller_.GetRate();
-  const Duration credit = now <= calibration_end_time_ + kPacingTick
-                              ? GetPacingCredit(runtime_) + controller_.GetTargetDelay()
-                              : GetPacingCredit(runtime_);
+  Duration credit = GetPacingCredit(runtime_);
+  if (const std::optional<Duration> depth = controller_.GetPath().buffer_depth) {
+    credit = std::min(credit, std::max(*depth / 3, 2 * kShallowBatchDuration));
+  }
+  if (now <= calibration_end_time_ + kPacingTick) {
+    credit += controller_.GetTargetDelay();
+  }
   unused_rate_.Add(now, budget_.Refill(now, rate, rate.GetBytesIn(credit)));
   own_queue_.Refill(now, std::max(rate, controller_.GetPath().mean_peak_rate.value_or(rate)), 0);
   const Bandwidth burst_rate = controller_.GetBurstRate();

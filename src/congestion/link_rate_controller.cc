@@ -70,7 +70,10 @@ Bandwidth LinkRateController::GetBurstRate() const {
   if (!path_.mean_peak_rate || !path_.max_peak_rate) {
     return Bandwidth::Unlimited();
   }
-  const Bandwidth peak_rate = std::max(*path_.mean_peak_rate, share_);
+  // A policer passes trains at line rate while it has tokens, and drops a burst when it has none.
+  const Bandwidth peak_rate = std::max(
+      share_, std::min(*path_.mean_peak_rate,
+                       path_.buffer_depth ? overflow_rate_ * 1.1 : Bandwidth::Unlimited()));
   return path_.buffer_depth
              ? peak_rate
              : std::clamp(*path_.max_peak_rate * 1.1, peak_rate * 1.1, peak_rate * 1.4);
@@ -284,6 +287,7 @@ void LinkRateController::HandleExcessLoss(Instant now, Bandwidth delivered_rate)
     // One outage or burst of loss must not count as the path's rate.
     share_ = std::min(share_, std::max(delivered_rate * 0.97, delivery_rate_.GetRate(now) * 0.9));
     max_step_ = kMinStep;
+    overflow_rate_ = std::max(share_, path_.mean_peak_rate.value_or(share_) / 16);
     last_full_time_ = kDistantFuture;
     other_limit_until_ = now + kOtherLimitMemory;
     if (smoothed_queue_delay_ < GetTargetDelay()) {

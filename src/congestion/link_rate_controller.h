@@ -102,6 +102,8 @@ class LinkRateController {
   Bandwidth uncongested_share_ = kInitialRate;
   Bandwidth competing_rate_;
 
+  // The share after the last excess loss.
+  Bandwidth overflow_rate_ = Bandwidth::Unlimited();
   Bandwidth policed_rate_ = Bandwidth::Unlimited();
   Duration policed_duration_{};
   Instant policed_until_ = kDistantPast;

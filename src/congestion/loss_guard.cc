@@ -13,6 +13,8 @@ constexpr double kSignificance = 14;
 constexpr double kMinThreshold = 9;
 constexpr Duration kMinInterval = 30ms;
 constexpr double kBackgroundPacketCount = 20'000;
+constexpr double kUnresolvedReduction = 0.93;
+constexpr double kBackgroundRateFraction = 0.8;
 constexpr double kMaxBackgroundRate = 0.15;
 
 }  // namespace
@@ -61,9 +63,17 @@ void LossGuard::AbsorbExcursion() {
 
 Bandwidth LossGuard::React(Instant now, const PacketFeedback& last) {
   const double loss_rate = excursion_.GetLossRate();
-  // Reactions that follow each other directly have not helped, so this loss is not ours.
-  unresolved_count_ = resolved_packet_count_ < excursion_.packets ? unresolved_count_ + 1 : 0;
-  if (unresolved_count_ >= 2) {
+  const auto sent_bytes = static_cast<double>(last.preceding_bytes - first_.preceding_bytes);
+  const Bandwidth send_rate =
+      Bandwidth::FromBytes(sent_bytes, last.sample.send_time - first_.sample.send_time);
+  const Bandwidth delivered_rate =
+      send_rate * std::min(1.0, (1 - loss_rate) / (1 - background_.GetLossRate()));
+
+  // Loss that goes on well below the rate that the path delivered at first is not ours.
+  const bool is_unresolved = resolved_packet_count_ < excursion_.packets;
+  first_delivered_rate_ =
+      is_unresolved ? std::max(first_delivered_rate_, delivered_rate) : delivered_rate;
+  if (is_unresolved && send_rate < first_delivered_rate_ * kBackgroundRateFraction) {
     const double rate = std::min(kMaxBackgroundRate, (background_.GetLossRate() + loss_rate) / 2);
     const double packets = std::min(background_.packets, 1000.0);
     background_ = {packets, packets * rate, packets * rate * excursion_.runs / excursion_.losses};
@@ -72,9 +82,7 @@ Bandwidth LossGuard::React(Instant now, const PacketFeedback& last) {
   resolved_packet_count_ = 0;
   excursion_ = {};
   excess_sum_ = 0;
-  const auto sent_bytes = static_cast<double>(last.preceding_bytes - first_.preceding_bytes);
-  return Bandwidth::FromBytes(sent_bytes, last.sample.send_time - first_.sample.send_time) *
-         std::min(1.0, (1 - loss_rate) / (1 - background_.GetLossRate()));
+  return delivered_rate * (is_unresolved ? kUnresolvedReduction : 1);
 }
 
 }  // namespace vantage

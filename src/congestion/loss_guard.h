@@ -38,9 +38,10 @@ class LossGuard {
 
   // Packets sent before the last reaction say nothing about the new rate.
   Instant reaction_time_ = kDistantPast;
-  // Packets with background loss since then, and consecutive reactions with hardly any between.
+  // Packets with background loss since then.
   double resolved_packet_count_ = 0;
-  int unresolved_count_ = 0;
+  // The highest result among reactions that followed each other with hardly any such packets.
+  Bandwidth first_delivered_rate_;
 };
 
 }  // namespace vantage
