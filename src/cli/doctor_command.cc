@@ -33,14 +33,17 @@ class Doctor {
     Add("configuration", Severity::kOk, config_path + " is valid");
     CheckShares(*config);
     const Result<json::object> status = CallDaemon(config->socket_path, "status");
-    CheckCertificate(*config, status.has_value());
     if (!status) {
+      CheckStoredIdentity(*config);
       Add("daemon", Severity::kError, status.error().message,
           "Start it with \"vantage run\" or \"systemctl start vantage\". The network checks need "
           "it.");
       return;
     }
     Add("daemon", Severity::kOk, fmt::format("vantage {} is running", GetText(*status, "version")));
+    // A user who may command the daemon need not be able to read its key.
+    CheckCertificate(GetText(*status, "certificate_expiry"),
+                     GetNumber(*status, "certificate_remaining_s"));
     const json::value& network = status->at("network");
     CheckReachability(*status, network);
     CheckNat(*status, network);
@@ -93,29 +96,29 @@ class Doctor {
     }
   }
 
-  void CheckCertificate(const Config& config, bool is_daemon_running) {
+  void CheckStoredIdentity(const Config& config) {
     const Result<Identity> identity = LoadIdentity(config.state_directory);
     if (!identity) {
-      // A user who may command the daemon need not be able to read its key.
-      Add("certificate", is_daemon_running ? Severity::kWarning : Severity::kError,
-          identity.error().message,
-          "Run this as the daemon's user. A new node gets its state_dir from \"vantage join\" or "
-          "\"vantage ca issue\".");
+      Add("certificate", Severity::kError, identity.error().message,
+          "Correct state_dir, or run this as the daemon's user.");
       return;
     }
-    const Certificate& certificate = identity->certificate;
+    const WallTime expiry = identity->certificate.expires_at;
+    CheckCertificate(FormatWallTime(expiry),
+                     std::chrono::duration<double>(expiry - ReadWallClock()).count());
+  }
+
+  void CheckCertificate(std::string_view expiry, double remaining_seconds) {
     const std::string fix =
         "Keep the daemon running while an office with an intermediate key is up, which renews it. "
         "Otherwise enrol the node again.";
-    if (const Result<> validity = certificate.CheckExpiry(ReadWallClock()); !validity) {
-      Add("certificate", Severity::kError, validity.error().message, fix);
+    if (remaining_seconds <= 0) {
+      Add("certificate", Severity::kError, fmt::format("expired at {}", expiry), fix);
       return;
     }
-    const bool expires_soon = !certificate.CheckExpiry(ReadWallClock() + kExpiryWarningPeriod);
+    const bool expires_soon = remaining_seconds < ToSeconds(kExpiryWarningPeriod);
     Add("certificate", expires_soon ? Severity::kWarning : Severity::kOk,
-        fmt::format("{} is valid until {}", certificate.name,
-                    FormatWallTime(certificate.expires_at)),
-        fix);
+        fmt::format("valid until {}", expiry), fix);
   }
 
   void CheckReachability(const json::value& status, const json::value& network) {

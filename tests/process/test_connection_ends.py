@@ -76,6 +76,24 @@ def test_server_reset_reaches_a_client_that_has_sent_its_end_of_file(cluster, ad
     assert exchange(forward) == (b"partial", "reset")
 
 
+def test_server_reset_does_not_overtake_a_reply_in_flight(cluster, home, add_tunnel):
+    reply = random.randbytes(60_000)
+
+    def reply_and_abort(connection):
+        home.send_signal(signal.SIGSTOP)
+        connection.sendall(reply)
+        time.sleep(0.2)
+        abort(connection)
+        time.sleep(0.2)
+        home.send_signal(signal.SIGCONT)
+
+    forward = add_tunnel(reply_and_abort)
+    cluster.start()
+
+    with connect(forward) as connection:
+        assert receive_until_end(connection) == (reply, "reset")
+
+
 def test_complete_reply_reaches_a_slow_reader(cluster, add_tunnel):
     reply = random.randbytes(3_000_000)
     forward = add_tunnel(lambda connection: (receive_until_end(connection),

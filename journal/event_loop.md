@@ -1,0 +1,44 @@
+# The daemon's event loop
+
+## Problem
+
+The core wants one clock reading and one poll per batch of input, a clock that counts suspend, and
+timers good to tens of microseconds. A socket with a bulk backlog must not delay a request.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Asio's asynchronous reads and writes, with a "poll the core" handler posted after each | Rejected on paper. A pending read pins a buffer per idle connection, and `poll()` never returns while a socket stays readable |
+| Asio's `steady_timer` | Rejected on paper: it uses `CLOCK_MONOTONIC`, which stops during suspend |
+| Plain epoll | Not built. It would save one `epoll_wait` and one `epoll_ctl` per wake-up, but signals, the thread pool and the HTTP server would need code of their own |
+| **Asio for readiness only.** Handlers queue events; a turn then runs them, polls the core and flushes the socket. One `timerfd` on `CLOCK_BOOTTIME` | Chosen. Waits are one-shot, so bounding a socket's work is just returning and waiting again |
+
+## Measurements
+
+Two daemons on loopback in a VM, one run each, with the first version of the loop.
+
+| Figure | Value |
+|---|---|
+| Idle node with one link | 0.04-0.06% of a core, 13 MB RSS of which 1.8 MB is anonymous |
+| Idle connection, from 8,000 | 1,005-1,022 bytes per daemon, stream included |
+| 100-byte echo, median | 0.99 ms through the mesh, 0.33 ms direct (Python at both ends, 2 ms between requests) |
+| iperf3 pull | 2.6 Gbit/s at 0.88 and 0.95 of a core; 1.6 Gbit/s on a loaded machine |
+
+Wrong guess: that Asio's extra system calls would matter. In a profile of a 50 Mbit/s pull the
+receiving daemon woke 2,900 times a second. It spent 43% of its time in `send()` to the application,
+half of that in waking it, and 23% in `epoll_wait`, nearly all of it in the scheduler.
+
+## Receive timestamps
+
+The kernel stamps datagrams with `CLOCK_REALTIME`. Subtracting each stamp from a fresh reading makes
+a preemption between two clock reads look like a shorter one-way delay, which would corrupt a link's
+base delay. The two clocks slew together, so the loop keeps one offset and only checks it, between
+two wall clock readings. After a step it ignores stamps until the socket has been emptied.
+
+## Disk writes
+
+The relay quota and the directory were first saved with `fsync` on the loop. A review found this, not
+a measurement: on a home that is writing a large download, `fsync` can wait behind that download.
+They now go through a background thread. Revocations and invitations stay synchronous, because a
+reply promises that they are stored, and they are rare.

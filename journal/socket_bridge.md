@@ -1,0 +1,38 @@
+# Ending a forwarded TCP connection
+
+## Problem
+
+An application must see an end of file only if its peer sent one, and must get all of a reply that
+precedes a reset. TCP offers no "reset after the data": `close()` either sends a FIN after the data
+or a reset instead of it.
+
+## Mechanisms
+
+Each was removed alone, and `tests/process/test_connection_ends.py` was run.
+
+| Mechanism | Without it | Failing tests |
+|---|---|---|
+| `SO_LINGER` 0 from the start, inherited from the listener | A killed daemon yields an end of file | 8 |
+| Linger off for the final orderly close | The tail of a reply never reaches a slow reader | 1 |
+| Latch the socket's error: `EPIPE` means that a FIN came first, `ECONNRESET` that none did | A reset becomes an end of file | 3 |
+| `CloseWithReset`: the stream delivers its data and then the reset | The reset overtakes the reply | 2 |
+| Poll `SIOCOUTQ` until it is 0 before resetting the local socket | The kernel discards the unsent reply | 2 |
+
+Removing `CloseWithReset` at first failed no test, because on loopback the reply nearly always wins
+the race. The test that catches it pauses the receiving daemon.
+
+## Rejected
+
+- **Waiting for the transport's acknowledgment, then resetting the stream.** The reply can still be
+  in the peer's stream buffer, which a reset discards.
+- **Having the bridge `commit` what it has written to its socket.** A commit means saved.
+- **`TCP_NOTSENT_LOWAT` in place of the poll.** A socket is always writable after `shutdown()`.
+- **A timeout on every drain.** The first version had one. It would have cut off a complete reply
+  whose reader paused for a minute. Now only a reply that ends in a reset anyway, or a reader that
+  has written 64 MB without reading, has a timeout.
+
+## The proxy
+
+The proxy reports success before it opens the stream, so it adds no round trip; the price is that a
+refusal is a reset and not a SOCKS status. It then waits up to 1 ms for the client's first bytes, so
+that they share a packet with the open. That value was not tuned.
