@@ -80,6 +80,10 @@ class Circuit {
   CircuitState GetState() const;
   bool IsInDoubt() const { return health_.IsInDoubt(); }
   bool IsConfirmed() const { return health_.IsConfirmed(); }
+  // See CircuitHealth.
+  void RequireLargeAck() { health_.RequireLargeAck(runtime_.GetNow()); }
+  bool NeedsLargeAck() const { return health_.NeedsLargeAck(); }
+  bool NeedsLargeProbe() const { return health_.NeedsLargeProbe(); }
   // The circuit may not be delivering, so interactive packets should take another one too.
   bool NeedsCopies() const {
     return IsInDoubt() || (is_opener_ && !IsConfirmed()) || runtime_.GetNow() < copy_until_;

@@ -13,6 +13,12 @@ namespace vantage {
 // fails if the probes sent then go unanswered as well.
 class CircuitHealth {
  public:
+  // From now on only the acknowledgment of a large packet confirms the circuit.
+  void RequireLargeAck(Instant now) {
+    needs_large_ack_ = true;
+    HandlePacketSent(now, /*is_large=*/true);
+  }
+
   void HandlePacketSent(Instant now, bool is_large) {
     unanswered_since_ = std::min(unanswered_since_, now);
     if (is_large) {
@@ -22,12 +28,13 @@ class CircuitHealth {
 
   void HandleAck(Instant now, bool is_large, bool has_packet_in_flight,
                  bool has_large_packet_in_flight) {
-    is_confirmed_ = true;
+    needs_large_ack_ = needs_large_ack_ && !is_large;
+    is_confirmed_ = !needs_large_ack_;
     unanswered_since_ = has_packet_in_flight ? now : kDistantFuture;
     if (is_large) {
       large_unanswered_since_ = has_large_packet_in_flight ? now : kDistantFuture;
     }
-    if (is_large || !NeedsLargeProbe()) {
+    if (is_large || large_unanswered_since_ == kDistantFuture) {
       timeout_count_ = 0;
     }
   }
@@ -51,9 +58,13 @@ class CircuitHealth {
   bool IsInDoubt() const { return timeout_count_ > 0; }
   // A new circuit gets one more timeout, because its round trip is a guess.
   bool IsFailing() const { return timeout_count_ >= (is_confirmed_ ? 2 : 3); }
-  bool NeedsLargeProbe() const { return large_unanswered_since_ != kDistantFuture; }
+  bool NeedsLargeAck() const { return needs_large_ack_; }
+  bool NeedsLargeProbe() const {
+    return needs_large_ack_ || (IsInDoubt() && large_unanswered_since_ != kDistantFuture);
+  }
 
  private:
+  bool needs_large_ack_ = false;
   bool is_confirmed_ = false;
   Instant unanswered_since_ = kDistantFuture;
   Instant large_unanswered_since_ = kDistantFuture;

@@ -151,7 +151,7 @@ void Circuit::WriteProbePacket(OutgoingPayload& payload) {
   Draft draft = StartPacket(header, payload);
   WriteAcks(draft.frames);
   WriteProbeFrame({inbound_hops_, owner_.GetPlan(), health_.IsFailing()}, draft.frames);
-  if (health_.IsInDoubt() && health_.NeedsLargeProbe()) {
+  if (health_.NeedsLargeProbe()) {
     // As large as a packet that fits every route, after each relay has added its hop.
     const size_t packet_size =
         kBaseDatagramSize - Link::kOverhead - (kMaxRelayCount * CircuitHeader::kHopMetricsSize);

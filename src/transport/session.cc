@@ -77,6 +77,11 @@ Circuit& Session::CreateCircuit(const CircuitIdentity& identity, NodeId next_hop
   Circuit& circuit = *circuits_.emplace_back(
       std::make_unique<Circuit>(context_.link_context, owner, keys_, is_opener_, identity,
                                 context_.links.AcquireNeighbor(next_hop)));
+  // If every route drops large packets, new circuits must not keep ending the stall with small
+  // ones.
+  if (std::ranges::any_of(circuits_, &Circuit::NeedsLargeProbe)) {
+    circuit.RequireLargeAck();
+  }
   context_.circuits[identity.id] = {this, &circuit};
   return circuit;
 }
@@ -155,7 +160,8 @@ void Session::UpdateStall() {
   const Instant now = runtime_.GetNow();
   // The responder has received a packet on each of its circuits; the opener needs an answer.
   if (std::ranges::any_of(circuits_, [&](const auto& circuit) {
-        return circuit->IsAlive() && (circuit->IsConfirmed() || !is_opener_);
+        return circuit->IsAlive() &&
+               (circuit->IsConfirmed() || (!is_opener_ && !circuit->NeedsLargeAck()));
       })) {
     stalled_since_ = kDistantFuture;
   } else if (!IsStalled()) {

@@ -124,8 +124,9 @@ class RandomRun {
   }
 
   void FailEndpoint() {
-    static constexpr std::array kFaults = {kCrash,      kCrashOldDisk, kPause,     kCut,
-                                           kCutInbound, kCutOutbound,  kShrinkMtu, kChangeAddress};
+    static constexpr std::array kFaults = {kCrash,     kCrashOldDisk, kPause,
+                                           kCut,       kCutInbound,   kCutOutbound,
+                                           kDropLarge, kShrinkMtu,    kChangeAddress};
     if (simulator_.GetNow() >= next_endpoint_fault_time_) {
       const NodeIndex node = DrawEndpoint();
       const Fault fault = DrawElement(kFaults);
