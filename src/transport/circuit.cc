@@ -271,9 +271,16 @@ void Circuit::HandleNotice(CircuitNotice::Reason reason) {
 SentPackets::Timing Circuit::GetTiming(Lane lane) const {
   if (lane == Lane::kBulk) {
     const Duration limit = rtt_.GetUpperBound() + kMaxBulkQueueDelay;
+    // Packets that trickle through a starved hop block their streams, so a faster circuit resends
+    // them.
+    const Duration max_age =
+        rtt_.GetUpperBound() + (2 * owner_.GetAlternativeBulkRtt(*this)) + kRttOutlierMargin;
     return {std::min(limit, std::max(bulk_rtt_.GetLatest(), bulk_rtt_.GetSmoothed())),
-            std::min(limit, bulk_rtt_.GetUpperBound()) + kBulkReorderWindow, kBulkReorderWindow,
-            kBulkAckDelay};
+            std::min(limit, bulk_rtt_.GetUpperBound()) + kBulkReorderWindow,
+            kBulkReorderWindow,
+            kBulkAckDelay,
+            0ms,
+            max_age};
   }
   // Bulk is sampled far more often, so it is the first to show a queue in the network.
   const Duration network_rtt =

@@ -30,6 +30,8 @@ class CircuitOwner {
   virtual bool WriteStreamFrames(Lane lane, size_t max_size, ByteWriter& writer,
                                  SentFrames& record) = 0;
   virtual double GetBulkWeight(const Circuit& circuit) const = 0;
+  // The lowest bulk round trip of the other circuits that carry bulk, or an hour if there is none.
+  virtual Duration GetAlternativeBulkRtt(const Circuit& circuit) const = 0;
   virtual CircuitPlan GetPlan() const = 0;
   // Interactive demand fills a queue, so redundancy would cause more loss than it repairs.
   virtual bool IsCongested() const = 0;
@@ -91,6 +93,7 @@ class Circuit {
   // Packets get through, even if a relay is draining.
   bool IsAlive() const { return !health_.IsFailing() && !is_failing_at_peer_; }
   Duration GetRtt() const { return rtt_.GetSmoothed(); }
+  Duration GetBulkRtt() const { return bulk_rtt_.GetSmoothed(); }
   // The lowest recent interactive round trip, and how far the latest one exceeded it.
   Duration GetMinRtt() const { return rtt_.HasSample() ? std::ranges::min(min_rtts_) : GetRtt(); }
   Duration GetQueueDelay() const { return rtt_.GetLatest() - GetMinRtt(); }

@@ -95,8 +95,10 @@ Instant SentPackets::GetLossDeadline(const Timing& timing) const {
   const bool is_partly_acked = send_time == acked_redundancy_time_;
   const Duration timeout = timing.rtt_upper_bound + timing.max_ack_delay +
                            (is_partly_acked ? Duration() : timing.silence_margin);
-  return (is_bulk_ ? std::max(send_time, last_ack_time_) : send_time) +
-         std::max(timeout, std::min(timeout * (1 << backoff_exponent_), kMaxBackoffTimeout));
+  return std::min(
+      send_time + timing.max_age,
+      (is_bulk_ ? std::max(send_time, last_ack_time_) : send_time) +
+          std::max(timeout, std::min(timeout * (1 << backoff_exponent_), kMaxBackoffTimeout)));
 }
 
 SentPackets::LossResult SentPackets::DetectLosses(Instant now, const Timing& timing,

@@ -25,6 +25,8 @@ class SentPackets {
     Duration max_ack_delay{};
     // Added to the timeout of a flight of which nothing has been acknowledged.
     Duration silence_margin{};
+    // A packet times out at this age even while earlier ones are still being acknowledged.
+    Duration max_age = 1h;
   };
 
   struct AckResult {

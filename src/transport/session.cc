@@ -266,6 +266,14 @@ double Session::GetBulkWeight(const Circuit& circuit) const {
   return static_cast<double>(stream_count) * (entry != bulk_.end() ? entry->share : 1);
 }
 
+Duration Session::GetAlternativeBulkRtt(const Circuit& circuit) const {
+  Duration rtt = 1h;
+  for (const BulkCircuit& entry : bulk_) {
+    rtt = entry.circuit != &circuit ? std::min(rtt, entry.circuit->GetBulkRtt()) : rtt;
+  }
+  return rtt;
+}
+
 // Weights follow throughput, as in coupled multipath congestion control (RFC 6356). The shares add
 // up to one, so a common bottleneck sees one session; and weight moves to where it buys most, which
 // balances the load among relays.

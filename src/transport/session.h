@@ -92,6 +92,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   bool WriteStreamFrames(Lane lane, size_t max_size, ByteWriter& writer,
                          SentFrames& record) override;
   double GetBulkWeight(const Circuit& circuit) const override;
+  Duration GetAlternativeBulkRtt(const Circuit& circuit) const override;
   bool IsCongested() const override;
   void HandleBulkTimeout(const Circuit& circuit) override;
   void HandleProtocolViolation(std::string_view reason) override;
