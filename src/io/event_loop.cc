@@ -36,6 +36,7 @@ struct WatchedDescriptor::State {
   AsioDescriptor descriptor;
   Callback callback;
   uint8_t pending_waits = 0;
+  bool owns_descriptor = true;
 };
 
 // Asio handlers only queue work. It runs afterwards, so that all of a turn's events share one clock
@@ -164,6 +165,11 @@ WatchedDescriptor::WatchedDescriptor(EventLoop& loop, Descriptor descriptor, Cal
                                      AsioDescriptor(loop.GetContext(), descriptor.Release()),
                                      std::move(callback))) {}
 
+WatchedDescriptor::WatchedDescriptor(EventLoop& loop, int descriptor, Callback callback)
+    : WatchedDescriptor(loop, Descriptor(descriptor), std::move(callback)) {
+  state_->owns_descriptor = false;
+}
+
 WatchedDescriptor::~WatchedDescriptor() {
   if (state_->descriptor.is_open()) {
     Release();
@@ -185,6 +191,9 @@ void WatchedDescriptor::Wait(Readiness readiness) {
                                 });
 }
 
-Descriptor WatchedDescriptor::Release() { return Descriptor(state_->descriptor.release()); }
+Descriptor WatchedDescriptor::Release() {
+  const int descriptor = state_->descriptor.release();
+  return state_->owns_descriptor ? Descriptor(descriptor) : Descriptor();
+}
 
 }  // namespace vantage

@@ -68,6 +68,8 @@ class WatchedDescriptor {
   using Callback = std::function<void(Readiness readiness)>;
 
   WatchedDescriptor(EventLoop& loop, Descriptor descriptor, Callback callback);
+  // Does not own `descriptor`, which must outlive this object.
+  WatchedDescriptor(EventLoop& loop, int descriptor, Callback callback);
   WatchedDescriptor(const WatchedDescriptor&) = delete;
   WatchedDescriptor& operator=(const WatchedDescriptor&) = delete;
   ~WatchedDescriptor();

@@ -1,60 +1,20 @@
 #include "io/mesh_socket.h"
 
+#include <linux/filter.h>
 #include <linux/sock_diag.h>
 #include <netinet/udp.h>
 
 #include <algorithm>
-#include <bit>
+#include <array>
 #include <cerrno>
-#include <cstring>
 
 #include "io/datagram_batch.h"
 #include "io/socket.h"
 #include "io/socket_address.h"
+#include "wire/link_packet.h"
 
 namespace vantage {
 namespace {
-
-constexpr size_t kMessagesPerTurn = 64;
-// The most that GRO coalesces.
-constexpr size_t kMaxMessageSize = 65'536;
-constexpr size_t kControlSize =
-    CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int));
-
-struct MessageMetadata {
-  IpAddress local{};
-  std::optional<Duration> timestamp;
-  size_t segment_size = kMaxMessageSize;
-};
-
-template <typename T>
-T ReadControlValue(const cmsghdr& header) {
-  T value;
-  std::memcpy(&value, CMSG_DATA(&header), sizeof(value));
-  return value;
-}
-
-MessageMetadata ParseMetadata(msghdr& message) {
-  MessageMetadata metadata;
-  for (cmsghdr* header = CMSG_FIRSTHDR(&message); header != nullptr;
-       header = CMSG_NXTHDR(&message, header)) {
-    const auto is = [header](int level, int type) {
-      return header->cmsg_level == level && header->cmsg_type == type;
-    };
-    if (is(IPPROTO_IPV6, IPV6_PKTINFO)) {
-      metadata.local = std::bit_cast<IpAddress>(ReadControlValue<in6_pktinfo>(*header).ipi6_addr);
-    } else if (is(IPPROTO_IP, IP_PKTINFO)) {
-      const in_addr address = ReadControlValue<in_pktinfo>(*header).ipi_addr;
-      metadata.local = SocketAddress::FromIpv4(ntohl(address.s_addr), 0).ip;
-    } else if (is(SOL_SOCKET, SCM_TIMESTAMPNS)) {
-      const auto time = ReadControlValue<timespec>(*header);
-      metadata.timestamp = std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-    } else if (is(IPPROTO_UDP, UDP_GRO)) {
-      metadata.segment_size = ReadControlValue<int>(*header);
-    }
-  }
-  return metadata;
-}
 
 void SetMeshOptions(int socket, int family) {
   // The forced variants exceed net.core.rmem_max and wmem_max, and need CAP_NET_ADMIN.
@@ -81,32 +41,43 @@ Descriptor OpenUdpSocket(int family) {
   return Descriptor(socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
 }
 
+bool BindMeshSocket(int socket, const SocketAddress& address) {
+  SetMeshOptions(socket, GetFamily(address));
+  const NativeAddress native = NativeAddress::From(address, GetFamily(address));
+  return bind(socket, &native.generic, native.GetSize()) == 0;
+}
+
+// Returns a second socket on the port of `main_socket` that receives all of its bulk packets, or no
+// descriptor if the kernel cannot steer them. `main_socket` was bound without SO_REUSEPORT, so that
+// a second daemon on the same port fails.
+Descriptor OpenBulkSocket(int main_socket) {
+  // Returns the index of the receiving socket, in the order of binding.
+  std::array<sock_filter, 5> instructions = {{
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
+      BPF_STMT(BPF_ALU | BPF_AND | BPF_K, kBulkFlagsMask),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kBulkFlags, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, 1),
+      BPF_STMT(BPF_RET | BPF_K, 0),
+  }};
+  const sock_fprog program{.len = instructions.size(), .filter = instructions.data()};
+  const SocketAddress address = GetLocalAddress(main_socket);
+  Descriptor result = OpenUdpSocket(GetFamily(address));
+  const bool is_steering = SetSocketOption(main_socket, SOL_SOCKET, SO_REUSEPORT, 1) &&
+                           SetSocketOption(result.Get(), SOL_SOCKET, SO_REUSEPORT, 1) &&
+                           BindMeshSocket(result.Get(), address) &&
+                           setsockopt(result.Get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program,
+                                      sizeof(program)) == 0;
+  return is_steering ? std::move(result) : Descriptor();
+}
+
+std::array<uint32_t, SK_MEMINFO_VARS> ReadMemoryInfo(int socket) {
+  std::array<uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t size = sizeof(memory);
+  getsockopt(socket, SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
+  return memory;
+}
+
 }  // namespace
-
-struct MeshSocket::ReceiveBuffers {
-  struct Slot {
-    NativeAddress source;
-    iovec vector;
-    alignas(cmsghdr) std::array<uint8_t, kControlSize> control;
-    // Never initialized, so only the pages that datagrams reach become resident.
-    std::array<uint8_t, kMaxMessageSize> data;
-  };
-
-  // recvmmsg() overwrites the lengths of each header that it fills.
-  void ResetHeader(size_t index) {
-    Slot& slot = slots[index];
-    slot.vector = {.iov_base = slot.data.data(), .iov_len = slot.data.size()};
-    headers[index].msg_hdr = {.msg_name = &slot.source,
-                              .msg_namelen = sizeof(slot.source),
-                              .msg_iov = &slot.vector,
-                              .msg_iovlen = 1,
-                              .msg_control = slot.control.data(),
-                              .msg_controllen = slot.control.size()};
-  }
-
-  std::array<mmsghdr, kMessagesPerTurn> headers;
-  std::array<Slot, kMessagesPerTurn> slots;
-};
 
 Result<Descriptor> MeshSocket::Bind(const SocketAddress& address) {
   SocketAddress bind_address =
@@ -117,12 +88,8 @@ Result<Descriptor> MeshSocket::Bind(const SocketAddress& address) {
     bind_address = address;
     result = OpenUdpSocket(AF_INET);
   }
-  if (result.IsOpen()) {
-    SetMeshOptions(result.Get(), GetFamily(bind_address));
-    const NativeAddress native = NativeAddress::From(bind_address, GetFamily(bind_address));
-    if (bind(result.Get(), &native.generic, native.GetSize()) == 0) {
-      return result;
-    }
+  if (result.IsOpen() && BindMeshSocket(result.Get(), bind_address)) {
+    return result;
   }
   const int error_number = errno;
   return MakeSystemError("cannot listen on UDP " + address.ToString(), error_number);
@@ -132,13 +99,13 @@ MeshSocket::MeshSocket(EventLoop& loop, Descriptor socket, Receiver receiver)
     : loop_(loop),
       receiver_(std::move(receiver)),
       socket_(loop, std::move(socket), [this](Readiness) { ReceiveDatagrams(); }),
+      bulk_socket_(OpenBulkSocket(socket_.Get())),
       batch_(std::make_unique<DatagramBatch>(socket_.Get(), GetFamily(GetAddress()))),
-      receive_buffers_(std::make_unique_for_overwrite<ReceiveBuffers>()) {
-  for (size_t index = 0; index < kMessagesPerTurn; ++index) {
-    receive_buffers_->ResetHeader(index);
-  }
+      reader_(socket_.Get()),
+      bulk_reader_(bulk_socket_.Get()),
+      read_timer_(loop.GetRuntime(), [this] { ReceiveDatagrams(); }) {
   timestamp_converter_.UpdateOffset();
-  socket_.Wait(Readiness::kReadable);
+  ScheduleRead(std::nullopt);
 }
 
 MeshSocket::~MeshSocket() = default;
@@ -146,6 +113,9 @@ MeshSocket::~MeshSocket() = default;
 MutableByteView MeshSocket::GetBuffer() { return batch_->GetBuffer(); }
 
 void MeshSocket::SendDatagram(const AddressPair& address, size_t size) {
+  if (IsBulkPacket(batch_->GetBuffer().first(size))) {
+    moderator_.HandleBulkSent(loop_.GetRuntime().GetNow());
+  }
   batch_->Append(address, size);
 }
 
@@ -154,39 +124,71 @@ void MeshSocket::Flush() { batch_->Flush(); }
 SocketAddress MeshSocket::GetAddress() const { return GetLocalAddress(socket_.Get()); }
 
 MeshSocketStatistics MeshSocket::GetStatistics() const {
-  std::array<uint32_t, SK_MEMINFO_VARS> memory{};
-  socklen_t size = sizeof(memory);
-  getsockopt(socket_.Get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
+  const auto memory = ReadMemoryInfo(socket_.Get());
   return {.receive_buffer_size = memory[SK_MEMINFO_RCVBUF],
-          .receive_drop_count = memory[SK_MEMINFO_DROPS],
+          .receive_drop_count = uint64_t{memory[SK_MEMINFO_DROPS]} +
+                                ReadMemoryInfo(bulk_socket_.Get())[SK_MEMINFO_DROPS],
           .send_drop_count = batch_->GetDropCount()};
 }
 
 void MeshSocket::ReceiveDatagrams() {
-  const size_t message_count = std::max(
-      0, recvmmsg(socket_.Get(), receive_buffers_->headers.data(), kMessagesPerTurn, 0, nullptr));
+  // A link reports a gap in its sequence numbers as loss, so no datagram may overtake one in the
+  // other socket. That holds once a read finds nothing new since the other socket's last read.
+  reader_.ReadMessages();
+  while (bulk_reader_.ReadMessages() && reader_.ReadMessages()) {
+  }
   has_stale_timestamps_ |= timestamp_converter_.UpdateOffset();
   loop_.UpdateTime();
   const Instant now = loop_.GetRuntime().GetNow();
-  for (size_t index = 0; index < message_count; ++index) {
-    mmsghdr& header = receive_buffers_->headers[index];
-    ReceiveBuffers::Slot& slot = receive_buffers_->slots[index];
-    const MessageMetadata metadata = ParseMetadata(header.msg_hdr);
-    last_receive_time_ =
-        metadata.timestamp && !has_stale_timestamps_
-            ? std::clamp(timestamp_converter_.Convert(*metadata.timestamp), last_receive_time_, now)
-            : now;
-    const AddressPair address{ToSocketAddress(slot.source.generic), metadata.local};
-    MutableByteView remainder(slot.data.data(), header.msg_len);
-    do {
-      const size_t size = std::min(remainder.size(), metadata.segment_size);
-      receiver_(last_receive_time_, address, remainder.first(size));
-      remainder = remainder.subspan(size);
-    } while (!remainder.empty());
-    receive_buffers_->ResetHeader(index);
+  size_t bulk_size = 0;
+  while (DatagramReader* reader = SelectReader()) {
+    bulk_size += reader == &bulk_reader_ ? reader->GetFront().data.size() : 0;
+    DeliverMessage(reader->GetFront());
+    reader->PopFront();
   }
-  has_stale_timestamps_ &= message_count == kMessagesPerTurn;
+  const std::optional<Instant> read_time = moderator_.HandleRead(now, bulk_size);
+  const bool has_backlog = reader_.HasBacklog() || bulk_reader_.HasBacklog();
+  has_stale_timestamps_ &= has_backlog;
+  // With a deadline of `now`, a flood would keep Runtime::RunExpiredTimers() from returning.
+  ScheduleRead(has_backlog ? std::optional(now + 1ns) : read_time);
+}
+
+DatagramReader* MeshSocket::SelectReader() {
+  if (reader_.IsEmpty()) {
+    return reader_.HasBacklog() || bulk_reader_.IsEmpty() ? nullptr : &bulk_reader_;
+  }
+  if (bulk_reader_.IsEmpty()) {
+    return bulk_reader_.HasBacklog() ? nullptr : &reader_;
+  }
+  return bulk_reader_.GetFront().timestamp < reader_.GetFront().timestamp ? &bulk_reader_
+                                                                          : &reader_;
+}
+
+void MeshSocket::DeliverMessage(const ReceivedMessage& message) {
+  const Instant now = loop_.GetRuntime().GetNow();
+  last_receive_time_ =
+      message.timestamp && !has_stale_timestamps_
+          ? std::clamp(timestamp_converter_.Convert(*message.timestamp), last_receive_time_, now)
+          : now;
+  MutableByteView remainder = message.data;
+  do {
+    const size_t size = std::min(remainder.size(), message.segment_size);
+    receiver_(last_receive_time_, message.address, remainder.first(size));
+    remainder = remainder.subspan(size);
+  } while (!remainder.empty());
+}
+
+void MeshSocket::ScheduleRead(std::optional<Instant> read_time) {
   socket_.Wait(Readiness::kReadable);
+  read_timer_.ArmAt(read_time.value_or(kDistantFuture));
+  if (read_time) {
+    bulk_watcher_.reset();
+  } else if (bulk_socket_.IsOpen()) {
+    if (!bulk_watcher_) {
+      bulk_watcher_.emplace(loop_, bulk_socket_.Get(), [this](Readiness) { ReceiveDatagrams(); });
+    }
+    bulk_watcher_->Wait(Readiness::kReadable);
+  }
 }
 
 }  // namespace vantage

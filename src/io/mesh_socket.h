@@ -3,11 +3,14 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "base/address.h"
 #include "base/datagram_sink.h"
 #include "base/error.h"
+#include "io/datagram_reader.h"
 #include "io/event_loop.h"
+#include "io/read_moderator.h"
 #include "io/system.h"
 
 namespace vantage {
@@ -23,8 +26,11 @@ struct MeshSocketStatistics {
   uint64_t send_drop_count = 0;
 };
 
-// The node's UDP socket. Receives with recvmmsg(), GRO and kernel timestamps, and sends with
+// The node's UDP port. Receives with recvmmsg(), GRO and kernel timestamps, and sends with
 // sendmmsg() and GSO, with fragmentation prohibited.
+//
+// The kernel steers bulk packets to a second socket, which is read in batches under load. Any other
+// datagram wakes the loop at once. The receiver gets all datagrams in their order of arrival.
 class MeshSocket final : public DatagramSink {
  public:
   static constexpr int kRequestedBufferSize = 4 << 20;
@@ -48,15 +54,25 @@ class MeshSocket final : public DatagramSink {
   MeshSocketStatistics GetStatistics() const;
 
  private:
-  struct ReceiveBuffers;
-
   void ReceiveDatagrams();
+  // Returns the reader with the oldest message, or null if that message may not have been read yet.
+  DatagramReader* SelectReader();
+  void DeliverMessage(const ReceivedMessage& message);
+  // Bulk packets wait until `read_time`. Without one, the next of them wakes the loop.
+  void ScheduleRead(std::optional<Instant> read_time);
 
   EventLoop& loop_;
   Receiver receiver_;
   WatchedDescriptor socket_;
+  Descriptor bulk_socket_;
+  // Absent while bulk packets wait, because a watched descriptor wakes the thread even when no wait
+  // is pending.
+  std::optional<WatchedDescriptor> bulk_watcher_;
   std::unique_ptr<DatagramBatch> batch_;
-  std::unique_ptr<ReceiveBuffers> receive_buffers_;
+  DatagramReader reader_;
+  DatagramReader bulk_reader_;
+  ReadModerator moderator_;
+  Timer read_timer_;
   TimestampConverter timestamp_converter_;
   // True from a step of the wall clock until the socket has been emptied.
   bool has_stale_timestamps_ = false;

@@ -7,6 +7,7 @@
 
 #include "io/socket.h"
 #include "io/socket_address.h"
+#include "wire/link_packet.h"
 
 namespace vantage {
 namespace {
@@ -38,13 +39,25 @@ class MeshSocketTest : public testing::Test {
     return datagrams;
   }
 
+  // Sends each datagram on its own. Those for which `is_bulk(index)` holds look like bulk packets.
+  std::vector<Bytes> SendMixed(size_t count, const std::function<bool(size_t)>& is_bulk) {
+    std::vector<Bytes> datagrams;
+    for (size_t index = 0; index < count; ++index) {
+      datagrams.push_back({is_bulk(index) ? kBulkFlags : uint8_t{0}, static_cast<uint8_t>(index)});
+      sender_->SendCopy(GetDestination(), datagrams.back());
+      sender_->Flush();
+    }
+    return datagrams;
+  }
+
   void ExpectReceived(const std::vector<Bytes>& expected) {
     const Instant deadline = ReadMonotonicClock() + 30s;
     loop_.Run([&] {
+      loop_.GetRuntime().RunExpiredTimers();
       if (received_.size() >= expected.size() || ReadMonotonicClock() >= deadline) {
         loop_.Stop();
       }
-      return deadline;
+      return std::min(deadline, loop_.GetRuntime().GetNextDeadline());
     });
     EXPECT_TRUE(std::ranges::equal(received_, expected, {}, &ReceivedDatagram::content));
   }
@@ -68,6 +81,26 @@ TEST_F(MeshSocketTest, KeepsBoundariesAndOrderAcrossBatches) {
   sizes.insert(sizes.end(), 60, 1400);
   sizes.insert(sizes.end(), 70, 30);
   ExpectReceived(Send(GetDestination(), sizes));
+}
+
+TEST_F(MeshSocketTest, KeepsTheOrderOfBulkAndOtherDatagrams) {
+  // The kernel enables timestamping asynchronously.
+  std::this_thread::sleep_for(500ms);
+  // Each socket in turn holds more than one read takes.
+  ExpectReceived(
+      SendMixed(250, [](size_t index) { return index < 100 ? index % 9 != 0 : index % 9 == 0; }));
+}
+
+TEST_F(MeshSocketTest, DeliversBulkThatNoOtherDatagramFollows) {
+  std::vector<Bytes> expected;
+  for (int round = 0; round < 20; ++round) {
+    expected.push_back(SendMixed(1, [](size_t) { return true; }).front());
+    ExpectReceived(expected);
+  }
+}
+
+TEST_F(MeshSocketTest, RefusesASecondSocketOnItsPort) {
+  EXPECT_FALSE(MeshSocket::Bind(GetDestination().remote));
 }
 
 TEST_F(MeshSocketTest, DeliversWhenTheKernelRefusesSegmentation) {

@@ -115,6 +115,12 @@ struct LinkHeader {
 };
 
 inline bool IsLinkPacket(ByteView datagram) { return !datagram.empty() && datagram[0] >= 0x80; }
+// The bits of a datagram's first byte that identify a link packet of kind kCircuitBulk.
+inline constexpr uint8_t kBulkFlagsMask = 0xc7;
+inline constexpr uint8_t kBulkFlags = 0x80 | static_cast<uint8_t>(PayloadKind::kCircuitBulk);
+inline bool IsBulkPacket(ByteView datagram) {
+  return !datagram.empty() && (datagram[0] & kBulkFlagsMask) == kBulkFlags;
+}
 void WriteLinkHeader(const LinkHeader& header, ByteWriter& writer);
 LinkHeader ReadLinkHeader(ByteReader& reader);
 

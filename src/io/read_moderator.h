@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+
+#include "base/units.h"
+
+namespace vantage {
+
+// Decides when the bulk socket is read next, as interrupt moderation does for a network device. A
+// wake-up costs as much as some tens of packets, and bulk tolerates a few milliseconds; kernel
+// timestamps keep that wait out of the delay samples. See journal/cpu.md.
+class ReadModerator {
+ public:
+  static constexpr Duration kMaxInterval = 4ms;
+
+  // `byte_count` is what a read at `now` took from the bulk socket. Returns the time of the next
+  // read, or std::nullopt if the next packet should cause it.
+  std::optional<Instant> HandleRead(Instant now, size_t byte_count);
+  // A node that sends bulk wakes on every pacing tick anyway, and may be relaying what it reads.
+  void HandleBulkSent(Instant now) { last_send_time_ = now; }
+
+ private:
+  Instant last_send_time_ = kDistantPast;
+  // Of the last read that found data.
+  Instant last_data_time_ = kDistantPast;
+  // Consecutive reads that found data soon after the previous one.
+  int dense_read_count_ = 0;
+  std::optional<Instant> read_time_;
+};
+
+}  // namespace vantage

@@ -1,0 +1,71 @@
+#include "io/read_moderator.h"
+
+#include <gtest/gtest.h>
+
+namespace vantage {
+namespace {
+
+constexpr size_t kPacketSize = 1400;
+
+struct ReadStatistics {
+  int read_count = 0;
+  Duration max_wait{};
+  size_t max_packet_count = 0;
+};
+
+// Feeds one second of evenly spaced packets to a moderated reader.
+ReadStatistics ReadPackets(Duration gap, bool is_sending = false) {
+  ReadModerator moderator;
+  ReadStatistics statistics;
+  std::optional<Instant> read_time;
+  for (Instant arrival_time(1s); arrival_time < Instant(2s);) {
+    const Instant now = read_time.value_or(arrival_time);
+    statistics.max_wait = std::max(statistics.max_wait, now - arrival_time);
+    size_t packet_count = 0;
+    for (; arrival_time <= now; arrival_time += gap) {
+      ++packet_count;
+    }
+    if (is_sending) {
+      moderator.HandleBulkSent(now);
+    }
+    read_time = moderator.HandleRead(now, packet_count * kPacketSize);
+    ++statistics.read_count;
+    statistics.max_packet_count = std::max(statistics.max_packet_count, packet_count);
+  }
+  return statistics;
+}
+
+TEST(ReadModeratorTest, BatchesDenseTraffic) {
+  const ReadStatistics statistics = ReadPackets(250us);
+  EXPECT_LE(statistics.read_count, 255);
+  EXPECT_LE(statistics.max_wait, ReadModerator::kMaxInterval);
+}
+
+TEST(ReadModeratorTest, ReadsSparseTrafficAtOnceWithNoExtraRead) {
+  const ReadStatistics statistics = ReadPackets(10ms);
+  EXPECT_EQ(statistics.read_count, 100);
+  EXPECT_EQ(statistics.max_wait, 0ms);
+}
+
+TEST(ReadModeratorTest, ReadsOnEveryTickWhileSending) {
+  EXPECT_LE(ReadPackets(250us, /*is_sending=*/true).max_wait, 1ms);
+}
+
+TEST(ReadModeratorTest, KeepsBatchesSmallAtHighRates) {
+  for (const Duration gap : {2us, 10us, 50us}) {
+    EXPECT_LE(ReadPackets(gap).max_packet_count, 48);
+  }
+}
+
+TEST(ReadModeratorTest, StopsTheTimerWhenTrafficEnds) {
+  ReadModerator moderator;
+  std::optional<Instant> read_time;
+  for (Instant now(1s); now < Instant(1005ms); now += 1ms) {
+    read_time = moderator.HandleRead(now, kPacketSize);
+  }
+  ASSERT_TRUE(read_time);
+  EXPECT_FALSE(moderator.HandleRead(read_time.value_or(Instant()), 0));
+}
+
+}  // namespace
+}  // namespace vantage
