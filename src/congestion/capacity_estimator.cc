@@ -24,7 +24,7 @@ constexpr double kMaxDrainFraction = 0.5;
 constexpr Duration kMinHoldTime = 600ms;
 constexpr Duration kMaxHoldTime = 3200ms;
 // While the links' peak rate agrees with it.
-constexpr Duration kPinnedHoldTime = 15s;
+constexpr Duration kPinnedHoldTime = 8s;
 constexpr double kMaxNoise = 0.15;
 // The queue that growth builds before the sender learns that it has passed the capacity.
 constexpr Duration kGrowthQueue = 1ms;
@@ -37,7 +37,8 @@ constexpr Bandwidth kMinCapacity = Bandwidth::FromMbps(0.25);
 }  // namespace
 
 void CommonDelay::Add(const SampledLink& link, Duration delay) {
-  const bool is_witness = !link.peak_rate || link.bulk_rate < *link.peak_rate * kMaxWitnessLoad;
+  const bool is_witness = !link.is_rate_limited || !link.peak_rate ||
+                          link.bulk_rate < *link.peak_rate * kMaxWitnessLoad;
   Merge({.min_delay = delay,
          .min_witness_delay = is_witness ? delay : Duration::max(),
          .bulk_rate = link.bulk_rate,

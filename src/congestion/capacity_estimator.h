@@ -11,8 +11,10 @@ namespace vantage {
 struct SampledLink {
   // Not zero.
   uint32_t id = 0;
-  // The rate at which bulk holds the link, or zero if it does not.
+  // Zero unless the link carries bulk.
   Bandwidth bulk_rate;
+  // Its own controller sets that rate, so it may keep a queue somewhere.
+  bool is_rate_limited = false;
   // Of its narrowest hop.
   std::optional<Bandwidth> peak_rate;
 };
@@ -24,7 +26,7 @@ struct CommonDelay {
   Duration min_delay = Duration::max();
   // Among the links that are too slow to have built a queue themselves.
   Duration min_witness_delay = Duration::max();
-  // The rate and peak rate of the fastest link that bulk holds, or zero.
+  // The rate and peak rate of the fastest link with bulk, or zero.
   Bandwidth bulk_rate;
   Bandwidth peak_rate;
   // Identifies the first link sampled. Zero before that.

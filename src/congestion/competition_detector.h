@@ -10,8 +10,9 @@ namespace vantage {
 // queue that it sees, so one that does not shrink is not theirs.
 class CompetitionDetector {
  public:
-  // `send_time` is that of the packet that measured `queue_delay`.
-  void AddSample(Instant now, Instant send_time, Duration queue_delay) {
+  // `send_time` is that of the packet that measured `queue_delay`. The queue must fail to shrink
+  // in `check_count` consecutive intervals.
+  void AddSample(Instant now, Instant send_time, Duration queue_delay, int check_count = 1) {
     if (queue_delay < kShortQueue) {
       short_since_ = std::min(short_since_, now);
       if (!is_competing_ || now - short_since_ > kExitDelay) {
@@ -25,15 +26,21 @@ class CompetitionDetector {
       return;
     }
     if (check_time_ == kDistantFuture) {
+      failed_check_count_ = 0;
       StartCheck(now, queue_delay);
     } else if (send_time < check_time_ - kCheckInterval + kReactionTime) {
       reference_delay_ = std::max(reference_delay_, queue_delay);
     } else if (send_time >= check_time_) {
-      is_competing_ =
-          reference_delay_ - queue_delay < std::min<Duration>(reference_delay_ / 5, 50ms);
+      const bool has_shrunk =
+          reference_delay_ - queue_delay >= std::min<Duration>(reference_delay_ / 5, 50ms);
+      failed_check_count_ = has_shrunk ? 0 : failed_check_count_ + 1;
+      is_competing_ = failed_check_count_ >= check_count;
       StartCheck(now, queue_delay);
     }
   }
+
+  // Discards the verdict and the evidence gathered so far.
+  void Reset() { *this = {}; }
 
   bool IsCompeting() const { return is_competing_; }
 
@@ -53,6 +60,7 @@ class CompetitionDetector {
   bool is_competing_ = false;
   Instant check_time_ = kDistantFuture;
   Duration reference_delay_{};
+  int failed_check_count_ = 0;
   Instant short_since_ = kDistantFuture;
 };
 

@@ -18,7 +18,8 @@ constexpr int kJitterSampleCount = 12;
 constexpr Duration kMaxJitter = 15ms;
 
 constexpr int kPlateauEpochCount = 3;
-constexpr double kLightEpochBytes = 8000;
+constexpr double kPlateauPacketCount = 60;
+constexpr double kMaxPlateauGapRate = 0.07;
 
 }  // namespace
 
@@ -46,6 +47,7 @@ Duration DelayEstimator::AddSample(Instant now, Direction direction, const Delay
   state.epoch_min = std::min(state.epoch_min, sample.delay);
   state.epoch_bytes += size;
   ++state.epoch_packet_count;
+  state.epoch_gap_count += is_consecutive ? 0 : 1;
   // A direction that carries only full packets must still show a falling base at once.
   if (const std::optional<Bandwidth> max_rate = state.peak_rate.GetMaxRate()) {
     state.base = std::min(state.base, sample.delay - max_rate->GetTransferTime(size * 0.9));
@@ -111,10 +113,11 @@ void DelayEstimator::FinishEpoch(Instant now, State& state, State& opposite) {
                        kAmbiguousExcess - opposite_excess);
     }
     state.base += std::clamp(drift, Duration(), Scale(now - state.epoch_start, kMaxDrift));
-    DetectRouteChange(state);
+    DetectRouteChange(state, opposite, is_loaded);
   }
   state.was_loaded = is_loaded;
   state.epoch_packet_count = 0;
+  state.epoch_gap_count = 0;
   state.previous_epoch_min = state.epoch_min;
   state.epoch_start = now;
   state.epoch_min = kUnknown;
@@ -122,29 +125,40 @@ void DelayEstimator::FinishEpoch(Instant now, State& state, State& opposite) {
 }
 
 // A delay that stays constant is propagation, not a queue, if it is above any controller's target
-// or did not respond when the sender halved its rate.
-void DelayEstimator::DetectRouteChange(State& state) {
-  state.plateau.Add(state.epoch_min);
-  state.plateau_max_bytes = std::max(state.plateau_max_bytes, state.epoch_bytes);
-  const bool is_light = state.plateau_max_bytes < kLightEpochBytes;
+// or did not respond when the sender slowed down. A full buffer is constant too, but overflows.
+void DelayEstimator::DetectRouteChange(State& state, State& opposite, bool is_loaded) {
+  Plateau& plateau = state.plateau;
+  plateau.minima.Add(state.epoch_min);
   // Sparse epochs of a light direction are further apart, so drift separates their minima more.
-  if (state.plateau.GetSize() > state.jitter + (is_light ? 2500us : 400us)) {
-    state.plateau = {};
-    state.plateau.Add(state.epoch_min);
-    state.plateau_max_bytes = state.epoch_bytes;
+  if (plateau.minima.GetSize() > state.jitter + (is_loaded ? 400us : 2500us)) {
+    plateau = {};
+    plateau.minima.Add(state.epoch_min);
   }
-  if (state.plateau.count < kPlateauEpochCount) {
+  plateau.max_bytes = std::max(plateau.max_bytes, state.epoch_bytes);
+  plateau.packet_count += state.epoch_packet_count;
+  plateau.gap_count += state.epoch_gap_count;
+  if (plateau.minima.count < kPlateauEpochCount || plateau.packet_count < kPlateauPacketCount ||
+      plateau.gap_count > plateau.packet_count * kMaxPlateauGapRate) {
     return;
   }
-  const Duration serialization = EstimateSerialization(state, is_light ? 0 : kFullPacketSize);
-  const Duration excess = state.plateau.min - state.base - serialization;
-  const bool has_backed_off = !is_light && 2 * state.epoch_bytes < state.plateau_max_bytes;
-  if (excess - state.jitter > (has_backed_off ? 1500us : 7ms)) {
-    state.base += excess;
-    base_rtt_ = base_rtt_.value_or(Duration::zero()) + excess;
-    state.plateau = {};
-    state.plateau_max_bytes = 0;
+  const Duration excess = plateau.minima.min - state.base -
+                          EstimateSerialization(state, is_loaded ? kFullPacketSize : 0);
+  // A link that filled most of its narrowest hop empties the queue by slowing down a little.
+  const bool was_dominant =
+      EstimateSerialization(state, plateau.max_bytes) > kEpochDuration * 3 / 5;
+  const bool has_backed_off =
+      is_loaded && state.epoch_bytes < plateau.max_bytes * (was_dominant ? 0.92 : 0.5);
+  if (excess - state.jitter < (has_backed_off ? (was_dominant ? 600us : 1500us) : 7ms)) {
+    return;
   }
+  state.base += excess;
+  plateau = {};
+  // A new route usually lengthens both directions alike.
+  const Duration opposite_excess =
+      opposite.was_loaded ? Duration() : opposite.previous_epoch_min - opposite.base;
+  const Duration opposite_rise = std::clamp(opposite_excess, Duration(), excess);
+  opposite.base += opposite_rise;
+  base_rtt_ = base_rtt_.value_or(Duration::zero()) + excess + opposite_rise;
 }
 
 }  // namespace vantage

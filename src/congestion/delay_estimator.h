@@ -44,6 +44,15 @@ class DelayEstimator {
     Duration GetSize() const { return max - min; }
   };
 
+  // Consecutive epochs with nearly the same minimum delay.
+  struct Plateau {
+    Spread minima;
+    // Of one epoch.
+    double max_bytes = 0;
+    double packet_count = 0;
+    double gap_count = 0;
+  };
+
   struct State {
     Duration base = kUnknown;
     Duration latest_delay{};
@@ -56,12 +65,12 @@ class DelayEstimator {
     Duration previous_epoch_min = kUnknown;
     double epoch_bytes = 0;
     int epoch_packet_count = 0;
+    // Packets that followed a lost one.
+    int epoch_gap_count = 0;
     // Most packets of the previous epoch were full.
     bool was_loaded = false;
 
-    // Consecutive epochs with nearly the same minimum, and the most bytes in one of them.
-    Spread plateau;
-    double plateau_max_bytes = 0;
+    Plateau plateau;
 
     Spread jitter_samples;
     Duration jitter{};
@@ -75,7 +84,7 @@ class DelayEstimator {
   static void UpdateJitter(State& state, const DelaySample& sample, Duration delay);
   void UpdateBases(Instant now, State& state, State& opposite, Duration delay);
   void FinishEpoch(Instant now, State& state, State& opposite);
-  void DetectRouteChange(State& state);
+  void DetectRouteChange(State& state, State& opposite, bool is_loaded);
 
   std::array<State, 2> states_;
   std::optional<Duration> base_rtt_;

@@ -59,11 +59,9 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
   mean_rtt_ += Scale(packet.base_rtt - mean_rtt_, size / 2e5);
 
   window_bytes_ += size;
-  window_delay_.Add(
-      {packet.link,
-       now - sender.last_demand_time_ < kDemandTimeout ? sender.recent_rate_ : Bandwidth(),
-       packet.peak_rate},
-      packet.queue_delay);
+  window_delay_.Add({packet.link, sender.is_linked() ? sender.recent_rate_ : Bandwidth(),
+                     now - sender.last_demand_time_ < kDemandTimeout, packet.peak_rate},
+                    packet.queue_delay);
   const Duration duration = packet.arrival_time - window_start_;
   if (duration >= kMaxWindowDuration ||
       (duration >= kMinWindowDuration && window_bytes_ >= kMinWindowBytes &&

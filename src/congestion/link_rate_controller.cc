@@ -33,12 +33,12 @@ constexpr double kMinPulseGain = 0.25;
 // The part of the measured spare capacity that is taken. Others may be measuring the same.
 constexpr double kPulseAdoption = 0.8;
 
-// The part of a link that bulk holds against loss-based traffic.
-constexpr double kCompetingFraction = 0.56;
 // An overshoot this soon after a pulse raised the rate shows that pulses mislead on this path.
 constexpr Duration kOvershootWindow = 400ms;
 constexpr Duration kPeakDoublingJitter = 15ms;
 constexpr Duration kBucketMemory = 20s;
+constexpr int kMinorCheckCount = 3;
+constexpr double kMaxCompetitionLoss = 0.12;
 constexpr Duration kMinPolicedDuration = 2s;
 constexpr Duration kMaxPolicedDuration = 60s;
 
@@ -64,8 +64,7 @@ Bandwidth LinkRateController::GetBurstRate() const {
   // A burst would overflow a full buffer, and gains little beside its delay.
   if (smoothed_queue_delay_ > GetTargetDelay() + 20ms) {
     // A share that bulk alone has driven down says nothing about what requests may have.
-    return std::max(IsCompeting() ? competing_rate_ : share_,
-                    path_.mean_peak_rate.value_or(kInitialRate) / 4);
+    return std::max(share_, path_.mean_peak_rate.value_or(kInitialRate) / 4);
   }
   if (!path_.mean_peak_rate || !path_.max_peak_rate) {
     return Bandwidth::Unlimited();
@@ -112,6 +111,7 @@ void LinkRateController::Restart(Instant now) {
 }
 
 void LinkRateController::HandleFeedback(Instant now, const PacketFeedback& feedback) {
+  loss_rate_.Add(now, feedback.is_lost ? static_cast<double>(feedback.sample.size) : 0);
   delivery_rate_.Add(now, feedback.is_lost ? 0 : static_cast<double>(feedback.sample.size));
   if (const auto delivered_rate = loss_guard_.AddFeedback(now, feedback)) {
     HandleExcessLoss(now, *delivered_rate);
@@ -218,15 +218,24 @@ void LinkRateController::EqualizeShare(const PathSample& sample) {
 
 void LinkRateController::UpdateCompetition(Instant now, const PathSample& sample) {
   const bool was_competing = IsCompeting();
-  competition_.AddSample(now, sample.send_time, sample.queue_delay);
+  // A link that had most of the capacity cannot be mistaking other Vantage links for a competitor.
+  // The others need more evidence, since one wrong verdict makes everyone's queue stay long.
+  const bool was_dominant = uncongested_share_ > path_.mean_peak_rate.value_or(share_) * 0.4;
+  competition_.AddSample(now, sample.send_time, sample.queue_delay,
+                         was_dominant ? 1 : kMinorCheckCount);
+  // TCP keeps loss low. Lasting overflow comes from senders that ignore it, as this one would.
+  if (loss_rate_.GetRate(now) >
+      std::max(share_, delivery_rate_.GetRate(now)) * kMaxCompetitionLoss) {
+    competition_.Reset();
+  }
   if (IsCompeting() && !was_competing) {
+    competing_rate_.Start(now, std::max(share_, uncongested_share_ / 2));
+  }
+  if (IsCompeting()) {
     // Trains pass a FIFO together, so they measure its rate even while others fill it.
-    const Bandwidth capacity = path_.mean_peak_rate.value_or(uncongested_share_);
-    competing_rate_ = capacity * kCompetingFraction;
-    share_ = std::min(competing_rate_, std::max(share_, uncongested_share_ * kCompetingFraction));
-  } else if (IsCompeting()) {
-    share_ =
-        std::min(competing_rate_, share_ * (1 + std::min(0.2, 2 * ToSeconds(sample.interval))));
+    competing_rate_.AddSample(now, smoothed_queue_delay_,
+                              path_.mean_peak_rate.value_or(uncongested_share_));
+    share_ = competing_rate_.GetRate();
   } else if (was_competing) {
     max_step_ = kMaxStep;
   }
@@ -281,8 +290,7 @@ void LinkRateController::HandlePulse(Instant now, const PulseProbe::Measurement&
 
 void LinkRateController::HandleExcessLoss(Instant now, Bandwidth delivered_rate) {
   if (IsCompeting()) {
-    // Several Vantage links may be competing with each other, which only backing off resolves.
-    competing_rate_ = std::max(kMinRate, std::min(competing_rate_, delivered_rate) * 0.8);
+    competing_rate_.HandleOverflow(now, smoothed_queue_delay_);
   } else if (delivered_rate > rate_ * 0.1) {
     // One outage or burst of loss must not count as the path's rate.
     share_ = std::min(share_, std::max(delivered_rate * 0.97, delivery_rate_.GetRate(now) * 0.9));

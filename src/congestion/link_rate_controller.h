@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/random.h"
+#include "congestion/competing_rate.h"
 #include "congestion/competition_detector.h"
 #include "congestion/feedback_sampler.h"
 #include "congestion/loss_guard.h"
@@ -69,6 +70,7 @@ class LinkRateController {
   LossGuard loss_guard_;
   CompetitionDetector competition_;
   RateMeter delivery_rate_{200ms};
+  RateMeter loss_rate_{1500ms};
 
   Bandwidth share_ = kInitialRate;
   Bandwidth rate_ = kInitialRate;
@@ -100,7 +102,7 @@ class LinkRateController {
 
   // The last share that met the delay target, and the rate held against competing traffic.
   Bandwidth uncongested_share_ = kInitialRate;
-  Bandwidth competing_rate_;
+  CompetingRate competing_rate_;
 
   // The share after the last excess loss.
   Bandwidth overflow_rate_ = Bandwidth::Unlimited();

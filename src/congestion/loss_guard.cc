@@ -15,6 +15,8 @@ constexpr Duration kMinInterval = 30ms;
 constexpr double kBackgroundPacketCount = 20'000;
 constexpr double kUnresolvedReduction = 0.93;
 constexpr double kBackgroundRateFraction = 0.8;
+// Behind a longer queue, loss is overflow whoever causes it.
+constexpr Duration kMaxBackgroundDelay = 10ms;
 constexpr double kMaxBackgroundRate = 0.15;
 
 }  // namespace
@@ -73,7 +75,8 @@ Bandwidth LossGuard::React(Instant now, const PacketFeedback& last) {
   const bool is_unresolved = resolved_packet_count_ < excursion_.packets;
   first_delivered_rate_ =
       is_unresolved ? std::max(first_delivered_rate_, delivered_rate) : delivered_rate;
-  if (is_unresolved && send_rate < first_delivered_rate_ * kBackgroundRateFraction) {
+  if (is_unresolved && last.queue_delay < kMaxBackgroundDelay &&
+      send_rate < first_delivered_rate_ * kBackgroundRateFraction) {
     const double rate = std::min(kMaxBackgroundRate, (background_.GetLossRate() + loss_rate) / 2);
     const double packets = std::min(background_.packets, 1000.0);
     background_ = {packets, packets * rate, packets * rate * excursion_.runs / excursion_.losses};

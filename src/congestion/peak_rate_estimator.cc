@@ -9,6 +9,10 @@ constexpr size_t kMinPacketSize = 900;
 // Pairs are noisier, and are used only where a buffer is too small for this many.
 constexpr int kMinTrainLength = 3;
 constexpr Duration kMinSpan = 4us;
+constexpr double kMaxAgreeingRatio = 1.3;
+constexpr double kMinChangeRatio = 1.6;
+// Trains that a stalled host delivers in one piece agree too, at about the host's own speed.
+constexpr Bandwidth kMaxCredibleRate = Bandwidth::FromMbps(400);
 constexpr Duration kAveragingSpan = 25ms;
 
 }  // namespace
@@ -51,6 +55,20 @@ void PeakRateEstimator::FinishTrain() {
   recent_rates_[next_index_++ % recent_rates_.size()] =
       Bandwidth::FromBytes(current_.byte_count, current_.span);
   max_rate_ = std::ranges::max(recent_rates_);
+  DetectRateChange();
+}
+
+// Noise scatters, so trains that agree with each other but not with the mean show a new rate.
+void PeakRateEstimator::DetectRateChange() {
+  const auto get_rate = [&](size_t age) {
+    return recent_rates_[(next_index_ - age) % recent_rates_.size()];
+  };
+  const auto [low, high] = std::minmax({get_rate(1), get_rate(2), get_rate(3)});
+  const Bandwidth mean = mean_rate_.value_or(low);
+  if (high < low * kMaxAgreeingRatio && low > mean * kMinChangeRatio && high < kMaxCredibleRate) {
+    total_ = {3 * current_.byte_count, low.GetTransferTime(3 * current_.byte_count)};
+    mean_rate_ = low;
+  }
 }
 
 }  // namespace vantage

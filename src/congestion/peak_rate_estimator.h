@@ -26,6 +26,7 @@ class PeakRateEstimator {
   };
 
   void FinishTrain();
+  void DetectRateChange();
 
   // The train in progress. Its first packet only marks the start.
   DelaySample first_;

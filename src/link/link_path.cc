@@ -66,10 +66,9 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report) {
   // The two directions' delays add up to a round trip, which resolves the timestamps' wrap-around.
   const Duration inbound_delay = delays_.GetLatestDelay(Direction::kInbound);
   const Duration base_delay = ExpandTimestampDifference(report.base_delay_ticks, -inbound_delay);
-  const SampledLink link{
-      link_id_,
-      pacer_.IsRateLimited(context_.runtime.GetNow()) ? controller.GetRate() : Bandwidth(),
-      peak_rate.GetMeanRate()};
+  const Instant now = context_.runtime.GetNow();
+  const SampledLink link{link_id_, pacer_.IsSendingBulk(now) ? controller.GetRate() : Bandwidth(),
+                         pacer_.IsRateLimited(now), peak_rate.GetMeanRate()};
   while (first_unreported_ < end) {
     const uint16_t offset = report.offsets[first_unreported_ - first];
     HandleFeedback(sent_packets_.front(), link,
