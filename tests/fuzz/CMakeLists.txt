@@ -1,4 +1,4 @@
-option(VANTAGE_LIBFUZZER "Link the fuzzers with libFuzzer (see the fuzz preset)" OFF)
+option(VANTAGE_LIBFUZZER "Link the fuzzers with libFuzzer (needs Clang)" OFF)
 add_custom_target(fuzzers)
 
 # Builds <name>_fuzzer.cc, linked with ARGN. Without libFuzzer it is only listed for the linter.
