@@ -1,5 +1,6 @@
 #include "transport/session_table.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace vantage {
@@ -136,8 +137,9 @@ ResponderSession* SessionTable::AcceptSession(Neighbor& from, CircuitId id,
     // A spent handshake budget is not answered: a later copy of this setup may be accepted.
     if (const Error& error = acceptance.error();
         error.code == ErrorCode::kPeerRestarted || error.code == ErrorCode::kDenied) {
+      const Instant now = runtime_.GetNow();
       SendRejection(from, id, setup, error,
-                    setup_keys.GetUnusableDuration(hint, runtime_.GetNow()));
+                    std::min(setup_keys.GetUnusableDuration(hint, now), now - early_close_time_));
     }
     return nullptr;
   }
@@ -195,6 +197,9 @@ void SessionTable::RetireSession(Session& session) {
     return;
   }
   auto responder = responders_.extract(session.GetKeys().token);
+  if (!session.GetKeys().handshake_message.empty()) {
+    early_close_time_ = runtime_.GetNow();
+  }
   responders_by_initiation_.erase(responder.mapped()->GetInitiationDigest());
   if (--responder_counts_[session.GetPeerId()] == 0) {
     responder_counts_.erase(session.GetPeerId());

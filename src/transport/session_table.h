@@ -61,6 +61,9 @@ class SessionTable {
   std::map<SessionToken, Instant> close_times_;
   std::deque<SessionToken> close_order_;
   Instant forgotten_time_;
+  // When a session last closed whose opener may lack the handshake's reply. Until then it accepted
+  // early data, even if its setup key had been retired.
+  Instant early_close_time_ = kDistantPast;
 
   std::vector<std::unique_ptr<Session>> retired_sessions_;
   // Retired sessions whose end the policy has not been told yet.

@@ -59,6 +59,18 @@ TEST(FailoverTest, TrafficReturnsToRecoveredRelay) {
   ExpectNoViolation(harness);
 }
 
+TEST(FailoverTest, LossesAreRepairedPromptlyAfterEveryNodeWasPaused) {
+  FaultHarness harness(MakeRelayedScenario(/*loss_percent=*/2));
+  harness.OpenStream(kClient, kServer, kPull);
+  harness.GetSimulator().RunFor(2s);
+  for (NodeIndex node = 0; node <= kRelays.back(); ++node) {
+    harness.InjectFault(node, Fault::kPause, 6s);
+  }
+  const checker::Verdict verdict = ExpectNoViolation(harness);
+  EXPECT_EQ(verdict.completed_count, 1);
+  EXPECT_LT(verdict.longest_stall, 1500ms);
+}
+
 class EndpointFaultTest : public testing::TestWithParam<Fault> {};
 
 TEST_P(EndpointFaultTest, StreamsSurviveShortOutage) {
@@ -114,6 +126,17 @@ TEST(NoRouteTest, OpenStreamShowsStalledThenTimesOut) {
     // The acceptor also waits for the opener's longest keepalive interval.
     EXPECT_LT(error.time - cut_time, kStallTimeout + (side == kOpener ? 500ms : 2s));
   }
+}
+
+TEST(NoRouteTest, AcknowledgmentsFromResumedRelayDoNotDelayTimeout) {
+  FaultHarness harness(MakeRelayedScenario());
+  const uint64_t stream =
+      harness.OpenStream(kClient, kServer, {.request_size = 6'000'000, .response_size = 100});
+  harness.GetSimulator().RunFor(2s);
+  harness.InjectFault(kRelays[0], Fault::kPause, 8s);
+  harness.InjectFault(kServer, Fault::kCrash, 60s);
+  ExpectNoViolation(harness);
+  EXPECT_LT(FindEvent(harness, stream, kOpener, kError).value().time, 12500ms);
 }
 
 TEST(NoRouteTest, NewStreamsFailWithinThreeSeconds) {

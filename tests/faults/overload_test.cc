@@ -2,7 +2,10 @@
 
 #include <numeric>
 
+#include "membership/member_store.h"
+#include "membership/setup_key_ring.h"
 #include "relayed_mesh.h"
+#include "wire/link_packet.h"
 
 namespace vantage::testbed {
 namespace {
@@ -133,6 +136,46 @@ TEST(OverloadTest, InteractiveDemandBeyondUplinkIsRefusedThenRecovers) {
   std::vector<NodeIndex> clients(19);
   std::iota(clients.begin(), clients.end(), kServer + 1);
   ExpectRefusalsAndRecovery(harness, clients);
+}
+
+TEST(OverloadTest, SessionLimitRefusesUntilOldSessionsExpire) {
+  FaultHarness harness(MakeRelayedScenario());
+  harness.DeclareOverload(kServer);
+  // Each new process leaves a session behind at the server, which keeps 64 per peer.
+  for (int index = 0; index < 66; ++index) {
+    harness.InjectFault(kClient, Fault::kCrash, 10ms);
+    harness.GetSimulator().RunFor(1s);
+    OpenLookups(harness, 1, 1s);
+  }
+  const checker::Event refusal =
+      *std::ranges::find(harness.GetHistory(), kError, &checker::Event::type);
+  EXPECT_EQ(refusal.error, "overloaded");
+  EXPECT_EQ(refusal.value, 0);
+  EXPECT_LT(ListCompletionTimes(harness, 0s, kError).back(), kRefusalLimits.refusal_time);
+
+  harness.GetSimulator().RunFor(3min);
+  const uint64_t stream = harness.OpenStream(kClient, kServer, kLookup);
+  ExpectNoViolation(harness);
+  EXPECT_TRUE(FindEvent(harness, stream, kOpener, kClose));
+}
+
+TEST(OverloadTest, HandshakeFloodIsLimitedAndSparesEstablishedSessions) {
+  FaultHarness harness(MakeRelayedScenario());
+  Simulator& simulator = harness.GetSimulator();
+  OpenLookups(harness, 1, 1s);
+  const DhPublicKey key =
+      simulator.FindNode(kClient)->GetMembers().FindRecord(simulator.GetId(kServer))->setup_key;
+  for (LinkId id = 1; id <= 5000; ++id) {
+    Bytes hello;
+    ByteWriter writer(hello);
+    WriteHello({id, static_cast<uint64_t>(GetSetupKeyHint(key)), Bytes(300, 9)}, writer);
+    simulator.InjectPacket(simulator.GetNow() + (id * 200us),
+                           simulator.MakePacket(kRelays.back(), kServer, hello));
+  }
+  OpenLookups(harness, 20, 50ms);
+  ExpectNoViolation(harness);
+  EXPECT_GT(simulator.FindNode(kServer)->GetStatus().counters.handshakes_refused, 3500);
+  EXPECT_LT(ListCompletionTimes(harness, 1s).back(), kRoundTrip * 3 / 2);
 }
 
 TEST(OverloadTest, StalledReadersNeitherSlowOthersNorExceedBudget) {

@@ -26,6 +26,16 @@ TEST_P(RandomFaultsTest, KeepsEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Batches, RandomFaultsTest, testing::Range(uint64_t{0}, kBatchCount));
 
+class RegressionSeedTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(RegressionSeedTest, KeepsEveryPromise) { ExpectSeedPasses(GetParam()); }
+
+// The seeds beyond the batches that have exposed a bug. journal/fault_testing.md has the causes.
+INSTANTIATE_TEST_SUITE_P(Seeds, RegressionSeedTest,
+                         testing::Values(202, 289, 304, 373, 420, 469, 652, 712, 727, 916, 1445,
+                                         1523, 1929, 1968, 1993, 2420),
+                         testing::PrintToStringParamName());
+
 TEST(RandomRunTest, DependsOnlyOnSeed) {
   EXPECT_TRUE(RunRandomFaults(3).history == RunRandomFaults(3).history);
 }

@@ -160,6 +160,9 @@ std::optional<NodeIndex> FaultHarness::FindBusyNode() {
           (statistics.buffer_bytes > 0 && statistics.internal_stream_count == 0)) {
         return node;
       }
+    } else if (const Node* paused = simulator_.FindNode(node);
+               paused != nullptr && paused->GetStatus().stream_count > 0) {
+      return node;
     }
   }
   return std::nullopt;
