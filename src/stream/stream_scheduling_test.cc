@@ -52,11 +52,26 @@ TEST(StreamSchedulingTest, LookupPassesABackloggedPinnedStream) {
   TestStreamPair pair({.rate = Bandwidth::FromMbps(20)});
   TestApplication& display = pair.Open("test", StreamClass::kInteractive);
   display.Send(100'000'000);
-  pair.RunFor(1s);
+  pair.RunFor(300ms);
   pair.Open().Send(10'000, /*shuts_down=*/true);
   pair.RunFor(75ms);
   EXPECT_TRUE(pair.GetAccepted(1).has_read_end);
   EXPECT_EQ(GetLaneBytes(pair.client, Lane::kBulk), 0U);
+}
+
+TEST(StreamSchedulingTest, PinnedStreamIsBulkWhileItSaturatesTheRoute) {
+  TestStreamPair pair({.rate = Bandwidth::FromMbps(20)});
+  TestApplication& display = pair.Open("test", StreamClass::kInteractive);
+  display.Send(10'000'000);
+  pair.RunFor(10s);
+  const uint64_t bulk_bytes = GetLaneBytes(pair.client, Lane::kBulk);
+  EXPECT_GT(bulk_bytes, 8'000'000U);
+
+  for (int frame = 0; frame < 100; ++frame) {
+    display.Send(60'000);
+    pair.RunFor(33ms);
+  }
+  EXPECT_EQ(GetLaneBytes(pair.client, Lane::kBulk), bulk_bytes);
 }
 
 TEST(StreamSchedulingTest, LargeMessagesAreBulkFromTheFirstByteAndShareEqually) {
