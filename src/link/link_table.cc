@@ -154,8 +154,8 @@ bool LinkTable::HandleHello(const AddressPair& address, ByteView body) {
   if (!acceptance) {
     const ErrorCode code = acceptance.error().code;
     if (code == ErrorCode::kPeerRestarted &&
-        observer_->GetOwnRecord().size() <=
-            kMaxAmplification * (body.size() + kSetupHeaderSize + 28)) {
+        GetIpSize(address.remote, kSetupHeaderSize + observer_->GetOwnRecord().size()) <=
+            kMaxAmplification * GetIpSize(address.remote, kSetupHeaderSize + body.size())) {
       SendSetupReply(address, SetupType::kRecordReply, observer_->GetOwnRecord());
     }
     return code == ErrorCode::kPeerRestarted || code == ErrorCode::kOverloaded;

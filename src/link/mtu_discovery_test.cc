@@ -1,0 +1,57 @@
+#include "link/mtu_discovery.h"
+
+#include <gtest/gtest.h>
+
+#include "base/datagram_sink.h"
+#include "base/random.h"
+
+namespace vantage {
+namespace {
+
+class MtuDiscoveryTest : public testing::Test {
+ protected:
+  // Sends a full-sized packet and any due probes every 10 ms. Returns the discovered size.
+  size_t RunFor(Duration duration, size_t path_limit, double loss_rate = 0) {
+    for (const Instant end = now + duration; now < end; now += 10ms) {
+      std::vector<size_t> sizes;
+      if (now >= mtu.GetProbeTime()) {
+        sizes = mtu.TakeProbeSizes(now, kMaxDatagramSize, 100ms);
+      }
+      sizes.push_back(mtu.GetMaxDatagramSize());
+      for (const size_t size : sizes) {
+        mtu.HandleFeedback(now, size, size > path_limit || random.DrawFraction() < loss_rate);
+      }
+    }
+    return mtu.GetMaxDatagramSize();
+  }
+
+  SeededRandom random{1};
+  Instant now;
+  MtuDiscovery mtu;
+};
+
+TEST_F(MtuDiscoveryTest, FindsASizeJustBelowEachLimit) {
+  for (size_t limit = kBaseDatagramSize; limit <= kMaxDatagramSize; ++limit) {
+    mtu = {};
+    const size_t size = RunFor(1s, limit);
+    EXPECT_LE(size, limit);
+    EXPECT_GT(size + 80, limit);
+  }
+}
+
+TEST_F(MtuDiscoveryTest, RandomLossKeepsTheSize) {
+  ASSERT_EQ(RunFor(1s, kMaxDatagramSize), kMaxDatagramSize);
+  for (int index = 0; index < 10'000; ++index) {
+    ASSERT_EQ(RunFor(10ms, kMaxDatagramSize, 0.2), kMaxDatagramSize);
+  }
+}
+
+TEST_F(MtuDiscoveryTest, FollowsABlackHoleDownAndLaterBackUp) {
+  ASSERT_EQ(RunFor(1s, kMaxDatagramSize), kMaxDatagramSize);
+  EXPECT_LE(RunFor(300ms, 1400), 1400);
+  EXPECT_GT(RunFor(2s, 1400), 1320);
+  EXPECT_EQ(RunFor(2min, kMaxDatagramSize), kMaxDatagramSize);
+}
+
+}  // namespace
+}  // namespace vantage
