@@ -1,0 +1,179 @@
+// The estimators that work on delays.
+
+#include "congestion/delay_estimator.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "base/random.h"
+#include "congestion/competition_detector.h"
+#include "congestion/peak_rate_estimator.h"
+
+namespace vantage {
+namespace {
+
+// A link whose outbound direction carries a packet per millisecond, and the inbound one per 20 ms.
+class DelayEstimatorTest : public testing::Test {
+ protected:
+  // Returns the mean estimate of the outbound queueing delay in the last second, in milliseconds.
+  double RunFor(Duration duration) {
+    double sum_ms = 0;
+    for (const Instant end = now + duration; now < end; now += 1ms) {
+      if (now.time_since_epoch() % 20ms == 0ms) {
+        AddSample(Direction::kInbound, 20ms - GetClockOffset(), 80);
+      }
+      if (now.time_since_epoch() % outbound_interval == 0ms) {
+        const Duration delay = outbound_propagation + GetQueueDelay() + GetClockOffset();
+        const Duration estimate = AddSample(Direction::kOutbound, delay, 1500);
+        sum_ms += end - now <= 1s ? ToMilliseconds(estimate) * (outbound_interval / 1ms) : 0;
+      }
+    }
+    return sum_ms / 1000;
+  }
+
+  Duration GetClockOffset() const { return -7s + Scale(now.time_since_epoch(), drift); }
+  // A sawtooth above `queue_floor`, as a controller produces.
+  Duration GetQueueDelay() const {
+    return queue_floor + Scale(queue_swing, ToSeconds(now.time_since_epoch() % 1300ms) / 1.3);
+  }
+  Duration AddSample(Direction direction, Duration delay, size_t size) {
+    return estimator.AddSample(now, direction,
+                               {now, delay + Scale(jitter, random.DrawFraction()), size}, true);
+  }
+  double GetBaseRttMs() const { return ToMilliseconds(estimator.GetBaseRtt().value()); }
+
+  SeededRandom random{1};
+  Instant now;
+  DelayEstimator estimator;
+  Duration outbound_interval = 1ms;
+  Duration outbound_propagation = 20ms;
+  Duration queue_floor{};
+  Duration queue_swing{};
+  Duration jitter{};
+  double drift = 0;
+};
+
+TEST_F(DelayEstimatorTest, ClockOffsetCancels) {
+  EXPECT_NEAR(RunFor(2s), 0, 0.1);
+  EXPECT_NEAR(GetBaseRttMs(), 40, 0.1);
+  queue_floor = 5ms;
+  EXPECT_NEAR(RunFor(1s), 5, 0.3);
+}
+
+class ClockDriftTest : public DelayEstimatorTest, public testing::WithParamInterface<double> {};
+
+TEST_P(ClockDriftTest, DriftNeitherFakesNorHidesAQueue) {
+  drift = GetParam();  // Accumulates 60 ms in each phase.
+  EXPECT_LT(RunFor(5min), 0.5);
+  queue_floor = 3ms;
+  EXPECT_NEAR(RunFor(5min), 3, 1.5);
+  EXPECT_NEAR(GetBaseRttMs(), 40, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Drift, ClockDriftTest, testing::Values(-200e-6, 200e-6));
+
+TEST_F(DelayEstimatorTest, JitterIsNotAQueueButAQueueShowsThroughIt) {
+  jitter = 6ms;
+  outbound_interval = 20ms;
+  EXPECT_LT(RunFor(5s), 0.5);
+  EXPECT_NEAR(ToMilliseconds(estimator.GetJitter(Direction::kOutbound)), 6, 2);
+
+  queue_floor = 15ms;
+  EXPECT_GT(RunFor(1s), 9);
+}
+
+TEST_F(DelayEstimatorTest, BaseFollowsALongerAndAShorterRoute) {
+  RunFor(5s);
+  outbound_propagation = 50ms;
+  EXPECT_LT(RunFor(8s), 1);
+  EXPECT_NEAR(GetBaseRttMs(), 70, 1);
+
+  outbound_propagation = 10ms;
+  EXPECT_LT(RunFor(2s), 1);
+  EXPECT_NEAR(GetBaseRttMs(), 30, 1);
+}
+
+TEST_F(DelayEstimatorTest, VaryingQueueThatNeverDrainsIsNotARouteChange) {
+  RunFor(5s);
+  queue_floor = 30ms;
+  queue_swing = 100ms;
+  EXPECT_GT(RunFor(2min), 30);
+  EXPECT_NEAR(GetBaseRttMs(), 40, 1);
+}
+
+// Sends trains of full packets through `rate`, with up to `noise` of error in each timestamp.
+void SendTrains(PeakRateEstimator& estimator, Instant& now, Bandwidth rate, Duration noise,
+                int train_count) {
+  SeededRandom random(1);
+  for (int train = 0; train < train_count; ++train, now += 100ms) {
+    for (int index = 1; index <= 5; ++index) {
+      const Duration delay =
+          10ms + rate.GetTransferTime(index * 1500) + Scale(noise, random.DrawFraction());
+      estimator.AddPacket({now, delay, 1500}, true);
+    }
+  }
+}
+
+TEST(PeakRateEstimatorTest, FollowsTheBottleneckDownAndUpThroughNoise) {
+  PeakRateEstimator estimator;
+  Instant now;
+  for (const double mbit : {100, 5, 200, 20}) {
+    SendTrains(estimator, now, Bandwidth::FromMbps(mbit), 100us, 400);
+    EXPECT_NEAR(estimator.GetMeanRate().value().ToMbps() / mbit, 1, 0.1) << "mbit=" << mbit;
+    EXPECT_GT(estimator.GetMaxRate().value().ToMbps() / mbit, 0.95) << "mbit=" << mbit;
+  }
+}
+
+TEST(PeakRateEstimatorTest, OneStalledTrainMattersLittle) {
+  PeakRateEstimator estimator;
+  Instant now;
+  SendTrains(estimator, now, Bandwidth::FromMbps(100), 0us, 100);
+  SendTrains(estimator, now, Bandwidth::FromMbps(0.5), 0us, 1);
+  SendTrains(estimator, now, Bandwidth::FromMbps(100), 0us, 1);
+  EXPECT_GT(estimator.GetMeanRate().value().ToMbps(), 60);
+}
+
+TEST(PeakRateEstimatorTest, PacedPacketsAndBrokenTrainsGiveNoEstimate) {
+  PeakRateEstimator estimator;
+  for (int index = 0; index < 100; ++index) {
+    estimator.AddPacket({Instant(index * 10ms), 10ms, 1500}, true);
+    estimator.AddPacket({Instant(index * 10ms), 11ms, 1500}, false);
+  }
+  EXPECT_FALSE(estimator.GetMeanRate());
+}
+
+class CompetitionDetectorTest : public testing::Test {
+ protected:
+  // The queueing delay changes linearly. Returns true if competition was ever reported.
+  bool RunFor(Duration duration, Duration first_delay, Duration last_delay) {
+    bool has_competed = false;
+    for (Duration time{}; time < duration; time += 5ms, now += 5ms) {
+      const Duration delay =
+          first_delay + Scale(last_delay - first_delay, ToSeconds(time) / ToSeconds(duration));
+      detector.AddSample(now, now - 50ms - delay, delay);
+      has_competed = has_competed || detector.IsCompeting();
+    }
+    return has_competed;
+  }
+
+  Instant now;
+  CompetitionDetector detector;
+};
+
+TEST_F(CompetitionDetectorTest, ShortAndDrainingQueuesAreNotCompetition) {
+  EXPECT_FALSE(RunFor(10s, 3ms, 3ms));
+  EXPECT_FALSE(RunFor(100ms, 3ms, 300ms));
+  EXPECT_FALSE(RunFor(1s, 300ms, 0ms));
+}
+
+TEST_F(CompetitionDetectorTest, PersistentQueueIsCompetitionUntilItIsGone) {
+  EXPECT_TRUE(RunFor(4s, 50ms, 200ms));
+  RunFor(30ms, 0ms, 0ms);
+  EXPECT_TRUE(detector.IsCompeting());
+  RunFor(2s, 0ms, 0ms);
+  EXPECT_FALSE(detector.IsCompeting());
+}
+
+}  // namespace
+}  // namespace vantage
