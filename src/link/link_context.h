@@ -5,6 +5,7 @@
 #include "base/timer.h"
 #include "base/tuning.h"
 #include "congestion/downlink_allocator.h"
+#include "congestion/rate_meter.h"
 #include "congestion/uplink_shaper.h"
 #include "wire/link_packet.h"
 
@@ -23,6 +24,9 @@ struct LinkContext {
   NodeCounters& counters;
   UplinkShaper uplink{runtime, tuning.link_control&& tuning.egress_shaping};
   DownlinkAllocator downlink{tuning.link_control && tuning.ingress_ceiling};
+  // Bulk of the sessions that end at this node, which takes precedence over relaying.
+  RateMeter own_bulk_send_rate{300ms};
+  RateMeter own_bulk_receive_rate{300ms};
 
   // Sends the first `size` bytes of the sink's buffer, and returns their IP size.
   size_t SendDatagram(const AddressPair& address, Lane lane, size_t size, LinkId link = 0) {

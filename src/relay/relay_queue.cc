@@ -22,9 +22,10 @@ constexpr Duration kInteractiveRateDebt = 100ms;
 
 }  // namespace
 
-RelayResources::RelayResources(Runtime& runtime, NodeCounters& counters)
+RelayResources::RelayResources(Runtime& runtime, NodeCounters& counters, const RelayQuota& quota)
     : runtime_(runtime),
       counters_(counters),
+      quota_(quota),
       release_timer_(runtime, [this] { ActivateWaitingQueues(); }) {}
 
 std::unique_ptr<RelayResources::Packet> RelayResources::AllocatePacket(Lane lane) {
@@ -88,14 +89,17 @@ RelayResources::Packet* RelayQueue::AppendPacket() {
     return nullptr;
   }
   packet->enqueue_time = resources_.runtime_.GetNow();
+  if (packets_.empty()) {
+    backlog_start_ = packet->enqueue_time;
+  }
   Activate();
   return PushGrowing(packets_, std::move(packet)).get();
 }
 
-void RelayQueue::SetWeight(uint8_t declared_code, double factor) {
+void RelayQueue::SetWeight(uint8_t declared_code) {
   if (declared_code != weight_code_) {
     weight_code_ = declared_code;
-    weight_ = std::min(DecodeWeight(declared_code), kMaxWeight) * factor;
+    weight_ = std::min(DecodeWeight(declared_code), kMaxWeight);
   }
 }
 
@@ -104,11 +108,15 @@ Duration RelayQueue::GetWaitTime() const {
                           : resources_.runtime_.GetNow() - packets_.front()->enqueue_time;
 }
 
+Duration RelayQueue::GetBacklogTime() const {
+  return packets_.empty() ? Duration() : resources_.runtime_.GetNow() - backlog_start_;
+}
+
 bool RelayQueue::HasPacket() { return !packets_.empty() && resources_.CheckRateCap(*this); }
 
 void RelayQueue::WritePacket(OutgoingPayload& payload) {
   while (!packets_.empty() && (packets_.front()->size > payload.writer.GetRemainingSize() ||
-                               GetWaitTime() > kMaxWaitTime)) {
+                               GetWaitTime() > kMaxWaitTime || resources_.quota_.IsExhausted())) {
     PopPacket();
     ++resources_.counters_.relay_drops;
   }

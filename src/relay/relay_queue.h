@@ -11,12 +11,13 @@
 #include "base/ring_queue.h"
 #include "congestion/token_bucket.h"
 #include "link/link.h"
+#include "relay/relay_quota.h"
 
 namespace vantage {
 
 class RelayQueue;
 
-// What all relay queues of a node share: packet buffers, and the owner's rate cap.
+// What all relay queues of a node share: packet buffers, the rate cap and the quota.
 class RelayResources {
  public:
   struct Packet {
@@ -31,7 +32,7 @@ class RelayResources {
   using WaitHook =
       boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
-  RelayResources(Runtime& runtime, NodeCounters& counters);
+  RelayResources(Runtime& runtime, NodeCounters& counters, const RelayQuota& quota);
 
   void SetMaxRate(std::optional<Bandwidth> max_rate) { max_rate_ = max_rate; }
 
@@ -47,6 +48,7 @@ class RelayResources {
 
   Runtime& runtime_;
   NodeCounters& counters_;
+  const RelayQuota& quota_;
   size_t allocated_count_ = 0;
   std::vector<std::unique_ptr<Packet>> free_packets_;
 
@@ -60,27 +62,32 @@ class RelayResources {
 // packet, so a loss delays no other stream.
 class RelayQueue final : public PacketSource, public RelayResources::WaitHook {
  public:
-  RelayQueue(RelayResources& resources, EgressPort& port, Lane lane)
-      : PacketSource(port, lane), resources_(resources) {}
+  // `weight_factor` is the part of a circuit's declared weight that this relay grants.
+  RelayQueue(RelayResources& resources, EgressPort& port, Lane lane, double weight_factor)
+      : PacketSource(port, lane), resources_(resources), weight_factor_(weight_factor) {}
   ~RelayQueue() override;
 
   // Appends an empty packet for the caller to fill. Returns null, and counts a drop, if the queue
   // is full.
   RelayResources::Packet* AppendPacket();
-  // The encoded weight that the circuit declares, and the part of it that this relay grants.
-  void SetWeight(uint8_t declared_code, double factor);
+  // `declared_code` is the encoded weight in a bulk header.
+  void SetWeight(uint8_t declared_code);
   // How long the oldest packet has waited.
   Duration GetWaitTime() const;
+  // How long the queue has not been empty.
+  Duration GetBacklogTime() const;
 
   bool HasPacket() override;
   void WritePacket(OutgoingPayload& payload) override;
-  double GetWeight() const override { return weight_; }
+  double GetWeight() const override { return weight_ * weight_factor_; }
 
  private:
   void PopPacket();
 
   RelayResources& resources_;
   RingQueue<std::unique_ptr<RelayResources::Packet>> packets_;
+  Instant backlog_start_;
+  double weight_factor_;
   uint8_t weight_code_ = 0;
   double weight_ = 1;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <string_view>
+#include <utility>
 
 #include "wire/byte_io.h"
 
@@ -23,25 +24,27 @@ RelayQuota::RelayQuota(Runtime& runtime, StateStore& state_store, const NodeCoun
     : runtime_(runtime),
       state_store_(state_store),
       counters_(counters),
-      month_(GetMonth(runtime.GetWallTime())) {
+      month_(GetMonth(runtime.GetWallTime())),
+      clock_month_(month_) {
   const Bytes saved = state_store.Load(kStateName).value_or(Bytes());
   ByteReader reader(saved);
   const uint8_t version = reader.ReadU8();
   const uint64_t month = reader.ReadVarint();
   const uint64_t used_bytes = reader.ReadVarint();
   if (reader.IsComplete() && version == kFormatVersion && month >= month_) {
+    month_ = month;
     used_bytes_ = used_bytes;
   }
 }
 
 void RelayQuota::Update() {
-  // A clock that steps back keeps the count.
+  // A clock that steps back keeps the count, also when it returns to the counted month.
   const uint64_t month = GetMonth(runtime_.GetWallTime());
-  if (month > month_) {
+  if (month > std::exchange(clock_month_, month) && month != month_) {
+    month_ = month;
     used_bytes_ = 0;
     counted_bytes_ = counters_.relayed_bytes;
   }
-  month_ = month;
   const uint64_t unsaved_bytes = counters_.relayed_bytes - counted_bytes_;
   if (limit_ && unsaved_bytes > 0 && (unsaved_bytes > *limit_ / 100 || IsExhausted())) {
     Save();

@@ -28,8 +28,10 @@ class RelayQuota {
   StateStore& state_store_;
   const NodeCounters& counters_;
   std::optional<uint64_t> limit_;
-  // Months since January of year 0.
+  // In months since January of year 0: the month that is counted, and the last that the clock
+  // showed.
   uint64_t month_;
+  uint64_t clock_month_;
   // The month's total when `counters_.relayed_bytes` was `counted_bytes_`.
   uint64_t used_bytes_ = 0;
   uint64_t counted_bytes_ = 0;

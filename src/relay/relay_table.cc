@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "congestion/rate_meter.h"
+#include "relay/owner_priority.h"
 #include "wire/log_scale.h"
 
 namespace vantage {
@@ -23,23 +23,47 @@ constexpr double kHomeWeightFactor = 0.1;
 
 // A circuit whose interactive lanes exceed this rate, or stay backlogged, is scheduled as bulk.
 constexpr Bandwidth kMaxInteractiveRate = Bandwidth::FromMbps(40);
-constexpr Duration kMaxInteractiveWait = 150ms;
-// Smaller packets are acknowledgments and probes.
+constexpr Duration kMaxInteractiveBacklogTime = 250ms;
+constexpr Duration kDemotionTime = 1s;
+constexpr Duration kRateUpdateInterval = 100ms;
+// Smaller packets are acknowledgments and probes, which keep their priority up to this rate.
 constexpr size_t kMinDataSize = 300;
+constexpr Bandwidth kMaxControlRate = Bandwidth::FromMbps(1);
 
 }  // namespace
 
 // The direction of a circuit that leads to `next_hop`.
 struct RelayTable::Leg {
-  Leg(RelayResources& resources, std::shared_ptr<Neighbor> neighbor)
+  Leg(RelayResources& resources, std::shared_ptr<Neighbor> neighbor, double weight_factor)
       : next_hop(std::move(neighbor)),
-        queues{{{resources, *next_hop, Lane::kUrgent},
-                {resources, *next_hop, Lane::kInteractive},
-                {resources, *next_hop, Lane::kBulk}}} {}
+        queues{{{resources, *next_hop, Lane::kUrgent, weight_factor},
+                {resources, *next_hop, Lane::kInteractive, weight_factor},
+                {resources, *next_hop, Lane::kBulk, weight_factor}}},
+        demoted_queue(resources, *next_hop, Lane::kBulk, weight_factor) {}
+
+  // Polices a packet of the urgent or the interactive lane. A demotion lasts while the demoted
+  // packets stay backlogged too, so a greedy sender does not regain priority.
+  RelayQueue& SelectInteractiveQueue(Instant now, Lane lane, size_t size, bool is_data) {
+    RelayQueue& queue = queues[GetIndex(lane)];
+    (is_data ? interactive_rate : control_rate).Add(now, static_cast<double>(size));
+    if (!is_data && control_rate.GetRate(now) < kMaxControlRate) {
+      return queue;
+    }
+    if (std::max(queue.GetBacklogTime(), demoted_queue.GetBacklogTime()) >
+        kMaxInteractiveBacklogTime) {
+      demotion_end = now + kDemotionTime;
+    }
+    return now < demotion_end || interactive_rate.GetRate(now) > kMaxInteractiveRate ? demoted_queue
+                                                                                     : queue;
+  }
 
   std::shared_ptr<Neighbor> next_hop;
   std::array<RelayQueue, kLaneCount> queues;
+  // Has the weight of one bulk stream.
+  RelayQueue demoted_queue;
   RateMeter interactive_rate{1s};
+  RateMeter control_rate{1s};
+  Instant demotion_end = kDistantPast;
 };
 
 struct RelayTable::Circuit {
@@ -65,8 +89,8 @@ RelayTable::RelayTable(LinkContext& context, LinkTable& links, StateStore& state
       own_id_(own_certificate.GetId()),
       is_office_(own_certificate.role == Role::kOffice),
       willingness_callback_(std::move(willingness_callback)),
-      resources_(context.runtime, context.counters),
       quota_(context.runtime, state_store, context.counters),
+      resources_(context.runtime, context.counters, quota_),
       maintenance_timer_(context.runtime, [this] { HandleMaintenanceTimer(); }) {}
 
 RelayTable::~RelayTable() = default;
@@ -74,9 +98,26 @@ RelayTable::~RelayTable() = default;
 void RelayTable::Reconfigure(const RelayConfig& config) {
   // A cap of zero leaves nothing to relay with.
   is_enabled_ = config.enabled && config.max_rate != Bandwidth();
-  resources_.SetMaxRate(is_enabled_ ? config.max_rate : std::nullopt);
+  configured_max_rate_ = is_enabled_ ? config.max_rate : std::nullopt;
+  UpdateMaxRate();
   quota_.SetLimit(config.monthly_quota);
   maintenance_timer_.ArmAt(context_.runtime.GetNow());
+}
+
+void RelayTable::UpdateMaxRate() {
+  const Instant now = context_.runtime.GetNow();
+  rate_update_time_ = now;
+  std::optional<Bandwidth> max_rate;
+  if (!is_office_) {
+    max_rate =
+        ComputeSpareRate(links_.GetAccessMetrics(), {context_.own_bulk_send_rate.GetRate(now),
+                                                     context_.own_bulk_receive_rate.GetRate(now),
+                                                     interactive_rate_.GetRate(now)});
+  }
+  if (configured_max_rate_) {
+    max_rate = std::min(*configured_max_rate_, max_rate.value_or(Bandwidth::Unlimited()));
+  }
+  resources_.SetMaxRate(max_rate);
 }
 
 void RelayTable::StartDrain() {
@@ -142,9 +183,11 @@ RelayTable::Circuit* RelayTable::CreateCircuit(Neighbor& from, CircuitId id,
     return nullptr;
   }
   ++circuit_counts_[previous];
+  const double factor = is_office_ ? kOfficeWeightFactor : kHomeWeightFactor;
   // Not make_unique, which cannot initialize an aggregate of immovable members.
-  std::unique_ptr<Circuit> circuit(new Circuit{{resources_, links_.AcquireNeighbor(previous)},
-                                               {resources_, links_.AcquireNeighbor(next)}});
+  std::unique_ptr<Circuit> circuit(
+      new Circuit{{resources_, links_.AcquireNeighbor(previous), factor},
+                  {resources_, links_.AcquireNeighbor(next), factor}});
   return circuits_.emplace(id, std::move(circuit)).first->second.get();
 }
 
@@ -153,17 +196,16 @@ void RelayTable::EnqueuePacket(Leg& leg, const IncomingPayload& payload,
   const Instant now = context_.runtime.GetNow();
   const bool is_data = header.lane != Lane::kUrgent || body.size() >= kMinDataSize;
   RelayQueue* queue = &leg.queues[GetIndex(header.lane)];
-  RelayQueue& bulk_queue = leg.queues[GetIndex(Lane::kBulk)];
   if (header.lane == Lane::kBulk) {
-    queue->SetWeight(header.weight, is_office_ ? kOfficeWeightFactor : kHomeWeightFactor);
-  } else if (is_data) {
-    leg.interactive_rate.Add(now, static_cast<double>(payload.bytes.size()));
-    if (queue->GetWaitTime() > kMaxInteractiveWait ||
-        leg.interactive_rate.GetRate(now) > kMaxInteractiveRate) {
-      queue = &bulk_queue;
-    }
+    queue->SetWeight(header.weight);
+  } else {
+    interactive_rate_.Add(now, static_cast<double>(payload.bytes.size()));
+    queue = &leg.SelectInteractiveQueue(now, header.lane, payload.bytes.size(), is_data);
   }
   last_data_time_ = is_data ? now : last_data_time_;
+  if (now - rate_update_time_ >= kRateUpdateInterval) {
+    UpdateMaxRate();
+  }
 
   const bool adds_hop = header.hops && header.hops->size() < RouteMetrics::static_capacity &&
                         payload.bytes.size() + CircuitHeader::kHopMetricsSize <= kMaxDatagramSize;

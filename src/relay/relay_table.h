@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "congestion/rate_meter.h"
 #include "link/link_table.h"
 #include "relay/relay_queue.h"
 #include "relay/relay_quota.h"
@@ -51,6 +52,8 @@ class RelayTable {
   Circuit* CreateCircuit(Neighbor& from, CircuitId id, const CircuitSetup& setup);
   void EnqueuePacket(Leg& leg, const IncomingPayload& payload, const CircuitHeader& header,
                      ByteView body);
+  // Applies the configured cap and, at a home, the owner's priority.
+  void UpdateMaxRate();
   // Tells the opener, at most a few times a second.
   void NotifyOpener(CircuitId id, Circuit& circuit, CircuitNotice::Reason reason);
   void HandleMaintenanceTimer();
@@ -60,8 +63,11 @@ class RelayTable {
   NodeId own_id_;
   bool is_office_;
   std::function<void()> willingness_callback_;
-  RelayResources resources_;
   RelayQuota quota_;
+  RelayResources resources_;
+  std::optional<Bandwidth> configured_max_rate_;
+  RateMeter interactive_rate_{500ms};
+  Instant rate_update_time_ = kDistantPast;
   bool is_enabled_ = true;
   bool is_draining_ = false;
   bool was_willing_ = true;

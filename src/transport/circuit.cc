@@ -90,7 +90,11 @@ bool Circuit::HandlePacket(const CircuitHeader& header, MutableByteView body,
   if (health_.IsFailing() && last_receive_time_ - last_probe_time_ > GetRtt()) {
     SendProbe();
   }
-  bulk_bytes_received_ += lane == Lane::kBulk ? payload.bytes.size() : 0;
+  if (lane == Lane::kBulk) {
+    bulk_bytes_received_ += payload.bytes.size();
+    context_.own_bulk_receive_rate.Add(last_receive_time_,
+                                       static_cast<double>(payload.bytes.size()));
+  }
   if (!HandlePlaintext(lane, number, *plaintext, header, payload)) {
     owner_.HandleProtocolViolation("malformed frame");
   }

@@ -201,7 +201,9 @@ void Circuit::WriteBulkPacket(OutgoingPayload& payload) {
                            draft.record);
   draft.is_tracked = true;
   FinishPacket(draft, payload);
-  bulk_budget_.Consume(static_cast<double>(payload.writer.GetSize()));
+  const auto size = static_cast<double>(payload.writer.GetSize());
+  bulk_budget_.Consume(size);
+  context_.own_bulk_send_rate.Add(runtime_.GetNow(), size);
 }
 
 void Circuit::WriteRepetition(OutgoingPayload& payload) {

@@ -1,8 +1,7 @@
 #include "transport/repair_decoder.h"
 
-#include <utility>
-
 #include <iterator>
+#include <utility>
 
 #include "fec/erasure_code.h"
 

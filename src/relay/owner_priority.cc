@@ -1,0 +1,41 @@
+#include "relay/owner_priority.h"
+
+#include <algorithm>
+
+namespace vantage {
+namespace {
+
+constexpr Bandwidth kMinOwnBulkRate = Bandwidth::FromMbps(0.05);
+// Reserved for the owner, as a multiple of its bulk rate.
+constexpr double kOwnerGrowthFactor = 1.4;
+// Fractions of the capacity. Interactive packets ignore the downlink's ceilings, so beyond the
+// first they would fill its queue.
+constexpr double kMaxInteractiveShare = 0.4;
+constexpr double kMaxContendedShare = 0.6;
+constexpr double kMinContendedShare = 0.1;
+
+// For one direction of the access link. `capacity` is zero if unknown.
+Bandwidth ComputeLimit(Bandwidth capacity, Bandwidth own_bulk_rate,
+                       Bandwidth relayed_interactive_rate) {
+  const bool is_contended =
+      own_bulk_rate > kMinOwnBulkRate || relayed_interactive_rate > capacity * kMaxInteractiveShare;
+  if (!is_contended || capacity == Bandwidth()) {
+    return Bandwidth::Unlimited();
+  }
+  return std::max(capacity * kMinContendedShare,
+                  (capacity * kMaxContendedShare) - (own_bulk_rate * kOwnerGrowthFactor));
+}
+
+}  // namespace
+
+std::optional<Bandwidth> ComputeSpareRate(const AccessMetrics& access,
+                                          const RelayContention& contention) {
+  const Bandwidth limit =
+      std::min(ComputeLimit(access.uplink_capacity.value_or(access.uplink_peak_rate),
+                            contention.own_bulk_send_rate, contention.relayed_interactive_rate),
+               ComputeLimit(access.downlink_capacity.value_or(access.downlink_peak_rate),
+                            contention.own_bulk_receive_rate, contention.relayed_interactive_rate));
+  return limit < Bandwidth::Unlimited() ? std::optional(limit) : std::nullopt;
+}
+
+}  // namespace vantage

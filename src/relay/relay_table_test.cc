@@ -1,0 +1,277 @@
+#include "relay/relay_table.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "link/test_network.h"
+#include "relay/relay_quota.h"
+#include "wire/log_scale.h"
+
+namespace vantage {
+namespace {
+
+using Reason = CircuitNotice::Reason;
+using Notices = std::vector<Reason>;
+
+class MemoryStateStore final : public StateStore {
+ public:
+  std::optional<Bytes> Load(std::string_view /*name*/) override { return value; }
+  Result<> Save(std::string_view /*name*/, ByteView saved) override {
+    value = CopyBytes(saved);
+    return {};
+  }
+
+  std::optional<Bytes> value;
+};
+
+class RelayTableTest : public testing::Test, public TestNetwork {
+ protected:
+  RelayTableTest() {
+    table.Reconfigure({});
+    relay.circuit_callback = [this](Neighbor& from, const IncomingPayload& payload) {
+      ByteReader reader(payload.bytes);
+      const CircuitHeader header = ReadCircuitHeader(reader);
+      return table.ForwardPacket(from, payload, header, reader.ReadRemaining());
+    };
+    for (TestNode* endpoint : {&opener, &responder}) {
+      endpoint->circuit_callback = [this](Neighbor& /*from*/, const IncomingPayload& payload) {
+        ByteReader reader(payload.bytes);
+        last_header = ReadCircuitHeader(reader);
+        ++delivered_counts[last_header.circuit_id];
+        return true;
+      };
+      endpoint->links.Connect(relay.id, std::nullopt);
+    }
+    RunFor(1s);
+  }
+
+  void SendPacket(TestNode& from, const CircuitHeader& header, size_t body_size = 1000) {
+    Bytes packet;
+    ByteWriter writer(packet);
+    WriteCircuitHeader(header, writer);
+    writer.Reserve(body_size);
+    from.links.AcquireNeighbor(relay.id)->SendPayload(PayloadKind::kCircuit, packet);
+  }
+
+  CircuitHeader MakeSetup(CircuitId id) const {
+    return {.circuit_id = id, .setup = CircuitSetup{opener.id, {relay.id}, responder.id}};
+  }
+
+  void OpenCircuit(CircuitId id) {
+    SendPacket(opener, MakeSetup(id));
+    RunFor(300ms);
+  }
+
+  // For `duration`, offers 1,000 bytes per millisecond on each of `headers`.
+  void OfferLoad(Duration duration, const std::vector<CircuitHeader>& headers,
+                 size_t body_size = 1000) {
+    for (Duration time{}; time < duration; time += 1ms) {
+      for (const CircuitHeader& header : headers) {
+        for (size_t size = 0; size < 1000; size += body_size) {
+          SendPacket(opener, header, body_size);
+        }
+      }
+      RunFor(1ms);
+    }
+  }
+
+  TestNode& opener = StartNode(authority.CreateIdentity("opener"), 1);
+  TestNode& relay = StartNode(authority.CreateIdentity("relay", Role::kOffice), 2);
+  TestNode& responder = StartNode(authority.CreateIdentity("responder"), 3);
+  MemoryStateStore store;
+  int willingness_change_count = 0;
+  RelayTable table{relay.context, relay.links, store, relay.record->GetCertificate(),
+                   [this] { ++willingness_change_count; }};
+  CircuitHeader last_header;
+  std::map<CircuitId, int> delivered_counts;
+};
+
+TEST_F(RelayTableTest, ForwardsBothWaysAppendsItsHopAndForgetsAnIdleCircuit) {
+  OpenCircuit(1);
+  SendPacket(responder, {.circuit_id = 1, .hops = RouteMetrics(1)});
+  RunFor(2 * kDelay);
+  EXPECT_EQ(delivered_counts[1], 2);
+  ASSERT_EQ(last_header.hops.value().size(), 2);
+  EXPECT_NEAR(ToMilliseconds(last_header.hops->back().base_rtt), ToMilliseconds(2 * kDelay), 0.2);
+
+  RunFor(70s);
+  EXPECT_EQ(table.GetCircuitCount(), 0);
+}
+
+TEST_F(RelayTableTest, RefusesRoutesThatDoNotPassFromTheSenderToAKnownNode) {
+  const std::vector<CircuitSetup> setups = {{responder.id, {relay.id}, opener.id},
+                                            {opener.id, {}, responder.id},
+                                            {opener.id, {relay.id}, opener.id},
+                                            {opener.id, {relay.id, relay.id}, responder.id},
+                                            {opener.id, {relay.id}, NodeId{7}}};
+  for (const CircuitSetup& setup : setups) {
+    SendPacket(opener, {.circuit_id = 1, .setup = setup});
+  }
+  RunFor(1s);
+
+  EXPECT_EQ(opener.notices, Notices(setups.size(), Reason::kRefused));
+  EXPECT_EQ(table.GetCircuitCount(), 0);
+  EXPECT_TRUE(delivered_counts.empty());
+}
+
+TEST_F(RelayTableTest, ThirdNodeCannotSendOnACircuit) {
+  OpenCircuit(1);
+  TestNode& third = StartNode(authority.CreateIdentity("third"), 4);
+  SendPacket(third, {.circuit_id = 1});
+  SendPacket(third, {.circuit_id = 1, .setup = CircuitSetup{third.id, {relay.id}, responder.id}});
+  RunFor(1s);
+
+  EXPECT_EQ(delivered_counts[1], 1);
+  EXPECT_EQ(third.notices, Notices{Reason::kRefused});
+}
+
+TEST_F(RelayTableTest, DisablingRefusesOldAndNewCircuits) {
+  OpenCircuit(1);
+  table.Reconfigure({.enabled = false});
+  OpenCircuit(1);
+  OpenCircuit(2);
+
+  EXPECT_EQ(opener.notices, Notices(2, Reason::kRefused));
+  EXPECT_EQ(delivered_counts, (std::map<CircuitId, int>{{1, 1}}));
+  EXPECT_EQ(willingness_change_count, 1);
+}
+
+TEST_F(RelayTableTest, DrainForwardsOldCircuitsUntilTheyAreSilent) {
+  OpenCircuit(1);
+  table.StartDrain();
+  OpenCircuit(2);
+  OpenCircuit(1);
+  EXPECT_EQ(opener.notices, Notices({Reason::kDraining, Reason::kRefused, Reason::kDraining}));
+  EXPECT_EQ(delivered_counts, (std::map<CircuitId, int>{{1, 2}}));
+  EXPECT_FALSE(table.IsDrained());
+
+  RunFor(1s);
+  EXPECT_TRUE(table.IsDrained());
+}
+
+TEST_F(RelayTableTest, QuotaStopsQueuedPacketsToo) {
+  constexpr uint64_t kQuota = 100'000;
+  table.Reconfigure({.max_rate = Bandwidth::FromMbps(2), .monthly_quota = kQuota});
+  OpenCircuit(1);
+  OfferLoad(1s, {{.circuit_id = 1, .lane = Lane::kInteractive}});
+  RunFor(5s);
+
+  EXPECT_NEAR(table.GetMonthlyBytes(), kQuota, kMaxDatagramSize);
+  EXPECT_FALSE(table.IsWilling());
+  EXPECT_EQ(opener.notices.at(0), Reason::kRefused);
+}
+
+// The parameter is the lane and the body size of a circuit that always has packets waiting.
+class GreedyCircuitTest : public RelayTableTest,
+                          public testing::WithParamInterface<std::pair<Lane, size_t>> {};
+
+TEST_P(GreedyCircuitTest, GetsNoMoreThanABulkStreamAndKeepsToTheRateCap) {
+  constexpr Bandwidth kCap = Bandwidth::FromMbps(4);
+  constexpr size_t kPacketOverhead = 58;
+  const auto [lane, body_size] = GetParam();
+  const std::vector<CircuitHeader> headers = {
+      {.circuit_id = 1, .lane = lane, .weight = EncodeWeight(1)},
+      {.circuit_id = 2, .lane = Lane::kBulk, .weight = EncodeWeight(1)}};
+  table.Reconfigure({.max_rate = kCap});
+  OpenCircuit(1);
+  OpenCircuit(2);
+  OfferLoad(2s, headers, body_size);
+  delivered_counts.clear();
+  OfferLoad(3s, headers, body_size);
+
+  const int total_count = delivered_counts[1] + delivered_counts[2];
+  EXPECT_NEAR(total_count * (body_size + kPacketOverhead) / kCap.GetBytesIn(3s), 1, 0.05);
+  EXPECT_LT(delivered_counts[1], 0.55 * total_count);
+  EXPECT_GT(delivered_counts[1], 0.4 * total_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Marking, GreedyCircuitTest,
+                         testing::Values(std::pair(Lane::kBulk, 1000),
+                                         std::pair(Lane::kInteractive, 1000),
+                                         std::pair(Lane::kUrgent, 1000),
+                                         std::pair(Lane::kUrgent, 250)));
+
+TEST_F(RelayTableTest, LightInteractiveTrafficPassesBackloggedBulk) {
+  const CircuitHeader bulk{.circuit_id = 2, .lane = Lane::kBulk, .weight = EncodeWeight(100)};
+  table.Reconfigure({.max_rate = Bandwidth::FromMbps(4)});
+  OpenCircuit(1);
+  OpenCircuit(2);
+  for (int count = 1; count < 20; ++count) {
+    OfferLoad(100ms, {bulk});
+    SendPacket(opener, {.circuit_id = 1, .lane = Lane::kInteractive});
+    RunFor((2 * kDelay) + 5ms);
+    EXPECT_EQ(delivered_counts[1], count + 1);
+  }
+}
+
+class RelayQuotaTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kLimit = 1000;
+
+  RelayQuotaTest() {
+    SetDate(2030, 12, 31);
+    Restart();
+    counters.relayed_bytes = kLimit;
+    quota->Update();
+  }
+
+  void SetDate(int year, int month, int day) {
+    runtime.SetTime({}, std::chrono::sys_days(std::chrono::year(year) / month / day));
+    if (quota) {
+      quota->Update();
+    }
+  }
+
+  void Restart() {
+    counters = {};
+    quota.emplace(runtime, store, counters).SetLimit(kLimit);
+  }
+
+  SeededRandom random{1};
+  Runtime runtime{random, {}, {}};
+  MemoryStateStore store;
+  NodeCounters counters;
+  std::optional<RelayQuota> quota;
+};
+
+TEST_F(RelayQuotaTest, CountSurvivesACrashButNotTheMonth) {
+  Restart();
+  EXPECT_TRUE(quota->IsExhausted());
+  SetDate(2031, 1, 1);
+  EXPECT_EQ(quota->GetUsedBytes(), 0);
+  Restart();
+  EXPECT_EQ(quota->GetUsedBytes(), 0);
+
+  counters.relayed_bytes = 300;
+  quota->Update();
+  Restart();
+  EXPECT_EQ(quota->GetUsedBytes(), 300);
+}
+
+TEST_F(RelayQuotaTest, CountSurvivesAStartWithAnUnsetClock) {
+  SetDate(1970, 1, 1);
+  Restart();
+  SetDate(2030, 12, 31);
+  EXPECT_TRUE(quota->IsExhausted());
+}
+
+TEST_F(RelayQuotaTest, ClockThatWasYearsAheadDelaysNoLaterMonth) {
+  SetDate(2099, 1, 1);
+  counters.relayed_bytes += kLimit;
+  SetDate(2031, 1, 31);
+  EXPECT_TRUE(quota->IsExhausted());
+  SetDate(2031, 2, 1);
+  EXPECT_FALSE(quota->IsExhausted());
+}
+
+TEST_F(RelayQuotaTest, TruncatedStateCountsAsZero) {
+  store.value->pop_back();
+  Restart();
+  EXPECT_EQ(quota->GetUsedBytes(), 0);
+}
+
+}  // namespace
+}  // namespace vantage
