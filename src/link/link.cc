@@ -297,13 +297,14 @@ void Link::HandleLivenessTimer() {
   }
 }
 
-// Spaced probes show the jitter of the idle path, which load would hide. MTU probes follow.
+// Spaced probes show the jitter of the idle path, which load would hide. MTU probes follow. An
+// office of a large mesh cannot afford the former, so there the first traffic provides the samples.
 void Link::HandleCalibrationTimer() {
   const Instant now = context_.runtime.GetNow();
   if (!is_up_) {
     return;
   }
-  if (jitter_probe_count_ < kJitterProbeCount) {
+  if (jitter_probe_count_ < kJitterProbeCount && !context_.is_large_mesh()) {
     ++jitter_probe_count_;
     SendControlPacket(ReportUrgency::kLazy);
     calibration_timer_.ArmAfter(

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/counters.h"
 #include "base/datagram_sink.h"
 #include "base/timer.h"
@@ -27,6 +29,8 @@ struct LinkContext {
   // Bulk of the sessions that end at this node, which takes precedence over relaying.
   RateMeter own_bulk_send_rate{300ms};
   RateMeter own_bulk_receive_rate{300ms};
+  // See Directory::IsLargeMesh().
+  std::function<bool()> is_large_mesh = [] { return false; };
 
   // Sends the first `size` bytes of the sink's buffer, and returns their IP size.
   size_t SendDatagram(const AddressPair& address, Lane lane, size_t size, LinkId link = 0) {

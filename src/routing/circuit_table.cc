@@ -104,8 +104,10 @@ const TrackedCircuit* CircuitTable::Open(const RouteCandidate& candidate) {
   if (const TrackedCircuit* existing = Find(candidate.route)) {
     return existing;
   }
+  ActionBudget& budget =
+      HasSharedOffice() ? context_.budgets.shared_office_circuits : context_.budgets.circuits;
   const bool is_allowed =
-      circuits_.size() < kFreeCircuitCount || context_.circuit_budget.TryConsume(context_.GetNow());
+      circuits_.size() < kFreeCircuitCount || budget.TryConsume(context_.GetNow());
   const std::optional<CircuitNumber> number =
       is_allowed ? session_.AddCircuit(candidate.route) : std::nullopt;
   if (!number) {

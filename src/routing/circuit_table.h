@@ -40,6 +40,7 @@ class CircuitTable {
 
   // Reads the session's metrics.
   void Refresh();
+  bool HasSharedOffice() const { return context_.IsSharedOffice(session_.GetPeer()); }
   size_t GetStreamCount() const { return stream_count_; }
   // Totals over all circuits, removed ones included.
   uint64_t GetBulkBytesSent() const { return bulk_bytes_sent_; }

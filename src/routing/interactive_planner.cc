@@ -185,6 +185,12 @@ bool InteractivePlanner::CanBeStandby(const Route& route, bool has_home_relay) c
 }
 
 void InteractivePlanner::UpdateStandby() {
+  // The direct path has no relay to lose, and a standby per session would double the offices' load.
+  if (route_.empty() && circuits_.HasSharedOffice() &&
+      !circuits_.Find(route_)->HasFailed(context_.GetNow())) {
+    standby_.reset();
+    return;
+  }
   const auto get_rank = [](bool has_home_relay, Duration cost) {
     return has_home_relay ? cost + kHomeStandbyPenalty : cost;
   };

@@ -24,7 +24,8 @@ void RouteSearch::Advance() {
       QueryOwnNeighbors(best_rtt);
     }
   }
-  if (now < next_round_time_) {
+  if (now < next_round_time_ || (context_.IsSharedOffice(peer_) &&
+                                 !context_.budgets.shared_office_searches.TryConsume(now))) {
     return;
   }
   const size_t index = std::min(round_count_++, kRoundIntervals.size() - 1);

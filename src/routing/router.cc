@@ -114,10 +114,10 @@ class Router::Components final : public NeighborObserver {
   LinkExchange exchange{context, links, prober, rpc};
   NeighborSelector neighbor_selector{context, directory, links, prober};
   ConfirmedBottlenecks bottlenecks;
-  CircuitBudget circuit_budget;
-  RoutingContext routing{context,      config.tuning, rpc,           resolver,
-                         links,        prober,        exchange,      neighbor_selector,
-                         hole_puncher, bottlenecks,   circuit_budget};
+  ActionBudgets budgets;
+  RoutingContext routing{context,      config.tuning, rpc,      resolver,
+                         links,        prober,        exchange, neighbor_selector,
+                         hole_puncher, bottlenecks,   budgets,  directory};
   RouteSelector route_selector{routing};
   PingServer ping_server{context};
   std::list<std::optional<PingClient>> pings;
@@ -211,6 +211,8 @@ void Router::RenewIdentity(const Identity& identity) {
 }
 
 bool Router::IsReady() const { return components_->directory.IsReady(); }
+
+bool Router::IsLargeMesh() const { return components_->directory.IsLargeMesh(); }
 
 size_t Router::GetMemberCount() const { return components_->directory.GetMemberCount(); }
 

@@ -65,6 +65,7 @@ class Router {
   bool IsReady() const;
   // Includes this node. A home reports its offices' count, which exceeds the records that it holds.
   size_t GetMemberCount() const;
+  bool IsLargeMesh() const;
   // Returns the member's name if its record is held, else its ID in hexadecimal.
   std::string GetMemberName(NodeId id) const;
   RoutingDiagnostics GetDiagnostics() const;

@@ -4,6 +4,7 @@
 
 #include "base/tuning.h"
 #include "directory/control_context.h"
+#include "directory/directory.h"
 #include "directory/record_resolver.h"
 #include "directory/rpc.h"
 #include "routing/hole_puncher.h"
@@ -21,13 +22,15 @@ struct ConfirmedBottlenecks {
   Instant downlink_expiry = kDistantPast;
 };
 
-// Limits the circuits that all sessions together open for trials and races. When timeouts come from
-// overload, an unlimited response would add to it and keep the mesh from recovering.
-class CircuitBudget {
+// Allows `burst_count` actions at once, and one per `interval` on average.
+class ActionBudget {
  public:
+  ActionBudget(Duration interval, int burst_count)
+      : interval_(interval), burst_count_(burst_count) {}
+
   bool TryConsume(Instant now) {
-    const Instant full_time = std::max(full_time_, now) + kInterval;
-    if (full_time > now + kBurstCount * kInterval) {
+    const Instant full_time = std::max(full_time_, now) + interval_;
+    if (full_time > now + burst_count_ * interval_) {
       return false;
     }
     full_time_ = full_time;
@@ -35,11 +38,19 @@ class CircuitBudget {
   }
 
  private:
-  static constexpr Duration kInterval = 100ms;
-  static constexpr int kBurstCount = 40;
-
+  Duration interval_;
+  int burst_count_;
   // When the budget will be full again.
   Instant full_time_ = kDistantPast;
+};
+
+// Limits what all sessions together spend on trials, races and searches. When timeouts come from
+// overload, an unlimited response would add to it and keep the mesh from recovering.
+struct ActionBudgets {
+  ActionBudget circuits{100ms, 40};
+  // These apply to sessions with a shared office (RoutingContext::IsSharedOffice).
+  ActionBudget shared_office_circuits{500ms, 10};
+  ActionBudget shared_office_searches{30s, 1};
 };
 
 // The node-wide components that the routing of each session uses.
@@ -54,8 +65,13 @@ struct RoutingContext {
   NeighborSelector& neighbor_selector;
   HolePuncher& hole_puncher;
   ConfirmedBottlenecks& bottlenecks;
-  CircuitBudget& circuit_budget;
+  ActionBudgets& budgets;
+  const Directory& directory;
 
+  // True if `peer` is an office that serves the homes of a large mesh.
+  bool IsSharedOffice(NodeId peer) const {
+    return directory.IsLargeMesh() && control.IsOffice(peer);
+  }
   bool UsesRelays() const { return tuning.routing != "direct"; }
   Instant GetNow() const { return control.GetNow(); }
 };

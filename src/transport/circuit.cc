@@ -150,7 +150,7 @@ void Circuit::HandleProbe(const ProbeFrame& probe, const CircuitHeader& header) 
           std::min<size_t>(remote_max_datagram_size_, outbound_hops_[index].max_datagram_size);
     }
   }
-  is_ack_critical_ = true;
+  is_ack_critical_ = is_ack_critical_ || !probe.is_routine;
   last_probe_reply_time_ = runtime_.GetNow();
   if (is_opener_) {
     is_failing_at_peer_ = probe.is_failing;
@@ -301,7 +301,8 @@ SentPackets::Timing Circuit::GetTiming(Lane lane) const {
 Duration Circuit::GetHealthTimeout() const {
   const bool has_bulk = sent_[GetIndex(Lane::kBulk)].GetBytesInFlight() > 0;
   return std::max(kMinHealthTimeout, GetTiming(Lane::kInteractive).rtt_upper_bound +
-                                         (has_bulk ? 2 * kBulkAckDelay : kInteractiveAckDelay));
+                                         (has_bulk ? 2 * kBulkAckDelay : kInteractiveAckDelay) +
+                                         owner_.GetControlTiming().health_margin);
 }
 
 size_t Circuit::DetectLosses(Lane lane) {

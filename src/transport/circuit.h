@@ -7,6 +7,7 @@
 #include "congestion/circuit_controller.h"
 #include "link/link_table.h"
 #include "transport/circuit_health.h"
+#include "transport/control_timing.h"
 #include "transport/received_packets.h"
 #include "transport/repair_decoder.h"
 #include "transport/repair_encoder.h"
@@ -33,6 +34,7 @@ class CircuitOwner {
   // The lowest bulk round trip of the other circuits that carry bulk, or an hour if there is none.
   virtual Duration GetAlternativeBulkRtt(const Circuit& circuit) const = 0;
   virtual CircuitPlan GetPlan() const = 0;
+  virtual const ControlTiming& GetControlTiming() const = 0;
   // Interactive demand fills a queue, so redundancy would cause more loss than it repairs.
   virtual bool IsCongested() const = 0;
 

@@ -149,8 +149,10 @@ void Circuit::WriteProbePacket(OutgoingPayload& payload) {
     header.setup = GetSetup();
   }
   Draft draft = StartPacket(header, payload);
+  const bool is_routine = !owner_.GetControlTiming().repeats_routine_probes &&
+                          !health_.IsInDoubt() && !is_ack_critical_;
   WriteAcks(draft.frames);
-  WriteProbeFrame({inbound_hops_, owner_.GetPlan(), health_.IsFailing()}, draft.frames);
+  WriteProbeFrame({inbound_hops_, owner_.GetPlan(), health_.IsFailing(), is_routine}, draft.frames);
   if (health_.NeedsLargeProbe()) {
     // As large as a packet that fits every route, after each relay has added its hop.
     const size_t packet_size =
@@ -160,7 +162,8 @@ void Circuit::WriteProbePacket(OutgoingPayload& payload) {
   }
   draft.is_tracked = true;
   FinishPacket(draft, payload);
-  if (!health_.IsFailing() && (health_.IsInDoubt() || !IsConfirmed() || !is_opener_)) {
+  if (!is_routine && !health_.IsFailing() &&
+      (health_.IsInDoubt() || !IsConfirmed() || !is_opener_)) {
     ScheduleRepetition(payload);
   }
 }

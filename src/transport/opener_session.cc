@@ -6,8 +6,6 @@
 namespace vantage {
 namespace {
 
-constexpr Duration kActiveProbeInterval = 2s;
-constexpr Duration kIdleProbeInterval = 18s;
 // A session counts as active for this long after a stream frame.
 constexpr Duration kActiveTime = 2s;
 // With no working route, a new stream fails after this long (P2 allows 3 s).
@@ -33,7 +31,7 @@ StreamMultiplexer* OpenerSession::PrepareForNewStream() {
     return nullptr;
   }
   last_activity_time_ = now;
-  ScheduleMaintenance(now + kMinKeepaliveInterval);
+  ScheduleMaintenance(now + kBulkKeepaliveInterval);
   UpdateRefusal();
   return streams_.get();
 }
@@ -221,7 +219,7 @@ void OpenerSession::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames
     QueuePolicyUpdate(circuit);
   }
   if (!frames.stream_frames.empty() && !IsClosed()) {
-    ScheduleMaintenance(runtime_.GetNow() + kMinKeepaliveInterval);
+    ScheduleMaintenance(runtime_.GetNow() + kBulkKeepaliveInterval);
   }
 }
 
@@ -261,7 +259,8 @@ Instant OpenerSession::Maintain() {
     return kDistantFuture;
   }
   if (interactive_ == nullptr) {
-    return peer_certificate_ ? FailUnreachableStreams() : runtime_.GetNow() + kMinKeepaliveInterval;
+    return peer_certificate_ ? FailUnreachableStreams()
+                             : runtime_.GetNow() + kBulkKeepaliveInterval;
   }
   return std::min({SendProbes(), SendKeepalive(), FailUnreachableStreams()});
 }
@@ -269,7 +268,8 @@ Instant OpenerSession::Maintain() {
 Instant OpenerSession::SendProbes() {
   const Instant now = runtime_.GetNow();
   const bool is_active = now - last_activity_time_ < kActiveTime;
-  Instant next_time = now + kIdleProbeInterval;
+  const ControlTiming& timing = GetControlTiming();
+  Instant next_time = now + timing.idle_probe_interval;
   for (const auto& circuit : circuits_) {
     const CircuitNumber number = circuit->GetNumber();
     const bool carries_data = circuit.get() == interactive_ || number == roles_.interactive ||
@@ -277,9 +277,10 @@ Instant OpenerSession::SendProbes() {
     if (!carries_data && number != roles_.standby) {
       continue;
     }
+    const Duration active_interval =
+        carries_data ? timing.active_probe_interval : timing.standby_probe_interval;
     Duration interval =
-        Scale(is_active ? kActiveProbeInterval * (carries_data ? 1 : 3) : kIdleProbeInterval,
-              interval_factor_);
+        Scale(is_active ? active_interval : timing.idle_probe_interval, interval_factor_);
     if (circuit.get() == interactive_ && confirmed_plan_version_ < urgent_plan_version_) {
       interval = std::min<Duration>(interval, (2 * circuit->GetRtt()) + 10ms);
     }
@@ -299,9 +300,13 @@ Instant OpenerSession::SendKeepalive() {
   }
   const Instant now = runtime_.GetNow();
   const Instant silent_since = std::max(last_receive_time_, last_keepalive_time_);
+  const ControlTiming& timing = GetControlTiming();
+  const Duration min_interval = silent_since - last_bulk_receive_time_ < kActiveTime
+                                    ? kBulkKeepaliveInterval
+                                    : timing.min_keepalive_interval;
   const Duration interval =
-      std::clamp<Duration>(2 * (silent_since - last_data_receive_time_), kMinKeepaliveInterval,
-                           Scale(kMaxKeepaliveInterval, 0.8 + (interval_factor_ / 6.5)));
+      std::clamp<Duration>(2 * (silent_since - last_data_receive_time_), min_interval,
+                           Scale(timing.max_keepalive_interval, 0.8 + (interval_factor_ / 6.5)));
   if (now - silent_since < interval) {
     return silent_since + interval;
   }

@@ -53,6 +53,14 @@ std::unique_ptr<StreamMultiplexer> Session::CreateMultiplexer() {
       GetPeerId(), peer_certificate_);
 }
 
+const ControlTiming& Session::GetControlTiming() const {
+  const Certificate* responder =
+      is_opener_ ? peer_certificate_.get()
+                 : &context_.handshakes.GetSetupKeys().GetIdentity().certificate;
+  const bool is_office = responder != nullptr && responder->role == Role::kOffice;
+  return is_office && context_.link_context.is_large_mesh() ? kLargeMeshTiming : kDefaultTiming;
+}
+
 void Session::Close(const Error& error) {
   if (!std::exchange(is_closed_, true)) {
     close_reason_ = error;
@@ -321,6 +329,7 @@ void Session::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& fram
     return;
   }
   last_activity_time_ = last_data_receive_time_ = now;
+  last_bulk_receive_time_ = lane == Lane::kBulk ? now : last_bulk_receive_time_;
   // Only the responder follows, or each side's copies would keep the other's going.
   if (!is_opener_ && lane != Lane::kBulk && &circuit != interactive_ && interactive_ != nullptr &&
       now - interactive_->GetLastReceiveTime() > interactive_->GetRtt() / 2) {
@@ -391,12 +400,15 @@ void Session::HandleMaintenanceTimer() {
 
 SessionMetrics Session::GetSessionMetrics() const {
   const Instant now = runtime_.GetNow();
+  // Longer keepalive intervals make a longer silence normal.
+  const Instant silent_since = last_receive_time_ + GetControlTiming().max_keepalive_interval -
+                               kDefaultTiming.max_keepalive_interval;
   SessionMetrics metrics{
       .peer = GetPeerId(),
       .is_opener = is_opener_,
       .is_established = keys_.final_secret.has_value(),
       .is_stalled = streams_->GetStreamCount() > 0 &&
-                    now - std::min(stalled_since_, last_receive_time_) >= kStalledThreshold,
+                    now - std::min(stalled_since_, silent_since) >= kStalledThreshold,
       .stream_count = streams_->GetStreamCount(),
       .roles = roles_};
   for (const auto& circuit : circuits_) {

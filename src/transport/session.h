@@ -32,9 +32,6 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   void CheckAuthorization();
 
  protected:
-  // An opener with streams stays silent for the former just after data, and at most the latter.
-  static constexpr Duration kMinKeepaliveInterval = 500ms;
-  static constexpr Duration kMaxKeepaliveInterval = 1700ms;
   // The responder forgets a session after this much silence, and the opener stops using it at half.
   static constexpr Duration kIdleTimeout = 240s;
 
@@ -42,6 +39,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
           std::shared_ptr<const Certificate> peer_certificate);
 
   StreamMultiplexer& GetStreams() override { return *streams_; }
+  const ControlTiming& GetControlTiming() const override;
   void HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) override;
   void HandleHealthChange(Circuit& circuit) override;
 
@@ -86,6 +84,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   // When stream frames were last sent or received, and last received.
   Instant last_activity_time_;
   Instant last_data_receive_time_ = kDistantPast;
+  Instant last_bulk_receive_time_ = kDistantPast;
 
  private:
   bool HasStreamData(const Circuit& circuit, Lane lane) override;

@@ -18,6 +18,9 @@ enum FrameType : uint8_t {
   kFirstStreamFrame = 0x10,
 };
 
+constexpr uint8_t kFailingFlag = 1;
+constexpr uint8_t kRoutineFlag = 2;
+
 constexpr Duration kAckDelayUnit = 64us;
 constexpr uint64_t kMaxAckDelayUnits = 1 << 20;
 
@@ -68,7 +71,9 @@ std::vector<CircuitNumber> ReadNumbers(ByteReader& reader) {
 
 ProbeFrame ReadProbeFrame(ByteReader& reader) {
   ProbeFrame probe;
-  probe.is_failing = reader.ReadU8() != 0;
+  const uint8_t flags = reader.ReadU8();
+  probe.is_failing = (flags & kFailingFlag) != 0;
+  probe.is_routine = (flags & kRoutineFlag) != 0;
   probe.echoed_hops = ReadRouteMetrics(reader);
   CircuitPlan& plan = probe.plan;
   plan.version = reader.ReadVarint();
@@ -122,7 +127,7 @@ void WritePingFrame(ByteWriter& writer) { writer.WriteU8(kPing); }
 void WriteProbeFrame(const ProbeFrame& probe, ByteWriter& writer) {
   const CircuitPlan& plan = probe.plan;
   writer.WriteU8(kProbe);
-  writer.WriteU8(probe.is_failing ? 1 : 0);
+  writer.WriteU8((probe.is_failing ? kFailingFlag : 0) | (probe.is_routine ? kRoutineFlag : 0));
   WriteRouteMetrics(probe.echoed_hops, writer);
   writer.WriteVarint(plan.version);
   writer.WriteVarint(plan.roles.interactive);

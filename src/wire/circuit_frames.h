@@ -63,6 +63,8 @@ struct ProbeFrame {
   CircuitPlan plan;
   // The sender's data-sized packets time out on this circuit.
   bool is_failing = false;
+  // The sender does not doubt the circuit, so one copy of the answer is enough.
+  bool is_routine = false;
 };
 
 // One repair symbol for the interactive packets [first_packet_number, +source_count).
