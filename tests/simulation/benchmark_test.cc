@@ -71,7 +71,7 @@ TEST(BenchmarkTest, DetourUsesTheRelayForRequestsAndBulk) {
 TEST(BenchmarkTest, RunDependsOnlyOnTheSeed) {
   const auto run = [](uint64_t seed) {
     Metrics metrics =
-        RunBenchmark("studio/mass_failure", {.seed = seed, .duration_s = 18, .scale = 0.002});
+        RunBenchmark("studio/mass_failure", {.seed = seed, .duration_s = 36, .scale = 0.002});
     metrics.seed = 0;
     return FormatJsonReport(metrics);
   };
