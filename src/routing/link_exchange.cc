@@ -70,7 +70,7 @@ void LinkExchange::HandleProbeResult(NodeId member) {
 LinkReport LinkExchange::CreateReport(const LinkQuery& query) {
   LinkReport report{
       .is_complete = query.scope == LinkQuery::Scope::kAllLinks,
-      .is_crowded = !context_.is_office && links_.GetNeighborCount() > kMaxHomeNeighborCount,
+      .is_crowded = !context_.is_office && links_.GetHomeNeighborCount() > kMaxHomeNeighborCount,
       .load = links_.GetOwnLoad()};
   if (context_.GetNow() >= reservation_expiry_) {
     reserved_rate_ = {};

@@ -72,7 +72,6 @@ void LinkMap::RecordAllLinks() {
   next_sampling_time_ = context_.GetNow() + kMinSamplingInterval;
   std::vector<NodeId> homes;
   const std::vector<NodeId> neighbors = context_.neighbors.ListNeighbors();
-  neighbor_count_ = neighbors.size();
   for (const NodeId peer : neighbors) {
     if (context_.IsOffice(peer)) {
       RecordLink(peer);
@@ -80,6 +79,7 @@ void LinkMap::RecordAllLinks() {
       homes.push_back(peer);
     }
   }
+  home_neighbor_count_ = homes.size();
   context_.KeepRandom(homes, kSampledHomeCount);
   for (const NodeId home : homes) {
     RecordLink(home);

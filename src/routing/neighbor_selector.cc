@@ -229,9 +229,7 @@ void NeighborSelector::SelectNeighbors() {
   std::vector<ReportedLink> offices;
   std::vector<ReportedLink> homes;
   for (const ReportedLink& link : links_.ListOwnRelayLinks()) {
-    if (!IsCrowded(link.peer)) {
-      (link.is_office ? offices : homes).push_back(link);
-    }
+    (link.is_office ? offices : homes).push_back(link);
   }
   std::map<NodeId, Duration> intervals;
   const auto select = [&](const auto& members, Duration interval) {
@@ -252,7 +250,11 @@ void NeighborSelector::SelectNeighbors() {
     directory_.SetRendezvousOffices(SelectRendezvousOffices());
     select(directory_.GetRendezvousOffices(), kOfficeKeepaliveInterval);
     select(SelectNearest(offices, kNearOfficeCount, is_selected), kCandidateKeepaliveInterval);
-    select(SelectNearest(homes, kNearHomeCount, is_selected), kCandidateKeepaliveInterval);
+    // A crowded home is not replaced: the new links would crowd others, and so on through the mesh.
+    std::vector<NodeId> near_homes = SelectNearest(
+        homes, kNearHomeCount, [this](NodeId home) { return IsSelected(home) || IsCrowded(home); });
+    std::erase_if(near_homes, [this](NodeId home) { return IsCrowded(home); });
+    select(near_homes, kCandidateKeepaliveInterval);
     std::erase_if(useful_relays_, [this](NodeId relay) {
       const LinkMap::Measurement* measurement = links_.FindMeasurement(relay);
       return (measurement != nullptr && !measurement->is_reachable) || IsCrowded(relay);
