@@ -109,7 +109,10 @@ class ByteWriter {
     size_ += size;
     return buffer_.subspan(size_ - size, size);
   }
-  void WriteBytes(ByteView bytes) { std::ranges::copy(bytes, Reserve(bytes.size()).begin()); }
+  // Unlike std::ranges::copy() in GCC 12, this compiles to memmove().
+  void WriteBytes(ByteView bytes) {
+    std::copy_n(bytes.data(), bytes.size(), Reserve(bytes.size()).data());
+  }
   void WriteBlob(ByteView bytes) {
     WriteVarint(bytes.size());
     WriteBytes(bytes);
