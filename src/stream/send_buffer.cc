@@ -10,7 +10,8 @@ constexpr Duration kUnsentInterval = 30ms;
 constexpr uint64_t kMinBulkUnsentLimit = kChunkSize;
 // Exceeds the interactive allowance, so that a large message is recognized before any of it leaves.
 constexpr uint64_t kMinInteractiveUnsentLimit = kInitialStreamWindow;
-constexpr uint64_t kMaxUnsentLimit = uint64_t{4} << 20;
+// More than one turn sends, and little enough to be still in the CPU cache when it is sent.
+constexpr uint64_t kMaxUnsentLimit = uint64_t{256} << 10;
 // The data taken beyond the peer's credit, which a stalled reader would leave here.
 constexpr uint64_t kMaxBytesBeyondCredit = kChunkSize;
 // What a stream may buffer when the bulk budget is used up.
