@@ -190,9 +190,10 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
 
   // Returns false if the socket is full.
   bool SendOutput(const ReadableData& data) {
-    // With MSG_MORE the shutdown that follows sends the data and the end of file in one segment.
+    // With MSG_MORE the data shares a segment, and a wake-up of the application, with the data or
+    // the end of file that follows.
     const ssize_t size = send(socket_.Get(), data.bytes.data(), data.bytes.size(),
-                              MSG_NOSIGNAL | (data.is_end ? MSG_MORE : 0));
+                              MSG_NOSIGNAL | (data.is_end || data.has_more ? MSG_MORE : 0));
     if (size < 0) {
       if (errno == EAGAIN) {
         return false;

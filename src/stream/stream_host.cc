@@ -167,11 +167,12 @@ Result<ReadableData> StreamHost::Peek(StreamHandle handle) {
                                           : Error{.message = "read after StopReading()"});
     }
     const ByteView bytes = receive.Peek();
-    const bool is_last = receive.IsComplete() && bytes.size() == receive.GetUnreadBytes();
+    const bool has_more = bytes.size() < receive.GetUnreadBytes();
+    const bool is_last = receive.IsComplete() && !has_more;
     if (is_last && bytes.empty() && stream->has_reset_end) {
       return MakeResetError("the peer reset the stream after its data");
     }
-    return ReadableData{bytes, is_last && !stream->has_reset_end};
+    return ReadableData{bytes, is_last && !stream->has_reset_end, has_more};
   });
 }
 

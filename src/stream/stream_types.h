@@ -69,6 +69,8 @@ struct ReadableData {
   ByteView bytes;
   // True if the peer's clean end of stream follows `bytes`, which may be empty.
   bool is_end = false;
+  // True if further bytes have already arrived.
+  bool has_more = false;
 };
 
 struct PeerCommit {
