@@ -25,7 +25,10 @@ class RateMeter {
 
  private:
   double GetDecayedBytes(Instant now) const {
-    return bytes_ * std::exp(-ToSeconds(now - time_) / ToSeconds(time_constant_));
+    const double exponent = ToSeconds(now - time_) / ToSeconds(time_constant_);
+    // Under load the exponent is small, and the series is exact to 6e-6.
+    return bytes_ * (std::abs(exponent) < 1.0 / 32 ? 1 - (exponent * (1 - (exponent / 2)))
+                                                   : std::exp(-exponent));
   }
 
   Duration time_constant_;

@@ -121,15 +121,15 @@ size_t Link::FinishPacket(Lane lane, const OutgoingPayload& payload, size_t max_
       kOverhead + payload_size + DelayReport::GetEncodedSize(unreported_count) <= max_datagram_size;
 
   ByteWriter writer(context_.sink.GetBuffer());
-  WriteLinkHeader(
-      {.payload_kind = payload.kind,
-       .urgency = payload.urgency,
-       .has_report = has_report,
-       .link_id = id_,
-       .sequence = static_cast<uint32_t>(sequence),
-       .timestamp = ToTimestamp(now),
-       .demand = EncodeWeight(path_.GetPacer().IsRateLimited(now) ? owner_.GetDemandWeight() : 0)},
-      writer);
+  WriteLinkHeader({.payload_kind = payload.kind,
+                   .urgency = payload.urgency,
+                   .has_report = has_report,
+                   .link_id = id_,
+                   .sequence = static_cast<uint32_t>(sequence),
+                   .timestamp = ToTimestamp(now),
+                   .demand = demand_encoder_.Encode(
+                       path_.GetPacer().IsRateLimited(now) ? owner_.GetDemandWeight() : 0)},
+                  writer);
   writer.Reserve(payload_size);
   if (has_report) {
     WriteDelayReport(path_.TakeReport(), writer);

@@ -9,6 +9,7 @@
 #include "link/link_path.h"
 #include "membership/certificate.h"
 #include "scheduler/egress_scheduler.h"
+#include "wire/log_scale.h"
 
 namespace vantage {
 
@@ -111,6 +112,7 @@ class Link {
   ReplayWindow replay_window_;
   Bytes hello_;
   LinkPath path_;
+  WeightEncoder demand_encoder_;
 
   bool is_up_ = false;
   bool has_been_up_ = false;

@@ -14,6 +14,7 @@
 #include "transport/route_policy.h"
 #include "transport/sent_packets.h"
 #include "transport/session_keys.h"
+#include "wire/log_scale.h"
 
 namespace vantage {
 
@@ -215,7 +216,7 @@ class Circuit {
   Instant last_controller_limited_time_ = kDistantPast;
   // Declared lost by the timer, for the controller's next sample.
   size_t unreported_lost_bytes_ = 0;
-  std::pair<double, uint8_t> encoded_weight_;
+  WeightEncoder weight_encoder_;
 
   RttEstimator rtt_;
   RttEstimator bulk_rtt_;

@@ -2,7 +2,6 @@
 #include <utility>
 
 #include "transport/circuit.h"
-#include "wire/log_scale.h"
 
 namespace vantage {
 namespace {
@@ -194,10 +193,7 @@ void Circuit::WriteInteractivePacket(OutgoingPayload& payload) {
 
 void Circuit::WriteBulkPacket(OutgoingPayload& payload) {
   CircuitHeader header = BuildHeader(Lane::kBulk);
-  if (const double weight = owner_.GetBulkWeight(*this); weight != encoded_weight_.first) {
-    encoded_weight_ = {weight, EncodeWeight(weight)};
-  }
-  header.weight = encoded_weight_.second;
+  header.weight = weight_encoder_.Encode(owner_.GetBulkWeight(*this));
   payload.kind = header.HasOptionalParts() ? PayloadKind::kCircuit : PayloadKind::kCircuitBulk;
   Draft draft = StartPacket(header, payload);
   owner_.WriteStreamFrames(Lane::kBulk, draft.frames.GetRemainingSize(), draft.frames,

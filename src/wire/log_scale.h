@@ -18,14 +18,25 @@ inline uint8_t EncodeWeight(double weight) {
 }
 inline double DecodeWeight(uint8_t code) { return code == 0 ? 0 : std::exp2((code - 64) / 16.0); }
 
+// Encodes a weight that seldom changes without a logarithm per call.
+class WeightEncoder {
+ public:
+  uint8_t Encode(double weight) {
+    if (weight != weight_) {
+      weight_ = weight;
+      code_ = EncodeWeight(weight);
+    }
+    return code_;
+  }
+
+ private:
+  double weight_ = 0;
+  uint8_t code_ = 0;
+};
+
 // Delays: 0 to 1.9 s, with a resolution of 20 us near zero and 3% above a few milliseconds.
-inline uint8_t EncodeDelay(Duration delay) {
-  const double code = 32 * std::log1p(std::max(0., ToMilliseconds(delay)) / 0.65);
-  return static_cast<uint8_t>(std::min(std::round(code), 255.));
-}
-inline Duration DecodeDelay(uint8_t code) {
-  return FromMilliseconds(0.65 * std::expm1(code / 32.0));
-}
+uint8_t EncodeDelay(Duration delay);
+Duration DecodeDelay(uint8_t code);
 
 // Rates: 1 B/s to Bandwidth::Unlimited() in steps of 0.05%.
 inline uint16_t EncodeRate(Bandwidth rate) {
