@@ -332,8 +332,9 @@ size_t BulkPlanner::GetMaxRouteCount() const {
 }
 
 void BulkPlanner::NominateReplacement(std::vector<RouteCandidate> candidates) {
-  std::erase_if(candidates,
-                [](const RouteCandidate& candidate) { return candidate.has_home_relay; });
+  std::erase_if(candidates, [](const RouteCandidate& candidate) {
+    return candidate.has_home_relay || candidate.route.empty();
+  });
   context_.control.KeepRandom(candidates, 1);
   for (const RouteCandidate& candidate : candidates) {
     Nominate(candidate, Purpose::kReplacement);

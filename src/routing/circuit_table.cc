@@ -14,6 +14,13 @@ constexpr Duration kRateAveragingTime = 2s;
 // Bulk adds less queueing than this to the interactive lanes; more shows an overloaded hop.
 constexpr Duration kNormalQueueDelay = 20ms;
 
+// Random loss stays below this on any hop. More shows a policer or an overflowing buffer.
+constexpr double kNormalHopLoss = 0.07;
+constexpr double kExcessLossWeight = 400;
+constexpr int kMaxOverloadFactor = 4;
+constexpr Duration kSettlingTime = 2s;
+constexpr Duration kOverloadMemory = 30s;
+
 double ComputeOneWayLoss(const CircuitMetrics& metrics) {
   double sum = 0;
   for (const RouteMetrics* hops : {&metrics.outbound_hops, &metrics.inbound_hops}) {
@@ -22,6 +29,27 @@ double ComputeOneWayLoss(const CircuitMetrics& metrics) {
     }
   }
   return sum / 2;
+}
+
+// The cost of an overloaded relay, bounded as in the revised ARPANET metric. Queues on the first
+// link do not count: they are likely on this node's access link, which every route crosses.
+Duration ComputeOverloadCost(const CircuitMetrics& metrics) {
+  if (metrics.route.empty() || metrics.state != CircuitState::kWorking ||
+      metrics.outbound_hops.empty() || metrics.inbound_hops.empty()) {
+    return {};
+  }
+  const Duration delay = metrics.smoothed_rtt - metrics.base_rtt - kNormalQueueDelay -
+                         metrics.outbound_hops.front().queue_delay -
+                         metrics.inbound_hops.back().queue_delay;
+  double excess_loss = 0;
+  for (const RouteMetrics* hops : {&metrics.outbound_hops, &metrics.inbound_hops}) {
+    for (const HopMetrics& hop : *hops) {
+      excess_loss = std::max(excess_loss, hop.loss.rate - kNormalHopLoss);
+    }
+  }
+  return std::min(std::max(delay, Duration::zero()) +
+                      Scale(metrics.base_rtt, kExcessLossWeight * excess_loss * excess_loss),
+                  kMaxOverloadFactor * metrics.base_rtt);
 }
 
 }  // namespace
@@ -80,12 +108,16 @@ void CircuitTable::Update(TrackedCircuit& circuit, const CircuitMetrics& metrics
     ++circuit.probe_reply_count;
   }
   static_cast<CircuitMetrics&>(circuit) = metrics;
-  // The load term is bounded, as in the revised ARPANET metric.
-  const Duration overload_delay =
-      std::clamp(metrics.smoothed_rtt - metrics.base_rtt - kNormalQueueDelay, Duration::zero(),
-                 metrics.base_rtt);
+  // The samples around an outage say nothing about load.
+  const bool is_settled = context_.GetNow() > circuit.state_time + kSettlingTime;
+  // The overload ends when the session leaves, so it is remembered, or the session would return.
+  circuit.overload_cost =
+      std::max(is_settled ? ComputeOverloadCost(metrics) : Duration::zero(),
+               circuit.overload_cost -
+                   Scale(circuit.overload_cost,
+                         std::min(1.0, ToSeconds(elapsed) / ToSeconds(kOverloadMemory))));
   circuit.cost = ranker_.ComputeCost(metrics.route, metrics.base_rtt, ComputeOneWayLoss(metrics)) +
-                 overload_delay / 2;
+                 circuit.overload_cost;
 }
 
 const TrackedCircuit* CircuitTable::Find(const Route& route) const {

@@ -22,6 +22,8 @@ struct TrackedCircuit : CircuitMetrics {
   size_t probe_reply_count = 0;
   // Valid if IsWorking().
   Duration cost{};
+  // The part of `cost` that is due to present or recent overload.
+  Duration overload_cost{};
   // Bulk bytes in both directions, averaged over about two seconds.
   Bandwidth bulk_rate;
 

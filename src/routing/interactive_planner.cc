@@ -257,11 +257,14 @@ void InteractivePlanner::RaceCandidates() {
   candidates.erase(candidates.begin());
   context_.control.KeepRandom(candidates, candidates.size());
   std::ranges::stable_sort(candidates, {}, [](const RouteCandidate& candidate) {
-    return std::pair(candidate.is_suspect, candidate.has_home_relay);
+    return std::pair(candidate.has_home_relay, candidate.is_suspect);
   });
   candidates.resize(std::min(candidates.size(), kRaceWidth - 1));
   for (const RouteCandidate& candidate : candidates) {
-    circuits_.Open(candidate);
+    // If the peer itself is down, all its clients race at once, and homes have little to spare.
+    if (!candidate.has_home_relay) {
+      circuits_.Open(candidate);
+    }
   }
 }
 

@@ -11,7 +11,9 @@ constexpr Duration kQueryTimeout = 3s;
 constexpr Duration kReservationLifetime = 3s;
 constexpr size_t kReportedOfficeCount = 48;
 constexpr size_t kReportedNearHomeCount = 20;
-constexpr size_t kMaxHomeNeighborCount = 48;
+constexpr size_t kMaxSubscriberCount = 24;
+// Exceeds the keepalive interval.
+constexpr Duration kMaxSubscriberSilence = 25s;
 constexpr size_t kMaxWaitingQueryCount = 32;
 constexpr Duration kMaxTargetMeasurementAge = 10min;
 
@@ -56,7 +58,23 @@ void LinkExchange::Handle(NodeId peer, const LinkQuery& query) {
       return;
     }
   }
-  context_.Send(peer, CreateReport(query));
+  LinkReport report = CreateReport(query);
+  report.is_crowded = report.is_complete && !context_.is_office && !AdmitSubscriber(peer);
+  context_.Send(peer, report);
+}
+
+// The homes that started first are in everyone's reports, and would otherwise become hubs.
+bool LinkExchange::AdmitSubscriber(NodeId peer) {
+  if (subscribers_.size() == kMaxSubscriberCount) {
+    std::erase_if(subscribers_, [this](NodeId subscriber) {
+      const std::optional<LinkMetrics> link = context_.FindLink(subscriber);
+      return !link || link->last_receive_time + kMaxSubscriberSilence < context_.GetNow();
+    });
+  }
+  if (subscribers_.size() < kMaxSubscriberCount) {
+    subscribers_.insert(peer);
+  }
+  return subscribers_.contains(peer);
 }
 
 void LinkExchange::HandleProbeResult(NodeId member) {
@@ -68,10 +86,8 @@ void LinkExchange::HandleProbeResult(NodeId member) {
 }
 
 LinkReport LinkExchange::CreateReport(const LinkQuery& query) {
-  LinkReport report{
-      .is_complete = query.scope == LinkQuery::Scope::kAllLinks,
-      .is_crowded = !context_.is_office && links_.GetHomeNeighborCount() > kMaxHomeNeighborCount,
-      .load = links_.GetOwnLoad()};
+  LinkReport report{.is_complete = query.scope == LinkQuery::Scope::kAllLinks,
+                    .load = links_.GetOwnLoad()};
   if (context_.GetNow() >= reservation_expiry_) {
     reserved_rate_ = {};
     reservation_expiry_ =

@@ -25,6 +25,7 @@ class LinkExchange {
   void HandleProbeResult(NodeId member);
 
  private:
+  bool AdmitSubscriber(NodeId peer);
   LinkReport CreateReport(const LinkQuery& query);
   std::vector<ReportedLink> SelectReportedLinks();
 
@@ -32,6 +33,8 @@ class LinkExchange {
   LinkMap& links_;
   RttProber& prober_;
   Rpc& rpc_;
+  // The members that have selected this home as a neighbour.
+  std::set<NodeId> subscribers_;
   Bandwidth reserved_rate_;
   Instant reservation_expiry_ = kDistantPast;
   // The target and the sender of each query that waits for a probe.

@@ -71,15 +71,13 @@ void LinkMap::RecordAllLinks() {
   }
   next_sampling_time_ = context_.GetNow() + kMinSamplingInterval;
   std::vector<NodeId> homes;
-  const std::vector<NodeId> neighbors = context_.neighbors.ListNeighbors();
-  for (const NodeId peer : neighbors) {
+  for (const NodeId peer : context_.neighbors.ListNeighbors()) {
     if (context_.IsOffice(peer)) {
       RecordLink(peer);
     } else {
       homes.push_back(peer);
     }
   }
-  home_neighbor_count_ = homes.size();
   context_.KeepRandom(homes, kSampledHomeCount);
   for (const NodeId home : homes) {
     RecordLink(home);
@@ -148,9 +146,9 @@ void LinkMap::StoreReport(NodeId reporter, const LinkReport& report) {
   }
   Report& stored = reports_[reporter];
   stored.load = report.load;
-  stored.is_crowded = report.is_crowded;
   stored.load_time = context_.GetNow();
   if (report.is_complete) {
+    stored.is_crowded = report.is_crowded;
     stored.links.clear();
     stored.links_time = context_.GetNow();
   } else if (report.links.empty()) {

@@ -58,8 +58,6 @@ class LinkMap {
 
   // Reads every link, so the result is reused for a moment.
   const NodeLoad& GetOwnLoad();
-  // As of the last RecordAllLinks().
-  size_t GetHomeNeighborCount() const { return home_neighbor_count_; }
 
  private:
   void StoreMeasurement(const Measurement& measurement);
@@ -70,7 +68,6 @@ class LinkMap {
   std::map<NodeId, Report> reports_;
   std::optional<std::vector<ReportedLink>> own_relay_links_;
   Instant next_sampling_time_ = kDistantPast;
-  size_t home_neighbor_count_ = 0;
   NodeLoad own_load_;
   Instant own_load_expiry_ = kDistantPast;
   uint64_t version_ = 1;

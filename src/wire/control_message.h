@@ -105,7 +105,7 @@ inline constexpr size_t kMaxReportedLinkCount = 88;
 struct LinkReport {
   // True if `links` replaces the sender's earlier reports, false if it adds to them.
   bool is_complete = false;
-  // The sender is a home with so many neighbours that it wants no more keepalives.
+  // The sender is a home with so many neighbours that the receiver should not stay one.
   bool is_crowded = false;
   NodeLoad load;
   std::vector<ReportedLink> links;

@@ -1,0 +1,263 @@
+// The choice of interactive and bulk routes, and NAT traversal.
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <set>
+
+#include "network/report.h"
+#include "network/test_scenarios.h"
+#include "router_test_support.h"
+#include "simulator/route_monitor.h"
+#include "simulator/workload_runner.h"
+
+namespace vantage::testbed {
+namespace {
+
+using Names = std::vector<std::string>;
+
+constexpr std::string_view kTiming = "settle_s = 8\nduration_s = 30\nwarmup_s = 15";
+
+// The direct path takes 200 ms, the route through relay-a 60 ms, and that through relay-b 90 ms.
+std::string FormatDetour(double home_down_mbit = 20, double relay_mbit = 100) {
+  return FormatNode("home", 20, home_down_mbit) + FormatNode("office", 200, 200) +
+         FormatNode("relay-a", relay_mbit, relay_mbit) +
+         FormatNode("relay-b", relay_mbit, relay_mbit) + FormatPath("*", "*", 45) +
+         FormatPath("*", "relay-a", 30) + FormatPath("home", "office", 200);
+}
+
+std::string FormatRequests(std::string_view from = "home", std::string_view to = "office") {
+  return FormatTraffic("interactive", from, to,
+                       "rate_per_s = 5\nrequest_bytes = 200\nresponse_bytes = 2000");
+}
+
+// Returns the relays of each circuit of the home's session to the office that `has_role`.
+std::set<Names> ListRoutes(Simulator& simulator, const auto& has_role) {
+  std::set<Names> routes;
+  for (const SessionMetrics& session : GetNode(simulator, "home").ListSessions()) {
+    for (const CircuitMetrics& circuit : session.circuits) {
+      if (session.peer != GetNodeId("office") || !has_role(session.roles, circuit.number)) {
+        continue;
+      }
+      Names relays;
+      for (const NodeId relay : circuit.route) {
+        relays.push_back(WakeRouter(simulator, "office").GetMemberName(relay));
+      }
+      routes.insert(relays);
+    }
+  }
+  return routes;
+}
+
+Names GetInteractiveRoute(Simulator& simulator) {
+  return *ListRoutes(simulator, [](const CircuitRoles& roles, CircuitNumber number) {
+            return roles.interactive == number;
+          }).begin();
+}
+
+std::set<Names> ListBulkRoutes(Simulator& simulator) {
+  return ListRoutes(simulator, [](const CircuitRoles& roles, CircuitNumber number) {
+    return roles.bulk.empty() ? roles.interactive == number
+                              : std::ranges::count(roles.bulk, number) > 0;
+  });
+}
+
+TEST(RoutingTest, FirstRequestTakesOneRoundTripOfTheBestRoute) {
+  const Scenario scenario =
+      MakeTestScenario(FormatDetour() + FormatRequests(), "settle_s = 8\nduration_s = 2");
+  const Metrics metrics = WorkloadRunner(scenario).Run();
+  EXPECT_LT(metrics.labels.at(0).time_ms.max, 70) << FormatTextReport(metrics);
+}
+
+TEST(RoutingTest, PingExplainsTheRouteBesideTheDirectPath) {
+  const Scenario scenario = MakeTestScenario(FormatDetour(), kTiming);
+  Simulator simulator(scenario);
+  simulator.RunUntil(0s);
+
+  const PingReport report = RunPing(simulator, "home", "Office", true).value();
+
+  ASSERT_EQ(report.route.hops.size(), 2);
+  EXPECT_EQ(report.route.hops[0].to, "relay-a");
+  EXPECT_NEAR(ToMilliseconds(report.route.hops[1].base_rtt), 30, 2);
+  EXPECT_EQ(report.standby->relays, Names{"relay-b"});
+  EXPECT_NEAR(ToMilliseconds(report.direct.base_rtt), 200, 2);
+  EXPECT_NEAR(ToMilliseconds(report.idle_latency.median), 60, 2);
+  EXPECT_GT(report.load->goodput.ToMbps(), 12);
+  EXPECT_EQ(RunPing(simulator, "home", "atlantis").error().code, ErrorCode::kUnknownNode);
+  EXPECT_EQ(RunPing(simulator, "home", "home").error().code, ErrorCode::kInvalidArgument);
+}
+
+TEST(RoutingTest, TwoRelaysAreUsedWhereTheyAreFastest) {
+  const Scenario scenario = MakeTestScenario(
+      FormatDetour() + FormatNode("home-relay", 50, 50) + FormatPath("home-relay", "*", 150) +
+          FormatPath("home", "relay-*", 150) + FormatPath("home", "home-relay", 10) +
+          FormatPath("home-relay", "relay-a", 10),
+      kTiming);
+  Simulator simulator(scenario);
+  simulator.RunUntil(0s);
+  EXPECT_EQ(RunPing(simulator, "home", "office")->route.relays, (Names{"home-relay", "relay-a"}));
+}
+
+TEST(RoutingTest, LossyRouteYieldsToASlightlySlowerOne) {
+  const Scenario scenario = MakeTestScenario(
+      FormatDetour() + FormatPath("home", "office", 55, "loss_percent = 20") + FormatRequests(),
+      kTiming);
+  WorkloadRunner runner(scenario);
+  runner.Run();
+  EXPECT_EQ(GetInteractiveRoute(runner.GetSimulator()), Names{"relay-a"});
+}
+
+TEST(RoutingTest, RelayThatIsDisabledIsAvoided) {
+  const Scenario scenario = MakeTestScenario(FormatDetour(), kTiming);
+  Simulator simulator(scenario, {.configure = [&](NodeIndex node, NodeConfig& config) {
+                        config.relay_enabled = scenario.nodes[node].name != "relay-a";
+                      }});
+  simulator.RunUntil(0s);
+  EXPECT_EQ(RunPing(simulator, "home", "office")->route.relays, Names{"relay-b"});
+}
+
+// The parameter is the length of the outage in seconds. After the longer one, the failed circuit is
+// gone and the route must be found again.
+class RecoveryTest : public testing::TestWithParam<int> {};
+
+TEST_P(RecoveryTest, TrafficReturnsToTheBetterRoute) {
+  const Scenario scenario =
+      MakeTestScenario(FormatDetour() + FormatRequests(), "settle_s = 8\nduration_s = 300");
+  WorkloadRunner runner(scenario);
+  Simulator& simulator = runner.GetSimulator();
+  simulator.RunUntil(15s);
+  simulator.Kill(GetIndex(simulator, "relay-a"));
+  simulator.RunFor(GetParam() * 1s);
+  EXPECT_EQ(GetInteractiveRoute(simulator), Names{"relay-b"});
+
+  simulator.Restart(GetIndex(simulator, "relay-a"));
+  simulator.RunFor(GetParam() < 60 ? 6s : 45s);
+  EXPECT_EQ(GetInteractiveRoute(simulator), Names{"relay-a"});
+  EXPECT_EQ(runner.Run().labels.at(0).failed_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(OutageSeconds, RecoveryTest, testing::Values(3, 150));
+
+TEST(RoutingTest, CandidatesRaceWhenTheStandbyFailsToo) {
+  const Scenario scenario = MakeTestScenario(
+      FormatDetour() + FormatRequests() + FormatEvent(20, "pause", "node = 'relay-*'"), kTiming);
+  const LabelMetrics label = WorkloadRunner(scenario).Run().labels.at(0);
+  EXPECT_EQ(label.failed_count, 0);
+  EXPECT_LT(label.time_ms.max, 1500);
+}
+
+TEST(RoutingTest, RoutesCaptureTheGainOfRelaysAndThenStay) {
+  const Scenario scenario = MakeTestScenario(
+      FormatNode("home", 50, 50, "buffer_ms = 100\ncount = 30\nsite_count = 30") +
+          FormatNode("office", 200, 200, "buffer_ms = 100\ncount = 2\nsite_count = 2") +
+          "[[path]]\nbetween = ['*', '*']\nrtt_ms = [20, 150]\nrtt_factor = [1, 2]\n"
+          "loss_percent = 1\n" +
+          FormatTraffic("idle", "home-*", "office-*", "streams = 1"),
+      "settle_s = 8\nduration_s = 120\nwarmup_s = 12");
+  WorkloadRunner runner(scenario);
+  const RouteMonitor monitor(runner.GetSimulator());
+  runner.Run();
+
+  const RouteQuality quality = monitor.ComputeQuality();
+  EXPECT_GT(quality.route_counts[1], 0);
+  EXPECT_GE(quality.captured_gain, 0.85) << monitor.FormatQuality();
+  EXPECT_LE(quality.worst_direct_ratio, 1.05);
+  EXPECT_LE(quality.max_session_change_count, 1);
+}
+
+TEST(RoutingTest, MonitorShowsNoGainOnTheDirectPolicy) {
+  const Scenario scenario = MakeTestScenario(FormatDetour() + FormatRequests(), kTiming);
+  WorkloadRunner runner(scenario, {.tuning = {.routing = "direct"}});
+  const RouteMonitor monitor(runner.GetSimulator());
+  runner.Run();
+  EXPECT_EQ(monitor.ComputeQuality().captured_gain, 0);
+}
+
+TEST(BulkRoutingTest, PullSpreadsOverDisjointBottlenecks) {
+  const Scenario scenario =
+      MakeTestScenario(FormatDetour(100, 10) + FormatPath("home", "office", 100, "rate_mbit = 10") +
+                           FormatTraffic("bulk", "home", "office"),
+                       kTiming);
+  WorkloadRunner runner(scenario);
+  EXPECT_GT(runner.Run().bulk.goodput_mbit, 24);
+  EXPECT_EQ(ListBulkRoutes(runner.GetSimulator()).size(), 3);
+}
+
+TEST(BulkRoutingTest, PullLeavesRelaysThatGainNothing) {
+  const Scenario scenario =
+      MakeTestScenario(FormatDetour(10) + FormatTraffic("bulk", "home", "office"),
+                       "settle_s = 8\nduration_s = 60\nwarmup_s = 40");
+  WorkloadRunner runner(scenario);
+  runner.GetSimulator().RunUntil(59s);
+  EXPECT_EQ(ListBulkRoutes(runner.GetSimulator()), std::set<Names>{{}});
+  EXPECT_GT(runner.Run().bulk.goodput_ratio, 0.85);
+}
+
+TEST(BulkRoutingTest, IdleHomeRelaysAroundANarrowPath) {
+  const Scenario scenario =
+      MakeTestScenario(FormatNode("home", 50, 50) + FormatNode("home-relay", 10, 10) +
+                           FormatNode("office", 200, 200) + FormatPath("*", "*", 40) +
+                           FormatPath("home", "office", 60, "rate_mbit = 5") +
+                           FormatTraffic("bulk", "home", "office"),
+                       kTiming);
+  EXPECT_GT(WorkloadRunner(scenario).Run().bulk.goodput_mbit, 10);
+}
+
+// Returns the highest coefficient of variation of a relay's throughput.
+double MeasureRelayVariation(const Tuning& tuning) {
+  const Scenario scenario = MakeTestScenario(
+      FormatNode("home", 20, 20, "buffer_ms = 100\ncount = 12") + FormatNode("office", 200, 200) +
+          FormatNode("relay", 8, 8, "buffer_ms = 100\ncount = 3") + FormatPath("relay", "*", 40) +
+          FormatTraffic("bulk", "home-*", "office"),
+      "settle_s = 8\nduration_s = 30\nwarmup_s = 10");
+  const Metrics metrics = WorkloadRunner(scenario, {.tuning = tuning}).Run();
+  EXPECT_EQ(metrics.relays.size(), 3);
+  return std::ranges::max(metrics.relays, {}, &RelayMetrics::variation).variation;
+}
+
+TEST(BulkRoutingTest, RelayLoadSettlesWhereTheNaivePolicyOscillates) {
+  EXPECT_LT(MeasureRelayVariation({}), 0.1);
+  EXPECT_GT(MeasureRelayVariation({.routing = "naive"}), 0.3);
+}
+
+struct NatCase {
+  std::string source_nat;
+  std::string destination_nat;
+  bool is_direct = false;
+};
+
+class NatTraversalTest : public testing::TestWithParam<NatCase> {};
+
+// The homes are idle for longer than a mapping lasts, and offer no service.
+TEST_P(NatTraversalTest, HomeIsReachableAndDirectWherePossible) {
+  const auto format_home = [](std::string_view name, std::string_view nat) {
+    return FormatNode(name, 20, 20, fmt::format("buffer_ms = 100\nnat = '{}'", nat));
+  };
+  const Scenario scenario =
+      MakeTestScenario(format_home("home-a", GetParam().source_nat) +
+                           format_home("home-b", GetParam().destination_nat) +
+                           FormatNode("office", 200, 200, "buffer_ms = 100\ncount = 2") +
+                           FormatPath("*", "*", 60) + FormatPath("home-a", "home-b", 20),
+                       "settle_s = 100\nduration_s = 10");
+  Simulator simulator(scenario);
+  simulator.RunUntil(0s);
+
+  const PingReport report = RunPing(simulator, "home-a", "home-b").value();
+
+  EXPECT_LT(simulator.GetNow(), 2500ms);
+  EXPECT_EQ(report.route.relays.empty(), GetParam().is_direct);
+  const std::string& nat = GetParam().destination_nat;
+  EXPECT_EQ(GetNatKindName(WakeRouter(simulator, "home-b").GetDiagnostics().nat_kind),
+            nat == "port-restricted" ? "endpoint_independent" : nat);
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, NatTraversalTest,
+                         testing::Values(NatCase{"port-restricted", "port-restricted", true},
+                                         NatCase{"none", "symmetric", true},
+                                         NatCase{"symmetric", "none", true},
+                                         NatCase{"port-restricted", "symmetric", false},
+                                         NatCase{"symmetric", "symmetric", false}),
+                         [](const auto& info) { return std::to_string(info.index); });
+
+}  // namespace
+}  // namespace vantage::testbed
