@@ -97,6 +97,7 @@ void NeighborSelector::HandleLinkUp(NodeId peer) {
     QueryReport(peer, found->second);
   }
   if (!is_office) {
+    RequestMissingRecord(peer);
     return;
   }
   if (directory_.GetReplica().ListLinkedOffices().size() == 1) {
@@ -128,6 +129,16 @@ void NeighborSelector::RunRound() {
   ProbeOldestMeasurement();
   if (!context_.is_office) {
     ProbeReportedMembers();
+    for (const NodeId peer : context_.neighbors.ListNeighbors()) {
+      RequestMissingRecord(peer);
+    }
+  }
+}
+
+// A member that opened a link to this home can serve as its relay only once its record is held.
+void NeighborSelector::RequestMissingRecord(NodeId peer) {
+  if (!context_.is_office && !context_.members.FindRecord(peer)) {
+    context_.Send(peer, LookupMessage{peer});
   }
 }
 

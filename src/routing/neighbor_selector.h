@@ -36,6 +36,7 @@ class NeighborSelector {
   };
 
   void RunRound();
+  void RequestMissingRecord(NodeId peer);
   void ProbeOffices();
   void ProbeReportedMembers();
   void ProbeOldestMeasurement();

@@ -14,8 +14,8 @@ constexpr Duration kMeasurementLifetime = 5min;
 constexpr Duration kMinFailureLifetime = 4s;
 constexpr int kMaxFailureDoublingCount = 5;
 
-// Repair packets hide this much loss, which is also what an unused link assumes. On one hop, 10% then
-// adds 8% to the cost, and 20% adds 46%.
+// Repair packets hide this much loss, which is also what an unused link assumes. On one hop, 10%
+// then adds 8% to the cost, and 20% adds 46%.
 constexpr double kIgnoredHopLoss = 0.025;
 constexpr double kLossWeight = 15;
 constexpr Duration kRelayCost = 300us;
@@ -129,7 +129,8 @@ std::optional<Bandwidth> RouteRanker::FindRelayCapacity(NodeId relay) const {
 }
 
 Duration RouteRanker::ComputeCost(const Route& route, Duration rtt, double loss) const {
-  const double excess_loss = std::max(0.0, loss - kIgnoredHopLoss * static_cast<double>(route.size() + 1));
+  const double excess_loss =
+      std::max(0.0, loss - kIgnoredHopLoss * static_cast<double>(route.size() + 1));
   Duration cost = Scale(rtt, 1 + kLossWeight * excess_loss * excess_loss);
   Bandwidth narrowest = Bandwidth::Unlimited();
   for (const NodeId relay : route) {
