@@ -164,7 +164,12 @@ void Emulator::ReadFromNode(NodeIndex source) {
     if (size < 0) {
       return;
     }
-    const ByteView packet = ByteView(buffer).first(static_cast<size_t>(size));
+    const MutableByteView packet = MutableByteView(buffer).first(static_cast<size_t>(size));
+    // When Linux translates a UDP GSO batch for a device without checksum offload, it leaves the
+    // segments with wrong checksums. A separate NAT router would not.
+    if (scenario_.nodes[source].nat != NatKind::kNone) {
+      ClearUdpChecksum(packet);
+    }
     if (const auto destination = FindDestinationNode(packet, scenario_.nodes.size())) {
       model_->Send({.source = source,
                     .destination = *destination,

@@ -18,6 +18,8 @@ constexpr size_t kUdpHeaderSize = 8;
 
 bool IsIpv4(ByteView packet) { return packet.size() >= kMinHeaderSize && packet[0] >> 4 == 4; }
 
+size_t GetHeaderSize(ByteView packet) { return size_t{4} * (packet[0] & 0x0fU); }
+
 bool HasUdpHeader(ByteView packet) {
   return packet[kProtocolOffset] == IPPROTO_UDP &&
          (ByteReader(packet.subspan(kFragmentFieldOffset)).ReadU16() & kFragmentOffsetMask) == 0;
@@ -34,19 +36,22 @@ std::optional<NodeIndex> FindDestinationNode(ByteView packet, size_t node_count)
   return node < node_count ? std::optional(node) : std::nullopt;
 }
 
+void ClearUdpChecksum(MutableByteView packet) {
+  if (IsIpv4(packet) && HasUdpHeader(packet) &&
+      GetHeaderSize(packet) + kUdpHeaderSize <= packet.size()) {
+    std::ranges::fill(packet.subspan(GetHeaderSize(packet) + kUdpChecksumOffset, 2), 0);
+  }
+}
+
 void CorruptPayload(MutableByteView packet, uint32_t bit_index) {
   if (!IsIpv4(packet)) {
     return;
   }
-  const size_t header_size = size_t{4} * (packet[0] & 0x0fU);
-  const bool is_udp = HasUdpHeader(packet);
-  const size_t payload_offset = header_size + (is_udp ? kUdpHeaderSize : 0);
+  const size_t payload_offset = GetHeaderSize(packet) + (HasUdpHeader(packet) ? kUdpHeaderSize : 0);
   if (payload_offset >= packet.size()) {
     return;
   }
-  if (is_udp) {
-    std::ranges::fill(packet.subspan(header_size + kUdpChecksumOffset, 2), 0);
-  }
+  ClearUdpChecksum(packet);
   const MutableByteView payload = packet.subspan(payload_offset);
   payload[(bit_index / 8) % payload.size()] ^= static_cast<uint8_t>(1U << (bit_index % 8));
 }

@@ -15,6 +15,9 @@ constexpr uint32_t GetNodeAddress(NodeIndex node) { return 0x0a000001 + node; }
 // address.
 std::optional<NodeIndex> FindDestinationNode(ByteView packet, size_t node_count);
 
+// Marks an IPv4 UDP packet as having no checksum. Leaves other packets unchanged.
+void ClearUdpChecksum(MutableByteView packet);
+
 // Flips bit (`bit_index` modulo the bit count) of an IPv4 packet's payload. For UDP that is the
 // datagram's payload, and the checksum is cleared so that the application sees the damage.
 void CorruptPayload(MutableByteView packet, uint32_t bit_index);
