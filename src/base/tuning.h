@@ -29,7 +29,13 @@ struct Tuning {
   bool ingress_ceiling = true;
   // Interactive loss repair: erasure-coded flights and duplicated small packets.
   bool erasure_coding = true;
-  // Sends every interactive packet on the standby circuit too.
+  // Links resend lost interactive packets. On a relayed route a repair then takes one hop's round
+  // trip and no redundancy. Off because erasure coding needs no round trip; turn it on, with
+  // erasure_coding=false, where goodput matters more than p99. See journal/loss_repair.md.
+  bool hop_repair = false;
+  // Sends every interactive packet on the standby circuit too, which also hides a relay's failure.
+  // Off because it doubles interactive traffic and helps only where the standby is nearly as fast;
+  // turn it on for such a pair of routes. See journal/loss_repair.md.
   bool standby_copy = false;
   // "default"; "direct" uses no relay; "single_path" sends bulk on the interactive route; "naive"
   // sends it through the relay that looked best in shared, stale reports.

@@ -138,6 +138,10 @@ size_t Link::FinishPacket(Lane lane, const OutgoingPayload& payload, size_t max_
   writer.WriteBytes(
       ComputeTag(send_mac_, sequence, payload.kind, writer.GetWritten(), payload_size));
 
+  if (context_.tuning.hop_repair && payload.kind == PayloadKind::kCircuit &&
+      payload.urgency == ReportUrgency::kPrompt) {
+    hop_repair_.AddPacket(sequence, payload.writer.GetWritten());
+  }
   const size_t ip_size = context_.SendDatagram(address_, lane, writer.GetSize(), id_);
   path_.HandlePacketSent(lane, writer.GetSize(), ip_size);
   unvalidated_allowance_ -= static_cast<int64_t>(ip_size);
@@ -213,7 +217,8 @@ std::optional<IncomingPayload> Link::HandleDatagram(Instant receive_time,
   const bool has_delay_jumped = header.urgency == ReportUrgency::kPrompt && header.demand != 0 &&
                                 queue_delay > alarm_delay_ + kDelayJump;
   alarm_delay_ = has_delay_jumped ? queue_delay : std::min(alarm_delay_, queue_delay);
-  ScheduleReport(has_delay_jumped ? ReportUrgency::kImmediate : header.urgency);
+  const bool needs_repair = context_.tuning.hop_repair && sequence > expected_sequence;
+  ScheduleReport(has_delay_jumped || needs_repair ? ReportUrgency::kImmediate : header.urgency);
   if (header.has_report) {
     HandleReport(report);
   }
@@ -251,6 +256,11 @@ void Link::HandleReport(const DelayReport& report) {
     has_been_up_ = true;
   }
   probe_count_ = 0;
+  for (const Bytes& lost_payload : hop_repair_.TakeLostPayloads(report, *sequence)) {
+    OutgoingPayload payload = StartPacket(kMaxDatagramSize);
+    payload.writer.WriteBytes(lost_payload);
+    FinishPacket(Lane::kInteractive, payload, path_.GetMtu().GetMaxDatagramSize());
+  }
   if (*sequence >= last_eliciting_sequence_) {
     unanswered_since_ = kDistantFuture;
     liveness_timer_.Cancel();

@@ -6,6 +6,7 @@
 #include "crypto/keys.h"
 #include "crypto/link_mac.h"
 #include "crypto/replay_window.h"
+#include "link/hop_repair.h"
 #include "link/link_path.h"
 #include "membership/certificate.h"
 #include "scheduler/egress_scheduler.h"
@@ -113,6 +114,7 @@ class Link {
   Bytes hello_;
   LinkPath path_;
   WeightEncoder demand_encoder_;
+  HopRepair hop_repair_;
 
   bool is_up_ = false;
   bool has_been_up_ = false;
