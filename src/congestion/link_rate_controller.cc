@@ -69,13 +69,15 @@ Bandwidth LinkRateController::GetBurstRate() const {
   if (!path_.mean_peak_rate || !path_.max_peak_rate) {
     return Bandwidth::Unlimited();
   }
+  const Bandwidth peak_rate = std::max(share_, *path_.mean_peak_rate);
+  if (!path_.buffer_depth) {
+    return std::clamp(*path_.max_peak_rate * 1.1, peak_rate * 1.1, peak_rate * 1.4);
+  }
   // A policer passes trains at line rate while it has tokens, and drops a burst when it has none.
-  const Bandwidth peak_rate = std::max(
-      share_, std::min(*path_.mean_peak_rate,
-                       path_.buffer_depth ? overflow_rate_ * 1.1 : Bandwidth::Unlimited()));
-  return path_.buffer_depth
+  // Under a ceiling the overflow rate is only this sender's part of the downlink.
+  return ceiling_ < Bandwidth::Unlimited()
              ? peak_rate
-             : std::clamp(*path_.max_peak_rate * 1.1, peak_rate * 1.1, peak_rate * 1.4);
+             : std::max(share_, std::min(peak_rate, overflow_rate_ * 1.1));
 }
 
 bool LinkRateController::IsRampingUp() const {

@@ -97,7 +97,10 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
   }
   was_previous_delivered_ = delay.has_value();
   if (!is_failed_probe) {
-    outbound_loss_.AddPacket(feedback.is_lost);
+    const Duration gap = packet.send_time - std::exchange(previous_send_time_, packet.send_time);
+    outbound_loss_.AddPacket(
+        feedback.is_lost,
+        link.peak_rate.value_or(Bandwidth::Unlimited()).GetBytesIn(gap) <= packet.ip_size);
     buffer_depth_.AddFeedback(feedback);
     pacer_.GetController().HandleFeedback(now, feedback);
     context_.uplink.HandleFeedback(now, link, feedback);

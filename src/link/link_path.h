@@ -79,6 +79,8 @@ class LinkPath {
   uint64_t sent_bytes_ = 0;
   uint64_t first_unreported_;
   RingQueue<SentPacket> sent_packets_;
+  // Of the last packet that a report covered.
+  Instant previous_send_time_ = kDistantPast;
   bool was_previous_delivered_ = false;
 
   ReportBuilder report_builder_;

@@ -9,7 +9,7 @@ namespace {
 constexpr size_t kMaxAckSize = 90;
 constexpr size_t kMaxQueuedCopyCount = 256;
 // Under bursty loss, copies that leave apart are less likely to share a burst.
-constexpr double kBurstyContinuation = 0.25;
+constexpr double kBurstyContinuation = 0.15;
 constexpr Duration kBurstyRepetitionGap = 2ms;
 // Interactive packets have a window only once they wait this long inside a relay.
 constexpr Duration kMaxRelayWait = 40ms;
