@@ -1,0 +1,34 @@
+# Repairing interactive loss
+
+## Problem
+
+At 2% loss, 17% of nine-packet exchanges lose a packet. The 99th percentile is then a retransmitted
+request, at twice the floor or more, however empty the queues are.
+
+## Options
+
+The simulator, seed 1. A cell is the headline at the goodput ratio. "Two relays" has loss on every
+hop and a second route of nearly the same delay.
+
+| Repair | `head_of_line` | The same, bursty | Two relays | The same, bursty |
+|---|---|---|---|---|
+| Retransmission alone | 2.23 at 0.92 | 2.22 at 0.92 | 2.53 at 0.91 | 2.64 at 0.91 |
+| Hop by hop (`hop_repair`) | 2.12 at 0.92 | 2.14 at 0.92 | 1.59 at 0.92 | 2.04 at 0.91 |
+| A copy on the standby (`standby_copy`) | 2.23 at 0.92 | 2.22 at 0.92 | 1.09 at 0.89 | 1.61 at 0.88 |
+| **Erasure coding (default)** | 1.04 at 0.89 | 1.08 at 0.82 | 1.08 at 0.91 | 1.08 (2.10 before the last fix below) |
+
+Hop-by-hop repair still costs a round trip of one hop, which on a direct route is all of it. A copy
+needs a second route that is as fast. Erasure coding works everywhere, and costs 0.5-3% of the link,
+or 10% under bursty loss with a heavy request load. A copy on the standby is used only while a circuit
+is in doubt.
+
+## Wrong guesses
+
+- **A residual loss of 1% is enough for p99.** A request has two directions, and the estimate is noisy,
+  so the percentile sat on the edge. Blocks aim at 0.3% and single packets at 0.1%.
+- **A copy on the standby is harmless.** Copies provoked acknowledgments that were copied in turn, and
+  `slow_link` fell to a goodput ratio of 0.67.
+- **A timeout may resend the whole flight.** A spurious one doubled the load that had caused it.
+- **A link's own losses show how bursty its path is.** A burst is shared with other links' packets, so
+  paced bulk sees mostly single losses, while a flight sent back to back loses a run. Measuring the
+  continuation only on adjacent packets took the bursty two-relay case from 2.10 to 1.08.
