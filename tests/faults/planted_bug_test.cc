@@ -28,8 +28,13 @@ enum class Bug : uint8_t {
 
 class FaultyIo final : public StreamIo {
  public:
-  FaultyIo(std::unique_ptr<StreamIo> io, Bug bug, std::function<Duration()> get_time)
-      : io_(std::move(io)), bug_(bug), get_time_(std::move(get_time)), open_time_(get_time_()) {}
+  FaultyIo(std::unique_ptr<StreamIo> io, Bug bug, std::function<Duration()> get_time,
+           std::unique_ptr<StreamIo> first_attempt)
+      : io_(std::move(io)),
+        first_attempt_(std::move(first_attempt)),
+        bug_(bug),
+        get_time_(std::move(get_time)),
+        open_time_(get_time_()) {}
 
   Result<size_t> Write(ByteView data) override { return io_->Write(data); }
   void ShutdownWrite() override { io_->ShutdownWrite(); }
@@ -38,8 +43,14 @@ class FaultyIo final : public StreamIo {
   Result<bool> IsCommitted(uint64_t offset) override {
     return bug_ == Bug::kCommitsEarly ? true : io_->IsCommitted(offset);
   }
-  void Close() override { io_->Close(); }
-  void Reset() override { io_->Reset(); }
+  void Close() override {
+    ResetFirstAttempt();
+    io_->Close();
+  }
+  void Reset() override {
+    ResetFirstAttempt();
+    io_->Reset();
+  }
 
   Result<ReadResult> Read(MutableByteView buffer) override {
     if (bug_ == Bug::kStalls && get_time_() < open_time_ + 3500ms) {
@@ -67,6 +78,13 @@ class FaultyIo final : public StreamIo {
   }
 
  private:
+  // Both attempts have one event handler, which is destroyed with this object.
+  void ResetFirstAttempt() {
+    if (first_attempt_) {
+      std::exchange(first_attempt_, nullptr)->Reset();
+    }
+  }
+
   Result<ReadResult> AlterError(Error error) {
     error_time_ = std::min(error_time_, get_time_());
     if (bug_ == Bug::kSwallowsErrors ||
@@ -79,6 +97,7 @@ class FaultyIo final : public StreamIo {
   }
 
   std::unique_ptr<StreamIo> io_;
+  std::unique_ptr<StreamIo> first_attempt_;
   Bug bug_;
   std::function<Duration()> get_time_;
   Duration open_time_;
@@ -89,13 +108,15 @@ class FaultyIo final : public StreamIo {
 // properties.
 std::set<Property> RunWithBug(Bug bug) {
   Simulator* simulator = nullptr;
-  std::vector<std::unique_ptr<StreamIo>> first_attempts;
+  bool has_retried = false;
   const auto shim = [&](const auto& connect, ByteView early_data) {
-    if (bug == Bug::kRetriesBlindly && first_attempts.empty()) {
-      first_attempts.push_back(connect(early_data).value());
+    std::unique_ptr<StreamIo> first_attempt;
+    if (bug == Bug::kRetriesBlindly && !std::exchange(has_retried, true)) {
+      first_attempt = connect(early_data).value();
     }
     return connect(early_data).map([&](std::unique_ptr<StreamIo> io) -> std::unique_ptr<StreamIo> {
-      return std::make_unique<FaultyIo>(std::move(io), bug, [&] { return simulator->GetNow(); });
+      return std::make_unique<FaultyIo>(
+          std::move(io), bug, [&] { return simulator->GetNow(); }, std::move(first_attempt));
     });
   };
   FaultHarness harness(MakeRelayedScenario(), {.shim = shim});
