@@ -57,19 +57,6 @@ bool Circuit::IsAuthentic(PacketProtector protector, const CircuitHeader& header
   return protector.Open(header.lane, header.packet_number, {}, body, plaintext).has_value();
 }
 
-PacketProtector* Circuit::GetOpeningProtector(const CircuitHeader& header) {
-  if (!is_opener_ && header.setup && header.setup->IsEarly()) {
-    if (!early_protector_) {
-      early_protector_ = DeriveProtector(keys_.early_secret, identity_, true);
-    }
-    return &*early_protector_;
-  }
-  if (!receive_protector_ && keys_.final_secret) {
-    receive_protector_ = DeriveProtector(*keys_.final_secret, identity_, !is_opener_);
-  }
-  return receive_protector_ ? &*receive_protector_ : nullptr;
-}
-
 bool Circuit::HandlePacket(const CircuitHeader& header, MutableByteView body,
                            const IncomingPayload& payload) {
   const Lane lane = header.lane;
@@ -79,9 +66,7 @@ bool Circuit::HandlePacket(const CircuitHeader& header, MutableByteView body,
   if (!received.IsFresh(number)) {
     return true;  // A repetition, or a packet that was recovered before it arrived.
   }
-  PacketProtector* protector = GetOpeningProtector(header);
-  const auto plaintext =
-      protector != nullptr ? protector->Open(lane, number, {}, body) : std::nullopt;
+  const std::optional<ByteView> plaintext = protection_.Open(header, number, body);
   if (!plaintext) {
     return false;
   }

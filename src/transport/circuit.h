@@ -7,6 +7,7 @@
 #include "congestion/circuit_controller.h"
 #include "link/link_table.h"
 #include "transport/circuit_health.h"
+#include "transport/circuit_protection.h"
 #include "transport/control_timing.h"
 #include "transport/received_packets.h"
 #include "transport/repair_decoder.h"
@@ -146,7 +147,6 @@ class Circuit {
   };
 
   // Receiving.
-  PacketProtector* GetOpeningProtector(const CircuitHeader& header);
   // Returns false if the plaintext is malformed.
   bool HandlePlaintext(Lane lane, uint64_t number, ByteView plaintext, const CircuitHeader& header,
                        const IncomingPayload& payload);
@@ -191,9 +191,7 @@ class Circuit {
   bool is_opener_;
   CircuitIdentity identity_;
   std::shared_ptr<Neighbor> next_hop_;
-  std::optional<PacketProtector> early_protector_;
-  std::optional<PacketProtector> send_protector_;
-  std::optional<PacketProtector> receive_protector_;
+  CircuitProtection protection_{keys_, identity_, is_opener_};
 
   std::array<ReceivedPackets, kLaneCount> received_;
   RepairDecoder repair_decoder_;

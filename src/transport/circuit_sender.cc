@@ -314,15 +314,9 @@ void Circuit::FinishPacket(Draft& draft, OutgoingPayload& payload) {
     payload.writer = ByteWriter(MutableByteView());
     return;
   }
-  const Secret& secret = keys_.final_secret ? *keys_.final_secret : keys_.early_secret;
-  std::optional<PacketProtector>& protector =
-      keys_.final_secret ? send_protector_ : early_protector_;
-  if (!protector) {
-    protector = DeriveProtector(secret, identity_, is_opener_);
-  }
   SentPackets& sent = sent_[GetIndex(draft.lane)];
-  protector->Seal(draft.lane, sent.GetNextNumber(), {},
-                  payload.writer.Reserve(draft.frames.GetSize() + kPacketTagSize));
+  protection_.Seal(draft.lane, sent.GetNextNumber(),
+                   payload.writer.Reserve(draft.frames.GetSize() + kPacketTagSize));
 
   const Instant now = runtime_.GetNow();
   const size_t size = payload.writer.GetSize();
