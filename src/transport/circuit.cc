@@ -43,7 +43,6 @@ Circuit::Circuit(LinkContext& context, CircuitOwner& owner, const SessionKeys& k
       next_hop_(std::move(next_hop)),
       controller_(CreateCircuitController(context.tuning.controller).value()),
       needs_setup_(is_opener),
-      remote_max_datagram_size_(identity_.route.empty() ? kMaxDatagramSize : kBaseDatagramSize),
       sources_{{{*this, Lane::kUrgent}, {*this, Lane::kInteractive}, {*this, Lane::kBulk}}},
       send_timer_(runtime_, [this] { HandleSendTimer(); }),
       recovery_timer_(runtime_, [this] { HandleRecoveryTimer(); }) {
@@ -122,19 +121,8 @@ bool Circuit::HandlePlaintext(Lane lane, uint64_t number, ByteView plaintext,
 }
 
 void Circuit::HandleProbe(const ProbeFrame& probe, const CircuitHeader& header) {
-  const bool had_inbound_hops = !inbound_hops_.empty();
-  const size_t hop_count = identity_.route.size() + 1;
-  if (header.hops && header.hops->size() == hop_count) {
-    inbound_hops_ = *header.hops;
-  }
-  if (probe.echoed_hops.size() == hop_count) {
-    outbound_hops_ = probe.echoed_hops;
-    remote_max_datagram_size_ = kMaxDatagramSize;
-    for (size_t index = 1; index < hop_count; ++index) {
-      remote_max_datagram_size_ =
-          std::min<size_t>(remote_max_datagram_size_, outbound_hops_[index].max_datagram_size);
-    }
-  }
+  const bool had_inbound_hops = !telemetry_.GetInboundHops().empty();
+  telemetry_.HandleProbe(header.hops, probe.echoed_hops);
   is_ack_critical_ = is_ack_critical_ || !probe.is_routine;
   last_probe_reply_time_ = runtime_.GetNow();
   if (is_opener_) {
@@ -142,7 +130,7 @@ void Circuit::HandleProbe(const ProbeFrame& probe, const CircuitHeader& header) 
     NotifyHealthChange();
   }
   // The responder learns about its remote hops only from the opener's next probe.
-  if (!is_opener_ || (!had_inbound_hops && hop_count > 1)) {
+  if (!is_opener_ || (!had_inbound_hops && !identity_.route.empty())) {
     SendProbe();
   }
 }
@@ -245,7 +233,7 @@ void Circuit::UpdateRtt(Lane lane, Instant send_time, Duration rtt, Duration que
 
 void Circuit::HandleNotice(CircuitNotice::Reason reason) {
   if (reason == CircuitNotice::Reason::kTooLarge) {
-    remote_max_datagram_size_ = kBaseDatagramSize;
+    telemetry_.ResetMaxDatagramSize();
   } else if (reason != CircuitNotice::Reason::kUnknown) {
     is_refused_ = true;
     NotifyHealthChange();
@@ -333,7 +321,7 @@ void Circuit::HandleRecoveryTimer() {
     needs_setup_ = is_opener_;
     if (health_.IsFailing()) {
       // A later hop may have stopped carrying the size that its last probe showed.
-      remote_max_datagram_size_ = identity_.route.empty() ? kMaxDatagramSize : kBaseDatagramSize;
+      telemetry_.ResetMaxDatagramSize();
     }
     SendProbe();
     NotifyHealthChange();
@@ -373,12 +361,7 @@ Duration Circuit::GetRelayWait() const {
   if (identity_.route.empty() || !rtt_.HasSample()) {
     return {};
   }
-  Duration network_rtt = std::ranges::min(min_rtts_);
-  for (const RouteMetrics* hops : {&outbound_hops_, &inbound_hops_}) {
-    for (const HopMetrics& hop : *hops) {
-      network_rtt += hop.queue_delay;
-    }
-  }
+  const Duration network_rtt = GetMinRtt() + telemetry_.GetNetworkQueueDelay();
   return std::max(Duration(), std::min(rtt_.GetLatest(), GetRtt()) - network_rtt);
 }
 
@@ -388,8 +371,8 @@ CircuitMetrics Circuit::GetMetrics() const {
           .state = GetState(),
           .base_rtt = rtt_.HasSample() ? std::ranges::min(min_rtts_) : Duration(),
           .smoothed_rtt = rtt_.HasSample() ? GetRtt() : Duration(),
-          .outbound_hops = outbound_hops_,
-          .inbound_hops = inbound_hops_,
+          .outbound_hops = telemetry_.GetOutboundHops(),
+          .inbound_hops = telemetry_.GetInboundHops(),
           .last_probe_reply_time = last_probe_reply_time_,
           .bulk_bytes_delivered = GetDeliveredBytes(Lane::kBulk),
           .bulk_bytes_received = bulk_bytes_received_};

@@ -13,6 +13,7 @@
 #include "transport/repair_decoder.h"
 #include "transport/repair_encoder.h"
 #include "transport/route_policy.h"
+#include "transport/route_telemetry.h"
 #include "transport/sent_packets.h"
 #include "transport/session_keys.h"
 #include "wire/log_scale.h"
@@ -238,10 +239,7 @@ class Circuit {
   bool is_ping_due_ = false;
   Instant last_probe_time_ = kDistantPast;
   Instant last_probe_reply_time_ = kDistantPast;
-  RouteMetrics outbound_hops_;
-  RouteMetrics inbound_hops_;
-  // Of the hops after the first.
-  size_t remote_max_datagram_size_;
+  RouteTelemetry telemetry_{identity_.route.size()};
 
   std::array<Source, kLaneCount> sources_;
   Timer send_timer_;

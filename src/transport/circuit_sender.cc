@@ -151,7 +151,8 @@ void Circuit::WriteProbePacket(OutgoingPayload& payload) {
   const bool is_routine = !owner_.GetControlTiming().repeats_routine_probes &&
                           !health_.IsInDoubt() && !is_ack_critical_;
   WriteAcks(draft.frames);
-  WriteProbeFrame({inbound_hops_, owner_.GetPlan(), health_.IsFailing(), is_routine}, draft.frames);
+  WriteProbeFrame({telemetry_.GetInboundHops(), owner_.GetPlan(), health_.IsFailing(), is_routine},
+                  draft.frames);
   if (health_.NeedsLargeProbe()) {
     // As large as a packet that fits every route, after each relay has added its hop.
     const size_t packet_size =
@@ -292,7 +293,8 @@ CircuitHeader Circuit::BuildHeader(Lane lane) const {
 }
 
 size_t Circuit::GetMaxPacketSize() const {
-  return std::min(next_hop_->GetMaxDatagramSize(), remote_max_datagram_size_) - Link::kOverhead;
+  return std::min(next_hop_->GetMaxDatagramSize(), telemetry_.GetMaxDatagramSize()) -
+         Link::kOverhead;
 }
 
 size_t Circuit::GetMaxStreamFramesSize(Lane lane) const {
@@ -332,28 +334,11 @@ void Circuit::FinishPacket(Draft& draft, OutgoingPayload& payload) {
   }
 }
 
-// The first hop is measured here; the others come from the last probe, or resemble the opposite
-// direction until one has returned.
 LossStatistics Circuit::GetOutboundLoss() const {
   if (owner_.IsCongested()) {
     return {};
   }
-  LossStatistics total = next_hop_->GetOutboundLoss();
-  for (size_t index = 1; index <= identity_.route.size(); ++index) {
-    LossStatistics hop = LossEstimator().GetStatistics();
-    if (!outbound_hops_.empty()) {
-      hop = outbound_hops_[index].loss;
-    } else if (!inbound_hops_.empty()) {
-      hop = inbound_hops_[identity_.route.size() - index].loss;
-    }
-    const double rate_sum = std::max(total.rate + hop.rate, 1e-9);
-    // A hop's burst continues, or the other hop loses the next packet independently.
-    total.continuation = ((total.rate * (total.continuation + hop.rate)) +
-                          (hop.rate * (hop.continuation + total.rate))) /
-                         rate_sum;
-    total.rate = 1 - ((1 - total.rate) * (1 - hop.rate));
-  }
-  return {std::min(total.rate, 0.5), std::min(total.continuation, 0.9)};
+  return telemetry_.GetOutboundLoss(next_hop_->GetOutboundLoss());
 }
 
 }  // namespace vantage
