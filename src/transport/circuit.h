@@ -12,6 +12,7 @@
 #include "transport/received_packets.h"
 #include "transport/repair_decoder.h"
 #include "transport/repair_encoder.h"
+#include "transport/repetition_queue.h"
 #include "transport/route_policy.h"
 #include "transport/route_telemetry.h"
 #include "transport/sent_packets.h"
@@ -138,15 +139,6 @@ class Circuit {
     bool is_tracked = false;
   };
 
-  // Extra copies of a sealed urgent packet. The receiver discards them by packet number.
-  struct Repetition {
-    Instant due_time;
-    Duration gap{};
-    Bytes packet;
-    size_t remaining_count = 0;
-    ReportUrgency urgency = ReportUrgency::kNone;
-  };
-
   // Receiving.
   // Returns false if the plaintext is malformed.
   bool HandlePlaintext(Lane lane, uint64_t number, ByteView plaintext, const CircuitHeader& header,
@@ -173,7 +165,6 @@ class Circuit {
   void WriteProbePacket(OutgoingPayload& payload);
   void WriteInteractivePacket(OutgoingPayload& payload);
   void WriteBulkPacket(OutgoingPayload& payload);
-  void WriteRepetition(OutgoingPayload& payload);
   void WriteAcks(ByteWriter& writer);
   // Writes waiting copies or else the session's data. Returns true if that ended a message.
   bool WriteStreamFrames(Draft& draft, size_t reserved_size);
@@ -206,7 +197,7 @@ class Circuit {
   std::array<SentPackets, kLaneCount> sent_{SentPackets(false), SentPackets(false),
                                             SentPackets(true)};
   RepairEncoder repair_encoder_;
-  RingQueue<Repetition> repetitions_;
+  RepetitionQueue repetitions_;
   std::array<RingQueue<Bytes>, 2> copies_;
   RateMeter interactive_delivery_rate_{300ms};
   std::unique_ptr<CircuitController> controller_;

@@ -22,8 +22,8 @@ bool Circuit::HasPacket(Lane lane) {
   switch (lane) {
     case Lane::kUrgent:
       return is_probe_due_ || is_ping_due_ || ack_deadline_ <= now ||
-             (!repetitions_.empty() && repetitions_.front().due_time <= now) ||
-             !copies_[GetIndex(lane)].empty() || owner_.HasStreamData(*this, lane);
+             repetitions_.GetDueTime() <= now || !copies_[GetIndex(lane)].empty() ||
+             owner_.HasStreamData(*this, lane);
     case Lane::kInteractive:
       return repair_encoder_.HasRepair() || repair_encoder_.GetOpenSourceCount() > 0 ||
              HasInteractiveData();
@@ -67,8 +67,7 @@ bool Circuit::CanSendBulk() {
 
 void Circuit::HandleSendTimer() {
   const Instant now = runtime_.GetNow();
-  const Instant repetition_time =
-      repetitions_.empty() ? kDistantFuture : repetitions_.front().due_time;
+  const Instant repetition_time = repetitions_.GetDueTime();
   if (std::min(ack_deadline_, repetition_time) <= now) {
     Activate(Lane::kUrgent);
   }
@@ -113,8 +112,9 @@ void Circuit::WritePacket(Lane lane, OutgoingPayload& payload) {
     WriteBulkPacket(payload);
   } else if (lane == Lane::kInteractive) {
     WriteInteractivePacket(payload);
-  } else if (!repetitions_.empty() && repetitions_.front().due_time <= runtime_.GetNow()) {
-    WriteRepetition(payload);
+  } else if (repetitions_.GetDueTime() <= runtime_.GetNow()) {
+    repetitions_.WriteCopy(runtime_.GetNow(), payload);
+    send_timer_.ArmNoLaterThan(repetitions_.GetDueTime());
   } else if (is_probe_due_ && !owner_.HasStreamData(*this, lane)) {
     WriteProbePacket(payload);
   } else {
@@ -206,34 +206,12 @@ void Circuit::WriteBulkPacket(OutgoingPayload& payload) {
   context_.own_bulk_send_rate.Add(runtime_.GetNow(), size);
 }
 
-void Circuit::WriteRepetition(OutgoingPayload& payload) {
-  Repetition repetition = std::move(repetitions_.front());
-  repetitions_.pop_front();
-  if (repetition.packet.size() <= payload.writer.GetRemainingSize()) {
-    payload.writer.WriteBytes(repetition.packet);
-    payload.urgency = repetition.urgency;
-  }
-  if (--repetition.remaining_count > 0) {
-    repetition.due_time = runtime_.GetNow() + repetition.gap;
-    PushGrowing(repetitions_, std::move(repetition));
-  }
-  ShrinkIfSparse(repetitions_);
-  if (!repetitions_.empty()) {
-    send_timer_.ArmNoLaterThan(repetitions_.front().due_time);
-  }
-}
-
 void Circuit::ScheduleRepetition(const OutgoingPayload& payload) {
   const LossStatistics loss = GetOutboundLoss();
   const size_t count = context_.tuning.erasure_coding ? GetCopyCount(loss) : 0;
-  if (count == 0 || payload.writer.GetSize() == 0 || repetitions_.size() >= kMaxQueuedCopyCount) {
-    return;
-  }
   const Duration gap = loss.continuation > kBurstyContinuation ? kBurstyRepetitionGap : 0ms;
   const Instant now = runtime_.GetNow();
-  PushGrowing(repetitions_,
-              {now + gap, gap, CopyBytes(payload.writer.GetWritten()), count, payload.urgency});
-  if (gap > Duration::zero()) {
+  if (repetitions_.AddPacket(now, payload, count, gap) && gap > Duration::zero()) {
     send_timer_.ArmNoLaterThan(now + gap);
     sent_[GetIndex(Lane::kUrgent)].PostponeLoss(1, now + (static_cast<int64_t>(count) * gap));
   }
