@@ -8,27 +8,15 @@
 namespace vantage {
 namespace {
 
-// An urgent packet's acknowledgment waits for the application's reply, which then carries it.
-constexpr Duration kUrgentAckDelay = 4ms;
-// An interactive flight is acknowledged once, after its repair packets.
-constexpr Duration kInteractiveAckDelay = 10ms;
 constexpr Duration kRepairAckDelay = 1ms;
-constexpr Duration kBulkAckDelay = 20ms;
 constexpr size_t kBulkPacketsPerAck = 6;
 // Keeps the losses of one interval within the ranges of one frame.
 constexpr size_t kMaxBulkPacketsPerAck = 120;
 
-constexpr Duration kInteractiveReorderWindow = 4ms;
-constexpr Duration kBulkReorderWindow = 12ms;
-constexpr Duration kFlightSilenceMargin = 30ms;
 constexpr Duration kMinHealthTimeout = 50ms;
 // Assumed for each hop that has not been measured.
 constexpr Duration kUnknownHopRtt = 100ms;
-constexpr Duration kRttOutlierMargin = 100ms;
 constexpr Duration kMinStaleAge = 1s;
-// A relay drops a packet that has waited longer.
-constexpr Duration kMaxBulkQueueDelay = 1s;
-constexpr Duration kMinRttPeriod = 10s;
 
 }  // namespace
 
@@ -170,8 +158,8 @@ void Circuit::HandleAck(const AckFrame& ack, Instant receive_time) {
   }
   const Duration queue_delay = DecodeDelay(ack.queue_delay);
   if (result->highest_send_time) {
-    UpdateRtt(ack.lane, *result->highest_send_time,
-              receive_time - *result->highest_send_time - ack.ack_delay, queue_delay);
+    rtt_.AddSample(now, ack.lane, *result->highest_send_time,
+                   receive_time - *result->highest_send_time - ack.ack_delay, queue_delay);
   }
   const size_t lost_bytes = DetectLosses(ack.lane);
   // A relay that resumes delivers old acknowledgments, which say nothing about the route now.
@@ -187,7 +175,7 @@ void Circuit::HandleAck(const AckFrame& ack, Instant receive_time) {
     controller_->HandleAck(
         {.now = now,
          .send_time = *result->highest_send_time,
-         .rtt = bulk_rtt_.GetLatest(),
+         .rtt = rtt_.GetBulk().GetLatest(),
          .queue_delay = queue_delay,
          .delivery_rate = result->delivery_rate,
          .acked_bytes = result->acked_bytes,
@@ -201,34 +189,6 @@ void Circuit::HandleAck(const AckFrame& ack, Instant receive_time) {
     Activate(ack.lane);
   }
   ArmRecoveryTimer();
-}
-
-void Circuit::UpdateRtt(Lane lane, Instant send_time, Duration rtt, Duration queue_delay) {
-  const Instant now = runtime_.GetNow();
-  // Packets that waited in a paused node would inflate every timeout for long afterwards. A flight
-  // therefore yields at most one outlier, clamped; a real increase still doubles the bound per
-  // flight.
-  if (send_time < last_outlier_time_) {
-    return;
-  }
-  if (const Duration limit = (2 * GetTiming(lane).rtt_upper_bound) + kRttOutlierMargin;
-      rtt > limit) {
-    last_outlier_time_ = now;
-    rtt = limit;
-  }
-  if (lane == Lane::kBulk) {
-    bulk_rtt_.AddSample(rtt);
-    network_rtt_ = rtt - queue_delay;
-    network_rtt_time_ = now;
-    return;
-  }
-  rtt_.AddSample(rtt);
-  bulk_rtt_.SetInitialRtt(rtt_.GetSmoothed());
-  if (now - min_rtt_period_start_ > kMinRttPeriod) {
-    min_rtts_ = {Duration::max(), min_rtts_[0]};
-    min_rtt_period_start_ = now;
-  }
-  min_rtts_[0] = std::min(min_rtts_[0], rtt_.GetLatest());
 }
 
 void Circuit::HandleNotice(CircuitNotice::Reason reason) {
@@ -246,29 +206,11 @@ void Circuit::HandleNotice(CircuitNotice::Reason reason) {
 }
 
 SentPackets::Timing Circuit::GetTiming(Lane lane) const {
+  SentPackets::Timing timing = rtt_.GetTiming(runtime_.GetNow(), lane);
   if (lane == Lane::kBulk) {
-    const Duration limit = rtt_.GetUpperBound() + kMaxBulkQueueDelay;
-    // Packets that trickle through a starved hop block their streams, so a faster circuit resends
-    // them.
-    const Duration max_age =
-        rtt_.GetUpperBound() + (2 * owner_.GetAlternativeBulkRtt(*this)) + kRttOutlierMargin;
-    return {std::min(limit, std::max(bulk_rtt_.GetLatest(), bulk_rtt_.GetSmoothed())),
-            std::min(limit, bulk_rtt_.GetUpperBound()) + kBulkReorderWindow,
-            kBulkReorderWindow,
-            kBulkAckDelay,
-            0ms,
-            max_age};
+    timing.max_age = rtt_.GetMaxBulkAge(owner_.GetAlternativeBulkRtt(*this));
   }
-  // Bulk is sampled far more often, so it is the first to show a queue in the network.
-  const Duration network_rtt =
-      runtime_.GetNow() - network_rtt_time_ < 200ms ? network_rtt_ : Duration();
-  // A standby has few samples, so one outlier would otherwise delay its timeouts for a minute.
-  const Duration limit = (2 * rtt_.GetLatest()) + kRttOutlierMargin;
-  return {std::max({rtt_.GetLatest(), std::min(limit, rtt_.GetSmoothed()), network_rtt}),
-          std::max(std::min(limit, rtt_.GetUpperBound()), Scale(network_rtt, 1.1)),
-          kInteractiveReorderWindow,
-          lane == Lane::kUrgent ? kUrgentAckDelay + 1ms : kInteractiveAckDelay,
-          lane == Lane::kUrgent ? 0ms : kFlightSilenceMargin};
+  return timing;
 }
 
 Duration Circuit::GetHealthTimeout() const {
@@ -358,19 +300,19 @@ CircuitState Circuit::GetState() const {
 }
 
 Duration Circuit::GetRelayWait() const {
-  if (identity_.route.empty() || !rtt_.HasSample()) {
+  if (identity_.route.empty() || !rtt_.GetInteractive().HasSample()) {
     return {};
   }
   const Duration network_rtt = GetMinRtt() + telemetry_.GetNetworkQueueDelay();
-  return std::max(Duration(), std::min(rtt_.GetLatest(), GetRtt()) - network_rtt);
+  return std::max(Duration(), std::min(rtt_.GetInteractive().GetLatest(), GetRtt()) - network_rtt);
 }
 
 CircuitMetrics Circuit::GetMetrics() const {
   return {.number = identity_.number,
           .route = identity_.route,
           .state = GetState(),
-          .base_rtt = rtt_.HasSample() ? std::ranges::min(min_rtts_) : Duration(),
-          .smoothed_rtt = rtt_.HasSample() ? GetRtt() : Duration(),
+          .base_rtt = rtt_.GetInteractive().HasSample() ? GetMinRtt() : Duration(),
+          .smoothed_rtt = rtt_.GetInteractive().HasSample() ? GetRtt() : Duration(),
           .outbound_hops = telemetry_.GetOutboundHops(),
           .inbound_hops = telemetry_.GetInboundHops(),
           .last_probe_reply_time = last_probe_reply_time_,

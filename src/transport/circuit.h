@@ -8,6 +8,7 @@
 #include "link/link_table.h"
 #include "transport/circuit_health.h"
 #include "transport/circuit_protection.h"
+#include "transport/circuit_rtt.h"
 #include "transport/control_timing.h"
 #include "transport/received_packets.h"
 #include "transport/repair_decoder.h"
@@ -98,11 +99,11 @@ class Circuit {
   }
   // Packets get through, even if a relay is draining.
   bool IsAlive() const { return !health_.IsFailing() && !is_failing_at_peer_; }
-  Duration GetRtt() const { return rtt_.GetSmoothed(); }
-  Duration GetBulkRtt() const { return bulk_rtt_.GetSmoothed(); }
+  Duration GetRtt() const { return rtt_.GetInteractive().GetSmoothed(); }
+  Duration GetBulkRtt() const { return rtt_.GetBulk().GetSmoothed(); }
   // The lowest recent interactive round trip, and how far the latest one exceeded it.
-  Duration GetMinRtt() const { return rtt_.HasSample() ? std::ranges::min(min_rtts_) : GetRtt(); }
-  Duration GetQueueDelay() const { return rtt_.GetLatest() - GetMinRtt(); }
+  Duration GetMinRtt() const { return rtt_.GetMinRtt(); }
+  Duration GetQueueDelay() const { return rtt_.GetInteractive().GetLatest() - GetMinRtt(); }
   // The delay of interactive packets in the relays' own queues.
   Duration GetRelayWait() const;
   Instant GetLastReceiveTime() const { return last_receive_time_; }
@@ -146,7 +147,6 @@ class Circuit {
   void HandleProbe(const ProbeFrame& probe, const CircuitHeader& header);
   void ScheduleAck(Lane lane, const PacketFrames& frames);
   void HandleAck(const AckFrame& ack, Instant receive_time);
-  void UpdateRtt(Lane lane, Instant send_time, Duration rtt, Duration queue_delay);
 
   // Timeouts.
   SentPackets::Timing GetTiming(Lane lane) const;
@@ -208,15 +208,7 @@ class Circuit {
   size_t unreported_lost_bytes_ = 0;
   WeightEncoder weight_encoder_;
 
-  RttEstimator rtt_;
-  RttEstimator bulk_rtt_;
-  Instant last_outlier_time_ = kDistantPast;
-  // The latest bulk round trip less its time in relays' queues, and when it was measured.
-  Duration network_rtt_{};
-  Instant network_rtt_time_ = kDistantPast;
-  // Minima of the current and the previous period.
-  std::array<Duration, 2> min_rtts_{Duration::max(), Duration::max()};
-  Instant min_rtt_period_start_ = kDistantPast;
+  CircuitRtt rtt_;
 
   CircuitHealth health_;
   Instant copy_until_ = kDistantPast;
