@@ -1,6 +1,7 @@
 #include "routing/circuit_table.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace vantage {
 namespace {
@@ -21,19 +22,26 @@ constexpr int kMaxOverloadFactor = 4;
 constexpr Duration kSettlingTime = 2s;
 constexpr Duration kOverloadMemory = 30s;
 
-double ComputeOneWayLoss(const CircuitMetrics& metrics) {
-  double sum = 0;
+struct RouteLoss {
+  // The mean of both directions.
+  double one_way = 0;
+  double worst_hop = 0;
+};
+
+RouteLoss ComputeRouteLoss(const CircuitMetrics& metrics) {
+  RouteLoss loss;
   for (const RouteMetrics* hops : {&metrics.outbound_hops, &metrics.inbound_hops}) {
     for (const HopMetrics& hop : *hops) {
-      sum += hop.loss.rate;
+      loss.one_way += hop.loss.rate / 2;
+      loss.worst_hop = std::max(loss.worst_hop, hop.loss.rate);
     }
   }
-  return sum / 2;
+  return loss;
 }
 
 // The cost of an overloaded relay, bounded as in the revised ARPANET metric. Queues on the first
 // link do not count: they are likely on this node's access link, which every route crosses.
-Duration ComputeOverloadCost(const CircuitMetrics& metrics) {
+Duration ComputeOverloadCost(const TrackedCircuit& metrics) {
   if (metrics.route.empty() || metrics.state != CircuitState::kWorking ||
       metrics.outbound_hops.empty() || metrics.inbound_hops.empty()) {
     return {};
@@ -41,12 +49,9 @@ Duration ComputeOverloadCost(const CircuitMetrics& metrics) {
   const Duration delay = metrics.smoothed_rtt - metrics.base_rtt - kNormalQueueDelay -
                          metrics.outbound_hops.front().queue_delay -
                          metrics.inbound_hops.back().queue_delay;
-  double excess_loss = 0;
-  for (const RouteMetrics* hops : {&metrics.outbound_hops, &metrics.inbound_hops}) {
-    for (const HopMetrics& hop : *hops) {
-      excess_loss = std::max(excess_loss, hop.loss.rate - kNormalHopLoss);
-    }
-  }
+  // A falling estimate is what remains of an outage.
+  const double excess_loss =
+      metrics.is_loss_falling ? 0 : std::max(0.0, metrics.worst_hop_loss - kNormalHopLoss);
   return std::min(std::max(delay, Duration::zero()) +
                       Scale(metrics.base_rtt, kExcessLossWeight * excess_loss * excess_loss),
                   kMaxOverloadFactor * metrics.base_rtt);
@@ -104,20 +109,23 @@ void CircuitTable::Update(TrackedCircuit& circuit, const CircuitMetrics& metrics
   if (metrics.state != circuit.state) {
     circuit.state_time = context_.GetNow();
   }
+  const RouteLoss loss = ComputeRouteLoss(metrics);
   if (metrics.last_probe_reply_time != circuit.last_probe_reply_time) {
     ++circuit.probe_reply_count;
+    circuit.is_loss_falling =
+        loss.worst_hop <= std::exchange(circuit.worst_hop_loss, loss.worst_hop);
   }
   static_cast<CircuitMetrics&>(circuit) = metrics;
   // The samples around an outage say nothing about load.
   const bool is_settled = context_.GetNow() > circuit.state_time + kSettlingTime;
   // The overload ends when the session leaves, so it is remembered, or the session would return.
   circuit.overload_cost =
-      std::max(is_settled ? ComputeOverloadCost(metrics) : Duration::zero(),
+      std::max(is_settled ? ComputeOverloadCost(circuit) : Duration::zero(),
                circuit.overload_cost -
                    Scale(circuit.overload_cost,
                          std::min(1.0, ToSeconds(elapsed) / ToSeconds(kOverloadMemory))));
-  circuit.cost = ranker_.ComputeCost(metrics.route, metrics.base_rtt, ComputeOneWayLoss(metrics)) +
-                 circuit.overload_cost;
+  circuit.cost =
+      ranker_.ComputeCost(metrics.route, metrics.base_rtt, loss.one_way) + circuit.overload_cost;
 }
 
 const TrackedCircuit* CircuitTable::Find(const Route& route) const {

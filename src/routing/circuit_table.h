@@ -20,6 +20,9 @@ struct TrackedCircuit : CircuitMetrics {
   Duration expected_rtt{};
   bool has_home_relay = false;
   size_t probe_reply_count = 0;
+  // The highest loss of a hop, as of the last probe, and whether that probe showed it falling.
+  double worst_hop_loss = 1;
+  bool is_loss_falling = true;
   // Valid if IsWorking().
   Duration cost{};
   // The part of `cost` that is due to present or recent overload.
@@ -55,7 +58,7 @@ class CircuitTable {
   bool IsImplicated(const Route& route) const;
 
   // Returns the circuit on the candidate's route, which it adds if necessary, or null if the
-  // session or the CircuitBudget refuses.
+  // session or the ActionBudget refuses.
   const TrackedCircuit* Open(const RouteCandidate& candidate);
   // Tells the ranker what each removed circuit has shown.
   void RemoveIf(const std::function<bool(const TrackedCircuit&)>& predicate);

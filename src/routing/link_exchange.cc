@@ -116,6 +116,9 @@ std::vector<ReportedLink> LinkExchange::SelectReportedLinks() {
   size_t office_count = 0;
   size_t home_count = 0;
   for (const ReportedLink& link : links_.ListOwnRelayLinks()) {
+    if (links_.IsCrowded(link.peer)) {
+      continue;
+    }
     const bool is_near = link.is_office ? ++office_count <= kReportedOfficeCount
                                         : ++home_count <= kReportedNearHomeCount;
     (is_near ? selected : others).push_back(link);

@@ -169,6 +169,11 @@ const LinkMap::Report* LinkMap::FindReport(NodeId reporter) const {
   return found == reports_.end() ? nullptr : &found->second;
 }
 
+bool LinkMap::IsCrowded(NodeId member) const {
+  const Report* report = FindReport(member);
+  return report != nullptr && report->is_crowded;
+}
+
 bool LinkMap::HasReportedLink(NodeId first, NodeId second) const {
   const Report* report = FindReport(first);
   return report != nullptr && report->FindLink(second) != nullptr;

@@ -53,6 +53,8 @@ class LinkMap {
   void StoreReport(NodeId reporter, const LinkReport& report);
   const std::map<NodeId, Report>& GetReports() const { return reports_; }
   const Report* FindReport(NodeId reporter) const;
+  // True if `member` has declined this node as a neighbour.
+  bool IsCrowded(NodeId member) const;
   // True if `first` has reported a link to `second`.
   bool HasReportedLink(NodeId first, NodeId second) const;
 

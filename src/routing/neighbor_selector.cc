@@ -159,7 +159,9 @@ void NeighborSelector::ProbeOffices() {
   }
 }
 
-// Probes the unmeasured members that are nearest by way of a neighbour, and one random member.
+// Probes one random member, and those that are about as far from a neighbour as this node is, as in
+// Meridian (Wong et al., 2005). Taking a neighbour's nearest instead would lead every new home
+// through the few that are next to its office.
 void NeighborSelector::ProbeReportedMembers() {
   std::vector<ReportedLink> own_links = links_.ListOwnRelayLinks();
   std::erase_if(own_links, [](const ReportedLink& link) { return link.is_office; });
@@ -178,8 +180,9 @@ void NeighborSelector::ProbeReportedMembers() {
       }
       unmeasured.push_back(link.peer);
       // By the triangle inequality, a member is rarely nearer than this difference.
-      if (std::chrono::abs(first_hop->link.rtt - link.rtt) < ApplyIncumbentBonus(radius, true)) {
-        nominees.emplace_back(first_hop->link.rtt + link.rtt, link.peer);
+      const Duration min_rtt = std::chrono::abs(first_hop->link.rtt - link.rtt);
+      if (min_rtt < ApplyIncumbentBonus(radius, true)) {
+        nominees.emplace_back(min_rtt + std::min(first_hop->link.rtt, link.rtt) / 4, link.peer);
       }
     }
   }
@@ -262,22 +265,18 @@ void NeighborSelector::SelectNeighbors() {
     select(directory_.GetRendezvousOffices(), kOfficeKeepaliveInterval);
     select(SelectNearest(offices, kNearOfficeCount, is_selected), kCandidateKeepaliveInterval);
     // A crowded home is not replaced: the new links would crowd others, and so on through the mesh.
-    std::vector<NodeId> near_homes = SelectNearest(
-        homes, kNearHomeCount, [this](NodeId home) { return IsSelected(home) || IsCrowded(home); });
-    std::erase_if(near_homes, [this](NodeId home) { return IsCrowded(home); });
+    std::vector<NodeId> near_homes = SelectNearest(homes, kNearHomeCount, [this](NodeId home) {
+      return IsSelected(home) || links_.IsCrowded(home);
+    });
+    std::erase_if(near_homes, [this](NodeId home) { return links_.IsCrowded(home); });
     select(near_homes, kCandidateKeepaliveInterval);
     std::erase_if(useful_relays_, [this](NodeId relay) {
       const LinkMap::Measurement* measurement = links_.FindMeasurement(relay);
-      return (measurement != nullptr && !measurement->is_reachable) || IsCrowded(relay);
+      return (measurement != nullptr && !measurement->is_reachable) || links_.IsCrowded(relay);
     });
     select(useful_relays_, kCandidateKeepaliveInterval);
   }
   ApplySelection(intervals);
-}
-
-bool NeighborSelector::IsCrowded(NodeId member) const {
-  const LinkMap::Report* report = links_.FindReport(member);
-  return report != nullptr && report->is_crowded;
 }
 
 void NeighborSelector::ApplySelection(const std::map<NodeId, Duration>& intervals) {

@@ -42,7 +42,6 @@ class NeighborSelector {
   void ProbeOldestMeasurement();
   void SelectNeighbors();
   std::vector<NodeId> SelectRendezvousOffices() const;
-  bool IsCrowded(NodeId member) const;
   // `intervals` has the keepalive interval of each selected member.
   void ApplySelection(const std::map<NodeId, Duration>& intervals);
   void QueryReport(NodeId peer, Neighbor& neighbor);
