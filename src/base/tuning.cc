@@ -16,6 +16,7 @@ Result<> Tuning::Set(std::string_view name, std::string_view value) {
       {"erasure_coding", &erasure_coding},
       {"hop_repair", &hop_repair},
       {"standby_copy", &standby_copy},
+      {"large_mesh", &large_mesh},
       {"own_probes", &remedies.own_probes},
       {"random_choice", &remedies.random_choice},
       {"hysteresis", &remedies.hysteresis},

@@ -37,6 +37,8 @@ struct Tuning {
   // Off because it doubles interactive traffic and helps only where the standby is nearly as fast;
   // turn it on for such a pair of routes. See journal/loss_repair.md.
   bool standby_copy = false;
+  // Behaves as in a large mesh whatever the member count, so that small tests cover that behavior.
+  bool large_mesh = false;
   // "default"; "direct" uses no relay; "single_path" sends bulk on the interactive route; "naive"
   // sends it through the relay that looked best in shared, stale reports.
   std::string routing = "default";

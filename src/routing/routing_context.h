@@ -69,9 +69,8 @@ struct RoutingContext {
   const Directory& directory;
 
   // True if `peer` is an office that serves the homes of a large mesh.
-  bool IsSharedOffice(NodeId peer) const {
-    return directory.IsLargeMesh() && control.IsOffice(peer);
-  }
+  bool IsSharedOffice(NodeId peer) const { return IsLargeMesh() && control.IsOffice(peer); }
+  bool IsLargeMesh() const { return tuning.large_mesh || directory.IsLargeMesh(); }
   bool UsesRelays() const { return tuning.routing != "direct"; }
   Instant GetNow() const { return control.GetNow(); }
 };

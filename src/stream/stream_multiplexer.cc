@@ -1,5 +1,6 @@
 #include "stream/stream_multiplexer.h"
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -53,6 +54,16 @@ void StreamMultiplexer::Detach(Stream& stream) {
 Stream* StreamMultiplexer::FindStream(uint64_t stream_id) const {
   const auto entry = streams_.find(stream_id);
   return entry == streams_.end() ? nullptr : entry->second;
+}
+
+void StreamMultiplexer::RecordActivity(const Stream& stream) {
+  recent_streams_[stream.id % recent_streams_.size()] = {stream.id, GetNow()};
+}
+
+bool StreamMultiplexer::HasActiveStream(Instant time) const {
+  return std::ranges::any_of(recent_streams_, [&](const auto& entry) {
+    return entry.second > time && streams_.contains(entry.first);
+  });
 }
 
 void StreamMultiplexer::AnnounceAccept(Stream& stream) {

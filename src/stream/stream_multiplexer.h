@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
 #include <memory>
@@ -71,6 +72,9 @@ class StreamMultiplexer {
   // Returns when the oldest local stream was opened for which the peer has sent neither an
   // acknowledgment nor a frame, or kDistantFuture if there is none.
   Instant GetOldestUnansweredOpenTime() const;
+  // Returns whether one of the last few streams to send or receive a frame did so after `time`, and
+  // is still open.
+  bool HasActiveStream(Instant time) const;
 
   // These set `error.peer_may_have_data` per stream: false only if none of its data ever left.
   void FailAll(const Error& error);
@@ -96,6 +100,7 @@ class StreamMultiplexer {
   Stream* FindStream(uint64_t stream_id) const;
   void FailStream(Stream& stream, Error error, StreamTable::Notification notification);
   void FailStreams(const Error& error, StreamTable::Notification notification);
+  void RecordActivity(const Stream& stream);
   void AnnounceAccept(Stream& stream);
   void SendDeferredAccepts();
 
@@ -141,6 +146,8 @@ class StreamMultiplexer {
   // The attached streams that have an ID. The others are in `unanswered_`.
   boost::unordered_flat_map<uint64_t, Stream*> streams_;
   size_t stream_count_ = 0;
+  // Stream IDs with the time of their latest frame, indexed by the ID's low bits.
+  std::array<std::pair<uint64_t, Instant>, 8> recent_streams_{};
 
   // Openers only. `unanswered_` is in order of opening.
   uint64_t next_stream_id_ = 1;

@@ -33,6 +33,7 @@ Result<> StreamMultiplexer::HandleFrame(const Frame& frame) {
   if (*stream == nullptr) {
     return {};
   }
+  RecordActivity(**stream);
   Result<> result = ApplyFrame(**stream, frame);
   table_.Update(**stream);
   return result;

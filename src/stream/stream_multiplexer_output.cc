@@ -120,6 +120,7 @@ void StreamMultiplexer::MarkFrameSent(Stream& stream) {
     stream.unanswered->first_send_time = GetNow();
     streams_[stream.id] = &stream;
   }
+  RecordActivity(stream);
 }
 
 std::optional<StreamMultiplexer::WrittenFrame> StreamMultiplexer::WriteData(Stream& stream,

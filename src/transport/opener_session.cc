@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kActiveTime = 2s;
 // With no working route, a new stream fails after this long (P2 allows 3 s).
 constexpr Duration kOpenTimeout = 2800ms;
+constexpr Duration kResponseCheckDelay = 1200ms;
 constexpr Duration kStallCheckInterval = 100ms;
 // The peer's clock may run faster than ours by far less than this.
 constexpr double kClockRateMargin = 0.001;
@@ -304,9 +305,13 @@ Instant OpenerSession::SendKeepalive() {
   const Duration min_interval = silent_since - last_bulk_receive_time_ < kActiveTime
                                     ? kBulkKeepaliveInterval
                                     : timing.min_keepalive_interval;
-  const Duration interval =
+  Duration interval =
       std::clamp<Duration>(2 * (silent_since - last_data_receive_time_), min_interval,
                            Scale(timing.max_keepalive_interval, 0.8 + (interval_factor_ / 6.5)));
+  // A response may be on its way, and the responder cannot replace circuits that have all failed.
+  if (streams_->HasActiveStream(silent_since - kResponseCheckDelay + 100ms)) {
+    interval = std::min(interval, kResponseCheckDelay);
+  }
   if (now - silent_since < interval) {
     return silent_since + interval;
   }

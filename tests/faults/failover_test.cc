@@ -59,6 +59,22 @@ TEST(FailoverTest, TrafficReturnsToRecoveredRelay) {
   ExpectNoViolation(harness);
 }
 
+// The opener has nothing in flight, and in a large mesh its keepalives are rare.
+TEST(FailoverTest, ResponseResumesInLargeMeshWhenBothRelaysFailDuringIt) {
+  for (Duration delay = 60ms; delay <= 76ms; delay += 4ms) {
+    FaultHarness harness(MakeRelayedScenario(), {.configure = [](NodeIndex, NodeConfig& config) {
+                           config.tuning.large_mesh = true;
+                         }});
+    harness.OpenStream(kClient, kServer, kLookup);
+    harness.GetSimulator().RunFor(5s);
+    harness.OpenStream(kClient, kServer, {.request_size = 200, .response_size = 20'000});
+    harness.GetSimulator().RunFor(delay);
+    harness.InjectFault(kRelays[0], Fault::kCrash, 60s);
+    harness.InjectFault(kRelays[1], Fault::kCrash, 60s);
+    EXPECT_EQ(ExpectNoViolation(harness).completed_count, 2);
+  }
+}
+
 TEST(FailoverTest, LossesAreRepairedPromptlyAfterEveryNodeWasPaused) {
   FaultHarness harness(MakeRelayedScenario(/*loss_percent=*/2));
   harness.OpenStream(kClient, kServer, kPull);

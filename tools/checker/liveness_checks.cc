@@ -108,9 +108,11 @@ class LivenessCheck {
     }
     const Event* reset = stream_.FindFirst(EventType::kReset);
     const bool is_reset = reset != nullptr && reset->time <= error->time;
-    // Under memory pressure a node may also reset a stream whose reader has stalled.
-    const bool is_shed = !overloads_.empty() && (error->error == "overloaded" ||
-                                                 stream_.FindFirst(EventType::kIdle) != nullptr);
+    // Through a forward a refusal is a reset. Memory pressure may also reset a stalled reader.
+    const bool is_refusal = error->error == "overloaded" ||
+                            (error->error == "reset" && !stream_.FindFirst(EventType::kAccept));
+    const bool is_shed =
+        !overloads_.empty() && (is_refusal || stream_.FindFirst(EventType::kIdle) != nullptr);
     if (!is_reset && !is_shed) {
       stream_.AddViolation(Property::kAvailability, error->time,
                            fmt::format("{} got error={} although a route existed",
@@ -144,7 +146,7 @@ class LivenessCheck {
     const Interval gap = FindLongestGap(
         {begin, last->time},
         ListExclusions([&](const Event& outage) { return IsPauseOf(outage, side); }));
-    if (gap.GetLength() > limit) {
+    if (gap.GetLength() > limit + limits_.keepalive_margin) {
       stream_.AddViolation(Property::kFailureTime, gap.begin,
                            fmt::format("{} got neither data nor an error for {:.3f}s",
                                        GetSideName(side), ToSeconds(gap.GetLength())));
@@ -157,7 +159,8 @@ class LivenessCheck {
     const bool has_no_route = std::ranges::any_of(outages_, [&](const Event* outage) {
       // A crashed node runs again up to `resume_time` before it is due to be ready.
       const Duration margin = outage->type == EventType::kCrash ? limits_.resume_time : 0s;
-      return outage->type != EventType::kSmallMtu && outage->time <= lifetime_.begin && outage->GetEndTime() - margin >= deadline;
+      return outage->type != EventType::kSmallMtu && outage->time <= lifetime_.begin &&
+             outage->GetEndTime() - margin >= deadline;
     });
     const bool is_opener_inactive = stream_.FindFirst(EventType::kIdle, Side::kOpener) != nullptr ||
                                     std::ranges::any_of(outages_, [&](const Event* outage) {

@@ -16,6 +16,7 @@ Action = Callable[[], None]
 HISTORY_HEADER = "vantage-history 1"
 # A restarted daemon is due to be ready after this long.
 READY_TIME_S = 3
+BACKLOG_TIME_S = 3
 # A repaired relay counts as a route again after this long.
 RELAY_RECOVERY_S = 2
 MAX_FAULTY_RELAY_COUNT = 2
@@ -96,6 +97,10 @@ class Injector:
             event_type, duration_ns = "crash", duration_ns + READY_TIME_S * 10**9
         index = self._network.scenario.nodes[node].index
         self.history_lines.append(f"{begin_ns} {index} {event_type} 0 opener {duration_ns} 0 -")
+        if event_type == "pause":
+            # The applications keep running, so the daemon resumes to a backlog of new streams.
+            self.history_lines.append(
+                f"{begin_ns + duration_ns} {index} overload 0 opener {BACKLOG_TIME_S * 10**9} 0 -")
 
     def _apply_fault(self, node: str, fault: str) -> Action:
         """Return the action that repairs the fault."""

@@ -16,6 +16,7 @@ using enum Fault;
 constexpr Duration kFaultPhaseDuration = 12s;
 // Keeps the outages of endpoints distinct, so that each has its own deadlines.
 constexpr Duration kEndpointFaultGap = 4s;
+constexpr Duration kLargeMeshKeepalive = 16s;
 constexpr size_t kOverloadedStreamLimit = 6;
 
 class RandomRun {
@@ -24,9 +25,11 @@ class RandomRun {
       : random_(seed),
         topology_(DrawTopology(seed, random_)),
         is_overloaded_(DrawChance(0.1)),
+        is_large_mesh_(seed % 4 == 0),
         harness_(topology_.scenario_text,
                  {.configure =
                       [this](NodeIndex node, NodeConfig& config) {
+                        config.tuning.large_mesh = is_large_mesh_;
                         if (is_overloaded_ && node == topology_.servers[0]) {
                           config.max_streams = kOverloadedStreamLimit;
                         }
@@ -52,7 +55,8 @@ class RandomRun {
     WaitUntilHealthy();
     replayer_.ReplayPackets(0.3, 1s);
     simulator_.RunFor(1s);
-    return {harness_.DrainAndCheck(), harness_.GetHistory(), topology_.scenario_text,
+    const checker::Limits limits{.keepalive_margin = is_large_mesh_ ? kLargeMeshKeepalive : 0s};
+    return {harness_.DrainAndCheck(limits), harness_.GetHistory(), topology_.scenario_text,
             harness_.GetFaultLog()};
   }
 
@@ -170,6 +174,7 @@ class RandomRun {
   SeededRandom random_;
   RandomTopology topology_;
   bool is_overloaded_;
+  bool is_large_mesh_;
   FaultHarness harness_;
   Simulator& simulator_;
   PacketReplayer replayer_;
