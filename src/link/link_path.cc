@@ -8,6 +8,8 @@ namespace vantage {
 namespace {
 
 constexpr size_t kMaxUnreportedCount = 1 << 16;
+constexpr size_t kDataSize = 600;
+constexpr size_t kBlackHoleLossCount = 7;
 constexpr uint64_t kMaxCountedGap = 16;
 // A buffer that is shallow, or that others fill, overflows in episodes, which an average
 // understates.
@@ -69,9 +71,10 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report) {
   const Instant now = context_.runtime.GetNow();
   const SampledLink link{link_id_, pacer_.IsSendingBulk(now) ? controller.GetRate() : Bandwidth(),
                          pacer_.IsRateLimited(now), peak_rate.GetMeanRate()};
+  const bool is_black_hole = ShowsBlackHole(report, first);
   while (first_unreported_ < end) {
     const uint16_t offset = report.offsets[first_unreported_ - first];
-    HandleFeedback(sent_packets_.front(), link,
+    HandleFeedback(sent_packets_.front(), link, is_black_hole,
                    offset == DelayReport::kMissing
                        ? std::nullopt
                        : std::optional(base_delay + (offset * DelayReport::kOffsetUnit)));
@@ -82,10 +85,25 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report) {
   return end - 1;
 }
 
-void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
+bool LinkPath::ShowsBlackHole(const DelayReport& report, uint64_t first_sequence) const {
+  size_t lost_count = 0;
+  for (size_t index = first_unreported_ - first_sequence; index < report.offsets.size(); ++index) {
+    if (sent_packets_[first_sequence + index - first_unreported_].datagram_size >= kDataSize) {
+      if (report.offsets[index] != DelayReport::kMissing) {
+        return false;
+      }
+      ++lost_count;
+    }
+  }
+  return lost_count >= kBlackHoleLossCount;
+}
+
+void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link, bool is_black_hole,
                               std::optional<Duration> delay) {
   const Instant now = context_.runtime.GetNow();
-  const bool is_failed_probe = !delay && packet.datagram_size > mtu_.GetMaxDatagramSize();
+  // Such a loss says nothing about congestion, and would leave the rate near its minimum.
+  const bool is_too_large =
+      !delay && (is_black_hole || packet.datagram_size > mtu_.GetMaxDatagramSize());
   mtu_.HandleFeedback(now, packet.datagram_size, !delay);
   PacketFeedback feedback{.sample = {packet.send_time, delay.value_or(Duration()), packet.ip_size},
                           .is_lost = !delay,
@@ -96,7 +114,7 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
         delays_.AddSample(now, Direction::kOutbound, feedback.sample, was_previous_delivered_);
   }
   was_previous_delivered_ = delay.has_value();
-  if (!is_failed_probe) {
+  if (!is_too_large) {
     const Duration gap = packet.send_time - std::exchange(previous_send_time_, packet.send_time);
     outbound_loss_.AddPacket(
         feedback.is_lost,

@@ -61,7 +61,9 @@ class LinkPath {
   };
 
   // `delay` is empty for a lost packet.
-  void HandleFeedback(const SentPacket& packet, const SampledLink& link,
+  // True if `report` has many data-sized packets and only smaller ones arrived.
+  bool ShowsBlackHole(const DelayReport& report, uint64_t first_sequence) const;
+  void HandleFeedback(const SentPacket& packet, const SampledLink& link, bool is_black_hole,
                       std::optional<Duration> delay);
   void DropOldestPacket();
   SendLimit GetSendLimit() const;
