@@ -83,8 +83,9 @@ Result<DirectoryMessage> Directory::Respond(const DirectoryMessage& request) {
     });
   }
   if (const auto* items = std::get_if<DirectoryItems>(&request)) {
+    // A single revocation is probably new to the whole mesh, so it is flooded.
     if (items->revocations.size() == 1) {
-      Handle(context_.self, RevocationMessage{items->revocations.front()});
+      std::ignore = AddRevocation(items->revocations.front());
     }
     return synchronizer_.Respond(*items);
   }

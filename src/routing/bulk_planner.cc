@@ -9,41 +9,45 @@ namespace {
 
 constexpr size_t kMaxRouteCount = 5;
 constexpr Bandwidth kMinRouteRate = Bandwidth::FromMbps(1.5);
-constexpr double kMinReplacementGain = 1.3;
-constexpr Duration kSampleInterval = 200ms;
-constexpr Duration kRateWindow = 2s;
-constexpr Duration kHistoryLength = 3s;
-constexpr Duration kIdleTimeout = 10s;
-constexpr Duration kMinRampTime = 1500ms;
-constexpr int kRampRoundTripCount = 10;
-constexpr double kLevelGrowthFactor = 1.2;
-constexpr Duration kMaxLoadAge = 2s;
 // A route's reordering memory grows with its round trip.
 constexpr double kMaxRttFactor = 2;
 constexpr Duration kMaxRttExcess = 40ms;
 
-// What a probe must promise, as a fraction of the present rate.
-constexpr double kMinOfficeShare = 0.05;
-constexpr double kMinHomeShare = 0.3;
-constexpr Bandwidth kMaxIdleHomeRate = Bandwidth::FromMbps(0.3);
-// A route that carries more of the total than this is evidently needed.
-constexpr double kMaxRemovedShare = 0.7;
-constexpr Duration kMaxExcessQueueDelay = 40ms;
-constexpr Duration kSheddingInterval = 1s;
-constexpr double kSheddingProbability = 0.25;
-constexpr double kMinTrialGain = 1.15;
-constexpr double kMinRateAfterRemoval = 0.95;
+// When to decide.
+constexpr Duration kRateWindow = 2s;
+constexpr Duration kMinRampTime = 1500ms;
+constexpr int kRampRoundTripCount = 10;
+constexpr double kLevelGrowthFactor = 1.2;
 constexpr Duration kMinDecisionInterval = 1s;
 constexpr Duration kMaxDecisionInterval = 15s;
+constexpr Duration kMaxLoadAge = 2s;
+
+// What a nominee's probe must promise, relative to the session's rate or the route it replaces.
+constexpr double kMinOfficeShare = 0.05;
+constexpr double kMinHomeShare = 0.3;
+constexpr double kMinReplacementGain = 1.3;
+constexpr Bandwidth kMaxIdleHomeRate = Bandwidth::FromMbps(0.3);
+constexpr Duration kRejectionLifetime = 2min;
+constexpr size_t kMaxRejectionCount = 64;
+
+// Trials. The first two are the rates, relative to the rate before, at which one succeeds.
+constexpr double kMinTrialGain = 1.15;
+constexpr double kMinRateAfterRemoval = 0.95;
+// A route that carries more of the total than this is evidently needed.
+constexpr double kMaxRemovedShare = 0.7;
 // A session that has most of a link, less headers and interactive traffic, always experiments.
 constexpr double kTrialShareFactor = 1.5;
 constexpr Duration kMinTrialBackoff = 30s;
 constexpr Duration kMaxTrialBackoff = 10min;
 constexpr Duration kConfirmationLifetime = 10min;
 constexpr double kMinConfirmedLoad = 0.4;
-constexpr Duration kRejectionLifetime = 2min;
-constexpr size_t kMaxRejectionCount = 64;
+
+// When to give up a route.
+constexpr Duration kMaxExcessQueueDelay = 40ms;
+constexpr Duration kSheddingInterval = 1s;
+constexpr double kSheddingProbability = 0.25;
 constexpr Duration kMaxRecoveryWait = 30s;
+constexpr Duration kIdleTimeout = 10s;
 
 }  // namespace
 
@@ -59,9 +63,9 @@ void BulkPlanner::Update(const Route& interactive_route) {
   const Instant now = context_.GetNow();
   interactive_route_ = interactive_route;
   rtt_ = circuits_.Find(interactive_route)->base_rtt;
-  RecordSample();
+  rates_.AddSample(now, circuits_.GetBulkBytesSent(), circuits_.GetBulkBytesReceived());
   DropBrokenRoutes();
-  if (GetRate(1s) <= Bandwidth()) {
+  if (rates_.GetRate(1s) <= Bandwidth()) {
     start_time_.reset();
     nominees_.clear();
     if (trial_) {
@@ -92,51 +96,20 @@ bool BulkPlanner::NeedsCircuit(const Route& route) const {
          std::ranges::count(nominees_, route, &Nominee::route) > 0;
 }
 
-void BulkPlanner::RecordSample() {
-  const Instant now = context_.GetNow();
-  if (samples_.size() >= 2 && now < samples_[samples_.size() - 2].time + kSampleInterval) {
-    samples_.pop_back();
-  }
-  samples_.push_back({now, circuits_.GetBulkBytesSent(), circuits_.GetBulkBytesReceived()});
-  while (samples_.size() > 2 && samples_[1].time + kHistoryLength < now) {
-    samples_.pop_front();
-  }
-}
-
-// Returns the newest sample that is at least `age` old, or else the oldest.
-const BulkPlanner::Sample& BulkPlanner::FindSample(Duration age) const {
-  const auto found = std::find_if(samples_.rbegin(), samples_.rend(), [&](const Sample& sample) {
-    return sample.time + age <= context_.GetNow();
-  });
-  return found == samples_.rend() ? samples_.front() : *found;
-}
-
-Bandwidth BulkPlanner::GetRate(Duration from_age, Duration to_age) const {
-  const Sample& first = FindSample(from_age);
-  const Sample& last = FindSample(to_age);
-  const uint64_t byte_count = last.sent - first.sent + last.received - first.received;
-  return Bandwidth::FromBytes(static_cast<double>(byte_count),
-                              std::max<Duration>(last.time - first.time, 1ms));
-}
-
-bool BulkPlanner::IsPull() const {
-  return samples_.back().received - samples_.front().received >=
-         samples_.back().sent - samples_.front().sent;
-}
-
 AccessLoad BulkPlanner::GetLocalLoad() const {
   const NodeLoad load = context_.links.GetOwnLoad();
-  return IsPull() ? load.downlink : load.uplink;
+  return rates_.IsPull() ? load.downlink : load.uplink;
 }
 
 Instant& BulkPlanner::GetConfirmationExpiry() const {
-  return IsPull() ? context_.bottlenecks.downlink_expiry : context_.bottlenecks.uplink_expiry;
+  return rates_.IsPull() ? context_.bottlenecks.downlink_expiry
+                         : context_.bottlenecks.uplink_expiry;
 }
 
 bool BulkPlanner::HasLevelledOff() const {
   return context_.GetNow() >= *start_time_ + std::max(kMinRampTime, kRampRoundTripCount * rtt_) &&
-         GetRate(kRateWindow / 3) <=
-             GetRate(kRateWindow * 2 / 3, kRateWindow / 3) * kLevelGrowthFactor;
+         rates_.GetRate(kRateWindow / 3) <=
+             rates_.GetRate(kRateWindow * 2 / 3, kRateWindow / 3) * kLevelGrowthFactor;
 }
 
 // A failing circuit stays for a while: the transport avoids it, and resumes it when it recovers.
@@ -177,19 +150,16 @@ void BulkPlanner::ShedOverloadedRoute() {
 
 // Queueing that the session's other circuits see too is on an access link, and does not count.
 bool BulkPlanner::IsOverloaded(const TrackedCircuit& circuit) const {
-  const auto get_queue_delay = [](const TrackedCircuit& other) {
-    return other.smoothed_rtt - other.base_rtt;
-  };
-  const auto get_hop_delay = [&](const TrackedCircuit& other) {
+  const auto get_queue_delay = [this](const TrackedCircuit& other) {
     Duration delay{};
     for (const HopMetrics& hop : GetHops(other)) {
       delay += hop.queue_delay;
     }
-    return std::max(delay, get_queue_delay(other));
+    return std::max(delay, other.smoothed_rtt - other.base_rtt);
   };
   return std::ranges::any_of(circuits_.GetCircuits(), [&](const TrackedCircuit& other) {
     return other.IsWorking() && other.bulk_rate > circuit.bulk_rate &&
-           get_hop_delay(circuit) > get_hop_delay(other) + kMaxExcessQueueDelay;
+           get_queue_delay(circuit) > get_queue_delay(other) + kMaxExcessQueueDelay;
   });
 }
 
@@ -229,7 +199,7 @@ bool BulkPlanner::IsAdmissible(const TrackedCircuit& circuit) const {
     return false;
   }
   const Bandwidth available_rate = GetAvailableRate(GetHops(circuit));
-  const Bandwidth rate = GetRate(kRateWindow);
+  const Bandwidth rate = rates_.GetRate(kRateWindow);
   if (!circuit.has_home_relay) {
     return circuit.route.empty() || available_rate >= rate * kMinOfficeShare;
   }
@@ -259,11 +229,11 @@ void BulkPlanner::Decide() {
   const bool is_confirmed =
       local.rate > local.capacity * kMinConfirmedLoad && now < GetConfirmationExpiry();
   local.is_saturated |= is_confirmed;
-  const AccessLoad& remote = IsPull() ? report->load.uplink : report->load.downlink;
+  const AccessLoad& remote = rates_.IsPull() ? report->load.uplink : report->load.downlink;
   // The session's part of the traffic on the saturated access links.
   double share = 1;
   for (const AccessLoad* load : {&std::as_const(local), &remote}) {
-    share = load->is_saturated ? std::min(share, GetRate(1s) / load->rate) : share;
+    share = load->is_saturated ? std::min(share, rates_.GetRate(1s) / load->rate) : share;
   }
   const bool is_saturated = local.is_saturated || remote.is_saturated;
   for (const RouteCandidate& candidate : candidates) {
@@ -294,7 +264,7 @@ void BulkPlanner::Decide() {
 std::vector<RouteCandidate> BulkPlanner::ListEligibleCandidates() {
   const std::vector<Route> used = routes_.empty() ? std::vector{interactive_route_} : routes_;
   const Duration max_rtt = Scale(rtt_, kMaxRttFactor) + kMaxRttExcess;
-  const Bandwidth min_home_capacity = GetRate(kRateWindow) * kMinHomeShare;
+  const Bandwidth min_home_capacity = rates_.GetRate(kRateWindow) * kMinHomeShare;
   std::erase_if(rejections_,
                 [this](const auto& entry) { return entry.second < context_.GetNow(); });
   std::vector<RouteCandidate> candidates = ranker_.ListCandidates();
@@ -316,9 +286,9 @@ std::vector<RouteCandidate> BulkPlanner::ListEligibleCandidates() {
 
 void BulkPlanner::Nominate(const RouteCandidate& candidate, Purpose purpose) {
   if (candidate.has_home_relay) {
-    context_.control.Send(
-        candidate.route.front(),
-        LinkQuery{.scope = LinkQuery::Scope::kLoadOnly, .reserved_rate = GetRate(kRateWindow)});
+    context_.control.Send(candidate.route.front(),
+                          LinkQuery{.scope = LinkQuery::Scope::kLoadOnly,
+                                    .reserved_rate = rates_.GetRate(kRateWindow)});
   }
   if (circuits_.Open(candidate) != nullptr) {
     nominees_.push_back({candidate.route, purpose});
@@ -327,7 +297,7 @@ void BulkPlanner::Nominate(const RouteCandidate& candidate, Purpose purpose) {
 
 // A link's rate control needs a few packets per round trip, so a slow session is split less.
 size_t BulkPlanner::GetMaxRouteCount() const {
-  return std::clamp<size_t>(static_cast<size_t>(GetRate(kRateWindow) / kMinRouteRate), 2,
+  return std::clamp<size_t>(static_cast<size_t>(rates_.GetRate(kRateWindow) / kMinRouteRate), 2,
                             kMaxRouteCount);
 }
 
@@ -353,12 +323,12 @@ void BulkPlanner::ReplaceSlowestRoute(const TrackedCircuit& nominee) {
       GetAvailableRate(GetHops(nominee)) * context_.control.runtime.GetRandom().DrawFraction();
   if (slowest != routes_.end() && get_rate(*slowest) * kMinReplacementGain < draw) {
     routes_.erase(slowest);
-    routes_.push_back(nominee.route);
+    AddRoute(nominee.route);
   }
 }
 
 const RouteMetrics& BulkPlanner::GetHops(const TrackedCircuit& circuit) const {
-  return IsPull() ? circuit.inbound_hops : circuit.outbound_hops;
+  return rates_.IsPull() ? circuit.inbound_hops : circuit.outbound_hops;
 }
 
 // Tries the relayed route that carries least.
@@ -366,7 +336,7 @@ void BulkPlanner::StartRemovalTrial() {
   const auto slowest = std::ranges::min_element(routes_, {}, [this](const Route& route) {
     return route.empty() ? Bandwidth::Unlimited() : circuits_.Find(route)->bulk_rate;
   });
-  if (circuits_.Find(*slowest)->bulk_rate <= GetRate(kRateWindow) * kMaxRemovedShare &&
+  if (circuits_.Find(*slowest)->bulk_rate <= rates_.GetRate(kRateWindow) * kMaxRemovedShare &&
       context_.GetNow() >= last_addition_time_ + 2 * kRateWindow) {
     StartTrial(*slowest, true);
     routes_.erase(slowest);
@@ -375,7 +345,7 @@ void BulkPlanner::StartRemovalTrial() {
 
 // The rate is compared over the last kRateWindow of the trial, after the circuits have adapted.
 void BulkPlanner::StartTrial(const Route& route, bool is_removal) {
-  trial_ = {route, is_removal, GetRate(kRateWindow),
+  trial_ = {route, is_removal, rates_.GetRate(kRateWindow),
             context_.GetNow() + std::max<Duration>(1s, kRampRoundTripCount * rtt_) + kRateWindow};
 }
 
@@ -383,10 +353,10 @@ void BulkPlanner::FinishTrial() {
   const Trial trial = *std::exchange(trial_, std::nullopt);
   const bool is_success =
       AreRoutesWorking() &&
-      GetRate(kRateWindow) >=
+      rates_.GetRate(kRateWindow) >=
           trial.baseline * (trial.is_removal ? kMinRateAfterRemoval : kMinTrialGain);
   if (is_success != trial.is_removal) {
-    if (!Contains(routes_, trial.route) && circuits_.Find(trial.route) != nullptr) {
+    if (circuits_.Find(trial.route) != nullptr) {
       AddRoute(trial.route);
     }
   } else {
@@ -412,7 +382,9 @@ void BulkPlanner::AddRoute(const Route& route) {
   if (routes_.empty() && route != interactive_route_) {
     routes_.push_back(interactive_route_);
   }
-  routes_.push_back(route);
+  if (!Contains(routes_, route)) {
+    routes_.push_back(route);
+  }
   last_addition_time_ = context_.GetNow();
 }
 

@@ -1,22 +1,24 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <optional>
 #include <vector>
 
 #include "routing/bulk_policy.h"
+#include "routing/bulk_rate_history.h"
 #include "routing/circuit_table.h"
 
 namespace vantage {
 
 // Chooses the relay-disjoint routes that carry a session's bulk. Once the rate has levelled off:
 //
-// - If both endpoints' access links have room, the bottleneck lies between them: it adds offices.
+// - If both endpoints' access links have room, the bottleneck lies between them. It adds offices,
+//   or replaces its slowest route if it has enough.
 // - Otherwise, and for a home, it adds or removes one route on trial. It keeps a relay only if the
 //   total rate is higher with it.
 //
-// The direct path costs no other member anything, so it always takes part.
+// A route is first a nominee, until its own probe admits it. The direct path costs no other member
+// anything, so it needs no trial.
 class BulkPlanner final : public BulkPolicy {
  public:
   BulkPlanner(const RoutingContext& context, NodeId peer, CircuitTable& circuits,
@@ -27,11 +29,6 @@ class BulkPlanner final : public BulkPolicy {
   bool NeedsCircuit(const Route& route) const override;
 
  private:
-  struct Sample {
-    Instant time;
-    uint64_t sent = 0;
-    uint64_t received = 0;
-  };
   enum class Purpose : uint8_t { kAddition, kTrial, kReplacement };
   struct Nominee {
     Route route;
@@ -44,11 +41,6 @@ class BulkPlanner final : public BulkPolicy {
     Instant end_time;
   };
 
-  void RecordSample();
-  // Both directions together, between `from_age` and `to_age` ago.
-  Bandwidth GetRate(Duration from_age, Duration to_age = Duration::zero()) const;
-  const Sample& FindSample(Duration age) const;
-  bool IsPull() const;
   // Both concern this node's access link, in the direction of the bulk.
   AccessLoad GetLocalLoad() const;
   Instant& GetConfirmationExpiry() const;
@@ -85,8 +77,7 @@ class BulkPlanner final : public BulkPolicy {
   std::optional<Trial> trial_;
   // Routes that gained nothing, and when they may be nominated again.
   std::map<Route, Instant> rejections_;
-  // Oldest first.
-  std::deque<Sample> samples_;
+  BulkRateHistory rates_;
   // Set while bulk flows.
   std::optional<Instant> start_time_;
   Instant last_active_time_ = kDistantPast;
