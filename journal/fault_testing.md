@@ -1,0 +1,79 @@
+# Fault testing
+
+## Problem
+
+P1, P2, P3 and P5 are statements about what applications observe, under faults that no one can list
+in advance. They needed a judge that does not share the protocol's assumptions, and that applies both
+to the simulator and to real processes.
+
+## Design
+
+One scripted application runs over three interfaces (`StreamHost`, TCP forwards, the client library)
+and only records. A separate checker judges the history.
+
+| Question | Options | Choice |
+|---|---|---|
+| How to verify content | Both sides log a running hash, which needs equal chunk boundaries or a complete stream. Or the checker regenerates the bytes from stream, direction and offset | The latter: it also verifies streams that fail midway |
+| When may a stream fail | Compute reachability from the fault schedule. Or have the generator always leave a route, and record only endpoint faults | The latter: the checker needs no network model, and a relay's fault excuses nothing |
+| How to replay setups | Resend captured datagrams. Or resend the circuit packets in them under fresh link authentication | Both. The first alone stops at the link's replay window and never reaches the session's defence |
+| How to fuzz behind authentication | Give the fuzzer keys and a protocol driver. Or replace AES-GCM and the link MAC at link time and mutate the packets of real nodes | The latter: 15,000 edges covered with no hook in the product, but only 18 runs per second, so each codec also has a plain fuzzer |
+
+Links of 5-10 Mbit/s keep a saturated seed at about 0.25 core-seconds.
+
+## Bugs found
+
+The checker never found a wrong byte, a false end of file, an early commit or a second delivery. What
+it found were crashes and missed time limits. The first 200 seeds had 7 failures.
+
+| Found by | Symptom | Cause | Fix |
+|---|---|---|---|
+| Proxy and local API fuzzers, within seconds | Abort | fmt 9's `{:?}` asserts on invalid UTF-8. A peer's reset reason or file name reached it too | `QuoteText()`; `./dev lint` rejects `{:?}` |
+| Seeds 289, 373 | Use after free | A session's router opened a stream, which destroyed closed sessions, its own among them | Closed sessions are announced only from a timer |
+| Seeds 42, 72, 103, 137, 182 | Stalls of 10-50 s | One acknowledgment that had waited in a paused node set the loss timeout to hours | One clamped outlier per flight |
+| Seed 67 | Stall of 4 s | Finding an MTU black hole took 16 losses from a sender down to 3 packets per timeout; the relay then dropped oversized packets silently | Verification probes after 3 losses; the relay tells the sender |
+| Seeds 1523, 1968 | `timeout` after 18 s | A resumed relay delivered old acknowledgments, which restarted the stall timer | Acknowledgments of old packets do not count for health |
+| Seed 652 | Stall of 3.6 s | A responder whose address had changed had nothing to send | It pings when a keepalive is overdue |
+| Seeds 13, 202, 304, 469, 727 | Stalls of 3-6 s | A circuit whose probes passed while its bulk did not took its own retransmissions | After a bulk timeout: another circuit, smaller packets, bounded backoff |
+| `RelayFaultTest` | Stalls of 1.6-1.9 s | Bulk trickled through a starved hop, and each acknowledgment postponed the timeout | With several circuits, a packet times out by its age |
+| Seed 916 | New stream failed after 4.8 s | One outlier on a rarely sampled standby | Timeouts are bounded by the latest sample; silence fails new streams |
+| `EndpointFaultTest` | No error for 14.7 s | With large packets dropped everywhere, each new circuit's small probe ended the stall | New circuits must then carry a large packet |
+| Seed 125; real processes | Stalls of 3.0-3.5 s after an MTU change | Probably black-hole losses lowering the link's rate; the trace showed it but did not reproduce | Such losses do not reach the rate controller |
+| Review, then `FailoverTest` | Stall of 7.1 s | In a large mesh the opener's keepalive came after 6 s, and only the opener can replace circuits | One ping 1.2 s after the last frame of an open stream |
+| Seeds 420, 712, 1445, 1929, 1993, 2420; `OverloadTest` | False refusals; collapse | See below | |
+| Review only; no test reaches it | Could deliver twice | A session may accept early data after its setup key retires, but a rejection dated the key's end from the retirement | The rejection also counts from the last such session's close |
+
+Any change to the protocol reshuffles a seed's run, so the regression seeds no longer replay their
+bugs. The directed tests in `tests/faults` cover the pause, stale acknowledgment, large packet, large
+mesh and overload cases.
+
+## Interactive overload
+
+The test offers 20 Mbit/s of 10 KB lookups to a 10 Mbit/s bottleneck for 10 s, with a floor of 88 ms.
+Counts and times are of the requests accepted in the last 7 s; the link could carry about 800.
+
+| Step | One session through a relay | 19 sessions on one uplink |
+|---|---|---|
+| Refuse while the local backlog waits long | 272 accepted; stalls over 3 s | Not run |
+| End the loop in which each side answered standby copies with copies (29% of the link) | p99 350 ms | Not run |
+| Admit by a rate limit that adapts to the round trip's excess | 612 accepted, slowest 122 ms | Collapse: 95 accepted, stalls of 22 s |
+| Detect from the majority of delay samples, not from the uplink estimate, and after 0.3 s instead of 0.8 s | 560 accepted, slowest 103 ms | 569 accepted, p99 132 ms in one build; 323 accepted in the next |
+| No repair packets, repetitions or copies while the queue is the node's own | Passes | Passes: over 437 accepted, p99 under 132 ms |
+
+Wrong guesses:
+
+- That the backlog in the node shows overload. Interactive packets leave at the link's raw rate, so
+  the queue forms in the modem. The capacity estimator then took that queue for another program's
+  traffic and stopped shaping.
+- That refusing is enough. With admitted data down to 3 Mbit/s the modem's queue stayed full, because
+  its own drops had raised the redundancy.
+- That a long wait means high demand. After a link's rate collapsed, 0.2 Mbit/s of demand was
+  refused. A backlog under 200 KB is now never overload.
+
+The refusals of the first second still wait in the modem's queue, for up to 0.5 s.
+
+## Harness mistakes
+
+- A paused daemon resumes to 15 s of queued connections. The resulting refusals are correct, and the
+  history now declares that overload.
+- One clang-tidy run per file took 60 CPU-minutes, mostly in library headers. Batches of up to ten
+  sources need a sixth as many runs.
