@@ -32,8 +32,8 @@ fair end-to-end comparison is LEDBAT ignoring loss.
 - BBR fills the link, but its probing and its window of twice the bandwidth-delay product keep a
   queue of about one round trip.
 - The best end-to-end controller reaches 1.2 to 2.1, and is unfair: the lowest stream gets 0.07 of
-  its share on `detour` and 0.01 on `churn`, because a late flow takes the standing queue for its
-  base delay.
+  its share on `detour` and 0.01 on `churn`. The likely cause is that a late flow takes the standing
+  queue for its base delay.
 
 ## Decision
 

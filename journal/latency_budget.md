@@ -19,7 +19,7 @@ ramps of arriving pulls.
 
 ## Milliseconds above the floor
 
-| Scenario | p50 | p99 | Queue target | Largest other item |
+| Scenario | p50 | p99 | Queue target | Largest other item, inferred from the slowest requests |
 |---|---|---|---|---|
 | `bufferbloat` | 2.6 | 5.0 | 1.2 | A pulse, or a second reply just ahead |
 | `head_of_line` | 2.3 | 3.9 | 1.0 | The same |

@@ -7,8 +7,8 @@ request, at twice the floor or more, however empty the queues are.
 
 ## Options
 
-The simulator, seed 1. A cell is the headline at the goodput ratio. "Two relays" has loss on every
-hop and a second route of nearly the same delay.
+The simulator, seed 1. A cell is the headline at the goodput ratio. "Two relays" is
+`relay_failure` without its failures: loss on every hop, and a second route of nearly the same delay.
 
 | Repair | `head_of_line` | The same, bursty | Two relays | The same, bursty |
 |---|---|---|---|---|
