@@ -15,27 +15,29 @@ constexpr double kMaxContendedShare = 0.6;
 constexpr double kMinContendedShare = 0.1;
 
 // For one direction of the access link. `capacity` is zero if unknown.
-Bandwidth ComputeLimit(Bandwidth capacity, Bandwidth own_bulk_rate,
-                       Bandwidth relayed_interactive_rate) {
+SpareRates ComputeLimits(Bandwidth capacity, Bandwidth own_bulk_rate,
+                         Bandwidth relayed_interactive_rate) {
   const bool is_contended =
       own_bulk_rate > kMinOwnBulkRate || relayed_interactive_rate > capacity * kMaxInteractiveShare;
   if (!is_contended || capacity == Bandwidth()) {
-    return Bandwidth::Unlimited();
+    return {};
   }
-  return std::max(capacity * kMinContendedShare,
-                  (capacity * kMaxContendedShare) - (own_bulk_rate * kOwnerGrowthFactor));
+  const Bandwidth bulk =
+      std::max(capacity * kMinContendedShare,
+               (capacity * kMaxContendedShare) - (own_bulk_rate * kOwnerGrowthFactor));
+  return {bulk, std::max(bulk, capacity * kMaxInteractiveShare)};
 }
 
 }  // namespace
 
-std::optional<Bandwidth> ComputeSpareRate(const AccessMetrics& access,
-                                          const RelayContention& contention) {
-  const Bandwidth limit =
-      std::min(ComputeLimit(access.uplink_capacity.value_or(access.uplink_peak_rate),
-                            contention.own_bulk_send_rate, contention.relayed_interactive_rate),
-               ComputeLimit(access.downlink_capacity.value_or(access.downlink_peak_rate),
-                            contention.own_bulk_receive_rate, contention.relayed_interactive_rate));
-  return limit < Bandwidth::Unlimited() ? std::optional(limit) : std::nullopt;
+SpareRates ComputeSpareRates(const AccessMetrics& access, const RelayContention& contention) {
+  const SpareRates uplink =
+      ComputeLimits(access.uplink_capacity.value_or(access.uplink_peak_rate),
+                    contention.own_bulk_send_rate, contention.relayed_interactive_rate);
+  const SpareRates downlink =
+      ComputeLimits(access.downlink_capacity.value_or(access.downlink_peak_rate),
+                    contention.own_bulk_receive_rate, contention.relayed_interactive_rate);
+  return {std::min(uplink.bulk, downlink.bulk), std::min(uplink.interactive, downlink.interactive)};
 }
 
 }  // namespace vantage

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "base/units.h"
 #include "link/neighbors.h"
 
@@ -15,12 +13,17 @@ struct RelayContention {
   Bandwidth relayed_interactive_rate;
 };
 
-// Returns the rate to which a home node limits relaying, or std::nullopt if nothing competes.
+// A packet is relayed while the total of all lanes is under its lane's limit.
+struct SpareRates {
+  Bandwidth bulk = Bandwidth::Unlimited();
+  Bandwidth interactive = Bandwidth::Unlimited();
+};
+
+// Returns the rates to which a home node limits relaying, which are unlimited if nothing competes.
 //
 // Scheduling weights cannot protect the owner alone: circuits declare their own, and other nodes
-// schedule the downlink. A queue at this relay slows every sender. The limit leaves the owner's
-// bulk room to grow, so it falls until the owner has all the rate that it can use.
-std::optional<Bandwidth> ComputeSpareRate(const AccessMetrics& access,
-                                          const RelayContention& contention);
+// schedule the downlink. A queue at this relay slows every sender. The bulk limit leaves the
+// owner's bulk room to grow, so it falls until the owner has all the rate that it can use.
+SpareRates ComputeSpareRates(const AccessMetrics& access, const RelayContention& contention);
 
 }  // namespace vantage

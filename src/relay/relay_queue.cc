@@ -19,6 +19,8 @@ constexpr Duration kMaxWaitTime = 1s;
 constexpr double kMaxWeight = 1024;
 // Interactive packets may overdraw the rate cap by this much; bulk repays it.
 constexpr Duration kInteractiveRateDebt = 100ms;
+// Interactive traffic above the bulk limit blocks bulk for at most this long after it ends.
+constexpr Duration kMaxRateDebt = 200ms;
 
 }  // namespace
 
@@ -49,13 +51,16 @@ void RelayResources::ReleasePacket(std::unique_ptr<Packet> packet) {
 }
 
 bool RelayResources::CheckRateCap(RelayQueue& queue) {
-  if (!max_rate_) {
+  const bool is_bulk = queue.GetLane() == Lane::kBulk;
+  const Bandwidth rate = is_bulk ? max_rates_.bulk : max_rates_.interactive;
+  if (rate >= Bandwidth::Unlimited()) {
     return true;
   }
   const Instant now = runtime_.GetNow();
-  rate_budget_.Refill(now, *max_rate_, max_rate_->GetBytesIn(GetPacingCredit(runtime_)));
-  const Instant release_time = rate_budget_.GetReleaseTime(
-      queue.GetLane() == Lane::kBulk ? 0 : max_rate_->GetBytesIn(kInteractiveRateDebt));
+  TokenBucket& budget = is_bulk ? bulk_budget_ : interactive_budget_;
+  budget.Refill(now, rate, rate.GetBytesIn(GetPacingCredit(runtime_)));
+  const Instant release_time =
+      budget.GetReleaseTime(is_bulk ? 0 : rate.GetBytesIn(kInteractiveRateDebt));
   if (release_time <= now) {
     return true;
   }
@@ -64,6 +69,18 @@ bool RelayResources::CheckRateCap(RelayQueue& queue) {
   }
   release_timer_.ArmNoLaterThan(RoundUpToTick(release_time));
   return false;
+}
+
+void RelayResources::ChargeRateCaps(size_t size) {
+  const Instant now = runtime_.GetNow();
+  for (const auto& [budget, rate] : {std::pair(&bulk_budget_, max_rates_.bulk),
+                                     std::pair(&interactive_budget_, max_rates_.interactive)}) {
+    if (rate < Bandwidth::Unlimited()) {
+      budget->Refill(now, rate, rate.GetBytesIn(GetPacingCredit(runtime_)));
+      budget->Consume(static_cast<double>(size));
+      budget->LimitDebt(kMaxDatagramSize + rate.GetBytesIn(kMaxRateDebt));
+    }
+  }
 }
 
 void RelayResources::ActivateWaitingQueues() {
@@ -133,9 +150,7 @@ void RelayQueue::WritePacket(OutgoingPayload& payload) {
   // As on an IPv4 link.
   const size_t ip_size = packet.size + Link::kOverhead + 28;
   resources_.counters_.relayed_bytes += ip_size;
-  if (resources_.max_rate_) {
-    resources_.rate_budget_.Consume(static_cast<double>(ip_size));
-  }
+  resources_.ChargeRateCaps(ip_size);
   PopPacket();
 }
 

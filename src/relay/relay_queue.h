@@ -11,6 +11,7 @@
 #include "base/ring_queue.h"
 #include "congestion/token_bucket.h"
 #include "link/link.h"
+#include "relay/owner_priority.h"
 #include "relay/relay_quota.h"
 
 namespace vantage {
@@ -34,7 +35,7 @@ class RelayResources {
 
   RelayResources(Runtime& runtime, NodeCounters& counters, const RelayQuota& quota);
 
-  void SetMaxRate(std::optional<Bandwidth> max_rate) { max_rate_ = max_rate; }
+  void SetMaxRates(const SpareRates& max_rates) { max_rates_ = max_rates; }
 
  private:
   friend class RelayQueue;
@@ -44,6 +45,7 @@ class RelayResources {
   void ReleasePacket(std::unique_ptr<Packet> packet);
   // Returns false, and activates `queue` later, if the rate cap holds it back.
   bool CheckRateCap(RelayQueue& queue);
+  void ChargeRateCaps(size_t size);
   void ActivateWaitingQueues();
 
   Runtime& runtime_;
@@ -52,8 +54,10 @@ class RelayResources {
   size_t allocated_count_ = 0;
   std::vector<std::unique_ptr<Packet>> free_packets_;
 
-  std::optional<Bandwidth> max_rate_;
-  TokenBucket rate_budget_;
+  SpareRates max_rates_;
+  // Each is charged for the packets of all lanes.
+  TokenBucket bulk_budget_;
+  TokenBucket interactive_budget_;
   boost::intrusive::list<WaitHook, boost::intrusive::constant_time_size<false>> waiting_queues_;
   Timer release_timer_;
 };

@@ -107,17 +107,14 @@ void RelayTable::Reconfigure(const RelayConfig& config) {
 void RelayTable::UpdateMaxRate() {
   const Instant now = context_.runtime.GetNow();
   rate_update_time_ = now;
-  std::optional<Bandwidth> max_rate;
-  if (!is_office_) {
-    max_rate =
-        ComputeSpareRate(links_.GetAccessMetrics(), {context_.own_bulk_send_rate.GetRate(now),
-                                                     context_.own_bulk_receive_rate.GetRate(now),
-                                                     interactive_rate_.GetRate(now)});
-  }
-  if (configured_max_rate_) {
-    max_rate = std::min(*configured_max_rate_, max_rate.value_or(Bandwidth::Unlimited()));
-  }
-  resources_.SetMaxRate(max_rate);
+  const SpareRates spare = is_office_
+                               ? SpareRates()
+                               : ComputeSpareRates(links_.GetAccessMetrics(),
+                                                   {context_.own_bulk_send_rate.GetRate(now),
+                                                    context_.own_bulk_receive_rate.GetRate(now),
+                                                    interactive_rate_.GetRate(now)});
+  const Bandwidth cap = configured_max_rate_.value_or(Bandwidth::Unlimited());
+  resources_.SetMaxRates({std::min(cap, spare.bulk), std::min(cap, spare.interactive)});
 }
 
 void RelayTable::StartDrain() {
@@ -216,7 +213,10 @@ void RelayTable::EnqueuePacket(Leg& leg, const IncomingPayload& payload,
   ByteWriter writer(packet->bytes);
   if (adds_hop) {
     CircuitHeader extended = header;
-    extended.hops.value().push_back(leg.next_hop->GetOutboundMetrics());
+    HopMetrics hop = leg.next_hop->GetOutboundMetrics();
+    hop.relay_wait = std::max(leg.queues[GetIndex(Lane::kInteractive)].GetWaitTime(),
+                              leg.demoted_queue.GetWaitTime());
+    extended.hops.value().push_back(hop);
     WriteCircuitHeader(extended, writer);
     writer.WriteBytes(body);
   } else {

@@ -14,6 +14,8 @@ constexpr Duration kConnectTimeout = 2500ms;
 constexpr Duration kRateAveragingTime = 2s;
 // Bulk adds less queueing than this to the interactive lanes; more shows an overloaded hop.
 constexpr Duration kNormalQueueDelay = 20ms;
+// A few replies that arrive together at a slow relay.
+constexpr Duration kNormalRelayWait = 100ms;
 
 // Random loss stays below this on any hop. More shows a policer or an overflowing buffer.
 constexpr double kNormalHopLoss = 0.07;
@@ -46,9 +48,13 @@ Duration ComputeOverloadCost(const TrackedCircuit& metrics) {
       metrics.outbound_hops.empty() || metrics.inbound_hops.empty()) {
     return {};
   }
-  const Duration delay = metrics.smoothed_rtt - metrics.base_rtt - kNormalQueueDelay -
-                         metrics.outbound_hops.front().queue_delay -
-                         metrics.inbound_hops.back().queue_delay;
+  Duration delay = metrics.smoothed_rtt - metrics.base_rtt - kNormalQueueDelay -
+                   metrics.outbound_hops.front().queue_delay -
+                   metrics.inbound_hops.back().queue_delay;
+  // Acknowledgments pass the replies that wait for a relay, so the round trip does not show those.
+  for (const HopMetrics& hop : metrics.inbound_hops) {
+    delay = std::max(delay, hop.relay_wait - kNormalRelayWait);
+  }
   // A falling estimate is what remains of an outage.
   const double excess_loss =
       metrics.is_loss_falling ? 0 : std::max(0.0, metrics.worst_hop_loss - kNormalHopLoss);

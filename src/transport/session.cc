@@ -15,6 +15,8 @@ constexpr Duration kShareUpdateInterval = 250ms;
 constexpr double kMinBulkShare = 0.1;
 // With the largest header of an established session, this fits kBaseDatagramSize.
 constexpr size_t kRecoveryFramesSize = 1080;
+// Interactive payload below this fraction of the uplink cannot be what overloads it.
+constexpr double kMinOverloadShare = 0.4;
 
 bool IsUsable(const Circuit& circuit) { return circuit.GetState() < CircuitState::kFailing; }
 
@@ -354,14 +356,19 @@ void Session::UpdateRefusal() {
   UpdateBacklog();
   const Duration network_delay = interactive_ != nullptr ? interactive_->GetQueueDelay() : 0ms;
   const Duration rtt = interactive_ != nullptr ? interactive_->GetMinRtt() : 0ms;
-  const auto update = [&](OverloadDetector& detector, const InteractiveLoad& load, Bandwidth rate) {
-    const Duration wait = rate.GetTransferTime(static_cast<double>(load.backlog_bytes));
-    return detector.Update(now, load, wait + network_delay, rtt);
+  const auto get_delay = [&](const InteractiveLoad& load, Bandwidth rate) {
+    return rate.GetTransferTime(static_cast<double>(load.backlog_bytes)) + network_delay;
   };
   // Other sessions' backlogs delay this one only if they wait for the uplink.
-  const Bandwidth uplink = context_.link_context.uplink.GetEstimator().GetLimit(0);
-  const bool is_uplink_overloaded = update(context_.uplink_overload, context_.load, uplink);
-  const bool is_route_overloaded = update(overload_, load_, load_.GetRate(now));
+  const UplinkShaper& uplink = context_.link_context.uplink;
+  const Bandwidth min_capacity =
+      uplink.GetEstimator().GetCapacity().value_or(uplink.GetSendRate(now));
+  const bool is_uplink_busy = context_.load.GetRate(now) > min_capacity * kMinOverloadShare;
+  const bool is_uplink_overloaded = context_.uplink_overload.Update(
+      now, context_.load,
+      is_uplink_busy ? get_delay(context_.load, uplink.GetEstimator().GetLimit(0)) : 0ms, rtt);
+  const bool is_route_overloaded =
+      overload_.Update(now, load_, get_delay(load_, load_.GetRate(now)), rtt);
 
   std::optional<Error> refusal;
   if (context_.is_draining) {

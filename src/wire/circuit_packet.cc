@@ -123,6 +123,7 @@ void WriteRouteMetrics(const RouteMetrics& hops, ByteWriter& writer) {
   for (const HopMetrics& hop : hops) {
     writer.WriteU16(static_cast<uint16_t>(std::clamp<int64_t>(hop.base_rtt / kRttUnit, 0, 0xffff)));
     writer.WriteU8(EncodeDelay(hop.queue_delay));
+    writer.WriteU8(EncodeDelay(hop.relay_wait));
     writer.WriteU16(static_cast<uint16_t>(hop.loss.rate * 0xffff));
     writer.WriteU16(static_cast<uint16_t>(hop.loss.continuation * 0xffff));
     writer.WriteU16(EncodeRate(hop.allowed_rate));
@@ -136,6 +137,7 @@ RouteMetrics ReadRouteMetrics(ByteReader& reader) {
   for (HopMetrics& hop : hops) {
     hop.base_rtt = reader.ReadU16() * kRttUnit;
     hop.queue_delay = DecodeDelay(reader.ReadU8());
+    hop.relay_wait = DecodeDelay(reader.ReadU8());
     hop.loss.rate = reader.ReadU16() / 65535.0;
     hop.loss.continuation = reader.ReadU16() / 65535.0;
     hop.allowed_rate = DecodeRate(reader.ReadU16());

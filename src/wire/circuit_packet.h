@@ -42,7 +42,7 @@ struct CircuitSetup {
 struct CircuitHeader {
   // Of a bulk packet without optional parts.
   static constexpr size_t kMinBulkSize = 10;
-  static constexpr size_t kHopMetricsSize = 13;
+  static constexpr size_t kHopMetricsSize = 14;
 
   CircuitId circuit_id = 0;
   Lane lane = Lane::kUrgent;
