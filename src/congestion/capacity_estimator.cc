@@ -15,6 +15,7 @@ constexpr Duration kWitnessTolerance = 1500us;
 constexpr double kMaxWitnessLoad = 0.8;
 constexpr double kMinBusyLoad = 0.6;
 constexpr Duration kMaxCoincidentDelay = 15ms;
+constexpr Duration kPolicerMemory = 30s;
 constexpr double kFloorRise = 0.001;
 constexpr Duration kMaxDelayFloor = 4ms;
 constexpr double kDrainGain = 0.4;
@@ -77,9 +78,12 @@ void CapacityEstimator::AddWindow(Instant now, const Window& window) {
   delay_floor_ = std::min({delay_floor_, window.common_delay, kMaxDelayFloor});
   const Duration excess = window.common_delay - delay_floor_ - kBusyDelay -
                           (capacity_.value_or(rate).GetTransferTime(kFullPacketSize) / 2);
+  if (window.is_overflowing && excess > Duration::zero() && excess < kMaxCoincidentDelay) {
+    policed_until_ = now + kPolicerMemory;
+  }
   // Far below the peak rate, a short queue on every link is a coincidence of separate bottlenecks.
-  const bool is_coincidence =
-      rate < std::max(peak_rate_, window.peak_rate) * kMinBusyLoad && excess < kMaxCoincidentDelay;
+  const bool is_coincidence = rate < std::max(peak_rate_, window.peak_rate) * kMinBusyLoad &&
+                              excess < kMaxCoincidentDelay && !IsPoliced(now);
   if (excess <= Duration::zero() || is_coincidence) {
     busy_window_count_ = 0;
     drain_fraction_ = 0;
@@ -87,7 +91,7 @@ void CapacityEstimator::AddWindow(Instant now, const Window& window) {
     return;
   }
   // One window can be a stalled host or another program's burst.
-  if (++busy_window_count_ < (capacity_ ? 2 : 4)) {
+  if (++busy_window_count_ < (capacity_ || IsPoliced(now) ? 2 : 4)) {
     return;
   }
   MeasureCapacity(rate, window.duration);
@@ -120,7 +124,9 @@ Duration CapacityEstimator::GetHoldTime() const {
 }
 
 void CapacityEstimator::AddUnsampledInterval(Instant now, const Window& window) {
-  if (window.peak_rate > Bandwidth()) {
+  if (IsPoliced(now) && capacity_) {
+    peak_rate_ = measured_capacity_;
+  } else if (window.peak_rate > Bandwidth()) {
     peak_rate_ += (window.peak_rate - peak_rate_) * std::min(1.0, 3 * ToSeconds(window.duration));
   }
   carried_rate_ += (window.rate - carried_rate_) * std::min(1.0, 6 * ToSeconds(window.duration));

@@ -56,6 +56,8 @@ class CapacityEstimator {
     Duration loop_delay{};
     // Senders were held back by the limit.
     bool is_limit_in_use = false;
+    // Recent loss is too high to be random.
+    bool is_overflowing = false;
   };
 
   void AddWindow(Instant now, const Window& window);
@@ -65,6 +67,7 @@ class CapacityEstimator {
   std::optional<Bandwidth> GetCapacity() const { return capacity_; }
   // Returns the capacity less the fraction `headroom`, and less what drains the current queue.
   Bandwidth GetLimit(double headroom) const;
+  bool IsPoliced(Instant now) const { return now < policed_until_; }
   bool IsBusy() const { return busy_window_count_ > 0; }
   // The access link was busy within the last few seconds.
   bool IsSaturated(Instant now) const { return now - last_busy_time_ < GetHoldTime() + 3s; }
@@ -87,6 +90,8 @@ class CapacityEstimator {
   Duration hold_time_{};
   int busy_window_count_ = 0;
   Instant last_busy_time_ = kDistantPast;
+  // Until then the limit is a policer's, which passes trains at line rate.
+  Instant policed_until_ = kDistantPast;
   CompetitionDetector competition_;
 };
 

@@ -18,12 +18,16 @@ constexpr Duration kDemandTimeout = 250ms;
 constexpr double kMinHeadroom = 0.015;
 constexpr double kHeadroomPerLoad = 0.7;
 constexpr double kMaxHeadroom = 0.06;
+constexpr double kPolicedHeadroom = 0.05;
 constexpr Duration kSharedHoldTime = 3s;
 constexpr double kMinSharedLoad = 0.012;
 
 // What a sender may ask for: this multiple of its rate, and at least kMinDemand.
 constexpr double kMaxGrowth = 3;
 constexpr Bandwidth kMinDemand = Bandwidth::FromMbps(2);
+
+constexpr double kGapAveragingCount = 200;
+constexpr double kMaxRandomGapFraction = 0.075;
 
 constexpr Duration kRemoteQueueDelay = 500us;
 constexpr double kRemoteEvidenceThreshold = 0.5;
@@ -58,6 +62,8 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
   }
   mean_rtt_ += Scale(packet.base_rtt - mean_rtt_, size / 2e5);
 
+  gap_fraction_ += ((packet.follows_loss ? 1 : 0) - gap_fraction_) / kGapAveragingCount;
+
   window_bytes_ += size;
   window_delay_.Add({packet.link, sender.is_linked() ? sender.recent_rate_ : Bandwidth(),
                      now - sender.last_demand_time_ < kDemandTimeout, packet.peak_rate},
@@ -78,7 +84,8 @@ void DownlinkAllocator::FinishWindow(Instant now, Instant end_time) {
                                          .peak_rate = window_delay_.peak_rate,
                                          .rate = Bandwidth::FromBytes(window_bytes_, duration),
                                          .loop_delay = mean_rtt_ + 30ms,
-                                         .is_limit_in_use = is_limit_in_use_};
+                                         .is_limit_in_use = is_limit_in_use_,
+                                         .is_overflowing = gap_fraction_ > kMaxRandomGapFraction};
   if (window_delay_.IsConclusive() && window_bytes_ >= kMinWindowBytes) {
     estimator_.AddWindow(now, window);
   } else {
@@ -137,8 +144,11 @@ void DownlinkAllocator::AllocateCeilings(Instant now) {
     return;
   }
   const double interactive_load = unmanaged_rate_.GetRate(now) / *capacity;
+  // A policer passes a burst only if headroom has refilled its bucket.
   const Bandwidth limit = estimator_.GetLimit(
-      std::min(kMaxHeadroom, kMinHeadroom + (kHeadroomPerLoad * interactive_load)));
+      estimator_.IsPoliced(now)
+          ? kPolicedHeadroom
+          : std::min(kMaxHeadroom, kMinHeadroom + (kHeadroomPerLoad * interactive_load)));
   const Bandwidth budget = std::max(limit - unmanaged_rate_.GetRate(now), limit / 8);
   ComputeFairShares(now, budget);
   if (interactive_load > kMinSharedLoad ||

@@ -46,6 +46,8 @@ class DownlinkAllocator {
     // The weight that the link's header declares.
     double demand_weight = 0;
     bool is_bulk = false;
+    // The link's packets just before this one are missing.
+    bool follows_loss = false;
   };
 
   explicit DownlinkAllocator(bool is_enabled) : is_enabled_(is_enabled) {}
@@ -76,6 +78,9 @@ class DownlinkAllocator {
   RateMeter unmanaged_rate_{700ms};
   // Weighted by bytes.
   Duration mean_rtt_ = 100ms;
+
+  // The fraction of recent packets that followed a loss, so a burst counts once.
+  double gap_fraction_ = 0;
 
   Instant window_start_ = kDistantPast;
   double window_bytes_ = 0;

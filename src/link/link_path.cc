@@ -162,7 +162,8 @@ Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& 
          .base_rtt = *base_rtt,
          .peak_rate = delays_.GetPeakRate(Direction::kInbound).GetMeanRate(),
          .demand_weight = header.demand != 0 ? demand_weight_ : 0,
-         .is_bulk = header.payload_kind == PayloadKind::kCircuitBulk});
+         .is_bulk = header.payload_kind == PayloadKind::kCircuitBulk,
+         .follows_loss = sequence > expected});
   }
   return queue_delay;
 }

@@ -42,6 +42,8 @@ class CircuitOwner {
   virtual const ControlTiming& GetControlTiming() const = 0;
   // Interactive demand fills a queue, so redundancy would cause more loss than it repairs.
   virtual bool IsCongested() const = 0;
+  // How long interactive data waits to be sent, or would if no stream were refused.
+  virtual Duration GetInteractiveWait() const = 0;
 
   // Called for every authentic packet, before its stream frames count as received.
   virtual void HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) = 0;

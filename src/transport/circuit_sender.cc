@@ -143,7 +143,12 @@ void Circuit::WriteUrgentPacket(OutgoingPayload& payload) {
 void Circuit::WriteProbePacket(OutgoingPayload& payload) {
   is_probe_due_ = false;
   CircuitHeader header = BuildHeader(Lane::kUrgent);
-  header.hops = RouteMetrics{next_hop_->GetOutboundMetrics()};
+  HopMetrics hop = next_hop_->GetOutboundMetrics();
+  // The interactive window moves a relay's queue to this node.
+  if (GetRelayWait() > kMaxRelayWait / 4) {
+    hop.relay_wait = owner_.GetInteractiveWait();
+  }
+  header.hops = RouteMetrics{hop};
   if (is_opener_) {
     header.setup = GetSetup();
   }

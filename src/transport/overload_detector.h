@@ -34,8 +34,9 @@ class OverloadDetector {
   // `delay` is a sample of the queueing delay of interactive data, on a route whose round trip is
   // otherwise `rtt`. Returns true to refuse.
   bool Update(Instant now, const InteractiveLoad& load, Duration delay, Duration rtt);
+  bool IsOverloaded() const { return overload_end_ == kDistantFuture; }
   // Demand exceeds the link, and the queue has not been drained yet.
-  bool IsCongested() const { return overload_end_ == kDistantFuture && IsDelayed(); }
+  bool IsCongested() const { return IsOverloaded() && IsDelayed(); }
   // Meaningful while Update() refuses.
   Bandwidth GetRateLimit() const { return limit_; }
 

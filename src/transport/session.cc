@@ -17,6 +17,8 @@ constexpr double kMinBulkShare = 0.1;
 constexpr size_t kRecoveryFramesSize = 1080;
 // Interactive payload below this fraction of the uplink cannot be what overloads it.
 constexpr double kMinOverloadShare = 0.4;
+// Enough for the opener to prefer any other route.
+constexpr Duration kOverloadedWait = 1s;
 
 bool IsUsable(const Circuit& circuit) { return circuit.GetState() < CircuitState::kFailing; }
 
@@ -344,6 +346,12 @@ void Session::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& fram
   if (const Result<> result = streams_->HandleFrames(frames.stream_frames); !result) {
     HandleProtocolViolation(result.error().message);
   }
+}
+
+Duration Session::GetInteractiveWait() const {
+  const Duration wait =
+      load_.GetRate(runtime_.GetNow()).GetTransferTime(static_cast<double>(load_.backlog_bytes));
+  return overload_.IsOverloaded() ? std::max(wait, kOverloadedWait) : wait;
 }
 
 void Session::UpdateBacklog() {

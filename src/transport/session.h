@@ -93,6 +93,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   double GetBulkWeight(const Circuit& circuit) const override;
   Duration GetAlternativeBulkRtt(const Circuit& circuit) const override;
   bool IsCongested() const override;
+  Duration GetInteractiveWait() const override;
   void HandleBulkTimeout(const Circuit& circuit) override;
   void HandleProtocolViolation(std::string_view reason) override;
   void HandleLaneReady(Lane lane) override;

@@ -26,7 +26,7 @@ struct HopMetrics {
   Duration base_rtt{};
   // Time in the network's queues, which every lane suffers.
   Duration queue_delay{};
-  // Time that this circuit's interactive data waits inside the sender, if that is a relay.
+  // Time that this circuit's interactive data waits inside the sender because a relay is full.
   Duration relay_wait{};
   LossStatistics loss;
   // The rate at which the sender may use this link, for all circuits together.
