@@ -8,7 +8,7 @@ namespace {
 // The longest delay between the end of a bulk stream and the start of the next.
 constexpr Duration kClientPollInterval = 20ms;
 // Covers the largest transfer, a script's idle period and two stall timeouts.
-constexpr Duration kDrainTimeout = 300s;
+constexpr Duration kMaxDrainTime = 300s;
 // Workloads number their streams from their node's index, so the last residue is free.
 constexpr uint32_t kSequenceStride = checker::Workload::kMaxNodeCount;
 
@@ -170,7 +170,7 @@ std::optional<NodeIndex> FaultHarness::FindBusyNode() {
 
 checker::Verdict FaultHarness::DrainAndCheck(const checker::Limits& limits) {
   SetWorkloadsEnabled(false);
-  const Duration deadline = simulator_.GetNow() + kDrainTimeout;
+  const Duration deadline = simulator_.GetNow() + kMaxDrainTime;
   while (FindBusyNode() && simulator_.GetNow() < deadline) {
     simulator_.RunFor(500ms);
   }
