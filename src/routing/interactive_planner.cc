@@ -79,12 +79,16 @@ bool InteractivePlanner::NeedsCircuit(const TrackedCircuit& circuit) const {
   }
   const TrackedCircuit* current = circuits_.Find(route_);
   return circuit.probe_reply_count < kTrialProbeCount || !current->IsWorking() ||
-         circuit.cost < GetSwitchThreshold(*current);
+         IsImprovement(circuit.route, circuit.cost, *current);
 }
 
-Duration InteractivePlanner::GetSwitchThreshold(const TrackedCircuit& current) const {
-  const bool is_held = !IsConverging() && context_.GetNow() < hold_down_end_ && !displaced_route_;
-  return Scale(current.cost, 1 - (is_held ? kHoldDownSwitchGain : kSwitchGain)) - kMinSwitchSaving;
+// No hold-down keeps a session on a relay that is slower than the direct path.
+bool InteractivePlanner::IsImprovement(const Route& route, Duration cost,
+                                       const TrackedCircuit& current) const {
+  const bool is_held =
+      !IsConverging() && context_.GetNow() < hold_down_end_ && !displaced_route_ && !route.empty();
+  return cost <
+         Scale(current.cost, 1 - (is_held ? kHoldDownSwitchGain : kSwitchGain)) - kMinSwitchSaving;
 }
 
 const TrackedCircuit* InteractivePlanner::FindBest(
@@ -123,9 +127,9 @@ void InteractivePlanner::ReplaceBrokenRoute(const TrackedCircuit& current) {
 }
 
 void InteractivePlanner::AdoptBetterRoute(const TrackedCircuit& current) {
-  const Duration threshold = GetSwitchThreshold(current);
-  const TrackedCircuit* best =
-      FindBest([&](const TrackedCircuit& circuit) { return circuit.cost < threshold; });
+  const TrackedCircuit* best = FindBest([&](const TrackedCircuit& circuit) {
+    return IsImprovement(circuit.route, circuit.cost, current);
+  });
   if (best == nullptr) {
     switch_time_.reset();
     const TrackedCircuit* displaced =
@@ -164,14 +168,13 @@ void InteractivePlanner::OpenTrials(const TrackedCircuit& current) {
         return circuit.probe_reply_count < kTrialProbeCount &&
                !circuit.HasFailed(context_.GetNow());
       }));
-  const Duration threshold = GetSwitchThreshold(current);
   for (const RouteCandidate& candidate : ranker_.ListCandidates()) {
     if (trial_count >= kMaxTrialCount) {
       return;
     }
     if (!candidate.is_suspect && (candidate.is_estimated || candidate.route.empty()) &&
-        candidate.cost < threshold && circuits_.Find(candidate.route) == nullptr &&
-        !circuits_.IsImplicated(candidate.route)) {
+        IsImprovement(candidate.route, candidate.cost, current) &&
+        circuits_.Find(candidate.route) == nullptr && !circuits_.IsImplicated(candidate.route)) {
       circuits_.Open(candidate);
       ++trial_count;
     }

@@ -25,8 +25,8 @@ class InteractivePlanner {
 
  private:
   bool IsConverging() const { return context_.GetNow() < convergence_end_; }
-  // The cost that a route must undercut to replace `current` now.
-  Duration GetSwitchThreshold(const TrackedCircuit& current) const;
+  // True if `route`, at `cost`, is cheap enough to replace `current` now.
+  bool IsImprovement(const Route& route, Duration cost, const TrackedCircuit& current) const;
   // Returns the best working circuit that satisfies `predicate`, or null.
   const TrackedCircuit* FindBest(const std::function<bool(const TrackedCircuit&)>& predicate) const;
   void ReplaceBrokenRoute(const TrackedCircuit& current);

@@ -177,9 +177,13 @@ RouteRanker::Trial& RouteRanker::InsertTrial(const Route& route) {
   return trials_[route];
 }
 
+// A busy host inflates a measurement, so the direct path is believed slow only once it repeats.
 void RouteRanker::RecordMeasurement(const Route& route, Duration rtt, Duration cost) {
-  InsertTrial(route) = {context_.GetNow() + context_.control.DrawInterval(kMeasurementLifetime),
-                        rtt, cost};
+  const Duration lifetime = route.empty() ? direct_lifetime_ : kMeasurementLifetime;
+  if (route.empty()) {
+    direct_lifetime_ = std::min(4 * direct_lifetime_, kMeasurementLifetime);
+  }
+  InsertTrial(route) = {context_.GetNow() + context_.control.DrawInterval(lifetime), rtt, cost};
 }
 
 void RouteRanker::RecordFailure(const Route& route) {

@@ -75,6 +75,8 @@ class RouteRanker {
   std::vector<RouteEstimate> estimates_;
   std::vector<RouteCandidate> candidates_;
   uint64_t link_map_version_ = 0;
+  // Of the next measurement of the direct path.
+  Duration direct_lifetime_ = 3s;
   Instant attention_time_;
   Instant next_enumeration_time_ = kDistantPast;
   Instant ranking_expiry_ = kDistantPast;

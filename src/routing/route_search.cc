@@ -31,6 +31,8 @@ void RouteSearch::Advance() {
   const size_t index = std::min(round_count_++, kRoundIntervals.size() - 1);
   next_round_time_ = now + context_.control.DrawInterval(kRoundIntervals.at(index));
   context_.hole_puncher.RequestIntroduction(peer_);
+  // The earlier measurement may be old, or from a moment of overload.
+  context_.prober.Probe(peer_);
   if (context_.UsesRelays()) {
     query_time_ = now;
     context_.exchange.QuerySessionPeer(peer_, LinkQuery::Scope::kAllLinks);
