@@ -11,6 +11,7 @@ constexpr Duration kActiveTime = 2s;
 // With no working route, a new stream fails after this long (P2 allows 3 s).
 constexpr Duration kOpenTimeout = 2800ms;
 constexpr Duration kResponseCheckDelay = 1200ms;
+constexpr Duration kRecoveryProbeInterval = 1s;
 constexpr Duration kStallCheckInterval = 100ms;
 // The peer's clock may run faster than ours by far less than this.
 constexpr double kClockRateMargin = 0.001;
@@ -275,7 +276,9 @@ Instant OpenerSession::SendProbes() {
     const CircuitNumber number = circuit->GetNumber();
     const bool carries_data = circuit.get() == interactive_ || number == roles_.interactive ||
                               std::ranges::find(roles_.bulk, number) != roles_.bulk.end();
-    if (!carries_data && number != roles_.standby) {
+    // The responder's report of a recovery can be lost, and nothing else would repeat it.
+    const bool awaits_recovery = circuit->IsFailingAtPeer() && !streams_->IsIdle();
+    if (!carries_data && number != roles_.standby && !awaits_recovery) {
       continue;
     }
     const Duration active_interval =
@@ -284,6 +287,9 @@ Instant OpenerSession::SendProbes() {
         Scale(is_active ? active_interval : timing.idle_probe_interval, interval_factor_);
     if (circuit.get() == interactive_ && confirmed_plan_version_ < urgent_plan_version_) {
       interval = std::min<Duration>(interval, (2 * circuit->GetRtt()) + 10ms);
+    }
+    if (awaits_recovery) {
+      interval = std::min(interval, kRecoveryProbeInterval);
     }
     if (now - circuit->GetLastProbeTime() >= interval) {
       circuit->SendProbe();
