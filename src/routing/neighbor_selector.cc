@@ -21,6 +21,8 @@ constexpr Duration kRemeasurementAge = 10min;
 // Even 1.5 times these intervals keeps a NAT mapping of 30 s open.
 constexpr Duration kOfficeKeepaliveInterval = 8s;
 constexpr Duration kCandidateKeepaliveInterval = 15s;
+// After its address changes, a home that offers a service is unreachable until it next sends.
+constexpr Duration kServerKeepaliveInterval = 1500ms;
 
 // A current neighbour is replaced only by a member that is clearly nearer.
 Duration ApplyIncumbentBonus(Duration rtt, bool is_incumbent) {
@@ -262,7 +264,9 @@ void NeighborSelector::SelectNeighbors() {
     select(SelectNearest(offices, kOfficeMeshSize, is_selected), kOfficeKeepaliveInterval);
   } else {
     directory_.SetRendezvousOffices(SelectRendezvousOffices());
-    select(directory_.GetRendezvousOffices(), kOfficeKeepaliveInterval);
+    const bool is_server = directory_.GetOwnRecord().Get()->HasServices();
+    select(directory_.GetRendezvousOffices(),
+           is_server ? kServerKeepaliveInterval : kOfficeKeepaliveInterval);
     select(SelectNearest(offices, kNearOfficeCount, is_selected), kCandidateKeepaliveInterval);
     // A crowded home is not replaced: the new links would crowd others, and so on through the mesh.
     std::vector<NodeId> near_homes = SelectNearest(homes, kNearHomeCount, [this](NodeId home) {

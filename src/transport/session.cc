@@ -200,6 +200,10 @@ void Session::HandleLaneReady(Lane lane) {
   if (lane == Lane::kBulk) {
     for (const BulkCircuit& entry : bulk_) {
       entry.circuit->Activate(lane);
+      // A link that is down holds bulk back, so nothing would be sent that could time out.
+      if (!entry.circuit->GetNextHop().IsUp() && !entry.circuit->IsInDoubt()) {
+        entry.circuit->SendPing();
+      }
     }
   } else if (interactive_ != nullptr) {
     interactive_->Activate(lane);
