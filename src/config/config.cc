@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/text.h"
 #include "config/table_reader.h"
 #include "identity/durable_file.h"
 #include "io/socket_address.h"

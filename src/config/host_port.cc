@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/text.h"
 #include "config/config.h"
 #include "io/socket_address.h"
 

@@ -7,7 +7,7 @@
 #include <numeric>
 #include <utility>
 
-#include "membership/name.h"
+#include "base/text.h"
 
 namespace vantage {
 namespace {

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/text.h"
 #include "membership/field_codec.h"
 
 namespace vantage {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include "membership/name.h"
+#include "base/text.h"
 
 namespace vantage {
 

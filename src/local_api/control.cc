@@ -3,8 +3,8 @@
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 
+#include "base/text.h"
 #include "client/client.h"
-#include "membership/name.h"
 
 namespace vantage {
 namespace {

@@ -5,6 +5,7 @@
 #include <boost/json/serialize.hpp>
 #include <cerrno>
 
+#include "base/text.h"
 #include "client/unix_socket.h"
 #include "membership/name.h"
 

@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/text.h"
 #include "membership/field_codec.h"
 
 namespace vantage {

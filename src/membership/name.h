@@ -12,12 +12,6 @@ namespace vantage {
 
 inline constexpr size_t kMaxNameSize = 63;
 
-constexpr bool IsPrintableAscii(char character) { return character >= ' ' && character <= '~'; }
-// Returns untrusted `text` quoted, escaped and truncated, for a log or an error message.
-std::string QuoteText(std::string_view text);
-// Returns an untrusted message with "?" in place of each byte that is not printable ASCII.
-std::string MaskUnprintable(std::string_view message);
-
 // True for a lower-case DNS label: 1 to 63 letters, digits and interior hyphens.
 bool IsNormalizedName(std::string_view name);
 // Validates a node, group or service name and returns it in lower case.

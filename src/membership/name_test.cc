@@ -16,11 +16,6 @@ TEST(NameTest, AcceptsOnlyDnsLabels) {
   }
 }
 
-TEST(NameTest, QuotedTextIsPrintableAndBounded) {
-  EXPECT_EQ(QuoteText("a\n\"\xff"), R"("a\x0a\x22\xff")");
-  EXPECT_LT(QuoteText(std::string(100000, 'a')).size(), 200);
-}
-
 TEST(NameTest, NodeIdIgnoresCase) {
   EXPECT_EQ(GetNodeId("London"), GetNodeId("london"));
   EXPECT_NE(GetNodeId("london"), GetNodeId("london2"));

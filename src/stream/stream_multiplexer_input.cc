@@ -4,6 +4,7 @@
 #include <string>
 #include <variant>
 
+#include "base/text.h"
 #include "stream/stream_multiplexer.h"
 
 namespace vantage {
@@ -13,14 +14,6 @@ namespace {
 // acknowledgment. An honest peer stays far below both bounds.
 constexpr size_t kMaxStreamIdGapCount = size_t{1} << 16;
 constexpr size_t kMaxAbortCount = size_t{1} << 18;
-
-// The peer's text appears in logs and terminals.
-std::string ReplaceUnprintable(std::string_view text) {
-  std::string printable(text);
-  std::ranges::replace_if(
-      printable, [](char character) { return character < ' ' || character > '~'; }, '?');
-  return printable;
-}
 
 }  // namespace
 
@@ -123,7 +116,7 @@ Result<> StreamMultiplexer::HandleFrame(const StreamAbortFrame& frame) {
     return RegisterStreamId(frame.stream_id).map([](bool) {});
   }
   const bool is_refused = frame.is_refusal && stream->is_opener && !stream->is_accepted;
-  table_.Fail(*stream, {frame.code, ReplaceUnprintable(frame.reason), !is_refused},
+  table_.Fail(*stream, {frame.code, MaskUnprintable(frame.reason), !is_refused},
               StreamTable::Notification::kNone);
   return {};
 }

@@ -4,7 +4,7 @@
 
 #include <cerrno>
 
-#include "membership/name.h"
+#include "base/text.h"
 
 namespace vantage::transfer {
 namespace {

@@ -9,7 +9,7 @@
 #include <cerrno>
 #include <memory>
 
-#include "membership/name.h"
+#include "base/text.h"
 
 namespace vantage::transfer {
 namespace {

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/text.h"
 #include "base/units.h"
 #include "client/local_protocol.h"
 #include "wire/byte_io.h"
@@ -24,9 +25,7 @@ Error DecodePeerError(ByteView payload) {
     return MakeProtocolError("malformed error").value();
   }
   // The message reaches a terminal or a log.
-  std::ranges::replace_if(
-      error.message, [](unsigned char character) { return character < ' ' || character == 0x7f; },
-      '?');
+  error.message = MaskUnprintable(error.message);
   return error;
 }
 

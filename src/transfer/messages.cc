@@ -4,7 +4,7 @@
 #include <climits>
 #include <filesystem>
 
-#include "membership/name.h"
+#include "base/text.h"
 #include "wire/byte_io.h"
 
 namespace vantage::transfer {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/text.h"
 #include "crypto/hash.h"
-#include "membership/name.h"
 #include "transfer/prefix_hash.h"
 
 namespace vantage::transfer {

@@ -6,9 +6,9 @@
 #include <future>
 #include <thread>
 
+#include "base/text.h"
 #include "base/units.h"
 #include "crypto/hash.h"
-#include "membership/name.h"
 #include "transfer/prefix_hash.h"
 #include "transfer/tree_walker.h"
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "membership/name.h"
+#include "base/text.h"
 #include "transfer/receiver.h"
 #include "transfer/sender.h"
 

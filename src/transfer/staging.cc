@@ -8,9 +8,9 @@
 #include <array>
 #include <cerrno>
 
+#include "base/text.h"
 #include "base/units.h"
 #include "crypto/hash.h"
-#include "membership/name.h"
 #include "wire/byte_io.h"
 
 namespace vantage::transfer {

@@ -3,6 +3,7 @@
 #include <random>
 #include <thread>
 
+#include "base/text.h"
 #include "client/client.h"
 #include "membership/name.h"
 #include "transfer/receiver.h"

@@ -6,7 +6,7 @@
 #include <cerrno>
 #include <climits>
 
-#include "membership/name.h"
+#include "base/text.h"
 
 namespace vantage::transfer {
 

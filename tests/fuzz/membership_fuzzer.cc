@@ -1,3 +1,4 @@
+#include "base/text.h"
 #include "fuzz/fuzz_target.h"
 #include "membership/access_rule.h"
 #include "membership/member_record.h"

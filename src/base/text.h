@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+// Makes text from peers and users safe for logs, terminals and error messages.
+
+namespace vantage {
+
+constexpr bool IsPrintableAscii(char character) { return character >= ' ' && character <= '~'; }
+// Returns untrusted `text` quoted, escaped and truncated, for a log or an error message.
+std::string QuoteText(std::string_view text);
+// Returns an untrusted message with "?" in place of each byte that is not printable ASCII.
+std::string MaskUnprintable(std::string_view message);
+
+}  // namespace vantage
