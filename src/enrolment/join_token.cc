@@ -39,7 +39,7 @@ Result<JoinToken> JoinToken::Parse(std::string_view text) {
                   .secret = reader.ReadArray<sizeof(Secret)>(),
                   .office = ReadName(reader),
                   .name = std::string(reader.ReadText())};
-  for (size_t count = ReadCount(reader, kMaxAddressCount); count > 0; --count) {
+  for (size_t count = reader.ReadBoundedU8(kMaxAddressCount); count > 0; --count) {
     if (Result<HostPort> address = HostPort::Parse(reader.ReadText())) {
       token.addresses.push_back(std::move(*address));
     } else {

@@ -25,11 +25,7 @@ constexpr size_t kMaxListenerCount = 256;
 constexpr size_t kMaxBacklogSize = 16'384;
 
 StreamClass ReadStreamClass(ByteReader& reader) {
-  const uint8_t value = reader.ReadU8();
-  if (value > static_cast<uint8_t>(StreamClass::kBulk)) {
-    reader.Invalidate();
-  }
-  return static_cast<StreamClass>(value);
+  return static_cast<StreamClass>(reader.ReadBoundedU8(static_cast<uint8_t>(StreamClass::kBulk)));
 }
 
 Result<> CheckLimit(std::string_view name, size_t value, size_t limit) {

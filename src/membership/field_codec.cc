@@ -34,15 +34,6 @@ uint8_t ReadFlags(ByteReader& reader, uint8_t valid_mask) {
   return flags & valid_mask;
 }
 
-size_t ReadCount(ByteReader& reader, size_t max_count) {
-  const size_t count = reader.ReadU8();
-  if (count > max_count) {
-    reader.Invalidate();
-    return 0;
-  }
-  return count;
-}
-
 std::string ReadName(ByteReader& reader) {
   const std::string_view name = AsText(reader.ReadBytes(reader.ReadU8()));
   if (!IsNormalizedName(name)) {

@@ -25,8 +25,6 @@ tl::unexpected<Error> MakeDecodeError(std::string_view type_name, ByteView encod
 
 // A byte in which only the bits of `valid_mask` may be set.
 uint8_t ReadFlags(ByteReader& reader, uint8_t valid_mask);
-// A byte that is at most `max_count`.
-size_t ReadCount(ByteReader& reader, size_t max_count);
 
 std::string ReadName(ByteReader& reader);
 inline constexpr size_t kMaxNameListSize = 255;

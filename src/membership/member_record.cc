@@ -67,16 +67,17 @@ RecordContent ReadContent(ByteReader& reader) {
   const uint8_t flags = ReadFlags(reader, kRelayEnabledFlag | kUnlistedServicesFlag);
   content.relay_enabled = (flags & kRelayEnabledFlag) != 0;
   content.has_unlisted_services = (flags & kUnlistedServicesFlag) != 0;
-  content.addresses.resize(ReadCount(reader, kMaxRecordAddressCount));
+  content.addresses.resize(reader.ReadBoundedU8(kMaxRecordAddressCount));
   for (SocketAddress& address : content.addresses) {
     address = ReadAddress(reader);
   }
-  content.rendezvous_offices.resize(ReadCount(reader, kMaxRendezvousOfficeCount));
+  content.rendezvous_offices.resize(reader.ReadBoundedU8(kMaxRendezvousOfficeCount));
   for (NodeId& office : content.rendezvous_offices) {
     office = NodeId{reader.ReadU64()};
   }
   content.services = ReadNameList(reader);
-  content.software_version = AsText(reader.ReadBytes(ReadCount(reader, kMaxSoftwareVersionSize)));
+  content.software_version =
+      AsText(reader.ReadBytes(reader.ReadBoundedU8(kMaxSoftwareVersionSize)));
   if (!std::ranges::all_of(content.software_version, IsPrintableAscii)) {
     reader.Invalidate();
   }

@@ -67,6 +67,16 @@ class ByteReader {
   uint32_t ReadU32() { return static_cast<uint32_t>(ReadUnsigned(4)); }
   uint64_t ReadU64() { return ReadUnsigned(8); }
 
+  // Reads a count or an enumerator. A value above `max_value` latches failure and returns zero.
+  uint8_t ReadBoundedU8(size_t max_value) {
+    const uint8_t value = ReadU8();
+    if (value > max_value) {
+      Invalidate();
+      return 0;
+    }
+    return value;
+  }
+
   // Accepts at most 9 bytes, so the result is below 2^63 and the sum of two cannot overflow.
   uint64_t ReadVarint() {
     uint64_t value = 0;

@@ -20,16 +20,6 @@ constexpr Duration kMaxUnusableDuration = 24h * 365;
 void WriteNodeId(NodeId id, ByteWriter& writer) { writer.WriteU64(static_cast<uint64_t>(id)); }
 NodeId ReadNodeId(ByteReader& reader) { return NodeId{reader.ReadU64()}; }
 
-// Reads a one-byte count, and invalidates `reader` if it exceeds `max_count`.
-size_t ReadCount(ByteReader& reader, size_t max_count) {
-  const size_t count = reader.ReadU8();
-  if (count > max_count) {
-    reader.Invalidate();
-    return 0;
-  }
-  return count;
-}
-
 void WriteSetup(const CircuitSetup& setup, ByteWriter& writer) {
   WriteNodeId(setup.opener, writer);
   writer.WriteU8(static_cast<uint8_t>(setup.relays.size()));
@@ -49,7 +39,7 @@ void WriteSetup(const CircuitSetup& setup, ByteWriter& writer) {
 CircuitSetup ReadSetup(ByteReader& reader) {
   CircuitSetup setup;
   setup.opener = ReadNodeId(reader);
-  setup.relays.resize(ReadCount(reader, kMaxRelayCount));
+  setup.relays.resize(reader.ReadBoundedU8(kMaxRelayCount));
   for (NodeId& relay : setup.relays) {
     relay = ReadNodeId(reader);
   }
@@ -133,7 +123,7 @@ void WriteRouteMetrics(const RouteMetrics& hops, ByteWriter& writer) {
 }
 
 RouteMetrics ReadRouteMetrics(ByteReader& reader) {
-  RouteMetrics hops(ReadCount(reader, RouteMetrics::static_capacity));
+  RouteMetrics hops(reader.ReadBoundedU8(RouteMetrics::static_capacity));
   for (HopMetrics& hop : hops) {
     hop.base_rtt = reader.ReadU16() * kRttUnit;
     hop.queue_delay = DecodeDelay(reader.ReadU8());

@@ -89,20 +89,11 @@ class FieldDecoder {
   }
   template <typename Enum>
   void Enumerate(Enum& value, Enum last) {
-    value = static_cast<Enum>(ReadBounded(static_cast<uint8_t>(last)));
+    value = static_cast<Enum>(reader_.ReadBoundedU8(static_cast<uint8_t>(last)));
   }
 
  private:
-  uint8_t ReadBounded(size_t maximum) {
-    const uint8_t value = reader_.ReadU8();
-    if (value > maximum) {
-      reader_.Invalidate();
-      return 0;
-    }
-    return value;
-  }
-
-  void Read(bool& value) { value = ReadBounded(1) != 0; }
+  void Read(bool& value) { value = reader_.ReadBoundedU8(1) != 0; }
   void Read(uint8_t& value) { value = reader_.ReadU8(); }
   void Read(uint16_t& value) { value = reader_.ReadU16(); }
   void Read(uint32_t& value) { value = reader_.ReadU32(); }
@@ -124,7 +115,7 @@ class FieldDecoder {
   }
   template <typename... Alternatives>
   void Read(std::variant<Alternatives...>& variant) {
-    const size_t type = ReadBounded(sizeof...(Alternatives) - 1);
+    const size_t type = reader_.ReadBoundedU8(sizeof...(Alternatives) - 1);
     size_t index = 0;
     ((index++ == type ? Read(variant.template emplace<Alternatives>()) : void()), ...);
   }
