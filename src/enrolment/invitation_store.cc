@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "enrolment/messages.h"
-#include "membership/field_codec.h"
+#include "membership/common_fields.h"
 
 namespace vantage {
 namespace {

@@ -1,7 +1,7 @@
 #include "identity/state_directory.h"
 
 #include "identity/tagged_file.h"
-#include "membership/field_codec.h"
+#include "membership/common_fields.h"
 #include "wire/byte_io.h"
 
 namespace vantage {

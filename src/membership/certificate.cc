@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "membership/field_codec.h"
+#include "membership/common_fields.h"
 
 namespace vantage {
 namespace {

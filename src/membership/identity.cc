@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "membership/field_codec.h"
+#include "membership/common_fields.h"
 
 namespace vantage {
 namespace {

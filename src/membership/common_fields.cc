@@ -1,4 +1,4 @@
-#include "membership/field_codec.h"
+#include "membership/common_fields.h"
 
 #include <algorithm>
 
