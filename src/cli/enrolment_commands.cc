@@ -9,8 +9,8 @@
 #include "cli/report_format.h"
 #include "daemon/json_values.h"
 #include "enrolment/join_client.h"
-#include "identity/durable_file.h"
 #include "identity/state_directory.h"
+#include "io/durable_file.h"
 #include "io/mesh_socket.h"
 #include "local_api/control.h"
 

@@ -1,1 +1,1 @@
-vantage_add_library(config DEPENDS vantage_io vantage_identity tomlplusplus::tomlplusplus)
+vantage_add_library(config DEPENDS vantage_io vantage_membership tomlplusplus::tomlplusplus)

@@ -7,7 +7,7 @@
 
 #include "base/text.h"
 #include "config/table_reader.h"
-#include "identity/durable_file.h"
+#include "io/durable_file.h"
 #include "io/socket_address.h"
 
 namespace vantage {

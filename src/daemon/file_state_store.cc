@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "identity/durable_file.h"
+#include "io/durable_file.h"
 
 namespace vantage {
 namespace {

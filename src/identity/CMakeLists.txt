@@ -1,1 +1,1 @@
-vantage_add_library(identity DEPENDS vantage_membership)
+vantage_add_library(identity DEPENDS vantage_io vantage_membership)

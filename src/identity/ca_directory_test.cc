@@ -7,8 +7,8 @@
 #include <cstdlib>
 #include <thread>
 
-#include "identity/durable_file.h"
 #include "identity/state_directory.h"
+#include "io/durable_file.h"
 
 namespace vantage {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
-#include "identity/durable_file.h"
+#include "io/durable_file.h"
 
 // The container of every stored key, certificate and revocation: the line "vantage TYPE 1\n", a
 // binary body, and the SHA-256 of both.

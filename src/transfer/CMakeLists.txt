@@ -1,2 +1,1 @@
-vantage_add_library(transfer DEPENDS vantage_client vantage_config vantage_crypto vantage_identity
-                    spdlog::spdlog)
+vantage_add_library(transfer DEPENDS vantage_client vantage_config vantage_crypto spdlog::spdlog)

@@ -1,4 +1,4 @@
-#include "identity/durable_file.h"
+#include "io/durable_file.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
