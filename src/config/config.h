@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/tuning.h"
 #include "base/units.h"
+#include "config/host_port.h"
 #include "membership/access_rule.h"
 #include "membership/name.h"
 #include "wire/stream_class.h"
@@ -20,20 +21,6 @@
 namespace vantage {
 
 inline constexpr uint16_t kDefaultMeshPort = 7400;
-
-// A host name or IP address, and a port.
-struct HostPort {
-  std::string host;
-  uint16_t port = 0;
-
-  // Parses "HOST:PORT" or "[IPV6]:PORT".
-  static Result<HostPort> Parse(std::string_view text);
-  // Returns std::nullopt if `host` is a name.
-  std::optional<SocketAddress> GetAddress() const;
-  std::string ToString() const;
-
-  auto operator<=>(const HostPort&) const = default;
-};
 
 enum class Protocol : uint8_t { kTcp, kUdp };
 

@@ -1,10 +1,11 @@
+#include "config/host_port.h"
+
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <charconv>
 
 #include "base/text.h"
-#include "config/config.h"
 #include "io/socket_address.h"
 
 namespace vantage {

@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "config/config.h"
+#include "config/host_port.h"
 #include "io/host_resolver.h"
 
 namespace vantage {

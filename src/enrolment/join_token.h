@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-#include "config/config.h"
+#include "config/host_port.h"
 #include "crypto/keys.h"
 
 namespace vantage {
