@@ -8,6 +8,9 @@ find_package(Threads REQUIRED)
 find_package(tl-expected REQUIRED)
 find_package(tomlplusplus REQUIRED)
 
+add_library(boost_json STATIC ${CMAKE_CURRENT_LIST_DIR}/boost_json.cc)
+target_link_libraries(boost_json PUBLIC Boost::headers)
+
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)

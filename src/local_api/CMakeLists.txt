@@ -1,1 +1,2 @@
-vantage_add_library(local_api DEPENDS vantage_client vantage_config vantage_gateway vantage_stream)
+vantage_add_library(local_api DEPENDS vantage_client vantage_config vantage_gateway vantage_stream
+  boost_json)

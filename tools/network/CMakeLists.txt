@@ -1,4 +1,4 @@
-vantage_add_library(network DEPENDS vantage_base vantage_wire tomlplusplus::tomlplusplus)
+vantage_add_library(network DEPENDS vantage_base vantage_wire boost_json tomlplusplus::tomlplusplus)
 
 if(BUILD_TESTING)
   target_compile_definitions(network_test

@@ -1,2 +1,0 @@
-// Compiles Boost.JSON, which is used in its header-only form.
-#include <boost/json/src.hpp>
