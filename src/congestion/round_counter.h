@@ -7,7 +7,7 @@
 
 namespace vantage {
 
-// Counts round trips. A round ends when a packet sent during it is acknowledged.
+// Delimits round trips. A round ends when a packet sent during it is acknowledged.
 class RoundCounter {
  public:
   // Returns true if `sample` starts a new round.
@@ -16,15 +16,11 @@ class RoundCounter {
       return false;
     }
     round_start_ = sample.now;
-    ++round_count_;
     return true;
   }
 
-  uint64_t GetRoundCount() const { return round_count_; }
-
  private:
   Instant round_start_ = kDistantPast;
-  uint64_t round_count_ = 0;
 };
 
 }  // namespace vantage

@@ -35,9 +35,4 @@ LinkTag LinkMac::ComputeTag(uint64_t sequence_number, ByteView first, ByteView s
   return tag;
 }
 
-bool LinkMac::VerifyTag(ByteView tag, uint64_t sequence_number, ByteView first,
-                        ByteView second) const {
-  return IsEqualConstantTime(tag, ComputeTag(sequence_number, first, second));
-}
-
 }  // namespace vantage

@@ -17,10 +17,8 @@ class LinkMac {
  public:
   explicit LinkMac(const Secret& secret);
 
+  // Compare a received tag with IsEqualConstantTime().
   LinkTag ComputeTag(uint64_t sequence_number, ByteView first, ByteView second = {}) const;
-  // Constant time. A `tag` of the wrong size fails.
-  bool VerifyTag(ByteView tag, uint64_t sequence_number, ByteView first,
-                 ByteView second = {}) const;
 
  private:
   std::array<uint8_t, 16> key_{};

@@ -67,13 +67,13 @@ TEST(KeysTest, DiffieHellmanAgreesAndRejectsLowOrderKey) {
 TEST(LinkMacTest, TagBindsKeySequenceNumberAndBothRanges) {
   const LinkMac mac(Secret{1});
   const LinkTag tag = mac.ComputeTag(7, AsBytes("ab"), AsBytes("c"));
-  EXPECT_TRUE(mac.VerifyTag(tag, 7, AsBytes("ab"), AsBytes("c")));
-  EXPECT_FALSE(mac.VerifyTag(tag, 7 + (uint64_t{1} << 40), AsBytes("ab"), AsBytes("c")));
-  EXPECT_FALSE(mac.VerifyTag(tag, 7, AsBytes("ax"), AsBytes("c")));
-  EXPECT_FALSE(mac.VerifyTag(tag, 7, AsBytes("ab"), AsBytes("x")));
-  EXPECT_FALSE(mac.VerifyTag(tag, 7, AsBytes("a"), AsBytes("bc")));
-  EXPECT_FALSE(mac.VerifyTag({}, 7, AsBytes("ab"), AsBytes("c")));
-  EXPECT_FALSE(LinkMac(Secret{2}).VerifyTag(tag, 7, AsBytes("ab"), AsBytes("c")));
+  EXPECT_TRUE(IsEqualConstantTime(tag, mac.ComputeTag(7, AsBytes("ab"), AsBytes("c"))));
+  EXPECT_NE(tag, mac.ComputeTag(7 + (uint64_t{1} << 40), AsBytes("ab"), AsBytes("c")));
+  EXPECT_NE(tag, mac.ComputeTag(7, AsBytes("ax"), AsBytes("c")));
+  EXPECT_NE(tag, mac.ComputeTag(7, AsBytes("ab"), AsBytes("x")));
+  EXPECT_NE(tag, mac.ComputeTag(7, AsBytes("a"), AsBytes("bc")));
+  EXPECT_FALSE(IsEqualConstantTime({}, tag));
+  EXPECT_NE(tag, LinkMac(Secret{2}).ComputeTag(7, AsBytes("ab"), AsBytes("c")));
 }
 
 TEST(LinkMacTest, AuthenticatesTheEndOfAMaximalDatagram) {
@@ -81,7 +81,7 @@ TEST(LinkMacTest, AuthenticatesTheEndOfAMaximalDatagram) {
   Bytes datagram(65535);
   const LinkTag tag = mac.ComputeTag(0, datagram);
   datagram.back() = 1;
-  EXPECT_FALSE(mac.VerifyTag(tag, 0, datagram));
+  EXPECT_NE(tag, mac.ComputeTag(0, datagram));
 }
 
 }  // namespace

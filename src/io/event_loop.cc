@@ -8,7 +8,6 @@
 #include <boost/asio/posix/basic_stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <list>
 #include <optional>
 #include <utility>
@@ -24,7 +23,6 @@ using AsioDescriptor = asio::posix::basic_stream_descriptor<asio::io_context::ex
 
 // Bounds the time for which local sockets can keep the core from being polled.
 constexpr size_t kMaxEventsPerTurn = 256;
-constexpr size_t kWorkerThreadCount = 4;
 
 constexpr uint8_t GetBit(Readiness readiness) { return 1U << static_cast<uint8_t>(readiness); }
 
@@ -90,8 +88,6 @@ class EventLoop::Implementation {
   std::optional<WatchedDescriptor> wakeup;
   Instant wakeup_time = kDistantPast;
   bool is_stopped = false;
-  // Started on first use. Declared last, so that its threads end before what they use.
-  std::optional<asio::thread_pool> workers;
 
  private:
   void ArmWakeup(Instant deadline) {
@@ -113,7 +109,7 @@ EventLoop::EventLoop() : implementation_(std::make_unique<Implementation>()) {
       *this, std::move(timer), [this](Readiness) { implementation_->wakeup_time = kDistantPast; });
 }
 
-EventLoop::~EventLoop() { implementation_->workers.reset(); }
+EventLoop::~EventLoop() = default;
 
 Runtime& EventLoop::GetRuntime() { return implementation_->runtime; }
 
@@ -125,17 +121,6 @@ void EventLoop::Post(Task task) {
   asio::post(implementation_->context, [this, task = std::move(task)]() mutable {
     implementation_->tasks.push_back(std::move(task));
   });
-}
-
-void EventLoop::RunBlocking(Task work, Task completion) {
-  if (!implementation_->workers) {
-    implementation_->workers.emplace(kWorkerThreadCount);
-  }
-  asio::post(*implementation_->workers,
-             [this, work = std::move(work), completion = std::move(completion)]() mutable {
-               work();
-               Post(std::move(completion));
-             });
 }
 
 void EventLoop::AddSignalHandler(int signal_number, const Task& handler) {

@@ -36,9 +36,6 @@ class EventLoop {
 
   // Runs `task` in the next turn. The only method that other threads may call.
   void Post(Task task);
-  // Runs `work`, which may block, on a worker thread, and then `completion` in a turn. If the loop
-  // is destroyed first, `completion` never runs.
-  void RunBlocking(Task work, Task completion);
   // Runs `handler` in a turn after each delivery of the signal.
   void AddSignalHandler(int signal_number, const Task& handler);
 

@@ -19,7 +19,6 @@ struct Progress {
   std::atomic<uint64_t> total_file_count = 0;
   std::atomic<uint64_t> total_byte_count = 0;
   // Transferred, resumed or unchanged, in the current attempt.
-  std::atomic<uint64_t> finished_file_count = 0;
   std::atomic<uint64_t> finished_byte_count = 0;
   // File bytes that crossed the stream, in all attempts.
   std::atomic<uint64_t> transferred_byte_count = 0;

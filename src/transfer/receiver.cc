@@ -138,7 +138,6 @@ class Receiver {
   Result<> SkipUnchangedFile(const Entry& entry) {
     ++unchanged_.file_count;
     unchanged_.byte_count += entry.size;
-    ++progress_.finished_file_count;
     progress_.finished_byte_count += entry.size;
     return messages_.Send(MessageType::kSkip);
   }
@@ -171,7 +170,6 @@ class Receiver {
     if (prefix_digest) {
       return {};
     }
-    ++progress_.finished_file_count;
     return destination_->PublishFile(PopEntry(), *std::exchange(staged_file_, nullptr));
   }
 

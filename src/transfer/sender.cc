@@ -126,7 +126,6 @@ class Sender {
       return tl::unexpected(answer.error());
     }
     const bool is_file = source.entry.type == EntryType::kFile;
-    progress_.finished_file_count += is_file ? 1 : 0;
     if (answer->type == MessageType::kSkip) {
       progress_.finished_byte_count += source.entry.size;
       return {};

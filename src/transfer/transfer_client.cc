@@ -77,7 +77,6 @@ class TransferClient {
     if (!stream) {
       return tl::unexpected(stream.error());
     }
-    progress_.finished_file_count = 0;
     progress_.finished_byte_count = 0;
     const bool is_get = options_.operation == Operation::kGet;
     const Request request{options_.operation, options_.remote.share, options_.remote.path,

@@ -22,9 +22,6 @@ inline constexpr std::string_view kHistoryHeader = "vantage-history 1";
 
 enum class Side : uint8_t { kOpener, kAcceptor };
 
-constexpr Side GetOtherSide(Side side) {
-  return side == Side::kOpener ? Side::kAcceptor : Side::kOpener;
-}
 std::string_view GetSideName(Side side);
 
 enum class EventType : uint8_t {

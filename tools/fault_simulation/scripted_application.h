@@ -28,7 +28,6 @@ class ScriptedApplication final : public Application, private StreamListener {
   // Needed only with a shim that withholds events.
   void AdvanceStreams();
 
-  size_t GetUnfinishedCount() const { return entries_.size(); }
   size_t GetOpenBulkCount() const;
 
  private:
