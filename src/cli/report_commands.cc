@@ -182,10 +182,9 @@ struct PingOptions {
 };
 
 Result<json::object> BuildPingRequest(const PingOptions& options) {
-  constexpr std::string_view kSuffix = ".vantage";
   std::string name = boost::to_lower_copy(options.node);
-  if (name.ends_with(kSuffix)) {
-    name.resize(name.size() - kSuffix.size());
+  if (name.ends_with(kDomainSuffix)) {
+    name.resize(name.size() - kDomainSuffix.size());
   }
   return NormalizeName(name).map([&](const std::string& node) {
     return json::object{{"node", node}, {"load", options.with_load}};

@@ -179,7 +179,8 @@ TrafficSnapshot TakeTrafficSnapshot(Node& node, const std::vector<NodeId>& neigh
     links.push_back(node.GetNeighbors().GetLinkMetrics(peer).value());
   }
   std::vector<StreamInfo> streams = node.GetStreams().ListStreams(kMaxExaminedStreamCount);
-  std::erase_if(streams, [](const StreamInfo& stream) { return stream.service.starts_with('_'); });
+  std::erase_if(streams,
+                [](const StreamInfo& stream) { return IsInternalService(stream.service); });
   const auto get_link_rate = [](const LinkMetrics& link) {
     return link.send_rate + link.receive_rate;
   };

@@ -31,7 +31,7 @@ Result<ServiceAddress> ParseMeshName(std::string_view host) {
   if (host.ends_with('.')) {
     host.remove_suffix(1);
   }
-  if (!boost::iends_with(host, ".vantage") || std::ranges::count(host, '.') != 2) {
+  if (!boost::iends_with(host, kDomainSuffix) || std::ranges::count(host, '.') != 2) {
     return MakeError(ErrorCode::kDenied, "{} is not of the form SERVICE.NODE.vantage",
                      QuoteText(host));
   }

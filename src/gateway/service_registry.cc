@@ -30,7 +30,7 @@ void ServiceRegistry::RemoveService(const std::string& name) {
 std::vector<std::string> ServiceRegistry::ListPublishedNames() const {
   std::vector<std::string> names;
   for (const auto& [name, service] : services_) {
-    if (!name.starts_with('_')) {
+    if (!IsInternalService(name)) {
       names.push_back(name);
     }
   }

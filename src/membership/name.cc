@@ -8,8 +8,6 @@
 namespace vantage {
 namespace {
 
-constexpr std::string_view kDomainSuffix = "vantage";
-
 // Independent of the locale.
 std::string ToLowerAscii(std::string_view text) {
   std::string lower(text);
@@ -54,12 +52,12 @@ Result<ServiceAddress> ServiceAddress::Parse(std::string_view text) {
     ServiceAddress address{.service = lower.substr(0, first_dot),
                            .node = remainder.substr(0, second_dot)};
     if (IsNormalizedName(address.service) && IsNormalizedName(address.node) &&
-        (second_dot == std::string::npos || remainder.substr(second_dot + 1) == kDomainSuffix)) {
+        (second_dot == std::string::npos || remainder.substr(second_dot) == kDomainSuffix)) {
       return address;
     }
   }
   return MakeError(ErrorCode::kInvalidArgument,
-                   "invalid service address {}: expected SERVICE.NODE or SERVICE.NODE.{}, where "
+                   "invalid service address {}: expected SERVICE.NODE or SERVICE.NODE{}, where "
                    "both names are DNS labels",
                    QuoteText(text), kDomainSuffix);
 }

@@ -11,6 +11,8 @@
 namespace vantage {
 
 inline constexpr size_t kMaxNameSize = 63;
+// May follow the name of a node.
+inline constexpr std::string_view kDomainSuffix = ".vantage";
 
 // True for a lower-case DNS label: 1 to 63 letters, digits and interior hyphens.
 bool IsNormalizedName(std::string_view name);

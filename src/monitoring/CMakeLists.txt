@@ -1,4 +1,4 @@
-vantage_add_library(monitoring DEPENDS vantage_io boost_json prometheus-cpp::core)
+vantage_add_library(monitoring DEPENDS vantage_io vantage_membership boost_json prometheus-cpp::core)
 
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS status_page.html)
 file(READ status_page.html status_page)

@@ -13,6 +13,7 @@
 
 #include "io/socket.h"
 #include "io/socket_address.h"
+#include "membership/name.h"
 #include "monitoring/prometheus_metrics.h"
 
 namespace vantage {
@@ -49,7 +50,7 @@ Response BuildTextResponse(http::status status, std::string body) {
 bool IsLocalHostName(std::string_view authority) {
   const std::string host(authority.substr(0, authority.find(':')));
   return host.empty() || host.starts_with('[') || host == "localhost" ||
-         host.ends_with(".vantage") || ParseIpAddress(host, 0);
+         host.ends_with(kDomainSuffix) || ParseIpAddress(host, 0);
 }
 
 }  // namespace

@@ -78,7 +78,6 @@ struct Stream {
          bool opens);
 
   bool IsInternal() const { return IsInternalService(service); }
-  static bool IsInternalService(std::string_view name) { return name.starts_with('_'); }
   // An incoming stream is neither readable nor writable, and sends nothing, before Accept().
   bool IsUsable() const { return is_opener || is_accepted; }
   bool HasOutgoingDatagram() const { return datagrams && datagrams->HasOutgoing(); }

@@ -68,8 +68,7 @@ size_t& StreamTable::GetStreamCount(const Stream& stream) {
 
 Result<Stream*> StreamTable::CreateStream(NodeId peer, std::string_view service, bool is_opener,
                                           const std::optional<Error>& refusal) {
-  if (Result<> admitted = CheckAdmission(peer, Stream::IsInternalService(service), refusal);
-      !admitted) {
+  if (Result<> admitted = CheckAdmission(peer, IsInternalService(service), refusal); !admitted) {
     statistics_.overloaded_count += admitted.error().code == ErrorCode::kOverloaded ? 1 : 0;
     return tl::unexpected(std::move(admitted.error()));
   }

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <string_view>
 
 #include "base/bytes.h"
 #include "base/node_id.h"
@@ -16,6 +17,9 @@ namespace vantage {
 
 // Names a stream on one StreamHost. Never reused; the default value names no stream.
 enum class StreamHandle : uint64_t {};
+
+// True for the services that the overlay itself uses, such as "_directory". No user can name one.
+constexpr bool IsInternalService(std::string_view name) { return name.starts_with('_'); }
 
 // What changed since the last callback. Events are edge-triggered and coalesced.
 struct StreamEvents {
