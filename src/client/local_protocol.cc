@@ -82,6 +82,14 @@ Error ReadError(ByteReader& reader) {
   return error;
 }
 
+Bytes EncodeFailure(uint8_t failed_operations, const Error& error) {
+  Bytes payload;
+  ByteWriter writer(payload);
+  writer.WriteU8(failed_operations);
+  WriteError(error, writer);
+  return payload;
+}
+
 tl::unexpected<Error> MakeFrameError(const Frame& frame) {
   return MakeError(ErrorCode::kInvalidArgument,
                    "illegal local protocol frame: type={}, channel={}, payload_size={}",

@@ -98,6 +98,8 @@ void WriteTextList(const std::vector<std::string>& texts, ByteWriter& writer);
 std::vector<std::string> ReadTextList(ByteReader& reader);
 void WriteError(const Error& error, ByteWriter& writer);
 Error ReadError(ByteReader& reader);
+// Returns the payload of a kFailure frame.
+Bytes EncodeFailure(uint8_t failed_operations, const Error& error);
 
 // Returns the error for a frame whose type or payload is illegal in its channel's state.
 tl::unexpected<Error> MakeFrameError(const Frame& frame);

@@ -53,7 +53,7 @@ void LocalApiServer::AddConnection(Descriptor socket) {
     ByteQueue output;
     local_protocol::AppendFrame(
         {local_protocol::FrameType::kFailure, local_protocol::kConnectionChannel,
-         EncodeFailure(local_protocol::kAllFailed, error)},
+         local_protocol::EncodeFailure(local_protocol::kAllFailed, error)},
         output);
     SendQueuedBytes(socket.Get(), output);
     return;

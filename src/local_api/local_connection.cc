@@ -146,7 +146,8 @@ void LocalConnection::FinishIfIdle() {
 }
 
 void LocalConnection::SendFailure(ChannelId channel, const Error& error) {
-  SendFrame({FrameType::kFailure, channel, EncodeFailure(local_protocol::kAllFailed, error)});
+  SendFrame({FrameType::kFailure, channel,
+             local_protocol::EncodeFailure(local_protocol::kAllFailed, error)});
 }
 
 Result<> LocalConnection::HandleFrame(const Frame& frame) {

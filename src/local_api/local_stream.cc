@@ -14,14 +14,6 @@ constexpr size_t kReadQuantum = size_t{32} << 10;
 
 }  // namespace
 
-Bytes EncodeFailure(uint8_t failed_operations, const Error& error) {
-  Bytes payload;
-  ByteWriter writer(payload);
-  writer.WriteU8(failed_operations);
-  local_protocol::WriteError(error, writer);
-  return payload;
-}
-
 LocalStream::LocalStream(Owner& owner, StreamHost& host, size_t& pending_byte_total,
                          local_protocol::ChannelId channel, StreamHandle handle)
     : owner_(owner),
@@ -204,7 +196,7 @@ void LocalStream::ReportCommit() {
 void LocalStream::ReportFailure(uint8_t failed_operations, const Error& error) {
   if ((failed_operations & ~reported_failures_) != 0) {
     reported_failures_ |= failed_operations;
-    SendFrame(FrameType::kFailure, EncodeFailure(failed_operations, error));
+    SendFrame(FrameType::kFailure, local_protocol::EncodeFailure(failed_operations, error));
   }
 }
 

@@ -78,7 +78,4 @@ class LocalStream final : private StreamHandler {
   uint8_t reported_failures_ = 0;
 };
 
-// Returns the payload of a kFailure frame.
-Bytes EncodeFailure(uint8_t failed_operations, const Error& error);
-
 }  // namespace vantage
