@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "link/test_network.h"
+#include "wire/control_message.h"
 
 namespace vantage {
 namespace {
@@ -223,6 +224,11 @@ TEST_F(LinkTableTest, KeepaliveReportsAnOutageAndItsEnd) {
   RunFor(10s);
   EXPECT_TRUE(client.IsUp(*server));
   EXPECT_EQ(client.link_up_count, 2);
+}
+
+TEST(NeighborsTest, LargestLinkReportFitsOneMessage) {
+  const LinkReport report{.links = std::vector<ReportedLink>(kMaxReportedLinkCount)};
+  EXPECT_LE(EncodeControlMessage(report).size(), Neighbors::kMaxMessageSize);
 }
 
 }  // namespace

@@ -4,7 +4,6 @@
 
 #include <vector>
 
-#include "link/neighbors.h"
 #include "wire/directory_message.h"
 
 namespace vantage {
@@ -63,11 +62,6 @@ TEST(DirectoryMessageTest, OnlyTheExactEncodingDecodes) {
   for (const DirectoryMessage& message : ListDirectoryMessages()) {
     CheckCodec(message, EncodeDirectoryMessage, DecodeDirectoryMessage);
   }
-}
-
-TEST(ControlMessageTest, LargestReportFitsOneLinkMessage) {
-  const LinkReport report{.links = std::vector<ReportedLink>(kMaxReportedLinkCount)};
-  EXPECT_LE(EncodeControlMessage(report).size(), Neighbors::kMaxMessageSize);
 }
 
 TEST(ControlMessageTest, ValuesBeyondTheirRangeAreClamped) {
