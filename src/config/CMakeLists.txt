@@ -1,1 +1,2 @@
-vantage_add_library(config DEPENDS vantage_io vantage_membership tomlplusplus::tomlplusplus)
+vantage_add_library(config
+  DEPENDS vantage_congestion vantage_io vantage_membership tomlplusplus::tomlplusplus)

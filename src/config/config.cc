@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "config/table_reader.h"
+#include "congestion/circuit_controller.h"
 #include "io/durable_file.h"
 #include "io/socket_address.h"
 
@@ -209,7 +210,9 @@ class ConfigParser {
 
   void ReadTuning() {
     root_.VisitFreeFormTable("tuning", [this](std::string_view name, std::string_view value) {
-      return config_.tuning.Set(name, value);
+      return config_.tuning.Set(name, value).and_then([&] {
+        return name == "controller" ? CheckControllerName(value) : Result<>();
+      });
     });
   }
 

@@ -96,6 +96,7 @@ TEST(ConfigTest, ErrorsNameFileLineAndKey) {
       {"relay.max_rate_mbit = nan", "nan is not between"},
       {"relay.enabled = 'yes'", "expected true or false"},
       {"tuning.speed = 1", "unknown tuning field"},
+      {"tuning.controller = 'reno'", R"(:2: tuning: unknown controller "reno")"},
       {"listen = ", "node.toml:2: "},
   };
   for (const auto& [text, expected] : cases) {

@@ -12,4 +12,8 @@ Result<std::unique_ptr<CircuitController>> CreateCircuitController(std::string_v
   return CreateComparisonController(name);
 }
 
+Result<> CheckControllerName(std::string_view name) {
+  return CreateCircuitController(name).map([](const auto&) {});
+}
+
 }  // namespace vantage

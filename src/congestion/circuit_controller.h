@@ -47,5 +47,7 @@ class CircuitController {
 
 // `name` is a value of Tuning::controller.
 Result<std::unique_ptr<CircuitController>> CreateCircuitController(std::string_view name);
+// A Node needs a Tuning::controller that passes this check, which Tuning::Set() cannot make.
+Result<> CheckControllerName(std::string_view name);
 
 }  // namespace vantage

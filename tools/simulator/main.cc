@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "congestion/circuit_controller.h"
 #include "network/override_options.h"
 #include "network/random_scenario.h"
 #include "network/report.h"
@@ -97,7 +98,7 @@ Result<SimulatorOptions> MakeOptions(const Arguments& arguments) {
       return tl::unexpected(result.error());
     }
   }
-  return options;
+  return CheckControllerName(options.tuning.controller).map([&] { return options; });
 }
 
 Result<std::vector<NodeIndex>> FindNodes(const Scenario& scenario,
