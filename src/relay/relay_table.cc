@@ -95,12 +95,12 @@ RelayTable::RelayTable(LinkContext& context, LinkTable& links, StateStore& state
 
 RelayTable::~RelayTable() = default;
 
-void RelayTable::Reconfigure(const RelayConfig& config) {
+void RelayTable::Reconfigure(const RelayLimits& limits) {
   // A cap of zero leaves nothing to relay with.
-  is_enabled_ = config.enabled && config.max_rate != Bandwidth();
-  configured_max_rate_ = is_enabled_ ? config.max_rate : std::nullopt;
+  is_enabled_ = limits.enabled && limits.max_rate != Bandwidth();
+  configured_max_rate_ = is_enabled_ ? limits.max_rate : std::nullopt;
   UpdateMaxRate();
-  quota_.SetLimit(config.monthly_quota);
+  quota_.SetLimit(limits.monthly_quota);
   maintenance_timer_.ArmAt(context_.runtime.GetNow());
 }
 

@@ -12,7 +12,7 @@
 
 namespace vantage {
 
-struct RelayConfig {
+struct RelayLimits {
   bool enabled = true;
   std::optional<Bandwidth> max_rate;
   std::optional<uint64_t> monthly_quota;
@@ -27,7 +27,7 @@ class RelayTable {
              const Certificate& own_certificate, std::function<void()> willingness_callback);
   ~RelayTable();
 
-  void Reconfigure(const RelayConfig& config);
+  void Reconfigure(const RelayLimits& limits);
   // Refuses new circuits and asks the openers of the others to move.
   void StartDrain();
   // No data has been relayed for a while.
