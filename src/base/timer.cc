@@ -3,6 +3,14 @@
 #include <algorithm>
 
 namespace vantage {
+namespace {
+
+// The mean lateness is an exponential moving average over about this many samples. They are
+// clamped, so that one pause of the process does not dominate it.
+constexpr int kLatenessSampleCount = 128;
+constexpr Duration kMaxLatenessSample = 5ms;
+
+}  // namespace
 
 void Timer::ArmAt(Instant deadline) {
   unlink();
@@ -16,7 +24,8 @@ void Timer::ArmAfter(Duration delay) { ArmAt(runtime_.GetNow() + delay); }
 
 void Runtime::RunExpiredTimers() {
   if (const Instant deadline = GetNextDeadline(); deadline > last_run_time_ && deadline <= now_) {
-    mean_lateness_ += (std::min<Duration>(now_ - deadline, 5ms) - mean_lateness_) / 128;
+    const Duration lateness = std::min(now_ - deadline, kMaxLatenessSample);
+    mean_lateness_ += (lateness - mean_lateness_) / kLatenessSampleCount;
   }
   last_run_time_ = now_;
   while (GetNextDeadline() <= now_) {

@@ -16,7 +16,9 @@ namespace json = boost::json;
 
 constexpr std::chrono::days kExpiryWarningPeriod{30};
 constexpr double kMaxClockOffsetSeconds = 60;
+// The limit on connections should exceed this count, and the open ones by this factor.
 constexpr double kMinSocketCount = 4096;
+constexpr double kMinSocketHeadroom = 1.25;
 
 enum class Severity : uint8_t { kOk, kWarning, kError };
 
@@ -189,7 +191,8 @@ class Doctor {
                     MeshSocket::kRequestedBufferSize));
     const double socket_count = GetNumber(status, "socket_count");
     const double max_socket_count = GetNumber(status, "max_socket_count");
-    const bool is_limited = max_socket_count < std::max(kMinSocketCount, 1.25 * socket_count);
+    const bool is_limited =
+        max_socket_count < std::max(kMinSocketCount, kMinSocketHeadroom * socket_count);
     Add("descriptors", is_limited ? Severity::kWarning : Severity::kOk,
         fmt::format("{} of at most {} connections are open", socket_count, max_socket_count),
         "Raise the daemon's hard limit (ulimit -Hn, or LimitNOFILE in its systemd unit).");

@@ -5,6 +5,12 @@
 #include <utility>
 
 namespace vantage {
+namespace {
+
+// Anyone can send such datagrams, so they must not fill the log.
+constexpr Duration kIncompatibilityLogInterval = 1min;
+
+}  // namespace
 
 void EventLogger::LogChanges(const NodeStatus& status, const RoutingDiagnostics& diagnostics,
                              Instant now) {
@@ -19,7 +25,7 @@ void EventLogger::LogChanges(const NodeStatus& status, const RoutingDiagnostics&
   if (status.counters.incompatible_datagrams != incompatible_datagram_count_ &&
       now >= next_incompatibility_log_time_) {
     incompatible_datagram_count_ = status.counters.incompatible_datagrams;
-    next_incompatibility_log_time_ = now + 1min;
+    next_incompatibility_log_time_ = now + kIncompatibilityLogInterval;
     spdlog::warn(
         "a node with an incompatible protocol version contacted this one (vantage {}, "
         "incompatible_datagrams={}); upgrade the older of the two",

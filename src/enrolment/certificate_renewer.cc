@@ -12,6 +12,8 @@ constexpr double kLeadTimeSpread = 1.0 / 3;
 constexpr Duration kCheckInterval = 1min;
 constexpr Duration kMinRetryInterval = 1s;
 constexpr Duration kMaxRetryInterval = 1h;
+// This long before the expiry, and after it, requests repeat at the shorter interval.
+constexpr std::chrono::hours kNearExpiryPeriod{2};
 constexpr Duration kMaxRetryIntervalNearExpiry = 30s;
 constexpr int kMaxVerificationsPerRequest = 64;
 
@@ -42,7 +44,8 @@ void CertificateRenewer::HandleTimer() {
     timer_.ArmAfter(runtime_.GetRandom().DrawInterval(kCheckInterval));
     return;
   }
-  const bool is_near_expiry = identity_.certificate.expires_at < runtime_.GetWallTime() + 2h;
+  const bool is_near_expiry =
+      identity_.certificate.expires_at < runtime_.GetWallTime() + kNearExpiryPeriod;
   retry_interval_ = std::min(2 * retry_interval_,
                              is_near_expiry ? kMaxRetryIntervalNearExpiry : kMaxRetryInterval);
   timer_.ArmAfter(runtime_.GetRandom().DrawInterval(retry_interval_));

@@ -6,6 +6,11 @@
 #include "base/text.h"
 
 namespace vantage {
+namespace {
+
+constexpr Duration kMinLogInterval = 1s;
+
+}  // namespace
 
 void FailureLog::Record(std::string_view subject, const Error& error) {
   Entry& entry = entries_[static_cast<size_t>(error.code)];
@@ -13,7 +18,7 @@ void FailureLog::Record(std::string_view subject, const Error& error) {
   if (runtime_.GetNow() < entry.next_log_time) {
     return;
   }
-  entry.next_log_time = runtime_.GetNow() + 1s;
+  entry.next_log_time = runtime_.GetNow() + kMinLogInterval;
   spdlog::warn("{} failed: {}: {} (total={})", subject, GetErrorName(error.code),
                MaskUnprintable(error.message), entry.count);
 }

@@ -13,9 +13,13 @@
 
 namespace vantage {
 
+// The IP and UDP headers together.
+inline constexpr size_t kIpv4Overhead = 28;
+inline constexpr size_t kIpv6Overhead = 48;
+
 // Returns the bytes that a UDP payload occupies on the wire.
 inline size_t GetIpSize(const SocketAddress& address, size_t datagram_size) {
-  return datagram_size + (address.IsIpv4() ? 28 : 48);
+  return datagram_size + (address.IsIpv4() ? kIpv4Overhead : kIpv6Overhead);
 }
 
 // What all links of a node share.
@@ -24,7 +28,7 @@ struct LinkContext {
   DatagramSink& sink;
   const Tuning& tuning;
   NodeCounters& counters;
-  UplinkShaper uplink{runtime, tuning.link_control&& tuning.egress_shaping};
+  UplinkShaper uplink{runtime, (tuning.link_control && tuning.egress_shaping)};
   DownlinkAllocator downlink{tuning.link_control && tuning.ingress_ceiling};
   // Bulk of the sessions that end at this node, which takes precedence over relaying.
   RateMeter own_bulk_send_rate{300ms};

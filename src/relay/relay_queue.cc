@@ -147,8 +147,7 @@ void RelayQueue::WritePacket(OutgoingPayload& payload) {
   if (packet.queue_delay) {
     SetQueueDelay(payload.writer.GetWritten(), EncodeDelay(*packet.queue_delay + GetWaitTime()));
   }
-  // As on an IPv4 link.
-  const size_t ip_size = packet.size + Link::kOverhead + 28;
+  const size_t ip_size = packet.size + Link::kOverhead + kIpv4Overhead;
   resources_.counters_.relayed_bytes += ip_size;
   resources_.ChargeRateCaps(ip_size);
   PopPacket();
