@@ -24,25 +24,27 @@ enum class Severity : uint8_t { kOk, kWarning, kError };
 
 class Doctor {
  public:
-  void Examine(const std::string& config_path) {
+  void RunChecks(const std::string& config_path) {
     const Result<Config> config = LoadConfig(config_path);
     if (!config) {
-      Add("configuration", Severity::kError, config.error().message,
-          "Correct the file, or name another with --config.");
+      AddCheck("configuration", Severity::kError, config.error().message,
+               "Correct the file, or name another with --config.");
       exit_error_code_ = ErrorCode::kInvalidArgument;
       return;
     }
-    Add("configuration", Severity::kOk, config_path + " is valid");
+    AddCheck("configuration", Severity::kOk, config_path + " is valid");
     CheckShares(*config);
     const Result<json::object> status = CallDaemon(config->socket_path, "status");
     if (!status) {
       CheckStoredIdentity(*config);
-      Add("daemon", Severity::kError, status.error().message,
+      AddCheck(
+          "daemon", Severity::kError, status.error().message,
           "Start it with \"vantage run\" or \"systemctl start vantage\". The network checks need "
           "it.");
       return;
     }
-    Add("daemon", Severity::kOk, fmt::format("vantage {} is running", GetText(*status, "version")));
+    AddCheck("daemon", Severity::kOk,
+             fmt::format("vantage {} is running", GetText(*status, "version")));
     // A user who may command the daemon need not be able to read its key.
     CheckCertificate(GetText(*status, "certificate_expiry"),
                      GetNumber(*status, "certificate_remaining_s"));
@@ -52,11 +54,11 @@ class Doctor {
     CheckClock(network.at("clock_offset_s"));
     CheckResources(*status, network);
     for (const json::value& finding : status->at("diagnosis").as_array()) {
-      Add("traffic", Severity::kOk, std::string(GetText(finding, "detail")));
+      AddCheck("traffic", Severity::kOk, std::string(GetText(finding, "detail")));
     }
   }
 
-  Result<> Report(bool is_json) const {
+  Result<> PrintReport(bool is_json) const {
     if (is_json) {
       PrintJson({{"ok", error_count_ == 0}, {"checks", checks_}});
     } else {
@@ -77,8 +79,8 @@ class Doctor {
     }
   }
 
-  void Add(std::string_view name, Severity severity, const std::string& detail,
-           const std::string& fix = "") {
+  void AddCheck(std::string_view name, Severity severity, const std::string& detail,
+                const std::string& fix = "") {
     constexpr std::array kResultNames = {"ok", "warning", "error"};
     error_count_ += severity == Severity::kError ? 1 : 0;
     checks_.push_back(json::object{{"name", name},
@@ -91,9 +93,9 @@ class Doctor {
     for (const ShareConfig& share : config.shares) {
       std::error_code error;
       if (!std::filesystem::is_directory(share.path, error)) {
-        Add("share", Severity::kWarning,
-            fmt::format("{} is not an accessible directory", share.path.string()),
-            fmt::format("Create it, or correct the path of share {}.", share.name));
+        AddCheck("share", Severity::kWarning,
+                 fmt::format("{} is not an accessible directory", share.path.string()),
+                 fmt::format("Create it, or correct the path of share {}.", share.name));
       }
     }
   }
@@ -101,8 +103,8 @@ class Doctor {
   void CheckStoredIdentity(const Config& config) {
     const Result<Identity> identity = LoadIdentity(config.state_directory);
     if (!identity) {
-      Add("certificate", Severity::kError, identity.error().message,
-          "Correct state_dir, or run this as the daemon's user.");
+      AddCheck("certificate", Severity::kError, identity.error().message,
+               "Correct state_dir, or run this as the daemon's user.");
       return;
     }
     const WallTime expiry = identity->certificate.expires_at;
@@ -115,40 +117,41 @@ class Doctor {
         "Keep the daemon running while an office with an intermediate key is up, which renews it. "
         "Otherwise enrol the node again.";
     if (remaining_seconds <= 0) {
-      Add("certificate", Severity::kError, fmt::format("expired at {}", expiry), fix);
+      AddCheck("certificate", Severity::kError, fmt::format("expired at {}", expiry), fix);
       return;
     }
     const bool expires_soon = remaining_seconds < ToSeconds(kExpiryWarningPeriod);
-    Add("certificate", expires_soon ? Severity::kWarning : Severity::kOk,
-        fmt::format("valid until {}", expiry), fix);
+    AddCheck("certificate", expires_soon ? Severity::kWarning : Severity::kOk,
+             fmt::format("valid until {}", expiry), fix);
   }
 
   void CheckReachability(const json::value& status, const json::value& network) {
     for (const json::value& error : network.at("dns_errors").as_array()) {
-      Add("dns", Severity::kWarning, std::string(error.as_string()),
-          "Check the seed's name and this host's resolver.");
+      AddCheck("dns", Severity::kWarning, std::string(error.as_string()),
+               "Check the seed's name and this host's resolver.");
     }
     for (const json::value& seed : network.at("seeds").as_array()) {
       const std::string_view address = GetText(seed, "address");
       if (seed.at("state") == "no_answer") {
-        Add("udp", Severity::kWarning, fmt::format("seed {} does not answer", address),
-            "Check that it runs, and that firewalls pass UDP to that port.");
+        AddCheck("udp", Severity::kWarning, fmt::format("seed {} does not answer", address),
+                 "Check that it runs, and that firewalls pass UDP to that port.");
       } else if (seed.at("state") == "rejected") {
-        Add("udp", Severity::kError,
-            fmt::format("seed {} is rejected: {}", address, GetText(seed, "detail")),
-            "Both nodes need valid certificates of the same CA, and correct clocks.");
+        AddCheck("udp", Severity::kError,
+                 fmt::format("seed {} is rejected: {}", address, GetText(seed, "detail")),
+                 "Both nodes need valid certificates of the same CA, and correct clocks.");
       }
     }
     const double link_count = GetNumber(status, "link_count");
     const Severity isolation = status.at("role") == "home" ? Severity::kError : Severity::kWarning;
-    Add("udp", link_count > 0 ? Severity::kOk : isolation,
+    AddCheck(
+        "udp", link_count > 0 ? Severity::kOk : isolation,
         fmt::format("{} links are up, {} of them to offices", link_count,
                     GetNumber(network, "linked_office_count")),
         "List a running office in seeds, and let firewalls pass UDP. Vantage has no TCP fallback.");
     if (GetNumber(status.at("counters"), "incompatible_datagrams") > 0) {
-      Add("version", Severity::kWarning,
-          "a node with an incompatible protocol version made contact",
-          "Upgrade the older nodes; \"vantage members\" lists the versions.");
+      AddCheck("version", Severity::kWarning,
+               "a node with an incompatible protocol version made contact",
+               "Upgrade the older nodes; \"vantage members\" lists the versions.");
     }
   }
 
@@ -156,11 +159,12 @@ class Doctor {
     const std::string_view kind = GetText(network, "nat");
     const std::string addresses = JoinTexts(network.at("observed_addresses"));
     if (kind == "unknown") {
-      Add("nat", Severity::kOk, "no other office has reported this node's address");
+      AddCheck("nat", Severity::kOk, "no other office has reported this node's address");
     } else if (kind == "none") {
-      Add("nat", Severity::kOk, "none; offices see " + addresses);
+      AddCheck("nat", Severity::kOk, "none; offices see " + addresses);
     } else {
-      Add("nat", kind == "symmetric" ? Severity::kWarning : Severity::kOk,
+      AddCheck(
+          "nat", kind == "symmetric" ? Severity::kWarning : Severity::kOk,
           fmt::format("{}; offices see {}", kind, addresses),
           fmt::format("Nodes that are behind NAT too reach this {} only through a relay. Forward a "
                       "UDP port on the router to {}.",
@@ -170,18 +174,20 @@ class Doctor {
 
   void CheckClock(const json::value& offset) {
     if (offset.is_null()) {
-      Add("clock", Severity::kOk, "no other office to compare with");
+      AddCheck("clock", Severity::kOk, "no other office to compare with");
       return;
     }
     const auto seconds = offset.to_number<double>();
-    Add("clock", std::abs(seconds) > kMaxClockOffsetSeconds ? Severity::kWarning : Severity::kOk,
-        fmt::format("differs from the offices' by {:.0f} s", std::abs(seconds)),
-        "Certificate expiry depends on it. Run \"timedatectl set-ntp true\".");
+    AddCheck("clock",
+             std::abs(seconds) > kMaxClockOffsetSeconds ? Severity::kWarning : Severity::kOk,
+             fmt::format("differs from the offices' by {:.0f} s", std::abs(seconds)),
+             "Certificate expiry depends on it. Run \"timedatectl set-ntp true\".");
   }
 
   void CheckResources(const json::value& status, const json::value& network) {
     const double buffer_size = GetNumber(network, "receive_buffer_bytes");
-    Add("socket buffers",
+    AddCheck(
+        "socket buffers",
         buffer_size < MeshSocket::kRequestedBufferSize ? Severity::kWarning : Severity::kOk,
         fmt::format("the UDP receive buffer is {}, and has dropped {} datagrams",
                     FormatByteCount(buffer_size),
@@ -193,9 +199,9 @@ class Doctor {
     const double max_socket_count = GetNumber(status, "max_socket_count");
     const bool is_limited =
         max_socket_count < std::max(kMinSocketCount, kMinSocketHeadroom * socket_count);
-    Add("descriptors", is_limited ? Severity::kWarning : Severity::kOk,
-        fmt::format("{} of at most {} connections are open", socket_count, max_socket_count),
-        "Raise the daemon's hard limit (ulimit -Hn, or LimitNOFILE in its systemd unit).");
+    AddCheck("descriptors", is_limited ? Severity::kWarning : Severity::kOk,
+             fmt::format("{} of at most {} connections are open", socket_count, max_socket_count),
+             "Raise the daemon's hard limit (ulimit -Hn, or LimitNOFILE in its systemd unit).");
   }
 
   json::array checks_;
@@ -209,8 +215,8 @@ void AddDoctorCommand(Command root) {
   Command command = root.AddSubcommand("doctor", "Check this node's setup and say how to fix it");
   command.SetAction([root, is_json = AddJsonFlag(command)] {
     Doctor doctor;
-    doctor.Examine(root.GetConfigPath());
-    return doctor.Report(*is_json);
+    doctor.RunChecks(root.GetConfigPath());
+    return doctor.PrintReport(*is_json);
   });
 }
 

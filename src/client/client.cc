@@ -52,7 +52,8 @@ void QueueData(Connection& connection, Channel& channel, ByteView data) {
   }
 }
 
-void Release(Connection& connection, Channel& channel, FrameType type, ByteView payload = {}) {
+void ReleaseAndFlush(Connection& connection, Channel& channel, FrameType type,
+                     ByteView payload = {}) {
   // Declared first, so that its captures are destroyed after the lock is released.
   std::shared_ptr<std::function<void()>> callback;
   const Lock lock = connection.AcquireLock();
@@ -81,7 +82,7 @@ Result<std::shared_ptr<Channel>> SendRequest(Connection& connection, FrameType t
                                                       [&] { return channel.result.has_value(); });
   lock.unlock();
   if (!status) {
-    Release(connection, channel, FrameType::kClose);
+    ReleaseAndFlush(connection, channel, FrameType::kClose);
     return tl::unexpected(status.error());
   }
   return opened;
@@ -189,11 +190,11 @@ Result<> Stream::WaitCommitted(uint64_t offset, Timeout timeout) {
                                      [&] { return channel_->peer_commit_offset >= offset; });
 }
 
-void Stream::Close() { Release(*connection_, *channel_, FrameType::kClose); }
+void Stream::Close() { ReleaseAndFlush(*connection_, *channel_, FrameType::kClose); }
 
 void Stream::Reset(std::string_view reason) {
-  Release(*connection_, *channel_, FrameType::kReset,
-          AsBytes(reason.substr(0, kMaxResetReasonSize)));
+  ReleaseAndFlush(*connection_, *channel_, FrameType::kReset,
+                  AsBytes(reason.substr(0, kMaxResetReasonSize)));
 }
 
 uint64_t Stream::GetReadOffset() const {
@@ -249,7 +250,7 @@ Result<Stream> Listener::Accept(Timeout timeout) {
   return Stream(connection_, std::move(stream));
 }
 
-void Listener::Close() { Release(*connection_, *channel_, FrameType::kClose); }
+void Listener::Close() { ReleaseAndFlush(*connection_, *channel_, FrameType::kClose); }
 
 void Listener::SetEventCallback(std::function<void()> callback) {
   SetCallback(*connection_, *channel_, std::move(callback));
@@ -303,7 +304,7 @@ Result<std::string> Client::Call(std::string_view command, std::string_view requ
   writer.WriteText(request_json);
   return SendRequest(*connection_, FrameType::kCall, payload, timeout)
       .map([this](const std::shared_ptr<Channel>& channel) {
-        Release(*connection_, *channel, FrameType::kClose);
+        ReleaseAndFlush(*connection_, *channel, FrameType::kClose);
         return std::move(*channel->result);
       });
 }

@@ -32,8 +32,8 @@ class Diagnosis {
 
  private:
   template <typename... Arguments>
-  void Add(std::string_view cause, fmt::format_string<Arguments...> format,
-           Arguments&&... arguments) {
+  void AddFinding(std::string_view cause, fmt::format_string<Arguments...> format,
+                  Arguments&&... arguments) {
     if (std::ranges::find(findings_, cause, &Finding::cause) == findings_.end()) {
       findings_.push_back(
           {std::string(cause), fmt::format(format, std::forward<Arguments>(arguments)...)});
@@ -52,17 +52,18 @@ class Diagnosis {
 
   void ExamineAccess(const AccessMetrics& access) {
     if (IsFull(access.is_uplink_saturated, access.send_rate, access.uplink_peak_rate)) {
-      Add("uplink", "this node's uplink is full at {:.1f} Mbit/s", access.send_rate.ToMbps());
+      AddFinding("uplink", "this node's uplink is full at {:.1f} Mbit/s",
+                 access.send_rate.ToMbps());
     }
     if (IsDownlinkFull()) {
-      Add("downlink", "this node's downlink is full at {:.1f} Mbit/s",
-          access.receive_rate.ToMbps());
+      AddFinding("downlink", "this node's downlink is full at {:.1f} Mbit/s",
+                 access.receive_rate.ToMbps());
     }
   }
 
   void ExamineSession(const SessionMetrics& session) {
     if (session.is_stalled) {
-      Add("stalled", "no route to {} works", get_name_(session.peer));
+      AddFinding("stalled", "no route to {} works", get_name_(session.peer));
     }
     for (const CircuitMetrics& circuit : session.circuits) {
       if (session.is_opener && CarriesBulk(circuit, session.roles)) {
@@ -93,13 +94,14 @@ class Diagnosis {
     // Counted from this node, whichever way the data travels.
     const size_t index = is_pull ? hops.end() - narrowest - 1 : narrowest - hops.begin();
     if (index > 0) {
-      Add("relay", "the hop between relay {} and {} carries at most {:.1f} Mbit/s",
-          get_name_(nodes[index - 1]), get_name_(nodes[index]), narrowest->allowed_rate.ToMbps());
+      AddFinding("relay", "the hop between relay {} and {} carries at most {:.1f} Mbit/s",
+                 get_name_(nodes[index - 1]), get_name_(nodes[index]),
+                 narrowest->allowed_rate.ToMbps());
     } else if (is_pull && !IsDownlinkFull()) {
-      Add("path",
-          "the path from {} (its uplink, this node's downlink or the network between) is "
-          "full at {:.1f} Mbit/s",
-          get_name_(neighbor), rate.ToMbps());
+      AddFinding("path",
+                 "the path from {} (its uplink, this node's downlink or the network between) is "
+                 "full at {:.1f} Mbit/s",
+                 get_name_(neighbor), rate.ToMbps());
     }
   }
 
@@ -110,35 +112,36 @@ class Diagnosis {
     const std::string peer = get_name_(link.peer);
     const double send_mbit = link.send_rate.ToMbps();
     if (link.send_limit == SendLimit::kCompetingTraffic) {
-      Add("other_traffic", "other programs' traffic fills a queue on the path to {}", peer);
+      AddFinding("other_traffic", "other programs' traffic fills a queue on the path to {}", peer);
     } else if (link.send_limit == SendLimit::kPeerDownlink) {
-      Add("peer_downlink", "the downlink of {} is full, and takes {:.1f} Mbit/s from this node",
-          peer, send_mbit);
+      AddFinding("peer_downlink",
+                 "the downlink of {} is full, and takes {:.1f} Mbit/s from this node", peer,
+                 send_mbit);
     } else if (link.send_limit == SendLimit::kPath) {
-      Add("path", "the path to {} is full at {:.1f} Mbit/s", peer, send_mbit);
+      AddFinding("path", "the path to {} is full at {:.1f} Mbit/s", peer, send_mbit);
     }
     if (std::max(link.outbound.queue_delay, link.inbound_queue_delay) >= kHighQueueDelay) {
-      Add("queueing",
-          "packets wait {:.0f} ms on the way to {} and {:.0f} ms on the way back, "
-          "probably behind other programs' traffic",
-          ToMilliseconds(link.outbound.queue_delay), peer,
-          ToMilliseconds(link.inbound_queue_delay));
+      AddFinding("queueing",
+                 "packets wait {:.0f} ms on the way to {} and {:.0f} ms on the way back, "
+                 "probably behind other programs' traffic",
+                 ToMilliseconds(link.outbound.queue_delay), peer,
+                 ToMilliseconds(link.inbound_queue_delay));
     }
     if (std::max(link.outbound.loss.rate, link.inbound_loss.rate) >= kHighLossRate) {
-      Add("loss", "{:.1f}% of packets to {} and {:.1f}% of packets from it are lost",
-          100 * link.outbound.loss.rate, peer, 100 * link.inbound_loss.rate);
+      AddFinding("loss", "{:.1f}% of packets to {} and {:.1f}% of packets from it are lost",
+                 100 * link.outbound.loss.rate, peer, 100 * link.inbound_loss.rate);
     }
   }
 
   void ExamineStream(const StreamInfo& stream) {
     const bool has_unsent_data = stream.written_bytes != stream.acknowledged_bytes;
     if (stream.is_flow_blocked) {
-      Add("application", "the application on {} reads a stream of service {} slowly",
-          get_name_(stream.peer), stream.service);
+      AddFinding("application", "the application on {} reads a stream of service {} slowly",
+                 get_name_(stream.peer), stream.service);
     } else if (!has_unsent_data &&
                stream.buffer_bytes >= std::max(kMinBacklogSize, stream.receive_window * 3 / 4)) {
-      Add("application", "the local application reads a stream of service {} from {} slowly",
-          stream.service, get_name_(stream.peer));
+      AddFinding("application", "the local application reads a stream of service {} from {} slowly",
+                 stream.service, get_name_(stream.peer));
     }
   }
 

@@ -23,7 +23,7 @@ constexpr uint32_t kExtraSourceCount = 128;
 }  // namespace
 
 // Outlives the ServiceTarget while connections are pending.
-struct ServiceTarget::Shared {
+struct ServiceTarget::SharedState {
   void Refuse(GatewayContext& context, StreamHandle stream, const Error& error) const {
     context.failures.Record(*label, error);
     context.streams.Refuse(stream, error);
@@ -52,8 +52,8 @@ struct ServiceTarget::Shared {
 // Tries the target's addresses in order.
 class ServiceTarget::PendingConnection final : public GatewayConnection, private StreamHandler {
  public:
-  PendingConnection(GatewayContext& context, std::shared_ptr<Shared> shared, StreamHandle stream,
-                    std::vector<SocketAddress> addresses)
+  PendingConnection(GatewayContext& context, std::shared_ptr<SharedState> shared,
+                    StreamHandle stream, std::vector<SocketAddress> addresses)
       : GatewayConnection(context),
         shared_(std::move(shared)),
         stream_(stream),
@@ -126,7 +126,7 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
     Destroy();
   }
 
-  std::shared_ptr<Shared> shared_;
+  std::shared_ptr<SharedState> shared_;
   StreamHandle stream_;
   std::vector<SocketAddress> addresses_;
   size_t address_index_ = 0;
@@ -137,9 +137,9 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
 ServiceTarget::ServiceTarget(GatewayContext& context, ServiceConfig config)
     : context_(context),
       config_(std::move(config)),
-      shared_(std::make_shared<Shared>(
-          Shared{.label = std::make_shared<std::string>("connection to service " + config_.name),
-                 .stream_class = config_.stream_class})),
+      shared_(std::make_shared<SharedState>(SharedState{
+          .label = std::make_shared<std::string>("connection to service " + config_.name),
+          .stream_class = config_.stream_class})),
       resolver_(context.loop, config_.target->host, config_.target->port,
                 [this] { ConnectWaitingStreams(); }) {}
 

@@ -28,14 +28,14 @@ class ServiceTarget {
 
  private:
   class PendingConnection;
-  struct Shared;
+  struct SharedState;
 
   void ConnectStream(StreamHandle stream);
   void ConnectWaitingStreams();
 
   GatewayContext& context_;
   ServiceConfig config_;
-  std::shared_ptr<Shared> shared_;
+  std::shared_ptr<SharedState> shared_;
   std::vector<StreamHandle> waiting_streams_;
   HostResolver resolver_;
 };

@@ -28,19 +28,19 @@ T ReadControlValue(const cmsghdr& header) {
 void ParseControlMessages(msghdr& message, ReceivedMessage& result) {
   for (cmsghdr* header = CMSG_FIRSTHDR(&message); header != nullptr;
        header = CMSG_NXTHDR(&message, header)) {
-    const auto is = [header](int level, int type) {
+    const auto has_type = [header](int level, int type) {
       return header->cmsg_level == level && header->cmsg_type == type;
     };
-    if (is(IPPROTO_IPV6, IPV6_PKTINFO)) {
+    if (has_type(IPPROTO_IPV6, IPV6_PKTINFO)) {
       result.address.local =
           std::bit_cast<IpAddress>(ReadControlValue<in6_pktinfo>(*header).ipi6_addr);
-    } else if (is(IPPROTO_IP, IP_PKTINFO)) {
+    } else if (has_type(IPPROTO_IP, IP_PKTINFO)) {
       const in_addr address = ReadControlValue<in_pktinfo>(*header).ipi_addr;
       result.address.local = SocketAddress::FromIpv4(ntohl(address.s_addr), 0).ip;
-    } else if (is(SOL_SOCKET, SCM_TIMESTAMPNS)) {
+    } else if (has_type(SOL_SOCKET, SCM_TIMESTAMPNS)) {
       const auto time = ReadControlValue<timespec>(*header);
       result.timestamp = std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-    } else if (is(IPPROTO_UDP, UDP_GRO)) {
+    } else if (has_type(IPPROTO_UDP, UDP_GRO)) {
       result.segment_size = ReadControlValue<int>(*header);
     }
   }
