@@ -26,6 +26,8 @@ class RangeSet {
   uint64_t Erase(uint64_t begin, uint64_t end);
   // The set must not be empty.
   void DropLowest() { ranges_.erase(ranges_.begin()); }
+  // Adds every value below the second range, which merges the first two. Both must exist.
+  void FillBelowSecondRange() { Insert(0, ranges_[1].begin); }
   // Also releases the storage.
   void Clear() { ranges_ = std::vector<Range>(); }
 

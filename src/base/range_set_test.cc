@@ -65,5 +65,15 @@ TEST(RangeSetTest, IteratesDownwardsAndDropsTheLowestRange) {
   EXPECT_EQ(set.GetHighest(), (Range{30, 31}));
 }
 
+TEST(RangeSetTest, FillingBelowTheSecondRangeRemovesAGapOfAnySize) {
+  RangeSet set;
+  for (const uint64_t value : {10, 20, 30}) {
+    set.Insert(value, value + 1);
+  }
+  set.FillBelowSecondRange();
+  EXPECT_EQ(set.GetRangeCount(), 2);
+  EXPECT_EQ(set.GetLowest(), (Range{0, 21}));
+}
+
 }  // namespace
 }  // namespace vantage

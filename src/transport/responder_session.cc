@@ -44,7 +44,7 @@ Circuit* ResponderSession::AcceptCircuit(NodeId previous_hop, const CircuitHeade
   }
   used_numbers_.Insert(identity.number, uint64_t{identity.number} + 1);
   if (used_numbers_.GetRangeCount() > kMaxUsedRangeCount) {
-    used_numbers_.Insert(0, used_numbers_.GetLowest().end + 1);
+    used_numbers_.FillBelowSecondRange();
   }
   if (circuits_.size() == kMaxCircuitCount) {
     DestroyCircuit(**std::ranges::min_element(circuits_, {}, &Circuit::GetLastReceiveTime));
