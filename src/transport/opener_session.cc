@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/text.h"
+
 namespace vantage {
 namespace {
 
@@ -89,7 +91,7 @@ bool OpenerSession::HandleRejection(const Circuit& circuit, ByteView body) {
           kRejectionLabel, BuildRejectionTranscript(encoded, circuit.GetSetup()), signature)) {
     return false;
   }
-  const Error error{rejection.code, std::string(rejection.message)};
+  const Error error{rejection.code, MaskUnprintable(rejection.message)};
   if (rejection.code == ErrorCode::kPeerRestarted) {
     Restart(rejection);
     return true;
@@ -117,7 +119,7 @@ void OpenerSession::Restart(const SessionRejection& rejection) {
                         "the peer lost the session after the stream's data may have arrived"},
                        unusable_since);
   lost->MoveStreams(*streams_, unusable_since,
-                    {ErrorCode::kPeerRestarted, std::string(rejection.message)});
+                    {ErrorCode::kPeerRestarted, MaskUnprintable(rejection.message)});
   lost.reset();
 
   if (StartHandshake(DhPublicKey{rejection.setup_key})) {
