@@ -77,7 +77,7 @@ bool DatagramChannel::HandleFrame(const StreamDatagramFrame& frame) {
   }
   finished_.Insert(frame.sequence, frame.sequence + 1);
   if (finished_.GetRangeCount() > kMaxSequenceGapCount) {
-    finished_.Insert(0, std::next(finished_.begin())->begin);
+    finished_.FillBelowSecondRange();
   }
   while (IsFull(incoming_, datagram->size())) {
     Pop(incoming_);
