@@ -11,10 +11,9 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Self, TypeVar, cast
 
 from vantage._errors import make_timeout_error
-from vantage._protocol import (
-    DEFAULT_READ_SIZE, DEFAULT_RESET_REASON, Buffer, Channel, Protocol, StreamProperties,
-    TrafficClass)
+from vantage._protocol import DEFAULT_READ_SIZE, Buffer, Channel, Protocol, TrafficClass
 from vantage._socket import DRAIN_TIMEOUT_S, PathArgument, connect_to_daemon
+from vantage._stream_base import StreamBase
 
 _T = TypeVar("_T")
 
@@ -78,12 +77,10 @@ class _Connection(asyncio.Protocol):
             self._transport.abort()
 
 
-class AsyncStream(StreamProperties):
+class AsyncStream(StreamBase):
     """As Stream. An `async with` block closes it, or resets it on an exception."""
 
-    def __init__(self, connection: _Connection, channel: Channel) -> None:
-        self._connection = connection
-        self._channel = channel
+    _connection: _Connection
 
     async def read(self, max_size: int = DEFAULT_READ_SIZE, timeout: float | None = None) -> bytes:
         return await self._connection.wait_for(
@@ -97,30 +94,15 @@ class AsyncStream(StreamProperties):
                 self._channel, functools.partial(self._channel.try_write, view), timeout,
                 start_time)
 
-    def shutdown_write(self) -> None:
-        self._connection.run(self._channel.shutdown_write)
-
-    def commit(self, offset: int) -> None:
-        self._connection.run(lambda: self._channel.commit(offset))
-
     async def wait_committed(self, offset: int, timeout: float | None = None) -> None:
         await self._connection.wait_for(
             self._channel, lambda: self._channel.try_wait_committed(offset), timeout)
-
-    def close(self) -> None:
-        self._connection.run(self._channel.close)
-
-    def reset(self, reason: str = DEFAULT_RESET_REASON) -> None:
-        self._connection.run(lambda: self._channel.reset(reason))
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
-        if exception_type is None:
-            self.close()
-        else:
-            self.reset()
+        self._release(exception_type)
 
 
 class AsyncListener(contextlib.AbstractAsyncContextManager["AsyncListener"]):

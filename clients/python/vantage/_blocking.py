@@ -16,10 +16,9 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Self, TypeVar
 
 from vantage._errors import make_timeout_error
-from vantage._protocol import (
-    DEFAULT_READ_SIZE, DEFAULT_RESET_REASON, Buffer, Channel, Protocol, StreamProperties,
-    TrafficClass)
+from vantage._protocol import DEFAULT_READ_SIZE, Buffer, Channel, Protocol, TrafficClass
 from vantage._socket import DRAIN_TIMEOUT_S, PathArgument, connect_to_daemon
+from vantage._stream_base import StreamBase
 
 _T = TypeVar("_T")
 _RECEIVE_SIZE = 256 << 10
@@ -119,15 +118,13 @@ class _Connection:
             self.protocol.handle_disconnection()
 
 
-class Stream(StreamProperties):
+class Stream(StreamBase):
     """An ordered, reliable, bidirectional byte stream.
 
     Release it with close() or reset(). A `with` block closes it, or resets it on an exception.
     """
 
-    def __init__(self, connection: _Connection, channel: Channel) -> None:
-        self._connection = connection
-        self._channel = channel
+    _connection: _Connection
 
     def read(self, max_size: int = DEFAULT_READ_SIZE, timeout: float | None = None) -> bytes:
         """Returns 1 to `max_size` bytes, or b"" at the peer's clean end of stream."""
@@ -143,35 +140,16 @@ class Stream(StreamProperties):
                 self._channel, functools.partial(self._channel.try_write, view), timeout,
                 start_time)
 
-    def shutdown_write(self) -> None:
-        """Ends the sending direction after the data written so far."""
-        self._connection.run(self._channel.shutdown_write)
-
-    def commit(self, offset: int) -> None:
-        """Tells the peer that the bytes below `offset` are durably handled."""
-        self._connection.run(lambda: self._channel.commit(offset))
-
     def wait_committed(self, offset: int, timeout: float | None = None) -> None:
         """Returns once the peer's application has committed `offset` or more."""
         self._connection.wait_for(
             self._channel, lambda: self._channel.try_wait_committed(offset), timeout)
 
-    def close(self) -> None:
-        """Delivers the written data, a clean end and the last commit, and discards unread data."""
-        self._connection.run(self._channel.close)
-
-    def reset(self, reason: str = DEFAULT_RESET_REASON) -> None:
-        """Discards both directions. The peer's stream fails with `reset` and `reason`."""
-        self._connection.run(lambda: self._channel.reset(reason))
-
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
-        if exception_type is None:
-            self.close()
-        else:
-            self.reset()
+        self._release(exception_type)
 
 
 class Listener(contextlib.AbstractContextManager["Listener"]):

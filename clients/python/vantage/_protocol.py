@@ -18,7 +18,6 @@ from vantage._frames import FrameType
 
 MAX_EARLY_DATA_SIZE = _frames.WINDOW_SIZE
 DEFAULT_READ_SIZE = _frames.WINDOW_SIZE
-DEFAULT_RESET_REASON = "reset by the peer's application"
 
 Buffer = bytes | bytearray | memoryview
 
@@ -247,31 +246,6 @@ class Protocol:
         self.channels[channel.id] = channel
         self.send_frame(frame_type, channel.id, payload)
         return channel
-
-
-class StreamProperties:
-    """The read-only state of a blocking or asyncio stream."""
-
-    _channel: Channel
-
-    @property
-    def peer(self) -> Peer | None:
-        """The opener of an accepted stream; None for a stream from connect()."""
-        return self._channel.peer
-
-    @property
-    def read_offset(self) -> int:
-        return self._channel.read_offset
-
-    @property
-    def write_offset(self) -> int:
-        """The number of bytes written so far, including early data."""
-        return self._channel.write_offset
-
-    @property
-    def error(self) -> VantageError | None:
-        """Why reading, or else writing, has failed. An expired call timeout does not set it."""
-        return self._channel.get_error()
 
 
 def _check_size(name: str, size: int, max_size: int) -> None:
