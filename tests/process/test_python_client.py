@@ -243,3 +243,9 @@ def test_package_installs_with_pip(cluster, office, home, start_server, tmp_path
         env=os.environ | {"PYTHONPATH": str(target), "VANTAGE_CONFIG": str(home.config_path)})
     assert output.split() == [str(target / "vantage/__init__.py"), "b'hello'"]
     assert (target / "vantage/py.typed").exists()
+
+
+def test_socket_is_found_in_a_configuration_with_a_byte_order_mark(tmp_path):
+    config_path = tmp_path / "vantage.toml"
+    config_path.write_text('state_dir = "state"', encoding="utf-8-sig")
+    assert vantage.find_socket_path(config_path) == tmp_path / "state" / "vantage.sock"

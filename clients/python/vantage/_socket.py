@@ -20,7 +20,8 @@ def find_socket_path(config_path: PathArgument | None = None) -> Path:
     """
     path = Path(config_path or os.environ.get("VANTAGE_CONFIG") or "/etc/vantage/vantage.toml")
     try:
-        config = tomllib.loads(path.read_text(encoding="utf-8"))
+        # The daemon accepts a byte order mark, and tomllib does not.
+        config = tomllib.loads(path.read_text(encoding="utf-8-sig"))
         return Path(path.parent, config.get("socket") or Path(config["state_dir"], "vantage.sock"))
     except (OSError, ValueError, KeyError, TypeError) as error:
         raise VantageError(
