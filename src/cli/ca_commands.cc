@@ -126,7 +126,7 @@ void AddCaCommands(Command ca) {
       .AddOption("--group", options->groups, "A group for allow lists; repeatable")
       .AddOption("--out", options->state_directory, "The member's new state_dir", kRequired)
       .AddOption("--lifetime", options->lifetime,
-                 "Until the first renewal; default: 365d for a home, 3650d for an office")
+                 "How long the certificate is valid; default: 365d for a home, 3650d for an office")
       .AddFlag("--intermediate", options->with_intermediate,
                "Let this office enrol and renew homes; the default for the first office")
       .AddFlag("--no-intermediate", options->without_intermediate, "Override that default")
