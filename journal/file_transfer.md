@@ -35,7 +35,7 @@ Every `get` finished and was compared with its source. No rsync finished: each w
 | `long_haul` | tree | 117, 79 | 16.6, 17.4 | 0.3 | 258-259 ms, 513 ms |
 
 - Alternating with a forward, `get` reached 95% (`detour`) and 96% (`long_haul`) of its median rate on
-  10 s transfers; see [local-api.md](local-api.md). One more round trip and the last sync are fixed costs.
+  10 s transfers; see [local_api.md](local_api.md). One more round trip and the last sync are fixed costs.
 - On loopback, `get` had the same peak memory for 100 MB and 4.5 GB (at most 27 MB), and 25 MB for the
   tree. The serving daemon stayed under 21 MB. No 40 GB file was run.
 - The tree on `long_haul` is limited by the receiver's file system. On loopback it took 16.5 s to tmpfs and
