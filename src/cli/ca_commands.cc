@@ -1,8 +1,8 @@
-#include <boost/algorithm/hex.hpp>
 #include <memory>
 
 #include "cli/commands.h"
 #include "cli/report_format.h"
+#include "crypto/hash.h"
 #include "identity/ca_directory.h"
 #include "io/system.h"
 #include "local_api/control.h"
@@ -85,9 +85,8 @@ Result<> RunRevoke(const CaOptions& options, const Config& config, bool is_json)
             return CreateRevocation(options.directory, options.name, ReadWallClock());
           })
           .and_then([&](const Revocation& revocation) {
-            const std::string encoded(AsText(revocation.Encode()));
             return CallDaemon(config.socket_path, "revoke",
-                              {{"revocation", boost::algorithm::hex(encoded)}});
+                              {{"revocation", EncodeHex(revocation.Encode())}});
           });
   if (!report) {
     return tl::unexpected(report.error());

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/text.h"
+
 namespace vantage {
 namespace {
 
@@ -36,7 +38,7 @@ struct ListJob {
     }
     MemberList list{.is_complete = is_complete};
     for (auto& [name, member] : members) {
-      std::erase_if(member.software_version, [](char byte) { return byte < ' ' || byte > '~'; });
+      std::erase_if(member.software_version, std::not_fn(IsPrintableAscii));
       MemberReport& report = list.members.emplace_back(
           MemberReport{name, member.is_office ? Role::kOffice : Role::kHome,
                        member.software_version, member.certificate_expiry});

@@ -27,7 +27,7 @@ OwnRecord::OwnRecord(const ControlContext& context, SetupKeyRing& setup_keys,
                        Sign();
                      }),
       rotation_timer_(context.runtime, [this] { RotateKeysIfDue(); }) {
-  content_.software_version = VANTAGE_SOFTWARE_VERSION;
+  content_.software_version = VANTAGE_VERSION;
 }
 
 void OwnRecord::Start() {

@@ -108,16 +108,16 @@ std::vector<uint64_t> Replica::ListFingerprints(DirectoryScope scope) const {
 }
 
 DirectoryItems Replica::CollectItems(DirectoryScope scope,
-                                     const std::function<bool(uint64_t)>& is_wanted,
+                                     const std::function<bool(uint64_t)>& filter,
                                      size_t max_count) const {
   DirectoryItems items;
   for (const auto& [fingerprint, revocation] : context_.members.GetRevocations().GetEntries()) {
-    if (items.GetCount() < max_count && is_wanted(fingerprint)) {
+    if (items.GetCount() < max_count && filter(fingerprint)) {
       items.revocations.push_back(revocation.Encode());
     }
   }
   VisitRecords(scope, [&](const MemberRecord& record) {
-    if (items.GetCount() < max_count && is_wanted(record.GetFingerprint())) {
+    if (items.GetCount() < max_count && filter(record.GetFingerprint())) {
       items.records.push_back(CopyBytes(record.GetEncoded()));
     }
   });

@@ -29,8 +29,8 @@ class Replica {
 
   // Revocations come first.
   std::vector<uint64_t> ListFingerprints(DirectoryScope scope) const;
-  // Returns the first `max_count` items whose fingerprint satisfies `is_wanted`.
-  DirectoryItems CollectItems(DirectoryScope scope, const std::function<bool(uint64_t)>& is_wanted,
+  // Returns the first `max_count` items whose fingerprint satisfies `filter`.
+  DirectoryItems CollectItems(DirectoryScope scope, const std::function<bool(uint64_t)>& filter,
                               size_t max_count) const;
 
  private:
