@@ -73,6 +73,14 @@ void SessionRouter::Update() {
     next_record_request_time_ = now + context_.control.DrawInterval(interval);
     context_.resolver.RequestRecord(session_.GetPeer());
     context_.hole_puncher.RequestIntroduction(session_.GetPeer());
+    // After an outage of this node, its links would otherwise wait out their backoff.
+    const std::vector<NodeId>& offices = context_.directory.GetRendezvousOffices();
+    if (std::ranges::none_of(
+            offices, [this](NodeId id) { return context_.control.FindLink(id).has_value(); })) {
+      for (const NodeId office : offices) {
+        context_.control.neighbors.Connect(office, std::nullopt);
+      }
+    }
   }
   if (context_.tuning.routing != "single_path") {
     bulk_->Update(interactive_.GetRoute());

@@ -33,8 +33,8 @@ TEST_P(RegressionSeedTest, KeepsEveryPromise) { ExpectSeedPasses(GetParam()); }
 // The seeds beyond the batches that have exposed a bug. journal/fault_testing.md has the causes.
 INSTANTIATE_TEST_SUITE_P(Seeds, RegressionSeedTest,
                          testing::Values(202, 289, 304, 373, 420, 469, 652, 712, 727, 916, 1445,
-                                         1523, 1929, 1968, 1993, 2420, 4880, 6123, 6391, 8792,
-                                         9412),
+                                         1523, 1929, 1968, 1993, 2420, 4880, 6123, 6391, 8792, 9412,
+                                         12145, 13089),
                          testing::PrintToStringParamName());
 
 TEST(RandomRunTest, DependsOnlyOnSeed) {
