@@ -16,6 +16,7 @@ constexpr Duration kAmbiguousExcess = 1ms;
 constexpr Duration kJitterSampleGap = 8ms;
 constexpr int kJitterSampleCount = 12;
 constexpr Duration kMaxJitter = 15ms;
+constexpr Duration kMaxHostJitter = 1500us;
 
 constexpr int kPlateauEpochCount = 3;
 constexpr double kPlateauPacketCount = 60;
@@ -74,7 +75,10 @@ void DelayEstimator::UpdateJitter(State& state, const DelaySample& sample, Durat
   if (state.jitter_samples.count < kJitterSampleCount) {
     return;
   }
-  const Duration spread = std::min(state.jitter_samples.GetSize(), kMaxJitter);
+  // The hosts' late wake-ups spread the samples too, and call for no deeper queue.
+  const Duration raw_spread = std::min(state.jitter_samples.GetSize(), kMaxJitter);
+  const Duration spread =
+      std::clamp(2 * (raw_spread - kMaxHostJitter), Duration::zero(), raw_spread);
   if (!state.has_jitter) {
     state.jitter = spread;
   } else if (spread < state.jitter / 2) {
