@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kMaxTrialCount = 64;
 constexpr Duration kMinEnumerationInterval = 200ms;
 constexpr Duration kMaxEnumerationInterval = 20s;
+constexpr Duration kMinMeasurementLifetime = 3s;
 constexpr Duration kMeasurementLifetime = 5min;
 constexpr Duration kMinFailureLifetime = 4s;
 constexpr int kMaxFailureDoublingCount = 5;
@@ -177,13 +178,11 @@ RouteRanker::Trial& RouteRanker::InsertTrial(const Route& route) {
   return trials_[route];
 }
 
-// A busy host inflates a measurement, so the direct path is believed slow only once it repeats.
+// A busy host inflates a measurement, so it overrides the estimate for longer each time it repeats.
 void RouteRanker::RecordMeasurement(const Route& route, Duration rtt, Duration cost) {
-  const Duration lifetime = route.empty() ? direct_lifetime_ : kMeasurementLifetime;
-  if (route.empty()) {
-    direct_lifetime_ = std::min(4 * direct_lifetime_, kMeasurementLifetime);
-  }
-  InsertTrial(route) = {context_.GetNow() + context_.control.DrawInterval(lifetime), rtt, cost};
+  Trial& trial = InsertTrial(route);
+  const Duration lifetime = std::clamp(4 * trial.lifetime, kMinMeasurementLifetime, kMeasurementLifetime);
+  trial = {context_.GetNow() + context_.control.DrawInterval(lifetime), lifetime, rtt, cost};
 }
 
 void RouteRanker::RecordFailure(const Route& route) {

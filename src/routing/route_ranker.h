@@ -58,6 +58,7 @@ class RouteRanker {
   struct Trial {
     // Until this time the trial overrides the LinkMap.
     Instant expiry;
+    Duration lifetime{};
     Duration rtt{};
     Duration cost{};
     int failure_count = 0;
@@ -75,8 +76,6 @@ class RouteRanker {
   std::vector<RouteEstimate> estimates_;
   std::vector<RouteCandidate> candidates_;
   uint64_t link_map_version_ = 0;
-  // Of the next measurement of the direct path.
-  Duration direct_lifetime_ = 3s;
   Instant attention_time_;
   Instant next_enumeration_time_ = kDistantPast;
   Instant ranking_expiry_ = kDistantPast;

@@ -1,0 +1,44 @@
+# Replicating the directory
+
+**Problem.** 40 offices must agree on 6,040 records without a master, a home must not pay for the other homes, and a
+revocation must reach everyone in 10 s over links that lose 3%.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A change log per office, which peers follow | Not built. Each of 40 offices would fetch each record 39 times: about 80 MB per office when the studio starts (computed) |
+| Send all fingerprints each round | 48 KB per round at 6,040 members (computed). Kept up to 256 items, where it takes one round trip |
+| Bucket digests, then the fingerprints of differing buckets | Chosen above 256 items. One more round trip, and traffic follows the difference |
+| Reliable push on streams | Not built. An office would open 6,000 sessions to spread one revocation |
+| Unreliable push, repaired by digests | Chosen. Only the homes that lost every copy open a session |
+
+Records and revocations are both just fingerprints to the synchronizer. A stale record is sent needlessly now and then, and
+the answer to it is the newer one. The same answer tells a node with an old disk to raise its version.
+
+Only a *ready* office counts for readiness. Otherwise two offices restored from old disks would vouch for each other. The
+price is that a new mesh takes 2.8 s to become ready.
+
+## Neighbour discovery made hubs
+
+Measured with `--footprint`, one office:
+
+| Version | Homes | Links of a home, mean / max |
+|---|---|---|
+| Nominate each neighbour's nearest members; no bound on inbound links | 600 (4 offices, at 420 s) | 28 / 124 |
+| A home with over 48 links asks its neighbours to leave | 180 (after an office restart) | 64 / 143 |
+| A home admits 24 subscribers | 180 (after an office restart) | 25 / 40 |
+| The same, 15 s after the last start | 900 | 46 / 757 |
+| Nominate by ring distance | 900 | 24 / 417 |
+
+The second row was a wrong guess: those that left opened new links, the old ones took 75 s to expire, and so everyone became
+crowded. In the fourth, every new home entered through the same office and walked to that office's nearest homes. Homes now
+also leave a member that declined them out of their reports. A declined link still lasts 75 s, so the first homes of a mass
+start hold many links for that long.
+
+Round trips to non-neighbours are timed with the unauthenticated record query. A link to each of 40 offices would cost
+240,000 handshakes at the studio's start.
+
+## Scale
+
+SCALE
