@@ -169,8 +169,13 @@ void NeighborSelector::ProbeReportedMembers() {
   std::erase_if(own_links, [](const ReportedLink& link) { return link.is_office; });
   const Duration radius =
       own_links.size() < kNearHomeCount ? Duration::max() : own_links[kNearHomeCount - 1].rtt;
-  std::vector<std::pair<Duration, NodeId>> nominees;
-  std::vector<NodeId> unmeasured;
+  struct Nominee {
+    NodeId member{};
+    NodeId reporter{};
+    Duration distance{};
+  };
+  std::vector<Nominee> nominees;
+  std::vector<Nominee> unmeasured;
   for (const auto& [reporter, report] : links_.GetReports()) {
     const LinkMap::Measurement* first_hop = links_.FindMeasurement(reporter);
     if (first_hop == nullptr || !first_hop->is_reachable) {
@@ -180,23 +185,24 @@ void NeighborSelector::ProbeReportedMembers() {
       if (link.peer == context_.self || links_.FindMeasurement(link.peer) != nullptr) {
         continue;
       }
-      unmeasured.push_back(link.peer);
+      unmeasured.push_back({link.peer, reporter});
       // By the triangle inequality, a member is rarely nearer than this difference.
       const Duration min_rtt = std::chrono::abs(first_hop->link.rtt - link.rtt);
       if (min_rtt < ApplyIncumbentBonus(radius, true)) {
-        nominees.emplace_back(min_rtt + std::min(first_hop->link.rtt, link.rtt) / 4, link.peer);
+        nominees.push_back(
+            {link.peer, reporter, min_rtt + std::min(first_hop->link.rtt, link.rtt) / 4});
       }
     }
   }
   context_.KeepRandom(nominees, nominees.size());
-  std::ranges::stable_sort(nominees, {}, &std::pair<Duration, NodeId>::first);
+  std::ranges::stable_sort(nominees, {}, &Nominee::distance);
   size_t probe_count = 0;
   for (size_t index = 0; index < nominees.size() && probe_count < kNominationsPerRound; ++index) {
-    probe_count += prober_.Probe(nominees[index].second) ? 1 : 0;
+    probe_count += prober_.Probe(nominees[index].member, nominees[index].reporter) ? 1 : 0;
   }
   context_.KeepRandom(unmeasured, 1);
-  for (const NodeId member : unmeasured) {
-    prober_.Probe(member);
+  for (const Nominee& nominee : unmeasured) {
+    prober_.Probe(nominee.member, nominee.reporter);
   }
 }
 

@@ -181,7 +181,8 @@ RouteRanker::Trial& RouteRanker::InsertTrial(const Route& route) {
 // A busy host inflates a measurement, so it overrides the estimate for longer each time it repeats.
 void RouteRanker::RecordMeasurement(const Route& route, Duration rtt, Duration cost) {
   Trial& trial = InsertTrial(route);
-  const Duration lifetime = std::clamp(4 * trial.lifetime, kMinMeasurementLifetime, kMeasurementLifetime);
+  const Duration lifetime =
+      std::clamp(4 * trial.lifetime, kMinMeasurementLifetime, kMeasurementLifetime);
   trial = {context_.GetNow() + context_.control.DrawInterval(lifetime), lifetime, rtt, cost};
 }
 

@@ -22,9 +22,11 @@ RttProber::RttProber(const ControlContext& context, LinkMap& links, RecordResolv
       result_callback_(std::move(result_callback)),
       timer_(context.runtime, [this] { SendNextProbe(); }) {}
 
-bool RttProber::Probe(NodeId member) {
+bool RttProber::Probe(NodeId member, NodeId reporter) {
   if (member == context_.self || probes_.size() >= kMaxPendingCount ||
-      !probes_.try_emplace(member, PendingProbe{.due_time = context_.GetNow()}).second) {
+      !probes_
+           .try_emplace(member, PendingProbe{.reporter = reporter, .due_time = context_.GetNow()})
+           .second) {
     return false;
   }
   ScheduleNextProbe();
@@ -65,7 +67,11 @@ void RttProber::Attempt(NodeId member, PendingProbe& probe) {
   const MemberRecordPtr record = context_.members.FindRecord(member);
   if (!record) {
     next_send_time_ = context_.GetNow() + context_.DrawInterval(kProbeSpacing / 4);
-    resolver_.RequestRecord(member);
+    if (probe.attempt_count == 1 && context_.FindLink(probe.reporter)) {
+      context_.Send(probe.reporter, LookupMessage{member});
+    } else {
+      resolver_.RequestRecord(member);
+    }
     return;
   }
   next_send_time_ = context_.GetNow() + context_.DrawInterval(kProbeSpacing);

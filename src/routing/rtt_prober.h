@@ -16,9 +16,9 @@ class RttProber {
   RttProber(const ControlContext& context, LinkMap& links, RecordResolver& resolver,
             std::function<void(NodeId member)> result_callback);
 
-  // Fetches the member's record first if necessary. Returns false if the member is being probed
-  // already or the queue is full.
-  bool Probe(NodeId member);
+  // Fetches the member's record first if necessary: from `reporter`, which spares the offices, or
+  // else from an office. Returns false if the member is being probed already or the queue is full.
+  bool Probe(NodeId member, NodeId reporter = {});
   bool IsProbing(NodeId member) const { return probes_.contains(member); }
 
   void HandleRecordReply(NodeId member);
@@ -26,6 +26,7 @@ class RttProber {
 
  private:
   struct PendingProbe {
+    NodeId reporter{};
     size_t attempt_count = 0;
     // The time of the next attempt.
     Instant due_time = kDistantPast;
