@@ -19,6 +19,8 @@ constexpr size_t kImmediateReportCount = 128;
 
 constexpr Duration kDelayJump = 4ms;
 
+// Keeps the probes of thousands of links from adding to the load of an office that is late.
+constexpr Duration kLargeMeshLivenessMargin = 300ms;
 constexpr Duration kMinProbeInterval = 150ms;
 // Bulk stops when a report is overdue by this much, which bounds what an outage leaves in flight.
 constexpr Duration kStallMargin = 50ms;
@@ -28,6 +30,7 @@ constexpr int64_t kUnvalidatedAllowance = 48 * 1024;
 // The link's controller drains any longer queue itself, or has found that it is other programs'.
 constexpr Duration kMaxControlledDelay = 3ms;
 
+constexpr uint64_t kMinCalibratedBytes = 100'000;
 constexpr int kJitterProbeCount = 14;
 constexpr Duration kJitterProbeInterval = 16ms;
 
@@ -268,7 +271,7 @@ void Link::HandleReport(const DelayReport& report) {
     unanswered_since_ = path_.GetOldestUnreportedTime();
     liveness_timer_.ArmNoLaterThan(GetReportDeadline());
   }
-  if (has_been_up_) {
+  if (has_been_up_ && IsWorthCalibrating()) {
     calibration_timer_.ArmNoLaterThan(
         std::max(path_.GetMtu().GetProbeTime(), context_.runtime.GetNow() + kJitterProbeInterval));
   }
@@ -287,8 +290,10 @@ Instant Link::GetReportDeadline() const {
 
 void Link::HandleLivenessTimer() {
   const Instant now = context_.runtime.GetNow();
-  if (now < GetReportDeadline()) {
-    liveness_timer_.ArmAt(GetReportDeadline());
+  const Instant deadline =
+      GetReportDeadline() + (context_.is_large_mesh() ? kLargeMeshLivenessMargin : 0ms);
+  if (now < deadline) {
+    liveness_timer_.ArmAt(deadline);
     return;
   }
   if (is_unknown_at_peer_) {
@@ -305,6 +310,12 @@ void Link::HandleLivenessTimer() {
     liveness_timer_.ArmAfter(context_.runtime.GetRandom().DrawInterval(
         std::max(kMinProbeInterval, path_.GetRtt().GetUpperBound()) + (probe_count_ * 50ms), 0.2));
   }
+}
+
+// An office of a large mesh has thousands of links that carry a few requests a minute.
+bool Link::IsWorthCalibrating() const {
+  return path_.GetSentBytes() >= kMinCalibratedBytes || !context_.is_large_mesh() ||
+         (!context_.is_office && peer_certificate_->role != Role::kOffice);
 }
 
 // Spaced probes show the jitter of the idle path, which load would hide. MTU probes follow. An

@@ -99,6 +99,7 @@ class Link {
 
   Instant GetReportDeadline() const;
   void HandleLivenessTimer();
+  bool IsWorthCalibrating() const;
   void HandleCalibrationTimer();
   void UpdateState();
 

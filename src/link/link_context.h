@@ -33,6 +33,7 @@ struct LinkContext {
   // Bulk of the sessions that end at this node, which takes precedence over relaying.
   RateMeter own_bulk_send_rate{300ms};
   RateMeter own_bulk_receive_rate{300ms};
+  bool is_office = false;
   // See Directory::IsLargeMesh().
   std::function<bool()> is_large_mesh = [] { return false; };
 

@@ -22,6 +22,7 @@ class LinkPath {
   // `first_sequence` is the number of the first packet that the link sends.
   LinkPath(LinkContext& context, LinkId link_id, uint64_t first_sequence);
 
+  uint64_t GetSentBytes() const { return sent_bytes_; }
   uint64_t GetNextSequence() const { return first_unreported_ + sent_packets_.size(); }
   // Consumes the next sequence number.
   void HandlePacketSent(Lane lane, size_t datagram_size, size_t ip_size);

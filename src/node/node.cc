@@ -33,6 +33,7 @@ class Node::Components final : public CircuitHandler {
         sessions(link_context, links, handshakes, members, streams),
         router(runtime, identity, members, setup_keys, state_store, links, streams,
                BuildRouterConfig()) {
+    link_context.is_office = identity.certificate.role == Role::kOffice;
     link_context.is_large_mesh = [this] { return router.IsLargeMesh(); };
     links.SetHandlers(router.GetNeighborObserver(), *this);
     sessions.SetRoutePolicy(router.GetRoutePolicy());

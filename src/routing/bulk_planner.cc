@@ -237,7 +237,8 @@ void BulkPlanner::Decide() {
   }
   const bool is_saturated = local.is_saturated || remote.is_saturated;
   for (const RouteCandidate& candidate : candidates) {
-    const bool is_free = candidate.route.empty() || (!is_saturated && !candidate.has_home_relay);
+    const bool is_free = candidate.route.empty() || (!is_saturated && !candidate.has_home_relay &&
+                                                     !circuits_.HasSharedOffice());
     if (is_free && std::max<size_t>(routes_.size(), 1) + nominees_.size() < GetMaxRouteCount()) {
       Nominate(candidate, Purpose::kAddition);
     }

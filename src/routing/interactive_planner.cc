@@ -27,6 +27,10 @@ constexpr size_t kTrialProbeCount = 2;
 constexpr size_t kRaceWidth = 3;
 constexpr Duration kMinRaceInterval = 400ms;
 constexpr Duration kMaxRaceInterval = 3s;
+// A shared office that does not answer directly is more likely busy than unreachable. Races would
+// add to its load and spread that to the offices that relay them, so they start late and are rare.
+constexpr Duration kSharedOfficeRaceDelay = 1s;
+constexpr int kSharedOfficeRaceIntervalFactor = 4;
 
 }  // namespace
 
@@ -189,8 +193,7 @@ bool InteractivePlanner::CanBeStandby(const Route& route, bool has_home_relay) c
 
 void InteractivePlanner::UpdateStandby() {
   // The direct path has no relay to lose, and a standby per session would double the offices' load.
-  if (route_.empty() && circuits_.HasSharedOffice() &&
-      !circuits_.Find(route_)->HasFailed(context_.GetNow())) {
+  if (route_.empty() && circuits_.HasSharedOffice()) {
     standby_.reset();
     return;
   }
@@ -246,7 +249,13 @@ void InteractivePlanner::RaceCandidates() {
           })) {
     return;
   }
-  next_race_time_ = now + context_.control.DrawInterval(race_interval_);
+  const bool is_office_busy = route_.empty() && circuits_.HasSharedOffice();
+  if (is_office_busy && now < circuits_.Find(route_)->state_time + kSharedOfficeRaceDelay) {
+    return;
+  }
+  next_race_time_ =
+      now + context_.control.DrawInterval(race_interval_ *
+                                          (is_office_busy ? kSharedOfficeRaceIntervalFactor : 1));
   race_interval_ = std::min(Scale(race_interval_, 1.3), kMaxRaceInterval);
   ranker_.ExpectChanges();
   std::vector<RouteCandidate> candidates = ranker_.ListCandidates();
@@ -257,6 +266,9 @@ void InteractivePlanner::RaceCandidates() {
     return;
   }
   circuits_.Open(candidates.front());
+  if (is_office_busy) {
+    return;
+  }
   candidates.erase(candidates.begin());
   context_.control.KeepRandom(candidates, candidates.size());
   std::ranges::stable_sort(candidates, {}, [](const RouteCandidate& candidate) {

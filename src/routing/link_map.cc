@@ -14,6 +14,7 @@ constexpr size_t kMaxMeasuredHomeCount = 128;
 constexpr size_t kSampledHomeCount = 96;
 constexpr Duration kMinSamplingInterval = 1s;
 constexpr Duration kOwnLoadLifetime = 250ms;
+constexpr Duration kMaxCombinedSampleAge = 30s;
 constexpr size_t kMaxReportCount = 96;
 constexpr size_t kMaxStoredLinkCount = kMaxReportedLinkCount + 16;
 // A link measurement that moves less than this keeps its old values, and the rankings stay valid.
@@ -47,6 +48,12 @@ const ReportedLink* LinkMap::Report::FindLink(NodeId peer) const {
 }
 
 void LinkMap::RecordProbe(NodeId peer, std::optional<Duration> rtt) {
+  // Queues only add to a sample, so the lowest of those taken close together is the best.
+  if (const Measurement* previous = FindMeasurement(peer);
+      rtt && previous != nullptr && previous->is_reachable &&
+      context_.GetNow() < previous->time + kMaxCombinedSampleAge) {
+    rtt = std::min(*rtt, previous->link.rtt);
+  }
   StoreMeasurement({.link = {.peer = peer,
                              .rtt = rtt.value_or(Duration::zero()),
                              .is_office = context_.IsOffice(peer)},

@@ -17,6 +17,7 @@ constexpr Duration kMinRoundInterval = 400ms;
 constexpr Duration kMaxRoundInterval = 60s;
 constexpr Duration kSelectionDelay = 100ms;
 constexpr Duration kMinQuerySpacing = 30ms;
+constexpr Duration kRemeasurementDelay = 11s;
 constexpr Duration kRemeasurementAge = 10min;
 // Even 1.5 times these intervals keeps a NAT mapping of 30 s open.
 constexpr Duration kOfficeKeepaliveInterval = 8s;
@@ -52,10 +53,13 @@ NeighborSelector::NeighborSelector(const ControlContext& context, Directory& dir
       prober_(prober),
       round_timer_(context.runtime, kMinRoundInterval, kMaxRoundInterval, [this] { RunRound(); }),
       selection_timer_(context.runtime, [this] { SelectNeighbors(); }),
-      query_timer_(context.runtime, [this] { QueryOldestReport(); }) {}
+      query_timer_(context.runtime, [this] { QueryOldestReport(); }),
+      remeasurement_timer_(context.runtime, [this] { RemeasureOffices(); }) {}
 
 void NeighborSelector::Start() {
   ProbeOffices();
+  remeasurement_timer_.ArmAfter(
+      context_.runtime.GetRandom().DrawInterval(kRemeasurementDelay, 0.3));
   round_timer_.Restart();
   QueryOldestReport();
 }
@@ -203,6 +207,15 @@ void NeighborSelector::ProbeReportedMembers() {
   context_.KeepRandom(unmeasured, 1);
   for (const Nominee& nominee : unmeasured) {
     prober_.Probe(nominee.member, nominee.reporter);
+  }
+}
+
+// The first samples are inflated if this machine, or the whole mesh, was starting at the time.
+void NeighborSelector::RemeasureOffices() {
+  for (const auto& [peer, measurement] : links_.GetMeasurements()) {
+    if (measurement.link.is_office) {
+      prober_.Probe(peer);
+    }
   }
 }
 

@@ -38,6 +38,7 @@ class NeighborSelector {
   void RunRound();
   void RequestMissingRecord(NodeId peer);
   void ProbeOffices();
+  void RemeasureOffices();
   void ProbeReportedMembers();
   void ProbeOldestMeasurement();
   void SelectNeighbors();
@@ -57,6 +58,7 @@ class NeighborSelector {
   BackoffTimer round_timer_;
   Timer selection_timer_;
   Timer query_timer_;
+  Timer remeasurement_timer_;
 };
 
 }  // namespace vantage

@@ -20,6 +20,9 @@ constexpr int kMaxFailureDoublingCount = 5;
 constexpr double kIgnoredHopLoss = 0.025;
 constexpr double kLossWeight = 15;
 constexpr Duration kRelayCost = 300us;
+// Trials and standbys load a shared office, so a relay must gain more than measurements vary.
+constexpr double kSharedOfficeRelayFactor = 1.1;
+constexpr Duration kSharedOfficeRelayCost = 4ms;
 constexpr double kTypicalMessageSize = 10'000;
 constexpr double kPerturbationFraction = 0.02;
 constexpr Bandwidth kAssumedOfficeCapacity = Bandwidth::FromMbps(100);
@@ -133,6 +136,9 @@ Duration RouteRanker::ComputeCost(const Route& route, Duration rtt, double loss)
   const double excess_loss =
       std::max(0.0, loss - kIgnoredHopLoss * static_cast<double>(route.size() + 1));
   Duration cost = Scale(rtt, 1 + kLossWeight * excess_loss * excess_loss);
+  if (!route.empty() && context_.IsSharedOffice(peer_)) {
+    cost = Scale(cost, kSharedOfficeRelayFactor) + kSharedOfficeRelayCost;
+  }
   Bandwidth narrowest = Bandwidth::Unlimited();
   for (const NodeId relay : route) {
     cost += kRelayCost;

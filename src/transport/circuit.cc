@@ -220,6 +220,11 @@ Duration Circuit::GetHealthTimeout() const {
                                          owner_.GetControlTiming().health_margin);
 }
 
+Instant Circuit::GetHealthDeadline() const {
+  return health_.GetDeadline(GetHealthTimeout(),
+                             owner_.GetControlTiming().max_failing_probe_interval);
+}
+
 size_t Circuit::DetectLosses(Lane lane) {
   const SentPackets::LossResult result =
       sent_[GetIndex(lane)].DetectLosses(runtime_.GetNow(), GetTiming(lane), owner_.GetStreams());
@@ -247,7 +252,7 @@ void Circuit::DeclareAllLost() {
 
 // The timer may fire early, which is cheaper than moving it for every packet.
 void Circuit::ArmRecoveryTimer() {
-  Instant deadline = health_.GetDeadline(GetHealthTimeout());
+  Instant deadline = GetHealthDeadline();
   for (const Lane lane : kLanes) {
     if (sent_[GetIndex(lane)].GetBytesInFlight() > 0) {
       deadline = std::min(deadline, sent_[GetIndex(lane)].GetLossDeadline(GetTiming(lane)));
@@ -258,7 +263,7 @@ void Circuit::ArmRecoveryTimer() {
 
 void Circuit::HandleRecoveryTimer() {
   const Instant now = runtime_.GetNow();
-  if (now >= health_.GetDeadline(GetHealthTimeout())) {
+  if (now >= GetHealthDeadline()) {
     health_.HandleTimeout(now);
     needs_setup_ = is_opener_;
     if (health_.IsFailing()) {

@@ -154,6 +154,7 @@ class Circuit {
   // Timeouts.
   SentPackets::Timing GetTiming(Lane lane) const;
   Duration GetHealthTimeout() const;
+  Instant GetHealthDeadline() const;
   size_t DetectLosses(Lane lane);
   void ArmRecoveryTimer();
   void HandleRecoveryTimer();

@@ -213,7 +213,9 @@ void Circuit::WriteBulkPacket(OutgoingPayload& payload) {
 
 void Circuit::ScheduleRepetition(const OutgoingPayload& payload) {
   const LossStatistics loss = GetOutboundLoss();
-  const size_t count = context_.tuning.erasure_coding ? GetCopyCount(loss) : 0;
+  const size_t count = context_.tuning.erasure_coding
+                           ? std::min(GetCopyCount(loss), owner_.GetControlTiming().max_copy_count)
+                           : 0;
   const Duration gap = loss.continuation > kBurstyContinuation ? kBurstyRepetitionGap : 0ms;
   const Instant now = runtime_.GetNow();
   if (repetitions_.AddPacket(now, payload, count, gap) && gap > Duration::zero()) {

@@ -17,6 +17,10 @@ struct ControlTiming {
   Duration idle_probe_interval;
   // Added to the time within which a packet must be acknowledged before its circuit is in doubt.
   Duration health_margin;
+  // The longest that a failing circuit waits between probes.
+  Duration max_failing_probe_interval;
+  // Extra copies of an urgent packet. Where loss comes from overload, more would add to it.
+  size_t max_copy_count = 0;
   // Probes of a circuit that is not in doubt, and their replies, are sent more than once.
   bool repeats_routine_probes = true;
 };
@@ -28,16 +32,20 @@ inline constexpr ControlTiming kDefaultTiming{.min_keepalive_interval = 500ms,
                                               .active_probe_interval = 2s,
                                               .standby_probe_interval = 6s,
                                               .idle_probe_interval = 18s,
-                                              .health_margin = 0ms};
+                                              .health_margin = 0ms,
+                                              .max_failing_probe_interval = 1s,
+                                              .max_copy_count = 5};
 
 // For sessions to an office of a large mesh, which has thousands of them and one event loop. A
 // sender with data in flight still detects a failure from its timeouts. See journal/scale.md.
 inline constexpr ControlTiming kLargeMeshTiming{.min_keepalive_interval = 6s,
                                                 .max_keepalive_interval = 16s,
-                                                .active_probe_interval = 12s,
+                                                .active_probe_interval = 20s,
                                                 .standby_probe_interval = 40s,
                                                 .idle_probe_interval = 40s,
-                                                .health_margin = 60ms,
+                                                .health_margin = 100ms,
+                                                .max_failing_probe_interval = 4s,
+                                                .max_copy_count = 2,
                                                 .repeats_routine_probes = false};
 
 }  // namespace vantage

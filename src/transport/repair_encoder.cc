@@ -13,7 +13,6 @@ constexpr size_t kPreferredSourceCount = 16;
 // together stay well under the 1% that would show at p99.
 constexpr double kBlockResidualLoss = 0.003;
 constexpr double kCopyResidualLoss = 0.001;
-constexpr size_t kMaxCopyCount = 5;
 
 }  // namespace
 
@@ -49,8 +48,7 @@ size_t RepairEncoder::WriteRepair(size_t max_size, ByteWriter& writer) {
 }
 
 size_t GetCopyCount(const LossStatistics& loss) {
-  return std::min(kMaxCopyCount,
-                  GetRepairCount(1, loss.rate, loss.continuation, kCopyResidualLoss));
+  return GetRepairCount(1, loss.rate, loss.continuation, kCopyResidualLoss);
 }
 
 }  // namespace vantage
