@@ -16,6 +16,8 @@
 namespace vantage {
 namespace {
 
+constexpr int kMaxBatchesPerTurn = 8;
+
 void SetMeshOptions(int socket, int family) {
   // The forced variants exceed net.core.rmem_max and wmem_max, and need CAP_NET_ADMIN.
   for (const auto& [forced, plain] :
@@ -131,7 +133,15 @@ MeshSocketStatistics MeshSocket::GetStatistics() const {
           .send_drop_count = batch_->GetDropCount()};
 }
 
+// A turn of the event loop sends more than one batch holds. If it also read only one, a busy node
+// would drop acknowledgments and then spend its time on needless retransmissions.
 void MeshSocket::ReceiveDatagrams() {
+  int batch_count = 0;
+  while (ReceiveBatch() && ++batch_count < kMaxBatchesPerTurn) {
+  }
+}
+
+bool MeshSocket::ReceiveBatch() {
   // A link reports a gap in its sequence numbers as loss, so no datagram may overtake one in the
   // other socket. That holds once a read finds nothing new since the other socket's last read.
   reader_.ReadMessages();
@@ -151,6 +161,7 @@ void MeshSocket::ReceiveDatagrams() {
   has_stale_timestamps_ &= has_backlog;
   // With a deadline of `now`, a flood would keep Runtime::RunExpiredTimers() from returning.
   ScheduleRead(has_backlog ? std::optional(now + 1ns) : read_time);
+  return reader_.HasBacklog();
 }
 
 DatagramReader* MeshSocket::SelectReader() {

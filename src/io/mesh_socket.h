@@ -55,6 +55,8 @@ class MeshSocket final : public DatagramSink {
 
  private:
   void ReceiveDatagrams();
+  // Returns true if more should be read before the node sends.
+  bool ReceiveBatch();
   // Returns the reader with the oldest message, or null if that message may not have been read yet.
   DatagramReader* SelectReader();
   void DeliverMessage(const ReceivedMessage& message);

@@ -5,8 +5,8 @@
 namespace vantage {
 namespace {
 
-// A handshake costs about 0.35 ms, so this is about a third of a core.
-constexpr Bandwidth kHandshakeRate = Bandwidth::FromBytesPerSecond(1000);
+// A handshake costs about 0.35 ms, so this is about two thirds of a core.
+constexpr Bandwidth kHandshakeRate = Bandwidth::FromBytesPerSecond(1800);
 constexpr double kHandshakeBurst = 300;
 
 }  // namespace

@@ -21,6 +21,7 @@ constexpr Duration kDelayJump = 4ms;
 
 // Keeps the probes of thousands of links from adding to the load of an office that is late.
 constexpr Duration kLargeMeshLivenessMargin = 300ms;
+constexpr Duration kSilentSendInterval = 2s;
 constexpr Duration kMinProbeInterval = 150ms;
 // Bulk stops when a report is overdue by this much, which bounds what an outage leaves in flight.
 constexpr Duration kStallMargin = 50ms;
@@ -92,9 +93,21 @@ Instant Link::GetReleaseTime(Lane lane) {
   return context_.tuning.link_control ? path_.GetPacer().GetReleaseTime(now, lane) : now;
 }
 
+bool Link::IsPeerSilent() const {
+  return probe_count_ > 0 &&
+         context_.runtime.GetNow() - last_receive_time_ > kLargeMeshLivenessMargin;
+}
+
+// Retransmissions from thousands of nodes would keep an overloaded office from recovering. While
+// the peer is silent they are dropped here, except for one now and then; the link's probes go on.
+bool Link::IsSuppressingPackets() const {
+  return IsPeerSilent() && context_.runtime.GetNow() < suppression_end_;
+}
+
 size_t Link::SendPacket(PacketSource& source) {
+  const bool is_suppressed = IsSuppressingPackets();
   // Any one packet of a first flight may be the first to arrive.
-  if (IsAwaitingPeer() && !IsDown()) {
+  if (IsAwaitingPeer() && !IsDown() && !is_suppressed) {
     SendHello();
   }
   const size_t max_datagram_size = path_.GetMtu().GetMaxDatagramSize();
@@ -103,8 +116,12 @@ size_t Link::SendPacket(PacketSource& source) {
   if (payload.writer.GetSize() == 0) {
     return 0;
   }
-  if (IsDown() && validation_sequence_ && unvalidated_allowance_ <= 0) {
+  if (is_suppressed || (IsDown() && validation_sequence_ && unvalidated_allowance_ <= 0)) {
     return payload.writer.GetSize();
+  }
+  if (IsPeerSilent() && context_.is_large_mesh()) {
+    suppression_end_ =
+        context_.runtime.GetNow() + context_.runtime.GetRandom().DrawInterval(kSilentSendInterval);
   }
   return FinishPacket(source.GetLane(), payload, max_datagram_size);
 }
@@ -308,7 +325,9 @@ void Link::HandleLivenessTimer() {
     owner_.HandleLinkFeedback();
   } else {
     liveness_timer_.ArmAfter(context_.runtime.GetRandom().DrawInterval(
-        std::max(kMinProbeInterval, path_.GetRtt().GetUpperBound()) + (probe_count_ * 50ms), 0.2));
+        std::max(kMinProbeInterval, path_.GetRtt().GetUpperBound()) +
+            (probe_count_ * (context_.is_large_mesh() ? 200ms : 50ms)),
+        0.2));
   }
 }
 

@@ -99,6 +99,8 @@ class Link {
 
   Instant GetReportDeadline() const;
   void HandleLivenessTimer();
+  bool IsPeerSilent() const;
+  bool IsSuppressingPackets() const;
   bool IsWorthCalibrating() const;
   void HandleCalibrationTimer();
   void UpdateState();
@@ -131,6 +133,7 @@ class Link {
   Instant unanswered_since_ = kDistantFuture;
   uint64_t last_eliciting_sequence_ = 0;
   int probe_count_ = 0;
+  Instant suppression_end_ = kDistantPast;
   Instant last_probe_time_ = kDistantPast;
   int jitter_probe_count_ = 0;
   // The inbound queueing delay from which a jump is measured.

@@ -250,7 +250,8 @@ void InteractivePlanner::RaceCandidates() {
     return;
   }
   const bool is_office_busy = route_.empty() && circuits_.HasSharedOffice();
-  if (is_office_busy && now < circuits_.Find(route_)->state_time + kSharedOfficeRaceDelay) {
+  if (is_office_busy && (now < circuits_.Find(route_)->state_time + kSharedOfficeRaceDelay ||
+                         !context_.budgets.shared_office_races.TryConsume(now))) {
     return;
   }
   next_race_time_ =

@@ -23,6 +23,7 @@ constexpr uint32_t kCallerToken = kTunnelToken - 1;
 // Bounds how long reading can postpone deliveries.
 constexpr int kMaxBatchSize = 64;
 constexpr int kMaxWriterCount = 8;
+constexpr Duration kMaxLateness = 20ms;
 constexpr Duration kMaxSleep = 1s;
 // A wake-up costs as much as ten packets (up to 60 us in a virtual machine), so timed ones happen
 // only at multiples of this.
@@ -184,6 +185,11 @@ void Emulator::ReadFromTunnel() {
   tunnel_->ReceivePackets([this](NetworkPacket packet) {
     if (packet.source < scenario_.nodes.size() && namespaces_.contains(packet.destination)) {
       packet.time -= origin_.time_since_epoch();
+      // The model would drop a packet that is later than its downlink's buffer is deep.
+      if (const Duration lateness = ReadScenarioTime() - packet.time; lateness > kMaxLateness) {
+        timing_error_.AddSample(lateness);
+        packet.time += lateness - kMaxLateness;
+      }
       model_->Receive(std::move(packet));
     }
   });
