@@ -46,6 +46,7 @@ InteractivePlanner::InteractivePlanner(const RoutingContext& context, CircuitTab
 
 void InteractivePlanner::StartConvergence() {
   convergence_end_ = context_.GetNow() + kConvergenceTime;
+  is_direct_check_due_ = true;
   ranker_.ExpectChanges();
 }
 
@@ -68,6 +69,7 @@ void InteractivePlanner::Update() {
   if (current->IsWorking()) {
     race_interval_ = kMinRaceInterval;
     OpenTrials(*current);
+    CheckDirectPath();
   } else {
     RaceCandidates();
   }
@@ -164,6 +166,17 @@ void InteractivePlanner::SetRoute(const Route& route) {
   if (displaced_route_ == route) {
     displaced_route_.reset();
   }
+}
+
+// A link that carries nothing keeps the round trip that it measured at first, perhaps on a busy
+// host. So a relayed session tries the direct path once, whatever the estimate says.
+void InteractivePlanner::CheckDirectPath() {
+  if (IsConverging() || !is_direct_check_due_ || circuits_.GetStreamCount() == 0) {
+    return;
+  }
+  const std::vector<RouteCandidate>& candidates = ranker_.ListCandidates();
+  const RouteCandidate& direct = *std::ranges::find(candidates, Route(), &RouteCandidate::route);
+  is_direct_check_due_ = !direct.is_suspect && circuits_.Open(direct) == nullptr;
 }
 
 void InteractivePlanner::OpenTrials(const TrackedCircuit& current) {

@@ -32,6 +32,7 @@ class InteractivePlanner {
   void ReplaceBrokenRoute(const TrackedCircuit& current);
   void AdoptBetterRoute(const TrackedCircuit& current);
   void SetRoute(const Route& route);
+  void CheckDirectPath();
   void OpenTrials(const TrackedCircuit& current);
   bool CanBeStandby(const Route& route, bool has_home_relay) const;
   void UpdateStandby();
@@ -45,6 +46,7 @@ class InteractivePlanner {
   // The route that a failure displaced. It returns without a hold-down.
   std::optional<Route> displaced_route_;
   Instant convergence_end_;
+  bool is_direct_check_due_ = false;
   Instant hold_down_end_ = kDistantPast;
   // Set while a better route exists: when it is adopted.
   std::optional<Instant> switch_time_;
