@@ -41,4 +41,24 @@ Round trips to non-neighbours are timed with the unauthenticated record query. A
 
 ## Scale
 
-SCALE
+Simulated, with no workload. Homes start over 60 s; the figures cover 135-150 s.
+
+| 40 offices and | 600 homes | 6,000 homes |
+|---|---|---|
+| Records at a home, mean / max | 153 / 198 | 149 / 206 |
+| Links of a home | 21 / 31 | 24 / 43 |
+| A home sends, kbit/s | 3.3 / 7.7 | 3.4 / 14 (at most 0.17% of its uplink) |
+| Links of an office | 147 / 259 | 1,147 / 2,034 |
+| An office sends, kbit/s | 31 / 62 | 250 / 543 |
+| An office's busiest second, % of its uplink | 2 / 6 | 20 / 52 |
+
+A home is flat over this range, and an office grows linearly. A run with 60,000 homes was stopped unfinished: the simulator needs
+about 0.15 CPU-seconds per node.
+
+**One office with 6,000 neighbours** sent 2.15% of its 200 Mbit/s at 125-140 s. Homes kept nominating, and asked the office for each
+nominee's record. They now ask the neighbour that reported it: 0.83% at 190-230 s. The later window accounts for part of the drop.
+Homes started over 20 s in both runs.
+
+**That office restarting** under 300 requests per second: all 6,000 links were back 30 s later, and its busiest second used 94% of
+the uplink. Of 9,650 requests outside the first 3 s, 72 failed and the p99 was 3.1 s. The limit of 1,000 handshakes per second
+explains at least 6 s of recovery. One home then had 1,077 links, probably from sessions that raced through it.

@@ -23,7 +23,7 @@ three events. "Late" leaves out the first window.
 ![Throughput of each relay under each policy](herding.svg)
 
 - Random choice is the one remedy that is enough alone.
-- Hysteresis, probes and admission stop the oscillation by freezing whatever the first stampede produced. Every relay is then full
+- Hysteresis, probes and admission stop the oscillation by freezing whatever the first synchronized move produced. Every relay is then full
   and looks steady, while Jain's index is 0.4. Throughput variation alone does not show that a policy works.
 - Random timers do not stop the oscillation, because the reports are still stale.
 

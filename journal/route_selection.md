@@ -13,15 +13,20 @@ take it above 1. The matrix is the measured PlanetLab one, with 0.5% loss.
 | 200 nodes, each home using about 18 offices, at 60 s | 1,269 / 1,437 / 498 | 1.03 | 1.000 |
 | 490 nodes, each home using 2 offices and a home, at 21 s | 504 / 605 / 230 | 0.97 | 1.004 |
 | The same, with one search per 30 s for offices and crowded homes not replaced (large mesh) | 516 / 580 / 243 | 0.87 | 1.004 |
-MATRIX
+| The same at 320 s, with 197 route changes after 20 s and at most one per session | 450 / 606 / 290 | 0.96 | 1.000 |
 | 200 nodes, that workload | 235 / 209 / 85 | 1.04 | 1.000 |
 | The same on 200 processes, host CPU 95% busy with other work | 214 / 239 / 76 | 0.90 | 1.28 (14 sessions above 1.05) |
-REAL
+| On processes, retrying the direct path | 303 / 160 / 66 | 0.81 | 1.03 |
+| On processes, retrying every route | 248 / 198 / 83 | 0.92 | 1.26 (3 sessions above 1.05) |
+| On processes, also trying the direct path once after 10 s (current) | 266 / 182 / 81 | 0.89 | 1.02 |
+
+Each process row is one run, with an emulator timing error of 3-11 ms at p99, so the gains differ partly by chance.
 
 What went wrong on the way:
 
 - **Busy hosts inflate measurements.** One slow trial of the direct path was believed for 5 minutes, which is the 1.28 above.
-  It is now believed for 3 s at first, and no hold-down delays a return to the direct path.
+  A trial is now believed for 3 s at first, and no hold-down delays a return to the direct path. The 1.26 came from idle links
+  that kept a round trip of up to 330 ms from the start.
 - **Enumeration took half of the CPU**, by looking up every pair of relays in maps five times a second. Merge joins of sorted
   reports, at intervals that grow with the session's age, removed it from the profile.
 - **A standby through a home hurt.** In `slow_link` its copies crossed a full 5 Mbit/s link: 1.72 at a goodput ratio of 0.68,
