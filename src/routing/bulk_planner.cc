@@ -41,6 +41,8 @@ constexpr Duration kMinTrialBackoff = 30s;
 constexpr Duration kMaxTrialBackoff = 10min;
 constexpr Duration kConfirmationLifetime = 10min;
 constexpr double kMinConfirmedLoad = 0.4;
+// Above this fraction of the access link, a second route needs a trial.
+constexpr double kMinFillingShare = 0.42;
 
 // When to give up a route.
 constexpr Duration kMaxExcessQueueDelay = 40ms;
@@ -228,7 +230,11 @@ void BulkPlanner::Decide() {
   // A link that a trial has shown to be the bottleneck stays one through dips in its rate.
   const bool is_confirmed =
       local.rate > local.capacity * kMinConfirmedLoad && now < GetConfirmationExpiry();
-  local.is_saturated |= is_confirmed;
+  // The node's own rate is averaged, so it lags behind transfers that have just started.
+  const bool may_be_full =
+      !circuits_.HasSharedOffice() && routes_.size() < 2 && local.rate < local.capacity &&
+      std::max(local.rate, rates_.GetRate(kRateWindow / 3)) > local.capacity * kMinFillingShare;
+  local.is_saturated |= is_confirmed || may_be_full;
   const AccessLoad& remote = rates_.IsPull() ? report->load.uplink : report->load.downlink;
   // The session's part of the traffic on the saturated access links.
   double share = 1;
@@ -236,9 +242,13 @@ void BulkPlanner::Decide() {
     share = load->is_saturated ? std::min(share, rates_.GetRate(1s) / load->rate) : share;
   }
   const bool is_saturated = local.is_saturated || remote.is_saturated;
+  const bool is_large_mesh = circuits_.HasSharedOffice();
   for (const RouteCandidate& candidate : candidates) {
-    const bool is_free = candidate.route.empty() || (!is_saturated && !candidate.has_home_relay &&
-                                                     !circuits_.HasSharedOffice());
+    // Bulk on a second last hop cannot yield to the requests on the first. A large mesh accepts
+    // that, because its offices have no rate to spare for relaying.
+    const bool is_free = candidate.route.empty()
+                             ? is_large_mesh || !local.is_saturated
+                             : !is_large_mesh && !is_saturated && !candidate.has_home_relay;
     if (is_free && std::max<size_t>(routes_.size(), 1) + nominees_.size() < GetMaxRouteCount()) {
       Nominate(candidate, Purpose::kAddition);
     }
@@ -332,10 +342,16 @@ const RouteMetrics& BulkPlanner::GetHops(const TrackedCircuit& circuit) const {
   return rates_.IsPull() ? circuit.inbound_hops : circuit.outbound_hops;
 }
 
-// Tries the relayed route that carries least.
+// Tries the route that carries least. It spares the interactive route while this node's link may
+// be full in a small mesh, and otherwise the direct path.
 void BulkPlanner::StartRemovalTrial() {
-  const auto slowest = std::ranges::min_element(routes_, {}, [this](const Route& route) {
-    return route.empty() ? Bandwidth::Unlimited() : circuits_.Find(route)->bulk_rate;
+  const AccessLoad local = GetLocalLoad();
+  const Route spared_route =
+      !circuits_.HasSharedOffice() && local.rate > local.capacity * kMinFillingShare
+          ? interactive_route_
+          : Route();
+  const auto slowest = std::ranges::min_element(routes_, {}, [&](const Route& route) {
+    return route == spared_route ? Bandwidth::Unlimited() : circuits_.Find(route)->bulk_rate;
   });
   if (circuits_.Find(*slowest)->bulk_rate <= rates_.GetRate(kRateWindow) * kMaxRemovedShare &&
       context_.GetNow() >= last_addition_time_ + 2 * kRateWindow) {

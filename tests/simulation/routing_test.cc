@@ -183,11 +183,21 @@ TEST(BulkRoutingTest, PullSpreadsOverDisjointBottlenecks) {
   EXPECT_EQ(ListBulkRoutes(runner.GetSimulator()).size(), 3);
 }
 
-TEST(BulkRoutingTest, PullLeavesRelaysThatGainNothing) {
+TEST(BulkRoutingTest, PullThatFillsTheHomeLinkStaysOnTheInteractiveRoute) {
   const Scenario scenario =
       MakeTestScenario(FormatDetour(10) + FormatTraffic("bulk", "home", "office"),
                        "settle_s = 8\nduration_s = 60\nwarmup_s = 40");
   WorkloadRunner runner(scenario);
+  runner.GetSimulator().RunUntil(59s);
+  EXPECT_FALSE(ListBulkRoutes(runner.GetSimulator()).contains({}));
+  EXPECT_GT(runner.Run().bulk.goodput_ratio, 0.85);
+}
+
+TEST(BulkRoutingTest, PullInALargeMeshLeavesRelaysThatGainNothing) {
+  const Scenario scenario =
+      MakeTestScenario(FormatDetour(10) + FormatTraffic("bulk", "home", "office"),
+                       "settle_s = 8\nduration_s = 60\nwarmup_s = 40");
+  WorkloadRunner runner(scenario, {.tuning = {.large_mesh = true}});
   runner.GetSimulator().RunUntil(59s);
   EXPECT_EQ(ListBulkRoutes(runner.GetSimulator()), std::set<Names>{{}});
   EXPECT_GT(runner.Run().bulk.goodput_ratio, 0.85);
