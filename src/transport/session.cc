@@ -384,7 +384,7 @@ void Session::UpdateRefusal() {
 
   std::optional<Error> refusal;
   if (context_.is_draining) {
-    refusal = {ErrorCode::kOverloaded, "stream refused: the node is shutting down"};
+    refusal = {ErrorCode::kOverloaded, kDrainRefusalMessage};
   } else if (is_route_overloaded || is_uplink_overloaded) {
     const OverloadDetector& detector = is_route_overloaded ? overload_ : context_.uplink_overload;
     refusal = {

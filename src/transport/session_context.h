@@ -12,6 +12,8 @@ namespace vantage {
 class Circuit;
 class Session;
 
+inline constexpr const char* kDrainRefusalMessage = "stream refused: the node is shutting down";
+
 // What all sessions of a node share.
 struct SessionContext {
   struct CircuitEntry {

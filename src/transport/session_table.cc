@@ -24,6 +24,8 @@ SessionTable::SessionTable(LinkContext& link_context, LinkTable& links,
                .own_id = handshakes.GetSetupKeys().GetIdentity().certificate.GetId(),
                .retire_session = [this](Session& session) { RetireSession(session); }},
       runtime_(link_context.runtime),
+      loopback_(runtime_, streams,
+                std::make_shared<Certificate>(handshakes.GetSetupKeys().GetIdentity().certificate)),
       forgotten_time_(runtime_.GetNow()),
       retirement_timer_(runtime_,
                         [this] {
@@ -43,7 +45,10 @@ SessionTable::~SessionTable() = default;
 
 Result<StreamMultiplexer*> SessionTable::AcquireMultiplexer(NodeId destination) {
   if (destination == context_.own_id) {
-    return MakeError(ErrorCode::kUnreachable, "the destination is this node itself");
+    if (context_.is_draining) {
+      return MakeError(ErrorCode::kOverloaded, "{}", kDrainRefusalMessage);
+    }
+    return &loopback_.GetOpener();
   }
   if (const auto entry = openers_.find(destination); entry != openers_.end()) {
     if (StreamMultiplexer* streams = entry->second->PrepareForNewStream()) {

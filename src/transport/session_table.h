@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "transport/loopback_session.h"
 #include "transport/opener_session.h"
 #include "transport/responder_session.h"
 
@@ -52,6 +53,7 @@ class SessionTable {
   Runtime& runtime_;
   RoutePolicy* policy_ = nullptr;
 
+  LoopbackSession loopback_;
   std::map<NodeId, std::unique_ptr<OpenerSession>> openers_;
   std::map<SessionToken, std::unique_ptr<ResponderSession>> responders_;
   std::map<Sha256Digest, ResponderSession*> responders_by_initiation_;

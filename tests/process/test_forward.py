@@ -9,7 +9,7 @@ import socket
 import subprocess
 
 import pytest
-from cluster import TIMEOUT, connect, format_address
+from cluster import TIMEOUT, connect, format_address, wait_until
 from servers import echo, exchange, receive_exactly, receive_until_end, run_server_process
 
 
@@ -148,3 +148,17 @@ def test_udp_forward_keeps_sources_and_datagram_boundaries(cluster, office, home
             assert client.recvfrom(65535) == (datagram[::-1], forward)
             sources.add(source)
         assert len(sources) == 2
+
+
+def test_forward_reaches_a_service_of_its_own_node(office, start_server):
+    target = start_server(echo)
+    office.add_service("echo", target, allow=["node:london"])
+    office.add_service("private", target, allow=["group:artists"])
+    forward = office.add_forward("echo.london")
+    office.start()
+
+    assert exchange(forward) == (b"ping", "eof")
+    text = random.randbytes(5_000_000).hex()
+    assert office.run("nc", "echo.london", input=text).stdout == text
+    assert "denied" in office.run("nc", "private.london", input="", expected_code=1).stderr
+    wait_until(lambda: office.get_status()["stream_count"] == 0, "every stream is released")
