@@ -1,4 +1,3 @@
-#include <boost/algorithm/string/case_conv.hpp>
 #include <memory>
 
 #include "cli/commands.h"
@@ -182,11 +181,7 @@ struct PingOptions {
 };
 
 Result<json::object> BuildPingRequest(const PingOptions& options) {
-  std::string name = boost::to_lower_copy(options.node);
-  if (name.ends_with(kDomainSuffix)) {
-    name.resize(name.size() - kDomainSuffix.size());
-  }
-  return NormalizeName(name).map([&](const std::string& node) {
+  return ParseNodeName(options.node).map([&](const std::string& node) {
     return json::object{{"node", node}, {"load", options.with_load}};
   });
 }

@@ -30,7 +30,8 @@ Result<AccessRule> AccessRule::Parse(std::string_view text) {
   }
   for (const Kind kind : {Kind::kGroup, Kind::kNode}) {
     if (text.starts_with(GetPrefix(kind))) {
-      return NormalizeName(text.substr(GetPrefix(kind).size())).map([kind](std::string name) {
+      const auto parse_name = kind == Kind::kNode ? ParseNodeName : NormalizeName;
+      return parse_name(text.substr(GetPrefix(kind).size())).map([kind](std::string name) {
         return AccessRule{.kind = kind, .name = std::move(name)};
       });
     }

@@ -39,21 +39,24 @@ Result<std::string> NormalizeName(std::string_view name) {
   return lower;
 }
 
+Result<std::string> ParseNodeName(std::string_view text) {
+  if (ToLowerAscii(text).ends_with(kDomainSuffix)) {
+    text.remove_suffix(kDomainSuffix.size());
+  }
+  return NormalizeName(text);
+}
+
 NodeId GetNodeId(std::string_view name) {
   const Bytes labelled = PrependLabel("vantage node id", AsBytes(ToLowerAscii(name)));
   return NodeId{std::max<uint64_t>(ComputeFingerprint(labelled), 1)};
 }
 
 Result<ServiceAddress> ServiceAddress::Parse(std::string_view text) {
-  const std::string lower = ToLowerAscii(text);
-  if (const size_t first_dot = lower.find('.'); first_dot != std::string::npos) {
-    const std::string remainder = lower.substr(first_dot + 1);
-    const size_t second_dot = remainder.find('.');
-    ServiceAddress address{.service = lower.substr(0, first_dot),
-                           .node = remainder.substr(0, second_dot)};
-    if (IsNormalizedName(address.service) && IsNormalizedName(address.node) &&
-        (second_dot == std::string::npos || remainder.substr(second_dot) == kDomainSuffix)) {
-      return address;
+  if (const size_t dot = text.find('.'); dot != std::string_view::npos) {
+    const Result<std::string> service = NormalizeName(text.substr(0, dot));
+    const Result<std::string> node = ParseNodeName(text.substr(dot + 1));
+    if (service && node) {
+      return ServiceAddress{*service, *node};
     }
   }
   return MakeError(ErrorCode::kInvalidArgument,

@@ -18,6 +18,8 @@ inline constexpr std::string_view kDomainSuffix = ".vantage";
 bool IsNormalizedName(std::string_view name);
 // Validates a node, group or service name and returns it in lower case.
 Result<std::string> NormalizeName(std::string_view name);
+// Like NormalizeName(), but also accepts "NODE.vantage".
+Result<std::string> ParseNodeName(std::string_view text);
 
 // Ignores case. Never returns NodeId{0}.
 NodeId GetNodeId(std::string_view name);

@@ -43,6 +43,7 @@ TEST(AccessRuleTest, MatchesByKind) {
   EXPECT_TRUE(is_allowed({"*"}));
   EXPECT_TRUE(is_allowed({"group:it", "group:Artists"}));
   EXPECT_TRUE(is_allowed({"node:HOME-17"}));
+  EXPECT_TRUE(is_allowed({"node:home-17.Vantage"}));
   EXPECT_FALSE(is_allowed({}));
   EXPECT_FALSE(is_allowed({"node:artists", "group:home-17", "node:home-1"}));
 }
@@ -51,7 +52,8 @@ TEST(AccessRuleTest, RoundTripsValidRulesAndRejectsOthers) {
   for (const char* text : {"*", "group:a", "node:b"}) {
     EXPECT_EQ(AccessRule::Parse(text).value().ToString(), text);
   }
-  for (const char* text : {"", "**", "artists", "group:", "node:*", "role:home"}) {
+  for (const char* text :
+       {"", "**", "artists", "group:", "node:*", "node:.vantage", "group:a.vantage", "role:home"}) {
     EXPECT_FALSE(ParseAccessList(std::vector<std::string>{"*", text})) << text;
   }
 }

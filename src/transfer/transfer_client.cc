@@ -118,15 +118,13 @@ Result<RemotePath> RemotePath::Parse(std::string_view text) {
                      QuoteText(text), kMaxPathSize);
   }
   const size_t separator = std::min(text.find('/', colon), text.size());
-  const Result<ServiceAddress> address =
-      ServiceAddress::Parse(fmt::format("{}.{}", kServiceName, text.substr(0, colon)));
+  const Result<std::string> node = ParseNodeName(text.substr(0, colon));
   const Result<std::string> share = NormalizeName(text.substr(colon + 1, separator - colon - 1));
-  if (!address || !share) {
+  if (!node || !share) {
     return MakeError(ErrorCode::kInvalidArgument, "NODE and SHARE must be DNS labels in {}",
                      QuoteText(text));
   }
-  return RemotePath{address->node, *share,
-                    std::string(text.substr(std::min(separator + 1, text.size())))};
+  return RemotePath{*node, *share, std::string(text.substr(std::min(separator + 1, text.size())))};
 }
 
 Result<> RunTransfer(const TransferOptions& options, Progress& progress) {
