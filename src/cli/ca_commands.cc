@@ -81,8 +81,9 @@ Result<> RunRevoke(const CaOptions& options, const Config& config, bool is_json)
   // Asking first keeps the CA directory from recording a revocation that cannot be distributed.
   const Result<boost::json::object> report =
       CallDaemon(config.socket_path, "status")
-          .and_then([&](const boost::json::object&) {
-            return CreateRevocation(options.directory, options.name, ReadWallClock());
+          .and_then([&](const boost::json::object&) { return ParseNodeName(options.name); })
+          .and_then([&](const std::string& name) {
+            return CreateRevocation(options.directory, name, ReadWallClock());
           })
           .and_then([&](const Revocation& revocation) {
             return CallDaemon(config.socket_path, "revoke",

@@ -24,7 +24,7 @@ Bytes EncodeSignedFields(const Revocation& revocation) {
 
 Result<Revocation> Revocation::Sign(const Issuer& issuer, std::string_view name,
                                     WallTime issued_until) {
-  return ParseNodeName(name).map([&](std::string normalized) {
+  return NormalizeName(name).map([&](std::string normalized) {
     Revocation revocation{.name = std::move(normalized),
                           .issued_until = ClampWallTime(issued_until),
                           .intermediate = issuer.intermediate};

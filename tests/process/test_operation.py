@@ -116,7 +116,7 @@ def test_revocation_closes_the_members_streams(cluster, office, home, add_tunnel
 
     with connect(forward) as connection:
         assert_echoes(connection)
-        result = office.run("ca", "revoke", "--dir", cluster.ca_directory, "home-17")
+        result = office.run("ca", "revoke", "--dir", cluster.ca_directory, "home-17.vantage")
         assert "Stored by: london" in result.stdout
         assert receive_until_end(connection) == (b"", "reset")
     office.stop()
