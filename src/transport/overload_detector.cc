@@ -8,6 +8,8 @@ namespace {
 
 // A smaller backlog waits long only because a rate has dropped for a moment, not from demand.
 constexpr uint64_t kMinBacklogBytes = 200'000;
+// Below this, no backlog from an overload is left or building up.
+constexpr uint64_t kDrainedBacklogBytes = kMinBacklogBytes / 4;
 constexpr Duration kLongWait = 250ms;
 constexpr Duration kPersistence = 300ms;
 // A backlog this soon after an overload continues it.
@@ -19,8 +21,8 @@ constexpr Duration kMaxSerializationTime = 15ms;
 constexpr Duration kPeriod = 150ms;
 constexpr double kIncrease = 1.02;
 constexpr double kFastIncrease = 1.08;
-// Of the limit at which delay last appeared.
-constexpr double kFastIncreaseEnd = 0.8;
+// The increase is slow within this ratio of the limit at which delay last appeared, on either side.
+constexpr double kNearPeakRatio = 0.8;
 constexpr double kDecrease = 0.88;
 // The limit rises above the former utilization, and the overload ends below the latter.
 constexpr double kHighUtilization = 0.7;
@@ -37,12 +39,13 @@ bool OverloadDetector::Update(Instant now, const InteractiveLoad& load, Duration
   const auto backlog_bytes = static_cast<double>(load.backlog_bytes);
   delayed_fraction_ += ((delay > target_delay ? 1 : 0) - delayed_fraction_) / 16;
   delayed_since_ = IsDelayed() ? std::min(delayed_since_, now) : kDistantFuture;
+  const bool has_backlog = load.backlog_bytes > kDrainedBacklogBytes;
+  backlogged_since_ = has_backlog ? std::min(backlogged_since_, now) : kDistantFuture;
   if (overload_end_ != kDistantFuture) {
-    const bool is_relapse =
-        now < overload_end_ + kRelapseTime && load.backlog_bytes > kMinBacklogBytes / 4;
+    const bool is_relapse = now < overload_end_ + kRelapseTime && has_backlog;
     const bool is_persistent = load.backlog_bytes > kMinBacklogBytes &&
                                backlog_bytes > load.GetRate(now).GetBytesIn(kLongWait) &&
-                               now - delayed_since_ > kPersistence;
+                               now - std::max(delayed_since_, backlogged_since_) > kPersistence;
     if (!IsDelayed() || !(is_relapse || is_persistent)) {
       return false;
     }
@@ -71,16 +74,22 @@ void OverloadDetector::AdaptLimit(Instant now, const InteractiveLoad& load) {
   const Bandwidth rate =
       Bandwidth::FromBytes(static_cast<double>(load.sent_bytes - period_sent_bytes_), period);
   utilization_ += std::min(1.0, ToSeconds(period) / 0.6) * ((rate / limit_) - utilization_);
-  if (load.backlog_bytes > kMinBacklogBytes / 4) {
+  if (load.backlog_bytes > kDrainedBacklogBytes) {
     // The backlog from before the refusals is still draining, and shows what the link carries.
     peak_limit_ = limit_ = std::max(min_limit_, (limit_ + (rate * kDecrease)) / 2);
   } else if (utilization_ < kLowUtilization) {
     overload_end_ = period_start_ + kPeriod;
+  } else if (IsDelayed() && limit_ <= min_limit_) {
+    // Refusals have not removed the delay, so it has another cause, such as other programs'
+    // traffic. A backlog that follows is no relapse.
+    overload_end_ = kDistantPast;
   } else if (IsDelayed()) {
     peak_limit_ = delayed_since_ >= period_start_ ? limit_ : peak_limit_;
     limit_ = std::max(min_limit_, limit_ * kDecrease);
   } else if (utilization_ > kHighUtilization) {
-    limit_ *= limit_ < peak_limit_ * kFastIncreaseEnd ? kFastIncrease : kIncrease;
+    const bool is_near_peak =
+        limit_ >= peak_limit_ * kNearPeakRatio && limit_ * kNearPeakRatio <= peak_limit_;
+    limit_ *= is_near_peak ? kIncrease : kFastIncrease;
   }
   period_start_ = now;
   period_sent_bytes_ = load.sent_bytes;

@@ -28,7 +28,7 @@ struct InteractiveLoad {
 //
 // A burst may queue for a while. Once a large backlog has persisted, streams are admitted only as
 // far as their data fits a rate limit, which adapts to keep the queueing delay short. That ends
-// when demand no longer fills the limit.
+// when demand no longer fills the limit, or when the delay stays even at the lowest limit.
 class OverloadDetector {
  public:
   // `delay` is a sample of the queueing delay of interactive data, on a route whose round trip is
@@ -47,6 +47,7 @@ class OverloadDetector {
 
   double delayed_fraction_ = 0;
   Instant delayed_since_ = kDistantFuture;
+  Instant backlogged_since_ = kDistantFuture;
   // kDistantFuture during overload.
   Instant overload_end_ = kDistantPast;
 

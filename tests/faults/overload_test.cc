@@ -138,6 +138,34 @@ TEST(OverloadTest, InteractiveDemandBeyondUplinkIsRefusedThenRecovers) {
   ExpectRefusalsAndRecovery(harness, clients);
 }
 
+TEST(OverloadTest, OverloadedRouteToOnePeerCausesNoRefusalForAnother) {
+  FaultHarness harness(R"(
+    name = "slow-peer"
+    settle_s = 10
+    duration_s = 1
+    warmup_s = 0
+    node = [
+      {name="slow", role="home", site="a", up_mbit=5, down_mbit=5, buffer_ms=300},
+      {name="server", role="office", site="b", up_mbit=100, down_mbit=100, buffer_ms=300},
+      {name="fast", role="home", site="a", up_mbit=50, down_mbit=50, buffer_ms=300},
+    ]
+    path = [{between=["a", "b"], rtt_ms=80}])");
+  constexpr NodeIndex kFastClient = 2;
+  harness.DeclareOverload(kServer);
+  std::vector<uint64_t> fast_streams;
+  for (int index = 0; index < 100; ++index) {
+    fast_streams.push_back(harness.OpenStream(kFastClient, kServer, kLookup));
+    OpenLookups(harness, 25, 4ms);
+  }
+
+  checker::Verdict verdict = harness.DrainAndCheck({});
+  ASSERT_GT(verdict.opener_error_counts["overloaded"], 1000);
+  const auto has_failed = [&](uint64_t stream) {
+    return FindEvent(harness, stream, kOpener, kError).has_value();
+  };
+  EXPECT_EQ(std::ranges::count_if(fast_streams, has_failed), 0);
+}
+
 TEST(OverloadTest, SessionLimitRefusesUntilOldSessionsExpire) {
   FaultHarness harness(MakeRelayedScenario());
   harness.DeclareOverload(kServer);
