@@ -15,8 +15,9 @@ constexpr Duration kShareUpdateInterval = 250ms;
 constexpr double kMinBulkShare = 0.1;
 // With the largest header of an established session, this fits kBaseDatagramSize.
 constexpr size_t kRecoveryFramesSize = 1080;
-// Interactive payload below this fraction of the uplink cannot be what overloads it.
-constexpr double kMinOverloadShare = 0.4;
+// Interactive payload below this fraction of the uplink cannot be what overloads it. Headers and
+// repair can halve the payload of a full uplink, and its capacity can be overestimated by half.
+constexpr double kMinOverloadShare = 0.2;
 // Enough for the opener to prefer any other route.
 constexpr Duration kOverloadedWait = 1s;
 
@@ -371,14 +372,12 @@ void Session::UpdateRefusal() {
   const auto get_delay = [&](const InteractiveLoad& load, Bandwidth rate) {
     return rate.GetTransferTime(static_cast<double>(load.backlog_bytes)) + network_delay;
   };
-  // Other sessions' backlogs delay this one only if they wait for the uplink.
-  const UplinkShaper& uplink = context_.link_context.uplink;
-  const Bandwidth min_capacity =
-      uplink.GetEstimator().GetCapacity().value_or(uplink.GetSendRate(now));
-  const bool is_uplink_busy = context_.load.GetRate(now) > min_capacity * kMinOverloadShare;
+  // Other sessions' backlogs delay this one only if they wait for the uplink. Its capacity is
+  // unlimited until several links have filled it.
+  const Bandwidth uplink = context_.link_context.uplink.GetEstimator().GetLimit(0);
+  const bool is_uplink_busy = context_.load.GetRate(now) > uplink * kMinOverloadShare;
   const bool is_uplink_overloaded = context_.uplink_overload.Update(
-      now, context_.load,
-      is_uplink_busy ? get_delay(context_.load, uplink.GetEstimator().GetLimit(0)) : 0ms, rtt);
+      now, context_.load, is_uplink_busy ? get_delay(context_.load, uplink) : 0ms, rtt);
   const bool is_route_overloaded =
       overload_.Update(now, load_, get_delay(load_, load_.GetRate(now)), rtt);
 
