@@ -41,9 +41,10 @@ class Injector:
         self._timer_ids = itertools.count()
         self._remaining_count = 0
         for name in names:
+            # NAME.state.XXXXXX is a write in progress, which may vanish during the copy.
             shutil.copytree(mesh.get_state_directory(name),
                             network.get_node_directory(name) / "old_state",
-                            ignore=shutil.ignore_patterns("*.sock"))
+                            ignore=shutil.ignore_patterns("*.sock", "*.state.*"))
 
     def run(self, fault_count: int) -> None:
         """Inject `fault_count` faults, and return when the last one is repaired."""
