@@ -263,6 +263,10 @@ void InteractivePlanner::RaceCandidates() {
     return;
   }
   const bool is_office_busy = route_.empty() && circuits_.HasSharedOffice();
+  // While this node is cut off, a race would spend the budget that it needs on reconnecting.
+  if (is_office_busy && context_.links.ListOwnRelayLinks().empty()) {
+    return;
+  }
   if (is_office_busy && (now < circuits_.Find(route_)->state_time + kSharedOfficeRaceDelay ||
                          !context_.budgets.shared_office_races.TryConsume(now))) {
     return;
