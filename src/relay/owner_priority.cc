@@ -13,6 +13,7 @@ constexpr double kOwnerGrowthFactor = 1.4;
 constexpr double kMaxInteractiveShare = 0.4;
 constexpr double kMaxContendedShare = 0.6;
 constexpr double kMinContendedShare = 0.1;
+constexpr double kMinBulkShare = 0.05;
 
 // For one direction of the access link. `capacity` is zero if unknown.
 SpareRates ComputeLimits(Bandwidth capacity, Bandwidth own_bulk_rate,
@@ -25,7 +26,11 @@ SpareRates ComputeLimits(Bandwidth capacity, Bandwidth own_bulk_rate,
   const Bandwidth bulk =
       std::max(capacity * kMinContendedShare,
                (capacity * kMaxContendedShare) - (own_bulk_rate * kOwnerGrowthFactor));
-  return {bulk, std::max(bulk, capacity * kMaxInteractiveShare)};
+  const Bandwidth interactive = std::max(bulk, capacity * kMaxInteractiveShare);
+  // The bulk limit counts interactive packets too, which must not starve bulk.
+  const Bandwidth min_bulk =
+      std::min(relayed_interactive_rate, interactive) + (capacity * kMinBulkShare);
+  return {std::max(bulk, min_bulk), interactive};
 }
 
 }  // namespace

@@ -108,6 +108,12 @@ Instant& BulkPlanner::GetConfirmationExpiry() const {
                          : context_.bottlenecks.uplink_expiry;
 }
 
+// Bulk on a second last hop cannot yield to the requests on the first. That is accepted if the
+// relay has no rate to spare: a home, or an office of a large mesh.
+bool BulkPlanner::PrefersInteractiveRoute() const {
+  return !circuits_.HasSharedOffice() && !ranker_.HasHomeRelay(interactive_route_);
+}
+
 bool BulkPlanner::HasLevelledOff() const {
   return context_.GetNow() >= *start_time_ + std::max(kMinRampTime, kRampRoundTripCount * rtt_) &&
          rates_.GetRate(kRateWindow / 3) <=
@@ -232,7 +238,7 @@ void BulkPlanner::Decide() {
       local.rate > local.capacity * kMinConfirmedLoad && now < GetConfirmationExpiry();
   // The node's own rate is averaged, so it lags behind transfers that have just started.
   const bool may_be_full =
-      !circuits_.HasSharedOffice() && routes_.size() < 2 && local.rate < local.capacity &&
+      PrefersInteractiveRoute() && routes_.size() < 2 && local.rate < local.capacity &&
       std::max(local.rate, rates_.GetRate(kRateWindow / 3)) > local.capacity * kMinFillingShare;
   local.is_saturated |= is_confirmed || may_be_full;
   const AccessLoad& remote = rates_.IsPull() ? report->load.uplink : report->load.downlink;
@@ -242,13 +248,10 @@ void BulkPlanner::Decide() {
     share = load->is_saturated ? std::min(share, rates_.GetRate(1s) / load->rate) : share;
   }
   const bool is_saturated = local.is_saturated || remote.is_saturated;
-  const bool is_large_mesh = circuits_.HasSharedOffice();
   for (const RouteCandidate& candidate : candidates) {
-    // Bulk on a second last hop cannot yield to the requests on the first. A large mesh accepts
-    // that, because its offices have no rate to spare for relaying.
-    const bool is_free = candidate.route.empty()
-                             ? is_large_mesh || !local.is_saturated
-                             : !is_large_mesh && !is_saturated && !candidate.has_home_relay;
+    const bool is_free = candidate.route.empty() ? !PrefersInteractiveRoute() || !local.is_saturated
+                                                 : !circuits_.HasSharedOffice() && !is_saturated &&
+                                                       !candidate.has_home_relay;
     if (is_free && std::max<size_t>(routes_.size(), 1) + nominees_.size() < GetMaxRouteCount()) {
       Nominate(candidate, Purpose::kAddition);
     }
@@ -342,12 +345,12 @@ const RouteMetrics& BulkPlanner::GetHops(const TrackedCircuit& circuit) const {
   return rates_.IsPull() ? circuit.inbound_hops : circuit.outbound_hops;
 }
 
-// Tries the route that carries least. It spares the interactive route while this node's link may
-// be full in a small mesh, and otherwise the direct path.
+// Tries the route that carries least. It spares a preferred interactive route while this node's
+// link may be full, and otherwise the direct path.
 void BulkPlanner::StartRemovalTrial() {
   const AccessLoad local = GetLocalLoad();
   const Route spared_route =
-      !circuits_.HasSharedOffice() && local.rate > local.capacity * kMinFillingShare
+      PrefersInteractiveRoute() && local.rate > local.capacity * kMinFillingShare
           ? interactive_route_
           : Route();
   const auto slowest = std::ranges::min_element(routes_, {}, [&](const Route& route) {

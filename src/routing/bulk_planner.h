@@ -45,6 +45,7 @@ class BulkPlanner final : public BulkPolicy {
   AccessLoad GetLocalLoad() const;
   Instant& GetConfirmationExpiry() const;
   const RouteMetrics& GetHops(const TrackedCircuit& circuit) const;
+  bool PrefersInteractiveRoute() const;
   bool HasLevelledOff() const;
   bool AreRoutesWorking() const;
 
