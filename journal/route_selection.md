@@ -70,3 +70,19 @@ With all of the above and the later rate controllers, seed 1:
 | `herd` | 1.13 | 0.89 | 0.85 | 0.50 s |
 | `relay_failure` | 1.13, slowest request 0.39 s | 0.89 | 0.87 | 0.43 s |
 | `three_routes` | 1.11 | 0.92 | 0.92 | 0.19 s |
+
+On real processes, one run each:
+
+| Scenario | Headline | Goodput ratio | Lowest share |
+|---|---|---|---|
+| `detour` | 1.13 | 0.89 | 0.87 |
+| `relay_failure` | 1.26, slowest request 0.38 s, stall 0.46 s | 0.85 | 0.82 |
+| `herd` | 5.5 | 0.33 | 0.27 |
+| `herd`, 25 s | 4.2 | 0.71 | 0.31 |
+| `herd`, 25 s, `egress_shaping=false` | 3.3 | 0.73 | 0.39 |
+| `herd`, 20 s, that and `ingress_ceiling=false` | 18 | 0.54 | 0.38 |
+| `herd`, 20 s, `routing=single_path` | 1.38 | 0.24 | 0.12 |
+
+`herd` misses its target on processes, and the cause was not isolated. It needs multipath to appear. In the 25 s run the 1,000 Mbit/s
+office estimated its uplink at 96 Mbit/s and counted 87 failovers, and a 100 Mbit/s relay measured packet trains of 200-300 Mbit/s.
+With `--wakeup-us 200 --timing-error-us 150` the simulator shows part of it: 1.45, and a lowest share of 0.28.
