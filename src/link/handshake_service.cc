@@ -5,8 +5,10 @@
 namespace vantage {
 namespace {
 
-// A handshake costs about 0.35 ms, so this is about two thirds of a core.
-constexpr Bandwidth kHandshakeRate = Bandwidth::FromBytesPerSecond(1800);
+// A handshake costs about 0.35 ms, so this is about a third of a core.
+constexpr Bandwidth kHandshakeRate = Bandwidth::FromBytesPerSecond(1000);
+// Thousands of homes may connect to one office within seconds.
+constexpr Bandwidth kLargeMeshHandshakeRate = Bandwidth::FromBytesPerSecond(1800);
 constexpr double kHandshakeBurst = 300;
 
 }  // namespace
@@ -14,7 +16,7 @@ constexpr double kHandshakeBurst = 300;
 Result<NoiseInitiator> HandshakeService::Initiate(const DhPublicKey& responder_key,
                                                   ByteView prologue) {
   return NoiseInitiator::Create(setup_keys_.GetCurrentKey(), responder_key, prologue,
-                                setup_keys_.GetCredential(), runtime_.GetRandom());
+                                setup_keys_.GetCredential(), context_.runtime.GetRandom());
 }
 
 Result<HandshakeService::Acceptance> HandshakeService::Accept(SetupKeyHint hint, ByteView prologue,
@@ -25,26 +27,30 @@ Result<HandshakeService::Acceptance> HandshakeService::Accept(SetupKeyHint hint,
   }
   if (!TryConsumeBudget()) {
     return MakeError(ErrorCode::kOverloaded, "handshake refused: max_handshakes_per_second={}",
-                     kHandshakeRate.ToBytesPerSecond());
+                     GetRateLimit().ToBytesPerSecond());
   }
   Result<NoiseResponder> noise = NoiseResponder::ReadMessage1(*key, prologue, message);
   if (!noise) {
     return MakeError(ErrorCode::kInvalidArgument, "{}", noise.error().message);
   }
   Result<Certificate> certificate = members_.VerifyCredential(
-      noise->GetPayload(), noise->GetInitiatorKey(), runtime_.GetWallTime());
+      noise->GetPayload(), noise->GetInitiatorKey(), context_.runtime.GetWallTime());
   if (!certificate) {
-    ++counters_.handshakes_refused;
+    ++context_.counters.handshakes_refused;
     return MakeError(ErrorCode::kDenied, "{}", certificate.error().message);
   }
   return Acceptance{std::move(*noise),
                     std::make_shared<const Certificate>(std::move(*certificate))};
 }
 
+Bandwidth HandshakeService::GetRateLimit() const {
+  return context_.is_large_mesh() ? kLargeMeshHandshakeRate : kHandshakeRate;
+}
+
 bool HandshakeService::TryConsumeBudget() {
-  budget_.Refill(runtime_.GetNow(), kHandshakeRate, kHandshakeBurst);
+  budget_.Refill(context_.runtime.GetNow(), GetRateLimit(), kHandshakeBurst);
   if (budget_.GetTokens() < 1) {
-    ++counters_.handshakes_refused;
+    ++context_.counters.handshakes_refused;
     return false;
   }
   budget_.Consume(1);

@@ -3,10 +3,10 @@
 #include <memory>
 #include <string_view>
 
-#include "base/counters.h"
 #include "base/timer.h"
 #include "congestion/token_bucket.h"
 #include "crypto/noise.h"
+#include "link/link_context.h"
 #include "membership/member_store.h"
 #include "membership/setup_key_ring.h"
 
@@ -21,9 +21,8 @@ class HandshakeService {
     std::shared_ptr<const Certificate> certificate;
   };
 
-  HandshakeService(Runtime& runtime, SetupKeyRing& setup_keys, const MemberStore& members,
-                   NodeCounters& counters)
-      : runtime_(runtime), setup_keys_(setup_keys), members_(members), counters_(counters) {}
+  HandshakeService(LinkContext& context, SetupKeyRing& setup_keys, const MemberStore& members)
+      : context_(context), setup_keys_(setup_keys), members_(members) {}
 
   // Builds message 1, with this node's credential as its payload.
   Result<NoiseInitiator> Initiate(const DhPublicKey& responder_key, ByteView prologue);
@@ -44,10 +43,11 @@ class HandshakeService {
   SetupKeyRing& GetSetupKeys() { return setup_keys_; }
 
  private:
-  Runtime& runtime_;
+  Bandwidth GetRateLimit() const;
+
+  LinkContext& context_;
   SetupKeyRing& setup_keys_;
   const MemberStore& members_;
-  NodeCounters& counters_;
   // Counts operations instead of bytes.
   TokenBucket budget_;
 };

@@ -30,7 +30,7 @@ struct TestNode final : DatagramSink, NeighborObserver, CircuitHandler {
         id(record->GetId()),
         context{runtime, *this, tuning, counters},
         scheduler(runtime, context.uplink),
-        handshakes(runtime, setup_keys, members, counters),
+        handshakes(context, setup_keys, members),
         links(context, scheduler, handshakes, members) {
     links.SetHandlers(*this, *this);
   }

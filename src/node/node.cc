@@ -25,7 +25,7 @@ class Node::Components final : public CircuitHandler {
         setup_keys(identity, runtime.GetRandom(), runtime.GetNow()),
         link_context{runtime, sink, config.tuning, counters},
         scheduler(runtime, link_context.uplink),
-        handshakes(runtime, setup_keys, members, counters),
+        handshakes(link_context, setup_keys, members),
         links(link_context, scheduler, handshakes, members),
         relay(link_context, links, state_store, identity.certificate,
               [this] { router.Reconfigure(BuildRouterConfig()); }),
