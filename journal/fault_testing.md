@@ -77,3 +77,15 @@ The refusals of the first second still wait in the modem's queue, for up to 0.5 
   history now declares that overload.
 - One clang-tidy run per file took 60 CPU-minutes, mostly in library headers. Batches of up to ten
   sources need a sixth as many runs.
+
+## Long runs
+
+| Run | Result |
+|---|---|
+| About 15,000 seeds, stopped early | 8 failed. Four causes are fixed: a circuit stayed failing when the responder's report of its recovery was lost (4880, 12145); bulk waited on a first hop that was down, so nothing timed out (8792); a home server's new address (9412) and a client's reconnection backoff (13089) each took too long. Seeds 6123, 6391 and 14572 stalled for 3.1-3.4 s and were not explained |
+| 20,000 seeds after those fixes | 3 failed, all unfixed. 2636: bulk stalled for 4.1 s after the server's address changed. 8296: a dead circuit counted as working for 2 s, probably from a delayed packet, so new streams failed after 4.8 s. 12473: with large packets dropped at the client, the error came after 16.7 s |
+| Real daemons, 300 faults | 3 stalls of 3.3-3.5 s, all just after a relay's MTU dropped |
+| Again | 96 violations in two episodes in which interactive data drained at 0.2-1 Mbit/s: false refusals, and stalls of up to 5.4 s. Since then bursts have a minimum rate, and refusals end when they do not remove the delay |
+| Again, as 3 runs of 100 at once | No false refusal; 3 stalls of 3.0-4.1 s, not explained |
+
+The real runs shared 20 cores with builds, at a load average of 30-120, with raised priority.
