@@ -47,8 +47,8 @@ The lesson of the first two rows: a simulator with exact timers hid both. `--wak
 
 With one fixed target, any division of the link is an equilibrium: Jain's index was 0.63. A target
 that falls with the rate, as in Swift's flow scaling, has one equilibrium, but the approach to it slows
-with the square of the round trip. A separate term with the same pace for every link gives 0.83-0.89.
-The goal of 0.9 is not met; the links belong to different nodes, so the
+with the square of the round trip. A separate term with the same pace for every link gave 0.83-0.89.
+`cases/fairness_core` later measured 0.898-0.996 over five seeds. It stays noisy because the links belong to different nodes, so the
 only shared signal is a queue that we keep at 1-2 ms, close to its noise.
 
 ## Tried and dropped
