@@ -1,0 +1,49 @@
+# The baseline commit
+
+The tag `baseline` (01bfb44) is the first commit that met the first milestone. Later commits are
+compared with it, so that a new feature cannot cost latency or goodput unnoticed.
+
+## Figures when tagged
+
+Real processes on 8-core virtual machines. No stream failed or was corrupt.
+
+| Scenario | Loss | p99 T/R | Headline | Goodput ratio |
+|---|---|---|---|---|
+| `bufferbloat` | Off | 1.30 | 1.25 | 0.94 |
+| `head_of_line` | Off | 1.16 | 1.15 | 0.94 |
+| `detour` | Off | 1.15 | 1.14 | 0.84 |
+| `long_haul` | On | | 1.03 | 0.91 |
+| `slow_link` | On | | 1.26 | 0.92 |
+| `churn` | On | | 1.59 | 0.85 |
+
+## Method of the comparisons
+
+The two commits ran alternately, three times each, on a virtual machine with 32 AMD EPYC cores and
+Linux 6.18 that ran nothing else. One run is `./dev bench NAME` with default settings and loss on: ten
+scenarios side by side, each under `taskset` on its own three cores, and then `herd` alone. A cell is
+the headline, the goodput ratio, the lowest share and the slowest request in ms.
+
+## Comparison with 77be35c
+
+| Scenario | Run 1: `baseline` | Run 2: 77be35c | Run 3: `baseline` | Run 4: 77be35c | Run 5: `baseline` | Run 6: 77be35c |
+|---|---|---|---|---|---|---|
+| `bufferbloat` | 1.156, 0.915, 0.91, 95 | 1.423, 0.883, 0.88, 91 | 1.145, 0.915, 0.91, 93 | 1.150, 0.915, 0.91, 95 | 1.155, 0.915, 0.91, 93 | 1.146, 0.915, 0.91, 93 |
+| `head_of_line` | 1.067, 0.893, 0.89, 175 | 1.210, 0.840, 0.84, 175 | 1.060, 0.895, 0.89, 176 | 1.062, 0.893, 0.89, 173 | 1.057, 0.894, 0.89, 174 | 1.042, 0.881, 0.88, 171 |
+| `long_haul` | 1.018, 0.902, 0.90, 514 | 1.062, 0.851, 0.85, 513 | 1.016, 0.911, 0.91, 514 | 1.011, 0.869, 0.87, 512 | 1.017, 0.906, 0.91, 510 | 1.023, 0.897, 0.90, 509 |
+| `detour` | 1.142, 0.898, 0.69, 107 | 1.309, 0.810, 0.78, 199 | 1.124, 0.902, 0.71, 207 | 1.120, 0.901, 0.89, 202 | 1.119, 0.876, 0.76, 203 | 1.116, 0.904, 0.87, 197 |
+| `churn` | 1.388, 0.892, 0.82, 45 | 1.673, 0.863, 0.81, 69 | 1.396, 0.860, 0.73, 62 | 1.444, 0.878, 0.82, 60 | 1.552, 0.869, 0.71, 59 | 1.286, 0.890, 0.77, 61 |
+| `slow_link` | 1.269, 0.916, 0.91, 175 | 1.255, 0.902, 0.90, 155 | 1.248, 0.917, 0.91, 172 | 1.243, 0.915, 0.91, 175 | 1.253, 0.917, 0.91, 174 | 1.246, 0.916, 0.91, 182 |
+| `herd` | 1.771, 0.854, 0.79, 178 | 1.183, 0.879, 0.83, 222 | 1.526, 0.871, 0.84, 204 | 1.140, 0.884, 0.80, 189 | 1.633, 0.842, 0.81, 207 | 1.697, 0.868, 0.73, 185 |
+| `last_mile` | 1.266, 0.907, 0.88, 190 | 1.291, 0.787, 0.72, 193 | 1.250, 0.911, 0.89, 185 | 1.256, 0.915, 0.89, 191 | 1.263, 0.913, 0.89, 192 | 1.257, 0.908, 0.89, 186 |
+| `household` | 4.277, 0.848, 0.85, 266 | 4.302, 0.851, 0.85, 269 | 4.272, 0.816, 0.82, 267 | 4.270, 0.892, 0.89, 268 | 4.277, 0.843, 0.84, 267 | 4.262, 0.872, 0.87, 265 |
+| `rate_drop` | 3.505, 0.876, 0.88, 837 | 3.404, 0.795, 0.79, 786 | 3.405, 0.864, 0.86, 830 | 4.797, 0.869, 0.87, 947 | 5.459, 0.865, 0.86, 975 | 4.614, 0.869, 0.87, 936 |
+| `relay_failure` | 1.368, 0.733, 0.63, 332 | 1.442, 0.689, 0.58, 375 | 1.684, 0.735, 0.64, 345 | 1.175, 0.881, 0.66, 383 | 1.884, 0.804, 0.69, 326 | 1.215, 0.883, 0.76, 393 |
+
+- No request or stream failed or was corrupt in any run.
+- The virtual CPUs waited for the host for 12, 158, 2, 4, 1 and 4 s in runs 1 to 6. Run 2 is
+  77be35c's worst in most scenarios, and is included in the medians.
+- `relay_failure` improved: the median headline from 1.68 to 1.22, and the goodput ratio from 0.74 to
+  0.88. Its slowest request rose from 332 to 383 ms.
+- The goodput ratio of `long_haul` fell from 0.91 to 0.87, below the baseline's range in every run.
+- A whole run took 787 CPU seconds (753-793) against 915 (905-938), test bed included.
+- A bug in the script that summarized the reports lost the other metrics of these runs.
