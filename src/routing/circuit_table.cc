@@ -152,13 +152,16 @@ const TrackedCircuit* CircuitTable::Open(const RouteCandidate& candidate) {
   }
   ActionBudget& budget =
       HasSharedOffice() ? context_.budgets.shared_office_circuits : context_.budgets.circuits;
-  const bool is_allowed =
-      circuits_.size() < kFreeCircuitCount || budget.TryConsume(context_.GetNow());
+  // A standby that fails again and again must not load a shared office without limit.
+  const bool is_free = circuits_.empty() ||
+                       (HasSharedOffice() ? opened_count_ : circuits_.size()) < kFreeCircuitCount;
+  const bool is_allowed = is_free || budget.TryConsume(context_.GetNow());
   const std::optional<CircuitNumber> number =
       is_allowed ? session_.AddCircuit(candidate.route) : std::nullopt;
   if (!number) {
     return nullptr;
   }
+  ++opened_count_;
   TrackedCircuit& circuit = circuits_.emplace_back();
   circuit.number = *number;
   circuit.route = candidate.route;

@@ -71,6 +71,7 @@ class CircuitTable {
   RouteRanker& ranker_;
   std::deque<TrackedCircuit> circuits_;
   Instant refresh_time_ = kDistantPast;
+  size_t opened_count_ = 0;
   size_t stream_count_ = 0;
   uint64_t bulk_bytes_sent_ = 0;
   uint64_t bulk_bytes_received_ = 0;

@@ -262,7 +262,7 @@ void InteractivePlanner::RaceCandidates() {
           })) {
     return;
   }
-  const bool is_office_busy = route_.empty() && circuits_.HasSharedOffice();
+  const bool is_office_busy = circuits_.Find({}) != nullptr && circuits_.HasSharedOffice();
   // While this node is cut off, a race would spend the budget that it needs on reconnecting.
   if (is_office_busy && context_.links.ListOwnRelayLinks().empty()) {
     return;

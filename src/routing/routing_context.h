@@ -49,7 +49,7 @@ class ActionBudget {
 struct ActionBudgets {
   ActionBudget circuits{100ms, 40};
   // These apply to sessions with a shared office (RoutingContext::IsSharedOffice).
-  ActionBudget shared_office_circuits{500ms, 10};
+  ActionBudget shared_office_circuits{1500ms, 10};
   ActionBudget shared_office_races{5s, 2};
   ActionBudget shared_office_searches{30s, 1};
 };
