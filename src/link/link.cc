@@ -87,10 +87,14 @@ Instant Link::GetReleaseTime(Lane lane) {
   if (validation_sequence_ && !IsAwaitingPeer() && unvalidated_allowance_ <= 0) {
     return kDistantFuture;
   }
-  if (lane == Lane::kBulk && (!is_up_ || now > GetReportDeadline() + kStallMargin)) {
+  if (lane == Lane::kBulk && IsHoldingBulk()) {
     return kDistantFuture;
   }
   return context_.tuning.link_control ? path_.GetPacer().GetReleaseTime(now, lane) : now;
+}
+
+bool Link::IsHoldingBulk() const {
+  return !is_up_ || context_.runtime.GetNow() > GetReportDeadline() + kStallMargin;
 }
 
 bool Link::IsPeerSilent() const {

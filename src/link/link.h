@@ -78,6 +78,8 @@ class Link {
   Instant GetLastReceiveTime() const { return last_receive_time_; }
 
   bool IsUp() const { return is_up_; }
+  // The link is not up, or a report is overdue.
+  bool IsHoldingBulk() const;
   // Probes have timed out, or the peer lacks the link.
   bool IsDown() const { return is_unknown_at_peer_ || probe_count_ > kMaxProbeCount; }
   bool IsUnknownAtPeer() const { return is_unknown_at_peer_; }

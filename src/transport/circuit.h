@@ -90,6 +90,7 @@ class Circuit {
 
   CircuitState GetState() const;
   bool IsInDoubt() const { return health_.IsInDoubt(); }
+  bool IsAwaitingAck() const { return health_.IsAwaitingAck(); }
   bool IsConfirmed() const { return health_.IsConfirmed(); }
   // See CircuitHealth.
   void RequireLargeAck() { health_.RequireLargeAck(runtime_.GetNow()); }

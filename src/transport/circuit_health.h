@@ -55,6 +55,7 @@ class CircuitHealth {
   }
 
   bool IsConfirmed() const { return is_confirmed_; }
+  bool IsAwaitingAck() const { return unanswered_since_ != kDistantFuture; }
   bool IsInDoubt() const { return timeout_count_ > 0; }
   // A new circuit gets one more timeout, because its round trip is a guess.
   bool IsFailing() const { return timeout_count_ >= (is_confirmed_ ? 2 : 3); }

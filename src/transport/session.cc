@@ -201,8 +201,9 @@ void Session::HandleLaneReady(Lane lane) {
   if (lane == Lane::kBulk) {
     for (const BulkCircuit& entry : bulk_) {
       entry.circuit->Activate(lane);
-      // A link that is down holds bulk back, so nothing would be sent that could time out.
-      if (!entry.circuit->GetNextHop().IsUp() && !entry.circuit->IsInDoubt()) {
+      // While the link holds bulk back, nothing else would be sent that could time out.
+      if (entry.circuit->GetNextHop().IsHoldingBulk() && !entry.circuit->IsAwaitingAck() &&
+          !entry.circuit->IsInDoubt()) {
         entry.circuit->SendPing();
       }
     }
