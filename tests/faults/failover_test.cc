@@ -75,6 +75,30 @@ TEST(FailoverTest, ResponseResumesInLargeMeshWhenBothRelaysFailDuringIt) {
   }
 }
 
+// The relay's link still counts as up, but holds bulk back because a report is overdue.
+TEST(FailoverTest, UploadThatStartsAfterItsRelayFailedMovesToTheStandbyInLargeMesh) {
+  for (Duration delay = 300ms; delay <= 1500ms; delay += 300ms) {
+    FaultHarness harness(MakeRelayedScenario(), {.configure = [](NodeIndex, NodeConfig& config) {
+                           config.tuning.large_mesh = true;
+                         }});
+    harness.OpenStream(kClient, kServer, kLookup);
+    harness.GetSimulator().RunFor(5s);
+    harness.InjectFault(kRelays[0], Fault::kCrash, 60s);
+    // Another session leaves packets unreported on the link.
+    harness.OpenStream(kClient, kRelays[0], kLookup);
+    harness.GetSimulator().RunFor(delay);
+    const uint64_t upload =
+        harness.OpenStream(kClient, kServer, {.request_size = 65'536, .response_size = 200});
+    const checker::Verdict verdict = ExpectNoViolation(harness);
+    EXPECT_EQ(verdict.completed_count, 2);
+    // Waiting for a keepalive to find the failure takes longer.
+    EXPECT_LT(
+        FindEvent(harness, upload, kAcceptor, kAccept).value_or(checker::Event{.time = 1h}).time -
+            FindEvent(harness, upload, kOpener, kOpen).value_or(checker::Event()).time,
+        1s);
+  }
+}
+
 TEST(FailoverTest, LossesAreRepairedPromptlyAfterEveryNodeWasPaused) {
   FaultHarness harness(MakeRelayedScenario(/*loss_percent=*/2));
   harness.OpenStream(kClient, kServer, kPull);
