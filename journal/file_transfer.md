@@ -37,7 +37,9 @@ Every `get` finished and was compared with its source. No rsync finished: each w
 - Alternating with a forward, `get` reached 95% (`detour`) and 96% (`long_haul`) of its median rate on
   10 s transfers; see [local_api.md](local_api.md). One more round trip and the last sync are fixed costs.
 - On loopback, `get` had the same peak memory for 100 MB and 4.5 GB (at most 27 MB), and 25 MB for the
-  tree. The serving daemon stayed under 21 MB. No 40 GB file was run.
+  tree. The serving daemon stayed under 21 MB. A mostly sparse 40 GB file later
+  took 307 s on loopback, on a busy machine, and compared equal; `get` peaked at 14 MB and the daemons
+  at 21 and 36 MB.
 - The tree on `long_haul` is limited by the receiver's file system. On loopback it took 16.5 s to tmpfs and
   37.9 s to ext4 on a loop device, of which 23 s were kernel time and 3 s user time. Creating files from
   several threads is the next step. A rerun that changes nothing takes 1.2 s.

@@ -12,6 +12,7 @@ how well the design generalizes. `docs/performance.md` has the batch that nothin
 | 101-160 | 1.42 | 12.1 | 4 of 60 |
 | 1001-1200 | 1.35 | 2.27 | 0 of 200 |
 | 2001-2200 | 1.28 | 2.50 | 1 of 200 |
+| 3001-3200 | 1.30 | 2.23 | 1 of 200 |
 
 None of these faults showed on the eleven benchmark scenarios.
 

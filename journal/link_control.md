@@ -56,3 +56,19 @@ only shared signal is a queue that we keep at 1-2 ms, close to its noise.
 Several senders replying into a buffer smaller than one reply reach 2.1-2.9. Pacing their bursts more
 slowly, in proportion to the buffer, left the geometric mean over such scenarios unchanged (1.96): it
 gained 0.03 of goodput and took one scenario from 1.23 to 1.95, because a slow reply is late too.
+
+## The two benchmark targets that real processes miss
+
+`churn` measures 1.44 against 1.35. Its floor is 26 ms, so the target leaves 9 ms for everything. The
+simulator gives 1.24 without host noise, and 1.29-1.66 over eight seeds with 0.1 ms of it. With
+`routing=direct` the same seeds give 1.29-1.42. In the slowest run that we traced, a second route for
+the upload ramped beside the first before the uplink's capacity was known, and queued 70 ms. Four
+changes brought the scenario here from 2.1: the downlink ceiling, the uplink shaper, grants from
+vacated capacity, and the jitter dead band.
+
+`rate_drop` has a slowest request of 786-947 ms against 900. The rate falls to a tenth, so each
+millisecond sent at the old rate queues ten. One round trip accounts for 600 ms, and the rest is the
+time for two samples to agree and a report to leave.
+
+On a host that stalls for tens of milliseconds, `herd` degrades to 4-7: a stall delays every link at
+once, which the uplink's estimator takes for a full access link. It is 1.14-1.70 on an idle host.
