@@ -74,8 +74,9 @@ void OverloadDetector::AdaptLimit(Instant now, const InteractiveLoad& load) {
   const Bandwidth rate =
       Bandwidth::FromBytes(static_cast<double>(load.sent_bytes - period_sent_bytes_), period);
   utilization_ += std::min(1.0, ToSeconds(period) / 0.6) * ((rate / limit_) - utilization_);
-  if (load.backlog_bytes > kDrainedBacklogBytes) {
+  if (load.backlog_bytes > kDrainedBacklogBytes && IsDelayed()) {
     // The backlog from before the refusals is still draining, and shows what the link carries.
+    // Without delay it is instead the standing backlog of many slow peers, which never drains.
     peak_limit_ = limit_ = std::max(min_limit_, (limit_ + (rate * kDecrease)) / 2);
   } else if (utilization_ < kLowUtilization) {
     overload_end_ = period_start_ + kPeriod;

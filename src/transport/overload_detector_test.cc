@@ -15,7 +15,8 @@ class OverloadDetectorTest : public ::testing::Test {
     for (const Instant end = now_ + duration; now_ < end; now_ += 5ms) {
       const bool is_refused = detector_.Update(now_, load_, delay, /*rtt=*/1ms);
       refusal_count += is_refused ? 1 : 0;
-      if (!is_refused || backlog_bytes > 0) {
+      // A backlog without delay waits for slow peers, and does not use the route.
+      if (!is_refused || (backlog_bytes > 0 && delay > 0ms)) {
         load_.AddSentBytes(now_, 10'000);
       }
     }
@@ -32,6 +33,12 @@ TEST_F(OverloadDetectorTest, OverloadEndsWhenDelayHasAnotherCause) {
   ASSERT_GT(CountRefusals(1s, 1'000'000, 500ms), 0);
   CountRefusals(3s, 0, 30ms);
   EXPECT_EQ(CountRefusals(10s, 0, 30ms), 0);
+}
+
+TEST_F(OverloadDetectorTest, OverloadEndsWhenStandingBacklogCausesNoDelay) {
+  ASSERT_GT(CountRefusals(1s, 1'000'000, 500ms), 0);
+  CountRefusals(3s, 100'000, 0ms);
+  EXPECT_EQ(CountRefusals(10s, 100'000, 0ms), 0);
 }
 
 TEST_F(OverloadDetectorTest, BurstOnDelayedRouteIsAdmitted) {
