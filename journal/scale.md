@@ -1,0 +1,79 @@
+# Scale: control traffic at an office
+
+An office has one event loop and up to 6,000 sessions. On the test machines a packet cost about
+10 us, so each session can afford a few packets per second, in failure too. The first design spent
+far more, and spent most when the office was already late.
+
+## Every run
+
+Real daemons on many machines; seed 1 unless stated. No run had a corrupt, truncated or duplicated
+stream. A build is named by the last step that it contains.
+
+| Step | Homes | Scenario | Headline, goodput ratio | Notes |
+|---|---|---|---|---|
+| 0 | 60 | 8 s ramp | 1.12, 0.87 | |
+| 0 | 600 | 8 s ramp | inf, 0.14 | 81% of lookups refused; 10,000 relayed circuits per office |
+| 0, with a circuit budget | 600 | 8 s ramp | inf, 0.08 | 85% refused; 304 links per home |
+| 1 | 600 | all_pull | inf, 0.60 | 9% refused, at one office; timing error p99 24 ms |
+| 1 | 600 | degraded | 1.41, 0.84 | |
+| 2 | 6,000 | few_pull | inf, 0.05 | 65% refused; every office at 0.95 core |
+| 3 | 6,000 | few_pull | inf, 0.16 | 52% refused; p50 1.05 until the failure spread at 28 s |
+| 4 | 6,000 | few_pull | 1.50, 0.85 | Nothing failed |
+| 4 | 6,000 | all_pull | inf, 0.71 | 1.8% refused, at one office; `input` 2.21 |
+| 4 (38f76ec) | 6,000 | degraded | 2.98, 0.67 | Nothing failed |
+| 4 (38f76ec) | 6,000 | mass_failure, 5 machines lost | inf, 0.14 | 24% of lookups failed; failures began before the first event; 47,000 relayed circuits per office |
+| 4 (e599fc1) | 6,000 | overload | inf, 0.86 | 43,254 refusals |
+| 4 (e599fc1) | 6,000 | all_pull | inf, 0.73 | 8% refused, at one office, from 27 s to the end |
+| 5 | 6,000 | mass_failure, 3 machines lost | 3.19, 0.62 | 135 requests failed |
+| 5 | 600, seeds 1 and 2 | few_pull | 1.32, 0.88; 1.40, 0.88 | |
+| 5 | 600, seeds 1 and 2 | all_pull | 1.62, 0.77; 1.94, 0.79 | |
+| 5 | 600, seeds 1 and 2 | degraded | 1.55, 0.74; 1.82, 0.76 | Lowest share 0.02 |
+| 5 | 600, seeds 1 and 2 | mass_failure | 2.62, 0.79; 2.33, 0.77 | Slowest request 9.4 s; 2.7 s |
+| 5 | 60 | few_pull; all_pull; degraded | 1.05, 0.94; 1.06, 0.89; 1.11, 0.88 | |
+
+A full run cost about 50 core-hours, so each step has several changes, and their separate gains
+were not measured.
+
+## Steps
+
+1. **Less routine traffic** above 256 members: longer keepalive and probe intervals, no standby for
+   a direct route, a node-wide budget for searches, no jitter probes. **The workload changed too**:
+   streams open over 28 s, not 8 s, and the idle ones end after the measured period, not within its
+   last 4 s. By calculation the former schedule needs 9,000 handshakes per second at the busiest
+   office, over three cores. It remains as `cold_start` and was not run again.
+2. **Crowding.** A home replaced a crowded neighbour, and the new links crowded others, up to 180
+   links per home. It is no longer replaced.
+3. **No flight to relays.** p50 was 1.24 in the first second, so sessions started on poor routes,
+   presumably because offices had been measured while 6,000 daemons started. Offices are now
+   measured again, a relay must save 10%, races start late, and copies are limited to two. p50 at
+   the start became 1.04.
+4. **Backoff and receive priority.**
+   - The busiest office sent 34,000 packets per second and read 9,000, dropping the rest: a turn
+     read 64 datagrams and sent 192. It now reads up to 512.
+   - An unresponsive office got about 10 packets per second per session. A link to a silent peer
+     now drops retransmissions. Handshakes went from 1,000 to 1,800 per second.
+   - Other offices went silent with an idle CPU and no socket drops. Their machines had received
+     twice the packets that the daemons had. The emulator dropped a packet that the real network
+     had delayed by more than the modelled buffer, and did not count it. It now delivers it and
+     records the timing error.
+5. **Bounded circuits for relayed sessions.** A replacement standby was exempt from the budget, and
+   a race from a relayed route from the delay. The busiest office was overloaded at the start of
+   both mass failures; with this step that stayed local and ended. One run each is weak evidence.
+6. **Leaving overload.** The admission check took any backlog over its threshold for the remainder
+   of an overload, which the standing backlog of hundreds of slow peers could make permanent. Found
+   by reading the code after the second all_pull run; not run at scale. Still open: if other
+   interactive traffic keeps the limit over half used, such a backlog still causes refusals.
+
+## Wrong guesses and open problems
+
+- 600 homes do not predict 6,000. With a tenth of the offices the bytes per office are equal, but
+  the sessions are a tenth. A simulation of 260 homes with 40 offices gave 1.04 without bulk where
+  the real mesh collapsed, because the simulator has no CPU limit.
+- The budgets that stop a collapse also slow failover, and probably cause the 9 s requests after a
+  relay failure. A signal from the office that it is overloaded would let homes tell the two apart.
+- Degraded at 600 homes was better at step 1 (0.84, lowest share 0.14) than at step 5 (0.74, 0.02).
+  The relay margin, the circuit budget and changes to the bulk planner all came between them.
+- Only the few-pull regime had a timing error near 1 ms on most machines. The others need a faster
+  network between machines before their misses can be attributed.
+- A coordinator that waits for a lost machine's events can drop live machines as well: 11 of them
+  skipped their remaining events in the first mass failure.
