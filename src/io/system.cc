@@ -33,12 +33,13 @@ bool TimestampConverter::UpdateOffset() {
   const Duration before = ReadClock(CLOCK_REALTIME);
   const Duration monotonic = ReadClock(CLOCK_BOOTTIME);
   const Duration after = ReadClock(CLOCK_REALTIME);
-  if (offset_ >= before - monotonic - kTolerance && offset_ <= after - monotonic + kTolerance) {
-    return false;
-  }
-  // The lower bound errs towards late times, which cannot lower a link's base delay.
-  offset_ = before - monotonic;
-  return true;
+  const Duration min_offset = before - monotonic;
+  const Duration max_offset = after - monotonic;
+  const bool was_stepped =
+      min_offset > max_offset_ + kTolerance || max_offset < min_offset_ - kTolerance;
+  min_offset_ = was_stepped ? min_offset : std::max(min_offset_, min_offset);
+  max_offset_ = was_stepped ? max_offset : std::min(max_offset_, max_offset);
+  return was_stepped;
 }
 
 void SystemRandom::Fill(MutableByteView output) {

@@ -24,10 +24,15 @@ class TimestampConverter {
   // Returns true if the wall clock was stepped since the last call. Timestamps taken before the
   // step then convert wrongly.
   bool UpdateOffset();
-  Instant Convert(Duration time_since_epoch) const { return Instant(time_since_epoch - offset_); }
+  // Errs towards late times, which cannot lower a link's base delay.
+  Instant Convert(Duration time_since_epoch) const {
+    return Instant(time_since_epoch - min_offset_);
+  }
 
  private:
-  Duration offset_{};
+  // Bounds on the offset, which each reading narrows.
+  Duration min_offset_{};
+  Duration max_offset_{};
 };
 
 // Cryptographic, and buffered because the core draws a few bytes at a time. Not thread-safe.
