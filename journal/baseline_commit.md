@@ -47,3 +47,29 @@ the headline, the goodput ratio, the lowest share and the slowest request in ms.
 - The goodput ratio of `long_haul` fell from 0.91 to 0.87, below the baseline's range in every run.
 - A whole run took 787 CPU seconds (753-793) against 915 (905-938), test bed included.
 - A bug in the script that summarized the reports lost the other metrics of these runs.
+
+## Comparison with 3c84651
+
+These are the figures of `docs/performance.md`. To save time, `herd` ran only on 3c84651.
+
+| Scenario | Run 1: `baseline` | Run 2: 3c84651 | Run 3: `baseline` | Run 4: 3c84651 | Run 5: `baseline` | Run 6: 3c84651 |
+|---|---|---|---|---|---|---|
+| `bufferbloat` | 1.375, 0.901, 0.90, 92 | 1.248, 0.906, 0.90, 70 | 1.153, 0.916, 0.91, 94 | 1.154, 0.915, 0.91, 94 | 1.152, 0.914, 0.91, 92 | 1.139, 0.915, 0.91, 49 |
+| `head_of_line` | 1.180, 0.874, 0.87, 173 | 1.169, 0.876, 0.88, 188 | 1.068, 0.894, 0.89, 176 | 1.044, 0.883, 0.88, 169 | 1.062, 0.895, 0.89, 175 | 1.065, 0.894, 0.89, 172 |
+| `long_haul` | 1.049, 0.896, 0.90, 509 | 1.043, 0.816, 0.82, 515 | 1.020, 0.909, 0.91, 514 | 1.036, 0.898, 0.90, 511 | 1.016, 0.911, 0.91, 513 | 1.015, 0.889, 0.89, 511 |
+| `detour` | 1.341, 0.835, 0.52, 150 | 1.224, 0.841, 0.83, 131 | 1.128, 0.859, 0.84, 108 | 1.113, 0.900, 0.89, 201 | 1.149, 0.867, 0.84, 208 | 1.118, 0.900, 0.51, 103 |
+| `churn` | 1.754, 0.864, 0.79, 54 | 1.476, 0.882, 0.77, 47 | 1.370, 0.884, 0.75, 38 | 1.293, 0.887, 0.80, 64 | 1.325, 0.888, 0.75, 60 | 1.536, 0.892, 0.79, 52 |
+| `slow_link` | 1.261, 0.914, 0.91, 175 | 1.256, 0.913, 0.91, 174 | 1.245, 0.916, 0.91, 174 | 1.245, 0.916, 0.91, 174 | 1.260, 0.916, 0.91, 178 | 1.244, 0.916, 0.91, 172 |
+| `herd` | - | 1.203, 0.874, 0.82, 180 | - | 1.309, 0.884, 0.85, 191 | - | 1.333, 0.877, 0.83, 335 |
+| `last_mile` | 2.195, 0.893, 0.87, 268 | 1.248, 0.885, 0.87, 186 | 2.106, 0.911, 0.88, 183 | 1.245, 0.911, 0.88, 186 | 1.255, 0.905, 0.88, 190 | 1.245, 0.912, 0.89, 191 |
+| `household` | 4.306, 0.827, 0.83, 499 | 4.265, 0.885, 0.88, 264 | 4.268, 0.813, 0.81, 265 | 4.274, 0.878, 0.88, 266 | 4.262, 0.798, 0.80, 515 | 4.268, 0.876, 0.88, 267 |
+| `rate_drop` | 4.383, 0.872, 0.87, 905 | 4.648, 0.870, 0.87, 916 | 5.482, 0.865, 0.86, 1015 | 5.514, 0.867, 0.86, 999 | 3.197, 0.867, 0.86, 836 | 5.372, 0.880, 0.88, 977 |
+| `relay_failure` | 1.519, 0.728, 0.45, 363 | 1.247, 0.810, 0.78, 269 | 1.482, 0.727, 0.67, 285 | 1.173, 0.887, 0.82, 385 | 1.302, 0.819, 0.80, 226 | 1.190, 0.881, 0.79, 388 |
+
+- No request or stream failed or was corrupt in any run, and no daemon exited.
+- The virtual CPUs waited for the host for 82, 101, 3, 2, 3 and 4 s in runs 1 to 6. The p99 timing
+  error of the ten parallel scenarios was 1.2-2.4 ms in runs 1 and 2, and at most 0.27 ms in the others.
+- Better than the baseline in both comparisons: the headline and goodput ratio of `relay_failure`, and
+  the goodput ratio of `household`. The median bulk stall of `relay_failure` fell from 1,431 to 470 ms.
+- Worse in both, by the median: the goodput ratio of `long_haul`, the headline of `churn`, and the
+  slowest request of `rate_drop` and of `relay_failure`. All four ranges overlap the baseline's here.
