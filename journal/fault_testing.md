@@ -110,3 +110,7 @@ busy office from collapsing, and costs over 3 s when the first relays tried are 
 The sanitizer build uses another compiler, which makes each seed a different run. Its seed 108 showed
 that a link which is up but overdue holds bulk back, so a new upload sent nothing that could time out.
 The session now pings in that case.
+
+At b34f890, 7 of 20,000 seeds missed a time limit: 963, 1298, 7276, 12132, 16132, 16357 and 18708. None
+is fixed, so none is in the regression list yet. At d10f5ba, 300 faults on real daemons (seeds 1-3, on
+a lightly loaded machine) gave no violation.
