@@ -5,10 +5,6 @@
 namespace vantage {
 namespace {
 
-// A handshake costs about 0.35 ms, so this is about a third of a core.
-constexpr Bandwidth kHandshakeRate = Bandwidth::FromBytesPerSecond(1000);
-// Thousands of homes may connect to one office within seconds.
-constexpr Bandwidth kLargeMeshHandshakeRate = Bandwidth::FromBytesPerSecond(1800);
 constexpr double kHandshakeBurst = 300;
 
 }  // namespace
@@ -44,7 +40,7 @@ Result<HandshakeService::Acceptance> HandshakeService::Accept(SetupKeyHint hint,
 }
 
 Bandwidth HandshakeService::GetRateLimit() const {
-  return context_.is_large_mesh() ? kLargeMeshHandshakeRate : kHandshakeRate;
+  return Bandwidth::FromBytesPerSecond(context_.get_limits().max_handshakes_per_second);
 }
 
 bool HandshakeService::TryConsumeBudget() {

@@ -19,9 +19,8 @@ constexpr size_t kImmediateReportCount = 128;
 
 constexpr Duration kDelayJump = 4ms;
 
-// Keeps the probes of thousands of links from adding to the load of an office that is late.
-constexpr Duration kLargeMeshLivenessMargin = 300ms;
-constexpr Duration kSilentSendInterval = 2s;
+// A peer that does not answer a probe counts as silent once it has sent nothing for this long.
+constexpr Duration kMinSilenceTime = 300ms;
 constexpr Duration kMinProbeInterval = 150ms;
 // Bulk stops when a report is overdue by this much, which bounds what an outage leaves in flight.
 constexpr Duration kStallMargin = 50ms;
@@ -31,8 +30,6 @@ constexpr int64_t kUnvalidatedAllowance = 48 * 1024;
 // The link's controller drains any longer queue itself, or has found that it is other programs'.
 constexpr Duration kMaxControlledDelay = 3ms;
 
-constexpr uint64_t kMinCalibratedBytes = 100'000;
-constexpr int kJitterProbeCount = 14;
 constexpr Duration kJitterProbeInterval = 16ms;
 
 constexpr size_t kBulkCoveredPrefix = LinkHeader::kSize + CircuitHeader::kMinBulkSize;
@@ -98,8 +95,7 @@ bool Link::IsHoldingBulk() const {
 }
 
 bool Link::IsPeerSilent() const {
-  return probe_count_ > 0 &&
-         context_.runtime.GetNow() - last_receive_time_ > kLargeMeshLivenessMargin;
+  return probe_count_ > 0 && context_.runtime.GetNow() - last_receive_time_ > kMinSilenceTime;
 }
 
 // Retransmissions from thousands of nodes would keep an overloaded office from recovering. While
@@ -123,9 +119,9 @@ size_t Link::SendPacket(PacketSource& source) {
   if (is_suppressed || (IsDown() && validation_sequence_ && unvalidated_allowance_ <= 0)) {
     return payload.writer.GetSize();
   }
-  if (IsPeerSilent() && context_.is_large_mesh()) {
-    suppression_end_ =
-        context_.runtime.GetNow() + context_.runtime.GetRandom().DrawInterval(kSilentSendInterval);
+  if (IsPeerSilent()) {
+    suppression_end_ = context_.runtime.GetNow() + context_.runtime.GetRandom().DrawInterval(
+                                                       context_.get_limits().silent_send_interval);
   }
   return FinishPacket(source.GetLane(), payload, max_datagram_size);
 }
@@ -311,8 +307,7 @@ Instant Link::GetReportDeadline() const {
 
 void Link::HandleLivenessTimer() {
   const Instant now = context_.runtime.GetNow();
-  const Instant deadline =
-      GetReportDeadline() + (context_.is_large_mesh() ? kLargeMeshLivenessMargin : 0ms);
+  const Instant deadline = GetReportDeadline() + context_.get_limits().link_liveness_margin;
   if (now < deadline) {
     liveness_timer_.ArmAt(deadline);
     return;
@@ -330,25 +325,24 @@ void Link::HandleLivenessTimer() {
   } else {
     liveness_timer_.ArmAfter(context_.runtime.GetRandom().DrawInterval(
         std::max(kMinProbeInterval, path_.GetRtt().GetUpperBound()) +
-            (probe_count_ * (context_.is_large_mesh() ? 200ms : 50ms)),
+            (probe_count_ * context_.get_limits().link_probe_backoff),
         0.2));
   }
 }
 
 // An office of a large mesh has thousands of links that carry a few requests a minute.
 bool Link::IsWorthCalibrating() const {
-  return path_.GetSentBytes() >= kMinCalibratedBytes || !context_.is_large_mesh() ||
+  return path_.GetSentBytes() >= context_.get_limits().min_calibrated_bytes ||
          (!context_.is_office && peer_certificate_->role != Role::kOffice);
 }
 
-// Spaced probes show the jitter of the idle path, which load would hide. MTU probes follow. An
-// office of a large mesh cannot afford the former, so there the first traffic provides the samples.
+// Spaced probes show the jitter of the idle path, which load would hide. MTU probes follow.
 void Link::HandleCalibrationTimer() {
   const Instant now = context_.runtime.GetNow();
   if (!is_up_) {
     return;
   }
-  if (jitter_probe_count_ < kJitterProbeCount && !context_.is_large_mesh()) {
+  if (jitter_probe_count_ < context_.get_limits().jitter_probe_count) {
     ++jitter_probe_count_;
     SendControlPacket(ReportUrgency::kLazy);
     calibration_timer_.ArmAfter(

@@ -4,6 +4,7 @@
 
 #include "base/counters.h"
 #include "base/datagram_sink.h"
+#include "base/mesh_limits.h"
 #include "base/timer.h"
 #include "base/tuning.h"
 #include "congestion/downlink_allocator.h"
@@ -34,8 +35,7 @@ struct LinkContext {
   RateMeter own_bulk_send_rate{300ms};
   RateMeter own_bulk_receive_rate{300ms};
   bool is_office = false;
-  // See Directory::IsLargeMesh().
-  std::function<bool()> is_large_mesh = [] { return false; };
+  std::function<const MeshLimits&()> get_limits = []() -> auto& { return kSmallMeshLimits; };
 
   // Sends the first `size` bytes of the sink's buffer, and returns their IP size.
   size_t SendDatagram(const AddressPair& address, Lane lane, size_t size, LinkId link = 0) {

@@ -34,7 +34,7 @@ class Node::Components final : public CircuitHandler {
         router(runtime, identity, members, setup_keys, state_store, links, streams,
                BuildRouterConfig()) {
     link_context.is_office = identity.certificate.role == Role::kOffice;
-    link_context.is_large_mesh = [this] { return router.IsLargeMesh(); };
+    link_context.get_limits = [this]() -> auto& { return router.GetMeshLimits(); };
     links.SetHandlers(router.GetNeighborObserver(), *this);
     sessions.SetRoutePolicy(router.GetRoutePolicy());
     ApplyConfig();

@@ -212,7 +212,7 @@ void Router::RenewIdentity(const Identity& identity) {
 
 bool Router::IsReady() const { return components_->directory.IsReady(); }
 
-bool Router::IsLargeMesh() const { return components_->routing.IsLargeMesh(); }
+const MeshLimits& Router::GetMeshLimits() const { return components_->routing.GetMeshLimits(); }
 
 size_t Router::GetMemberCount() const { return components_->directory.GetMemberCount(); }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/mesh_limits.h"
 #include "base/tuning.h"
 #include "directory/control_context.h"
 #include "directory/directory.h"
@@ -69,9 +70,13 @@ struct RoutingContext {
   ActionBudgets& budgets;
   const Directory& directory;
 
-  // True if `peer` is an office that serves the homes of a large mesh.
-  bool IsSharedOffice(NodeId peer) const { return IsLargeMesh() && control.IsOffice(peer); }
-  bool IsLargeMesh() const { return tuning.large_mesh || directory.IsLargeMesh(); }
+  const MeshLimits& GetMeshLimits() const {
+    return tuning.large_mesh || directory.IsLargeMesh() ? kLargeMeshLimits : kSmallMeshLimits;
+  }
+  const SessionLimits& GetSessionLimits(NodeId peer) const {
+    return GetMeshLimits().GetSessionLimits(control.IsOffice(peer));
+  }
+  bool IsSharedOffice(NodeId peer) const { return GetSessionLimits(peer).is_responder_shared; }
   bool UsesRelays() const { return tuning.routing != "direct"; }
   Instant GetNow() const { return control.GetNow(); }
 };

@@ -217,12 +217,11 @@ Duration Circuit::GetHealthTimeout() const {
   const bool has_bulk = sent_[GetIndex(Lane::kBulk)].GetBytesInFlight() > 0;
   return std::max(kMinHealthTimeout, GetTiming(Lane::kInteractive).rtt_upper_bound +
                                          (has_bulk ? 2 * kBulkAckDelay : kInteractiveAckDelay) +
-                                         owner_.GetControlTiming().health_margin);
+                                         owner_.GetLimits().health_margin);
 }
 
 Instant Circuit::GetHealthDeadline() const {
-  return health_.GetDeadline(GetHealthTimeout(),
-                             owner_.GetControlTiming().max_failing_probe_interval);
+  return health_.GetDeadline(GetHealthTimeout(), owner_.GetLimits().max_failing_probe_interval);
 }
 
 size_t Circuit::DetectLosses(Lane lane) {

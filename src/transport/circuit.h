@@ -9,7 +9,6 @@
 #include "transport/circuit_health.h"
 #include "transport/circuit_protection.h"
 #include "transport/circuit_rtt.h"
-#include "transport/control_timing.h"
 #include "transport/received_packets.h"
 #include "transport/repair_decoder.h"
 #include "transport/repair_encoder.h"
@@ -39,7 +38,7 @@ class CircuitOwner {
   // The lowest bulk round trip of the other circuits that carry bulk, or an hour if there is none.
   virtual Duration GetAlternativeBulkRtt(const Circuit& circuit) const = 0;
   virtual CircuitPlan GetPlan() const = 0;
-  virtual const ControlTiming& GetControlTiming() const = 0;
+  virtual const SessionLimits& GetLimits() const = 0;
   // Interactive demand fills a queue, so redundancy would cause more loss than it repairs.
   virtual bool IsCongested() const = 0;
   // How long interactive data waits to be sent, or would if no stream were refused.

@@ -153,8 +153,8 @@ void Circuit::WriteProbePacket(OutgoingPayload& payload) {
     header.setup = GetSetup();
   }
   Draft draft = StartPacket(header, payload);
-  const bool is_routine = !owner_.GetControlTiming().repeats_routine_probes &&
-                          !health_.IsInDoubt() && !is_ack_critical_;
+  const bool is_routine =
+      !owner_.GetLimits().repeats_routine_probes && !health_.IsInDoubt() && !is_ack_critical_;
   WriteAcks(draft.frames);
   WriteProbeFrame({telemetry_.GetInboundHops(), owner_.GetPlan(), health_.IsFailing(), is_routine},
                   draft.frames);
@@ -214,7 +214,7 @@ void Circuit::WriteBulkPacket(OutgoingPayload& payload) {
 void Circuit::ScheduleRepetition(const OutgoingPayload& payload) {
   const LossStatistics loss = GetOutboundLoss();
   const size_t count = context_.tuning.erasure_coding
-                           ? std::min(GetCopyCount(loss), owner_.GetControlTiming().max_copy_count)
+                           ? std::min(GetCopyCount(loss), owner_.GetLimits().max_copy_count)
                            : 0;
   const Duration gap = loss.continuation > kBurstyContinuation ? kBurstyRepetitionGap : 0ms;
   const Instant now = runtime_.GetNow();

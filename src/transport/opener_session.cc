@@ -10,6 +10,8 @@ namespace {
 
 // A session counts as active for this long after a stream frame.
 constexpr Duration kActiveTime = 2s;
+// Replaces `min_keepalive_interval` after bulk data.
+constexpr Duration kBulkKeepaliveInterval = 500ms;
 // With no working route, a new stream fails after this long (P2 allows 3 s).
 constexpr Duration kOpenTimeout = 2800ms;
 constexpr Duration kResponseCheckDelay = 1200ms;
@@ -272,8 +274,8 @@ Instant OpenerSession::Maintain() {
 Instant OpenerSession::SendProbes() {
   const Instant now = runtime_.GetNow();
   const bool is_active = now - last_activity_time_ < kActiveTime;
-  const ControlTiming& timing = GetControlTiming();
-  Instant next_time = now + timing.idle_probe_interval;
+  const SessionLimits& limits = GetLimits();
+  Instant next_time = now + limits.idle_probe_interval;
   for (const auto& circuit : circuits_) {
     const CircuitNumber number = circuit->GetNumber();
     const bool carries_data = circuit.get() == interactive_ || number == roles_.interactive ||
@@ -284,9 +286,9 @@ Instant OpenerSession::SendProbes() {
       continue;
     }
     const Duration active_interval =
-        carries_data ? timing.active_probe_interval : timing.standby_probe_interval;
+        carries_data ? limits.active_probe_interval : limits.standby_probe_interval;
     Duration interval =
-        Scale(is_active ? active_interval : timing.idle_probe_interval, interval_factor_);
+        Scale(is_active ? active_interval : limits.idle_probe_interval, interval_factor_);
     if (circuit.get() == interactive_ && confirmed_plan_version_ < urgent_plan_version_) {
       interval = std::min<Duration>(interval, (2 * circuit->GetRtt()) + 10ms);
     }
@@ -309,13 +311,13 @@ Instant OpenerSession::SendKeepalive() {
   }
   const Instant now = runtime_.GetNow();
   const Instant silent_since = std::max(last_receive_time_, last_keepalive_time_);
-  const ControlTiming& timing = GetControlTiming();
+  const SessionLimits& limits = GetLimits();
   const Duration min_interval = silent_since - last_bulk_receive_time_ < kActiveTime
                                     ? kBulkKeepaliveInterval
-                                    : timing.min_keepalive_interval;
+                                    : limits.min_keepalive_interval;
   Duration interval =
       std::clamp<Duration>(2 * (silent_since - last_data_receive_time_), min_interval,
-                           Scale(timing.max_keepalive_interval, 0.8 + (interval_factor_ / 6.5)));
+                           Scale(limits.max_keepalive_interval, 0.8 + (interval_factor_ / 6.5)));
   // A response may be on its way, and the responder cannot replace circuits that have all failed.
   if (streams_->HasActiveStream(silent_since - kResponseCheckDelay + 100ms)) {
     interval = std::min(interval, kResponseCheckDelay);

@@ -76,8 +76,7 @@ bool ResponderSession::HandlePacket(Circuit& circuit, const CircuitHeader& heade
 void ResponderSession::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) {
   Session::HandleFrames(circuit, lane, frames);
   if (!frames.stream_frames.empty() && !IsClosed()) {
-    ScheduleMaintenance(runtime_.GetNow() + GetControlTiming().min_keepalive_interval +
-                        kKeepaliveMargin);
+    ScheduleMaintenance(runtime_.GetNow() + GetLimits().min_keepalive_interval + kKeepaliveMargin);
   }
   if (frames.probe && frames.probe->plan.version > plan_.version) {
     plan_ = frames.probe->plan;
@@ -104,7 +103,7 @@ Instant ResponderSession::Maintain() {
   const Instant now = runtime_.GetNow();
   // An opener with streams sends keepalives, so its silence means that no route works.
   const Instant stall_deadline =
-      last_receive_time_ + GetControlTiming().max_keepalive_interval + context_.stall_timeout;
+      last_receive_time_ + GetLimits().max_keepalive_interval + context_.stall_timeout;
   const Instant deadline =
       streams_->GetStreamCount() > 0 ? stall_deadline : last_receive_time_ + kIdleTimeout;
   if (now >= deadline) {
@@ -119,10 +118,10 @@ Instant ResponderSession::PingSilentOpener() {
   if (streams_->GetStreamCount() == 0 || interactive_ == nullptr) {
     return kDistantFuture;
   }
-  const ControlTiming& timing = GetControlTiming();
+  const SessionLimits& limits = GetLimits();
   const Instant due_time = last_receive_time_ + kKeepaliveMargin +
                            std::clamp(2 * (last_receive_time_ - last_activity_time_),
-                                      timing.min_keepalive_interval, timing.max_keepalive_interval);
+                                      limits.min_keepalive_interval, limits.max_keepalive_interval);
   if (runtime_.GetNow() < due_time) {
     return due_time;
   }
@@ -131,7 +130,7 @@ Instant ResponderSession::PingSilentOpener() {
       circuit->SendPing();
     }
   }
-  return runtime_.GetNow() + timing.max_keepalive_interval;
+  return runtime_.GetNow() + limits.max_keepalive_interval;
 }
 
 }  // namespace vantage

@@ -58,12 +58,12 @@ std::unique_ptr<StreamMultiplexer> Session::CreateMultiplexer() {
       GetPeerId(), peer_certificate_);
 }
 
-const ControlTiming& Session::GetControlTiming() const {
+const SessionLimits& Session::GetLimits() const {
   const Certificate* responder =
       is_opener_ ? peer_certificate_.get()
                  : &context_.handshakes.GetSetupKeys().GetIdentity().certificate;
   const bool is_office = responder != nullptr && responder->role == Role::kOffice;
-  return is_office && context_.link_context.is_large_mesh() ? kLargeMeshTiming : kDefaultTiming;
+  return context_.link_context.get_limits().GetSessionLimits(is_office);
 }
 
 void Session::Close(const Error& error) {
@@ -420,8 +420,8 @@ void Session::HandleMaintenanceTimer() {
 SessionMetrics Session::GetSessionMetrics() const {
   const Instant now = runtime_.GetNow();
   // Longer keepalive intervals make a longer silence normal.
-  const Instant silent_since = last_receive_time_ + GetControlTiming().max_keepalive_interval -
-                               kDefaultTiming.max_keepalive_interval;
+  const Instant silent_since = last_receive_time_ + GetLimits().max_keepalive_interval -
+                               SessionLimits().max_keepalive_interval;
   SessionMetrics metrics{
       .peer = GetPeerId(),
       .is_opener = is_opener_,

@@ -39,7 +39,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
           std::shared_ptr<const Certificate> peer_certificate);
 
   StreamMultiplexer& GetStreams() override { return *streams_; }
-  const ControlTiming& GetControlTiming() const override;
+  const SessionLimits& GetLimits() const override;
   void HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) override;
   void HandleHealthChange(Circuit& circuit) override;
 

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/units.h"
+
+// Every value that depends on the size of the mesh. An office of a large mesh has thousands of
+// links and sessions on one event loop, so each can afford only a few packets per second. The
+// defaults are those of a small mesh. See journal/scale.md.
+namespace vantage {
+
+// Both ends of a session choose the same set.
+struct SessionLimits {
+  // An opener with streams stays silent for the former just after interactive data, and at most
+  // for the latter.
+  Duration min_keepalive_interval = 500ms;
+  Duration max_keepalive_interval = 1700ms;
+  // Between probes of a circuit that carries data and of a standby, while stream frames flow; and
+  // of both otherwise. 1.3 times the longest is below a relay's idle timeout.
+  Duration active_probe_interval = 2s;
+  Duration standby_probe_interval = 6s;
+  Duration idle_probe_interval = 18s;
+  // Added to the time within which a packet must be acknowledged before its circuit is in doubt.
+  Duration health_margin = 0ms;
+  // The longest that a failing circuit waits between probes.
+  Duration max_failing_probe_interval = 1s;
+  // Extra copies of an urgent packet. Where loss comes from overload, more would add to it.
+  size_t max_copy_count = 5;
+  // Probes of a circuit that is not in doubt, and their replies, are sent more than once.
+  bool repeats_routine_probes = true;
+  // The responder serves thousands of sessions, so the direct path has no standby, and trials and
+  // searches draw on the smaller ActionBudgets.
+  bool is_responder_shared = false;
+};
+
+struct MeshLimits {
+  // Added to the time within which a link's report is due, before the link is probed.
+  Duration link_liveness_margin = 0ms;
+  // Each unanswered probe of a link lengthens the next interval by this much.
+  Duration link_probe_backoff = 50ms;
+  // The mean interval between the packets, other than probes, that go to a silent neighbour.
+  Duration silent_send_interval = 0ms;
+  // Spaced probes that measure the jitter of a new link. Without them its first traffic does.
+  int jitter_probe_count = 14;
+  // A link to or from an office searches for its MTU once it has sent this much.
+  uint64_t min_calibrated_bytes = 0;
+  // A handshake costs about 0.35 ms, so the default is about a third of a core.
+  double max_handshakes_per_second = 1000;
+  // Of sessions whose responder is an office.
+  SessionLimits office_session;
+
+  const SessionLimits& GetSessionLimits(bool is_responder_office) const;
+};
+
+inline constexpr MeshLimits kSmallMeshLimits;
+
+inline constexpr MeshLimits kLargeMeshLimits{.link_liveness_margin = 300ms,
+                                             .link_probe_backoff = 200ms,
+                                             .silent_send_interval = 2s,
+                                             .jitter_probe_count = 0,
+                                             .min_calibrated_bytes = 100'000,
+                                             .max_handshakes_per_second = 1800,
+                                             .office_session = {.min_keepalive_interval = 6s,
+                                                                .max_keepalive_interval = 16s,
+                                                                .active_probe_interval = 20s,
+                                                                .standby_probe_interval = 40s,
+                                                                .idle_probe_interval = 40s,
+                                                                .health_margin = 100ms,
+                                                                .max_failing_probe_interval = 4s,
+                                                                .max_copy_count = 2,
+                                                                .repeats_routine_probes = false,
+                                                                .is_responder_shared = true}};
+
+inline const SessionLimits& MeshLimits::GetSessionLimits(bool is_responder_office) const {
+  return is_responder_office ? office_session : kSmallMeshLimits.office_session;
+}
+
+}  // namespace vantage
