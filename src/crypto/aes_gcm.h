@@ -7,7 +7,7 @@
 #include "base/bytes.h"
 #include "crypto/hash.h"
 
-struct evp_cipher_ctx_st;
+struct evp_cipher_ctx_st;  // NOLINT(readability-identifier-naming): OpenSSL's name.
 
 namespace vantage {
 

@@ -203,7 +203,7 @@ TEST(DirectoryTest, IdleHomeHasFewNeighborsAndUsesUnderOnePercentOfItsLink) {
   const Scenario scenario = MakeMesh(70, 3, "", "settle_s = 100\nduration_s = 30");
   WorkloadRunner runner(scenario);
   runner.Run();
-  for (const auto& [node, footprint] : CollectFootprints(runner.GetSimulator())) {
+  for (const auto& [node, footprint] : runner.CollectFootprints()) {
     const std::vector<uint64_t>& sent_bytes = runner.GetResults().sent_bytes.at(node);
     const Bandwidth rate =
         Bandwidth::FromBytes(std::reduce(sent_bytes.begin(), sent_bytes.end(), 0.0), 30s);

@@ -7,8 +7,6 @@
 #include <span>
 #include <vector>
 
-#include "membership/member_store.h"
-
 namespace vantage::testbed {
 namespace {
 
@@ -18,18 +16,6 @@ Bandwidth ComputeMeanRate(std::span<const uint64_t> second_bytes) {
 }
 
 }  // namespace
-
-Footprints CollectFootprints(const Simulator& simulator) {
-  Footprints footprints;
-  for (NodeIndex index = 0; index < simulator.GetScenario().nodes.size(); ++index) {
-    if (const Node* node = simulator.IsLocal(index) ? simulator.FindNode(index) : nullptr) {
-      footprints[index] = {node->GetMembers().GetRecords().size(),
-                           node->GetNeighbors().ListNeighbors().size(), node->ListSessions().size(),
-                           node->GetStatus().member_count};
-    }
-  }
-  return footprints;
-}
 
 std::string FormatFootprints(const Scenario& scenario, const Footprints& footprints,
                              const RawResults& results) {
@@ -59,6 +45,34 @@ std::string FormatFootprints(const Scenario& scenario, const Footprints& footpri
         fmt::format("{:32}{:10.2f}{:10.2f}{:10.2f}\n", name, std::ranges::min(values),
                     std::reduce(values.begin(), values.end()) / static_cast<double>(values.size()),
                     std::ranges::max(values));
+  }
+  return text;
+}
+
+std::string FormatSeconds(const Scenario& scenario, const Footprints& footprints,
+                          const RawResults& results, const Metrics& metrics) {
+  std::vector<size_t> error_counts(metrics.seconds.size());
+  for (const RequestResult& result : results.requests) {
+    if (const auto second = static_cast<size_t>(result.finish / 1s);
+        result.outcome != Outcome::kSuccess && second < error_counts.size()) {
+      ++error_counts[second];
+    }
+  }
+  std::string text =
+      "second requests  errors     p50     p99  slowest ms  bulk Mbit/s  highest CPU load\n";
+  for (size_t second = 0; second < metrics.seconds.size(); ++second) {
+    std::pair<Duration, NodeIndex> busiest;
+    for (const auto& [index, footprint] : footprints) {
+      if (const std::vector<Duration>& times = footprint.cpu_times; second + 1 < times.size()) {
+        busiest = std::max(busiest, {times[second + 1] - times[second], index});
+      }
+    }
+    const SecondMetrics& row = metrics.seconds[second];
+    text +=
+        fmt::format("{:6}{:9}{:8}{:8.2f}{:8.2f}{:12.0f}{:13.1f}{:6.2f} {}\n", second,
+                    row.floor_ratio.count, error_counts[second], row.floor_ratio.p50,
+                    row.floor_ratio.p99, row.slowest_ms, row.goodput_mbit, ToSeconds(busiest.first),
+                    busiest.first > 0s ? scenario.nodes[busiest.second].name : "");
   }
   return text;
 }

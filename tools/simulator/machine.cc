@@ -1,24 +1,21 @@
 #include "simulator/machine.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
-#include "membership/name.h"
 #include "wire/byte_io.h"
 
 namespace vantage::testbed {
 namespace {
 
-// A public address is 10.0.0.0 + (generation << kIndexBits) + index + 1.
-constexpr uint32_t kPublicNetwork = 10U << 24;
-constexpr int kIndexBits = 17;
-constexpr uint32_t kGenerationCount = 128;
 // Each NAT has a private network of its own, in 172.16.0.0/12.
 constexpr uint32_t kPrivateNetwork = 0xac100000;
-constexpr uint16_t kPort = 7400;
 constexpr uint32_t kIpAndUdpHeaderSize = 28;
 // About 3 MB of full datagrams.
 constexpr size_t kSocketQueueLimit = 2048;
+// As in MeshSocket.
+constexpr size_t kMaxDatagramsPerTurn = 512;
 constexpr size_t kMaxFreeBufferCount = 1024;
 
 NodeClock DrawClock(FastRandom& random, double max_drift_ppm) {
@@ -33,10 +30,9 @@ Simulator::Machine::Machine(Simulator& simulator, NodeIndex index, Identity iden
     : simulator_(simulator),
       index_(index),
       identity_(std::move(identity)),
-      id_(GetNodeId(identity_.certificate.name)),
       random_(simulator.scenario_.seed, (5ULL << 56) + index),
       clock_(DrawClock(random_, simulator.options_.max_drift_ppm)),
-      send_buffer_(kMaxDatagramSize),
+      cpu_(simulator.options_.packet_cost),
       process_random_(random_.DrawInteger()) {
   if (const NatKind kind = simulator.scenario_.nodes[index].nat; kind != NatKind::kNone) {
     nat_.emplace(kind);
@@ -47,13 +43,9 @@ uint64_t Simulator::Machine::PackAddresses(UdpEndpoint source, uint16_t destinat
   return (uint64_t{source.ip} << 32) | (uint64_t{source.port} << 16) | destination_port;
 }
 
-UdpEndpoint Simulator::Machine::GetPublicEndpoint() const {
-  return {.ip = kPublicNetwork + (address_generation_ << kIndexBits) + index_ + 1, .port = kPort};
-}
-
 SocketAddress Simulator::Machine::GetLocalAddress() const {
-  return SocketAddress::FromIpv4(nat_ ? kPrivateNetwork + index_ + 1 : GetPublicEndpoint().ip,
-                                 kPort);
+  return SocketAddress::FromIpv4(
+      nat_ ? kPrivateNetwork + index_ + 1 : simulator_.GetPublicEndpoint(index_).ip, kPort);
 }
 
 void Simulator::Machine::Start() {
@@ -95,8 +87,7 @@ Node* Simulator::Machine::Wake() {
   return node_.get();
 }
 
-void Simulator::Machine::ChangeAddress() {
-  address_generation_ = (address_generation_ + 1) % kGenerationCount;
+void Simulator::Machine::ClearNatMappings() {
   if (nat_) {
     nat_->Clear();
   }
@@ -134,28 +125,43 @@ void Simulator::Machine::HandleWakeup() {
   }
 }
 
-void Simulator::Machine::Run() {
-  UpdateClock();
-  if (std::exchange(needs_reconfiguration_, false)) {
-    node_->Reconfigure(simulator_.MakeConfig(index_));
-  }
-  for (NetworkPacket& packet : receive_queue_) {
+void Simulator::Machine::ReadDatagrams() {
+  const size_t count =
+      std::min(receive_queue_.size(), cpu_.IsEnabled() ? kMaxDatagramsPerTurn : kSocketQueueLimit);
+  for (NetworkPacket& packet : std::span(receive_queue_).first(count)) {
     const AddressPair address{
         .remote = SocketAddress::FromIpv4(static_cast<uint32_t>(packet.tag >> 32),
                                           static_cast<uint16_t>(packet.tag >> 16)),
         .local = GetLocalAddress().ip};
     node_->HandleDatagram(clock_.ToInstant(packet.time), address, packet.data);
+    cpu_.AddPacket();
     if (simulator_.free_buffers_.size() < kMaxFreeBufferCount) {
       simulator_.free_buffers_.push_back(std::move(packet.data));
     }
   }
-  receive_queue_.clear();
-  node_->Poll();
-  // A deadline in the past still costs time, so a busy loop cannot freeze the simulation.
-  const Duration deadline =
-      std::max(clock_.ToSimulationTime(node_->GetNextDeadline()), simulator_.now_ + 1us);
+  receive_queue_.erase(receive_queue_.begin(),
+                       receive_queue_.begin() + static_cast<ptrdiff_t>(count));
+}
+
+void Simulator::Machine::Run() {
+  const Duration now = simulator_.now_;
   run_time_ = kNever;
-  RequestRun(deadline + DrawWakeupLatency());
+  UpdateClock();
+  if (std::exchange(needs_reconfiguration_, false)) {
+    node_->Reconfigure(simulator_.MakeConfig(index_));
+  }
+  if (cpu_.GetIdleTime() <= now && !std::exchange(has_read_datagrams_, true)) {
+    cpu_.RunWork(now, [this] { ReadDatagrams(); });
+  }
+  if (cpu_.GetIdleTime() > now) {
+    RequestRun(cpu_.GetIdleTime());
+    return;
+  }
+  has_read_datagrams_ = false;
+  cpu_.RunWork(now, [this] { node_->Poll(); });
+  // A deadline in the past still costs time, so a busy loop cannot freeze the simulation.
+  const Duration deadline = std::max(clock_.ToSimulationTime(node_->GetNextDeadline()), now + 1us);
+  RequestRun(receive_queue_.empty() ? deadline + DrawWakeupLatency() : cpu_.GetIdleTime());
 }
 
 void Simulator::Machine::Receive(NetworkPacket packet) {
@@ -184,24 +190,25 @@ void Simulator::Machine::Receive(NetworkPacket packet) {
 void Simulator::Machine::SendDatagram(const AddressPair& address, size_t size) {
   const UdpEndpoint remote{.ip = ByteReader(ByteView(address.remote.ip).last(4)).ReadU32(),
                            .port = address.remote.port};
-  const NodeIndex destination = (remote.ip % (1U << kIndexBits)) - 1;
-  if (is_paused_ || destination >= simulator_.machines_.size() ||
-      simulator_.machines_[destination]->GetPublicEndpoint().ip != remote.ip) {
+  const std::optional<NodeIndex> destination = simulator_.FindOwner(remote.ip);
+  if (is_paused_ || !destination) {
     return;
   }
-  UdpEndpoint source = GetPublicEndpoint();
+  cpu_.AddPacket();
+  UdpEndpoint source = simulator_.GetPublicEndpoint(index_);
   if (nat_) {
     source.port = nat_->TranslateOutbound(remote, simulator_.now_);
   }
   NetworkPacket packet{.source = index_,
-                       .destination = destination,
+                       .destination = *destination,
                        .size = static_cast<uint32_t>(size) + kIpAndUdpHeaderSize,
                        .tag = PackAddresses(source, remote.port)};
   if (std::vector<Bytes>& free_buffers = simulator_.free_buffers_; !free_buffers.empty()) {
     packet.data = std::move(free_buffers.back());
     free_buffers.pop_back();
   }
-  packet.data.assign(send_buffer_.data(), send_buffer_.data() + size);
+  const ByteView datagram = GetBuffer().first(size);
+  packet.data.assign(datagram.begin(), datagram.end());
   simulator_.Transmit(std::move(packet));
 }
 

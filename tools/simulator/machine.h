@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "network/fast_random.h"
+#include "simulator/cpu_model.h"
 #include "simulator/nat.h"
 #include "simulator/node_clock.h"
 #include "simulator/simulator.h"
@@ -14,6 +15,8 @@ namespace vantage::testbed {
 // One simulated computer: its clocks, disk, address, UDP socket and, unless killed, its process.
 class Simulator::Machine final : public DatagramSink, public StateStore {
  public:
+  static constexpr uint16_t kPort = 7400;
+
   Machine(Simulator& simulator, NodeIndex index, Identity identity);
   Machine(const Machine&) = delete;
   Machine& operator=(const Machine&) = delete;
@@ -28,19 +31,18 @@ class Simulator::Machine final : public DatagramSink, public StateStore {
   // Handles an entry of Simulator::wakeups_, which may be obsolete.
   void HandleWakeup();
   void Receive(NetworkPacket packet);
-  void ChangeAddress();
+  void ClearNatMappings();
   // Gives the process its current configuration, now or when it resumes.
   void Reconfigure();
 
   Node* GetNode() const { return node_.get(); }
   Application* GetApplication() const { return application_.get(); }
-  NodeId GetId() const { return id_; }
-  UdpEndpoint GetPublicEndpoint() const;
+  Duration GetCpuTime() const { return cpu_.GetTotalCost(); }
   SocketAddress GetLocalAddress() const;
   DiskImage& GetDisk() { return disk_; }
   NodeClock& GetClock() { return clock_; }
 
-  MutableByteView GetBuffer() override { return send_buffer_; }
+  MutableByteView GetBuffer() override { return simulator_.send_buffer_; }
   void SendDatagram(const AddressPair& address, size_t size) override;
   std::optional<Bytes> Load(std::string_view name) override;
   Result<> Save(std::string_view name, ByteView value) override;
@@ -51,21 +53,22 @@ class Simulator::Machine final : public DatagramSink, public StateStore {
   Duration DrawWakeupLatency();
   // Makes the process run at `time` unless it will earlier.
   void RequestRun(Duration time);
+  // One turn of the event loop: reads datagrams, and polls the node once that work has ended.
   void Run();
+  void ReadDatagrams();
 
   Simulator& simulator_;
   NodeIndex index_;
   Identity identity_;
-  NodeId id_;
   FastRandom random_;
   NodeClock clock_;
   DiskImage disk_;
-  uint32_t address_generation_ = 0;
   std::optional<Nat> nat_;
-  Bytes send_buffer_;
+  CpuModel cpu_;
 
   bool is_paused_ = false;
   bool needs_reconfiguration_ = false;
+  bool has_read_datagrams_ = false;
   std::vector<NetworkPacket> receive_queue_;
   Duration run_time_ = kNever;
   // The earliest entry in Simulator::wakeups_. It is not moved when `run_time_` becomes later.

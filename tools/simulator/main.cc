@@ -32,12 +32,14 @@ struct Arguments {
   std::vector<std::string> settings;
   double wakeup_us = 0;
   double timing_error_us = 0;
+  double packet_cost_us = 0;
   double start_spread_s = 0.1;
   size_t thread_count = 1;
   bool prints_json = false;
   bool prints_budget = false;
   bool prints_routes = false;
   bool prints_footprint = false;
+  bool prints_seconds = false;
   bool prints_relay_timeline = false;
   size_t slowest_count = 0;
   std::string timeline_format;
@@ -58,6 +60,8 @@ void DefineOptions(CLI::App& app, Arguments& arguments) {
   app.add_option("--timing-error-us", arguments.timing_error_us, "Median lateness of the network");
   app.add_option("--wakeup-us", arguments.wakeup_us, "Mean wake-up latency of a process")
       ->check(CLI::Range(0.0, 1e6));
+  app.add_option("--cpu-us", arguments.packet_cost_us, "CPU time of a datagram sent or received")
+      ->check(CLI::Range(0.0, 1e4));
   app.add_option("--start-spread", arguments.start_spread_s, "Seconds over which the nodes start")
       ->check(CLI::Range(0.0, 1e5));
   app.add_flag("--json", arguments.prints_json, "Print only the metrics, as JSON");
@@ -66,6 +70,8 @@ void DefineOptions(CLI::App& app, Arguments& arguments) {
                "Print the quality of the routes, and each change of those of --nodes");
   app.add_flag("--footprint", arguments.prints_footprint,
                "Print the nodes' control state and sent traffic, by role");
+  app.add_flag("--seconds", arguments.prints_seconds,
+               "Print the latency, the goodput and the highest CPU load of each second");
   app.add_flag("--relay-timeline", arguments.prints_relay_timeline,
                "Print each relay's Mbit/s in each second");
   app.add_option("--slowest", arguments.slowest_count,
@@ -86,6 +92,7 @@ Result<SimulatorOptions> MakeOptions(const Arguments& arguments) {
   SimulatorOptions options{
       .wakeup_latency = FromMilliseconds(arguments.wakeup_us / 1000),
       .network_timing_error = FromMilliseconds(arguments.timing_error_us / 1000),
+      .packet_cost = FromMilliseconds(arguments.packet_cost_us / 1000),
       .start_spread = FromSeconds(arguments.start_spread_s)};
   for (const std::string_view setting : arguments.settings) {
     const size_t separator = setting.find('=');
@@ -124,8 +131,10 @@ std::string FormatErrors(const std::map<ErrorCode, ErrorSummary>& errors) {
 }
 
 std::string FormatNodeDetails(const Arguments& arguments, const Scenario& scenario,
-                              const Footprints& footprints, const RawResults& results) {
-  return (arguments.prints_footprint ? FormatFootprints(scenario, footprints, results) : "") +
+                              const Footprints& footprints, const RawResults& results,
+                              const Metrics& metrics) {
+  return (arguments.prints_seconds ? FormatSeconds(scenario, footprints, results, metrics) : "") +
+         (arguments.prints_footprint ? FormatFootprints(scenario, footprints, results) : "") +
          (arguments.prints_relay_timeline ? FormatRelayTimeline(scenario, results) : "");
 }
 
@@ -133,7 +142,7 @@ std::string FormatDetails(const Arguments& arguments, const WorkloadRunner& runn
                           const Metrics& metrics) {
   const Simulator& simulator = runner.GetSimulator();
   std::string text = FormatNodeDetails(arguments, simulator.GetScenario(),
-                                       CollectFootprints(simulator), runner.GetResults());
+                                       runner.CollectFootprints(), runner.GetResults(), metrics);
   if (arguments.slowest_count > 0) {
     text += FormatSlowestRequests(runner, metrics, arguments.slowest_count);
   }
@@ -168,10 +177,10 @@ Result<int> RunScenario(const Arguments& arguments, const Scenario& scenario) {
     };
     return RunInParallel(scenario, *options, arguments.thread_count, report_progress)
         .map([&](const ParallelResults& results) {
-          return PrintReport(
-              arguments, results.metrics,
-              FormatNodeDetails(arguments, scenario, results.footprints, results.raw) +
-                  FormatErrors(results.errors));
+          return PrintReport(arguments, results.metrics,
+                             FormatNodeDetails(arguments, scenario, results.footprints, results.raw,
+                                               results.metrics) +
+                                 FormatErrors(results.errors));
         });
   }
   WorkloadRunner runner(scenario, *options, arguments.prints_budget);

@@ -4,11 +4,16 @@
 #include <cmath>
 #include <utility>
 
+#include "membership/name.h"
 #include "simulator/machine.h"
 
 namespace vantage::testbed {
 namespace {
 
+// A public address is 10.0.0.0 + (generation << kIndexBits) + index + 1.
+constexpr uint32_t kPublicNetwork = 10U << 24;
+constexpr int kIndexBits = 17;
+constexpr uint32_t kGenerationCount = 128;
 constexpr size_t kMaxSeedCount = 3;
 // The cache should hold every member's certificate, record and credential.
 constexpr size_t kCacheEntriesPerNode = 16;
@@ -23,7 +28,9 @@ Simulator::Simulator(const Scenario& scenario, SimulatorOptions options)
       events_(scenario, [this](NodeIndex node) { return network_.GetCounters(node); }),
       authority_(scenario.seed),
       verification_cache_(std::make_shared<VerificationCache>(
-          1024 + (kCacheEntriesPerNode * scenario.nodes.size()))) {
+          1024 + (kCacheEntriesPerNode * scenario.nodes.size()))),
+      address_generations_(scenario.nodes.size()),
+      machines_(scenario.nodes.size()) {
   network_.SetDropHandler([this](const NetworkPacket& packet, DropReason reason) {
     for (PacketObserver* observer : observers_) {
       observer->HandleDropped(packet, reason);
@@ -37,12 +44,15 @@ Simulator::Simulator(const Scenario& scenario, SimulatorOptions options)
     if (options_.adjust_identity) {
       options_.adjust_identity(node, identity);
     }
-    machines_.push_back(std::make_unique<Machine>(*this, node, std::move(identity)));
+    ids_.push_back(GetNodeId(identity.certificate.name));
     if (spec.is_office) {
       offices_.push_back(node);
     }
-    Schedule(now_ + Scale(options_.start_spread, random.DrawFraction()),
-             [this, node] { Restart(node); });
+    const Duration start_time = now_ + Scale(options_.start_spread, random.DrawFraction());
+    if (IsLocal(node)) {
+      machines_[node] = std::make_unique<Machine>(*this, node, std::move(identity));
+      Schedule(start_time, [this, node] { Restart(node); });
+    }
   }
   if (!IsShard()) {
     Schedule(now_, [this] { PollEvents(); });
@@ -51,8 +61,21 @@ Simulator::Simulator(const Scenario& scenario, SimulatorOptions options)
 
 Simulator::~Simulator() {
   for (const auto& machine : machines_) {
-    machine->Kill();
+    if (machine) {
+      machine->Kill();
+    }
   }
+}
+
+UdpEndpoint Simulator::GetPublicEndpoint(NodeIndex node) const {
+  return {.ip = kPublicNetwork + (uint32_t{address_generations_[node]} << kIndexBits) + node + 1,
+          .port = Machine::kPort};
+}
+
+std::optional<NodeIndex> Simulator::FindOwner(uint32_t ip) const {
+  const NodeIndex node = (ip % (1U << kIndexBits)) - 1;
+  return node < machines_.size() && GetPublicEndpoint(node).ip == ip ? std::optional(node)
+                                                                     : std::nullopt;
 }
 
 NodeConfig Simulator::MakeConfig(NodeIndex node) const {
@@ -86,6 +109,9 @@ void Simulator::ApplyEvent(EventSpec event) {
   event.time = now_;
   network_.ApplyEvent(event);
   for (const NodeIndex node : event.nodes) {
+    if (!IsLocal(node)) {
+      continue;
+    }
     if (event.action == EventAction::kKill) {
       Kill(node);
     } else if (event.action == EventAction::kRestart) {
@@ -167,12 +193,12 @@ void Simulator::Deliver(NetworkPacket packet) {
 }
 
 NetworkPacket Simulator::MakePacket(NodeIndex source, NodeIndex destination, Bytes data) const {
-  return {.source = source,
-          .destination = destination,
-          .size = static_cast<uint32_t>(data.size()),
-          .tag = Machine::PackAddresses(machines_[source]->GetPublicEndpoint(),
-                                        machines_[destination]->GetPublicEndpoint().port),
-          .data = std::move(data)};
+  return {
+      .source = source,
+      .destination = destination,
+      .size = static_cast<uint32_t>(data.size()),
+      .tag = Machine::PackAddresses(GetPublicEndpoint(source), GetPublicEndpoint(destination).port),
+      .data = std::move(data)};
 }
 
 void Simulator::InjectPacket(Duration time, NetworkPacket packet) {
@@ -184,11 +210,11 @@ const Node* Simulator::FindNode(NodeIndex node) const { return machines_[node]->
 Application* Simulator::FindApplication(NodeIndex node) const {
   return machines_[node]->GetApplication();
 }
-NodeId Simulator::GetId(NodeIndex node) const { return machines_[node]->GetId(); }
+Duration Simulator::GetCpuTime(NodeIndex node) const { return machines_[node]->GetCpuTime(); }
 DiskImage& Simulator::GetDisk(NodeIndex node) { return machines_[node]->GetDisk(); }
 
 SocketAddress Simulator::GetAddress(NodeIndex node) const {
-  const UdpEndpoint endpoint = machines_[node]->GetPublicEndpoint();
+  const UdpEndpoint endpoint = GetPublicEndpoint(node);
   return SocketAddress::FromIpv4(endpoint.ip, endpoint.port);
 }
 
@@ -198,13 +224,13 @@ void Simulator::Resume(NodeIndex node) { machines_[node]->SetPaused(false); }
 
 void Simulator::Restart(NodeIndex node) {
   machines_[node]->Kill();
-  if (IsLocal(node)) {
-    machines_[node]->Start();
-  }
+  machines_[node]->Start();
 }
 
 void Simulator::ChangeAddress(NodeIndex node) {
-  machines_[node]->ChangeAddress();
+  CheckInvariant(!IsShard(), "an address changes only in a single-threaded run");
+  address_generations_[node] = (address_generations_[node] + 1) % kGenerationCount;
+  machines_[node]->ClearNatMappings();
   if (scenario_.nodes[node].is_office) {
     for (const auto& machine : machines_) {
       machine->Reconfigure();

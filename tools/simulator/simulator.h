@@ -16,6 +16,7 @@
 #include "network/network_model.h"
 #include "network/scenario.h"
 #include "node/node.h"
+#include "simulator/nat.h"
 
 namespace vantage::testbed {
 
@@ -54,10 +55,13 @@ struct SimulatorOptions {
   // The median of a heavy-tailed delay before the network delivers what is due, as on an emulator
   // whose host is busy. The 99th percentile is 20 times as long.
   Duration network_timing_error{};
+  // The CPU time of each datagram that a process sends or receives; see CpuModel.
+  Duration packet_cost{};
   // Processes start at random times within this interval, from -Scenario::settle.
   Duration start_spread = 100ms;
   // If not empty, this simulator is one shard of a parallel run. It runs only the marked nodes, and
-  // its owner applies the scenario's events and moves packets between the shards.
+  // its owner applies the scenario's events and moves packets between the shards. The methods that
+  // access or change one process then accept only those nodes.
   std::vector<bool> shard_nodes;
   // Adjusts a node's configuration before each start.
   std::function<void(NodeIndex, NodeConfig&)> configure;
@@ -99,9 +103,11 @@ class Simulator {
   // For reading state. Returns null if the node is killed.
   const Node* FindNode(NodeIndex node) const;
   Application* FindApplication(NodeIndex node) const;
-  NodeId GetId(NodeIndex node) const;
+  NodeId GetId(NodeIndex node) const { return ids_[node]; }
   // The address outside any NAT.
   SocketAddress GetAddress(NodeIndex node) const;
+  // The CPU time that the node has used. Zero without SimulatorOptions::packet_cost.
+  Duration GetCpuTime(NodeIndex node) const;
 
   // Each is a no-op if the process is already in the resulting state.
   void Kill(NodeIndex node);
@@ -145,6 +151,9 @@ class Simulator {
   class Machine;
   using Wakeup = std::pair<Duration, NodeIndex>;
 
+  UdpEndpoint GetPublicEndpoint(NodeIndex node) const;
+  // Returns the node whose public address is `ip`.
+  std::optional<NodeIndex> FindOwner(uint32_t ip) const;
   NodeConfig MakeConfig(NodeIndex node) const;
   void PollEvents();
   // Runs the next step that is due by `limit`. Returns false, having advanced to it, if none is.
@@ -161,15 +170,19 @@ class Simulator {
   TestAuthority authority_;
   std::shared_ptr<VerificationCache> verification_cache_;
   std::vector<NodeIndex> offices_;
+  std::vector<NodeId> ids_;
+  std::vector<uint8_t> address_generations_;
   std::multimap<Duration, std::function<void()>> callbacks_;
   // The network delivers nothing before this time.
   Duration network_resume_time_ = -kNever;
   FastRandom timing_error_random_{1, 0};
   std::priority_queue<Wakeup, std::vector<Wakeup>, std::greater<>> wakeups_;
+  Bytes send_buffer_ = Bytes(kMaxDatagramSize);
   std::vector<Bytes> free_buffers_;
   std::vector<NetworkPacket> exported_packets_;
   std::vector<PacketObserver*> observers_;
   PacketFilter filter_;
+  // Null for the nodes of other shards.
   std::vector<std::unique_ptr<Machine>> machines_;
 };
 

@@ -4,6 +4,8 @@
 #include <tuple>
 #include <utility>
 
+#include "membership/member_store.h"
+
 namespace vantage::testbed {
 namespace {
 
@@ -13,23 +15,28 @@ constexpr Duration kPausedRetryInterval = 100ms;
 
 WorkloadRunner::WorkloadRunner(const Scenario& scenario, SimulatorOptions options,
                                bool counts_bytes)
+    : WorkloadRunner(scenario, std::make_shared<WorkloadPlan>(PlanWorkload(scenario)),
+                     std::move(options), counts_bytes) {}
+
+WorkloadRunner::WorkloadRunner(const Scenario& scenario, std::shared_ptr<const WorkloadPlan> plan,
+                               SimulatorOptions options, bool counts_bytes)
     : scenario_(scenario),
-      plan_(PlanWorkload(scenario)),
+      plan_(std::move(plan)),
       simulator_(scenario, AddApplications(std::move(options))),
-      tracer_(simulator_, plan_.requests.size(), counts_bytes),
-      context_{.simulator = simulator_, .plan = plan_, .tracer = tracer_} {
+      tracer_(simulator_, plan_->requests.size(), counts_bytes),
+      context_{.simulator = simulator_, .plan = *plan_, .tracer = tracer_} {
   SchedulePools();
   ScheduleStreams();
   ScheduleRequest(0);
-  simulator_.Schedule(0s, [this] { SampleSentBytes(); });
+  simulator_.Schedule(0s, [this] { SampleCounters(); });
 }
 
 SimulatorOptions WorkloadRunner::AddApplications(SimulatorOptions options) {
   std::vector<bool> is_server(scenario_.nodes.size());
-  for (const PlannedRequest& request : plan_.requests) {
+  for (const PlannedRequest& request : plan_->requests) {
     is_server[request.server] = true;
   }
-  for (const auto* streams : {&plan_.bulk, &plan_.idle}) {
+  for (const auto* streams : {&plan_->bulk, &plan_->idle}) {
     for (const PlannedStream& stream : *streams) {
       is_server[stream.server] = true;
     }
@@ -66,10 +73,10 @@ void WorkloadRunner::ScheduleAction(Duration time, NodeIndex client, Action acti
 
 void WorkloadRunner::SchedulePools() {
   std::set<std::tuple<uint32_t, NodeIndex, NodeIndex>> pools;
-  for (uint32_t index = 0; index < plan_.requests.size(); ++index) {
-    const PlannedRequest& request = plan_.requests[index];
+  for (uint32_t index = 0; index < plan_->requests.size(); ++index) {
+    const PlannedRequest& request = plan_->requests[index];
     const InteractiveSpec& spec = scenario_.interactive[request.spec_index];
-    if (spec.is_persistent &&
+    if (spec.is_persistent && simulator_.IsLocal(request.client) &&
         pools.emplace(request.spec_index, request.client, request.server).second) {
       ScheduleAction(FromSeconds(spec.traffic.start_s.low), request.client,
                      &WorkloadApplication::FillPool, index);
@@ -78,8 +85,8 @@ void WorkloadRunner::SchedulePools() {
 }
 
 void WorkloadRunner::ScheduleStreams() {
-  for (uint32_t index = 0; index < plan_.bulk.size(); ++index) {
-    const PlannedStream& stream = plan_.bulk[index];
+  for (uint32_t index = 0; index < plan_->bulk.size(); ++index) {
+    const PlannedStream& stream = plan_->bulk[index];
     if (const BulkSpec& spec = scenario_.bulk[stream.spec_index]; !spec.is_overlay) {
       cross_traffic_.emplace_back(simulator_, index, stream, spec.is_push,
                                   [this, index](size_t byte_count) {
@@ -91,47 +98,69 @@ void WorkloadRunner::ScheduleStreams() {
     ScheduleAction(stream.start, stream.client, &WorkloadApplication::StartBulk, index);
     ScheduleAction(stream.stop, stream.client, &WorkloadApplication::StopBulk, index);
   }
-  for (uint32_t index = 0; index < plan_.idle.size(); ++index) {
-    const PlannedStream& stream = plan_.idle[index];
+  for (uint32_t index = 0; index < plan_->idle.size(); ++index) {
+    const PlannedStream& stream = plan_->idle[index];
     ScheduleAction(stream.start, stream.client, &WorkloadApplication::OpenIdle, index);
     ScheduleAction(stream.stop, stream.client, &WorkloadApplication::FinishIdle, index);
   }
 }
 
 void WorkloadRunner::ScheduleRequest(uint32_t index) {
-  if (index < plan_.requests.size()) {
-    simulator_.Schedule(plan_.requests[index].start, [this, index] {
-      RunAction(plan_.requests[index].client, &WorkloadApplication::StartRequest, index);
+  while (index < plan_->requests.size() && !simulator_.IsLocal(plan_->requests[index].client)) {
+    ++index;
+  }
+  if (index < plan_->requests.size()) {
+    simulator_.Schedule(plan_->requests[index].start, [this, index] {
+      RunAction(plan_->requests[index].client, &WorkloadApplication::StartRequest, index);
       ScheduleRequest(index + 1);
     });
   }
 }
 
-void WorkloadRunner::SampleSentBytes() {
+void WorkloadRunner::SampleCounters() {
   const bool is_first = sampled_bytes_.empty();
   sampled_bytes_.resize(scenario_.nodes.size());
   for (NodeIndex node = 0; node < scenario_.nodes.size(); ++node) {
+    if (!simulator_.IsLocal(node)) {
+      continue;
+    }
+    cpu_times_[node].push_back(simulator_.GetCpuTime(node));
     const uint64_t total = simulator_.GetNetwork().GetCounters(node).uplink.byte_count;
     const uint64_t previous = std::exchange(sampled_bytes_[node], total);
-    if (!is_first && simulator_.IsLocal(node)) {
+    if (!is_first) {
       context_.results.sent_bytes[node].push_back(total - previous);
     }
   }
-  simulator_.Schedule(simulator_.GetNow() + 1s, [this] { SampleSentBytes(); });
+  simulator_.Schedule(simulator_.GetNow() + 1s, [this] { SampleCounters(); });
+}
+
+Footprints WorkloadRunner::CollectFootprints() const {
+  Footprints footprints;
+  for (const auto& [index, cpu_times] : cpu_times_) {
+    if (const Node* node = simulator_.FindNode(index)) {
+      footprints[index] = {.record_count = node->GetMembers().GetRecords().size(),
+                           .neighbor_count = node->GetNeighbors().ListNeighbors().size(),
+                           .session_count = node->ListSessions().size(),
+                           .member_count = node->GetStatus().member_count,
+                           .cpu_times = cpu_times};
+    }
+  }
+  return footprints;
 }
 
 Metrics WorkloadRunner::Run() {
   RawResults& results = context_.results;
   simulator_.RunUntil(scenario_.duration);
-  simulator_.RunUntil([&] { return GetResultCount() >= plan_.requests.size() + plan_.idle.size(); },
-                      kDrainTimeout);
+  simulator_.RunUntil(
+      [&] { return GetResultCount() >= plan_->requests.size() + plan_->idle.size(); },
+      kDrainTimeout);
   for (RequestResult& result : results.requests) {
     const RequestTrace& trace = tracer_.GetRequests().at(result.index);
     result.lost_packet = trace.request.lost_count + trace.response.lost_count > 0;
   }
   results.tracks_packet_loss = true;
   results.event_nodes = simulator_.GetEventNodes();
-  return ComputeMetrics(scenario_, plan_, results);
+  return ComputeMetrics(scenario_, *plan_, results);
 }
 
 }  // namespace vantage::testbed

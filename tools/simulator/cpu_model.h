@@ -1,0 +1,51 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <utility>
+
+#include "network/scenario.h"
+
+namespace vantage::testbed {
+
+// The X25519 operations that this thread has run. Only fast_crypto counts them.
+inline uint64_t& GetKeyOperationCount() {
+  static thread_local uint64_t count = 0;
+  return count;
+}
+
+// The time that one process's event loop spends on packets and handshakes.
+class CpuModel {
+ public:
+  // `packet_cost` is the time per datagram sent or received. Zero disables the model.
+  explicit CpuModel(Duration packet_cost) : packet_cost_(packet_cost) {}
+
+  bool IsEnabled() const { return packet_cost_ > 0s; }
+  void AddPacket() { ++pending_cost_; }
+  // Runs `work` at `now`, and charges the packets and key operations that it adds.
+  template <typename Work>
+  void RunWork(Duration now, Work work) {
+    const uint64_t operation_count = GetKeyOperationCount();
+    work();
+    pending_cost_ += kKeyOperationCost * (GetKeyOperationCount() - operation_count);
+    const Duration cost = packet_cost_ * static_cast<int64_t>(std::exchange(pending_cost_, 0));
+    idle_time_ = std::max(idle_time_, now) + cost;
+    total_cost_ += cost;
+  }
+
+  // When the work so far ends.
+  Duration GetIdleTime() const { return idle_time_; }
+  Duration GetTotalCost() const { return total_cost_; }
+
+ private:
+  // In packets. A handshake has five operations, and took 350 us where a packet took 10 us.
+  static constexpr uint64_t kKeyOperationCost = 7;
+
+  Duration packet_cost_;
+  uint64_t pending_cost_ = 0;  // In packets.
+  Duration idle_time_ = -kNever;
+  Duration total_cost_{};
+};
+
+}  // namespace vantage::testbed
