@@ -1,6 +1,7 @@
 #include "directory/administration.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "base/text.h"

@@ -1,8 +1,8 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <functional>
-#include <map>
 #include <memory>
 
 #include "directory/directory.h"
@@ -34,7 +34,7 @@ class Administration {
   Directory& directory_;
   Rpc& rpc_;
   // Has entries only for members whose record is held.
-  std::map<NodeId, Instant> contact_times_;
+  boost::unordered_flat_map<NodeId, Instant> contact_times_;
 };
 
 }  // namespace vantage

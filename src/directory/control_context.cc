@@ -11,11 +11,6 @@ std::optional<LinkMetrics> ControlContext::FindLink(NodeId peer) const {
   return link && link->is_up ? link : std::nullopt;
 }
 
-bool ControlContext::IsOffice(NodeId id) const {
-  const MemberRecordPtr record = members.FindRecord(id);
-  return record && record->IsOffice();
-}
-
 std::string ControlContext::GetName(NodeId id) const {
   const MemberRecordPtr record = members.FindRecord(id);
   return record ? record->GetName() : fmt::format("{:016x}", static_cast<uint64_t>(id));

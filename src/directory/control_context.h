@@ -30,7 +30,7 @@ struct ControlContext {
   // Returns std::nullopt unless a link to `peer` is up.
   std::optional<LinkMetrics> FindLink(NodeId peer) const;
   // False for a member whose record is not held.
-  bool IsOffice(NodeId id) const;
+  bool IsOffice(NodeId id) const { return members.IsOffice(id); }
   // Returns the ID in hexadecimal if the member's record is not held.
   std::string GetName(NodeId id) const;
 

@@ -46,8 +46,9 @@ Result<bool> MemberStore::AddRecord(ByteView encoded, WallTime now) {
 }
 
 void MemberStore::RemoveRecord(NodeId id) {
-  if (const auto node = records_.extract(id); !node.empty()) {
-    NotifyRecordChange(node.mapped(), nullptr);
+  if (const MemberRecordPtr record = FindRecord(id)) {
+    records_.erase(id);
+    NotifyRecordChange(record, nullptr);
   }
 }
 
@@ -63,6 +64,11 @@ MemberRecordPtr MemberStore::FindRecord(NodeId id) const {
 MemberRecordPtr MemberStore::FindRecord(std::string_view name) const {
   MemberRecordPtr record = FindRecord(GetNodeId(name));
   return record && NormalizeName(name) == record->GetName() ? record : nullptr;
+}
+
+bool MemberStore::IsOffice(NodeId id) const {
+  const auto found = records_.find(id);
+  return found != records_.end() && found->second->IsOffice();
 }
 
 Result<bool> MemberStore::AddRevocation(ByteView encoded) {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
-#include <map>
 #include <memory>
 #include <string_view>
 #include <utility>
@@ -23,6 +23,8 @@ class MemberStore {
  public:
   static constexpr size_t kDefaultMaxRecordCount = 131072;
 
+  // Only the CA can choose the keys, which are hashes of names.
+  using RecordMap = boost::unordered_flat_map<NodeId, MemberRecordPtr>;
   // `previous` is null for a new member, and `current` is null for a removed one.
   using RecordCallback =
       std::function<void(const MemberRecordPtr& previous, const MemberRecordPtr& current)>;
@@ -51,7 +53,9 @@ class MemberStore {
   // Both return null for an unknown member. `name` may be in any case.
   MemberRecordPtr FindRecord(NodeId id) const;
   MemberRecordPtr FindRecord(std::string_view name) const;
-  const std::map<NodeId, MemberRecordPtr>& GetRecords() const { return records_; }
+  // False for an unknown member.
+  bool IsOffice(NodeId id) const;
+  const RecordMap& GetRecords() const { return records_; }
 
   // Verifies and stores a revocation and removes the records that it revokes. Returns false if it
   // was already stored.
@@ -75,7 +79,7 @@ class MemberStore {
   VerifyingKey ca_key_;
   std::shared_ptr<VerificationCache> cache_;
   size_t max_record_count_;
-  std::map<NodeId, MemberRecordPtr> records_;
+  RecordMap records_;
   RevocationSet revocations_;
   std::vector<RecordCallback> record_callbacks_;
   std::vector<RevocationCallback> revocation_callbacks_;

@@ -37,12 +37,14 @@ std::optional<VerificationCache::Entry> VerificationCache::FindEntry(const Sha25
   if (const auto found = young_.find(digest); found != young_.end()) {
     return found->second;
   }
-  const auto node = old_.extract(digest);
-  if (node.empty()) {
+  const auto found = old_.find(digest);
+  if (found == old_.end()) {
     return std::nullopt;
   }
-  InsertEntry(digest, node.mapped());
-  return node.mapped();
+  const Entry entry = found->second;
+  old_.erase(found);
+  InsertEntry(digest, entry);
+  return entry;
 }
 
 void VerificationCache::InsertEntry(const Sha256Digest& digest, Entry entry) {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstddef>
-#include <map>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -40,8 +40,8 @@ class VerificationCache {
   void InsertEntry(const Sha256Digest& digest, Entry entry);
 
   size_t generation_size_;
-  std::map<Sha256Digest, Entry> young_;
-  std::map<Sha256Digest, Entry> old_;
+  boost::unordered_flat_map<Sha256Digest, Entry> young_;
+  boost::unordered_flat_map<Sha256Digest, Entry> old_;
   size_t miss_count_ = 0;
 };
 

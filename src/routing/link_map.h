@@ -1,7 +1,7 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <vector>
 
@@ -10,7 +10,8 @@
 namespace vantage {
 
 // The part of the mesh's graph that this node knows: its own measurements, and the reports of its
-// neighbours and session peers. Both tables have a fixed bound.
+// neighbours and session peers. Both tables have a fixed bound. A change of a table invalidates
+// pointers into it.
 class LinkMap {
  public:
   struct Measurement {
@@ -43,7 +44,9 @@ class LinkMap {
   // per second.
   void RecordAllLinks();
   void ForgetMeasurement(NodeId peer);
-  const std::map<NodeId, Measurement>& GetMeasurements() const { return measurements_; }
+  const boost::container::flat_map<NodeId, Measurement>& GetMeasurements() const {
+    return measurements_;
+  }
   const Measurement* FindMeasurement(NodeId peer) const;
   // The reachable members that relay, nearest first. Valid until the next change.
   const std::vector<ReportedLink>& ListOwnRelayLinks();
@@ -51,7 +54,7 @@ class LinkMap {
   void HandleRecordChange(NodeId member) { InvalidateOwnLinks(measurements_.contains(member)); }
 
   void StoreReport(NodeId reporter, const LinkReport& report);
-  const std::map<NodeId, Report>& GetReports() const { return reports_; }
+  const boost::container::flat_map<NodeId, Report>& GetReports() const { return reports_; }
   const Report* FindReport(NodeId reporter) const;
   // True if `member` has declined this node as a neighbour.
   bool IsCrowded(NodeId member) const;
@@ -66,8 +69,8 @@ class LinkMap {
   void InvalidateOwnLinks(bool has_changed);
 
   const ControlContext& context_;
-  std::map<NodeId, Measurement> measurements_;
-  std::map<NodeId, Report> reports_;
+  boost::container::flat_map<NodeId, Measurement> measurements_;
+  boost::container::flat_map<NodeId, Report> reports_;
   std::optional<std::vector<ReportedLink>> own_relay_links_;
   Instant next_sampling_time_ = kDistantPast;
   NodeLoad own_load_;
