@@ -28,7 +28,12 @@ void Verdict::Merge(const Verdict& other) {
   for (const auto& [name, count] : other.opener_error_counts) {
     opener_error_counts[name] += count;
   }
-  longest_stall = std::max(longest_stall, other.longest_stall);
+  if (other.longest_stall > longest_stall) {
+    longest_stall = other.longest_stall;
+    longest_stall_stream = other.longest_stall_stream;
+    longest_stall_time = other.longest_stall_time;
+  }
+  longest_wait = std::max(longest_wait, other.longest_wait);
 }
 
 std::string Verdict::FormatSummary() const {

@@ -55,6 +55,11 @@ struct Verdict {
   std::map<std::string, uint64_t> opener_error_counts;
   // Among the streams that had a route.
   Duration longest_stall{};
+  // The stream of that stall, and when the stall began.
+  uint64_t longest_stall_stream = 0;
+  Duration longest_stall_time{};
+  // The longest that an opener waited for data or an error, with or without a route.
+  Duration longest_wait{};
 
   void Merge(const Verdict& other);
   std::string FormatSummary() const;

@@ -126,8 +126,9 @@ class LivenessCheck {
     }
     const Interval gap =
         FindLongestGap(lifetime_, ListExclusions([](const Event&) { return true; }));
-    Duration& longest_stall = stream_.GetVerdict().longest_stall;
-    longest_stall = std::max(longest_stall, gap.GetLength());
+    stream_.GetVerdict().Merge({.longest_stall = gap.GetLength(),
+                                .longest_stall_stream = stream_.GetOpen().stream,
+                                .longest_stall_time = gap.begin});
     if (gap.GetLength() >= limits_.resume_time) {
       stream_.AddViolation(Property::kResumeTime, gap.begin,
                            fmt::format("no progress for {:.3f}s although a route existed",
@@ -146,6 +147,9 @@ class LivenessCheck {
     const Interval gap = FindLongestGap(
         {begin, last->time},
         ListExclusions([&](const Event& outage) { return IsPauseOf(outage, side); }));
+    if (side == Side::kOpener) {
+      stream_.GetVerdict().Merge({.longest_wait = gap.GetLength()});
+    }
     if (gap.GetLength() > limit + limits_.keepalive_margin) {
       stream_.AddViolation(Property::kFailureTime, gap.begin,
                            fmt::format("{} got neither data nor an error for {:.3f}s",
