@@ -13,7 +13,8 @@ namespace vantage {
 // Both ends of a session choose the same set.
 struct SessionLimits {
   // An opener with streams stays silent for the former just after interactive data, and at most
-  // for the latter.
+  // for the latter. Above 4 s, a silent stream could not both survive an outage of
+  // `stall_timeout_s` - 3 s and fail within `stall_timeout_s` + 3 s.
   Duration min_keepalive_interval = 500ms;
   Duration max_keepalive_interval = 1700ms;
   // Between probes of a circuit that carries data and of a standby, while stream frames flow; and
@@ -23,8 +24,6 @@ struct SessionLimits {
   Duration idle_probe_interval = 18s;
   // Added to the time within which a packet must be acknowledged before its circuit is in doubt.
   Duration health_margin = 0ms;
-  // The longest that a failing circuit waits between probes.
-  Duration max_failing_probe_interval = 1s;
   // Extra copies of an urgent packet. Where loss comes from overload, more would add to it.
   size_t max_copy_count = 5;
   // Probes of a circuit that is not in doubt, and their replies, are sent more than once.
@@ -57,17 +56,16 @@ inline constexpr MeshLimits kSmallMeshLimits;
 
 inline constexpr MeshLimits kLargeMeshLimits{.link_liveness_margin = 300ms,
                                              .link_probe_backoff = 200ms,
-                                             .silent_send_interval = 2s,
+                                             .silent_send_interval = 600ms,
                                              .jitter_probe_count = 0,
                                              .min_calibrated_bytes = 100'000,
                                              .max_handshakes_per_second = 1800,
-                                             .office_session = {.min_keepalive_interval = 6s,
-                                                                .max_keepalive_interval = 16s,
+                                             .office_session = {.min_keepalive_interval = 4s,
+                                                                .max_keepalive_interval = 4s,
                                                                 .active_probe_interval = 20s,
                                                                 .standby_probe_interval = 40s,
                                                                 .idle_probe_interval = 40s,
                                                                 .health_margin = 100ms,
-                                                                .max_failing_probe_interval = 4s,
                                                                 .max_copy_count = 2,
                                                                 .repeats_routine_probes = false,
                                                                 .is_responder_shared = true}};

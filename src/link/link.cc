@@ -21,6 +21,8 @@ constexpr Duration kDelayJump = 4ms;
 
 // A peer that does not answer a probe counts as silent once it has sent nothing for this long.
 constexpr Duration kMinSilenceTime = 300ms;
+// An overloaded peer may answer nothing for this long. A longer silence is taken for a failure.
+constexpr Duration kPeerOverloadTime = 5s;
 constexpr Duration kMinProbeInterval = 150ms;
 // Bulk stops when a report is overdue by this much, which bounds what an outage leaves in flight.
 constexpr Duration kStallMargin = 50ms;
@@ -144,6 +146,7 @@ size_t Link::FinishPacket(Lane lane, const OutgoingPayload& payload, size_t max_
   WriteLinkHeader({.payload_kind = payload.kind,
                    .urgency = payload.urgency,
                    .has_report = has_report,
+                   .is_overloaded = context_.input_delay.IsOverloaded(now),
                    .link_id = id_,
                    .sequence = static_cast<uint32_t>(sequence),
                    .timestamp = ToTimestamp(now),
@@ -223,6 +226,7 @@ std::optional<IncomingPayload> Link::HandleDatagram(Instant receive_time,
   replay_window_.Insert(sequence);
   last_receive_time_ = context_.runtime.GetNow();
   hello_ = {};
+  peer_overload_end_ = header.is_overloaded ? last_receive_time_ + kPeerOverloadTime : kDistantPast;
 
   const bool has_moved = sequence >= expected_sequence && address.remote != address_.remote;
   if (sequence >= expected_sequence) {

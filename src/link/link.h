@@ -82,6 +82,10 @@ class Link {
   bool IsHoldingBulk() const;
   // Probes have timed out, or the peer lacks the link.
   bool IsDown() const { return is_unknown_at_peer_ || probe_count_ > kMaxProbeCount; }
+  // A probe is unanswered, and nothing else has arrived for a while.
+  bool IsPeerSilent() const;
+  // See LinkMetrics.
+  bool IsPeerOverloaded() const { return context_.runtime.GetNow() < peer_overload_end_; }
   bool IsUnknownAtPeer() const { return is_unknown_at_peer_; }
   // This node opened the link and has received nothing on it.
   bool IsAwaitingPeer() const { return !hello_.empty(); }
@@ -101,7 +105,6 @@ class Link {
 
   Instant GetReportDeadline() const;
   void HandleLivenessTimer();
-  bool IsPeerSilent() const;
   bool IsSuppressingPackets() const;
   bool IsWorthCalibrating() const;
   void HandleCalibrationTimer();
@@ -125,6 +128,7 @@ class Link {
   bool has_been_up_ = false;
   bool is_unknown_at_peer_ = false;
   Instant last_receive_time_;
+  Instant peer_overload_end_ = kDistantPast;
 
   // A report of this sequence number or a later one proves that the peer is at `address_`. Until
   // then only `unvalidated_allowance_` more bytes may go there.

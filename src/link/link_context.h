@@ -10,6 +10,7 @@
 #include "congestion/downlink_allocator.h"
 #include "congestion/rate_meter.h"
 #include "congestion/uplink_shaper.h"
+#include "link/input_delay_monitor.h"
 #include "wire/link_packet.h"
 
 namespace vantage {
@@ -34,6 +35,7 @@ struct LinkContext {
   // Bulk of the sessions that end at this node, which takes precedence over relaying.
   RateMeter own_bulk_send_rate{300ms};
   RateMeter own_bulk_receive_rate{300ms};
+  InputDelayMonitor input_delay;
   bool is_office = false;
   std::function<const MeshLimits&()> get_limits = []() -> auto& { return kSmallMeshLimits; };
 

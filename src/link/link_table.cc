@@ -53,6 +53,7 @@ void LinkTable::SetHandlers(NeighborObserver& observer, CircuitHandler& circuit_
 void LinkTable::HandleDatagram(Instant receive_time, const AddressPair& address,
                                MutableByteView datagram) {
   ++context_.counters.datagrams_received;
+  context_.input_delay.AddDatagram(context_.runtime.GetNow(), receive_time);
   context_.counters.bytes_received += GetIpSize(address.remote, datagram.size());
   const bool is_valid = datagram.size() <= kMaxDatagramSize &&
                         (IsLinkPacket(datagram) ? HandleLinkPacket(receive_time, address, datagram)
@@ -298,6 +299,7 @@ std::optional<LinkMetrics> LinkTable::GetLinkMetrics(NodeId peer) const {
   metrics.peer = peer;
   metrics.address = link.GetAddress();
   metrics.is_up = link.IsUp();
+  metrics.is_peer_overloaded = link.IsPeerOverloaded();
   metrics.last_receive_time = link.GetLastReceiveTime();
   return metrics;
 }

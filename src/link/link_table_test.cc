@@ -226,6 +226,33 @@ TEST_F(LinkTableTest, KeepaliveReportsAnOutageAndItsEnd) {
   EXPECT_EQ(client.link_up_count, 2);
 }
 
+TEST_F(LinkTableTest, FewCircuitsAreAdmittedTowardsAnOverloadedOrSilentPeer) {
+  const auto count_admissions = [&] {
+    int count = 0;
+    while (count < 100 && client.links.AcquireNeighbor(server->id)->TryAdmitCircuit()) {
+      ++count;
+    }
+    return count;
+  };
+  Send(client, *server, "request");
+  EXPECT_EQ(count_admissions(), 100);
+
+  for (const Duration offset : {0ms, 200ms}) {
+    server->context.input_delay.AddDatagram(runtime.GetNow() + offset,
+                                            runtime.GetNow() + offset - 50ms);
+  }
+  Send(*server, client, "reply");
+  EXPECT_TRUE(client.links.GetLinkMetrics(server->id).value().is_peer_overloaded);
+  EXPECT_EQ(count_admissions(), 10);
+
+  RunFor(10s);
+  EXPECT_EQ(count_admissions(), 100);
+  filter = [](const TestDatagram& /*datagram*/) { return false; };
+  client.links.SetKeepalive(server->id, 1s);
+  RunFor(3s);
+  EXPECT_EQ(count_admissions(), 10);
+}
+
 TEST(NeighborsTest, LargestLinkReportFitsOneMessage) {
   const LinkReport report{.links = std::vector<ReportedLink>(kMaxReportedLinkCount)};
   EXPECT_LE(EncodeControlMessage(report).size(), Neighbors::kMaxMessageSize);

@@ -59,6 +59,12 @@ size_t Neighbor::GetMaxDatagramSize() const {
                                  : active_link_->GetPath().GetMtu().GetMaxDatagramSize();
 }
 
+bool Neighbor::TryAdmitCircuit() {
+  const bool is_impaired =
+      active_link_ != nullptr && (active_link_->IsPeerSilent() || active_link_->IsPeerOverloaded());
+  return !is_impaired || circuit_budget_.TryConsume(runtime_.GetNow());
+}
+
 void Neighbor::SendPayload(PayloadKind kind, ByteView payload) {
   CheckInvariant(payload.size() + Link::kOverhead <= kBaseDatagramSize, "payload fits any link");
   payload_queue_.Push(kind, payload);

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/action_budget.h"
 #include "base/ring_queue.h"
 #include "link/link.h"
 
@@ -28,6 +29,10 @@ class Neighbor final : public EgressPort, private Link::Owner {
   HopMetrics GetOutboundMetrics() const;
   LossStatistics GetOutboundLoss() const;
   size_t GetMaxDatagramSize() const;
+
+  // Returns whether a new relayed circuit may lead here. While the peer is silent or overloaded,
+  // all its clients look for other routes at once, and only a few are admitted.
+  bool TryAdmitCircuit();
 
   // Queues one unreliable packet in the urgent lane.
   void SendPayload(PayloadKind kind, ByteView payload);
@@ -79,6 +84,9 @@ class Neighbor final : public EgressPort, private Link::Owner {
   std::vector<std::unique_ptr<Link>> links_;
   Link* active_link_ = nullptr;
   PayloadQueue payload_queue_{*this};
+
+  // Through 40 relays, an overloaded office gets 200 new circuits per second.
+  ActionBudget circuit_budget_{200ms, 10};
 
   Instant next_connect_time_ = kDistantPast;
   int failed_connect_count_ = 0;

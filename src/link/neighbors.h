@@ -27,6 +27,8 @@ struct LinkMetrics {
   AddressPair address;
   // The peer has answered, and no later probe has timed out.
   bool is_up = false;
+  // The peer has recently said that it cannot keep up with its datagrams.
+  bool is_peer_overloaded = false;
   Instant last_receive_time;
   Duration smoothed_rtt{};
   Duration jitter{};

@@ -176,7 +176,8 @@ RelayTable::Circuit* RelayTable::CreateCircuit(Neighbor& from, CircuitId id,
   const NodeId previous = position == setup.relays.begin() ? setup.opener : *(position - 1);
   const NodeId next = position + 1 == setup.relays.end() ? setup.responder : *(position + 1);
   if (previous != from.GetId() || next == previous || next == own_id_ || !links_.IsKnown(next) ||
-      circuit_counts_[previous] >= kMaxCircuitCountPerNeighbor) {
+      circuit_counts_[previous] >= kMaxCircuitCountPerNeighbor ||
+      !links_.AcquireNeighbor(next)->TryAdmitCircuit()) {
     return nullptr;
   }
   ++circuit_counts_[previous];

@@ -87,6 +87,7 @@ bool TrackedCircuit::HasFailed(Instant now) const {
 void CircuitTable::Refresh() {
   const SessionMetrics metrics = session_.GetMetrics();
   stream_count_ = metrics.stream_count;
+  last_activity_time_ = metrics.last_activity_time;
   const auto find_metrics = [&](const TrackedCircuit& circuit) {
     return std::ranges::find(metrics.circuits, circuit.number, &CircuitMetrics::number);
   };
@@ -139,6 +140,11 @@ const TrackedCircuit* CircuitTable::Find(const Route& route) const {
   return found == circuits_.end() ? nullptr : &*found;
 }
 
+bool CircuitTable::IsPeerOverloaded() const {
+  const auto link = context_.control.neighbors.GetLinkMetrics(session_.GetPeer());
+  return link && link->is_peer_overloaded;
+}
+
 bool CircuitTable::IsImplicated(const Route& route) const {
   return std::ranges::any_of(circuits_, [&](const TrackedCircuit& circuit) {
     return circuit.HasFailed(context_.GetNow()) &&
@@ -155,9 +161,16 @@ const TrackedCircuit* CircuitTable::Open(const RouteCandidate& candidate) {
   // A standby that fails again and again must not load a shared office without limit.
   const bool is_free = circuits_.empty() ||
                        (HasSharedOffice() ? opened_count_ : circuits_.size()) < kFreeCircuitCount;
-  const bool is_allowed = is_free || budget.TryConsume(context_.GetNow());
-  const std::optional<CircuitNumber> number =
-      is_allowed ? session_.AddCircuit(candidate.route) : std::nullopt;
+  return is_free || (!IsPeerOverloaded() && budget.TryConsume(context_.GetNow()))
+             ? OpenForRepair(candidate)
+             : nullptr;
+}
+
+const TrackedCircuit* CircuitTable::OpenForRepair(const RouteCandidate& candidate) {
+  if (const TrackedCircuit* existing = Find(candidate.route)) {
+    return existing;
+  }
+  const std::optional<CircuitNumber> number = session_.AddCircuit(candidate.route);
   if (!number) {
     return nullptr;
   }

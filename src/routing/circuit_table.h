@@ -46,7 +46,11 @@ class CircuitTable {
   // Reads the session's metrics.
   void Refresh();
   bool HasSharedOffice() const { return context_.IsSharedOffice(session_.GetPeer()); }
+  // See LinkMetrics.
+  bool IsPeerOverloaded() const;
   size_t GetStreamCount() const { return stream_count_; }
+  // See SessionMetrics.
+  Instant GetLastActivityTime() const { return last_activity_time_; }
   // Totals over all circuits, removed ones included.
   uint64_t GetBulkBytesSent() const { return bulk_bytes_sent_; }
   uint64_t GetBulkBytesReceived() const { return bulk_bytes_received_; }
@@ -60,6 +64,8 @@ class CircuitTable {
   // Returns the circuit on the candidate's route, which it adds if necessary, or null if the
   // session or the ActionBudget refuses.
   const TrackedCircuit* Open(const RouteCandidate& candidate);
+  // As Open(), for a session that has no working circuit. The caller limits the rate.
+  const TrackedCircuit* OpenForRepair(const RouteCandidate& candidate);
   // Tells the ranker what each removed circuit has shown.
   void RemoveIf(const std::function<bool(const TrackedCircuit&)>& predicate);
 
@@ -73,6 +79,7 @@ class CircuitTable {
   Instant refresh_time_ = kDistantPast;
   size_t opened_count_ = 0;
   size_t stream_count_ = 0;
+  Instant last_activity_time_;
   uint64_t bulk_bytes_sent_ = 0;
   uint64_t bulk_bytes_received_ = 0;
 };

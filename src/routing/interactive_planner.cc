@@ -26,11 +26,13 @@ constexpr size_t kMaxTrialCount = 3;
 constexpr size_t kTrialProbeCount = 2;
 constexpr size_t kRaceWidth = 3;
 constexpr Duration kMinRaceInterval = 400ms;
-constexpr Duration kMaxRaceInterval = 3s;
-// A shared office that does not answer directly is more likely busy than unreachable. Races would
-// add to its load and spread that to the offices that relay them, so they start late and are rare.
-constexpr Duration kSharedOfficeRaceDelay = 1s;
-constexpr int kSharedOfficeRaceIntervalFactor = 4;
+// Leaves time for a second race within the 3 s after an outage ends.
+constexpr Duration kMaxRaceInterval = 800ms;
+// Once a session has been silent this long, nothing waits for a route. All clients of a failed peer
+// race, and most of them are silent, so those try one candidate at a time.
+constexpr Duration kMaxActiveAge = 3s;
+// The timeouts of a peer that reports overload are most likely due to that, on any route.
+constexpr Duration kOverloadedPeerRaceDelay = 1s;
 
 }  // namespace
 
@@ -85,7 +87,7 @@ bool InteractivePlanner::NeedsCircuit(const TrackedCircuit& circuit) const {
   }
   const TrackedCircuit* current = circuits_.Find(route_);
   return circuit.probe_reply_count < kTrialProbeCount || !current->IsWorking() ||
-         IsImprovement(circuit.route, circuit.cost, *current);
+         current->is_in_doubt || IsImprovement(circuit.route, circuit.cost, *current);
 }
 
 // No hold-down keeps a session on a relay that is slower than the direct path.
@@ -251,7 +253,6 @@ void InteractivePlanner::UpdateStandby() {
   }
 }
 
-// Tries the best remaining candidate and random others: the best ones often fail together.
 void InteractivePlanner::RaceCandidates() {
   const Instant now = context_.GetNow();
   if (now < next_race_time_ || circuits_.GetStreamCount() == 0 ||
@@ -262,43 +263,42 @@ void InteractivePlanner::RaceCandidates() {
           })) {
     return;
   }
-  const bool is_office_busy = circuits_.Find({}) != nullptr && circuits_.HasSharedOffice();
-  // While this node is cut off, a race would spend the budget that it needs on reconnecting.
-  if (is_office_busy && context_.links.ListOwnRelayLinks().empty()) {
+  const bool is_peer_overloaded = circuits_.IsPeerOverloaded();
+  if ((is_peer_overloaded && now < circuits_.Find(route_)->state_time + kOverloadedPeerRaceDelay) ||
+      !context_.budgets.races.TryConsume(now)) {
     return;
   }
-  if (is_office_busy && (now < circuits_.Find(route_)->state_time + kSharedOfficeRaceDelay ||
-                         !context_.budgets.shared_office_races.TryConsume(now))) {
-    return;
-  }
-  next_race_time_ =
-      now + context_.control.DrawInterval(race_interval_ *
-                                          (is_office_busy ? kSharedOfficeRaceIntervalFactor : 1));
+  next_race_time_ = now + context_.control.DrawInterval(race_interval_);
   race_interval_ = std::min(Scale(race_interval_, 1.3), kMaxRaceInterval);
+  const bool is_urgent =
+      !is_peer_overloaded && now < circuits_.GetLastActivityTime() + kMaxActiveAge;
+  for (const RouteCandidate& candidate : SelectRaceCandidates(is_urgent ? kRaceWidth : 1)) {
+    circuits_.OpenForRepair(candidate);
+  }
+}
+
+// Takes the best remaining candidate and random others: the best ones often fail together.
+std::vector<RouteCandidate> InteractivePlanner::SelectRaceCandidates(size_t max_count) {
   ranker_.ExpectChanges();
   std::vector<RouteCandidate> candidates = ranker_.ListCandidates();
   std::erase_if(candidates, [this](const RouteCandidate& candidate) {
     return circuits_.Find(candidate.route) != nullptr;
   });
   if (candidates.empty()) {
-    return;
+    return {};
   }
-  circuits_.Open(candidates.front());
-  if (is_office_busy) {
-    return;
-  }
-  candidates.erase(candidates.begin());
-  context_.control.KeepRandom(candidates, candidates.size());
-  std::ranges::stable_sort(candidates, {}, [](const RouteCandidate& candidate) {
-    return std::pair(candidate.has_home_relay, candidate.is_suspect);
+  const RouteCandidate best = candidates.front();
+  // If the peer itself is down, all its clients race at once, and homes have little to spare.
+  std::erase_if(candidates, [&](const RouteCandidate& candidate) {
+    return candidate.has_home_relay || candidate.route == best.route;
   });
-  candidates.resize(std::min(candidates.size(), kRaceWidth - 1));
-  for (const RouteCandidate& candidate : candidates) {
-    // If the peer itself is down, all its clients race at once, and homes have little to spare.
-    if (!candidate.has_home_relay) {
-      circuits_.Open(candidate);
-    }
+  context_.control.KeepRandom(candidates, candidates.size());
+  std::ranges::stable_sort(candidates, {}, &RouteCandidate::is_suspect);
+  if (max_count > 1 || !best.has_home_relay || candidates.empty()) {
+    candidates.insert(candidates.begin(), best);
   }
+  candidates.resize(std::min(candidates.size(), max_count));
+  return candidates;
 }
 
 }  // namespace vantage

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "routing/circuit_table.h"
 
@@ -37,6 +38,7 @@ class InteractivePlanner {
   bool CanBeStandby(const Route& route, bool has_home_relay) const;
   void UpdateStandby();
   void RaceCandidates();
+  std::vector<RouteCandidate> SelectRaceCandidates(size_t max_count);
 
   const RoutingContext& context_;
   CircuitTable& circuits_;

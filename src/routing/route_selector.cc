@@ -4,8 +4,9 @@
 
 namespace vantage {
 
-RouteSelector::RouteSelector(const RoutingContext& context)
+RouteSelector::RouteSelector(const RoutingContext& context, StallNotifier& stall_notifier)
     : context_(context),
+      stall_notifier_(stall_notifier),
       start_timer_(context.control.runtime, [this] { StartWaitingSessions(); }) {}
 
 void RouteSelector::HandleSessionOpened(RoutedSession& session) {
@@ -26,6 +27,14 @@ void RouteSelector::HandleCircuitUpdate(RoutedSession& session, CircuitNumber /*
 void RouteSelector::HandleSessionClosed(RoutedSession& session) {
   if (const auto found = Find(session); found != sessions_.end()) {
     sessions_.erase(found);
+  }
+}
+
+void RouteSelector::HandleStallNotice(NodeId responder, NodeId office) {
+  for (auto [entry, end] = sessions_.equal_range(responder); entry != end; ++entry) {
+    if (entry->second.router) {
+      entry->second.router->HandleStallNotice(office);
+    }
   }
 }
 

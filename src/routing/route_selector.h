@@ -4,18 +4,21 @@
 #include <memory>
 
 #include "routing/session_router.h"
+#include "routing/stall_notifier.h"
 
 namespace vantage {
 
 // The RoutePolicy: finds the peer's record for each new session, then gives it a SessionRouter.
 class RouteSelector final : public RoutePolicy {
  public:
-  explicit RouteSelector(const RoutingContext& context);
+  RouteSelector(const RoutingContext& context, StallNotifier& stall_notifier);
 
   void HandleSessionOpened(RoutedSession& session) override;
   void HandleCircuitUpdate(RoutedSession& session, CircuitNumber number) override;
   void HandleSessionClosed(RoutedSession& session) override;
+  void HandleResponderStall(NodeId opener) override { stall_notifier_.NotifyOpener(opener); }
 
+  void HandleStallNotice(NodeId responder, NodeId office);
   void HandleRecordAdded(NodeId member);
   void HandleLookupFailure(NodeId member, const Error& error);
   void HandleLinkUp(NodeId neighbor);
@@ -37,6 +40,7 @@ class RouteSelector final : public RoutePolicy {
   void StartWaitingSessions();
 
   const RoutingContext& context_;
+  StallNotifier& stall_notifier_;
   SessionMap sessions_;
   Timer start_timer_;
 };

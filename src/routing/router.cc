@@ -88,7 +88,8 @@ class Router::Components final : public NeighborObserver {
     if (const std::optional<ControlMessage> message = DecodeControlMessage(encoded)) {
       std::visit(
           [&](const auto& alternative) {
-            Dispatch(peer, alternative, directory, resolver, exchange, addresses, hole_puncher);
+            Dispatch(peer, alternative, directory, resolver, exchange, addresses, hole_puncher,
+                     stall_notifier);
           },
           *message);
       administration.RecordContact(peer);
@@ -118,7 +119,10 @@ class Router::Components final : public NeighborObserver {
   RoutingContext routing{context,      config.tuning, rpc,      resolver,
                          links,        prober,        exchange, neighbor_selector,
                          hole_puncher, bottlenecks,   budgets,  directory};
-  RouteSelector route_selector{routing};
+  StallNotifier stall_notifier{context, directory, [this](NodeId responder, NodeId office) {
+                                 route_selector.HandleStallNotice(responder, office);
+                               }};
+  RouteSelector route_selector{routing, stall_notifier};
   PingServer ping_server{context};
   std::list<std::optional<PingClient>> pings;
 

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <algorithm>
-
+#include "base/action_budget.h"
 #include "base/mesh_limits.h"
 #include "base/tuning.h"
 #include "directory/control_context.h"
@@ -23,35 +22,14 @@ struct ConfirmedBottlenecks {
   Instant downlink_expiry = kDistantPast;
 };
 
-// Allows `burst_count` actions at once, and one per `interval` on average.
-class ActionBudget {
- public:
-  ActionBudget(Duration interval, int burst_count)
-      : interval_(interval), burst_count_(burst_count) {}
-
-  bool TryConsume(Instant now) {
-    const Instant full_time = std::max(full_time_, now) + interval_;
-    if (full_time > now + burst_count_ * interval_) {
-      return false;
-    }
-    full_time_ = full_time;
-    return true;
-  }
-
- private:
-  Duration interval_;
-  int burst_count_;
-  // When the budget will be full again.
-  Instant full_time_ = kDistantPast;
-};
-
 // Limits what all sessions together spend on trials, races and searches. When timeouts come from
 // overload, an unlimited response would add to it and keep the mesh from recovering.
 struct ActionBudgets {
   ActionBudget circuits{100ms, 40};
+  // Exceeds what a home needs when the routes to all its offices fail at once.
+  ActionBudget races{20ms, 100};
   // These apply to sessions with a shared office (RoutingContext::IsSharedOffice).
   ActionBudget shared_office_circuits{1500ms, 10};
-  ActionBudget shared_office_races{5s, 2};
   ActionBudget shared_office_searches{30s, 1};
 };
 

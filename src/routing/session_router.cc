@@ -47,6 +47,21 @@ void SessionRouter::ScheduleUpdate() { timer_.ArmNoLaterThan(context_.GetNow());
 
 void SessionRouter::HandleLinkUp(NodeId neighbor) { ranker_.ForgetFailures(neighbor); }
 
+void SessionRouter::HandleStallNotice(NodeId office) {
+  if (!stall_notice_budget_.TryConsume(context_.GetNow())) {
+    return;
+  }
+  if (context_.UsesRelays()) {
+    circuits_.OpenForRepair({.route = {office}});
+  }
+  for (const TrackedCircuit& circuit : circuits_.GetCircuits()) {
+    if (circuit.number == roles_.interactive || circuit.route == Route{office}) {
+      session_.ProbeCircuit(circuit.number);
+    }
+  }
+  ScheduleUpdate();
+}
+
 void SessionRouter::Inspect(Duration duration) {
   inspection_end_ = std::max(inspection_end_, context_.GetNow() + duration);
   ScheduleUpdate();

@@ -17,6 +17,8 @@ class SessionRouter {
   // Reconsiders the circuits after the current event.
   void ScheduleUpdate();
   void HandleLinkUp(NodeId neighbor);
+  // The peer has no working circuit, and reached this node through `office`.
+  void HandleStallNotice(NodeId office);
   // Keeps a circuit on the direct path and probes every circuit for `duration`.
   void Inspect(Duration duration);
 
@@ -40,6 +42,8 @@ class SessionRouter {
   Instant inspection_end_ = kDistantPast;
   Instant next_probe_time_ = kDistantPast;
   Instant next_record_request_time_;
+  // Each stall is reported through several offices, of which the first two are tried.
+  ActionBudget stall_notice_budget_{400ms, 2};
   Timer timer_;
 };
 

@@ -220,9 +220,7 @@ Duration Circuit::GetHealthTimeout() const {
                                          owner_.GetLimits().health_margin);
 }
 
-Instant Circuit::GetHealthDeadline() const {
-  return health_.GetDeadline(GetHealthTimeout(), owner_.GetLimits().max_failing_probe_interval);
-}
+Instant Circuit::GetHealthDeadline() const { return health_.GetDeadline(GetHealthTimeout()); }
 
 size_t Circuit::DetectLosses(Lane lane) {
   const SentPackets::LossResult result =
@@ -315,6 +313,7 @@ CircuitMetrics Circuit::GetMetrics() const {
   return {.number = identity_.number,
           .route = identity_.route,
           .state = GetState(),
+          .is_in_doubt = IsInDoubt(),
           .base_rtt = rtt_.GetInteractive().HasSample() ? GetMinRtt() : Duration(),
           .smoothed_rtt = rtt_.GetInteractive().HasSample() ? GetRtt() : Duration(),
           .outbound_hops = telemetry_.GetOutboundHops(),

@@ -101,6 +101,7 @@ class Circuit {
   }
   // Packets get through, even if a relay is draining.
   bool IsAlive() const { return !health_.IsFailing() && !is_failing_at_peer_; }
+  bool IsFailingOutbound() const { return health_.IsFailing(); }
   bool IsFailingAtPeer() const { return is_failing_at_peer_; }
   Duration GetRtt() const { return rtt_.GetInteractive().GetSmoothed(); }
   Duration GetBulkRtt() const { return rtt_.GetBulk().GetSmoothed(); }

@@ -46,11 +46,11 @@ class CircuitHealth {
   }
 
   // `timeout` is the time within which a packet is normally acknowledged.
-  Instant GetDeadline(Duration timeout, Duration max_backoff = 1s) const {
+  Instant GetDeadline(Duration timeout) const {
     if (timeout_count_ == 0) {
       return std::min(unanswered_since_, large_unanswered_since_) + timeout;
     }
-    const Duration backoff = IsFailing() ? std::min(timeout_count_, 10) * max_backoff / 10 : 0ms;
+    const Duration backoff = IsFailing() ? std::min(timeout_count_, 10) * kMaxBackoff / 10 : 0ms;
     return last_timeout_time_ + std::max(timeout, backoff);
   }
 
@@ -65,6 +65,9 @@ class CircuitHealth {
   }
 
  private:
+  // The longest that a failing circuit waits between probes.
+  static constexpr Duration kMaxBackoff = 1s;
+
   bool needs_large_ack_ = false;
   bool is_confirmed_ = false;
   Instant unanswered_since_ = kDistantFuture;

@@ -22,9 +22,8 @@ constexpr double kClockRateMargin = 0.001;
 
 }  // namespace
 
-OpenerSession::OpenerSession(SessionContext& context, RoutePolicy& policy, NodeId peer)
+OpenerSession::OpenerSession(SessionContext& context, NodeId peer)
     : Session(context, true, {.opener = context.own_id, .responder = peer}, nullptr),
-      policy_(policy),
       policy_timer_(runtime_, [this] { NotifyPolicy(); }) {}
 
 StreamMultiplexer* OpenerSession::PrepareForNewStream() {
@@ -230,15 +229,6 @@ void OpenerSession::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames
 }
 
 void OpenerSession::HandleHealthChange(Circuit& circuit) {
-  // If the cause is common to several routes, they are all found out in the same two timeouts.
-  if (&circuit == interactive_ && circuit.IsInDoubt()) {
-    for (const auto& other : circuits_) {
-      if (!other->IsInDoubt() &&
-          runtime_.GetNow() - other->GetLastReceiveTime() > other->GetRtt()) {
-        other->SendPing();
-      }
-    }
-  }
   Session::HandleHealthChange(circuit);
   QueuePolicyUpdate(circuit);
 }
@@ -253,7 +243,7 @@ void OpenerSession::QueuePolicyUpdate(const Circuit& circuit) {
 void OpenerSession::NotifyPolicy() {
   for (const CircuitNumber number : std::exchange(updated_circuits_, {})) {
     if (!IsClosed() && FindCircuit(number) != nullptr) {
-      policy_.HandleCircuitUpdate(*this, number);
+      context_.policy->HandleCircuitUpdate(*this, number);
     }
   }
 }
@@ -316,8 +306,8 @@ Instant OpenerSession::SendKeepalive() {
                                     ? kBulkKeepaliveInterval
                                     : limits.min_keepalive_interval;
   Duration interval =
-      std::clamp<Duration>(2 * (silent_since - last_data_receive_time_), min_interval,
-                           Scale(limits.max_keepalive_interval, 0.8 + (interval_factor_ / 6.5)));
+      std::min(std::max<Duration>(2 * (silent_since - last_data_receive_time_), min_interval),
+               Scale(limits.max_keepalive_interval, 0.87 + (interval_factor_ / 10)));
   // A response may be on its way, and the responder cannot replace circuits that have all failed.
   if (streams_->HasActiveStream(silent_since - kResponseCheckDelay + 100ms)) {
     interval = std::min(interval, kResponseCheckDelay);

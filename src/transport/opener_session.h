@@ -11,7 +11,7 @@ namespace vantage {
 // and roles, and sends the probes and keepalives.
 class OpenerSession final : public Session, public RoutedSession {
  public:
-  OpenerSession(SessionContext& context, RoutePolicy& policy, NodeId peer);
+  OpenerSession(SessionContext& context, NodeId peer);
 
   // Returns null if the session must not take new streams.
   StreamMultiplexer* PrepareForNewStream();
@@ -47,7 +47,6 @@ class OpenerSession final : public Session, public RoutedSession {
   void QueuePolicyUpdate(const Circuit& circuit);
   void NotifyPolicy();
 
-  RoutePolicy& policy_;
   std::optional<NoiseInitiator> handshake_;
   CircuitPlan plan_;
   // Probes repeat quickly until the responder has the last plan that moved traffic.

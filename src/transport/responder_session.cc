@@ -11,6 +11,7 @@ constexpr size_t kMaxCircuitCount = 2 * kMaxCircuitsPerSession;
 constexpr size_t kMaxUsedRangeCount = 1024;
 // The opener's keepalive is overdue after this much more than its interval.
 constexpr Duration kKeepaliveMargin = 200ms;
+constexpr Duration kStallReportInterval = 500ms;
 
 SessionKeys AnswerHandshake(const CircuitSetup& setup, const NoiseResponder& noise,
                             RandomSource& random) {
@@ -110,7 +111,22 @@ Instant ResponderSession::Maintain() {
     Close({ErrorCode::kTimeout, fmt::format("no packet from the peer for stall_timeout_s={}",
                                             ToSeconds(context_.stall_timeout))});
   }
-  return std::min({deadline, now + context_.stall_timeout, PingSilentOpener()});
+  return std::min({deadline, now + context_.stall_timeout, PingSilentOpener(), ReportStall()});
+}
+
+Instant ResponderSession::ReportStall() {
+  const Instant now = runtime_.GetNow();
+  if (!IsStalled() || IsClosed()) {
+    return kDistantFuture;
+  }
+  if (now >= next_stall_report_time_) {
+    next_stall_report_time_ = now + runtime_.GetRandom().DrawInterval(kStallReportInterval);
+    // The timeouts of an overloaded node are its own doing, and new circuits would add to its load.
+    if (HasWaitingData() && !context_.link_context.input_delay.IsOverloaded(now)) {
+      context_.policy->HandleResponderStall(GetPeerId());
+    }
+  }
+  return next_stall_report_time_;
 }
 
 // If this node's address has changed, nothing reaches it until it sends.

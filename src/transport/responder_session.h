@@ -26,8 +26,9 @@ class ResponderSession final : public Session {
   void HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) override;
   Instant Maintain() override;
   void ApplyPlan();
-  // Returns when it is next due.
+  // Each returns when it is next due.
   Instant PingSilentOpener();
+  Instant ReportStall();
   bool IsClosedByPlan(CircuitNumber number) const;
 
   Sha256Digest initiation_digest_;
@@ -35,6 +36,7 @@ class ResponderSession final : public Session {
   // Circuit numbers at or above the plan's `next_number` that were used already.
   RangeSet used_numbers_;
   bool has_new_plan_ = false;
+  Instant next_stall_report_time_ = kDistantPast;
 };
 
 }  // namespace vantage

@@ -28,6 +28,8 @@ struct CircuitMetrics {
   CircuitNumber number = 0;
   Route route;
   CircuitState state = CircuitState::kConnecting;
+  // A packet has timed out, and nothing has been acknowledged since.
+  bool is_in_doubt = false;
   // Interactive round trips: the minimum of recent samples, and their average. Zero until measured.
   Duration base_rtt{};
   Duration smoothed_rtt{};
@@ -47,6 +49,8 @@ struct SessionMetrics {
   // Streams are open and no circuit has worked for 3 s.
   bool is_stalled = false;
   size_t stream_count = 0;
+  // When a stream was last opened, or one of its frames sent or received. Now, if one waits.
+  Instant last_activity_time;
   CircuitRoles roles;
   std::vector<CircuitMetrics> circuits;
 };
@@ -85,6 +89,8 @@ class RoutePolicy {
   virtual void HandleCircuitUpdate(RoutedSession& session, CircuitNumber number) = 0;
   // `session` is destroyed after this call. A new session to its peer may already have opened.
   virtual void HandleSessionClosed(RoutedSession& session) = 0;
+  // A session that `opener` opened to this node has data and no working circuit. Repeats.
+  virtual void HandleResponderStall(NodeId opener) = 0;
 };
 
 }  // namespace vantage

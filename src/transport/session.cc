@@ -8,8 +8,9 @@ namespace vantage {
 namespace {
 
 constexpr Duration kStalledThreshold = 3s;
-// The longest that a failure can have gone unnoticed: a keepalive interval and two timeouts.
-constexpr Duration kMaxDetectionTime = 2500ms;
+// A failure is dated at most this long before the first timeout, so that after a longer keepalive
+// interval the session still has most of `stall_timeout_s` to recover.
+constexpr Duration kMaxUnnoticedTime = 1700ms;
 constexpr Duration kShareUpdateInterval = 250ms;
 // Lets a circuit that carries little find out whether it could carry more.
 constexpr double kMinBulkShare = 0.1;
@@ -178,12 +179,25 @@ void Session::UpdateStall() {
       })) {
     stalled_since_ = kDistantFuture;
   } else if (!IsStalled()) {
-    stalled_since_ = std::max(last_receive_time_, now - kMaxDetectionTime);
+    stalled_since_ =
+        std::max(last_receive_time_, std::min(first_doubt_time_, now) - kMaxUnnoticedTime);
     ScheduleMaintenance(now);
   }
 }
 
 void Session::HandleHealthChange(Circuit& circuit) {
+  // If the cause is common to several routes, they are all found out in the same two timeouts.
+  if (&circuit == interactive_ && circuit.IsInDoubt()) {
+    for (const auto& other : circuits_) {
+      if (!other->IsInDoubt() &&
+          runtime_.GetNow() - other->GetLastReceiveTime() > other->GetRtt()) {
+        other->SendPing();
+      }
+    }
+  }
+  if (circuit.IsInDoubt()) {
+    first_doubt_time_ = std::min(first_doubt_time_, runtime_.GetNow());
+  }
   const bool was_in_use = &circuit == interactive_ ||
                           std::ranges::find(bulk_, &circuit, &BulkCircuit::circuit) != bulk_.end();
   if (was_in_use && !IsUsable(circuit) && !IsStalled()) {
@@ -213,8 +227,18 @@ void Session::HandleLaneReady(Lane lane) {
   }
 }
 
+bool Session::HasWaitingData() const {
+  return std::ranges::any_of(kLanes, [this](Lane lane) { return streams_->HasData(lane); });
+}
+
+// Retransmissions would fill the links of a peer that cannot answer, and add to an overload. While
+// no circuit works, only the first flight of a session goes ahead of its circuit's probe.
+bool Session::CarriesOnlyProbes(const Circuit& circuit) const {
+  return circuit.IsFailingOutbound() || (IsStalled() && keys_.final_secret);
+}
+
 bool Session::HasStreamData(const Circuit& circuit, Lane lane) {
-  if (is_closed_ || !streams_->HasData(lane)) {
+  if (is_closed_ || !streams_->HasData(lane) || CarriesOnlyProbes(circuit)) {
     return false;
   }
   if (lane != Lane::kBulk) {
@@ -320,6 +344,7 @@ void Session::UpdateBulkShares() {
 void Session::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) {
   const Instant now = runtime_.GetNow();
   last_receive_time_ = now;
+  first_doubt_time_ = kDistantFuture;
   if (is_closed_) {
     return;
   }
@@ -429,6 +454,7 @@ SessionMetrics Session::GetSessionMetrics() const {
       .is_stalled = streams_->GetStreamCount() > 0 &&
                     now - std::min(stalled_since_, silent_since) >= kStalledThreshold,
       .stream_count = streams_->GetStreamCount(),
+      .last_activity_time = HasWaitingData() ? now : last_activity_time_,
       .roles = roles_};
   for (const auto& circuit : circuits_) {
     metrics.circuits.push_back(circuit->GetMetrics());

@@ -58,6 +58,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   // Refuses new streams while the node drains or interactive demand exceeds a link.
   void UpdateRefusal();
   void ScheduleMaintenance(Instant time) { maintenance_timer_.ArmNoLaterThan(time); }
+  bool HasWaitingData() const;
   bool IsStalled() const { return stalled_since_ != kDistantFuture; }
 
   struct BulkCircuit {
@@ -100,6 +101,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
 
   // Returns the best circuit but `excluded`: `preferred` if it works, else the fastest that does.
   Circuit* FindBestCircuit(std::optional<CircuitNumber> preferred, const Circuit* excluded) const;
+  bool CarriesOnlyProbes(const Circuit& circuit) const;
   void SelectBulkCircuits();
   // Returns the circuit that gets a copy of interactive packets now, or null.
   Circuit* GetCopyTarget() const;
@@ -112,6 +114,8 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   bool is_closed_ = false;
   Error close_reason_;
   Instant stalled_since_ = kDistantFuture;
+  // The first timeout since the last packet arrived.
+  Instant first_doubt_time_ = kDistantFuture;
   // The peer recently sent interactive data on this other circuit, so it doubts the usual one.
   CircuitNumber peer_alternative_ = 0;
   Instant peer_alternative_until_ = kDistantPast;

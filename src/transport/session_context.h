@@ -10,6 +10,7 @@
 namespace vantage {
 
 class Circuit;
+class RoutePolicy;
 class Session;
 
 inline constexpr const char* kDrainRefusalMessage = "stream refused: the node is shutting down";
@@ -30,6 +31,7 @@ struct SessionContext {
   // Takes a session that has closed, and destroys it after the current event.
   std::function<void(Session&)> retire_session;
 
+  RoutePolicy* policy = nullptr;
   Duration stall_timeout = 10s;
   bool is_draining = false;
   // Every circuit that ends at this node.

@@ -60,11 +60,11 @@ Result<StreamMultiplexer*> SessionTable::AcquireMultiplexer(NodeId destination) 
   }
   const auto [entry, is_new] = openers_.try_emplace(destination);
   if (is_new) {
-    entry->second = std::make_unique<OpenerSession>(context_, *policy_, destination);
+    entry->second = std::make_unique<OpenerSession>(context_, destination);
   }
   OpenerSession& session = *entry->second;
   if (is_new) {
-    policy_->HandleSessionOpened(session);
+    context_.policy->HandleSessionOpened(session);
   }
   if (StreamMultiplexer* streams = session.PrepareForNewStream()) {
     return streams;
@@ -226,7 +226,7 @@ void SessionTable::AnnounceClosedSessions() {
   while (!unannounced_openers_.empty()) {
     OpenerSession* session = unannounced_openers_.back();
     unannounced_openers_.pop_back();
-    policy_->HandleSessionClosed(*session);
+    context_.policy->HandleSessionClosed(*session);
   }
 }
 

@@ -20,7 +20,7 @@ class SessionTable {
   ~SessionTable();
 
   // Must precede every other call.
-  void SetRoutePolicy(RoutePolicy& policy) { policy_ = &policy; }
+  void SetRoutePolicy(RoutePolicy& policy) { context_.policy = &policy; }
   void SetStallTimeout(Duration timeout) { context_.stall_timeout = timeout; }
   // Refuses every new stream.
   void StartDrain() { context_.is_draining = true; }
@@ -51,7 +51,6 @@ class SessionTable {
 
   SessionContext context_;
   Runtime& runtime_;
-  RoutePolicy* policy_ = nullptr;
 
   LoopbackSession loopback_;
   std::map<NodeId, std::unique_ptr<OpenerSession>> openers_;

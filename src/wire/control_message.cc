@@ -84,6 +84,11 @@ struct FieldList<Introduction> {
   static void Visit(auto& codec, auto& message) { codec(message.peer, message.address); }
 };
 
+template <>
+struct FieldList<StallNotice> {
+  static void Visit(auto& codec, auto& notice) { codec(notice.responder, notice.opener); }
+};
+
 Bytes EncodeControlMessage(const ControlMessage& message) {
   return EncodeFields(kVersion, message);
 }

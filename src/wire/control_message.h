@@ -128,10 +128,18 @@ struct Introduction {
   bool operator==(const Introduction&) const = default;
 };
 
+// `responder` has data for a session of `opener` and no working circuit. An office passes it on.
+struct StallNotice {
+  NodeId responder{};
+  NodeId opener{};
+
+  bool operator==(const StallNotice&) const = default;
+};
+
 // The index of an alternative is its type on the wire: append only.
-using ControlMessage =
-    std::variant<StatusMessage, RecordMessage, RevocationMessage, LookupMessage,
-                 UnknownMemberMessage, LinkQuery, LinkReport, IntroductionRequest, Introduction>;
+using ControlMessage = std::variant<StatusMessage, RecordMessage, RevocationMessage, LookupMessage,
+                                    UnknownMemberMessage, LinkQuery, LinkReport,
+                                    IntroductionRequest, Introduction, StallNotice>;
 
 Bytes EncodeControlMessage(const ControlMessage& message);
 // Returns std::nullopt for a malformed message or one of another version.

@@ -22,7 +22,8 @@ std::vector<ControlMessage> ListControlMessages() {
           LinkQuery{LinkQuery::Scope::kTarget, kMember, kRate},
           LinkReport{true, true, {{kRate, kRate / 2, true}, {}}, {{kMember, 45100us, 1, true}}},
           IntroductionRequest{kMember},
-          Introduction{kMember, address}};
+          Introduction{kMember, address},
+          StallNotice{kMember, NodeId{7}}};
 }
 
 std::vector<DirectoryMessage> ListDirectoryMessages() {

@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint32_t kMagic = 0x565447;  // "VTG"
 constexpr uint8_t kLinkPacketFlag = 0x80;
+constexpr uint8_t kOverloadFlag = 0x40;
 constexpr uint8_t kReportFlag = 0x20;
 constexpr int kUrgencyShift = 3;
 constexpr int64_t kTimestampModulus = int64_t{1} << kTimestampBits;
@@ -54,7 +55,8 @@ Duration ExpandTimestampDifference(uint32_t ticks, Duration reference) {
 }
 
 void WriteLinkHeader(const LinkHeader& header, ByteWriter& writer) {
-  writer.WriteU8(kLinkPacketFlag | (header.has_report ? kReportFlag : 0) |
+  writer.WriteU8(kLinkPacketFlag | (header.is_overloaded ? kOverloadFlag : 0) |
+                 (header.has_report ? kReportFlag : 0) |
                  (static_cast<uint8_t>(header.urgency) << kUrgencyShift) |
                  static_cast<uint8_t>(header.payload_kind));
   writer.WriteU32(header.link_id);
@@ -65,7 +67,7 @@ void WriteLinkHeader(const LinkHeader& header, ByteWriter& writer) {
 
 LinkHeader ReadLinkHeader(ByteReader& reader) {
   const uint8_t flags = reader.ReadU8();
-  if ((flags & 0xc0) != kLinkPacketFlag ||
+  if ((flags & kLinkPacketFlag) == 0 ||
       (flags & 7) > static_cast<uint8_t>(PayloadKind::kCircuitBulk)) {
     reader.Invalidate();
     return {};
@@ -73,6 +75,7 @@ LinkHeader ReadLinkHeader(ByteReader& reader) {
   return {.payload_kind = static_cast<PayloadKind>(flags & 7),
           .urgency = static_cast<ReportUrgency>((flags >> kUrgencyShift) & 3),
           .has_report = (flags & kReportFlag) != 0,
+          .is_overloaded = (flags & kOverloadFlag) != 0,
           .link_id = reader.ReadU32(),
           .sequence = reader.ReadU24(),
           .timestamp = reader.ReadU24(),

@@ -106,6 +106,8 @@ struct LinkHeader {
   ReportUrgency urgency = ReportUrgency::kNone;
   // A DelayReport follows the payload.
   bool has_report = false;
+  // The sender cannot keep up with the datagrams that it receives.
+  bool is_overloaded = false;
   LinkId link_id = 0;
   // Truncated to kSequenceBits.
   uint32_t sequence = 0;
@@ -116,7 +118,7 @@ struct LinkHeader {
 
 inline bool IsLinkPacket(ByteView datagram) { return !datagram.empty() && datagram[0] >= 0x80; }
 // The bits of a datagram's first byte that identify a link packet of kind kCircuitBulk.
-inline constexpr uint8_t kBulkFlagsMask = 0xc7;
+inline constexpr uint8_t kBulkFlagsMask = 0x87;
 inline constexpr uint8_t kBulkFlags = 0x80 | static_cast<uint8_t>(PayloadKind::kCircuitBulk);
 inline bool IsBulkPacket(ByteView datagram) {
   return !datagram.empty() && (datagram[0] & kBulkFlagsMask) == kBulkFlags;

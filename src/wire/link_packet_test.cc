@@ -92,8 +92,8 @@ TEST(LinkPacketTest, TimestampDifferenceSurvivesWrapAround) {
 }
 
 auto GetFields(const LinkHeader& header) {
-  return std::tuple(header.payload_kind, header.urgency, header.has_report, header.link_id,
-                    header.sequence, header.timestamp, header.demand);
+  return std::tuple(header.payload_kind, header.urgency, header.has_report, header.is_overloaded,
+                    header.link_id, header.sequence, header.timestamp, header.demand);
 }
 
 TEST(LinkPacketTest, HeaderRoundTripsAndRejectsTruncation) {
@@ -101,6 +101,7 @@ TEST(LinkPacketTest, HeaderRoundTripsAndRejectsTruncation) {
     const LinkHeader header{.payload_kind = static_cast<PayloadKind>(values.DrawBelow(6)),
                             .urgency = static_cast<ReportUrgency>(values.DrawBelow(4)),
                             .has_report = values.DrawFlag(),
+                            .is_overloaded = values.DrawFlag(),
                             .link_id = values.DrawInteger<LinkId>(),
                             .sequence = values.DrawInteger<uint32_t>(kSequenceBits),
                             .timestamp = values.DrawInteger<uint32_t>(kTimestampBits),
@@ -117,12 +118,13 @@ TEST(LinkPacketTest, HeaderRoundTripsAndRejectsTruncation) {
 }
 
 TEST(LinkPacketTest, HeaderHasTheDocumentedLayout) {
-  const LinkHeader header{PayloadKind::kMessage, ReportUrgency::kLazy, true, 0x01020304, 5, 6, 7};
+  const LinkHeader header{
+      PayloadKind::kMessage, ReportUrgency::kLazy, true, false, 0x01020304, 5, 6, 7};
   EXPECT_EQ(EncodeWith(WriteLinkHeader, header), Bytes({0xaa, 1, 2, 3, 4, 0, 0, 5, 0, 0, 6, 7}));
 }
 
 TEST(LinkPacketTest, HeaderWithReservedBitOrUnknownKindIsInvalid) {
-  for (const uint8_t flags : {0x00, 0xc0, 0x86, 0x87}) {
+  for (const uint8_t flags : {0x00, 0x40, 0x86, 0x87}) {
     const Bytes encoded(LinkHeader::kSize, flags);
     ByteReader reader(encoded);
     ReadLinkHeader(reader);

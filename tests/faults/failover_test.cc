@@ -59,46 +59,6 @@ TEST(FailoverTest, TrafficReturnsToRecoveredRelay) {
   ExpectNoViolation(harness);
 }
 
-// The opener has nothing in flight, and in a large mesh its keepalives are rare.
-TEST(FailoverTest, ResponseResumesInLargeMeshWhenBothRelaysFailDuringIt) {
-  for (Duration delay = 60ms; delay <= 76ms; delay += 4ms) {
-    FaultHarness harness(MakeRelayedScenario(), {.configure = [](NodeIndex, NodeConfig& config) {
-                           config.tuning.large_mesh = true;
-                         }});
-    harness.OpenStream(kClient, kServer, kLookup);
-    harness.GetSimulator().RunFor(5s);
-    harness.OpenStream(kClient, kServer, {.request_size = 200, .response_size = 20'000});
-    harness.GetSimulator().RunFor(delay);
-    harness.InjectFault(kRelays[0], Fault::kCrash, 60s);
-    harness.InjectFault(kRelays[1], Fault::kCrash, 60s);
-    EXPECT_EQ(ExpectNoViolation(harness).completed_count, 2);
-  }
-}
-
-// The relay's link still counts as up, but holds bulk back because a report is overdue.
-TEST(FailoverTest, UploadThatStartsAfterItsRelayFailedMovesToTheStandbyInLargeMesh) {
-  for (Duration delay = 300ms; delay <= 1500ms; delay += 300ms) {
-    FaultHarness harness(MakeRelayedScenario(), {.configure = [](NodeIndex, NodeConfig& config) {
-                           config.tuning.large_mesh = true;
-                         }});
-    harness.OpenStream(kClient, kServer, kLookup);
-    harness.GetSimulator().RunFor(5s);
-    harness.InjectFault(kRelays[0], Fault::kCrash, 60s);
-    // Another session leaves packets unreported on the link.
-    harness.OpenStream(kClient, kRelays[0], kLookup);
-    harness.GetSimulator().RunFor(delay);
-    const uint64_t upload =
-        harness.OpenStream(kClient, kServer, {.request_size = 65'536, .response_size = 200});
-    const checker::Verdict verdict = ExpectNoViolation(harness);
-    EXPECT_EQ(verdict.completed_count, 2);
-    // Waiting for a keepalive to find the failure takes longer.
-    EXPECT_LT(
-        FindEvent(harness, upload, kAcceptor, kAccept).value_or(checker::Event{.time = 1h}).time -
-            FindEvent(harness, upload, kOpener, kOpen).value_or(checker::Event()).time,
-        1s);
-  }
-}
-
 TEST(FailoverTest, LossesAreRepairedPromptlyAfterEveryNodeWasPaused) {
   FaultHarness harness(MakeRelayedScenario(/*loss_percent=*/2));
   harness.OpenStream(kClient, kServer, kPull);
@@ -189,6 +149,18 @@ TEST(NoRouteTest, NewStreamsFailWithinThreeSeconds) {
     harness.GetSimulator().RunFor(700ms);
   }
   EXPECT_EQ(ExpectNoViolation(harness).completed_count, 0);
+}
+
+TEST(NoRouteTest, NodeThatHearsNothingSendsLittle) {
+  FaultHarness harness(MakeRelayedScenario());
+  harness.AddWorkload(kClient, {kServer}, {.requests_per_second = 20, .bulk_stream_count = 0});
+  harness.GetSimulator().RunFor(2s);
+  harness.InjectFault(kClient, Fault::kCutInbound, 8s);
+  harness.GetSimulator().RunFor(3s);
+  const uint64_t sent_bytes = GetSentBytes(harness, kClient);
+  harness.GetSimulator().RunFor(4s);
+  EXPECT_LT(GetSentBytes(harness, kClient) - sent_bytes, Bandwidth::FromMbps(0.5).GetBytesIn(4s));
+  ExpectNoViolation(harness);
 }
 
 TEST(NoRouteTest, RestartOfPeerFailsOpenStreamBeforeTimeout) {

@@ -29,8 +29,6 @@ struct Limits {
   Duration stall_timeout = 10s;
   // R + 100 ms on a network without loss or faults.
   Duration refusal_time = 3s;
-  // How much later a failure may be noticed on a silent stream, as in a large mesh.
-  Duration keepalive_margin{};
   // False skips kAvailability to kRefusalTime, which a machine that is short of CPU can violate.
   bool checks_liveness = true;
 };

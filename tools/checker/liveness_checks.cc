@@ -150,7 +150,7 @@ class LivenessCheck {
     if (side == Side::kOpener) {
       stream_.GetVerdict().Merge({.longest_wait = gap.GetLength()});
     }
-    if (gap.GetLength() > limit + limits_.keepalive_margin) {
+    if (gap.GetLength() > limit) {
       stream_.AddViolation(Property::kFailureTime, gap.begin,
                            fmt::format("{} got neither data nor an error for {:.3f}s",
                                        GetSideName(side), ToSeconds(gap.GetLength())));

@@ -142,6 +142,17 @@ void FaultHarness::InjectFault(NodeIndex node, Fault fault, Duration duration) {
                       [this, repair] { simulator_.ApplyEvent(repair); });
 }
 
+void FaultHarness::CutPath(NodeIndex first, NodeIndex second, Duration duration) {
+  fault_log_ += fmt::format("{:.3f}s cut_path {}-{} for {:.3f}s\n", ToSeconds(simulator_.GetNow()),
+                            first, second, ToSeconds(duration));
+  const std::pair sites(scenario_.nodes[first].site, scenario_.nodes[second].site);
+  EventSpec event{.action = EventAction::kSetPath, .site_pairs = {sites}, .loss = 1};
+  simulator_.ApplyEvent(event);
+  event.loss = scenario_.GetPath(sites.first, sites.second).loss;
+  simulator_.Schedule(simulator_.GetNow() + duration,
+                      [this, event] { simulator_.ApplyEvent(event); });
+}
+
 void FaultHarness::DeclareOverload(NodeIndex node) {
   RecordFault(node, checker::EventType::kOverload, 1000h);
 }

@@ -60,6 +60,8 @@ class FaultHarness {
 
   // Applies `fault` now and repairs it after `duration`.
   void InjectFault(NodeIndex node, Fault fault, Duration duration);
+  // Drops every packet between the sites of the two nodes for `duration`.
+  void CutPath(NodeIndex first, NodeIndex second, Duration duration);
   // Declares that `node` may refuse streams from now on.
   void DeclareOverload(NodeIndex node);
   void SnapshotDisks();

@@ -35,8 +35,9 @@ void PrintDistribution(std::string_view name, std::vector<Duration> durations) {
   fmt::print("\n");
 }
 
-int RunSeed(uint64_t seed, const std::string& history_file) {
-  const RandomRunResult result = RunRandomFaults(seed, /*is_traced=*/true);
+int RunSeed(uint64_t seed, const std::string& history_file, bool prints_rates) {
+  const RandomRunResult result =
+      RunRandomFaults(seed, prints_rates ? Trace::kStatesAndRates : Trace::kStates);
   fmt::print("{}\n{}\n", result.scenario_text, result.fault_log);
   for (const checker::Violation& violation : result.verdict.violations) {
     fmt::print("{}\n", violation.ToString());
@@ -96,6 +97,7 @@ int main(int argc, char** argv) {
   unsigned job_count = std::thread::hardware_concurrency();
   double reported_stall_s = 2;
   std::string history_file;
+  bool prints_rates = false;
   CLI::App app("Runs the randomized fault simulation. For a single seed, prints its details.");
   app.add_option("--seed", seed, "The first seed");
   CLI::Option* count_option =
@@ -104,8 +106,9 @@ int main(int argc, char** argv) {
   app.add_option("--report-stall", reported_stall_s,
                  "Lists seeds with a stall of this many seconds");
   app.add_option("--history", history_file, "Writes the history here")->excludes(count_option);
+  app.add_flag("--rates", prints_rates, "Traces the rates of all links")->excludes(count_option);
   CLI11_PARSE(app, argc, argv);
-  return seed_count == 1 ? vantage::testbed::RunSeed(seed, history_file)
+  return seed_count == 1 ? vantage::testbed::RunSeed(seed, history_file, prints_rates)
                          : vantage::testbed::RunSeeds(seed, seed_count, job_count,
                                                       vantage::FromSeconds(reported_stall_s));
 }

@@ -16,13 +16,13 @@ using enum Fault;
 constexpr Duration kFaultPhaseDuration = 12s;
 // Keeps the outages of endpoints distinct, so that each has its own deadlines.
 constexpr Duration kEndpointFaultGap = 4s;
-constexpr Duration kLargeMeshKeepalive = 16s;
 constexpr size_t kOverloadedStreamLimit = 6;
 
 class RandomRun {
  public:
   explicit RandomRun(uint64_t seed)
       : random_(seed),
+        path_random_(~seed),
         topology_(DrawTopology(seed, random_)),
         is_overloaded_(DrawChance(0.1)),
         is_large_mesh_(seed % 4 == 0),
@@ -40,8 +40,10 @@ class RandomRun {
                   random_()),
         healthy_times_(simulator_.GetScenario().nodes.size()) {}
 
-  RandomRunResult Run(bool is_traced) {
-    const auto tracer = is_traced ? std::make_unique<StateTracer>(simulator_) : nullptr;
+  RandomRunResult Run(Trace trace) {
+    const auto tracer = trace != Trace::kNone ? std::make_unique<StateTracer>(
+                                                    simulator_, trace == Trace::kStatesAndRates)
+                                              : nullptr;
     StartWorkloads();
     harness_.SnapshotDisks();
     while (simulator_.GetNow() < kFaultPhaseDuration) {
@@ -55,8 +57,7 @@ class RandomRun {
     WaitUntilHealthy();
     replayer_.ReplayPackets(0.3, 1s);
     simulator_.RunFor(1s);
-    const checker::Limits limits{.keepalive_margin = is_large_mesh_ ? kLargeMeshKeepalive : 0s};
-    return {harness_.DrainAndCheck(limits), harness_.GetHistory(), topology_.scenario_text,
+    return {harness_.DrainAndCheck(), harness_.GetHistory(), topology_.scenario_text,
             harness_.GetFaultLog()};
   }
 
@@ -105,6 +106,7 @@ class RandomRun {
   }
 
   // Fails one relay, or all but one at the same moment. The busiest go first, more often than not.
+  // A direct path may fail with them.
   void FailRelays() {
     static constexpr std::array kFaults = {kCrash,     kCrashOldDisk, kPause,
                                            kCut,       kCutInbound,   kCutOutbound,
@@ -124,6 +126,10 @@ class RandomRun {
     for (const NodeIndex relay : relays) {
       const Fault fault = DrawElement(kFaults);
       InjectFault(relay, fault, FromSeconds(DrawLogUniform(random_, 0.2, 12)));
+    }
+    if (path_random_.DrawFraction() < 0.3) {
+      harness_.CutPath(topology_.clients[path_random_() % topology_.clients.size()],
+                       topology_.servers[0], FromSeconds(DrawLogUniform(path_random_, 0.2, 12)));
     }
   }
 
@@ -172,6 +178,8 @@ class RandomRun {
   }
 
   SeededRandom random_;
+  // Separate, so that the cuts of direct paths leave a seed's other faults as they are.
+  SeededRandom path_random_;
   RandomTopology topology_;
   bool is_overloaded_;
   bool is_large_mesh_;
@@ -185,8 +193,6 @@ class RandomRun {
 
 }  // namespace
 
-RandomRunResult RunRandomFaults(uint64_t seed, bool is_traced) {
-  return RandomRun(seed).Run(is_traced);
-}
+RandomRunResult RunRandomFaults(uint64_t seed, Trace trace) { return RandomRun(seed).Run(trace); }
 
 }  // namespace vantage::testbed

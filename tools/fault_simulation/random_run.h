@@ -14,8 +14,11 @@ struct RandomRunResult {
   std::string fault_log;
 };
 
+// What a StateTracer prints during the run.
+enum class Trace : uint8_t { kNone, kStates, kStatesAndRates };
+
 // Runs a random mesh under load through random faults, then without faults, and checks its history.
-// The result depends only on `seed`. `is_traced` adds a StateTracer.
-RandomRunResult RunRandomFaults(uint64_t seed, bool is_traced = false);
+// The result depends only on `seed`.
+RandomRunResult RunRandomFaults(uint64_t seed, Trace trace = Trace::kNone);
 
 }  // namespace vantage::testbed

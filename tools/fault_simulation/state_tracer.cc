@@ -5,8 +5,10 @@
 
 namespace vantage::testbed {
 
-StateTracer::StateTracer(Simulator& simulator)
-    : simulator_(simulator), descriptions_(simulator.GetScenario().nodes.size()) {
+StateTracer::StateTracer(Simulator& simulator, bool prints_rates)
+    : simulator_(simulator),
+      prints_rates_(prints_rates),
+      descriptions_(simulator.GetScenario().nodes.size()) {
   for (NodeIndex node = 0; node < descriptions_.size(); ++node) {
     indexes_[simulator.GetId(node)] = node;
   }
@@ -22,7 +24,29 @@ void StateTracer::PrintChanges() {
       descriptions_[index] = std::move(description);
     }
   }
+  if (prints_rates_) {
+    PrintRates();
+  }
   simulator_.Schedule(simulator_.GetNow() + 50ms, [this] { PrintChanges(); });
+}
+
+void StateTracer::PrintRates() const {
+  static constexpr std::array kLimitNames = {"none", "path", "uplink", "downlink", "competition"};
+  for (NodeIndex index = 0; index < descriptions_.size(); ++index) {
+    const Node* node = simulator_.FindNode(index);
+    for (const auto& [id, peer] : indexes_) {
+      if (const auto link =
+              node != nullptr ? node->GetNeighbors().GetLinkMetrics(id) : std::nullopt) {
+        fmt::print(
+            "{:.3f}s link {}-{}: allowed_mbit={:.2f} sent_mbit={:.2f} limit={} queue_ms={:.0f} "
+            "loss={:.2f} mtu={}\n",
+            ToSeconds(simulator_.GetNow()), index, peer, link->outbound.allowed_rate.ToMbps(),
+            link->send_rate.ToMbps(), kLimitNames[static_cast<size_t>(link->send_limit)],
+            ToMilliseconds(link->outbound.queue_delay), link->outbound.loss.rate,
+            link->outbound.max_datagram_size);
+      }
+    }
+  }
 }
 
 std::string StateTracer::DescribeNode(const Node& node) const {

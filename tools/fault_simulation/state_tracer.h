@@ -12,14 +12,17 @@ namespace vantage::testbed {
 class StateTracer {
  public:
   // Must outlive the run.
-  explicit StateTracer(Simulator& simulator);
+  // `prints_rates` adds the rates of every link, every 50 ms.
+  StateTracer(Simulator& simulator, bool prints_rates);
 
  private:
   void PrintChanges();
+  void PrintRates() const;
   std::string DescribeNode(const Node& node) const;
   std::string DescribeCircuit(const CircuitMetrics& circuit, const CircuitRoles& roles) const;
 
   Simulator& simulator_;
+  bool prints_rates_;
   std::map<NodeId, NodeIndex> indexes_;
   std::vector<std::string> descriptions_;
 };
