@@ -193,8 +193,8 @@ void OpenerSession::HandleSelectionChange() {
   CircuitRoles roles;
   roles.interactive = interactive_ != nullptr ? interactive_->GetNumber() : 0;
   roles.standby = standby_ != nullptr ? std::optional(standby_->GetNumber()) : std::nullopt;
-  for (const BulkCircuit& entry : bulk_) {
-    roles.bulk.push_back(entry.circuit->GetNumber());
+  for (const Circuit* circuit : bulk_.GetCircuits()) {
+    roles.bulk.push_back(circuit->GetNumber());
   }
   std::vector<CircuitNumber> open_circuits;
   open_circuits.reserve(circuits_.size());

@@ -11,11 +11,7 @@ constexpr Duration kStalledThreshold = 3s;
 // A failure is dated at most this long before the first timeout, so that after a longer keepalive
 // interval the session still has most of `stall_timeout_s` to recover.
 constexpr Duration kMaxUnnoticedTime = 1700ms;
-constexpr Duration kShareUpdateInterval = 250ms;
-// Lets a circuit that carries little find out whether it could carry more.
-constexpr double kMinBulkShare = 0.1;
-// With the largest header of an established session, this fits kBaseDatagramSize.
-constexpr size_t kRecoveryFramesSize = 1080;
+constexpr Duration kFirstMaintenanceDelay = 250ms;
 // Interactive payload below this fraction of the uplink cannot be what overloads it. Headers and
 // repair can halve the payload of a full uplink, and its capacity can be overestimated by half.
 constexpr double kMinOverloadShare = 0.2;
@@ -38,7 +34,7 @@ Session::Session(SessionContext& context, bool is_opener, SessionKeys keys,
       maintenance_timer_(runtime_, [this] { HandleMaintenanceTimer(); }) {
   streams_ = CreateMultiplexer();
   stalled_since_ = runtime_.GetNow();
-  ScheduleMaintenance(runtime_.GetNow() + kShareUpdateInterval);
+  ScheduleMaintenance(runtime_.GetNow() + kFirstMaintenanceDelay);
 }
 
 Session::~Session() {
@@ -105,7 +101,7 @@ void Session::DestroyCircuit(const Circuit& circuit) {
   (*position)->DeclareAllLost();
   interactive_ = interactive_ == &circuit ? nullptr : interactive_;
   standby_ = standby_ == &circuit ? nullptr : standby_;
-  std::erase_if(bulk_, [&](const BulkCircuit& entry) { return entry.circuit == &circuit; });
+  bulk_.Remove(circuit);
   context_.circuits.erase(circuit.GetIdentity().id);
   circuits_.erase(position);
 }
@@ -161,13 +157,7 @@ void Session::SelectBulkCircuits() {
       std::ranges::find(selected, interactive_) == selected.end()) {
     selected.push_back(interactive_);
   }
-  if (!std::ranges::equal(selected, bulk_, {}, {}, &BulkCircuit::circuit)) {
-    bulk_.clear();
-    for (Circuit* circuit : selected) {
-      bulk_.push_back({circuit, 1.0 / static_cast<double>(selected.size()),
-                       circuit->GetDeliveredBytes(Lane::kBulk)});
-    }
-  }
+  bulk_.Assign(selected);
 }
 
 void Session::UpdateStall() {
@@ -198,8 +188,7 @@ void Session::HandleHealthChange(Circuit& circuit) {
   if (circuit.IsInDoubt()) {
     first_doubt_time_ = std::min(first_doubt_time_, runtime_.GetNow());
   }
-  const bool was_in_use = &circuit == interactive_ ||
-                          std::ranges::find(bulk_, &circuit, &BulkCircuit::circuit) != bulk_.end();
+  const bool was_in_use = &circuit == interactive_ || bulk_.Contains(circuit);
   if (was_in_use && !IsUsable(circuit) && !IsStalled()) {
     ++context_.link_context.counters.failovers;
   }
@@ -213,12 +202,12 @@ void Session::HandleLaneReady(Lane lane) {
     return;
   }
   if (lane == Lane::kBulk) {
-    for (const BulkCircuit& entry : bulk_) {
-      entry.circuit->Activate(lane);
+    for (Circuit* circuit : bulk_.GetCircuits()) {
+      circuit->Activate(lane);
       // While the link holds bulk back, nothing else would be sent that could time out.
-      if (entry.circuit->GetNextHop().IsHoldingBulk() && !entry.circuit->IsAwaitingAck() &&
-          !entry.circuit->IsInDoubt()) {
-        entry.circuit->SendPing();
+      if (circuit->GetNextHop().IsHoldingBulk() && !circuit->IsAwaitingAck() &&
+          !circuit->IsInDoubt()) {
+        circuit->SendPing();
       }
     }
   } else if (interactive_ != nullptr) {
@@ -244,17 +233,11 @@ bool Session::HasStreamData(const Circuit& circuit, Lane lane) {
   if (lane != Lane::kBulk) {
     return &circuit == interactive_;
   }
-  const bool is_avoided = bulk_.size() > 1 && circuit.GetNumber() == timed_out_circuit_ &&
-                          runtime_.GetNow() < bulk_recovery_end_;
-  return !is_avoided && std::ranges::find(bulk_, &circuit, &BulkCircuit::circuit) != bulk_.end();
+  return bulk_.CanSend(runtime_.GetNow(), circuit);
 }
 
-// The circuit's probes may pass while its bulk does not, because of a reduced MTU or a starved
-// queue at a relay. A retransmission that took the same way could then block its stream
-// indefinitely.
 void Session::HandleBulkTimeout(const Circuit& circuit) {
-  timed_out_circuit_ = circuit.GetNumber();
-  bulk_recovery_end_ = runtime_.GetNow() + circuit.GetRtt();
+  bulk_.StartRecovery(runtime_.GetNow(), circuit);
   ScheduleMaintenance(runtime_.GetNow());
 }
 
@@ -283,8 +266,8 @@ bool Session::WriteStreamFrames(Lane lane, size_t max_size, ByteWriter& writer,
   if (copy_target != nullptr) {
     max_size = std::min(max_size, copy_target->GetMaxStreamFramesSize(lane));
   }
-  if (lane == Lane::kBulk && now < bulk_recovery_end_) {
-    max_size = std::min(max_size, kRecoveryFramesSize);
+  if (lane == Lane::kBulk) {
+    max_size = bulk_.LimitFramesSize(now, max_size);
   }
   ByteWriter frames(writer.GetUnwritten().first(max_size));
   const bool ends_message = streams_->WriteFrames(lane, frames, record);
@@ -296,49 +279,19 @@ bool Session::WriteStreamFrames(Lane lane, size_t max_size, ByteWriter& writer,
     load_.AddSentBytes(now, frames.GetSize());
     context_.load.AddSentBytes(now, frames.GetSize());
     UpdateBacklog();
-  } else if (bulk_.size() > 1 && now - last_share_update_time_ >= kShareUpdateInterval) {
-    UpdateBulkShares();
+  } else {
+    bulk_.UpdateShares(now);
   }
   return ends_message;
 }
 
 double Session::GetBulkWeight(const Circuit& circuit) const {
-  const auto entry = std::ranges::find(bulk_, &circuit, &BulkCircuit::circuit);
   const auto stream_count = std::max<size_t>(1, streams_->GetBackloggedBulkStreamCount());
-  return static_cast<double>(stream_count) * (entry != bulk_.end() ? entry->share : 1);
+  return static_cast<double>(stream_count) * bulk_.GetShare(circuit);
 }
 
 Duration Session::GetAlternativeBulkRtt(const Circuit& circuit) const {
-  Duration rtt = 1h;
-  for (const BulkCircuit& entry : bulk_) {
-    rtt = entry.circuit != &circuit ? std::min(rtt, entry.circuit->GetBulkRtt()) : rtt;
-  }
-  return rtt;
-}
-
-// Weights follow throughput, as in coupled multipath congestion control (RFC 6356). The shares add
-// up to one, so a common bottleneck sees one session; and weight moves to where it buys most, which
-// balances the load among relays.
-void Session::UpdateBulkShares() {
-  last_share_update_time_ = runtime_.GetNow();
-  const auto get_new_bytes = [](const BulkCircuit& entry) {
-    return static_cast<double>(entry.circuit->GetDeliveredBytes(Lane::kBulk) -
-                               entry.delivered_bytes);
-  };
-  double total_bytes = 1;
-  for (const BulkCircuit& entry : bulk_) {
-    total_bytes += get_new_bytes(entry);
-  }
-  double total_share = 0;
-  for (BulkCircuit& entry : bulk_) {
-    entry.share +=
-        0.3 * (std::max(kMinBulkShare, get_new_bytes(entry) / total_bytes) - entry.share);
-    entry.delivered_bytes = entry.circuit->GetDeliveredBytes(Lane::kBulk);
-    total_share += entry.share;
-  }
-  for (BulkCircuit& entry : bulk_) {
-    entry.share /= total_share;
-  }
+  return bulk_.GetAlternativeRtt(circuit);
 }
 
 void Session::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) {
@@ -355,8 +308,8 @@ void Session::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& fram
   if (interactive_ != nullptr && (!frames.acks.empty() || frames.probe)) {
     // A gap in a stream lasts as long as the slowest of its circuits takes to fill it.
     Duration rtt = interactive_->GetRtt();
-    for (const BulkCircuit& entry : bulk_) {
-      rtt = std::max(rtt, entry.circuit->GetRtt());
+    for (const Circuit* bulk_circuit : bulk_.GetCircuits()) {
+      rtt = std::max(rtt, bulk_circuit->GetRtt());
     }
     streams_->SetRtt(rtt);
   }
@@ -436,7 +389,7 @@ void Session::HandleMaintenanceTimer() {
     HandleLaneReady(Lane::kBulk);
   }
   const Instant next_time =
-      std::min(Maintain(), now < bulk_recovery_end_ ? bulk_recovery_end_ : kDistantFuture);
+      std::min(Maintain(), now < bulk_.GetRecoveryEnd() ? bulk_.GetRecoveryEnd() : kDistantFuture);
   if (!is_closed_) {
     ScheduleMaintenance(std::max(now + 1ms, std::min(next_time, stall_deadline)));
   }

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "transport/bulk_circuits.h"
 #include "transport/circuit.h"
 #include "transport/session_context.h"
 
@@ -61,13 +62,6 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   bool HasWaitingData() const;
   bool IsStalled() const { return stalled_since_ != kDistantFuture; }
 
-  struct BulkCircuit {
-    Circuit* circuit = nullptr;
-    // The part of the session's weight that this circuit declares.
-    double share = 1;
-    uint64_t delivered_bytes = 0;
-  };
-
   SessionContext& context_;
   Runtime& runtime_;
   SessionKeys keys_;
@@ -79,7 +73,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   CircuitRoles roles_;
   Circuit* interactive_ = nullptr;
   Circuit* standby_ = nullptr;
-  std::vector<BulkCircuit> bulk_;
+  BulkCircuits bulk_;
 
   Instant last_receive_time_;
   // When stream frames were last sent or received, and last received.
@@ -106,7 +100,6 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   // Returns the circuit that gets a copy of interactive packets now, or null.
   Circuit* GetCopyTarget() const;
   void UpdateStall();
-  void UpdateBulkShares();
   void UpdateBacklog();
   void HandleMaintenanceTimer();
 
@@ -119,10 +112,6 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   // The peer recently sent interactive data on this other circuit, so it doubts the usual one.
   CircuitNumber peer_alternative_ = 0;
   Instant peer_alternative_until_ = kDistantPast;
-  Instant last_share_update_time_ = kDistantPast;
-  // Until this time bulk avoids that circuit, if it can, and large packets.
-  Instant bulk_recovery_end_ = kDistantPast;
-  CircuitNumber timed_out_circuit_ = 0;
 
   InteractiveLoad load_;
   OverloadDetector overload_;
