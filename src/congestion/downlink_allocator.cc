@@ -127,6 +127,7 @@ void DownlinkAllocator::ComputeFairShares(Instant now, Bandwidth budget) {
   for (Sender* sender : senders) {
     sender->max_share_ = budget * (sender->weight_ / std::max(total_weight, sender->weight_));
     sender->share_ = std::min(sender->share_, sender->max_share_);
+    fair_rate_ = sender->max_share_ / sender->weight_;
     budget -= sender->share_;
     total_weight -= sender->weight_;
   }

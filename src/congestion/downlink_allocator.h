@@ -57,6 +57,8 @@ class DownlinkAllocator {
   Bandwidth GetCeiling(Instant now, const Sender& sender) const;
 
   const CapacityEstimator& GetEstimator() const { return estimator_; }
+  // What one backlogged bulk stream may get. Zero until the capacity is known.
+  Bandwidth GetFairRate() const { return fair_rate_; }
   Bandwidth GetReceiveRate(Instant now) const { return receive_rate_.GetRate(now); }
 
  private:
@@ -70,6 +72,7 @@ class DownlinkAllocator {
   boost::intrusive::list<Sender, boost::intrusive::constant_time_size<false>> senders_;
   // Capacity that is neither used nor granted.
   Bandwidth spare_rate_;
+  Bandwidth fair_rate_;
   bool is_limit_in_use_ = false;
   Instant shared_until_ = kDistantPast;
 

@@ -320,6 +320,8 @@ AccessMetrics LinkTable::GetAccessMetrics() const {
                         .downlink_capacity = context_.downlink.GetEstimator().GetCapacity(),
                         .send_rate = context_.uplink.GetSendRate(now),
                         .receive_rate = context_.downlink.GetReceiveRate(now),
+                        .uplink_fair_rate = context_.uplink.GetFairRate(now),
+                        .downlink_fair_rate = context_.downlink.GetFairRate(),
                         .is_uplink_saturated = context_.uplink.IsLimiting(now),
                         .is_downlink_saturated = context_.downlink.GetEstimator().IsSaturated(now)};
   for (const auto& [id, entry] : links_) {

@@ -50,6 +50,9 @@ struct AccessMetrics {
   Bandwidth downlink_peak_rate;
   Bandwidth send_rate;
   Bandwidth receive_rate;
+  // What one backlogged bulk stream gets. Valid while that direction is at its known capacity.
+  Bandwidth uplink_fair_rate;
+  Bandwidth downlink_fair_rate;
   bool is_uplink_saturated = false;
   bool is_downlink_saturated = false;
 };

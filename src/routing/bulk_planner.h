@@ -1,94 +1,86 @@
 #pragma once
 
-#include <map>
 #include <optional>
 #include <vector>
 
+#include "routing/bulk_candidates.h"
 #include "routing/bulk_policy.h"
 #include "routing/bulk_rate_history.h"
-#include "routing/circuit_table.h"
+#include "routing/bulk_route_set.h"
+#include "routing/bulk_trial.h"
 
 namespace vantage {
 
-// Chooses the relay-disjoint routes that carry a session's bulk. Once the rate has levelled off:
+// Chooses the routes that carry a session's bulk. Once the rate has levelled off, it asks whether
+// an endpoint's access link is the bottleneck:
 //
-// - If both endpoints' access links have room, the bottleneck lies between them. It adds offices,
-//   or replaces its slowest route if it has enough.
-// - Otherwise, and for a home, it adds or removes one route on trial. It keeps a relay only if the
-//   total rate is higher with it.
+// - If neither is, it adds routes, or replaces its slowest if it has enough.
+// - If one may be, it adds one route to find out.
+// - If one is, relays gain nothing, and it removes a route.
 //
-// A route is first a nominee, until its own probe admits it. The direct path costs no other member
-// anything, so it needs no trial.
+// A route is first a nominee, until its own probes admit it, and then on trial.
 class BulkPlanner final : public BulkPolicy {
  public:
   BulkPlanner(const RoutingContext& context, NodeId peer, CircuitTable& circuits,
               RouteRanker& ranker);
 
   void Update(const Route& interactive_route) override;
-  const std::vector<Route>& GetRoutes() const override { return routes_; }
+  const std::vector<Route>& GetRoutes() const override { return routes_.GetAssigned(); }
   bool NeedsCircuit(const Route& route) const override;
+  bool NeedsProbes(const Route& route) const override { return Contains(nominees_, route); }
 
  private:
-  enum class Purpose : uint8_t { kAddition, kTrial, kReplacement };
-  struct Nominee {
-    Route route;
-    Purpose purpose = Purpose::kAddition;
-  };
-  struct Trial {
-    Route route;
-    bool is_removal = false;
-    Bandwidth baseline;
-    Instant end_time;
-  };
-
-  // Both concern this node's access link, in the direction of the bulk.
-  AccessLoad GetLocalLoad() const;
-  Instant& GetConfirmationExpiry() const;
-  const RouteMetrics& GetHops(const TrackedCircuit& circuit) const;
-  bool PrefersInteractiveRoute() const;
-  bool HasLevelledOff() const;
-  bool AreRoutesWorking() const;
-
-  void DropBrokenRoutes();
+  void HandleIdle();
   void ShedOverloadedRoute();
-  bool IsOverloaded(const TrackedCircuit& circuit) const;
-  void AdmitNominees();
-  bool IsAdmissible(const TrackedCircuit& circuit) const;
+
+  bool IsDecisionDue() const;
   void Decide();
-  std::vector<RouteCandidate> ListEligibleCandidates();
-  void Nominate(const RouteCandidate& candidate, Purpose purpose);
-  size_t GetMaxRouteCount() const;
-  void NominateReplacement(std::vector<RouteCandidate> candidates);
-  void ReplaceSlowestRoute(const TrackedCircuit& nominee);
-  void StartRemovalTrial();
-  void StartTrial(const Route& route, bool is_removal);
-  void FinishTrial();
+  // Returns null while it waits for the peer's answer.
+  const AccessLoad* FetchRemoteLoad();
+  // Both concern this node's access link, in the direction of the bulk.
+  AccessState ClassifyLocalLink() const;
+  Instant& GetConfirmationExpiry() const;
+
+  void NominateRoutes();
+  void Nominate(const RouteCandidate& candidate);
+  void AdmitNominees();
   void AddRoute(const Route& route);
-  void Reject(const Route& route);
-  void PostponeDecision(Duration delay);
+  void RemoveRoute();
+  void EvaluateTrial();
+  void RecordPlateau();
 
   const RoutingContext& context_;
   NodeId peer_;
   CircuitTable& circuits_;
   RouteRanker& ranker_;
-  Route interactive_route_;
-  Duration rtt_{};
-  std::vector<Route> routes_;
-  std::vector<Nominee> nominees_;
-  std::optional<Trial> trial_;
-  // Routes that gained nothing, and when they may be nominated again.
-  std::map<Route, Instant> rejections_;
+  BulkRouteSet routes_;
+  BulkCandidates candidates_;
   BulkRateHistory rates_;
+  std::vector<Route> nominees_;
+  std::optional<BulkTrial> trial_;
+
+  // As of the last Update(). Bulk takes `preferred_route_` where a relay gains it nothing.
+  Route preferred_route_;
+  Duration rtt_{};
+  BulkDemand demand_;
   // Set while bulk flows.
   std::optional<Instant> start_time_;
   Instant last_active_time_ = kDistantPast;
-  Instant next_decision_time_ = kDistantPast;
-  Instant last_addition_time_ = kDistantPast;
-  Instant next_shedding_time_ = kDistantPast;
-  Instant next_trial_time_ = kDistantPast;
+
+  // As of the last decision. The state is that of the fuller endpoint.
+  AccessState state_ = AccessState::kHasRoom;
+  Bandwidth decision_rate_;
+  Instant decision_time_ = kDistantPast;
+
   Instant load_query_time_ = kDistantPast;
-  Duration trial_backoff_;
-  bool has_removal_failed_ = false;
+  Instant next_decision_time_ = kDistantPast;
+  Instant next_shedding_time_ = kDistantPast;
+  Instant next_removal_time_ = kDistantPast;
+  Duration removal_backoff_;
+  // More routes gained nothing at `plateau_rate_`, and are not tried near it until this time.
+  Instant plateau_expiry_ = kDistantPast;
+  Bandwidth plateau_rate_;
+  Duration plateau_lifetime_;
 };
 
 }  // namespace vantage

@@ -17,6 +17,8 @@ class BulkPolicy {
   virtual const std::vector<Route>& GetRoutes() const = 0;
   // True if the circuit on `route` should stay although it has no role.
   virtual bool NeedsCircuit(const Route& route) const = 0;
+  // True if the circuit on `route` should be probed often although it has a role.
+  virtual bool NeedsProbes(const Route& route) const = 0;
 };
 
 }  // namespace vantage

@@ -32,7 +32,7 @@ Bandwidth BulkRateHistory::GetRate(Duration from_age, Duration to_age) const {
   const Sample& first = FindSample(from_age);
   const Sample& last = FindSample(to_age);
   const uint64_t byte_count =
-      last.sent_bytes - first.sent_bytes + last.received_bytes - first.received_bytes;
+      IsPull() ? last.received_bytes - first.received_bytes : last.sent_bytes - first.sent_bytes;
   return Bandwidth::FromBytes(static_cast<double>(byte_count),
                               std::max<Duration>(last.time - first.time, 1ms));
 }

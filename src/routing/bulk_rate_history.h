@@ -14,7 +14,7 @@ class BulkRateHistory {
   // The byte counts are totals.
   void AddSample(Instant now, uint64_t sent_bytes, uint64_t received_bytes);
 
-  // Both directions together, between `from_age` and `to_age` ago.
+  // In the busier direction, between `from_age` and `to_age` ago.
   Bandwidth GetRate(Duration from_age, Duration to_age = Duration::zero()) const;
   // True if the session has received at least as much as it has sent.
   bool IsPull() const;

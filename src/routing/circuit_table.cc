@@ -22,7 +22,6 @@ constexpr double kNormalHopLoss = 0.07;
 constexpr double kExcessLossWeight = 400;
 constexpr int kMaxOverloadFactor = 4;
 constexpr Duration kSettlingTime = 2s;
-constexpr Duration kOverloadMemory = 30s;
 
 struct RouteLoss {
   // The mean of both directions.
@@ -108,6 +107,8 @@ void CircuitTable::Update(TrackedCircuit& circuit, const CircuitMetrics& metrics
   };
   const uint64_t sent = get_increase(circuit.bulk_bytes_delivered, metrics.bulk_bytes_delivered);
   const uint64_t received = get_increase(circuit.bulk_bytes_received, metrics.bulk_bytes_received);
+  ranker_.RecordInteractiveBytes(
+      get_increase(circuit.interactive_bytes, metrics.interactive_bytes));
   bulk_bytes_sent_ += sent;
   bulk_bytes_received_ += received;
   const Duration window = std::max(elapsed, kRateAveragingTime);
@@ -124,15 +125,10 @@ void CircuitTable::Update(TrackedCircuit& circuit, const CircuitMetrics& metrics
   }
   static_cast<CircuitMetrics&>(circuit) = metrics;
   // The samples around an outage say nothing about load.
-  const bool is_settled = context_.GetNow() > circuit.state_time + kSettlingTime;
-  // The overload ends when the session leaves, so it is remembered, or the session would return.
-  circuit.overload_cost =
-      std::max(is_settled ? ComputeOverloadCost(circuit) : Duration::zero(),
-               circuit.overload_cost -
-                   Scale(circuit.overload_cost,
-                         std::min(1.0, ToSeconds(elapsed) / ToSeconds(kOverloadMemory))));
-  circuit.cost =
-      ranker_.ComputeCost(metrics.route, metrics.base_rtt, loss.one_way) + circuit.overload_cost;
+  if (context_.GetNow() > circuit.state_time + kSettlingTime) {
+    ranker_.RecordOverload(circuit.route, ComputeOverloadCost(circuit));
+  }
+  circuit.cost = ranker_.ComputeCost(metrics.route, metrics.base_rtt, loss.one_way);
 }
 
 const TrackedCircuit* CircuitTable::Find(const Route& route) const {

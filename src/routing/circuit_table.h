@@ -25,8 +25,6 @@ struct TrackedCircuit : CircuitMetrics {
   bool is_loss_falling = true;
   // Valid if IsWorking().
   Duration cost{};
-  // The part of `cost` that is due to present or recent overload.
-  Duration overload_cost{};
   // Bulk bytes in both directions, averaged over about two seconds.
   Bandwidth bulk_rate;
 

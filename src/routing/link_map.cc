@@ -20,16 +20,18 @@ constexpr size_t kMaxStoredLinkCount = kMaxReportedLinkCount + 16;
 // A link measurement that moves less than this keeps its old values, and the rankings stay valid.
 constexpr double kMinRttChange = 0.01;
 constexpr float kMinLossChange = 0.01F;
-constexpr double kMinSaturatedFraction = 0.75;
-constexpr double kMaxSaturatedFraction = 1.08;
+// The shaper and the allocator leave up to 6% of a full link unused, and loss takes a few more.
+constexpr double kMinFullFraction = 0.85;
+// A measured capacity is kept current only by traffic that comes near it.
+constexpr double kMinTrackedFraction = 0.5;
 
-// The link layer's saturation flags are not used, because several links that each have a bottleneck
-// of their own raise them too. Packet trains tell these cases apart: a node that exceeds the peak
-// rate of each of its links has an access link faster than all of them.
-AccessLoad CreateAccessLoad(std::optional<Bandwidth> capacity, Bandwidth peak_rate,
-                            Bandwidth rate) {
-  return {std::max(capacity.value_or(Bandwidth()), peak_rate), rate,
-          rate > peak_rate * kMinSaturatedFraction && rate < peak_rate * kMaxSaturatedFraction};
+AccessLoad CreateAccessLoad(std::optional<Bandwidth> measured_capacity, Bandwidth peak_rate,
+                            Bandwidth rate, Bandwidth fair_rate) {
+  const Bandwidth capacity = measured_capacity.value_or(Bandwidth());
+  if (!measured_capacity || rate < capacity * kMinTrackedFraction) {
+    return {std::max(capacity, peak_rate), rate};
+  }
+  return {capacity, rate, rate > capacity * kMinFullFraction ? fair_rate : Bandwidth()};
 }
 
 bool IsSimilar(const LinkMap::Measurement& first, const LinkMap::Measurement& second) {
@@ -192,9 +194,10 @@ const NodeLoad& LinkMap::GetOwnLoad() {
   }
   own_load_expiry_ = context_.GetNow() + kOwnLoadLifetime;
   const AccessMetrics access = context_.neighbors.GetAccessMetrics();
-  own_load_ = {
-      CreateAccessLoad(access.uplink_capacity, access.uplink_peak_rate, access.send_rate),
-      CreateAccessLoad(access.downlink_capacity, access.downlink_peak_rate, access.receive_rate)};
+  own_load_ = {CreateAccessLoad(access.uplink_capacity, access.uplink_peak_rate, access.send_rate,
+                                access.uplink_fair_rate),
+               CreateAccessLoad(access.downlink_capacity, access.downlink_peak_rate,
+                                access.receive_rate, access.downlink_fair_rate)};
   return own_load_;
 }
 

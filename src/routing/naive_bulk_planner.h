@@ -23,6 +23,7 @@ class NaiveBulkPlanner final : public BulkPolicy {
   void Update(const Route& interactive_route) override;
   const std::vector<Route>& GetRoutes() const override { return routes_; }
   bool NeedsCircuit(const Route& route) const override { return route == nominee_; }
+  bool NeedsProbes(const Route& /*route*/) const override { return false; }
 
  private:
   void RunPeriod();

@@ -24,6 +24,14 @@ constexpr Duration kRelayCost = 300us;
 constexpr double kSharedOfficeRelayFactor = 1.1;
 constexpr Duration kSharedOfficeRelayCost = 4ms;
 constexpr double kTypicalMessageSize = 10'000;
+// The part of its link that RelayTable lets a home give to relayed requests.
+constexpr double kHomeInteractiveShare = 0.4;
+// Bounds the cost of a home at 400 message times, which no direct path exceeds.
+constexpr double kMaxUtilization = 0.95;
+// Spans several requests at the lowest rate that can overload a home.
+constexpr Duration kLoadAveragingTime = 3s;
+// Each return to an overloaded relay costs seconds of slow requests, so it must be rare.
+constexpr Duration kLoadMemory = 2min;
 constexpr double kPerturbationFraction = 0.02;
 constexpr Bandwidth kAssumedOfficeCapacity = Bandwidth::FromMbps(100);
 constexpr Bandwidth kAssumedHomeCapacity = Bandwidth::FromMbps(10);
@@ -40,6 +48,7 @@ RouteRanker::RouteRanker(const RoutingContext& context, NodeId peer)
     : context_(context),
       peer_(peer),
       salt_(context.control.runtime.GetRandom()()),
+      interactive_rate_(kLoadAveragingTime),
       attention_time_(context.GetNow()) {}
 
 // Enumeration is the costly part, so it becomes rarer as the session ages.
@@ -69,7 +78,7 @@ void RouteRanker::ExpectChanges() {
 }
 
 void RouteRanker::RankCandidates() {
-  ranking_expiry_ = kDistantFuture;
+  ranking_expiry_ = context_.GetNow() + kMaxEnumerationInterval;
   // An unmeasured direct path ranks first, so that it gets measured. The standby covers for it.
   const LinkMap::Measurement* direct = context_.links.FindMeasurement(peer_);
   const bool is_reachable = direct != nullptr && direct->is_reachable;
@@ -111,7 +120,7 @@ RouteCandidate RouteRanker::CreateCandidate(const RouteEstimate& estimate) {
   candidate.is_suspect = trial.failure_count > 0;
   if (!candidate.is_suspect) {
     candidate.rtt = trial.rtt;
-    candidate.cost = trial.cost;
+    candidate.cost = trial.cost + ComputeLoadCost(route);
     candidate.is_estimated = true;
   }
   return candidate;
@@ -139,14 +148,66 @@ Duration RouteRanker::ComputeCost(const Route& route, Duration rtt, double loss)
   if (!route.empty() && context_.IsSharedOffice(peer_)) {
     cost = Scale(cost, kSharedOfficeRelayFactor) + kSharedOfficeRelayCost;
   }
+  return cost + (kRelayCost * std::ssize(route)) + ComputeLoadCost(route);
+}
+
+// Near a home's limit for requests, this follows the 99th percentile of an M/D/1 queue.
+Duration RouteRanker::ComputeLoadCost(const Route& route) const {
+  const Instant now = context_.GetNow();
   Bandwidth narrowest = Bandwidth::Unlimited();
+  double overload_seconds = 0;
   for (const NodeId relay : route) {
-    cost += kRelayCost;
     if (!context_.control.IsOffice(relay)) {
       narrowest = std::min(narrowest, FindRelayCapacity(relay).value_or(kAssumedOfficeCapacity));
     }
+    if (const auto overload = overloads_.find(relay); overload != overloads_.end()) {
+      overload_seconds = std::max(overload_seconds, overload->second.Get(now));
+    }
   }
-  return cost + narrowest.GetTransferTime(kTypicalMessageSize);
+  const double utilization = Bandwidth::FromBytesPerSecond(peak_interactive_rate_.Get(now)) /
+                             (narrowest * kHomeInteractiveShare);
+  const double idle_fraction = 1 - std::min(utilization, kMaxUtilization);
+  return Scale(narrowest.GetTransferTime(kTypicalMessageSize),
+               1 / (idle_fraction * idle_fraction)) +
+         FromSeconds(overload_seconds);
+}
+
+double RouteRanker::DecayingPeak::Get(Instant now) const {
+  return value_ > 0 ? value_ * std::exp(-ToSeconds(now - time_) / ToSeconds(kLoadMemory)) : 0;
+}
+
+bool RouteRanker::DecayingPeak::Raise(Instant now, double value) {
+  const bool is_peak = value > Get(now);
+  if (is_peak) {
+    value_ = value;
+    time_ = now;
+  }
+  return is_peak;
+}
+
+void RouteRanker::RecordInteractiveBytes(uint64_t byte_count) {
+  const Instant now = context_.GetNow();
+  interactive_rate_.Add(now, static_cast<double>(byte_count));
+  if (peak_interactive_rate_.Raise(now, interactive_rate_.GetRate(now).ToBytesPerSecond())) {
+    ranking_expiry_ = kDistantPast;
+  }
+}
+
+// An office is at fault only on a route without a home, whose link is far narrower.
+void RouteRanker::RecordOverload(const Route& route, Duration delay) {
+  if (delay <= Duration::zero()) {
+    return;
+  }
+  const Instant now = context_.GetNow();
+  std::erase_if(overloads_,
+                [now](const auto& entry) { return entry.second.Get(now) < ToSeconds(kRelayCost); });
+  for (const NodeId relay : route) {
+    if ((!context_.control.IsOffice(relay) || !HasHomeRelay(route)) &&
+        (overloads_.size() < kMaxTrialCount || overloads_.contains(relay)) &&
+        overloads_[relay].Raise(now, ToSeconds(delay))) {
+      ranking_expiry_ = kDistantPast;
+    }
+  }
 }
 
 Bandwidth RouteRanker::EstimateSpareCapacity(const Route& route) const {
@@ -189,7 +250,8 @@ void RouteRanker::RecordMeasurement(const Route& route, Duration rtt, Duration c
   Trial& trial = InsertTrial(route);
   const Duration lifetime =
       std::clamp(4 * trial.lifetime, kMinMeasurementLifetime, kMeasurementLifetime);
-  trial = {context_.GetNow() + context_.control.DrawInterval(lifetime), lifetime, rtt, cost};
+  trial = {context_.GetNow() + context_.control.DrawInterval(lifetime), lifetime, rtt,
+           cost - ComputeLoadCost(route)};
 }
 
 void RouteRanker::RecordFailure(const Route& route) {

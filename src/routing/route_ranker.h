@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "congestion/rate_meter.h"
 #include "routing/route_enumerator.h"
 #include "routing/routing_context.h"
 #include "wire/route.h"
@@ -36,8 +37,9 @@ class RouteRanker {
   void ExpectChanges();
   bool HasHomeRelay(const Route& route) const;
 
-  // The round trip, raised for `loss` (one way) and for relays that are narrower than this node's
-  // link. Bulk load does not enter, so it cannot make interactive routes oscillate.
+  // The round trip, raised for `loss` (one way), for homes that are narrow for this session's
+  // requests, and for relays that were overloaded. Bulk load does not enter, so it cannot make
+  // interactive routes oscillate.
   Duration ComputeCost(const Route& route, Duration rtt, double loss) const;
   // Adds up to 2% to `cost`. The amount is fixed per session and route, and makes each of several
   // near-equal routes win with a probability proportional to its spare capacity.
@@ -48,6 +50,11 @@ class RouteRanker {
   // The least unused capacity of the route's relays, or a guess if they have not reported it.
   Bandwidth EstimateSpareCapacity(const Route& route) const;
 
+  void RecordInteractiveBytes(uint64_t byte_count);
+  // A circuit on `route` delays requests by `delay`. The relays at fault keep that cost for a
+  // while, on every route, because the overload ends when the session leaves.
+  void RecordOverload(const Route& route, Duration delay);
+  // `cost` is a result of ComputeCost() from the same moment.
   void RecordMeasurement(const Route& route, Duration rtt, Duration cost);
   // Makes the route suspect for a time that doubles with each consecutive failure.
   void RecordFailure(const Route& route);
@@ -60,12 +67,26 @@ class RouteRanker {
     Instant expiry;
     Duration lifetime{};
     Duration rtt{};
+    // Without ComputeLoadCost(), which changes.
     Duration cost{};
     int failure_count = 0;
   };
 
+  // The highest recent value of a quantity, which decays with the time constant kLoadMemory.
+  class DecayingPeak {
+   public:
+    double Get(Instant now) const;
+    // Returns true if `value` is a new peak.
+    bool Raise(Instant now, double value);
+
+   private:
+    double value_ = 0;
+    Instant time_;
+  };
+
   void RankCandidates();
   RouteCandidate CreateCandidate(const RouteEstimate& estimate);
+  Duration ComputeLoadCost(const Route& route) const;
   std::optional<Bandwidth> FindRelayCapacity(NodeId relay) const;
   Trial& InsertTrial(const Route& route);
 
@@ -73,6 +94,11 @@ class RouteRanker {
   NodeId peer_;
   uint64_t salt_;
   std::map<Route, Trial> trials_;
+  // In seconds of delay.
+  std::map<NodeId, DecayingPeak> overloads_;
+  RateMeter interactive_rate_;
+  // In bytes per second.
+  DecayingPeak peak_interactive_rate_;
   std::vector<RouteEstimate> estimates_;
   std::vector<RouteCandidate> candidates_;
   uint64_t link_map_version_ = 0;

@@ -149,7 +149,7 @@ void SessionRouter::ProbeCandidates() {
   next_probe_time_ = now + kProbeInterval;
   for (const TrackedCircuit& circuit : circuits_.GetCircuits()) {
     if (circuit.state == CircuitState::kWorking &&
-        (!HasRole(circuit.number) || now < inspection_end_)) {
+        (!HasRole(circuit.number) || bulk_->NeedsProbes(circuit.route) || now < inspection_end_)) {
       session_.ProbeCircuit(circuit.number);
     }
   }

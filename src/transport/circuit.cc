@@ -62,8 +62,10 @@ bool Circuit::HandlePacket(const CircuitHeader& header, MutableByteView body,
   if (health_.IsFailing() && last_receive_time_ - last_probe_time_ > GetRtt()) {
     SendProbe();
   }
+  interactive_bytes_received_ += lane == Lane::kInteractive ? payload.bytes.size() : 0;
   if (lane == Lane::kBulk) {
     bulk_bytes_received_ += payload.bytes.size();
+    received_weight_code_ = header.weight;
     context_.own_bulk_receive_rate.Add(last_receive_time_,
                                        static_cast<double>(payload.bytes.size()));
   }
@@ -320,7 +322,10 @@ CircuitMetrics Circuit::GetMetrics() const {
           .inbound_hops = telemetry_.GetInboundHops(),
           .last_probe_reply_time = last_probe_reply_time_,
           .bulk_bytes_delivered = GetDeliveredBytes(Lane::kBulk),
-          .bulk_bytes_received = bulk_bytes_received_};
+          .bulk_bytes_received = bulk_bytes_received_,
+          .interactive_bytes = GetDeliveredBytes(Lane::kInteractive) + interactive_bytes_received_,
+          .sent_bulk_weight = owner_.GetBulkWeight(*this),
+          .received_bulk_weight = DecodeWeight(received_weight_code_)};
 }
 
 }  // namespace vantage

@@ -194,6 +194,8 @@ class Circuit {
   RepairDecoder repair_decoder_;
   Instant last_receive_time_ = kDistantPast;
   uint64_t bulk_bytes_received_ = 0;
+  uint64_t interactive_bytes_received_ = 0;
+  uint8_t received_weight_code_ = 0;
   Instant last_ack_sent_time_ = kDistantPast;
   Instant ack_deadline_ = kDistantFuture;
   // The next acknowledgment decides whether the peer gives up the circuit, so it is repeated.

@@ -53,7 +53,7 @@ struct FieldList<AccessLoad> {
   static void Visit(auto& codec, auto& load) {
     codec.Quantize(load.capacity, kRateStep, 3);
     codec.Quantize(load.rate, kRateStep, 3);
-    codec(load.is_saturated);
+    codec.Quantize(load.fair_rate, kRateStep, 3);
   }
 };
 

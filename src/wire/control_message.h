@@ -77,7 +77,8 @@ struct AccessLoad {
   // The capacity, or a lower bound on it. Zero if unknown.
   Bandwidth capacity;
   Bandwidth rate;
-  bool is_saturated = false;
+  // What one backlogged bulk stream gets. Zero unless `rate` is at a measured capacity.
+  Bandwidth fair_rate;
 
   bool operator==(const AccessLoad&) const = default;
 };

@@ -14,16 +14,17 @@ constexpr Bandwidth kRate = Bandwidth::FromMbps(80);
 
 std::vector<ControlMessage> ListControlMessages() {
   const SocketAddress address = SocketAddress::FromIpv4(0xc0000201, 7400);
-  return {StatusMessage{true, true, 1, 2, 3, 6040, 5, address, WallTime(1'800'000'000s)},
-          RecordMessage{{1, 2, 3}},
-          RevocationMessage{{4, 5}},
-          LookupMessage{kMember},
-          UnknownMemberMessage{kMember, true},
-          LinkQuery{LinkQuery::Scope::kTarget, kMember, kRate},
-          LinkReport{true, true, {{kRate, kRate / 2, true}, {}}, {{kMember, 45100us, 1, true}}},
-          IntroductionRequest{kMember},
-          Introduction{kMember, address},
-          StallNotice{kMember, NodeId{7}}};
+  return {
+      StatusMessage{true, true, 1, 2, 3, 6040, 5, address, WallTime(1'800'000'000s)},
+      RecordMessage{{1, 2, 3}},
+      RevocationMessage{{4, 5}},
+      LookupMessage{kMember},
+      UnknownMemberMessage{kMember, true},
+      LinkQuery{LinkQuery::Scope::kTarget, kMember, kRate},
+      LinkReport{true, true, {{kRate, kRate / 2, kRate / 5}, {}}, {{kMember, 45100us, 1, true}}},
+      IntroductionRequest{kMember},
+      Introduction{kMember, address},
+      StallNotice{kMember, NodeId{7}}};
 }
 
 std::vector<DirectoryMessage> ListDirectoryMessages() {

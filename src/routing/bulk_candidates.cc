@@ -1,0 +1,142 @@
+#include "routing/bulk_candidates.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace vantage {
+namespace {
+
+// A stream's reordering memory grows with the round trip of its slowest route.
+constexpr double kMaxRttFactor = 2;
+constexpr Duration kMaxRttExcess = 40ms;
+// Of offices and of homes each: enough to fill a session's routes in one survey.
+constexpr size_t kMaxSampleSize = 4;
+// A handshake and a query on the longest supported path.
+constexpr Duration kSurveyTimeout = 700ms;
+// The spare capacity, relative to the session's rate, for which a relay is worth a circuit. A home
+// must offer more, because its owner pays for the traffic.
+constexpr double kMinOfficeOffer = 0.1;
+constexpr double kMinHomeOffer = 0.3;
+// Covers the headers that a relay's rate includes and the session's does not, and some noise.
+constexpr double kMinFairRateGain = 1.15;
+// Long enough that the sessions which leave an overloaded route do not bring the overload back.
+constexpr Duration kRejectionLifetime = 2min;
+constexpr size_t kMaxRejectionCount = 64;
+
+}  // namespace
+
+bool BulkCandidates::IsEligible(const RouteCandidate& candidate,
+                                const std::vector<Route>& used_routes) const {
+  const auto rejection = rejections_.find(candidate.route);
+  return !candidate.is_suspect && candidate.is_estimated &&
+         (rejection == rejections_.end() || rejection->second < context_.GetNow()) &&
+         std::ranges::none_of(used_routes, [&](const Route& route) {
+           return route == candidate.route || ShareRelay(route, candidate.route);
+         });
+}
+
+std::optional<RouteCandidate> BulkCandidates::FindDirectPath(
+    const std::vector<Route>& used_routes) {
+  const RouteCandidate& direct =
+      *std::ranges::find(ranker_.ListCandidates(), Route(), &RouteCandidate::route);
+  return IsEligible(direct, used_routes) ? std::optional(direct) : std::nullopt;
+}
+
+bool BulkCandidates::StartSurvey(const std::vector<Route>& used_routes, Duration rtt) {
+  std::vector<RouteCandidate> candidates = ranker_.ListCandidates();
+  std::erase_if(candidates, [&](const RouteCandidate& candidate) {
+    return candidate.route.size() != 1 || !IsEligible(candidate, used_routes) ||
+           candidate.rtt > Scale(rtt, kMaxRttFactor) + kMaxRttExcess;
+  });
+  context_.control.KeepRandom(candidates, candidates.size());
+  sample_.clear();
+  survey_time_ = context_.GetNow();
+  for (const RouteCandidate& candidate : candidates) {
+    if (static_cast<size_t>(std::ranges::count(sample_, candidate.has_home_relay,
+                                               &RouteCandidate::has_home_relay)) < kMaxSampleSize) {
+      sample_.push_back(candidate);
+      context_.control.Send(candidate.route.front(), LinkQuery{LinkQuery::Scope::kLoadOnly});
+    }
+  }
+  return IsSurveying();
+}
+
+const NodeLoad* BulkCandidates::FindFreshLoad(const RouteCandidate& candidate) const {
+  const LinkMap::Report* report = context_.links.FindReport(candidate.route.front());
+  return report != nullptr && report->load_time >= survey_time_ ? &report->load : nullptr;
+}
+
+bool BulkCandidates::IsSurveyComplete() const {
+  return context_.GetNow() >= survey_time_ + kSurveyTimeout ||
+         std::ranges::all_of(sample_, [this](const RouteCandidate& candidate) {
+           return FindFreshLoad(candidate) != nullptr;
+         });
+}
+
+// In random order, weighted by the offered rate, so that sessions which survey the same relays
+// spread over them.
+std::vector<BulkCandidates::Offer> BulkCandidates::TakeOffers(const BulkDemand& demand) {
+  std::multimap<double, Offer> offers_by_key;
+  for (const RouteCandidate& candidate : std::exchange(sample_, {})) {
+    if (const NodeLoad* load = FindFreshLoad(candidate)) {
+      const RelayOffer offer = ComputeRelayOffer(*load, !candidate.has_home_relay, demand);
+      // Exponential keys, divided by the weights (Efraimidis and Spirakis, 2006).
+      const double key = -std::log1p(-context_.control.runtime.GetRandom().DrawFraction()) /
+                         (1 + (offer.spare_rate + offer.fair_rate).ToBytesPerSecond());
+      offers_by_key.insert({key, {offer, candidate}});
+    }
+  }
+  std::vector<Offer> offers;
+  offers.reserve(offers_by_key.size());
+  for (const auto& [key, offer] : offers_by_key) {
+    offers.push_back(offer);
+  }
+  return offers;
+}
+
+// In the order of the cost to other members: offices with spare capacity and the direct path, else
+// one such home, else one full office.
+std::vector<RouteCandidate> BulkCandidates::FinishSurvey(const BulkDemand& demand,
+                                                         const std::vector<Route>& used_routes,
+                                                         size_t free_count) {
+  const std::vector<Offer> offers = TakeOffers(demand);
+  std::vector<RouteCandidate> chosen;
+  for (const Offer& offer : offers) {
+    if (chosen.size() < std::max<size_t>(free_count, 1) && !offer.candidate.has_home_relay &&
+        offer.spare_rate > demand.rate * kMinOfficeOffer) {
+      chosen.push_back(offer.candidate);
+    }
+  }
+  if (const auto direct = FindDirectPath(used_routes); direct && chosen.size() < free_count) {
+    chosen.push_back(*direct);
+  }
+  for (const Offer& offer : offers) {
+    if (chosen.empty() && offer.spare_rate > demand.rate * kMinHomeOffer) {
+      // The home counts the request as load at once, so other sessions do not count on it too.
+      context_.control.Send(
+          offer.candidate.route.front(),
+          LinkQuery{.scope = LinkQuery::Scope::kLoadOnly, .reserved_rate = demand.rate});
+      chosen.push_back(offer.candidate);
+    }
+  }
+  // The chance of moving grows with the gain. Sessions that survey the same relay at the same time
+  // therefore move in about the number that evens out the rates.
+  const double draw = context_.control.runtime.GetRandom().DrawFraction();
+  for (const Offer& offer : offers) {
+    if (chosen.empty() && offer.fair_rate * draw > demand.rate * kMinFairRateGain) {
+      chosen.push_back(offer.candidate);
+    }
+  }
+  return chosen;
+}
+
+void BulkCandidates::Reject(const Route& route) {
+  const Instant now = context_.GetNow();
+  std::erase_if(rejections_, [now](const auto& entry) { return entry.second < now; });
+  if (rejections_.size() < kMaxRejectionCount) {
+    rejections_[route] = now + context_.control.DrawInterval(kRejectionLifetime);
+  }
+}
+
+}  // namespace vantage

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "routing/bulk_capacity.h"
+#include "routing/route_ranker.h"
+
+namespace vantage {
+
+// Finds the routes on which a session's bulk could go faster, from fresh reports of their relays.
+class BulkCandidates {
+ public:
+  BulkCandidates(const RoutingContext& context, RouteRanker& ranker)
+      : context_(context), ranker_(ranker) {}
+
+  // Returns the direct path, unless it is in `used_routes`, suspect or rejected.
+  std::optional<RouteCandidate> FindDirectPath(const std::vector<Route>& used_routes);
+  // Samples routes through one relay that none of `used_routes` has, and asks the relays for their
+  // load. Returns false if there is no such route. `rtt` is the interactive route's.
+  bool StartSurvey(const std::vector<Route>& used_routes, Duration rtt);
+  // True if every sampled relay has answered, or has had the time to.
+  bool IsSurveyComplete() const;
+  // Returns the routes that promise a gain: at most `free_count`, or if that is zero, at most one
+  // relayed route to replace another.
+  std::vector<RouteCandidate> FinishSurvey(const BulkDemand& demand,
+                                           const std::vector<Route>& used_routes,
+                                           size_t free_count);
+  bool IsSurveying() const { return !sample_.empty(); }
+  void CancelSurvey() { sample_.clear(); }
+
+  // Keeps `route` out of the results for about two minutes.
+  void Reject(const Route& route);
+
+ private:
+  struct Offer : RelayOffer {
+    RouteCandidate candidate;
+  };
+
+  std::vector<Offer> TakeOffers(const BulkDemand& demand);
+  bool IsEligible(const RouteCandidate& candidate, const std::vector<Route>& used_routes) const;
+  const NodeLoad* FindFreshLoad(const RouteCandidate& candidate) const;
+
+  const RoutingContext& context_;
+  RouteRanker& ranker_;
+  // When each rejected route is eligible again.
+  std::map<Route, Instant> rejections_;
+  std::vector<RouteCandidate> sample_;
+  Instant survey_time_ = kDistantPast;
+};
+
+}  // namespace vantage

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "routing/circuit_table.h"
+
+namespace vantage {
+
+// The relay-disjoint routes that carry a session's bulk. Each has a circuit.
+class BulkRouteSet {
+ public:
+  explicit BulkRouteSet(const CircuitTable& circuits) : circuits_(circuits) {}
+
+  // Drops the routes that have failed for good. Call before the other methods whenever the
+  // CircuitTable has changed.
+  void Refresh(Instant now, const Route& interactive_route);
+
+  // Empty while bulk follows the interactive route.
+  const std::vector<Route>& GetAssigned() const { return routes_; }
+  // Never empty.
+  std::vector<Route> ListUsed() const;
+  bool AreAllWorking() const;
+  // The number of backlogged streams in one direction, at least 1.
+  double GetStreamCount(bool is_pull) const;
+  // Returns the circuit that carries least, and that on `spared_route` only if it is alone.
+  const TrackedCircuit& FindSlowest(const std::optional<Route>& spared_route) const;
+  // True if `circuit` queues much more than a circuit that carries more bulk. Queueing that both
+  // see is on an access link, and does not count.
+  bool IsOverloaded(const TrackedCircuit& circuit, bool is_pull) const;
+
+  // `route` must have a circuit.
+  void Add(const Route& route);
+  void Remove(const Route& route) { std::erase(routes_, route); }
+  // Leaves out the routes that have no circuit.
+  void Assign(std::vector<Route> routes);
+
+ private:
+  const CircuitTable& circuits_;
+  Route interactive_route_;
+  std::vector<Route> routes_;
+};
+
+}  // namespace vantage

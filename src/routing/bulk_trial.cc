@@ -1,0 +1,38 @@
+#include "routing/bulk_trial.h"
+
+#include <algorithm>
+
+namespace vantage {
+namespace {
+
+// The start-up that LinkRateController is built to meet.
+constexpr Duration kMinRampTime = 1s;
+constexpr int kRampRoundTripCount = 10;
+
+// Rates relative to that before the trial. The first two are just beyond the variation of a steady
+// rate. The last two are beyond any noise, and end the trial early.
+constexpr double kMinRateAfterAddition = 1.08;
+constexpr double kMinRateAfterRemoval = 0.93;
+constexpr double kEvidentGain = 1.5;
+constexpr double kEvidentLoss = 0.7;
+
+}  // namespace
+
+Duration GetRampTime(Duration rtt) { return std::max(kMinRampTime, kRampRoundTripCount * rtt); }
+
+void BulkTrial::RestartMeasurement(Instant now, Duration rtt) {
+  end_time_ = now + GetRampTime(rtt) + kBulkRateWindow;
+}
+
+BulkTrial::Outcome BulkTrial::Evaluate(Instant now, Bandwidth rate) const {
+  const bool is_evident =
+      IsRemoval() ? rate < previous_rate_ * kEvidentLoss : rate > previous_rate_ * kEvidentGain;
+  if (now < end_time_ && !is_evident) {
+    return Outcome::kPending;
+  }
+  return rate >= previous_rate_ * (IsRemoval() ? kMinRateAfterRemoval : kMinRateAfterAddition)
+             ? Outcome::kSuccess
+             : Outcome::kFailure;
+}
+
+}  // namespace vantage
