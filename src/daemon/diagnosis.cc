@@ -66,7 +66,7 @@ class Diagnosis {
       AddFinding("stalled", "no route to {} works", get_name_(session.peer));
     }
     for (const CircuitMetrics& circuit : session.circuits) {
-      if (session.is_opener && CarriesBulk(circuit, session.roles)) {
+      if (session.is_opener && session.roles.CarriesBulk(circuit.number)) {
         ExamineBulkRoute(session.peer, circuit);
       }
     }
@@ -151,11 +151,6 @@ class Diagnosis {
 };
 
 }  // namespace
-
-bool CarriesBulk(const CircuitMetrics& circuit, const CircuitRoles& roles) {
-  return roles.bulk.empty() ? circuit.number == roles.interactive
-                            : std::ranges::find(roles.bulk, circuit.number) != roles.bulk.end();
-}
 
 std::vector<Finding> DiagnoseTraffic(const TrafficSnapshot& traffic,
                                      const std::function<std::string(NodeId)>& get_name) {

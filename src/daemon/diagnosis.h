@@ -25,8 +25,6 @@ struct Finding {
   std::string detail;
 };
 
-bool CarriesBulk(const CircuitMetrics& circuit, const CircuitRoles& roles);
-
 // Answers "why is it slow?" with at most one finding per cause, for its busiest instance.
 std::vector<Finding> DiagnoseTraffic(const TrafficSnapshot& traffic,
                                      const std::function<std::string(NodeId)>& get_name);

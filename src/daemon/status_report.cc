@@ -68,7 +68,7 @@ json::object DescribeCircuit(const CircuitMetrics& circuit, const CircuitRoles& 
   if (roles.standby == circuit.number) {
     role_names.emplace_back("standby");
   }
-  if (CarriesBulk(circuit, roles)) {
+  if (roles.CarriesBulk(circuit.number)) {
     role_names.emplace_back("bulk");
   }
   return {

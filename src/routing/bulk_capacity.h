@@ -8,9 +8,8 @@
 // What the load that a node reports says about a session's bulk.
 namespace vantage {
 
-// A session's bulk in its busier direction.
+// One direction of a session's bulk.
 struct BulkDemand {
-  bool is_pull = true;
   Bandwidth rate;
   // The backlogged streams, which are the session's weight at a bottleneck. At least 1.
   double stream_count = 1;

@@ -48,12 +48,13 @@ size_t GetRouteLimit(Bandwidth rate) {
 }  // namespace
 
 BulkPlanner::BulkPlanner(const RoutingContext& context, NodeId peer, CircuitTable& circuits,
-                         RouteRanker& ranker)
+                         RouteRanker& ranker, BulkDirection direction)
     : context_(context),
       peer_(peer),
       circuits_(circuits),
       ranker_(ranker),
-      routes_(circuits),
+      direction_(direction),
+      routes_(circuits, direction),
       candidates_(context, ranker),
       removal_backoff_(kMinRemovalBackoff),
       plateau_lifetime_(kMinPlateauLifetime) {}
@@ -61,7 +62,7 @@ BulkPlanner::BulkPlanner(const RoutingContext& context, NodeId peer, CircuitTabl
 void BulkPlanner::Update(const Route& interactive_route) {
   const Instant now = context_.GetNow();
   routes_.Refresh(now, interactive_route);
-  rates_.AddSample(now, circuits_.GetBulkBytesSent(), circuits_.GetBulkBytesReceived());
+  rates_.AddSample(now, circuits_.GetBulkBytes(direction_));
   if (rates_.GetRate(kBulkRateWindow / 2) <= Bandwidth()) {
     HandleIdle();
     return;
@@ -75,9 +76,8 @@ void BulkPlanner::Update(const Route& interactive_route) {
       circuits_.HasSharedOffice() || ranker_.HasHomeRelay(interactive_route);
   preferred_route_ = is_relay_scarce ? Route() : interactive_route;
   // The longer mean lags behind a transfer that has just started.
-  demand_ = {.is_pull = rates_.IsPull(),
-             .rate = std::max(rates_.GetRate(kBulkRateWindow), rates_.GetRate(kBulkRateWindow / 2)),
-             .stream_count = routes_.GetStreamCount(rates_.IsPull())};
+  demand_ = {.rate = std::max(rates_.GetRate(kBulkRateWindow), rates_.GetRate(kBulkRateWindow / 2)),
+             .stream_count = routes_.GetStreamCount()};
 
   ShedOverloadedRoute();
   AdmitNominees();
@@ -117,7 +117,7 @@ void BulkPlanner::ShedOverloadedRoute() {
   }
   next_shedding_time_ = context_.GetNow() + context_.control.DrawInterval(kSheddingInterval);
   for (const Route& route : routes_.ListUsed()) {
-    if (routes_.IsOverloaded(*circuits_.Find(route), demand_.is_pull) &&
+    if (routes_.IsOverloaded(*circuits_.Find(route)) &&
         context_.control.runtime.GetRandom().DrawFraction() < kSheddingProbability) {
       candidates_.Reject(route);
       routes_.Remove(route);
@@ -170,7 +170,7 @@ const AccessLoad* BulkPlanner::FetchRemoteLoad() {
   const Instant now = context_.GetNow();
   const LinkMap::Report* report = context_.links.FindReport(peer_);
   if (report != nullptr && now <= report->load_time + kMaxLoadAge) {
-    return demand_.is_pull ? &report->load.uplink : &report->load.downlink;
+    return IsPull() ? &report->load.uplink : &report->load.downlink;
   }
   if (now > load_query_time_ + kMaxLoadAge) {
     load_query_time_ = now;
@@ -181,15 +181,13 @@ const AccessLoad* BulkPlanner::FetchRemoteLoad() {
 
 AccessState BulkPlanner::ClassifyLocalLink() const {
   const NodeLoad& load = context_.links.GetOwnLoad();
-  const AccessState state =
-      ClassifyAccessLink(demand_.is_pull ? load.downlink : load.uplink, demand_);
+  const AccessState state = ClassifyAccessLink(IsPull() ? load.downlink : load.uplink, demand_);
   const bool is_confirmed = context_.GetNow() < GetConfirmationExpiry();
   return state == AccessState::kAtPeakRate && is_confirmed ? AccessState::kFull : state;
 }
 
 Instant& BulkPlanner::GetConfirmationExpiry() const {
-  return demand_.is_pull ? context_.bottlenecks.downlink_expiry
-                         : context_.bottlenecks.uplink_expiry;
+  return IsPull() ? context_.bottlenecks.downlink_expiry : context_.bottlenecks.uplink_expiry;
 }
 
 void BulkPlanner::NominateRoutes() {
@@ -218,7 +216,7 @@ void BulkPlanner::AdmitNominees() {
     if (!circuit->IsWorking() || circuit->probe_reply_count < kAdmissionReplyCount) {
       return false;
     }
-    if (routes_.IsOverloaded(*circuit, demand_.is_pull)) {
+    if (routes_.IsOverloaded(*circuit)) {
       candidates_.Reject(route);
     } else if (!Contains(routes_.ListUsed(), route)) {
       AddRoute(route);
@@ -245,7 +243,8 @@ void BulkPlanner::AddRoute(const Route& route) {
 void BulkPlanner::RemoveRoute() {
   const TrackedCircuit& slowest = routes_.FindSlowest(preferred_route_);
   if (routes_.GetAssigned().size() < 2 || context_.GetNow() < next_removal_time_ ||
-      !routes_.AreAllWorking() || slowest.bulk_rate > demand_.rate * kMaxRemovedShare) {
+      !routes_.AreAllWorking() ||
+      slowest.GetBulkRate(direction_) > demand_.rate * kMaxRemovedShare) {
     return;
   }
   trial_.emplace(BulkTrial::Kind::kRemoval, routes_.ListUsed(), rates_.GetRate(kBulkRateWindow));

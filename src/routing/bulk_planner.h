@@ -11,8 +11,8 @@
 
 namespace vantage {
 
-// Chooses the routes that carry a session's bulk. Once the rate has levelled off, it asks whether
-// an endpoint's access link is the bottleneck:
+// Chooses the routes that carry one direction of a session's bulk. Once the rate has levelled off,
+// it asks whether an endpoint's access link is the bottleneck:
 //
 // - If neither is, it adds routes, or replaces its slowest if it has enough.
 // - If one may be, it adds one route to find out.
@@ -22,7 +22,7 @@ namespace vantage {
 class BulkPlanner final : public BulkPolicy {
  public:
   BulkPlanner(const RoutingContext& context, NodeId peer, CircuitTable& circuits,
-              RouteRanker& ranker);
+              RouteRanker& ranker, BulkDirection direction);
 
   void Update(const Route& interactive_route) override;
   const std::vector<Route>& GetRoutes() const override { return routes_.GetAssigned(); }
@@ -30,6 +30,7 @@ class BulkPlanner final : public BulkPolicy {
   bool NeedsProbes(const Route& route) const override { return Contains(nominees_, route); }
 
  private:
+  bool IsPull() const { return direction_ == BulkDirection::kPull; }
   void HandleIdle();
   void ShedOverloadedRoute();
 
@@ -53,6 +54,7 @@ class BulkPlanner final : public BulkPolicy {
   NodeId peer_;
   CircuitTable& circuits_;
   RouteRanker& ranker_;
+  BulkDirection direction_;
   BulkRouteSet routes_;
   BulkCandidates candidates_;
   BulkRateHistory rates_;

@@ -6,7 +6,7 @@
 
 namespace vantage {
 
-// Chooses the routes that carry one session's bulk traffic.
+// Chooses the routes that carry one direction of a session's bulk traffic.
 class BulkPolicy {
  public:
   virtual ~BulkPolicy() = default;

@@ -5,17 +5,19 @@
 namespace vantage {
 namespace {
 
+// Bounds the history at 16 samples, however often the session is updated.
 constexpr Duration kMinSampleSpacing = 200ms;
+// kBulkRateWindow and the longest interval between updates.
 constexpr Duration kHistoryLength = 3s;
 
 }  // namespace
 
-void BulkRateHistory::AddSample(Instant now, uint64_t sent_bytes, uint64_t received_bytes) {
+void BulkRateHistory::AddSample(Instant now, uint64_t byte_count) {
   if (samples_.size() >= 2 &&
       samples_.back().time < samples_[samples_.size() - 2].time + kMinSampleSpacing) {
     samples_.pop_back();
   }
-  samples_.push_back({now, sent_bytes, received_bytes});
+  samples_.push_back({now, byte_count});
   while (samples_.size() > 2 && samples_[1].time + kHistoryLength < now) {
     samples_.pop_front();
   }
@@ -31,15 +33,8 @@ const BulkRateHistory::Sample& BulkRateHistory::FindSample(Duration age) const {
 Bandwidth BulkRateHistory::GetRate(Duration from_age, Duration to_age) const {
   const Sample& first = FindSample(from_age);
   const Sample& last = FindSample(to_age);
-  const uint64_t byte_count =
-      IsPull() ? last.received_bytes - first.received_bytes : last.sent_bytes - first.sent_bytes;
-  return Bandwidth::FromBytes(static_cast<double>(byte_count),
+  return Bandwidth::FromBytes(static_cast<double>(last.byte_count - first.byte_count),
                               std::max<Duration>(last.time - first.time, 1ms));
-}
-
-bool BulkRateHistory::IsPull() const {
-  return samples_.back().received_bytes - samples_.front().received_bytes >=
-         samples_.back().sent_bytes - samples_.front().sent_bytes;
 }
 
 }  // namespace vantage

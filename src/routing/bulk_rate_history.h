@@ -11,19 +11,16 @@ namespace vantage {
 // query needs at least one.
 class BulkRateHistory {
  public:
-  // The byte counts are totals.
-  void AddSample(Instant now, uint64_t sent_bytes, uint64_t received_bytes);
+  // `byte_count` is a total.
+  void AddSample(Instant now, uint64_t byte_count);
 
-  // In the busier direction, between `from_age` and `to_age` ago.
+  // Between `from_age` and `to_age` ago.
   Bandwidth GetRate(Duration from_age, Duration to_age = Duration::zero()) const;
-  // True if the session has received at least as much as it has sent.
-  bool IsPull() const;
 
  private:
   struct Sample {
     Instant time;
-    uint64_t sent_bytes = 0;
-    uint64_t received_bytes = 0;
+    uint64_t byte_count = 0;
   };
 
   // Returns the newest sample that is at least `age` old, or else the oldest.

@@ -11,22 +11,17 @@ TEST(BulkRateHistoryTest, SeparatesRecentFromEarlierRatesAtAnySamplingRate) {
     uint64_t received_bytes = 0;
     for (Duration time = step; time <= 10s; time += step) {
       received_bytes += static_cast<uint64_t>(step / 1ms) * (time > 9s ? 2500 : 1250);
-      history.AddSample(Instant(time), 0, received_bytes);
+      history.AddSample(Instant(time), received_bytes);
     }
     EXPECT_NEAR(history.GetRate(750ms).ToMbps(), 20, 0.1);
     EXPECT_NEAR(history.GetRate(2500ms, 1s).ToMbps(), 10, 0.1);
-    EXPECT_TRUE(history.IsPull());
   }
 }
 
-TEST(BulkRateHistoryTest, DirectionFollowsRecentTraffic) {
+TEST(BulkRateHistoryTest, OneSampleShowsNoRate) {
   BulkRateHistory history;
-  history.AddSample(Instant(0s), 0, 0);
+  history.AddSample(Instant(0s), 1'000'000);
   EXPECT_EQ(history.GetRate(1s), Bandwidth());
-  for (uint64_t second = 1; second <= 6; ++second) {
-    history.AddSample(Instant(1s * second), 1000 * second, 1'000'000);
-  }
-  EXPECT_FALSE(history.IsPull());
 }
 
 }  // namespace

@@ -11,9 +11,9 @@ constexpr Duration kMaxRecoveryWait = 30s;
 // Twice the wait that DelayController keeps inside a relay.
 constexpr Duration kMaxExcessQueueDelay = 40ms;
 
-Duration GetQueueDelay(const TrackedCircuit& circuit, bool is_pull) {
+Duration GetQueueDelay(const TrackedCircuit& circuit, BulkDirection direction) {
   Duration delay{};
-  for (const HopMetrics& hop : is_pull ? circuit.inbound_hops : circuit.outbound_hops) {
+  for (const HopMetrics& hop : circuit.GetHops(direction)) {
     delay += hop.queue_delay;
   }
   return std::max(delay, circuit.smoothed_rtt - circuit.base_rtt);
@@ -46,11 +46,12 @@ bool BulkRouteSet::AreAllWorking() const {
       ListUsed(), [this](const Route& route) { return circuits_.Find(route)->IsWorking(); });
 }
 
-double BulkRouteSet::GetStreamCount(bool is_pull) const {
+double BulkRouteSet::GetStreamCount() const {
   double weight = 0;
   for (const Route& route : ListUsed()) {
     if (const TrackedCircuit& circuit = *circuits_.Find(route); circuit.IsWorking()) {
-      weight += is_pull ? circuit.received_bulk_weight : circuit.sent_bulk_weight;
+      weight += direction_ == BulkDirection::kPull ? circuit.received_bulk_weight
+                                                   : circuit.sent_bulk_weight;
     }
   }
   return std::max(1.0, weight);
@@ -58,14 +59,16 @@ double BulkRouteSet::GetStreamCount(bool is_pull) const {
 
 const TrackedCircuit& BulkRouteSet::FindSlowest(const std::optional<Route>& spared_route) const {
   return *circuits_.Find(std::ranges::min(ListUsed(), {}, [&](const Route& route) {
-    return route == spared_route ? Bandwidth::Unlimited() : circuits_.Find(route)->bulk_rate;
+    return route == spared_route ? Bandwidth::Unlimited()
+                                 : circuits_.Find(route)->GetBulkRate(direction_);
   }));
 }
 
-bool BulkRouteSet::IsOverloaded(const TrackedCircuit& circuit, bool is_pull) const {
+bool BulkRouteSet::IsOverloaded(const TrackedCircuit& circuit) const {
   return std::ranges::any_of(circuits_.GetCircuits(), [&](const TrackedCircuit& other) {
-    return other.IsWorking() && other.bulk_rate > circuit.bulk_rate &&
-           GetQueueDelay(circuit, is_pull) > GetQueueDelay(other, is_pull) + kMaxExcessQueueDelay;
+    return other.IsWorking() && other.GetBulkRate(direction_) > circuit.GetBulkRate(direction_) &&
+           GetQueueDelay(circuit, direction_) >
+               GetQueueDelay(other, direction_) + kMaxExcessQueueDelay;
   });
 }
 

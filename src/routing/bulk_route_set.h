@@ -7,10 +7,11 @@
 
 namespace vantage {
 
-// The relay-disjoint routes that carry a session's bulk. Each has a circuit.
+// The relay-disjoint routes that carry one direction of a session's bulk. Each has a circuit.
 class BulkRouteSet {
  public:
-  explicit BulkRouteSet(const CircuitTable& circuits) : circuits_(circuits) {}
+  BulkRouteSet(const CircuitTable& circuits, BulkDirection direction)
+      : circuits_(circuits), direction_(direction) {}
 
   // Drops the routes that have failed for good. Call before the other methods whenever the
   // CircuitTable has changed.
@@ -21,13 +22,13 @@ class BulkRouteSet {
   // Never empty.
   std::vector<Route> ListUsed() const;
   bool AreAllWorking() const;
-  // The number of backlogged streams in one direction, at least 1.
-  double GetStreamCount(bool is_pull) const;
+  // The number of backlogged streams, at least 1.
+  double GetStreamCount() const;
   // Returns the circuit that carries least, and that on `spared_route` only if it is alone.
   const TrackedCircuit& FindSlowest(const std::optional<Route>& spared_route) const;
   // True if `circuit` queues much more than a circuit that carries more bulk. Queueing that both
   // see is on an access link, and does not count.
-  bool IsOverloaded(const TrackedCircuit& circuit, bool is_pull) const;
+  bool IsOverloaded(const TrackedCircuit& circuit) const;
 
   // `route` must have a circuit.
   void Add(const Route& route);
@@ -37,6 +38,7 @@ class BulkRouteSet {
 
  private:
   const CircuitTable& circuits_;
+  BulkDirection direction_;
   Route interactive_route_;
   std::vector<Route> routes_;
 };

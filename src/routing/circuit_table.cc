@@ -112,8 +112,11 @@ void CircuitTable::Update(TrackedCircuit& circuit, const CircuitMetrics& metrics
   bulk_bytes_sent_ += sent;
   bulk_bytes_received_ += received;
   const Duration window = std::max(elapsed, kRateAveragingTime);
-  circuit.bulk_rate = circuit.bulk_rate * (1 - ToSeconds(elapsed) / ToSeconds(window)) +
-                      Bandwidth::FromBytes(static_cast<double>(sent + received), window);
+  for (const auto& [rate, byte_count] :
+       {std::pair(&circuit.push_rate, sent), std::pair(&circuit.pull_rate, received)}) {
+    *rate = *rate * (1 - ToSeconds(elapsed) / ToSeconds(window)) +
+            Bandwidth::FromBytes(static_cast<double>(byte_count), window);
+  }
   if (metrics.state != circuit.state) {
     circuit.state_time = context_.GetNow();
   }

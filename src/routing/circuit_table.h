@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -11,6 +12,10 @@ namespace vantage {
 
 // The rate that one more bulk stream would get on all of `hops`.
 Bandwidth GetAvailableRate(const RouteMetrics& hops);
+
+// As the opener sees it.
+enum class BulkDirection : uint8_t { kPull, kPush };
+inline constexpr std::array kBulkDirections = {BulkDirection::kPull, BulkDirection::kPush};
 
 struct TrackedCircuit : CircuitMetrics {
   Instant creation_time;
@@ -25,9 +30,16 @@ struct TrackedCircuit : CircuitMetrics {
   bool is_loss_falling = true;
   // Valid if IsWorking().
   Duration cost{};
-  // Bulk bytes in both directions, averaged over about two seconds.
-  Bandwidth bulk_rate;
+  // Of bulk, averaged over about two seconds.
+  Bandwidth pull_rate;
+  Bandwidth push_rate;
 
+  Bandwidth GetBulkRate(BulkDirection direction) const {
+    return direction == BulkDirection::kPull ? pull_rate : push_rate;
+  }
+  const RouteMetrics& GetHops(BulkDirection direction) const {
+    return direction == BulkDirection::kPull ? inbound_hops : outbound_hops;
+  }
   bool IsWorking() const { return state == CircuitState::kWorking && base_rtt > Duration::zero(); }
   // True while a first answer can still be expected.
   bool IsPending(Instant now) const;
@@ -49,9 +61,10 @@ class CircuitTable {
   size_t GetStreamCount() const { return stream_count_; }
   // See SessionMetrics.
   Instant GetLastActivityTime() const { return last_activity_time_; }
-  // Totals over all circuits, removed ones included.
-  uint64_t GetBulkBytesSent() const { return bulk_bytes_sent_; }
-  uint64_t GetBulkBytesReceived() const { return bulk_bytes_received_; }
+  // The total over all circuits, removed ones included.
+  uint64_t GetBulkBytes(BulkDirection direction) const {
+    return direction == BulkDirection::kPull ? bulk_bytes_received_ : bulk_bytes_sent_;
+  }
 
   // Oldest first. Pointers stay valid until RemoveIf().
   const std::deque<TrackedCircuit>& GetCircuits() const { return circuits_; }

@@ -92,12 +92,13 @@ bool NaiveBulkPlanner::IsAdmitted(const TrackedCircuit& nominee) const {
       (report->load.uplink.capacity <= Bandwidth() ||
        report->load.uplink.rate + GetCurrentRate() <= report->load.uplink.capacity);
   return (!remedies_.admission || has_room) &&
-         (!remedies_.own_probes || GetAvailableRate(nominee.inbound_hops) > GetCurrentRate());
+         (!remedies_.own_probes ||
+          GetAvailableRate(nominee.GetHops(direction_)) > GetCurrentRate());
 }
 
 Bandwidth NaiveBulkPlanner::GetCurrentRate() const {
   const TrackedCircuit* circuit = circuits_.Find(current_route_);
-  return circuit != nullptr ? circuit->bulk_rate : Bandwidth();
+  return circuit != nullptr ? circuit->GetBulkRate(direction_) : Bandwidth();
 }
 
 }  // namespace vantage

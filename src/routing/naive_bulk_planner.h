@@ -13,11 +13,13 @@ namespace vantage {
 // Tuning::remedies switches on each remedy alone; journal/herding.md has the results.
 class NaiveBulkPlanner final : public BulkPolicy {
  public:
-  NaiveBulkPlanner(const RoutingContext& context, CircuitTable& circuits, RouteRanker& ranker)
+  NaiveBulkPlanner(const RoutingContext& context, CircuitTable& circuits, RouteRanker& ranker,
+                   BulkDirection direction)
       : context_(context),
         remedies_(context.tuning.remedies),
         circuits_(circuits),
         ranker_(ranker),
+        direction_(direction),
         timer_(context.control.runtime, [this] { RunPeriod(); }) {}
 
   void Update(const Route& interactive_route) override;
@@ -37,6 +39,7 @@ class NaiveBulkPlanner final : public BulkPolicy {
   const HerdingRemedies& remedies_;
   CircuitTable& circuits_;
   RouteRanker& ranker_;
+  BulkDirection direction_;
   Route current_route_;
   std::vector<Route> routes_;
   std::optional<Route> nominee_;

@@ -108,8 +108,8 @@ void PingClient::FinishPhase() {
         latency, Bandwidth::FromBytes(static_cast<double>(load_byte_count_), kLoadMeasurementTime),
         route};
     for (const CircuitMetrics& circuit : session->circuits) {
-      if (session->roles.bulk.empty() ? circuit.number == session->roles.interactive
-                                      : Contains(session->roles.bulk, circuit.number)) {
+      if (session->roles.pull.empty() ? circuit.number == session->roles.interactive
+                                      : Contains(session->roles.pull, circuit.number)) {
         report_.load->bulk_routes.push_back(ListNames(circuit.route));
       }
     }

@@ -1,6 +1,7 @@
 #include "routing/session_router.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "routing/bulk_planner.h"
 #include "routing/naive_bulk_planner.h"
@@ -17,11 +18,12 @@ constexpr Duration kMaxRecordRequestInterval = 5s;
 constexpr Duration kUseTimeout = 6s;
 
 std::unique_ptr<BulkPolicy> CreateBulkPolicy(const RoutingContext& context, NodeId peer,
-                                             CircuitTable& circuits, RouteRanker& ranker) {
+                                             CircuitTable& circuits, RouteRanker& ranker,
+                                             BulkDirection direction) {
   if (context.tuning.routing == "naive") {
-    return std::make_unique<NaiveBulkPlanner>(context, circuits, ranker);
+    return std::make_unique<NaiveBulkPlanner>(context, circuits, ranker, direction);
   }
-  return std::make_unique<BulkPlanner>(context, peer, circuits, ranker);
+  return std::make_unique<BulkPlanner>(context, peer, circuits, ranker, direction);
 }
 
 }  // namespace
@@ -32,7 +34,6 @@ SessionRouter::SessionRouter(const RoutingContext& context, RoutedSession& sessi
       ranker_(context, session.GetPeer()),
       circuits_(context, session, ranker_),
       interactive_(context, circuits_, ranker_),
-      bulk_(CreateBulkPolicy(context, session.GetPeer(), circuits_, ranker_)),
       search_(context, session.GetPeer(), ranker_),
       next_record_request_time_(context.GetNow() + kRecordRequestInterval / 2),
       timer_(context.control.runtime, [this] { Update(); }) {
@@ -98,7 +99,7 @@ void SessionRouter::Update() {
     }
   }
   if (context_.tuning.routing != "single_path") {
-    bulk_->Update(interactive_.GetRoute());
+    UpdateBulkPolicies();
   }
   if (now < inspection_end_) {
     circuits_.Open({});
@@ -106,7 +107,8 @@ void SessionRouter::Update() {
   ApplyRoles();
   circuits_.RemoveIf([&](const TrackedCircuit& circuit) {
     return !HasRole(circuit.number) && !interactive_.NeedsCircuit(circuit) &&
-           !bulk_->NeedsCircuit(circuit.route) && !(circuit.route.empty() && now < inspection_end_);
+           !AskBulkPolicies(&BulkPolicy::NeedsCircuit, circuit.route) &&
+           !(circuit.route.empty() && now < inspection_end_);
   });
   ProbeCandidates();
   if (is_in_use || circuits_.GetStreamCount() > 0) {
@@ -125,14 +127,35 @@ void SessionRouter::TrackUse() {
   last_use_time_ = context_.GetNow();
 }
 
+void SessionRouter::UpdateBulkPolicies() {
+  for (const BulkDirection direction : kBulkDirections) {
+    if (circuits_.GetBulkBytes(direction) == 0) {
+      continue;
+    }
+    std::unique_ptr<BulkPolicy>& policy = bulk_[direction];
+    if (!policy) {
+      policy = CreateBulkPolicy(context_, session_.GetPeer(), circuits_, ranker_, direction);
+    }
+    policy->Update(interactive_.GetRoute());
+  }
+}
+
+bool SessionRouter::AskBulkPolicies(bool (BulkPolicy::*predicate)(const Route&) const,
+                                    const Route& route) const {
+  return std::ranges::any_of(
+      bulk_, [&](const auto& entry) { return std::invoke(predicate, entry.second, route); });
+}
+
 void SessionRouter::ApplyRoles() {
   CircuitRoles roles{.interactive = circuits_.Find(interactive_.GetRoute())->number};
   if (const std::optional<Route>& standby = interactive_.GetStandby()) {
     roles.standby = circuits_.Find(*standby)->number;
   }
-  for (const Route& route : bulk_->GetRoutes()) {
-    if (const TrackedCircuit* circuit = circuits_.Find(route)) {
-      roles.bulk.push_back(circuit->number);
+  for (const auto& [direction, policy] : bulk_) {
+    for (const Route& route : policy->GetRoutes()) {
+      if (const TrackedCircuit* circuit = circuits_.Find(route)) {
+        (direction == BulkDirection::kPull ? roles.pull : roles.push).push_back(circuit->number);
+      }
     }
   }
   if (roles != roles_) {
@@ -149,14 +172,15 @@ void SessionRouter::ProbeCandidates() {
   next_probe_time_ = now + kProbeInterval;
   for (const TrackedCircuit& circuit : circuits_.GetCircuits()) {
     if (circuit.state == CircuitState::kWorking &&
-        (!HasRole(circuit.number) || bulk_->NeedsProbes(circuit.route) || now < inspection_end_)) {
+        (!HasRole(circuit.number) || AskBulkPolicies(&BulkPolicy::NeedsProbes, circuit.route) ||
+         now < inspection_end_)) {
       session_.ProbeCircuit(circuit.number);
     }
   }
 }
 
 bool SessionRouter::HasRole(CircuitNumber number) const {
-  return number == roles_.interactive || number == roles_.standby || Contains(roles_.bulk, number);
+  return number == roles_.interactive || number == roles_.standby || roles_.HasBulkRole(number);
 }
 
 }  // namespace vantage

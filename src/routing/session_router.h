@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "routing/bulk_policy.h"
@@ -25,8 +26,11 @@ class SessionRouter {
  private:
   void Update();
   void TrackUse();
+  void UpdateBulkPolicies();
   void ApplyRoles();
   void ProbeCandidates();
+  // True if `predicate` holds of `route` for the policy of either direction.
+  bool AskBulkPolicies(bool (BulkPolicy::*predicate)(const Route&) const, const Route& route) const;
   bool HasRole(CircuitNumber number) const;
 
   const RoutingContext& context_;
@@ -34,7 +38,8 @@ class SessionRouter {
   RouteRanker ranker_;
   CircuitTable circuits_;
   InteractivePlanner interactive_;
-  std::unique_ptr<BulkPolicy> bulk_;
+  // Each is created by the first bulk in its direction.
+  std::map<BulkDirection, std::unique_ptr<BulkPolicy>> bulk_;
   RouteSearch search_;
   CircuitRoles roles_;
   // When an application last had a stream open. The control plane's own calls do not count.

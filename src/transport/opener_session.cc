@@ -193,8 +193,8 @@ void OpenerSession::HandleSelectionChange() {
   CircuitRoles roles;
   roles.interactive = interactive_ != nullptr ? interactive_->GetNumber() : 0;
   roles.standby = standby_ != nullptr ? std::optional(standby_->GetNumber()) : std::nullopt;
-  for (const Circuit* circuit : bulk_.GetCircuits()) {
-    roles.bulk.push_back(circuit->GetNumber());
+  for (const Circuit* circuit : SelectBulkCircuits(roles_.pull)) {
+    roles.pull.push_back(circuit->GetNumber());
   }
   std::vector<CircuitNumber> open_circuits;
   open_circuits.reserve(circuits_.size());
@@ -203,7 +203,7 @@ void OpenerSession::HandleSelectionChange() {
   }
   // A change of the other fields can wait for the next regular probe.
   const bool is_urgent =
-      roles.interactive != plan_.roles.interactive || roles.bulk != plan_.roles.bulk;
+      roles.interactive != plan_.roles.interactive || roles.pull != plan_.roles.pull;
   if (roles == plan_.roles && open_circuits == plan_.open_circuits) {
     return;
   }
@@ -268,8 +268,8 @@ Instant OpenerSession::SendProbes() {
   Instant next_time = now + limits.idle_probe_interval;
   for (const auto& circuit : circuits_) {
     const CircuitNumber number = circuit->GetNumber();
-    const bool carries_data = circuit.get() == interactive_ || number == roles_.interactive ||
-                              std::ranges::find(roles_.bulk, number) != roles_.bulk.end();
+    const bool carries_data =
+        circuit.get() == interactive_ || number == roles_.interactive || roles_.HasBulkRole(number);
     // The responder's report of a recovery can be lost, and nothing else would repeat it.
     const bool awaits_recovery = circuit->IsFailingAtPeer() && !streams_->IsIdle();
     if (!carries_data && number != roles_.standby && !awaits_recovery) {

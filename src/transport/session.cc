@@ -133,7 +133,7 @@ void Session::SelectCircuits() {
   const Circuit* assigned = roles_.standby ? FindCircuit(*roles_.standby) : nullptr;
   standby_ = FindBestCircuit(
       assigned != nullptr && !assigned->IsInDoubt() ? roles_.standby : std::nullopt, interactive_);
-  SelectBulkCircuits();
+  bulk_.Assign(SelectBulkCircuits(is_opener_ ? roles_.push : roles_.pull));
   UpdateStall();
   for (const Lane lane : kLanes) {
     if (streams_->HasData(lane)) {
@@ -143,10 +143,11 @@ void Session::SelectCircuits() {
   HandleSelectionChange();
 }
 
-void Session::SelectBulkCircuits() {
+std::vector<Circuit*> Session::SelectBulkCircuits(
+    const std::vector<CircuitNumber>& assigned) const {
   std::vector<Circuit*> selected;
-  bool is_one_missing = roles_.bulk.empty();
-  for (const CircuitNumber number : roles_.bulk) {
+  bool is_one_missing = assigned.empty();
+  for (const CircuitNumber number : assigned) {
     Circuit* circuit = FindCircuit(number);
     if (circuit != nullptr && IsUsable(*circuit)) {
       selected.push_back(circuit);
@@ -157,7 +158,7 @@ void Session::SelectBulkCircuits() {
       std::ranges::find(selected, interactive_) == selected.end()) {
     selected.push_back(interactive_);
   }
-  bulk_.Assign(selected);
+  return selected;
 }
 
 void Session::UpdateStall() {
@@ -188,7 +189,7 @@ void Session::HandleHealthChange(Circuit& circuit) {
   if (circuit.IsInDoubt()) {
     first_doubt_time_ = std::min(first_doubt_time_, runtime_.GetNow());
   }
-  const bool was_in_use = &circuit == interactive_ || bulk_.Contains(circuit);
+  const bool was_in_use = &circuit == interactive_ || roles_.HasBulkRole(circuit.GetNumber());
   if (was_in_use && !IsUsable(circuit) && !IsStalled()) {
     ++context_.link_context.counters.failovers;
   }
@@ -308,8 +309,10 @@ void Session::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& fram
   if (interactive_ != nullptr && (!frames.acks.empty() || frames.probe)) {
     // A gap in a stream lasts as long as the slowest of its circuits takes to fill it.
     Duration rtt = interactive_->GetRtt();
-    for (const Circuit* bulk_circuit : bulk_.GetCircuits()) {
-      rtt = std::max(rtt, bulk_circuit->GetRtt());
+    for (const auto& other : circuits_) {
+      if (roles_.HasBulkRole(other->GetNumber()) && IsUsable(*other)) {
+        rtt = std::max(rtt, other->GetRtt());
+      }
     }
     streams_->SetRtt(rtt);
   }

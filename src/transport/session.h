@@ -56,6 +56,8 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   Circuit* FindCircuit(CircuitNumber number) const;
   // Applies `roles_` to the circuits that work.
   void SelectCircuits();
+  // Returns those of `assigned` that work, and the interactive circuit in place of any others.
+  std::vector<Circuit*> SelectBulkCircuits(const std::vector<CircuitNumber>& assigned) const;
   // Refuses new streams while the node drains or interactive demand exceeds a link.
   void UpdateRefusal();
   void ScheduleMaintenance(Instant time) { maintenance_timer_.ArmNoLaterThan(time); }
@@ -96,7 +98,6 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   // Returns the best circuit but `excluded`: `preferred` if it works, else the fastest that does.
   Circuit* FindBestCircuit(std::optional<CircuitNumber> preferred, const Circuit* excluded) const;
   bool CarriesOnlyProbes(const Circuit& circuit) const;
-  void SelectBulkCircuits();
   // Returns the circuit that gets a copy of interactive packets now, or null.
   Circuit* GetCopyTarget() const;
   void UpdateStall();

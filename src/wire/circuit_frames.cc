@@ -81,7 +81,7 @@ ProbeFrame ReadProbeFrame(ByteReader& reader) {
   if (const CircuitNumber standby_plus_one = ReadNumber(reader); standby_plus_one != 0) {
     plan.roles.standby = standby_plus_one - 1;
   }
-  plan.roles.bulk = ReadNumbers(reader);
+  plan.roles.pull = ReadNumbers(reader);
   plan.open_circuits = ReadNumbers(reader);
   plan.next_number = ReadNumber(reader);
   return probe;
@@ -100,6 +100,14 @@ RepairFrame ReadRepairFrame(uint64_t packet_number, ByteReader& reader) {
 }
 
 }  // namespace
+
+bool CircuitRoles::HasBulkRole(CircuitNumber number) const {
+  return std::ranges::count(pull, number) + std::ranges::count(push, number) > 0;
+}
+
+bool CircuitRoles::CarriesBulk(CircuitNumber number) const {
+  return pull.empty() && push.empty() ? number == interactive : HasBulkRole(number);
+}
 
 void WriteAckFrame(const AckFrame& ack, size_t max_size, ByteWriter& writer) {
   const size_t size_limit = writer.GetSize() + max_size;
@@ -132,7 +140,7 @@ void WriteProbeFrame(const ProbeFrame& probe, ByteWriter& writer) {
   writer.WriteVarint(plan.version);
   writer.WriteVarint(plan.roles.interactive);
   writer.WriteVarint(plan.roles.standby ? uint64_t{*plan.roles.standby} + 1 : 0);
-  WriteNumbers(plan.roles.bulk, writer);
+  WriteNumbers(plan.roles.pull, writer);
   WriteNumbers(plan.open_circuits, writer);
   writer.WriteVarint(plan.next_number);
 }

@@ -39,10 +39,16 @@ struct CircuitRoles {
   // Gets a copy of interactive packets while `interactive` is unconfirmed or has a timeout pending,
   // and takes over when that fails.
   std::optional<CircuitNumber> standby;
-  // Bulk spreads over those that work, each as fast as it allows; together they take one fair share
-  // of a common bottleneck. With none, bulk follows interactive traffic.
-  std::vector<CircuitNumber> bulk;
+  // The circuits of the responder's bulk. It spreads over those that work, each as fast as it
+  // allows; together they take one fair share of a common bottleneck. With none, bulk follows
+  // interactive traffic.
+  std::vector<CircuitNumber> pull;
+  // The same for the opener's bulk. Not sent, because the responder has no use for it.
+  std::vector<CircuitNumber> push;
 
+  bool HasBulkRole(CircuitNumber number) const;
+  // True also of the interactive circuit while no circuit has a bulk role.
+  bool CarriesBulk(CircuitNumber number) const;
   bool operator==(const CircuitRoles&) const = default;
 };
 

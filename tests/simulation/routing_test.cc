@@ -57,8 +57,7 @@ Names GetInteractiveRoute(Simulator& simulator) {
 
 std::set<Names> ListBulkRoutes(Simulator& simulator) {
   return ListRoutes(simulator, [](const CircuitRoles& roles, CircuitNumber number) {
-    return roles.bulk.empty() ? roles.interactive == number
-                              : std::ranges::count(roles.bulk, number) > 0;
+    return roles.CarriesBulk(number);
   });
 }
 

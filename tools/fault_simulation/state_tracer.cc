@@ -79,11 +79,10 @@ std::string StateTracer::DescribeCircuit(const CircuitMetrics& circuit,
   for (const NodeId relay : circuit.route) {
     relays += fmt::format("{}{}", relays.empty() ? "" : ",", indexes_.at(relay));
   }
-  return fmt::format(" {}[{}]{}{}{}={}", circuit.number, relays,
-                     roles.interactive == circuit.number ? "i" : "",
-                     roles.standby == circuit.number ? "s" : "",
-                     std::ranges::count(roles.bulk, circuit.number) > 0 ? "b" : "",
-                     kStateNames[static_cast<size_t>(circuit.state)]);
+  return fmt::format(
+      " {}[{}]{}{}{}={}", circuit.number, relays, roles.interactive == circuit.number ? "i" : "",
+      roles.standby == circuit.number ? "s" : "", roles.HasBulkRole(circuit.number) ? "b" : "",
+      kStateNames[static_cast<size_t>(circuit.state)]);
 }
 
 }  // namespace vantage::testbed

@@ -68,10 +68,11 @@ std::string RouteMonitor::DescribeCircuits(const SessionMetrics& session) const 
     for (const NodeId relay : circuit.route) {
       relays.push_back(scenario_.nodes[indexes_.at(relay)].name);
     }
-    text += fmt::format(" [{}{}{}{}{}{}]", relays.empty() ? "direct" : "", fmt::join(relays, "+"),
+    text += fmt::format(" [{}{}{}{}{}{}{}]", relays.empty() ? "direct" : "", fmt::join(relays, "+"),
                         circuit.number == roles.interactive ? " interactive" : "",
                         circuit.number == roles.standby ? " standby" : "",
-                        std::ranges::count(roles.bulk, circuit.number) > 0 ? " bulk" : "",
+                        std::ranges::count(roles.pull, circuit.number) > 0 ? " pull" : "",
+                        std::ranges::count(roles.push, circuit.number) > 0 ? " push" : "",
                         kStates.at(static_cast<size_t>(circuit.state)));
   }
   return text;
