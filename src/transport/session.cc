@@ -316,14 +316,19 @@ void Session::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& fram
     }
     streams_->SetRtt(rtt);
   }
+  if (&circuit == interactive_ && !frames.acks.empty()) {
+    peer_alternative_until_ = kDistantPast;
+  }
   if (frames.stream_frames.empty()) {
     return;
   }
   last_activity_time_ = last_data_receive_time_ = now;
   last_bulk_receive_time_ = lane == Lane::kBulk ? now : last_bulk_receive_time_;
-  // Only the responder follows, or each side's copies would keep the other's going.
+  // Only the responder follows, or each side's copies would keep the other's going. A packet
+  // that the interactive circuit delivered while the copy was under way has ended the doubt.
   if (!is_opener_ && lane != Lane::kBulk && &circuit != interactive_ && interactive_ != nullptr &&
-      now - interactive_->GetLastReceiveTime() > interactive_->GetRtt() / 2) {
+      now - interactive_->GetLastReceiveTime() >
+          std::max(interactive_->GetRtt(), circuit.GetRtt()) / 2) {
     peer_alternative_ = circuit.GetNumber();
     peer_alternative_until_ = now + circuit.GetRtt();
   }
