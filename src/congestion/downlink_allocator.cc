@@ -16,8 +16,10 @@ constexpr Duration kDemandTimeout = 250ms;
 // Interactive bursts from one link queue behind another link's bulk and drain only through the
 // headroom, so it grows with their load.
 constexpr double kMinHeadroom = 0.015;
-constexpr double kHeadroomPerLoad = 0.7;
+constexpr double kHeadroomPerLoad = 1.3;
 constexpr double kMaxHeadroom = 0.06;
+// A link that has this much of the downlink drains its own bursts, by pausing its bulk.
+constexpr double kRepayingFraction = 0.3;
 constexpr double kPolicedHeadroom = 0.05;
 constexpr Duration kSharedHoldTime = 3s;
 constexpr double kMinSharedLoad = 0.012;
@@ -42,7 +44,7 @@ bool DownlinkAllocator::Sender::IsLimitedElsewhere(Instant now) const {
 void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& packet) {
   const auto size = static_cast<double>(packet.size);
   receive_rate_.Add(now, size);
-  sender.rate_.Add(now, size);
+  (packet.is_bulk ? sender.rate_ : sender.interactive_rate_).Add(now, size);
   if (packet.demand_weight > 0) {
     sender.weight_ = packet.demand_weight;
     sender.last_demand_time_ = now;
@@ -57,8 +59,12 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
   }
   if (sender.is_linked()) {
     sender.window_min_delay_ = std::min(sender.window_min_delay_, packet.queue_delay);
-  } else {
-    unmanaged_rate_.Add(now, size);
+  }
+  if (!packet.is_bulk) {
+    interactive_rate_.Add(now, size);
+    const double bulk_fraction =
+        sender.rate_.GetRate(now) / estimator_.GetCapacity().value_or(Bandwidth::Unlimited());
+    unmanaged_rate_.Add(now, size * std::max(0.0, 1 - (bulk_fraction / kRepayingFraction)));
   }
   mean_rtt_ += Scale(packet.base_rtt - mean_rtt_, size / 2e5);
 
@@ -150,7 +156,7 @@ void DownlinkAllocator::AllocateCeilings(Instant now) {
       estimator_.IsPoliced(now)
           ? kPolicedHeadroom
           : std::min(kMaxHeadroom, kMinHeadroom + (kHeadroomPerLoad * interactive_load)));
-  const Bandwidth budget = std::max(limit - unmanaged_rate_.GetRate(now), limit / 8);
+  const Bandwidth budget = std::max(limit - interactive_rate_.GetRate(now), limit / 8);
   ComputeFairShares(now, budget);
   if (interactive_load > kMinSharedLoad ||
       (!senders_.empty() && std::next(senders_.begin()) != senders_.end())) {
@@ -184,8 +190,9 @@ Bandwidth DownlinkAllocator::GetCeiling(Instant now, const Sender& sender) const
     return Bandwidth::Unlimited();
   }
   const Bandwidth rate = sender.rate_.GetRate(now);
+  const Bandwidth interactive_rate = sender.interactive_rate_.GetRate(now);
   if (!sender.is_linked()) {
-    return rate + (spare_rate_ / 2) + (*capacity / 64);
+    return interactive_rate + (spare_rate_ / 2) + (*capacity / 64);
   }
   // A link that is alone on the downlink keeps the queue empty by itself, and needs no headroom.
   if (now > shared_until_ && sender.max_share_ < Bandwidth::Unlimited()) {
@@ -193,7 +200,8 @@ Bandwidth DownlinkAllocator::GetCeiling(Instant now, const Sender& sender) const
   }
   // A sender that is limited elsewhere must stay free to find out when that ends.
   const Bandwidth ceiling = sender.IsLimitedElsewhere(now) ? rate * 1.25 : sender.grant_;
-  return std::min(sender.max_share_,
+  return interactive_rate +
+         std::min(sender.max_share_,
                   std::max(ceiling + (spare_rate_ / 2), std::min(kMinDemand, *capacity / 64)));
 }
 

@@ -10,6 +10,9 @@ namespace vantage {
 // Divides a node's downlink among the links that send to it. Only the receiver sees all of them.
 class DownlinkAllocator {
  public:
+  // Longer than a lull between requests, which would otherwise give their room to bulk.
+  static constexpr Duration kInteractiveAveragingTime = 1500ms;
+
   // The allocator's state for one link, owned by that link.
   class Sender : public boost::intrusive::list_base_hook<
                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
@@ -24,7 +27,9 @@ class DownlinkAllocator {
     Bandwidth recent_rate_;
     Instant last_demand_time_ = kDistantPast;
     Instant last_bulk_time_;
+    // Of bulk, and of the other lanes.
     RateMeter rate_{100ms};
+    RateMeter interactive_rate_{kInteractiveAveragingTime};
     Duration window_min_delay_ = Duration::max();
     // Average evidence, from 0 to 1, that a queue elsewhere on the link's path limits it.
     double remote_bottleneck_ = 0;
@@ -53,7 +58,7 @@ class DownlinkAllocator {
   explicit DownlinkAllocator(bool is_enabled) : is_enabled_(is_enabled) {}
 
   void HandlePacket(Instant now, Sender& sender, const Packet& packet);
-  // The rate at which the sender's packets may arrive.
+  // The rate at which the sender's packets may arrive: its interactive load, and a grant for bulk.
   Bandwidth GetCeiling(Instant now, const Sender& sender) const;
 
   const CapacityEstimator& GetEstimator() const { return estimator_; }
@@ -77,8 +82,10 @@ class DownlinkAllocator {
   Instant shared_until_ = kDistantPast;
 
   RateMeter receive_rate_{1s};
-  // Traffic of links without bulk, which no ceiling holds back.
-  RateMeter unmanaged_rate_{700ms};
+  // No ceiling holds this traffic back.
+  RateMeter interactive_rate_{kInteractiveAveragingTime};
+  // The part of it for which the sending link has too little bulk to pause.
+  RateMeter unmanaged_rate_{kInteractiveAveragingTime};
   // Weighted by bytes.
   Duration mean_rtt_ = 100ms;
 
