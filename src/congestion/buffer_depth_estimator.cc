@@ -15,7 +15,9 @@ constexpr Duration kMinDepth = 400us;
 constexpr Duration kDepthLifetime = 5min;
 // The additional loss near the maximum delay that the test looks for.
 constexpr double kOverflowLossRate = 0.12;
-constexpr double kDetectionThreshold = 10;
+// Random loss passes it in about one of e^kDetectionThreshold runs of the test, and a fast link
+// starts hundreds of runs per second.
+constexpr double kDetectionThreshold = 17;
 constexpr double kDecay = 1 - (1.0 / 4096);
 
 }  // namespace

@@ -76,9 +76,16 @@ void DelayEstimator::UpdateJitter(State& state, const DelaySample& sample, Durat
     return;
   }
   // The hosts' late wake-ups spread the samples too, and call for no deeper queue.
-  const Duration raw_spread = std::min(state.jitter_samples.GetSize(), kMaxJitter);
-  const Duration spread =
-      std::clamp(2 * (raw_spread - kMaxHostJitter), Duration::zero(), raw_spread);
+  const auto remove_host_noise = [](Duration raw_spread) {
+    return std::min(kMaxJitter,
+                    std::clamp(2 * (raw_spread - kMaxHostJitter), Duration::zero(), raw_spread));
+  };
+  // Jitter keeps packets in order, so beside other links' traffic every sample is near its maximum.
+  // A narrow spread therefore lowers the estimate only if it is near the base as well.
+  const Duration own_spread = remove_host_noise(state.jitter_samples.GetSize());
+  const Duration height =
+      remove_host_noise(state.jitter_samples.max - std::min(state.base, state.jitter_samples.min));
+  const Duration spread = std::clamp(state.jitter, own_spread, height);
   if (!state.has_jitter) {
     state.jitter = spread;
   } else if (spread < state.jitter / 2) {

@@ -83,6 +83,19 @@ TEST_F(DelayEstimatorTest, JitterIsNotAQueueButAQueueShowsThroughIt) {
   EXPECT_GT(RunFor(1s), 9);
 }
 
+TEST_F(DelayEstimatorTest, JitterThatOtherTrafficKeepsAtItsMaximumIsNotAQueue) {
+  jitter = 6ms;
+  outbound_interval = 20ms;
+  RunFor(5s);
+  jitter = 1ms;
+  queue_floor = 4ms;
+  EXPECT_LT(RunFor(30s), 0.5);
+
+  queue_floor = 0ms;
+  RunFor(5s);
+  EXPECT_LT(estimator.GetJitter(Direction::kOutbound), 1ms);
+}
+
 TEST_F(DelayEstimatorTest, BaseFollowsALongerAndAShorterRoute) {
   RunFor(5s);
   outbound_propagation = 50ms;

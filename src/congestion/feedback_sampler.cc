@@ -37,7 +37,9 @@ std::optional<PathSample> FeedbackSampler::AddFeedback(const PacketFeedback& fee
 }
 
 PathSample FeedbackSampler::FinishGroup(const PacketFeedback& best, Duration jitter) {
-  PathSample sample{.send_time = best.sample.send_time, .queue_delay = best.queue_delay};
+  PathSample sample{.send_time = best.sample.send_time,
+                    .preceding_bytes = best.preceding_bytes,
+                    .queue_delay = best.queue_delay};
   if (!window_.empty()) {
     sample.interval = best.sample.send_time - window_.back().sample.send_time;
     sample.arrival_interval =

@@ -10,6 +10,7 @@ namespace vantage {
 // The state of a link's path over the last few tens of milliseconds of feedback.
 struct PathSample {
   Instant send_time;
+  uint64_t preceding_bytes = 0;
   // Since the previous sample, at the sender and at the receiver.
   Duration interval{};
   Duration arrival_interval{};

@@ -95,7 +95,8 @@ PacingMark LinkPacer::HandlePacketSent(Instant now, Lane lane, size_t size) {
   PulseProbe& pulse = controller_.GetPulse();
   const PacingMark mark{
       .is_behind_burst = budget_.GetTokens() < -200 && own_queue_.GetTokens() < -200,
-      .is_in_pulse = lane == Lane::kBulk && pulse.IsSending(now)};
+      .is_in_pulse = lane == Lane::kBulk && pulse.IsSending(now),
+      .is_beside_bulk = lane == Lane::kBulk || IsSendingBulk(now)};
   if (pulse.IsSending(now)) {
     pulse.HandlePacketSent(now, size);
   }

@@ -32,15 +32,21 @@ constexpr Duration kOtherLimitMemory = 3s;
 constexpr double kMinPulseGain = 0.25;
 // The part of the measured spare capacity that is taken. Others may be measuring the same.
 constexpr double kPulseAdoption = 0.8;
+// Timing noise and others' bursts between pulses make a pulse overstate the spare rate by up to
+// this fraction of the share. That part is taken in steps that queue at most kOvershootQueue if
+// wrong.
+constexpr double kPulseError = 0.1;
+constexpr Duration kOvershootQueue = 2500us;
 
 // An overshoot this soon after a pulse raised the rate shows that pulses mislead on this path.
 constexpr Duration kOvershootWindow = 400ms;
 constexpr Duration kPeakDoublingJitter = 15ms;
-constexpr Duration kBucketMemory = 20s;
 constexpr int kMinorCheckCount = 3;
 constexpr double kMaxCompetitionLoss = 0.12;
-constexpr Duration kMinPolicedDuration = 2s;
-constexpr Duration kMaxPolicedDuration = 60s;
+// However bursts overflow, they leave fast enough that the link's own requests rarely wait.
+constexpr double kMinBurstToLoadRatio = 4;
+// Headroom costs goodput, which is worthwhile only if the queue is this part of the round trip.
+constexpr double kMinQueueFractionForHeadroom = 0.018;
 
 }  // namespace
 
@@ -57,7 +63,7 @@ Duration LinkRateController::GetLoopDelay() const {
 }
 
 Bandwidth LinkRateController::GetLimit(Instant now) const {
-  return now < policed_until_ ? std::min(ceiling_, policed_rate_) : ceiling_;
+  return std::min({ceiling_, headroom_.GetRate(now), policer_.GetRateLimit(now)});
 }
 
 Bandwidth LinkRateController::GetBurstRate() const {
@@ -74,10 +80,12 @@ Bandwidth LinkRateController::GetBurstRate() const {
     return std::clamp(*path_.max_peak_rate * 1.1, peak_rate * 1.1, peak_rate * 1.4);
   }
   // A policer passes trains at line rate while it has tokens, and drops a burst when it has none.
-  // Under a ceiling the overflow rate is only this sender's part of the downlink.
+  // Under a ceiling the burst limit is only this sender's part of the downlink.
   return ceiling_ < Bandwidth::Unlimited()
              ? peak_rate
-             : std::max(share_, std::min(peak_rate, overflow_rate_ * 1.1));
+             : std::max(share_,
+                        std::min(peak_rate, std::max(policer_.GetBurstLimit(),
+                                                     interactive_load_ * kMinBurstToLoadRatio)));
 }
 
 bool LinkRateController::IsRampingUp() const {
@@ -97,6 +105,7 @@ void LinkRateController::SetCeiling(Instant now, Bandwidth ceiling) {
 }
 
 void LinkRateController::HandleInteractiveLoad(Bandwidth load) {
+  interactive_load_ = load;
   if (smoothed_queue_delay_ < GetTargetDelay()) {
     share_ = std::max(share_, load * 1.2);
   }
@@ -116,7 +125,11 @@ void LinkRateController::HandleFeedback(Instant now, const PacketFeedback& feedb
   loss_rate_.Add(now, feedback.is_lost ? static_cast<double>(feedback.sample.size) : 0);
   delivery_rate_.Add(now, feedback.is_lost ? 0 : static_cast<double>(feedback.sample.size));
   if (const auto delivered_rate = loss_guard_.AddFeedback(now, feedback)) {
-    HandleExcessLoss(now, *delivered_rate);
+    if (feedback.mark.is_beside_bulk) {
+      HandleExcessLoss(now, *delivered_rate);
+    } else if (path_.buffer_depth && path_.mean_peak_rate) {
+      policer_.HandleBurstOverflow(GetBurstRate(), *path_.mean_peak_rate);
+    }
   }
   if (const auto measurement = pulse_.AddFeedback(feedback, path_)) {
     HandlePulse(now, *measurement);
@@ -129,6 +142,7 @@ void LinkRateController::HandleFeedback(Instant now, const PacketFeedback& feedb
 void LinkRateController::HandleSample(Instant now, const PathSample& sample) {
   // Two samples must agree before the rate reacts, so that one delayed packet does not count.
   const Duration agreed_delay = std::min(queue_delay_, sample.queue_delay);
+  const bool is_growing = sample.queue_delay > queue_delay_;
   queue_delay_ = sample.queue_delay;
   const double gain =
       std::min(1.0, ToSeconds(sample.arrival_interval) / ToSeconds(12ms + 4 * path_.jitter));
@@ -137,15 +151,19 @@ void LinkRateController::HandleSample(Instant now, const PathSample& sample) {
   const bool is_collapsing = agreed_delay > GetTargetDelay() + 4ms + path_.jitter &&
                              sample.interval > Duration::zero() &&
                              sample.arrival_interval > 2 * sample.interval && !IsCompeting();
-  collapse_rate_ = is_collapsing
-                       ? share_ * (ToSeconds(sample.interval) / ToSeconds(sample.arrival_interval))
-                       : Bandwidth::Unlimited();
+  if (is_collapsing) {
+    collapse_rate_ = share_ * (ToSeconds(sample.interval) / ToSeconds(sample.arrival_interval));
+  } else if (!is_growing || IsCompeting()) {
+    collapse_rate_ = Bandwidth::Unlimited();
+  }
 
+  policer_.RelaxBurstLimit(sample.interval, share_);
   UpdateCompetition(now, sample);
   if (!IsCompeting()) {
     UpdateShare(now, sample);
     EqualizeShare(sample);
   }
+  UpdateHeadroom(now, sample);
   const Duration target = GetTargetDelay();
   if (smoothed_queue_delay_ < 2 * target) {
     uncongested_share_ = share_;
@@ -183,8 +201,7 @@ void LinkRateController::UpdateShare(Instant now, const PathSample& sample) {
     // The capacity has dropped, or a token bucket that passed every pulse has run empty.
     if (now - last_pulse_gain_time_ < kOvershootWindow + (2 * GetLoopDelay()) &&
         pulse_peak_rate_ > path_.mean_peak_rate.value_or(share_) * 1.5) {
-      bucket_rate_ = sample.arrival_rate;
-      bucket_until_ = now + kBucketMemory;
+      policer_.HandleEmptyBucket(now, sample.arrival_rate);
     }
     share_ = std::min(share_, sample.arrival_rate);
   } else if (is_queued && is_rate_limited && !IsAtCeiling()) {
@@ -216,6 +233,23 @@ void LinkRateController::EqualizeShare(const PathSample& sample) {
       std::max(0.0, 1 - (share_ / path_.mean_peak_rate.value_or(share_)));
   const double gap = std::clamp(ToMilliseconds(GetTargetDelay() - mean_queue_delay_), -1.0, 2.0);
   share_ *= 1 + (kEqualizationRate * others_fraction * gap * interval);
+}
+
+void LinkRateController::UpdateHeadroom(Instant now, const PathSample& sample) {
+  const Duration target = GetTargetDelay();
+  const bool is_displaced = headroom_.IsActive(now) && share_ < headroom_.GetRate(now) * 0.9;
+  if (is_displaced || ceiling_ < Bandwidth::Unlimited() || IsCompeting() ||
+      target + path_.jitter < Scale(path_.base_rtt, kMinQueueFractionForHeadroom)) {
+    headroom_.Release();
+    return;
+  }
+  headroom_.AddSample(
+      now, sample, sample.window_queue_delay > target / 4 && sample.send_rate > rate_ * 0.8, path_);
+  if (headroom_.IsActive(now)) {
+    share_ = std::min(share_, headroom_.GetRate(now));
+    // Afterwards the slow growth reaches the capacity with less queue than a pulse would.
+    next_pulse_time_ = std::max(next_pulse_time_, now + (2 * GetLoopDelay()) + 200ms);
+  }
 }
 
 void LinkRateController::UpdateCompetition(Instant now, const PathSample& sample) {
@@ -263,12 +297,15 @@ void LinkRateController::StartPulseIfDue(Instant now, Duration timer_lateness) {
 
 void LinkRateController::HandlePulse(Instant now, const PulseProbe::Measurement& measurement) {
   const double spare_fraction = (measurement.available_rate / share_) - 1;
-  const double step = std::clamp(kPulseAdoption * spare_fraction, 0.0, max_step_);
+  const double harmless_step = ToSeconds(kOvershootQueue) / ToSeconds(GetLoopDelay());
+  const double step = std::clamp(std::max(kPulseAdoption * (spare_fraction - kPulseError),
+                                          std::min(kPulseAdoption * spare_fraction, harmless_step)),
+                                 0.0, max_step_);
   if (smoothed_queue_delay_ < GetTargetDelay()) {
     // Jitter makes short trains understate the peak rate.
     const Bandwidth peak_rate = path_.mean_peak_rate.value_or(Bandwidth::Unlimited()) *
                                 (1 + (ToSeconds(path_.jitter) / ToSeconds(kPeakDoublingJitter)));
-    const Bandwidth limit = now < bucket_until_ ? bucket_rate_ : peak_rate;
+    const Bandwidth limit = policer_.GetBucketRate(now).value_or(peak_rate);
     const Bandwidth raised = std::max(share_, std::min(share_ * (1 + step), limit));
     if (raised > share_ * 1.1) {
       last_pulse_gain_time_ = now;
@@ -278,9 +315,10 @@ void LinkRateController::HandlePulse(Instant now, const PulseProbe::Measurement&
   }
   if (measurement.is_lower_bound && step >= std::min(max_step_, 0.1)) {
     max_step_ = std::min(kMaxStep, max_step_ * kStepGrowth);
-  } else if (step > 0 && max_step_ > kMinPulseGain && !measurement.is_lower_bound) {
+  } else if (step > 0 && (max_step_ > kMinPulseGain || step >= harmless_step) &&
+             !measurement.is_lower_bound) {
     // A gentler pulse measures the rest more accurately.
-    max_step_ /= kStepGrowth;
+    max_step_ = std::max(kMinStep, max_step_ / kStepGrowth);
   } else if (!IsRampingUp() || ++failed_pulse_count_ % kRampAttemptCount == 0) {
     max_step_ =
         measurement.is_lower_bound ? max_step_ : std::max(kMinStep, max_step_ / kStepGrowth);
@@ -297,21 +335,11 @@ void LinkRateController::HandleExcessLoss(Instant now, Bandwidth delivered_rate)
     // One outage or burst of loss must not count as the path's rate.
     share_ = std::min(share_, std::max(delivered_rate * 0.97, delivery_rate_.GetRate(now) * 0.9));
     max_step_ = kMinStep;
-    overflow_rate_ = std::max(share_, path_.mean_peak_rate.value_or(share_) / 16);
+    policer_.HandleOverflow(share_, path_.mean_peak_rate.value_or(share_));
     last_full_time_ = kDistantFuture;
     other_limit_until_ = now + kOtherLimitMemory;
     if (smoothed_queue_delay_ < GetTargetDelay()) {
-      // Only loss can show this limit, so it is tested ever more rarely while it stays the same.
-      const bool is_confirmed =
-          now > policed_until_ && std::abs((share_ / policed_rate_) - 1) < 0.1;
-      policed_duration_ =
-          is_confirmed ? std::min(policed_duration_ * 5, kMaxPolicedDuration) : kMinPolicedDuration;
-      policed_rate_ = std::max(kMinRate, share_);
-      policed_until_ = now + random_.DrawInterval(policed_duration_, 0.25);
-      if (is_confirmed) {
-        bucket_rate_ = policed_rate_;
-        bucket_until_ = policed_until_ + kMinPolicedDuration;
-      }
+      policer_.HandlePolicing(now, std::max(kMinRate, share_), random_);
     }
   }
   UpdateRate(now);

@@ -4,7 +4,9 @@
 #include "congestion/competing_rate.h"
 #include "congestion/competition_detector.h"
 #include "congestion/feedback_sampler.h"
+#include "congestion/headroom_limit.h"
 #include "congestion/loss_guard.h"
+#include "congestion/policer_memory.h"
 #include "congestion/pulse_probe.h"
 #include "congestion/rate_meter.h"
 
@@ -57,6 +59,7 @@ class LinkRateController {
   void HandleSample(Instant now, const PathSample& sample);
   bool CanFollowCeiling(Instant now) const;
   void UpdateShare(Instant now, const PathSample& sample);
+  void UpdateHeadroom(Instant now, const PathSample& sample);
   void EqualizeShare(const PathSample& sample);
   void UpdateCompetition(Instant now, const PathSample& sample);
   void HandlePulse(Instant now, const PulseProbe::Measurement& measurement);
@@ -68,15 +71,18 @@ class LinkRateController {
   FeedbackSampler sampler_;
   PulseProbe pulse_;
   LossGuard loss_guard_;
+  HeadroomLimit headroom_;
+  PolicerMemory policer_;
   CompetitionDetector competition_;
   RateMeter delivery_rate_{200ms};
   RateMeter loss_rate_{1500ms};
 
   Bandwidth share_ = kInitialRate;
   Bandwidth rate_ = kInitialRate;
+  Bandwidth interactive_load_;
   Bandwidth ceiling_ = Bandwidth::Unlimited();
-  // While the newest packets arrive at under half their sending rate: that rate. Every millisecond
-  // spent waiting for a full window of such samples would queue many more.
+  // From when packets arrive at under half their sending rate until the queue stops growing: that
+  // rate. Every millisecond spent waiting for a full window of such samples would queue many more.
   Bandwidth collapse_rate_ = Bandwidth::Unlimited();
   Duration queue_delay_{};
   Duration smoothed_queue_delay_{};
@@ -93,22 +99,13 @@ class LinkRateController {
   // Until then, the path counts as having a limit below the receiver's ceiling.
   Instant other_limit_until_ = kDistantPast;
 
-  // The last pulse that raised the share, and the peak rate then. Pulses do not raise the share
-  // above `bucket_rate_` until `bucket_until_`.
+  // The last pulse that raised the share, and the peak rate then.
   Instant last_pulse_gain_time_ = kDistantPast;
   Bandwidth pulse_peak_rate_;
-  Bandwidth bucket_rate_;
-  Instant bucket_until_ = kDistantPast;
 
   // The last share that met the delay target, and the rate held against competing traffic.
   Bandwidth uncongested_share_ = kInitialRate;
   CompetingRate competing_rate_;
-
-  // The share after the last excess loss.
-  Bandwidth overflow_rate_ = Bandwidth::Unlimited();
-  Bandwidth policed_rate_ = Bandwidth::Unlimited();
-  Duration policed_duration_{};
-  Instant policed_until_ = kDistantPast;
 };
 
 }  // namespace vantage

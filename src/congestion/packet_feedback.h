@@ -14,6 +14,8 @@ struct PacingMark {
   bool is_behind_burst = false;
   // A bulk packet of a probing pulse.
   bool is_in_pulse = false;
+  // The link carried bulk at the time, so its rate was the controller's choice.
+  bool is_beside_bulk = false;
 };
 
 // The reported fate of one packet that a link sent.

@@ -67,19 +67,28 @@ std::optional<PulseProbe::Measurement> PulseProbe::AddFeedback(const PacketFeedb
   return Evaluate(path);
 }
 
-// The median slope between packets half a pulse apart (after Theil), which a stalled host does not
-// distort as it would a least-squares fit.
+// Jitter and stalled hosts only add delay, so the queue shows in the lower convex hull of the
+// samples. Its edge at the middle of the pulse is the line below all samples that is nearest to
+// them.
 double PulseProbe::EstimateSlope() const {
-  const size_t distance = (samples_.size() + 1) / 2;
-  std::vector<double> slopes;
-  for (size_t index = distance; index < samples_.size(); ++index) {
-    const DelaySample& earlier = samples_[index - distance];
-    const Duration interval =
-        std::max<Duration>(samples_[index].send_time - earlier.send_time, 50us);
-    slopes.push_back(ToSeconds(samples_[index].delay - earlier.delay) / ToSeconds(interval));
+  const auto get_slope = [](const DelaySample& earlier, const DelaySample& later) {
+    return ToSeconds(later.delay - earlier.delay) / ToSeconds(later.send_time - earlier.send_time);
+  };
+  std::vector<DelaySample> hull;
+  for (const DelaySample& sample : samples_) {
+    if (!hull.empty() && sample.send_time == hull.back().send_time) {
+      continue;  // It waited behind the first packet of its batch.
+    }
+    while (hull.size() >= 2 &&
+           get_slope(hull[hull.size() - 2], hull.back()) >= get_slope(hull.back(), sample)) {
+      hull.pop_back();
+    }
+    hull.push_back(sample);
   }
-  std::ranges::sort(slopes);
-  return (slopes[(slopes.size() - 1) / 2] + slopes[slopes.size() / 2]) / 2;
+  const Instant middle =
+      hull.front().send_time + ((hull.back().send_time - hull.front().send_time) / 2);
+  const auto later = std::ranges::upper_bound(hull, middle, {}, &DelaySample::send_time);
+  return get_slope(*std::prev(later), *later);
 }
 
 std::optional<PulseProbe::Measurement> PulseProbe::Evaluate(const PathProperties& path) const {

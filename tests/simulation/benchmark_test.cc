@@ -1,12 +1,6 @@
 // Shortened runs of the benchmark scenarios.
 
-#include <gtest/gtest.h>
-
-#include <filesystem>
-#include <string>
-
-#include "network/report.h"
-#include "simulator/workload_runner.h"
+#include "benchmark_test_support.h"
 
 namespace vantage::testbed {
 namespace {
@@ -16,18 +10,7 @@ constexpr double kMinGoodputRatio = 0.7;
 
 Metrics RunBenchmark(const std::string& name, ScenarioOverrides overrides = {}) {
   overrides.duration_s = overrides.duration_s.value_or(kDurationSeconds);
-  const Scenario scenario =
-      LoadScenario(std::filesystem::path(VANTAGE_SCENARIO_DIRECTORY) / (name + ".toml"), overrides)
-          .value();
-  return WorkloadRunner(scenario).Run();
-}
-
-void ExpectNoFailure(const Metrics& metrics) {
-  EXPECT_EQ(metrics.corrupt_count, 0);
-  EXPECT_EQ(metrics.bulk.failed_count, 0);
-  for (const LabelMetrics& label : metrics.labels) {
-    EXPECT_EQ(label.failed_count, 0) << label.label;
-  }
+  return RunScenarioFile(name, overrides);
 }
 
 class SaturatedLinkTest : public testing::TestWithParam<std::string> {};

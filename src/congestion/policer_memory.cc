@@ -1,0 +1,67 @@
+#include "congestion/policer_memory.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace vantage {
+namespace {
+
+// Each test of a policer's limit loses packets, so a confirmed limit is kept five times as long.
+constexpr Duration kMinPolicedDuration = 2s;
+constexpr Duration kMaxPolicedDuration = 60s;
+constexpr int kPolicedDurationGrowth = 5;
+constexpr Duration kBucketMemory = 20s;
+
+// A token bucket passes trains at line rate, which can be this many times the rate that it
+// sustains.
+constexpr double kMaxPeakToBurstRatio = 16;
+constexpr double kBurstMargin = 1.1;
+constexpr double kBurstReduction = 0.66;
+// Undoes one reduction in about 15 s.
+constexpr double kBurstGrowthPerSecond = 0.03;
+
+}  // namespace
+
+void PolicerMemory::HandleOverflow(Bandwidth share, Bandwidth peak_rate) {
+  burst_limit_ = std::max(share, peak_rate / kMaxPeakToBurstRatio) * kBurstMargin;
+}
+
+void PolicerMemory::HandlePolicing(Instant now, Bandwidth share, RandomSource& random) {
+  const bool is_confirmed = now > policed_until_ && std::abs((share / policed_rate_) - 1) < 0.1;
+  policed_duration_ =
+      is_confirmed ? std::min(policed_duration_ * kPolicedDurationGrowth, kMaxPolicedDuration)
+                   : kMinPolicedDuration;
+  policed_rate_ = share;
+  policed_until_ = now + random.DrawInterval(policed_duration_, 0.25);
+  if (is_confirmed) {
+    bucket_rate_ = policed_rate_;
+    bucket_until_ = policed_until_ + kMinPolicedDuration;
+  }
+}
+
+void PolicerMemory::HandleBurstOverflow(Bandwidth burst_rate, Bandwidth peak_rate) {
+  burst_limit_ = std::max(burst_rate * kBurstReduction, peak_rate / kMaxPeakToBurstRatio);
+}
+
+void PolicerMemory::HandleEmptyBucket(Instant now, Bandwidth rate) {
+  bucket_rate_ = rate;
+  bucket_until_ = now + kBucketMemory;
+}
+
+void PolicerMemory::RelaxBurstLimit(Duration interval, Bandwidth share) {
+  if (share * kBurstMargin < burst_limit_ * 0.8) {
+    burst_limit_ =
+        std::min(Bandwidth::Unlimited(),
+                 burst_limit_ * (1 + (kBurstGrowthPerSecond * std::min(1.0, ToSeconds(interval)))));
+  }
+}
+
+Bandwidth PolicerMemory::GetRateLimit(Instant now) const {
+  return now < policed_until_ ? policed_rate_ : Bandwidth::Unlimited();
+}
+
+std::optional<Bandwidth> PolicerMemory::GetBucketRate(Instant now) const {
+  return now < bucket_until_ ? std::optional(bucket_rate_) : std::nullopt;
+}
+
+}  // namespace vantage

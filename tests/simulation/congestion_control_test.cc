@@ -1,0 +1,55 @@
+// Congestion control in the situations that each of its mechanisms exists for.
+
+#include "benchmark_test_support.h"
+
+namespace vantage::testbed {
+namespace {
+
+// Returns p99 of T / floor after checking the run's other results.
+double MeasureHeadline(const std::string& name, double min_goodput_ratio,
+                       const ScenarioOverrides& overrides = {},
+                       const SimulatorOptions& options = {}) {
+  const Metrics metrics = RunScenarioFile(name, overrides, options);
+  SCOPED_TRACE(FormatTextReport(metrics));
+  ExpectNoFailure(metrics);
+  EXPECT_GE(metrics.bulk.goodput_ratio, min_goodput_ratio);
+  return metrics.headline;
+}
+
+TEST(CongestionControlTest, LoneLinkKeepsNoStandingQueue) {
+  const Metrics metrics = RunScenarioFile("bufferbloat", {.duration_s = 20});
+  SCOPED_TRACE(FormatTextReport(metrics));
+  EXPECT_GE(metrics.bulk.goodput_ratio, 0.87);
+  // Delay control alone gives 2.6 ms.
+  EXPECT_LT(metrics.labels.at(0).excess_ms.p50, 1.8);
+}
+
+TEST(CongestionControlTest, RateDropQueuesLittleBeyondTheDataInFlight) {
+  const Metrics metrics = RunScenarioFile("rate_drop");
+  SCOPED_TRACE(FormatTextReport(metrics));
+  ExpectNoFailure(metrics);
+  EXPECT_LT(metrics.slowest_request_ms, 860);
+  // The downlink falls to 10 Mbit/s at 15 s and returns to 100 Mbit/s at 30 s.
+  EXPECT_LT(metrics.seconds.at(17).floor_ratio.p50, 1.2);
+  EXPECT_GT(metrics.seconds.at(32).goodput_mbit, 0.9 * metrics.seconds.at(13).goodput_mbit);
+}
+
+TEST(CongestionControlTest, PullsFromSeveralOfficesLeaveRoomForRequests) {
+  EXPECT_LE(MeasureHeadline("churn", 0.8), 1.35);
+}
+
+TEST(CongestionControlTest, LateHostDoesNotIdleALongFastLink) {
+  EXPECT_LE(MeasureHeadline("long_haul", 0.86, {.duration_s = 20},
+                            {.wakeup_latency = 150us, .network_timing_error = 100us}),
+            1.2);
+}
+
+TEST(CongestionControlTest, OverflowWithoutBulkDoesNotThrottleRequests) {
+  const Metrics metrics = RunScenarioFile("cases/short_buffer", {.disable_bulk = true});
+  SCOPED_TRACE(FormatTextReport(metrics));
+  ExpectNoFailure(metrics);
+  EXPECT_LE(metrics.labels.at(0).lossless_rtt_ratio.p99, 1.5);
+}
+
+}  // namespace
+}  // namespace vantage::testbed
