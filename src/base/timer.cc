@@ -1,6 +1,7 @@
 #include "base/timer.h"
 
 #include <algorithm>
+#include <span>
 
 namespace vantage {
 namespace {
@@ -9,18 +10,60 @@ namespace {
 // clamped, so that one pause of the process does not dominate it.
 constexpr int kLatenessSampleCount = 128;
 constexpr Duration kMaxLatenessSample = 5ms;
+constexpr size_t kHeapArity = 4;
 
 }  // namespace
 
 void Timer::ArmAt(Instant deadline) {
-  unlink();
   if (deadline < kDistantFuture) {
-    deadline_ = deadline;
-    runtime_.timers_.insert(*this);
+    if (!IsArmed()) {
+      heap_index_ = runtime_.heap_.size();
+      runtime_.heap_.emplace_back();
+    }
+    runtime_.ReplaceEntry(heap_index_, {deadline, runtime_.next_sequence_++, this});
+  } else if (IsArmed()) {
+    runtime_.RemoveEntry(heap_index_);
   }
+  deadline_ = std::min(deadline, kDistantFuture);
 }
 
 void Timer::ArmAfter(Duration delay) { ArmAt(runtime_.GetNow() + delay); }
+
+Runtime::~Runtime() {
+  for (const HeapEntry& entry : heap_) {
+    entry.timer->deadline_ = kDistantFuture;
+  }
+}
+
+void Runtime::ReplaceEntry(size_t index, HeapEntry entry) {
+  const auto fill_from = [&](size_t source_index) {
+    heap_[index] = heap_[source_index];
+    heap_[index].timer->heap_index_ = index;
+    index = source_index;
+  };
+  while (index > 0 && entry < heap_[(index - 1) / kHeapArity]) {
+    fill_from((index - 1) / kHeapArity);
+  }
+  while ((index * kHeapArity) + 1 < heap_.size()) {
+    const auto children = std::span(heap_).subspan((index * kHeapArity) + 1);
+    const HeapEntry& earliest = *std::min_element(
+        children.begin(), children.first(std::min(kHeapArity, children.size())).end());
+    if (entry < earliest) {
+      break;
+    }
+    fill_from(&earliest - heap_.data());
+  }
+  heap_[index] = entry;
+  entry.timer->heap_index_ = index;
+}
+
+void Runtime::RemoveEntry(size_t index) {
+  const HeapEntry last = heap_.back();
+  heap_.pop_back();
+  if (index < heap_.size()) {
+    ReplaceEntry(index, last);
+  }
+}
 
 void Runtime::RunExpiredTimers() {
   if (const Instant deadline = GetNextDeadline(); deadline > last_run_time_ && deadline <= now_) {
@@ -29,8 +72,8 @@ void Runtime::RunExpiredTimers() {
   }
   last_run_time_ = now_;
   while (GetNextDeadline() <= now_) {
-    Timer& timer = *timers_.begin();
-    timer.unlink();
+    Timer& timer = *heap_.front().timer;
+    timer.Cancel();
     timer.callback_();
   }
 }

@@ -1,8 +1,10 @@
 #pragma once
 
-#include <boost/intrusive/set.hpp>
+#include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <utility>
+#include <vector>
 
 #include "base/random.h"
 #include "base/units.h"
@@ -13,14 +15,13 @@ class Runtime;
 
 // A one-shot timer, cancelled on destruction. The callback may re-arm or destroy its own timer; it
 // must not use its captures after destroying it.
-class Timer : public boost::intrusive::set_base_hook<
-                  boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+class Timer {
  public:
   Timer(Runtime& runtime, std::function<void()> callback)
       : runtime_(runtime), callback_(std::move(callback)) {}
   Timer(const Timer&) = delete;
   Timer& operator=(const Timer&) = delete;
-  ~Timer() = default;
+  ~Timer() { Cancel(); }
 
   // Replaces the deadline. kDistantFuture cancels.
   void ArmAt(Instant deadline);
@@ -31,19 +32,19 @@ class Timer : public boost::intrusive::set_base_hook<
       ArmAt(deadline);
     }
   }
-  void Cancel() { unlink(); }
+  void Cancel() { ArmAt(kDistantFuture); }
 
-  bool IsArmed() const { return is_linked(); }
-  Instant GetDeadline() const { return is_linked() ? deadline_ : kDistantFuture; }
-
-  bool operator<(const Timer& other) const { return deadline_ < other.deadline_; }
+  bool IsArmed() const { return deadline_ < kDistantFuture; }
+  Instant GetDeadline() const { return deadline_; }
 
  private:
   friend class Runtime;
 
   Runtime& runtime_;
   std::function<void()> callback_;
-  Instant deadline_;
+  Instant deadline_ = kDistantFuture;
+  // Into Runtime::heap_, while the timer is armed.
+  size_t heap_index_ = 0;
 };
 
 // The time, timers and randomness of one node. The owner sets the time; nothing here reads a clock.
@@ -51,6 +52,10 @@ class Runtime {
  public:
   Runtime(RandomSource& random, Instant now, WallTime wall_time)
       : random_(random), now_(now), wall_time_(wall_time) {}
+  Runtime(const Runtime&) = delete;
+  Runtime& operator=(const Runtime&) = delete;
+  // Cancels the timers, which may then be destroyed later.
+  ~Runtime();
 
   Instant GetNow() const { return now_; }
   WallTime GetWallTime() const { return wall_time_; }
@@ -67,18 +72,36 @@ class Runtime {
   Duration GetMeanLateness() const { return mean_lateness_; }
   // Returns kDistantFuture if no timer is armed.
   Instant GetNextDeadline() const {
-    return timers_.empty() ? kDistantFuture : timers_.begin()->deadline_;
+    return heap_.empty() ? kDistantFuture : heap_.front().deadline;
   }
 
  private:
   friend class Timer;
+
+  struct HeapEntry {
+    Instant deadline;
+    // Orders timers of equal deadline by when they were armed.
+    uint64_t sequence = 0;
+    Timer* timer = nullptr;
+
+    bool operator<(const HeapEntry& other) const {
+      return std::pair(deadline, sequence) < std::pair(other.deadline, other.sequence);
+    }
+  };
+
+  // Overwrites the entry at `index` with `entry`, and restores the heap's order.
+  void ReplaceEntry(size_t index, HeapEntry entry);
+  void RemoveEntry(size_t index);
 
   RandomSource& random_;
   Instant now_;
   WallTime wall_time_;
   Instant last_run_time_ = kDistantFuture;
   Duration mean_lateness_{};
-  boost::intrusive::multiset<Timer, boost::intrusive::constant_time_size<false>> timers_;
+  // A d-ary min-heap. The keys are in the array, because following a pointer to each of an office's
+  // tens of thousands of timers misses the cache.
+  std::vector<HeapEntry> heap_;
+  uint64_t next_sequence_ = 0;
 };
 
 }  // namespace vantage

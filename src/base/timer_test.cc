@@ -2,8 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <deque>
 #include <memory>
 #include <string>
+#include <vector>
 
 namespace vantage {
 namespace {
@@ -76,6 +79,31 @@ TEST_F(TimerTest, CallbackMayChangeOtherTimersAndDestroyItsOwn) {
   EXPECT_EQ(calls, "2");
   EXPECT_EQ(timer, nullptr);
   EXPECT_TRUE(third.IsArmed());
+}
+
+TEST_F(TimerTest, ManyTimersRunInDeadlineOrderAfterRandomChanges) {
+  std::vector<size_t> run_order;
+  std::deque<Timer> timers;
+  for (size_t index = 0; index < 500; ++index) {
+    timers.emplace_back(runtime, [&run_order, index] { run_order.push_back(index); });
+  }
+  std::vector<size_t> expected_order;
+  for (int change = 0; change < 5000; ++change) {
+    const size_t index = random() % timers.size();
+    std::erase(expected_order, index);
+    if (random() % 4 == 0) {
+      timers[index].Cancel();
+    } else {
+      timers[index].ArmAfter(1ms * static_cast<int>(random() % 100));
+      expected_order.push_back(index);
+    }
+  }
+  std::ranges::stable_sort(expected_order, {},
+                           [&](size_t index) { return timers[index].GetDeadline(); });
+
+  RunAt(1s);
+
+  EXPECT_EQ(run_order, expected_order);
 }
 
 TEST_F(TimerTest, MeanLatenessFollowsLateWakeupsButNotOneSuspend) {
