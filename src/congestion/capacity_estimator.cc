@@ -8,11 +8,6 @@
 namespace vantage {
 namespace {
 
-// Below every link controller's target, so that the access link's limit takes over from them.
-constexpr Duration kBusyDelay = 400us;
-// A witness has fewer packets, so its minimum is higher by a pacing batch or so.
-constexpr Duration kWitnessTolerance = 1500us;
-constexpr double kMaxWitnessLoad = 0.8;
 constexpr double kMinBusyLoad = 0.6;
 constexpr Duration kMaxCoincidentDelay = 15ms;
 constexpr Duration kPolicerMemory = 30s;
@@ -36,33 +31,6 @@ constexpr double kMaxGrowthPerSecond = 2;
 constexpr Bandwidth kMinCapacity = Bandwidth::FromMbps(0.25);
 
 }  // namespace
-
-void CommonDelay::Add(const SampledLink& link, Duration delay) {
-  const bool is_witness = !link.is_rate_limited || !link.peak_rate ||
-                          link.bulk_rate < *link.peak_rate * kMaxWitnessLoad;
-  Merge({.min_delay = delay,
-         .min_witness_delay = is_witness ? delay : Duration::max(),
-         .bulk_rate = link.bulk_rate,
-         .peak_rate = link.peak_rate.value_or(Bandwidth()),
-         .first_link = link.id});
-}
-
-void CommonDelay::Merge(const CommonDelay& other) {
-  min_delay = std::min(min_delay, other.min_delay);
-  min_witness_delay = std::min(min_witness_delay, other.min_witness_delay);
-  if (other.bulk_rate > bulk_rate) {
-    bulk_rate = other.bulk_rate;
-    peak_rate = other.peak_rate;
-  }
-  has_several_links = has_several_links || other.has_several_links ||
-                      (first_link != 0 && other.first_link != 0 && other.first_link != first_link);
-  first_link = first_link != 0 ? first_link : other.first_link;
-}
-
-bool CommonDelay::IsConclusive() const {
-  return has_several_links &&
-         (min_delay < kBusyDelay || min_witness_delay < Scale(min_delay, 1.3) + kWitnessTolerance);
-}
 
 void CapacityEstimator::AddWindow(Instant now, const Window& window) {
   competition_.AddSample(now, window.send_time, window.common_delay);

@@ -3,41 +3,10 @@
 #include <optional>
 
 #include "base/units.h"
+#include "congestion/common_delay.h"
 #include "congestion/competition_detector.h"
 
 namespace vantage {
-
-// The link that a delay sample comes from.
-struct SampledLink {
-  // Not zero.
-  uint32_t id = 0;
-  // Zero unless the link carries bulk.
-  Bandwidth bulk_rate;
-  // Its own controller sets that rate, so it may keep a queue somewhere.
-  bool is_rate_limited = false;
-  // Of its narrowest hop.
-  std::optional<Bandwidth> peak_rate;
-};
-
-// The lowest queueing delay among the packets that crossed an access link in some interval. One
-// link's delay may come from anywhere on its path; delay common to several comes from the access
-// link, unless each has filled a narrow hop of its own.
-struct CommonDelay {
-  Duration min_delay = Duration::max();
-  // Among the links that are too slow to have built a queue themselves.
-  Duration min_witness_delay = Duration::max();
-  // The rate and peak rate of the fastest link with bulk, or zero.
-  Bandwidth bulk_rate;
-  Bandwidth peak_rate;
-  // Identifies the first link sampled. Zero before that.
-  uint32_t first_link = 0;
-  bool has_several_links = false;
-
-  void Add(const SampledLink& link, Duration delay);
-  void Merge(const CommonDelay& other);
-  // True if `min_delay` is the access link's: it is negligible, or a witness saw the same.
-  bool IsConclusive() const;
-};
 
 // Learns the capacity of one direction of a node's access link from the intervals in which it was
 // busy, and derives a rate limit just below it.

@@ -55,7 +55,13 @@ Duration DelayEstimator::AddSample(Instant now, Direction direction, const Delay
   }
   UpdateBases(now, state, opposite, sample.delay);
 
-  return std::max(Duration::zero(), sample.delay - state.base - serialization - state.jitter);
+  state.latest_excess = sample.delay - state.base - serialization;
+  return std::max(Duration::zero(), state.latest_excess - state.jitter);
+}
+
+GrossDelay DelayEstimator::GetLatestGrossDelay(Direction direction) const {
+  const State& state = GetState(direction);
+  return {state.latest_excess, state.has_jitter ? std::optional(state.jitter) : std::nullopt};
 }
 
 Duration DelayEstimator::EstimateSerialization(const State& state, double size) {

@@ -26,6 +26,8 @@ class DelayEstimator {
   std::optional<Duration> GetBaseRtt() const { return base_rtt_; }
   // The spread of delays on the idle path.
   Duration GetJitter(Direction direction) const { return GetState(direction).jitter; }
+  // The delay of the latest sample, before AddSample() subtracted the jitter.
+  GrossDelay GetLatestGrossDelay(Direction direction) const;
   const PeakRateEstimator& GetPeakRate(Direction direction) const {
     return GetState(direction).peak_rate;
   }
@@ -56,6 +58,7 @@ class DelayEstimator {
   struct State {
     Duration base = kUnknown;
     Duration latest_delay{};
+    Duration latest_excess{};  // Over the base and the serialization.
     Instant latest_send_time = kDistantPast;
     PeakRateEstimator peak_rate;
 

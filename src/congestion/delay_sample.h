@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 
 #include "base/units.h"
 
@@ -19,6 +20,13 @@ struct DelaySample {
   size_t size = 0;
 
   Instant GetArrivalTime() const { return send_time + delay; }
+};
+
+// A packet's queueing delay together with its jitter.
+struct GrossDelay {
+  Duration delay{};
+  // The link's estimate, once it has one.
+  std::optional<Duration> jitter;
 };
 
 }  // namespace vantage

@@ -73,7 +73,7 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
   window_bytes_ += size;
   window_delay_.Add({packet.link, sender.is_linked() ? sender.recent_rate_ : Bandwidth(),
                      now - sender.last_demand_time_ < kDemandTimeout, packet.peak_rate},
-                    packet.queue_delay);
+                    packet.queue_delay, packet.gross_delay);
   const Duration duration = packet.arrival_time - window_start_;
   if (duration >= kMaxWindowDuration ||
       (duration >= kMinWindowDuration && window_bytes_ >= kMinWindowBytes &&
@@ -84,10 +84,11 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
 
 void DownlinkAllocator::FinishWindow(Instant now, Instant end_time) {
   const Duration duration = end_time - window_start_;
-  const CapacityEstimator::Window window{.send_time = now - mean_rtt_ - window_delay_.min_delay,
+  const Duration common_delay = window_delay_.GetDelay();
+  const CapacityEstimator::Window window{.send_time = now - mean_rtt_ - common_delay,
                                          .duration = duration,
-                                         .common_delay = window_delay_.min_delay,
-                                         .peak_rate = window_delay_.peak_rate,
+                                         .common_delay = common_delay,
+                                         .peak_rate = window_delay_.GetPeakRate(),
                                          .rate = Bandwidth::FromBytes(window_bytes_, duration),
                                          .loop_delay = mean_rtt_ + 30ms,
                                          .is_limit_in_use = is_limit_in_use_,

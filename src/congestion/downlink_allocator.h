@@ -46,6 +46,7 @@ class DownlinkAllocator {
     Instant arrival_time;
     size_t size = 0;
     Duration queue_delay{};
+    GrossDelay gross_delay;
     Duration base_rtt{};
     std::optional<Bandwidth> peak_rate;
     // The weight that the link's header declares.

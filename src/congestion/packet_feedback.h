@@ -20,9 +20,10 @@ struct PacingMark {
 
 // The reported fate of one packet that a link sent.
 struct PacketFeedback {
-  // `sample.delay` and `queue_delay` are meaningless for a lost packet.
+  // The delays are meaningless for a lost packet.
   DelaySample sample;
   Duration queue_delay{};
+  GrossDelay gross_delay;
   bool is_lost = false;
   // IP bytes that the link had sent before this packet.
   uint64_t preceding_bytes = 0;

@@ -78,7 +78,7 @@ void UplinkShaper::HandleFeedback(Instant now, const SampledLink& link,
   if (feedback.is_lost) {
     ++bin.lost_count;
   } else {
-    bin.delay.Add(link, feedback.queue_delay);
+    bin.delay.Add(link, feedback.queue_delay, feedback.gross_delay);
   }
 }
 
@@ -109,8 +109,8 @@ void UplinkShaper::FinishWindow(Instant now) {
   CapacityEstimator::Window window{
       .send_time = Instant(next_bin_index_ * kBinDuration),
       .duration = window_bin_count_ * kBinDuration,
-      .common_delay = window_.delay.min_delay,
-      .peak_rate = window_.delay.peak_rate,
+      .common_delay = window_.delay.GetDelay(),
+      .peak_rate = window_.delay.GetPeakRate(),
       .rate = Bandwidth::FromBytes(window_.sent_bytes, window_bin_count_ * kBinDuration),
       .loop_delay = feedback_age_ + 40ms,
       .is_limit_in_use = IsLimiting(now) || GetSendRate(now) > estimator_.GetLimit(kHeadroom)};

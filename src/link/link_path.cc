@@ -112,6 +112,7 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
   if (delay) {
     feedback.queue_delay =
         delays_.AddSample(now, Direction::kOutbound, feedback.sample, was_previous_delivered_);
+    feedback.gross_delay = delays_.GetLatestGrossDelay(Direction::kOutbound);
   }
   was_previous_delivered_ = delay.has_value();
   if (!is_too_large) {
@@ -159,6 +160,7 @@ Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& 
          .arrival_time = receive_time,
          .size = ip_size,
          .queue_delay = queue_delay,
+         .gross_delay = delays_.GetLatestGrossDelay(Direction::kInbound),
          .base_rtt = *base_rtt,
          .peak_rate = delays_.GetPeakRate(Direction::kInbound).GetMeanRate(),
          .demand_weight = header.demand != 0 ? demand_weight_ : 0,

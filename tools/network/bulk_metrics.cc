@@ -22,6 +22,9 @@ struct StreamTotals {
   double fair_bytes = 0;
 };
 
+// A stream's goodput divided by its fair rate.
+using StreamShare = std::pair<double, const PlannedStream*>;
+
 double ComputeMbit(double byte_count, Duration interval) {
   return Bandwidth::FromBytes(byte_count, interval).ToMbps();
 }
@@ -103,15 +106,19 @@ Duration GetLongestStall(const BulkResult& result, const StreamTotals& stream) {
   return std::max(result.longest_gap, stream.end - last_delivery);
 }
 
-void AddFairness(const std::vector<double>& shares, BulkMetrics& bulk) {
+void AddFairness(const Scenario& scenario, const std::vector<StreamShare>& shares,
+                 BulkMetrics& bulk) {
   double sum = 0;
   double square_sum = 0;
-  for (const double share : shares) {
+  for (const auto& [share, stream] : shares) {
     sum += share;
     square_sum += share * share;
   }
   if (sum > 0) {
-    bulk.lowest_share = std::ranges::min(shares);
+    const auto [share, stream] = std::ranges::min(shares);
+    bulk.lowest_share = share;
+    bulk.lowest_share_stream =
+        scenario.nodes[stream->client].name + ">" + scenario.nodes[stream->server].name;
     bulk.jain_index = sum * sum / (static_cast<double>(shares.size()) * square_sum);
   }
 }
@@ -160,7 +167,7 @@ void AddBulkMetrics(const Scenario& scenario, const WorkloadPlan& plan, const Ra
   const Duration window = scenario.duration - scenario.warmup;
   const BulkResult missing_result;
   BulkMetrics& bulk = metrics.bulk;
-  std::vector<double> shares;
+  std::vector<StreamShare> shares;
   for (uint32_t index = 0; index < streams.size(); ++index) {
     const StreamTotals& stream = streams[index];
     const auto found = results.bulk.find(index);
@@ -189,11 +196,11 @@ void AddBulkMetrics(const Scenario& scenario, const WorkloadPlan& plan, const Ra
           std::max(bulk.longest_stall_ms, ToMilliseconds(GetLongestStall(result, stream)));
     }
     if (stream.end - stream.begin >= kMinStreamTime && stream.fair_bytes > 0) {
-      shares.push_back(received_bytes / stream.fair_bytes);
+      shares.emplace_back(received_bytes / stream.fair_bytes, &plan.bulk[index]);
     }
   }
   bulk.goodput_ratio = bulk.fair_mbit > 0 ? bulk.goodput_mbit / bulk.fair_mbit : 0;
-  AddFairness(shares, bulk);
+  AddFairness(scenario, shares, bulk);
   AddRelayMetrics(scenario, results, metrics);
 }
 

@@ -60,8 +60,9 @@ struct BulkMetrics {
   double goodput_mbit = 0;
   double fair_mbit = 0;  // The max-min fair total, less interactive payload.
   double goodput_ratio = 0;
-  double lowest_share = 0;  // The least goodput / fair share of any stream.
-  double jain_index = 0;    // Over goodput / fair share.
+  double lowest_share = 0;          // The least goodput / fair share of any stream.
+  std::string lowest_share_stream;  // "CLIENT>SERVER"; only in the text report.
+  double jain_index = 0;            // Over goodput / fair share.
   double longest_stall_ms = 0;
   double cross_traffic_mbit = 0;
 };

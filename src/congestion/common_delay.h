@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/units.h"
+#include "congestion/delay_sample.h"
+
+namespace vantage {
+
+// A common delay above this shows a busy access link. It is below every link controller's target,
+// so that the access link's limit takes over from them.
+inline constexpr Duration kBusyDelay = 400us;
+
+// The link that a delay sample comes from.
+struct SampledLink {
+  // Not zero.
+  uint32_t id = 0;
+  // Zero unless the link carries bulk.
+  Bandwidth bulk_rate;
+  // Its own controller sets that rate, so it may keep a queue somewhere.
+  bool is_rate_limited = false;
+  // Of its narrowest hop.
+  std::optional<Bandwidth> peak_rate;
+};
+
+// The queueing delay that the packets which crossed an access link in some interval have in common.
+// One link's delay may come from anywhere on its path; delay common to several comes from the access
+// link, unless each has filled a narrow hop of its own.
+class CommonDelay {
+ public:
+  void Add(const SampledLink& link, Duration delay, const GrossDelay& gross);
+  void Merge(const CommonDelay& other);
+
+  // True if GetDelay() is the access link's: it is negligible, or a witness saw the same.
+  bool IsConclusive() const;
+  Duration GetDelay() const;
+  // The peak rate of the fastest link with bulk, or zero.
+  Bandwidth GetPeakRate() const { return peak_rate_; }
+
+ private:
+  // A link ID and a gross delay.
+  using WitnessSample = std::pair<uint32_t, Duration>;
+
+  void AddLink(uint32_t id, Bandwidth bulk_rate, Bandwidth peak_rate);
+
+  Duration min_delay_ = Duration::max();
+  // A witness is a link that is too slow to have built a queue itself.
+  Duration min_witness_delay_ = Duration::max();
+  Duration min_gross_delay_ = Duration::max();
+  Duration min_jitter_ = Duration::max();
+  std::vector<WitnessSample> witness_samples_;
+  // Of the fastest link with bulk.
+  Bandwidth bulk_rate_;
+  Bandwidth peak_rate_;
+  // Identifies the first link sampled. Zero before that.
+  uint32_t first_link_ = 0;
+  bool has_several_links_ = false;
+};
+
+}  // namespace vantage
