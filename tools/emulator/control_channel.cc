@@ -102,6 +102,9 @@ json::value ControlChannel::GetStatus() const {
   if (const auto& tunnel = emulator_.GetTunnel()) {
     status["clock_offset_ns"] = tunnel->GetClock().GetOffset(ReadMachineClock()).count();
     status["clock_error_bound_ms"] = ToMilliseconds(tunnel->GetClock().GetErrorBound());
+    status["transit_lateness_p99_ms"] =
+        ToMilliseconds(emulator_.GetTransitLateness().GetQuantile(0.99));
+    status["tunnel_batch_count"] = tunnel->GetBatchCount();
     status["tunnel_sent_count"] = tunnel->GetSentCount();
     status["tunnel_received_count"] = tunnel->GetReceivedCount();
   }

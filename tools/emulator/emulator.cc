@@ -131,7 +131,7 @@ void Emulator::WatchDescriptor(int descriptor, uint32_t token) {
 bool Emulator::RunIteration() {
   Instant deadline = origin_ + std::min(model_->GetNextDeadline(), next_sample_time_);
   if (tunnel_) {
-    deadline = std::min(deadline, tunnel_->SendMaintenance(ReadMachineClock()));
+    deadline = std::min(deadline, tunnel_->SendDueDatagrams(ReadMachineClock()));
   }
   const Instant now = ReadMachineClock();
   const Duration rounding = kTick - deadline.time_since_epoch() % kTick;
@@ -185,8 +185,10 @@ void Emulator::ReadFromTunnel() {
   tunnel_->ReceivePackets([this](NetworkPacket packet) {
     if (packet.source < scenario_.nodes.size() && namespaces_.contains(packet.destination)) {
       packet.time -= origin_.time_since_epoch();
+      const Duration lateness = std::max<Duration>(ReadScenarioTime() - packet.time, 0s);
+      transit_lateness_.AddSample(lateness);
       // The model would drop a packet that is later than its downlink's buffer is deep.
-      if (const Duration lateness = ReadScenarioTime() - packet.time; lateness > kMaxLateness) {
+      if (lateness > kMaxLateness) {
         timing_error_.AddSample(lateness);
         packet.time += lateness - kMaxLateness;
       }
@@ -201,7 +203,7 @@ void Emulator::DeliverDuePackets() {
     const auto destination = namespaces_.find(packet->destination);
     if (destination == namespaces_.end()) {
       packet->time += origin_.time_since_epoch();
-      tunnel_->SendPacket(machine_.placement[packet->destination], *packet);
+      tunnel_->QueuePacket(machine_.placement[packet->destination], *packet, origin_ + now);
       continue;
     }
     if (packet->corruption != 0) {
@@ -221,8 +223,9 @@ void Emulator::SampleStatistics() {
   if (ReadScenarioTime() < next_sample_time_) {
     return;
   }
-  if (next_sample_time_ == 0s) {
+  if (next_sample_time_ <= scenario_.warmup) {
     timing_error_.Clear();
+    transit_lateness_.Clear();
   }
   for (const auto& [node, node_namespace] : namespaces_) {
     const uint64_t byte_count = model_->GetCounters(node).uplink.byte_count;

@@ -48,8 +48,10 @@ class Emulator {
 
   const std::map<NodeIndex, NodeNamespace>& GetNamespaces() const { return namespaces_; }
   const NodeCounters& GetCounters(NodeIndex node) const { return model_->GetCounters(node); }
-  // How late packets were delivered, from time zero on.
+  // How late packets were delivered, from the end of the warm-up on.
   const TimingHistogram& GetTimingError() const { return timing_error_; }
+  // The part of that error with which packets arrived from other machines.
+  const TimingHistogram& GetTransitLateness() const { return transit_lateness_; }
   // Packets that were lost although the model did not drop them.
   uint64_t ReadUnintendedDropCount() const;
   const RawResults& GetResults() const { return results_; }
@@ -76,6 +78,7 @@ class Emulator {
   std::unique_ptr<NetworkModel> model_;
 
   TimingHistogram timing_error_;
+  TimingHistogram transit_lateness_;
   std::deque<PacketWriter> writers_;
   std::vector<PacketWriter*> node_writers_;  // One per node keeps its packets in order.
   RawResults results_;

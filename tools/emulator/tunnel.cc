@@ -4,6 +4,7 @@
 #include <netdb.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <stdexcept>
@@ -13,19 +14,14 @@
 namespace vantage::testbed {
 namespace {
 
-// A datagram is a version, a type and a body. Times are nanoseconds in 8 bytes.
-constexpr uint8_t kVersion = 1;
-enum class DatagramType : uint8_t {
-  kPacket,        // Reference time, corruption, source, destination, IP packet.
-  kClockRequest,  // Sender's time.
-  kClockReply,    // The request's time, reference time.
-  kKeepalive,
-};
+constexpr uint8_t kVersion = 2;
+constexpr size_t kHeaderSize = 2;
 
-using DatagramBuffer = std::array<uint8_t, kEmulatedMtu + 32>;
+using RecordBuffer = std::array<uint8_t, kEmulatedMtu + 32>;
 
 constexpr int kSocketBufferSize = 32 << 20;
-constexpr int kMaxBatchSize = 256;
+// Bounds how long reading can postpone deliveries.
+constexpr int kMaxReadCount = 32;
 constexpr size_t kMinClockSampleCount = 8;
 constexpr Duration kMaintenanceInterval = 250ms;
 // Every peer gets a datagram once in this many intervals (10 s). That keeps neighbour caches and
@@ -45,13 +41,6 @@ sockaddr_in ResolveHost(const std::string& host, uint16_t port) {
   return address;
 }
 
-ByteWriter StartDatagram(DatagramBuffer& buffer, DatagramType type) {
-  ByteWriter writer(buffer);
-  writer.WriteU8(kVersion);
-  writer.WriteU8(static_cast<uint8_t>(type));
-  return writer;
-}
-
 void WriteTime(ByteWriter& writer, Instant time) {
   writer.WriteU64(static_cast<uint64_t>(time.time_since_epoch().count()));
 }
@@ -66,6 +55,12 @@ Tunnel::Tunnel(const std::vector<std::string>& hosts, size_t host_index, uint16_
     : host_index_(host_index),
       socket_(
           AdoptDescriptor(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket")),
+      batcher_(hosts.size(),
+               [this](size_t destination, ByteView batch) {
+                 SendDatagram(hosts_[destination], DatagramType::kBatch, batch);
+                 ++batch_count_;
+               }),
+      receive_buffer_(kHeaderSize + PacketBatcher::kMaxBatchSize),
       next_keepalive_host_(host_index) {
   for (const std::string& host : hosts) {
     hosts_.push_back(ResolveHost(host, port));
@@ -79,30 +74,29 @@ Tunnel::Tunnel(const std::vector<std::string>& hosts, size_t host_index, uint16_
                   fmt::format("bind the tunnel to {}:{}", hosts[host_index], port));
 }
 
-void Tunnel::SendPacket(size_t host_index, const NetworkPacket& packet) {
-  DatagramBuffer buffer;
-  ByteWriter writer = StartDatagram(buffer, DatagramType::kPacket);
-  const Instant time(packet.time);
-  WriteTime(writer, time + clock_.GetOffset(time));
+void Tunnel::QueuePacket(size_t host_index, const NetworkPacket& packet, Instant now) {
+  RecordBuffer buffer;
+  ByteWriter writer(buffer);
+  const Instant due(packet.time);
+  WriteTime(writer, due + clock_.GetOffset(due));
   writer.WriteU32(packet.corruption);
   writer.WriteU32(packet.source);
   writer.WriteU32(packet.destination);
-  writer.WriteBytes(packet.data);
-  SendDatagram(hosts_[host_index], writer.GetWritten());
+  writer.WriteBlob(packet.data);
+  batcher_.AddRecord(host_index, writer.GetWritten(), due, now);
   ++sent_count_;
 }
 
 void Tunnel::ReceivePackets(const PacketHandler& handle_packet) {
-  DatagramBuffer buffer;
-  for (int index = 0; index < kMaxBatchSize; ++index) {
+  for (int index = 0; index < kMaxReadCount; ++index) {
     sockaddr_in sender{};
     socklen_t sender_size = sizeof(sender);
-    const ssize_t size = recvfrom(socket_.Get(), buffer.data(), buffer.size(), 0,
+    const ssize_t size = recvfrom(socket_.Get(), receive_buffer_.data(), receive_buffer_.size(), 0,
                                   reinterpret_cast<sockaddr*>(&sender), &sender_size);
     if (size < 0) {
       return;
     }
-    ByteReader reader(ByteView(buffer).first(static_cast<size_t>(size)));
+    ByteReader reader(ByteView(receive_buffer_).first(static_cast<size_t>(size)));
     if (reader.ReadU8() == kVersion) {
       HandleDatagram(sender, reader, handle_packet);
     }
@@ -111,26 +105,19 @@ void Tunnel::ReceivePackets(const PacketHandler& handle_packet) {
 
 void Tunnel::HandleDatagram(const sockaddr_in& sender, ByteReader& reader,
                             const PacketHandler& handle_packet) {
-  const Instant now = ReadMachineClock();
   const auto type = static_cast<DatagramType>(reader.ReadU8());
+  if (type == DatagramType::kBatch) {
+    HandleBatch(reader, handle_packet);
+    return;
+  }
+  const Instant now = ReadMachineClock();
   const Instant time = ReadTime(reader);
-  if (type == DatagramType::kPacket) {
-    NetworkPacket packet{.time = time.time_since_epoch() - clock_.GetOffset(now)};
-    packet.corruption = reader.ReadU32();
-    packet.source = reader.ReadU32();
-    packet.destination = reader.ReadU32();
-    packet.data = CopyBytes(reader.ReadRemaining());
-    packet.size = static_cast<uint32_t>(packet.data.size());
-    if (reader.IsValid() && packet.data.size() <= kEmulatedMtu) {
-      ++received_count_;
-      handle_packet(std::move(packet));
-    }
-  } else if (type == DatagramType::kClockRequest && reader.IsComplete()) {
-    DatagramBuffer buffer;
-    ByteWriter writer = StartDatagram(buffer, DatagramType::kClockReply);
+  if (type == DatagramType::kClockRequest && reader.IsComplete()) {
+    RecordBuffer buffer;
+    ByteWriter writer(buffer);
     WriteTime(writer, time);
     WriteTime(writer, now);
-    SendDatagram(sender, writer.GetWritten());
+    SendDatagram(sender, DatagramType::kClockReply, writer.GetWritten());
   } else if (type == DatagramType::kClockReply) {
     const Instant reference = ReadTime(reader);
     if (reader.IsComplete()) {
@@ -139,29 +126,50 @@ void Tunnel::HandleDatagram(const sockaddr_in& sender, ByteReader& reader,
   }
 }
 
-Instant Tunnel::SendMaintenance(Instant now) {
-  if (now < next_maintenance_) {
-    return next_maintenance_;
+void Tunnel::HandleBatch(ByteReader& reader, const PacketHandler& handle_packet) {
+  const Duration offset = clock_.GetOffset(ReadMachineClock());
+  while (!reader.IsEmpty()) {
+    NetworkPacket packet{.time = ReadTime(reader).time_since_epoch() - offset};
+    packet.corruption = reader.ReadU32();
+    packet.source = reader.ReadU32();
+    packet.destination = reader.ReadU32();
+    packet.data = CopyBytes(reader.ReadBlob());
+    packet.size = static_cast<uint32_t>(packet.data.size());
+    if (reader.IsValid() && packet.data.size() <= kEmulatedMtu) {
+      ++received_count_;
+      handle_packet(std::move(packet));
+    }
   }
-  DatagramBuffer buffer;
+}
+
+Instant Tunnel::SendDueDatagrams(Instant now) {
+  if (now >= next_maintenance_) {
+    SendMaintenance();
+    next_maintenance_ = now + kMaintenanceInterval;
+  }
+  batcher_.SendDueBatches(now);
+  return std::min(next_maintenance_, batcher_.GetNextDeadline());
+}
+
+void Tunnel::SendMaintenance() {
   if (host_index_ != 0) {
-    ByteWriter writer = StartDatagram(buffer, DatagramType::kClockRequest);
+    RecordBuffer buffer;
+    ByteWriter writer(buffer);
     WriteTime(writer, ReadMachineClock());
-    SendDatagram(hosts_[0], writer.GetWritten());
+    SendDatagram(hosts_[0], DatagramType::kClockRequest, writer.GetWritten());
   }
-  const ByteView keepalive = StartDatagram(buffer, DatagramType::kKeepalive).GetWritten();
   for (size_t count = 0; count <= hosts_.size() / kKeepaliveIntervalCount; ++count) {
-    SendDatagram(hosts_[++next_keepalive_host_ % hosts_.size()], keepalive);
+    SendDatagram(hosts_[++next_keepalive_host_ % hosts_.size()], DatagramType::kKeepalive, {});
   }
-  next_maintenance_ = now + kMaintenanceInterval;
-  return next_maintenance_;
 }
 
 bool Tunnel::IsSynchronized() const {
   return host_index_ == 0 || clock_.GetSampleCount() >= kMinClockSampleCount;
 }
 
-void Tunnel::SendDatagram(const sockaddr_in& address, ByteView datagram) {
+void Tunnel::SendDatagram(const sockaddr_in& address, DatagramType type, ByteView body) {
+  Bytes datagram = {kVersion, static_cast<uint8_t>(type)};
+  ByteWriter(datagram).WriteBytes(body);
   // A failure is a lost datagram, which the sent and received counts expose.
   sendto(socket_.Get(), datagram.data(), datagram.size(), 0,
          reinterpret_cast<const sockaddr*>(&address), sizeof(address));
