@@ -68,6 +68,51 @@ Rehearsal with namespaces as machines, 4 ms apart and with clocks 1,000 s apart:
 `studio/mass_failure --scale 0.01` on four machines had a timing error of 0.12 ms at p50 and 2.9 ms at
 p99, which includes the outer emulator's.
 
+### Where 50 ms of timing error came from
+
+With 6,040 daemons on 156 machines the error was 0.1 ms at p50 and 12 to 53 ms at p99, on machines
+that were two thirds idle. The machines' virtual network is a userspace tunnel that costs about the
+same per datagram whatever its size, and each emulated packet was one datagram. Lateness on arrival
+was not recorded apart from lateness of delivery, so the first step was to split the two.
+
+A packet has 10 to 125 ms of modelled delay to spend. The emulator now holds it for half of what
+exceeds 8 ms and sends it with the others for the same machine. The most urgent packet releases a
+batch, so placement keeps a site together: two machines then have three distinct delays between
+them instead of ninety.
+
+`all_pull` with 604 daemons on 10 machines, one run each:
+
+| | Packets per datagram | Tunnel's cores | Error p99, median / worst machine | Largest error |
+|---|---|---|---|---|
+| One packet per datagram | 1 | 0.38 | 0.9 / 4.8 ms | 198 ms |
+| Batches, sites kept together | 19 | 0.11 | 1.1 / 3.0 ms | 22 ms |
+| Also `SCHED_IDLE` loops on every core | 18 | 0.09 | 3.2 / 6.3 ms | 79 ms |
+
+At full scale on 107 machines, batches hold 5 packets and the median machine's p99 fell from 17-53 ms
+to 1.1 ms (`all_pull`) and from 12.5 to 1.0 ms (`degraded`), with 696 cores instead of 1,248. The
+daemons also ran under `nice 5` in the new runs; the gains of batching, placement and priority were
+not separated. What remains follows the time that the hypervisor steals: 0.3 ms with none, 2 to 5 ms
+at 19%.
+
+Keeping the cores awake, which helped on one machine, was a wrong guess here. Fully busy machines
+stalled for 60 to 80 ms at a time, as they would under a CPU quota. It also moved the result, from
+1.52 at a goodput ratio of 0.84 to 1.30 at 0.74, so single runs at this size differ by that much.
+
+### Losing a machine
+
+The coordinator used to wait 5 s for each event's counters, one machine after another, and dropped
+whoever was late. A lost machine thus delayed the event, and 11 live machines were once dropped with
+it. Now the machines agree on an event 0.5 s before it is due, the coordinator reads all of them at
+once for at most 0.4 s, and a late machine only misses that round: it still gets the result.
+
+### The history checker
+
+Recording all 700,000 streams would have meant teaching the load generator the checker's payloads
+and scripts. Instead the checker's own applications run on a sample of homes and on every office,
+beside the load. Times are converted to the first machine's clock, whose error of about 1 ms is well
+below the shortest one-way delay, so no effect precedes its cause. Its first full-scale run found
+streams that hung for 87 s without an error, which the load generator had only counted as failed.
+
 ## Many streams
 
 One office held 75,000 idle streams, 12,000 on TCP and 63,000 through the client library, under a

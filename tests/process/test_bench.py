@@ -4,13 +4,18 @@ import contextlib
 import json
 import os
 import signal
+import socket
 import subprocess
 import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from bench.cluster import place_nodes
+from bench.__main__ import read_shares
+from bench.cluster import Cluster, place_nodes
+from bench.history import check_histories
 from bench.network import EmulatedNetwork
 from bench.programs import REPOSITORY
 from bench.scenario import Scenario
@@ -61,6 +66,34 @@ def test_placement_spreads_offices_and_keeps_a_bottlenecked_site_together(tmp_pa
     assert len({placement[f"office-{index}"] for index in range(3)}) == 3
     assert len({placement[f"slow-{index}"] for index in range(3)}) == 1
     assert set(placement.values()) == {0, 1, 2, 3}
+
+
+def test_placement_keeps_small_sites_together(tmp_path):
+    scenario = make_scenario(tmp_path, make_node("office", "office"),
+                             make_node("home", count=24, site_count=8))
+    placement = place_nodes(scenario, 3)
+    assert len({(node.site, placement[node.index]) for node in scenario.nodes.values()}) == 9
+    assert sorted(map(placement.count, range(3))) == [1, 12, 12]
+
+
+def test_silent_machine_costs_only_its_own_values_and_can_rejoin():
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        port = probe.getsockname()[1]
+    has_missed_rounds = threading.Event()
+
+    def run_machine(host_index):
+        cluster = Cluster(["127.0.0.1"] * 3, host_index, port)
+        cluster.combine_values(None, len)
+        if host_index == 1:
+            has_missed_rounds.wait(60)
+        results = [cluster.combine_values(f"{name}{host_index}", sorted, timeout_s=2)
+                   for name in "ab"]
+        has_missed_rounds.set()
+        return [*results, cluster.combine_values(f"c{host_index}", sorted, timeout_s=60)]
+
+    with ThreadPoolExecutor(3) as executor:
+        assert list(executor.map(run_machine, range(3))) == 3 * [
+            [["a0", "a2"], ["b0", "b2"], ["c0", "c1", "c2"]]]
 
 
 @requires_emulator
@@ -155,3 +188,38 @@ def test_run_and_its_events_survive_the_loss_of_a_machine(tmp_path):
     labels = {label["label"]: label for label in report["metrics"]["labels"]}
     assert labels["before"]["failed_count"] == 0
     assert labels["after"]["failed_count"] == labels["after"]["time_ms"]["count"] > 0
+
+
+@requires_emulator
+def test_history_checker_spans_machines_and_catches_planted_faults(tmp_path):
+    file = write_scenario(tmp_path, *DETOUR, make_lookups(rate_per_s=1), settle_s=5, duration_s=8)
+    with start_machines(tmp_path, file, "--history-clients=1",
+                        "--history-bulk=1") as (processes, files):
+        assert [process.wait(timeout=300) for process in processes] == [0, 0, 0]
+    parts = [share["history"] for share in read_shares(files)["vantage"]]
+
+    def find_safety_violations(parts, is_complete=True):
+        # A machine that is short of CPU can violate the other properties.
+        counts = check_histories(parts, is_complete)["violation_counts"]
+        return counts.keys() & {"integrity", "clean_end", "commit", "at_most_once", "safe_retry"}
+
+    def plant_fault(event_type, rewrite_fields):
+        def rewrite_line(line):
+            fields = line.split()
+            return map(" ".join, rewrite_fields(fields)) if fields[2] == event_type else [line]
+
+        return [part | {"lines": [new for line in part["lines"] for new in rewrite_line(line)]}
+                for part in parts]
+
+    assert "completed=0" not in check_histories(parts, is_complete=True)["summary"]
+    assert not find_safety_violations(parts)
+    assert find_safety_violations(plant_fault("accept", lambda fields: [fields, fields])) == {
+        "at_most_once"}
+    assert "integrity" in find_safety_violations(
+        plant_fault("read", lambda fields: [[*fields[:6], "1", "-"]]))
+    # Either side alone is a violation, unless the other side's machine is known to be lost.
+    recording_parts = [part for part in parts if part["nodes"]]
+    assert len(recording_parts) == 2
+    for part in recording_parts:
+        assert "integrity" in find_safety_violations([part])
+        assert not find_safety_violations([part], is_complete=False)

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from bench.cli import run_main
 from bench.cluster import DEFAULT_PORT, Cluster
+from bench.history import HistoryRecorder
 from bench.load import DEFAULT_MAX_TCP_IDLE_COUNT, Load
 from bench.network import EmulatedNetwork, can_emulate
 from bench.programs import VANTAGE, BenchError, Json
@@ -50,6 +51,10 @@ def parse_arguments() -> argparse.Namespace:
         help="TOML tables to append to every node's configuration")
     add("--max-tcp-idle", type=int, default=DEFAULT_MAX_TCP_IDLE_COUNT, metavar="COUNT",
         help="idle streams per node beyond which the client library holds them")
+    add("--history-clients", type=int, default=0, metavar="COUNT",
+        help="also run scripted applications on this many clients, for the history checker")
+    add("--history-bulk", type=int, default=0, metavar="COUNT",
+        help="transfers of up to 1 MB that each of those clients keeps going")
     add = parser.add_argument_group("several machines").add_argument
     add("--hosts", type=Path, metavar="FILE", help="all machines' addresses, one per line")
     add("--host-index", type=int, default=0, help="this machine's line in --hosts, from 0")
@@ -83,8 +88,11 @@ def run_systems(arguments: argparse.Namespace, directory: Path) -> dict[str, Jso
         with EmulatedNetwork(scenario, directory / name, cluster) as network:
             system = (BASELINES[name](network) if name in BASELINES
                       else Vantage(network, arguments.vantage.resolve(), extra_config))
+            history = (
+                HistoryRecorder(system.mesh, arguments.history_clients, arguments.history_bulk)
+                if isinstance(system, Vantage) and arguments.history_clients > 0 else None)
             with Load(system, arguments.max_tcp_idle) as load:
-                shares[name] = run_scenario(system, load)
+                shares[name] = run_scenario(system, load, history)
     return shares
 
 

@@ -1,21 +1,23 @@
 """Coordinates the machines that share one scenario. They exchange only data, through machine 0."""
 
 import base64
-import contextlib
 import heapq
 import json
+import selectors
 import socket
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import Any, TextIO, TypeVar
+from typing import Any, TypeVar
 
 from bench.programs import BenchError
 from bench.scenario import Node, Scenario
 
 DEFAULT_PORT = 7500
 SETUP_TIMEOUT_S = 300.0
+# How long a machine waits for machine 0 beyond a round's own timeout.
+COORDINATOR_TIMEOUT_S = 10.0
 
 T = TypeVar("T")
 
@@ -24,21 +26,26 @@ def place_nodes(scenario: Scenario, host_count: int) -> list[int]:
     """Return each node's host index, balancing the traffic that the machines will carry.
 
     A site behind a core bottleneck stays on one machine, because only one emulator can hold that
-    queue.
+    queue. So does a site that is at most half a machine's share: two machines then have few
+    distinct delays between them, and their packets travel in larger batches.
     """
-    capacity = {role: sum(node.up_mbit + node.down_mbit for node in scenario.nodes.values()
-                          if node.role == role) for role in ("home", "office")}
-    groups: dict[int | str, list[Node]] = defaultdict(list)
-    for node in scenario.nodes.values():
-        groups[node.site if node.site_has_bottleneck else node.name].append(node)
+    role_sizes = Counter(node.role for node in scenario.nodes.values())
 
     def estimate_load(group: list[Node]) -> float:
         # Homes and offices exchange the same bytes, so each role carries half of the load.
-        return sum((node.up_mbit + node.down_mbit) / capacity[node.role] for node in group)
+        return sum(0.5 / role_sizes[node.role] for node in group)
+
+    sites: dict[int, list[Node]] = defaultdict(list)
+    for node in scenario.nodes.values():
+        sites[node.site].append(node)
+    groups = []
+    for nodes in sites.values():
+        is_whole = nodes[0].site_has_bottleneck or estimate_load(nodes) <= 0.5 / host_count
+        groups += [nodes] if is_whole else [[node] for node in nodes]
 
     placement = [0] * len(scenario.nodes)
     loads = [(0.0, host_index) for host_index in range(host_count)]
-    for group in sorted(groups.values(), key=estimate_load, reverse=True):
+    for group in sorted(groups, key=estimate_load, reverse=True):
         load, host_index = loads[0]
         heapq.heapreplace(loads, (load + estimate_load(group), host_index))
         for node in group:
@@ -47,27 +54,32 @@ def place_nodes(scenario: Scenario, host_count: int) -> list[int]:
 
 
 class _Peer:
-    """A TCP connection that carries one JSON value per line."""
+    """A TCP connection that carries one JSON value per line. Its methods raise OSError."""
 
     def __init__(self, connection: socket.socket) -> None:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self._connection = connection
-        self._reader: TextIO = connection.makefile("r")
+        self.connection = connection
+        self.received_count = 0
+        self.values: deque[Any] = deque()  # Received and not yet taken.
+        self._partial_line = b""
 
-    def send_value(self, value: Any) -> None:
-        self._connection.settimeout(SETUP_TIMEOUT_S)
-        self._connection.sendall(json.dumps(value).encode() + b"\n")
+    def send_value(self, value: Any, timeout_s: float = SETUP_TIMEOUT_S) -> None:
+        self.connection.settimeout(timeout_s)
+        self.connection.sendall(json.dumps(value).encode() + b"\n")
+
+    def read_values(self) -> None:
+        """Read from the connection once."""
+        if not (data := self.connection.recv(1 << 16)):
+            raise ConnectionResetError("connection closed")
+        *lines, self._partial_line = (self._partial_line + data).split(b"\n")
+        self.values.extend(map(json.loads, lines))
+        self.received_count += len(lines)
 
     def receive_value(self, deadline: float) -> Any:
-        self._connection.settimeout(max(deadline - time.monotonic(), 0.001))
-        line = self._reader.readline()
-        if not line.endswith("\n"):
-            raise ConnectionResetError("connection closed")
-        return json.loads(line)
-
-    def close(self) -> None:
-        self._reader.close()
-        self._connection.close()
+        while not self.values:
+            self.connection.settimeout(max(deadline - time.monotonic(), 0.001))
+            self.read_values()
+        return self.values.popleft()
 
 
 class Cluster:
@@ -82,6 +94,7 @@ class Cluster:
         self.port = port
         self.is_distributed = len(hosts) > 1
         self._peers: dict[int, _Peer] = {}
+        self._round_count = 1  # Sending the host index is the first round.
         if host_index > 0:
             self._connect_to_coordinator()
         elif self.is_distributed:
@@ -91,30 +104,26 @@ class Cluster:
                        timeout_s: float | None = None) -> T:
         """Return, on every machine, what `reduce` makes on machine 0 of all machines' values.
 
-        With `timeout_s`, a machine that is later than that is left out from then on; without, it
-        fails the run. Raises BenchError where machine 0 cannot be reached.
+        With `timeout_s`, a machine that is later than that is left out of this call, and still gets
+        its result; without, it fails the run. Raises BenchError where machine 0 cannot be reached.
         """
-        deadline = time.monotonic() + (timeout_s or SETUP_TIMEOUT_S)
         if self.host_index > 0:
+            wait_s = timeout_s + COORDINATOR_TIMEOUT_S if timeout_s else SETUP_TIMEOUT_S
             try:
                 self._peers[0].send_value(value)
-                reply: T = self._peers[0].receive_value(deadline + (timeout_s or 0))
+                reply: T = self._peers[0].receive_value(time.monotonic() + wait_s)
                 return reply
             except OSError as error:
                 raise BenchError(f"lost contact with {self.hosts[0]}: {error}") from error
-        values = [value]
+        values = self._gather_values(time.monotonic() + (timeout_s or SETUP_TIMEOUT_S))
+        if timeout_s is None and (missing := set(range(1, len(self.hosts))) - values.keys()):
+            raise BenchError(f"lost contact with host indices {sorted(missing)}")
+        result = reduce([value, *values.values()])
         for host_index, peer in list(self._peers.items()):
             try:
-                values.append(peer.receive_value(deadline))
-            except OSError as error:
-                if timeout_s is None:
-                    raise BenchError(
-                        f"lost contact with {self.hosts[host_index]}: {error}") from error
-                self._peers.pop(host_index).close()
-        result = reduce(values)
-        for peer in self._peers.values():
-            with contextlib.suppress(OSError):  # The next call detects it.
-                peer.send_value(result)
+                peer.send_value(result, timeout_s or SETUP_TIMEOUT_S)
+            except OSError:
+                self._peers.pop(host_index).connection.close()
         return result
 
     def create_shared_directory(self, directory: Path, create_files: Callable[[], object]) -> None:
@@ -130,6 +139,29 @@ class Cluster:
                 (directory / name).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
                 (directory / name).touch(mode=0o600)
                 (directory / name).write_bytes(base64.b64decode(content))
+
+    def _gather_values(self, deadline: float) -> dict[int, Any]:
+        """Return the next round's values that arrive by `deadline`, by host index."""
+        self._round_count += 1
+        with selectors.DefaultSelector() as selector:
+            for host_index, peer in self._peers.items():
+                if peer.received_count < self._round_count:
+                    selector.register(peer.connection, selectors.EVENT_READ, host_index)
+            while selector.get_map() and (ready := selector.select(deadline - time.monotonic())):
+                for key, _ in ready:
+                    try:
+                        self._peers[key.data].read_values()
+                        if self._peers[key.data].received_count == self._round_count:
+                            selector.unregister(key.fileobj)
+                    except OSError:
+                        selector.unregister(key.fileobj)
+                        self._peers.pop(key.data).connection.close()
+        # A machine that was late first sends the values of the rounds that it missed.
+        values = {host_index: peer.values[-1] for host_index, peer in self._peers.items()
+                  if peer.received_count == self._round_count}
+        for peer in self._peers.values():
+            peer.values.clear()
+        return values
 
     def _connect_to_coordinator(self) -> None:
         deadline = time.monotonic() + SETUP_TIMEOUT_S

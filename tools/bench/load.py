@@ -1,7 +1,6 @@
 """Runs a load generator on each local endpoint of a scenario."""
 
 import select
-import time
 from collections import Counter, defaultdict
 from typing import Self
 
@@ -50,13 +49,13 @@ class Load:
         for process in self.processes:
             process.send_message({"origin_ns": origin_ns})
 
-    def wait_until_finished(self, deadline_ns: int) -> None:
-        """Wait until every local client has finished its plan, or until the deadline."""
+    def is_finished(self) -> bool:
+        """Return whether every local client has finished its plan."""
+        poller = select.poll()
         for process in self.processes:
             assert process.process.stdout
-            poller = select.poll()
             poller.register(process.process.stdout, select.POLLIN)
-            poller.poll(max(0, deadline_ns - time.monotonic_ns()) / 1e6)
+        return len(poller.poll(0)) == len(self.processes)
 
     def collect_results(self) -> tuple[list[Json], Counter[str]]:
         """End the run, and return each node's raw results and the total stream counts."""

@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Sequence
 from operator import itemgetter
 
+from bench.history import check_histories
 from bench.programs import LOAD_GENERATOR, BenchError, Json, run_checked
 from bench.runner import RESULT_VERSION
 
@@ -35,6 +36,8 @@ def build_report(system: str, shares: list[Json]) -> Json:
         stream_counts.update(share["stream_counts"])
     cores = sum(daemon["cores"] for machine in machines for daemon in machine["daemons"])
     gigabytes_per_s = report["metrics"]["bulk"]["goodput_mbit"] / 8000
+    if histories := [share["history"] for share in shares if "history" in share]:
+        report["history"] = check_histories(histories, len(shares) == shares[0]["host_count"])
     return report | {
         "system": system, "stream_counts": dict(stream_counts), "machines": machines,
         "missing_hosts": sorted(set(range(shares[0]["host_count"])) - host_indices),
@@ -42,8 +45,9 @@ def build_report(system: str, shares: list[Json]) -> Json:
 
 
 def has_violation(report: Json) -> bool:
-    """Return whether data was wrong or delivered twice, or a daemon exited by itself."""
+    """Return whether data was wrong or repeated, a daemon exited, or the checker objected."""
     return (any(report["stream_counts"].get(name) for name in ("corrupt", "duplicated"))
+            or bool(report.get("history", {}).get("violation_counts"))
             or any(machine["exited_daemons"] for machine in report["machines"]))
 
 
@@ -66,6 +70,9 @@ def format_machines(report: Json) -> str:
     def find_max(key: str) -> float:
         return float(max(machine.get(key, 0) for machine in machines))
 
+    def find_median(key: str) -> float:
+        return float(statistics.median(machine.get(key, 0) for machine in machines))
+
     def sum_counts(key: str) -> int:
         return sum(machine.get(key, 0) for machine in machines)
 
@@ -77,11 +84,15 @@ def format_machines(report: Json) -> str:
         f"{sum_counts('unintended_drop_count')} unintended drops, "
         f"{find_max('emulator_cores'):.2f} cores; machine CPU load {find_max('cpu_load'):.0%}"]
     if len(machines) + len(report["missing_hosts"]) > 1:
-        lines.append(
-            f"machines: {len(machines)} (worst shown above), missing {report['missing_hosts']}, "
-            f"median CPU load {statistics.median(each['cpu_load'] for each in machines):.0%}, "
-            f"clock error at most {find_max('clock_error_bound_ms'):.2f} ms, tunnels delivered "
-            f"{sum_counts('tunnel_received_count')} of {sum_counts('tunnel_sent_count')} packets")
+        lines += [
+            f"machines: {len(machines)} (worst shown above), missing {report['missing_hosts']}; "
+            f"the median one has CPU load {find_median('cpu_load'):.0%} and timing error p99 "
+            f"{find_median('timing_error_p99_ms'):.2f} ms; clock error at most "
+            f"{find_max('clock_error_bound_ms'):.2f} ms",
+            f"tunnels: delivered {sum_counts('tunnel_received_count')} of "
+            f"{sum_counts('tunnel_sent_count')} packets in {sum_counts('tunnel_batch_count')} "
+            f"datagrams; lateness p99 {find_median('transit_lateness_p99_ms'):.2f} ms at the "
+            f"median machine, {find_max('transit_lateness_p99_ms'):.2f} ms at the worst"]
     for role in ("home", "office"):
         daemons = [daemon for machine in machines for daemon in machine["daemons"]
                    if daemon["role"] == role]
@@ -95,8 +106,18 @@ def format_machines(report: Json) -> str:
     return "\n".join(lines)
 
 
+def format_history(history: Json) -> str:
+    return "\n".join([
+        f"history: {history['summary']}; by property {history['violation_counts']}; "
+        f"{history['lost_stream_count']} streams of lost machines left out",
+        *history["first_violations"]])
+
+
 def format_details(report: Json) -> str:
-    return f"== {report['system']}\n{report['text'].rstrip()}\n{format_machines(report)}\n"
+    sections = [f"== {report['system']}", report["text"].rstrip(), format_machines(report)]
+    if "history" in report:
+        sections.append(format_history(report["history"]))
+    return "\n".join(sections) + "\n"
 
 
 def format_comparison(reports: list[Json]) -> str:

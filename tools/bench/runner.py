@@ -3,9 +3,12 @@
 import os
 import sys
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
+from operator import itemgetter
 from typing import Any
 
+from bench.history import HistoryRecorder
 from bench.load import Load
 from bench.network import EmulatedNetwork, Network
 from bench.programs import BenchError, Json
@@ -15,8 +18,14 @@ from bench.usage import ProcessSnapshot, Usage, read_machine_cpu_s
 RESULT_VERSION = 1
 # Added to the settle time for each local node, so that the last daemon to start gets all of it.
 NODE_START_S = 0.01
-# A machine that answers later than this during a run counts as lost.
-EVENT_TIMEOUT_S = 5.0
+# Machines agree on an event's nodes this long before it is due, so a lost machine cannot delay it.
+EVENT_LEAD_NS = 500_000_000
+EVENT_TIMEOUT_S = 0.4
+DRAIN_POLL_INTERVAL_S = 0.1
+# A machine that is later than this with its state at the end of a run is taken to have finished.
+DRAIN_ROUND_TIMEOUT_S = 2.0
+# Covers an acceptor's wait for two stall timeouts, after a script's idle period.
+HISTORY_DRAIN_TIMEOUT_S = 45
 # Precedes every event.
 DISTANT_PAST_NS = -10**18
 
@@ -28,15 +37,18 @@ def sleep_until(deadline_ns: int) -> None:
 class EventPlayer:
     """Applies the scenario's events. Machine 0 resolves their nodes from all machines' counters."""
 
-    def __init__(self, network: EmulatedNetwork, origin_ns: int) -> None:
+    def __init__(self, network: EmulatedNetwork, origin_ns: int,
+                 history: HistoryRecorder | None) -> None:
         self._network = network
+        self._history = history
+        self._lead_ns = EVENT_LEAD_NS if network.cluster.is_distributed else 0
         self._origin_ns = origin_ns
         self._next_time_ns: int | None = network.call_emulator(
             "poll_events", time_ns=DISTANT_PAST_NS, counters=[])["next_time_ns"]
 
     def play_until(self, time_ns: int) -> None:
         while self._next_time_ns is not None and self._next_time_ns <= time_ns:
-            sleep_until(self._origin_ns + self._next_time_ns)
+            sleep_until(self._origin_ns + self._next_time_ns - self._lead_ns)
             counters = self._network.call_emulator("list_counters")["counters"]
             try:
                 reply = self._network.cluster.combine_values(counters, self._poll_events,
@@ -45,7 +57,10 @@ class EventPlayer:
                 print(f"skipping the remaining events: {error}", file=sys.stderr)
                 self._next_time_ns = None
                 return
+            sleep_until(self._origin_ns + self._next_time_ns)
             for event in reply["events"]:
+                if self._history:
+                    self._history.record_event(event)
                 self._network.apply_scenario_event(event)
             self._next_time_ns = reply["next_time_ns"]
 
@@ -96,41 +111,76 @@ def describe_machine(network: Network, first: UsageSample, last: UsageSample) ->
     }
 
 
+def read_emulator_status(network: Network) -> Json:
+    return network.call_emulator("get_status") if isinstance(network, EmulatedNetwork) else {}
+
+
+def read_clock_offset_ns(network: Network) -> int:
+    """Return the clock of machine 0 minus this machine's."""
+    return int(read_emulator_status(network).get("clock_offset_ns", 0))
+
+
 def agree_on_origin(network: Network) -> int:
-    """Wait for all machines, and return the scenario's time zero on this one's clock."""
-    origin_ns = network.cluster.combine_values(len(network.local_nodes), lambda counts: int(
+    """Wait for all machines, and return the scenario's time zero on the clock of machine 0."""
+    return network.cluster.combine_values(len(network.local_nodes), lambda counts: int(
         (time.monotonic() + network.scenario.settle_s + NODE_START_S * max(counts)) * 1e9))
-    if isinstance(network, EmulatedNetwork):
-        origin_ns -= network.call_emulator("get_status").get("clock_offset_ns", 0)
-        network.call_emulator("set_origin", origin_ns=origin_ns)
-    return origin_ns
 
 
-def run_scenario(system: System, load: Load) -> Json:
-    """Return this machine's results, for report.build_report()."""
-    network = system.network
-    scenario = network.scenario
-    origin_ns = agree_on_origin(network)
-    load.start_traffic(origin_ns)
-    system.start_daemons()
-    events = EventPlayer(network, origin_ns) if isinstance(network, EmulatedNetwork) else None
-    samples = []
-    for time_s in (scenario.warmup_s, scenario.duration_s):
+def wait_until_drained(network: Network, is_finished: Callable[[], bool], deadline_ns: int) -> None:
+    """Wait until `is_finished` holds on every machine, whose clients may still need this one."""
+    try:
+        while not network.cluster.combine_values(
+                time.monotonic_ns() >= deadline_ns or is_finished(), all, DRAIN_ROUND_TIMEOUT_S):
+            time.sleep(DRAIN_POLL_INTERVAL_S)
+    except BenchError:
+        sleep_until(deadline_ns)
+
+
+def play_timeline(network: Network, load: Load, history: HistoryRecorder | None,
+                  origin_ns: int) -> list[UsageSample]:
+    """Return at the scenario's end, with the usage at the end of the warm-up and now."""
+    samples: list[UsageSample] = []
+    steps: list[tuple[float, Callable[[], None]]] = [
+        (time_s, lambda: samples.append(sample_usage(network, load)))
+        for time_s in (network.scenario.warmup_s, network.scenario.duration_s)]
+    if history:
+        steps += [(0, history.start_opening), (history.get_stop_time_s(), history.stop_opening)]
+    events = (EventPlayer(network, origin_ns, history)
+              if isinstance(network, EmulatedNetwork) else None)
+    for time_s, run_step in sorted(steps, key=itemgetter(0)):
         if events:
             events.play_until(int(time_s * 1e9))
         sleep_until(origin_ns + int(time_s * 1e9))
-        samples.append(sample_usage(network, load))
+        run_step()
+    return samples
 
-    deadline_ns = origin_ns + int((scenario.duration_s + scenario.drain_timeout_s) * 1e9)
-    load.wait_until_finished(deadline_ns)
-    if network.cluster.is_distributed:
-        sleep_until(deadline_ns)  # Clients on other machines may still need this one.
+
+def run_scenario(system: System, load: Load, history: HistoryRecorder | None = None) -> Json:
+    """Return this machine's results, for report.build_report()."""
+    network = system.network
+    scenario = network.scenario
+    reference_origin_ns = agree_on_origin(network)
+    start_ns, start_offset_ns = time.monotonic_ns(), read_clock_offset_ns(network)
+    origin_ns = reference_origin_ns - start_offset_ns
+    if isinstance(network, EmulatedNetwork):
+        network.call_emulator("set_origin", origin_ns=origin_ns)
+    load.start_traffic(origin_ns)
+    system.start_daemons()
+    samples = play_timeline(network, load, history, origin_ns)
+
+    end_ns = origin_ns + int(scenario.duration_s * 1e9)
+    wait_until_drained(network, load.is_finished, end_ns + int(scenario.drain_timeout_s * 1e9))
     raw_results, stream_counts = load.collect_results()
-    machine = describe_machine(network, *samples)
+    machine = describe_machine(network, *samples) | read_emulator_status(network)
     if isinstance(network, EmulatedNetwork):
         raw_results.append(network.call_emulator("get_results")["results"])
-        machine |= network.call_emulator("get_status")
+    share = {"version": RESULT_VERSION, "scenario_arguments": scenario.arguments,
+             "host_count": len(network.cluster.hosts), "nodes": network.local_nodes,
+             "machine": machine, "raw_results": raw_results, "stream_counts": dict(stream_counts)}
+    if history:
+        wait_until_drained(network, history.is_finished, end_ns + HISTORY_DRAIN_TIMEOUT_S * 10**9)
+        drift = (read_clock_offset_ns(network) - start_offset_ns) / (time.monotonic_ns() - start_ns)
+        share["history"] = history.collect_history(
+            lambda time_ns: time_ns - origin_ns + int(drift * (time_ns - start_ns)))
     system.save_diagnostics()
-    return {"version": RESULT_VERSION, "scenario_arguments": scenario.arguments,
-            "host_count": len(network.cluster.hosts), "nodes": network.local_nodes,
-            "machine": machine, "raw_results": raw_results, "stream_counts": dict(stream_counts)}
+    return share

@@ -5,32 +5,23 @@ import subprocess
 import time
 from pathlib import Path
 
+from bench.history import make_scripted_command
 from bench.mesh import Mesh
 from bench.network import Daemon, EmulatedNetwork
 from bench.programs import BINARY_DIRECTORY, BenchError
 from bench.scenario import Scenario
 from fault_injection.injector import Injector
 
-SERVICE_PORT = 8000
 RAMP_UP_S = 3
 # Covers a script's idle period, then the acceptor's wait for two stall timeouts.
 DRAIN_TIMEOUT_S = 60
 
 
 def make_application_command(mesh: Mesh, node: str, seed: int) -> list[str]:
-    """Add the node's service and forwards to `mesh`; return the command of its applications."""
-    nodes = mesh.network.scenario.nodes
-    mesh.add_service(node, "scripted-tcp", SERVICE_PORT)
-    command = [str(BINARY_DIRECTORY / "vantage-scripted-load"), f"--node={nodes[node].index}",
-               f"--seed={seed}", f"--listen-port={SERVICE_PORT}",
-               f"--socket={mesh.get_state_directory(node) / 'vantage.sock'}",
-               f"--history={mesh.network.directory / node}.history",
-               "--requests-per-second=20", "--bulk-streams=3", "--max-bulk-size=12000000"]
-    for server in nodes.values():
-        if node.startswith("home") and server.name.startswith("office"):
-            port = mesh.add_forward(node, f"scripted-tcp.{server.name}")
-            command += ["--destination", str(server.index), server.name, str(port)]
-    return command
+    servers = [name for name in mesh.network.scenario.node_names
+               if node.startswith("home") and name.startswith("office")]
+    return make_scripted_command(mesh, node, servers, f"--seed={seed}", "--requests-per-second=20",
+                                 "--bulk-streams=3", "--max-bulk-size=12000000")
 
 
 def check_history(directory: Path, safety_only: bool) -> subprocess.CompletedProcess[str]:

@@ -8,15 +8,12 @@ import time
 from collections import Counter
 from collections.abc import Callable
 
+from bench.history import HISTORY_HEADER, format_fault
 from bench.mesh import Mesh
 from bench.network import EmulatedNetwork
 
 Action = Callable[[], None]
 
-HISTORY_HEADER = "vantage-history 1"
-# A restarted daemon is due to be ready after this long.
-READY_TIME_S = 3
-BACKLOG_TIME_S = 3
 # A repaired relay counts as a route again after this long.
 RELAY_RECOVERY_S = 2
 MAX_FAULTY_RELAY_COUNT = 2
@@ -92,16 +89,9 @@ class Injector:
         self._schedule(self._random.choice([0.5, 2, 5, 15]), finish_fault)
 
     def _record_fault(self, node: str, fault: str, begin_ns: int) -> None:
-        duration_ns = time.monotonic_ns() - begin_ns
-        event_type = fault.partition("_")[0]
-        if event_type == "kill":
-            event_type, duration_ns = "crash", duration_ns + READY_TIME_S * 10**9
-        index = self._network.scenario.nodes[node].index
-        self.history_lines.append(f"{begin_ns} {index} {event_type} 0 opener {duration_ns} 0 -")
-        if event_type == "pause":
-            # The applications keep running, so the daemon resumes to a backlog of new streams.
-            self.history_lines.append(
-                f"{begin_ns + duration_ns} {index} overload 0 opener {BACKLOG_TIME_S * 10**9} 0 -")
+        event_type = fault.partition("_")[0].replace("kill", "crash")
+        self.history_lines += format_fault(self._network.scenario.nodes[node].index, event_type,
+                                           begin_ns, time.monotonic_ns())
 
     def _apply_fault(self, node: str, fault: str) -> Action:
         """Return the action that repairs the fault."""

@@ -8,6 +8,7 @@
 #include <fstream>
 #include <list>
 #include <thread>
+#include <utility>
 
 #include "checker/workload.h"
 #include "scripted_load/interface.h"
@@ -22,6 +23,7 @@ std::atomic<int> last_signal = 0;
 
 struct Options {
   uint32_t node = 0;
+  uint32_t node_count = Workload::kMaxNodeCount;
   uint64_t seed = 1;
   uint16_t listen_port = 0;
   std::filesystem::path socket_path;
@@ -37,7 +39,9 @@ void RunApplications(const Options& options, std::span<std::unique_ptr<MeshInter
   history << kHistoryHeader << '\n';
   const Recorder recorder{options.node, GetTime,
                           [&](const Event& event) { history << FormatEvent(event) << '\n'; }};
-  Workload workload(options.workload, options.node, options.seed);
+  Workload workload(options.workload, options.node % Workload::kMaxNodeCount,
+                    options.seed + (options.node / Workload::kMaxNodeCount));
+  uint32_t next_sequence = options.node;
   std::list<ScriptedStream> streams;
   while (last_signal != SIGTERM) {
     for (const auto& interface : interfaces) {
@@ -46,11 +50,12 @@ void RunApplications(const Options& options, std::span<std::unique_ptr<MeshInter
       }
     }
     while (last_signal == SIGUSR1 && !options.destinations.empty()) {
-      const std::optional<Script> script =
+      std::optional<Script> script =
           workload.Poll(GetTime(), std::ranges::count_if(streams, &ScriptedStream::IsOpenBulk));
       if (!script) {
         break;
       }
+      script->sequence = std::exchange(next_sequence, next_sequence + options.node_count);
       MeshInterface& interface = *interfaces[workload.GetRandom()() % interfaces.size()];
       const Destination& destination =
           options.destinations[workload.GetRandom()() % options.destinations.size()];
@@ -69,8 +74,9 @@ int RunMain(int argc, char** argv) {
   Options options;
   std::vector<std::tuple<uint32_t, std::string, uint16_t>> destinations;
   CLI::App app("Runs scripted applications against the local daemon and records their history.");
-  app.add_option("--node", options.node, "This node's index in the history")
-      ->check(CLI::Range(0U, Workload::kMaxNodeCount - 1));
+  app.add_option("--node", options.node, "This node's index in the history");
+  app.add_option("--node-count", options.node_count,
+                 "Exceeds every node's index; keeps the nodes' stream IDs distinct");
   app.add_option("--seed", options.seed);
   app.add_option("--listen-port", options.listen_port)->required();
   app.add_option("--socket", options.socket_path)->required();
@@ -82,6 +88,11 @@ int RunMain(int argc, char** argv) {
   app.add_option("--max-bulk-size", options.workload.max_bulk_size)
       ->check(CLI::Range(uint64_t{100'000}, Script::kMaxSize));
   CLI11_PARSE(app, argc, argv);
+  if (options.node >= options.node_count) {
+    fmt::print(stderr, "--node={} is not below --node-count={}\n", options.node,
+               options.node_count);
+    return 1;
+  }
   for (const auto& [node, name, port] : destinations) {
     options.destinations.push_back({node, name, port});
   }
