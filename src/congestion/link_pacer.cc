@@ -13,6 +13,9 @@ constexpr double kMinDebtLimit = 32 * 1024;
 constexpr Duration kMaxBulkGap = 400ms;
 // Urgent packets pass a paced interactive burst, up to this many bytes.
 constexpr double kUrgentAllowance = 32 * 1024;
+// Behind a longer queue, interactive packets beyond the allowance keep to the controller's rate.
+constexpr Duration kFloodDelay = 25ms;
+constexpr double kBurstAllowance = 48 * 1024;
 constexpr Duration kShallowBatchDuration = 250us;
 constexpr Duration kRestartIdleTime = 1s;
 // Longer than the queue that clock drift can hide between two calibrations.
@@ -42,6 +45,9 @@ void LinkPacer::Refill(Instant now) {
   }
   unused_rate_.Add(now, budget_.Refill(now, rate, rate.GetBytesIn(credit)));
   own_queue_.Refill(now, std::max(rate, controller_.GetPath().mean_peak_rate.value_or(rate)), 0);
+  sustained_budget_.Refill(
+      now, controller_.GetQueueDelay() > kFloodDelay ? rate : Bandwidth::Unlimited(),
+      kBurstAllowance);
   const Bandwidth burst_rate = controller_.GetBurstRate();
   burst_budget_.Refill(
       now, burst_rate,
@@ -53,7 +59,10 @@ Instant LinkPacer::GetReleaseTime(Instant now, Lane lane) {
   if (lane == Lane::kBulk) {
     return GetBulkReleaseTime(now);
   }
-  return burst_budget_.GetReleaseTime(lane == Lane::kUrgent ? kUrgentAllowance : 0);
+  if (lane == Lane::kUrgent) {
+    return burst_budget_.GetReleaseTime(kUrgentAllowance);
+  }
+  return std::max(burst_budget_.GetReleaseTime(), sustained_budget_.GetReleaseTime());
 }
 
 Instant LinkPacer::GetBulkReleaseTime(Instant now) {
@@ -113,6 +122,8 @@ PacingMark LinkPacer::HandlePacketSent(Instant now, Lane lane, size_t size) {
     train_packet_count_ = std::max(0, train_packet_count_ - 1);
   } else {
     burst_budget_.Consume(byte_count);
+    sustained_budget_.Consume(byte_count);
+    sustained_budget_.LimitDebt(kFullPacketSize);
     interactive_rate_.Add(now, byte_count);
     controller_.HandleInteractiveLoad(interactive_rate_.GetRate(now));
   }

@@ -38,6 +38,7 @@ class LinkPacer {
   LinkRateController controller_;
   TokenBucket budget_;
   TokenBucket burst_budget_;
+  TokenBucket sustained_budget_;
   // In debt by the bytes that this link alone would keep queued at its narrowest hop.
   TokenBucket own_queue_;
   RateMeter unused_rate_{kUsageAveragingTime};

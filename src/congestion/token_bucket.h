@@ -21,6 +21,7 @@ class TokenBucket {
     return unclamped - tokens_;
   }
   void Consume(double byte_count) { tokens_ -= byte_count; }
+  void SetTokens(double tokens) { tokens_ = tokens; }
   void LimitDebt(double max_debt) { tokens_ = std::max(tokens_, -max_debt); }
 
   double GetTokens() const { return tokens_; }

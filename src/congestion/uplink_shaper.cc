@@ -12,8 +12,9 @@ constexpr Duration kMaxWindowDuration = 200ms;
 constexpr double kMinWindowBytes = 12 * kFullPacketSize;
 constexpr Duration kMaxFeedbackAge = 400ms;
 constexpr Duration kMaxDebtDuration = 60ms;
-// Interactive bursts up to this size go straight to the modem, whatever the capacity estimate is.
-constexpr double kInteractiveAllowance = 48 * 1024;
+constexpr double kMinDebtLimit = 48 * 1024;
+// Keeps bulk streams from stalling while interactive traffic fills the uplink.
+constexpr double kMinBulkFraction = 0.02;
 // More loss than this on all links together is overflow of the uplink's own buffer.
 constexpr double kMaxRandomLoss = 0.08;
 
@@ -22,9 +23,8 @@ constexpr double kMaxRandomLoss = 0.08;
 void UplinkShaper::Refill(Instant now) {
   const Bandwidth limit = is_enabled_ ? estimator_.GetLimit(kHeadroom) : Bandwidth::Unlimited();
   budget_.Refill(now, limit, limit.GetBytesIn(GetPacingCredit(runtime_)));
-  budget_.LimitDebt(is_shared_ ? std::max(kInteractiveAllowance, limit.GetBytesIn(kMaxDebtDuration))
-                               : 0);
-  interactive_budget_.Refill(now, limit, kInteractiveAllowance);
+  budget_.LimitDebt(is_shared_ ? std::max(kMinDebtLimit, limit.GetBytesIn(kMaxDebtDuration)) : 0);
+  interactive_.Refill(now, limit);
 }
 
 Instant UplinkShaper::GetReleaseTime(Instant now, Lane lane) {
@@ -33,21 +33,31 @@ Instant UplinkShaper::GetReleaseTime(Instant now, Lane lane) {
   if (lane == Lane::kUrgent || (lane == Lane::kBulk && !is_shared_)) {
     return now;
   }
-  const Instant release_time =
-      (lane == Lane::kBulk ? budget_ : interactive_budget_).GetReleaseTime();
+  Instant release_time = interactive_.GetReleaseTime();
+  if (lane == Lane::kBulk) {
+    const Bandwidth min_rate = estimator_.GetLimit(0) * kMinBulkFraction;
+    release_time = std::min(std::max(release_time, budget_.GetReleaseTime()),
+                            last_bulk_time_ + min_rate.GetTransferTime(kFullPacketSize));
+  }
   if (release_time <= now) {
     return now;
   }
   last_blocked_time_ = now;
-  return lane == Lane::kBulk ? RoundUpToTick(release_time) : release_time;
+  if (lane == Lane::kBulk) {
+    return RoundUpToTick(release_time);
+  }
+  interactive_.HandleBlocked(release_time + GetPacingCredit(runtime_));
+  return release_time;
 }
 
 void UplinkShaper::HandlePacketSent(Instant now, uint32_t link, Lane lane, size_t size) {
   const auto byte_count = static_cast<double>(size);
   Refill(now);
   budget_.Consume(byte_count);
-  if (lane != Lane::kBulk) {
-    interactive_budget_.Consume(byte_count);
+  if (lane == Lane::kBulk) {
+    last_bulk_time_ = now;
+  } else {
+    interactive_.HandlePacketSent(now, size);
   }
   send_rate_.Add(now, byte_count);
   if (link != last_bulk_link_) {
@@ -68,6 +78,9 @@ void UplinkShaper::HandleFeedback(Instant now, const SampledLink& link,
                                   const PacketFeedback& feedback) {
   const Duration age = std::min(now - feedback.sample.send_time, kMaxFeedbackAge);
   feedback_age_ += Scale(age - feedback_age_, static_cast<double>(feedback.sample.size) / 2e5);
+  if (is_enabled_) {
+    interactive_.HandleFeedback(now, link, feedback, feedback_age_);
+  }
 
   const int64_t index = GetBinIndex(feedback.sample.send_time);
   Bin& bin = GetBin(index);

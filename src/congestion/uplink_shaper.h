@@ -3,6 +3,7 @@
 #include <array>
 
 #include "congestion/capacity_estimator.h"
+#include "congestion/interactive_shaper.h"
 #include "congestion/packet_feedback.h"
 #include "congestion/rate_meter.h"
 #include "congestion/token_bucket.h"
@@ -31,6 +32,11 @@ class UplinkShaper {
   Bandwidth GetFairRate(Instant now) const { return fair_rate_.GetRate(now); }
   // Bulk has recently waited for the shaper.
   bool IsLimiting(Instant now) const { return now - last_blocked_time_ < 100ms; }
+  const InteractiveShaper& GetInteractiveShaper(Instant now) {
+    Refill(now);
+    return interactive_;
+  }
+  Duration GetFeedbackAge() const { return feedback_age_; }
 
  private:
   static constexpr Duration kBinDuration = 5ms;
@@ -54,13 +60,14 @@ class UplinkShaper {
   bool is_enabled_;
   CapacityEstimator estimator_;
   TokenBucket budget_;
-  TokenBucket interactive_budget_;
+  InteractiveShaper interactive_;
   RateMeter send_rate_{1s};
   RateMeter fair_rate_{1s};
   // Packets of any link but the one that last sent bulk.
   uint32_t last_bulk_link_ = 0;
   RateMeter other_links_rate_{500ms};
   bool is_shared_ = false;
+  Instant last_bulk_time_ = kDistantPast;
   Instant last_blocked_time_ = kDistantPast;
 
   std::array<Bin, 128> bins_;

@@ -158,9 +158,9 @@ TEST(StreamFlowControlTest, StreamLimitRefusesApplicationsButNotInternalServices
 TEST(StreamFlowControlTest, SessionRefusalAppliesToLocalAndIncomingOpens) {
   TestStreamPair pair;
   const Error refusal{ErrorCode::kOverloaded, "interactive capacity"};
-  pair.server.multiplexer->SetRefusal(refusal);
+  pair.server.admission = tl::unexpected(refusal);
   TestApplication& refused = pair.Open();
-  pair.client.multiplexer->SetRefusal(refusal);
+  pair.client.admission = tl::unexpected(refusal);
   EXPECT_EQ(pair.client.host.Open(NodeId{1}, "test", {}).error().message, refusal.message);
   pair.RunFor(101ms);
   EXPECT_EQ(refused.error.value().message, refusal.message);

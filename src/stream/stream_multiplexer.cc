@@ -15,6 +15,7 @@ constexpr Duration kAcceptDelay = 25ms;
 StreamMultiplexer::StreamMultiplexer(StreamHost& host, Delegate& delegate, Role role, NodeId peer,
                                      std::shared_ptr<const Certificate> peer_certificate)
     : table_(*host.table_),
+      delegate_(delegate),
       role_(role),
       peer_(peer),
       peer_certificate_(std::move(peer_certificate)),
@@ -27,11 +28,15 @@ StreamMultiplexer::~StreamMultiplexer() {
 
 Result<Stream*> StreamMultiplexer::OpenStream(std::string_view service) {
   CheckInvariant(role_ == Role::kOpener, "only the opener of a session opens streams");
-  return table_.CreateStream(peer_, service, /*is_opener=*/true, refusal_)
-      .map([this](Stream* stream) {
-        AttachUnanswered(*stream);
-        return stream;
-      });
+  return CreateStream(service).map([this](Stream* stream) {
+    AttachUnanswered(*stream);
+    return stream;
+  });
+}
+
+Result<Stream*> StreamMultiplexer::CreateStream(std::string_view service) {
+  return table_.CreateStream(peer_, service, role_ == Role::kOpener,
+                             IsInternalService(service) ? Result<>() : delegate_.AdmitStream());
 }
 
 void StreamMultiplexer::AttachUnanswered(Stream& stream) {

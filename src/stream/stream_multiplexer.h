@@ -30,6 +30,8 @@ class StreamMultiplexer {
     // HasData(lane) became true. Runs inside any call on the host or the multiplexer, so it must
     // only schedule the sending and call nothing but const methods.
     virtual void HandleLaneReady(Lane lane) = 0;
+    // Called once for each new local or incoming stream of an application. An error refuses it.
+    virtual Result<> AdmitStream() { return {}; }
   };
 
   // With at least this much room, WriteFrames() writes a frame whenever HasData() is true.
@@ -45,9 +47,6 @@ class StreamMultiplexer {
 
   // The smoothed round-trip time, which scales flow-control windows.
   void SetRtt(Duration rtt) { rtt_ = rtt; }
-  // While set, new local and incoming streams are refused with this error. Internal services are
-  // exempt from a kOverloaded refusal.
-  void SetRefusal(std::optional<Error> refusal) { refusal_ = std::move(refusal); }
 
   bool HasData(Lane lane) const { return scheduler_.HasData(lane); }
   // Fills the remaining room of the fixed-size `writer`, or a part of it, and appends to `record`.
@@ -95,6 +94,7 @@ class StreamMultiplexer {
 
   // Lifetime of streams (stream_multiplexer.cc).
   Result<Stream*> OpenStream(std::string_view service);
+  Result<Stream*> CreateStream(std::string_view service);
   void AttachUnanswered(Stream& stream);
   void Detach(Stream& stream);
   Stream* FindStream(uint64_t stream_id) const;
@@ -136,11 +136,11 @@ class StreamMultiplexer {
   Instant GetNow() const { return table_.GetRuntime().GetNow(); }
 
   StreamTable& table_;
+  Delegate& delegate_;
   const Role role_;
   const NodeId peer_;
   const std::shared_ptr<const Certificate> peer_certificate_;
   Duration rtt_ = 100ms;
-  std::optional<Error> refusal_;
 
   FrameScheduler scheduler_;
   // The attached streams that have an ID. The others are in `unanswered_`.

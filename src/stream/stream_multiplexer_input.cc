@@ -92,7 +92,7 @@ Result<Stream*> StreamMultiplexer::ResolveStream(const StreamFrameHeader& header
 Stream* StreamMultiplexer::AdmitStream(const StreamFrameHeader& header) {
   const Result<Stream*> created =
       table_.FindListener(header.service).and_then([&](StreamListener*) {
-        return table_.CreateStream(peer_, header.service, /*is_opener=*/false, refusal_);
+        return CreateStream(header.service);
       });
   if (!created) {
     // The ID is already recorded as used, so a second copy of the open creates nothing.

@@ -47,11 +47,7 @@ Result<StreamListener*> StreamTable::FindListener(std::string_view service) cons
   return entry->second;
 }
 
-Result<> StreamTable::CheckAdmission(NodeId peer, bool is_internal,
-                                     const std::optional<Error>& refusal) const {
-  if (refusal && !(is_internal && refusal->code == ErrorCode::kOverloaded)) {
-    return tl::unexpected(Error{refusal->code, refusal->message});
-  }
+Result<> StreamTable::CheckAdmission(NodeId peer, bool is_internal) const {
   const StreamLimits& limits = memory_.GetLimits();
   const size_t count = is_internal ? statistics_.internal_stream_count : statistics_.stream_count;
   const size_t max_count = is_internal ? limits.max_internal_streams : limits.max_streams;
@@ -67,8 +63,9 @@ size_t& StreamTable::GetStreamCount(const Stream& stream) {
 }
 
 Result<Stream*> StreamTable::CreateStream(NodeId peer, std::string_view service, bool is_opener,
-                                          const std::optional<Error>& refusal) {
-  if (Result<> admitted = CheckAdmission(peer, IsInternalService(service), refusal); !admitted) {
+                                          const Result<>& admission) {
+  if (Result<> admitted = admission ? CheckAdmission(peer, IsInternalService(service)) : admission;
+      !admitted) {
     statistics_.overloaded_count += admitted.error().code == ErrorCode::kOverloaded ? 1 : 0;
     return tl::unexpected(std::move(admitted.error()));
   }

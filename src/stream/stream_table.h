@@ -39,10 +39,10 @@ class StreamTable {
   void HoldIncoming(bool is_holding);
   Result<StreamListener*> FindListener(std::string_view service) const;
 
-  // Fails with kOverloaded at a limit, or with `refusal`. The caller attaches the stream to its
-  // multiplexer.
+  // Fails with kOverloaded at a limit, or with the error of `admission`. The caller attaches the
+  // stream to its multiplexer.
   Result<Stream*> CreateStream(NodeId peer, std::string_view service, bool is_opener,
-                               const std::optional<Error>& refusal);
+                               const Result<>& admission);
   // Returns null if the handle is unknown or released.
   Stream* FindStream(StreamHandle handle) const;
   DatagramChannel& GetDatagramChannel(Stream& stream);
@@ -78,7 +78,7 @@ class StreamTable {
   std::vector<StreamInfo> ListStreams(size_t max_count) const;
 
  private:
-  Result<> CheckAdmission(NodeId peer, bool is_internal, const std::optional<Error>& refusal) const;
+  Result<> CheckAdmission(NodeId peer, bool is_internal) const;
   size_t& GetStreamCount(const Stream& stream);
   void Destroy(Stream& stream);
   void DispatchIncoming(const IncomingStream& incoming);

@@ -165,6 +165,7 @@ struct TestEndpoint final : StreamMultiplexer::Delegate {
   }
   // Packets are pulled only after this notification, so a missing one stalls the test.
   void HandleLaneReady(Lane lane) override { is_ready[GetIndex(lane)] = true; }
+  Result<> AdmitStream() override { return admission; }
 
   TestApplication& AddApplication(StreamHandle handle) {
     applications.push_back(std::make_unique<TestApplication>(host));
@@ -172,6 +173,7 @@ struct TestEndpoint final : StreamMultiplexer::Delegate {
     return *applications.back();
   }
 
+  Result<> admission;
   StreamHost host;
   std::array<bool, kLaneCount> is_ready{};
   std::shared_ptr<StreamMultiplexer> multiplexer;

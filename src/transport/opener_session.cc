@@ -37,7 +37,6 @@ StreamMultiplexer* OpenerSession::PrepareForNewStream() {
   }
   last_activity_time_ = now;
   ScheduleMaintenance(now + kBulkKeepaliveInterval);
-  UpdateRefusal();
   return streams_.get();
 }
 

@@ -1,99 +1,154 @@
 #include "transport/overload_detector.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace vantage {
 namespace {
 
-// A smaller backlog waits long only because a rate has dropped for a moment, not from demand.
-constexpr uint64_t kMinBacklogBytes = 200'000;
-// Below this, no backlog from an overload is left or building up.
-constexpr uint64_t kDrainedBacklogBytes = kMinBacklogBytes / 4;
-constexpr Duration kLongWait = 250ms;
-constexpr Duration kPersistence = 300ms;
-// A backlog this soon after an overload continues it.
-constexpr Duration kRelapseTime = 2s;
+constexpr Duration kAveragingTime = 500ms;
+// Keeps waits finite.
+constexpr Bandwidth kMinRate = Bandwidth::FromMbps(0.1);
 
-constexpr double kTypicalMessageSize = 10'000;
-constexpr Duration kMaxSerializationTime = 15ms;
+// Poisson arrivals of 10 KB replies at 70% utilization queue the former once in a thousand, and the
+// latter once in a million.
+constexpr uint64_t kLongQueueBytes = 100'000;
+constexpr uint64_t kOverloadQueueBytes = 200'000;
+constexpr Duration kLongQueueWait = 50ms;
+// A burst that is shorter than one interval grows the queue in at most two.
+constexpr Duration kGrowthInterval = 100ms;
+constexpr int kOverloadGrowthCount = 3;
+// Refusals would wait in a longer queue of the network, which congestion control is draining.
+constexpr Duration kMaxRefusalDelay = 70ms;
+// Bounds the queue of repeated bursts, which shrinks between them.
+constexpr Duration kMaxWait = 2s;
+// An overload ends when demand falls below this fraction of the capacity.
+constexpr double kExitLoad = 0.9;
 
-constexpr Duration kPeriod = 150ms;
-constexpr double kIncrease = 1.02;
-constexpr double kFastIncrease = 1.08;
-// The increase is slow within this ratio of the limit at which delay last appeared, on either side.
-constexpr double kNearPeakRatio = 0.8;
-constexpr double kDecrease = 0.88;
-// The limit rises above the former utilization, and the overload ends below the latter.
-constexpr double kHighUtilization = 0.7;
-constexpr double kLowUtilization = 0.5;
+// The limit's range and initial value, relative to the capacity. Delay that remains at the lowest
+// limit has another cause, such as other programs' traffic.
+constexpr double kMinLimit = 0.4;
+constexpr double kInitialLimit = 0.85;
+constexpr double kMaxLimit = 1.2;
+// The fraction of the target delay that one increase beyond the capacity queues in a period.
+constexpr double kIncreaseGain = 0.4;
+constexpr double kDecrease = 0.9;
+// Added to a round trip, the time until a change of the limit shows in the delay.
+constexpr Duration kFeedbackDelay = 70ms;
+
+// Above the standing queue of bulk, and a small part of the half round trip that P4 allows.
+Duration GetTargetDelay(Duration rtt) { return std::max<Duration>(5ms, rtt / 8); }
 
 }  // namespace
 
-bool OverloadDetector::Update(Instant now, const InteractiveLoad& load, Duration delay,
-                              Duration rtt) {
-  // A message waits for its own serialization even on an idle route.
-  const Duration target_delay =
-      std::max<Duration>(3ms, rtt / 16) +
-      std::min(kMaxSerializationTime, load.GetRate(now).GetTransferTime(kTypicalMessageSize / 2));
-  const auto backlog_bytes = static_cast<double>(load.backlog_bytes);
-  delayed_fraction_ += ((delay > target_delay ? 1 : 0) - delayed_fraction_) / 16;
-  delayed_since_ = IsDelayed() ? std::min(delayed_since_, now) : kDistantFuture;
-  const bool has_backlog = load.backlog_bytes > kDrainedBacklogBytes;
-  backlogged_since_ = has_backlog ? std::min(backlogged_since_, now) : kDistantFuture;
-  if (overload_end_ != kDistantFuture) {
-    const bool is_relapse = now < overload_end_ + kRelapseTime && has_backlog;
-    const bool is_persistent = load.backlog_bytes > kMinBacklogBytes &&
-                               backlog_bytes > load.GetRate(now).GetBytesIn(kLongWait) &&
-                               now - std::max(delayed_since_, backlogged_since_) > kPersistence;
-    if (!IsDelayed() || !(is_relapse || is_persistent)) {
+bool OverloadDetector::AdmitStream(Instant now, const Sample& sample) {
+  is_overloaded_ = IsOverloaded(now) || (is_overloaded_ && IsQueueLong(sample.queued_bytes));
+  UpdateAverages(now, sample.load);
+  if (!is_overloaded_) {
+    DetectOverload(now, sample);
+  }
+  if (is_overloaded_) {
+    AdaptLimit(now, sample);
+    // A stream is charged when it is admitted, since its application may write much later.
+    const Duration stream_time = limit_.GetTransferTime(GetMeanStreamSize());
+    const Duration wait = std::max(
+        finish_time_ - now, limit_.GetTransferTime(static_cast<double>(sample.queued_bytes)));
+    if (wait > (GetTargetDelay(sample.rtt) + stream_time) / 2) {
       return false;
     }
-    overload_end_ = kDistantFuture;
-    peak_limit_ = limit_ = load.GetRate(now);
-    min_limit_ = limit_ / 4;
-    update_time_ = period_start_ = now;
-    update_sent_bytes_ = period_sent_bytes_ = load.sent_bytes;
-    utilization_ = 1;
+    finish_time_ = std::max(finish_time_, now) + stream_time;
   }
-
-  const double max_budget = limit_.GetBytesIn(target_delay);
-  budget_bytes_ += limit_.GetBytesIn(now - std::exchange(update_time_, now));
-  budget_bytes_ -=
-      static_cast<double>(load.sent_bytes - std::exchange(update_sent_bytes_, load.sent_bytes));
-  budget_bytes_ = std::clamp(budget_bytes_, -limit_.GetBytesIn(kPeriod), max_budget);
-  AdaptLimit(now, load);
-  return overload_end_ == kDistantFuture && budget_bytes_ < backlog_bytes;
+  ++averages_.admitted_count;
+  return true;
 }
 
-void OverloadDetector::AdaptLimit(Instant now, const InteractiveLoad& load) {
-  const Duration period = now - period_start_;
-  if (period < kPeriod) {
+bool OverloadDetector::IsOverloaded(Instant now) const {
+  return is_overloaded_ &&
+         averages_.offered_count * GetMeanStreamSize() *
+                 std::exp(-ToSeconds(now - sample_time_) / ToSeconds(kAveragingTime)) >
+             capacity_.GetBytesIn(kAveragingTime) * kExitLoad;
+}
+
+Duration OverloadDetector::GetWait(uint64_t queued_bytes) const {
+  return GetSendRate().GetTransferTime(static_cast<double>(queued_bytes));
+}
+
+bool OverloadDetector::IsQueueLong(uint64_t queued_bytes) const {
+  return queued_bytes > kLongQueueBytes && GetWait(queued_bytes) > kLongQueueWait;
+}
+
+double OverloadDetector::GetMeanStreamSize() const {
+  return std::max(0.0, averages_.written_bytes) / std::max(1.0, averages_.admitted_count);
+}
+
+Bandwidth OverloadDetector::GetSendRate() const {
+  return std::max(kMinRate, Bandwidth::FromBytes(averages_.sent_bytes, kAveragingTime));
+}
+
+void OverloadDetector::UpdateAverages(Instant now, const InteractiveLoad& load) {
+  const double exponent = ToSeconds(now - sample_time_) / ToSeconds(kAveragingTime);
+  const double decay = std::exp(-exponent);
+  // The new bytes count as spread evenly since the previous sample.
+  const double weight = exponent > 0 ? -std::expm1(-exponent) / exponent : 1;
+  const auto sent_bytes = static_cast<double>(load.sent_bytes - previous_load_.sent_bytes);
+  const double written_bytes = sent_bytes + static_cast<double>(load.backlog_bytes) -
+                               static_cast<double>(previous_load_.backlog_bytes);
+  averages_ = {.offered_count = (averages_.offered_count * decay) + 1,
+               .admitted_count = averages_.admitted_count * decay,
+               .written_bytes = (averages_.written_bytes * decay) + (written_bytes * weight),
+               .sent_bytes = (averages_.sent_bytes * decay) + (sent_bytes * weight)};
+  sample_time_ = now;
+  previous_load_ = load;
+}
+
+void OverloadDetector::DetectOverload(Instant now, const Sample& sample) {
+  if (now - interval_.time < kGrowthInterval) {
     return;
   }
-  const Bandwidth rate =
-      Bandwidth::FromBytes(static_cast<double>(load.sent_bytes - period_sent_bytes_), period);
-  utilization_ += std::min(1.0, ToSeconds(period) / 0.6) * ((rate / limit_) - utilization_);
-  if (load.backlog_bytes > kDrainedBacklogBytes && IsDelayed()) {
-    // The backlog from before the refusals is still draining, and shows what the link carries.
-    // Without delay it is instead the standing backlog of many slow peers, which never drains.
-    peak_limit_ = limit_ = std::max(min_limit_, (limit_ + (rate * kDecrease)) / 2);
-  } else if (utilization_ < kLowUtilization) {
-    overload_end_ = period_start_ + kPeriod;
-  } else if (IsDelayed() && limit_ <= min_limit_) {
-    // Refusals have not removed the delay, so it has another cause, such as other programs'
-    // traffic. A backlog that follows is no relapse.
-    overload_end_ = kDistantPast;
-  } else if (IsDelayed()) {
-    peak_limit_ = delayed_since_ >= period_start_ ? limit_ : peak_limit_;
-    limit_ = std::max(min_limit_, limit_ * kDecrease);
-  } else if (utilization_ > kHighUtilization) {
-    const bool is_near_peak =
-        limit_ >= peak_limit_ * kNearPeakRatio && limit_ * kNearPeakRatio <= peak_limit_;
-    limit_ *= is_near_peak ? kIncrease : kFastIncrease;
+  growth_ = growth_count_ == 0 ? interval_ : growth_;
+  growth_count_ = sample.queued_bytes > interval_.queued_bytes ? growth_count_ + 1 : 0;
+  interval_ = {now, sample.load.sent_bytes, sample.queued_bytes};
+  const bool is_due =
+      growth_count_ >= kOverloadGrowthCount && sample.network_delay < kMaxRefusalDelay;
+  if (sample.queued_bytes < kOverloadQueueBytes || !IsQueueLong(sample.queued_bytes) ||
+      (!is_due && GetWait(sample.queued_bytes) < kMaxWait)) {
+    return;
   }
-  period_start_ = now;
-  period_sent_bytes_ = load.sent_bytes;
+  is_overloaded_ = true;
+  growth_count_ = 0;
+  is_draining_ = true;
+  MeasureCapacity(now, sample.load);
+  growth_ = interval_;
+}
+
+void OverloadDetector::MeasureCapacity(Instant now, const InteractiveLoad& load) {
+  capacity_ = std::max(
+      kMinRate, Bandwidth::FromBytes(static_cast<double>(load.sent_bytes - growth_.sent_bytes),
+                                     now - growth_.time));
+  limit_ = capacity_ * kInitialLimit;
+}
+
+void OverloadDetector::AdaptLimit(Instant now, const Sample& sample) {
+  network_delay_sum_ += sample.network_delay;
+  ++sample_count_;
+  const Duration period = sample.rtt + kFeedbackDelay;
+  if (now - interval_.time < period) {
+    return;
+  }
+  const Duration target = GetTargetDelay(sample.rtt);
+  const Duration delay = std::exchange(network_delay_sum_, {}) / std::exchange(sample_count_, 0);
+  if (is_draining_) {
+    is_draining_ = sample.queued_bytes > kLongQueueBytes / 4 || delay > kMaxRefusalDelay;
+    MeasureCapacity(now, sample.load);
+  } else if (delay > target) {
+    limit_ = std::max(std::min(limit_ * kDecrease, GetSendRate()), capacity_ * kMinLimit);
+  } else {
+    limit_ = std::min(limit_ * (1 + (kIncreaseGain * ToSeconds(target) / ToSeconds(period))),
+                      capacity_ * kMaxLimit);
+    capacity_ = std::max(capacity_, std::min(limit_, GetSendRate()));
+  }
+  interval_ = {now, sample.load.sent_bytes, sample.queued_bytes};
 }
 
 }  // namespace vantage

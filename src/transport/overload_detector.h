@@ -1,10 +1,8 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 
 #include "base/units.h"
-#include "congestion/rate_meter.h"
 
 namespace vantage {
 
@@ -12,56 +10,77 @@ namespace vantage {
 struct InteractiveLoad {
   uint64_t backlog_bytes = 0;
   uint64_t sent_bytes = 0;
-  RateMeter send_rate{300ms};
-
-  void AddSentBytes(Instant now, size_t size) {
-    sent_bytes += size;
-    send_rate.Add(now, static_cast<double>(size));
-  }
-  // Positive.
-  Bandwidth GetRate(Instant now) const {
-    return std::max(send_rate.GetRate(now), Bandwidth::FromMbps(0.1));
-  }
 };
 
-// Decides whether to refuse new streams because interactive demand exceeds a link (P5).
+// Admission control for one bottleneck: refuses new streams while interactive demand exceeds it
+// (P5). See journal/overload.md.
 //
-// A burst may queue for a while. Once a large backlog has persisted, streams are admitted only as
-// far as their data fits a rate limit, which adapts to keep the queueing delay short. That ends
-// when demand no longer fills the limit, or when the delay stays even at the lowest limit.
+// The backlog of a burst shrinks, and that of an overload grows. Once it has kept growing, streams
+// are admitted at a rate that keeps both the backlog and the network's queue short, until the
+// offered streams fit the rate that the bottleneck has carried.
 class OverloadDetector {
  public:
-  // `delay` is a sample of the queueing delay of interactive data, on a route whose round trip is
-  // otherwise `rtt`. Returns true to refuse.
-  bool Update(Instant now, const InteractiveLoad& load, Duration delay, Duration rtt);
-  bool IsOverloaded() const { return overload_end_ == kDistantFuture; }
-  // Demand exceeds the link, and the queue has not been drained yet.
-  bool IsCongested() const { return IsOverloaded() && IsDelayed(); }
-  // Meaningful while Update() refuses.
-  Bandwidth GetRateLimit() const { return limit_; }
+  struct Sample {
+    InteractiveLoad load;
+    // The part of `load.backlog_bytes` that waits for this bottleneck.
+    uint64_t queued_bytes = 0;
+    // The bottleneck's queueing delay outside this node, and the round trip without it.
+    Duration network_delay{};
+    Duration rtt{};
+  };
+
+  // Call once for each new stream. Returns false to refuse it.
+  bool AdmitStream(Instant now, const Sample& sample);
+  bool IsOverloaded(Instant now) const;
+  // The payload rate that the bottleneck has carried. Meaningful if IsOverloaded().
+  Bandwidth GetCapacity() const { return capacity_; }
+  // How long `queued_bytes` take to leave at the recent sending rate.
+  Duration GetWait(uint64_t queued_bytes) const;
+  // True if `queued_bytes` are more than the fluctuation of a demand that fits.
+  bool IsQueueLong(uint64_t queued_bytes) const;
 
  private:
-  void AdaptLimit(Instant now, const InteractiveLoad& load);
-  // Goes by the majority of samples, which may come from different routes.
-  bool IsDelayed() const { return delayed_fraction_ > 0.5; }
+  // Each is a sum that decays exponentially, which is a rate times the time constant.
+  struct Averages {
+    double offered_count = 0;
+    double admitted_count = 0;
+    double written_bytes = 0;
+    double sent_bytes = 0;
+  };
+  // The start of an interval.
+  struct Checkpoint {
+    Instant time = kDistantPast;
+    uint64_t sent_bytes = 0;
+    uint64_t queued_bytes = 0;
+  };
 
-  double delayed_fraction_ = 0;
-  Instant delayed_since_ = kDistantFuture;
-  Instant backlogged_since_ = kDistantFuture;
-  // kDistantFuture during overload.
-  Instant overload_end_ = kDistantPast;
+  void UpdateAverages(Instant now, const InteractiveLoad& load);
+  void DetectOverload(Instant now, const Sample& sample);
+  void MeasureCapacity(Instant now, const InteractiveLoad& load);
+  void AdaptLimit(Instant now, const Sample& sample);
+  double GetMeanStreamSize() const;
+  Bandwidth GetSendRate() const;
 
+  Averages averages_;
+  Instant sample_time_ = kDistantPast;
+  InteractiveLoad previous_load_;
+
+  Checkpoint interval_;
+  // The first of `growth_count_` consecutive intervals in which the queue grew.
+  Checkpoint growth_;
+  int growth_count_ = 0;
+
+  bool is_overloaded_ = false;
+  // The queue from before the refusals has not emptied yet.
+  bool is_draining_ = false;
+  Bandwidth capacity_;
+  // The payload rate for which streams are admitted.
   Bandwidth limit_;
-  Bandwidth min_limit_;
-  Bandwidth peak_limit_;
-  double budget_bytes_ = 0;
-  Instant update_time_;
-  uint64_t update_sent_bytes_ = 0;
-
-  Instant period_start_;
-  uint64_t period_sent_bytes_ = 0;
-  // The smoothed fraction of the limit that was used.
-  double utilization_ = 1;
+  // When the streams admitted so far will have been sent, at `limit_`.
+  Instant finish_time_ = kDistantPast;
+  // Of the samples since `interval_` began.
+  Duration network_delay_sum_{};
+  int sample_count_ = 0;
 };
 
 }  // namespace vantage

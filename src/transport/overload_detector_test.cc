@@ -2,49 +2,99 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <deque>
+
 namespace vantage {
 namespace {
 
-// Offers a 10 KB message every 5 ms to a route that sends each admitted message at once.
+constexpr uint64_t kReplySize = 10'000;
+// A bottleneck of 10 Mbit/s, which carries 125 replies per second.
+constexpr uint64_t kBytesPerMillisecond = 1250;
+
 class OverloadDetectorTest : public ::testing::Test {
  protected:
-  // Returns the number of refusals while the detector sees `backlog_bytes` and `delay`.
-  int CountRefusals(Duration duration, uint64_t backlog_bytes, Duration delay) {
-    load_.backlog_bytes = backlog_bytes;
+  // Returns true if the stream was admitted.
+  bool OfferStream() {
+    const bool is_admitted =
+        detector_.AdmitStream(now_, {load_, load_.backlog_bytes, network_delay_, /*rtt=*/40ms});
+    if (is_admitted) {
+      write_times_.push_back(now_ + service_time_);
+    }
+    return is_admitted;
+  }
+
+  // Offers a stream every `interval`, and returns the number of refusals.
+  int CountRefusals(Duration duration, Duration interval) {
     int refusal_count = 0;
-    for (const Instant end = now_ + duration; now_ < end; now_ += 5ms) {
-      const bool is_refused = detector_.Update(now_, load_, delay, /*rtt=*/1ms);
-      refusal_count += is_refused ? 1 : 0;
-      // A backlog without delay waits for slow peers, and does not use the route.
-      if (!is_refused || (backlog_bytes > 0 && delay > 0ms)) {
-        load_.AddSentBytes(now_, 10'000);
+    max_backlog_bytes_ = 0;
+    for (Duration elapsed{}; elapsed < duration; elapsed += 1ms, now_ += 1ms) {
+      refusal_count += elapsed % interval == 0ms && !OfferStream() ? 1 : 0;
+      for (; !write_times_.empty() && write_times_.front() <= now_; write_times_.pop_front()) {
+        load_.backlog_bytes += kReplySize;
       }
+      max_backlog_bytes_ = std::max(max_backlog_bytes_, load_.backlog_bytes);
+      const uint64_t sent_bytes = std::min(load_.backlog_bytes, kBytesPerMillisecond);
+      load_.backlog_bytes -= sent_bytes;
+      load_.sent_bytes += sent_bytes;
     }
     return refusal_count;
   }
 
- private:
   Instant now_ = Instant() + 1h;
+  Duration network_delay_{};
+  // From a stream's admission to its reply.
+  Duration service_time_{};
+  std::deque<Instant> write_times_;
   InteractiveLoad load_;
+  uint64_t max_backlog_bytes_ = 0;
   OverloadDetector detector_;
 };
 
+TEST_F(OverloadDetectorTest, OnlyExcessIsRefused) {
+  ASSERT_GT(CountRefusals(500ms, 4ms), 0);
+  EXPECT_NEAR(detector_.GetCapacity().ToMbps(), 10, 0.5);
+  CountRefusals(2s, 4ms);
+  EXPECT_NEAR(CountRefusals(4s, 4ms), 525, 25);
+  EXPECT_LT(max_backlog_bytes_, 2 * kReplySize);
+}
+
+TEST_F(OverloadDetectorTest, BacklogStaysShortBehindSlowApplication) {
+  service_time_ = 100ms;
+  CountRefusals(4s, 1ms);
+  CountRefusals(4s, 1ms);
+  EXPECT_LT(max_backlog_bytes_, 6 * kReplySize);
+}
+
+TEST_F(OverloadDetectorTest, BurstIsAdmitted) {
+  EXPECT_EQ(CountRefusals(2s, 20ms), 0);
+  EXPECT_EQ(CountRefusals(90ms, 1ms), 0);
+  EXPECT_EQ(CountRefusals(5s, 20ms), 0);
+}
+
+TEST_F(OverloadDetectorTest, RepeatedBurstsQueueForBoundedTime) {
+  for (int burst_index = 0; burst_index < 20; ++burst_index) {
+    for (int stream_index = 0; stream_index < 100; ++stream_index) {
+      OfferStream();
+    }
+    CountRefusals(400ms, 100ms);
+    EXPECT_LT(max_backlog_bytes_, 3000 * kBytesPerMillisecond);
+  }
+}
+
 TEST_F(OverloadDetectorTest, OverloadEndsWhenDelayHasAnotherCause) {
-  ASSERT_GT(CountRefusals(1s, 1'000'000, 500ms), 0);
-  CountRefusals(3s, 0, 30ms);
-  EXPECT_EQ(CountRefusals(10s, 0, 30ms), 0);
+  ASSERT_GT(CountRefusals(2s, 4ms), 0);
+  network_delay_ = 30ms;
+  CountRefusals(3s, 4ms);
+  CountRefusals(2s, 12ms);
+  EXPECT_EQ(CountRefusals(10s, 12ms), 0);
 }
 
-TEST_F(OverloadDetectorTest, OverloadEndsWhenStandingBacklogCausesNoDelay) {
-  ASSERT_GT(CountRefusals(1s, 1'000'000, 500ms), 0);
-  CountRefusals(3s, 100'000, 0ms);
-  EXPECT_EQ(CountRefusals(10s, 100'000, 0ms), 0);
-}
-
-TEST_F(OverloadDetectorTest, BurstOnDelayedRouteIsAdmitted) {
-  EXPECT_EQ(CountRefusals(5s, 0, 30ms), 0);
-  EXPECT_EQ(CountRefusals(200ms, 1'000'000, 500ms), 0);
-  EXPECT_EQ(CountRefusals(5s, 0, 30ms), 0);
+TEST_F(OverloadDetectorTest, FirstStreamAfterPauseIsAdmitted) {
+  ASSERT_GT(CountRefusals(2s, 4ms), 0);
+  CountRefusals(2s, 1h);
+  EXPECT_FALSE(detector_.IsOverloaded(now_));
+  EXPECT_TRUE(OfferStream());
 }
 
 }  // namespace

@@ -12,9 +12,6 @@ constexpr Duration kStalledThreshold = 3s;
 // interval the session still has most of `stall_timeout_s` to recover.
 constexpr Duration kMaxUnnoticedTime = 1700ms;
 constexpr Duration kFirstMaintenanceDelay = 250ms;
-// Interactive payload below this fraction of the uplink cannot be what overloads it. Headers and
-// repair can halve the payload of a full uplink, and its capacity can be overestimated by half.
-constexpr double kMinOverloadShare = 0.2;
 // Enough for the opener to prefer any other route.
 constexpr Duration kOverloadedWait = 1s;
 
@@ -47,7 +44,6 @@ Session::~Session() {
 }
 
 std::unique_ptr<StreamMultiplexer> Session::CreateMultiplexer() {
-  is_refusing_ = false;
   StreamMultiplexer::Delegate& delegate = *this;
   return std::make_unique<StreamMultiplexer>(
       context_.streams, delegate,
@@ -243,11 +239,12 @@ void Session::HandleBulkTimeout(const Circuit& circuit) {
 }
 
 bool Session::IsCongested() const {
-  return overload_.IsCongested() || context_.uplink_overload.IsCongested();
+  return overload_.IsQueueLong(load_.backlog_bytes) ||
+         context_.uplink_overload.IsQueueLong(context_.GetUplinkQueueBytes());
 }
 
 Circuit* Session::GetCopyTarget() const {
-  if (IsCongested()) {
+  if (IsCongested() || overload_.IsOverloaded(runtime_.GetNow())) {
     return nullptr;
   }
   if (runtime_.GetNow() < peer_alternative_until_) {
@@ -277,8 +274,8 @@ bool Session::WriteStreamFrames(Lane lane, size_t max_size, ByteWriter& writer,
     copy_target->SendCopy(lane, frames.GetWritten());
   }
   if (lane != Lane::kBulk) {
-    load_.AddSentBytes(now, frames.GetSize());
-    context_.load.AddSentBytes(now, frames.GetSize());
+    load_.sent_bytes += frames.GetSize();
+    context_.load.sent_bytes += frames.GetSize();
     UpdateBacklog();
   } else {
     bulk_.UpdateShares(now);
@@ -332,18 +329,14 @@ void Session::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& fram
     peer_alternative_ = circuit.GetNumber();
     peer_alternative_until_ = now + circuit.GetRtt();
   }
-  if (lane != Lane::kBulk || context_.is_draining || is_refusing_) {
-    UpdateRefusal();
-  }
   if (const Result<> result = streams_->HandleFrames(frames.stream_frames); !result) {
     HandleProtocolViolation(result.error().message);
   }
 }
 
 Duration Session::GetInteractiveWait() const {
-  const Duration wait =
-      load_.GetRate(runtime_.GetNow()).GetTransferTime(static_cast<double>(load_.backlog_bytes));
-  return overload_.IsOverloaded() ? std::max(wait, kOverloadedWait) : wait;
+  const Duration wait = overload_.GetWait(load_.backlog_bytes);
+  return overload_.IsOverloaded(runtime_.GetNow()) ? std::max(wait, kOverloadedWait) : wait;
 }
 
 void Session::UpdateBacklog() {
@@ -351,36 +344,29 @@ void Session::UpdateBacklog() {
   context_.load.backlog_bytes += backlog_bytes - std::exchange(load_.backlog_bytes, backlog_bytes);
 }
 
-void Session::UpdateRefusal() {
+Result<> Session::AdmitStream() {
+  if (context_.is_draining) {
+    return MakeError(ErrorCode::kOverloaded, "{}", kDrainRefusalMessage);
+  }
+  const auto refuse = [](std::string_view bottleneck, const OverloadDetector& detector) {
+    return MakeError(ErrorCode::kOverloaded,
+                     "stream refused: interactive demand exceeds {}_mbit={:.1f}", bottleneck,
+                     detector.GetCapacity().ToMbps());
+  };
   const Instant now = runtime_.GetNow();
   UpdateBacklog();
-  const Duration network_delay = interactive_ != nullptr ? interactive_->GetQueueDelay() : 0ms;
-  const Duration rtt = interactive_ != nullptr ? interactive_->GetMinRtt() : 0ms;
-  const auto get_delay = [&](const InteractiveLoad& load, Bandwidth rate) {
-    return rate.GetTransferTime(static_cast<double>(load.backlog_bytes)) + network_delay;
-  };
-  // Other sessions' backlogs delay this one only if they wait for the uplink. Its capacity is
-  // unlimited until several links have filled it.
-  const Bandwidth uplink = context_.link_context.uplink.GetEstimator().GetLimit(0);
-  const bool is_uplink_busy = context_.load.GetRate(now) > uplink * kMinOverloadShare;
-  const bool is_uplink_overloaded = context_.uplink_overload.Update(
-      now, context_.load, is_uplink_busy ? get_delay(context_.load, uplink) : 0ms, rtt);
-  const bool is_route_overloaded =
-      overload_.Update(now, load_, get_delay(load_, load_.GetRate(now)), rtt);
-
-  std::optional<Error> refusal;
-  if (context_.is_draining) {
-    refusal = {ErrorCode::kOverloaded, kDrainRefusalMessage};
-  } else if (is_route_overloaded || is_uplink_overloaded) {
-    const OverloadDetector& detector = is_route_overloaded ? overload_ : context_.uplink_overload;
-    refusal = {
-        ErrorCode::kOverloaded,
-        fmt::format("stream refused: interactive demand exceeds {}_mbit={:.1f}",
-                    is_route_overloaded ? "route" : "uplink", detector.GetRateLimit().ToMbps())};
+  if (interactive_ != nullptr &&
+      !overload_.AdmitStream(now, {load_, load_.backlog_bytes, interactive_->GetQueueDelay(),
+                                   interactive_->GetMinRtt()})) {
+    return refuse("route", overload_);
   }
-  if (std::exchange(is_refusing_, refusal.has_value()) || refusal) {
-    streams_->SetRefusal(std::move(refusal));
+  UplinkShaper& uplink = context_.link_context.uplink;
+  if (!context_.uplink_overload.AdmitStream(
+          now, {context_.load, context_.GetUplinkQueueBytes(),
+                uplink.GetInteractiveShaper(now).GetQueueDelay(now), uplink.GetFeedbackAge()})) {
+    return refuse("uplink", context_.uplink_overload);
   }
+  return {};
 }
 
 void Session::HandleMaintenanceTimer() {

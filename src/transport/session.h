@@ -58,8 +58,6 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   void SelectCircuits();
   // Returns those of `assigned` that work, and the interactive circuit in place of any others.
   std::vector<Circuit*> SelectBulkCircuits(const std::vector<CircuitNumber>& assigned) const;
-  // Refuses new streams while the node drains or interactive demand exceeds a link.
-  void UpdateRefusal();
   void ScheduleMaintenance(Instant time) { maintenance_timer_.ArmNoLaterThan(time); }
   bool HasWaitingData() const;
   bool IsStalled() const { return stalled_since_ != kDistantFuture; }
@@ -94,6 +92,8 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   void HandleBulkTimeout(const Circuit& circuit) override;
   void HandleProtocolViolation(std::string_view reason) override;
   void HandleLaneReady(Lane lane) override;
+  // Refuses new streams while the node drains or interactive demand exceeds a link.
+  Result<> AdmitStream() override;
 
   // Returns the best circuit but `excluded`: `preferred` if it works, else the fastest that does.
   Circuit* FindBestCircuit(std::optional<CircuitNumber> preferred, const Circuit* excluded) const;
@@ -116,7 +116,6 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
 
   InteractiveLoad load_;
   OverloadDetector overload_;
-  bool is_refusing_ = false;
   Timer maintenance_timer_;
 };
 

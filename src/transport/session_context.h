@@ -40,6 +40,11 @@ struct SessionContext {
   // Of all sessions together.
   InteractiveLoad load;
   OverloadDetector uplink_overload;
+
+  uint64_t GetUplinkQueueBytes() const {
+    const Instant now = link_context.runtime.GetNow();
+    return link_context.uplink.GetInteractiveShaper(now).GetQueuedBytes(now, load.backlog_bytes);
+  }
 };
 
 }  // namespace vantage

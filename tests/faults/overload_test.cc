@@ -105,10 +105,8 @@ void ExpectRefusalsAndRecovery(FaultHarness& harness, const std::vector<NodeInde
   const Duration recovery_time = harness.GetSimulator().GetNow();
   OpenLookups(harness, 20, 100ms, clients);
 
-  // The first refusals wait behind what was sent before any feedback could show the overload.
-  checker::Verdict verdict = ExpectNoViolation(harness, {.refusal_time = 1s});
+  checker::Verdict verdict = ExpectNoViolation(harness, kRefusalLimits);
   ASSERT_GT(verdict.opener_error_counts["overloaded"], 1000);
-  EXPECT_LT(ListCompletionTimes(harness, 4s, kError).back(), kRefusalLimits.refusal_time);
   // Half of the link's capacity is 437 lookups in those 7 s.
   ASSERT_GT(loaded_times.size(), 437);
   const Duration floor = kRoundTrip + Bandwidth::FromMbps(10).GetTransferTime(10'200);

@@ -1,0 +1,133 @@
+#include "congestion/interactive_shaper.h"
+
+#include <algorithm>
+
+namespace vantage {
+namespace {
+
+// Bursts up to this size go straight to the modem, whatever the rate is.
+constexpr double kBurstAllowance = 48 * 1024;
+// Longer than a neighbour holds a report.
+constexpr Duration kWindowDuration = 30ms;
+// Bulk keeps a shorter queue.
+constexpr Duration kBusyDelay = 10ms;
+// Far below the rate of packet trains, a queue is other programs'.
+constexpr double kMinBusyLoad = 0.6;
+// Reports arrive in batches, so about this much of a busy period may be reported after its end.
+constexpr double kUnreportedBytes = 8000;
+// Covers the error of a measurement.
+constexpr double kHeadroom = 0.04;
+// A flood, unlike a burst, exceeds this fraction of the capacity by this many bytes.
+constexpr double kFloodLoad = 0.85;
+constexpr double kMinFloodBytes = 80'000;
+// A FIFO that has overflowed holds less than was sent.
+constexpr Duration kMaxPause = 400ms;
+// The queue that growth builds before feedback shows that it has passed the capacity.
+constexpr Duration kGrowthQueue = 15ms;
+// How long a measured rate does not grow, and how long a learned rate outlives its last use.
+constexpr Duration kHoldTime = 1s;
+constexpr Duration kRateMemory = 10s;
+
+}  // namespace
+
+// Peak rates can be far too high, so they raise the first guess only within bounds.
+void InteractiveShaper::Refill(Instant now, Bandwidth uplink_limit) {
+  rate_ = learned_rate_.value_or(std::clamp(peak_rate_, uplink_limit, uplink_limit * 2));
+  budget_.Refill(now, rate_, kBurstAllowance);
+}
+
+void InteractiveShaper::HandlePacketSent(Instant now, size_t size) {
+  budget_.Consume(static_cast<double>(size));
+  AdvanceBins(now);
+  bins_[static_cast<size_t>(bin_index_) % bins_.size()] += static_cast<float>(size);
+}
+
+void InteractiveShaper::AdvanceBins(Instant now) {
+  const int64_t index = now.time_since_epoch() / kBinDuration;
+  for (bin_index_ = std::max(bin_index_, index - std::ssize(bins_)); bin_index_ < index;) {
+    bins_[static_cast<size_t>(++bin_index_) % bins_.size()] = 0;
+  }
+}
+
+uint64_t InteractiveShaper::GetQueuedBytes(Instant now, uint64_t backlog_bytes) const {
+  return static_cast<uint64_t>(kBurstAllowance - budget_.GetTokens()) +
+         (now <= blocked_until_ ? backlog_bytes : 0);
+}
+
+// Feedback that predates the end of a pause shows only that there was a queue.
+Duration InteractiveShaper::GetQueueDelay(Instant now) const {
+  return now < next_pause_time_
+             ? std::max(std::min(queue_delay_, 4 * kBusyDelay), pause_end_time_ - now)
+             : queue_delay_;
+}
+
+void InteractiveShaper::HandleFeedback(Instant now, const SampledLink& link,
+                                       const PacketFeedback& feedback, Duration loop_delay) {
+  if (now - window_.start_time >= kWindowDuration) {
+    FinishWindow(now, loop_delay);
+    window_ = {.start_time = now};
+  }
+  if (!feedback.is_lost) {
+    const auto size = static_cast<double>(feedback.sample.size);
+    window_.delay.Add(link, feedback.queue_delay);
+    window_.delivered_bytes += size;
+    if (link.peak_rate) {
+      window_.peak_bytes += size;
+      window_.peak_time += link.peak_rate->GetTransferTime(size);
+      window_.max_peak_rate = std::max(window_.max_peak_rate, *link.peak_rate);
+    }
+  }
+}
+
+void InteractiveShaper::FinishWindow(Instant now, Duration loop_delay) {
+  peak_rate_ += (window_.max_peak_rate - peak_rate_) / 8;
+  queue_delay_ = window_.delay.IsConclusive() ? window_.delay.min_delay : Duration();
+  if (queue_delay_ > kBusyDelay) {
+    HandleBusyWindow(now, loop_delay);
+    return;
+  }
+  busy_start_time_ = now;
+  busy_bytes_ = 0;
+  if (now - std::max(blocked_until_, measurement_time_) > kRateMemory) {
+    learned_rate_.reset();
+  } else if (blocked_until_ > window_.start_time && now - measurement_time_ > kHoldTime) {
+    const double loop_seconds = ToSeconds(loop_delay + kWindowDuration);
+    learned_rate_ = rate_ * (1 + (ToSeconds(kGrowthQueue) * ToSeconds(kWindowDuration) /
+                                  (loop_seconds * loop_seconds)));
+  }
+}
+
+void InteractiveShaper::HandleBusyWindow(Instant now, Duration loop_delay) {
+  busy_bytes_ += window_.delivered_bytes;
+  const Bandwidth capacity =
+      Bandwidth::FromBytes(busy_bytes_ + kUnreportedBytes, now - busy_start_time_);
+  AdvanceBins(now);
+  const double fifo_bytes = ComputeFifoBytes(now, capacity);
+  if (capacity.GetBytesIn(window_.peak_time) < window_.peak_bytes * kMinBusyLoad ||
+      ComputeFifoBytes(now, capacity * kFloodLoad) < kMinFloodBytes) {
+    return;
+  }
+  learned_rate_ = capacity * (1 - kHeadroom);
+  measurement_time_ = now;
+  if (now >= next_pause_time_) {
+    const Duration pause =
+        std::min(std::max(capacity.GetTransferTime(fifo_bytes), queue_delay_), kMaxPause);
+    Refill(now, capacity);
+    budget_.SetTokens(-capacity.GetBytesIn(pause));
+    pause_end_time_ = now + pause;
+    next_pause_time_ = pause_end_time_ + loop_delay + kWindowDuration;
+  }
+}
+
+// Replays the recent packets through a FIFO of `capacity`.
+double InteractiveShaper::ComputeFifoBytes(Instant now, Bandwidth capacity) const {
+  double fifo_bytes = 0;
+  for (int64_t index = bin_index_ - std::ssize(bins_) + 1; index <= bin_index_; ++index) {
+    const Duration duration = std::min(kBinDuration, now - Instant(index * kBinDuration));
+    fifo_bytes = std::max(0.0, fifo_bytes + bins_[static_cast<size_t>(index) % bins_.size()] -
+                                   capacity.GetBytesIn(duration));
+  }
+  return fifo_bytes;
+}
+
+}  // namespace vantage

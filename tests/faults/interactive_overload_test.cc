@@ -1,0 +1,164 @@
+// P5 for interactive demand: streams beyond what a link carries are refused quickly, those that are
+// accepted stay fast, and demand that fits is never refused.
+
+#include <cmath>
+#include <map>
+#include <random>
+
+#include "relayed_mesh.h"
+
+namespace vantage::testbed {
+namespace {
+
+constexpr size_t kPayloadSize = 10'000;
+
+// Every home is a client of every server. The first `server_count` offices are the servers.
+struct Bottleneck {
+  std::string name;
+  std::string scenario;
+  Bandwidth rate = Bandwidth::FromMbps(10);
+  Duration rtt = kRoundTrip;
+  size_t server_count = 1;
+  checker::Script script = kLookup;
+  size_t pull_count = 0;
+};
+
+void PrintTo(const Bottleneck& bottleneck, std::ostream* out) { *out << bottleneck.name; }
+
+std::string MakeTwoSiteScenario(int home_count, int home_mbit, int office_count, int office_mbit,
+                                std::string_view path = "rtt_ms=80") {
+  return fmt::format(
+      R"(name = "two-sites"
+      settle_s = 10
+      duration_s = 1
+      warmup_s = 0
+      node = [
+        {{name="home",count={0},role="home",site="a",up_mbit={1},down_mbit={1},buffer_ms=300}},
+        {{name="hub",count={2},role="office",site="b",up_mbit={3},down_mbit={3},buffer_ms=300}},
+      ]
+      path = [{{between=["a", "b"], {4}}}])",
+      home_count, home_mbit, office_count, office_mbit, path);
+}
+
+struct Outcome {
+  Duration open_time{};
+  Duration duration{};
+  bool is_refused = false;
+};
+
+class InteractiveOverloadTest : public ::testing::TestWithParam<Bottleneck> {
+ protected:
+  InteractiveOverloadTest() {
+    const Scenario scenario = ParseScenario(GetParam().scenario, "scenario").value();
+    for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
+      (scenario.nodes[node].is_office ? servers_ : clients_).push_back(node);
+    }
+    servers_.resize(GetParam().server_count);
+    for (size_t index = 0; index < GetParam().pull_count; ++index) {
+      harness_.OpenStream(clients_[index % clients_.size()], servers_[index % servers_.size()],
+                          {.request_size = 200, .response_size = checker::Script::kMaxSize});
+    }
+  }
+
+  Duration GetNow() { return harness_.GetSimulator().GetNow(); }
+
+  void OpenRequest() {
+    harness_.OpenStream(clients_[random_() % clients_.size()],
+                        servers_[random_() % servers_.size()], GetParam().script);
+  }
+
+  // Opens requests as a Poisson process whose payload is `load` times the bottleneck's rate.
+  void OfferLoad(double load, Duration duration) {
+    const Duration mean_gap = (GetParam().rate * load).GetTransferTime(kPayloadSize);
+    for (const Duration end = GetNow() + duration; GetNow() < end;) {
+      OpenRequest();
+      harness_.GetSimulator().RunFor(
+          Scale(mean_gap, -std::log(1 - std::generate_canonical<double, 32>(random_))));
+    }
+  }
+
+  // Of the requests, in order of completion.
+  std::vector<Outcome> ListOutcomes() const {
+    std::map<uint64_t, Duration> open_times;
+    std::vector<Outcome> outcomes;
+    for (const checker::Event& event : harness_.GetHistory()) {
+      if (event.side != checker::Side::kOpener || checker::Script::Decode(event.stream).IsBulk()) {
+        continue;
+      }
+      if (event.type == checker::EventType::kOpen) {
+        open_times[event.stream] = event.time;
+      } else if (event.type == checker::EventType::kClose ||
+                 event.type == checker::EventType::kError) {
+        const Duration open_time = open_times.at(event.stream);
+        outcomes.push_back(
+            {open_time, event.time - open_time, event.type == checker::EventType::kError});
+      }
+    }
+    return outcomes;
+  }
+
+  FaultHarness harness_{GetParam().scenario};
+  std::vector<NodeIndex> clients_;
+  std::vector<NodeIndex> servers_;
+  std::mt19937_64 random_{1};
+};
+
+TEST_P(InteractiveOverloadTest, ExcessIsRefusedQuicklyUntilOverloadEnds) {
+  const Bottleneck& bottleneck = GetParam();
+  for (const NodeIndex server : servers_) {
+    harness_.DeclareOverload(server);
+  }
+  OfferLoad(0.1, 4s);
+  const Duration begin = GetNow();
+  OfferLoad(2, 8s);
+  const Duration end = GetNow();
+  OfferLoad(0.5, 6s);
+  ExpectNoViolation(harness_, {.refusal_time = bottleneck.rtt + 100ms});
+
+  // The requests of the first moments are queued, because they could have been a burst.
+  std::vector<Duration> times;
+  for (const Outcome& outcome : ListOutcomes()) {
+    if (outcome.is_refused) {
+      ASSERT_LT(outcome.open_time, end + 3s);
+    } else if (outcome.open_time > begin + 2s && outcome.open_time < end) {
+      times.push_back(outcome.duration);
+    }
+  }
+  ASSERT_GT(times.size() * kPayloadSize, bottleneck.rate.GetBytesIn(6s) / 2);
+  std::ranges::sort(times);
+  const Duration floor = bottleneck.rtt + bottleneck.rate.GetTransferTime(kPayloadSize);
+  EXPECT_LT(times[times.size() * 99 / 100], floor * 3 / 2);
+}
+
+TEST_P(InteractiveOverloadTest, DemandThatFitsIsNotRefused) {
+  OfferLoad(0.6, 6s);
+  OfferLoad(0.3, 1s);
+  const double burst_size = GetParam().rate.GetBytesIn(500ms);
+  for (size_t size = 0; static_cast<double>(size) < burst_size; size += kPayloadSize) {
+    OpenRequest();
+  }
+  OfferLoad(0.3, 3s);
+  ExpectNoViolation(harness_);
+  EXPECT_EQ(std::ranges::count_if(ListOutcomes(), &Outcome::is_refused), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Bottlenecks, InteractiveOverloadTest,
+    ::testing::Values(Bottleneck{"Uplink", MakeTwoSiteScenario(19, 50, 1, 10)},
+                      Bottleneck{"Downlink", MakeTwoSiteScenario(1, 10, 1, 100)},
+                      Bottleneck{.name = "DownlinkWithBulk",
+                                 .scenario = MakeTwoSiteScenario(1, 10, 1, 100),
+                                 .pull_count = 1},
+                      Bottleneck{.name = "DownlinkLongPath",
+                                 .scenario = MakeTwoSiteScenario(1, 10, 1, 100, "rtt_ms=250"),
+                                 .rtt = 250ms},
+                      Bottleneck{"Core",
+                                 MakeTwoSiteScenario(4, 50, 1, 100,
+                                                     "rtt_ms=80, rate_mbit=10, buffer_ms=300")},
+                      Bottleneck{.name = "Upload",
+                                 .scenario = MakeTwoSiteScenario(1, 10, 1, 100),
+                                 .script = {.request_size = 10'000, .response_size = 200}}),
+    ::testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace vantage::testbed
