@@ -7,10 +7,12 @@ namespace {
 
 // Bursts up to this size go straight to the modem, whatever the rate is.
 constexpr double kBurstAllowance = 48 * 1024;
+// Urgent packets are charged too, but leave the interactive lane this part of the rate.
+constexpr double kMinInteractiveShare = 0.5;
 // Longer than a neighbour holds a report.
 constexpr Duration kWindowDuration = 30ms;
 // Bulk keeps a shorter queue.
-constexpr Duration kBusyDelay = 10ms;
+constexpr Duration kStandingDelay = 10ms;
 // Far below the rate of packet trains, a queue is other programs'.
 constexpr double kMinBusyLoad = 0.6;
 // Reports arrive in batches, so about this much of a busy period may be reported after its end.
@@ -30,14 +32,25 @@ constexpr Duration kRateMemory = 10s;
 
 }  // namespace
 
-// Peak rates can be far too high, so they raise the first guess only within bounds.
-void InteractiveShaper::Refill(Instant now, Bandwidth uplink_limit) {
-  rate_ = learned_rate_.value_or(std::clamp(peak_rate_, uplink_limit, uplink_limit * 2));
+void InteractiveShaper::Refill(Instant now, Bandwidth uplink_capacity) {
+  rate_ = learned_rate_.value_or(uplink_capacity);
   budget_.Refill(now, rate_, kBurstAllowance);
 }
 
-void InteractiveShaper::HandlePacketSent(Instant now, size_t size) {
+Instant InteractiveShaper::GetReleaseTime() const {
+  const Duration max_gap = (rate_ * kMinInteractiveShare).GetTransferTime(kFullPacketSize);
+  return std::max(pause_end_time_,
+                  std::min(budget_.GetReleaseTime(), last_interactive_time_ + max_gap));
+}
+
+void InteractiveShaper::HandlePacketSent(Instant now, Lane lane, size_t size) {
   budget_.Consume(static_cast<double>(size));
+  budget_.LimitDebt(kBurstAllowance +
+                    rate_.GetBytesIn(std::max(pause_end_time_ - now, Duration())));
+  if (lane == Lane::kUrgent) {
+    return;
+  }
+  last_interactive_time_ = now;
   AdvanceBins(now);
   bins_[static_cast<size_t>(bin_index_) % bins_.size()] += static_cast<float>(size);
 }
@@ -49,15 +62,14 @@ void InteractiveShaper::AdvanceBins(Instant now) {
   }
 }
 
-uint64_t InteractiveShaper::GetQueuedBytes(Instant now, uint64_t backlog_bytes) const {
-  return static_cast<uint64_t>(kBurstAllowance - budget_.GetTokens()) +
-         (now <= blocked_until_ ? backlog_bytes : 0);
+uint64_t InteractiveShaper::GetFifoBytes() const {
+  return static_cast<uint64_t>(kBurstAllowance - budget_.GetTokens());
 }
 
 // Feedback that predates the end of a pause shows only that there was a queue.
 Duration InteractiveShaper::GetQueueDelay(Instant now) const {
   return now < next_pause_time_
-             ? std::max(std::min(queue_delay_, 4 * kBusyDelay), pause_end_time_ - now)
+             ? std::max(std::min(queue_delay_, 4 * kStandingDelay), pause_end_time_ - now)
              : queue_delay_;
 }
 
@@ -69,32 +81,37 @@ void InteractiveShaper::HandleFeedback(Instant now, const SampledLink& link,
   }
   if (!feedback.is_lost) {
     const auto size = static_cast<double>(feedback.sample.size);
-    window_.delay.Add(link, feedback.queue_delay);
+    window_.delay.Add(link, feedback.queue_delay, feedback.gross_delay);
     window_.delivered_bytes += size;
     if (link.peak_rate) {
       window_.peak_bytes += size;
       window_.peak_time += link.peak_rate->GetTransferTime(size);
-      window_.max_peak_rate = std::max(window_.max_peak_rate, *link.peak_rate);
     }
   }
 }
 
 void InteractiveShaper::FinishWindow(Instant now, Duration loop_delay) {
-  peak_rate_ += (window_.max_peak_rate - peak_rate_) / 8;
-  queue_delay_ = window_.delay.IsConclusive() ? window_.delay.min_delay : Duration();
-  if (queue_delay_ > kBusyDelay) {
+  queue_delay_ = window_.delay.IsConclusive() ? window_.delay.GetDelay() : Duration();
+  if (queue_delay_ > kStandingDelay) {
+    growth_start_time_ = now;
     HandleBusyWindow(now, loop_delay);
     return;
   }
   busy_start_time_ = now;
   busy_bytes_ = 0;
-  if (now - std::max(blocked_until_, measurement_time_) > kRateMemory) {
-    learned_rate_.reset();
-  } else if (blocked_until_ > window_.start_time && now - measurement_time_ > kHoldTime) {
-    const double loop_seconds = ToSeconds(loop_delay + kWindowDuration);
-    learned_rate_ = rate_ * (1 + (ToSeconds(kGrowthQueue) * ToSeconds(kWindowDuration) /
-                                  (loop_seconds * loop_seconds)));
+  if (blocked_until_ < window_.start_time || now - measurement_time_ < kHoldTime) {
+    growth_start_time_ = now;
+    learned_rate_ = now - std::max(blocked_until_, measurement_time_) < kRateMemory ? learned_rate_
+                                                                                    : std::nullopt;
+    return;
   }
+  // Growth accelerates once feedback has shown that it built no queue.
+  const Duration loop = loop_delay + kWindowDuration;
+  const Duration queue =
+      std::clamp<Duration>(now - growth_start_time_ - loop, kGrowthQueue, loop + kGrowthQueue);
+  const double growth =
+      ToSeconds(queue) * ToSeconds(kWindowDuration) / (ToSeconds(loop) * ToSeconds(loop));
+  learned_rate_ = std::min(rate_ * (1 + growth), Bandwidth::Unlimited());
 }
 
 void InteractiveShaper::HandleBusyWindow(Instant now, Duration loop_delay) {

@@ -3,9 +3,10 @@
 #include <array>
 #include <optional>
 
-#include "congestion/capacity_estimator.h"
+#include "congestion/common_delay.h"
 #include "congestion/packet_feedback.h"
 #include "congestion/token_bucket.h"
+#include "wire/lane.h"
 
 namespace vantage {
 
@@ -18,19 +19,20 @@ namespace vantage {
 // at which feedback arrives while one stands.
 class InteractiveShaper {
  public:
-  // `uplink_limit` is the rate of all lanes together.
-  void Refill(Instant now, Bandwidth uplink_limit);
-  Instant GetReleaseTime() const { return budget_.GetReleaseTime(); }
+  // `uplink_capacity` is the first guess.
+  void Refill(Instant now, Bandwidth uplink_capacity);
+  Instant GetReleaseTime() const;
   // Interactive packets wait for the release time, and will have left by `end_time`.
   void HandleBlocked(Instant end_time) { blocked_until_ = end_time; }
-  void HandlePacketSent(Instant now, size_t size);
+  bool IsBlocking(Instant now) const { return now <= blocked_until_; }
+  // `lane` is not bulk.
+  void HandlePacketSent(Instant now, Lane lane, size_t size);
   // `loop_delay` is the mean age of feedback.
   void HandleFeedback(Instant now, const SampledLink& link, const PacketFeedback& feedback,
                       Duration loop_delay);
 
-  // The interactive bytes that wait for the uplink: those in its FIFO, and `backlog_bytes` if this
-  // shaper is what holds them back.
-  uint64_t GetQueuedBytes(Instant now, uint64_t backlog_bytes) const;
+  // The bytes that have been sent ahead of the rate, or that a pause drains.
+  uint64_t GetFifoBytes() const;
   // The wait in the uplink's FIFO.
   Duration GetQueueDelay(Instant now) const;
 
@@ -45,7 +47,6 @@ class InteractiveShaper {
     // The part from links with a peak rate, and how long it takes at those rates.
     double peak_bytes = 0;
     Duration peak_time{};
-    Bandwidth max_peak_rate;
   };
 
   void AdvanceBins(Instant now);
@@ -57,15 +58,16 @@ class InteractiveShaper {
   Bandwidth rate_ = Bandwidth::Unlimited();
   // Replaces the first guess while it is in use.
   std::optional<Bandwidth> learned_rate_;
-  // The highest peak rate of a link, which the uplink carries at least.
-  Bandwidth peak_rate_;
+  Instant last_interactive_time_ = kDistantPast;
+  // The end of the last window that showed a queue or in which no packet was held back.
+  Instant growth_start_time_ = kDistantPast;
   Instant blocked_until_ = kDistantPast;
   Instant measurement_time_ = kDistantPast;
   // When the last pause has drained the FIFO, and when feedback will have shown that.
   Instant pause_end_time_ = kDistantPast;
   Instant next_pause_time_ = kDistantPast;
 
-  // The bytes sent in each recent interval, in a ring that ends at `bin_index_`.
+  // The interactive bytes sent in each recent interval, in a ring that ends at `bin_index_`.
   std::array<float, 64> bins_{};
   int64_t bin_index_ = 0;
 

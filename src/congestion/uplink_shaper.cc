@@ -24,7 +24,7 @@ void UplinkShaper::Refill(Instant now) {
   const Bandwidth limit = is_enabled_ ? estimator_.GetLimit(kHeadroom) : Bandwidth::Unlimited();
   budget_.Refill(now, limit, limit.GetBytesIn(GetPacingCredit(runtime_)));
   budget_.LimitDebt(is_shared_ ? std::max(kMinDebtLimit, limit.GetBytesIn(kMaxDebtDuration)) : 0);
-  interactive_.Refill(now, limit);
+  interactive_.Refill(now, is_enabled_ ? estimator_.GetCapacity().value_or(limit) : limit);
 }
 
 Instant UplinkShaper::GetReleaseTime(Instant now, Lane lane) {
@@ -57,7 +57,7 @@ void UplinkShaper::HandlePacketSent(Instant now, uint32_t link, Lane lane, size_
   if (lane == Lane::kBulk) {
     last_bulk_time_ = now;
   } else {
-    interactive_.HandlePacketSent(now, size);
+    interactive_.HandlePacketSent(now, lane, size);
   }
   send_rate_.Add(now, byte_count);
   if (link != last_bulk_link_) {

@@ -12,8 +12,6 @@ constexpr Duration kStalledThreshold = 3s;
 // interval the session still has most of `stall_timeout_s` to recover.
 constexpr Duration kMaxUnnoticedTime = 1700ms;
 constexpr Duration kFirstMaintenanceDelay = 250ms;
-// Enough for the opener to prefer any other route.
-constexpr Duration kOverloadedWait = 1s;
 
 bool IsUsable(const Circuit& circuit) { return circuit.GetState() < CircuitState::kFailing; }
 
@@ -37,7 +35,6 @@ Session::Session(SessionContext& context, bool is_opener, SessionKeys keys,
 Session::~Session() {
   is_closed_ = true;
   streams_.reset();
-  context_.load.backlog_bytes -= load_.backlog_bytes;
   for (const auto& circuit : circuits_) {
     context_.circuits.erase(circuit->GetIdentity().id);
   }
@@ -238,13 +235,8 @@ void Session::HandleBulkTimeout(const Circuit& circuit) {
   ScheduleMaintenance(runtime_.GetNow());
 }
 
-bool Session::IsCongested() const {
-  return overload_.IsQueueLong(load_.backlog_bytes) ||
-         context_.uplink_overload.IsQueueLong(context_.GetUplinkQueueBytes());
-}
-
 Circuit* Session::GetCopyTarget() const {
-  if (IsCongested() || overload_.IsOverloaded(runtime_.GetNow())) {
+  if (IsCongested() || admission_.IsOverloaded()) {
     return nullptr;
   }
   if (runtime_.GetNow() < peer_alternative_until_) {
@@ -274,8 +266,7 @@ bool Session::WriteStreamFrames(Lane lane, size_t max_size, ByteWriter& writer,
     copy_target->SendCopy(lane, frames.GetWritten());
   }
   if (lane != Lane::kBulk) {
-    load_.sent_bytes += frames.GetSize();
-    context_.load.sent_bytes += frames.GetSize();
+    admission_.AddSentBytes(frames.GetSize());
     UpdateBacklog();
   } else {
     bulk_.UpdateShares(now);
@@ -334,39 +325,18 @@ void Session::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& fram
   }
 }
 
-Duration Session::GetInteractiveWait() const {
-  const Duration wait = overload_.GetWait(load_.backlog_bytes);
-  return overload_.IsOverloaded(runtime_.GetNow()) ? std::max(wait, kOverloadedWait) : wait;
-}
-
 void Session::UpdateBacklog() {
-  const uint64_t backlog_bytes = IsStalled() ? 0 : streams_->GetInteractiveBacklogBytes();
-  context_.load.backlog_bytes += backlog_bytes - std::exchange(load_.backlog_bytes, backlog_bytes);
+  admission_.SetBacklog(IsStalled() ? 0 : streams_->GetInteractiveBacklogBytes());
 }
 
 Result<> Session::AdmitStream() {
   if (context_.is_draining) {
     return MakeError(ErrorCode::kOverloaded, "{}", kDrainRefusalMessage);
   }
-  const auto refuse = [](std::string_view bottleneck, const OverloadDetector& detector) {
-    return MakeError(ErrorCode::kOverloaded,
-                     "stream refused: interactive demand exceeds {}_mbit={:.1f}", bottleneck,
-                     detector.GetCapacity().ToMbps());
-  };
-  const Instant now = runtime_.GetNow();
   UpdateBacklog();
-  if (interactive_ != nullptr &&
-      !overload_.AdmitStream(now, {load_, load_.backlog_bytes, interactive_->GetQueueDelay(),
-                                   interactive_->GetMinRtt()})) {
-    return refuse("route", overload_);
-  }
-  UplinkShaper& uplink = context_.link_context.uplink;
-  if (!context_.uplink_overload.AdmitStream(
-          now, {context_.load, context_.GetUplinkQueueBytes(),
-                uplink.GetInteractiveShaper(now).GetQueueDelay(now), uplink.GetFeedbackAge()})) {
-    return refuse("uplink", context_.uplink_overload);
-  }
-  return {};
+  return interactive_ != nullptr
+             ? admission_.AdmitStream(interactive_->GetQueueDelay(), interactive_->GetMinRtt())
+             : admission_.AdmitStream({}, {});
 }
 
 void Session::HandleMaintenanceTimer() {

@@ -87,8 +87,8 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
                          SentFrames& record) override;
   double GetBulkWeight(const Circuit& circuit) const override;
   Duration GetAlternativeBulkRtt(const Circuit& circuit) const override;
-  bool IsCongested() const override;
-  Duration GetInteractiveWait() const override;
+  bool IsCongested() const override { return admission_.IsCongested(); }
+  Duration GetInteractiveWait() const override { return admission_.GetWait(); }
   void HandleBulkTimeout(const Circuit& circuit) override;
   void HandleProtocolViolation(std::string_view reason) override;
   void HandleLaneReady(Lane lane) override;
@@ -114,8 +114,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   CircuitNumber peer_alternative_ = 0;
   Instant peer_alternative_until_ = kDistantPast;
 
-  InteractiveLoad load_;
-  OverloadDetector overload_;
+  SessionAdmission admission_{context_.admission};
   Timer maintenance_timer_;
 };
 

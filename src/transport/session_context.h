@@ -5,7 +5,7 @@
 
 #include "link/link_table.h"
 #include "stream/stream_host.h"
-#include "transport/overload_detector.h"
+#include "transport/stream_admission.h"
 
 namespace vantage {
 
@@ -36,15 +36,7 @@ struct SessionContext {
   bool is_draining = false;
   // Every circuit that ends at this node.
   boost::unordered_flat_map<CircuitId, CircuitEntry> circuits;
-
-  // Of all sessions together.
-  InteractiveLoad load;
-  OverloadDetector uplink_overload;
-
-  uint64_t GetUplinkQueueBytes() const {
-    const Instant now = link_context.runtime.GetNow();
-    return link_context.uplink.GetInteractiveShaper(now).GetQueuedBytes(now, load.backlog_bytes);
-  }
+  NodeAdmission admission{link_context};
 };
 
 }  // namespace vantage

@@ -1,0 +1,63 @@
+#include "transport/stream_admission.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace vantage {
+namespace {
+
+// Enough for the opener to prefer any other route.
+constexpr Duration kOverloadedWait = 1s;
+
+Result<> MakeRefusal(std::string_view bottleneck, const OverloadDetector& detector) {
+  return MakeError(ErrorCode::kOverloaded,
+                   "stream refused: interactive demand exceeds {}_mbit={:.1f}", bottleneck,
+                   detector.GetCapacity().ToMbps());
+}
+
+}  // namespace
+
+// Unless the node holds it back, the backlog waits for the sessions' own routes.
+uint64_t NodeAdmission::GetQueuedBytes() const {
+  const Instant now = context_.runtime.GetNow();
+  const InteractiveShaper& shaper = context_.uplink.GetInteractiveShaper(now);
+  const bool is_held = shaper.IsBlocking(now) || context_.input_delay.IsOverloaded(now);
+  return shaper.GetFifoBytes() + (is_held ? load_.backlog_bytes : 0);
+}
+
+Result<> NodeAdmission::AdmitStream() {
+  const Instant now = context_.runtime.GetNow();
+  UplinkShaper& uplink = context_.uplink;
+  if (detector_.AdmitStream(
+          now, {load_, GetQueuedBytes(), uplink.GetInteractiveShaper(now).GetQueueDelay(now),
+                uplink.GetFeedbackAge()})) {
+    return {};
+  }
+  return MakeRefusal(context_.input_delay.IsOverloaded(now) ? "cpu" : "uplink", detector_);
+}
+
+void SessionAdmission::SetBacklog(uint64_t backlog_bytes) {
+  node_.load_.backlog_bytes += backlog_bytes - std::exchange(load_.backlog_bytes, backlog_bytes);
+}
+
+void SessionAdmission::AddSentBytes(size_t size) {
+  load_.sent_bytes += size;
+  node_.load_.sent_bytes += size;
+}
+
+Result<> SessionAdmission::AdmitStream(Duration queue_delay, Duration rtt) {
+  return detector_.AdmitStream(GetNow(), {load_, load_.backlog_bytes, queue_delay, rtt})
+             ? node_.AdmitStream()
+             : MakeRefusal("route", detector_);
+}
+
+bool SessionAdmission::IsCongested() const {
+  return detector_.IsQueueLong(load_.backlog_bytes) ||
+         node_.detector_.IsQueueLong(node_.GetQueuedBytes());
+}
+
+Duration SessionAdmission::GetWait() const {
+  return std::max(detector_.GetWait(load_.backlog_bytes), IsOverloaded() ? kOverloadedWait : 0s);
+}
+
+}  // namespace vantage

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "base/error.h"
+#include "link/link_context.h"
+#include "transport/overload_detector.h"
+
+namespace vantage {
+
+// Refuses new streams while the interactive demand of all sessions exceeds the node's uplink or its
+// event loop.
+class NodeAdmission {
+ public:
+  explicit NodeAdmission(LinkContext& context) : context_(context) {}
+
+ private:
+  friend class SessionAdmission;
+
+  Result<> AdmitStream();
+  uint64_t GetQueuedBytes() const;
+
+  LinkContext& context_;
+  InteractiveLoad load_;
+  OverloadDetector detector_;
+};
+
+// Refuses new streams while a session's interactive demand exceeds its route, or the node's.
+class SessionAdmission {
+ public:
+  // `node` must outlive this object.
+  explicit SessionAdmission(NodeAdmission& node) : node_(node) {}
+  SessionAdmission(const SessionAdmission&) = delete;
+  SessionAdmission& operator=(const SessionAdmission&) = delete;
+  ~SessionAdmission() { SetBacklog(0); }
+
+  // Both count interactive stream data.
+  void SetBacklog(uint64_t backlog_bytes);
+  void AddSentBytes(size_t size);
+
+  // Call once for each new stream, with the queueing delay and base round trip of the route.
+  Result<> AdmitStream(Duration queue_delay, Duration rtt);
+  // The route causes refusals.
+  bool IsOverloaded() const { return detector_.IsOverloaded(GetNow()); }
+  // Interactive data queues for the route or the node, so redundancy would only add to its wait.
+  bool IsCongested() const;
+  // How long interactive data waits to be sent, or would if no stream were refused.
+  Duration GetWait() const;
+
+ private:
+  Instant GetNow() const { return node_.context_.runtime.GetNow(); }
+
+  NodeAdmission& node_;
+  InteractiveLoad load_;
+  OverloadDetector detector_;
+};
+
+}  // namespace vantage
