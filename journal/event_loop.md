@@ -34,7 +34,9 @@ half of that in waking it, and 23% in `epoll_wait`, nearly all of it in the sche
 The kernel stamps datagrams with `CLOCK_REALTIME`. Subtracting each stamp from a fresh reading makes
 a preemption between two clock reads look like a shorter one-way delay, which would corrupt a link's
 base delay. The two clocks slew together, so the loop keeps one offset and only checks it, between
-two wall clock readings. After a step it ignores stamps until the socket has been emptied.
+two wall clock readings. At first it ignored stamps after a step until the socket had been emptied.
+A virtual machine whose clock was stepped by 0.5 ms ten times a second lost most stamps that way, so it
+now converts them with the lower of the two offsets, which errs late by at most the step.
 
 ## Disk writes
 

@@ -5,6 +5,7 @@
 
 #include "base/address.h"
 #include "base/bytes.h"
+#include "base/units.h"
 
 namespace vantage {
 
@@ -21,6 +22,9 @@ class DatagramSink {
   // Sends the first `size` bytes of the buffer with fragmentation prohibited, in call order. The
   // sink may batch datagrams until the current call into the core returns, and may drop them.
   virtual void SendDatagram(const AddressPair& address, size_t size) = 0;
+  // Returns an upper bound on how long the datagrams of time `send_time` stayed in the host, if
+  // that was unusually long.
+  virtual Duration GetSendDelay(Instant /*send_time*/) const { return {}; }
 
   // Sends a datagram of at most kMaxDatagramSize bytes that was built elsewhere.
   void SendCopy(const AddressPair& address, ByteView datagram) {

@@ -8,7 +8,8 @@
 namespace vantage {
 namespace {
 
-constexpr double kMinBusyLoad = 0.6;
+// A busy link serves packets at the rate that trains measure, within their noise.
+constexpr double kMinBusyLoad = 0.78;
 constexpr Duration kMaxCoincidentDelay = 15ms;
 constexpr Duration kPolicerMemory = 30s;
 constexpr double kFloorRise = 0.001;

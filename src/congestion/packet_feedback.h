@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -28,6 +29,14 @@ struct PacketFeedback {
   // IP bytes that the link had sent before this packet.
   uint64_t preceding_bytes = 0;
   PacingMark mark;
+
+  // Removes time that the packet may have spent in the sending host, as far as it was delayed.
+  void SubtractHostDelay(Duration max_host_delay) {
+    const Duration host_delay = std::min(queue_delay, max_host_delay);
+    sample.delay -= host_delay;
+    queue_delay -= host_delay;
+    gross_delay.delay -= std::min(gross_delay.delay, max_host_delay);
+  }
 };
 
 // What is known about a link's outbound path, apart from its load.

@@ -10,6 +10,9 @@ constexpr double kMinSharedFraction = 0.015;
 constexpr Duration kMinWindowDuration = 20ms;
 constexpr Duration kMaxWindowDuration = 200ms;
 constexpr double kMinWindowBytes = 12 * kFullPacketSize;
+// Smaller packets run out of CPU time before they fill a link, so their rate is not its capacity.
+constexpr size_t kMinDataSize = 400;
+constexpr double kMinDataFraction = 0.1;
 constexpr Duration kMaxFeedbackAge = 400ms;
 constexpr Duration kMaxDebtDuration = 60ms;
 constexpr double kMinDebtLimit = 48 * 1024;
@@ -72,6 +75,7 @@ void UplinkShaper::HandlePacketSent(Instant now, uint32_t link, Lane lane, size_
     GetBin(index) = {.index = index};
   }
   GetBin(index).sent_bytes += byte_count;
+  GetBin(index).data_bytes += size >= kMinDataSize ? byte_count : 0;
 }
 
 void UplinkShaper::HandleFeedback(Instant now, const SampledLink& link,
@@ -105,6 +109,7 @@ void UplinkShaper::EvaluateBins(Instant now) {
   for (; next_bin_index_ < end_index; ++next_bin_index_) {
     if (const Bin& bin = GetBin(next_bin_index_); bin.index == next_bin_index_) {
       window_.sent_bytes += bin.sent_bytes;
+      window_.data_bytes += bin.data_bytes;
       window_.reported_count += bin.reported_count;
       window_.lost_count += bin.lost_count;
       window_.delay.Merge(bin.delay);
@@ -127,7 +132,8 @@ void UplinkShaper::FinishWindow(Instant now) {
       .rate = Bandwidth::FromBytes(window_.sent_bytes, window_bin_count_ * kBinDuration),
       .loop_delay = feedback_age_ + 40ms,
       .is_limit_in_use = IsLimiting(now) || GetSendRate(now) > estimator_.GetLimit(kHeadroom)};
-  if (window_.delay.IsConclusive() && window_.sent_bytes >= kMinWindowBytes) {
+  if (window_.delay.IsConclusive() && window_.sent_bytes >= kMinWindowBytes &&
+      window_.data_bytes >= window_.sent_bytes * kMinDataFraction) {
     // What was sent took longer to leave by as much as the queue grew.
     const Duration growth = window.common_delay - previous_window_delay_;
     const double loss_rate = static_cast<double>(window_.lost_count) / window_.reported_count;

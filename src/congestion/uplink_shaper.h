@@ -45,6 +45,8 @@ class UplinkShaper {
   struct Bin {
     int64_t index = -1;
     double sent_bytes = 0;
+    // The part in large packets.
+    double data_bytes = 0;
     int reported_count = 0;
     int lost_count = 0;
     CommonDelay delay;

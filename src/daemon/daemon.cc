@@ -69,6 +69,7 @@ class Daemon {
     spdlog::info("vantage {} runs as {} {} on UDP {}", VANTAGE_VERSION,
                  GetRoleName(identity_.certificate.role), identity_.certificate.name,
                  config_.listen.ToString());
+    RequestShortTimeSlices();
     loop_.Run([this] { return RunTurn(); });
     spdlog::info("stopped");
     return {};

@@ -107,6 +107,7 @@ MeshSocket::MeshSocket(EventLoop& loop, Descriptor socket, Receiver receiver)
       bulk_reader_(bulk_socket_.Get()),
       read_timer_(loop.GetRuntime(), [this] { ReceiveDatagrams(); }) {
   timestamp_converter_.UpdateOffset();
+  timestamp_converter_.ForgetEarlierOffsets();
   ScheduleRead(std::nullopt);
 }
 
@@ -118,10 +119,20 @@ void MeshSocket::SendDatagram(const AddressPair& address, size_t size) {
   if (IsBulkPacket(batch_->GetBuffer().first(size))) {
     moderator_.HandleBulkSent(loop_.GetRuntime().GetNow());
   }
+  first_send_time_ = std::min(first_send_time_, loop_.GetRuntime().GetNow());
   batch_->Append(address, size);
 }
 
-void MeshSocket::Flush() { batch_->Flush(); }
+Duration MeshSocket::GetSendDelay(Instant send_time) const {
+  return send_delays_.GetDelay(send_time);
+}
+
+void MeshSocket::Flush() {
+  batch_->Flush();
+  if (first_send_time_ != kDistantFuture) {
+    send_delays_.AddBatch(std::exchange(first_send_time_, kDistantFuture), ReadMonotonicClock());
+  }
+}
 
 SocketAddress MeshSocket::GetAddress() const { return GetLocalAddress(socket_.Get()); }
 
@@ -147,7 +158,7 @@ bool MeshSocket::ReceiveBatch() {
   reader_.ReadMessages();
   while (bulk_reader_.ReadMessages() && reader_.ReadMessages()) {
   }
-  has_stale_timestamps_ |= timestamp_converter_.UpdateOffset();
+  timestamp_converter_.UpdateOffset();
   loop_.UpdateTime();
   const Instant now = loop_.GetRuntime().GetNow();
   size_t bulk_size = 0;
@@ -158,7 +169,9 @@ bool MeshSocket::ReceiveBatch() {
   }
   const std::optional<Instant> read_time = moderator_.HandleRead(now, bulk_size);
   const bool has_backlog = reader_.HasBacklog() || bulk_reader_.HasBacklog();
-  has_stale_timestamps_ &= has_backlog;
+  if (!has_backlog) {
+    timestamp_converter_.ForgetEarlierOffsets();
+  }
   // With a deadline of `now`, a flood would keep Runtime::RunExpiredTimers() from returning.
   ScheduleRead(has_backlog ? std::optional(now + 1ns) : read_time);
   return reader_.HasBacklog();
@@ -178,7 +191,7 @@ DatagramReader* MeshSocket::SelectReader() {
 void MeshSocket::DeliverMessage(const ReceivedMessage& message) {
   const Instant now = loop_.GetRuntime().GetNow();
   last_receive_time_ =
-      message.timestamp && !has_stale_timestamps_
+      message.timestamp
           ? std::clamp(timestamp_converter_.Convert(*message.timestamp), last_receive_time_, now)
           : now;
   MutableByteView remainder = message.data;

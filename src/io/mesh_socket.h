@@ -8,6 +8,7 @@
 #include "base/address.h"
 #include "base/datagram_sink.h"
 #include "base/error.h"
+#include "base/send_delay_log.h"
 #include "io/datagram_reader.h"
 #include "io/event_loop.h"
 #include "io/read_moderator.h"
@@ -47,6 +48,7 @@ class MeshSocket final : public DatagramSink {
 
   MutableByteView GetBuffer() override;
   void SendDatagram(const AddressPair& address, size_t size) override;
+  Duration GetSendDelay(Instant send_time) const override;
   // Sends the batched datagrams. Call it at the end of each turn.
   void Flush();
 
@@ -71,13 +73,14 @@ class MeshSocket final : public DatagramSink {
   // is pending.
   std::optional<WatchedDescriptor> bulk_watcher_;
   std::unique_ptr<DatagramBatch> batch_;
+  // The Runtime's time at the turn's first datagram.
+  Instant first_send_time_ = kDistantFuture;
+  SendDelayLog send_delays_;
   DatagramReader reader_;
   DatagramReader bulk_reader_;
   ReadModerator moderator_;
   Timer read_timer_;
   TimestampConverter timestamp_converter_;
-  // True from a step of the wall clock until the socket has been emptied.
-  bool has_stale_timestamps_ = false;
   Instant last_receive_time_ = kDistantPast;
 };
 

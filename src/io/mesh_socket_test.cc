@@ -62,6 +62,15 @@ class MeshSocketTest : public testing::Test {
     EXPECT_TRUE(std::ranges::equal(received_, expected, {}, &ReceivedDatagram::content));
   }
 
+  // Returns the delay that the sender reports for a datagram that waited `wait` in its batch.
+  Duration MeasureSendDelay(Duration wait) {
+    loop_.UpdateTime();
+    sender_->SendCopy(GetDestination(), Bytes(100));
+    std::this_thread::sleep_for(wait);
+    sender_->Flush();
+    return sender_->GetSendDelay(loop_.GetRuntime().GetNow());
+  }
+
   int GetSenderDescriptor() const { return sender_descriptor_; }
   const std::vector<ReceivedDatagram>& GetReceived() const { return received_; }
 
@@ -75,6 +84,10 @@ class MeshSocketTest : public testing::Test {
                          received_.push_back({time, address, CopyBytes(datagram)});
                        }};
 };
+
+TEST_F(MeshSocketTest, ReportsHowLongADatagramStayedInTheHost) {
+  EXPECT_GE(MeasureSendDelay(20ms), 20ms);
+}
 
 TEST_F(MeshSocketTest, KeepsBoundariesAndOrderAcrossBatches) {
   std::vector<size_t> sizes = {1200, 1200, 700, 700, 1200, 1, kMaxDatagramSize};

@@ -1,10 +1,13 @@
 #include "io/system.h"
 
 #include <fcntl.h>
+#include <linux/sched.h>
 #include <malloc.h>
 #include <openssl/rand.h>
 #include <sys/file.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -27,7 +30,7 @@ WallTime ReadWallClock() {
   return WallTime(std::chrono::floor<std::chrono::seconds>(ReadClock(CLOCK_REALTIME)));
 }
 
-bool TimestampConverter::UpdateOffset() {
+void TimestampConverter::UpdateOffset() {
   constexpr Duration kTolerance = 20us;
   // The two wall clock readings bracket the true offset even if the thread is preempted.
   const Duration before = ReadClock(CLOCK_REALTIME);
@@ -39,7 +42,7 @@ bool TimestampConverter::UpdateOffset() {
       min_offset > max_offset_ + kTolerance || max_offset < min_offset_ - kTolerance;
   min_offset_ = was_stepped ? min_offset : std::max(min_offset_, min_offset);
   max_offset_ = was_stepped ? max_offset : std::min(max_offset_, max_offset);
-  return was_stepped;
+  lowest_offset_ = std::min(lowest_offset_, min_offset_);
 }
 
 void SystemRandom::Fill(MutableByteView output) {
@@ -60,6 +63,26 @@ size_t RaiseDescriptorLimit() {
   setrlimit(RLIMIT_NOFILE, &limit);
   getrlimit(RLIMIT_NOFILE, &limit);
   return limit.rlim_cur;
+}
+
+void RequestShortTimeSlices() {
+  // Long enough for a normal turn of the event loop.
+  constexpr Duration kTimeSlice = 500us;
+  // The kernel's struct sched_attr, whose header conflicts with the C library's.
+  struct {
+    uint32_t size;
+    uint32_t policy;
+    uint64_t flags;
+    int32_t nice;
+    uint32_t priority;
+    uint64_t runtime_ns;
+    uint64_t deadline_ns;
+    uint64_t period_ns;
+  } attributes{.size = sizeof(attributes),
+               .flags = SCHED_FLAG_KEEP_POLICY | SCHED_FLAG_RESET_ON_FORK,
+               .nice = getpriority(PRIO_PROCESS, 0),
+               .runtime_ns = kTimeSlice / 1ns};
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 Result<std::optional<Descriptor>> TryLockFile(const std::filesystem::path& path) {

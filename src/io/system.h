@@ -21,18 +21,21 @@ WallTime ReadWallClock();
 // The clocks slew together, so their offset changes only when the wall clock is stepped.
 class TimestampConverter {
  public:
-  // Returns true if the wall clock was stepped since the last call. Timestamps taken before the
-  // step then convert wrongly.
-  bool UpdateOffset();
-  // Errs towards late times, which cannot lower a link's base delay.
+  // Call after reading timestamps and before converting them.
+  void UpdateOffset();
+  // Call once no timestamp from before the last UpdateOffset() is left to convert.
+  void ForgetEarlierOffsets() { lowest_offset_ = min_offset_; }
+  // Errs towards late times, which cannot lower a link's base delay. A timestamp may be from either
+  // side of a step, so the error is then up to the step's size.
   Instant Convert(Duration time_since_epoch) const {
-    return Instant(time_since_epoch - min_offset_);
+    return Instant(time_since_epoch - lowest_offset_);
   }
 
  private:
-  // Bounds on the offset, which each reading narrows.
+  // Bounds on the current offset, which each reading narrows.
   Duration min_offset_{};
   Duration max_offset_{};
+  Duration lowest_offset_{};
 };
 
 // Cryptographic, and buffered because the core draws a few bytes at a time. Not thread-safe.
@@ -47,6 +50,11 @@ class SystemRandom final : public RandomSource {
 
 // Raises the soft RLIMIT_NOFILE to the hard limit and returns it.
 size_t RaiseDescriptorLimit();
+
+// Asks the scheduler for short time slices for the calling thread. It then runs soon after a
+// wake-up on a machine whose cores are busy, but gets no more CPU time. Linux before 6.12 ignores
+// this.
+void RequestShortTimeSlices();
 
 // Locks `path`, creating it if necessary, until the result is closed or the process ends. Returns
 // std::nullopt if another process holds the lock.

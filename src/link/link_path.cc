@@ -113,6 +113,7 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
     feedback.queue_delay =
         delays_.AddSample(now, Direction::kOutbound, feedback.sample, was_previous_delivered_);
     feedback.gross_delay = delays_.GetLatestGrossDelay(Direction::kOutbound);
+    feedback.SubtractHostDelay(context_.sink.GetSendDelay(packet.send_time));
   }
   was_previous_delivered_ = delay.has_value();
   if (!is_too_large) {
