@@ -29,13 +29,24 @@ constexpr double kMaxSlowGrowthPerSecond = 0.03;
 constexpr double kUnconfirmedGrowthFactor = 4;
 constexpr double kMaxLead = 1.15;
 constexpr double kMaxGrowthPerSecond = 2;
+// The part of the access link that many links together keep beside other programs' traffic, as
+// CompetingRate does for one link.
+constexpr double kCompetingFraction = 0.56;
+// That rate exceeds what the access link has served by at most this factor.
+constexpr double kMaxCompetingLead = 1.1;
+// Per second, while that rate is out of reach: the capacity itself may have dropped.
+constexpr double kUndisturbedCapacityDecay = 0.1;
+// Bridges the windows whose reports are late or lost.
+constexpr Duration kManyLinksMemory = 2s;
 constexpr Bandwidth kMinCapacity = Bandwidth::FromMbps(0.25);
 
 }  // namespace
 
 void CapacityEstimator::AddWindow(Instant now, const Window& window) {
   competition_.AddSample(now, window.send_time, window.common_delay);
-  if (competition_.IsCompeting()) {
+  UpdateCompetingRate(window);
+  many_links_until_ = window.has_many_links ? now + kManyLinksMemory : many_links_until_;
+  if (competition_.IsCompeting() && now >= many_links_until_) {
     // The rate of Vantage's own packets says nothing about the capacity.
     capacity_.reset();
     busy_window_count_ = 0;
@@ -68,6 +79,23 @@ void CapacityEstimator::AddWindow(Instant now, const Window& window) {
       kMaxDrainFraction, kDrainGain * ToSeconds(excess) / ToSeconds(window.loop_delay + excess));
   last_busy_time_ = now;
   carried_rate_ = std::min(carried_rate_, measured_capacity_);
+}
+
+// Hundreds of links that compete separately keep the queue full after the other traffic has ended.
+// So they stay under one limit, which then drains it.
+void CapacityEstimator::UpdateCompetingRate(const Window& window) {
+  if (!competition_.IsCompeting()) {
+    competing_rate_ = {};
+    undisturbed_capacity_ =
+        IsBusy() ? std::max(undisturbed_capacity_, measured_capacity_) : measured_capacity_;
+    return;
+  }
+  const Bandwidth fair_rate =
+      std::max(undisturbed_capacity_, window.peak_rate) * kCompetingFraction;
+  competing_rate_ = std::min(fair_rate, measured_capacity_ * kMaxCompetingLead);
+  if (competing_rate_ < fair_rate) {
+    undisturbed_capacity_ *= 1 - (kUndisturbedCapacityDecay * ToSeconds(window.duration));
+  }
 }
 
 void CapacityEstimator::MeasureCapacity(Bandwidth rate, Duration duration) {
@@ -123,7 +151,8 @@ void CapacityEstimator::AddUnsampledInterval(Instant now, const Window& window) 
 }
 
 Bandwidth CapacityEstimator::GetLimit(double headroom) const {
-  return capacity_ ? *capacity_ * (1 - headroom - drain_fraction_) : Bandwidth::Unlimited();
+  return capacity_ ? std::max(*capacity_ * (1 - headroom - drain_fraction_), competing_rate_)
+                   : Bandwidth::Unlimited();
 }
 
 }  // namespace vantage

@@ -19,6 +19,7 @@ class CapacityEstimator {
     Duration common_delay{};
     // See CommonDelay.
     Bandwidth peak_rate;
+    bool has_many_links = false;
     // The rate at which the access link served packets.
     Bandwidth rate;
     // From a change of the limit to a window that shows it.
@@ -43,6 +44,7 @@ class CapacityEstimator {
 
  private:
   void MeasureCapacity(Bandwidth rate, Duration duration);
+  void UpdateCompetingRate(const Window& window);
   Duration GetHoldTime() const;
 
   std::optional<Bandwidth> capacity_;
@@ -62,6 +64,11 @@ class CapacityEstimator {
   // Until then the limit is a policer's, which passes trains at line rate.
   Instant policed_until_ = kDistantPast;
   CompetitionDetector competition_;
+  Instant many_links_until_ = kDistantPast;
+  // The capacity before other programs' traffic took a part of it.
+  Bandwidth undisturbed_capacity_;
+  // The lowest limit while many links compete with such traffic; otherwise zero.
+  Bandwidth competing_rate_;
 };
 
 }  // namespace vantage

@@ -11,8 +11,9 @@ constexpr Duration kWitnessTolerance = 1500us;
 constexpr double kMaxWitnessLoad = 0.8;
 // Estimates of the same jitter differ by less than this factor.
 constexpr int kJitterEstimateSpread = 2;
-// Among hundreds of links some always read too low: a new link's base includes the queue, and an idle
-// link's base has drifted. So beyond this many witnesses, one in kWitnessesPerOutlier is ignored.
+// Among hundreds of links some always read too low: a new link's base includes the queue, and an
+// idle link's base has drifted. So beyond this many witnesses, one in kWitnessesPerOutlier is
+// ignored.
 constexpr size_t kTrustedWitnessCount = 12;
 constexpr size_t kWitnessesPerOutlier = 3;
 constexpr size_t kMaxWitnessSampleCount = 1024;
@@ -44,9 +45,10 @@ void CommonDelay::Merge(const CommonDelay& other) {
   min_witness_delay_ = std::min(min_witness_delay_, other.min_witness_delay_);
   min_gross_delay_ = std::min(min_gross_delay_, other.min_gross_delay_);
   min_jitter_ = std::min(min_jitter_, other.min_jitter_);
-  std::copy_n(other.witness_samples_.begin(),
-              std::min(other.witness_samples_.size(), kMaxWitnessSampleCount - witness_samples_.size()),
-              std::back_inserter(witness_samples_));
+  std::copy_n(
+      other.witness_samples_.begin(),
+      std::min(other.witness_samples_.size(), kMaxWitnessSampleCount - witness_samples_.size()),
+      std::back_inserter(witness_samples_));
   AddLink(other.first_link_, other.bulk_rate_, other.peak_rate_);
   has_several_links_ |= other.has_several_links_;
 }
@@ -65,21 +67,29 @@ bool CommonDelay::IsConclusive() const {
                                 min_witness_delay_ < Scale(min_delay_, 1.3) + kWitnessTolerance);
 }
 
+std::vector<CommonDelay::WitnessSample> CommonDelay::ListWitnesses() const {
+  std::vector<WitnessSample> witnesses = witness_samples_;
+  std::ranges::sort(witnesses);
+  witnesses.erase(std::ranges::unique(witnesses, {}, &WitnessSample::first).begin(),
+                  witnesses.end());
+  return witnesses;
+}
+
+bool CommonDelay::HasManyLinks() const { return ListWitnesses().size() > kTrustedWitnessCount; }
+
 Duration CommonDelay::GetDelay() const {
   if (min_jitter_ == Duration::max()) {
     return min_delay_;
   }
-  // Each witness counts once, with its lowest sample.
-  auto witnesses = witness_samples_;
-  std::ranges::sort(witnesses);
-  witnesses.erase(std::ranges::unique(witnesses, {}, &WitnessSample::first).begin(), witnesses.end());
+  std::vector<WitnessSample> witnesses = ListWitnesses();
   Duration gross_delay = min_gross_delay_;
   if (witnesses.size() > kTrustedWitnessCount) {
     std::ranges::sort(witnesses, {}, &WitnessSample::second);
-    gross_delay = witnesses[(witnesses.size() - kTrustedWitnessCount) / kWitnessesPerOutlier].second;
+    gross_delay =
+        witnesses[(witnesses.size() - kTrustedWitnessCount) / kWitnessesPerOutlier].second;
   }
-  // A link with few packets takes the swings of the access link's queue for jitter. The access link's
-  // own jitter would show on every link, so the lowest estimate bounds it.
+  // A link with few packets takes the swings of the access link's queue for jitter. The access
+  // link's own jitter would show on every link, so the lowest estimate bounds it.
   return std::max(min_delay_, gross_delay - (kJitterEstimateSpread * min_jitter_));
 }
 

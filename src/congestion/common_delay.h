@@ -27,8 +27,8 @@ struct SampledLink {
 };
 
 // The queueing delay that the packets which crossed an access link in some interval have in common.
-// One link's delay may come from anywhere on its path; delay common to several comes from the access
-// link, unless each has filled a narrow hop of its own.
+// One link's delay may come from anywhere on its path; delay common to several comes from the
+// access link, unless each has filled a narrow hop of its own.
 class CommonDelay {
  public:
   void Add(const SampledLink& link, Duration delay, const GrossDelay& gross);
@@ -37,6 +37,8 @@ class CommonDelay {
   // True if GetDelay() is the access link's: it is negligible, or a witness saw the same.
   bool IsConclusive() const;
   Duration GetDelay() const;
+  // True if so many links share the access link that each has only a small part of it.
+  bool HasManyLinks() const;
   // The peak rate of the fastest link with bulk, or zero.
   Bandwidth GetPeakRate() const { return peak_rate_; }
 
@@ -44,6 +46,8 @@ class CommonDelay {
   // A link ID and a gross delay.
   using WitnessSample = std::pair<uint32_t, Duration>;
 
+  // Returns the lowest sample of each witness.
+  std::vector<WitnessSample> ListWitnesses() const;
   void AddLink(uint32_t id, Bandwidth bulk_rate, Bandwidth peak_rate);
 
   Duration min_delay_ = Duration::max();

@@ -89,6 +89,7 @@ void DownlinkAllocator::FinishWindow(Instant now, Instant end_time) {
                                          .duration = duration,
                                          .common_delay = common_delay,
                                          .peak_rate = window_delay_.GetPeakRate(),
+                                         .has_many_links = window_delay_.HasManyLinks(),
                                          .rate = Bandwidth::FromBytes(window_bytes_, duration),
                                          .loop_delay = mean_rtt_ + 30ms,
                                          .is_limit_in_use = is_limit_in_use_,

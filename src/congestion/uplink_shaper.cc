@@ -129,6 +129,7 @@ void UplinkShaper::FinishWindow(Instant now) {
       .duration = window_bin_count_ * kBinDuration,
       .common_delay = window_.delay.GetDelay(),
       .peak_rate = window_.delay.GetPeakRate(),
+      .has_many_links = window_.delay.HasManyLinks(),
       .rate = Bandwidth::FromBytes(window_.sent_bytes, window_bin_count_ * kBinDuration),
       .loop_delay = feedback_age_ + 40ms,
       .is_limit_in_use = IsLimiting(now) || GetSendRate(now) > estimator_.GetLimit(kHeadroom)};
