@@ -33,7 +33,7 @@ struct Arguments {
   double wakeup_us = 0;
   double timing_error_us = 0;
   double packet_cost_us = 0;
-  double start_spread_s = 0.1;
+  double start_spread_s = ToSeconds(kDefaultStartSpread);
   size_t thread_count = 1;
   bool prints_json = false;
   bool prints_budget = false;
@@ -62,7 +62,7 @@ void DefineOptions(CLI::App& app, Arguments& arguments) {
       ->check(CLI::Range(0.0, 1e6));
   app.add_option("--cpu-us", arguments.packet_cost_us, "CPU time of a datagram sent or received")
       ->check(CLI::Range(0.0, 1e4));
-  app.add_option("--start-spread", arguments.start_spread_s, "Seconds over which the nodes start")
+  app.add_option("--start-spread", arguments.start_spread_s, "Seconds over which the homes start")
       ->check(CLI::Range(0.0, 1e5));
   app.add_flag("--json", arguments.prints_json, "Print only the metrics, as JSON");
   app.add_flag("--budget", arguments.prints_budget, "Print where the busiest links' capacity went");

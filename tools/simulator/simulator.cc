@@ -48,7 +48,9 @@ Simulator::Simulator(const Scenario& scenario, SimulatorOptions options)
     if (spec.is_office) {
       offices_.push_back(node);
     }
-    const Duration start_time = now_ + Scale(options_.start_spread, random.DrawFraction());
+    const Duration spread = spec.is_office ? std::min(options_.start_spread, kDefaultStartSpread)
+                                           : options_.start_spread;
+    const Duration start_time = now_ + Scale(spread, random.DrawFraction());
     if (IsLocal(node)) {
       machines_[node] = std::make_unique<Machine>(*this, node, std::move(identity));
       Schedule(start_time, [this, node] { Restart(node); });

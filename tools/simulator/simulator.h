@@ -47,6 +47,8 @@ class PacketObserver {
   virtual void HandleDelivered(const NetworkPacket& /*packet*/) {}
 };
 
+inline constexpr Duration kDefaultStartSpread = 100ms;
+
 struct SimulatorOptions {
   Tuning tuning;
   double max_drift_ppm = 100;
@@ -57,8 +59,9 @@ struct SimulatorOptions {
   Duration network_timing_error{};
   // The CPU time of each datagram that a process sends or receives; see CpuModel.
   Duration packet_cost{};
-  // Processes start at random times within this interval, from -Scenario::settle.
-  Duration start_spread = 100ms;
+  // Processes start at random times within this interval, from -Scenario::settle. Offices start
+  // within kDefaultStartSpread at most.
+  Duration start_spread = kDefaultStartSpread;
   // If not empty, this simulator is one shard of a parallel run. It runs only the marked nodes, and
   // its owner applies the scenario's events and moves packets between the shards. The methods that
   // access or change one process then accept only those nodes.

@@ -1,0 +1,102 @@
+// Reduced forms of the full-scale runs in docs/scale.md.
+
+#include <algorithm>
+#include <numeric>
+
+#include "benchmark_test_support.h"
+#include "network/test_scenarios.h"
+#include "simulator/parallel_runner.h"
+
+namespace vantage::testbed {
+namespace {
+
+constexpr size_t kThreadCount = 2;
+
+std::string FormatStudio(int home_count, int office_count, double office_mbit) {
+  return fmt::format(
+      "[[node]]\nname = 'home'\nsite = 'city'\nrole = 'home'\ncount = {}\nsite_count = 20\n"
+      "up_mbit = [5, 200]\ndown_mbit = [5, 200]\nbuffer_ms = [50, 2000]\n{}"
+      "[[path]]\nbetween = ['*', '*']\nrtt_ms = [20, 250]\nloss_percent = [0.5, 3]\n",
+      home_count,
+      FormatNode("office", office_mbit, office_mbit,
+                 fmt::format("buffer_ms = 100\ncount = {0}\nsite_count = {0}", office_count)));
+}
+
+std::string FormatLookups(double rate_per_s) {
+  return FormatTraffic("interactive", "home-*", "office-*",
+                       fmt::format("rate_per_s = {}\nrequest_bytes = 200\n"
+                                   "response_bytes = [1000, 20000]",
+                                   rate_per_s));
+}
+
+ParallelResults RunLargeMesh(const Scenario& scenario, SimulatorOptions options) {
+  options.tuning.large_mesh = true;
+  return RunInParallel(scenario, options, kThreadCount).value();
+}
+
+TEST(ScaleTest, SlowPullsAndNewLinksLeaveTheOfficeFifoEmpty) {
+  const Scenario scenario = MakeTestScenario(
+      FormatStudio(200, 1, 100) + FormatLookups(0.6) +
+          FormatTraffic("bulk", "home-*", "office-*", "fraction = 0.6\nstart_s = [0, 6]"),
+      "settle_s = 3\nduration_s = 14\nwarmup_s = 7");
+  const Metrics metrics = RunLargeMesh(scenario, {}).metrics;
+
+  SCOPED_TRACE(FormatTextReport(metrics));
+  ExpectNoFailure(metrics);
+  EXPECT_LE(metrics.headline, 1.5);
+  EXPECT_LE(metrics.labels.at(0).excess_ms.p50, 3);
+  EXPECT_GE(metrics.bulk.goodput_ratio, 0.85);
+  EXPECT_GE(metrics.bulk.lowest_share, 0.5);
+}
+
+TEST(ScaleTest, OfficeFifoEmptiesAfterCompetingTcpEnds) {
+  const Scenario scenario =
+      MakeTestScenario(FormatStudio(120, 1, 60) + FormatNode("home-tcp", 1000, 1000) +
+                           FormatPath("home-tcp", "office-0", 10) +
+                           FormatPath("home-tcp", "city-*", 500) + FormatLookups(0.5) +
+                           FormatTraffic("bulk", "home-[0-9]*", "office-*", "start_s = [0, 3]") +
+                           FormatTraffic("bulk", "home-tcp", "office-*",
+                                         "overlay = false\nstreams = 4\nstart_s = 3\nstop_s = 8"),
+                       "settle_s = 3\nduration_s = 16\nwarmup_s = 11");
+  const Metrics metrics = WorkloadRunner(scenario, {.tuning = {.large_mesh = true}}).Run();
+
+  SCOPED_TRACE(FormatTextReport(metrics));
+  ExpectNoFailure(metrics);
+  EXPECT_GT(metrics.seconds.at(7).floor_ratio.p50, 1.1);
+  EXPECT_GT(metrics.seconds.at(7).goodput_mbit, 0.3 * 60);
+  EXPECT_LE(metrics.labels.at(0).excess_ms.p50, 5);
+}
+
+struct HomeMeans {
+  double record_count = 0;
+  double neighbor_count = 0;
+  double sent_bytes = 0;
+};
+
+HomeMeans MeasureIdleHomes(int home_count) {
+  const Scenario scenario =
+      MakeTestScenario(FormatStudio(home_count, 3, 200), "settle_s = 100\nduration_s = 10");
+  const ParallelResults results = RunLargeMesh(scenario, {.start_spread = 10s});
+  HomeMeans means;
+  const double weight = 1.0 / home_count;
+  for (NodeIndex home = 0; home < static_cast<NodeIndex>(home_count); ++home) {
+    const NodeFootprint& footprint = results.footprints.at(home);
+    const std::vector<uint64_t>& sent_bytes = results.raw.sent_bytes.at(home);
+    means.record_count += weight * static_cast<double>(footprint.record_count);
+    means.neighbor_count += weight * static_cast<double>(footprint.neighbor_count);
+    means.sent_bytes += weight * std::reduce(sent_bytes.begin(), sent_bytes.end(), 0.0);
+  }
+  return means;
+}
+
+TEST(ScaleTest, HomeStateAndControlTrafficStayFlatWhenTheMeshTriples) {
+  const HomeMeans small = MeasureIdleHomes(150);
+  const HomeMeans large = MeasureIdleHomes(450);
+
+  EXPECT_LT(large.record_count, 1.5 * small.record_count);
+  EXPECT_LT(large.neighbor_count, 1.25 * small.neighbor_count);
+  EXPECT_LT(large.sent_bytes, 1.25 * small.sent_bytes);
+}
+
+}  // namespace
+}  // namespace vantage::testbed
