@@ -44,6 +44,7 @@ class LinkTable final : public Neighbors {
   void SetKeepalive(NodeId peer, std::optional<Duration> interval) override;
   void SendMessage(NodeId peer, ByteView message) override;
   std::optional<LinkMetrics> GetLinkMetrics(NodeId peer) const override;
+  const EgressScheduler& GetScheduler() const { return scheduler_; }
   std::vector<NodeId> ListNeighbors() const override;
   AccessMetrics GetAccessMetrics() const override;
 

@@ -5,6 +5,7 @@
 namespace vantage {
 namespace {
 
+// Per lane, so that the acknowledgments of a busy node cannot starve its replies.
 constexpr int kMaxPacketsPerCall = 192;
 // Consecutive packets to one neighbour can leave in one system call.
 constexpr int kMaxPacketsPerTurn = 32;
@@ -88,19 +89,23 @@ size_t EgressPort::ServeSource(LaneQueue& queue) {
 
 void EgressScheduler::SendPackets() {
   resume_timer_.Cancel();
-  for (int packet_count = 0; packet_count < kMaxPacketsPerCall;) {
-    const std::optional<Lane> lane = SelectLane();
-    if (!lane) {
-      return;
-    }
-    packet_count += ServePort(ready_ports_[GetIndex(*lane)].GetFront());
+  PacketCounts packet_counts{};
+  while (const std::optional<Lane> lane = SelectLane(packet_counts)) {
+    const int packet_count = ServePort(ready_ports_[GetIndex(*lane)].GetFront());
+    packet_counts[GetIndex(*lane)] += packet_count;
+    // Bulk gets only what the other lanes leave of its bound.
+    packet_counts[GetIndex(Lane::kBulk)] += *lane != Lane::kBulk ? packet_count : 0;
   }
-  resume_timer_.ArmAt(runtime_.GetNow());
+  is_saturated_ = packet_counts[GetIndex(Lane::kInteractive)] >= kMaxPacketsPerCall;
 }
 
-std::optional<Lane> EgressScheduler::SelectLane() {
+std::optional<Lane> EgressScheduler::SelectLane(const PacketCounts& packet_counts) {
   for (const Lane lane : kLanes) {
     if (ready_ports_[GetIndex(lane)].IsEmpty()) {
+      continue;
+    }
+    if (packet_counts[GetIndex(lane)] >= kMaxPacketsPerCall) {
+      resume_timer_.ArmAt(runtime_.GetNow());
       continue;
     }
     const Instant release_time = shaper_.GetReleaseTime(runtime_.GetNow(), lane);

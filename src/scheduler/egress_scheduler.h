@@ -108,18 +108,24 @@ class EgressScheduler {
   // Sends what pacing allows, up to a bound that keeps input from waiting. Arms a timer for the
   // rest.
   void SendPackets();
+  // The last SendPackets() reached its bound on interactive packets.
+  bool IsSaturated() const { return is_saturated_; }
 
  private:
   friend class EgressPort;
 
-  // Returns the highest lane with a ready port that the shaper releases.
-  std::optional<Lane> SelectLane();
+  using PacketCounts = std::array<int, kLaneCount>;
+
+  // Returns the highest lane that is within its bound and has a ready port that the shaper
+  // releases.
+  std::optional<Lane> SelectLane(const PacketCounts& packet_counts);
   // Returns the number of packets sent.
   int ServePort(EgressPort::LaneQueue& queue);
 
   Runtime& runtime_;
   UplinkShaper& shaper_;
   std::array<FairQueue<EgressPort::LaneQueue>, kLaneCount> ready_ports_;
+  bool is_saturated_ = false;
   // Only wakes the node, which then calls SendPackets().
   Timer resume_timer_;
 };

@@ -157,6 +157,20 @@ TEST_F(EgressSchedulerTest, BacklogYieldsToInputAndThenToUrgentPackets) {
   EXPECT_TRUE(log.starts_with("ub"));
 }
 
+TEST_F(EgressSchedulerTest, UrgentBacklogStarvesBulkButNotInteractivePackets) {
+  TestPort port(scheduler);
+  const TestSource urgent(port, Lane::kUrgent, log, 'u', 10'000);
+  const TestSource interactive(port, Lane::kInteractive, log, 'i', 300);
+  const TestSource bulk(port, Lane::kBulk, log, 'b', 10);
+  Poll();
+  EXPECT_TRUE(scheduler.IsSaturated());
+  Poll();
+
+  EXPECT_FALSE(scheduler.IsSaturated());
+  EXPECT_EQ(std::ranges::count(log, 'i'), 300);
+  EXPECT_EQ(std::ranges::count(log, 'b'), 0);
+}
+
 TEST_F(EgressSchedulerTest, PacedLaneDelaysNoOtherLaneOrPort) {
   port.bulk_release_time = Instant(5ms);
   const TestSource paced(port, Lane::kBulk, log, 'p', 1);

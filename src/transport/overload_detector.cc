@@ -34,6 +34,10 @@ constexpr double kMaxLimit = 1.2;
 // The fraction of the target delay that one increase beyond the capacity queues in a period.
 constexpr double kIncreaseGain = 0.4;
 constexpr double kDecrease = 0.9;
+// If no queue has formed for this many periods, the capacity has risen, and each increase doubles.
+constexpr double kMaxProbingPeriods = 5;
+// The mean queue, relative to a stream's size, of a bottleneck that is about half used.
+constexpr double kBusyQueueFraction = 0.1;
 // Added to a round trip, the time until a change of the limit shows in the delay.
 constexpr Duration kFeedbackDelay = 70ms;
 
@@ -52,9 +56,9 @@ bool OverloadDetector::AdmitStream(Instant now, const Sample& sample) {
     AdaptLimit(now, sample);
     // A stream is charged when it is admitted, since its application may write much later.
     const Duration stream_time = limit_.GetTransferTime(GetMeanStreamSize());
-    const Duration wait = std::max(
-        finish_time_ - now, limit_.GetTransferTime(static_cast<double>(sample.queued_bytes)));
-    if (wait > (GetTargetDelay(sample.rtt) + stream_time) / 2) {
+    const Duration max_wait = (GetTargetDelay(sample.rtt) + stream_time) / 2;
+    if (limit_.GetTransferTime(static_cast<double>(sample.queued_bytes)) > max_wait ||
+        finish_time_ - now > max_wait) {
       return false;
     }
     finish_time_ = std::max(finish_time_, now) + stream_time;
@@ -131,22 +135,32 @@ void OverloadDetector::MeasureCapacity(Instant now, const InteractiveLoad& load)
 
 void OverloadDetector::AdaptLimit(Instant now, const Sample& sample) {
   network_delay_sum_ += sample.network_delay;
+  queued_bytes_sum_ += static_cast<double>(sample.queued_bytes);
   ++sample_count_;
   const Duration period = sample.rtt + kFeedbackDelay;
   if (now - interval_.time < period) {
     return;
   }
   const Duration target = GetTargetDelay(sample.rtt);
-  const Duration delay = std::exchange(network_delay_sum_, {}) / std::exchange(sample_count_, 0);
+  const int count = std::exchange(sample_count_, 0);
+  const Duration delay = std::exchange(network_delay_sum_, {}) / count;
+  const bool is_busy =
+      std::exchange(queued_bytes_sum_, 0) / count > GetMeanStreamSize() * kBusyQueueFraction;
+  last_queue_time_ = is_busy || delay > target ? now : last_queue_time_;
   if (is_draining_) {
     is_draining_ = sample.queued_bytes > kLongQueueBytes / 4 || delay > kMaxRefusalDelay;
     MeasureCapacity(now, sample.load);
   } else if (delay > target) {
     limit_ = std::max(std::min(limit_ * kDecrease, GetSendRate()), capacity_ * kMinLimit);
   } else {
-    limit_ = std::min(limit_ * (1 + (kIncreaseGain * ToSeconds(target) / ToSeconds(period))),
-                      capacity_ * kMaxLimit);
-    capacity_ = std::max(capacity_, std::min(limit_, GetSendRate()));
+    const double overdue_periods =
+        (ToSeconds(now - last_queue_time_) / ToSeconds(period)) - kMaxProbingPeriods;
+    const double step = kIncreaseGain * ToSeconds(target) / ToSeconds(period) *
+                        std::exp2(std::max(0.0, overdue_periods));
+    limit_ *= 1 + std::min(step, 1.0);
+    capacity_ = std::max(
+        capacity_, overdue_periods > 0 ? limit_ * kInitialLimit : std::min(limit_, GetSendRate()));
+    limit_ = std::min(limit_, capacity_ * kMaxLimit);
   }
   interval_ = {now, sample.load.sent_bytes, sample.queued_bytes};
 }

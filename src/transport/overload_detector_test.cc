@@ -34,7 +34,7 @@ class OverloadDetectorTest : public ::testing::Test {
         load_.backlog_bytes += kReplySize;
       }
       max_backlog_bytes_ = std::max(max_backlog_bytes_, load_.backlog_bytes);
-      const uint64_t sent_bytes = std::min(load_.backlog_bytes, kBytesPerMillisecond);
+      const uint64_t sent_bytes = std::min(load_.backlog_bytes, bytes_per_millisecond_);
       load_.backlog_bytes -= sent_bytes;
       load_.sent_bytes += sent_bytes;
     }
@@ -42,6 +42,7 @@ class OverloadDetectorTest : public ::testing::Test {
   }
 
   Instant now_ = Instant() + 1h;
+  uint64_t bytes_per_millisecond_ = kBytesPerMillisecond;
   Duration network_delay_{};
   // From a stream's admission to its reply.
   Duration service_time_{};
@@ -87,6 +88,14 @@ TEST_F(OverloadDetectorTest, OverloadEndsWhenDelayHasAnotherCause) {
   network_delay_ = 30ms;
   CountRefusals(3s, 4ms);
   CountRefusals(2s, 12ms);
+  EXPECT_EQ(CountRefusals(10s, 12ms), 0);
+}
+
+TEST_F(OverloadDetectorTest, OverloadEndsWhenCapacityReturns) {
+  bytes_per_millisecond_ = 60;
+  ASSERT_GT(CountRefusals(2s, 12ms), 0);
+  bytes_per_millisecond_ = kBytesPerMillisecond;
+  CountRefusals(3s, 12ms);
   EXPECT_EQ(CountRefusals(10s, 12ms), 0);
 }
 

@@ -21,7 +21,7 @@ Result<> MakeRefusal(std::string_view bottleneck, const OverloadDetector& detect
 uint64_t NodeAdmission::GetQueuedBytes() const {
   const Instant now = context_.runtime.GetNow();
   const InteractiveShaper& shaper = context_.uplink.GetInteractiveShaper(now);
-  const bool is_held = shaper.IsBlocking(now) || context_.input_delay.IsOverloaded(now);
+  const bool is_held = shaper.IsBlocking(now) || scheduler_.IsSaturated();
   return shaper.GetFifoBytes() + (is_held ? load_.backlog_bytes : 0);
 }
 
@@ -33,7 +33,7 @@ Result<> NodeAdmission::AdmitStream() {
                 uplink.GetFeedbackAge()})) {
     return {};
   }
-  return MakeRefusal(context_.input_delay.IsOverloaded(now) ? "cpu" : "uplink", detector_);
+  return MakeRefusal("node", detector_);
 }
 
 void SessionAdmission::SetBacklog(uint64_t backlog_bytes) {

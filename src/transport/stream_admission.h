@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "link/link_context.h"
+#include "scheduler/egress_scheduler.h"
 #include "transport/overload_detector.h"
 
 namespace vantage {
@@ -10,7 +11,8 @@ namespace vantage {
 // event loop.
 class NodeAdmission {
  public:
-  explicit NodeAdmission(LinkContext& context) : context_(context) {}
+  NodeAdmission(LinkContext& context, const EgressScheduler& scheduler)
+      : context_(context), scheduler_(scheduler) {}
 
  private:
   friend class SessionAdmission;
@@ -19,6 +21,7 @@ class NodeAdmission {
   uint64_t GetQueuedBytes() const;
 
   LinkContext& context_;
+  const EgressScheduler& scheduler_;
   InteractiveLoad load_;
   OverloadDetector detector_;
 };
