@@ -17,7 +17,7 @@ from bench.__main__ import read_shares
 from bench.cluster import Cluster, place_nodes
 from bench.history import check_histories
 from bench.network import EmulatedNetwork
-from bench.programs import REPOSITORY
+from bench.programs import LOAD_GENERATOR, REPOSITORY, run_checked
 from bench.scenario import Scenario
 from bench.systems import BASELINES
 from cluster import wait_until
@@ -170,6 +170,17 @@ def test_machines_share_a_scenario_and_its_events(tmp_path):
     report_without_home = run_bench(tmp_path, "--merge", *files[1:])
     assert report_without_home["metrics"]["labels"] == []
     assert report_without_home["metrics"]["no_route_count"] > 0
+
+
+def test_restart_event_does_not_revive_a_node_of_a_lost_machine(tmp_path):
+    scenario = make_scenario(
+        tmp_path, *DETOUR, make_lookups(start_s=6),
+        ("event", {"at_s": 1, "action": "kill", "node": "home"}),
+        ("event", {"at_s": 2, "action": "restart", "node": "home"}), duration_s=7)
+    request = json.dumps({"nodes": ["relay", "spare", "office"], "results": []})
+    metrics = json.loads(run_checked([LOAD_GENERATOR, "report", *scenario.arguments],
+                                     request))["metrics"]
+    assert metrics["labels"] == [] and metrics["no_route_count"] > 0
 
 
 @requires_emulator

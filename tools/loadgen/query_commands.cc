@@ -90,6 +90,11 @@ void ExcludeMissingNodes(const std::set<std::string>& present_names, Scenario& s
     scenario.events.at(index).nodes = nodes;
     scenario.events.at(index).target = EventTarget::kListed;
   }
+  // A later restart must not revive a missing node.
+  for (EventSpec& event : scenario.events) {
+    std::erase_if(event.nodes,
+                  [&](NodeIndex node) { return std::ranges::binary_search(kill.nodes, node); });
+  }
   scenario.events.insert(std::ranges::upper_bound(scenario.events, 0ns, {}, &EventSpec::time),
                          kill);
   for (uint32_t index = 0; EventSpec & event : scenario.events) {
