@@ -28,5 +28,19 @@ TEST(ClockEstimatorTest, TracksOffsetAndDriftThroughOneSidedQueueing) {
   }
 }
 
+// The programs under test take a common delay of 400 us for a queue.
+TEST(ClockEstimatorTest, EstimateIsSteadyWhenEveryTransitIsNoisy) {
+  SeededRandom random(1);
+  ClockEstimator estimator;
+  for (Instant sent(0s); sent < Instant(120s); sent += 100ms) {
+    const bool is_congested = sent > Instant(60s) && sent < Instant(65s);
+    const Instant arrival = sent + random.DrawInterval(1ms, 0.6) + (is_congested ? 50ms : 0ms);
+    estimator.AddExchange(sent, arrival + 40ms, arrival + random.DrawInterval(1ms, 0.6));
+    if (sent > Instant(15s)) {
+      EXPECT_LT(std::chrono::abs(estimator.GetOffset(sent) - 40ms), 60us);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace vantage::testbed

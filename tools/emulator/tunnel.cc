@@ -22,11 +22,10 @@ using RecordBuffer = std::array<uint8_t, kEmulatedMtu + 32>;
 constexpr int kSocketBufferSize = 32 << 20;
 // Bounds how long reading can postpone deliveries.
 constexpr int kMaxReadCount = 32;
-constexpr size_t kMinClockSampleCount = 8;
-constexpr Duration kMaintenanceInterval = 250ms;
+constexpr Duration kMaintenanceInterval = 100ms;
 // Every peer gets a datagram once in this many intervals (10 s). That keeps neighbour caches and
 // overlay networks from delaying the first packet after a pause.
-constexpr size_t kKeepaliveIntervalCount = 40;
+constexpr size_t kKeepaliveIntervalCount = 100;
 
 sockaddr_in ResolveHost(const std::string& host, uint16_t port) {
   const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_DGRAM};
@@ -163,9 +162,7 @@ void Tunnel::SendMaintenance() {
   }
 }
 
-bool Tunnel::IsSynchronized() const {
-  return host_index_ == 0 || clock_.GetSampleCount() >= kMinClockSampleCount;
-}
+bool Tunnel::IsSynchronized() const { return host_index_ == 0 || clock_.HasEstimate(); }
 
 void Tunnel::SendDatagram(const sockaddr_in& address, DatagramType type, ByteView body) {
   Bytes datagram = {kVersion, static_cast<uint8_t>(type)};
