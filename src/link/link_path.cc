@@ -239,6 +239,7 @@ LinkMetrics LinkPath::GetMetrics(double bulk_weight) const {
       .outbound = GetOutboundMetrics(bulk_weight),
       .inbound_queue_delay = inbound_queue_delay_,
       .inbound_loss = inbound_loss_.GetStatistics(),
+      .inbound_peak_rate = GetPeakRate(Direction::kInbound),
       .send_rate = send_rate_.GetRate(now),
       .receive_rate = receive_rate_.GetRate(now),
       .send_limit = GetSendLimit()};

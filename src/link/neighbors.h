@@ -35,6 +35,8 @@ struct LinkMetrics {
   HopMetrics outbound;
   Duration inbound_queue_delay{};
   LossStatistics inbound_loss;
+  // From packet trains; zero until one has arrived.
+  Bandwidth inbound_peak_rate;
   // IP bytes, averaged over about one second.
   Bandwidth send_rate;
   Bandwidth receive_rate;

@@ -50,6 +50,7 @@ bool BulkCandidates::StartSurvey(const std::vector<Route>& used_routes, Duration
            candidate.rtt > Scale(rtt, kMaxRttFactor) + kMaxRttExcess;
   });
   context_.control.KeepRandom(candidates, candidates.size());
+  std::ranges::stable_sort(candidates, {}, &RouteCandidate::is_collocated);
   sample_.clear();
   survey_time_ = context_.GetNow();
   for (const RouteCandidate& candidate : candidates) {
@@ -96,29 +97,33 @@ std::vector<BulkCandidates::Offer> BulkCandidates::TakeOffers(const BulkDemand& 
 }
 
 // In the order of the cost to other members: offices with spare capacity and the direct path, else
-// one such home, else one full office.
+// one such home, else one full office. In a large mesh, the offices' uplinks limit the total rate,
+// so a home comes before them.
 std::vector<RouteCandidate> BulkCandidates::FinishSurvey(const BulkDemand& demand,
                                                          const std::vector<Route>& used_routes,
                                                          size_t free_count) {
   const std::vector<Offer> offers = TakeOffers(demand);
+  const auto home = std::ranges::find_if(offers, [&](const Offer& offer) {
+    return offer.candidate.has_home_relay && offer.spare_rate > demand.rate * kMinHomeOffer;
+  });
+  const bool prefers_home =
+      home != offers.end() && !home->candidate.is_collocated && context_.IsSharedOffice(peer_);
   std::vector<RouteCandidate> chosen;
   for (const Offer& offer : offers) {
-    if (chosen.size() < std::max<size_t>(free_count, 1) && !offer.candidate.has_home_relay &&
-        offer.spare_rate > demand.rate * kMinOfficeOffer) {
+    if (!prefers_home && chosen.size() < std::max<size_t>(free_count, 1) &&
+        !offer.candidate.has_home_relay && offer.spare_rate > demand.rate * kMinOfficeOffer) {
       chosen.push_back(offer.candidate);
     }
   }
   if (const auto direct = FindDirectPath(used_routes); direct && chosen.size() < free_count) {
     chosen.push_back(*direct);
   }
-  for (const Offer& offer : offers) {
-    if (chosen.empty() && offer.spare_rate > demand.rate * kMinHomeOffer) {
-      // The home counts the request as load at once, so other sessions do not count on it too.
-      context_.control.Send(
-          offer.candidate.route.front(),
-          LinkQuery{.scope = LinkQuery::Scope::kLoadOnly, .reserved_rate = demand.rate});
-      chosen.push_back(offer.candidate);
-    }
+  if (home != offers.end() && (chosen.empty() || (prefers_home && chosen.size() < free_count))) {
+    // The home counts the request as load at once, so other sessions do not count on it too.
+    context_.control.Send(
+        home->candidate.route.front(),
+        LinkQuery{.scope = LinkQuery::Scope::kLoadOnly, .reserved_rate = demand.rate});
+    chosen.push_back(home->candidate);
   }
   // The chance of moving grows with the gain. Sessions that survey the same relay at the same time
   // therefore move in about the number that evens out the rates.

@@ -12,8 +12,8 @@ namespace vantage {
 // Finds the routes on which a session's bulk could go faster, from fresh reports of their relays.
 class BulkCandidates {
  public:
-  BulkCandidates(const RoutingContext& context, RouteRanker& ranker)
-      : context_(context), ranker_(ranker) {}
+  BulkCandidates(const RoutingContext& context, NodeId peer, RouteRanker& ranker)
+      : context_(context), peer_(peer), ranker_(ranker) {}
 
   // Returns the direct path, unless it is in `used_routes`, suspect or rejected.
   std::optional<RouteCandidate> FindDirectPath(const std::vector<Route>& used_routes);
@@ -43,6 +43,7 @@ class BulkCandidates {
   const NodeLoad* FindFreshLoad(const RouteCandidate& candidate) const;
 
   const RoutingContext& context_;
+  NodeId peer_;
   RouteRanker& ranker_;
   // When each rejected route is eligible again.
   std::map<Route, Instant> rejections_;

@@ -55,7 +55,7 @@ BulkPlanner::BulkPlanner(const RoutingContext& context, NodeId peer, CircuitTabl
       ranker_(ranker),
       direction_(direction),
       routes_(circuits, direction),
-      candidates_(context, ranker),
+      candidates_(context, peer, ranker),
       removal_backoff_(kMinRemovalBackoff),
       plateau_lifetime_(kMinPlateauLifetime) {}
 
@@ -201,8 +201,10 @@ void BulkPlanner::NominateRoutes() {
   }
 }
 
+// The decisions' intervals limit these circuits, so they need not wait for the ActionBudget, which
+// a home's many interactive sessions keep empty.
 void BulkPlanner::Nominate(const RouteCandidate& candidate) {
-  if (circuits_.Open(candidate) != nullptr) {
+  if (!circuits_.IsPeerOverloaded() && circuits_.OpenForRepair(candidate) != nullptr) {
     nominees_.push_back(candidate.route);
   }
 }
@@ -254,15 +256,15 @@ void BulkPlanner::RemoveRoute() {
 
 void BulkPlanner::EvaluateTrial() {
   const Instant now = context_.GetNow();
-  // An outage would spoil the comparison, and leaves a need for every route.
-  if (!routes_.AreAllWorking()) {
+  const BulkTrial::Outcome outcome = trial_->Evaluate(now, rates_.GetRate(kBulkRateWindow));
+  // Without a valid comparison, every route may be needed.
+  if (outcome == BulkTrial::Outcome::kVoid || !routes_.AreAllWorking()) {
     if (trial_->IsRemoval()) {
       routes_.Assign(trial_->GetPreviousRoutes());
     }
     trial_.reset();
     return;
   }
-  const BulkTrial::Outcome outcome = trial_->Evaluate(now, rates_.GetRate(kBulkRateWindow));
   if (outcome == BulkTrial::Outcome::kPending) {
     return;
   }
@@ -271,6 +273,11 @@ void BulkPlanner::EvaluateTrial() {
   if (is_success) {
     next_decision_time_ = now;
   } else {
+    for (const Route& route : routes_.ListUsed()) {
+      if (ranker_.HasHomeRelay(route) && !Contains(trial.GetPreviousRoutes(), route)) {
+        candidates_.Reject(route);
+      }
+    }
     routes_.Assign(trial.GetPreviousRoutes());
   }
   if (is_success == trial.IsRemoval()) {

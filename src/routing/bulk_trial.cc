@@ -15,6 +15,8 @@ constexpr double kMinRateAfterAddition = 1.08;
 constexpr double kMinRateAfterRemoval = 0.93;
 constexpr double kEvidentGain = 1.5;
 constexpr double kEvidentLoss = 0.7;
+// A route that gains nothing does not cost this much.
+constexpr double kMinUndisturbedRate = 0.8;
 
 }  // namespace
 
@@ -29,6 +31,9 @@ BulkTrial::Outcome BulkTrial::Evaluate(Instant now, Bandwidth rate) const {
       IsRemoval() ? rate < previous_rate_ * kEvidentLoss : rate > previous_rate_ * kEvidentGain;
   if (now < end_time_ && !is_evident) {
     return Outcome::kPending;
+  }
+  if (!IsRemoval() && rate < previous_rate_ * kMinUndisturbedRate) {
+    return Outcome::kVoid;
   }
   return rate >= previous_rate_ * (IsRemoval() ? kMinRateAfterRemoval : kMinRateAfterAddition)
              ? Outcome::kSuccess

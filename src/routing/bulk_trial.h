@@ -18,7 +18,8 @@ Duration GetRampTime(Duration rtt);
 class BulkTrial {
  public:
   enum class Kind : uint8_t { kAddition, kRemoval };
-  enum class Outcome : uint8_t { kPending, kSuccess, kFailure };
+  // kVoid: something other than the trial has changed the rate.
+  enum class Outcome : uint8_t { kPending, kSuccess, kFailure, kVoid };
 
   // `routes` and `rate` are those before the change.
   BulkTrial(Kind kind, std::vector<Route> routes, Bandwidth rate)

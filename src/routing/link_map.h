@@ -9,6 +9,10 @@
 
 namespace vantage {
 
+// Members this near to each other are collocated: they probably share their paths to the others,
+// and so those paths' faults and bottlenecks.
+inline constexpr Duration kMaxCollocatedRtt = 10ms;
+
 // The part of the mesh's graph that this node knows: its own measurements, and the reports of its
 // neighbours and session peers. Both tables have a fixed bound. A change of a table invalidates
 // pointers into it.

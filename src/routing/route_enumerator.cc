@@ -6,9 +6,12 @@
 namespace vantage {
 namespace {
 
+// Each kind needs a few for trials, standbys and bulk; more only slow the ranking down.
 constexpr size_t kMaxOfficeRouteCount = 16;
 constexpr size_t kMaxHomeRouteCount = 8;
+constexpr size_t kMaxCollocatedRouteCount = 3;
 constexpr size_t kMaxTwoRelayRouteCount = 4;
+// A little above the median of measured internet paths.
 constexpr Duration kUnmeasuredHopRtt = 150ms;
 
 using Basis = RouteEstimate::Basis;
@@ -65,9 +68,16 @@ class RouteEnumerator {
   void AddOneRelayRoutes() {
     std::vector<RouteEstimate> office_routes;
     std::vector<RouteEstimate> home_routes;
+    std::vector<RouteEstimate> collocated_routes;
     JoinLinks(first_hops_, last_hops_, [&](const ReportedLink& first, const ReportedLink& last) {
-      (first.is_office ? office_routes : home_routes)
-          .push_back({{first.peer}, first.rtt + last.rtt, first.loss + last.loss});
+      const bool is_collocated =
+          !first.is_office && std::min(first.rtt, last.rtt) < kMaxCollocatedRtt;
+      std::vector<RouteEstimate>& other_routes = first.is_office ? office_routes : home_routes;
+      (is_collocated ? collocated_routes : other_routes)
+          .push_back({.route = {first.peer},
+                      .rtt = first.rtt + last.rtt,
+                      .loss = first.loss + last.loss,
+                      .is_collocated = is_collocated});
       best_rtt_ = std::min(best_rtt_, first.rtt + last.rtt);
     });
     for (const ReportedLink& first : first_hops_) {
@@ -79,6 +89,7 @@ class RouteEnumerator {
     }
     AddFastest(std::move(office_routes), kMaxOfficeRouteCount);
     AddFastest(std::move(home_routes), kMaxHomeRouteCount);
+    AddFastest(std::move(collocated_routes), kMaxCollocatedRouteCount);
   }
 
   // Adds only routes that beat every shorter one. Either relay may have reported the middle hop.

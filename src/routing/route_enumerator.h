@@ -23,11 +23,14 @@ struct RouteEstimate {
   // One way.
   double loss = 0;
   Basis basis = Basis::kMeasured;
+  // Its only relay is a home that is collocated with an endpoint.
+  bool is_collocated = false;
 };
 
 // Returns a bounded number of relayed routes to `peer`, in no particular order: the fastest through
 // one home, through one office and through two relays, and those through the peer's rendezvous
-// offices. Offices have a quota of their own, because near homes share the direct path's faults.
+// offices. Offices and collocated homes have quotas of their own, because the latter share the
+// direct path's faults.
 std::vector<RouteEstimate> EnumerateRelayedRoutes(const ControlContext& context, LinkMap& links,
                                                   NodeId peer);
 

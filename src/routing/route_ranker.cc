@@ -24,6 +24,8 @@ constexpr Duration kRelayCost = 300us;
 constexpr double kSharedOfficeRelayFactor = 1.1;
 constexpr Duration kSharedOfficeRelayCost = 4ms;
 constexpr double kTypicalMessageSize = 10'000;
+// The slowest supported access link, less the error of its packet trains.
+constexpr Bandwidth kMinAccessRate = Bandwidth::FromMbps(4);
 // The part of its link that RelayTable lets a home give to relayed requests.
 constexpr double kHomeInteractiveShare = 0.4;
 // Bounds the cost of a home at 400 message times, which no direct path exceeds.
@@ -110,7 +112,8 @@ RouteCandidate RouteRanker::CreateCandidate(const RouteEstimate& estimate) {
                            .rtt = estimate.rtt,
                            .cost = ComputeCost(route, estimate.rtt, estimate.loss),
                            .is_estimated = estimate.basis == RouteEstimate::Basis::kMeasured,
-                           .has_home_relay = HasHomeRelay(route)};
+                           .has_home_relay = HasHomeRelay(route),
+                           .is_collocated = estimate.is_collocated};
   const auto found = trials_.find(route);
   if (found == trials_.end() || context_.GetNow() >= found->second.expiry) {
     return candidate;
@@ -151,6 +154,17 @@ Duration RouteRanker::ComputeCost(const Route& route, Duration rtt, double loss)
   return cost + (kRelayCost * std::ssize(route)) + ComputeLoadCost(route);
 }
 
+// Only a rate below that of any access link is certain to be the path's own.
+Duration RouteRanker::ComputeNarrowPathCost(const Route& route) const {
+  const std::optional<LinkMetrics> link =
+      context_.control.FindLink(route.empty() ? peer_ : route.front());
+  if (!link || link->inbound_peak_rate <= Bandwidth()) {
+    return {};
+  }
+  return Scale(link->inbound_peak_rate.GetTransferTime(kTypicalMessageSize),
+               std::clamp(2 * (1 - (link->inbound_peak_rate / kMinAccessRate)), 0.0, 1.0));
+}
+
 // Near a home's limit for requests, this follows the 99th percentile of an M/D/1 queue.
 Duration RouteRanker::ComputeLoadCost(const Route& route) const {
   const Instant now = context_.GetNow();
@@ -169,7 +183,7 @@ Duration RouteRanker::ComputeLoadCost(const Route& route) const {
   const double idle_fraction = 1 - std::min(utilization, kMaxUtilization);
   return Scale(narrowest.GetTransferTime(kTypicalMessageSize),
                1 / (idle_fraction * idle_fraction)) +
-         FromSeconds(overload_seconds);
+         FromSeconds(overload_seconds) + ComputeNarrowPathCost(route);
 }
 
 double RouteRanker::DecayingPeak::Get(Instant now) const {

@@ -20,6 +20,8 @@ struct RouteCandidate {
   // False if `rtt` is a guess because a hop has not been measured.
   bool is_estimated = false;
   bool has_home_relay = false;
+  // See RouteEstimate.
+  bool is_collocated = false;
   // The route failed recently, or its first hop does not answer.
   bool is_suspect = false;
 };
@@ -86,6 +88,7 @@ class RouteRanker {
 
   void RankCandidates();
   RouteCandidate CreateCandidate(const RouteEstimate& estimate);
+  Duration ComputeNarrowPathCost(const Route& route) const;
   Duration ComputeLoadCost(const Route& route) const;
   std::optional<Bandwidth> FindRelayCapacity(NodeId relay) const;
   Trial& InsertTrial(const Route& route);
