@@ -10,6 +10,10 @@ namespace {
 
 // A busy link serves packets at the rate that trains measure, within their noise.
 constexpr double kMinBusyLoad = 0.78;
+// The averaged rate of a transfer that filled the link a second ago.
+constexpr double kMinJoinLoad = 0.6;
+// On a full link this queues 2 ms per 100 ms of round trip, like a pulse.
+constexpr double kJoinFraction = 0.02;
 constexpr Duration kMaxCoincidentDelay = 15ms;
 constexpr Duration kPolicerMemory = 30s;
 constexpr double kFloorRise = 0.001;
@@ -148,6 +152,12 @@ void CapacityEstimator::AddUnsampledInterval(Instant now, const Window& window) 
   if (*capacity_ < carried_rate_ * (kMaxLead + obsolescence)) {
     *capacity_ *= 1 + (growth * ToSeconds(std::min<Duration>(window.duration, 200ms)));
   }
+}
+
+Bandwidth CapacityEstimator::GetJoinLimit(Bandwidth rate) const {
+  const bool may_be_full =
+      !capacity_ && peak_rate_ > Bandwidth() && rate > peak_rate_ * kMinJoinLoad;
+  return may_be_full ? rate * kJoinFraction : Bandwidth::Unlimited();
 }
 
 Bandwidth CapacityEstimator::GetLimit(double headroom) const {

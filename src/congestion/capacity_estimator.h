@@ -37,6 +37,9 @@ class CapacityEstimator {
   std::optional<Bandwidth> GetCapacity() const { return capacity_; }
   // Returns the capacity less the fraction `headroom`, and less what drains the current queue.
   Bandwidth GetLimit(double headroom) const;
+  // The rate at which a link may start bulk beside others that carry `rate`, while the capacity is
+  // unknown. They may have filled the access link, which the link learns a round trip later.
+  Bandwidth GetJoinLimit(Bandwidth rate) const;
   bool IsPoliced(Instant now) const { return now < policed_until_; }
   bool IsBusy() const { return busy_window_count_ > 0; }
   // The access link was busy within the last few seconds.

@@ -189,7 +189,8 @@ void DownlinkAllocator::AllocateCeilings(Instant now) {
 Bandwidth DownlinkAllocator::GetCeiling(Instant now, const Sender& sender) const {
   const std::optional<Bandwidth> capacity = estimator_.GetCapacity();
   if (!is_enabled_ || !capacity) {
-    return Bandwidth::Unlimited();
+    const bool is_joining = is_enabled_ && !sender.is_linked() && !senders_.empty();
+    return is_joining ? estimator_.GetJoinLimit(GetReceiveRate(now)) : Bandwidth::Unlimited();
   }
   const Bandwidth rate = sender.rate_.GetRate(now);
   const Bandwidth interactive_rate = sender.interactive_rate_.GetRate(now);

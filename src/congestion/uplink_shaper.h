@@ -24,6 +24,12 @@ class UplinkShaper {
   void HandlePacketSent(Instant now, uint32_t link, Lane lane, size_t size);
   void HandleFeedback(Instant now, const SampledLink& link, const PacketFeedback& feedback);
 
+  // The limit for `link` while it sends no bulk. See CapacityEstimator::GetJoinLimit().
+  Bandwidth GetJoinLimit(Instant now, uint32_t link) const {
+    return is_enabled_ && link != last_bulk_link_ ? estimator_.GetJoinLimit(GetSendRate(now))
+                                                  : Bandwidth::Unlimited();
+  }
+
   const CapacityEstimator& GetEstimator() const { return estimator_; }
   Bandwidth GetSendRate(Instant now) const { return send_rate_.GetRate(now); }
   // The scheduler gave `byte_count` bytes per unit of weight to every backlogged bulk source.

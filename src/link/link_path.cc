@@ -63,12 +63,15 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report) {
   controller.SetPath({delays_.GetBaseRtt().value_or(rtt_.GetSmoothed()),
                       delays_.GetJitter(Direction::kOutbound), peak_rate.GetMeanRate(),
                       peak_rate.GetMaxRate(), buffer_depth_.GetDepth()});
-  controller.SetCeiling(context_.runtime.GetNow(), report.ceiling);
+  const Instant now = context_.runtime.GetNow();
+  controller.SetCeiling(
+      now, pacer_.IsSendingBulk(now)
+               ? report.ceiling
+               : std::min(report.ceiling, context_.uplink.GetJoinLimit(now, link_id_)));
 
   // The two directions' delays add up to a round trip, which resolves the timestamps' wrap-around.
   const Duration inbound_delay = delays_.GetLatestDelay(Direction::kInbound);
   const Duration base_delay = ExpandTimestampDifference(report.base_delay_ticks, -inbound_delay);
-  const Instant now = context_.runtime.GetNow();
   const SampledLink link{link_id_, pacer_.IsSendingBulk(now) ? controller.GetRate() : Bandwidth(),
                          pacer_.IsRateLimited(now), peak_rate.GetMeanRate()};
   const bool is_black_hole = ShowsBlackHole(report, first);
