@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kOfficeMeshSize = 64;
 constexpr size_t kNearOfficeCount = 6;
 constexpr size_t kNearHomeCount = 12;
+// The others are kept for their different paths.
+constexpr size_t kMaxCollocatedHomeCount = kNearHomeCount / 2;
 constexpr size_t kUsefulRelayCount = 8;
 constexpr size_t kProbedOfficeCount = 64;
 constexpr size_t kNominationsPerRound = 8;
@@ -41,6 +43,15 @@ std::vector<NodeId> SelectNearest(std::vector<ReportedLink> links, size_t count,
     nearest.push_back(links[index].peer);
   }
   return nearest;
+}
+
+std::vector<NodeId> SelectNearHomes(std::vector<ReportedLink> homes,
+                                    const std::function<bool(NodeId)>& is_incumbent) {
+  const std::vector<NodeId> nearest = SelectNearest(homes, kMaxCollocatedHomeCount, is_incumbent);
+  std::erase_if(homes, [&](const ReportedLink& link) {
+    return link.rtt < kMaxCollocatedRtt && !Contains(nearest, link.peer);
+  });
+  return SelectNearest(homes, kNearHomeCount, is_incumbent);
 }
 
 }  // namespace
@@ -288,9 +299,8 @@ void NeighborSelector::SelectNeighbors() {
            is_server ? kServerKeepaliveInterval : kOfficeKeepaliveInterval);
     select(SelectNearest(offices, kNearOfficeCount, is_selected), kCandidateKeepaliveInterval);
     // A crowded home is not replaced: the new links would crowd others, and so on through the mesh.
-    std::vector<NodeId> near_homes = SelectNearest(homes, kNearHomeCount, [this](NodeId home) {
-      return IsSelected(home) || links_.IsCrowded(home);
-    });
+    std::vector<NodeId> near_homes = SelectNearHomes(
+        homes, [this](NodeId home) { return IsSelected(home) || links_.IsCrowded(home); });
     std::erase_if(near_homes, [this](NodeId home) { return links_.IsCrowded(home); });
     select(near_homes, kCandidateKeepaliveInterval);
     std::erase_if(useful_relays_, [this](NodeId relay) {
