@@ -145,6 +145,11 @@ std::optional<Bandwidth> RouteRanker::FindRelayCapacity(NodeId relay) const {
 }
 
 Duration RouteRanker::ComputeCost(const Route& route, Duration rtt, double loss) const {
+  // A young circuit's minimum includes any queue. The link has known the direct path for longer.
+  if (const auto link = route.empty() ? context_.control.FindLink(peer_) : std::nullopt;
+      link && link->outbound.base_rtt > Duration::zero()) {
+    rtt = std::min(rtt, link->outbound.base_rtt);
+  }
   const double excess_loss =
       std::max(0.0, loss - kIgnoredHopLoss * static_cast<double>(route.size() + 1));
   Duration cost = Scale(rtt, 1 + kLossWeight * excess_loss * excess_loss);
