@@ -25,7 +25,8 @@ constexpr double kMinFloodBytes = 80'000;
 // A FIFO that has overflowed holds less than was sent.
 constexpr Duration kMaxPause = 400ms;
 // The queue that growth builds before feedback shows that it has passed the capacity.
-constexpr Duration kGrowthQueue = 15ms;
+constexpr Duration kGrowthQueue = 10ms;
+constexpr Duration kMaxGrowthDelay = 2ms;
 // How long a measured rate does not grow, and how long a learned rate outlives its last use.
 constexpr Duration kHoldTime = 1s;
 constexpr Duration kRateMemory = 10s;
@@ -83,6 +84,7 @@ void InteractiveShaper::HandleFeedback(Instant now, const SampledLink& link,
     const auto size = static_cast<double>(feedback.sample.size);
     window_.delay.Add(link, feedback.queue_delay, feedback.gross_delay);
     window_.delivered_bytes += size;
+    delivery_rate_.Add(now, size);
     if (link.peak_rate) {
       window_.peak_bytes += size;
       window_.peak_time += link.peak_rate->GetTransferTime(size);
@@ -99,7 +101,8 @@ void InteractiveShaper::FinishWindow(Instant now, Duration loop_delay) {
   }
   busy_start_time_ = now;
   busy_bytes_ = 0;
-  if (blocked_until_ < window_.start_time || now - measurement_time_ < kHoldTime) {
+  if (blocked_until_ < window_.start_time || queue_delay_ > kMaxGrowthDelay ||
+      now - measurement_time_ < kHoldTime) {
     growth_start_time_ = now;
     learned_rate_ = now - std::max(blocked_until_, measurement_time_) < kRateMemory ? learned_rate_
                                                                                     : std::nullopt;
@@ -109,9 +112,9 @@ void InteractiveShaper::FinishWindow(Instant now, Duration loop_delay) {
   const Duration loop = loop_delay + kWindowDuration;
   const Duration queue =
       std::clamp<Duration>(now - growth_start_time_ - loop, kGrowthQueue, loop + kGrowthQueue);
-  const double growth =
-      ToSeconds(queue) * ToSeconds(kWindowDuration) / (ToSeconds(loop) * ToSeconds(loop));
-  learned_rate_ = std::min(rate_ * (1 + growth), Bandwidth::Unlimited());
+  const Bandwidth grown_rate =
+      delivery_rate_.GetRate(now) * (1 + (ToSeconds(queue) / ToSeconds(loop)));
+  learned_rate_ = std::max(rate_, grown_rate);
 }
 
 void InteractiveShaper::HandleBusyWindow(Instant now, Duration loop_delay) {

@@ -5,6 +5,7 @@
 
 #include "congestion/common_delay.h"
 #include "congestion/packet_feedback.h"
+#include "congestion/rate_meter.h"
 #include "congestion/token_bucket.h"
 #include "wire/lane.h"
 
@@ -72,6 +73,7 @@ class InteractiveShaper {
   int64_t bin_index_ = 0;
 
   Window window_;
+  RateMeter delivery_rate_{100ms};
   Duration queue_delay_{};
   // The consecutive windows that showed a queue.
   Instant busy_start_time_ = kDistantPast;

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kAveragingTime = 500ms;
 // Keeps waits finite.
-constexpr Bandwidth kMinRate = Bandwidth::FromMbps(0.1);
+constexpr Bandwidth kMinRate = Bandwidth::FromMbps(0.01);
 
 // Poisson arrivals of 10 KB replies at 70% utilization queue the former once in a thousand, and the
 // latter once in a million.
@@ -21,10 +21,14 @@ constexpr Duration kGrowthInterval = 100ms;
 constexpr int kOverloadGrowthCount = 3;
 // Refusals would wait in a longer queue of the network, which congestion control is draining.
 constexpr Duration kMaxRefusalDelay = 70ms;
-// Bounds the queue of repeated bursts, which shrinks between them.
+constexpr int kDelayedGrowthCount = 7;
+// Bounds any queue, such as that of repeated bursts, once it has lasted longer than a failover.
 constexpr Duration kMaxWait = 2s;
+constexpr Duration kMinBusyTime = 3s;
 // An overload ends when demand falls below this fraction of the capacity.
 constexpr double kExitLoad = 0.9;
+// Redundancy that is sized for the overflow of an overload could keep that queue full afterwards.
+constexpr Duration kOverflowMemory = 5s;
 
 // The limit's range and initial value, relative to the capacity. Delay that remains at the lowest
 // limit has another cause, such as other programs' traffic.
@@ -48,9 +52,12 @@ Duration GetTargetDelay(Duration rtt) { return std::max<Duration>(5ms, rtt / 8);
 
 bool OverloadDetector::AdmitStream(Instant now, const Sample& sample) {
   is_overloaded_ = IsOverloaded(now) || (is_overloaded_ && IsQueueLong(sample.queued_bytes));
-  UpdateAverages(now, sample.load);
+  UpdateAverages(now, sample);
   if (!is_overloaded_) {
     DetectOverload(now, sample);
+  }
+  if (now - busy_start_time_ > kMinBusyTime && GetWait(sample.queued_bytes) > kMaxWait) {
+    return false;
   }
   if (is_overloaded_) {
     AdaptLimit(now, sample);
@@ -68,10 +75,14 @@ bool OverloadDetector::AdmitStream(Instant now, const Sample& sample) {
 }
 
 bool OverloadDetector::IsOverloaded(Instant now) const {
-  return is_overloaded_ &&
-         averages_.offered_count * GetMeanStreamSize() *
-                 std::exp(-ToSeconds(now - sample_time_) / ToSeconds(kAveragingTime)) >
-             capacity_.GetBytesIn(kAveragingTime) * kExitLoad;
+  const double decay = std::exp(-ToSeconds(now - sample_time_) / ToSeconds(kAveragingTime));
+  return is_overloaded_ && averages_.offered_count * decay * GetMeanStreamSize() >
+                               capacity_.GetBytesIn(kAveragingTime) * kExitLoad;
+}
+
+bool OverloadDetector::IsCongested(Instant now, uint64_t queued_bytes) const {
+  return IsQueueLong(queued_bytes) ||
+         (now - last_queue_time_ < kOverflowMemory && previous_.network_delay > kMaxRefusalDelay);
 }
 
 Duration OverloadDetector::GetWait(uint64_t queued_bytes) const {
@@ -90,20 +101,24 @@ Bandwidth OverloadDetector::GetSendRate() const {
   return std::max(kMinRate, Bandwidth::FromBytes(averages_.sent_bytes, kAveragingTime));
 }
 
-void OverloadDetector::UpdateAverages(Instant now, const InteractiveLoad& load) {
+void OverloadDetector::UpdateAverages(Instant now, const Sample& sample) {
+  const InteractiveLoad& load = sample.load;
   const double exponent = ToSeconds(now - sample_time_) / ToSeconds(kAveragingTime);
   const double decay = std::exp(-exponent);
   // The new bytes count as spread evenly since the previous sample.
   const double weight = exponent > 0 ? -std::expm1(-exponent) / exponent : 1;
-  const auto sent_bytes = static_cast<double>(load.sent_bytes - previous_load_.sent_bytes);
+  const auto sent_bytes = static_cast<double>(load.sent_bytes - previous_.load.sent_bytes);
   const double written_bytes = sent_bytes + static_cast<double>(load.backlog_bytes) -
-                               static_cast<double>(previous_load_.backlog_bytes);
+                               static_cast<double>(previous_.load.backlog_bytes);
   averages_ = {.offered_count = (averages_.offered_count * decay) + 1,
                .admitted_count = averages_.admitted_count * decay,
                .written_bytes = (averages_.written_bytes * decay) + (written_bytes * weight),
                .sent_bytes = (averages_.sent_bytes * decay) + (sent_bytes * weight)};
   sample_time_ = now;
-  previous_load_ = load;
+  if (sent_bytes >= static_cast<double>(previous_.queued_bytes)) {
+    busy_start_time_ = now;
+  }
+  previous_ = sample;
 }
 
 void OverloadDetector::DetectOverload(Instant now, const Sample& sample) {
@@ -113,10 +128,10 @@ void OverloadDetector::DetectOverload(Instant now, const Sample& sample) {
   growth_ = growth_count_ == 0 ? interval_ : growth_;
   growth_count_ = sample.queued_bytes > interval_.queued_bytes ? growth_count_ + 1 : 0;
   interval_ = {now, sample.load.sent_bytes, sample.queued_bytes};
-  const bool is_due =
-      growth_count_ >= kOverloadGrowthCount && sample.network_delay < kMaxRefusalDelay;
-  if (sample.queued_bytes < kOverloadQueueBytes || !IsQueueLong(sample.queued_bytes) ||
-      (!is_due && GetWait(sample.queued_bytes) < kMaxWait)) {
+  const int min_count =
+      sample.network_delay < kMaxRefusalDelay ? kOverloadGrowthCount : kDelayedGrowthCount;
+  if (growth_count_ < min_count || sample.queued_bytes < kOverloadQueueBytes ||
+      !IsQueueLong(sample.queued_bytes)) {
     return;
   }
   is_overloaded_ = true;

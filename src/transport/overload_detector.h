@@ -32,12 +32,12 @@ class OverloadDetector {
   // Call once for each new stream. Returns false to refuse it.
   bool AdmitStream(Instant now, const Sample& sample);
   bool IsOverloaded(Instant now) const;
-  // The payload rate that the bottleneck has carried. Meaningful if IsOverloaded().
-  Bandwidth GetCapacity() const { return capacity_; }
+  // The payload rate that the bottleneck has carried.
+  Bandwidth GetCapacity() const { return is_overloaded_ ? capacity_ : GetSendRate(); }
   // How long `queued_bytes` take to leave at the recent sending rate.
   Duration GetWait(uint64_t queued_bytes) const;
-  // True if `queued_bytes` are more than the fluctuation of a demand that fits.
-  bool IsQueueLong(uint64_t queued_bytes) const;
+  // Demand fills a queue, so redundancy would only add to the wait.
+  bool IsCongested(Instant now, uint64_t queued_bytes) const;
 
  private:
   // Each is a sum that decays exponentially, which is a rate times the time constant.
@@ -54,16 +54,20 @@ class OverloadDetector {
     uint64_t queued_bytes = 0;
   };
 
-  void UpdateAverages(Instant now, const InteractiveLoad& load);
+  void UpdateAverages(Instant now, const Sample& sample);
   void DetectOverload(Instant now, const Sample& sample);
   void MeasureCapacity(Instant now, const InteractiveLoad& load);
   void AdaptLimit(Instant now, const Sample& sample);
+  // True if `queued_bytes` are more than the fluctuation of a demand that fits.
+  bool IsQueueLong(uint64_t queued_bytes) const;
   double GetMeanStreamSize() const;
   Bandwidth GetSendRate() const;
 
   Averages averages_;
   Instant sample_time_ = kDistantPast;
-  InteractiveLoad previous_load_;
+  Sample previous_;
+  // The queue has not been empty since then.
+  Instant busy_start_time_;
 
   Checkpoint interval_;
   // The first of `growth_count_` consecutive intervals in which the queue grew.

@@ -62,8 +62,8 @@ TEST_F(OverloadDetectorTest, OnlyExcessIsRefused) {
 
 TEST_F(OverloadDetectorTest, BacklogStaysShortBehindSlowApplication) {
   service_time_ = 100ms;
-  CountRefusals(4s, 1ms);
-  CountRefusals(4s, 1ms);
+  CountRefusals(4s, 2ms);
+  CountRefusals(4s, 2ms);
   EXPECT_LT(max_backlog_bytes_, 6 * kReplySize);
 }
 
@@ -73,13 +73,27 @@ TEST_F(OverloadDetectorTest, BurstIsAdmitted) {
   EXPECT_EQ(CountRefusals(5s, 20ms), 0);
 }
 
+TEST_F(OverloadDetectorTest, BurstOnIdleRouteIsAdmitted) {
+  EXPECT_EQ(CountRefusals(99ms, 1ms), 0);
+  EXPECT_EQ(CountRefusals(5s, 50ms), 0);
+}
+
+TEST_F(OverloadDetectorTest, SmallQueueRefusesOnlyOnceItHasWaitedForSeconds) {
+  bytes_per_millisecond_ = 1;
+  EXPECT_EQ(CountRefusals(3s, 500ms), 0);
+  EXPECT_GT(CountRefusals(2s, 500ms), 0);
+  bytes_per_millisecond_ = kBytesPerMillisecond;
+  CountRefusals(500ms, 500ms);
+  EXPECT_EQ(CountRefusals(5s, 20ms), 0);
+}
+
 TEST_F(OverloadDetectorTest, RepeatedBurstsQueueForBoundedTime) {
   for (int burst_index = 0; burst_index < 20; ++burst_index) {
     for (int stream_index = 0; stream_index < 100; ++stream_index) {
       OfferStream();
     }
     CountRefusals(400ms, 100ms);
-    EXPECT_LT(max_backlog_bytes_, 3000 * kBytesPerMillisecond);
+    EXPECT_LT(max_backlog_bytes_, 5000 * kBytesPerMillisecond);
   }
 }
 

@@ -52,8 +52,8 @@ Result<> SessionAdmission::AdmitStream(Duration queue_delay, Duration rtt) {
 }
 
 bool SessionAdmission::IsCongested() const {
-  return detector_.IsQueueLong(load_.backlog_bytes) ||
-         node_.detector_.IsQueueLong(node_.GetQueuedBytes());
+  return detector_.IsCongested(GetNow(), load_.backlog_bytes) ||
+         node_.detector_.IsCongested(GetNow(), node_.GetQueuedBytes());
 }
 
 Duration SessionAdmission::GetWait() const {

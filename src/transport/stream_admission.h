@@ -43,7 +43,7 @@ class SessionAdmission {
   Result<> AdmitStream(Duration queue_delay, Duration rtt);
   // The route causes refusals.
   bool IsOverloaded() const { return detector_.IsOverloaded(GetNow()); }
-  // Interactive data queues for the route or the node, so redundancy would only add to its wait.
+  // See OverloadDetector::IsCongested(), for the route and the node.
   bool IsCongested() const;
   // How long interactive data waits to be sent, or would if no stream were refused.
   Duration GetWait() const;
