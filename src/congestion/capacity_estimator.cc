@@ -40,6 +40,9 @@ constexpr double kCompetingFraction = 0.56;
 constexpr double kMaxCompetingLead = 1.1;
 // Per second, while that rate is out of reach: the capacity itself may have dropped.
 constexpr double kUndisturbedCapacityDecay = 0.1;
+// The common delay of many links is a quantile, which the hosts' noise moves more than a minimum.
+// Each false queue lowers the estimate by the headroom. Such slow links tolerate 3 to 6 ms.
+constexpr Duration kManyLinksBusyDelay = 2ms;
 // Bridges the windows whose reports are late or lost.
 constexpr Duration kManyLinksMemory = 2s;
 constexpr Bandwidth kMinCapacity = Bandwidth::FromMbps(0.25);
@@ -50,7 +53,8 @@ void CapacityEstimator::AddWindow(Instant now, const Window& window) {
   competition_.AddSample(now, window.send_time, window.common_delay);
   UpdateCompetingRate(window);
   many_links_until_ = window.has_many_links ? now + kManyLinksMemory : many_links_until_;
-  if (competition_.IsCompeting() && now >= many_links_until_) {
+  const bool has_many_links = now < many_links_until_;
+  if (competition_.IsCompeting() && !has_many_links) {
     // The rate of Vantage's own packets says nothing about the capacity.
     capacity_.reset();
     busy_window_count_ = 0;
@@ -60,7 +64,8 @@ void CapacityEstimator::AddWindow(Instant now, const Window& window) {
   // Under the limit a real queue empties. What remains is an error in the links' base delays.
   delay_floor_ += Scale(window.duration, capacity_ && window.is_limit_in_use ? kFloorRise : 0);
   delay_floor_ = std::min({delay_floor_, window.common_delay, kMaxDelayFloor});
-  const Duration excess = window.common_delay - delay_floor_ - kBusyDelay -
+  const Duration excess = window.common_delay - delay_floor_ -
+                          (has_many_links ? kManyLinksBusyDelay : kBusyDelay) -
                           (capacity_.value_or(rate).GetTransferTime(kFullPacketSize) / 2);
   if (window.is_overflowing && excess > Duration::zero() && excess < kMaxCoincidentDelay) {
     policed_until_ = now + kPolicerMemory;
