@@ -32,11 +32,14 @@ void BufferDepthEstimator::AddFeedback(const PacketFeedback& feedback) {
       depth_.reset();
     }
   }
-  // Packets that arrive together were held by a stalled host, not by the buffer.
+  // Packets that arrive together were held by a stalled host, not by the buffer. Their
+  // delivery still counts, or only losses would follow such a delay.
   const Instant arrival_time = feedback.sample.GetArrivalTime();
   const bool is_clumped = !feedback.is_lost && arrival_time - previous_arrival_time_ < kClumpGap;
-  if (previous_delay_ && !is_clumped) {
-    AddDelay(time, *previous_delay_);
+  if (previous_delay_) {
+    if (!is_clumped) {
+      AddDelay(time, *previous_delay_);
+    }
     AddOutcome(time, *previous_delay_, feedback.is_lost);
   }
   previous_delay_ =

@@ -16,6 +16,12 @@ constexpr double kMinJoinLoad = 0.6;
 constexpr double kJoinFraction = 0.02;
 constexpr Duration kMaxCoincidentDelay = 15ms;
 constexpr Duration kPolicerMemory = 30s;
+// Links that share a bottleneck elsewhere rarely keep a longer queue.
+constexpr Duration kMinTokenBucketDelay = 3ms;
+// A node's share of a bottleneck elsewhere can be steady too, but not this steady.
+constexpr double kTokenBucketTolerance = 0.01;
+constexpr int kMinTokenBucketWindowCount = 6;
+constexpr Duration kMinTokenBucketEvidenceTime = 300ms;
 constexpr double kFloorRise = 0.001;
 constexpr Duration kMaxDelayFloor = 4ms;
 constexpr double kDrainGain = 0.4;
@@ -70,6 +76,7 @@ void CapacityEstimator::AddWindow(Instant now, const Window& window) {
   if (window.is_overflowing && excess > Duration::zero() && excess < kMaxCoincidentDelay) {
     policed_until_ = now + kPolicerMemory;
   }
+  DetectTokenBucket(now, window, excess);
   // Far below the peak rate, a short queue on every link is a coincidence of separate bottlenecks.
   const bool is_coincidence = rate < std::max(peak_rate_, window.peak_rate) * kMinBusyLoad &&
                               excess < kMaxCoincidentDelay && !IsPoliced(now);
@@ -88,6 +95,23 @@ void CapacityEstimator::AddWindow(Instant now, const Window& window) {
       kMaxDrainFraction, kDrainGain * ToSeconds(excess) / ToSeconds(window.loop_delay + excess));
   last_busy_time_ = now;
   carried_rate_ = std::min(carried_rate_, measured_capacity_);
+}
+
+// A token bucket passes trains at line rate, so the peak rate argues against its capacity. But
+// unlike a coincidence it serves the same rate whenever it has run empty.
+void CapacityEstimator::DetectTokenBucket(Instant now, const Window& window, Duration excess) {
+  if (excess < kMinTokenBucketDelay || !window.is_rate_exact ||
+      window.rate > std::max(peak_rate_, window.peak_rate) * kMinBusyLoad) {
+    return;
+  }
+  if (std::abs((window.rate / slow_service_rate_) - 1) > kTokenBucketTolerance) {
+    slow_service_count_ = 0;
+    slow_service_rate_ = window.rate;
+    slow_service_time_ = now;
+  } else if (++slow_service_count_ >= kMinTokenBucketWindowCount &&
+             now - slow_service_time_ > kMinTokenBucketEvidenceTime) {
+    policed_until_ = now + kPolicerMemory;
+  }
 }
 
 // Hundreds of links that compete separately keep the queue full after the other traffic has ended.

@@ -28,6 +28,8 @@ class CapacityEstimator {
     bool is_limit_in_use = false;
     // Recent loss is too high to be random.
     bool is_overflowing = false;
+    // `rate` comes from arrival times, not from what was sent.
+    bool is_rate_exact = false;
   };
 
   void AddWindow(Instant now, const Window& window);
@@ -46,6 +48,7 @@ class CapacityEstimator {
   bool IsSaturated(Instant now) const { return now - last_busy_time_ < GetHoldTime() + 3s; }
 
  private:
+  void DetectTokenBucket(Instant now, const Window& window, Duration excess);
   void MeasureCapacity(Bandwidth rate, Duration duration);
   void UpdateCompetingRate(const Window& window);
   Duration GetHoldTime() const;
@@ -66,6 +69,11 @@ class CapacityEstimator {
   Instant last_busy_time_ = kDistantPast;
   // Until then the limit is a policer's, which passes trains at line rate.
   Instant policed_until_ = kDistantPast;
+  // The rate of the recent busy windows that were far below the peak rate, and the first one's
+  // time.
+  Bandwidth slow_service_rate_ = Bandwidth::Unlimited();
+  Instant slow_service_time_;
+  int slow_service_count_ = 0;
   CompetitionDetector competition_;
   Instant many_links_until_ = kDistantPast;
   // The capacity before other programs' traffic took a part of it.

@@ -93,7 +93,8 @@ void DownlinkAllocator::FinishWindow(Instant now, Instant end_time) {
                                          .rate = Bandwidth::FromBytes(window_bytes_, duration),
                                          .loop_delay = mean_rtt_ + 30ms,
                                          .is_limit_in_use = is_limit_in_use_,
-                                         .is_overflowing = gap_fraction_ > kMaxRandomGapFraction};
+                                         .is_overflowing = gap_fraction_ > kMaxRandomGapFraction,
+                                         .is_rate_exact = true};
   if (window_delay_.IsConclusive() && window_bytes_ >= kMinWindowBytes) {
     estimator_.AddWindow(now, window);
   } else {

@@ -45,9 +45,11 @@ void LinkPacer::Refill(Instant now) {
   }
   unused_rate_.Add(now, budget_.Refill(now, rate, rate.GetBytesIn(credit)));
   own_queue_.Refill(now, std::max(rate, controller_.GetPath().mean_peak_rate.value_or(rate)), 0);
-  sustained_budget_.Refill(
-      now, controller_.GetQueueDelay() > kFloodDelay ? rate : Bandwidth::Unlimited(),
-      kBurstAllowance);
+  sustained_budget_.Refill(now,
+                           controller_.GetQueueDelay() > kFloodDelay
+                               ? std::max(rate, controller_.GetMinInteractiveRate())
+                               : Bandwidth::Unlimited(),
+                           kBurstAllowance);
   const Bandwidth burst_rate = controller_.GetBurstRate();
   burst_budget_.Refill(
       now, burst_rate,

@@ -41,12 +41,12 @@ constexpr Duration kOvershootQueue = 2500us;
 // An overshoot this soon after a pulse raised the rate shows that pulses mislead on this path.
 constexpr Duration kOvershootWindow = 400ms;
 constexpr Duration kPeakDoublingJitter = 15ms;
+// A TCP download can take a link's share over several seconds, before it builds a long queue.
+constexpr double kShareDecayPerSecond = 0.1;
 constexpr int kMinorCheckCount = 3;
 constexpr double kMaxCompetitionLoss = 0.12;
 // However bursts overflow, they leave fast enough that the link's own requests rarely wait.
 constexpr double kMinBurstToLoadRatio = 4;
-// Headroom costs goodput, which is worthwhile only if the queue is this part of the round trip.
-constexpr double kMinQueueFractionForHeadroom = 0.018;
 
 }  // namespace
 
@@ -69,8 +69,7 @@ Bandwidth LinkRateController::GetLimit(Instant now) const {
 Bandwidth LinkRateController::GetBurstRate() const {
   // A burst would overflow a full buffer, and gains little beside its delay.
   if (smoothed_queue_delay_ > GetTargetDelay() + 20ms) {
-    // A share that bulk alone has driven down says nothing about what requests may have.
-    return std::max(share_, path_.mean_peak_rate.value_or(kInitialRate) / 4);
+    return std::max(share_, GetMinInteractiveRate());
   }
   if (!path_.mean_peak_rate || !path_.max_peak_rate) {
     return Bandwidth::Unlimited();
@@ -86,6 +85,10 @@ Bandwidth LinkRateController::GetBurstRate() const {
              : std::max(share_,
                         std::min(peak_rate, std::max(policer_.GetBurstLimit(),
                                                      interactive_load_ * kMinBurstToLoadRatio)));
+}
+
+Bandwidth LinkRateController::GetMinInteractiveRate() const {
+  return path_.mean_peak_rate.value_or(kInitialRate) / 4;
 }
 
 bool LinkRateController::IsRampingUp() const {
@@ -166,7 +169,9 @@ void LinkRateController::HandleSample(Instant now, const PathSample& sample) {
   UpdateHeadroom(now, sample);
   const Duration target = GetTargetDelay();
   if (smoothed_queue_delay_ < 2 * target) {
-    uncongested_share_ = share_;
+    uncongested_share_ = std::max(
+        share_, uncongested_share_ *
+                    (1 - (kShareDecayPerSecond * std::min(1.0, ToSeconds(sample.interval)))));
   }
   if (smoothed_queue_delay_ > target / 2) {
     const bool is_full = sample.window_queue_delay > target / 2;
@@ -238,13 +243,12 @@ void LinkRateController::EqualizeShare(const PathSample& sample) {
 void LinkRateController::UpdateHeadroom(Instant now, const PathSample& sample) {
   const Duration target = GetTargetDelay();
   const bool is_displaced = headroom_.IsActive(now) && share_ < headroom_.GetRate(now) * 0.9;
-  if (is_displaced || ceiling_ < Bandwidth::Unlimited() || IsCompeting() ||
-      target + path_.jitter < Scale(path_.base_rtt, kMinQueueFractionForHeadroom)) {
+  if (is_displaced || ceiling_ < Bandwidth::Unlimited() || IsCompeting()) {
     headroom_.Release();
     return;
   }
-  headroom_.AddSample(
-      now, sample, sample.window_queue_delay > target / 4 && sample.send_rate > rate_ * 0.8, path_);
+  const bool is_full = sample.window_queue_delay > target / 4 && sample.send_rate > rate_ * 0.8;
+  headroom_.AddSample(now, sample, is_full, target, path_);
   if (headroom_.IsActive(now)) {
     share_ = std::min(share_, headroom_.GetRate(now));
     // Afterwards the slow growth reaches the capacity with less queue than a pulse would.
@@ -340,6 +344,7 @@ void LinkRateController::HandleExcessLoss(Instant now, Bandwidth delivered_rate)
     other_limit_until_ = now + kOtherLimitMemory;
     if (smoothed_queue_delay_ < GetTargetDelay()) {
       policer_.HandlePolicing(now, std::max(kMinRate, share_), random_);
+      share_ = policer_.GetRateLimit(now);
     }
   }
   UpdateRate(now);

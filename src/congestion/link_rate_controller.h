@@ -40,6 +40,9 @@ class LinkRateController {
   Bandwidth GetRate() const { return rate_; }
   // The rate at which an interactive burst leaves.
   Bandwidth GetBurstRate() const;
+  // What requests may have behind a long queue. A rate that has yielded to other programs' traffic
+  // can be far lower.
+  Bandwidth GetMinInteractiveRate() const;
   const PathProperties& GetPath() const { return path_; }
   Duration GetQueueDelay() const { return smoothed_queue_delay_; }
   Duration GetTargetDelay() const;
@@ -103,7 +106,8 @@ class LinkRateController {
   Instant last_pulse_gain_time_ = kDistantPast;
   Bandwidth pulse_peak_rate_;
 
-  // The last share that met the delay target, and the rate held against competing traffic.
+  // The highest recent share that met the delay target, and the rate held against competing
+  // traffic.
   Bandwidth uncongested_share_ = kInitialRate;
   CompetingRate competing_rate_;
 };

@@ -1,7 +1,6 @@
 #include "congestion/policer_memory.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace vantage {
 namespace {
@@ -27,11 +26,13 @@ void PolicerMemory::HandleOverflow(Bandwidth share, Bandwidth peak_rate) {
 }
 
 void PolicerMemory::HandlePolicing(Instant now, Bandwidth share, RandomSource& random) {
-  const bool is_confirmed = now > policed_until_ && std::abs((share / policed_rate_) - 1) < 0.1;
+  const double ratio = share / policed_rate_;
+  const bool is_confirmed = now > policed_until_ && ratio > 0.8 && ratio < 1.1;
   policed_duration_ =
       is_confirmed ? std::min(policed_duration_ * kPolicedDurationGrowth, kMaxPolicedDuration)
                    : kMinPolicedDuration;
-  policed_rate_ = share;
+  // A short overflow understates the rate, and the previous limit held without loss.
+  policed_rate_ = is_confirmed ? std::max(policed_rate_, share) : share;
   policed_until_ = now + random.DrawInterval(policed_duration_, 0.25);
   if (is_confirmed) {
     bucket_rate_ = policed_rate_;

@@ -5,6 +5,8 @@
 namespace vantage::testbed {
 namespace {
 
+const SimulatorOptions kLateHost{.wakeup_latency = 150us, .network_timing_error = 100us};
+
 // Returns p99 of T / floor after checking the run's other results.
 double MeasureHeadline(const std::string& name, double min_goodput_ratio,
                        const ScenarioOverrides& overrides = {},
@@ -31,7 +33,11 @@ TEST(CongestionControlTest, RateDropQueuesLittleBeyondTheDataInFlight) {
   EXPECT_LT(metrics.slowest_request_ms, 860);
   // The downlink falls to 10 Mbit/s at 15 s and returns to 100 Mbit/s at 30 s.
   EXPECT_LT(metrics.seconds.at(17).floor_ratio.p50, 1.2);
-  EXPECT_GT(metrics.seconds.at(32).goodput_mbit, 0.9 * metrics.seconds.at(13).goodput_mbit);
+  // A lost packet moves up to a round trip of goodput into the next second.
+  const auto sum_two_seconds = [&](size_t first) {
+    return metrics.seconds.at(first).goodput_mbit + metrics.seconds.at(first + 1).goodput_mbit;
+  };
+  EXPECT_GT(sum_two_seconds(32), 0.9 * sum_two_seconds(12));
 }
 
 TEST(CongestionControlTest, PullsFromSeveralOfficesLeaveRoomForRequests) {
@@ -39,9 +45,17 @@ TEST(CongestionControlTest, PullsFromSeveralOfficesLeaveRoomForRequests) {
 }
 
 TEST(CongestionControlTest, LateHostDoesNotIdleALongFastLink) {
-  EXPECT_LE(MeasureHeadline("long_haul", 0.86, {.duration_s = 20},
-                            {.wakeup_latency = 150us, .network_timing_error = 100us}),
-            1.2);
+  EXPECT_LE(MeasureHeadline("long_haul", 0.86, {.duration_s = 20}, kLateHost), 1.2);
+}
+
+TEST(CongestionControlTest, HeadroomKeepsATokenBucketFull) {
+  EXPECT_LE(MeasureHeadline("cases/token_bucket", 0.85), 1.1);
+}
+
+TEST(CongestionControlTest, YieldingToATcpDownloadDoesNotThrottleRequests) {
+  for (const uint64_t seed : {1, 4, 10}) {
+    EXPECT_LE(MeasureHeadline("household", 0.75, {.seed = seed}, kLateHost), 5) << seed;
+  }
 }
 
 TEST(CongestionControlTest, OverflowWithoutBulkDoesNotThrottleRequests) {
