@@ -20,9 +20,12 @@ constexpr int kMaxFailureDoublingCount = 5;
 constexpr double kIgnoredHopLoss = 0.025;
 constexpr double kLossWeight = 15;
 constexpr Duration kRelayCost = 300us;
-// Trials and standbys load a shared office, so a relay must gain more than measurements vary.
-constexpr double kSharedOfficeRelayFactor = 1.1;
-constexpr Duration kSharedOfficeRelayCost = 4ms;
+// Trials and standbys load a shared office, so a relay must gain more than measurements vary: a
+// link's base round trip by a little, and a single probe, taken on a busy host, by much more.
+constexpr double kLinkErrorFraction = 0.02;
+constexpr double kProbeErrorFraction = 0.1;
+// The round trip below which these errors no longer shrink.
+constexpr Duration kErrorOffset = 40ms;
 constexpr double kTypicalMessageSize = 10'000;
 // The slowest supported access link, less the error of its packet trains.
 constexpr Bandwidth kMinAccessRate = Bandwidth::FromMbps(4);
@@ -145,16 +148,17 @@ std::optional<Bandwidth> RouteRanker::FindRelayCapacity(NodeId relay) const {
 }
 
 Duration RouteRanker::ComputeCost(const Route& route, Duration rtt, double loss) const {
+  const std::optional<LinkMetrics> direct_link = context_.control.FindLink(peer_);
+  const bool has_direct_rtt = direct_link && direct_link->outbound.base_rtt > Duration::zero();
   // A young circuit's minimum includes any queue. The link has known the direct path for longer.
-  if (const auto link = route.empty() ? context_.control.FindLink(peer_) : std::nullopt;
-      link && link->outbound.base_rtt > Duration::zero()) {
-    rtt = std::min(rtt, link->outbound.base_rtt);
+  if (route.empty() && has_direct_rtt) {
+    rtt = std::min(rtt, direct_link->outbound.base_rtt);
   }
   const double excess_loss =
       std::max(0.0, loss - kIgnoredHopLoss * static_cast<double>(route.size() + 1));
   Duration cost = Scale(rtt, 1 + kLossWeight * excess_loss * excess_loss);
   if (!route.empty() && context_.IsSharedOffice(peer_)) {
-    cost = Scale(cost, kSharedOfficeRelayFactor) + kSharedOfficeRelayCost;
+    cost += Scale(cost + kErrorOffset, has_direct_rtt ? kLinkErrorFraction : kProbeErrorFraction);
   }
   return cost + (kRelayCost * std::ssize(route)) + ComputeLoadCost(route);
 }

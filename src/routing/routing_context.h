@@ -30,7 +30,7 @@ struct ActionBudgets {
   ActionBudget races{20ms, 100};
   // These apply to sessions with a shared office (RoutingContext::IsSharedOffice).
   ActionBudget shared_office_circuits{1500ms, 10};
-  ActionBudget shared_office_searches{30s, 1};
+  ActionBudget shared_office_searches{30s, 2};
 };
 
 // The node-wide components that the routing of each session uses.
