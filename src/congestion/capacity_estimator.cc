@@ -14,6 +14,8 @@ constexpr double kMinBusyLoad = 0.78;
 constexpr double kMinJoinLoad = 0.6;
 // On a full link this queues 2 ms per 100 ms of round trip, like a pulse.
 constexpr double kJoinFraction = 0.02;
+// A standby starts from this rate after a failover, and each slower pulse would add to the stall.
+constexpr Bandwidth kMinJoinRate = Bandwidth::FromMbps(0.5);
 constexpr Duration kMaxCoincidentDelay = 15ms;
 constexpr Duration kPolicerMemory = 30s;
 // Links that share a bottleneck elsewhere rarely keep a longer queue.
@@ -186,7 +188,7 @@ void CapacityEstimator::AddUnsampledInterval(Instant now, const Window& window) 
 Bandwidth CapacityEstimator::GetJoinLimit(Bandwidth rate) const {
   const bool may_be_full =
       !capacity_ && peak_rate_ > Bandwidth() && rate > peak_rate_ * kMinJoinLoad;
-  return may_be_full ? rate * kJoinFraction : Bandwidth::Unlimited();
+  return may_be_full ? std::max(rate * kJoinFraction, kMinJoinRate) : Bandwidth::Unlimited();
 }
 
 Bandwidth CapacityEstimator::GetLimit(double headroom) const {
