@@ -11,6 +11,9 @@ constexpr size_t kMaxOfficeRouteCount = 16;
 constexpr size_t kMaxHomeRouteCount = 8;
 constexpr size_t kMaxCollocatedRouteCount = 3;
 constexpr size_t kMaxTwoRelayRouteCount = 4;
+// Three cities fit in kMaxHomeRouteCount. The spread is that of measurements on busy hosts.
+constexpr size_t kMaxCityRouteCount = 3;
+constexpr Duration kCityRttSpread = 3ms;
 // A little above the median of measured internet paths.
 constexpr Duration kUnmeasuredHopRtt = 150ms;
 
@@ -28,6 +31,20 @@ void JoinLinks(const std::vector<ReportedLink>& left, const std::vector<Reported
       visit(link, *other);
     }
   }
+}
+
+// The homes of one city give routes of nearly one round trip, and can fail together. Keeping only a
+// few of each lets the fastest routes span several cities.
+std::vector<RouteEstimate> DropSimilarRoutes(std::vector<RouteEstimate> routes) {
+  std::ranges::stable_sort(routes, {}, &RouteEstimate::rtt);
+  std::vector<RouteEstimate> kept;
+  for (const RouteEstimate& estimate : routes) {
+    if (kept.size() < kMaxCityRouteCount ||
+        estimate.rtt > kept[kept.size() - kMaxCityRouteCount].rtt + kCityRttSpread) {
+      kept.push_back(estimate);
+    }
+  }
+  return kept;
 }
 
 class RouteEnumerator {
@@ -88,7 +105,7 @@ class RouteEnumerator {
       }
     }
     AddFastest(std::move(office_routes), kMaxOfficeRouteCount);
-    AddFastest(std::move(home_routes), kMaxHomeRouteCount);
+    AddFastest(DropSimilarRoutes(std::move(home_routes)), kMaxHomeRouteCount);
     AddFastest(std::move(collocated_routes), kMaxCollocatedRouteCount);
   }
 
