@@ -5,6 +5,8 @@
 namespace vantage {
 namespace {
 
+// In handshakes, each of which has five X25519 operations and a signature check.
+constexpr double kSignatureCost = 0.2;
 constexpr double kHandshakeBurst = 300;
 
 }  // namespace
@@ -21,7 +23,7 @@ Result<HandshakeService::Acceptance> HandshakeService::Accept(SetupKeyHint hint,
   if (key == nullptr) {
     return MakeError(ErrorCode::kPeerRestarted, "the setup key is not usable");
   }
-  if (!TryConsumeBudget()) {
+  if (!TryConsume(1)) {
     return MakeError(ErrorCode::kOverloaded, "handshake refused: max_handshakes_per_second={}",
                      GetRateLimit().ToBytesPerSecond());
   }
@@ -43,13 +45,15 @@ Bandwidth HandshakeService::GetRateLimit() const {
   return Bandwidth::FromBytesPerSecond(context_.get_limits().max_handshakes_per_second);
 }
 
-bool HandshakeService::TryConsumeBudget() {
+bool HandshakeService::TryConsumeBudget() { return TryConsume(kSignatureCost); }
+
+bool HandshakeService::TryConsume(double handshake_count) {
   budget_.Refill(context_.runtime.GetNow(), GetRateLimit(), kHandshakeBurst);
-  if (budget_.GetTokens() < 1) {
+  if (budget_.GetTokens() < handshake_count) {
     ++context_.counters.handshakes_refused;
     return false;
   }
-  budget_.Consume(1);
+  budget_.Consume(handshake_count);
   return true;
 }
 

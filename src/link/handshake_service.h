@@ -32,8 +32,7 @@ class HandshakeService {
   // acceptable, and kInvalidArgument if the message is not authentic.
   Result<Acceptance> Accept(SetupKeyHint hint, ByteView prologue, ByteView message);
 
-  // Takes one unit of the budget, for other public-key work that an unauthenticated datagram
-  // causes.
+  // Charges the budget for a signature, made or checked, that an unauthenticated datagram causes.
   [[nodiscard]] bool TryConsumeBudget();
 
   // False once the certificate is revoked. Expiry does not end live links and sessions, whose
@@ -43,6 +42,7 @@ class HandshakeService {
   SetupKeyRing& GetSetupKeys() { return setup_keys_; }
 
  private:
+  bool TryConsume(double handshake_count);
   Bandwidth GetRateLimit() const;
 
   LinkContext& context_;

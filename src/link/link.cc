@@ -305,6 +305,10 @@ void Link::HandleUnknownAtPeer() {
   UpdateState();
 }
 
+void Link::HandleIgnoredHello() {
+  peer_overload_end_ = context_.runtime.GetNow() + kPeerOverloadTime;
+}
+
 Instant Link::GetReportDeadline() const {
   return unanswered_since_ + path_.GetRtt().GetUpperBound() + kPromptReportDelay;
 }

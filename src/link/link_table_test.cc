@@ -253,6 +253,22 @@ TEST_F(LinkTableTest, FewCircuitsAreAdmittedTowardsAnOverloadedOrSilentPeer) {
   EXPECT_EQ(count_admissions(), 10);
 }
 
+TEST_F(LinkTableTest, PeerThatDropsTheHelloForLackOfBudgetCountsAsOverloaded) {
+  client.links.SendMessage(server->id, AsBytes("request"));
+  RunFor(kDelay - 1us);
+  int signature_count = 0;
+  while (server->handshakes.TryConsumeBudget()) {
+    ++signature_count;
+  }
+  EXPECT_NEAR(signature_count, 1500, 1);
+
+  RunFor(kDelay + 1ms);
+  EXPECT_TRUE(client.links.GetLinkMetrics(server->id).value().is_peer_overloaded);
+  RunFor(2s);
+  EXPECT_TRUE(client.IsUp(*server));
+  EXPECT_FALSE(client.links.GetLinkMetrics(server->id).value().is_peer_overloaded);
+}
+
 TEST(NeighborsTest, LargestLinkReportFitsOneMessage) {
   const LinkReport report{.links = std::vector<ReportedLink>(kMaxReportedLinkCount)};
   EXPECT_LE(EncodeControlMessage(report).size(), Neighbors::kMaxMessageSize);

@@ -179,7 +179,11 @@ void Neighbor::HandlePacketReceived(Link& link) {
 }
 
 void Neighbor::HandleUnknownAtPeer(Link& link) {
-  if (link.IsAwaitingPeer() || link.IsUnknownAtPeer()) {
+  if (link.IsAwaitingPeer()) {
+    link.HandleIgnoredHello();
+    return;
+  }
+  if (link.IsUnknownAtPeer()) {
     return;
   }
   link.HandleUnknownAtPeer();

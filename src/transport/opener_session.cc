@@ -121,6 +121,11 @@ void OpenerSession::Restart(const SessionRejection& rejection) {
   lost->MoveStreams(*streams_, unusable_since,
                     {ErrorCode::kPeerRestarted, MaskUnprintable(rejection.message)});
   lost.reset();
+  // All of an office's clients get here at once, so only those with streams repeat the handshake.
+  if (GetLimits().is_responder_shared && streams_->GetStreamCount() == 0) {
+    Close({ErrorCode::kPeerRestarted, MaskUnprintable(rejection.message)});
+    return;
+  }
 
   if (StartHandshake(DhPublicKey{rejection.setup_key})) {
     last_receive_time_ = runtime_.GetNow();

@@ -67,6 +67,41 @@ TEST(ScaleTest, OfficeFifoEmptiesAfterCompetingTcpEnds) {
   EXPECT_LE(metrics.labels.at(0).excess_ms.p50, 5);
 }
 
+// A thirtieth of the homes, on machines that are ten times as slow.
+TEST(ScaleTest, MassStartAndOfficeRestartFailNoRequest) {
+  const Scenario scenario = MakeTestScenario(
+      FormatStudio(200, 1, 200) + FormatLookups(0.15) +
+          FormatTraffic("idle", "home-*", "office-*", "start_s = [0, 10]\nstop_s = [20, 30]") +
+          FormatEvent(14, "restart", "node = 'office-0'"),
+      "settle_s = 63\nduration_s = 30");
+  const Metrics metrics =
+      RunLargeMesh(scenario, {.packet_cost = 100us, .start_spread = 60s}).metrics;
+
+  SCOPED_TRACE(FormatTextReport(metrics));
+  ExpectNoFailure(metrics);
+  EXPECT_LT(metrics.slowest_request_ms, 3000);
+  EXPECT_LT(metrics.seconds.back().floor_ratio.p50, 1.2);
+}
+
+// The server is too far to be a rendezvous office, so the directory opens no session to it.
+TEST(ScaleTest, SessionsWithoutStreamsDoNotReturnToARestartedOffice) {
+  const Scenario scenario = MakeTestScenario(
+      FormatNode("server", 200, 200) + FormatStudio(20, 3, 200) +
+          FormatPath("server", "city-*", 400) + FormatTraffic("idle", "home-*", "server") +
+          FormatEvent(12, "restart", "node = 'server'"),
+      "settle_s = 4\nduration_s = 20");
+  WorkloadRunner runner(scenario, {.tuning = {.large_mesh = true}});
+  Simulator& simulator = runner.GetSimulator();
+  const auto count_sessions = [&] {
+    return simulator.FindNode(*scenario.FindNode("server"))->ListSessions().size();
+  };
+
+  simulator.RunUntil(11s);
+  EXPECT_GE(count_sessions(), 20);
+  simulator.RunUntil(19s);
+  EXPECT_LE(count_sessions(), 6) << "at most one each way with the three other offices";
+}
+
 struct HomeMeans {
   double record_count = 0;
   double neighbor_count = 0;
