@@ -38,6 +38,31 @@ report the same figures as one thread. Barriers make it sensitive to other load:
 14 threads got 5 to 7 cores. The estimate of an hour was too low: with the first route search, whose enumeration was about
 7 times dearer than its successor's, `studio/all_pull` was stopped unfinished after 2.3 CPU-hours, at 29 GB and growing.
 
+### Reaching full scale
+
+The guess above about a null cipher was right for its size (16% of the profile at 600 homes) but missed the rest: the profile
+is flat because nearly every function starts with a cache miss. CPU-seconds of `all_pull --scale 0.1` on a shared machine,
+where repeats differ by up to half:
+
+| Change | Effect |
+|---|---|
+| Checksums for the cryptography, and eight shards per thread (measured together) | 172 to 85. Each office is a shard of its own, so its state stays in the cache for a 10 ms step |
+| Transparent huge pages for the heap (`glibc.malloc.hugetlb=1` with `top_pad`) | 131 to 105, side by side. Without `top_pad` a thread's arena gets none. Left to the environment |
+| Hash tables for records, flat maps for measurements | `FindRecord` went from 14% of a starting mesh's profile to 1.3% |
+| An array heap for timers | Arming and expiry went from 15% of the full-scale profile to 5% |
+
+The checksum is CRC-64, so that a wrong key or a flipped bit still fails and one binary serves every scenario. Payloads were
+already a table lookup, and records already shared within a shard. Full scale now takes about 2,500 CPU-seconds and 14 GB,
+or 30 us per packet. The largest item left is route enumeration at the homes, 10%.
+
+## CPU model
+
+Real offices collapsed where the simulator showed nothing. A process is now busy for a fixed time per datagram and per X25519
+operation, and reads and polls in separate turns as the daemon does. Charging the whole turn after it was rejected, because
+replies would leave before their requests had been paid for. The first full-scale run reproduced a saturated office that never
+recovered, and a later one the starved interactive lane seen on real daemons. The model charges nothing for timers, streams or
+local sockets, so it understates an office: 0.43 of a core where real ones used 0.75 to 0.9.
+
 ## Wake-up latency
 
 Virtual time wakes a process exactly when it asks, which hides any dependence on punctual timers. `--wakeup-us` found one

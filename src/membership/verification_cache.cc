@@ -41,7 +41,7 @@ std::optional<VerificationCache::Entry> VerificationCache::FindEntry(const Sha25
   if (found == old_.end()) {
     return std::nullopt;
   }
-  const Entry entry = found->second;
+  Entry entry = found->second;
   old_.erase(found);
   InsertEntry(digest, entry);
   return entry;

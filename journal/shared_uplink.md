@@ -1,0 +1,72 @@
+# An uplink shared by hundreds of slow links
+
+**Problem.** When every home pulls, an office's 200 Mbit/s carry 100 to 500 pulls of 0.2 to 1.5 Mbit/s. The first full-scale
+simulation had every office's FIFO full (median request 1.7 times the floor), and 600 homes gave 1.54. `--slowest` showed the
+excess in the `fifo` column of the response, so the uplink shaper was not holding the queue.
+
+All figures are simulated. "300 pulls" is `all_pull` with 300 homes and two offices.
+
+## The minimum is not a robust estimator
+
+The common delay was the lowest delay of any link. Beside the true queue, from a fluid model of the uplink, it read:
+
+| True queue, ms | Minimum | Median | Minimum before jitter is subtracted |
+|---|---|---|---|
+| 6.7 | 0 | 0 | 6.4 |
+| 13.7 | 0 | 1.2 | 13.4 |
+| 14.8 | 0.8 | 15.9 | 14.6 |
+| 28.7 | 13.7 | 21.4 | 28.5 |
+
+A slow link's packets are over 8 ms apart, so each counts as a jitter sample, and the link learns the FIFO's swings as up to
+15 ms of jitter. The served rate is derived from the queue's growth, so the capacity estimate swung between 160 and 317 Mbit/s.
+
+| Step | Result |
+|---|---|
+| Subtract twice the lowest jitter of all links, not each link's own | 300 pulls: 1.33 to 1.05 |
+| Beyond 12 links, take about the lower third instead of the minimum | Meant for new links, whose base includes the queue, and idle ones, whose base has drifted. Not measured alone. With both: full scale 1.09 at 0.872 |
+| Beyond 12 links, a queue starts at 2 ms instead of 0.4 ms | With 400 us of timing error, goodput ratio 0.835 to 0.868. Without noise, headline 1.04 to 1.09 |
+
+The first guess, a quantile alone, would have failed: at first half of the links had learned false jitter. The third step undid
+a regression of the second. On real daemons a clock that stepped by 0.9 ms moved the quantile, and each false queue cost the
+1.5% of headroom and blocked growth, down to 45 to 160 Mbit/s.
+
+## Competition latched
+
+In that full-scale run one office of 40 had a saturated CPU, and the mesh a p99 of 3, for 25 s. No small scenario reproduced it
+in 48 seeds. Four seconds of TCP on an office's uplink did produce a lasting state with the FIFO full, so that is the presumed
+cause. The verdict of competition removed the shaper's limit. The links then sent 250 to 390 Mbit/s, lost a quarter of it, and
+took each other for the competitor.
+
+| Option | Result |
+|---|---|
+| Discard the verdict every few seconds and drain | Not built: recovery waits for the next test, and each release overflows again |
+| Keep the limit, with a floor of 56% of the earlier capacity | Chosen. The median request is back at the floor within 2 s of the TCP's end. Before, it stayed at twice the floor for the remaining 13 s |
+
+## Where the capacity goes
+
+Percent of the uplink, from `--budget`, with one link per pull and no idle sessions:
+
+| | Bulk | Request payload | Headers | Repair | Resent | Acknowledgments, reports | Idle | Goodput ratio |
+|---|---|---|---|---|---|---|---|---|
+| An average office, 250 lookups/s | 82.4 | 7.5 | 5.0 | 2.1 | 1.2 | 0.6 | 1.3 | 0.89 |
+| The busiest, 1,070 lookups/s | 51.1 | 31.3 | 5.0 | 9.5 | 0.8 | 1.1 | 1.3 | 0.74 |
+
+Repair packets add 30% to lookups, which average six packets. The 6,000 sessions' keepalives and reports take about 2% more.
+So the busiest office cannot reach 0.85 by itself, and its pulls start from 0.7 of their share.
+
+## Restart
+
+The busiest office restarts with 6,000 sessions and 1,600 requests per second, at 10 us per packet. Each client needs a link
+handshake, a rejection and a session handshake.
+
+| Change | Requests succeed again after |
+|---|---|
+| Sessions without streams close, and a rejection costs a fifth of a handshake's budget | 10.5 s. Before, the CPU alone stayed saturated for 11 s |
+| Also no copies and fewer probes towards an overloaded neighbour | In that same figure; removing them later changed nothing. Dropped |
+| A peer that answers but ignores the hello counts as overloaded | 8.5 s |
+| Also no races at all while the peer is overloaded | 7.5 s. Dropped: a route that fails during an overload must be replaced |
+
+The wrong guess was that the 25,000 probes per second came from each home's own retries. A trace of single homes showed one per
+second. The rest were races through other homes, started because a link without a handshake could not carry the overload flag.
+The handshakes of 6,000 links and of the requesting homes' sessions take about 5 s of CPU, so only one handshake for both would
+gain much more.
