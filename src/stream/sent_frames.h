@@ -17,6 +17,8 @@ struct SentFrame {
   uint16_t size = 0;
   Kind kind = Kind::kData;
   bool has_fin = false;
+  // Only ends a stream whose exchange is over, so its loss delays no application.
+  bool is_cleanup = false;
 
   // For kData. The FIN occupies the position after the last byte.
   Range GetRange() const { return {offset, offset + size + (has_fin ? 1 : 0)}; }

@@ -24,6 +24,7 @@ class StreamClassifier {
   // Call when new data is sent.
   void HandleSend(Instant now);
   void HandlePeerData() { has_peer_spoken_ = true; }
+  bool HasPeerSpokenLast() const { return has_peer_spoken_; }
 
   void SetPinnedClass(StreamClass pinned_class) { pinned_class_ = pinned_class; }
   StreamClass GetPinnedClass() const { return pinned_class_; }

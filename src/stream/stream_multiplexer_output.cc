@@ -100,7 +100,9 @@ bool StreamMultiplexer::WriteStates(ByteWriter& writer, SentFrames& record) {
     WriteFrame(frame, writer);
     record.push_back({.stream_id = frame.header.stream_id,
                       .offset = stream->state.MarkSent(),
-                      .kind = SentFrame::Kind::kState});
+                      .kind = SentFrame::Kind::kState,
+                      .is_cleanup = frame.is_closed && frame.committed_offset == 0 &&
+                                    stream->receive.IsComplete()});
     stream->is_announced = true;
     MarkFrameSent(*stream);
     table_.Update(*stream);
@@ -145,7 +147,8 @@ std::optional<StreamMultiplexer::WrittenFrame> StreamMultiplexer::WriteData(Stre
                     .offset = pending.begin,
                     .size = static_cast<uint16_t>(*size),
                     .kind = SentFrame::Kind::kData,
-                    .has_fin = has_fin});
+                    .has_fin = has_fin,
+                    .is_cleanup = *size == 0 && stream.classifier.HasPeerSpokenLast()});
   if (pending.begin == send.GetSentOffset()) {
     stream.classifier.HandleSend(GetNow());
   }

@@ -134,8 +134,10 @@ void Circuit::WriteUrgentPacket(OutgoingPayload& payload) {
   }
   const size_t control_size = draft.frames.GetSize();
   WriteStreamFrames(draft, 0);
+  const bool is_cleanup =
+      !draft.record.empty() && std::ranges::all_of(draft.record, &SentFrame::is_cleanup);
   FinishPacket(draft, payload);
-  if (is_ack_critical || draft.frames.GetSize() > control_size) {
+  if (is_ack_critical || (draft.frames.GetSize() > control_size && !is_cleanup)) {
     ScheduleRepetition(payload);
   }
 }
