@@ -9,6 +9,8 @@ namespace {
 constexpr double kBurstAllowance = 48 * 1024;
 // Urgent packets are charged too, but leave the interactive lane this part of the rate.
 constexpr double kMinInteractiveShare = 0.5;
+// That part accumulates for this long, which covers a turn of a busy event loop.
+constexpr Duration kMaxTurnDuration = 10ms;
 // Longer than a neighbour holds a report.
 constexpr Duration kWindowDuration = 30ms;
 // Bulk keeps a shorter queue.
@@ -19,14 +21,19 @@ constexpr double kMinBusyLoad = 0.6;
 constexpr double kUnreportedBytes = 8000;
 // Covers the error of a measurement.
 constexpr double kHeadroom = 0.04;
-// A flood, unlike a burst, exceeds this fraction of the capacity by this many bytes.
-constexpr double kFloodLoad = 0.85;
+// A rate below what was just carried without a queue shows that reports are late or lost.
+constexpr double kMinCarriedFraction = 0.9;
+// A flood exceeds the former fraction of the capacity by kMinFloodBytes. Above the latter, a queue
+// that has stood for kMinStandingTime is the interactive packets' own too.
+constexpr double kFloodLoad = 1.05;
+constexpr double kFullLoad = 0.85;
+constexpr Duration kMinStandingTime = 85ms;
 constexpr double kMinFloodBytes = 80'000;
 // A FIFO that has overflowed holds less than was sent.
 constexpr Duration kMaxPause = 400ms;
 // The queue that growth builds before feedback shows that it has passed the capacity.
 constexpr Duration kGrowthQueue = 10ms;
-constexpr Duration kMaxGrowthDelay = 2ms;
+constexpr Duration kMaxGrowthDelay = 3ms;
 // How long a measured rate does not grow, and how long a learned rate outlives its last use.
 constexpr Duration kHoldTime = 1s;
 constexpr Duration kRateMemory = 10s;
@@ -36,12 +43,13 @@ constexpr Duration kRateMemory = 10s;
 void InteractiveShaper::Refill(Instant now, Bandwidth uplink_capacity) {
   rate_ = learned_rate_.value_or(uplink_capacity);
   budget_.Refill(now, rate_, kBurstAllowance);
+  reserved_budget_.Refill(now, rate_ * kMinInteractiveShare,
+                          rate_.GetBytesIn(kMaxTurnDuration) * kMinInteractiveShare);
 }
 
 Instant InteractiveShaper::GetReleaseTime() const {
-  const Duration max_gap = (rate_ * kMinInteractiveShare).GetTransferTime(kFullPacketSize);
   return std::max(pause_end_time_,
-                  std::min(budget_.GetReleaseTime(), last_interactive_time_ + max_gap));
+                  std::min(budget_.GetReleaseTime(), reserved_budget_.GetReleaseTime()));
 }
 
 void InteractiveShaper::HandlePacketSent(Instant now, Lane lane, size_t size) {
@@ -51,7 +59,8 @@ void InteractiveShaper::HandlePacketSent(Instant now, Lane lane, size_t size) {
   if (lane == Lane::kUrgent) {
     return;
   }
-  last_interactive_time_ = now;
+  reserved_budget_.Consume(static_cast<double>(size));
+  reserved_budget_.LimitDebt(kFullPacketSize);
   AdvanceBins(now);
   bins_[static_cast<size_t>(bin_index_) % bins_.size()] += static_cast<float>(size);
 }
@@ -101,6 +110,7 @@ void InteractiveShaper::FinishWindow(Instant now, Duration loop_delay) {
   }
   busy_start_time_ = now;
   busy_bytes_ = 0;
+  carried_rate_ += (delivery_rate_.GetRate(now) - carried_rate_) / 16;
   if (blocked_until_ < window_.start_time || queue_delay_ > kMaxGrowthDelay ||
       now - measurement_time_ < kHoldTime) {
     growth_start_time_ = now;
@@ -108,10 +118,12 @@ void InteractiveShaper::FinishWindow(Instant now, Duration loop_delay) {
                                                                                     : std::nullopt;
     return;
   }
-  // Growth accelerates once feedback has shown that it built no queue.
+  // From a first guess, growth accelerates once feedback has shown that it built no queue.
   const Duration loop = loop_delay + kWindowDuration;
-  const Duration queue =
-      std::clamp<Duration>(now - growth_start_time_ - loop, kGrowthQueue, loop + kGrowthQueue);
+  const Duration queue = now - measurement_time_ < kRateMemory
+                             ? kGrowthQueue
+                             : std::clamp<Duration>(now - growth_start_time_ - loop, kGrowthQueue,
+                                                    loop + kGrowthQueue);
   const Bandwidth grown_rate =
       delivery_rate_.GetRate(now) * (1 + (ToSeconds(queue) / ToSeconds(loop)));
   learned_rate_ = std::max(rate_, grown_rate);
@@ -124,16 +136,26 @@ void InteractiveShaper::HandleBusyWindow(Instant now, Duration loop_delay) {
   AdvanceBins(now);
   const double fifo_bytes = ComputeFifoBytes(now, capacity);
   if (capacity.GetBytesIn(window_.peak_time) < window_.peak_bytes * kMinBusyLoad ||
-      ComputeFifoBytes(now, capacity * kFloodLoad) < kMinFloodBytes) {
+      capacity < carried_rate_ * kMinCarriedFraction) {
     return;
   }
-  learned_rate_ = capacity * (1 - kHeadroom);
+  // A stalled host delays every link too, but then the packets sent do not explain the delay.
+  const bool is_own_queue =
+      now - busy_start_time_ < kMinStandingTime
+          ? ComputeFifoBytes(now, capacity * kFloodLoad) >
+                std::max(kMinFloodBytes, capacity.GetBytesIn(queue_delay_ / 2))
+          : ComputeFifoBytes(now, capacity * kFullLoad) > kMinFloodBytes;
+  if (!is_own_queue) {
+    return;
+  }
   measurement_time_ = now;
+  learned_rate_ = capacity * (1 - kHeadroom);
   if (now >= next_pause_time_) {
     const Duration pause =
         std::min(std::max(capacity.GetTransferTime(fifo_bytes), queue_delay_), kMaxPause);
     Refill(now, capacity);
     budget_.SetTokens(-capacity.GetBytesIn(pause));
+    reserved_budget_.SetTokens(-capacity.GetBytesIn(pause) * kMinInteractiveShare);
     pause_end_time_ = now + pause;
     next_pause_time_ = pause_end_time_ + loop_delay + kWindowDuration;
   }

@@ -56,10 +56,11 @@ class InteractiveShaper {
   double ComputeFifoBytes(Instant now, Bandwidth capacity) const;
 
   TokenBucket budget_;
+  // The interactive lane's share, which urgent packets do not consume.
+  TokenBucket reserved_budget_;
   Bandwidth rate_ = Bandwidth::Unlimited();
   // Replaces the first guess while it is in use.
   std::optional<Bandwidth> learned_rate_;
-  Instant last_interactive_time_ = kDistantPast;
   // The end of the last window that showed a queue or in which no packet was held back.
   Instant growth_start_time_ = kDistantPast;
   Instant blocked_until_ = kDistantPast;
@@ -74,6 +75,8 @@ class InteractiveShaper {
 
   Window window_;
   RateMeter delivery_rate_{100ms};
+  // The mean delivery rate of the recent windows that showed no queue.
+  Bandwidth carried_rate_;
   Duration queue_delay_{};
   // The consecutive windows that showed a queue.
   Instant busy_start_time_ = kDistantPast;

@@ -20,7 +20,7 @@ constexpr Duration kLongQueueWait = 50ms;
 constexpr Duration kGrowthInterval = 100ms;
 constexpr int kOverloadGrowthCount = 3;
 // Refusals would wait in a longer queue of the network, which congestion control is draining.
-constexpr Duration kMaxRefusalDelay = 70ms;
+constexpr Duration kMaxRefusalDelay = 50ms;
 constexpr int kDelayedGrowthCount = 7;
 // Bounds any queue, such as that of repeated bursts, once it has lasted longer than a failover.
 constexpr Duration kMaxWait = 2s;
@@ -36,12 +36,10 @@ constexpr double kMinLimit = 0.4;
 constexpr double kInitialLimit = 0.85;
 constexpr double kMaxLimit = 1.2;
 // The fraction of the target delay that one increase beyond the capacity queues in a period.
-constexpr double kIncreaseGain = 0.4;
+constexpr double kIncreaseGain = 0.3;
 constexpr double kDecrease = 0.9;
-// If no queue has formed for this many periods, the capacity has risen, and each increase doubles.
-constexpr double kMaxProbingPeriods = 5;
-// The mean queue, relative to a stream's size, of a bottleneck that is about half used.
-constexpr double kBusyQueueFraction = 0.1;
+// A queue that drains this much faster than before shows that the earlier rate is obsolete.
+constexpr double kRecoveryRatio = 4;
 // Added to a round trip, the time until a change of the limit shows in the delay.
 constexpr Duration kFeedbackDelay = 70ms;
 
@@ -64,8 +62,10 @@ bool OverloadDetector::AdmitStream(Instant now, const Sample& sample) {
     // A stream is charged when it is admitted, since its application may write much later.
     const Duration stream_time = limit_.GetTransferTime(GetMeanStreamSize());
     const Duration max_wait = (GetTargetDelay(sample.rtt) + stream_time) / 2;
-    if (limit_.GetTransferTime(static_cast<double>(sample.queued_bytes)) > max_wait ||
-        finish_time_ - now > max_wait) {
+    const bool has_queue =
+        limit_.GetTransferTime(static_cast<double>(sample.queued_bytes)) > max_wait;
+    last_queue_time_ = has_queue ? now : last_queue_time_;
+    if (has_queue || finish_time_ - now > max_wait) {
       return false;
     }
     finish_time_ = std::max(finish_time_, now) + stream_time;
@@ -150,32 +150,31 @@ void OverloadDetector::MeasureCapacity(Instant now, const InteractiveLoad& load)
 
 void OverloadDetector::AdaptLimit(Instant now, const Sample& sample) {
   network_delay_sum_ += sample.network_delay;
-  queued_bytes_sum_ += static_cast<double>(sample.queued_bytes);
   ++sample_count_;
   const Duration period = sample.rtt + kFeedbackDelay;
   if (now - interval_.time < period) {
     return;
   }
   const Duration target = GetTargetDelay(sample.rtt);
-  const int count = std::exchange(sample_count_, 0);
-  const Duration delay = std::exchange(network_delay_sum_, {}) / count;
-  const bool is_busy =
-      std::exchange(queued_bytes_sum_, 0) / count > GetMeanStreamSize() * kBusyQueueFraction;
-  last_queue_time_ = is_busy || delay > target ? now : last_queue_time_;
+  const Duration delay = std::exchange(network_delay_sum_, {}) / std::exchange(sample_count_, 0);
+  const bool is_beyond_capacity =
+      limit_ >= capacity_ * kMaxLimit && last_queue_time_ < interval_.time;
+  step_factor_ = is_beyond_capacity ? 2 * step_factor_ : 1;
+  last_queue_time_ = delay > target ? now : last_queue_time_;
   if (is_draining_) {
     is_draining_ = sample.queued_bytes > kLongQueueBytes / 4 || delay > kMaxRefusalDelay;
+    if (static_cast<double>(sample.load.sent_bytes - interval_.sent_bytes) >
+        kRecoveryRatio * capacity_.GetBytesIn(now - interval_.time)) {
+      growth_ = interval_;
+    }
     MeasureCapacity(now, sample.load);
   } else if (delay > target) {
     limit_ = std::max(std::min(limit_ * kDecrease, GetSendRate()), capacity_ * kMinLimit);
-  } else {
-    const double overdue_periods =
-        (ToSeconds(now - last_queue_time_) / ToSeconds(period)) - kMaxProbingPeriods;
-    const double step = kIncreaseGain * ToSeconds(target) / ToSeconds(period) *
-                        std::exp2(std::max(0.0, overdue_periods));
-    limit_ *= 1 + std::min(step, 1.0);
-    capacity_ = std::max(
-        capacity_, overdue_periods > 0 ? limit_ * kInitialLimit : std::min(limit_, GetSendRate()));
-    limit_ = std::min(limit_, capacity_ * kMaxLimit);
+  } else if (limit_ < capacity_ * kMaxLimit || is_beyond_capacity) {
+    limit_ *=
+        1 + std::min(1.0, step_factor_ * kIncreaseGain * ToSeconds(target) / ToSeconds(period));
+    // The margin keeps the limit at its bound despite rounding.
+    capacity_ = std::max({capacity_, std::min(limit_, GetSendRate()), limit_ / (kMaxLimit * 1.01)});
   }
   interval_ = {now, sample.load.sent_bytes, sample.queued_bytes};
 }

@@ -82,11 +82,12 @@ class OverloadDetector {
   Bandwidth limit_;
   // When the streams admitted so far will have been sent, at `limit_`.
   Instant finish_time_ = kDistantPast;
+  // Doubles in each period that forms no queue at the highest limit, since the capacity has risen.
+  double step_factor_ = 1;
   // When a queue last showed the bottleneck.
   Instant last_queue_time_ = kDistantPast;
   // Of the samples since `interval_` began.
   Duration network_delay_sum_{};
-  double queued_bytes_sum_ = 0;
   int sample_count_ = 0;
 };
 
