@@ -1,17 +1,12 @@
 #pragma once
 
-#include <array>
 #include <boost/intrusive/list.hpp>
-#include <memory>
-#include <optional>
-#include <vector>
 
 #include "base/counters.h"
-#include "base/datagram_sink.h"
-#include "base/ring_queue.h"
-#include "congestion/token_bucket.h"
 #include "link/link.h"
 #include "relay/owner_priority.h"
+#include "relay/packet_pool.h"
+#include "relay/rate_cap.h"
 #include "relay/relay_quota.h"
 
 namespace vantage {
@@ -21,43 +16,28 @@ class RelayQueue;
 // What all relay queues of a node share: packet buffers, the rate cap and the quota.
 class RelayResources {
  public:
-  struct Packet {
-    Instant enqueue_time;
-    // Accumulated before this node. Bulk lane only.
-    std::optional<Duration> queue_delay;
-    PayloadKind kind = PayloadKind::kCircuit;
-    ReportUrgency urgency = ReportUrgency::kPrompt;
-    size_t size = 0;
-    std::array<uint8_t, kMaxDatagramSize> bytes;
-  };
   using WaitHook =
       boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
   RelayResources(Runtime& runtime, NodeCounters& counters, const RelayQuota& quota);
 
-  void SetMaxRates(const SpareRates& max_rates) { max_rates_ = max_rates; }
+  void SetMaxRates(const SpareRates& max_rates);
+  PacketPool& GetPool() { return pool_; }
 
  private:
   friend class RelayQueue;
 
-  // Returns null if the node's buffers are used up. Bulk leaves a reserve for the other lanes.
-  std::unique_ptr<Packet> AllocatePacket(Lane lane);
-  void ReleasePacket(std::unique_ptr<Packet> packet);
   // Returns false, and activates `queue` later, if the rate cap holds it back.
   bool CheckRateCap(RelayQueue& queue);
-  void ChargeRateCaps(size_t size);
   void ActivateWaitingQueues();
 
   Runtime& runtime_;
   NodeCounters& counters_;
   const RelayQuota& quota_;
-  size_t allocated_count_ = 0;
-  std::vector<std::unique_ptr<Packet>> free_packets_;
-
-  SpareRates max_rates_;
+  PacketPool pool_;
   // Each is charged for the packets of all lanes.
-  TokenBucket bulk_budget_;
-  TokenBucket interactive_budget_;
+  RateCap bulk_cap_;
+  RateCap interactive_cap_;
   boost::intrusive::list<WaitHook, boost::intrusive::constant_time_size<false>> waiting_queues_;
   Timer release_timer_;
 };
@@ -73,7 +53,7 @@ class RelayQueue final : public PacketSource, public RelayResources::WaitHook {
 
   // Appends an empty packet for the caller to fill. Returns null, and counts a drop, if the queue
   // is full.
-  RelayResources::Packet* AppendPacket();
+  RelayedPacket* AppendPacket();
   // `declared_code` is the encoded weight in a bulk header.
   void SetWeight(uint8_t declared_code);
   // How long the oldest packet has waited.
@@ -89,7 +69,7 @@ class RelayQueue final : public PacketSource, public RelayResources::WaitHook {
   void PopPacket();
 
   RelayResources& resources_;
-  RingQueue<std::unique_ptr<RelayResources::Packet>> packets_;
+  RelayedPacketList packets_;
   Instant backlog_start_;
   double weight_factor_;
   uint8_t weight_code_ = 0;

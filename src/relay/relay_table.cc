@@ -207,7 +207,7 @@ void RelayTable::EnqueuePacket(Leg& leg, const IncomingPayload& payload,
 
   const bool adds_hop = header.hops && header.hops->size() < RouteMetrics::static_capacity &&
                         payload.bytes.size() + CircuitHeader::kHopMetricsSize <= kMaxDatagramSize;
-  RelayResources::Packet* packet = queue->AppendPacket();
+  RelayedPacket* packet = queue->AppendPacket();
   if (packet == nullptr) {
     return;
   }
@@ -258,6 +258,7 @@ void RelayTable::HandleMaintenanceTimer() {
     }
     return is_idle;
   });
+  resources_.GetPool().Trim();
   quota_.Update();
   maintenance_timer_.ArmAfter(
       is_draining_ ? kDrainQuietTime / 4 : runtime.GetRandom().DrawInterval(kMaintenanceInterval));

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <cstdlib>
 #include <map>
 #include <optional>
 #include <vector>
@@ -9,6 +11,19 @@
 #include "link/test_network.h"
 #include "relay/relay_quota.h"
 #include "wire/log_scale.h"
+
+namespace {
+
+size_t allocation_count = 0;
+
+}  // namespace
+
+void* operator new(size_t size) {
+  ++allocation_count;
+  return std::malloc(size);
+}
+void operator delete(void* pointer) noexcept { std::free(pointer); }
+void operator delete(void* pointer, size_t /*size*/) noexcept { std::free(pointer); }
 
 namespace vantage {
 namespace {
@@ -29,7 +44,7 @@ class MemoryStateStore final : public StateStore {
 
 class RelayTableTest : public testing::Test, public TestNetwork {
  protected:
-  RelayTableTest() {
+  explicit RelayTableTest(Role relay_role = Role::kOffice) : role(relay_role) {
     table.Reconfigure({});
     relay.circuit_callback = [this](Neighbor& from, const IncomingPayload& payload) {
       ByteReader reader(payload.bytes);
@@ -78,8 +93,9 @@ class RelayTableTest : public testing::Test, public TestNetwork {
     }
   }
 
+  Role role;
   TestNode& opener = StartNode(authority.CreateIdentity("opener"), 1);
-  TestNode& relay = StartNode(authority.CreateIdentity("relay", Role::kOffice), 2);
+  TestNode& relay = StartNode(authority.CreateIdentity("relay", role), 2);
   TestNode& responder = StartNode(authority.CreateIdentity("responder"), 3);
   MemoryStateStore store;
   int willingness_change_count = 0;
@@ -115,6 +131,90 @@ TEST_F(RelayTableTest, RefusesRoutesThatDoNotPassFromTheSenderToAKnownNode) {
   EXPECT_EQ(opener.notices, Notices(setups.size(), Reason::kRefused));
   EXPECT_EQ(table.GetCircuitCount(), 0);
   EXPECT_TRUE(delivered_counts.empty());
+}
+
+TEST_F(RelayTableTest, CircuitsBeyondTheLimitPerNeighborAreRefusedUntilOthersExpire) {
+  constexpr CircuitId kLimit = 10'000;
+  for (CircuitId id = 1; id <= kLimit; ++id) {
+    SendPacket(opener, MakeSetup(id), 20);
+    RunFor(1ms);
+  }
+  OpenCircuit(kLimit + 1);
+  EXPECT_EQ(table.GetCircuitCount(), kLimit);
+  EXPECT_EQ(opener.notices, Notices{Reason::kRefused});
+
+  RunFor(70s);
+  OpenCircuit(kLimit + 1);
+  EXPECT_EQ(delivered_counts[kLimit + 1], 1);
+}
+
+class HomeRelayTest : public RelayTableTest {
+ protected:
+  HomeRelayTest() : RelayTableTest(Role::kHome) {}
+};
+
+TEST_F(HomeRelayTest, CircuitsBeyondTheLimitAreRefusedAndTheOthersStillWork) {
+  constexpr CircuitId kLimit = 2000;
+  for (CircuitId id = 1; id <= kLimit + 1; ++id) {
+    SendPacket(opener, MakeSetup(id), 20);
+    RunFor(1ms);
+  }
+  OpenCircuit(1);
+  EXPECT_EQ(table.GetCircuitCount(), kLimit);
+  EXPECT_EQ(opener.notices, Notices{Reason::kRefused});
+  EXPECT_FALSE(delivered_counts.contains(kLimit + 1));
+  EXPECT_EQ(delivered_counts[1], 2);
+}
+
+TEST_F(RelayTableTest, ForwardingAllocatesOnlyWhileTheQueueFirstGrows) {
+  constexpr int kBurstSize = 2000;
+  OpenCircuit(1);
+  const CircuitHeader header{.circuit_id = 1, .lane = Lane::kBulk};
+  Bytes packet;
+  ByteWriter writer(packet);
+  WriteCircuitHeader(header, writer);
+  const size_t header_size = writer.GetSize();
+  writer.Reserve(1000);
+  const std::shared_ptr<Neighbor> from = relay.links.AcquireNeighbor(opener.id);
+  const auto count_burst_allocations = [&] {
+    const size_t initial_count = allocation_count;
+    for (int index = 0; index < kBurstSize; ++index) {
+      table.ForwardPacket(*from, {.kind = PayloadKind::kCircuitBulk, .bytes = packet}, header,
+                          ByteView(packet).subspan(header_size));
+    }
+    return allocation_count - initial_count;
+  };
+  // The test network allocates once for each datagram, and when its lists grow.
+  const auto count_send_allocations = [&] {
+    relay.outbox.reserve(kBurstSize);
+    const size_t initial_count = allocation_count;
+    relay.scheduler.SendPackets();
+    EXPECT_GT(relay.outbox.size(), 0);
+    return allocation_count - initial_count - relay.outbox.size();
+  };
+
+  EXPECT_GE(count_burst_allocations(), kBurstSize - 1);
+  RunFor(2s);
+  for (int round = 0; round < 3; ++round) {
+    EXPECT_EQ(count_burst_allocations(), 0);
+    EXPECT_EQ(count_send_allocations(), 0);
+    RunFor(2s);
+  }
+}
+
+TEST(PacketPoolTest, BuffersAreFreedOnceTheyStayUnused) {
+  PacketPool pool;
+  std::vector<RelayedPacket*> packets(100);
+  std::ranges::generate(packets, [&] { return pool.AcquirePacket(Lane::kBulk); });
+  for (RelayedPacket* packet : packets) {
+    pool.ReleasePacket(*packet);
+  }
+  pool.Trim();
+  EXPECT_EQ(pool.GetAllocatedCount(), 100);
+  for (int round = 0; round < 7; ++round) {
+    pool.Trim();
+  }
+  EXPECT_EQ(pool.GetAllocatedCount(), 0);
 }
 
 TEST_F(RelayTableTest, ThirdNodeCannotSendOnACircuit) {
