@@ -45,6 +45,7 @@ constexpr Duration kPeakDoublingJitter = 15ms;
 constexpr double kShareDecayPerSecond = 0.1;
 constexpr int kMinorCheckCount = 3;
 constexpr double kMaxCompetitionLoss = 0.12;
+constexpr double kSharedBurstGain = 3;
 // However bursts overflow, they leave fast enough that the link's own requests rarely wait.
 constexpr double kMinBurstToLoadRatio = 4;
 
@@ -75,6 +76,10 @@ Bandwidth LinkRateController::GetBurstRate() const {
     return Bandwidth::Unlimited();
   }
   const Bandwidth peak_rate = std::max(share_, *path_.mean_peak_rate);
+  if (!path_.buffer_depth && ceiling_ < peak_rate / 2) {
+    // Other links fill the receiver's downlink. A faster burst gets ahead of more of their packets.
+    return peak_rate * kSharedBurstGain;
+  }
   if (!path_.buffer_depth) {
     return std::clamp(*path_.max_peak_rate * 1.1, peak_rate * 1.1, peak_rate * 1.4);
   }
