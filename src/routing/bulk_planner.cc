@@ -142,27 +142,30 @@ void BulkPlanner::Decide() {
     return;
   }
   const Instant now = context_.GetNow();
+  const AccessState local_state = ClassifyLocalLink();
   const AccessState remote_state = ClassifyAccessLink(*remote_load, demand_);
-  const AccessState previous_state =
-      std::exchange(state_, std::max(ClassifyLocalLink(), remote_state));
+  const AccessState previous_state = std::exchange(state_, std::max(local_state, remote_state));
   decision_time_ = now;
   decision_rate_ = demand_.rate;
   next_decision_time_ =
       now + context_.control.DrawInterval(std::clamp<Duration>(
                 (now - *start_time_) / 3, kMinDecisionInterval, kMaxDecisionInterval));
 
-  const bool is_on_plateau =
-      now < plateau_expiry_ && demand_.rate > plateau_rate_ * kMinSteadyFraction;
   const std::optional<RouteCandidate> direct = candidates_.FindDirectPath(routes_.ListUsed());
   if (direct && preferred_route_.empty() && state_ != AccessState::kHasRoom) {
     Nominate(*direct);
-  } else if (state_ != AccessState::kFull && !is_on_plateau) {
-    if (!candidates_.StartSurvey(routes_.ListUsed(), rtt_)) {
-      NominateRoutes();
-    }
-  } else if (state_ != AccessState::kHasRoom && state_ == previous_state) {
-    // Separate bottlenecks can pass for a full access link, but seldom twice in a row.
-    RemoveRoute();
+    return;
+  }
+  // Separate bottlenecks can pass for a full access link, but seldom twice in a row.
+  const bool is_limited = state_ == AccessState::kFull || local_state == AccessState::kAtPeakRate;
+  if (is_limited && state_ == previous_state && TryRemoveRoute()) {
+    return;
+  }
+  const bool is_on_plateau =
+      now < plateau_expiry_ && demand_.rate > plateau_rate_ * kMinSteadyFraction;
+  if (state_ != AccessState::kFull && !is_on_plateau &&
+      !candidates_.StartSurvey(routes_.ListUsed(), rtt_)) {
+    NominateRoutes();
   }
 }
 
@@ -242,16 +245,17 @@ void BulkPlanner::AddRoute(const Route& route) {
       std::max(next_removal_time_, context_.GetNow() + GetRampTime(rtt_) + kBulkRateWindow);
 }
 
-void BulkPlanner::RemoveRoute() {
+bool BulkPlanner::TryRemoveRoute() {
   const TrackedCircuit& slowest = routes_.FindSlowest(preferred_route_);
   if (routes_.GetAssigned().size() < 2 || context_.GetNow() < next_removal_time_ ||
       !routes_.AreAllWorking() ||
       slowest.GetBulkRate(direction_) > demand_.rate * kMaxRemovedShare) {
-    return;
+    return false;
   }
   trial_.emplace(BulkTrial::Kind::kRemoval, routes_.ListUsed(), rates_.GetRate(kBulkRateWindow));
   trial_->RestartMeasurement(context_.GetNow(), rtt_);
   routes_.Remove(slowest.route);
+  return true;
 }
 
 void BulkPlanner::EvaluateTrial() {

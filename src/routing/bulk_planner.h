@@ -46,7 +46,7 @@ class BulkPlanner final : public BulkPolicy {
   void Nominate(const RouteCandidate& candidate);
   void AdmitNominees();
   void AddRoute(const Route& route);
-  void RemoveRoute();
+  bool TryRemoveRoute();
   void EvaluateTrial();
   void RecordPlateau();
 
