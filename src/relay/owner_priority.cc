@@ -8,9 +8,7 @@ namespace {
 constexpr Bandwidth kMinOwnBulkRate = Bandwidth::FromMbps(0.05);
 // Reserved for the owner, as a multiple of its bulk rate.
 constexpr double kOwnerGrowthFactor = 1.4;
-// Fractions of the capacity. Interactive packets ignore the downlink's ceilings, so beyond the
-// first they would fill its queue.
-constexpr double kMaxInteractiveShare = 0.4;
+// Fractions of the capacity.
 constexpr double kMaxContendedShare = 0.6;
 constexpr double kMinContendedShare = 0.1;
 constexpr double kMinBulkShare = 0.05;

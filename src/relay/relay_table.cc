@@ -17,10 +17,6 @@ constexpr Duration kMaintenanceInterval = 3s;
 constexpr Duration kNoticeInterval = 200ms;
 constexpr Duration kDrainQuietTime = 500ms;
 
-// The weight of a relayed stream, relative to one of the node's own.
-constexpr double kOfficeWeightFactor = 0.7;
-constexpr double kHomeWeightFactor = 0.1;
-
 // A circuit whose interactive lanes exceed this rate, or stay backlogged, is scheduled as bulk.
 constexpr Bandwidth kMaxInteractiveRate = Bandwidth::FromMbps(40);
 constexpr Duration kMaxInteractiveBacklogTime = 250ms;

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "relay/owner_priority.h"
+#include "routing/link_map.h"
+
 namespace vantage {
 namespace {
 
@@ -12,8 +15,6 @@ constexpr double kMinPeakFraction = 0.6;
 // A node that exceeds the peak rate of each of its links has an access link faster than them all.
 constexpr double kMaxPeakFraction = 1.15;
 
-// What RelayTable grants a relayed stream at an office, relative to one of the office's own.
-constexpr double kRelayedWeight = 0.7;
 // Relaying loads both directions alike, so a larger difference is the owner's own traffic. The
 // fraction covers loss and acknowledgments.
 constexpr Bandwidth kMaxOwnerRate = Bandwidth::FromMbps(0.4);
@@ -51,13 +52,11 @@ RelayOffer ComputeRelayOffer(const NodeLoad& load, bool is_office, const BulkDem
   RelayOffer offer{.spare_rate = std::min(GetSpareRate(load.uplink, is_office),
                                           GetSpareRate(load.downlink, is_office))};
   if (is_office && load.uplink.fair_rate > Bandwidth()) {
-    offer.fair_rate = load.uplink.fair_rate * (kRelayedWeight * demand.stream_count);
+    offer.fair_rate = load.uplink.fair_rate * (kOfficeWeightFactor * demand.stream_count);
   } else if (is_office) {
     offer.fair_rate = load.downlink.fair_rate * demand.stream_count;
   }
   return offer;
 }
-
-Bandwidth GetAssumedCapacity(bool is_office) { return Bandwidth::FromMbps(is_office ? 100 : 10); }
 
 }  // namespace vantage

@@ -39,7 +39,4 @@ struct RelayOffer {
 // `load` must be fresh. A home offers nothing while its owner uses the link.
 RelayOffer ComputeRelayOffer(const NodeLoad& load, bool is_office, const BulkDemand& demand);
 
-// The capacity of a relay that has not measured its link.
-Bandwidth GetAssumedCapacity(bool is_office);
-
 }  // namespace vantage

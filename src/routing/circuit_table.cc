@@ -55,8 +55,9 @@ Duration ComputeOverloadCost(const TrackedCircuit& metrics) {
     delay = std::max(delay, hop.relay_wait - kNormalRelayWait);
   }
   // A falling estimate is what remains of an outage. Beside offices, the policer is an endpoint's.
-  const double excess_loss =
-      metrics.is_loss_falling || !metrics.has_home_relay ? 0 : std::max(0.0, metrics.worst_hop_loss - kNormalHopLoss);
+  const double excess_loss = metrics.is_loss_falling || !metrics.has_home_relay
+                                 ? 0
+                                 : std::max(0.0, metrics.worst_hop_loss - kNormalHopLoss);
   return std::min(std::max(delay, Duration::zero()) +
                       Scale(metrics.base_rtt, kExcessLossWeight * excess_loss * excess_loss),
                   kMaxOverloadFactor * metrics.base_rtt);

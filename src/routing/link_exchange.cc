@@ -8,9 +8,12 @@ namespace {
 
 constexpr std::string_view kLinksService = "_links";
 constexpr Duration kQueryTimeout = 3s;
+// Until the reserving session's bulk shows in the measured rate.
 constexpr Duration kReservationLifetime = 3s;
+// A studio's offices and the nearest homes leave a quarter of a report for other links.
 constexpr size_t kReportedOfficeCount = 48;
 constexpr size_t kReportedNearHomeCount = 20;
+// Twice the homes that each home selects.
 constexpr size_t kMaxSubscriberCount = 24;
 // Exceeds the keepalive interval.
 constexpr Duration kMaxSubscriberSilence = 25s;

@@ -12,9 +12,12 @@ constexpr size_t kMaxMeasuredHomeCount = 128;
 // An office reports the nearest of a changing sample, so that thousands of its clients do not all
 // probe the same few homes.
 constexpr size_t kSampledHomeCount = 96;
+// Both bound how often an office reads its thousands of links.
 constexpr Duration kMinSamplingInterval = 1s;
 constexpr Duration kOwnLoadLifetime = 250ms;
+// Spans the first probe of an office and its repetition after the start.
 constexpr Duration kMaxCombinedSampleAge = 30s;
+// The neighbours and the session peers of a home, with room for answers about single targets.
 constexpr size_t kMaxReportCount = 96;
 constexpr size_t kMaxStoredLinkCount = kMaxReportedLinkCount + 16;
 // A link measurement that moves less than this keeps its old values, and the rankings stay valid.
@@ -176,6 +179,16 @@ void LinkMap::StoreReport(NodeId reporter, const LinkReport& report) {
 const LinkMap::Report* LinkMap::FindReport(NodeId reporter) const {
   const auto found = reports_.find(reporter);
   return found == reports_.end() ? nullptr : &found->second;
+}
+
+std::optional<Bandwidth> LinkMap::FindCapacity(NodeId member) const {
+  const Report* report = FindReport(member);
+  if (report == nullptr || report->load.uplink.capacity <= Bandwidth()) {
+    return std::nullopt;
+  }
+  const Bandwidth downlink = report->load.downlink.capacity;
+  return std::min(report->load.uplink.capacity,
+                  downlink > Bandwidth() ? downlink : Bandwidth::Unlimited());
 }
 
 bool LinkMap::IsCrowded(NodeId member) const {

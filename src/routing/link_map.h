@@ -13,6 +13,11 @@ namespace vantage {
 // and so those paths' faults and bottlenecks.
 inline constexpr Duration kMaxCollocatedRtt = 10ms;
 
+// The capacity of a member that has not measured its link: near the low end of its kind.
+inline Bandwidth GetAssumedCapacity(bool is_office) {
+  return Bandwidth::FromMbps(is_office ? 100 : 10);
+}
+
 // The part of the mesh's graph that this node knows: its own measurements, and the reports of its
 // neighbours and session peers. Both tables have a fixed bound. A change of a table invalidates
 // pointers into it.
@@ -60,6 +65,8 @@ class LinkMap {
   void StoreReport(NodeId reporter, const LinkReport& report);
   const boost::container::flat_map<NodeId, Report>& GetReports() const { return reports_; }
   const Report* FindReport(NodeId reporter) const;
+  // The lower of the capacities that `member` has reported for its two directions.
+  std::optional<Bandwidth> FindCapacity(NodeId member) const;
   // True if `member` has declined this node as a neighbour.
   bool IsCrowded(NodeId member) const;
   // True if `first` has reported a link to `second`.

@@ -7,39 +7,19 @@
 namespace vantage {
 namespace {
 
+// About twice the candidates.
 constexpr size_t kMaxTrialCount = 64;
+// The interval is a third of the time since changes were last expected, within these bounds.
 constexpr Duration kMinEnumerationInterval = 200ms;
 constexpr Duration kMaxEnumerationInterval = 20s;
+// From the length of a host's stall to the shortest hold-down.
 constexpr Duration kMinMeasurementLifetime = 3s;
 constexpr Duration kMeasurementLifetime = 5min;
+// From a relay's restart to about two minutes.
 constexpr Duration kMinFailureLifetime = 4s;
 constexpr int kMaxFailureDoublingCount = 5;
-
-// Repair packets hide this much loss, which is also what an unused link assumes. On one hop, 10%
-// then adds 8% to the cost, and 20% adds 46%.
-constexpr double kIgnoredHopLoss = 0.025;
-constexpr double kLossWeight = 15;
-constexpr Duration kRelayCost = 300us;
-// Trials and standbys load a shared office, so a relay must gain more than measurements vary: a
-// link's base round trip by a little, and a single probe, taken on a busy host, by much more.
-constexpr double kLinkErrorFraction = 0.02;
-constexpr double kProbeErrorFraction = 0.1;
-// The round trip below which these errors no longer shrink.
-constexpr Duration kErrorOffset = 40ms;
-constexpr double kTypicalMessageSize = 10'000;
-// The slowest supported access link, less the error of its packet trains.
-constexpr Bandwidth kMinAccessRate = Bandwidth::FromMbps(4);
-// The part of its link that RelayTable lets a home give to relayed requests.
-constexpr double kHomeInteractiveShare = 0.4;
-// Bounds the cost of a home at 400 message times, which no direct path exceeds.
-constexpr double kMaxUtilization = 0.95;
-// Spans several requests at the lowest rate that can overload a home.
-constexpr Duration kLoadAveragingTime = 3s;
-// Each return to an overloaded relay costs seconds of slow requests, so it must be rare.
-constexpr Duration kLoadMemory = 2min;
+// The saving that InteractivePlanner demands of a new route, so that chance decides only ties.
 constexpr double kPerturbationFraction = 0.02;
-constexpr Bandwidth kAssumedOfficeCapacity = Bandwidth::FromMbps(100);
-constexpr Bandwidth kAssumedHomeCapacity = Bandwidth::FromMbps(10);
 // A full relay still gives a newcomer a share.
 constexpr double kMinSpareFraction = 0.1;
 
@@ -53,7 +33,7 @@ RouteRanker::RouteRanker(const RoutingContext& context, NodeId peer)
     : context_(context),
       peer_(peer),
       salt_(context.control.runtime.GetRandom()()),
-      interactive_rate_(kLoadAveragingTime),
+      costs_(context, peer),
       attention_time_(context.GetNow()) {}
 
 // Enumeration is the costly part, so it becomes rarer as the session ages.
@@ -83,6 +63,7 @@ void RouteRanker::ExpectChanges() {
 }
 
 void RouteRanker::RankCandidates() {
+  // Load costs decay.
   ranking_expiry_ = context_.GetNow() + kMaxEnumerationInterval;
   // An unmeasured direct path ranks first, so that it gets measured. The standby covers for it.
   const LinkMap::Measurement* direct = context_.links.FindMeasurement(peer_);
@@ -126,7 +107,7 @@ RouteCandidate RouteRanker::CreateCandidate(const RouteEstimate& estimate) {
   candidate.is_suspect = trial.failure_count > 0;
   if (!candidate.is_suspect) {
     candidate.rtt = trial.rtt;
-    candidate.cost = trial.cost + ComputeLoadCost(route);
+    candidate.cost = trial.cost + costs_.ComputeLoadCost(route);
     candidate.is_estimated = true;
   }
   return candidate;
@@ -137,107 +118,27 @@ bool RouteRanker::HasHomeRelay(const Route& route) const {
                               [this](NodeId relay) { return context_.control.IsOffice(relay); });
 }
 
-std::optional<Bandwidth> RouteRanker::FindRelayCapacity(NodeId relay) const {
-  const LinkMap::Report* report = context_.links.FindReport(relay);
-  if (report == nullptr || report->load.uplink.capacity <= Bandwidth()) {
-    return std::nullopt;
-  }
-  const Bandwidth downlink = report->load.downlink.capacity;
-  return std::min(report->load.uplink.capacity,
-                  downlink > Bandwidth() ? downlink : Bandwidth::Unlimited());
-}
-
 Duration RouteRanker::ComputeCost(const Route& route, Duration rtt, double loss) const {
-  const std::optional<LinkMetrics> direct_link = context_.control.FindLink(peer_);
-  const bool has_direct_rtt = direct_link && direct_link->outbound.base_rtt > Duration::zero();
-  // A young circuit's minimum includes any queue. The link has known the direct path for longer.
-  if (route.empty() && has_direct_rtt) {
-    rtt = std::min(rtt, direct_link->outbound.base_rtt);
-  }
-  const double excess_loss =
-      std::max(0.0, loss - kIgnoredHopLoss * static_cast<double>(route.size() + 1));
-  Duration cost = Scale(rtt, 1 + kLossWeight * excess_loss * excess_loss);
-  if (!route.empty() && context_.IsSharedOffice(peer_)) {
-    cost += Scale(cost + kErrorOffset, has_direct_rtt ? kLinkErrorFraction : kProbeErrorFraction);
-  }
-  return cost + (kRelayCost * std::ssize(route)) + ComputeLoadCost(route);
-}
-
-// Only a rate below that of any access link is certain to be the path's own.
-Duration RouteRanker::ComputeNarrowPathCost(const Route& route) const {
-  const std::optional<LinkMetrics> link =
-      context_.control.FindLink(route.empty() ? peer_ : route.front());
-  if (!link || link->inbound_peak_rate <= Bandwidth()) {
-    return {};
-  }
-  return Scale(link->inbound_peak_rate.GetTransferTime(kTypicalMessageSize),
-               std::clamp(2 * (1 - (link->inbound_peak_rate / kMinAccessRate)), 0.0, 1.0));
-}
-
-// Near a home's limit for requests, this follows the 99th percentile of an M/D/1 queue.
-Duration RouteRanker::ComputeLoadCost(const Route& route) const {
-  const Instant now = context_.GetNow();
-  Bandwidth narrowest = Bandwidth::Unlimited();
-  double overload_seconds = 0;
-  for (const NodeId relay : route) {
-    if (!context_.control.IsOffice(relay)) {
-      narrowest = std::min(narrowest, FindRelayCapacity(relay).value_or(kAssumedOfficeCapacity));
-    }
-    if (const auto overload = overloads_.find(relay); overload != overloads_.end()) {
-      overload_seconds = std::max(overload_seconds, overload->second.Get(now));
-    }
-  }
-  const double utilization = Bandwidth::FromBytesPerSecond(peak_interactive_rate_.Get(now)) /
-                             (narrowest * kHomeInteractiveShare);
-  const double idle_fraction = 1 - std::min(utilization, kMaxUtilization);
-  return Scale(narrowest.GetTransferTime(kTypicalMessageSize),
-               1 / (idle_fraction * idle_fraction)) +
-         FromSeconds(overload_seconds) + ComputeNarrowPathCost(route);
-}
-
-double RouteRanker::DecayingPeak::Get(Instant now) const {
-  return value_ > 0 ? value_ * std::exp(-ToSeconds(now - time_) / ToSeconds(kLoadMemory)) : 0;
-}
-
-bool RouteRanker::DecayingPeak::Raise(Instant now, double value) {
-  const bool is_peak = value > Get(now);
-  if (is_peak) {
-    value_ = value;
-    time_ = now;
-  }
-  return is_peak;
+  return costs_.ComputePathCost(route, rtt, loss) + costs_.ComputeLoadCost(route);
 }
 
 void RouteRanker::RecordInteractiveBytes(uint64_t byte_count) {
-  const Instant now = context_.GetNow();
-  interactive_rate_.Add(now, static_cast<double>(byte_count));
-  if (peak_interactive_rate_.Raise(now, interactive_rate_.GetRate(now).ToBytesPerSecond())) {
+  if (costs_.RecordInteractiveBytes(byte_count)) {
     ranking_expiry_ = kDistantPast;
   }
 }
 
-// An office is at fault only on a route without a home, whose link is far narrower.
 void RouteRanker::RecordOverload(const Route& route, Duration delay) {
-  if (delay <= Duration::zero()) {
-    return;
-  }
-  const Instant now = context_.GetNow();
-  std::erase_if(overloads_,
-                [now](const auto& entry) { return entry.second.Get(now) < ToSeconds(kRelayCost); });
-  for (const NodeId relay : route) {
-    if ((!context_.control.IsOffice(relay) || !HasHomeRelay(route)) &&
-        (overloads_.size() < kMaxTrialCount || overloads_.contains(relay)) &&
-        overloads_[relay].Raise(now, ToSeconds(delay))) {
-      ranking_expiry_ = kDistantPast;
-    }
+  if (costs_.RecordOverload(route, delay)) {
+    ranking_expiry_ = kDistantPast;
   }
 }
 
 Bandwidth RouteRanker::EstimateSpareCapacity(const Route& route) const {
   Bandwidth spare = Bandwidth::Unlimited();
   for (const NodeId relay : route) {
-    const Bandwidth capacity = FindRelayCapacity(relay).value_or(
-        context_.control.IsOffice(relay) ? kAssumedOfficeCapacity : kAssumedHomeCapacity);
+    const Bandwidth capacity = context_.links.FindCapacity(relay).value_or(
+        GetAssumedCapacity(context_.control.IsOffice(relay)));
     const LinkMap::Report* report = context_.links.FindReport(relay);
     const Bandwidth used = report != nullptr ? report->load.uplink.rate : Bandwidth();
     spare = std::min(spare, std::max(capacity - used, capacity * kMinSpareFraction));
@@ -252,7 +153,7 @@ double RouteRanker::GetSamplingKey(const Route& route) const {
     seed = SeededRandom(seed ^ static_cast<uint64_t>(relay))();
   }
   return std::pow(SeededRandom(seed).DrawFraction(),
-                  kAssumedOfficeCapacity / EstimateSpareCapacity(route));
+                  GetAssumedCapacity(true) / EstimateSpareCapacity(route));
 }
 
 Duration RouteRanker::Perturb(const Route& route, Duration cost) const {
@@ -274,7 +175,7 @@ void RouteRanker::RecordMeasurement(const Route& route, Duration rtt, Duration c
   const Duration lifetime =
       std::clamp(4 * trial.lifetime, kMinMeasurementLifetime, kMeasurementLifetime);
   trial = {context_.GetNow() + context_.control.DrawInterval(lifetime), lifetime, rtt,
-           cost - ComputeLoadCost(route)};
+           cost - costs_.ComputeLoadCost(route)};
 }
 
 void RouteRanker::RecordFailure(const Route& route) {

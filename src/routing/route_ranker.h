@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "congestion/rate_meter.h"
+#include "routing/route_cost_model.h"
 #include "routing/route_enumerator.h"
 #include "routing/routing_context.h"
 #include "wire/route.h"
@@ -39,22 +39,16 @@ class RouteRanker {
   void ExpectChanges();
   bool HasHomeRelay(const Route& route) const;
 
-  // The round trip, raised for `loss` (one way), for homes that are narrow for this session's
-  // requests, and for relays that were overloaded. Bulk load does not enter, so it cannot make
-  // interactive routes oscillate.
+  // The sum of the RouteCostModel's costs.
   Duration ComputeCost(const Route& route, Duration rtt, double loss) const;
   // Adds up to 2% to `cost`. The amount is fixed per session and route, and makes each of several
   // near-equal routes win with a probability proportional to its spare capacity.
   Duration Perturb(const Route& route, Duration cost) const;
-  // Returns a fixed random key in (0, 1). The route with the highest key is a sample weighted by
-  // spare capacity.
-  double GetSamplingKey(const Route& route) const;
   // The least unused capacity of the route's relays, or a guess if they have not reported it.
   Bandwidth EstimateSpareCapacity(const Route& route) const;
 
+  // See RouteCostModel.
   void RecordInteractiveBytes(uint64_t byte_count);
-  // A circuit on `route` delays requests by `delay`. The relays at fault keep that cost for a
-  // while, on every route, because the overload ends when the session leaves.
   void RecordOverload(const Route& route, Duration delay);
   // `cost` is a result of ComputeCost() from the same moment.
   void RecordMeasurement(const Route& route, Duration rtt, Duration cost);
@@ -69,39 +63,23 @@ class RouteRanker {
     Instant expiry;
     Duration lifetime{};
     Duration rtt{};
-    // Without ComputeLoadCost(), which changes.
+    // Without the load cost, which changes.
     Duration cost{};
     int failure_count = 0;
   };
 
-  // The highest recent value of a quantity, which decays with the time constant kLoadMemory.
-  class DecayingPeak {
-   public:
-    double Get(Instant now) const;
-    // Returns true if `value` is a new peak.
-    bool Raise(Instant now, double value);
-
-   private:
-    double value_ = 0;
-    Instant time_;
-  };
-
   void RankCandidates();
   RouteCandidate CreateCandidate(const RouteEstimate& estimate);
-  Duration ComputeNarrowPathCost(const Route& route) const;
-  Duration ComputeLoadCost(const Route& route) const;
-  std::optional<Bandwidth> FindRelayCapacity(NodeId relay) const;
+  // Returns a fixed random key in (0, 1). The route with the highest key is a sample weighted by
+  // spare capacity.
+  double GetSamplingKey(const Route& route) const;
   Trial& InsertTrial(const Route& route);
 
   const RoutingContext& context_;
   NodeId peer_;
   uint64_t salt_;
   std::map<Route, Trial> trials_;
-  // In seconds of delay.
-  std::map<NodeId, DecayingPeak> overloads_;
-  RateMeter interactive_rate_;
-  // In bytes per second.
-  DecayingPeak peak_interactive_rate_;
+  RouteCostModel costs_;
   std::vector<RouteEstimate> estimates_;
   std::vector<RouteCandidate> candidates_;
   uint64_t link_map_version_ = 0;

@@ -7,6 +7,7 @@ namespace vantage {
 namespace {
 
 constexpr size_t kMaxPendingCount = 128;
+// Measures 40 offices in 0.6 s.
 constexpr Duration kProbeSpacing = 15ms;
 // Exceeds nearly every round trip, so that a reply is not attributed to a later query.
 constexpr Duration kAttemptTimeout = 800ms;

@@ -1,65 +1,14 @@
-// The choice of interactive and bulk routes, and NAT traversal.
+// The choice of interactive routes, and NAT traversal.
 
 #include <gtest/gtest.h>
 
-#include <algorithm>
-#include <set>
-
 #include "network/report.h"
-#include "network/test_scenarios.h"
-#include "router_test_support.h"
+#include "routing_test_support.h"
 #include "simulator/route_monitor.h"
 #include "simulator/workload_runner.h"
 
 namespace vantage::testbed {
 namespace {
-
-using Names = std::vector<std::string>;
-
-constexpr std::string_view kTiming = "settle_s = 8\nduration_s = 30\nwarmup_s = 15";
-
-// The direct path takes 200 ms, the route through relay-a 60 ms, and that through relay-b 90 ms.
-std::string FormatDetour(double home_down_mbit = 20, double relay_mbit = 100) {
-  return FormatNode("home", 20, home_down_mbit) + FormatNode("office", 200, 200) +
-         FormatNode("relay-a", relay_mbit, relay_mbit) +
-         FormatNode("relay-b", relay_mbit, relay_mbit) + FormatPath("*", "*", 45) +
-         FormatPath("*", "relay-a", 30) + FormatPath("home", "office", 200);
-}
-
-std::string FormatRequests(std::string_view from = "home", std::string_view to = "office") {
-  return FormatTraffic("interactive", from, to,
-                       "rate_per_s = 5\nrequest_bytes = 200\nresponse_bytes = 2000");
-}
-
-// Returns the relays of each circuit of the home's session to the office that `has_role`.
-std::set<Names> ListRoutes(Simulator& simulator, const auto& has_role) {
-  std::set<Names> routes;
-  for (const SessionMetrics& session : GetNode(simulator, "home").ListSessions()) {
-    for (const CircuitMetrics& circuit : session.circuits) {
-      if (session.peer != GetNodeId("office") || !has_role(session.roles, circuit.number)) {
-        continue;
-      }
-      Names relays;
-      for (const NodeId relay : circuit.route) {
-        relays.push_back(WakeRouter(simulator, "office").GetMemberName(relay));
-      }
-      routes.insert(relays);
-    }
-  }
-  return routes;
-}
-
-Names GetInteractiveRoute(Simulator& simulator) {
-  return *ListRoutes(simulator, [](const CircuitRoles& roles, CircuitNumber number) {
-            return roles.interactive == number;
-          }).begin();
-}
-
-std::set<Names> ListBulkRoutes(Simulator& simulator) {
-  return ListRoutes(simulator, [](const CircuitRoles& roles, CircuitNumber number) {
-    return roles.CarriesBulk(number);
-  });
-}
 
 TEST(RoutingTest, FirstRequestTakesOneRoundTripOfTheBestRoute) {
   const Scenario scenario =
@@ -104,6 +53,59 @@ TEST(RoutingTest, LossyRouteYieldsToASlightlySlowerOne) {
   WorkloadRunner runner(scenario);
   runner.Run();
   EXPECT_EQ(GetInteractiveRoute(runner.GetSimulator()), Names{"relay-a"});
+}
+
+TEST(RoutingTest, HomeRelayIsUsedOnlyByRequestsThatFitItsLimit) {
+  for (const int rate_per_s : {1, 40}) {
+    const Scenario scenario = MakeTestScenario(
+        FormatNode("home", 50, 50) + FormatNode("home-relay", 10, 10) +
+            FormatNode("office", 200, 200) + FormatPath("*", "*", 40) +
+            FormatPath("home", "office", 120) +
+            FormatTraffic(
+                "interactive", "home", "office",
+                fmt::format("rate_per_s = {}\nrequest_bytes = 200\nresponse_bytes = 10000",
+                            rate_per_s)) +
+            FormatTraffic("bulk", "home-relay", "office"),
+        "settle_s = 8\nduration_s = 30\nwarmup_s = 6");
+    WorkloadRunner runner(scenario);
+    const RouteMonitor monitor(runner.GetSimulator());
+
+    EXPECT_LT(runner.Run().labels.at(0).time_ms.p99, 135);
+    EXPECT_EQ(GetInteractiveRoute(runner.GetSimulator()),
+              rate_per_s == 1 ? Names{"home-relay"} : Names{});
+    EXPECT_EQ(monitor.ComputeQuality().change_count, 0);
+  }
+}
+
+TEST(RoutingTest, NarrowPathYieldsToASlightlySlowerOne) {
+  const Scenario scenario = MakeTestScenario(
+      FormatDetour() + FormatPath("home", "office", 50, "rate_mbit = 2") +
+          FormatTraffic("interactive", "home", "office",
+                        "rate_per_s = 2\nrequest_bytes = 200\nresponse_bytes = 10000"),
+      kTiming);
+  // The direct path takes 50 ms, and 40 ms more for the response.
+  EXPECT_LT(WorkloadRunner(scenario).Run().labels.at(0).time_ms.p99, 75);
+}
+
+TEST(RoutingTest, LargeMeshUsesARelayThatSavesTenPercent) {
+  const Scenario scenario = MakeTestScenario(
+      FormatDetour() + FormatPath("home", "office", 67) + FormatRequests(), kTiming);
+  WorkloadRunner runner(scenario, {.tuning = {.large_mesh = true}});
+  runner.Run();
+  EXPECT_EQ(GetInteractiveRoute(runner.GetSimulator()), Names{"relay-a"});
+}
+
+TEST(RoutingTest, HomeOfAnotherCityRelaysWhenTheNearestCityFails) {
+  const Scenario scenario =
+      MakeTestScenario(FormatNode("home", 50, 50) + FormatNode("office", 200, 200) +
+                           FormatNode("home-near", 50, 50, "buffer_ms = 100\ncount = 16") +
+                           FormatNode("home-far", 50, 50) + FormatPath("*", "*", 30) +
+                           FormatPath("home-far", "*", 40) + FormatPath("home", "office", 200) +
+                           FormatRequests() + FormatEvent(5, "kill", "node = 'home-near-*'"),
+                       kTiming);
+  WorkloadRunner runner(scenario);
+  runner.GetSimulator().RunUntil(9s);
+  EXPECT_EQ(GetInteractiveRoute(runner.GetSimulator()), Names{"home-far"});
 }
 
 TEST(RoutingTest, RelayThatIsDisabledIsAvoided) {
@@ -170,63 +172,6 @@ TEST(RoutingTest, MonitorShowsNoGainOnTheDirectPolicy) {
   const RouteMonitor monitor(runner.GetSimulator());
   runner.Run();
   EXPECT_EQ(monitor.ComputeQuality().captured_gain, 0);
-}
-
-TEST(BulkRoutingTest, PullSpreadsOverDisjointBottlenecks) {
-  const Scenario scenario =
-      MakeTestScenario(FormatDetour(100, 10) + FormatPath("home", "office", 100, "rate_mbit = 10") +
-                           FormatTraffic("bulk", "home", "office"),
-                       kTiming);
-  WorkloadRunner runner(scenario);
-  EXPECT_GT(runner.Run().bulk.goodput_mbit, 24);
-  EXPECT_EQ(ListBulkRoutes(runner.GetSimulator()).size(), 3);
-}
-
-TEST(BulkRoutingTest, PullThatFillsTheHomeLinkStaysOnTheInteractiveRoute) {
-  const Scenario scenario =
-      MakeTestScenario(FormatDetour(10) + FormatTraffic("bulk", "home", "office"),
-                       "settle_s = 8\nduration_s = 60\nwarmup_s = 40");
-  WorkloadRunner runner(scenario);
-  runner.GetSimulator().RunUntil(59s);
-  EXPECT_FALSE(ListBulkRoutes(runner.GetSimulator()).contains({}));
-  EXPECT_GT(runner.Run().bulk.goodput_ratio, 0.85);
-}
-
-TEST(BulkRoutingTest, PullInALargeMeshLeavesRelaysThatGainNothing) {
-  const Scenario scenario =
-      MakeTestScenario(FormatDetour(10) + FormatTraffic("bulk", "home", "office"),
-                       "settle_s = 8\nduration_s = 60\nwarmup_s = 40");
-  WorkloadRunner runner(scenario, {.tuning = {.large_mesh = true}});
-  runner.GetSimulator().RunUntil(59s);
-  EXPECT_EQ(ListBulkRoutes(runner.GetSimulator()), std::set<Names>{{}});
-  EXPECT_GT(runner.Run().bulk.goodput_ratio, 0.85);
-}
-
-TEST(BulkRoutingTest, IdleHomeRelaysAroundANarrowPath) {
-  const Scenario scenario =
-      MakeTestScenario(FormatNode("home", 50, 50) + FormatNode("home-relay", 10, 10) +
-                           FormatNode("office", 200, 200) + FormatPath("*", "*", 40) +
-                           FormatPath("home", "office", 60, "rate_mbit = 5") +
-                           FormatTraffic("bulk", "home", "office"),
-                       kTiming);
-  EXPECT_GT(WorkloadRunner(scenario).Run().bulk.goodput_mbit, 10);
-}
-
-// Returns the highest coefficient of variation of a relay's throughput.
-double MeasureRelayVariation(const Tuning& tuning) {
-  const Scenario scenario = MakeTestScenario(
-      FormatNode("home", 20, 20, "buffer_ms = 100\ncount = 12") + FormatNode("office", 200, 200) +
-          FormatNode("relay", 8, 8, "buffer_ms = 100\ncount = 3") + FormatPath("relay", "*", 40) +
-          FormatTraffic("bulk", "home-*", "office"),
-      "settle_s = 8\nduration_s = 30\nwarmup_s = 10");
-  const Metrics metrics = WorkloadRunner(scenario, {.tuning = tuning}).Run();
-  EXPECT_EQ(metrics.relays.size(), 3);
-  return std::ranges::max(metrics.relays, {}, &RelayMetrics::variation).variation;
-}
-
-TEST(BulkRoutingTest, RelayLoadSettlesWhereTheNaivePolicyOscillates) {
-  EXPECT_LT(MeasureRelayVariation({}), 0.1);
-  EXPECT_GT(MeasureRelayVariation({.routing = "naive"}), 0.3);
 }
 
 struct NatCase {

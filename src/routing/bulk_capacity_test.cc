@@ -1,0 +1,62 @@
+#include "routing/bulk_capacity.h"
+
+#include <gtest/gtest.h>
+
+#include "routing/link_map.h"
+
+namespace vantage {
+namespace {
+
+AccessLoad MakeLoad(double capacity_mbit, double mbit, double fair_mbit = 0) {
+  return {Bandwidth::FromMbps(capacity_mbit), Bandwidth::FromMbps(mbit),
+          Bandwidth::FromMbps(fair_mbit)};
+}
+
+BulkDemand MakeDemand(double mbit, double stream_count = 1) {
+  return {Bandwidth::FromMbps(mbit), stream_count};
+}
+
+TEST(AccessStateTest, FullLinkHasRoomForASessionBelowItsShare) {
+  const AccessLoad load = MakeLoad(200, 196, 5);
+  EXPECT_EQ(ClassifyAccessLink(load, MakeDemand(4.5)), AccessState::kFull);
+  EXPECT_EQ(ClassifyAccessLink(load, MakeDemand(2)), AccessState::kHasRoom);
+  EXPECT_EQ(ClassifyAccessLink(load, MakeDemand(4.5, 4)), AccessState::kHasRoom);
+}
+
+TEST(AccessStateTest, ShareIsAtMostTheRateOfTheLink) {
+  EXPECT_EQ(ClassifyAccessLink(MakeLoad(30, 29, 60), MakeDemand(27)), AccessState::kFull);
+}
+
+TEST(AccessStateTest, UnmeasuredLinkIsInDoubtOnlyNearItsPeakRate) {
+  EXPECT_EQ(ClassifyAccessLink(MakeLoad(100, 20), MakeDemand(19)), AccessState::kHasRoom);
+  EXPECT_EQ(ClassifyAccessLink(MakeLoad(20, 19), MakeDemand(18)), AccessState::kAtPeakRate);
+  EXPECT_EQ(ClassifyAccessLink(MakeLoad(20, 40), MakeDemand(37)), AccessState::kHasRoom);
+}
+
+TEST(AccessStateTest, SessionRateCountsBeforeTheLinkAverageHasRisen) {
+  EXPECT_EQ(ClassifyAccessLink(MakeLoad(20, 5), MakeDemand(18)), AccessState::kAtPeakRate);
+}
+
+TEST(RelayOfferTest, HomeOffersNothingWhileItsOwnerUsesTheLink) {
+  const RelayOffer relaying =
+      ComputeRelayOffer({MakeLoad(20, 5), MakeLoad(100, 5.2)}, false, MakeDemand(1));
+  const RelayOffer pulling =
+      ComputeRelayOffer({MakeLoad(20, 0.1), MakeLoad(100, 5)}, false, MakeDemand(1));
+  EXPECT_NEAR(relaying.spare_rate.ToMbps(), 15, 0.01);
+  EXPECT_EQ(pulling.spare_rate, Bandwidth());
+}
+
+TEST(RelayOfferTest, OnlyAFullOfficeOffersAFairRate) {
+  const NodeLoad load{MakeLoad(100, 98, 10), MakeLoad(100, 98)};
+  const RelayOffer office = ComputeRelayOffer(load, true, MakeDemand(1, 2));
+  EXPECT_EQ(office.spare_rate, Bandwidth());
+  EXPECT_NEAR(office.fair_rate.ToMbps(), 14, 0.01);
+  EXPECT_EQ(ComputeRelayOffer(load, false, MakeDemand(1, 2)).fair_rate, Bandwidth());
+}
+
+TEST(RelayOfferTest, UnmeasuredRelayOffersTheAssumedCapacity) {
+  EXPECT_EQ(ComputeRelayOffer({}, false, MakeDemand(1)).spare_rate, GetAssumedCapacity(false));
+}
+
+}  // namespace
+}  // namespace vantage

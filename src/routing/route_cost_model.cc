@@ -1,0 +1,141 @@
+#include "routing/route_cost_model.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "relay/owner_priority.h"
+
+namespace vantage {
+namespace {
+
+// Repair packets hide this much loss, which is also what an unused link assumes. On one hop, 10%
+// then adds 8% to the cost, and 20% adds 46%.
+constexpr double kIgnoredHopLoss = 0.025;
+constexpr double kLossWeight = 15;
+// A relay's wake-up and forwarding, in both directions.
+constexpr Duration kRelayCost = 300us;
+// Trials and standbys load a shared office, so a relay must gain more than measurements vary: a
+// link's base round trip by a little, and a single probe, taken on a busy host, by much more.
+constexpr double kLinkErrorFraction = 0.02;
+constexpr double kProbeErrorFraction = 0.1;
+// Added to the round trip, because these errors do not vanish on short paths.
+constexpr Duration kErrorOffset = 40ms;
+
+// The response that the latency promise covers.
+constexpr double kTypicalMessageSize = 10'000;
+// The slowest supported access link, less the error of its packet trains.
+constexpr Bandwidth kMinAccessRate = Bandwidth::FromMbps(4);
+// Bounds the cost of a home at 400 message times.
+constexpr double kMaxUtilization = 0.95;
+// Spans several requests at the lowest rate that can overload a home.
+constexpr Duration kLoadAveragingTime = 3s;
+// A return to an overloaded home costs seconds of slow requests, so it must be rare. An office is
+// overloaded by others or by an outage, and recovers sooner.
+constexpr Duration kHomeLoadMemory = 2min;
+constexpr Duration kOfficeLoadMemory = 30s;
+constexpr size_t kMaxOverloadCount = 64;
+
+}  // namespace
+
+double RouteCostModel::DecayingPeak::Get(Instant now) const {
+  return value_ > 0 ? value_ * std::exp(-ToSeconds(now - time_) / ToSeconds(time_constant_)) : 0;
+}
+
+bool RouteCostModel::DecayingPeak::Raise(Instant now, double value) {
+  const bool is_peak = value > Get(now);
+  if (is_peak) {
+    value_ = value;
+    time_ = now;
+  }
+  return is_peak;
+}
+
+RouteCostModel::RouteCostModel(const RoutingContext& context, NodeId peer)
+    : context_(context),
+      peer_(peer),
+      interactive_rate_(kLoadAveragingTime),
+      peak_interactive_rate_(kHomeLoadMemory) {}
+
+Duration RouteCostModel::ComputePathCost(const Route& route, Duration rtt, double loss) const {
+  const std::optional<LinkMetrics> direct_link = context_.control.FindLink(peer_);
+  const bool has_direct_rtt = direct_link && direct_link->outbound.base_rtt > Duration::zero();
+  // A young circuit's minimum includes any queue. The link has known the direct path for longer.
+  if (route.empty() && has_direct_rtt) {
+    rtt = std::min(rtt, direct_link->outbound.base_rtt);
+  }
+  const double excess_loss =
+      std::max(0.0, loss - kIgnoredHopLoss * static_cast<double>(route.size() + 1));
+  Duration cost = Scale(rtt, 1 + kLossWeight * excess_loss * excess_loss);
+  if (!route.empty() && context_.IsSharedOffice(peer_)) {
+    cost += Scale(cost + kErrorOffset, has_direct_rtt ? kLinkErrorFraction : kProbeErrorFraction);
+  }
+  return cost + (kRelayCost * std::ssize(route));
+}
+
+Duration RouteCostModel::ComputeLoadCost(const Route& route) const {
+  double overload_seconds = 0;
+  for (const NodeId relay : route) {
+    if (const auto overload = overloads_.find(relay); overload != overloads_.end()) {
+      overload_seconds = std::max(overload_seconds, overload->second.Get(context_.GetNow()));
+    }
+  }
+  return FromSeconds(overload_seconds) + ComputeHomeCost(route) + ComputeNarrowPathCost(route);
+}
+
+// Near a home's limit for requests, this follows the 99th percentile of an M/D/1 queue. A home that
+// has not reported its capacity is tried.
+Duration RouteCostModel::ComputeHomeCost(const Route& route) const {
+  Bandwidth narrowest = Bandwidth::Unlimited();
+  for (const NodeId relay : route) {
+    if (!context_.control.IsOffice(relay)) {
+      narrowest = std::min(narrowest,
+                           context_.links.FindCapacity(relay).value_or(GetAssumedCapacity(true)));
+    }
+  }
+  const double utilization =
+      Bandwidth::FromBytesPerSecond(peak_interactive_rate_.Get(context_.GetNow())) /
+      (narrowest * kMaxInteractiveShare);
+  const double idle_fraction = 1 - std::min(utilization, kMaxUtilization);
+  return Scale(narrowest.GetTransferTime(kTypicalMessageSize), 1 / (idle_fraction * idle_fraction));
+}
+
+// Only a rate below that of any access link is certain to be the path's own. The cost rises to a
+// whole message time at half that rate, so noise near the threshold changes little.
+Duration RouteCostModel::ComputeNarrowPathCost(const Route& route) const {
+  const std::optional<LinkMetrics> link =
+      context_.control.FindLink(route.empty() ? peer_ : route.front());
+  if (!link || link->inbound_peak_rate <= Bandwidth()) {
+    return {};
+  }
+  return Scale(link->inbound_peak_rate.GetTransferTime(kTypicalMessageSize),
+               std::clamp(2 * (1 - (link->inbound_peak_rate / kMinAccessRate)), 0.0, 1.0));
+}
+
+bool RouteCostModel::RecordInteractiveBytes(uint64_t byte_count) {
+  const Instant now = context_.GetNow();
+  interactive_rate_.Add(now, static_cast<double>(byte_count));
+  return peak_interactive_rate_.Raise(now, interactive_rate_.GetRate(now).ToBytesPerSecond());
+}
+
+// An office is at fault only on a route without a home, whose link is far narrower.
+bool RouteCostModel::RecordOverload(const Route& route, Duration delay) {
+  if (delay <= Duration::zero()) {
+    return false;
+  }
+  const Instant now = context_.GetNow();
+  std::erase_if(overloads_,
+                [now](const auto& entry) { return entry.second.Get(now) < ToSeconds(kRelayCost); });
+  const auto is_office = [this](NodeId relay) { return context_.control.IsOffice(relay); };
+  const bool are_all_offices = std::ranges::all_of(route, is_office);
+  bool has_risen = false;
+  for (const NodeId relay : route) {
+    if (is_office(relay) == are_all_offices &&
+        (overloads_.size() < kMaxOverloadCount || overloads_.contains(relay))) {
+      const Duration memory = are_all_offices ? kOfficeLoadMemory : kHomeLoadMemory;
+      has_risen |= overloads_.try_emplace(relay, memory).first->second.Raise(now, ToSeconds(delay));
+    }
+  }
+  return has_risen;
+}
+
+}  // namespace vantage

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "congestion/rate_meter.h"
+#include "routing/routing_context.h"
+#include "wire/route.h"
+
+namespace vantage {
+
+// Predicts the time of one session's requests on a route. Bulk load does not enter, so it cannot
+// make interactive routes oscillate.
+class RouteCostModel {
+ public:
+  RouteCostModel(const RoutingContext& context, NodeId peer);
+
+  // The round trip, raised for `loss` (one way) and for each relay.
+  Duration ComputePathCost(const Route& route, Duration rtt, double loss) const;
+  // The time in narrow links and overloaded relays. Unlike the path's cost, it follows the
+  // session's traffic.
+  Duration ComputeLoadCost(const Route& route) const;
+
+  // Both return true if a cost has risen.
+  bool RecordInteractiveBytes(uint64_t byte_count);
+  // A circuit on `route` delays requests by `delay`. The relays at fault keep that cost for a
+  // while, on every route, because the overload ends when the session leaves.
+  bool RecordOverload(const Route& route, Duration delay);
+
+ private:
+  // The highest recent value of a quantity, which decays exponentially.
+  class DecayingPeak {
+   public:
+    explicit DecayingPeak(Duration time_constant) : time_constant_(time_constant) {}
+
+    double Get(Instant now) const;
+    // Returns true if `value` is a new peak.
+    bool Raise(Instant now, double value);
+
+   private:
+    Duration time_constant_;
+    double value_ = 0;
+    Instant time_;
+  };
+
+  Duration ComputeHomeCost(const Route& route) const;
+  Duration ComputeNarrowPathCost(const Route& route) const;
+
+  const RoutingContext& context_;
+  NodeId peer_;
+  // By relay, in seconds of delay.
+  std::map<NodeId, DecayingPeak> overloads_;
+  RateMeter interactive_rate_;
+  // In bytes per second.
+  DecayingPeak peak_interactive_rate_;
+};
+
+}  // namespace vantage
