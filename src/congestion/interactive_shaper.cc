@@ -9,8 +9,8 @@ namespace {
 constexpr double kBurstAllowance = 48 * 1024;
 // Urgent packets are charged too, but leave the interactive lane this part of the rate.
 constexpr double kMinInteractiveShare = 0.5;
-// That part accumulates for this long, which covers a turn of a busy event loop.
-constexpr Duration kMaxTurnDuration = 10ms;
+// The longest turn of an overloaded event loop.
+constexpr Duration kMaxLateness = 15ms;
 // Longer than a neighbour holds a report.
 constexpr Duration kWindowDuration = 30ms;
 // Bulk keeps a shorter queue.
@@ -41,26 +41,38 @@ constexpr Duration kRateMemory = 10s;
 }  // namespace
 
 void InteractiveShaper::Refill(Instant now, Bandwidth uplink_capacity) {
+  if (refill_time_ <= release_time_ && release_time_ < now) {
+    lateness_ = std::max(lateness_, std::min(now - release_time_, kMaxLateness));
+  }
+  refill_time_ = now;
   rate_ = learned_rate_.value_or(uplink_capacity);
-  budget_.Refill(now, rate_, kBurstAllowance);
-  reserved_budget_.Refill(now, rate_ * kMinInteractiveShare,
-                          rate_.GetBytesIn(kMaxTurnDuration) * kMinInteractiveShare);
+  budget_.Refill(now, rate_, 0);
+  reserved_budget_.Refill(now, rate_ * kMinInteractiveShare, 0);
+  turn_bytes_ = rate_.GetBytesIn(2 * (kPacingTick + lateness_));
 }
+
+double InteractiveShaper::GetAllowance() const { return std::max(kBurstAllowance, turn_bytes_); }
 
 Instant InteractiveShaper::GetReleaseTime() const {
   return std::max(pause_end_time_,
-                  std::min(budget_.GetReleaseTime(), reserved_budget_.GetReleaseTime()));
+                  std::min(budget_.GetReleaseTime(GetAllowance()),
+                           reserved_budget_.GetReleaseTime(turn_bytes_ * kMinInteractiveShare)));
+}
+
+void InteractiveShaper::HandleBlocked(Instant release_time) {
+  release_time_ = release_time;
+  blocked_until_ = release_time + (2 * (kPacingTick + lateness_));
 }
 
 void InteractiveShaper::HandlePacketSent(Instant now, Lane lane, size_t size) {
   budget_.Consume(static_cast<double>(size));
-  budget_.LimitDebt(kBurstAllowance +
+  budget_.LimitDebt((2 * GetAllowance()) +
                     rate_.GetBytesIn(std::max(pause_end_time_ - now, Duration())));
   if (lane == Lane::kUrgent) {
     return;
   }
   reserved_budget_.Consume(static_cast<double>(size));
-  reserved_budget_.LimitDebt(kFullPacketSize);
+  reserved_budget_.LimitDebt((turn_bytes_ * kMinInteractiveShare) + kFullPacketSize);
   AdvanceBins(now);
   bins_[static_cast<size_t>(bin_index_) % bins_.size()] += static_cast<float>(size);
 }
@@ -73,7 +85,7 @@ void InteractiveShaper::AdvanceBins(Instant now) {
 }
 
 uint64_t InteractiveShaper::GetFifoBytes() const {
-  return static_cast<uint64_t>(kBurstAllowance - budget_.GetTokens());
+  return static_cast<uint64_t>(-budget_.GetTokens());
 }
 
 // Feedback that predates the end of a pause shows only that there was a queue.
@@ -102,6 +114,7 @@ void InteractiveShaper::HandleFeedback(Instant now, const SampledLink& link,
 }
 
 void InteractiveShaper::FinishWindow(Instant now, Duration loop_delay) {
+  lateness_ -= lateness_ / 8;
   queue_delay_ = window_.delay.IsConclusive() ? window_.delay.GetDelay() : Duration();
   if (queue_delay_ > kStandingDelay) {
     growth_start_time_ = now;
@@ -153,8 +166,10 @@ void InteractiveShaper::HandleBusyWindow(Instant now, Duration loop_delay) {
   if (now >= next_pause_time_) {
     const Duration pause =
         std::min(std::max(capacity.GetTransferTime(fifo_bytes), queue_delay_), kMaxPause);
-    Refill(now, capacity);
-    budget_.SetTokens(-capacity.GetBytesIn(pause));
+    rate_ = *learned_rate_;
+    budget_.Refill(now, rate_, 0);
+    budget_.SetTokens(-kBurstAllowance - capacity.GetBytesIn(pause));
+    reserved_budget_.Refill(now, rate_ * kMinInteractiveShare, 0);
     reserved_budget_.SetTokens(-capacity.GetBytesIn(pause) * kMinInteractiveShare);
     pause_end_time_ = now + pause;
     next_pause_time_ = pause_end_time_ + loop_delay + kWindowDuration;

@@ -23,8 +23,8 @@ class InteractiveShaper {
   // `uplink_capacity` is the first guess.
   void Refill(Instant now, Bandwidth uplink_capacity);
   Instant GetReleaseTime() const;
-  // Interactive packets wait for the release time, and will have left by `end_time`.
-  void HandleBlocked(Instant end_time) { blocked_until_ = end_time; }
+  // Interactive packets wait until `release_time`.
+  void HandleBlocked(Instant release_time);
   bool IsBlocking(Instant now) const { return now <= blocked_until_; }
   // `lane` is not bulk.
   void HandlePacketSent(Instant now, Lane lane, size_t size);
@@ -50,6 +50,8 @@ class InteractiveShaper {
     Duration peak_time{};
   };
 
+  // The bytes that may be sent ahead of the rate.
+  double GetAllowance() const;
   void AdvanceBins(Instant now);
   void FinishWindow(Instant now, Duration loop_delay);
   void HandleBusyWindow(Instant now, Duration loop_delay);
@@ -59,6 +61,12 @@ class InteractiveShaper {
   // The interactive lane's share, which urgent packets do not consume.
   TokenBucket reserved_budget_;
   Bandwidth rate_ = Bandwidth::Unlimited();
+  Instant refill_time_ = kDistantPast;
+  Instant release_time_ = kDistantFuture;
+  // How long after a release time the event loop has recently returned, at most.
+  Duration lateness_{};
+  // What the rate allows in one turn of the event loop, during which time stands still.
+  double turn_bytes_ = 0;
   // Replaces the first guess while it is in use.
   std::optional<Bandwidth> learned_rate_;
   // The end of the last window that showed a queue or in which no packet was held back.

@@ -32,7 +32,7 @@ class InteractiveShaperTest : public testing::Test {
         sent_bytes += kPacketSize;
       }
       if (count > 0) {
-        shaper_.HandleBlocked(now_ + turn_duration_);
+        shaper_.HandleBlocked(shaper_.GetReleaseTime());
       }
     }
     return Bandwidth::FromBytes(sent_bytes, duration).ToMbps();
@@ -89,6 +89,14 @@ TEST_F(InteractiveShaperTest, StallOfHostHoldsNothingBack) {
     fifo_end_time_ = now_ + stall;
     EXPECT_NEAR(RunFor(1s, 70), 70, 0.5);
   }
+}
+
+TEST_F(InteractiveShaperTest, LongTurnsDoNotLowerRate) {
+  has_feedback_ = false;
+  turn_duration_ = 10ms;
+  EXPECT_NEAR(RunFor(1s, 90), 90, 1);
+  first_guess_ = Bandwidth::FromMbps(100);
+  EXPECT_NEAR(RunFor(1s, 90), 90, 1);
 }
 
 TEST_F(InteractiveShaperTest, UrgentPacketsLeaveHalfOfRateOnBusyLoop) {

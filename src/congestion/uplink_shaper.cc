@@ -49,7 +49,7 @@ Instant UplinkShaper::GetReleaseTime(Instant now, Lane lane) {
   if (lane == Lane::kBulk) {
     return RoundUpToTick(release_time);
   }
-  interactive_.HandleBlocked(release_time + GetPacingCredit(runtime_));
+  interactive_.HandleBlocked(release_time);
   return release_time;
 }
 

@@ -8,6 +8,8 @@ namespace {
 // In handshakes, each of which has five X25519 operations and a signature check.
 constexpr double kSignatureCost = 0.2;
 constexpr double kHandshakeBurst = 300;
+// The part of the rate limit that remains while the event loop sheds load.
+constexpr double kOverloadedFraction = 0.5;
 
 }  // namespace
 
@@ -41,8 +43,11 @@ Result<HandshakeService::Acceptance> HandshakeService::Accept(SetupKeyHint hint,
                     std::make_shared<const Certificate>(std::move(*certificate))};
 }
 
+// Established sessions come first.
 Bandwidth HandshakeService::GetRateLimit() const {
-  return Bandwidth::FromBytesPerSecond(context_.get_limits().max_handshakes_per_second);
+  const double fraction =
+      context_.input_delay.ShouldShedLoad(context_.runtime.GetNow()) ? kOverloadedFraction : 1;
+  return Bandwidth::FromBytesPerSecond(context_.get_limits().max_handshakes_per_second * fraction);
 }
 
 bool HandshakeService::TryConsumeBudget() { return TryConsume(kSignatureCost); }

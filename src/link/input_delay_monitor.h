@@ -11,7 +11,8 @@ namespace vantage {
 class InputDelayMonitor {
  public:
   void AddDatagram(Instant now, Instant receive_time) {
-    if (now - receive_time < kMaxNormalDelay) {
+    latest_delay_ = now - receive_time;
+    if (latest_delay_ < kMaxNormalDelay) {
       delayed_since_ = kDistantFuture;
       return;
     }
@@ -20,19 +21,32 @@ class InputDelayMonitor {
     if (receive_time - delayed_since_ >= kMinBacklogTime) {
       overload_end_ = now + kHoldTime;
     }
+    if (receive_time - delayed_since_ >= kMinSheddingTime) {
+      shedding_end_ = now + kHoldTime;
+    }
   }
 
   bool IsOverloaded(Instant now) const { return now < overload_end_; }
+  // The overload has lasted, and the latest datagram waited long, so new work should be refused.
+  bool ShouldShedLoad(Instant now) const {
+    return now < shedding_end_ && latest_delay_ > kMaxDelay;
+  }
+
+  // Well below the delay at which peers time out and add retransmissions to the load.
+  static constexpr Duration kMaxDelay = 20ms;
 
  private:
   // Ten times the longest that the loop postpones a read.
   static constexpr Duration kMaxNormalDelay = 10ms;
   static constexpr Duration kMinBacklogTime = 100ms;
+  static constexpr Duration kMinSheddingTime = 300ms;
   // Bridges the gaps between the peaks of one overload.
   static constexpr Duration kHoldTime = 1s;
 
   Instant delayed_since_ = kDistantFuture;
   Instant overload_end_ = kDistantPast;
+  Instant shedding_end_ = kDistantPast;
+  Duration latest_delay_{};
 };
 
 }  // namespace vantage

@@ -16,6 +16,17 @@ TEST(InputDelayMonitorTest, StandingQueueIsOverloadUntilASecondAfterItsEnd) {
   EXPECT_FALSE(monitor.IsOverloaded(kStartTime + 1300ms));
 }
 
+TEST(InputDelayMonitorTest, LoadIsShedOnlyWhileALastingQueueIsLong) {
+  InputDelayMonitor monitor;
+  Instant now = kStartTime;
+  for (; now <= kStartTime + 400ms; now += 1ms) {
+    monitor.AddDatagram(now, now - 30ms);
+    EXPECT_EQ(monitor.ShouldShedLoad(now), now >= kStartTime + 330ms);
+  }
+  monitor.AddDatagram(now, now - 15ms);
+  EXPECT_FALSE(monitor.ShouldShedLoad(now));
+}
+
 TEST(InputDelayMonitorTest, BacklogOfOneStallIsNotOverload) {
   InputDelayMonitor monitor;
   // The loop reads ten times as fast as the datagrams of the last 500 ms arrived.

@@ -27,6 +27,11 @@ uint64_t NodeAdmission::GetQueuedBytes() const {
 
 Result<> NodeAdmission::AdmitStream() {
   const Instant now = context_.runtime.GetNow();
+  if (context_.input_delay.ShouldShedLoad(now)) {
+    return MakeError(ErrorCode::kOverloaded,
+                     "stream refused: the CPU is overloaded: max_input_delay_ms={}",
+                     InputDelayMonitor::kMaxDelay / 1ms);
+  }
   UplinkShaper& uplink = context_.uplink;
   if (detector_.AdmitStream(
           now, {load_, GetQueuedBytes(), uplink.GetInteractiveShaper(now).GetQueueDelay(now),
