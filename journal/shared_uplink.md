@@ -54,6 +54,12 @@ Percent of the uplink, from `--budget`, with one link per pull and no idle sessi
 Repair packets add 30% to lookups, which average six packets. The 6,000 sessions' keepalives and reports take about 2% more.
 So the busiest office cannot reach 0.85 by itself, and its pulls start from 0.7 of their share.
 
+## Half a share
+
+With Jain's index at 0.99, a few pulls still got 0.30 to 0.49 of their share. The first reading of a trace, that they kept a home
+as a useless second route, was wrong: they had dropped it. Removing a circuit left the other one its half of the session's weight
+for good. With the shares restarted, the lowest of 200 pulls goes from 0.40-0.48 to 0.80-0.82 in three seeds.
+
 ## Restart
 
 The busiest office restarts with 6,000 sessions and 1,600 requests per second, at 10 us per packet. Each client needs a link

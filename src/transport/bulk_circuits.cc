@@ -1,6 +1,7 @@
 #include "transport/bulk_circuits.h"
 
 #include <algorithm>
+#include <iterator>
 
 namespace vantage {
 namespace {
@@ -25,7 +26,9 @@ void BulkCircuits::Assign(const std::vector<Circuit*>& circuits) {
 }
 
 void BulkCircuits::Remove(const Circuit& circuit) {
-  std::erase_if(entries_, [&](const Entry& entry) { return entry.circuit == &circuit; });
+  std::vector<Circuit*> remaining;
+  std::ranges::remove_copy(GetCircuits(), std::back_inserter(remaining), &circuit);
+  Assign(remaining);
 }
 
 const BulkCircuits::Entry* BulkCircuits::FindEntry(const Circuit& circuit) const {

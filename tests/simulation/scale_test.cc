@@ -49,6 +49,17 @@ TEST(ScaleTest, SlowPullsAndNewLinksLeaveTheOfficeFifoEmpty) {
   EXPECT_GE(metrics.bulk.lowest_share, 0.5);
 }
 
+// The first pulls try a home as a second route, and drop it.
+TEST(ScaleTest, PullRegainsItsShareAfterATrialOfAnotherRoute) {
+  const Scenario scenario = MakeTestScenario(
+      FormatStudio(60, 1, 50) + FormatTraffic("bulk", "home-*", "office-*", "start_s = [0, 8]"),
+      "settle_s = 6\nduration_s = 30\nwarmup_s = 14");
+  const Metrics metrics = RunLargeMesh(scenario, {}).metrics;
+
+  SCOPED_TRACE(FormatTextReport(metrics));
+  EXPECT_GE(metrics.bulk.lowest_share, 0.7);
+}
+
 TEST(ScaleTest, OfficeFifoEmptiesAfterCompetingTcpEnds) {
   const Scenario scenario =
       MakeTestScenario(FormatStudio(120, 1, 60) + FormatNode("home-tcp", 1000, 1000) +
