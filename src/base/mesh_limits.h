@@ -24,6 +24,8 @@ struct SessionLimits {
   Duration idle_probe_interval = 18s;
   // Added to the time within which a packet must be acknowledged before its circuit is in doubt.
   Duration health_margin = 0ms;
+  // Added to the time after which an unacknowledged interactive packet is resent.
+  Duration retransmission_margin = 0ms;
   // Extra copies of an urgent packet. Where loss comes from overload, more would add to it.
   size_t max_copy_count = 5;
   // Probes of a circuit that is not in doubt, and their replies, are sent more than once.
@@ -36,6 +38,8 @@ struct SessionLimits {
 struct MeshLimits {
   // Added to the time within which a link's report is due, before the link is probed.
   Duration link_liveness_margin = 0ms;
+  // The same while either end is overloaded.
+  Duration overloaded_link_liveness_margin = 0ms;
   // Each unanswered probe of a link lengthens the next interval by this much.
   Duration link_probe_backoff = 50ms;
   // The mean interval between the packets, other than probes, that go to a silent neighbour.
@@ -48,30 +52,46 @@ struct MeshLimits {
   double max_handshakes_per_second = 1000;
   // Of sessions whose responder is an office.
   SessionLimits office_session;
+  // The same while the office, or the opener's next hop, reports overload. Timeouts are then its
+  // own doing, and the usual reactions would keep it overloaded.
+  SessionLimits overloaded_office_session;
 
-  const SessionLimits& GetSessionLimits(bool is_responder_office) const;
+  const SessionLimits& GetSessionLimits(bool is_responder_office, bool is_overloaded = false) const;
 };
 
 inline constexpr MeshLimits kSmallMeshLimits;
 
-inline constexpr MeshLimits kLargeMeshLimits{.link_liveness_margin = 300ms,
-                                             .link_probe_backoff = 200ms,
-                                             .silent_send_interval = 600ms,
-                                             .jitter_probe_count = 0,
-                                             .min_calibrated_bytes = 100'000,
-                                             .max_handshakes_per_second = 1800,
-                                             .office_session = {.min_keepalive_interval = 4s,
-                                                                .max_keepalive_interval = 4s,
-                                                                .active_probe_interval = 20s,
-                                                                .standby_probe_interval = 40s,
-                                                                .idle_probe_interval = 40s,
-                                                                .health_margin = 100ms,
-                                                                .max_copy_count = 2,
-                                                                .repeats_routine_probes = false,
-                                                                .is_responder_shared = true}};
+inline constexpr MeshLimits kLargeMeshLimits = [] {
+  constexpr SessionLimits kSession{.min_keepalive_interval = 4s,
+                                   .max_keepalive_interval = 4s,
+                                   .active_probe_interval = 20s,
+                                   .standby_probe_interval = 40s,
+                                   .idle_probe_interval = 40s,
+                                   .health_margin = 100ms,
+                                   .max_copy_count = 2,
+                                   .repeats_routine_probes = false,
+                                   .is_responder_shared = true};
+  SessionLimits overloaded_session = kSession;
+  overloaded_session.health_margin = 1s;
+  overloaded_session.retransmission_margin = 300ms;
+  overloaded_session.max_copy_count = 0;
+  return MeshLimits{.link_liveness_margin = 300ms,
+                    .overloaded_link_liveness_margin = 1500ms,
+                    .link_probe_backoff = 200ms,
+                    .silent_send_interval = 600ms,
+                    .jitter_probe_count = 0,
+                    .min_calibrated_bytes = 100'000,
+                    .max_handshakes_per_second = 1800,
+                    .office_session = kSession,
+                    .overloaded_office_session = overloaded_session};
+}();
 
-inline const SessionLimits& MeshLimits::GetSessionLimits(bool is_responder_office) const {
-  return is_responder_office ? office_session : kSmallMeshLimits.office_session;
+inline const SessionLimits& MeshLimits::GetSessionLimits(bool is_responder_office,
+                                                         bool is_overloaded) const {
+  if (!is_responder_office) {
+    return kSmallMeshLimits.office_session;
+  }
+  return is_overloaded ? overloaded_office_session : office_session;
 }
 
 }  // namespace vantage

@@ -315,7 +315,11 @@ Instant Link::GetReportDeadline() const {
 
 void Link::HandleLivenessTimer() {
   const Instant now = context_.runtime.GetNow();
-  const Instant deadline = GetReportDeadline() + context_.get_limits().link_liveness_margin;
+  const MeshLimits& limits = context_.get_limits();
+  const Instant deadline =
+      GetReportDeadline() + (IsPeerOverloaded() || context_.input_delay.IsOverloaded(now)
+                                 ? limits.overloaded_link_liveness_margin
+                                 : limits.link_liveness_margin);
   if (now < deadline) {
     liveness_timer_.ArmAt(deadline);
     return;
@@ -333,7 +337,7 @@ void Link::HandleLivenessTimer() {
   } else {
     liveness_timer_.ArmAfter(context_.runtime.GetRandom().DrawInterval(
         std::max(kMinProbeInterval, path_.GetRtt().GetUpperBound()) +
-            (probe_count_ * context_.get_limits().link_probe_backoff),
+            (probe_count_ * limits.link_probe_backoff),
         0.2));
   }
 }

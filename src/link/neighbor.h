@@ -23,6 +23,9 @@ class Neighbor final : public EgressPort, private Link::Owner {
   NodeId GetId() const { return id_; }
   bool IsUp() const { return active_link_ != nullptr && active_link_->IsUp(); }
   bool IsHoldingBulk() const { return active_link_ == nullptr || active_link_->IsHoldingBulk(); }
+  bool IsPeerOverloaded() const {
+    return active_link_ != nullptr && active_link_->IsPeerOverloaded();
+  }
   // Null if there is no link.
   const Link* GetActiveLink() const { return active_link_; }
   // Cautious defaults if there is no link.

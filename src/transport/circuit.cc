@@ -211,6 +211,8 @@ SentPackets::Timing Circuit::GetTiming(Lane lane) const {
   SentPackets::Timing timing = rtt_.GetTiming(runtime_.GetNow(), lane);
   if (lane == Lane::kBulk) {
     timing.max_age = rtt_.GetMaxBulkAge(owner_.GetAlternativeBulkRtt(*this));
+  } else {
+    timing.max_ack_delay += owner_.GetLimits().retransmission_margin;
   }
   return timing;
 }

@@ -53,7 +53,10 @@ const SessionLimits& Session::GetLimits() const {
       is_opener_ ? peer_certificate_.get()
                  : &context_.handshakes.GetSetupKeys().GetIdentity().certificate;
   const bool is_office = responder != nullptr && responder->role == Role::kOffice;
-  return context_.link_context.get_limits().GetSessionLimits(is_office);
+  const bool is_overloaded =
+      is_opener_ ? interactive_ != nullptr && interactive_->GetNextHop().IsPeerOverloaded()
+                 : context_.link_context.input_delay.IsOverloaded(runtime_.GetNow());
+  return context_.link_context.get_limits().GetSessionLimits(is_office, is_overloaded);
 }
 
 void Session::Close(const Error& error) {
