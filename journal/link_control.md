@@ -128,3 +128,20 @@ Three faults had one shape: a rate learned for bulk limited requests.
   spread vanished, the jitter estimate followed, and the remaining 4 ms looked like a queue. One run
   refused 696 streams.
 - A link that had yielded to a TCP download held its requests to 1 Mbit/s as if they were a flood.
+
+The first of these had a deeper cause, found only when its test kept flipping. Behind a 3 ms uplink
+buffer, all but the first of a batch of MTU probes overflowed. That counted as a suspected black hole
+and caused another batch, forever: 71% of an idle uplink. Losses beside a delivered packet of the same
+batch no longer count, and eight seeds of `cases/short_buffer` without bulk went from 1.26-2.24 to
+1.18-1.21.
+
+## One fix, two regressions
+
+Correcting the buffer test's bias also removed much of its power, and the policed home of `last_mile`
+reached 2.1 in 8 of 14 seeds. The trace showed a second fault: the office had taken three full home
+links for a full uplink, because one link's jitter hid its queue and made it a witness. With that fixed
+3 of 14 remained, and none with a test that looks at the top fifth of the delays.
+
+Jitter was the highest of twelve samples less the lowest, so one host stall gave a link a 4 ms
+allowance for good. At a core bottleneck that link took the most: Jain's index was 0.48-0.98 with a late
+host. With the second highest sample it is 0.95-1.00.

@@ -14,10 +14,11 @@ constexpr Duration kDeepQueueTime = 40ms;
 constexpr Duration kMinDepth = 400us;
 constexpr Duration kDepthLifetime = 5min;
 // The additional loss near the maximum delay that the test looks for.
-constexpr double kOverflowLossRate = 0.12;
+constexpr double kOverflowLossRate = 0.1;
+constexpr double kHighDelayFraction = 0.8;
 // Random loss passes it in about one of e^kDetectionThreshold runs of the test, and a fast link
 // starts hundreds of runs per second.
-constexpr double kDetectionThreshold = 17;
+constexpr double kDetectionThreshold = 12;
 constexpr double kDecay = 1 - (1.0 / 4096);
 
 }  // namespace
@@ -61,7 +62,7 @@ void BufferDepthEstimator::AddDelay(Instant time, Duration delay) {
 }
 
 void BufferDepthEstimator::AddOutcome(Instant time, Duration preceding_delay, bool is_lost) {
-  if (preceding_delay < Scale(max_delay_, 0.7)) {
+  if (preceding_delay < Scale(max_delay_, kHighDelayFraction)) {
     low_delay_count_ = (low_delay_count_ * kDecay) + 1;
     low_delay_loss_count_ = (low_delay_loss_count_ * kDecay) + (is_lost ? 1 : 0);
     return;

@@ -24,6 +24,7 @@ constexpr Duration kMinTokenBucketDelay = 3ms;
 constexpr double kTokenBucketTolerance = 0.01;
 constexpr int kMinTokenBucketWindowCount = 6;
 constexpr Duration kMinTokenBucketEvidenceTime = 300ms;
+constexpr double kRepeatTolerance = 0.05;
 constexpr double kFloorRise = 0.001;
 constexpr Duration kMaxDelayFloor = 4ms;
 constexpr double kDrainGain = 0.4;
@@ -167,6 +168,13 @@ void CapacityEstimator::AddUnsampledInterval(Instant now, const Window& window) 
   }
   drain_fraction_ = 0;
   if (*capacity_ < peak_rate_ * kMinBusyLoad) {
+    // A token bucket passes trains at line rate, and gives the same capacity each time it is empty.
+    if (std::abs((measured_capacity_ / discarded_capacity_) - 1) < kRepeatTolerance &&
+        now >= many_links_until_) {
+      policed_until_ = now + kPolicerMemory;
+      return;
+    }
+    discarded_capacity_ = measured_capacity_;
     capacity_.reset();  // The links' own pulses will find the new capacity sooner.
     return;
   }

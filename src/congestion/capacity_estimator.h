@@ -74,6 +74,8 @@ class CapacityEstimator {
   Bandwidth slow_service_rate_ = Bandwidth::Unlimited();
   Instant slow_service_time_;
   int slow_service_count_ = 0;
+  // The last capacity that the peak rate contradicted.
+  Bandwidth discarded_capacity_ = Bandwidth::Unlimited();
   CompetitionDetector competition_;
   Instant many_links_until_ = kDistantPast;
   // The capacity before other programs' traffic took a part of it.

@@ -9,6 +9,7 @@ namespace {
 // A witness has fewer packets, so its minimum is higher by a pacing batch or so.
 constexpr Duration kWitnessTolerance = 1500us;
 constexpr double kMaxWitnessLoad = 0.8;
+constexpr double kMaxPeakRateError = 0.25;
 // Estimates of the same jitter differ by less than this factor.
 constexpr int kJitterEstimateSpread = 2;
 // Among hundreds of links some always read too low: a new link's base includes the queue, and an
@@ -25,8 +26,11 @@ void CommonDelay::Add(const SampledLink& link, Duration delay, const GrossDelay&
   min_gross_delay_ = std::min(min_gross_delay_, gross.delay);
   min_jitter_ = std::min(min_jitter_, gross.jitter.value_or(Duration::max()));
   AddLink(link.id, link.bulk_rate, link.peak_rate.value_or(Bandwidth()));
-  if (link.is_rate_limited && link.peak_rate &&
-      link.bulk_rate >= *link.peak_rate * kMaxWitnessLoad) {
+  // Jitter makes the peak rate uncertain.
+  const double uncertainty =
+      std::min(kMaxPeakRateError,
+               ToSeconds(gross.jitter.value_or(Duration())) / ToSeconds(kPeakRateDoublingJitter));
+  if (link.peak_rate && link.bulk_rate >= *link.peak_rate * (kMaxWitnessLoad - uncertainty)) {
     return;
   }
   min_witness_delay_ = std::min(min_witness_delay_, delay);
@@ -63,8 +67,17 @@ void CommonDelay::AddLink(uint32_t id, Bandwidth bulk_rate, Bandwidth peak_rate)
 }
 
 bool CommonDelay::IsConclusive() const {
-  return has_several_links_ && (min_delay_ < kBusyDelay ||
-                                min_witness_delay_ < Scale(min_delay_, 1.3) + kWitnessTolerance);
+  const Duration delay = RemoveJitter(min_gross_delay_);
+  return has_several_links_ &&
+         (delay < kBusyDelay || min_witness_delay_ < Scale(delay, 1.3) + kWitnessTolerance);
+}
+
+// A link with few packets takes the swings of the access link's queue for jitter. The access link's
+// own jitter would show on every link, so the lowest estimate bounds it.
+Duration CommonDelay::RemoveJitter(Duration gross_delay) const {
+  return min_jitter_ == Duration::max()
+             ? min_delay_
+             : std::max(min_delay_, gross_delay - (kJitterEstimateSpread * min_jitter_));
 }
 
 std::vector<CommonDelay::WitnessSample> CommonDelay::ListWitnesses() const {
@@ -78,9 +91,6 @@ std::vector<CommonDelay::WitnessSample> CommonDelay::ListWitnesses() const {
 bool CommonDelay::HasManyLinks() const { return ListWitnesses().size() > kTrustedWitnessCount; }
 
 Duration CommonDelay::GetDelay() const {
-  if (min_jitter_ == Duration::max()) {
-    return min_delay_;
-  }
   std::vector<WitnessSample> witnesses = ListWitnesses();
   Duration gross_delay = min_gross_delay_;
   if (witnesses.size() > kTrustedWitnessCount) {
@@ -88,9 +98,7 @@ Duration CommonDelay::GetDelay() const {
     gross_delay =
         witnesses[(witnesses.size() - kTrustedWitnessCount) / kWitnessesPerOutlier].second;
   }
-  // A link with few packets takes the swings of the access link's queue for jitter. The access
-  // link's own jitter would show on every link, so the lowest estimate bounds it.
-  return std::max(min_delay_, gross_delay - (kJitterEstimateSpread * min_jitter_));
+  return RemoveJitter(gross_delay);
 }
 
 }  // namespace vantage

@@ -20,8 +20,6 @@ struct SampledLink {
   uint32_t id = 0;
   // Zero unless the link carries bulk.
   Bandwidth bulk_rate;
-  // Its own controller sets that rate, so it may keep a queue somewhere.
-  bool is_rate_limited = false;
   // Of its narrowest hop.
   std::optional<Bandwidth> peak_rate;
 };
@@ -46,6 +44,7 @@ class CommonDelay {
   // A link ID and a gross delay.
   using WitnessSample = std::pair<uint32_t, Duration>;
 
+  Duration RemoveJitter(Duration gross_delay) const;
   // Returns the lowest sample of each witness.
   std::vector<WitnessSample> ListWitnesses() const;
   void AddLink(uint32_t id, Bandwidth bulk_rate, Bandwidth peak_rate);

@@ -26,6 +26,7 @@ constexpr double kMaxPlateauGapRate = 0.07;
 
 void DelayEstimator::Spread::Add(Duration value) {
   min = std::min(min, value);
+  second_max = std::clamp(value, second_max, max);
   max = std::max(max, value);
   ++count;
 }
@@ -88,9 +89,11 @@ void DelayEstimator::UpdateJitter(State& state, const DelaySample& sample, Durat
   };
   // Jitter keeps packets in order, so beside other links' traffic every sample is near its maximum.
   // A narrow spread therefore lowers the estimate only if it is near the base as well.
-  const Duration own_spread = remove_host_noise(state.jitter_samples.GetSize());
-  const Duration height =
-      remove_host_noise(state.jitter_samples.max - std::min(state.base, state.jitter_samples.min));
+  const Spread& samples = state.jitter_samples;
+  // The highest sample may be a stalled host's. Under jitter the second is about a tenth lower.
+  const Duration top = samples.second_max + ((samples.second_max - samples.min) / 10);
+  const Duration own_spread = remove_host_noise(top - samples.min);
+  const Duration height = remove_host_noise(top - std::min(state.base, samples.min));
   const Duration spread = std::clamp(state.jitter, own_spread, height);
   if (!state.has_jitter) {
     state.jitter = spread;

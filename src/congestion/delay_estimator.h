@@ -40,6 +40,7 @@ class DelayEstimator {
   struct Spread {
     Duration min = kUnknown;
     Duration max = -kUnknown;
+    Duration second_max = -kUnknown;
     int count = 0;
 
     void Add(Duration value);

@@ -96,6 +96,16 @@ TEST_F(DelayEstimatorTest, JitterThatOtherTrafficKeepsAtItsMaximumIsNotAQueue) {
   EXPECT_LT(estimator.GetJitter(Direction::kOutbound), 1ms);
 }
 
+TEST_F(DelayEstimatorTest, OneStallAmongTheFirstSamplesIsNotJitter) {
+  outbound_interval = 20ms;
+  RunFor(100ms);
+  queue_floor = 8ms;
+  RunFor(20ms);
+  queue_floor = 0ms;
+  RunFor(200ms);
+  EXPECT_EQ(estimator.GetJitter(Direction::kOutbound), 0ms);
+}
+
 TEST_F(DelayEstimatorTest, BaseFollowsALongerAndAShorterRoute) {
   RunFor(5s);
   outbound_propagation = 50ms;

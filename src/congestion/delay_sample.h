@@ -10,6 +10,9 @@ namespace vantage {
 // The IP size of a full packet, as the controllers assume it.
 inline constexpr double kFullPacketSize = 1500;
 
+// At this jitter, the peak rate that short trains measure can be wrong by its own size.
+inline constexpr Duration kPeakRateDoublingJitter = 15ms;
+
 // One packet's passage over one direction of a link.
 struct DelaySample {
   // By the sender's clock.

@@ -71,9 +71,9 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
   gap_fraction_ += ((packet.follows_loss ? 1 : 0) - gap_fraction_) / kGapAveragingCount;
 
   window_bytes_ += size;
-  window_delay_.Add({packet.link, sender.is_linked() ? sender.recent_rate_ : Bandwidth(),
-                     now - sender.last_demand_time_ < kDemandTimeout, packet.peak_rate},
-                    packet.queue_delay, packet.gross_delay);
+  window_delay_.Add(
+      {packet.link, sender.is_linked() ? sender.recent_rate_ : Bandwidth(), packet.peak_rate},
+      packet.queue_delay, packet.gross_delay);
   const Duration duration = packet.arrival_time - window_start_;
   if (duration >= kMaxWindowDuration ||
       (duration >= kMinWindowDuration && window_bytes_ >= kMinWindowBytes &&

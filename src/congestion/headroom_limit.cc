@@ -15,7 +15,6 @@ constexpr Duration kMaxGap = 200ms;
 constexpr double kMinDominance = 0.8;
 // The peak rate is noisy, so only this much above the capacity does it show a change.
 constexpr double kRiseRatio = 1.17;
-constexpr Duration kRiseDoublingJitter = 15ms;
 // A smaller rise of the capacity goes unused for this long at most.
 constexpr Duration kHoldTime = 10s;
 
@@ -34,8 +33,8 @@ void HeadroomLimit::AddSample(Instant now, const PathSample& sample, bool is_ful
                               Duration target_delay, const PathProperties& path) {
   const Bandwidth peak_rate = path.mean_peak_rate.value_or(Bandwidth::Unlimited());
   if (IsActive(now) && !is_token_bucket_ &&
-      peak_rate >
-          capacity_ * (kRiseRatio + (ToSeconds(path.jitter) / ToSeconds(kRiseDoublingJitter)))) {
+      peak_rate > capacity_ * (kRiseRatio +
+                               (ToSeconds(path.jitter) / ToSeconds(kPeakRateDoublingJitter)))) {
     end_time_ = now;
     has_peak_rate_risen_ = true;
   }

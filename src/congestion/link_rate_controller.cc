@@ -40,7 +40,6 @@ constexpr Duration kOvershootQueue = 2500us;
 
 // An overshoot this soon after a pulse raised the rate shows that pulses mislead on this path.
 constexpr Duration kOvershootWindow = 400ms;
-constexpr Duration kPeakDoublingJitter = 15ms;
 // A TCP download can take a link's share over several seconds, before it builds a long queue.
 constexpr double kShareDecayPerSecond = 0.1;
 constexpr int kMinorCheckCount = 3;
@@ -136,7 +135,7 @@ void LinkRateController::HandleFeedback(Instant now, const PacketFeedback& feedb
     if (feedback.mark.is_beside_bulk) {
       HandleExcessLoss(now, *delivered_rate);
     } else if (path_.buffer_depth && path_.mean_peak_rate) {
-      policer_.HandleBurstOverflow(GetBurstRate(), *path_.mean_peak_rate);
+      policer_.HandleBurstOverflow(now, GetBurstRate(), *path_.mean_peak_rate);
     }
   }
   if (const auto measurement = pulse_.AddFeedback(feedback, path_)) {
@@ -312,8 +311,9 @@ void LinkRateController::HandlePulse(Instant now, const PulseProbe::Measurement&
                                  0.0, max_step_);
   if (smoothed_queue_delay_ < GetTargetDelay()) {
     // Jitter makes short trains understate the peak rate.
-    const Bandwidth peak_rate = path_.mean_peak_rate.value_or(Bandwidth::Unlimited()) *
-                                (1 + (ToSeconds(path_.jitter) / ToSeconds(kPeakDoublingJitter)));
+    const Bandwidth peak_rate =
+        path_.mean_peak_rate.value_or(Bandwidth::Unlimited()) *
+        (1 + (ToSeconds(path_.jitter) / ToSeconds(kPeakRateDoublingJitter)));
     const Bandwidth limit = policer_.GetBucketRate(now).value_or(peak_rate);
     const Bandwidth raised = std::max(share_, std::min(share_ * (1 + step), limit));
     if (raised > share_ * 1.1) {

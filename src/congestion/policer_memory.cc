@@ -1,6 +1,7 @@
 #include "congestion/policer_memory.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace vantage {
 namespace {
@@ -15,8 +16,9 @@ constexpr Duration kBucketMemory = 20s;
 // sustains.
 constexpr double kMaxPeakToBurstRatio = 16;
 constexpr double kBurstMargin = 1.1;
-constexpr double kBurstReduction = 0.66;
-// Undoes one reduction in about 15 s.
+constexpr double kBurstReduction = 0.5;
+constexpr Duration kBurstOverflowMemory = 4s;
+// Undoes one reduction in about 25 s.
 constexpr double kBurstGrowthPerSecond = 0.03;
 
 }  // namespace
@@ -40,7 +42,11 @@ void PolicerMemory::HandlePolicing(Instant now, Bandwidth share, RandomSource& r
   }
 }
 
-void PolicerMemory::HandleBurstOverflow(Bandwidth burst_rate, Bandwidth peak_rate) {
+void PolicerMemory::HandleBurstOverflow(Instant now, Bandwidth burst_rate, Bandwidth peak_rate) {
+  // A single one may be a run of random loss, or date from before bursts were paced.
+  if (now - std::exchange(burst_overflow_time_, now) > kBurstOverflowMemory) {
+    return;
+  }
   burst_limit_ = std::max(burst_rate * kBurstReduction, peak_rate / kMaxPeakToBurstRatio);
 }
 

@@ -16,7 +16,7 @@ class PolicerMemory {
   // The same without a queue. The limit is tested ever more rarely while it stays the same.
   void HandlePolicing(Instant now, Bandwidth share, RandomSource& random);
   // Interactive bursts at `burst_rate` overflowed a buffer while the link carried no bulk.
-  void HandleBurstOverflow(Bandwidth burst_rate, Bandwidth peak_rate);
+  void HandleBurstOverflow(Instant now, Bandwidth burst_rate, Bandwidth peak_rate);
   // A token bucket ran empty and then delivered `rate`.
   void HandleEmptyBucket(Instant now, Bandwidth rate);
   // Lets the burst limit recover while the share is too low to be what confirms it.
@@ -36,6 +36,7 @@ class PolicerMemory {
   Bandwidth bucket_rate_;
   Instant bucket_until_ = kDistantPast;
 
+  Instant burst_overflow_time_ = kDistantPast;
   Bandwidth burst_limit_ = Bandwidth::Unlimited();
 };
 

@@ -72,8 +72,11 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report) {
   // The two directions' delays add up to a round trip, which resolves the timestamps' wrap-around.
   const Duration inbound_delay = delays_.GetLatestDelay(Direction::kInbound);
   const Duration base_delay = ExpandTimestampDifference(report.base_delay_ticks, -inbound_delay);
-  const SampledLink link{link_id_, pacer_.IsSendingBulk(now) ? controller.GetRate() : Bandwidth(),
-                         pacer_.IsRateLimited(now), peak_rate.GetMeanRate()};
+  // The meter lags a link that ramps up, and the allowed rate overstates one that is held
+  // elsewhere.
+  const Bandwidth rate = pacer_.IsRateLimited(now) ? controller.GetRate() : send_rate_.GetRate(now);
+  const SampledLink link{link_id_, pacer_.IsSendingBulk(now) ? rate : Bandwidth(),
+                         peak_rate.GetMeanRate()};
   const bool is_black_hole = ShowsBlackHole(report, first);
   while (first_unreported_ < end) {
     const uint16_t offset = report.offsets[first_unreported_ - first];
@@ -107,7 +110,7 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
   // Such a loss says nothing about congestion, and would leave the rate near its minimum.
   const bool is_too_large =
       !delay && (is_black_hole || packet.datagram_size > mtu_.GetMaxDatagramSize());
-  mtu_.HandleFeedback(now, packet.datagram_size, !delay);
+  mtu_.HandleFeedback(now, packet.send_time, packet.datagram_size, !delay);
   PacketFeedback feedback{.sample = {packet.send_time, delay.value_or(Duration()), packet.ip_size},
                           .is_lost = !delay,
                           .preceding_bytes = packet.preceding_bytes,

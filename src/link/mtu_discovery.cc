@@ -44,16 +44,18 @@ std::vector<size_t> MtuDiscovery::TakeProbeSizes(Instant now, size_t upper_limit
   return sizes;
 }
 
-void MtuDiscovery::HandleFeedback(Instant now, size_t datagram_size, bool is_lost) {
+void MtuDiscovery::HandleFeedback(Instant now, Instant send_time, size_t datagram_size,
+                                  bool is_lost) {
   if (!is_lost) {
     max_datagram_size_ = std::max(max_datagram_size_, datagram_size);
     if (datagram_size + kReductions.front() > max_datagram_size_) {
       large_loss_count_ = 0;
+      last_delivered_time_ = send_time;
     } else if (datagram_size > kBaseDatagramSize) {
       large_loss_count_ = std::max(0, large_loss_count_ - 1);
     }
   } else if (datagram_size > kBaseDatagramSize && datagram_size <= max_datagram_size_ &&
-             ++large_loss_count_ >= kSuspectLossCount) {
+             send_time != last_delivered_time_ && ++large_loss_count_ >= kSuspectLossCount) {
     if (large_loss_count_ >= kBlackHoleLossCount) {
       *this = {};
     }

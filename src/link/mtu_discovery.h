@@ -20,7 +20,7 @@ class MtuDiscovery {
   std::vector<size_t> TakeProbeSizes(Instant now, size_t upper_limit, Duration timeout);
 
   // For every reported packet, probe or not.
-  void HandleFeedback(Instant now, size_t datagram_size, bool is_lost);
+  void HandleFeedback(Instant now, Instant send_time, size_t datagram_size, bool is_lost);
 
  private:
   size_t max_datagram_size_ = kBaseDatagramSize;
@@ -28,6 +28,9 @@ class MtuDiscovery {
   int round_count_ = 0;
   // Consecutive losses among packets that exceed the base size.
   int large_loss_count_ = 0;
+  // The send time of the last full-sized packet that arrived. Others that left with it and were
+  // lost have overflowed a buffer, as further probes would.
+  Instant last_delivered_time_ = kDistantPast;
 };
 
 }  // namespace vantage

@@ -19,7 +19,7 @@ class MtuDiscoveryTest : public testing::Test {
       }
       sizes.push_back(mtu.GetMaxDatagramSize());
       for (const size_t size : sizes) {
-        mtu.HandleFeedback(now, size, size > path_limit || random.DrawFraction() < loss_rate);
+        mtu.HandleFeedback(now, now, size, size > path_limit || random.DrawFraction() < loss_rate);
       }
     }
     return mtu.GetMaxDatagramSize();
@@ -44,6 +44,21 @@ TEST_F(MtuDiscoveryTest, RandomLossKeepsTheSize) {
   for (int index = 0; index < 10'000; ++index) {
     ASSERT_EQ(RunFor(10ms, kMaxDatagramSize, 0.2), kMaxDatagramSize);
   }
+}
+
+TEST(MtuDiscoveryOverflowTest, ProbesThatOverflowABufferCauseNoMoreProbes) {
+  MtuDiscovery mtu;
+  for (int index = 0; index < 4; ++index) {
+    mtu.HandleFeedback(Instant(), Instant(index * 1ms), 1472, /*is_lost=*/index > 0);
+  }
+  const Instant now(1s);
+  const std::vector<size_t> sizes = mtu.TakeProbeSizes(now, 1472, 100ms);
+  ASSERT_GT(sizes.size(), 3);
+  for (size_t index = 0; index < sizes.size(); ++index) {
+    mtu.HandleFeedback(now, now, sizes[index], /*is_lost=*/index > 0);
+  }
+  EXPECT_TRUE(mtu.TakeProbeSizes(now + 100ms, 1472, 100ms).empty());
+  EXPECT_EQ(mtu.GetMaxDatagramSize(), 1472);
 }
 
 TEST_F(MtuDiscoveryTest, FollowsABlackHoleDownAndLaterBackUp) {

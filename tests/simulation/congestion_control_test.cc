@@ -59,10 +59,7 @@ TEST(CongestionControlTest, YieldingToATcpDownloadDoesNotThrottleRequests) {
 }
 
 TEST(CongestionControlTest, OverflowWithoutBulkDoesNotThrottleRequests) {
-  const Metrics metrics = RunScenarioFile("cases/short_buffer", {.disable_bulk = true});
-  SCOPED_TRACE(FormatTextReport(metrics));
-  ExpectNoFailure(metrics);
-  EXPECT_LE(metrics.labels.at(0).lossless_rtt_ratio.p99, 1.5);
+  EXPECT_LE(MeasureHeadline("cases/short_buffer", 0, {.disable_bulk = true}), 1.35);
 }
 
 }  // namespace
