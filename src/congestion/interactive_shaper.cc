@@ -32,7 +32,7 @@ constexpr double kMinFloodBytes = 80'000;
 // A FIFO that has overflowed holds less than was sent.
 constexpr Duration kMaxPause = 400ms;
 // The queue that growth builds before feedback shows that it has passed the capacity.
-constexpr Duration kGrowthQueue = 10ms;
+constexpr Duration kGrowthQueue = 4ms;
 constexpr Duration kMaxGrowthDelay = 3ms;
 // How long a measured rate does not grow, and how long a learned rate outlives its last use.
 constexpr Duration kHoldTime = 1s;
@@ -86,6 +86,10 @@ void InteractiveShaper::AdvanceBins(Instant now) {
 
 uint64_t InteractiveShaper::GetFifoBytes() const {
   return static_cast<uint64_t>(-budget_.GetTokens());
+}
+
+Bandwidth InteractiveShaper::GetMeasuredLimit(Instant now) const {
+  return now - measurement_time_ < kRateMemory ? rate_ : Bandwidth::Unlimited();
 }
 
 // Feedback that predates the end of a pause shows only that there was a queue.

@@ -34,6 +34,8 @@ class InteractiveShaper {
 
   // The bytes that have been sent ahead of the rate, or that a pause drains.
   uint64_t GetFifoBytes() const;
+  // The rate that a recent flood has shown, which bounds bulk too.
+  Bandwidth GetMeasuredLimit(Instant now) const;
   // The wait in the uplink's FIFO.
   Duration GetQueueDelay(Instant now) const;
 

@@ -24,10 +24,13 @@ constexpr double kMaxRandomLoss = 0.08;
 }  // namespace
 
 void UplinkShaper::Refill(Instant now) {
-  const Bandwidth limit = is_enabled_ ? estimator_.GetLimit(kHeadroom) : Bandwidth::Unlimited();
+  interactive_.Refill(now, is_enabled_ ? estimator_.GetCapacity().value_or(Bandwidth::Unlimited())
+                                       : Bandwidth::Unlimited());
+  const Bandwidth limit =
+      is_enabled_ ? std::min(estimator_.GetLimit(kHeadroom), interactive_.GetMeasuredLimit(now))
+                  : Bandwidth::Unlimited();
   budget_.Refill(now, limit, limit.GetBytesIn(GetPacingCredit(runtime_)));
   budget_.LimitDebt(is_shared_ ? std::max(kMinDebtLimit, limit.GetBytesIn(kMaxDebtDuration)) : 0);
-  interactive_.Refill(now, is_enabled_ ? estimator_.GetCapacity().value_or(limit) : limit);
 }
 
 Instant UplinkShaper::GetReleaseTime(Instant now, Lane lane) {

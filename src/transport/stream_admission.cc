@@ -33,9 +33,9 @@ Result<> NodeAdmission::AdmitStream() {
                      InputDelayMonitor::kMaxDelay / 1ms);
   }
   UplinkShaper& uplink = context_.uplink;
-  if (detector_.AdmitStream(
-          now, {load_, GetQueuedBytes(), uplink.GetInteractiveShaper(now).GetQueueDelay(now),
-                uplink.GetFeedbackAge()})) {
+  const Duration delay = uplink.GetInteractiveShaper(now).GetQueueDelay(now);
+  const Duration rtt = std::max(uplink.GetFeedbackAge() - delay, Duration());
+  if (detector_.AdmitStream(now, {load_, GetQueuedBytes(), delay, rtt})) {
     return {};
   }
   return MakeRefusal("node", detector_);

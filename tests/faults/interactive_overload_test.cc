@@ -145,6 +145,9 @@ TEST_P(InteractiveOverloadTest, DemandThatFitsIsNotRefused) {
 INSTANTIATE_TEST_SUITE_P(
     Bottlenecks, InteractiveOverloadTest,
     ::testing::Values(Bottleneck{"Uplink", MakeTwoSiteScenario(19, 50, 1, 10)},
+                      Bottleneck{.name = "UplinkWithBulk",
+                                 .scenario = MakeTwoSiteScenario(19, 50, 1, 10),
+                                 .pull_count = 2},
                       Bottleneck{"Downlink", MakeTwoSiteScenario(1, 10, 1, 100)},
                       Bottleneck{.name = "DownlinkWithBulk",
                                  .scenario = MakeTwoSiteScenario(1, 10, 1, 100),
