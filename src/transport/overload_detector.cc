@@ -36,7 +36,7 @@ constexpr double kMinLimit = 0.4;
 constexpr double kInitialLimit = 0.85;
 constexpr double kMaxLimit = 1.2;
 // The fraction of the target delay that one increase beyond the capacity queues in a period.
-constexpr double kIncreaseGain = 0.3;
+constexpr double kIncreaseGain = 0.25;
 constexpr double kDecrease = 0.9;
 // A queue that drains this much faster than before shows that the earlier rate is obsolete.
 constexpr double kRecoveryRatio = 4;
