@@ -23,6 +23,8 @@ constexpr Duration kDelayJump = 4ms;
 constexpr Duration kMinSilenceTime = 300ms;
 // An overloaded peer may answer nothing for this long. A longer silence is taken for a failure.
 constexpr Duration kPeerOverloadTime = 5s;
+// A packet that arrives this long after its successors would only make a dead peer seem alive.
+constexpr Duration kMaxReorderTime = 2s;
 constexpr Duration kMinProbeInterval = 150ms;
 // Bulk stops when a report is overdue by this much, which bounds what an outage leaves in flight.
 constexpr Duration kStallMargin = 50ms;
@@ -178,10 +180,10 @@ size_t Link::FinishPacket(Lane lane, const OutgoingPayload& payload, size_t max_
   return ip_size;
 }
 
-void Link::SendControlPacket(ReportUrgency urgency, size_t padded_size) {
+void Link::SendControlPacket(ReportUrgency urgency, PayloadKind kind, size_t padded_size) {
   const size_t max_datagram_size = padded_size > 0 ? padded_size : kBaseDatagramSize;
   OutgoingPayload payload = StartPacket(max_datagram_size);
-  payload.kind = padded_size > 0 ? PayloadKind::kPadding : PayloadKind::kNone;
+  payload.kind = kind;
   payload.urgency = urgency;
   if (padded_size > 0) {
     std::ranges::fill(payload.writer.Reserve(payload.writer.GetRemainingSize()), 0);
@@ -217,7 +219,9 @@ std::optional<IncomingPayload> Link::HandleDatagram(Instant receive_time,
   const uint64_t expected_sequence = replay_window_.GetNextExpected();
   const uint64_t sequence =
       ExpandTruncatedNumber(header.sequence, kSequenceBits, expected_sequence);
-  if (!payload_size || !replay_window_.IsFresh(sequence) ||
+  const bool is_stale =
+      sequence < expected_sequence && receive_time - last_in_order_time_ > kMaxReorderTime;
+  if (!payload_size || is_stale || !replay_window_.IsFresh(sequence) ||
       !IsEqualConstantTime(
           datagram.last(kLinkTagSize),
           ComputeTag(receive_mac_, sequence, header.payload_kind, packet, *payload_size))) {
@@ -231,6 +235,7 @@ std::optional<IncomingPayload> Link::HandleDatagram(Instant receive_time,
   const bool has_moved = sequence >= expected_sequence && address.remote != address_.remote;
   if (sequence >= expected_sequence) {
     address_ = address;
+    last_in_order_time_ = receive_time;
   }
   if (has_moved) {
     StartAddressValidation();
@@ -246,8 +251,10 @@ std::optional<IncomingPayload> Link::HandleDatagram(Instant receive_time,
   if (header.has_report) {
     HandleReport(report);
   }
-  if (has_moved || (!is_up_ && !is_unknown_at_peer_ &&
-                    last_receive_time_ - last_probe_time_ > kMinProbeInterval)) {
+  if (has_moved) {
+    SendControlPacket(ReportUrgency::kImmediate, PayloadKind::kAddressChange);
+  } else if (!is_up_ && !is_unknown_at_peer_ &&
+             last_receive_time_ - last_probe_time_ > kMinProbeInterval) {
     SendProbe();
   }
   return IncomingPayload{
@@ -367,7 +374,7 @@ void Link::HandleCalibrationTimer() {
     const std::vector<size_t> sizes =
         mtu.TakeProbeSizes(now, upper_limit, path_.GetRtt().GetUpperBound() + kLazyReportDelay);
     for (const size_t size : sizes) {
-      SendControlPacket(ReportUrgency::kNone, size);
+      SendControlPacket(ReportUrgency::kNone, PayloadKind::kPadding, size);
     }
     if (!sizes.empty()) {
       SendControlPacket(ReportUrgency::kPrompt);

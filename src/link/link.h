@@ -100,7 +100,8 @@ class Link {
                             ByteView packet, size_t payload_size);
   OutgoingPayload StartPacket(size_t max_datagram_size);
   size_t FinishPacket(Lane lane, const OutgoingPayload& payload, size_t max_datagram_size);
-  void SendControlPacket(ReportUrgency urgency, size_t padded_size = 0);
+  void SendControlPacket(ReportUrgency urgency, PayloadKind kind = PayloadKind::kNone,
+                         size_t padded_size = 0);
   void SendHello();
   void ScheduleReport(ReportUrgency urgency);
   void HandleReport(const DelayReport& report);
@@ -131,6 +132,8 @@ class Link {
   bool has_been_up_ = false;
   bool is_unknown_at_peer_ = false;
   Instant last_receive_time_;
+  // When the highest sequence number so far arrived.
+  Instant last_in_order_time_;
   Instant peer_overload_end_ = kDistantPast;
 
   // A report of this sequence number or a later one proves that the peer is at `address_`. Until

@@ -43,6 +43,14 @@ LinkTable::LinkTable(LinkContext& context, EgressScheduler& scheduler, Handshake
   expiry_timer_.ArmAfter(kExpiryInterval);
   members_.AddRevocationCallback(
       [this](const Revocation&) { expiry_timer_.ArmAt(context_.runtime.GetNow()); });
+  members_.AddRecordCallback([this](const MemberRecordPtr& previous,
+                                    const MemberRecordPtr& current) {
+    if (previous && current && current->IsOffice() && previous->addresses != current->addresses) {
+      if (const auto neighbor = neighbors_.find(current->GetId()); neighbor != neighbors_.end()) {
+        neighbor->second->FollowAddressChange(*previous, *current);
+      }
+    }
+  });
 }
 
 void LinkTable::SetHandlers(NeighborObserver& observer, CircuitHandler& circuit_handler) {
@@ -85,6 +93,9 @@ bool LinkTable::HandleLinkPacket(Instant receive_time, const AddressPair& addres
     case PayloadKind::kNone:
     case PayloadKind::kPadding:
       return true;
+    case PayloadKind::kAddressChange:
+      AnnounceAddress(neighbor->GetId());
+      return true;
     case PayloadKind::kMessage:
       observer_->HandleMessage(neighbor->GetId(), payload->bytes);
       return true;
@@ -100,6 +111,16 @@ bool LinkTable::HandleLinkPacket(Instant receive_time, const AddressPair& addres
       return circuit_handler_->HandleCircuitPacket(*neighbor, *payload);
   }
   return false;
+}
+
+// The other peers cannot reach this node until they have had a packet from its new address.
+void LinkTable::AnnounceAddress(NodeId reporter) {
+  if (announcement_budget_.TryConsume(context_.runtime.GetNow())) {
+    for (const auto& [id, neighbor] : neighbors_) {
+      neighbor->SendProbe();
+    }
+    observer_->HandleLinkUp(reporter);
+  }
 }
 
 bool LinkTable::HandleSetupDatagram(const AddressPair& address, ByteView datagram) {

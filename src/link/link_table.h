@@ -63,6 +63,7 @@ class LinkTable final : public Neighbors {
   bool HandleRecordReply(const SocketAddress& address, ByteView body);
   bool HandleUnknownLink(const SocketAddress& address, ByteView body);
 
+  void AnnounceAddress(NodeId reporter);
   // Answers an unauthenticated datagram, within a rate limit.
   void SendSetupReply(const AddressPair& address, SetupType type, ByteView body);
   // Fills all but the peer's certificate.
@@ -81,6 +82,8 @@ class LinkTable final : public Neighbors {
   boost::unordered_flat_map<LinkId, LinkEntry> links_;
   std::map<NodeId, std::shared_ptr<Neighbor>> neighbors_;
   TokenBucket reply_budget_;
+  // Every peer that an announcement reaches reports the change again.
+  ActionBudget announcement_budget_{2s, 1};
   Timer expiry_timer_;
 };
 

@@ -226,6 +226,16 @@ TEST_F(LinkTableTest, KeepaliveReportsAnOutageAndItsEnd) {
   EXPECT_EQ(client.link_up_count, 2);
 }
 
+TEST_F(LinkTableTest, PacketThatArrivesLongAfterItsSuccessorIsDropped) {
+  Send(client, *server, "first");
+  const std::vector<TestDatagram> delayed = Capture("delayed");
+  Send(client, *server, "last", 5s);
+  for (const TestDatagram& datagram : delayed) {
+    Deliver(datagram);
+  }
+  EXPECT_EQ(server->messages, (Messages{"first", "last"}));
+}
+
 TEST_F(LinkTableTest, FewCircuitsAreAdmittedTowardsAnOverloadedOrSilentPeer) {
   const auto count_admissions = [&] {
     int count = 0;

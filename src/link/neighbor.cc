@@ -163,6 +163,12 @@ void Neighbor::RemoveLink(const Link& link) {
   SelectActiveLink();
 }
 
+void Neighbor::SendProbe() {
+  if (active_link_ != nullptr) {
+    active_link_->SendProbe();
+  }
+}
+
 void Neighbor::HandlePacketReceived(Link& link) {
   if (&link == active_link_ || link.IsUnknownAtPeer()) {
     return;
@@ -200,6 +206,19 @@ void Neighbor::HandleRecordReply(const SocketAddress& address, const MemberRecor
     RemoveLink(**stale);
     OpenLink(address, record.setup_key,
              std::make_shared<const Certificate>(record.GetCertificate()));
+  }
+}
+
+void Neighbor::FollowAddressChange(const MemberRecord& previous, const MemberRecord& current) {
+  if (active_link_ == nullptr ||
+      std::ranges::count(current.addresses, active_link_->GetAddress().remote) > 0) {
+    return;
+  }
+  for (const SocketAddress& address : current.addresses) {
+    if (std::ranges::count(previous.addresses, address) == 0) {
+      OpenLink(address, current.setup_key,
+               std::make_shared<const Certificate>(current.GetCertificate()));
+    }
   }
 }
 

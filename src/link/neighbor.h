@@ -45,10 +45,15 @@ class Neighbor final : public EgressPort, private Link::Owner {
 
   // The rest is for the LinkTable.
   Link& AddLink(Link::Parameters parameters);
+  // Probes the link that carries the traffic, if there is one.
+  void SendProbe();
   void HandlePacketReceived(Link& link);
   void HandleUnknownAtPeer(Link& link);
   // The peer at `address` has shown `record`. Repeats a hello that used another setup key.
   void HandleRecordReply(const SocketAddress& address, const MemberRecord& record);
+  // Opens links to the addresses that the peer's record has gained, if the present link leads to
+  // one that it has lost. A NAT drops what the peer sends from a new address.
+  void FollowAddressChange(const MemberRecord& previous, const MemberRecord& current);
   // Removes idle links and those of a revoked peer. Returns true if nothing else needs this object.
   bool RemoveExpiredLinks();
   // Removes the links whose hello is unanswered, so that the next attempt makes a new one.

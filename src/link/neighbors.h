@@ -71,7 +71,8 @@ class NeighborObserver {
   virtual void HandleRecordReply(const SocketAddress& address, NodeId member) = 0;
   // `address` answered with a record that failed verification, such as one of a foreign CA.
   virtual void HandleInvalidRecord(const SocketAddress& address, std::string_view reason) = 0;
-  // A link to `peer` came up, whichever side opened it. Repeats when a new link replaces it.
+  // A link to `peer` came up, whichever side opened it. Repeats when a new link replaces it,
+  // or `peer` reports that this node's address has changed.
   virtual void HandleLinkUp(NodeId peer) = 0;
   // No link to `peer` is up any more.
   virtual void HandleLinkDown(NodeId peer) = 0;

@@ -24,7 +24,8 @@ constexpr Duration kRemeasurementAge = 10min;
 // Even 1.5 times these intervals keeps a NAT mapping of 30 s open.
 constexpr Duration kOfficeKeepaliveInterval = 8s;
 constexpr Duration kCandidateKeepaliveInterval = 15s;
-// After its address changes, a home that offers a service is unreachable until it next sends.
+// After its address changes, an office or a home that offers a service is unreachable until it next
+// sends.
 constexpr Duration kServerKeepaliveInterval = 1500ms;
 
 // A current neighbour is replaced only by a member that is clearly nearer.
@@ -287,6 +288,8 @@ void NeighborSelector::SelectNeighbors() {
   };
   const auto is_selected = [this](NodeId member) { return IsSelected(member); };
   if (context_.is_office) {
+    select(SelectNearest(offices, kMaxRendezvousOfficeCount, is_selected),
+           kServerKeepaliveInterval);
     const std::set<NodeId>& known = directory_.GetReplica().GetOffices();
     if (known.size() <= kOfficeMeshSize) {
       select(known, kOfficeKeepaliveInterval);

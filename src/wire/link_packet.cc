@@ -68,7 +68,7 @@ void WriteLinkHeader(const LinkHeader& header, ByteWriter& writer) {
 LinkHeader ReadLinkHeader(ByteReader& reader) {
   const uint8_t flags = reader.ReadU8();
   if ((flags & kLinkPacketFlag) == 0 ||
-      (flags & 7) > static_cast<uint8_t>(PayloadKind::kCircuitBulk)) {
+      (flags & 7) > static_cast<uint8_t>(PayloadKind::kAddressChange)) {
     reader.Invalidate();
     return {};
   }

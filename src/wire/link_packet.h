@@ -94,6 +94,8 @@ enum class PayloadKind : uint8_t {
   // A circuit packet of the bulk lane with a minimal header. The link's tag covers that header and
   // the end-to-end tag but not the ciphertext between them, which saves relays a pass over it.
   kCircuitBulk = 5,
+  // No payload. The sender has seen the receiver's address change.
+  kAddressChange = 6,
 };
 
 // How soon the receiver must report a packet.

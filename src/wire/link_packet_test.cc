@@ -98,7 +98,7 @@ auto GetFields(const LinkHeader& header) {
 
 TEST(LinkPacketTest, HeaderRoundTripsAndRejectsTruncation) {
   CheckProperty([](TestValues& values) {
-    const LinkHeader header{.payload_kind = static_cast<PayloadKind>(values.DrawBelow(6)),
+    const LinkHeader header{.payload_kind = static_cast<PayloadKind>(values.DrawBelow(7)),
                             .urgency = static_cast<ReportUrgency>(values.DrawBelow(4)),
                             .has_report = values.DrawFlag(),
                             .is_overloaded = values.DrawFlag(),
@@ -124,7 +124,7 @@ TEST(LinkPacketTest, HeaderHasTheDocumentedLayout) {
 }
 
 TEST(LinkPacketTest, HeaderWithReservedBitOrUnknownKindIsInvalid) {
-  for (const uint8_t flags : {0x00, 0x40, 0x86, 0x87}) {
+  for (const uint8_t flags : {0x00, 0x40, 0x87, 0xc7}) {
     const Bytes encoded(LinkHeader::kSize, flags);
     ByteReader reader(encoded);
     ReadLinkHeader(reader);
