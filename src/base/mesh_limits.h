@@ -30,6 +30,8 @@ struct SessionLimits {
   size_t max_copy_count = 5;
   // Probes of a circuit that is not in doubt, and their replies, are sent more than once.
   bool repeats_routine_probes = true;
+  // A new stream fails unless a large packet passes, if need be a padded ping.
+  bool verifies_new_streams = true;
   // The responder serves thousands of sessions, so the direct path has no standby, and trials and
   // searches draw on the smaller ActionBudgets.
   bool is_responder_shared = false;
@@ -75,6 +77,7 @@ inline constexpr MeshLimits kLargeMeshLimits = [] {
   overloaded_session.health_margin = 1s;
   overloaded_session.retransmission_margin = 300ms;
   overloaded_session.max_copy_count = 0;
+  overloaded_session.verifies_new_streams = false;
   return MeshLimits{.link_liveness_margin = 300ms,
                     .overloaded_link_liveness_margin = 1500ms,
                     .link_probe_backoff = 200ms,

@@ -8,7 +8,6 @@ namespace vantage {
 namespace {
 
 constexpr size_t kMaxUnreportedCount = 1 << 16;
-constexpr size_t kDataSize = 600;
 constexpr size_t kBlackHoleLossCount = 7;
 constexpr uint64_t kMaxCountedGap = 16;
 // A buffer that is shallow, or that others fill, overflows in episodes, which an average
@@ -94,7 +93,8 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report) {
 bool LinkPath::ShowsBlackHole(const DelayReport& report, uint64_t first_sequence) const {
   size_t lost_count = 0;
   for (size_t index = first_unreported_ - first_sequence; index < report.offsets.size(); ++index) {
-    if (sent_packets_[first_sequence + index - first_unreported_].datagram_size >= kDataSize) {
+    if (sent_packets_[first_sequence + index - first_unreported_].datagram_size >=
+        kLargePacketSize) {
       if (report.offsets[index] != DelayReport::kMissing) {
         return false;
       }

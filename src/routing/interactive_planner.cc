@@ -79,15 +79,25 @@ void InteractivePlanner::Update() {
 
 bool InteractivePlanner::NeedsCircuit(const TrackedCircuit& circuit) const {
   const Instant now = context_.GetNow();
+  const TrackedCircuit* current = circuits_.Find(route_);
+  // Its probes find the end of an outage sooner than the next race would.
+  if (circuit.state != CircuitState::kRefused && !current->IsWorking() && IsRouteUrgent() &&
+      circuits_.GetCircuits().size() <= 2 * kRaceWidth) {
+    return true;
+  }
   if (circuit.state == CircuitState::kFailing) {
     return circuit.route == displaced_route_ && now < circuit.state_time + kMaxRecoveryWait;
   }
   if (!circuit.IsWorking()) {
     return !circuit.HasFailed(now);
   }
-  const TrackedCircuit* current = circuits_.Find(route_);
   return circuit.probe_reply_count < kTrialProbeCount || !current->IsWorking() ||
          current->is_in_doubt || IsImprovement(circuit.route, circuit.cost, *current);
+}
+
+bool InteractivePlanner::IsRouteUrgent() const {
+  return context_.GetNow() < circuits_.GetLastActivityTime() + kMaxActiveAge &&
+         !circuits_.IsPeerOverloaded();
 }
 
 // No hold-down keeps a session on a relay that is slower than the direct path.
@@ -263,16 +273,14 @@ void InteractivePlanner::RaceCandidates() {
           })) {
     return;
   }
-  const bool is_peer_overloaded = circuits_.IsPeerOverloaded();
-  if ((is_peer_overloaded && now < circuits_.Find(route_)->state_time + kOverloadedPeerRaceDelay) ||
+  if ((circuits_.IsPeerOverloaded() &&
+       now < circuits_.Find(route_)->state_time + kOverloadedPeerRaceDelay) ||
       !context_.budgets.races.TryConsume(now)) {
     return;
   }
   next_race_time_ = now + context_.control.DrawInterval(race_interval_);
   race_interval_ = std::min(Scale(race_interval_, 1.3), kMaxRaceInterval);
-  const bool is_urgent =
-      !is_peer_overloaded && now < circuits_.GetLastActivityTime() + kMaxActiveAge;
-  for (const RouteCandidate& candidate : SelectRaceCandidates(is_urgent ? kRaceWidth : 1)) {
+  for (const RouteCandidate& candidate : SelectRaceCandidates(IsRouteUrgent() ? kRaceWidth : 1)) {
     circuits_.OpenForRepair(candidate);
   }
 }

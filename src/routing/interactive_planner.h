@@ -26,6 +26,8 @@ class InteractivePlanner {
 
  private:
   bool IsConverging() const { return context_.GetNow() < convergence_end_; }
+  // A stream waits for a route, and trying several at once would harm nobody.
+  bool IsRouteUrgent() const;
   // True if `route`, at `cost`, is cheap enough to replace `current` now.
   bool IsImprovement(const Route& route, Duration cost, const TrackedCircuit& current) const;
   // Returns the best working circuit that satisfies `predicate`, or null.

@@ -47,8 +47,8 @@ class SessionRouter {
   Instant inspection_end_ = kDistantPast;
   Instant next_probe_time_ = kDistantPast;
   Instant next_record_request_time_;
-  // Each stall is reported through several offices, of which the first two are tried.
-  ActionBudget stall_notice_budget_{400ms, 2};
+  // Each stall is reported through several offices, of which the first three are tried.
+  ActionBudget stall_notice_budget_{300ms, 3};
   Timer timer_;
 };
 

@@ -20,7 +20,7 @@ std::optional<Lane> SelectLane(const Stream& stream) {
     return std::nullopt;
   }
   if (stream.classifier.IsBulk()) {
-    return Lane::kBulk;
+    return stream.is_expedited ? Lane::kInteractive : Lane::kBulk;
   }
   return pending_size <= FrameScheduler::kMaxUrgentSize && !stream.is_mid_message
              ? Lane::kUrgent
@@ -80,7 +80,8 @@ uint64_t FrameScheduler::GetPriority(const Stream& stream, Lane lane) const {
 }
 
 void FrameScheduler::HandleServed(Stream& stream, size_t size) {
-  if (stream.lane != Lane::kInteractive) {
+  if (stream.lane != Lane::kInteractive || stream.is_expedited) {
+    stream.is_expedited = false;
     LeaveLane(stream);
     return;
   }

@@ -115,6 +115,7 @@ struct Stream {
 
   // Used by MemoryGuard.
   ListHook holder_hook;
+  // When the application last read, the acknowledged offset advanced, or the buffers changed size.
   Instant progress_time;
 
   // Used by FrameScheduler.
@@ -128,6 +129,8 @@ struct Stream {
   Lane lane = Lane::kUrgent;
   // True while the rest of a message that began on the interactive lane is pending.
   bool is_mid_message : 1 = false;
+  // True if the next packet of a bulk stream takes the interactive lane.
+  bool is_expedited : 1 = false;
 
   const bool is_opener : 1;
   bool is_accepted : 1 = false;

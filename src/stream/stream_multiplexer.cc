@@ -9,6 +9,9 @@ namespace {
 
 // A reply that is written within this time also tells the opener of the accept.
 constexpr Duration kAcceptDelay = 25ms;
+// A lost packet that has blocked a bulk stream for this long is resent in the interactive lane: a
+// starved hop may hold or drop bulk for seconds.
+constexpr Duration kMaxBulkBlockedTime = 200ms;
 
 }  // namespace
 
@@ -101,6 +104,29 @@ Instant StreamMultiplexer::GetOldestUnansweredOpenTime() const {
   return unanswered_.empty() ? kDistantFuture : unanswered_.front().open_time;
 }
 
+void StreamMultiplexer::MarkVerified(Instant opened_by) {
+  for (; !unverified_.empty(); unverified_.pop_front()) {
+    const auto [stream_id, open_time] = unverified_.front();
+    if (const Stream* stream = FindStream(stream_id); open_time > opened_by &&
+                                                      stream_id > last_verified_stream_id_ &&
+                                                      stream != nullptr && !stream->is_released) {
+      break;
+    }
+  }
+  ShrinkIfSparse(unverified_);
+}
+
+Instant StreamMultiplexer::GetOldestUnverifiedOpenTime() const {
+  return unverified_.empty() ? kDistantFuture : unverified_.front().second;
+}
+
+void StreamMultiplexer::FailUnverified(const Error& error, Instant opened_by) {
+  for (MarkVerified(kDistantPast); GetOldestUnverifiedOpenTime() <= opened_by;
+       MarkVerified(kDistantPast)) {
+    FailStream(*FindStream(unverified_.front().first), error, StreamTable::Notification::kAbort);
+  }
+}
+
 void StreamMultiplexer::FailStream(Stream& stream, Error error,
                                    StreamTable::Notification notification) {
   error.peer_may_have_data = stream.HasSentData();
@@ -136,9 +162,11 @@ void StreamMultiplexer::MoveStreams(StreamMultiplexer& target, Instant first_sen
       FailStream(stream, error, StreamTable::Notification::kAbort);
       continue;
     }
+    const Instant open_time = stream.unanswered->open_time;
     Detach(stream);
     stream.Restart();
     target.AttachUnanswered(stream);
+    stream.unanswered->open_time = open_time;
     table_.Update(stream);
   }
   FailAll(error);
@@ -150,16 +178,22 @@ void StreamMultiplexer::HandleAcked(const SentFrames& record) {
       scheduler_.HandleAbortAcked(frame.stream_id);
     } else if (Stream* stream = FindStream(frame.stream_id)) {
       stream->unanswered.reset();
-      const bool is_data = frame.kind == SentFrame::Kind::kData;
-      if (is_data) {
+      const uint64_t acked_offset = stream->send.GetAckedOffset();
+      if (frame.kind == SentFrame::Kind::kData) {
         stream->send.HandleAcked(frame.GetRange());
       } else {
         stream->state.HandleAcked(frame.offset);
       }
-      table_.Update(*stream, /*has_progressed=*/is_data);
+      table_.Update(*stream, /*has_progressed=*/stream->send.GetAckedOffset() > acked_offset);
     }
   }
   table_.RelieveMemoryPressure(peer_);
+}
+
+void StreamMultiplexer::ExpediteIfBlocked(Stream& stream) const {
+  stream.is_expedited = stream.classifier.IsBulk() && stream.send.HasLostData() &&
+                        stream.send.GetNextRange().begin == stream.send.GetAckedOffset() &&
+                        GetNow() - stream.progress_time > kMaxBulkBlockedTime;
 }
 
 void StreamMultiplexer::HandleLost(const SentFrames& record) {
@@ -169,6 +203,7 @@ void StreamMultiplexer::HandleLost(const SentFrames& record) {
     } else if (Stream* stream = FindStream(frame.stream_id)) {
       if (frame.kind == SentFrame::Kind::kData) {
         stream->send.HandleLost(frame.GetRange());
+        ExpediteIfBlocked(*stream);
       } else {
         stream->state.HandleLost(frame.offset);
       }

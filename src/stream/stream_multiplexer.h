@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "base/range_set.h"
+#include "base/ring_queue.h"
 #include "base/units.h"
 #include "stream/frame_scheduler.h"
 #include "stream/sent_frames.h"
@@ -71,6 +72,11 @@ class StreamMultiplexer {
   // Returns when the oldest local stream was opened for which the peer has sent neither an
   // acknowledgment nor a frame, or kDistantFuture if there is none.
   Instant GetOldestUnansweredOpenTime() const;
+  // A local stream is unverified from its first frame until the application releases it, it or a
+  // later stream receives a large packet, or MarkVerified() is called with its open time or later.
+  void MarkVerified(Instant opened_by);
+  // As of the last MarkVerified(). Returns kDistantFuture if there is no such stream.
+  Instant GetOldestUnverifiedOpenTime() const;
   // Returns whether one of the last few streams to send or receive a frame did so after `time`, and
   // is still open.
   bool HasActiveStream(Instant time) const;
@@ -79,6 +85,7 @@ class StreamMultiplexer {
   void FailAll(const Error& error);
   // Fails the unanswered streams that were opened at or before `opened_by`. The session goes on.
   void FailUnanswered(const Error& error, Instant opened_by = kDistantFuture);
+  void FailUnverified(const Error& error, Instant opened_by);
   // Restarts on `target` the unanswered streams that never left or first left at or after
   // `first_sent_since`, and fails the others with `error`. Both multiplexers are openers.
   void MoveStreams(StreamMultiplexer& target, Instant first_sent_since, const Error& error);
@@ -100,6 +107,7 @@ class StreamMultiplexer {
   Stream* FindStream(uint64_t stream_id) const;
   void FailStream(Stream& stream, Error error, StreamTable::Notification notification);
   void FailStreams(const Error& error, StreamTable::Notification notification);
+  void ExpediteIfBlocked(Stream& stream) const;
   void RecordActivity(const Stream& stream);
   void AnnounceAccept(Stream& stream);
   void SendDeferredAccepts();
@@ -152,6 +160,9 @@ class StreamMultiplexer {
   // Openers only. `unanswered_` is in order of opening.
   uint64_t next_stream_id_ = 1;
   IntrusiveList<UnansweredOpen, &UnansweredOpen::hook> unanswered_;
+  // Stream IDs with their open times, in order of the latter.
+  RingQueue<std::pair<uint64_t, Instant>> unverified_;
+  uint64_t last_verified_stream_id_ = 0;
 
   // Acceptors only. An ID that is in `used_stream_ids_` and not in `streams_` is closed for good.
   RangeSet used_stream_ids_;

@@ -14,6 +14,8 @@ namespace {
 // acknowledgment. An honest peer stays far below both bounds.
 constexpr size_t kMaxStreamIdGapCount = size_t{1} << 16;
 constexpr size_t kMaxAbortCount = size_t{1} << 18;
+// A duplicate this far below the received offset is answered with that offset.
+constexpr uint64_t kMinReportedBacklog = 4096;
 
 }  // namespace
 
@@ -122,6 +124,9 @@ Result<> StreamMultiplexer::HandleFrame(const StreamAbortFrame& frame) {
 }
 
 Result<> StreamMultiplexer::ApplyFrame(Stream& stream, const StreamDataFrame& frame) {
+  if (frame.data.size() >= kLargePacketSize) {
+    last_verified_stream_id_ = std::max(last_verified_stream_id_, stream.id);
+  }
   ReceiveBuffer& receive = stream.receive;
   const uint64_t old_offset = receive.GetContiguousOffset();
   const bool was_complete = receive.IsComplete();
@@ -139,6 +144,11 @@ Result<> StreamMultiplexer::ApplyFrame(Stream& stream, const StreamDataFrame& fr
     // The window also grows while a gap keeps the reader from consuming.
     stream.state.MarkChanged();
   }
+  // The sender has missed acknowledgments, and a slow route could spend seconds on duplicates.
+  if (frame.offset + frame.data.size() + kMinReportedBacklog <= old_offset && stream.IsUsable() &&
+      stream.state.IsAcked()) {
+    stream.state.MarkChanged();
+  }
   if (frame.end == StreamEnd::kReset) {
     stream.has_reset_end = true;
   } else if (frame.end == StreamEnd::kCleanAndClosed) {
@@ -148,12 +158,17 @@ Result<> StreamMultiplexer::ApplyFrame(Stream& stream, const StreamDataFrame& fr
 }
 
 Result<> StreamMultiplexer::ApplyFrame(Stream& stream, const StreamStateFrame& frame) {
-  if (frame.committed_offset > stream.send.GetSentOffset()) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "commit exceeds the data sent: committed_offset={}, sent_offset={}",
-                     frame.committed_offset, stream.send.GetSentOffset());
+  if (std::max(frame.committed_offset, frame.received_offset) > stream.send.GetSentOffset()) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "state exceeds the data sent: committed_offset={}, received_offset={}, sent_offset={}",
+        frame.committed_offset, frame.received_offset, stream.send.GetSentOffset());
   }
   stream.send.RaiseCreditLimit(frame.credit_limit);
+  if (frame.received_offset > stream.send.GetAckedOffset()) {
+    stream.send.HandleAcked({0, frame.received_offset});
+    ExpediteIfBlocked(stream);
+  }
   if (frame.committed_offset > stream.peer_committed_offset && !stream.is_peer_closed) {
     stream.peer_committed_offset = frame.committed_offset;
     table_.RaiseEvent(stream, StreamEvent::kCommitted);

@@ -13,6 +13,10 @@ constexpr size_t kMinFragmentSize = 64;
 constexpr size_t kMaxFrameOverhead = 89;
 // The largest length that fits the two bytes that GetFrameOverhead() allows.
 constexpr size_t kMaxFrameDataSize = 16'383;
+// Fits a route whose MTU has just been reduced.
+constexpr uint64_t kMaxExpeditedSize = 900;
+// Bounds `unverified_` in a session that has no route to verify, such as the loopback session.
+constexpr Duration kMaxUnverifiedTime = 5s;
 
 // Returns how many of `size` pending bytes go into a frame with `overhead` bytes of header, or
 // std::nullopt if the frame should wait for the next packet.
@@ -93,7 +97,8 @@ bool StreamMultiplexer::WriteStates(ByteWriter& writer, SentFrames& record) {
                                  .credit_limit = stream->receive.GetCreditLimit(),
                                  .committed_offset = stream->committed_offset,
                                  .has_stopped_reading = stream->receive.IsDiscarded(),
-                                 .is_closed = stream->is_released};
+                                 .is_closed = stream->is_released,
+                                 .received_offset = stream->receive.GetContiguousOffset()};
     if (GetFrameOverhead(frame) > writer.GetRemainingSize()) {
       return false;
     }
@@ -121,6 +126,13 @@ void StreamMultiplexer::MarkFrameSent(Stream& stream) {
     stream.id = next_stream_id_++;
     stream.unanswered->first_send_time = GetNow();
     streams_[stream.id] = &stream;
+    MarkVerified(GetNow() - kMaxUnverifiedTime);
+    PushGrowing(unverified_, {stream.id, stream.unanswered->open_time});
+    // A small stream may leave before one that was opened earlier.
+    const auto position = std::upper_bound(
+        unverified_.begin(), unverified_.end() - 1, unverified_.back(),
+        [](const auto& first, const auto& second) { return first.second < second.second; });
+    std::rotate(position, unverified_.end() - 1, unverified_.end());
   }
   RecordActivity(stream);
 }
@@ -132,8 +144,9 @@ std::optional<StreamMultiplexer::WrittenFrame> StreamMultiplexer::WriteData(Stre
   const Range pending = send.GetNextRange();
   const uint64_t pending_bytes = std::min(pending.end, send.GetWrittenOffset()) - pending.begin;
   StreamDataFrame frame{.header = GetFrameHeader(stream), .offset = pending.begin};
-  const std::optional<size_t> size =
-      GetFragmentSize(stream.lane, pending_bytes, GetFrameOverhead(frame), writer);
+  const std::optional<size_t> size = GetFragmentSize(
+      stream.lane, stream.is_expedited ? std::min(pending_bytes, kMaxExpeditedSize) : pending_bytes,
+      GetFrameOverhead(frame), writer);
   if (!size) {
     return std::nullopt;
   }

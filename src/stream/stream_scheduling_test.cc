@@ -48,6 +48,29 @@ TEST(StreamSchedulingTest, ShortMessagePassesAndEqualMessagesDoNotInterleave) {
             (std::vector{1, 2, 1, 1, 1, 3, 3, 3, 3}));
 }
 
+TEST(StreamSchedulingTest, DuplicateMakesTheSenderSkipWhatHasArrived) {
+  TestStreamPair pair;
+  TestApplication& upload = pair.Open("test", StreamClass::kBulk);
+  pair.RunFor(1s);
+  upload.Send(12'000);
+  // The packets arrive, but their circuit fails before any acknowledgment does.
+  std::vector<SentFrames> records;
+  while (pair.client.multiplexer->HasData(Lane::kBulk)) {
+    Bytes frames(1200);
+    ByteWriter writer{MutableByteView(frames)};
+    pair.client.multiplexer->WriteFrames(Lane::kBulk, writer, records.emplace_back());
+    ASSERT_TRUE(pair.server.multiplexer->HandleFrames(writer.GetWritten()));
+  }
+  ASSERT_GE(records.size(), 10U);
+  pair.options.rate = Bandwidth::FromMbps(0.1);
+  pair.client.packets.clear();
+  for (const SentFrames& record : records) {
+    pair.client.multiplexer->HandleLost(record);
+  }
+  pair.RunFor(2s);
+  EXPECT_LE(pair.client.packets.size(), 3U);
+}
+
 TEST(StreamSchedulingTest, LookupPassesABackloggedPinnedStream) {
   TestStreamPair pair({.rate = Bandwidth::FromMbps(20)});
   TestApplication& display = pair.Open("test", StreamClass::kInteractive);

@@ -164,11 +164,12 @@ void Circuit::HandleAck(const AckFrame& ack, Instant receive_time) {
                    receive_time - *result->highest_send_time - ack.ack_delay, queue_delay);
   }
   const size_t lost_bytes = DetectLosses(ack.lane);
+  large_delivery_time_ = std::max(large_delivery_time_, result->newest_large_send_time);
   // A relay that resumes delivers old acknowledgments, which say nothing about the route now.
   if (now - result->newest_acked_send_time < std::max(kMinStaleAge, 2 * GetHealthTimeout())) {
     needs_setup_ = false;
     health_.HandleAck(
-        now, result->largest_acked_size >= SentPackets::kLargePacketSize,
+        now, result->newest_large_send_time != kDistantPast,
         std::ranges::any_of(sent_, [](const auto& lane) { return lane.GetBytesInFlight() > 0; }),
         std::ranges::any_of(sent_, &SentPackets::HasLargePacketInFlight));
     NotifyHealthChange();

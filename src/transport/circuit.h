@@ -82,6 +82,7 @@ class Circuit {
   // A probe measures the route and recreates the relays' state; a ping is only acknowledged.
   void SendProbe();
   void SendPing();
+  void SendLargePing();
   // Sends one unreliable packet that outlives this object.
   void SendClose();
   // Hands every unacknowledged frame back to the streams.
@@ -111,6 +112,9 @@ class Circuit {
   // The delay of interactive packets in the relays' own queues.
   Duration GetRelayWait() const;
   Instant GetLastReceiveTime() const { return last_receive_time_; }
+  Instant GetLastProbeReplyTime() const { return last_probe_reply_time_; }
+  // The send time of the newest large packet that has been acknowledged.
+  Instant GetLargeDeliveryTime() const { return large_delivery_time_; }
   Instant GetLastProbeTime() const { return last_probe_time_; }
   uint64_t GetDeliveredBytes(Lane lane) const { return sent_[GetIndex(lane)].GetDeliveredBytes(); }
   // The most stream frames that a packet of `lane` holds.
@@ -167,6 +171,7 @@ class Circuit {
   bool CanSendBulk();
   void WritePacket(Lane lane, OutgoingPayload& payload);
   void WriteUrgentPacket(OutgoingPayload& payload);
+  void WriteLargePingPacket(OutgoingPayload& payload);
   void WriteProbePacket(OutgoingPayload& payload);
   void WriteInteractivePacket(OutgoingPayload& payload);
   void WriteBulkPacket(OutgoingPayload& payload);
@@ -218,6 +223,7 @@ class Circuit {
   CircuitRtt rtt_;
 
   CircuitHealth health_;
+  Instant large_delivery_time_ = kDistantPast;
   Instant copy_until_ = kDistantPast;
   bool is_refused_ = false;
   bool is_failing_at_peer_ = false;
@@ -227,6 +233,7 @@ class Circuit {
 
   bool is_probe_due_ = false;
   bool is_ping_due_ = false;
+  bool is_large_ping_due_ = false;
   Instant last_probe_time_ = kDistantPast;
   Instant last_probe_reply_time_ = kDistantPast;
   RouteTelemetry telemetry_{identity_.route.size()};

@@ -21,7 +21,7 @@ bool Circuit::HasPacket(Lane lane) {
   const Instant now = runtime_.GetNow();
   switch (lane) {
     case Lane::kUrgent:
-      return is_probe_due_ || is_ping_due_ || ack_deadline_ <= now ||
+      return is_probe_due_ || is_ping_due_ || is_large_ping_due_ || ack_deadline_ <= now ||
              repetitions_.GetDueTime() <= now || !copies_[GetIndex(lane)].empty() ||
              owner_.HasStreamData(*this, lane);
     case Lane::kInteractive:
@@ -98,6 +98,11 @@ void Circuit::SendPing() {
   Activate(Lane::kUrgent);
 }
 
+void Circuit::SendLargePing() {
+  is_large_ping_due_ = true;
+  Activate(Lane::kUrgent);
+}
+
 void Circuit::SendClose() {
   std::array<uint8_t, kBaseDatagramSize - Link::kOverhead> buffer{};
   OutgoingPayload payload{ByteWriter(buffer)};
@@ -117,6 +122,8 @@ void Circuit::WritePacket(Lane lane, OutgoingPayload& payload) {
     send_timer_.ArmNoLaterThan(repetitions_.GetDueTime());
   } else if (is_probe_due_ && !owner_.HasStreamData(*this, lane)) {
     WriteProbePacket(payload);
+  } else if (is_large_ping_due_) {
+    WriteLargePingPacket(payload);
   } else {
     WriteUrgentPacket(payload);
   }
@@ -140,6 +147,15 @@ void Circuit::WriteUrgentPacket(OutgoingPayload& payload) {
   if (is_ack_critical || (draft.frames.GetSize() > control_size && !is_cleanup)) {
     ScheduleRepetition(payload);
   }
+}
+
+void Circuit::WriteLargePingPacket(OutgoingPayload& payload) {
+  is_large_ping_due_ = false;
+  Draft draft = StartPacket(BuildHeader(Lane::kUrgent), payload);
+  WritePingFrame(draft.frames);
+  WritePadding(std::min(kLargePacketSize, draft.frames.GetRemainingSize()), draft.frames);
+  draft.is_tracked = true;
+  FinishPacket(draft, payload);
 }
 
 void Circuit::WriteProbePacket(OutgoingPayload& payload) {
@@ -314,7 +330,7 @@ void Circuit::FinishPacket(Draft& draft, OutgoingPayload& payload) {
   payload.urgency = draft.is_tracked || draft.lane != Lane::kUrgent ? ReportUrgency::kPrompt
                                                                     : ReportUrgency::kNone;
   if (draft.is_tracked) {
-    health_.HandlePacketSent(now, size >= SentPackets::kLargePacketSize);
+    health_.HandlePacketSent(now, size >= kLargePacketSize);
     if (was_idle || !recovery_timer_.IsArmed()) {
       ArmRecoveryTimer();
     }

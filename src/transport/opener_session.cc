@@ -14,6 +14,9 @@ constexpr Duration kActiveTime = 2s;
 constexpr Duration kBulkKeepaliveInterval = 500ms;
 // With no working route, a new stream fails after this long (P2 allows 3 s).
 constexpr Duration kOpenTimeout = 2800ms;
+// A request that is still open this long after its round trip makes the session verify the route.
+constexpr Duration kVerificationMargin = 100ms;
+constexpr Duration kVerificationInterval = 300ms;
 constexpr Duration kResponseCheckDelay = 1200ms;
 constexpr Duration kRecoveryProbeInterval = 1s;
 constexpr Duration kStallCheckInterval = 100ms;
@@ -24,7 +27,8 @@ constexpr double kClockRateMargin = 0.001;
 
 OpenerSession::OpenerSession(SessionContext& context, NodeId peer)
     : Session(context, true, {.opener = context.own_id, .responder = peer}, nullptr),
-      policy_timer_(runtime_, [this] { NotifyPolicy(); }) {}
+      policy_timer_(runtime_, [this] { NotifyPolicy(); }),
+      verification_timer_(runtime_, [this] { verification_timer_.ArmAt(VerifyNewStreams()); }) {}
 
 StreamMultiplexer* OpenerSession::PrepareForNewStream() {
   const Instant now = runtime_.GetNow();
@@ -37,6 +41,7 @@ StreamMultiplexer* OpenerSession::PrepareForNewStream() {
   }
   last_activity_time_ = now;
   ScheduleMaintenance(now + kBulkKeepaliveInterval);
+  verification_timer_.ArmNoLaterThan(now + GetVerificationDelay());
   return streams_.get();
 }
 
@@ -166,6 +171,7 @@ Circuit& OpenerSession::OpenCircuit(CircuitNumber number, const Route& route) {
 
 void OpenerSession::RemoveCircuit(CircuitNumber number) {
   if (const Circuit* circuit = FindCircuit(number); circuit != nullptr && !IsClosed()) {
+    streams_->MarkVerified(circuit->GetLargeDeliveryTime());
     DestroyCircuit(*circuit);
     SelectCircuits();
   }
@@ -276,14 +282,17 @@ Instant OpenerSession::SendProbes() {
         circuit.get() == interactive_ || number == roles_.interactive || roles_.HasBulkRole(number);
     // The responder's report of a recovery can be lost, and nothing else would repeat it.
     const bool awaits_recovery = circuit->IsFailingAtPeer() && !streams_->IsIdle();
-    if (!carries_data && number != roles_.standby && !awaits_recovery) {
+    const bool awaits_reply =
+        (circuit.get() == interactive_ && confirmed_plan_version_ < urgent_plan_version_) ||
+        (IsStalled() && circuit->IsAlive() && circuit->IsConfirmed());
+    if (!carries_data && number != roles_.standby && !awaits_recovery && !awaits_reply) {
       continue;
     }
     const Duration active_interval =
         carries_data ? limits.active_probe_interval : limits.standby_probe_interval;
     Duration interval =
         Scale(is_active ? active_interval : limits.idle_probe_interval, interval_factor_);
-    if (circuit.get() == interactive_ && confirmed_plan_version_ < urgent_plan_version_) {
+    if (awaits_reply) {
       interval = std::min<Duration>(interval, (2 * circuit->GetRtt()) + 10ms);
     }
     if (awaits_recovery) {
@@ -331,10 +340,47 @@ Instant OpenerSession::FailUnreachableStreams() {
   if (!IsStalled() && runtime_.GetNow() < deadline) {
     return deadline;
   }
-  streams_->FailUnanswered(
-      {ErrorCode::kUnreachable, fmt::format("no working route to {}", peer_certificate_->name)},
-      runtime_.GetNow() - kOpenTimeout);
+  streams_->FailUnanswered(CreateUnreachableError(), runtime_.GetNow() - kOpenTimeout);
   return runtime_.GetNow() + kStallCheckInterval;
+}
+
+// Small packets can open a stream on a route that drops all others. So a stream counts as new until
+// a large packet that left after its opening is acknowledged. Most streams end before that matters.
+Instant OpenerSession::VerifyNewStreams() {
+  const Instant now = runtime_.GetNow();
+  for (const auto& circuit : circuits_) {
+    streams_->MarkVerified(circuit->GetLargeDeliveryTime());
+  }
+  if (!GetLimits().verifies_new_streams) {
+    streams_->MarkVerified(now);
+  }
+  if (streams_->GetOldestUnverifiedOpenTime() <= now - kOpenTimeout) {
+    streams_->FailUnverified(CreateUnreachableError(), now - kOpenTimeout);
+  }
+  const Instant open_time = streams_->GetOldestUnverifiedOpenTime();
+  if (open_time == kDistantFuture) {
+    // A stream that has sent nothing yet is not listed.
+    return streams_->GetOldestUnansweredOpenTime() == kDistantFuture ? kDistantFuture
+                                                                     : now + kVerificationInterval;
+  }
+  if (now >= std::max(open_time + GetVerificationDelay(), next_verification_time_)) {
+    next_verification_time_ = now + kVerificationInterval;
+    for (Circuit* circuit : {interactive_, standby_}) {
+      if (circuit != nullptr && circuit->IsConfirmed() && !circuit->IsInDoubt()) {
+        circuit->SendLargePing();
+      }
+    }
+  }
+  return std::min(open_time + kOpenTimeout,
+                  std::max(open_time + GetVerificationDelay(), next_verification_time_));
+}
+
+Duration OpenerSession::GetVerificationDelay() const {
+  return kVerificationMargin + (interactive_ != nullptr ? interactive_->GetRtt() : 0ms);
+}
+
+Error OpenerSession::CreateUnreachableError() const {
+  return {ErrorCode::kUnreachable, fmt::format("no working route to {}", peer_certificate_->name)};
 }
 
 }  // namespace vantage

@@ -44,6 +44,10 @@ class OpenerSession final : public Session, public RoutedSession {
   Instant SendProbes();
   Instant SendKeepalive();
   Instant FailUnreachableStreams();
+  Instant VerifyNewStreams();
+
+  Duration GetVerificationDelay() const;
+  Error CreateUnreachableError() const;
   void QueuePolicyUpdate(const Circuit& circuit);
   void NotifyPolicy();
 
@@ -53,12 +57,14 @@ class OpenerSession final : public Session, public RoutedSession {
   uint64_t urgent_plan_version_ = 0;
   uint64_t confirmed_plan_version_ = 0;
   Instant last_keepalive_time_ = kDistantPast;
+  Instant next_verification_time_ = kDistantPast;
   // Randomizes the periodic probes, so that sessions do not synchronize.
   double interval_factor_ = 1;
 
   // The policy may destroy circuits, so it is told from a timer.
   std::vector<CircuitNumber> updated_circuits_;
   Timer policy_timer_;
+  Timer verification_timer_;
 };
 
 }  // namespace vantage

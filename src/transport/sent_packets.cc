@@ -60,8 +60,10 @@ std::optional<SentPackets::AckResult> SentPackets::HandleAck(Instant now, const 
       Packet& packet = GetPacket(number);
       if (packet.state == State::kInFlight || packet.state == State::kLost) {
         result.acked_bytes += packet.size;
-        result.largest_acked_size = std::max<size_t>(result.largest_acked_size, packet.size);
         result.newest_acked_send_time = packet.send_time;
+        if (packet.size >= kLargePacketSize) {
+          result.newest_large_send_time = packet.send_time;
+        }
         acked_redundancy_time_ = packet.last_redundancy_time;
         RemoveFromFlight(packet, State::kAcked);
         streams.HandleAcked(packet.frames);

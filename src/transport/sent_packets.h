@@ -14,9 +14,6 @@ namespace vantage {
 // losses by time (after RFC 8985).
 class SentPackets {
  public:
-  // Packets of this size show whether a route carries data; some routes pass only smaller ones.
-  static constexpr size_t kLargePacketSize = 600;
-
   struct Timing {
     Duration rtt{};
     Duration rtt_upper_bound{};
@@ -32,8 +29,9 @@ class SentPackets {
   struct AckResult {
     // Of tracked packets.
     size_t acked_bytes = 0;
-    size_t largest_acked_size = 0;
     Instant newest_acked_send_time = kDistantPast;
+    // The same among large packets.
+    Instant newest_large_send_time = kDistantPast;
     // Set if the highest number in the frame was new.
     std::optional<Instant> highest_send_time;
     Bandwidth delivery_rate;

@@ -8,9 +8,6 @@ namespace vantage {
 namespace {
 
 constexpr Duration kStalledThreshold = 3s;
-// A failure is dated at most this long before the first timeout, so that after a longer keepalive
-// interval the session still has most of `stall_timeout_s` to recover.
-constexpr Duration kMaxUnnoticedTime = 1700ms;
 constexpr Duration kFirstMaintenanceDelay = 250ms;
 
 bool IsUsable(const Circuit& circuit) { return circuit.GetState() < CircuitState::kFailing; }
@@ -28,7 +25,6 @@ Session::Session(SessionContext& context, bool is_opener, SessionKeys keys,
       is_opener_(is_opener),
       maintenance_timer_(runtime_, [this] { HandleMaintenanceTimer(); }) {
   streams_ = CreateMultiplexer();
-  stalled_since_ = runtime_.GetNow();
   ScheduleMaintenance(runtime_.GetNow() + kFirstMaintenanceDelay);
 }
 
@@ -83,11 +79,7 @@ Circuit& Session::CreateCircuit(const CircuitIdentity& identity, NodeId next_hop
   Circuit& circuit = *circuits_.emplace_back(
       std::make_unique<Circuit>(context_.link_context, owner, keys_, is_opener_, identity,
                                 context_.links.AcquireNeighbor(next_hop)));
-  // If every route drops large packets, new circuits must not keep ending the stall with small
-  // ones.
-  if (std::ranges::any_of(circuits_, &Circuit::NeedsLargeProbe)) {
-    circuit.RequireLargeAck();
-  }
+  InheritLargePacketDoubt(circuit);
   context_.circuits[identity.id] = {this, &circuit};
   return circuit;
 }
@@ -157,18 +149,34 @@ std::vector<Circuit*> Session::SelectBulkCircuits(
   return selected;
 }
 
+// A responder that has lost large packets answers probes with large ones, so only such an answer
+// ends the opener's stall. The responder itself has received a packet on each of its circuits.
+bool Session::ProvesRoute(const Circuit& circuit) const {
+  if (!is_opener_) {
+    return circuit.IsAlive() && !circuit.NeedsLargeAck();
+  }
+  return circuit.IsAlive() && circuit.IsConfirmed() &&
+         circuit.GetLastProbeReplyTime() >= stall_.GetDetectionTime();
+}
+
 void Session::UpdateStall() {
-  const Instant now = runtime_.GetNow();
-  // The responder has received a packet on each of its circuits; the opener needs an answer.
-  if (std::ranges::any_of(circuits_, [&](const auto& circuit) {
-        return circuit->IsAlive() &&
-               (circuit->IsConfirmed() || (!is_opener_ && !circuit->NeedsLargeAck()));
-      })) {
-    stalled_since_ = kDistantFuture;
+  if (std::ranges::any_of(circuits_,
+                          [this](const auto& circuit) { return ProvesRoute(*circuit); })) {
+    stall_.End();
   } else if (!IsStalled()) {
-    stalled_since_ =
-        std::max(last_receive_time_, std::min(first_doubt_time_, now) - kMaxUnnoticedTime);
-    ScheduleMaintenance(now);
+    stall_.Start(runtime_.GetNow(), last_receive_time_);
+    ScheduleMaintenance(runtime_.GetNow());
+    for (const auto& circuit : circuits_) {
+      InheritLargePacketDoubt(*circuit);
+    }
+  }
+}
+
+// If every route drops large packets, other circuits must not keep ending the stall with small
+// ones.
+void Session::InheritLargePacketDoubt(Circuit& circuit) const {
+  if (std::ranges::any_of(circuits_, &Circuit::NeedsLargeProbe)) {
+    circuit.RequireLargeAck();
   }
 }
 
@@ -183,7 +191,7 @@ void Session::HandleHealthChange(Circuit& circuit) {
     }
   }
   if (circuit.IsInDoubt()) {
-    first_doubt_time_ = std::min(first_doubt_time_, runtime_.GetNow());
+    stall_.HandleTimeout(runtime_.GetNow());
   }
   const bool was_in_use = &circuit == interactive_ || roles_.HasBulkRole(circuit.GetNumber());
   if (was_in_use && !IsUsable(circuit) && !IsStalled()) {
@@ -220,7 +228,8 @@ bool Session::HasWaitingData() const {
 // Retransmissions would fill the links of a peer that cannot answer, and add to an overload. While
 // no circuit works, only the first flight of a session goes ahead of its circuit's probe.
 bool Session::CarriesOnlyProbes(const Circuit& circuit) const {
-  return circuit.IsFailingOutbound() || (IsStalled() && keys_.final_secret);
+  return circuit.IsFailingOutbound() ||
+         (IsStalled() && keys_.final_secret && !circuit.IsConfirmed());
 }
 
 bool Session::HasStreamData(const Circuit& circuit, Lane lane) {
@@ -289,7 +298,7 @@ Duration Session::GetAlternativeBulkRtt(const Circuit& circuit) const {
 void Session::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) {
   const Instant now = runtime_.GetNow();
   last_receive_time_ = now;
-  first_doubt_time_ = kDistantFuture;
+  stall_.HandlePacketReceived();
   if (is_closed_) {
     return;
   }
@@ -306,6 +315,9 @@ void Session::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& fram
       }
     }
     streams_->SetRtt(rtt);
+  }
+  if (frames.probe && IsStalled()) {
+    SelectCircuits();
   }
   if (&circuit == interactive_ && !frames.acks.empty()) {
     peer_alternative_until_ = kDistantPast;
@@ -344,7 +356,7 @@ Result<> Session::AdmitStream() {
 
 void Session::HandleMaintenanceTimer() {
   const Instant now = runtime_.GetNow();
-  const Instant stall_deadline = stalled_since_ + context_.stall_timeout;
+  const Instant stall_deadline = stall_.GetStartTime() + context_.stall_timeout;
   if (now >= stall_deadline) {
     Close({keys_.final_secret ? ErrorCode::kTimeout : ErrorCode::kUnreachable,
            fmt::format("no working route for stall_timeout_s={}",
@@ -372,7 +384,7 @@ SessionMetrics Session::GetSessionMetrics() const {
       .is_opener = is_opener_,
       .is_established = keys_.final_secret.has_value(),
       .is_stalled = streams_->GetStreamCount() > 0 &&
-                    now - std::min(stalled_since_, silent_since) >= kStalledThreshold,
+                    now - std::min(stall_.GetStartTime(), silent_since) >= kStalledThreshold,
       .stream_count = streams_->GetStreamCount(),
       .last_activity_time = HasWaitingData() ? now : last_activity_time_,
       .roles = roles_};

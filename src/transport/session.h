@@ -6,6 +6,7 @@
 #include "transport/bulk_circuits.h"
 #include "transport/circuit.h"
 #include "transport/session_context.h"
+#include "transport/stall_tracker.h"
 
 namespace vantage {
 
@@ -60,7 +61,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   std::vector<Circuit*> SelectBulkCircuits(const std::vector<CircuitNumber>& assigned) const;
   void ScheduleMaintenance(Instant time) { maintenance_timer_.ArmNoLaterThan(time); }
   bool HasWaitingData() const;
-  bool IsStalled() const { return stalled_since_ != kDistantFuture; }
+  bool IsStalled() const { return stall_.IsStalled(); }
 
   SessionContext& context_;
   Runtime& runtime_;
@@ -100,16 +101,16 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   bool CarriesOnlyProbes(const Circuit& circuit) const;
   // Returns the circuit that gets a copy of interactive packets now, or null.
   Circuit* GetCopyTarget() const;
+  bool ProvesRoute(const Circuit& circuit) const;
   void UpdateStall();
+  void InheritLargePacketDoubt(Circuit& circuit) const;
   void UpdateBacklog();
   void HandleMaintenanceTimer();
 
   bool is_opener_;
   bool is_closed_ = false;
   Error close_reason_;
-  Instant stalled_since_ = kDistantFuture;
-  // The first timeout since the last packet arrived.
-  Instant first_doubt_time_ = kDistantFuture;
+  StallTracker stall_{runtime_.GetNow()};
   // The peer recently sent interactive data on this other circuit, so it doubts the usual one.
   CircuitNumber peer_alternative_ = 0;
   Instant peer_alternative_until_ = kDistantPast;

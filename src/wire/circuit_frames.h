@@ -104,6 +104,7 @@ void WriteCloseFrame(ByteWriter& writer);
 // Both extend to the end of the packet. The block of `repair` directly precedes its repair packets,
 // which are numbered consecutively, so `first_packet_number` is implied.
 void WriteRepairFrame(const RepairFrame& repair, ByteWriter& writer);
+// Padding extends to the end of the packet: the receiver ignores any frame after it.
 void WritePadding(size_t size, ByteWriter& writer);
 
 // The views in `frames` point into `plaintext`.

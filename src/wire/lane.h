@@ -6,6 +6,9 @@
 
 namespace vantage {
 
+// Packets of this size show whether a route carries data; some routes pass only smaller ones.
+inline constexpr size_t kLargePacketSize = 600;
+
 // The traffic class of a packet, in descending priority. Packets of one circuit and lane stay in
 // order at relays; lanes overtake each other, so each has its own packet numbers.
 enum class Lane : uint8_t {

@@ -69,7 +69,8 @@ StreamStateFrame ReadStateFrame(uint8_t type, ByteReader& reader) {
           .credit_limit = reader.ReadVarint(),
           .committed_offset = reader.ReadVarint(),
           .has_stopped_reading = (type & kStoppedBit) != 0,
-          .is_closed = (type & kClosedBit) != 0};
+          .is_closed = (type & kClosedBit) != 0,
+          .received_offset = reader.ReadVarint()};
 }
 
 StreamDatagramFrame ReadDatagramFrame(uint8_t type, ByteReader& reader) {
@@ -127,7 +128,7 @@ size_t GetFrameOverhead(const StreamDataFrame& frame) {
 
 size_t GetFrameOverhead(const StreamStateFrame& frame) {
   return GetHeaderSize(frame.header) + GetVarintSize(frame.credit_limit) +
-         GetVarintSize(frame.committed_offset);
+         GetVarintSize(frame.committed_offset) + GetVarintSize(frame.received_offset);
 }
 
 size_t GetFrameOverhead(const StreamDatagramFrame& frame) {
@@ -159,6 +160,7 @@ void WriteFrame(const StreamStateFrame& frame, ByteWriter& writer) {
               frame.header, writer);
   writer.WriteVarint(frame.credit_limit);
   writer.WriteVarint(frame.committed_offset);
+  writer.WriteVarint(frame.received_offset);
 }
 
 void WriteFrame(const StreamDatagramFrame& frame, ByteWriter& writer) {

@@ -58,6 +58,8 @@ struct StreamStateFrame {
   bool has_stopped_reading = false;
   // The sender released the stream, so it has stopped reading and `committed_offset` is final.
   bool is_closed = false;
+  // Every byte below this offset has arrived. Replaces acknowledgments that a failed circuit lost.
+  uint64_t received_offset = 0;
 };
 
 // The bytes at `offset` of datagram number `sequence`.

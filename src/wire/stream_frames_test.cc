@@ -16,7 +16,7 @@ auto GetFields(const StreamDataFrame& frame) {
 }
 auto GetFields(const StreamStateFrame& frame) {
   return std::tuple(frame.header, frame.credit_limit, frame.committed_offset,
-                    frame.has_stopped_reading, frame.is_closed);
+                    frame.has_stopped_reading, frame.is_closed, frame.received_offset);
 }
 auto GetFields(const StreamDatagramFrame& frame) {
   return std::tuple(frame.header, frame.sequence, frame.total_size, frame.offset,
@@ -70,8 +70,9 @@ TEST(StreamFramesTest, RandomFramesRoundTrip) {
     const StreamDataFrame data_frame{header, draw_number(), static_cast<StreamEnd>(random() % 4),
                                      draw_flag(), data};
     ExpectRoundTrip(data_frame, data.size(), data_frame.has_length);
-    ExpectRoundTrip(
-        StreamStateFrame{header, draw_number(), draw_number(), draw_flag(), draw_flag()}, 0);
+    ExpectRoundTrip(StreamStateFrame{header, draw_number(), draw_number(), draw_flag(), draw_flag(),
+                                     draw_number()},
+                    0);
     const uint64_t offset = draw_flag() ? 0 : random() % 30'000;
     const uint64_t total_size = offset + data.size() + (draw_flag() ? 0 : random() % 30'000);
     ExpectRoundTrip(StreamDatagramFrame{header, draw_number(), total_size, offset, data},

@@ -1,6 +1,7 @@
 // P2: streams move to another route, or fail explicitly and on time.
 
 #include "relayed_mesh.h"
+#include "wire/link_packet.h"
 
 namespace vantage::testbed {
 namespace {
@@ -57,6 +58,30 @@ TEST(FailoverTest, TrafficReturnsToRecoveredRelay) {
   EXPECT_GT(GetSentBytes(harness, kRelays[0]) - best_bytes,
             2 * (GetSentBytes(harness, kRelays[1]) - second_bytes));
   ExpectNoViolation(harness);
+}
+
+TEST(FailoverTest, IdleRelayIsARouteThreeSecondsAfterItsAddressChanged) {
+  std::string scenario = MakeRelayedScenario();
+  // The client's NAT drops what the relay sends from its new address.
+  scenario.insert(scenario.find("role = \"home\""), "nat = \"port-restricted\"\n");
+  FaultHarness harness(scenario);
+  harness.OpenStream(kClient, kServer, kPull);
+  harness.InjectFault(kRelays[2], Fault::kChangeAddress, 0s);
+  harness.GetSimulator().RunFor(3s);
+  harness.InjectFault(kRelays[0], Fault::kCrash, 60s);
+  harness.InjectFault(kRelays[1], Fault::kCrash, 60s);
+  EXPECT_LT(ExpectNoViolation(harness).longest_stall, 1s);
+}
+
+TEST(FailoverTest, BulkProgressesThroughAHopThatDropsItsWholeLane) {
+  FaultHarness harness(MakeRelayedScenario());
+  Simulator& simulator = harness.GetSimulator();
+  harness.OpenStream(kClient, kServer, kPull);
+  simulator.RunFor(1s);
+  simulator.SetPacketFilter([&](const NetworkPacket& packet) {
+    return simulator.GetNow() > 7s || !IsBulkPacket(packet.data);
+  });
+  EXPECT_LT(ExpectNoViolation(harness).longest_stall, 2s);
 }
 
 TEST(FailoverTest, LossesAreRepairedPromptlyAfterEveryNodeWasPaused) {
@@ -149,6 +174,30 @@ TEST(NoRouteTest, NewStreamsFailWithinThreeSeconds) {
     harness.GetSimulator().RunFor(700ms);
   }
   EXPECT_EQ(ExpectNoViolation(harness).completed_count, 0);
+}
+
+TEST(NoRouteTest, NewStreamsFailWithinThreeSecondsIfOnlySmallPacketsPass) {
+  for (const NodeIndex node : {kClient, kServer}) {
+    FaultHarness harness(MakeRelayedScenario());
+    harness.OpenStream(kClient, kServer, kLookup);
+    harness.GetSimulator().RunFor(2s);
+    harness.InjectFault(node, Fault::kDropLarge, 60s);
+    const uint64_t stream = harness.OpenStream(kClient, kServer, kLookup);
+    ExpectNoViolation(harness);
+    EXPECT_TRUE(FindEvent(harness, stream, kAcceptor, kAccept));
+    EXPECT_EQ(FindEvent(harness, stream, kOpener, kError).value().error, "unreachable");
+  }
+}
+
+// The recovered relay's circuit has lost no large packet yet, and its small ones pass.
+TEST(NoRouteTest, RecoveredRelayDoesNotDelayTimeoutIfOnlySmallPacketsPass) {
+  FaultHarness harness(MakeRelayedScenario());
+  const uint64_t stream = harness.OpenStream(kClient, kServer, kPull);
+  harness.GetSimulator().RunFor(2s);
+  harness.InjectFault(kRelays[1], Fault::kCut, 7s);
+  harness.InjectFault(kClient, Fault::kDropLarge, 60s);
+  ExpectNoViolation(harness);
+  EXPECT_LT(FindEvent(harness, stream, kOpener, kError).value().time, 13s);
 }
 
 TEST(NoRouteTest, NodeThatHearsNothingSendsLittle) {

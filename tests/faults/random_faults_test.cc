@@ -32,9 +32,11 @@ TEST_P(RegressionSeedTest, KeepsEveryPromise) { ExpectSeedPasses(GetParam()); }
 
 // The seeds beyond the batches that have exposed a bug. journal/fault_testing.md has the causes.
 INSTANTIATE_TEST_SUITE_P(Seeds, RegressionSeedTest,
-                         testing::Values(202, 289, 304, 373, 420, 469, 652, 712, 727, 916, 1445,
-                                         1523, 1929, 1968, 1993, 2420, 4880, 6123, 6391, 8792, 9412,
-                                         12145, 13089),
+                         testing::Values(202, 289, 304, 373, 420, 469, 652, 712, 727, 906, 916, 963,
+                                         1000, 1004, 1298, 1445, 1451, 1523, 1929, 1968, 1993, 2420,
+                                         2476, 2636, 4880, 4992, 5300, 5653, 6123, 6391, 7276, 8296,
+                                         8792, 9412, 11955, 12132, 12145, 12473, 13089, 14572,
+                                         16132, 16357, 18708),
                          testing::PrintToStringParamName());
 
 TEST(RandomRunTest, DependsOnlyOnSeed) {

@@ -42,8 +42,9 @@ enum class EventType : uint8_t {
   // not recorded, because it excuses nothing.
   kCrash,  // Until the restarted node is due to be ready.
   kPause,
-  kCut,       // No route in at least one direction. An address change is a cut of zero duration.
-  kSmallMtu,  // No route for data-sized packets. Small ones can still open a stream.
+  // No route for data-sized packets, in at least one direction. An address change is a cut of zero
+  // duration.
+  kCut,
   kOverload,
 };
 

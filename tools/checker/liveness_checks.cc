@@ -163,8 +163,7 @@ class LivenessCheck {
     const bool has_no_route = std::ranges::any_of(outages_, [&](const Event* outage) {
       // A crashed node runs again up to `resume_time` before it is due to be ready.
       const Duration margin = outage->type == EventType::kCrash ? limits_.resume_time : 0s;
-      return outage->type != EventType::kSmallMtu && outage->time <= lifetime_.begin &&
-             outage->GetEndTime() - margin >= deadline;
+      return outage->time <= lifetime_.begin && outage->GetEndTime() - margin >= deadline;
     });
     const bool is_opener_inactive = stream_.FindFirst(EventType::kIdle, Side::kOpener) != nullptr ||
                                     std::ranges::any_of(outages_, [&](const Event* outage) {

@@ -125,7 +125,7 @@ void FaultHarness::InjectFault(NodeIndex node, Fault fault, Duration duration) {
       repair.action = EventAction::kHeal;
       break;
     case Fault::kDropLarge:
-      RecordFault(node, checker::EventType::kSmallMtu, duration);
+      RecordFault(node, checker::EventType::kCut, duration);
       [[fallthrough]];
     case Fault::kShrinkMtu:
       event.action = repair.action = EventAction::kSetMtu;
