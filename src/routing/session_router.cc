@@ -124,7 +124,7 @@ void SessionRouter::TrackUse() {
   if (last_use_time_ == kDistantPast) {
     interactive_.StartConvergence();
   }
-  last_use_time_ = context_.GetNow();
+  last_use_time_ = std::max(last_use_time_, circuits_.GetLastActivityTime());
 }
 
 void SessionRouter::UpdateBulkPolicies() {

@@ -42,7 +42,7 @@ class SessionRouter {
   std::map<BulkDirection, std::unique_ptr<BulkPolicy>> bulk_;
   RouteSearch search_;
   CircuitRoles roles_;
-  // When an application last had a stream open. The control plane's own calls do not count.
+  // When an application's stream was last active. The control plane's own calls do not count.
   Instant last_use_time_ = kDistantPast;
   Instant inspection_end_ = kDistantPast;
   Instant next_probe_time_ = kDistantPast;
