@@ -8,10 +8,8 @@ namespace {
 using enum checker::EventType;
 using enum checker::Side;
 
-const FaultHarness::Options& GetLargeMeshOptions() {
-  static const FaultHarness::Options options{
-      .configure = [](NodeIndex, NodeConfig& config) { config.tuning.large_mesh = true; }};
-  return options;
+FaultHarness::Options GetLargeMeshOptions() {
+  return {.configure = [](NodeIndex, NodeConfig& config) { config.tuning.large_mesh = true; }};
 }
 
 std::string MakeDirectScenario() {
