@@ -27,7 +27,9 @@ The worst six all had a home as their best relay.
 | One such session's backlog counted as overload of the office's uplink, which refused every client | The uplink counts as overloaded only if requests use much of it | Seeds 131 and 148: from over 900 refusals to none |
 
 Still poor: a session whose requests alone exceed 40% of its best relay takes seconds to leave, may
-return through another route with the same relay, and is refused meanwhile (seeds 107 and 112).
+return through another route with the same relay, and is refused meanwhile (seeds 107 and 112). The
+route's cost has since come to [include that load](route_selection.md#homes-that-are-too-narrow-for-the-requests),
+and those seeds give 1.7 and 1.5.
 
 ## Several senders behind one policer
 

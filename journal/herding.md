@@ -39,5 +39,28 @@ round trip. A session now gets one route per 1.5 Mbit/s, at least two, and repla
 | Five routes | 2.28 | 0.80 | 0.94 |
 | Two routes, with replacement | 1.51 | 0.82 | 0.98 |
 
-With 1,000 homes the default still has a worse headline than the naive policy with random choice (2.20 against 1.57), and a longer
-bulk stall (4.8 s against 2.4 s). The cause was not isolated. One route for sessions below 1.5 Mbit/s is the next thing to try.
+With 1,000 homes that default still had a worse headline than the naive policy with random choice (2.20 against 1.57), and a longer
+bulk stall (4.8 s against 2.4 s).
+
+## Surveys instead of blind trials
+
+In a large mesh that planner added the direct path to every session, here 5 Mbit/s for 125 homes, and offices only one at a
+time, on trial, from reports up to two minutes old. It now asks a sample of relays for their load before it nominates any
+([route_selection.md](route_selection.md#bulk-routes-from-fair-rates)), and the direct path comes after offices with spare capacity.
+
+| 252 homes, relays a quarter as fast, only the planner changed | Headline | Goodput ratio | Lowest share | Longest stall |
+|---|---|---|---|---|
+| Trials | 2.37 | 0.84 | 0.43 | 2.9 s |
+| Surveys | 1.53 | 0.84 | 0.65 | 2.2 s |
+
+That headline is a poor measure: four later runs gave 1.8 to 2.3. In a run of 35 s, the requests of the one second after the kill
+decide the 99th percentile. They wait 100 to 230 ms for a timeout, and in all but two other seconds the p99 was under 1.3.
+
+| 1,000 homes, with the congestion control and failover of f333638 | Variation | Headline | Goodput ratio | Lowest share | Jain | Longest stall |
+|---|---|---|---|---|---|---|
+| Naive | 0.60 | 2.07 | 0.75 | 0.27 | 0.32 | 2.5 s |
+| Default | 0.02 | 1.24 | 0.83 | 0.71 | 0.997 | 1.5 s |
+
+Every relay is within 10% of its capacity 3 s after the start, and the restarted one 2 s after its return. Sessions at 0.75 Mbit/s
+send many acknowledgments per byte, which take 4-5% of a relay; that and the relays' headroom keep the goodput ratio under 0.85.
+One route for such sessions was not tried.
