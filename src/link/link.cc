@@ -268,6 +268,10 @@ void Link::ScheduleReport(ReportUrgency urgency) {
   if (count == 0) {
     return;
   }
+  // An overloaded node's acknowledgments wait in the scheduler, and can carry the report.
+  if (context_.input_delay.IsOverloaded(now)) {
+    urgency = std::min(urgency, ReportUrgency::kLazy);
+  }
   if (urgency == ReportUrgency::kImmediate || count >= kImmediateReportCount) {
     report_timer_.ArmNoLaterThan(now);
   } else if (urgency == ReportUrgency::kPrompt) {

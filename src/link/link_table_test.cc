@@ -70,6 +70,23 @@ TEST_F(LinkTableTest, LastPacketOfTheFirstFlightNeedsOnlyItsOwnHello) {
   EXPECT_EQ(server->messages, Messages{"delivered"});
 }
 
+TEST_F(LinkTableTest, OverloadedNodeLetsItsReportWaitForAPacketToRideOn) {
+  Send(client, *server, "first", 5s);
+  const Instant now = runtime.GetNow();
+  server->context.input_delay.AddDatagram(now - 200ms, now - 230ms);
+  server->context.input_delay.AddDatagram(now, now - 30ms);
+  int server_packet_count = 0;
+  filter = [&](const TestDatagram& datagram) {
+    server_packet_count += datagram.source == server->address ? 1 : 0;
+    return true;
+  };
+  Send(client, *server, "request", 60ms);
+  EXPECT_EQ(server_packet_count, 0);
+  RunFor(100ms);
+  EXPECT_GE(server_packet_count, 1);
+  EXPECT_TRUE(client.IsUp(*server));
+}
+
 TEST_F(LinkTableTest, SimultaneousOpenDeliversBothWays) {
   client.links.SendMessage(server->id, AsBytes("first"));
   Send(*server, client, "first");

@@ -58,6 +58,7 @@ bool Circuit::HandlePacket(const CircuitHeader& header, MutableByteView body,
     return false;
   }
   last_receive_time_ = runtime_.GetNow();
+  awaits_opener_ = false;
   // The other direction may have recovered with this one, so the backoff does not apply.
   if (health_.IsFailing() && last_receive_time_ - last_probe_time_ > GetRtt()) {
     SendProbe();
@@ -200,7 +201,9 @@ void Circuit::HandleNotice(CircuitNotice::Reason reason) {
   } else if (reason != CircuitNotice::Reason::kUnknown) {
     is_refused_ = true;
     NotifyHealthChange();
-  } else if (is_opener_ && !needs_setup_) {
+  } else if (!is_opener_) {
+    awaits_opener_ = true;
+  } else if (!needs_setup_) {
     // Whatever was sent since the state was lost is gone.
     needs_setup_ = true;
     DeclareAllLost();
@@ -272,7 +275,9 @@ void Circuit::HandleRecoveryTimer() {
       // A later hop may have stopped carrying the size that its last probe showed.
       telemetry_.ResetMaxDatagramSize();
     }
-    SendProbe();
+    if (!awaits_opener_) {
+      SendProbe();
+    }
     NotifyHealthChange();
   }
   DetectLosses(Lane::kUrgent);

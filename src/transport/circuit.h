@@ -231,6 +231,9 @@ class Circuit {
   bool needs_setup_;
   std::pair<CircuitState, bool> notified_health_{CircuitState::kConnecting, false};
 
+  // A node on the route does not know the circuit. Only the opener can set it up again, and may
+  // have dropped it, so the responder does not probe it.
+  bool awaits_opener_ = false;
   bool is_probe_due_ = false;
   bool is_ping_due_ = false;
   bool is_large_ping_due_ = false;

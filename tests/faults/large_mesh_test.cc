@@ -1,6 +1,7 @@
 // P2 with the limits of a large mesh, where the direct path has no standby and keepalives are rare.
 
 #include "relayed_mesh.h"
+#include "wire/link_packet.h"
 
 namespace vantage::testbed {
 namespace {
@@ -74,6 +75,26 @@ TEST(LargeMeshTest, RequestsResumeWhenDirectPathAndBestRelaysFailTogether) {
   harness.InjectFault(kRelays[1], Fault::kCrash, 60s);
   harness.GetSimulator().RunFor(5s);
   EXPECT_LT(ExpectNoViolation(harness).longest_stall, 1s);
+}
+
+// The opener drops the losers of a race, and tells the office only with its next probe.
+TEST(LargeMeshTest, OfficeStopsProbingCircuitsThatTheOpenerHasDropped) {
+  FaultHarness harness(MakeDirectScenario(), GetLargeMeshOptions());
+  Simulator& simulator = harness.GetSimulator();
+  int notice_count = 0;
+  simulator.SetPacketFilter([&](const NetworkPacket& packet) {
+    ByteReader reader(packet.data);
+    const bool is_notice = ReadLinkHeader(reader).payload_kind == PayloadKind::kCircuitNotice;
+    notice_count += is_notice && packet.destination == kServer ? 1 : 0;
+    return true;
+  });
+  harness.AddWorkload(kClient, {kServer}, {.requests_per_second = 2, .bulk_stream_count = 0});
+  simulator.RunFor(5s);
+  harness.CutPath(kClient, kServer, 2s);
+  simulator.RunFor(60s);
+  EXPECT_GE(notice_count, 1);
+  EXPECT_LE(notice_count, kRelays.size());  // One for each loser.
+  ExpectNoViolation(harness);
 }
 
 TEST(LargeMeshTest, DataThatTheOfficeSendsFirstDoesNotWaitForAKeepalive) {
