@@ -57,9 +57,8 @@ measured, though the same stalls cause both.
 
 The source's machine runs the uplink and the core path, and sends the packet on at once with its due
 time. Transit then overlaps the emulated delay. Due times travel in the first machine's clock: one
-estimate per machine instead of one per pair. The estimate is a line through the fastest exchange of
-each half of a 32 s window; in the unit test it stays within 0.3 ms under 200 ppm of drift and
-one-sided queueing.
+estimate per machine instead of one per pair. In the unit test it stays within 0.3 ms under 200 ppm
+of drift and one-sided queueing.
 
 A core bottleneck is one queue. Routing its packets through an owning machine would add a hop, so
 placement keeps such a site on one machine instead.
@@ -97,6 +96,16 @@ at 19%.
 Keeping the cores awake, which helped on one machine, was a wrong guess here. Fully busy machines
 stalled for 60 to 80 ms at a time, as they would under a CPU quota. It also moved the result, from
 1.52 at a goodput ratio of 0.84 to 1.30 at 0.74, so single runs at this size differ by that much.
+
+### A steady clock
+
+The first estimate of the reference clock, a line through two exchanges, stepped by up to 0.9 ms
+when a new exchange became the fastest. That is within the timing error, but it moves the delay of
+every path of a machine at once, which is exactly how a full access link looks to the daemons. The
+estimate is now a weighted least-squares line through blocks of 16 exchanges, each reduced to its
+fastest request and fastest reply. On the same kind of machines it stays within about 0.1 ms of a
+straight line and moves by at most 0.05 ms at a time once the traffic has started. In the next
+`all_pull` run the goodput ratio was 0.66 instead of 0.44, but the product had changed as well.
 
 ### Losing a machine
 

@@ -4,7 +4,7 @@ An office has one event loop and up to 6,000 sessions. On the test machines a pa
 10 us, so each session can afford a few packets per second, in failure too. The first design spent
 far more, and spent most when the office was already late.
 
-## Every run
+## The first runs
 
 Real daemons on many machines; seed 1 unless stated. No run had a corrupt, truncated or duplicated
 stream. A build is named by the last step that it contains.
@@ -61,19 +61,73 @@ were not measured.
    both mass failures; with this step that stayed local and ended. One run each is weak evidence.
 6. **Leaving overload.** The admission check took any backlog over its threshold for the remainder
    of an overload, which the standing backlog of hundreds of slow peers could make permanent. Found
-   by reading the code after the second all_pull run; not run at scale. Still open: if other
-   interactive traffic keeps the limit over half used, such a backlog still causes refusals.
+   by reading the code after the second all_pull run; not run at scale. The check has since been
+   [replaced](overload.md).
+
+## With a trustworthy test bed
+
+After the [emulator's timing error](emulator.md#where-50-ms-of-timing-error-came-from) had fallen to
+1 ms, the misses were the product's. A full run now costs about 20 core-hours. One run each, seed 1:
+
+| Build | Scenario | Headline, goodput ratio | Notes |
+|---|---|---|---|
+| 0644bf7 | all_pull | inf, 0.72 | The busiest office sent acknowledgments but no data from 0 to 88 s |
+| 0644bf7 | degraded | 1.93, 0.77 | Lowest share 0.07. Sessions left on the narrow direct path made the tail |
+| 114f3bc | all_pull | 1.83, 0.44 | Uplinks estimated at 45-160 of 200 Mbit/s; 32,000 refusals during the ramp |
+| 114f3bc | overload | inf, 0.73 | Refusals ended within 1 s of the surge |
+| 114f3bc | cold_start | inf, 0.42 | 64% of the idle streams failed |
+| 114f3bc | mass_failure | 3.11, 0.43 | 283 requests took 3-15 s; 256 came from a city whose relays were all on one lost machine |
+| a042ccf | all_pull | inf, 0.66 | Steady emulator clock. The busiest office sent almost no data from 0 to 38 s |
+| 19d9cf6's changes | degraded | 1.56, 0.79 | No request failed after the first 9 s; perturbed by status calls, see below |
+
+One machine had lost most of its tunnels during the 114f3bc runs, which affects 90 homes.
+
+### The busiest office's collapse
+
+At time zero the busiest office gets 900 new sessions a second, and its loop saturates. To iterate
+faster we ran that office alone on a machine, with its share of `all_pull` and the other 6,039
+daemons on 20 more, for 5 core-hours a run. Traces of the shapers and counts of packets by type
+showed three separate faults.
+
+1. **A bucket that was too shallow for a slow loop.** The clock is read once per turn, so the
+   interactive shaper's 48 KB of depth allowed 48 KB per turn even at an unlimited rate. With turns
+   of 10 ms that is 39 Mbit/s, which the acknowledgments used up. We first blamed a low capacity
+   estimate, then a low learned rate; the trace showed that both were unset.
+2. **Amplification.** With the bucket deepened the office collapsed for good: clients sent 70,000
+   datagrams a second for a workload that needs about 20,000, and link reports and probes were a
+   third of what the office handled. The shallow bucket had been shedding load by accident.
+3. **Probes of dropped circuits.** A responder probed the losers of every trial and race until the
+   opener's next plan, up to 40 s later, and each probe drew a notice.
+
+| Change, cumulative | Failed requests | p50 of `lookup` / floor | Read + dropped datagrams per second | Notices per second |
+|---|---|---|---|---|
+| fe42e79 | 33,934 | infinite | 33,000 + 35,000 | 500 |
+| Deeper bucket, refusals for CPU, clients that slow down for an overloaded office, lazy link reports | 7,022 | 1.23 | 23,000 + 0 | 900-4,800 |
+| No probes of dropped circuits | 269 | 1.10 | 21,000 + 0 | under 300-1,700 |
+| Also transparent huge pages for the heap (not kept) | 820 | 1.14 | 21,000 + 0 | the same |
+
+The four changes of the second row were measured only together. 3,700 of its failures came from a
+burst at the end of the run that the later rows did not have. The last two runs had a timing error
+of 27 ms at the office.
+
+The office still runs at 0.8 to 0.9 of a core for 42,000 datagrams a second, about 20 us each, with
+a flat profile that is half kernel. The simulator's 10 us per datagram was optimistic: at saturation
+these machines take 13 to 14.
+
+### The observer
+
+Our monitor called `vantage status --json` on every office every 4 s. In the seconds with a call,
+the mesh's p99 was 1.9 instead of 1.45 and an office sent about 10 Mbit less, which suggests that
+the call stalls a loop with 6,000 sessions for some tens of milliseconds. The runs from 114f3bc to
+19d9cf6 include that effect; the later ones make no call in the measured period.
 
 ## Wrong guesses and open problems
 
 - 600 homes do not predict 6,000. With a tenth of the offices the bytes per office are equal, but
   the sessions are a tenth. A simulation of 260 homes with 40 offices gave 1.04 without bulk where
   the real mesh collapsed, because the simulator has no CPU limit.
-- The budgets that stop a collapse also slow failover, and probably cause the 9 s requests after a
-  relay failure. A signal from the office that it is overloaded would let homes tell the two apart.
+- The 135 failed requests of step 5's mass failure may have been the report's fault: a `restart`
+  event revived the nodes of lost machines, whose missing results then counted as failures. A later
+  run had 272 failures from that cause alone.
 - Degraded at 600 homes was better at step 1 (0.84, lowest share 0.14) than at step 5 (0.74, 0.02).
   The relay margin, the circuit budget and changes to the bulk planner all came between them.
-- Only the few-pull regime had a timing error near 1 ms on most machines. The others need a faster
-  network between machines before their misses can be attributed.
-- A coordinator that waits for a lost machine's events can drop live machines as well: 11 of them
-  skipped their remaining events in the first mass failure.
