@@ -62,3 +62,17 @@ Homes started over 20 s in both runs.
 **That office restarting** under 300 requests per second: all 6,000 links were back 30 s later, and its busiest second used 94% of
 the uplink. Of 9,650 requests outside the first 3 s, 72 failed and the p99 was 3.1 s. The limit of 1,000 handshakes per second
 explains at least 6 s of recovery. One home then had 1,077 links, probably from sessions that raced through it.
+
+The 72 failures were never isolated: they were gone when the run was repeated after the changes to large-mesh failover. That
+scenario was also harder than meant, because `--start-spread` delayed the office by 56 s, so all homes joined at once. It now
+delays only homes. [shared_uplink.md](shared_uplink.md#restart) has the restart of an office that holds 6,000 sessions.
+
+## Ten times the size
+
+60,000 homes and 400 offices took 21 minutes on 6 threads and 52 GB; [docs/scale.md](../docs/scale.md#ten-times-the-studio) has
+the figures. Two things grow that did not show at 40 offices:
+
+- Every home holds every office's record, so 400 of its 507 records are offices'.
+- An office pushes a home's record only to its 64 nearest offices. The others wait for anti-entropy, one peer per 4 s and 2,048
+  records per round, and 45 s after the last home's start they held 86 to 99% of the records. Forwarding pushes along a spanning tree
+  of offices would fix that. It was not built, because a session needs only the record of the side that offers the service.
