@@ -115,7 +115,8 @@ void OverloadDetector::UpdateAverages(Instant now, const Sample& sample) {
                .written_bytes = (averages_.written_bytes * decay) + (written_bytes * weight),
                .sent_bytes = (averages_.sent_bytes * decay) + (sent_bytes * weight)};
   sample_time_ = now;
-  if (sent_bytes >= static_cast<double>(previous_.queued_bytes)) {
+  // Bytes also leave the queue when their stream is reset or becomes bulk.
+  if (sent_bytes >= static_cast<double>(previous_.queued_bytes) || written_bytes < 0) {
     busy_start_time_ = now;
   }
   previous_ = sample;
@@ -126,7 +127,10 @@ void OverloadDetector::DetectOverload(Instant now, const Sample& sample) {
     return;
   }
   growth_ = growth_count_ == 0 ? interval_ : growth_;
-  growth_count_ = sample.queued_bytes > interval_.queued_bytes ? growth_count_ + 1 : 0;
+  // Chance growth of a short queue must not add to that of a burst.
+  const bool has_grown =
+      sample.queued_bytes > interval_.queued_bytes && IsQueueLong(2 * sample.queued_bytes);
+  growth_count_ = has_grown ? growth_count_ + 1 : 0;
   interval_ = {now, sample.load.sent_bytes, sample.queued_bytes};
   const int min_count =
       sample.network_delay < kMaxRefusalDelay ? kOverloadGrowthCount : kDelayedGrowthCount;

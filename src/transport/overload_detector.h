@@ -70,7 +70,8 @@ class OverloadDetector {
   Instant busy_start_time_;
 
   Checkpoint interval_;
-  // The first of `growth_count_` consecutive intervals in which the queue grew.
+  // The first of `growth_count_` consecutive intervals in which the queue grew; in an overload, the
+  // start of the capacity's measurement.
   Checkpoint growth_;
   int growth_count_ = 0;
 

@@ -73,6 +73,15 @@ TEST_F(OverloadDetectorTest, BurstIsAdmitted) {
   EXPECT_EQ(CountRefusals(5s, 20ms), 0);
 }
 
+TEST_F(OverloadDetectorTest, BurstAfterChanceGrowthIsAdmitted) {
+  for (const uint64_t backlog_bytes : {0, 2000, 4000, 6000, 800'000}) {
+    load_.backlog_bytes = backlog_bytes;
+    load_.sent_bytes += 50'000;
+    now_ += 100ms;
+    EXPECT_TRUE(OfferStream());
+  }
+}
+
 TEST_F(OverloadDetectorTest, BurstOnIdleRouteIsAdmitted) {
   EXPECT_EQ(CountRefusals(99ms, 1ms), 0);
   EXPECT_EQ(CountRefusals(5s, 50ms), 0);
