@@ -33,6 +33,9 @@ constexpr double kMinFloodBytes = 80'000;
 constexpr Duration kMaxPause = 400ms;
 // The queue that growth builds before feedback shows that it has passed the capacity.
 constexpr Duration kGrowthQueue = 4ms;
+// Growth from a first guess risks this fraction of the time for which it has built no queue.
+constexpr int kAccelerationDivisor = 4;
+// The rate does not grow while the queue is longer.
 constexpr Duration kMaxGrowthDelay = 3ms;
 // How long a measured rate does not grow, and how long a learned rate outlives its last use.
 constexpr Duration kHoldTime = 1s;
@@ -137,10 +140,9 @@ void InteractiveShaper::FinishWindow(Instant now, Duration loop_delay) {
   }
   // From a first guess, growth accelerates once feedback has shown that it built no queue.
   const Duration loop = loop_delay + kWindowDuration;
-  const Duration queue = now - measurement_time_ < kRateMemory
-                             ? kGrowthQueue
-                             : std::clamp<Duration>(now - growth_start_time_ - loop, kGrowthQueue,
-                                                    loop + kGrowthQueue);
+  const Duration max_queue = now - measurement_time_ < kRateMemory ? kGrowthQueue : loop;
+  const Duration queue =
+      std::clamp((now - growth_start_time_ - loop) / kAccelerationDivisor, kGrowthQueue, max_queue);
   const Bandwidth grown_rate =
       delivery_rate_.GetRate(now) * (1 + (ToSeconds(queue) / ToSeconds(loop)));
   learned_rate_ = std::max(rate_, grown_rate);
