@@ -12,8 +12,8 @@ namespace vantage {
 
 // Both ends of a session choose the same set.
 struct SessionLimits {
-  // An opener with streams stays silent for the former just after interactive data, and at most
-  // for the latter. Above 4 s, a silent stream could not both survive an outage of
+  // The keepalive interval of an opener with streams rises from the minimum, just after interactive
+  // data, to the maximum. Above 4 s, a silent stream could not both survive an outage of
   // `stall_timeout_s` - 3 s and fail within `stall_timeout_s` + 3 s.
   Duration min_keepalive_interval = 500ms;
   Duration max_keepalive_interval = 1700ms;
@@ -54,13 +54,15 @@ struct MeshLimits {
   double max_handshakes_per_second = 1000;
   // Of sessions whose responder is an office.
   SessionLimits office_session;
-  // The same while the office, or the opener's next hop, reports overload. Timeouts are then its
-  // own doing, and the usual reactions would keep it overloaded.
+  // The same while the office, or the opener's next hop, reports overload. The overload then causes
+  // the timeouts, and the usual reactions to them would prolong it.
   SessionLimits overloaded_office_session;
 
   const SessionLimits& GetSessionLimits(bool is_responder_office, bool is_overloaded = false) const;
 };
 
+// Of every session in a small mesh, and of those to a home in a large one.
+inline constexpr SessionLimits kDefaultSessionLimits;
 inline constexpr MeshLimits kSmallMeshLimits;
 
 inline constexpr MeshLimits kLargeMeshLimits = [] {
@@ -92,7 +94,7 @@ inline constexpr MeshLimits kLargeMeshLimits = [] {
 inline const SessionLimits& MeshLimits::GetSessionLimits(bool is_responder_office,
                                                          bool is_overloaded) const {
   if (!is_responder_office) {
-    return kSmallMeshLimits.office_session;
+    return kDefaultSessionLimits;
   }
   return is_overloaded ? overloaded_office_session : office_session;
 }

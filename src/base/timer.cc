@@ -10,6 +10,7 @@ namespace {
 // clamped, so that one pause of the process does not dominate it.
 constexpr int kLatenessSampleCount = 128;
 constexpr Duration kMaxLatenessSample = 5ms;
+// Half the depth of a binary heap, and the children that are compared are adjacent in memory.
 constexpr size_t kHeapArity = 4;
 
 }  // namespace
@@ -45,9 +46,10 @@ void Runtime::ReplaceEntry(size_t index, HeapEntry entry) {
     fill_from((index - 1) / kHeapArity);
   }
   while ((index * kHeapArity) + 1 < heap_.size()) {
-    const auto children = std::span(heap_).subspan((index * kHeapArity) + 1);
-    const HeapEntry& earliest = *std::min_element(
-        children.begin(), children.first(std::min(kHeapArity, children.size())).end());
+    const size_t first_child = (index * kHeapArity) + 1;
+    const auto children =
+        std::span(heap_).subspan(first_child, std::min(kHeapArity, heap_.size() - first_child));
+    const HeapEntry& earliest = *std::ranges::min_element(children, std::less());
     if (entry < earliest) {
       break;
     }

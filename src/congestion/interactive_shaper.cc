@@ -23,8 +23,8 @@ constexpr double kUnreportedBytes = 8000;
 constexpr double kHeadroom = 0.04;
 // A rate below what was just carried without a queue shows that reports are late or lost.
 constexpr double kMinCarriedFraction = 0.9;
-// A flood exceeds the former fraction of the capacity by kMinFloodBytes. Above the latter, a queue
-// that has stood for kMinStandingTime is the interactive packets' own too.
+// Interactive packets have built a queue if they exceed kFloodLoad times the capacity by
+// kMinFloodBytes, or kFullLoad times once the queue has stood for kMinStandingTime.
 constexpr double kFloodLoad = 1.05;
 constexpr double kFullLoad = 0.85;
 constexpr Duration kMinStandingTime = 85ms;
@@ -37,8 +37,9 @@ constexpr Duration kGrowthQueue = 4ms;
 constexpr int kAccelerationDivisor = 4;
 // The rate does not grow while the queue is longer.
 constexpr Duration kMaxGrowthDelay = 3ms;
-// How long a measured rate does not grow, and how long a learned rate outlives its last use.
+// A measured rate does not grow for this long.
 constexpr Duration kHoldTime = 1s;
+// A learned rate is kept this long after its last use.
 constexpr Duration kRateMemory = 10s;
 
 }  // namespace
@@ -76,15 +77,7 @@ void InteractiveShaper::HandlePacketSent(Instant now, Lane lane, size_t size) {
   }
   reserved_budget_.Consume(static_cast<double>(size));
   reserved_budget_.LimitDebt((turn_bytes_ * kMinInteractiveShare) + kFullPacketSize);
-  AdvanceBins(now);
-  bins_[static_cast<size_t>(bin_index_) % bins_.size()] += static_cast<float>(size);
-}
-
-void InteractiveShaper::AdvanceBins(Instant now) {
-  const int64_t index = now.time_since_epoch() / kBinDuration;
-  for (bin_index_ = std::max(bin_index_, index - std::ssize(bins_)); bin_index_ < index;) {
-    bins_[static_cast<size_t>(++bin_index_) % bins_.size()] = 0;
-  }
+  history_.AddBytes(now, size);
 }
 
 uint64_t InteractiveShaper::GetFifoBytes() const {
@@ -134,8 +127,9 @@ void InteractiveShaper::FinishWindow(Instant now, Duration loop_delay) {
   if (blocked_until_ < window_.start_time || queue_delay_ > kMaxGrowthDelay ||
       now - measurement_time_ < kHoldTime) {
     growth_start_time_ = now;
-    learned_rate_ = now - std::max(blocked_until_, measurement_time_) < kRateMemory ? learned_rate_
-                                                                                    : std::nullopt;
+    if (now - std::max(blocked_until_, measurement_time_) >= kRateMemory) {
+      learned_rate_.reset();
+    }
     return;
   }
   // From a first guess, growth accelerates once feedback has shown that it built no queue.
@@ -152,8 +146,6 @@ void InteractiveShaper::HandleBusyWindow(Instant now, Duration loop_delay) {
   busy_bytes_ += window_.delivered_bytes;
   const Bandwidth capacity =
       Bandwidth::FromBytes(busy_bytes_ + kUnreportedBytes, now - busy_start_time_);
-  AdvanceBins(now);
-  const double fifo_bytes = ComputeFifoBytes(now, capacity);
   if (capacity.GetBytesIn(window_.peak_time) < window_.peak_bytes * kMinBusyLoad ||
       capacity < carried_rate_ * kMinCarriedFraction) {
     return;
@@ -161,15 +153,16 @@ void InteractiveShaper::HandleBusyWindow(Instant now, Duration loop_delay) {
   // A stalled host delays every link too, but then the packets sent do not explain the delay.
   const bool is_own_queue =
       now - busy_start_time_ < kMinStandingTime
-          ? ComputeFifoBytes(now, capacity * kFloodLoad) >
+          ? history_.ComputeFifoBytes(now, capacity * kFloodLoad) >
                 std::max(kMinFloodBytes, capacity.GetBytesIn(queue_delay_ / 2))
-          : ComputeFifoBytes(now, capacity * kFullLoad) > kMinFloodBytes;
+          : history_.ComputeFifoBytes(now, capacity * kFullLoad) > kMinFloodBytes;
   if (!is_own_queue) {
     return;
   }
   measurement_time_ = now;
   learned_rate_ = capacity * (1 - kHeadroom);
   if (now >= next_pause_time_) {
+    const double fifo_bytes = history_.ComputeFifoBytes(now, capacity);
     const Duration pause =
         std::min(std::max(capacity.GetTransferTime(fifo_bytes), queue_delay_), kMaxPause);
     rate_ = *learned_rate_;
@@ -180,17 +173,6 @@ void InteractiveShaper::HandleBusyWindow(Instant now, Duration loop_delay) {
     pause_end_time_ = now + pause;
     next_pause_time_ = pause_end_time_ + loop_delay + kWindowDuration;
   }
-}
-
-// Replays the recent packets through a FIFO of `capacity`.
-double InteractiveShaper::ComputeFifoBytes(Instant now, Bandwidth capacity) const {
-  double fifo_bytes = 0;
-  for (int64_t index = bin_index_ - std::ssize(bins_) + 1; index <= bin_index_; ++index) {
-    const Duration duration = std::min(kBinDuration, now - Instant(index * kBinDuration));
-    fifo_bytes = std::max(0.0, fifo_bytes + bins_[static_cast<size_t>(index) % bins_.size()] -
-                                   capacity.GetBytesIn(duration));
-  }
-  return fifo_bytes;
 }
 
 }  // namespace vantage

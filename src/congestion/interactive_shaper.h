@@ -1,11 +1,11 @@
 #pragma once
 
-#include <array>
 #include <optional>
 
 #include "congestion/common_delay.h"
 #include "congestion/packet_feedback.h"
 #include "congestion/rate_meter.h"
+#include "congestion/send_history.h"
 #include "congestion/token_bucket.h"
 #include "wire/lane.h"
 
@@ -40,8 +40,6 @@ class InteractiveShaper {
   Duration GetQueueDelay(Instant now) const;
 
  private:
-  static constexpr Duration kBinDuration = 20ms;
-
   // The feedback that has arrived since `start_time`.
   struct Window {
     Instant start_time = kDistantPast;
@@ -54,10 +52,8 @@ class InteractiveShaper {
 
   // The bytes that may be sent ahead of the rate.
   double GetAllowance() const;
-  void AdvanceBins(Instant now);
   void FinishWindow(Instant now, Duration loop_delay);
   void HandleBusyWindow(Instant now, Duration loop_delay);
-  double ComputeFifoBytes(Instant now, Bandwidth capacity) const;
 
   TokenBucket budget_;
   // The interactive lane's share, which urgent packets do not consume.
@@ -67,7 +63,7 @@ class InteractiveShaper {
   Instant release_time_ = kDistantFuture;
   // How long after a release time the event loop has recently returned, at most.
   Duration lateness_{};
-  // What the rate allows in one turn of the event loop, during which time stands still.
+  // What the rate allows in one turn of the event loop, during which `now` is constant.
   double turn_bytes_ = 0;
   // Replaces the first guess while it is in use.
   std::optional<Bandwidth> learned_rate_;
@@ -79,9 +75,8 @@ class InteractiveShaper {
   Instant pause_end_time_ = kDistantPast;
   Instant next_pause_time_ = kDistantPast;
 
-  // The interactive bytes sent in each recent interval, in a ring that ends at `bin_index_`.
-  std::array<float, 64> bins_{};
-  int64_t bin_index_ = 0;
+  // Of the interactive lane.
+  SendHistory history_;
 
   Window window_;
   RateMeter delivery_rate_{100ms};

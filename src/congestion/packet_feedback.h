@@ -10,8 +10,8 @@ namespace vantage {
 
 // What the pacer knew about a packet when it left.
 struct PacingMark {
-  // The link's earlier packets had overdrawn its rate, so part of this packet's delay is the link's
-  // own doing and is already being repaid.
+  // The link's earlier packets had overdrawn its rate, so part of this packet's delay comes from
+  // the link's own burst and is already being repaid.
   bool is_behind_burst = false;
   // A bulk packet of a probing pulse.
   bool is_in_pulse = false;

@@ -11,6 +11,9 @@ constexpr Duration kMinPolicedDuration = 2s;
 constexpr Duration kMaxPolicedDuration = 60s;
 constexpr int kPolicedDurationGrowth = 5;
 constexpr Duration kBucketMemory = 20s;
+// An overflow confirms the previous limit if the share after it is within these ratios of that.
+constexpr double kMinConfirmingRatio = 0.8;
+constexpr double kMaxConfirmingRatio = 1.1;
 
 // A token bucket passes trains at line rate, which can be this many times the rate that it
 // sustains.
@@ -29,7 +32,8 @@ void PolicerMemory::HandleOverflow(Bandwidth share, Bandwidth peak_rate) {
 
 void PolicerMemory::HandlePolicing(Instant now, Bandwidth share, RandomSource& random) {
   const double ratio = share / policed_rate_;
-  const bool is_confirmed = now > policed_until_ && ratio > 0.8 && ratio < 1.1;
+  const bool is_confirmed =
+      now > policed_until_ && ratio > kMinConfirmingRatio && ratio < kMaxConfirmingRatio;
   policed_duration_ =
       is_confirmed ? std::min(policed_duration_ * kPolicedDurationGrowth, kMaxPolicedDuration)
                    : kMinPolicedDuration;
@@ -56,7 +60,7 @@ void PolicerMemory::HandleEmptyBucket(Instant now, Bandwidth rate) {
 }
 
 void PolicerMemory::RelaxBurstLimit(Duration interval, Bandwidth share) {
-  if (share * kBurstMargin < burst_limit_ * 0.8) {
+  if (share * kBurstMargin < burst_limit_ * kMinConfirmingRatio) {
     burst_limit_ =
         std::min(Bandwidth::Unlimited(),
                  burst_limit_ * (1 + (kBurstGrowthPerSecond * std::min(1.0, ToSeconds(interval)))));

@@ -171,8 +171,11 @@ RelayTable::Circuit* RelayTable::CreateCircuit(Neighbor& from, CircuitId id,
   }
   const NodeId previous = position == setup.relays.begin() ? setup.opener : *(position - 1);
   const NodeId next = position + 1 == setup.relays.end() ? setup.responder : *(position + 1);
-  if (previous != from.GetId() || next == previous || next == own_id_ || !links_.IsKnown(next) ||
-      circuit_counts_[previous] >= kMaxCircuitCountPerNeighbor ||
+  if (previous != from.GetId() || next == previous || next == own_id_ || !links_.IsKnown(next)) {
+    return nullptr;
+  }
+  const auto count = circuit_counts_.find(previous);
+  if ((count != circuit_counts_.end() && count->second >= kMaxCircuitCountPerNeighbor) ||
       !links_.AcquireNeighbor(next)->TryAdmitCircuit()) {
     return nullptr;
   }

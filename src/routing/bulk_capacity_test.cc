@@ -55,7 +55,7 @@ TEST(RelayOfferTest, OnlyAFullOfficeOffersAFairRate) {
 }
 
 TEST(RelayOfferTest, UnmeasuredRelayOffersTheAssumedCapacity) {
-  EXPECT_EQ(ComputeRelayOffer({}, false, MakeDemand(1)).spare_rate, GetAssumedCapacity(false));
+  EXPECT_EQ(ComputeRelayOffer({}, false, MakeDemand(1)).spare_rate, kAssumedHomeCapacity);
 }
 
 }  // namespace

@@ -207,7 +207,7 @@ void BulkPlanner::NominateRoutes() {
 // The decisions' intervals limit these circuits, so they need not wait for the ActionBudget, which
 // a home's many interactive sessions keep empty.
 void BulkPlanner::Nominate(const RouteCandidate& candidate) {
-  if (!circuits_.IsPeerOverloaded() && circuits_.OpenForRepair(candidate) != nullptr) {
+  if (!circuits_.IsPeerOverloaded() && circuits_.OpenWithoutBudget(candidate) != nullptr) {
     nominees_.push_back(candidate.route);
   }
 }

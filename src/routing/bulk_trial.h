@@ -14,7 +14,7 @@ inline constexpr Duration kBulkRateWindow = 2s;
 // The time within which a link reaches its rate.
 Duration GetRampTime(Duration rtt);
 
-// A change of a session's bulk routes, which is undone unless the total rate bears it out.
+// A change of a session's bulk routes, which is undone unless the total rate confirms it.
 class BulkTrial {
  public:
   enum class Kind : uint8_t { kAddition, kRemoval };

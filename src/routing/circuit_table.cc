@@ -162,11 +162,11 @@ const TrackedCircuit* CircuitTable::Open(const RouteCandidate& candidate) {
   const bool is_free = circuits_.empty() ||
                        (HasSharedOffice() ? opened_count_ : circuits_.size()) < kFreeCircuitCount;
   return is_free || (!IsPeerOverloaded() && budget.TryConsume(context_.GetNow()))
-             ? OpenForRepair(candidate)
+             ? OpenWithoutBudget(candidate)
              : nullptr;
 }
 
-const TrackedCircuit* CircuitTable::OpenForRepair(const RouteCandidate& candidate) {
+const TrackedCircuit* CircuitTable::OpenWithoutBudget(const RouteCandidate& candidate) {
   if (const TrackedCircuit* existing = Find(candidate.route)) {
     return existing;
   }

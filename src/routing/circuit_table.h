@@ -75,8 +75,8 @@ class CircuitTable {
   // Returns the circuit on the candidate's route, which it adds if necessary, or null if the
   // session or the ActionBudget refuses.
   const TrackedCircuit* Open(const RouteCandidate& candidate);
-  // As Open(), for a session that has no working circuit. The caller limits the rate.
-  const TrackedCircuit* OpenForRepair(const RouteCandidate& candidate);
+  // As Open(), but exempt from the ActionBudget. The caller limits the rate.
+  const TrackedCircuit* OpenWithoutBudget(const RouteCandidate& candidate);
   // Tells the ranker what each removed circuit has shown.
   void RemoveIf(const std::function<bool(const TrackedCircuit&)>& predicate);
 

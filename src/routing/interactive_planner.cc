@@ -281,7 +281,7 @@ void InteractivePlanner::RaceCandidates() {
   next_race_time_ = now + context_.control.DrawInterval(race_interval_);
   race_interval_ = std::min(Scale(race_interval_, 1.3), kMaxRaceInterval);
   for (const RouteCandidate& candidate : SelectRaceCandidates(IsRouteUrgent() ? kRaceWidth : 1)) {
-    circuits_.OpenForRepair(candidate);
+    circuits_.OpenWithoutBudget(candidate);
   }
 }
 

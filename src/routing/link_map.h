@@ -14,8 +14,11 @@ namespace vantage {
 inline constexpr Duration kMaxCollocatedRtt = 10ms;
 
 // The capacity of a member that has not measured its link: near the low end of its kind.
+inline constexpr Bandwidth kAssumedOfficeCapacity = Bandwidth::FromMbps(100);
+inline constexpr Bandwidth kAssumedHomeCapacity = Bandwidth::FromMbps(10);
+
 inline Bandwidth GetAssumedCapacity(bool is_office) {
-  return Bandwidth::FromMbps(is_office ? 100 : 10);
+  return is_office ? kAssumedOfficeCapacity : kAssumedHomeCapacity;
 }
 
 // The part of the mesh's graph that this node knows: its own measurements, and the reports of its

@@ -83,13 +83,13 @@ Duration RouteCostModel::ComputeLoadCost(const Route& route) const {
 }
 
 // Near a home's limit for requests, this follows the 99th percentile of an M/D/1 queue. A home that
-// has not reported its capacity is tried.
+// has not reported its capacity is assumed to have an office's, so that it gets a trial.
 Duration RouteCostModel::ComputeHomeCost(const Route& route) const {
   Bandwidth narrowest = Bandwidth::Unlimited();
   for (const NodeId relay : route) {
     if (!context_.control.IsOffice(relay)) {
-      narrowest = std::min(narrowest,
-                           context_.links.FindCapacity(relay).value_or(GetAssumedCapacity(true)));
+      narrowest =
+          std::min(narrowest, context_.links.FindCapacity(relay).value_or(kAssumedOfficeCapacity));
     }
   }
   const double utilization =

@@ -153,7 +153,7 @@ double RouteRanker::GetSamplingKey(const Route& route) const {
     seed = SeededRandom(seed ^ static_cast<uint64_t>(relay))();
   }
   return std::pow(SeededRandom(seed).DrawFraction(),
-                  GetAssumedCapacity(true) / EstimateSpareCapacity(route));
+                  kAssumedOfficeCapacity / EstimateSpareCapacity(route));
 }
 
 Duration RouteRanker::Perturb(const Route& route, Duration cost) const {

@@ -53,7 +53,7 @@ void SessionRouter::HandleStallNotice(NodeId office) {
     return;
   }
   if (context_.UsesRelays()) {
-    circuits_.OpenForRepair({.route = {office}});
+    circuits_.OpenWithoutBudget({.route = {office}});
   }
   for (const TrackedCircuit& circuit : circuits_.GetCircuits()) {
     if (circuit.number == roles_.interactive || circuit.route == Route{office}) {

@@ -36,9 +36,8 @@ std::string FormatLabel(const LabelMetrics& label) {
 
 std::string FormatBulk(const BulkMetrics& bulk) {
   std::string text = fmt::format(
-      "bulk: {} streams, {} failed, {:.1f} of {:.1f} Mbit/s, lowest share {:.2f} ({}), Jain "
-      "{:.3f}, "
-      "longest stall {:.0f} ms",
+      "bulk: {} streams, {} failed, {:.1f} of {:.1f} Mbit/s, lowest share {:.2f} ({}), "
+      "Jain {:.3f}, longest stall {:.0f} ms",
       bulk.stream_count, bulk.failed_count, bulk.goodput_mbit, bulk.fair_mbit, bulk.lowest_share,
       bulk.lowest_share_stream, bulk.jain_index, bulk.longest_stall_ms);
   if (bulk.cross_traffic_mbit > 0) {
