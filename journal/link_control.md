@@ -145,3 +145,10 @@ links for a full uplink, because one link's jitter hid its queue and made it a w
 Jitter was the highest of twelve samples less the lowest, so one host stall gave a link a 4 ms
 allowance for good. At a core bottleneck that link took the most: Jain's index was 0.48-0.98 with a late
 host. With the second highest sample it is 0.95-1.00.
+
+## TCP behind a short buffer
+
+Variants of `household` on real processes showed bulk starving at a 20 ms buffer: CUBIC kept 5-18 ms,
+under the 20 ms that marks competition and far above our target. A floor of half the peak rate, for a
+formerly dominant link that has seen over 6 ms for 2 s, took bulk from 12% to 31% of the link and the
+contended headline from 2.27 to 1.25. Buffers of 10, 35 and 60 ms were unchanged at 34-37%.

@@ -42,6 +42,12 @@ constexpr Duration kOvershootQueue = 2500us;
 constexpr Duration kOvershootWindow = 400ms;
 // A TCP download can take a link's share over several seconds, before it builds a long queue.
 constexpr double kShareDecayPerSecond = 0.1;
+// A queue above every link's target for this long is other programs'.
+constexpr Duration kStarvationTime = 2s;
+// Above this the competition detector decides.
+constexpr Duration kMaxShortBufferDelay = 40ms;
+// Of the peak rate, for requests and bulk together.
+constexpr double kStarvationFraction = 0.5;
 constexpr int kMinorCheckCount = 3;
 constexpr double kMaxCompetitionLoss = 0.12;
 constexpr double kSharedBurstGain = 3;
@@ -169,6 +175,7 @@ void LinkRateController::HandleSample(Instant now, const PathSample& sample) {
   if (!IsCompeting()) {
     UpdateShare(now, sample);
     EqualizeShare(sample);
+    PreventStarvation(sample);
   }
   UpdateHeadroom(now, sample);
   const Duration target = GetTargetDelay();
@@ -244,10 +251,28 @@ void LinkRateController::EqualizeShare(const PathSample& sample) {
   share_ *= 1 + (kEqualizationRate * others_fraction * gap * interval);
 }
 
+// TCP behind a short buffer never builds the queue that marks competition, yet keeps more than any
+// link's target, so delay control would yield everything to it.
+void LinkRateController::PreventStarvation(const PathSample& sample) {
+  lasting_queue_delay_ +=
+      Scale(std::min(smoothed_queue_delay_, 2 * kMaxTargetDelay) - lasting_queue_delay_,
+            std::min(0.1, ToSeconds(sample.interval)) / ToSeconds(kStarvationTime));
+  if (lasting_queue_delay_ > kMaxTargetDelay && WasDominant() &&
+      smoothed_queue_delay_ < kMaxShortBufferDelay) {
+    share_ = std::max(share_, path_.mean_peak_rate.value_or(share_) * kStarvationFraction);
+  }
+}
+
+bool LinkRateController::WasDominant() const {
+  return uncongested_share_ > path_.mean_peak_rate.value_or(share_) * 0.4;
+}
+
 void LinkRateController::UpdateHeadroom(Instant now, const PathSample& sample) {
   const Duration target = GetTargetDelay();
   const bool is_displaced = headroom_.IsActive(now) && share_ < headroom_.GetRate(now) * 0.9;
-  if (is_displaced || ceiling_ < Bandwidth::Unlimited() || IsCompeting()) {
+  // Headroom comes out of what requests leave to bulk.
+  const bool is_too_costly = interactive_load_ > share_ * 0.3;
+  if (is_displaced || is_too_costly || ceiling_ < Bandwidth::Unlimited() || IsCompeting()) {
     headroom_.Release();
     return;
   }
@@ -264,9 +289,8 @@ void LinkRateController::UpdateCompetition(Instant now, const PathSample& sample
   const bool was_competing = IsCompeting();
   // A link that had most of the capacity cannot be mistaking other Vantage links for a competitor.
   // The others need more evidence, since one wrong verdict makes everyone's queue stay long.
-  const bool was_dominant = uncongested_share_ > path_.mean_peak_rate.value_or(share_) * 0.4;
   competition_.AddSample(now, sample.send_time, sample.queue_delay,
-                         was_dominant ? 1 : kMinorCheckCount);
+                         WasDominant() ? 1 : kMinorCheckCount);
   // TCP keeps loss low. Lasting overflow comes from senders that ignore it, as this one would.
   if (loss_rate_.GetRate(now) >
       std::max(share_, delivery_rate_.GetRate(now)) * kMaxCompetitionLoss) {

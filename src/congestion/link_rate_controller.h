@@ -62,6 +62,9 @@ class LinkRateController {
   void HandleSample(Instant now, const PathSample& sample);
   bool CanFollowCeiling(Instant now) const;
   void UpdateShare(Instant now, const PathSample& sample);
+  void PreventStarvation(const PathSample& sample);
+  // The link recently had most of its narrowest hop.
+  bool WasDominant() const;
   void UpdateHeadroom(Instant now, const PathSample& sample);
   void EqualizeShare(const PathSample& sample);
   void UpdateCompetition(Instant now, const PathSample& sample);
@@ -90,6 +93,7 @@ class LinkRateController {
   Duration queue_delay_{};
   Duration smoothed_queue_delay_{};
   Duration mean_queue_delay_{};
+  Duration lasting_queue_delay_{};
 
   // The largest relative increase that the next pulse may cause. It is small after the path was
   // last seen full, because a token bucket passes any pulse, and grows with each success.

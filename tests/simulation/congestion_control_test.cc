@@ -58,6 +58,10 @@ TEST(CongestionControlTest, YieldingToATcpDownloadDoesNotThrottleRequests) {
   }
 }
 
+TEST(CongestionControlTest, TcpBehindAShortBufferDoesNotStarveBulk) {
+  EXPECT_LE(MeasureHeadline("cases/household_short_buffer", 0.8), 2.5);
+}
+
 TEST(CongestionControlTest, OverflowWithoutBulkDoesNotThrottleRequests) {
   EXPECT_LE(MeasureHeadline("cases/short_buffer", 0, {.disable_bulk = true}), 1.35);
 }
