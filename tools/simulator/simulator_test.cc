@@ -117,6 +117,16 @@ TEST(WorkloadRunnerTest, TracerAttributesLossesAndBytesAcrossARelay) {
               10'200, 200);
 }
 
+TEST(WorkloadRunnerTest, PacketCostBoundsThePacketRateOfAProcess) {
+  const Scenario scenario = MakeTestScenario(FormatPair() + FormatTraffic("bulk", "home", "office"),
+                                             "settle_s = 4\nduration_s = 6\nwarmup_s = 2");
+  // 500 packets of 1,500 bytes per second are 6 Mbit/s, on a link of 20.
+  const double goodput_mbit =
+      WorkloadRunner(scenario, {.packet_cost = 2ms}).Run().bulk.goodput_mbit;
+  EXPECT_LT(goodput_mbit, 6);
+  EXPECT_GT(goodput_mbit, 1);
+}
+
 TEST(ParallelRunnerTest, EqualsTheSingleThreadedRun) {
   const Scenario scenario = MakeTestScenario(
       FormatNode("home", 20, 20, "buffer_ms = 100\ncount = 4\nsite_count = 2") +
