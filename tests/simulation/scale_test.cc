@@ -36,8 +36,8 @@ ParallelResults RunLargeMesh(const Scenario& scenario, SimulatorOptions options)
 
 TEST(ScaleTest, SlowPullsAndNewLinksLeaveTheOfficeFifoEmpty) {
   const Scenario scenario = MakeTestScenario(
-      FormatStudio(200, 1, 100) + FormatLookups(0.6) +
-          FormatTraffic("bulk", "home-*", "office-*", "fraction = 0.6\nstart_s = [0, 6]"),
+      FormatStudio(240, 4, 30) + FormatLookups(0.5) +
+          FormatTraffic("bulk", "home-*", "office-*", "fraction = 0.5\nstart_s = [0, 6]"),
       "settle_s = 3\nduration_s = 14\nwarmup_s = 7");
   const Metrics metrics = RunLargeMesh(scenario, {}).metrics;
 
