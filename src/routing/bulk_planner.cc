@@ -231,8 +231,9 @@ void BulkPlanner::AdmitNominees() {
 }
 
 // Neither a replacement nor the preferred route is on trial: each takes over from another route.
+// The limit falls with the rate, which must not displace a route that has only just been added.
 void BulkPlanner::AddRoute(const Route& route) {
-  if (routes_.ListUsed().size() >= GetRouteLimit(demand_.rate)) {
+  if (!trial_ && !route.empty() && routes_.ListUsed().size() >= GetRouteLimit(demand_.rate)) {
     routes_.Remove(routes_.FindSlowest(std::nullopt).route);
   } else if (route != preferred_route_) {
     if (!trial_) {
