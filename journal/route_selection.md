@@ -156,6 +156,17 @@ The 8 fastest home routes were all through the session's own city, behind the sa
 cities, as measured above, made a home's control traffic grow by 30-45% when the mesh tripled. They are now chosen only among homes
 that were measured anyway, which gives 1.25.
 
+Two later changes, with four seeds of that scenario:
+
+| | Lowest shares | A lone pull into 7 Mbit/s beside a 2 Mbit/s direct path: goodput ratio |
+|---|---|---|
+| Before | 0.27-0.48 | |
+| The direct path no longer replaces a route that was just added | 0.37-0.53 | 0.73-0.84 |
+| It is not preferred once it has proved narrower than the pull | 0.44-0.58 | 0.83-0.93 |
+
+Of four lowest streams examined before these changes, three ended at homes of 6-7 Mbit/s, which two or three routes filled less than
+one had. Why they do was not isolated.
+
 The same crowding affects failover. When the city of a session's relays fails, candidates from three cities bring the best
 remaining route after 2-3 s instead of 4-8 s.
 

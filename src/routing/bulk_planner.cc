@@ -70,14 +70,10 @@ void BulkPlanner::Update(const Route& interactive_route) {
   last_active_time_ = now;
   start_time_ = start_time_.value_or(now);
   rtt_ = circuits_.Find(interactive_route)->base_rtt;
-  // Bulk yields best to requests on the same last hop, but a home or an office of a large mesh has
-  // no rate to spare for that.
-  const bool is_relay_scarce =
-      circuits_.HasSharedOffice() || ranker_.HasHomeRelay(interactive_route);
-  preferred_route_ = is_relay_scarce ? Route() : interactive_route;
   // The longer mean lags behind a transfer that has just started.
   demand_ = {.rate = std::max(rates_.GetRate(kBulkRateWindow), rates_.GetRate(kBulkRateWindow / 2)),
              .stream_count = routes_.GetStreamCount()};
+  preferred_route_ = PrefersDirectPath(interactive_route) ? Route() : interactive_route;
 
   ShedOverloadedRoute();
   AdmitNominees();
@@ -90,6 +86,15 @@ void BulkPlanner::Update(const Route& interactive_route) {
   } else if (nominees_.empty() && IsDecisionDue()) {
     Decide();
   }
+}
+
+// Bulk yields best to requests on the same last hop, but a home or an office of a large mesh has no
+// rate to spare for that. They must relay it all the same if the direct path is too narrow.
+bool BulkPlanner::PrefersDirectPath(const Route& interactive_route) const {
+  const std::optional<LinkMetrics> link = context_.control.FindLink(peer_);
+  const bool is_narrow = IsPull() && link && link->inbound_peak_rate > Bandwidth() &&
+                         link->inbound_peak_rate < demand_.rate * kMinSteadyFraction;
+  return !is_narrow && (circuits_.HasSharedOffice() || ranker_.HasHomeRelay(interactive_route));
 }
 
 bool BulkPlanner::NeedsCircuit(const Route& route) const {

@@ -31,6 +31,7 @@ class BulkPlanner final : public BulkPolicy {
 
  private:
   bool IsPull() const { return direction_ == BulkDirection::kPull; }
+  bool PrefersDirectPath(const Route& interactive_route) const;
   void HandleIdle();
   void ShedOverloadedRoute();
 

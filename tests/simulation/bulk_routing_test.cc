@@ -96,6 +96,16 @@ TEST(BulkRoutingTest, PullInALargeMeshLeavesRelaysThatGainNothing) {
   EXPECT_GT(runner.Run().bulk.goodput_ratio, 0.85);
 }
 
+TEST(BulkRoutingTest, PullLeavesANarrowDirectPathBesideARelayThatFillsTheHomeLink) {
+  const Scenario scenario =
+      MakeTestScenario(FormatDetour(7) + FormatPath("home", "office", 200, "rate_mbit = 2") +
+                           FormatTraffic("bulk", "home", "office"),
+                       kTiming);
+  WorkloadRunner runner(scenario, {.tuning = {.large_mesh = true}});
+  runner.GetSimulator().RunUntil(29s);
+  EXPECT_EQ(ListBulkRoutes(runner.GetSimulator()), std::set<Names>{{"relay-a"}});
+}
+
 TEST(BulkRoutingTest, IdleHomeRelaysAroundANarrowPath) {
   const Scenario scenario =
       MakeTestScenario(FormatNode("home", 50, 50) + FormatNode("home-relay", 10, 10) +
