@@ -16,17 +16,15 @@ constexpr double kMinJoinLoad = 0.6;
 constexpr double kJoinFraction = 0.02;
 // A standby starts from this rate after a failover, and each slower pulse would add to the stall.
 constexpr Bandwidth kMinJoinRate = Bandwidth::FromMbps(0.5);
+// Separate bottlenecks keep shorter queues, so a longer common one is the access link's.
 constexpr Duration kMaxCoincidentDelay = 15ms;
-constexpr Duration kPolicerMemory = 30s;
 // Links that share a bottleneck elsewhere rarely keep a longer queue.
 constexpr Duration kMinTokenBucketDelay = 3ms;
-// A node's share of a bottleneck elsewhere can be steady too, but not this steady.
-constexpr double kTokenBucketTolerance = 0.01;
-constexpr int kMinTokenBucketWindowCount = 6;
-constexpr Duration kMinTokenBucketEvidenceTime = 300ms;
-constexpr double kRepeatTolerance = 0.05;
+// The error that is attributed to base delays rises by this much per unit of time, up to the bound.
 constexpr double kFloorRise = 0.001;
 constexpr Duration kMaxDelayFloor = 4ms;
+// The fraction of a queue that is drained per loop delay, and the most of the limit that this
+// takes.
 constexpr double kDrainGain = 0.4;
 constexpr double kMaxDrainFraction = 0.5;
 // After a busy period the estimate stays fixed for a time, which doubles whenever the next busy
@@ -35,6 +33,7 @@ constexpr Duration kMinHoldTime = 600ms;
 constexpr Duration kMaxHoldTime = 3200ms;
 // While the links' peak rate agrees with it.
 constexpr Duration kPinnedHoldTime = 8s;
+// Rates that differ by less than this fraction count as the same.
 constexpr double kMaxNoise = 0.15;
 // The queue that growth builds before the sender learns that it has passed the capacity.
 constexpr Duration kGrowthQueue = 1ms;
@@ -77,12 +76,15 @@ void CapacityEstimator::AddWindow(Instant now, const Window& window) {
                           (has_many_links ? kManyLinksBusyDelay : kBusyDelay) -
                           (capacity_.value_or(rate).GetTransferTime(kFullPacketSize) / 2);
   if (window.is_overflowing && excess > Duration::zero() && excess < kMaxCoincidentDelay) {
-    policed_until_ = now + kPolicerMemory;
+    token_bucket_.HandleOverflow(now);
   }
-  DetectTokenBucket(now, window, excess);
+  const Bandwidth min_busy_rate = std::max(peak_rate_, window.peak_rate) * kMinBusyLoad;
+  if (excess >= kMinTokenBucketDelay && window.is_rate_exact && window.rate <= min_busy_rate) {
+    token_bucket_.AddSlowWindow(now, window.rate);
+  }
   // Far below the peak rate, a short queue on every link is a coincidence of separate bottlenecks.
-  const bool is_coincidence = rate < std::max(peak_rate_, window.peak_rate) * kMinBusyLoad &&
-                              excess < kMaxCoincidentDelay && !IsPoliced(now);
+  const bool is_coincidence =
+      rate < min_busy_rate && excess < kMaxCoincidentDelay && !IsPoliced(now);
   if (excess <= Duration::zero() || is_coincidence) {
     busy_window_count_ = 0;
     drain_fraction_ = 0;
@@ -98,23 +100,6 @@ void CapacityEstimator::AddWindow(Instant now, const Window& window) {
       kMaxDrainFraction, kDrainGain * ToSeconds(excess) / ToSeconds(window.loop_delay + excess));
   last_busy_time_ = now;
   carried_rate_ = std::min(carried_rate_, measured_capacity_);
-}
-
-// A token bucket passes trains at line rate, so the peak rate argues against its capacity. But
-// unlike a coincidence it serves the same rate whenever it has run empty.
-void CapacityEstimator::DetectTokenBucket(Instant now, const Window& window, Duration excess) {
-  if (excess < kMinTokenBucketDelay || !window.is_rate_exact ||
-      window.rate > std::max(peak_rate_, window.peak_rate) * kMinBusyLoad) {
-    return;
-  }
-  if (std::abs((window.rate / slow_service_rate_) - 1) > kTokenBucketTolerance) {
-    slow_service_count_ = 0;
-    slow_service_rate_ = window.rate;
-    slow_service_time_ = now;
-  } else if (++slow_service_count_ >= kMinTokenBucketWindowCount &&
-             now - slow_service_time_ > kMinTokenBucketEvidenceTime) {
-    policed_until_ = now + kPolicerMemory;
-  }
 }
 
 // Hundreds of links that compete separately keep the queue full after the other traffic has ended.
@@ -147,7 +132,7 @@ void CapacityEstimator::MeasureCapacity(Bandwidth rate, Duration duration) {
   capacity_ = measured_capacity_ = Bandwidth::FromBytes(busy_bytes_, busy_duration_);
 }
 
-// Packet trains give a second opinion, which costs no queue.
+// Packet trains are an independent measurement, which costs no queue.
 Duration CapacityEstimator::GetHoldTime() const {
   const double ratio = capacity_ ? peak_rate_ / measured_capacity_ : 0;
   if (ratio > 1 + kMaxNoise) {
@@ -167,17 +152,15 @@ void CapacityEstimator::AddUnsampledInterval(Instant now, const Window& window) 
     return;
   }
   drain_fraction_ = 0;
-  if (*capacity_ < peak_rate_ * kMinBusyLoad) {
-    // A token bucket passes trains at line rate, and gives the same capacity each time it is empty.
-    if (std::abs((measured_capacity_ / discarded_capacity_) - 1) < kRepeatTolerance &&
-        now >= many_links_until_) {
-      policed_until_ = now + kPolicerMemory;
-      return;
-    }
-    discarded_capacity_ = measured_capacity_;
+  if (*capacity_ >= peak_rate_ * kMinBusyLoad) {
+    *capacity_ *= ComputeGrowthFactor(window, *capacity_);
+  } else if (now < many_links_until_ || !token_bucket_.ConfirmCapacity(now, measured_capacity_)) {
+    token_bucket_.HandleDiscardedCapacity(measured_capacity_);
     capacity_.reset();  // The links' own pulses will find the new capacity sooner.
-    return;
   }
+}
+
+double CapacityEstimator::ComputeGrowthFactor(const Window& window, Bandwidth capacity) const {
   const double loop_delay = ToSeconds(window.loop_delay);
   const bool is_confirmed = hold_time_ > kMinHoldTime || GetHoldTime() > kMinHoldTime;
   const double slow_growth =
@@ -188,9 +171,9 @@ void CapacityEstimator::AddUnsampledInterval(Instant now, const Window& window) 
   const double growth =
       std::min(kMaxGrowthPerSecond, slow_growth + (0.7 * obsolescence / (loop_delay + 0.05)));
   // The estimate stays within reach of what has been carried.
-  if (*capacity_ < carried_rate_ * (kMaxLead + obsolescence)) {
-    *capacity_ *= 1 + (growth * ToSeconds(std::min<Duration>(window.duration, 200ms)));
-  }
+  return capacity < carried_rate_ * (kMaxLead + obsolescence)
+             ? 1 + (growth * ToSeconds(std::min<Duration>(window.duration, 200ms)))
+             : 1;
 }
 
 Bandwidth CapacityEstimator::GetJoinLimit(Bandwidth rate) const {

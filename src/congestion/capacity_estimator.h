@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "congestion/common_delay.h"
 #include "congestion/competition_detector.h"
+#include "congestion/token_bucket_detector.h"
 
 namespace vantage {
 
@@ -42,15 +43,16 @@ class CapacityEstimator {
   // The rate at which a link may start bulk beside others that carry `rate`, while the capacity is
   // unknown. They may have filled the access link, which the link learns a round trip later.
   Bandwidth GetJoinLimit(Bandwidth rate) const;
-  bool IsPoliced(Instant now) const { return now < policed_until_; }
+  bool IsPoliced(Instant now) const { return token_bucket_.IsDetected(now); }
   bool IsBusy() const { return busy_window_count_ > 0; }
   // The access link was busy within the last few seconds.
   bool IsSaturated(Instant now) const { return now - last_busy_time_ < GetHoldTime() + 3s; }
 
  private:
-  void DetectTokenBucket(Instant now, const Window& window, Duration excess);
   void MeasureCapacity(Bandwidth rate, Duration duration);
   void UpdateCompetingRate(const Window& window);
+  // Returns by how much `capacity` grows in a window that shows no queue.
+  double ComputeGrowthFactor(const Window& window, Bandwidth capacity) const;
   Duration GetHoldTime() const;
 
   std::optional<Bandwidth> capacity_;
@@ -67,15 +69,7 @@ class CapacityEstimator {
   Duration hold_time_{};
   int busy_window_count_ = 0;
   Instant last_busy_time_ = kDistantPast;
-  // Until then the limit is a policer's, which passes trains at line rate.
-  Instant policed_until_ = kDistantPast;
-  // The rate of the recent busy windows that were far below the peak rate, and the first one's
-  // time.
-  Bandwidth slow_service_rate_ = Bandwidth::Unlimited();
-  Instant slow_service_time_;
-  int slow_service_count_ = 0;
-  // The last capacity that the peak rate contradicted.
-  Bandwidth discarded_capacity_ = Bandwidth::Unlimited();
+  TokenBucketDetector token_bucket_;
   CompetitionDetector competition_;
   Instant many_links_until_ = kDistantPast;
   // The capacity before other programs' traffic took a part of it.

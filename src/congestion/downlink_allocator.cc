@@ -44,7 +44,7 @@ bool DownlinkAllocator::Sender::IsLimitedElsewhere(Instant now) const {
 void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& packet) {
   const auto size = static_cast<double>(packet.size);
   receive_rate_.Add(now, size);
-  (packet.is_bulk ? sender.rate_ : sender.interactive_rate_).Add(now, size);
+  (packet.is_bulk ? sender.bulk_rate_ : sender.interactive_rate_).Add(now, size);
   if (packet.demand_weight > 0) {
     sender.weight_ = packet.demand_weight;
     sender.last_demand_time_ = now;
@@ -53,7 +53,7 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
     sender.last_bulk_time_ = now;
     if (!sender.is_linked()) {
       sender.max_share_ = Bandwidth::Unlimited();
-      sender.grant_ = sender.rate_.GetRate(now);
+      sender.grant_ = sender.bulk_rate_.GetRate(now);
       senders_.push_back(sender);
     }
   }
@@ -63,7 +63,7 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
   if (!packet.is_bulk) {
     interactive_rate_.Add(now, size);
     const double bulk_fraction =
-        sender.rate_.GetRate(now) / estimator_.GetCapacity().value_or(Bandwidth::Unlimited());
+        sender.bulk_rate_.GetRate(now) / estimator_.GetCapacity().value_or(Bandwidth::Unlimited());
     unmanaged_rate_.Add(now, size * std::max(0.0, 1 - (bulk_fraction / kRepayingFraction)));
   }
   mean_rtt_ += Scale(packet.base_rtt - mean_rtt_, size / 2e5);
@@ -108,7 +108,7 @@ void DownlinkAllocator::FinishWindow(Instant now, Instant end_time) {
       sender.remote_bottleneck_ += gain * ((is_remote ? 1 : 0) - sender.remote_bottleneck_);
     }
     sender.window_min_delay_ = Duration::max();
-    sender.recent_rate_ = sender.rate_.GetRate(now);
+    sender.recent_rate_ = sender.bulk_rate_.GetRate(now);
   }
   senders_.remove_if(
       [&](const Sender& sender) { return now - sender.last_bulk_time_ > kDemandTimeout; });
@@ -125,7 +125,7 @@ void DownlinkAllocator::ComputeFairShares(Instant now, Bandwidth budget) {
   std::vector<Sender*> senders;
   double total_weight = 0;
   for (Sender& sender : senders_) {
-    const Bandwidth rate = sender.rate_.GetRate(now);
+    const Bandwidth rate = sender.bulk_rate_.GetRate(now);
     sender.share_ =
         sender.IsLimitedElsewhere(now) ? rate * 1.03 : std::max(rate * kMaxGrowth, kMinDemand);
     senders.push_back(&sender);
@@ -149,7 +149,7 @@ void DownlinkAllocator::AllocateCeilings(Instant now) {
   const std::optional<Bandwidth> capacity = estimator_.GetCapacity();
   if (!capacity) {
     for (Sender& sender : senders_) {
-      sender.grant_ = sender.rate_.GetRate(now);
+      sender.grant_ = sender.bulk_rate_.GetRate(now);
     }
     return;
   }
@@ -170,7 +170,7 @@ void DownlinkAllocator::AllocateCeilings(Instant now) {
   Bandwidth total_shortfall;
   is_limit_in_use_ = receive_rate_.GetRate(now) > limit * 0.8;
   for (Sender& sender : senders_) {
-    const Bandwidth rate = sender.rate_.GetRate(now);
+    const Bandwidth rate = sender.bulk_rate_.GetRate(now);
     sender.grant_ = std::min(sender.grant_, sender.share_);
     // A few percent above the grant is measurement noise.
     spare_rate_ -= std::max(sender.grant_, rate * 0.97);
@@ -193,7 +193,7 @@ Bandwidth DownlinkAllocator::GetCeiling(Instant now, const Sender& sender) const
     const bool is_joining = is_enabled_ && !sender.is_linked() && !senders_.empty();
     return is_joining ? estimator_.GetJoinLimit(GetReceiveRate(now)) : Bandwidth::Unlimited();
   }
-  const Bandwidth rate = sender.rate_.GetRate(now);
+  const Bandwidth rate = sender.bulk_rate_.GetRate(now);
   const Bandwidth interactive_rate = sender.interactive_rate_.GetRate(now);
   if (!sender.is_linked()) {
     return interactive_rate + (spare_rate_ / 2) + (*capacity / 64);

@@ -27,8 +27,7 @@ class DownlinkAllocator {
     Bandwidth recent_rate_;
     Instant last_demand_time_ = kDistantPast;
     Instant last_bulk_time_;
-    // Of bulk, and of the other lanes.
-    RateMeter rate_{100ms};
+    RateMeter bulk_rate_{100ms};
     RateMeter interactive_rate_{kInteractiveAveragingTime};
     Duration window_min_delay_ = Duration::max();
     // Average evidence, from 0 to 1, that a queue elsewhere on the link's path limits it.

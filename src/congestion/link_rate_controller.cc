@@ -10,7 +10,11 @@ constexpr Bandwidth kMinRate = Bandwidth::FromMbps(0.064);
 // The fraction of the queue's error that is corrected per loop delay. Above 1/e the loop
 // overshoots.
 constexpr double kDrainGain = 0.5;
+// Draining a queue leaves at least this fraction of the share.
 constexpr double kMinRateFraction = 0.25;
+// A link that sends less than this fraction of its rate is limited by something else, so its
+// samples do not test the share.
+constexpr double kMinUtilization = 0.8;
 // The mean time that feedback waits for a report.
 constexpr Duration kReportDelay = 15ms;
 
@@ -21,6 +25,7 @@ constexpr Duration kMaxTargetDelay = 6ms;
 constexpr double kEqualizationRate = 0.15;
 constexpr Duration kEqualizationTime = 600ms;
 
+// A step is the relative increase of the share that one pulse may cause.
 constexpr double kMinStep = 0.05;
 constexpr double kStepGrowth = 3;
 constexpr Duration kRampResumeTime = 1500ms;
@@ -48,8 +53,10 @@ constexpr Duration kStarvationTime = 2s;
 constexpr Duration kMaxShortBufferDelay = 40ms;
 // Of the peak rate, for requests and bulk together.
 constexpr double kStarvationFraction = 0.5;
+// The checks of CompetitionDetector that a link with a minor part of the capacity must pass.
 constexpr int kMinorCheckCount = 3;
 constexpr double kMaxCompetitionLoss = 0.12;
+// The multiple of the peak rate at which a burst leaves for a downlink that other links fill.
 constexpr double kSharedBurstGain = 3;
 // However bursts overflow, they leave fast enough that the link's own requests rarely wait.
 constexpr double kMinBurstToLoadRatio = 4;
@@ -69,7 +76,8 @@ Duration LinkRateController::GetLoopDelay() const {
 }
 
 Bandwidth LinkRateController::GetLimit(Instant now) const {
-  return std::min({ceiling_, headroom_.GetRate(now), policer_.GetRateLimit(now)});
+  return std::min(
+      {ceiling_, std::max(headroom_.GetRate(now), kMinRate), policer_.GetRateLimit(now)});
 }
 
 Bandwidth LinkRateController::GetBurstRate() const {
@@ -210,7 +218,7 @@ void LinkRateController::UpdateShare(Instant now, const PathSample& sample) {
   const double gain = std::min(0.5, ToSeconds(sample.interval) / std::max(loop_delay, 0.05));
   const bool has_rates = sample.arrival_rate > Bandwidth();
   const bool is_queued = has_rates && sample.window_queue_delay > target / 2;
-  const bool is_rate_limited = sample.send_rate > rate_ * 0.8;
+  const bool is_rate_limited = sample.send_rate > rate_ * kMinUtilization;
 
   if (is_queued && sample.window_queue_delay > target + 8ms &&
       sample.arrival_rate < sample.send_rate * 0.8) {
@@ -242,7 +250,8 @@ void LinkRateController::EqualizeShare(const PathSample& sample) {
   mean_queue_delay_ +=
       Scale(std::min(smoothed_queue_delay_, 2 * kMaxTargetDelay) - mean_queue_delay_,
             interval / ToSeconds(kEqualizationTime));
-  if (mean_queue_delay_ < kMinTargetDelay || sample.send_rate < rate_ * 0.8 || IsAtCeiling()) {
+  if (mean_queue_delay_ < kMinTargetDelay || sample.send_rate < rate_ * kMinUtilization ||
+      IsAtCeiling()) {
     return;
   }
   const double others_fraction =
@@ -276,7 +285,8 @@ void LinkRateController::UpdateHeadroom(Instant now, const PathSample& sample) {
     headroom_.Release();
     return;
   }
-  const bool is_full = sample.window_queue_delay > target / 4 && sample.send_rate > rate_ * 0.8;
+  const bool is_full =
+      sample.window_queue_delay > target / 4 && sample.send_rate > rate_ * kMinUtilization;
   headroom_.AddSample(now, sample, is_full, target, path_);
   if (headroom_.IsActive(now)) {
     share_ = std::min(share_, headroom_.GetRate(now));
