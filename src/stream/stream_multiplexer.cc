@@ -105,25 +105,23 @@ Instant StreamMultiplexer::GetOldestUnansweredOpenTime() const {
 }
 
 void StreamMultiplexer::MarkVerified(Instant opened_by) {
-  for (; !unverified_.empty(); unverified_.pop_front()) {
-    const auto [stream_id, open_time] = unverified_.front();
-    if (const Stream* stream = FindStream(stream_id); open_time > opened_by &&
-                                                      stream_id > last_verified_stream_id_ &&
-                                                      stream != nullptr && !stream->is_released) {
-      break;
-    }
-  }
-  ShrinkIfSparse(unverified_);
+  unverified_.RemoveVerified(opened_by, [this](uint64_t stream_id) {
+    const Stream* stream = FindStream(stream_id);
+    return stream != nullptr && !stream->is_released;
+  });
 }
 
 Instant StreamMultiplexer::GetOldestUnverifiedOpenTime() const {
-  return unverified_.empty() ? kDistantFuture : unverified_.front().second;
+  return unverified_.GetOldest().open_time;
 }
 
 void StreamMultiplexer::FailUnverified(const Error& error, Instant opened_by) {
-  for (MarkVerified(kDistantPast); GetOldestUnverifiedOpenTime() <= opened_by;
-       MarkVerified(kDistantPast)) {
-    FailStream(*FindStream(unverified_.front().first), error, StreamTable::Notification::kAbort);
+  // Each MarkVerified() drops the entries of streams that have ended, so the oldest one exists.
+  MarkVerified(kDistantPast);
+  while (GetOldestUnverifiedOpenTime() <= opened_by) {
+    FailStream(*FindStream(unverified_.GetOldest().stream_id), error,
+               StreamTable::Notification::kAbort);
+    MarkVerified(kDistantPast);
   }
 }
 

@@ -8,12 +8,12 @@
 
 #include "base/error.h"
 #include "base/range_set.h"
-#include "base/ring_queue.h"
 #include "base/units.h"
 #include "stream/frame_scheduler.h"
 #include "stream/sent_frames.h"
 #include "stream/stream_host.h"
 #include "stream/stream_table.h"
+#include "stream/unverified_streams.h"
 #include "wire/byte_io.h"
 #include "wire/lane.h"
 
@@ -85,6 +85,7 @@ class StreamMultiplexer {
   void FailAll(const Error& error);
   // Fails the unanswered streams that were opened at or before `opened_by`. The session goes on.
   void FailUnanswered(const Error& error, Instant opened_by = kDistantFuture);
+  // The same for the unverified streams.
   void FailUnverified(const Error& error, Instant opened_by);
   // Restarts on `target` the unanswered streams that never left or first left at or after
   // `first_sent_since`, and fails the others with `error`. Both multiplexers are openers.
@@ -160,9 +161,7 @@ class StreamMultiplexer {
   // Openers only. `unanswered_` is in order of opening.
   uint64_t next_stream_id_ = 1;
   IntrusiveList<UnansweredOpen, &UnansweredOpen::hook> unanswered_;
-  // Stream IDs with their open times, in order of the latter.
-  RingQueue<std::pair<uint64_t, Instant>> unverified_;
-  uint64_t last_verified_stream_id_ = 0;
+  UnverifiedStreams unverified_;
 
   // Acceptors only. An ID that is in `used_stream_ids_` and not in `streams_` is closed for good.
   RangeSet used_stream_ids_;

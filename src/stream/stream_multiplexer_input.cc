@@ -125,7 +125,7 @@ Result<> StreamMultiplexer::HandleFrame(const StreamAbortFrame& frame) {
 
 Result<> StreamMultiplexer::ApplyFrame(Stream& stream, const StreamDataFrame& frame) {
   if (frame.data.size() >= kLargePacketSize) {
-    last_verified_stream_id_ = std::max(last_verified_stream_id_, stream.id);
+    unverified_.HandleLargePacket(stream.id);
   }
   ReceiveBuffer& receive = stream.receive;
   const uint64_t old_offset = receive.GetContiguousOffset();

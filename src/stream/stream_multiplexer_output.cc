@@ -127,12 +127,7 @@ void StreamMultiplexer::MarkFrameSent(Stream& stream) {
     stream.unanswered->first_send_time = GetNow();
     streams_[stream.id] = &stream;
     MarkVerified(GetNow() - kMaxUnverifiedTime);
-    PushGrowing(unverified_, {stream.id, stream.unanswered->open_time});
-    // A small stream may leave before one that was opened earlier.
-    const auto position = std::upper_bound(
-        unverified_.begin(), unverified_.end() - 1, unverified_.back(),
-        [](const auto& first, const auto& second) { return first.second < second.second; });
-    std::rotate(position, unverified_.end() - 1, unverified_.end());
+    unverified_.Add({stream.id, stream.unanswered->open_time});
   }
   RecordActivity(stream);
 }
