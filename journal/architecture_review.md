@@ -1,14 +1,19 @@
 # Architecture review
 
-A model that did not write the code reviewed it against the conventions in
-[CONTRIBUTING.md](../CONTRIBUTING.md). It read all of `src/` but `congestion`, `fec`, most of `wire`
-and parts of `routing` and `stream`, as well as the Python client, the emulator and the load generator.
-Scripts checked the whole tree for long files and functions, unused declarations, layering, clashing
-type names, duplicates and broken links. The simulator's output for `churn.toml` was identical before
-and after the changes.
+A model that did not write the code has reviewed it twice against the conventions in
+[CONTRIBUTING.md](../CONTRIBUTING.md).
 
-No file exceeded 500 lines, and no top-level C++ function or Python function 60. No product source
-included a higher layer.
+| Review | Read |
+|---|---|
+| First | All of `src/` but `congestion`, `fec`, most of `wire` and parts of `routing` and `stream`; the Python client, the emulator and the load generator |
+| Second | Every later change to `src/` and `tools/`: overload control, large-mesh failover, the bulk planner, headroom and the simulator's CPU model. Also the main controllers in `congestion`, and the new fault tests |
+
+Both times, scripts checked the whole tree for long files and functions, unused declarations, layering,
+duplicates, and broken links or names in the documents. No file exceeded 500 lines, no top-level C++
+function 60, and no product source included a higher layer.
+
+The changes left simulations identical. The second review compared the output of `churn`, `household`,
+`last_mile` and `cases/token_bucket`, and the traces of fault seeds 1 to 6 with `--rates`.
 
 ## Bugs fixed
 
@@ -19,6 +24,8 @@ included a higher layer.
 | A responder's set of used circuit numbers had no effective bound | `RangeSetTest`, for the operation only |
 | A session rejection's text reached terminals unmasked, and a transfer error's with C1 controls | `TextTest`, for the masking only |
 | The Python client could not read a configuration file with a byte order mark | `test_python_client.py` |
+| On a hop under 66 kbit/s the headroom limit fell below the minimum rate, which inverted the bounds of `std::clamp` | `LinkRateControllerTest` |
+| A relay that refused a circuit kept a zero count for its creator for good | None; the count is not observable |
 
 ## Structure fixed
 
@@ -33,15 +40,24 @@ included a higher layer.
 | The blocking and asyncio Python streams repeated five methods | `StreamBase` |
 | An unused worker pool, three accessors, a counter and `LinkMac::VerifyTag` | Removed |
 | A test in `wire` included `link` | Moved |
+| `Session` also shared bulk, refused streams and dated stalls, and `BulkPlanner` was as dense | `BulkCircuits`, `SessionAdmission`, `StallTracker`; `BulkCandidates`, `BulkRouteSet`, `BulkTrial` |
+| `CapacityEstimator` held three rules for recognizing a token bucket among its other state | `TokenBucketDetector` |
+| `InteractiveShaper` kept a ring of sent bytes beside its control law | `SendHistory` |
+| The list of unverified streams was handled in three files of `StreamMultiplexer` | `UnverifiedStreams` |
+| `OpenForRepair` had callers that repair nothing, and `GetAssumedCapacity(true)` hid its meaning | `OpenWithoutBudget`; named constants |
 
 ## Left as it is
 
 | Finding | Why |
 |---|---|
-| `congestion`, `routing` and `transport` have many tuned constants, some inline and without a rationale | They were still being tuned, and an invented rationale would mislead |
-| `Session` selects circuits, shares bulk among them and refuses streams; `BulkPlanner` is as dense | They are the next to split. Both were being changed during the review |
+| `congestion`, `routing` and `transport` have many tuned constants, some inline and without a rationale | The measurements behind them are in the other journal pages, and an invented rationale would mislead |
+| Three classes recognize a token bucket: `PolicerMemory`, `HeadroomLimit` and `TokenBucketDetector`. `InteractiveShaper` and `CapacityEstimator` each estimate the uplink | Each uses other evidence. Merging them changes behaviour, so it needs the benchmarks again. It is the largest simplification left |
+| `LinkRateController` has over 20 members that its rules share | The rules act on one share, and no further part separates cleanly |
 | `Circuit` and `StreamMultiplexer` each span several source files | The split is by direction over one state, and the headers say so |
-| `directory` and `routing` include `link` and `transport` headers without linking those targets | They use only the abstract interfaces and plain structures |
+| `directory` and `routing` include `link`, `relay` and `transport` headers without linking those targets | They use only abstract interfaces, plain structures and constants |
+| `HandshakeService` counts handshakes in a `TokenBucket` of bytes | `ActionBudget` has no fractional cost and no changing rate |
+| A member can make a node probe all its links every 2 s, by reporting an address change | The cost is bounded, and the time limits do not hold against denial of service |
+| A new stream that carries only small messages needs two round trips and 100 ms within 2.8 s, so it fails above a round trip of about 1.3 s | The promises assume 250 ms |
+| `tools/simulator/fast_crypto` replaces classes at link time | An interface would add a virtual call per packet to the product |
 | `config` and `tools/network` each have a `TableReader` | One reports every error to a user; the other throws at the first, and reads ranges |
 | The defaults of `max_streams` and `stall_timeout` appear in both `Config` and the core | The simulator runs the core without `config`. Change them together |
-| `CarriesBulk` in `daemon` is repeated in `PingClient` | It is one expression, and belongs on `CircuitRoles` |
