@@ -60,19 +60,6 @@ TEST(FailoverTest, TrafficReturnsToRecoveredRelay) {
   ExpectNoViolation(harness);
 }
 
-TEST(FailoverTest, IdleRelayIsARouteThreeSecondsAfterItsAddressChanged) {
-  std::string scenario = MakeRelayedScenario();
-  // The client's NAT drops what the relay sends from its new address.
-  scenario.insert(scenario.find("role = \"home\""), "nat = \"port-restricted\"\n");
-  FaultHarness harness(scenario);
-  harness.OpenStream(kClient, kServer, kPull);
-  harness.InjectFault(kRelays[2], Fault::kChangeAddress, 0s);
-  harness.GetSimulator().RunFor(3s);
-  harness.InjectFault(kRelays[0], Fault::kCrash, 60s);
-  harness.InjectFault(kRelays[1], Fault::kCrash, 60s);
-  EXPECT_LT(ExpectNoViolation(harness).longest_stall, 1s);
-}
-
 TEST(FailoverTest, BulkProgressesThroughAHopThatDropsItsWholeLane) {
   FaultHarness harness(MakeRelayedScenario());
   Simulator& simulator = harness.GetSimulator();
@@ -191,13 +178,17 @@ TEST(NoRouteTest, NewStreamsFailWithinThreeSecondsIfOnlySmallPacketsPass) {
 
 // The recovered relay's circuit has lost no large packet yet, and its small ones pass.
 TEST(NoRouteTest, RecoveredRelayDoesNotDelayTimeoutIfOnlySmallPacketsPass) {
-  FaultHarness harness(MakeRelayedScenario());
-  const uint64_t stream = harness.OpenStream(kClient, kServer, kPull);
-  harness.GetSimulator().RunFor(2s);
-  harness.InjectFault(kRelays[1], Fault::kCut, 7s);
-  harness.InjectFault(kClient, Fault::kDropLarge, 60s);
-  ExpectNoViolation(harness);
-  EXPECT_LT(FindEvent(harness, stream, kOpener, kError).value().time, 13s);
+  for (const checker::Script& script : {kPull, {.request_size = 6'000'000, .response_size = 100}}) {
+    FaultHarness harness(MakeRelayedScenario());
+    const uint64_t stream = harness.OpenStream(kClient, kServer, script);
+    harness.GetSimulator().RunFor(500ms);
+    harness.InjectFault(kRelays[1], Fault::kCut, 8s);
+    harness.InjectFault(kRelays[2], Fault::kCut, 8s);
+    harness.GetSimulator().RunFor(2500ms);
+    harness.InjectFault(kClient, Fault::kDropLarge, 60s);
+    ExpectNoViolation(harness);
+    EXPECT_LT(FindEvent(harness, stream, kOpener, kError).value().time, 14s);
+  }
 }
 
 TEST(NoRouteTest, NodeThatHearsNothingSendsLittle) {

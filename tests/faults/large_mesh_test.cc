@@ -97,9 +97,26 @@ TEST(LargeMeshTest, OfficeStopsProbingCircuitsThatTheOpenerHasDropped) {
   ExpectNoViolation(harness);
 }
 
+TEST(LargeMeshTest, IdleRelayIsARouteThreeSecondsAfterItsAddressChanged) {
+  std::string scenario = MakeRelayedScenario();
+  // The client's NAT drops what the relay sends from its new address.
+  scenario.insert(scenario.find("role = \"home\""), "nat = \"port-restricted\"\n");
+  FaultHarness harness(scenario, GetLargeMeshOptions());
+  harness.OpenStream(kClient, kServer, kPull);
+  harness.InjectFault(kRelays[2], Fault::kChangeAddress, 0s);
+  harness.GetSimulator().RunFor(3s);
+  harness.InjectFault(kRelays[0], Fault::kCrash, 60s);
+  harness.InjectFault(kRelays[1], Fault::kCrash, 60s);
+  EXPECT_LT(ExpectNoViolation(harness).longest_stall, 1s);
+}
+
 TEST(LargeMeshTest, DataThatTheOfficeSendsFirstDoesNotWaitForAKeepalive) {
   FaultHarness harness(MakeDirectScenario(), GetLargeMeshOptions());
-  harness.GetSimulator().RunUntil(OpenSilentStream(harness) - 10ms);
+  const Duration commit_time = OpenSilentStream(harness);
+  // This request postpones the next keepalive until 2 s after the commit.
+  harness.GetSimulator().RunUntil(commit_time - 2s);
+  harness.OpenStream(kClient, kServer, kLookup);
+  harness.GetSimulator().RunUntil(commit_time - 10ms);
   harness.CutPath(kClient, kServer, 60s);
   EXPECT_LT(ExpectNoViolation(harness).longest_stall, 1s);
 }
@@ -118,6 +135,43 @@ TEST(LargeMeshTest, SilentStreamSurvivesAShortOutageAndFailsOnTimeInALongOne) {
       }
     }
   }
+}
+
+// The requests need about 1.4 times the office's CPU. Without overload each costs it 3 datagrams.
+TEST(LargeMeshTest, ClientsDoNotMultiplyTheirPacketsToAnOverloadedOffice) {
+  constexpr NodeIndex kClientCount = 40;
+  constexpr int kRequestCount = 8000;
+  FaultHarness::Options options = GetLargeMeshOptions();
+  options.packet_cost = 50us;
+  FaultHarness harness(fmt::format(R"(
+    name = "star"
+    settle_s = 20
+    duration_s = 1
+    warmup_s = 0
+    node = [
+      {{name="client", count={}, role="home", site="a", up_mbit=50, down_mbit=50, buffer_ms=300}},
+      {{name="server", role="office", site="b", up_mbit=200, down_mbit=200, buffer_ms=100}},
+    ]
+    path = [{{between=["a", "b"], rtt_ms=40, loss_percent=2}}])",
+                                   kClientCount),
+                       options);
+  Simulator& simulator = harness.GetSimulator();
+  const auto open_requests = [&](int count, Duration interval) {
+    for (int index = 0; index < count; ++index) {
+      harness.OpenStream(index % kClientCount, kClientCount,
+                         {.request_size = 200, .response_size = 200});
+      simulator.RunFor(interval);
+    }
+  };
+  const auto count_packets = [&] {
+    return simulator.GetNetwork().GetCounters(kClientCount).downlink.packet_count;
+  };
+  harness.DeclareOverload(kClientCount);
+  open_requests(kClientCount, 200ms);
+  const uint64_t initial_count = count_packets();
+  open_requests(kRequestCount, 200us);
+  EXPECT_LT(count_packets() - initial_count, 5 * kRequestCount);
+  EXPECT_GT(ExpectNoViolation(harness).completed_count, kRequestCount * 6 / 10);
 }
 
 }  // namespace

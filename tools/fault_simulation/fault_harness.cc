@@ -35,7 +35,7 @@ FaultHarness::FaultHarness(std::string_view scenario_text, const Options& option
 }
 
 SimulatorOptions FaultHarness::MakeSimulatorOptions(const Options& options) {
-  SimulatorOptions simulator_options;
+  SimulatorOptions simulator_options{.packet_cost = options.packet_cost};
   simulator_options.configure = [configure = options.configure](NodeIndex node,
                                                                 NodeConfig& config) {
     config.service_names = {std::string(ScriptedApplication::kService)};

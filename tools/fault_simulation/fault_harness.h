@@ -38,6 +38,8 @@ class FaultHarness {
   struct Options {
     std::function<void(NodeIndex, NodeConfig&)> configure;
     ScriptedApplication::ConnectShim shim;
+    // See SimulatorOptions.
+    Duration packet_cost;
   };
 
   // Runs the mesh until it has settled, which is time zero. Aborts on an invalid scenario.
