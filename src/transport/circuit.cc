@@ -170,9 +170,11 @@ void Circuit::HandleAck(const AckFrame& ack, Instant receive_time) {
   if (now - result->newest_acked_send_time < std::max(kMinStaleAge, 2 * GetHealthTimeout())) {
     needs_setup_ = false;
     health_.HandleAck(
-        now, result->newest_large_send_time != kDistantPast,
+        now,
+        NeedsLargeProbe() ? result->newest_large_send_time != kDistantPast
+                          : result->has_data_packet,
         std::ranges::any_of(sent_, [](const auto& lane) { return lane.GetBytesInFlight() > 0; }),
-        std::ranges::any_of(sent_, &SentPackets::HasLargePacketInFlight));
+        std::ranges::any_of(sent_, &SentPackets::HasDataPacketInFlight));
     NotifyHealthChange();
   }
   if (ack.lane == Lane::kBulk && result->highest_send_time) {

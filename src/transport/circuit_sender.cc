@@ -330,7 +330,7 @@ void Circuit::FinishPacket(Draft& draft, OutgoingPayload& payload) {
   payload.urgency = draft.is_tracked || draft.lane != Lane::kUrgent ? ReportUrgency::kPrompt
                                                                     : ReportUrgency::kNone;
   if (draft.is_tracked) {
-    health_.HandlePacketSent(now, size >= kLargePacketSize);
+    health_.HandlePacketSent(now, size >= SentPackets::kDataPacketSize);
     if (was_idle || !recovery_timer_.IsArmed()) {
       ArmRecoveryTimer();
     }

@@ -163,7 +163,7 @@ TEST_F(SentPacketsTest, DeclareAllLostHandsFramesBackToTheStreams) {
 
   sent.DeclareAllLost(streams);
   EXPECT_TRUE(streams.HasData(Lane::kUrgent));
-  EXPECT_FALSE(sent.HasLargePacketInFlight());
+  EXPECT_FALSE(sent.HasDataPacketInFlight());
 }
 
 // Returns a block's plaintexts: its sources, then its repair frames.

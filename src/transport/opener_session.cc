@@ -354,8 +354,10 @@ Instant OpenerSession::VerifyNewStreams() {
   if (!GetLimits().verifies_new_streams) {
     streams_->MarkVerified(now);
   }
-  if (streams_->GetOldestUnverifiedOpenTime() <= now - kOpenTimeout) {
-    streams_->FailUnverified(CreateUnreachableError(), now - kOpenTimeout);
+  // Behind another program's queue of seconds, the delay and the ping take two round trips.
+  const Duration timeout = std::max(kOpenTimeout, 3 * GetVerificationDelay());
+  if (streams_->GetOldestUnverifiedOpenTime() <= now - timeout) {
+    streams_->FailUnverified(CreateUnreachableError(), now - timeout);
   }
   const Instant open_time = streams_->GetOldestUnverifiedOpenTime();
   if (open_time == kDistantFuture) {
@@ -371,7 +373,7 @@ Instant OpenerSession::VerifyNewStreams() {
       }
     }
   }
-  return std::min(open_time + kOpenTimeout,
+  return std::min(open_time + timeout,
                   std::max(open_time + GetVerificationDelay(), next_verification_time_));
 }
 

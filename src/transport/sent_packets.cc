@@ -20,7 +20,7 @@ void SentPackets::AddPacket(Instant now, size_t size, bool is_tracked, SentFrame
                          is_tracked ? State::kInFlight : State::kUntracked, std::move(frames)});
   if (is_tracked) {
     bytes_in_flight_ += size;
-    large_count_ += size >= kLargePacketSize ? 1 : 0;
+    data_packet_count_ += size >= kDataPacketSize ? 1 : 0;
   } else {
     Trim(now);
   }
@@ -36,7 +36,7 @@ void SentPackets::PostponeLoss(size_t packet_count, Instant time) {
 void SentPackets::RemoveFromFlight(Packet& packet, State state) {
   if (packet.state == State::kInFlight) {
     bytes_in_flight_ -= packet.size;
-    large_count_ -= packet.size >= kLargePacketSize ? 1 : 0;
+    data_packet_count_ -= packet.size >= kDataPacketSize ? 1 : 0;
   }
   packet.state = state;
 }
@@ -61,6 +61,7 @@ std::optional<SentPackets::AckResult> SentPackets::HandleAck(Instant now, const 
       if (packet.state == State::kInFlight || packet.state == State::kLost) {
         result.acked_bytes += packet.size;
         result.newest_acked_send_time = packet.send_time;
+        result.has_data_packet = result.has_data_packet || packet.size >= kDataPacketSize;
         if (packet.size >= kLargePacketSize) {
           result.newest_large_send_time = packet.send_time;
         }

@@ -14,6 +14,10 @@ namespace vantage {
 // losses by time (after RFC 8985).
 class SentPackets {
  public:
+  // A route that drops large packets may also drop those of this size, once their headers are
+  // added.
+  static constexpr size_t kDataPacketSize = 400;
+
   struct Timing {
     Duration rtt{};
     Duration rtt_upper_bound{};
@@ -32,6 +36,7 @@ class SentPackets {
     Instant newest_acked_send_time = kDistantPast;
     // The same among large packets.
     Instant newest_large_send_time = kDistantPast;
+    bool has_data_packet = false;
     // Set if the highest number in the frame was new.
     std::optional<Instant> highest_send_time;
     Bandwidth delivery_rate;
@@ -62,7 +67,7 @@ class SentPackets {
   void DeclareAllLost(StreamMultiplexer& streams);
 
   size_t GetBytesInFlight() const { return bytes_in_flight_; }
-  bool HasLargePacketInFlight() const { return large_count_ > 0; }
+  bool HasDataPacketInFlight() const { return data_packet_count_ > 0; }
   uint64_t GetDeliveredBytes() const { return delivered_bytes_; }
 
  private:
@@ -90,7 +95,7 @@ class SentPackets {
   // The highest acknowledged number plus one.
   uint64_t acked_end_ = 0;
   size_t bytes_in_flight_ = 0;
-  size_t large_count_ = 0;
+  size_t data_packet_count_ = 0;
   uint64_t delivered_bytes_ = 0;
 
   Instant last_ack_time_ = kDistantPast;

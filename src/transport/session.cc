@@ -150,10 +150,12 @@ std::vector<Circuit*> Session::SelectBulkCircuits(
 }
 
 // A responder that has lost large packets answers probes with large ones, so only such an answer
-// ends the opener's stall. The responder itself has received a packet on each of its circuits.
+// ends the opener's stall. The responder itself has received a packet on each of its circuits, but
+// that may have been a replayed one, so it ends only the stall in which a session begins.
 bool Session::ProvesRoute(const Circuit& circuit) const {
   if (!is_opener_) {
-    return circuit.IsAlive() && !circuit.NeedsLargeAck();
+    return circuit.IsAlive() && !circuit.NeedsLargeAck() &&
+           (circuit.IsConfirmed() || stall_.GetDetectionTime() == kDistantPast);
   }
   return circuit.IsAlive() && circuit.IsConfirmed() &&
          circuit.GetLastProbeReplyTime() >= stall_.GetDetectionTime();
@@ -226,10 +228,12 @@ bool Session::HasWaitingData() const {
 }
 
 // Retransmissions would fill the links of a peer that cannot answer, and add to an overload. While
-// no circuit works, only the first flight of a session goes ahead of its circuit's probe.
+// no circuit works, an opener sends only the first flight of a session ahead of its circuit's
+// probe.
 bool Session::CarriesOnlyProbes(const Circuit& circuit) const {
   return circuit.IsFailingOutbound() ||
-         (IsStalled() && keys_.final_secret && !circuit.IsConfirmed());
+         (IsStalled() && keys_.final_secret && !circuit.IsConfirmed() &&
+          (is_opener_ || circuit.NeedsLargeAck()));
 }
 
 bool Session::HasStreamData(const Circuit& circuit, Lane lane) {

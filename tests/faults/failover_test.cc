@@ -71,6 +71,25 @@ TEST(FailoverTest, BulkProgressesThroughAHopThatDropsItsWholeLane) {
   EXPECT_LT(ExpectNoViolation(harness).longest_stall, 2s);
 }
 
+TEST(FailoverTest, StreamOfSmallMessagesSurvivesARoundTripOfSeconds) {
+  FaultHarness harness(MakeRelayedScenario());
+  Simulator& simulator = harness.GetSimulator();
+  simulator.SetPacketFilter([&](const NetworkPacket& packet) {
+    const Duration delay = std::min<Duration>(simulator.GetNow() / 10, 1500ms);
+    if (packet.destination == kClient) {
+      simulator.InjectPacket(simulator.GetNow() + delay, packet);
+    }
+    return packet.destination != kClient;
+  });
+  for (int index = 0; index < 40; ++index) {
+    harness.OpenStream(
+        kClient, kServer,
+        {.behavior = checker::Behavior::kLateCommit, .request_size = 100, .response_size = 100});
+    simulator.RunFor(index < 30 ? 500ms : 4s);
+  }
+  EXPECT_EQ(harness.DrainAndCheck().completed_count, 40);
+}
+
 TEST(FailoverTest, LossesAreRepairedPromptlyAfterEveryNodeWasPaused) {
   FaultHarness harness(MakeRelayedScenario(/*loss_percent=*/2));
   harness.OpenStream(kClient, kServer, kPull);
@@ -188,6 +207,19 @@ TEST(NoRouteTest, RecoveredRelayDoesNotDelayTimeoutIfOnlySmallPacketsPass) {
     harness.InjectFault(kClient, Fault::kDropLarge, 60s);
     ExpectNoViolation(harness);
     EXPECT_LT(FindEvent(harness, stream, kOpener, kError).value().time, 14s);
+  }
+}
+
+// The response is the only packet that the route drops, and just too small to count as large.
+TEST(NoRouteTest, OpenStreamTimesOutIfItsOnlyPacketIsDroppedForItsSize) {
+  for (uint64_t size = 480; size <= 620; size += 67) {
+    FaultHarness harness(MakeRelayedScenario());
+    const uint64_t stream = harness.OpenStream(
+        kClient, kServer,
+        {.behavior = checker::Behavior::kSlowAcceptor, .request_size = 100, .response_size = size});
+    harness.GetSimulator().RunFor(checker::Script::Decode(stream).GetIdleDuration());
+    harness.InjectFault(kServer, Fault::kDropLarge, 60s);
+    ExpectNoViolation(harness);
   }
 }
 
