@@ -168,6 +168,8 @@ class Circuit {
   // Sending.
   bool HasPacket(Lane lane);
   bool HasInteractiveData();
+  // In bytes. Only relayed circuits have one.
+  double GetInteractiveWindow() const;
   bool CanSendBulk();
   void WritePacket(Lane lane, OutgoingPayload& payload);
   void WriteUrgentPacket(OutgoingPayload& payload);

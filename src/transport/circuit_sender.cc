@@ -11,9 +11,12 @@ constexpr size_t kMaxQueuedCopyCount = 256;
 // Under bursty loss, copies that leave apart are less likely to share a burst.
 constexpr double kBurstyContinuation = 0.15;
 constexpr Duration kBurstyRepetitionGap = 2ms;
-// Interactive packets have a window only once they wait this long inside a relay.
+// The interactive window of a relayed circuit allows this wait inside the relays.
 constexpr Duration kMaxRelayWait = 40ms;
 constexpr double kMinInteractiveWindow = 32 * 1024;
+// While the wait is shorter, the window holds a dozen replies and leads the delivery rate.
+constexpr double kInitialInteractiveWindow = 128'000;
+constexpr double kInteractiveWindowGain = 1.3;
 
 }  // namespace
 
@@ -40,10 +43,26 @@ bool Circuit::HasInteractiveData() {
   }
   const auto in_flight =
       static_cast<double>(sent_[GetIndex(Lane::kInteractive)].GetBytesInFlight());
-  const Duration relay_wait = in_flight < kMinInteractiveWindow ? Duration() : GetRelayWait();
-  return relay_wait < kMaxRelayWait ||
-         in_flight < interactive_delivery_rate_.GetRate(runtime_.GetNow())
-                         .GetBytesIn(GetRtt() - relay_wait + kMaxRelayWait);
+  return identity_.route.empty() || in_flight < kMinInteractiveWindow ||
+         in_flight < GetInteractiveWindow();
+}
+
+// A relay's queue can outgrow the timeout before any round trip shows it, and retransmissions would
+// then flood it at the first hop's rate. So the window applies even while no wait is seen.
+double Circuit::GetInteractiveWindow() const {
+  const Duration relay_wait = GetRelayWait();
+  const Duration duration = GetRtt() - relay_wait + kMaxRelayWait;
+  const Bandwidth delivery_rate = interactive_delivery_rate_.GetRate(runtime_.GetNow());
+  if (relay_wait >= kMaxRelayWait) {
+    return delivery_rate.GetBytesIn(duration);
+  }
+  const RouteMetrics& hops = telemetry_.GetOutboundHops();
+  const Bandwidth spare_rate =
+      hops.empty() ? Bandwidth()
+                   : std::ranges::min(hops, {}, &HopMetrics::available_rate).available_rate;
+  return std::max(
+      kInitialInteractiveWindow,
+      std::max(delivery_rate * kInteractiveWindowGain, spare_rate).GetBytesIn(duration));
 }
 
 bool Circuit::CanSendBulk() {

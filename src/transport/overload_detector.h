@@ -34,8 +34,6 @@ class OverloadDetector {
   bool IsOverloaded(Instant now) const;
   // The payload rate that the bottleneck has carried.
   Bandwidth GetCapacity() const { return is_overloaded_ ? capacity_ : GetSendRate(); }
-  // How long `queued_bytes` take to leave at the recent sending rate.
-  Duration GetWait(uint64_t queued_bytes) const;
   // Demand fills a queue, so redundancy would only add to the wait.
   bool IsCongested(Instant now, uint64_t queued_bytes) const;
 
@@ -60,6 +58,8 @@ class OverloadDetector {
   void AdaptLimit(Instant now, const Sample& sample);
   // True if `queued_bytes` are more than the fluctuation of a demand that fits.
   bool IsQueueLong(uint64_t queued_bytes) const;
+  // How long `queued_bytes` take to leave at the recent sending rate.
+  Duration GetWait(uint64_t queued_bytes) const;
   double GetMeanStreamSize() const;
   Bandwidth GetSendRate() const;
 

@@ -8,6 +8,10 @@ namespace {
 
 // Enough for the opener to prefer any other route.
 constexpr Duration kOverloadedWait = 1s;
+// A shorter backlog is a burst, or a transfer that is about to be classified as bulk.
+constexpr Duration kMinBacklogTime = 1s;
+// Keeps waits finite.
+constexpr Bandwidth kMinRate = Bandwidth::FromMbps(0.1);
 
 Result<> MakeRefusal(std::string_view bottleneck, const OverloadDetector& detector) {
   return MakeError(ErrorCode::kOverloaded,
@@ -42,10 +46,12 @@ Result<> NodeAdmission::AdmitStream() {
 }
 
 void SessionAdmission::SetBacklog(uint64_t backlog_bytes) {
+  backlog_start_time_ = load_.backlog_bytes == 0 ? GetNow() : backlog_start_time_;
   node_.load_.backlog_bytes += backlog_bytes - std::exchange(load_.backlog_bytes, backlog_bytes);
 }
 
 void SessionAdmission::AddSentBytes(size_t size) {
+  send_rate_.Add(GetNow(), static_cast<double>(size));
   load_.sent_bytes += size;
   node_.load_.sent_bytes += size;
 }
@@ -62,7 +68,13 @@ bool SessionAdmission::IsCongested() const {
 }
 
 Duration SessionAdmission::GetWait() const {
-  return std::max(detector_.GetWait(load_.backlog_bytes), IsOverloaded() ? kOverloadedWait : 0s);
+  const Instant now = GetNow();
+  if (load_.backlog_bytes == 0 || now - backlog_start_time_ < kMinBacklogTime) {
+    return IsOverloaded() ? kOverloadedWait : 0s;
+  }
+  const Bandwidth rate = std::max(send_rate_.GetRate(now), kMinRate);
+  return std::max(rate.GetTransferTime(static_cast<double>(load_.backlog_bytes)),
+                  IsOverloaded() ? kOverloadedWait : 0s);
 }
 
 }  // namespace vantage

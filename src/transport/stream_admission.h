@@ -45,13 +45,15 @@ class SessionAdmission {
   bool IsOverloaded() const { return detector_.IsOverloaded(GetNow()); }
   // See OverloadDetector::IsCongested(), for the route and the node.
   bool IsCongested() const;
-  // How long interactive data waits to be sent, or would if no stream were refused.
+  // How long a lasting backlog waits to be sent, or would if no stream were refused.
   Duration GetWait() const;
 
  private:
   Instant GetNow() const { return node_.context_.runtime.GetNow(); }
 
   NodeAdmission& node_;
+  RateMeter send_rate_{300ms};
+  Instant backlog_start_time_;
   InteractiveLoad load_;
   OverloadDetector detector_;
 };

@@ -26,6 +26,16 @@ TEST_F(StreamAdmissionTest, StandingSocketQueueRefusesUntilItIsShort) {
   EXPECT_TRUE(session.AdmitStream(0ms, 40ms));
 }
 
+TEST_F(StreamAdmissionTest, WaitIsReportedOnceBacklogHasLasted) {
+  session.SetBacklog(200'000);
+  for (int index = 0; index < 200; ++index) {
+    EXPECT_EQ(session.GetWait() > 0s, index >= 100);
+    RunFor(10ms);
+    session.AddSentBytes(10'000);
+  }
+  EXPECT_NEAR(ToMilliseconds(session.GetWait()), 200, 10);
+}
+
 TEST_F(StreamAdmissionTest, BacklogOfOneRouteRefusesOnlyItsOwnSession) {
   SessionAdmission other_session(node_admission);
   Result<> result;

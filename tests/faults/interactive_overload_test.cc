@@ -40,6 +40,24 @@ std::string MakeTwoSiteScenario(int home_count, int home_mbit, int office_count,
       home_count, home_mbit, office_count, office_mbit, path);
 }
 
+// The best route crosses a relay, and the client's downlink is its bottleneck.
+constexpr const char* kDetourScenario = R"(
+  name = "detour"
+  settle_s = 10
+  duration_s = 1
+  warmup_s = 0
+  node = [
+    {name="home", role="home", site="a", up_mbit=10, down_mbit=10, buffer_ms=300},
+    {name="server", role="office", site="b", up_mbit=100, down_mbit=100, buffer_ms=100},
+    {name="r1", role="office", site="c", up_mbit=100, down_mbit=100, buffer_ms=100},
+    {name="r2", role="office", site="d", up_mbit=100, down_mbit=100, buffer_ms=100},
+  ]
+  path = [
+    {between=["a", "b"], rtt_ms=240}, {between=["a", "c"], rtt_ms=40},
+    {between=["b", "c"], rtt_ms=50}, {between=["a", "d"], rtt_ms=50},
+    {between=["b", "d"], rtt_ms=60}, {between=["c", "d"], rtt_ms=30},
+  ])";
+
 struct Outcome {
   Duration open_time{};
   Duration duration{};
@@ -144,23 +162,24 @@ TEST_P(InteractiveOverloadTest, DemandThatFitsIsNotRefused) {
 
 INSTANTIATE_TEST_SUITE_P(
     Bottlenecks, InteractiveOverloadTest,
-    ::testing::Values(Bottleneck{"Uplink", MakeTwoSiteScenario(19, 50, 1, 10)},
-                      Bottleneck{.name = "UplinkWithBulk",
-                                 .scenario = MakeTwoSiteScenario(19, 50, 1, 10),
-                                 .pull_count = 2},
-                      Bottleneck{"Downlink", MakeTwoSiteScenario(1, 10, 1, 100)},
-                      Bottleneck{.name = "DownlinkWithBulk",
-                                 .scenario = MakeTwoSiteScenario(1, 10, 1, 100),
-                                 .pull_count = 1},
-                      Bottleneck{.name = "DownlinkLongPath",
-                                 .scenario = MakeTwoSiteScenario(1, 10, 1, 100, "rtt_ms=250"),
-                                 .rtt = 250ms},
-                      Bottleneck{"Core",
-                                 MakeTwoSiteScenario(4, 50, 1, 100,
-                                                     "rtt_ms=80, rate_mbit=10, buffer_ms=300")},
-                      Bottleneck{.name = "Upload",
-                                 .scenario = MakeTwoSiteScenario(1, 10, 1, 100),
-                                 .script = {.request_size = 10'000, .response_size = 200}}),
+    ::testing::Values(
+        Bottleneck{"Uplink", MakeTwoSiteScenario(19, 50, 1, 10)},
+        Bottleneck{.name = "UplinkWithBulk",
+                   .scenario = MakeTwoSiteScenario(19, 50, 1, 10),
+                   .pull_count = 2},
+        Bottleneck{"Downlink", MakeTwoSiteScenario(1, 10, 1, 100)},
+        Bottleneck{.name = "DownlinkWithBulk",
+                   .scenario = MakeTwoSiteScenario(1, 10, 1, 100),
+                   .pull_count = 1},
+        Bottleneck{.name = "DownlinkLongPath",
+                   .scenario = MakeTwoSiteScenario(1, 10, 1, 100, "rtt_ms=250"),
+                   .rtt = 250ms},
+        Bottleneck{.name = "DownlinkBehindRelay", .scenario = kDetourScenario, .rtt = 90ms},
+        Bottleneck{"Core",
+                   MakeTwoSiteScenario(4, 50, 1, 100, "rtt_ms=80, rate_mbit=10, buffer_ms=300")},
+        Bottleneck{.name = "Upload",
+                   .scenario = MakeTwoSiteScenario(1, 10, 1, 100),
+                   .script = {.request_size = 10'000, .response_size = 200}}),
     ::testing::PrintToStringParamName());
 
 }  // namespace
