@@ -141,7 +141,7 @@ it shows other faults. The runs below keep 30 homes per city. The quarter-scale 
 | Fair rates | 1.43 | 0.80 | 0.09 |
 | Bulk's circuits outside the shared budget, homes before offices, void trials, neighbours from other cities | 1.24 | 0.85 | 0.34 |
 | Also the changes below, at 82004c0 | 1.28 | 0.85 | 0.43 |
-| At f333638 | 1.25 | 0.85 | 0.37 |
+| At 78155b1, with the last two changes of this section | 1.26 | 0.85 | 0.41 |
 
 Forty interactive sessions kept a home's circuit budget empty, so its pull could not open a second route for 30 s.
 
