@@ -355,7 +355,8 @@ Instant OpenerSession::VerifyNewStreams() {
     streams_->MarkVerified(now);
   }
   // Behind another program's queue of seconds, the delay and the ping take two round trips.
-  const Duration timeout = std::max(kOpenTimeout, 3 * GetVerificationDelay());
+  const Duration timeout =
+      IsStalled() ? kOpenTimeout : std::max(kOpenTimeout, 3 * GetVerificationDelay());
   if (streams_->GetOldestUnverifiedOpenTime() <= now - timeout) {
     streams_->FailUnverified(CreateUnreachableError(), now - timeout);
   }

@@ -1,5 +1,7 @@
 // P2: streams move to another route, or fail explicitly and on time.
 
+#include <regex>
+
 #include "relayed_mesh.h"
 #include "wire/link_packet.h"
 
@@ -88,6 +90,34 @@ TEST(FailoverTest, StreamOfSmallMessagesSurvivesARoundTripOfSeconds) {
     simulator.RunFor(index < 30 ? 500ms : 4s);
   }
   EXPECT_EQ(harness.DrainAndCheck().completed_count, 40);
+}
+
+// Replies wait in the relay, but for the client's own downlink, which every route crosses.
+TEST(FailoverTest, OverloadOfOwnDownlinkDoesNotMoveTheSession) {
+  std::string scenario =
+      MakeRelayedScenario() + "[[path]]\nbetween = [\"s0\", \"s1\"]\nrtt_ms = 240\n";
+  const size_t first_office = scenario.find("role = \"office\"");
+  scenario =
+      scenario.substr(0, first_office) +
+      std::regex_replace(scenario.substr(first_office), std::regex("_mbit = 10"), "_mbit = 100");
+  FaultHarness harness(scenario);
+  Simulator& simulator = harness.GetSimulator();
+  harness.DeclareOverload(kServer);
+  SeededRandom random(1);
+  while (simulator.GetNow() < 14s) {
+    const bool is_overloaded = simulator.GetNow() > 4s && simulator.GetNow() < 10s;
+    harness.OpenStream(kClient, kServer, kLookup);
+    simulator.RunFor(random.DrawInterval(is_overloaded ? 4ms : 60ms, 1));
+    for (const SessionMetrics& session : simulator.FindNode(kClient)->ListSessions()) {
+      if (session.peer == simulator.GetId(kServer) && simulator.GetNow() > 3s) {
+        const auto circuit =
+            std::ranges::find(session.circuits, session.roles.interactive, &CircuitMetrics::number);
+        ASSERT_EQ(circuit->route, Route{simulator.GetId(kRelays[0])})
+            << ToSeconds(simulator.GetNow());
+      }
+    }
+  }
+  ExpectNoViolation(harness);
 }
 
 TEST(FailoverTest, LossesAreRepairedPromptlyAfterEveryNodeWasPaused) {

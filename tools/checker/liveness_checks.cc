@@ -121,7 +121,10 @@ class LivenessCheck {
   }
 
   void CheckResumeTime() const {
-    if (MayFailBy(lifetime_.end)) {
+    // A stream that might have failed but did not must resume like any other.
+    const bool has_failed = stream_.FindFirst(EventType::kError) != nullptr ||
+                            stream_.FindFirst(EventType::kReset) != nullptr;
+    if (has_failed && MayFailBy(lifetime_.end)) {
       return;
     }
     const Interval gap =
