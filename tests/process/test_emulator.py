@@ -134,6 +134,22 @@ def test_rate_and_buffer_agree_with_the_kernel_token_bucket_filter(open_flow):
     assert estimate_rate_mbit(actual) == pytest.approx(estimate_rate_mbit(expected), rel=0.03)
 
 
+def test_token_bucket_depth_agrees_with_the_kernel_token_bucket_filter(open_flow):
+    emulated = open_flow(a={"up_mbit": 0.5, "buffer_ms": 2000, "burst_kb": 100})
+    kernel = open_flow()
+    kernel.network.run_command(
+        "a", "tc qdisc add dev wan0 root tbf rate 500kbit burst 100000 limit 125000".split())
+    emulated.send_datagrams(300)
+    kernel.send_datagrams(300)
+    actual, expected = emulated.receive_datagrams(), kernel.receive_datagrams()
+    # The bucket passes 80 packets at once, and the buffer holds 100 more.
+    assert 180 <= len(expected) < 300
+    assert len(actual) == pytest.approx(len(expected), rel=0.1)
+    assert estimate_rate_mbit(actual[80:]) == pytest.approx(estimate_rate_mbit(expected[80:]),
+                                                            rel=0.03)
+    assert actual[-1][0] - actual[0][0] == pytest.approx(expected[-1][0] - expected[0][0], rel=0.1)
+
+
 def test_isolate_drops_everything_until_heal(open_flow):
     flow = open_flow()
     flow.network.inject_event("isolate", node="b")
