@@ -22,6 +22,10 @@ constexpr double kNormalHopLoss = 0.07;
 constexpr double kExcessLossWeight = 400;
 constexpr int kMaxOverloadFactor = 4;
 constexpr Duration kSettlingTime = 2s;
+// A session's requests may overload the downlink from this part of its capacity on, and that is at
+// least this rate on the slowest supported link.
+constexpr double kMinOverloadShare = 0.4;
+constexpr Bandwidth kMinOverloadRate = Bandwidth::FromMbps(2);
 
 struct RouteLoss {
   // The mean of both directions.
@@ -108,8 +112,10 @@ void CircuitTable::Update(TrackedCircuit& circuit, const CircuitMetrics& metrics
   };
   const uint64_t sent = get_increase(circuit.bulk_bytes_delivered, metrics.bulk_bytes_delivered);
   const uint64_t received = get_increase(circuit.bulk_bytes_received, metrics.bulk_bytes_received);
-  ranker_.RecordInteractiveBytes(
-      get_increase(circuit.interactive_bytes, metrics.interactive_bytes));
+  const uint64_t interactive_bytes =
+      get_increase(circuit.interactive_bytes, metrics.interactive_bytes);
+  ranker_.RecordInteractiveBytes(interactive_bytes);
+  interactive_rate_.Add(context_.GetNow(), static_cast<double>(interactive_bytes));
   bulk_bytes_sent_ += sent;
   bulk_bytes_received_ += received;
   const Duration window = std::max(elapsed, kRateAveragingTime);
@@ -128,8 +134,10 @@ void CircuitTable::Update(TrackedCircuit& circuit, const CircuitMetrics& metrics
         loss.worst_hop <= std::exchange(circuit.worst_hop_loss, loss.worst_hop);
   }
   static_cast<CircuitMetrics&>(circuit) = metrics;
-  // The samples around an outage say nothing about load.
-  if (context_.GetNow() > circuit.state_time + kSettlingTime) {
+  // The samples around an outage say nothing about load. A wait for this node's own downlink forms
+  // in the last relay, and would follow the session to any other office.
+  if (context_.GetNow() > circuit.state_time + kSettlingTime &&
+      (circuit.has_home_relay || !WasDownlinkOverloaded())) {
     ranker_.RecordOverload(circuit.route, ComputeOverloadCost(circuit));
   }
   circuit.cost = ranker_.ComputeCost(metrics.route, metrics.base_rtt, loss.one_way);
@@ -138,6 +146,17 @@ void CircuitTable::Update(TrackedCircuit& circuit, const CircuitMetrics& metrics
 const TrackedCircuit* CircuitTable::Find(const Route& route) const {
   const auto found = std::ranges::find(circuits_, route, &TrackedCircuit::route);
   return found == circuits_.end() ? nullptr : &*found;
+}
+
+bool CircuitTable::WasDownlinkOverloaded() {
+  const Instant now = context_.GetNow();
+  // Reading the node's load visits every link.
+  if (const Bandwidth rate = interactive_rate_.GetRate(now);
+      rate > kMinOverloadRate &&
+      rate > context_.links.GetOwnLoad().downlink.capacity * kMinOverloadShare) {
+    downlink_overload_time_ = now;
+  }
+  return now < downlink_overload_time_ + kSettlingTime;
 }
 
 bool CircuitTable::IsPeerOverloaded() const {

@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 
+#include "congestion/rate_meter.h"
 #include "routing/route_ranker.h"
 #include "transport/route_policy.h"
 
@@ -82,12 +83,16 @@ class CircuitTable {
 
  private:
   void Update(TrackedCircuit& circuit, const CircuitMetrics& metrics, Duration elapsed);
+  // True if this session's interactive traffic has recently filled much of the node's downlink.
+  bool WasDownlinkOverloaded();
 
   const RoutingContext& context_;
   RoutedSession& session_;
   RouteRanker& ranker_;
   std::deque<TrackedCircuit> circuits_;
   Instant refresh_time_ = kDistantPast;
+  RateMeter interactive_rate_{200ms};
+  Instant downlink_overload_time_ = kDistantPast;
   size_t opened_count_ = 0;
   size_t stream_count_ = 0;
   Instant last_activity_time_;
