@@ -145,13 +145,17 @@ void InteractivePlanner::ReplaceBrokenRoute(const TrackedCircuit& current) {
 }
 
 void InteractivePlanner::AdoptBetterRoute(const TrackedCircuit& current) {
+  const TrackedCircuit* displaced = displaced_route_ ? circuits_.Find(*displaced_route_) : nullptr;
+  // A home that won the race as an outage ended would carry the whole backlog on its spare rate.
+  if (displaced != nullptr && displaced->IsWorking() && current.has_home_relay && !displaced->has_home_relay) {
+    SetRoute(displaced->route);
+    return;
+  }
   const TrackedCircuit* best = FindBest([&](const TrackedCircuit& circuit) {
     return IsImprovement(circuit.route, circuit.cost, current);
   });
   if (best == nullptr) {
     switch_time_.reset();
-    const TrackedCircuit* displaced =
-        displaced_route_ ? circuits_.Find(*displaced_route_) : nullptr;
     if (displaced != nullptr && displaced->IsWorking() &&
         context_.GetNow() > displaced->state_time + kConvergenceTime) {
       displaced_route_.reset();

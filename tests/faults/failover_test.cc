@@ -15,6 +15,13 @@ uint64_t GetSentBytes(FaultHarness& harness, NodeIndex node) {
   return harness.GetSimulator().GetNetwork().GetCounters(node).uplink.byte_count;
 }
 
+// Of the client's session to the server.
+Route GetInteractiveRoute(const Simulator& simulator) {
+  const std::vector<SessionMetrics> sessions = simulator.FindNode(kClient)->ListSessions();
+  const auto session = std::ranges::find(sessions, simulator.GetId(kServer), &SessionMetrics::peer);
+  return std::ranges::find(session->circuits, session->roles.interactive, &CircuitMetrics::number)->route;
+}
+
 std::string FormatFaultName(const testing::TestParamInfo<Fault>& info) {
   return std::string(GetFaultName(info.param));
 }
@@ -95,7 +102,7 @@ TEST(FailoverTest, StreamOfSmallMessagesSurvivesARoundTripOfSeconds) {
 // Replies wait in the relay, but for the client's own downlink, which every route crosses.
 TEST(FailoverTest, OverloadOfOwnDownlinkDoesNotMoveTheSession) {
   std::string scenario =
-      MakeRelayedScenario() + "[[path]]\nbetween = [\"s0\", \"s1\"]\nrtt_ms = 240\n";
+      MakeRelayedScenario(/*loss_percent=*/1) + "[[path]]\nbetween = [\"s0\", \"s1\"]\nrtt_ms = 240\n";
   const size_t first_office = scenario.find("role = \"office\"");
   scenario =
       scenario.substr(0, first_office) +
@@ -108,14 +115,34 @@ TEST(FailoverTest, OverloadOfOwnDownlinkDoesNotMoveTheSession) {
     const bool is_overloaded = simulator.GetNow() > 4s && simulator.GetNow() < 10s;
     harness.OpenStream(kClient, kServer, kLookup);
     simulator.RunFor(random.DrawInterval(is_overloaded ? 4ms : 60ms, 1));
-    for (const SessionMetrics& session : simulator.FindNode(kClient)->ListSessions()) {
-      if (session.peer == simulator.GetId(kServer) && simulator.GetNow() > 3s) {
-        const auto circuit =
-            std::ranges::find(session.circuits, session.roles.interactive, &CircuitMetrics::number);
-        ASSERT_EQ(circuit->route, Route{simulator.GetId(kRelays[0])})
-            << ToSeconds(simulator.GetNow());
-      }
+    if (simulator.GetNow() > 3s) {
+      ASSERT_EQ(GetInteractiveRoute(simulator), Route{simulator.GetId(kRelays[0])});
     }
+  }
+  ExpectNoViolation(harness);
+}
+
+TEST(FailoverTest, SessionLeavesAHomeRelayAsSoonAsTheDirectPathRecovers) {
+  FaultHarness harness(R"(
+    name = "home-relay"
+    settle_s = 10
+    duration_s = 1
+    warmup_s = 0
+    node = [
+      {name="client", role="home", site="a", up_mbit=10, down_mbit=10, buffer_ms=300},
+      {name="server", role="office", site="b", up_mbit=100, down_mbit=100, buffer_ms=300},
+      {name="relay", role="home", site="c", up_mbit=10, down_mbit=10, buffer_ms=300},
+    ]
+    path = [{between=["*", "*"], rtt_ms=40}])");
+  Simulator& simulator = harness.GetSimulator();
+  harness.AddWorkload(kClient, {kServer}, {.requests_per_second = 10, .bulk_stream_count = 0});
+  for (int round = 0; round < 3; ++round) {
+    simulator.RunFor(3s);
+    harness.CutPath(kClient, kServer, 1s);
+    simulator.RunFor(1s);
+    EXPECT_EQ(GetInteractiveRoute(simulator).size(), 1);
+    simulator.RunFor(1200ms);
+    EXPECT_EQ(GetInteractiveRoute(simulator), Route());
   }
   ExpectNoViolation(harness);
 }
