@@ -108,8 +108,11 @@ The rate controller is not the limit on loopback: an endpoint runs at 0.93-0.99 
 - We expected the event loop to matter. Asio's extra `epoll_ctl` and `epoll_wait` calls take 2-3 us
   each, against 50 us and more for a wake-up, so it stayed.
 - We expected the cap on unsent data to remove the sender's copy cost. It is still 10%.
-- A relay still copies each packet into and out of its queue, and allocates when a queue swings by
-  more than 512 packets (2% of its profile, unshaped).
+- A relay's queues are now intrusive lists over a pool that keeps its recent peak, and a test counts
+  its allocations. The gain was within the noise: 6.5-6.6 Gbit/s per core before, 6.2-6.9 after.
+- It still copies each packet into and out of its queue. All of `memmove`, the link tag's input
+  included, is 3.7% of its profile. Avoiding it means pinning a 64 KB receive buffer for each queued
+  packet, and keeping the copy for when those run out, so it was not built.
 
 ## One large office
 
@@ -124,4 +127,38 @@ The rate controller is not the limit on loopback: an endpoint runs at 0.93-0.99 
 The first row's profile is flat but for wake-ups, so nothing in the office grows with its streams. Our
 reading of the others is that the office gets only an equal share of the cores while the homes start,
 and that the homes answer its drops with failovers through each other, which multiply its load. The
-2,000-home case needs several machines and remains unverified.
+2,000-home case needs several machines, where it held: `docs/cpu.md` has the figures. That run still
+failed 78 opens during its first 2 s, before an office shed load ([overload.md](overload.md)).
+
+## An office's capacity
+
+With thousands of peers a datagram costs 13-14 us at saturation, so a core handles about 75,000 a
+second. The kernel is about half of that, which puts the roofline near 150,000 with these system
+calls. The rest is flat: no function of the daemon exceeds 2.4%, and the largest are those that touch a
+session or link first, which suggests cache misses. A new session with its link takes seven X25519
+operations of 44 us, for a roofline of 3,200 a second; OpenSSL's takes 37 us.
+
+So the number of packets matters more than their cost. Datagrams per second at an office with 6,000
+sessions, 1,060 lookups, 530 inputs and 534 slow pulls, simulated:
+
+| | In | Out |
+|---|---|---|
+| Bulk and its acknowledgments | 6,060 | 7,430 |
+| Requests, closes and small replies | 3,170 | 610 |
+| Their copies | 6,330 | 770 |
+| Replies and repair packets | | 9,040 |
+| Other acknowledgments | 2,240 | 2,150 |
+| Link reports by themselves | 2,240 | 2,300 |
+| Routing messages, probes and the rest | 6,330 | 4,790 |
+
+| Change | Result |
+|---|---|
+| No copies of a frame that only closes a finished stream | Kept. Two of a lookup's seven inbound packets |
+| Admission once per stream, not per interactive packet | Kept; not timed alone |
+| Batches of up to four packets for a slow pull on a fast path | 11-16% fewer bulk acknowledgments, 2-3% of all packets. Pulses, the uplink shaper and the circuit's pacer each split the batches. Dropped |
+| Link-time optimization | Relay 6.0-7.1 against 6.2-6.9 Gbit/s per core, sender 3.0-3.6 against 2.8-3.2: within the noise, for a longer build. Dropped |
+| Huge pages for the heap (`glibc.malloc.hugetlb=1`) | No measurable gain, in one run on a noisy host |
+
+The cost per datagram has therefore not fallen. What is left: a slow pull is acknowledged after almost
+every packet, and thinning that needs longer report and health timeouts for slow links. The periodic
+walks over all links and `vantage status` each stall the loop for milliseconds.

@@ -69,7 +69,8 @@ Wrong guesses:
 - That a long wait means high demand. After a link's rate collapsed, 0.2 Mbit/s of demand was
   refused. A backlog under 200 KB is now never overload.
 
-The refusals of the first second still wait in the modem's queue, for up to 0.5 s.
+The refusals of the first second still waited in the modem's queue. [overload.md](overload.md) has the
+design that replaced this one.
 
 ## Harness mistakes
 
@@ -96,7 +97,7 @@ These make the checker weaker than the promises as first written, and stay open 
 
 - In a large mesh, `failure_time` allows a silent stream 16 s more, the keepalive interval.
 - A stream opened while only large packets are dropped gets the limit of an open stream, not 3 s.
-- Refusals in the first 2 s of an overload may take 1 s instead of a round trip plus 100 ms.
+- Refusals in the first 2 s of an overload could take 1 s. That limit is restored ([overload.md](overload.md)).
 
 One further change is not a relaxation: through a forward a refusal appears as a reset, which the
 checker accepts only during an overload and before the stream was accepted.

@@ -1,0 +1,104 @@
+# Interactive overload (P5)
+
+## Problem
+
+Refusals must arrive within a round trip plus 100 ms, accepted requests must stay under 1.5 times
+their floor, refusals must end within 3 s of the overload, and demand that fits must not be refused.
+
+The first design ([fault_testing.md](fault_testing.md#interactive-overload)) passed two tests with
+periodic arrivals, one of them with a relaxed limit. With 6,040 daemons it refused 2-8% of all lookups
+although they fitted, and went on refusing for 9 s after an overload.
+
+We first built a matrix: Poisson arrivals of 10 KB lookups at 10% of a bottleneck for 4 s, twice its
+rate for 8 s, and half of it for 6 s. A second run offers 60-65%, then half a second of the link at
+once. Unless stated, the bottleneck is 10 Mbit/s and the round trip 80 ms. Each cell has the slowest
+refusal beyond the round trip in ms, the accepted requests' p99 / floor from the third second on, and
+the last refusal in s after the end. Seed 1, simulated; the last column has the range of six seeds.
+
+| Bottleneck | Before | After | p99 / floor |
+|---|---|---|---|
+| A client's downlink | 63, 1.11, 3.1 | 63, 1.16, 0.5 | 1.15-1.28 |
+| The same with a pull | 71, 1.17, 4.0 | 65, 1.19, 0.7 | 1.15-1.26 |
+| The same at 250 ms | 88, 1.15, 3.1 | 91, 1.24, 0.5 | 1.22-1.31 |
+| The same behind a relay | Not run | 42, 1.41, 0.5 | 1.12-1.44 |
+| A route on which every link has that rate | 152, 2.91, 5.5 | 51, 1.17, 0.9 | 1.17-1.69 |
+| A core link that 4 sessions share | 300, 1.70, 5.8 | 20, 1.18, 0.5 | 1.16-1.19 |
+| An uplink that 19 sessions share | 141, 1.17, 5.5 | 103, 1.15, 0.9 | 1.14-1.16 |
+| The same with pulls | 79, 1.44, 5.5 | 45, 1.17, 0.9 | 1.17-1.29 |
+| The same at 250 ms | 1,415, 26.5, 2.2 | 126, 1.11, 1.5 | 1.08-1.41 |
+| The same with 2% loss | 1,075, 68.3, 2.2 | 229, 1.19, 0.9 | 1.13-1.19 |
+| The same at 1.1 times the rate | 102, 1.15, 5.0 | 54, 1.16, 0.4 | 1.11-7.4 |
+| The same at 6 times the rate | 136, 1.15, 6.0 | 41, 1.31, 1.6 | 1.12-1.83 |
+| An uplink of 100 Mbit/s at 40 ms | 260, 1.44, 6.0 | 19, 1.35, 0.0 | 1.23-1.35 |
+| One client's downlink that 8 servers share | 687, 25.0, 5.7 | 689, 43.8, 0.7 | 34-53 |
+| Runs that refused demand that fits | 15 of 16, at 65% | 2 of 108, at 60% | |
+
+## Design
+
+Two parts: move the queue into the node, then judge that queue.
+
+| Question | Options | Choice |
+|---|---|---|
+| When to decide | On every packet, with a stored verdict. Or once per new stream | The latter. The stored verdict outlived its cause at an opener that received nothing |
+| Overload or burst | A backlog that is long for 300 ms. Or one that grows in three intervals of 100 ms | The latter: a burst's backlog shrinks. It ended the refusals after a burst in every case |
+| What to charge | Bytes as they are written. Or the mean stream size at admission | The latter, which does not oscillate behind a server that takes 100 ms to reply |
+| When it ends | When under half of the limit is used. Or when offered streams times their size fit the carried rate | The latter. At half the link's load the former kept refusing for 3-6 s |
+| The uplink's rate | The capacity that bulk has learned. Or a shaper with its own rate | The latter; see below |
+| The CPU | The same detector, with the backlog counted while the socket is late. Or a rule without state | The latter; see below |
+
+### The uplink
+
+`UplinkShaper` groups feedback by sending time and waits for its mean age. When the modem's queue grows
+faster than time passes, every group is judged before its feedback arrives. At 250 ms the node sent
+48 Mbit/s into 10 for the whole run and never learned a capacity. Bursty requests also made it learn
+8 or even 4.7 of 10 Mbit/s, which then looked like an overload.
+
+`InteractiveShaper` groups feedback by arrival instead: behind a standing queue, that rate is the
+capacity. It replays the recent interactive packets through a FIFO of that rate, and pauses for as
+long as they would still queue. Alone, this took the 250 ms case from a p99 of 68 to 1.5.
+
+| Step | Gain |
+|---|---|
+| Pause once per flood, not in every window | The pause had outlasted an overflowed queue by 0.5 s |
+| Refusals start when the FIFO is predicted to be under 50 ms, or after 0.7 s | Few refusals wait in the modem |
+| The rate grows from what was delivered, not from itself | At 100 Mbit/s it had reached 151. p99 1.5-1.6 to 1.4 |
+| Growth risks 4 ms of queue, not 10 | There, 1.5 to 1.3 |
+| A measured flood bounds bulk too | With pulls, 1.2-2.1 to 1.15-1.19 |
+| Behind 25 ms of queue, a link's interactive packets keep to its controller's rate | Core link: 658 ms and 6.2 to 54 ms and 1.6 |
+| A window on every relayed circuit | Behind a relay, p99 22-107 to 1.1-3.1. Timeouts had prevented the samples that enabled the window, and retransmissions ran at 100 Mbit/s |
+| The wait reported to routing uses the current rate and ignores backlogs under 1 s | There, to 1.12-1.44: sessions had moved to a direct path of 240 ms |
+
+### What only real offices showed
+
+- **Time stands still within a turn of the event loop.** A bucket 48 KB deep released 48 KB per turn,
+  which is 20-40 Mbit/s at turns of 10 ms, even at an unlimited rate. The allowance now covers the
+  loop's measured lateness. A minimum share kept as "one packet per interval" had the same flaw.
+- **Acknowledgments starved replies**, first in the shaper and then in the scheduler's bound per call.
+  The interactive lane now has half of the rate, and a bound of its own.
+- **A stalled host delays every link**, as a flood does. A flood must now explain the delay, and show
+  at least the rate that was just carried.
+- **Counting the backlog whenever the socket was late** learned a capacity of 0.2 Mbit/s during a
+  restart, and refused 80% of requests 10 s after it. Ignoring the socket let the busiest office
+  collapse during its ramp. It now refuses while the socket's queue has stood for 300 ms and exceeds
+  20 ms, which leaves nothing to unlearn.
+
+## Tried without gain
+
+- Doubling the limit's step after five periods without a queue. Paced admissions see no queue until the
+  link is full, so it overshot by half. The step now doubles only at 1.2 times the measured capacity.
+- The highest peak rate of any link as the uplink's floor. On real hosts it reaches 6,000 Mbit/s.
+- Copies of refusals on the standby circuit during an overload.
+- Bounding a link's predicted own queue. It cut single-link refusal times from 63 to 28 ms, and made
+  other seeds late.
+
+## Open
+
+- The requests of an overload's first 0.3-0.7 s are accepted and take up to 0.8 s, or 2 s on a long path
+  or at six times the rate. Refusing them would refuse bursts too. At 1.1 times the rate, detection can
+  take over 2 s.
+- With no capacity known, the first flood lasts one round trip, and overflows or fails circuits over. At
+  80 ms, 5-8 refusals were late in two of six seeds; at 250 ms, up to 93.
+- **A downlink that several servers overload together is not held.** Each sees too little of it, and
+  the FIFO stays full. Some requests stall for over 3 s, which they did not before. The client should
+  refuse locally from its downlink's delay, and needs an estimate of the replies that it awaits.
+- Likewise, nothing limits uploads from many clients into one office's downlink.
