@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <map>
+#include <new>
 #include <optional>
 #include <vector>
 
@@ -21,6 +22,9 @@ size_t allocation_count = 0;
 void* operator new(size_t size) {
   ++allocation_count;
   return std::malloc(size);
+}
+void* operator new(size_t size, const std::nothrow_t& /*tag*/) noexcept {
+  return operator new(size);
 }
 void operator delete(void* pointer) noexcept { std::free(pointer); }
 void operator delete(void* pointer, size_t /*size*/) noexcept { std::free(pointer); }
