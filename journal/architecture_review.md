@@ -26,6 +26,7 @@ The changes left simulations identical. The second review compared the output of
 | The Python client could not read a configuration file with a byte order mark | `test_python_client.py` |
 | On a hop under 66 kbit/s the headroom limit fell below the minimum rate, which inverted the bounds of `std::clamp` | `LinkRateControllerTest` |
 | A relay that refused a circuit kept a zero count for its creator for good | None; the count is not observable |
+| Above a round trip of 1.3 s, a working stream of small messages failed the check for large packets | `FailoverTest.StreamOfSmallMessagesSurvivesARoundTripOfSeconds` |
 
 ## Structure fixed
 
@@ -57,7 +58,6 @@ The changes left simulations identical. The second review compared the output of
 | `directory` and `routing` include `link`, `relay` and `transport` headers without linking those targets | They use only abstract interfaces, plain structures and constants |
 | `HandshakeService` counts handshakes in a `TokenBucket` of bytes | `ActionBudget` has no fractional cost and no changing rate |
 | A member can make a node probe all its links every 2 s, by reporting an address change | The cost is bounded, and the time limits do not hold against denial of service |
-| A new stream that carries only small messages needs two round trips and 100 ms within 2.8 s, so it fails above a round trip of about 1.3 s | The promises assume 250 ms |
 | `tools/simulator/fast_crypto` replaces classes at link time | An interface would add a virtual call per packet to the product |
 | `config` and `tools/network` each have a `TableReader` | One reports every error to a user; the other throws at the first, and reads ranges |
 | The defaults of `max_streams` and `stall_timeout` appear in both `Config` and the core | The simulator runs the core without `config`. Change them together |

@@ -147,7 +147,8 @@ void InteractivePlanner::ReplaceBrokenRoute(const TrackedCircuit& current) {
 void InteractivePlanner::AdoptBetterRoute(const TrackedCircuit& current) {
   const TrackedCircuit* displaced = displaced_route_ ? circuits_.Find(*displaced_route_) : nullptr;
   // A home that won the race as an outage ended would carry the whole backlog on its spare rate.
-  if (displaced != nullptr && displaced->IsWorking() && current.has_home_relay && !displaced->has_home_relay) {
+  if (displaced != nullptr && displaced->IsWorking() && current.has_home_relay &&
+      !displaced->has_home_relay) {
     SetRoute(displaced->route);
     return;
   }

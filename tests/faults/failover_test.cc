@@ -19,7 +19,8 @@ uint64_t GetSentBytes(FaultHarness& harness, NodeIndex node) {
 Route GetInteractiveRoute(const Simulator& simulator) {
   const std::vector<SessionMetrics> sessions = simulator.FindNode(kClient)->ListSessions();
   const auto session = std::ranges::find(sessions, simulator.GetId(kServer), &SessionMetrics::peer);
-  return std::ranges::find(session->circuits, session->roles.interactive, &CircuitMetrics::number)->route;
+  return std::ranges::find(session->circuits, session->roles.interactive, &CircuitMetrics::number)
+      ->route;
 }
 
 std::string FormatFaultName(const testing::TestParamInfo<Fault>& info) {
@@ -101,8 +102,8 @@ TEST(FailoverTest, StreamOfSmallMessagesSurvivesARoundTripOfSeconds) {
 
 // Replies wait in the relay, but for the client's own downlink, which every route crosses.
 TEST(FailoverTest, OverloadOfOwnDownlinkDoesNotMoveTheSession) {
-  std::string scenario =
-      MakeRelayedScenario(/*loss_percent=*/1) + "[[path]]\nbetween = [\"s0\", \"s1\"]\nrtt_ms = 240\n";
+  std::string scenario = MakeRelayedScenario(/*loss_percent=*/1) +
+                         "[[path]]\nbetween = [\"s0\", \"s1\"]\nrtt_ms = 240\n";
   const size_t first_office = scenario.find("role = \"office\"");
   scenario =
       scenario.substr(0, first_office) +
