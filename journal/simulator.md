@@ -79,3 +79,20 @@ in the first working pacer:
 The first cold-start test kept two nodes strangers by dropping their packets until the request. It measured two round trips,
 the length of the way through the office, since the direct path had been dead until that moment. The test now disables
 relaying, so that the nodes have no reason to meet, and asserts that they did not.
+
+## Builds of the published runs
+
+| Runs in `docs/scale.md` | Build |
+|---|---|
+| The three regimes, the mass failure and both restarts | 219e031 |
+| Idle cost | bda52c1 |
+| Ten times the studio, and its tenth | 14222c7 |
+
+Earlier full-scale runs, all with `--cpu-us 10`:
+
+| Build | Scenario | Headline, goodput ratio | Notes |
+|---|---|---|---|
+| 6962e3a | `all_pull` | 429, 0.79 | Every office's FIFO full, and the busiest office's CPU saturated from 27 s on |
+| c3ec9b2 | `all_pull` | 1.09, 0.872 | Lowest share 0.39. See [shared_uplink.md](shared_uplink.md) |
+| 114f3bc | `mass_failure` | 2.51, 0.81 | Slowest request 7.4 s, bulk stall 7.6 s, lowest share 0.03 |
+| 85f7f39 | `few_pull` | 1.07, 0.880 | Lowest share 0.51 |
