@@ -98,7 +98,20 @@ long as they would still queue. Alone, this took the 250 ms case from a p99 of 6
   take over 2 s.
 - With no capacity known, the first flood lasts one round trip, and overflows or fails circuits over. At
   80 ms, 5-8 refusals were late in two of six seeds; at 250 ms, up to 93.
-- **A downlink that several servers overload together is not held.** Each sees too little of it, and
-  the FIFO stays full. Some requests stall for over 3 s, which they did not before. The client should
-  refuse locally from its downlink's delay, and needs an estimate of the replies that it awaits.
+- **A downlink that several servers overload together is held only loosely.** See the next section.
 - Likewise, nothing limits uploads from many clients into one office's downlink.
+
+## Several servers and one downlink
+
+Twice the load of a 10 Mbit/s downlink, spread over several servers; times in ms, from the fifth second.
+
+| Variant | 2 servers: p50, p99 | 4 servers | 8 servers and a pull | Refusals end |
+|---|---|---|---|---|
+| As above | 141, 284 | 96, 269 | 1,493, 5,133 | Within 1.6 s |
+| The client refuses while its downlink has a queue | 227, 630 | 252, 827 | 319, 1,009 | Not at half load |
+| **Overflow behind a queue of over 50 ms does not count as loss** | 96, 230 | 93, 156 | 314, 807 | Within 0.8 s |
+| Both | 178, 458 | 247, 862 | 191, 436 | Not at half load |
+
+Overflow had raised each link's loss estimate, and the repair packets then kept the queue full. The
+client's on-off refusals made their own bursts, and hid the overload from the servers' rate limits.
+Refusals still take up to 0.8 s here, and with eight servers a request of the onset took 4.6 s.

@@ -14,6 +14,7 @@ constexpr uint64_t kMaxCountedGap = 16;
 // understates.
 constexpr double kShallowOverflowRate = 0.01;
 constexpr double kCompetingOverflowRate = 0.04;
+constexpr Duration kOverflowDelay = 50ms;
 
 }  // namespace
 
@@ -124,9 +125,13 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
   was_previous_delivered_ = delay.has_value();
   if (!is_too_large) {
     const Duration gap = packet.send_time - std::exchange(previous_send_time_, packet.send_time);
-    outbound_loss_.AddPacket(
-        feedback.is_lost,
-        link.peak_rate.value_or(Bandwidth::Unlimited()).GetBytesIn(gap) <= packet.ip_size);
+    // Overflow behind a long queue ends with the queue. Redundancy sized for it would keep it full.
+    if (pacer_.GetController().GetQueueDelay() < kOverflowDelay ||
+        pacer_.GetController().IsCompeting()) {
+      outbound_loss_.AddPacket(
+          feedback.is_lost,
+          link.peak_rate.value_or(Bandwidth::Unlimited()).GetBytesIn(gap) <= packet.ip_size);
+    }
     buffer_depth_.AddFeedback(feedback);
     pacer_.GetController().HandleFeedback(now, feedback);
     context_.uplink.HandleFeedback(now, link, feedback);

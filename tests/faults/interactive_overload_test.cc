@@ -160,6 +160,47 @@ TEST_P(InteractiveOverloadTest, DemandThatFitsIsNotRefused) {
   EXPECT_EQ(std::ranges::count_if(ListOutcomes(), &Outcome::is_refused), 0);
 }
 
+// Each server sees only its part of the overload, so the limits are wider than for one.
+class SharedDownlinkOverloadTest : public InteractiveOverloadTest {};
+
+TEST_P(SharedDownlinkOverloadTest, QueueStaysBoundedAndRefusalsEnd) {
+  for (const NodeIndex server : servers_) {
+    harness_.DeclareOverload(server);
+  }
+  OfferLoad(0.6, 6s);
+  const Duration begin = GetNow();
+  OfferLoad(2, 12s);
+  const Duration end = GetNow();
+  OfferLoad(0.5, 6s);
+
+  std::vector<Duration> times;
+  for (const Outcome& outcome : ListOutcomes()) {
+    if (outcome.is_refused) {
+      ASSERT_GT(outcome.open_time, begin);
+      ASSERT_LT(outcome.open_time, end + 3s);
+    } else if (outcome.open_time > begin + 4s && outcome.open_time < end) {
+      times.push_back(outcome.duration);
+    }
+  }
+  ASSERT_GT(times.size() * kPayloadSize, GetParam().rate.GetBytesIn(8s) / 3);
+  std::ranges::sort(times);
+  EXPECT_LT(times[times.size() * 99 / 100], 1500ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Servers, SharedDownlinkOverloadTest,
+    ::testing::Values(Bottleneck{.name = "Two",
+                                 .scenario = MakeTwoSiteScenario(1, 10, 2, 100),
+                                 .server_count = 2},
+                      Bottleneck{.name = "Four",
+                                 .scenario = MakeTwoSiteScenario(1, 10, 4, 100),
+                                 .server_count = 4},
+                      Bottleneck{.name = "EightWithBulk",
+                                 .scenario = MakeTwoSiteScenario(1, 10, 8, 100),
+                                 .server_count = 8,
+                                 .pull_count = 1}),
+    ::testing::PrintToStringParamName());
+
 INSTANTIATE_TEST_SUITE_P(
     Bottlenecks, InteractiveOverloadTest,
     ::testing::Values(
