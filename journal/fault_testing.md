@@ -93,11 +93,14 @@ The real runs shared 20 cores with builds, at a load average of 30-120, with rai
 
 ## Limits that were relaxed after a failure
 
-These make the checker weaker than the promises as first written, and stay open as defects:
+Three limits were once weaker than the promises. All are restored; [overload.md](overload.md) has the
+third.
 
-- In a large mesh, `failure_time` allows a silent stream 16 s more, the keepalive interval.
-- A stream opened while only large packets are dropped gets the limit of an open stream, not 3 s.
-- Refusals in the first 2 s of an overload could take 1 s. That limit is restored ([overload.md](overload.md)).
+| Relaxation | Fix |
+|---|---|
+| A silent stream of a large mesh could fail 16 s later | [Keepalives every 4 s](#the-keepalive-interval) |
+| A stream opened while only large packets are dropped had the limit of an open stream | [Verification](#routes-that-pass-only-small-packets) |
+| Refusals in the first 2 s of an overload could take 1 s | |
 
 One further change is not a relaxation: through a forward a refusal appears as a reset, which the
 checker accepts only during an overload and before the stream was accepted.
@@ -112,6 +115,99 @@ The sanitizer build uses another compiler, which makes each seed a different run
 that a link which is up but overdue holds bulk back, so a new upload sent nothing that could time out.
 The session now pings in that case.
 
-At b34f890, 7 of 20,000 seeds missed a time limit: 963, 1298, 7276, 12132, 16132, 16357 and 18708. None
-is fixed, so none is in the regression list yet. At d10f5ba, 300 faults on real daemons (seeds 1-3, on
+At b34f890, 7 of 20,000 seeds missed a time limit: 963, 1298, 7276, 12132, 16132, 16357 and 18708.
+At d10f5ba, 300 faults on real daemons (seeds 1-3, on
 a lightly loaded machine) gave no violation.
+
+## Overload or failure
+
+With 6,040 daemons a mass failure cost 135 requests and stalls of 10.6 s. Races to an office began
+after 1 s, tried one relay, and shared a budget of two per 5 s with every other session of the home,
+so the sessions to a dead office starved the rest. The restraint existed because a home could not tell
+a dead path from an overloaded office ([scale.md](scale.md)).
+
+| Option | Verdict |
+|---|---|
+| A standby for every direct route | Not built: it doubles each office's circuits |
+| Relays report a dead next hop | Not built: they need as many timeouts as the endpoints |
+| A fixed rate of new circuits per relay and next hop | Not built: a rate that protects an office is too low for a real failure |
+| The office flags overload, from its socket's queueing delay; only then are its clients restrained | Chosen |
+
+Each step in the simulator's CPU model, as failed streams:
+
+| Step | Run | Before | After |
+|---|---|---|---|
+| The flag restrains races and relays' admission; a stalled session sends only probes | `mass_failure`, 600 homes, 50 us per datagram | 6,800 | 68 |
+| The flag also stops copies and delays timeouts | One busy office, 1,500 homes, 60 us | 11,513 | 35 |
+
+The second step was missing at first, and real daemons still collapsed: the load came from the direct
+circuits' copies and probes, not from races. In `LargeMeshTest` it takes an overloaded office from 11
+to 2.5 datagrams per request. At 80 us, a third beyond the office's CPU, the run still collapses.
+
+A responder cannot replace circuits, so its data used to wait for the opener's keepalive. It now sends
+a notice through five offices, and an office that delivers one is a proven relay.
+
+## The keepalive interval
+
+A stream must survive an outage of 7 s, and fail within 13 s. An opener that hears nothing after an
+interval K cannot tell an outage that began K ago from one that begins now, so
+K + 7 s + the time to resume must not exceed 13 s. That leaves K = 4 s.
+
+6,000 sessions then cost an office 1,500 answers of 85 bytes per second, 0.5% of 200 Mbit/s. With a
+silent stream from each of 6,000 neighbours it sends 1.21% in all (simulated), so that case misses the
+idle target of 1%; neighbours without streams do not. Extrapolated from 600 homes it was 2.1% while
+such sessions still searched for routes. Link probes in place of pings would save about 0.14%.
+
+## Stalls as leads
+
+Violations were too rare to steer by, so each seed's longest stall was. The runs also gained cuts of
+the direct path, which no seed had had. Rows are cumulative, of 2,000 to 5,000 seeds, and other
+changes landed between them.
+
+| Step | p99 | p99.9 | Longest |
+|---|---|---|---|
+| Start | 1.48 s | 2.04 s | 2.58 s |
+| Prompt races, stall notices; cuts of the direct path | 1.40 | 2.19 | 2.93 |
+| Address announcements, failing circuits kept during a stall, expedited retransmission after 500 ms | 1.34 | 1.81 | 2.19 |
+| New links start at 2% of a full access link (a change for latency) | 1.55 | 2.45 | 2.95 |
+| Expedited after 200 ms; links follow a moved office's record | 1.34 | 1.90 | 2.43 |
+| The receiver answers duplicates with its offset; new links start at 0.5 Mbit/s | 1.18 | 1.61 | 1.96 |
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 6123 | A client that heard nothing retransmitted 5 Mbit/s into the server's downlink | A failing circuit carries only probes |
+| 1000 | Races had backed off to 4 s when the outage ended | At most 0.8 s |
+| 1004, 6668 | An idle relay had moved. It did not know, and a NAT dropped its packets | Peers report the move; links follow the record |
+| 906, 1032, 5019 | After a failover onto a hop at 0.1-0.5 Mbit/s, the packet that blocked the stream waited or was dropped there | It takes the interactive lane |
+| 10308 | The failed circuit had lost a round trip of acknowledgments, so the slow hop carried duplicates first | The received offset in the state frame |
+| 2476, 30197 | A packet that arrived 10 s late made a dead opener seem alive | Links drop it; a new circuit ends a responder's stall only once acknowledged |
+| 1451, 4992 | A recovered relay's small packets ended the stall of a route that dropped large ones | Only a probe's answer ends it |
+| Real daemons | A busy home won the race as an outage ended, and kept the backlog for 4 s | The displaced route returns at once |
+
+Built and dropped, by the seeds with a long stall:
+
+- Collapsing the bulk window on a timeout, and to the delivery rate behind 200 ms of queue. Beside
+  expedited retransmission, 12 of 3,000 seeds exceeded 1.5 s with it and 9 without.
+- Hiding runs of losses from the link's rate controller. 38 of 6,000 seeds exceeded 1.4 s against 45.
+  With runs of 50 ms it raised `short_buffer`'s p99 from 1.48 to 1.60 round trips.
+
+The checker had skipped the resume time of every stream that was allowed to fail. It now skips only
+those that did.
+
+## Routes that pass only small packets
+
+Small packets open a stream and get it answered, so the limit for unanswered streams never applied.
+
+| Option | Verdict |
+|---|---|
+| Pad every opening packet to 600 bytes | Not built: 0.6 ms of every request at 5 Mbit/s |
+| Fall back to small packets | Not built: a handshake leaves no room in 576 bytes |
+| A stream stays new until a large packet passes; one that outlives a round trip sends a padded ping | Chosen. Lookups and pulls verify themselves by their replies |
+
+- The first ping was padded before its stream frames, which the receiver then ignored but
+  acknowledged. Seed 5653 hung, the only one of 6,000, before the change was merged.
+- Packets of 530 to 600 bytes were dropped without counting as large. A stream with only such a packet
+  hung for the whole outage; no seed showed it, but the trace of 30197 did. Loss is now judged from
+  400 bytes, and recovery from 600.
+- One ambiguity remains. If every circuit fails within a stream's first round trips, and an endpoint's
+  outage begins before the failover ends, the stream fails as a new one. No seed has shown it.
