@@ -19,6 +19,8 @@ constexpr Duration kStandingDelay = 10ms;
 constexpr double kMinBusyLoad = 0.6;
 // Reports arrive in batches, so about this much of a busy period may be reported after its end.
 constexpr double kUnreportedBytes = 8000;
+// Where no train has measured a peak rate, as after a pause, a capacity needs this much feedback.
+constexpr double kMinUncheckedBytes = 32'000;
 // Covers the error of a measurement.
 constexpr double kHeadroom = 0.04;
 // A rate below what was just carried without a queue shows that reports are late or lost.
@@ -147,7 +149,8 @@ void InteractiveShaper::HandleBusyWindow(Instant now, Duration loop_delay) {
   const Bandwidth capacity =
       Bandwidth::FromBytes(busy_bytes_ + kUnreportedBytes, now - busy_start_time_);
   if (capacity.GetBytesIn(window_.peak_time) < window_.peak_bytes * kMinBusyLoad ||
-      capacity < carried_rate_ * kMinCarriedFraction) {
+      capacity < carried_rate_ * kMinCarriedFraction ||
+      (window_.peak_bytes == 0 && busy_bytes_ < kMinUncheckedBytes)) {
     return;
   }
   // A stalled host delays every link too, but then the packets sent do not explain the delay.

@@ -52,6 +52,12 @@ void InteractivePlanner::StartConvergence() {
   ranker_.ExpectChanges();
 }
 
+void InteractivePlanner::HandleLinkUp() {
+  if (was_race_empty_) {
+    next_race_time_ = kDistantPast;
+  }
+}
+
 void InteractivePlanner::Update() {
   const TrackedCircuit* current = circuits_.Find(route_);
   if (current == nullptr) {
@@ -285,7 +291,10 @@ void InteractivePlanner::RaceCandidates() {
   }
   next_race_time_ = now + context_.control.DrawInterval(race_interval_);
   race_interval_ = std::min(Scale(race_interval_, 1.3), kMaxRaceInterval);
-  for (const RouteCandidate& candidate : SelectRaceCandidates(IsRouteUrgent() ? kRaceWidth : 1)) {
+  const std::vector<RouteCandidate> candidates =
+      SelectRaceCandidates(IsRouteUrgent() ? kRaceWidth : 1);
+  was_race_empty_ = candidates.empty();
+  for (const RouteCandidate& candidate : candidates) {
     circuits_.OpenWithoutBudget(candidate);
   }
 }

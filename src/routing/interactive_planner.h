@@ -17,6 +17,8 @@ class InteractivePlanner {
   void Update();
   // For the next seconds, follows every improvement without a hold-down.
   void StartConvergence();
+  // If the last race had no candidate, the next need not wait.
+  void HandleLinkUp();
 
   // Has a circuit after the first Update(), unless the session refused to add one.
   const Route& GetRoute() const { return route_; }
@@ -58,6 +60,7 @@ class InteractivePlanner {
   Instant last_failure_time_ = kDistantPast;
   Instant next_race_time_ = kDistantPast;
   Duration race_interval_;
+  bool was_race_empty_ = false;
 };
 
 }  // namespace vantage

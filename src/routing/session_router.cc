@@ -15,6 +15,8 @@ constexpr Duration kIdleUpdateInterval = 1s;
 constexpr Duration kProbeInterval = 300ms;
 constexpr Duration kRecordRequestInterval = 1s;
 constexpr Duration kMaxRecordRequestInterval = 5s;
+// Replaces the former two while this node has no link to a rendezvous office.
+constexpr Duration kReconnectInterval = 600ms;
 constexpr Duration kUseTimeout = 6s;
 
 std::unique_ptr<BulkPolicy> CreateBulkPolicy(const RoutingContext& context, NodeId peer,
@@ -46,7 +48,10 @@ SessionRouter::SessionRouter(const RoutingContext& context, RoutedSession& sessi
 
 void SessionRouter::ScheduleUpdate() { timer_.ArmNoLaterThan(context_.GetNow()); }
 
-void SessionRouter::HandleLinkUp(NodeId neighbor) { ranker_.ForgetFailures(neighbor); }
+void SessionRouter::HandleLinkUp(NodeId neighbor) {
+  ranker_.ForgetFailures(neighbor);
+  interactive_.HandleLinkUp();
+}
 
 void SessionRouter::HandleStallNotice(NodeId office) {
   if (!stall_notice_budget_.TryConsume(context_.GetNow())) {
@@ -89,14 +94,7 @@ void SessionRouter::Update() {
     next_record_request_time_ = now + context_.control.DrawInterval(interval);
     context_.resolver.RequestRecord(session_.GetPeer());
     context_.hole_puncher.RequestIntroduction(session_.GetPeer());
-    // After an outage of this node, its links would otherwise wait out their backoff.
-    const std::vector<NodeId>& offices = context_.directory.GetRendezvousOffices();
-    if (std::ranges::none_of(
-            offices, [this](NodeId id) { return context_.control.FindLink(id).has_value(); })) {
-      for (const NodeId office : offices) {
-        context_.control.neighbors.Connect(office, std::nullopt);
-      }
-    }
+    ReconnectOffices();
   }
   if (context_.tuning.routing != "single_path") {
     UpdateBulkPolicies();
@@ -115,6 +113,20 @@ void SessionRouter::Update() {
     timer_.ArmNoLaterThan(now + context_.control.DrawInterval(is_working ? kActiveUpdateInterval
                                                                          : kBusyUpdateInterval));
   }
+}
+
+// After an outage of this node, its links would otherwise wait out their backoff.
+void SessionRouter::ReconnectOffices() {
+  const std::vector<NodeId>& offices = context_.directory.GetRendezvousOffices();
+  if (offices.empty() || std::ranges::any_of(offices, [this](NodeId id) {
+        return context_.control.FindLink(id).has_value();
+      })) {
+    return;
+  }
+  for (const NodeId office : offices) {
+    context_.control.neighbors.Connect(office, std::nullopt);
+  }
+  next_record_request_time_ = context_.GetNow() + context_.control.DrawInterval(kReconnectInterval);
 }
 
 void SessionRouter::TrackUse() {

@@ -25,6 +25,7 @@ class SessionRouter {
 
  private:
   void Update();
+  void ReconnectOffices();
   void TrackUse();
   void UpdateBulkPolicies();
   void ApplyRoles();

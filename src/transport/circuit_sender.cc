@@ -278,10 +278,13 @@ bool Circuit::WriteStreamFrames(Draft& draft, size_t reserved_size) {
   const size_t max_size = draft.frames.GetRemainingSize() - reserved_size;
   const size_t initial_size = draft.frames.GetSize();
   bool ends_message = false;
-  if (RingQueue<Bytes>& copies = copies_[GetIndex(lane)]; !copies.empty()) {
-    if (copies.front().size() <= max_size) {
-      draft.frames.WriteBytes(copies.front());
-    }
+  RingQueue<Bytes>& copies = copies_[GetIndex(lane)];
+  // The MTU may have shrunk. An empty packet would make the scheduler forget the waiting data.
+  while (!copies.empty() && copies.front().size() > max_size) {
+    copies.pop_front();
+  }
+  if (!copies.empty()) {
+    draft.frames.WriteBytes(copies.front());
     copies.pop_front();
     ShrinkIfSparse(copies);
   } else if (owner_.HasStreamData(*this, lane)) {

@@ -123,12 +123,16 @@ void Session::SelectCircuits() {
       assigned != nullptr && !assigned->IsInDoubt() ? roles_.standby : std::nullopt, interactive_);
   bulk_.Assign(SelectBulkCircuits(is_opener_ ? roles_.push : roles_.pull));
   UpdateStall();
+  ActivateLanes();
+  HandleSelectionChange();
+}
+
+void Session::ActivateLanes() {
   for (const Lane lane : kLanes) {
     if (streams_->HasData(lane)) {
       HandleLaneReady(lane);
     }
   }
-  HandleSelectionChange();
 }
 
 std::vector<Circuit*> Session::SelectBulkCircuits(
@@ -368,9 +372,7 @@ void Session::HandleMaintenanceTimer() {
     return;
   }
   UpdateBacklog();
-  if (streams_->HasData(Lane::kBulk)) {
-    HandleLaneReady(Lane::kBulk);
-  }
+  ActivateLanes();
   const Instant next_time =
       std::min(Maintain(), now < bulk_.GetRecoveryEnd() ? bulk_.GetRecoveryEnd() : kDistantFuture);
   if (!is_closed_) {

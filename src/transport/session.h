@@ -101,6 +101,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   bool CarriesOnlyProbes(const Circuit& circuit) const;
   // Returns the circuit that gets a copy of interactive packets now, or null.
   Circuit* GetCopyTarget() const;
+  void ActivateLanes();
   bool ProvesRoute(const Circuit& circuit) const;
   void UpdateStall();
   void InheritLargePacketDoubt(Circuit& circuit) const;

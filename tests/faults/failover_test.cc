@@ -191,6 +191,21 @@ INSTANTIATE_TEST_SUITE_P(Faults, EndpointFaultTest,
                                          Fault::kChangeAddress),
                          FormatFaultName);
 
+TEST(FailoverTest, StreamOpenedAsALongOutageEndsDoesNotWaitForTheLinksBackoff) {
+  for (Duration outage = 15s; outage < 23s; outage += 1s) {
+    FaultHarness harness(MakeRelayedScenario());
+    harness.InjectFault(kClient, Fault::kCut, outage);
+    harness.GetSimulator().RunFor(outage - 6s);
+    harness.OpenStream(kClient, kServer, kLookup);
+    harness.GetSimulator().RunFor(5500ms);
+    harness.OpenStream(kClient, kServer, kLookup);
+    harness.GetSimulator().RunFor(500ms);
+    const uint64_t stream = harness.OpenStream(kClient, kServer, kLookup);
+    ExpectNoViolation(harness);
+    EXPECT_LT(FindEvent(harness, stream, kOpener, kClose).value().time, outage + 1800ms);
+  }
+}
+
 TEST(NoRouteTest, OpenStreamShowsStalledThenTimesOut) {
   constexpr Duration kStallTimeout = 7s;
   FaultHarness harness(MakeRelayedScenario(), {.configure = [&](NodeIndex, NodeConfig& config) {
