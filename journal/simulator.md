@@ -84,7 +84,8 @@ relaying, so that the nodes have no reason to meet, and asserts that they did no
 
 | Runs in `docs/scale.md` | Build |
 |---|---|
-| The three regimes, the mass failure and both restarts | 219e031 |
+| The mass failure | bfe7bcb |
+| The three regimes and both restarts | 219e031 |
 | Idle cost | bda52c1 |
 | Ten times the studio, and its tenth | 14222c7 |
 
@@ -95,4 +96,5 @@ Earlier full-scale runs, all with `--cpu-us 10`:
 | 6962e3a | `all_pull` | 429, 0.79 | Every office's FIFO full, and the busiest office's CPU saturated from 27 s on |
 | c3ec9b2 | `all_pull` | 1.09, 0.872 | Lowest share 0.39. See [shared_uplink.md](shared_uplink.md) |
 | 114f3bc | `mass_failure` | 2.51, 0.81 | Slowest request 7.4 s, bulk stall 7.6 s, lowest share 0.03 |
+| 219e031 | `mass_failure` | 1.95, 0.846 | 16 requests over 3 s, the slowest 5.3 s, from one degraded city per event; bulk stall 2.6 s |
 | 85f7f39 | `few_pull` | 1.07, 0.880 | Lowest share 0.51 |
