@@ -182,6 +182,10 @@ changes landed between them.
 | 10308 | The failed circuit had lost a round trip of acknowledgments, so the slow hop carried duplicates first | The received offset in the state frame |
 | 2476, 30197 | A packet that arrived 10 s late made a dead opener seem alive | Links drop it; a new circuit ends a responder's stall only once acknowledged |
 | 1451, 4992 | A recovered relay's small packets ended the stall of a route that dropped large ones | Only a probe's answer ends it |
+| 10076 | A copy for the standby no longer fitted its MTU. The empty packet made the scheduler drop the source, and the interactive lane stayed silent. Probably also the reply that took 68 s among 6,040 daemons | Such copies are skipped, and maintenance reactivates every lane. Only the seed reproduces it |
+| 10926 | After a pause, the uplink's shaper learned 0.5 Mbit/s from 7 KB of reports | Without a peak rate it needs 32 KB |
+| 15848 | After a long cut, reconnection and then the race each waited out a backoff | Every 0.6 s while a stream waits |
+| Real daemons | An overload of the own downlink counted against each relay in turn | Not for office relays. The simulated test passes without this |
 | Real daemons | A busy home won the race as an outage ended, and kept the backlog for 4 s | The displaced route returns at once |
 
 Built and dropped, by the seeds with a long stall:
@@ -192,7 +196,10 @@ Built and dropped, by the seeds with a long stall:
   With runs of 50 ms it raised `short_buffer`'s p99 from 1.48 to 1.60 round trips.
 
 The checker had skipped the resume time of every stream that was allowed to fail. It now skips only
-those that did.
+those that did, or were reset.
+
+At b1109e0, 2 of 20,000 seeds failed (10076, 10926), although an earlier build had passed them all. At
+318e32d none did, and 300 faults on real daemons gave a longest stall of 1.8 s.
 
 ## Routes that pass only small packets
 
