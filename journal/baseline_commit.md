@@ -50,7 +50,7 @@ the headline, the goodput ratio, the lowest share and the slowest request in ms.
 
 ## Comparison with 3c84651
 
-These are the figures of `docs/performance.md`. To save time, `herd` ran only on 3c84651.
+To save time, `herd` ran only on 3c84651.
 
 | Scenario | Run 1: `baseline` | Run 2: 3c84651 | Run 3: `baseline` | Run 4: 3c84651 | Run 5: `baseline` | Run 6: 3c84651 |
 |---|---|---|---|---|---|---|
@@ -73,3 +73,58 @@ These are the figures of `docs/performance.md`. To save time, `herd` ran only on
   the goodput ratio of `household`. The median bulk stall of `relay_failure` fell from 1,431 to 470 ms.
 - Worse in both, by the median: the goodput ratio of `long_haul`, the headline of `churn`, and the
   slowest request of `rate_drop` and of `relay_failure`. All four ranges overlap the baseline's here.
+
+## 5829048 against 75e755f
+
+An intermediate check, not against the baseline. `herd` had 20 cores, beside four runs with `--no-loss`.
+
+| Scenario | Run 1: 5829048 | Run 2: 75e755f | Run 3: 5829048 | Run 4: 75e755f | Run 5: 5829048 | Run 6: 75e755f |
+|---|---|---|---|---|---|---|
+| `bufferbloat` | 1.146, 0.914, 0.91, 93 | 1.108, 0.890, 0.89, 90 | 1.146, 0.915, 0.91, 92 | 1.122, 0.890, 0.89, 92 | 1.137, 0.915, 0.91, 91 | 1.105, 0.892, 0.89, 48 |
+| `head_of_line` | 1.061, 0.895, 0.89, 172 | 1.063, 0.894, 0.89, 175 | 1.060, 0.894, 0.89, 175 | 1.060, 0.895, 0.89, 173 | 1.064, 0.888, 0.89, 173 | 1.065, 0.894, 0.89, 175 |
+| `long_haul` | 1.016, 0.898, 0.90, 511 | 1.038, 0.901, 0.90, 511 | 1.013, 0.898, 0.90, 512 | 1.013, 0.898, 0.90, 511 | 1.018, 0.898, 0.90, 511 | 1.026, 0.897, 0.90, 511 |
+| `detour` | 1.113, 0.899, 0.87, 103 | 1.127, 0.897, 0.78, 107 | 1.115, 0.901, 0.79, 200 | 1.113, 0.896, 0.89, 105 | 1.115, 0.901, 0.88, 201 | 1.118, 0.893, 0.89, 107 |
+| `churn` | 1.402, 0.890, 0.78, 60 | 1.270, 0.878, 0.76, 36 | 1.635, 0.887, 0.74, 60 | 1.241, 0.867, 0.78, 34 | 1.264, 0.887, 0.80, 35 | 1.254, 0.881, 0.76, 34 |
+| `slow_link` | 1.248, 0.915, 0.91, 172 | 1.227, 0.891, 0.89, 171 | 1.243, 0.915, 0.91, 167 | 1.229, 0.891, 0.89, 167 | 1.244, 0.916, 0.91, 171 | 1.214, 0.892, 0.89, 157 |
+| `herd` | 1.255, 0.873, 0.81, 227 | 1.381, 0.878, 0.66, 194 | 1.335, 0.875, 0.79, 183 | 1.238, 0.867, 0.81, 166 | 1.685, 0.854, 0.82, 334 | 1.205, 0.874, 0.72, 179 |
+| `last_mile` | 1.279, 0.911, 0.89, 197 | 1.251, 0.900, 0.88, 296 | 1.249, 0.912, 0.88, 194 | 1.211, 0.892, 0.87, 262 | 1.264, 0.915, 0.89, 184 | 1.221, 0.901, 0.88, 184 |
+| `household` | 4.270, 0.886, 0.89, 267 | 4.276, 0.858, 0.86, 497 | 4.271, 0.876, 0.88, 264 | 4.326, 0.891, 0.89, 496 | 4.274, 0.885, 0.88, 510 | 4.267, 0.875, 0.87, 266 |
+| `rate_drop` | 4.399, 0.868, 0.87, 917 | 3.059, 0.884, 0.88, 840 | 3.948, 0.868, 0.87, 889 | 2.990, 0.887, 0.89, 813 | 4.481, 0.866, 0.86, 911 | 3.013, 0.887, 0.89, 847 |
+| `relay_failure` | 1.192, 0.881, 0.83, 311 | 1.180, 0.876, 0.81, 382 | 1.181, 0.879, 0.83, 293 | 1.209, 0.871, 0.86, 309 | 1.124, 0.887, 0.84, 120 | 1.162, 0.877, 0.86, 130 |
+
+- No request or stream failed or was corrupt. The p99 timing error was 0.23-0.28 ms, and 0.27-0.53 ms in `herd`.
+- `churn` and `rate_drop` came within their targets. The cost is 2.4 points of goodput in `bufferbloat`
+  and `slow_link`, where a lone link stays under its capacity.
+
+## Comparison with e8d4f96
+
+These are the figures of `docs/performance.md`.
+
+| Scenario | Run 1: `baseline` | Run 2: e8d4f96 | Run 3: `baseline` | Run 4: e8d4f96 | Run 5: `baseline` | Run 6: e8d4f96 |
+|---|---|---|---|---|---|---|
+| `bufferbloat` | 1.146, 0.914, 0.91, 92 | 1.115, 0.891, 0.89, 79 | 1.161, 0.915, 0.91, 52 | 1.121, 0.891, 0.89, 79 | 1.150, 0.915, 0.91, 93 | 1.114, 0.891, 0.89, 51 |
+| `head_of_line` | 1.063, 0.895, 0.89, 172 | 1.061, 0.893, 0.89, 175 | 1.064, 0.895, 0.89, 174 | 1.066, 0.894, 0.89, 181 | 1.059, 0.894, 0.89, 175 | 1.063, 0.894, 0.89, 172 |
+| `long_haul` | 1.018, 0.902, 0.90, 524 | 1.019, 0.905, 0.90, 511 | 1.044, 0.909, 0.91, 512 | 1.019, 0.911, 0.91, 511 | 1.028, 0.909, 0.91, 513 | 1.018, 0.909, 0.91, 512 |
+| `detour` | 1.139, 0.859, 0.80, 208 | 1.107, 0.896, 0.87, 194 | 1.152, 0.847, 0.83, 198 | 1.118, 0.895, 0.88, 196 | 1.133, 0.896, 0.70, 198 | 1.086, 0.880, 0.88, 100 |
+| `churn` | 1.326, 0.884, 0.75, 37 | 1.252, 0.878, 0.75, 35 | 1.317, 0.884, 0.77, 37 | 1.241, 0.884, 0.76, 34 | 1.465, 0.880, 0.72, 80 | 1.250, 0.876, 0.76, 71 |
+| `slow_link` | 1.267, 0.916, 0.91, 170 | 1.222, 0.891, 0.89, 169 | 1.236, 0.917, 0.91, 171 | 1.218, 0.892, 0.89, 177 | 1.237, 0.917, 0.91, 176 | 1.221, 0.891, 0.89, 168 |
+| `herd` | 1.680, 0.859, 0.84, 212 | 1.205, 0.885, 0.60, 198 | 1.900, 0.832, 0.81, 188 | 1.217, 0.879, 0.84, 185 | 1.914, 0.802, 0.75, 259 | 1.214, 0.880, 0.84, 182 |
+| `last_mile` | 1.246, 0.908, 0.88, 186 | 1.238, 0.902, 0.88, 201 | 1.236, 0.911, 0.89, 174 | 1.281, 0.905, 0.88, 177 | 1.238, 0.911, 0.88, 190 | 1.265, 0.907, 0.88, 187 |
+| `household` | 4.253, 0.819, 0.82, 516 | 4.277, 0.881, 0.88, 270 | 4.267, 0.863, 0.86, 523 | 4.275, 0.870, 0.87, 497 | 4.263, 0.831, 0.83, 477 | 4.268, 0.868, 0.87, 266 |
+| `rate_drop` | 4.734, 0.869, 0.87, 929 | 3.024, 0.879, 0.88, 851 | 4.614, 0.898, 0.90, 913 | 3.042, 0.886, 0.89, 831 | 4.200, 0.867, 0.87, 891 | 3.042, 0.880, 0.88, 879 |
+| `relay_failure` | 1.464, 0.754, 0.71, 325 | 1.215, 0.875, 0.86, 376 | 1.476, 0.675, 0.66, 300 | 1.149, 0.861, 0.84, 108 | 1.471, 0.785, 0.72, 322 | 1.126, 0.873, 0.86, 200 |
+
+- No request or stream failed or was corrupt in any run, and no daemon exited.
+- The virtual CPUs waited for the host for 7, 9, 23, 9, 3 and 2 s in runs 1 to 6. The p99 timing error
+  was at most 0.48 ms, except in the baseline's `herd`, where it was 7-10 ms. Each commit ran on its own
+  emulator, so part of the gain in `herd` may be the test bed's.
+- Better, outside the baseline's range: the headlines of `bufferbloat`, `detour`, `churn`, `slow_link`,
+  `herd`, `rate_drop` and `relay_failure`; the goodput ratios of `herd`, `household` and `relay_failure`;
+  and the slowest request of `rate_drop` (851 ms against 913). The bulk stall of `relay_failure` fell
+  from 622 to 388 ms.
+- Worse, outside that range: the goodput ratios of `bufferbloat` (0.89 against 0.92) and `slow_link` (0.89
+  against 0.92), and by under 0.01 those of `churn` and `last_mile`; the headline of `last_mile` (1.27
+  against 1.24), and that of `household` by 0.01. One run of `herd` had a lowest share of 0.60.
+- A whole run took 752 CPU seconds (743-787) against 928 (925-958), test bed included.
+- Simulated at this commit and left out of `docs/performance.md`: `cases/nat` has a headline of 16.5 at
+  0.91, which was not investigated, and `cases/overload` refuses requests by design.

@@ -84,3 +84,28 @@ before the emulator had writer threads (`emulator.md`); the later runs were all 
 | All 11 kcptun runs at once on 12 cores | 97% CPU. `head_of_line` gave 63 at 4 Mbit/s, against 1.9 at 51 | At most five at once, and `herd` alone. A kcptun pair needs about one core here |
 | One kcptun window for both directions, from the whole downlink | `churn` gave 1,170: three tunnels and an upload overfilled the home's links | A window per direction from the tunnel's share of each link: 4.1. `churn` and `slow_link` were run again; the other rows have the first rule, which differs there in the upload window only |
 | The kernel's default 4 MB send buffer | Caps one connection at 128 Mbit/s over 250 ms | 64 MB limits for the TCP baselines |
+
+## On an idle machine
+
+These are the figures of `docs/performance.md`: one run each at seed 1, on 32 virtual cores that ran
+nothing else. A TCP system had 2-4 cores and kcptun 6, or 28 in `herd`. The p99 timing error was at most
+0.4 ms. A cell is the headline, the goodput ratio and the slowest request in seconds.
+
+| Scenario | CUBIC | BBR | HAProxy | kcptun |
+|---|---|---|---|---|
+| `bufferbloat` | 26.2, 0.27, 1.2 | 29.1, 0.94, 1.4 | | 2.1, 0.51, 0.1 |
+| `head_of_line` | 16.6, 0.02, 3.9 | 20.1, 0.92, 5.1 | | 1.7, 0.60, 0.2 |
+| `long_haul` | 8.1, 0.00, 4.4 | 8.2, 0.87, 4.8 | | 3.3, 0.46, 0.9 |
+| `detour` | 17.2, 0.03, 4.2 | 82.0, 0.12, 14.3 | 16.7, 0.75, 2.6 | 3.0, 0.42, 0.4 |
+| `churn` | 11.9, 0.06, 1.1 | 73.8, 0.61, 2.8 | | 3.2, 0.38, 0.1 |
+| `slow_link` | 13.7, 0.36, 2.2 | 15.6, 0.94, 1.7 | | 2.5, 0.48, 0.3 |
+| `herd` | 66.6, 0.04, 20.0 | inf, 0.04, inf | inf, 0.09, inf | 34.4, 0.05, 4.6 |
+| `last_mile` | 16.3, 0.07, 1.9 | 31.8, 0.93, 10.0 | | 9.5, 0.33, 0.8 |
+| `household` | 22.7, 0.06, 2.0 | 19.5, 0.96, 2.0 | | 7.0, 0.50, 0.5 |
+| `rate_drop` | 18.5, 0.11, 1.3 | 192.5, 0.91, 15.4 | | 24.6, 0.58, 2.3 |
+| `relay_failure` | 17.2, 0.02, 4.2 | 107.0, 0.07, 20.0 | inf, 0.30, inf | 70.7, 0.16, 7.1 |
+
+- BBR on `long_haul` was in its good mode on three seeds: 163-169 Mbit/s. On `churn` it reached 0.61,
+  against 0.78-0.84 in the runs above.
+- `ssh -L` ran on the first four scenarios only, and was infinite at 0.01 or less.
+- kcptun took 211, 146, 104 and 219 CPU s/GB on those four. Vantage at e8d4f96 took 51, 31, 15 and 49.

@@ -31,7 +31,8 @@ simulator's. The median is 1.11 at 0.91, and 23 reach 1.2 at 0.85. The others:
 ## Churn
 
 Twenty networks in which one home starts and stops transfers with several offices. Ten reach 1.35
-at 0.80. Ten ran while the host was busy, with a p99 timing error of 1.0-1.3 ms (marked *). The others:
+at 0.80. Half of the twenty ran while the host was busy, with a p99 timing error of 1.0-1.3 ms (marked *). One that
+reached it left a stream 0.45 of its share. The ten that missed:
 
 | Mbit/s | RTTs, ms | Buffer, ms | Real | Lowest share | Simulated |
 |---|---|---|---|---|---|
