@@ -1,60 +1,125 @@
 # Promise check
 
-A model that had not written the code checked the promises from outside, on real daemons. It used
-its own clients, servers and checker, and only documented commands and keys. It then wrote the fixes
-below, so those have had no second check. The scripts are not in the repository.
+A model that wrote none of the code checked the promises from outside, on real daemons under the
+emulator, with its own clients and checker and with default settings. The results are of commit
+**318e32d** unless another is named. The scripts are not in the repository.
 
 ## Method
 
-Each message is a known pseudo-random sequence that ends only with an end of file. Both ends record
-bytes, gaps and how the connection ended, and a separate program compares the records with the fault
-log. The mesh is one serving office, two relays and two homes. Each home runs requests, a pull, a
-push, a slow reader and a slow writer. It runs on loopback with the direct path blocked, and on the
-emulator at 90-240 ms and 0.5-3% loss per path, with one home behind NAT.
+Both ends of each stream record its byte count, checksum, times of progress, commit and ending, on the
+monotonic clock. A separate program regenerates the bytes and compares the records with the fault log.
 
-A proxy planted flipped bits, truncations, repeated requests, resets and 3.3 s pauses. The checker
-reported all five kinds.
+The mesh is a serving office, three relay offices and two homes at 10/20 Mbit/s, one behind NAT. Routes
+have 70-240 ms and 0.5-3% loss per path. Through a forward each home runs 10 requests a second, a
+pull, a push, a slow reader and a stream that is silent for 9 s. Through the Python library it runs 8
+requests a second with early data and a commit. In half of the fault runs 260 more members join and
+stop first, for the limits of a large mesh.
 
-## Results on commit 3c84651
+A proxy planted flipped bits, truncations, repeated requests, resets, 3.1 s pauses and hangs. The
+checker reported all 77, and no other stream. It also reported records edited to show an
+early commit, a wrong `peer_may_have_data`, and a late error on a new and on an open stream.
+
+## Results
 
 | Promise | Run | Result |
 |---|---|---|
-| P1: intact bytes, no false end of file | The next two rows: 82,970 streams, 86.0 GB, 60 faults | No violation |
-| P2: relay failure | 41,855 streams; 28 kills, SIGTERMs, pauses and cuts in one or both directions | No stream failed; longest gap 1.06 s |
-| P2: endpoint failure | 41,115 streams; 32 such faults and restarts with an old or empty state directory | 11,686 resets, each on a stream that overlapped an outage or its recovery time; no hang; longest gap after an outage 2.09 s |
-| P1 commits, P3, safe retries | 14,580 library streams, 16 faults, 16,800 replayed datagrams | No second delivery, false commit or wrong `peer_may_have_data` |
-| P4 | 257 requests without loss, beside a pull and a push on each home; 90 ms | p50 1.14, p99 1.51 round trips; pulls about 14 of 20 Mbit/s, pushes 8 of 10. **Not shown to hold** |
-| P5 | `max_streams = 50`; 1,024 descriptors; 300 readers stalled for 70 s | Refusals in 0.4 ms; open streams unaffected; every stalled reply complete |
-| `get`, `put` | 3,001 files, 1.1 GB; 12 kills of the command or a daemon | No partial file visible; reruns identical to the source |
-| Interface | 138 checks of commands, keys, names, exit codes and errors; 4.4 GB each way; 10,000 connections at once | All pass |
+| P1: intact bytes, no false end of file, no early commit | The next two rows: 33,679 streams, 3.7 GB, 11,473 commits | No violation |
+| P2: relay failure | 36 kills, SIGTERMs, pauses, cuts in one or both directions and 600-byte MTUs, of the busiest one to three relays | No stream failed; longest gap 0.74 s |
+| P2: endpoint failure | 46 such faults of up to 15 s, and restarts with an old or empty disk | No hang, and no failure outside an outage and its next 3 s. Streams resumed within 2.03 s. New ones failed within 2.92 s, open ones within 10.6 s |
+| P3: at most once, safe retries | The same streams; and 24 requests' datagrams, replayed as 7,096 | No second delivery or wrong `peer_may_have_data` |
+| P4 | [Below](#p4) | p99 of 1.18-1.19 round trips without loss, 1.28 with it |
+| P5 | [Below](#p5) | Holds, but for **late refusals at an onset, and several servers on one downlink** |
+| Interface, `get`, `put`, stalled readers | The earlier check's scripts, at e100770 | 184 of 185 pass. The other expects a request sent just before a killed peer starts again to succeed, and it is reset, as before |
 
-- Two earlier P4 runs gave 1.54 and 1.86. The p99 is the third-slowest request, the client shares a
-  Python event loop with the bulk streams, and the host was busy. The cause was not isolated.
-- The checker flagged one new stream that failed after 10 s instead of 3 s. It had reached the
-  server while the cut was being installed, so the limit for open streams applied.
-- A request sent just before a killed peer starts again fails with `outcome_unknown`, as P3 requires.
-- Four inputs that the first run tried are refused by design and no longer count as failures: port 0,
-  a proxy name without `.vantage`, `--json` before the command, and `ping` of the node itself.
+Replays came from another member's address: at once, after the links and then the sessions had
+expired, and after the receiver restarted with its own, an old and an empty disk. As a control, one
+first flight was dropped and its sender killed. Its first replay delivered it, so replays reach the
+session layer.
+
+## P4
+
+p99 in round trips of 200 B requests with 10 KB replies, from a C++ client with a thread per stream,
+on reserved cores. Each home has a pull and a push. One run each, of 2,000-3,600 loaded requests.
+
+| Route | Loss | Unloaded | Loaded | Slowest | Pull, push (Mbit/s) |
+|---|---|---|---|---|---|
+| Relay, 90 ms | None | 1.14 | 1.18 | 1.38 | 15 of 20, 9.0 of 10 |
+| Relay, 90 ms | 0.5% per hop | 1.16 | 1.28 | 2.21 | 14 of 20, 8.8 of 10 |
+| Direct, 40 ms, 2 s buffer | None | 1.14 | 1.19 | 1.23 | 42 of 50, 8.9 of 10 |
+
+The requests themselves take 2.4 and 4 Mbit/s of those downlinks. The client cannot see which request
+lost a packet, but none exceeded the 2.5 round trips that P4 allows such a request.
+
+### Why the earlier check measured 1.51-1.86
+
+Its Python client, which shares an event loop with the bulk streams, ran beside the C++ client on the
+same daemons, on the relayed route without loss.
+
+| Build | Cores | Unloaded: Python, C++ | Loaded: Python, C++ |
+|---|---|---|---|
+| 3c84651, that of the earlier check | Shared, load average 40 | 1.22, 1.21 | 1.96, 1.61 |
+| 3c84651 | Reserved | 1.15, 1.22 | 1.63, 1.43 |
+| 8d74212 | Shared, load average 40 | 1.24, 1.23 | 1.64, 1.53 |
+| e100770 | Reserved | 1.21, 1.23 | 1.34, 1.31 |
+
+- **The daemons waited for a CPU.** In one run on shared cores, p99 was 1.22 in the seconds in which
+  no daemon spent 50 ms in the run queue (`/proc/PID/schedstat`), 1.27 up to 150 ms, and 1.47 above.
+  Two separate meshes, of different builds, had their worst seconds at the same time.
+- **The client added 0.03-0.35** under load, and nothing without.
+- Neither check for a busy host finds this: the unloaded control stays at 1.2, and the emulator's
+  timing error was 0.23-0.26 ms at p99 in runs that measured 1.9-2.95. The worst run had 3.72.
+
+So P4 does depend on spare CPU, as [guarantees.md](../docs/guarantees.md) says.
+
+## P5
+
+Poisson 10 KB requests at 250 a second for 15 s, which is twice a 10 Mbit/s link, on a 90 ms route
+without loss. Reserved cores, one run each. The limits are 190 ms for a refusal, and 147 ms for an
+accepted request after the first 2 s.
+
+| Bottleneck | Refusals: late, of all | Slowest refusal | Accepted, p99 | Slowest of the onset |
+|---|---|---|---|---|
+| `max_streams = 12` | 0 of 2,004 | 109 ms | 108 ms | 109 ms |
+| Uplink, four homes | 0 of 2,283 | 126 ms | 125 ms | 611 ms |
+| Downlink, through a relay | 0 of 2,336 | 144 ms | 114 ms | 660 ms |
+| Downlink, direct | **54 of 2,356** | **257 ms** | 120 ms | 988 ms |
+| Downlink, four servers | **412 of 2,608** | **396 ms** | **315 ms** | 2,484 ms |
+
+The direct case's late refusals were all in the first second; two such runs of earlier commits had none.
+In every run the refusals stopped within 3 s of the overload's end.
 
 ## Violations found in earlier commits
 
-| Finding | Cause and fix | Test |
+| Finding | Cause | Fixed by |
 |---|---|---|
-| 56% of requests were refused for 3 minutes on a busy host, beside 460 Mbit/s of bulk | An overload lasted as long as the delay did, whatever caused it. It now ends if the delay stays at the lowest limit, and starts only when the backlog itself persists. Alone, this left 22% refused | `OverloadDetectorTest` |
-| One slow home made its office refuse other homes | That home's backlog counted as an overload of the uplink. The uplink's detector now needs a measured capacity that interactive data fills to a fifth. With both fixes, none was refused | `OverloadTest.OverloadedRouteToOnePeerCausesNoRefusalForAnother` |
-| In a large mesh, a node found no route for 4.6 s after its links returned (simulator) | Races without candidates had spent the race budget. A wrong guess, stale link measurements, changed nothing | `RandomFaultsTest`, seed 176 |
-| A stream to the node's own service failed with `unreachable` | Added `LoopbackSession` | `test_forward_reaches_a_service_of_its_own_node` |
-| Allow lists and `ca revoke` rejected `NODE.vantage` | One parser for node names | `name_test.cc`, `test_operation.py` |
+| An overload of a home's downlink through a relay stalled up to 443 requests for 3-5.4 s, in 3 of 4 runs | A retransmission storm: the interactive window needed an RTT sample that timeouts prevented | 0d086d5 |
+| The same overload moved the session from a 91 ms to a 240 ms route, where it stayed | Routing blamed the relay for the wait at the session's own downlink | 7400e49 |
+| After an office's outage of 5-6 s, requests stalled for up to 4.9 s and others were refused | The other home won the race as a relay and carried the backlog at 0.5 Mbit/s, beside a working direct circuit. It first looked like a NAT problem | b1109e0 |
 
-The host's load differed between the runs behind those percentages.
+**Not explained:** after a home was paused for 14 s, its 250 waiting requests stalled for up to 3.7 s.
+Some were refused, and two met the next outage and failed after 13.2 s. This was 1 of 21 such pauses at
+e100770, at a load average of 77 on 32 cores, and happened once before (4.8 s). The one such pause at
+318e32d gave 1.3 s. The other 113 faults at e100770 gave no violation.
 
-Seen before the last run, with about 30 to 90 runnable threads on 20 cores, and not fixed: requests
-took up to 3.8 s to resume after an endpoint's outage; the backlog from an outage caused refusals for
-up to 5 s after it; and 11 new streams failed after up to 4.0 s instead of 3 s.
+## Review of the changed fault tests
+
+From 5829048 to 318e32d, in `tests/faults`, `tests/process` and the checker, simulation and injection
+tools, no limit, timing, workload or seed became weaker, and no test was removed. Two tests moved
+unchanged to `LargeMeshTest`. The regression seeds only grew, random runs now also cut direct paths,
+and `resume_time` now also covers a stream that might have failed but survived.
+
+| Limit once relaxed | Now |
+|---|---|
+| 16 s more for a silent stream in a large mesh | Restored: `keepalive_margin` is gone |
+| A new stream on a route that drops large packets | Restored: that fault is recorded as a cut. Real daemons meet the 3 s too |
+| 1 s for the first refusals | Restored in the tests: a round trip plus 100 ms for every refusal. Real daemons can still miss it, as above |
+
+The new `SharedDownlinkOverloadTest` holds less than P5. It allows a p99 of 1.5 s, has no limit on the
+time of a refusal, and does not run the history checker. Outside the fault tests, two cases of
+`OverloadDetectorTest` went with the detector that they tested (2d798d4).
 
 ## Not checked
 
-Meshes of more than five nodes, so also the large-mesh timers; P4 with loss; power loss; clock steps
-and suspend; key rotation; IPv6; UDP forwards; the C++ library; `./dev` and the packages. Replayed
-datagrams were sent from outside the mesh, so they test the link layer, not a relay that replays a
-setup.
+More than six live nodes, so also CPU overload and mass failure; a relay that replays a setup under
+its own link keys; key rotation; address changes; power loss; clock steps and suspend; IPv6; UDP
+forwards; the C++ library; `./dev` and the packages.
