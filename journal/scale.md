@@ -121,6 +121,26 @@ the mesh's p99 was 1.9 instead of 1.45 and an office sent about 10 Mbit less, wh
 the call stalls a loop with 6,000 sessions for some tens of milliseconds. The runs from 114f3bc to
 19d9cf6 include that effect; the later ones make no call in the measured period.
 
+## The published runs
+
+| Build | Runs |
+|---|---|
+| 7c92f53 | The three regimes with seeds 1 and 2 at 6,040 and 604 nodes, and with seed 1 at 61; overload, cold_start, large_office, rtt_matrix |
+| 318e32d | mass_failure with seeds 1 and 2 |
+
+[docs/scale.md](../docs/scale.md) has their figures. Two more runs are not in it:
+
+- **mass_failure at 7c92f53, seed 1:** 2.60 at 0.72, 152 requests over 3 s, the slowest 14.7 s. The
+  checker found one stream whose response arrived 68 s late with no error. 318e32d fixes a lane that
+  was left unscheduled, which fits that symptom. The hang was not reproduced, and did not recur in
+  the two runs after the fix, which is weak evidence for an event of one in 17,500 streams.
+- **mass_failure with 604 nodes at 5b5fc04:** no failure and no violation; the slowest request took
+  2.4 s. In a run of 61 nodes beside it we stopped one home's daemon for 6 s without telling the
+  checker, which reported three stalls.
+
+Giving the busiest offices the fastest of the 40 machines was not measured by itself. A short
+benchmark of system calls and cache misses put them between 128 and 195.
+
 ## Wrong guesses and open problems
 
 - 600 homes do not predict 6,000. With a tenth of the offices the bytes per office are equal, but
@@ -131,3 +151,11 @@ the call stalls a loop with 6,000 sessions for some tens of milliseconds. The ru
   run had 272 failures from that cause alone.
 - Degraded at 600 homes was better at step 1 (0.84, lowest share 0.14) than at step 5 (0.74, 0.02).
   The relay margin, the circuit budget and changes to the bulk planner all came between them.
+- The ramp starts with a step of 900 new sessions per second at the busiest office, which refuses
+  some for CPU. Handshakes on a second thread might remove that; it was not tried.
+- Bulk gets only the packets of a turn that the other lanes leave, which is the likely cause of the
+  stalled pulls at the busiest offices. It needs a minimum share of the loop, as it has of the uplink.
+- In the degraded run at 19d9cf6, offices sent 175 to 190 of 200 Mbit/s with the capacity estimated
+  at 198, which is about the gap to the goodput target. The cause was not isolated.
+- A city that loses its nearest relays falls back on direct paths and offices, which share its
+  narrow paths, and does not find homes of other cities within 20 s.
