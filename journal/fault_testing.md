@@ -199,7 +199,7 @@ The checker had skipped the resume time of every stream that was allowed to fail
 those that did, or were reset.
 
 At b1109e0, 2 of 20,000 seeds failed (10076, 10926), although an earlier build had passed them all. At
-318e32d none did, and 300 faults on real daemons gave a longest stall of 1.8 s.
+318e32d none of 40,000 did, and 300 faults on real daemons gave a longest stall of 1.8 s.
 
 ## Routes that pass only small packets
 

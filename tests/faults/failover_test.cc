@@ -192,17 +192,17 @@ INSTANTIATE_TEST_SUITE_P(Faults, EndpointFaultTest,
                          FormatFaultName);
 
 TEST(FailoverTest, StreamOpenedAsALongOutageEndsDoesNotWaitForTheLinksBackoff) {
-  for (Duration outage = 15s; outage < 23s; outage += 1s) {
+  for (Duration outage = 25s; outage < 40s; outage += 1s) {
     FaultHarness harness(MakeRelayedScenario());
     harness.InjectFault(kClient, Fault::kCut, outage);
     harness.GetSimulator().RunFor(outage - 6s);
-    harness.OpenStream(kClient, kServer, kLookup);
-    harness.GetSimulator().RunFor(5500ms);
-    harness.OpenStream(kClient, kServer, kLookup);
-    harness.GetSimulator().RunFor(500ms);
+    for (int index = 0; index < 12; ++index) {
+      harness.OpenStream(kClient, kServer, kLookup);
+      harness.GetSimulator().RunFor(500ms);
+    }
     const uint64_t stream = harness.OpenStream(kClient, kServer, kLookup);
     ExpectNoViolation(harness);
-    EXPECT_LT(FindEvent(harness, stream, kOpener, kClose).value().time, outage + 1800ms);
+    EXPECT_LT(FindEvent(harness, stream, kOpener, kClose).value().time, outage + 1300ms);
   }
 }
 
