@@ -98,7 +98,8 @@ long as they would still queue. Alone, this took the 250 ms case from a p99 of 6
   take over 2 s.
 - With no capacity known, the first flood lasts one round trip, and overflows or fails circuits over. At
   80 ms, 5-8 refusals were late in two of six seeds; at 250 ms, up to 93.
-- **A downlink that several servers overload together is held only loosely.** See the next section.
+- **A downlink that several servers overload together is held loosely with up to four, and not
+  with eight.** See the next section.
 - Likewise, nothing limits uploads from many clients into one office's downlink.
 
 ## Several servers and one downlink
@@ -114,4 +115,16 @@ Twice the load of a 10 Mbit/s downlink, spread over several servers; times in ms
 
 Overflow had raised each link's loss estimate, and the repair packets then kept the queue full. The
 client's on-off refusals made their own bursts, and hid the overload from the servers' rate limits.
-Refusals still take up to 0.8 s here, and with eight servers a request of the onset took 4.6 s.
+
+That table is one workload seed, and a lucky one. The eight-server test failed under the other
+compiler, and then on eight of ten seeds: p99 is 0.8-7.4 s where measured, and the slowest request takes
+8.4 s. Two servers give 115-367 ms and four 108-253 ms. Each of eight servers may keep a quarter of the
+peak rate for requests, so none builds the backlog that starts refusals. Two more attempts failed:
+
+- A sixteenth instead of a quarter while loss exceeds 12%: eight servers failed on every seed, and four
+  on four of ten.
+- Client refusals only after 2-2.5 s of a 100 ms queue: p99 of 0.4-1.4 s with eight servers, but in about
+  half of the runs the refusals outlasted the overload by over 3 s, and four servers became worse.
+
+The eight-server case keeps its limits and is disabled in the suite as an open defect. A rate limit at
+the client, adapted as `OverloadDetector` adapts its own, is the next thing to try.
