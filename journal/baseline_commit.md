@@ -128,3 +128,26 @@ These are the figures of `docs/performance.md`.
 - A whole run took 752 CPU seconds (743-787) against 928 (925-958), test bed included.
 - Simulated at this commit and left out of `docs/performance.md`: `cases/nat` has a headline of 16.5 at
   0.91, which was not investigated, and `cases/overload` refuses requests by design.
+
+## 657815f alone
+
+A check after the failover and overload fixes that followed e8d4f96. Same method, but not alternated.
+
+| Scenario | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `bufferbloat` | 1.113, 0.890, 0.89, 93 | 1.109, 0.890, 0.89, 89 | 1.115, 0.891, 0.89, 93 |
+| `head_of_line` | 1.060, 0.886, 0.89, 175 | 1.061, 0.894, 0.89, 173 | 1.075, 0.894, 0.89, 173 |
+| `long_haul` | 1.020, 0.911, 0.91, 512 | 1.020, 0.903, 0.90, 510 | 1.028, 0.907, 0.91, 514 |
+| `detour` | 1.115, 0.894, 0.88, 195 | 1.108, 0.894, 0.87, 196 | 1.121, 0.894, 0.89, 196 |
+| `churn` | 1.241, 0.875, 0.76, 34 | 1.250, 0.875, 0.76, 60 | 1.321, 0.879, 0.76, 60 |
+| `slow_link` | 1.220, 0.891, 0.89, 170 | 1.222, 0.891, 0.89, 165 | 1.209, 0.891, 0.89, 154 |
+| `herd` | 1.218, 0.879, 0.85, 132 | 1.425, 0.874, 0.83, 187 | 1.210, 0.883, 0.83, 180 |
+| `last_mile` | 1.220, 0.905, 0.88, 171 | 1.267, 0.902, 0.88, 187 | 1.258, 0.904, 0.88, 188 |
+| `household` | 4.275, 0.865, 0.86, 267 | 4.277, 0.869, 0.87, 266 | 4.272, 0.872, 0.87, 266 |
+| `rate_drop` | 3.613, 0.886, 0.89, 899 | 3.062, 0.885, 0.88, 872 | 3.084, 0.883, 0.88, 862 |
+| `relay_failure` | 1.210, 0.858, 0.85, 388 | 1.172, 0.872, 0.86, 386 | 1.329, 0.866, 0.51, 378 |
+
+- Nothing failed. Every median meets its target, but one run of `herd` does not.
+- `relay_failure` had a p99.9 of 4.1-4.2 in all three runs, against one of three at e8d4f96. Its bulk
+  stalled for 363, 398 and 578 ms.
+- Generated scenario 5162, which gave 11.95 once at e8d4f96, gave 2.17-2.21 in five runs, like the simulator.
