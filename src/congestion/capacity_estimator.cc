@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "congestion/competing_rate.h"
 #include "congestion/delay_sample.h"
 
 namespace vantage {
@@ -41,10 +42,8 @@ constexpr double kMaxSlowGrowthPerSecond = 0.03;
 constexpr double kUnconfirmedGrowthFactor = 4;
 constexpr double kMaxLead = 1.15;
 constexpr double kMaxGrowthPerSecond = 2;
-// The part of the access link that many links together keep beside other programs' traffic, as
-// CompetingRate does for one link.
-constexpr double kCompetingFraction = 0.56;
-// That rate exceeds what the access link has served by at most this factor.
+// Beside other programs' traffic, the rate of all links together exceeds what the access link has
+// served by at most this factor.
 constexpr double kMaxCompetingLead = 1.1;
 // Per second, while that rate is out of reach: the capacity itself may have dropped.
 constexpr double kUndisturbedCapacityDecay = 0.1;
@@ -112,7 +111,7 @@ void CapacityEstimator::UpdateCompetingRate(const Window& window) {
     return;
   }
   const Bandwidth fair_rate =
-      std::max(undisturbed_capacity_, window.peak_rate) * kCompetingFraction;
+      std::max(undisturbed_capacity_, window.peak_rate) * CompetingRate::kMaxFraction;
   competing_rate_ = std::min(fair_rate, measured_capacity_ * kMaxCompetingLead);
   if (competing_rate_ < fair_rate) {
     undisturbed_capacity_ *= 1 - (kUndisturbedCapacityDecay * ToSeconds(window.duration));

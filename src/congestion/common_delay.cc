@@ -26,10 +26,8 @@ void CommonDelay::Add(const SampledLink& link, Duration delay, const GrossDelay&
   min_gross_delay_ = std::min(min_gross_delay_, gross.delay);
   min_jitter_ = std::min(min_jitter_, gross.jitter.value_or(Duration::max()));
   AddLink(link.id, link.bulk_rate, link.peak_rate.value_or(Bandwidth()));
-  // Jitter makes the peak rate uncertain.
   const double uncertainty =
-      std::min(kMaxPeakRateError,
-               ToSeconds(gross.jitter.value_or(Duration())) / ToSeconds(kPeakRateDoublingJitter));
+      std::min(kMaxPeakRateError, GetPeakRateError(gross.jitter.value_or(Duration())));
   if (link.peak_rate && link.bulk_rate >= *link.peak_rate * (kMaxWitnessLoad - uncertainty)) {
     return;
   }

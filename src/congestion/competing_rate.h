@@ -13,6 +13,9 @@ namespace vantage {
 // they all return to delay control.
 class CompetingRate {
  public:
+  // The part of a full link that Vantage keeps beside other programs' traffic.
+  static constexpr double kMaxFraction = 0.56;
+
   void Start(Instant now, Bandwidth rate) {
     *this = {};
     rate_ = rate;
@@ -43,7 +46,6 @@ class CompetingRate {
   Bandwidth GetRate() const { return rate_; }
 
  private:
-  static constexpr double kMaxFraction = 0.56;
   static constexpr double kOverflowFactor = 0.65;
   static constexpr double kInitialGrowthPerSecond = 1.5;
   static constexpr double kSteadyGrowthPerSecond = 0.5;

@@ -10,8 +10,14 @@ namespace vantage {
 // The IP size of a full packet, as the controllers assume it.
 inline constexpr double kFullPacketSize = 1500;
 
-// At this jitter, the peak rate that short trains measure can be wrong by its own size.
-inline constexpr Duration kPeakRateDoublingJitter = 15ms;
+// Interactive bursts up to this size are exempt from the rates of the link and of the uplink.
+inline constexpr double kBurstAllowance = 48 * 1024;
+
+// The relative error that `jitter` can cause in the peak rate that short trains measure.
+inline double GetPeakRateError(Duration jitter) {
+  constexpr Duration kDoublingJitter = 15ms;
+  return ToSeconds(jitter) / ToSeconds(kDoublingJitter);
+}
 
 // One packet's passage over one direction of a link.
 struct DelaySample {

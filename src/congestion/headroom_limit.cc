@@ -33,8 +33,7 @@ void HeadroomLimit::AddSample(Instant now, const PathSample& sample, bool is_ful
                               Duration target_delay, const PathProperties& path) {
   const Bandwidth peak_rate = path.mean_peak_rate.value_or(Bandwidth::Unlimited());
   if (IsActive(now) && !is_token_bucket_ &&
-      peak_rate > capacity_ * (kRiseRatio +
-                               (ToSeconds(path.jitter) / ToSeconds(kPeakRateDoublingJitter)))) {
+      peak_rate > capacity_ * (kRiseRatio + GetPeakRateError(path.jitter))) {
     end_time_ = now;
     has_peak_rate_risen_ = true;
   }

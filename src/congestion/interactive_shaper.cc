@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
+#include "congestion/delay_sample.h"
+
 namespace vantage {
 namespace {
 
-// Bursts up to this size go straight to the modem, whatever the rate is.
-constexpr double kBurstAllowance = 48 * 1024;
 // Urgent packets are charged too, but leave the interactive lane this part of the rate.
 constexpr double kMinInteractiveShare = 0.5;
 // The longest turn of an overloaded event loop.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "congestion/delay_sample.h"
+
 namespace vantage {
 namespace {
 
@@ -15,7 +17,6 @@ constexpr Duration kMaxBulkGap = 400ms;
 constexpr double kUrgentAllowance = 32 * 1024;
 // Behind a longer queue, interactive packets beyond the allowance keep to the controller's rate.
 constexpr Duration kFloodDelay = 25ms;
-constexpr double kBurstAllowance = 48 * 1024;
 constexpr Duration kShallowBatchDuration = 250us;
 constexpr Duration kRestartIdleTime = 1s;
 // Longer than the queue that clock drift can hide between two calibrations.

@@ -345,9 +345,8 @@ void LinkRateController::HandlePulse(Instant now, const PulseProbe::Measurement&
                                  0.0, max_step_);
   if (smoothed_queue_delay_ < GetTargetDelay()) {
     // Jitter makes short trains understate the peak rate.
-    const Bandwidth peak_rate =
-        path_.mean_peak_rate.value_or(Bandwidth::Unlimited()) *
-        (1 + (ToSeconds(path_.jitter) / ToSeconds(kPeakRateDoublingJitter)));
+    const Bandwidth peak_rate = path_.mean_peak_rate.value_or(Bandwidth::Unlimited()) *
+                                (1 + GetPeakRateError(path_.jitter));
     const Bandwidth limit = policer_.GetBucketRate(now).value_or(peak_rate);
     const Bandwidth raised = std::max(share_, std::min(share_ * (1 + step), limit));
     if (raised > share_ * 1.1) {

@@ -121,27 +121,27 @@ def test_corruption_flips_one_bit_that_the_application_sees(open_flow):
             for index, (_, payload) in enumerate(flow.receive_datagrams())] == [1] * 50
 
 
-def test_rate_and_buffer_agree_with_the_kernel_token_bucket_filter(open_flow):
-    emulated = open_flow(a={"up_mbit": 0.5, "buffer_ms": 2000})
+def send_through_both_filters(open_flow, datagram_count, kernel_burst_bytes, **access):
+    """Returns the datagrams that pass the emulator, and those that pass the kernel's TBF."""
+    emulated = open_flow(a={"up_mbit": 0.5, "buffer_ms": 2000, **access})
     kernel = open_flow()
-    kernel.network.run_command(
-        "a", "tc qdisc add dev wan0 root tbf rate 500kbit burst 1500 limit 125000".split())
-    emulated.send_datagrams(150)
-    kernel.send_datagrams(150)
-    actual, expected = emulated.receive_datagrams(), kernel.receive_datagrams()
+    command = f"tc qdisc add dev wan0 root tbf rate 500kbit burst {kernel_burst_bytes} limit 125000"
+    kernel.network.run_command("a", command.split())
+    emulated.send_datagrams(datagram_count)
+    kernel.send_datagrams(datagram_count)
+    return emulated.receive_datagrams(), kernel.receive_datagrams()
+
+
+def test_rate_and_buffer_agree_with_the_kernel_token_bucket_filter(open_flow):
+    actual, expected = send_through_both_filters(open_flow, 150, kernel_burst_bytes=1500)
     assert 100 <= len(expected) < 150
     assert len(actual) == pytest.approx(len(expected), rel=0.1)
     assert estimate_rate_mbit(actual) == pytest.approx(estimate_rate_mbit(expected), rel=0.03)
 
 
 def test_token_bucket_depth_agrees_with_the_kernel_token_bucket_filter(open_flow):
-    emulated = open_flow(a={"up_mbit": 0.5, "buffer_ms": 2000, "burst_kb": 100})
-    kernel = open_flow()
-    kernel.network.run_command(
-        "a", "tc qdisc add dev wan0 root tbf rate 500kbit burst 100000 limit 125000".split())
-    emulated.send_datagrams(300)
-    kernel.send_datagrams(300)
-    actual, expected = emulated.receive_datagrams(), kernel.receive_datagrams()
+    actual, expected = send_through_both_filters(open_flow, 300, kernel_burst_bytes=100000,
+                                                 burst_kb=100)
     # The bucket passes 80 packets at once, and the buffer holds 100 more.
     assert 180 <= len(expected) < 300
     assert len(actual) == pytest.approx(len(expected), rel=0.1)
