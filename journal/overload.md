@@ -98,8 +98,8 @@ long as they would still queue. Alone, this took the 250 ms case from a p99 of 6
   take over 2 s.
 - With no capacity known, the first flood lasts one round trip, and overflows or fails circuits over. At
   80 ms, 5-8 refusals were late in two of six seeds; at 250 ms, up to 93.
-- **A downlink that several servers overload together is held loosely with up to four, and not
-  with eight.** See the next section.
+- **A downlink that several servers overload together is held only
+  loosely.** See the next section.
 - Likewise, nothing limits uploads from many clients into one office's downlink.
 
 ## Several servers and one downlink
@@ -126,5 +126,19 @@ peak rate for requests, so none builds the backlog that starts refusals. Two mor
 - Client refusals only after 2-2.5 s of a 100 ms queue: p99 of 0.4-1.4 s with eight servers, but in about
   half of the runs the refusals outlasted the overload by over 3 s, and four servers became worse.
 
-The eight-server case keeps its limits and is disabled in the suite as an open defect. A rate limit at
-the client, adapted as `OverloadDetector` adapts its own, is the next thing to try.
+The eight-server case was disabled for a while, and is enabled again with the same limits and seed. The
+fix is a second trigger in `OverloadDetector`: a smaller backlog behind a network queue of over 100 ms.
+
+| Backlog, and consecutive 100 ms intervals | Eight servers: seeds that pass |
+|---|---|
+| No trigger | 2 of 10 |
+| Any backlog; 3 or 5 | 8 of 10; the failures include refusals at 0.6 of the link's rate |
+| 20 KB; 5 or 7 | 28 of 30 |
+| 50 KB; 3 or 4 | 29 of 30 |
+| 50 KB; 5 or 7 | 28 of 30 |
+| **50 KB and not below its first value; 4** | 28 of 30 |
+
+The last condition costs one seed, but keeps a shrinking burst from counting as an overload. Two and
+four servers pass on all 30 seeds, with a p99 of 102-168 ms. Seeds 16 and 27 of the eight still exceed
+the p99 limit. A rate limit at the client, adapted as `OverloadDetector` adapts its own, is the next
+thing to try.

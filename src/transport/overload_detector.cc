@@ -22,6 +22,11 @@ constexpr int kOverloadGrowthCount = 3;
 // Refusals would wait in a longer queue of the network, which congestion control is draining.
 constexpr Duration kMaxRefusalDelay = 50ms;
 constexpr int kDelayedGrowthCount = 7;
+// A sender that shares a downlink with many others holds only its part of the backlog, which grows
+// slowly and unevenly. It takes a smaller backlog behind a lasting network queue for an overload.
+constexpr uint64_t kFloodQueueBytes = 50'000;
+constexpr Duration kFloodDelay = 100ms;
+constexpr int kOverloadFloodCount = 4;
 // Bounds any queue, such as that of repeated bursts, once it has lasted longer than a failover.
 constexpr Duration kMaxWait = 2s;
 constexpr Duration kMinBusyTime = 3s;
@@ -126,7 +131,12 @@ void OverloadDetector::DetectOverload(Instant now, const Sample& sample) {
   if (now - interval_.time < kGrowthInterval) {
     return;
   }
-  growth_ = growth_count_ == 0 ? interval_ : growth_;
+  growth_ = growth_count_ == 0 && flood_count_ == 0 ? interval_ : growth_;
+  // The backlog of a burst falls below its first value.
+  flood_start_bytes_ = flood_count_ == 0 ? sample.queued_bytes : flood_start_bytes_;
+  const bool is_flooded = sample.network_delay > kFloodDelay &&
+                          sample.queued_bytes >= std::max(kFloodQueueBytes, flood_start_bytes_);
+  flood_count_ = is_flooded ? flood_count_ + 1 : 0;
   // Chance growth of a short queue must not add to that of a burst.
   const bool has_grown =
       sample.queued_bytes > interval_.queued_bytes && IsQueueLong(2 * sample.queued_bytes);
@@ -134,12 +144,15 @@ void OverloadDetector::DetectOverload(Instant now, const Sample& sample) {
   interval_ = {now, sample.load.sent_bytes, sample.queued_bytes};
   const int min_count =
       sample.network_delay < kMaxRefusalDelay ? kOverloadGrowthCount : kDelayedGrowthCount;
-  if (growth_count_ < min_count || sample.queued_bytes < kOverloadQueueBytes ||
-      !IsQueueLong(sample.queued_bytes)) {
+  const bool has_kept_growing = growth_count_ >= min_count &&
+                                sample.queued_bytes >= kOverloadQueueBytes &&
+                                IsQueueLong(sample.queued_bytes);
+  if (!has_kept_growing && flood_count_ < kOverloadFloodCount) {
     return;
   }
   is_overloaded_ = true;
   growth_count_ = 0;
+  flood_count_ = 0;
   is_draining_ = true;
   MeasureCapacity(now, sample.load);
   growth_ = interval_;

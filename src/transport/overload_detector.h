@@ -70,10 +70,14 @@ class OverloadDetector {
   Instant busy_start_time_;
 
   Checkpoint interval_;
-  // The first of `growth_count_` consecutive intervals in which the queue grew; in an overload, the
+  // The start of the intervals that `growth_count_` or `flood_count_` counts; in an overload, the
   // start of the capacity's measurement.
   Checkpoint growth_;
   int growth_count_ = 0;
+  // Consecutive intervals that ended with a backlog behind a long queue of the network, and the
+  // backlog at the end of the first.
+  int flood_count_ = 0;
+  uint64_t flood_start_bytes_ = 0;
 
   bool is_overloaded_ = false;
   // The queue from before the refusals has not emptied yet.

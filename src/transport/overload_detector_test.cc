@@ -82,6 +82,20 @@ TEST_F(OverloadDetectorTest, BurstAfterChanceGrowthIsAdmitted) {
   }
 }
 
+TEST_F(OverloadDetectorTest, BurstBehindLongNetworkQueueIsAdmitted) {
+  network_delay_ = 200ms;
+  EXPECT_EQ(CountRefusals(2s, 20ms), 0);
+  EXPECT_EQ(CountRefusals(90ms, 1ms), 0);
+  EXPECT_EQ(CountRefusals(5s, 20ms), 0);
+}
+
+TEST_F(OverloadDetectorTest, SmallBacklogThatLastsBehindLongNetworkQueueIsRefused) {
+  bytes_per_millisecond_ = 200;
+  network_delay_ = 200ms;
+  EXPECT_GT(CountRefusals(1s, 30ms), 0);
+  EXPECT_LT(max_backlog_bytes_, 15 * kReplySize);
+}
+
 TEST_F(OverloadDetectorTest, BurstOnIdleRouteIsAdmitted) {
   EXPECT_EQ(CountRefusals(99ms, 1ms), 0);
   EXPECT_EQ(CountRefusals(5s, 50ms), 0);

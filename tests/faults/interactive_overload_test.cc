@@ -194,17 +194,12 @@ INSTANTIATE_TEST_SUITE_P(
                                  .server_count = 2},
                       Bottleneck{.name = "Four",
                                  .scenario = MakeTwoSiteScenario(1, 10, 4, 100),
-                                 .server_count = 4}),
+                                 .server_count = 4},
+                      Bottleneck{.name = "EightWithBulk",
+                                 .scenario = MakeTwoSiteScenario(1, 10, 8, 100),
+                                 .server_count = 8,
+                                 .pull_count = 1}),
     ::testing::PrintToStringParamName());
-
-// Reproduces the open P5 defect in docs/guarantees.md. Run with --gtest_also_run_disabled_tests.
-INSTANTIATE_TEST_SUITE_P(DISABLED_KnownDefect, SharedDownlinkOverloadTest,
-                         ::testing::Values(Bottleneck{
-                             .name = "EightWithBulk",
-                             .scenario = MakeTwoSiteScenario(1, 10, 8, 100),
-                             .server_count = 8,
-                             .pull_count = 1}),
-                         ::testing::PrintToStringParamName());
 
 INSTANTIATE_TEST_SUITE_P(
     Bottlenecks, InteractiveOverloadTest,
