@@ -19,10 +19,30 @@ Result<> MakeWritable(const Directory& directory) {
   return {};
 }
 
+// Opens or creates the writable directory that receives a tree, and sets `mode` to its final mode.
+// An existing directory, such as a home directory, keeps the access of its group and of others. A
+// new one gets the source's at once, so a resumed transfer ends with the same mode.
+Result<Directory> PrepareTreeRoot(const Directory& base, const std::string& path, uint16_t& mode) {
+  const bool is_new = !base.OpenDirectory(path);
+  return base.CreateDirectories(path).and_then([&](Directory root) -> Result<Directory> {
+    struct stat status;
+    if (fstat(root.Get(), &status) != 0) {
+      return MakeFileError("inspect", root.GetDisplayPath());
+    }
+    const mode_t kept_bits = is_new ? S_ISGID : ALLPERMS & ~S_IRWXU;
+    mode = (mode & ~kept_bits) | (status.st_mode & kept_bits);
+    if ((status.st_mode & ALLPERMS) != (mode | S_IRWXU) &&
+        fchmod(root.Get(), mode | S_IRWXU) != 0) {
+      return MakeFileError("write in", root.GetDisplayPath());
+    }
+    return root;
+  });
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Destination>> Destination::Open(const DestinationPath& location,
-                                                       const Entry& root_entry) {
+                                                       Entry root_entry) {
   const bool is_tree = root_entry.type == EntryType::kDirectory;
   const std::string last_name = GetFileName(location.path);
   const bool goes_inside = last_name.empty() || last_name == "." || last_name == ".." ||
@@ -30,16 +50,14 @@ Result<std::unique_ptr<Destination>> Destination::Open(const DestinationPath& lo
   const std::string path =
       goes_inside ? JoinPath(location.path, location.source_name) : location.path;
 
-  Result<Directory> directory =
-      location.base.CreateDirectories(is_tree ? path : GetParentPath(path));
+  Result<Directory> directory = is_tree ? PrepareTreeRoot(location.base, path, root_entry.mode)
+                                        : location.base.CreateDirectories(GetParentPath(path));
   if (!directory) {
     return tl::unexpected(directory.error());
   }
-  auto destination = std::make_unique<Destination>(std::move(*directory),
-                                                   is_tree ? "" : GetFileName(path), root_entry);
-  return (is_tree ? MakeWritable(destination->directory_) : Result<>())
-      .and_then(
-          [&] { return StagingDirectory::Open(destination->directory_, destination->root_path_); })
+  auto destination = std::make_unique<Destination>(
+      std::move(*directory), is_tree ? "" : GetFileName(path), std::move(root_entry));
+  return StagingDirectory::Open(destination->directory_, destination->root_path_)
       .map([&](std::unique_ptr<StagingDirectory> staging) {
         destination->staging_ = std::move(staging);
         if (is_tree) {
@@ -91,8 +109,10 @@ Result<bool> Destination::KeepIfUnchanged(const DestinationEntry& file) {
   if (fstatat((*parent)->Get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0) {
     return false;
   }
-  if (S_ISDIR(status.st_mode)) {
-    return MakeError(ErrorCode::kIo, "cannot replace directory {} with a file",
+  // The rename would destroy a device such as /dev/null, or a symlink such as /dev/stdout. Only in
+  // a tree is a symlink a copy of an earlier source.
+  if (!S_ISREG(status.st_mode) && !(publisher_ && S_ISLNK(status.st_mode))) {
+    return MakeError(ErrorCode::kIo, "cannot replace {}, which is not a regular file",
                      QuoteText(GetDisplayPath(file.path)));
   }
   if (!S_ISREG(status.st_mode) || static_cast<uint64_t>(status.st_size) != file.entry.size ||

@@ -25,7 +25,7 @@ class Destination {
  public:
   // Creates the missing directories and takes the staging lock.
   static Result<std::unique_ptr<Destination>> Open(const DestinationPath& location,
-                                                   const Entry& root_entry);
+                                                   Entry root_entry);
   Destination(Directory directory, std::string root_path, Entry root_entry);
   // After a failure, publishes the entries that are complete.
   ~Destination();
@@ -39,7 +39,8 @@ class Destination {
 
   // Creates a directory, or makes an existing one writable until its kDirectoryEnd is published.
   Result<> PrepareDirectory(const std::string& path);
-  // True if a file with the entry's size and time exists, whose mode is then updated.
+  // True if a file with the entry's size and time exists, whose mode is then updated. Fails if
+  // the path holds something that a file may not replace.
   Result<bool> KeepIfUnchanged(const DestinationEntry& file);
   Result<> PublishFile(DestinationEntry file, StagedFile& staged_file);
   // Takes a symlink or a kDirectoryEnd.

@@ -76,7 +76,7 @@ void ShareServer::StartWorker(Worker& worker) {
       worker.stream.Close();
     } else {
       spdlog::info("transfer of {} failed: {}", worker.stream.GetPeer().name,
-                   QuoteText(status.error().ToString()));
+                   MaskUnprintable(status.error().ToString()));
       messages.CloseWithError(status.error());
     }
     worker.is_finished = true;

@@ -124,7 +124,8 @@ Result<RemotePath> RemotePath::Parse(std::string_view text) {
     return MakeError(ErrorCode::kInvalidArgument, "NODE and SHARE must be DNS labels in {}",
                      QuoteText(text));
   }
-  return RemotePath{*node, *share, std::string(text.substr(std::min(separator + 1, text.size())))};
+  const size_t path_start = std::min(text.find_first_not_of('/', separator), text.size());
+  return RemotePath{*node, *share, std::string(text.substr(path_start))};
 }
 
 Result<> RunTransfer(const TransferOptions& options, Progress& progress) {

@@ -5,6 +5,7 @@ import os
 import pty
 import re
 import signal
+import stat
 import struct
 import subprocess
 import time
@@ -184,7 +185,7 @@ def test_path_cannot_leave_the_share(home, share, tmp_path, path):
 def test_symlink_within_the_share_is_a_valid_source(home, share, tmp_path):
     write_random_file(share / "game-1042/asset", 10)
     (share / "latest").symlink_to("game-1042")
-    home.run("get", "london:builds/latest", ".", cwd=tmp_path)
+    home.run("get", "london:builds//latest", ".", cwd=tmp_path)
     assert describe_tree(tmp_path / "latest") == describe_tree(share / "game-1042")
 
 
@@ -205,6 +206,33 @@ def test_symlink_at_the_destination_is_not_followed(transfer, tmp_path):
     (transfer.destination / "directory").symlink_to(tmp_path / "outside")
     assert "is a symlink" in transfer.run_failing()
     assert not os.listdir(tmp_path / "outside")
+
+
+@pytest.mark.parametrize("create", [os.mkfifo, lambda path: path.symlink_to("target")])
+def test_file_does_not_replace_a_special_file_or_a_symlink(transfer, create):
+    write_random_file(transfer.source, 10)
+    create(transfer.destination)
+    mode = transfer.destination.lstat().st_mode
+    assert "not a regular file" in transfer.run_failing()
+    assert transfer.destination.lstat().st_mode == mode
+
+
+@pytest.mark.parametrize("mode", [0o700, 0o1777])
+def test_existing_destination_directory_keeps_its_permissions(transfer, mode):
+    write_random_file(transfer.source / "asset", 10).parent.chmod(0o755)
+    transfer.destination.mkdir()
+    transfer.destination.chmod(mode)
+    transfer.run()
+    assert stat.S_IMODE(transfer.destination.stat().st_mode) == mode
+
+
+def test_private_tree_is_private_while_it_is_received_and_after_a_resume(transfer):
+    write_random_file(transfer.source / "asset", LARGE_SIZE).parent.chmod(0o700)
+    with transfer.start_paused(LARGE_SIZE // 2, "--quiet"):
+        wait_until(lambda: list(transfer.destination.glob(STAGING_PATTERN)), "data is staged")
+        assert stat.S_IMODE(transfer.destination.stat().st_mode) == 0o700
+    transfer.run()
+    transfer.assert_copied()
 
 
 def encode_entry(entry_type, name=b"", size=0, content=b""):
