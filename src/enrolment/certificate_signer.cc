@@ -4,14 +4,6 @@
 #include <utility>
 
 namespace vantage {
-namespace {
-
-// Anyone can send requests, and one costs up to four signature operations. This keeps them under
-// 3% of the event loop.
-constexpr Duration kRequestInterval = 10ms;
-constexpr Duration kRequestBurst = 10 * kRequestInterval;
-
-}  // namespace
 
 Result<Secret> CertificateSigner::CreateInvitation(InvitationTerms terms) {
   // A trial certificate validates and normalizes the names.
@@ -30,24 +22,17 @@ Result<Secret> CertificateSigner::CreateInvitation(InvitationTerms terms) {
 std::optional<CertificateReply> CertificateSigner::HandleRequest(const SetupDatagram& datagram) {
   if (datagram.type == SetupType::kJoinRequest) {
     const std::optional<JoinRequest> request = JoinRequest::Parse(datagram.body);
-    if (request && request->office == identity_.certificate.GetId() && AdmitRequest()) {
+    if (request && request->office == identity_.certificate.GetId() &&
+        request_budget_.TryConsume(runtime_.GetNow())) {
       return CertificateReply{request->key, Enrol(*request)};
     }
   } else if (datagram.type == SetupType::kRenewalRequest) {
     const std::optional<RenewalRequest> request = RenewalRequest::Parse(datagram.body);
-    if (request && AdmitRequest()) {
+    if (request && request_budget_.TryConsume(runtime_.GetNow())) {
       return CertificateReply{request->certificate.key, Renew(*request)};
     }
   }
   return std::nullopt;
-}
-
-bool CertificateSigner::AdmitRequest() {
-  if (admission_time_ >= runtime_.GetNow() + kRequestBurst) {
-    return false;
-  }
-  admission_time_ = std::max(admission_time_, runtime_.GetNow()) + kRequestInterval;
-  return true;
 }
 
 Result<Certificate> CertificateSigner::Enrol(const JoinRequest& request) {

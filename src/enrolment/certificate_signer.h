@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/action_budget.h"
 #include "base/timer.h"
 #include "enrolment/invitation_store.h"
 #include "enrolment/messages.h"
@@ -27,7 +28,6 @@ class CertificateSigner {
   std::optional<CertificateReply> HandleRequest(const SetupDatagram& datagram);
 
  private:
-  bool AdmitRequest();
   Result<Certificate> Enrol(const JoinRequest& request);
   Result<Certificate> Renew(const RenewalRequest& request);
   // Lists the certificates of `name` that this office knows of.
@@ -38,8 +38,9 @@ class CertificateSigner {
   const Identity& identity_;
   const MemberStore& members_;
   InvitationStore invitations_;
-  // Advances with each request, and may lead the clock by one burst.
-  Instant admission_time_ = kDistantPast;
+  // Anyone can send requests, and one costs up to four signature operations. This keeps them under
+  // 3% of the event loop.
+  ActionBudget request_budget_{10ms, 10};
 };
 
 }  // namespace vantage
