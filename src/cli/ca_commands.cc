@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <memory>
 
 #include "cli/commands.h"
@@ -11,6 +12,8 @@ namespace vantage {
 namespace {
 
 constexpr auto kRequired = Command::Presence::kRequired;
+// An office that is down delays the member list, and must not delay a revocation for long.
+constexpr Duration kMemberListTimeout = 1s;
 
 struct CaOptions {
   std::string directory;
@@ -77,12 +80,29 @@ Result<> RunDelegate(const CaOptions& options) {
       });
 }
 
+// A misspelt `name` would leave the intended member in the mesh. It is no error, because a member
+// that has never run is not listed either.
+void WarnIfNotMember(const Config& config, std::string_view name) {
+  const Result<boost::json::object> list =
+      CallDaemon(config.socket_path, "members", {}, kMemberListTimeout);
+  if (list && list->at("complete") == true &&
+      std::ranges::none_of(list->at("members").as_array(), [name](const auto& member) {
+        return GetText(member, "name") == name;
+      })) {
+    fmt::print(stderr,
+               "vantage: warning: {} is not among \"vantage members\": it is misspelt, already "
+               "revoked, or has never run\n",
+               name);
+  }
+}
+
 Result<> RunRevoke(const CaOptions& options, const Config& config, bool is_json) {
   // Asking first keeps the CA directory from recording a revocation that cannot be distributed.
   const Result<boost::json::object> report =
       CallDaemon(config.socket_path, "status")
           .and_then([&](const boost::json::object&) { return ParseNodeName(options.name); })
           .and_then([&](const std::string& name) {
+            WarnIfNotMember(config, name);
             return CreateRevocation(options.directory, name, ReadWallClock());
           })
           .and_then([&](const Revocation& revocation) {

@@ -43,8 +43,10 @@ class Doctor {
           "it.");
       return;
     }
-    AddCheck("daemon", Severity::kOk,
-             fmt::format("vantage {} is running", GetText(*status, "version")));
+    const std::string_view health = GetText(*status, "health");
+    AddCheck("daemon", health == "ok" ? Severity::kOk : Severity::kWarning,
+             fmt::format("vantage {} is running: {}", GetText(*status, "version"), health),
+             "If the cause is the certificate, enrol the node again under an unused name.");
     // A user who may command the daemon need not be able to read its key.
     CheckCertificate(GetText(*status, "certificate_expiry"),
                      GetNumber(*status, "certificate_remaining_s"));
@@ -54,7 +56,8 @@ class Doctor {
     CheckClock(network.at("clock_offset_s"));
     CheckResources(*status, network);
     for (const json::value& finding : status->at("diagnosis").as_array()) {
-      AddCheck("traffic", Severity::kOk, std::string(GetText(finding, "detail")));
+      AddCheck("traffic", finding.at("cause") == "stalled" ? Severity::kWarning : Severity::kOk,
+               std::string(GetText(finding, "detail")), "Run \"vantage doctor\" on that node too.");
     }
   }
 
@@ -143,11 +146,11 @@ class Doctor {
     }
     const double link_count = GetNumber(status, "link_count");
     const Severity isolation = status.at("role") == "home" ? Severity::kError : Severity::kWarning;
-    AddCheck(
-        "udp", link_count > 0 ? Severity::kOk : isolation,
-        fmt::format("{} links are up, {} of them to offices", link_count,
-                    GetNumber(network, "linked_office_count")),
-        "List a running office in seeds, and let firewalls pass UDP. Vantage has no TCP fallback.");
+    AddCheck("udp", link_count > 0 ? Severity::kOk : isolation,
+             fmt::format("{} links are up, {} of them to offices", link_count,
+                         GetNumber(network, "linked_office_count")),
+             "List a running office in seeds, and let firewalls pass UDP; there is no TCP "
+             "fallback. If both hold, this node may be revoked.");
     if (GetNumber(status.at("counters"), "incompatible_datagrams") > 0) {
       AddCheck("version", Severity::kWarning,
                "a node with an incompatible protocol version made contact",

@@ -85,7 +85,8 @@ void PrintStreams(const json::array& streams) {
 
 void PrintStatus(const json::value& status) {
   fmt::print("{} ({}), vantage {}, {}\n", GetText(status, "name"), GetText(status, "role"),
-             GetText(status, "version"), status.at("ready") == true ? "ready" : "starting");
+             GetText(status, "version"),
+             status.at("health") == "ok" ? "ready" : GetText(status, "health"));
   fmt::print("Mesh:      {} members, {} links, {} sessions, {} streams\n",
              GetNumber(status, "member_count"), GetNumber(status, "link_count"),
              GetNumber(status, "session_count"), GetNumber(status, "stream_count"));

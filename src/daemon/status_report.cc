@@ -165,6 +165,10 @@ std::string_view DescribeHealth(const DaemonView& daemon, bool is_ready, size_t 
   if (!daemon.node.GetMembers().CheckCertificate(certificate, daemon.runtime.GetWallTime())) {
     return "the certificate is expired or revoked";
   }
+  if (const MemberRecordPtr record = daemon.node.GetMembers().FindRecord(certificate.GetId());
+      record && record->GetCertificate().key != certificate.key) {
+    return "another machine has a newer certificate for this name";
+  }
   if (!is_ready) {
     return "starting";
   }

@@ -1,11 +1,13 @@
 """Reports, reloading, draining and revocation."""
 
 import json
+import shutil
 import signal
 import socket
+import time
 
 import pytest
-from cluster import TIMEOUT, connect, format_address, wait_until
+from cluster import TIMEOUT, connect, format_address, run_vantage, wait_until
 from servers import assert_echoes, echo, exchange, is_listening, receive_until_end
 
 
@@ -117,11 +119,30 @@ def test_revocation_closes_the_members_streams(cluster, office, home, add_tunnel
     with connect(forward) as connection:
         assert_echoes(connection)
         result = office.run("ca", "revoke", "--dir", cluster.ca_directory, "home-17.vantage")
-        assert "Stored by: london" in result.stdout
+        assert "Stored by: london" in result.stdout and not result.stderr
         assert receive_until_end(connection) == (b"", "reset")
     office.stop()
     office.start()
     assert exchange(forward) == (b"", "reset")
+
+
+def test_revoke_warns_of_a_misspelt_name(cluster, office, home):
+    cluster.start()
+    result = home.run("ca", "revoke", "--dir", cluster.ca_directory, "hmoe-17")
+    assert "warning: hmoe-17 is not among" in result.stderr
+
+
+def test_node_reports_that_another_machine_took_its_name(cluster, office, home):
+    cluster.start()
+    (cluster.ca_directory / "issued/home-17").unlink()
+    time.sleep(1)  # Issue times have a resolution of one second.
+    second = cluster.add_node("second")
+    shutil.rmtree(second.state_directory)
+    run_vantage("ca", "issue", "--dir", cluster.ca_directory, "--name", "home-17",
+                "--out", second.state_directory)
+    second.start()
+    wait_until(lambda: "another machine has" in home.run("status").stdout, "the home reports it")
+    assert second.get_status()["health"] == "ok"
 
 
 def test_revoke_lists_an_office_that_is_down(cluster, office, home):
