@@ -63,6 +63,20 @@ def expect_error(code, peer_may_have_data=None, match=None):
     assert peer_may_have_data in (None, raised.value.peer_may_have_data)
 
 
+def test_unreferenced_streams_are_released(client, listener, home):
+    finished, unfinished = client.connect(ADDRESS, b"whole"), client.connect(ADDRESS, b"part")
+    finished.shutdown_write()
+    accepted = {stream.read(timeout=TIMEOUT): stream
+                for stream in (listener.accept(TIMEOUT), listener.accept(TIMEOUT))}
+    del finished, unfinished
+    client.call("status")
+    assert read_all(accepted[b"whole"]) == b""
+    with expect_error("reset", match="dropped the stream"):
+        read_all(accepted[b"part"])
+    accepted[b"whole"].close()
+    wait_until(lambda: home.get_status()["stream_count"] == 0, "both streams are released")
+
+
 def test_early_data_and_half_close_carry_a_request_and_its_reply(client, listener):
     request, reply = random.randbytes(vantage.MAX_EARLY_DATA_SIZE), random.randbytes(3_000_000)
     stream = client.connect("Notes.London.vantage", request)

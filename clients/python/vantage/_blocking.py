@@ -48,6 +48,7 @@ class _Connection:
         """Repeats `operation` until it returns a value, or `timeout` after `start_time`."""
         with self._lock:
             while (result := operation()) is None:
+                self._flush()
                 now = time.monotonic()
                 start_time = start_time or now
                 remaining = None if timeout is None else start_time + timeout - now

@@ -120,6 +120,7 @@ class Channel:
         return self._result
 
     def try_accept(self) -> "Channel | None":
+        self._protocol.release_abandoned_channels()
         self._raise_if_failed(_READ)
         if not self._backlog:
             return None
@@ -132,6 +133,17 @@ class Channel:
 
     def reset(self, reason: str) -> None:
         self._release(FrameType.RESET, reason.encode()[:_MAX_RESET_REASON_SIZE])
+
+    def abandon(self) -> None:
+        """Defers the release, because a finalizer may run on any thread and inside any call."""
+        if self.id in self._protocol.channels:
+            self._protocol.abandoned_channels.append(self)
+
+    def release_abandoned(self) -> None:
+        if self._has_sent_end:
+            self.close()
+        else:
+            self.reset("the peer's application dropped the stream without closing it")
 
     def fail(self, operations: int, error: VantageError) -> None:
         for operation in _OPERATIONS:
@@ -192,6 +204,7 @@ class Protocol:
     def __init__(self) -> None:
         self.output = bytearray()
         self.channels: dict[int, Channel] = {}
+        self.abandoned_channels: collections.deque[Channel] = collections.deque()
         self.error: VantageError | None = None
         self._decoder = _frames.FrameDecoder()
         self._next_channel_id = 1
@@ -237,7 +250,13 @@ class Protocol:
         self.channels.clear()
         self.output.clear()
 
+    def release_abandoned_channels(self) -> None:
+        """Runs before each new channel, so streams that were never closed do not accumulate."""
+        while self.abandoned_channels:
+            self.abandoned_channels.popleft().release_abandoned()
+
     def _open_channel(self, frame_type: FrameType, payload: bytes) -> Channel:
+        self.release_abandoned_channels()
         if self.error:
             raise VantageError(ErrorCode.UNREACHABLE, self.error.message)
         _check_size("request", len(payload), _frames.MAX_REQUEST_PAYLOAD_SIZE)

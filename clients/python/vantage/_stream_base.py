@@ -19,6 +19,9 @@ class StreamBase:
         self._connection = connection
         self._channel = channel
 
+    def __del__(self) -> None:
+        self._channel.abandon()
+
     @property
     def peer(self) -> Peer | None:
         """The opener of an accepted stream; None for a stream from connect()."""
