@@ -14,6 +14,7 @@ namespace {
 
 namespace json = boost::json;
 
+// Renewal begins at least 60 days before the expiry, so by then it has failed for a month.
 constexpr std::chrono::days kExpiryWarningPeriod{30};
 constexpr double kMaxClockOffsetSeconds = 60;
 // The limit on connections should exceed this count, and the open ones by this factor.

@@ -11,6 +11,7 @@
 namespace vantage {
 namespace {
 
+// Between updates of the bar, of plain lines, and of the route, which costs a status call.
 constexpr Duration kTerminalInterval = 250ms;
 constexpr Duration kPlainInterval = 2s;
 constexpr Duration kRouteInterval = 2s;

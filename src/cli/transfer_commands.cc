@@ -15,6 +15,7 @@ namespace {
 namespace json = boost::json;
 using transfer::Operation;
 
+// The progress display waits for this call, which a paused daemon never answers.
 constexpr Duration kStatusTimeout = 1s;
 
 struct TransferArguments {

@@ -11,6 +11,7 @@
 namespace vantage {
 namespace {
 
+// The text form of a 255-byte DNS name (RFC 1035, section 2.3.4).
 constexpr size_t kMaxHostNameSize = 253;
 
 // A name of digits and dots only is a malformed IPv4 address.

@@ -9,9 +9,11 @@
 namespace vantage {
 namespace {
 
+// An office that is down delays `vantage members` by this long.
 constexpr Duration kListTimeout = 4500ms;
 // These offices send every member; the others send only those that they have heard from.
 constexpr size_t kFullListOfficeCount = 2;
+// Both attempts end within the 10 s in which a revocation must spread.
 constexpr Duration kStoreTimeout = 4500ms;
 constexpr size_t kMaxStoreAttemptCount = 2;
 

@@ -6,6 +6,7 @@
 namespace vantage {
 namespace {
 
+// The status interval restarts at the minimum after a change, and backs off to the role's maximum.
 constexpr Duration kMinStatusInterval = 300ms;
 constexpr Duration kHomeStatusInterval = 20s;
 constexpr Duration kOfficeStatusInterval = 4s;
@@ -14,6 +15,7 @@ constexpr Duration kMinRecordSynchronizationInterval = 500ms;
 // A node that no office has answered by then asks other members for revocations.
 constexpr Duration kMemberContactDelay = 1s;
 constexpr size_t kMemberContactCount = 8;
+// Coalesces the records that change together.
 constexpr Duration kRecordAnnouncementDelay = 50ms;
 // Beyond this many changed records, homes get the digest and fetch the difference.
 constexpr size_t kMaxAnnouncedRecordCount = 48;
@@ -119,7 +121,7 @@ void Directory::HandleLinkUp(NodeId peer) {
 
 void Directory::Handle(NodeId peer, const StatusMessage& status) {
   const bool is_from_office = context_.IsOffice(peer);
-  if (status.wants_reply) {
+  if (status.requests_reply) {
     SendStatus(peer, false);
   } else {
     CompareStatus(peer, status);
@@ -174,9 +176,9 @@ StatusMessage Directory::CreateStatus() const {
           .wall_time = context_.runtime.GetWallTime()};
 }
 
-void Directory::SendStatus(NodeId peer, bool wants_reply) {
+void Directory::SendStatus(NodeId peer, bool requests_reply) {
   StatusMessage status = CreateStatus();
-  status.wants_reply = wants_reply;
+  status.requests_reply = requests_reply;
   if (const MemberRecordPtr held = context_.members.FindRecord(peer)) {
     status.held_fingerprint = held->GetFingerprint();
   }

@@ -51,7 +51,7 @@ class Directory {
   static constexpr size_t kMaxSmallMeshSize = 256;
 
   StatusMessage CreateStatus() const;
-  void SendStatus(NodeId peer, bool wants_reply);
+  void SendStatus(NodeId peer, bool requests_reply);
   void PollStatus();
   void CompareStatus(NodeId peer, const StatusMessage& status);
   void HandleComparison(NodeId peer);

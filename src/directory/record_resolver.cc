@@ -6,6 +6,7 @@
 namespace vantage {
 namespace {
 
+// Just under the 3 s within which a new stream without a route must fail.
 constexpr Duration kLookupTimeout = 2900ms;
 constexpr Duration kRetryInterval = 250ms;
 

@@ -10,6 +10,7 @@ constexpr std::string_view kRevocationsName = "revocations";
 constexpr std::string_view kRecordsName = "records";
 // Saved records only have to lead back into the mesh, and saving blocks the node.
 constexpr size_t kMaxSavedRecordCount = 128;
+// Records are saved this long after a change, and at most once per interval.
 constexpr Duration kRecordSaveDelay = 3s;
 constexpr Duration kRecordSaveInterval = 5min;
 constexpr Duration kSaveRetryInterval = 10s;

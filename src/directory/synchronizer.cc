@@ -6,6 +6,7 @@
 namespace vantage {
 namespace {
 
+// Up to this many fingerprints (2 KB) are sent whole, which saves the round trip for the digests.
 constexpr size_t kMaxUnbucketedCount = 256;
 constexpr size_t kItemsPerBucket = 16;
 constexpr size_t kMaxBucketCount = 16384;
@@ -15,6 +16,7 @@ constexpr size_t kMaxRequestItemCount = 32;
 // The items of a response are verified in batches, between which the node serves its traffic.
 constexpr size_t kImportBatchSize = 8;
 constexpr Duration kImportBatchInterval = 2ms;
+// Ends a synchronization whose items keep failing verification, and so keep differing.
 constexpr size_t kMaxRoundCount = 128;
 constexpr Duration kCallTimeout = 15s;
 

@@ -6,6 +6,8 @@
 namespace vantage {
 namespace {
 
+// Renewal begins 60 to 120 days before the expiry, so homes that joined together do not renew
+// together.
 constexpr Duration kMeanLeadTime = std::chrono::days(90);
 constexpr double kLeadTimeSpread = 1.0 / 3;
 // The expiry is a wall time, and the wall clock may step, so it is polled.
@@ -15,6 +17,7 @@ constexpr Duration kMaxRetryInterval = 1h;
 // This long before the expiry, and after it, requests repeat at the shorter interval.
 constexpr std::chrono::hours kNearExpiryPeriod{2};
 constexpr Duration kMaxRetryIntervalNearExpiry = 30s;
+// Anyone can forge a reply, and each costs signature verifications.
 constexpr int kMaxVerificationsPerRequest = 64;
 
 }  // namespace

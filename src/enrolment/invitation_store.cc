@@ -12,6 +12,8 @@ constexpr std::string_view kStateName = "invitations";
 constexpr uint8_t kFormatVersion = 1;
 // Bounds the sum of all invitations' uses, and so the size of the saved state.
 constexpr uint64_t kMaxTotalUseCount = 65'536;
+// An expired invitation stays this long, so that the names that it enrolled remain reserved and its
+// holder is told that it expired.
 constexpr std::chrono::days kRetentionPeriod{30};
 
 Invitation ReadInvitation(ByteReader& reader) {

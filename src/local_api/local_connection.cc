@@ -19,6 +19,8 @@ using local_protocol::FrameType;
 constexpr size_t kOutputLowWatermark = size_t{128} << 10;
 // A client that leaves this much unread has its requests left unread too.
 constexpr size_t kOutputHighWatermark = size_t{4} << 20;
+// Written data that waits for the core, over all clients. The limits below are per client or
+// listener.
 constexpr size_t kMaxPendingByteTotal = size_t{256} << 20;
 constexpr size_t kMaxPendingCallCount = 256;
 constexpr size_t kMaxListenerCount = 256;

@@ -7,6 +7,7 @@
 namespace vantage {
 namespace {
 
+// Unix seconds, for over 30,000 years.
 constexpr size_t kWallTimeSize = 5;
 constexpr WallTime kMaxWallTime{std::chrono::seconds((int64_t{1} << (8 * kWallTimeSize)) - 1)};
 

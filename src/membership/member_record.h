@@ -16,6 +16,7 @@
 
 namespace vantage {
 
+// A record travels in one datagram of the minimum size.
 inline constexpr size_t kMaxRecordSize = 1000;
 inline constexpr size_t kMaxRecordAddressCount = 4;
 inline constexpr size_t kMaxRendezvousOfficeCount = 3;

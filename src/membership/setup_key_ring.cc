@@ -8,6 +8,7 @@
 namespace vantage {
 namespace {
 
+// The next, current and previous key.
 constexpr size_t kMaxUsableKeyCount = 3;
 constexpr double kRotationSpread = 0.25;
 

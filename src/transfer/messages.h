@@ -22,7 +22,9 @@ inline constexpr size_t kMaxChunkSize = size_t{128} << 10;
 inline constexpr size_t kMaxInlineSize = size_t{64} << 10;
 // The sender lists at most this many entries beyond the last one that it has finished.
 inline constexpr size_t kEntryWindowSize = 16'384;
+// Below PATH_MAX, because the kernel resolves each path whole.
 inline constexpr size_t kMaxPathSize = 4000;
+// The sender keeps one descriptor open per level.
 inline constexpr size_t kMaxDirectoryDepth = 128;
 
 enum class MessageType : uint8_t {

@@ -11,6 +11,7 @@
 namespace vantage::transfer {
 namespace {
 
+// Each batch costs one sync of the file system.
 constexpr Duration kBatchInterval = 1s;
 // A full batch waits for the previous one, which holds the sender back to the disk's rate.
 constexpr size_t kMaxBatchSize = 16'384;

@@ -11,6 +11,7 @@
 namespace vantage::transfer {
 namespace {
 
+// Each transfer has a thread.
 constexpr size_t kMaxTransferCount = 1024;
 constexpr size_t kMaxPeerTransferCount = 64;
 constexpr Duration kRequestTimeout = 30s;

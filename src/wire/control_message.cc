@@ -13,7 +13,7 @@ constexpr Bandwidth kRateStep = Bandwidth::FromBytesPerSecond(1000);
 template <>
 struct FieldList<StatusMessage> {
   static void Visit(auto& codec, auto& status) {
-    codec(status.wants_reply, status.is_ready, status.revocation_digest, status.public_digest,
+    codec(status.requests_reply, status.is_ready, status.revocation_digest, status.public_digest,
           status.full_digest, status.member_count, status.held_fingerprint, status.observed_address,
           status.wall_time);
   }

@@ -16,7 +16,7 @@ namespace vantage {
 
 // A summary of the sender's directory. A digest is the XOR of the fingerprints in a set.
 struct StatusMessage {
-  bool wants_reply = false;
+  bool requests_reply = false;
   bool is_ready = false;
   uint64_t revocation_digest = 0;
   uint64_t public_digest = 0;

@@ -25,9 +25,9 @@ def add_observed_tunnel(add_tunnel):
     return add_tunnel(greet_and_receive), ending
 
 
-@pytest.mark.parametrize("victim", ["home", "office"])
+@pytest.mark.parametrize("stopped_node", ["home", "office"])
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
-def test_stopped_daemon_resets_both_applications(cluster, office, home, add_tunnel, victim,
+def test_stopped_daemon_resets_both_applications(cluster, office, home, add_tunnel, stopped_node,
                                                  signal_number):
     forward, server_ending = add_observed_tunnel(add_tunnel)
     for node in (office, home):
@@ -36,7 +36,7 @@ def test_stopped_daemon_resets_both_applications(cluster, office, home, add_tunn
 
     with connect(forward) as connection:
         receive_exactly(connection, 5)
-        {"home": home, "office": office}[victim].stop(signal_number)
+        {"home": home, "office": office}[stopped_node].stop(signal_number)
         assert receive_until_end(connection) == (b"", "reset")
     assert server_ending.result(2 * TIMEOUT) == (b"", "reset")
 

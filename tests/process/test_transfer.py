@@ -128,10 +128,10 @@ def test_rerun_resumes_after_the_command_was_killed(transfer):
     transfer.assert_copied()
 
 
-@pytest.mark.parametrize("victim", ["office", "home"])
-def test_transfer_resumes_by_itself_after_a_daemon_was_killed(transfer, victim, request):
+@pytest.mark.parametrize("stopped_node", ["office", "home"])
+def test_transfer_resumes_by_itself_after_a_daemon_was_killed(transfer, stopped_node, request):
     write_random_file(transfer.source, LARGE_SIZE * 2)
-    node = request.getfixturevalue(victim)
+    node = request.getfixturevalue(stopped_node)
     with transfer.start_paused(LARGE_SIZE // 2) as command:
         advance_to_checkpoint(transfer, command)
         [checkpoint] = transfer.destination_directory.glob(f"{STAGING_PATTERN}/*.checkpoint")

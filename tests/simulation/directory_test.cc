@@ -5,9 +5,9 @@
 #include <numeric>
 
 #include "network/test_scenarios.h"
-#include "router_test_support.h"
 #include "simulator/footprint.h"
 #include "simulator/workload_runner.h"
+#include "simulator_test_support.h"
 
 namespace vantage::testbed {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "network/test_scenarios.h"
-#include "router_test_support.h"
+#include "simulator_test_support.h"
 
 // Scenarios in which the node "home" opens a session to the node "office".
 namespace vantage::testbed {

@@ -10,9 +10,11 @@
 namespace vantage::testbed {
 namespace {
 
+// Each interval costs one max-min solution.
 constexpr size_t kMaxIntervalCount = 64;
 // A shorter stream has no meaningful rate of its own.
 constexpr Duration kMinStreamTime = 1s;
+// Of the bulk goodput. A node that sends less carries only control traffic, and is not reported.
 constexpr double kMinRelayShare = 0.01;
 
 struct StreamTotals {

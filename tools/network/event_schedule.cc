@@ -9,6 +9,7 @@
 namespace vantage::testbed {
 namespace {
 
+// A node is an active relay if it both sent and received this rate in the window before an event.
 constexpr Duration kTrafficWindow = 2s;
 constexpr Bandwidth kMinRelayRate = Bandwidth::FromMbps(0.25);
 

@@ -6,6 +6,7 @@ namespace vantage::testbed {
 namespace {
 
 constexpr Duration kReorderDelay = 10ms;
+// Disjoint ranges of FastRandom streams.
 constexpr uint64_t kUplinkStream = 1ULL << 40;
 constexpr uint64_t kDownlinkStream = 2ULL << 40;
 constexpr uint64_t kCoreStream = 3ULL << 40;

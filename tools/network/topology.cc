@@ -6,6 +6,7 @@
 namespace vantage::testbed {
 namespace {
 
+// A restarted node counts as down until it must be ready.
 constexpr Duration kStartupTime = 3s;
 // A 1,200-byte datagram with its IPv4 and UDP headers.
 constexpr uint32_t kMinUsableMtu = 1228;
