@@ -100,6 +100,7 @@ class Circuit {
   bool NeedsCopies() const {
     return IsInDoubt() || (is_opener_ && !IsConfirmed()) || runtime_.GetNow() < copy_until_;
   }
+  bool IsInteractiveWindowFull() const;
   // Packets get through, even if a relay is draining.
   bool IsAlive() const { return !health_.IsFailing() && !is_failing_at_peer_; }
   bool IsFailingOutbound() const { return health_.IsFailing(); }

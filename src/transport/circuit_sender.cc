@@ -37,14 +37,16 @@ bool Circuit::HasPacket(Lane lane) {
 }
 
 bool Circuit::HasInteractiveData() {
-  if (copies_[GetIndex(Lane::kInteractive)].empty() &&
-      !owner_.HasStreamData(*this, Lane::kInteractive)) {
-    return false;
-  }
+  return (!copies_[GetIndex(Lane::kInteractive)].empty() ||
+          owner_.HasStreamData(*this, Lane::kInteractive)) &&
+         !IsInteractiveWindowFull();
+}
+
+bool Circuit::IsInteractiveWindowFull() const {
   const auto in_flight =
       static_cast<double>(sent_[GetIndex(Lane::kInteractive)].GetBytesInFlight());
-  return identity_.route.empty() || in_flight < kMinInteractiveWindow ||
-         in_flight < GetInteractiveWindow();
+  return !identity_.route.empty() && in_flight >= kMinInteractiveWindow &&
+         in_flight >= GetInteractiveWindow();
 }
 
 // A relay's queue can outgrow the timeout before any round trip shows it, and retransmissions would

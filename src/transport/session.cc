@@ -89,6 +89,7 @@ void Session::DestroyCircuit(const Circuit& circuit) {
   (*position)->DeclareAllLost();
   interactive_ = interactive_ == &circuit ? nullptr : interactive_;
   standby_ = standby_ == &circuit ? nullptr : standby_;
+  can_overflow_ = false;
   bulk_.Remove(circuit);
   context_.circuits.erase(circuit.GetIdentity().id);
   circuits_.erase(position);
@@ -121,10 +122,24 @@ void Session::SelectCircuits() {
   const Circuit* assigned = roles_.standby ? FindCircuit(*roles_.standby) : nullptr;
   standby_ = FindBestCircuit(
       assigned != nullptr && !assigned->IsInDoubt() ? roles_.standby : std::nullopt, interactive_);
+  can_overflow_ = standby_ != nullptr && IsUsable(*standby_) && HasHomeRelay(*interactive_);
   bulk_.Assign(SelectBulkCircuits(is_opener_ ? roles_.push : roles_.pull));
   UpdateStall();
   ActivateLanes();
   HandleSelectionChange();
+}
+
+// Every node holds the records of all offices.
+bool Session::HasHomeRelay(const Circuit& circuit) const {
+  return std::ranges::any_of(circuit.GetIdentity().route, [this](NodeId relay) {
+    const MemberRecordPtr record = context_.members.FindRecord(relay);
+    return !record || !record->IsOffice();
+  });
+}
+
+// A home relays only a few Mbit/s, and routing needs seconds to notice that a burst exceeds that.
+bool Session::IsOverflowing() const {
+  return can_overflow_ && interactive_->IsInteractiveWindowFull();
 }
 
 void Session::ActivateLanes() {
@@ -223,6 +238,9 @@ void Session::HandleLaneReady(Lane lane) {
     }
   } else if (interactive_ != nullptr) {
     interactive_->Activate(lane);
+    if (IsOverflowing()) {
+      standby_->Activate(lane);
+    }
     UpdateBacklog();
   }
 }
@@ -245,7 +263,8 @@ bool Session::HasStreamData(const Circuit& circuit, Lane lane) {
     return false;
   }
   if (lane != Lane::kBulk) {
-    return &circuit == interactive_;
+    return &circuit == interactive_ ||
+           (&circuit == standby_ && lane == Lane::kInteractive && IsOverflowing());
   }
   return bulk_.CanSend(runtime_.GetNow(), circuit);
 }
@@ -256,7 +275,7 @@ void Session::HandleBulkTimeout(const Circuit& circuit) {
 }
 
 Circuit* Session::GetCopyTarget() const {
-  if (IsCongested() || admission_.IsOverloaded()) {
+  if (IsCongested() || admission_.IsOverloaded() || IsOverflowing()) {
     return nullptr;
   }
   if (runtime_.GetNow() < peer_alternative_until_) {
@@ -284,6 +303,10 @@ bool Session::WriteStreamFrames(Lane lane, size_t max_size, ByteWriter& writer,
   writer.Reserve(frames.GetSize());
   if (copy_target != nullptr && frames.GetSize() > 0) {
     copy_target->SendCopy(lane, frames.GetWritten());
+  }
+  // This packet may fill the window.
+  if (lane == Lane::kInteractive && can_overflow_) {
+    standby_->Activate(lane);
   }
   if (lane != Lane::kBulk) {
     admission_.AddSentBytes(frames.GetSize());

@@ -98,6 +98,9 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
 
   // Returns the best circuit but `excluded`: `preferred` if it works, else the fastest that does.
   Circuit* FindBestCircuit(std::optional<CircuitNumber> preferred, const Circuit* excluded) const;
+  bool HasHomeRelay(const Circuit& circuit) const;
+  // True if the standby should carry the interactive data that has to wait for a home relay.
+  bool IsOverflowing() const;
   bool CarriesOnlyProbes(const Circuit& circuit) const;
   // Returns the circuit that gets a copy of interactive packets now, or null.
   Circuit* GetCopyTarget() const;
@@ -110,6 +113,8 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
 
   bool is_opener_;
   bool is_closed_ = false;
+  // The interactive circuit has a home as relay, and the standby is usable.
+  bool can_overflow_ = false;
   Error close_reason_;
   StallTracker stall_{runtime_.GetNow()};
   // The peer recently sent interactive data on this other circuit, so it doubts the usual one.
