@@ -12,8 +12,6 @@ constexpr Duration kAnswerMargin = 100ms;
 constexpr Duration kUnknownRttAnswerTime = 400ms;
 constexpr Duration kConnectTimeout = 2500ms;
 constexpr Duration kRateAveragingTime = 2s;
-// Bulk adds less queueing than this to the interactive lanes; more shows an overloaded hop.
-constexpr Duration kNormalQueueDelay = 20ms;
 // A few replies that arrive together at a slow relay.
 constexpr Duration kNormalRelayWait = 100ms;
 
@@ -98,7 +96,14 @@ void CircuitTable::Refresh() {
   std::erase_if(circuits_, [&](const TrackedCircuit& circuit) {
     return find_metrics(circuit) == metrics.circuits.end();
   });
+  const bool is_restart = is_established_ && !metrics.is_established;
+  is_established_ = metrics.is_established;
   for (TrackedCircuit& circuit : circuits_) {
+    // A repeated handshake sets every circuit up again, and each needs its round trip for that.
+    if (is_restart) {
+      circuit.creation_time = context_.GetNow();
+      circuit.expected_rtt = std::max(circuit.expected_rtt, circuit.base_rtt);
+    }
     Update(circuit, *find_metrics(circuit), context_.GetNow() - refresh_time_);
   }
   refresh_time_ = context_.GetNow();
@@ -171,12 +176,14 @@ bool CircuitTable::IsImplicated(const Route& route) const {
   });
 }
 
-const TrackedCircuit* CircuitTable::Open(const RouteCandidate& candidate) {
+const TrackedCircuit* CircuitTable::Open(const RouteCandidate& candidate,
+                                         bool promises_large_gain) {
   if (const TrackedCircuit* existing = Find(candidate.route)) {
     return existing;
   }
-  ActionBudget& budget =
-      HasSharedOffice() ? context_.budgets.shared_office_circuits : context_.budgets.circuits;
+  ActionBudget& budget = HasSharedOffice() && !promises_large_gain
+                             ? context_.budgets.shared_office_circuits
+                             : context_.budgets.circuits;
   // A standby that fails again and again must not load a shared office without limit.
   const bool is_free = circuits_.empty() ||
                        (HasSharedOffice() ? opened_count_ : circuits_.size()) < kFreeCircuitCount;

@@ -74,8 +74,9 @@ class CircuitTable {
   bool IsImplicated(const Route& route) const;
 
   // Returns the circuit on the candidate's route, which it adds if necessary, or null if the
-  // session or the ActionBudget refuses.
-  const TrackedCircuit* Open(const RouteCandidate& candidate);
+  // session or the ActionBudget refuses. If `promises_large_gain`, a shared office's smaller
+  // budget does not apply.
+  const TrackedCircuit* Open(const RouteCandidate& candidate, bool promises_large_gain = false);
   // As Open(), but exempt from the ActionBudget. The caller limits the rate.
   const TrackedCircuit* OpenWithoutBudget(const RouteCandidate& candidate);
   // Tells the ranker what each removed circuit has shown.
@@ -93,6 +94,7 @@ class CircuitTable {
   Instant refresh_time_ = kDistantPast;
   RateMeter interactive_rate_{200ms};
   Instant downlink_overload_time_ = kDistantPast;
+  bool is_established_ = false;
   size_t opened_count_ = 0;
   size_t stream_count_ = 0;
   Instant last_activity_time_;

@@ -20,7 +20,8 @@ constexpr Duration kFlapInterval = 10s;
 constexpr Duration kFailoverDelay = 500ms;
 constexpr Duration kMaxRecoveryWait = 60s;
 constexpr double kStandbySwitchGain = 0.25;
-constexpr Duration kHomeStandbyPenalty = 1s;
+// Exceeds the cost of any usable route, so that a standby's tier decides before its cost.
+constexpr Duration kStandbyTierPenalty = 10s;
 
 constexpr size_t kMaxTrialCount = 3;
 constexpr size_t kTrialProbeCount = 2;
@@ -41,6 +42,7 @@ InteractivePlanner::InteractivePlanner(const RoutingContext& context, CircuitTab
     : context_(context),
       circuits_(circuits),
       ranker_(ranker),
+      standby_claim_(context.standby_relays),
       switch_delay_(kMinSwitchDelay),
       race_interval_(kMinRaceInterval) {
   StartConvergence();
@@ -73,6 +75,8 @@ void InteractivePlanner::Update() {
     ReplaceBrokenRoute(*current);
   }
   UpdateStandby();
+  standby_claim_.Set(standby_ && !standby_->empty() ? std::optional(standby_->front())
+                                                    : std::nullopt);
   current = circuits_.Find(route_);
   if (current->IsWorking()) {
     race_interval_ = kMinRaceInterval;
@@ -146,6 +150,7 @@ void InteractivePlanner::ReplaceBrokenRoute(const TrackedCircuit& current) {
     const bool is_flapping = now < last_failure_time_ + kFlapInterval + 2 * switch_delay_;
     switch_delay_ = is_flapping ? std::min(2 * switch_delay_, kMaxSwitchDelay) : kMinSwitchDelay;
     last_failure_time_ = now;
+    ranker_.ExpectChanges();
   }
   SetRoute(best->route);
 }
@@ -215,16 +220,27 @@ void InteractivePlanner::OpenTrials(const TrackedCircuit& current) {
     if (!candidate.is_suspect && (candidate.is_estimated || candidate.route.empty()) &&
         IsImprovement(candidate.route, candidate.cost, current) &&
         circuits_.Find(candidate.route) == nullptr && !circuits_.IsImplicated(candidate.route)) {
-      circuits_.Open(candidate);
+      circuits_.Open(candidate, candidate.cost < Scale(current.cost, 1 - kHoldDownSwitchGain));
       ++trial_count;
     }
   }
 }
 
-// Copies and probes would load a home's narrow link, so a home is a standby only as a last resort:
-// never for the direct path, whose faults a near home shares.
+// A near home shares the faults of the direct path.
 bool InteractivePlanner::CanBeStandby(const Route& route, bool has_home_relay) const {
   return route != route_ && !ShareRelay(route, route_) && !(has_home_relay && route_.empty());
+}
+
+// Copies and probes would load a home's narrow link, so a home is the last resort. The sessions of
+// a whole city can fail over together, and would overload the path to its nearest office, so each
+// session of a node prefers a first hop of its own.
+Duration InteractivePlanner::GetStandbyPenalty(const Route& route, bool has_home_relay,
+                                               bool is_measured) const {
+  if (has_home_relay) {
+    return 2 * kStandbyTierPenalty;
+  }
+  const bool is_shared = !route.empty() && standby_claim_.IsHeldByOthers(route.front());
+  return is_measured && !is_shared ? Duration::zero() : kStandbyTierPenalty;
 }
 
 void InteractivePlanner::UpdateStandby() {
@@ -233,8 +249,12 @@ void InteractivePlanner::UpdateStandby() {
     standby_.reset();
     return;
   }
-  const auto get_rank = [](bool has_home_relay, Duration cost) {
-    return has_home_relay ? cost + kHomeStandbyPenalty : cost;
+  const auto get_rank = [this](const TrackedCircuit& circuit, double cost_factor) {
+    return GetStandbyPenalty(circuit.route, circuit.has_home_relay, /*is_measured=*/true) +
+           Scale(circuit.cost, cost_factor);
+  };
+  const auto get_penalty = [this](const RouteCandidate& candidate) {
+    return GetStandbyPenalty(candidate.route, candidate.has_home_relay, candidate.is_estimated);
   };
   const TrackedCircuit* standby = standby_ ? circuits_.Find(*standby_) : nullptr;
   if (standby != nullptr && (standby->state == CircuitState::kRefused ||
@@ -243,11 +263,10 @@ void InteractivePlanner::UpdateStandby() {
   }
   const bool is_usable = standby != nullptr && standby->IsWorking();
   const Duration threshold =
-      is_usable ? get_rank(standby->has_home_relay, Scale(standby->cost, 1 - kStandbySwitchGain))
-                : Duration::max();
+      is_usable ? get_rank(*standby, 1 - kStandbySwitchGain) : Duration::max();
   if (const TrackedCircuit* better = FindBest([&](const TrackedCircuit& circuit) {
         return CanBeStandby(circuit.route, circuit.has_home_relay) &&
-               get_rank(circuit.has_home_relay, circuit.cost) < threshold;
+               get_rank(circuit, 1) < threshold;
       })) {
     standby_ = better->route;
     return;
@@ -260,16 +279,15 @@ void InteractivePlanner::UpdateStandby() {
   }
   const RouteCandidate* best = nullptr;
   for (const RouteCandidate& candidate : ranker_.ListCandidates()) {
-    if ((best == nullptr || (best->has_home_relay && !candidate.has_home_relay)) &&
-        !candidate.is_suspect && CanBeStandby(candidate.route, candidate.has_home_relay) &&
+    if ((best == nullptr || get_penalty(candidate) < get_penalty(*best)) && !candidate.is_suspect &&
+        CanBeStandby(candidate.route, candidate.has_home_relay) &&
         !circuits_.IsImplicated(candidate.route)) {
       best = &candidate;
     }
   }
   if (best != nullptr && !is_usable && circuits_.Open(*best) != nullptr) {
     standby_ = best->route;
-  } else if (best != nullptr && best->is_estimated &&
-             get_rank(best->has_home_relay, best->cost) < threshold) {
+  } else if (best != nullptr && best->is_estimated && get_penalty(*best) + best->cost < threshold) {
     circuits_.Open(*best);
   }
 }

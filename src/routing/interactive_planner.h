@@ -40,6 +40,8 @@ class InteractivePlanner {
   void CheckDirectPath();
   void OpenTrials(const TrackedCircuit& current);
   bool CanBeStandby(const Route& route, bool has_home_relay) const;
+  // Added to a route's cost when standbys are compared.
+  Duration GetStandbyPenalty(const Route& route, bool has_home_relay, bool is_measured) const;
   void UpdateStandby();
   void RaceCandidates();
   std::vector<RouteCandidate> SelectRaceCandidates(size_t max_count);
@@ -49,6 +51,7 @@ class InteractivePlanner {
   RouteRanker& ranker_;
   Route route_;
   std::optional<Route> standby_;
+  RelayClaim standby_claim_;
   // The route that a failure displaced. It returns without a hold-down.
   std::optional<Route> displaced_route_;
   Instant convergence_end_;

@@ -130,8 +130,9 @@ void NeighborSelector::HandleLinkUp(NodeId peer) {
 }
 
 // The link to a member that is not selected expires when idle, which says nothing about the path.
+// One that still exists has failed, and a home's other sessions should not try it as a relay.
 void NeighborSelector::HandleLinkDown(NodeId peer) {
-  if (IsSelected(peer)) {
+  if (IsSelected(peer) || (!context_.is_office && context_.neighbors.GetLinkMetrics(peer))) {
     links_.RecordProbe(peer, std::nullopt);
     prober_.Probe(peer);
   }

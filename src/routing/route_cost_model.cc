@@ -25,6 +25,8 @@ constexpr Duration kErrorOffset = 40ms;
 constexpr double kTypicalMessageSize = 10'000;
 // The slowest supported access link, less the error of its packet trains.
 constexpr Bandwidth kMinAccessRate = Bandwidth::FromMbps(4);
+// A standing queue on a narrow path means that it is full, and losses cost more than the wait.
+constexpr int kQueueWeight = 4;
 // Bounds the cost of a home at 400 message times.
 constexpr double kMaxUtilization = 0.95;
 // Spans several requests at the lowest rate that can overload a home.
@@ -102,13 +104,21 @@ Duration RouteCostModel::ComputeHomeCost(const Route& route) const {
 // Only a rate below that of any access link is certain to be the path's own. The cost rises to a
 // whole message time at half that rate, so noise near the threshold changes little.
 Duration RouteCostModel::ComputeNarrowPathCost(const Route& route) const {
+  // A collocated relay reaches the next node over the same path as this node does.
+  const auto remote = std::ranges::find_if(route, [this](NodeId relay) {
+    const LinkMap::Measurement* measurement = context_.links.FindMeasurement(relay);
+    return measurement == nullptr || measurement->link.is_office ||
+           measurement->link.rtt >= kMaxCollocatedRtt;
+  });
   const std::optional<LinkMetrics> link =
-      context_.control.FindLink(route.empty() ? peer_ : route.front());
+      context_.control.FindLink(remote == route.end() ? peer_ : *remote);
   if (!link || link->inbound_peak_rate <= Bandwidth()) {
     return {};
   }
-  return Scale(link->inbound_peak_rate.GetTransferTime(kTypicalMessageSize),
-               std::clamp(2 * (1 - (link->inbound_peak_rate / kMinAccessRate)), 0.0, 1.0));
+  const Duration excess_delay = std::max(link->inbound_queue_delay - kNormalQueueDelay, Duration());
+  return Scale(
+      link->inbound_peak_rate.GetTransferTime(kTypicalMessageSize) + (kQueueWeight * excess_delay),
+      std::clamp(2 * (1 - (link->inbound_peak_rate / kMinAccessRate)), 0.0, 1.0));
 }
 
 bool RouteCostModel::RecordInteractiveBytes(uint64_t byte_count) {

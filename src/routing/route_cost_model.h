@@ -9,6 +9,9 @@
 
 namespace vantage {
 
+// Bulk adds less queueing than this to the interactive lanes; more shows an overloaded hop.
+inline constexpr Duration kNormalQueueDelay = 20ms;
+
 // Predicts the time of one session's requests on a route. Bulk load does not enter, so it cannot
 // make interactive routes oscillate.
 class RouteCostModel {

@@ -116,9 +116,10 @@ class Router::Components final : public NeighborObserver {
   NeighborSelector neighbor_selector{context, directory, links, prober};
   ConfirmedBottlenecks bottlenecks;
   ActionBudgets budgets;
-  RoutingContext routing{context,      config.tuning, rpc,      resolver,
-                         links,        prober,        exchange, neighbor_selector,
-                         hole_puncher, bottlenecks,   budgets,  directory};
+  RelayClaims standby_relays;
+  RoutingContext routing{
+      context,           config.tuning, rpc,         resolver, links,          prober,   exchange,
+      neighbor_selector, hole_puncher,  bottlenecks, budgets,  standby_relays, directory};
   StallNotifier stall_notifier{context, directory, [this](NodeId responder, NodeId office) {
                                  route_selector.HandleStallNotice(responder, office);
                                }};

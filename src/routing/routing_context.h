@@ -11,6 +11,7 @@
 #include "routing/link_exchange.h"
 #include "routing/link_map.h"
 #include "routing/neighbor_selector.h"
+#include "routing/relay_claim.h"
 #include "routing/rtt_prober.h"
 
 namespace vantage {
@@ -46,6 +47,8 @@ struct RoutingContext {
   HolePuncher& hole_puncher;
   ConfirmedBottlenecks& bottlenecks;
   ActionBudgets& budgets;
+  // The first relays of the sessions' standbys.
+  RelayClaims& standby_relays;
   const Directory& directory;
 
   const MeshLimits& GetMeshLimits() const {
