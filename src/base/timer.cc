@@ -12,57 +12,72 @@ constexpr int kLatenessSampleCount = 128;
 constexpr Duration kMaxLatenessSample = 5ms;
 // Half the depth of a binary heap, and the children that are compared are adjacent in memory.
 constexpr size_t kHeapArity = 4;
+// Above the timeouts of packets in flight, and below the intervals of keepalives.
+constexpr Duration kMinDistantDelay = 1s;
 
 }  // namespace
 
 void Timer::ArmAt(Instant deadline) {
-  if (deadline < kDistantFuture) {
-    if (!IsArmed()) {
-      heap_index_ = runtime_.heap_.size();
-      runtime_.heap_.emplace_back();
-    }
-    runtime_.ReplaceEntry(heap_index_, {deadline, runtime_.next_sequence_++, this});
-  } else if (IsArmed()) {
-    runtime_.RemoveEntry(heap_index_);
+  deadline = std::min(deadline, kDistantFuture);
+  if (!IsArmed() && deadline == kDistantFuture) {
+    return;
   }
-  deadline_ = std::min(deadline, kDistantFuture);
+  const bool is_distant = deadline >= runtime_.GetNow() + kMinDistantDelay;
+  const TimerHeap::Entry entry{deadline, runtime_.next_sequence_++, this};
+  if (IsArmed() && deadline < kDistantFuture && is_distant == is_distant_) {
+    runtime_.GetHeap(is_distant).ReplaceEntry(heap_index_, entry);
+  } else {
+    if (IsArmed()) {
+      runtime_.GetHeap(is_distant_).RemoveEntry(heap_index_);
+    }
+    if (deadline < kDistantFuture) {
+      runtime_.GetHeap(is_distant).AddEntry(entry);
+    }
+  }
+  deadline_ = deadline;
+  is_distant_ = is_distant;
 }
 
 void Timer::ArmAfter(Duration delay) { ArmAt(runtime_.GetNow() + delay); }
 
-Runtime::~Runtime() {
-  for (const HeapEntry& entry : heap_) {
+TimerHeap::~TimerHeap() {
+  for (const Entry& entry : entries_) {
     entry.timer->deadline_ = kDistantFuture;
   }
 }
 
-void Runtime::ReplaceEntry(size_t index, HeapEntry entry) {
+void TimerHeap::AddEntry(Entry entry) {
+  entries_.emplace_back();
+  ReplaceEntry(entries_.size() - 1, entry);
+}
+
+void TimerHeap::ReplaceEntry(size_t index, Entry entry) {
   const auto fill_from = [&](size_t source_index) {
-    heap_[index] = heap_[source_index];
-    heap_[index].timer->heap_index_ = index;
+    entries_[index] = entries_[source_index];
+    entries_[index].timer->heap_index_ = static_cast<uint32_t>(index);
     index = source_index;
   };
-  while (index > 0 && entry < heap_[(index - 1) / kHeapArity]) {
+  while (index > 0 && entry < entries_[(index - 1) / kHeapArity]) {
     fill_from((index - 1) / kHeapArity);
   }
-  while ((index * kHeapArity) + 1 < heap_.size()) {
+  while ((index * kHeapArity) + 1 < entries_.size()) {
     const size_t first_child = (index * kHeapArity) + 1;
-    const auto children =
-        std::span(heap_).subspan(first_child, std::min(kHeapArity, heap_.size() - first_child));
-    const HeapEntry& earliest = *std::ranges::min_element(children, std::less());
+    const auto children = std::span(entries_).subspan(
+        first_child, std::min(kHeapArity, entries_.size() - first_child));
+    const Entry& earliest = *std::ranges::min_element(children, std::less());
     if (entry < earliest) {
       break;
     }
-    fill_from(&earliest - heap_.data());
+    fill_from(&earliest - entries_.data());
   }
-  heap_[index] = entry;
-  entry.timer->heap_index_ = index;
+  entries_[index] = entry;
+  entry.timer->heap_index_ = static_cast<uint32_t>(index);
 }
 
-void Runtime::RemoveEntry(size_t index) {
-  const HeapEntry last = heap_.back();
-  heap_.pop_back();
-  if (index < heap_.size()) {
+void TimerHeap::RemoveEntry(size_t index) {
+  const Entry last = entries_.back();
+  entries_.pop_back();
+  if (index < entries_.size()) {
     ReplaceEntry(index, last);
   }
 }
@@ -74,7 +89,7 @@ void Runtime::RunExpiredTimers() {
   }
   last_run_time_ = now_;
   while (GetNextDeadline() <= now_) {
-    Timer& timer = *heap_.front().timer;
+    Timer& timer = *std::min(near_timers_.GetFront(), distant_timers_.GetFront()).timer;
     timer.Cancel();
     timer.callback_();
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -12,6 +13,39 @@
 namespace vantage {
 
 class Runtime;
+class Timer;
+
+// The armed timers of a Runtime, in a d-ary min-heap. The keys are in the array, because following
+// a pointer to each of an office's tens of thousands of timers misses the cache.
+class TimerHeap {
+ public:
+  struct Entry {
+    Instant deadline = kDistantFuture;
+    // Orders timers of equal deadline by when they were armed.
+    uint64_t sequence = 0;
+    Timer* timer = nullptr;
+
+    bool operator<(const Entry& other) const {
+      return std::pair(deadline, sequence) < std::pair(other.deadline, other.sequence);
+    }
+  };
+
+  TimerHeap() = default;
+  TimerHeap(const TimerHeap&) = delete;
+  TimerHeap& operator=(const TimerHeap&) = delete;
+  // Cancels the timers, which may then be destroyed later.
+  ~TimerHeap();
+
+  // Returns a default Entry if the heap is empty.
+  Entry GetFront() const { return entries_.empty() ? Entry() : entries_.front(); }
+  void AddEntry(Entry entry);
+  // Overwrites the entry at `index` with `entry`, and restores the heap's order.
+  void ReplaceEntry(size_t index, Entry entry);
+  void RemoveEntry(size_t index);
+
+ private:
+  std::vector<Entry> entries_;
+};
 
 // A one-shot timer, cancelled on destruction. The callback may re-arm or destroy its own timer; it
 // must not use its captures after destroying it.
@@ -39,12 +73,14 @@ class Timer {
 
  private:
   friend class Runtime;
+  friend class TimerHeap;
 
   Runtime& runtime_;
   std::function<void()> callback_;
   Instant deadline_ = kDistantFuture;
-  // Into Runtime::heap_, while the timer is armed.
-  size_t heap_index_ = 0;
+  // Where the timer's entry is, while it is armed.
+  uint32_t heap_index_ = 0;
+  bool is_distant_ = false;
 };
 
 // The time, timers and randomness of one node. The owner sets the time; nothing here reads a clock.
@@ -55,7 +91,7 @@ class Runtime {
   Runtime(const Runtime&) = delete;
   Runtime& operator=(const Runtime&) = delete;
   // Cancels the timers, which may then be destroyed later.
-  ~Runtime();
+  ~Runtime() = default;
 
   Instant GetNow() const { return now_; }
   WallTime GetWallTime() const { return wall_time_; }
@@ -72,35 +108,23 @@ class Runtime {
   Duration GetMeanLateness() const { return mean_lateness_; }
   // Returns kDistantFuture if no timer is armed.
   Instant GetNextDeadline() const {
-    return heap_.empty() ? kDistantFuture : heap_.front().deadline;
+    return std::min(near_timers_.GetFront().deadline, distant_timers_.GetFront().deadline);
   }
 
  private:
   friend class Timer;
 
-  struct HeapEntry {
-    Instant deadline;
-    // Orders timers of equal deadline by when they were armed.
-    uint64_t sequence = 0;
-    Timer* timer = nullptr;
-
-    bool operator<(const HeapEntry& other) const {
-      return std::pair(deadline, sequence) < std::pair(other.deadline, other.sequence);
-    }
-  };
-
-  // Overwrites the entry at `index` with `entry`, and restores the heap's order.
-  void ReplaceEntry(size_t index, HeapEntry entry);
-  void RemoveEntry(size_t index);
+  TimerHeap& GetHeap(bool is_distant) { return is_distant ? distant_timers_ : near_timers_; }
 
   RandomSource& random_;
   Instant now_;
   WallTime wall_time_;
   Instant last_run_time_ = kDistantFuture;
   Duration mean_lateness_{};
-  // A d-ary min-heap. The keys are in the array, because following a pointer to each of an office's
-  // tens of thousands of timers misses the cache.
-  std::vector<HeapEntry> heap_;
+  // Most timers of a large node are those of idle peers, and most changes are to others. Kept
+  // apart, the idle ones are not moved by those changes.
+  TimerHeap near_timers_;
+  TimerHeap distant_timers_;
   uint64_t next_sequence_ = 0;
 };
 

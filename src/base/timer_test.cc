@@ -94,14 +94,14 @@ TEST_F(TimerTest, ManyTimersRunInDeadlineOrderAfterRandomChanges) {
     if (random() % 4 == 0) {
       timers[index].Cancel();
     } else {
-      timers[index].ArmAfter(1ms * static_cast<int>(random() % 100));
+      timers[index].ArmAfter(20ms * static_cast<int>(random() % 100));
       expected_order.push_back(index);
     }
   }
   std::ranges::stable_sort(expected_order, {},
                            [&](size_t index) { return timers[index].GetDeadline(); });
 
-  RunAt(1s);
+  RunAt(2s);
 
   EXPECT_EQ(run_order, expected_order);
 }
