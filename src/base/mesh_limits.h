@@ -50,8 +50,6 @@ struct MeshLimits {
   int jitter_probe_count = 14;
   // A link to or from an office searches for its MTU once it has sent this much.
   uint64_t min_calibrated_bytes = 0;
-  // A handshake costs about 0.35 ms, so the default is about a third of a core.
-  double max_handshakes_per_second = 1000;
   // Of sessions whose responder is an office.
   SessionLimits office_session;
   // The same while the office, or the opener's next hop, reports overload. The overload then causes
@@ -86,7 +84,6 @@ inline constexpr MeshLimits kLargeMeshLimits = [] {
                     .silent_send_interval = 600ms,
                     .jitter_probe_count = 0,
                     .min_calibrated_bytes = 100'000,
-                    .max_handshakes_per_second = 1800,
                     .office_session = kSession,
                     .overloaded_office_session = overloaded_session};
 }();

@@ -7,8 +7,7 @@ namespace {
 
 // Building and sending a full batch takes about this long, and the controllers tolerate it.
 constexpr Duration kMaxNormalDelay = 300us;
-// Longer than a link's feedback takes. It bounds the log at kRetentionTime / kMaxNormalDelay
-// entries.
+// Longer than a link's feedback takes.
 constexpr Duration kRetentionTime = 1s;
 
 }  // namespace
@@ -24,10 +23,10 @@ void SendDelayLog::AddBatch(Instant first_timestamp, Instant departure_time) {
 }
 
 Duration SendDelayLog::GetDelay(Instant timestamp) const {
-  const auto batch = std::ranges::upper_bound(late_batches_, timestamp, {}, &Batch::departure_time);
-  return batch != late_batches_.end() && batch->first_timestamp <= timestamp
-             ? batch->departure_time - timestamp
-             : Duration();
+  const auto next = std::ranges::upper_bound(late_batches_, timestamp, {}, &Batch::first_timestamp);
+  return next == late_batches_.begin()
+             ? Duration()
+             : std::max(Duration(), std::prev(next)->departure_time - timestamp);
 }
 
 }  // namespace vantage

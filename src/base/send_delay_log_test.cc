@@ -20,5 +20,13 @@ TEST(SendDelayLogTest, ReportsOnlyRecentLateBatches) {
   EXPECT_EQ(log.GetDelay(Instant(11ms)), 0ms);
 }
 
+TEST(SendDelayLogTest, BatchThatQueuedBehindAnotherHasItsOwnDelay) {
+  SendDelayLog log;
+  log.AddBatch(Instant(10ms), Instant(15ms));
+  log.AddBatch(Instant(11ms), Instant(17ms));
+  EXPECT_EQ(log.GetDelay(Instant(10ms)), 5ms);
+  EXPECT_EQ(log.GetDelay(Instant(11ms)), 6ms);
+}
+
 }  // namespace
 }  // namespace vantage

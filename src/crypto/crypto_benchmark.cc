@@ -48,7 +48,8 @@ void MeasureHandshake(benchmark::State& state) {
   while (state.KeepRunning()) {
     const auto initiator = NoiseInitiator::Create(key, key.GetPublicKey(), {}, payload, random);
     const auto responder = NoiseResponder::ReadMessage1(key, {}, initiator->GetMessage1());
-    benchmark::DoNotOptimize(initiator->ReadMessage2(responder->WriteMessage2({}, random).output));
+    benchmark::DoNotOptimize(
+        initiator->ReadMessage2(responder->WriteMessage2({}, DhKeyPair::Generate(random)).output));
   }
 }
 BENCHMARK(MeasureHandshake);

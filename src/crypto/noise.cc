@@ -92,9 +92,9 @@ Result<NoiseResponder> NoiseResponder::ReadMessage1(const DhKeyPair& static_key,
   return responder;
 }
 
-NoiseCompletion NoiseResponder::WriteMessage2(ByteView payload, RandomSource& random) const {
+NoiseCompletion NoiseResponder::WriteMessage2(ByteView payload,
+                                              const DhKeyPair& ephemeral_key) const {
   NoiseSymmetricState state = state_;
-  const DhKeyPair ephemeral_key = DhKeyPair::Generate(random);
   Bytes message = CopyBytes(ephemeral_key.GetPublicKey().bytes);
   state.MixHash(message);
   CheckInvariant(state.MixSharedSecret(ephemeral_key, initiator_ephemeral_key_) &&

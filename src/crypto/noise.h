@@ -70,8 +70,8 @@ class NoiseResponder {
   const Secret& GetEarlySecret() const { return early_secret_; }
   const Sha256Digest& GetHandshakeHash() const { return state_.GetHash(); }
 
-  // Each call draws a new ephemeral key: call once and retransmit the same bytes.
-  NoiseCompletion WriteMessage2(ByteView payload, RandomSource& random) const;
+  // `ephemeral_key` must be new: call once and retransmit the same bytes.
+  NoiseCompletion WriteMessage2(ByteView payload, const DhKeyPair& ephemeral_key) const;
 
  private:
   explicit NoiseResponder(ByteView prologue) : state_(prologue) {}

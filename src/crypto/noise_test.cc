@@ -18,7 +18,7 @@ class NoiseTest : public testing::Test {
                                                      AsBytes("prologue"), AsBytes("one"), random_)
                                   .value();
   NoiseResponder responder_ = ReadMessage1(initiator_.GetMessage1()).value();
-  NoiseCompletion reply_ = responder_.WriteMessage2(AsBytes("two"), random_);
+  NoiseCompletion reply_ = responder_.WriteMessage2(AsBytes("two"), DhKeyPair::Generate(random_));
 };
 
 TEST_F(NoiseTest, BothSidesAgree) {
@@ -38,7 +38,8 @@ TEST_F(NoiseTest, BothSidesAgree) {
 TEST_F(NoiseTest, ReplayRepeatsTheEarlySecretButNotTheFinalSecret) {
   const NoiseResponder second = ReadMessage1(initiator_.GetMessage1()).value();
   EXPECT_EQ(second.GetEarlySecret(), responder_.GetEarlySecret());
-  EXPECT_NE(second.WriteMessage2(AsBytes("two"), random_).final_secret, reply_.final_secret);
+  EXPECT_NE(second.WriteMessage2(AsBytes("two"), DhKeyPair::Generate(random_)).final_secret,
+            reply_.final_secret);
 }
 
 TEST_F(NoiseTest, RejectsModifiedMessage1) {

@@ -18,8 +18,10 @@
 #include "gateway/gateway.h"
 #include "identity/state_directory.h"
 #include "io/mesh_socket.h"
+#include "io/signal_watcher.h"
 #include "io/socket.h"
 #include "io/socket_address.h"
+#include "io/worker_pool.h"
 #include "local_api/local_api_server.h"
 #include "monitoring/monitoring_server.h"
 #include "node/node.h"
@@ -40,6 +42,10 @@ constexpr size_t kMaxReservedDescriptorCount = 512;
 // The heap is trimmed once stream memory has fallen by half and by this much.
 constexpr size_t kMinTrimSize = size_t{4} << 20;
 constexpr size_t kApproximateStreamSize = 1024;
+// Together they compute handshakes about as fast as the event loop can set up their sessions.
+constexpr size_t kMaxHandshakeThreadCount = 3;
+// The descriptor table is allocated at start for an office's streams, and at a home for this many.
+constexpr size_t kReservedHomeDescriptorCount = 4096;
 
 class Daemon {
  public:
@@ -55,11 +61,8 @@ class Daemon {
         local_addresses_(ListLocalAddresses(config_.listen)) {}
 
   Result<> Run() {
-    loop_.AddSignalHandler(SIGHUP, [this] { Reload(); });
-    loop_.AddSignalHandler(SIGTERM, [this] { AdvanceShutdown(); });
-    loop_.AddSignalHandler(SIGINT, [this] { AdvanceShutdown(); });
     seeds_.SetSeeds(config_.seeds);
-    node_.emplace(loop_.GetRuntime(), socket_, state_store_, identity_,
+    node_.emplace(loop_.GetRuntime(), socket_, state_store_, handshake_workers_, identity_,
                   std::make_shared<VerificationCache>(), BuildNodeConfig());
     services_.emplace(node_->GetStreams(), [this] { is_node_config_stale_ = true; });
     if (Result<> result = StartServers(); !result) {
@@ -111,8 +114,9 @@ class Daemon {
     }
     monitoring_address_ = *config_.metrics_listen;
     return ListenTcp(monitoring_address_).map([this](Descriptor listener) {
-      monitoring_server_.emplace(loop_, std::move(listener),
-                                 [this] { return BuildStatusReport(GetView()); });
+      monitoring_server_.emplace(loop_, std::move(listener), [this](const auto& callback) {
+        callback(BuildStatusReport(GetView()));
+      });
     });
   }
 
@@ -249,12 +253,16 @@ class Daemon {
   Config config_;
   Identity identity_;
   EventLoop loop_;
+  SignalWatcher signals_{loop_, {SIGHUP, SIGTERM, SIGINT}, [this](int signal_number) {
+                           signal_number == SIGHUP ? Reload() : AdvanceShutdown();
+                         }};
   FileStateStore state_store_;
   MeshSocket socket_;
   std::vector<SocketAddress> local_addresses_;
   bool is_node_config_stale_ = false;
   SeedList seeds_{loop_, [this] { is_node_config_stale_ = true; }};
   std::optional<Node> node_;
+  WorkerPool handshake_workers_{loop_, kMaxHandshakeThreadCount};
   std::optional<ServiceRegistry> services_;
   std::optional<Gateway> gateway_;
   std::optional<EnrolmentService> enrolment_;
@@ -292,6 +300,9 @@ Result<> RunDaemon(const std::filesystem::path& config_path, const Config& confi
   if (const Result<> validity = identity->certificate.CheckExpiry(ReadWallClock()); !validity) {
     spdlog::error("{}; members refuse this node until it is renewed", validity.error().message);
   }
+  ReserveDescriptors(std::min(RaiseDescriptorLimit(), identity->certificate.role == Role::kOffice
+                                                          ? config.max_streams
+                                                          : kReservedHomeDescriptorCount));
   return MeshSocket::Bind(config.listen).and_then([&](Descriptor socket) {
     return Daemon(config_path, config, std::move(*identity), std::move(socket)).Run();
   });

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "gateway/owning_list.h"
 #include "io/event_loop.h"
+#include "io/worker_pool.h"
 #include "stream/stream_host.h"
 
 namespace vantage {
@@ -43,6 +44,9 @@ struct GatewayContext {
   FailureLog failures{loop.GetRuntime()};
   // They outlive the forward or service that created them, so a reload does not end them.
   OwningList connections;
+  // Connects to services while the loop is busy. On loopback, connect() runs both ends of the TCP
+  // handshake, which costs as much as ten datagrams.
+  WorkerPool connector{loop, /*max_thread_count=*/1};
 };
 
 // An element of GatewayContext::connections that counts as one socket.

@@ -20,6 +20,24 @@ constexpr int64_t kMaxConnectionsFromDefaultSource = 4096;
 constexpr uint32_t kFirstExtraSource = 0x7f'01'00'01;
 constexpr uint32_t kExtraSourceCount = 128;
 
+// Starts one TCP connection. Any thread may run it.
+struct ConnectionAttempt {
+  void Run() {
+    if (prefers_default_source) {
+      socket = ConnectTcp(target, std::nullopt);
+    }
+    if (extra_source &&
+        (!prefers_default_source || (!socket && socket.error().code == ErrorCode::kOverloaded))) {
+      socket = ConnectTcp(target, extra_source);
+    }
+  }
+
+  SocketAddress target;
+  std::optional<SocketAddress> extra_source;
+  bool prefers_default_source = true;
+  Result<Descriptor> socket;
+};
+
 }  // namespace
 
 // Outlives the ServiceTarget while connections are pending.
@@ -29,16 +47,14 @@ struct ServiceTarget::SharedState {
     context.streams.Refuse(stream, error);
   }
 
-  Result<Descriptor> Connect(const SocketAddress& target) {
-    const bool has_extra_sources = target.IsIpv4() && IsLoopback(target);
-    if (!has_extra_sources || label.use_count() <= kMaxConnectionsFromDefaultSource) {
-      Result<Descriptor> socket = ConnectTcp(target, std::nullopt);
-      if (socket || !has_extra_sources || socket.error().code != ErrorCode::kOverloaded) {
-        return socket;
-      }
+  std::shared_ptr<ConnectionAttempt> PrepareAttempt(const SocketAddress& target) {
+    auto attempt = std::make_shared<ConnectionAttempt>(target);
+    if (target.IsIpv4() && IsLoopback(target)) {
+      source_index = (source_index + 1) % kExtraSourceCount;
+      attempt->extra_source = SocketAddress::FromIpv4(kFirstExtraSource + source_index, 0);
+      attempt->prefers_default_source = label.use_count() <= kMaxConnectionsFromDefaultSource;
     }
-    source_index = (source_index + 1) % kExtraSourceCount;
-    return ConnectTcp(target, SocketAddress::FromIpv4(kFirstExtraSource + source_index, 0));
+    return attempt;
   }
 
   ConnectionLabel label;
@@ -73,31 +89,44 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
 
   // May destroy this object, as may the methods below.
   void Connect() {
-    Result<Descriptor> socket = shared_->Connect(GetAddress());
-    if (!socket) {
-      HandleFailure(socket.error());
+    attempt_ = shared_->PrepareAttempt(GetAddress());
+    if (!GetContext().loop.IsBusy()) {
+      attempt_->Run();
+      FinishAttempt();
       return;
     }
-    // A loopback connection is usually established by now, which saves a turn.
-    const Result<bool> is_connected = PollConnection(socket->Get(), GetAddress());
-    if (!is_connected) {
-      HandleFailure(is_connected.error());
-    } else if (*is_connected) {
-      AcceptStream(std::move(*socket));
-    } else {
-      socket_.emplace(GetContext().loop, std::move(*socket),
-                      [this](Readiness) { HandleWritable(); });
-      socket_->Wait(Readiness::kWritable);
-      timer_.ArmAfter(kConnectTimeout);
-    }
+    // Once the work has ended, the attempt exists only if this object does.
+    GetContext().connector.Submit(
+        [weak_attempt = std::weak_ptr(attempt_)] {
+          if (const auto attempt = weak_attempt.lock()) {
+            attempt->Run();
+          }
+        },
+        [this, weak_attempt = std::weak_ptr(attempt_)] {
+          if (!weak_attempt.expired()) {
+            FinishAttempt();
+          }
+        });
   }
 
  private:
   const SocketAddress& GetAddress() const { return addresses_[address_index_]; }
 
+  void FinishAttempt() {
+    Result<Descriptor>& socket = attempt_->socket;
+    if (!socket) {
+      HandleFailure(Error(socket.error()));
+      return;
+    }
+    socket_.emplace(GetContext().loop, std::move(*socket), [this](Readiness) { PollSocket(); });
+    timer_.ArmAfter(kConnectTimeout);
+    // A loopback connection is usually established by now, which saves a turn.
+    PollSocket();
+  }
+
   void HandleStreamEvents(StreamHandle /*stream*/, StreamEvents /*events*/) override { Destroy(); }
 
-  void HandleWritable() {
+  void PollSocket() {
     const Result<bool> is_connected = PollConnection(socket_->Get(), GetAddress());
     if (!is_connected) {
       HandleFailure(is_connected.error());
@@ -110,6 +139,7 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
 
   void HandleFailure(const Error& error) {
     socket_.reset();
+    timer_.Cancel();
     if (++address_index_ < addresses_.size()) {
       Connect();
       return;
@@ -130,6 +160,7 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
   StreamHandle stream_;
   std::vector<SocketAddress> addresses_;
   size_t address_index_ = 0;
+  std::shared_ptr<ConnectionAttempt> attempt_;
   std::optional<WatchedDescriptor> socket_;
   Timer timer_;
 };

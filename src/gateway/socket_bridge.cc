@@ -89,7 +89,7 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
     } else if (const int error_number = TakeSocketError(socket_.Get()); error_number != 0) {
       HandleSocketError(error_number);
     } else {
-      // A hang-up or urgent data, either of which would end every later wait at once.
+      // A hang-up, which would end every later wait at once.
       can_wait_for_failure_ = false;
     }
     Advance();

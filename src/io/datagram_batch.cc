@@ -6,6 +6,7 @@
 #include <bit>
 #include <cerrno>
 #include <cstring>
+#include <utility>
 
 #include "io/socket_address.h"
 
@@ -45,15 +46,10 @@ void DatagramBatch::Append(const AddressPair& address, size_t size) {
     messages_.push_back({.address = address, .offset = size_, .size = size, .segment_size = size});
   }
   size_ += size;
-  if (++datagram_count_ == kMaxDatagramCount || size_ + kMaxDatagramSize > kCapacity) {
-    Flush();
-  }
+  ++datagram_count_;
 }
 
-void DatagramBatch::Flush() {
-  if (messages_.empty()) {
-    return;
-  }
+size_t DatagramBatch::Flush() {
   if (segmentation_backoff_ > 0) {
     --segmentation_backoff_;
   }
@@ -69,6 +65,7 @@ void DatagramBatch::Flush() {
   messages_.clear();
   size_ = 0;
   datagram_count_ = 0;
+  return std::exchange(drop_count_, 0);
 }
 
 size_t DatagramBatch::SendMessages(std::span<const Message> messages) {

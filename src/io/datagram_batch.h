@@ -20,11 +20,15 @@ class DatagramBatch {
 
   // As DatagramSink::GetBuffer().
   MutableByteView GetBuffer() { return {&buffer_[size_], kMaxDatagramSize}; }
-  // Adds the first `size` bytes of the buffer, and flushes a full batch.
+  // Adds the first `size` bytes of the buffer. The batch must not be full.
   void Append(const AddressPair& address, size_t size);
-  void Flush();
+  // Returns the number of datagrams that were dropped.
+  size_t Flush();
 
-  uint64_t GetDropCount() const { return drop_count_; }
+  size_t GetMessageCount() const { return messages_.size(); }
+  bool IsFull() const {
+    return datagram_count_ == kMaxDatagramCount || size_ + kMaxDatagramSize > kCapacity;
+  }
 
  private:
   // Below the largest UDP payload, so that any run of datagrams fits one message.
@@ -48,7 +52,7 @@ class DatagramBatch {
   int family_;
   // Flushes left until GSO is tried again after the kernel refused it.
   uint32_t segmentation_backoff_ = 0;
-  uint64_t drop_count_ = 0;
+  size_t drop_count_ = 0;
   size_t size_ = 0;
   size_t datagram_count_ = 0;
   boost::container::static_vector<Message, kMaxDatagramCount> messages_;

@@ -1,15 +1,13 @@
 #include "io/event_loop.h"
 
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
 #include <sys/timerfd.h>
 
+#include <algorithm>
 #include <array>
-#include <boost/asio/executor_work_guard.hpp>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/posix/basic_stream_descriptor.hpp>
-#include <boost/asio/post.hpp>
-#include <boost/asio/signal_set.hpp>
-#include <list>
-#include <optional>
+#include <mutex>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -18,96 +16,163 @@
 namespace vantage {
 namespace {
 
-namespace asio = boost::asio;
-using AsioDescriptor = asio::posix::basic_stream_descriptor<asio::io_context::executor_type>;
-
 // Bounds the time for which local sockets can keep the core from being polled.
 constexpr size_t kMaxEventsPerTurn = 256;
 
-constexpr uint8_t GetBit(Readiness readiness) { return 1U << static_cast<uint8_t>(readiness); }
+// Reading the CPU time is a system call. Unlike the time spent awake, it does not grow on a machine
+// that has no core to spare.
+constexpr Duration kLoadInterval = 50ms;
+
+// By Readiness.
+constexpr std::array<uint32_t, 3> kEventMasks = {EPOLLIN, EPOLLOUT, EPOLLERR};
+
+constexpr uint32_t GetEventMask(Readiness readiness) {
+  return kEventMasks[static_cast<size_t>(readiness)];
+}
 
 }  // namespace
 
-// Shared with pending Asio handlers, which may complete after the WatchedDescriptor is gone.
-struct WatchedDescriptor::State {
+// Shared with the loop, because a callback may destroy any WatchedDescriptor.
+struct WatchedDescriptor::State : std::enable_shared_from_this<State> {
+  State(EventLoop::Implementation& owner, Descriptor watched, Callback handler)
+      : loop(owner), descriptor(std::move(watched)), callback(std::move(handler)) {}
+
   EventLoop::Implementation& loop;
-  AsioDescriptor descriptor;
+  Descriptor descriptor;
   Callback callback;
-  uint8_t pending_waits = 0;
-  bool owns_descriptor = true;
+  // The epoll events of the pending waits, and those that the kernel watches for.
+  uint32_t awaited_events = 0;
+  uint32_t registered_events = 0;
 };
 
-// Asio handlers only queue work. It runs afterwards, so that all of a turn's events share one clock
-// reading and one poll of the core, and so that a busy descriptor cannot prolong the turn.
+// The kernel learns of changed waits only when the turn ends, so a callback that repeats its wait
+// costs no system call.
 class EventLoop::Implementation {
  public:
-  struct Event {
-    std::shared_ptr<WatchedDescriptor::State> state;
-    Readiness readiness;
-  };
+  using State = WatchedDescriptor::State;
 
-  void WaitForSignal(asio::signal_set& signals, const Task& handler) {
-    signals.async_wait([this, &signals, handler](boost::system::error_code error, int) {
-      if (!error) {
-        tasks.push_back(handler);
-        WaitForSignal(signals, handler);
-      }
-    });
+  explicit Implementation(double min_busy_load) : min_busy_load_(min_busy_load) {
+    // Edge-triggered, so they need not be read.
+    for (const Descriptor* descriptor : {&wakeup_timer_, &task_signal_}) {
+      epoll_event event{.events = EPOLLIN | EPOLLET};
+      CheckInvariant(epoll_ctl(epoll_.Get(), EPOLL_CTL_ADD, descriptor->Get(), &event) == 0,
+                     "the event loop has its descriptors");
+    }
+  }
+
+  void SetAwaitedEvents(State& state, uint32_t events) {
+    if (state.awaited_events == state.registered_events && events != state.awaited_events) {
+      changed_states_.push_back(state.shared_from_this());
+    }
+    state.awaited_events = events;
+  }
+
+  void UpdateRegistration(State& state) {
+    if (state.awaited_events == state.registered_events) {
+      return;
+    }
+    // A descriptor without waits leaves the set, where it would keep reporting a hang-up.
+    const int operation_if_awaited = state.registered_events == 0 ? EPOLL_CTL_ADD : EPOLL_CTL_MOD;
+    const int operation = state.awaited_events == 0 ? EPOLL_CTL_DEL : operation_if_awaited;
+    epoll_event event{.events = state.awaited_events, .data = {.ptr = &state}};
+    CheckInvariant(epoll_ctl(epoll_.Get(), operation, state.descriptor.Get(), &event) == 0,
+                   "epoll_ctl() succeeds");
+    state.registered_events = state.awaited_events;
+  }
+
+  void Post(Task task) {
+    std::unique_lock lock(task_mutex_);
+    tasks_.push_back(std::move(task));
+    if (tasks_.size() == 1) {
+      lock.unlock();
+      eventfd_write(task_signal_.Get(), 1);
+    }
   }
 
   void CollectEvents(Instant deadline) {
-    if (deadline > ReadMonotonicClock()) {
-      ArmWakeup(deadline);
-      context.run_one();
+    for (const std::shared_ptr<State>& state : changed_states_) {
+      UpdateRegistration(*state);
     }
-    for (size_t count = 0; count < kMaxEventsPerTurn && context.poll_one() > 0; ++count) {
+    changed_states_.clear();
+    const bool should_sleep = deadline > ReadMonotonicClock();
+    if (should_sleep) {
+      ArmWakeup(deadline);
+    }
+    std::array<epoll_event, kMaxEventsPerTurn> events;
+    const int count = epoll_wait(epoll_.Get(), events.data(), events.size(), should_sleep ? -1 : 0);
+    for (const epoll_event& event : std::span(events).first(std::max(0, count))) {
+      if (auto* state = static_cast<State*>(event.data.ptr)) {
+        const bool has_failed = (event.events & (EPOLLERR | EPOLLHUP)) != 0;
+        ready_states_.emplace_back(state->shared_from_this(),
+                                   has_failed ? state->awaited_events : event.events);
+      }
     }
   }
 
   void DispatchEvents() {
-    for (const auto& [state, readiness] : events) {
-      state->pending_waits &= ~GetBit(readiness);
-      if (state->descriptor.is_open()) {
-        state->callback(readiness);
+    for (const auto& [state, events] : ready_states_) {
+      for (const Readiness readiness :
+           {Readiness::kFailed, Readiness::kWritable, Readiness::kReadable}) {
+        if (const uint32_t event = events & state->awaited_events & GetEventMask(readiness)) {
+          SetAwaitedEvents(*state, state->awaited_events & ~event);
+          state->callback(readiness);
+        }
       }
     }
-    events.clear();
-    for (const Task& task : tasks) {
+    ready_states_.clear();
+    for (const Task& task : TakeTasks()) {
       task();
     }
-    tasks.clear();
   }
+
+  void MeasureLoad() {
+    if (const Duration elapsed = runtime.GetNow() - load_time_; elapsed >= kLoadInterval) {
+      const Duration cpu_time = ReadThreadCpuTime();
+      load_ = ToSeconds(cpu_time - std::exchange(cpu_time_, cpu_time)) / ToSeconds(elapsed);
+      load_time_ = runtime.GetNow();
+    }
+  }
+
+  bool IsBusy() const { return load_ >= min_busy_load_; }
 
   SystemRandom random;
   Runtime runtime{random, ReadMonotonicClock(), ReadWallClock()};
-  asio::io_context context{1};
-  std::vector<Event> events;
-  std::vector<Task> tasks;
-  std::list<asio::signal_set> signal_sets;
-  // A timerfd, because unlike Asio's timers it can count suspend. It has no timer slack.
-  std::optional<WatchedDescriptor> wakeup;
-  Instant wakeup_time = kDistantPast;
   bool is_stopped = false;
 
  private:
-  void ArmWakeup(Instant deadline) {
-    if (deadline == wakeup_time) {
-      return;
-    }
-    wakeup_time = deadline;
-    const Duration time = deadline.time_since_epoch();
-    const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()}};
-    timerfd_settime(wakeup->Get(), TFD_TIMER_ABSTIME, &setting, nullptr);
-    wakeup->Wait(Readiness::kReadable);
+  std::vector<Task> TakeTasks() {
+    const std::scoped_lock lock(task_mutex_);
+    return std::exchange(tasks_, {});
   }
+
+  // `deadline` is in the future, so if it is unchanged, the timer has not fired.
+  void ArmWakeup(Instant deadline) {
+    if (std::exchange(wakeup_time_, deadline) != deadline) {
+      const Duration time = deadline.time_since_epoch();
+      const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()}};
+      timerfd_settime(wakeup_timer_.Get(), TFD_TIMER_ABSTIME, &setting, nullptr);
+    }
+  }
+
+  Descriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
+  // Unlike the timeout of epoll_wait(), it counts suspend and has no timer slack.
+  Descriptor wakeup_timer_{timerfd_create(CLOCK_BOOTTIME, TFD_NONBLOCK | TFD_CLOEXEC)};
+  Instant wakeup_time_ = kDistantPast;
+  // Has every state whose awaited and registered events differ.
+  std::vector<std::shared_ptr<State>> changed_states_;
+  std::vector<std::pair<std::shared_ptr<State>, uint32_t>> ready_states_;
+  Descriptor task_signal_{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
+  std::mutex task_mutex_;
+  std::vector<Task> tasks_;
+  double min_busy_load_;
+  // Of the last measurement.
+  double load_ = 0;
+  Instant load_time_ = runtime.GetNow();
+  Duration cpu_time_ = ReadThreadCpuTime();
 };
 
-EventLoop::EventLoop() : implementation_(std::make_unique<Implementation>()) {
-  Descriptor timer(timerfd_create(CLOCK_BOOTTIME, TFD_NONBLOCK | TFD_CLOEXEC));
-  CheckInvariant(timer.IsOpen(), "timerfd_create() succeeds");
-  implementation_->wakeup.emplace(
-      *this, std::move(timer), [this](Readiness) { implementation_->wakeup_time = kDistantPast; });
-}
+EventLoop::EventLoop(double min_busy_load)
+    : implementation_(std::make_unique<Implementation>(min_busy_load)) {}
 
 EventLoop::~EventLoop() = default;
 
@@ -115,28 +180,17 @@ Runtime& EventLoop::GetRuntime() { return implementation_->runtime; }
 
 void EventLoop::UpdateTime() { GetRuntime().SetTime(ReadMonotonicClock(), ReadWallClock()); }
 
-asio::io_context& EventLoop::GetContext() { return implementation_->context; }
+bool EventLoop::IsBusy() const { return implementation_->IsBusy(); }
 
-void EventLoop::Post(Task task) {
-  asio::post(implementation_->context, [this, task = std::move(task)]() mutable {
-    implementation_->tasks.push_back(std::move(task));
-  });
-}
-
-void EventLoop::AddSignalHandler(int signal_number, const Task& handler) {
-  asio::signal_set& signals =
-      implementation_->signal_sets.emplace_back(implementation_->context, signal_number);
-  implementation_->WaitForSignal(signals, handler);
-}
+void EventLoop::Post(Task task) { implementation_->Post(std::move(task)); }
 
 void EventLoop::Run(const TurnHandler& turn_handler) {
-  const auto work_guard = asio::make_work_guard(implementation_->context);
-  implementation_->context.restart();
   implementation_->is_stopped = false;
   Instant deadline = kDistantPast;
   while (!implementation_->is_stopped) {
     implementation_->CollectEvents(deadline);
     UpdateTime();
+    implementation_->MeasureLoad();
     implementation_->DispatchEvents();
     UpdateTime();
     deadline = turn_handler();
@@ -146,39 +200,23 @@ void EventLoop::Run(const TurnHandler& turn_handler) {
 void EventLoop::Stop() { implementation_->is_stopped = true; }
 
 WatchedDescriptor::WatchedDescriptor(EventLoop& loop, Descriptor descriptor, Callback callback)
-    : state_(std::make_shared<State>(*loop.implementation_,
-                                     AsioDescriptor(loop.GetContext(), descriptor.Release()),
+    : state_(std::make_shared<State>(*loop.implementation_, std::move(descriptor),
                                      std::move(callback))) {}
 
-WatchedDescriptor::WatchedDescriptor(EventLoop& loop, int descriptor, Callback callback)
-    : WatchedDescriptor(loop, Descriptor(descriptor), std::move(callback)) {
-  state_->owns_descriptor = false;
-}
+WatchedDescriptor::~WatchedDescriptor() { Release(); }
 
-WatchedDescriptor::~WatchedDescriptor() {
-  if (state_->descriptor.is_open()) {
-    Release();
-  }
-}
-
-int WatchedDescriptor::Get() const { return state_->descriptor.native_handle(); }
+int WatchedDescriptor::Get() const { return state_->descriptor.Get(); }
 
 void WatchedDescriptor::Wait(Readiness readiness) {
-  constexpr std::array kWaitTypes = {AsioDescriptor::wait_read, AsioDescriptor::wait_write,
-                                     AsioDescriptor::wait_error};
-  if ((state_->pending_waits & GetBit(readiness)) != 0) {
-    return;
-  }
-  state_->pending_waits |= GetBit(readiness);
-  state_->descriptor.async_wait(kWaitTypes[static_cast<size_t>(readiness)],
-                                [state = state_, readiness](boost::system::error_code) {
-                                  state->loop.events.push_back({state, readiness});
-                                });
+  state_->loop.SetAwaitedEvents(*state_, state_->awaited_events | GetEventMask(readiness));
 }
 
+void WatchedDescriptor::CancelWaits() { state_->loop.SetAwaitedEvents(*state_, 0); }
+
 Descriptor WatchedDescriptor::Release() {
-  const int descriptor = state_->descriptor.release();
-  return state_->owns_descriptor ? Descriptor(descriptor) : Descriptor();
+  state_->awaited_events = 0;
+  state_->loop.UpdateRegistration(*state_);
+  return std::move(state_->descriptor);
 }
 
 }  // namespace vantage

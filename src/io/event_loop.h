@@ -7,10 +7,6 @@
 #include "base/timer.h"
 #include "io/descriptor.h"
 
-namespace boost::asio {
-class io_context;  // NOLINT(readability-identifier-naming)
-}  // namespace boost::asio
-
 namespace vantage {
 
 // The daemon's thread. Each turn collects ready descriptors, sets the Runtime's time, runs their
@@ -22,7 +18,9 @@ class EventLoop {
   // Runs the Runtime's expired timers and returns when the next turn is due.
   using TurnHandler = std::function<Instant()>;
 
-  EventLoop();
+  // IsBusy() holds while the thread uses at least `min_busy_load` of a core. The default leaves
+  // room for bursts; below it, a wake-up of another thread would only add latency.
+  explicit EventLoop(double min_busy_load = 0.5);
   EventLoop(const EventLoop&) = delete;
   EventLoop& operator=(const EventLoop&) = delete;
   ~EventLoop();
@@ -31,13 +29,11 @@ class EventLoop {
   Runtime& GetRuntime();
   // Sets the Runtime's time from the system clocks.
   void UpdateTime();
-  // For Asio-based libraries. Their handlers reach the core through Post().
-  boost::asio::io_context& GetContext();
+  // True if the thread has recently used so much of a core that work is worth passing to another.
+  bool IsBusy() const;
 
   // Runs `task` in the next turn. The only method that other threads may call.
   void Post(Task task);
-  // Runs `handler` in a turn after each delivery of the signal.
-  void AddSignalHandler(int signal_number, const Task& handler);
 
   // Runs turns until Stop().
   void Run(const TurnHandler& turn_handler);
@@ -65,8 +61,6 @@ class WatchedDescriptor {
   using Callback = std::function<void(Readiness readiness)>;
 
   WatchedDescriptor(EventLoop& loop, Descriptor descriptor, Callback callback);
-  // Does not own `descriptor`, which must outlive this object.
-  WatchedDescriptor(EventLoop& loop, int descriptor, Callback callback);
   WatchedDescriptor(const WatchedDescriptor&) = delete;
   WatchedDescriptor& operator=(const WatchedDescriptor&) = delete;
   ~WatchedDescriptor();
@@ -74,6 +68,7 @@ class WatchedDescriptor {
   int Get() const;
   // Does nothing if that wait is already pending.
   void Wait(Readiness readiness);
+  void CancelWaits();
   // Cancels all waits and gives up the descriptor. Only destruction is legal afterwards.
   Descriptor Release();
 

@@ -8,7 +8,6 @@
 #include <array>
 #include <cerrno>
 
-#include "io/datagram_batch.h"
 #include "io/socket.h"
 #include "io/socket_address.h"
 #include "wire/link_packet.h"
@@ -101,8 +100,8 @@ MeshSocket::MeshSocket(EventLoop& loop, Descriptor socket, Receiver receiver)
     : loop_(loop),
       receiver_(std::move(receiver)),
       socket_(loop, std::move(socket), [this](Readiness) { ReceiveDatagrams(); }),
-      bulk_socket_(OpenBulkSocket(socket_.Get())),
-      batch_(std::make_unique<DatagramBatch>(socket_.Get(), GetFamily(GetAddress()))),
+      bulk_socket_(loop, OpenBulkSocket(socket_.Get()), [this](Readiness) { ReceiveDatagrams(); }),
+      sender_(loop, socket_.Get(), GetFamily(GetAddress())),
       reader_(socket_.Get()),
       bulk_reader_(bulk_socket_.Get()),
       read_timer_(loop.GetRuntime(), [this] { ReceiveDatagrams(); }) {
@@ -111,27 +110,11 @@ MeshSocket::MeshSocket(EventLoop& loop, Descriptor socket, Receiver receiver)
   ScheduleRead(std::nullopt);
 }
 
-MeshSocket::~MeshSocket() = default;
-
-MutableByteView MeshSocket::GetBuffer() { return batch_->GetBuffer(); }
-
 void MeshSocket::SendDatagram(const AddressPair& address, size_t size) {
-  if (IsBulkPacket(batch_->GetBuffer().first(size))) {
+  if (IsBulkPacket(GetBuffer().first(size))) {
     moderator_.HandleBulkSent(loop_.GetRuntime().GetNow());
   }
-  first_send_time_ = std::min(first_send_time_, loop_.GetRuntime().GetNow());
-  batch_->Append(address, size);
-}
-
-Duration MeshSocket::GetSendDelay(Instant send_time) const {
-  return send_delays_.GetDelay(send_time);
-}
-
-void MeshSocket::Flush() {
-  batch_->Flush();
-  if (first_send_time_ != kDistantFuture) {
-    send_delays_.AddBatch(std::exchange(first_send_time_, kDistantFuture), ReadMonotonicClock());
-  }
+  sender_.SendDatagram(address, size);
 }
 
 SocketAddress MeshSocket::GetAddress() const { return GetLocalAddress(socket_.Get()); }
@@ -141,7 +124,7 @@ MeshSocketStatistics MeshSocket::GetStatistics() const {
   return {.receive_buffer_size = memory[SK_MEMINFO_RCVBUF],
           .receive_drop_count = uint64_t{memory[SK_MEMINFO_DROPS]} +
                                 ReadMemoryInfo(bulk_socket_.Get())[SK_MEMINFO_DROPS],
-          .send_drop_count = batch_->GetDropCount()};
+          .send_drop_count = sender_.GetDropCount()};
 }
 
 // A turn of the event loop sends more than one batch holds. If it also read only one, a busy node
@@ -206,12 +189,9 @@ void MeshSocket::ScheduleRead(std::optional<Instant> read_time) {
   socket_.Wait(Readiness::kReadable);
   read_timer_.ArmAt(read_time.value_or(kDistantFuture));
   if (read_time) {
-    bulk_watcher_.reset();
-  } else if (bulk_socket_.IsOpen()) {
-    if (!bulk_watcher_) {
-      bulk_watcher_.emplace(loop_, bulk_socket_.Get(), [this](Readiness) { ReceiveDatagrams(); });
-    }
-    bulk_watcher_->Wait(Readiness::kReadable);
+    bulk_socket_.CancelWaits();
+  } else if (bulk_socket_.Get() >= 0) {
+    bulk_socket_.Wait(Readiness::kReadable);
   }
 }
 

@@ -2,21 +2,18 @@
 
 #include <cstdint>
 #include <functional>
-#include <memory>
 #include <optional>
 
 #include "base/address.h"
 #include "base/datagram_sink.h"
 #include "base/error.h"
-#include "base/send_delay_log.h"
 #include "io/datagram_reader.h"
+#include "io/datagram_sender.h"
 #include "io/event_loop.h"
 #include "io/read_moderator.h"
 #include "io/system.h"
 
 namespace vantage {
-
-class DatagramBatch;
 
 struct MeshSocketStatistics {
   // The kernel's limit, which counts its own overhead.
@@ -44,13 +41,14 @@ class MeshSocket final : public DatagramSink {
 
   // `socket` comes from Bind().
   MeshSocket(EventLoop& loop, Descriptor socket, Receiver receiver);
-  ~MeshSocket() override;
 
-  MutableByteView GetBuffer() override;
+  MutableByteView GetBuffer() override { return sender_.GetBuffer(); }
   void SendDatagram(const AddressPair& address, size_t size) override;
-  Duration GetSendDelay(Instant send_time) const override;
+  Duration GetSendDelay(Instant send_time) const override {
+    return sender_.GetSendDelay(send_time);
+  }
   // Sends the batched datagrams. Call it at the end of each turn.
-  void Flush();
+  void Flush() { sender_.Flush(); }
 
   SocketAddress GetAddress() const;
   MeshSocketStatistics GetStatistics() const;
@@ -68,14 +66,9 @@ class MeshSocket final : public DatagramSink {
   EventLoop& loop_;
   Receiver receiver_;
   WatchedDescriptor socket_;
-  Descriptor bulk_socket_;
-  // Absent while bulk packets wait, because a watched descriptor wakes the thread even when no wait
-  // is pending.
-  std::optional<WatchedDescriptor> bulk_watcher_;
-  std::unique_ptr<DatagramBatch> batch_;
-  // The Runtime's time at the turn's first datagram.
-  Instant first_send_time_ = kDistantFuture;
-  SendDelayLog send_delays_;
+  // Not open if the kernel cannot steer packets.
+  WatchedDescriptor bulk_socket_;
+  DatagramSender sender_;
   DatagramReader reader_;
   DatagramReader bulk_reader_;
   ReadModerator moderator_;

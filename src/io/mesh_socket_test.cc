@@ -7,6 +7,7 @@
 
 #include "io/socket.h"
 #include "io/socket_address.h"
+#include "io/test_loop.h"
 #include "wire/link_packet.h"
 
 namespace vantage {
@@ -20,7 +21,7 @@ struct ReceivedDatagram {
 
 class MeshSocketTest : public testing::Test {
  protected:
-  MeshSocketTest() {
+  explicit MeshSocketTest(double min_busy_load = 1) : loop_(min_busy_load) {
     Descriptor socket = MeshSocket::Bind(SocketAddress::FromIpv4(INADDR_ANY, 0)).value();
     sender_descriptor_ = socket.Get();
     sender_.emplace(loop_, std::move(socket), [](auto...) {});
@@ -51,14 +52,7 @@ class MeshSocketTest : public testing::Test {
   }
 
   void ExpectReceived(const std::vector<Bytes>& expected) {
-    const Instant deadline = ReadMonotonicClock() + 30s;
-    loop_.Run([&] {
-      loop_.GetRuntime().RunExpiredTimers();
-      if (received_.size() >= expected.size() || ReadMonotonicClock() >= deadline) {
-        loop_.Stop();
-      }
-      return std::min(deadline, loop_.GetRuntime().GetNextDeadline());
-    });
+    RunLoopUntil(loop_, [&] { return received_.size() >= expected.size(); });
     EXPECT_TRUE(std::ranges::equal(received_, expected, {}, &ReceivedDatagram::content));
   }
 
@@ -84,6 +78,22 @@ class MeshSocketTest : public testing::Test {
                          received_.push_back({time, address, CopyBytes(datagram)});
                        }};
 };
+
+class BusyMeshSocketTest : public MeshSocketTest {
+ protected:
+  BusyMeshSocketTest() : MeshSocketTest(/*min_busy_load=*/0) {}
+};
+
+// Rising sizes make a message each. A batch of one message is not worth the thread.
+TEST_F(BusyMeshSocketTest, KeepsTheOrderOfBatchesThatTheThreadAndTheLoopSend) {
+  std::vector<Bytes> expected;
+  for (size_t size = 10; size < 400; size += 10) {
+    std::ranges::move(Send(GetDestination(), {size, size + 1, size + 2}),
+                      std::back_inserter(expected));
+    std::ranges::move(Send(GetDestination(), {size + 3}), std::back_inserter(expected));
+  }
+  ExpectReceived(expected);
+}
 
 TEST_F(MeshSocketTest, ReportsHowLongADatagramStayedInTheHost) {
   EXPECT_GE(MeasureSendDelay(20ms), 20ms);

@@ -30,6 +30,8 @@ WallTime ReadWallClock() {
   return WallTime(std::chrono::floor<std::chrono::seconds>(ReadClock(CLOCK_REALTIME)));
 }
 
+Duration ReadThreadCpuTime() { return ReadClock(CLOCK_THREAD_CPUTIME_ID); }
+
 void TimestampConverter::UpdateOffset() {
   constexpr Duration kTolerance = 20us;
   // The two wall clock readings bracket the true offset even if the thread is preempted.
@@ -63,6 +65,10 @@ size_t RaiseDescriptorLimit() {
   setrlimit(RLIMIT_NOFILE, &limit);
   getrlimit(RLIMIT_NOFILE, &limit);
   return limit.rlim_cur;
+}
+
+void ReserveDescriptors(size_t count) {
+  const Descriptor last(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, static_cast<int>(count) - 1));
 }
 
 void RequestShortTimeSlices() {

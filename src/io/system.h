@@ -16,6 +16,8 @@ namespace vantage {
 // Reads CLOCK_BOOTTIME, which counts suspend.
 Instant ReadMonotonicClock();
 WallTime ReadWallClock();
+// Of the calling thread, in user and kernel mode.
+Duration ReadThreadCpuTime();
 
 // Converts CLOCK_REALTIME timestamps, which the kernel puts on datagrams, to the monotonic clock.
 // The clocks slew together, so their offset changes only when the wall clock is stepped.
@@ -50,6 +52,9 @@ class SystemRandom final : public RandomSource {
 
 // Raises the soft RLIMIT_NOFILE to the hard limit and returns it.
 size_t RaiseDescriptorLimit();
+// Grows the kernel's descriptor table to `count` entries. Call it before a second thread exists:
+// afterwards each doubling blocks its caller for an RCU grace period, which takes tens of ms.
+void ReserveDescriptors(size_t count);
 
 // Asks the scheduler for short time slices for the calling thread. It then runs soon after a
 // wake-up on a machine whose cores are busy, but gets no more CPU time. Linux before 6.12 ignores

@@ -5,13 +5,60 @@
 namespace vantage {
 namespace {
 
-// In handshakes, each of which has five X25519 operations and a signature check.
-constexpr double kSignatureCost = 0.2;
-constexpr double kHandshakeBurst = 300;
+// The budget's unit is a handshake that fails, so a flood costs at most a third of a core.
+constexpr double kBudgetPerSecond = 1000;
+constexpr double kBudgetBurst = 300;
 // The part of the rate limit that remains while the event loop sheds load.
 constexpr double kOverloadedFraction = 0.5;
+// Allows 10,000 a second, which is about what three background threads compute.
+constexpr double kAcceptedHandshakeCost = 0.1;
+constexpr double kSignatureCost = 0.2;
+
+// A handshake takes up to 0.4 ms, so these use 2% of the event loop, and 3 ms of one turn.
+constexpr Duration kForegroundInterval = 20ms;
+constexpr int kForegroundBurstCount = 8;
+
+// A tenth of a second of background work.
+constexpr size_t kMaxPendingCount = 1024;
+// At most 12 MB.
+constexpr size_t kMaxDeferredPacketCount = 8192;
+
+tl::unexpected<Error> MakeUnusableKeyError() {
+  return MakeError(ErrorCode::kPeerRestarted, "the setup key is not usable");
+}
 
 }  // namespace
+
+// The public-key operations of one incoming handshake, which any thread may run.
+struct HandshakeService::Computation {
+  void Run(const MemberStore& members) {
+    noise = NoiseResponder::ReadMessage1(static_key, request.prologue, request.message);
+    if (!noise) {
+      return;
+    }
+    certificate = members.AuthenticateCredential(noise->GetPayload(), noise->GetInitiatorKey());
+    if (certificate && request.needs_reply) {
+      reply = noise->WriteMessage2({}, DhKeyPair(ephemeral_private_key));
+    }
+    EraseSecret(ephemeral_private_key);
+  }
+
+  Request request;
+  DhKeyPair static_key;
+  Secret ephemeral_private_key{};
+
+  Result<NoiseResponder> noise = tl::unexpected(Error());
+  Result<Certificate> certificate;
+  std::optional<NoiseCompletion> reply;
+};
+
+HandshakeService::HandshakeService(LinkContext& context, BackgroundExecutor& executor,
+                                   SetupKeyRing& setup_keys, const MemberStore& members)
+    : context_(context),
+      executor_(executor),
+      setup_keys_(setup_keys),
+      members_(members),
+      foreground_budget_(kForegroundInterval, kForegroundBurstCount) {}
 
 Result<NoiseInitiator> HandshakeService::Initiate(const DhPublicKey& responder_key,
                                                   ByteView prologue) {
@@ -19,46 +66,89 @@ Result<NoiseInitiator> HandshakeService::Initiate(const DhPublicKey& responder_k
                                 setup_keys_.GetCredential(), context_.runtime.GetRandom());
 }
 
-Result<HandshakeService::Acceptance> HandshakeService::Accept(SetupKeyHint hint, ByteView prologue,
-                                                              ByteView message) {
-  const DhKeyPair* key = setup_keys_.FindKey(hint);
+void HandshakeService::Accept(Request request, AcceptCallback callback) {
+  const DhKeyPair* key = setup_keys_.FindKey(request.hint);
   if (key == nullptr) {
-    return MakeError(ErrorCode::kPeerRestarted, "the setup key is not usable");
+    callback(MakeUnusableKeyError());
+    return;
   }
-  if (!TryConsume(1)) {
-    return MakeError(ErrorCode::kOverloaded, "handshake refused: max_handshakes_per_second={}",
-                     GetRateLimit().ToBytesPerSecond());
-  }
-  Result<NoiseResponder> noise = NoiseResponder::ReadMessage1(*key, prologue, message);
-  if (!noise) {
-    return MakeError(ErrorCode::kInvalidArgument, "{}", noise.error().message);
-  }
-  Result<Certificate> certificate = members_.VerifyCredential(
-      noise->GetPayload(), noise->GetInitiatorKey(), context_.runtime.GetWallTime());
-  if (!certificate) {
+  if (deferred_packets_.size() >= kMaxPendingCount || !TryConsume(1)) {
     ++context_.counters.handshakes_refused;
-    return MakeError(ErrorCode::kDenied, "{}", certificate.error().message);
+    callback(MakeError(ErrorCode::kOverloaded, "handshake refused: pending_count={}",
+                       deferred_packets_.size()));
+    return;
   }
-  return Acceptance{std::move(*noise),
-                    std::make_shared<const Certificate>(std::move(*certificate))};
+  const auto computation = std::make_shared<Computation>(std::move(request), *key);
+  if (computation->request.needs_reply) {
+    context_.runtime.GetRandom().Fill(computation->ephemeral_private_key);
+  }
+  if (foreground_budget_.TryConsume(context_.runtime.GetNow())) {
+    computation->Run(members_);
+    callback(Authorize(*computation));
+    return;
+  }
+  deferred_packets_.try_emplace(computation->request.id);
+  executor_.Submit([computation, &members = members_] { computation->Run(members); },
+                   [this, computation, callback = std::move(callback)] {
+                     FinishPending(*computation, callback);
+                   });
+}
+
+void HandshakeService::DeferPacket(const HandshakeId& id, std::function<void()> handle_packet) {
+  if (deferred_packet_count_ < kMaxDeferredPacketCount) {
+    ++deferred_packet_count_;
+    deferred_packets_.at(id).push_back(std::move(handle_packet));
+  }
+}
+
+void HandshakeService::FinishPending(Computation& computation, const AcceptCallback& callback) {
+  const auto entry = deferred_packets_.extract(computation.request.id);
+  deferred_packet_count_ -= entry.mapped().size();
+  callback(Authorize(computation));
+  for (const std::function<void()>& handle_packet : entry.mapped()) {
+    handle_packet();
+  }
+}
+
+Result<HandshakeService::Acceptance> HandshakeService::Authorize(Computation& computation) {
+  if (setup_keys_.FindKey(computation.request.hint) == nullptr) {
+    return MakeUnusableKeyError();
+  }
+  if (!computation.noise) {
+    return MakeError(ErrorCode::kInvalidArgument, "{}", computation.noise.error().message);
+  }
+  const Result<> validity = computation.certificate.and_then([this](const Certificate& claimed) {
+    return members_.CheckCertificate(claimed, context_.runtime.GetWallTime());
+  });
+  if (!validity) {
+    ++context_.counters.handshakes_refused;
+    return MakeError(ErrorCode::kDenied, "{}", validity.error().message);
+  }
+  budget_.Consume(kAcceptedHandshakeCost - 1);
+  return Acceptance{std::move(*computation.noise),
+                    std::make_shared<const Certificate>(std::move(*computation.certificate)),
+                    std::move(computation.reply)};
 }
 
 // Established sessions come first.
 Bandwidth HandshakeService::GetRateLimit() const {
   const double fraction =
       context_.input_delay.ShouldShedLoad(context_.runtime.GetNow()) ? kOverloadedFraction : 1;
-  return Bandwidth::FromBytesPerSecond(context_.get_limits().max_handshakes_per_second * fraction);
+  return Bandwidth::FromBytesPerSecond(kBudgetPerSecond * fraction);
 }
 
-bool HandshakeService::TryConsumeBudget() { return TryConsume(kSignatureCost); }
+bool HandshakeService::TryConsumeBudget() {
+  const bool is_allowed = TryConsume(kSignatureCost);
+  context_.counters.handshakes_refused += is_allowed ? 0 : 1;
+  return is_allowed;
+}
 
-bool HandshakeService::TryConsume(double handshake_count) {
-  budget_.Refill(context_.runtime.GetNow(), GetRateLimit(), kHandshakeBurst);
-  if (budget_.GetTokens() < handshake_count) {
-    ++context_.counters.handshakes_refused;
+bool HandshakeService::TryConsume(double cost) {
+  budget_.Refill(context_.runtime.GetNow(), GetRateLimit(), kBudgetBurst);
+  if (budget_.GetTokens() < cost) {
     return false;
   }
-  budget_.Consume(handshake_count);
+  budget_.Consume(cost);
   return true;
 }
 

@@ -1,8 +1,14 @@
 #pragma once
 
+#include <functional>
+#include <map>
 #include <memory>
-#include <string_view>
+#include <optional>
+#include <variant>
+#include <vector>
 
+#include "base/action_budget.h"
+#include "base/background_executor.h"
 #include "base/timer.h"
 #include "congestion/token_bucket.h"
 #include "crypto/noise.h"
@@ -12,25 +18,44 @@
 
 namespace vantage {
 
-// Runs this node's side of the Noise handshakes of links and sessions, and bounds the share of the
-// event loop that incoming ones take.
+// Runs this node's side of the Noise handshakes of links and sessions, and bounds the rate of
+// incoming ones. When many arrive, their public-key operations run in the background. Everything
+// that depends on the node's state is decided afterwards, as if the packet had arrived that late.
 class HandshakeService {
  public:
+  // Of a link, or the digest of a session's message 1.
+  using HandshakeId = std::variant<LinkId, Sha256Digest>;
+
+  struct Request {
+    HandshakeId id;
+    SetupKeyHint hint{};
+    Bytes prologue;
+    Bytes message;
+    bool needs_reply = false;
+  };
   struct Acceptance {
     NoiseResponder noise;
     std::shared_ptr<const Certificate> certificate;
+    // Message 2, if the request needs a reply.
+    std::optional<NoiseCompletion> reply;
   };
+  using AcceptCallback = std::function<void(const Result<Acceptance>& acceptance)>;
 
-  HandshakeService(LinkContext& context, SetupKeyRing& setup_keys, const MemberStore& members)
-      : context_(context), setup_keys_(setup_keys), members_(members) {}
+  HandshakeService(LinkContext& context, BackgroundExecutor& executor, SetupKeyRing& setup_keys,
+                   const MemberStore& members);
 
   // Builds message 1, with this node's credential as its payload.
   Result<NoiseInitiator> Initiate(const DhPublicKey& responder_key, ByteView prologue);
 
-  // Authenticates message 1 and the member that sent it. Fails with kPeerRestarted if `hint` names
-  // no usable key, kOverloaded if the budget is spent, kDenied if the member's certificate is not
-  // acceptable, and kInvalidArgument if the message is not authentic.
-  Result<Acceptance> Accept(SetupKeyHint hint, ByteView prologue, ByteView message);
+  // Authenticates message 1 and the member that sent it, and calls `callback`, now or later.
+  // `request.id` must not be pending. Fails with kPeerRestarted if `hint` names no usable key,
+  // kOverloaded if the budget is spent, kDenied if the member's certificate is not acceptable, and
+  // kInvalidArgument if the message is not authentic.
+  void Accept(Request request, AcceptCallback callback);
+  // True from Accept() until just before its callback.
+  bool IsPending(const HandshakeId& id) const { return deferred_packets_.contains(id); }
+  // Runs `handle_packet` after the callback of the pending `id`, unless too many packets wait.
+  void DeferPacket(const HandshakeId& id, std::function<void()> handle_packet);
 
   // Charges the budget for a signature, made or checked, that an unauthenticated datagram causes.
   [[nodiscard]] bool TryConsumeBudget();
@@ -42,14 +67,24 @@ class HandshakeService {
   SetupKeyRing& GetSetupKeys() { return setup_keys_; }
 
  private:
-  bool TryConsume(double handshake_count);
+  struct Computation;
+
+  Result<Acceptance> Authorize(Computation& computation);
+  void FinishPending(Computation& computation, const AcceptCallback& callback);
+  bool TryConsume(double cost);
   Bandwidth GetRateLimit() const;
 
   LinkContext& context_;
+  BackgroundExecutor& executor_;
   SetupKeyRing& setup_keys_;
   const MemberStore& members_;
   // Counts operations instead of bytes.
   TokenBucket budget_;
+  // Handshakes that run at once, which saves them two wake-ups.
+  ActionBudget foreground_budget_;
+  // Has an entry for each pending handshake.
+  std::map<HandshakeId, std::vector<std::function<void()>>> deferred_packets_;
+  size_t deferred_packet_count_ = 0;
 };
 
 }  // namespace vantage

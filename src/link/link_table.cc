@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace vantage {
 namespace {
 
@@ -77,6 +79,12 @@ bool LinkTable::HandleLinkPacket(Instant receive_time, const AddressPair& addres
     return false;
   }
   const auto entry = links_.find(header.link_id);
+  if (entry == links_.end() && handshakes_.IsPending(header.link_id)) {
+    handshakes_.DeferPacket(header.link_id, [=, this, copy = CopyBytes(datagram)]() mutable {
+      context_.counters.invalid_datagrams += HandleLinkPacket(receive_time, address, copy) ? 0 : 1;
+    });
+    return true;
+  }
   if (entry == links_.end()) {
     if (header.urgency >= ReportUrgency::kPrompt) {
       SendSetupReply(address, SetupType::kUnknownLink, datagram.subspan(1, sizeof(LinkId)));
@@ -84,6 +92,8 @@ bool LinkTable::HandleLinkPacket(Instant receive_time, const AddressPair& addres
     return false;
   }
   const auto [neighbor, link] = entry->second;
+  Prefetch(*link);
+  Prefetch(*neighbor);
   const auto payload = link->HandleDatagram(receive_time, address, header, datagram);
   if (!payload) {
     return false;
@@ -164,20 +174,31 @@ bool LinkTable::HandleHello(const AddressPair& address, ByteView body) {
   if (!hello || hello->link_id == 0) {
     return false;
   }
-  if (links_.contains(hello->link_id)) {
+  if (links_.contains(hello->link_id) || handshakes_.IsPending(hello->link_id)) {
     return true;  // A repeat.
   }
   if (links_.size() >= kMaxLinkCount) {
     ++context_.counters.handshakes_refused;
     return true;
   }
-  const auto acceptance = handshakes_.Accept(SetupKeyHint{hello->key_hint},
-                                             BuildPrologue(hello->link_id), hello->noise_message);
+  handshakes_.Accept(
+      {.id = hello->link_id,
+       .hint = SetupKeyHint{hello->key_hint},
+       .prologue = BuildPrologue(hello->link_id),
+       .message = CopyBytes(hello->noise_message)},
+      [this, address, id = hello->link_id, size = body.size()](const auto& acceptance) {
+        context_.counters.invalid_datagrams += AcceptLink(address, id, size, acceptance) ? 0 : 1;
+      });
+  return true;
+}
+
+bool LinkTable::AcceptLink(const AddressPair& address, LinkId id, size_t hello_size,
+                           const Result<HandshakeService::Acceptance>& acceptance) {
   if (!acceptance) {
     const ErrorCode code = acceptance.error().code;
     if (code == ErrorCode::kPeerRestarted &&
         GetIpSize(address.remote, kSetupHeaderSize + observer_->GetOwnRecord().size()) <=
-            kMaxAmplification * GetIpSize(address.remote, kSetupHeaderSize + body.size())) {
+            kMaxAmplification * GetIpSize(address.remote, kSetupHeaderSize + hello_size)) {
       SendSetupReply(address, SetupType::kRecordReply, observer_->GetOwnRecord());
     }
     return code == ErrorCode::kPeerRestarted || code == ErrorCode::kOverloaded;
@@ -186,7 +207,7 @@ bool LinkTable::HandleHello(const AddressPair& address, ByteView body) {
   if (peer == own_id_) {
     return false;
   }
-  AcquireNeighbor(peer)->AddLink({.id = hello->link_id,
+  AcquireNeighbor(peer)->AddLink({.id = id,
                                   .address = address,
                                   .secret = acceptance->noise.GetEarlySecret(),
                                   .peer_certificate = acceptance->certificate,
@@ -244,7 +265,7 @@ void LinkTable::SendSetupReply(const AddressPair& address, SetupType type, ByteV
 std::optional<Link::Parameters> LinkTable::InitiateLink(const SocketAddress& address,
                                                         const DhPublicKey& setup_key) {
   LinkId id = 0;
-  while (id == 0 || links_.contains(id)) {
+  while (id == 0 || links_.contains(id) || handshakes_.IsPending(id)) {
     id = static_cast<LinkId>(context_.runtime.GetRandom()());
   }
   const Result<NoiseInitiator> noise = handshakes_.Initiate(setup_key, BuildPrologue(id));

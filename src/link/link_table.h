@@ -60,6 +60,8 @@ class LinkTable final : public Neighbors {
   bool HandleLinkPacket(Instant receive_time, const AddressPair& address, MutableByteView datagram);
   bool HandleSetupDatagram(const AddressPair& address, ByteView datagram);
   bool HandleHello(const AddressPair& address, ByteView body);
+  bool AcceptLink(const AddressPair& address, LinkId id, size_t hello_size,
+                  const Result<HandshakeService::Acceptance>& acceptance);
   bool HandleRecordReply(const SocketAddress& address, ByteView body);
   bool HandleUnknownLink(const SocketAddress& address, ByteView body);
 

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/test_executor.h"
 #include "link/link_table.h"
 #include "membership/test_authority.h"
 
@@ -30,7 +31,7 @@ struct TestNode final : DatagramSink, NeighborObserver, CircuitHandler {
         id(record->GetId()),
         context{runtime, *this, tuning, counters},
         scheduler(runtime, context.uplink),
-        handshakes(context, setup_keys, members),
+        handshakes(context, executor, setup_keys, members),
         links(context, scheduler, handshakes, members) {
     links.SetHandlers(*this, *this);
   }
@@ -80,6 +81,7 @@ struct TestNode final : DatagramSink, NeighborObserver, CircuitHandler {
   NodeId id;
   LinkContext context;
   EgressScheduler scheduler;
+  TestExecutor executor{context.runtime};
   HandshakeService handshakes;
   LinkTable links;
 };

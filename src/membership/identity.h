@@ -34,7 +34,7 @@ struct Credential {
   Signature signature{};
 
   static Credential Create(const Identity& identity, const DhPublicKey& setup_key);
-  // Verifies no signature: use MemberStore::VerifyCredential().
+  // Verifies no signature: use MemberStore::AuthenticateCredential().
   static Result<Credential> Decode(ByteView encoded);
   // Returns at most kMaxCredentialSize bytes.
   Bytes Encode() const;

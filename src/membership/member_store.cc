@@ -91,12 +91,12 @@ Result<bool> MemberStore::AddRevocation(ByteView encoded) {
   return inserted;
 }
 
-Result<Certificate> MemberStore::VerifyCredential(ByteView encoded, const DhPublicKey& setup_key,
-                                                  WallTime now) const {
+Result<Certificate> MemberStore::AuthenticateCredential(ByteView encoded,
+                                                        const DhPublicKey& setup_key) const {
   return Credential::Decode(encoded).and_then([&](Credential credential) {
-    return credential.VerifySignatures(ca_key_, setup_key, *cache_)
-        .and_then([&] { return CheckCertificate(credential.certificate, now); })
-        .map([&] { return std::move(credential.certificate); });
+    return credential.VerifySignatures(ca_key_, setup_key, *cache_).map([&] {
+      return std::move(credential.certificate);
+    });
   });
 }
 

@@ -62,9 +62,9 @@ class MemberStore {
   Result<bool> AddRevocation(ByteView encoded);
   const RevocationSet& GetRevocations() const { return revocations_; }
 
-  // Authenticates the payload of Noise message 1 against the initiator's static key.
-  Result<Certificate> VerifyCredential(ByteView encoded, const DhPublicKey& setup_key,
-                                       WallTime now) const;
+  // Checks the signatures of the payload of Noise message 1 against the initiator's static key.
+  // CheckCertificate() must follow. The only method that other threads may call.
+  Result<Certificate> AuthenticateCredential(ByteView encoded, const DhPublicKey& setup_key) const;
   // Fails with kDenied if an already verified certificate is expired or revoked.
   Result<> CheckCertificate(const Certificate& certificate, WallTime now) const;
 

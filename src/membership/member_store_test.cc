@@ -88,12 +88,13 @@ TEST_F(MemberStoreTest, SharedCacheSharesRecordsWithinOneCaOnly) {
 TEST_F(MemberStoreTest, CredentialNeedsItsSetupKeyAndAValidCertificate) {
   const DhPublicKey key{{1}};
   const Bytes credential = Credential::Create(member_, key).Encode();
-  EXPECT_EQ(store_.VerifyCredential(credential, key, kNow).value(), member_.certificate);
-  EXPECT_FALSE(store_.VerifyCredential(credential, DhPublicKey{{2}}, kNow));
-  EXPECT_THAT(store_.VerifyCredential(credential, key, kExpiry).error().message,
+  EXPECT_EQ(store_.AuthenticateCredential(credential, key).value(), member_.certificate);
+  EXPECT_FALSE(store_.AuthenticateCredential(credential, DhPublicKey{{2}}));
+  EXPECT_THAT(store_.CheckCertificate(member_.certificate, kExpiry).error().message,
               HasSubstr("expired"));
   EXPECT_EQ(store_.AddRevocation(SignRevocation(root_, "home-1")), true);
-  EXPECT_THAT(store_.VerifyCredential(credential, key, kNow).error().message, HasSubstr("revoked"));
+  EXPECT_THAT(store_.CheckCertificate(member_.certificate, kNow).error().message,
+              HasSubstr("revoked"));
 }
 
 TEST_F(MemberStoreTest, RevocationRemovesTheRecordAndAllowsALaterCertificate) {

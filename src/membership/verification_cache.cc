@@ -34,6 +34,7 @@ void VerificationCache::InsertRecord(const Sha256Digest& digest,
 }
 
 std::optional<VerificationCache::Entry> VerificationCache::FindEntry(const Sha256Digest& digest) {
+  const std::scoped_lock lock(mutex_);
   if (const auto found = young_.find(digest); found != young_.end()) {
     return found->second;
   }
@@ -48,6 +49,7 @@ std::optional<VerificationCache::Entry> VerificationCache::FindEntry(const Sha25
 }
 
 void VerificationCache::InsertEntry(const Sha256Digest& digest, Entry entry) {
+  const std::scoped_lock lock(mutex_);
   if (young_.size() >= generation_size_) {
     old_ = std::exchange(young_, {});
   }

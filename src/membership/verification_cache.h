@@ -1,8 +1,10 @@
 #pragma once
 
+#include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstddef>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string_view>
 
@@ -15,7 +17,7 @@ namespace vantage {
 class MemberRecord;
 
 // Remembers valid signatures, and verified records that are still in use. It affects speed only, so
-// any number of nodes on one thread may share an instance, with the same CA or not.
+// any number of nodes may share an instance, with the same CA or not. Thread-safe.
 class VerificationCache {
  public:
   // Holds at most 2 * `generation_size` entries.
@@ -40,9 +42,11 @@ class VerificationCache {
   void InsertEntry(const Sha256Digest& digest, Entry entry);
 
   size_t generation_size_;
+  // Guards both generations. FindEntry() inserts while it holds it.
+  std::recursive_mutex mutex_;
   boost::unordered_flat_map<Sha256Digest, Entry> young_;
   boost::unordered_flat_map<Sha256Digest, Entry> old_;
-  size_t miss_count_ = 0;
+  std::atomic<size_t> miss_count_ = 0;
 };
 
 }  // namespace vantage

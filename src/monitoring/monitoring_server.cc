@@ -1,7 +1,9 @@
 #include "monitoring/monitoring_server.h"
 
+#include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/beast/core/basic_stream.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/empty_body.hpp>
@@ -9,10 +11,15 @@
 #include <boost/beast/http/string_body.hpp>
 #include <boost/beast/http/write.hpp>
 #include <boost/json/serialize.hpp>
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+#include <thread>
 #include <utility>
 
 #include "io/socket.h"
 #include "io/socket_address.h"
+#include "io/system.h"
 #include "membership/name.h"
 #include "monitoring/prometheus_metrics.h"
 
@@ -58,7 +65,16 @@ bool IsLocalHostName(std::string_view authority) {
 class MonitoringServer::Responder {
  public:
   Responder(EventLoop& loop, StatusProvider provider, bool is_loopback)
-      : loop_(loop), provider_(std::move(provider)), is_loopback_(is_loopback) {}
+      : loop_(loop),
+        exchange_(std::make_shared<Exchange>(std::move(provider))),
+        is_loopback_(is_loopback) {}
+
+  // Called on the event loop. Ends any wait for a report, and no report is requested afterwards.
+  void Stop() {
+    const std::scoped_lock lock(exchange_->mutex);
+    exchange_->provider = {};
+    exchange_->condition.notify_one();
+  }
 
   Response Respond(const Request& request) {
     const std::string_view path = request.target().substr(0, request.target().find('?'));
@@ -70,37 +86,63 @@ class MonitoringServer::Responder {
     if (path == "/") {
       return BuildResponse(http::status::ok, "text/html; charset=utf-8", std::string(kStatusPage));
     }
+    if (path != "/metrics" && path != "/healthz" && path != "/status.json") {
+      return BuildTextResponse(http::status::not_found, "not found\n");
+    }
+    if (!RefreshReport()) {
+      return BuildTextResponse(http::status::service_unavailable, "stopping\n");
+    }
     if (path == "/metrics") {
       return BuildResponse(http::status::ok, "text/plain; version=0.0.4; charset=utf-8",
-                           FormatPrometheusMetrics(GetReport()));
+                           FormatPrometheusMetrics(report_));
     }
     if (path == "/healthz") {
-      const std::string_view health = GetReport().at("health").as_string();
+      const std::string_view health = report_.at("health").as_string();
       return BuildTextResponse(
           health == "ok" ? http::status::ok : http::status::service_unavailable,
           fmt::format("{}\n", health));
     }
-    if (path != "/status.json") {
-      return BuildTextResponse(http::status::not_found, "not found\n");
-    }
     if (is_loopback_ && !IsLocalHostName(request[http::field::host])) {
       return BuildTextResponse(http::status::forbidden, "use localhost or an IP address\n");
     }
-    return BuildResponse(http::status::ok, "application/json", boost::json::serialize(GetReport()));
+    return BuildResponse(http::status::ok, "application/json", boost::json::serialize(report_));
   }
 
  private:
-  const boost::json::value& GetReport() {
-    loop_.UpdateTime();
-    if (loop_.GetRuntime().GetNow() >= report_time_ + kReportLifetime) {
-      report_time_ = loop_.GetRuntime().GetNow();
-      report_ = provider_();
+  // Passes a report from the event loop to the server's thread.
+  struct Exchange {
+    StatusProvider provider;
+    std::mutex mutex;
+    std::condition_variable condition;
+    std::optional<boost::json::object> report;
+  };
+
+  // Blocks until `report_` is recent. Returns false if the server is stopping.
+  bool RefreshReport() {
+    if (ReadMonotonicClock() < report_time_ + kReportLifetime) {
+      return true;
     }
-    return report_;
+    loop_.Post([exchange = exchange_] {
+      if (exchange->provider) {
+        exchange->provider([exchange](boost::json::object report) {
+          const std::scoped_lock lock(exchange->mutex);
+          exchange->report = std::move(report);
+          exchange->condition.notify_one();
+        });
+      }
+    });
+    std::unique_lock lock(exchange_->mutex);
+    exchange_->condition.wait(lock, [this] { return exchange_->report || !exchange_->provider; });
+    if (!exchange_->report) {
+      return false;
+    }
+    report_ = *std::exchange(exchange_->report, {});
+    report_time_ = ReadMonotonicClock();
+    return true;
   }
 
   EventLoop& loop_;
-  StatusProvider provider_;
+  std::shared_ptr<Exchange> exchange_;
   bool is_loopback_;
   boost::json::value report_;
   Instant report_time_ = kDistantPast;
@@ -109,7 +151,7 @@ class MonitoringServer::Responder {
 // Serves one request. Its pending Asio operation owns it.
 class MonitoringServer::Session : public std::enable_shared_from_this<Session> {
  public:
-  Session(asio::io_context& context, Descriptor socket, const std::shared_ptr<Responder>& responder,
+  Session(asio::io_context& context, Descriptor socket, Responder& responder,
           std::shared_ptr<void> session_counter)
       : stream_(context), responder_(responder), session_counter_(std::move(session_counter)) {
     EnableOrderlyClose(socket.Get());
@@ -127,12 +169,8 @@ class MonitoringServer::Session : public std::enable_shared_from_this<Session> {
 
  private:
   void WriteResponse(boost::system::error_code read_error) {
-    const std::shared_ptr<Responder> responder = responder_.lock();
-    if (!responder) {
-      return;
-    }
     response_ = read_error ? BuildTextResponse(http::status::bad_request, "malformed request\n")
-                           : responder->Respond(request_);
+                           : responder_.Respond(request_);
     if (request_.method() == http::verb::head) {
       response_.body().clear();
     }
@@ -141,23 +179,48 @@ class MonitoringServer::Session : public std::enable_shared_from_this<Session> {
   }
 
   boost::beast::basic_stream<asio::ip::tcp, asio::io_context::executor_type> stream_;
-  std::weak_ptr<Responder> responder_;
+  Responder& responder_;
   std::shared_ptr<void> session_counter_;
   boost::beast::flat_buffer buffer_;
   Request request_;
   Response response_;
 };
 
+// The server's thread.
+class MonitoringServer::Worker {
+ public:
+  Worker(EventLoop& loop, StatusProvider provider, bool is_loopback)
+      : responder_(loop, std::move(provider), is_loopback) {}
+  ~Worker() {
+    responder_.Stop();
+    context_.stop();
+  }
+
+  void AddConnection(Descriptor socket) {
+    if (session_counter_.use_count() <= kMaxSessionCount) {
+      asio::post(context_, [session = std::make_shared<Session>(context_, std::move(socket),
+                                                                responder_, session_counter_)] {
+        session->ReadRequest();
+      });
+    }
+  }
+
+ private:
+  Responder responder_;
+  std::shared_ptr<void> session_counter_ = std::make_shared<bool>();
+  asio::io_context context_;
+  std::jthread thread_{[this] {
+    const auto work_guard = asio::make_work_guard(context_);
+    context_.run();
+  }};
+};
+
 MonitoringServer::MonitoringServer(EventLoop& loop, Descriptor listener, StatusProvider provider)
-    : responder_(std::make_shared<Responder>(loop, std::move(provider),
-                                             IsLoopback(GetLocalAddress(listener.Get())))),
+    : worker_(std::make_unique<Worker>(loop, std::move(provider),
+                                       IsLoopback(GetLocalAddress(listener.Get())))),
       acceptor_(loop, std::move(listener),
-                [this, &loop, session_counter = std::make_shared<bool>()](Descriptor socket) {
-                  if (session_counter.use_count() <= kMaxSessionCount) {
-                    std::make_shared<Session>(loop.GetContext(), std::move(socket), responder_,
-                                              session_counter)
-                        ->ReadRequest();
-                  }
-                }) {}
+                [this](Descriptor socket) { worker_->AddConnection(std::move(socket)); }) {}
+
+MonitoringServer::~MonitoringServer() = default;
 
 }  // namespace vantage

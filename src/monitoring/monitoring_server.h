@@ -10,19 +10,23 @@
 namespace vantage {
 
 // The read-only HTTP server of the [metrics] table: /metrics, /healthz, /status.json and the status
-// page at /.
+// page at /. It runs on a thread of its own; only `provider` is called on the event loop.
 class MonitoringServer {
  public:
-  using StatusProvider = std::function<boost::json::object()>;
+  // Calls `callback` with the status report on the event loop, now or later.
+  using StatusProvider =
+      std::function<void(std::function<void(boost::json::object report)> callback)>;
 
   // `listener` comes from ListenTcp(). `provider` is never called after the destruction.
   MonitoringServer(EventLoop& loop, Descriptor listener, StatusProvider provider);
+  ~MonitoringServer();
 
  private:
   class Responder;
   class Session;
+  class Worker;
 
-  std::shared_ptr<Responder> responder_;
+  std::unique_ptr<Worker> worker_;
   Acceptor acceptor_;
 };
 

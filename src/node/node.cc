@@ -18,14 +18,14 @@ constexpr int kMaxRoundsPerPoll = 4;
 class Node::Components final : public CircuitHandler {
  public:
   Components(Runtime& runtime, DatagramSink& sink, StateStore& state_store,
-             const Identity& identity, std::shared_ptr<VerificationCache> verification_cache,
-             NodeConfig initial_config)
+             BackgroundExecutor& executor, const Identity& identity,
+             std::shared_ptr<VerificationCache> verification_cache, NodeConfig initial_config)
       : config(std::move(initial_config)),
         members(identity.ca_key, std::move(verification_cache)),
         setup_keys(identity, runtime.GetRandom(), runtime.GetNow()),
         link_context{runtime, sink, config.tuning, counters},
         scheduler(runtime, link_context.uplink),
-        handshakes(link_context, setup_keys, members),
+        handshakes(link_context, executor, setup_keys, members),
         links(link_context, scheduler, handshakes, members),
         relay(link_context, links, state_store, identity.certificate,
               [this] { router.Reconfigure(BuildRouterConfig()); }),
@@ -87,9 +87,10 @@ class Node::Components final : public CircuitHandler {
   Router router;
 };
 
-Node::Node(Runtime& runtime, DatagramSink& sink, StateStore& state_store, const Identity& identity,
+Node::Node(Runtime& runtime, DatagramSink& sink, StateStore& state_store,
+           BackgroundExecutor& executor, const Identity& identity,
            std::shared_ptr<VerificationCache> verification_cache, const NodeConfig& config)
-    : components_(std::make_unique<Components>(runtime, sink, state_store, identity,
+    : components_(std::make_unique<Components>(runtime, sink, state_store, executor, identity,
                                                std::move(verification_cache), config)) {}
 
 Node::~Node() = default;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/address.h"
+#include "base/background_executor.h"
 #include "base/counters.h"
 #include "base/datagram_sink.h"
 #include "base/state_store.h"
@@ -61,10 +62,11 @@ struct NodeStatus {
 // Send timestamps are the Runtime's time, so set it again just before Poll() after slow work.
 class Node {
  public:
-  // `runtime`, `sink` and `state_store` must outlive the node. Nodes of one thread may share
+  // `runtime`, `sink` and `state_store` must outlive the node. Nodes may share
   // `verification_cache`.
-  Node(Runtime& runtime, DatagramSink& sink, StateStore& state_store, const Identity& identity,
-       std::shared_ptr<VerificationCache> verification_cache, const NodeConfig& config);
+  Node(Runtime& runtime, DatagramSink& sink, StateStore& state_store, BackgroundExecutor& executor,
+       const Identity& identity, std::shared_ptr<VerificationCache> verification_cache,
+       const NodeConfig& config);
   ~Node();
 
   // `receive_time` is when the host received the datagram, ideally from a kernel timestamp; it is

@@ -13,14 +13,14 @@ constexpr size_t kMaxUsedRangeCount = 1024;
 constexpr Duration kKeepaliveMargin = 200ms;
 constexpr Duration kStallReportInterval = 500ms;
 
-SessionKeys AnswerHandshake(const CircuitSetup& setup, const NoiseResponder& noise,
-                            RandomSource& random) {
-  NoiseCompletion completion = noise.WriteMessage2({}, random);
+SessionKeys BuildSessionKeys(const CircuitSetup& setup,
+                             const HandshakeService::Acceptance& acceptance) {
+  const NoiseCompletion& completion = acceptance.reply.value();
   SessionKeys keys{.opener = setup.opener,
                    .responder = setup.responder,
                    .key_hint = setup.key_hint,
-                   .handshake_message = std::move(completion.output),
-                   .early_secret = noise.GetEarlySecret()};
+                   .handshake_message = completion.output,
+                   .early_secret = acceptance.noise.GetEarlySecret()};
   keys.SetFinalSecret(completion.final_secret);
   return keys;
 }
@@ -29,9 +29,7 @@ SessionKeys AnswerHandshake(const CircuitSetup& setup, const NoiseResponder& noi
 
 ResponderSession::ResponderSession(SessionContext& context, const CircuitSetup& setup,
                                    const HandshakeService::Acceptance& acceptance)
-    : Session(context, false,
-              AnswerHandshake(setup, acceptance.noise, context.link_context.runtime.GetRandom()),
-              acceptance.certificate),
+    : Session(context, false, BuildSessionKeys(setup, acceptance), acceptance.certificate),
       initiation_digest_(ComputeSha256(setup.initiation)) {}
 
 Circuit* ResponderSession::AcceptCircuit(NodeId previous_hop, const CircuitHeader& header,

@@ -7,7 +7,7 @@ namespace vantage {
 // The end of a session that accepts its streams. It follows the opener's circuits and roles.
 class ResponderSession final : public Session {
  public:
-  // Answers the handshake that `acceptance` authenticated from `setup`.
+  // `acceptance` has the reply to the handshake of `setup`.
   ResponderSession(SessionContext& context, const CircuitSetup& setup,
                    const HandshakeService::Acceptance& acceptance);
 

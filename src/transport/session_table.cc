@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace vantage {
 namespace {
 
@@ -13,6 +15,24 @@ constexpr size_t kMaxClosedSessionCount = 16'384;
 constexpr size_t kMaxRejectionMessageSize = 200;
 
 }  // namespace
+
+// A copy of a packet with an early setup, which waits for its handshake.
+struct SessionTable::HeldPacket {
+  HeldPacket(NodeId neighbor, const IncomingPayload& original)
+      : from(neighbor), bytes(CopyBytes(original.bytes)), payload(original) {
+    payload.bytes = bytes;
+    ByteReader reader(bytes);
+    header = ReadCircuitHeader(reader);
+    body = payload.bytes.last(reader.PeekRemaining().size());
+  }
+
+  NodeId from;
+  Bytes bytes;
+  // These refer to `bytes`.
+  IncomingPayload payload;
+  CircuitHeader header;
+  MutableByteView body;
+};
 
 SessionTable::SessionTable(LinkContext& link_context, LinkTable& links,
                            HandshakeService& handshakes, MemberStore& members, StreamHost& streams)
@@ -75,8 +95,13 @@ Result<StreamMultiplexer*> SessionTable::AcquireMultiplexer(NodeId destination) 
 const SessionContext::CircuitEntry* SessionTable::FindCircuit(const Neighbor& from,
                                                               CircuitId id) const {
   const auto entry = context_.circuits.find(id);
-  const bool is_match = entry != context_.circuits.end() && !entry->second.session->IsClosed() &&
-                        &entry->second.circuit->GetNextHop() == &from;
+  if (entry == context_.circuits.end()) {
+    return nullptr;
+  }
+  Prefetch(*entry->second.circuit);
+  Prefetch(*entry->second.session);
+  const bool is_match =
+      !entry->second.session->IsClosed() && &entry->second.circuit->GetNextHop() == &from;
   return is_match ? &entry->second : nullptr;
 }
 
@@ -98,7 +123,8 @@ bool SessionTable::HandlePacket(Neighbor& from, const IncomingPayload& payload,
       context_.circuits.contains(id)) {
     return false;
   }
-  ResponderSession* session = FindSession(from, id, setup);
+  ResponderSession* session =
+      setup.IsEarly() ? FindEarlySession(from, payload, setup) : FindSession(from, id, setup);
   if (session == nullptr) {
     return true;
   }
@@ -112,14 +138,43 @@ void SessionTable::HandleNotice(const Neighbor& from, const CircuitNotice& notic
   }
 }
 
+void SessionTable::HandleHeldPacket(const HeldPacket& packet) {
+  const bool is_valid = HandlePacket(*context_.links.AcquireNeighbor(packet.from), packet.payload,
+                                     packet.header, packet.body);
+  context_.link_context.counters.invalid_datagrams += is_valid ? 0 : 1;
+}
+
+ResponderSession* SessionTable::FindEarlySession(const Neighbor& from,
+                                                 const IncomingPayload& payload,
+                                                 const CircuitSetup& setup) {
+  // A repeat joins the live session, even if its setup key has been retired since.
+  const Sha256Digest digest = ComputeSha256(setup.initiation);
+  if (const auto entry = responders_by_initiation_.find(digest);
+      entry != responders_by_initiation_.end()) {
+    return entry->second;
+  }
+  const auto packet = std::make_shared<HeldPacket>(from.GetId(), payload);
+  if (context_.handshakes.IsPending(digest)) {
+    context_.handshakes.DeferPacket(digest, [this, packet] { HandleHeldPacket(*packet); });
+    return nullptr;
+  }
+  context_.handshakes.Accept(
+      {.id = digest,
+       .hint = SetupKeyHint{setup.key_hint},
+       .prologue = BuildSessionPrologue(setup.opener, setup.responder),
+       .message = CopyBytes(setup.initiation),
+       .needs_reply = true},
+      [this, packet](const auto& acceptance) {
+        if (AcceptSession(*context_.links.AcquireNeighbor(packet->from), packet->header.circuit_id,
+                          packet->header.setup.value(), acceptance)) {
+          HandleHeldPacket(*packet);
+        }
+      });
+  return nullptr;
+}
+
 ResponderSession* SessionTable::FindSession(Neighbor& from, CircuitId id,
                                             const CircuitSetup& setup) {
-  if (setup.IsEarly()) {
-    // A repeat joins the live session, even if its setup key has been retired since.
-    const auto entry = responders_by_initiation_.find(ComputeSha256(setup.initiation));
-    return entry != responders_by_initiation_.end() ? entry->second
-                                                    : AcceptSession(from, id, setup);
-  }
   if (const auto entry = responders_.find(setup.token); entry != responders_.end()) {
     return entry->second.get();
   }
@@ -132,12 +187,10 @@ ResponderSession* SessionTable::FindSession(Neighbor& from, CircuitId id,
   return nullptr;
 }
 
-ResponderSession* SessionTable::AcceptSession(Neighbor& from, CircuitId id,
-                                              const CircuitSetup& setup) {
+bool SessionTable::AcceptSession(Neighbor& from, CircuitId id, const CircuitSetup& setup,
+                                 const Result<HandshakeService::Acceptance>& acceptance) {
   SetupKeyRing& setup_keys = context_.handshakes.GetSetupKeys();
   const SetupKeyHint hint{setup.key_hint};
-  const auto acceptance = context_.handshakes.Accept(
-      hint, BuildSessionPrologue(setup.opener, setup.responder), setup.initiation);
   if (!acceptance) {
     // A spent handshake budget is not answered: a later copy of this setup may be accepted.
     if (const Error& error = acceptance.error();
@@ -146,17 +199,17 @@ ResponderSession* SessionTable::AcceptSession(Neighbor& from, CircuitId id,
       SendRejection(from, id, setup, error,
                     std::min(setup_keys.GetUnusableDuration(hint, now), now - early_close_time_));
     }
-    return nullptr;
+    return false;
   }
   if (acceptance->certificate->GetId() != setup.opener) {
-    return nullptr;
+    return false;
   }
   const SetupAdmission admission =
       setup_keys.AdmitSetup(hint, acceptance->noise.GetHandshakeHash());
   if (admission == SetupAdmission::kRepeated) {
     SendRejection(from, id, setup, {ErrorCode::kPeerRestarted, "the peer has closed the session"},
                   {});
-    return nullptr;
+    return false;
   }
   const auto peer_count = responder_counts_.find(setup.opener);
   if (admission != SetupAdmission::kAccepted || responders_.size() >= kMaxSessionCount ||
@@ -166,12 +219,13 @@ ResponderSession* SessionTable::AcceptSession(Neighbor& from, CircuitId id,
                    fmt::format("session refused: max_sessions={}, max_sessions_per_peer={}",
                                kMaxSessionCount, kMaxSessionCountPerPeer)},
                   {});
-    return nullptr;
+    return false;
   }
   auto session = std::make_unique<ResponderSession>(context_, setup, *acceptance);
   ++responder_counts_[setup.opener];
   responders_by_initiation_[session->GetInitiationDigest()] = session.get();
-  return (responders_[session->GetKeys().token] = std::move(session)).get();
+  responders_[session->GetKeys().token] = std::move(session);
+  return true;
 }
 
 void SessionTable::SendRejection(Neighbor& to, CircuitId id, const CircuitSetup& setup,

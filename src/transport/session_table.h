@@ -36,11 +36,20 @@ class SessionTable {
   std::vector<SessionMetrics> ListSessions() const;
 
  private:
+  struct HeldPacket;
+
   // Returns null unless the circuit exists, is open and leads to `from`.
   const SessionContext::CircuitEntry* FindCircuit(const Neighbor& from, CircuitId id) const;
-  // Each returns the session that `setup` names. If there is none, it may send a rejection.
+  void HandleHeldPacket(const HeldPacket& packet);
+  // Returns the session that the early `setup` names. If there is none, returns null, and handles
+  // the packet again once its handshake has been accepted.
+  ResponderSession* FindEarlySession(const Neighbor& from, const IncomingPayload& payload,
+                                     const CircuitSetup& setup);
+  // Returns the session that the token of `setup` names, or sends a rejection and returns null.
   ResponderSession* FindSession(Neighbor& from, CircuitId id, const CircuitSetup& setup);
-  ResponderSession* AcceptSession(Neighbor& from, CircuitId id, const CircuitSetup& setup);
+  // Returns true if it created the session. Otherwise it may send a rejection.
+  bool AcceptSession(Neighbor& from, CircuitId id, const CircuitSetup& setup,
+                     const Result<HandshakeService::Acceptance>& acceptance);
   void SendRejection(Neighbor& to, CircuitId id, const CircuitSetup& setup, const Error& error,
                      Duration unusable_duration);
 

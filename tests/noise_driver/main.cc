@@ -45,7 +45,7 @@ Result<NoiseCompletion> RunHandshake() {
         WriteValue(responder.GetInitiatorKey().bytes);
         WriteValue(responder.GetPayload());
         WriteValue(responder.GetEarlySecret());
-        return responder.WriteMessage2(payload, random);
+        return responder.WriteMessage2(payload, DhKeyPair::Generate(random));
       });
 }
 

@@ -33,6 +33,14 @@ class CpuModel {
     idle_time_ = std::max(idle_time_, now) + cost;
     total_cost_ += cost;
   }
+  // Runs `work` within RunWork(), and charges only the event loop's part of it.
+  template <typename Work>
+  void RunBackgroundWork(Work work) {
+    const uint64_t operation_count = GetKeyOperationCount();
+    work();
+    GetKeyOperationCount() = operation_count;
+    pending_cost_ += kBackgroundWorkCost;
+  }
 
   // When the work so far ends.
   Duration GetIdleTime() const { return idle_time_; }
@@ -41,6 +49,8 @@ class CpuModel {
  private:
   // In packets. A handshake has five operations, and took 350 us where a packet took 10 us.
   static constexpr uint64_t kKeyOperationCost = 7;
+  // In packets: passing a handshake to a thread, and creating its link or session.
+  static constexpr uint64_t kBackgroundWorkCost = 4;
 
   Duration packet_cost_;
   uint64_t pending_cost_ = 0;  // In packets.

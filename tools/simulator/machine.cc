@@ -51,8 +51,9 @@ SocketAddress Simulator::Machine::GetLocalAddress() const {
 void Simulator::Machine::Start() {
   const Duration now = simulator_.now_;
   runtime_.emplace(process_random_, clock_.ToInstant(now), clock_.ToWallTime(now));
-  node_ = std::make_unique<Node>(*runtime_, *this, *this, identity_, simulator_.verification_cache_,
-                                 simulator_.MakeConfig(index_));
+  executor_.emplace(*runtime_);
+  node_ = std::make_unique<Node>(*runtime_, *this, *this, *this, identity_,
+                                 simulator_.verification_cache_, simulator_.MakeConfig(index_));
   if (const auto& make_application = simulator_.options_.make_application) {
     application_ = make_application({.index = index_, .node = *node_, .runtime = *runtime_});
   }
@@ -63,6 +64,7 @@ void Simulator::Machine::Kill() {
   // Pausing first keeps the destructors from sending or saving anything.
   is_paused_ = true;
   application_.reset();
+  executor_.reset();
   node_.reset();
   runtime_.reset();
   receive_queue_.clear();
@@ -222,6 +224,11 @@ Result<> Simulator::Machine::Save(std::string_view name, ByteView value) {
     disk_.insert_or_assign(std::string(name), CopyBytes(value));
   }
   return {};
+}
+
+void Simulator::Machine::Submit(std::function<void()> work, std::function<void()> completion) {
+  executor_->Submit([this, work = std::move(work)] { cpu_.RunBackgroundWork(work); },
+                    std::move(completion));
 }
 
 }  // namespace vantage::testbed

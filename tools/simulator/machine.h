@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/test_executor.h"
 #include "network/fast_random.h"
 #include "simulator/cpu_model.h"
 #include "simulator/nat.h"
@@ -13,7 +14,7 @@
 namespace vantage::testbed {
 
 // One simulated computer: its clocks, disk, address, UDP socket and, unless killed, its process.
-class Simulator::Machine final : public DatagramSink, public StateStore {
+class Simulator::Machine final : public DatagramSink, public StateStore, public BackgroundExecutor {
  public:
   static constexpr uint16_t kPort = 7400;
 
@@ -46,6 +47,7 @@ class Simulator::Machine final : public DatagramSink, public StateStore {
   void SendDatagram(const AddressPair& address, size_t size) override;
   std::optional<Bytes> Load(std::string_view name) override;
   Result<> Save(std::string_view name, ByteView value) override;
+  void Submit(std::function<void()> work, std::function<void()> completion) override;
 
  private:
   bool IsRunning() const { return node_ && !is_paused_; }
@@ -76,6 +78,7 @@ class Simulator::Machine final : public DatagramSink, public StateStore {
   SeededRandom process_random_;  // Continues across restarts, so each process has new keys.
   std::optional<Runtime> runtime_;
   std::unique_ptr<Node> node_;
+  std::optional<TestExecutor> executor_;
   std::unique_ptr<Application> application_;
 };
 

@@ -1,0 +1,105 @@
+#include "io/event_loop.h"
+
+#include <gtest/gtest.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "io/signal_watcher.h"
+#include "io/test_loop.h"
+#include "io/worker_pool.h"
+
+namespace vantage {
+namespace {
+
+using enum Readiness;
+
+class EventLoopTest : public testing::Test {
+ protected:
+  EventLoopTest() {
+    std::array<int, 2> sockets{};
+    socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data());
+    peer = Descriptor(sockets[0]);
+    socket.emplace(loop, Descriptor(sockets[1]), [this](Readiness readiness) {
+      events.push_back(readiness);
+      if (destroys_socket) {
+        socket.reset();
+      }
+    });
+  }
+
+  // Returns the number of turns.
+  int RunFor(Duration duration) {
+    Timer timer(loop.GetRuntime(), [] {});
+    loop.UpdateTime();
+    timer.ArmAfter(duration);
+    int turn_count = 0;
+    EXPECT_TRUE(RunLoopUntil(loop, [&] { return ++turn_count > 0 && !timer.IsArmed(); }));
+    return turn_count;
+  }
+
+  EventLoop loop;
+  Descriptor peer;
+  std::optional<WatchedDescriptor> socket;
+  std::vector<Readiness> events;
+  bool destroys_socket = false;
+};
+
+TEST_F(EventLoopTest, WaitIsOneShotAndLevelTriggered) {
+  ASSERT_EQ(write(peer.Get(), "x", 1), 1);
+  for (size_t count = 1; count <= 2; ++count) {
+    socket->Wait(kReadable);
+    EXPECT_LE(RunFor(20ms), 2);
+    EXPECT_EQ(events, std::vector(count, kReadable));
+  }
+}
+
+TEST_F(EventLoopTest, HangUpEndsEveryWaitAndThenLetsTheLoopSleep) {
+  socket->Wait(kReadable);
+  socket->Wait(kFailed);
+  peer = Descriptor();
+
+  EXPECT_LE(RunFor(20ms), 2);
+  EXPECT_EQ(events, std::vector({kFailed, kReadable}));
+}
+
+TEST_F(EventLoopTest, NoCallbackFollowsCancellationOrDestruction) {
+  socket->Wait(kReadable);
+  RunFor(1ms);
+  socket->CancelWaits();
+  ASSERT_EQ(write(peer.Get(), "x", 1), 1);
+  RunFor(1ms);
+  EXPECT_TRUE(events.empty());
+
+  destroys_socket = true;
+  socket->Wait(kReadable);
+  socket->Wait(kWritable);
+  RunFor(1ms);
+  EXPECT_EQ(events, std::vector{kWritable});
+}
+
+TEST_F(EventLoopTest, SignalWakesTheLoop) {
+  int received_signal = 0;
+  const SignalWatcher watcher(loop, {SIGUSR1}, [&](int number) { received_signal = number; });
+  raise(SIGUSR1);
+  EXPECT_TRUE(RunLoopUntil(loop, [&] { return received_signal == SIGUSR1; }));
+}
+
+TEST_F(EventLoopTest, WorkRunsOnAnotherThreadAndCompletesOnTheLoop) {
+  std::vector<std::thread::id> worker_ids(200, std::this_thread::get_id());
+  size_t completed_count = 0;
+  WorkerPool pool(loop, 3);
+  for (std::thread::id& id : worker_ids) {
+    pool.Submit([&id] { id = std::this_thread::get_id(); },
+                [&] { completed_count += id != std::this_thread::get_id() ? 1 : 0; });
+  }
+  EXPECT_TRUE(RunLoopUntil(loop, [&] { return completed_count == worker_ids.size(); }));
+}
+
+}  // namespace
+}  // namespace vantage
