@@ -21,6 +21,8 @@ constexpr Duration kSelectionDelay = 100ms;
 constexpr Duration kMinQuerySpacing = 30ms;
 constexpr Duration kRemeasurementDelay = 11s;
 constexpr Duration kRemeasurementAge = 10min;
+// Once rounds are rare. Each report costs an office 1 KB, and it has thousands of neighbours.
+constexpr Duration kOfficeReportLifetime = 10min;
 // Even 1.5 times these intervals keeps a NAT mapping of 30 s open.
 constexpr Duration kOfficeKeepaliveInterval = 8s;
 constexpr Duration kCandidateKeepaliveInterval = 15s;
@@ -354,7 +356,11 @@ void NeighborSelector::QueryOldestReport() {
     return;
   }
   oldest->second.query_time = context_.GetNow();
-  if (context_.FindLink(oldest->first)) {
+  const LinkMap::Report* report = links_.FindReport(oldest->first);
+  const bool is_current = round_timer_.GetInterval() == kMaxRoundInterval &&
+                          context_.IsOffice(oldest->first) && report != nullptr &&
+                          context_.GetNow() < report->links_time + kOfficeReportLifetime;
+  if (!is_current && context_.FindLink(oldest->first)) {
     QueryReport(oldest->first, oldest->second);
   }
 }

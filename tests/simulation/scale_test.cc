@@ -113,6 +113,22 @@ TEST(ScaleTest, SessionsWithoutStreamsDoNotReturnToARestartedOffice) {
   EXPECT_LE(count_sessions(), 6) << "at most one each way with the three other offices";
 }
 
+TEST(ScaleTest, SilentStreamsOfSixThousandNeighborsWouldTakeUnderOnePercentOfAnOffice) {
+  constexpr int kHomeCount = 100;
+  constexpr int kStartSecond = 230;
+  constexpr int kMeasuredSeconds = 300;
+  const Scenario scenario = MakeTestScenario(
+      FormatStudio(kHomeCount, 1, 200) +
+          FormatTraffic("idle", "home-*", "office-*", "start_s = [70, 100]"),
+      fmt::format("settle_s = 0\nduration_s = {}", kStartSecond + kMeasuredSeconds + 1));
+  const ParallelResults results = RunLargeMesh(scenario, {.start_spread = 60s});
+
+  const auto first = results.raw.sent_bytes.at(kHomeCount).begin() + kStartSecond;
+  const Bandwidth rate = Bandwidth::FromBytes(std::reduce(first, first + kMeasuredSeconds, 0.0),
+                                              kMeasuredSeconds * 1s);
+  EXPECT_LT(rate.ToMbps() * 6000 / kHomeCount, 0.01 * 200);
+}
+
 struct HomeMeans {
   double record_count = 0;
   double neighbor_count = 0;
