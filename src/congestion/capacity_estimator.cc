@@ -84,6 +84,9 @@ void CapacityEstimator::AddWindow(Instant now, const Window& window) {
   // Far below the peak rate, a short queue on every link is a coincidence of separate bottlenecks.
   const bool is_coincidence =
       rate < min_busy_rate && excess < kMaxCoincidentDelay && !IsPoliced(now);
+  if (window.is_overflowing || (excess > Duration::zero() && !is_coincidence)) {
+    token_bucket_.AddBusyWindow(now, rate);
+  }
   if (excess <= Duration::zero() || is_coincidence) {
     busy_window_count_ = 0;
     drain_fraction_ = 0;
@@ -141,6 +144,7 @@ Duration CapacityEstimator::GetHoldTime() const {
 }
 
 void CapacityEstimator::AddUnsampledInterval(Instant now, const Window& window) {
+  token_bucket_.AddIdleWindow(now, window.rate, window.duration, window.peak_rate);
   if (IsPoliced(now) && capacity_) {
     peak_rate_ = measured_capacity_;
   } else if (window.peak_rate > Bandwidth()) {
@@ -151,6 +155,9 @@ void CapacityEstimator::AddUnsampledInterval(Instant now, const Window& window) 
     return;
   }
   drain_fraction_ = 0;
+  if (*capacity_ >= token_bucket_.GetFillRate(now).value_or(Bandwidth::Unlimited())) {
+    return;
+  }
   if (*capacity_ >= peak_rate_ * kMinBusyLoad) {
     *capacity_ *= ComputeGrowthFactor(window, *capacity_);
   } else if (now < many_links_until_ || !token_bucket_.ConfirmCapacity(now, measured_capacity_)) {

@@ -44,6 +44,8 @@ class CapacityEstimator {
   // unknown. They may have filled the access link, which the link learns a round trip later.
   Bandwidth GetJoinLimit(Bandwidth rate) const;
   bool IsPoliced(Instant now) const { return token_bucket_.IsDetected(now); }
+  // The capacity is the rate of a token bucket, and does not grow.
+  bool IsTokenBucket(Instant now) const { return token_bucket_.GetFillRate(now).has_value(); }
   bool IsBusy() const { return busy_window_count_ > 0; }
   // The access link was busy within the last few seconds.
   bool IsSaturated(Instant now) const { return now - last_busy_time_ < GetHoldTime() + 3s; }

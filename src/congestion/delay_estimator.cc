@@ -56,6 +56,7 @@ Duration DelayEstimator::AddSample(Instant now, Direction direction, const Delay
   }
   UpdateBases(now, state, opposite, sample.delay);
 
+  state.peak_rate.AddExcessDelay(sample.size, sample.delay - state.base);
   state.latest_excess = sample.delay - state.base - serialization;
   return std::max(Duration::zero(), state.latest_excess - state.jitter);
 }

@@ -10,6 +10,9 @@ namespace vantage {
 // The IP size of a full packet, as the controllers assume it.
 inline constexpr double kFullPacketSize = 1500;
 
+// The smallest buffer that access links have.
+inline constexpr Duration kMinBufferDepth = 3ms;
+
 // Interactive bursts up to this size are exempt from the rates of the link and of the uplink.
 inline constexpr double kBurstAllowance = 48 * 1024;
 

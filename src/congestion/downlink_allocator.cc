@@ -199,7 +199,9 @@ Bandwidth DownlinkAllocator::GetCeiling(Instant now, const Sender& sender) const
     return interactive_rate + (spare_rate_ / 2) + (*capacity / 64);
   }
   // A link that is alone on the downlink keeps the queue empty by itself, and needs no headroom.
-  if (now > shared_until_ && sender.max_share_ < Bandwidth::Unlimited()) {
+  // It would keep a token bucket empty too.
+  if (now > shared_until_ && sender.max_share_ < Bandwidth::Unlimited() &&
+      !estimator_.IsTokenBucket(now)) {
     return Bandwidth::Unlimited();
   }
   // A sender that is limited elsewhere must stay free to find out when that ends.

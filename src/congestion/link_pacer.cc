@@ -52,9 +52,9 @@ void LinkPacer::Refill(Instant now) {
                                : Bandwidth::Unlimited(),
                            kBurstAllowance);
   const Bandwidth burst_rate = controller_.GetBurstRate();
-  burst_budget_.Refill(
-      now, burst_rate,
-      std::max((GetTrainLength() - 1) * kFullPacketSize, burst_rate.GetBytesIn(300us)));
+  const int head_start_count = controller_.IsBurstLimited() ? 0 : GetTrainLength() - 1;
+  burst_budget_.Refill(now, burst_rate,
+                       std::max(head_start_count * kFullPacketSize, burst_rate.GetBytesIn(300us)));
 }
 
 Instant LinkPacer::GetReleaseTime(Instant now, Lane lane) {
@@ -108,7 +108,8 @@ PacingMark LinkPacer::HandlePacketSent(Instant now, Lane lane, size_t size) {
   const PacingMark mark{
       .is_behind_burst = budget_.GetTokens() < -200 && own_queue_.GetTokens() < -200,
       .is_in_pulse = lane == Lane::kBulk && pulse.IsSending(now),
-      .is_beside_bulk = lane == Lane::kBulk || IsSendingBulk(now)};
+      .is_beside_bulk = lane == Lane::kBulk || IsSendingBulk(now),
+      .is_interactive = lane == Lane::kInteractive};
   if (pulse.IsSending(now)) {
     pulse.HandlePacketSent(now, size);
   }

@@ -81,28 +81,30 @@ Bandwidth LinkRateController::GetLimit(Instant now) const {
 }
 
 Bandwidth LinkRateController::GetBurstRate() const {
+  return std::min(GetUnlimitedBurstRate(), GetBurstLimit());
+}
+
+Bandwidth LinkRateController::GetBurstLimit() const {
+  return std::max({burst_limit_.GetRate(), share_, interactive_load_ * kMinBurstToLoadRatio});
+}
+
+Bandwidth LinkRateController::GetUnlimitedBurstRate() const {
   // A burst would overflow a full buffer, and gains little beside its delay.
   if (smoothed_queue_delay_ > GetTargetDelay() + 20ms) {
     return std::max(share_, GetMinInteractiveRate());
   }
-  if (!path_.mean_peak_rate || !path_.max_peak_rate) {
+  if (!path_.mean_peak_rate) {
     return Bandwidth::Unlimited();
   }
   const Bandwidth peak_rate = std::max(share_, *path_.mean_peak_rate);
-  if (!path_.buffer_depth && ceiling_ < peak_rate / 2) {
-    // Other links fill the receiver's downlink. A faster burst gets ahead of more of their packets.
-    return peak_rate * kSharedBurstGain;
+  if (path_.buffer_depth) {
+    return peak_rate;
   }
-  if (!path_.buffer_depth) {
-    return std::clamp(*path_.max_peak_rate * 1.1, peak_rate * 1.1, peak_rate * 1.4);
-  }
-  // A policer passes trains at line rate while it has tokens, and drops a burst when it has none.
-  // Under a ceiling the burst limit is only this sender's part of the downlink.
-  return ceiling_ < Bandwidth::Unlimited()
-             ? peak_rate
-             : std::max(share_,
-                        std::min(peak_rate, std::max(policer_.GetBurstLimit(),
-                                                     interactive_load_ * kMinBurstToLoadRatio)));
+  // Where other links fill the receiver's downlink, a faster burst gets ahead of more of their
+  // packets.
+  return ceiling_ < peak_rate / 2 ? peak_rate * kSharedBurstGain
+                                  : std::clamp(path_.max_peak_rate.value_or(peak_rate) * 1.1,
+                                               peak_rate * 1.1, peak_rate * 1.4);
 }
 
 Bandwidth LinkRateController::GetMinInteractiveRate() const {
@@ -145,13 +147,11 @@ void LinkRateController::Restart(Instant now) {
 void LinkRateController::HandleFeedback(Instant now, const PacketFeedback& feedback) {
   loss_rate_.Add(now, feedback.is_lost ? static_cast<double>(feedback.sample.size) : 0);
   delivery_rate_.Add(now, feedback.is_lost ? 0 : static_cast<double>(feedback.sample.size));
-  if (const auto delivered_rate = loss_guard_.AddFeedback(now, feedback)) {
-    if (feedback.mark.is_beside_bulk) {
-      HandleExcessLoss(now, *delivered_rate);
-    } else if (path_.buffer_depth && path_.mean_peak_rate) {
-      policer_.HandleBurstOverflow(now, GetBurstRate(), *path_.mean_peak_rate);
-    }
+  if (const auto delivered_rate = loss_guard_.AddFeedback(now, feedback);
+      delivered_rate && feedback.mark.is_beside_bulk) {
+    HandleExcessLoss(now, *delivered_rate);
   }
+  burst_limit_.AddFeedback(feedback, path_);
   if (const auto measurement = pulse_.AddFeedback(feedback, path_)) {
     HandlePulse(now, *measurement);
   }
@@ -178,7 +178,6 @@ void LinkRateController::HandleSample(Instant now, const PathSample& sample) {
     collapse_rate_ = Bandwidth::Unlimited();
   }
 
-  policer_.RelaxBurstLimit(sample.interval, share_);
   UpdateCompetition(now, sample);
   if (!IsCompeting()) {
     UpdateShare(now, sample);
@@ -377,7 +376,6 @@ void LinkRateController::HandleExcessLoss(Instant now, Bandwidth delivered_rate)
     // One outage or burst of loss must not count as the path's rate.
     share_ = std::min(share_, std::max(delivered_rate * 0.97, delivery_rate_.GetRate(now) * 0.9));
     max_step_ = kMinStep;
-    policer_.HandleOverflow(share_, path_.mean_peak_rate.value_or(share_));
     last_full_time_ = kDistantFuture;
     other_limit_until_ = now + kOtherLimitMemory;
     if (smoothed_queue_delay_ < GetTargetDelay()) {

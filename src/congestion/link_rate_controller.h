@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/random.h"
+#include "congestion/burst_limit.h"
 #include "congestion/competing_rate.h"
 #include "congestion/competition_detector.h"
 #include "congestion/feedback_sampler.h"
@@ -40,6 +41,8 @@ class LinkRateController {
   Bandwidth GetRate() const { return rate_; }
   // The rate at which an interactive burst leaves.
   Bandwidth GetBurstRate() const;
+  // Bursts leave slower than the path's peak rate, because faster ones have overflowed a buffer.
+  bool IsBurstLimited() const { return GetBurstLimit() < GetUnlimitedBurstRate(); }
   // What requests may have behind a long queue. A rate that has yielded to other programs' traffic
   // can be far lower.
   Bandwidth GetMinInteractiveRate() const;
@@ -59,6 +62,8 @@ class LinkRateController {
   // The time from a change of rate to feedback about it.
   Duration GetLoopDelay() const;
   Bandwidth GetLimit(Instant now) const;
+  Bandwidth GetBurstLimit() const;
+  Bandwidth GetUnlimitedBurstRate() const;
   void HandleSample(Instant now, const PathSample& sample);
   bool CanFollowCeiling(Instant now) const;
   void UpdateShare(Instant now, const PathSample& sample);
@@ -79,6 +84,7 @@ class LinkRateController {
   LossGuard loss_guard_;
   HeadroomLimit headroom_;
   PolicerMemory policer_;
+  BurstLimit burst_limit_;
   CompetitionDetector competition_;
   RateMeter delivery_rate_{200ms};
   RateMeter loss_rate_{1500ms};

@@ -17,6 +17,7 @@ struct PacingMark {
   bool is_in_pulse = false;
   // The link carried bulk at the time, so its rate was the controller's choice.
   bool is_beside_bulk = false;
+  bool is_interactive = false;
 };
 
 // The reported fate of one packet that a link sent.

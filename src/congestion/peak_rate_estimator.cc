@@ -14,6 +14,12 @@ constexpr double kMinChangeRatio = 1.6;
 // Trains that a stalled host delivers in one piece agree too, at about the host's own speed.
 constexpr Bandwidth kMaxCredibleRate = Bandwidth::FromMbps(400);
 constexpr Duration kAveragingSpan = 25ms;
+// The packets that set a link's base delay are about this large.
+constexpr size_t kSmallPacketSize = 80;
+// Among this many packets, one probably met no queue.
+constexpr int kMinSingleCount = 24;
+// Above this rate a buffer of a few milliseconds passes pairs, and noise would dominate.
+constexpr Bandwidth kMaxSingleRate = Bandwidth::FromMbps(15);
 
 }  // namespace
 
@@ -29,6 +35,17 @@ void PeakRateEstimator::AddPacket(const DelaySample& sample, bool is_consecutive
   first_ = sample;
   current_ = {};
   packet_count_ = is_large ? 1 : 0;
+}
+
+void PeakRateEstimator::AddExcessDelay(size_t size, Duration excess) {
+  if (size < kMinPacketSize || next_index_ > 0) {
+    return;
+  }
+  const auto byte_count = static_cast<double>(size - kSmallPacketSize);
+  single_rate_ =
+      std::max(single_rate_, Bandwidth::FromBytes(byte_count, std::max(excess, kMinSpan)));
+  const bool is_usable = ++single_count_ >= kMinSingleCount && single_rate_ < kMaxSingleRate;
+  mean_rate_ = is_usable ? std::optional(single_rate_) : std::nullopt;
 }
 
 void PeakRateEstimator::FinishTrain() {

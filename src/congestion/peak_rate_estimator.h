@@ -13,11 +13,16 @@ class PeakRateEstimator {
  public:
   // Packets in sending order. `is_consecutive` is false after a lost one.
   void AddPacket(const DelaySample& sample, bool is_consecutive);
+  // `excess` is a packet's delay above that of small packets. Until a train arrives, which it never
+  // does through a buffer of one packet, the lowest excess counts as the time to serialize `size`.
+  void AddExcessDelay(size_t size, Duration excess);
 
   // Total bytes over total time of recent trains, which is robust against noise in single ones.
   std::optional<Bandwidth> GetMeanRate() const { return mean_rate_; }
   // The fastest of recent trains: rarely below the true rate.
   std::optional<Bandwidth> GetMaxRate() const { return max_rate_; }
+  // Only single packets have arrived, at a rate at which the smallest buffers hold no more.
+  bool PassesNoPair() const { return mean_rate_ && !max_rate_; }
 
  private:
   struct Train {
@@ -38,6 +43,9 @@ class PeakRateEstimator {
   std::array<Bandwidth, 8> recent_rates_{};
   size_t next_index_ = 0;
   std::optional<Bandwidth> mean_rate_;
+  // The highest rate that AddExcessDelay() has shown, and among how many packets.
+  Bandwidth single_rate_;
+  int single_count_ = 0;
   std::optional<Bandwidth> max_rate_;
 };
 

@@ -1,7 +1,6 @@
 #include "congestion/policer_memory.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace vantage {
 namespace {
@@ -15,20 +14,7 @@ constexpr Duration kBucketMemory = 20s;
 constexpr double kMinConfirmingRatio = 0.8;
 constexpr double kMaxConfirmingRatio = 1.1;
 
-// A token bucket passes trains at line rate, which can be this many times the rate that it
-// sustains.
-constexpr double kMaxPeakToBurstRatio = 16;
-constexpr double kBurstMargin = 1.1;
-constexpr double kBurstReduction = 0.5;
-constexpr Duration kBurstOverflowMemory = 4s;
-// Undoes one reduction in about 25 s.
-constexpr double kBurstGrowthPerSecond = 0.03;
-
 }  // namespace
-
-void PolicerMemory::HandleOverflow(Bandwidth share, Bandwidth peak_rate) {
-  burst_limit_ = std::max(share, peak_rate / kMaxPeakToBurstRatio) * kBurstMargin;
-}
 
 void PolicerMemory::HandlePolicing(Instant now, Bandwidth share, RandomSource& random) {
   const double ratio = share / policed_rate_;
@@ -46,25 +32,9 @@ void PolicerMemory::HandlePolicing(Instant now, Bandwidth share, RandomSource& r
   }
 }
 
-void PolicerMemory::HandleBurstOverflow(Instant now, Bandwidth burst_rate, Bandwidth peak_rate) {
-  // A single one may be a run of random loss, or date from before bursts were paced.
-  if (now - std::exchange(burst_overflow_time_, now) > kBurstOverflowMemory) {
-    return;
-  }
-  burst_limit_ = std::max(burst_rate * kBurstReduction, peak_rate / kMaxPeakToBurstRatio);
-}
-
 void PolicerMemory::HandleEmptyBucket(Instant now, Bandwidth rate) {
   bucket_rate_ = rate;
   bucket_until_ = now + kBucketMemory;
-}
-
-void PolicerMemory::RelaxBurstLimit(Duration interval, Bandwidth share) {
-  if (share * kBurstMargin < burst_limit_ * kMinConfirmingRatio) {
-    burst_limit_ =
-        std::min(Bandwidth::Unlimited(),
-                 burst_limit_ * (1 + (kBurstGrowthPerSecond * std::min(1.0, ToSeconds(interval)))));
-  }
 }
 
 Bandwidth PolicerMemory::GetRateLimit(Instant now) const {

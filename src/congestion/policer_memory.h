@@ -11,20 +11,14 @@ namespace vantage {
 // buffer, which only drops, and a token-bucket shaper, which passes every short pulse.
 class PolicerMemory {
  public:
-  // Bulk overflowed a buffer, and the link's share fell to `share`.
-  void HandleOverflow(Bandwidth share, Bandwidth peak_rate);
-  // The same without a queue. The limit is tested ever more rarely while it stays the same.
+  // Bulk lost packets without a queue, and the link's share fell to `share`. The limit is tested
+  // ever more rarely while it stays the same.
   void HandlePolicing(Instant now, Bandwidth share, RandomSource& random);
-  // Interactive bursts at `burst_rate` overflowed a buffer while the link carried no bulk.
-  void HandleBurstOverflow(Instant now, Bandwidth burst_rate, Bandwidth peak_rate);
   // A token bucket ran empty and then delivered `rate`.
   void HandleEmptyBucket(Instant now, Bandwidth rate);
-  // Lets the burst limit recover while the share is too low to be what confirms it.
-  void RelaxBurstLimit(Duration interval, Bandwidth share);
 
-  // Each is Bandwidth::Unlimited() if unknown.
+  // Bandwidth::Unlimited() if unknown.
   Bandwidth GetRateLimit(Instant now) const;
-  Bandwidth GetBurstLimit() const { return burst_limit_; }
   // Pulses do not raise the share above this.
   std::optional<Bandwidth> GetBucketRate(Instant now) const;
 
@@ -35,9 +29,6 @@ class PolicerMemory {
 
   Bandwidth bucket_rate_;
   Instant bucket_until_ = kDistantPast;
-
-  Instant burst_overflow_time_ = kDistantPast;
-  Bandwidth burst_limit_ = Bandwidth::Unlimited();
 };
 
 }  // namespace vantage

@@ -1,6 +1,8 @@
 #include "congestion/token_bucket_detector.h"
 
+#include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace vantage {
 namespace {
@@ -14,10 +16,47 @@ constexpr Duration kMinSteadyTime = 300ms;
 // Between two measurements of the capacity.
 constexpr double kRepeatTolerance = 0.05;
 
+// Only emptying a bucket tests its rate, and requests lose packets or wait meanwhile. That takes
+// about a second, so at this interval it affects under 1% of them.
+constexpr Duration kFillRateLifetime = 2min;
+// Trains pass a bucket at line rate. Noise and cross traffic explain a smaller ratio.
+constexpr double kMinLineRateRatio = 2;
+// The rates that other programs leave over vary by more.
+constexpr double kAgreementTolerance = 0.02;
+// A full bucket raises the mean rate over kSustainedTime by less than this ratio. A link that has
+// carried more has slowed down, and may recover.
+constexpr Duration kSustainedTime = 3s;
+constexpr double kMaxSustainedRatio = 1.25;
+
+bool IsNear(Bandwidth rate, Bandwidth reference, double tolerance) {
+  return std::abs((rate / reference) - 1) < tolerance;
+}
+
 }  // namespace
 
+void TokenBucketDetector::AddIdleWindow(Instant now, Bandwidth rate, Duration duration,
+                                        Bandwidth peak_rate) {
+  const auto get_gain = [&](Duration time) {
+    return std::min(1.0, ToSeconds(duration) / ToSeconds(time));
+  };
+  sustained_rate_ += (rate - sustained_rate_) * get_gain(kSustainedTime);
+  max_sustained_rate_ =
+      std::max(sustained_rate_, max_sustained_rate_ * (1 - get_gain(kFillRateLifetime)));
+  line_rate_ = peak_rate > Bandwidth() ? peak_rate : line_rate_;
+  if (GetFillRate(now)) {
+    MarkDetected(now);
+  }
+}
+
+void TokenBucketDetector::AddBusyWindow(Instant now, Bandwidth rate) {
+  if (IsNear(rate, std::exchange(busy_rate_, rate), kAgreementTolerance)) {
+    fill_rate_ = rate;
+    fill_rate_expiry_ = now + kFillRateLifetime;
+  }
+}
+
 void TokenBucketDetector::AddSlowWindow(Instant now, Bandwidth rate) {
-  if (std::abs((rate / steady_rate_) - 1) > kSteadyTolerance) {
+  if (!IsNear(rate, steady_rate_, kSteadyTolerance)) {
     steady_count_ = 0;
     steady_rate_ = rate;
     steady_since_ = now;
@@ -27,11 +66,18 @@ void TokenBucketDetector::AddSlowWindow(Instant now, Bandwidth rate) {
 }
 
 bool TokenBucketDetector::ConfirmCapacity(Instant now, Bandwidth capacity) {
-  const bool is_repeated = std::abs((capacity / discarded_capacity_) - 1) < kRepeatTolerance;
+  const bool is_repeated = IsNear(capacity, discarded_capacity_, kRepeatTolerance);
   if (is_repeated) {
     MarkDetected(now);
   }
   return is_repeated;
+}
+
+std::optional<Bandwidth> TokenBucketDetector::GetFillRate(Instant now) const {
+  const bool is_certain = IsDetected(now) && now < fill_rate_expiry_ &&
+                          line_rate_ > fill_rate_ * kMinLineRateRatio &&
+                          max_sustained_rate_ < fill_rate_ * kMaxSustainedRatio;
+  return is_certain ? std::optional(fill_rate_) : std::nullopt;
 }
 
 void TokenBucketDetector::MarkDetected(Instant now) { detected_until_ = now + kDetectionLifetime; }

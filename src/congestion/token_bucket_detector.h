@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/units.h"
 
 namespace vantage {
@@ -9,6 +11,10 @@ namespace vantage {
 // queue at the same time look alike, but only a bucket serves the same rate whenever it is empty.
 class TokenBucketDetector {
  public:
+  // A window in which the link was not busy. `peak_rate` is zero if unknown.
+  void AddIdleWindow(Instant now, Bandwidth rate, Duration duration, Bandwidth peak_rate);
+  // A window with a common queue or overflow, which was served at `rate`.
+  void AddBusyWindow(Instant now, Bandwidth rate);
   // The links' common queue was short, and their loss too high to be random.
   void HandleOverflow(Instant now) { MarkDetected(now); }
   // A window with a common queue was served at `rate`, far below the peak rate.
@@ -18,7 +24,10 @@ class TokenBucketDetector {
   // `capacity` was measured, and then discarded because it is far below the peak rate.
   void HandleDiscardedCapacity(Bandwidth capacity) { discarded_capacity_ = capacity; }
 
+  // Also true for a buffer of a few milliseconds.
   bool IsDetected(Instant now) const { return now < detected_until_; }
+  // The rate at which the bucket fills, while that is certain enough not to be tested.
+  std::optional<Bandwidth> GetFillRate(Instant now) const;
 
  private:
   void MarkDetected(Instant now);
@@ -29,6 +38,15 @@ class TokenBucketDetector {
   Instant steady_since_;
   int steady_count_ = 0;
   Bandwidth discarded_capacity_ = Bandwidth::Unlimited();
+
+  Bandwidth line_rate_;
+  // The mean rate of the last seconds, and its slowly decaying maximum.
+  Bandwidth sustained_rate_;
+  Bandwidth max_sustained_rate_;
+  // Of the last busy window.
+  Bandwidth busy_rate_ = Bandwidth::Unlimited();
+  Bandwidth fill_rate_ = Bandwidth::Unlimited();
+  Instant fill_rate_expiry_ = kDistantPast;
 };
 
 }  // namespace vantage

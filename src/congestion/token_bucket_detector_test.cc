@@ -34,5 +34,32 @@ TEST(TokenBucketDetectorTest, RepeatedCapacityIsDetectedForThirtySeconds) {
   EXPECT_FALSE(detector.IsDetected(kStart + 30s));
 }
 
+// Carries `earlier_rate` for 10 s, and then overflows in two windows at kRate and `second_rate`.
+TokenBucketDetector MeasureBucket(Bandwidth earlier_rate, Bandwidth peak_rate,
+                                  Bandwidth second_rate) {
+  TokenBucketDetector detector;
+  detector.AddIdleWindow(kStart, earlier_rate, 10s, peak_rate);
+  detector.HandleOverflow(kStart);
+  detector.AddBusyWindow(kStart, kRate);
+  detector.AddBusyWindow(kStart, second_rate);
+  return detector;
+}
+
+TEST(TokenBucketDetectorTest, FillRateIsKeptForTwoMinutes) {
+  TokenBucketDetector detector = MeasureBucket(kRate, kRate * 10, kRate);
+  for (Instant now = kStart; now < kStart + 2min; now += 1s) {
+    detector.AddIdleWindow(now, kRate * 0.95, 1s, kRate * 10);
+    ASSERT_EQ(detector.GetFillRate(now), kRate);
+  }
+  EXPECT_FALSE(detector.GetFillRate(kStart + 2min));
+}
+
+TEST(TokenBucketDetectorTest, RateThatMayRiseIsNoFillRate) {
+  // A short buffer, a link that has slowed down, and what other programs leave over.
+  EXPECT_FALSE(MeasureBucket(kRate, kRate * 1.2, kRate).GetFillRate(kStart));
+  EXPECT_FALSE(MeasureBucket(kRate * 5, kRate * 10, kRate).GetFillRate(kStart));
+  EXPECT_FALSE(MeasureBucket(kRate, kRate * 10, kRate * 0.9).GetFillRate(kStart));
+}
+
 }  // namespace
 }  // namespace vantage

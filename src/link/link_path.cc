@@ -15,6 +15,8 @@ constexpr uint64_t kMaxCountedGap = 16;
 constexpr double kShallowOverflowRate = 0.01;
 constexpr double kCompetingOverflowRate = 0.04;
 constexpr Duration kOverflowDelay = 50ms;
+// More loss is probably the downlink's own overflow, which a higher ceiling would prolong.
+constexpr double kMaxRandomLoss = 0.03;
 
 }  // namespace
 
@@ -62,7 +64,8 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report) {
   const PeakRateEstimator& peak_rate = delays_.GetPeakRate(Direction::kOutbound);
   controller.SetPath({delays_.GetBaseRtt().value_or(rtt_.GetSmoothed()),
                       delays_.GetJitter(Direction::kOutbound), peak_rate.GetMeanRate(),
-                      peak_rate.GetMaxRate(), buffer_depth_.GetDepth()});
+                      peak_rate.GetMaxRate(),
+                      peak_rate.PassesNoPair() ? kMinBufferDepth : buffer_depth_.GetDepth()});
   const Instant now = context_.runtime.GetNow();
   controller.SetCeiling(
       now, pacer_.IsSendingBulk(now)
@@ -186,7 +189,7 @@ DelayReport LinkPath::TakeReport() {
   DelayReport report = report_builder_.TakeReport();
   // Packets lost on the way never load the downlink.
   report.ceiling = context_.downlink.GetCeiling(context_.runtime.GetNow(), downlink_share_) /
-                   (1 - std::min(0.1, inbound_loss_.GetStatistics().rate));
+                   (1 - std::min(kMaxRandomLoss, inbound_loss_.GetStatistics().rate));
   return report;
 }
 

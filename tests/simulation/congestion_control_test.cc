@@ -52,6 +52,19 @@ TEST(CongestionControlTest, HeadroomKeepsATokenBucketFull) {
   EXPECT_LE(MeasureHeadline("cases/token_bucket", 0.85), 1.1);
 }
 
+TEST(CongestionControlTest, SharedPolicerIsNotEmptiedToTestItsRate) {
+  for (const uint64_t seed : {1, 2, 3}) {
+    EXPECT_LE(MeasureHeadline("cases/shared_policer", 0.8, {.seed = seed}), 1.2) << seed;
+  }
+}
+
+TEST(CongestionControlTest, BufferOfOnePacketPassesRepliesAndBulk) {
+  for (const uint64_t seed : {1, 4, 5}) {
+    EXPECT_LE(MeasureHeadline("cases/one_packet_buffer", 0.7, {.seed = seed}, kLateHost), 2.1)
+        << seed;
+  }
+}
+
 TEST(CongestionControlTest, YieldingToATcpDownloadDoesNotThrottleRequests) {
   for (const uint64_t seed : {1, 4, 10}) {
     EXPECT_LE(MeasureHeadline("household", 0.75, {.seed = seed}, kLateHost), 5) << seed;
