@@ -16,7 +16,11 @@ constexpr Duration kAmbiguousExcess = 1ms;
 constexpr Duration kJitterSampleGap = 8ms;
 constexpr int kJitterSampleCount = 12;
 constexpr Duration kMaxJitter = 15ms;
-constexpr Duration kMaxHostJitter = 1500us;
+// Of pacing batches that vary by less, some always show the base delay. The hosts' late wake-ups
+// usually stay below it.
+constexpr Duration kHarmlessSpread = 600us;
+// Makes the estimate reach the full spread at about 5 ms.
+constexpr double kSpreadGain = 1.15;
 
 constexpr int kPlateauEpochCount = 3;
 constexpr double kPlateauPacketCount = 60;
@@ -83,25 +87,24 @@ void DelayEstimator::UpdateJitter(State& state, const DelaySample& sample, Durat
   if (state.jitter_samples.count < kJitterSampleCount) {
     return;
   }
-  // The hosts' late wake-ups spread the samples too, and call for no deeper queue.
-  const auto remove_host_noise = [](Duration raw_spread) {
-    return std::min(kMaxJitter,
-                    std::clamp(2 * (raw_spread - kMaxHostJitter), Duration::zero(), raw_spread));
+  const auto compute_allowance = [](Duration raw_spread) {
+    return std::clamp(Scale(raw_spread - kHarmlessSpread, kSpreadGain), Duration::zero(),
+                      std::min(raw_spread, kMaxJitter));
   };
   // Jitter keeps packets in order, so beside other links' traffic every sample is near its maximum.
   // A narrow spread therefore lowers the estimate only if it is near the base as well.
   const Spread& samples = state.jitter_samples;
   // The highest sample may be a stalled host's. Under jitter the second is about a tenth lower.
   const Duration top = samples.second_max + ((samples.second_max - samples.min) / 10);
-  const Duration own_spread = remove_host_noise(top - samples.min);
-  const Duration height = remove_host_noise(top - std::min(state.base, samples.min));
+  const Duration own_spread = compute_allowance(top - samples.min);
+  const Duration height = compute_allowance(top - std::min(state.base, samples.min));
   const Duration spread = std::clamp(state.jitter, own_spread, height);
   if (!state.has_jitter) {
     state.jitter = spread;
   } else if (spread < state.jitter / 2) {
     state.jitter = (state.jitter + (3 * spread)) / 4;
   } else {
-    state.jitter += (std::min(spread, 2 * state.jitter) - state.jitter) / 64;
+    state.jitter += (std::min(spread, (2 * state.jitter) + kHarmlessSpread) - state.jitter) / 64;
   }
   state.has_jitter = true;
   state.jitter_samples = {};

@@ -83,6 +83,14 @@ TEST_F(DelayEstimatorTest, JitterIsNotAQueueButAQueueShowsThroughIt) {
   EXPECT_GT(RunFor(1s), 9);
 }
 
+// Order-preserving jitter above a pacing interval lifts every packet of a fast link above its target.
+TEST_F(DelayEstimatorTest, JitterSlightlyAboveAPacingIntervalIsMeasured) {
+  jitter = 1600us;
+  outbound_interval = 20ms;
+  RunFor(300ms);
+  EXPECT_GT(estimator.GetJitter(Direction::kOutbound), 500us);
+}
+
 TEST_F(DelayEstimatorTest, JitterThatOtherTrafficKeepsAtItsMaximumIsNotAQueue) {
   jitter = 6ms;
   outbound_interval = 20ms;
