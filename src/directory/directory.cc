@@ -19,6 +19,9 @@ constexpr size_t kMemberContactCount = 8;
 constexpr Duration kRecordAnnouncementDelay = 50ms;
 // Beyond this many changed records, homes get the digest and fetch the difference.
 constexpr size_t kMaxAnnouncedRecordCount = 48;
+// For this long after its start, an office may hold fewer records than the others. It reports their
+// count meanwhile, or it and its homes would use the limits of a small mesh under the highest load.
+constexpr Duration kCatchUpTime = 1min;
 // The digest follows a new revocation this many times, for the neighbours that lost it.
 constexpr size_t kDigestAnnouncementCount = 3;
 constexpr Duration kDigestAnnouncementInterval = 1500ms;
@@ -41,6 +44,7 @@ Directory::Directory(const ControlContext& context, SetupKeyRing& setup_keys,
       own_record_(context, setup_keys, [this] { PublishOwnRecord(); }),
       synchronizer_(context, replica_, rpc, [this](NodeId peer) { HandleComparison(peer); }),
       broadcaster_(context),
+      catch_up_end_(context.GetNow() + kCatchUpTime),
       status_timer_(context.runtime, kMinStatusInterval,
                     context.is_office ? kOfficeStatusInterval : kHomeStatusInterval,
                     [this] { PollStatus(); }),
@@ -71,6 +75,9 @@ void Directory::Start(std::function<void()> ready_callback) {
 
 size_t Directory::GetMemberCount() const {
   const size_t held_count = context_.members.GetRecords().size();
+  if (context_.is_office) {
+    return std::max(held_count, context_.GetNow() < catch_up_end_ ? reported_member_count_ : 0);
+  }
   return reported_member_count_ > 0 ? reported_member_count_ : held_count;
 }
 
@@ -133,8 +140,9 @@ void Directory::Handle(NodeId peer, const StatusMessage& status) {
       status.held_fingerprint != own_record_.Get()->GetFingerprint()) {
     context_.Send(peer, CreateRecordMessage(*own_record_.Get()));
   }
-  if (!context_.is_office && is_from_office && is_follower) {
-    reported_member_count_ = status.member_count;
+  if (is_from_office && is_follower) {
+    reported_member_count_ =
+        std::max<size_t>(status.member_count, context_.is_office ? reported_member_count_ : 0);
   }
 }
 
@@ -172,7 +180,7 @@ StatusMessage Directory::CreateStatus() const {
           .revocation_digest = context_.members.GetRevocations().GetDigest(),
           .public_digest = replica_.GetRecordDigest(DirectoryScope::kPublicRecords),
           .full_digest = replica_.GetRecordDigest(DirectoryScope::kAllRecords),
-          .member_count = context_.members.GetRecords().size(),
+          .member_count = GetMemberCount(),
           .wall_time = context_.runtime.GetWallTime()};
 }
 

@@ -70,6 +70,7 @@ class Directory {
   bool is_ready_ = false;
   std::vector<NodeId> rendezvous_offices_;
   size_t reported_member_count_ = 0;
+  Instant catch_up_end_;
   Instant next_record_synchronization_time_ = kDistantPast;
   // Public records that an office has not yet sent to its homes.
   std::set<NodeId> unannounced_members_;

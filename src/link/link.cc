@@ -316,7 +316,7 @@ void Link::HandleUnknownAtPeer() {
   UpdateState();
 }
 
-void Link::HandleIgnoredHello() {
+void Link::AssumePeerOverload() {
   peer_overload_end_ = context_.runtime.GetNow() + kPeerOverloadTime;
 }
 

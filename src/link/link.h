@@ -62,9 +62,8 @@ class Link {
                                                 const LinkHeader& header, MutableByteView datagram);
   // The peer says that it lacks this link.
   void HandleUnknownAtPeer();
-  // The peer answers, but has not accepted this link. That counts as overload, since its handshake
-  // budget may be spent.
-  void HandleIgnoredHello();
+  // Counts the peer as overloaded until a packet on this link says otherwise.
+  void AssumePeerOverload();
 
   // See EgressPort.
   Instant GetReleaseTime(Lane lane);

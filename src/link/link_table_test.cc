@@ -227,6 +227,16 @@ TEST_F(LinkTableTest, LinkReturnsWithinThreeRoundTripsOfAPeersRestart) {
   EXPECT_EQ(server->messages, Messages{"second"});
 }
 
+TEST_F(LinkTableTest, RestartedPeerCountsAsOverloadedUntilItAnswers) {
+  Send(client, *server, "first", 5s);
+  server = &StartNode(server_identity, 2);
+
+  Send(client, *server, "lost", 5 * kDelay);
+  EXPECT_TRUE(client.links.GetLinkMetrics(server->id).value().is_peer_overloaded);
+  RunFor(2 * kDelay);
+  EXPECT_FALSE(client.links.GetLinkMetrics(server->id).value().is_peer_overloaded);
+}
+
 TEST_F(LinkTableTest, KeepaliveReportsAnOutageAndItsEnd) {
   client.links.SetKeepalive(server->id, 1s);
   RunFor(3s);

@@ -136,7 +136,13 @@ void Neighbor::OpenLink(const SocketAddress& address, const DhPublicKey& setup_k
                         std::shared_ptr<const Certificate> certificate) {
   if (std::optional<Link::Parameters> parameters = table_.InitiateLink(address, setup_key)) {
     parameters->peer_certificate = std::move(certificate);
-    AddLink(std::move(*parameters)).SendProbe();
+    // All neighbours of an office that has restarted reconnect at once.
+    const bool has_restarted = std::ranges::any_of(links_, &Link::IsUnknownAtPeer);
+    Link& link = AddLink(std::move(*parameters));
+    if (has_restarted) {
+      link.AssumePeerOverload();
+    }
+    link.SendProbe();
   }
 }
 
@@ -186,7 +192,8 @@ void Neighbor::HandlePacketReceived(Link& link) {
 
 void Neighbor::HandleUnknownAtPeer(Link& link) {
   if (link.IsAwaitingPeer()) {
-    link.HandleIgnoredHello();
+    // The peer answers, but has ignored the hello, so its handshake budget may be spent.
+    link.AssumePeerOverload();
     return;
   }
   if (link.IsUnknownAtPeer()) {

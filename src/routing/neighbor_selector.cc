@@ -132,9 +132,11 @@ void NeighborSelector::HandleLinkUp(NodeId peer) {
 }
 
 // The link to a member that is not selected expires when idle, which says nothing about the path.
-// One that still exists has failed, and a home's other sessions should not try it as a relay.
+// One that still exists has failed, and a home's other sessions should not try that home as a
+// relay.
 void NeighborSelector::HandleLinkDown(NodeId peer) {
-  if (IsSelected(peer) || (!context_.is_office && context_.neighbors.GetLinkMetrics(peer))) {
+  if (IsSelected(peer) || (!context_.is_office && !context_.IsOffice(peer) &&
+                           context_.neighbors.GetLinkMetrics(peer))) {
     links_.RecordProbe(peer, std::nullopt);
     prober_.Probe(peer);
   }

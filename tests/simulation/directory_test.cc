@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <numeric>
+#include <ranges>
 
 #include "network/test_scenarios.h"
 #include "simulator/footprint.h"
@@ -36,6 +37,21 @@ Result<RevocationReport> Revoke(Simulator& simulator, std::string_view node, Byt
 
 bool HasRevocation(const Node& node) { return node.GetMembers().GetRevocations().GetSize() > 0; }
 bool IsReady(const Node& node) { return node.GetStatus().ready; }
+
+// The member count selects the limits of a large mesh.
+TEST(DirectoryTest, OfficeThatRestartsWithoutRecordsDoesNotLowerTheMemberCountOfItsHomes) {
+  const Scenario scenario = MakeMesh(40, 2);
+  Simulator simulator(scenario);
+  simulator.RunUntil(0s);
+  simulator.GetDisk(GetIndex(simulator, "office-0")).clear();
+  simulator.Restart(GetIndex(simulator, "office-0"));
+  const auto has_low_count = [&] {
+    return std::ranges::any_of(std::views::iota(0, 40), [&](NodeIndex home) {
+      return simulator.FindNode(home)->GetStatus().member_count < 42;
+    });
+  };
+  EXPECT_FALSE(simulator.RunUntil(has_low_count, 10s));
+}
 
 TEST(DirectoryTest, NodesAreReadyWithinThreeSecondsEvenWithoutASeed) {
   const Scenario scenario = MakeMesh(4, 2);
