@@ -62,6 +62,8 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
   }
   if (!packet.is_bulk) {
     interactive_rate_.Add(now, size);
+    flood_monitor_.AddPacket(sender.flood_state_, packet.size, packet.queue_delay,
+                             packet.peak_rate);
     const double bulk_fraction =
         sender.bulk_rate_.GetRate(now) / estimator_.GetCapacity().value_or(Bandwidth::Unlimited());
     unmanaged_rate_.Add(now, size * std::max(0.0, 1 - (bulk_fraction / kRepayingFraction)));
@@ -85,6 +87,7 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
 void DownlinkAllocator::FinishWindow(Instant now, Instant end_time) {
   const Duration duration = end_time - window_start_;
   const Duration common_delay = window_delay_.GetDelay();
+  flood_monitor_.FinishWindow(now, common_delay);
   const CapacityEstimator::Window window{.send_time = now - mean_rtt_ - common_delay,
                                          .duration = duration,
                                          .common_delay = common_delay,

@@ -3,6 +3,7 @@
 #include <boost/intrusive/list.hpp>
 
 #include "congestion/capacity_estimator.h"
+#include "congestion/downlink_flood_monitor.h"
 #include "congestion/rate_meter.h"
 
 namespace vantage {
@@ -37,6 +38,7 @@ class DownlinkAllocator {
     Bandwidth share_;
     // The part of `share_` that is free.
     Bandwidth grant_;
+    DownlinkFloodMonitor::Sender flood_state_;
   };
 
   struct Packet {
@@ -65,6 +67,8 @@ class DownlinkAllocator {
   // What one backlogged bulk stream may get. Zero until the capacity is known.
   Bandwidth GetFairRate() const { return fair_rate_; }
   Bandwidth GetReceiveRate(Instant now) const { return receive_rate_.GetRate(now); }
+  Duration GetMeanRtt() const { return mean_rtt_; }
+  const DownlinkFloodMonitor& GetFloodMonitor() const { return flood_monitor_; }
 
  private:
   void FinishWindow(Instant now, Instant end_time);
@@ -73,6 +77,7 @@ class DownlinkAllocator {
 
   bool is_enabled_;
   CapacityEstimator estimator_;
+  DownlinkFloodMonitor flood_monitor_;
   // The senders of bulk.
   boost::intrusive::list<Sender, boost::intrusive::constant_time_size<false>> senders_;
   // Capacity that is neither used nor granted.

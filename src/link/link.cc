@@ -139,10 +139,8 @@ size_t Link::FinishPacket(Lane lane, const OutgoingPayload& payload, size_t max_
   const Instant now = context_.runtime.GetNow();
   const uint64_t sequence = path_.GetNextSequence();
   const size_t payload_size = payload.writer.GetSize();
-  const size_t unreported_count = path_.GetUnreportedCount();
-  const bool has_report =
-      unreported_count > 0 &&
-      kOverhead + payload_size + DelayReport::GetEncodedSize(unreported_count) <= max_datagram_size;
+  const bool has_report = path_.GetUnreportedCount() > 0 &&
+                          kOverhead + payload_size + path_.GetReportSize() <= max_datagram_size;
 
   ByteWriter writer(context_.sink.GetBuffer());
   WriteLinkHeader({.payload_kind = payload.kind,

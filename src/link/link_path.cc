@@ -17,6 +17,10 @@ constexpr double kCompetingOverflowRate = 0.04;
 constexpr Duration kOverflowDelay = 50ms;
 // More loss is probably the downlink's own overflow, which a higher ceiling would prolong.
 constexpr double kMaxRandomLoss = 0.03;
+// Beyond its own length, a flood is remembered for a round trip and the gap between two requests.
+constexpr Duration kFloodMemory = 500ms;
+// Round trips have shown a longer queue by then, and a failover must not wait for it.
+constexpr Duration kMaxFloodDelay = 400ms;
 
 }  // namespace
 
@@ -67,6 +71,10 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report) {
                       peak_rate.GetMaxRate(),
                       peak_rate.PassesNoPair() ? kMinBufferDepth : buffer_depth_.GetDepth()});
   const Instant now = context_.runtime.GetNow();
+  if (report.flood_delay > Duration::zero()) {
+    peer_flood_delay_ = std::min(report.flood_delay, kMaxFloodDelay);
+    peer_flood_end_time_ = now + peer_flood_delay_ + kFloodMemory;
+  }
   controller.SetCeiling(
       now, pacer_.IsSendingBulk(now)
                ? report.ceiling
@@ -129,8 +137,8 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
   if (!is_too_large) {
     const Duration gap = packet.send_time - std::exchange(previous_send_time_, packet.send_time);
     // Overflow behind a long queue ends with the queue. Redundancy sized for it would keep it full.
-    if (pacer_.GetController().GetQueueDelay() < kOverflowDelay ||
-        pacer_.GetController().IsCompeting()) {
+    if (now >= peer_flood_end_time_ && (pacer_.GetController().GetQueueDelay() < kOverflowDelay ||
+                                        pacer_.GetController().IsCompeting())) {
       outbound_loss_.AddPacket(
           feedback.is_lost,
           link.peak_rate.value_or(Bandwidth::Unlimited()).GetBytesIn(gap) <= packet.ip_size);
@@ -185,12 +193,23 @@ Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& 
   return queue_delay;
 }
 
+size_t LinkPath::GetReportSize() const {
+  return DelayReport::GetEncodedSize(
+      GetUnreportedCount(),
+      context_.downlink.GetFloodMonitor().GetFloodDelay(context_.runtime.GetNow()));
+}
+
 DelayReport LinkPath::TakeReport() {
   DelayReport report = report_builder_.TakeReport();
   // Packets lost on the way never load the downlink.
   report.ceiling = context_.downlink.GetCeiling(context_.runtime.GetNow(), downlink_share_) /
                    (1 - std::min(kMaxRandomLoss, inbound_loss_.GetStatistics().rate));
+  report.flood_delay = context_.downlink.GetFloodMonitor().GetFloodDelay(context_.runtime.GetNow());
   return report;
+}
+
+Duration LinkPath::GetPeerFloodDelay() const {
+  return context_.runtime.GetNow() < peer_flood_end_time_ ? peer_flood_delay_ : Duration();
 }
 
 Bandwidth LinkPath::GetPeakRate(Direction direction) const {

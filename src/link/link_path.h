@@ -35,7 +35,8 @@ class LinkPath {
   Duration HandlePacketReceived(Instant receive_time, const LinkHeader& header, uint64_t sequence,
                                 size_t ip_size);
   size_t GetUnreportedCount() const { return report_builder_.GetPacketCount(); }
-  // GetUnreportedCount() must be positive.
+  // For both, GetUnreportedCount() must be positive.
+  size_t GetReportSize() const;
   DelayReport TakeReport();
 
   LinkPacer& GetPacer() { return pacer_; }
@@ -43,6 +44,9 @@ class LinkPath {
   const MtuDiscovery& GetMtu() const { return mtu_; }
   // Excludes the time that the peer holds a report.
   const RttEstimator& GetRtt() const { return rtt_; }
+
+  // See DelayReport::flood_delay. Zero unless a recent report has had one.
+  Duration GetPeerFloodDelay() const;
 
   // The loss that repair packets should be sized for.
   LossStatistics GetOutboundLoss() const;
@@ -85,6 +89,8 @@ class LinkPath {
   // Of the last packet that a report covered.
   Instant previous_send_time_ = kDistantPast;
   bool was_previous_delivered_ = false;
+  Duration peer_flood_delay_{};
+  Instant peer_flood_end_time_ = kDistantPast;
 
   ReportBuilder report_builder_;
   DownlinkAllocator::Sender downlink_share_;

@@ -26,6 +26,9 @@ class Neighbor final : public EgressPort, private Link::Owner {
   bool IsPeerOverloaded() const {
     return active_link_ != nullptr && active_link_->IsPeerOverloaded();
   }
+  Duration GetPeerFloodDelay() const {
+    return active_link_ != nullptr ? active_link_->GetPath().GetPeerFloodDelay() : Duration();
+  }
   // Null if there is no link.
   const Link* GetActiveLink() const { return active_link_; }
   // Cautious defaults if there is no link.

@@ -38,6 +38,9 @@ class ReceiveBuffer {
   uint64_t GetConsumedOffset() const { return consumed_; }
   // Returns the offset below which every byte has arrived.
   uint64_t GetContiguousOffset() const { return contiguous_; }
+  uint64_t GetHighestOffset() const {
+    return out_of_order_ ? out_of_order_->GetHighest().end : contiguous_;
+  }
   uint64_t GetUnreadBytes() const { return is_discarded_ ? 0 : contiguous_ - consumed_; }
   // True if every byte and the end have arrived.
   bool IsComplete() const { return contiguous_ == final_size_; }
@@ -47,9 +50,6 @@ class ReceiveBuffer {
  private:
   static constexpr uint64_t kUnknownSize = std::numeric_limits<uint64_t>::max();
 
-  uint64_t GetHighestOffset() const {
-    return out_of_order_ ? out_of_order_->GetHighest().end : contiguous_;
-  }
   // Returns the number of new bytes.
   uint64_t StoreOutOfOrder(uint64_t offset, ByteView data);
 

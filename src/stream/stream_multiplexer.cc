@@ -42,6 +42,15 @@ Result<Stream*> StreamMultiplexer::CreateStream(std::string_view service) {
                              IsInternalService(service) ? Result<>() : delegate_.AdmitStream());
 }
 
+StreamMultiplexer::OpenCounts StreamMultiplexer::GetOpenCounts() const {
+  if (role_ == Role::kOpener) {
+    const uint64_t waiting_count = stream_count_ - streams_.size();
+    return {.total_count = next_stream_id_ - 1 + waiting_count, .waiting_count = waiting_count};
+  }
+  return {.total_count = used_stream_ids_.IsEmpty() ? 0 : used_stream_ids_.GetHighest().end - 1,
+          .internal_count = internal_stream_count_};
+}
+
 void StreamMultiplexer::AttachUnanswered(Stream& stream) {
   stream.multiplexer = this;
   ++stream_count_;

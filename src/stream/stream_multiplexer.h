@@ -5,12 +5,14 @@
 #include <list>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "base/error.h"
 #include "base/range_set.h"
 #include "base/units.h"
 #include "stream/frame_scheduler.h"
 #include "stream/sent_frames.h"
+#include "stream/stream_growth.h"
 #include "stream/stream_host.h"
 #include "stream/stream_table.h"
 #include "stream/unverified_streams.h"
@@ -24,6 +26,14 @@ namespace vantage {
 class StreamMultiplexer {
  public:
   enum class Role : uint8_t { kOpener, kAcceptor };
+
+  struct OpenCounts {
+    uint64_t total_count = 0;
+    // The parts that have no ID yet, at an opener, and that are for internal services, at an
+    // acceptor.
+    uint64_t waiting_count = 0;
+    uint64_t internal_count = 0;
+  };
 
   class Delegate {
    public:
@@ -69,6 +79,12 @@ class StreamMultiplexer {
   size_t GetBackloggedBulkStreamCount() const { return scheduler_.GetBulkStreamCount(); }
   // Returns the bytes that could be sent on the urgent and interactive lanes now.
   uint64_t GetInteractiveBacklogBytes() const { return scheduler_.GetInteractiveBytes(); }
+  // At an opener, counts the streams that have left and those that wait. At an acceptor, counts
+  // those that have arrived or whose ID a later one has skipped, already in
+  // Delegate::AdmitStream().
+  OpenCounts GetOpenCounts() const;
+  // Returns what HandleFrames() has added to the streams since the previous call.
+  StreamGrowth TakeGrowth() { return std::exchange(growth_, {}); }
   // Returns when the oldest local stream was opened for which the peer has sent neither an
   // acknowledgment nor a frame, or kDistantFuture if there is none.
   Instant GetOldestUnansweredOpenTime() const;
@@ -155,6 +171,7 @@ class StreamMultiplexer {
   // The attached streams that have an ID. The others are in `unanswered_`.
   boost::unordered_flat_map<uint64_t, Stream*> streams_;
   size_t stream_count_ = 0;
+  StreamGrowth growth_;
   // Stream IDs with the time of their latest frame, indexed by the ID's low bits.
   std::array<std::pair<uint64_t, Instant>, 8> recent_streams_{};
 
@@ -165,6 +182,7 @@ class StreamMultiplexer {
 
   // Acceptors only. An ID that is in `used_stream_ids_` and not in `streams_` is closed for good.
   RangeSet used_stream_ids_;
+  uint64_t internal_stream_count_ = 0;
   std::list<DeferredAccept> deferred_accepts_;
   Timer accept_timer_;
 };

@@ -92,6 +92,7 @@ Result<Stream*> StreamMultiplexer::ResolveStream(const StreamFrameHeader& header
 }
 
 Stream* StreamMultiplexer::AdmitStream(const StreamFrameHeader& header) {
+  internal_stream_count_ += IsInternalService(header.service) ? 1 : 0;
   const Result<Stream*> created =
       table_.FindListener(header.service).and_then([&](StreamListener*) {
         return CreateStream(header.service);
@@ -129,12 +130,14 @@ Result<> StreamMultiplexer::ApplyFrame(Stream& stream, const StreamDataFrame& fr
   }
   ReceiveBuffer& receive = stream.receive;
   const uint64_t old_offset = receive.GetContiguousOffset();
+  const uint64_t old_highest_offset = receive.GetHighestOffset();
   const bool was_complete = receive.IsComplete();
   if (Result<> inserted =
           receive.Insert(frame.offset, frame.data, frame.end != StreamEnd::kNone, GetNow(), rtt_);
       !inserted) {
     return inserted;
   }
+  growth_.AddRange(old_highest_offset, receive.GetHighestOffset());
   if (receive.GetContiguousOffset() > old_offset) {
     stream.classifier.HandlePeerData();
   }

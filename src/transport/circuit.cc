@@ -218,6 +218,8 @@ SentPackets::Timing Circuit::GetTiming(Lane lane) const {
   if (lane == Lane::kBulk) {
     timing.max_age = rtt_.GetMaxBulkAge(owner_.GetAlternativeBulkRtt(*this));
   } else {
+    // A flood's queue grows as fast as time passes, so it has doubled since it was measured.
+    timing.rtt_upper_bound += 2 * next_hop_->GetPeerFloodDelay();
     timing.max_ack_delay += owner_.GetLimits().retransmission_margin;
   }
   return timing;

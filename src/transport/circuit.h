@@ -43,6 +43,8 @@ class CircuitOwner {
   virtual bool IsCongested() const = 0;
   // How long interactive data waits to be sent, or would if no stream were refused.
   virtual Duration GetInteractiveWait() const = 0;
+  // During an overload, adds a frame of a few bytes to the acknowledgments.
+  virtual void WriteAdmissionFrame(ByteWriter& writer) const = 0;
 
   // Called for every authentic packet, before its stream frames count as received.
   virtual void HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) = 0;

@@ -271,6 +271,7 @@ void Circuit::WriteAcks(ByteWriter& writer) {
       last_ack_sent_time_ = runtime_.GetNow();
     }
   }
+  owner_.WriteAdmissionFrame(writer);
   ack_deadline_ = kDistantFuture;
   is_ack_critical_ = false;
 }

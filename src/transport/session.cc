@@ -274,6 +274,11 @@ void Session::HandleBulkTimeout(const Circuit& circuit) {
   ScheduleMaintenance(runtime_.GetNow());
 }
 
+bool Session::IsCongested() const {
+  return admission_.IsCongested(
+      interactive_ != nullptr ? interactive_->GetNextHop().GetPeerFloodDelay() : Duration());
+}
+
 Circuit* Session::GetCopyTarget() const {
   if (IsCongested() || admission_.IsOverloaded() || IsOverflowing()) {
     return nullptr;
@@ -353,6 +358,7 @@ void Session::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& fram
   if (&circuit == interactive_ && !frames.acks.empty()) {
     peer_alternative_until_ = kDistantPast;
   }
+  admission_.HandleFrames(frames);
   if (frames.stream_frames.empty()) {
     return;
   }
@@ -369,6 +375,9 @@ void Session::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& fram
   if (const Result<> result = streams_->HandleFrames(frames.stream_frames); !result) {
     HandleProtocolViolation(result.error().message);
   }
+  if (const StreamGrowth growth = streams_->TakeGrowth(); lane != Lane::kBulk) {
+    admission_.AddReceivedData(growth);
+  }
 }
 
 void Session::UpdateBacklog() {
@@ -380,9 +389,10 @@ Result<> Session::AdmitStream() {
     return MakeError(ErrorCode::kOverloaded, "{}", kDrainRefusalMessage);
   }
   UpdateBacklog();
-  return interactive_ != nullptr
-             ? admission_.AdmitStream(interactive_->GetQueueDelay(), interactive_->GetMinRtt())
-             : admission_.AdmitStream({}, {});
+  const StreamMultiplexer::OpenCounts counts = streams_->GetOpenCounts();
+  return interactive_ != nullptr ? admission_.AdmitStream(counts, interactive_->GetQueueDelay(),
+                                                          interactive_->GetMinRtt())
+                                 : admission_.AdmitStream(counts, {}, {});
 }
 
 void Session::HandleMaintenanceTimer() {

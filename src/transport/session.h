@@ -88,8 +88,11 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
                          SentFrames& record) override;
   double GetBulkWeight(const Circuit& circuit) const override;
   Duration GetAlternativeBulkRtt(const Circuit& circuit) const override;
-  bool IsCongested() const override { return admission_.IsCongested(); }
+  bool IsCongested() const override;
   Duration GetInteractiveWait() const override { return admission_.GetWait(); }
+  void WriteAdmissionFrame(ByteWriter& writer) const override {
+    admission_.WriteFrame(streams_->GetOpenCounts(), writer);
+  }
   void HandleBulkTimeout(const Circuit& circuit) override;
   void HandleProtocolViolation(std::string_view reason) override;
   void HandleLaneReady(Lane lane) override;
@@ -121,7 +124,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   CircuitNumber peer_alternative_ = 0;
   Instant peer_alternative_until_ = kDistantPast;
 
-  SessionAdmission admission_{context_.admission};
+  SessionAdmission admission_{context_.admission, is_opener_};
   Timer maintenance_timer_;
 };
 

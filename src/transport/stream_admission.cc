@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "transport/overload_thresholds.h"
+
 namespace vantage {
 namespace {
 
@@ -12,11 +14,35 @@ constexpr Duration kOverloadedWait = 1s;
 constexpr Duration kMinBacklogTime = 1s;
 // Keeps waits finite.
 constexpr Bandwidth kMinRate = Bandwidth::FromMbps(0.1);
+// A refusal costs about six packets, so this many per second take a tenth of a core. Openers are
+// asked to make the others.
+constexpr double kMaxRefusalRate = 1000;
+// The limit is computed when a stream arrives, and is announced until the next probe is overdue.
+constexpr Duration kOpenLimitLifetime = OpenThrottle::kProbeInterval + 500ms;
+// Streams that wait behind less are about to leave.
+constexpr uint64_t kMaxFlightBytes = 20'000;
+// One stream stands for at most this many, which is the lowest open fraction above 0.
+constexpr double kMaxOfferedCount = 255;
 
-Result<> MakeRefusal(std::string_view bottleneck, const OverloadDetector& detector) {
+// Raises `count` to `total`, and returns by how much.
+double AdvanceCount(uint64_t& count, uint64_t total) {
+  const uint64_t old_count = std::exchange(count, std::max(count, total));
+  return std::min(static_cast<double>(count - old_count), kMaxOfferedCount);
+}
+
+Result<> MakeRefusal(std::string_view bottleneck, Bandwidth capacity) {
   return MakeError(ErrorCode::kOverloaded,
                    "stream refused: interactive demand exceeds {}_mbit={:.1f}", bottleneck,
-                   detector.GetCapacity().ToMbps());
+                   capacity.ToMbps());
+}
+
+Result<> MakeRefusal(const OpenLimitFrame& limit) {
+  if (limit.resource == NodeResource::kCpu) {
+    return MakeError(ErrorCode::kOverloaded,
+                     "stream refused: the CPU is overloaded: max_input_delay_ms={}",
+                     InputDelayMonitor::kMaxDelay / 1ms);
+  }
+  return MakeRefusal(limit.resource == NodeResource::kUplink ? "node" : "downlink", limit.capacity);
 }
 
 }  // namespace
@@ -29,20 +55,54 @@ uint64_t NodeAdmission::GetQueuedBytes() const {
   return shaper.GetFifoBytes() + (is_held ? load_.backlog_bytes : 0);
 }
 
-Result<> NodeAdmission::AdmitStream() {
+Result<> NodeAdmission::AdmitOwnStream() {
+  if (const std::optional<NodeResource> resource = FindExhaustedResource(1)) {
+    return MakeRefusal(MakeLimit(*resource));
+  }
+  return downlink_.AdmitOwnStream(context_.runtime.GetNow())
+             ? Result<>()
+             : MakeRefusal(MakeLimit(NodeResource::kDownlink));
+}
+
+Result<> NodeAdmission::AdmitPeerStream(double open_count, double refusal_count) {
+  const Instant now = context_.runtime.GetNow();
+  const double receiving_fraction = downlink_.AddPeerStream(now, open_count, refusal_count);
+  const std::optional<NodeResource> resource = FindExhaustedResource(1 + refusal_count);
+  last_exhausted_resource_ = resource.value_or(last_exhausted_resource_);
+  admitted_rate_.Add(now, resource ? 0 : 1);
+  refused_rate_.Add(now, refusal_count + (resource ? 1 : 0));
+
+  const double admitted_rate = admitted_rate_.GetRate(now).ToBytesPerSecond();
+  const double sending_fraction = (admitted_rate + kMaxRefusalRate) /
+                                  (admitted_rate + refused_rate_.GetRate(now).ToBytesPerSecond());
+  open_limit_ = sending_fraction < receiving_fraction
+                    ? MakeLimit(last_exhausted_resource_, sending_fraction)
+                    : MakeLimit(NodeResource::kDownlink, receiving_fraction);
+  open_limit_end_time_ = open_limit_.open_fraction < 1 ? now + kOpenLimitLifetime : kDistantPast;
+  return resource ? MakeRefusal(MakeLimit(*resource)) : Result<>();
+}
+
+std::optional<NodeResource> NodeAdmission::FindExhaustedResource(double offered_count) {
   const Instant now = context_.runtime.GetNow();
   if (context_.input_delay.ShouldShedLoad(now)) {
-    return MakeError(ErrorCode::kOverloaded,
-                     "stream refused: the CPU is overloaded: max_input_delay_ms={}",
-                     InputDelayMonitor::kMaxDelay / 1ms);
+    return NodeResource::kCpu;
   }
   UplinkShaper& uplink = context_.uplink;
   const Duration delay = uplink.GetInteractiveShaper(now).GetQueueDelay(now);
   const Duration rtt = std::max(uplink.GetFeedbackAge() - delay, Duration());
-  if (detector_.AdmitStream(now, {load_, GetQueuedBytes(), delay, rtt})) {
-    return {};
-  }
-  return MakeRefusal("node", detector_);
+  return detector_.AdmitStream(now, {load_, GetQueuedBytes(), delay, rtt, offered_count})
+             ? std::nullopt
+             : std::optional(NodeResource::kUplink);
+}
+
+OpenLimitFrame NodeAdmission::MakeLimit(NodeResource resource, double open_fraction) const {
+  return {open_fraction, resource,
+          resource == NodeResource::kDownlink ? downlink_.GetCapacity() : detector_.GetCapacity()};
+}
+
+std::optional<OpenLimitFrame> NodeAdmission::GetOpenLimit() const {
+  return context_.runtime.GetNow() < open_limit_end_time_ ? std::optional(open_limit_)
+                                                          : std::nullopt;
 }
 
 void SessionAdmission::SetBacklog(uint64_t backlog_bytes) {
@@ -52,18 +112,47 @@ void SessionAdmission::SetBacklog(uint64_t backlog_bytes) {
 
 void SessionAdmission::AddSentBytes(size_t size) {
   send_rate_.Add(GetNow(), static_cast<double>(size));
-  load_.sent_bytes += size;
-  node_.load_.sent_bytes += size;
+  load_.carried_bytes += size;
+  node_.load_.carried_bytes += size;
 }
 
-Result<> SessionAdmission::AdmitStream(Duration queue_delay, Duration rtt) {
-  return detector_.AdmitStream(GetNow(), {load_, load_.backlog_bytes, queue_delay, rtt})
-             ? node_.AdmitStream()
-             : MakeRefusal("route", detector_);
+void SessionAdmission::HandleFrames(const PacketFrames& frames) {
+  if (!is_opener_) {
+    reported_demand_ = {std::max(reported_demand_.open_count, frames.demand.open_count),
+                        std::max(reported_demand_.refusal_count, frames.demand.refusal_count)};
+  } else if (!frames.acks.empty()) {
+    throttle_.SetLimit(GetNow(), frames.open_limit);
+  }
 }
 
-bool SessionAdmission::IsCongested() const {
-  return detector_.IsCongested(GetNow(), load_.backlog_bytes) ||
+void SessionAdmission::WriteFrame(const StreamMultiplexer::OpenCounts& counts,
+                                  ByteWriter& writer) const {
+  if ((counts.waiting_count > 0 && load_.backlog_bytes > kMaxFlightBytes) ||
+      throttle_.HasRecentRefusal(GetNow())) {
+    WriteDemandFrame({counts.total_count, throttle_.GetRefusalCount()}, writer);
+  } else if (const auto limit = node_.GetOpenLimit(); limit && !is_opener_) {
+    WriteOpenLimitFrame(*limit, writer);
+  }
+}
+
+Result<> SessionAdmission::AdmitStream(const StreamMultiplexer::OpenCounts& counts,
+                                       Duration queue_delay, Duration rtt) {
+  if (!throttle_.AdmitStream(GetNow())) {
+    return MakeRefusal(throttle_.GetLimit());
+  }
+  const double open_count = AdvanceCount(
+      counted_demand_.open_count,
+      std::max(counts.total_count, reported_demand_.open_count) - counts.internal_count);
+  const double refusal_count =
+      AdvanceCount(counted_demand_.refusal_count, reported_demand_.refusal_count);
+  if (!detector_.AdmitStream(GetNow(), {load_, load_.backlog_bytes, queue_delay, rtt})) {
+    return MakeRefusal("route", detector_.GetCapacity());
+  }
+  return is_opener_ ? node_.AdmitOwnStream() : node_.AdmitPeerStream(open_count, refusal_count);
+}
+
+bool SessionAdmission::IsCongested(Duration flood_delay) const {
+  return flood_delay > kLongQueueWait || detector_.IsCongested(GetNow(), load_.backlog_bytes) ||
          node_.detector_.IsCongested(GetNow(), node_.GetQueuedBytes());
 }
 

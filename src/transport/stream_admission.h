@@ -3,12 +3,15 @@
 #include "base/error.h"
 #include "link/link_context.h"
 #include "scheduler/egress_scheduler.h"
+#include "stream/stream_multiplexer.h"
+#include "transport/downlink_admission.h"
+#include "transport/open_throttle.h"
 #include "transport/overload_detector.h"
 
 namespace vantage {
 
-// Refuses new streams while the interactive demand of all sessions exceeds the node's uplink or its
-// event loop.
+// Refuses new streams while the interactive demand of all sessions exceeds the node's uplink, its
+// downlink or its event loop.
 class NodeAdmission {
  public:
   NodeAdmission(LinkContext& context, const EgressScheduler& scheduler)
@@ -17,20 +20,38 @@ class NodeAdmission {
  private:
   friend class SessionAdmission;
 
-  Result<> AdmitStream();
+  // About a round trip, after which openers have applied a limit.
+  static constexpr Duration kRateAveragingTime = 300ms;
+
+  Result<> AdmitOwnStream();
+  // See DownlinkAdmission::AddPeerStream().
+  Result<> AdmitPeerStream(double open_count, double refusal_count);
+  // Returns the sending resource that has no room for a new stream, if any.
+  std::optional<NodeResource> FindExhaustedResource(double offered_count);
+  OpenLimitFrame MakeLimit(NodeResource resource, double open_fraction = 1) const;
+  // What openers are asked to apply, if anything.
+  std::optional<OpenLimitFrame> GetOpenLimit() const;
   uint64_t GetQueuedBytes() const;
 
   LinkContext& context_;
   const EgressScheduler& scheduler_;
   InteractiveLoad load_;
   OverloadDetector detector_;
+  DownlinkAdmission downlink_{context_.downlink};
+
+  // Of the peers' streams, wherever they were refused. They count streams instead of bytes.
+  RateMeter admitted_rate_{kRateAveragingTime};
+  RateMeter refused_rate_{kRateAveragingTime};
+  NodeResource last_exhausted_resource_ = NodeResource::kUplink;
+  OpenLimitFrame open_limit_;
+  Instant open_limit_end_time_ = kDistantPast;
 };
 
 // Refuses new streams while a session's interactive demand exceeds its route, or the node's.
 class SessionAdmission {
  public:
   // `node` must outlive this object.
-  explicit SessionAdmission(NodeAdmission& node) : node_(node) {}
+  SessionAdmission(NodeAdmission& node, bool is_opener) : node_(node), is_opener_(is_opener) {}
   SessionAdmission(const SessionAdmission&) = delete;
   SessionAdmission& operator=(const SessionAdmission&) = delete;
   ~SessionAdmission() { SetBacklog(0); }
@@ -39,12 +60,21 @@ class SessionAdmission {
   void SetBacklog(uint64_t backlog_bytes);
   void AddSentBytes(size_t size);
 
+  // Counts interactive data.
+  void AddReceivedData(const StreamGrowth& growth) { node_.downlink_.AddData(GetNow(), growth); }
+  // Call for each packet of the session.
+  void HandleFrames(const PacketFrames& frames);
+  // Writes the responder's limit or the opener's demand, if there is one.
+  void WriteFrame(const StreamMultiplexer::OpenCounts& counts, ByteWriter& writer) const;
+
   // Call once for each new stream, with the queueing delay and base round trip of the route.
-  Result<> AdmitStream(Duration queue_delay, Duration rtt);
+  Result<> AdmitStream(const StreamMultiplexer::OpenCounts& counts, Duration queue_delay,
+                       Duration rtt);
   // The route causes refusals.
   bool IsOverloaded() const { return detector_.IsOverloaded(GetNow()); }
-  // See OverloadDetector::IsCongested(), for the route and the node.
-  bool IsCongested() const;
+  // See OverloadDetector::IsCongested(), for the route and the node. `flood_delay` is the queue in
+  // the next hop's downlink.
+  bool IsCongested(Duration flood_delay) const;
   // How long a lasting backlog waits to be sent, or would if no stream were refused.
   Duration GetWait() const;
 
@@ -52,10 +82,16 @@ class SessionAdmission {
   Instant GetNow() const { return node_.context_.runtime.GetNow(); }
 
   NodeAdmission& node_;
+  bool is_opener_;
   RateMeter send_rate_{300ms};
   Instant backlog_start_time_;
   InteractiveLoad load_;
   OverloadDetector detector_;
+  // At the opener.
+  OpenThrottle throttle_;
+  // At the responder: what the opener has reported, and what the node has counted.
+  DemandFrame reported_demand_;
+  DemandFrame counted_demand_;
 };
 
 }  // namespace vantage

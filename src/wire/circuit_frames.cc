@@ -1,8 +1,10 @@
 #include "wire/circuit_frames.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "wire/circuit_packet.h"
+#include "wire/log_scale.h"
 
 namespace vantage {
 namespace {
@@ -15,6 +17,8 @@ enum FrameType : uint8_t {
   kProbe = 5,
   kRepair = 6,
   kClose = 7,
+  kOpenLimit = 8,
+  kDemand = 9,
   kFirstStreamFrame = 0x10,
 };
 
@@ -23,6 +27,7 @@ constexpr uint8_t kRoutineFlag = 2;
 
 constexpr Duration kAckDelayUnit = 64us;
 constexpr uint64_t kMaxAckDelayUnits = 1 << 20;
+constexpr double kOpenFractionUnit = 1.0 / 255;
 
 AckFrame ReadAckFrame(Lane lane, ByteReader& reader) {
   AckFrame ack;
@@ -99,6 +104,15 @@ RepairFrame ReadRepairFrame(uint64_t packet_number, ByteReader& reader) {
   return repair;
 }
 
+OpenLimitFrame ReadOpenLimitFrame(ByteReader& reader) {
+  const double open_fraction = reader.ReadU8() * kOpenFractionUnit;
+  const auto resource = static_cast<NodeResource>(reader.ReadU8());
+  if (resource > NodeResource::kCpu) {
+    reader.Invalidate();
+  }
+  return {open_fraction, resource, DecodeRate(reader.ReadU16())};
+}
+
 }  // namespace
 
 bool CircuitRoles::HasBulkRole(CircuitNumber number) const {
@@ -147,6 +161,19 @@ void WriteProbeFrame(const ProbeFrame& probe, ByteWriter& writer) {
 
 void WriteCloseFrame(ByteWriter& writer) { writer.WriteU8(kClose); }
 
+void WriteOpenLimitFrame(const OpenLimitFrame& limit, ByteWriter& writer) {
+  writer.WriteU8(kOpenLimit);
+  writer.WriteU8(static_cast<uint8_t>(std::round(limit.open_fraction / kOpenFractionUnit)));
+  writer.WriteU8(static_cast<uint8_t>(limit.resource));
+  writer.WriteU16(EncodeRate(limit.capacity));
+}
+
+void WriteDemandFrame(const DemandFrame& demand, ByteWriter& writer) {
+  writer.WriteU8(kDemand);
+  writer.WriteVarint(demand.open_count);
+  writer.WriteVarint(demand.refusal_count);
+}
+
 void WriteRepairFrame(const RepairFrame& repair, ByteWriter& writer) {
   writer.WriteU8(kRepair);
   writer.WriteU8(static_cast<uint8_t>(repair.source_count));
@@ -179,6 +206,10 @@ bool ParsePacketFrames(ByteView plaintext, uint64_t packet_number, PacketFrames&
       frames.repair = ReadRepairFrame(packet_number, reader);
     } else if (type == kClose) {
       frames.has_close = true;
+    } else if (type == kOpenLimit) {
+      frames.open_limit = ReadOpenLimitFrame(reader);
+    } else if (type == kDemand) {
+      frames.demand = {.open_count = reader.ReadVarint(), .refusal_count = reader.ReadVarint()};
     } else {
       return false;
     }

@@ -83,6 +83,26 @@ struct RepairFrame {
   ByteView symbol;
 };
 
+// A resource that all sessions of a node share.
+enum class NodeResource : uint8_t { kUplink, kDownlink, kCpu };
+
+// Asks the opener to refuse a part of its new streams, because the responder is overloaded.
+struct OpenLimitFrame {
+  // The part that may open, from 0 to 1.
+  double open_fraction = 1;
+  NodeResource resource = NodeResource::kUplink;
+  // Of a link; the opener names it in its refusals.
+  Bandwidth capacity;
+};
+
+// Tells the responder the demand that it does not see. Both are totals of the session.
+struct DemandFrame {
+  // Includes the streams that have not left yet.
+  uint64_t open_count = 0;
+  // The streams that the opener has refused for an OpenLimitFrame.
+  uint64_t refusal_count = 0;
+};
+
 // The plaintext of one packet.
 struct PacketFrames {
   boost::container::static_vector<AckFrame, kLaneCount> acks;
@@ -91,6 +111,8 @@ struct PacketFrames {
   std::optional<RepairFrame> repair;
   // The opener has abandoned the session.
   bool has_close = false;
+  std::optional<OpenLimitFrame> open_limit;
+  DemandFrame demand;
   ByteView stream_frames;
 
   bool IsAckEliciting() const { return has_ping || probe || repair || !stream_frames.empty(); }
@@ -101,6 +123,8 @@ void WriteAckFrame(const AckFrame& ack, size_t max_size, ByteWriter& writer);
 void WritePingFrame(ByteWriter& writer);
 void WriteProbeFrame(const ProbeFrame& probe, ByteWriter& writer);
 void WriteCloseFrame(ByteWriter& writer);
+void WriteOpenLimitFrame(const OpenLimitFrame& limit, ByteWriter& writer);
+void WriteDemandFrame(const DemandFrame& demand, ByteWriter& writer);
 // Both extend to the end of the packet. The block of `repair` directly precedes its repair packets,
 // which are numbered consecutively, so `first_packet_number` is implied.
 void WriteRepairFrame(const RepairFrame& repair, ByteWriter& writer);

@@ -75,12 +75,16 @@ struct DelayReport {
   uint32_t first_sequence = 0;
   // The share of the reporter's downlink that the link may use.
   Bandwidth ceiling = Bandwidth::Unlimited();
+  // The queue that the interactive packets of several links keep in that downlink, or zero.
+  Duration flood_delay{};
   // The lowest receive timestamp minus send timestamp. It includes the clock offset.
   uint32_t base_delay_ticks = 0;
-  // Each packet's delay above that, or kMissing.
+  // Each packet's delay above that, or kMissing. Not empty.
   boost::container::static_vector<uint16_t, kMaxPacketCount> offsets;
 
-  static constexpr size_t GetEncodedSize(size_t packet_count) { return 9 + (2 * packet_count); }
+  static constexpr size_t GetEncodedSize(size_t packet_count, Duration flood_delay = {}) {
+    return 9 + (2 * packet_count) + (flood_delay > Duration::zero() ? 2 : 0);
+  }
 };
 
 enum class PayloadKind : uint8_t {

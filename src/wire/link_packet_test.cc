@@ -134,20 +134,25 @@ TEST(LinkPacketTest, HeaderWithReservedBitOrUnknownKindIsInvalid) {
 
 TEST(LinkPacketTest, ReportRoundTripsAfterAnyPayload) {
   CheckProperty([](TestValues& values) {
-    DelayReport report{.first_sequence = values.DrawInteger<uint32_t>(kSequenceBits),
-                       .ceiling = Bandwidth::FromMbps(1 + values.DrawInteger<uint16_t>()),
-                       .base_delay_ticks = values.DrawInteger<uint32_t>(kTimestampBits)};
-    report.offsets.resize(values.DrawInteger<uint8_t>());
+    DelayReport report{
+        .first_sequence = values.DrawInteger<uint32_t>(kSequenceBits),
+        .ceiling = Bandwidth::FromMbps(1 + values.DrawInteger<uint16_t>()),
+        .flood_delay = DecodeDelay(values.DrawFlag() ? values.DrawInteger<uint8_t>() : 0),
+        .base_delay_ticks = values.DrawInteger<uint32_t>(kTimestampBits)};
+    report.offsets.resize(1 + values.DrawBelow(DelayReport::kMaxPacketCount));
     std::ranges::generate(report.offsets, [&] { return values.DrawInteger<uint16_t>(); });
     Bytes body = values.DrawBytes(0, 100);
     const size_t payload_size = body.size();
     ByteWriter writer(body);
     WriteDelayReport(report, writer);
+    EXPECT_EQ(body.size() - payload_size,
+              DelayReport::GetEncodedSize(report.offsets.size(), report.flood_delay));
 
     DelayReport parsed;
     ASSERT_EQ(ParseTrailingDelayReport(body, parsed), payload_size);
     EXPECT_EQ(std::tie(parsed.first_sequence, parsed.base_delay_ticks, parsed.offsets),
               std::tie(report.first_sequence, report.base_delay_ticks, report.offsets));
+    EXPECT_EQ(parsed.flood_delay, report.flood_delay);
     EXPECT_NEAR(parsed.ceiling / report.ceiling, 1, 1e-3);
     const size_t truncated_size = values.DrawBelow(body.size() - payload_size);
     EXPECT_FALSE(ParseTrailingDelayReport(ByteView(body).last(truncated_size), parsed));

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+#include "base/units.h"
+
+namespace vantage {
+
+// Detects a flood: the interactive packets of several links together keep a queue in a node's
+// downlink. No ceiling holds them back, and each sender sees only its own part. A flood may be a
+// burst or an overload. See journal/overload.md.
+class DownlinkFloodMonitor {
+ public:
+  // The monitor's state for one link, owned by that link.
+  struct Sender {
+    // The last busy period in which the link delivered a packet.
+    uint64_t period_number = 0;
+  };
+
+  // Call for each packet that is not bulk. `peak_rate` is that of its link.
+  void AddPacket(Sender& sender, size_t size, Duration queue_delay,
+                 std::optional<Bandwidth> peak_rate);
+  // `common_delay` is the lowest queueing delay since the previous call; see CommonDelay.
+  void FinishWindow(Instant now, Duration common_delay);
+
+  // Returns the queue of a flood, or zero if there is none.
+  Duration GetFloodDelay(Instant now) const;
+  // Returns the rate of a flood's packets, once it has lasted long enough to show that.
+  std::optional<Bandwidth> GetFloodRate(Instant now) const;
+  // The mean queueing delay of the last few packets, from any hop of their links.
+  Duration GetMeanDelay() const { return mean_delay_; }
+  // The total size of the packets.
+  uint64_t GetReceivedBytes() const { return received_bytes_; }
+
+ private:
+  // Consecutive windows with a standing queue.
+  struct BusyPeriod {
+    uint64_t number = 0;
+    Instant start_time = kDistantPast;
+    int link_count = 0;
+    double byte_count = 0;
+    // How long the packets take at their links' peak rates.
+    Duration peak_time{};
+  };
+
+  uint64_t received_bytes_ = 0;
+  Duration mean_delay_{};
+  BusyPeriod period_;
+  // The rest is as of the last window.
+  Instant window_end_time_ = kDistantPast;
+  bool is_busy_ = false;
+  Duration flood_delay_{};
+  std::optional<Bandwidth> flood_rate_;
+};
+
+}  // namespace vantage
