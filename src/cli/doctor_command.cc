@@ -35,7 +35,7 @@ class Doctor {
     }
     AddCheck("configuration", Severity::kOk, config_path + " is valid");
     CheckShares(*config);
-    const Result<json::object> status = CallDaemon(config->socket_path, "status");
+    const Result<json::value> status = CallDaemon(config->socket_path, "status");
     if (!status) {
       CheckStoredIdentity(*config);
       AddCheck(

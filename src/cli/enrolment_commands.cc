@@ -39,9 +39,9 @@ Result<> RunInvite(const InviteOptions& options, const Config& config, bool is_j
                            {"name", options.name},
                            {"addresses", ToJsonArray(options.addresses)}});
       })
-      .map([&](const boost::json::object& report) {
+      .map([&](const boost::json::value& report) {
         if (is_json) {
-          PrintJson(report);
+          PrintJson(report.as_object());
           return;
         }
         fmt::print(stderr,

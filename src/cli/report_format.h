@@ -19,6 +19,8 @@ std::shared_ptr<const bool> AddJsonFlag(Command& command);
 void PrintJson(const boost::json::object& report);
 
 std::string_view GetText(const boost::json::value& object, std::string_view key);
+// The view would dangle, also after an implicit conversion from boost::json::object.
+std::string_view GetText(boost::json::value&& object, std::string_view key) = delete;
 double GetNumber(const boost::json::value& object, std::string_view key);
 // Joins an array of strings with `separator`.
 std::string JoinTexts(const boost::json::value& array, std::string_view separator = ", ");

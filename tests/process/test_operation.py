@@ -63,6 +63,7 @@ def test_doctor_finds_each_missing_piece(cluster, office, home):
     assert get_failed_checks() == ["udp"]
     office.start()
     wait_until(lambda: not get_failed_checks(), "the home reaches the office")
+    wait_until(lambda: "is running: ok\n" in home.run("doctor").stdout, "the home is healthy")
 
 
 def test_reload_changes_services_and_forwards_without_dropping_streams(
