@@ -78,7 +78,7 @@ class Neighbor final : public EgressPort, private Link::Owner {
   size_t SendPacket(PacketSource& source) override;
   void HandleLinkStateChange(Link& link) override;
   void HandleLinkFeedback() override { WakeLanes(); }
-  double GetDemandWeight() const override { return GetBulkWeight(); }
+  double GetDemandWeight() const override { return GetBulkDemand(); }
 
   void OpenLink(const SocketAddress& address, const DhPublicKey& setup_key,
                 std::shared_ptr<const Certificate> certificate);

@@ -63,7 +63,8 @@ class RelayQueue final : public PacketSource, public RelayResources::WaitHook {
 
   bool HasPacket() override;
   void WritePacket(OutgoingPayload& payload) override;
-  double GetWeight() const override { return weight_ * weight_factor_; }
+  double GetWeight() const override { return weight_; }
+  double GetWeightFactor() const override { return weight_factor_; }
 
  private:
   void PopPacket();

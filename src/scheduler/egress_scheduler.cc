@@ -57,7 +57,9 @@ void EgressPort::WakeLane(LaneQueue& queue) {
 
 void EgressPort::AddSource(PacketSource& source) {
   LaneQueue& queue = queues_[GetIndex(source.lane_)];
-  source.queued_weight_ = std::max(kMinWeight, source.GetWeight());
+  source.queued_demand_ = std::max(kMinWeight, source.GetWeight());
+  source.queued_weight_ = std::max(kMinWeight, source.queued_demand_ * source.GetWeightFactor());
+  queue.total_demand += source.queued_demand_;
   queue.total_weight += source.queued_weight_;
   queue.sources.Push(source);
   if (!queue.release_timer.IsArmed()) {
@@ -69,12 +71,14 @@ void EgressPort::RemoveSource(PacketSource& source) {
   LaneQueue& queue = queues_[GetIndex(source.lane_)];
   queue.sources.Remove(source);
   queue.total_weight = queue.sources.IsEmpty() ? 0 : queue.total_weight - source.queued_weight_;
+  queue.total_demand = queue.sources.IsEmpty() ? 0 : queue.total_demand - source.queued_demand_;
 }
 
 size_t EgressPort::ServeSource(LaneQueue& queue) {
   PacketSource& source = queue.sources.GetFront();
   if (queue.lane == Lane::kBulk) {
     bulk_weight_ = queue.total_weight;
+    bulk_demand_ = queue.total_demand;
   }
   const size_t size = source.HasPacket() ? SendPacket(source) : 0;
   RemoveSource(source);

@@ -42,6 +42,8 @@ class PacketSource : public FairQueueItem {
   virtual void WritePacket(OutgoingPayload& payload) = 0;
   // In bulk streams. Positive.
   virtual double GetWeight() const { return 1; }
+  // The part of that weight which counts on this node's uplink.
+  virtual double GetWeightFactor() const { return 1; }
 
  private:
   friend class EgressPort;
@@ -49,6 +51,7 @@ class PacketSource : public FairQueueItem {
   EgressPort& port_;
   Lane lane_;
   double queued_weight_ = 0;
+  double queued_demand_ = 0;
 };
 
 // The way out to one neighbour, with that link's pacing.
@@ -61,6 +64,8 @@ class EgressPort {
 
   // The total weight of the bulk sources when one of them last sent.
   double GetBulkWeight() const { return bulk_weight_; }
+  // The same without their weight factors.
+  double GetBulkDemand() const { return bulk_demand_; }
 
  protected:
   // Call when a release time may have moved earlier.
@@ -84,6 +89,7 @@ class EgressPort {
     Lane lane;
     FairQueue<PacketSource> sources;
     double total_weight = 0;
+    double total_demand = 0;
     Timer release_timer;
   };
 
@@ -96,6 +102,7 @@ class EgressPort {
   EgressScheduler& scheduler_;
   std::array<LaneQueue, kLaneCount> queues_;
   double bulk_weight_ = 0;
+  double bulk_demand_ = 0;
 };
 
 // Orders everything that a node sends: lanes in strict priority, and within a lane fairly across

@@ -106,6 +106,17 @@ TEST(BulkRoutingTest, PullLeavesANarrowDirectPathBesideARelayThatFillsTheHomeLin
   EXPECT_EQ(ListBulkRoutes(runner.GetSimulator()), std::set<Names>{{"relay-a"}});
 }
 
+// The relay's owner has priority on the relay's link, not on the receiver's.
+TEST(BulkRoutingTest, PullThroughAHomeGetsAFairShareOfTheReceiversDownlink) {
+  const Scenario scenario = MakeTestScenario(
+      FormatNode("home", 20, 20) + FormatNode("office", 200, 200) + FormatNode("near", 200, 200) +
+          FormatNode("home-relay", 100, 100) + FormatPath("home-relay", "*", 30) +
+          FormatPath("home", "near", 60) + FormatTraffic("bulk", "home", "office") +
+          FormatTraffic("bulk", "home", "near"),
+      kTiming);
+  EXPECT_GE(WorkloadRunner(scenario).Run().bulk.lowest_share, 0.7);
+}
+
 TEST(BulkRoutingTest, IdleHomeRelaysAroundANarrowPath) {
   const Scenario scenario =
       MakeTestScenario(FormatNode("home", 50, 50) + FormatNode("home-relay", 10, 10) +
