@@ -86,6 +86,7 @@ def run_systems(arguments: argparse.Namespace, directory: Path) -> dict[str, Jso
     shares = {}
     for name in arguments.system:
         with EmulatedNetwork(scenario, directory / name, cluster) as network:
+            network.reserve_emulator_core()
             system = (BASELINES[name](network) if name in BASELINES
                       else Vantage(network, arguments.vantage.resolve(), extra_config))
             history = (

@@ -18,6 +18,8 @@ from bench.scenario import Scenario
 from bench.usage import ProcessSnapshot, Usage
 
 CONTROL_PROTOCOL_VERSION = 1
+# With fewer, the programs under test need the emulator's core too.
+MIN_CORE_COUNT_FOR_RESERVATION = 4
 # The node's own host does the translation: its UDP leaves from another port, and only replies to a
 # mapping get in.
 NAT_RULES = """table ip nat {{
@@ -184,6 +186,7 @@ class EmulatedNetwork(Network):
             f"--host-index={self.cluster.host_index}", f"--port={self.cluster.port}",
             f"--placement={','.join(map(str, self.placement))}"])
         self._control_lock = threading.Lock()
+        self._program_cores = os.sched_getaffinity(0)
         reply = self.call_emulator("list_namespaces")
         if reply["version"] != CONTROL_PROTOCOL_VERSION:
             raise BenchError(f"vantage-emulator has control protocol version {reply['version']}, "
@@ -209,7 +212,23 @@ class EmulatedNetwork(Network):
         return port
 
     def wrap_command(self, node: str, command: Command) -> Command:
-        return ["nsenter", f"--net={self.namespace_paths[node]}", *command]
+        return ["taskset", "--cpu-list", ",".join(map(str, self._program_cores)),
+                "nsenter", f"--net={self.namespace_paths[node]}", *command]
+
+    def reserve_emulator_core(self) -> None:
+        """Keep the programs that start from now on off the core of the emulator's main thread.
+
+        That thread has real-time priority, and Linux leaves a program that it preempts waiting for
+        milliseconds, even while other cores are idle.
+        """
+        if len(self._program_cores) < MIN_CORE_COUNT_FOR_RESERVATION:
+            return
+        pid = self.emulator.process.pid
+        # Runs that share a machine are likely to choose different cores.
+        core = sorted(self._program_cores)[pid % len(self._program_cores)]
+        self._program_cores.remove(core)
+        for thread_id in map(int, os.listdir(f"/proc/{pid}/task")):
+            os.sched_setaffinity(thread_id, {core} if thread_id == pid else self._program_cores)
 
     def set_congestion_control(self, algorithm: str) -> None:
         # A namespace's default may only be an algorithm that the whole machine allows; a route's
