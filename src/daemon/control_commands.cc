@@ -86,9 +86,6 @@ std::string_view GetString(const json::object& request, std::string_view key) {
 
 void AddControlCommands(LocalApiServer& server, const DaemonView& daemon) {
   Router& router = daemon.node.GetRouter();
-  server.AddCommand("status", [daemon](const json::object&, const ControlReply& reply) {
-    reply(BuildStatusReport(daemon));
-  });
   server.AddCommand("ping", [&router](const json::object& request, ControlReply reply) {
     const json::value* load = request.if_contains("load");
     router.Ping(GetString(request, "node"), load != nullptr && *load == true,

@@ -1,11 +1,11 @@
 #pragma once
 
-#include "daemon/status_report.h"
+#include "daemon/daemon_view.h"
 #include "local_api/local_api_server.h"
 
 namespace vantage {
 
-// Serves the commands "status", "ping", "members" and "revoke". Their responses are what the
+// Serves the commands "ping", "members" and "revoke". Their responses are what the
 // command line prints with --json.
 void AddControlCommands(LocalApiServer& server, const DaemonView& daemon);
 

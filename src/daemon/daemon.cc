@@ -64,6 +64,7 @@ class Daemon {
     seeds_.SetSeeds(config_.seeds);
     node_.emplace(loop_.GetRuntime(), socket_, state_store_, handshake_workers_, identity_,
                   std::make_shared<VerificationCache>(), BuildNodeConfig());
+    traffic_scanner_.emplace(loop_.GetRuntime(), *node_);
     services_.emplace(node_->GetStreams(), [this] { is_node_config_stale_ = true; });
     if (Result<> result = StartServers(); !result) {
       return result;
@@ -93,6 +94,8 @@ class Daemon {
         .map([this](std::unique_ptr<LocalApiServer> server) {
           local_api_ = std::move(server);
           AddControlCommands(*local_api_, GetView());
+          local_api_->AddCommand(
+              "status", [this](const auto&, const ControlReply& reply) { RequestStatus(reply); });
           enrolment_.emplace(GetView(), identity_, socket_, state_store_, *local_api_);
           share_server_.emplace(config_);
         });
@@ -114,10 +117,16 @@ class Daemon {
     }
     monitoring_address_ = *config_.metrics_listen;
     return ListenTcp(monitoring_address_).map([this](Descriptor listener) {
-      monitoring_server_.emplace(loop_, std::move(listener), [this](const auto& callback) {
-        callback(BuildStatusReport(GetView()));
-      });
+      monitoring_server_.emplace(loop_, std::move(listener),
+                                 [this](const auto& callback) { RequestStatus(callback); });
     });
+  }
+
+  void RequestStatus(std::function<void(boost::json::object report)> callback) {
+    traffic_scanner_->RequestSummary(
+        [this, callback = std::move(callback)](const TrafficSummary& summary) {
+          callback(BuildStatusReport(GetView(), summary));
+        });
   }
 
   DaemonView GetView() {
@@ -269,6 +278,7 @@ class Daemon {
   // Destroyed after `local_api_`, whose end fails the calls that its threads are blocked in.
   std::optional<transfer::ShareServer> share_server_;
   std::unique_ptr<LocalApiServer> local_api_;
+  std::optional<TrafficScanner> traffic_scanner_;
   SocketAddress monitoring_address_;
   std::optional<MonitoringServer> monitoring_server_;
   EventLogger event_logger_;

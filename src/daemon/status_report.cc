@@ -1,6 +1,6 @@
 #include "daemon/status_report.h"
 
-#include <algorithm>
+#include <array>
 
 #include "daemon/diagnosis.h"
 #include "daemon/json_values.h"
@@ -16,18 +16,6 @@ namespace vantage {
 namespace {
 
 namespace json = boost::json;
-
-constexpr size_t kMaxListSize = 64;
-// The busiest streams are chosen among this many.
-constexpr size_t kMaxExaminedStreamCount = 2048;
-
-template <typename T, typename Projection>
-std::vector<T> SelectLargest(std::vector<T> elements, Projection projection) {
-  const size_t count = std::min(elements.size(), kMaxListSize);
-  std::ranges::partial_sort(elements, elements.begin() + count, std::greater(), projection);
-  elements.resize(count);
-  return elements;
-}
 
 json::object DescribeAccess(const AccessMetrics& access) {
   return {{"uplink_capacity_mbit", ToJsonOrNull(access.uplink_capacity, &Bandwidth::ToMbps)},
@@ -175,43 +163,14 @@ std::string_view DescribeHealth(const DaemonView& daemon, bool is_ready, size_t 
   return certificate.role == Role::kHome && link_count == 0 ? "no member is reachable" : "ok";
 }
 
-TrafficSnapshot TakeTrafficSnapshot(Node& node, const std::vector<NodeId>& neighbors,
-                                    std::vector<SessionMetrics> sessions) {
-  std::vector<LinkMetrics> links;
-  links.reserve(neighbors.size());
-  for (const NodeId peer : neighbors) {
-    links.push_back(node.GetNeighbors().GetLinkMetrics(peer).value());
-  }
-  std::vector<StreamInfo> streams = node.GetStreams().ListStreams(kMaxExaminedStreamCount);
-  std::erase_if(streams,
-                [](const StreamInfo& stream) { return IsInternalService(stream.service); });
-  const auto get_link_rate = [](const LinkMetrics& link) {
-    return link.send_rate + link.receive_rate;
-  };
-  const auto get_session_rank = [](const SessionMetrics& session) {
-    return std::pair(session.is_stalled, session.stream_count);
-  };
-  const auto get_stream_size = [](const StreamInfo& stream) {
-    return stream.written_bytes + stream.read_bytes;
-  };
-  return {.access = node.GetNeighbors().GetAccessMetrics(),
-          .links = SelectLargest(std::move(links), get_link_rate),
-          .sessions = SelectLargest(std::move(sessions), get_session_rank),
-          .streams = SelectLargest(std::move(streams), get_stream_size)};
-}
-
 }  // namespace
 
-json::object BuildStatusReport(const DaemonView& daemon) {
+json::object BuildStatusReport(const DaemonView& daemon, const TrafficSummary& summary) {
   Node& node = daemon.node;
   const Router& router = node.GetRouter();
   const NodeStatus status = node.GetStatus();
   const StreamStatistics stream_statistics = node.GetStreams().GetStatistics();
-  const std::vector<NodeId> neighbors = node.GetNeighbors().ListNeighbors();
-  std::vector<SessionMetrics> sessions = node.ListSessions();
-  const size_t session_count = sessions.size();
-  const auto stalled_count = std::ranges::count_if(sessions, &SessionMetrics::is_stalled);
-  const TrafficSnapshot traffic = TakeTrafficSnapshot(node, neighbors, std::move(sessions));
+  const TrafficSnapshot& traffic = summary.busiest;
   const WallTime expiry = daemon.identity.certificate.expires_at;
   const auto get_name = [&](NodeId id) { return router.GetMemberName(id); };
   return {
@@ -220,12 +179,12 @@ json::object BuildStatusReport(const DaemonView& daemon) {
       {"version", VANTAGE_VERSION},
       {"certificate_expiry", FormatWallTime(expiry)},
       {"certificate_remaining_s", (expiry - daemon.runtime.GetWallTime()).count()},
-      {"health", DescribeHealth(daemon, status.ready, neighbors.size())},
+      {"health", DescribeHealth(daemon, status.ready, summary.link_count)},
       {"ready", status.ready},
       {"member_count", status.member_count},
-      {"link_count", neighbors.size()},
-      {"session_count", session_count},
-      {"stalled_session_count", stalled_count},
+      {"link_count", summary.link_count},
+      {"session_count", summary.session_count},
+      {"stalled_session_count", summary.stalled_session_count},
       {"stream_count", status.stream_count},
       {"max_stream_count", daemon.config.max_streams},
       {"buffer_bytes", stream_statistics.buffer_bytes},

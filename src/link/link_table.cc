@@ -10,6 +10,8 @@ namespace {
 
 constexpr size_t kMaxLinkCount = 200'000;
 constexpr Duration kExpiryInterval = 10s;
+// Visiting a link takes about 0.15 us, so the search for the peak rates uses 0.03% of a core.
+constexpr Duration kPeakRateLifetimePerLink = 500us;
 constexpr Bandwidth kMaxReplyRate = Bandwidth::FromMbps(16);
 constexpr double kMaxReplyBurst = 256 * 1024;
 // A reply to an unauthenticated datagram is at most this many times its size (RFC 9000, 8.1).
@@ -288,7 +290,7 @@ void LinkTable::AbandonHandshakes() {
 }
 
 void LinkTable::RemoveExpiredLinks() {
-  std::erase_if(neighbors_, [](const auto& entry) {
+  boost::unordered::erase_if(neighbors_, [](const auto& entry) {
     return entry.second->RemoveExpiredLinks() && entry.second.use_count() == 1;
   });
   expiry_timer_.ArmAfter(context_.runtime.GetRandom().DrawInterval(kExpiryInterval));
@@ -356,6 +358,19 @@ std::vector<NodeId> LinkTable::ListNeighbors() const {
   return peers;
 }
 
+const LinkTable::PeakRates& LinkTable::GetPeakRates() const {
+  const Instant now = context_.runtime.GetNow();
+  if (now >= peak_rates_.expiry) {
+    peak_rates_ = {.expiry = now + (kPeakRateLifetimePerLink * std::ssize(links_))};
+    for (const auto& [id, entry] : links_) {
+      const LinkPath& path = entry.link->GetPath();
+      peak_rates_.outbound = std::max(peak_rates_.outbound, path.GetPeakRate(Direction::kOutbound));
+      peak_rates_.inbound = std::max(peak_rates_.inbound, path.GetPeakRate(Direction::kInbound));
+    }
+  }
+  return peak_rates_;
+}
+
 AccessMetrics LinkTable::GetAccessMetrics() const {
   const Instant now = context_.runtime.GetNow();
   AccessMetrics metrics{.uplink_capacity = context_.uplink.GetEstimator().GetCapacity(),
@@ -366,13 +381,9 @@ AccessMetrics LinkTable::GetAccessMetrics() const {
                         .downlink_fair_rate = context_.downlink.GetFairRate(),
                         .is_uplink_saturated = context_.uplink.IsLimiting(now),
                         .is_downlink_saturated = context_.downlink.GetEstimator().IsSaturated(now)};
-  for (const auto& [id, entry] : links_) {
-    const LinkPath& path = entry.link->GetPath();
-    metrics.uplink_peak_rate =
-        std::max(metrics.uplink_peak_rate, path.GetPeakRate(Direction::kOutbound));
-    metrics.downlink_peak_rate =
-        std::max(metrics.downlink_peak_rate, path.GetPeakRate(Direction::kInbound));
-  }
+  const PeakRates& peak_rates = GetPeakRates();
+  metrics.uplink_peak_rate = peak_rates.outbound;
+  metrics.downlink_peak_rate = peak_rates.inbound;
   return metrics;
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <map>
 #include <memory>
 
 #include "link/handshake_service.h"
@@ -56,6 +55,13 @@ class LinkTable final : public Neighbors {
     Link* link = nullptr;
   };
 
+  // The highest of any link.
+  struct PeakRates {
+    Bandwidth outbound;
+    Bandwidth inbound;
+    Instant expiry = kDistantPast;
+  };
+
   // Each returns false if the datagram is invalid.
   bool HandleLinkPacket(Instant receive_time, const AddressPair& address, MutableByteView datagram);
   bool HandleSetupDatagram(const AddressPair& address, ByteView datagram);
@@ -72,6 +78,7 @@ class LinkTable final : public Neighbors {
   std::optional<Link::Parameters> InitiateLink(const SocketAddress& address,
                                                const DhPublicKey& setup_key);
   void RemoveExpiredLinks();
+  const PeakRates& GetPeakRates() const;
 
   LinkContext& context_;
   EgressScheduler& scheduler_;
@@ -82,7 +89,8 @@ class LinkTable final : public Neighbors {
   CircuitHandler* circuit_handler_ = nullptr;
 
   boost::unordered_flat_map<LinkId, LinkEntry> links_;
-  std::map<NodeId, std::shared_ptr<Neighbor>> neighbors_;
+  boost::unordered_flat_map<NodeId, std::shared_ptr<Neighbor>> neighbors_;
+  mutable PeakRates peak_rates_;
   TokenBucket reply_budget_;
   // Every peer that an announcement reaches reports the change again.
   ActionBudget announcement_budget_{2s, 1};

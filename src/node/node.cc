@@ -154,8 +154,13 @@ NodeStatus Node::GetStatus() const {
           .counters = components.counters};
 }
 
-std::vector<SessionMetrics> Node::ListSessions() const {
-  return components_->sessions.ListSessions();
+std::vector<SessionMetrics> Node::ListSessions(size_t first_partition,
+                                               size_t partition_count) const {
+  std::vector<SessionMetrics> sessions;
+  for (size_t index = 0; index < partition_count; ++index) {
+    components_->sessions.ListSessions(static_cast<uint8_t>(first_partition + index), sessions);
+  }
+  return sessions;
 }
 
 }  // namespace vantage

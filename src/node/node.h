@@ -91,7 +91,10 @@ class Node {
   const MemberStore& GetMembers() const;
   const Neighbors& GetNeighbors() const;
   NodeStatus GetStatus() const;
-  std::vector<SessionMetrics> ListSessions() const;
+  // Sessions are spread evenly over partitions, so that thousands can be listed in several steps.
+  static constexpr size_t kSessionPartitionCount = 256;
+  std::vector<SessionMetrics> ListSessions(size_t first_partition = 0,
+                                           size_t partition_count = kSessionPartitionCount) const;
 
  private:
   class Components;

@@ -296,12 +296,19 @@ std::vector<Session*> SessionTable::ListOpenSessions() const {
   return sessions;
 }
 
-std::vector<SessionMetrics> SessionTable::ListSessions() const {
-  std::vector<SessionMetrics> metrics;
-  for (const Session* session : ListOpenSessions()) {
-    metrics.push_back(session->GetSessionMetrics());
+// A partition is the first byte of the key, which is a hash in both tables.
+void SessionTable::ListSessions(uint8_t partition, std::vector<SessionMetrics>& sessions) const {
+  constexpr int kPartitionShift = 56;
+  for (auto entry = openers_.lower_bound(NodeId{uint64_t{partition} << kPartitionShift});
+       entry != openers_.end() &&
+       static_cast<uint64_t>(entry->first) >> kPartitionShift == partition;
+       ++entry) {
+    sessions.push_back(entry->second->GetSessionMetrics());
   }
-  return metrics;
+  for (auto entry = responders_.lower_bound(SessionToken{partition});
+       entry != responders_.end() && entry->first.front() == partition; ++entry) {
+    sessions.push_back(entry->second->GetSessionMetrics());
+  }
 }
 
 }  // namespace vantage

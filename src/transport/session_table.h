@@ -33,7 +33,8 @@ class SessionTable {
                     MutableByteView body);
   void HandleNotice(const Neighbor& from, const CircuitNotice& notice);
 
-  std::vector<SessionMetrics> ListSessions() const;
+  // Appends the sessions of one of 256 partitions, over which they are spread evenly.
+  void ListSessions(uint8_t partition, std::vector<SessionMetrics>& sessions) const;
 
  private:
   struct HeldPacket;
