@@ -22,6 +22,9 @@ class DatagramSink {
   // Sends the first `size` bytes of the buffer with fragmentation prohibited, in call order. The
   // sink may batch datagrams until the current call into the core returns, and may drop them.
   virtual void SendDatagram(const AddressPair& address, size_t size) = 0;
+  // Lets the sink send its batch and advance the Runtime's time. Datagrams carry that time, so
+  // whatever delays them after it was read looks like a queue in the network.
+  virtual void FinishBurst() {}
   // Returns an upper bound on how long the datagrams of time `send_time` stayed in the host, if
   // that was unusually long.
   virtual Duration GetSendDelay(Instant /*send_time*/) const { return {}; }

@@ -44,7 +44,8 @@ void DatagramSender::Flush() {
     return;
   }
   // A link reports a gap in its sequence numbers as loss, so no batch may overtake a queued one.
-  if (!queue_.empty() || (message_count >= kMinQueuedMessageCount && loop_.IsBusy())) {
+  if (!queue_.empty() ||
+      (message_count >= kMinQueuedMessageCount && loop_.IsBusy() && StartThread())) {
     QueueCurrentBatch();
   } else {
     current_->Send();
@@ -52,10 +53,14 @@ void DatagramSender::Flush() {
   }
 }
 
-void DatagramSender::QueueCurrentBatch() {
+bool DatagramSender::StartThread() {
   if (!thread_.joinable()) {
-    thread_ = std::jthread([this](const std::stop_token& token) { SendQueuedBatches(token); });
+    thread_ = TryStartThread([this](const std::stop_token& token) { SendQueuedBatches(token); });
   }
+  return thread_.joinable();
+}
+
+void DatagramSender::QueueCurrentBatch() {
   if (free_batches_.empty()) {
     free_batches_.push_back(std::make_unique<Batch>(socket_, family_));
   }

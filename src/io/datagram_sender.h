@@ -43,6 +43,8 @@ class DatagramSender {
     size_t drop_count = 0;
   };
 
+  // Returns true if the thread runs.
+  bool StartThread();
   void QueueCurrentBatch();
   // Takes back the batches that the thread has sent, and waits until fewer than the maximum remain.
   void ReclaimBatches();

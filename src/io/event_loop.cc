@@ -23,11 +23,20 @@ constexpr size_t kMaxEventsPerTurn = 256;
 // that has no core to spare.
 constexpr Duration kLoadInterval = 50ms;
 
+// A busy loop is woken by input more often than this, so its timers lose little, and it reprograms
+// the hardware timer less often. Divides the pacing tick.
+constexpr Duration kBusyTimerResolution = 200us;
+
 // By Readiness.
 constexpr std::array<uint32_t, 3> kEventMasks = {EPOLLIN, EPOLLOUT, EPOLLERR};
 
 constexpr uint32_t GetEventMask(Readiness readiness) {
   return kEventMasks[static_cast<size_t>(readiness)];
+}
+
+Instant RoundUpToResolution(Instant time) {
+  return time + kBusyTimerResolution - 1ns -
+         ((time.time_since_epoch() - 1ns) % kBusyTimerResolution);
 }
 
 }  // namespace
@@ -96,7 +105,7 @@ class EventLoop::Implementation {
     changed_states_.clear();
     const bool should_sleep = deadline > ReadMonotonicClock();
     if (should_sleep) {
-      ArmWakeup(deadline);
+      ArmWakeup(IsBusy() ? RoundUpToResolution(deadline) : deadline);
     }
     std::array<epoll_event, kMaxEventsPerTurn> events;
     const int count = epoll_wait(epoll_.Get(), events.data(), events.size(), should_sleep ? -1 : 0);

@@ -101,5 +101,13 @@ TEST_F(EventLoopTest, WorkRunsOnAnotherThreadAndCompletesOnTheLoop) {
   EXPECT_TRUE(RunLoopUntil(loop, [&] { return completed_count == worker_ids.size(); }));
 }
 
+TEST_F(EventLoopTest, WorkCompletesInALaterTurnWithoutAThread) {
+  int step_count = 0;
+  WorkerPool pool(loop, /*max_thread_count=*/0);
+  pool.Submit([&] { ++step_count; }, [&] { ++step_count; });
+  EXPECT_EQ(step_count, 1);
+  EXPECT_TRUE(RunLoopUntil(loop, [&] { return step_count == 2; }));
+}
+
 }  // namespace
 }  // namespace vantage

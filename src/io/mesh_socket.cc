@@ -117,6 +117,14 @@ void MeshSocket::SendDatagram(const AddressPair& address, size_t size) {
   sender_.SendDatagram(address, size);
 }
 
+// Sending wakes other threads, which may preempt this one. A busy loop needs the larger batches.
+void MeshSocket::FinishBurst() {
+  if (!loop_.IsBusy()) {
+    sender_.Flush();
+  }
+  loop_.UpdateTime();
+}
+
 SocketAddress MeshSocket::GetAddress() const { return GetLocalAddress(socket_.Get()); }
 
 MeshSocketStatistics MeshSocket::GetStatistics() const {

@@ -65,6 +65,13 @@ class MeshSocketTest : public testing::Test {
     return sender_->GetSendDelay(loop_.GetRuntime().GetNow());
   }
 
+  // Does not flush. Returns the Runtime's time afterwards.
+  Instant SendBurst(ByteView datagram) {
+    sender_->SendCopy(GetDestination(), datagram);
+    sender_->FinishBurst();
+    return loop_.GetRuntime().GetNow();
+  }
+
   int GetSenderDescriptor() const { return sender_descriptor_; }
   const std::vector<ReceivedDatagram>& GetReceived() const { return received_; }
 
@@ -97,6 +104,12 @@ TEST_F(BusyMeshSocketTest, KeepsTheOrderOfBatchesThatTheThreadAndTheLoopSend) {
 
 TEST_F(MeshSocketTest, ReportsHowLongADatagramStayedInTheHost) {
   EXPECT_GE(MeasureSendDelay(20ms), 20ms);
+}
+
+TEST_F(MeshSocketTest, FinishedBurstLeavesAtOnceAndAdvancesTheTime) {
+  const Instant start_time = ReadMonotonicClock();
+  EXPECT_GE(SendBurst(Bytes(100)), start_time);
+  ExpectReceived({Bytes(100)});
 }
 
 TEST_F(MeshSocketTest, KeepsBoundariesAndOrderAcrossBatches) {

@@ -12,6 +12,8 @@
 #include <algorithm>
 #include <cerrno>
 #include <ctime>
+#include <system_error>
+#include <utility>
 
 namespace vantage {
 namespace {
@@ -89,6 +91,14 @@ void RequestShortTimeSlices() {
                .nice = getpriority(PRIO_PROCESS, 0),
                .runtime_ns = kTimeSlice / 1ns};
   syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+std::jthread TryStartThread(std::function<void(const std::stop_token&)> function) {
+  try {
+    return std::jthread(std::move(function));
+  } catch (const std::system_error&) {
+    return {};
+  }
 }
 
 Result<std::optional<Descriptor>> TryLockFile(const std::filesystem::path& path) {

@@ -2,7 +2,9 @@
 
 #include <cstddef>
 #include <filesystem>
+#include <functional>
 #include <optional>
+#include <thread>
 
 #include "base/error.h"
 #include "base/random.h"
@@ -60,6 +62,9 @@ void ReserveDescriptors(size_t count);
 // wake-up on a machine whose cores are busy, but gets no more CPU time. Linux before 6.12 ignores
 // this.
 void RequestShortTimeSlices();
+
+// The result is not joinable if the process is at its limit of threads.
+std::jthread TryStartThread(std::function<void(const std::stop_token&)> function);
 
 // Locks `path`, creating it if necessary, until the result is closed or the process ends. Returns
 // std::nullopt if another process holds the lock.

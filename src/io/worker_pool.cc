@@ -1,15 +1,25 @@
 #include "io/worker_pool.h"
 
+#include "io/system.h"
+
 namespace vantage {
 
 void WorkerPool::Submit(std::function<void()> work, std::function<void()> completion) {
   std::unique_lock lock(mutex_);
-  tasks_.emplace_back(std::move(work), std::move(completion));
-  const bool needs_thread = threads_.size() < std::min(tasks_.size(), max_thread_count_);
-  lock.unlock();
-  if (needs_thread) {
-    threads_.emplace_back([this](const std::stop_token& stop_token) { RunTasks(stop_token); });
+  if (threads_.size() <= tasks_.size() && threads_.size() < max_thread_count_) {
+    if (std::jthread thread =
+            TryStartThread([this](const std::stop_token& token) { RunTasks(token); });
+        thread.joinable()) {
+      threads_.push_back(std::move(thread));
+    }
   }
+  if (threads_.empty()) {
+    work();
+    loop_.Post(std::move(completion));
+    return;
+  }
+  tasks_.emplace_back(std::move(work), std::move(completion));
+  lock.unlock();
   condition_.notify_one();
 }
 

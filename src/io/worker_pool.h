@@ -13,8 +13,9 @@
 
 namespace vantage {
 
-// Threads that work for an event loop. They start when they are first needed. Destruction waits for
-// the running tasks and drops the others; the loop must not run afterwards.
+// Threads that work for an event loop. They start when they are first needed, and if none can, the
+// caller does the work. Destruction waits for the running tasks and drops the others; the loop must
+// not run afterwards.
 class WorkerPool final : public BackgroundExecutor {
  public:
   WorkerPool(EventLoop& loop, size_t max_thread_count)

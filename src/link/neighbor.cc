@@ -80,6 +80,8 @@ Instant Neighbor::GetReleaseTime(Lane lane) {
   return lane == Lane::kBulk ? kDistantFuture : runtime_.GetNow();
 }
 
+void Neighbor::FinishBurst() { table_.context_.sink.FinishBurst(); }
+
 size_t Neighbor::SendPacket(PacketSource& source) {
   if (active_link_ != nullptr) {
     return active_link_->SendPacket(source);

@@ -76,6 +76,7 @@ class Neighbor final : public EgressPort, private Link::Owner {
 
   Instant GetReleaseTime(Lane lane) override;
   size_t SendPacket(PacketSource& source) override;
+  void FinishBurst() override;
   void HandleLinkStateChange(Link& link) override;
   void HandleLinkFeedback() override { WakeLanes(); }
   double GetDemandWeight() const override { return GetBulkDemand(); }

@@ -102,13 +102,16 @@ void Node::HandleDatagram(Instant receive_time, const AddressPair& address,
 
 void Node::Poll() {
   Runtime& runtime = components_->link_context.runtime;
+  DatagramSink& sink = components_->link_context.sink;
   for (int round = 0; round < kMaxRoundsPerPoll; ++round) {
     runtime.RunExpiredTimers();
+    sink.FinishBurst();
     components_->streams.DispatchEvents();
     if (runtime.GetNextDeadline() > runtime.GetNow()) {
       break;
     }
   }
+  sink.FinishBurst();
   components_->scheduler.SendPackets();
 }
 

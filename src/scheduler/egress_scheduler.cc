@@ -148,6 +148,7 @@ int EgressScheduler::ServePort(EgressPort::LaneQueue& queue) {
   } else {
     queue.port.WakeLane(queue);
   }
+  queue.port.FinishBurst();
   return packet_count;
 }
 

@@ -76,6 +76,8 @@ class EgressPort {
   virtual Instant GetReleaseTime(Lane lane) = 0;
   // Sends one packet of `source` and returns its IP size, or 0 if the source wrote nothing.
   virtual size_t SendPacket(PacketSource& source) = 0;
+  // Follows a run of packets to this port. May advance the Runtime's time.
+  virtual void FinishBurst() {}
 
  private:
   friend class EgressScheduler;
