@@ -150,13 +150,16 @@ std::optional<StreamMultiplexer::WrittenFrame> StreamMultiplexer::WriteData(Stre
                      GetFrameOverhead(frame) + *size + kMinFragmentSize < writer.GetRemainingSize();
   const bool has_fin = *size == pending_bytes && pending.end > send.GetWrittenOffset();
   frame.end = has_fin ? GetStreamEnd(stream) : StreamEnd::kNone;
+  const bool is_exchange_over =
+      stream.classifier.HasPeerSpokenLast() ||
+      (stream.receive.IsComplete() && send.GetAckedOffset() == send.GetWrittenOffset());
 
   record.push_back({.stream_id = frame.header.stream_id,
                     .offset = pending.begin,
                     .size = static_cast<uint16_t>(*size),
                     .kind = SentFrame::Kind::kData,
                     .has_fin = has_fin,
-                    .is_cleanup = *size == 0 && stream.classifier.HasPeerSpokenLast()});
+                    .is_cleanup = *size == 0 && is_exchange_over});
   if (pending.begin == send.GetSentOffset()) {
     stream.classifier.HandleSend(GetNow());
   }

@@ -71,6 +71,26 @@ TEST(StreamSchedulingTest, DuplicateMakesTheSenderSkipWhatHasArrived) {
   EXPECT_LE(pair.client.packets.size(), 3U);
 }
 
+// Returns whether the server's end of stream is cleanup, if it follows the reply after `delay`.
+bool IsServerEndCleanup(Duration delay) {
+  TestStreamPair pair;
+  pair.Open().Send(100, /*shuts_down=*/true);
+  pair.RunFor(1s);
+  pair.GetAccepted(0).Send(100);
+  pair.RunFor(delay);
+  pair.GetAccepted(0).Send(0, /*shuts_down=*/true);
+  Bytes frames(1200);
+  ByteWriter writer{MutableByteView(frames)};
+  SentFrames record;
+  pair.server.multiplexer->WriteFrames(Lane::kUrgent, writer, record);
+  return record.at(0).has_fin && record.at(0).is_cleanup;
+}
+
+TEST(StreamSchedulingTest, EndOfStreamIsCleanupOnceTheReplyIsAcknowledged) {
+  EXPECT_FALSE(IsServerEndCleanup(1ms));
+  EXPECT_TRUE(IsServerEndCleanup(1s));
+}
+
 TEST(StreamSchedulingTest, LookupPassesABackloggedPinnedStream) {
   TestStreamPair pair({.rate = Bandwidth::FromMbps(20)});
   TestApplication& display = pair.Open("test", StreamClass::kInteractive);
