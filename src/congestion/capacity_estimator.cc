@@ -60,7 +60,7 @@ void CapacityEstimator::AddWindow(Instant now, const Window& window) {
   competition_.AddSample(now, window.send_time, window.common_delay);
   UpdateCompetingRate(window);
   many_links_until_ = window.has_many_links ? now + kManyLinksMemory : many_links_until_;
-  const bool has_many_links = now < many_links_until_;
+  const bool has_many_links = HasManyLinks(now);
   if (competition_.IsCompeting() && !has_many_links) {
     // The rate of Vantage's own packets says nothing about the capacity.
     capacity_.reset();
@@ -160,7 +160,7 @@ void CapacityEstimator::AddUnsampledInterval(Instant now, const Window& window) 
   }
   if (*capacity_ >= peak_rate_ * kMinBusyLoad) {
     *capacity_ *= ComputeGrowthFactor(window, *capacity_);
-  } else if (now < many_links_until_ || !token_bucket_.ConfirmCapacity(now, measured_capacity_)) {
+  } else if (HasManyLinks(now) || !token_bucket_.ConfirmCapacity(now, measured_capacity_)) {
     token_bucket_.HandleDiscardedCapacity(measured_capacity_);
     capacity_.reset();  // The links' own pulses will find the new capacity sooner.
   }

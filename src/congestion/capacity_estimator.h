@@ -46,6 +46,7 @@ class CapacityEstimator {
   bool IsPoliced(Instant now) const { return token_bucket_.IsDetected(now); }
   // The capacity is the rate of a token bucket, and does not grow.
   bool IsTokenBucket(Instant now) const { return token_bucket_.GetFillRate(now).has_value(); }
+  bool HasManyLinks(Instant now) const { return now < many_links_until_; }
   bool IsBusy() const { return busy_window_count_ > 0; }
   // The access link was busy within the last few seconds.
   bool IsSaturated(Instant now) const { return now - last_busy_time_ < GetHoldTime() + 3s; }

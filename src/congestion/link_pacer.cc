@@ -18,6 +18,10 @@ constexpr double kUrgentAllowance = 32 * 1024;
 // Behind a longer queue, interactive packets beyond the allowance keep to the controller's rate.
 constexpr Duration kFloodDelay = 25ms;
 constexpr Duration kShallowBatchDuration = 250us;
+// A turn on a shared uplink queues at most this much at the link's narrowest hop. With the packet
+// that overdraws the credit, the largest turn is what one acknowledgment covers.
+constexpr Duration kMaxTurnQueue = 2ms;
+constexpr double kMaxTurnCredit = 5 * kFullPacketSize;
 constexpr Duration kRestartIdleTime = 1s;
 // Longer than the queue that clock drift can hide between two calibrations.
 constexpr Duration kCalibrationMargin = 700us;
@@ -35,6 +39,16 @@ int LinkPacer::GetTrainLength() const {
   return std::clamp(static_cast<int>(buffer_size / (3 * kFullPacketSize)), 1, kTrainLength);
 }
 
+// The pacing credit of a slow link is a fraction of a packet. It would lose the time that it waits
+// in the scheduler, and together such links would leave the uplink idle.
+double LinkPacer::GetTurnCredit() const {
+  const PathProperties& path = controller_.GetPath();
+  if (!is_uplink_shared_ || path.buffer_depth || !path.mean_peak_rate) {
+    return 0;
+  }
+  return std::min(kMaxTurnCredit, path.mean_peak_rate->GetBytesIn(kMaxTurnQueue));
+}
+
 void LinkPacer::Refill(Instant now) {
   const Bandwidth rate = controller_.GetRate();
   Duration credit = GetPacingCredit(runtime_);
@@ -44,7 +58,8 @@ void LinkPacer::Refill(Instant now) {
   if (now <= calibration_end_time_ + kPacingTick) {
     credit += controller_.GetTargetDelay();
   }
-  unused_rate_.Add(now, budget_.Refill(now, rate, rate.GetBytesIn(credit)));
+  unused_rate_.Add(now,
+                   budget_.Refill(now, rate, std::max(rate.GetBytesIn(credit), GetTurnCredit())));
   own_queue_.Refill(now, std::max(rate, controller_.GetPath().mean_peak_rate.value_or(rate)), 0);
   sustained_budget_.Refill(now,
                            controller_.GetQueueDelay() > kFloodDelay

@@ -17,6 +17,9 @@ class LinkPacer {
   LinkRateController& GetController() { return controller_; }
   const LinkRateController& GetController() const { return controller_; }
 
+  // While set, bulk also waits for its turn among many other links of the node.
+  void SetUplinkShared(bool is_shared) { is_uplink_shared_ = is_shared; }
+
   // Call only if `lane` has a packet to send. A result that is not after `now` means "send".
   Instant GetReleaseTime(Instant now, Lane lane);
   // `size` is in IP bytes.
@@ -31,6 +34,8 @@ class LinkPacer {
 
   // The packets that may leave back to back.
   int GetTrainLength() const;
+  // The bytes of credit that the link keeps while it waits for its turn on a shared uplink.
+  double GetTurnCredit() const;
   void Refill(Instant now);
   Instant GetBulkReleaseTime(Instant now);
 
@@ -44,6 +49,7 @@ class LinkPacer {
   RateMeter unused_rate_{kUsageAveragingTime};
   RateMeter interactive_rate_{400ms};
   Instant last_bulk_time_ = kDistantPast;
+  bool is_uplink_shared_ = false;
 
   // About once a second bulk pauses until the standing queue is gone, which shows the base delay,
   // and then sends a train, which shows the peak rate.

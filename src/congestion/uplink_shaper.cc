@@ -16,6 +16,9 @@ constexpr double kMinDataFraction = 0.1;
 constexpr Duration kMaxFeedbackAge = 400ms;
 constexpr Duration kMaxDebtDuration = 60ms;
 constexpr double kMinDebtLimit = 48 * 1024;
+// Among many links, one link's bulk may overdraw the budget by this much, which is eight packets
+// at 200 Mbit/s. Packets that leave together share a system call and an acknowledgment.
+constexpr Duration kMaxTurnDebt = 500us;
 // Keeps bulk streams from stalling while interactive traffic fills the uplink.
 constexpr double kMinBulkFraction = 0.02;
 // More loss than this on all links together is overflow of the uplink's own buffer.
@@ -54,6 +57,12 @@ Instant UplinkShaper::GetReleaseTime(Instant now, Lane lane) {
   }
   interactive_.HandleBlocked(release_time);
   return release_time;
+}
+
+bool UplinkShaper::CanContinueTurn(Instant now, Lane lane) {
+  return GetReleaseTime(now, lane) <= now ||
+         (lane == Lane::kBulk && IsShapingManyLinks(now) &&
+          std::max(budget_.GetReleaseTime(), interactive_.GetReleaseTime()) <= now + kMaxTurnDebt);
 }
 
 void UplinkShaper::HandlePacketSent(Instant now, uint32_t link, Lane lane, size_t size) {

@@ -20,6 +20,8 @@ class UplinkShaper {
 
   // Call only if `lane` has a packet to send. A result that is not after `now` means "send".
   Instant GetReleaseTime(Instant now, Lane lane);
+  // Whether a link that has just sent a packet of `lane` may send another.
+  bool CanContinueTurn(Instant now, Lane lane);
   // `link` is any non-zero value that identifies the link.
   void HandlePacketSent(Instant now, uint32_t link, Lane lane, size_t size);
   void HandleFeedback(Instant now, const SampledLink& link, const PacketFeedback& feedback);
@@ -38,6 +40,10 @@ class UplinkShaper {
   Bandwidth GetFairRate(Instant now) const { return fair_rate_.GetRate(now); }
   // Bulk has recently waited for the shaper.
   bool IsLimiting(Instant now) const { return now - last_blocked_time_ < 100ms; }
+  // The shaper knows the capacity, and divides it among more than a dozen links.
+  bool IsShapingManyLinks(Instant now) const {
+    return is_enabled_ && estimator_.GetCapacity() && estimator_.HasManyLinks(now);
+  }
   const InteractiveShaper& GetInteractiveShaper(Instant now) {
     Refill(now);
     return interactive_;

@@ -75,6 +75,7 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report) {
     peer_flood_delay_ = std::min(report.flood_delay, kMaxFloodDelay);
     peer_flood_end_time_ = now + peer_flood_delay_ + kFloodMemory;
   }
+  pacer_.SetUplinkShared(context_.uplink.IsShapingManyLinks(now));
   controller.SetCeiling(
       now, pacer_.IsSendingBulk(now)
                ? report.ceiling

@@ -1,15 +1,31 @@
 #include "scheduler/egress_scheduler.h"
 
 #include <algorithm>
+#include <limits>
 
 namespace vantage {
 namespace {
 
 // Per lane, so that the acknowledgments of a busy node cannot starve its replies.
 constexpr int kMaxPacketsPerCall = 192;
+// Bulk gets what the other lanes leave of that bound, but no less than this. On a saturated event
+// loop, with calls 15 ms apart, each of 500 pulls then still sends four packets a second.
+constexpr int kMinBulkPacketsPerCall = 32;
 // Consecutive packets to one neighbour can leave in one system call.
 constexpr int kMaxPacketsPerTurn = 32;
+// A port's turn in the bulk lane ends after this much of its fair rate, which bounds the time
+// between its turns however many ports are backlogged.
+constexpr Duration kBulkRoundDuration = 150ms;
 constexpr double kMinWeight = 1.0 / 64;
+
+int GetPacketLimit(Lane lane, const std::array<int, kLaneCount>& packet_counts) {
+  if (lane != Lane::kBulk) {
+    return kMaxPacketsPerCall;
+  }
+  return std::max(kMinBulkPacketsPerCall, kMaxPacketsPerCall -
+                                              packet_counts[GetIndex(Lane::kUrgent)] -
+                                              packet_counts[GetIndex(Lane::kInteractive)]);
+}
 
 }  // namespace
 
@@ -95,10 +111,7 @@ void EgressScheduler::SendPackets() {
   resume_timer_.Cancel();
   PacketCounts packet_counts{};
   while (const std::optional<Lane> lane = SelectLane(packet_counts)) {
-    const int packet_count = ServePort(ready_ports_[GetIndex(*lane)].GetFront());
-    packet_counts[GetIndex(*lane)] += packet_count;
-    // Bulk gets only what the other lanes leave of its bound.
-    packet_counts[GetIndex(Lane::kBulk)] += *lane != Lane::kBulk ? packet_count : 0;
+    packet_counts[GetIndex(*lane)] += ServePort(ready_ports_[GetIndex(*lane)].GetFront());
   }
   is_saturated_ = packet_counts[GetIndex(Lane::kInteractive)] >= kMaxPacketsPerCall;
 }
@@ -108,7 +121,7 @@ std::optional<Lane> EgressScheduler::SelectLane(const PacketCounts& packet_count
     if (ready_ports_[GetIndex(lane)].IsEmpty()) {
       continue;
     }
-    if (packet_counts[GetIndex(lane)] >= kMaxPacketsPerCall) {
+    if (packet_counts[GetIndex(lane)] >= GetPacketLimit(lane, packet_counts)) {
       resume_timer_.ArmAt(runtime_.GetNow());
       continue;
     }
@@ -124,12 +137,16 @@ std::optional<Lane> EgressScheduler::SelectLane(const PacketCounts& packet_count
 int EgressScheduler::ServePort(EgressPort::LaneQueue& queue) {
   const Instant now = runtime_.GetNow();
   const double weight = std::max(kMinWeight, queue.total_weight);
+  const double quantum = queue.lane == Lane::kBulk
+                             ? weight * shaper_.GetFairRate(now).GetBytesIn(kBulkRoundDuration)
+                             : std::numeric_limits<double>::infinity();
   int packet_count = 0;
   size_t byte_count = 0;
   Instant release_time = now;
-  while (!queue.sources.IsEmpty() && packet_count < kMaxPacketsPerTurn) {
+  while (!queue.sources.IsEmpty() && packet_count < kMaxPacketsPerTurn &&
+         static_cast<double>(byte_count) <= quantum) {
     release_time = queue.port.GetReleaseTime(queue.lane);
-    if (release_time > now || (packet_count > 0 && shaper_.GetReleaseTime(now, queue.lane) > now)) {
+    if (release_time > now || (packet_count > 0 && !shaper_.CanContinueTurn(now, queue.lane))) {
       break;
     }
     const size_t size = queue.port.ServeSource(queue);

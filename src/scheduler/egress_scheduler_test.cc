@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <deque>
 #include <string>
 
 #include "scheduler/fair_queue.h"
@@ -157,18 +158,36 @@ TEST_F(EgressSchedulerTest, BacklogYieldsToInputAndThenToUrgentPackets) {
   EXPECT_TRUE(log.starts_with("ub"));
 }
 
-TEST_F(EgressSchedulerTest, UrgentBacklogStarvesBulkButNotInteractivePackets) {
+TEST_F(EgressSchedulerTest, UrgentBacklogStarvesNoOtherLane) {
   TestPort port(scheduler);
   const TestSource urgent(port, Lane::kUrgent, log, 'u', 10'000);
   const TestSource interactive(port, Lane::kInteractive, log, 'i', 300);
-  const TestSource bulk(port, Lane::kBulk, log, 'b', 10);
+  const TestSource bulk(port, Lane::kBulk, log, 'b', 10'000);
   Poll();
   EXPECT_TRUE(scheduler.IsSaturated());
   Poll();
 
   EXPECT_FALSE(scheduler.IsSaturated());
   EXPECT_EQ(std::ranges::count(log, 'i'), 300);
-  EXPECT_EQ(std::ranges::count(log, 'b'), 0);
+  EXPECT_GT(GetShare('b'), 0.05);
+  EXPECT_LT(GetShare('b'), 0.15);
+}
+
+// A call every 50 ms sends eight packets per second and port.
+TEST_F(EgressSchedulerTest, EachOfHundredsOfBulkPortsSendsWithinHalfASecond) {
+  std::deque<TestPort> ports;
+  std::deque<TestSource> sources;
+  for (int index = 0; index < 500; ++index) {
+    sources.emplace_back(ports.emplace_back(scheduler), Lane::kBulk, log, index == 0 ? '0' : 'b',
+                         1'000'000);
+  }
+  Duration last_send_time{};
+  for (Duration time{}; time < 10s; time += 50ms) {
+    log.clear();
+    Poll(time);
+    last_send_time = GetShare('0') > 0 ? time : last_send_time;
+    ASSERT_LE(time - last_send_time, 500ms);
+  }
 }
 
 TEST_F(EgressSchedulerTest, PacedLaneDelaysNoOtherLaneOrPort) {

@@ -49,6 +49,24 @@ TEST(ScaleTest, SlowPullsAndNewLinksLeaveTheOfficeFifoEmpty) {
   EXPECT_GE(metrics.bulk.lowest_share, 0.5);
 }
 
+// Each pull gets a packet per 20 ms, which is also the longest that an acknowledgment is held.
+TEST(ScaleTest, SlowPullsShareOneAcknowledgmentAmongSeveralPackets) {
+  const Scenario scenario = MakeTestScenario(
+      FormatStudio(200, 1, 120) + FormatTraffic("bulk", "home-*", "office-*", "start_s = [0, 3]"),
+      "settle_s = 4\nduration_s = 12\nwarmup_s = 7");
+  WorkloadRunner runner(scenario, {.tuning = {.large_mesh = true}});
+  const auto get_office_counters = [&](Duration time) {
+    runner.GetSimulator().RunUntil(time);
+    return runner.GetSimulator().FindNode(*scenario.FindNode("office-0"))->GetStatus().counters;
+  };
+  const auto start = get_office_counters(7s);
+  const auto end = get_office_counters(12s);
+
+  EXPECT_GT(end.datagrams_sent - start.datagrams_sent,
+            (end.datagrams_received - start.datagrams_received) * 3 / 2);
+  EXPECT_GE(runner.Run().bulk.goodput_ratio, 0.88);
+}
+
 // The first pulls try a home as a second route, and drop it.
 TEST(ScaleTest, PullRegainsItsShareAfterATrialOfAnotherRoute) {
   const Scenario scenario = MakeTestScenario(

@@ -1,0 +1,40 @@
+#include "congestion/link_pacer.h"
+
+#include <gtest/gtest.h>
+
+namespace vantage {
+namespace {
+
+// Returns the full packets that a link of 1 Mbit/s sends at once after waiting 200 ms for its turn.
+int CountPacketsOfTurn(bool is_uplink_shared, const PathProperties& path) {
+  SeededRandom random(1);
+  Instant now(1h);
+  Runtime runtime(random, now, {});
+  LinkPacer pacer(runtime);
+  pacer.GetController().SetPath(path);
+  pacer.GetController().SetCeiling(now, Bandwidth::FromMbps(1));
+  pacer.SetUplinkShared(is_uplink_shared);
+  pacer.GetReleaseTime(now, Lane::kBulk);
+
+  now += 200ms;
+  int packet_count = 0;
+  for (; pacer.GetReleaseTime(now, Lane::kBulk) <= now; ++packet_count) {
+    pacer.HandlePacketSent(now, Lane::kBulk, static_cast<size_t>(kFullPacketSize));
+  }
+  return packet_count;
+}
+
+TEST(LinkPacerTest, SlowLinkOnASharedUplinkKeepsTheCreditThatItsPathAbsorbs) {
+  const PathProperties fast_path{.base_rtt = 100ms, .mean_peak_rate = Bandwidth::FromMbps(100)};
+  const PathProperties slow_path{.base_rtt = 100ms, .mean_peak_rate = Bandwidth::FromMbps(10)};
+  PathProperties shallow_path = fast_path;
+  shallow_path.buffer_depth = 1ms;
+
+  EXPECT_EQ(CountPacketsOfTurn(true, fast_path), 6);
+  EXPECT_EQ(CountPacketsOfTurn(true, slow_path), 2);
+  EXPECT_EQ(CountPacketsOfTurn(true, shallow_path), 1);
+  EXPECT_EQ(CountPacketsOfTurn(false, fast_path), 1);
+}
+
+}  // namespace
+}  // namespace vantage
