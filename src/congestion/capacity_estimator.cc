@@ -160,7 +160,10 @@ void CapacityEstimator::AddUnsampledInterval(Instant now, const Window& window) 
   }
   if (*capacity_ >= peak_rate_ * kMinBusyLoad) {
     *capacity_ *= ComputeGrowthFactor(window, *capacity_);
-  } else if (HasManyLinks(now) || !token_bucket_.ConfirmCapacity(now, measured_capacity_)) {
+  } else if (HasManyLinks(now)) {
+    // Their own rates add up to several times the capacity, so they must never be without a limit.
+    capacity_ = peak_rate_ * kMinBusyLoad;
+  } else if (!token_bucket_.ConfirmCapacity(now, measured_capacity_)) {
     token_bucket_.HandleDiscardedCapacity(measured_capacity_);
     capacity_.reset();  // The links' own pulses will find the new capacity sooner.
   }

@@ -17,12 +17,20 @@ constexpr Duration kMaxFeedbackAge = 400ms;
 constexpr Duration kMaxDebtDuration = 60ms;
 constexpr double kMinDebtLimit = 48 * 1024;
 // Among many links, one link's bulk may overdraw the budget by this much, which is eight packets
-// at 200 Mbit/s. Packets that leave together share a system call and an acknowledgment.
+// at 200 Mbit/s, unless a queue stands. Packets that leave together share a system call and an
+// acknowledgment.
 constexpr Duration kMaxTurnDebt = 500us;
 // Keeps bulk streams from stalling while interactive traffic fills the uplink.
 constexpr double kMinBulkFraction = 0.02;
 // More loss than this on all links together is overflow of the uplink's own buffer.
 constexpr double kMaxRandomLoss = 0.08;
+
+// The common delay of many links also falls when its quantile moves to links that have taken a
+// level queue into their base delay. No FIFO drains faster than time passes, and the limit drains
+// one at most half as fast.
+Duration LimitQuantileFall(Duration growth, Duration elapsed) {
+  return growth < -elapsed ? Duration() : std::max(growth, -elapsed / 2);
+}
 
 }  // namespace
 
@@ -61,7 +69,7 @@ Instant UplinkShaper::GetReleaseTime(Instant now, Lane lane) {
 
 bool UplinkShaper::CanContinueTurn(Instant now, Lane lane) {
   return GetReleaseTime(now, lane) <= now ||
-         (lane == Lane::kBulk && IsShapingManyLinks(now) &&
+         (lane == Lane::kBulk && IsShapingManyLinks(now) && !estimator_.IsBusy() &&
           std::max(budget_.GetReleaseTime(), interactive_.GetReleaseTime()) <= now + kMaxTurnDebt);
 }
 
@@ -148,7 +156,11 @@ void UplinkShaper::FinishWindow(Instant now) {
   if (window_.delay.IsConclusive() && window_.sent_bytes >= kMinWindowBytes &&
       window_.data_bytes >= window_.sent_bytes * kMinDataFraction) {
     // What was sent took longer to leave by as much as the queue grew.
-    const Duration growth = window.common_delay - previous_window_delay_;
+    Duration growth = window.common_delay - previous_window_delay_;
+    // Without bulk, the pauses of InteractiveShaper drain the FIFO at full speed.
+    if (estimator_.HasManyLinks(now) && now - last_bulk_time_ < kMaxFeedbackAge) {
+      growth = LimitQuantileFall(growth, window.duration);
+    }
     const double loss_rate = static_cast<double>(window_.lost_count) / window_.reported_count;
     const double served_fraction = window_.lost_count >= 8 && loss_rate > kMaxRandomLoss
                                        ? 1 - loss_rate + (kMaxRandomLoss / 2)
