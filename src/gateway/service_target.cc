@@ -11,6 +11,8 @@ namespace vantage {
 namespace {
 
 constexpr size_t kMaxPendingCount = 1024;
+// Beyond this the loop connects too, so that a burst of streams does not reach kMaxPendingCount.
+constexpr size_t kMaxQueuedCount = 256;
 // Per address. Covers two retransmissions of the SYN.
 constexpr Duration kConnectTimeout = 5s;
 // One source address has about 28,000 ports per target, and connect() slows down once half of them
@@ -90,7 +92,7 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
   // May destroy this object, as may the methods below.
   void Connect() {
     attempt_ = shared_->PrepareAttempt(GetAddress());
-    if (!GetContext().loop.IsBusy()) {
+    if (!GetContext().loop.IsBusy() || shared_->pending_count > kMaxQueuedCount) {
       attempt_->Run();
       FinishAttempt();
       return;

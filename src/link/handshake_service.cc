@@ -12,7 +12,9 @@ constexpr double kBudgetBurst = 300;
 constexpr double kOverloadedFraction = 0.5;
 // Allows 10,000 a second, which is about what three background threads compute.
 constexpr double kAcceptedHandshakeCost = 0.1;
-constexpr double kSignatureCost = 0.2;
+// In proportion to their 70 and 18 us.
+constexpr double kVerificationCost = 0.2;
+constexpr double kSigningCost = 0.05;
 
 // A handshake takes up to 0.4 ms, so these use 2% of the event loop, and 3 ms of one turn.
 constexpr Duration kForegroundInterval = 20ms;
@@ -137,8 +139,9 @@ Bandwidth HandshakeService::GetRateLimit() const {
   return Bandwidth::FromBytesPerSecond(kBudgetPerSecond * fraction);
 }
 
-bool HandshakeService::TryConsumeBudget() {
-  const bool is_allowed = TryConsume(kSignatureCost);
+bool HandshakeService::TryConsumeBudget(SignatureOperation operation) {
+  const bool is_allowed =
+      TryConsume(operation == SignatureOperation::kSign ? kSigningCost : kVerificationCost);
   context_.counters.handshakes_refused += is_allowed ? 0 : 1;
   return is_allowed;
 }

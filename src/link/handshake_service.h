@@ -57,8 +57,9 @@ class HandshakeService {
   // Runs `handle_packet` after the callback of the pending `id`, unless too many packets wait.
   void DeferPacket(const HandshakeId& id, std::function<void()> handle_packet);
 
-  // Charges the budget for a signature, made or checked, that an unauthenticated datagram causes.
-  [[nodiscard]] bool TryConsumeBudget();
+  // Charges the budget for a signature that an unauthenticated datagram causes.
+  enum class SignatureOperation : uint8_t { kVerify, kSign };
+  [[nodiscard]] bool TryConsumeBudget(SignatureOperation operation = SignatureOperation::kVerify);
 
   // False once the certificate is revoked. Expiry does not end live links and sessions, whose
   // member may have renewed meanwhile.

@@ -230,7 +230,7 @@ bool SessionTable::AcceptSession(Neighbor& from, CircuitId id, const CircuitSetu
 
 void SessionTable::SendRejection(Neighbor& to, CircuitId id, const CircuitSetup& setup,
                                  const Error& error, Duration unusable_duration) {
-  if (!context_.handshakes.TryConsumeBudget()) {
+  if (!context_.handshakes.TryConsumeBudget(HandshakeService::SignatureOperation::kSign)) {
     return;
   }
   const SetupKeyRing& setup_keys = context_.handshakes.GetSetupKeys();
