@@ -98,6 +98,7 @@ void CapacityEstimator::AddWindow(Instant now, const Window& window) {
     return;
   }
   MeasureCapacity(rate, window.duration);
+  token_bucket_.AddWindow(now, rate, window.duration, window.peak_rate);
   drain_fraction_ = std::min(
       kMaxDrainFraction, kDrainGain * ToSeconds(excess) / ToSeconds(window.loop_delay + excess));
   last_busy_time_ = now;
@@ -144,7 +145,7 @@ Duration CapacityEstimator::GetHoldTime() const {
 }
 
 void CapacityEstimator::AddUnsampledInterval(Instant now, const Window& window) {
-  token_bucket_.AddIdleWindow(now, window.rate, window.duration, window.peak_rate);
+  token_bucket_.AddWindow(now, window.rate, window.duration, window.peak_rate);
   if (IsPoliced(now) && capacity_) {
     peak_rate_ = measured_capacity_;
   } else if (window.peak_rate > Bandwidth()) {

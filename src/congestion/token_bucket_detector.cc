@@ -34,8 +34,8 @@ bool IsNear(Bandwidth rate, Bandwidth reference, double tolerance) {
 
 }  // namespace
 
-void TokenBucketDetector::AddIdleWindow(Instant now, Bandwidth rate, Duration duration,
-                                        Bandwidth peak_rate) {
+void TokenBucketDetector::AddWindow(Instant now, Bandwidth rate, Duration duration,
+                                    Bandwidth peak_rate) {
   const auto get_gain = [&](Duration time) {
     return std::min(1.0, ToSeconds(duration) / ToSeconds(time));
   };
@@ -70,13 +70,17 @@ bool TokenBucketDetector::ConfirmCapacity(Instant now, Bandwidth capacity) {
   if (is_repeated) {
     MarkDetected(now);
   }
-  return is_repeated;
+  return is_repeated && IsDetected(now);
+}
+
+bool TokenBucketDetector::IsDetected(Instant now) const {
+  const Bandwidth rate = now < fill_rate_expiry_ ? fill_rate_ : busy_rate_;
+  return now < detected_until_ && max_sustained_rate_ < rate * kMaxSustainedRatio;
 }
 
 std::optional<Bandwidth> TokenBucketDetector::GetFillRate(Instant now) const {
-  const bool is_certain = IsDetected(now) && now < fill_rate_expiry_ &&
-                          line_rate_ > fill_rate_ * kMinLineRateRatio &&
-                          max_sustained_rate_ < fill_rate_ * kMaxSustainedRatio;
+  const bool is_certain =
+      IsDetected(now) && now < fill_rate_expiry_ && line_rate_ > fill_rate_ * kMinLineRateRatio;
   return is_certain ? std::optional(fill_rate_) : std::nullopt;
 }
 

@@ -11,21 +11,21 @@ namespace vantage {
 // queue at the same time look alike, but only a bucket serves the same rate whenever it is empty.
 class TokenBucketDetector {
  public:
-  // A window in which the link was not busy. `peak_rate` is zero if unknown.
-  void AddIdleWindow(Instant now, Bandwidth rate, Duration duration, Bandwidth peak_rate);
+  // Any window. `peak_rate` is zero if unknown.
+  void AddWindow(Instant now, Bandwidth rate, Duration duration, Bandwidth peak_rate);
   // A window with a common queue or overflow, which was served at `rate`.
   void AddBusyWindow(Instant now, Bandwidth rate);
   // The links' common queue was short, and their loss too high to be random.
   void HandleOverflow(Instant now) { MarkDetected(now); }
   // A window with a common queue was served at `rate`, far below the peak rate.
   void AddSlowWindow(Instant now, Bandwidth rate);
-  // Returns true, and counts that as a detection, if `capacity` repeats the last discarded one.
+  // Counts it as a detection if `capacity` repeats the last discarded one. Returns whether it did.
   bool ConfirmCapacity(Instant now, Bandwidth capacity);
   // `capacity` was measured, and then discarded because it is far below the peak rate.
   void HandleDiscardedCapacity(Bandwidth capacity) { discarded_capacity_ = capacity; }
 
   // Also true for a buffer of a few milliseconds.
-  bool IsDetected(Instant now) const { return now < detected_until_; }
+  bool IsDetected(Instant now) const;
   // The rate at which the bucket fills, while that is certain enough not to be tested.
   std::optional<Bandwidth> GetFillRate(Instant now) const;
 

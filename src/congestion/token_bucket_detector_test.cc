@@ -38,7 +38,7 @@ TEST(TokenBucketDetectorTest, RepeatedCapacityIsDetectedForThirtySeconds) {
 TokenBucketDetector MeasureBucket(Bandwidth earlier_rate, Bandwidth peak_rate,
                                   Bandwidth second_rate) {
   TokenBucketDetector detector;
-  detector.AddIdleWindow(kStart, earlier_rate, 10s, peak_rate);
+  detector.AddWindow(kStart, earlier_rate, 10s, peak_rate);
   detector.HandleOverflow(kStart);
   detector.AddBusyWindow(kStart, kRate);
   detector.AddBusyWindow(kStart, second_rate);
@@ -48,16 +48,22 @@ TokenBucketDetector MeasureBucket(Bandwidth earlier_rate, Bandwidth peak_rate,
 TEST(TokenBucketDetectorTest, FillRateIsKeptForTwoMinutes) {
   TokenBucketDetector detector = MeasureBucket(kRate, kRate * 10, kRate);
   for (Instant now = kStart; now < kStart + 2min; now += 1s) {
-    detector.AddIdleWindow(now, kRate * 0.95, 1s, kRate * 10);
+    detector.AddWindow(now, kRate * 0.95, 1s, kRate * 10);
     ASSERT_EQ(detector.GetFillRate(now), kRate);
   }
   EXPECT_FALSE(detector.GetFillRate(kStart + 2min));
 }
 
+TEST(TokenBucketDetectorTest, LinkThatHasCarriedMoreIsNoBucket) {
+  TokenBucketDetector detector = MeasureBucket(kRate * 5, kRate * 5, kRate);
+  EXPECT_FALSE(detector.IsDetected(kStart));
+  detector.HandleDiscardedCapacity(kRate);
+  EXPECT_FALSE(detector.ConfirmCapacity(kStart, kRate));
+}
+
 TEST(TokenBucketDetectorTest, RateThatMayRiseIsNoFillRate) {
-  // A short buffer, a link that has slowed down, and what other programs leave over.
+  // A short buffer, and what other programs leave over.
   EXPECT_FALSE(MeasureBucket(kRate, kRate * 1.2, kRate).GetFillRate(kStart));
-  EXPECT_FALSE(MeasureBucket(kRate * 5, kRate * 10, kRate).GetFillRate(kStart));
   EXPECT_FALSE(MeasureBucket(kRate, kRate * 10, kRate * 0.9).GetFillRate(kStart));
 }
 
