@@ -20,6 +20,8 @@ constexpr double kNormalHopLoss = 0.07;
 constexpr double kExcessLossWeight = 400;
 constexpr int kMaxOverloadFactor = 4;
 constexpr Duration kSettlingTime = 2s;
+// Far above what congestion control leaves on a direct path that is merely full.
+constexpr Duration kMinAccessQueueDelay = 50ms;
 // A session's requests may overload the downlink from this part of its capacity on, and that is at
 // least this rate on the slowest supported link.
 constexpr double kMinOverloadShare = 0.4;
@@ -141,8 +143,10 @@ void CircuitTable::Update(TrackedCircuit& circuit, const CircuitMetrics& metrics
   static_cast<CircuitMetrics&>(circuit) = metrics;
   // The samples around an outage say nothing about load. A wait for this node's own downlink forms
   // in the last relay, and would follow the session to any other office.
-  if (context_.GetNow() > circuit.state_time + kSettlingTime &&
-      (circuit.has_home_relay || !WasDownlinkOverloaded())) {
+  if (!circuit.route.empty() && !circuit.has_home_relay && HasAccessLinkQueue()) {
+    ranker_.ForgetOverload(circuit.route);
+  } else if (context_.GetNow() > circuit.state_time + kSettlingTime &&
+             (circuit.has_home_relay || !WasDownlinkOverloaded())) {
     ranker_.RecordOverload(circuit.route, ComputeOverloadCost(circuit));
   }
   circuit.cost = ranker_.ComputeCost(metrics.route, metrics.base_rtt, loss.one_way);
@@ -162,6 +166,12 @@ bool CircuitTable::WasDownlinkOverloaded() {
     downlink_overload_time_ = now;
   }
   return now < downlink_overload_time_ + kSettlingTime;
+}
+
+// The direct path has few packets, so it shows the queue after the relayed route has been charged.
+bool CircuitTable::HasAccessLinkQueue() const {
+  const std::optional<LinkMetrics> link = context_.control.FindLink(session_.GetPeer());
+  return link && link->inbound_queue_delay > kMinAccessQueueDelay;
 }
 
 bool CircuitTable::IsPeerOverloaded() const {

@@ -86,6 +86,9 @@ class CircuitTable {
   void Update(TrackedCircuit& circuit, const CircuitMetrics& metrics, Duration elapsed);
   // True if this session's interactive traffic has recently filled much of the node's downlink.
   bool WasDownlinkOverloaded();
+  // The direct path has a long queue, which is probably on an endpoint's access link, as after a
+  // drop in its rate.
+  bool HasAccessLinkQueue() const;
 
   const RoutingContext& context_;
   RoutedSession& session_;

@@ -148,4 +148,8 @@ bool RouteCostModel::RecordOverload(const Route& route, Duration delay) {
   return has_risen;
 }
 
+bool RouteCostModel::ForgetOverload(const Route& route) {
+  return std::ranges::count_if(route, [this](NodeId relay) { return overloads_.erase(relay); }) > 0;
+}
+
 }  // namespace vantage

@@ -29,6 +29,8 @@ class RouteCostModel {
   // A circuit on `route` delays requests by `delay`. The relays at fault keep that cost for a
   // while, on every route, because the overload ends when the session leaves.
   bool RecordOverload(const Route& route, Duration delay);
+  // Returns true if a relay of `route` had been charged.
+  bool ForgetOverload(const Route& route);
 
  private:
   // The highest recent value of a quantity, which decays exponentially.

@@ -134,6 +134,12 @@ void RouteRanker::RecordOverload(const Route& route, Duration delay) {
   }
 }
 
+void RouteRanker::ForgetOverload(const Route& route) {
+  if (costs_.ForgetOverload(route)) {
+    ranking_expiry_ = kDistantPast;
+  }
+}
+
 Bandwidth RouteRanker::EstimateSpareCapacity(const Route& route) const {
   Bandwidth spare = Bandwidth::Unlimited();
   for (const NodeId relay : route) {

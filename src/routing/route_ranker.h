@@ -50,6 +50,7 @@ class RouteRanker {
   // See RouteCostModel.
   void RecordInteractiveBytes(uint64_t byte_count);
   void RecordOverload(const Route& route, Duration delay);
+  void ForgetOverload(const Route& route);
   // `cost` is a result of ComputeCost() from the same moment.
   void RecordMeasurement(const Route& route, Duration rtt, Duration cost);
   // Makes the route suspect for a time that doubles with each consecutive failure.

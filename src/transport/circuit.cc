@@ -17,6 +17,8 @@ constexpr Duration kMinHealthTimeout = 50ms;
 // Assumed for each hop that has not been measured.
 constexpr Duration kUnknownHopRtt = 100ms;
 constexpr Duration kMinStaleAge = 1s;
+// A little below the wait in relays at which the interactive window shrinks.
+constexpr Duration kProbedQueueDelay = 30ms;
 
 }  // namespace
 
@@ -64,6 +66,12 @@ bool Circuit::HandlePacket(const CircuitHeader& header, MutableByteView body,
     SendProbe();
   }
   interactive_bytes_received_ += lane == Lane::kInteractive ? payload.bytes.size() : 0;
+  // Delay that the hops have not reported shrinks the responder's window, and only the opener's
+  // probes ask them.
+  if (lane == Lane::kInteractive && is_opener_ && !identity_.route.empty() &&
+      GetQueueDelay() > kProbedQueueDelay && last_receive_time_ - last_probe_time_ > GetRtt()) {
+    SendProbe();
+  }
   if (lane == Lane::kBulk) {
     bulk_bytes_received_ += payload.bytes.size();
     received_weight_code_ = header.weight;
@@ -313,6 +321,14 @@ CircuitState Circuit::GetState() const {
     return CircuitState::kFailing;
   }
   return IsConfirmed() ? CircuitState::kWorking : CircuitState::kConnecting;
+}
+
+// The links recognize a longer path within seconds, long before the lowest sample expires.
+Duration Circuit::GetMinRtt() const {
+  const RttEstimator& rtt = rtt_.GetInteractive();
+  return std::max(rtt_.GetMinRtt(), rtt.HasSample()
+                                        ? std::min(telemetry_.GetBaseRtt(), rtt.GetLatest())
+                                        : Duration());
 }
 
 Duration Circuit::GetRelayWait() const {

@@ -110,7 +110,8 @@ class Circuit {
   Duration GetRtt() const { return rtt_.GetInteractive().GetSmoothed(); }
   Duration GetBulkRtt() const { return rtt_.GetBulk().GetSmoothed(); }
   // The lowest recent interactive round trip, and how far the latest one exceeded it.
-  Duration GetMinRtt() const { return rtt_.GetMinRtt(); }
+  // The round trip of the route without queues.
+  Duration GetMinRtt() const;
   Duration GetQueueDelay() const { return rtt_.GetInteractive().GetLatest() - GetMinRtt(); }
   // The delay of interactive packets in the relays' own queues.
   Duration GetRelayWait() const;

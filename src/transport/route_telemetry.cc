@@ -1,6 +1,8 @@
 #include "transport/route_telemetry.h"
 
 #include <algorithm>
+#include <functional>
+#include <numeric>
 
 #include "base/datagram_sink.h"
 #include "congestion/loss_estimator.h"
@@ -29,6 +31,14 @@ void RouteTelemetry::HandleProbe(const std::optional<RouteMetrics>& inbound_hops
 
 void RouteTelemetry::ResetMaxDatagramSize() {
   max_datagram_size_ = relay_count_ == 0 ? kMaxDatagramSize : kBaseDatagramSize;
+}
+
+Duration RouteTelemetry::GetBaseRtt() const {
+  const auto sum_base_rtts = [](const RouteMetrics& hops) {
+    return std::transform_reduce(hops.begin(), hops.end(), Duration(), std::plus(),
+                                 std::mem_fn(&HopMetrics::base_rtt));
+  };
+  return std::max(sum_base_rtts(outbound_hops_), sum_base_rtts(inbound_hops_));
 }
 
 Duration RouteTelemetry::GetNetworkQueueDelay() const {

@@ -25,6 +25,8 @@ class RouteTelemetry {
   size_t GetMaxDatagramSize() const { return max_datagram_size_; }
   // The time in the network's queues, over all hops of both directions.
   Duration GetNetworkQueueDelay() const;
+  // The sum over the hops, or zero before the first probe.
+  Duration GetBaseRtt() const;
   // The hops after `first_hop` come from the last probe, or resemble the opposite direction until
   // one has returned.
   LossStatistics GetOutboundLoss(const LossStatistics& first_hop) const;
