@@ -31,12 +31,16 @@ constexpr double kFloodLoad = 1.05;
 constexpr double kFullLoad = 0.85;
 constexpr Duration kMinStandingTime = 85ms;
 constexpr double kMinFloodBytes = 80'000;
-// A FIFO that has overflowed holds less than was sent.
-constexpr Duration kMaxPause = 400ms;
+// The deepest FIFO of a modem.
+constexpr Duration kMaxPause = 2s;
 // The queue that growth builds before feedback shows that it has passed the capacity.
 constexpr Duration kGrowthQueue = 4ms;
-// Growth from a first guess risks this fraction of the time for which it has built no queue.
+// Slow growth uses up the headroom of a correct measurement within this many feedback loops.
+constexpr int kSlowLoopCount = 3;
+// Accelerated growth risks this fraction of the time for which it has built no queue.
 constexpr int kAccelerationDivisor = 4;
+// It overshoots by about twice that queue, in which refusals then wait.
+constexpr Duration kMaxGrowthQueue = 40ms;
 // The rate does not grow while the queue is longer.
 constexpr Duration kMaxGrowthDelay = 3ms;
 // A measured rate does not grow for this long.
@@ -74,6 +78,7 @@ void InteractiveShaper::HandlePacketSent(Instant now, Lane lane, size_t size) {
   budget_.Consume(static_cast<double>(size));
   budget_.LimitDebt((2 * GetAllowance()) +
                     rate_.GetBytesIn(std::max(pause_end_time_ - now, Duration())));
+  total_history_.AddBytes(now, size);
   if (lane == Lane::kUrgent) {
     return;
   }
@@ -90,6 +95,8 @@ Bandwidth InteractiveShaper::GetMeasuredLimit(Instant now) const {
   return now - measurement_time_ < kRateMemory ? rate_ : Bandwidth::Unlimited();
 }
 
+bool InteractiveShaper::WasFlooded(Instant now) const { return now < next_pause_time_; }
+
 // Feedback that predates the end of a pause shows only that there was a queue.
 Duration InteractiveShaper::GetQueueDelay(Instant now) const {
   return now < next_pause_time_
@@ -104,6 +111,10 @@ void InteractiveShaper::HandleFeedback(Instant now, const SampledLink& link,
     window_ = {.start_time = now};
   }
   if (!feedback.is_lost) {
+    // A FIFO that has overflowed held less than was sent, and is empty once a later packet arrives.
+    if (now < pause_end_time_ && feedback.sample.send_time >= pause_start_time_) {
+      SetPause(now, {}, loop_delay);
+    }
     const auto size = static_cast<double>(feedback.sample.size);
     window_.delay.Add(link, feedback.queue_delay, feedback.gross_delay);
     window_.delivered_bytes += size;
@@ -134,11 +145,11 @@ void InteractiveShaper::FinishWindow(Instant now, Duration loop_delay) {
     }
     return;
   }
-  // From a first guess, growth accelerates once feedback has shown that it built no queue.
+  // Growth accelerates once feedback has shown that it built no queue.
   const Duration loop = loop_delay + kWindowDuration;
-  const Duration max_queue = now - measurement_time_ < kRateMemory ? kGrowthQueue : loop;
-  const Duration queue =
-      std::clamp((now - growth_start_time_ - loop) / kAccelerationDivisor, kGrowthQueue, max_queue);
+  const Duration slow_time = now - measurement_time_ < kRateMemory ? kSlowLoopCount * loop : loop;
+  const Duration queue = std::clamp((now - growth_start_time_ - slow_time) / kAccelerationDivisor,
+                                    kGrowthQueue, kMaxGrowthQueue);
   const Bandwidth grown_rate =
       delivery_rate_.GetRate(now) * (1 + (ToSeconds(queue) / ToSeconds(loop)));
   learned_rate_ = std::max(rate_, grown_rate);
@@ -159,23 +170,31 @@ void InteractiveShaper::HandleBusyWindow(Instant now, Duration loop_delay) {
           ? history_.ComputeFifoBytes(now, capacity * kFloodLoad) >
                 std::max(kMinFloodBytes, capacity.GetBytesIn(queue_delay_ / 2))
           : history_.ComputeFifoBytes(now, capacity * kFullLoad) > kMinFloodBytes;
-  if (!is_own_queue) {
+  if (!is_own_queue && now >= pause_end_time_) {
     return;
   }
   measurement_time_ = now;
   learned_rate_ = capacity * (1 - kHeadroom);
+  const Duration fifo_time =
+      capacity.GetTransferTime(total_history_.ComputeFifoBytes(now, capacity));
   if (now >= next_pause_time_) {
-    const double fifo_bytes = history_.ComputeFifoBytes(now, capacity);
-    const Duration pause =
-        std::min(std::max(capacity.GetTransferTime(fifo_bytes), queue_delay_), kMaxPause);
-    rate_ = *learned_rate_;
-    budget_.Refill(now, rate_, 0);
-    budget_.SetTokens(-kBurstAllowance - capacity.GetBytesIn(pause));
-    reserved_budget_.Refill(now, rate_ * kMinInteractiveShare, 0);
-    reserved_budget_.SetTokens(-capacity.GetBytesIn(pause) * kMinInteractiveShare);
-    pause_end_time_ = now + pause;
-    next_pause_time_ = pause_end_time_ + loop_delay + kWindowDuration;
+    pause_start_time_ = now;
+    SetPause(now, std::max(fifo_time, queue_delay_), loop_delay);
+  } else if (now < pause_end_time_ && now + fifo_time > pause_end_time_) {
+    // The first windows of a busy period overstate the capacity.
+    SetPause(now, fifo_time, loop_delay);
   }
+}
+
+void InteractiveShaper::SetPause(Instant now, Duration duration, Duration loop_delay) {
+  pause_end_time_ = std::min(now + duration, pause_start_time_ + kMaxPause);
+  next_pause_time_ = pause_end_time_ + loop_delay + kWindowDuration;
+  rate_ = learned_rate_.value_or(rate_);
+  const double fifo_bytes = rate_.GetBytesIn(pause_end_time_ - now);
+  budget_.Refill(now, rate_, 0);
+  budget_.SetTokens(-kBurstAllowance - fifo_bytes);
+  reserved_budget_.Refill(now, rate_ * kMinInteractiveShare, 0);
+  reserved_budget_.SetTokens(-fifo_bytes * kMinInteractiveShare);
 }
 
 }  // namespace vantage

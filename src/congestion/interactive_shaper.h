@@ -36,6 +36,8 @@ class InteractiveShaper {
   uint64_t GetFifoBytes() const;
   // The rate that a recent flood has shown, which bounds bulk too.
   Bandwidth GetMeasuredLimit(Instant now) const;
+  // The packets that feedback now reports may have overflowed the FIFO.
+  bool WasFlooded(Instant now) const;
   // The wait in the uplink's FIFO.
   Duration GetQueueDelay(Instant now) const;
 
@@ -54,6 +56,8 @@ class InteractiveShaper {
   double GetAllowance() const;
   void FinishWindow(Instant now, Duration loop_delay);
   void HandleBusyWindow(Instant now, Duration loop_delay);
+  // Holds interactive packets back for `duration`.
+  void SetPause(Instant now, Duration duration, Duration loop_delay);
 
   TokenBucket budget_;
   // The interactive lane's share, which urgent packets do not consume.
@@ -71,12 +75,14 @@ class InteractiveShaper {
   Instant growth_start_time_ = kDistantPast;
   Instant blocked_until_ = kDistantPast;
   Instant measurement_time_ = kDistantPast;
+  Instant pause_start_time_ = kDistantPast;
   // When the last pause has drained the FIFO, and when feedback will have shown that.
   Instant pause_end_time_ = kDistantPast;
   Instant next_pause_time_ = kDistantPast;
 
-  // Of the interactive lane.
+  // Of the interactive lane, and of the urgent lane too.
   SendHistory history_;
+  SendHistory total_history_;
 
   Window window_;
   RateMeter delivery_rate_{100ms};

@@ -45,14 +45,19 @@ class InteractiveShaperTest : public testing::Test {
   Bandwidth first_guess_ = Bandwidth::Unlimited();
   // The uplink forwards nothing until then.
   Instant fifo_end_time_;
+  Duration buffer_depth_ = 1h;
   bool has_feedback_ = true;
 
  private:
   void SendPacket(Lane lane) {
     shaper_.HandlePacketSent(now_, lane, kPacketSize);
     const Duration delay = GetFifoDelay();
-    fifo_end_time_ = now_ + delay + Bandwidth::FromMbps(100).GetTransferTime(kPacketSize);
-    in_flight_.push_back({.sample = {now_, delay, kPacketSize}, .queue_delay = delay});
+    const bool is_lost = delay > buffer_depth_;
+    if (!is_lost) {
+      fifo_end_time_ = now_ + delay + Bandwidth::FromMbps(100).GetTransferTime(kPacketSize);
+    }
+    in_flight_.push_back(
+        {.sample = {now_, delay, kPacketSize}, .queue_delay = delay, .is_lost = is_lost});
   }
 
   void DeliverFeedback() {
@@ -75,6 +80,19 @@ TEST_F(InteractiveShaperTest, FloodOfUnknownUplinkIsDrainedAndHeldAtCapacity) {
   EXPECT_LT(GetFifoDelay(), 30ms);
   EXPECT_NEAR(RunFor(5s, 300), 96, 5);
   EXPECT_LT(GetFifoDelay(), 50ms);
+}
+
+TEST_F(InteractiveShaperTest, PauseDrainsDeepBufferAndItsUrgentPackets) {
+  RunFor(200ms, 800, 20);
+  ASSERT_GT(GetFifoDelay(), 500ms);
+  RunFor(1300ms, 800, 20);
+  EXPECT_LT(GetFifoDelay(), 20ms);
+}
+
+TEST_F(InteractiveShaperTest, PauseEndsOnceOverflowedBufferIsEmpty) {
+  buffer_depth_ = 100ms;
+  RunFor(400ms, 800, 20);
+  EXPECT_GT(RunFor(300ms, 800, 20), 65);
 }
 
 TEST_F(InteractiveShaperTest, FirstGuessThatIsTooLowIsLeft) {

@@ -48,6 +48,8 @@ class UplinkShaper {
     Refill(now);
     return interactive_;
   }
+  // See InteractiveShaper.
+  bool WasFlooded(Instant now) const { return interactive_.WasFlooded(now); }
   Duration GetFeedbackAge() const { return feedback_age_; }
 
  private:

@@ -123,7 +123,11 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
   // Such a loss says nothing about congestion, and would leave the rate near its minimum.
   const bool is_too_large =
       !delay && (is_black_hole || packet.datagram_size > mtu_.GetMaxDatagramSize());
-  mtu_.HandleFeedback(now, packet.send_time, packet.datagram_size, !delay);
+  // MTU probes and repair packets for the overflow of a flood would prolong it.
+  const bool is_flooded = now < peer_flood_end_time_ || context_.uplink.WasFlooded(now);
+  if (delay || !is_flooded) {
+    mtu_.HandleFeedback(now, packet.send_time, packet.datagram_size, !delay);
+  }
   PacketFeedback feedback{.sample = {packet.send_time, delay.value_or(Duration()), packet.ip_size},
                           .is_lost = !delay,
                           .preceding_bytes = packet.preceding_bytes,
@@ -138,8 +142,8 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
   if (!is_too_large) {
     const Duration gap = packet.send_time - std::exchange(previous_send_time_, packet.send_time);
     // Overflow behind a long queue ends with the queue. Redundancy sized for it would keep it full.
-    if (now >= peer_flood_end_time_ && (pacer_.GetController().GetQueueDelay() < kOverflowDelay ||
-                                        pacer_.GetController().IsCompeting())) {
+    if (!is_flooded && (pacer_.GetController().GetQueueDelay() < kOverflowDelay ||
+                        pacer_.GetController().IsCompeting())) {
       outbound_loss_.AddPacket(
           feedback.is_lost,
           link.peak_rate.value_or(Bandwidth::Unlimited()).GetBytesIn(gap) <= packet.ip_size);

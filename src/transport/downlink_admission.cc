@@ -10,6 +10,9 @@ namespace {
 
 // The part of a full packet that is stream data.
 constexpr double kPayloadFraction = 0.92;
+// Packets of several peers arrive unevenly, however their streams are paced, so the mean delay must
+// be this much lower for the same tail.
+constexpr int kDelayWeight = 2;
 // Under the limit, a flood of this length shows that it was far too high.
 constexpr Duration kMaxFloodDelay = 100ms;
 
@@ -54,7 +57,7 @@ void DownlinkAdmission::AddOfferedStreams(Instant now, Instant open_time, double
     last_draining_time_ = now;
     limiter_.Start(now, *flood_rate);
   } else if (limiter_.IsStarted()) {
-    limiter_.AdaptLimit(now, monitor.GetMeanDelay(), downlink_.GetMeanRtt());
+    limiter_.AdaptLimit(now, kDelayWeight * monitor.GetMeanDelay(), downlink_.GetMeanRtt());
   }
 }
 

@@ -1,7 +1,5 @@
 #include "transport/open_throttle.h"
 
-#include <algorithm>
-
 namespace vantage {
 namespace {
 
@@ -23,7 +21,7 @@ bool OpenThrottle::AdmitStream(Instant now) {
     last_refusal_time_ = now;
     return false;
   }
-  credit_ = std::max(0.0, credit_ - 1);
+  credit_ -= credit_ >= 1 ? 1 : 0;
   last_admission_time_ = now;
   return true;
 }

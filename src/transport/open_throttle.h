@@ -16,7 +16,7 @@ class OpenThrottle {
   // limit.
   static constexpr Duration kProbeInterval = 1s;
 
-  // Call for each packet with an acknowledgment. One without a limit ends the previous limit.
+  // Call for each packet that could carry a limit. One without a limit ends the previous limit.
   void SetLimit(Instant now, const std::optional<OpenLimitFrame>& limit);
   const OpenLimitFrame& GetLimit() const { return limit_; }
 

@@ -21,7 +21,8 @@ constexpr double kRecoveryRatio = 4;
 }  // namespace
 
 bool OverloadDetector::AdmitStream(Instant now, const Sample& sample) {
-  if (!IsOverloaded(now) && !IsQueueLong(sample.queued_bytes)) {
+  // An opener that has been refusing streams itself has hidden its demand until now.
+  if (sample.offered_count == 1 && !IsOverloaded(now) && !IsQueueLong(sample.queued_bytes)) {
     limiter_.Stop();
   }
   limiter_.AddOfferedStreams(now, sample.offered_count, sample.load);
@@ -44,6 +45,11 @@ bool OverloadDetector::AdmitStream(Instant now, const Sample& sample) {
   }
   limiter_.AddAdmittedStream();
   return true;
+}
+
+bool OverloadDetector::IsDraining(uint64_t queued_bytes) const {
+  return limiter_.IsDraining() && GetCapacity().GetTransferTime(static_cast<double>(queued_bytes)) >
+                                      AdmissionLimiter::GetPeriod(previous_.rtt);
 }
 
 bool OverloadDetector::IsCongested(Instant now, uint64_t queued_bytes) const {

@@ -358,7 +358,7 @@ void Session::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& fram
   if (&circuit == interactive_ && !frames.acks.empty()) {
     peer_alternative_until_ = kDistantPast;
   }
-  admission_.HandleFrames(frames);
+  admission_.HandleFrames(lane, frames);
   if (frames.stream_frames.empty()) {
     return;
   }

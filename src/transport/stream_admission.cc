@@ -1,6 +1,7 @@
 #include "transport/stream_admission.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "transport/overload_thresholds.h"
@@ -30,19 +31,16 @@ double AdvanceCount(uint64_t& count, uint64_t total) {
   return std::min(static_cast<double>(count - old_count), kMaxOfferedCount);
 }
 
-Result<> MakeRefusal(std::string_view bottleneck, Bandwidth capacity) {
-  return MakeError(ErrorCode::kOverloaded,
-                   "stream refused: interactive demand exceeds {}_mbit={:.1f}", bottleneck,
-                   capacity.ToMbps());
-}
-
 Result<> MakeRefusal(const OpenLimitFrame& limit) {
-  if (limit.resource == NodeResource::kCpu) {
+  if (limit.bottleneck == Bottleneck::kCpu) {
     return MakeError(ErrorCode::kOverloaded,
                      "stream refused: the CPU is overloaded: max_input_delay_ms={}",
                      InputDelayMonitor::kMaxDelay / 1ms);
   }
-  return MakeRefusal(limit.resource == NodeResource::kUplink ? "node" : "downlink", limit.capacity);
+  constexpr std::array<std::string_view, 3> kNames = {"route", "node", "downlink"};
+  return MakeError(ErrorCode::kOverloaded,
+                   "stream refused: interactive demand exceeds {}_mbit={:.1f}",
+                   kNames[static_cast<size_t>(limit.bottleneck)], limit.capacity.ToMbps());
 }
 
 }  // namespace
@@ -56,48 +54,48 @@ uint64_t NodeAdmission::GetQueuedBytes() const {
 }
 
 Result<> NodeAdmission::AdmitOwnStream() {
-  if (const std::optional<NodeResource> resource = FindExhaustedResource(1)) {
-    return MakeRefusal(MakeLimit(*resource));
+  if (const std::optional<Bottleneck> bottleneck = FindBottleneck(1)) {
+    return MakeRefusal(MakeLimit(*bottleneck));
   }
   return downlink_.AdmitOwnStream(context_.runtime.GetNow())
              ? Result<>()
-             : MakeRefusal(MakeLimit(NodeResource::kDownlink));
+             : MakeRefusal(MakeLimit(Bottleneck::kDownlink));
 }
 
 Result<> NodeAdmission::AdmitPeerStream(double open_count, double refusal_count) {
   const Instant now = context_.runtime.GetNow();
   const double receiving_fraction = downlink_.AddPeerStream(now, open_count, refusal_count);
-  const std::optional<NodeResource> resource = FindExhaustedResource(1 + refusal_count);
-  last_exhausted_resource_ = resource.value_or(last_exhausted_resource_);
-  admitted_rate_.Add(now, resource ? 0 : 1);
-  refused_rate_.Add(now, refusal_count + (resource ? 1 : 0));
+  const std::optional<Bottleneck> bottleneck = FindBottleneck(1 + refusal_count);
+  last_bottleneck_ = bottleneck.value_or(last_bottleneck_);
+  admitted_rate_.Add(now, bottleneck ? 0 : 1);
+  refused_rate_.Add(now, refusal_count + (bottleneck ? 1 : 0));
 
   const double admitted_rate = admitted_rate_.GetRate(now).ToBytesPerSecond();
   const double sending_fraction = (admitted_rate + kMaxRefusalRate) /
                                   (admitted_rate + refused_rate_.GetRate(now).ToBytesPerSecond());
   open_limit_ = sending_fraction < receiving_fraction
-                    ? MakeLimit(last_exhausted_resource_, sending_fraction)
-                    : MakeLimit(NodeResource::kDownlink, receiving_fraction);
+                    ? MakeLimit(last_bottleneck_, sending_fraction)
+                    : MakeLimit(Bottleneck::kDownlink, receiving_fraction);
   open_limit_end_time_ = open_limit_.open_fraction < 1 ? now + kOpenLimitLifetime : kDistantPast;
-  return resource ? MakeRefusal(MakeLimit(*resource)) : Result<>();
+  return bottleneck ? MakeRefusal(MakeLimit(*bottleneck)) : Result<>();
 }
 
-std::optional<NodeResource> NodeAdmission::FindExhaustedResource(double offered_count) {
+std::optional<Bottleneck> NodeAdmission::FindBottleneck(double offered_count) {
   const Instant now = context_.runtime.GetNow();
   if (context_.input_delay.ShouldShedLoad(now)) {
-    return NodeResource::kCpu;
+    return Bottleneck::kCpu;
   }
   UplinkShaper& uplink = context_.uplink;
   const Duration delay = uplink.GetInteractiveShaper(now).GetQueueDelay(now);
   const Duration rtt = std::max(uplink.GetFeedbackAge() - delay, Duration());
   return detector_.AdmitStream(now, {load_, GetQueuedBytes(), delay, rtt, offered_count})
              ? std::nullopt
-             : std::optional(NodeResource::kUplink);
+             : std::optional(Bottleneck::kUplink);
 }
 
-OpenLimitFrame NodeAdmission::MakeLimit(NodeResource resource, double open_fraction) const {
-  return {open_fraction, resource,
-          resource == NodeResource::kDownlink ? downlink_.GetCapacity() : detector_.GetCapacity()};
+OpenLimitFrame NodeAdmission::MakeLimit(Bottleneck bottleneck, double open_fraction) const {
+  return {open_fraction, bottleneck,
+          bottleneck == Bottleneck::kDownlink ? downlink_.GetCapacity() : detector_.GetCapacity()};
 }
 
 std::optional<OpenLimitFrame> NodeAdmission::GetOpenLimit() const {
@@ -116,23 +114,33 @@ void SessionAdmission::AddSentBytes(size_t size) {
   node_.load_.carried_bytes += size;
 }
 
-void SessionAdmission::HandleFrames(const PacketFrames& frames) {
+void SessionAdmission::HandleFrames(Lane lane, const PacketFrames& frames) {
   if (!is_opener_) {
     reported_demand_ = {std::max(reported_demand_.open_count, frames.demand.open_count),
                         std::max(reported_demand_.refusal_count, frames.demand.refusal_count)};
-  } else if (!frames.acks.empty()) {
+  } else if (!frames.acks.empty() || (lane != Lane::kBulk && !frames.stream_frames.empty())) {
     throttle_.SetLimit(GetNow(), frames.open_limit);
   }
 }
 
 void SessionAdmission::WriteFrame(const StreamMultiplexer::OpenCounts& counts,
                                   ByteWriter& writer) const {
-  if ((counts.waiting_count > 0 && load_.backlog_bytes > kMaxFlightBytes) ||
-      throttle_.HasRecentRefusal(GetNow())) {
-    WriteDemandFrame({counts.total_count, throttle_.GetRefusalCount()}, writer);
-  } else if (const auto limit = node_.GetOpenLimit(); limit && !is_opener_) {
+  if (is_opener_) {
+    if ((counts.waiting_count > 0 && load_.backlog_bytes > kMaxFlightBytes) ||
+        throttle_.HasRecentRefusal(GetNow())) {
+      WriteDemandFrame({counts.total_count, throttle_.GetRefusalCount()}, writer);
+    }
+  } else if (detector_.IsDraining(load_.backlog_bytes)) {
+    // Every stream would be refused, behind a route that the backlog keeps full.
+    WriteOpenLimitFrame(MakeRouteLimit(), writer);
+  } else if (const std::optional<OpenLimitFrame> limit = node_.GetOpenLimit()) {
     WriteOpenLimitFrame(*limit, writer);
   }
+}
+
+OpenLimitFrame SessionAdmission::MakeRouteLimit() const {
+  return {
+      .open_fraction = 0, .bottleneck = Bottleneck::kRoute, .capacity = detector_.GetCapacity()};
 }
 
 Result<> SessionAdmission::AdmitStream(const StreamMultiplexer::OpenCounts& counts,
@@ -145,10 +153,16 @@ Result<> SessionAdmission::AdmitStream(const StreamMultiplexer::OpenCounts& coun
       std::max(counts.total_count, reported_demand_.open_count) - counts.internal_count);
   const double refusal_count =
       AdvanceCount(counted_demand_.refusal_count, reported_demand_.refusal_count);
-  if (!detector_.AdmitStream(GetNow(), {load_, load_.backlog_bytes, queue_delay, rtt})) {
-    return MakeRefusal("route", detector_.GetCapacity());
+  // While the uplink drains a flood, the backlog does not wait for the route.
+  const uint64_t queued_bytes =
+      node_.context_.uplink.WasFlooded(GetNow()) ? 0 : load_.backlog_bytes;
+  if (!detector_.AdmitStream(GetNow(),
+                             {load_, queued_bytes, queue_delay, rtt, 1 + refusal_count})) {
+    return MakeRefusal(MakeRouteLimit());
   }
-  return is_opener_ ? node_.AdmitOwnStream() : node_.AdmitPeerStream(open_count, refusal_count);
+  // Refusals for the route's own limit are no demand on the node.
+  return is_opener_ ? node_.AdmitOwnStream()
+                    : node_.AdmitPeerStream(open_count, IsOverloaded() ? 0 : refusal_count);
 }
 
 bool SessionAdmission::IsCongested(Duration flood_delay) const {

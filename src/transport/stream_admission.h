@@ -27,8 +27,8 @@ class NodeAdmission {
   // See DownlinkAdmission::AddPeerStream().
   Result<> AdmitPeerStream(double open_count, double refusal_count);
   // Returns the sending resource that has no room for a new stream, if any.
-  std::optional<NodeResource> FindExhaustedResource(double offered_count);
-  OpenLimitFrame MakeLimit(NodeResource resource, double open_fraction = 1) const;
+  std::optional<Bottleneck> FindBottleneck(double offered_count);
+  OpenLimitFrame MakeLimit(Bottleneck bottleneck, double open_fraction = 1) const;
   // What openers are asked to apply, if anything.
   std::optional<OpenLimitFrame> GetOpenLimit() const;
   uint64_t GetQueuedBytes() const;
@@ -42,7 +42,7 @@ class NodeAdmission {
   // Of the peers' streams, wherever they were refused. They count streams instead of bytes.
   RateMeter admitted_rate_{kRateAveragingTime};
   RateMeter refused_rate_{kRateAveragingTime};
-  NodeResource last_exhausted_resource_ = NodeResource::kUplink;
+  Bottleneck last_bottleneck_ = Bottleneck::kUplink;
   OpenLimitFrame open_limit_;
   Instant open_limit_end_time_ = kDistantPast;
 };
@@ -63,7 +63,7 @@ class SessionAdmission {
   // Counts interactive data.
   void AddReceivedData(const StreamGrowth& growth) { node_.downlink_.AddData(GetNow(), growth); }
   // Call for each packet of the session.
-  void HandleFrames(const PacketFrames& frames);
+  void HandleFrames(Lane lane, const PacketFrames& frames);
   // Writes the responder's limit or the opener's demand, if there is one.
   void WriteFrame(const StreamMultiplexer::OpenCounts& counts, ByteWriter& writer) const;
 
@@ -80,6 +80,7 @@ class SessionAdmission {
 
  private:
   Instant GetNow() const { return node_.context_.runtime.GetNow(); }
+  OpenLimitFrame MakeRouteLimit() const;
 
   NodeAdmission& node_;
   bool is_opener_;

@@ -29,7 +29,7 @@ class CpuOverloadTest : public StreamAdmissionTest {
     sender.WriteFrame({}, writer);
     PacketFrames frames{.acks = {AckFrame()}};
     ASSERT_TRUE(ParsePacketFrames(plaintext, 0, frames));
-    receiver.HandleFrames(frames);
+    receiver.HandleFrames(Lane::kUrgent, frames);
   }
 
   Refusals OfferStreamsForOneSecond(Duration interval) {

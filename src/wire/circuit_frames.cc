@@ -106,11 +106,11 @@ RepairFrame ReadRepairFrame(uint64_t packet_number, ByteReader& reader) {
 
 OpenLimitFrame ReadOpenLimitFrame(ByteReader& reader) {
   const double open_fraction = reader.ReadU8() * kOpenFractionUnit;
-  const auto resource = static_cast<NodeResource>(reader.ReadU8());
-  if (resource > NodeResource::kCpu) {
+  const auto bottleneck = static_cast<Bottleneck>(reader.ReadU8());
+  if (bottleneck > Bottleneck::kCpu) {
     reader.Invalidate();
   }
-  return {open_fraction, resource, DecodeRate(reader.ReadU16())};
+  return {open_fraction, bottleneck, DecodeRate(reader.ReadU16())};
 }
 
 }  // namespace
@@ -164,7 +164,7 @@ void WriteCloseFrame(ByteWriter& writer) { writer.WriteU8(kClose); }
 void WriteOpenLimitFrame(const OpenLimitFrame& limit, ByteWriter& writer) {
   writer.WriteU8(kOpenLimit);
   writer.WriteU8(static_cast<uint8_t>(std::round(limit.open_fraction / kOpenFractionUnit)));
-  writer.WriteU8(static_cast<uint8_t>(limit.resource));
+  writer.WriteU8(static_cast<uint8_t>(limit.bottleneck));
   writer.WriteU16(EncodeRate(limit.capacity));
 }
 

@@ -83,15 +83,15 @@ struct RepairFrame {
   ByteView symbol;
 };
 
-// A resource that all sessions of a node share.
-enum class NodeResource : uint8_t { kUplink, kDownlink, kCpu };
+// All but a session's route are shared by the sessions of a node.
+enum class Bottleneck : uint8_t { kRoute, kUplink, kDownlink, kCpu };
 
 // Asks the opener to refuse a part of its new streams, because the responder is overloaded.
 struct OpenLimitFrame {
   // The part that may open, from 0 to 1.
   double open_fraction = 1;
-  NodeResource resource = NodeResource::kUplink;
-  // Of a link; the opener names it in its refusals.
+  Bottleneck bottleneck = Bottleneck::kUplink;
+  // Unless that is the CPU; the opener names it in its refusals.
   Bandwidth capacity;
 };
 

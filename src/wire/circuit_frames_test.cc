@@ -88,19 +88,19 @@ TEST(CircuitFramesTest, AllFramesRoundTripInOnePacket) {
 TEST(CircuitFramesTest, AdmissionFramesRoundTrip) {
   Bytes plaintext;
   ByteWriter writer(plaintext);
-  WriteOpenLimitFrame({0.4, NodeResource::kDownlink, Bandwidth::FromMbps(20)}, writer);
+  WriteOpenLimitFrame({0.4, Bottleneck::kDownlink, Bandwidth::FromMbps(20)}, writer);
   WriteDemandFrame({.open_count = 70'000, .refusal_count = 300}, writer);
 
   const PacketFrames frames = Parse(plaintext).value();
   EXPECT_NEAR(frames.open_limit.value().open_fraction, 0.4, 0.002);
-  EXPECT_EQ(frames.open_limit->resource, NodeResource::kDownlink);
+  EXPECT_EQ(frames.open_limit->bottleneck, Bottleneck::kDownlink);
   EXPECT_NEAR(frames.open_limit->capacity.ToMbps(), 20, 0.01);
   EXPECT_EQ(frames.demand.open_count, 70'000);
   EXPECT_EQ(frames.demand.refusal_count, 300);
   EXPECT_FALSE(frames.IsAckEliciting());
 
-  constexpr size_t kResourceIndex = 2;
-  plaintext[kResourceIndex] = 3;
+  constexpr size_t kBottleneckIndex = 2;
+  plaintext[kBottleneckIndex] = 4;
   EXPECT_FALSE(Parse(plaintext));
 }
 
