@@ -41,7 +41,7 @@ Duration DelayEstimator::AddSample(Instant now, Direction direction, const Delay
   State& opposite = states_[1 - static_cast<size_t>(direction)];
   const auto size = static_cast<double>(sample.size);
 
-  state.peak_rate.AddPacket(sample, is_consecutive);
+  state.peak_rate.AddPacket(sample, is_consecutive, state.jitter);
   const Duration serialization = EstimateSerialization(state, size);
   UpdateJitter(state, sample, sample.delay - serialization);
   state.latest_delay = sample.delay;

@@ -83,7 +83,8 @@ TEST_F(DelayEstimatorTest, JitterIsNotAQueueButAQueueShowsThroughIt) {
   EXPECT_GT(RunFor(1s), 9);
 }
 
-// Order-preserving jitter above a pacing interval lifts every packet of a fast link above its target.
+// Order-preserving jitter above a pacing interval lifts every packet of a fast link above its
+// target.
 TEST_F(DelayEstimatorTest, JitterSlightlyAboveAPacingIntervalIsMeasured) {
   jitter = 1600us;
   outbound_interval = 20ms;
@@ -163,6 +164,19 @@ TEST(PeakRateEstimatorTest, OneStalledTrainMattersLittle) {
   SendTrains(estimator, now, Bandwidth::FromMbps(0.5), 0us, 1);
   SendTrains(estimator, now, Bandwidth::FromMbps(100), 0us, 1);
   EXPECT_GT(estimator.GetMeanRate().value().ToMbps(), 60);
+}
+
+TEST(PeakRateEstimatorTest, FastTrainsThatAgreeShowANewRateOnlyWithoutJitter) {
+  for (const Duration jitter : {0ms, 4ms}) {
+    PeakRateEstimator estimator;
+    Instant now;
+    SendTrains(estimator, now, Bandwidth::FromMbps(15), 0us, 100);
+    for (int index = 0; index < 12; ++index) {
+      now += index % 3 == 0 ? 1s : 0s;
+      estimator.AddPacket({now, 10ms + ((index % 3) * 60us), 1500}, true, jitter);
+    }
+    EXPECT_NEAR(estimator.GetMeanRate().value().ToMbps(), jitter == 0ms ? 200 : 22, 5);
+  }
 }
 
 TEST(PeakRateEstimatorTest, PacedPacketsAndBrokenTrainsGiveNoEstimate) {

@@ -13,6 +13,8 @@ constexpr double kMaxAgreeingRatio = 1.3;
 constexpr double kMinChangeRatio = 1.6;
 // Trains that a stalled host delivers in one piece agree too, at about the host's own speed.
 constexpr Bandwidth kMaxCredibleRate = Bandwidth::FromMbps(400);
+// About the span of a train at 30 Mbit/s.
+constexpr Duration kMaxAgreeingJitter = 800us;
 constexpr Duration kAveragingSpan = 25ms;
 // The packets that set a link's base delay are about this large.
 constexpr size_t kSmallPacketSize = 80;
@@ -23,7 +25,7 @@ constexpr Bandwidth kMaxSingleRate = Bandwidth::FromMbps(15);
 
 }  // namespace
 
-void PeakRateEstimator::AddPacket(const DelaySample& sample, bool is_consecutive) {
+void PeakRateEstimator::AddPacket(const DelaySample& sample, bool is_consecutive, Duration jitter) {
   const bool is_large = sample.size >= kMinPacketSize;
   if (packet_count_ > 0 && is_large && is_consecutive && sample.send_time == first_.send_time) {
     current_.byte_count += static_cast<double>(sample.size);
@@ -31,7 +33,7 @@ void PeakRateEstimator::AddPacket(const DelaySample& sample, bool is_consecutive
     ++packet_count_;
     return;
   }
-  FinishTrain();
+  FinishTrain(jitter);
   first_ = sample;
   current_ = {};
   packet_count_ = is_large ? 1 : 0;
@@ -48,7 +50,7 @@ void PeakRateEstimator::AddExcessDelay(size_t size, Duration excess) {
   mean_rate_ = is_usable ? std::optional(single_rate_) : std::nullopt;
 }
 
-void PeakRateEstimator::FinishTrain() {
+void PeakRateEstimator::FinishTrain(Duration jitter) {
   const bool accepts_pairs = std::chrono::abs(first_.send_time - last_long_train_time_) > 3s;
   if (packet_count_ < (accepts_pairs ? 2 : kMinTrainLength) || current_.span < Duration::zero()) {
     return;
@@ -72,7 +74,10 @@ void PeakRateEstimator::FinishTrain() {
   recent_rates_[next_index_++ % recent_rates_.size()] =
       Bandwidth::FromBytes(current_.byte_count, current_.span);
   max_rate_ = std::ranges::max(recent_rates_);
-  DetectRateChange();
+  // Jitter joins a train's packets, and a fast hop behind it then spaces all such trains alike.
+  if (jitter < kMaxAgreeingJitter) {
+    DetectRateChange();
+  }
 }
 
 // Noise scatters, so trains that agree with each other but not with the mean show a new rate.

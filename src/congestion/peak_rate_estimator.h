@@ -12,7 +12,7 @@ namespace vantage {
 class PeakRateEstimator {
  public:
   // Packets in sending order. `is_consecutive` is false after a lost one.
-  void AddPacket(const DelaySample& sample, bool is_consecutive);
+  void AddPacket(const DelaySample& sample, bool is_consecutive, Duration jitter = {});
   // `excess` is a packet's delay above that of small packets. Until a train arrives, which it never
   // does through a buffer of one packet, the lowest excess counts as the time to serialize `size`.
   void AddExcessDelay(size_t size, Duration excess);
@@ -30,7 +30,7 @@ class PeakRateEstimator {
     Duration span{};
   };
 
-  void FinishTrain();
+  void FinishTrain(Duration jitter);
   void DetectRateChange();
 
   // The train in progress. Its first packet only marks the start.
