@@ -274,6 +274,7 @@ Instant OpenerSession::Maintain() {
 Instant OpenerSession::SendProbes() {
   const Instant now = runtime_.GetNow();
   const bool is_active = now - last_activity_time_ < kActiveTime;
+  const bool has_bulk = now - std::max(last_bulk_send_time_, last_bulk_receive_time_) < kActiveTime;
   const SessionLimits& limits = GetLimits();
   Instant next_time = now + limits.idle_probe_interval;
   for (const auto& circuit : circuits_) {
@@ -288,8 +289,13 @@ Instant OpenerSession::SendProbes() {
     if (!carries_data && number != roles_.standby && !awaits_recovery && !awaits_reply) {
       continue;
     }
-    const Duration active_interval =
+    Duration active_interval =
         carries_data ? limits.active_probe_interval : limits.standby_probe_interval;
+    // Only probes tell the ends that the other hops carry larger packets, which a link of a large
+    // mesh finds out once bulk has begun.
+    if (has_bulk && roles_.CarriesBulk(number) && !circuit->GetIdentity().route.empty()) {
+      active_interval = kDefaultSessionLimits.active_probe_interval;
+    }
     Duration interval =
         Scale(is_active ? active_interval : limits.idle_probe_interval, interval_factor_);
     if (awaits_reply) {

@@ -317,6 +317,7 @@ bool Session::WriteStreamFrames(Lane lane, size_t max_size, ByteWriter& writer,
     admission_.AddSentBytes(frames.GetSize());
     UpdateBacklog();
   } else {
+    last_bulk_send_time_ = now;
     bulk_.UpdateShares(now);
   }
   return ends_message;

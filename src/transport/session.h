@@ -80,6 +80,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   // When stream frames were last sent or received, and last received.
   Instant last_activity_time_;
   Instant last_data_receive_time_ = kDistantPast;
+  Instant last_bulk_send_time_ = kDistantPast;
   Instant last_bulk_receive_time_ = kDistantPast;
 
  private:

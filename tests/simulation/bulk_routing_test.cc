@@ -117,6 +117,24 @@ TEST(BulkRoutingTest, PullThroughAHomeGetsAFairShareOfTheReceiversDownlink) {
   EXPECT_GE(WorkloadRunner(scenario).Run().bulk.lowest_share, 0.7);
 }
 
+// The links of a large mesh search for their MTU only once the pull has begun.
+TEST(BulkRoutingTest, RelayedPullInALargeMeshUsesFullPacketsWithinSeconds) {
+  const Scenario scenario = MakeTestScenario(
+      FormatNode("home", 20, 20) + FormatNode("office", 200, 200) + FormatNode("relay", 200, 200) +
+          FormatPath("relay", "*", 30) + FormatTraffic("bulk", "home", "office"),
+      kTiming);
+  WorkloadRunner runner(scenario, {.tuning = {.large_mesh = true}});
+  Simulator& simulator = runner.GetSimulator();
+  simulator.RunUntil(6s);
+  uint32_t max_size = 0;
+  simulator.SetPacketFilter([&](const NetworkPacket& packet) {
+    max_size = std::max(max_size, packet.size);
+    return true;
+  });
+  simulator.RunUntil(7s);
+  EXPECT_EQ(max_size, 1500);
+}
+
 TEST(BulkRoutingTest, IdleHomeRelaysAroundANarrowPath) {
   const Scenario scenario =
       MakeTestScenario(FormatNode("home", 50, 50) + FormatNode("home-relay", 10, 10) +
