@@ -97,7 +97,7 @@ bool Circuit::HandlePlaintext(Lane lane, uint64_t number, ByteView plaintext,
     queue_delay = EncodeDelay(DecodeDelay(queue_delay) + payload.queue_delay);
   }
   received.AddPacket(number, payload.receive_time, frames.IsAckEliciting(), queue_delay);
-  ScheduleAck(lane, frames);
+  ScheduleAck(lane, frames, payload.urgency);
   for (const AckFrame& ack : frames.acks) {
     HandleAck(ack, payload.receive_time);
   }
@@ -134,7 +134,7 @@ void Circuit::HandleProbe(const ProbeFrame& probe, const CircuitHeader& header) 
   }
 }
 
-void Circuit::ScheduleAck(Lane lane, const PacketFrames& frames) {
+void Circuit::ScheduleAck(Lane lane, const PacketFrames& frames, ReportUrgency urgency) {
   if (!frames.IsAckEliciting()) {
     return;
   }
@@ -145,7 +145,8 @@ void Circuit::ScheduleAck(Lane lane, const PacketFrames& frames) {
     const Duration min_interval = std::clamp<Duration>(GetRtt() / 8, 2ms, kBulkAckDelay / 2);
     const bool is_due = count >= kMaxBulkPacketsPerAck ||
                         (count >= kBulkPacketsPerAck && now - last_ack_sent_time_ >= min_interval);
-    deadline += is_due ? 0ms : kBulkAckDelay;
+    const Duration max_delay = urgency == ReportUrgency::kLazy ? kLazyBulkAckDelay : kBulkAckDelay;
+    deadline += is_due ? 0ms : max_delay;
   } else if (lane == Lane::kInteractive) {
     deadline += frames.repair ? kRepairAckDelay : kInteractiveAckDelay;
   } else if (!frames.stream_frames.empty()) {
@@ -225,6 +226,7 @@ SentPackets::Timing Circuit::GetTiming(Lane lane) const {
   SentPackets::Timing timing = rtt_.GetTiming(runtime_.GetNow(), lane);
   if (lane == Lane::kBulk) {
     timing.max_age = rtt_.GetMaxBulkAge(owner_.GetAlternativeBulkRtt(*this));
+    timing.max_ack_delay = bulk_ack_policy_.GetMaxAckDelay(runtime_.GetNow());
   } else {
     // A flood's queue grows as fast as time passes, so it has doubled since it was measured.
     timing.rtt_upper_bound += 2 * next_hop_->GetPeerFloodDelay();
@@ -235,9 +237,11 @@ SentPackets::Timing Circuit::GetTiming(Lane lane) const {
 
 Duration Circuit::GetHealthTimeout() const {
   const bool has_bulk = sent_[GetIndex(Lane::kBulk)].GetBytesInFlight() > 0;
-  return std::max(kMinHealthTimeout, GetTiming(Lane::kInteractive).rtt_upper_bound +
-                                         (has_bulk ? 2 * kBulkAckDelay : kInteractiveAckDelay) +
-                                         owner_.GetLimits().health_margin);
+  return std::max(kMinHealthTimeout,
+                  GetTiming(Lane::kInteractive).rtt_upper_bound +
+                      (has_bulk ? bulk_ack_policy_.GetMaxAckDelay(runtime_.GetNow()) + kBulkAckDelay
+                                : kInteractiveAckDelay) +
+                      owner_.GetLimits().health_margin);
 }
 
 Instant Circuit::GetHealthDeadline() const { return health_.GetDeadline(GetHealthTimeout()); }

@@ -157,7 +157,7 @@ class Circuit {
   bool HandlePlaintext(Lane lane, uint64_t number, ByteView plaintext, const CircuitHeader& header,
                        const IncomingPayload& payload);
   void HandleProbe(const ProbeFrame& probe, const CircuitHeader& header);
-  void ScheduleAck(Lane lane, const PacketFrames& frames);
+  void ScheduleAck(Lane lane, const PacketFrames& frames, ReportUrgency urgency);
   void HandleAck(const AckFrame& ack, Instant receive_time);
 
   // Timeouts.
@@ -225,6 +225,7 @@ class Circuit {
   // Declared lost by the timer, for the controller's next sample.
   size_t unreported_lost_bytes_ = 0;
   WeightEncoder weight_encoder_;
+  BulkAckPolicy bulk_ack_policy_;
 
   CircuitRtt rtt_;
 

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "congestion/rtt_estimator.h"
+#include "transport/bulk_ack_policy.h"
 #include "transport/sent_packets.h"
 
 namespace vantage {
@@ -12,7 +13,6 @@ namespace vantage {
 // application's reply, which then carries it; an interactive flight's for its repair packets.
 inline constexpr Duration kUrgentAckDelay = 4ms;
 inline constexpr Duration kInteractiveAckDelay = 10ms;
-inline constexpr Duration kBulkAckDelay = 20ms;
 
 // The round trips of a circuit, and the loss timeouts that follow from them. Bulk is measured apart
 // from the other lanes, because only it waits in relays' queues.

@@ -245,6 +245,7 @@ void Circuit::WriteBulkPacket(OutgoingPayload& payload) {
                            draft.record);
   draft.is_tracked = true;
   FinishPacket(draft, payload);
+  payload.urgency = bulk_ack_policy_.SelectUrgency(runtime_.GetNow(), payload.writer.GetSize());
   const auto size = static_cast<double>(payload.writer.GetSize());
   bulk_budget_.Consume(size);
   context_.own_bulk_send_rate.Add(runtime_.GetNow(), size);
