@@ -1,5 +1,7 @@
 #include "wire/link_packet.h"
 
+#include <algorithm>
+
 #include "wire/log_scale.h"
 
 namespace vantage {
@@ -91,14 +93,14 @@ void WriteDelayReport(const DelayReport& report, ByteWriter& writer) {
   }
   writer.WriteU8(static_cast<uint8_t>(report.offsets.size()));
   if (report.flood_delay > Duration::zero()) {
-    writer.WriteU8(EncodeDelay(report.flood_delay));
+    writer.WriteU8(std::max<uint8_t>(1, EncodeDelay(report.flood_delay)));
     writer.WriteU8(0);
   }
 }
 
 std::optional<size_t> ParseTrailingDelayReport(ByteView body, DelayReport& report) {
-  // No report has a count of 0, which therefore marks a flood delay.
-  if (body.size() >= 2 && body.back() == 0) {
+  // No report has a count of 0, which therefore marks a flood delay. Its code is never 0.
+  if (body.size() >= 2 && body.back() == 0 && body[body.size() - 2] != 0) {
     report.flood_delay = DecodeDelay(body[body.size() - 2]);
     body = body.first(body.size() - 2);
   }

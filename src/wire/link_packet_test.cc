@@ -181,5 +181,16 @@ TEST(LinkPacketTest, SetupDatagramNeedsTheMagicButNotTheVersion) {
   EXPECT_FALSE(ParseSetupDatagram(Bytes({1, 'V', 'T', 'X', kProtocolVersion})));
 }
 
+TEST(DelayReportTest, FloodDelayBelowTheResolutionKeepsItsEncodedSize) {
+  const DelayReport report{.flood_delay = 1ns, .offsets = {7}};
+  Bytes encoded;
+  ByteWriter writer(encoded);
+  WriteDelayReport(report, writer);
+
+  DelayReport parsed;
+  EXPECT_EQ(ParseTrailingDelayReport(encoded, parsed), 0);
+  EXPECT_EQ(DelayReport::GetEncodedSize(parsed.offsets.size(), parsed.flood_delay), encoded.size());
+}
+
 }  // namespace
 }  // namespace vantage
