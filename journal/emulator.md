@@ -97,6 +97,22 @@ Keeping the cores awake, which helped on one machine, was a wrong guess here. Fu
 stalled for 60 to 80 ms at a time, as they would under a CPU quota. It also moved the result, from
 1.52 at a goodput ratio of 0.84 to 1.30 at 0.74, so single runs at this size differ by that much.
 
+### A core for the emulator
+
+On one machine the emulator's main thread gets a core of its own. On several it does not. With it
+pinned, a mass failure at full scale had a timing error of over 15 ms at p99 on 7 of 104 machines,
+against at most 9.4 ms on other machines before. `degraded` with 604 daemons, on the same 11 machines
+and once each:
+
+| Main thread | Machines with late arrivals at p99 | Largest error, median machine | Headline |
+|---|---|---|---|
+| Not pinned | 0 | 7 ms | 1.35 |
+| On the first core | 2 | 42 ms | 1.36 |
+| On the last core | 2 | 27 ms | 2.46 |
+
+One office's machine lost 38 to 47% of its time to the hypervisor, rising from run to run, so this is
+weak evidence. The cause was not isolated.
+
 ### A steady clock
 
 The first estimate of the reference clock, a line through two exchanges, stepped by up to 0.9 ms

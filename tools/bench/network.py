@@ -224,9 +224,10 @@ class EmulatedNetwork(Network):
         """Keep the programs that start from now on off the core of the emulator's main thread.
 
         That thread has real-time priority, and Linux leaves a program that it preempts waiting for
-        milliseconds, even while other cores are idle.
+        milliseconds, even while other cores are idle. A run on several machines reserves none:
+        there a pinned emulator made packets between the machines late.
         """
-        if len(self._program_cores) < MIN_CORE_COUNT_FOR_RESERVATION:
+        if self.cluster.is_distributed or len(self._program_cores) < MIN_CORE_COUNT_FOR_RESERVATION:
             return
         pid = self.emulator.process.pid
         # Runs that share a machine are likely to choose different cores.
