@@ -121,6 +121,53 @@ the mesh's p99 was 1.9 instead of 1.45 and an office sent about 10 Mbit less, wh
 the call stalls a loop with 6,000 sessions for some tens of milliseconds. The runs from 114f3bc to
 19d9cf6 include that effect; the later ones make no call in the measured period.
 
+## Stalled pulls were the kernel's TCP memory
+
+When all pulled, a tenth of the pulls stalled for 3 to 13.6 s, all at the five busiest offices. We
+blamed their full event loops, which serve bulk last. Three observations said otherwise:
+
+- The stalls clustered at 2.8, 5.5 and 11.3 s, which is exponential backoff, and nothing in Vantage
+  backs off beyond 0.6 s.
+- One real office with 534 pulls stalled for 11.3 s with no full turn, and for 11.5 s with a
+  guaranteed share of each turn for bulk.
+- The five offices were exactly those with more than 230 pulls.
+
+A server writes until its socket is full, and on loopback Linux grows a send buffer to 4 MB at once.
+With the daemon's receive buffer a pull holds 4.6 MB, and a 16 GB machine is under TCP memory pressure
+from 1 GB on. The simulator has no sockets, and the development machine has 125 GB.
+
+| Option | Result |
+|---|---|
+| The daemon advertises a smaller MSS, down to 1,448 | The send buffer still grows to 2.3 to 3.9 MB, and loopback loses 40% of its speed |
+| Half the daemon's receive buffer | 4.4 MB per pull |
+| `SO_SNDBUF` in the load generator | Not tried: real servers would still stall |
+| `net.ipv4.tcp_notsent_lowat` of 256 KB, in the package's sysctl file (chosen) | On the same machines, TCP memory fell from 1,076 to 389 MB, the longest stall from 10.8 to 0.8 s, and the lowest share rose from 0.31 to 0.63 |
+
+The memory belongs to another program, so the daemon cannot bound it. A host without the setting
+still stalls.
+
+## Datagrams of the busiest office
+
+Per second, in `all_pull` with 6,040 daemons at c4829d9: 1,070 lookups, 534 input requests and 534 pulls.
+
+| Sent | | Received | |
+|---|---|---|---|
+| Replies | 7,030 | Requests and ends of streams | 3,540 |
+| Repair packets | 1,930 | Their copies | 2,790 |
+| Bulk | 8,750 | Bulk acknowledgments | 4,390 |
+| Small replies, ends of streams, probes | 2,310 | Other acknowledgments | 2,990 |
+| Their copies | 1,060 | Keepalives and probes | 1,100 |
+| Acknowledgments | 1,220 | | |
+| Link reports, probes and messages | 880 | Link reports, probes and messages | 600 |
+
+| Change, on one office with 600 homes | Saves per second |
+|---|---|
+| No copies of the server's end of stream once the exchange is over | 1,240 of 21,400 sent |
+| [Turns of several packets](shared_uplink.md#real-offices-left-4-of-the-uplink-idle) | 2,700 to 3,200 of 15,300 received |
+
+Not tried: room for link reports in bulk packets (at most 540), and a first reply in 1,500-byte packets
+(about 1,200), which would need the MTU before any probe.
+
 ## The published runs
 
 | Build | Runs |

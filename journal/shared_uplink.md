@@ -54,6 +54,68 @@ Percent of the uplink, from `--budget`, with one link per pull and no idle sessi
 Repair packets add 30% to lookups, which average six packets. The 6,000 sessions' keepalives and reports take about 2% more.
 So the busiest office cannot reach 0.85 by itself, and its pulls start from 0.7 of their share.
 
+## Real offices left 4% of the uplink idle
+
+At full scale real offices had a goodput ratio of 0.79, and the simulator 0.88. One real office with
+150 pulls and 300 lookups per second reproduced most of the gap (0.834), and was instrumented to
+count every datagram by type and the tokens that overflowed the shaper's bucket.
+
+The capacity estimate was right (198.6), and 7.9 Mbit/s overflowed although bulk nearly always
+waited. 97% of the turns were ended by the link's own pacer, after one packet. A link of 1 Mbit/s has
+1.6 ms of credit, an eighth of a packet, so it lost whatever time it waited in the scheduler or for a
+late loop, and could not catch up afterwards.
+
+One run each, on the same three machines:
+
+| | Goodput ratio | Headline | Overflow, Mbit/s | Bulk acknowledgments per second |
+|---|---|---|---|---|
+| Before | 0.834 | 1.22 | 7.9 | 5,020 |
+| A link keeps up to five packets of credit, and its turn may overdraw the shaper (chosen) | 0.873 | 1.11 | 0.5 | 3,400 |
+| Also links that grow quickly while the shaper limits them | 0.870 | 1.13 | 0.3 | 3,380 |
+| Also twice the shaper's credit for lateness, and a queue from 3 ms | 0.869 | 1.26 | 0.8 | 3,330 |
+
+The wrong guesses were the last two rows: that noise lowered the links' rates, and that the shaper's
+bucket was too shallow. The links' rates added up to 730 Mbit/s all along. The simulator gains
+nothing in goodput (0.882 to 0.881), and its bulk acknowledgments fall by a third too.
+
+The overdraft alone: a real loop turns 9,000 times a second, so the shaper released one or two packets
+at a time and cut most turns short. With 534 pulls, on other machines each time, acknowledgments were
+5,600 per second without it and 4,100 with it, at goodput ratios of 0.68 and 0.72.
+
+Turns of six packets among 500 pulls would be seconds apart when little of the uplink is left, so a
+turn is bounded by 150 ms of the fair rate. Bulk also keeps 32 packets of each scheduler call. Both
+were added from reading the code, and their gains were not measured alone.
+
+### What longer turns exposed
+
+In the scenario of [competition](#competition-latched), the FIFO now stayed full for good on most seeds.
+Beside TCP the queue is level, so some links take it for a route change. The quantile then alternates
+between 50 ms and 0, and each fall reads as four times the capacity. A capacity far below the peak
+rate was also discarded, after which the links sent 455 Mbit/s into 60.
+
+| Simulated | Seeds with a headline above 2, from 3 s after the end of the TCP |
+|---|---|
+| Before longer turns | 0 of 45 |
+| With them, and windows with such a fall skipped | 34 of 90 |
+| With them, and the capacity raised to 78% of the peak rate instead of discarded | 72 of 90 |
+| Also no overdraft while a queue stands | 5 of 40 |
+| Also a fall counts as at most half of the elapsed time | 1 of 40 |
+| Also a fall faster than time counts as none (chosen) | 0 of 40, and 0 of 60 other seeds |
+| The same, but with the capacity discarded | 15 of 60 |
+
+The limit on a fall applies only beside bulk. Without that condition an interactive overload, whose
+pauses do drain the FIFO at full speed, missed its latency limit. Links still take a level queue for a
+route change; only the consequences are bounded.
+
+### The real budget
+
+Percent of the uplink in `all_pull` with 6,040 daemons, at c4829d9. Request payload is the offered load.
+
+| | Bulk | Request payload | Bulk headers, resent | Repair | Request headers | Acknowledgments, copies, probes | Link control | Headroom | Idle |
+|---|---|---|---|---|---|---|---|---|---|
+| The median office | 82.0 | 6.8 | 5.3 | 2.0 | 0.3 | 0.9 | 0.4 | 1.3 | 0.8 |
+| The busiest | 49.0 | 31.3 | 3.3 | 9.0 | 2.4 | 2.4 | 1.2 | 1.5 | 0.1 |
+
 ## Half a share
 
 With Jain's index at 0.99, a few pulls still got 0.30 to 0.49 of their share. The first reading of a trace, that they kept a home
