@@ -40,6 +40,7 @@ class LinkPath {
   DelayReport TakeReport();
 
   LinkPacer& GetPacer() { return pacer_; }
+  bool IsSendingBulk() const { return pacer_.IsSendingBulk(context_.runtime.GetNow()); }
   MtuDiscovery& GetMtu() { return mtu_; }
   const MtuDiscovery& GetMtu() const { return mtu_; }
   // Excludes the time that the peer holds a report.

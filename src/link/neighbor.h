@@ -23,6 +23,9 @@ class Neighbor final : public EgressPort, private Link::Owner {
   NodeId GetId() const { return id_; }
   bool IsUp() const { return active_link_ != nullptr && active_link_->IsUp(); }
   bool IsHoldingBulk() const { return active_link_ == nullptr || active_link_->IsHoldingBulk(); }
+  bool IsSendingBulk() const {
+    return active_link_ != nullptr && active_link_->GetPath().IsSendingBulk();
+  }
   bool IsPeerOverloaded() const {
     return active_link_ != nullptr && active_link_->IsPeerOverloaded();
   }

@@ -19,7 +19,10 @@ constexpr Duration kDrainQuietTime = 500ms;
 
 // A circuit whose interactive lanes exceed this rate, or stay backlogged, is scheduled as bulk.
 constexpr Bandwidth kMaxInteractiveRate = Bandwidth::FromMbps(40);
-constexpr Duration kMaxInteractiveBacklogTime = 250ms;
+constexpr Duration kMaxBacklogTime = 250ms;
+// At an office that sends no bulk to the same next hop. It outlasts the onset of an overload. That
+// link's bulk rate is still low, so even a demand that fits would stay backlogged and demoted.
+constexpr Duration kMaxUncontendedBacklogTime = 1500ms;
 constexpr Duration kDemotionTime = 1s;
 constexpr Duration kRateUpdateInterval = 100ms;
 // Smaller packets are acknowledgments and probes, which keep their priority up to this rate.
@@ -39,14 +42,16 @@ struct RelayTable::Leg {
 
   // Polices a packet of the urgent or the interactive lane. A demotion lasts while the demoted
   // packets stay backlogged too, so a greedy sender does not regain priority.
-  RelayQueue& SelectInteractiveQueue(Instant now, Lane lane, size_t size, bool is_data) {
+  RelayQueue& SelectInteractiveQueue(Instant now, Lane lane, size_t size, bool is_data,
+                                     bool is_office) {
     RelayQueue& queue = queues[GetIndex(lane)];
     (is_data ? interactive_rate : control_rate).Add(now, static_cast<double>(size));
     if (!is_data && control_rate.GetRate(now) < kMaxControlRate) {
       return queue;
     }
+    const bool is_contended = !is_office || next_hop->IsSendingBulk();
     if (std::max(queue.GetBacklogTime(), demoted_queue.GetBacklogTime()) >
-        kMaxInteractiveBacklogTime) {
+        (is_contended ? kMaxBacklogTime : kMaxUncontendedBacklogTime)) {
       demotion_end = now + kDemotionTime;
     }
     return now < demotion_end || interactive_rate.GetRate(now) > kMaxInteractiveRate ? demoted_queue
@@ -197,7 +202,8 @@ void RelayTable::EnqueuePacket(Leg& leg, const IncomingPayload& payload,
     queue->SetWeight(header.weight);
   } else {
     interactive_rate_.Add(now, static_cast<double>(payload.bytes.size()));
-    queue = &leg.SelectInteractiveQueue(now, header.lane, payload.bytes.size(), is_data);
+    queue =
+        &leg.SelectInteractiveQueue(now, header.lane, payload.bytes.size(), is_data, is_office_);
   }
   last_data_time_ = is_data ? now : last_data_time_;
   if (now - rate_update_time_ >= kRateUpdateInterval) {
