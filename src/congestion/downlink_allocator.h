@@ -67,7 +67,6 @@ class DownlinkAllocator {
   // What one backlogged bulk stream may get. Zero until the capacity is known.
   Bandwidth GetFairRate() const { return fair_rate_; }
   Bandwidth GetReceiveRate(Instant now) const { return receive_rate_.GetRate(now); }
-  Duration GetMeanRtt() const { return mean_rtt_; }
   const DownlinkFloodMonitor& GetFloodMonitor() const { return flood_monitor_; }
 
  private:

@@ -15,7 +15,7 @@ constexpr double kExitLoad = 0.9;
 
 // The limit's range and initial value, relative to the capacity. Delay that remains at the lowest
 // limit has another cause, such as other programs' traffic.
-constexpr double kMinLimit = 0.4;
+constexpr double kMinLimit = 0.45;
 constexpr double kInitialLimit = 0.85;
 constexpr double kMaxLimit = 1.2;
 // The fraction of the target delay that one increase beyond the capacity queues in a period.
@@ -24,8 +24,9 @@ constexpr double kDecrease = 0.9;
 // Covers the wait for a reply's last packet and for its acknowledgment.
 constexpr Duration kFeedbackDelay = 70ms;
 
-// Above the standing queue of bulk, and a small part of the half round trip that P4 allows.
-Duration GetTargetDelay(Duration rtt) { return std::max<Duration>(5ms, rtt / 8); }
+// Above the standing queue of bulk, and a small part of the half round trip that P4 allows. On a
+// long path the queue overshoots it several times before the limit reacts.
+Duration GetTargetDelay(Duration rtt) { return std::clamp<Duration>(rtt / 8, 5ms, 20ms); }
 
 }  // namespace
 

@@ -26,8 +26,7 @@ void DownlinkAdmission::AddData(Instant now, const StreamGrowth& growth) {
 
 bool DownlinkAdmission::AdmitOwnStream(Instant now) {
   AddOfferedStreams(now, now, 1);
-  if (limiter_.IsDraining() ||
-      (limiter_.IsStarted() && !limiter_.TryReserve(now, 0, downlink_.GetMeanRtt()))) {
+  if (limiter_.IsDraining() || (limiter_.IsStarted() && !limiter_.TryReserve(now, 0, mean_rtt_))) {
     return false;
   }
   arrivals_.AddStreams(now, 1);
@@ -36,7 +35,7 @@ bool DownlinkAdmission::AdmitOwnStream(Instant now) {
 }
 
 double DownlinkAdmission::AddPeerStream(Instant now, double open_count, double refusal_count) {
-  const Instant open_time = now - downlink_.GetFloodMonitor().GetFloodDelay(now);
+  const Instant open_time = now - monitor_.GetFloodDelay(now);
   arrivals_.AddStreams(open_time, open_count);
   AddOfferedStreams(now, open_time, open_count + refusal_count);
   limiter_.AddAdmittedStream();
@@ -44,20 +43,19 @@ double DownlinkAdmission::AddPeerStream(Instant now, double open_count, double r
 }
 
 void DownlinkAdmission::AddOfferedStreams(Instant now, Instant open_time, double offered_count) {
-  const DownlinkFloodMonitor& monitor = downlink_.GetFloodMonitor();
   // While a queue drains, peers report their refusals only with their probes.
   if (now - last_draining_time_ > OpenThrottle::kProbeInterval && !limiter_.IsOverloaded(now)) {
     limiter_.Stop();
   }
-  limiter_.AddOfferedStreams(now, offered_count, {.carried_bytes = monitor.GetReceivedBytes()});
-  const std::optional<Bandwidth> flood_rate = monitor.GetFloodRate(now);
+  limiter_.AddOfferedStreams(now, offered_count, {.carried_bytes = monitor_.GetReceivedBytes()});
+  const std::optional<Bandwidth> flood_rate = monitor_.GetFloodRate(now);
   if (flood_rate &&
-      (limiter_.IsStarted() ? limiter_.IsDraining() || monitor.GetFloodDelay(now) > kMaxFloodDelay
+      (limiter_.IsStarted() ? limiter_.IsDraining() || monitor_.GetFloodDelay(now) > kMaxFloodDelay
                             : HasGrowingBacklog(now, open_time, *flood_rate))) {
     last_draining_time_ = now;
     limiter_.Start(now, *flood_rate);
   } else if (limiter_.IsStarted()) {
-    limiter_.AdaptLimit(now, kDelayWeight * monitor.GetMeanDelay(), downlink_.GetMeanRtt());
+    limiter_.AdaptLimit(now, kDelayWeight * monitor_.GetMeanDelay(), mean_rtt_);
   }
 }
 

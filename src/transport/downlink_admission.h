@@ -1,6 +1,6 @@
 #pragma once
 
-#include "congestion/downlink_allocator.h"
+#include "congestion/downlink_flood_monitor.h"
 #include "congestion/rate_meter.h"
 #include "stream/stream_growth.h"
 #include "transport/admission_limiter.h"
@@ -16,11 +16,13 @@ namespace vantage {
 // each peer the part of its streams that this node announces.
 class DownlinkAdmission {
  public:
-  // `downlink` must outlive this object.
-  explicit DownlinkAdmission(const DownlinkAllocator& downlink) : downlink_(downlink) {}
+  // `monitor` must outlive this object.
+  explicit DownlinkAdmission(const DownlinkFloodMonitor& monitor) : monitor_(monitor) {}
 
   // Counts interactive data for this node.
   void AddData(Instant now, const StreamGrowth& growth);
+  // Call for each new stream, with the base round trip of its route.
+  void AddRtt(Duration rtt) { mean_rtt_ += (rtt - mean_rtt_) / 16; }
   // Call once for each stream that this node opens. Returns false to refuse it.
   bool AdmitOwnStream(Instant now);
   // Call once for each stream of a peer that arrives. Since its previous one, the peer has opened
@@ -39,11 +41,12 @@ class DownlinkAdmission {
   // True if the streams that opened until `open_time` overload a downlink of `capacity`.
   bool HasGrowingBacklog(Instant now, Instant open_time, Bandwidth capacity) const;
 
-  const DownlinkAllocator& downlink_;
+  const DownlinkFloodMonitor& monitor_;
   // See StreamGrowth. The first counts streams instead of bytes.
   RateMeter start_rate_{kAveragingTime};
   RateMeter initial_data_rate_{kAveragingTime};
   RateMeter later_data_rate_{kAveragingTime};
+  Duration mean_rtt_ = 100ms;
   ArrivalHistory arrivals_;
   AdmissionLimiter limiter_;
   Instant last_draining_time_ = kDistantPast;

@@ -160,6 +160,7 @@ Result<> SessionAdmission::AdmitStream(const StreamMultiplexer::OpenCounts& coun
                              {load_, queued_bytes, queue_delay, rtt, 1 + refusal_count})) {
     return MakeRefusal(MakeRouteLimit());
   }
+  node_.downlink_.AddRtt(rtt);
   // Refusals for the route's own limit are no demand on the node.
   return is_opener_ ? node_.AdmitOwnStream()
                     : node_.AdmitPeerStream(open_count, IsOverloaded() ? 0 : refusal_count);

@@ -37,7 +37,7 @@ class NodeAdmission {
   const EgressScheduler& scheduler_;
   InteractiveLoad load_;
   OverloadDetector detector_;
-  DownlinkAdmission downlink_{context_.downlink};
+  DownlinkAdmission downlink_{context_.downlink.GetFloodMonitor()};
 
   // Of the peers' streams, wherever they were refused. They count streams instead of bytes.
   RateMeter admitted_rate_{kRateAveragingTime};

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 #include <random>
+#include <tuple>
 
 #include "relayed_mesh.h"
 
@@ -21,6 +22,8 @@ struct Bottleneck {
   size_t server_count = 1;
   checker::Script script = kLookup;
   size_t pull_count = 0;
+  // Of the accepted requests' p99.
+  double max_floor_ratio = 1.5;
 };
 
 void PrintTo(const Bottleneck& bottleneck, std::ostream* out) { *out << bottleneck.name; }
@@ -40,23 +43,26 @@ std::string MakeTwoSiteScenario(int home_count, int home_mbit, int office_count,
       home_count, home_mbit, office_count, office_mbit, path);
 }
 
-// The best route crosses a relay, and the client's downlink is its bottleneck.
-constexpr const char* kDetourScenario = R"(
-  name = "detour"
-  settle_s = 10
-  duration_s = 1
-  warmup_s = 0
-  node = [
-    {name="home", role="home", site="a", up_mbit=10, down_mbit=10, buffer_ms=300},
-    {name="server", role="office", site="b", up_mbit=100, down_mbit=100, buffer_ms=100},
-    {name="r1", role="office", site="c", up_mbit=100, down_mbit=100, buffer_ms=100},
-    {name="r2", role="office", site="d", up_mbit=100, down_mbit=100, buffer_ms=100},
-  ]
-  path = [
-    {between=["a", "b"], rtt_ms=240}, {between=["a", "c"], rtt_ms=40},
-    {between=["b", "c"], rtt_ms=50}, {between=["a", "d"], rtt_ms=50},
-    {between=["b", "d"], rtt_ms=60}, {between=["c", "d"], rtt_ms=30},
-  ])";
+// The best route to each server crosses a relay, and the client's downlink is its bottleneck.
+std::string MakeDetourScenario(int server_count) {
+  return fmt::format(
+      R"(name = "detour"
+      settle_s = 10
+      duration_s = 1
+      warmup_s = 0
+      node = [
+        {{name="home", role="home", site="a", up_mbit=10, down_mbit=10, buffer_ms=300}},
+        {{name="server",count={},role="office",site="b",up_mbit=100,down_mbit=100,buffer_ms=100}},
+        {{name="r1", role="office", site="c", up_mbit=100, down_mbit=100, buffer_ms=100}},
+        {{name="r2", role="office", site="d", up_mbit=100, down_mbit=100, buffer_ms=100}},
+      ]
+      path = [
+        {{between=["a", "b"], rtt_ms=240}}, {{between=["a", "c"], rtt_ms=40}},
+        {{between=["b", "c"], rtt_ms=50}}, {{between=["a", "d"], rtt_ms=50}},
+        {{between=["b", "d"], rtt_ms=60}}, {{between=["c", "d"], rtt_ms=30}},
+      ])",
+      server_count);
+}
 
 struct Outcome {
   Duration open_time{};
@@ -64,15 +70,26 @@ struct Outcome {
   bool is_refused = false;
 };
 
-class InteractiveOverloadTest : public ::testing::TestWithParam<Bottleneck> {
+// The second part seeds the workload.
+using OverloadCase = std::tuple<Bottleneck, int>;
+
+std::string GetCaseName(const ::testing::TestParamInfo<OverloadCase>& info) {
+  return fmt::format("{}Seed{}", std::get<Bottleneck>(info.param).name, std::get<int>(info.param));
+}
+
+auto CombineWithSeeds(const std::vector<Bottleneck>& bottlenecks) {
+  return ::testing::Combine(::testing::ValuesIn(bottlenecks), ::testing::Range(1, 5));
+}
+
+class InteractiveOverloadTest : public ::testing::TestWithParam<OverloadCase> {
  protected:
   InteractiveOverloadTest() {
-    const Scenario scenario = ParseScenario(GetParam().scenario, "scenario").value();
+    const Scenario scenario = ParseScenario(bottleneck_.scenario, "scenario").value();
     for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
       (scenario.nodes[node].is_office ? servers_ : clients_).push_back(node);
     }
-    servers_.resize(GetParam().server_count);
-    for (size_t index = 0; index < GetParam().pull_count; ++index) {
+    servers_.resize(bottleneck_.server_count);
+    for (size_t index = 0; index < bottleneck_.pull_count; ++index) {
       harness_.OpenStream(clients_[index % clients_.size()], servers_[index % servers_.size()],
                           {.request_size = 200, .response_size = checker::Script::kMaxSize});
     }
@@ -82,12 +99,12 @@ class InteractiveOverloadTest : public ::testing::TestWithParam<Bottleneck> {
 
   void OpenRequest() {
     harness_.OpenStream(clients_[random_() % clients_.size()],
-                        servers_[random_() % servers_.size()], GetParam().script);
+                        servers_[random_() % servers_.size()], bottleneck_.script);
   }
 
   // Opens requests as a Poisson process whose payload is `load` times the bottleneck's rate.
   void OfferLoad(double load, Duration duration) {
-    const Duration mean_gap = (GetParam().rate * load).GetTransferTime(kPayloadSize);
+    const Duration mean_gap = (bottleneck_.rate * load).GetTransferTime(kPayloadSize);
     for (const Duration end = GetNow() + duration; GetNow() < end;) {
       OpenRequest();
       harness_.GetSimulator().RunFor(
@@ -115,113 +132,120 @@ class InteractiveOverloadTest : public ::testing::TestWithParam<Bottleneck> {
     return outcomes;
   }
 
-  FaultHarness harness_{GetParam().scenario};
+  // Offers `initial_load`, twice the bottleneck's rate for `duration`, and then half of it. The
+  // requests of the first `onset` are queued, because they could have been a burst.
+  void ExpectQuickRefusals(double initial_load, Duration initial_duration, Duration duration,
+                           Duration onset, double min_utilization) {
+    for (const NodeIndex server : servers_) {
+      harness_.DeclareOverload(server);
+    }
+    OfferLoad(initial_load, initial_duration);
+    const Duration begin = GetNow();
+    OfferLoad(2, duration);
+    const Duration end = GetNow();
+    OfferLoad(0.5, 6s);
+    ExpectNoViolation(harness_, {.refusal_time = bottleneck_.rtt + 100ms});
+
+    std::vector<Duration> times;
+    for (const Outcome& outcome : ListOutcomes()) {
+      if (outcome.is_refused) {
+        ASSERT_GT(outcome.open_time, begin);
+        ASSERT_LT(outcome.open_time, end + 3s);
+      } else if (outcome.open_time > begin + onset && outcome.open_time < end) {
+        times.push_back(outcome.duration);
+      }
+    }
+    ASSERT_GT(times.size() * kPayloadSize,
+              bottleneck_.rate.GetBytesIn(duration - onset) * min_utilization);
+    std::ranges::sort(times);
+    const Duration floor = bottleneck_.rtt + bottleneck_.rate.GetTransferTime(kPayloadSize);
+    EXPECT_LT(times[times.size() * 99 / 100], Scale(floor, bottleneck_.max_floor_ratio));
+  }
+
+  void ExpectNoRefusalOfDemandThatFits() {
+    OfferLoad(0.6, 6s);
+    OfferLoad(0.3, 1s);
+    const double burst_size = bottleneck_.rate.GetBytesIn(500ms);
+    for (size_t size = 0; static_cast<double>(size) < burst_size; size += kPayloadSize) {
+      OpenRequest();
+    }
+    OfferLoad(0.3, 3s);
+    ExpectNoViolation(harness_);
+    EXPECT_EQ(std::ranges::count_if(ListOutcomes(), &Outcome::is_refused), 0);
+  }
+
+  const Bottleneck& bottleneck_ = std::get<Bottleneck>(GetParam());
+  FaultHarness harness_{bottleneck_.scenario};
   std::vector<NodeIndex> clients_;
   std::vector<NodeIndex> servers_;
-  std::mt19937_64 random_{1};
+  std::mt19937_64 random_{static_cast<uint64_t>(std::get<int>(GetParam()))};
 };
 
 TEST_P(InteractiveOverloadTest, ExcessIsRefusedQuicklyUntilOverloadEnds) {
-  const Bottleneck& bottleneck = GetParam();
-  for (const NodeIndex server : servers_) {
-    harness_.DeclareOverload(server);
-  }
-  OfferLoad(0.1, 4s);
-  const Duration begin = GetNow();
-  OfferLoad(2, 8s);
-  const Duration end = GetNow();
-  OfferLoad(0.5, 6s);
-  ExpectNoViolation(harness_, {.refusal_time = bottleneck.rtt + 100ms});
-
-  // The requests of the first moments are queued, because they could have been a burst.
-  std::vector<Duration> times;
-  for (const Outcome& outcome : ListOutcomes()) {
-    if (outcome.is_refused) {
-      ASSERT_LT(outcome.open_time, end + 3s);
-    } else if (outcome.open_time > begin + 2s && outcome.open_time < end) {
-      times.push_back(outcome.duration);
-    }
-  }
-  ASSERT_GT(times.size() * kPayloadSize, bottleneck.rate.GetBytesIn(6s) / 2);
-  std::ranges::sort(times);
-  const Duration floor = bottleneck.rtt + bottleneck.rate.GetTransferTime(kPayloadSize);
-  EXPECT_LT(times[times.size() * 99 / 100], floor * 3 / 2);
+  ExpectQuickRefusals(0.1, 4s, 8s, /*onset=*/2s, /*min_utilization=*/1.0 / 2);
 }
 
-TEST_P(InteractiveOverloadTest, DemandThatFitsIsNotRefused) {
-  OfferLoad(0.6, 6s);
-  OfferLoad(0.3, 1s);
-  const double burst_size = GetParam().rate.GetBytesIn(500ms);
-  for (size_t size = 0; static_cast<double>(size) < burst_size; size += kPayloadSize) {
-    OpenRequest();
-  }
-  OfferLoad(0.3, 3s);
-  ExpectNoViolation(harness_);
-  EXPECT_EQ(std::ranges::count_if(ListOutcomes(), &Outcome::is_refused), 0);
-}
+TEST_P(InteractiveOverloadTest, DemandThatFitsIsNotRefused) { ExpectNoRefusalOfDemandThatFits(); }
 
-// Each server sees only its part of the overload, so the limits are wider than for one.
+// Several peers fill one downlink. Their packets arrive unevenly, so less of it can be used.
 class SharedDownlinkOverloadTest : public InteractiveOverloadTest {};
 
-TEST_P(SharedDownlinkOverloadTest, QueueStaysBoundedAndRefusalsEnd) {
-  for (const NodeIndex server : servers_) {
-    harness_.DeclareOverload(server);
-  }
-  OfferLoad(0.6, 6s);
-  const Duration begin = GetNow();
-  OfferLoad(2, 12s);
-  const Duration end = GetNow();
-  OfferLoad(0.5, 6s);
-
-  std::vector<Duration> times;
-  for (const Outcome& outcome : ListOutcomes()) {
-    if (outcome.is_refused) {
-      ASSERT_GT(outcome.open_time, begin);
-      ASSERT_LT(outcome.open_time, end + 3s);
-    } else if (outcome.open_time > begin + 4s && outcome.open_time < end) {
-      times.push_back(outcome.duration);
-    }
-  }
-  ASSERT_GT(times.size() * kPayloadSize, GetParam().rate.GetBytesIn(8s) / 3);
-  std::ranges::sort(times);
-  EXPECT_LT(times[times.size() * 99 / 100], 1500ms);
+TEST_P(SharedDownlinkOverloadTest, ExcessIsRefusedQuicklyUntilOverloadEnds) {
+  ExpectQuickRefusals(0.6, 6s, 12s, /*onset=*/4s, /*min_utilization=*/1.0 / 3);
 }
 
+TEST_P(SharedDownlinkOverloadTest, DemandThatFitsIsNotRefused) {
+  ExpectNoRefusalOfDemandThatFits();
+}
+
+constexpr checker::Script kUpload = {.request_size = 10'000, .response_size = 200};
+
 INSTANTIATE_TEST_SUITE_P(
-    Servers, SharedDownlinkOverloadTest,
-    ::testing::Values(Bottleneck{.name = "Two",
-                                 .scenario = MakeTwoSiteScenario(1, 10, 2, 100),
-                                 .server_count = 2},
-                      Bottleneck{.name = "Four",
-                                 .scenario = MakeTwoSiteScenario(1, 10, 4, 100),
-                                 .server_count = 4},
-                      Bottleneck{.name = "EightWithBulk",
-                                 .scenario = MakeTwoSiteScenario(1, 10, 8, 100),
-                                 .server_count = 8,
-                                 .pull_count = 1}),
-    ::testing::PrintToStringParamName());
+    Peers, SharedDownlinkOverloadTest,
+    CombineWithSeeds(
+        {{.name = "Two", .scenario = MakeTwoSiteScenario(1, 10, 2, 100), .server_count = 2},
+         {.name = "Four", .scenario = MakeTwoSiteScenario(1, 10, 4, 100), .server_count = 4},
+         {.name = "EightWithBulk",
+          .scenario = MakeTwoSiteScenario(1, 10, 8, 100),
+          .server_count = 8,
+          .pull_count = 1},
+         {.name = "EightLongPath",
+          .scenario = MakeTwoSiteScenario(1, 10, 8, 100, "rtt_ms=250"),
+          .rtt = 250ms,
+          .server_count = 8},
+         {.name = "FourBehindRelay",
+          .scenario = MakeDetourScenario(4),
+          .rtt = 90ms,
+          .server_count = 4},
+         // Independent openers cannot be paced, so their requests collide even on a half-empty
+         // link.
+         {.name = "Uploads",
+          .scenario = MakeTwoSiteScenario(19, 50, 1, 10),
+          .script = kUpload,
+          .max_floor_ratio = 2}}),
+    GetCaseName);
 
 INSTANTIATE_TEST_SUITE_P(
     Bottlenecks, InteractiveOverloadTest,
-    ::testing::Values(
-        Bottleneck{"Uplink", MakeTwoSiteScenario(19, 50, 1, 10)},
-        Bottleneck{.name = "UplinkWithBulk",
-                   .scenario = MakeTwoSiteScenario(19, 50, 1, 10),
-                   .pull_count = 2},
-        Bottleneck{"Downlink", MakeTwoSiteScenario(1, 10, 1, 100)},
-        Bottleneck{.name = "DownlinkWithBulk",
-                   .scenario = MakeTwoSiteScenario(1, 10, 1, 100),
-                   .pull_count = 1},
-        Bottleneck{.name = "DownlinkLongPath",
-                   .scenario = MakeTwoSiteScenario(1, 10, 1, 100, "rtt_ms=250"),
-                   .rtt = 250ms},
-        Bottleneck{.name = "DownlinkBehindRelay", .scenario = kDetourScenario, .rtt = 90ms},
-        Bottleneck{"Core",
-                   MakeTwoSiteScenario(4, 50, 1, 100, "rtt_ms=80, rate_mbit=10, buffer_ms=300")},
-        Bottleneck{.name = "Upload",
-                   .scenario = MakeTwoSiteScenario(1, 10, 1, 100),
-                   .script = {.request_size = 10'000, .response_size = 200}}),
-    ::testing::PrintToStringParamName());
+    CombineWithSeeds(
+        {{"Uplink", MakeTwoSiteScenario(19, 50, 1, 10)},
+         {.name = "UplinkWithBulk",
+          .scenario = MakeTwoSiteScenario(19, 50, 1, 10),
+          .pull_count = 2},
+         {.name = "UplinkLongPath",
+          .scenario = MakeTwoSiteScenario(19, 50, 1, 10, "rtt_ms=250"),
+          .rtt = 250ms},
+         {"Downlink", MakeTwoSiteScenario(1, 10, 1, 100)},
+         {.name = "DownlinkWithBulk",
+          .scenario = MakeTwoSiteScenario(1, 10, 1, 100),
+          .pull_count = 1},
+         {.name = "DownlinkLongPath",
+          .scenario = MakeTwoSiteScenario(1, 10, 1, 100, "rtt_ms=250"),
+          .rtt = 250ms},
+         {.name = "DownlinkBehindRelay", .scenario = MakeDetourScenario(1), .rtt = 90ms},
+         {"Core", MakeTwoSiteScenario(4, 50, 1, 100, "rtt_ms=80, rate_mbit=10, buffer_ms=300")},
+         {.name = "Upload", .scenario = MakeTwoSiteScenario(1, 10, 1, 100), .script = kUpload}}),
+    GetCaseName);
 
 }  // namespace
 }  // namespace vantage::testbed
