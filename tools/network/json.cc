@@ -20,8 +20,8 @@ BOOST_DESCRIBE_STRUCT(RequestSample, (), (index, time_ms, rtt_ms, floor_ms, lost
 BOOST_DESCRIBE_STRUCT(GroupMetrics, (), (name, floor_ratio))
 BOOST_DESCRIBE_STRUCT(LabelMetrics, (),
                       (label, failed_count, refused_count, time_ms, floor_ratio, rtt_ratio,
-                       excess_ms, lossless_rtt_ratio, lossy_rtt_ratio, refusal_excess_ms, bands,
-                       worst_client))
+                       excess_ms, lossless_rtt_ratio, lossy_rtt_ratio, refusal_excess_ms,
+                       accepted_floor_ratio, bands, worst_client))
 BOOST_DESCRIBE_STRUCT(BulkMetrics, (),
                       (stream_count, failed_count, goodput_mbit, fair_mbit, goodput_ratio,
                        lowest_share, jain_index, longest_stall_ms, cross_traffic_mbit))

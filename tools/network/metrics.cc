@@ -157,6 +157,9 @@ LabelMetrics SummarizeLabel(const Scenario& scenario, const Observations& observ
   label.refusal_excess_ms = Summarize(observations, [](const Observation& entry) {
     return entry.refusal_ms >= 0 ? Value(entry.refusal_ms - entry.sample.rtt_ms) : std::nullopt;
   });
+  label.accepted_floor_ratio = Summarize(observations, [](const Observation& entry) {
+    return entry.refusal_ms < 0 ? Value(entry.GetFloorRatio()) : std::nullopt;
+  });
   const auto summarize_by_loss = [&](bool lost_packet) {
     return Summarize(observations, [&](const Observation& entry) {
       return tracks_packet_loss && entry.sample.lost_packet == lost_packet

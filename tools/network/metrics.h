@@ -49,7 +49,8 @@ struct LabelMetrics {
   // T / R of requests that lost no packet, and of the others. Empty unless losses were tracked.
   Percentiles lossless_rtt_ratio;
   Percentiles lossy_rtt_ratio;
-  Percentiles refusal_excess_ms;  // Time to the refusal - R.
+  Percentiles refusal_excess_ms;     // Time to the refusal - R.
+  Percentiles accepted_floor_ratio;  // Of the requests that were not refused.
   std::vector<GroupMetrics> bands;
   GroupMetrics worst_client;
 };

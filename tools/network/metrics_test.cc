@@ -93,6 +93,8 @@ TEST(MetricsTest, FloorIsBestRoutePlusSerializationAndFailuresAreInfinite) {
   metrics = ComputeMetrics(scenario, plan, results);
   EXPECT_EQ(metrics.labels.at(0).failed_count, 2);
   EXPECT_NEAR(metrics.labels.at(0).refusal_excess_ms.max, 56, 1e-4);
+  EXPECT_EQ(metrics.labels.at(0).accepted_floor_ratio.count,
+            metrics.labels.at(0).floor_ratio.count - 1);
   EXPECT_TRUE(FormatTextReport(metrics).ends_with(
       "headline inf goodput_ratio 0.000 lowest_share 0.00 slowest_ms inf failed 2 corrupt 0\n"));
   EXPECT_NE(FormatJsonReport(metrics).find("\"headline\":null"), std::string::npos);

@@ -20,8 +20,9 @@ std::string FormatLabel(const LabelMetrics& label) {
       label.excess_ms.p95, format_p99(label.rtt_ratio), format_p99(label.lossless_rtt_ratio),
       format_p99(label.lossy_rtt_ratio));
   if (label.refused_count > 0) {
-    text += fmt::format("  refused {}, the slowest at R + {:.1f} ms\n", label.refused_count,
-                        label.refusal_excess_ms.max);
+    text += fmt::format(
+        "  refused {}, the slowest at R + {:.1f} ms; p99 T/floor of the others {}\n",
+        label.refused_count, label.refusal_excess_ms.max, format_p99(label.accepted_floor_ratio));
   }
   if (label.time_ms.count >= kMinBandedCount) {
     text += "  p99 T/floor:";
