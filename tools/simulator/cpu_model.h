@@ -35,7 +35,7 @@ class CpuModel {
   }
   // Runs `work` within RunWork(), and charges only the event loop's part of it.
   template <typename Work>
-  void RunBackgroundWork(Work work) {
+  void RunBackgroundWork(const Work& work) {
     const uint64_t operation_count = GetKeyOperationCount();
     work();
     GetKeyOperationCount() = operation_count;
