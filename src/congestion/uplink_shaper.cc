@@ -20,8 +20,12 @@ constexpr double kMinDebtLimit = 48 * 1024;
 // at 200 Mbit/s, unless a queue stands. Packets that leave together share a system call and an
 // acknowledgment.
 constexpr Duration kMaxTurnDebt = 500us;
-// Keeps bulk streams from stalling while interactive traffic fills the uplink.
+// While interactive traffic fills the uplink, each waiting link still sends a bulk packet per
+// interval, within these fractions of the uplink. One that has just sent a turn of six packets then
+// waits 1.8 s.
+constexpr Duration kReservedPacketInterval = 300ms;
 constexpr double kMinBulkFraction = 0.02;
+constexpr double kMaxBulkFraction = 0.1;
 // More loss than this on all links together is overflow of the uplink's own buffer.
 constexpr double kMaxRandomLoss = 0.08;
 
@@ -42,6 +46,14 @@ void UplinkShaper::Refill(Instant now) {
                   : Bandwidth::Unlimited();
   budget_.Refill(now, limit, limit.GetBytesIn(GetPacingCredit(runtime_)));
   budget_.LimitDebt(is_shared_ ? std::max(kMinDebtLimit, limit.GetBytesIn(kMaxDebtDuration)) : 0);
+
+  const Bandwidth capacity = estimator_.GetLimit(0);
+  const Bandwidth reserved_rate =
+      std::clamp(Bandwidth::FromBytes(static_cast<double>(waiting_link_count_) * kFullPacketSize,
+                                      kReservedPacketInterval),
+                 capacity * kMinBulkFraction, capacity * kMaxBulkFraction);
+  reserved_bulk_budget_.Refill(now, reserved_rate,
+                               reserved_rate.GetBytesIn(GetPacingCredit(runtime_)));
 }
 
 Instant UplinkShaper::GetReleaseTime(Instant now, Lane lane) {
@@ -52,9 +64,8 @@ Instant UplinkShaper::GetReleaseTime(Instant now, Lane lane) {
   }
   Instant release_time = interactive_.GetReleaseTime();
   if (lane == Lane::kBulk) {
-    const Bandwidth min_rate = estimator_.GetLimit(0) * kMinBulkFraction;
     release_time = std::min(std::max(release_time, budget_.GetReleaseTime()),
-                            last_bulk_time_ + min_rate.GetTransferTime(kFullPacketSize));
+                            reserved_bulk_budget_.GetReleaseTime());
   }
   if (release_time <= now) {
     return now;
@@ -79,6 +90,8 @@ void UplinkShaper::HandlePacketSent(Instant now, uint32_t link, Lane lane, size_
   budget_.Consume(byte_count);
   if (lane == Lane::kBulk) {
     last_bulk_time_ = now;
+    reserved_bulk_budget_.Consume(byte_count);
+    reserved_bulk_budget_.LimitDebt(kFullPacketSize);
   } else {
     interactive_.HandlePacketSent(now, lane, size);
   }

@@ -18,6 +18,8 @@ class UplinkShaper {
   UplinkShaper(const Runtime& runtime, bool is_enabled)
       : runtime_(runtime), is_enabled_(is_enabled) {}
 
+  // The number of links whose bulk waits for the shaper.
+  void SetWaitingLinkCount(size_t count) { waiting_link_count_ = count; }
   // Call only if `lane` has a packet to send. A result that is not after `now` means "send".
   Instant GetReleaseTime(Instant now, Lane lane);
   // Whether a link that has just sent a packet of `lane` may send another.
@@ -76,6 +78,9 @@ class UplinkShaper {
   bool is_enabled_;
   CapacityEstimator estimator_;
   TokenBucket budget_;
+  // Releases bulk whatever the other lanes have used.
+  TokenBucket reserved_bulk_budget_;
+  size_t waiting_link_count_ = 0;
   InteractiveShaper interactive_;
   RateMeter send_rate_{1s};
   RateMeter fair_rate_{1s};

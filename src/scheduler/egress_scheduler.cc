@@ -109,6 +109,7 @@ size_t EgressPort::ServeSource(LaneQueue& queue) {
 
 void EgressScheduler::SendPackets() {
   resume_timer_.Cancel();
+  shaper_.SetWaitingLinkCount(ready_ports_[GetIndex(Lane::kBulk)].GetSize());
   PacketCounts packet_counts{};
   while (const std::optional<Lane> lane = SelectLane(packet_counts)) {
     packet_counts[GetIndex(*lane)] += ServePort(ready_ports_[GetIndex(*lane)].GetFront());

@@ -23,6 +23,7 @@ template <typename Item>
 class FairQueue {
  public:
   bool IsEmpty() const { return items_.empty(); }
+  size_t GetSize() const { return items_.size(); }
   Item& GetFront() { return static_cast<Item&>(*items_.begin()); }
 
   // `item` must not be queued.
@@ -42,7 +43,7 @@ class FairQueue {
   }
 
  private:
-  boost::intrusive::multiset<FairQueueItem, boost::intrusive::constant_time_size<false>> items_;
+  boost::intrusive::multiset<FairQueueItem> items_;
   double virtual_time_ = 0;
 };
 

@@ -67,6 +67,21 @@ TEST(ScaleTest, SlowPullsShareOneAcknowledgmentAmongSeveralPackets) {
   EXPECT_GE(runner.Run().bulk.goodput_ratio, 0.88);
 }
 
+// Each pull's share is that at the busiest office, and the lookups ask for twice the uplink.
+TEST(ScaleTest, InteractiveOverloadStallsNoneOfManyPulls) {
+  const Scenario scenario = MakeTestScenario(
+      FormatStudio(160, 1, 60) + FormatTraffic("bulk", "home-*", "office-*", "start_s = [0, 3]") +
+          FormatTraffic("interactive", "home-*", "office-*",
+                        "rate_per_s = 9\nrequest_bytes = 200\nresponse_bytes = 10000\nstart_s = 7"),
+      "settle_s = 4\nduration_s = 15\nwarmup_s = 6");
+  const Metrics metrics = RunLargeMesh(scenario, {}).metrics;
+
+  SCOPED_TRACE(FormatTextReport(metrics));
+  EXPECT_GT(metrics.labels.at(0).failed_count, 1000);
+  EXPECT_EQ(metrics.bulk.failed_count, 0);
+  EXPECT_LT(metrics.bulk.longest_stall_ms, 3000);
+}
+
 // The first pulls try a home as a second route, and drop it.
 TEST(ScaleTest, PullRegainsItsShareAfterATrialOfAnotherRoute) {
   const Scenario scenario = MakeTestScenario(
