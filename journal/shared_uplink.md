@@ -116,6 +116,21 @@ Percent of the uplink in `all_pull` with 6,040 daemons, at c4829d9. Request payl
 | The median office | 82.0 | 6.8 | 5.3 | 2.0 | 0.3 | 0.9 | 0.4 | 1.3 | 0.8 |
 | The busiest | 49.0 | 31.3 | 3.3 | 9.0 | 2.4 | 2.4 | 1.2 | 1.5 | 0.1 |
 
+## Pulls during an interactive overload
+
+Bulk kept a fixed 2% of the uplink. With 534 pulls that is a packet each in 1.6 s, and fair queueing
+makes a link that has just sent three packets wait three such rounds. Simulated, with lookups at twice
+the uplink for 8 s, four seeds:
+
+| Reserve | Longest stall | Slowest refusal, beyond the round trip | p99 of admitted lookups, onset included |
+|---|---|---|---|
+| 2% | 4.0 to 6.6 s | 189 to 444 ms | 4.7 to 8.1 |
+| A packet per waiting link in 300 ms, within 2 to 10% (chosen) | 1.3 to 1.7 s | 236 to 350 ms | 5.2 to 8.9 |
+
+Serving the reserve in round robin would need only a third of it, but would ignore weights; it was not
+built. The cap of 10% holds about 1,000 pulls per 200 Mbit/s under 3 s, by calculation. The reserve
+counts links, so many streams of one session share one link's part.
+
 ## Half a share
 
 With Jain's index at 0.99, a few pulls still got 0.30 to 0.49 of their share. The first reading of a trace, that they kept a home
