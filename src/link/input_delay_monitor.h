@@ -26,6 +26,7 @@ class InputDelayMonitor {
     }
   }
 
+  Duration GetLatestDelay() const { return latest_delay_; }
   bool IsOverloaded(Instant now) const { return now < overload_end_; }
   // The overload has lasted, and the latest datagram waited long, so new work should be refused.
   bool ShouldShedLoad(Instant now) const {

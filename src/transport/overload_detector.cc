@@ -47,9 +47,11 @@ bool OverloadDetector::AdmitStream(Instant now, const Sample& sample) {
   return true;
 }
 
-bool OverloadDetector::IsDraining(uint64_t queued_bytes) const {
-  return limiter_.IsDraining() && GetCapacity().GetTransferTime(static_cast<double>(queued_bytes)) >
-                                      AdmissionLimiter::GetPeriod(previous_.rtt);
+bool OverloadDetector::IsDraining(Instant now, uint64_t queued_bytes) const {
+  // Only a new stream ends the limiter's draining, so without one a later backlog is unrelated.
+  return limiter_.IsDraining() && now - limiter_.GetLastQueueTime() < kMaxWait &&
+         GetCapacity().GetTransferTime(static_cast<double>(queued_bytes)) >
+             AdmissionLimiter::GetPeriod(previous_.rtt);
 }
 
 bool OverloadDetector::IsCongested(Instant now, uint64_t queued_bytes) const {

@@ -29,7 +29,7 @@ class OverloadDetector {
   bool AdmitStream(Instant now, const Sample& sample);
   bool IsOverloaded(Instant now) const { return limiter_.IsOverloaded(now); }
   // The overload has left a queue that outlasts a round trip, during which every stream is refused.
-  bool IsDraining(uint64_t queued_bytes) const;
+  bool IsDraining(Instant now, uint64_t queued_bytes) const;
   // The payload rate that the bottleneck has carried.
   Bandwidth GetCapacity() const { return limiter_.GetCapacity(); }
   // Demand fills a queue, so redundancy would only add to the wait.

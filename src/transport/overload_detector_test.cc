@@ -129,6 +129,13 @@ TEST_F(OverloadDetectorTest, OverloadEndsWhenCapacityReturns) {
   EXPECT_EQ(CountRefusals(10s, 12ms), 0);
 }
 
+TEST_F(OverloadDetectorTest, OnlyBacklogOfTheOverloadItselfIsDraining) {
+  ASSERT_GT(CountRefusals(500ms, 2ms), 0);
+  EXPECT_TRUE(detector_.IsDraining(now_, load_.backlog_bytes));
+  EXPECT_FALSE(detector_.IsDraining(now_, kReplySize));
+  EXPECT_FALSE(detector_.IsDraining(now_ + 10s, load_.backlog_bytes));
+}
+
 TEST_F(OverloadDetectorTest, FirstStreamAfterPauseIsAdmitted) {
   ASSERT_GT(CountRefusals(2s, 4ms), 0);
   CountRefusals(2s, 1h);

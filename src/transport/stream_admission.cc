@@ -88,7 +88,12 @@ std::optional<Bottleneck> NodeAdmission::FindBottleneck(double offered_count) {
   UplinkShaper& uplink = context_.uplink;
   const Duration delay = uplink.GetInteractiveShaper(now).GetQueueDelay(now);
   const Duration rtt = std::max(uplink.GetFeedbackAge() - delay, Duration());
-  return detector_.AdmitStream(now, {load_, GetQueuedBytes(), delay, rtt, offered_count})
+  // The limit must not grow until the CPU is the bottleneck. A reply waits for it about as long as
+  // the request has, hence twice.
+  const Duration cpu_delay =
+      detector_.IsOverloaded(now) ? 2 * context_.input_delay.GetLatestDelay() : Duration();
+  return detector_.AdmitStream(now,
+                               {load_, GetQueuedBytes(), delay + cpu_delay, rtt, offered_count})
              ? std::nullopt
              : std::optional(Bottleneck::kUplink);
 }
@@ -130,7 +135,7 @@ void SessionAdmission::WriteFrame(const StreamMultiplexer::OpenCounts& counts,
         throttle_.HasRecentRefusal(GetNow())) {
       WriteDemandFrame({counts.total_count, throttle_.GetRefusalCount()}, writer);
     }
-  } else if (detector_.IsDraining(load_.backlog_bytes)) {
+  } else if (detector_.IsDraining(GetNow(), load_.backlog_bytes)) {
     // Every stream would be refused, behind a route that the backlog keeps full.
     WriteOpenLimitFrame(MakeRouteLimit(), writer);
   } else if (const std::optional<OpenLimitFrame> limit = node_.GetOpenLimit()) {

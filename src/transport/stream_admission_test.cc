@@ -7,6 +7,16 @@
 namespace vantage {
 namespace {
 
+// Returns the admission frame of `sender`, beside an acknowledgment.
+PacketFrames BuildFrames(const SessionAdmission& sender) {
+  Bytes plaintext;
+  ByteWriter writer(plaintext);
+  sender.WriteFrame({}, writer);
+  PacketFrames frames{.acks = {AckFrame()}};
+  EXPECT_TRUE(ParsePacketFrames(plaintext, 0, frames));
+  return frames;
+}
+
 class StreamAdmissionTest : public testing::Test, public TestNetwork {
  protected:
   TestNode& node = StartNode(authority.CreateIdentity("office", Role::kOffice), 1);
@@ -22,16 +32,6 @@ class CpuOverloadTest : public StreamAdmissionTest {
     int remote_count = 0;
   };
 
-  // Passes the admission frame of `sender` to `receiver`, beside an acknowledgment.
-  static void SendFrame(const SessionAdmission& sender, SessionAdmission& receiver) {
-    Bytes plaintext;
-    ByteWriter writer(plaintext);
-    sender.WriteFrame({}, writer);
-    PacketFrames frames{.acks = {AckFrame()}};
-    ASSERT_TRUE(ParsePacketFrames(plaintext, 0, frames));
-    receiver.HandleFrames(Lane::kUrgent, frames);
-  }
-
   Refusals OfferStreamsForOneSecond(Duration interval) {
     Refusals refusals;
     for (Duration elapsed{}; elapsed < 1s; elapsed += interval) {
@@ -42,9 +42,9 @@ class CpuOverloadTest : public StreamAdmissionTest {
         local_error = result.error();
         continue;
       }
-      SendFrame(opener, session);
+      session.HandleFrames(Lane::kUrgent, BuildFrames(opener));
       refusals.remote_count += session.AdmitStream({}, 0ms, 40ms) ? 0 : 1;
-      SendFrame(session, opener);
+      opener.HandleFrames(Lane::kUrgent, BuildFrames(session));
     }
     return refusals;
   }
@@ -83,6 +83,19 @@ TEST_F(StreamAdmissionTest, StandingSocketQueueRefusesUntilItIsShort) {
 
   node.context.input_delay.AddDatagram(runtime.GetNow(), runtime.GetNow());
   EXPECT_TRUE(session.AdmitStream({}, 0ms, 40ms));
+}
+
+TEST_F(StreamAdmissionTest, OpenerIsToldToRefuseWhileItsRouteDrains) {
+  for (uint64_t index = 1; index <= 50; ++index) {
+    RunFor(10ms);
+    session.AddSentBytes(10'000);
+    session.SetBacklog(index * 10'000);
+    const bool is_admitted = session.AdmitStream({}, 0ms, 40ms).has_value();
+    EXPECT_EQ(BuildFrames(session).open_limit.has_value(), !is_admitted);
+  }
+  EXPECT_EQ(BuildFrames(session).open_limit.value().open_fraction, 0);
+  session.SetBacklog(10'000);
+  EXPECT_FALSE(BuildFrames(session).open_limit);
 }
 
 TEST_F(StreamAdmissionTest, WaitIsReportedOnceBacklogHasLasted) {
