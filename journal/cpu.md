@@ -112,7 +112,10 @@ The rate controller is not the limit on loopback: an endpoint runs at 0.93-0.99 
   its allocations. The gain was within the noise: 6.5-6.6 Gbit/s per core before, 6.2-6.9 after.
 - It still copies each packet into and out of its queue. All of `memmove`, the link tag's input
   included, is 3.7% of its profile. Avoiding it means pinning a 64 KB receive buffer for each queued
-  packet, and keeping the copy for when those run out, so it was not built.
+  packet, and keeping the copy for when those run out. We timed the best case in a loop of
+  `sendmsg()` and `recv()` with GSO, three rounds each: two `iovec`s per packet instead of the two
+  copies take 1,353 ns against 1,360 in batches of 4, and 248 against 274 in batches of 40. That is at
+  most 1.4% of a relay's 1,950 ns per packet, so it was not built.
 
 ## One large office
 
@@ -159,6 +162,106 @@ sessions, 1,060 lookups, 530 inputs and 534 slow pulls, simulated:
 | Link-time optimization | Relay 6.0-7.1 against 6.2-6.9 Gbit/s per core, sender 3.0-3.6 against 2.8-3.2: within the noise, for a longer build. Dropped |
 | Huge pages for the heap (`glibc.malloc.hugetlb=1`) | No measurable gain, in one run on a noisy host |
 
-The cost per datagram has therefore not fallen. What is left: a slow pull is acknowledged after almost
-every packet, and thinning that needs longer report and health timeouts for slow links. The periodic
-walks over all links and `vantage status` each stall the loop for milliseconds.
+## A local model of the busiest office
+
+At full scale the busiest offices refused 400 to 2,300 streams at the start of every run, and each
+attempt cost 5 to 20 core-hours. So we linked the simulator, with real cryptography, to a TUN device:
+three threads run the 6,000 homes of `studio/busiest_office` in real time, a fourth runs the office's
+access link, and the office is a real daemon with a TCP server. A run takes 40 s, with a ramp of 12 s
+and two idle streams per home. It reproduced the cluster: 41,000 datagrams a second at 21 us, and
+refusals from 0.8 s on. The program is not in the repository. Its homes do not relay, and have their
+links before the load starts. Its goodput ratios count 2 s after the pulls have stopped.
+
+| Share of the loop at the start | % |
+|---|---|
+| The core, `malloc` and `memmove`; no function above 2.3% | 50 |
+| The ciphers | 7 |
+| TCP to the service: `connect` 7, `recv` 4, `send` 3, `shutdown` 2 | 17 |
+| `sendmmsg` 8, `recvmmsg` 3 | 11 |
+| `epoll_wait`, `timerfd_settime`, `epoll_ctl`, `close` and interrupts | 15 |
+
+With hot caches a sender needs 2.5 us of user time per packet, against 12 us here. With every system
+call on other threads and no cache miss, that is the roofline: 400,000 datagrams a second.
+
+### What caused the refusals
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The descriptor table | In a process with two threads, `socket()` waits for an RCU grace period whenever the table doubles. A test program blocked for 13-36 ms at each of 256, 512, ..., 16,384 descriptors, and 20 ms of input delay is the threshold for refusals. No CPU profile shows this | Allocated before the first thread starts |
+| Handshakes | 900 sessions a second with their links take 40% of the loop | Bursts run on up to three threads |
+
+The two were measured only together with the other changes below.
+
+A handshake that runs in the background holds its packets. The thread computes only what does not
+depend on the node's state. The setup key, revocation, expiry and the table of accepted setups are
+checked on the loop afterwards, so the result is that of a packet that arrived later, and P3 needs no
+new argument. The first 50 a second run at once, which keeps two wake-ups out of a cold request.
+
+The budget was one rate for all handshakes. Raising it would have let a flood take three cores, so an
+attempt still costs a whole unit and a success gets nine tenths back. Caching the static-static
+secret (one operation of seven) and OpenSSL's X25519 (37 us for 44) were not built: they would only
+relieve the threads.
+
+A restart under load showed two more limits. Signed rejections were charged like signature checks,
+four times their cost, and 13,874 handshakes were refused; now none is. And the thread that connects
+to services made a burst of 5,000 held streams exceed the limit of pending connections, so beyond 256
+the loop connects too. That lone office still refused 1,600 requests for its uplink when it released
+3 s of held streams.
+
+### Results
+
+Alternated on an idle machine, three runs each (nine of the old build at load 2). The new build also
+has a tenth fewer datagrams for the same load, from changes to the protocol.
+
+| Load | Build | Failed | Headline | Datagrams per second | Loop, us per datagram |
+|---|---|---|---|---|---|
+| 1, with two status calls a second | Old | 653-1,448 | 1.35-1.42 | 44,000 | 19.7-20.6 |
+| | New | 0 | 1.08-1.10 | 41,000 | 18.5-20.2 |
+| 1, ramp of 4 s | Old | 8,979-10,087 | 1.49-2.15 | 42,000-47,000 | 18.7-20.3 |
+| | New | 0 | 1.09-1.12 | 44,000 | 17.7-18.2 |
+| 2 | Old | 503-1,724 | 1.28 to infinite | 77,000-84,000 | 11.9-13.0 |
+| | New | 0 | 1.12-1.15 | 74,000 | 12.9-13.0 |
+| 3 | Old | 1,801-11,057 | 2.96 to infinite, at a goodput ratio of 0.18-0.42 | 83,000-98,000 | 10.2-12.0 |
+| | New | 0 | 1.40-4.01, at 0.57-0.68 | 104,000-108,000 | 9.2-9.6 |
+
+We aimed to halve the time per datagram and gained about a tenth. The wrong guess was that 20 us at
+90% load meant a limit near 50,000 a second. A loop that has time to spare spends it on short turns
+and wake-ups, and the old one also got down to 10-12 us once it was saturated. What it lacked was
+freedom from stalls. The bottleneck is now the core's own time, 68% of the loop at load 1.6, spread
+over hundreds of functions; TCP calls are 17%, `recvmmsg` 6% and waking the other threads 5%.
+
+| Change, by itself | Result |
+|---|---|
+| `sendmmsg` on a thread while the loop is busy | Kept. At load 1.6 the headline is 1.12-1.15, against 1.42-1.74 with a call per peer on the loop. It costs 0.25 cores more in all |
+| `connect` on a thread | Kept. Takes 7% of the profile off the loop; not timed alone |
+| Prefetching a packet's link and circuit, a second heap for distant timers, plain epoll | Kept. Together 10% fewer samples in the core, in one pair of runs on a busy machine |
+| Timers of a busy loop rounded up to 200 us | Kept. `timerfd_settime` was 4.5% of the profile at load 1; not timed alone |
+| The status report in steps | Kept. With two calls a second the old headline was 1.35-1.42, against 1.09-1.10 in an earlier series without; the new one is the same in both |
+| More prefetching (timers, streams, the send path), small vectors, a hash map of peers | 12.8-13.0 us against 12.9-13.0. Dropped |
+| Link-time optimization on top of that | 12.5-12.9 us. Dropped again |
+| Huge pages for the heap | 14% fewer samples in the core, but the first touch of a page blocks for 7 ms when the hypervisor has to back it. Dropped |
+| At least 300 or 600 us between the turns of a busy loop | 14.5-14.9 and 13.9-14.2 us against 15.8-17.5, for 0.5 to 1 ms more per request and no more capacity. Dropped |
+
+## Many daemons on few cores
+
+`herd` gave 2 to 13 on four to eight cores, and we blamed the homes' wake-ups: 300 a second at 90 us.
+But six cores were 40% idle, and the office had waited 6.5 s in the run queue for 3.9 s of CPU. The
+emulator's real-time thread wakes and preempts the daemons that send, and they stayed queued on its
+core. Their packets then left after their timestamps, which receivers took for a queue.
+
+| Cores | Emulator unpinned | On a core of its own |
+|---|---|---|
+| 4 | 4.2-13.4 at 0.43-0.50 | 1.8-2.8 at 0.68-0.83 |
+| 6 | 3.0-13.6 at 0.45-0.57 | 1.22 at 0.88, in all three runs |
+
+These are runs of 26 s on an idle machine. One full run on six cores of a busy one gave 1.62 at 0.80.
+`nice -20` in place of the real-time priority raised the timing error to 11 ms.
+
+A loop that is not busy now also sends each peer's burst at once and reads the clock again, so a
+preemption falls between bursts. On four cores that alone moved the headline from 2.3-3.1 to 1.8-2.8,
+and on eight unpinned ones the goodput ratio from 0.57-0.74 to 0.69-0.72, which is weak evidence.
+`bufferbloat` is unchanged at 1.11.
+
+A home's cost hardly changed: 0.022 to 0.032 cores here, in the old build and the new. Of all daemons' time, half
+is user code, and no system call exceeds a sixth. Fewer wake-ups need fewer
+acknowledgments and reports.

@@ -11,8 +11,8 @@ timers good to tens of microseconds. A socket with a bulk backlog must not delay
 |---|---|
 | Asio's asynchronous reads and writes, with a "poll the core" handler posted after each | Rejected on paper. A pending read pins a buffer per idle connection, and `poll()` never returns while a socket stays readable |
 | Asio's `steady_timer` | Rejected on paper: it uses `CLOCK_MONOTONIC`, which stops during suspend |
-| Plain epoll | Not built. It would save one `epoll_wait` and one `epoll_ctl` per wake-up, but signals, the thread pool and the HTTP server would need code of their own |
-| **Asio for readiness only.** Handlers queue events; a turn then runs them, polls the core and flushes the socket. One `timerfd` on `CLOCK_BOOTTIME` | Chosen. Waits are one-shot, so bounding a socket's work is just returning and waiting again |
+| Asio for readiness only. Handlers queue events; a turn then runs them, polls the core and flushes the socket. One `timerfd` on `CLOCK_BOOTTIME` | The first version. Waits are one-shot, so bounding a socket's work is just returning and waiting again. A busy office made 8,900 `epoll_ctl`, 8,300 `epoll_wait` and 2,200 `ioctl` calls a second |
+| **Plain epoll**, with the same waits. The kernel learns of changed waits when a turn ends | Chosen. One `epoll_wait` per turn, and no `epoll_ctl` for a repeated wait. Signals use a `signalfd`, and the HTTP server has a thread. [cpu.md](cpu.md#a-local-model-of-the-busiest-office) has the measurements |
 
 ## Measurements
 
@@ -28,6 +28,13 @@ Two daemons on loopback in a VM, one run each, with the first version of the loo
 Wrong guess: that Asio's extra system calls would matter. In a profile of a 50 Mbit/s pull the
 receiving daemon woke 2,900 times a second. It spent 43% of its time in `send()` to the application,
 half of that in waking it, and 23% in `epoll_wait`, nearly all of it in the scheduler.
+
+## Other threads
+
+The loop passes work to threads only while it uses half a core, because a wake-up costs a lightly
+loaded node more than the work. It measures its CPU time and not its time awake, which also grows on
+a machine that has no core to give the other thread. Once one batch of datagrams is queued, later ones
+follow it, since a link reports reordering as loss.
 
 ## Receive timestamps
 
