@@ -33,6 +33,8 @@ constexpr Duration kMinStandingTime = 85ms;
 constexpr double kMinFloodBytes = 80'000;
 // The deepest FIFO of a modem.
 constexpr Duration kMaxPause = 2s;
+// A longer pause probably ends early. Counting all of it would then hide the backlog's growth.
+constexpr Duration kUsualBufferDepth = 300ms;
 // The queue that growth builds before feedback shows that it has passed the capacity.
 constexpr Duration kGrowthQueue = 4ms;
 // Slow growth uses up the headroom of a correct measurement within this many feedback loops.
@@ -88,7 +90,10 @@ void InteractiveShaper::HandlePacketSent(Instant now, Lane lane, size_t size) {
 }
 
 uint64_t InteractiveShaper::GetFifoBytes() const {
-  return static_cast<uint64_t>(-budget_.GetTokens());
+  const Duration uncertain_time = std::max(
+      pause_end_time_ - std::max(refill_time_, pause_start_time_ + kUsualBufferDepth), Duration());
+  return static_cast<uint64_t>(
+      std::max(0.0, -budget_.GetTokens() - rate_.GetBytesIn(uncertain_time)));
 }
 
 Bandwidth InteractiveShaper::GetMeasuredLimit(Instant now) const {

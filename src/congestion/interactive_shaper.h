@@ -32,7 +32,7 @@ class InteractiveShaper {
   void HandleFeedback(Instant now, const SampledLink& link, const PacketFeedback& feedback,
                       Duration loop_delay);
 
-  // The bytes that have been sent ahead of the rate, or that a pause drains.
+  // The bytes that have been sent ahead of the rate, or that a pause is likely to drain.
   uint64_t GetFifoBytes() const;
   // The rate that a recent flood has shown, which bounds bulk too.
   Bandwidth GetMeasuredLimit(Instant now) const;
