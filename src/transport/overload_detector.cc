@@ -1,5 +1,7 @@
 #include "transport/overload_detector.h"
 
+#include <algorithm>
+
 #include "transport/overload_thresholds.h"
 
 namespace vantage {
@@ -17,6 +19,8 @@ constexpr Duration kMinBusyTime = 3s;
 constexpr Duration kOverflowMemory = 5s;
 // A queue that drains this much faster than before shows that the earlier rate is obsolete.
 constexpr double kRecoveryRatio = 4;
+// Openers send this many times the streams that fit, so that pacing finds one when it has room.
+constexpr double kOpenMargin = 1.5;
 
 }  // namespace
 
@@ -47,11 +51,16 @@ bool OverloadDetector::AdmitStream(Instant now, const Sample& sample) {
   return true;
 }
 
-bool OverloadDetector::IsDraining(Instant now, uint64_t queued_bytes) const {
+double OverloadDetector::GetOpenFraction(Instant now, uint64_t queued_bytes) const {
+  if (!limiter_.IsDraining()) {
+    return IsOverloaded(now) ? std::min(1.0, kOpenMargin * limiter_.GetAdmissibleFraction()) : 1;
+  }
   // Only a new stream ends the limiter's draining, so without one a later backlog is unrelated.
-  return limiter_.IsDraining() && now - limiter_.GetLastQueueTime() < kMaxWait &&
-         GetCapacity().GetTransferTime(static_cast<double>(queued_bytes)) >
-             AdmissionLimiter::GetPeriod(previous_.rtt);
+  const bool outlasts_round_trip =
+      now - limiter_.GetLastQueueTime() < kMaxWait &&
+      GetCapacity().GetTransferTime(static_cast<double>(queued_bytes)) >
+          AdmissionLimiter::GetPeriod(previous_.rtt);
+  return outlasts_round_trip ? 0 : 1;
 }
 
 bool OverloadDetector::IsCongested(Instant now, uint64_t queued_bytes) const {

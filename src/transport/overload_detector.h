@@ -28,8 +28,9 @@ class OverloadDetector {
   // Call once for each new stream. Returns false to refuse it.
   bool AdmitStream(Instant now, const Sample& sample);
   bool IsOverloaded(Instant now) const { return limiter_.IsOverloaded(now); }
-  // The overload has left a queue that outlasts a round trip, during which every stream is refused.
-  bool IsDraining(Instant now, uint64_t queued_bytes) const;
+  // The fraction of its streams that an opener should send, so that it refuses most of the excess
+  // itself. It is 1 without an overload.
+  double GetOpenFraction(Instant now, uint64_t queued_bytes) const;
   // The payload rate that the bottleneck has carried.
   Bandwidth GetCapacity() const { return limiter_.GetCapacity(); }
   // Demand fills a queue, so redundancy would only add to the wait.

@@ -129,11 +129,13 @@ TEST_F(OverloadDetectorTest, OverloadEndsWhenCapacityReturns) {
   EXPECT_EQ(CountRefusals(10s, 12ms), 0);
 }
 
-TEST_F(OverloadDetectorTest, OnlyBacklogOfTheOverloadItselfIsDraining) {
+TEST_F(OverloadDetectorTest, OpenerShouldSendNothingWhileBacklogDrainsAndThenAPart) {
   ASSERT_GT(CountRefusals(500ms, 2ms), 0);
-  EXPECT_TRUE(detector_.IsDraining(now_, load_.backlog_bytes));
-  EXPECT_FALSE(detector_.IsDraining(now_, kReplySize));
-  EXPECT_FALSE(detector_.IsDraining(now_ + 10s, load_.backlog_bytes));
+  EXPECT_EQ(detector_.GetOpenFraction(now_, load_.backlog_bytes), 0);
+  EXPECT_EQ(detector_.GetOpenFraction(now_, kReplySize), 1);
+  EXPECT_EQ(detector_.GetOpenFraction(now_ + 10s, load_.backlog_bytes), 1);
+  CountRefusals(4s, 2ms);
+  EXPECT_NEAR(detector_.GetOpenFraction(now_, 0), 0.4, 0.1);
 }
 
 TEST_F(OverloadDetectorTest, FirstStreamAfterPauseIsAdmitted) {

@@ -135,17 +135,19 @@ void SessionAdmission::WriteFrame(const StreamMultiplexer::OpenCounts& counts,
         throttle_.HasRecentRefusal(GetNow())) {
       WriteDemandFrame({counts.total_count, throttle_.GetRefusalCount()}, writer);
     }
-  } else if (detector_.IsDraining(GetNow(), load_.backlog_bytes)) {
-    // Every stream would be refused, behind a route that the backlog keeps full.
-    WriteOpenLimitFrame(MakeRouteLimit(), writer);
-  } else if (const std::optional<OpenLimitFrame> limit = node_.GetOpenLimit()) {
-    WriteOpenLimitFrame(*limit, writer);
+    return;
+  }
+  const double route_fraction = detector_.GetOpenFraction(GetNow(), load_.backlog_bytes);
+  const std::optional<OpenLimitFrame> node_limit = node_.GetOpenLimit();
+  if (route_fraction < node_limit.value_or(OpenLimitFrame()).open_fraction) {
+    WriteOpenLimitFrame(MakeRouteLimit(route_fraction), writer);
+  } else if (node_limit) {
+    WriteOpenLimitFrame(*node_limit, writer);
   }
 }
 
-OpenLimitFrame SessionAdmission::MakeRouteLimit() const {
-  return {
-      .open_fraction = 0, .bottleneck = Bottleneck::kRoute, .capacity = detector_.GetCapacity()};
+OpenLimitFrame SessionAdmission::MakeRouteLimit(double open_fraction) const {
+  return {open_fraction, Bottleneck::kRoute, detector_.GetCapacity()};
 }
 
 Result<> SessionAdmission::AdmitStream(const StreamMultiplexer::OpenCounts& counts,

@@ -80,7 +80,7 @@ class SessionAdmission {
 
  private:
   Instant GetNow() const { return node_.context_.runtime.GetNow(); }
-  OpenLimitFrame MakeRouteLimit() const;
+  OpenLimitFrame MakeRouteLimit(double open_fraction = 1) const;
 
   NodeAdmission& node_;
   bool is_opener_;

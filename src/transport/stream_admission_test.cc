@@ -25,7 +25,7 @@ class StreamAdmissionTest : public testing::Test, public TestNetwork {
 };
 
 // The office's CPU is overloaded throughout, and `opener` is the other end of `session`.
-class CpuOverloadTest : public StreamAdmissionTest {
+class OpenLimitTest : public StreamAdmissionTest {
  protected:
   struct Refusals {
     int local_count = 0;
@@ -55,7 +55,7 @@ class CpuOverloadTest : public StreamAdmissionTest {
   Error local_error;
 };
 
-TEST_F(CpuOverloadTest, OpenersMakeTheRefusalsBeyondOneThousandPerSecond) {
+TEST_F(OpenLimitTest, OpenersMakeTheRefusalsBeyondOneThousandPerSecond) {
   OfferStreamsForOneSecond(200us);
   OfferStreamsForOneSecond(200us);
   const Refusals refusals = OfferStreamsForOneSecond(200us);
@@ -66,7 +66,7 @@ TEST_F(CpuOverloadTest, OpenersMakeTheRefusalsBeyondOneThousandPerSecond) {
   EXPECT_FALSE(local_error.peer_may_have_data);
 }
 
-TEST_F(CpuOverloadTest, FewerRefusalsAddNoneAtOpeners) {
+TEST_F(OpenLimitTest, FewerRefusalsAddNoneAtOpeners) {
   EXPECT_EQ(OfferStreamsForOneSecond(1100us).local_count, 0);
   const Refusals refusals = OfferStreamsForOneSecond(1100us);
   EXPECT_GT(refusals.remote_count, 900);

@@ -22,6 +22,7 @@ struct Bottleneck {
   size_t server_count = 1;
   checker::Script script = kLookup;
   size_t pull_count = 0;
+  Duration packet_cost{};
   // Of the accepted requests' p99.
   double max_floor_ratio = 1.5;
 };
@@ -175,7 +176,7 @@ class InteractiveOverloadTest : public ::testing::TestWithParam<OverloadCase> {
   }
 
   const Bottleneck& bottleneck_ = std::get<Bottleneck>(GetParam());
-  FaultHarness harness_{bottleneck_.scenario};
+  FaultHarness harness_{bottleneck_.scenario, {.packet_cost = bottleneck_.packet_cost}};
   std::vector<NodeIndex> clients_;
   std::vector<NodeIndex> servers_;
   std::mt19937_64 random_{static_cast<uint64_t>(std::get<int>(GetParam()))};
@@ -197,6 +198,23 @@ TEST_P(SharedDownlinkOverloadTest, ExcessIsRefusedQuicklyUntilOverloadEnds) {
 TEST_P(SharedDownlinkOverloadTest, DemandThatFitsIsNotRefused) {
   ExpectNoRefusalOfDemandThatFits();
 }
+
+// The server's CPU serves 0.7 of its uplink's rate, and could not refuse all of the excess too.
+class CpuOverloadTest : public InteractiveOverloadTest {};
+
+TEST_P(CpuOverloadTest, ExcessIsRefusedQuicklyUntilOverloadEnds) {
+  ExpectQuickRefusals(0.1, 2s, 5s, /*onset=*/2s, /*min_utilization=*/1.0 / 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Servers, CpuOverloadTest,
+                         ::testing::Values(OverloadCase({.name = "Slow",
+                                                         .scenario = MakeTwoSiteScenario(19, 50, 1,
+                                                                                         100),
+                                                         .rate = Bandwidth::FromMbps(100),
+                                                         .packet_cost = 70us,
+                                                         .max_floor_ratio = 2},
+                                                        1)),
+                         GetCaseName);
 
 constexpr checker::Script kUpload = {.request_size = 10'000, .response_size = 200};
 
