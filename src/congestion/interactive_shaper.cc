@@ -175,7 +175,10 @@ void InteractiveShaper::HandleBusyWindow(Instant now, Duration loop_delay) {
           ? history_.ComputeFifoBytes(now, capacity * kFloodLoad) >
                 std::max(kMinFloodBytes, capacity.GetBytesIn(queue_delay_ / 2))
           : history_.ComputeFifoBytes(now, capacity * kFullLoad) > kMinFloodBytes;
-  if (!is_own_queue && now >= pause_end_time_) {
+  // What a flood has left in the FIFO stands while the backlog keeps the uplink full.
+  const bool is_remainder =
+      now - measurement_time_ < kHoldTime && blocked_until_ >= window_.start_time;
+  if (!is_own_queue && !is_remainder) {
     return;
   }
   measurement_time_ = now;
