@@ -16,6 +16,11 @@ class CompetingRate {
   // The part of a full link that Vantage keeps beside other programs' traffic.
   static constexpr double kMaxFraction = 0.56;
 
+  // The rate that a link may hold against other traffic: `fraction` of an access link's `capacity`.
+  static Bandwidth GetClaim(Bandwidth capacity, double fraction) {
+    return capacity * (capacity < kMinAccessRate ? kCoreFraction : fraction);
+  }
+
   void Start(Instant now, Bandwidth rate) {
     *this = {};
     rate_ = rate;
@@ -32,7 +37,7 @@ class CompetingRate {
       lowest_delay_ = {};
       rate_ *= 1 + (growth_per_second_ * std::min(0.2, ToSeconds(now - update_time_)));
     }
-    rate_ = std::min(rate_, capacity * kMaxFraction);
+    rate_ = std::min(rate_, GetClaim(capacity, kMaxFraction));
     update_time_ = now;
   }
 
@@ -46,6 +51,10 @@ class CompetingRate {
   Bandwidth GetRate() const { return rate_; }
 
  private:
+  // A bottleneck this far below the slowest supported access link is in the core, where the other
+  // traffic is often that of more Vantage links. Up to six of them then let its queue drain.
+  static constexpr Bandwidth kMinAccessRate = Bandwidth::FromMbps(3);
+  static constexpr double kCoreFraction = 0.15;
   static constexpr double kOverflowFactor = 0.65;
   static constexpr double kInitialGrowthPerSecond = 1.5;
   static constexpr double kSteadyGrowthPerSecond = 0.5;

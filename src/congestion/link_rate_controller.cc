@@ -267,7 +267,8 @@ void LinkRateController::PreventStarvation(const PathSample& sample) {
             std::min(0.1, ToSeconds(sample.interval)) / ToSeconds(kStarvationTime));
   if (lasting_queue_delay_ > kMaxTargetDelay && WasDominant() &&
       smoothed_queue_delay_ < kMaxShortBufferDelay) {
-    share_ = std::max(share_, path_.mean_peak_rate.value_or(share_) * kStarvationFraction);
+    share_ = std::max(share_, CompetingRate::GetClaim(path_.mean_peak_rate.value_or(share_),
+                                                      kStarvationFraction));
   }
 }
 

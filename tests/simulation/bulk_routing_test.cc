@@ -135,6 +135,20 @@ TEST(BulkRoutingTest, RelayedPullInALargeMeshUsesFullPacketsWithinSeconds) {
   EXPECT_EQ(max_size, 1500);
 }
 
+// The links must not take each other for TCP, against which each would hold half of the path.
+TEST(BulkRoutingTest, PullsThatShareANarrowPathDoNotKeepItsQueueFull) {
+  const Scenario scenario = MakeTestScenario(
+      FormatNode("home", 20, 20, "buffer_ms = 100\ncount = 3") + FormatNode("office", 200, 200) +
+          FormatPath("home", "office", 400, "rate_mbit = 2\nbuffer_ms = 200\nloss_percent = 3") +
+          FormatTraffic("bulk", "home-*", "office", "start_s = [0, 4]") +
+          FormatTraffic("interactive", "home-*", "office",
+                        "rate_per_s = 5\nrequest_bytes = 200\nresponse_bytes = 100") +
+          FormatTraffic("interactive", "home-*", "office",
+                        "rate_per_s = 0.5\nrequest_bytes = 200\nresponse_bytes = 10000"),
+      kTiming);
+  EXPECT_LT(WorkloadRunner(scenario).Run().labels.at(0).excess_ms.p95, 100);
+}
+
 TEST(BulkRoutingTest, IdleHomeRelaysAroundANarrowPath) {
   const Scenario scenario =
       MakeTestScenario(FormatNode("home", 50, 50) + FormatNode("home-relay", 10, 10) +
