@@ -123,9 +123,11 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
   // Such a loss says nothing about congestion, and would leave the rate near its minimum.
   const bool is_too_large =
       !delay && (is_black_hole || packet.datagram_size > mtu_.GetMaxDatagramSize());
-  // MTU probes and repair packets for the overflow of a flood would prolong it.
-  const bool is_flooded = now < peer_flood_end_time_ || context_.uplink.WasFlooded(now);
-  if (delay || !is_flooded) {
+  // Overflow in a flood or behind a long queue ends with it. MTU probes, and redundancy sized for
+  // it, would keep the queue full.
+  const bool is_overflowing =
+      now < peer_flood_end_time_ || context_.uplink.WasFlooded(now) || HasLongQueue();
+  if (delay || !is_overflowing) {
     mtu_.HandleFeedback(now, packet.send_time, packet.datagram_size, !delay);
   }
   PacketFeedback feedback{.sample = {packet.send_time, delay.value_or(Duration()), packet.ip_size},
@@ -141,9 +143,7 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
   was_previous_delivered_ = delay.has_value();
   if (!is_too_large) {
     const Duration gap = packet.send_time - std::exchange(previous_send_time_, packet.send_time);
-    // Overflow behind a long queue ends with the queue. Redundancy sized for it would keep it full.
-    if (!is_flooded && (pacer_.GetController().GetQueueDelay() < kOverflowDelay ||
-                        pacer_.GetController().IsCompeting())) {
+    if (!is_overflowing) {
       outbound_loss_.AddPacket(
           feedback.is_lost,
           link.peak_rate.value_or(Bandwidth::Unlimited()).GetBytesIn(gap) <= packet.ip_size);
@@ -229,6 +229,11 @@ LossStatistics LinkPath::GetOutboundLoss() const {
   }
   return {std::min(1.0, measured.rate + overflow_rate),
           std::min(1.0, measured.continuation + overflow_rate)};
+}
+
+bool LinkPath::HasLongQueue() const {
+  const LinkRateController& controller = pacer_.GetController();
+  return controller.GetQueueDelay() >= kOverflowDelay && !controller.IsCompeting();
 }
 
 SendLimit LinkPath::GetSendLimit() const {

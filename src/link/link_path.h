@@ -51,6 +51,8 @@ class LinkPath {
 
   // The loss that repair packets should be sized for.
   LossStatistics GetOutboundLoss() const;
+  // A queue that other programs do not explain is long enough to overflow.
+  bool HasLongQueue() const;
   // `bulk_weight` is the weight of the bulk that the link carries.
   HopMetrics GetOutboundMetrics(double bulk_weight) const;
   // Fills the measured fields.

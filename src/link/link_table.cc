@@ -344,6 +344,7 @@ std::optional<LinkMetrics> LinkTable::GetLinkMetrics(NodeId peer) const {
   metrics.address = link.GetAddress();
   metrics.is_up = link.IsUp();
   metrics.is_peer_overloaded = link.IsPeerOverloaded();
+  metrics.is_peer_silent = link.IsPeerSilent();
   metrics.last_receive_time = link.GetLastReceiveTime();
   return metrics;
 }

@@ -26,6 +26,10 @@ class Neighbor final : public EgressPort, private Link::Owner {
   bool IsSendingBulk() const {
     return active_link_ != nullptr && active_link_->GetPath().IsSendingBulk();
   }
+  bool IsPeerSilent() const { return active_link_ != nullptr && active_link_->IsPeerSilent(); }
+  bool HasLongQueue() const {
+    return active_link_ != nullptr && active_link_->GetPath().HasLongQueue();
+  }
   bool IsPeerOverloaded() const {
     return active_link_ != nullptr && active_link_->IsPeerOverloaded();
   }

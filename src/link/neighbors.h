@@ -29,6 +29,8 @@ struct LinkMetrics {
   bool is_up = false;
   // The peer has recently said that it cannot keep up with its datagrams.
   bool is_peer_overloaded = false;
+  // A probe is unanswered, and nothing else has arrived for a while.
+  bool is_peer_silent = false;
   Instant last_receive_time;
   Duration smoothed_rtt{};
   Duration jitter{};

@@ -180,6 +180,12 @@ bool CircuitTable::IsPeerOverloaded() const {
 }
 
 bool CircuitTable::IsImplicated(const Route& route) const {
+  if (!route.empty()) {
+    const auto link = context_.control.neighbors.GetLinkMetrics(route.front());
+    if (link && link->is_up && link->is_peer_silent) {
+      return true;
+    }
+  }
   return std::ranges::any_of(circuits_, [&](const TrackedCircuit& circuit) {
     return circuit.HasFailed(context_.GetNow()) &&
            (circuit.route == route || ShareRelay(circuit.route, route));

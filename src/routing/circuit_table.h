@@ -70,7 +70,8 @@ class CircuitTable {
   // Oldest first. Pointers stay valid until RemoveIf().
   const std::deque<TrackedCircuit>& GetCircuits() const { return circuits_; }
   const TrackedCircuit* Find(const Route& route) const;
-  // True if `route` has failed, or shares a relay with a circuit that has.
+  // True if `route` has failed, shares a relay with a circuit that has, or starts with a relay that
+  // has stopped answering.
   bool IsImplicated(const Route& route) const;
 
   // Returns the circuit on the candidate's route, which it adds if necessary, or null if the

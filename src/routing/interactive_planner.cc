@@ -175,7 +175,11 @@ void InteractivePlanner::AdoptBetterRoute(const TrackedCircuit& current) {
     return;
   }
   if (!switch_time_) {
-    const bool is_immediate = IsConverging() && !displaced_route_;
+    // Only the failed route itself must prove stable before it replaces a far worse fallback.
+    const bool is_immediate = displaced_route_
+                                  ? best->route != displaced_route_ &&
+                                        best->cost < Scale(current.cost, 1 - kHoldDownSwitchGain)
+                                  : IsConverging();
     switch_time_ = context_.GetNow() +
                    (is_immediate ? Duration::zero() : context_.control.DrawInterval(switch_delay_));
   }

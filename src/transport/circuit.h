@@ -100,7 +100,8 @@ class Circuit {
   bool NeedsLargeProbe() const { return health_.NeedsLargeProbe(); }
   // The circuit may not be delivering, so interactive packets should take another one too.
   bool NeedsCopies() const {
-    return IsInDoubt() || (is_opener_ && !IsConfirmed()) || runtime_.GetNow() < copy_until_;
+    return IsInDoubt() || (is_opener_ && !IsConfirmed()) || runtime_.GetNow() < copy_until_ ||
+           next_hop_->IsPeerSilent();
   }
   bool IsInteractiveWindowFull() const;
   // Packets get through, even if a relay is draining.

@@ -206,7 +206,9 @@ void Circuit::WriteProbePacket(OutgoingPayload& payload) {
   }
   draft.is_tracked = true;
   FinishPacket(draft, payload);
-  if (!is_routine && !health_.IsFailing() &&
+  // A queue that has just formed puts all its circuits in doubt, and their copies would keep it
+  // full.
+  if (!is_routine && !health_.IsFailing() && !next_hop_->HasLongQueue() &&
       (health_.IsInDoubt() || !IsConfirmed() || !is_opener_)) {
     ScheduleRepetition(payload);
   }

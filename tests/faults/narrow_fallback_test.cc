@@ -82,6 +82,28 @@ TEST_P(NarrowFallbackTest, AllSessionsOfAHomeFindTheNextRelayWithinSeconds) {
             kOfficeCount - 1);
 }
 
+// Another session has found the relay silent.
+TEST_P(NarrowFallbackTest, RequestThatFollowsAKnownFailureDoesNotWaitForATimeout) {
+  FaultHarness harness(FormatDegradedCity(1), GetOptions(GetParam()));
+  Simulator& simulator = harness.GetSimulator();
+  constexpr NodeIndex kHome = kOfficeCount;
+  RunLookups(harness, 1, 10s);
+  harness.OpenStream(kHome, 1, kLookup);
+  simulator.RunFor(3s);
+  harness.InjectFault(harness.GetIndex("home-relay"), Fault::kCrash, 60s);
+  harness.OpenStream(kHome, 2, kLookup);
+  simulator.RunFor(1s);
+  const Duration open_time = simulator.GetNow();
+  const uint64_t stream = harness.OpenStream(kHome, 1, kLookup);
+  ExpectNoViolation(harness);
+  // No standby takes more than 125 ms one way.
+  EXPECT_LT(FindEvent(harness, stream, checker::Side::kAcceptor, checker::EventType::kAccept)
+                    .value()
+                    .time -
+                open_time,
+            150ms);
+}
+
 // The third node is a home, which relays 4 Mbit/s of requests beside its owner's transfers. The
 // route through it takes 60 ms, and that through an office `office_rtt_ms`.
 std::string FormatHomeRelay(double office_rtt_ms) {
