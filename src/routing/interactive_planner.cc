@@ -60,7 +60,7 @@ void InteractivePlanner::HandleLinkUp() {
   }
 }
 
-void InteractivePlanner::Update() {
+void InteractivePlanner::Update(bool is_in_use) {
   const TrackedCircuit* current = circuits_.Find(route_);
   if (current == nullptr) {
     current = circuits_.Open(ranker_.ListCandidates().front());
@@ -75,8 +75,11 @@ void InteractivePlanner::Update() {
     ReplaceBrokenRoute(*current);
   }
   UpdateStandby();
-  standby_claim_.Set(standby_ && !standby_->empty() ? std::optional(standby_->front())
-                                                    : std::nullopt);
+  // A session that only carries the node's own calls must not take an application's standby. In a
+  // large mesh the sessions to all offices are used now and then.
+  const bool claims_relay =
+      standby_ && !standby_->empty() && (is_in_use || circuits_.HasSharedOffice());
+  standby_claim_.Set(claims_relay ? std::optional(standby_->front()) : std::nullopt);
   current = circuits_.Find(route_);
   if (current->IsWorking()) {
     race_interval_ = kMinRaceInterval;

@@ -45,6 +45,15 @@ TEST_P(NetworkChangeTest, RouteAndRateReturnAfterADropOfTheDownlink) {
   EXPECT_GT(metrics.seconds.at(34).goodput_mbit + metrics.seconds.at(35).goodput_mbit, 2 * 75);
 }
 
+// Each home also has idle sessions, to the relays.
+TEST_P(NetworkChangeTest, RequestsFailOverToTheOtherRelayAndNotToTheSlowDirectPath) {
+  const Metrics metrics = RunScenarioFile("relay_failure", {.seed = GetParam()});
+  SCOPED_TRACE(FormatTextReport(metrics));
+  ExpectNoFailure(metrics);
+  EXPECT_LT(metrics.slowest_request_ms, 500);
+  EXPECT_LT(metrics.headline, 1.3);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, NetworkChangeTest, testing::Values(1, 2, 3));
 
 }  // namespace
