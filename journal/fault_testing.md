@@ -158,6 +158,10 @@ silent stream from each of 6,000 neighbours it sends 1.21% in all (simulated), s
 idle target of 1%; neighbours without streams do not. Extrapolated from 600 homes it was 2.1% while
 such sessions still searched for routes. Link probes in place of pings would save about 0.14%.
 
+A count by message type found a cheaper saving: each home fetched the office's link report of 1.1 KB
+every 2 minutes. Every 10 minutes, 600 homes with silent streams draw 37 bytes a second each instead
+of 46. The keepalives are unchanged.
+
 ## Stalls as leads
 
 Violations were too rare to steer by, so each seed's longest stall was. The runs also gained cuts of

@@ -63,4 +63,22 @@ decide the 99th percentile. They wait 100 to 230 ms for a timeout, and in all bu
 
 Every relay is within 10% of its capacity 3 s after the start, and the restarted one 2 s after its return. Sessions at 0.75 Mbit/s
 send many acknowledgments per byte, which take 4-5% of a relay; that and the relays' headroom keep the goodput ratio under 0.85.
-One route for such sessions was not tried.
+
+## Acknowledgments of slow sessions
+
+A circuit of 0.4 Mbit/s sends a packet every 30 ms, and the receiver holds an acknowledgment for 20 ms, so there was nearly one
+for each packet. 250 homes with relays a quarter as fast, 3 seeds:
+
+| Option | Goodput ratio | Lowest share |
+|---|---|---|
+| Before | 0.82-0.83 | 0.73-0.75 |
+| Probes every 2 s, so that packets grow from 1,200 bytes at once instead of after 20 s. In all later rows too | 0.83 | 0.71-0.78 |
+| One route below 1.2 Mbit/s | 0.85 | 0.42-0.62 |
+| Every bulk acknowledgment waits 60 ms | 0.84-0.85 | 0.67-0.73 |
+| That, and every link report 64 ms | 0.86-0.87 | 0.74-0.77 |
+| The sender asks for both delays on packets that are 8 ms apart | 0.86 | 0.77-0.81 |
+| It does so once the circuit has been under 2 Mbit/s for 3 s (chosen) | 0.85-0.86 | 0.77-0.81 |
+
+A later acknowledgment alone gains little, because the link's report then leaves in a packet of its own. Global delays would slow
+every controller's feedback. The rule of 8 ms also caught circuits that ramp up after a failover, and two fault tests failed with
+stalls of 1.0 and 1.35 s. With 1,000 homes the goodput ratio went from 0.838 to 0.860, at a headline of 1.27 (1.22 before).

@@ -165,7 +165,14 @@ Two later changes, with four seeds of that scenario:
 | It is not preferred once it has proved narrower than the pull | 0.44-0.58 | 0.83-0.93 |
 
 Of four lowest streams examined before these changes, three ended at homes of 6-7 Mbit/s, which two or three routes filled less than
-one had. Why they do was not isolated.
+one had. The cause was found later. A home relay schedules a relayed stream with a tenth of its weight, and declared that
+weight to the receiver's downlink too. A narrow direct path beside it was granted most of the downlink, and used 2 Mbit/s of it.
+
+| | Before | With the full weight declared |
+|---|---|---|
+| A lone pull into 8 Mbit/s, 8 seeds: goodput ratio | 0.57-0.87 | 0.89-0.91 |
+| 300 degraded homes, 800 others, offices of 40 Mbit/s: lowest share | 0.47 | 0.66; 0.69 with a second seed |
+| Generated scenarios 8001-8100: median headline at goodput ratio | 1.19 at 0.89 | 1.17 at 0.89 |
 
 The same crowding affects failover. When the city of a session's relays fails, candidates from three cities bring the best
 remaining route after 2-3 s instead of 4-8 s.
