@@ -60,7 +60,7 @@ void InteractivePlanner::HandleLinkUp() {
   }
 }
 
-void InteractivePlanner::Update(bool is_in_use) {
+void InteractivePlanner::Update(bool has_been_used) {
   const TrackedCircuit* current = circuits_.Find(route_);
   if (current == nullptr) {
     current = circuits_.Open(ranker_.ListCandidates().front());
@@ -75,10 +75,8 @@ void InteractivePlanner::Update(bool is_in_use) {
     ReplaceBrokenRoute(*current);
   }
   UpdateStandby();
-  // A session that only carries the node's own calls must not take an application's standby. In a
-  // large mesh the sessions to all offices are used now and then.
-  const bool claims_relay =
-      standby_ && !standby_->empty() && (is_in_use || circuits_.HasSharedOffice());
+  // A session that only carries the node's own calls must not take an application's standby.
+  const bool claims_relay = standby_ && !standby_->empty() && has_been_used;
   standby_claim_.Set(claims_relay ? std::optional(standby_->front()) : std::nullopt);
   current = circuits_.Find(route_);
   if (current->IsWorking()) {

@@ -14,8 +14,8 @@ class InteractivePlanner {
   InteractivePlanner(const RoutingContext& context, CircuitTable& circuits, RouteRanker& ranker);
 
   // Opens the circuits that it needs, and updates both choices.
-  // `is_in_use` is true if an application has recently used the session.
-  void Update(bool is_in_use);
+  // `has_been_used` is true once an application has used the session.
+  void Update(bool has_been_used);
   // For the next seconds, follows every improvement without a hold-down.
   void StartConvergence();
   // If the last race had no candidate, the next need not wait.

@@ -78,13 +78,13 @@ void SessionRouter::Update() {
   timer_.ArmAfter(context_.control.DrawInterval(kIdleUpdateInterval));
   circuits_.Refresh();
   TrackUse();
-  const bool is_in_use = now < last_use_time_ + kUseTimeout;
-  interactive_.Update(is_in_use);
+  interactive_.Update(last_use_time_ != kDistantPast);
   const TrackedCircuit* current = circuits_.Find(interactive_.GetRoute());
   if (current == nullptr) {
     return;
   }
   const bool is_working = current->IsWorking();
+  const bool is_in_use = now < last_use_time_ + kUseTimeout;
   if (is_working && is_in_use) {
     search_.Advance();
   } else if (!is_working && circuits_.GetStreamCount() > 0 && now >= next_record_request_time_) {
