@@ -91,6 +91,7 @@ class Circuit {
   void DeclareAllLost();
 
   CircuitState GetState() const;
+  bool IsUsable() const { return GetState() < CircuitState::kFailing; }
   bool IsInDoubt() const { return health_.IsInDoubt(); }
   bool IsAwaitingAck() const { return health_.IsAwaitingAck(); }
   bool IsConfirmed() const { return health_.IsConfirmed(); }

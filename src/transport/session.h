@@ -11,7 +11,8 @@
 namespace vantage {
 
 // What both ends of a session do: own the streams and the circuits, decide which circuit carries
-// which lane, fail over, and end the session when no circuit works.
+// which lane, fail over, and end the session when no circuit works. session_circuits.cc selects the
+// circuits, and session.cc moves the data.
 class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
  public:
   Session(const Session&) = delete;

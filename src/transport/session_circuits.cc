@@ -1,0 +1,157 @@
+#include <algorithm>
+#include <tuple>
+
+#include "transport/session.h"
+
+namespace vantage {
+
+Circuit& Session::CreateCircuit(const CircuitIdentity& identity, NodeId next_hop) {
+  CircuitOwner& owner = *this;
+  Circuit& circuit = *circuits_.emplace_back(
+      std::make_unique<Circuit>(context_.link_context, owner, keys_, is_opener_, identity,
+                                context_.links.AcquireNeighbor(next_hop)));
+  InheritLargePacketDoubt(circuit);
+  context_.circuits[identity.id] = {this, &circuit};
+  return circuit;
+}
+
+void Session::DestroyCircuit(const Circuit& circuit) {
+  const auto position = std::ranges::find(circuits_, &circuit, &std::unique_ptr<Circuit>::get);
+  (*position)->DeclareAllLost();
+  interactive_ = interactive_ == &circuit ? nullptr : interactive_;
+  standby_ = standby_ == &circuit ? nullptr : standby_;
+  can_overflow_ = false;
+  bulk_.Remove(circuit);
+  context_.circuits.erase(circuit.GetIdentity().id);
+  circuits_.erase(position);
+}
+
+Circuit* Session::FindCircuit(CircuitNumber number) const {
+  const auto position = std::ranges::find(circuits_, number, &Circuit::GetNumber);
+  return position != circuits_.end() ? position->get() : nullptr;
+}
+
+Circuit* Session::FindBestCircuit(std::optional<CircuitNumber> preferred,
+                                  const Circuit* excluded) const {
+  const auto get_rank = [&](const Circuit& circuit) {
+    return std::tuple(!circuit.IsUsable(), !circuit.IsAlive(), circuit.GetNumber() != preferred,
+                      circuit.IsInDoubt(), circuit.GetNumber() != roles_.standby,
+                      !circuit.IsConfirmed(), circuit.GetRtt());
+  };
+  Circuit* best = nullptr;
+  for (const auto& circuit : circuits_) {
+    if (circuit.get() != excluded && (best == nullptr || get_rank(*circuit) < get_rank(*best))) {
+      best = circuit.get();
+    }
+  }
+  return best;
+}
+
+void Session::SelectCircuits() {
+  interactive_ = FindBestCircuit(roles_.interactive, nullptr);
+  // Copies exist for when the interactive circuit is in doubt, so they go to one that is not.
+  const Circuit* assigned = roles_.standby ? FindCircuit(*roles_.standby) : nullptr;
+  standby_ = FindBestCircuit(
+      assigned != nullptr && !assigned->IsInDoubt() ? roles_.standby : std::nullopt, interactive_);
+  can_overflow_ = standby_ != nullptr && standby_->IsUsable() && HasHomeRelay(*interactive_);
+  bulk_.Assign(SelectBulkCircuits(is_opener_ ? roles_.push : roles_.pull));
+  UpdateStall();
+  ActivateLanes();
+  HandleSelectionChange();
+}
+
+// Every node holds the records of all offices.
+bool Session::HasHomeRelay(const Circuit& circuit) const {
+  return std::ranges::any_of(circuit.GetIdentity().route, [this](NodeId relay) {
+    const MemberRecordPtr record = context_.members.FindRecord(relay);
+    return !record || !record->IsOffice();
+  });
+}
+
+// A home relays only a few Mbit/s, and routing needs seconds to notice that a burst exceeds that.
+bool Session::IsOverflowing() const {
+  return can_overflow_ && interactive_->IsInteractiveWindowFull();
+}
+
+void Session::ActivateLanes() {
+  for (const Lane lane : kLanes) {
+    if (streams_->HasData(lane)) {
+      HandleLaneReady(lane);
+    }
+  }
+}
+
+std::vector<Circuit*> Session::SelectBulkCircuits(
+    const std::vector<CircuitNumber>& assigned) const {
+  std::vector<Circuit*> selected;
+  bool is_one_missing = assigned.empty();
+  for (const CircuitNumber number : assigned) {
+    Circuit* circuit = FindCircuit(number);
+    if (circuit != nullptr && circuit->IsUsable()) {
+      selected.push_back(circuit);
+    }
+    is_one_missing = is_one_missing || circuit == nullptr || !circuit->IsUsable();
+  }
+  if (is_one_missing && interactive_ != nullptr &&
+      std::ranges::find(selected, interactive_) == selected.end()) {
+    selected.push_back(interactive_);
+  }
+  return selected;
+}
+
+// A responder that has lost large packets answers probes with large ones, so only such an answer
+// ends the opener's stall. The responder itself has received a packet on each of its circuits, but
+// that may have been a replayed one, so it ends only the stall in which a session begins.
+bool Session::ProvesRoute(const Circuit& circuit) const {
+  if (!is_opener_) {
+    return circuit.IsAlive() && !circuit.NeedsLargeAck() &&
+           (circuit.IsConfirmed() || stall_.GetDetectionTime() == kDistantPast);
+  }
+  return circuit.IsAlive() && circuit.IsConfirmed() &&
+         circuit.GetLastProbeReplyTime() >= stall_.GetDetectionTime();
+}
+
+void Session::UpdateStall() {
+  if (std::ranges::any_of(circuits_,
+                          [this](const auto& circuit) { return ProvesRoute(*circuit); })) {
+    stall_.End();
+  } else if (!IsStalled()) {
+    stall_.Start(runtime_.GetNow(), last_receive_time_);
+    ScheduleMaintenance(runtime_.GetNow());
+    for (const auto& circuit : circuits_) {
+      InheritLargePacketDoubt(*circuit);
+    }
+  }
+}
+
+// If every route drops large packets, other circuits must not keep ending the stall with small
+// ones.
+void Session::InheritLargePacketDoubt(Circuit& circuit) const {
+  if (std::ranges::any_of(circuits_, &Circuit::NeedsLargeProbe)) {
+    circuit.RequireLargeAck();
+  }
+}
+
+void Session::HandleHealthChange(Circuit& circuit) {
+  // If the cause is common to several routes, they are all found out in the same two timeouts.
+  if (&circuit == interactive_ && circuit.IsInDoubt()) {
+    for (const auto& other : circuits_) {
+      if (!other->IsInDoubt() &&
+          runtime_.GetNow() - other->GetLastReceiveTime() > other->GetRtt()) {
+        other->SendPing();
+      }
+    }
+  }
+  if (circuit.IsInDoubt()) {
+    stall_.HandleTimeout(runtime_.GetNow());
+  }
+  const bool was_in_use = &circuit == interactive_ || roles_.HasBulkRole(circuit.GetNumber());
+  if (was_in_use && !circuit.IsUsable() && !IsStalled()) {
+    ++context_.link_context.counters.failovers;
+  }
+  if (!is_closed_) {
+    SelectCircuits();
+  }
+}
+
+}  // namespace vantage
