@@ -15,7 +15,8 @@ constexpr Duration kMinDepth = 400us;
 constexpr Duration kDepthLifetime = 5min;
 // The additional loss near the maximum delay that the test looks for.
 constexpr double kOverflowLossRate = 0.1;
-constexpr double kHighDelayFraction = 0.8;
+// A lower fraction dilutes the evidence with packets that still fitted.
+constexpr double kHighDelayFraction = 0.9;
 // Random loss passes it in about one of e^kDetectionThreshold runs of the test, and a fast link
 // starts hundreds of runs per second.
 constexpr double kDetectionThreshold = 12;

@@ -68,6 +68,9 @@ void BurstLimit::FinishFlight(const PathProperties& path) {
     const Bandwidth affordable_rate = Bandwidth::FromBytes(
         kFlightLength * kFullPacketSize, Scale(path.base_rtt + kPacingTick, kMaxPacingFraction));
     HandleOverflow(flight, std::min(affordable_rate, path.mean_peak_rate.value_or(kMinRate)));
+  } else if (path.mean_peak_rate) {
+    // Until the buffer is known to be shallow, a flight only stops overtaking its narrowest hop.
+    HandleOverflow(flight, *path.mean_peak_rate);
   }
 }
 

@@ -56,6 +56,12 @@ TEST_F(BurstLimitTest, OccasionalOverflowCostsAtMostPartOfARoundTrip) {
   EXPECT_NEAR(limit_.GetRate().ToMbps(), 32, 0.01);
 }
 
+TEST_F(BurstLimitTest, LossBehindAnUnknownBufferLimitsBurstsOnlyToThePeakRate) {
+  path_.mean_peak_rate = Bandwidth::FromMbps(50);
+  SendFlights(".....xxx");
+  EXPECT_EQ(limit_.GetRate(), Bandwidth::FromMbps(50));
+}
+
 TEST_F(BurstLimitTest, LimitRisesMoreSlowlyAfterEachEpisodeAndEnds) {
   SendFlights(".xxxxxxx", 2);
   const int first_count = CountFlightsToDouble();
