@@ -1,8 +1,9 @@
-"""The command line of vantage-sim and its sweep."""
+"""The command line of vantage-sim, and the scripts that run it."""
 
 import csv
 import json
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -73,3 +74,19 @@ def test_sweep_lists_a_run_without_result_first_and_fails(tmp_path: Path) -> Non
         "missing",
         "bufferbloat",
     ]
+
+
+@pytest.mark.parametrize(
+    ("tuning", "expected_miss_count"),
+    [([], 0), (["--set=link_control=false", "--set=controller=bbr"], 1)],
+)
+def test_latency_promise_check_catches_a_controller_that_fills_the_buffer(
+    tuning: list[str], expected_miss_count: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("PYTHONPATH", str(ROOT / "tools"))
+    module = "simulator.check_latency_promise"
+
+    process = run_program(sys.executable, "-m", module, "2", f"--program={SIMULATOR}", *tuning)
+
+    assert process.returncode == expected_miss_count
+    assert f"{expected_miss_count} of 1 scenarios miss P4" in process.stdout

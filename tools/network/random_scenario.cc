@@ -58,7 +58,8 @@ class ScenarioGenerator {
         "\n[[node]]\nname = \"{0}\"\nrole = \"{1}\"\nsite = \"{0}\"\nup_mbit = {2:.1f}\ndown_mbit "
         "= {3:.1f}\nbuffer_ms = {4:.0f}\n",
         name, role, up_mbit, down_mbit, is_policed ? 3 : Draw(kBufferMs));
-    if (is_policed || (role == "home" && random_.DrawBernoulli(0.1))) {
+    // Half of the policers are only a short buffer, without a token bucket.
+    if (role == "home" && random_.DrawBernoulli(is_policed ? 0.5 : 0.1)) {
       Append("burst_kb = {:.0f}\n", Draw({.low = 10, .high = 200}));
     }
     sites_.push_back(name);

@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import Any
 
 ROOT = Path(__file__).resolve().parents[2]
+DEFAULT_PROGRAM = str(ROOT / "build/release/bin/vantage-sim")
 TARGET_HEADLINE = 1.2
 TARGET_GOODPUT_RATIO = 0.85
 
@@ -117,7 +118,7 @@ def main() -> int:
     parser.add_argument("--seeds", type=parse_seed_range, help="seeds of each file: FIRST-LAST")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--timeout", type=float, default=600, help="seconds per run")
-    parser.add_argument("--program", default=str(ROOT / "build/release/bin/vantage-sim"))
+    parser.add_argument("--program", default=DEFAULT_PROGRAM)
     arguments, shared_options = parser.parse_known_args()
     with ThreadPoolExecutor(arguments.jobs) as executor:
         futures = [
