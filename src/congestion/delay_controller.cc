@@ -5,6 +5,7 @@
 namespace vantage {
 namespace {
 
+// Bulk that waits this long in a relay keeps its next hop busy between acknowledgments.
 constexpr Duration kTargetDelay = 20ms;
 // The fraction of the queue's error that is corrected per round trip.
 constexpr double kGain = 0.5;

@@ -5,6 +5,7 @@
 namespace vantage {
 namespace {
 
+// A minimum over this time usually includes a packet that met no queue.
 constexpr Duration kEpochDuration = 500ms;
 // Twice the tolerance of one clock, with a margin.
 constexpr double kMaxDrift = 300e-6;
@@ -22,6 +23,7 @@ constexpr Duration kHarmlessSpread = 600us;
 // Makes the estimate reach the full spread at about 5 ms.
 constexpr double kSpreadGain = 1.15;
 
+// A plateau spans a calibration, which empties a real queue, and has no more than random loss.
 constexpr int kPlateauEpochCount = 3;
 constexpr double kPlateauPacketCount = 60;
 constexpr double kMaxPlateauGapRate = 0.07;

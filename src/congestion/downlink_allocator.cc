@@ -8,6 +8,7 @@
 namespace vantage {
 namespace {
 
+// A window spans several pacing batches, and enough packets to measure a rate within a tenth.
 constexpr Duration kMinWindowDuration = 20ms;
 constexpr Duration kMaxWindowDuration = 200ms;
 constexpr double kMinWindowBytes = 10 * kFullPacketSize;
@@ -28,9 +29,11 @@ constexpr double kMinSharedLoad = 0.012;
 constexpr double kMaxGrowth = 3;
 constexpr Bandwidth kMinDemand = Bandwidth::FromMbps(2);
 
+// At 3% random loss, this many packets rarely have this fraction of gaps.
 constexpr double kGapAveragingCount = 200;
 constexpr double kMaxRandomGapFraction = 0.075;
 
+// A link has a bottleneck elsewhere if its delay usually exceeds the common one by this much.
 constexpr Duration kRemoteQueueDelay = 500us;
 constexpr double kRemoteEvidenceThreshold = 0.5;
 constexpr Duration kRemoteEvidenceTime = 500ms;

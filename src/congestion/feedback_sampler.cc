@@ -5,6 +5,7 @@
 namespace vantage {
 namespace {
 
+// The lowest delay of a few pacing batches is free of the queue that each builds itself.
 constexpr Duration kGroupDuration = 4ms;
 constexpr Duration kMinWindowDuration = 30ms;
 constexpr uint64_t kMinWindowBytes = 6000;

@@ -6,6 +6,7 @@
 namespace vantage {
 namespace {
 
+// About five packets per second, so that feedback never ends.
 constexpr Bandwidth kMinRate = Bandwidth::FromMbps(0.064);
 // The fraction of the queue's error that is corrected per loop delay. Above 1/e the loop
 // overshoots.
@@ -18,6 +19,7 @@ constexpr double kMinUtilization = 0.8;
 // The mean time that feedback waits for a report.
 constexpr Duration kReportDelay = 15ms;
 
+// The lowest target is above the hosts' noise. The highest is a small part of a short round trip.
 constexpr Duration kMinTargetDelay = 600us;
 constexpr Duration kMaxTargetDelay = 6ms;
 

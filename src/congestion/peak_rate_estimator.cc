@@ -5,6 +5,7 @@
 namespace vantage {
 namespace {
 
+// The spacing of smaller packets is mostly timing noise.
 constexpr size_t kMinPacketSize = 900;
 // Pairs are noisier, and are used only where a buffer is too small for this many.
 constexpr int kMinTrainLength = 3;

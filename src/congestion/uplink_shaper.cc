@@ -5,6 +5,7 @@
 namespace vantage {
 namespace {
 
+// About the error of the capacity estimate.
 constexpr double kHeadroom = 0.015;
 constexpr double kMinSharedFraction = 0.015;
 constexpr Duration kMinWindowDuration = 20ms;

@@ -8,6 +8,7 @@
 namespace vantage {
 namespace {
 
+// Repair packets end a flight, so its acknowledgment waits only for the rest of their batch.
 constexpr Duration kRepairAckDelay = 1ms;
 constexpr size_t kBulkPacketsPerAck = 6;
 // Keeps the losses of one interval within the ranges of one frame.

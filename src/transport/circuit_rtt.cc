@@ -3,6 +3,7 @@
 namespace vantage {
 namespace {
 
+// A needless interactive retransmission costs less than a late one.
 constexpr Duration kInteractiveReorderWindow = 4ms;
 constexpr Duration kBulkReorderWindow = 12ms;
 constexpr Duration kFlightSilenceMargin = 30ms;
