@@ -17,6 +17,8 @@ constexpr Duration kWindowDuration = 30ms;
 constexpr Duration kStandingDelay = 10ms;
 // Far below the rate of packet trains, a queue is other programs'.
 constexpr double kMinBusyLoad = 0.6;
+// Below this part of that rate, growth neither waits nor depends on lossy feedback.
+constexpr double kMinPeakLoad = 0.9;
 // Reports arrive in batches, so about this much of a busy period may be reported after its end.
 constexpr double kUnreportedBytes = 8000;
 // Where no train has measured a peak rate, as after a pause, a capacity needs this much feedback.
@@ -142,8 +144,11 @@ void InteractiveShaper::FinishWindow(Instant now, Duration loop_delay) {
   busy_start_time_ = now;
   busy_bytes_ = 0;
   carried_rate_ += (delivery_rate_.GetRate(now) - carried_rate_) / 16;
+  // Trains have crossed the uplink much faster, so the rate is probably a wrong measurement.
+  const bool is_below_peak =
+      rate_.GetBytesIn(window_.peak_time) < window_.peak_bytes * kMinPeakLoad;
   if (blocked_until_ < window_.start_time || queue_delay_ > kMaxGrowthDelay ||
-      now - measurement_time_ < kHoldTime) {
+      (now - measurement_time_ < kHoldTime && !is_below_peak)) {
     growth_start_time_ = now;
     if (now - std::max(blocked_until_, measurement_time_) >= kRateMemory) {
       learned_rate_.reset();
@@ -156,7 +161,8 @@ void InteractiveShaper::FinishWindow(Instant now, Duration loop_delay) {
   const Duration queue = std::clamp((now - growth_start_time_ - slow_time) / kAccelerationDivisor,
                                     kGrowthQueue, kMaxGrowthQueue);
   const Bandwidth grown_rate =
-      delivery_rate_.GetRate(now) * (1 + (ToSeconds(queue) / ToSeconds(loop)));
+      std::max(delivery_rate_.GetRate(now), is_below_peak ? rate_ : Bandwidth()) *
+      (1 + (ToSeconds(queue) / ToSeconds(loop)));
   learned_rate_ = std::max(rate_, grown_rate);
 }
 

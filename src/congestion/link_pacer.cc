@@ -17,6 +17,9 @@ constexpr Duration kMaxBulkGap = 400ms;
 constexpr double kUrgentAllowance = 32 * 1024;
 // Behind a longer queue, interactive packets beyond the allowance keep to the controller's rate.
 constexpr Duration kFloodDelay = 25ms;
+// Until feedback shows that queue, they keep to this multiple of the peak rate. More would delay
+// the first refusals; less would hide from the receiver that a relay fills its downlink.
+constexpr double kMaxSustainedLoad = 1.12;
 constexpr Duration kShallowBatchDuration = 250us;
 // A turn on a shared uplink queues at most this much at the link's narrowest hop. With the packet
 // that overdraws the credit, the largest turn is what one acknowledgment covers.
@@ -61,11 +64,13 @@ void LinkPacer::Refill(Instant now) {
   unused_rate_.Add(now,
                    budget_.Refill(now, rate, std::max(rate.GetBytesIn(credit), GetTurnCredit())));
   own_queue_.Refill(now, std::max(rate, controller_.GetPath().mean_peak_rate.value_or(rate)), 0);
-  sustained_budget_.Refill(now,
-                           controller_.GetQueueDelay() > kFloodDelay
-                               ? std::max(rate, controller_.GetMinInteractiveRate())
-                               : Bandwidth::Unlimited(),
-                           kBurstAllowance);
+  sustained_budget_.Refill(
+      now,
+      controller_.GetQueueDelay() > kFloodDelay
+          ? std::max(rate, controller_.GetMinInteractiveRate())
+          : controller_.GetPath().mean_peak_rate.value_or(Bandwidth::Unlimited()) *
+                kMaxSustainedLoad,
+      kBurstAllowance);
   const Bandwidth burst_rate = controller_.GetBurstRate();
   const int head_start_count = controller_.IsBurstLimited() ? 0 : GetTrainLength() - 1;
   burst_budget_.Refill(now, burst_rate,

@@ -9,6 +9,8 @@ namespace {
 
 // Poisson arrivals of 10 KB replies at 70% utilization queue this much once in a thousand.
 constexpr uint64_t kLongQueueBytes = 100'000;
+// A burst's queue can stay level for an interval, while the shaper pauses or packets are resent.
+constexpr double kMinFinalGrowth = 1.04;
 // Refusals would wait in a longer queue of the network, which congestion control is draining.
 constexpr Duration kMaxRefusalDelay = 50ms;
 constexpr int kDelayedGrowthCount = 7;
@@ -95,10 +97,12 @@ void OverloadDetector::DetectOverload(Instant now, const Sample& sample) {
   const bool has_grown =
       sample.queued_bytes > interval_.queued_bytes && IsQueueLong(2 * sample.queued_bytes);
   growth_count_ = has_grown ? growth_count_ + 1 : 0;
+  const bool is_level = static_cast<double>(sample.queued_bytes) <
+                        static_cast<double>(interval_.queued_bytes) * kMinFinalGrowth;
   interval_ = {now, sample.load.carried_bytes, sample.queued_bytes};
   const int min_count =
       sample.network_delay < kMaxRefusalDelay ? kOverloadGrowthCount : kDelayedGrowthCount;
-  if (growth_count_ < min_count || sample.queued_bytes < kOverloadQueueBytes ||
+  if (growth_count_ < min_count || is_level || sample.queued_bytes < kOverloadQueueBytes ||
       !IsQueueLong(sample.queued_bytes)) {
     return;
   }

@@ -82,6 +82,15 @@ TEST_F(OverloadDetectorTest, BurstAfterChanceGrowthIsAdmitted) {
   }
 }
 
+TEST_F(OverloadDetectorTest, BurstWhoseQueueStaysLevelIsAdmitted) {
+  for (const uint64_t backlog_bytes : {0, 360'000, 530'000, 535'000, 450'000}) {
+    load_.backlog_bytes = backlog_bytes;
+    load_.carried_bytes += 125'000;
+    now_ += 100ms;
+    EXPECT_TRUE(OfferStream());
+  }
+}
+
 TEST_F(OverloadDetectorTest, BurstBehindLongNetworkQueueIsAdmitted) {
   network_delay_ = 200ms;
   EXPECT_EQ(CountRefusals(2s, 20ms), 0);
