@@ -29,6 +29,11 @@ route per 1.5 s, for 40 sessions.
 | Queueing on a first hop under 4 Mbit/s counts four times | | 0; 2.2 s | 0; 2.9 s, 0; 2.0 s |
 | A relay in the same city counts as sharing this node's narrow path | | | 0; 2.7 s, 0; 1.8 s |
 
+The distinct first hops at first cost `relay_failure` its headline (2.1-2.8 on 8 of 12 seeds, against
+1.1): the sessions of the directory claimed the second relay, and the application's got the slow direct
+path. Now only a session that an application has used claims one. With "used in the last 6 s", Small city
+had 56 requests over 1 s in 4 seeds, against 22.
+
 The first City row ran 4 s longer than the others. The direct path as standby was the simplest rule,
 but a mesh of 220 nodes failed in the same way, and there a fast standby matters (`relay_failure`).
 Distinct first hops cover both: a node with one session behaves as before.

@@ -96,7 +96,7 @@ In every run the refusals stopped within 3 s of the overload's end.
 | The same overload moved the session from a 91 ms to a 240 ms route, where it stayed | Routing blamed the relay for the wait at the session's own downlink | 7400e49 |
 | After an office's outage of 5-6 s, requests stalled for up to 4.9 s and others were refused | The other home won the race as a relay and carried the backlog at 0.5 Mbit/s, beside a working direct circuit. It first looked like a NAT problem | b1109e0 |
 
-**Not explained:** after a home was paused for 14 s, its 250 waiting requests stalled for up to 3.7 s.
+**Explained [later](mass_failure.md#the-stall-after-a-pause):** after a home was paused for 14 s, its 250 waiting requests stalled for up to 3.7 s.
 Some were refused, and two met the next outage and failed after 13.2 s. This was 1 of 21 such pauses at
 e100770, at a load average of 77 on 32 cores, and happened once before (4.8 s). The one such pause at
 318e32d gave 1.3 s. The other 113 faults at e100770 gave no violation.
