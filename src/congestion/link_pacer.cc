@@ -17,9 +17,11 @@ constexpr Duration kMaxBulkGap = 400ms;
 constexpr double kUrgentAllowance = 32 * 1024;
 // Behind a longer queue, interactive packets beyond the allowance keep to the controller's rate.
 constexpr Duration kFloodDelay = 25ms;
-// Until feedback shows that queue, they keep to this multiple of the peak rate. More would delay
-// the first refusals; less would hide from the receiver that a relay fills its downlink.
-constexpr double kMaxSustainedLoad = 1.12;
+// Until feedback shows that queue, they exceed the peak rate by what queues this much in a round
+// trip and a report's delay. More would delay the first refusals; less would hide from the receiver
+// that a relay fills its downlink.
+constexpr Duration kSustainedQueue = 12ms;
+constexpr Duration kFloodReportDelay = 50ms;
 constexpr Duration kShallowBatchDuration = 250us;
 // A turn on a shared uplink queues at most this much at the link's narrowest hop. With the packet
 // that overdraws the credit, the largest turn is what one acknowledgment covers.
@@ -52,6 +54,15 @@ double LinkPacer::GetTurnCredit() const {
   return std::min(kMaxTurnCredit, path.mean_peak_rate->GetBytesIn(kMaxTurnQueue));
 }
 
+Bandwidth LinkPacer::GetSustainedRate() const {
+  if (controller_.GetQueueDelay() > kFloodDelay) {
+    return std::max(controller_.GetRate(), controller_.GetMinInteractiveRate());
+  }
+  const PathProperties& path = controller_.GetPath();
+  return path.mean_peak_rate.value_or(Bandwidth::Unlimited()) *
+         (1 + (ToSeconds(kSustainedQueue) / ToSeconds(path.base_rtt + kFloodReportDelay)));
+}
+
 void LinkPacer::Refill(Instant now) {
   const Bandwidth rate = controller_.GetRate();
   Duration credit = GetPacingCredit(runtime_);
@@ -64,13 +75,7 @@ void LinkPacer::Refill(Instant now) {
   unused_rate_.Add(now,
                    budget_.Refill(now, rate, std::max(rate.GetBytesIn(credit), GetTurnCredit())));
   own_queue_.Refill(now, std::max(rate, controller_.GetPath().mean_peak_rate.value_or(rate)), 0);
-  sustained_budget_.Refill(
-      now,
-      controller_.GetQueueDelay() > kFloodDelay
-          ? std::max(rate, controller_.GetMinInteractiveRate())
-          : controller_.GetPath().mean_peak_rate.value_or(Bandwidth::Unlimited()) *
-                kMaxSustainedLoad,
-      kBurstAllowance);
+  sustained_budget_.Refill(now, GetSustainedRate(), kBurstAllowance);
   const Bandwidth burst_rate = controller_.GetBurstRate();
   const int head_start_count = controller_.IsBurstLimited() ? 0 : GetTrainLength() - 1;
   burst_budget_.Refill(now, burst_rate,

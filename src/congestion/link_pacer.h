@@ -36,6 +36,8 @@ class LinkPacer {
   int GetTrainLength() const;
   // The bytes of credit that the link keeps while it waits for its turn on a shared uplink.
   double GetTurnCredit() const;
+  // Of interactive packets beyond the burst allowance.
+  Bandwidth GetSustainedRate() const;
   void Refill(Instant now);
   Instant GetBulkReleaseTime(Instant now);
 
