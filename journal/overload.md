@@ -91,18 +91,7 @@ long as they would still queue. Alone, this took the 250 ms case from a p99 of 6
 - Bounding a link's predicted own queue. It cut single-link refusal times from 63 to 28 ms, and made
   other seeds late.
 
-## Open
-
-- The requests of an overload's first 0.3-0.7 s are accepted and take up to 0.8 s, or 2 s on a long path
-  or at six times the rate. Refusing them would refuse bursts too. At 1.1 times the rate, detection can
-  take over 2 s.
-- With no capacity known, the first flood lasts one round trip, and overflows or fails circuits over. At
-  80 ms, 5-8 refusals were late in two of six seeds; at 250 ms, up to 93.
-- **A downlink that several servers overload together is held only
-  loosely.** See the next section.
-- Likewise, nothing limits uploads from many clients into one office's downlink.
-
-## Several servers and one downlink
+## Several servers and one downlink: attempts at the servers
 
 Twice the load of a 10 Mbit/s downlink, spread over several servers; times in ms, from the fifth second.
 
@@ -140,5 +129,105 @@ fix is a second trigger in `OverloadDetector`: a smaller backlog behind a networ
 
 The last condition costs one seed, but keeps a shrinking burst from counting as an overload. Two and
 four servers pass on all 30 seeds, with a p99 of 102-168 ms. Seeds 16 and 27 of the eight still exceed
-the p99 limit. A rate limit at the client, adapted as `OverloadDetector` adapts its own, is the next
-thing to try.
+the p99 limit. The next section replaced this trigger.
+
+## Refusing at the opener
+
+A wider matrix of 42 cases showed more than eight servers: 500-600 refusals late by up to 0.7 s, and a
+collapse when 19 clients upload into one downlink. Its cells are the median seed's, simulated, at twice
+the rate: late refusals, the slowest request in s, and p99 / floor from the fifth second. Lower seeds
+guided the work. These are seeds 501-520 (before: 501-505), run after the last change.
+
+| Case | Before | After |
+|---|---|---|
+| 2 servers | 361, 2.1, 1.38 | 0, 0.5, 1.10 |
+| 8 servers and a pull | 537, 3.1, 1.58 | 0, 0.7, 1.12 |
+| 8 servers at 250 ms | 699, 4.0, 1.88 | 0, 1.1, 1.05 |
+| 8 servers at 40-200 ms, replies of 1-19 KB | 697, 3.6, 5.2 | 0, 0.9, 1.42 |
+| 8 servers, 2% loss | 626, 3.3, 1.71 | 0, 0.9, 1.19 |
+| 8 servers, a buffer of 2 s | 1,136, 6.5, 42 | 0, 0.9, 1.10 |
+| 8 servers, a buffer of 50 ms | 7, 4.8, 23 | 0, 0.9, 1.10 |
+| 4 servers behind a relay | 696, 4.9, 19 | 0, 1.4, 1.34 |
+| 1 server, six times the rate | 426, 1.9, 1.20 | 0, 1.8, 1.18 |
+| An uplink at 250 ms, a buffer of 2 s | 90, 1.7, 1.05 | 0, 1.8, 1.06 |
+| An uplink at six times the rate | 56, 2.1, 1.51 | 0, **3.9**, 1.44 |
+| 19 uploaders | 0, 7.2, 37 | 0, 1.8, 1.38 |
+| 40 uploaders into 50 Mbit/s | 0, 3.7, 6.9 | 0, 1.2, 1.19 |
+| 19 uploaders at six times the rate | 0, 11.4, 74 | 0, 5.4, **11** |
+| 19 uploaders behind a relay | 0, 12.6, 89 | 0, 5.9, **19** |
+
+Only the receiver sees the sum. It could move the queue into the senders with a ceiling, or act on the
+opens. We chose the opens: a ceiling leaves each of eight servers an eighth of the backlog to detect,
+and cannot bind 6,000 clients that send one flight each. A lower minimum rate during a flood, the
+ceiling's cheap form, left the time of detection unchanged.
+
+### Telling a flood from an overload
+
+`DownlinkFloodMonitor` says only that several links keep the downlink full. Each verdict on top of it
+was run against 65% load and a burst:
+
+| Verdict | Result |
+|---|---|
+| 150 KB of queue, counting 12% of a busy period, while streams keep opening at half their peak rate | Refused demand that fits in up to 10 of 10 seeds. Repair packets make 65% into 85% of the wire |
+| 200 KB, and the rate of opens has risen 1.75 times | Still up to 20 of 20, in cold starts, whose first flights are copied |
+| **The opens, times the streams' mean size, replayed through a FIFO of the measured rate** | None, except through a relay |
+
+The last is the sender's own test, 200 KB that has grown three times, on a computed backlog. The size
+comes from the streams' highest offsets, so duplicates and loss hardly bias it. It also finds the
+overload behind a 50 ms buffer in 0.3 s instead of 1 s. A server sees uploads late and incompletely, so
+it dates them by the queue's delay, counts gaps in stream IDs, and is told of streams that still wait.
+Without that report, one seed in ten never detected 40 uploaders.
+
+### Steps
+
+| Step | Gain |
+|---|---|
+| Reports announce the flood; senders time out later, and send no repair packets or copies | 8 servers: onset 1.10 to 0.81 s. The downlink had carried three times the payload |
+| Loss during a flood is not learned | 2 servers used 0.42 of the link afterwards, now 0.73. Behind 50 ms of buffer, refusals had outlasted the overload by 6 s |
+| One probe stream per second instead of an expiry | With an expiry of 0.7 s, all uploaders resumed together, and p99 was 100 |
+| Half the target delay for a downlink; at most 20 ms for any limit | 8 servers and a pull, worst p99: 2.0 to 1.4 at two thirds of the target, 1.3 at 0.4 |
+| The routes' round trip, not the last hop's | 4 servers behind a relay used under a third of the link in 6 of 30 seeds, then in none |
+| An office demotes a backlogged circuit after 1.5 s if it sends no bulk to that hop | 4 servers behind a relay: p99 16 to 1.29. Demoted, they ran at 2 Mbit/s, and so stayed backlogged |
+| Refusals beyond 1,000 per second move to the openers | 2,000 homes at 20 us per datagram, from the third second: 460-1,030 late refusals per second to 0-13, p99 3.1-5.1 to 1.0-2.0 |
+| The socket's delay counts in the uplink's limit | 600 homes at 26 us: p99 of the last 3 s, 2.0-3.8 to 1.04-1.07, with a third fewer admitted |
+| A route announces 1.5 times what fits | At 70 us, 19 sessions' detectors had refused at the server and saturated it: 3,650 late refusals to 0, p99 38 to 1.9 |
+
+Without gain: resetting the competition verdict or ignoring the buffer's depth in a flood; subtracting a
+flight's own queue from the delay, which only moved along the same trade of p99 against utilization; and
+telling routing of the flood.
+
+## Late refusals at the onset
+
+| Cause | Fix | Gain |
+|---|---|---|
+| Overflow looked like an MTU black hole. Seven probes per link refilled the FIFO at 30 Mbit/s, while the shaper paused to drain it | Losses in a flood do not count for the MTU | Uplink at 250 ms, worst of ten seeds: 292 late to 0 |
+| The pause ended after 400 ms, and used the first, overstated capacity | It follows later windows, and ends when a later packet is reported | A 2 s buffer at 250 ms: 110 late to 0 |
+| It left out urgent packets | They count | A 2 s buffer, worst seed: 63 to 2 |
+| Growth from a first guess overshot to 14 of 10 Mbit/s | It risks at most 40 ms of queue | Six times the rate, worst seed: 65 to 1 |
+| A route's refusals kept its own queue standing | The opener refuses while the backlog drains | Six times the rate: 414 to 0 |
+| On real daemons a backlog left at 1.4 times the peak rate for a round trip | It may exceed that rate by 12 ms per feedback loop | At 250 ms: 108-163 late to 0 |
+
+A fixed 5% above the peak rate also fixed the last, but a relay then kept its queue to itself, and the
+client missed the flood in 4 of 60 seeds. A fixed 12% left refusals 3-16 ms late at 250 ms.
+
+Two causes of refusing demand that fits turned up on the way:
+
+- A shaper rate of 6 for 10 Mbit/s never grew, because 1% loss hid steps of 3%. It now grows from
+  itself while it is under 0.9 of the links' peak rate. At 70% load, 17 of 60 seeds refused, and now 5.
+- A burst that spanned two intervals grew by 1% in the third. The last interval must now add 4%. This
+  delays some uplink overloads, whose queue is level during a pause: the median onset went from 0.6 to
+  0.9 s, and from 2.1 to 3.9 s at six times the rate.
+
+## Open
+
+- The requests of an overload's first 0.3-0.9 s are accepted and queue. Refusing them would refuse
+  bursts too. At 1.1 times the rate, detection can take 2 s.
+- Uploads are detected after 0.7 s, because they cross the queue first, and after 1.6 s behind a relay,
+  which hides its own queue. A queueing delay in interactive headers would show that.
+- Independent openers thin their streams at random, so a p99 of 1.5 at 10 Mbit/s and 80 ms allows only
+  about half of the link.
+- In one run of twenty, a few refusals of an uplink's onset are late. We did not find the cause.
+- Of 900 test cases with seeds 61-90, five fail: three on p99 (1.52, 1.91 and 2.06) and two on
+  utilization (0.49). The suite runs seeds 1-4.
+- 6,000 homes that all start using one office within 16 s saturate it for good in the simulator at
+  14 us per datagram, before and after this work.
