@@ -160,7 +160,7 @@ such sessions still searched for routes. Link probes in place of pings would sav
 
 A count by message type found a cheaper saving: each home fetched the office's link report of 1.1 KB
 every 2 minutes. Every 10 minutes, 600 homes with silent streams draw 37 bytes a second each instead
-of 46. The keepalives are unchanged.
+of 46. With 6,000 homes, 230 s after their start, the office sends 0.98%. The keepalives are unchanged.
 
 ## Stalls as leads
 

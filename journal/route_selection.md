@@ -174,6 +174,8 @@ weight to the receiver's downlink too. A narrow direct path beside it was grante
 | 300 degraded homes, 800 others, offices of 40 Mbit/s: lowest share | 0.47 | 0.66; 0.69 with a second seed |
 | Generated scenarios 8001-8100: median headline at goodput ratio | 1.19 at 0.89 | 1.17 at 0.89 |
 
+At full scale the lowest share rose only from 0.46 to 0.49, and that stream was not examined.
+
 The same crowding affects failover. When the city of a session's relays fails, candidates from three cities bring the best
 remaining route after 2-3 s instead of 4-8 s.
 

@@ -84,9 +84,11 @@ relaying, so that the nodes have no reason to meet, and asserts that they did no
 
 | Runs in `docs/scale.md` | Build |
 |---|---|
-| The mass failure | bfe7bcb |
-| The three regimes and both restarts | 219e031 |
-| Idle cost | bda52c1 |
+| Few pull, all pull and silent streams | 9a76098 |
+| The mass failure with seed 2, and the busiest office's restart | 9650c9b |
+| Degraded, and the mass failure with seed 1 | 5c5eb0e |
+| The lone office's restart | 219e031 |
+| Idle cost without streams | bda52c1 |
 | Ten times the studio, and its tenth | 14222c7 |
 
 Earlier full-scale runs, all with `--cpu-us 10`:
@@ -97,4 +99,7 @@ Earlier full-scale runs, all with `--cpu-us 10`:
 | c3ec9b2 | `all_pull` | 1.09, 0.872 | Lowest share 0.39. See [shared_uplink.md](shared_uplink.md) |
 | 114f3bc | `mass_failure` | 2.51, 0.81 | Slowest request 7.4 s, bulk stall 7.6 s, lowest share 0.03 |
 | 219e031 | `mass_failure` | 1.95, 0.846 | 16 requests over 3 s, the slowest 5.3 s, from one degraded city per event; bulk stall 2.6 s |
+| bfe7bcb | `mass_failure` | 1.99, 0.844 | 15 requests of 3-4.4 s. See [mass_failure.md](mass_failure.md) |
+| 219e031 | `degraded` | 1.32, 0.86 | Lowest share 0.35 |
+| 413e9e7 | `degraded` | 1.30, 0.862 | Lowest share 0.46 |
 | 85f7f39 | `few_pull` | 1.07, 0.880 | Lowest share 0.51 |
