@@ -1,35 +1,41 @@
 # Promise check
 
-A model that wrote none of the code checked the promises from outside, on real daemons under the
-emulator, with its own clients and checker and with default settings. The results are of commit
-**318e32d** unless another is named. The scripts are not in the repository.
+A model that wrote none of the transport, congestion or routing code checked the promises from outside,
+on real daemons under the emulator, with its own clients and checker and with default settings. The
+results are of commit **9a76098** unless another is named. The scripts are not in the repository.
 
 ## Method
 
 Both ends of each stream record its byte count, checksum, times of progress, commit and ending, on the
 monotonic clock. A separate program regenerates the bytes and compares the records with the fault log.
 
-The mesh is a serving office, three relay offices and two homes at 10/20 Mbit/s, one behind NAT. Routes
-have 70-240 ms and 0.5-3% loss per path. Through a forward each home runs 10 requests a second, a
-pull, a push, a slow reader and a stream that is silent for 9 s. Through the Python library it runs 8
-requests a second with early data and a commit. In half of the fault runs 260 more members join and
-stop first, for the limits of a large mesh.
+| Mesh | Nodes | Load |
+|---|---|---|
+| Small | A serving office, three relays, and two homes at 10/20 Mbit/s | Through a forward each home runs 10 requests a second, a pull, a push, a slow reader and a stream that is silent for 9 s. Through the Python library it runs 8 a second, with early data and a commit |
+| Wide | A serving office, 12 relays, and 24 homes at 5/10 Mbit/s | The same at 2 requests a second, with the forward's part on six homes |
+
+Routes have 50-240 ms and 0.5-3% loss per path, and one home is behind NAT. In two of the seven fault
+runs the relays are homes. In three, 260 more members join and stop first, for the limits of a large mesh.
 
 A proxy planted flipped bits, truncations, repeated requests, resets, 3.1 s pauses and hangs. The
-checker reported all 77, and no other stream. It also reported records edited to show an
-early commit, a wrong `peer_may_have_data`, and a late error on a new and on an open stream.
+checker reported all 71, and no other stream. It also reported records edited to show an early commit,
+a wrong `peer_may_have_data`, a late error on a new and on an open stream, a refusal that is late, early,
+unsafe, missing or after the overload, and slow accepted requests.
 
 ## Results
 
 | Promise | Run | Result |
 |---|---|---|
-| P1: intact bytes, no false end of file, no early commit | The next two rows: 33,679 streams, 3.7 GB, 11,473 commits | No violation |
-| P2: relay failure | 36 kills, SIGTERMs, pauses, cuts in one or both directions and 600-byte MTUs, of the busiest one to three relays | No stream failed; longest gap 0.74 s |
-| P2: endpoint failure | 46 such faults of up to 15 s, and restarts with an old or empty disk | No hang, and no failure outside an outage and its next 3 s. Streams resumed within 2.03 s. New ones failed within 2.92 s, open ones within 10.6 s |
-| P3: at most once, safe retries | The same streams; and 24 requests' datagrams, replayed as 7,096 | No second delivery or wrong `peer_may_have_data` |
-| P4 | [Below](#p4) | p99 of 1.18-1.19 round trips without loss, 1.28 with it |
-| P5 | [Below](#p5) | Holds, but for **late refusals at an onset, and several servers on one downlink** |
-| Interface, `get`, `put`, stalled readers | The earlier check's scripts, at e100770 | 184 of 185 pass. The other expects a request sent just before a killed peer starts again to succeed, and it is reset, as before |
+| P1: intact bytes, no false end of file, no early commit | The next two rows: 50,658 streams, 6.0 GB, 24,199 commits | No violation |
+| P2: relay failure | 54 kills, SIGTERMs, pauses, cuts in one or both directions and 600-byte MTUs, of the busiest one to nine relays | No stream failed; longest gap 1.16 s |
+| P2: endpoint failure | 42 such faults of up to 15 s, and restarts with an old or empty disk | No hang, and no failure outside an outage and its next 3 s. Streams resumed within 1.59 s. New ones failed within 2.91 s, open ones within 10.6 s |
+| P2 during an overload | Four kills and pauses of relays at twice the downlink's rate | Longest gap 1.14 s; only refused streams failed |
+| P3: at most once, safe retries | The same streams; and 25 requests' datagrams, replayed as 6,644 | No second delivery or wrong `peer_may_have_data` |
+| P4 | [Below](#p4) | Holds with CPU to spare: p99 of 1.18-1.36 round trips without loss |
+| P5 | [Below](#p5) | All 47,584 refusals were on time. **Accepted requests exceed 1.5 times their floor in 3 of 16 runs** |
+| A burst is not refused | Six bursts of 200 requests on 10 Mbit/s, to one and to eight servers | None refused |
+| UDP forwards: intact, at most once | 5,241 datagrams across 11 faults | No violation; they resumed within 1.74 s |
+| `get` and `put` resume | Two trees across 8 faults | Both exited with 0 and compared equal |
 
 Replays came from another member's address: at once, after the links and then the sessions had
 expired, and after the receiver restarted with its own, an old and an empty disk. As a control, one
@@ -38,26 +44,35 @@ session layer.
 
 ## P4
 
-p99 in round trips of 200 B requests with 10 KB replies, from a C++ client with a thread per stream,
-on reserved cores. Each home has a pull and a push. One run each, of 2,000-3,600 loaded requests.
+p99 in round trips of 200 B requests with 10 KB replies, from a C++ client with a thread per stream.
+Each home has a pull and a push. One run per cell, of 450-2,700 loaded requests, on reserved cores. The
+last column shares its cores with other work, at a load average of 25-34 on 32 cores.
 
-| Route | Loss | Unloaded | Loaded | Slowest | Pull, push (Mbit/s) |
-|---|---|---|---|---|---|
-| Relay, 90 ms | None | 1.14 | 1.18 | 1.38 | 15 of 20, 9.0 of 10 |
-| Relay, 90 ms | 0.5% per hop | 1.16 | 1.28 | 2.21 | 14 of 20, 8.8 of 10 |
-| Direct, 40 ms, 2 s buffer | None | 1.14 | 1.19 | 1.23 | 42 of 50, 8.9 of 10 |
+| Route, without loss | Unloaded | Loaded | Pull, push (Mbit/s) | Loaded, on shared cores |
+|---|---|---|---|---|
+| An office relays, 90 ms | 1.13 | 1.18 | 15 of 20, 9.0 of 10 | 1.40 |
+| A home of 30 Mbit/s relays, 90 ms | 1.15 | 1.35 | 16 of 20, 9.0 of 10 | 1.42 |
+| Direct, 40 ms, 2 s buffer | 1.29 | 1.36 | 40 of 50, 8.8 of 10 | **2.69** |
+| Direct, 80 ms, pulls from four offices | 1.29 | 1.33 | 7.5 of 10, 4.4 of 5 | 1.50 |
+| Direct, 200 ms, 5 Mbit/s | Not run | Not run | 4.0 of 5, 4.6 of 5 (shared cores) | 1.24 |
 
-The requests themselves take 2.4 and 4 Mbit/s of those downlinks. The client cannot see which request
-lost a packet, but none exceeded the 2.5 round trips that P4 allows such a request.
+With 0.5% loss per hop the first route gave 1.38 on shared cores, and no request exceeded the 2.5 round
+trips that P4 allows after a loss. The requests themselves take 0.6-4 Mbit/s of those downlinks.
 
-### Why the earlier check measured 1.51-1.86
+- In the run that gave 2.69, every request over 1.5 began in a second in which a daemon spent over 150 ms
+  in the run queue (`/proc/PID/schedstat`). The emulator's timing error was 0.28 ms at p99, so that check
+  does not find this. P4 does depend on spare CPU, as [guarantees.md](../docs/guarantees.md) says.
+- P4 also needs the requests to be a small part of the link. At 70% of an uplink with 1% loss they queue
+  behind each other: p99 is 2.4-2.7 round trips, and nothing is refused.
+
+### Why the first check measured 1.51-1.86
 
 Its Python client, which shares an event loop with the bulk streams, ran beside the C++ client on the
 same daemons, on the relayed route without loss.
 
 | Build | Cores | Unloaded: Python, C++ | Loaded: Python, C++ |
 |---|---|---|---|
-| 3c84651, that of the earlier check | Shared, load average 40 | 1.22, 1.21 | 1.96, 1.61 |
+| 3c84651, that of the first check | Shared, load average 40 | 1.22, 1.21 | 1.96, 1.61 |
 | 3c84651 | Reserved | 1.15, 1.22 | 1.63, 1.43 |
 | 8d74212 | Shared, load average 40 | 1.24, 1.23 | 1.64, 1.53 |
 | e100770 | Reserved | 1.21, 1.23 | 1.34, 1.31 |
@@ -69,24 +84,27 @@ same daemons, on the relayed route without loss.
 - Neither check for a busy host finds this: the unloaded control stays at 1.2, and the emulator's
   timing error was 0.23-0.26 ms at p99 in runs that measured 1.9-2.95. The worst run had 3.72.
 
-So P4 does depend on spare CPU, as [guarantees.md](../docs/guarantees.md) says.
-
 ## P5
 
-Poisson 10 KB requests at 250 a second for 15 s, which is twice a 10 Mbit/s link, on a 90 ms route
-without loss. Reserved cores, one run each. The limits are 190 ms for a refusal, and 147 ms for an
-accepted request after the first 2 s.
+Poisson 10 KB transfers for 15 s at twice a 10 Mbit/s bottleneck, on a 90 ms route without loss, on
+reserved cores. The limits are a round trip plus 100 ms for a refusal (190 ms), and 1.5 times the floor
+for the p99 of accepted requests after the first 2 s (147 ms).
 
-| Bottleneck | Refusals: late, of all | Slowest refusal | Accepted, p99 | Slowest of the onset |
-|---|---|---|---|---|
-| `max_streams = 12` | 0 of 2,004 | 109 ms | 108 ms | 109 ms |
-| Uplink, four homes | 0 of 2,283 | 126 ms | 125 ms | 611 ms |
-| Downlink, through a relay | 0 of 2,336 | 144 ms | 114 ms | 660 ms |
-| Downlink, direct | **54 of 2,356** | **257 ms** | 120 ms | 988 ms |
-| Downlink, four servers | **412 of 2,608** | **396 ms** | **315 ms** | 2,484 ms |
+| Bottleneck | Runs | Slowest refusal, ms | Accepted p99, ms | Accepted per second | Slowest of the onset, s |
+|---|---|---|---|---|---|
+| `max_streams = 12` | 1 | 99 | 99 | 121 | 0.1 |
+| A home's downlink, one server | 3 | 153-162 | 124-131 | 93 | 0.5-1.0 |
+| The same through a relay | 1 | 160 | 114 | 86 | 0.5 |
+| The same, direct at 250 ms (limits 350, 387) | 1 | 306 | 298 | 91 | 0.6 |
+| A home's downlink, eight servers | 3 | 5-11 | 112-116 | 83 | 0.8 |
+| The same at four times the rate and 200 ms (300, 312) | 1 | 8 | **438** | 66 | 1.7 |
+| A home's uplink | 1 | 2 | 121 | 98 | 0.5 |
+| An office's uplink, four homes | 1 | 127 | 125 | 97 | 0.6 |
+| An office's downlink, 12 homes that upload | 3 | 2-29 | 129, 131, **162** | 49 | 1.1-1.5 |
+| The same at four times the rate and 200 ms (300, 312) | 1 | 4 | **477** | 65 | 2.3 |
 
-The direct case's late refusals were all in the first second; two such runs of earlier commits had none.
-In every run the refusals stopped within 3 s of the overload's end.
+Refusals stopped within 3.5 s of the overload's end, and in the last row within 3.8 s. Three runs at 70%
+of an office's uplink with 1% loss had none.
 
 ## Violations found in earlier commits
 
@@ -95,31 +113,38 @@ In every run the refusals stopped within 3 s of the overload's end.
 | An overload of a home's downlink through a relay stalled up to 443 requests for 3-5.4 s, in 3 of 4 runs | A retransmission storm: the interactive window needed an RTT sample that timeouts prevented | 0d086d5 |
 | The same overload moved the session from a 91 ms to a 240 ms route, where it stayed | Routing blamed the relay for the wait at the session's own downlink | 7400e49 |
 | After an office's outage of 5-6 s, requests stalled for up to 4.9 s and others were refused | The other home won the race as a relay and carried the backlog at 0.5 Mbit/s, beside a working direct circuit. It first looked like a NAT problem | b1109e0 |
+| After 1 of 21 pauses of a home for 14 s, its 250 waiting requests stalled for up to 3.7 s (e100770). The 18 such pauses checked since the fix gave at most 1.7 s | [The burst went through a narrow home relay](mass_failure.md#the-stall-after-a-pause) | f9d3f0a |
+| With eight servers on one downlink, 1,754 of 2,394 refusals were late and the accepted p99 was 1.9 s. With 12 uploading homes it was 3.8 s, and 36 streams stalled for over 3 s (dc37f04) | No sender saw the whole overload, and refusals waited in the downlink's queue | a633143 |
+| With one server, the first 60-160 refusals were late by up to 89 ms: in 3 of 3 runs at 250 ms, and at times at 90 ms (1beabde) | The server's own backlog had filled the downlink's queue ahead of them | 253f134, 9a76098 |
+| At 70% of an uplink, 2 of 6 runs refused 40% or more of the requests until the load ended (0a15d07, d4c0339) | A Poisson burst began an overload at too low a capacity | Less frequent since 253f134; it still occurs in simulation |
 
-**Explained [later](mass_failure.md#the-stall-after-a-pause):** after a home was paused for 14 s, its 250 waiting requests stalled for up to 3.7 s.
-Some were refused, and two met the next outage and failed after 13.2 s. This was 1 of 21 such pauses at
-e100770, at a load average of 77 on 32 cores, and happened once before (4.8 s). The one such pause at
-318e32d gave 1.3 s. The other 113 faults at e100770 gave no violation.
+## Sanitizers
 
-## Review of the changed fault tests
+The test suite runs no daemon under a sanitizer, so this was done once. ThreadSanitizer at f8ee22e covered
+most process tests, and 30 homes that reconnected four times under load. AddressSanitizer and UBSan at
+ceed1e1 covered the same, 33 faults and two overloads. The only finding was a dangling view in `doctor`,
+fixed by 0a15d07.
 
-From 5829048 to 318e32d, in `tests/faults`, `tests/process` and the checker, simulation and injection
-tools, no limit, timing, workload or seed became weaker, and no test was removed. Two tests moved
-unchanged to `LargeMeshTest`. The regression seeds only grew, random runs now also cut direct paths,
-and `resume_time` now also covers a stream that might have failed but survived.
+## Review of the changed tests and promises
 
-| Limit once relaxed | Now |
+From 2a740c7 to 9a76098, no fault or overload test has a weaker limit, timing, workload or seed, and none
+is disabled. The five promises have the same wording.
+
+| Change | Assessment |
 |---|---|
-| 16 s more for a silent stream in a large mesh | Restored: `keepalive_margin` is gone |
-| A new stream on a route that drops large packets | Restored: that fault is recorded as a cut. Real daemons meet the 3 s too |
-| 1 s for the first refusals | Restored in the tests: a round trip plus 100 ms for every refusal. Real daemons can still miss it, as above |
+| `SharedDownlinkOverloadTest` | Stricter: 1.5 times the floor instead of 1.5 s, a limit on refusals, and the history checker. It still allows 4 s of onset and a third of the link |
+| The overload tests run seeds 1 to 4 | Stricter; seed 1 is the earlier one |
+| The new cases `Uploads` and `CpuOverloadTest` | They allow twice the floor, so they hold less than the documented 1.5 |
+| `OverloadDetectorTest.SmallBacklogThatLastsBehindLongNetworkQueueIsRefused` | Removed with the trigger that it tested; the first row covers its purpose |
+| `EgressSchedulerTest.UrgentBacklogStarvesBulkButNotInteractivePackets` | Replaced, because bulk now keeps a share |
+| P2 has a new note that a slow or lossy relay has not failed | It documents a limit outside P2's crash, pause and cut |
+| The benchmark sets `net.ipv4.tcp_notsent_lowat` on Vantage's servers | The package sets it too. Results with hundreds of pulls per office depend on it, and `doctor` warns without it |
 
-The new `SharedDownlinkOverloadTest` holds less than P5. It allows a p99 of 1.5 s, has no limit on the
-time of a refusal, and does not run the history checker. Outside the fault tests, two cases of
-`OverloadDetectorTest` went with the detector that they tested (2d798d4).
+The check of 5829048 to 318e32d found none weakened either, and three limits restored that had once
+been relaxed.
 
 ## Not checked
 
-More than six live nodes, so also CPU overload and mass failure; a relay that replays a setup under
-its own link keys; key rotation; address changes; power loss; clock steps and suspend; IPv6; UDP
-forwards; the C++ library; `./dev` and the packages.
+More than 37 live nodes, so also CPU overload and a mass failure at full size; a relay that replays a
+setup under its own link keys; key rotation; address changes; power loss; clock steps and suspend; IPv6
+and the C++ library under faults; the packages.
