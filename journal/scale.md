@@ -170,12 +170,24 @@ Not tried: room for link reports in bulk packets (at most 540), and a first repl
 
 ## The published runs
 
-| Build | Runs |
-|---|---|
-| 7c92f53 | The three regimes with seeds 1 and 2 at 6,040 and 604 nodes, and with seed 1 at 61; overload, cold_start, large_office, rtt_matrix |
-| 318e32d | mass_failure with seeds 1 and 2 |
+[docs/scale.md](../docs/scale.md) has the figures of 9a76098. With 6,040 daemons, one run each:
 
-[docs/scale.md](../docs/scale.md) has their figures. Two more runs are not in it:
+| Build | Scenario, seed | Headline, goodput ratio | Notes |
+|---|---|---|---|
+| 7c92f53 | few_pull, 1 and 2 | 1.22, 0.86; 1.22, 0.87 | Every run of this build refused 650 to 1,900 streams in its first 4 s |
+| 7c92f53 | all_pull, 1 and 2 | 1.46, 0.79; 1.68, 0.79 | Stalls of 13.6 s; lowest share 0.17 |
+| 7c92f53 | degraded, 1 and 2 | 1.46, 0.81; 1.44, 0.82 | Lowest share 0.44 and 0.27 |
+| 7c92f53 | overload, 1 | | Refusals 1.0 s late at p95; p99 of admitted requests 19 |
+| 318e32d | mass_failure, 1 and 2 | 2.67, 0.72; 2.30, 0.71 | 266 requests took 3 to 13.9 s with seed 1 |
+| c4829d9 | all_pull, 1 | 1.18, 0.868 | With counters, and the emulator pinned. Nothing failed; lowest share 0.64 |
+| c4829d9 | mass_failure, 1 | 2.09, 0.785 | The same. Slowest request 2.0 s |
+| 9a76098 | few_pull, 1 | 1.16, 0.866 | |
+| 9a76098 | all_pull, 1 | 1.31, 0.856 | One machine of homes had a timing error of 45 ms |
+| 9a76098 | degraded, 1 | 1.38, 0.843 | |
+| 9a76098 | overload, 1 | | 48 late refusals |
+| 9a76098 | mass_failure, 1 and 2 | 1.88, 0.763; 1.69, 0.760 | Slowest request 1.7 s and 1.6 s |
+
+Each build ran on other machines. Two earlier runs:
 
 - **mass_failure at 7c92f53, seed 1:** 2.60 at 0.72, 152 requests over 3 s, the slowest 14.7 s. The
   checker found one stream whose response arrived 68 s late with no error. 318e32d fixes a lane that
@@ -186,7 +198,8 @@ Not tried: room for link reports in bulk packets (at most 540), and a first repl
   checker, which reported three stalls.
 
 Giving the busiest offices the fastest of the 40 machines was not measured by itself. A short
-benchmark of system calls and cache misses put them between 128 and 195.
+benchmark of system calls and cache misses put them between 128 and 195, and between 91 and 219 for
+9a76098.
 
 ## Wrong guesses and open problems
 
@@ -198,11 +211,10 @@ benchmark of system calls and cache misses put them between 128 and 195.
   run had 272 failures from that cause alone.
 - Degraded at 600 homes was better at step 1 (0.84, lowest share 0.14) than at step 5 (0.74, 0.02).
   The relay margin, the circuit budget and changes to the bulk planner all came between them.
-- The ramp starts with a step of 900 new sessions per second at the busiest office, which refuses
-  some for CPU. Handshakes on a second thread might remove that; it was not tried.
-- Bulk gets only the packets of a turn that the other lanes leave, which is the likely cause of the
-  stalled pulls at the busiest offices. It needs a minimum share of the loop, as it has of the uplink.
-- In the degraded run at 19d9cf6, offices sent 175 to 190 of 200 Mbit/s with the capacity estimated
-  at 198, which is about the gap to the goodput target. The cause was not isolated.
-- A city that loses its nearest relays falls back on direct paths and offices, which share its
-  narrow paths, and does not find homes of other cities within 20 s.
+- At 9a76098 the busiest office carried 78 Mbit/s of bulk when all pull, against 98 at c4829d9. It sent
+  150 to 195 Mbit/s, with a capacity estimate of 188 and no stolen time. The simulator gives that office
+  the same goodput ratio as before (0.74), so the cause may be the machine or an effect of the commits between them
+  that only real hosts show. It was not isolated.
+- The degraded regime misses its goodput ratio by 0.007. Against the `all_pull` run of c4829d9, offices
+  with at most 1% of stolen time carried 2% less bulk, and those with over 5% carried 5% less. A standing
+  queue would bridge such stalls, and would delay every request.
