@@ -151,3 +151,27 @@ A check after the failover and overload fixes that followed e8d4f96. Same method
 - `relay_failure` had a p99.9 of 4.1-4.2 in all three runs, against one of three at e8d4f96. Its bulk
   stalled for 363, 398 and 578 ms.
 - Generated scenario 5162, which gave 11.95 once at e8d4f96, gave 2.17-2.21 in five runs, like the simulator.
+
+## Comparison with 9a76098
+
+| Scenario | Run 1: `baseline` | Run 2: 9a76098 | Run 3: `baseline` | Run 4: 9a76098 | Run 5: `baseline` | Run 6: 9a76098 |
+|---|---|---|---|---|---|---|
+| `bufferbloat` | 1.150, 0.914, 0.91, 51 | 1.107, 0.891, 0.89, 90 | 1.152, 0.915, 0.91, 97 | 1.108, 0.890, 0.89, 90 | 1.167, 0.915, 0.91, 93 | 1.106, 0.893, 0.89, 48 |
+| `head_of_line` | 1.057, 0.894, 0.89, 182 | 1.059, 0.896, 0.89, 172 | 1.063, 0.895, 0.89, 174 | 1.065, 0.894, 0.89, 174 | 1.075, 0.894, 0.89, 175 | 1.061, 0.895, 0.89, 176 |
+| `long_haul` | 1.017, 0.909, 0.91, 513 | 1.019, 0.902, 0.90, 509 | 1.019, 0.911, 0.91, 512 | 1.018, 0.902, 0.90, 512 | 1.016, 0.909, 0.91, 510 | 1.016, 0.896, 0.90, 514 |
+| `detour` | 1.128, 0.890, 0.70, 108 | 1.121, 0.892, 0.85, 197 | 1.111, 0.896, 0.81, 200 | 1.102, 0.886, 0.87, 195 | 1.118, 0.899, 0.76, 204 | 1.090, 0.893, 0.88, 193 |
+| `churn` | 1.332, 0.881, 0.79, 68 | 1.259, 0.877, 0.75, 35 | 1.311, 0.878, 0.75, 37 | 1.265, 0.874, 0.76, 60 | 1.428, 0.888, 0.84, 60 | 1.237, 0.877, 0.76, 61 |
+| `slow_link` | 1.251, 0.916, 0.91, 174 | 1.213, 0.892, 0.89, 162 | 1.247, 0.916, 0.91, 181 | 1.214, 0.892, 0.89, 171 | 1.236, 0.916, 0.91, 171 | 1.214, 0.892, 0.89, 172 |
+| `last_mile` | 1.254, 0.903, 0.88, 186 | 1.233, 0.907, 0.89, 183 | 1.238, 0.908, 0.88, 190 | 1.223, 0.907, 0.89, 186 | 1.251, 0.911, 0.88, 175 | 1.221, 0.906, 0.88, 185 |
+| `household` | 4.284, 0.828, 0.83, 270 | 4.272, 0.867, 0.87, 269 | 4.274, 0.805, 0.80, 265 | 4.273, 0.866, 0.87, 266 | 4.269, 0.862, 0.86, 264 | 4.262, 0.875, 0.87, 266 |
+| `rate_drop` | 3.581, 0.875, 0.87, 838 | 3.047, 0.883, 0.88, 803 | 5.255, 0.865, 0.86, 982 | 3.019, 0.886, 0.89, 826 | 3.540, 0.867, 0.87, 850 | 3.052, 0.883, 0.88, 852 |
+| `relay_failure` | 1.331, 0.808, 0.68, 315 | 1.155, 0.862, 0.84, 377 | 1.440, 0.727, 0.71, 332 | 1.139, 0.875, 0.86, 194 | 1.421, 0.792, 0.70, 349 | 1.137, 0.875, 0.86, 201 |
+| `herd` | 1.575, 0.855, 0.80, 185 | 1.169, 0.891, 0.82, 101 | 2.115, 0.757, 0.65, 198 | 1.175, 0.889, 0.79, 103 | 1.942, 0.837, 0.75, 222 | 1.181, 0.887, 0.84, 102 |
+
+- Nothing failed, and every run of 9a76098 met its row. The virtual CPUs waited for the host for 3, 2, 12, 10, 2
+  and 3 s. In run 3 the emulator was 22 ms late in `herd`.
+- Worse than the baseline, outside its range: the goodput ratios of `bufferbloat` and `slow_link` (0.89
+  against 0.92), of `long_haul` (0.90 against 0.91), and of `churn` by under 0.01.
+- In `herd` the emulator now has a core of its own, which the baseline's test bed does not give it.
+- A whole run took 724 CPU seconds (721-733) against 914 (906-916), test bed included.
+- `cases/nat` has a headline of 16 because its floor is a direct path that two symmetric NATs cannot use.

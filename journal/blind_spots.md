@@ -40,6 +40,11 @@ change, so only larger differences, or a directed scenario, show a gain.
 Together with the other changes of the same days, the misses fell from 100 to 75, the mean headline from
 1.32 to 1.27, and the runs with a stream under half its share from 34 to 15.
 
+On 200 meshes that we had not seen (9001-9200 of the changed generator), the gain is smaller: misses fell
+from 54 to 42. Those of requests with loss fell from 36 to 21, and those without rose from 27 to 31,
+which pacing may explain: it turns a lost flight into a slow one. The p90 of the headline fell from 1.79
+to 1.64.
+
 The same sweeps caught a regression that no test had. Spreading a city's standbys over offices let a
 home's directory sessions claim the second relay of `relay_failure`, whose headline went from 1.12 to
 over 2 on 8 of 12 seeds. Its slowest request still met the target.
