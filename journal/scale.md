@@ -214,7 +214,9 @@ benchmark of system calls and cache misses put them between 128 and 195, and bet
 - At 9a76098 the busiest office carried 78 Mbit/s of bulk when all pull, against 98 at c4829d9. It sent
   150 to 195 Mbit/s, with a capacity estimate of 188 and no stolen time. The simulator gives that office
   the same goodput ratio as before (0.74), so the cause may be the machine or an effect of the commits between them
-  that only real hosts show. It was not isolated.
+  that only real hosts show. It was not isolated. With `--timing-error-us 500` that office's simulated
+  ratio varies from 0.53 to 0.73 over eight seeds, and as widely just before and after lazy
+  acknowledgments (5ba9fa1), so timing noise alone could explain it.
 - The degraded regime misses its goodput ratio by 0.007. Against the `all_pull` run of c4829d9, offices
   with at most 1% of stolen time carried 2% less bulk, and those with over 5% carried 5% less. A standing
   queue would bridge such stalls, and would delay every request.
