@@ -90,8 +90,6 @@ class Runtime {
       : random_(random), now_(now), wall_time_(wall_time) {}
   Runtime(const Runtime&) = delete;
   Runtime& operator=(const Runtime&) = delete;
-  // Cancels the timers, which may then be destroyed later.
-  ~Runtime() = default;
 
   Instant GetNow() const { return now_; }
   WallTime GetWallTime() const { return wall_time_; }

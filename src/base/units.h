@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <cmath>
 #include <compare>
 #include <cstdint>
 
@@ -39,6 +40,10 @@ constexpr Duration FromMilliseconds(double milliseconds) { return FromSeconds(mi
 constexpr Duration Scale(Duration duration, double factor) {
   return Duration(static_cast<int64_t>(static_cast<double>(duration.count()) * factor));
 }
+// Returns the first multiple of `period` that is not before `time`.
+constexpr Instant RoundUpToPeriod(Instant time, Duration period) {
+  return time + (period - (time.time_since_epoch() % period)) % period;
+}
 
 // A data rate.
 class Bandwidth {
@@ -62,6 +67,11 @@ class Bandwidth {
   // The rate must be positive.
   constexpr Duration GetTransferTime(double byte_count) const {
     return FromSeconds(byte_count / bytes_per_second_);
+  }
+
+  // Whether the rate differs from `reference` by less than `tolerance`, a fraction of `reference`.
+  bool IsNear(Bandwidth reference, double tolerance) const {
+    return std::abs((*this / reference) - 1) < tolerance;
   }
 
   constexpr auto operator<=>(const Bandwidth&) const = default;

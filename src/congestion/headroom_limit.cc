@@ -1,7 +1,5 @@
 #include "congestion/headroom_limit.h"
 
-#include <cmath>
-
 namespace vantage {
 namespace {
 
@@ -49,7 +47,7 @@ void HeadroomLimit::AddSample(Instant now, const PathSample& sample, bool is_ful
     return;
   }
   // Headroom refills a token bucket, which then passes trains faster although its rate is the same.
-  is_token_bucket_ = has_peak_rate_risen_ && std::abs((*capacity / capacity_) - 1) < 2 * kHeadroom;
+  is_token_bucket_ = has_peak_rate_risen_ && capacity->IsNear(capacity_, 2 * kHeadroom);
   has_peak_rate_risen_ = is_token_bucket_;
   const bool is_worthwhile = target_delay + path.jitter > Scale(path.base_rtt, kMinQueueFraction);
   if (is_token_bucket_) {

@@ -46,8 +46,6 @@ inline Duration GetPacingCredit(const Runtime& runtime) {
   return kPacingTick + std::clamp<Duration>(4 * runtime.GetMeanLateness(), 600us, 8ms);
 }
 
-inline Instant RoundUpToTick(Instant time) {
-  return time + (kPacingTick - (time.time_since_epoch() % kPacingTick)) % kPacingTick;
-}
+inline Instant RoundUpToTick(Instant time) { return RoundUpToPeriod(time, kPacingTick); }
 
 }  // namespace vantage

@@ -1,7 +1,6 @@
 #include "congestion/token_bucket_detector.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 namespace vantage {
@@ -28,10 +27,6 @@ constexpr double kAgreementTolerance = 0.02;
 constexpr Duration kSustainedTime = 3s;
 constexpr double kMaxSustainedRatio = 1.25;
 
-bool IsNear(Bandwidth rate, Bandwidth reference, double tolerance) {
-  return std::abs((rate / reference) - 1) < tolerance;
-}
-
 }  // namespace
 
 void TokenBucketDetector::AddWindow(Instant now, Bandwidth rate, Duration duration,
@@ -49,14 +44,14 @@ void TokenBucketDetector::AddWindow(Instant now, Bandwidth rate, Duration durati
 }
 
 void TokenBucketDetector::AddBusyWindow(Instant now, Bandwidth rate) {
-  if (IsNear(rate, std::exchange(busy_rate_, rate), kAgreementTolerance)) {
+  if (rate.IsNear(std::exchange(busy_rate_, rate), kAgreementTolerance)) {
     fill_rate_ = rate;
     fill_rate_expiry_ = now + kFillRateLifetime;
   }
 }
 
 void TokenBucketDetector::AddSlowWindow(Instant now, Bandwidth rate) {
-  if (!IsNear(rate, steady_rate_, kSteadyTolerance)) {
+  if (!rate.IsNear(steady_rate_, kSteadyTolerance)) {
     steady_count_ = 0;
     steady_rate_ = rate;
     steady_since_ = now;
@@ -66,7 +61,7 @@ void TokenBucketDetector::AddSlowWindow(Instant now, Bandwidth rate) {
 }
 
 bool TokenBucketDetector::ConfirmCapacity(Instant now, Bandwidth capacity) {
-  const bool is_repeated = IsNear(capacity, discarded_capacity_, kRepeatTolerance);
+  const bool is_repeated = capacity.IsNear(discarded_capacity_, kRepeatTolerance);
   if (is_repeated) {
     MarkDetected(now);
   }

@@ -34,11 +34,6 @@ constexpr uint32_t GetEventMask(Readiness readiness) {
   return kEventMasks[static_cast<size_t>(readiness)];
 }
 
-Instant RoundUpToResolution(Instant time) {
-  return time + kBusyTimerResolution - 1ns -
-         ((time.time_since_epoch() - 1ns) % kBusyTimerResolution);
-}
-
 }  // namespace
 
 // Shared with the loop, because a callback may destroy any WatchedDescriptor.
@@ -105,7 +100,7 @@ class EventLoop::Implementation {
     changed_states_.clear();
     const bool should_sleep = deadline > ReadMonotonicClock();
     if (should_sleep) {
-      ArmWakeup(IsBusy() ? RoundUpToResolution(deadline) : deadline);
+      ArmWakeup(IsBusy() ? RoundUpToPeriod(deadline, kBusyTimerResolution) : deadline);
     }
     std::array<epoll_event, kMaxEventsPerTurn> events;
     const int count = epoll_wait(epoll_.Get(), events.data(), events.size(), should_sleep ? -1 : 0);

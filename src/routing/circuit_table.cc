@@ -159,7 +159,7 @@ const TrackedCircuit* CircuitTable::Find(const Route& route) const {
 
 bool CircuitTable::WasDownlinkOverloaded() {
   const Instant now = context_.GetNow();
-  // Reading the node's load visits every link.
+  // The load is read last, because refreshing its cached value visits every link.
   if (const Bandwidth rate = interactive_rate_.GetRate(now);
       rate > kMinOverloadRate &&
       rate > context_.links.GetOwnLoad().downlink.capacity * kMinOverloadShare) {

@@ -111,9 +111,9 @@ class Circuit {
   bool IsFailingAtPeer() const { return is_failing_at_peer_; }
   Duration GetRtt() const { return rtt_.GetInteractive().GetSmoothed(); }
   Duration GetBulkRtt() const { return rtt_.GetBulk().GetSmoothed(); }
-  // The lowest recent interactive round trip, and how far the latest one exceeded it.
   // The round trip of the route without queues.
   Duration GetMinRtt() const;
+  // How far the latest interactive round trip exceeded GetMinRtt().
   Duration GetQueueDelay() const { return rtt_.GetInteractive().GetLatest() - GetMinRtt(); }
   // The delay of interactive packets in the relays' own queues.
   Duration GetRelayWait() const;

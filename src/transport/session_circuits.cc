@@ -62,10 +62,8 @@ void Session::SelectCircuits() {
 
 // Every node holds the records of all offices.
 bool Session::HasHomeRelay(const Circuit& circuit) const {
-  return std::ranges::any_of(circuit.GetIdentity().route, [this](NodeId relay) {
-    const MemberRecordPtr record = context_.members.FindRecord(relay);
-    return !record || !record->IsOffice();
-  });
+  return !std::ranges::all_of(circuit.GetIdentity().route,
+                              [this](NodeId relay) { return context_.members.IsOffice(relay); });
 }
 
 // A home relays only a few Mbit/s, and routing needs seconds to notice that a burst exceeds that.

@@ -180,12 +180,12 @@ bool SessionAdmission::IsCongested(Duration flood_delay) const {
 
 Duration SessionAdmission::GetWait() const {
   const Instant now = GetNow();
+  const Duration min_wait = IsOverloaded() ? kOverloadedWait : 0s;
   if (load_.backlog_bytes == 0 || now - backlog_start_time_ < kMinBacklogTime) {
-    return IsOverloaded() ? kOverloadedWait : 0s;
+    return min_wait;
   }
   const Bandwidth rate = std::max(send_rate_.GetRate(now), kMinRate);
-  return std::max(rate.GetTransferTime(static_cast<double>(load_.backlog_bytes)),
-                  IsOverloaded() ? kOverloadedWait : 0s);
+  return std::max(rate.GetTransferTime(static_cast<double>(load_.backlog_bytes)), min_wait);
 }
 
 }  // namespace vantage
