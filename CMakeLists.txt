@@ -1,11 +1,17 @@
 cmake_minimum_required(VERSION 3.25)
-project(vantage VERSION 0.1.0 LANGUAGES CXX)
+project(vantage VERSION 0.2.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+
+# Hardening, as in Debian's packages. _FORTIFY_SOURCE needs optimization and conflicts with ASan.
+add_compile_options(-fstack-protector-strong -fstack-clash-protection)
+add_compile_definitions(
+  $<$<AND:$<CONFIG:Release>,$<NOT:$<BOOL:${VANTAGE_LIBFUZZER}>>>:_FORTIFY_SOURCE=2>)
+add_link_options(LINKER:-z,relro,-z,now)
 
 include(CTest)
 include(cmake/dependencies.cmake)
