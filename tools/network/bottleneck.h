@@ -12,7 +12,7 @@ class CapacityCurve {
  public:
   explicit CapacityCurve(const BottleneckSpec& spec);
 
-  // Sets the rate from `time` until the next change already known.
+  // Sets the rate from `time` until the next change already known. Variation still applies.
   void SetRate(Duration time, Bandwidth rate);
 
   Bandwidth GetRate(Duration time) const;
@@ -24,9 +24,19 @@ class CapacityCurve {
  private:
   struct Segment {
     Duration start{};
-    Bandwidth rate;
+    Bandwidth nominal_rate;
+    double factor = 1;
+    bool is_rate_change = false;  // Otherwise `nominal_rate` is that of the preceding segment.
     double cumulative_bytes = 0;  // At `start`.
+
+    Bandwidth GetRate() const { return nominal_rate * factor; }
   };
+  using SegmentIterator = std::vector<Segment>::iterator;
+
+  // Returns the segment that starts at `time`, which is never the first one.
+  SegmentIterator SplitSegment(Duration time);
+  // Recomputes the inherited rates and the integral from `first` on.
+  void UpdateSegments(SegmentIterator first);
   const Segment& FindSegment(Duration time) const;
 
   // The first segment also extends backwards from its start.
@@ -56,6 +66,7 @@ class Bottleneck {
   CapacityCurve capacity_;
   double buffer_bytes_;
   double burst_bytes_;
+  Bandwidth peak_rate_;  // Of a token bucket.
   // The position on the capacity curve at which the last accepted packet ends, and its departure.
   double tail_bytes_;
   Duration tail_departure_ = -kNever;

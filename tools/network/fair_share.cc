@@ -4,6 +4,8 @@
 #include <limits>
 #include <numeric>
 
+#include "network/wifi_medium.h"
+
 namespace vantage::testbed {
 namespace {
 
@@ -20,8 +22,11 @@ FairShareSolver::FairShareSolver(const Topology& topology, Duration begin, Durat
   for (NodeIndex node = 0; node < scenario_.nodes.size(); ++node) {
     for (const CapacityCurve* link : {&topology.GetUplink(node), &topology.GetDownlink(node)}) {
       const double byte_count = link->GetCumulativeBytes(end) - link->GetCumulativeBytes(begin);
-      resources_.push_back(
-          {.residual = topology.IsLive(node) ? byte_count / ToSeconds(end - begin) : 0});
+      Bandwidth rate = Bandwidth::FromBytes(byte_count, end - begin);
+      if (const auto& wifi = scenario_.nodes[node].wifi) {
+        rate = std::min(rate, GetSaturationRate(*wifi));
+      }
+      resources_.push_back({.residual = topology.IsLive(node) ? rate.ToBytesPerSecond() : 0});
     }
   }
 }

@@ -3,10 +3,20 @@
 #include <utility>
 
 namespace vantage::testbed {
+namespace {
+
+// Disjoint from the FastRandom streams of NetworkStages.
+constexpr uint64_t kWifiStream = 4ULL << 40;
+
+}  // namespace
 
 NetworkModel::NetworkModel(const Scenario& scenario, std::vector<bool> is_local)
     : stages_(scenario), is_local_(std::move(is_local)) {
   is_local_.resize(scenario.nodes.size(), true);
+  for (const NodeSpec& node : scenario.nodes) {
+    const FastRandom random(scenario.seed, kWifiStream + wifi_media_.size());
+    wifi_media_.push_back(node.wifi ? std::make_unique<WifiMedium>(*node.wifi, random) : nullptr);
+  }
 }
 
 uint32_t NetworkModel::StorePacket(NetworkPacket packet) {
@@ -43,10 +53,52 @@ bool NetworkModel::ApplyResult(uint32_t slot, const StageResult& result) {
 }
 
 void NetworkModel::Send(NetworkPacket packet, Duration now) {
+  const NodeIndex source = packet.source;
+  packet.time = now;
+  const uint32_t slot = StorePacket(std::move(packet));
+  if (wifi_media_[source]) {
+    EnqueueOnWifi(source, slot, /*is_upstream=*/true);
+  } else {
+    CrossUplink(slot, now);
+  }
+}
+
+void NetworkModel::EnqueueOnWifi(NodeIndex node, uint32_t slot, bool is_upstream) {
+  WifiMedium& medium = *wifi_media_[node];
+  const NetworkPacket& packet = packets_[slot];
+  const bool was_idle = medium.GetNextDeadline() == kNever;
+  if (!medium.Enqueue(packet.time,
+                      {.slot = slot, .size = packet.size, .is_upstream = is_upstream})) {
+    ApplyResult(slot, {.drop = DropReason::kOverflow});
+  } else if (was_idle) {
+    Schedule(node, Stage::kWifiDeadline, medium.GetNextDeadline());
+  }
+}
+
+void NetworkModel::HandleWifiDeadline(NodeIndex node, Duration now) {
+  WifiMedium& medium = *wifi_media_[node];
+  const std::optional<WifiMedium::Frame> frame = medium.HandleDeadline();
+  if (medium.GetNextDeadline() != kNever) {
+    Schedule(node, Stage::kWifiDeadline, medium.GetNextDeadline());
+  }
+  if (!frame) {
+    return;
+  }
+  ApplyResult(frame->slot,
+              {.departure = now,
+               .queue_delay = now - packets_[frame->slot].time - medium.GetAirtime(*frame)});
+  if (frame->is_upstream) {
+    CrossUplink(frame->slot, now);
+  } else {
+    Schedule(frame->slot, Stage::kExit, now);
+  }
+}
+
+void NetworkModel::CrossUplink(uint32_t slot, Duration now) {
+  const NetworkPacket& packet = packets_[slot];
   const StageResult result = stages_.CrossUplink(packet.source, now, packet.size);
   // Without a shared FIFO the core path can be crossed ahead of time, which saves a heap operation.
   const bool must_wait = stages_.HasCoreBottleneck(packet.source, packet.destination);
-  const uint32_t slot = StorePacket(std::move(packet));
   if (!ApplyResult(slot, result)) {
     return;
   }
@@ -74,6 +126,14 @@ void NetworkModel::CrossCore(uint32_t slot, Duration now) {
   }
 }
 
+void NetworkModel::CrossDownlink(uint32_t slot, Duration now) {
+  const NetworkPacket& packet = packets_[slot];
+  if (ApplyResult(slot, stages_.CrossDownlink(packet.destination, now, packet.size))) {
+    Schedule(slot, wifi_media_[packet.destination] ? Stage::kWifiDownstream : Stage::kExit,
+             packet.time);
+  }
+}
+
 void NetworkModel::Receive(NetworkPacket packet) {
   const Duration arrival = packet.time;
   Schedule(StorePacket(std::move(packet)), Stage::kDownlink, arrival);
@@ -83,16 +143,21 @@ std::optional<NetworkPacket> NetworkModel::Poll(Duration now) {
   while (GetNextDeadline() <= now) {
     const Step step = steps_.top();
     steps_.pop();
-    if (step.stage == Stage::kExit) {
-      return TakePacket(step.slot);
-    }
-    if (step.stage == Stage::kCore) {
-      CrossCore(step.slot, step.time);
-      continue;
-    }
-    const NetworkPacket& packet = packets_[step.slot];
-    if (ApplyResult(step.slot, stages_.CrossDownlink(packet.destination, step.time, packet.size))) {
-      Schedule(step.slot, Stage::kExit, packet.time);
+    switch (step.stage) {
+      case Stage::kCore:
+        CrossCore(step.slot, step.time);
+        break;
+      case Stage::kDownlink:
+        CrossDownlink(step.slot, step.time);
+        break;
+      case Stage::kWifiDownstream:
+        EnqueueOnWifi(packets_[step.slot].destination, step.slot, /*is_upstream=*/false);
+        break;
+      case Stage::kWifiDeadline:
+        HandleWifiDeadline(step.slot, step.time);
+        break;
+      case Stage::kExit:
+        return TakePacket(step.slot);
     }
   }
   return std::nullopt;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <queue>
 #include <vector>
@@ -9,6 +10,7 @@
 #include "base/bytes.h"
 #include "network/network_stages.h"
 #include "network/scenario.h"
+#include "network/wifi_medium.h"
 
 namespace vantage::testbed {
 
@@ -28,10 +30,10 @@ struct NetworkPacket {
   Duration queue_delay{};
 };
 
-// Carries packets through the source's uplink, the core path and the destination's downlink. It has
-// no clock: `now` comes from the caller and must not decrease. Results depend only on the
-// scenario's seed and the calls made, and not on how late Poll() is called. The cost per packet is
-// O(log of the packets in flight). Not thread-safe.
+// Carries packets through the source's uplink, the core path and the destination's downlink, and
+// through the Wi-Fi hop of either node. It has no clock: `now` comes from the caller and must not
+// decrease. Results depend only on the scenario's seed and the calls made, and not on how late
+// Poll() is called. The cost per packet is O(log of the packets in flight). Not thread-safe.
 //
 // To span threads or machines, give each a model with its own `is_local`. The source's model runs
 // the uplink and the core path, and Poll() returns the packet ahead of its `time`; the caller
@@ -62,11 +64,11 @@ class NetworkModel {
   const NetworkStages& GetStages() const { return stages_; }
 
  private:
-  enum class Stage : uint8_t { kCore, kDownlink, kExit };
+  enum class Stage : uint8_t { kCore, kDownlink, kWifiDownstream, kWifiDeadline, kExit };
   struct Step {
     Duration time{};
     uint64_t sequence = 0;  // Keeps simultaneous packets in order.
-    uint32_t slot = 0;
+    uint32_t slot = 0;      // The node, for kWifiDeadline.
     Stage stage = Stage::kCore;
 
     bool operator>(const Step& other) const {
@@ -79,9 +81,14 @@ class NetworkModel {
   void Schedule(uint32_t slot, Stage stage, Duration time);
   // Updates the packet. Returns false, having freed `slot`, if it was dropped.
   bool ApplyResult(uint32_t slot, const StageResult& result);
+  void EnqueueOnWifi(NodeIndex node, uint32_t slot, bool is_upstream);
+  void HandleWifiDeadline(NodeIndex node, Duration now);
+  void CrossUplink(uint32_t slot, Duration now);
   void CrossCore(uint32_t slot, Duration now);
+  void CrossDownlink(uint32_t slot, Duration now);
 
   NetworkStages stages_;
+  std::vector<std::unique_ptr<WifiMedium>> wifi_media_;  // By node; null without Wi-Fi.
   std::vector<bool> is_local_;
   DropHandler drop_handler_;
   std::vector<NetworkPacket> packets_;

@@ -85,11 +85,11 @@ TEST(NetworkModelTest, ZeroRateHoldsPacketsUntilCapacityReturns) {
 
 TEST(NetworkModelTest, TokenBucketPassesBurstThenShapesOrPolices) {
   // 2,100 bytes of tokens and 500 more per millisecond cover three packets and 600 bytes of the
-  // fourth.
+  // fourth. A packet with tokens takes 8 us at 1 Gbit/s.
   EXPECT_EQ(GetTimes(Transfer(MakePair("buffer_ms = 100\nburst_kb = 2.1"), 5)),
-            (Times{11ms, 12ms, 13ms, 14800us, 16800us}));
+            (Times{11008us, 12008us, 13008us, 14800us, 16800us}));
   EXPECT_EQ(GetTimes(Transfer(MakePair("buffer_ms = 0\nburst_kb = 2.1"), 5)),
-            (Times{11ms, 12ms, 13ms, 15ms}));
+            (Times{11008us, 12008us, 13008us, 15008us}));
 }
 
 TEST(NetworkModelTest, JitterIsBoundedAndKeepsOrder) {
@@ -101,6 +101,57 @@ TEST(NetworkModelTest, JitterIsBoundedAndKeepsOrder) {
   }
   EXPECT_NEAR(ToMilliseconds(std::ranges::min(extra_delays)), 0.25, 0.25);
   EXPECT_NEAR(ToMilliseconds(std::ranges::max(extra_delays)), 5.9, 0.1);
+}
+
+TEST(NetworkModelTest, ReorderingJitterIsIndependentPerPacket) {
+  const auto packets =
+      Transfer(MakePair("buffer_ms = 100\njitter_ms = 10\njitter_reorders = true"), 5000, 2ms);
+  EXPECT_FALSE(std::ranges::is_sorted(packets, {}, &NetworkPacket::tag));
+  Duration total_jitter{};
+  for (const NetworkPacket& packet : packets) {
+    total_jitter += packet.time - (static_cast<int64_t>(packet.tag) * 2ms) - 13ms;
+  }
+  EXPECT_NEAR(ToMilliseconds(total_jitter) / 5000, 5, 0.15);
+}
+
+TEST(NetworkModelTest, WifiDirectionsShareTheSaturationRate) {
+  const Scenario scenario = MakeTestScenario(
+      FormatNode("a", 1000, 1000) +
+      FormatNode("b", 1000, 1000, "buffer_ms = 100\nwifi = {phy_mbit = 48, access_wait_ms = 2}") +
+      FormatPath("a", "b", 20));
+  EXPECT_NEAR(GetSaturationRate(scenario.nodes[1].wifi.value()).ToMbps(), 32, 1e-6);
+  for (const NodeIndex sender_count : {1U, 2U}) {
+    NetworkModel model(scenario);
+    std::array<double, 2> delivered_bytes{};
+    for (Duration now{}; now < 20s; now += 200us) {
+      while (const auto packet = model.Poll(now)) {
+        delivered_bytes.at(packet->source) += packet->size;
+      }
+      for (NodeIndex source = 0; source < sender_count; ++source) {
+        model.Send({.source = source, .destination = 1 - source, .size = 1500}, now);
+      }
+    }
+    for (NodeIndex source = 0; source < sender_count; ++source) {
+      EXPECT_NEAR(Bandwidth::FromBytes(delivered_bytes.at(source), 20s).ToMbps(),
+                  32.0 / sender_count, 1);
+    }
+  }
+}
+
+TEST(CapacityCurveTest, VariationIsGradualAveragesOneAndScalesARateChange) {
+  const Scenario scenario =
+      MakePair("buffer_ms = 100\nvariation = {period_s = 0.3, rate_percent = 60}");
+  CapacityCurve curve(scenario.nodes[1].downlink);
+  std::vector<double> mbit;
+  for (Duration time{}; time < 10s; time += 5ms) {
+    mbit.push_back(curve.GetRate(time).ToMbps());
+    EXPECT_NEAR(curve.GetRate(time + 5ms).ToMbps(), mbit.back(), 0.2);
+  }
+  EXPECT_NEAR(std::ranges::min(mbit), 1.6, 0.6);
+  EXPECT_NEAR(std::ranges::max(mbit), 6.4, 0.6);
+  EXPECT_NEAR(curve.GetCumulativeBytes(10s) - curve.GetCumulativeBytes(0s), 5e6, 1);
+  curve.SetRate(0s, Bandwidth::FromMbps(8));
+  EXPECT_NEAR(curve.GetRate(5s).ToMbps(), 2 * mbit[1000], 1e-6);
 }
 
 TEST(NetworkModelTest, LossHasTheConfiguredRateAndBurstLength) {

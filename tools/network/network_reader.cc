@@ -21,6 +21,23 @@ namespace {
 // Scenario::paths is a matrix over the sites.
 constexpr size_t kMaxSiteCount = 1024;
 constexpr Duration kDefaultIntraSiteRtt = 4ms;
+constexpr int kRampStepCount = 32;
+constexpr double kMaxPeriodCount = 20'000;
+
+struct VariationSpec {
+  Duration period{};
+  double amplitude = 0;
+};
+
+std::optional<WifiSpec> ReadWifi(TableReader& node_table) {
+  std::optional<WifiSpec> spec;
+  node_table.ReadTable("wifi", [&](TableReader& table) {
+    spec = {
+        .phy_rate = Bandwidth::FromMbps(table.ReadNumber("phy_mbit", kMbit)),
+        .mean_access_wait = FromMilliseconds(table.ReadNumber("access_wait_ms", kMilliseconds))};
+  });
+  return spec;
+}
 
 // Names become host names, namespace names and file names.
 std::string ReadName(TableReader& table, std::string_view key) {
@@ -104,6 +121,41 @@ class NetworkReader {
     return links;
   }
 
+  // Returns linear ramps between random factors, each approximated by kRampStepCount steps.
+  std::vector<RateFactor> DrawVariation(const VariationSpec& spec) {
+    const Range factors{.low = 1 - spec.amplitude, .high = 1 + spec.amplitude};
+    const Duration step_duration = spec.period / kRampStepCount;
+    std::vector<RateFactor> steps;
+    Range ramp{.high = 1};
+    double measured_integral = 0;
+    for (Duration time = -scenario_.settle; time < scenario_.duration + spec.period;) {
+      ramp = {.low = ramp.high, .high = factors.InterpolateLinear(builder_.random.DrawFraction())};
+      for (int step = 0; step < kRampStepCount; ++step, time += step_duration) {
+        const double factor = ramp.InterpolateLinear((step + 0.5) / kRampStepCount);
+        steps.push_back({.time = time, .factor = factor});
+        const Duration overlap =
+            std::min(time + step_duration, scenario_.duration) - std::max(time, scenario_.warmup);
+        measured_integral += factor * std::max(0.0, ToSeconds(overlap));
+      }
+    }
+    for (RateFactor& step : steps) {
+      step.factor *= ToSeconds(scenario_.duration - scenario_.warmup) / measured_integral;
+    }
+    return steps;
+  }
+
+  std::optional<VariationSpec> ReadVariation(TableReader& node_table) const {
+    std::optional<VariationSpec> spec;
+    node_table.ReadTable("variation", [&](TableReader& table) {
+      const Range period_s{
+          .low = std::max(0.01, ToSeconds(scenario_.settle + scenario_.duration) / kMaxPeriodCount),
+          .high = kSeconds.high};
+      spec = {.period = FromSeconds(table.ReadNumber("period_s", period_s)),
+              .amplitude = table.ReadNumber("rate_percent", kPercent) / 100};
+    });
+    return spec;
+  }
+
   void ReadNodes(TableReader& table) {
     const std::string name = ReadName(table, "name");
     const std::string site = ReadName(table, "site");
@@ -117,6 +169,9 @@ class NetworkReader {
     node.mtu = table.ReadCount("mtu", kMtu, node.mtu);
     node.nat = static_cast<NatKind>(
         table.ReadChoice("nat", ChoiceNames{"none", "port-restricted", "symmetric"}, "none"));
+    node.jitter_reorders = table.ReadFlag("jitter_reorders", false);
+    node.wifi = ReadWifi(table);
+    const std::optional<VariationSpec> variation = ReadVariation(table);
     const auto uplinks = ReadLinks(table, "up", count);
     const auto downlinks = ReadLinks(table, "down", count);
     const Range access_delay_ms = table.ReadRange("access_delay_ms", kMilliseconds, 0);
@@ -131,6 +186,9 @@ class NetworkReader {
           table, table.Has("site_count") ? fmt::format("{}-{}", site, index % site_count) : site);
       node.uplink = uplinks[index];
       node.downlink = downlinks[index];
+      if (variation) {
+        node.uplink.variation = node.downlink.variation = DrawVariation(*variation);
+      }
       node.access_delay = FromMilliseconds(Draw(access_delay_ms));
       node.jitter = FromMilliseconds(Draw(jitter_ms));
       node.loss = Draw(loss);

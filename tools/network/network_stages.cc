@@ -75,7 +75,7 @@ StageResult NetworkStages::CrossAccessLink(const NodeSpec& spec, AccessLink& lin
   if (spec.jitter > 0s) {
     departure += Scale(spec.jitter, link.random.DrawFraction());
   }
-  link.last_departure = std::max(link.last_departure, departure);
+  link.last_departure = spec.jitter_reorders ? departure : std::max(link.last_departure, departure);
   return {.departure = link.last_departure, .queue_delay = passage->queue_delay};
 }
 

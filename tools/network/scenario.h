@@ -39,6 +39,11 @@ struct RateChange {
   Bandwidth rate;
 };
 
+struct RateFactor {
+  Duration time{};
+  double factor = 1;
+};
+
 // A rate limit with a drop-tail FIFO.
 struct BottleneckSpec {
   Bandwidth rate = Bandwidth::Unlimited();
@@ -47,6 +52,13 @@ struct BottleneckSpec {
   double burst_bytes = 0;
   // From a capacity trace, in time order. `rate` applies before the first entry.
   std::vector<RateChange> trace;
+  // Each entry multiplies the rate until the next one. In time order.
+  std::vector<RateFactor> variation;
+};
+
+struct WifiSpec {
+  Bandwidth phy_rate;
+  Duration mean_access_wait{};
 };
 
 enum class NatKind : uint8_t { kNone, kPortRestricted, kSymmetric };
@@ -57,9 +69,11 @@ struct NodeSpec {
   SiteIndex site = 0;
   BottleneckSpec uplink;
   BottleneckSpec downlink;
+  std::optional<WifiSpec> wifi;
   // The remaining fields apply to each direction of the access link.
   Duration access_delay{};
   Duration jitter{};
+  bool jitter_reorders = false;
   double loss = 0;      // Probability.
   uint32_t mtu = 1500;  // Larger IP packets are dropped silently.
   NatKind nat = NatKind::kNone;

@@ -6,6 +6,15 @@
 #include <cmath>
 
 namespace vantage::testbed {
+namespace {
+
+void ReadWholeTable(const toml::table& table, const std::function<void(TableReader&)>& read) {
+  TableReader reader(table);
+  read(reader);
+  reader.RejectUnknownKeys();
+}
+
+}  // namespace
 
 void TableReader::Fail(std::string_view key, std::string_view problem) const {
   const toml::node* node = table_.get(key);
@@ -95,6 +104,17 @@ size_t TableReader::ReadChoice(std::string_view key, std::span<const std::string
   return static_cast<size_t>(found - choices.begin());
 }
 
+void TableReader::ReadTable(std::string_view key, const std::function<void(TableReader&)>& read) {
+  const toml::node* node = FindValue(key, false);
+  if (node == nullptr) {
+    return;
+  }
+  if (!node->is_table()) {
+    Fail(key, "expected a table");
+  }
+  ReadWholeTable(*node->as_table(), read);
+}
+
 void TableReader::ReadTables(std::string_view key, const std::function<void(TableReader&)>& read) {
   const toml::node* node = FindValue(key, false);
   if (node == nullptr) {
@@ -104,9 +124,7 @@ void TableReader::ReadTables(std::string_view key, const std::function<void(Tabl
     Fail(key, fmt::format("expected [[{}]] tables", key));
   }
   for (const toml::node& element : *node->as_array()) {
-    TableReader reader(*element.as_table());
-    read(reader);
-    reader.RejectUnknownKeys();
+    ReadWholeTable(*element.as_table(), read);
   }
 }
 

@@ -37,6 +37,8 @@ class TableReader {
   // Returns an index into `choices`.
   size_t ReadChoice(std::string_view key, std::span<const std::string_view> choices,
                     std::optional<std::string_view> fallback = {});
+  // Calls `read` for the table at `key`, if there is one, then rejects its unknown keys.
+  void ReadTable(std::string_view key, const std::function<void(TableReader&)>& read);
   // Calls `read` for each table of an array of tables, then rejects its unknown keys.
   void ReadTables(std::string_view key, const std::function<void(TableReader&)>& read);
 

@@ -203,6 +203,11 @@ Duration Topology::GetSerializationTime(const IdealRoute& route, bool is_forward
                         path.rate.GetTransferTime(byte_count),
                         downlinks_[receiver].GetTransferTime(start, byte_count)});
   }
+  for (const NodeIndex node : route.nodes) {
+    if (const auto& wifi = scenario_.nodes[node].wifi) {
+      longest = std::max(longest, wifi->phy_rate.GetTransferTime(byte_count));
+    }
+  }
   return longest;
 }
 
