@@ -1,6 +1,10 @@
 #pragma once
 
+#include <cstdint>
+#include <functional>
+#include <map>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <tuple>
 
@@ -9,19 +13,48 @@
 
 namespace vantage {
 
-// Small named values that survive a restart. They may come back stale or not at all.
+enum class LoadOutcome : uint8_t { kLoaded, kAbsent, kUnreadable };
+
+// Small named values that survive a restart. They may come back stale, damaged or not at all. A
+// value that exists but cannot be read or parsed is never overwritten.
 class StateStore {
  public:
+  using Parser = std::function<Result<>(ByteView value)>;
+
   virtual ~StateStore() = default;
 
-  virtual std::optional<Bytes> Load(std::string_view name) = 0;
+  // Passes the value to `parser`, if it exists. A failure to read it or of `parser` is recorded in
+  // GetLoadErrors(), and makes every later save of `name` fail.
+  LoadOutcome Load(std::string_view name, const Parser& parser);
   // Replaces the value atomically. It is durable on success. May block, so call it rarely.
-  virtual Result<> Save(std::string_view name, ByteView value) = 0;
+  Result<> Save(std::string_view name, ByteView value);
   // For a value whose loss in a crash is harmless. The daemon does not wait for the disk, which a
   // download can keep busy for seconds. Use either this or Save() for a given `name`.
-  virtual void SaveInBackground(std::string_view name, ByteView value) {
-    std::ignore = Save(name, value);
+  void SaveInBackground(std::string_view name, ByteView value);
+
+  // Keyed by name.
+  const std::map<std::string, Error, std::less<>>& GetLoadErrors() const { return load_errors_; }
+
+ protected:
+  // For a store that outlives the process that loaded from it.
+  void ClearLoadErrors() { load_errors_.clear(); }
+
+ private:
+  // Returns std::nullopt only if the value is known not to exist.
+  virtual Result<std::optional<Bytes>> ReadValue(std::string_view name) = 0;
+  virtual Result<> WriteValue(std::string_view name, ByteView value) = 0;
+  virtual void WriteValueInBackground(std::string_view name, ByteView value) {
+    std::ignore = WriteValue(name, value);
   }
+  // Identifies the value in error messages.
+  virtual std::string GetLocation(std::string_view name) const { return std::string(name); }
+
+  std::map<std::string, Error, std::less<>> load_errors_;
 };
+
+// Fails unless the first byte of a stored `value` is in [1, `max_version`]. Returns that byte.
+Result<uint8_t> GetStoredFormatVersion(ByteView value, uint8_t max_version);
+// The error of a parser whose `value` is truncated or corrupt.
+tl::unexpected<Error> MakeCorruptionError(ByteView value);
 
 }  // namespace vantage

@@ -54,6 +54,10 @@ class Doctor {
     AddCheck("daemon", health == "ok" ? Severity::kOk : Severity::kWarning,
              fmt::format("vantage {} is running: {}", GetText(*status, "version"), health),
              "If the cause is the certificate, enrol the node again under an unused name.");
+    for (const json::value& problem : status->at("membership_problems").as_array()) {
+      AddCheck(GetText(problem, "check"), Severity::kError, std::string(GetText(problem, "detail")),
+               std::string(GetText(problem, "fix")));
+    }
     // A user who may command the daemon need not be able to read its key.
     CheckCertificate(GetText(*status, "certificate_expiry"),
                      GetNumber(*status, "certificate_remaining_s"));

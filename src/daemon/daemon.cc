@@ -13,6 +13,7 @@
 #include "daemon/enrolment_service.h"
 #include "daemon/event_logger.h"
 #include "daemon/file_state_store.h"
+#include "daemon/membership_problems.h"
 #include "daemon/seed_list.h"
 #include "daemon/status_report.h"
 #include "gateway/gateway.h"
@@ -96,7 +97,8 @@ class Daemon {
           AddControlCommands(*local_api_, GetView());
           local_api_->AddCommand(
               "status", [this](const auto&, const ControlReply& reply) { RequestStatus(reply); });
-          enrolment_.emplace(GetView(), identity_, socket_, state_store_, *local_api_);
+          enrolment_.emplace(GetView(), identity_, socket_, *local_api_);
+          membership_logger_.emplace(GetView());
           share_server_.emplace(config_);
         });
   }
@@ -136,7 +138,8 @@ class Daemon {
             .node = *node_,
             .socket = socket_,
             .gateway = *gateway_,
-            .seeds = seeds_};
+            .seeds = seeds_,
+            .state_store = state_store_};
   }
 
   NodeConfig BuildNodeConfig() const {
@@ -275,6 +278,7 @@ class Daemon {
   std::optional<ServiceRegistry> services_;
   std::optional<Gateway> gateway_;
   std::optional<EnrolmentService> enrolment_;
+  std::optional<MembershipProblemLogger> membership_logger_;
   // Destroyed after `local_api_`, whose end fails the calls that its threads are blocked in.
   std::optional<transfer::ShareServer> share_server_;
   std::unique_ptr<LocalApiServer> local_api_;

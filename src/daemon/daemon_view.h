@@ -10,6 +10,7 @@ struct Identity;
 class MeshSocket;
 class Node;
 class SeedList;
+class StateStore;
 
 // The parts of a running daemon. They outlive everything that holds a view.
 struct DaemonView {
@@ -20,6 +21,7 @@ struct DaemonView {
   const MeshSocket& socket;
   const Gateway& gateway;
   const SeedList& seeds;
+  StateStore& state_store;
 };
 
 }  // namespace vantage

@@ -55,7 +55,7 @@ Result<InvitationRequest> ParseInvitationRequest(const json::object& request, Wa
 }  // namespace
 
 EnrolmentService::EnrolmentService(const DaemonView& daemon, Identity& identity, DatagramSink& sink,
-                                   StateStore& state_store, LocalApiServer& server)
+                                   LocalApiServer& server)
     : daemon_(daemon),
       identity_(identity),
       sink_(sink),
@@ -64,7 +64,7 @@ EnrolmentService::EnrolmentService(const DaemonView& daemon, Identity& identity,
           [this](ByteView datagram) { SendRenewalRequest(datagram); },
           [this](const Result<Certificate>& certificate) { HandleRenewalResult(certificate); }) {
   if (identity.issuer) {
-    signer_.emplace(daemon.runtime, identity, daemon.node.GetMembers(), state_store);
+    signer_.emplace(daemon.runtime, identity, daemon.node.GetMembers(), daemon.state_store);
   }
   server.AddCommand("invite", [this](const json::object& request, const ControlReply& reply) {
     reply(CreateInvitation(request));

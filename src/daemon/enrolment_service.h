@@ -16,7 +16,7 @@ class EnrolmentService {
  public:
   // Replaces `identity` at each renewal. Serves the control command "invite" on `server`.
   EnrolmentService(const DaemonView& daemon, Identity& identity, DatagramSink& sink,
-                   StateStore& state_store, LocalApiServer& server);
+                   LocalApiServer& server);
 
   void HandleDatagram(const AddressPair& address, const SetupDatagram& datagram);
 

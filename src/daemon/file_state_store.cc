@@ -15,20 +15,24 @@ FileStateStore::FileStateStore(std::filesystem::path directory)
     : directory_(std::move(directory)),
       thread_([this](const std::stop_token& stop_token) { SavePendingValues(stop_token); }) {}
 
-std::optional<Bytes> FileStateStore::Load(std::string_view name) {
-  Result<Bytes> value = ReadBoundedFile(GetPath(name), kMaxValueSize);
-  return value ? std::optional(std::move(*value)) : std::nullopt;
+Result<std::optional<Bytes>> FileStateStore::ReadValue(std::string_view name) {
+  if (IsMissingPath(GetLocation(name))) {
+    return std::nullopt;
+  }
+  return ReadBoundedFile(GetLocation(name), kMaxValueSize).map([](Bytes value) {
+    return std::optional(std::move(value));
+  });
 }
 
-Result<> FileStateStore::Save(std::string_view name, ByteView value) {
-  Result<> result = WriteDurableFile(GetPath(name), value, ExistingFile::kReplace);
+Result<> FileStateStore::WriteValue(std::string_view name, ByteView value) {
+  Result<> result = WriteDurableFile(GetLocation(name), value, ExistingFile::kReplace);
   if (!result) {
     spdlog::error("{}", result.error().message);
   }
   return result;
 }
 
-void FileStateStore::SaveInBackground(std::string_view name, ByteView value) {
+void FileStateStore::WriteValueInBackground(std::string_view name, ByteView value) {
   const std::scoped_lock lock(mutex_);
   pending_values_[std::string(name)] = CopyBytes(value);
   condition_.notify_one();
@@ -40,12 +44,12 @@ void FileStateStore::SavePendingValues(const std::stop_token& stop_token) {
   while (condition_.wait(lock, stop_token, [this] { return !pending_values_.empty(); })) {
     const auto entry = pending_values_.extract(pending_values_.begin());
     lock.unlock();
-    std::ignore = Save(entry.key(), entry.mapped());
+    std::ignore = WriteValue(entry.key(), entry.mapped());
     lock.lock();
   }
 }
 
-std::filesystem::path FileStateStore::GetPath(std::string_view name) const {
+std::string FileStateStore::GetLocation(std::string_view name) const {
   return directory_ / fmt::format("{}.state", name);
 }
 

@@ -17,12 +17,11 @@ class FileStateStore final : public StateStore {
  public:
   explicit FileStateStore(std::filesystem::path directory);
 
-  std::optional<Bytes> Load(std::string_view name) override;
-  Result<> Save(std::string_view name, ByteView value) override;
-  void SaveInBackground(std::string_view name, ByteView value) override;
-
  private:
-  std::filesystem::path GetPath(std::string_view name) const;
+  Result<std::optional<Bytes>> ReadValue(std::string_view name) override;
+  Result<> WriteValue(std::string_view name, ByteView value) override;
+  void WriteValueInBackground(std::string_view name, ByteView value) override;
+  std::string GetLocation(std::string_view name) const override;
   void SavePendingValues(const std::stop_token& stop_token);
 
   std::filesystem::path directory_;

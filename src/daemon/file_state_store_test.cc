@@ -7,21 +7,59 @@
 namespace vantage {
 namespace {
 
-TEST(FileStateStoreTest, LatestValuesSurviveDestruction) {
+class FileStateStoreTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_NE(mkdtemp(directory.data()), nullptr); }
+  void TearDown() override { std::filesystem::remove_all(directory); }
+
+  LoadOutcome LoadValue(StateStore& store, std::string_view name) {
+    return store.Load(name, [this](ByteView value) {
+      loaded_value = CopyBytes(value);
+      return Result<>();
+    });
+  }
+
   std::string directory = testing::TempDir() + "state-XXXXXX";
-  ASSERT_NE(mkdtemp(directory.data()), nullptr);
+  Bytes loaded_value;
+};
+
+TEST_F(FileStateStoreTest, LatestValuesSurviveDestruction) {
   {
     FileStateStore store(directory);
-    EXPECT_FALSE(store.Load("counter"));
+    EXPECT_EQ(LoadValue(store, "counter"), LoadOutcome::kAbsent);
     ASSERT_TRUE(store.Save("list", Bytes{1, 2}));
     for (uint8_t value = 0; value <= 100; ++value) {
       store.SaveInBackground("counter", Bytes{value});
     }
   }
   FileStateStore store(directory);
-  EXPECT_EQ(store.Load("list"), (Bytes{1, 2}));
-  EXPECT_EQ(store.Load("counter"), Bytes{100});
-  std::filesystem::remove_all(directory);
+  EXPECT_EQ(LoadValue(store, "list"), LoadOutcome::kLoaded);
+  EXPECT_EQ(loaded_value, (Bytes{1, 2}));
+  EXPECT_EQ(LoadValue(store, "counter"), LoadOutcome::kLoaded);
+  EXPECT_EQ(loaded_value, Bytes{100});
+}
+
+TEST_F(FileStateStoreTest, ValueThatDoesNotParseIsNeverOverwritten) {
+  ASSERT_TRUE(FileStateStore(directory).Save("list", Bytes{1}));
+  {
+    FileStateStore store(directory);
+    EXPECT_EQ(store.Load("list", MakeCorruptionError), LoadOutcome::kUnreadable);
+    EXPECT_EQ(store.Save("list", Bytes{2}).error().message,
+              directory + "/list.state is unreadable: truncated or corrupt: size=1");
+    store.SaveInBackground("list", Bytes{3});
+  }
+  FileStateStore store(directory);
+  EXPECT_EQ(LoadValue(store, "list"), LoadOutcome::kLoaded);
+  EXPECT_EQ(loaded_value, Bytes{1});
+}
+
+TEST_F(FileStateStoreTest, FileThatCannotBeOpenedIsNotAbsent) {
+  const std::string path = directory + "/list.state";
+  std::filesystem::create_symlink("unmounted/list.state", path);
+  FileStateStore store(directory);
+  EXPECT_EQ(LoadValue(store, "list"), LoadOutcome::kUnreadable);
+  EXPECT_FALSE(store.Save("list", Bytes{2}));
+  EXPECT_TRUE(std::filesystem::is_symlink(path));
 }
 
 }  // namespace

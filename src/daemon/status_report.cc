@@ -4,6 +4,7 @@
 
 #include "daemon/diagnosis.h"
 #include "daemon/json_values.h"
+#include "daemon/membership_problems.h"
 #include "daemon/seed_list.h"
 #include "gateway/gateway.h"
 #include "io/mesh_socket.h"
@@ -148,7 +149,14 @@ json::object DescribeFinding(const Finding& finding) {
   return {{"cause", finding.cause}, {"detail", finding.detail}};
 }
 
-std::string_view DescribeHealth(const DaemonView& daemon, bool is_ready, size_t link_count) {
+json::object DescribeProblem(const MembershipProblem& problem) {
+  return {{"check", problem.check}, {"detail", problem.detail}, {"fix", problem.fix}};
+}
+
+std::string DescribeHealth(const DaemonView& daemon, bool is_ready, size_t link_count) {
+  if (const auto problems = ListMembershipProblems(daemon); !problems.empty()) {
+    return problems.front().detail;
+  }
   const Certificate& certificate = daemon.identity.certificate;
   if (!daemon.node.GetMembers().CheckCertificate(certificate, daemon.runtime.GetWallTime())) {
     return "the certificate is expired or revoked";
@@ -181,6 +189,7 @@ json::object BuildStatusReport(const DaemonView& daemon, const TrafficSummary& s
       {"certificate_remaining_s", (expiry - daemon.runtime.GetWallTime()).count()},
       {"health", DescribeHealth(daemon, status.ready, summary.link_count)},
       {"ready", status.ready},
+      {"membership_problems", ToJsonArray(ListMembershipProblems(daemon), DescribeProblem)},
       {"member_count", status.member_count},
       {"link_count", summary.link_count},
       {"session_count", summary.session_count},

@@ -6,8 +6,6 @@
 namespace vantage {
 namespace {
 
-constexpr std::string_view kRevocationsName = "revocations";
-constexpr std::string_view kRecordsName = "records";
 // Saved records only have to lead back into the mesh, and saving blocks the node.
 constexpr size_t kMaxSavedRecordCount = 128;
 // Records are saved this long after a change, and at most once per interval.
@@ -36,20 +34,34 @@ Replica::Replica(const ControlContext& context, StateStore& state_store)
   });
 }
 
-// A damaged file or item is skipped: synchronization restores it.
 void Replica::Load() {
-  for (const std::string_view name : {kRevocationsName, kRecordsName}) {
-    const DirectoryItems items =
-        DecodeDirectoryMessageAs<DirectoryItems>(state_store_.Load(name).value_or(Bytes()))
-            .value_or(DirectoryItems());
-    for (const Bytes& revocation : items.revocations) {
-      std::ignore = context_.members.AddRevocation(revocation);
-    }
-    for (const Bytes& record : items.records) {
-      std::ignore = context_.members.AddRecord(record, context_.runtime.GetWallTime());
-    }
+  for (const std::string_view name : {kRevocationsStateName, kRecordsStateName}) {
+    state_store_.Load(name, [this](ByteView saved) {
+      return StoredItems::Decode(saved).and_then(
+          [this](const StoredItems& items) { return AddStoredItems(items); });
+    });
   }
   saved_revocation_digest_ = context_.members.GetRevocations().GetDigest();
+}
+
+// Adds the valid items, and fails if another has an invalid signature.
+Result<> Replica::AddStoredItems(const StoredItems& items) {
+  MemberStore& members = context_.members;
+  Result<> result;
+  const auto record_error = [&](const Error& error) { result = tl::unexpected(error); };
+  for (const Bytes& revocation : items.revocations) {
+    members.AddRevocation(revocation).or_else(record_error);
+  }
+  for (const Bytes& encoded : items.records) {
+    MemberRecord::Verify(encoded, members.GetCaKey(), members.GetCache())
+        .map([&](const MemberRecordPtr& record) {
+          if (members.CheckCertificate(record->GetCertificate(), context_.runtime.GetWallTime())) {
+            std::ignore = members.InsertRecord(record);
+          }
+        })
+        .or_else(record_error);
+  }
+  return result;
 }
 
 Result<> Replica::SaveRevocations() {
@@ -57,9 +69,11 @@ Result<> Replica::SaveRevocations() {
   if (digest == saved_revocation_digest_) {
     return {};
   }
-  const DirectoryItems items =
-      CollectItems(DirectoryScope::kRevocations, [](uint64_t) { return true; }, SIZE_MAX);
-  return state_store_.Save(kRevocationsName, EncodeDirectoryMessage(items)).map([&] {
+  const StoredItems items{
+      .revocations = CollectItems(
+                         DirectoryScope::kRevocations, [](uint64_t) { return true; }, SIZE_MAX)
+                         .revocations};
+  return state_store_.Save(kRevocationsStateName, items.Encode()).map([&] {
     saved_revocation_digest_ = digest;
   });
 }
@@ -73,12 +87,12 @@ void Replica::SaveRecords() {
     return record->IsOffice() || record->GetId() == context_.self;
   });
   records.resize(std::min(records.size(), kMaxSavedRecordCount));
-  DirectoryItems items;
+  StoredItems items;
   for (const MemberRecordPtr& record : records) {
     items.records.push_back(CopyBytes(record->GetEncoded()));
   }
   // Without the file, the next start depends on the seeds alone.
-  state_store_.SaveInBackground(kRecordsName, EncodeDirectoryMessage(items));
+  state_store_.SaveInBackground(kRecordsStateName, items.Encode());
   if (records.size() > 1) {
     next_record_save_time_ = context_.GetNow() + context_.DrawInterval(kRecordSaveInterval);
   }

@@ -7,6 +7,7 @@
 
 #include "base/state_store.h"
 #include "directory/control_context.h"
+#include "membership/stored_items.h"
 #include "wire/directory_message.h"
 
 namespace vantage {
@@ -34,6 +35,7 @@ class Replica {
                               size_t max_count) const;
 
  private:
+  Result<> AddStoredItems(const StoredItems& items);
   void HandleRecordChange(const MemberRecordPtr& previous, const MemberRecordPtr& current);
   // Adds `record` to the indexes and digests, or removes it.
   void IndexRecord(const MemberRecord& record, bool is_present);

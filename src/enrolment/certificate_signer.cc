@@ -36,6 +36,11 @@ std::optional<CertificateReply> CertificateSigner::HandleRequest(const SetupData
 }
 
 Result<Certificate> CertificateSigner::Enrol(const JoinRequest& request) {
+  if (!invitations_.IsReadable()) {
+    return MakeError(ErrorCode::kDenied,
+                     "office {} cannot read its invitations; run \"vantage doctor\" there",
+                     identity_.certificate.name);
+  }
   const WallTime now = runtime_.GetWallTime();
   const Invitation* invitation = invitations_.FindInvitation(request.invitation_id);
   if (invitation == nullptr || !request.IsAuthentic(invitation->secret)) {

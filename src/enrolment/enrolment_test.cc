@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/memory_state_store.h"
 #include "enrolment/certificate_renewer.h"
 #include "enrolment/certificate_signer.h"
 #include "enrolment/join_token.h"
@@ -13,20 +14,6 @@ using std::chrono::days;
 using testing::HasSubstr;
 
 constexpr WallTime kStartTime = std::chrono::sys_days(std::chrono::year(2030) / 1 / 1);
-
-struct FakeStateStore final : StateStore {
-  std::optional<Bytes> Load(std::string_view /*name*/) override { return value; }
-  Result<> Save(std::string_view /*name*/, ByteView new_value) override {
-    if (is_full) {
-      return MakeError(ErrorCode::kIo, "disk full");
-    }
-    value = CopyBytes(new_value);
-    return {};
-  }
-
-  std::optional<Bytes> value;
-  bool is_full = false;
-};
 
 std::string GetRefusal(const Result<Certificate>& result) {
   return result ? "" : result.error().message;
@@ -80,7 +67,7 @@ struct EnrolmentTest : testing::Test {
   Runtime runtime{random, Instant(), kStartTime};
   Identity office = authority.CreateIdentity("london", Role::kOffice);
   MemberStore members{authority.GetCaKey(), std::make_shared<VerificationCache>()};
-  FakeStateStore state_store;
+  MemoryStateStore state_store;
   std::optional<CertificateSigner> signer;
 };
 
@@ -134,9 +121,9 @@ TEST_F(EnrolmentTest, NameIsTakenUntilItIsRevoked) {
 
 TEST_F(EnrolmentTest, UseThatCannotBeSavedIsNotGranted) {
   const Secret secret = Invite();
-  state_store.is_full = true;
+  state_store.SetDiskFull(true);
   EXPECT_FALSE(Join(secret, "home-17"));
-  state_store.is_full = false;
+  state_store.SetDiskFull(false);
   EXPECT_TRUE(Join(secret, "home-18", 2));
 }
 

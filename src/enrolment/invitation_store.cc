@@ -40,23 +40,39 @@ void WriteInvitation(const Invitation& invitation, ByteWriter& writer) {
   }
 }
 
+Result<std::map<uint64_t, Invitation>> ParseInvitations(ByteView saved) {
+  if (const Result<uint8_t> version = GetStoredFormatVersion(saved, kFormatVersion); !version) {
+    return tl::unexpected(version.error());
+  }
+  ByteReader reader(saved.subspan(1));
+  if (const uint64_t checksum = reader.ReadU64();
+      checksum != ComputeFingerprint(reader.PeekRemaining())) {
+    reader.Invalidate();
+  }
+  std::map<uint64_t, Invitation> invitations;
+  while (!reader.IsEmpty()) {
+    Invitation invitation = ReadInvitation(reader);
+    const uint64_t id = GetInvitationId(invitation.secret);
+    invitations.emplace(id, std::move(invitation));
+  }
+  if (!reader.IsValid()) {
+    return MakeCorruptionError(saved);
+  }
+  return invitations;
+}
+
 }  // namespace
 
 InvitationStore::InvitationStore(StateStore& state_store) : state_store_(state_store) {
-  const Bytes saved = state_store_.Load(kStateName).value_or(Bytes());
-  ByteReader reader(saved);
-  const uint8_t version = reader.ReadU8();
-  const uint64_t checksum = reader.ReadU64();
-  if (version != kFormatVersion || checksum != ComputeFingerprint(reader.PeekRemaining())) {
-    return;
-  }
-  while (!reader.IsEmpty()) {
-    Invitation invitation = ReadInvitation(reader);
-    if (reader.IsValid()) {
-      const uint64_t id = GetInvitationId(invitation.secret);
-      invitations_.emplace(id, std::move(invitation));
-    }
-  }
+  state_store_.Load(kStateName, [this](ByteView saved) {
+    return ParseInvitations(saved).map([this](std::map<uint64_t, Invitation> invitations) {
+      invitations_ = std::move(invitations);
+    });
+  });
+}
+
+bool InvitationStore::IsReadable() const {
+  return !state_store_.GetLoadErrors().contains(kStateName);
 }
 
 Result<> InvitationStore::AddInvitation(Invitation invitation, WallTime now) {

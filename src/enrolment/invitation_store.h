@@ -29,8 +29,10 @@ struct Invitation {
 // An office's invitations. A change is durable before it takes effect.
 class InvitationStore {
  public:
-  // Starts empty if the saved state is missing or damaged, which only invalidates tokens.
   explicit InvitationStore(StateStore& state_store);
+
+  // If false, the store is empty and every change fails.
+  bool IsReadable() const;
 
   // Also forgets invitations that expired long ago.
   Result<> AddInvitation(Invitation invitation, WallTime now);

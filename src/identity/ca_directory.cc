@@ -90,7 +90,7 @@ class CaEntry {
   std::filesystem::path GetRevocationPath() const { return directory_ / "revoked" / name_; }
 
   Result<> LoadCertificate() {
-    if (!IsExistingPath(GetCertificatePath())) {
+    if (IsMissingPath(GetCertificatePath())) {
       return {};
     }
     return ReadTaggedFile(GetCertificatePath(), kCertificateType)
@@ -98,7 +98,7 @@ class CaEntry {
         .map([this](Certificate certificate) { certificate_ = std::move(certificate); });
   }
   Result<> LoadRevocation() {
-    if (!IsExistingPath(GetRevocationPath())) {
+    if (IsMissingPath(GetRevocationPath())) {
       return {};
     }
     VerificationCache cache;

@@ -101,4 +101,9 @@ Result<Bytes> ReadBoundedFile(const std::filesystem::path& path, size_t max_size
 
 bool IsExistingPath(const std::filesystem::path& path) { return access(path.c_str(), F_OK) == 0; }
 
+bool IsMissingPath(const std::filesystem::path& path) {
+  struct stat status = {};
+  return lstat(path.c_str(), &status) != 0 && errno == ENOENT;
+}
+
 }  // namespace vantage

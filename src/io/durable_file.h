@@ -20,5 +20,7 @@ Result<Bytes> ReadBoundedFile(const std::filesystem::path& path, size_t max_size
 
 // Unlike std::filesystem::exists(), never throws: an inaccessible path counts as missing.
 bool IsExistingPath(const std::filesystem::path& path);
+// True only if `path` is known not to exist: false for an inaccessible path or a dangling symlink.
+bool IsMissingPath(const std::filesystem::path& path);
 
 }  // namespace vantage

@@ -25,16 +25,25 @@ RelayQuota::RelayQuota(Runtime& runtime, StateStore& state_store, const NodeCoun
       state_store_(state_store),
       counters_(counters),
       month_(GetMonth(runtime.GetWallTime())),
-      clock_month_(month_) {
-  const Bytes saved = state_store.Load(kStateName).value_or(Bytes());
-  ByteReader reader(saved);
-  const uint8_t version = reader.ReadU8();
-  const uint64_t month = reader.ReadVarint();
-  const uint64_t used_bytes = reader.ReadVarint();
-  if (reader.IsComplete() && version == kFormatVersion && month >= month_) {
-    month_ = month;
-    used_bytes_ = used_bytes;
-  }
+      clock_month_(month_),
+      is_usage_unknown_(state_store.Load(kStateName, [this](ByteView saved) {
+        return ParseUsage(saved);
+      }) == LoadOutcome::kUnreadable) {}
+
+Result<> RelayQuota::ParseUsage(ByteView saved) {
+  return GetStoredFormatVersion(saved, kFormatVersion).and_then([&](uint8_t) -> Result<> {
+    ByteReader reader(saved.subspan(1));
+    const uint64_t month = reader.ReadVarint();
+    const uint64_t used_bytes = reader.ReadVarint();
+    if (!reader.IsComplete()) {
+      return MakeCorruptionError(saved);
+    }
+    if (month >= month_) {
+      month_ = month;
+      used_bytes_ = used_bytes;
+    }
+    return {};
+  });
 }
 
 void RelayQuota::Update() {

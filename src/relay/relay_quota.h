@@ -16,7 +16,8 @@ class RelayQuota {
 
   void SetLimit(std::optional<uint64_t> limit) { limit_ = limit; }
   uint64_t GetUsedBytes() const { return used_bytes_ + counters_.relayed_bytes - counted_bytes_; }
-  bool IsExhausted() const { return limit_ && GetUsedBytes() >= *limit_; }
+  // Also true under any limit if the saved count is unreadable.
+  bool IsExhausted() const { return limit_ && (is_usage_unknown_ || GetUsedBytes() >= *limit_); }
 
   // Starts a new month if one has begun, and saves the count if it has grown by 1% of the limit,
   // which is therefore the most that a crash can forget. Call every few seconds.
@@ -24,6 +25,8 @@ class RelayQuota {
   void Save();
 
  private:
+  Result<> ParseUsage(ByteView saved);
+
   Runtime& runtime_;
   StateStore& state_store_;
   const NodeCounters& counters_;
@@ -35,6 +38,8 @@ class RelayQuota {
   // The month's total when `counters_.relayed_bytes` was `counted_bytes_`.
   uint64_t used_bytes_ = 0;
   uint64_t counted_bytes_ = 0;
+  // Last, because its initializer loads the other members.
+  bool is_usage_unknown_;
 };
 
 }  // namespace vantage

@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/memory_state_store.h"
 #include "link/test_network.h"
 #include "relay/relay_quota.h"
 #include "wire/log_scale.h"
@@ -34,17 +35,6 @@ namespace {
 
 using Reason = CircuitNotice::Reason;
 using Notices = std::vector<Reason>;
-
-class MemoryStateStore final : public StateStore {
- public:
-  std::optional<Bytes> Load(std::string_view /*name*/) override { return value; }
-  Result<> Save(std::string_view /*name*/, ByteView saved) override {
-    value = CopyBytes(saved);
-    return {};
-  }
-
-  std::optional<Bytes> value;
-};
 
 class RelayTableTest : public testing::Test, public TestNetwork {
  protected:
@@ -371,10 +361,22 @@ TEST_F(RelayQuotaTest, ClockThatWasYearsAheadDelaysNoLaterMonth) {
   EXPECT_FALSE(quota->IsExhausted());
 }
 
-TEST_F(RelayQuotaTest, TruncatedStateCountsAsZero) {
-  store.value->pop_back();
+TEST_F(RelayQuotaTest, UnreadableStateExhaustsTheQuotaAndIsKept) {
+  store.GetDisk().at("relay_quota").pop_back();
+  const DiskImage damaged_disk = store.GetDisk();
   Restart();
-  EXPECT_EQ(quota->GetUsedBytes(), 0);
+  counters.relayed_bytes = 1;
+  quota->Save();
+  EXPECT_TRUE(quota->IsExhausted());
+  EXPECT_EQ(store.GetDisk(), damaged_disk);
+}
+
+TEST_F(RelayQuotaTest, ReadsTheStateOfTheFirstRelease) {
+  // tests/fixtures/membership-0.1.0/london-state/relay_quota.state
+  store.GetDisk().at("relay_quota") = {0x01, 0x84, 0xbe, 0x01, 0xb0, 0x38};
+  SetDate(2027, 1, 31);
+  Restart();
+  EXPECT_EQ(quota->GetUsedBytes(), 7216);
 }
 
 }  // namespace

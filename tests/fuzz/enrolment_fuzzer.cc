@@ -1,3 +1,4 @@
+#include "base/memory_state_store.h"
 #include "enrolment/invitation_store.h"
 #include "enrolment/join_token.h"
 #include "enrolment/messages.h"
@@ -6,29 +7,15 @@
 
 // Gives the input to the parsers of tokens, enrolment datagrams and saved invitations.
 namespace vantage::fuzz {
-namespace {
-
-class SingleValueStore final : public StateStore {
- public:
-  std::optional<Bytes> Load(std::string_view /*name*/) override { return value; }
-  Result<> Save(std::string_view /*name*/, ByteView new_value) override {
-    value = CopyBytes(new_value);
-    return {};
-  }
-
-  Bytes value;
-};
-
-}  // namespace
 
 std::vector<Bytes> ListSeedInputs() {
   const Identity identity = TestAuthority().CreateIdentity("home");
   const JoinToken token{.office = "london", .addresses = {{"london.example.com", 7400}}};
-  SingleValueStore store;
+  MemoryStateStore store;
   std::ignore = InvitationStore(store).AddInvitation(
       {.terms = {.groups = {"artists"}}, .certificates = {identity.certificate}}, {});
   return {CopyBytes(AsBytes(token.ToString())),
-          store.value,
+          store.GetDisk()["invitations"],
           JoinRequest::Create("london", {}, "home", {}).EncodeDatagram(),
           RenewalRequest::Create(identity).EncodeDatagram(),
           CertificateReply{.certificate = identity.certificate}.EncodeDatagram(),
@@ -49,8 +36,8 @@ void RunInput(ByteView input) {
     }
     CertificateReply::Parse(datagram->body);
   }
-  SingleValueStore store;
-  store.value = CopyBytes(input);
+  MemoryStateStore store;
+  store.GetDisk()["invitations"] = CopyBytes(input);
   InvitationStore(store).ListCertificates("home");
 }
 

@@ -3,6 +3,7 @@
 #include "membership/access_rule.h"
 #include "membership/member_record.h"
 #include "membership/revocation.h"
+#include "membership/stored_items.h"
 #include "membership/test_authority.h"
 
 // Gives the input to every membership decoder, binary and text.
@@ -47,6 +48,7 @@ std::vector<Bytes> ListSeedInputs() {
           Credential::Create(member, {}).Encode(),
           CopyBytes(MemberRecord::Sign(member, content)->GetEncoded()),
           Revocation::Sign(intermediate, "home-2", {}).value().Encode(),
+          StoredItems{.revocations = {Bytes(3)}, .records = {Bytes(2)}}.Encode(),
           CopyBytes(AsBytes("assets.london.vantage")),
           CopyBytes(AsBytes("group:artists"))};
 }
@@ -69,6 +71,10 @@ void RunInput(ByteView input) {
   }
   if (const auto revocation = Revocation::Verify(input, ca_key, cache)) {
     CheckInvariant(revocation->name == "home-2", "only a signed revocation verifies");
+  }
+  if (const auto items = StoredItems::Decode(input)) {
+    CheckInvariant(StoredItems::Decode(items->Encode()).value() == *items,
+                   "stored items survive a round trip");
   }
   CheckTextParsers(AsText(input));
 }

@@ -97,18 +97,26 @@ class Node:
     def write_config(self) -> None:
         self.config_path.write_text(format_toml(self.config))
 
-    def start(self, wrapper: Sequence[str] = ()) -> None:
-        """Returns once the node is ready. `wrapper` is a command that executes its arguments."""
+    def start(self, wrapper: Sequence[str] = (), waits_until_ready: bool = True) -> None:
+        """Returns once the node is ready or, without `waits_until_ready`, answers commands.
+
+        `wrapper` is a command that executes its arguments.
+        """
         self.write_config()
         with self.log_path.open("ab") as log:
             self.process = subprocess.Popen(
                 [*wrapper, VANTAGE, "run", "--config", self.config_path], stderr=log)
-        wait_until(self._is_ready, f"{self.name} is ready")
+        wait_until(self._poll_status, f"{self.name} answers commands")
+        if waits_until_ready:
+            self.wait_until_ready()
 
-    def _is_ready(self) -> bool:
+    def wait_until_ready(self) -> None:
+        wait_until(lambda: self._poll_status().get("ready"), f"{self.name} is ready")
+
+    def _poll_status(self) -> dict[str, Any]:
         assert self.process is not None and self.process.poll() is None, self.read_log()
         result = self.run("status", "--json", expected_code=None)
-        return result.returncode == 0 and json.loads(result.stdout)["ready"]
+        return json.loads(result.stdout) if result.returncode == 0 else {}
 
     def reload(self) -> None:
         """Returns once the daemon has logged the outcome."""

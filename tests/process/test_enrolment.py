@@ -6,17 +6,9 @@ import time
 import tomllib
 
 import pytest
-from cluster import Node, format_address, run_vantage, wait_until
+from cluster import format_address, run_vantage, wait_until
+from members import invite, join
 from servers import echo, exchange
-
-
-def invite(office, *options):
-    return office.run("ca", "invite", *options).stdout.strip()
-
-
-def join(cluster, token, name, expected_code=0):
-    node = Node(cluster, name, [])
-    return node, node.run("join", token, "--name", name, expected_code=expected_code).stderr
 
 
 def test_joined_machine_reaches_its_groups_service(cluster, office, start_server):

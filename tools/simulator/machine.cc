@@ -68,6 +68,7 @@ void Simulator::Machine::Kill() {
   node_.reset();
   runtime_.reset();
   receive_queue_.clear();
+  ClearLoadErrors();
   is_paused_ = false;
 }
 
@@ -214,16 +215,8 @@ void Simulator::Machine::SendDatagram(const AddressPair& address, size_t size) {
   simulator_.Transmit(std::move(packet));
 }
 
-std::optional<Bytes> Simulator::Machine::Load(std::string_view name) {
-  const auto found = disk_.find(name);
-  return found != disk_.end() ? std::optional(found->second) : std::nullopt;
-}
-
-Result<> Simulator::Machine::Save(std::string_view name, ByteView value) {
-  if (!is_paused_) {
-    disk_.insert_or_assign(std::string(name), CopyBytes(value));
-  }
-  return {};
+Result<> Simulator::Machine::WriteValue(std::string_view name, ByteView value) {
+  return is_paused_ ? Result<>() : MemoryStateStore::WriteValue(name, value);
 }
 
 void Simulator::Machine::Submit(std::function<void()> work, std::function<void()> completion) {

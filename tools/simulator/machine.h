@@ -14,7 +14,9 @@
 namespace vantage::testbed {
 
 // One simulated computer: its clocks, disk, address, UDP socket and, unless killed, its process.
-class Simulator::Machine final : public DatagramSink, public StateStore, public BackgroundExecutor {
+class Simulator::Machine final : public DatagramSink,
+                                 public MemoryStateStore,
+                                 public BackgroundExecutor {
  public:
   static constexpr uint16_t kPort = 7400;
 
@@ -40,13 +42,11 @@ class Simulator::Machine final : public DatagramSink, public StateStore, public 
   Application* GetApplication() const { return application_.get(); }
   Duration GetCpuTime() const { return cpu_.GetTotalCost(); }
   SocketAddress GetLocalAddress() const;
-  DiskImage& GetDisk() { return disk_; }
   NodeClock& GetClock() { return clock_; }
 
   MutableByteView GetBuffer() override { return simulator_.send_buffer_; }
   void SendDatagram(const AddressPair& address, size_t size) override;
-  std::optional<Bytes> Load(std::string_view name) override;
-  Result<> Save(std::string_view name, ByteView value) override;
+  Result<> WriteValue(std::string_view name, ByteView value) override;
   void Submit(std::function<void()> work, std::function<void()> completion) override;
 
  private:
@@ -64,7 +64,6 @@ class Simulator::Machine final : public DatagramSink, public StateStore, public 
   Identity identity_;
   FastRandom random_;
   NodeClock clock_;
-  DiskImage disk_;
   std::optional<Nat> nat_;
   CpuModel cpu_;
 

@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/memory_state_store.h"
 #include "base/node_id.h"
 #include "membership/test_authority.h"
 #include "network/event_schedule.h"
@@ -33,9 +34,6 @@ struct ProcessContext {
   // The node's own clock. A Timer on it stops while the process is paused.
   Runtime& runtime;
 };
-
-// The contents of a node's StateStore.
-using DiskImage = std::map<std::string, Bytes, std::less<>>;
 
 // Sees every packet. `packet.data` is the UDP payload, and is empty for cross traffic.
 class PacketObserver {

@@ -1,0 +1,99 @@
+"""State that release 0.1.0 stored, and state files that cannot be read."""
+
+import json
+import shutil
+
+import pytest
+from cluster import REPOSITORY, Node, run_vantage
+from members import invite, join, replace_token_address
+from servers import echo, exchange
+
+FIXTURE_DIRECTORY = REPOSITORY / "tests/fixtures/membership-0.1.0"
+
+
+@pytest.fixture
+def upgraded_nodes(cluster):
+    """The nodes london, home-17 and contractor, with the CA and the disks that 0.1.0 wrote."""
+    shutil.copytree(FIXTURE_DIRECTORY, cluster.directory, dirs_exist_ok=True)
+    for name in ("london", "home-17", "contractor"):
+        cluster.nodes.append(Node(cluster, name, [node.address for node in cluster.nodes[:1]]))
+    return cluster.nodes
+
+
+def test_identities_records_and_revocations_of_0_1_0_stay_valid(upgraded_nodes, start_server):
+    office, home, contractor = upgraded_nodes
+    office.add_service("echo", start_server(echo), allow=["group:artists"])
+    home_forward, revoked_forward = (node.add_forward("echo.london") for node in (home, contractor))
+    office.start()
+    members = json.loads(office.run("members", "--json").stdout)["members"]
+    assert [member["name"] for member in members] == ["farm", "home-17", "london"]
+    home.start()
+    contractor.start(waits_until_ready=False)
+    assert exchange(home_forward) == (b"ping", "eof")
+    assert exchange(revoked_forward) == (b"", "reset")
+    assert office.get_status()["health"] == home.get_status()["health"] == "ok"
+
+
+def test_tokens_of_0_1_0_keep_their_uses(cluster, upgraded_nodes):
+    office = upgraded_nodes[0]
+    unused, spent, shared = (
+        replace_token_address((FIXTURE_DIRECTORY / f"{name}.token").read_text(), office.address)
+        for name in ("unused", "spent", "shared"))
+    office.start()
+    join(cluster, unused, "first")
+    office.stop()
+    office.start()
+    assert "used up" in join(cluster, unused, "second", expected_code=1)[1]
+    assert "used up" in join(cluster, spent, "second", expected_code=1)[1]
+    assert "is taken" in join(cluster, shared, "intern", expected_code=1)[1]
+    join(cluster, shared, "second")
+
+
+def test_ca_of_0_1_0_keeps_its_names_and_revocations(cluster, upgraded_nodes, start_server):
+    office = upgraded_nodes[0]
+    result = run_vantage("ca", "issue", "--dir", cluster.ca_directory, "--name", "farm", "--out",
+                         cluster.directory / "farm-state", expected_code=2)
+    assert "already has a certificate" in result.stderr
+    shutil.rmtree(cluster.nodes.pop().state_directory)
+    contractor = cluster.add_node("contractor")
+    office.add_service("echo", start_server(echo))
+    forward = contractor.add_forward("echo.london")
+    cluster.start()
+    assert exchange(forward) == (b"ping", "eof")
+
+
+@pytest.mark.parametrize("damage", [
+    lambda content: b"\x7f" + content[1:], lambda content: content[:-1], lambda content: b""],
+    ids=["unknown_version", "truncated", "empty"])
+def test_unreadable_files_are_reported_and_kept(upgraded_nodes, damage):
+    office = upgraded_nodes[0]
+    paths = [office.state_directory / f"{name}.state"
+             for name in ("invitations", "records", "relay_quota", "revocations")]
+    contents = {path: damage(path.read_bytes()) for path in paths}
+    for path, content in contents.items():
+        path.write_bytes(content)
+    office.start(waits_until_ready=False)
+    assert "invitations.state is unreadable" in office.run("ca", "invite", expected_code=1).stderr
+    assert "is unreadable" in office.get_status()["health"]
+    report = office.run("doctor", expected_code=1).stdout
+    assert office.stop() == 0
+    for path, content in contents.items():
+        assert f"{path.name} is unreadable" in report
+        assert f"{path.name} is unreadable" in office.read_log()
+        assert path.read_bytes() == content
+
+
+def test_repaired_invitation_file_honours_its_tokens(cluster, office):
+    office.start()
+    token = invite(office)
+    office.stop()
+    path = office.state_directory / "invitations.state"
+    content = path.read_bytes()
+    path.write_bytes(b"\x7f" + content[1:])
+    office.start()
+    office.run("ca", "invite", expected_code=1)
+    assert "cannot read its invitations" in join(cluster, token, "first", expected_code=1)[1]
+    office.stop()
+    path.write_bytes(content[:1] + path.read_bytes()[1:])
+    office.start()
+    join(cluster, token, "first")
