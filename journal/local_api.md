@@ -62,3 +62,18 @@ On loopback, with both ends in one Python process, a small exchange took 0.8 ms 
   process test caught it. The loop now tests for `None`.
 - fmt 9's debug format aborts on invalid UTF-8, so a file name could have ended the daemon. A fuzzer
   found it; names now go through `QuoteText`.
+
+## Data of a closed stream at exit
+
+Both libraries queued in user space what the daemon's socket did not take, and drained that queue only
+when the client closed. A program that closed 50 streams of 100 KB and exited delivered as few as 11.
+
+| Option | Outcome |
+|---|---|
+| An exit handler | Rejected: `_exit`, which `multiprocessing` uses, and signals skip it |
+| `close()` blocks without limit | Rejected: a paused daemon would hang a call that has no timeout |
+| `close()` blocks while the daemon reads, and fails after 10 s without progress | Chosen |
+
+The closing thread sends by itself. Waiting for the I/O thread would deadlock when that thread is in
+an event callback that closes a stream, or that needs a mutex of the closing thread. The asyncio
+client gave up `asyncio.Transport`, whose buffer cannot be drained from a synchronous `close()`.

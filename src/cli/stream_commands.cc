@@ -100,7 +100,7 @@ Result<> BridgeStandardStreams(client::Stream stream) {
       (upload_status || download_status.error().code != ErrorCode::kInvalidArgument)) {
     return download_status;
   }
-  return upload_status.map([&] { stream.Close(); });
+  return upload_status.and_then([&] { return stream.Close(); });
 }
 
 }  // namespace

@@ -105,10 +105,10 @@ Stream::~Stream() {
     return;
   }
   Lock lock = connection_->AcquireLock();
-  const bool has_sent_end = channel_->has_sent_end;
+  const bool should_close = channel_->has_sent_end && !channel_->is_released;
   lock.unlock();
-  if (has_sent_end) {
-    Close();
+  if (should_close) {
+    std::ignore = Close();
   } else {
     Reset();
   }
@@ -190,7 +190,11 @@ Result<> Stream::WaitCommitted(uint64_t offset, Timeout timeout) {
                                      [&] { return channel_->peer_commit_offset >= offset; });
 }
 
-void Stream::Close() { ReleaseAndFlush(*connection_, *channel_, FrameType::kClose); }
+Result<> Stream::Close() {
+  ReleaseAndFlush(*connection_, *channel_, FrameType::kClose);
+  Lock lock = connection_->AcquireLock();
+  return connection_->DrainOutput(lock);
+}
 
 void Stream::Reset(std::string_view reason) {
   ReleaseAndFlush(*connection_, *channel_, FrameType::kReset,

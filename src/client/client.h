@@ -63,7 +63,9 @@ class Stream {
 
   // Orderly release: written data, a clean end of stream and the last commit are still delivered,
   // also after this process exits. Unread data is discarded. Blocked and later calls fail.
-  void Close();
+  // Waits until the daemon's socket has taken the data, never for the peer. Fails with kTimeout if
+  // the daemon reads nothing for 10 s; the data then stays queued while this process runs.
+  Result<> Close();
   // Abortive release: the peer's stream fails with kReset and `reason`. Blocked and later calls
   // fail.
   void Reset(std::string_view reason = "reset by the peer's application");

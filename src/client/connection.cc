@@ -16,8 +16,10 @@ using local_protocol::Frame;
 using local_protocol::FrameType;
 
 constexpr size_t kSocketBufferSize = size_t{256} << 10;
-// Expires only if the daemon is paused. It then resets the streams whose close it did not receive.
+// Expires only if the daemon is paused.
 constexpr std::chrono::seconds kDrainTimeout{10};
+// Another thread may send the awaited frames and fill the socket again, which ends no poll().
+constexpr int kDrainPollIntervalMs = 2;
 
 }  // namespace
 
@@ -58,7 +60,7 @@ Connection::Connection(Descriptor socket, Descriptor wakeup)
 Connection::~Connection() {
   {
     Lock lock = AcquireLock();
-    output_drained_.wait_for(lock, kDrainTimeout, [this] { return !is_output_blocked_; });
+    std::ignore = DrainOutput(lock);
   }
   shutdown(socket_.Get(), SHUT_RDWR);
   io_thread_.join();
@@ -104,10 +106,41 @@ void Connection::Flush() {
   if (is_output_blocked_) {
     return;
   }
-  SendQueuedBytes(socket_.Get(), output_);
+  SendOutput();
   if (!output_.IsEmpty()) {
     is_output_blocked_ = true;
+    last_send_time_ = std::chrono::steady_clock::now();
     eventfd_write(wakeup_.Get(), 1);
+  }
+}
+
+Result<> Connection::DrainOutput(Lock& lock) {
+  const uint64_t target_size = sent_size_ + output_.GetSize();
+  SendOutput();
+  while (sent_size_ < target_size && !error_) {
+    if (std::chrono::steady_clock::now() >= last_send_time_ + kDrainTimeout) {
+      return tl::unexpected(
+          Error{ErrorCode::kTimeout,
+                fmt::format("the local daemon is not reading: unsent_bytes={}, timeout_s={}",
+                            target_size - sent_size_, kDrainTimeout.count()),
+                /*peer_may_have_data=*/true});
+    }
+    // This thread sends, because the I/O thread may be inside an event callback.
+    pollfd wait{socket_.Get(), POLLOUT};
+    lock.unlock();
+    poll(&wait, 1, kDrainPollIntervalMs);
+    lock.lock();
+    SendOutput();
+  }
+  return {};
+}
+
+void Connection::SendOutput() {
+  const size_t queued_size = output_.GetSize();
+  SendQueuedBytes(socket_.Get(), output_);
+  if (output_.GetSize() != queued_size) {
+    sent_size_ += queued_size - output_.GetSize();
+    last_send_time_ = std::chrono::steady_clock::now();
   }
 }
 
@@ -117,10 +150,9 @@ void Connection::RunIoThread() {
   while (status) {
     std::array<pollfd, 2> waits = {pollfd{socket_.Get(), POLLIN}, pollfd{wakeup_.Get(), POLLIN}};
     if (const Lock lock = AcquireLock(); is_output_blocked_) {
-      SendQueuedBytes(socket_.Get(), output_);
+      SendOutput();
       is_output_blocked_ = !output_.IsEmpty();
       waits[0].events |= is_output_blocked_ ? POLLOUT : 0;
-      output_drained_.notify_all();
     }
     poll(waits.data(), waits.size(), -1);
     if (eventfd_t count = 0; waits[1].revents != 0) {
@@ -212,7 +244,6 @@ void Connection::FailAllChannels(Error error) {
   error_ = std::move(error);
   output_.Clear();
   is_output_blocked_ = false;
-  output_drained_.notify_all();
 }
 
 void Connection::NotifyChangedChannels() {

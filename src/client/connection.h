@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <chrono>
 #include <condition_variable>
 #include <functional>
 #include <list>
@@ -70,8 +71,12 @@ class Connection {
   // Queues a last frame, forgets the channel and fails its blocked and later calls.
   void ReleaseChannel(Channel& channel, local_protocol::FrameType type, ByteView payload = {});
   void Flush();
+  // Blocks until the socket has taken the frames queued so far, which then survive this process, or
+  // the connection is lost. Fails with kTimeout once the socket has taken nothing for 10 s.
+  Result<> DrainOutput(Lock& lock);
 
  private:
+  void SendOutput();
   void RunIoThread();
   // Returns an error once the connection has ended.
   Result<> ReceiveFrames(MutableByteView buffer);
@@ -87,7 +92,8 @@ class Connection {
   ByteQueue output_;
   // True if the I/O thread waits for the socket to become writable.
   bool is_output_blocked_ = false;
-  std::condition_variable output_drained_;
+  uint64_t sent_size_ = 0;
+  std::chrono::steady_clock::time_point last_send_time_;
   local_protocol::FrameDecoder decoder_;
   local_protocol::ChannelId next_channel_id_ = 1;
   std::unordered_map<local_protocol::ChannelId, std::shared_ptr<Channel>> channels_;

@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 #include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -148,6 +150,30 @@ TEST_F(ClientTest, CallsNeedNoAnswerFromAPausedDaemon) {
   EXPECT_EQ(home.Call("status", "{}", 10ms).error().code, ErrorCode::kTimeout);
   SignalHomeDaemon(SIGCONT);
   for (int index = 0; index < 8; ++index) {
+    Stream stream = listener.Accept(kTimeout).value();
+    EXPECT_TRUE(ReadAll(stream).value() == data);
+  }
+}
+
+TEST_F(ClientTest, ClosedStreamsAreDeliveredIfTheProcessExitsAtOnce) {
+  constexpr int kStreamCount = 50;
+  const Bytes data = MakeRandomBytes(100'000, 1);
+  if (fork() == 0) {
+    Client client = Client::Open(std::getenv("HOME_SOCKET")).value();
+    std::vector<Stream> streams;
+    // The pause makes the frames exceed the socket's buffer.
+    SignalHomeDaemon(SIGSTOP);
+    std::generate_n(std::back_inserter(streams), kStreamCount,
+                    [&] { return client.Connect(kAddress, data).value(); });
+    SignalHomeDaemon(SIGCONT);
+    _exit(std::ranges::all_of(streams, [](Stream& stream) { return stream.Close().has_value(); })
+              ? 0
+              : 1);
+  }
+  int status = 0;
+  ASSERT_GT(wait(&status), 0);
+  ASSERT_EQ(status, 0);
+  for (int index = 0; index < kStreamCount; ++index) {
     Stream stream = listener.Accept(kTimeout).value();
     EXPECT_TRUE(ReadAll(stream).value() == data);
   }

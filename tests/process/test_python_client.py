@@ -169,6 +169,53 @@ def test_closed_stream_is_delivered_after_its_client_has_gone(home, listener):
     assert read_all(accepted) == bytes(stream.write_offset)
 
 
+EXITING_PROGRAMS = {
+    "blocking": """
+client = vantage.Client(sys.argv[1])
+for _ in range(50):
+    client.connect("notes.london", bytes(100_000)).close()
+os._exit(0)
+""",
+    "asyncio": """
+async def send():
+    client = await vantage.AsyncClient.open(sys.argv[1])
+    for _ in range(50):
+        (await client.connect("notes.london", bytes(100_000))).close()
+    os._exit(0)
+asyncio.run(send())
+""",
+    "async_with": """
+async def send():
+    client = await vantage.AsyncClient.open(sys.argv[1])
+    for _ in range(50):
+        async with await client.connect("notes.london") as stream:
+            await stream.write(bytes(100_000))
+asyncio.run(send())
+"""}
+
+
+@pytest.mark.parametrize("name", EXITING_PROGRAMS)
+def test_closed_streams_are_delivered_if_the_process_exits_at_once(home, listener, name):
+    program = "import asyncio, os, sys, vantage" + EXITING_PROGRAMS[name]
+    subprocess.run([sys.executable, "-c", program, home.socket_path], check=True, timeout=TIMEOUT,
+                   cwd=REPOSITORY / "clients/python")
+    for _ in range(50):
+        assert read_all(listener.accept(TIMEOUT)) == bytes(100_000)
+
+
+def test_close_reports_a_paused_daemon_and_keeps_the_data(home, client, listener, monkeypatch):
+    monkeypatch.setattr("vantage._socket.DRAIN_TIMEOUT_S", 0.1)
+    home.send_signal(signal.SIGSTOP)
+    # Together they exceed the socket's buffer.
+    streams = [client.connect(ADDRESS, bytes(100_000)) for _ in range(30)]
+    for stream in streams:
+        with expect_error("timeout", match="daemon is not reading"):
+            stream.close()
+    home.send_signal(signal.SIGCONT)
+    for _ in streams:
+        assert read_all(listener.accept(TIMEOUT)) == bytes(100_000)
+
+
 def test_stalled_streams_do_not_block_another_on_the_same_socket(client, listener, streams):
     stalled = [(client.connect(ADDRESS), listener.accept(TIMEOUT)) for _ in range(2)]
     write_until_blocked(stalled[0][0])

@@ -7,42 +7,42 @@ import asyncio
 import contextlib
 import functools
 import json
+import socket
 from collections.abc import Callable, Mapping, Sequence
-from typing import Any, Self, TypeVar, cast
+from typing import Any, Self, TypeVar
 
-from vantage._errors import make_timeout_error
-from vantage._protocol import DEFAULT_READ_SIZE, Buffer, Channel, Protocol, TrafficClass
-from vantage._socket import DRAIN_TIMEOUT_S, PathArgument, connect_to_daemon
+from vantage._errors import VantageError, make_timeout_error
+from vantage._protocol import DEFAULT_READ_SIZE, Buffer, Channel, TrafficClass
+from vantage._socket import DRAIN_POLL_INTERVAL_S, DaemonSocket, PathArgument, connect_to_daemon
 from vantage._stream_base import StreamBase
 
 _T = TypeVar("_T")
 
 
-class _Connection(asyncio.Protocol):
-    """Drives a Protocol from an event loop. Credit bounds the transport's write buffer."""
+class _Connection(DaemonSocket):
+    """Drives a Protocol from the running event loop. Credit bounds the queued output."""
 
-    _transport: asyncio.Transport
-
-    def __init__(self) -> None:
-        self.protocol = Protocol()
-        self._disconnected = asyncio.Event()
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
-
-    def data_received(self, data: bytes) -> None:
-        self.protocol.receive_data(data)
-
-    def connection_lost(self, exception: Exception | None) -> None:
-        self.protocol.handle_disconnection()
-        self._disconnected.set()
+    def __init__(self, connection: socket.socket) -> None:
+        super().__init__(connection)
+        self._loop = asyncio.get_running_loop()
+        self._is_awaiting_writable = False
+        self._loop.add_reader(connection, self.run, self._receive_input)
 
     def run(self, operation: Callable[[], _T]) -> _T:
         result = operation()
-        output, self.protocol.output = self.protocol.output, bytearray()
-        if output and not self._transport.is_closing():
-            self._transport.write(output)
+        self._flush()
         return result
+
+    def drain_output(self) -> None:
+        for poller in self._send_queued_frames():
+            poller.poll(1000 * DRAIN_POLL_INTERVAL_S)
+            # The daemon stops reading from a client that leaves too much unread.
+            self.run(self._receive_input)
+
+    async def wait_until_drained(self) -> None:
+        """As drain_output(), but lets other tasks run."""
+        for _ in self._send_queued_frames():
+            await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
 
     async def wait_for(self, channel: Channel, operation: Callable[[], _T | None],
                        timeout: float | None, start_time: float | None = None) -> _T:
@@ -66,15 +66,22 @@ class _Connection(asyncio.Protocol):
             channel.waiters.remove(changed.set)
 
     async def close(self) -> None:
-        self.protocol.handle_disconnection(message="the client is closed")
-        if not self._transport.is_closing():
-            # The daemon closes its side once it has read every frame. Reading continues meanwhile.
-            with contextlib.suppress(OSError):
-                self._transport.write_eof()
-        try:
-            await asyncio.wait_for(self._disconnected.wait(), DRAIN_TIMEOUT_S)
-        except TimeoutError:
-            self._transport.abort()
+        self.run(self.protocol.release_abandoned_channels)
+        # Each stream whose frames are still queued has raised this error from its own close().
+        with contextlib.suppress(VantageError):
+            await self.wait_until_drained()
+        self.run(lambda: self.protocol.handle_disconnection(message="the client is closed"))
+
+    def _flush(self) -> None:
+        self._send_output()
+        if self._is_awaiting_writable and not self.protocol.output:
+            self._loop.remove_writer(self._socket)
+        elif self.protocol.output and not (self._is_awaiting_writable or self._loop.is_closed()):
+            self._loop.add_writer(self._socket, self._flush)
+        self._is_awaiting_writable = bool(self.protocol.output)
+        if self.protocol.error and self._socket.fileno() >= 0:
+            self._loop.remove_reader(self._socket)
+            self._socket.close()
 
 
 class AsyncStream(StreamBase):
@@ -102,7 +109,11 @@ class AsyncStream(StreamBase):
         return self
 
     async def __aexit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
-        self._release(exception_type)
+        if exception_type is None:
+            self._connection.run(self._channel.close)
+            await self._connection.wait_until_drained()
+        else:
+            self.reset()
 
 
 class AsyncListener(contextlib.AbstractAsyncContextManager["AsyncListener"]):
@@ -131,9 +142,7 @@ class AsyncClient(contextlib.AbstractAsyncContextManager["AsyncClient"]):
 
     @classmethod
     async def open(cls, socket_path: PathArgument | None = None) -> Self:
-        _, connection = await asyncio.get_running_loop().create_unix_connection(
-            _Connection, sock=await asyncio.to_thread(connect_to_daemon, socket_path))
-        return cls(connection)
+        return cls(_Connection(await asyncio.to_thread(connect_to_daemon, socket_path)))
 
     async def connect(self, address: str, early_data: Buffer = b"",
                       traffic_class: TrafficClass = TrafficClass.AUTO) -> AsyncStream:

@@ -15,23 +15,20 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Self, TypeVar
 
-from vantage._errors import make_timeout_error
-from vantage._protocol import DEFAULT_READ_SIZE, Buffer, Channel, Protocol, TrafficClass
-from vantage._socket import DRAIN_TIMEOUT_S, PathArgument, connect_to_daemon
+from vantage._errors import VantageError, make_timeout_error
+from vantage._protocol import DEFAULT_READ_SIZE, Buffer, Channel, TrafficClass
+from vantage._socket import DRAIN_POLL_INTERVAL_S, DaemonSocket, PathArgument, connect_to_daemon
 from vantage._stream_base import StreamBase
 
 _T = TypeVar("_T")
-_RECEIVE_SIZE = 256 << 10
 
 
-class _Connection:
+class _Connection(DaemonSocket):
     """Drives a Protocol. Callers send without blocking; a thread reads, and sends the remainder."""
 
     def __init__(self, connection: socket.socket) -> None:
-        self.protocol = Protocol()
-        self._socket = connection
+        super().__init__(connection)
         self._lock = threading.Lock()
-        self._output_drained = threading.Condition(self._lock)
         self._wakeup_reader, self._wakeup_writer = os.pipe()
         self._is_wakeup_pending = False
         self._thread = threading.Thread(target=self._run_io_thread, name="vantage-io", daemon=True)
@@ -63,9 +60,17 @@ class _Connection:
             self._flush()
             return result
 
+    def drain_output(self) -> None:
+        steps = self._send_queued_frames()
+        while poller := self.run(lambda: next(steps, None)):
+            poller.poll(1000 * DRAIN_POLL_INTERVAL_S)
+
     def close(self) -> None:
+        self.run(self.protocol.release_abandoned_channels)
+        # Each stream whose frames are still queued has raised this error from its own close().
+        with contextlib.suppress(VantageError):
+            self.drain_output()
         with self._lock:
-            self._output_drained.wait_for(lambda: not self.protocol.output, DRAIN_TIMEOUT_S)
             if not self.protocol.error:
                 self.protocol.handle_disconnection(message="the client is closed")
                 self._socket.shutdown(socket.SHUT_RDWR)
@@ -76,17 +81,6 @@ class _Connection:
         if self.protocol.output and not self._is_wakeup_pending:
             self._is_wakeup_pending = True
             os.write(self._wakeup_writer, b"\0")
-
-    def _send_output(self) -> None:
-        output = self.protocol.output
-        if output:
-            try:
-                del output[:self._socket.send(output, socket.MSG_NOSIGNAL)]
-            except BlockingIOError:
-                pass
-            except ConnectionError:
-                # The reading side reports it, after the daemon's last frames.
-                output.clear()
 
     def _run_io_thread(self) -> None:
         poller = select.poll()
@@ -101,22 +95,9 @@ class _Connection:
                     os.read(self._wakeup_reader, 1)
                 self._receive_input()
                 self._send_output()
-                self._output_drained.notify_all()
         self._socket.close()
         os.close(self._wakeup_reader)
         os.close(self._wakeup_writer)
-
-    def _receive_input(self) -> None:
-        try:
-            data = self._socket.recv(_RECEIVE_SIZE)
-        except BlockingIOError:
-            return
-        except ConnectionError:
-            data = b""
-        if data:
-            self.protocol.receive_data(data)
-        else:
-            self.protocol.handle_disconnection()
 
 
 class Stream(StreamBase):
@@ -150,7 +131,10 @@ class Stream(StreamBase):
         return self
 
     def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
-        self._release(exception_type)
+        if exception_type is None:
+            self.close()
+        else:
+            self.reset()
 
 
 class Listener(contextlib.AbstractContextManager["Listener"]):

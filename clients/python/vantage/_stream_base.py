@@ -1,4 +1,4 @@
-"""The stream methods that never wait, which the blocking and asyncio clients share."""
+"""The stream methods that never wait for the peer, shared by the blocking and asyncio clients."""
 
 import typing
 from collections.abc import Callable
@@ -12,6 +12,9 @@ DEFAULT_RESET_REASON = "reset by the peer's application"
 class Connection(typing.Protocol):
     def run(self, operation: Callable[[], None]) -> None:
         """Runs `operation`, and sends the frames that it queued."""
+
+    def drain_output(self) -> None:
+        """Blocks until the daemon's socket has taken the queued frames."""
 
 
 class StreamBase:
@@ -50,16 +53,14 @@ class StreamBase:
         self._connection.run(lambda: self._channel.commit(offset))
 
     def close(self) -> None:
-        """Delivers the written data, a clean end and the last commit, and discards unread data."""
+        """Delivers the written data, a clean end and the last commit, and discards unread data.
+
+        Waits until the daemon's socket has taken the data, so that the process may exit. Raises
+        `timeout` if the daemon reads nothing for 10 s; the data then stays queued.
+        """
         self._connection.run(self._channel.close)
+        self._connection.drain_output()
 
     def reset(self, reason: str = DEFAULT_RESET_REASON) -> None:
         """Discards both directions. The peer's stream fails with `reset` and `reason`."""
         self._connection.run(lambda: self._channel.reset(reason))
-
-    def _release(self, exception_type: type[BaseException] | None) -> None:
-        """Ends a `with` block."""
-        if exception_type is None:
-            self.close()
-        else:
-            self.reset()
