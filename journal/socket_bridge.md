@@ -36,3 +36,22 @@ the race. The test that catches it pauses the receiving daemon.
 The proxy reports success before it opens the stream, so it adds no round trip; the price is that a
 refusal is a reset and not a SOCKS status. It then waits up to 1 ms for the client's first bytes, so
 that they share a packet with the open. That value was not tuned.
+
+### Plain HTTP requests
+
+The first proxy rewrote one header, added `Connection: close` and then tunnelled. That trusted the
+server to close, or at least to repeat the field. A server that did neither got the client's next
+request, with its cookie, whatever host it named. Python's `http.server` is such a server when it
+reads `Connection: upgrade, close`, which the proxy sent for `curl --http2`.
+
+| Option | Outcome |
+|---|---|
+| Rewrite the response's header to `Connection: close`, and tunnel | Rejected: a pipelined request has entered the tunnel by then |
+| Parse both messages, and reuse a stream for requests to one host | Rejected: it adds the race with a server's idle timeout, and saves no round trip |
+| Parse both messages with Beast, one stream per request | Chosen |
+
+Beast only finds the end of a body; its bytes pass unchanged, so nothing is buffered or re-encoded.
+Two more ways into the wrong server showed up in the design. After a successful `Upgrade: h2c` the
+client believes that the *proxy* speaks HTTP/2, so that offer is removed. And after an early response
+to `Expect: 100-continue`, a client may omit the body, so that its next request would be read as the
+body; such a response ends the connection.

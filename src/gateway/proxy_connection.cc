@@ -4,6 +4,8 @@
 #include <cerrno>
 #include <utility>
 
+#include "gateway/http_bridge.h"
+#include "gateway/lingering_close.h"
 #include "gateway/proxy_request.h"
 #include "gateway/socket_bridge.h"
 #include "io/socket.h"
@@ -12,6 +14,7 @@
 namespace vantage {
 namespace {
 
+// Also how long a persistent HTTP connection may be idle.
 constexpr Duration kHandshakeTimeout = 30s;
 // How long a stream's open waits for the client's first bytes, which usually follow the reply
 // within microseconds. They then share a packet; a protocol whose server speaks first pays this.
@@ -20,13 +23,23 @@ constexpr Duration kFirstDataTimeout = 1ms;
 // Each method that takes part in the handshake may destroy the object.
 class ProxyConnection final : public GatewayConnection {
  public:
-  ProxyConnection(GatewayContext& context, Descriptor socket)
+  ProxyConnection(GatewayContext& context, Descriptor socket, std::string input)
       : GatewayConnection(context),
         socket_(context.loop, std::move(socket), [this](Readiness) { HandleReadable(); }),
-        timer_(context.loop.GetRuntime(), [this] { HandleTimeout(); }) {
+        timer_(context.loop.GetRuntime(), [this] { HandleTimeout(); }),
+        input_(std::move(input)) {
     timer_.ArmAfter(kHandshakeTimeout);
   }
 
+  void Start() {
+    if (input_.empty()) {
+      HandleReadable();
+    } else {
+      AdvanceHandshake();
+    }
+  }
+
+ private:
   void HandleReadable() {
     if (step_.destination) {
       OpenStream();
@@ -34,50 +47,62 @@ class ProxyConnection final : public GatewayConnection {
     }
     std::array<char, kMaxProxyHandshakeSize> buffer;
     const ssize_t size = recv(socket_.Get(), buffer.data(), buffer.size() - input_.size(), 0);
-    if (size == 0 || (size < 0 && errno != EAGAIN)) {
-      Destroy();
-    } else if (size < 0 || step_.is_complete) {
-      // After a final reply, input is discarded until the client closes.
-      socket_.Wait(Readiness::kReadable);
-    } else {
+    if (size > 0) {
       input_.append(buffer.data(), size);
       AdvanceHandshake();
+    } else if (size < 0 && errno == EAGAIN) {
+      socket_.Wait(Readiness::kReadable);
+    } else {
+      Close();
     }
   }
 
- private:
   void HandleTimeout() {
     if (step_.destination) {
       OpenStream();
     } else {
-      Destroy();
+      Close();
     }
   }
 
+  // An earlier response may still be in the socket.
+  void Close() {
+    const bool is_orderly = input_.empty() || step_.is_complete;
+    (is_orderly ? CloseAfterDelivery : ResetAfterDelivery)(GetContext(), socket_.Release());
+    Destroy();
+  }
+
   void AdvanceHandshake() {
+    // Some clients send an empty line after a request's body (RFC 9112, section 2.2).
+    input_.erase(0, input_.find_first_not_of("\r\n"));
     const size_t sent_size = step_.reply.size();
     step_ = ParseProxyHandshake(input_, GetLocalAddress(socket_.Get()).ToString());
-    // A new socket has room for any reply.
-    const std::string_view reply = std::string_view(step_.reply).substr(sent_size);
-    if (!reply.empty() && send(socket_.Get(), reply.data(), reply.size(), MSG_NOSIGNAL) < 0) {
-      Destroy();
-      return;
-    }
-    if (!step_.stream_prefix.empty()) {
-      OpenStream();
-      return;
-    }
     if (step_.error) {
       GetContext().failures.Record("proxy request", *step_.error);
     }
-    if (step_.destination) {
-      timer_.ArmAfter(kFirstDataTimeout);
-    } else if (step_.is_complete) {
-      input_.clear();
-      shutdown(socket_.Get(), SHUT_WR);
-      EnableOrderlyClose(socket_.Get());
+    // A writable socket has room for any reply.
+    const std::string_view reply = std::string_view(step_.reply).substr(sent_size);
+    if (!reply.empty() &&
+        send(socket_.Get(), reply.data(), reply.size(), MSG_NOSIGNAL) != std::ssize(reply)) {
+      Destroy();
+    } else if (step_.is_http_request) {
+      ForwardHttpRequest();
+    } else if (!step_.stream_prefix.empty()) {
+      OpenStream();
+    } else if (step_.is_complete && !step_.destination) {
+      Close();
+    } else {
+      if (step_.destination) {
+        timer_.ArmAfter(kFirstDataTimeout);
+      }
+      socket_.Wait(Readiness::kReadable);
     }
-    socket_.Wait(Readiness::kReadable);
+  }
+
+  void ForwardHttpRequest() {
+    StartHttpBridge(GetContext(), socket_.Release(), std::move(input_), *step_.destination,
+                    std::bind_front(StartProxyConnection, std::ref(GetContext())));
+    Destroy();
   }
 
   void OpenStream() {
@@ -105,8 +130,9 @@ class ProxyConnection final : public GatewayConnection {
 
 }  // namespace
 
-void StartProxyConnection(GatewayContext& context, Descriptor socket) {
-  context.connections.Emplace<ProxyConnection>(context, std::move(socket)).HandleReadable();
+void StartProxyConnection(GatewayContext& context, Descriptor socket, std::string input) {
+  context.connections.Emplace<ProxyConnection>(context, std::move(socket), std::move(input))
+      .Start();
 }
 
 }  // namespace vantage

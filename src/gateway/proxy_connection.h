@@ -1,11 +1,14 @@
 #pragma once
 
+#include <string>
+
 #include "gateway/gateway_context.h"
 #include "io/descriptor.h"
 
 namespace vantage {
 
-// Serves the proxy handshake on an accepted socket, and then bridges it to the stream it names.
-void StartProxyConnection(GatewayContext& context, Descriptor socket);
+// Serves a proxy client on a writable socket, from which `input` was read: any number of HTTP
+// requests, each routed by its own target, and at most one tunnel.
+void StartProxyConnection(GatewayContext& context, Descriptor socket, std::string input = "");
 
 }  // namespace vantage

@@ -7,6 +7,7 @@
 #include <boost/beast/http/parser.hpp>
 
 #include "base/text.h"
+#include "gateway/http_exchange.h"
 
 namespace vantage {
 namespace {
@@ -84,76 +85,45 @@ ProxyStep ParseSocks(std::string_view input) {
   return FinishSocks(step, SocksStatus::kSucceeded);
 }
 
-std::string FormatResponse(std::string_view status, std::string_view content_type,
-                           std::string_view body) {
-  return fmt::format(
-      "HTTP/1.1 {}\r\nContent-Type: {}\r\nX-Content-Type-Options: nosniff\r\n"
-      "Content-Length: {}\r\nConnection: close\r\n\r\n{}",
-      status, content_type, body.size(), body);
-}
-
 ProxyStep RejectHttp(std::string_view status, const std::string& problem) {
-  return {.reply = FormatResponse(status, "text/plain", problem + "\n"),
+  return {.reply = FormatHttpResponse(status, "text/plain", problem + "\n"),
           .is_complete = true,
           .error = Error{ErrorCode::kDenied, problem}};
 }
 
 ProxyStep ServePacFile(std::string_view proxy_address) {
-  // Browsers send one connection's requests to one host through SOCKS, so connections persist.
   const std::string script = fmt::format(
       "function FindProxyForURL(url, host) {{\n"
       "  return dnsDomainIs(host, \".vantage\") ? \"SOCKS5 {0}; PROXY {0}\" : \"DIRECT\";\n"
       "}}\n",
       proxy_address);
-  return {.reply = FormatResponse("200 OK", "application/x-ns-proxy-autoconfig", script),
+  return {.reply = FormatHttpResponse("200 OK", "application/x-ns-proxy-autoconfig", script),
           .is_complete = true};
-}
-
-// Converts an absolute-form request to origin form. The connection ends after the response, because
-// the client's next request may be for another host.
-std::string RewriteHeader(const http::request_header<>& request, std::string_view authority,
-                          std::string_view path) {
-  std::string header =
-      fmt::format("{} {}{} HTTP/1.{}\r\nHost: {}\r\n", std::string_view(request.method_string()),
-                  path.starts_with('/') ? "" : "/", path, request.version() % 10, authority);
-  for (const auto& field : request) {
-    if (field.name() != http::field::host && field.name() != http::field::connection &&
-        field.name() != http::field::keep_alive &&
-        !boost::istarts_with(field.name_string(), "proxy-")) {
-      header += fmt::format("{}: {}\r\n", std::string_view(field.name_string()),
-                            std::string_view(field.value()));
-    }
-  }
-  const bool is_upgrade = request.count(http::field::upgrade) > 0;
-  return header + (is_upgrade ? "Connection: upgrade, close\r\n\r\n" : "Connection: close\r\n\r\n");
 }
 
 ProxyStep RouteHttpRequest(const http::request_header<>& request, std::string_view remainder,
                            std::string_view proxy_address) {
-  constexpr std::string_view kScheme = "http://";
-  std::string_view target = request.target();
+  const std::string_view target = request.target();
   const bool is_tunnel = request.method() == http::verb::connect;
   if (request.method() == http::verb::get && target == "/proxy.pac") {
     return ServePacFile(proxy_address);
   }
-  if (!is_tunnel && !boost::istarts_with(target, kScheme)) {
-    return RejectHttp("400 Bad Request", "expected CONNECT, an http:// URL or GET /proxy.pac");
+  const Result<HttpUrl> url = is_tunnel ? HttpUrl{.authority = target} : ParseHttpUrl(target);
+  if (!url) {
+    return RejectHttp("400 Bad Request", url.error().message);
   }
-  target.remove_prefix(is_tunnel ? 0 : kScheme.size());
-  const std::string_view authority = target.substr(0, target.find_first_of("/?"));
   const Result<ServiceAddress> destination =
-      ParseMeshName(authority.substr(0, authority.find(':')));
+      ParseMeshName(url->authority.substr(0, url->authority.find(':')));
   if (!destination) {
     return RejectHttp("403 Forbidden", destination.error().message);
   }
-  ProxyStep step{.is_complete = true, .destination = *destination};
-  if (is_tunnel) {
-    step.reply = "HTTP/1.1 200 Connection established\r\n\r\n";
-  } else {
-    step.stream_prefix = RewriteHeader(request, authority, target.substr(authority.size()));
+  if (!is_tunnel) {
+    return {.is_complete = true, .destination = *destination, .is_http_request = true};
   }
-  step.stream_prefix += remainder;
-  return step;
+  return {.reply = "HTTP/1.1 200 Connection established\r\n\r\n",
+          .is_complete = true,
+          .destination = *destination,
+          .stream_prefix = std::string(remainder)};
 }
 
 ProxyStep ParseHttp(std::string_view input, std::string_view proxy_address) {

@@ -22,8 +22,9 @@ struct ProxyStep {
   // Set if the handshake is complete and the connection is to be bridged. Otherwise it closes after
   // `reply`.
   std::optional<ServiceAddress> destination;
-  // Precedes the rest of the socket's data on the stream: a rewritten HTTP header, and input that
-  // followed the handshake.
+  // True if `destination` applies only to the HTTP request at the start of the input.
+  bool is_http_request = false;
+  // The input that followed a tunnel's handshake.
   std::string stream_prefix;
   // Why the request is rejected.
   std::optional<Error> error;

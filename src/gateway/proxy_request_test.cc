@@ -23,14 +23,11 @@ TEST(ProxyRequestTest, EveryPrefixIsIncompleteAndRepliesOnlyGrow) {
   }
 }
 
-TEST(ProxyRequestTest, RewritesAnAbsoluteFormRequest) {
-  const ProxyStep step = Parse(
-      "POST http://a.b.vantage:8?q HTTP/1.1\r\nHost: other\r\nProxy-Authorization: secret\r\n"
-      "Connection: keep-alive\r\nContent-Length: 9000000000\r\n\r\nbody");
+TEST(ProxyRequestTest, RoutesAnAbsoluteFormRequestByItsTarget) {
+  const ProxyStep step = Parse("GET http://a.b.vantage:8?q HTTP/1.1\r\nHost: c.d.vantage\r\n\r\n");
   EXPECT_EQ(step.reply, "");
-  EXPECT_EQ(step.stream_prefix,
-            "POST /?q HTTP/1.1\r\nHost: a.b.vantage:8\r\nContent-Length: 9000000000\r\n"
-            "Connection: close\r\n\r\nbody");
+  EXPECT_EQ(step.destination, (ServiceAddress{"a", "b"}));
+  EXPECT_TRUE(step.is_http_request);
 }
 
 TEST(ProxyRequestTest, RejectsWhatIsNotAMeshConnection) {
@@ -41,6 +38,7 @@ TEST(ProxyRequestTest, RejectsWhatIsNotAMeshConnection) {
       {"\x05\x01\0\x05\x01\0\x03\x03x.y\0\x50"s, "\x05\0\x05\x02"s},
       {"\x04\x01", "HTTP/1.1 400"},
       {"GET / HTTP/1.1\r\n\r\n", "HTTP/1.1 400"},
+      {"GET http://a.b.vantage:1@c.d.vantage/ HTTP/1.1\r\n\r\n", "HTTP/1.1 400"},
       {"CONNECT example.com:443 HTTP/1.1\r\n\r\n", "HTTP/1.1 403"},
       {"CONNECT london.vantage:443 HTTP/1.1\r\n\r\n", "HTTP/1.1 403"},
       {"GET /" + std::string(kMaxProxyHandshakeSize, 'a'), "HTTP/1.1 431"},

@@ -1,0 +1,252 @@
+#include "gateway/http_bridge.h"
+
+#include <sys/socket.h>
+
+#include <array>
+#include <cerrno>
+#include <utility>
+
+#include "base/text.h"
+#include "gateway/http_exchange.h"
+#include "gateway/lingering_close.h"
+#include "gateway/socket_bridge.h"
+#include "io/socket.h"
+
+namespace vantage {
+namespace {
+
+// Each direction reads about this much per loop iteration, and only once its output is empty.
+constexpr size_t kReadSize = 64 << 10;
+
+class HttpBridge final : public GatewayConnection, private StreamHandler {
+ public:
+  HttpBridge(GatewayContext& context, Descriptor socket, std::string input,
+             NextRequestHandler next_request_handler)
+      : GatewayConnection(context),
+        socket_(context.loop, std::move(socket),
+                [this](Readiness readiness) { HandleSocketEvent(readiness); }),
+        next_request_handler_(std::move(next_request_handler)),
+        request_input_(std::move(input)) {}
+  ~HttpBridge() override { GetStreams().Reset(stream_, "the proxy request was aborted"); }
+
+  void Start(const ServiceAddress& destination) {
+    label_ = "proxy request to " + destination.ToString();
+    ConvertRequest();
+    if (!has_failed_) {
+      const Result<StreamHandle> stream =
+          GetStreams().Open(GetNodeId(destination.node), destination.service, {.handler = this});
+      if (stream) {
+        stream_ = *stream;
+      } else {
+        Fail("502 Bad Gateway", stream.error());
+      }
+    }
+    Advance();
+  }
+
+ private:
+  using NextState = HttpExchange::NextState;
+
+  void HandleStreamEvents(StreamHandle /*stream*/, StreamEvents /*events*/) override { Advance(); }
+
+  void HandleSocketEvent(Readiness readiness) {
+    if (is_finished_) {
+      next_request_handler_(socket_.Release(), std::move(request_input_));
+      Destroy();
+    } else if (readiness == Readiness::kFailed && !has_sent_end_) {
+      Destroy();
+    } else {
+      Advance();
+    }
+  }
+
+  // May destroy this object.
+  void Advance() {
+    if (!CopyRequest() || !CopyResponse()) {
+      // A client that has its response need not stay until the server has read the request.
+      if (exchange_.IsRequestComplete() && exchange_.IsResponseComplete() &&
+          request_output_.empty()) {
+        GetStreams().CloseWithReset(stream_);
+      }
+      Destroy();
+    } else if (response_output_.empty() && (has_failed_ || exchange_.IsResponseComplete())) {
+      Finish();
+    }
+  }
+
+  // Returns false if the socket failed.
+  bool CopyRequest() {
+    WriteRequest();
+    if (CanReadSocket()) {
+      std::array<char, kReadSize> buffer;
+      const ssize_t size = recv(socket_.Get(), buffer.data(), buffer.size(), 0);
+      if (size < 0 && errno != EAGAIN) {
+        return false;
+      }
+      has_received_end_ = size == 0;
+      if (size >= 0 && !has_failed_) {
+        request_input_.append(buffer.data(), size);
+        ConvertRequest();
+        WriteRequest();
+      }
+    }
+    if (CanReadSocket()) {
+      socket_.Wait(Readiness::kReadable);
+    } else if (!has_sent_end_) {
+      socket_.Wait(Readiness::kFailed);
+    }
+    return true;
+  }
+
+  // Reading continues after the request, to notice a client that has gone.
+  bool CanReadSocket() const {
+    const bool is_tunnel_pending =
+        exchange_.IsRequestComplete() && exchange_.GetNextState() == NextState::kTunnel;
+    return !has_received_end_ && !is_tunnel_pending && request_output_.empty() &&
+           request_input_.size() < kMaxHttpHeaderSize;
+  }
+
+  void ConvertRequest() {
+    Result<> status = exchange_.ConvertRequest(request_input_, request_output_);
+    if (status && has_received_end_ && !exchange_.IsRequestComplete()) {
+      status = MakeError(ErrorCode::kReset, "the client closed the connection inside the request");
+    }
+    if (!status) {
+      Fail("400 Bad Request", status.error());
+    }
+  }
+
+  // Discards what the server no longer takes, because it may still respond.
+  void WriteRequest() {
+    if (!request_output_.empty()) {
+      const Result<size_t> size = GetStreams().Write(stream_, AsBytes(request_output_));
+      request_output_.erase(0, size.value_or(request_output_.size()));
+    }
+    if (has_received_end_ && request_input_.empty() && request_output_.empty()) {
+      GetStreams().ShutdownWrite(stream_);
+    }
+  }
+
+  // Returns false if the socket failed.
+  bool CopyResponse() {
+    const bool has_more = ReadResponse();
+    if (response_output_.empty()) {
+      return true;
+    }
+    const ssize_t size =
+        send(socket_.Get(), response_output_.data(), response_output_.size(), MSG_NOSIGNAL);
+    if (size < 0 && errno != EAGAIN) {
+      return false;
+    }
+    response_output_.erase(0, std::max<ssize_t>(size, 0));
+    if (has_more || !response_output_.empty()) {
+      socket_.Wait(Readiness::kWritable);
+    }
+    return true;
+  }
+
+  // Returns true if it stopped because `response_output_` is full.
+  bool ReadResponse() {
+    while (!has_failed_ && !exchange_.IsResponseComplete()) {
+      if (response_output_.size() >= kReadSize) {
+        return true;
+      }
+      const Result<ReadableData> data = GetStreams().Peek(stream_);
+      if (data && data->bytes.empty() && !data->is_end) {
+        break;
+      }
+      const Result<> status = data.and_then([this](const ReadableData& readable) {
+        response_input_ += AsText(readable.bytes);
+        GetStreams().Consume(stream_, readable.bytes.size());
+        return exchange_.ConvertResponse(response_input_, readable.is_end, response_output_);
+      });
+      if (!status) {
+        Fail("502 Bad Gateway", status.error());
+      }
+    }
+    return false;
+  }
+
+  void Fail(std::string_view http_status, const Error& error) {
+    has_failed_ = true;
+    GetContext().failures.Record(label_, error);
+    GetStreams().Reset(stream_, error.message);
+    request_input_.clear();
+    request_output_.clear();
+    if (!exchange_.HasResponseStarted()) {
+      response_output_ += FormatHttpResponse(
+          http_status, "text/plain",
+          fmt::format("{} failed: {}\n", label_, MaskUnprintable(error.ToString())));
+    }
+  }
+
+  // Requires that the socket has taken all of the response. May destroy this object.
+  void Finish() {
+    if (has_failed_) {
+      const bool is_truncated = exchange_.HasResponseStarted() && !exchange_.IsResponseComplete();
+      (is_truncated ? ResetAfterDelivery : CloseAfterDelivery)(GetContext(), socket_.Release());
+      Destroy();
+    } else if (exchange_.GetNextState() == NextState::kTunnel) {
+      StartTunnel();
+    } else if (!exchange_.IsRequestComplete() || !request_output_.empty()) {
+      // A server may respond first, and still read the request.
+      if (exchange_.GetNextState() == NextState::kClosed && !std::exchange(has_sent_end_, true)) {
+        shutdown(socket_.Get(), SHUT_WR);
+      }
+    } else if (exchange_.GetNextState() == NextState::kClosed) {
+      GetStreams().Close(stream_);
+      CloseAfterDelivery(GetContext(), socket_.Release());
+      Destroy();
+    } else {
+      GetStreams().Close(stream_);
+      is_finished_ = true;
+      socket_.CancelWaits();
+      socket_.Wait(Readiness::kWritable);
+    }
+  }
+
+  // First passes on the bytes that followed the two messages. May destroy this object.
+  void StartTunnel() {
+    if (!exchange_.IsRequestComplete()) {
+      return;
+    }
+    if (!request_input_.empty() || !response_input_.empty()) {
+      request_output_ += std::exchange(request_input_, {});
+      response_output_ = std::exchange(response_input_, {});
+      socket_.Wait(Readiness::kWritable);
+    } else if (request_output_.empty()) {
+      StartBridge(GetContext(), socket_.Release(), std::exchange(stream_, {}),
+                  std::make_shared<std::string>(label_));
+      Destroy();
+    }
+  }
+
+  WatchedDescriptor socket_;
+  NextRequestHandler next_request_handler_;
+  std::string label_;
+  StreamHandle stream_{};
+  HttpExchange exchange_;
+  // Each direction's bytes before and after conversion.
+  std::string request_input_;
+  std::string request_output_;
+  std::string response_input_;
+  std::string response_output_;
+  // The socket's ends of file.
+  bool has_received_end_ = false;
+  bool has_sent_end_ = false;
+  bool has_failed_ = false;
+  // True while the socket only has to become writable for `next_request_handler_`.
+  bool is_finished_ = false;
+};
+
+}  // namespace
+
+void StartHttpBridge(GatewayContext& context, Descriptor socket, std::string input,
+                     const ServiceAddress& destination, NextRequestHandler next_request_handler) {
+  context.connections
+      .Emplace<HttpBridge>(context, std::move(socket), std::move(input),
+                           std::move(next_request_handler))
+      .Start(destination);
+}
+
+}  // namespace vantage

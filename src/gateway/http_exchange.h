@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/error.h"
+
+namespace vantage {
+
+// Also the limit on a chunk's header and on the trailer section.
+inline constexpr size_t kMaxHttpHeaderSize = 64 << 10;
+
+struct HttpUrl {
+  std::string_view authority;
+  // With the query. May be empty.
+  std::string_view path;
+};
+
+// Splits an absolute-form request target. Fails unless it is an http:// URL without user name.
+Result<HttpUrl> ParseHttpUrl(std::string_view target);
+// Returns a complete response that announces the end of the connection.
+std::string FormatHttpResponse(std::string_view status, std::string_view content_type,
+                               std::string_view body);
+
+// Converts one absolute-form request for its origin server, and the response for the client, as a
+// proxy must (RFC 9110, section 7.6). Finds the end of both messages, so that no byte of the
+// client's next request reaches this server. Bodies pass unchanged. Performs no I/O.
+class HttpExchange {
+ public:
+  // What the client's connection carries after both messages.
+  enum class NextState : uint8_t { kNextRequest, kClosed, kTunnel };
+
+  HttpExchange();
+  ~HttpExchange();
+
+  // These remove from `input` all that can be parsed of the message, and append its converted form
+  // to `output`. After an error, the same method must not be called again.
+  Result<> ConvertRequest(std::string& input, std::string& output);
+  // Requires the request's header. `is_end` says that the server's end of file follows `input`.
+  Result<> ConvertResponse(std::string& input, bool is_end, std::string& output);
+
+  bool IsRequestComplete() const;
+  // True once the header of the final response is in the output. Interim responses do not count.
+  bool HasResponseStarted() const { return has_response_started_; }
+  bool IsResponseComplete() const;
+  // kClosed until HasResponseStarted().
+  NextState GetNextState() const { return next_state_; }
+
+ private:
+  struct Parsers;
+
+  Result<> ConvertRequestHeader(std::string& output);
+  Result<> ConvertResponseHeader(std::string& output);
+  void ResetResponseParser();
+
+  std::unique_ptr<Parsers> parsers_;
+  bool has_response_started_ = false;
+  NextState next_state_ = NextState::kClosed;
+};
+
+}  // namespace vantage

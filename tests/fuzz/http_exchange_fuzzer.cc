@@ -1,0 +1,50 @@
+#include "fuzz/fuzz_target.h"
+#include "gateway/http_exchange.h"
+
+// An input is a request, "|" and a response.
+namespace vantage::fuzz {
+namespace {
+
+// Returns both converted messages, or an error unless both are complete.
+Result<std::string> Convert(std::string_view request, std::string_view response,
+                            size_t segment_size) {
+  HttpExchange exchange;
+  std::string input;
+  std::string output;
+  Result<> status;
+  for (size_t offset = 0; status && offset < request.size(); offset += segment_size) {
+    input += request.substr(offset, segment_size);
+    status = exchange.ConvertRequest(input, output);
+  }
+  input.clear();
+  for (size_t offset = 0; status && exchange.IsRequestComplete() && offset < response.size();
+       offset += segment_size) {
+    input += response.substr(offset, segment_size);
+    status = exchange.ConvertResponse(input, offset + segment_size >= response.size(), output);
+  }
+  if (!status || !exchange.IsResponseComplete()) {
+    return MakeError(ErrorCode::kInvalidArgument, "the exchange is invalid or incomplete");
+  }
+  return output;
+}
+
+}  // namespace
+
+std::vector<Bytes> ListSeedInputs() {
+  return {CopyBytes(AsBytes("PUT http://a/ HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
+                            "1;a=b\r\nx\r\n0\r\nA: b\r\n\r\n|HTTP/1.1 100 Continue\r\n\r\n"
+                            "HTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\nx")),
+          CopyBytes(AsBytes("GET http://a/ HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: a\r\n\r\n|"
+                            "HTTP/1.1 101 OK\r\nUpgrade: a\r\n\r\nx"))};
+}
+
+void RunInput(ByteView input) {
+  const std::string_view text = AsText(input);
+  const std::string_view request = text.substr(0, text.find('|'));
+  const std::string_view response = text.substr(std::min(request.size() + 1, text.size()));
+  CheckInvariant(Convert(request, response, 1).value_or("") ==
+                     Convert(request, response, text.size()).value_or(""),
+                 "the output does not depend on how the input is split");
+}
+
+}  // namespace vantage::fuzz

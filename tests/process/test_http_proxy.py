@@ -1,0 +1,192 @@
+"""Plain http:// requests through the proxy."""
+
+import http.client
+import queue
+import random
+import signal
+import socket
+import subprocess
+import threading
+
+import pytest
+from cluster import TIMEOUT, connect, format_address, wait_until
+from servers import abort, assert_echoes, echo, exchange, receive_exactly, receive_until_end
+
+OK_HEADER = b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n"
+CHUNKED = b"Transfer-Encoding: chunked\r\n"
+
+
+@pytest.fixture
+def start_proxy(cluster, office, home, start_server):
+    """Offers each keyword argument's handler as a service, and returns the proxy's address."""
+    def start(**handlers):
+        for name, handler in handlers.items():
+            office.add_service(name, start_server(handler))
+        address = home.add_listener("proxy")
+        cluster.start()
+        return address
+    return start
+
+
+def format_request(service, fields=b"", method=b"GET"):
+    return b"%s http://%s.london.vantage/ HTTP/1.1\r\n%s\r\n" % (method, service, fields)
+
+
+def receive_header(connection):
+    """Returns b"" at an end of file."""
+    header = b""
+    while not header.endswith(b"\r\n\r\n") and (byte := connection.recv(1)):
+        header += byte
+    return header
+
+
+def make_persistent_server(body, headers):
+    """Returns a handler that ignores `Connection: close` and appends each request to `headers`."""
+    def serve(connection):
+        while header := receive_header(connection):
+            headers.append(header)
+            connection.sendall(OK_HEADER % len(body) + body)
+    return serve
+
+
+@pytest.mark.parametrize("version", ["--http1.0", "--http1.1", "--http2"])
+def test_each_request_of_a_connection_reaches_its_own_host(start_proxy, version):
+    first_headers = []
+    proxy = start_proxy(first=make_persistent_server(b"first", first_headers),
+                        second=make_persistent_server(b"second", []))
+    output = subprocess.check_output(
+        ["curl", "-sS", "--noproxy", "", "--proxy", format_address(proxy), version, "--write-out",
+         " %{num_connects} ", "http://{first,second,first}.london.vantage/"], timeout=TIMEOUT)
+    assert output.split() == [b"first", b"1", b"second", b"0", b"first", b"0"]
+    assert len(first_headers) == 2 and b"h2c" not in first_headers[0]
+
+
+def test_pipelined_requests_are_answered_in_order_before_a_tunnel(start_proxy):
+    bodies = {b"first": random.randbytes(3_000_000), b"second": b"second"}
+    proxy = start_proxy(echo=echo, **{name.decode(): make_persistent_server(body, [])
+                                      for name, body in bodies.items()})
+    names = [b"first", b"second", b"second", b"first"]
+    with connect(proxy) as connection:
+        connection.sendall(b"\r\n".join(map(format_request, names))
+                           + b"CONNECT echo.london.vantage:1 HTTP/1.1\r\n\r\nping")
+        connection.shutdown(socket.SHUT_WR)
+        for name in names:
+            assert b"200 OK" in receive_header(connection)
+            assert receive_exactly(connection, len(bodies[name])) == bodies[name]
+        assert b"established" in receive_header(connection)
+        assert receive_until_end(connection) == (b"ping", "eof")
+    response, ending = exchange(proxy, format_request(b"first"))
+    assert response.endswith(bodies[b"first"]) and ending == "eof"
+
+
+def test_chunks_pass_in_both_directions_as_they_arrive(start_proxy):
+    def echo_chunks(connection):
+        receive_header(connection)
+        connection.sendall(b"HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK\r\n%s\r\n" % CHUNKED)
+        echo(connection)
+
+    with connect(start_proxy(web=echo_chunks)) as connection:
+        connection.sendall(format_request(b"web", b"Expect: 100-continue\r\n" + CHUNKED, b"PUT"))
+        assert receive_header(connection) == b"HTTP/1.1 100 Continue\r\n\r\n"
+        assert CHUNKED in receive_header(connection)
+        for chunk in (b"2\r\nab\r\n", b"3\r\nc", b"de\r\n", b"0\r\nDigest: f\r\n\r\n"):
+            connection.sendall(chunk)
+            assert receive_exactly(connection, len(chunk)) == chunk
+        assert receive_until_end(connection) == (b"", "eof")
+
+
+@pytest.mark.parametrize("is_response_early", [False, True])
+def test_large_upload_arrives_whole(start_proxy, is_response_early):
+    body, uploads = random.randbytes(20_000_000), queue.Queue()
+
+    def store(connection):
+        receive_header(connection)
+        connection.sendall(OK_HEADER % 0 if is_response_early else b"")
+        uploads.put(receive_exactly(connection, len(body)))
+        connection.sendall(b"" if is_response_early else OK_HEADER % 0)
+
+    client = http.client.HTTPConnection(*start_proxy(web=store), timeout=TIMEOUT)
+    client.request("PUT", "http://web.london.vantage/", body)
+    assert client.getresponse().status == 200
+    client.close()
+    assert uploads.get(timeout=TIMEOUT) == body
+
+
+def test_response_survives_an_unread_upload(start_proxy):
+    def refuse(connection):
+        receive_header(connection)
+        connection.sendall(b"HTTP/1.1 413 Too Large\r\nContent-Length: 2\r\n\r\nno")
+
+    client = http.client.HTTPConnection(*start_proxy(web=refuse), timeout=TIMEOUT)
+    client.request("PUT", "http://web.london.vantage/", bytes(20_000_000))
+    assert client.getresponse().read() == b"no"
+
+
+def test_unread_response_is_not_buffered_and_ends_with_its_client(start_proxy, home):
+    is_blocked = threading.Event()
+
+    def send_until_blocked(connection):
+        connection.sendall(b"HTTP/1.1 200 OK\r\n\r\n")
+        connection.settimeout(1)
+        with pytest.raises(TimeoutError):
+            for _ in range(2000):
+                connection.sendall(bytes(1 << 16))
+        is_blocked.set()
+        connection.settimeout(None)
+        receive_until_end(connection)
+
+    with connect(start_proxy(web=send_until_blocked)) as connection:
+        connection.sendall(format_request(b"web"))
+        assert is_blocked.wait(TIMEOUT)
+    wait_until(lambda: home.get_status()["stream_count"] == 0, "the stream is released")
+
+
+def test_upgrade_becomes_a_tunnel(start_proxy):
+    fields = b"Upgrade: websocket\r\nConnection: Upgrade\r\n"
+
+    def upgrade(connection):
+        assert fields in receive_header(connection)
+        connection.sendall(b"HTTP/1.1 101 Switching Protocols\r\n%s\r\nhello" % fields)
+        echo(connection)
+
+    with connect(start_proxy(web=upgrade)) as connection:
+        connection.sendall(format_request(b"web", fields) + b"early")
+        assert fields in receive_header(connection)
+        assert receive_exactly(connection, 10) == b"helloearly"
+        assert_echoes(connection)
+        connection.shutdown(socket.SHUT_WR)
+        assert receive_until_end(connection) == (b"", "eof")
+
+
+def test_failure_before_the_response_is_a_502_with_the_reason(start_proxy):
+    proxy = start_proxy(silent=receive_header, echo=echo)
+    for service, reason in [(b"none", b"none.london failed: unknown_service"),
+                            (b"silent", b"without a response"), (b"echo", b"invalid HTTP")]:
+        response, _ = exchange(proxy, format_request(service))
+        assert response.startswith(b"HTTP/1.1 502 ") and reason in response
+
+
+@pytest.mark.parametrize("fields, end_connection, expected_ending", [
+    (b"", socket.socket.close, "eof"), (b"", abort, "reset"), (b"", None, "reset"),
+    (b"Content-Length: 99\r\n", socket.socket.close, "reset"),
+    (CHUNKED, socket.socket.close, "reset")])
+def test_only_a_complete_response_ends_cleanly(start_proxy, home, fields, end_connection,
+                                               expected_ending):
+    """Without `end_connection`, the home's daemon is killed."""
+    has_arrived = threading.Event()
+
+    def respond(connection):
+        receive_header(connection)
+        connection.sendall(b"HTTP/1.1 200 OK\r\n%s\r\n9\r\nabc" % fields)
+        has_arrived.wait(TIMEOUT)
+        if end_connection:
+            end_connection(connection)
+        else:
+            home.stop(signal.SIGKILL)
+
+    with connect(start_proxy(web=respond)) as connection:
+        connection.sendall(format_request(b"web"))
+        receive_header(connection)
+        assert receive_exactly(connection, 6) == b"9\r\nabc"
+        has_arrived.set()
+        assert receive_until_end(connection) == (b"", expected_ending)
