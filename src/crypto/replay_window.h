@@ -11,7 +11,7 @@ namespace vantage {
 class ReplayWindow {
  public:
   // A number this far or further below the largest inserted one is never fresh.
-  static constexpr uint64_t kSize = 1024;
+  static constexpr uint64_t kSize = 2048;
 
   bool IsFresh(uint64_t number) const;
   // Has no effect unless IsFresh(`number`).

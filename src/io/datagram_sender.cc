@@ -43,7 +43,7 @@ void DatagramSender::Flush() {
   if (message_count == 0) {
     return;
   }
-  // A link reports a gap in its sequence numbers as loss, so no batch may overtake a queued one.
+  // Reordering delays the peer's loss detection, so no batch may overtake a queued one.
   if (!queue_.empty() ||
       (message_count >= kMinQueuedMessageCount && loop_.IsBusy() && StartThread())) {
     QueueCurrentBatch();

@@ -58,7 +58,7 @@ Link::Link(LinkContext& context, Owner& owner, Parameters parameters)
       // Below half the range, so that the peer expands the first truncated number correctly.
       path_(context, id_, context.runtime.GetRandom()() >> (65 - kSequenceBits)),
       last_receive_time_(context.runtime.GetNow()),
-      report_timer_(context.runtime, [this] { SendControlPacket(ReportUrgency::kNone); }),
+      report_timer_(context.runtime, [this] { HandleReportTimer(); }),
       liveness_timer_(context.runtime, [this] { HandleLivenessTimer(); }),
       calibration_timer_(context.runtime, [this] { HandleCalibrationTimer(); }) {
   StartAddressValidation();
@@ -157,6 +157,7 @@ size_t Link::FinishPacket(Lane lane, const OutgoingPayload& payload, size_t max_
   if (has_report) {
     WriteDelayReport(path_.TakeReport(), writer);
     report_timer_.Cancel();
+    ScheduleReport(ReportUrgency::kPrompt);  // For the packets behind a gap.
   }
   writer.WriteBytes(
       ComputeTag(send_mac_, sequence, payload.kind, writer.GetWritten(), payload_size));
@@ -263,7 +264,7 @@ std::optional<IncomingPayload> Link::HandleDatagram(Instant receive_time,
 void Link::ScheduleReport(ReportUrgency urgency) {
   const Instant now = context_.runtime.GetNow();
   const size_t count = path_.GetUnreportedCount();
-  if (count == 0) {
+  if (path_.GetReportBuilder().IsEmpty()) {
     return;
   }
   // An overloaded node's acknowledgments wait in the scheduler, and can carry the report.
@@ -276,6 +277,16 @@ void Link::ScheduleReport(ReportUrgency urgency) {
     report_timer_.ArmNoLaterThan(now + kPromptReportDelay);
   } else if (urgency == ReportUrgency::kLazy || count >= kLazyReportCount) {
     report_timer_.ArmNoLaterThan(now + kLazyReportDelay);
+  }
+}
+
+void Link::HandleReportTimer() {
+  ReportBuilder& builder = path_.GetReportBuilder();
+  builder.DetectLosses(context_.runtime.GetNow());
+  if (builder.GetPacketCount() > 0) {
+    SendControlPacket(ReportUrgency::kNone);
+  } else {
+    report_timer_.ArmAt(builder.GetLossDeadline());
   }
 }
 

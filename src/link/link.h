@@ -103,6 +103,7 @@ class Link {
                          size_t padded_size = 0);
   void SendHello();
   void ScheduleReport(ReportUrgency urgency);
+  void HandleReportTimer();
   void HandleReport(const DelayReport& report);
   void StartAddressValidation();
 

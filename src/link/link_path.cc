@@ -9,7 +9,6 @@ namespace {
 
 constexpr size_t kMaxUnreportedCount = 1 << 16;
 constexpr size_t kBlackHoleLossCount = 7;
-constexpr uint64_t kMaxCountedGap = 16;
 // A buffer that is shallow, or that others fill, overflows in episodes, which an average
 // understates.
 constexpr double kShallowOverflowRate = 0.01;
@@ -159,15 +158,11 @@ Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& 
   const Instant now = context_.runtime.GetNow();
   const Duration delay = ExpandTimestampDifference(ToTimestamp(receive_time) - header.timestamp,
                                                    delays_.GetLatestDelay(Direction::kInbound));
-  report_builder_.AddPacket(sequence, delay);
+  const bool follows_loss = report_builder_.AddPacket(receive_time, sequence, delay);
   receive_rate_.Add(now, static_cast<double>(ip_size));
 
   const uint64_t expected = highest_received_ ? *highest_received_ + 1 : sequence;
   if (sequence >= expected) {
-    for (uint64_t gap = std::min(sequence - expected, kMaxCountedGap); gap > 0; --gap) {
-      inbound_loss_.AddPacket(true);
-    }
-    inbound_loss_.AddPacket(false);
     highest_received_ = sequence;
   }
 
@@ -193,7 +188,7 @@ Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& 
          .peak_rate = delays_.GetPeakRate(Direction::kInbound).GetMeanRate(),
          .demand_weight = header.demand != 0 ? demand_weight_ : 0,
          .is_bulk = header.payload_kind == PayloadKind::kCircuitBulk,
-         .follows_loss = sequence > expected});
+         .follows_loss = follows_loss});
   }
   return queue_delay;
 }
@@ -205,7 +200,10 @@ size_t LinkPath::GetReportSize() const {
 }
 
 DelayReport LinkPath::TakeReport() {
-  DelayReport report = report_builder_.TakeReport();
+  DelayReport report = report_builder_.TakeReport(context_.runtime.GetNow());
+  for (const uint16_t offset : report.offsets) {
+    inbound_loss_.AddPacket(offset == DelayReport::kMissing);
+  }
   // Packets lost on the way never load the downlink.
   report.ceiling = context_.downlink.GetCeiling(context_.runtime.GetNow(), downlink_share_) /
                    (1 - std::min(kMaxRandomLoss, inbound_loss_.GetStatistics().rate));

@@ -34,6 +34,7 @@ class LinkPath {
   // Returns the packet's queueing delay.
   Duration HandlePacketReceived(Instant receive_time, const LinkHeader& header, uint64_t sequence,
                                 size_t ip_size);
+  ReportBuilder& GetReportBuilder() { return report_builder_; }
   size_t GetUnreportedCount() const { return report_builder_.GetPacketCount(); }
   // For both, GetUnreportedCount() must be positive.
   size_t GetReportSize() const;

@@ -6,7 +6,7 @@
 namespace vantage {
 namespace {
 
-constexpr size_t kMaxAckSize = 90;
+constexpr size_t kMaxAckSize = 110;
 constexpr size_t kMaxQueuedCopyCount = 256;
 // Under bursty loss, copies that leave apart are less likely to share a burst.
 constexpr double kBurstyContinuation = 0.15;

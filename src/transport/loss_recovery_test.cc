@@ -50,6 +50,21 @@ TEST(ReceivedPacketsTest, AcksCoverEachPacketRepeatedlyAndNeverAMissingOne) {
   }
 }
 
+TEST(ReceivedPacketsTest, RangesBeyondOneFrameWaitForTheNext) {
+  ReceivedPackets received;
+  for (uint64_t number = 0; number < 120; number += 2) {
+    received.AddPacket(number, kStart, true, 0);
+  }
+  const AckFrame first = received.TakeAck(kStart, Lane::kBulk);
+  received.AddPacket(120, kStart, true, 0);
+  const AckFrame second = received.TakeAck(kStart, Lane::kBulk);
+
+  EXPECT_TRUE(IsCovered(first, 0) && IsCovered(first, 118));
+  for (uint64_t number = 0; number <= 120; ++number) {
+    EXPECT_EQ(IsCovered(first, number) || IsCovered(second, number), number % 2 == 0) << number;
+  }
+}
+
 TEST(ReceivedPacketsTest, AckDescribesTheHighestPacket) {
   ReceivedPackets received;
   received.AddPacket(5, kStart, true, 50);
@@ -114,6 +129,18 @@ TEST_F(SentPacketsTest, OvertakenPacketIsLostAfterTheReorderWindow) {
   const SentPackets::LossResult result = DetectLosses(55ms);
   EXPECT_EQ(result.lost_bytes, kSize);
   EXPECT_FALSE(result.has_timed_out);
+}
+
+TEST_F(SentPacketsTest, SpuriousLossWidensTheReorderWindow) {
+  Send(0ms, 2);
+  Acknowledge(50ms, 1, 2);
+  EXPECT_EQ(DetectLosses(55ms).lost_count, 1);
+  Acknowledge(56ms, 0, 2);
+
+  Send(100ms, 2);
+  Acknowledge(150ms, 3, 4);
+  EXPECT_EQ(DetectLosses(156ms).lost_count, 0);
+  EXPECT_EQ(DetectLosses(158ms).lost_count, 1);
 }
 
 TEST_F(SentPacketsTest, RedundancyPostponesTheLossOfItsBlock) {

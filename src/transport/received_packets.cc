@@ -12,7 +12,9 @@ void ReceivedPackets::AddPacket(uint64_t number, Instant receive_time, bool is_a
   }
   window_.Insert(number);
   ranges_.Insert(number, number + 1);
-  if (ranges_.GetRangeCount() > AckFrame::kMaxRangeCount) {
+  new_ranges_.Insert(number, number + 1);
+  if (ranges_.GetRangeCount() > kMaxStoredRangeCount) {
+    new_ranges_.Erase(0, ranges_.GetLowest().end);
     ranges_.DropLowest();
   }
   uint64_t& lowest_new = lowest_new_numbers_[ack_count_ % kRepeatCount];
@@ -29,11 +31,33 @@ AckFrame ReceivedPackets::TakeAck(Instant now, Lane lane) {
   ack.lane = lane;
   ack.ack_delay = now - highest_receive_time_;
   ack.queue_delay = highest_queue_delay_;
-  ack.ranges.assign(ranges_.rbegin(), ranges_.rend());
+  SelectRanges(ack);
 
   unacknowledged_count_ = 0;
   lowest_new_numbers_[++ack_count_ % kRepeatCount] = GetNextExpected();
   return ack;
+}
+
+// Repeated ranges are omitted first. Then the higher ones, which are furthest from their loss
+// deadline, wait for the next frame. The highest one is always present, as the RTT sample.
+void ReceivedPackets::SelectRanges(AckFrame& ack) {
+  const Range highest = ranges_.GetHighest();
+  size_t remaining_count = ranges_.GetRangeCount();
+  uint64_t covered_end = highest.end;
+  for (const Range& range : ranges_) {
+    if (range != highest && ack.ranges.size() + 1 == AckFrame::kMaxRangeCount) {
+      covered_end = range.begin;
+      ack.ranges.push_back(highest);
+      break;
+    }
+    const bool fits_with_higher_ranges =
+        ack.ranges.size() + remaining_count-- <= AckFrame::kMaxRangeCount;
+    if (fits_with_higher_ranges || new_ranges_.FindFirstGap(range.begin, range.end) != range) {
+      ack.ranges.push_back(range);
+    }
+  }
+  std::ranges::reverse(ack.ranges);
+  new_ranges_.Erase(0, covered_end);
 }
 
 }  // namespace vantage

@@ -26,9 +26,15 @@ class ReceivedPackets {
 
  private:
   static constexpr size_t kRepeatCount = 6;
+  // Reordering splits the newest numbers into more ranges than one frame holds.
+  static constexpr size_t kMaxStoredRangeCount = 512;
+
+  void SelectRanges(AckFrame& ack);
 
   ReplayWindow window_;
   RangeSet ranges_;
+  // The subset of `ranges_` that no acknowledgment has covered.
+  RangeSet new_ranges_;
   size_t unacknowledged_count_ = 0;
   Instant highest_receive_time_;
   uint8_t highest_queue_delay_ = 0;

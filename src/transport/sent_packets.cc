@@ -12,6 +12,9 @@ constexpr Duration kMaxBackoffTimeout = 600ms;
 // A packet that timed out is remembered this long, so that a late acknowledgment still measures the
 // round trip.
 constexpr Duration kRetentionTime = 3s;
+// Beyond its round trip, a packet that was overtaken is remembered this long.
+constexpr Duration kLostRetentionTime = 250ms;
+constexpr size_t kMaxLostPacketCount = 1024;
 
 }  // namespace
 
@@ -52,8 +55,11 @@ std::optional<SentPackets::AckResult> SentPackets::HandleAck(Instant now, const 
   if (end > acked_end_ && end > first_number_) {
     result.highest_send_time = GetPacket(end - 1).send_time;
     delivered_bytes_at_send = GetPacket(end - 1).delivered_bytes_at_send;
+    highest_packet_rtt_ = now - *result.highest_send_time - ack.ack_delay;
   }
-  acked_end_ = std::max(acked_end_, end);
+  const uint64_t previous_end = std::exchange(acked_end_, std::max(acked_end_, end));
+  Instant oldest_reordered_time = UndoSpuriousLosses(ack, streams);
+  size_t acked_count = 0;
 
   for (auto range = ack.ranges.rbegin(); range != ack.ranges.rend(); ++range) {
     for (uint64_t number = std::max(range->begin, first_number_); number < range->end; ++number) {
@@ -65,12 +71,20 @@ std::optional<SentPackets::AckResult> SentPackets::HandleAck(Instant now, const 
         if (packet.size >= kLargePacketSize) {
           result.newest_large_send_time = packet.send_time;
         }
+        if (number < previous_end) {
+          oldest_reordered_time = std::min(oldest_reordered_time, packet.last_redundancy_time);
+        }
+        ++acked_count;
         acked_redundancy_time_ = packet.last_redundancy_time;
         RemoveFromFlight(packet, State::kAcked);
         streams.HandleAcked(packet.frames);
       }
     }
   }
+  if (oldest_reordered_time != kDistantFuture) {
+    reorder_window_.AddLag(now - oldest_reordered_time - highest_packet_rtt_);
+  }
+  reorder_window_.CountPackets(now, acked_count);
   delivered_bytes_ += result.acked_bytes;
   if (result.acked_bytes > 0) {
     last_ack_time_ = now;
@@ -85,19 +99,33 @@ std::optional<SentPackets::AckResult> SentPackets::HandleAck(Instant now, const 
   return result;
 }
 
+Instant SentPackets::UndoSpuriousLosses(const AckFrame& ack, StreamMultiplexer& streams) {
+  Instant oldest_time = kDistantFuture;
+  for (const Range& range : ack.ranges) {
+    auto packet = std::ranges::lower_bound(lost_packets_, range.begin, {}, &LostPacket::number);
+    while (packet != lost_packets_.end() && packet->number < range.end) {
+      oldest_time = std::min(oldest_time, packet->last_redundancy_time);
+      streams.HandleAcked(packet->frames);
+      packet = lost_packets_.erase(packet);
+    }
+  }
+  return oldest_time;
+}
+
 Instant SentPackets::GetLossDeadline(const Timing& timing) const {
   if (oldest_in_flight_ == GetNextNumber()) {
     return kDistantFuture;
   }
   const Instant send_time = packets_[oldest_in_flight_ - first_number_].last_redundancy_time;
   if (oldest_in_flight_ < acked_end_) {
-    return send_time + timing.rtt + timing.reorder_window;
+    return send_time + timing.rtt + std::max(timing.reorder_window, reorder_window_.GetDuration());
   }
   // Redundancy makes the loss of a whole flight rarer than a delay or a lost acknowledgment, and
   // resending flights into a queue that has just grown would make it grow further.
   const bool is_partly_acked = send_time == acked_redundancy_time_;
-  const Duration timeout = timing.rtt_upper_bound + timing.max_ack_delay +
-                           (is_partly_acked ? Duration() : timing.silence_margin);
+  const Duration timeout =
+      timing.rtt_upper_bound + timing.max_ack_delay +
+      std::max(is_partly_acked ? Duration() : timing.silence_margin, reorder_window_.GetDuration());
   return std::min(
       send_time + timing.max_age,
       (is_bulk_ ? std::max(send_time, last_ack_time_) : send_time) +
@@ -145,9 +173,19 @@ void SentPackets::Trim(Instant now) {
   while (first_number_ < oldest_in_flight_ &&
          (first_number_ < acked_end_ || packets_.front().state == State::kUntracked ||
           now - packets_.front().send_time > kRetentionTime)) {
+    if (Packet& packet = packets_.front(); packet.state == State::kLost) {
+      PushGrowing(lost_packets_,
+                  {first_number_, packet.last_redundancy_time, std::move(packet.frames)});
+    }
     packets_.pop_front();
     ++first_number_;
   }
+  while (!lost_packets_.empty() && (lost_packets_.size() > kMaxLostPacketCount ||
+                                    now - lost_packets_.front().last_redundancy_time >
+                                        highest_packet_rtt_ + kLostRetentionTime)) {
+    lost_packets_.pop_front();
+  }
+  ShrinkIfSparse(lost_packets_);
   ShrinkIfSparse(packets_);
 }
 

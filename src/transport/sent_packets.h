@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/ring_queue.h"
+#include "congestion/reorder_window.h"
 #include "congestion/rtt_estimator.h"
 #include "stream/stream_multiplexer.h"
 #include "wire/circuit_frames.h"
@@ -21,7 +22,8 @@ class SentPackets {
   struct Timing {
     Duration rtt{};
     Duration rtt_upper_bound{};
-    // How much later than its successors a packet may be acknowledged.
+    // How much later than its successors a packet may be acknowledged, at least. Measured
+    // reordering widens it.
     Duration reorder_window{};
     Duration max_ack_delay{};
     // Added to the timeout of a flight of which nothing has been acknowledged.
@@ -82,6 +84,16 @@ class SentPackets {
     SentFrames frames;
   };
 
+  // A packet that was declared lost and has left `packets_`.
+  struct LostPacket {
+    uint64_t number = 0;
+    Instant last_redundancy_time;
+    SentFrames frames;
+  };
+
+  // Cancels the retransmission of the lost packets that `ack` covers. Returns the earliest
+  // `last_redundancy_time` among them, or kDistantFuture.
+  Instant UndoSpuriousLosses(const AckFrame& ack, StreamMultiplexer& streams);
   Packet& GetPacket(uint64_t number) { return packets_[number - first_number_]; }
   void RemoveFromFlight(Packet& packet, State state);
   // Advances `oldest_in_flight_` and drops the packets that no acknowledgment can still matter to.
@@ -94,6 +106,8 @@ class SentPackets {
   uint64_t oldest_in_flight_ = 0;
   // The highest acknowledged number plus one.
   uint64_t acked_end_ = 0;
+  RingQueue<LostPacket> lost_packets_;  // In ascending order.
+  ReorderWindow reorder_window_;
   size_t bytes_in_flight_ = 0;
   size_t data_packet_count_ = 0;
   uint64_t delivered_bytes_ = 0;
@@ -101,6 +115,8 @@ class SentPackets {
   Instant last_ack_time_ = kDistantPast;
   // Identifies the flight of the packet that was last acknowledged.
   Instant acked_redundancy_time_ = kDistantPast;
+  // Of the highest acknowledged packet. A late packet's lag is measured against it.
+  Duration highest_packet_rtt_{};
   int backoff_exponent_ = 0;
   Instant last_backoff_time_ = kDistantPast;
 };
