@@ -37,14 +37,16 @@ def test_text_json_and_timeline_describe_the_same_run() -> None:
     assert float(budget[1]) * float(budget[2]) / 100 == pytest.approx(goodput_mbit, 0.05)
 
 
-def test_printed_random_scenario_reproduces_the_run(tmp_path: Path) -> None:
+@pytest.mark.parametrize("generator", ["basic", "wide"])
+def test_printed_random_scenario_reproduces_the_run(generator: str, tmp_path: Path) -> None:
+    source = ["--random=8", f"--generator={generator}"]
     file = tmp_path / "random.toml"
-    file.write_text(run_program(SIMULATOR, "--random=8", "--print-scenario").stdout)
+    file.write_text(run_program(SIMULATOR, *source, "--print-scenario").stdout)
 
     from_file = run_program(SIMULATOR, file, "--duration=10").stdout
 
     assert "headline" in from_file
-    assert from_file == run_program(SIMULATOR, "--random=8", "--duration=10").stdout
+    assert from_file == run_program(SIMULATOR, *source, "--duration=10").stdout
 
 
 @pytest.mark.parametrize(
@@ -76,17 +78,36 @@ def test_sweep_lists_a_run_without_result_first_and_fails(tmp_path: Path) -> Non
     ]
 
 
+def check_generated(*options: str) -> subprocess.CompletedProcess[str]:
+    command = [sys.executable, "-m", "simulator.check_generated", f"--program={SIMULATOR}"]
+    return run_program("env", f"PYTHONPATH={ROOT / 'tools'}", *command, *options)
+
+
 @pytest.mark.parametrize(
     ("tuning", "expected_miss_count"),
     [([], 0), (["--set=link_control=false", "--set=controller=bbr"], 1)],
 )
 def test_latency_promise_check_catches_a_controller_that_fills_the_buffer(
-    tuning: list[str], expected_miss_count: int, monkeypatch: pytest.MonkeyPatch
+    tuning: list[str], expected_miss_count: int
 ) -> None:
-    monkeypatch.setenv("PYTHONPATH", str(ROOT / "tools"))
-    module = "simulator.check_latency_promise"
-
-    process = run_program(sys.executable, "-m", module, "2", f"--program={SIMULATOR}", *tuning)
+    process = check_generated("2", *tuning)
 
     assert process.returncode == expected_miss_count
-    assert f"{expected_miss_count} of 1 scenarios miss P4" in process.stdout
+    assert f"{expected_miss_count} of 1 scenarios miss" in process.stdout
+    assert ("P4 without loss: 1" in process.stdout) == bool(expected_miss_count)
+
+
+def test_wide_check_catches_planted_misses_in_saved_results(tmp_path: Path) -> None:
+    saved = check_generated("2", "--generator=wide", f"--save={tmp_path / 'machine'}")
+    assert check_generated("2", "--generator=wide", f"--load={tmp_path}").stdout == saved.stdout
+    file = tmp_path / "machine/wide-2-tested.json"
+    metrics = json.loads(file.read_text())
+    metrics["headline"] = 1000
+    metrics["bulk"] |= {"goodput_ratio": 0.001, "lowest_share": 0.24}
+    file.write_text(json.dumps(metrics))
+
+    process = check_generated("2-3", "--generator=wide", f"--load={tmp_path}")
+
+    assert process.returncode == 1
+    for condition in ["goodput ratio", "lowest share", "worse than ledbat_delay_only", "no result"]:
+        assert f"  {condition}: 1" in process.stdout

@@ -111,8 +111,8 @@ void NetworkModel::CrossUplink(uint32_t slot, Duration now) {
 
 void NetworkModel::CrossCore(uint32_t slot, Duration now) {
   NetworkPacket& packet = packets_[slot];
-  const StageResult result =
-      stages_.CrossCore(packet.source, packet.destination, packet.time, packet.size);
+  const StageResult result = stages_.CrossCore(packet.source, packet.destination, packet.time,
+                                               packet.size, packet.batch_id);
   if (!ApplyResult(slot, result)) {
     return;
   }

@@ -18,8 +18,10 @@ struct NetworkPacket {
   NodeIndex source = 0;
   NodeIndex destination = 0;
   uint32_t size = 0;  // IP bytes.
-  uint64_t tag = 0;   // For the caller; copied to duplicates.
-  Bytes data;         // Never read by the model.
+  // Nonzero and equal for the packets that the source passed to its kernel as one GSO message.
+  uint32_t batch_id = 0;
+  uint64_t tag = 0;  // For the caller; copied to duplicates.
+  Bytes data;        // Never read by the model.
 
   // The model sets the remaining fields.
   // Nonzero if the caller must flip bit (`corruption` modulo the bit count) of the payload.

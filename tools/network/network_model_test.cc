@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <map>
 
+#include "network/batch_tracker.h"
 #include "network/event_schedule.h"
 #include "network/test_scenarios.h"
 
@@ -167,6 +169,25 @@ TEST(NetworkModelTest, LossHasTheConfiguredRateAndBurstLength) {
     const double lost_count = 200'000 - static_cast<double>(packets.size());
     EXPECT_NEAR(lost_count, 4000, 400);
     EXPECT_NEAR(lost_count / burst_count, burst_length, 0.2);
+  }
+}
+
+TEST(NetworkModelTest, BatchLossDropsWholeBatchesAtTheConfiguredRate) {
+  const Scenario scenario = MakePair("buffer_ms = 100", "loss_percent = 10\nbatch_loss = true");
+  NetworkModel model(scenario);
+  std::map<uint64_t, int> drop_counts;
+  model.SetDropHandler([&](const NetworkPacket& packet, DropReason) { ++drop_counts[packet.tag]; });
+  BatchTracker batches;
+  for (uint32_t index = 0; index < 5000; ++index) {
+    for (const uint32_t size : {1000U, 1000U, 400U}) {
+      NetworkPacket packet{.source = 0, .destination = 1, .size = size, .tag = index};
+      packet.batch_id = batches.AddPacket(packet);
+      model.Send(packet, index * 10ms);
+    }
+  }
+  EXPECT_NEAR(static_cast<double>(drop_counts.size()), 500, 70);
+  for (const auto& [index, count] : drop_counts) {
+    EXPECT_EQ(count, 3) << "index=" << index;
   }
 }
 

@@ -239,6 +239,7 @@ class NetworkReader {
     const Range loss = ReadLoss(table);
     PathSpec path;
     path.burst_length = table.ReadNumber("burst_length", {.low = 1, .high = 10'000}, 1);
+    path.has_batch_loss = table.ReadFlag("batch_loss", false);
     path.rate = ReadOptionalRate(table, "rate_mbit").value_or(path.rate);
     path.buffer_bytes = path.rate.GetBytesIn(FromMilliseconds(
         table.ReadNumber("buffer_ms", kMilliseconds, ToMilliseconds(kDefaultPathBuffer))));

@@ -10,6 +10,7 @@ constexpr Duration kReorderDelay = 10ms;
 constexpr uint64_t kUplinkStream = 1ULL << 40;
 constexpr uint64_t kDownlinkStream = 2ULL << 40;
 constexpr uint64_t kCoreStream = 3ULL << 40;
+constexpr uint64_t kBatchStream = 1ULL << 52;
 
 // The Gilbert model: every packet is lost in the bad state and none in the good one.
 bool DrawLoss(const PathSpec& path, FastRandom& random, bool& is_in_burst) {
@@ -91,7 +92,7 @@ NetworkStages::CoreLink& NetworkStages::GetCoreLink(size_t path_index) {
 }
 
 StageResult NetworkStages::CrossCore(NodeIndex source, NodeIndex destination, Duration arrival,
-                                     uint32_t size) {
+                                     uint32_t size, uint32_t batch_id) {
   const size_t path_index =
       scenario_.GetPathIndex(scenario_.nodes[source].site, scenario_.nodes[destination].site);
   const PathSpec& path = paths_[path_index];
@@ -107,7 +108,13 @@ StageResult NetworkStages::CrossCore(NodeIndex source, NodeIndex destination, Du
     }
     result = {.departure = passage->departure, .queue_delay = passage->queue_delay};
   }
-  if (DrawLoss(path, link.random, link.is_in_loss_burst)) {
+  // Other packets may come between those of a batch, so its decision depends on its ID alone.
+  const bool is_lost =
+      path.has_batch_loss && batch_id != 0
+          ? FastRandom(scenario_.seed, kBatchStream + (uint64_t{source} << 32) + batch_id)
+                .DrawBernoulli(path.loss)
+          : DrawLoss(path, link.random, link.is_in_loss_burst);
+  if (is_lost) {
     return {.drop = DropReason::kRandomLoss};
   }
   result.departure += path.rtt / 2;

@@ -47,7 +47,8 @@ class NetworkStages {
   explicit NetworkStages(const Scenario& scenario);
 
   StageResult CrossUplink(NodeIndex node, Duration arrival, uint32_t size);
-  StageResult CrossCore(NodeIndex source, NodeIndex destination, Duration arrival, uint32_t size);
+  StageResult CrossCore(NodeIndex source, NodeIndex destination, Duration arrival, uint32_t size,
+                        uint32_t batch_id);
   StageResult CrossDownlink(NodeIndex node, Duration arrival, uint32_t size);
 
   // True if packets between these nodes share a FIFO in the core, so that the order of calls to

@@ -88,6 +88,8 @@ struct PathSpec {
   double buffer_bytes = 0;
   double loss = 0;  // Probabilities, as are `reorder`, `duplicate` and `corrupt`.
   double burst_length = 1;
+  // One loss decision covers all packets of a GSO batch.
+  bool has_batch_loss = false;
   double reorder = 0;
   double duplicate = 0;
   double corrupt = 0;

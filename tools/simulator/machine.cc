@@ -206,6 +206,7 @@ void Simulator::Machine::SendDatagram(const AddressPair& address, size_t size) {
                        .destination = *destination,
                        .size = static_cast<uint32_t>(size) + kIpAndUdpHeaderSize,
                        .tag = PackAddresses(source, remote.port)};
+  packet.batch_id = batches_.AddPacket(packet);
   if (std::vector<Bytes>& free_buffers = simulator_.free_buffers_; !free_buffers.empty()) {
     packet.data = std::move(free_buffers.back());
     free_buffers.pop_back();

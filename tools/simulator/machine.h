@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/test_executor.h"
+#include "network/batch_tracker.h"
 #include "network/fast_random.h"
 #include "simulator/cpu_model.h"
 #include "simulator/nat.h"
@@ -46,6 +47,7 @@ class Simulator::Machine final : public DatagramSink,
 
   MutableByteView GetBuffer() override { return simulator_.send_buffer_; }
   void SendDatagram(const AddressPair& address, size_t size) override;
+  void FinishBurst() override { batches_.FinishBatch(); }
   Result<> WriteValue(std::string_view name, ByteView value) override;
   void Submit(std::function<void()> work, std::function<void()> completion) override;
 
@@ -66,6 +68,7 @@ class Simulator::Machine final : public DatagramSink,
   NodeClock clock_;
   std::optional<Nat> nat_;
   CpuModel cpu_;
+  BatchTracker batches_;
 
   bool is_paused_ = false;
   bool needs_reconfiguration_ = false;

@@ -27,6 +27,7 @@ constexpr int kExitUsage = 2;
 struct Arguments {
   std::string scenario_file;
   std::optional<uint32_t> random_seed;
+  std::string generator = "basic";
   bool prints_scenario = false;
   ScenarioOverrides overrides;
   std::vector<std::string> settings;
@@ -51,6 +52,11 @@ void DefineOptions(CLI::App& app, Arguments& arguments) {
   source->add_option("scenario", arguments.scenario_file, "A scenario file");
   CLI::Option* random =
       source->add_option("--random", arguments.random_seed, "Generate the scenario from this seed");
+  app.add_option(
+         "--generator", arguments.generator,
+         "The generator of --random; wide adds every link model and changes of delay and rate")
+      ->check(CLI::IsMember({"basic", "wide"}))
+      ->needs(random);
   app.add_flag("--print-scenario", arguments.prints_scenario,
                "Print the generated scenario and exit")
       ->needs(random);
@@ -209,8 +215,10 @@ int RunProgram(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kExitUsage;
   }
+  const GeneratorKind generator =
+      arguments.generator == "wide" ? GeneratorKind::kWide : GeneratorKind::kBasic;
   const std::string generated =
-      arguments.random_seed ? GenerateRandomScenario(*arguments.random_seed) : "";
+      arguments.random_seed ? GenerateRandomScenario(*arguments.random_seed, generator) : "";
   if (arguments.prints_scenario) {
     fmt::print("{}", generated);
     return 0;
