@@ -79,7 +79,7 @@ def find_robustness_misses(tested: Metrics, ledbat: Metrics) -> dict[str, str]:
     if goodput_ratio < MIN_GOODPUT_RATIO:
         misses["goodput ratio"] = f"{goodput_ratio:.2f}"
     if bulk["lowest_share"] < MIN_SHARE:
-        misses["lowest share"] = f"{bulk['lowest_share']:.2f} ({bulk['lowest_share_stream']})"
+        misses["lowest share"] = f"{bulk['lowest_share']:.2f}"
     if latency > ledbat_latency and goodput_ratio < ledbat_goodput_ratio:
         misses["worse than ledbat_delay_only"] = (
             f"{latency:.2f} at {goodput_ratio:.2f}, "
