@@ -12,6 +12,7 @@ constexpr size_t kMinHeaderSize = 20;
 constexpr size_t kFragmentFieldOffset = 6;
 constexpr uint16_t kFragmentOffsetMask = 0x1fff;
 constexpr size_t kProtocolOffset = 9;
+constexpr size_t kHeaderChecksumOffset = 10;
 constexpr size_t kDestinationOffset = 16;
 constexpr size_t kUdpChecksumOffset = 6;
 constexpr size_t kUdpHeaderSize = 8;
@@ -25,6 +26,16 @@ bool HasUdpHeader(ByteView packet) {
          (ByteReader(packet.subspan(kFragmentFieldOffset)).ReadU16() & kFragmentOffsetMask) == 0;
 }
 
+// RFC 1071. The checksum field of `header` is zero.
+void SetHeaderChecksum(MutableByteView header) {
+  uint32_t sum = 0;
+  for (ByteReader reader(header); !reader.IsEmpty();) {
+    sum += reader.ReadU16();
+    sum = (sum & 0xffff) + (sum >> 16);
+  }
+  ByteWriter(header.subspan(kHeaderChecksumOffset)).WriteU16(static_cast<uint16_t>(~sum));
+}
+
 }  // namespace
 
 std::optional<NodeIndex> FindDestinationNode(ByteView packet, size_t node_count) {
@@ -34,6 +45,35 @@ std::optional<NodeIndex> FindDestinationNode(ByteView packet, size_t node_count)
   const NodeIndex node =
       ByteReader(packet.subspan(kDestinationOffset)).ReadU32() - GetNodeAddress(0);
   return node < node_count ? std::optional(node) : std::nullopt;
+}
+
+ByteView GetUdpPayload(ByteView packet) {
+  if (!IsIpv4(packet) || !HasUdpHeader(packet)) {
+    return {};
+  }
+  return packet.subspan(std::min(packet.size(), GetHeaderSize(packet) + kUdpHeaderSize));
+}
+
+Bytes BuildUdpPacket(NodeIndex source, NodeIndex destination, uint16_t port, ByteView payload) {
+  constexpr uint16_t kVersionAndHeaderLength = 0x4500;
+  constexpr uint8_t kTimeToLive = 64;
+  Bytes packet(kMinHeaderSize + kUdpHeaderSize + payload.size());
+  ByteWriter writer{MutableByteView(packet)};
+  writer.WriteU16(kVersionAndHeaderLength);
+  writer.WriteU16(static_cast<uint16_t>(packet.size()));
+  writer.WriteU32(0);  // Identification and fragment offset.
+  writer.WriteU8(kTimeToLive);
+  writer.WriteU8(IPPROTO_UDP);
+  writer.WriteU16(0);
+  writer.WriteU32(GetNodeAddress(source));
+  writer.WriteU32(GetNodeAddress(destination));
+  SetHeaderChecksum(MutableByteView(packet).first(kMinHeaderSize));
+  writer.WriteU16(port);
+  writer.WriteU16(port);
+  writer.WriteU16(static_cast<uint16_t>(kUdpHeaderSize + payload.size()));
+  writer.WriteU16(0);
+  writer.WriteBytes(payload);
+  return packet;
 }
 
 void ClearUdpChecksum(MutableByteView packet) {

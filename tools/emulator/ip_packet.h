@@ -15,6 +15,12 @@ constexpr uint32_t GetNodeAddress(NodeIndex node) { return 0x0a000001 + node; }
 // address.
 std::optional<NodeIndex> FindDestinationNode(ByteView packet, size_t node_count);
 
+// Returns the payload of an IPv4 UDP packet; empty for any other packet.
+ByteView GetUdpPayload(ByteView packet);
+
+// Returns an IPv4 UDP packet, without a UDP checksum, between `port` of two nodes.
+Bytes BuildUdpPacket(NodeIndex source, NodeIndex destination, uint16_t port, ByteView payload);
+
 // Marks an IPv4 UDP packet as having no checksum. Leaves other packets unchanged.
 void ClearUdpChecksum(MutableByteView packet);
 

@@ -80,6 +80,10 @@ std::string NodeNamespace::GetPath() const {
   return fmt::format("/proc/{}/fd/{}", getpid(), namespace_.Get());
 }
 
+void NodeNamespace::Enter() const {
+  CheckSystemCall(setns(namespace_.Get(), CLONE_NEWNET), "enter a network namespace");
+}
+
 uint64_t NodeNamespace::ReadQueueDropCount() const {
   std::array<char, 4096> buffer{};
   const ssize_t size = CheckSystemCall(

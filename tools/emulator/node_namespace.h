@@ -21,6 +21,8 @@ class NodeNamespace {
   int GetTunDescriptor() const { return tun_.Get(); }
   // Returns the path that `nsenter --net` takes.
   std::string GetPath() const;
+  // Moves the calling thread, and those that it starts later, into the namespace.
+  void Enter() const;
   // Counts packets that the kernel dropped because the TUN queue was not read in time.
   uint64_t ReadQueueDropCount() const;
 
