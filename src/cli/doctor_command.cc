@@ -1,7 +1,6 @@
 #include <array>
 #include <cmath>
 #include <filesystem>
-#include <fstream>
 
 #include "cli/commands.h"
 #include "cli/report_format.h"
@@ -21,8 +20,6 @@ constexpr double kMaxClockOffsetSeconds = 60;
 // The limit on connections should exceed this count, and the open ones by this factor.
 constexpr double kMinSocketCount = 4096;
 constexpr double kMinSocketHeadroom = 1.25;
-// Of net.ipv4.tcp_notsent_lowat, as in packaging/30-vantage.conf.
-constexpr uint64_t kMaxUnsentTcpSize = 262'144;
 
 enum class Severity : uint8_t { kOk, kWarning, kError };
 
@@ -38,9 +35,6 @@ class Doctor {
     }
     AddCheck("configuration", Severity::kOk, config_path + " is valid");
     CheckShares(*config);
-    if (!config->services.empty()) {
-      CheckUnsentTcpLimit();
-    }
     const Result<json::value> status = CallDaemon(config->socket_path, "status");
     if (!status) {
       CheckStoredIdentity(*config);
@@ -111,17 +105,6 @@ class Doctor {
                  fmt::format("{} is not an accessible directory", share.path.string()),
                  fmt::format("Create it, or correct the path of share {}.", share.name));
       }
-    }
-  }
-
-  void CheckUnsentTcpLimit() {
-    uint64_t limit = 0;
-    if (std::ifstream("/proc/sys/net/ipv4/tcp_notsent_lowat") >> limit) {
-      AddCheck("tcp buffers", limit > kMaxUnsentTcpSize ? Severity::kWarning : Severity::kOk,
-               fmt::format("net.ipv4.tcp_notsent_lowat is {}", limit),
-               fmt::format("Hundreds of slow downloads can exhaust TCP's memory and stall. Run "
-                           "\"sysctl -w net.ipv4.tcp_notsent_lowat={}\" on each service's host.",
-                           kMaxUnsentTcpSize));
     }
   }
 

@@ -14,6 +14,13 @@ namespace {
 // The kernel doubles this. It covers several 64 KB loopback segments, and 2 Gbit/s on a LAN with a
 // round trip of 1 ms.
 constexpr int kSocketBufferSize = 256 << 10;
+// Linux sizes a server's send buffer from its segment size and its congestion window, which the
+// receive buffer limits. With loopback's defaults each slow download holds 4 MB, and a few hundred
+// exhaust net.ipv4.tcp_mem. Neither limit helps alone. With its overhead, a segment fills one page.
+constexpr int kLoopbackTargetSegmentSize = 3400;
+constexpr int kLoopbackTargetReceiveBufferSize = 24 << 10;
+// Enough for 1 Gbit/s at a round trip of 1 ms.
+constexpr int kRemoteTargetReceiveBufferSize = 96 << 10;
 constexpr int kKeepaliveIdleSeconds = 60;
 constexpr int kKeepaliveIntervalSeconds = 10;
 constexpr int kListenBacklog = 65'535;
@@ -23,11 +30,12 @@ void SetAbortOnClose(int socket, bool is_enabled) {
   setsockopt(socket, SOL_SOCKET, SO_LINGER, &setting, sizeof(setting));
 }
 
-Descriptor OpenSocket(const SocketAddress& address, int type) {
+Descriptor OpenSocket(const SocketAddress& address, int type,
+                      int receive_buffer_size = kSocketBufferSize) {
   Descriptor result(socket(GetFamily(address), type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (result.IsOpen()) {
     SetSocketOption(result.Get(), SOL_SOCKET, SO_SNDBUF, kSocketBufferSize);
-    SetSocketOption(result.Get(), SOL_SOCKET, SO_RCVBUF, kSocketBufferSize);
+    SetSocketOption(result.Get(), SOL_SOCKET, SO_RCVBUF, receive_buffer_size);
   }
   return result;
 }
@@ -75,11 +83,16 @@ Result<Descriptor> ListenTcp(const SocketAddress& address) {
 
 Result<Descriptor> ConnectTcp(const SocketAddress& target,
                               const std::optional<SocketAddress>& source) {
-  Descriptor connection = OpenSocket(target, SOCK_STREAM);
+  Descriptor connection = OpenSocket(
+      target, SOCK_STREAM,
+      IsLoopback(target) ? kLoopbackTargetReceiveBufferSize : kRemoteTargetReceiveBufferSize);
   if (!connection.IsOpen()) {
     return MakeSocketError("open a socket for", target);
   }
   SetTcpOptions(connection.Get(), target);
+  if (IsLoopback(target)) {
+    SetSocketOption(connection.Get(), IPPROTO_TCP, TCP_MAXSEG, kLoopbackTargetSegmentSize);
+  }
   if (source) {
     SetSocketOption(connection.Get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
     if (!Bind(connection.Get(), *source)) {

@@ -8,7 +8,6 @@ import socket
 import subprocess
 import sys
 import threading
-import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -20,7 +19,7 @@ from bench.history import check_histories
 from bench.network import EmulatedNetwork
 from bench.programs import LOAD_GENERATOR, REPOSITORY, run_checked
 from bench.scenario import Scenario
-from bench.systems import BASELINES, Vantage
+from bench.systems import BASELINES
 from cluster import wait_until
 from emulation import (make_lookups, make_node, make_path, make_scenario, make_traffic,
                        requires_emulator, write_scenario)
@@ -56,24 +55,6 @@ def test_unknown_scenario_lists_the_known_ones():
     result = subprocess.run([*BENCH, "nonesuch"], capture_output=True, text=True)
     assert result.returncode == 1
     assert "'nonesuch'" in result.stderr and "bufferbloat" in result.stderr
-
-
-@requires_emulator
-def test_server_that_is_not_read_holds_only_the_packaged_limit_of_unsent_data(tmp_path):
-    settings = tomllib.loads((REPOSITORY / "packaging/30-vantage.conf").read_text())
-    limit = settings["net"]["ipv4"]["tcp_notsent_lowat"]
-    scenario = make_scenario(tmp_path, *DETOUR, make_lookups())
-    with (EmulatedNetwork(scenario, tmp_path / "network") as network,
-          network.create_socket("office", socket.SOCK_STREAM) as listener,
-          network.create_socket("office", socket.SOCK_STREAM) as reader):
-        Vantage(network)
-        listener.bind(("127.0.0.1", 0))
-        listener.listen()
-        reader.connect(listener.getsockname())
-        with listener.accept()[0] as writer:
-            written_size = writer.send(bytes(16 * limit), socket.MSG_DONTWAIT)
-
-    assert limit <= written_size < 2 * limit
 
 
 def test_placement_spreads_offices_and_keeps_a_bottlenecked_site_together(tmp_path):

@@ -4,12 +4,10 @@ import json
 import shutil
 import signal
 import socket
-import subprocess
 import time
 
 import pytest
-from cluster import TIMEOUT, VANTAGE, connect, format_address, run_vantage, wait_until
-from emulation import requires_emulator
+from cluster import TIMEOUT, connect, format_address, run_vantage, wait_until
 from servers import assert_echoes, echo, exchange, is_listening, receive_until_end
 
 
@@ -66,17 +64,6 @@ def test_doctor_finds_each_missing_piece(cluster, office, home):
     office.start()
     wait_until(lambda: not get_failed_checks(), "the home reaches the office")
     wait_until(lambda: "is running: ok\n" in home.run("doctor").stdout, "the home is healthy")
-
-
-@requires_emulator
-@pytest.mark.parametrize("limit, expected_result", [(262_144, "ok"), (2**32 - 1, "warning")])
-def test_doctor_checks_the_unsent_tcp_data_of_a_server(cluster, office, limit, expected_result):
-    office.add_service("assets", cluster.allocate_address())
-    office.write_config()
-    script = f'sysctl -q net.ipv4.tcp_notsent_lowat={limit} && exec "$0" doctor --config "$1"'
-    result = subprocess.run(["unshare", "--net", "sh", "-c", script, VANTAGE, office.config_path],
-                            capture_output=True, text=True, timeout=TIMEOUT)
-    assert f"{expected_result:8} tcp buffers" in result.stdout
 
 
 def test_reload_changes_services_and_forwards_without_dropping_streams(

@@ -20,8 +20,6 @@ from bench.usage import ProcessSnapshot, Usage
 CONTROL_PROTOCOL_VERSION = 1
 # With fewer, the programs under test need the emulator's core too.
 MIN_CORE_COUNT_FOR_RESERVATION = 4
-# As in packaging/30-vantage.conf.
-TCP_NOTSENT_LOWAT = 262144
 # The node's own host does the translation: its UDP leaves from another port, and only replies to a
 # mapping get in.
 NAT_RULES = """table ip nat {{
@@ -144,9 +142,6 @@ class Network:
     def enlarge_tcp_buffers(self) -> None:
         """Let one connection fill a long, fast, lossy path. Loopback keeps the machine's limits."""
 
-    def limit_unsent_tcp_data(self, node: str) -> None:
-        """Apply net.ipv4.tcp_notsent_lowat as packaged. Loopback keeps the machine's value."""
-
     def start_background(self, node: str, command: Command) -> Daemon:
         """Start an application on the node. Events do not affect it."""
         daemon = self._make_daemon(node, "application", command)
@@ -247,9 +242,6 @@ class EmulatedNetwork(Network):
         for node in self.local_nodes:
             self.run_command(node, ["sysctl", "net.ipv4.tcp_rmem=4096 131072 67108864",
                                     "net.ipv4.tcp_wmem=4096 16384 67108864"])
-
-    def limit_unsent_tcp_data(self, node: str) -> None:
-        self.run_command(node, ["sysctl", f"net.ipv4.tcp_notsent_lowat={TCP_NOTSENT_LOWAT}"])
 
     def create_socket(self, node: str, kind: socket.SocketKind) -> socket.socket:
         """Return an IPv4 socket of this process that belongs to the node's namespace."""

@@ -66,8 +66,6 @@ class Vantage(System):
         for server, name in sorted({(channel.server, channel.name) for channel in self.channels}):
             self.mesh.add_service(server, f"load-{name}", network.get_port(server, SERVER_PORT),
                                   traffic_class=name)
-        for server in {channel.server for channel in self.channels} & self.local_nodes:
-            network.limit_unsent_tcp_data(server)
         self._ports = {
             channel: self.mesh.add_forward(channel.client, f"load-{channel.name}.{channel.server}")
             for channel in self.channels if channel.client in self.local_nodes}
