@@ -84,7 +84,7 @@ void LinkPacer::Refill(Instant now) {
 
 Instant LinkPacer::GetReleaseTime(Instant now, Lane lane) {
   Refill(now);
-  if (lane == Lane::kBulk) {
+  if (IsPaced(lane)) {
     return GetBulkReleaseTime(now);
   }
   if (lane == Lane::kUrgent) {

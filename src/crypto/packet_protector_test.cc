@@ -58,7 +58,7 @@ TEST_F(PacketProtectorTest, KeyChangesAtTheEpochBoundary) {
   const auto is_sealed_in_epoch = [this](uint64_t number, uint64_t epoch) {
     Bytes plaintext(40);
     return AesGcm(DeriveSecret(kSecret, "vantage packet key", epoch), kPacketTagSize)
-        .Open({.prefix = 2, .counter = number}, AsBytes("header"), SealPacket(Lane::kBulk, number),
+        .Open({.prefix = 3, .counter = number}, AsBytes("header"), SealPacket(Lane::kBulk, number),
               plaintext);
   };
   EXPECT_TRUE(is_sealed_in_epoch(kEpoch - 1, 0));

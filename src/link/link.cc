@@ -81,14 +81,14 @@ LinkTag Link::ComputeTag(const LinkMac& mac, uint64_t sequence, PayloadKind kind
 
 Instant Link::GetReleaseTime(Lane lane) {
   const Instant now = context_.runtime.GetNow();
-  if (IsDown() && lane != Lane::kBulk) {
+  if (IsDown() && !IsPaced(lane)) {
     // A packet that waited here could never time out. Probes keep to the allowance.
     return now;
   }
   if (validation_sequence_ && !IsAwaitingPeer() && unvalidated_allowance_ <= 0) {
     return kDistantFuture;
   }
-  if (lane == Lane::kBulk && IsHoldingBulk()) {
+  if (IsPaced(lane) && IsHoldingBulk()) {
     return kDistantFuture;
   }
   return context_.tuning.link_control ? path_.GetPacer().GetReleaseTime(now, lane) : now;
@@ -127,7 +127,7 @@ size_t Link::SendPacket(PacketSource& source) {
     suppression_end_ = context_.runtime.GetNow() + context_.runtime.GetRandom().DrawInterval(
                                                        context_.get_limits().silent_send_interval);
   }
-  return FinishPacket(source.GetLane(), payload, max_datagram_size);
+  return FinishPacket(GetAccountingLane(source.GetLane()), payload, max_datagram_size);
 }
 
 OutgoingPayload Link::StartPacket(size_t max_datagram_size) {

@@ -77,7 +77,7 @@ Instant Neighbor::GetReleaseTime(Lane lane) {
   if (active_link_ != nullptr) {
     return active_link_->GetReleaseTime(lane);
   }
-  return lane == Lane::kBulk ? kDistantFuture : runtime_.GetNow();
+  return IsPaced(lane) ? kDistantFuture : runtime_.GetNow();
 }
 
 void Neighbor::FinishBurst() { table_.context_.sink.FinishBurst(); }

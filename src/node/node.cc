@@ -59,7 +59,7 @@ class Node::Components final : public CircuitHandler {
     const CircuitHeader header = ReadCircuitHeader(reader);
     // The link's tag covers only a minimal header of such a packet.
     if (!reader.IsValid() || (payload.kind == PayloadKind::kCircuitBulk &&
-                              (header.lane != Lane::kBulk || header.HasOptionalParts()))) {
+                              (!IsPaced(header.lane) || header.HasOptionalParts()))) {
       return false;
     }
     const MutableByteView body = payload.bytes.last(reader.PeekRemaining().size());

@@ -14,6 +14,7 @@ class RateCap {
       : runtime_(runtime), allowed_debt_(allowed_debt) {}
 
   void SetRate(Bandwidth rate) { rate_ = rate; }
+  Bandwidth GetRate() const { return rate_; }
   // A result that is not after the current time allows a packet.
   Instant GetReleaseTime() {
     return Refill() ? budget_.GetReleaseTime(rate_.GetBytesIn(allowed_debt_)) : kDistantPast;

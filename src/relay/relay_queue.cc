@@ -33,7 +33,7 @@ void RelayResources::SetMaxRates(const SpareRates& max_rates) {
 
 bool RelayResources::CheckRateCap(RelayQueue& queue) {
   const Instant release_time =
-      (queue.GetLane() == Lane::kBulk ? bulk_cap_ : interactive_cap_).GetReleaseTime();
+      (IsPaced(queue.GetLane()) ? bulk_cap_ : interactive_cap_).GetReleaseTime();
   if (release_time <= runtime_.GetNow()) {
     return true;
   }

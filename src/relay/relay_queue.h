@@ -22,6 +22,7 @@ class RelayResources {
   RelayResources(Runtime& runtime, NodeCounters& counters, const RelayQuota& quota);
 
   void SetMaxRates(const SpareRates& max_rates);
+  Bandwidth GetMaxPacedRate() const { return bulk_cap_.GetRate(); }
   PacketPool& GetPool() { return pool_; }
 
  private:

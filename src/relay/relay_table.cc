@@ -37,6 +37,7 @@ struct RelayTable::Leg {
       : next_hop(std::move(neighbor)),
         queues{{{resources, *next_hop, Lane::kUrgent, weight_factor},
                 {resources, *next_hop, Lane::kInteractive, weight_factor},
+                {resources, *next_hop, Lane::kLargeMessage, weight_factor},
                 {resources, *next_hop, Lane::kBulk, weight_factor}}},
         demoted_queue(resources, *next_hop, Lane::kBulk, weight_factor) {}
 
@@ -198,7 +199,7 @@ void RelayTable::EnqueuePacket(Leg& leg, const IncomingPayload& payload,
   const Instant now = context_.runtime.GetNow();
   const bool is_data = header.lane != Lane::kUrgent || body.size() >= kMinDataSize;
   RelayQueue* queue = &leg.queues[GetIndex(header.lane)];
-  if (header.lane == Lane::kBulk) {
+  if (IsPaced(header.lane)) {
     queue->SetWeight(header.weight);
   } else {
     interactive_rate_.Add(now, static_cast<double>(payload.bytes.size()));
@@ -222,6 +223,8 @@ void RelayTable::EnqueuePacket(Leg& leg, const IncomingPayload& payload,
     HopMetrics hop = leg.next_hop->GetOutboundMetrics();
     hop.relay_wait = std::max(leg.queues[GetIndex(Lane::kInteractive)].GetWaitTime(),
                               leg.demoted_queue.GetWaitTime());
+    hop.allowed_rate =
+        std::min(std::max(hop.allowed_rate, hop.available_rate), resources_.GetMaxPacedRate());
     extended.hops.value().push_back(hop);
     WriteCircuitHeader(extended, writer);
     writer.WriteBytes(body);
@@ -232,7 +235,7 @@ void RelayTable::EnqueuePacket(Leg& leg, const IncomingPayload& payload,
   packet->kind = payload.kind;
   packet->urgency = payload.urgency;
   packet->queue_delay.reset();
-  if (header.lane == Lane::kBulk) {
+  if (IsPaced(header.lane)) {
     packet->queue_delay = DecodeDelay(header.queue_delay) + payload.queue_delay;
   }
 }

@@ -17,9 +17,18 @@ constexpr int kMaxPacketsPerTurn = 32;
 // between its turns however many ports are backlogged.
 constexpr Duration kBulkRoundDuration = 150ms;
 constexpr double kMinWeight = 1.0 / 64;
+// Bulk keeps one packet in 16 on a port with large messages, and a fifth of a node's full uplink.
+// The second share is larger because many ports can have large messages at once.
+constexpr int kMaxBypassCount = 15;
+constexpr double kBulkCreditPerByte = 0.25;
+constexpr double kMaxBulkCredit = 64 * 1024;
+// In bulk streams: what a port with large messages asks of the neighbour's downlink.
+constexpr double kLargeMessageDemand = 64;
+constexpr std::array<Lane, kLaneCount> kLanesWithBulkCredit = {Lane::kUrgent, Lane::kInteractive,
+                                                               Lane::kBulk, Lane::kLargeMessage};
 
 int GetPacketLimit(Lane lane, const std::array<int, kLaneCount>& packet_counts) {
-  if (lane != Lane::kBulk) {
+  if (!IsPaced(lane)) {
     return kMaxPacketsPerCall;
   }
   return std::max(kMinBulkPacketsPerCall, kMaxPacketsPerCall -
@@ -32,6 +41,7 @@ int GetPacketLimit(Lane lane, const std::array<int, kLaneCount>& packet_counts) 
 PacketSource::~PacketSource() {
   if (is_linked()) {
     port_.RemoveSource(*this);
+    port_.ResumeBulkAfter(lane_);
   }
 }
 
@@ -48,7 +58,10 @@ EgressPort::LaneQueue::LaneQueue(EgressPort& owner, Lane own_lane)
 
 EgressPort::EgressPort(EgressScheduler& scheduler)
     : scheduler_(scheduler),
-      queues_{{{*this, Lane::kUrgent}, {*this, Lane::kInteractive}, {*this, Lane::kBulk}}} {}
+      queues_{{{*this, Lane::kUrgent},
+               {*this, Lane::kInteractive},
+               {*this, Lane::kLargeMessage},
+               {*this, Lane::kBulk}}} {}
 
 EgressPort::~EgressPort() {
   for (LaneQueue& queue : queues_) {
@@ -65,9 +78,15 @@ void EgressPort::WakeLanes() {
 }
 
 void EgressPort::WakeLane(LaneQueue& queue) {
-  if (!queue.is_linked() && !queue.sources.IsEmpty()) {
+  if (!queue.is_linked() && NeedsTurn(queue.lane)) {
     queue.release_timer.Cancel();
     scheduler_.ready_ports_[GetIndex(queue.lane)].Push(queue);
+  }
+}
+
+void EgressPort::ResumeBulkAfter(Lane lane) {
+  if (lane == Lane::kLargeMessage) {
+    WakeLane(queues_[GetIndex(Lane::kBulk)]);
   }
 }
 
@@ -90,11 +109,21 @@ void EgressPort::RemoveSource(PacketSource& source) {
   queue.total_demand = queue.sources.IsEmpty() ? 0 : queue.total_demand - source.queued_demand_;
 }
 
+EgressPort::LaneQueue& EgressPort::SelectQueue(LaneQueue& queue) {
+  if (queue.lane != Lane::kLargeMessage || !HasSources(Lane::kBulk) ||
+      ++bypass_count_ <= kMaxBypassCount) {
+    return queue;
+  }
+  bypass_count_ = 0;
+  return queues_[GetIndex(Lane::kBulk)];
+}
+
 size_t EgressPort::ServeSource(LaneQueue& queue) {
   PacketSource& source = queue.sources.GetFront();
-  if (queue.lane == Lane::kBulk) {
-    bulk_weight_ = queue.total_weight;
-    bulk_demand_ = queue.total_demand;
+  if (IsPaced(queue.lane)) {
+    const LaneQueue& bulk = queues_[GetIndex(Lane::kBulk)];
+    bulk_weight_ = bulk.total_weight;
+    bulk_demand_ = bulk.total_demand + (HasSources(Lane::kLargeMessage) ? kLargeMessageDemand : 0);
   }
   const size_t size = source.HasPacket() ? SendPacket(source) : 0;
   RemoveSource(source);
@@ -109,24 +138,26 @@ size_t EgressPort::ServeSource(LaneQueue& queue) {
 
 void EgressScheduler::SendPackets() {
   resume_timer_.Cancel();
-  shaper_.SetWaitingLinkCount(ready_ports_[GetIndex(Lane::kBulk)].GetSize());
+  shaper_.SetWaitingLinkCount(ready_ports_[GetIndex(Lane::kLargeMessage)].GetSize() +
+                              ready_ports_[GetIndex(Lane::kBulk)].GetSize());
   PacketCounts packet_counts{};
   while (const std::optional<Lane> lane = SelectLane(packet_counts)) {
-    packet_counts[GetIndex(*lane)] += ServePort(ready_ports_[GetIndex(*lane)].GetFront());
+    packet_counts[GetIndex(GetAccountingLane(*lane))] +=
+        ServePort(ready_ports_[GetIndex(*lane)].GetFront());
   }
   is_saturated_ = packet_counts[GetIndex(Lane::kInteractive)] >= kMaxPacketsPerCall;
 }
 
 std::optional<Lane> EgressScheduler::SelectLane(const PacketCounts& packet_counts) {
-  for (const Lane lane : kLanes) {
+  for (const Lane lane : bulk_credit_ > 0 ? kLanesWithBulkCredit : kLanes) {
     if (ready_ports_[GetIndex(lane)].IsEmpty()) {
       continue;
     }
-    if (packet_counts[GetIndex(lane)] >= GetPacketLimit(lane, packet_counts)) {
+    if (packet_counts[GetIndex(GetAccountingLane(lane))] >= GetPacketLimit(lane, packet_counts)) {
       resume_timer_.ArmAt(runtime_.GetNow());
       continue;
     }
-    const Instant release_time = shaper_.GetReleaseTime(runtime_.GetNow(), lane);
+    const Instant release_time = shaper_.GetReleaseTime(runtime_.GetNow(), GetAccountingLane(lane));
     if (release_time <= runtime_.GetNow()) {
       return lane;
     }
@@ -144,13 +175,14 @@ int EgressScheduler::ServePort(EgressPort::LaneQueue& queue) {
   int packet_count = 0;
   size_t byte_count = 0;
   Instant release_time = now;
-  while (!queue.sources.IsEmpty() && packet_count < kMaxPacketsPerTurn &&
+  while (queue.port.NeedsTurn(queue.lane) && packet_count < kMaxPacketsPerTurn &&
          static_cast<double>(byte_count) <= quantum) {
     release_time = queue.port.GetReleaseTime(queue.lane);
-    if (release_time > now || (packet_count > 0 && !shaper_.CanContinueTurn(now, queue.lane))) {
+    if (release_time > now ||
+        (packet_count > 0 && !shaper_.CanContinueTurn(now, GetAccountingLane(queue.lane)))) {
       break;
     }
-    const size_t size = queue.port.ServeSource(queue);
+    const size_t size = queue.port.ServeSource(queue.port.SelectQueue(queue));
     byte_count += size;
     packet_count += size > 0 ? 1 : 0;
   }
@@ -160,14 +192,25 @@ int EgressScheduler::ServePort(EgressPort::LaneQueue& queue) {
   if (byte_count > 0) {
     const double service = ready_ports.Charge(queue, static_cast<double>(byte_count), weight);
     shaper_.HandleBulkService(now, queue.lane == Lane::kBulk ? service : 0);
+    UpdateBulkCredit(queue.lane, byte_count);
   }
   if (release_time > now) {
     queue.release_timer.ArmAt(release_time);
   } else {
     queue.port.WakeLane(queue);
   }
+  queue.port.ResumeBulkAfter(queue.lane);
   queue.port.FinishBurst();
   return packet_count;
+}
+
+void EgressScheduler::UpdateBulkCredit(Lane lane, size_t byte_count) {
+  const auto size = static_cast<double>(byte_count);
+  if (lane == Lane::kLargeMessage && !ready_ports_[GetIndex(Lane::kBulk)].IsEmpty()) {
+    bulk_credit_ = std::min(kMaxBulkCredit, bulk_credit_ + (size * kBulkCreditPerByte));
+  } else if (lane == Lane::kBulk && bulk_credit_ > 0) {
+    bulk_credit_ -= size;
+  }
 }
 
 }  // namespace vantage

@@ -64,7 +64,7 @@ class EgressPort {
 
   // The total weight of the bulk sources when one of them last sent.
   double GetBulkWeight() const { return bulk_weight_; }
-  // The same without their weight factors.
+  // The same without their weight factors, and much more while a large message waits.
   double GetBulkDemand() const { return bulk_demand_; }
 
  protected:
@@ -98,17 +98,29 @@ class EgressPort {
   void AddSource(PacketSource& source);
   void RemoveSource(PacketSource& source);
   void WakeLane(LaneQueue& queue);
+  // Call when `lane` may have lost its last source.
+  void ResumeBulkAfter(Lane lane);
   // Sends one packet of the front source, and returns its size or 0.
   size_t ServeSource(LaneQueue& queue);
+  // Returns the queue that sends the next packet of a turn of `queue`.
+  LaneQueue& SelectQueue(LaneQueue& queue);
+  bool HasSources(Lane lane) const { return !queues_[GetIndex(lane)].sources.IsEmpty(); }
+  // While large messages wait, the port's bulk is sent only within their turns.
+  bool NeedsTurn(Lane lane) const {
+    return HasSources(lane) && (lane != Lane::kBulk || !HasSources(Lane::kLargeMessage));
+  }
 
   EgressScheduler& scheduler_;
   std::array<LaneQueue, kLaneCount> queues_;
   double bulk_weight_ = 0;
   double bulk_demand_ = 0;
+  // The packets of large messages that have passed the next bulk packet.
+  int bypass_count_ = 0;
 };
 
-// Orders everything that a node sends: lanes in strict priority, and within a lane fairly across
-// ports and across each port's sources, by weight.
+// Orders everything that a node sends: lanes by priority, and within a lane fairly across ports and
+// across each port's sources, by weight. Large messages leave bulk a part of each port's rate and
+// of the node's.
 class EgressScheduler {
  public:
   EgressScheduler(Runtime& runtime, UplinkShaper& shaper)
@@ -130,10 +142,13 @@ class EgressScheduler {
   std::optional<Lane> SelectLane(const PacketCounts& packet_counts);
   // Returns the number of packets sent.
   int ServePort(EgressPort::LaneQueue& queue);
+  void UpdateBulkCredit(Lane lane, size_t byte_count);
 
   Runtime& runtime_;
   UplinkShaper& shaper_;
   std::array<FairQueue<EgressPort::LaneQueue>, kLaneCount> ready_ports_;
+  // The bytes that bulk may send ahead of large messages, for those that have passed it.
+  double bulk_credit_ = 0;
   bool is_saturated_ = false;
   // Only wakes the node, which then calls SendPackets().
   Timer resume_timer_;

@@ -63,7 +63,7 @@ class TestPort final : public EgressPort {
 
  private:
   Instant GetReleaseTime(Lane lane) override {
-    return lane == Lane::kBulk ? bulk_release_time : kDistantPast;
+    return IsPaced(lane) ? bulk_release_time : kDistantPast;
   }
   size_t SendPacket(PacketSource& source) override {
     std::array<uint8_t, 1000> buffer{};
@@ -144,6 +144,36 @@ TEST_F(EgressSchedulerTest, SourcesShareByWeightWhicheverPortTheyUse) {
   EXPECT_NEAR(GetShare('2'), 0.2, 0.01);
   EXPECT_NEAR(GetShare('3'), 0.7, 0.01);
   EXPECT_DOUBLE_EQ(port.GetBulkWeight(), 3);
+}
+
+TEST_F(EgressSchedulerTest, LargeMessageLeavesItsPortsBulkOnePacketInSixteen) {
+  const TestSource bulk(port, Lane::kBulk, log, 'b', 3, 1000);
+  const TestSource message(port, Lane::kLargeMessage, log, 'm', 20);
+  Poll();
+
+  EXPECT_EQ(log, std::string(15, 'm') + "bmmmmmbb");
+}
+
+TEST_F(EgressSchedulerTest, LargeMessagesLeaveOtherPortsBulkAFifth) {
+  const TestSource bulk(other_port, Lane::kBulk, log, 'b', 1'000'000, 1000);
+  const TestSource message(port, Lane::kLargeMessage, log, 'm', 1'000'000);
+  while (log.size() < 20'000) {
+    Poll();
+  }
+
+  EXPECT_NEAR(GetShare('b'), 0.2, 0.01);
+}
+
+TEST_F(EgressSchedulerTest, BulkResumesWhenALargeMessageSourceIsDestroyed) {
+  port.bulk_release_time = Instant(5ms);
+  const TestSource bulk(port, Lane::kBulk, log, 'b', 1);
+  {
+    const TestSource message(port, Lane::kLargeMessage, log, 'm', 1);
+    Poll();
+  }
+  Poll(5ms);
+
+  EXPECT_EQ(log, "b");
 }
 
 TEST_F(EgressSchedulerTest, BacklogYieldsToInputAndThenToUrgentPackets) {

@@ -34,12 +34,22 @@ Circuit::Circuit(LinkContext& context, CircuitOwner& owner, const SessionKeys& k
       next_hop_(std::move(next_hop)),
       controller_(CreateCircuitController(context.tuning.controller).value()),
       needs_setup_(is_opener),
-      sources_{{{*this, Lane::kUrgent}, {*this, Lane::kInteractive}, {*this, Lane::kBulk}}},
+      sources_{{{*this, Lane::kUrgent},
+                {*this, Lane::kInteractive},
+                {*this, Lane::kLargeMessage},
+                {*this, Lane::kBulk}}},
       send_timer_(runtime_, [this] { HandleSendTimer(); }),
       recovery_timer_(runtime_, [this] { HandleRecoveryTimer(); }) {
   if (const Duration rtt = next_hop_->GetOutboundMetrics().base_rtt; rtt > Duration::zero()) {
     rtt_.SetInitialRtt(rtt + (std::ssize(identity_.route) * kUnknownHopRtt));
   }
+}
+
+Circuit::LargeMessageState& Circuit::GetLargeMessageState() {
+  if (!large_messages_) {
+    large_messages_ = std::make_unique<LargeMessageState>();
+  }
+  return *large_messages_;
 }
 
 bool Circuit::IsAuthentic(PacketProtector protector, const CircuitHeader& header, ByteView body) {
@@ -67,15 +77,18 @@ bool Circuit::HandlePacket(const CircuitHeader& header, MutableByteView body,
     SendProbe();
   }
   interactive_bytes_received_ += lane == Lane::kInteractive ? payload.bytes.size() : 0;
-  // Delay that the hops have not reported shrinks the responder's window, and only the opener's
-  // probes ask them.
-  if (lane == Lane::kInteractive && is_opener_ && !identity_.route.empty() &&
-      GetQueueDelay() > kProbedQueueDelay && last_receive_time_ - last_probe_time_ > GetRtt()) {
+  // Delay that the hops have not reported shrinks the responder's window, and their rates pace its
+  // large messages. Only the opener's probes ask them.
+  const bool needs_hops = lane == Lane::kLargeMessage ||
+                          (lane == Lane::kInteractive && GetQueueDelay() > kProbedQueueDelay);
+  if (needs_hops && is_opener_ && !identity_.route.empty() &&
+      last_receive_time_ - last_probe_time_ > GetRtt()) {
     SendProbe();
   }
-  if (lane == Lane::kBulk) {
+  if (IsPaced(lane)) {
     bulk_bytes_received_ += payload.bytes.size();
-    received_weight_code_ = header.weight;
+    received_weight_code_ =
+        lane == Lane::kBulk ? header.weight : std::max(received_weight_code_, header.weight);
     context_.own_bulk_receive_rate.Add(last_receive_time_,
                                        static_cast<double>(payload.bytes.size()));
   }
@@ -88,13 +101,12 @@ bool Circuit::HandlePacket(const CircuitHeader& header, MutableByteView body,
 bool Circuit::HandlePlaintext(Lane lane, uint64_t number, ByteView plaintext,
                               const CircuitHeader& header, const IncomingPayload& payload) {
   PacketFrames frames;
-  if (!ParsePacketFrames(plaintext, number, frames) ||
-      (frames.repair && lane != Lane::kInteractive)) {
+  if (!ParsePacketFrames(plaintext, number, frames) || (frames.repair && !IsErasureCoded(lane))) {
     return false;
   }
   ReceivedPackets& received = received_[GetIndex(lane)];
   uint8_t queue_delay = header.queue_delay;
-  if (lane == Lane::kBulk && payload.queue_delay > Duration::zero()) {
+  if (IsPaced(lane) && payload.queue_delay > Duration::zero()) {
     queue_delay = EncodeDelay(DecodeDelay(queue_delay) + payload.queue_delay);
   }
   received.AddPacket(number, payload.receive_time, frames.IsAckEliciting(), queue_delay);
@@ -106,10 +118,11 @@ bool Circuit::HandlePlaintext(Lane lane, uint64_t number, ByteView plaintext,
     HandleProbe(*frames.probe, header);
   }
   owner_.HandleFrames(*this, lane, frames);
-  if (lane == Lane::kInteractive) {
-    for (const auto& packet : frames.repair
-                                  ? repair_decoder_.AddRepair(*frames.repair, received)
-                                  : repair_decoder_.AddSource(number, plaintext, received)) {
+  if (IsErasureCoded(lane)) {
+    RepairDecoder& decoder =
+        IsPaced(lane) ? GetLargeMessageState().repair_decoder : repair_decoder_;
+    for (const auto& packet : frames.repair ? decoder.AddRepair(*frames.repair, received)
+                                            : decoder.AddSource(number, plaintext, received)) {
       context_.counters.packets_repaired += 1;
       if (received.IsFresh(packet.number) &&
           !HandlePlaintext(lane, packet.number, packet.plaintext, header, payload)) {
@@ -141,7 +154,7 @@ void Circuit::ScheduleAck(Lane lane, const PacketFrames& frames, ReportUrgency u
   }
   const Instant now = runtime_.GetNow();
   Instant deadline = now;
-  if (lane == Lane::kBulk) {
+  if (IsPaced(lane)) {
     const size_t count = received_[GetIndex(lane)].GetUnacknowledgedCount();
     const Duration min_interval = std::clamp<Duration>(GetRtt() / 8, 2ms, kBulkAckDelay / 2);
     const bool is_due = count >= kMaxBulkPacketsPerAck ||
@@ -198,6 +211,9 @@ void Circuit::HandleAck(const AckFrame& ack, Instant receive_time) {
          .lost_bytes = lost_bytes + std::exchange(unreported_lost_bytes_, 0),
          .bytes_in_flight = sent.GetBytesInFlight(),
          .is_controller_limited = last_controller_limited_time_ >= *result->highest_send_time});
+  } else if (ack.lane == Lane::kLargeMessage) {
+    GetLargeMessageState().window.HandleAck(result->acked_bytes, sent.GetBytesInFlight(),
+                                            queue_delay);
   } else if (ack.lane == Lane::kInteractive) {
     interactive_delivery_rate_.Add(now, static_cast<double>(result->acked_bytes));
   }
@@ -228,7 +244,7 @@ SentPackets::Timing Circuit::GetTiming(Lane lane) const {
   if (lane == Lane::kBulk) {
     timing.max_age = rtt_.GetMaxBulkAge(owner_.GetAlternativeBulkRtt(*this));
     timing.max_ack_delay = bulk_ack_policy_.GetMaxAckDelay(runtime_.GetNow());
-  } else {
+  } else if (!IsPaced(lane)) {
     // A flood's queue grows as fast as time passes, so it has doubled since it was measured.
     timing.rtt_upper_bound += 2 * next_hop_->GetPeerFloodDelay();
     timing.max_ack_delay += owner_.GetLimits().retransmission_margin;
@@ -237,7 +253,8 @@ SentPackets::Timing Circuit::GetTiming(Lane lane) const {
 }
 
 Duration Circuit::GetHealthTimeout() const {
-  const bool has_bulk = sent_[GetIndex(Lane::kBulk)].GetBytesInFlight() > 0;
+  const bool has_bulk = sent_[GetIndex(Lane::kBulk)].GetBytesInFlight() > 0 ||
+                        sent_[GetIndex(Lane::kLargeMessage)].GetBytesInFlight() > 0;
   return std::max(kMinHealthTimeout,
                   GetTiming(Lane::kInteractive).rtt_upper_bound +
                       (has_bulk ? bulk_ack_policy_.GetMaxAckDelay(runtime_.GetNow()) + kBulkAckDelay
@@ -251,10 +268,10 @@ size_t Circuit::DetectLosses(Lane lane) {
   const SentPackets::LossResult result =
       sent_[GetIndex(lane)].DetectLosses(runtime_.GetNow(), GetTiming(lane), owner_.GetStreams());
   context_.counters.packets_lost += result.lost_count;
-  if (result.has_timed_out && lane != Lane::kBulk) {
+  if (result.has_timed_out && !IsPaced(lane)) {
     copy_until_ = runtime_.GetNow() + GetRtt();
   }
-  if (result.has_timed_out && lane == Lane::kBulk) {
+  if (result.has_timed_out && IsPaced(lane)) {
     owner_.HandleBulkTimeout(*this);
     if (health_.IsInDoubt()) {
       controller_->HandleTimeout();
@@ -354,7 +371,8 @@ CircuitMetrics Circuit::GetMetrics() const {
           .outbound_hops = telemetry_.GetOutboundHops(),
           .inbound_hops = telemetry_.GetInboundHops(),
           .last_probe_reply_time = last_probe_reply_time_,
-          .bulk_bytes_delivered = GetDeliveredBytes(Lane::kBulk),
+          .bulk_bytes_delivered =
+              GetDeliveredBytes(Lane::kBulk) + GetDeliveredBytes(Lane::kLargeMessage),
           .bulk_bytes_received = bulk_bytes_received_,
           .interactive_bytes = GetDeliveredBytes(Lane::kInteractive) + interactive_bytes_received_,
           .sent_bulk_weight = owner_.GetBulkWeight(*this),

@@ -9,6 +9,7 @@
 #include "transport/circuit_health.h"
 #include "transport/circuit_protection.h"
 #include "transport/circuit_rtt.h"
+#include "transport/large_message_window.h"
 #include "transport/received_packets.h"
 #include "transport/repair_decoder.h"
 #include "transport/repair_encoder.h"
@@ -154,6 +155,15 @@ class Circuit {
     bool is_tracked = false;
   };
 
+  // Allocated by the circuit's first large message in either direction.
+  struct LargeMessageState {
+    RepairEncoder repair_encoder{Lane::kLargeMessage};
+    RepairDecoder repair_decoder;
+    LargeMessageWindow window;
+  };
+
+  LargeMessageState& GetLargeMessageState();
+
   // Receiving.
   // Returns false if the plaintext is malformed.
   bool HandlePlaintext(Lane lane, uint64_t number, ByteView plaintext, const CircuitHeader& header,
@@ -177,11 +187,16 @@ class Circuit {
   // In bytes. Only relayed circuits have one.
   double GetInteractiveWindow() const;
   bool CanSendBulk();
+  bool CanSendLargeMessage();
+  // Activates the paced lanes at `release_time`.
+  void ArmPacingTimer(Instant release_time);
   void WritePacket(Lane lane, OutgoingPayload& payload);
   void WriteUrgentPacket(OutgoingPayload& payload);
   void WriteLargePingPacket(OutgoingPayload& payload);
   void WriteProbePacket(OutgoingPayload& payload);
-  void WriteInteractivePacket(OutgoingPayload& payload);
+  void WriteLargeMessagePacket(OutgoingPayload& payload);
+  // Writes a repair packet or else, if `has_data`, a source packet.
+  void WriteCodedPacket(Lane lane, RepairEncoder& encoder, bool has_data, OutgoingPayload& payload);
   void WriteBulkPacket(OutgoingPayload& payload);
   void WriteAcks(ByteWriter& writer);
   // Writes waiting copies or else the session's data. Returns true if that ended a message.
@@ -215,8 +230,9 @@ class Circuit {
   bool is_ack_critical_ = false;
 
   std::array<SentPackets, kLaneCount> sent_{SentPackets(false), SentPackets(false),
-                                            SentPackets(true)};
+                                            SentPackets(true), SentPackets(true)};
   RepairEncoder repair_encoder_;
+  std::unique_ptr<LargeMessageState> large_messages_;
   RepetitionQueue repetitions_;
   std::array<RingQueue<Bytes>, 2> copies_;
   RateMeter interactive_delivery_rate_{300ms};

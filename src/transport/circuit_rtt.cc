@@ -27,13 +27,14 @@ void CircuitRtt::AddSample(Instant now, Lane lane, Instant send_time, Duration r
     last_outlier_time_ = now;
     rtt = limit;
   }
-  if (lane == Lane::kBulk) {
-    bulk_rtt_.AddSample(rtt);
+  if (IsPaced(lane)) {
+    (lane == Lane::kBulk ? bulk_rtt_ : large_message_rtt_).AddSample(rtt);
     network_rtt_ = rtt - queue_delay;
     network_rtt_time_ = now;
     return;
   }
   rtt_.AddSample(rtt);
+  large_message_rtt_.SetInitialRtt(rtt_.GetSmoothed());
   bulk_rtt_.SetInitialRtt(rtt_.GetSmoothed());
   if (now - min_rtt_period_start_ > kMinRttPeriod) {
     min_rtts_ = {Duration::max(), min_rtts_[0]};
@@ -43,10 +44,11 @@ void CircuitRtt::AddSample(Instant now, Lane lane, Instant send_time, Duration r
 }
 
 SentPackets::Timing CircuitRtt::GetTiming(Instant now, Lane lane) const {
-  if (lane == Lane::kBulk) {
+  if (IsPaced(lane)) {
+    const RttEstimator& rtt = lane == Lane::kBulk ? bulk_rtt_ : large_message_rtt_;
     const Duration limit = rtt_.GetUpperBound() + kMaxBulkQueueDelay;
-    return {std::min(limit, std::max(bulk_rtt_.GetLatest(), bulk_rtt_.GetSmoothed())),
-            std::min(limit, bulk_rtt_.GetUpperBound()) + kBulkReorderWindow, kBulkReorderWindow,
+    return {std::min(limit, std::max(rtt.GetLatest(), rtt.GetSmoothed())),
+            std::min(limit, rtt.GetUpperBound()) + kBulkReorderWindow, kBulkReorderWindow,
             kBulkAckDelay};
   }
   // Bulk is sampled far more often, so it is the first to show a queue in the network.

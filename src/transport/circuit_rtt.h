@@ -14,8 +14,8 @@ namespace vantage {
 inline constexpr Duration kUrgentAckDelay = 4ms;
 inline constexpr Duration kInteractiveAckDelay = 10ms;
 
-// The round trips of a circuit, and the loss timeouts that follow from them. Bulk is measured apart
-// from the other lanes, because only it waits in relays' queues.
+// The round trips of a circuit, and the loss timeouts that follow from them. Each paced lane is
+// measured apart, because it waits in a queue of its own in relays.
 class CircuitRtt {
  public:
   void SetInitialRtt(Duration rtt) { rtt_.SetInitialRtt(rtt); }
@@ -37,6 +37,7 @@ class CircuitRtt {
 
  private:
   RttEstimator rtt_;
+  RttEstimator large_message_rtt_;
   RttEstimator bulk_rtt_;
   Instant last_outlier_time_ = kDistantPast;
   // The latest bulk round trip less its time in relays' queues, and when it was measured.

@@ -18,6 +18,21 @@ constexpr double kMinInteractiveWindow = 32 * 1024;
 constexpr double kInitialInteractiveWindow = 128'000;
 constexpr double kInteractiveWindowGain = 1.3;
 
+// Moves the first of `copies` that fits `max_size` to `writer`. Returns false if there is none.
+bool WriteCopy(RingQueue<Bytes>& copies, size_t max_size, ByteWriter& writer) {
+  // The MTU may have shrunk. An empty packet would make the scheduler forget the waiting data.
+  while (!copies.empty() && copies.front().size() > max_size) {
+    copies.pop_front();
+  }
+  if (copies.empty()) {
+    return false;
+  }
+  writer.WriteBytes(copies.front());
+  copies.pop_front();
+  ShrinkIfSparse(copies);
+  return true;
+}
+
 }  // namespace
 
 bool Circuit::HasPacket(Lane lane) {
@@ -30,6 +45,13 @@ bool Circuit::HasPacket(Lane lane) {
     case Lane::kInteractive:
       return repair_encoder_.HasRepair() || repair_encoder_.GetOpenSourceCount() > 0 ||
              HasInteractiveData();
+    case Lane::kLargeMessage:
+      if (large_messages_ && large_messages_->repair_encoder.HasRepair()) {
+        return true;
+      }
+      return owner_.HasStreamData(*this, lane)
+                 ? CanSendLargeMessage()
+                 : large_messages_ && large_messages_->repair_encoder.GetOpenSourceCount() > 0;
     case Lane::kBulk:
       return owner_.HasStreamData(*this, lane) && CanSendBulk();
   }
@@ -80,10 +102,27 @@ bool Circuit::CanSendBulk() {
   }
   last_controller_limited_time_ = now;
   if (is_window_open) {
-    bulk_release_time_ = RoundUpToTick(release_time);
-    send_timer_.ArmNoLaterThan(bulk_release_time_);
+    ArmPacingTimer(release_time);
   }
   return false;
+}
+
+bool Circuit::CanSendLargeMessage() {
+  if (identity_.route.empty()) {
+    return true;
+  }
+  const Instant now = runtime_.GetNow();
+  const Instant release_time = GetLargeMessageState().window.GetReleaseTime(
+      now, telemetry_.GetOutboundHops(), sent_[GetIndex(Lane::kLargeMessage)].GetBytesInFlight());
+  if (release_time > now && release_time != kDistantFuture) {
+    ArmPacingTimer(release_time);
+  }
+  return release_time <= now;
+}
+
+void Circuit::ArmPacingTimer(Instant release_time) {
+  bulk_release_time_ = std::min(bulk_release_time_, RoundUpToTick(release_time));
+  send_timer_.ArmNoLaterThan(bulk_release_time_);
 }
 
 void Circuit::HandleSendTimer() {
@@ -94,7 +133,11 @@ void Circuit::HandleSendTimer() {
   }
   if (bulk_release_time_ <= now) {
     bulk_release_time_ = kDistantFuture;
-    Activate(Lane::kBulk);
+    for (const Lane lane : {Lane::kLargeMessage, Lane::kBulk}) {
+      if (owner_.HasStreamData(*this, lane)) {
+        Activate(lane);
+      }
+    }
   }
   for (const Instant deadline : {ack_deadline_, repetition_time, bulk_release_time_}) {
     send_timer_.ArmNoLaterThan(deadline > now ? deadline : kDistantFuture);
@@ -137,7 +180,9 @@ void Circuit::WritePacket(Lane lane, OutgoingPayload& payload) {
   if (lane == Lane::kBulk) {
     WriteBulkPacket(payload);
   } else if (lane == Lane::kInteractive) {
-    WriteInteractivePacket(payload);
+    WriteCodedPacket(lane, repair_encoder_, HasInteractiveData(), payload);
+  } else if (lane == Lane::kLargeMessage) {
+    WriteLargeMessagePacket(payload);
   } else if (repetitions_.GetDueTime() <= runtime_.GetNow()) {
     repetitions_.WriteCopy(runtime_.GetNow(), payload);
     send_timer_.ArmNoLaterThan(repetitions_.GetDueTime());
@@ -214,34 +259,42 @@ void Circuit::WriteProbePacket(OutgoingPayload& payload) {
   }
 }
 
-void Circuit::WriteInteractivePacket(OutgoingPayload& payload) {
-  const bool has_data = HasInteractiveData();
-  if (repair_encoder_.GetOpenSourceCount() > 0 && (repair_encoder_.IsFull() || !has_data)) {
-    repair_encoder_.CloseBlock(GetOutboundLoss());
+void Circuit::WriteCodedPacket(Lane lane, RepairEncoder& encoder, bool has_data,
+                               OutgoingPayload& payload) {
+  if (encoder.GetOpenSourceCount() > 0 && (encoder.IsFull() || !has_data)) {
+    encoder.CloseBlock(GetOutboundLoss());
   }
-  Draft draft = StartPacket(BuildHeader(Lane::kInteractive), payload);
+  Draft draft = StartPacket(BuildHeader(lane), payload);
   size_t protected_count = 0;
-  if (repair_encoder_.HasRepair()) {
-    protected_count = repair_encoder_.WriteRepair(draft.frames.GetRemainingSize(), draft.frames);
+  if (encoder.HasRepair()) {
+    protected_count = encoder.WriteRepair(draft.frames.GetRemainingSize(), draft.frames);
   }
   if (protected_count == 0 && has_data) {
-    if (copies_[GetIndex(Lane::kInteractive)].empty()) {
+    if (!IsPaced(lane) && copies_[GetIndex(lane)].empty()) {
       WriteAcks(draft.frames);
     }
     const bool ends_message = WriteStreamFrames(draft, RepairEncoder::kOverhead);
     if (context_.tuning.erasure_coding && draft.frames.GetSize() > 0) {
-      repair_encoder_.AddSource(draft.frames.GetWritten(), ends_message);
-      protected_count = repair_encoder_.GetOpenSourceCount();
+      encoder.AddSource(draft.frames.GetWritten(), ends_message);
+      protected_count = encoder.GetOpenSourceCount();
     }
   }
   FinishPacket(draft, payload);
-  sent_[GetIndex(Lane::kInteractive)].PostponeLoss(protected_count, runtime_.GetNow());
+  sent_[GetIndex(lane)].PostponeLoss(protected_count, runtime_.GetNow());
+}
+
+void Circuit::WriteLargeMessagePacket(OutgoingPayload& payload) {
+  LargeMessageState& state = GetLargeMessageState();
+  WriteCodedPacket(Lane::kLargeMessage, state.repair_encoder,
+                   owner_.HasStreamData(*this, Lane::kLargeMessage), payload);
+  const size_t size = payload.writer.GetSize();
+  state.window.HandlePacketSent(size);
+  context_.own_bulk_send_rate.Add(runtime_.GetNow(), static_cast<double>(size));
 }
 
 void Circuit::WriteBulkPacket(OutgoingPayload& payload) {
   CircuitHeader header = BuildHeader(Lane::kBulk);
   header.weight = weight_encoder_.Encode(owner_.GetBulkWeight(*this));
-  payload.kind = header.HasOptionalParts() ? PayloadKind::kCircuit : PayloadKind::kCircuitBulk;
   Draft draft = StartPacket(header, payload);
   owner_.WriteStreamFrames(Lane::kBulk, draft.frames.GetRemainingSize(), draft.frames,
                            draft.record);
@@ -284,16 +337,9 @@ bool Circuit::WriteStreamFrames(Draft& draft, size_t reserved_size) {
   const size_t max_size = draft.frames.GetRemainingSize() - reserved_size;
   const size_t initial_size = draft.frames.GetSize();
   bool ends_message = false;
-  RingQueue<Bytes>& copies = copies_[GetIndex(lane)];
-  // The MTU may have shrunk. An empty packet would make the scheduler forget the waiting data.
-  while (!copies.empty() && copies.front().size() > max_size) {
-    copies.pop_front();
-  }
-  if (!copies.empty()) {
-    draft.frames.WriteBytes(copies.front());
-    copies.pop_front();
-    ShrinkIfSparse(copies);
-  } else if (owner_.HasStreamData(*this, lane)) {
+  const bool has_copy =
+      !IsPaced(lane) && WriteCopy(copies_[GetIndex(lane)], max_size, draft.frames);
+  if (!has_copy && owner_.HasStreamData(*this, lane)) {
     ends_message = owner_.WriteStreamFrames(lane, max_size, draft.frames, draft.record);
   }
   draft.is_tracked = draft.is_tracked || draft.frames.GetSize() > initial_size;
@@ -314,6 +360,8 @@ CircuitHeader Circuit::BuildHeader(Lane lane) const {
   CircuitHeader header;
   header.circuit_id = identity_.id;
   header.lane = lane;
+  static const uint8_t kUnitWeight = EncodeWeight(1);
+  header.weight = kUnitWeight;
   header.packet_number = static_cast<uint32_t>(sent_[GetIndex(lane)].GetNextNumber());
   if (!is_opener_) {
     header.handshake_response = keys_.handshake_message;
@@ -338,6 +386,9 @@ size_t Circuit::GetMaxStreamFramesSize(Lane lane) const {
 Circuit::Draft Circuit::StartPacket(const CircuitHeader& header, OutgoingPayload& payload) {
   const size_t max_size = std::min(GetMaxPacketSize(), payload.writer.GetRemainingSize());
   WriteCircuitHeader(header, payload.writer);
+  if (IsPaced(header.lane) && !header.HasOptionalParts()) {
+    payload.kind = PayloadKind::kCircuitBulk;
+  }
   const size_t max_plaintext_size = max_size - payload.writer.GetSize() - kPacketTagSize;
   return {header.lane, ByteWriter(payload.writer.GetUnwritten().first(max_plaintext_size))};
 }

@@ -12,20 +12,26 @@ constexpr size_t kPreferredSourceCount = 16;
 // The fraction of messages that may still need a retransmission. The two directions of a request
 // together stay well under the 1% that would show at p99.
 constexpr double kBlockResidualLoss = 0.003;
+// A message of 1 MB has 16 blocks of kMaxSourceCount packets.
+constexpr double kLargeBlockResidualLoss = 0.0004;
 constexpr double kCopyResidualLoss = 0.001;
 
 }  // namespace
 
 void RepairEncoder::AddSource(ByteView plaintext, bool ends_message) {
   sources_.push_back(CopyBytes(plaintext));
-  is_full_ = sources_.size() >= (ends_message ? 1 : 2) * kPreferredSourceCount;
+  const size_t max_count =
+      lane_ == Lane::kLargeMessage ? kMaxSourceCount : 2 * kPreferredSourceCount;
+  is_full_ = sources_.size() >= (ends_message ? kPreferredSourceCount : max_count);
 }
 
 void RepairEncoder::CloseBlock(const LossStatistics& loss) {
   source_count_ = sources_.size();
+  const double residual_loss =
+      lane_ == Lane::kLargeMessage ? kLargeBlockResidualLoss : kBlockResidualLoss;
   // Beyond doubling the traffic, redundancy would feed the overload that causes such loss.
   const size_t repair_count =
-      std::min(GetRepairCount(source_count_, loss.rate, loss.continuation, kBlockResidualLoss),
+      std::min(GetRepairCount(source_count_, loss.rate, loss.continuation, residual_loss),
                source_count_ + 2);
   const std::vector<ByteView> views(sources_.begin(), sources_.end());
   symbols_ = repair_count > 0 ? EncodeRepairSymbols(views, repair_count) : std::vector<Bytes>();

@@ -9,6 +9,14 @@ namespace {
 constexpr Duration kStalledThreshold = 3s;
 constexpr Duration kFirstMaintenanceDelay = 250ms;
 
+void ActivatePacedLane(Circuit& circuit, Lane lane) {
+  circuit.Activate(lane);
+  // While the link holds the lane back, nothing else would be sent that could time out.
+  if (circuit.GetNextHop().IsHoldingBulk() && !circuit.IsAwaitingAck() && !circuit.IsInDoubt()) {
+    circuit.SendPing();
+  }
+}
+
 }  // namespace
 
 Session::Session(SessionContext& context, bool is_opener, SessionKeys keys,
@@ -77,12 +85,11 @@ void Session::HandleLaneReady(Lane lane) {
   }
   if (lane == Lane::kBulk) {
     for (Circuit* circuit : bulk_.GetCircuits()) {
-      circuit->Activate(lane);
-      // While the link holds bulk back, nothing else would be sent that could time out.
-      if (circuit->GetNextHop().IsHoldingBulk() && !circuit->IsAwaitingAck() &&
-          !circuit->IsInDoubt()) {
-        circuit->SendPing();
-      }
+      ActivatePacedLane(*circuit, lane);
+    }
+  } else if (lane == Lane::kLargeMessage) {
+    if (interactive_ != nullptr) {
+      ActivatePacedLane(*interactive_, lane);
     }
   } else if (interactive_ != nullptr) {
     interactive_->Activate(lane);
@@ -144,11 +151,11 @@ bool Session::WriteStreamFrames(Lane lane, size_t max_size, ByteWriter& writer,
                                 SentFrames& record) {
   const Instant now = runtime_.GetNow();
   last_activity_time_ = now;
-  Circuit* copy_target = lane != Lane::kBulk ? GetCopyTarget() : nullptr;
+  Circuit* copy_target = !IsPaced(lane) ? GetCopyTarget() : nullptr;
   if (copy_target != nullptr) {
     max_size = std::min(max_size, copy_target->GetMaxStreamFramesSize(lane));
   }
-  if (lane == Lane::kBulk) {
+  if (IsPaced(lane)) {
     max_size = bulk_.LimitFramesSize(now, max_size);
   }
   ByteWriter frames(writer.GetUnwritten().first(max_size));
@@ -161,7 +168,7 @@ bool Session::WriteStreamFrames(Lane lane, size_t max_size, ByteWriter& writer,
   if (lane == Lane::kInteractive && can_overflow_) {
     standby_->Activate(lane);
   }
-  if (lane != Lane::kBulk) {
+  if (!IsPaced(lane)) {
     admission_.AddSentBytes(frames.GetSize());
     UpdateBacklog();
   } else {
@@ -212,10 +219,10 @@ void Session::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& fram
     return;
   }
   last_activity_time_ = last_data_receive_time_ = now;
-  last_bulk_receive_time_ = lane == Lane::kBulk ? now : last_bulk_receive_time_;
+  last_bulk_receive_time_ = IsPaced(lane) ? now : last_bulk_receive_time_;
   // Only the responder follows, or each side's copies would keep the other's going. A packet
   // that the interactive circuit delivered while the copy was under way has ended the doubt.
-  if (!is_opener_ && lane != Lane::kBulk && &circuit != interactive_ && interactive_ != nullptr &&
+  if (!is_opener_ && !IsPaced(lane) && &circuit != interactive_ && interactive_ != nullptr &&
       now - interactive_->GetLastReceiveTime() >
           std::max(interactive_->GetRtt(), circuit.GetRtt()) / 2) {
     peer_alternative_ = circuit.GetNumber();
@@ -224,7 +231,7 @@ void Session::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& fram
   if (const Result<> result = streams_->HandleFrames(frames.stream_frames); !result) {
     HandleProtocolViolation(result.error().message);
   }
-  if (const StreamGrowth growth = streams_->TakeGrowth(); lane != Lane::kBulk) {
+  if (const StreamGrowth growth = streams_->TakeGrowth(); !IsPaced(lane)) {
     admission_.AddReceivedData(growth);
   }
 }

@@ -123,7 +123,7 @@ void SessionAdmission::HandleFrames(Lane lane, const PacketFrames& frames) {
   if (!is_opener_) {
     reported_demand_ = {std::max(reported_demand_.open_count, frames.demand.open_count),
                         std::max(reported_demand_.refusal_count, frames.demand.refusal_count)};
-  } else if (!frames.acks.empty() || (lane != Lane::kBulk && !frames.stream_frames.empty())) {
+  } else if (!frames.acks.empty() || (!IsPaced(lane) && !frames.stream_frames.empty())) {
     throttle_.SetLimit(GetNow(), frames.open_limit);
   }
 }

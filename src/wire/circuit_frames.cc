@@ -13,12 +13,12 @@ enum FrameType : uint8_t {
   kPadding = 0,
   // Plus the lane's index.
   kAck = 1,
-  kPing = 4,
   kProbe = 5,
   kRepair = 6,
   kClose = 7,
   kOpenLimit = 8,
   kDemand = 9,
+  kPing = 10,
   kFirstStreamFrame = 0x10,
 };
 
@@ -35,7 +35,7 @@ AckFrame ReadAckFrame(Lane lane, ByteReader& reader) {
   uint64_t end = reader.ReadVarint();
   ack.ack_delay =
       static_cast<int64_t>(std::min(reader.ReadVarint(), kMaxAckDelayUnits)) * kAckDelayUnit;
-  ack.queue_delay = lane == Lane::kBulk ? reader.ReadU8() : 0;
+  ack.queue_delay = IsPaced(lane) ? reader.ReadU8() : 0;
   while (reader.IsValid()) {
     const uint64_t size = reader.ReadVarint();
     const uint64_t gap = reader.ReadVarint();
@@ -128,7 +128,7 @@ void WriteAckFrame(const AckFrame& ack, size_t max_size, ByteWriter& writer) {
   writer.WriteU8(static_cast<uint8_t>(kAck + GetIndex(ack.lane)));
   writer.WriteVarint(ack.ranges.front().end);
   writer.WriteVarint(static_cast<uint64_t>(ack.ack_delay / kAckDelayUnit));
-  if (ack.lane == Lane::kBulk) {
+  if (IsPaced(ack.lane)) {
     writer.WriteU8(ack.queue_delay);
   }
   writer.WriteVarint(ack.ranges.front().GetSize());

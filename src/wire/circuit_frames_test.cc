@@ -15,7 +15,7 @@ AckFrame DrawAck(TestValues& values, Lane lane) {
   AckFrame ack;
   ack.lane = lane;
   ack.ack_delay = values.DrawInteger<uint32_t>(20) * 64us;
-  ack.queue_delay = lane == Lane::kBulk ? values.DrawInteger<uint8_t>() : 0;
+  ack.queue_delay = IsPaced(lane) ? values.DrawInteger<uint8_t>() : 0;
   ack.ranges.resize(1 + values.DrawBelow(AckFrame::kMaxRangeCount));
   uint64_t begin = values.DrawInteger(40);
   for (auto range = ack.ranges.rbegin(); range != ack.ranges.rend(); ++range) {
@@ -146,7 +146,7 @@ TEST(CircuitFramesTest, RepairFrameImpliesItsBlockFromThePacketNumber) {
 }
 
 TEST(CircuitFramesTest, PaddingEndsThePacket) {
-  const Bytes plaintext = {4, 0, 7, 0x20};
+  const Bytes plaintext = {10, 0, 7, 0x20};
   const PacketFrames frames = Parse(plaintext).value();
   EXPECT_TRUE(frames.has_ping);
   EXPECT_FALSE(frames.has_close);

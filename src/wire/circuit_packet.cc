@@ -62,7 +62,7 @@ void WriteCircuitHeader(const CircuitHeader& header, ByteWriter& writer) {
                  (header.handshake_response.empty() ? 0 : kResponseFlag) |
                  (header.hops ? kHopsFlag : 0) | (header.is_rejection ? kRejectionFlag : 0));
   writer.WriteU24(header.packet_number);
-  if (header.lane == Lane::kBulk) {
+  if (IsPaced(header.lane)) {
     writer.WriteU8(header.weight);
     writer.WriteU8(header.queue_delay);
   }
@@ -81,14 +81,14 @@ CircuitHeader ReadCircuitHeader(ByteReader& reader) {
   CircuitHeader header;
   header.circuit_id = reader.ReadU32();
   const uint8_t flags = reader.ReadU8();
-  if ((flags & kLaneMask) >= kLaneCount || flags >= 2 * kRejectionFlag) {
+  if (flags >= 2 * kRejectionFlag) {
     reader.Invalidate();
     return header;
   }
   header.lane = static_cast<Lane>(flags & kLaneMask);
   header.is_rejection = (flags & kRejectionFlag) != 0;
   header.packet_number = reader.ReadU24();
-  if (header.lane == Lane::kBulk) {
+  if (IsPaced(header.lane)) {
     header.weight = reader.ReadU8();
     header.queue_delay = reader.ReadU8();
   }

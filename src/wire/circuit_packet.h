@@ -48,7 +48,7 @@ struct CircuitHeader {
   Lane lane = Lane::kUrgent;
   // Truncated to kPacketNumberBits.
   uint32_t packet_number = 0;
-  // Bulk lane only, encoded as in log_scale.h: the circuit's scheduling weight, and the queueing
+  // Paced lanes only, encoded as in log_scale.h: the circuit's scheduling weight, and the queueing
   // delay that the packet has accumulated.
   uint8_t weight = 0;
   uint8_t queue_delay = 0;
@@ -67,7 +67,7 @@ struct CircuitHeader {
 void WriteCircuitHeader(const CircuitHeader& header, ByteWriter& writer);
 // The header's views point into the reader's input.
 CircuitHeader ReadCircuitHeader(ByteReader& reader);
-// Rewrites `queue_delay` in an encoded packet of the bulk lane.
+// Rewrites `queue_delay` in an encoded packet of a paced lane.
 void SetQueueDelay(MutableByteView packet, uint8_t queue_delay);
 
 void WriteRouteMetrics(const RouteMetrics& hops, ByteWriter& writer);

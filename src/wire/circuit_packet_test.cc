@@ -56,7 +56,7 @@ TEST(CircuitPacketTest, HeaderRoundTripsAndRejectsTruncation) {
             values.DrawFlag() ? std::optional(DrawSetup(values, handshake_message)) : std::nullopt,
         .handshake_response = values.DrawFlag() ? ByteView(handshake_message) : ByteView(),
         .hops = values.DrawFlag() ? std::optional(values.DrawHops()) : std::nullopt};
-    if (header.lane == Lane::kBulk) {
+    if (IsPaced(header.lane)) {
       header.weight = values.DrawInteger<uint8_t>();
       header.queue_delay = values.DrawInteger<uint8_t>();
     }
@@ -76,7 +76,7 @@ TEST(CircuitPacketTest, BulkHeaderHasTheDocumentedLayoutAndARewritableDelay) {
       WriteCircuitHeader,
       CircuitHeader{.circuit_id = 1, .lane = Lane::kBulk, .packet_number = 3, .weight = 4});
   SetQueueDelay(encoded, 5);
-  EXPECT_EQ(encoded, Bytes({0, 0, 0, 1, 2, 0, 0, 3, 4, 5}));
+  EXPECT_EQ(encoded, Bytes({0, 0, 0, 1, 3, 0, 0, 3, 4, 5}));
   EXPECT_EQ(encoded.size(), CircuitHeader::kMinBulkSize);
 }
 
@@ -87,7 +87,6 @@ TEST(CircuitPacketTest, IllegalFlagsAndCountsAreInvalid) {
     encoded[count_offset] = count;
     return encoded;
   };
-  EXPECT_FALSE(IsValidHeader(make_header(0x03)));
   EXPECT_FALSE(IsValidHeader(make_header(0x40)));
   EXPECT_FALSE(IsValidHeader(make_header(0x80)));
   EXPECT_TRUE(IsValidHeader(make_header(0x04, 16, kMaxRelayCount)));

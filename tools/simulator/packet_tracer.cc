@@ -87,8 +87,8 @@ PacketTracer::PacketView PacketTracer::Inspect(const NetworkPacket& packet) cons
       return {.contents = &found->second, .category = ByteCategory::kHeader};
     }
   }
-  return {.category = id->lane == Lane::kInteractive ? ByteCategory::kRepair
-                                                     : ByteCategory::kCircuitControl};
+  return {.category =
+              IsErasureCoded(id->lane) ? ByteCategory::kRepair : ByteCategory::kCircuitControl};
 }
 
 bool PacketTracer::IsCounting() const {
@@ -116,7 +116,7 @@ void PacketTracer::HandleSent(const NetworkPacket& packet) {
   const bool has_payload = pending_.payload_bytes != Contents().payload_bytes;
   if (!pending_.messages.empty() || (has_payload && !byte_counts_.empty())) {
     if (const auto id = IdentifyCircuitPacket(packet.data, true)) {
-      has_bulk_messages_ |= id->lane == Lane::kBulk;
+      has_bulk_messages_ |= IsPaced(id->lane);
       tables_[0][id->ciphertext_prefix] = pending_;
     }
   }
