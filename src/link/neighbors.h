@@ -103,7 +103,7 @@ class Neighbors {
   virtual void SendMessage(NodeId peer, ByteView message) = 0;
 
   virtual std::optional<LinkMetrics> GetLinkMetrics(NodeId peer) const = 0;
-  // Peers with a link that is up, in NodeId order.
+  // Peers with a link that is up, in an unspecified order.
   virtual std::vector<NodeId> ListNeighbors() const = 0;
   virtual AccessMetrics GetAccessMetrics() const = 0;
 };

@@ -1,1 +1,2 @@
 vantage_add_library(routing DEPENDS vantage_directory)
+target_sources(vantage_routing PRIVATE comparison/naive_bulk_planner.cc)

@@ -10,10 +10,10 @@ namespace {
 // A stream's reordering memory grows with the round trip of its slowest route.
 constexpr double kMaxRttFactor = 2;
 constexpr Duration kMaxRttExcess = 40ms;
-// Of offices and of homes each: enough to fill a session's routes in one survey.
+// Of offices and of homes each: enough to fill a session's routes from one load query.
 constexpr size_t kMaxSampleSize = 4;
 // A handshake and a query on the longest supported path.
-constexpr Duration kSurveyTimeout = 700ms;
+constexpr Duration kLoadQueryTimeout = 700ms;
 // The spare capacity, relative to the session's rate, for which a relay is worth a circuit. A home
 // must offer more, because its owner pays for the traffic.
 constexpr double kMinOfficeOffer = 0.1;
@@ -43,7 +43,7 @@ std::optional<RouteCandidate> BulkCandidates::FindDirectPath(
   return IsEligible(direct, used_routes) ? std::optional(direct) : std::nullopt;
 }
 
-bool BulkCandidates::StartSurvey(const std::vector<Route>& used_routes, Duration rtt) {
+bool BulkCandidates::StartLoadQuery(const std::vector<Route>& used_routes, Duration rtt) {
   std::vector<RouteCandidate> candidates = ranker_.ListCandidates();
   std::erase_if(candidates, [&](const RouteCandidate& candidate) {
     return candidate.route.size() != 1 || !IsEligible(candidate, used_routes) ||
@@ -52,7 +52,7 @@ bool BulkCandidates::StartSurvey(const std::vector<Route>& used_routes, Duration
   context_.control.KeepRandom(candidates, candidates.size());
   std::ranges::stable_sort(candidates, {}, &RouteCandidate::is_collocated);
   sample_.clear();
-  survey_time_ = context_.GetNow();
+  query_time_ = context_.GetNow();
   for (const RouteCandidate& candidate : candidates) {
     if (static_cast<size_t>(std::ranges::count(sample_, candidate.has_home_relay,
                                                &RouteCandidate::has_home_relay)) < kMaxSampleSize) {
@@ -60,22 +60,22 @@ bool BulkCandidates::StartSurvey(const std::vector<Route>& used_routes, Duration
       context_.control.Send(candidate.route.front(), LinkQuery{LinkQuery::Scope::kLoadOnly});
     }
   }
-  return IsSurveying();
+  return IsQueryingLoad();
 }
 
 const NodeLoad* BulkCandidates::FindFreshLoad(const RouteCandidate& candidate) const {
   const LinkMap::Report* report = context_.links.FindReport(candidate.route.front());
-  return report != nullptr && report->load_time >= survey_time_ ? &report->load : nullptr;
+  return report != nullptr && report->load_time >= query_time_ ? &report->load : nullptr;
 }
 
-bool BulkCandidates::IsSurveyComplete() const {
-  return context_.GetNow() >= survey_time_ + kSurveyTimeout ||
+bool BulkCandidates::IsLoadQueryComplete() const {
+  return context_.GetNow() >= query_time_ + kLoadQueryTimeout ||
          std::ranges::all_of(sample_, [this](const RouteCandidate& candidate) {
            return FindFreshLoad(candidate) != nullptr;
          });
 }
 
-// In random order, weighted by the offered rate, so that sessions which survey the same relays
+// In random order, weighted by the offered rate, so that sessions which query the same relays
 // spread over them.
 std::vector<BulkCandidates::Offer> BulkCandidates::TakeOffers(const BulkDemand& demand) {
   std::multimap<double, Offer> offers_by_key;
@@ -99,9 +99,9 @@ std::vector<BulkCandidates::Offer> BulkCandidates::TakeOffers(const BulkDemand& 
 // In the order of the cost to other members: offices with spare capacity and the direct path, else
 // one such home, else one full office. In a large mesh, the offices' uplinks limit the total rate,
 // so a home comes before them.
-std::vector<RouteCandidate> BulkCandidates::FinishSurvey(const BulkDemand& demand,
-                                                         const std::vector<Route>& used_routes,
-                                                         size_t free_count) {
+std::vector<RouteCandidate> BulkCandidates::FinishLoadQuery(const BulkDemand& demand,
+                                                            const std::vector<Route>& used_routes,
+                                                            size_t free_count) {
   const std::vector<Offer> offers = TakeOffers(demand);
   const auto home = std::ranges::find_if(offers, [&](const Offer& offer) {
     return offer.candidate.has_home_relay && offer.spare_rate > demand.rate * kMinHomeOffer;
@@ -125,7 +125,7 @@ std::vector<RouteCandidate> BulkCandidates::FinishSurvey(const BulkDemand& deman
         LinkQuery{.scope = LinkQuery::Scope::kLoadOnly, .reserved_rate = demand.rate});
     chosen.push_back(home->candidate);
   }
-  // The chance of moving grows with the gain. Sessions that survey the same relay at the same time
+  // The chance of moving grows with the gain. Sessions that query the same relay at the same time
   // therefore move in about the number that evens out the rates.
   const double draw = context_.control.runtime.GetRandom().DrawFraction();
   for (const Offer& offer : offers) {

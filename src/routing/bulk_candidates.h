@@ -19,16 +19,16 @@ class BulkCandidates {
   std::optional<RouteCandidate> FindDirectPath(const std::vector<Route>& used_routes);
   // Samples routes through one relay that none of `used_routes` has, and asks the relays for their
   // load. Returns false if there is no such route. `rtt` is the interactive route's.
-  bool StartSurvey(const std::vector<Route>& used_routes, Duration rtt);
+  bool StartLoadQuery(const std::vector<Route>& used_routes, Duration rtt);
   // True if every sampled relay has answered, or has had the time to.
-  bool IsSurveyComplete() const;
+  bool IsLoadQueryComplete() const;
   // Returns the routes that promise a gain: at most `free_count`, or if that is zero, at most one
   // relayed route to replace another.
-  std::vector<RouteCandidate> FinishSurvey(const BulkDemand& demand,
-                                           const std::vector<Route>& used_routes,
-                                           size_t free_count);
-  bool IsSurveying() const { return !sample_.empty(); }
-  void CancelSurvey() { sample_.clear(); }
+  std::vector<RouteCandidate> FinishLoadQuery(const BulkDemand& demand,
+                                              const std::vector<Route>& used_routes,
+                                              size_t free_count);
+  bool IsQueryingLoad() const { return !sample_.empty(); }
+  void CancelLoadQuery() { sample_.clear(); }
 
   // Keeps `route` out of the results for about two minutes.
   void Reject(const Route& route);
@@ -48,7 +48,7 @@ class BulkCandidates {
   // When each rejected route is eligible again.
   std::map<Route, Instant> rejections_;
   std::vector<RouteCandidate> sample_;
-  Instant survey_time_ = kDistantPast;
+  Instant query_time_ = kDistantPast;
 };
 
 }  // namespace vantage

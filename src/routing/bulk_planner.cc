@@ -76,15 +76,15 @@ void BulkPlanner::Update(const Route& interactive_route) {
   preferred_route_ = PrefersDirectPath(interactive_route) ? Route() : interactive_route;
 
   ShedOverloadedRoute();
-  AdmitNominees();
+  AdmitPendingRoutes();
   if (trial_) {
     EvaluateTrial();
-  } else if (candidates_.IsSurveying()) {
-    if (candidates_.IsSurveyComplete()) {
-      NominateRoutes();
+  } else if (candidates_.IsQueryingLoad()) {
+    if (candidates_.IsLoadQueryComplete()) {
+      OpenOfferedRoutes();
     }
-  } else if (nominees_.empty() && IsDecisionDue()) {
-    Decide();
+  } else if (pending_routes_.empty() && IsDecisionDue()) {
+    SelectRoutes();
   }
 }
 
@@ -98,13 +98,14 @@ bool BulkPlanner::PrefersDirectPath(const Route& interactive_route) const {
 }
 
 bool BulkPlanner::NeedsCircuit(const Route& route) const {
-  return Contains(nominees_, route) || (trial_ && Contains(trial_->GetPreviousRoutes(), route));
+  return Contains(pending_routes_, route) ||
+         (trial_ && Contains(trial_->GetPreviousRoutes(), route));
 }
 
 void BulkPlanner::HandleIdle() {
   start_time_.reset();
-  nominees_.clear();
-  candidates_.CancelSurvey();
+  pending_routes_.clear();
+  candidates_.CancelLoadQuery();
   if (trial_) {
     routes_.Assign(std::exchange(trial_, std::nullopt)->GetPreviousRoutes());
   }
@@ -141,7 +142,7 @@ bool BulkPlanner::IsDecisionDue() const {
          rates_.GetRate(third) <= rates_.GetRate(2 * third, third) * kLevelGrowthFactor;
 }
 
-void BulkPlanner::Decide() {
+void BulkPlanner::SelectRoutes() {
   const AccessLoad* remote_load = FetchRemoteLoad();
   if (remote_load == nullptr) {
     return;
@@ -158,7 +159,7 @@ void BulkPlanner::Decide() {
 
   const std::optional<RouteCandidate> direct = candidates_.FindDirectPath(routes_.ListUsed());
   if (direct && preferred_route_.empty() && state_ != AccessState::kHasRoom) {
-    Nominate(*direct);
+    OpenCandidate(*direct);
     return;
   }
   // Separate bottlenecks can pass for a full access link, but seldom twice in a row.
@@ -169,8 +170,8 @@ void BulkPlanner::Decide() {
   const bool is_on_plateau =
       now < plateau_expiry_ && demand_.rate > plateau_rate_ * kMinSteadyFraction;
   if (state_ != AccessState::kFull && !is_on_plateau &&
-      !candidates_.StartSurvey(routes_.ListUsed(), rtt_)) {
-    NominateRoutes();
+      !candidates_.StartLoadQuery(routes_.ListUsed(), rtt_)) {
+    OpenOfferedRoutes();
   }
 }
 
@@ -198,27 +199,27 @@ Instant& BulkPlanner::GetConfirmationExpiry() const {
   return IsPull() ? context_.bottlenecks.downlink_expiry : context_.bottlenecks.uplink_expiry;
 }
 
-void BulkPlanner::NominateRoutes() {
+void BulkPlanner::OpenOfferedRoutes() {
   const std::vector<Route> used_routes = routes_.ListUsed();
   const size_t limit = GetRouteLimit(demand_.rate);
   const size_t free_count = limit - std::min(limit, used_routes.size());
-  for (const RouteCandidate& candidate : candidates_.FinishSurvey(
+  for (const RouteCandidate& candidate : candidates_.FinishLoadQuery(
            demand_, used_routes,
            state_ == AccessState::kHasRoom ? free_count : std::min<size_t>(free_count, 1))) {
-    Nominate(candidate);
+    OpenCandidate(candidate);
   }
 }
 
 // The decisions' intervals limit these circuits, so they need not wait for the ActionBudget, which
 // a home's many interactive sessions keep empty.
-void BulkPlanner::Nominate(const RouteCandidate& candidate) {
+void BulkPlanner::OpenCandidate(const RouteCandidate& candidate) {
   if (!circuits_.IsPeerOverloaded() && circuits_.OpenWithoutBudget(candidate) != nullptr) {
-    nominees_.push_back(candidate.route);
+    pending_routes_.push_back(candidate.route);
   }
 }
 
-void BulkPlanner::AdmitNominees() {
-  std::erase_if(nominees_, [this](const Route& route) {
+void BulkPlanner::AdmitPendingRoutes() {
+  std::erase_if(pending_routes_, [this](const Route& route) {
     const TrackedCircuit* circuit = circuits_.Find(route);
     if (circuit == nullptr || circuit->HasFailed(context_.GetNow())) {
       return true;

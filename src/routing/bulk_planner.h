@@ -18,7 +18,7 @@ namespace vantage {
 // - If one may be, it adds one route to find out.
 // - If one is, relays gain nothing, and it removes a route.
 //
-// A route is first a nominee, until its own probes admit it, and then on trial.
+// A route is first pending, until its own probes admit it, and then on trial.
 class BulkPlanner final : public BulkPolicy {
  public:
   BulkPlanner(const RoutingContext& context, NodeId peer, CircuitTable& circuits,
@@ -27,7 +27,7 @@ class BulkPlanner final : public BulkPolicy {
   void Update(const Route& interactive_route) override;
   const std::vector<Route>& GetRoutes() const override { return routes_.GetAssigned(); }
   bool NeedsCircuit(const Route& route) const override;
-  bool NeedsProbes(const Route& route) const override { return Contains(nominees_, route); }
+  bool NeedsProbes(const Route& route) const override { return Contains(pending_routes_, route); }
 
  private:
   bool IsPull() const { return direction_ == BulkDirection::kPull; }
@@ -36,16 +36,16 @@ class BulkPlanner final : public BulkPolicy {
   void ShedOverloadedRoute();
 
   bool IsDecisionDue() const;
-  void Decide();
+  void SelectRoutes();
   // Returns null while it waits for the peer's answer.
   const AccessLoad* FetchRemoteLoad();
   // Both concern this node's access link, in the direction of the bulk.
   AccessState ClassifyLocalLink() const;
   Instant& GetConfirmationExpiry() const;
 
-  void NominateRoutes();
-  void Nominate(const RouteCandidate& candidate);
-  void AdmitNominees();
+  void OpenOfferedRoutes();
+  void OpenCandidate(const RouteCandidate& candidate);
+  void AdmitPendingRoutes();
   void AddRoute(const Route& route);
   bool TryRemoveRoute();
   void EvaluateTrial();
@@ -59,7 +59,7 @@ class BulkPlanner final : public BulkPolicy {
   BulkRouteSet routes_;
   BulkCandidates candidates_;
   BulkRateHistory rates_;
-  std::vector<Route> nominees_;
+  std::vector<Route> pending_routes_;
   std::optional<BulkTrial> trial_;
 
   // As of the last Update(). Bulk takes `preferred_route_` where a relay gains it nothing.

@@ -179,7 +179,7 @@ bool CircuitTable::IsPeerOverloaded() const {
   return link && link->is_peer_overloaded;
 }
 
-bool CircuitTable::IsImplicated(const Route& route) const {
+bool CircuitTable::SharesFailedRelay(const Route& route) const {
   if (!route.empty()) {
     const auto link = context_.control.neighbors.GetLinkMetrics(route.front());
     if (link && link->is_up && link->is_peer_silent) {

@@ -72,7 +72,7 @@ class CircuitTable {
   const TrackedCircuit* Find(const Route& route) const;
   // True if `route` has failed, shares a relay with a circuit that has, or starts with a relay that
   // has stopped answering.
-  bool IsImplicated(const Route& route) const;
+  bool SharesFailedRelay(const Route& route) const;
 
   // Returns the circuit on the candidate's route, which it adds if necessary, or null if the
   // session or the ActionBudget refuses. If `promises_large_gain`, a shared office's smaller

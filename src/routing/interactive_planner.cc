@@ -224,7 +224,8 @@ void InteractivePlanner::OpenTrials(const TrackedCircuit& current) {
     }
     if (!candidate.is_suspect && (candidate.is_estimated || candidate.route.empty()) &&
         IsImprovement(candidate.route, candidate.cost, current) &&
-        circuits_.Find(candidate.route) == nullptr && !circuits_.IsImplicated(candidate.route)) {
+        circuits_.Find(candidate.route) == nullptr &&
+        !circuits_.SharesFailedRelay(candidate.route)) {
       circuits_.Open(candidate, candidate.cost < Scale(current.cost, 1 - kHoldDownSwitchGain));
       ++trial_count;
     }
@@ -286,7 +287,7 @@ void InteractivePlanner::UpdateStandby() {
   for (const RouteCandidate& candidate : ranker_.ListCandidates()) {
     if ((best == nullptr || get_penalty(candidate) < get_penalty(*best)) && !candidate.is_suspect &&
         CanBeStandby(candidate.route, candidate.has_home_relay) &&
-        !circuits_.IsImplicated(candidate.route)) {
+        !circuits_.SharesFailedRelay(candidate.route)) {
       best = &candidate;
     }
   }

@@ -8,7 +8,8 @@
 namespace vantage {
 
 // Chooses a session's interactive route and a standby that shares no relay with it. Estimates only
-// nominate: after the first choice, a route is adopted once its own circuit has measured better.
+// select candidates: after the first choice, a route is adopted once its own circuit has measured
+// better.
 class InteractivePlanner {
  public:
   InteractivePlanner(const RoutingContext& context, CircuitTable& circuits, RouteRanker& ranker);

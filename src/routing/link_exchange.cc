@@ -8,8 +8,6 @@ namespace {
 
 constexpr std::string_view kLinksService = "_links";
 constexpr Duration kQueryTimeout = 3s;
-// Until the reserving session's bulk shows in the measured rate.
-constexpr Duration kReservationLifetime = 3s;
 // A studio's offices and the nearest homes leave a quarter of a report for other links.
 constexpr size_t kReportedOfficeCount = 48;
 constexpr size_t kReportedNearHomeCount = 20;
@@ -62,7 +60,7 @@ void LinkExchange::Handle(NodeId peer, const LinkQuery& query) {
     }
   }
   LinkReport report = CreateReport(query);
-  report.is_crowded = report.is_complete && !context_.is_office && !AdmitSubscriber(peer);
+  report.is_at_neighbor_limit = report.is_complete && !context_.is_office && !AdmitSubscriber(peer);
   context_.Send(peer, report);
 }
 
@@ -91,14 +89,10 @@ void LinkExchange::HandleProbeResult(NodeId member) {
 LinkReport LinkExchange::CreateReport(const LinkQuery& query) {
   LinkReport report{.is_complete = query.scope == LinkQuery::Scope::kAllLinks,
                     .load = links_.GetOwnLoad()};
-  if (context_.GetNow() >= reservation_expiry_) {
-    reserved_rate_ = {};
-    reservation_expiry_ =
-        query.reserved_rate > Bandwidth() ? context_.GetNow() + kReservationLifetime : kDistantPast;
-  }
-  report.load.uplink.rate += reserved_rate_;
-  report.load.downlink.rate += reserved_rate_;
-  reserved_rate_ += query.reserved_rate;
+  const Bandwidth reserved_rate = reservations_.GetTotalRate(context_.GetNow());
+  report.load.uplink.rate += reserved_rate;
+  report.load.downlink.rate += reserved_rate;
+  reservations_.AddRate(context_.GetNow(), query.reserved_rate);
   if (report.is_complete) {
     report.links = SelectReportedLinks();
   } else if (query.scope == LinkQuery::Scope::kTarget) {
@@ -119,7 +113,7 @@ std::vector<ReportedLink> LinkExchange::SelectReportedLinks() {
   size_t office_count = 0;
   size_t home_count = 0;
   for (const ReportedLink& link : links_.ListOwnRelayLinks()) {
-    if (links_.IsCrowded(link.peer)) {
+    if (links_.IsAtNeighborLimit(link.peer)) {
       continue;
     }
     const bool is_near = link.is_office ? ++office_count <= kReportedOfficeCount

@@ -5,6 +5,7 @@
 
 #include "directory/rpc.h"
 #include "routing/link_map.h"
+#include "routing/rate_reservations.h"
 #include "routing/rtt_prober.h"
 
 namespace vantage {
@@ -35,8 +36,7 @@ class LinkExchange {
   Rpc& rpc_;
   // The members that have selected this home as a neighbour.
   std::set<NodeId> subscribers_;
-  Bandwidth reserved_rate_;
-  Instant reservation_expiry_ = kDistantPast;
+  RateReservations reservations_;
   // The target and the sender of each query that waits for a probe.
   std::set<std::pair<NodeId, NodeId>> waiting_queries_;
 };

@@ -160,7 +160,7 @@ void LinkMap::StoreReport(NodeId reporter, const LinkReport& report) {
   stored.load = report.load;
   stored.load_time = context_.GetNow();
   if (report.is_complete) {
-    stored.is_crowded = report.is_crowded;
+    stored.is_at_neighbor_limit = report.is_at_neighbor_limit;
     stored.links.clear();
     stored.links_time = context_.GetNow();
   } else if (report.links.empty()) {
@@ -191,9 +191,9 @@ std::optional<Bandwidth> LinkMap::FindCapacity(NodeId member) const {
                   downlink > Bandwidth() ? downlink : Bandwidth::Unlimited());
 }
 
-bool LinkMap::IsCrowded(NodeId member) const {
+bool LinkMap::IsAtNeighborLimit(NodeId member) const {
   const Report* report = FindReport(member);
-  return report != nullptr && report->is_crowded;
+  return report != nullptr && report->is_at_neighbor_limit;
 }
 
 bool LinkMap::HasReportedLink(NodeId first, NodeId second) const {

@@ -36,7 +36,7 @@ class LinkMap {
     // Sorted by peer.
     std::vector<ReportedLink> links;
     Instant links_time = kDistantPast;
-    bool is_crowded = false;
+    bool is_at_neighbor_limit = false;
     NodeLoad load;
     Instant load_time = kDistantPast;
 
@@ -71,7 +71,7 @@ class LinkMap {
   // The lower of the capacities that `member` has reported for its two directions.
   std::optional<Bandwidth> FindCapacity(NodeId member) const;
   // True if `member` has declined this node as a neighbour.
-  bool IsCrowded(NodeId member) const;
+  bool IsAtNeighborLimit(NodeId member) const;
   // True if `first` has reported a link to `second`.
   bool HasReportedLink(NodeId first, NodeId second) const;
 

@@ -13,7 +13,7 @@ constexpr size_t kNearHomeCount = 12;
 constexpr size_t kMaxCollocatedHomeCount = kNearHomeCount / 2;
 constexpr size_t kUsefulRelayCount = 8;
 constexpr size_t kProbedOfficeCount = 64;
-constexpr size_t kNominationsPerRound = 8;
+constexpr size_t kCandidatesPerRound = 8;
 
 constexpr Duration kMinRoundInterval = 400ms;
 constexpr Duration kMaxRoundInterval = 60s;
@@ -190,13 +190,13 @@ void NeighborSelector::ProbeReportedMembers() {
   std::erase_if(own_links, [](const ReportedLink& link) { return link.is_office; });
   const Duration radius =
       own_links.size() < kNearHomeCount ? Duration::max() : own_links[kNearHomeCount - 1].rtt;
-  struct Nominee {
+  struct Candidate {
     NodeId member{};
     NodeId reporter{};
     Duration distance{};
   };
-  std::vector<Nominee> nominees;
-  std::vector<Nominee> unmeasured;
+  std::vector<Candidate> candidates;
+  std::vector<Candidate> unmeasured;
   for (const auto& [reporter, report] : links_.GetReports()) {
     const LinkMap::Measurement* first_hop = links_.FindMeasurement(reporter);
     if (first_hop == nullptr || !first_hop->is_reachable) {
@@ -210,20 +210,20 @@ void NeighborSelector::ProbeReportedMembers() {
       // By the triangle inequality, a member is rarely nearer than this difference.
       const Duration min_rtt = std::chrono::abs(first_hop->link.rtt - link.rtt);
       if (min_rtt < ApplyIncumbentBonus(radius, true)) {
-        nominees.push_back(
+        candidates.push_back(
             {link.peer, reporter, min_rtt + std::min(first_hop->link.rtt, link.rtt) / 4});
       }
     }
   }
-  context_.KeepRandom(nominees, nominees.size());
-  std::ranges::stable_sort(nominees, {}, &Nominee::distance);
+  context_.KeepRandom(candidates, candidates.size());
+  std::ranges::stable_sort(candidates, {}, &Candidate::distance);
   size_t probe_count = 0;
-  for (size_t index = 0; index < nominees.size() && probe_count < kNominationsPerRound; ++index) {
-    probe_count += prober_.Probe(nominees[index].member, nominees[index].reporter) ? 1 : 0;
+  for (size_t index = 0; index < candidates.size() && probe_count < kCandidatesPerRound; ++index) {
+    probe_count += prober_.Probe(candidates[index].member, candidates[index].reporter) ? 1 : 0;
   }
   context_.KeepRandom(unmeasured, 1);
-  for (const Nominee& nominee : unmeasured) {
-    prober_.Probe(nominee.member, nominee.reporter);
+  for (const Candidate& candidate : unmeasured) {
+    prober_.Probe(candidate.member, candidate.reporter);
   }
 }
 
@@ -251,7 +251,7 @@ void NeighborSelector::ProbeOldestMeasurement() {
   if (oldest != nullptr && oldest->time + kRemeasurementAge < context_.GetNow()) {
     prober_.Probe(oldest->link.peer);
   }
-  context_.KeepRandom(unreachable_offices, kNominationsPerRound);
+  context_.KeepRandom(unreachable_offices, kCandidatesPerRound);
   for (const NodeId office : unreachable_offices) {
     prober_.Probe(office);
   }
@@ -306,14 +306,16 @@ void NeighborSelector::SelectNeighbors() {
     select(directory_.GetRendezvousOffices(),
            is_server ? kServerKeepaliveInterval : kOfficeKeepaliveInterval);
     select(SelectNearest(offices, kNearOfficeCount, is_selected), kCandidateKeepaliveInterval);
-    // A crowded home is not replaced: the new links would crowd others, and so on through the mesh.
+    // A home at its neighbour limit is not replaced: the new links would bring others to theirs,
+    // and so on through the mesh.
     std::vector<NodeId> near_homes = SelectNearHomes(
-        homes, [this](NodeId home) { return IsSelected(home) || links_.IsCrowded(home); });
-    std::erase_if(near_homes, [this](NodeId home) { return links_.IsCrowded(home); });
+        homes, [this](NodeId home) { return IsSelected(home) || links_.IsAtNeighborLimit(home); });
+    std::erase_if(near_homes, [this](NodeId home) { return links_.IsAtNeighborLimit(home); });
     select(near_homes, kCandidateKeepaliveInterval);
     std::erase_if(useful_relays_, [this](NodeId relay) {
       const LinkMap::Measurement* measurement = links_.FindMeasurement(relay);
-      return (measurement != nullptr && !measurement->is_reachable) || links_.IsCrowded(relay);
+      return (measurement != nullptr && !measurement->is_reachable) ||
+             links_.IsAtNeighborLimit(relay);
     });
     select(useful_relays_, kCandidateKeepaliveInterval);
   }

@@ -28,7 +28,8 @@ struct RouteCandidate {
 
 bool ShareRelay(const Route& first, const Route& second);
 
-// Nominates routes to one peer from the LinkMap, and remembers what circuits have measured on them.
+// Ranks candidate routes to one peer from the LinkMap, and remembers what circuits have measured on
+// them.
 class RouteRanker {
  public:
   RouteRanker(const RoutingContext& context, NodeId peer);

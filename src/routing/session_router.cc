@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "routing/bulk_planner.h"
-#include "routing/naive_bulk_planner.h"
+#include "routing/comparison/naive_bulk_planner.h"
 
 namespace vantage {
 namespace {

@@ -69,7 +69,7 @@ struct FieldList<ReportedLink> {
 template <>
 struct FieldList<LinkReport> {
   static void Visit(auto& codec, auto& report) {
-    codec(report.is_complete, report.is_crowded, report.load.uplink, report.load.downlink,
+    codec(report.is_complete, report.is_at_neighbor_limit, report.load.uplink, report.load.downlink,
           report.links);
   }
 };

@@ -107,7 +107,7 @@ struct LinkReport {
   // True if `links` replaces the sender's earlier reports, false if it adds to them.
   bool is_complete = false;
   // The sender is a home with so many neighbours that the receiver should not stay one.
-  bool is_crowded = false;
+  bool is_at_neighbor_limit = false;
   NodeLoad load;
   std::vector<ReportedLink> links;
 

@@ -24,15 +24,15 @@ class NaiveBulkPlanner final : public BulkPolicy {
 
   void Update(const Route& interactive_route) override;
   const std::vector<Route>& GetRoutes() const override { return routes_; }
-  bool NeedsCircuit(const Route& route) const override { return route == nominee_; }
+  bool NeedsCircuit(const Route& route) const override { return route == pending_route_; }
   bool NeedsProbes(const Route& /*route*/) const override { return false; }
 
  private:
   void RunPeriod();
   void ScheduleNextPeriod();
   // Returns null if no candidate is better than the current route.
-  const RouteCandidate* Choose(const std::vector<RouteCandidate>& candidates);
-  bool IsAdmitted(const TrackedCircuit& nominee) const;
+  const RouteCandidate* SelectCandidate(const std::vector<RouteCandidate>& candidates);
+  bool IsAdmitted(const TrackedCircuit& candidate) const;
   Bandwidth GetCurrentRate() const;
 
   const RoutingContext& context_;
@@ -42,8 +42,8 @@ class NaiveBulkPlanner final : public BulkPolicy {
   BulkDirection direction_;
   Route current_route_;
   std::vector<Route> routes_;
-  std::optional<Route> nominee_;
-  Instant nomination_time_;
+  std::optional<Route> pending_route_;
+  Instant selection_time_;
   Instant hold_down_end_ = kDistantPast;
   Timer timer_;
 };

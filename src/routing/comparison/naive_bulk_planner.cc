@@ -1,4 +1,4 @@
-#include "routing/naive_bulk_planner.h"
+#include "routing/comparison/naive_bulk_planner.h"
 
 #include <algorithm>
 #include <cmath>
@@ -21,16 +21,16 @@ void NaiveBulkPlanner::Update(const Route& interactive_route) {
   if (!timer_.IsArmed()) {
     ScheduleNextPeriod();
   }
-  const TrackedCircuit* nominee = nominee_ ? circuits_.Find(*nominee_) : nullptr;
-  if (nominee == nullptr || !nominee->IsWorking() ||
-      nominee->last_probe_reply_time < nomination_time_) {
+  const TrackedCircuit* candidate = pending_route_ ? circuits_.Find(*pending_route_) : nullptr;
+  if (candidate == nullptr || !candidate->IsWorking() ||
+      candidate->last_probe_reply_time < selection_time_) {
     return;
   }
-  if (IsAdmitted(*nominee)) {
-    routes_ = {nominee->route};
+  if (IsAdmitted(*candidate)) {
+    routes_ = {candidate->route};
     hold_down_end_ = context_.GetNow() + context_.control.DrawInterval(kMeanHoldDown);
   }
-  nominee_.reset();
+  pending_route_.reset();
 }
 
 void NaiveBulkPlanner::ScheduleNextPeriod() {
@@ -39,7 +39,7 @@ void NaiveBulkPlanner::ScheduleNextPeriod() {
 
 void NaiveBulkPlanner::RunPeriod() {
   ScheduleNextPeriod();
-  nominee_.reset();
+  pending_route_.reset();
   if (GetCurrentRate() <= Bandwidth()) {
     return;
   }
@@ -47,10 +47,10 @@ void NaiveBulkPlanner::RunPeriod() {
   std::erase_if(candidates, [](const RouteCandidate& candidate) {
     return candidate.route.size() != 1 || candidate.has_home_relay || candidate.is_suspect;
   });
-  const RouteCandidate* choice = Choose(candidates);
+  const RouteCandidate* choice = SelectCandidate(candidates);
   if (choice != nullptr && circuits_.Open(*choice) != nullptr) {
-    nominee_ = choice->route;
-    nomination_time_ = context_.GetNow();
+    pending_route_ = choice->route;
+    selection_time_ = context_.GetNow();
   }
   // The answers serve the next period.
   for (const RouteCandidate& candidate : candidates) {
@@ -61,7 +61,8 @@ void NaiveBulkPlanner::RunPeriod() {
   }
 }
 
-const RouteCandidate* NaiveBulkPlanner::Choose(const std::vector<RouteCandidate>& candidates) {
+const RouteCandidate* NaiveBulkPlanner::SelectCandidate(
+    const std::vector<RouteCandidate>& candidates) {
   const RouteCandidate* best = nullptr;
   double best_key = 0;
   for (const RouteCandidate& candidate : candidates) {
@@ -85,15 +86,15 @@ const RouteCandidate* NaiveBulkPlanner::Choose(const std::vector<RouteCandidate>
   return remedies_.hysteresis && is_held ? nullptr : best;
 }
 
-bool NaiveBulkPlanner::IsAdmitted(const TrackedCircuit& nominee) const {
-  const LinkMap::Report* report = context_.links.FindReport(nominee.route.front());
+bool NaiveBulkPlanner::IsAdmitted(const TrackedCircuit& candidate) const {
+  const LinkMap::Report* report = context_.links.FindReport(candidate.route.front());
   const bool has_room =
-      report != nullptr && report->load_time > nomination_time_ &&
+      report != nullptr && report->load_time > selection_time_ &&
       (report->load.uplink.capacity <= Bandwidth() ||
        report->load.uplink.rate + GetCurrentRate() <= report->load.uplink.capacity);
   return (!remedies_.admission || has_room) &&
          (!remedies_.own_probes ||
-          GetAvailableRate(nominee.GetHops(direction_)) > GetCurrentRate());
+          GetAvailableRate(candidate.GetHops(direction_)) > GetCurrentRate());
 }
 
 Bandwidth NaiveBulkPlanner::GetCurrentRate() const {
