@@ -22,6 +22,8 @@ class DatagramSink {
   // Sends the first `size` bytes of the buffer with fragmentation prohibited, in call order. The
   // sink may batch datagrams until the current call into the core returns, and may drop them.
   virtual void SendDatagram(const AddressPair& address, size_t size) = 0;
+  // Keeps the next datagram out of the GSO batch of the previous one.
+  virtual void EndGsoBatch() {}
   // Lets the sink send its batch and advance the Runtime's time. Datagrams carry that time, so
   // whatever delays them after it was read looks like a queue in the network.
   virtual void FinishBurst() {}

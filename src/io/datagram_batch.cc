@@ -38,7 +38,8 @@ void DatagramBatch::Append(const AddressPair& address, size_t size) {
   if (family_ == AF_INET && !address.remote.IsIpv4()) {
     return;
   }
-  Message* last = messages_.empty() ? nullptr : &messages_.back();
+  Message* last = !is_message_open_ || messages_.empty() ? nullptr : &messages_.back();
+  is_message_open_ = true;
   if (segmentation_backoff_ == 0 && last != nullptr && last->address == address &&
       size <= last->segment_size && last->size % last->segment_size == 0) {
     last->size += size;

@@ -22,6 +22,8 @@ class DatagramBatch {
   MutableByteView GetBuffer() { return {&buffer_[size_], kMaxDatagramSize}; }
   // Adds the first `size` bytes of the buffer. The batch must not be full.
   void Append(const AddressPair& address, size_t size);
+  // The next datagram starts a new message.
+  void EndMessage() { is_message_open_ = false; }
   // Returns the number of datagrams that were dropped.
   size_t Flush();
 
@@ -52,6 +54,7 @@ class DatagramBatch {
   int family_;
   // Flushes left until GSO is tried again after the kernel refused it.
   uint32_t segmentation_backoff_ = 0;
+  bool is_message_open_ = false;
   size_t drop_count_ = 0;
   size_t size_ = 0;
   size_t datagram_count_ = 0;

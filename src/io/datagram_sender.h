@@ -24,6 +24,7 @@ class DatagramSender {
   // As in DatagramSink.
   MutableByteView GetBuffer() { return current_->datagrams.GetBuffer(); }
   void SendDatagram(const AddressPair& address, size_t size);
+  void EndGsoBatch() { current_->datagrams.EndMessage(); }
   Duration GetSendDelay(Instant send_time) const { return send_delays_.GetDelay(send_time); }
 
   // Sends the batched datagrams, or passes them to the thread.

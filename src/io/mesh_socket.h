@@ -47,6 +47,7 @@ class MeshSocket final : public DatagramSink {
   Duration GetSendDelay(Instant send_time) const override {
     return sender_.GetSendDelay(send_time);
   }
+  void EndGsoBatch() override { sender_.EndGsoBatch(); }
   void FinishBurst() override;
   // Sends the batched datagrams. Call it at the end of each turn.
   void Flush() { sender_.Flush(); }

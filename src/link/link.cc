@@ -166,6 +166,11 @@ size_t Link::FinishPacket(Lane lane, const OutgoingPayload& payload, size_t max_
       payload.urgency == ReportUrgency::kPrompt) {
     hop_repair_.AddPacket(sequence, payload.writer.GetWritten());
   }
+  // Repair packets and copies help only if the packets of a flight are lost independently.
+  const bool avoids_gso = lane != Lane::kBulk && path_.HasBatchLoss();
+  if (std::exchange(has_avoided_gso_, avoids_gso) || avoids_gso) {
+    context_.sink.EndGsoBatch();
+  }
   const size_t ip_size = context_.SendDatagram(address_, lane, writer.GetSize(), id_);
   path_.HandlePacketSent(lane, writer.GetSize(), ip_size);
   unvalidated_allowance_ -= static_cast<int64_t>(ip_size);

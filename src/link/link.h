@@ -130,6 +130,7 @@ class Link {
 
   bool is_up_ = false;
   bool has_been_up_ = false;
+  bool has_avoided_gso_ = false;  // For the last packet.
   bool is_unknown_at_peer_ = false;
   Instant last_receive_time_;
   // When the highest sequence number so far arrived.

@@ -142,7 +142,12 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
   was_previous_delivered_ = delay.has_value();
   if (!is_too_large) {
     const Duration gap = packet.send_time - std::exchange(previous_send_time_, packet.send_time);
-    if (!is_overflowing) {
+    if (batch_loss_.AddPacket(packet.send_time, packet.datagram_size, feedback.is_lost)) {
+      outbound_loss_ = {};
+    }
+    // Bulk keeps its batches, each of which is one sample of the loss that single packets see.
+    const bool continues_batch = HasBatchLoss() && gap == 0s && !packet.mark.is_interactive;
+    if (!is_overflowing && !continues_batch) {
       outbound_loss_.AddPacket(
           feedback.is_lost,
           link.peak_rate.value_or(Bandwidth::Unlimited()).GetBytesIn(gap) <= packet.ip_size);

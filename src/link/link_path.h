@@ -8,6 +8,7 @@
 #include "congestion/link_pacer.h"
 #include "congestion/loss_estimator.h"
 #include "congestion/rtt_estimator.h"
+#include "link/batch_loss_detector.h"
 #include "link/link_context.h"
 #include "link/mtu_discovery.h"
 #include "link/neighbors.h"
@@ -52,6 +53,7 @@ class LinkPath {
 
   // The loss that repair packets should be sized for.
   LossStatistics GetOutboundLoss() const;
+  bool HasBatchLoss() const { return batch_loss_.HasDetected(); }
   // A queue that other programs do not explain is long enough to overflow.
   bool HasLongQueue() const;
   // `bulk_weight` is the weight of the bulk that the link carries.
@@ -85,6 +87,7 @@ class LinkPath {
   LinkPacer pacer_;
   MtuDiscovery mtu_;
   LossEstimator outbound_loss_;
+  BatchLossDetector batch_loss_;
   BufferDepthEstimator buffer_depth_;
   RateMeter send_rate_{1s};
   uint64_t sent_bytes_ = 0;

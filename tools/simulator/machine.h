@@ -47,6 +47,7 @@ class Simulator::Machine final : public DatagramSink,
 
   MutableByteView GetBuffer() override { return simulator_.send_buffer_; }
   void SendDatagram(const AddressPair& address, size_t size) override;
+  void EndGsoBatch() override { batches_.FinishBatch(); }
   void FinishBurst() override { batches_.FinishBatch(); }
   Result<> WriteValue(std::string_view name, ByteView value) override;
   void Submit(std::function<void()> work, std::function<void()> completion) override;
