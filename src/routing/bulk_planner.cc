@@ -75,6 +75,7 @@ void BulkPlanner::Update(const Route& interactive_route) {
              .stream_count = routes_.GetStreamCount()};
   preferred_route_ = PrefersDirectPath(interactive_route) ? Route() : interactive_route;
 
+  RemoveLossyRoute();
   ShedOverloadedRoute();
   AdmitPendingRoutes();
   if (trial_) {
@@ -111,6 +112,16 @@ void BulkPlanner::HandleIdle() {
   }
   if (context_.GetNow() > last_active_time_ + kIdleTimeout) {
     routes_.Assign({});
+  }
+}
+
+void BulkPlanner::RemoveLossyRoute() {
+  for (const Route& route : routes_.ListUsed()) {
+    if (circuits_.HasLossyRelay(route)) {
+      candidates_.Reject(route);
+      routes_.Remove(route);
+      trial_.reset();
+    }
   }
 }
 

@@ -33,6 +33,7 @@ class BulkPlanner final : public BulkPolicy {
   bool IsPull() const { return direction_ == BulkDirection::kPull; }
   bool PrefersDirectPath(const Route& interactive_route) const;
   void HandleIdle();
+  void RemoveLossyRoute();
   void ShedOverloadedRoute();
 
   bool IsDecisionDue() const;

@@ -19,6 +19,11 @@ constexpr Duration kNormalRelayWait = 100ms;
 constexpr double kNormalHopLoss = 0.07;
 constexpr double kExcessLossWeight = 400;
 constexpr int kMaxOverloadFactor = 4;
+// At 30% loss a request needs about this many retransmissions until the repair count has adapted.
+constexpr int kLossyRelayFactor = 2;
+// Long enough to change the route and detect loss on the new one.
+constexpr Duration kCommonLossInterval = 6s;
+constexpr Duration kAccessLossMemory = 20s;
 constexpr Duration kSettlingTime = 2s;
 // Far above what congestion control leaves on a direct path that is merely full.
 constexpr Duration kMinAccessQueueDelay = 50ms;
@@ -149,7 +154,32 @@ void CircuitTable::Update(TrackedCircuit& circuit, const CircuitMetrics& metrics
              (circuit.has_home_relay || !WasDownlinkOverloaded())) {
     ranker_.RecordOverload(circuit.route, ComputeOverloadCost(circuit));
   }
+  DetectLossyRelay(circuit);
   circuit.cost = ranker_.ComputeCost(metrics.route, metrics.base_rtt, loss.one_way);
+}
+
+// Loss on two disjoint routes is on an endpoint's access link, which no change of route avoids.
+void CircuitTable::DetectLossyRelay(TrackedCircuit& circuit) {
+  const Instant now = context_.GetNow();
+  const bool has_new_loss = circuit.inbound_loss.Update(now, circuit.inbound_packets);
+  if (!circuit.outbound_loss.Update(now, circuit.outbound_packets) && !has_new_loss) {
+    return;
+  }
+  const bool is_common = now < lossy_route_time_ + kCommonLossInterval &&
+                         circuit.route != lossy_route_ && !ShareRelay(circuit.route, lossy_route_);
+  if (is_common || now < access_loss_expiry_ || WasDownlinkOverloaded()) {
+    access_loss_expiry_ = now + kAccessLossMemory;
+    ranker_.ForgetOverload(std::exchange(lossy_route_, {}));
+    return;
+  }
+  lossy_route_ = circuit.route;
+  lossy_route_time_ = now;
+  ranker_.RecordOverload(circuit.route, kLossyRelayFactor * circuit.base_rtt);
+}
+
+bool CircuitTable::HasLossyRelay(const Route& route) const {
+  return context_.GetNow() < lossy_route_time_ + kCommonLossInterval &&
+         ShareRelay(route, lossy_route_);
 }
 
 const TrackedCircuit* CircuitTable::Find(const Route& route) const {

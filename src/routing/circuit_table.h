@@ -7,6 +7,7 @@
 
 #include "congestion/rate_meter.h"
 #include "routing/route_ranker.h"
+#include "routing/sustained_loss_detector.h"
 #include "transport/route_policy.h"
 
 namespace vantage {
@@ -29,6 +30,8 @@ struct TrackedCircuit : CircuitMetrics {
   // The highest loss of a hop, as of the last probe, and whether that probe showed it falling.
   double worst_hop_loss = 1;
   bool is_loss_falling = true;
+  SustainedLossDetector inbound_loss;
+  SustainedLossDetector outbound_loss;
   // Valid if IsWorking().
   Duration cost{};
   // Of bulk, averaged over about two seconds.
@@ -73,6 +76,8 @@ class CircuitTable {
   // True if `route` has failed, shares a relay with a circuit that has, or starts with a relay that
   // has stopped answering.
   bool SharesFailedRelay(const Route& route) const;
+  // True if a circuit through a relay of `route` has just had sustained heavy loss.
+  bool HasLossyRelay(const Route& route) const;
 
   // Returns the circuit on the candidate's route, which it adds if necessary, or null if the
   // session or the ActionBudget refuses. If `promises_large_gain`, a shared office's smaller
@@ -85,6 +90,7 @@ class CircuitTable {
 
  private:
   void Update(TrackedCircuit& circuit, const CircuitMetrics& metrics, Duration elapsed);
+  void DetectLossyRelay(TrackedCircuit& circuit);
   // True if this session's interactive traffic has recently filled much of the node's downlink.
   bool WasDownlinkOverloaded();
   // The direct path has a long queue, which is probably on an endpoint's access link, as after a
@@ -98,6 +104,10 @@ class CircuitTable {
   Instant refresh_time_ = kDistantPast;
   RateMeter interactive_rate_{200ms};
   Instant downlink_overload_time_ = kDistantPast;
+  // The last route that was lossy, and when.
+  Route lossy_route_;
+  Instant lossy_route_time_ = kDistantPast;
+  Instant access_loss_expiry_ = kDistantPast;
   bool is_established_ = false;
   size_t opened_count_ = 0;
   size_t stream_count_ = 0;

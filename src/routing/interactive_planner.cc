@@ -184,7 +184,7 @@ void InteractivePlanner::AdoptBetterRoute(const TrackedCircuit& current) {
     switch_time_ = context_.GetNow() +
                    (is_immediate ? Duration::zero() : context_.control.DrawInterval(switch_delay_));
   }
-  if (context_.GetNow() >= *switch_time_) {
+  if (context_.GetNow() >= *switch_time_ || circuits_.HasLossyRelay(route_)) {
     hold_down_end_ = context_.GetNow() + context_.control.DrawInterval(kMeanHoldDown);
     SetRoute(best->route);
     if (!route_.empty()) {

@@ -64,6 +64,7 @@ bool Circuit::HandlePacket(const CircuitHeader& header, MutableByteView body,
   const uint64_t number =
       ExpandTruncatedNumber(header.packet_number, kPacketNumberBits, received.GetNextExpected());
   if (!received.IsFresh(number)) {
+    received_packet_count_ += lane != Lane::kUrgent ? 1 : 0;
     return true;  // A repetition, or a packet that was recovered before it arrived.
   }
   const std::optional<ByteView> plaintext = protection_.Open(header, number, body);
@@ -71,6 +72,7 @@ bool Circuit::HandlePacket(const CircuitHeader& header, MutableByteView body,
     return false;
   }
   last_receive_time_ = runtime_.GetNow();
+  ++received_packet_count_;
   awaits_opener_ = false;
   // The other direction may have recovered with this one, so the backoff does not apply.
   if (health_.IsFailing() && last_receive_time_ - last_probe_time_ > GetRtt()) {
@@ -268,6 +270,7 @@ size_t Circuit::DetectLosses(Lane lane) {
   const SentPackets::LossResult result =
       sent_[GetIndex(lane)].DetectLosses(runtime_.GetNow(), GetTiming(lane), owner_.GetStreams());
   context_.counters.packets_lost += result.lost_count;
+  lost_packet_count_ += result.has_timed_out ? 0 : static_cast<int64_t>(result.lost_count);
   if (result.has_timed_out && !IsPaced(lane)) {
     copy_until_ = runtime_.GetNow() + GetRtt();
   }
@@ -362,6 +365,13 @@ Duration Circuit::GetRelayWait() const {
 }
 
 CircuitMetrics Circuit::GetMetrics() const {
+  PacketCounts inbound;
+  PacketCounts outbound{.lost_count = lost_packet_count_};
+  for (const Lane lane : kLanes) {
+    inbound.sent_count += static_cast<int64_t>(received_[GetIndex(lane)].GetNextExpected());
+    outbound.sent_count += static_cast<int64_t>(sent_[GetIndex(lane)].GetNextNumber());
+  }
+  inbound.lost_count = inbound.sent_count - received_packet_count_;
   return {.number = identity_.number,
           .route = identity_.route,
           .state = GetState(),
@@ -376,7 +386,9 @@ CircuitMetrics Circuit::GetMetrics() const {
           .bulk_bytes_received = bulk_bytes_received_,
           .interactive_bytes = GetDeliveredBytes(Lane::kInteractive) + interactive_bytes_received_,
           .sent_bulk_weight = owner_.GetBulkWeight(*this),
-          .received_bulk_weight = DecodeWeight(received_weight_code_)};
+          .received_bulk_weight = DecodeWeight(received_weight_code_),
+          .inbound_packets = inbound,
+          .outbound_packets = outbound};
 }
 
 }  // namespace vantage

@@ -221,6 +221,7 @@ class Circuit {
   std::array<ReceivedPackets, kLaneCount> received_;
   RepairDecoder repair_decoder_;
   Instant last_receive_time_ = kDistantPast;
+  int64_t received_packet_count_ = 0;
   uint64_t bulk_bytes_received_ = 0;
   uint64_t interactive_bytes_received_ = 0;
   uint8_t received_weight_code_ = 0;
@@ -242,6 +243,7 @@ class Circuit {
   Instant last_controller_limited_time_ = kDistantPast;
   // Declared lost by the timer, for the controller's next sample.
   size_t unreported_lost_bytes_ = 0;
+  int64_t lost_packet_count_ = 0;
   WeightEncoder weight_encoder_;
   BulkAckPolicy bulk_ack_policy_;
 

@@ -24,6 +24,12 @@ enum class CircuitState : uint8_t {
   kRefused,
 };
 
+// Totals of one direction of a circuit. A late packet lowers `lost_count` again.
+struct PacketCounts {
+  int64_t sent_count = 0;
+  int64_t lost_count = 0;
+};
+
 struct CircuitMetrics {
   CircuitNumber number = 0;
   Route route;
@@ -45,6 +51,9 @@ struct CircuitMetrics {
   // The circuit's part of the backlogged bulk streams, at this end and at the peer.
   double sent_bulk_weight = 0;
   double received_bulk_weight = 0;
+  // Inbound losses are counted before erasure decoding, and outbound ones after it.
+  PacketCounts inbound_packets;
+  PacketCounts outbound_packets;
 };
 
 struct SessionMetrics {
