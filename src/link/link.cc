@@ -127,6 +127,11 @@ size_t Link::SendPacket(PacketSource& source) {
     suppression_end_ = context_.runtime.GetNow() + context_.runtime.GetRandom().DrawInterval(
                                                        context_.get_limits().silent_send_interval);
   }
+  // Repair packets and copies help only if the packets of a flight are lost independently.
+  const bool avoids_gso = source.GetLane() != Lane::kBulk && path_.HasBatchLoss();
+  if (std::exchange(has_avoided_gso_, avoids_gso) || avoids_gso) {
+    context_.sink.EndGsoBatch();
+  }
   return FinishPacket(GetAccountingLane(source.GetLane()), payload, max_datagram_size);
 }
 
@@ -165,11 +170,6 @@ size_t Link::FinishPacket(Lane lane, const OutgoingPayload& payload, size_t max_
   if (context_.tuning.hop_repair && payload.kind == PayloadKind::kCircuit &&
       payload.urgency == ReportUrgency::kPrompt) {
     hop_repair_.AddPacket(sequence, payload.writer.GetWritten());
-  }
-  // Repair packets and copies help only if the packets of a flight are lost independently.
-  const bool avoids_gso = lane != Lane::kBulk && path_.HasBatchLoss();
-  if (std::exchange(has_avoided_gso_, avoids_gso) || avoids_gso) {
-    context_.sink.EndGsoBatch();
   }
   const size_t ip_size = context_.SendDatagram(address_, lane, writer.GetSize(), id_);
   path_.HandlePacketSent(lane, writer.GetSize(), ip_size);
