@@ -101,28 +101,38 @@ bool LinkTable::HandleLinkPacket(Instant receive_time, const AddressPair& addres
     return false;
   }
   neighbor->HandlePacketReceived(*link);
-  switch (payload->kind) {
-    case PayloadKind::kNone:
-    case PayloadKind::kPadding:
-      return true;
+  return HandlePayload(*neighbor, *payload);
+}
+
+bool LinkTable::HandlePayload(Neighbor& neighbor, IncomingPayload payload) {
+  if (payload.kind == PayloadKind::kExtended) {
+    const std::optional<ExtendedPayload> extended = ParseExtendedPayload(payload.bytes);
+    if (!extended) {
+      return false;
+    }
+    payload.kind = extended->kind;
+    payload.bytes = payload.bytes.last(extended->payload.size());
+  }
+  switch (payload.kind) {
     case PayloadKind::kAddressChange:
-      AnnounceAddress(neighbor->GetId());
+      AnnounceAddress(neighbor.GetId());
       return true;
     case PayloadKind::kMessage:
-      observer_->HandleMessage(neighbor->GetId(), payload->bytes);
+      observer_->HandleMessage(neighbor.GetId(), payload.bytes);
       return true;
     case PayloadKind::kCircuitNotice: {
-      const std::optional<CircuitNotice> notice = ParseCircuitNotice(payload->bytes);
+      const std::optional<CircuitNotice> notice = ParseCircuitNotice(payload.bytes);
       if (notice) {
-        circuit_handler_->HandleCircuitNotice(*neighbor, *notice);
+        circuit_handler_->HandleCircuitNotice(neighbor, *notice);
       }
       return notice.has_value();
     }
     case PayloadKind::kCircuit:
     case PayloadKind::kCircuitBulk:
-      return circuit_handler_->HandleCircuitPacket(*neighbor, *payload);
+      return circuit_handler_->HandleCircuitPacket(neighbor, payload);
+    default:  // No payload, padding, or a kind of a later release.
+      return true;
   }
-  return false;
 }
 
 // The other peers cannot reach this node until they have had a packet from its new address.
@@ -244,7 +254,7 @@ bool LinkTable::HandleRecordReply(const SocketAddress& address, ByteView body) {
 bool LinkTable::HandleUnknownLink(const SocketAddress& address, ByteView body) {
   ByteReader reader(body);
   const auto entry = links_.find(reader.ReadU32());
-  if (!reader.IsComplete() || entry == links_.end() ||
+  if (!reader.IsValid() || entry == links_.end() ||
       entry->second.link->GetAddress().remote != address) {
     return false;
   }

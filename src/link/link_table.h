@@ -64,6 +64,7 @@ class LinkTable final : public Neighbors {
 
   // Each returns false if the datagram is invalid.
   bool HandleLinkPacket(Instant receive_time, const AddressPair& address, MutableByteView datagram);
+  bool HandlePayload(Neighbor& neighbor, IncomingPayload payload);
   bool HandleSetupDatagram(const AddressPair& address, ByteView datagram);
   bool HandleHello(const AddressPair& address, ByteView body);
   bool AcceptLink(const AddressPair& address, LinkId id, size_t hello_size,

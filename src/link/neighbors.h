@@ -86,7 +86,7 @@ class NeighborObserver {
 // after about a minute without a packet.
 class Neighbors {
  public:
-  static constexpr size_t kMaxMessageSize = 1100;
+  static constexpr size_t kMaxMessageSize = 1052;
 
   virtual ~Neighbors() = default;
 

@@ -145,6 +145,7 @@ class StreamMultiplexer {
 
   // Receiving (stream_multiplexer_input.cc).
   Result<> HandleFrame(const StreamAbortFrame& frame);
+  static Result<> HandleFrame(const Extension& /*unknown_extension*/) { return {}; }
   template <typename Frame>
   Result<> HandleFrame(const Frame& frame);
   // Returns null if the stream is closed or was just refused.

@@ -228,9 +228,12 @@ void Circuit::HandleAck(const AckFrame& ack, Instant receive_time) {
 void Circuit::HandleNotice(CircuitNotice::Reason reason) {
   if (reason == CircuitNotice::Reason::kTooLarge) {
     telemetry_.ResetMaxDatagramSize();
-  } else if (reason != CircuitNotice::Reason::kUnknown) {
+  } else if (reason == CircuitNotice::Reason::kRefused ||
+             reason == CircuitNotice::Reason::kDraining) {
     is_refused_ = true;
     NotifyHealthChange();
+  } else if (reason != CircuitNotice::Reason::kUnknown) {
+    return;  // A reason of a later release.
   } else if (!is_opener_) {
     awaits_opener_ = true;
   } else if (!needs_setup_) {

@@ -19,6 +19,7 @@ enum FrameType : uint8_t {
   kOpenLimit = 8,
   kDemand = 9,
   kPing = 10,
+  kExtension = 0x0f,
   kFirstStreamFrame = 0x10,
 };
 
@@ -106,10 +107,8 @@ RepairFrame ReadRepairFrame(uint64_t packet_number, ByteReader& reader) {
 
 OpenLimitFrame ReadOpenLimitFrame(ByteReader& reader) {
   const double open_fraction = reader.ReadU8() * kOpenFractionUnit;
-  const auto bottleneck = static_cast<Bottleneck>(reader.ReadU8());
-  if (bottleneck > Bottleneck::kCpu) {
-    reader.Invalidate();
-  }
+  // A bottleneck of a later release counts as kCpu: shared by all sessions, with no capacity.
+  const Bottleneck bottleneck = std::min(Bottleneck{reader.ReadU8()}, Bottleneck::kCpu);
   return {open_fraction, bottleneck, DecodeRate(reader.ReadU16())};
 }
 
@@ -174,6 +173,11 @@ void WriteDemandFrame(const DemandFrame& demand, ByteWriter& writer) {
   writer.WriteVarint(demand.refusal_count);
 }
 
+void WriteExtensionFrame(const Extension& extension, ByteWriter& writer) {
+  writer.WriteU8(kExtension);
+  WriteExtension(extension, writer);
+}
+
 void WriteRepairFrame(const RepairFrame& repair, ByteWriter& writer) {
   writer.WriteU8(kRepair);
   writer.WriteU8(static_cast<uint8_t>(repair.source_count));
@@ -210,6 +214,8 @@ bool ParsePacketFrames(ByteView plaintext, uint64_t packet_number, PacketFrames&
       frames.open_limit = ReadOpenLimitFrame(reader);
     } else if (type == kDemand) {
       frames.demand = {.open_count = reader.ReadVarint(), .refusal_count = reader.ReadVarint()};
+    } else if (type == kExtension) {
+      ReadExtension(reader);  // No type is defined yet.
     } else {
       return false;
     }

@@ -7,6 +7,7 @@
 
 #include "base/range_set.h"
 #include "wire/byte_io.h"
+#include "wire/extension.h"
 #include "wire/lane.h"
 #include "wire/route.h"
 
@@ -125,6 +126,8 @@ void WriteProbeFrame(const ProbeFrame& probe, ByteWriter& writer);
 void WriteCloseFrame(ByteWriter& writer);
 void WriteOpenLimitFrame(const OpenLimitFrame& limit, ByteWriter& writer);
 void WriteDemandFrame(const DemandFrame& demand, ByteWriter& writer);
+// Elicits no acknowledgment and is not retransmitted.
+void WriteExtensionFrame(const Extension& extension, ByteWriter& writer);
 // Both extend to the end of the packet. The block of `repair` directly precedes its repair packets,
 // which are numbered consecutively, so `first_packet_number` is implied.
 void WriteRepairFrame(const RepairFrame& repair, ByteWriter& writer);

@@ -101,7 +101,7 @@ TEST(CircuitFramesTest, AdmissionFramesRoundTrip) {
 
   constexpr size_t kBottleneckIndex = 2;
   plaintext[kBottleneckIndex] = 4;
-  EXPECT_FALSE(Parse(plaintext));
+  EXPECT_EQ(Parse(plaintext).value().open_limit.value().bottleneck, Bottleneck::kCpu);
 }
 
 TEST(CircuitFramesTest, AckKeepsItsHighestRangesWithinTheSizeLimit) {
@@ -153,13 +153,24 @@ TEST(CircuitFramesTest, PaddingEndsThePacket) {
   EXPECT_TRUE(frames.stream_frames.empty());
 }
 
+TEST(CircuitFramesTest, UnknownExtensionIsSkippedAndElicitsNoAck) {
+  Bytes plaintext = EncodeWith(WriteExtensionFrame, Extension{1000, AsBytes("\4\7")});
+  EXPECT_FALSE(Parse(plaintext).value().IsAckEliciting());
+
+  ByteWriter writer(plaintext);
+  WritePingFrame(writer);
+  EXPECT_TRUE(Parse(plaintext).value().has_ping);
+  EXPECT_FALSE(Parse(plaintext).value().has_close);
+}
+
 TEST(CircuitFramesTest, MalformedFramesAreInvalid) {
   ASSERT_TRUE(Parse(Bytes({1, 5, 0, 5, 0})));
   EXPECT_FALSE(Parse(Bytes({1, 5, 0, 6, 0}))) << "range below zero";
   EXPECT_FALSE(Parse(Bytes({1, 5, 0, 0, 0}))) << "empty range";
   EXPECT_FALSE(Parse(Bytes({1, 5, 0, 1, 5, 1, 0}))) << "gap below zero";
   EXPECT_FALSE(Parse(Bytes({6, 0, 0, 1}))) << "block without a source";
-  EXPECT_FALSE(Parse(Bytes({0x0f}))) << "unknown type";
+  EXPECT_FALSE(Parse(Bytes({0x0e}))) << "unassigned type";
+  EXPECT_FALSE(Parse(Bytes({0x0f, 9, 2, 0}))) << "truncated extension";
 
   Bytes many_acks;
   for (size_t index = 0; index <= kLaneCount; ++index) {

@@ -14,6 +14,7 @@ constexpr uint8_t kSetupFlag = 0x04;
 constexpr uint8_t kResponseFlag = 0x08;
 constexpr uint8_t kHopsFlag = 0x10;
 constexpr uint8_t kRejectionFlag = 0x20;
+constexpr uint8_t kExtensionsFlag = 0x40;
 constexpr Duration kRttUnit = 100us;
 constexpr Duration kMaxUnusableDuration = 24h * 365;
 
@@ -60,7 +61,8 @@ void WriteCircuitHeader(const CircuitHeader& header, ByteWriter& writer) {
   writer.WriteU32(header.circuit_id);
   writer.WriteU8(static_cast<uint8_t>(header.lane) | (header.setup ? kSetupFlag : 0) |
                  (header.handshake_response.empty() ? 0 : kResponseFlag) |
-                 (header.hops ? kHopsFlag : 0) | (header.is_rejection ? kRejectionFlag : 0));
+                 (header.hops ? kHopsFlag : 0) | (header.is_rejection ? kRejectionFlag : 0) |
+                 (header.extensions.empty() ? 0 : kExtensionsFlag));
   writer.WriteU24(header.packet_number);
   if (IsPaced(header.lane)) {
     writer.WriteU8(header.weight);
@@ -75,13 +77,16 @@ void WriteCircuitHeader(const CircuitHeader& header, ByteWriter& writer) {
   if (header.hops) {
     WriteRouteMetrics(*header.hops, writer);
   }
+  if (!header.extensions.empty()) {
+    writer.WriteBlob(header.extensions);
+  }
 }
 
 CircuitHeader ReadCircuitHeader(ByteReader& reader) {
   CircuitHeader header;
   header.circuit_id = reader.ReadU32();
   const uint8_t flags = reader.ReadU8();
-  if (flags >= 2 * kRejectionFlag) {
+  if (flags >= 2 * kExtensionsFlag) {
     reader.Invalidate();
     return header;
   }
@@ -100,6 +105,9 @@ CircuitHeader ReadCircuitHeader(ByteReader& reader) {
   }
   if ((flags & kHopsFlag) != 0) {
     header.hops = ReadRouteMetrics(reader);
+  }
+  if ((flags & kExtensionsFlag) != 0) {
+    header.extensions = reader.ReadBlob();
   }
   return header;
 }
@@ -146,10 +154,7 @@ void WriteCircuitNotice(const CircuitNotice& notice, ByteWriter& writer) {
 std::optional<CircuitNotice> ParseCircuitNotice(ByteView payload) {
   ByteReader reader(payload);
   const CircuitNotice notice{reader.ReadU32(), CircuitNotice::Reason{reader.ReadU8()}};
-  if (!reader.IsComplete() || notice.reason > CircuitNotice::Reason::kTooLarge) {
-    return std::nullopt;
-  }
-  return notice;
+  return reader.IsValid() ? std::optional(notice) : std::nullopt;
 }
 
 void WriteSessionRejection(const SessionRejection& rejection, ByteWriter& writer) {
@@ -163,8 +168,11 @@ void WriteSessionRejection(const SessionRejection& rejection, ByteWriter& writer
 SessionRejection ReadSessionRejection(ByteReader& reader) {
   SessionRejection rejection;
   rejection.code = ErrorCode{reader.ReadU8()};
+  if (rejection.code > kLastErrorCode) {
+    rejection.code = ErrorCode::kConnectionRefused;  // A refusal of a later release.
+  }
   const uint64_t milliseconds = reader.ReadVarint();
-  if (rejection.code < ErrorCode::kOverloaded || rejection.code > kLastErrorCode ||
+  if (rejection.code < ErrorCode::kOverloaded ||
       milliseconds > static_cast<uint64_t>(kMaxUnusableDuration / 1ms)) {
     reader.Invalidate();
     return {};

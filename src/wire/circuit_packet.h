@@ -60,8 +60,12 @@ struct CircuitHeader {
   ByteView handshake_response;
   // On a probe: one entry from each node that has sent the packet.
   std::optional<RouteMetrics> hops;
+  // Concatenated Extensions, which relays forward unchanged. None is defined yet.
+  ByteView extensions;
 
-  bool HasOptionalParts() const { return setup || hops || !handshake_response.empty(); }
+  bool HasOptionalParts() const {
+    return setup || hops || !handshake_response.empty() || !extensions.empty();
+  }
 };
 
 void WriteCircuitHeader(const CircuitHeader& header, ByteWriter& writer);
@@ -73,7 +77,8 @@ void SetQueueDelay(MutableByteView packet, uint8_t queue_delay);
 void WriteRouteMetrics(const RouteMetrics& hops, ByteWriter& writer);
 RouteMetrics ReadRouteMetrics(ByteReader& reader);
 
-// A node's message to its neighbour about a circuit. Relays pass it on to the endpoint.
+// A node's message to its neighbour about a circuit. Relays pass it on to the endpoint, which
+// ignores an unknown `reason`.
 struct CircuitNotice {
   enum class Reason : uint8_t {
     // The node has no state for the circuit. The opener repeats the setup.

@@ -19,7 +19,7 @@ auto GetFields(const CircuitSetup& setup) {
 auto GetFields(const CircuitHeader& header) {
   return std::tuple(header.circuit_id, header.lane, header.packet_number, header.weight,
                     header.queue_delay, header.is_rejection, CopyBytes(header.handshake_response),
-                    header.hops.has_value(), header.setup.has_value(),
+                    CopyBytes(header.extensions), header.hops.has_value(), header.setup.has_value(),
                     GetFields(header.setup.value_or(CircuitSetup())));
 }
 
@@ -55,7 +55,8 @@ TEST(CircuitPacketTest, HeaderRoundTripsAndRejectsTruncation) {
         .setup =
             values.DrawFlag() ? std::optional(DrawSetup(values, handshake_message)) : std::nullopt,
         .handshake_response = values.DrawFlag() ? ByteView(handshake_message) : ByteView(),
-        .hops = values.DrawFlag() ? std::optional(values.DrawHops()) : std::nullopt};
+        .hops = values.DrawFlag() ? std::optional(values.DrawHops()) : std::nullopt,
+        .extensions = values.DrawFlag() ? AsBytes("\11\1x") : ByteView()};
     if (IsPaced(header.lane)) {
       header.weight = values.DrawInteger<uint8_t>();
       header.queue_delay = values.DrawInteger<uint8_t>();
@@ -87,7 +88,6 @@ TEST(CircuitPacketTest, IllegalFlagsAndCountsAreInvalid) {
     encoded[count_offset] = count;
     return encoded;
   };
-  EXPECT_FALSE(IsValidHeader(make_header(0x40)));
   EXPECT_FALSE(IsValidHeader(make_header(0x80)));
   EXPECT_TRUE(IsValidHeader(make_header(0x04, 16, kMaxRelayCount)));
   EXPECT_FALSE(IsValidHeader(make_header(0x04, 16, kMaxRelayCount + 1)));
@@ -126,7 +126,7 @@ TEST(CircuitPacketTest, HopMetricsAreClampedToTheirRanges) {
   EXPECT_EQ(hops.at(1).max_datagram_size, kMaxDatagramSize);
 }
 
-TEST(CircuitPacketTest, NoticeNeedsItsExactSizeAndAKnownReason) {
+TEST(CircuitPacketTest, NoticeAllowsUnknownReasonAndTrailingBytes) {
   Bytes encoded =
       EncodeWith(WriteCircuitNotice, CircuitNotice{7, CircuitNotice::Reason::kTooLarge});
   const CircuitNotice parsed = ParseCircuitNotice(encoded).value();
@@ -134,9 +134,9 @@ TEST(CircuitPacketTest, NoticeNeedsItsExactSizeAndAKnownReason) {
   EXPECT_EQ(parsed.reason, CircuitNotice::Reason::kTooLarge);
 
   EXPECT_FALSE(ParseCircuitNotice(ByteView(encoded).first(CircuitNotice::kSize - 1)));
-  EXPECT_FALSE(ParseCircuitNotice(Bytes({0, 0, 0, 7, 0xff})));
+  EXPECT_TRUE(ParseCircuitNotice(Bytes({0, 0, 0, 7, 0xff})));
   encoded.push_back(0);
-  EXPECT_FALSE(ParseCircuitNotice(encoded));
+  EXPECT_TRUE(ParseCircuitNotice(encoded));
 }
 
 TEST(CircuitPacketTest, RejectionRoundTripsAndNeverOverstatesItsDuration) {
@@ -158,10 +158,10 @@ TEST(CircuitPacketTest, RejectionRoundTripsAndNeverOverstatesItsDuration) {
     EXPECT_GT(parsed.unusable_duration + 1ms, std::min<Duration>(rejection.unusable_duration, 24h));
     ExpectPrefixesInvalid(encoded, ReadSessionRejection);
 
-    encoded[0] = values.DrawFlag() ? 0 : 0xff;
+    encoded[0] = 0xff;
     ByteReader unknown_code_reader(encoded);
-    ReadSessionRejection(unknown_code_reader);
-    EXPECT_FALSE(unknown_code_reader.IsValid());
+    EXPECT_EQ(ReadSessionRejection(unknown_code_reader).code, ErrorCode::kConnectionRefused);
+    EXPECT_TRUE(unknown_code_reader.IsComplete());
   });
 }
 

@@ -5,7 +5,6 @@
 namespace vantage {
 namespace {
 
-constexpr uint8_t kVersion = 1;
 constexpr Bandwidth kRateStep = Bandwidth::FromBytesPerSecond(1000);
 
 }  // namespace
@@ -58,11 +57,26 @@ struct FieldList<AccessLoad> {
 };
 
 template <>
-struct FieldList<ReportedLink> {
-  static void Visit(auto& codec, auto& link) {
-    codec(link.peer, link.is_office);
-    codec.Quantize(link.rtt, Duration(100us), 2);
-    codec.Quantize(link.loss, 1.0F / 255, 1);
+struct PackedElement<ReportedLink> {
+  static constexpr uint16_t kOfficeFlag = 0x8000;
+  static constexpr uint16_t kRttMask = kOfficeFlag - 1;
+  static constexpr Duration kRttStep = 100us;
+  static constexpr float kLossStep = 1.0F / 255;
+
+  static void Write(const ReportedLink& link, ByteWriter& writer) {
+    writer.WriteU64(static_cast<uint64_t>(link.peer));
+    writer.WriteUnsigned(
+        (link.is_office ? kOfficeFlag : 0) | CountSteps(link.rtt, kRttStep, kRttMask), 2);
+    writer.WriteUnsigned(CountSteps(link.loss, kLossStep, 255), 1);
+  }
+
+  static ReportedLink Read(ByteReader& reader) {
+    const NodeId peer{reader.ReadU64()};
+    const uint16_t flag_and_rtt = reader.ReadU16();
+    return {.peer = peer,
+            .rtt = (flag_and_rtt & kRttMask) * kRttStep,
+            .loss = static_cast<float>(reader.ReadU8()) * kLossStep,
+            .is_office = (flag_and_rtt & kOfficeFlag) != 0};
   }
 };
 
@@ -89,12 +103,10 @@ struct FieldList<StallNotice> {
   static void Visit(auto& codec, auto& notice) { codec(notice.responder, notice.opener); }
 };
 
-Bytes EncodeControlMessage(const ControlMessage& message) {
-  return EncodeFields(kVersion, message);
-}
+Bytes EncodeControlMessage(const ControlMessage& message) { return EncodeFields(message); }
 
 std::optional<ControlMessage> DecodeControlMessage(ByteView encoded) {
-  return DecodeFields<ControlMessage>(kVersion, encoded);
+  return DecodeFields<ControlMessage>(encoded);
 }
 
 }  // namespace vantage

@@ -92,7 +92,7 @@ struct NodeLoad {
 
 struct ReportedLink {
   NodeId peer{};
-  // Encoded in steps of 0.1 ms, up to 6.5 s.
+  // Encoded in steps of 0.1 ms, up to 3.2 s.
   Duration rtt{};
   // The mean of both directions, encoded in steps of 1/255.
   float loss = 0;
@@ -143,7 +143,7 @@ using ControlMessage = std::variant<StatusMessage, RecordMessage, RevocationMess
                                     IntroductionRequest, Introduction, StallNotice>;
 
 Bytes EncodeControlMessage(const ControlMessage& message);
-// Returns std::nullopt for a malformed message or one of another version.
+// Returns std::nullopt for a malformed message or one of an unknown type.
 std::optional<ControlMessage> DecodeControlMessage(ByteView encoded);
 
 }  // namespace vantage

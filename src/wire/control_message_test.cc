@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "wire/byte_io.h"
 #include "wire/directory_message.h"
 
 namespace vantage {
@@ -37,7 +38,11 @@ std::vector<DirectoryMessage> ListDirectoryMessages() {
           MemberListResponse{{{"london", true, "0.1.0", WallTime(1s), 12}}}};
 }
 
-// Checks the round trip, and that each truncation, extension and other version is rejected.
+// Field 100 as a varint, field 101 as 64 bits, field 102 as a blob and field 103 as 32 bits.
+constexpr auto kUnknownFields = std::to_array<uint8_t>(
+    {0xa0, 6, 1, 0xa9, 6, 1, 2, 3, 4, 5, 6, 7, 8, 0xb2, 6, 2, 1, 2, 0xbd, 6, 1, 2, 3, 4});
+
+// Checks the round trip, that each truncation is rejected, and that unknown fields are skipped.
 void CheckCodec(const auto& message, const auto& encode, const auto& decode) {
   SCOPED_TRACE(message.index());
   Bytes encoded = encode(message);
@@ -45,32 +50,46 @@ void CheckCodec(const auto& message, const auto& encode, const auto& decode) {
   for (size_t size = 0; size < encoded.size(); ++size) {
     EXPECT_FALSE(decode(ByteView(encoded).first(size))) << "size=" << size;
   }
-  encoded.push_back(0);
-  EXPECT_FALSE(decode(encoded));
-  encoded.pop_back();
-  ++encoded[0];
-  EXPECT_FALSE(decode(encoded));
+
+  ByteReader reader(encoded);
+  Bytes extended;
+  ByteWriter writer(extended);
+  writer.WriteVarint(reader.ReadVarint());
+  Bytes fields = CopyBytes(kUnknownFields);
+  ByteWriter(fields).WriteBytes(reader.ReadBlob());
+  writer.WriteBlob(fields);
+  writer.WriteBytes(kUnknownFields);
+  EXPECT_TRUE(decode(extended) == message);
+  EXPECT_FALSE(decode(kUnknownFields)) << "unknown message type";
 }
 
-TEST(ControlMessageTest, OnlyTheExactEncodingDecodes) {
+TEST(ControlMessageTest, RoundTripsWithUnknownFields) {
   ASSERT_EQ(ListControlMessages().size(), std::variant_size_v<ControlMessage>);
   for (const ControlMessage& message : ListControlMessages()) {
     CheckCodec(message, EncodeControlMessage, DecodeControlMessage);
   }
 }
 
-TEST(DirectoryMessageTest, OnlyTheExactEncodingDecodes) {
+TEST(DirectoryMessageTest, RoundTripsWithUnknownFields) {
   ASSERT_EQ(ListDirectoryMessages().size(), std::variant_size_v<DirectoryMessage>);
   for (const DirectoryMessage& message : ListDirectoryMessages()) {
     CheckCodec(message, EncodeDirectoryMessage, DecodeDirectoryMessage);
   }
 }
 
+TEST(ControlMessageTest, HasTheDocumentedLayoutAndAbsentFieldsAreZero) {
+  EXPECT_EQ(EncodeControlMessage(UnknownMemberMessage{NodeId{7}, true}),
+            Bytes({0x2a, 11, 0x09, 7, 0, 0, 0, 0, 0, 0, 0, 0x10, 1}));
+  EXPECT_TRUE(DecodeControlMessage(Bytes({0x32, 0})) ==
+              ControlMessage(LinkQuery{.scope = LinkQuery::Scope::kLoadOnly}));
+  EXPECT_FALSE(DecodeControlMessage(Bytes({0x32, 2, 0x08, 3}))) << "unknown scope";
+}
+
 TEST(ControlMessageTest, ValuesBeyondTheirRangeAreClamped) {
   const auto decoded =
       DecodeControlMessage(EncodeControlMessage(LinkReport{.links = {{kMember, 1h, -1}}}));
   const ReportedLink& link = std::get<LinkReport>(decoded.value()).links.at(0);
-  EXPECT_EQ(link.rtt, 65535 * 100us);
+  EXPECT_EQ(link.rtt, 32767 * 100us);
   EXPECT_EQ(link.loss, 0);
 }
 

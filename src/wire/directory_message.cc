@@ -3,11 +3,6 @@
 #include "wire/field_codec.h"
 
 namespace vantage {
-namespace {
-
-constexpr uint8_t kVersion = 1;
-
-}  // namespace
 
 template <>
 struct FieldList<DirectoryItems> {
@@ -55,12 +50,10 @@ struct FieldList<MemberListResponse> {
   static void Visit(auto& codec, auto& response) { codec(response.members); }
 };
 
-Bytes EncodeDirectoryMessage(const DirectoryMessage& message) {
-  return EncodeFields(kVersion, message);
-}
+Bytes EncodeDirectoryMessage(const DirectoryMessage& message) { return EncodeFields(message); }
 
 std::optional<DirectoryMessage> DecodeDirectoryMessage(ByteView encoded) {
-  return DecodeFields<DirectoryMessage>(kVersion, encoded);
+  return DecodeFields<DirectoryMessage>(encoded);
 }
 
 }  // namespace vantage

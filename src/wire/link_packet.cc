@@ -12,6 +12,8 @@ constexpr uint8_t kLinkPacketFlag = 0x80;
 constexpr uint8_t kOverloadFlag = 0x40;
 constexpr uint8_t kReportFlag = 0x20;
 constexpr int kUrgencyShift = 3;
+// The two higher bits of the field are reserved flags: sent as zero and ignored on receipt.
+constexpr uint32_t kSequenceMask = (uint32_t{1} << kSequenceBits) - 1;
 constexpr int64_t kTimestampModulus = int64_t{1} << kTimestampBits;
 
 }  // namespace
@@ -46,6 +48,13 @@ std::optional<Hello> ParseHello(ByteView body) {
   return reader.IsValid() ? std::optional(hello) : std::nullopt;
 }
 
+std::optional<ExtendedPayload> ParseExtendedPayload(ByteView encoded) {
+  ByteReader reader(encoded);
+  const ExtendedPayload extended{PayloadKind{reader.ReadU8()}, reader.ReadBlob(),
+                                 reader.ReadRemaining()};
+  return reader.IsValid() ? std::optional(extended) : std::nullopt;
+}
+
 uint32_t ToTimestamp(Instant time) {
   return static_cast<uint32_t>((time.time_since_epoch() / kTimestampTick) &
                                (kTimestampModulus - 1));
@@ -62,15 +71,14 @@ void WriteLinkHeader(const LinkHeader& header, ByteWriter& writer) {
                  (static_cast<uint8_t>(header.urgency) << kUrgencyShift) |
                  static_cast<uint8_t>(header.payload_kind));
   writer.WriteU32(header.link_id);
-  writer.WriteU24(header.sequence);
+  writer.WriteU24(header.sequence & kSequenceMask);
   writer.WriteU24(header.timestamp);
   writer.WriteU8(header.demand);
 }
 
 LinkHeader ReadLinkHeader(ByteReader& reader) {
   const uint8_t flags = reader.ReadU8();
-  if ((flags & kLinkPacketFlag) == 0 ||
-      (flags & 7) > static_cast<uint8_t>(PayloadKind::kAddressChange)) {
+  if ((flags & kLinkPacketFlag) == 0) {
     reader.Invalidate();
     return {};
   }
@@ -79,7 +87,7 @@ LinkHeader ReadLinkHeader(ByteReader& reader) {
           .has_report = (flags & kReportFlag) != 0,
           .is_overloaded = (flags & kOverloadFlag) != 0,
           .link_id = reader.ReadU32(),
-          .sequence = reader.ReadU24(),
+          .sequence = reader.ReadU24() & kSequenceMask,
           .timestamp = reader.ReadU24(),
           .demand = reader.ReadU8()};
 }

@@ -60,7 +60,7 @@ std::optional<Hello> ParseHello(ByteView body);
 // Timestamps count ticks of the sender's clock modulo 2^24, which wraps after 67 s.
 inline constexpr Duration kTimestampTick = 4us;
 inline constexpr int kTimestampBits = 24;
-inline constexpr int kSequenceBits = 24;
+inline constexpr int kSequenceBits = 22;
 uint32_t ToTimestamp(Instant time);
 // Returns the duration closest to `reference` that equals `ticks` modulo the timestamp range.
 Duration ExpandTimestampDifference(uint32_t ticks, Duration reference);
@@ -100,7 +100,20 @@ enum class PayloadKind : uint8_t {
   kCircuitBulk = 5,
   // No payload. The sender has seen the receiver's address change.
   kAddressChange = 6,
+  // An ExtendedPayload. The header has three bits for the kind, so higher kinds travel inside one.
+  kExtended = 7,
 };
+
+// A payload of any kind, preceded by link extensions. None is defined yet.
+struct ExtendedPayload {
+  PayloadKind kind = PayloadKind::kNone;
+  // Concatenated Extensions.
+  ByteView extensions;
+  ByteView payload;
+};
+
+// Does not validate `kind`.
+std::optional<ExtendedPayload> ParseExtendedPayload(ByteView encoded);
 
 // How soon the receiver must report a packet.
 enum class ReportUrgency : uint8_t { kNone = 0, kLazy = 1, kPrompt = 2, kImmediate = 3 };

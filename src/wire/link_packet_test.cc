@@ -98,7 +98,7 @@ auto GetFields(const LinkHeader& header) {
 
 TEST(LinkPacketTest, HeaderRoundTripsAndRejectsTruncation) {
   CheckProperty([](TestValues& values) {
-    const LinkHeader header{.payload_kind = static_cast<PayloadKind>(values.DrawBelow(7)),
+    const LinkHeader header{.payload_kind = static_cast<PayloadKind>(values.DrawBelow(8)),
                             .urgency = static_cast<ReportUrgency>(values.DrawBelow(4)),
                             .has_report = values.DrawFlag(),
                             .is_overloaded = values.DrawFlag(),
@@ -123,8 +123,15 @@ TEST(LinkPacketTest, HeaderHasTheDocumentedLayout) {
   EXPECT_EQ(EncodeWith(WriteLinkHeader, header), Bytes({0xaa, 1, 2, 3, 4, 0, 0, 5, 0, 0, 6, 7}));
 }
 
-TEST(LinkPacketTest, HeaderWithReservedBitOrUnknownKindIsInvalid) {
-  for (const uint8_t flags : {0x00, 0x40, 0x87, 0xc7}) {
+TEST(LinkPacketTest, ReservedFlagsAreIgnored) {
+  const Bytes encoded = {0xaa, 1, 2, 3, 4, 0xc0, 0, 5, 0, 0, 6, 7};
+  ByteReader reader(encoded);
+  EXPECT_EQ(ReadLinkHeader(reader).sequence, 5);
+  EXPECT_TRUE(reader.IsComplete());
+}
+
+TEST(LinkPacketTest, HeaderWithoutLinkPacketFlagIsInvalid) {
+  for (const uint8_t flags : {0x00, 0x40}) {
     const Bytes encoded(LinkHeader::kSize, flags);
     ByteReader reader(encoded);
     ReadLinkHeader(reader);

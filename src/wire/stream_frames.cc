@@ -3,7 +3,7 @@
 namespace vantage {
 namespace {
 
-// Bits of every type byte but the abort frame's.
+// Bits of every type byte but those of abort and extension frames.
 constexpr uint8_t kOpenBit = 0x40;
 constexpr uint8_t kClassMask = 0x03;
 
@@ -22,6 +22,8 @@ constexpr uint8_t kFragmentBit = 0x04;
 
 constexpr uint8_t kResetType = 0x30;
 constexpr uint8_t kRefusalType = 0x31;
+
+constexpr uint8_t kExtensionType = 0x3f;
 
 constexpr size_t kLengthSize = 2;
 
@@ -117,6 +119,8 @@ std::optional<StreamFrame> ReadStreamFrame(ByteReader& reader) {
     frame = ReadDatagramFrame(type, reader);
   } else if (type == kResetType || type == kRefusalType) {
     frame = ReadAbortFrame(type, reader);
+  } else if (type == kExtensionType) {
+    frame = ReadExtension(reader);
   }
   return reader.IsValid() ? frame : std::nullopt;
 }
@@ -139,6 +143,8 @@ size_t GetFrameOverhead(const StreamDatagramFrame& frame) {
 size_t GetFrameOverhead(const StreamAbortFrame& frame) {
   return 2 + GetVarintSize(frame.stream_id) + GetTextSize(frame.reason);
 }
+
+size_t GetFrameOverhead(const Extension& frame) { return 1 + frame.GetEncodedSize(); }
 
 MutableByteView WriteFrame(const StreamDataFrame& frame, size_t data_size, ByteWriter& writer) {
   WriteHeader(kDataType | GetBitIf(frame.has_length, kLengthBit) |
@@ -179,6 +185,11 @@ void WriteFrame(const StreamAbortFrame& frame, ByteWriter& writer) {
   writer.WriteVarint(frame.stream_id);
   writer.WriteU8(static_cast<uint8_t>(frame.code));
   writer.WriteText(frame.reason);
+}
+
+void WriteFrame(const Extension& frame, ByteWriter& writer) {
+  writer.WriteU8(kExtensionType);
+  WriteExtension(frame, writer);
 }
 
 }  // namespace vantage

@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "wire/byte_io.h"
+#include "wire/extension.h"
 #include "wire/stream_class.h"
 
 // The frames of the stream layer. docs/streams.md has their layout. Parsed frames refer to the
@@ -79,8 +80,8 @@ struct StreamAbortFrame {
   std::string_view reason;
 };
 
-using StreamFrame =
-    std::variant<StreamDataFrame, StreamStateFrame, StreamDatagramFrame, StreamAbortFrame>;
+using StreamFrame = std::variant<StreamDataFrame, StreamStateFrame, StreamDatagramFrame,
+                                 StreamAbortFrame, Extension>;
 
 // Returns std::nullopt if the next frame is malformed.
 std::optional<StreamFrame> ReadStreamFrame(ByteReader& reader);
@@ -91,6 +92,7 @@ size_t GetFrameOverhead(const StreamDataFrame& frame);
 size_t GetFrameOverhead(const StreamStateFrame& frame);
 size_t GetFrameOverhead(const StreamDatagramFrame& frame);
 size_t GetFrameOverhead(const StreamAbortFrame& frame);
+size_t GetFrameOverhead(const Extension& frame);
 
 // Ignores `frame.data` and returns `data_size` bytes of the packet for the caller to fill, so that
 // the data need not be contiguous.
@@ -98,5 +100,6 @@ MutableByteView WriteFrame(const StreamDataFrame& frame, size_t data_size, ByteW
 void WriteFrame(const StreamStateFrame& frame, ByteWriter& writer);
 void WriteFrame(const StreamDatagramFrame& frame, ByteWriter& writer);
 void WriteFrame(const StreamAbortFrame& frame, ByteWriter& writer);
+void WriteFrame(const Extension& frame, ByteWriter& writer);
 
 }  // namespace vantage

@@ -25,6 +25,7 @@ auto GetFields(const StreamDatagramFrame& frame) {
 auto GetFields(const StreamAbortFrame& frame) {
   return std::tuple(frame.stream_id, frame.is_refusal, frame.code, frame.reason);
 }
+auto GetFields(const Extension& frame) { return std::tuple(frame.type, CopyBytes(frame.value)); }
 
 template <typename Frame>
 Bytes Encode(const Frame& frame) {
@@ -79,6 +80,7 @@ TEST(StreamFramesTest, RandomFramesRoundTrip) {
                     data.size());
     ExpectRoundTrip(StreamAbortFrame{header.stream_id, draw_flag(), ErrorCode::kDenied, service},
                     0);
+    ExpectRoundTrip(Extension{draw_number() + 100, data}, 0);
   }
 }
 
