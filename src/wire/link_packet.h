@@ -12,7 +12,7 @@
 
 namespace vantage {
 
-inline constexpr uint8_t kProtocolVersion = 1;
+inline constexpr uint8_t kProtocolVersion = 2;
 // Every path is assumed to carry this UDP payload; larger sizes need a successful probe.
 inline constexpr size_t kBaseDatagramSize = 1200;
 
