@@ -8,6 +8,7 @@
 #include "io/mesh_socket.h"
 #include "io/system.h"
 #include "local_api/control.h"
+#include "wire/link_packet.h"
 
 namespace vantage {
 namespace {
@@ -61,6 +62,10 @@ class Doctor {
     CheckClock(network.at("clock_offset_s"));
     CheckResources(*status, network);
     for (const json::value& finding : status->at("diagnosis").as_array()) {
+      if (finding.at("cause") == "mtu") {
+        CheckMtu(*status, finding);
+        continue;
+      }
       AddCheck("traffic", finding.at("cause") == "stalled" ? Severity::kWarning : Severity::kOk,
                std::string(GetText(finding, "detail")), "Run \"vantage doctor\" on that node too.");
     }
@@ -161,6 +166,17 @@ class Doctor {
                "a node with an incompatible protocol version made contact",
                "Upgrade the older nodes; \"vantage members\" lists the versions.");
     }
+  }
+
+  // While another link is usable, the cause is probably at the peer.
+  void CheckMtu(const json::value& status, const json::value& finding) {
+    const bool has_usable_link =
+        std::ranges::any_of(status.at("links").as_array(), [](const json::value& link) {
+          return GetNumber(link, "max_datagram_size") >= kBaseDatagramSize;
+        });
+    AddCheck("mtu", has_usable_link ? Severity::kWarning : Severity::kError,
+             std::string(GetText(finding, "detail")),
+             "Raise the MTU of the interface, tunnel or VPN on that path.");
   }
 
   void CheckNat(const json::value& status, const json::value& network) {

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "link/mtu_discovery.h"
+
 namespace vantage {
 namespace {
 
@@ -106,6 +108,11 @@ class Diagnosis {
   }
 
   void ExamineLink(const LinkMetrics& link) {
+    if (link.outbound.max_datagram_size < kBaseDatagramSize) {
+      AddFinding("mtu", "{}",
+                 DescribeInsufficientMtu("the path to " + get_name_(link.peer),
+                                         link.outbound.max_datagram_size));
+    }
     if (link.send_rate + link.receive_rate < kMinActiveRate) {
       return;
     }

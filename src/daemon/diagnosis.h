@@ -20,7 +20,7 @@ struct TrafficSnapshot {
 
 struct Finding {
   // "stalled", "uplink", "downlink", "other_traffic", "peer_downlink", "path", "relay",
-  // "application", "queueing" or "loss".
+  // "application", "queueing", "loss" or "mtu".
   std::string cause;
   std::string detail;
 };

@@ -244,6 +244,8 @@ std::optional<IncomingPayload> Link::HandleDatagram(Instant receive_time,
   if (has_moved) {
     StartAddressValidation();
   }
+  path_.GetMtu().HandlePacketReceived(datagram.size(),
+                                      header.payload_kind == PayloadKind::kPadding);
   const Duration queue_delay = path_.HandlePacketReceived(
       receive_time, header, sequence, GetIpSize(address.remote, datagram.size()));
   // After a drop in capacity, every millisecond that the sender does not know queues many more.
@@ -370,6 +372,7 @@ void Link::HandleLivenessTimer() {
 // An office of a large mesh has thousands of links that carry a few requests a minute.
 bool Link::IsWorthCalibrating() const {
   return path_.GetSentBytes() >= context_.get_limits().min_calibrated_bytes ||
+         path_.GetMtu().IsBelowBase() ||
          (!context_.is_office && peer_certificate_->role != Role::kOffice);
 }
 

@@ -274,7 +274,8 @@ HopMetrics LinkPath::GetOutboundMetrics(double bulk_weight) const {
           .loss = GetOutboundLoss(),
           .allowed_rate = controller.GetRate(),
           .available_rate = available_rate,
-          .max_datagram_size = static_cast<uint16_t>(mtu_.GetMaxDatagramSize())};
+          .max_datagram_size = static_cast<uint16_t>(
+              mtu_.GetInsufficientSize().value_or(mtu_.GetMaxDatagramSize()))};
 }
 
 LinkMetrics LinkPath::GetMetrics(double bulk_weight) const {

@@ -3,19 +3,38 @@
 #include <algorithm>
 #include <array>
 
+#include "link/link_context.h"
+
 namespace vantage {
 namespace {
 
-// Below a 1,500-byte MTU: PPPoE, common tunnels, and the IPv6 minimum.
-constexpr std::array<size_t, 5> kReductions = {8, 40, 80, 140, 220};
+// PPPoE, common tunnels, the IPv6 minimum, kInitialDatagramSize, nested tunnels and
+// kBaseDatagramSize.
+constexpr std::array<size_t, 10> kSearchedMtus = {1500, 1492, 1460, 1420, 1360,
+                                                  1280, 1228, 1200, 1150, 1100};
+// Probed only to name the MTU in errors. kBaseDatagramSize is last, so that its arrival cancels
+// what the others have told the receiver.
+constexpr std::array<size_t, 7> kDiagnosticMtus = {576, 700, 800, 900, 1000, 1050, 1100};
+static_assert(kDiagnosticMtus.back() == kBaseDatagramSize + kIpv4Overhead);
+
 constexpr int kRoundCount = 4;
 constexpr Duration kSearchInterval = 60s;
 constexpr int kBlackHoleLossCount = 16;
 // A sender whose large packets vanish soon sends few, so after this many probes settle the matter.
 constexpr int kSuspectLossCount = 3;
 constexpr size_t kVerificationProbeCount = 7;
+// A datagram within this many bytes of `max_datagram_size_` counts as full-sized.
+constexpr size_t kFullSizeTolerance = 8;
 
 }  // namespace
+
+std::optional<size_t> MtuDiscovery::GetInsufficientSize() const {
+  // The first round's report is due when the second round starts.
+  if (is_below_base_ && round_count_ > 1) {
+    return max_delivered_size_;
+  }
+  return insufficient_inbound_size_ > 0 ? std::optional(insufficient_inbound_size_) : std::nullopt;
+}
 
 std::vector<size_t> MtuDiscovery::TakeProbeSizes(Instant now, size_t upper_limit,
                                                  Duration timeout) {
@@ -31,14 +50,25 @@ std::vector<size_t> MtuDiscovery::TakeProbeSizes(Instant now, size_t upper_limit
   }
   const int round = round_count_++;
   probe_time_ = now + (round_count_ < kRoundCount ? timeout * (1 + round) : kSearchInterval);
-  if (round == 0) {
+  if (round == 0 && !is_below_base_) {
     // As a train, these also measure the link's peak rate.
     return {upper_limit, upper_limit, upper_limit};
   }
-  std::vector<size_t> sizes = {upper_limit};
-  for (const size_t reduction : kReductions) {
-    if (upper_limit - reduction > max_datagram_size_) {
-      sizes.push_back(upper_limit - reduction);
+  return ListSearchSizes(upper_limit);
+}
+
+std::vector<size_t> MtuDiscovery::ListSearchSizes(size_t upper_limit) const {
+  std::vector<size_t> sizes;
+  if (is_below_base_) {
+    for (const size_t mtu : kDiagnosticMtus) {
+      sizes.push_back(mtu - kIpv4Overhead);
+    }
+    return sizes;
+  }
+  for (const size_t mtu : kSearchedMtus) {
+    const size_t size = upper_limit - (kSearchedMtus.front() - mtu);
+    if (size >= max_datagram_size_ && size > max_delivered_size_) {
+      sizes.push_back(size);
     }
   }
   return sizes;
@@ -46,21 +76,45 @@ std::vector<size_t> MtuDiscovery::TakeProbeSizes(Instant now, size_t upper_limit
 
 void MtuDiscovery::HandleFeedback(Instant now, Instant send_time, size_t datagram_size,
                                   bool is_lost) {
+  const bool is_above_base = max_datagram_size_ > kBaseDatagramSize;
+  const bool is_large = datagram_size > (is_above_base ? kBaseDatagramSize : kLargePacketSize);
   if (!is_lost) {
+    max_delivered_size_ = std::max(max_delivered_size_, datagram_size);
     max_datagram_size_ = std::max(max_datagram_size_, datagram_size);
-    if (datagram_size + kReductions.front() > max_datagram_size_) {
+    if (datagram_size + kFullSizeTolerance > max_datagram_size_) {
       large_loss_count_ = 0;
       last_delivered_time_ = send_time;
-    } else if (datagram_size > kBaseDatagramSize) {
+    } else if (is_large) {
       large_loss_count_ = std::max(0, large_loss_count_ - 1);
     }
-  } else if (datagram_size > kBaseDatagramSize && datagram_size <= max_datagram_size_ &&
+    if (is_below_base_ && datagram_size >= kBaseDatagramSize) {
+      is_below_base_ = false;
+      round_count_ = 0;
+      probe_time_ = now;
+    }
+  } else if (is_large && datagram_size <= max_datagram_size_ && !is_below_base_ &&
              send_time != last_delivered_time_ && ++large_loss_count_ >= kSuspectLossCount) {
-    if (large_loss_count_ >= kBlackHoleLossCount) {
-      *this = {};
+    // Up to kInitialDatagramSize, a needless fallback costs less than a verification.
+    if (large_loss_count_ >= kBlackHoleLossCount ||
+        (is_above_base && max_datagram_size_ <= kInitialDatagramSize)) {
+      HandleBlackHole();
     }
     probe_time_ = now;
   }
+}
+
+void MtuDiscovery::HandleBlackHole() {
+  is_below_base_ = max_datagram_size_ == kBaseDatagramSize;
+  max_datagram_size_ = kBaseDatagramSize;
+  max_delivered_size_ = 0;
+  round_count_ = 0;
+  large_loss_count_ = 0;
+}
+
+std::string DescribeInsufficientMtu(std::string_view path, size_t datagram_size) {
+  return fmt::format(
+      "the MTU of {} is below the minimum of {} bytes: the largest packet that passed had {} bytes",
+      path, kBaseDatagramSize + kIpv4Overhead, datagram_size + kIpv4Overhead);
 }
 
 }  // namespace vantage

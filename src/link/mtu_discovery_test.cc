@@ -39,6 +39,24 @@ TEST_F(MtuDiscoveryTest, FindsASizeJustBelowEachLimit) {
   }
 }
 
+TEST_F(MtuDiscoveryTest, MeasuresAPathBelowTheBaseSizeUntilItRecovers) {
+  for (const size_t limit : {548, 972, 1022}) {
+    EXPECT_EQ(RunFor(1s, limit), kBaseDatagramSize);
+    EXPECT_EQ(mtu.GetInsufficientSize(), limit);
+    EXPECT_EQ(RunFor(100ms, kMaxDatagramSize), kMaxDatagramSize);
+    EXPECT_EQ(mtu.GetInsufficientSize(), std::nullopt);
+  }
+}
+
+TEST_F(MtuDiscoveryTest, SmallProbesOfThePeerRevealTheInboundLimit) {
+  mtu.HandlePacketReceived(700, /*is_probe=*/false);
+  EXPECT_EQ(mtu.GetInsufficientSize(), std::nullopt);
+  mtu.HandlePacketReceived(672, /*is_probe=*/true);
+  EXPECT_EQ(mtu.GetInsufficientSize(), 672);
+  mtu.HandlePacketReceived(kBaseDatagramSize, /*is_probe=*/false);
+  EXPECT_EQ(mtu.GetInsufficientSize(), std::nullopt);
+}
+
 TEST_F(MtuDiscoveryTest, RandomLossKeepsTheSize) {
   ASSERT_EQ(RunFor(1s, kMaxDatagramSize), kMaxDatagramSize);
   for (int index = 0; index < 10'000; ++index) {

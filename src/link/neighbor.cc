@@ -44,7 +44,7 @@ Neighbor::~Neighbor() = default;
 
 HopMetrics Neighbor::GetOutboundMetrics() const {
   if (active_link_ == nullptr) {
-    return {.loss = GetOutboundLoss(), .max_datagram_size = kBaseDatagramSize};
+    return {.loss = GetOutboundLoss(), .max_datagram_size = kInitialDatagramSize};
   }
   return active_link_->GetPath().GetOutboundMetrics(GetBulkWeight());
 }
@@ -55,7 +55,7 @@ LossStatistics Neighbor::GetOutboundLoss() const {
 }
 
 size_t Neighbor::GetMaxDatagramSize() const {
-  return active_link_ == nullptr ? kBaseDatagramSize
+  return active_link_ == nullptr ? kInitialDatagramSize
                                  : active_link_->GetPath().GetMtu().GetMaxDatagramSize();
 }
 
@@ -87,7 +87,7 @@ size_t Neighbor::SendPacket(PacketSource& source) {
     return active_link_->SendPacket(source);
   }
   // With no address to send to, the packet is lost like any other and its sender times out.
-  std::array<uint8_t, kBaseDatagramSize - Link::kOverhead> buffer{};
+  std::array<uint8_t, kInitialDatagramSize - Link::kOverhead> buffer{};
   OutgoingPayload payload{ByteWriter(buffer)};
   source.WritePacket(payload);
   return payload.writer.GetSize();

@@ -10,7 +10,7 @@ constexpr Duration kShareUpdateInterval = 250ms;
 // Lets a circuit that carries little find out whether it could carry more.
 constexpr double kMinBulkShare = 0.1;
 // With the largest header of an established session, this fits kBaseDatagramSize.
-constexpr size_t kRecoveryFramesSize = 1080;
+constexpr size_t kRecoveryFramesSize = kBaseDatagramSize - 120;
 
 }  // namespace
 

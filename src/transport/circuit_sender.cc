@@ -33,6 +33,11 @@ bool WriteCopy(RingQueue<Bytes>& copies, size_t max_size, ByteWriter& writer) {
   return true;
 }
 
+// The size of a padded probe, which grows to kBaseDatagramSize as each relay adds its hop.
+size_t GetBasePacketSize(const Route& route) {
+  return kBaseDatagramSize - Link::kOverhead - (route.size() * CircuitHeader::kHopMetricsSize);
+}
+
 }  // namespace
 
 bool Circuit::HasPacket(Lane lane) {
@@ -243,9 +248,7 @@ void Circuit::WriteProbePacket(OutgoingPayload& payload) {
   WriteProbeFrame({telemetry_.GetInboundHops(), owner_.GetPlan(), health_.IsFailing(), is_routine},
                   draft.frames);
   if (health_.NeedsLargeProbe()) {
-    // As large as a packet that fits every route, after each relay has added its hop.
-    const size_t packet_size =
-        kBaseDatagramSize - Link::kOverhead - (kMaxRelayCount * CircuitHeader::kHopMetricsSize);
+    const size_t packet_size = GetBasePacketSize(identity_.route);
     const size_t unpadded_size = payload.writer.GetSize() + draft.frames.GetSize() + kPacketTagSize;
     WritePadding(packet_size - std::min(packet_size, unpadded_size), draft.frames);
   }
@@ -372,8 +375,11 @@ CircuitHeader Circuit::BuildHeader(Lane lane) const {
 }
 
 size_t Circuit::GetMaxPacketSize() const {
-  return std::min(next_hop_->GetMaxDatagramSize(), telemetry_.GetMaxDatagramSize()) -
-         Link::kOverhead;
+  const size_t datagram_size =
+      std::min(next_hop_->GetMaxDatagramSize(), telemetry_.GetMaxDatagramSize());
+  // With no smaller size to fall back to, data must fit wherever a padded probe does.
+  return datagram_size > kBaseDatagramSize ? datagram_size - Link::kOverhead
+                                           : GetBasePacketSize(identity_.route);
 }
 
 size_t Circuit::GetMaxStreamFramesSize(Lane lane) const {

@@ -389,7 +389,8 @@ Duration OpenerSession::GetVerificationDelay() const {
 }
 
 Error OpenerSession::CreateUnreachableError() const {
-  return {ErrorCode::kUnreachable, fmt::format("no working route to {}", peer_certificate_->name)};
+  return {ErrorCode::kUnreachable,
+          fmt::format("no working route to {}{}", peer_certificate_->name, DescribeMtuFailure())};
 }
 
 }  // namespace vantage

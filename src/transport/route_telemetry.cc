@@ -10,9 +10,9 @@
 
 namespace vantage {
 
-RouteTelemetry::RouteTelemetry(size_t relay_count) : relay_count_(relay_count) {
-  ResetMaxDatagramSize();
-}
+RouteTelemetry::RouteTelemetry(size_t relay_count)
+    : relay_count_(relay_count),
+      max_datagram_size_(relay_count == 0 ? kMaxDatagramSize : kInitialDatagramSize) {}
 
 void RouteTelemetry::HandleProbe(const std::optional<RouteMetrics>& inbound_hops,
                                  const RouteMetrics& echoed_hops) {
@@ -23,8 +23,8 @@ void RouteTelemetry::HandleProbe(const std::optional<RouteMetrics>& inbound_hops
     outbound_hops_ = echoed_hops;
     max_datagram_size_ = kMaxDatagramSize;
     for (size_t index = 1; index <= relay_count_; ++index) {
-      max_datagram_size_ =
-          std::min<size_t>(max_datagram_size_, outbound_hops_[index].max_datagram_size);
+      max_datagram_size_ = std::clamp<size_t>(outbound_hops_[index].max_datagram_size,
+                                              kBaseDatagramSize, max_datagram_size_);
     }
   }
 }

@@ -256,8 +256,8 @@ void Session::HandleMaintenanceTimer() {
   const Instant stall_deadline = stall_.GetStartTime() + context_.stall_timeout;
   if (now >= stall_deadline) {
     Close({keys_.final_secret ? ErrorCode::kTimeout : ErrorCode::kUnreachable,
-           fmt::format("no working route for stall_timeout_s={}",
-                       ToSeconds(context_.stall_timeout))});
+           fmt::format("no working route for stall_timeout_s={}{}",
+                       ToSeconds(context_.stall_timeout), DescribeMtuFailure())});
     return;
   }
   UpdateBacklog();

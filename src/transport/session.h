@@ -62,6 +62,8 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   std::vector<Circuit*> SelectBulkCircuits(const std::vector<CircuitNumber>& assigned) const;
   void ScheduleMaintenance(Instant time) { maintenance_timer_.ArmNoLaterThan(time); }
   bool HasWaitingData() const;
+  // Returns a suffix for an error message if a hop's MTU is too small, or else an empty string.
+  std::string DescribeMtuFailure() const;
   bool IsStalled() const { return stall_.IsStalled(); }
 
   SessionContext& context_;

@@ -130,6 +130,20 @@ void Session::InheritLargePacketDoubt(Circuit& circuit) const {
   }
 }
 
+std::string Session::DescribeMtuFailure() const {
+  size_t min_size = kBaseDatagramSize;
+  for (const auto& circuit : circuits_) {
+    const CircuitMetrics metrics = circuit->GetMetrics();
+    for (const RouteMetrics& hops : {RouteMetrics{circuit->GetNextHop().GetOutboundMetrics()},
+                                     metrics.outbound_hops, metrics.inbound_hops}) {
+      for (const HopMetrics& hop : hops) {
+        min_size = std::min<size_t>(min_size, hop.max_datagram_size);
+      }
+    }
+  }
+  return min_size < kBaseDatagramSize ? "; " + DescribeInsufficientMtu("a route", min_size) : "";
+}
+
 void Session::HandleHealthChange(Circuit& circuit) {
   // If the cause is common to several routes, they are all found out in the same two timeouts.
   if (&circuit == interactive_ && circuit.IsInDoubt()) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/datagram_sink.h"
-#include "wire/link_packet.h"
 #include "wire/log_scale.h"
 
 namespace vantage {
@@ -140,8 +139,7 @@ RouteMetrics ReadRouteMetrics(ByteReader& reader) {
     hop.loss.continuation = reader.ReadU16() / 65535.0;
     hop.allowed_rate = DecodeRate(reader.ReadU16());
     hop.available_rate = DecodeRate(reader.ReadU16());
-    hop.max_datagram_size =
-        std::clamp<uint16_t>(reader.ReadU16(), kBaseDatagramSize, kMaxDatagramSize);
+    hop.max_datagram_size = std::min<uint16_t>(reader.ReadU16(), kMaxDatagramSize);
   }
   return hops;
 }

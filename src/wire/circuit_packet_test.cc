@@ -114,14 +114,14 @@ TEST(CircuitPacketTest, ArbitraryHeaderNeverGrowsWhenEncodedAgain) {
 
 TEST(CircuitPacketTest, HopMetricsAreClampedToTheirRanges) {
   const Bytes encoded =
-      EncodeWith(WriteRouteMetrics, RouteMetrics{{.base_rtt = -1s, .max_datagram_size = 0},
+      EncodeWith(WriteRouteMetrics, RouteMetrics{{.base_rtt = -1s, .max_datagram_size = 548},
                                                  {.base_rtt = 1h, .max_datagram_size = 9000}});
   ByteReader reader(encoded);
   const RouteMetrics hops = ReadRouteMetrics(reader);
 
   EXPECT_EQ(encoded.size(), 1 + (2 * CircuitHeader::kHopMetricsSize));
   EXPECT_EQ(hops.at(0).base_rtt, 0s);
-  EXPECT_EQ(hops.at(0).max_datagram_size, kBaseDatagramSize);
+  EXPECT_EQ(hops.at(0).max_datagram_size, 548);
   EXPECT_GT(hops.at(1).base_rtt, 6s);
   EXPECT_EQ(hops.at(1).max_datagram_size, kMaxDatagramSize);
 }

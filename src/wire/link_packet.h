@@ -13,8 +13,10 @@
 namespace vantage {
 
 inline constexpr uint8_t kProtocolVersion = 2;
-// Every path is assumed to carry this UDP payload; larger sizes need a successful probe.
-inline constexpr size_t kBaseDatagramSize = 1200;
+// The UDP payload of a 1,100-byte IPv4 packet. A path that does not carry it is unusable.
+inline constexpr size_t kBaseDatagramSize = 1072;
+// A path is assumed to carry this size until it is lost; larger sizes need a successful probe.
+inline constexpr size_t kInitialDatagramSize = 1200;
 
 // Chosen at random by the side that opens a link, and used in both directions.
 using LinkId = uint32_t;

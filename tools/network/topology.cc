@@ -8,8 +8,8 @@ namespace {
 
 // A restarted node counts as down until it must be ready.
 constexpr Duration kStartupTime = 3s;
-// A 1,200-byte datagram with its IPv4 and UDP headers.
-constexpr uint32_t kMinUsableMtu = 1228;
+// kBaseDatagramSize with its IPv4 and UDP headers.
+constexpr uint32_t kMinUsableMtu = 1100;
 
 constexpr uint8_t kKilledBit = 1;
 constexpr uint8_t kPausedBit = 2;
