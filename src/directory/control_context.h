@@ -27,6 +27,8 @@ struct ControlContext {
   Duration DrawInterval(Duration mean) const { return runtime.GetRandom().DrawInterval(mean); }
 
   void Send(NodeId peer, const ControlMessage& message) const;
+  // For a message that can wait: drops it, and returns false, while either CPU is short.
+  bool TrySendInBackground(NodeId peer, const ControlMessage& message) const;
   // Returns std::nullopt unless a link to `peer` is up.
   std::optional<LinkMetrics> FindLink(NodeId peer) const;
   // False for a member whose record is not held.

@@ -26,8 +26,6 @@ class Directory {
   void Start(std::function<void()> ready_callback);
   bool IsReady() const { return is_ready_; }
   size_t GetMemberCount() const;
-  // An office may have so many clients that each must keep its control traffic to a minimum.
-  bool IsLargeMesh() const { return GetMemberCount() > kMaxSmallMeshSize; }
 
   OwnRecord& GetOwnRecord() { return own_record_; }
   const OwnRecord& GetOwnRecord() const { return own_record_; }
@@ -48,8 +46,6 @@ class Directory {
   void Handle(NodeId peer, const RevocationMessage& message);
 
  private:
-  static constexpr size_t kMaxSmallMeshSize = 256;
-
   StatusMessage CreateStatus() const;
   void SendStatus(NodeId peer, bool requests_reply);
   void PollStatus();

@@ -8,7 +8,7 @@ namespace {
 // The budget's unit is a handshake that fails, so a flood costs at most a third of a core.
 constexpr double kBudgetPerSecond = 1000;
 constexpr double kBudgetBurst = 300;
-// The part of the rate limit that remains while the event loop sheds load.
+// The part of the rate limit that remains while the event loop is late.
 constexpr double kOverloadedFraction = 0.5;
 // Allows 10,000 a second, which is about what three background threads compute.
 constexpr double kAcceptedHandshakeCost = 0.1;
@@ -134,8 +134,7 @@ Result<HandshakeService::Acceptance> HandshakeService::Authorize(Computation& co
 
 // Established sessions come first.
 Bandwidth HandshakeService::GetRateLimit() const {
-  const double fraction =
-      context_.input_delay.ShouldShedLoad(context_.runtime.GetNow()) ? kOverloadedFraction : 1;
+  const double fraction = context_.load.IsLate(context_.runtime.GetNow()) ? kOverloadedFraction : 1;
   return Bandwidth::FromBytesPerSecond(kBudgetPerSecond * fraction);
 }
 

@@ -21,8 +21,6 @@ constexpr Duration kDelayJump = 4ms;
 
 // A peer that does not answer a probe counts as silent once it has sent nothing for this long.
 constexpr Duration kMinSilenceTime = 300ms;
-// An overloaded peer may answer nothing for this long. A longer silence is taken for a failure.
-constexpr Duration kPeerOverloadTime = 5s;
 // A packet that arrives this long after its successors would only make a dead peer seem alive.
 constexpr Duration kMaxReorderTime = 2s;
 constexpr Duration kMinProbeInterval = 150ms;
@@ -124,8 +122,8 @@ size_t Link::SendPacket(PacketSource& source) {
     return payload.writer.GetSize();
   }
   if (IsPeerSilent()) {
-    suppression_end_ = context_.runtime.GetNow() + context_.runtime.GetRandom().DrawInterval(
-                                                       context_.get_limits().silent_send_interval);
+    suppression_end_ = context_.runtime.GetNow() +
+                       context_.runtime.GetRandom().DrawInterval(GetLimits().silent_send_interval);
   }
   // Repair packets and copies help only if the packets of a flight are lost independently.
   const bool avoids_gso = source.GetLane() != Lane::kBulk && path_.HasBatchLoss();
@@ -151,12 +149,12 @@ size_t Link::FinishPacket(Lane lane, const OutgoingPayload& payload, size_t max_
   WriteLinkHeader({.payload_kind = payload.kind,
                    .urgency = payload.urgency,
                    .has_report = has_report,
-                   .is_overloaded = context_.input_delay.IsOverloaded(now),
                    .link_id = id_,
                    .sequence = static_cast<uint32_t>(sequence),
                    .timestamp = ToTimestamp(now),
                    .demand = demand_encoder_.Encode(
-                       path_.GetPacer().IsRateLimited(now) ? owner_.GetDemandWeight() : 0)},
+                       path_.GetPacer().IsRateLimited(now) ? owner_.GetDemandWeight() : 0),
+                   .load = context_.load.GetLoad(now)},
                   writer);
   writer.Reserve(payload_size);
   if (has_report) {
@@ -234,7 +232,6 @@ std::optional<IncomingPayload> Link::HandleDatagram(Instant receive_time,
   replay_window_.Insert(sequence);
   last_receive_time_ = context_.runtime.GetNow();
   hello_ = {};
-  peer_overload_end_ = header.is_overloaded ? last_receive_time_ + kPeerOverloadTime : kDistantPast;
 
   const bool has_moved = sequence >= expected_sequence && address.remote != address_.remote;
   if (sequence >= expected_sequence) {
@@ -275,7 +272,7 @@ void Link::ScheduleReport(ReportUrgency urgency) {
     return;
   }
   // An overloaded node's acknowledgments wait in the scheduler, and can carry the report.
-  if (context_.input_delay.IsOverloaded(now)) {
+  if (context_.load.IsLate(now)) {
     urgency = std::min(urgency, ReportUrgency::kLazy);
   }
   if (urgency == ReportUrgency::kImmediate || count >= kImmediateReportCount) {
@@ -332,21 +329,15 @@ void Link::HandleUnknownAtPeer() {
   UpdateState();
 }
 
-void Link::AssumePeerOverload() {
-  peer_overload_end_ = context_.runtime.GetNow() + kPeerOverloadTime;
-}
-
 Instant Link::GetReportDeadline() const {
   return unanswered_since_ + path_.GetRtt().GetUpperBound() + kPromptReportDelay;
 }
 
 void Link::HandleLivenessTimer() {
   const Instant now = context_.runtime.GetNow();
-  const MeshLimits& limits = context_.get_limits();
+  const LinkLimits limits = GetLimits();
   const Instant deadline =
-      GetReportDeadline() + (IsPeerOverloaded() || context_.input_delay.IsOverloaded(now)
-                                 ? limits.overloaded_link_liveness_margin
-                                 : limits.link_liveness_margin);
+      std::max(GetReportDeadline() + limits.liveness_margin, owner_.GetPeerLoad().GetRetryTime());
   if (now < deadline) {
     liveness_timer_.ArmAt(deadline);
     return;
@@ -354,6 +345,7 @@ void Link::HandleLivenessTimer() {
   if (is_unknown_at_peer_) {
     return;
   }
+  owner_.GetPeerLoad().ChargeRetry();
   probe_count_ = std::min(probe_count_ + 1, kMaxProbeCount + 1);
   SendProbe();
   if (IsDown()) {
@@ -364,16 +356,14 @@ void Link::HandleLivenessTimer() {
   } else {
     liveness_timer_.ArmAfter(context_.runtime.GetRandom().DrawInterval(
         std::max(kMinProbeInterval, path_.GetRtt().GetUpperBound()) +
-            (probe_count_ * limits.link_probe_backoff),
+            (probe_count_ * limits.probe_backoff),
         0.2));
   }
 }
 
 // An office of a large mesh has thousands of links that carry a few requests a minute.
 bool Link::IsWorthCalibrating() const {
-  return path_.GetSentBytes() >= context_.get_limits().min_calibrated_bytes ||
-         path_.GetMtu().IsBelowBase() ||
-         (!context_.is_office && peer_certificate_->role != Role::kOffice);
+  return path_.GetSentBytes() >= GetLimits().min_calibrated_bytes || path_.GetMtu().IsBelowBase();
 }
 
 // Spaced probes show the jitter of the idle path, which load would hide. MTU probes follow.
@@ -382,7 +372,7 @@ void Link::HandleCalibrationTimer() {
   if (!is_up_) {
     return;
   }
-  if (jitter_probe_count_ < context_.get_limits().jitter_probe_count) {
+  if (jitter_probe_count_ < GetLimits().jitter_probe_count) {
     ++jitter_probe_count_;
     SendControlPacket(ReportUrgency::kLazy);
     calibration_timer_.ArmAfter(

@@ -9,6 +9,7 @@
 #include "link/hop_repair.h"
 #include "link/link_path.h"
 #include "membership/certificate.h"
+#include "overload/peer_load.h"
 #include "scheduler/egress_scheduler.h"
 #include "wire/log_scale.h"
 
@@ -43,6 +44,7 @@ class Link {
     // A release time may have moved earlier.
     virtual void HandleLinkFeedback() = 0;
     virtual double GetDemandWeight() const = 0;
+    virtual PeerLoad& GetPeerLoad() = 0;
   };
 
   struct Parameters {
@@ -62,8 +64,6 @@ class Link {
                                                 const LinkHeader& header, MutableByteView datagram);
   // The peer says that it lacks this link.
   void HandleUnknownAtPeer();
-  // Counts the peer as overloaded until a packet on this link says otherwise.
-  void AssumePeerOverload();
 
   // See EgressPort.
   Instant GetReleaseTime(Lane lane);
@@ -86,8 +86,6 @@ class Link {
   bool IsDown() const { return is_unknown_at_peer_ || probe_count_ > kMaxProbeCount; }
   // A probe is unanswered, and nothing else has arrived for a while.
   bool IsPeerSilent() const;
-  // See LinkMetrics.
-  bool IsPeerOverloaded() const { return context_.runtime.GetNow() < peer_overload_end_; }
   bool IsUnknownAtPeer() const { return is_unknown_at_peer_; }
   // This node opened the link and has received nothing on it.
   bool IsAwaitingPeer() const { return !hello_.empty(); }
@@ -107,6 +105,7 @@ class Link {
   void HandleReport(const DelayReport& report);
   void StartAddressValidation();
 
+  LinkLimits GetLimits() const { return owner_.GetPeerLoad().GetLinkLimits(); }
   Instant GetReportDeadline() const;
   void HandleLivenessTimer();
   bool IsSuppressingPackets() const;
@@ -135,7 +134,6 @@ class Link {
   Instant last_receive_time_;
   // When the highest sequence number so far arrived.
   Instant last_in_order_time_;
-  Instant peer_overload_end_ = kDistantPast;
 
   // A report of this sequence number or a later one proves that the peer is at `address_`. Until
   // then only `unvalidated_allowance_` more bytes may go there.

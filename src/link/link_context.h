@@ -1,16 +1,13 @@
 #pragma once
 
-#include <functional>
-
 #include "base/counters.h"
 #include "base/datagram_sink.h"
-#include "base/mesh_limits.h"
 #include "base/timer.h"
 #include "base/tuning.h"
 #include "congestion/downlink_allocator.h"
 #include "congestion/rate_meter.h"
 #include "congestion/uplink_shaper.h"
-#include "link/input_delay_monitor.h"
+#include "overload/load_monitor.h"
 #include "wire/link_packet.h"
 
 namespace vantage {
@@ -35,9 +32,11 @@ struct LinkContext {
   // Bulk of the sessions that end at this node, which takes precedence over relaying.
   RateMeter own_bulk_send_rate{300ms};
   RateMeter own_bulk_receive_rate{300ms};
-  InputDelayMonitor input_delay;
-  bool is_office = false;
-  std::function<const MeshLimits&()> get_limits = []() -> auto& { return kSmallMeshLimits; };
+  LoadMonitor load;
+  // Until then, offices that have not announced their load count as shared, because another is.
+  Instant shared_office_expiry = tuning.large_mesh ? kDistantFuture : kDistantPast;
+
+  bool KnowsSharedOffice() const { return runtime.GetNow() < shared_office_expiry; }
 
   // Sends the first `size` bytes of the sink's buffer, and returns their IP size.
   size_t SendDatagram(const AddressPair& address, Lane lane, size_t size, LinkId link = 0) {

@@ -212,6 +212,9 @@ DelayReport LinkPath::TakeReport() {
   // Packets lost on the way never load the downlink.
   report.ceiling = context_.downlink.GetCeiling(context_.runtime.GetNow(), downlink_share_) /
                    (1 - std::min(kMaxRandomLoss, inbound_loss_.GetStatistics().rate));
+  report.ceiling = std::min(report.ceiling, context_.load.GetBulkThrottle().GetReceiveLimit(
+                                                context_.runtime.GetNow(),
+                                                receive_rate_.GetRate(context_.runtime.GetNow())));
   report.flood_delay = context_.downlink.GetFloodMonitor().GetFloodDelay(context_.runtime.GetNow());
   return report;
 }

@@ -44,6 +44,9 @@ LinkTable::LinkTable(LinkContext& context, EgressScheduler& scheduler, Handshake
       members_(members),
       own_id_(handshakes.GetSetupKeys().GetIdentity().certificate.GetId()),
       expiry_timer_(context.runtime, [this] { RemoveExpiredLinks(); }) {
+  if (context.tuning.large_mesh) {
+    context.load.ForceShared();
+  }
   expiry_timer_.ArmAfter(kExpiryInterval);
   members_.AddRevocationCallback(
       [this](const Revocation&) { expiry_timer_.ArmAt(context_.runtime.GetNow()); });
@@ -65,7 +68,8 @@ void LinkTable::SetHandlers(NeighborObserver& observer, CircuitHandler& circuit_
 void LinkTable::HandleDatagram(Instant receive_time, const AddressPair& address,
                                MutableByteView datagram) {
   ++context_.counters.datagrams_received;
-  context_.input_delay.AddDatagram(context_.runtime.GetNow(), receive_time);
+  context_.load.AddDatagram(context_.runtime.GetNow(), receive_time,
+                            IsBulkPacket(datagram) ? datagram.size() : 0);
   context_.counters.bytes_received += GetIpSize(address.remote, datagram.size());
   const bool is_valid = datagram.size() <= kMaxDatagramSize &&
                         (IsLinkPacket(datagram) ? HandleLinkPacket(receive_time, address, datagram)
@@ -100,7 +104,7 @@ bool LinkTable::HandleLinkPacket(Instant receive_time, const AddressPair& addres
   if (!payload) {
     return false;
   }
-  neighbor->HandlePacketReceived(*link);
+  neighbor->HandlePacketReceived(*link, header.load);
   return HandlePayload(*neighbor, *payload);
 }
 
@@ -353,7 +357,6 @@ std::optional<LinkMetrics> LinkTable::GetLinkMetrics(NodeId peer) const {
   metrics.peer = peer;
   metrics.address = link.GetAddress();
   metrics.is_up = link.IsUp();
-  metrics.is_peer_overloaded = link.IsPeerOverloaded();
   metrics.is_peer_silent = link.IsPeerSilent();
   metrics.last_receive_time = link.GetLastReceiveTime();
   return metrics;
@@ -380,6 +383,29 @@ const LinkTable::PeakRates& LinkTable::GetPeakRates() const {
     }
   }
   return peak_rates_;
+}
+
+bool LinkTable::TryChargeBackgroundWork(NodeId peer) {
+  const auto neighbor = neighbors_.find(peer);
+  return neighbor != neighbors_.end() ? neighbor->second->GetPeerLoad().TryChargeBackgroundWork()
+                                      : !context_.load.IsCpuLimited(context_.runtime.GetNow());
+}
+
+bool LinkTable::IsPeerLate(NodeId peer) const {
+  const auto neighbor = neighbors_.find(peer);
+  return neighbor != neighbors_.end() && neighbor->second->GetPeerLoad().IsLate();
+}
+
+bool LinkTable::IsSharedOffice(NodeId peer) const {
+  const auto neighbor = neighbors_.find(peer);
+  const bool fallback = context_.KnowsSharedOffice();
+  return (neighbor != neighbors_.end() ? neighbor->second->GetPeerLoad().IsShared(fallback)
+                                       : fallback) &&
+         members_.IsOffice(peer);
+}
+
+bool LinkTable::TryChargeRetry(NodeId peer) {
+  return AcquireNeighbor(peer)->GetPeerLoad().TryChargeRetry();
 }
 
 AccessMetrics LinkTable::GetAccessMetrics() const {

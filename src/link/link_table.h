@@ -46,6 +46,10 @@ class LinkTable final : public Neighbors {
   const EgressScheduler& GetScheduler() const { return scheduler_; }
   std::vector<NodeId> ListNeighbors() const override;
   AccessMetrics GetAccessMetrics() const override;
+  bool IsPeerLate(NodeId peer) const override;
+  bool IsSharedOffice(NodeId peer) const override;
+  bool TryChargeRetry(NodeId peer) override;
+  bool TryChargeBackgroundWork(NodeId peer) override;
 
  private:
   friend class Neighbor;

@@ -72,9 +72,7 @@ TEST_F(LinkTableTest, LastPacketOfTheFirstFlightNeedsOnlyItsOwnHello) {
 
 TEST_F(LinkTableTest, OverloadedNodeLetsItsReportWaitForAPacketToRideOn) {
   Send(client, *server, "first", 5s);
-  const Instant now = runtime.GetNow();
-  server->context.input_delay.AddDatagram(now - 200ms, now - 230ms);
-  server->context.input_delay.AddDatagram(now, now - 30ms);
+  MakeLate(*server);
   int server_packet_count = 0;
   filter = [&](const TestDatagram& datagram) {
     server_packet_count += datagram.source == server->address ? 1 : 0;
@@ -232,9 +230,9 @@ TEST_F(LinkTableTest, RestartedPeerCountsAsOverloadedUntilItAnswers) {
   server = &StartNode(server_identity, 2);
 
   Send(client, *server, "lost", 5 * kDelay);
-  EXPECT_TRUE(client.links.GetLinkMetrics(server->id).value().is_peer_overloaded);
+  EXPECT_TRUE(client.links.IsPeerLate(server->id));
   RunFor(2 * kDelay);
-  EXPECT_FALSE(client.links.GetLinkMetrics(server->id).value().is_peer_overloaded);
+  EXPECT_FALSE(client.links.IsPeerLate(server->id));
 }
 
 TEST_F(LinkTableTest, KeepaliveReportsAnOutageAndItsEnd) {
@@ -274,12 +272,9 @@ TEST_F(LinkTableTest, FewCircuitsAreAdmittedTowardsAnOverloadedOrSilentPeer) {
   Send(client, *server, "request");
   EXPECT_EQ(count_admissions(), 100);
 
-  for (const Duration offset : {0ms, 200ms}) {
-    server->context.input_delay.AddDatagram(runtime.GetNow() + offset,
-                                            runtime.GetNow() + offset - 50ms);
-  }
+  MakeLate(*server);
   Send(*server, client, "reply");
-  EXPECT_TRUE(client.links.GetLinkMetrics(server->id).value().is_peer_overloaded);
+  EXPECT_TRUE(client.links.IsPeerLate(server->id));
   EXPECT_EQ(count_admissions(), 10);
 
   RunFor(10s);
@@ -300,10 +295,10 @@ TEST_F(LinkTableTest, PeerThatDropsTheHelloForLackOfBudgetCountsAsOverloaded) {
   EXPECT_NEAR(signature_count, 1500, 1);
 
   RunFor(kDelay + 1ms);
-  EXPECT_TRUE(client.links.GetLinkMetrics(server->id).value().is_peer_overloaded);
+  EXPECT_TRUE(client.links.IsPeerLate(server->id));
   RunFor(2s);
   EXPECT_TRUE(client.IsUp(*server));
-  EXPECT_FALSE(client.links.GetLinkMetrics(server->id).value().is_peer_overloaded);
+  EXPECT_FALSE(client.links.IsPeerLate(server->id));
 }
 
 TEST(NeighborsTest, LargestLinkReportFitsOneMessage) {

@@ -37,6 +37,7 @@ Neighbor::Neighbor(LinkTable& table, NodeId id)
       table_(table),
       runtime_(table.context_.runtime),
       id_(id),
+      peer_load_(runtime_, table.context_.load),
       keepalive_timer_(runtime_, [this] { HandleKeepaliveTimer(); }),
       notification_timer_(runtime_, [this] { NotifyObserver(); }) {}
 
@@ -60,8 +61,7 @@ size_t Neighbor::GetMaxDatagramSize() const {
 }
 
 bool Neighbor::TryAdmitCircuit() {
-  const bool is_impaired =
-      active_link_ != nullptr && (active_link_->IsPeerSilent() || active_link_->IsPeerOverloaded());
+  const bool is_impaired = IsPeerSilent() || peer_load_.IsLate();
   return !is_impaired || circuit_budget_.TryConsume(runtime_.GetNow());
 }
 
@@ -94,7 +94,7 @@ size_t Neighbor::SendPacket(PacketSource& source) {
 }
 
 void Neighbor::ReconnectIfDue() {
-  if (runtime_.GetNow() >= next_connect_time_) {
+  if (runtime_.GetNow() >= next_connect_time_ && peer_load_.TryChargeRetry()) {
     Connect(std::nullopt);
   }
 }
@@ -142,7 +142,7 @@ void Neighbor::OpenLink(const SocketAddress& address, const DhPublicKey& setup_k
     const bool has_restarted = std::ranges::any_of(links_, &Link::IsUnknownAtPeer);
     Link& link = AddLink(std::move(*parameters));
     if (has_restarted) {
-      link.AssumePeerOverload();
+      peer_load_.AssumeLate();
     }
     link.SendProbe();
   }
@@ -158,12 +158,14 @@ Link& Neighbor::AddLink(Link::Parameters parameters) {
   Link& link =
       *links_.emplace_back(std::make_unique<Link>(table_.context_, owner, std::move(parameters)));
   table_.links_.emplace(link.GetId(), LinkTable::LinkEntry{this, &link});
+  table_.context_.load.SetLinkCount(table_.links_.size());
   SelectActiveLink();
   return link;
 }
 
 void Neighbor::RemoveLink(const Link& link) {
   table_.links_.erase(link.GetId());
+  table_.context_.load.SetLinkCount(table_.links_.size());
   if (active_link_ == &link) {
     SetActiveLink(nullptr);
   }
@@ -177,7 +179,12 @@ void Neighbor::SendProbe() {
   }
 }
 
-void Neighbor::HandlePacketReceived(Link& link) {
+void Neighbor::HandlePacketReceived(Link& link, const CpuLoad& load) {
+  peer_load_.HandlePacket(load);
+  Instant& expiry = table_.context_.shared_office_expiry;
+  if (load.is_shared && link.GetPeerCertificate()->role == Role::kOffice) {
+    expiry = std::max(expiry, runtime_.GetNow() + kLinkIdleTimeout);
+  }
   if (&link == active_link_ || link.IsUnknownAtPeer()) {
     return;
   }
@@ -195,7 +202,7 @@ void Neighbor::HandlePacketReceived(Link& link) {
 void Neighbor::HandleUnknownAtPeer(Link& link) {
   if (link.IsAwaitingPeer()) {
     // The peer answers, but has ignored the hello, so its handshake budget may be spent.
-    link.AssumePeerOverload();
+    peer_load_.AssumeLate();
     return;
   }
   if (link.IsUnknownAtPeer()) {

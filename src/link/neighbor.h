@@ -30,9 +30,8 @@ class Neighbor final : public EgressPort, private Link::Owner {
   bool HasLongQueue() const {
     return active_link_ != nullptr && active_link_->GetPath().HasLongQueue();
   }
-  bool IsPeerOverloaded() const {
-    return active_link_ != nullptr && active_link_->IsPeerOverloaded();
-  }
+  PeerLoad& GetPeerLoad() override { return peer_load_; }
+  const PeerLoad& GetPeerLoad() const { return peer_load_; }
   Duration GetPeerFloodDelay() const {
     return active_link_ != nullptr ? active_link_->GetPath().GetPeerFloodDelay() : Duration();
   }
@@ -57,7 +56,7 @@ class Neighbor final : public EgressPort, private Link::Owner {
   Link& AddLink(Link::Parameters parameters);
   // Probes the link that carries the traffic, if there is one.
   void SendProbe();
-  void HandlePacketReceived(Link& link);
+  void HandlePacketReceived(Link& link, const CpuLoad& load);
   void HandleUnknownAtPeer(Link& link);
   // The peer at `address` has shown `record`. Repeats a hello that used another setup key.
   void HandleRecordReply(const SocketAddress& address, const MemberRecord& record);
@@ -100,6 +99,7 @@ class Neighbor final : public EgressPort, private Link::Owner {
   LinkTable& table_;
   Runtime& runtime_;
   NodeId id_;
+  PeerLoad peer_load_;
   std::vector<std::unique_ptr<Link>> links_;
   Link* active_link_ = nullptr;
   PayloadQueue payload_queue_{*this};

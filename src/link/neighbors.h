@@ -27,8 +27,6 @@ struct LinkMetrics {
   AddressPair address;
   // The peer has answered, and no later probe has timed out.
   bool is_up = false;
-  // The peer has recently said that it cannot keep up with its datagrams.
-  bool is_peer_overloaded = false;
   // A probe is unanswered, and nothing else has arrived for a while.
   bool is_peer_silent = false;
   Instant last_receive_time;
@@ -106,6 +104,12 @@ class Neighbors {
   // Peers with a link that is up, in an unspecified order.
   virtual std::vector<NodeId> ListNeighbors() const = 0;
   virtual AccessMetrics GetAccessMetrics() const = 0;
+
+  // See PeerLoad.
+  virtual bool IsPeerLate(NodeId peer) const = 0;
+  virtual bool IsSharedOffice(NodeId peer) const = 0;
+  virtual bool TryChargeRetry(NodeId peer) = 0;
+  virtual bool TryChargeBackgroundWork(NodeId peer) = 0;
 };
 
 }  // namespace vantage

@@ -30,7 +30,7 @@ struct TestNode final : DatagramSink, NeighborObserver, CircuitHandler {
                                              .addresses = {address}})),
         id(record->GetId()),
         context{runtime, *this, tuning, counters},
-        scheduler(runtime, context.uplink),
+        scheduler(runtime, context.uplink, context.load.GetBulkThrottle()),
         handshakes(context, executor, setup_keys, members),
         links(context, scheduler, handshakes, members) {
     links.SetHandlers(*this, *this);
@@ -114,6 +114,13 @@ class TestNetwork {
       if (node->address == datagram.destination) {
         node->links.HandleDatagram(runtime.GetNow(), {datagram.source}, datagram.bytes);
       }
+    }
+  }
+
+  // Lets the node's events of the last 200 ms have waited 50 ms each.
+  void MakeLate(TestNode& node) const {
+    for (Instant time = runtime.GetNow() - 200ms; time <= runtime.GetNow(); time += 10ms) {
+      node.context.load.AddEvent(time, time - 50ms);
     }
   }
 

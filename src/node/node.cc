@@ -24,7 +24,7 @@ class Node::Components final : public CircuitHandler {
         members(identity.ca_key, std::move(verification_cache)),
         setup_keys(identity, runtime.GetRandom(), runtime.GetNow()),
         link_context{runtime, sink, config.tuning, counters},
-        scheduler(runtime, link_context.uplink),
+        scheduler(runtime, link_context.uplink, link_context.load.GetBulkThrottle()),
         handshakes(link_context, executor, setup_keys, members),
         links(link_context, scheduler, handshakes, members),
         relay(link_context, links, state_store, identity.certificate,
@@ -33,8 +33,6 @@ class Node::Components final : public CircuitHandler {
         sessions(link_context, links, handshakes, members, streams),
         router(runtime, identity, members, setup_keys, state_store, links, streams,
                BuildRouterConfig()) {
-    link_context.is_office = identity.certificate.role == Role::kOffice;
-    link_context.get_limits = [this]() -> auto& { return router.GetMeshLimits(); };
     links.SetHandlers(router.GetNeighborObserver(), *this);
     sessions.SetRoutePolicy(router.GetRoutePolicy());
     ApplyConfig();
@@ -74,6 +72,7 @@ class Node::Components final : public CircuitHandler {
   }
 
   NodeConfig config;
+  Instant last_poll_time = kDistantFuture;
   NodeCounters counters;
   MemberStore members;
   SetupKeyRing setup_keys;
@@ -103,6 +102,11 @@ void Node::HandleDatagram(Instant receive_time, const AddressPair& address,
 void Node::Poll() {
   Runtime& runtime = components_->link_context.runtime;
   DatagramSink& sink = components_->link_context.sink;
+  // A deadline that had passed when the last call ended shows no wait for the event loop.
+  if (const Instant deadline = runtime.GetNextDeadline();
+      deadline > components_->last_poll_time && deadline <= runtime.GetNow()) {
+    components_->link_context.load.AddEvent(runtime.GetNow(), deadline);
+  }
   for (int round = 0; round < kMaxRoundsPerPoll; ++round) {
     runtime.RunExpiredTimers();
     sink.FinishBurst();
@@ -113,6 +117,7 @@ void Node::Poll() {
   }
   sink.FinishBurst();
   components_->scheduler.SendPackets();
+  components_->last_poll_time = runtime.GetNow();
 }
 
 Instant Node::GetNextDeadline() const {

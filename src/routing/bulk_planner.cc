@@ -224,7 +224,7 @@ void BulkPlanner::OpenOfferedRoutes() {
 // The decisions' intervals limit these circuits, so they need not wait for the ActionBudget, which
 // a home's many interactive sessions keep empty.
 void BulkPlanner::OpenCandidate(const RouteCandidate& candidate) {
-  if (!circuits_.IsPeerOverloaded() && circuits_.OpenWithoutBudget(candidate) != nullptr) {
+  if (circuits_.TryChargeBackgroundWork() && circuits_.OpenWithoutBudget(candidate) != nullptr) {
     pending_routes_.push_back(candidate.route);
   }
 }

@@ -205,8 +205,7 @@ bool CircuitTable::HasAccessLinkQueue() const {
 }
 
 bool CircuitTable::IsPeerOverloaded() const {
-  const auto link = context_.control.neighbors.GetLinkMetrics(session_.GetPeer());
-  return link && link->is_peer_overloaded;
+  return context_.control.neighbors.IsPeerLate(session_.GetPeer());
 }
 
 bool CircuitTable::SharesFailedRelay(const Route& route) const {
@@ -233,7 +232,8 @@ const TrackedCircuit* CircuitTable::Open(const RouteCandidate& candidate,
   // A standby that fails again and again must not load a shared office without limit.
   const bool is_free = circuits_.empty() ||
                        (HasSharedOffice() ? opened_count_ : circuits_.size()) < kFreeCircuitCount;
-  return is_free || (!IsPeerOverloaded() && budget.TryConsume(context_.GetNow()))
+  return is_free || ((promises_large_gain ? !IsPeerOverloaded() : TryChargeBackgroundWork()) &&
+                     budget.TryConsume(context_.GetNow()))
              ? OpenWithoutBudget(candidate)
              : nullptr;
 }

@@ -62,6 +62,11 @@ class CircuitTable {
   bool HasSharedOffice() const { return context_.IsSharedOffice(session_.GetPeer()); }
   // See LinkMetrics.
   bool IsPeerOverloaded() const;
+  // See PeerLoad.
+  bool TryChargeBackgroundWork() {
+    return context_.control.neighbors.TryChargeBackgroundWork(session_.GetPeer());
+  }
+  bool TryChargeRetry() { return context_.control.neighbors.TryChargeRetry(session_.GetPeer()); }
   size_t GetStreamCount() const { return stream_count_; }
   // See SessionMetrics.
   Instant GetLastActivityTime() const { return last_activity_time_; }

@@ -310,7 +310,7 @@ void InteractivePlanner::RaceCandidates() {
   }
   if ((circuits_.IsPeerOverloaded() &&
        now < circuits_.Find(route_)->state_time + kOverloadedPeerRaceDelay) ||
-      !context_.budgets.races.TryConsume(now)) {
+      !context_.budgets.races.TryConsume(now) || !circuits_.TryChargeRetry()) {
     return;
   }
   next_race_time_ = now + context_.control.DrawInterval(race_interval_);

@@ -161,7 +161,7 @@ void NeighborSelector::RunRound() {
 // A member that opened a link to this home can serve as its relay only once its record is held.
 void NeighborSelector::RequestMissingRecord(NodeId peer) {
   if (!context_.is_office && !context_.members.FindRecord(peer)) {
-    context_.Send(peer, LookupMessage{peer});
+    context_.TrySendInBackground(peer, LookupMessage{peer});
   }
 }
 
@@ -364,7 +364,8 @@ void NeighborSelector::QueryOldestReport() {
   const bool is_current = round_timer_.GetInterval() == kMaxRoundInterval &&
                           context_.IsOffice(oldest->first) && report != nullptr &&
                           context_.GetNow() < report->links_time + kOfficeReportLifetime;
-  if (!is_current && context_.FindLink(oldest->first)) {
+  if (!is_current && context_.FindLink(oldest->first) &&
+      context_.neighbors.TryChargeBackgroundWork(oldest->first)) {
     QueryReport(oldest->first, oldest->second);
   }
 }

@@ -24,8 +24,9 @@ void RouteSearch::Advance() {
       QueryOwnNeighbors(best_rtt);
     }
   }
-  if (now < next_round_time_ || (context_.IsSharedOffice(peer_) &&
-                                 !context_.budgets.shared_office_searches.TryConsume(now))) {
+  if (now < next_round_time_ || !context_.control.neighbors.TryChargeBackgroundWork(peer_) ||
+      (context_.IsSharedOffice(peer_) &&
+       !context_.budgets.shared_office_searches.TryConsume(now))) {
     return;
   }
   const size_t index = std::min(round_count_++, kRoundIntervals.size() - 1);
@@ -69,7 +70,7 @@ void RouteSearch::QueryOwnNeighbors(Duration best_rtt) {
         context_.control.FindLink(link.peer) && !context_.links.HasReportedLink(link.peer, peer_) &&
         !context_.links.HasReportedLink(peer_, link.peer)) {
       ++query_count;
-      context_.control.Send(link.peer, LinkQuery{LinkQuery::Scope::kTarget, peer_});
+      context_.control.TrySendInBackground(link.peer, LinkQuery{LinkQuery::Scope::kTarget, peer_});
     }
   }
 }

@@ -217,8 +217,6 @@ void Router::RenewIdentity(const Identity& identity) {
 
 bool Router::IsReady() const { return components_->directory.IsReady(); }
 
-const MeshLimits& Router::GetMeshLimits() const { return components_->routing.GetMeshLimits(); }
-
 size_t Router::GetMemberCount() const { return components_->directory.GetMemberCount(); }
 
 std::string Router::GetMemberName(NodeId id) const { return components_->context.GetName(id); }

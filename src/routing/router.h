@@ -8,7 +8,6 @@
 
 #include "base/address.h"
 #include "base/error.h"
-#include "base/mesh_limits.h"
 #include "base/state_store.h"
 #include "base/timer.h"
 #include "base/tuning.h"
@@ -66,7 +65,6 @@ class Router {
   bool IsReady() const;
   // Includes this node. A home reports its offices' count, which exceeds the records that it holds.
   size_t GetMemberCount() const;
-  const MeshLimits& GetMeshLimits() const;
   // Returns the member's name if its record is held, else its ID in hexadecimal.
   std::string GetMemberName(NodeId id) const;
   RoutingDiagnostics GetDiagnostics() const;

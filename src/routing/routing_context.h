@@ -1,7 +1,6 @@
 #pragma once
 
 #include "base/action_budget.h"
-#include "base/mesh_limits.h"
 #include "base/tuning.h"
 #include "directory/control_context.h"
 #include "directory/directory.h"
@@ -51,13 +50,7 @@ struct RoutingContext {
   RelayClaims& standby_relays;
   const Directory& directory;
 
-  const MeshLimits& GetMeshLimits() const {
-    return tuning.large_mesh || directory.IsLargeMesh() ? kLargeMeshLimits : kSmallMeshLimits;
-  }
-  const SessionLimits& GetSessionLimits(NodeId peer) const {
-    return GetMeshLimits().GetSessionLimits(control.IsOffice(peer));
-  }
-  bool IsSharedOffice(NodeId peer) const { return GetSessionLimits(peer).is_responder_shared; }
+  bool IsSharedOffice(NodeId peer) const { return control.neighbors.IsSharedOffice(peer); }
   bool UsesRelays() const { return tuning.routing != "direct"; }
   Instant GetNow() const { return control.GetNow(); }
 };

@@ -63,9 +63,16 @@ void RttProber::Attempt(NodeId member, PendingProbe& probe) {
     Finish(member, std::nullopt);
     return;
   }
+  // Only offices are needed for a route to exist. Without a record, the reporter does the work.
+  const MemberRecordPtr record = context_.members.FindRecord(member);
+  if (!context_.IsOffice(member) &&
+      !context_.neighbors.TryChargeBackgroundWork(record ? member : probe.reporter)) {
+    probes_.erase(member);
+    result_callback_(member);
+    return;
+  }
   ++probe.attempt_count;
   probe.due_time = context_.GetNow() + kAttemptTimeout;
-  const MemberRecordPtr record = context_.members.FindRecord(member);
   if (!record) {
     next_send_time_ = context_.GetNow() + context_.DrawInterval(kProbeSpacing / 4);
     if (probe.attempt_count == 1 && context_.FindLink(probe.reporter)) {

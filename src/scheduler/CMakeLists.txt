@@ -1,1 +1,1 @@
-vantage_add_library(scheduler DEPENDS vantage_congestion)
+vantage_add_library(scheduler DEPENDS vantage_overload)

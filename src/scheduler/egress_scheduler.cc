@@ -6,7 +6,9 @@
 namespace vantage {
 namespace {
 
-// Per lane, so that the acknowledgments of a busy node cannot starve its replies.
+// Per lane above bulk. It covers the replies to one turn's input, so a node finishes the work that
+// it has accepted before it reads more, and an overload queues in the socket, where it is measured.
+constexpr int kMaxPriorityPacketsPerCall = 1024;
 constexpr int kMaxPacketsPerCall = 192;
 // Bulk gets what the other lanes leave of that bound, but no less than this. On a saturated event
 // loop, with calls 15 ms apart, each of 500 pulls then still sends four packets a second.
@@ -29,7 +31,7 @@ constexpr std::array<Lane, kLaneCount> kLanesWithBulkCredit = {Lane::kUrgent, La
 
 int GetPacketLimit(Lane lane, const std::array<int, kLaneCount>& packet_counts) {
   if (!IsPaced(lane)) {
-    return kMaxPacketsPerCall;
+    return kMaxPriorityPacketsPerCall;
   }
   return std::max(kMinBulkPacketsPerCall, kMaxPacketsPerCall -
                                               packet_counts[GetIndex(Lane::kUrgent)] -
@@ -145,7 +147,7 @@ void EgressScheduler::SendPackets() {
     packet_counts[GetIndex(GetAccountingLane(*lane))] +=
         ServePort(ready_ports_[GetIndex(*lane)].GetFront());
   }
-  is_saturated_ = packet_counts[GetIndex(Lane::kInteractive)] >= kMaxPacketsPerCall;
+  is_saturated_ = packet_counts[GetIndex(Lane::kInteractive)] >= kMaxPriorityPacketsPerCall;
 }
 
 std::optional<Lane> EgressScheduler::SelectLane(const PacketCounts& packet_counts) {
@@ -157,7 +159,11 @@ std::optional<Lane> EgressScheduler::SelectLane(const PacketCounts& packet_count
       resume_timer_.ArmAt(runtime_.GetNow());
       continue;
     }
-    const Instant release_time = shaper_.GetReleaseTime(runtime_.GetNow(), GetAccountingLane(lane));
+    Instant release_time =
+        IsPaced(lane) ? bulk_throttle_.GetReleaseTime(runtime_.GetNow()) : kDistantPast;
+    if (release_time <= runtime_.GetNow()) {
+      release_time = shaper_.GetReleaseTime(runtime_.GetNow(), GetAccountingLane(lane));
+    }
     if (release_time <= runtime_.GetNow()) {
       return lane;
     }
@@ -193,6 +199,7 @@ int EgressScheduler::ServePort(EgressPort::LaneQueue& queue) {
     const double service = ready_ports.Charge(queue, static_cast<double>(byte_count), weight);
     shaper_.HandleBulkService(now, queue.lane == Lane::kBulk ? service : 0);
     UpdateBulkCredit(queue.lane, byte_count);
+    bulk_throttle_.HandleBulkSent(now, IsPaced(queue.lane) ? byte_count : 0);
   }
   if (release_time > now) {
     queue.release_timer.ArmAt(release_time);

@@ -5,6 +5,7 @@
 
 #include "base/timer.h"
 #include "congestion/uplink_shaper.h"
+#include "overload/bulk_throttle.h"
 #include "scheduler/fair_queue.h"
 #include "wire/byte_io.h"
 #include "wire/lane.h"
@@ -123,8 +124,11 @@ class EgressPort {
 // of the node's.
 class EgressScheduler {
  public:
-  EgressScheduler(Runtime& runtime, UplinkShaper& shaper)
-      : runtime_(runtime), shaper_(shaper), resume_timer_(runtime, [] {}) {}
+  EgressScheduler(Runtime& runtime, UplinkShaper& shaper, BulkThrottle& bulk_throttle)
+      : runtime_(runtime),
+        shaper_(shaper),
+        bulk_throttle_(bulk_throttle),
+        resume_timer_(runtime, [] {}) {}
 
   // Sends what pacing allows, up to a bound that keeps input from waiting. Arms a timer for the
   // rest.
@@ -146,6 +150,7 @@ class EgressScheduler {
 
   Runtime& runtime_;
   UplinkShaper& shaper_;
+  BulkThrottle& bulk_throttle_;
   std::array<FairQueue<EgressPort::LaneQueue>, kLaneCount> ready_ports_;
   // The bytes that bulk may send ahead of large messages, for those that have passed it.
   double bulk_credit_ = 0;

@@ -116,7 +116,8 @@ class EgressSchedulerTest : public testing::Test {
   SeededRandom random{1};
   Runtime runtime{random, Instant(), {}};
   UplinkShaper shaper{runtime, false};
-  EgressScheduler scheduler{runtime, shaper};
+  BulkThrottle bulk_throttle;
+  EgressScheduler scheduler{runtime, shaper, bulk_throttle};
   TestPort port{scheduler};
   TestPort other_port{scheduler};
   std::string log;
@@ -191,16 +192,16 @@ TEST_F(EgressSchedulerTest, BacklogYieldsToInputAndThenToUrgentPackets) {
 TEST_F(EgressSchedulerTest, UrgentBacklogStarvesNoOtherLane) {
   TestPort port(scheduler);
   const TestSource urgent(port, Lane::kUrgent, log, 'u', 10'000);
-  const TestSource interactive(port, Lane::kInteractive, log, 'i', 300);
+  const TestSource interactive(port, Lane::kInteractive, log, 'i', 1500);
   const TestSource bulk(port, Lane::kBulk, log, 'b', 10'000);
   Poll();
   EXPECT_TRUE(scheduler.IsSaturated());
   Poll();
 
   EXPECT_FALSE(scheduler.IsSaturated());
-  EXPECT_EQ(std::ranges::count(log, 'i'), 300);
-  EXPECT_GT(GetShare('b'), 0.05);
-  EXPECT_LT(GetShare('b'), 0.15);
+  EXPECT_EQ(std::ranges::count(log, 'i'), 1500);
+  EXPECT_GE(std::ranges::count(log, 'b'), 2 * 32);
+  EXPECT_LT(std::ranges::count(log, 'b'), 4 * 32);
 }
 
 // A call every 50 ms sends eight packets per second and port.

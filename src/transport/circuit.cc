@@ -252,8 +252,8 @@ SentPackets::Timing Circuit::GetTiming(Lane lane) const {
   } else if (!IsPaced(lane)) {
     // A flood's queue grows as fast as time passes, so it has doubled since it was measured.
     timing.rtt_upper_bound += 2 * next_hop_->GetPeerFloodDelay();
-    timing.max_ack_delay += owner_.GetLimits().retransmission_margin;
   }
+  timing.max_ack_delay += owner_.GetLimits().retransmission_margin;
   return timing;
 }
 
@@ -274,6 +274,9 @@ size_t Circuit::DetectLosses(Lane lane) {
       sent_[GetIndex(lane)].DetectLosses(runtime_.GetNow(), GetTiming(lane), owner_.GetStreams());
   context_.counters.packets_lost += result.lost_count;
   lost_packet_count_ += result.has_timed_out ? 0 : static_cast<int64_t>(result.lost_count);
+  if (result.has_timed_out) {
+    owner_.GetPeerLoad().ChargeRetry();
+  }
   if (result.has_timed_out && !IsPaced(lane)) {
     copy_until_ = runtime_.GetNow() + GetRtt();
   }
@@ -308,7 +311,12 @@ void Circuit::ArmRecoveryTimer() {
 
 void Circuit::HandleRecoveryTimer() {
   const Instant now = runtime_.GetNow();
+  if (const Instant retry_time = owner_.GetPeerLoad().GetRetryTime(); now < retry_time) {
+    recovery_timer_.ArmAt(retry_time);
+    return;
+  }
   if (now >= GetHealthDeadline()) {
+    owner_.GetPeerLoad().ChargeRetry();
     health_.HandleTimeout(now);
     needs_setup_ = is_opener_;
     if (health_.IsFailing()) {

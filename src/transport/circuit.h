@@ -39,7 +39,9 @@ class CircuitOwner {
   // The lowest bulk round trip of the other circuits that carry bulk, or an hour if there is none.
   virtual Duration GetAlternativeBulkRtt(const Circuit& circuit) const = 0;
   virtual CircuitPlan GetPlan() const = 0;
-  virtual const SessionLimits& GetLimits() const = 0;
+  virtual SessionLimits GetLimits() const = 0;
+  // Of the other end of the session.
+  virtual PeerLoad& GetPeerLoad() const = 0;
   // Interactive demand fills a queue, so redundancy would cause more loss than it repairs.
   virtual bool IsCongested() const = 0;
   // How long interactive data waits to be sent, or would if no stream were refused.

@@ -311,7 +311,7 @@ void Circuit::WriteBulkPacket(OutgoingPayload& payload) {
 
 void Circuit::ScheduleRepetition(const OutgoingPayload& payload) {
   const LossStatistics loss = GetOutboundLoss();
-  const size_t count = context_.tuning.erasure_coding
+  const size_t count = context_.tuning.erasure_coding && owner_.GetPeerLoad().TryChargeCopy()
                            ? std::min(GetCopyCount(loss), owner_.GetLimits().max_copy_count)
                            : 0;
   const Duration gap = loss.continuation > kBurstyContinuation ? kBurstyRepetitionGap : 0ms;

@@ -275,7 +275,7 @@ Instant OpenerSession::SendProbes() {
   const Instant now = runtime_.GetNow();
   const bool is_active = now - last_activity_time_ < kActiveTime;
   const bool has_bulk = now - std::max(last_bulk_send_time_, last_bulk_receive_time_) < kActiveTime;
-  const SessionLimits& limits = GetLimits();
+  const SessionLimits limits = GetLimits();
   Instant next_time = now + limits.idle_probe_interval;
   for (const auto& circuit : circuits_) {
     const CircuitNumber number = circuit->GetNumber();
@@ -320,7 +320,7 @@ Instant OpenerSession::SendKeepalive() {
   }
   const Instant now = runtime_.GetNow();
   const Instant silent_since = std::max(last_receive_time_, last_keepalive_time_);
-  const SessionLimits& limits = GetLimits();
+  const SessionLimits limits = GetLimits();
   const Duration min_interval = silent_since - last_bulk_receive_time_ < kActiveTime
                                     ? kBulkKeepaliveInterval
                                     : limits.min_keepalive_interval;

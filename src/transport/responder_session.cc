@@ -120,7 +120,7 @@ Instant ResponderSession::ReportStall() {
   if (now >= next_stall_report_time_) {
     next_stall_report_time_ = now + runtime_.GetRandom().DrawInterval(kStallReportInterval);
     // The timeouts of an overloaded node are its own doing, and new circuits would add to its load.
-    if (HasWaitingData() && !context_.link_context.input_delay.IsOverloaded(now)) {
+    if (HasWaitingData() && !context_.link_context.load.IsLate(now)) {
       context_.policy->HandleResponderStall(GetPeerId());
     }
   }
@@ -132,7 +132,7 @@ Instant ResponderSession::PingSilentOpener() {
   if (streams_->GetStreamCount() == 0 || interactive_ == nullptr) {
     return kDistantFuture;
   }
-  const SessionLimits& limits = GetLimits();
+  const SessionLimits limits = GetLimits();
   const Instant due_time = last_receive_time_ + kKeepaliveMargin +
                            std::clamp(2 * (last_receive_time_ - last_activity_time_),
                                       limits.min_keepalive_interval, limits.max_keepalive_interval);

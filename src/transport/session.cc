@@ -49,15 +49,15 @@ std::unique_ptr<StreamMultiplexer> Session::CreateMultiplexer() {
       GetPeerId(), peer_certificate_);
 }
 
-const SessionLimits& Session::GetLimits() const {
+SessionLimits Session::GetLimits() const {
   const Certificate* responder =
       is_opener_ ? peer_certificate_.get()
                  : &context_.handshakes.GetSetupKeys().GetIdentity().certificate;
   const bool is_office = responder != nullptr && responder->role == Role::kOffice;
-  const bool is_overloaded =
-      is_opener_ ? interactive_ != nullptr && interactive_->GetNextHop().IsPeerOverloaded()
-                 : context_.link_context.input_delay.IsOverloaded(runtime_.GetNow());
-  return context_.link_context.get_limits().GetSessionLimits(is_office, is_overloaded);
+  const LinkContext& node = context_.link_context;
+  const bool is_shared = is_opener_ ? GetPeerLoad().IsShared(node.KnowsSharedOffice())
+                                    : node.load.GetLoad(runtime_.GetNow()).is_shared;
+  return GetPeerLoad().GetSessionLimits(is_office && is_shared);
 }
 
 void Session::Close(const Error& error) {

@@ -42,7 +42,8 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
           std::shared_ptr<const Certificate> peer_certificate);
 
   StreamMultiplexer& GetStreams() override { return *streams_; }
-  const SessionLimits& GetLimits() const override;
+  SessionLimits GetLimits() const override;
+  PeerLoad& GetPeerLoad() const override { return peer_->GetPeerLoad(); }
   void HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) override;
   void HandleHealthChange(Circuit& circuit) override;
 
@@ -119,6 +120,8 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   void HandleMaintenanceTimer();
 
   bool is_opener_;
+  // Has no link unless a circuit takes the direct path.
+  std::shared_ptr<Neighbor> peer_ = context_.links.AcquireNeighbor(GetPeerId());
   bool is_closed_ = false;
   // The interactive circuit has a home as relay, and the standby is usable.
   bool can_overflow_ = false;

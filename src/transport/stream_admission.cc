@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kOverloadedWait = 1s;
 // A shorter backlog is a burst, or a transfer that is about to be classified as bulk.
 constexpr Duration kMinBacklogTime = 1s;
+// Bulk has given way long before.
+constexpr Duration kMaxCpuDelay = 80ms;
 // Keeps waits finite.
 constexpr Bandwidth kMinRate = Bandwidth::FromMbps(0.1);
 // A refusal costs about six packets, so this many per second take a tenth of a core. Openers are
@@ -35,7 +37,7 @@ Result<> MakeRefusal(const OpenLimitFrame& limit) {
   if (limit.bottleneck == Bottleneck::kCpu) {
     return MakeError(ErrorCode::kOverloaded,
                      "stream refused: the CPU is overloaded: max_input_delay_ms={}",
-                     InputDelayMonitor::kMaxDelay / 1ms);
+                     kMaxCpuDelay / 1ms);
   }
   constexpr std::array<std::string_view, 3> kNames = {"route", "node", "downlink"};
   return MakeError(ErrorCode::kOverloaded,
@@ -82,7 +84,7 @@ Result<> NodeAdmission::AdmitPeerStream(double open_count, double refusal_count)
 
 std::optional<Bottleneck> NodeAdmission::FindBottleneck(double offered_count) {
   const Instant now = context_.runtime.GetNow();
-  if (context_.input_delay.ShouldShedLoad(now)) {
+  if (context_.load.GetDelay(now) > kMaxCpuDelay) {
     return Bottleneck::kCpu;
   }
   UplinkShaper& uplink = context_.uplink;
@@ -91,7 +93,7 @@ std::optional<Bottleneck> NodeAdmission::FindBottleneck(double offered_count) {
   // The limit must not grow until the CPU is the bottleneck. A reply waits for it about as long as
   // the request has, hence twice.
   const Duration cpu_delay =
-      detector_.IsOverloaded(now) ? 2 * context_.input_delay.GetLatestDelay() : Duration();
+      detector_.IsOverloaded(now) ? 2 * context_.load.GetDelay(now) : Duration();
   return detector_.AdmitStream(now,
                                {load_, GetQueuedBytes(), delay + cpu_delay, rtt, offered_count})
              ? std::nullopt
@@ -168,6 +170,7 @@ Result<> SessionAdmission::AdmitStream(const StreamMultiplexer::OpenCounts& coun
     return MakeRefusal(MakeRouteLimit());
   }
   node_.downlink_.AddRtt(rtt);
+  node_.context_.load.GetBulkThrottle().AddRequestRtt(rtt);
   // Refusals for the route's own limit are no demand on the node.
   return is_opener_ ? node_.AdmitOwnStream()
                     : node_.AdmitPeerStream(open_count, IsOverloaded() ? 0 : refusal_count);

@@ -36,7 +36,7 @@ class OpenLimitTest : public StreamAdmissionTest {
     Refusals refusals;
     for (Duration elapsed{}; elapsed < 1s; elapsed += interval) {
       RunFor(interval);
-      node.context.input_delay.AddDatagram(runtime.GetNow(), runtime.GetNow() - 50ms);
+      node.context.load.AddEvent(runtime.GetNow(), runtime.GetNow() - 100ms);
       if (const Result<> result = opener.AdmitStream({}, 0ms, 40ms); !result) {
         ++refusals.local_count;
         local_error = result.error();
@@ -62,7 +62,7 @@ TEST_F(OpenLimitTest, OpenersMakeTheRefusalsBeyondOneThousandPerSecond) {
   EXPECT_NEAR(refusals.remote_count, 1000, 100);
   EXPECT_EQ(refusals.local_count + refusals.remote_count, 5000);
   EXPECT_EQ(local_error.ToString(),
-            "overloaded: stream refused: the CPU is overloaded: max_input_delay_ms=20");
+            "overloaded: stream refused: the CPU is overloaded: max_input_delay_ms=80");
   EXPECT_FALSE(local_error.peer_may_have_data);
 }
 
@@ -76,12 +76,15 @@ TEST_F(OpenLimitTest, FewerRefusalsAddNoneAtOpeners) {
 TEST_F(StreamAdmissionTest, StandingSocketQueueRefusesUntilItIsShort) {
   for (int index = 0; index < 50; ++index) {
     RunFor(10ms);
-    node.context.input_delay.AddDatagram(runtime.GetNow(), runtime.GetNow() - 50ms);
+    node.context.load.AddEvent(runtime.GetNow(), runtime.GetNow() - 100ms);
   }
   EXPECT_EQ(session.AdmitStream({}, 0ms, 40ms).error().ToString(),
-            "overloaded: stream refused: the CPU is overloaded: max_input_delay_ms=20");
+            "overloaded: stream refused: the CPU is overloaded: max_input_delay_ms=80");
 
-  node.context.input_delay.AddDatagram(runtime.GetNow(), runtime.GetNow());
+  for (int index = 0; index < 6; ++index) {
+    RunFor(10ms);
+    node.context.load.AddEvent(runtime.GetNow(), runtime.GetNow());
+  }
   EXPECT_TRUE(session.AdmitStream({}, 0ms, 40ms));
 }
 

@@ -9,7 +9,6 @@ namespace {
 
 constexpr uint32_t kMagic = 0x565447;  // "VTG"
 constexpr uint8_t kLinkPacketFlag = 0x80;
-constexpr uint8_t kOverloadFlag = 0x40;
 constexpr uint8_t kReportFlag = 0x20;
 constexpr int kUrgencyShift = 3;
 // The two higher bits of the field are reserved flags: sent as zero and ignored on receipt.
@@ -66,14 +65,14 @@ Duration ExpandTimestampDifference(uint32_t ticks, Duration reference) {
 }
 
 void WriteLinkHeader(const LinkHeader& header, ByteWriter& writer) {
-  writer.WriteU8(kLinkPacketFlag | (header.is_overloaded ? kOverloadFlag : 0) |
-                 (header.has_report ? kReportFlag : 0) |
+  writer.WriteU8(kLinkPacketFlag | (header.has_report ? kReportFlag : 0) |
                  (static_cast<uint8_t>(header.urgency) << kUrgencyShift) |
                  static_cast<uint8_t>(header.payload_kind));
   writer.WriteU32(header.link_id);
   writer.WriteU24(header.sequence & kSequenceMask);
   writer.WriteU24(header.timestamp);
   writer.WriteU8(header.demand);
+  writer.WriteU8(header.load.Encode());
 }
 
 LinkHeader ReadLinkHeader(ByteReader& reader) {
@@ -85,11 +84,11 @@ LinkHeader ReadLinkHeader(ByteReader& reader) {
   return {.payload_kind = static_cast<PayloadKind>(flags & 7),
           .urgency = static_cast<ReportUrgency>((flags >> kUrgencyShift) & 3),
           .has_report = (flags & kReportFlag) != 0,
-          .is_overloaded = (flags & kOverloadFlag) != 0,
           .link_id = reader.ReadU32(),
           .sequence = reader.ReadU24() & kSequenceMask,
           .timestamp = reader.ReadU24(),
-          .demand = reader.ReadU8()};
+          .demand = reader.ReadU8(),
+          .load = CpuLoad::Decode(reader.ReadU8())};
 }
 
 void WriteDelayReport(const DelayReport& report, ByteWriter& writer) {

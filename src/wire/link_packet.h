@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/units.h"
 #include "wire/byte_io.h"
+#include "wire/cpu_load.h"
 
 // The outer layer of every datagram. docs/protocol.md has the layouts.
 
@@ -121,20 +122,19 @@ std::optional<ExtendedPayload> ParseExtendedPayload(ByteView encoded);
 enum class ReportUrgency : uint8_t { kNone = 0, kLazy = 1, kPrompt = 2, kImmediate = 3 };
 
 struct LinkHeader {
-  static constexpr size_t kSize = 12;
+  static constexpr size_t kSize = 13;
 
   PayloadKind payload_kind = PayloadKind::kNone;
   ReportUrgency urgency = ReportUrgency::kNone;
   // A DelayReport follows the payload.
   bool has_report = false;
-  // The sender cannot keep up with the datagrams that it receives.
-  bool is_overloaded = false;
   LinkId link_id = 0;
   // Truncated to kSequenceBits.
   uint32_t sequence = 0;
   uint32_t timestamp = 0;
   // The encoded weight of the bulk streams that wait for this link's rate; 0 if none does.
   uint8_t demand = 0;
+  CpuLoad load;
 };
 
 inline bool IsLinkPacket(ByteView datagram) { return !datagram.empty() && datagram[0] >= 0x80; }

@@ -92,8 +92,9 @@ TEST(LinkPacketTest, TimestampDifferenceSurvivesWrapAround) {
 }
 
 auto GetFields(const LinkHeader& header) {
-  return std::tuple(header.payload_kind, header.urgency, header.has_report, header.is_overloaded,
-                    header.link_id, header.sequence, header.timestamp, header.demand);
+  return std::tuple(header.payload_kind, header.urgency, header.has_report, header.load.is_shared,
+                    header.load.lateness, header.link_id, header.sequence, header.timestamp,
+                    header.demand);
 }
 
 TEST(LinkPacketTest, HeaderRoundTripsAndRejectsTruncation) {
@@ -101,11 +102,11 @@ TEST(LinkPacketTest, HeaderRoundTripsAndRejectsTruncation) {
     const LinkHeader header{.payload_kind = static_cast<PayloadKind>(values.DrawBelow(8)),
                             .urgency = static_cast<ReportUrgency>(values.DrawBelow(4)),
                             .has_report = values.DrawFlag(),
-                            .is_overloaded = values.DrawFlag(),
                             .link_id = values.DrawInteger<LinkId>(),
                             .sequence = values.DrawInteger<uint32_t>(kSequenceBits),
                             .timestamp = values.DrawInteger<uint32_t>(kTimestampBits),
-                            .demand = values.DrawInteger<uint8_t>()};
+                            .demand = values.DrawInteger<uint8_t>(),
+                            .load = CpuLoad::Decode(values.DrawInteger<uint8_t>())};
     const Bytes encoded = EncodeWith(WriteLinkHeader, header);
     ByteReader reader(encoded);
 
@@ -118,9 +119,9 @@ TEST(LinkPacketTest, HeaderRoundTripsAndRejectsTruncation) {
 }
 
 TEST(LinkPacketTest, HeaderHasTheDocumentedLayout) {
-  const LinkHeader header{
-      PayloadKind::kMessage, ReportUrgency::kLazy, true, false, 0x01020304, 5, 6, 7};
-  EXPECT_EQ(EncodeWith(WriteLinkHeader, header), Bytes({0xaa, 1, 2, 3, 4, 0, 0, 5, 0, 0, 6, 7}));
+  const LinkHeader header{PayloadKind::kMessage, ReportUrgency::kLazy, true, 0x01020304, 5, 6, 7,
+                          {.is_shared = true}};
+  EXPECT_EQ(EncodeWith(WriteLinkHeader, header), Bytes({0xaa, 1, 2, 3, 4, 0, 0, 5, 0, 0, 6, 7, 1}));
 }
 
 TEST(LinkPacketTest, ReservedFlagsAreIgnored) {

@@ -29,7 +29,8 @@ class CpuModel {
     const uint64_t operation_count = GetKeyOperationCount();
     work();
     pending_cost_ += kKeyOperationCost * (GetKeyOperationCount() - operation_count);
-    const Duration cost = packet_cost_ * static_cast<int64_t>(std::exchange(pending_cost_, 0));
+    const Duration cost = GetPendingCost();
+    pending_cost_ = 0;
     idle_time_ = std::max(idle_time_, now) + cost;
     total_cost_ += cost;
   }
@@ -42,6 +43,8 @@ class CpuModel {
     pending_cost_ += kBackgroundWorkCost;
   }
 
+  // Within RunWork(): the time that its packets have taken so far.
+  Duration GetPendingCost() const { return packet_cost_ * static_cast<int64_t>(pending_cost_); }
   // When the work so far ends.
   Duration GetIdleTime() const { return idle_time_; }
   Duration GetTotalCost() const { return total_cost_; }

@@ -78,7 +78,16 @@ void Simulator::Machine::SetPaused(bool is_paused) {
 }
 
 void Simulator::Machine::UpdateClock() {
-  runtime_->SetTime(clock_.ToInstant(simulator_.now_), clock_.ToWallTime(simulator_.now_));
+  process_time_ = std::max(process_time_, simulator_.now_);
+  runtime_->SetTime(clock_.ToInstant(process_time_), clock_.ToWallTime(process_time_));
+}
+
+void Simulator::Machine::FinishBurst() {
+  batches_.FinishBatch();
+  if (cpu_.IsEnabled()) {
+    process_time_ = std::max(process_time_, simulator_.now_ + cpu_.GetPendingCost());
+    UpdateClock();
+  }
 }
 
 Node* Simulator::Machine::Wake() {
@@ -213,7 +222,13 @@ void Simulator::Machine::SendDatagram(const AddressPair& address, size_t size) {
   }
   const ByteView datagram = GetBuffer().first(size);
   packet.data.assign(datagram.begin(), datagram.end());
-  simulator_.Transmit(std::move(packet));
+  if (process_time_ > simulator_.now_) {
+    simulator_.Schedule(process_time_, [this, packet = std::move(packet)]() mutable {
+      simulator_.Transmit(std::move(packet));
+    });
+  } else {
+    simulator_.Transmit(std::move(packet));
+  }
 }
 
 Result<> Simulator::Machine::WriteValue(std::string_view name, ByteView value) {

@@ -48,7 +48,7 @@ class Simulator::Machine final : public DatagramSink,
   MutableByteView GetBuffer() override { return simulator_.send_buffer_; }
   void SendDatagram(const AddressPair& address, size_t size) override;
   void EndGsoBatch() override { batches_.FinishBatch(); }
-  void FinishBurst() override { batches_.FinishBatch(); }
+  void FinishBurst() override;
   Result<> WriteValue(std::string_view name, ByteView value) override;
   void Submit(std::function<void()> work, std::function<void()> completion) override;
 
@@ -75,6 +75,8 @@ class Simulator::Machine final : public DatagramSink,
   bool needs_reconfiguration_ = false;
   bool has_read_datagrams_ = false;
   std::vector<NetworkPacket> receive_queue_;
+  // Runs ahead of the simulator's time while the CpuModel charges for the packets of one turn.
+  Duration process_time_ = -kNever;
   Duration run_time_ = kNever;
   // The earliest entry in Simulator::wakeups_. It is not moved when `run_time_` becomes later.
   Duration wakeup_time_ = kNever;

@@ -1,0 +1,1 @@
+vantage_add_library(overload DEPENDS vantage_congestion)

@@ -1,0 +1,71 @@
+#include "overload/load_monitor.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace vantage {
+namespace {
+
+constexpr Duration kWindowDuration = 30ms;
+// A node without an event for this long has no queue.
+constexpr Duration kWindowTimeout = 1s;
+// Bridges the gaps between the peaks of one overload.
+constexpr Duration kLatenessHalfLife = 400ms;
+// A loop that does not run for this long was paused or suspended.
+constexpr Duration kMinStallTime = 500ms;
+// Routine traffic returns only long after an overload, which it could otherwise repeat.
+constexpr Duration kSharedHoldTime = 60s;
+// A link and its session cost up to ten routine datagrams per second at the default limits, so
+// this many take 3% of a core.
+constexpr size_t kMaxUnsharedLinkCount = 192;
+constexpr size_t kMinSharedLinkCount = 128;
+
+}  // namespace
+
+void LoadMonitor::AddEvent(Instant now, Instant due_time) {
+  if (now - std::max(due_time, std::exchange(last_event_time_, now)) > kMinStallTime) {
+    stall_end_time_ = now;
+  } else if (due_time < stall_end_time_) {
+    return;
+  }
+  if (now - window_start_time_ >= kWindowDuration) {
+    FinishWindow(now);
+  }
+  delay_sum_ += now - due_time;
+  ++event_count_;
+}
+
+void LoadMonitor::AddDatagram(Instant now, Instant receive_time, size_t bulk_size) {
+  if (bulk_size > 0) {
+    bulk_throttle_.HandleBulkReceived(now, bulk_size);
+  }
+  // The event loop reads bulk late on purpose, by less than kMinLateness.
+  if (bulk_size == 0 || now - receive_time > 2 * kMinLateness) {
+    AddEvent(now, receive_time);
+  }
+}
+
+void LoadMonitor::FinishWindow(Instant now) {
+  const Duration elapsed = now - std::exchange(window_start_time_, now);
+  const Duration mean_delay =
+      std::exchange(delay_sum_, {}) / std::max(1, std::exchange(event_count_, 0));
+  delays_ = {elapsed < kWindowTimeout + mean_delay ? mean_delay : Duration(), delays_[0],
+             delays_[1]};
+  bulk_throttle_.AdaptLimit(now, delays_[0]);
+
+  const double decay = std::exp2(-ToSeconds(elapsed) / ToSeconds(kLatenessHalfLife));
+  lateness_ = std::max(Scale(lateness_, decay), GetDelay(now));
+  late_until_ = lateness_ >= kMinLateness ? now + kWindowTimeout : kDistantPast;
+  shared_until_ = std::max(shared_until_, late_until_ + kSharedHoldTime);
+}
+
+void LoadMonitor::SetLinkCount(size_t link_count) {
+  has_many_links_ = link_count > (has_many_links_ ? kMinSharedLinkCount : kMaxUnsharedLinkCount);
+}
+
+Duration LoadMonitor::GetDelay(Instant now) const {
+  return now - window_start_time_ < kWindowTimeout ? std::ranges::min(delays_) : Duration();
+}
+
+}  // namespace vantage

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+
+#include "base/units.h"
+#include "overload/bulk_throttle.h"
+#include "wire/cpu_load.h"
+
+namespace vantage {
+
+// Measures the queue in front of a node's CPU: how long datagrams and timers wait for the event
+// loop, whether behind the node's own work or behind other processes. As in CoDel (RFC 8289), only
+// a standing queue counts, not a burst or a single stall. See docs/overload.md.
+class LoadMonitor {
+ public:
+  // Twice the longest delay that the BulkThrottle allows.
+  static constexpr Duration kMinLateness = 10ms;
+
+  // An event that was due at `due_time` is handled at `now`.
+  void AddEvent(Instant now, Instant due_time);
+  // `bulk_size` is 0 unless the datagram is bulk.
+  void AddDatagram(Instant now, Instant receive_time, size_t bulk_size);
+  void SetLinkCount(size_t link_count);
+  // Makes the node shared whatever it measures.
+  void ForceShared() { shared_until_ = kDistantFuture; }
+
+  // The standing queue now.
+  Duration GetDelay(Instant now) const;
+  // The recent peak of GetDelay(), or zero if that is below kMinLateness.
+  Duration GetLateness(Instant now) const { return now < late_until_ ? lateness_ : Duration(); }
+  bool IsLate(Instant now) const { return now < late_until_; }
+  // Work that can wait should.
+  bool IsCpuLimited(Instant now) const { return IsLate(now) || bulk_throttle_.IsLimiting(); }
+  CpuLoad GetLoad(Instant now) const {
+    const Duration min_lateness = bulk_throttle_.IsLimiting() ? kMinLateness / 4 : Duration();
+    return {std::max(GetLateness(now), min_lateness), has_many_links_ || now < shared_until_};
+  }
+  BulkThrottle& GetBulkThrottle() { return bulk_throttle_; }
+
+ private:
+  void FinishWindow(Instant now);
+
+  Instant window_start_time_ = kDistantPast;
+  Duration delay_sum_{};
+  int event_count_ = 0;
+  // The mean delays of the last windows, newest first.
+  std::array<Duration, 3> delays_{};
+  // Events that were due before this time waited for a stall that has been counted.
+  Instant stall_end_time_ = kDistantPast;
+  Instant last_event_time_ = kDistantPast;
+
+  Duration lateness_{};
+  Instant late_until_ = kDistantPast;
+  Instant shared_until_ = kDistantPast;
+  bool has_many_links_ = false;
+  BulkThrottle bulk_throttle_;
+};
+
+}  // namespace vantage

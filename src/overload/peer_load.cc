@@ -1,0 +1,103 @@
+#include "overload/peer_load.h"
+
+#include <algorithm>
+
+namespace vantage {
+namespace {
+
+// An overloaded peer may answer nothing for this long. A longer silence is taken for a failure.
+constexpr Duration kLoadLifetime = 5s;
+// Of a shared node that has restarted, to which all its peers reconnect at once.
+constexpr Duration kRestartLateness = 200ms;
+// A queue can double before it is announced, and its tail exceeds its mean.
+constexpr int kTimeoutFactor = 3;
+// Keeps a failover within the 3 s of P2.
+constexpr Duration kMaxTimeoutMargin = 1s;
+
+constexpr Duration kBudget = 1s;
+// A retry takes this multiple of the lateness from the budget, up to the maximum.
+constexpr int kRetryCostFactor = 10;
+constexpr Duration kMaxRetryCost = 600ms;
+// This many packets of the peer pay for one retry, as in gRPC's retry throttling.
+constexpr int kPacketsPerRetry = 10;
+// Between pieces of background work while a CPU limits bulk, and while it is late.
+constexpr Duration kBackgroundInterval = 3s;
+constexpr Duration kLateBackgroundInterval = 30s;
+
+}  // namespace
+
+void PeerLoad::HandlePacket(const CpuLoad& load) {
+  load_ = load;
+  is_known_ = true;
+  expiry_ = runtime_.GetNow() + kLoadLifetime;
+  if (full_time_ > runtime_.GetNow()) {
+    full_time_ -= GetRetryCost() / kPacketsPerRetry;
+  }
+}
+
+void PeerLoad::AssumeLate() {
+  load_.lateness =
+      std::max(GetLateness(), load_.is_shared ? kRestartLateness : LoadMonitor::kMinLateness);
+  expiry_ = runtime_.GetNow() + kLoadLifetime;
+}
+
+Duration PeerLoad::GetTotalLateness() const {
+  return (IsLate() ? GetLateness() : Duration()) + own_load_.GetLateness(runtime_.GetNow());
+}
+
+LinkLimits PeerLoad::GetLinkLimits() const {
+  LinkLimits limits = load_.is_shared || own_load_.GetLoad(runtime_.GetNow()).is_shared
+                          ? kSharedLinkLimits
+                          : LinkLimits();
+  limits.liveness_margin += std::min(kTimeoutFactor * GetTotalLateness(), kMaxTimeoutMargin);
+  return limits;
+}
+
+SessionLimits PeerLoad::GetSessionLimits(bool is_responder_shared) const {
+  SessionLimits limits = is_responder_shared ? kSharedSessionLimits : kDefaultSessionLimits;
+  if (const Duration lateness = GetTotalLateness(); lateness > Duration::zero()) {
+    limits.retransmission_margin = std::min(kTimeoutFactor * lateness, kMaxTimeoutMargin);
+    limits.health_margin += limits.retransmission_margin;
+    limits.max_copy_count = 1;
+    limits.repeats_routine_probes = limits.verifies_new_streams = false;
+  }
+  return limits;
+}
+
+Duration PeerLoad::GetRetryCost() const {
+  return std::min(kRetryCostFactor * GetTotalLateness(), kMaxRetryCost);
+}
+
+Instant PeerLoad::GetRetryTime() const {
+  const Duration cost = GetRetryCost();
+  return cost > Duration::zero() ? full_time_ + cost - kBudget : kDistantPast;
+}
+
+void PeerLoad::ChargeRetry() {
+  const Instant now = runtime_.GetNow();
+  full_time_ = std::min(std::max(full_time_, now) + GetRetryCost(), now + kBudget);
+}
+
+bool PeerLoad::TryChargeBackgroundWork() {
+  const Instant now = runtime_.GetNow();
+  if (GetLateness() == Duration::zero() && !own_load_.IsCpuLimited(now)) {
+    return true;
+  }
+  const bool is_allowed =
+      now - last_background_time_ >=
+      (GetTotalLateness() > Duration::zero() ? kLateBackgroundInterval : kBackgroundInterval);
+  last_background_time_ = is_allowed ? now : last_background_time_;
+  return is_allowed;
+}
+
+bool PeerLoad::TryChargeCopy() { return TryCharge(kBudget / 2); }
+
+bool PeerLoad::TryCharge(Duration reserve) {
+  const bool is_allowed = GetRetryTime() + reserve <= runtime_.GetNow();
+  if (is_allowed) {
+    ChargeRetry();
+  }
+  return is_allowed;
+}
+
+}  // namespace vantage

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "base/timer.h"
+#include "overload/load_monitor.h"
+#include "overload/peer_limits.h"
+
+namespace vantage {
+
+// What a node knows of one peer's load, and the retry budget that follows from it.
+//
+// A retry is any packet that is sent because an answer may not come: a copy, a retransmission, a
+// probe, a race of routes or a repeated handshake. While neither node is late, retries are free.
+// Otherwise each takes time from the budget in proportion to the lateness, so lateness lowers the
+// traffic that it causes. See docs/overload.md.
+class PeerLoad {
+ public:
+  // Both must outlive this object.
+  PeerLoad(const Runtime& runtime, const LoadMonitor& own_load)
+      : runtime_(runtime), own_load_(own_load) {}
+
+  // Call for each packet of the peer, with the load that it announces.
+  void HandlePacket(const CpuLoad& load);
+  // Counts the peer as late until its next packet.
+  void AssumeLate();
+
+  // As the peer last announced. Zero after a silence that shows a failure rather than an overload.
+  Duration GetLateness() const { return runtime_.GetNow() < expiry_ ? load_.lateness : Duration(); }
+  bool IsLate() const { return GetLateness() > LoadMonitor::kMinLateness / 2; }
+  // Returns `fallback` if the peer has never announced its load.
+  bool IsShared(bool fallback) const { return is_known_ ? load_.is_shared : fallback; }
+
+  // Both extend the timeouts by the lateness of the two nodes.
+  LinkLimits GetLinkLimits() const;
+  SessionLimits GetSessionLimits(bool is_responder_shared) const;
+
+  // The earliest time at which a timeout may cause a retry.
+  Instant GetRetryTime() const;
+  // Call for each timeout, at or after GetRetryTime().
+  void ChargeRetry();
+  bool TryChargeRetry() { return TryCharge({}); }
+  // Leaves half of the budget to the retries that follow timeouts.
+  bool TryChargeCopy();
+  // For work that can wait, such as discovery and route search. It is free while both nodes have
+  // CPU time to spare, and rare otherwise.
+  bool TryChargeBackgroundWork();
+
+ private:
+  bool TryCharge(Duration reserve);
+  // A round trip waits for both event loops.
+  Duration GetTotalLateness() const;
+  Duration GetRetryCost() const;
+
+  const Runtime& runtime_;
+  const LoadMonitor& own_load_;
+  CpuLoad load_;
+  bool is_known_ = false;
+  Instant expiry_ = kDistantPast;
+  // When the budget will be full again.
+  Instant full_time_ = kDistantPast;
+  Instant last_background_time_ = runtime_.GetNow();
+};
+
+}  // namespace vantage
