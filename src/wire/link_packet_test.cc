@@ -125,7 +125,7 @@ TEST(LinkPacketTest, HeaderHasTheDocumentedLayout) {
 }
 
 TEST(LinkPacketTest, ReservedFlagsAreIgnored) {
-  const Bytes encoded = {0xaa, 1, 2, 3, 4, 0xc0, 0, 5, 0, 0, 6, 7};
+  const Bytes encoded = {0xaa, 1, 2, 3, 4, 0xc0, 0, 5, 0, 0, 6, 7, 0};
   ByteReader reader(encoded);
   EXPECT_EQ(ReadLinkHeader(reader).sequence, 5);
   EXPECT_TRUE(reader.IsComplete());
