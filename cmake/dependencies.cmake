@@ -12,8 +12,10 @@ add_library(boost_json STATIC ${CMAKE_CURRENT_LIST_DIR}/boost_json.cc)
 target_link_libraries(boost_json PUBLIC Boost::headers)
 
 find_package(PkgConfig REQUIRED)
+pkg_check_modules(cares REQUIRED IMPORTED_TARGET libcares)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
+pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
 
 if(BUILD_TESTING)
   find_package(GTest REQUIRED)

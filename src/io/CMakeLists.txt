@@ -1,2 +1,2 @@
 vantage_add_library(io DEPENDS vantage_congestion vantage_wire OpenSSL::Crypto spdlog::spdlog
-                    Threads::Threads)
+                    PkgConfig::cares Threads::Threads)

@@ -3,8 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <mutex>
-#include <thread>
 #include <utility>
 
 #include "io/socket_address.h"
@@ -18,32 +16,19 @@ constexpr Duration kRefreshInterval = 60s;
 
 }  // namespace
 
-// Tells lookup threads whether the resolver, and with it the loop, still exists.
-struct HostResolver::Owner {
-  std::mutex mutex;
-  HostResolver* resolver = nullptr;
-};
-
 HostResolver::HostResolver(EventLoop& loop, std::string host, uint16_t port,
                            std::function<void()> callback)
     : loop_(loop),
       host_(std::move(host)),
       port_(port),
       callback_(std::move(callback)),
-      owner_(std::make_shared<Owner>()),
       retry_interval_(kMinInterval),
       timer_(loop.GetRuntime(), [this] { StartLookup(); }) {
-  owner_->resolver = this;
   if (const std::optional<SocketAddress> address = ParseIpAddress(host_, port_)) {
     addresses_ = {*address};
   } else {
     StartLookup();
   }
-}
-
-HostResolver::~HostResolver() {
-  const std::scoped_lock lock(owner_->mutex);
-  owner_->resolver = nullptr;
 }
 
 void HostResolver::Refresh() {
@@ -54,20 +39,11 @@ void HostResolver::Refresh() {
 }
 
 void HostResolver::StartLookup() {
-  std::thread([owner = owner_, host = host_, port = port_] {
-    const Result<std::vector<SocketAddress>> result = ResolveHost(host, port);
-    const std::scoped_lock lock(owner->mutex);
-    if (owner->resolver != nullptr) {
-      owner->resolver->loop_.Post([owner, result] {
-        if (owner->resolver != nullptr) {
-          owner->resolver->HandleResult(result);
-        }
-      });
-    }
-  }).detach();
+  lookup_.emplace(loop_, host_, port_, std::bind_front(&HostResolver::HandleResult, this));
 }
 
 void HostResolver::HandleResult(Result<std::vector<SocketAddress>> result) {
+  lookup_.reset();
   Runtime& runtime = loop_.GetRuntime();
   last_result_time_ = runtime.GetNow();
   if (result) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -9,19 +8,18 @@
 #include "base/address.h"
 #include "base/error.h"
 #include "base/timer.h"
+#include "io/dns_lookup.h"
 #include "io/event_loop.h"
 
 namespace vantage {
 
-// Keeps the addresses of one host current, and keeps the last ones while DNS fails. Each lookup has
-// its own thread, so that an unresponsive DNS server delays neither other work nor the exit.
+// Keeps the addresses of one host current, and keeps the last ones while DNS fails.
 class HostResolver {
  public:
   // `callback` runs after each lookup. A numeric `host` needs none and has its address at once.
   HostResolver(EventLoop& loop, std::string host, uint16_t port, std::function<void()> callback);
   HostResolver(const HostResolver&) = delete;
   HostResolver& operator=(const HostResolver&) = delete;
-  ~HostResolver();
 
   // Starts a lookup now unless one is running or has just ended. Call it when the addresses fail.
   void Refresh();
@@ -31,8 +29,6 @@ class HostResolver {
   const std::optional<Error>& GetError() const { return error_; }
 
  private:
-  struct Owner;
-
   void StartLookup();
   void HandleResult(Result<std::vector<SocketAddress>> result);
 
@@ -40,7 +36,7 @@ class HostResolver {
   std::string host_;
   uint16_t port_;
   std::function<void()> callback_;
-  std::shared_ptr<Owner> owner_;
+  std::optional<DnsLookup> lookup_;
   std::vector<SocketAddress> addresses_;
   std::optional<Error> error_;
   Instant last_result_time_ = kDistantPast;

@@ -3,7 +3,6 @@
 #include <arpa/inet.h>
 #include <ifaddrs.h>
 #include <net/if.h>
-#include <netdb.h>
 
 #include <algorithm>
 #include <cstring>
@@ -71,22 +70,6 @@ bool IsLoopback(const SocketAddress& address) {
 
 bool IsUnspecified(const SocketAddress& address) {
   return address.ip == IpAddress{} || address.ip == SocketAddress::FromIpv4(0, 0).ip;
-}
-
-Result<std::vector<SocketAddress>> ResolveHost(const std::string& host, uint16_t port) {
-  const addrinfo hints{.ai_socktype = SOCK_DGRAM};
-  addrinfo* first = nullptr;
-  const int status = getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &first);
-  if (status != 0) {
-    return MakeError(ErrorCode::kUnreachable, "cannot resolve \"{}\": {}", host,
-                     gai_strerror(status));
-  }
-  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(first, freeaddrinfo);
-  std::vector<SocketAddress> addresses;
-  for (const addrinfo* entry = first; entry != nullptr; entry = entry->ai_next) {
-    addresses.push_back(ToSocketAddress(*entry->ai_addr));
-  }
-  return addresses;
 }
 
 std::vector<SocketAddress> ListLocalAddresses(const SocketAddress& listen) {

@@ -35,9 +35,6 @@ bool IsLoopback(const SocketAddress& address);
 // True for 0.0.0.0 and ::.
 bool IsUnspecified(const SocketAddress& address);
 
-// Blocks. Returns at least one address, in the system's order of preference.
-Result<std::vector<SocketAddress>> ResolveHost(const std::string& host, uint16_t port);
-
 // The addresses at which other hosts may reach a socket bound to `listen`, sorted with IPv4 first.
 std::vector<SocketAddress> ListLocalAddresses(const SocketAddress& listen);
 

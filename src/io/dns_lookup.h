@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+#include "base/error.h"
+#include "base/timer.h"
+#include "io/event_loop.h"
+
+struct ares_addrinfo;
+struct ares_channeldata;
+
+namespace vantage {
+
+// One lookup of a host name with c-ares, on the event loop. Each lookup reads /etc/resolv.conf and
+// /etc/hosts again, because they change when a laptop moves. Destruction cancels it.
+class DnsLookup {
+ public:
+  // At least one address, in the order of RFC 6724.
+  using Addresses = Result<std::vector<SocketAddress>>;
+
+  // `callback` runs once, never inside the constructor, and may destroy the lookup.
+  DnsLookup(EventLoop& loop, std::string host, uint16_t port,
+            std::function<void(Addresses addresses)> callback);
+  DnsLookup(const DnsLookup&) = delete;
+  DnsLookup& operator=(const DnsLookup&) = delete;
+  ~DnsLookup();
+
+ private:
+  struct Socket {
+    // A duplicate, because c-ares closes its own descriptor.
+    std::optional<WatchedDescriptor> descriptor;
+    bool has_output = false;
+  };
+
+  static void HandleSocketState(void* lookup, int socket, int is_reading, int is_writing);
+  static void HandleResult(void* lookup, int status, int timeout_count, ares_addrinfo* result);
+  void ProcessEvents(int readable_socket, int writable_socket);
+  void WaitForEvents();
+
+  EventLoop& loop_;
+  std::string host_;
+  uint16_t port_;
+  std::function<void(Addresses addresses)> callback_;
+  ares_channeldata* channel_ = nullptr;
+  std::map<int, Socket> sockets_;
+  std::optional<Addresses> result_;
+  Timer timer_;
+};
+
+}  // namespace vantage
