@@ -1,10 +1,12 @@
 #include "gateway/datagram_bridge.h"
 
 #include <array>
-#include <functional>
+#include <cerrno>
+#include <optional>
 #include <utility>
 
-#include "io/socket_address.h"
+#include "io/reply_address.h"
+#include "io/socket.h"
 
 namespace vantage {
 namespace {
@@ -16,24 +18,6 @@ constexpr Duration kFlowIdleTimeout = 2min;
 // A failed flow drops its source's datagrams for this long before it opens another stream.
 constexpr Duration kFlowRetryDelay = 1s;
 
-// Passes waiting datagrams to `receiver`, and waits for more.
-void ReadSocket(
-    WatchedDescriptor& socket,
-    const std::function<void(const SocketAddress& source, ByteView datagram)>& receiver) {
-  std::array<uint8_t, kMaxStreamDatagramSize> buffer;
-  for (size_t count = 0; count < kMaxDatagramsPerTurn; ++count) {
-    NativeAddress source{};
-    socklen_t source_size = sizeof(source);
-    const ssize_t size =
-        recvfrom(socket.Get(), buffer.data(), buffer.size(), 0, &source.generic, &source_size);
-    if (size < 0) {
-      break;
-    }
-    receiver(ToSocketAddress(source.generic), ByteView(buffer).first(size));
-  }
-  socket.Wait(Readiness::kReadable);
-}
-
 // True if the peer sent anything but datagrams: an end, an error or stream data.
 bool HasEnded(StreamHost& streams, StreamHandle stream) {
   const Result<ReadableData> data = streams.Peek(stream);
@@ -42,25 +26,88 @@ bool HasEnded(StreamHost& streams, StreamHandle stream) {
 
 class DatagramBridge final : public GatewayConnection, private StreamHandler {
  public:
-  DatagramBridge(GatewayContext& context, Descriptor socket, StreamHandle stream)
+  DatagramBridge(GatewayContext& context, std::vector<SocketAddress> addresses, StreamHandle stream,
+                 std::function<void(const Error& error)> failure_callback)
       : GatewayConnection(context),
-        socket_(context.loop, std::move(socket), [this](Readiness) { ReceiveDatagrams(); }),
-        stream_(stream) {
+        addresses_(std::move(addresses)),
+        stream_(stream),
+        failure_callback_(std::move(failure_callback)) {
     GetStreams().Accept(stream_, {.handler = this, .stream_class = StreamClass::kInteractive});
-    socket_.Wait(Readiness::kReadable);
   }
   ~DatagramBridge() override { GetStreams().Reset(stream_); }
 
  private:
+  const SocketAddress& GetAddress() const { return addresses_[address_index_]; }
+
   void ReceiveDatagrams() {
-    ReadSocket(socket_, [this](const SocketAddress& /*source*/, ByteView datagram) {
-      std::ignore = GetStreams().SendDatagram(stream_, datagram);
-    });
+    socket_->Wait(Readiness::kReadable);
+    std::array<uint8_t, kMaxStreamDatagramSize> buffer;
+    for (size_t count = 0; count < kMaxDatagramsPerTurn; ++count) {
+      const ssize_t size = recv(socket_->Get(), buffer.data(), buffer.size(), 0);
+      if (size < 0) {
+        if (const Result<> status = RetryOnNextAddresses(CheckSocketError(errno)); !status) {
+          Fail(status.error());
+        }
+        return;
+      }
+      std::ignore = GetStreams().SendDatagram(stream_, ByteView(buffer).first(size));
+    }
+  }
+
+  // Fails if `error_number` says that no server is at the address. Others lose only one datagram.
+  Result<> CheckSocketError(int error_number) const {
+    if (error_number == ECONNREFUSED || error_number == EHOSTUNREACH ||
+        error_number == ENETUNREACH) {
+      return MakeSystemError("cannot send to UDP " + GetAddress().ToString(), error_number);
+    }
+    return {};
+  }
+
+  Result<> SendLastDatagram() {
+    if (!socket_) {
+      Result<Descriptor> socket = ConnectUdp(GetAddress());
+      if (!socket) {
+        return tl::unexpected(socket.error());
+      }
+      socket_.emplace(GetContext().loop, std::move(*socket),
+                      [this](Readiness) { ReceiveDatagrams(); });
+      socket_->Wait(Readiness::kReadable);
+    }
+    const ssize_t size = send(socket_->Get(), last_datagram_.data(), last_datagram_.size(), 0);
+    return CheckSocketError(size < 0 ? errno : 0);
+  }
+
+  // While `status` is an error, sends the last datagram to an address that has not refused it.
+  Result<> RetryOnNextAddresses(Result<> status) {
+    while (!status && ++refusal_count_ < addresses_.size()) {
+      socket_.reset();
+      address_index_ = (address_index_ + 1) % addresses_.size();
+      status = SendLastDatagram();
+    }
+    return status;
+  }
+
+  // Destroys this object.
+  void Fail(const Error& error) {
+    failure_callback_(error);
+    GetStreams().Reset(stream_, error.message);
+    Destroy();
   }
 
   void HandleStreamEvents(StreamHandle /*stream*/, StreamEvents events) override {
-    while (const std::optional<Bytes> datagram = GetStreams().ReceiveDatagram(stream_)) {
-      send(socket_.Get(), datagram->data(), datagram->size(), 0);
+    while (std::optional<Bytes> datagram = GetStreams().ReceiveDatagram(stream_)) {
+      // The previous datagram's refusal may be pending.
+      const int error_number =
+          socket_ && addresses_.size() > 1 ? TakeSocketError(socket_->Get()) : 0;
+      const Result<> status = RetryOnNextAddresses(CheckSocketError(error_number)).and_then([&] {
+        last_datagram_ = std::move(*datagram);
+        refusal_count_ = 0;
+        return RetryOnNextAddresses(SendLastDatagram());
+      });
+      if (!status) {
+        Fail(status.error());
+        return;
+      }
     }
     if (events.readable && HasEnded(GetStreams(), stream_)) {
       if (!GetStreams().GetError(stream_)) {
@@ -71,14 +118,23 @@ class DatagramBridge final : public GatewayConnection, private StreamHandler {
     }
   }
 
-  WatchedDescriptor socket_;
+  std::vector<SocketAddress> addresses_;
+  size_t address_index_ = 0;
+  std::optional<WatchedDescriptor> socket_;
   StreamHandle stream_;
+  std::function<void(const Error& error)> failure_callback_;
+  Bytes last_datagram_;
+  // The number of addresses that have refused `last_datagram_`.
+  size_t refusal_count_ = 0;
 };
 
 }  // namespace
 
-void StartDatagramBridge(GatewayContext& context, Descriptor socket, StreamHandle stream) {
-  context.connections.Emplace<DatagramBridge>(context, std::move(socket), stream);
+void StartDatagramBridge(GatewayContext& context, std::vector<SocketAddress> addresses,
+                         StreamHandle stream,
+                         std::function<void(const Error& error)> failure_callback) {
+  context.connections.Emplace<DatagramBridge>(context, std::move(addresses), stream,
+                                              std::move(failure_callback));
 }
 
 class DatagramForward::Flow final : public StreamHandler {
@@ -102,7 +158,8 @@ class DatagramForward::Flow final : public StreamHandler {
   Flow& operator=(const Flow&) = delete;
   ~Flow() override { streams_.Reset(stream_); }
 
-  void Send(ByteView datagram) {
+  void Send(ByteView datagram, const ReplyAddress& reply_address) {
+    reply_address_ = reply_address;
     if (streams_.SendDatagram(stream_, datagram)) {
       expiry_timer_.ArmAfter(kFlowIdleTimeout);
     }
@@ -110,10 +167,8 @@ class DatagramForward::Flow final : public StreamHandler {
 
  private:
   void HandleStreamEvents(StreamHandle /*stream*/, StreamEvents events) override {
-    const NativeAddress source = NativeAddress::From(source_, forward_.family_);
     while (const std::optional<Bytes> datagram = streams_.ReceiveDatagram(stream_)) {
-      sendto(forward_.socket_.Get(), datagram->data(), datagram->size(), 0, &source.generic,
-             source.GetSize());
+      reply_address_.SendReply(forward_.socket_.Get(), *datagram);
       expiry_timer_.ArmAfter(kFlowIdleTimeout);
     }
     if (events.readable && HasEnded(streams_, stream_)) {
@@ -131,6 +186,7 @@ class DatagramForward::Flow final : public StreamHandler {
   DatagramForward& forward_;
   StreamHost& streams_;
   SocketAddress source_;
+  ReplyAddress reply_address_;
   StreamHandle stream_{};
   Timer expiry_timer_;
 };
@@ -140,21 +196,27 @@ DatagramForward::DatagramForward(GatewayContext& context, Descriptor socket,
     : context_(context),
       destination_(std::move(destination)),
       label_("UDP forward to " + destination_.ToString()),
-      socket_(context.loop, std::move(socket), [this](Readiness) { ReceiveDatagrams(); }),
-      family_(GetFamily(GetLocalAddress(socket_.Get()))) {
+      socket_(context.loop, std::move(socket), [this](Readiness) { ReceiveDatagrams(); }) {
   socket_.Wait(Readiness::kReadable);
 }
 
 DatagramForward::~DatagramForward() = default;
 
 void DatagramForward::ReceiveDatagrams() {
-  ReadSocket(socket_, [this](const SocketAddress& source, ByteView datagram) {
-    if (const Result<Flow*> flow = FindOrOpenFlow(source)) {
-      (*flow)->Send(datagram);
+  socket_.Wait(Readiness::kReadable);
+  std::array<uint8_t, kMaxStreamDatagramSize> buffer;
+  for (size_t count = 0; count < kMaxDatagramsPerTurn; ++count) {
+    ReplyAddress address;
+    const std::optional<size_t> size = address.ReceiveDatagram(socket_.Get(), buffer);
+    if (!size) {
+      return;
+    }
+    if (const Result<Flow*> flow = FindOrOpenFlow(address.GetSource())) {
+      (*flow)->Send(ByteView(buffer).first(*size), address);
     } else {
       context_.failures.Record(label_, flow.error());
     }
-  });
+  }
 }
 
 Result<DatagramForward::Flow*> DatagramForward::FindOrOpenFlow(const SocketAddress& source) {

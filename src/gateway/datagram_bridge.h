@@ -1,8 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/address.h"
 #include "gateway/gateway_context.h"
@@ -14,13 +16,16 @@
 
 namespace vantage {
 
-// Accepts `stream` and exchanges its datagrams with the connected `socket` until the stream ends.
-// Takes ownership of both.
-void StartDatagramBridge(GatewayContext& context, Descriptor socket, StreamHandle stream);
+// Accepts and owns `stream`, and exchanges its datagrams with a server until the stream ends. Moves
+// to the next of `addresses` when one refuses a datagram. If all do, resets the stream and runs
+// `failure_callback`.
+void StartDatagramBridge(GatewayContext& context, std::vector<SocketAddress> addresses,
+                         StreamHandle stream,
+                         std::function<void(const Error& error)> failure_callback);
 
 class DatagramForward {
  public:
-  // `socket` is bound.
+  // `socket` comes from BindUdp().
   DatagramForward(GatewayContext& context, Descriptor socket, ServiceAddress destination);
   ~DatagramForward();
 
@@ -36,7 +41,6 @@ class DatagramForward {
   ServiceAddress destination_;
   std::string label_;
   WatchedDescriptor socket_;
-  int family_;
   std::map<SocketAddress, std::unique_ptr<Flow>> flows_;
 };
 

@@ -208,10 +208,12 @@ void ServiceTarget::ConnectStream(StreamHandle stream) {
     shared_->Refuse(context_, stream, admission.error());
   } else if (config_.protocol == Protocol::kTcp) {
     context_.connections.Emplace<PendingConnection>(context_, shared_, stream, addresses).Connect();
-  } else if (Result<Descriptor> socket = ConnectUdp(addresses.front())) {
-    StartDatagramBridge(context_, std::move(*socket), stream);
   } else {
-    shared_->Refuse(context_, stream, socket.error());
+    StartDatagramBridge(context_, addresses, stream,
+                        [&failures = context_.failures, shared = shared_](const Error& error) {
+                          shared->has_failed = true;
+                          failures.Record(*shared->label, error);
+                        });
   }
 }
 

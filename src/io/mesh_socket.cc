@@ -27,6 +27,7 @@ void SetMeshOptions(int socket, int family) {
   }
   SetSocketOption(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   SetSocketOption(socket, IPPROTO_UDP, UDP_GRO, 1);
+  SetSocketOption(socket, IPPROTO_IP, IP_FREEBIND, 1);
   SetSocketOption(socket, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
   if (family == AF_INET) {
     SetSocketOption(socket, IPPROTO_IP, IP_PKTINFO, 1);

@@ -74,6 +74,7 @@ Result<Descriptor> ListenTcp(const SocketAddress& address) {
   if (listener.IsOpen()) {
     SetTcpOptions(listener.Get(), address);
     SetSocketOption(listener.Get(), SOL_SOCKET, SO_REUSEADDR, 1);
+    SetSocketOption(listener.Get(), IPPROTO_IP, IP_FREEBIND, 1);
     if (Bind(listener.Get(), address) && listen(listener.Get(), kListenBacklog) == 0) {
       return listener;
     }
@@ -130,10 +131,23 @@ size_t GetUnacknowledgedSize(int socket) {
 
 Result<Descriptor> BindUdp(const SocketAddress& address) {
   Descriptor result = OpenSocket(address, SOCK_DGRAM);
-  if (result.IsOpen() && Bind(result.Get(), address)) {
-    return result;
+  if (result.IsOpen()) {
+    SetSocketOption(result.Get(), IPPROTO_IP, IP_FREEBIND, 1);
+    if (address.IsIpv4()) {
+      SetSocketOption(result.Get(), IPPROTO_IP, IP_PKTINFO, 1);
+    } else {
+      SetSocketOption(result.Get(), IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
+    }
+    if (Bind(result.Get(), address)) {
+      return result;
+    }
   }
   return MakeSocketError("listen on UDP", address);
+}
+
+bool IsUnassignedAddress(const SocketAddress& address) {
+  const Descriptor probe = OpenSocket(address, SOCK_DGRAM);
+  return !Bind(probe.Get(), {.ip = address.ip}) && errno == EADDRNOTAVAIL;
 }
 
 Result<Descriptor> ConnectUdp(const SocketAddress& target) {

@@ -29,6 +29,8 @@ size_t GetUnacknowledgedSize(int socket);
 
 Result<Descriptor> BindUdp(const SocketAddress& address);
 Result<Descriptor> ConnectUdp(const SocketAddress& target);
+// True if no interface has `address`. ListenTcp() and BindUdp() accept it, because it may appear.
+bool IsUnassignedAddress(const SocketAddress& address);
 
 // Returns and clears the socket's pending errno value, or returns 0.
 int TakeSocketError(int socket);
