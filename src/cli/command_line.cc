@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/text.h"
+#include "io/descriptor.h"
 
 namespace vantage {
 namespace {
@@ -23,6 +24,14 @@ int ReportResult(const Result<>& result) {
   std::fflush(stdout);
   fmt::print(stderr, "vantage: {}\n", has_name ? error.ToString() : error.message);
   return error.code == ErrorCode::kInvalidArgument ? kUsageExitCode : kFailureExitCode;
+}
+
+// A report or a token that did not reach its file is a failure.
+Result<> FlushStandardOutput() {
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
+    return MakeSystemError("cannot write to stdout", errno);
+  }
+  return {};
 }
 
 }  // namespace
@@ -70,7 +79,7 @@ int Command::RunProgram(int argument_count, const char* const* arguments,
     return kUsageExitCode;
   }
   try {
-    return ReportResult(invocation.action());
+    return ReportResult(invocation.action().and_then(FlushStandardOutput));
   } catch (const std::exception& error) {
     // Such as a report from a daemon of another version, or exhausted kernel resources.
     return ReportResult(MakeError(ErrorCode::kIo, "{}", error.what()));

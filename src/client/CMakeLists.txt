@@ -12,7 +12,7 @@ target_link_libraries(vantage_client_package PUBLIC fmt::fmt tl::expected Thread
 
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
-write_basic_package_version_file(vantage-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(vantage-config-version.cmake COMPATIBILITY SameMajorVersion)
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/vantage)
 install(TARGETS vantage_client_package EXPORT vantage-targets ARCHIVE COMPONENT client
         INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})

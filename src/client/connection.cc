@@ -39,9 +39,13 @@ Result<std::shared_ptr<Connection>> Connection::Open(const std::filesystem::path
   if (!wakeup.IsOpen()) {
     return MakeSystemError("eventfd", errno);
   }
-  return ConnectUnixSocket(socket_path).map([&](Descriptor socket) {
-    return std::make_shared<Connection>(std::move(socket), std::move(wakeup));
-  });
+  try {
+    return ConnectUnixSocket(socket_path).map([&](Descriptor socket) {
+      return std::make_shared<Connection>(std::move(socket), std::move(wakeup));
+    });
+  } catch (const std::system_error& error) {
+    return MakeError(ErrorCode::kOverloaded, "cannot start the I/O thread: {}", error.what());
+  }
 }
 
 Connection::Connection(Descriptor socket, Descriptor wakeup)

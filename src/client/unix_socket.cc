@@ -1,11 +1,13 @@
 #include "client/unix_socket.h"
 
 #include <fcntl.h>
+#include <grp.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
 #include <unistd.h>
 
+#include <array>
 #include <cerrno>
 #include <system_error>
 
@@ -31,6 +33,25 @@ int CallWithAddress(int (*function)(int, const sockaddr*, socklen_t), const Desc
   return status == 0 ? 0 : errno;
 }
 
+// Says who may pass the deepest component of `path` that this user can see, which denied the
+// access.
+std::string DescribeRequiredAccess(std::filesystem::path path) {
+  struct stat status = {};
+  while (stat(path.c_str(), &status) != 0 && path.has_relative_path()) {
+    path = path.parent_path();
+  }
+  group entry{};
+  group* found_entry = nullptr;
+  std::array<char, 16'384> buffer;
+  getgrgid_r(status.st_gid, &entry, buffer.data(), buffer.size(), &found_entry);
+  const std::string name = found_entry != nullptr ? entry.gr_name : std::to_string(status.st_gid);
+  if ((status.st_mode & (S_ISDIR(status.st_mode) ? S_IXGRP : S_IWGRP)) == 0) {
+    return fmt::format(R"({} has mode {:04o}, which also excludes its group "{}")", path.native(),
+                       status.st_mode & ALLPERMS, name);
+  }
+  return fmt::format(R"(this user is not in the group "{}")", name);
+}
+
 }  // namespace
 
 Result<Descriptor> ConnectUnixSocket(const std::filesystem::path& path) {
@@ -39,13 +60,15 @@ Result<Descriptor> ConnectUnixSocket(const std::filesystem::path& path) {
   if (error_number == 0) {
     return connection;
   }
-  const std::string description = std::generic_category().message(error_number);
   if (error_number == EACCES) {
     return MakeError(ErrorCode::kDenied, "only the daemon's user and group may use {}: {}",
-                     path.native(), description);
+                     path.native(), DescribeRequiredAccess(path));
+  }
+  if (error_number == EMFILE || error_number == ENFILE) {
+    return MakeSystemError(fmt::format("connect to {}", path.native()), error_number);
   }
   return MakeError(ErrorCode::kUnreachable, "cannot reach the daemon at {}: {}; is it running?",
-                   path.native(), description);
+                   path.native(), std::generic_category().message(error_number));
 }
 
 Result<Descriptor> ListenOnUnixSocket(const std::filesystem::path& path) {

@@ -90,7 +90,9 @@ void LocalStream::SendReadableData() {
   for (size_t sent_size = 0; sent_size < kReadQuantum;) {
     const Result<ReadableData> readable = host_.Peek(handle_);
     if (!readable) {
-      ReportFailure(local_protocol::kReadFailed, readable.error());
+      // Before Accept(), Peek() does not return the stream's own error.
+      ReportFailure(local_protocol::kReadFailed,
+                    host_.GetError(handle_).value_or(readable.error()));
       return;
     }
     const size_t size = std::min(readable->bytes.size(), read_credit_);

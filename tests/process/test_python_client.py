@@ -10,11 +10,12 @@ import socket
 import stat
 import subprocess
 import sys
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import vantage
-from cluster import REPOSITORY, TIMEOUT, wait_until
+from cluster import REPOSITORY, TIMEOUT, run_vantage, wait_until
 from servers import echo, receive_until_end
 
 ADDRESS = "notes.london"
@@ -141,6 +142,19 @@ def test_closing_a_listener_refuses_its_backlog(client, office, listener):
     listener.close()
     with expect_error("connection_refused", peer_may_have_data=False):
         stream.read(timeout=TIMEOUT)
+
+
+def test_stream_that_failed_before_accept_reports_its_own_error(client, office, listener):
+    stream = client.connect(ADDRESS, b"request")
+    wait_until(lambda: office.get_status()["stream_count"] == 1, "the stream arrives")
+    stream.reset("cancelled by the user")
+    client.call("ping", {"node": "london"}, TIMEOUT)
+    with expect_error("reset", match="cancelled by the user"):
+        listener.accept(TIMEOUT).read(timeout=TIMEOUT)
+
+
+def test_infinite_timeout_waits(client):
+    assert client.call("ping", {"node": "london"}, float("inf"))["node"] == "london"
 
 
 def test_exception_in_a_with_block_resets_the_stream(streams):
@@ -290,10 +304,20 @@ def test_socket_is_private_and_works_in_a_long_state_directory(office, tmp_path)
         assert client.call("status", timeout=TIMEOUT)["name"] == "london"
 
 
-def test_package_installs_with_pip(cluster, office, home, start_server, tmp_path):
+def test_both_project_files_describe_the_same_package():
+    root, client = (tomllib.loads((REPOSITORY / directory / "pyproject.toml").read_text())
+                    for directory in (".", "clients/python"))
+    assert root["project"] == client["project"]
+    assert run_vantage("--version").stdout.split() == ["vantage", root["project"]["version"]]
+
+
+@pytest.mark.parametrize("directory", [".", "clients/python"])
+def test_package_installs_with_pip(cluster, office, home, start_server, tmp_path, directory):
     office.add_service("echo", start_server(echo))
     cluster.start()
-    source = shutil.copytree(REPOSITORY / "clients/python", tmp_path / "source")
+    shutil.copytree(REPOSITORY / "clients", tmp_path / "source/clients")
+    shutil.copy(REPOSITORY / "pyproject.toml", tmp_path / "source")
+    source = tmp_path / "source" / directory
     target = tmp_path / "site-packages"
     subprocess.run([sys.executable, "-m", "pip", "install", "--no-index", "--no-build-isolation",
                     "--target", target, source], check=True, timeout=TIMEOUT)

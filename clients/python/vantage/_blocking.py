@@ -54,7 +54,7 @@ class _Connection(DaemonSocket):
                 changed = threading.Condition(self._lock)
                 channel.waiters.append(changed.notify)
                 try:
-                    changed.wait(remaining)
+                    changed.wait(remaining and min(remaining, threading.TIMEOUT_MAX))
                 finally:
                     channel.waiters.remove(changed.notify)
             self._flush()

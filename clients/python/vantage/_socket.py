@@ -48,8 +48,11 @@ def connect_to_daemon(socket_path: PathArgument | None) -> socket.socket:
             os.close(directory)
     except OSError as error:
         connection.close()
-        code = ErrorCode.DENIED if isinstance(error, PermissionError) else ErrorCode.UNREACHABLE
-        raise VantageError(code, f"cannot reach the daemon at {path}: {error.strerror}") from error
+        if isinstance(error, PermissionError):
+            raise VantageError(
+                ErrorCode.DENIED, f"only the daemon's user and group may use {path}") from error
+        raise VantageError(ErrorCode.UNREACHABLE,
+                           f"cannot reach the daemon at {path}: {error.strerror}") from error
     connection.setblocking(False)
     return connection
 
