@@ -15,6 +15,8 @@ struct HerdingRemedies {
   bool hysteresis = false;
   bool admission = false;
   bool random_timers = false;
+
+  bool operator==(const HerdingRemedies&) const = default;
 };
 
 // Selects the alternatives that the simulator and the benchmarks compare with the default design.
@@ -46,6 +48,7 @@ struct Tuning {
 
   // Sets the field called `name` from its text form.
   Result<> Set(std::string_view name, std::string_view value);
+  bool operator==(const Tuning&) const = default;
 };
 
 }  // namespace vantage

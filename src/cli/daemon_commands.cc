@@ -3,6 +3,7 @@
 #include "cli/commands.h"
 #include "cli/report_format.h"
 #include "daemon/daemon.h"
+#include "local_api/control.h"
 
 namespace vantage {
 namespace {
@@ -22,12 +23,39 @@ Result<> CheckConfig(const std::string& path, bool is_json) {
   return config.map([](const Config&) {});
 }
 
+// The daemon is asked to load even an invalid file, so that its health shows the failure.
+Result<> ReloadDaemon(const std::string& path, bool is_json) {
+  const Result<Config> config = LoadConfig(path);
+  const std::optional<std::filesystem::path> socket_path =
+      config ? config->socket_path : FindSocketPath(path);
+  Result<boost::json::value> reply;
+  if (socket_path) {
+    reply = CallDaemon(*socket_path, "reload");
+  }
+  if (!config) {
+    reply = tl::unexpected(config.error());
+  }
+  if (is_json) {
+    PrintJson(
+        {{"reloaded", reply.has_value()},
+         {"error", reply ? boost::json::value() : boost::json::value(reply.error().message)}});
+  } else if (reply) {
+    fmt::print("Reloaded {}\n", GetText(*reply, "file"));
+  }
+  return reply.map([](const boost::json::value&) {});
+}
+
 }  // namespace
 
 void AddDaemonCommands(Command root) {
   root.AddSubcommand("run", "Run this node; SIGHUP reloads, SIGTERM drains and exits")
       .SetConfigAction(
           [root](const Config& config) { return RunDaemon(root.GetConfigPath(), config); });
+
+  Command reload = root.AddSubcommand("reload", "Apply the configuration to the running node");
+  reload.SetAction([root, is_json = AddJsonFlag(reload)] {
+    return ReloadDaemon(root.GetConfigPath(), *is_json);
+  });
 
   Command check = root.AddSubcommand("config", "Work with the configuration file")
                       .AddSubcommand("check", "Validate the configuration; needs no daemon");

@@ -38,12 +38,12 @@ class Doctor {
     CheckShares(*config);
     const Result<json::value> status = CallDaemon(config->socket_path, "status");
     if (!status) {
-      CheckStoredIdentity(*config);
-      AddCheck(
-          "daemon", Severity::kError, status.error().message,
-          "Start it with \"vantage run\" or \"systemctl start vantage\". The network checks need "
-          "it.");
+      ExplainMissingStatus(*config, status.error());
       return;
+    }
+    if (const std::string_view problem = GetText(*status, "config_problem"); !problem.empty()) {
+      AddCheck("configuration", Severity::kError, std::string(problem),
+               "Remove the cause and run \"vantage reload\", or restart the daemon.");
     }
     const std::string_view health = GetText(*status, "health");
     AddCheck("daemon", health == "ok" ? Severity::kOk : Severity::kWarning,
@@ -111,6 +111,19 @@ class Doctor {
                  fmt::format("Create it, or correct the path of share {}.", share.name));
       }
     }
+  }
+
+  void ExplainMissingStatus(const Config& config, const Error& error) {
+    std::string fix = "The daemon is paused, overloaded or stopping. Read its log, or restart it.";
+    if (error.code == ErrorCode::kDenied) {
+      fix = "Join that group (\"adduser USER GROUP\") and log in again, or run this with sudo.";
+    } else if (error.code == ErrorCode::kUnreachable) {
+      CheckStoredIdentity(config);
+      fix =
+          "Start it with \"vantage run\" or \"systemctl start vantage\". The network checks need "
+          "it.";
+    }
+    AddCheck("daemon", Severity::kError, error.message, fix);
   }
 
   void CheckStoredIdentity(const Config& config) {

@@ -18,6 +18,7 @@ constexpr size_t kMaxFileSize = size_t{4} << 20;
 constexpr uint16_t kDefaultProxyPort = 1080;
 constexpr uint16_t kDefaultMetricsPort = 9400;
 constexpr size_t kMaxSeedCount = 256;
+constexpr std::string_view kDefaultSocketName = "vantage.sock";
 constexpr std::string_view kReservedServicePrefix = "vantage-";
 
 Result<SocketAddress> ParseListenAddress(std::string_view text) {
@@ -46,21 +47,41 @@ Protocol ReadProtocol(TableReader& table) {
   return static_cast<Protocol>(table.ReadChoice("protocol", {"tcp", "udp"}).value_or(0));
 }
 
+// Compares inodes, so that a symbolic link or a bind mount of `directory` matches too.
+bool HasAncestor(std::filesystem::path path, const std::filesystem::path& directory) {
+  std::error_code error;
+  const std::filesystem::path canonical_directory =
+      std::filesystem::weakly_canonical(directory, error) / "";
+  for (; !path.empty(); path = path.has_relative_path() ? path.parent_path() : "") {
+    if (path / "" == canonical_directory || std::filesystem::equivalent(path, directory, error)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool IsInsideShare(const std::filesystem::path& path, const ShareConfig& share) {
+  std::error_code error;
+  // A writer could also replace a symbolic link that leads out of the share.
+  return HasAncestor(std::filesystem::weakly_canonical(path, error), share.path) ||
+         (!share.allow_write.empty() && HasAncestor(path.lexically_normal(), share.path));
+}
+
 class ConfigParser {
  public:
-  ConfigParser(const toml::table& document, std::filesystem::path directory,
+  ConfigParser(const toml::table& document, std::filesystem::path path,
                std::vector<std::string>& errors)
       : root_(document, "",
               {"state_dir", "socket", "listen", "seeds", "service", "share", "forward", "proxy",
                "metrics", "relay", "limits", "tuning"},
               errors),
-        directory_(std::move(directory)) {}
+        path_(std::move(path)) {}
 
   Config Parse() && {
     root_.Require({"state_dir"});
     config_.state_directory = ReadPath(root_, "state_dir").value_or("");
     config_.socket_path =
-        ReadPath(root_, "socket").value_or(config_.state_directory / "vantage.sock");
+        ReadPath(root_, "socket").value_or(config_.state_directory / kDefaultSocketName);
     config_.listen = root_.ReadString("listen", ParseListenAddress)
                          .value_or(SocketAddress::FromIpv4(INADDR_ANY, kDefaultMeshPort));
     listen_addresses_.emplace(Protocol::kUdp, config_.listen);
@@ -86,7 +107,7 @@ class ConfigParser {
       if (text.empty() || text.find('\0') != std::string_view::npos) {
         return MakeError(ErrorCode::kInvalidArgument, "{} is not a path", QuoteText(text));
       }
-      return directory_ / text;
+      return path_.parent_path() / text;
     };
     return table.ReadString(key, parse);
   }
@@ -151,6 +172,9 @@ class ConfigParser {
           .allow = table.ReadStringArray("allow", AccessRule::Parse),
           .allow_write = table.ReadStringArray("allow_write", AccessRule::Parse),
       });
+      if (const Result<> status = CheckShares({config_.shares.back()}, config_, path_); !status) {
+        table.AddError("path", status.error().message);
+      }
     }
   }
 
@@ -217,7 +241,8 @@ class ConfigParser {
   }
 
   TableReader root_;
-  std::filesystem::path directory_;
+  // Absolute.
+  std::filesystem::path path_;
   Config config_;
   std::set<std::pair<Protocol, SocketAddress>> listen_addresses_;
 };
@@ -233,20 +258,57 @@ Result<Config> LoadConfig(const std::filesystem::path& path) {
 }
 
 Result<Config> ParseConfig(std::string_view text, const std::filesystem::path& path) {
+  if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff")) {
+    return MakeError(ErrorCode::kInvalidArgument, "{}:1: the file is UTF-16; save it as UTF-8",
+                     path.string());
+  }
   toml::table document;
   try {
     document = toml::parse(text, path.string());
   } catch (const toml::parse_error& error) {
-    return MakeError(ErrorCode::kInvalidArgument, "{}:{}: {}", path.string(),
-                     error.source().begin.line, error.description());
+    return MakeError(ErrorCode::kInvalidArgument, "{}:{}: {} (column {})", path.string(),
+                     error.source().begin.line, error.description(), error.source().begin.column);
   }
   std::vector<std::string> errors;
-  Config config =
-      ConfigParser(document, std::filesystem::absolute(path).parent_path(), errors).Parse();
+  Config config = ConfigParser(document, std::filesystem::absolute(path), errors).Parse();
   if (!errors.empty()) {
     return MakeError(ErrorCode::kInvalidArgument, "{}", fmt::join(errors, "\n"));
   }
   return config;
+}
+
+std::optional<std::filesystem::path> FindSocketPath(const std::filesystem::path& path) {
+  const Bytes content = ReadBoundedFile(path, kMaxFileSize).value_or(Bytes());
+  const std::string_view text = AsText(content);
+  try {
+    // The top-level keys precede the first table.
+    const toml::table document =
+        toml::parse(text.substr(0, std::min(text.find("\n["), text.size()) + 1), path.string());
+    std::vector<std::string> errors;
+    const Config config = ConfigParser(document, std::filesystem::absolute(path), errors).Parse();
+    return config.socket_path.is_absolute() ? std::optional(config.socket_path) : std::nullopt;
+  } catch (const toml::parse_error&) {
+    return std::nullopt;
+  }
+}
+
+Result<> CheckShares(const std::vector<ShareConfig>& shares, const Config& config,
+                     const std::filesystem::path& config_path) {
+  for (const ShareConfig& share : shares) {
+    if (IsInsideShare(config.state_directory, share)) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "share {} contains state_dir {}, so members could read this node's keys",
+                       QuoteText(share.name), config.state_directory.string());
+    }
+    for (const std::filesystem::path& path : {config_path, config.socket_path}) {
+      if (!share.allow_write.empty() && IsInsideShare(path, share)) {
+        return MakeError(ErrorCode::kInvalidArgument,
+                         "share {} has allow_write and contains {}, so members could replace it",
+                         QuoteText(share.name), path.string());
+      }
+    }
+  }
+  return {};
 }
 
 }  // namespace vantage

@@ -80,5 +80,11 @@ struct Config {
 Result<Config> LoadConfig(const std::filesystem::path& path);
 // Parses `text` as if it were the content of the file at `path`.
 Result<Config> ParseConfig(std::string_view text, const std::filesystem::path& path);
+// Reads only the keys that locate the daemon's socket, so that the rest of the file may be invalid.
+std::optional<std::filesystem::path> FindSocketPath(const std::filesystem::path& path);
+// Fails if a share would let members read the state directory of `config`, or replace it, the
+// socket or the file at `config_path`.
+Result<> CheckShares(const std::vector<ShareConfig>& shares, const Config& config,
+                     const std::filesystem::path& config_path);
 
 }  // namespace vantage

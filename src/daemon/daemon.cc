@@ -1,6 +1,5 @@
 #include "daemon/daemon.h"
 
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -9,6 +8,9 @@
 #include <optional>
 #include <utility>
 
+#include "base/combine_errors.h"
+#include "daemon/background_log.h"
+#include "daemon/config_change.h"
 #include "daemon/control_commands.h"
 #include "daemon/enrolment_service.h"
 #include "daemon/event_logger.h"
@@ -16,6 +18,7 @@
 #include "daemon/membership_problems.h"
 #include "daemon/seed_list.h"
 #include "daemon/status_report.h"
+#include "daemon/systemd_notifier.h"
 #include "gateway/gateway.h"
 #include "identity/state_directory.h"
 #include "io/mesh_socket.h"
@@ -74,6 +77,13 @@ class Daemon {
     spdlog::info("vantage {} runs as {} {} on UDP {}", VANTAGE_VERSION,
                  GetRoleName(identity_.certificate.role), identity_.certificate.name,
                  config_.listen.ToString());
+    if (const Result<> validity = identity_.certificate.CheckExpiry(ReadWallClock()); !validity) {
+      spdlog::error("{}; members refuse this node until it is renewed", validity.error().message);
+    }
+    if (const Result<> status = CheckListenAddresses(config_); !status) {
+      spdlog::warn("{}; it works once it is", status.error().message);
+    }
+    systemd_.emplace(loop_.GetRuntime());
     RequestShortTimeSlices();
     loop_.Run([this] { return RunTurn(); });
     spdlog::info("stopped");
@@ -97,6 +107,10 @@ class Daemon {
           AddControlCommands(*local_api_, GetView());
           local_api_->AddCommand(
               "status", [this](const auto&, const ControlReply& reply) { RequestStatus(reply); });
+          local_api_->AddCommand("reload", [this](const auto&, const ControlReply& reply) {
+            reply(Reload().map(
+                [this] { return boost::json::object{{"file", config_path_.string()}}; }));
+          });
           enrolment_.emplace(GetView(), identity_, socket_, *local_api_);
           membership_logger_.emplace(GetView());
           share_server_.emplace(config_);
@@ -104,9 +118,8 @@ class Daemon {
   }
 
   Result<> ConfigureListeners() {
-    const Result<> gateway_result = gateway_->Configure(config_);
-    const Result<> monitoring_result = ConfigureMonitoring();
-    return gateway_result ? monitoring_result : gateway_result;
+    return CombineErrors({gateway_->Configure(config_),
+                          CatchThreadFailure([this] { return ConfigureMonitoring(); })});
   }
 
   Result<> ConfigureMonitoring() {
@@ -134,6 +147,7 @@ class Daemon {
   DaemonView GetView() {
     return {.runtime = loop_.GetRuntime(),
             .config = config_,
+            .reload_error = reload_error_,
             .identity = identity_,
             .node = *node_,
             .socket = socket_,
@@ -195,6 +209,7 @@ class Daemon {
   }
 
   void RunMaintenance() {
+    log_.ReportDroppedMessages();
     const RoutingDiagnostics diagnostics = node_->GetRouter().GetDiagnostics();
     event_logger_.LogChanges(node_->GetStatus(), diagnostics, loop_.GetRuntime().GetNow());
     std::vector<SocketAddress> addresses = ListLocalAddresses(config_.listen);
@@ -215,37 +230,51 @@ class Daemon {
     maintenance_timer_.ArmAfter(loop_.GetRuntime().GetRandom().DrawInterval(kMaintenanceInterval));
   }
 
-  void Reload() {
+  Result<> Reload() {
     if (phase_ != Phase::kRunning) {
-      return;
+      return MakeError(ErrorCode::kIo, "the daemon is stopping");
     }
     Result<Config> config = LoadConfig(config_path_);
-    if (config &&
-        (config->state_directory != config_.state_directory ||
-         config->socket_path != config_.socket_path || config->listen != config_.listen)) {
-      config = MakeError(ErrorCode::kInvalidArgument,
-                         "a change of state_dir, socket or listen needs a restart");
+    Result<> status = config.and_then([this](const Config& loaded) {
+      // The file may name another state_dir than the one in use.
+      return CheckShares(loaded.shares, config_, config_path_);
+    });
+    const bool is_valid = status.has_value();
+    if (is_valid) {
+      status = ApplyConfig(std::move(*config));
     }
-    if (!config) {
-      spdlog::error("reload failed; the previous configuration stays: {}", config.error().message);
-      return;
+    if (status) {
+      reload_error_.clear();
+      spdlog::info("reloaded {}", config_path_.string());
+      return CheckListenAddresses(config_);
     }
-    config_ = std::move(*config);
+    reload_error_ = fmt::format(
+        "reload failed; {}: {}",
+        is_valid ? "only the other changes took effect" : "the previous configuration stays",
+        status.error().message);
+    spdlog::error("{}", reload_error_);
+    return MakeError(is_valid ? ErrorCode::kIo : ErrorCode::kInvalidArgument, "{}", reload_error_);
+  }
+
+  // Applies as much as possible, so that a failed change never keeps removed access open.
+  Result<> ApplyConfig(Config config) {
+    const Result<> restart_status = KeepStartupKeys(config_, config);
+    EndRemovedAccess(config_, config, node_->GetStreams());
+    config_ = std::move(config);
     is_node_config_stale_ = true;
     seeds_.SetSeeds(config_.seeds);
     local_api_->Reconfigure(config_);
-    share_server_->Reconfigure(config_);
-    if (const Result<> result = ConfigureListeners(); !result) {
-      spdlog::error("reload incomplete: {}", result.error().message);
-      return;
-    }
-    spdlog::info("reloaded {}", config_path_.string());
+    return CombineErrors({restart_status, ConfigureListeners(), CatchThreadFailure([this] {
+                            share_server_->Reconfigure(config_);
+                            return Result<>();
+                          })});
   }
 
   // A signal or the end of the current phase's timeout starts the next phase.
   void AdvanceShutdown() {
     if (phase_ == Phase::kRunning) {
       spdlog::info("draining");
+      SystemdNotifier::NotifyStopping();
       phase_ = Phase::kDraining;
       gateway_->StopAccepting();
       monitoring_server_.reset();
@@ -263,11 +292,18 @@ class Daemon {
 
   std::filesystem::path config_path_;
   Config config_;
+  std::string reload_error_;
   Identity identity_;
   EventLoop loop_;
   SignalWatcher signals_{loop_, {SIGHUP, SIGTERM, SIGINT}, [this](int signal_number) {
-                           signal_number == SIGHUP ? Reload() : AdvanceShutdown();
+                           if (signal_number == SIGHUP) {
+                             std::ignore = Reload();
+                           } else {
+                             AdvanceShutdown();
+                           }
                          }};
+  // After `signals_`, so that its thread blocks those signals.
+  BackgroundLog log_;
   FileStateStore state_store_;
   MeshSocket socket_;
   std::vector<SocketAddress> local_addresses_;
@@ -286,6 +322,7 @@ class Daemon {
   SocketAddress monitoring_address_;
   std::optional<MonitoringServer> monitoring_server_;
   EventLogger event_logger_;
+  std::optional<SystemdNotifier> systemd_;
   size_t peak_stream_memory_ = 0;
   Phase phase_ = Phase::kRunning;
   Timer maintenance_timer_{loop_.GetRuntime(), [this] { RunMaintenance(); }};
@@ -295,8 +332,6 @@ class Daemon {
 }  // namespace
 
 Result<> RunDaemon(const std::filesystem::path& config_path, const Config& config) {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("vantage"));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l: %v", spdlog::pattern_time_type::utc);
   std::signal(SIGPIPE, SIG_IGN);
 
   Result<Identity> identity = LoadIdentity(config.state_directory);
@@ -311,14 +346,13 @@ Result<> RunDaemon(const std::filesystem::path& config_path, const Config& confi
     return MakeError(ErrorCode::kIo, "another vantage process is running with state_dir {}",
                      config.state_directory.string());
   }
-  if (const Result<> validity = identity->certificate.CheckExpiry(ReadWallClock()); !validity) {
-    spdlog::error("{}; members refuse this node until it is renewed", validity.error().message);
-  }
   ReserveDescriptors(std::min(RaiseDescriptorLimit(), identity->certificate.role == Role::kOffice
                                                           ? config.max_streams
                                                           : kReservedHomeDescriptorCount));
   return MeshSocket::Bind(config.listen).and_then([&](Descriptor socket) {
-    return Daemon(config_path, config, std::move(*identity), std::move(socket)).Run();
+    return Daemon(std::filesystem::absolute(config_path), config, std::move(*identity),
+                  std::move(socket))
+        .Run();
   });
 }
 

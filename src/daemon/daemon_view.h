@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string>
+
 #include "base/timer.h"
 #include "config/config.h"
 
@@ -16,6 +18,8 @@ class StateStore;
 struct DaemonView {
   Runtime& runtime;
   const Config& config;
+  // Why the latest reload failed, or empty.
+  const std::string& reload_error;
   const Identity& identity;
   Node& node;
   const MeshSocket& socket;

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "daemon/config_change.h"
 #include "daemon/diagnosis.h"
 #include "daemon/json_values.h"
 #include "daemon/membership_problems.h"
@@ -153,7 +154,16 @@ json::object DescribeProblem(const MembershipProblem& problem) {
   return {{"check", problem.check}, {"detail", problem.detail}, {"fix", problem.fix}};
 }
 
+// Empty if all of the configuration file is in effect, as of the latest reload.
+std::string DescribeConfigProblem(const DaemonView& daemon) {
+  const Result<> status = CheckListenAddresses(daemon.config);
+  return status || !daemon.reload_error.empty() ? daemon.reload_error : status.error().message;
+}
+
 std::string DescribeHealth(const DaemonView& daemon, bool is_ready, size_t link_count) {
+  if (std::string problem = DescribeConfigProblem(daemon); !problem.empty()) {
+    return problem;
+  }
   if (const auto problems = ListMembershipProblems(daemon); !problems.empty()) {
     return problems.front().detail;
   }
@@ -189,6 +199,7 @@ json::object BuildStatusReport(const DaemonView& daemon, const TrafficSummary& s
       {"certificate_remaining_s", (expiry - daemon.runtime.GetWallTime()).count()},
       {"health", DescribeHealth(daemon, status.ready, summary.link_count)},
       {"ready", status.ready},
+      {"config_problem", DescribeConfigProblem(daemon)},
       {"membership_problems", ToJsonArray(ListMembershipProblems(daemon), DescribeProblem)},
       {"member_count", status.member_count},
       {"link_count", summary.link_count},

@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/combine_errors.h"
 #include "gateway/datagram_bridge.h"
 #include "gateway/proxy_connection.h"
 #include "gateway/service_target.h"
@@ -25,6 +26,9 @@ class Gateway::TcpListener {
         }) {}
 
   void SetDestination(const std::optional<ServiceAddress>& destination) {
+    if (label_ && destination_ == destination) {
+      return;
+    }
     destination_ = destination;
     node_id_ = destination ? GetNodeId(destination->node) : NodeId{};
     label_ = std::make_shared<std::string>(destination ? "forward to " + destination->ToString()
@@ -37,7 +41,7 @@ class Gateway::TcpListener {
       return admission;
     }
     if (!destination_) {
-      StartProxyConnection(context_, std::move(connection));
+      StartProxyConnection(context_, label_, std::move(connection));
       return {};
     }
     return context_.streams.Open(node_id_, destination_->service, {}).map([&](StreamHandle stream) {
@@ -48,6 +52,7 @@ class Gateway::TcpListener {
   GatewayContext& context_;
   std::optional<ServiceAddress> destination_;
   NodeId node_id_{};
+  // Proxy connections take requests only while it exists.
   ConnectionLabel label_;
   Acceptor acceptor_;
 };
@@ -64,17 +69,11 @@ Gateway::~Gateway() {
 }
 
 Result<> Gateway::Configure(const Config& config) {
-  std::vector<Error> errors;
+  std::vector<Result<>> errors;
   ConfigureServices(config, errors);
   ConfigureTcpListeners(config, errors);
   ConfigureDatagramForwards(config, errors);
-  if (errors.empty()) {
-    return {};
-  }
-  for (size_t index = 1; index < errors.size(); ++index) {
-    errors.front().message += "; " + errors[index].message;
-  }
-  return tl::unexpected(errors.front());
+  return CombineErrors(errors);
 }
 
 void Gateway::StopAccepting() { tcp_listeners_.clear(); }
@@ -84,7 +83,7 @@ void Gateway::ResetConnections() {
   context_.connections.Clear();
 }
 
-void Gateway::ConfigureServices(const Config& config, std::vector<Error>& errors) {
+void Gateway::ConfigureServices(const Config& config, std::vector<Result<>>& errors) {
   std::erase_if(targets_, [&](const auto& entry) {
     const bool is_obsolete =
         std::ranges::find(config.services, entry.second->GetConfig()) == config.services.end();
@@ -105,12 +104,12 @@ void Gateway::ConfigureServices(const Config& config, std::vector<Error>& errors
     if (result) {
       targets_.emplace(service.name, std::move(target));
     } else {
-      errors.push_back(result.error());
+      errors.push_back(result);
     }
   }
 }
 
-void Gateway::ConfigureTcpListeners(const Config& config, std::vector<Error>& errors) {
+void Gateway::ConfigureTcpListeners(const Config& config, std::vector<Result<>>& errors) {
   std::map<SocketAddress, std::optional<ServiceAddress>> destinations;
   for (const ForwardConfig& forward : config.forwards) {
     if (forward.protocol == Protocol::kTcp) {
@@ -126,7 +125,7 @@ void Gateway::ConfigureTcpListeners(const Config& config, std::vector<Error>& er
     if (!tcp_listeners_.contains(address)) {
       Result<Descriptor> socket = ListenTcp(address);
       if (!socket) {
-        errors.push_back(socket.error());
+        errors.emplace_back(tl::unexpect, socket.error());
         continue;
       }
       tcp_listeners_[address] = std::make_unique<TcpListener>(context_, std::move(*socket));
@@ -135,7 +134,7 @@ void Gateway::ConfigureTcpListeners(const Config& config, std::vector<Error>& er
   }
 }
 
-void Gateway::ConfigureDatagramForwards(const Config& config, std::vector<Error>& errors) {
+void Gateway::ConfigureDatagramForwards(const Config& config, std::vector<Result<>>& errors) {
   std::erase_if(datagram_forwards_, [&](const auto& entry) {
     const ForwardConfig current{entry.first, entry.second->GetDestination(), Protocol::kUdp};
     return std::ranges::find(config.forwards, current) == config.forwards.end();
@@ -148,7 +147,7 @@ void Gateway::ConfigureDatagramForwards(const Config& config, std::vector<Error>
       datagram_forwards_[forward.listen] =
           std::make_unique<DatagramForward>(context_, std::move(*socket), forward.to);
     } else {
-      errors.push_back(socket.error());
+      errors.emplace_back(tl::unexpect, socket.error());
     }
   }
 }

@@ -36,9 +36,9 @@ class Gateway {
  private:
   class TcpListener;
 
-  void ConfigureServices(const Config& config, std::vector<Error>& errors);
-  void ConfigureTcpListeners(const Config& config, std::vector<Error>& errors);
-  void ConfigureDatagramForwards(const Config& config, std::vector<Error>& errors);
+  void ConfigureServices(const Config& config, std::vector<Result<>>& errors);
+  void ConfigureTcpListeners(const Config& config, std::vector<Result<>>& errors);
+  void ConfigureDatagramForwards(const Config& config, std::vector<Result<>>& errors);
 
   GatewayContext context_;
   ServiceRegistry& services_;

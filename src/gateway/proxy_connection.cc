@@ -23,8 +23,10 @@ constexpr Duration kFirstDataTimeout = 1ms;
 // Each method that takes part in the handshake may destroy the object.
 class ProxyConnection final : public GatewayConnection {
  public:
-  ProxyConnection(GatewayContext& context, Descriptor socket, std::string input)
+  ProxyConnection(GatewayContext& context, std::weak_ptr<const void> listener, Descriptor socket,
+                  std::string input)
       : GatewayConnection(context),
+        listener_(std::move(listener)),
         socket_(context.loop, std::move(socket), [this](Readiness) { HandleReadable(); }),
         timer_(context.loop.GetRuntime(), [this] { HandleTimeout(); }),
         input_(std::move(input)) {
@@ -73,6 +75,10 @@ class ProxyConnection final : public GatewayConnection {
   }
 
   void AdvanceHandshake() {
+    if (listener_.expired()) {
+      Close();
+      return;
+    }
     // Some clients send an empty line after a request's body (RFC 9112, section 2.2).
     input_.erase(0, input_.find_first_not_of("\r\n"));
     const size_t sent_size = step_.reply.size();
@@ -101,7 +107,7 @@ class ProxyConnection final : public GatewayConnection {
 
   void ForwardHttpRequest() {
     StartHttpBridge(GetContext(), socket_.Release(), std::move(input_), *step_.destination,
-                    std::bind_front(StartProxyConnection, std::ref(GetContext())));
+                    std::bind_front(StartProxyConnection, std::ref(GetContext()), listener_));
     Destroy();
   }
 
@@ -122,6 +128,7 @@ class ProxyConnection final : public GatewayConnection {
     Destroy();
   }
 
+  std::weak_ptr<const void> listener_;
   WatchedDescriptor socket_;
   Timer timer_;
   std::string input_;
@@ -130,8 +137,10 @@ class ProxyConnection final : public GatewayConnection {
 
 }  // namespace
 
-void StartProxyConnection(GatewayContext& context, Descriptor socket, std::string input) {
-  context.connections.Emplace<ProxyConnection>(context, std::move(socket), std::move(input))
+void StartProxyConnection(GatewayContext& context, std::weak_ptr<const void> listener,
+                          Descriptor socket, std::string input) {
+  context.connections
+      .Emplace<ProxyConnection>(context, std::move(listener), std::move(socket), std::move(input))
       .Start();
 }
 

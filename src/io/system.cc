@@ -101,6 +101,14 @@ std::jthread TryStartThread(std::function<void(const std::stop_token&)> function
   }
 }
 
+Result<> CatchThreadFailure(const std::function<Result<>()>& function) {
+  try {
+    return function();
+  } catch (const std::system_error& error) {
+    return MakeError(ErrorCode::kOverloaded, "cannot start a thread: {}", error.what());
+  }
+}
+
 Result<std::optional<Descriptor>> TryLockFile(const std::filesystem::path& path) {
   Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   if (file.IsOpen() && flock(file.Get(), LOCK_EX | LOCK_NB) == 0) {

@@ -65,6 +65,8 @@ void RequestShortTimeSlices();
 
 // The result is not joinable if the process is at its limit of threads.
 std::jthread TryStartThread(std::function<void(const std::stop_token&)> function);
+// Runs `function`, and fails with kOverloaded if it throws because it cannot start a thread.
+Result<> CatchThreadFailure(const std::function<Result<>()>& function);
 
 // Locks `path`, creating it if necessary, until the result is closed or the process ends. Returns
 // std::nullopt if another process holds the lock.

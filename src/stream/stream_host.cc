@@ -120,6 +120,19 @@ void StreamHost::Refuse(StreamHandle handle, const Error& error) {
   }
 }
 
+void StreamHost::RecheckIncomingStreams(const AccessCheck& check) {
+  for (const StreamInfo& info : table_->ListStreams(SIZE_MAX)) {
+    Stream* stream = table_->FindStream(info.handle);
+    if (stream == nullptr || stream->is_opener || stream->multiplexer == nullptr) {
+      continue;
+    }
+    if (Result<> status = check(info.service, *stream->multiplexer->peer_certificate_); !status) {
+      status.error().peer_may_have_data = stream->HasSentData();
+      table_->Fail(*stream, status.error(), StreamTable::Notification::kAbort);
+    }
+  }
+}
+
 void StreamHost::SetHandler(StreamHandle handle, StreamHandler* handler) {
   if (Stream* stream = table_->FindStream(handle)) {
     stream->handler = handler;

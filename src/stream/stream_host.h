@@ -33,6 +33,9 @@ class StreamHost {
   // A stream for a service with no listener is refused with kUnknownService.
   Result<> Listen(std::string_view service, StreamListener& listener);
   void StopListening(std::string_view service);
+  // Fails each incoming stream for which `check` returns an error, at both ends.
+  using AccessCheck = std::function<Result<>(std::string_view service, const Certificate& peer)>;
+  void RecheckIncomingStreams(const AccessCheck& check);
   // While set, listeners get only the streams of services whose name starts with "_". Others wait.
   void HoldIncomingStreams(bool is_holding);
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "io/system.h"
 #include "transfer/receiver.h"
 #include "transfer/sender.h"
 
@@ -18,15 +19,6 @@ constexpr Duration kRequestTimeout = 30s;
 
 bool IsPeerAllowed(const AccessList& rules, const client::Peer& peer) {
   return IsAllowed(rules, {.name = peer.name, .groups = peer.groups});
-}
-
-// Reaching the process's thread limit refuses one transfer instead of ending the daemon.
-Result<> CatchThreadFailure(const std::function<Result<>()>& function) {
-  try {
-    return function();
-  } catch (const std::system_error& error) {
-    return MakeError(ErrorCode::kOverloaded, "cannot start a thread: {}", error.what());
-  }
 }
 
 }  // namespace

@@ -53,6 +53,24 @@ def test_nodes_link_over_ipv6(office, home, hosts):
 
 
 @requires_emulator
+def test_listen_address_may_appear_after_the_start(office, home, hosts):
+    home.config |= {"seeds": [f"{OFFICE_ADDRESS}:7400"], "listen": "192.0.2.9:7400",
+                    "metrics": {"listen": "192.0.2.9:9400"}, "forward": [
+                        {"listen": "[2001:db8::9]:9000", "to": "a.london", "allow_remote": True,
+                         "protocol": protocol} for protocol in ("tcp", "udp")]}
+    office.start(hosts[0].wrapper)
+    home.start(hosts[1].wrapper, waits_until_ready=False)
+    assert "192.0.2.9:7400 is not assigned" in home.get_status()["health"]
+    hosts[1].run_ip("address add 192.0.2.9/24 dev eth0")
+    wait_for_link(office, "192.0.2.9:7400")
+    assert "[2001:db8::9]:9000 is not assigned" in home.run("reload", expected_code=1).stderr
+    hosts[1].run_ip("address add 2001:db8::9/64 dev eth0 nodad")
+    command = [*hosts[0].wrapper, "curl", "-s", "--noproxy", "*", "http://192.0.2.9:9400/healthz"]
+    wait_until(lambda: subprocess.check_output(command, timeout=TIMEOUT) == b"ok\n",
+               "the home is healthy")
+
+
+@requires_emulator
 def test_stream_survives_a_change_of_the_homes_address(office, home, hosts):
     office.add_service("echo", ("127.0.0.1", 7))
     home.config["seeds"] = [f"{OFFICE_ADDRESS}:7400"]

@@ -1,4 +1,4 @@
-"""Reports, reloading, draining and revocation."""
+"""Reports, draining and revocation."""
 
 import json
 import shutil
@@ -6,9 +6,8 @@ import signal
 import socket
 import time
 
-import pytest
 from cluster import TIMEOUT, connect, format_address, run_vantage, wait_until
-from servers import assert_echoes, echo, exchange, is_listening, receive_until_end
+from servers import assert_echoes, echo, exchange, receive_until_end
 
 
 def test_status_shows_the_open_stream(cluster, office, home, add_tunnel):
@@ -64,38 +63,6 @@ def test_doctor_finds_each_missing_piece(cluster, office, home):
     office.start()
     wait_until(lambda: not get_failed_checks(), "the home reaches the office")
     wait_until(lambda: "is running: ok\n" in home.run("doctor").stdout, "the home is healthy")
-
-
-def test_reload_changes_services_and_forwards_without_dropping_streams(
-        cluster, office, home, add_tunnel):
-    old_forward = add_tunnel(echo)
-    cluster.start()
-
-    with connect(old_forward) as connection:
-        assert_echoes(connection)
-        del office.config["service"], home.config["forward"]
-        new_forward = add_tunnel(echo)
-        office.reload()
-        home.reload()
-        assert_echoes(connection)
-    assert exchange(new_forward) == (b"ping", "eof")
-    assert not is_listening(old_forward)
-
-    office.config["service"][0]["allow"] = []
-    office.reload()
-    assert exchange(new_forward) == (b"", "reset")
-
-
-@pytest.mark.parametrize("key, value", [("sedes", []), ("listen", "127.0.0.1:1")])
-def test_failed_reload_keeps_the_configuration(cluster, home, add_tunnel, key, value):
-    forward = add_tunnel(echo)
-    cluster.start()
-
-    del home.config["forward"]
-    home.config[key] = value
-    home.reload()
-    assert "reload failed" in home.read_log() and key in home.read_log()
-    assert exchange(forward) == (b"ping", "eof")
 
 
 def test_sigterm_lets_an_open_request_finish(cluster, home, add_tunnel):

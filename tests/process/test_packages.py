@@ -46,6 +46,12 @@ def test_package_runs_a_mesh_and_has_its_companion_files(prefix, cluster, add_tu
     assert (prefix / "share/bash-completion/completions/vantage").exists()
 
 
+def test_program_is_hardened():
+    description = run("readelf", "--wide", "--dynamic", "--segments", "--dyn-syms", VANTAGE)
+    for marker in ("BIND_NOW", "GNU_RELRO", "PIE", "__stack_chk_fail", "_chk@GLIBC"):
+        assert marker in description
+
+
 def complete(*words):
     script = ('source "$0"; COMP_WORDS=("$@"); COMP_CWORD=$(($# - 1)); _vantage;'
               'echo "${COMPREPLY[@]}"')
