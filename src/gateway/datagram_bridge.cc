@@ -73,8 +73,11 @@ class DatagramBridge final : public GatewayConnection, private StreamHandler {
                       [this](Readiness) { ReceiveDatagrams(); });
       socket_->Wait(Readiness::kReadable);
     }
-    const ssize_t size = send(socket_->Get(), last_datagram_.data(), last_datagram_.size(), 0);
-    return CheckSocketError(size < 0 ? errno : 0);
+    if (send(socket_->Get(), last_datagram_.data(), last_datagram_.size(), 0) < 0) {
+      return CheckSocketError(errno);
+    }
+    // This host refuses at once, so the datagram can be sent again before the next replaces it.
+    return CheckSocketError(addresses_.size() > 1 ? TakeSocketError(socket_->Get()) : 0);
   }
 
   // While `status` is an error, sends the last datagram to an address that has not refused it.
@@ -96,15 +99,9 @@ class DatagramBridge final : public GatewayConnection, private StreamHandler {
 
   void HandleStreamEvents(StreamHandle /*stream*/, StreamEvents events) override {
     while (std::optional<Bytes> datagram = GetStreams().ReceiveDatagram(stream_)) {
-      // The previous datagram's refusal may be pending.
-      const int error_number =
-          socket_ && addresses_.size() > 1 ? TakeSocketError(socket_->Get()) : 0;
-      const Result<> status = RetryOnNextAddresses(CheckSocketError(error_number)).and_then([&] {
-        last_datagram_ = std::move(*datagram);
-        refusal_count_ = 0;
-        return RetryOnNextAddresses(SendLastDatagram());
-      });
-      if (!status) {
+      last_datagram_ = std::move(*datagram);
+      refusal_count_ = 0;
+      if (const Result<> status = RetryOnNextAddresses(SendLastDatagram()); !status) {
         Fail(status.error());
         return;
       }
