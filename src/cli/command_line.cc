@@ -110,6 +110,12 @@ template Command& Command::AddOption(const std::string&, std::vector<std::string
 template Command& Command::AddOption(const std::string&, uint32_t&, const std::string&, Presence);
 template Command& Command::AddOption(const std::string&, double&, const std::string&, Presence);
 
+Command& Command::AddRepeatedOption(const std::string& name, std::vector<std::string>& values,
+                                    const std::string& description) {
+  app_->add_option(name, values, description)->allow_extra_args(false);
+  return *this;
+}
+
 Command& Command::AddFlag(const std::string& name, bool& value, const std::string& description) {
   app_->add_flag(name, value, description);
   return *this;

@@ -39,6 +39,9 @@ class Command {
   template <typename T>
   Command& AddOption(const std::string& name, T& value, const std::string& description,
                      Presence presence = Presence::kOptional);
+  // An option that takes one value each time it is given, so positional arguments may follow it.
+  Command& AddRepeatedOption(const std::string& name, std::vector<std::string>& values,
+                             const std::string& description);
   Command& AddFlag(const std::string& name, bool& value, const std::string& description);
 
   void SetAction(Action action);

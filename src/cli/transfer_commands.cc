@@ -1,8 +1,12 @@
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
 #include <memory>
 
+#include "base/text.h"
 #include "cli/commands.h"
 #include "cli/progress_display.h"
 #include "cli/report_format.h"
@@ -22,6 +26,8 @@ struct TransferArguments {
   Operation operation = Operation::kGet;
   std::string remote_path;
   std::string local_path;
+  std::vector<std::string> exclude_patterns;
+  bool deletes_extra_entries = false;
   uint32_t retry_timeout_s = 3600;
   bool is_quiet = false;
   std::shared_ptr<const bool> is_json;
@@ -50,22 +56,70 @@ std::string DescribeBulkRoutes(const transfer::TransferOptions& options) {
   return fmt::format("{}", fmt::join(descriptions, " + "));
 }
 
-void PrintSummary(const transfer::Progress& progress, Duration elapsed, bool is_json) {
+// Follows the XDG Base Directory Specification. A service account without a home directory shares
+// the daemon's cache, if it may.
+std::filesystem::path GetCacheDirectory(const Config& config) {
+  for (const auto& [variable, suffix] :
+       {std::pair("XDG_CACHE_HOME", "vantage"), std::pair("HOME", ".cache/vantage")}) {
+    if (const char* value = std::getenv(variable); value != nullptr && value[0] == '/') {
+      return std::filesystem::path(value) / suffix;
+    }
+  }
+  return config.state_directory;
+}
+
+// Returns a file name as it is, or quoted and escaped if it has characters that need it.
+std::string FormatFileName(const std::string& name) {
+  std::string quoted = fmt::format("{:?}", name);
+  return quoted.size() == name.size() + 2 ? name : quoted;
+}
+
+// JSON text must be UTF-8, which a file name need not be.
+json::value EncodeFileName(const std::string& name) {
+  json::error_code error;
+  const json::value value = json::parse(json::serialize(json::string_view(name)), error);
+  return error ? json::value(MaskUnprintable(name)) : value;
+}
+
+void PrintExtraPaths(const transfer::TruncatedList& paths, bool are_deleted) {
+  if (paths.total_count == 0) {
+    return;
+  }
+  fmt::print("{} {} extra {} that the source lacks{}:\n", are_deleted ? "deleted" : "kept",
+             paths.total_count, paths.total_count == 1 ? "entry" : "entries",
+             are_deleted ? "" : " (see --delete)");
+  for (const std::string& path : paths.items) {
+    fmt::print("  {}\n", FormatFileName(path));
+  }
+  if (paths.total_count > paths.items.size()) {
+    fmt::print("  ...\n");
+  }
+}
+
+void PrintSummary(const TransferArguments& arguments, const transfer::Summary& summary,
+                  const transfer::Progress& progress, Duration elapsed) {
   const auto transferred_byte_count = static_cast<double>(progress.transferred_byte_count);
-  if (is_json) {
+  if (*arguments.is_json) {
+    json::array extra_paths;
+    std::ranges::transform(summary.extra_paths.items, std::back_inserter(extra_paths),
+                           EncodeFileName);
     PrintJson({{"file_count", progress.total_file_count.load()},
-               {"unchanged_file_count", progress.unchanged_file_count.load()},
+               {"unchanged_file_count", summary.unchanged_file_count},
                {"total_bytes", progress.total_byte_count.load()},
                {"transferred_bytes", progress.transferred_byte_count.load()},
+               {"extra_count", summary.extra_paths.total_count},
+               {"extra_paths", extra_paths},
+               {"failed_count", summary.failures.total_count},
                {"elapsed_s", ToSeconds(elapsed)}});
     return;
   }
   fmt::print("{} file{} ({} unchanged), {}; transferred {} in {:.1f} s, {}/s\n",
              progress.total_file_count.load(), progress.total_file_count == 1 ? "" : "s",
-             progress.unchanged_file_count.load(),
+             summary.unchanged_file_count,
              FormatByteCount(static_cast<double>(progress.total_byte_count)),
              FormatByteCount(transferred_byte_count), ToSeconds(elapsed),
              FormatByteCount(transferred_byte_count / ToSeconds(elapsed)));
+  PrintExtraPaths(summary.extra_paths, arguments.deletes_extra_entries);
 }
 
 Result<> RunTransferCommand(const TransferArguments& arguments, const Config& config) {
@@ -75,9 +129,12 @@ Result<> RunTransferCommand(const TransferArguments& arguments, const Config& co
   }
   transfer::Progress progress;
   transfer::TransferOptions options{.socket_path = config.socket_path,
+                                    .cache_directory = GetCacheDirectory(config),
                                     .operation = arguments.operation,
                                     .remote = *remote,
                                     .local_path = arguments.local_path,
+                                    .exclude_patterns = arguments.exclude_patterns,
+                                    .deletes_extra_entries = arguments.deletes_extra_entries,
                                     .retry_timeout = arguments.retry_timeout_s * 1s};
   std::optional<ProgressDisplay> display;
   options.retry_callback = [&](const Error& error) {
@@ -89,12 +146,79 @@ Result<> RunTransferCommand(const TransferArguments& arguments, const Config& co
     display.emplace(progress, [&] { return DescribeBulkRoutes(options); });
   }
   const auto start_time = std::chrono::steady_clock::now();
-  Result<> status = RunTransfer(options, progress);
+  const Result<transfer::Summary> result = RunTransfer(options, progress);
   display.reset();
-  if (status && (*arguments.is_json || !arguments.is_quiet)) {
-    PrintSummary(progress, std::chrono::steady_clock::now() - start_time, *arguments.is_json);
+  return result.and_then([&](const transfer::Summary& summary) {
+    if (*arguments.is_json || !arguments.is_quiet) {
+      PrintSummary(arguments, summary, progress, std::chrono::steady_clock::now() - start_time);
+    }
+    return summary.CheckFailures();
+  });
+}
+
+// Returns the name of `type` in JSON, and its letter in the output of `ls -l`.
+std::pair<const char*, char> DescribeEntryType(transfer::EntryType type) {
+  switch (type) {
+    case transfer::EntryType::kFile:
+      return {"file", '-'};
+    case transfer::EntryType::kDirectory:
+      return {"directory", 'd'};
+    case transfer::EntryType::kSymlink:
+      return {"symlink", 'l'};
+    default:
+      return {"other", '?'};
   }
-  return status;
+}
+
+json::value EncodeListedEntry(const transfer::Entry& entry) {
+  json::object object{{"name", EncodeFileName(entry.name)},
+                      {"type", DescribeEntryType(entry.type).first},
+                      {"mode", fmt::format("{:04o}", entry.mode)},
+                      {"size", entry.size},
+                      {"modification_time", entry.modification_time.seconds}};
+  if (entry.type == transfer::EntryType::kSymlink) {
+    object["target"] = EncodeFileName(entry.content);
+  }
+  return object;
+}
+
+void PrintListedEntry(const transfer::Entry& entry) {
+  std::string permissions = "rwxrwxrwx";
+  for (size_t index = 0; index < permissions.size(); ++index) {
+    if ((entry.mode & (0400 >> index)) == 0) {
+      permissions[index] = '-';
+    }
+  }
+  std::tm time{};
+  const bool has_time = localtime_r(&entry.modification_time.seconds, &time) != nullptr;
+  fmt::print(
+      "{}{} {:>9} {:16} {}{}\n", DescribeEntryType(entry.type).second, permissions,
+      entry.type == transfer::EntryType::kFile ? FormatByteCount(static_cast<double>(entry.size))
+                                               : "-",
+      has_time ? fmt::format("{:%Y-%m-%d %H:%M}", time) : "-", FormatFileName(entry.name),
+      entry.type == transfer::EntryType::kSymlink ? " -> " + FormatFileName(entry.content) : "");
+}
+
+void AddListCommand(Command command) {
+  const auto path = std::make_shared<std::string>();
+  const std::shared_ptr<const bool> is_json = AddJsonFlag(command);
+  const auto print_entries = [is_json](const std::vector<transfer::Entry>& entries) {
+    if (!*is_json) {
+      std::ranges::for_each(entries, PrintListedEntry);
+      return;
+    }
+    json::array values;
+    std::ranges::transform(entries, std::back_inserter(values), EncodeListedEntry);
+    PrintJson({{"entries", std::move(values)}});
+  };
+  command.AddOption("PATH", *path, "NODE:SHARE/PATH", Command::Presence::kRequired)
+      .SetConfigAction([=](const Config& config) {
+        return transfer::RemotePath::Parse(*path)
+            .and_then([&](const transfer::RemotePath& remote) {
+              return ListRemotePath(config.socket_path, remote);
+            })
+            .map(print_entries);
+      });
 }
 
 void AddTransferCommand(Command command, Operation operation) {
@@ -112,6 +236,10 @@ void AddTransferCommand(Command command, Operation operation) {
   }
   arguments->is_json = AddJsonFlag(command);
   command
+      .AddFlag("--delete", arguments->deletes_extra_entries,
+               "Delete the entries of the destination tree that the source lacks")
+      .AddRepeatedOption("--exclude", arguments->exclude_patterns,
+                         "Neither copy nor delete the entries that match this rsync pattern")
       .AddOption("--retry-timeout", arguments->retry_timeout_s,
                  "Seconds without progress after which an interrupted transfer fails")
       .AddFlag("-q,--quiet", arguments->is_quiet, "Print only errors")
@@ -126,6 +254,7 @@ void AddTransferCommands(Command root) {
                      Operation::kGet);
   AddTransferCommand(root.AddSubcommand("put", "Push a file or a tree to a share"),
                      Operation::kPut);
+  AddListCommand(root.AddSubcommand("ls", "List a directory of a share"));
 }
 
 }  // namespace vantage

@@ -1,1 +1,2 @@
-vantage_add_library(transfer DEPENDS vantage_client vantage_config vantage_crypto spdlog::spdlog)
+vantage_add_library(transfer DEPENDS vantage_client vantage_config vantage_crypto spdlog::spdlog
+                                     PkgConfig::sqlite PkgConfig::xxhash)

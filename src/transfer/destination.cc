@@ -3,167 +3,150 @@
 #include <fcntl.h>
 
 #include <cerrno>
+#include <cstdio>
+#include <random>
 
 #include "base/text.h"
+#include "transfer/result_macros.h"
+#include "transfer/tree_walker.h"
 
 namespace vantage::transfer {
 namespace {
 
-Result<> MakeWritable(const Directory& directory) {
-  struct stat status;
-  if (fstat(directory.Get(), &status) != 0 ||
-      ((status.st_mode & S_IRWXU) != S_IRWXU &&
-       fchmod(directory.Get(), status.st_mode | S_IRWXU) != 0)) {
-    return MakeFileError("write in", directory.GetDisplayPath());
-  }
-  return {};
+// Returns the path in `options.base` that the source becomes.
+std::string ResolveTargetPath(const DestinationOptions& options, bool is_tree) {
+  const std::string last_name = GetFileName(options.path);
+  const bool goes_inside = last_name.empty() || last_name == "." || last_name == ".." ||
+                           (!is_tree && options.base.OpenDirectory(options.path));
+  return goes_inside ? JoinPath(options.path, options.source_name) : options.path;
 }
 
-// Opens or creates the writable directory that receives a tree, and sets `mode` to its final mode.
-// An existing directory, such as a home directory, keeps the access of its group and of others. A
-// new one gets the source's at once, so a resumed transfer ends with the same mode.
-Result<Directory> PrepareTreeRoot(const Directory& base, const std::string& path, uint16_t& mode) {
-  const bool is_new = !base.OpenDirectory(path);
-  return base.CreateDirectories(path).and_then([&](Directory root) -> Result<Directory> {
-    struct stat status;
-    if (fstat(root.Get(), &status) != 0) {
-      return MakeFileError("inspect", root.GetDisplayPath());
-    }
-    const mode_t kept_bits = is_new ? S_ISGID : ALLPERMS & ~S_IRWXU;
-    mode = (mode & ~kept_bits) | (status.st_mode & kept_bits);
-    if ((status.st_mode & ALLPERMS) != (mode | S_IRWXU) &&
-        fchmod(root.Get(), mode | S_IRWXU) != 0) {
-      return MakeFileError("write in", root.GetDisplayPath());
-    }
+std::string GetStagingPath(const std::string& target_path, bool is_tree) {
+  return is_tree ? JoinPath(target_path, StagingDirectory::GetDirectoryName(""))
+                 : JoinPath(GetParentPath(target_path),
+                            StagingDirectory::GetDirectoryName(GetFileName(target_path)));
+}
+
+bool IsTargetEmpty(const DestinationOptions& options, bool is_tree) {
+  const std::string path = ResolveTargetPath(options, is_tree);
+  const Result<Directory> directory =
+      options.base.OpenDirectory(is_tree ? path : GetParentPath(path));
+  if (!directory) {
+    return true;
+  }
+  return is_tree ? IsDirectoryEmpty(*directory)
+                 : !directory->InspectChild(GetFileName(path)) &&
+                       !options.base.OpenDirectory(GetStagingPath(path, is_tree));
+}
+
+// A new root gets its name only once it contains a staging directory, so that no reader takes it
+// for a complete, empty tree.
+Result<Directory> OpenTreeRoot(const Directory& base, const std::string& path, mode_t mode) {
+  if (Result<Directory> root = base.OpenDirectory(path);
+      root || root.error().code == ErrorCode::kDenied) {
     return root;
-  });
+  }
+  ASSIGN_OR_RETURN(const Directory parent, base.CreateDirectories(GetParentPath(path)));
+  const std::string name = GetFileName(path);
+  const std::string temporary_name =
+      fmt::format("{}{:08x}.new", kStagingPrefix, std::random_device()());
+  ASSIGN_OR_RETURN(const Directory root, PrepareDirectory(parent, temporary_name, mode));
+  if (mkdirat(root.Get(), StagingDirectory::GetDirectoryName("").c_str(), 0700) != 0 ||
+      renameat(parent.Get(), temporary_name.c_str(), parent.Get(), name.c_str()) != 0) {
+    const tl::unexpected<Error> error = MakeFileError("create", base.GetDisplayPath(path));
+    RETURN_IF_ERROR(DeleteRecursively(parent, temporary_name, {}));
+    // Another transfer may have created the root meanwhile.
+    if (!parent.InspectChild(name)) {
+      return error;
+    }
+  }
+  if (!CanSyncFileSystem(parent)) {
+    RETURN_IF_ERROR(root.Sync().and_then([&] { return parent.Sync(); }));
+  }
+  return base.OpenDirectory(path);
+}
+
+Result<> CheckOwnership(const DestinationOptions& options, const Directory& base,
+                        const std::string& target_path, bool is_tree) {
+  if (IsStagingOwner(base, GetStagingPath(target_path, is_tree), options.upload_id)) {
+    return {};
+  }
+  return MakeError(
+      ErrorCode::kIo,
+      "the upload to {} cannot continue: another transfer has written there since it "
+      "started, or it has already taken effect; check the destination before repeating it",
+      QuoteText(base.GetDisplayPath(target_path)));
 }
 
 }  // namespace
 
-Result<std::unique_ptr<Destination>> Destination::Open(const DestinationPath& location,
-                                                       Entry root_entry) {
+bool IsDestinationEmpty(const DestinationOptions& options) {
+  return IsTargetEmpty(options, /*is_tree=*/true) && IsTargetEmpty(options, /*is_tree=*/false);
+}
+
+Result<std::unique_ptr<Destination>> Destination::Open(const DestinationOptions& options,
+                                                       const Entry& root_entry) {
   const bool is_tree = root_entry.type == EntryType::kDirectory;
-  const std::string last_name = GetFileName(location.path);
-  const bool goes_inside = last_name.empty() || last_name == "." || last_name == ".." ||
-                           (!is_tree && location.base.OpenDirectory(location.path));
-  const std::string path =
-      goes_inside ? JoinPath(location.path, location.source_name) : location.path;
-
-  Result<Directory> directory = is_tree ? PrepareTreeRoot(location.base, path, root_entry.mode)
-                                        : location.base.CreateDirectories(GetParentPath(path));
-  if (!directory) {
-    return tl::unexpected(directory.error());
+  const std::string path = ResolveTargetPath(options, is_tree);
+  const auto check_resumption = [&] {
+    return options.is_resumed_upload ? CheckOwnership(options, options.base, path, is_tree)
+                                     : Result<>();
+  };
+  // The first check keeps a refused upload from creating directories; the second holds the lock.
+  RETURN_IF_ERROR(check_resumption());
+  const bool was_empty = IsTargetEmpty(options, is_tree);
+  ASSIGN_OR_RETURN(Directory directory, is_tree
+                                            ? OpenTreeRoot(options.base, path, root_entry.mode)
+                                            : options.base.CreateDirectories(GetParentPath(path)));
+  RETURN_IF_ERROR(VisitAncestors(directory, CheckTreeIsUnlocked));
+  RETURN_IF_ERROR(is_tree ? MakeWritable(directory) : CheckTreeIsUnlocked(directory));
+  auto destination = std::make_unique<Destination>(options, std::move(directory),
+                                                   is_tree ? "" : GetFileName(path));
+  destination->was_empty_ = was_empty;
+  ASSIGN_OR_RETURN(destination->staging_,
+                   StagingDirectory::Open(destination->directory_, destination->file_name_));
+  RETURN_IF_ERROR(check_resumption());
+  StagingDirectory& staging = *destination->staging_;
+  RETURN_IF_ERROR(options.upload_id.empty() ? RevokeStagingOwner(staging.GetDirectory(), "")
+                                            : staging.SetOwner(options.upload_id));
+  if (is_tree && was_empty) {
+    RETURN_IF_ERROR(staging.MarkIncomplete());
   }
-  auto destination = std::make_unique<Destination>(
-      std::move(*directory), is_tree ? "" : GetFileName(path), std::move(root_entry));
-  return StagingDirectory::Open(destination->directory_, destination->root_path_)
-      .map([&](std::unique_ptr<StagingDirectory> staging) {
-        destination->staging_ = std::move(staging);
-        if (is_tree) {
-          destination->publisher_.emplace(destination->directory_, *destination->staging_);
-        }
-        return std::move(destination);
-      });
+  return destination;
 }
 
-Destination::Destination(Directory directory, std::string root_path, Entry root_entry)
-    : directory_(std::move(directory)),
-      root_path_(std::move(root_path)),
-      root_entry_(std::move(root_entry)),
-      parents_(directory_) {}
+Destination::Destination(const DestinationOptions& options, Directory directory,
+                         std::string file_name)
+    : options_(options),
+      directory_(std::move(directory)),
+      file_name_(std::move(file_name)),
+      requires_file_syncs_(!IsTree() || !CanSyncFileSystem(directory_)) {}
 
-Destination::~Destination() {
-  if (publisher_) {
-    // The transfer's own error is the one to report.
-    static_cast<void>(publisher_->Finish());
+Result<> Destination::BeginCommit() const {
+  if (!options_.upload_id.empty()) {
+    RETURN_IF_ERROR(CheckOwnership(options_, directory_, file_name_, IsTree()));
   }
+  const auto revoke_tree_owner = [](const Directory& directory) {
+    return RevokeStagingOwner(directory, StagingDirectory::GetDirectoryName(""));
+  };
+  if (!IsTree()) {
+    // A lone file takes effect at its rename, so its upload must not resume after that. A tree
+    // takes effect when its staging directory is removed, which also ends the ownership.
+    RETURN_IF_ERROR(RevokeStagingOwner(staging_->GetDirectory(), ""));
+    RETURN_IF_ERROR(revoke_tree_owner(directory_));
+  }
+  return VisitAncestors(directory_, revoke_tree_owner);
 }
 
-Result<> Destination::PrepareDirectory(const std::string& path) {
-  return parents_.OpenParent(path).and_then([&](const Directory* parent) -> Result<> {
-    const std::string name = GetFileName(path);
-    if (mkdirat(parent->Get(), name.c_str(), 0700) == 0) {
-      return {};
-    }
-    if (errno != EEXIST) {
-      return MakeFileError("create", GetDisplayPath(path));
-    }
-    if (struct stat status;
-        fstatat(parent->Get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0 &&
-        S_ISLNK(status.st_mode)) {
-      return MakeError(ErrorCode::kDenied, "{} is a symlink, which could leave the destination",
-                       QuoteText(GetDisplayPath(path)));
-    }
-    return parent->OpenDirectory(name).and_then(MakeWritable);
-  });
-}
-
-Result<bool> Destination::KeepIfUnchanged(const DestinationEntry& file) {
-  const Result<const Directory*> parent = parents_.OpenParent(file.path);
-  if (!parent) {
-    return tl::unexpected(parent.error());
+Result<Directory> PrepareDirectory(const Directory& parent, const std::string& name, mode_t mode) {
+  const bool is_new = mkdirat(parent.Get(), name.c_str(), mode | S_IRWXU) == 0;
+  if (!is_new && errno != EEXIST) {
+    return MakeFileError("create", parent.GetDisplayPath(name));
   }
-  const std::string name = GetFileName(file.path);
-  struct stat status;
-  if (fstatat((*parent)->Get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0) {
-    return false;
-  }
-  // The rename would destroy a device such as /dev/null, or a symlink such as /dev/stdout. Only in
-  // a tree is a symlink a copy of an earlier source.
-  if (!S_ISREG(status.st_mode) && !(publisher_ && S_ISLNK(status.st_mode))) {
-    return MakeError(ErrorCode::kIo, "cannot replace {}, which is not a regular file",
-                     QuoteText(GetDisplayPath(file.path)));
-  }
-  if (!S_ISREG(status.st_mode) || static_cast<uint64_t>(status.st_size) != file.entry.size ||
-      ToFileTime(status.st_mtim) != file.entry.modification_time) {
-    return false;
-  }
-  if (publisher_ && (status.st_mode & 0777) == file.entry.mode) {
-    return true;
-  }
-  // Another program may have left the file unsynced. A tree's last sync covers its files.
-  return (*parent)
-      ->OpenFile(name, O_RDONLY)
-      .and_then([&](const Descriptor& descriptor) {
-        const std::string display_path = GetDisplayPath(file.path);
-        return ApplyAttributes(descriptor.Get(), file.entry, display_path).and_then([&] {
-          return publisher_ ? Result<>() : SyncFile(descriptor.Get(), display_path);
-        });
-      })
-      .map([] { return true; });
-}
-
-Result<> Destination::PublishFile(DestinationEntry file, StagedFile& staged_file) {
-  return staged_file.Finish().and_then([&] {
-    if (publisher_) {
-      return publisher_->Add(std::move(file));
-    }
-    return SyncFile(staged_file.GetDescriptor().Get(), staged_file.GetDisplayPath()).and_then([&] {
-      return RenameStagedEntry(*staging_, file.path, directory_);
-    });
-  });
-}
-
-Result<> Destination::PublishEntry(DestinationEntry entry) {
-  // Finish() handles the root, whose time changes when the staging directory is removed.
-  return entry.path.empty() ? Result<>() : publisher_->Add(std::move(entry));
-}
-
-Result<> Destination::Poll() { return publisher_ ? publisher_->Poll() : Result<>(); }
-
-Result<> Destination::Finish() {
-  const bool is_tree = publisher_.has_value();
-  return (is_tree ? publisher_->Finish() : Result<>()).and_then([&] {
-    publisher_.reset();
-    staging_->Clear();
-    staging_.reset();
-    if (!is_tree) {
-      return SyncFile(directory_.Get(), directory_.GetDisplayPath());
-    }
-    return ApplyAttributes(directory_.Get(), root_entry_, directory_.GetDisplayPath())
-        .and_then([this] { return SyncFileSystem(directory_); });
-  });
+  ASSIGN_OR_RETURN(Directory directory, parent.OpenDirectory(name));
+  RETURN_IF_ERROR(ChangeMode(directory.Get(), is_new ? ACCESSPERMS : S_IRWXU, mode | S_IRWXU,
+                             directory.GetDisplayPath()));
+  return directory;
 }
 
 }  // namespace vantage::transfer

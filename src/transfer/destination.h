@@ -1,63 +1,72 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <string>
 
+#include "transfer/exclude_list.h"
 #include "transfer/file_system.h"
-#include "transfer/publisher.h"
 #include "transfer/staging.h"
 
 namespace vantage::transfer {
 
-// Where the user asked for a file or tree to go.
-struct DestinationPath {
+// Where and how the user asked for a file or tree to be received.
+struct DestinationOptions {
   const Directory& base;
   // The source goes inside `path` if that is empty or ends with "/", "." or "..", and so does a
   // file if `path` is a directory. Otherwise the source becomes `path`.
   std::string path;
   std::string source_name;
+  ExcludeList excludes;
+  bool deletes_extra_entries = false;
+  // Empty for a download, which may be repeated.
+  std::string upload_id;
+  // An earlier attempt of this upload has owned the destination.
+  bool is_resumed_upload = false;
+  // False if the sender may not read the destination.
+  bool may_disclose_content = true;
 };
 
-// The receiver's side of the file system: decides what is needed, and makes complete entries
-// visible and durable. A lone file is synced by itself; a tree is synced in batches.
+// True if neither a file nor a tree would find any data to reuse at the destination.
+bool IsDestinationEmpty(const DestinationOptions& options);
+
+// The directory that receives a transfer, locked against other transfers to the same path.
 class Destination {
  public:
-  // Creates the missing directories and takes the staging lock.
-  static Result<std::unique_ptr<Destination>> Open(const DestinationPath& location,
-                                                   Entry root_entry);
-  Destination(Directory directory, std::string root_path, Entry root_entry);
-  // After a failure, publishes the entries that are complete.
-  ~Destination();
+  // Creates the missing directories and takes the lock. Fails for a resumed upload that has already
+  // taken effect, or whose destination another transfer has written since.
+  static Result<std::unique_ptr<Destination>> Open(const DestinationOptions& options,
+                                                   const Entry& root_entry);
+  Destination(const DestinationOptions& options, Directory directory, std::string file_name);
 
-  // The path of the root entry. Every path here is relative to the receiving directory.
-  const std::string& GetRootPath() const { return root_path_; }
-  const StagingDirectory& GetStaging() const { return *staging_; }
-  std::string GetDisplayPath(std::string_view path) const {
-    return directory_.GetDisplayPath(path);
-  }
+  const DestinationOptions& GetOptions() const { return options_; }
+  // A tree's root, or the parent of a lone file. The receiver's paths are relative to it.
+  const Directory& GetDirectory() const { return directory_; }
+  // Empty for a tree.
+  const std::string& GetLoneFileName() const { return file_name_; }
+  bool IsTree() const { return file_name_.empty(); }
+  // True if Open() found neither old nor partial data.
+  bool WasEmpty() const { return was_empty_; }
+  // False if one SyncFileSystem() replaces a sync of each file and directory. A lone file is synced
+  // by itself, so that it does not wait for the writes of other programs.
+  bool RequiresFileSyncs() const { return requires_file_syncs_; }
+  StagingDirectory& GetStaging() const { return *staging_; }
 
-  // Creates a directory, or makes an existing one writable until its kDirectoryEnd is published.
-  Result<> PrepareDirectory(const std::string& path);
-  // True if a file with the entry's size and time exists, whose mode is then updated. Fails if
-  // the path holds something that a file may not replace.
-  Result<bool> KeepIfUnchanged(const DestinationEntry& file);
-  Result<> PublishFile(DestinationEntry file, StagedFile& staged_file);
-  // Takes a symlink or a kDirectoryEnd.
-  Result<> PublishEntry(DestinationEntry entry);
-  // Call it regularly, so that finished files appear while a large one is received.
-  Result<> Poll();
-  // Succeeds once every entry is on the disk under its final name.
-  Result<> Finish();
+  // Fails if another transfer has superseded this upload. Otherwise ensures that no interrupted
+  // upload to an enclosing tree resumes and overwrites this transfer's result.
+  Result<> BeginCommit() const;
 
  private:
+  const DestinationOptions& options_;
   const Directory directory_;
-  const std::string root_path_;
-  const Entry root_entry_;
-  ParentCache parents_;
+  const std::string file_name_;
+  const bool requires_file_syncs_;
+  bool was_empty_ = false;
   std::unique_ptr<StagingDirectory> staging_;
-  // Present for a tree.
-  std::optional<Publisher> publisher_;
 };
+
+// Creates the directory `name` with the permissions `mode`, or leaves those of an existing one. Its
+// owner has full access until ApplyAttributes(). The bits of the group and of others are final, so
+// a resumed transfer, for which the directory exists, ends with the same mode.
+Result<Directory> PrepareDirectory(const Directory& parent, const std::string& name, mode_t mode);
 
 }  // namespace vantage::transfer

@@ -1,15 +1,20 @@
 #include "transfer/file_system.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <linux/openat2.h>
+#include <sys/statfs.h>
 #include <sys/syscall.h>
+#include <sys/utsname.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
-#include <memory>
+#include <cstring>
 
 #include "base/text.h"
+#include "transfer/result_macros.h"
 
 namespace vantage::transfer {
 namespace {
@@ -32,6 +37,10 @@ Descriptor OpenConfined(int directory, const std::string& path, int flags,
         syscall(SYS_openat2, directory, path.empty() ? "." : path.c_str(), &how, sizeof(how)));
   } while (descriptor < 0 && errno == EAGAIN && ++attempt_count < kMaxOpenAttemptCount);
   return Descriptor(descriptor);
+}
+
+bool IsAttributeUnsupported(int error_number) {
+  return error_number == EPERM || error_number == EOPNOTSUPP || error_number == ENOSYS;
 }
 
 }  // namespace
@@ -76,11 +85,19 @@ Result<Directory> Directory::CreateDirectories(const std::string& path) const {
     if (!name.empty() && mkdirat(parent.Get(), name.c_str(), 0777) != 0 && errno != EEXIST) {
       return MakeFileError("create", GetDisplayPath(path));
     }
-    return SyncFile(parent.Get(), parent.GetDisplayPath()).and_then([&] {
-      return OpenDirectory(path);
-    });
+    return parent.Sync().and_then([&] { return OpenDirectory(path); });
   });
 }
+
+Result<struct stat> Directory::InspectChild(const std::string& name) const {
+  struct stat status;
+  if (fstatat(Get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0) {
+    return MakeFileError("inspect", GetDisplayPath(name));
+  }
+  return status;
+}
+
+Result<> Directory::Sync() const { return SyncFile(Get(), display_path_); }
 
 Result<const Directory*> ParentCache::OpenParent(std::string_view path) {
   std::string parent_path = GetParentPath(path);
@@ -113,41 +130,124 @@ tl::unexpected<Error> MakeFileError(std::string_view operation, std::string_view
                          error_number);
 }
 
+Result<> VisitAncestors(const Directory& directory,
+                        const std::function<Result<>(const Directory& ancestor)>& visit) {
+  Directory ancestor;
+  for (const Directory* child = &directory;; child = &ancestor) {
+    const Result<struct stat> child_status = child->InspectChild(".");
+    const Result<struct stat> status = child->InspectChild("..");
+    if (!child_status || !status ||
+        (status->st_dev == child_status->st_dev && status->st_ino == child_status->st_ino)) {
+      return {};
+    }
+    Descriptor descriptor(openat(child->Get(), "..", O_PATH | O_DIRECTORY | O_CLOEXEC));
+    if (!descriptor.IsOpen()) {
+      return MakeFileError("open", child->GetDisplayPath(".."));
+    }
+    ancestor = Directory(std::move(descriptor), child->GetDisplayPath(".."),
+                         Confinement::kBeneathWithoutSymlinks);
+    if ((status->st_mode & S_ISVTX) == 0) {
+      RETURN_IF_ERROR(visit(ancestor));
+    }
+  }
+}
+
+FileStamp FileStamp::FromStatus(const struct stat& status) {
+  const auto to_nanoseconds = [](const timespec& time) {
+    return static_cast<uint64_t>(time.tv_sec) * 1'000'000'000 + time.tv_nsec;
+  };
+  return {status.st_dev, status.st_ino, static_cast<uint64_t>(status.st_size),
+          to_nanoseconds(status.st_mtim), to_nanoseconds(status.st_ctim)};
+}
+
+Result<struct stat> InspectFile(int descriptor, std::string_view display_path) {
+  struct stat status;
+  if (fstat(descriptor, &status) != 0) {
+    return MakeFileError("inspect", display_path);
+  }
+  return status;
+}
+
+bool IsNativeFileSystem(int descriptor) {
+  constexpr std::array<uint32_t, 4> kTypes = {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
+                                              F2FS_SUPER_MAGIC};
+  struct statfs status;
+  return fstatfs(descriptor, &status) == 0 &&
+         std::ranges::count(kTypes, static_cast<uint32_t>(status.f_type)) != 0;
+}
+
 FileTime ToFileTime(const timespec& time) {
   return {time.tv_sec, static_cast<uint32_t>(time.tv_nsec)};
 }
 
 std::array<timespec, 2> GetFileTimes(const Entry& entry) {
-  return {timespec{.tv_nsec = UTIME_OMIT},
+  return {timespec{.tv_nsec = UTIME_NOW},
           timespec{entry.modification_time.seconds, entry.modification_time.nanoseconds}};
 }
 
-Result<> ApplyAttributes(int descriptor, const Entry& entry, std::string_view display_path) {
-  if (fchmod(descriptor, entry.mode) != 0 ||
-      futimens(descriptor, GetFileTimes(entry).data()) != 0) {
-    return MakeFileError("set the mode and time of", display_path);
+Result<> ChangeMode(int descriptor, mode_t changed_bits, mode_t mode,
+                    std::string_view display_path) {
+  ASSIGN_OR_RETURN(const struct stat status, InspectFile(descriptor, display_path));
+  const mode_t toggled_bits = (status.st_mode ^ mode) & changed_bits;
+  if (toggled_bits != 0 && fchmod(descriptor, (status.st_mode & ALLPERMS) ^ toggled_bits) != 0 &&
+      !IsAttributeUnsupported(errno)) {
+    return MakeFileError("set the mode of", display_path);
   }
   return {};
+}
+
+Result<> ApplyAttributes(int descriptor, const Entry& entry, std::string_view display_path) {
+  ASSIGN_OR_RETURN(const struct stat status, InspectFile(descriptor, display_path));
+  if (ToFileTime(status.st_mtim) != entry.modification_time &&
+      futimens(descriptor, GetFileTimes(entry).data()) != 0 && !IsAttributeUnsupported(errno)) {
+    return MakeFileError("set the time of", display_path);
+  }
+  return ChangeMode(descriptor, S_ISDIR(status.st_mode) ? S_IRWXU : ALLPERMS, entry.mode,
+                    display_path);
+}
+
+Result<> MakeWritable(const Directory& directory) {
+  return ChangeMode(directory.Get(), S_IRWXU, S_IRWXU, directory.GetDisplayPath());
 }
 
 Result<> SyncFile(int descriptor, std::string_view display_path) {
   return fsync(descriptor) == 0 ? Result<>() : MakeFileError("sync", display_path);
 }
 
-Result<> ReadChunks(const Descriptor& file, uint64_t size, std::string_view display_path,
-                    const std::function<Result<>(ByteView chunk)>& consume) {
-  Bytes buffer(std::min<uint64_t>(size, kMaxChunkSize));
-  while (size != 0) {
-    const ssize_t chunk_size =
-        read(file.Get(), buffer.data(), std::min<uint64_t>(size, buffer.size()));
-    if (chunk_size <= 0) {
-      return chunk_size == 0 ? MakeChangedFileError(display_path)
-                             : MakeFileError("read", display_path);
+Result<> SyncFileSystem(const Directory& directory) {
+  return syncfs(directory.Get()) == 0 ? Result<>()
+                                      : MakeFileError("sync", directory.GetDisplayPath());
+}
+
+bool CanSyncFileSystem(const Directory& directory) {
+  // syncfs() reports write errors since Linux 5.8.
+  utsname system;
+  return IsNativeFileSystem(directory.Get()) && uname(&system) == 0 &&
+         strverscmp(system.release, "5.8") >= 0;
+}
+
+Result<> ReadFileRange(const Descriptor& file, uint64_t offset, MutableByteView buffer,
+                       std::string_view display_path) {
+  while (!buffer.empty()) {
+    const ssize_t size = pread(file.Get(), buffer.data(), buffer.size(), offset);
+    if (size <= 0) {
+      return size == 0 ? MakeChangedFileError(display_path) : MakeFileError("read", display_path);
     }
-    if (Result<> status = consume(ByteView(buffer).first(chunk_size)); !status) {
-      return status;
+    offset += size;
+    buffer = buffer.subspan(size);
+  }
+  return {};
+}
+
+Result<> WriteFileRange(const Descriptor& file, uint64_t offset, ByteView bytes,
+                        std::string_view display_path) {
+  while (!bytes.empty()) {
+    const ssize_t size = pwrite(file.Get(), bytes.data(), bytes.size(), offset);
+    if (size < 0) {
+      return MakeFileError("write", display_path);
     }
-    size -= chunk_size;
+    offset += size;
+    bytes = bytes.subspan(size);
   }
   return {};
 }

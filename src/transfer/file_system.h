@@ -42,6 +42,9 @@ class Directory {
   Result<Directory> OpenDirectory(const std::string& path) const;
   // As OpenDirectory(), but first creates and syncs the directories that are missing.
   Result<Directory> CreateDirectories(const std::string& path) const;
+  // Returns the status of the child `name`, without following a symlink.
+  Result<struct stat> InspectChild(const std::string& name) const;
+  Result<> Sync() const;
 
   int Get() const { return descriptor_.Get(); }
   std::string GetDisplayPath(std::string_view path = {}) const {
@@ -75,17 +78,58 @@ std::string GetFileName(std::string_view path);
 // Returns `cannot <operation> "<display_path>": <description of errno>`.
 tl::unexpected<Error> MakeFileError(std::string_view operation, std::string_view display_path);
 
+// Calls `visit` for each directory above `directory`, until it fails. Omits directories with the
+// sticky bit, such as /tmp, in which any user can create entries.
+Result<> VisitAncestors(const Directory& directory,
+                        const std::function<Result<>(const Directory& ancestor)>& visit);
+
+// The metadata that changes when a file is written or replaced. ChunkReader::IsStampReliable() says
+// when an equal stamp proves equal content.
+struct FileStamp {
+  uint64_t device = 0;
+  uint64_t inode = 0;
+  uint64_t size = 0;
+  // Modulo 2^64.
+  uint64_t modification_time_ns = 0;
+  uint64_t change_time_ns = 0;
+
+  static FileStamp FromStatus(const struct stat& status);
+  // In host byte order.
+  ByteView GetBytes() const { return {reinterpret_cast<const uint8_t*>(this), sizeof(*this)}; }
+
+  bool operator==(const FileStamp&) const = default;
+};
+
+Result<struct stat> InspectFile(int descriptor, std::string_view display_path);
+
+// True on ext2 to ext4, XFS, Btrfs and F2FS. These have stable inode numbers, a change time that
+// follows the local clock and the first write to each clean mapped page, and a working syncfs().
+bool IsNativeFileSystem(int descriptor);
+
 FileTime ToFileTime(const timespec& time);
-// The argument of futimens() that sets only the modification time.
+// The argument of futimens(). It sets the access time too, because libfuse 2 ignores a call that
+// omits it.
 std::array<timespec, 2> GetFileTimes(const Entry& entry);
-// Sets the mode and modification time of an open file or directory.
+// These two succeed without effect where the file system has no such attribute or another user owns
+// the file. They make no call for an attribute that has its value, which preserves the change time.
+Result<> ChangeMode(int descriptor, mode_t changed_bits, mode_t mode,
+                    std::string_view display_path);
+// Sets the time and the mode; of a directory's mode, only the owner's bits.
 Result<> ApplyAttributes(int descriptor, const Entry& entry, std::string_view display_path);
+// Gives the owner full access to `directory`, until ApplyAttributes().
+Result<> MakeWritable(const Directory& directory);
 
 Result<> SyncFile(int descriptor, std::string_view display_path);
+Result<> SyncFileSystem(const Directory& directory);
+// True if SyncFileSystem() makes every file durable and reports write errors. Otherwise each file
+// and directory needs SyncFile().
+bool CanSyncFileSystem(const Directory& directory);
 
-// Passes the next `size` bytes of `file` to `consume` in chunks. Fails if the file ends before.
-Result<> ReadChunks(const Descriptor& file, uint64_t size, std::string_view display_path,
-                    const std::function<Result<>(ByteView chunk)>& consume);
+// Fills `buffer` from `offset`. Fails if the file ends before.
+Result<> ReadFileRange(const Descriptor& file, uint64_t offset, MutableByteView buffer,
+                       std::string_view display_path);
+Result<> WriteFileRange(const Descriptor& file, uint64_t offset, ByteView bytes,
+                        std::string_view display_path);
 
 tl::unexpected<Error> MakeChangedFileError(std::string_view display_path);
 

@@ -14,8 +14,8 @@ namespace {
 constexpr size_t kMaxHeaderSize = 4;
 constexpr size_t kFlushThreshold = size_t{64} << 10;
 constexpr size_t kRetainedCapacity = 4 * kMaxChunkSize;
-// Exceeds the receiver's answers to a full window of entries.
-constexpr size_t kMaxReadAheadSize = size_t{1} << 20;
+// Exceeds the receiver's answers to a full window of segments.
+constexpr size_t kMaxReadAheadSize = kMaxWindowSize / 32;
 constexpr Duration kReadAheadInterval = 100ms;
 
 Error DecodePeerError(ByteView payload) {
@@ -86,6 +86,9 @@ Result<Message> MessageStream::Receive(client::Timeout timeout) {
       if ((*message)->type == MessageType::kError) {
         return tl::unexpected(DecodePeerError((*message)->payload));
       }
+      if (static_cast<uint8_t>((*message)->type) >= kFirstOptionalMessageType) {
+        continue;
+      }
       return **message;
     }
     // Flushing may read ahead, so the input is parsed again before blocking.
@@ -105,6 +108,16 @@ Result<ByteView> MessageStream::ReceivePayload(MessageType type, client::Timeout
   });
 }
 
+bool MessageStream::HasInput() {
+  input_.Consume(std::exchange(returned_size_, 0));
+  return !input_.IsEmpty() || ReadInput(0s);
+}
+
+Result<> MessageStream::CheckStream() {
+  const std::optional<Error> error = stream_.GetError();
+  return error ? tl::unexpected(FindPeerError(*error)) : Result<>();
+}
+
 Result<> MessageStream::ReadInput(client::Timeout timeout) {
   return stream_.Read(read_buffer_, timeout).and_then([this](size_t size) -> Result<> {
     if (size == 0) {
@@ -120,8 +133,8 @@ Result<std::optional<Message>> MessageStream::ParseMessage() {
   ByteReader reader(input_.Peek());
   Message message{.type = static_cast<MessageType>(reader.ReadU8())};
   const uint64_t payload_size = reader.ReadVarint();
-  if (payload_size > kMaxChunkSize || (!reader.IsValid() && input_.GetSize() >= kMaxHeaderSize)) {
-    return MakeProtocolError(fmt::format("message exceeds max_size={}", kMaxChunkSize));
+  if (payload_size > kMaxPayloadSize || (!reader.IsValid() && input_.GetSize() >= kMaxHeaderSize)) {
+    return MakeProtocolError(fmt::format("message exceeds max_size={}", kMaxPayloadSize));
   }
   message.payload = reader.ReadBytes(payload_size);
   if (!reader.IsValid()) {

@@ -7,10 +7,38 @@
 #include "base/text.h"
 #include "wire/byte_io.h"
 
+// Decoders ignore bytes after the fields that they know, so a later version can append fields.
+
 namespace vantage::transfer {
 namespace {
 
+// Sending a lone file of this size again costs less than the round trip of asking.
+constexpr uint64_t kMaxPushedFileSize = uint64_t{64} << 10;
+
 bool ContainsNul(std::string_view text) { return text.find('\0') != std::string_view::npos; }
+
+bool IsValidPath(std::string_view path) {
+  return path.size() <= kMaxPathSize && !ContainsNul(path);
+}
+
+std::vector<std::string> ReadTexts(ByteReader& reader, size_t max_count) {
+  const uint64_t count = reader.ReadVarint();
+  if (count > max_count) {
+    reader.Invalidate();
+  }
+  std::vector<std::string> texts;
+  while (reader.IsValid() && texts.size() < count) {
+    texts.emplace_back(reader.ReadText());
+  }
+  return texts;
+}
+
+void WriteTexts(const std::vector<std::string>& texts, ByteWriter& writer) {
+  writer.WriteVarint(texts.size());
+  for (const std::string& text : texts) {
+    writer.WriteText(text);
+  }
+}
 
 }  // namespace
 
@@ -26,10 +54,17 @@ Result<Request> Request::Decode(ByteView payload) {
   request.share = reader.ReadText();
   request.path = reader.ReadText();
   request.source_name = reader.ReadText();
-  const bool is_valid = request.operation == Operation::kGet ||
-                        (request.operation == Operation::kPut && IsValidName(request.source_name));
-  if (!reader.IsComplete() || !is_valid || request.path.size() > kMaxPathSize ||
-      ContainsNul(request.path)) {
+  request.transfer_id = reader.ReadText();
+  request.version = reader.ReadArray<sizeof(Sha256Digest)>();
+  request.is_resumed = reader.ReadBoundedU8(1) != 0;
+  request.is_destination_empty = reader.ReadBoundedU8(1) != 0;
+  request.deletes_extra_entries = reader.ReadBoundedU8(1) != 0;
+  request.exclude_patterns = ReadTexts(reader, kMaxExcludePatternCount);
+  const bool is_valid_put =
+      IsValidName(request.source_name) && request.transfer_id.size() == kTransferIdSize;
+  if (!reader.IsValid() || request.operation > Operation::kList ||
+      (request.operation == Operation::kPut && !is_valid_put) || !IsValidPath(request.path) ||
+      !CheckExcludePatterns(request.exclude_patterns)) {
     return MakeProtocolError("malformed request");
   }
   return request;
@@ -43,6 +78,12 @@ Bytes Request::Encode() const {
   writer.WriteText(share);
   writer.WriteText(path);
   writer.WriteText(source_name);
+  writer.WriteText(transfer_id);
+  writer.WriteBytes(version);
+  for (const bool flag : {is_resumed, is_destination_empty, deletes_extra_entries}) {
+    writer.WriteU8(flag ? 1 : 0);
+  }
+  WriteTexts(exclude_patterns, writer);
   return payload;
 }
 
@@ -55,8 +96,9 @@ Result<Entry> Entry::Decode(ByteView payload) {
   entry.modification_time.seconds = static_cast<int64_t>(reader.ReadU64());
   entry.modification_time.nanoseconds = reader.ReadU32();
   entry.size = reader.ReadVarint();
-  entry.content = AsText(reader.ReadRemaining());
-  if (!reader.IsComplete() || entry.type > EntryType::kSymlink || entry.mode > 0777 ||
+  entry.content = reader.ReadText();
+  if (!reader.IsValid() || entry.type > EntryType::kUnavailable || entry.name.size() > NAME_MAX ||
+      entry.content.size() > PATH_MAX || entry.mode > 0777 ||
       entry.modification_time.nanoseconds >= 1'000'000'000) {
     return MakeProtocolError("malformed entry");
   }
@@ -72,39 +114,139 @@ Bytes Entry::Encode() const {
   writer.WriteU64(modification_time.seconds);
   writer.WriteU32(modification_time.nanoseconds);
   writer.WriteVarint(size);
-  writer.WriteBytes(AsBytes(content));
+  writer.WriteText(content);
   return payload;
 }
 
-Result<FileCounts> FileCounts::Decode(ByteView payload) {
-  ByteReader reader(payload);
-  const FileCounts counts{.file_count = reader.ReadU64(), .byte_count = reader.ReadU64()};
-  if (!reader.IsComplete()) {
-    return MakeProtocolError("malformed file counts");
-  }
-  return counts;
+bool Header::IsPushed(bool is_destination_empty) const {
+  return is_destination_empty || (root.type == EntryType::kFile && root.size <= kMaxPushedFileSize);
 }
 
-Bytes FileCounts::Encode() const {
+Result<Header> Header::Decode(ByteView payload) {
+  ByteReader reader(payload);
+  return Entry::Decode(reader.ReadBlob()).and_then([&](Entry root) -> Result<Header> {
+    Header header{.root = std::move(root),
+                  .version = reader.ReadArray<sizeof(Sha256Digest)>(),
+                  .file_count = reader.ReadU64(),
+                  .byte_count = reader.ReadU64(),
+                  .resolved_path = std::string(reader.ReadText())};
+    if (!reader.IsValid() || header.root.type > EntryType::kDirectory ||
+        !IsValidPath(header.resolved_path)) {
+      return MakeProtocolError("malformed header");
+    }
+    return header;
+  });
+}
+
+Bytes Header::Encode() const {
   Bytes payload;
   ByteWriter writer(payload);
+  writer.WriteBlob(root.Encode());
+  writer.WriteBytes(version);
   writer.WriteU64(file_count);
   writer.WriteU64(byte_count);
+  writer.WriteText(resolved_path);
   return payload;
 }
 
-Result<uint64_t> DecodeOffset(ByteView payload) {
-  ByteReader reader(payload);
-  const uint64_t offset = reader.ReadVarint();
-  if (!reader.IsComplete()) {
-    return MakeProtocolError("malformed offset");
-  }
-  return offset;
+Chunk Chunk::FromContent(ByteView content) {
+  return {static_cast<uint32_t>(content.size()), ComputeSha256(content)};
 }
 
-Bytes EncodeOffset(uint64_t offset) {
+uint64_t Segment::GetSize() const {
+  uint64_t size = 0;
+  for (const Chunk& chunk : chunks) {
+    size += chunk.size;
+  }
+  return size;
+}
+
+void Segment::ExtendFileDigest(Sha256Digest& file_digest) const {
+  file_digest = ComputeSha256({file_digest, Encode()});
+}
+
+Result<Segment> Segment::Decode(ByteView payload) {
+  ByteReader reader(payload);
+  Segment segment;
+  segment.chunks.resize(reader.ReadBoundedU8(kMaxSegmentChunkCount));
+  for (Chunk& chunk : segment.chunks) {
+    chunk = {reader.ReadU24(), reader.ReadArray<sizeof(Sha256Digest)>()};
+    if (chunk.size == 0 || chunk.size > kMaxChunkSize) {
+      reader.Invalidate();
+    }
+  }
+  if (!reader.IsValid() || segment.chunks.empty()) {
+    return MakeProtocolError("malformed segment");
+  }
+  return segment;
+}
+
+Bytes Segment::Encode() const {
   Bytes payload;
-  ByteWriter(payload).WriteVarint(offset);
+  ByteWriter writer(payload);
+  writer.WriteU8(chunks.size());
+  for (const Chunk& chunk : chunks) {
+    writer.WriteU24(chunk.size);
+    writer.WriteBytes(chunk.digest);
+  }
+  return payload;
+}
+
+Result<Need> Need::Decode(ByteView payload) {
+  ByteReader reader(payload);
+  Need need{.chunk_mask = reader.ReadU64()};
+  if (!reader.IsValid()) {
+    return MakeProtocolError("malformed answer to a segment");
+  }
+  return need;
+}
+
+Bytes Need::Encode() const {
+  Bytes payload;
+  ByteWriter writer(payload);
+  writer.WriteU64(chunk_mask);
+  return payload;
+}
+
+void TruncatedList::AddItem(std::string item) {
+  if (++total_count <= kMaxItemCount) {
+    items.push_back(std::move(item));
+  }
+}
+
+Result<> Summary::CheckFailures() const {
+  if (failures.total_count == 0) {
+    return {};
+  }
+  std::string lines;
+  for (const std::string& message : failures.items) {
+    lines += "\n  " + MaskUnprintable(message);
+  }
+  return MakeError(ErrorCode::kIo, "{} {} failed, and the rest was transferred:{}{}",
+                   failures.total_count, failures.total_count == 1 ? "entry" : "entries", lines,
+                   failures.total_count > failures.items.size() ? "\n  ..." : "");
+}
+
+Result<Summary> Summary::Decode(ByteView payload) {
+  ByteReader reader(payload);
+  Summary summary{.unchanged_file_count = reader.ReadVarint()};
+  for (TruncatedList* list : {&summary.extra_paths, &summary.failures}) {
+    *list = {reader.ReadVarint(), ReadTexts(reader, TruncatedList::kMaxItemCount)};
+  }
+  if (!reader.IsValid()) {
+    return MakeProtocolError("malformed summary");
+  }
+  return summary;
+}
+
+Bytes Summary::Encode() const {
+  Bytes payload;
+  ByteWriter writer(payload);
+  writer.WriteVarint(unchanged_file_count);
+  for (const TruncatedList* list : {&extra_paths, &failures}) {
+    writer.WriteVarint(list->total_count);
+    WriteTexts(list->items, writer);
+  }
   return payload;
 }
 
@@ -130,6 +272,20 @@ Result<> CheckSymlinkTarget(std::string_view path, std::string_view target) {
   if (!is_contained) {
     return MakeError(ErrorCode::kDenied, "symlink {} can leave the transferred tree: target={}",
                      QuoteText(path), QuoteText(target));
+  }
+  return {};
+}
+
+Result<> CheckExcludePatterns(const std::vector<std::string>& patterns) {
+  const bool is_valid = patterns.size() <= kMaxExcludePatternCount &&
+                        std::ranges::all_of(patterns, [](const std::string& pattern) {
+                          return !pattern.empty() && pattern.size() <= kMaxExcludePatternSize &&
+                                 !ContainsNul(pattern);
+                        });
+  if (!is_valid) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "--exclude takes at most {} patterns of 1 to {} bytes",
+                     kMaxExcludePatternCount, kMaxExcludePatternSize);
   }
   return {};
 }

@@ -1,55 +1,77 @@
 #pragma once
 
-// The messages of the file transfer protocol. docs/transfer.md specifies it.
+// The messages of the file transfer protocol. docs/transfer-protocol.md specifies it.
 
 #include <cstdint>
-#include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "crypto/hash.h"
 
 namespace vantage::transfer {
 
 inline constexpr std::string_view kServiceName = "vantage-share";
-inline constexpr uint8_t kProtocolVersion = 1;
+inline constexpr uint8_t kProtocolVersion = 2;
 // Names with this prefix hold partial data. They are never transferred.
 inline constexpr std::string_view kStagingPrefix = ".vantage-partial-";
 
-inline constexpr size_t kMaxChunkSize = size_t{128} << 10;
-// A lone file of at most this size travels in its entry, which saves a round trip.
-inline constexpr size_t kMaxInlineSize = size_t{64} << 10;
-// The sender lists at most this many entries beyond the last one that it has finished.
-inline constexpr size_t kEntryWindowSize = 16'384;
+// Only the last chunk of a file may be smaller than kMinChunkSize.
+inline constexpr size_t kMinChunkSize = size_t{32} << 10;
+inline constexpr size_t kMaxChunkSize = size_t{256} << 10;
+inline constexpr size_t kMaxPayloadSize = 2 * kMaxChunkSize;
+inline constexpr size_t kMaxSegmentChunkCount = 64;
+// Limits on the segments that the sender has listed but not yet served, and on their file bytes.
+inline constexpr size_t kMaxWindowSegmentCount = 16'384;
+inline constexpr uint64_t kMaxWindowSize = uint64_t{1} << 30;
 // Below PATH_MAX, because the kernel resolves each path whole.
 inline constexpr size_t kMaxPathSize = 4000;
 // The sender keeps one descriptor open per level.
 inline constexpr size_t kMaxDirectoryDepth = 128;
+inline constexpr size_t kMaxExcludePatternCount = 256;
+inline constexpr size_t kMaxExcludePatternSize = 512;
 
 enum class MessageType : uint8_t {
   kRequest = 1,
   kError = 2,
   // From the sender.
-  kEntry = 3,
-  kTotals = 4,
-  kChunk = 5,
-  kDigest = 6,
+  kHeader = 3,
+  kEntry = 4,
+  kSegment = 5,
+  kChunk = 6,
+  kEnd = 8,
   // From the receiver.
-  kSkip = 7,
-  kNeed = 8,
-  kDone = 9,
+  kAccept = 9,
+  kNeed = 10,
+  kDone = 11,
 };
+// A message of this type or a higher one is optional: a peer that does not know it skips it.
+inline constexpr uint8_t kFirstOptionalMessageType = 128;
 
-enum class Operation : uint8_t { kGet = 0, kPut = 1 };
+enum class Operation : uint8_t { kGet = 0, kPut = 1, kList = 2 };
 
 struct Request {
   Operation operation = Operation::kGet;
   std::string share;
   // Relative to the share.
   std::string path;
-  // The name of the uploaded file or directory; empty for kGet.
+  // kPut: the name of the uploaded file or directory.
   std::string source_name;
+  // kPut: random, and the same in every attempt of one command.
+  std::string transfer_id;
+  // kGet: the Header::version of an earlier attempt. Valid if `is_resumed`.
+  Sha256Digest version{};
+  // An earlier attempt received kHeader (kGet) or kAccept (kPut).
+  bool is_resumed = false;
+  // kGet: the client has no data that it could reuse.
+  bool is_destination_empty = false;
+  // kPut: entries that the source lacks are deleted.
+  bool deletes_extra_entries = false;
+  std::vector<std::string> exclude_patterns;
+
+  static constexpr size_t kTransferIdSize = 32;
 
   static Result<Request> Decode(ByteView payload);
   Bytes Encode() const;
@@ -64,8 +86,15 @@ struct FileTime {
   bool operator==(const FileTime&) const = default;
 };
 
-// A directory's entries lie between its kDirectory and its kDirectoryEnd.
-enum class EntryType : uint8_t { kFile = 0, kDirectory = 1, kDirectoryEnd = 2, kSymlink = 3 };
+enum class EntryType : uint8_t {
+  kFile = 0,
+  // A directory's entries lie between its kDirectory and its kDirectoryEnd.
+  kDirectory = 1,
+  kDirectoryEnd = 2,
+  kSymlink = 3,
+  // Exists, but cannot be transferred.
+  kUnavailable = 4,
+};
 
 struct Entry {
   EntryType type = EntryType::kFile;
@@ -75,7 +104,7 @@ struct Entry {
   uint16_t mode = 0;
   FileTime modification_time;
   uint64_t size = 0;
-  // A symlink's target, or an inline file's bytes followed by their digest.
+  // The target of a kSymlink, or the error message of a kUnavailable.
   std::string content;
 
   static Result<Entry> Decode(ByteView payload);
@@ -84,25 +113,96 @@ struct Entry {
   bool operator==(const Entry&) const = default;
 };
 
-// The payload of kTotals (all regular files) and of kDone (the unchanged ones).
-struct FileCounts {
+// The sender's first message.
+struct Header {
+  Entry root;
+  // A digest of the source's metadata, by which a later attempt recognizes the same version.
+  Sha256Digest version{};
+  // Totals of the regular files.
   uint64_t file_count = 0;
   uint64_t byte_count = 0;
+  // kGet: Request::path without symlinks, which a later attempt requests.
+  std::string resolved_path;
 
-  static Result<FileCounts> Decode(ByteView payload);
+  // True if every chunk follows its segment without a kNeed, which saves a round trip.
+  bool IsPushed(bool is_destination_empty) const;
+
+  static Result<Header> Decode(ByteView payload);
   Bytes Encode() const;
 
-  bool operator==(const FileCounts&) const = default;
+  bool operator==(const Header&) const = default;
 };
 
-// The payload of kNeed: the size of the prefix that the receiver already holds.
-Result<uint64_t> DecodeOffset(ByteView payload);
-Bytes EncodeOffset(uint64_t offset);
+struct Chunk {
+  uint32_t size = 0;
+  Sha256Digest digest{};
+
+  static Chunk FromContent(ByteView content);
+
+  bool operator==(const Chunk&) const = default;
+};
+
+// Consecutive chunks of one file: kMaxSegmentChunkCount of them, or fewer at the file's end.
+struct Segment {
+  std::vector<Chunk> chunks;
+
+  uint64_t GetSize() const;
+  // A file's digest starts as zeros, and is extended by each of its segments in order.
+  void ExtendFileDigest(Sha256Digest& file_digest) const;
+
+  static Result<Segment> Decode(ByteView payload);
+  Bytes Encode() const;
+
+  bool operator==(const Segment&) const = default;
+};
+
+// The receiver's answer to a segment.
+struct Need {
+  // Bit N is set if the receiver lacks the chunk with index N.
+  uint64_t chunk_mask = 0;
+
+  bool HasChunk(size_t index) const { return (chunk_mask >> index & 1) != 0; }
+
+  static Result<Need> Decode(ByteView payload);
+  Bytes Encode() const;
+
+  bool operator==(const Need&) const = default;
+};
+
+// Counts every item, and keeps the first kMaxItemCount.
+struct TruncatedList {
+  static constexpr size_t kMaxItemCount = 100;
+
+  uint64_t total_count = 0;
+  std::vector<std::string> items;
+
+  void AddItem(std::string item);
+
+  bool operator==(const TruncatedList&) const = default;
+};
+
+// The payload of kDone.
+struct Summary {
+  uint64_t unchanged_file_count = 0;
+  // The destination's entries that the source lacks. A directory counts once and ends with "/".
+  TruncatedList extra_paths;
+  // An error message for each entry that was not transferred or deleted.
+  TruncatedList failures;
+
+  // Returns an error that lists `failures`, if there are any.
+  Result<> CheckFailures() const;
+
+  static Result<Summary> Decode(ByteView payload);
+  Bytes Encode() const;
+
+  bool operator==(const Summary&) const = default;
+};
 
 // True for one path component other than ".", ".." and a staging directory's name.
 bool IsValidName(std::string_view name);
 // Fails unless a symlink at `path` in a tree stays in that tree, whatever its other symlinks are.
 Result<> CheckSymlinkTarget(std::string_view path, std::string_view target);
+Result<> CheckExcludePatterns(const std::vector<std::string>& patterns);
 // Appends `name` to `directory`. Either may be empty.
 std::string JoinPath(std::string_view directory, std::string_view name);
 

@@ -15,20 +15,20 @@ TEST(MessagesTest, EntrySurvivesEncoding) {
 
 TEST(MessagesTest, EntryRefusesSetuidBitsAndUnknownTypes) {
   EXPECT_FALSE(Entry::Decode(Entry{.mode = 04755}.Encode()));
-  EXPECT_FALSE(Entry::Decode(Entry{.type = EntryType{4}}.Encode()));
+  EXPECT_FALSE(Entry::Decode(Entry{.type = EntryType{5}}.Encode()));
   EXPECT_FALSE(Entry::Decode(Entry{.modification_time = {0, 1'000'000'000}}.Encode()));
 }
 
 TEST(MessagesTest, RequestRefusesEveryTruncationAndAnotherVersion) {
-  const Request request{Operation::kPut, "builds", "incoming/", "game"};
+  const Request request{Operation::kPut, "builds", "incoming/", "game", std::string(32, '0')};
   Bytes payload = request.Encode();
   EXPECT_EQ(Request::Decode(payload).value(), request);
   for (size_t size = 0; size < payload.size(); ++size) {
     EXPECT_FALSE(Request::Decode(ByteView(payload).first(size))) << size;
   }
-  payload[0] = 2;
+  payload[0] = 1;
   EXPECT_EQ(Request::Decode(payload).error().message,
-            "incompatible transfer protocol: client_version=2, server_version=1");
+            "incompatible transfer protocol: client_version=1, server_version=2");
 }
 
 TEST(MessagesTest, NameIsOnePathComponent) {

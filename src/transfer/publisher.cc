@@ -7,32 +7,63 @@
 #include <cstdio>
 
 #include "base/units.h"
+#include "transfer/chunk_reader.h"
+#include "transfer/result_macros.h"
+#include "transfer/tree_walker.h"
 
 namespace vantage::transfer {
 namespace {
 
-// Each batch costs one sync of the file system.
-constexpr Duration kBatchInterval = 1s;
+// Each batch costs one sync of the file system, and the transfer's end waits for the last one.
+constexpr Duration kBatchInterval = 250ms;
 // A full batch waits for the previous one, which holds the sender back to the disk's rate.
-constexpr size_t kMaxBatchSize = 16'384;
+constexpr size_t kMaxBatchSize = 8192;
 
-Result<> StageSymlink(const StagingDirectory& staging, const DestinationEntry& link,
+Result<> StageSymlink(const Directory& staging, const std::string& staged_name, const Entry& link,
                       std::string_view display_path) {
-  const int directory = staging.GetDirectory().Get();
-  const std::string name = StagingDirectory::GetStagedName(link.path);
-  staging.Discard(link.path);
-  if (symlinkat(link.entry.content.c_str(), directory, name.c_str()) != 0 ||
-      utimensat(directory, name.c_str(), GetFileTimes(link.entry).data(), AT_SYMLINK_NOFOLLOW) !=
-          0) {
+  unlinkat(staging.Get(), staged_name.c_str(), 0);
+  if (symlinkat(link.content.c_str(), staging.Get(), staged_name.c_str()) != 0 ||
+      utimensat(staging.Get(), staged_name.c_str(), GetFileTimes(link).data(),
+                AT_SYMLINK_NOFOLLOW) != 0) {
     return MakeFileError("create symlink", display_path);
   }
   return {};
 }
 
+Result<> CreateEntry(const Destination& destination, ManifestRecord& record, ParentCache& parents) {
+  if (record.replaces_other_type) {
+    RETURN_IF_ERROR(DeleteRecursively(destination.GetDirectory(), record.path,
+                                      destination.GetOptions().excludes));
+  }
+  ASSIGN_OR_RETURN(const Directory* parent, parents.OpenParent(record.path));
+  const std::string name = GetFileName(record.path);
+  if (record.entry.type == EntryType::kDirectory) {
+    return PrepareDirectory(*parent, name, record.entry.mode).map([](const Directory&) {});
+  }
+  const Directory& staging = destination.GetStaging().GetDirectory();
+  const std::string staged_name = StagingDirectory::GetStagedName(record.path);
+  if (record.entry.type == EntryType::kSymlink) {
+    RETURN_IF_ERROR(StageSymlink(staging, staged_name, record.entry, parent->GetDisplayPath(name)));
+  }
+  if (renameat(staging.Get(), staged_name.c_str(), parent->Get(), name.c_str()) != 0) {
+    return MakeFileError("replace", parent->GetDisplayPath(name));
+  }
+  // A rename sets the change time. Any other difference makes VerifyFile() read the file.
+  ASSIGN_OR_RETURN(const struct stat status, parent->InspectChild(name));
+  record.stamp.change_time_ns = FileStamp::FromStatus(status).change_time_ns;
+  return {};
+}
+
 }  // namespace
 
-Result<> Publisher::Add(DestinationEntry entry) {
-  next_batch_.push_back(std::move(entry));
+Publisher::Publisher(const Destination& destination, Manifest& manifest, TruncatedList& failures)
+    : destination_(destination),
+      manifest_(manifest),
+      failures_(failures),
+      is_deferred_(destination.GetStaging().IsDestinationIntact()) {}
+
+Result<> Publisher::AddEntry(ManifestRecord record, std::unique_ptr<StagedFile> file) {
+  next_batch_.push_back({std::move(record), std::move(file)});
   return Poll();
 }
 
@@ -46,62 +77,101 @@ Result<> Publisher::Poll() {
   }
   return WaitForBatch().map([&] {
     batch_start_time_ = now;
-    running_batch_ = std::async(std::launch::async, &Publisher::PublishBatch, this,
+    running_batch_ = std::async(std::launch::async, &Publisher::ProcessBatch, this,
                                 std::exchange(next_batch_, {}));
   });
 }
 
-Result<> Publisher::Finish() {
-  return WaitForBatch().and_then([this] { return PublishBatch(std::exchange(next_batch_, {})); });
+Result<> Publisher::PublishRemainingEntries() {
+  RETURN_IF_ERROR(WaitForBatch());
+  ASSIGN_OR_RETURN(const Batch last_batch, ProcessBatch(std::exchange(next_batch_, {})));
+  RETURN_IF_ERROR(RecordBatch(last_batch));
+  RETURN_IF_ERROR(destination_.BeginCommit());
+  ParentCache parents(destination_.GetDirectory());
+  return manifest_.VisitRecords(RecordState::kPending, [&](ManifestRecord& record) -> Result<> {
+    if (destination_.IsTree()) {
+      RETURN_IF_ERROR(destination_.GetStaging().MarkIncomplete());
+    }
+    Item item{std::move(record)};
+    return PublishItem(item, parents).and_then([&] { return RecordItem(item); });
+  });
 }
 
 Result<> Publisher::WaitForBatch() {
-  Result<> status = running_batch_.valid() ? running_batch_.get() : Result<>();
-  if (!status) {
-    // A failed sync may have lost these entries' data too, and would not be reported again.
-    next_batch_.clear();
+  if (!running_batch_.valid()) {
+    return {};
   }
-  return status;
+  return running_batch_.get().and_then([this](const Batch& batch) { return RecordBatch(batch); });
 }
 
-Result<> Publisher::PublishBatch(const std::vector<DestinationEntry>& batch) const {
-  const bool has_files = std::ranges::any_of(
-      batch, [](const DestinationEntry& item) { return item.entry.type == EntryType::kFile; });
-  Result<> status = has_files ? SyncFileSystem(root_) : Result<>();
-  ParentCache parents(root_);
-  for (auto item = batch.begin(); status && item != batch.end(); ++item) {
-    if (item->entry.type == EntryType::kDirectoryEnd) {
-      status = root_.OpenDirectory(item->path).and_then([&](const Directory& directory) {
-        return ApplyAttributes(directory.Get(), item->entry, directory.GetDisplayPath());
-      });
-      continue;
-    }
-    if (item->entry.type == EntryType::kSymlink) {
-      status = StageSymlink(staging_, *item, root_.GetDisplayPath(item->path));
-    }
-    status = status.and_then([&] { return parents.OpenParent(item->path); })
-                 .and_then([&](const Directory* parent) {
-                   return RenameStagedEntry(staging_, item->path, *parent);
-                 });
-  }
-  return status;
-}
-
-Result<> RenameStagedEntry(const StagingDirectory& staging, std::string_view path,
-                           const Directory& parent) {
-  const std::string name = GetFileName(path);
-  if (renameat(staging.GetDirectory().Get(), StagingDirectory::GetStagedName(path).c_str(),
-               parent.Get(), name.c_str()) != 0) {
-    return MakeFileError("replace", parent.GetDisplayPath(name));
+Result<> Publisher::RecordBatch(const Batch& batch) {
+  for (const Item& item : batch) {
+    RETURN_IF_ERROR(RecordItem(item));
   }
   return {};
 }
 
-Result<> SyncFileSystem(const Directory& directory) {
-  if (syncfs(directory.Get()) != 0) {
-    return MakeFileError("sync", directory.GetDisplayPath());
+Result<> Publisher::RecordItem(const Item& item) {
+  if (item.record.state == RecordState::kFailed) {
+    failures_.AddItem(item.error_message);
+    has_failed_entries_ = true;
   }
-  return {};
+  return manifest_.UpdateRecord(item.record);
+}
+
+Result<Publisher::Batch> Publisher::ProcessBatch(Batch batch) const {
+  bool has_files = false;
+  for (Item& item : batch) {
+    if (item.file) {
+      ASSIGN_OR_RETURN(item.record.stamp, item.file->Finish(item.record.entry));
+      has_files = true;
+    }
+  }
+  // Where each file needs its own sync too, this leaves little for those to write.
+  if (has_files && destination_.IsTree()) {
+    RETURN_IF_ERROR(SyncFileSystem(destination_.GetDirectory()));
+  }
+  for (const Item& item : batch) {
+    if (item.file && destination_.RequiresFileSyncs()) {
+      RETURN_IF_ERROR(item.file->Sync());
+    }
+  }
+  if (!is_deferred_) {
+    ParentCache parents(destination_.GetDirectory());
+    for (Item& item : batch) {
+      RETURN_IF_ERROR(PublishItem(item, parents));
+    }
+  }
+  return batch;
+}
+
+Result<> Publisher::PublishItem(Item& item, ParentCache& parents) const {
+  ManifestRecord& record = item.record;
+  if (record.entry.type == EntryType::kFile) {
+    const Directory& staging = destination_.GetStaging().GetDirectory();
+    const std::string staged_name = StagingDirectory::GetStagedName(record.path);
+    ASSIGN_OR_RETURN(const FileStamp stamp,
+                     staging.InspectChild(staged_name).map(FileStamp::FromStatus));
+    RETURN_IF_ERROR(VerifyFile(staging, staged_name, stamp, record));
+    record.stamp = stamp;
+  }
+  const Result<> status = CreateEntry(destination_, record, parents);
+  record.state = status ? RecordState::kPublished : RecordState::kFailed;
+  item.error_message = status ? "" : status.error().message;
+  return destination_.IsTree() ? Result<>() : status;
+}
+
+Result<> VerifyFile(const Directory& directory, const std::string& path, const FileStamp& stamp,
+                    const ManifestRecord& record) {
+  if (stamp == record.stamp) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(ChunkReader reader, ChunkReader::Open(directory, path, /*cache=*/nullptr));
+  while (!reader.IsFinished()) {
+    RETURN_IF_ERROR(reader.ReadSegment());
+  }
+  return reader.GetDigest() == record.digest ? Result<>()
+                                             : MakeChangedFileError(directory.GetDisplayPath(path));
 }
 
 }  // namespace vantage::transfer

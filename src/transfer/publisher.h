@@ -2,49 +2,62 @@
 
 #include <chrono>
 #include <future>
-#include <string>
+#include <memory>
 #include <vector>
 
-#include "transfer/file_system.h"
-#include "transfer/staging.h"
+#include "transfer/destination.h"
+#include "transfer/manifest.h"
+#include "transfer/staged_file.h"
 
 namespace vantage::transfer {
 
-struct DestinationEntry {
-  // A kDirectoryEnd has the mode and time of its directory.
-  Entry entry;
-  // Relative to the directory that receives the transfer.
-  std::string path;
-};
-
-// Moves the staged entries of a tree to their final names, in batches, on a background thread. One
-// sync of the file system precedes each batch's renames, so a name never refers to unsynced data.
+// Verifies and syncs staged files, in batches on a background thread, and gives entries their final
+// names, so that a name never refers to unsynced data. The entries of a new or incomplete tree are
+// published with their batch. An intact destination is unchanged until PublishRemainingEntries().
 class Publisher {
  public:
-  Publisher(const Directory& root, const StagingDirectory& staging)
-      : root_(root), staging_(staging) {}
+  // An entry that cannot be published is added to `failures`.
+  Publisher(const Destination& destination, Manifest& manifest, TruncatedList& failures);
 
-  // Takes a staged file, a symlink to create, or the end of a directory, in the tree's order.
-  Result<> Add(DestinationEntry entry);
+  // Takes a file whose chunks are all stored, or with a null `file` a symlink or a directory. A
+  // directory must precede its children.
+  Result<> AddEntry(ManifestRecord record, std::unique_ptr<StagedFile> file = nullptr);
   // Starts a batch if one is due. Returns the error of an earlier one.
   Result<> Poll();
-  // Publishes everything added so far. Does not sync the renames.
-  Result<> Finish();
+  // Does not sync the renames.
+  Result<> PublishRemainingEntries();
+  // True if the destination refused an entry, for example because its disk is full.
+  bool HasFailedEntries() const { return has_failed_entries_; }
 
  private:
-  Result<> WaitForBatch();
-  Result<> PublishBatch(const std::vector<DestinationEntry>& batch) const;
+  struct Item {
+    ManifestRecord record;
+    std::unique_ptr<StagedFile> file;
+    // Set if `record.state` is kFailed.
+    std::string error_message;
+  };
+  using Batch = std::vector<Item>;
 
-  const Directory& root_;
-  const StagingDirectory& staging_;
-  std::vector<DestinationEntry> next_batch_;
+  Result<> WaitForBatch();
+  Result<> RecordBatch(const Batch& batch);
+  Result<> RecordItem(const Item& item);
+  // These two also run on the background thread.
+  Result<Batch> ProcessBatch(Batch batch) const;
+  Result<> PublishItem(Item& item, ParentCache& parents) const;
+
+  const Destination& destination_;
+  Manifest& manifest_;
+  TruncatedList& failures_;
+  const bool is_deferred_;
+  bool has_failed_entries_ = false;
+  Batch next_batch_;
   std::chrono::steady_clock::time_point batch_start_time_ = std::chrono::steady_clock::now();
-  std::future<Result<>> running_batch_;
+  std::future<Result<Batch>> running_batch_;
 };
 
-// Atomically moves the entry staged for `path` into `parent`, the directory that contains `path`.
-Result<> RenameStagedEntry(const StagingDirectory& staging, std::string_view path,
-                           const Directory& parent);
-Result<> SyncFileSystem(const Directory& directory);
+// Fails unless the file at `path` has the digest of `record`. Reads it only if `stamp`, its current
+// stamp, differs from that of `record`.
+Result<> VerifyFile(const Directory& directory, const std::string& path, const FileStamp& stamp,
+                    const ManifestRecord& record);
 
 }  // namespace vantage::transfer

@@ -1,234 +1,229 @@
 #include "transfer/receiver.h"
 
-#include <algorithm>
-#include <deque>
+#include <sys/xattr.h>
 
 #include "base/text.h"
-#include "crypto/hash.h"
-#include "transfer/prefix_hash.h"
+#include "transfer/commit.h"
+#include "transfer/file_assembler.h"
+#include "transfer/result_macros.h"
 
 namespace vantage::transfer {
 namespace {
 
+std::string_view DescribeFileType(mode_t mode) {
+  switch (mode & S_IFMT) {
+    case S_IFREG:
+      return "file";
+    case S_IFDIR:
+      return "directory";
+    case S_IFLNK:
+      return "symlink";
+    default:
+      return "special file";
+  }
+}
+
+// True if new files in `directory` get a group or an ACL from it.
+bool HasInheritedAttributes(const Directory& directory) {
+  const Result<struct stat> status = directory.InspectChild(".");
+  return (status && (status->st_mode & S_ISGID) != 0) ||
+         fgetxattr(directory.Get(), "system.posix_acl_default", nullptr, 0) > 0;
+}
+
+// Checks the sender's entries, and decides what happens to each at the destination.
 class Receiver {
  public:
-  Receiver(MessageStream& messages, const DestinationPath& location, Progress& progress)
-      : messages_(messages), location_(location), progress_(progress) {}
+  Receiver(MessageStream& messages, const Destination& destination, bool is_pushed,
+           TransferCache& cache, Progress& progress)
+      : messages_(messages),
+        destination_(destination),
+        root_(destination.GetDirectory()),
+        parents_(root_),
+        manifest_(destination.GetStaging().IsCaseInsensitive()),
+        publisher_(destination, manifest_, summary_.failures),
+        assembler_(FileAssembler::Context{messages, destination, manifest_, publisher_, cache,
+                                          progress, is_pushed}) {}
 
-  Result<> Run() {
-    Result<> status;
-    while (status && !(destination_ && open_directories_.empty() && queue_.empty())) {
-      status = messages_.Receive()
-                   .and_then([this](const Message& message) { return HandleMessage(message); })
-                   .and_then([this] { return AdvanceQueue(); });
+  Result<Summary> Run(const Entry& root_entry) {
+    const OpenDirectory root{.has_old_entries = !destination_.WasEmpty()};
+    if (destination_.IsTree()) {
+      open_directories_.push_back(root);
+    } else {
+      RETURN_IF_ERROR(AddEntry({destination_.GetLoneFileName(), root_entry}, root));
     }
-    client::Stream& stream = messages_.GetStream();
-    return status.and_then([this] { return destination_->Finish(); })
-        .and_then([&] { return stream.Commit(stream.GetReadOffset()); })
-        .and_then([this] {
-          progress_.unchanged_file_count = unchanged_.file_count;
-          return messages_.Send(MessageType::kDone, unchanged_.Encode());
-        })
-        .and_then([this] { return messages_.Flush(); });
+    while (!open_directories_.empty() || assembler_->ExpectsSegment() ||
+           assembler_->ExpectsChunk()) {
+      ASSIGN_OR_RETURN(const Message message, messages_.Receive());
+      RETURN_IF_ERROR(HandleMessage(message));
+    }
+    RETURN_IF_ERROR(messages_.ReceivePayload(MessageType::kEnd));
+    // This closes the old files. NFS and FUSE would keep an open one under a hidden name.
+    assembler_.reset();
+    RETURN_IF_ERROR(CommitTransfer(destination_, root_entry, manifest_, publisher_, summary_));
+    return summary_;
   }
 
  private:
-  // An entry that is published after those listed before it.
-  struct QueuedEntry : DestinationEntry {
-    uint64_t resume_offset = 0;
+  struct OpenDirectory {
+    std::string path;
+    bool has_old_entries = false;
+    bool has_failed = false;
+    // See StagedFile.
+    std::string creation_directory;
   };
 
   Result<> HandleMessage(const Message& message) {
     switch (message.type) {
-      case MessageType::kTotals:
-        return FileCounts::Decode(message.payload).map([this](FileCounts totals) {
-          progress_.SetTotals(totals);
-        });
       case MessageType::kEntry:
         return Entry::Decode(message.payload).and_then([this](Entry entry) {
-          return destination_ ? HandleEntry(std::move(entry)) : HandleRootEntry(std::move(entry));
+          return HandleEntry(std::move(entry));
+        });
+      case MessageType::kSegment:
+        return Segment::Decode(message.payload).and_then([this](const Segment& segment) {
+          return assembler_->HandleSegment(segment);
         });
       case MessageType::kChunk:
-        return HandleChunk(message.payload);
-      case MessageType::kDigest:
-        return HandleDigest(message.payload);
+        return assembler_->HandleChunk(message.payload);
       default:
         return MakeProtocolError("unexpected message from the sender");
     }
   }
 
-  Result<> HandleRootEntry(Entry entry) {
-    const std::string content = std::exchange(entry.content, {});
-    const bool is_valid =
-        content.empty()
-            ? entry.type == EntryType::kFile || entry.type == EntryType::kDirectory
-            : entry.type == EntryType::kFile && content.size() == entry.size + sizeof(Sha256Digest);
-    if (!is_valid) {
-      return MakeProtocolError("illegal root entry");
-    }
-    Result<std::unique_ptr<Destination>> destination = Destination::Open(location_, entry);
-    if (!destination) {
-      return tl::unexpected(destination.error());
-    }
-    destination_ = std::move(*destination);
-    DestinationEntry root{std::move(entry), destination_->GetRootPath()};
-    if (root.entry.type == EntryType::kDirectory) {
-      open_directories_.push_back(std::move(root));
-      return messages_.Send(MessageType::kSkip);
-    }
-    return content.empty() ? HandleFileEntry(std::move(root))
-                           : HandleInlineFile(std::move(root), AsBytes(content));
-  }
-
   Result<> HandleEntry(Entry entry) {
-    if (open_directories_.empty() || queue_.size() >= kEntryWindowSize) {
-      return MakeProtocolError("entry beyond the tree or the window");
+    if (open_directories_.empty() || assembler_->ExpectsSegment()) {
+      return MakeProtocolError("entry beyond the tree or inside a file");
     }
     if (entry.type == EntryType::kDirectoryEnd) {
-      queue_.push_back({std::move(open_directories_.back())});
-      queue_.back().entry.type = EntryType::kDirectoryEnd;
       open_directories_.pop_back();
-      return messages_.Send(MessageType::kSkip);
-    }
-    std::string path = JoinPath(open_directories_.back().path, entry.name);
-    if (!IsValidName(entry.name) || path.size() > kMaxPathSize ||
-        open_directories_.size() > kMaxDirectoryDepth ||
-        (entry.type != EntryType::kSymlink && !entry.content.empty())) {
-      return MakeProtocolError(fmt::format("illegal entry {}", QuoteText(path)));
-    }
-    DestinationEntry child{std::move(entry), std::move(path)};
-    if (child.entry.type == EntryType::kFile) {
-      return HandleFileEntry(std::move(child));
-    }
-    const Result<> status = child.entry.type == EntryType::kDirectory
-                                ? destination_->PrepareDirectory(child.path).map([&] {
-                                    open_directories_.push_back(std::move(child));
-                                  })
-                                : CheckSymlinkTarget(child.path, child.entry.content).map([&] {
-                                    queue_.push_back({std::move(child)});
-                                  });
-    return status.and_then([this] { return messages_.Send(MessageType::kSkip); });
-  }
-
-  Result<> HandleFileEntry(DestinationEntry file) {
-    return destination_->KeepIfUnchanged(file).and_then([&](bool is_unchanged) {
-      if (is_unchanged) {
-        return SkipUnchangedFile(file.entry);
-      }
-      const uint64_t offset = destination_->GetStaging().GetResumeOffset(file.path, file.entry);
-      queue_.push_back({std::move(file), offset});
-      return messages_.Send(MessageType::kNeed, EncodeOffset(offset));
-    });
-  }
-
-  Result<> HandleInlineFile(DestinationEntry file, ByteView content) {
-    return destination_->KeepIfUnchanged(file).and_then([&](bool is_unchanged) {
-      if (is_unchanged) {
-        return SkipUnchangedFile(file.entry);
-      }
-      const size_t size = file.entry.size;
-      queue_.push_back({std::move(file)});
-      return AdvanceQueue()
-          .and_then([&] { return HandleChunk(content.first(size)); })
-          .and_then([&] { return HandleDigest(content.subspan(size)); })
-          .and_then([this] { return messages_.Send(MessageType::kSkip); });
-    });
-  }
-
-  Result<> SkipUnchangedFile(const Entry& entry) {
-    ++unchanged_.file_count;
-    unchanged_.byte_count += entry.size;
-    progress_.finished_byte_count += entry.size;
-    return messages_.Send(MessageType::kSkip);
-  }
-
-  Result<> HandleChunk(ByteView chunk) {
-    if (!staged_file_ || prefix_digest_ || chunk.size() > staged_file_->GetRemainingSize()) {
-      return MakeProtocolError("unexpected chunk");
-    }
-    hasher_.Update(chunk);
-    progress_.finished_byte_count += chunk.size();
-    progress_.transferred_byte_count += chunk.size();
-    return staged_file_->Append(chunk).and_then([this] { return destination_->Poll(); });
-  }
-
-  Result<> HandleDigest(ByteView digest) {
-    if (!staged_file_ || (!prefix_digest_ && staged_file_->GetRemainingSize() != 0)) {
-      return MakeProtocolError("unexpected digest");
-    }
-    const std::optional<Sha256Digest> prefix_digest = std::exchange(prefix_digest_, std::nullopt);
-    if (!std::ranges::equal(digest, prefix_digest ? *prefix_digest : hasher_.Finish())) {
-      const std::string display_path = std::exchange(staged_file_, nullptr)->GetDisplayPath();
-      destination_->GetStaging().Discard(queue_.front().path);
-      // kReset is retried, and the next attempt starts this file from its beginning.
-      return prefix_digest
-                 ? MakeError(ErrorCode::kReset, "the partial copy of {} differs from its source",
-                             QuoteText(display_path))
-                 : MakeError(ErrorCode::kIo, "the SHA-256 digest of {} is wrong",
-                             QuoteText(display_path));
-    }
-    if (prefix_digest) {
       return {};
     }
-    return destination_->PublishFile(PopEntry(), *std::exchange(staged_file_, nullptr));
+    std::string path = JoinPath(open_directories_.back().path, entry.name);
+    const bool is_within_limits =
+        path.size() <= kMaxPathSize && open_directories_.size() <= kMaxDirectoryDepth;
+    if (!IsValidName(entry.name) || (!is_within_limits && entry.type != EntryType::kUnavailable) ||
+        (entry.type < EntryType::kSymlink && !entry.content.empty()) ||
+        destination_.GetOptions().excludes.IsExcluded(path, entry.type == EntryType::kDirectory)) {
+      return MakeProtocolError(fmt::format("illegal entry {}", QuoteText(path)));
+    }
+    if (entry.type == EntryType::kSymlink) {
+      RETURN_IF_ERROR(CheckSymlinkTarget(path, entry.content));
+    }
+    return AddEntry({std::move(path), std::move(entry)}, open_directories_.back());
   }
 
-  // Publishes the entries that precede the next needed file, and opens that file.
-  Result<> AdvanceQueue() {
+  Result<> AddEntry(ManifestRecord record, const OpenDirectory& parent) {
+    const std::optional<struct stat> old_status =
+        parent.has_old_entries ? InspectOldEntry(record.path) : std::nullopt;
+    if (parent.has_failed) {
+      record.state = RecordState::kFailed;
+    } else {
+      RETURN_IF_ERROR(RegisterEntry(record, old_status));
+    }
+    const bool has_failed = record.state == RecordState::kFailed;
+    const bool has_old_entry = old_status && !has_failed && !record.replaces_other_type;
+    if (record.entry.type == EntryType::kFile) {
+      const bool may_keep_old_file = has_old_entry && CanApplyMode(*old_status, record.entry.mode);
+      return assembler_->BeginFile(std::move(record), may_keep_old_file, parent.creation_directory);
+    }
+    if (record.entry.type == EntryType::kDirectory) {
+      const bool has_own_inheritance =
+          has_old_entry &&
+          (!parent.creation_directory.empty() || HasInheritedAttributes(root_) ||
+           root_.OpenDirectory(record.path).map(HasInheritedAttributes).value_or(false));
+      open_directories_.push_back({record.path, has_old_entry, has_failed,
+                                   has_own_inheritance ? record.path : parent.creation_directory});
+    }
+    return has_failed ? Result<>() : publisher_.AddEntry(std::move(record));
+  }
+
+  std::optional<struct stat> InspectOldEntry(const std::string& path) {
+    const Result<struct stat> status = parents_.OpenParent(path).and_then(
+        [&](const Directory* parent) { return parent->InspectChild(GetFileName(path)); });
+    return status ? std::optional(*status) : std::nullopt;
+  }
+
+  // Adds `record` to the manifest. If it cannot be received, reports that and makes it kFailed.
+  Result<> RegisterEntry(ManifestRecord& record, const std::optional<struct stat>& old_status) {
     Result<> status;
-    while (status && !queue_.empty() && !staged_file_) {
-      status = queue_.front().entry.type == EntryType::kFile
-                   ? OpenStagedFile(queue_.front())
-                   : destination_->PublishEntry(PopEntry());
+    if (record.entry.type == EntryType::kUnavailable) {
+      status = MakeError(ErrorCode::kIo, "{}", record.entry.content);
+    } else if (old_status) {
+      status = CheckReplacement(record, old_status->st_mode);
+    }
+    record.state = status ? RecordState::kPending : RecordState::kFailed;
+    ASSIGN_OR_RETURN(const bool is_unique, manifest_.AddRecord(record));
+    if (!is_unique) {
+      ASSIGN_OR_RETURN(const auto other, manifest_.FindRecord(record.path));
+      record.state = RecordState::kFailed;
+      status = MakeError(ErrorCode::kIo, "{} and {} are one name in the file system of {}",
+                         QuoteText(record.path), QuoteText(other.value_or(record).path),
+                         QuoteText(root_.GetDisplayPath()));
+    }
+    if (!status && destination_.IsTree()) {
+      summary_.failures.AddItem(status.error().message);
+      return {};
     }
     return status;
   }
 
-  Result<> OpenStagedFile(const QueuedEntry& file) {
-    return StagedFile::Open(destination_->GetStaging(), file.path, file.entry, file.resume_offset,
-                            destination_->GetDisplayPath(file.path))
-        .and_then([&](std::unique_ptr<StagedFile> staged_file) {
-          staged_file_ = std::move(staged_file);
-          return file.resume_offset == 0 ? Result<>() : HashStagedPrefix(file.resume_offset);
-        });
+  // Decides whether `record` may replace an existing entry with `old_mode`.
+  Result<> CheckReplacement(ManifestRecord& record, mode_t old_mode) const {
+    // A lone file must not replace a device such as /dev/null, or a symlink such as /dev/stdout.
+    // Only in a tree is a symlink a copy of an earlier source.
+    const bool is_tree = destination_.IsTree();
+    if (record.entry.type == EntryType::kDirectory
+            ? S_ISDIR(old_mode)
+            : S_ISREG(old_mode) || (is_tree && S_ISLNK(old_mode))) {
+      return {};
+    }
+    const std::string quoted_path = QuoteText(root_.GetDisplayPath(record.path));
+    if (!is_tree) {
+      return MakeError(ErrorCode::kIo, "cannot replace {}, which is not a regular file",
+                       quoted_path);
+    }
+    if (!destination_.GetOptions().deletes_extra_entries) {
+      return MakeError(ErrorCode::kIo, "{} is a {}, unlike its source; --delete replaces it",
+                       quoted_path, DescribeFileType(old_mode));
+    }
+    record.replaces_other_type = true;
+    return {};
   }
 
-  // Flushing first lets the sender hash its own prefix at the same time.
-  Result<> HashStagedPrefix(uint64_t size) {
-    return messages_.Flush()
-        .and_then([&] {
-          return HashPrefix(staged_file_->GetDescriptor(), size, staged_file_->GetDisplayPath(),
-                            messages_.GetStream(), progress_);
-        })
-        .map([this](const Sha256Digest& digest) { prefix_digest_ = digest; });
-  }
-
-  DestinationEntry PopEntry() {
-    DestinationEntry entry = std::move(queue_.front());
-    queue_.pop_front();
-    return entry;
+  // Another user's file can get a new mode only by being replaced. The staging directory shows
+  // which owner the file system reports for this user's files.
+  bool CanApplyMode(const struct stat& old_status, mode_t mode) const {
+    if ((old_status.st_mode & ACCESSPERMS) == mode) {
+      return true;
+    }
+    const Result<struct stat> staging = destination_.GetStaging().GetDirectory().InspectChild(".");
+    return staging && staging->st_uid == old_status.st_uid;
   }
 
   MessageStream& messages_;
-  const DestinationPath& location_;
-  Progress& progress_;
-  // Null until the root entry arrives.
-  std::unique_ptr<Destination> destination_;
-  std::vector<DestinationEntry> open_directories_;
-  std::deque<QueuedEntry> queue_;
-  // The file at the front of `queue_`.
-  std::unique_ptr<StagedFile> staged_file_;
-  // Present until the sender's digest of a resumed prefix has been compared.
-  std::optional<Sha256Digest> prefix_digest_;
-  Sha256Hasher hasher_;
-  FileCounts unchanged_;
+  const Destination& destination_;
+  const Directory& root_;
+  ParentCache parents_;
+  Summary summary_;
+  Manifest manifest_;
+  Publisher publisher_;
+  std::optional<FileAssembler> assembler_;
+  std::vector<OpenDirectory> open_directories_;
 };
 
 }  // namespace
 
-Result<> ReceiveSource(MessageStream& messages, const DestinationPath& location,
-                       Progress& progress) {
-  return Receiver(messages, location, progress).Run();
+Result<Summary> ReceiveSource(MessageStream& messages, const Header& header,
+                              const Destination& destination, bool is_destination_empty,
+                              TransferCache& cache, Progress& progress) {
+  return Receiver(messages, destination, header.IsPushed(is_destination_empty), cache, progress)
+      .Run(header.root);
+}
+
+Result<> AcknowledgeTransfer(MessageStream& messages, const Summary& summary) {
+  client::Stream& stream = messages.GetStream();
+  RETURN_IF_ERROR(stream.Commit(stream.GetReadOffset()));
+  RETURN_IF_ERROR(messages.Send(MessageType::kDone, summary.Encode()));
+  return messages.Flush();
 }
 
 }  // namespace vantage::transfer

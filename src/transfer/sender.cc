@@ -2,213 +2,212 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <deque>
-#include <future>
-#include <thread>
 
 #include "base/text.h"
-#include "base/units.h"
-#include "crypto/hash.h"
-#include "transfer/prefix_hash.h"
-#include "transfer/tree_walker.h"
+#include "transfer/chunk_reader.h"
+#include "transfer/database.h"
+#include "transfer/result_macros.h"
 
 namespace vantage::transfer {
 namespace {
 
-void CountEntry(const Entry& entry, FileCounts& counts) {
-  counts.file_count += entry.type == EntryType::kFile ? 1 : 0;
-  counts.byte_count += entry.size;
-}
-
-// The result is only for display, so the walk that lists the entries reports any error.
-FileCounts CountTree(const std::stop_token& stop, const Directory& root) {
-  FileCounts counts;
-  TreeWalker walker(root);
-  while (!walker.IsFinished() && !stop.stop_requested() &&
-         walker.ReadEntry().map(
-             [&](const SourceEntry& source) { CountEntry(source.entry, counts); })) {
-  }
-  return counts;
-}
-
-Result<> CheckUnchanged(const Descriptor& file, const SourceEntry& source,
-                        std::string_view display_path) {
-  struct stat status;
-  if (fstat(file.Get(), &status) != 0) {
-    return MakeFileError("inspect", display_path);
-  }
-  return source.IsUnchanged(status) ? Result<>() : MakeChangedFileError(display_path);
-}
+// The window is sized to hold this many bytes that the receiver needs: 250 ms at 1 Gbit/s.
+constexpr uint64_t kMinWindowSize = uint64_t{32} << 20;
+// Segments that describe this many bytes are flushed, so that both sides hash at the same time.
+constexpr uint64_t kMaxUnflushedFileSize = uint64_t{2} << 20;
 
 class Sender {
  public:
-  Sender(MessageStream& messages, Progress& progress) : messages_(messages), progress_(progress) {}
+  Sender(MessageStream& messages, const Source& source, bool is_pushed, TransferCache& cache,
+         Progress& progress)
+      : messages_(messages),
+        source_(source),
+        is_pushed_(is_pushed),
+        cache_(cache),
+        progress_(progress) {}
 
-  Result<> SendLoneFile(const Descriptor& file, SourceEntry source,
-                        const std::string& display_path) {
-    const bool is_inline = source.entry.size <= kMaxInlineSize;
-    return SendTotals({1, source.entry.size})
-        .and_then([&] { return is_inline ? EmbedContent(file, source, display_path) : Result<>(); })
-        .and_then([&] { return messages_.Send(MessageType::kEntry, source.entry.Encode()); })
-        .and_then([&] {
-          return ServeEntry(source, [&](uint64_t offset) {
-            return is_inline ? MakeProtocolError("request for an inline file")
-                             : SendContent(file, source, offset, display_path);
-          });
-        });
-  }
-
-  Result<> SendTree(const Directory& root) {
-    TreeWalker walker(root);
-    // Started only for a tree that does not fit the window.
-    std::jthread counting_thread;
-    Result<> status = ListEntries(walker);
-    if (status && !walker.IsFinished()) {
-      std::packaged_task task(
-          [&root](const std::stop_token& stop) { return CountTree(stop, root); });
-      counted_totals_ = task.get_future();
-      counting_thread = std::jthread(std::move(task));
+  Result<> Run() {
+    RETURN_IF_ERROR(source_.VisitEntries([this](const TreeEntry& item) {
+      return item.entry.type == EntryType::kFile ? ListFile(item) : SendEntry(item);
+    }));
+    while (!window_.empty()) {
+      RETURN_IF_ERROR(ServeOldestSegment());
     }
-    while (status && !window_.empty()) {
-      const SourceEntry source = std::move(window_.front());
-      window_.pop_front();
-      status = ServeEntry(source, [&](uint64_t offset) {
-                 return root.OpenFile(source.path, O_RDONLY).and_then([&](const Descriptor& file) {
-                   return SendContent(file, source, offset, root.GetDisplayPath(source.path));
-                 });
-               }).and_then([&] { return ListEntries(walker); });
-    }
-    return status;
-  }
-
-  Result<> WaitUntilSaved() {
-    return messages_.ReceivePayload(MessageType::kDone)
-        .and_then(FileCounts::Decode)
-        .and_then([this](FileCounts unchanged) {
-          progress_.unchanged_file_count = unchanged.file_count;
-          client::Stream& stream = messages_.GetStream();
-          return stream.WaitCommitted(stream.GetWriteOffset());
-        });
+    RETURN_IF_ERROR(messages_.Flush());
+    // Every entry is unchanged between its listing and this check, so the manifest describes the
+    // source as it was when the listing ended.
+    RETURN_IF_ERROR(RehashUnreliableFiles());
+    RETURN_IF_ERROR(
+        source_.VisitEntries([this](const TreeEntry&) { return messages_.CheckStream(); }));
+    return messages_.Send(MessageType::kEnd);
   }
 
  private:
-  Result<> SendTotals(FileCounts totals) {
-    progress_.SetTotals(totals);
-    return messages_.Send(MessageType::kTotals, totals.Encode());
+  struct ListedSegment {
+    std::string path;
+    FileStamp stamp;
+    uint64_t offset = 0;
+    Segment segment;
+  };
+
+  // The header holds the root's entry.
+  Result<> SendEntry(const TreeEntry& item) {
+    const bool is_root = item.path.empty() && item.entry.type != EntryType::kDirectoryEnd;
+    return is_root ? Result<>() : messages_.Send(MessageType::kEntry, item.entry.Encode());
   }
 
-  Result<> ListEntries(TreeWalker& walker) {
-    Result<> status;
-    while (status && !walker.IsFinished() && window_.size() < kEntryWindowSize) {
-      status = walker.ReadEntry().and_then([&](SourceEntry source) {
-        CountEntry(source.entry, listed_totals_);
-        window_.push_back(std::move(source));
-        // The last entry can be the stream's last message, so the exact totals precede it.
-        return (walker.IsFinished() ? SendTotals(listed_totals_) : SendCountedTotals())
-            .and_then(
-                [&] { return messages_.Send(MessageType::kEntry, window_.back().entry.Encode()); });
-      });
+  Result<ChunkReader> OpenReader(const std::string& path) {
+    ASSIGN_OR_RETURN(Descriptor file, source_.OpenFile(path));
+    return ChunkReader::Open(std::move(file), source_.GetDisplayPath(path), &cache_);
+  }
+
+  Result<> ListFile(const TreeEntry& file) {
+    Result<ChunkReader> reader = OpenReader(file.path);
+    if (!reader) {
+      return file.path.empty() || reader.error().code == ErrorCode::kOverloaded
+                 ? tl::unexpected(reader.error())
+                 : SendEntry(TreeEntry::FromError(file.path, reader.error()));
     }
-    return status;
-  }
-
-  Result<> SendCountedTotals() {
-    const bool is_ready =
-        counted_totals_.valid() && counted_totals_.wait_for(0s) == std::future_status::ready;
-    return is_ready ? SendTotals(counted_totals_.get()) : Result<>();
-  }
-
-  // Waits for the receiver's answer to the oldest unfinished entry, and acts on it.
-  Result<> ServeEntry(const SourceEntry& source,
-                      const std::function<Result<>(uint64_t offset)>& send_content) {
-    const Result<Message> answer = messages_.Receive();
-    if (!answer) {
-      return tl::unexpected(answer.error());
+    if (reader->GetStamp() != file.stamp) {
+      return MakeChangedFileError(source_.GetDisplayPath(file.path));
     }
-    const bool is_file = source.entry.type == EntryType::kFile;
-    if (answer->type == MessageType::kSkip) {
-      progress_.finished_byte_count += source.entry.size;
-      return {};
+    RETURN_IF_ERROR(SendEntry(file));
+    while (!reader->IsFinished()) {
+      ListedSegment listed{file.path, file.stamp, reader->GetOffset()};
+      ASSIGN_OR_RETURN(listed.segment, reader->ReadSegment());
+      RETURN_IF_ERROR(messages_.Send(MessageType::kSegment, listed.segment.Encode()));
+      RETURN_IF_ERROR(is_pushed_ ? SendChunks(reader->GetFile(), listed, {.chunk_mask = UINT64_MAX})
+                                 : AddToWindow(std::move(listed)));
     }
-    const Result<uint64_t> offset = DecodeOffset(answer->payload);
-    if (answer->type != MessageType::kNeed || !is_file || !offset || *offset > source.entry.size) {
-      return MakeProtocolError("illegal answer to an entry");
+    if (!reader->IsStampReliable()) {
+      unreliable_files_.RunStatement("INSERT INTO files VALUES(?, ?)", file.path,
+                                     reader->GetDigest());
     }
-    return send_content(*offset);
+    return {};
   }
 
-  Result<> EmbedContent(const Descriptor& file, SourceEntry& source,
-                        std::string_view display_path) {
-    std::string& content = source.entry.content;
-    const auto append = [&](ByteView bytes) {
-      content += AsText(bytes);
-      return Result<>();
-    };
-    progress_.transferred_byte_count += source.entry.size;
-    return ReadChunks(file, source.entry.size, display_path, append)
-        .and_then([&] { return CheckUnchanged(file, source, display_path); })
-        .and_then([&] { return append(ComputeSha256(AsBytes(content))); });
+  // Returns when the next segment may be listed. Sending chunks takes precedence over listing,
+  // except while the window is too small to cover a round trip.
+  Result<> AddToWindow(ListedSegment listed) {
+    listed_size_ += listed.segment.GetSize();
+    unflushed_file_size_ += listed.segment.GetSize();
+    window_.push_back(std::move(listed));
+    if (unflushed_file_size_ >= kMaxUnflushedFileSize) {
+      unflushed_file_size_ = 0;
+      RETURN_IF_ERROR(messages_.Flush());
+    }
+    while (window_.size() >= kMaxWindowSegmentCount || listed_size_ >= window_size_ ||
+           (listed_size_ >= kMinWindowSize && messages_.HasInput())) {
+      RETURN_IF_ERROR(ServeOldestSegment());
+    }
+    return {};
   }
 
-  // Sends the digest of the first `offset` bytes if there are any, then the rest and its digest.
-  Result<> SendContent(const Descriptor& file, const SourceEntry& source, uint64_t offset,
-                       std::string_view display_path) {
-    // Checking after each read ends a long transfer as soon as its source changes.
-    const auto send_chunk = [&](ByteView chunk) {
-      hasher_.Update(chunk);
-      progress_.finished_byte_count += chunk.size();
-      progress_.transferred_byte_count += chunk.size();
-      return CheckUnchanged(file, source, display_path).and_then([&] {
-        return messages_.Send(MessageType::kChunk, chunk);
-      });
-    };
-    const auto send_digest = [&](const Sha256Digest& digest) {
-      return messages_.Send(MessageType::kDigest, digest);
-    };
-    const Result<> prefix_status =
-        offset == 0 ? Result<>()
-                    : HashPrefix(file, offset, display_path, messages_.GetStream(), progress_)
-                          .and_then(send_digest);
-    return prefix_status
-        .and_then(
-            [&] { return ReadChunks(file, source.entry.size - offset, display_path, send_chunk); })
-        .and_then([&] { return CheckUnchanged(file, source, display_path); })
-        .and_then([&] { return send_digest(hasher_.Finish()); });
+  Result<> ServeOldestSegment() {
+    ASSIGN_OR_RETURN(const Need need,
+                     messages_.ReceivePayload(MessageType::kNeed).and_then(Need::Decode));
+    const ListedSegment listed = std::move(window_.front());
+    window_.pop_front();
+    listed_size_ -= listed.segment.GetSize();
+    ASSIGN_OR_RETURN(const Descriptor file,
+                     need.chunk_mask == 0 ? Descriptor() : source_.OpenFile(listed.path));
+    return SendChunks(file, listed, need);
+  }
+
+  Result<> SendChunks(const Descriptor& file, const ListedSegment& listed, const Need& need) {
+    const std::string display_path = source_.GetDisplayPath(listed.path);
+    uint64_t offset = listed.offset;
+    for (size_t index = 0; const Chunk& chunk : listed.segment.chunks) {
+      const bool is_needed = need.HasChunk(index++);
+      if (is_needed) {
+        const MutableByteView content(buffer_.get(), chunk.size);
+        RETURN_IF_ERROR(ReadFileRange(file, offset, content, display_path));
+        RETURN_IF_ERROR(CheckStamp(file, listed.stamp, display_path));
+        progress_.transferred_byte_count += chunk.size;
+        RETURN_IF_ERROR(messages_.Send(MessageType::kChunk, content));
+      }
+      ResizeWindow(chunk.size, is_needed);
+      progress_.finished_byte_count += chunk.size;
+      offset += chunk.size;
+    }
+    return {};
+  }
+
+  // Converges to kMinWindowSize times the ratio of skipped to needed bytes.
+  void ResizeWindow(uint64_t chunk_size, bool is_needed) {
+    window_size_ = std::clamp(is_needed ? window_size_ - chunk_size * window_size_ / kMinWindowSize
+                                        : window_size_ + chunk_size,
+                              kMinWindowSize, kMaxWindowSize);
+  }
+
+  Result<> RehashUnreliableFiles() {
+    for (Database::Cursor row = unreliable_files_.RunQuery("SELECT path, digest FROM files");
+         row.ReadRow();) {
+      ASSIGN_OR_RETURN(ChunkReader reader, OpenReader(row.GetText(0)));
+      while (!reader.IsFinished()) {
+        RETURN_IF_ERROR(messages_.CheckStream());
+        RETURN_IF_ERROR(reader.ReadSegment());
+      }
+      if (!std::ranges::equal(reader.GetDigest(), row.GetBlob(1))) {
+        return MakeChangedFileError(source_.GetDisplayPath(row.GetText(0)));
+      }
+    }
+    return unreliable_files_.GetStatus();
   }
 
   MessageStream& messages_;
+  const Source& source_;
+  const bool is_pushed_;
+  TransferCache& cache_;
   Progress& progress_;
-  Sha256Hasher hasher_;
-  // Listed entries whose answer has not been handled.
-  std::deque<SourceEntry> window_;
-  FileCounts listed_totals_;
-  std::future<FileCounts> counted_totals_;
+  // The segments whose kNeed has not been handled, and the file bytes that they describe.
+  std::deque<ListedSegment> window_;
+  uint64_t listed_size_ = 0;
+  uint64_t window_size_ = 4 * kMinWindowSize;
+  uint64_t unflushed_file_size_ = 0;
+  // The listed files that can change without a change of their stamp.
+  Database unreliable_files_ = Database::CreateTemporary("CREATE TABLE files(path, digest)");
+  const std::unique_ptr<uint8_t[]> buffer_ =
+      std::make_unique_for_overwrite<uint8_t[]>(kMaxChunkSize);
 };
+
+Result<> SendChildEntries(MessageStream& messages, const Directory& directory) {
+  const ExcludeList excludes;
+  TreeWalker walker(directory, excludes);
+  RETURN_IF_ERROR(walker.ReadEntry());
+  while (true) {
+    ASSIGN_OR_RETURN(const TreeEntry child, walker.ReadEntry());
+    if (walker.IsFinished()) {
+      return {};
+    }
+    walker.SkipChildren(child);
+    if (!child.IsStaging()) {
+      RETURN_IF_ERROR(messages.Send(MessageType::kEntry, child.entry.Encode()));
+    }
+  }
+}
 
 }  // namespace
 
-Result<> SendSource(MessageStream& messages, const Directory& base, const std::string& path,
-                    Progress& progress) {
-  Result<Descriptor> source = base.OpenFile(path, O_RDONLY);
-  if (!source) {
-    return tl::unexpected(source.error());
-  }
-  const std::string display_path = base.GetDisplayPath(path);
-  struct stat status;
-  if (fstat(source->Get(), &status) != 0) {
-    return MakeFileError("inspect", display_path);
-  }
-  if (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode)) {
-    return MakeError(ErrorCode::kIo, "{} is not a regular file or directory",
-                     QuoteText(display_path));
-  }
-  Sender sender(messages, progress);
-  const Result<> sent =
+Result<> SendSource(MessageStream& messages, const Source& source, bool is_destination_empty,
+                    TransferCache& cache, Progress& progress) {
+  return Sender(messages, source, source.GetHeader().IsPushed(is_destination_empty), cache,
+                progress)
+      .Run();
+}
+
+Result<> SendListing(MessageStream& messages, const Directory& base, const std::string& path) {
+  ASSIGN_OR_RETURN(Descriptor file, base.OpenFile(path, O_RDONLY));
+  ASSIGN_OR_RETURN(const struct stat status, InspectFile(file.Get(), base.GetDisplayPath(path)));
+  RETURN_IF_ERROR(
       S_ISREG(status.st_mode)
-          ? sender.SendLoneFile(*source, SourceEntry::FromStatus("", status), display_path)
-          : sender.SendTree(
-                Directory(std::move(*source), display_path, Confinement::kBeneathWithoutSymlinks));
-  return sent.and_then([&] { return sender.WaitUntilSaved(); });
+          ? messages.Send(MessageType::kEntry, TreeEntry::FromStatus(path, status).entry.Encode())
+          : SendChildEntries(messages, {std::move(file), base.GetDisplayPath(path),
+                                        Confinement::kBeneathWithoutSymlinks}));
+  RETURN_IF_ERROR(messages.Send(MessageType::kEnd));
+  return messages.Flush();
 }
 
 }  // namespace vantage::transfer

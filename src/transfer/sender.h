@@ -1,16 +1,18 @@
 #pragma once
 
-#include <string>
-
-#include "transfer/file_system.h"
 #include "transfer/message_stream.h"
 #include "transfer/progress.h"
+#include "transfer/source.h"
+#include "transfer/transfer_cache.h"
 
 namespace vantage::transfer {
 
-// Sends the file or tree at `path` from `base`. Succeeds only after the receiver has committed the
-// whole stream.
-Result<> SendSource(MessageStream& messages, const Directory& base, const std::string& path,
-                    Progress& progress);
+// Sends what follows the header: the manifest of `source`, the chunks that the receiver needs, and
+// kEnd if `source` has not changed since it was opened.
+Result<> SendSource(MessageStream& messages, const Source& source, bool is_destination_empty,
+                    TransferCache& cache, Progress& progress);
+
+// Sends an entry for each child of the directory at `path`, or for the file at `path`, then kEnd.
+Result<> SendListing(MessageStream& messages, const Directory& base, const std::string& path);
 
 }  // namespace vantage::transfer

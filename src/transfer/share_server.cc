@@ -6,8 +6,7 @@
 
 #include "base/text.h"
 #include "io/system.h"
-#include "transfer/receiver.h"
-#include "transfer/sender.h"
+#include "transfer/result_macros.h"
 
 namespace vantage::transfer {
 namespace {
@@ -21,19 +20,41 @@ bool IsPeerAllowed(const AccessList& rules, const client::Peer& peer) {
   return IsAllowed(rules, {.name = peer.name, .groups = peer.groups});
 }
 
+std::string DescribeRequest(const Request& request) {
+  constexpr std::array kOperationNames = {"get", "put", "ls"};
+  // Unlike QuoteText(), this does not truncate the path.
+  return fmt::format("operation={} path={:?}{}",
+                     kOperationNames[static_cast<size_t>(request.operation)],
+                     JoinPath(request.share, request.path),
+                     request.operation == Operation::kPut
+                         ? fmt::format(" source_name={:?} delete={}", request.source_name,
+                                       request.deletes_extra_entries)
+                         : "");
+}
+
 }  // namespace
 
-ShareServer::ShareServer(const Config& config) : socket_path_(config.socket_path) {
+ShareServer::ShareServer(const Config& config)
+    : socket_path_(config.socket_path), cache_(config.state_directory) {
   Reconfigure(config);
 }
 
 ShareServer::~ShareServer() = default;
 
 void ShareServer::Reconfigure(const Config& config) {
-  const std::lock_guard lock(shares_mutex_);
+  const std::lock_guard lock(mutex_);
   shares_ = config.shares;
   if (!shares_.empty() && !accept_thread_.joinable()) {
-    accept_thread_ = std::jthread([this](const std::stop_token& stop) { AcceptTransfers(stop); });
+    accept_thread_ = TryStartThread([this](const std::stop_token& stop) { AcceptTransfers(stop); });
+    if (!accept_thread_.joinable()) {
+      spdlog::error("cannot serve shares until a reload: the process is at its thread limit");
+    }
+  }
+  for (Worker& worker : workers_) {
+    if (worker.request && !worker.is_finished &&
+        AuthorizeRequest(worker.request->request, worker.stream.GetPeer()) != *worker.request) {
+      worker.stream.Reset("the share's configuration changed");
+    }
   }
 }
 
@@ -48,44 +69,43 @@ void ShareServer::AcceptTransfers(const std::stop_token& stop) {
   }
   const std::stop_callback close_listener(stop, [&] { listener->Close(); });
   while (Result<client::Stream> stream = listener->Accept()) {
+    std::unique_lock lock(mutex_);
     workers_.remove_if([](const Worker& worker) { return worker.is_finished.load(); });
     if (const Result<> admission = AdmitPeer(stream->GetPeer()); !admission) {
+      lock.unlock();
       MessageStream(*stream).CloseWithError(admission.error());
       continue;
     }
-    StartWorker(workers_.emplace_back(std::move(*stream)));
+    Worker& worker = workers_.emplace_back(std::move(*stream));
+    lock.unlock();
+    StartWorker(worker);
   }
   for (Worker& worker : workers_) {
     worker.stream.Reset("the peer's daemon is stopping");
   }
-  workers_.clear();
+  for (Worker& worker : workers_) {
+    worker.thread = {};
+  }
 }
 
 void ShareServer::StartWorker(Worker& worker) {
-  const auto run_transfer = [this, &worker] {
-    MessageStream messages(worker.stream);
-    if (const Result<> status = CatchThreadFailure([&] { return ServeTransfer(messages); });
-        status) {
-      worker.stream.Close();
-    } else {
-      spdlog::info("transfer of {} failed: {}", worker.stream.GetPeer().name,
-                   MaskUnprintable(status.error().ToString()));
-      messages.CloseWithError(status.error());
-    }
+  worker.thread = TryStartThread([this, &worker](const std::stop_token&) {
+    ServeStream(worker);
     worker.is_finished = true;
-  };
-  const Result<> status = CatchThreadFailure([&] {
-    worker.thread = std::jthread(run_transfer);
-    return Result<>();
   });
-  if (!status) {
-    MessageStream(worker.stream).CloseWithError(status.error());
+  if (!worker.thread.joinable()) {
+    MessageStream(worker.stream).CloseWithError({ErrorCode::kOverloaded, "cannot start a thread"});
     worker.is_finished = true;
   }
 }
 
+Result<> ShareServer::AuthorizeWorker(Worker& worker, const Request& request) {
+  const std::lock_guard lock(mutex_);
+  ASSIGN_OR_RETURN(worker.request, AuthorizeRequest(request, worker.stream.GetPeer()));
+  return {};
+}
+
 Result<> ShareServer::AdmitPeer(const client::Peer& peer) const {
-  const std::lock_guard lock(shares_mutex_);
   if (std::ranges::none_of(shares_, [&](const ShareConfig& share) {
         return IsPeerAllowed(share.allow, peer) || IsPeerAllowed(share.allow_write, peer);
       })) {
@@ -101,41 +121,49 @@ Result<> ShareServer::AdmitPeer(const client::Peer& peer) const {
   return {};
 }
 
-Result<> ShareServer::ServeTransfer(MessageStream& messages) const {
-  const Result<Request> request =
-      messages.ReceivePayload(MessageType::kRequest, kRequestTimeout).and_then(Request::Decode);
-  if (!request) {
-    return tl::unexpected(request.error());
+void ShareServer::ServeStream(Worker& worker) {
+  client::Stream& stream = worker.stream;
+  MessageStream messages(stream);
+  std::string description = "operation=unknown";
+  Progress progress;
+  Summary summary;
+  const Result<> status = CatchThreadFailure([&]() -> Result<> {
+    ASSIGN_OR_RETURN(
+        const Request request,
+        messages.ReceivePayload(MessageType::kRequest, kRequestTimeout).and_then(Request::Decode));
+    description = DescribeRequest(request);
+    RETURN_IF_ERROR(AuthorizeWorker(worker, request));
+    ASSIGN_OR_RETURN(summary, HandleRequest(messages, *worker.request, cache_, progress));
+    return {};
+  });
+  const Result<> result = status.and_then([&] { return summary.CheckFailures(); });
+  spdlog::info("transfer: member={} {} file_count={} transferred_bytes={} result={}",
+               stream.GetPeer().name, description, progress.total_file_count.load(),
+               progress.transferred_byte_count.load(),
+               result ? "ok" : QuoteText(result.error().ToString()));
+  if (status) {
+    stream.Close();
+  } else {
+    messages.CloseWithError(status.error());
   }
-  return AuthorizeRequest(*request, messages.GetStream().GetPeer())
-      .and_then([](const ShareConfig& share) {
-        return Directory::OpenRoot(share.path, share.name, Confinement::kBeneath);
-      })
-      .and_then([&](const Directory& root) {
-        Progress progress;
-        return request->operation == Operation::kGet
-                   ? SendSource(messages, root, request->path, progress)
-                   : ReceiveSource(messages, {root, request->path, request->source_name}, progress);
-      });
 }
 
-Result<ShareConfig> ShareServer::AuthorizeRequest(const Request& request,
-                                                  const client::Peer& peer) const {
-  const std::lock_guard lock(shares_mutex_);
+Result<AuthorizedRequest> ShareServer::AuthorizeRequest(const Request& request,
+                                                        const client::Peer& peer) const {
   const auto share = std::ranges::find(shares_, request.share, &ShareConfig::name);
   if (share == shares_.end()) {
     return MakeError(ErrorCode::kIo, "share {} does not exist", QuoteText(request.share));
   }
-  const bool is_get = request.operation == Operation::kGet;
-  if (!IsPeerAllowed(is_get ? share->allow : share->allow_write, peer)) {
+  const bool is_read = request.operation != Operation::kPut;
+  if (!IsPeerAllowed(is_read ? share->allow : share->allow_write, peer)) {
     return MakeError(ErrorCode::kDenied, "{} is not in the {} list of share {}",
-                     QuoteText(peer.name), is_get ? "allow" : "allow_write",
+                     QuoteText(peer.name), is_read ? "allow" : "allow_write",
                      QuoteText(share->name));
   }
   if (request.path.find(kStagingPrefix) != std::string::npos) {
     return MakeError(ErrorCode::kDenied, "path {} names partial data", QuoteText(request.path));
   }
-  return *share;
+  return AuthorizedRequest{request, share->path, IsPeerAllowed(share->allow, peer)};
 }
 
 }  // namespace vantage::transfer

@@ -11,6 +11,7 @@
 #include "client/client.h"
 #include "config/config.h"
 #include "transfer/message_stream.h"
+#include "transfer/request_handler.h"
 
 namespace vantage::transfer {
 
@@ -24,27 +25,35 @@ class ShareServer {
   // Resets the running transfers and waits for their threads. Destroy the LocalApiServer first.
   ~ShareServer();
 
-  // Affects later transfers only.
+  // Resets the running transfers that `config` does not allow.
   void Reconfigure(const Config& config);
 
  private:
   struct Worker {
     client::Stream stream;
     std::atomic<bool> is_finished = false;
+    // Set once the request is authorized.
+    std::optional<AuthorizedRequest> request;
     std::jthread thread;
   };
 
   void AcceptTransfers(const std::stop_token& stop);
   void StartWorker(Worker& worker);
-  // Fails unless `peer` may use some share and is within the limits.
+  // Fails unless `peer` may use some share and is within the limits. Requires `mutex_`.
   Result<> AdmitPeer(const client::Peer& peer) const;
-  Result<> ServeTransfer(MessageStream& messages) const;
-  Result<ShareConfig> AuthorizeRequest(const Request& request, const client::Peer& peer) const;
+  // Serves one request, logs its result and closes the stream.
+  void ServeStream(Worker& worker);
+  Result<> AuthorizeWorker(Worker& worker, const Request& request);
+  // Requires `mutex_`.
+  Result<AuthorizedRequest> AuthorizeRequest(const Request& request,
+                                             const client::Peer& peer) const;
 
   const std::filesystem::path socket_path_;
-  mutable std::mutex shares_mutex_;
+  TransferCache cache_;
+  // Guards `shares_`, Worker::request and changes to `workers_`.
+  mutable std::mutex mutex_;
   std::vector<ShareConfig> shares_;
-  // Used by `accept_thread_` only.
+  // Changed by `accept_thread_` only.
   std::list<Worker> workers_;
   std::jthread accept_thread_;
 };

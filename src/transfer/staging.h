@@ -1,18 +1,18 @@
 #pragma once
 
-#include <chrono>
-#include <future>
 #include <memory>
 #include <string>
 
 #include "transfer/file_system.h"
-#include "transfer/messages.h"
 
 namespace vantage::transfer {
 
-// The hidden directory that holds a transfer's files until they are complete and synced, and their
-// checkpoints. It outlives a failed transfer, so that a later one can resume. Its lock excludes
-// other transfers to the same destination.
+// The hidden directory that holds a transfer's files until they are published. It outlives a failed
+// transfer, so that a later one can resume. It also holds the destination's state:
+//
+// - Its lock excludes other transfers to the same destination.
+// - Its presence in a tree marks that tree as incomplete, unless it contains the file "intact".
+// - Its file "owner" has the ID of the only upload that may resume.
 class StagingDirectory {
  public:
   // `destination_name` is the file to be received into `parent`, or empty for a tree received into
@@ -21,59 +21,43 @@ class StagingDirectory {
                                                         std::string_view destination_name);
   StagingDirectory(const Directory& parent, std::string name, Directory directory)
       : parent_(parent), name_(std::move(name)), directory_(std::move(directory)) {}
-  // Removes the directory if it is empty.
+  // Removes the directory if it holds neither data nor state.
   ~StagingDirectory();
 
+  static std::string GetDirectoryName(std::string_view destination_name);
   // Returns the name under which the entry at `path` is staged.
   static std::string GetStagedName(std::string_view path);
   const Directory& GetDirectory() const { return directory_; }
+  // True if the file system treats names that differ in case as equal.
+  bool IsCaseInsensitive() const;
 
-  // Returns how many bytes an earlier transfer of this version of the file has synced.
-  uint64_t GetResumeOffset(std::string_view path, const Entry& entry) const;
-  // Deletes the staged data and checkpoint of `path`.
-  void Discard(std::string_view path) const;
-  // Deletes everything in the directory.
-  void Clear() const;
+  // True while no transfer has changed part of the destination.
+  bool IsDestinationIntact() const { return is_destination_intact_; }
+  // Durably marks a tree as incomplete, until Remove().
+  Result<> MarkIncomplete();
+
+  Result<> SetOwner(std::string_view transfer_id) const;
+  // Deletes the directory and its content. Does not sync.
+  Result<> Remove();
 
  private:
   const Directory& parent_;
-  std::string name_;
-  Directory directory_;
+  const std::string name_;
+  const Directory directory_;
+  bool is_destination_intact_ = true;
+  bool is_removed_ = false;
 };
 
-// A file being written in a staging directory. Records a checkpoint periodically, in the
-// background, and when it is destroyed unfinished.
-class StagedFile {
- public:
-  // Keeps the first `offset` bytes of an earlier transfer. The file's position is zero.
-  static Result<std::unique_ptr<StagedFile>> Open(const StagingDirectory& staging,
-                                                  std::string_view path, const Entry& entry,
-                                                  uint64_t offset, std::string display_path);
-  StagedFile(const StagingDirectory& staging, std::string staged_name, Entry entry, uint64_t offset,
-             std::string display_path, Descriptor file);
-  ~StagedFile();
+// In these two, `staging_path` names a staging directory in `base`, which need not exist.
+bool IsStagingOwner(const Directory& base, const std::string& staging_path,
+                    std::string_view transfer_id);
+// Durably prevents the upload that owns the directory from resuming.
+Result<> RevokeStagingOwner(const Directory& base, const std::string& staging_path);
 
-  const Descriptor& GetDescriptor() const { return file_; }
-  const std::string& GetDisplayPath() const { return display_path_; }
-  uint64_t GetRemainingSize() const { return entry_.size - size_; }
-
-  Result<> Append(ByteView bytes);
-  // Applies the entry's mode and time. Does not sync.
-  Result<> Finish();
-
- private:
-  Result<> SyncAndCheckpoint(uint64_t size) const;
-  Result<> WriteCheckpoint(uint64_t size) const;
-
-  const StagingDirectory& staging_;
-  const std::string staged_name_;
-  const Entry entry_;
-  const std::string display_path_;
-  const Descriptor file_;
-  uint64_t size_;
-  bool needs_final_checkpoint_ = true;
-  std::chrono::steady_clock::time_point checkpoint_time_ = std::chrono::steady_clock::now();
-  std::future<Result<>> checkpoint_;
-};
+// Fails with kOverloaded while a transfer is receiving a tree into `directory`.
+Result<> CheckTreeIsUnlocked(const Directory& directory);
+// Fails if a transfer has written only part of the tree in `directory`: with kOverloaded while that
+// transfer is running.
+Result<> CheckTreeIsComplete(const Directory& directory);
 
 }  // namespace vantage::transfer

@@ -1,5 +1,6 @@
 #include "transfer/transfer_client.h"
 
+#include <algorithm>
 #include <random>
 #include <thread>
 
@@ -7,6 +8,7 @@
 #include "client/client.h"
 #include "membership/name.h"
 #include "transfer/receiver.h"
+#include "transfer/result_macros.h"
 #include "transfer/sender.h"
 
 namespace vantage::transfer {
@@ -14,8 +16,11 @@ namespace {
 
 constexpr Duration kInitialRetryDelay = 200ms;
 constexpr Duration kMaxRetryDelay = 4s;
+// `ls` sorts its entries in memory.
+constexpr size_t kMaxListingSize = size_t{512} << 20;
 
-// A transfer is idempotent, so a retry is safe even if the peer has seen data.
+// A retry is safe even if the peer has seen data: a download is idempotent, and the server applies
+// an upload's transfer ID at most once.
 bool IsTransient(ErrorCode code, bool has_peer_answered) {
   switch (code) {
     case ErrorCode::kOverloaded:
@@ -38,18 +43,67 @@ std::string GetSourceName(const std::filesystem::path& path) {
   return (normal_path.has_filename() ? normal_path : normal_path.parent_path()).filename();
 }
 
+std::string GenerateTransferId() {
+  std::random_device random;
+  std::string id;
+  while (id.size() < Request::kTransferIdSize) {
+    id += fmt::format("{:08x}", random());
+  }
+  return id;
+}
+
+// Sends `request` to `node` on a new stream, on which `exchange_messages` then continues.
+Result<> RunRequest(const std::filesystem::path& socket_path, const std::string& node,
+                    const Request& request,
+                    const std::function<Result<>(MessageStream& messages)>& exchange_messages) {
+  ASSIGN_OR_RETURN(client::Client client, client::Client::Open(socket_path));
+  ASSIGN_OR_RETURN(client::Stream stream, client.Connect(fmt::format("{}.{}", kServiceName, node)));
+  MessageStream messages(stream);
+  // Flushing now overlaps the rest of the setup, such as OpenSSL's, with the first round trip.
+  Result<> status = messages.Send(MessageType::kRequest, request.Encode())
+                        .and_then([&] { return messages.Flush(); })
+                        .and_then([&] { return exchange_messages(messages); });
+  if (status) {
+    stream.Close();
+  } else if (status.error().code == ErrorCode::kUnknownService) {
+    status.error().message = fmt::format("node {} offers no share", QuoteText(node));
+  }
+  return status;
+}
+
 class TransferClient {
  public:
-  TransferClient(const TransferOptions& options, std::string source_name, Progress& progress)
-      : options_(options), source_name_(std::move(source_name)), progress_(progress) {}
+  TransferClient(const TransferOptions& options, const Directory& working_directory,
+                 const std::string& source_name, Progress& progress)
+      : options_(options),
+        local_{working_directory, options.local_path, source_name,
+               ExcludeList(options.exclude_patterns), options.deletes_extra_entries},
+        progress_(progress),
+        cache_(options.cache_directory),
+        request_{.operation = options.operation,
+                 .share = options.remote.share,
+                 .path = options.remote.path,
+                 .exclude_patterns = options.exclude_patterns} {}
 
-  Result<> Run(const Directory& working_directory) {
+  Result<Summary> Run() {
+    if (options_.operation == Operation::kPut) {
+      ASSIGN_OR_RETURN(source_, Source::Open(local_.base, local_.path, local_.excludes));
+      progress_.SetTotals(source_->GetHeader());
+      request_.source_name = local_.source_name;
+      request_.transfer_id = GenerateTransferId();
+      request_.deletes_extra_entries = options_.deletes_extra_entries;
+    }
+    return RunAttempts().map([this] { return summary_; });
+  }
+
+ private:
+  Result<> RunAttempts() {
     std::random_device random;
     Duration retry_delay = kInitialRetryDelay;
     auto progress_time = std::chrono::steady_clock::now();
     while (true) {
       const uint64_t previous_byte_count = progress_.transferred_byte_count;
-      Result<> status = RunAttempt(working_directory);
+      Result<> status = RunAttempt();
       if (status || !IsTransient(status.error().code, has_peer_answered_)) {
         return status;
       }
@@ -68,44 +122,62 @@ class TransferClient {
     }
   }
 
- private:
-  Result<> RunAttempt(const Directory& working_directory) {
-    Result<client::Stream> stream =
-        client::Client::Open(options_.socket_path).and_then([this](client::Client client) {
-          return client.Connect(fmt::format("{}.{}", kServiceName, options_.remote.node));
-        });
-    if (!stream) {
-      return tl::unexpected(stream.error());
-    }
+  Result<> RunAttempt() {
     progress_.finished_byte_count = 0;
-    const bool is_get = options_.operation == Operation::kGet;
-    const Request request{options_.operation, options_.remote.share, options_.remote.path,
-                          is_get ? "" : source_name_};
-    MessageStream messages(*stream);
-    // Flushing now overlaps the rest of the setup, such as OpenSSL's, with the first round trip.
-    Result<> status =
-        messages.Send(MessageType::kRequest, request.Encode())
-            .and_then([&] { return messages.Flush(); })
-            .and_then([&] {
-              return is_get
-                         ? ReceiveSource(messages,
-                                         {working_directory, options_.local_path, source_name_},
-                                         progress_)
-                         : SendSource(messages, working_directory, options_.local_path, progress_);
-            });
-    has_peer_answered_ |= messages.HasReceivedMessage();
-    if (status) {
-      stream->Close();
-    } else if (status.error().code == ErrorCode::kUnknownService) {
-      status.error().message =
-          fmt::format("node {} offers no share", QuoteText(options_.remote.node));
+    request_.is_destination_empty = !source_ && IsDestinationEmpty(local_);
+    return RunRequest(options_.socket_path, options_.remote.node, request_,
+                      [this](MessageStream& messages) {
+                        Result<> status = source_ ? RunUpload(messages) : RunDownload(messages);
+                        has_peer_answered_ |= messages.HasReceivedMessage();
+                        return status;
+                      });
+  }
+
+  Result<> RunDownload(MessageStream& messages) {
+    ASSIGN_OR_RETURN(const Header header,
+                     messages.ReceivePayload(MessageType::kHeader).and_then(Header::Decode));
+    request_.is_resumed = true;
+    request_.path = header.resolved_path;
+    request_.version = header.version;
+    progress_.SetTotals(header);
+    ASSIGN_OR_RETURN(const auto destination, Destination::Open(local_, header.root));
+    ASSIGN_OR_RETURN(summary_, ReceiveSource(messages, header, *destination,
+                                             request_.is_destination_empty, cache_, progress_));
+    // The server only logs the result, so it gets no local path and need not receive it.
+    static_cast<void>(AcknowledgeTransfer(messages, {.failures = {summary_.failures.total_count}}));
+    return {};
+  }
+
+  // No data precedes kAccept, so an attempt that did not receive it cannot have taken effect.
+  Result<> RunUpload(MessageStream& messages) {
+    RETURN_IF_ERROR(messages.Send(MessageType::kHeader, source_->GetHeader().Encode()));
+    ASSIGN_OR_RETURN(Message reply, messages.Receive());
+    if (reply.type == MessageType::kAccept && !reply.payload.empty()) {
+      const bool is_destination_empty = reply.payload[0] != 0;
+      if (std::exchange(request_.is_resumed, true)) {
+        RETURN_IF_ERROR(source_->VisitEntries([](const TreeEntry&) { return Result<>(); }));
+      }
+      RETURN_IF_ERROR(SendSource(messages, *source_, is_destination_empty, cache_, progress_));
+      ASSIGN_OR_RETURN(reply, messages.Receive());
     }
-    return status;
+    if (reply.type != MessageType::kDone) {
+      return MakeProtocolError("unexpected message from the receiver");
+    }
+    ASSIGN_OR_RETURN(summary_, Summary::Decode(reply.payload));
+    client::Stream& stream = messages.GetStream();
+    return stream.WaitCommitted(stream.GetWriteOffset());
   }
 
   const TransferOptions& options_;
-  const std::string source_name_;
+  // The local path, which for an upload is the source.
+  const DestinationOptions local_;
   Progress& progress_;
+  TransferCache cache_;
+  // The request of the next attempt.
+  Request request_;
+  // Present for an upload.
+  std::optional<Source> source_;
+  Summary summary_;
   bool has_peer_answered_ = false;
 };
 
@@ -128,12 +200,13 @@ Result<RemotePath> RemotePath::Parse(std::string_view text) {
   return RemotePath{*node, *share, std::string(text.substr(path_start))};
 }
 
-Result<> RunTransfer(const TransferOptions& options, Progress& progress) {
+Result<Summary> RunTransfer(const TransferOptions& options, Progress& progress) {
   if (options.local_path.empty()) {
     return MakeError(ErrorCode::kInvalidArgument, "the local path is empty");
   }
+  RETURN_IF_ERROR(CheckExcludePatterns(options.exclude_patterns));
   std::error_code error;
-  std::string source_name =
+  const std::string source_name =
       GetSourceName(options.operation == Operation::kGet
                         ? std::filesystem::path(JoinPath(options.remote.share, options.remote.path))
                         : std::filesystem::absolute(options.local_path, error));
@@ -141,8 +214,30 @@ Result<> RunTransfer(const TransferOptions& options, Progress& progress) {
     return MakeError(ErrorCode::kDenied, "the source path leaves the share or has no name");
   }
   return Directory::OpenRoot(".", "", Confinement::kNone).and_then([&](const Directory& directory) {
-    return TransferClient(options, std::move(source_name), progress).Run(directory);
+    return TransferClient(options, directory, source_name, progress).Run();
   });
+}
+
+Result<std::vector<Entry>> ListRemotePath(const std::filesystem::path& socket_path,
+                                          const RemotePath& remote) {
+  std::vector<Entry> entries;
+  const auto receive_entries = [&](MessageStream& messages) -> Result<> {
+    for (size_t listing_size = 0; listing_size <= kMaxListingSize;) {
+      ASSIGN_OR_RETURN(const Message message, messages.Receive());
+      if (message.type != MessageType::kEntry) {
+        return message.type == MessageType::kEnd
+                   ? Result<>()
+                   : MakeProtocolError("unexpected message in a listing");
+      }
+      ASSIGN_OR_RETURN(entries.emplace_back(), Entry::Decode(message.payload));
+      listing_size += sizeof(Entry) + message.payload.size();
+    }
+    return MakeError(ErrorCode::kIo, "the listing exceeds max_size={}", kMaxListingSize);
+  };
+  RETURN_IF_ERROR(RunRequest(socket_path, remote.node,
+                             {Operation::kList, remote.share, remote.path}, receive_entries));
+  std::ranges::sort(entries, {}, &Entry::name);
+  return entries;
 }
 
 }  // namespace vantage::transfer

@@ -7,10 +7,26 @@
 #include <climits>
 
 #include "base/text.h"
+#include "transfer/result_macros.h"
 
 namespace vantage::transfer {
+namespace {
 
-SourceEntry SourceEntry::FromStatus(std::string path, const struct stat& status) {
+// Keeps a directory that is not empty.
+Result<> UnlinkEntry(ParentCache& parents, const std::string& path) {
+  ASSIGN_OR_RETURN(const Directory* parent, parents.OpenParent(path));
+  const std::string name = GetFileName(path);
+  if (unlinkat(parent->Get(), name.c_str(), 0) == 0 ||
+      (errno == EISDIR && unlinkat(parent->Get(), name.c_str(), AT_REMOVEDIR) == 0) ||
+      errno == ENOENT || (errno == ENOTEMPTY && parent->OpenDirectory(name))) {
+    return {};
+  }
+  return MakeFileError("delete", parent->GetDisplayPath(name));
+}
+
+}  // namespace
+
+TreeEntry TreeEntry::FromStatus(std::string path, const struct stat& status) {
   Entry entry{.name = GetFileName(path),
               .mode = static_cast<uint16_t>(status.st_mode & 0777),
               .modification_time = ToFileTime(status.st_mtim)};
@@ -19,39 +35,57 @@ SourceEntry SourceEntry::FromStatus(std::string path, const struct stat& status)
   } else {
     entry.type = S_ISDIR(status.st_mode) ? EntryType::kDirectory : EntryType::kSymlink;
   }
-  return {std::move(entry), std::move(path), status.st_ino, ToFileTime(status.st_ctim)};
+  return {std::move(entry), std::move(path), FileStamp::FromStatus(status)};
 }
 
-bool SourceEntry::IsUnchanged(const struct stat& status) const {
-  return S_ISREG(status.st_mode) && status.st_ino == inode &&
-         static_cast<uint64_t>(status.st_size) == entry.size &&
-         ToFileTime(status.st_mtim) == entry.modification_time &&
-         ToFileTime(status.st_ctim) == change_time;
+TreeEntry TreeEntry::FromError(std::string path, const Error& error) {
+  Entry entry{.type = EntryType::kUnavailable, .name = GetFileName(path), .content = error.message};
+  return {std::move(entry), std::move(path)};
 }
 
-Result<SourceEntry> TreeWalker::ReadEntry() {
+Result<TreeEntry> TreeWalker::ReadEntry() {
   if (!std::exchange(has_started_, true)) {
-    return EnterDirectory("");
+    return EnterDirectory(start_path_);
   }
-  const Level& level = levels_.back();
   while (true) {
+    Level& level = levels_.back();
     errno = 0;
     const dirent* child = readdir(level.stream.get());
     if (child == nullptr && errno != 0) {
       return MakeFileError("list", root_.GetDisplayPath(level.path));
     }
     if (child == nullptr) {
+      TreeEntry end{{.type = EntryType::kDirectoryEnd}, std::move(level.path)};
       levels_.pop_back();
-      return SourceEntry{.entry = {.type = EntryType::kDirectoryEnd}};
+      return end;
     }
-    if (IsValidName(child->d_name)) {
-      return DescribeChild(dirfd(level.stream.get()), child->d_name,
-                           JoinPath(level.path, child->d_name));
+    const std::string_view name = child->d_name;
+    if (name == "." || name == "..") {
+      continue;
     }
+    std::string path = JoinPath(level.path, name);
+    Result<TreeEntry> described = DescribeChild(dirfd(level.stream.get()), child->d_name, path);
+    // A shortage of descriptors or memory is no property of the entry.
+    if (!described && described.error().code == ErrorCode::kOverloaded) {
+      return described;
+    }
+    TreeEntry entry = described ? std::move(*described)
+                                : TreeEntry::FromError(std::move(path), described.error());
+    if (!excludes_.IsExcluded(
+            entry.path, entry.entry.type == EntryType::kDirectory || child->d_type == DT_DIR)) {
+      return entry;
+    }
+    SkipChildren(entry);
   }
 }
 
-Result<SourceEntry> TreeWalker::DescribeChild(int parent, const char* name, std::string path) {
+void TreeWalker::SkipChildren(const TreeEntry& last_entry) {
+  if (last_entry.entry.type == EntryType::kDirectory) {
+    levels_.pop_back();
+  }
+}
+
+Result<TreeEntry> TreeWalker::DescribeChild(int parent, const char* name, const std::string& path) {
   if (path.size() > kMaxPathSize || levels_.size() > kMaxDirectoryDepth) {
     return MakeError(ErrorCode::kIo, "path {} exceeds max_path_size={} or max_depth={}",
                      QuoteText(path), kMaxPathSize, kMaxDirectoryDepth);
@@ -61,10 +95,10 @@ Result<SourceEntry> TreeWalker::DescribeChild(int parent, const char* name, std:
     return MakeFileError("inspect", root_.GetDisplayPath(path));
   }
   if (S_ISDIR(status.st_mode)) {
-    return EnterDirectory(std::move(path));
+    return EnterDirectory(path);
   }
   if (S_ISREG(status.st_mode)) {
-    return SourceEntry::FromStatus(std::move(path), status);
+    return TreeEntry::FromStatus(path, status);
   }
   if (!S_ISLNK(status.st_mode)) {
     return MakeError(ErrorCode::kIo, "{} is not a regular file, directory or symlink",
@@ -75,24 +109,50 @@ Result<SourceEntry> TreeWalker::DescribeChild(int parent, const char* name, std:
   if (target_size < 0) {
     return MakeFileError("read symlink", root_.GetDisplayPath(path));
   }
-  SourceEntry link = SourceEntry::FromStatus(std::move(path), status);
+  TreeEntry link = TreeEntry::FromStatus(path, status);
   link.entry.content = target.substr(0, target_size);
-  return CheckSymlinkTarget(link.path, link.entry.content).map([&] { return std::move(link); });
+  return link;
 }
 
-Result<SourceEntry> TreeWalker::EnterDirectory(std::string path) {
-  Result<Descriptor> descriptor = root_.OpenFile(path, O_RDONLY | O_DIRECTORY);
-  if (!descriptor) {
-    return tl::unexpected(descriptor.error());
-  }
+Result<TreeEntry> TreeWalker::EnterDirectory(const std::string& path) {
+  ASSIGN_OR_RETURN(Descriptor descriptor, root_.OpenFile(path, O_RDONLY | O_DIRECTORY));
   struct stat status;
-  DIR* stream = fstat(descriptor->Get(), &status) == 0 ? fdopendir(descriptor->Get()) : nullptr;
+  DIR* stream = fstat(descriptor.Get(), &status) == 0 ? fdopendir(descriptor.Get()) : nullptr;
   if (stream == nullptr) {
     return MakeFileError("list", root_.GetDisplayPath(path));
   }
-  descriptor->Release();
+  descriptor.Release();
   levels_.push_back({std::unique_ptr<DIR, DirectoryCloser>(stream), path});
-  return SourceEntry::FromStatus(std::move(path), status);
+  return TreeEntry::FromStatus(path, status);
+}
+
+bool IsDirectoryEmpty(const Directory& directory, const ExcludeList& excludes) {
+  TreeWalker walker(directory, excludes);
+  return walker.ReadEntry().and_then([&](const TreeEntry&) { return walker.ReadEntry(); }) &&
+         walker.IsFinished();
+}
+
+Result<> DeleteChildren(const Directory& root, const std::string& path,
+                        const ExcludeList& excludes) {
+  ParentCache parents(root);
+  for (TreeWalker walker(root, excludes, path); !walker.IsFinished();) {
+    ASSIGN_OR_RETURN(const TreeEntry item, walker.ReadEntry());
+    if (item.entry.type == EntryType::kDirectory) {
+      RETURN_IF_ERROR(root.OpenDirectory(item.path).and_then(MakeWritable));
+    } else if (!walker.IsFinished()) {
+      RETURN_IF_ERROR(UnlinkEntry(parents, item.path));
+    }
+  }
+  return {};
+}
+
+Result<> DeleteRecursively(const Directory& root, const std::string& path,
+                           const ExcludeList& excludes) {
+  if (root.OpenDirectory(path)) {
+    RETURN_IF_ERROR(DeleteChildren(root, path, excludes));
+  }
+  ParentCache parents(root);
+  return UnlinkEntry(parents, path);
 }
 
 }  // namespace vantage::transfer

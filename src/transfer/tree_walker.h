@@ -6,32 +6,38 @@
 #include <string>
 #include <vector>
 
+#include "transfer/exclude_list.h"
 #include "transfer/file_system.h"
 #include "transfer/messages.h"
 
 namespace vantage::transfer {
 
-struct SourceEntry {
-  static SourceEntry FromStatus(std::string path, const struct stat& status);
-  // True if `status` shows that the file is the same one and was not modified.
-  bool IsUnchanged(const struct stat& status) const;
+struct TreeEntry {
+  static TreeEntry FromStatus(std::string path, const struct stat& status);
+  static TreeEntry FromError(std::string path, const Error& error);
+
+  // True for partial data, which is no part of the tree.
+  bool IsStaging() const { return entry.name.starts_with(kStagingPrefix); }
 
   Entry entry;
   // Relative to the tree's root, for which it is empty.
   std::string path;
-  ino_t inode = 0;
-  FileTime change_time;
+  FileStamp stamp;
 };
 
 // Lists a tree depth first, from its root's kDirectory to its root's kDirectoryEnd, in memory
-// proportional to its depth. Follows no symlink and omits staging directories.
+// proportional to its depth. Follows no symlink.
 class TreeWalker {
  public:
-  explicit TreeWalker(const Directory& root) : root_(root) {}
+  // Lists the directory at `start_path` in `root`, without the entries that match `excludes`.
+  TreeWalker(const Directory& root, const ExcludeList& excludes, std::string start_path = "")
+      : root_(root), excludes_(excludes), start_path_(std::move(start_path)) {}
 
   bool IsFinished() const { return has_started_ && levels_.empty(); }
-  // Fails for a special file, a symlink that leaves the tree, and a path past the limits.
-  Result<SourceEntry> ReadEntry();
+  // Returns kUnavailable for a special file, an unreadable directory and a path past the limits.
+  Result<TreeEntry> ReadEntry();
+  // Omits the children and the kDirectoryEnd of `last_entry`, if it is a directory.
+  void SkipChildren(const TreeEntry& last_entry);
 
  private:
   struct DirectoryCloser {
@@ -42,12 +48,25 @@ class TreeWalker {
     std::string path;
   };
 
-  Result<SourceEntry> DescribeChild(int parent, const char* name, std::string path);
-  Result<SourceEntry> EnterDirectory(std::string path);
+  Result<TreeEntry> DescribeChild(int parent, const char* name, const std::string& path);
+  Result<TreeEntry> EnterDirectory(const std::string& path);
 
   const Directory& root_;
+  const ExcludeList& excludes_;
+  const std::string start_path_;
   bool has_started_ = false;
   std::vector<Level> levels_;
 };
+
+// True if `directory` can be listed and every child matches `excludes`.
+bool IsDirectoryEmpty(const Directory& directory, const ExcludeList& excludes = {});
+
+// These two keep the entries that match `excludes`, and the directories that contain such entries.
+// Deletes everything in the directory at `path`.
+Result<> DeleteChildren(const Directory& root, const std::string& path,
+                        const ExcludeList& excludes);
+// Deletes the entry at `path`, of any type.
+Result<> DeleteRecursively(const Directory& root, const std::string& path,
+                           const ExcludeList& excludes);
 
 }  // namespace vantage::transfer

@@ -17,17 +17,23 @@ void CheckCodec(ByteView input) {
 }  // namespace
 
 std::vector<Bytes> ListSeedInputs() {
-  return {transfer::Request{transfer::Operation::kPut, "builds", "a/b", "c"}.Encode(),
+  return {transfer::Request{transfer::Operation::kPut, "builds", "a/b", "c", std::string(32, '0')}
+              .Encode(),
           transfer::Entry{.name = "file", .mode = 0644, .size = 100}.Encode(),
           transfer::Entry{transfer::EntryType::kSymlink, "link", 0777, {}, 0, "../a"}.Encode(),
-          transfer::FileCounts{1, 2}.Encode(), CopyBytes(AsBytes("../a/b"))};
+          transfer::Header{}.Encode(),
+          transfer::Segment{{{.size = 1}}}.Encode(),
+          transfer::Summary{1, {1, {"extra"}}}.Encode(),
+          CopyBytes(AsBytes("../a/b"))};
 }
 
 void RunInput(ByteView input) {
   CheckCodec<transfer::Request>(input);
   CheckCodec<transfer::Entry>(input);
-  CheckCodec<transfer::FileCounts>(input);
-  std::ignore = transfer::DecodeOffset(input);
+  CheckCodec<transfer::Header>(input);
+  CheckCodec<transfer::Segment>(input);
+  CheckCodec<transfer::Need>(input);
+  CheckCodec<transfer::Summary>(input);
 
   const auto resolve = [&] {
     return (std::filesystem::path("/tree/directory") / AsText(input)).lexically_normal();

@@ -29,10 +29,10 @@ def wait_until(condition: Callable[[], T], description: str, timeout: float = TI
     return value
 
 
-def run_vantage(*arguments: object, expected_code: int | None = 0,
+def run_vantage(*arguments: object, expected_code: int | None = 0, wrapper: Sequence[str] = (),
                 **options: Any) -> subprocess.CompletedProcess[str]:
-    result = subprocess.run([VANTAGE, *map(str, arguments)], capture_output=True, text=True,
-                            timeout=TIMEOUT, **options)
+    result = subprocess.run([*wrapper, VANTAGE, *map(str, arguments)], capture_output=True,
+                            text=True, timeout=TIMEOUT, **options)
     assert expected_code in (None, result.returncode), f"{result.stdout}{result.stderr}"
     return result
 

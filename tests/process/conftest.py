@@ -3,12 +3,13 @@
 import contextlib
 import os
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 import pytest
 from cluster import Address, Cluster, Node
 from servers import Handler, SshServer, TcpServer, run_server_process
+from shares import WITHOUT_CAPABILITIES, Transfer, add_share
 
 
 @pytest.fixture
@@ -66,3 +67,43 @@ def ssh_server(cluster: Cluster) -> Iterator[SshServer]:
     server = SshServer(cluster.allocate_address(), cluster.directory)
     with run_server_process(server.address, server.command):
         yield server
+
+
+@pytest.fixture(autouse=True)
+def isolate_user_cache(monkeypatch: pytest.MonkeyPatch,
+                       tmp_path_factory: pytest.TempPathFactory) -> None:
+    """Keeps the hash cache of `get` and `put` out of the developer's home directory."""
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path_factory.getbasetemp() / "cache"))
+
+
+@pytest.fixture
+def share(cluster: Cluster, office: Node, home: Node, tmp_path: Path) -> Path:
+    """Starts the cluster, and returns the directory of the office's share "builds"."""
+    path = add_share(office, tmp_path / "share")
+    cluster.start()
+    return path
+
+
+@pytest.fixture(params=["get", "put"])
+def transfer(request: pytest.FixtureRequest, home: Node, share: Path, tmp_path: Path) -> Transfer:
+    return Transfer(request.param, home, share, tmp_path / "local")
+
+
+@pytest.fixture(params=["get", "put"])
+def start_transfer_to(request: pytest.FixtureRequest, office: Node, home: Node,
+                      tmp_path: Path) -> Callable[..., Transfer]:
+    """Starts the cluster, and returns a Transfer to the given directory."""
+    def start(destination_directory: Path, wrapper: Sequence[str] = ()) -> Transfer:
+        directories = [tmp_path / "sources", destination_directory]
+        share, local_directory = directories if request.param == "get" else directories[::-1]
+        add_share(office, share)
+        office.start(wrapper)
+        home.start()
+        return Transfer(request.param, home, share, local_directory, wrapper)
+    return start
+
+
+@pytest.fixture
+def unprivileged_transfer(start_transfer_to: Callable[..., Transfer], tmp_path: Path) -> Transfer:
+    """A Transfer whose two sides are subject to file permissions, even if they run as root."""
+    return start_transfer_to(tmp_path / "destinations", WITHOUT_CAPABILITIES)

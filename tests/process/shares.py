@@ -12,9 +12,15 @@ import stat
 import subprocess
 import threading
 
+import pytest
 from cluster import TIMEOUT, VANTAGE, format_toml, wait_until
 
 STAGING_PATTERN = ".vantage-partial-*"
+# Exceeds the buffers between a sender and a paused receiver.
+LARGE_SIZE = 24_000_000
+WITHOUT_CAPABILITIES = ["setpriv", "--bounding-set=-all"] if os.geteuid() == 0 else []
+
+requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="chown and mount need root")
 
 
 def add_share(office, path):
@@ -29,6 +35,25 @@ def write_random_file(path, size):
     path.parent.mkdir(parents=True, exist_ok=True)
     path.write_bytes(random.randbytes(size))
     return path
+
+
+def write_build(root):
+    """Writes 30 files, which together have LARGE_SIZE bytes."""
+    for index in range(30):
+        write_random_file(root / str(index), LARGE_SIZE // 30)
+    return root
+
+
+def overwrite_bytes(path, offset, content):
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(content)
+
+
+def wait_for_unlock(directory):
+    """Returns once the receiver has noticed that its transfer into `directory` was interrupted."""
+    [staging_directory] = directory.glob(STAGING_PATTERN)
+    subprocess.run(["flock", staging_directory, "true"], check=True, timeout=TIMEOUT)
 
 
 def describe_tree(root):
@@ -46,8 +71,9 @@ def describe_tree(root):
 class Transfer:
     """Runs one of `get` and `put` between a share and a local directory, by the same calls."""
 
-    def __init__(self, operation, home, share, local_directory):
+    def __init__(self, operation, home, share, local_directory, wrapper=()):
         self.operation = operation
+        self._wrapper = wrapper
         self._home = home
         self._local_directory = local_directory
         local_directory.mkdir(exist_ok=True)
@@ -61,23 +87,36 @@ class Transfer:
         source_prefix, destination_prefix = prefixes if self.operation == "get" else prefixes[::-1]
         return [self.operation, source_prefix + source, destination_prefix + destination]
 
-    def run(self, *paths):
+    def run(self, *paths, options=()):
         """Returns the summary."""
-        return json.loads(self._home.run(*self.get_arguments(*paths), "--json").stdout)
+        return json.loads(self._run_command(paths, ["--json", *options], 0).stdout)
 
-    def run_failing(self, *paths):
+    def run_failing(self, *paths, options=()):
         """Returns the error message."""
-        return self._home.run(*self.get_arguments(*paths), "--quiet", expected_code=1).stderr
+        return self._run_command(paths, ["--quiet", *options], 1).stderr
+
+    def _run_command(self, paths, options, expected_code):
+        operation, *arguments = self.get_arguments(*paths)
+        return self._home.run(operation, *options, *arguments, expected_code=expected_code,
+                              wrapper=self._wrapper)
+
+    def wait_for_partial_file(self, min_size=100_000):
+        """Returns a file of at least `min_size` bytes that a paused transfer has written."""
+        def find_file():
+            with contextlib.suppress(FileNotFoundError):
+                return next((path for path in self.destination_directory.rglob("*")
+                             if path.stat().st_size >= min_size), None)
+        return wait_until(find_file, f"the receiver has written {min_size} bytes")
 
     def assert_copied(self):
         assert describe_tree(self.destination) == describe_tree(self.source)
         assert not list(self.destination_directory.glob(STAGING_PATTERN))
 
     @contextlib.contextmanager
-    def start_paused(self, byte_count, *options):
+    def start_paused(self, byte_count, *options, paths=()):
         """Yields a running command that has exchanged `byte_count` bytes with its daemon."""
         with contextlib.closing(ThrottledCommand(
-                self._home, [*self.get_arguments(), "--json", *options])) as command:
+                self._home, [*self.get_arguments(*paths), "--json", *options])) as command:
             command.advance(byte_count)
             yield command
 
@@ -91,6 +130,8 @@ class ThrottledCommand:
     def __init__(self, node, arguments):
         self._daemon_directory = os.open(node.state_directory, os.O_PATH)
         self._allowance = 0
+        self._drops_replies = False
+        self._client = None
         self._changed = threading.Condition()
         socket_path = node.state_directory / "throttled.sock"
         socket_path.unlink(missing_ok=True)
@@ -105,6 +146,15 @@ class ThrottledCommand:
     def advance(self, byte_count):
         self._set_allowance(byte_count)
         wait_until(lambda: self._allowance <= 0, f"{byte_count} bytes have passed")
+
+    def drop_replies(self):
+        """Lifts the limit, but discards what the daemon sends until disconnect()."""
+        self._drops_replies = True
+        self._set_allowance(math.inf)
+
+    def disconnect(self):
+        self._drops_replies = False
+        self._client.shutdown(socket.SHUT_RDWR)
 
     def finish(self, expected_code=0):
         """Lifts the limit, and returns the command's stdout and stderr."""
@@ -135,6 +185,7 @@ class ThrottledCommand:
                                  daemon=True).start()
 
     def _relay(self, client):
+        self._client = client
         with client, socket.socket(socket.AF_UNIX) as daemon, contextlib.suppress(OSError):
             daemon.connect(self._get_address("vantage.sock"))
             while True:
@@ -144,4 +195,7 @@ class ThrottledCommand:
                 with self._changed:
                     self._changed.wait_for(lambda: self._allowance > 0)
                     self._allowance -= len(data)
-                (daemon if source is client else client).sendall(data)
+                if source is client:
+                    daemon.sendall(data)
+                elif not self._drops_replies:
+                    client.sendall(data)

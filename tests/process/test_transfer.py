@@ -14,24 +14,11 @@ import pytest
 import vantage
 from cluster import TIMEOUT, VANTAGE, wait_until
 from emulation import make_node, make_path, make_scenario, requires_emulator
-from shares import STAGING_PATTERN, Transfer, add_share, describe_tree, write_random_file
+from shares import (LARGE_SIZE, STAGING_PATTERN, describe_tree, overwrite_bytes, wait_for_unlock,
+                    write_random_file)
 
 from bench.mesh import Mesh
 from bench.network import EmulatedNetwork
-
-LARGE_SIZE = 24_000_000
-
-
-@pytest.fixture
-def share(cluster, office, home, tmp_path):
-    path = add_share(office, tmp_path / "share")
-    cluster.start()
-    return path
-
-
-@pytest.fixture(params=["get", "put"])
-def transfer(request, home, share, tmp_path):
-    return Transfer(request.param, home, share, tmp_path / "local")
 
 
 def write_varied_tree(root):
@@ -45,16 +32,6 @@ def write_varied_tree(root):
     (root / "level-0/link").symlink_to("../level-1/deep")
     (root / "dangling").symlink_to("missing")
     (root / "level-1/deep").chmod(0o555)
-
-
-def advance_to_checkpoint(transfer, command):
-    """A checkpoint is taken by the first write after one second."""
-    def has_checkpoint():
-        time.sleep(0.5)
-        command.advance(200_000)
-        return any(int.from_bytes(path.read_bytes()[-8:]) > LARGE_SIZE // 4 for path in
-                   transfer.destination_directory.glob(f"{STAGING_PATTERN}/*.checkpoint"))
-    wait_until(has_checkpoint, "the receiver has a checkpoint")
 
 
 @pytest.mark.parametrize("size", [0, 65_536, 65_537])
@@ -121,8 +98,8 @@ def test_destination_with_a_final_slash_is_a_directory(transfer):
 def test_rerun_resumes_after_the_command_was_killed(transfer):
     write_random_file(transfer.source, LARGE_SIZE)
     previous_version = describe_tree(write_random_file(transfer.destination, 100))
-    with transfer.start_paused(LARGE_SIZE // 2, "--quiet") as command:
-        advance_to_checkpoint(transfer, command)
+    with transfer.start_paused(LARGE_SIZE // 2, "--quiet"):
+        transfer.wait_for_partial_file(LARGE_SIZE // 3)
     assert describe_tree(transfer.destination) == previous_version
     assert transfer.run()["transferred_bytes"] < LARGE_SIZE * 0.75
     transfer.assert_copied()
@@ -133,9 +110,7 @@ def test_transfer_resumes_by_itself_after_a_daemon_was_killed(transfer, stopped_
     write_random_file(transfer.source, LARGE_SIZE * 2)
     node = request.getfixturevalue(stopped_node)
     with transfer.start_paused(LARGE_SIZE // 2) as command:
-        advance_to_checkpoint(transfer, command)
-        [checkpoint] = transfer.destination_directory.glob(f"{STAGING_PATTERN}/*.checkpoint")
-        with checkpoint.with_suffix("").open() as partial_file:
+        with transfer.wait_for_partial_file().open() as partial_file:
             node.stop(signal.SIGKILL)
             node.start()
             assert "interrupted, will resume" in command.finish()[1]
@@ -143,25 +118,20 @@ def test_transfer_resumes_by_itself_after_a_daemon_was_killed(transfer, stopped_
     transfer.assert_copied()
 
 
-@pytest.mark.parametrize("suffix", ["", ".checkpoint"])
-def test_corrupt_partial_state_is_detected_and_replaced(transfer, suffix):
+def test_corrupt_part_of_a_partial_file_is_sent_again(transfer):
     write_random_file(transfer.source, LARGE_SIZE)
-    with transfer.start_paused(LARGE_SIZE // 2, "--quiet") as command:
-        advance_to_checkpoint(transfer, command)
-    [checkpoint] = transfer.destination_directory.glob(f"{STAGING_PATTERN}/*.checkpoint")
-    # The receiver's lock is held until it has written its last checkpoint.
-    subprocess.run(["flock", checkpoint.parent, "true"], check=True, timeout=TIMEOUT)
-    with checkpoint.with_suffix(suffix).open("r+b") as file:
-        file.write(b"corrupt!")
-    assert transfer.run()["transferred_bytes"] >= LARGE_SIZE
+    with transfer.start_paused(LARGE_SIZE // 2, "--quiet"):
+        partial_file = transfer.wait_for_partial_file(LARGE_SIZE // 3)
+    wait_for_unlock(transfer.destination_directory)
+    overwrite_bytes(partial_file, 0, b"corrupt!")
+    assert transfer.run()["transferred_bytes"] < LARGE_SIZE * 0.75
     transfer.assert_copied()
 
 
 def test_source_that_changes_midway_is_an_error(transfer):
     write_random_file(transfer.source, LARGE_SIZE * 2)
     with transfer.start_paused(1_000_000, "--quiet") as command:
-        with transfer.source.open("r+b") as file:
-            file.write(b"changed")
+        overwrite_bytes(transfer.source, 0, b"changed")
         assert "changed during the transfer" in command.finish(expected_code=1)[1]
     assert not transfer.destination.exists()
     transfer.run()
@@ -236,19 +206,31 @@ def test_private_tree_is_private_while_it_is_received_and_after_a_resume(transfe
 
 
 def encode_entry(entry_type, name=b"", size=0, content=b""):
-    return 3, (bytes([entry_type, len(name)]) + name + struct.pack(">HqI", 0o755, 0, 0)
-               + bytes([size]) + content)
+    return 4, (bytes([entry_type, len(name)]) + name + struct.pack(">HqI", 0o755, 0, 0)
+               + bytes([size, len(content)]) + content)
+
+
+def encode_tree_header():
+    root = encode_entry(1)[1]
+    return 3, bytes([len(root)]) + root + bytes(49)
+
+
+def encode_segment(content):
+    return 5, b"\x01" + len(content).to_bytes(3) + hashlib.sha256(content).digest()
 
 
 @pytest.mark.parametrize("messages, expected_error", [
     ([encode_entry(0, b"../escaped")], "illegal entry"),
     ([encode_entry(1, b"..")], "illegal entry"),
     ([encode_entry(3, b"link", content=b"..")], "can leave"),
-    ([encode_entry(0, b"file", 2), (5, b"abc")], "unexpected chunk"),
-    ([encode_entry(0, b"file", 2), (5, b"a"), (6, hashlib.sha256(b"a").digest())],
-     "unexpected digest"),
-    ([encode_entry(0, b"file", 2), (5, b"ab"), (6, hashlib.sha256(b"xy").digest())], "is wrong"),
-    ([encode_entry(0, b"file", 2), (5, b"ab")], "ended before the transfer")])
+    ([encode_entry(0, b"file", 2), (6, b"ab")], "unexpected chunk"),
+    ([encode_entry(0, b"file", 2), encode_segment(b"abc")], "chunk_size=3"),
+    ([encode_entry(0, b"file", 2), encode_segment(b"a")], "chunk_size=1"),
+    ([encode_entry(0, b"file", 2), encode_segment(b"xy"), (6, b"ab")], "wrong SHA-256 digest"),
+    ([encode_entry(0, b"file", 2), encode_segment(b"ab"), encode_entry(2), (8, b"")],
+     "unexpected message"),
+    ([encode_entry(0, b"file", 2), (200, b"optional"), encode_segment(b"ab")],
+     "ended before the transfer")])
 def test_invalid_messages_from_a_sender_create_no_file(cluster, office, home, tmp_path, messages,
                                                        expected_error):
     cluster.start()
@@ -257,7 +239,7 @@ def test_invalid_messages_from_a_sender_create_no_file(cluster, office, home, tm
         with subprocess.Popen([VANTAGE, "get", "london:builds/game", tmp_path / "local/game",
                                "--config", home.config_path], stderr=subprocess.PIPE) as process:
             stream = listener.accept(TIMEOUT)
-            for message_type, payload in [encode_entry(1), *messages]:
+            for message_type, payload in [encode_tree_header(), *messages]:
                 stream.write(bytes([message_type, len(payload)]) + payload)
             stream.shutdown_write()
             assert expected_error in process.communicate(timeout=TIMEOUT)[1].decode()
@@ -318,3 +300,14 @@ def test_get_shows_its_progress_and_resumes_after_an_outage(tmp_path):
             network.inject_event("heal", node="home")
             assert b"transferred 6.0 MB" in process.stdout.read()
     assert describe_tree(tmp_path / "game") == describe_tree(source)
+
+
+def test_reload_ends_a_transfer_that_it_no_longer_allows(transfer, office):
+    write_random_file(transfer.source, 2 * LARGE_SIZE)
+    with transfer.start_paused(1_000_000, "--quiet") as command:
+        transfer.wait_for_partial_file()
+        office.config["share"][0]["allow" if transfer.operation == "get" else "allow_write"] = [
+            "group:finance"]
+        office.reload()
+        assert "denied" in command.finish(expected_code=1)[1]
+    assert not transfer.destination.exists()

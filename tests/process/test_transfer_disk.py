@@ -1,53 +1,24 @@
-"""Transfers to a small ext4 file system in an image file: power loss and a full disk.
+"""Transfers to a small ext4 file system: power loss and a full disk."""
 
-The image holds only what the file system has written to its device. A copy of it, taken while it
-is mounted, is therefore the disk after a power loss.
-"""
-
-import contextlib
-import os
 import shutil
 import subprocess
-from pathlib import Path
 
 import pytest
-from shares import Transfer, add_share, describe_tree, write_random_file
+from disks import create_ext4_disk, mount_after_power_loss, requires_loop_devices
+from shares import describe_tree, write_random_file
 
-pytestmark = pytest.mark.skipif(os.geteuid() != 0 or not Path("/dev/loop-control").exists(),
-                                reason="mounting an image needs root and loop devices")
-
-
-@contextlib.contextmanager
-def mount_image(image):
-    directory = image.with_suffix("")
-    directory.mkdir(exist_ok=True)
-    # Only an explicit sync commits the journal, and a rename does not imply one.
-    subprocess.run(["mount", "-o", "loop,commit=600,noauto_da_alloc", image, directory], check=True)
-    try:
-        yield directory
-    finally:
-        subprocess.run(["umount", "--lazy", directory], check=True)
+pytestmark = requires_loop_devices
 
 
 @pytest.fixture
 def disk(tmp_path):
-    image = tmp_path / "disk.image"
-    subprocess.run(["/sbin/mkfs.ext4", "-q", "-b4096", "-m0", image, "32M"], check=True)
-    with mount_image(image) as directory:
+    with create_ext4_disk(tmp_path) as directory:
         yield directory
 
 
-@pytest.fixture(params=["get", "put"])
-def transfer(request, cluster, office, home, disk, tmp_path):
-    directories = [tmp_path / "sources", disk]
-    share, local_directory = directories if request.param == "get" else directories[::-1]
-    add_share(office, share)
-    cluster.start()
-    return Transfer(request.param, home, share, local_directory)
-
-
-def mount_after_power_loss(disk):
-    return mount_image(shutil.copy(disk.with_suffix(".image"), disk.with_name("recovered.image")))
+@pytest.fixture
+def transfer(disk, start_transfer_to):
+    return start_transfer_to(disk)
 
 
 def test_power_loss_discards_unsynced_writes(disk):

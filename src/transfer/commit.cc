@@ -1,0 +1,170 @@
+#include "transfer/commit.h"
+
+#include <fcntl.h>
+
+#include "base/text.h"
+#include "transfer/result_macros.h"
+#include "transfer/tree_walker.h"
+
+namespace vantage::transfer {
+namespace {
+
+// Syncs `root`, and then the file at `path` after rewriting its time. Some FUSE file systems ignore
+// the sync of a directory, but this one commits the underlying journal with every earlier change.
+Result<> SyncDirectoryAndFile(const Directory& root, const std::string& path, const Entry& entry) {
+  RETURN_IF_ERROR(root.Sync());
+  ASSIGN_OR_RETURN(const Descriptor file, root.OpenFile(path, O_RDONLY));
+  if (!IsNativeFileSystem(file.Get())) {
+    futimens(file.Get(), GetFileTimes(entry).data());
+  }
+  return SyncFile(file.Get(), root.GetDisplayPath(path));
+}
+
+class Committer {
+ public:
+  Committer(const Destination& destination, Manifest& manifest, Summary& summary)
+      : destination_(destination),
+        options_(destination.GetOptions()),
+        root_(destination.GetDirectory()),
+        manifest_(manifest),
+        summary_(summary) {}
+
+  // Gives a file whose content was already there the source's attributes.
+  Result<> UpdateUnchangedFile(ManifestRecord& record) {
+    const std::string display_path = root_.GetDisplayPath(record.path);
+    ASSIGN_OR_RETURN(const Descriptor file, root_.OpenFile(record.path, O_RDONLY));
+    const auto read_stamp = [&] {
+      return InspectFile(file.Get(), display_path).map(FileStamp::FromStatus);
+    };
+    ASSIGN_OR_RETURN(const FileStamp stamp, read_stamp());
+    RETURN_IF_ERROR(VerifyFile(root_, record.path, stamp, record));
+    RETURN_IF_ERROR(ApplyAttributes(file.Get(), record.entry, display_path));
+    ASSIGN_OR_RETURN(record.stamp, read_stamp());
+    record.state = RecordState::kPublished;
+    ++summary_.unchanged_file_count;
+    return manifest_.UpdateRecord(record);
+  }
+
+  Result<> FinishTree(const Entry& root_entry, bool is_complete) {
+    RETURN_IF_ERROR(VerifyTree());
+    if (options_.deletes_extra_entries) {
+      RETURN_IF_ERROR(DeleteExtraEntries());
+    }
+    RETURN_IF_ERROR(manifest_.VisitDirectories([this](const ManifestRecord& record) -> Result<> {
+      ASSIGN_OR_RETURN(const Directory directory, root_.OpenDirectory(record.path));
+      RETURN_IF_ERROR(ApplyAttributes(directory.Get(), record.entry, directory.GetDisplayPath()));
+      return destination_.RequiresFileSyncs() ? directory.Sync() : Result<>();
+    }));
+    RETURN_IF_ERROR(destination_.RequiresFileSyncs() ? root_.Sync() : SyncFileSystem(root_));
+    if (is_complete) {
+      RETURN_IF_ERROR(destination_.GetStaging().Remove());
+    }
+    // Removing the staging directory has set the root's modification time.
+    RETURN_IF_ERROR(ApplyAttributes(root_.Get(), root_entry, root_.GetDisplayPath()));
+    return last_synced_file_
+               ? SyncDirectoryAndFile(root_, last_synced_file_->path, last_synced_file_->entry)
+               : root_.Sync();
+  }
+
+ private:
+  // Listing the tree, unlike looking up each path, also detects two names that the file system
+  // treats as one.
+  Result<> VerifyTree() {
+    for (TreeWalker walker(root_, options_.excludes); !walker.IsFinished();) {
+      ASSIGN_OR_RETURN(const TreeEntry item, walker.ReadEntry());
+      if (item.entry.name.empty()) {
+        continue;
+      }
+      ASSIGN_OR_RETURN(const std::optional<ManifestRecord> record, manifest_.FindRecord(item.path));
+      if (record && record->state == RecordState::kPublished) {
+        RETURN_IF_ERROR(VerifyEntry(item, *record));
+        continue;
+      }
+      walker.SkipChildren(item);
+      if (!record) {
+        RETURN_IF_ERROR(HandleUnlistedEntry(item));
+      }
+    }
+    ASSIGN_OR_RETURN(const uint64_t expected_count,
+                     manifest_.CountRecords(RecordState::kPublished));
+    if (verified_count_ != expected_count) {
+      return MakeError(ErrorCode::kIo,
+                       "{} changed during the transfer, or its file system alters names: "
+                       "entry_count={}, expected_count={}",
+                       QuoteText(root_.GetDisplayPath()), verified_count_, expected_count);
+    }
+    return {};
+  }
+
+  Result<> VerifyEntry(const TreeEntry& item, const ManifestRecord& record) {
+    ++verified_count_;
+    if (item.entry.type != record.entry.type || item.entry.content != record.entry.content) {
+      return MakeChangedFileError(root_.GetDisplayPath(item.path));
+    }
+    if (item.entry.type != EntryType::kFile) {
+      return {};
+    }
+    RETURN_IF_ERROR(VerifyFile(root_, item.path, item.stamp, record));
+    if (!destination_.RequiresFileSyncs()) {
+      return {};
+    }
+    // This covers the rename of a new file, and an unchanged one that was never synced.
+    last_synced_file_ = record;
+    ASSIGN_OR_RETURN(const Descriptor file, root_.OpenFile(item.path, O_RDONLY));
+    return SyncFile(file.Get(), root_.GetDisplayPath(item.path));
+  }
+
+  Result<> HandleUnlistedEntry(const TreeEntry& item) {
+    if (item.IsStaging()) {
+      // An earlier upload to a part of this tree must not resume and overwrite it.
+      const bool is_own = item.path == StagingDirectory::GetDirectoryName("");
+      return is_own ? Result<>() : RevokeStagingOwner(root_, item.path);
+    }
+    summary_.extra_paths.AddItem(item.path + (item.entry.type == EntryType::kDirectory ? "/" : ""));
+    if (options_.deletes_extra_entries) {
+      extra_entries_.RunStatement("INSERT INTO entries VALUES(?)", item.path);
+    }
+    return {};
+  }
+
+  Result<> DeleteExtraEntries() {
+    for (Database::Cursor row = extra_entries_.RunQuery("SELECT path FROM entries");
+         row.ReadRow();) {
+      RETURN_IF_ERROR(destination_.GetStaging().MarkIncomplete());
+      if (const Result<> status = DeleteRecursively(root_, row.GetText(0), options_.excludes);
+          !status) {
+        summary_.failures.AddItem(status.error().message);
+      }
+    }
+    return extra_entries_.GetStatus();
+  }
+
+  const Destination& destination_;
+  const DestinationOptions& options_;
+  const Directory& root_;
+  Manifest& manifest_;
+  Summary& summary_;
+  uint64_t verified_count_ = 0;
+  std::optional<ManifestRecord> last_synced_file_;
+  Database extra_entries_ = Database::CreateTemporary("CREATE TABLE entries(path)");
+};
+
+}  // namespace
+
+Result<> CommitTransfer(const Destination& destination, const Entry& root_entry, Manifest& manifest,
+                        Publisher& publisher, Summary& summary) {
+  RETURN_IF_ERROR(publisher.PublishRemainingEntries());
+  Committer committer(destination, manifest, summary);
+  RETURN_IF_ERROR(manifest.VisitRecords(RecordState::kUnchanged, [&](ManifestRecord& record) {
+    return committer.UpdateUnchangedFile(record);
+  }));
+  if (destination.IsTree()) {
+    // A tree that refused some entries is a mixture of versions, so it stays marked as incomplete.
+    return committer.FinishTree(root_entry, /*is_complete=*/!publisher.HasFailedEntries());
+  }
+  RETURN_IF_ERROR(destination.GetStaging().Remove());
+  return SyncDirectoryAndFile(destination.GetDirectory(), destination.GetLoneFileName(),
+                              root_entry);
+}
+
+}  // namespace vantage::transfer

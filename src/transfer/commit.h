@@ -1,0 +1,16 @@
+#pragma once
+
+#include "transfer/destination.h"
+#include "transfer/manifest.h"
+#include "transfer/publisher.h"
+
+namespace vantage::transfer {
+
+// The last step of a transfer, after the sender has confirmed its version. Publishes the remaining
+// entries, compares the destination with `manifest`, reports or deletes the entries that `manifest`
+// lacks, and syncs everything. On success the destination matches `manifest`, except for the
+// entries in `summary.failures`.
+Result<> CommitTransfer(const Destination& destination, const Entry& root_entry, Manifest& manifest,
+                        Publisher& publisher, Summary& summary);
+
+}  // namespace vantage::transfer

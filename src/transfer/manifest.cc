@@ -1,0 +1,125 @@
+#include "transfer/manifest.h"
+
+#include <bit>
+#include <clocale>
+#include <cwchar>
+#include <cwctype>
+
+#include "transfer/result_macros.h"
+#include "wire/byte_io.h"
+
+namespace vantage::transfer {
+namespace {
+
+Bytes EncodeRecord(const ManifestRecord& record) {
+  Bytes encoded;
+  ByteWriter writer(encoded);
+  writer.WriteBytes(record.stamp.GetBytes());
+  writer.WriteBytes(record.digest);
+  writer.WriteText(record.path);
+  writer.WriteU8(static_cast<uint8_t>(record.state));
+  writer.WriteU8(record.replaces_other_type ? 1 : 0);
+  writer.WriteVarint(record.index);
+  writer.WriteBytes(record.entry.Encode());
+  return encoded;
+}
+
+Result<ManifestRecord> DecodeRecord(ByteView encoded) {
+  ByteReader reader(encoded);
+  ManifestRecord record;
+  record.stamp = std::bit_cast<FileStamp>(reader.ReadArray<sizeof(FileStamp)>());
+  record.digest = reader.ReadArray<sizeof(Sha256Digest)>();
+  record.path = reader.ReadText();
+  record.state = static_cast<RecordState>(reader.ReadU8());
+  record.replaces_other_type = reader.ReadU8() != 0;
+  record.index = reader.ReadVarint();
+  ASSIGN_OR_RETURN(record.entry, Entry::Decode(reader.ReadRemaining()));
+  return record;
+}
+
+// Returns the upper-case code points of the UTF-8 text `path`. Invalid bytes stay distinct.
+std::string FoldCase(std::string_view path) {
+  static const locale_t kUtf8Locale = newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
+  const locale_t previous_locale = uselocale(kUtf8Locale);
+  Bytes folded;
+  ByteWriter writer(folded);
+  while (!path.empty()) {
+    wchar_t character = 0;
+    std::mbstate_t state{};
+    const size_t size = std::mbrtowc(&character, path.data(), path.size(), &state);
+    const bool is_valid = size != 0 && size <= path.size();
+    writer.WriteVarint(is_valid ? std::towupper(character)
+                                : 0xdc00 + static_cast<uint8_t>(path[0]));
+    path.remove_prefix(is_valid ? size : 1);
+  }
+  uselocale(previous_locale);
+  return std::string(AsText(folded));
+}
+
+}  // namespace
+
+Manifest::Manifest(bool is_case_insensitive)
+    : is_case_insensitive_(is_case_insensitive),
+      database_(Database::CreateTemporary("CREATE TABLE records(id INTEGER PRIMARY KEY, key "
+                                          "UNIQUE, is_directory, state, record)")) {}
+
+Result<bool> Manifest::AddRecord(ManifestRecord& record) {
+  record.index = ++record_count_;
+  const int row_count =
+      database_.RunStatement("INSERT OR IGNORE INTO records VALUES(?, ?, ?, ?, ?)", record.index,
+                             GetKey(record.path), record.entry.type == EntryType::kDirectory,
+                             static_cast<int>(record.state), EncodeRecord(record));
+  return database_.GetStatus().map([&] { return row_count != 0; });
+}
+
+Result<> Manifest::UpdateRecord(const ManifestRecord& record) {
+  database_.RunStatement("UPDATE records SET state = ?, record = ? WHERE id = ?",
+                         static_cast<int>(record.state), EncodeRecord(record), record.index);
+  return database_.GetStatus();
+}
+
+Result<std::optional<ManifestRecord>> Manifest::FindRecord(std::string_view path) {
+  std::optional<ManifestRecord> found;
+  RETURN_IF_ERROR(
+      VisitRows(database_.RunQuery("SELECT record FROM records WHERE key = ?", GetKey(path)),
+                [&](ManifestRecord& record) {
+                  found = std::move(record);
+                  return Result<>();
+                }));
+  return found;
+}
+
+Result<> Manifest::VisitRecords(RecordState state, const Visitor& visit) {
+  return VisitRows(database_.RunQuery("SELECT record FROM records WHERE state = ? ORDER BY id",
+                                      static_cast<int>(state)),
+                   visit);
+}
+
+Result<> Manifest::VisitDirectories(const Visitor& visit) {
+  return VisitRows(
+      database_.RunQuery(
+          "SELECT record FROM records WHERE is_directory AND state = ? ORDER BY id DESC",
+          static_cast<int>(RecordState::kPublished)),
+      visit);
+}
+
+Result<uint64_t> Manifest::CountRecords(RecordState state) {
+  Database::Cursor row =
+      database_.RunQuery("SELECT count(*) FROM records WHERE state = ?", static_cast<int>(state));
+  const uint64_t count = row.ReadRow() ? row.GetInteger(0) : 0;
+  return database_.GetStatus().map([&] { return count; });
+}
+
+std::string Manifest::GetKey(std::string_view path) const {
+  return is_case_insensitive_ ? FoldCase(path) : std::string(path);
+}
+
+Result<> Manifest::VisitRows(Database::Cursor rows, const Visitor& visit) {
+  while (rows.ReadRow()) {
+    ASSIGN_OR_RETURN(ManifestRecord record, DecodeRecord(rows.GetBlob(0)));
+    RETURN_IF_ERROR(visit(record));
+  }
+  return database_.GetStatus();
+}
+
+}  // namespace vantage::transfer

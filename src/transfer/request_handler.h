@@ -1,0 +1,25 @@
+#pragma once
+
+#include <filesystem>
+
+#include "transfer/message_stream.h"
+#include "transfer/progress.h"
+#include "transfer/transfer_cache.h"
+
+namespace vantage::transfer {
+
+// A request that the share's access lists allow.
+struct AuthorizedRequest {
+  Request request;
+  std::filesystem::path share_path;
+  // False for a member that may only write.
+  bool may_read = false;
+
+  bool operator==(const AuthorizedRequest&) const = default;
+};
+
+// Runs the server's side of one attempt of `get`, `put` or `ls`.
+Result<Summary> HandleRequest(MessageStream& messages, const AuthorizedRequest& authorized,
+                              TransferCache& cache, Progress& progress);
+
+}  // namespace vantage::transfer

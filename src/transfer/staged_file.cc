@@ -1,0 +1,133 @@
+#include "transfer/staged_file.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include "base/text.h"
+#include "transfer/result_macros.h"
+
+namespace vantage::transfer {
+namespace {
+
+// Writeback starts after this many bytes, so that the final sync has little left to write.
+constexpr uint64_t kWritebackSize = uint64_t{4} << 20;
+
+// A chunk's SHA-256 digest is checked before it is written. Reading it back has to detect only
+// accidental damage, which XXH3 does ten times as fast.
+uint64_t ComputeChunkChecksum(uint64_t offset, ByteView content) {
+  return XXH3_64bits_withSeed(content.data(), content.size(), offset);
+}
+
+}  // namespace
+
+StagedFile::StagedFile(const Directory& root, const StagingDirectory& staging,
+                       const std::string& path, std::string creation_directory)
+    : root_(root),
+      staging_(staging.GetDirectory()),
+      staged_name_(StagingDirectory::GetStagedName(path)),
+      display_path_(root.GetDisplayPath(path)),
+      creation_directory_(std::move(creation_directory)) {}
+
+void StagedFile::FindPartialData() {
+  const Result<struct stat> status = staging_.InspectChild(staged_name_);
+  // A finished file can be read-only.
+  const auto make_writable = [this](const Descriptor& file) {
+    return ChangeMode(file.Get(), ALLPERMS, 0600, display_path_);
+  };
+  if (status && S_ISREG(status->st_mode) &&
+      staging_.OpenFile(staged_name_, O_RDONLY).and_then(make_writable)) {
+    exists_ = true;
+    partial_size_ = status->st_size;
+  } else if (status) {
+    unlinkat(staging_.Get(), staged_name_.c_str(), 0);
+  }
+}
+
+void StagedFile::AddSegment(const Segment& segment) {
+  for (const Chunk& chunk : segment.chunks) {
+    chunk_sizes_.push_back(chunk.size);
+  }
+}
+
+bool StagedFile::KeepChunk(uint64_t offset, const Chunk& chunk) {
+  if (offset + chunk.size > partial_size_ || !OpenFile()) {
+    return false;
+  }
+  Bytes content(chunk.size);
+  if (!ReadFileRange(file_, offset, content, display_path_) ||
+      Chunk::FromContent(content) != chunk) {
+    return false;
+  }
+  checksum_ += ComputeChunkChecksum(offset, content);
+  return true;
+}
+
+Result<> StagedFile::WriteChunk(uint64_t offset, ByteView content) {
+  RETURN_IF_ERROR(OpenFile());
+  RETURN_IF_ERROR(WriteFileRange(file_, offset, content, display_path_));
+  checksum_ += ComputeChunkChecksum(offset, content);
+  size_since_writeback_ += content.size();
+  if (size_since_writeback_ >= kWritebackSize) {
+    size_since_writeback_ = 0;
+    // The final sync reports any error.
+    sync_file_range(file_.Get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+  }
+  return {};
+}
+
+Result<FileStamp> StagedFile::Finish(const Entry& entry) {
+  RETURN_IF_ERROR(OpenFile());
+  const Descriptor file = std::move(file_);
+  if (partial_size_ > entry.size && ftruncate(file.Get(), entry.size) != 0) {
+    return MakeFileError("truncate", display_path_);
+  }
+  const auto buffer =
+      std::make_unique_for_overwrite<uint8_t[]>(std::min<uint64_t>(entry.size, kMaxChunkSize));
+  uint64_t offset = 0;
+  uint64_t checksum = 0;
+  for (const uint32_t size : chunk_sizes_) {
+    const MutableByteView content(buffer.get(), size);
+    RETURN_IF_ERROR(ReadFileRange(file, offset, content, display_path_));
+    checksum += ComputeChunkChecksum(offset, content);
+    offset += size;
+  }
+  RETURN_IF_ERROR(ApplyAttributes(file.Get(), entry, display_path_));
+  ASSIGN_OR_RETURN(const struct stat status, InspectFile(file.Get(), display_path_));
+  if (checksum != checksum_ || static_cast<uint64_t>(status.st_size) != entry.size) {
+    return MakeError(ErrorCode::kIo, "the partial copy of {} changed during the transfer",
+                     QuoteText(display_path_));
+  }
+  return FileStamp::FromStatus(status);
+}
+
+Result<> StagedFile::Sync() const {
+  ASSIGN_OR_RETURN(const Descriptor file, staging_.OpenFile(staged_name_, O_RDONLY));
+  return SyncFile(file.Get(), display_path_);
+}
+
+Result<> StagedFile::OpenFile() {
+  if (file_.IsOpen()) {
+    return {};
+  }
+  if (!exists_ && !creation_directory_.empty()) {
+    CreateWithInheritance();
+  }
+  ASSIGN_OR_RETURN(file_, staging_.OpenFile(staged_name_, exists_ ? O_RDWR : O_RDWR | O_CREAT));
+  exists_ = true;
+  return {};
+}
+
+// If `creation_directory_` is not writable, the file inherits from the staging directory instead.
+void StagedFile::CreateWithInheritance() const {
+  const std::string name = std::string(kStagingPrefix) + staged_name_ + ".new";
+  const Result<Directory> directory = root_.OpenDirectory(creation_directory_);
+  if (directory && directory->OpenFile(name, O_WRONLY | O_CREAT | O_EXCL)) {
+    renameat(directory->Get(), name.c_str(), staging_.Get(), staged_name_.c_str());
+  }
+  if (directory) {
+    unlinkat(directory->Get(), name.c_str(), 0);
+  }
+}
+
+}  // namespace vantage::transfer

@@ -1,0 +1,76 @@
+#include "transfer/transfer_cache.h"
+
+namespace vantage::transfer {
+namespace {
+
+// `position` is the total size of all rows stored so far, so eviction deletes a range of it.
+constexpr std::string_view kCacheSetupSql = R"(
+    PRAGMA busy_timeout = 100; PRAGMA synchronous = OFF; PRAGMA journal_mode = WAL;
+    CREATE TABLE IF NOT EXISTS cache(
+        position INTEGER PRIMARY KEY, key INTEGER UNIQUE, checksum INTEGER, value BLOB))";
+constexpr int64_t kRowOverheadSize = 64;
+
+// Covers the whole key, of which the table indexes only a fingerprint.
+int64_t ComputeRowChecksum(const Sha256Digest& key, ByteView value) {
+  return ComputeFingerprint(ComputeSha256({key, value}));
+}
+
+}  // namespace
+
+TransferCache::TransferCache(const std::filesystem::path& directory, int64_t capacity)
+    : path_(directory / "transfer-cache" / "v1.sqlite"), capacity_(capacity) {}
+
+std::optional<Bytes> TransferCache::FindValue(const Sha256Digest& key) {
+  const std::lock_guard lock(database_mutex_);
+  Database::Cursor row = GetDatabase().RunQuery("SELECT checksum, value FROM cache WHERE key = ?",
+                                                ComputeFingerprint(key));
+  if (!row.ReadRow() || row.GetInteger(0) != ComputeRowChecksum(key, row.GetBlob(1))) {
+    return std::nullopt;
+  }
+  return CopyBytes(row.GetBlob(1));
+}
+
+void TransferCache::StoreValue(const Sha256Digest& key, ByteView value) {
+  const std::lock_guard lock(database_mutex_);
+  Database& database = GetDatabase();
+  database.RunStatement(
+      "REPLACE INTO cache VALUES(ifnull((SELECT max(position) FROM cache), 0) + ?, ?, ?, ?)",
+      value.size() + kRowOverheadSize, ComputeFingerprint(key), ComputeRowChecksum(key, value),
+      value);
+  database.RunStatement("DELETE FROM cache WHERE position <= (SELECT max(position) FROM cache) - ?",
+                        capacity_);
+}
+
+Result<Bytes> TransferCache::FindOrComputeValue(const Sha256Digest& key,
+                                                const std::function<Result<Bytes>()>& compute) {
+  std::unique_lock lock(active_keys_mutex_);
+  key_released_.wait(lock, [&] { return active_keys_.insert(key).second; });
+  lock.unlock();
+  const std::optional<Bytes> cached_value = FindValue(key);
+  Result<Bytes> value = cached_value ? *cached_value : compute();
+  if (!cached_value && value) {
+    StoreValue(key, *value);
+  }
+  lock.lock();
+  active_keys_.erase(key);
+  key_released_.notify_all();
+  return value;
+}
+
+Database& TransferCache::GetDatabase() {
+  if (database_ && database_->GetStatus()) {
+    return *database_;
+  }
+  const bool is_corrupt = database_ && database_->IsCorrupt();
+  database_.reset();
+  // A failure here makes the queries fail, which is a cache miss.
+  std::error_code error;
+  if (is_corrupt) {
+    std::filesystem::remove_all(path_.parent_path(), error);
+  }
+  std::filesystem::create_directories(path_.parent_path(), error);
+  std::filesystem::permissions(path_.parent_path(), std::filesystem::perms::owner_all, error);
+  return database_.emplace(path_, std::string(kCacheSetupSql));
+}
+
+}  // namespace vantage::transfer

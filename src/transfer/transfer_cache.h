@@ -1,0 +1,47 @@
+#pragma once
+
+#include <condition_variable>
+#include <filesystem>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <set>
+
+#include "crypto/hash.h"
+#include "transfer/database.h"
+
+namespace vantage::transfer {
+
+// A persistent key-value cache that threads and processes share. It holds the chunk hashes of files
+// and the results of finished uploads. Any value can be missing, but none is wrong: each has a
+// checksum, a corrupt file is replaced, and an unusable `directory` caches nothing.
+class TransferCache {
+ public:
+  // Holds the hashes of about 900 GB of large files, or of three million small ones.
+  static constexpr int64_t kDefaultCapacity = int64_t{512} << 20;
+
+  // The oldest values are evicted beyond `capacity` bytes.
+  explicit TransferCache(const std::filesystem::path& directory,
+                         int64_t capacity = kDefaultCapacity);
+
+  std::optional<Bytes> FindValue(const Sha256Digest& key);
+  void StoreValue(const Sha256Digest& key, ByteView value);
+  // Of the threads that miss one key at the same time, only one calls `compute`.
+  Result<Bytes> FindOrComputeValue(const Sha256Digest& key,
+                                   const std::function<Result<Bytes>()>& compute);
+
+ private:
+  // Reopens the database after an error. Requires `database_mutex_`.
+  Database& GetDatabase();
+
+  const std::filesystem::path path_;
+  const int64_t capacity_;
+  std::mutex database_mutex_;
+  std::optional<Database> database_;
+  std::mutex active_keys_mutex_;
+  std::condition_variable key_released_;
+  // At most one per thread.
+  std::set<Sha256Digest> active_keys_;
+};
+
+}  // namespace vantage::transfer

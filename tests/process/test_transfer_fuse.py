@@ -1,0 +1,76 @@
+"""Transfers to FUSE file systems: exFAT, which ignores case, and bindfs, which ignores syncfs()."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from disks import create_ext4_disk, mount_after_power_loss, requires_loop_devices
+from shares import describe_tree, write_random_file
+
+pytestmark = [requires_loop_devices,
+              pytest.mark.skipif(not Path("/dev/fuse").exists(), reason="needs FUSE")]
+
+
+@contextlib.contextmanager
+def mount_fuse(command, directory):
+    directory.mkdir()
+    subprocess.run([*command, directory], check=True)
+    try:
+        yield directory
+    finally:
+        subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+@pytest.fixture
+def exfat_transfer(start_transfer_to, tmp_path):
+    image = tmp_path / "exfat.image"
+    image.touch()
+    os.truncate(image, 32 << 20)
+    subprocess.run(["/sbin/mkfs.exfat", image], check=True)
+    with mount_fuse(["mount", "-t", "exfat-fuse", "-o", "loop", image], tmp_path / "exfat") as path:
+        yield start_transfer_to(path)
+
+
+@pytest.mark.parametrize("paths", [("Rock.png", "rock.png"), ("Art/a", "art/b"), ("Öl", "öl")])
+def test_names_that_differ_only_in_case_are_an_error_that_names_both(exfat_transfer, paths):
+    for path in [*paths, "other"]:
+        write_random_file(exfat_transfer.source / path, 100)
+    for _ in range(2):
+        message = exfat_transfer.run_failing()
+        for path in paths:
+            escaped_name = str(path.split("/")[0].encode())[2:-1]
+            assert f'"{escaped_name}"' in message
+    assert (exfat_transfer.destination / "other").exists()
+
+
+def test_delete_keeps_a_file_whose_name_changed_case(exfat_transfer):
+    file = write_random_file(exfat_transfer.source / "Rock.png", 100)
+    exfat_transfer.run()
+    file = file.rename(file.with_name("rock.png"))
+    assert exfat_transfer.run(options=["--delete"])["extra_count"] == 0
+    assert (exfat_transfer.destination / "rock.png").read_bytes() == file.read_bytes()
+
+
+def test_second_transfer_to_exfat_sends_nothing(exfat_transfer):
+    for index in range(5):
+        write_random_file(exfat_transfer.source / "data" / str(index), index * 100_000)
+    exfat_transfer.run()
+    summary = exfat_transfer.run()
+    assert (summary["unchanged_file_count"], summary["transferred_bytes"]) == (5, 0)
+
+
+def test_tree_on_bindfs_survives_power_loss(start_transfer_to, tmp_path):
+    with (create_ext4_disk(tmp_path) as disk,
+          mount_fuse(["bindfs", disk], tmp_path / "bindfs") as directory):
+        transfer = start_transfer_to(directory)
+        for index in range(20):
+            write_random_file(transfer.source / str(index % 3) / str(index), 50_000)
+        # These files are unchanged, but not synced yet.
+        shutil.copytree(transfer.source / "0", transfer.destination / "0")
+        for name in ("new", "game"):
+            transfer.run("game", name)
+            with mount_after_power_loss(disk) as recovered:
+                assert describe_tree(recovered / name)[2] == describe_tree(transfer.source)[2]

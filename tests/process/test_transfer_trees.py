@@ -1,0 +1,151 @@
+"""Transfers into existing trees: extra entries, --delete, --exclude, permissions, and `ls`."""
+
+import json
+import os
+import stat
+import subprocess
+
+import pytest
+from shares import describe_tree, requires_root, write_random_file
+
+OTHER_USER = 12345
+OTHER_GROUP = 23456
+
+
+def list_paths(root):
+    return sorted(str(path.relative_to(root)) for path in root.rglob("*"))
+
+
+def write_files(root, *paths):
+    for path in paths:
+        write_random_file(root / path, 10)
+
+
+def test_extra_entries_are_named_and_deleted_only_on_request(transfer, home, tmp_path):
+    write_files(transfer.source, "data/asset")
+    write_files(transfer.destination, "data/old\x1b", "old-directory/read-only/file")
+    (transfer.destination / "old-directory/read-only").chmod(0o555)
+    write_files(tmp_path, "outside/file")
+    (transfer.destination / "link").symlink_to(tmp_path / "outside")
+    extra_paths = ["data/old\x1b", "link", "old-directory/"]
+    assert sorted(transfer.run()["extra_paths"]) == extra_paths
+    output = home.run(*transfer.get_arguments()).stdout
+    assert "kept 3 extra entries" in output and r'"data/old\x1b"' in output
+    assert sorted(transfer.run(options=["--delete"])["extra_paths"]) == extra_paths
+    transfer.assert_copied()
+    assert (tmp_path / "outside/file").exists()
+
+
+def test_delete_with_a_lone_file_deletes_nothing(transfer):
+    write_files(transfer.source, "asset")
+    write_files(transfer.destination, "other")
+    transfer.run("game/asset", "game/", options=["--delete"])
+    assert list_paths(transfer.destination) == ["asset", "other"]
+
+
+def test_exclude_and_delete_agree_with_rsync(transfer, tmp_path):
+    paths = ["a.pdb", "a.txt", "b1.txt", "cache/x", "bin/cache", "bin/a.pdb", "bin/debug/b.pdb",
+             "src/bin/c.txt", "src/cache/deep/y", "[x]", ".hidden"]
+    write_files(transfer.source, *paths)
+    for index, pattern in enumerate([
+            "*.pdb", "cache", "cache/", "/cache", "/bin/*.pdb", "bin/**.pdb", "bin/*", "**/cache",
+            "cache/***", "?.txt", "[!a]*.txt", "*[[:digit:]].txt", r"\[x\]", "src/**/y", "*",
+            "/*/cache", "deep/y", "/**/a.pdb", "**"]):
+        copy, expected = transfer.destination_directory / str(index), tmp_path / f"rsync-{index}"
+        for root in (copy, expected):
+            write_files(root, "old.pdb", "old/cache/z", "old/c.txt", "bin/old.pdb")
+        options = ["--delete", "--exclude", pattern, "--exclude", ".hidden"]
+        subprocess.run(["rsync", "-a", *options, f"{transfer.source}/", expected], check=True)
+        transfer.run("game", copy.name, options=options)
+        assert list_paths(copy) == list_paths(expected), pattern
+
+
+def test_failed_entries_are_listed_and_the_rest_arrives(unprivileged_transfer):
+    transfer = unprivileged_transfer
+    write_files(transfer.source, "asset", "lost+found/file", "unreadable", "data/asset")
+    for name in ("lost+found", "unreadable"):
+        (transfer.source / name).chmod(0)
+    (transfer.source / "absolute").symlink_to(transfer.source / "asset")
+    write_files(transfer.destination, "lost+found/old", "unreadable", "extra")
+    message = transfer.run_failing(options=["--delete"])
+    assert "3 entries failed" in message
+    assert all(name in message for name in ("lost+found", "unreadable", "absolute"))
+    # What the source could not read is not deleted.
+    assert list_paths(transfer.destination) == [
+        "asset", "data", "data/asset", "lost+found", "lost+found/old", "unreadable"]
+
+
+def test_entry_of_another_type_is_replaced_only_with_delete(transfer):
+    write_files(transfer.source, "asset", "was-file/child", "was-directory")
+    write_files(transfer.destination, "was-file", "was-directory/child")
+    message = transfer.run_failing()
+    assert 'was-file" is a file' in message and 'was-directory" is a directory' in message
+    assert list_paths(transfer.destination) == [
+        "asset", "was-directory", "was-directory/child", "was-file"]
+    transfer.run(options=["--delete"])
+    transfer.assert_copied()
+
+
+@requires_root
+def test_existing_subdirectories_keep_their_permissions_and_setgid_applies(unprivileged_transfer):
+    transfer = unprivileged_transfer
+    write_files(transfer.source, "private/asset", "shared/asset", "shared/new/asset")
+    modes = {"private": 0o700, "shared": 0o2770}
+    for name, mode in modes.items():
+        (transfer.destination / name).mkdir(parents=True)
+        os.chown(transfer.destination / name, -1, OTHER_GROUP)
+        (transfer.destination / name).chmod(mode)
+    transfer.run()
+    assert {name: stat.S_IMODE((transfer.destination / name).stat().st_mode)
+            for name in modes} == modes
+    assert [path.stat().st_gid for path in transfer.destination.glob("shared/**/*")] == [
+        OTHER_GROUP] * 3
+    assert (transfer.destination / "shared/new").stat().st_mode & stat.S_ISGID
+    assert (transfer.destination / "private/asset").stat().st_gid == os.getegid()
+
+
+@requires_root
+def test_tree_arrives_in_group_writable_directories_of_another_user(unprivileged_transfer):
+    transfer = unprivileged_transfer
+    write_files(transfer.source, "data/changed", "data/touched", "data/executable")
+    transfer.run()
+    for path in [transfer.destination, *transfer.destination.rglob("*")]:
+        os.chown(path, OTHER_USER, -1)
+        if path.is_dir():
+            path.chmod(0o2775)
+    write_files(transfer.source, "data/changed", "data/new", "new")
+    (transfer.source / "data/touched").touch()
+    (transfer.source / "data/executable").chmod(0o755)
+    transfer.run()
+    subprocess.run(["diff", "--recursive", transfer.source, transfer.destination], check=True)
+    assert (describe_tree(transfer.destination / "data/executable")
+            == describe_tree(transfer.source / "data/executable"))
+
+
+def test_ls_lists_a_directory_or_a_file(home, office, share):
+    write_files(share, "game/asset", "new\nline", os.fsdecode(b"\x87"), ".vantage-partial-1/data")
+    (share / "latest").symlink_to("game")
+    entries = json.loads(home.run("ls", "london:builds/", "--json").stdout)["entries"]
+    assert [(entry["name"], entry["type"]) for entry in entries] == [
+        ("game", "directory"), ("latest", "symlink"), ("new\nline", "file"), ("?", "file")]
+    lines = home.run("ls", "london:builds").stdout.splitlines()
+    assert [line.split(":")[1][3:] for line in lines] == [
+        "game", "latest -> game", r'"new\nline"', r'"\x87"']
+    for path in ("latest", "latest/asset"):
+        fields = home.run("ls", f"london:builds/{path}").stdout.split()
+        assert fields[:3] + fields[5:] == ["-rw-r--r--", "10", "B", "asset"]
+    assert "leaves" in home.run("ls", "london:builds/..", expected_code=1).stderr
+    office.config["share"][0]["allow"] = ["group:finance"]
+    office.reload()
+    assert "denied" in home.run("ls", "london:builds", expected_code=1).stderr
+
+
+def test_each_transfer_is_logged_with_its_member_path_and_result(home, office, share, tmp_path):
+    home.run("put", write_random_file(tmp_path / "asset", 10), "london:builds/incoming/")
+    home.run("get", "london:builds/incoming", tmp_path / "copy")
+    home.run("get", "london:builds/new\nline", tmp_path / "copy", expected_code=1)
+    for text in ['put path="builds/incoming/" source_name="asset" delete=false file_count=1 '
+                 "transferred_bytes=10 result=ok",
+                 'get path="builds/incoming" file_count=1 transferred_bytes=10 result=ok',
+                 r'get path="builds/new\nline" file_count=0 transferred_bytes=0 result="io_']:
+        office.wait_for_log(f"transfer: member=home-17 operation={text}")

@@ -1,0 +1,213 @@
+"""Exit code 0 means one version of the source, and an upload takes effect at most once."""
+
+import contextlib
+import mmap
+import os
+import shutil
+import signal
+import subprocess
+import time
+
+import pytest
+from cluster import TIMEOUT, wait_until
+from shares import (LARGE_SIZE, STAGING_PATTERN, Transfer, describe_tree, overwrite_bytes,
+                    requires_root, wait_for_unlock, write_build, write_random_file)
+
+# The hash cache ignores a file that changed within the last 20 ms.
+CACHEABLE_AGE_S = 0.05
+
+
+@pytest.fixture
+def download(home, share, tmp_path):
+    return Transfer("get", home, share, tmp_path / "download")
+
+
+@pytest.fixture
+def upload(home, share, tmp_path):
+    return Transfer("put", home, share, tmp_path / "upload")
+
+
+@pytest.fixture
+def other_upload(home, share, tmp_path):
+    return Transfer("put", home, share, tmp_path / "other-upload")
+
+
+@contextlib.contextmanager
+def map_dirty_pages(path):
+    """Yields a mapping whose first and last page can be written without a change of any time."""
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[0] = mapping[-1] = 0
+        time.sleep(CACHEABLE_AGE_S)
+        yield mapping
+
+
+@pytest.mark.parametrize("side", ["source", "destination"])
+def test_change_that_keeps_the_size_and_time_is_transferred(transfer, side):
+    for name, size in [("small", 10), ("large", 500_000)]:
+        write_random_file(transfer.source / name, size)
+    # The second run fills both hash caches.
+    for _ in range(2):
+        time.sleep(CACHEABLE_AGE_S)
+        transfer.run()
+    for path in getattr(transfer, side).iterdir():
+        status = path.stat()
+        overwrite_bytes(path, 0, b"changed")
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    time.sleep(CACHEABLE_AGE_S)
+    transfer.run()
+    transfer.assert_copied()
+
+
+@pytest.mark.parametrize("owner", [-1, pytest.param(12345, marks=requires_root)])
+def test_write_to_a_dirty_mapping_between_transfers_is_transferred(unprivileged_transfer, owner):
+    transfer = unprivileged_transfer
+    os.chown(write_random_file(transfer.source, 500_000), owner, -1)
+    with map_dirty_pages(transfer.source) as mapping:
+        transfer.run()
+        mapping[0] = 1
+        time.sleep(CACHEABLE_AGE_S)
+        transfer.run()
+        assert transfer.destination.read_bytes() == mapping[:]
+
+
+@pytest.mark.parametrize("file_system", ["native", pytest.param("tmpfs", marks=requires_root)])
+def test_write_to_a_dirty_mapping_during_a_transfer_is_an_error(transfer, file_system):
+    with contextlib.ExitStack() as stack:
+        if file_system == "tmpfs":
+            subprocess.run(["mount", "-t", "tmpfs", "tmpfs", transfer.source_directory], check=True)
+            stack.callback(subprocess.run, ["umount", "--lazy", transfer.source_directory])
+        write_random_file(transfer.source, 2 * LARGE_SIZE)
+        mapping = stack.enter_context(map_dirty_pages(transfer.source))
+        command = stack.enter_context(transfer.start_paused(1_000_000, "--quiet"))
+        mapping[0] = mapping[-1] = 1
+        assert "changed during the transfer" in command.finish(expected_code=1)[1]
+    assert not transfer.destination.exists()
+
+
+@pytest.mark.parametrize("stopped_node", ["office", "home"])
+def test_retry_continues_the_version_that_a_symlink_named(transfer, stopped_node, request):
+    old_build, new_build = (write_build(transfer.source_directory / name) for name in ("1", "2"))
+    transfer.source.symlink_to(old_build.name)
+    with transfer.start_paused(LARGE_SIZE // 3, "--quiet") as command:
+        transfer.wait_for_partial_file()
+        transfer.source.unlink()
+        transfer.source.symlink_to(new_build.name)
+        node = request.getfixturevalue(stopped_node)
+        node.stop(signal.SIGKILL)
+        node.start()
+        command.finish()
+    assert describe_tree(transfer.destination) == describe_tree(old_build)
+
+
+def test_retry_fails_if_the_tree_was_replaced(download, office, share):
+    write_build(download.source)
+    with download.start_paused(LARGE_SIZE // 3, "--quiet") as command:
+        download.wait_for_partial_file()
+        office.stop(signal.SIGKILL)
+        download.source.rename(share / "previous")
+        write_build(download.source)
+        office.start()
+        assert "changed during the transfer" in command.finish(expected_code=1)[1]
+
+
+@pytest.mark.parametrize("change", ["rewrite", "add", "delete"])
+def test_tree_that_changes_behind_the_sender_is_an_error_and_the_old_copy_stays(transfer, change):
+    # The sender follows the directory's own order.
+    first_file = transfer.source / os.listdir(write_build(transfer.source))[0]
+    old_files = describe_tree(write_build(transfer.destination))[2]
+    with transfer.start_paused(LARGE_SIZE // 4, "--quiet") as command:
+        if change == "delete":
+            first_file.unlink()
+        else:
+            write_random_file(first_file if change == "rewrite" else transfer.source / "new", 10)
+        assert "changed during the transfer" in command.finish(expected_code=1)[1]
+    assert {name: describe_tree(transfer.destination / name) for name in old_files} == old_files
+
+
+def test_new_tree_cannot_be_read_until_its_upload_has_finished(upload, download, home, tmp_path):
+    write_build(upload.source / "data")
+    with upload.start_paused(1_000_000, "--quiet") as command:
+        while not list(upload.destination.glob("data/*")):
+            command.advance(200_000)
+        for path in ("game", "game/data"):
+            result = home.run(*download.get_arguments(path), "--retry-timeout=0", expected_code=1)
+            assert "another transfer is writing" in result.stderr
+    wait_for_unlock(upload.destination)
+    for path in ("game", "game/data", ""):
+        assert "is incomplete" in download.run_failing(path, "parent")
+    assert not list((download.destination_directory / "parent").iterdir())
+    upload.run()
+    download.run()
+    assert describe_tree(download.destination) == describe_tree(upload.source)
+
+
+def test_old_tree_is_read_whole_while_an_upload_replaces_it(upload, download):
+    write_build(upload.source)
+    old_files = describe_tree(write_build(upload.destination))[2]
+    with upload.start_paused(LARGE_SIZE // 2, "--quiet") as command:
+        upload.wait_for_partial_file()
+        download.run()
+        assert describe_tree(download.destination)[2] == old_files
+        command.finish()
+    upload.assert_copied()
+
+
+@pytest.mark.parametrize("is_tree", [False, True])
+@pytest.mark.parametrize("keeps_receipts", [True, False])
+def test_upload_whose_reply_was_lost_is_not_applied_again(upload, other_upload, office, is_tree,
+                                                          keeps_receipts):
+    for transfer in (upload, other_upload):
+        write_random_file(transfer.source / "asset" if is_tree else transfer.source, 100_000)
+    with upload.start_paused(20_000, "--quiet") as command:
+        command.drop_replies()
+        wait_until(lambda: "result=ok" in office.read_log(), "the first upload has taken effect")
+        other_upload.run()
+        office.stop(signal.SIGKILL)
+        if not keeps_receipts:
+            shutil.rmtree(office.state_directory / "transfer-cache")
+        office.start()
+        command.disconnect()
+        stderr = command.finish(expected_code=0 if keeps_receipts else 1)[1]
+    assert keeps_receipts or "has already taken effect" in stderr
+    other_upload.assert_copied()
+
+
+@pytest.mark.parametrize("first_path, second_path", [
+    ("game", "game"), ("game/0", "game/0"), ("game", "game/0"), ("game/0", "game")])
+def test_interrupted_upload_does_not_undo_a_later_one(upload, other_upload, office, first_path,
+                                                      second_path):
+    write_random_file(upload.source / "0", LARGE_SIZE)
+    later_file = write_random_file(other_upload.source / "0", 10)
+    with upload.start_paused(LARGE_SIZE // 3, "--quiet", paths=[first_path] * 2) as command:
+        upload.wait_for_partial_file()
+        office.stop(signal.SIGKILL)
+        office.start()
+        other_upload.run(second_path, second_path)
+        assert "another transfer has written" in command.finish(expected_code=1)[1]
+    assert describe_tree(upload.destination / "0") == describe_tree(later_file)
+
+
+@pytest.mark.parametrize("damage", [lambda path: os.truncate(path, 1000), os.unlink,
+                                    lambda path: overwrite_bytes(path, 0, b"damaged")],
+                         ids=["truncate", "delete", "overwrite"])
+def test_damage_to_the_partial_file_is_an_error(transfer, damage):
+    write_random_file(transfer.source, LARGE_SIZE)
+    with transfer.start_paused(LARGE_SIZE // 2, "--quiet") as command:
+        damage(transfer.wait_for_partial_file())
+        command.finish(expected_code=1)
+    assert not transfer.destination.exists()
+    transfer.run()
+    transfer.assert_copied()
+
+
+@pytest.mark.parametrize("damage", [os.unlink, lambda path: overwrite_bytes(path, 0, b"damaged")],
+                         ids=["delete", "overwrite"])
+def test_damage_to_a_published_file_before_the_end_is_an_error(transfer, damage):
+    write_build(transfer.source)
+    with transfer.start_paused(1_000_000, "--quiet") as command:
+        while not (published_files := list(transfer.destination.glob("[0-9]*"))):
+            command.advance(200_000)
+        damage(published_files[0])
+        assert "changed during the transfer" in command.finish(expected_code=1)[1]
+    transfer.run()
+    transfer.assert_copied()
