@@ -21,6 +21,8 @@ constexpr Duration kMaxDecisionInterval = 15s;
 constexpr Duration kRateDropInterval = 3s;
 // A rate below this fraction of an earlier one is a change, not noise.
 constexpr double kMinSteadyFraction = 0.75;
+// A failed trial says nothing about rates below this fraction of its own.
+constexpr double kMinPlateauFraction = 0.85;
 // Reported rates are averaged over a second.
 constexpr Duration kMaxLoadAge = 2s;
 // The first reply comes before the links of the route have measured anything.
@@ -75,6 +77,7 @@ void BulkPlanner::Update(const Route& interactive_route) {
              .stream_count = routes_.GetStreamCount()};
   preferred_route_ = PrefersDirectPath(interactive_route) ? Route() : interactive_route;
 
+  HandleRouteFailures();
   RemoveLossyRoute();
   ShedOverloadedRoute();
   AdmitPendingRoutes();
@@ -112,6 +115,15 @@ void BulkPlanner::HandleIdle() {
   }
   if (context_.GetNow() > last_active_time_ + kIdleTimeout) {
     routes_.Assign({});
+  }
+}
+
+// The remaining routes get kMinDecisionInterval to take over before a replacement is sought.
+void BulkPlanner::HandleRouteFailures() {
+  const size_t previous_count = std::exchange(failed_route_count_, routes_.CountFailed());
+  if (failed_route_count_ > previous_count) {
+    next_decision_time_ = std::min(next_decision_time_, context_.GetNow() + kMinDecisionInterval);
+    plateau_expiry_ = kDistantPast;
   }
 }
 
@@ -179,7 +191,7 @@ void BulkPlanner::SelectRoutes() {
     return;
   }
   const bool is_on_plateau =
-      now < plateau_expiry_ && demand_.rate > plateau_rate_ * kMinSteadyFraction;
+      now < plateau_expiry_ && demand_.rate > plateau_rate_ * kMinPlateauFraction;
   if (state_ != AccessState::kFull && !is_on_plateau &&
       !candidates_.StartLoadQuery(routes_.ListUsed(), rtt_)) {
     OpenOfferedRoutes();
@@ -200,20 +212,31 @@ const AccessLoad* BulkPlanner::FetchRemoteLoad() {
 }
 
 AccessState BulkPlanner::ClassifyLocalLink() const {
-  const NodeLoad& load = context_.links.GetOwnLoad();
-  const AccessState state = ClassifyAccessLink(IsPull() ? load.downlink : load.uplink, demand_);
-  const bool is_confirmed = context_.GetNow() < GetConfirmationExpiry();
+  const AccessState state = ClassifyAccessLink(GetLocalLoad(), demand_);
+  const ConfirmedBottleneck& bottleneck = GetConfirmedBottleneck();
+  const bool is_confirmed = context_.GetNow() < bottleneck.expiry &&
+                            GetLocalLoad().rate > bottleneck.rate * kMinPlateauFraction;
   return state == AccessState::kAtPeakRate && is_confirmed ? AccessState::kFull : state;
 }
 
-Instant& BulkPlanner::GetConfirmationExpiry() const {
-  return IsPull() ? context_.bottlenecks.downlink_expiry : context_.bottlenecks.uplink_expiry;
+const AccessLoad& BulkPlanner::GetLocalLoad() const {
+  const NodeLoad& load = context_.links.GetOwnLoad();
+  return IsPull() ? load.downlink : load.uplink;
+}
+
+ConfirmedBottleneck& BulkPlanner::GetConfirmedBottleneck() const {
+  return IsPull() ? context_.bottlenecks.downlink : context_.bottlenecks.uplink;
+}
+
+// A failed route stays in the set while it may recover, but carries none of the rate.
+size_t BulkPlanner::CountFreeSlots() const {
+  const size_t limit = std::min(kMaxRouteLimit, GetRouteLimit(demand_.rate) + failed_route_count_);
+  return limit - std::min(limit, routes_.ListUsed().size());
 }
 
 void BulkPlanner::OpenOfferedRoutes() {
   const std::vector<Route> used_routes = routes_.ListUsed();
-  const size_t limit = GetRouteLimit(demand_.rate);
-  const size_t free_count = limit - std::min(limit, used_routes.size());
+  const size_t free_count = CountFreeSlots();
   for (const RouteCandidate& candidate : candidates_.FinishLoadQuery(
            demand_, used_routes,
            state_ == AccessState::kHasRoom ? free_count : std::min<size_t>(free_count, 1))) {
@@ -250,7 +273,7 @@ void BulkPlanner::AdmitPendingRoutes() {
 // Neither a replacement nor the preferred route is on trial: each takes over from another route.
 // The limit falls with the rate, which must not displace a route that has only just been added.
 void BulkPlanner::AddRoute(const Route& route) {
-  if (!trial_ && !route.empty() && routes_.ListUsed().size() >= GetRouteLimit(demand_.rate)) {
+  if (!trial_ && !route.empty() && CountFreeSlots() == 0) {
     routes_.Remove(routes_.FindSlowest(std::nullopt).route);
   } else if (route != preferred_route_) {
     if (!trial_) {
@@ -266,7 +289,7 @@ void BulkPlanner::AddRoute(const Route& route) {
 bool BulkPlanner::TryRemoveRoute() {
   const TrackedCircuit& slowest = routes_.FindSlowest(preferred_route_);
   if (routes_.GetAssigned().size() < 2 || context_.GetNow() < next_removal_time_ ||
-      !routes_.AreAllWorking() ||
+      routes_.CountFailed() > 0 ||
       slowest.GetBulkRate(direction_) > demand_.rate * kMaxRemovedShare) {
     return false;
   }
@@ -280,7 +303,7 @@ void BulkPlanner::EvaluateTrial() {
   const Instant now = context_.GetNow();
   const BulkTrial::Outcome outcome = trial_->Evaluate(now, rates_.GetRate(kBulkRateWindow));
   // Without a valid comparison, every route may be needed.
-  if (outcome == BulkTrial::Outcome::kVoid || !routes_.AreAllWorking()) {
+  if (outcome == BulkTrial::Outcome::kVoid || routes_.CountFailed() > 0) {
     if (trial_->IsRemoval()) {
       routes_.Assign(trial_->GetPreviousRoutes());
     }
@@ -319,7 +342,8 @@ void BulkPlanner::RecordPlateau() {
   plateau_expiry_ = now + context_.control.DrawInterval(plateau_lifetime_);
   plateau_lifetime_ = std::min(kBackoffFactor * plateau_lifetime_, kMaxBackoff);
   if (ClassifyLocalLink() != AccessState::kHasRoom) {
-    GetConfirmationExpiry() = now + context_.control.DrawInterval(kMaxBackoff);
+    GetConfirmedBottleneck() = {.rate = GetLocalLoad().rate,
+                                .expiry = now + context_.control.DrawInterval(kMaxBackoff)};
   }
 }
 

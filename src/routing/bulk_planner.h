@@ -33,6 +33,7 @@ class BulkPlanner final : public BulkPolicy {
   bool IsPull() const { return direction_ == BulkDirection::kPull; }
   bool PrefersDirectPath(const Route& interactive_route) const;
   void HandleIdle();
+  void HandleRouteFailures();
   void RemoveLossyRoute();
   void ShedOverloadedRoute();
 
@@ -40,10 +41,13 @@ class BulkPlanner final : public BulkPolicy {
   void SelectRoutes();
   // Returns null while it waits for the peer's answer.
   const AccessLoad* FetchRemoteLoad();
-  // Both concern this node's access link, in the direction of the bulk.
+  // All three concern this node's access link, in the direction of the bulk.
   AccessState ClassifyLocalLink() const;
-  Instant& GetConfirmationExpiry() const;
+  const AccessLoad& GetLocalLoad() const;
+  ConfirmedBottleneck& GetConfirmedBottleneck() const;
 
+  // The number of routes that may be added without replacing one.
+  size_t CountFreeSlots() const;
   void OpenOfferedRoutes();
   void OpenCandidate(const RouteCandidate& candidate);
   void AdmitPendingRoutes();
@@ -67,6 +71,7 @@ class BulkPlanner final : public BulkPolicy {
   Route preferred_route_;
   Duration rtt_{};
   BulkDemand demand_;
+  size_t failed_route_count_ = 0;
   // Set while bulk flows.
   std::optional<Instant> start_time_;
   Instant last_active_time_ = kDistantPast;

@@ -41,9 +41,9 @@ std::vector<Route> BulkRouteSet::ListUsed() const {
   return routes_.empty() ? std::vector{interactive_route_} : routes_;
 }
 
-bool BulkRouteSet::AreAllWorking() const {
-  return std::ranges::all_of(
-      ListUsed(), [this](const Route& route) { return circuits_.Find(route)->IsWorking(); });
+size_t BulkRouteSet::CountFailed() const {
+  return static_cast<size_t>(std::ranges::count_if(
+      ListUsed(), [this](const Route& route) { return !circuits_.Find(route)->IsWorking(); }));
 }
 
 double BulkRouteSet::GetStreamCount() const {

@@ -21,7 +21,7 @@ class BulkRouteSet {
   const std::vector<Route>& GetAssigned() const { return routes_; }
   // Never empty.
   std::vector<Route> ListUsed() const;
-  bool AreAllWorking() const;
+  size_t CountFailed() const;
   // The number of backlogged streams, at least 1.
   double GetStreamCount() const;
   // Returns the circuit that carries least, and that on `spared_route` only if it is alone.

@@ -15,11 +15,16 @@
 
 namespace vantage {
 
-// Until when this node's access link is known to limit its bulk: a trial found that another route
+// This node's access link is known to limit its bulk at `rate`: a trial found that another route
 // gains nothing, so no session needs to repeat it.
+struct ConfirmedBottleneck {
+  Bandwidth rate;
+  Instant expiry = kDistantPast;
+};
+
 struct ConfirmedBottlenecks {
-  Instant uplink_expiry = kDistantPast;
-  Instant downlink_expiry = kDistantPast;
+  ConfirmedBottleneck uplink;
+  ConfirmedBottleneck downlink;
 };
 
 // Limits what all sessions together spend on trials, races and searches. When timeouts come from
