@@ -17,6 +17,7 @@ Result<> Tuning::Set(std::string_view name, std::string_view value) {
       {"hop_repair", &hop_repair},
       {"standby_copy", &standby_copy},
       {"large_mesh", &large_mesh},
+      {"nearest_last_hop", &nearest_last_hop},
       {"own_probes", &remedies.own_probes},
       {"random_choice", &remedies.random_choice},
       {"hysteresis", &remedies.hysteresis},

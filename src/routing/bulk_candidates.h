@@ -30,6 +30,8 @@ class BulkCandidates {
   bool IsQueryingLoad() const { return !sample_.empty(); }
   void CancelLoadQuery() { sample_.clear(); }
 
+  // False if `candidate` is suspect, unmeasured or rejected, or overlaps one of `used_routes`.
+  bool IsEligible(const RouteCandidate& candidate, const std::vector<Route>& used_routes) const;
   // Keeps `route` out of the results for about two minutes.
   void Reject(const Route& route);
 
@@ -39,7 +41,6 @@ class BulkCandidates {
   };
 
   std::vector<Offer> TakeOffers(const BulkDemand& demand);
-  bool IsEligible(const RouteCandidate& candidate, const std::vector<Route>& used_routes) const;
   const NodeLoad* FindFreshLoad(const RouteCandidate& candidate) const;
 
   const RoutingContext& context_;

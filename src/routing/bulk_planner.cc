@@ -58,6 +58,7 @@ BulkPlanner::BulkPlanner(const RoutingContext& context, NodeId peer, CircuitTabl
       direction_(direction),
       routes_(circuits, direction),
       candidates_(context, peer, ranker),
+      last_hops_(context, peer, ranker, candidates_),
       removal_backoff_(kMinRemovalBackoff),
       plateau_lifetime_(kMinPlateauLifetime) {}
 
@@ -75,12 +76,16 @@ void BulkPlanner::Update(const Route& interactive_route) {
   // The longer mean lags behind a transfer that has just started.
   demand_ = {.rate = std::max(rates_.GetRate(kBulkRateWindow), rates_.GetRate(kBulkRateWindow / 2)),
              .stream_count = routes_.GetStreamCount()};
-  preferred_route_ = PrefersDirectPath(interactive_route) ? Route() : interactive_route;
+  preferred_route_ =
+      nearest_route_.value_or(PrefersDirectPath(interactive_route) ? Route() : interactive_route);
 
   HandleRouteFailures();
   RemoveLossyRoute();
   ShedOverloadedRoute();
   AdmitPendingRoutes();
+  if (context_.tuning.nearest_last_hop && IsPull() && !trial_) {
+    UpdateLastHop();
+  }
   if (trial_) {
     EvaluateTrial();
   } else if (candidates_.IsQueryingLoad()) {
@@ -151,6 +156,26 @@ void BulkPlanner::ShedOverloadedRoute() {
       candidates_.Reject(route);
       routes_.Remove(route);
       return;
+    }
+  }
+}
+
+// The office must have twice the pull's rate to spare, and the pull leaves once it has none.
+void BulkPlanner::UpdateLastHop() {
+  if (!pending_routes_.empty()) {
+    return;
+  }
+  if (nearest_route_) {
+    const bool is_used = Contains(routes_.ListUsed(), *nearest_route_);
+    if (!is_used || last_hops_.FetchSpareRate(nearest_route_->front()) == Bandwidth()) {
+      candidates_.Reject(*nearest_route_);
+      routes_.Remove(*std::exchange(nearest_route_, std::nullopt));
+    }
+  } else if (ClassifyLocalLink() != AccessState::kHasRoom) {
+    const std::optional<RouteCandidate> nearer = last_hops_.FindNearerRoute(routes_.ListUsed());
+    if (nearer && last_hops_.FetchSpareRate(nearer->route.front()) > GetLocalLoad().rate * 2) {
+      nearest_route_ = nearer->route;
+      OpenCandidate(*nearer);
     }
   }
 }
@@ -263,6 +288,11 @@ void BulkPlanner::AdmitPendingRoutes() {
     }
     if (routes_.IsOverloaded(*circuit)) {
       candidates_.Reject(route);
+    } else if (route == nearest_route_) {
+      trial_.emplace(BulkTrial::Kind::kRemoval, routes_.ListUsed(),
+                     rates_.GetRate(kBulkRateWindow));
+      trial_->RestartMeasurement(context_.GetNow(), circuit->base_rtt);
+      routes_.Assign({route});
     } else if (!Contains(routes_.ListUsed(), route)) {
       AddRoute(route);
     }

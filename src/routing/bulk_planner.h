@@ -8,6 +8,7 @@
 #include "routing/bulk_rate_history.h"
 #include "routing/bulk_route_set.h"
 #include "routing/bulk_trial.h"
+#include "routing/last_hop_selector.h"
 
 namespace vantage {
 
@@ -37,6 +38,7 @@ class BulkPlanner final : public BulkPolicy {
   void RemoveLossyRoute();
   void ShedOverloadedRoute();
 
+  void UpdateLastHop();
   bool IsDecisionDue() const;
   void SelectRoutes();
   // Returns null while it waits for the peer's answer.
@@ -63,6 +65,9 @@ class BulkPlanner final : public BulkPolicy {
   BulkDirection direction_;
   BulkRouteSet routes_;
   BulkCandidates candidates_;
+  LastHopSelector last_hops_;
+  // The route that `last_hops_` has chosen, while it is pending or in use.
+  std::optional<Route> nearest_route_;
   BulkRateHistory rates_;
   std::vector<Route> pending_routes_;
   std::optional<BulkTrial> trial_;

@@ -115,11 +115,23 @@ class Router::Components final : public NeighborObserver {
   LinkExchange exchange{context, links, prober, rpc};
   NeighborSelector neighbor_selector{context, directory, links, prober};
   ConfirmedBottlenecks bottlenecks;
+  ShortestReplyRtt shortest_reply_rtt;
   ActionBudgets budgets;
   RelayClaims standby_relays;
-  RoutingContext routing{
-      context,           config.tuning, rpc,         resolver, links,          prober,   exchange,
-      neighbor_selector, hole_puncher,  bottlenecks, budgets,  standby_relays, directory};
+  RoutingContext routing{context,
+                         config.tuning,
+                         rpc,
+                         resolver,
+                         links,
+                         prober,
+                         exchange,
+                         neighbor_selector,
+                         hole_puncher,
+                         bottlenecks,
+                         shortest_reply_rtt,
+                         budgets,
+                         standby_relays,
+                         directory};
   StallNotifier stall_notifier{context, directory, [this](NodeId responder, NodeId office) {
                                  route_selector.HandleStallNotice(responder, office);
                                }};

@@ -27,6 +27,24 @@ struct ConfirmedBottlenecks {
   ConfirmedBottleneck downlink;
 };
 
+// The lowest round trip among the sessions that applications have used in the last seconds.
+class ShortestReplyRtt {
+ public:
+  void AddSample(Instant now, Duration rtt) {
+    if (rtt <= GetRtt(now)) {
+      rtt_ = rtt;
+      expiry_ = now + kLifetime;
+    }
+  }
+  Duration GetRtt(Instant now) const { return now < expiry_ ? rtt_ : Duration::max(); }
+
+ private:
+  static constexpr Duration kLifetime = 3s;
+
+  Duration rtt_{};
+  Instant expiry_ = kDistantPast;
+};
+
 // Limits what all sessions together spend on trials, races and searches. When timeouts come from
 // overload, an unlimited response would add to it and keep the mesh from recovering.
 struct ActionBudgets {
@@ -50,6 +68,7 @@ struct RoutingContext {
   NeighborSelector& neighbor_selector;
   HolePuncher& hole_puncher;
   ConfirmedBottlenecks& bottlenecks;
+  ShortestReplyRtt& shortest_reply_rtt;
   ActionBudgets& budgets;
   // The first relays of the sessions' standbys.
   RelayClaims& standby_relays;

@@ -87,6 +87,7 @@ void SessionRouter::Update() {
   const bool is_in_use = now < last_use_time_ + kUseTimeout;
   if (is_working && is_in_use) {
     search_.Advance();
+    context_.shortest_reply_rtt.AddSample(now, current->base_rtt);
   } else if (!is_working && circuits_.GetStreamCount() > 0 && now >= next_record_request_time_ &&
              !circuits_.IsPeerOverloaded()) {
     // The peer may have moved to another address or office.
