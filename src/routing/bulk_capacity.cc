@@ -20,6 +20,14 @@ constexpr double kMaxPeakFraction = 1.15;
 constexpr Bandwidth kMaxOwnerRate = Bandwidth::FromMbps(0.4);
 constexpr double kMaxAsymmetryFraction = 0.1;
 
+// A session below this fraction of an office's fair rate may displace that office's own clients.
+constexpr double kStarvationFraction = 0.25;
+
+// The part of the uplink's rate that is not relayed.
+Bandwidth GetOriginatedRate(const NodeLoad& load) {
+  return std::max(Bandwidth(), load.uplink.rate - load.downlink.rate);
+}
+
 Bandwidth GetSpareRate(const AccessLoad& load, bool is_office) {
   if (load.fair_rate > Bandwidth()) {
     return {};
@@ -51,12 +59,23 @@ RelayOffer ComputeRelayOffer(const NodeLoad& load, bool is_office, const BulkDem
   }
   RelayOffer offer{.spare_rate = std::min(GetSpareRate(load.uplink, is_office),
                                           GetSpareRate(load.downlink, is_office))};
+  if (is_office) {
+    // Its own clients may double their rate, as they do after a start or a failure.
+    offer.spare_rate = std::max(Bandwidth(), offer.spare_rate - GetOriginatedRate(load));
+  }
   if (is_office && load.uplink.fair_rate > Bandwidth()) {
     offer.fair_rate = load.uplink.fair_rate * (kOfficeWeightFactor * demand.stream_count);
   } else if (is_office) {
     offer.fair_rate = load.downlink.fair_rate * demand.stream_count;
   }
   return offer;
+}
+
+// Relayed bulk crosses two uplinks, so at an office whose own clients could fill its uplink, it
+// lowers the mesh's total rate. Only a session that is much slower than those clients stays.
+bool ShouldLeaveOffice(const NodeLoad& load, const BulkDemand& remainder) {
+  return load.uplink.fair_rate > Bandwidth() && GetOriginatedRate(load) > load.uplink.rate / 2 &&
+         remainder.rate > load.uplink.fair_rate * (remainder.stream_count * kStarvationFraction);
 }
 
 }  // namespace vantage

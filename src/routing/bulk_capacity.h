@@ -7,7 +7,6 @@
 
 // What the load that a node reports says about a session's bulk.
 namespace vantage {
-
 // One direction of a session's bulk.
 struct BulkDemand {
   Bandwidth rate;
@@ -19,7 +18,8 @@ struct BulkDemand {
 enum class AccessState : uint8_t {
   // The link has unused capacity, or gives the session less than its fair share.
   kHasRoom,
-  // The link carries as much as its fastest packet train. That train may have been slowed by a hop
+  // The link carries as much as its fastest packet train. That train may have been slowed by a
+  // hop
   // beyond it, which only a trial of a second route can rule out.
   kAtPeakRate,
   // The link is at its measured capacity, and the session has its fair share.
@@ -38,5 +38,9 @@ struct RelayOffer {
 
 // `load` must be fresh. A home offers nothing while its owner uses the link.
 RelayOffer ComputeRelayOffer(const NodeLoad& load, bool is_office, const BulkDemand& demand);
+
+// True if a session should stop relaying through the office with `load`. `remainder` is its bulk
+// on its other routes.
+bool ShouldLeaveOffice(const NodeLoad& load, const BulkDemand& remainder);
 
 }  // namespace vantage

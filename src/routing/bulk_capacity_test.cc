@@ -58,5 +58,20 @@ TEST(RelayOfferTest, UnmeasuredRelayOffersTheAssumedCapacity) {
   EXPECT_EQ(ComputeRelayOffer({}, false, MakeDemand(1)).spare_rate, kAssumedHomeCapacity);
 }
 
+TEST(BulkCapacityTest, OfficeKeepsItsUplinkForItsOwnClients) {
+  const auto make_load = [](double sent_mbit, double received_mbit, double fair_mbit) {
+    const Bandwidth capacity = Bandwidth::FromMbps(100);
+    return NodeLoad{{capacity, Bandwidth::FromMbps(sent_mbit), Bandwidth::FromMbps(fair_mbit)},
+                    {capacity, Bandwidth::FromMbps(received_mbit), {}}};
+  };
+  const BulkDemand demand{.rate = Bandwidth::FromMbps(3)};
+  EXPECT_NEAR(ComputeRelayOffer(make_load(40, 40, 0), true, demand).spare_rate.ToMbps(), 60, 1e-6);
+  EXPECT_NEAR(ComputeRelayOffer(make_load(40, 0, 0), true, demand).spare_rate.ToMbps(), 20, 1e-6);
+
+  EXPECT_TRUE(ShouldLeaveOffice(make_load(100, 10, 10), demand));
+  EXPECT_FALSE(ShouldLeaveOffice(make_load(100, 10, 20), demand));
+  EXPECT_FALSE(ShouldLeaveOffice(make_load(100, 90, 10), demand));
+}
+
 }  // namespace
 }  // namespace vantage

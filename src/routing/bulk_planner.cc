@@ -14,8 +14,8 @@ constexpr size_t kMaxRouteLimit = 5;
 
 // A rate that grows by more than this within a third of kBulkRateWindow is still ramping up.
 constexpr double kLevelGrowthFactor = 1.2;
-// A decision costs a few queries, so the interval is a third of the transfer's age, within these
-// bounds. A fall of the rate shortens it to kRateDropInterval.
+// A decision costs a few queries, so the interval is a third of the time since the start or a route
+// failure, within these bounds. A fall of the rate shortens it to kRateDropInterval.
 constexpr Duration kMinDecisionInterval = 1s;
 constexpr Duration kMaxDecisionInterval = 15s;
 constexpr Duration kRateDropInterval = 3s;
@@ -129,6 +129,7 @@ void BulkPlanner::HandleRouteFailures() {
   if (failed_route_count_ > previous_count) {
     next_decision_time_ = std::min(next_decision_time_, context_.GetNow() + kMinDecisionInterval);
     plateau_expiry_ = kDistantPast;
+    route_failure_time_ = context_.GetNow();
   }
 }
 
@@ -201,10 +202,11 @@ void BulkPlanner::SelectRoutes() {
   const AccessState previous_state = std::exchange(state_, std::max(local_state, remote_state));
   decision_time_ = now;
   decision_rate_ = demand_.rate;
-  next_decision_time_ =
-      now + context_.control.DrawInterval(std::clamp<Duration>(
-                (now - *start_time_) / 3, kMinDecisionInterval, kMaxDecisionInterval));
+  next_decision_time_ = now + context_.control.DrawInterval(std::clamp<Duration>(
+                                  (now - std::max(*start_time_, route_failure_time_)) / 3,
+                                  kMinDecisionInterval, kMaxDecisionInterval));
 
+  LeaveSaturatedOffice();
   const std::optional<RouteCandidate> direct = candidates_.FindDirectPath(routes_.ListUsed());
   if (direct && preferred_route_.empty() && state_ != AccessState::kHasRoom) {
     OpenCandidate(*direct);
@@ -220,6 +222,23 @@ void BulkPlanner::SelectRoutes() {
   if (state_ != AccessState::kFull && !is_on_plateau &&
       !candidates_.StartLoadQuery(routes_.ListUsed(), rtt_)) {
     OpenOfferedRoutes();
+  }
+}
+
+// Each call uses the answer to the previous call's query.
+void BulkPlanner::LeaveSaturatedOffice() {
+  for (const Route& route : routes_.ListUsed()) {
+    if (route.size() != 1 || route == preferred_route_ || ranker_.HasHomeRelay(route)) {
+      continue;
+    }
+    context_.control.Send(route.front(), LinkQuery{LinkQuery::Scope::kLoadOnly});
+    const LinkMap::Report* report = context_.links.FindReport(route.front());
+    BulkDemand remainder = demand_;
+    remainder.rate = demand_.rate - circuits_.Find(route)->GetBulkRate(direction_);
+    if (report != nullptr && ShouldLeaveOffice(report->load, remainder)) {
+      routes_.Remove(route);
+      return;
+    }
   }
 }
 

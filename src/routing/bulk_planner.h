@@ -41,6 +41,7 @@ class BulkPlanner final : public BulkPolicy {
   void UpdateLastHop();
   bool IsDecisionDue() const;
   void SelectRoutes();
+  void LeaveSaturatedOffice();
   // Returns null while it waits for the peer's answer.
   const AccessLoad* FetchRemoteLoad();
   // All three concern this node's access link, in the direction of the bulk.
@@ -86,6 +87,7 @@ class BulkPlanner final : public BulkPolicy {
   Bandwidth decision_rate_;
   Instant decision_time_ = kDistantPast;
 
+  Instant route_failure_time_ = kDistantPast;
   Instant load_query_time_ = kDistantPast;
   Instant next_decision_time_ = kDistantPast;
   Instant next_shedding_time_ = kDistantPast;
