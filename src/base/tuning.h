@@ -41,6 +41,7 @@ struct Tuning {
   bool standby_copy = false;
   // Behaves as in a large mesh whatever the member count, so that small tests cover that behavior.
   bool large_mesh = false;
+  // A slow home pulls through its nearest office while that has spare capacity.
   bool nearest_last_hop = false;
   // "default"; "direct" uses no relay; "single_path" sends bulk on the interactive route; "naive"
   // sends it through the relay that looked best in shared, stale reports.
