@@ -12,8 +12,10 @@
 #include "base/timer.h"
 #include "io/event_loop.h"
 
+// NOLINTBEGIN(readability-identifier-naming)
 struct ares_addrinfo;
 struct ares_channeldata;
+// NOLINTEND(readability-identifier-naming)
 
 namespace vantage {
 

@@ -106,7 +106,8 @@ class DaemonSocket:
             if self._blocked_time and time.monotonic() >= self._blocked_time + DRAIN_TIMEOUT_S:
                 raise VantageError(
                     ErrorCode.TIMEOUT, "the local daemon is not reading: "
-                    f"unsent_bytes={target_size - self._sent_size}, timeout={DRAIN_TIMEOUT_S}", True)
+                    f"unsent_bytes={target_size - self._sent_size}, timeout={DRAIN_TIMEOUT_S}",
+                    peer_may_have_data=True)
             poller = select.poll()
             poller.register(self._socket, select.POLLOUT)
             yield poller
