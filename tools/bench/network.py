@@ -72,6 +72,12 @@ class Daemon:
         """Return whether the program ended other than through kill()."""
         return self._process is not None and self._process.poll() is not None
 
+    def check_running(self) -> None:
+        """Raise BenchError if has_exited()."""
+        if self.has_exited():
+            raise BenchError(f"a program exited by itself; {self.log_file} ends with:\n"
+                             f"{self.log_file.read_text()[-2000:]}")
+
     def is_responsive(self) -> bool:
         """Return whether the program is running and not paused."""
         return self._process is not None and not self._is_paused and not self.has_exited()

@@ -59,10 +59,8 @@ def run_campaign(directory: Path, fault_count: int, seed: int, safety_only: bool
             if "termination:" not in check_history(directory, safety_only=True).stdout:
                 break
         for program in [*applications, *(daemons[0] for daemons in network.daemons.values())]:
-            if program.has_exited():
-                raise BenchError(f"a program exited by itself; {program.log_file} ends with:\n"
-                                 f"{program.log_file.read_text()[-2000:]}")
+            program.check_running()
     result = check_history(directory, safety_only)
     if result.returncode != 0:
         raise BenchError(f"the history in {directory} fails:\n{result.stdout}{result.stderr}")
-    return f"faults={dict(injector.fault_counts)}\n{result.stdout.strip()}"
+    return f"faults={dict(injector.faults.counts)}\n{result.stdout.strip()}"

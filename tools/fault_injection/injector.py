@@ -3,16 +3,12 @@
 import heapq
 import itertools
 import random
-import shutil
 import time
-from collections import Counter
-from collections.abc import Callable
 
 from bench.history import HISTORY_HEADER, format_fault
 from bench.mesh import Mesh
 from bench.network import EmulatedNetwork
-
-Action = Callable[[], None]
+from fault_injection.node_faults import Action, NodeFaults
 
 # A repaired relay counts as a route again after this long.
 RELAY_RECOVERY_S = 2
@@ -26,10 +22,8 @@ class Injector:
     """Keeps faults on the relays and, one at a time, on the endpoints of a running mesh."""
 
     def __init__(self, network: EmulatedNetwork, mesh: Mesh, seed: int) -> None:
-        self.fault_counts: Counter[str] = Counter()
         self.history_lines = [HISTORY_HEADER]
         self._network = network
-        self._mesh = mesh
         self._random = random.Random(seed)
         names = network.scenario.node_names
         self._healthy_relays = [name for name in names if name.startswith("relay")]
@@ -37,11 +31,7 @@ class Injector:
         self._timers: list[tuple[float, int, Action]] = []
         self._timer_ids = itertools.count()
         self._remaining_count = 0
-        for name in names:
-            # NAME.state.XXXXXX is a write in progress, which may vanish during the copy.
-            shutil.copytree(mesh.get_state_directory(name),
-                            network.get_node_directory(name) / "old_state",
-                            ignore=shutil.ignore_patterns("*.sock", "*.state.*"))
+        self.faults = NodeFaults(network, mesh, self._random)
 
     def run(self, fault_count: int) -> None:
         """Inject `fault_count` faults, and return when the last one is repaired."""
@@ -96,21 +86,4 @@ class Injector:
     def _apply_fault(self, node: str, fault: str) -> Action:
         """Return the action that repairs the fault."""
         self._remaining_count -= 1
-        self.fault_counts[fault] += 1
-        print(f"{time.monotonic():.3f} {fault} {node}", flush=True)
-        inject = self._network.inject_event
-        if fault == "small_mtu":
-            inject("set_mtu", node=node, mtu=self._random.choice([576, 1280]))
-            return lambda: inject("set_mtu", node=node, mtu=1500)
-        if fault == "pause":
-            inject("pause", node=node)
-            return lambda: inject("resume", node=node)
-        if fault.startswith("cut"):
-            inject("isolate", node=node, direction=fault.partition("_")[2] or "both")
-            return lambda: inject("heal", node=node)
-        inject("kill", node=node)
-        if fault == "kill_old_disk":
-            shutil.rmtree(self._mesh.get_state_directory(node))
-            shutil.copytree(self._network.get_node_directory(node) / "old_state",
-                            self._mesh.get_state_directory(node))
-        return lambda: inject("restart", node=node)
+        return self.faults.apply_fault(node, fault)

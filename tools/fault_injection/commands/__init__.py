@@ -1,0 +1,1 @@
+"""Runs transfer and membership commands on real daemons under faults, and checks their history."""

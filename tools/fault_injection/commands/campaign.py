@@ -1,0 +1,68 @@
+"""One run: start the mesh and the workloads, inject faults, and require a recovery."""
+
+import functools
+import random
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from bench.network import EmulatedNetwork
+from bench.scenario import Scenario
+from fault_injection.commands.fault_rounds import FaultRounds
+from fault_injection.commands.history import Kind, Operation
+from fault_injection.commands.membership_workload import MembershipWorkload
+from fault_injection.commands.studio import Studio
+from fault_injection.commands.transfer_workload import LAYOUTS, PUT_PATHS, TransferWorkload
+
+# One iteration of a user's loop.
+Step = Callable[[random.Random], object]
+
+RECOVERY_TIMEOUT_S = 60
+
+
+def repeat_step(studio: Studio, step: Step, generator: random.Random) -> None:
+    while not studio.stop_event.is_set():
+        step(generator)
+
+
+def record_recovery(studio: Studio, transfers: TransferWorkload,
+                    membership: MembershipWorkload) -> None:
+    """Without faults or other users, every kind of command must succeed."""
+    operations = [transfers.put_path(studio.homes[0], path) for path in PUT_PATHS]
+    operations += [transfers.get_path(home, path) for home in studio.homes for path in LAYOUTS]
+    failures = [operation.message for operation in operations if not operation.succeeded]
+    deadline, generator = time.monotonic() + RECOVERY_TIMEOUT_S, random.Random(0)
+    while not membership.run_member_lifecycle(studio.guests[0], generator):
+        if time.monotonic() >= deadline:
+            failures.append("no member could join, read a share and be revoked")
+            break
+    studio.history.record_operation(
+        Operation(Kind.RECOVER, succeeded=not failures, message="; ".join(failures)))
+
+
+def run_campaign(directory: Path, round_count: int, seed: int, binary: Path) -> list[Operation]:
+    """Return the history. `seed` selects the faults and commands, but not their interleaving."""
+    with EmulatedNetwork(Scenario(Path(__file__).with_name("topology.toml")), directory) as network:
+        studio = Studio(network, binary)
+        transfers, membership = TransferWorkload(studio), MembershipWorkload(studio)
+        studio.mesh.start()
+        rounds = FaultRounds(studio, transfers, membership, seed)
+        steps: list[Step] = [
+            transfers.change_sources, transfers.read_share,
+            *(functools.partial(transfers.run_random_transfer, home) for home in studio.homes),
+            *(functools.partial(membership.run_member_lifecycle, host)
+              for host in studio.guests[:2]),
+            *(functools.partial(step, host) for host in studio.guests[2:]
+              for step in (membership.use_revoked_member, membership.join_again))]
+        with ThreadPoolExecutor(len(steps)) as executor:
+            users = [executor.submit(repeat_step, studio, step, random.Random(f"{seed} {index}"))
+                     for index, step in enumerate(steps)]
+            try:
+                rounds.run_rounds(round_count)
+            finally:
+                studio.stop_event.set()
+            for user in users:
+                user.result()
+        record_recovery(studio, transfers, membership)
+        return studio.history.operations

@@ -1,0 +1,103 @@
+"""Checks a history against the promises of transfers and membership.
+
+It knows nothing of the faults. A command that failed may have taken effect, at any later time.
+"""
+
+import dataclasses
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+
+from fault_injection.commands.history import Kind, Operation
+
+WRITE_KINDS = (Kind.WRITE_SOURCE, Kind.PUT)
+READ_KINDS = (Kind.READ_SHARE, Kind.GET)
+
+
+@dataclasses.dataclass
+class Violation:
+    property_name: str
+    operations: list[Operation]
+
+
+def check_history(operations: list[Operation]) -> list[Violation]:
+    violations = [*check_revocations(operations), *check_tokens(operations),
+                  *check_names(operations)]
+    for target_operations in group_operations(operations, "target").values():
+        violations += check_target(target_operations)
+    return violations + [Violation("recovery", [operation]) for operation in operations
+                         if operation.kind == Kind.RECOVER and not operation.succeeded]
+
+
+def group_operations(operations: Iterable[Operation], field: str) -> dict[str, list[Operation]]:
+    groups = defaultdict(list)
+    for operation in operations:
+        groups[getattr(operation, field)].append(operation)
+    return groups
+
+
+def select_successes(operations: Iterable[Operation], *kinds: Kind) -> list[Operation]:
+    return [operation for operation in operations
+            if operation.kind in kinds and operation.succeeded]
+
+
+def check_target(operations: list[Operation]) -> Iterator[Violation]:
+    """Check that one path of a share is a linearizable register, whose writes are all distinct.
+
+    It is unless two versions each have an operation that ended before one of the other's began.
+    """
+    # Per version, the operation that ended first and the one that started last.
+    extremes = []
+    for group in group_operations(operations, "content").values():
+        write_time = min((operation.start_time for operation in group
+                          if operation.kind in WRITE_KINDS), default=math.inf)
+        for read in select_successes(group, *READ_KINDS):
+            if read.end_time < write_time:
+                yield Violation("one_version", [read])
+        successes = select_successes(group, *WRITE_KINDS, *READ_KINDS)
+        if successes and write_time < math.inf:
+            extremes.append((min(successes, key=lambda operation: operation.end_time),
+                             max(successes, key=lambda operation: operation.start_time)))
+    has_puts = any(operation.kind == Kind.PUT for operation in operations)
+    for (first, last), (other_first, other_last) in itertools.combinations(extremes, 2):
+        if first.end_time < other_last.start_time and other_first.end_time < last.start_time:
+            yield Violation("put_order" if has_puts else "current_version",
+                            [first, other_last, other_first, last])
+
+
+def check_revocations(operations: list[Operation]) -> Iterator[Violation]:
+    revocations = group_operations(select_successes(operations, Kind.REVOKE), "member")
+    accesses = group_operations(select_successes(operations, Kind.ACCESS), "identity")
+    joins = select_successes(operations, Kind.JOIN)
+    token_uses = group_operations(joins, "token")
+    for join in joins:
+        revocation = min((revocation for revocation in revocations[join.member]
+                          if join.end_time < revocation.start_time),
+                         key=lambda operation: operation.end_time, default=None)
+        for property_name, attempts in [("revoked_access", accesses[join.identity]),
+                                        ("revoked_token", token_uses[join.token])]:
+            for attempt in attempts:
+                if revocation and revocation.end_time < attempt.start_time:
+                    yield Violation(property_name, [join, revocation, attempt])
+
+
+def check_tokens(operations: list[Operation]) -> Iterator[Violation]:
+    token_uses = group_operations(select_successes(operations, Kind.JOIN), "token")
+    for invitation in select_successes(operations, Kind.INVITE):
+        if len(token_uses[invitation.token]) > invitation.use_count:
+            yield Violation("token_uses", [invitation, *token_uses[invitation.token]])
+
+
+def check_names(operations: list[Operation]) -> Iterator[Violation]:
+    """Each holder of a name but the first needs a revocation of its own."""
+    for group in group_operations(operations, "member").values():
+        grants = sorted(select_successes(group, Kind.ISSUE, Kind.JOIN),
+                        key=lambda operation: operation.end_time)
+        first_grant_time = min((grant.start_time for grant in grants), default=math.inf)
+        revocations = [operation for operation in group if operation.kind == Kind.REVOKE
+                       and not (operation.succeeded and operation.end_time < first_grant_time)]
+        for index, grant in enumerate(grants):
+            if sum(revocation.start_time < grant.end_time for revocation in revocations) < index:
+                yield Violation("unique_name", grants[:index + 1])
+                break

@@ -1,0 +1,63 @@
+"""The record of what users did, and of what they were told."""
+
+import dataclasses
+import enum
+import json
+import threading
+import time
+from pathlib import Path
+
+
+class Kind(enum.StrEnum):
+    # A program on the office changes or reads a share's content directly.
+    WRITE_SOURCE = enum.auto()
+    READ_SHARE = enum.auto()
+    GET = enum.auto()
+    PUT = enum.auto()
+    INVITE = enum.auto()
+    # The CA issues a certificate before the mesh starts.
+    ISSUE = enum.auto()
+    JOIN = enum.auto()
+    REVOKE = enum.auto()
+    # A member that has joined reads a share.
+    ACCESS = enum.auto()
+    # After faults are repaired, nodes become ready and commands succeed.
+    RECOVER = enum.auto()
+
+
+@dataclasses.dataclass
+class Operation:
+    """Times are in seconds of time.monotonic()."""
+
+    kind: Kind
+    start_time: float = dataclasses.field(default_factory=time.monotonic)
+    end_time: float = 0
+    succeeded: bool = True
+    # Where it ran.
+    node: str = ""
+    # NODE:SHARE/PATH.
+    target: str = ""
+    # The digest of what was written, or of what was on disk afterwards.
+    content: str = ""
+    member: str = ""
+    # Distinguishes the holders of one member name.
+    identity: str = ""
+    token: str = ""
+    use_count: int = 0
+    message: str = ""
+
+
+class History:
+    """Collects the operations of many threads, and writes each to a file as a line of JSON."""
+
+    def __init__(self, path: Path) -> None:
+        self.operations: list[Operation] = []
+        self._path = path
+        self._lock = threading.Lock()
+
+    def record_operation(self, operation: Operation) -> None:
+        """`end_time` defaults to now."""
+        operation.end_time = operation.end_time or time.monotonic()
+        with self._lock, self._path.open("a") as file:
+            self.operations.append(operation)
+            print(json.dumps(dataclasses.asdict(operation)), file=file)
