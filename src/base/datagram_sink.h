@@ -27,6 +27,8 @@ class DatagramSink {
   // Lets the sink send its batch and advance the Runtime's time. Datagrams carry that time, so
   // whatever delays them after it was read looks like a queue in the network.
   virtual void FinishBurst() {}
+  // Sends the batched datagrams. The sink's owner calls it after each call into the core.
+  virtual void Flush() {}
   // Returns an upper bound on how long the datagrams of time `send_time` stayed in the host, if
   // that was unusually long.
   virtual Duration GetSendDelay(Instant /*send_time*/) const { return {}; }

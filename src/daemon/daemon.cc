@@ -16,6 +16,7 @@
 #include "daemon/event_logger.h"
 #include "daemon/file_state_store.h"
 #include "daemon/membership_problems.h"
+#include "daemon/node_sockets.h"
 #include "daemon/seed_list.h"
 #include "daemon/status_report.h"
 #include "daemon/systemd_notifier.h"
@@ -58,16 +59,17 @@ class Daemon {
         config_(std::move(config)),
         identity_(std::move(identity)),
         state_store_(config_.state_directory),
-        socket_(loop_, std::move(socket),
-                [this](Instant receive_time, const AddressPair& address, MutableByteView datagram) {
-                  HandleDatagram(receive_time, address, datagram);
-                }),
+        sockets_(
+            loop_, std::move(socket), identity_.certificate.role,
+            [this](Instant receive_time, const AddressPair& address, MutableByteView datagram) {
+              HandleDatagram(receive_time, address, datagram);
+            }),
         local_addresses_(ListLocalAddresses(config_.listen)) {}
 
   Result<> Run() {
     seeds_.SetSeeds(config_.seeds);
-    node_.emplace(loop_.GetRuntime(), socket_, state_store_, handshake_workers_, identity_,
-                  std::make_shared<VerificationCache>(), BuildNodeConfig());
+    node_.emplace(loop_.GetRuntime(), sockets_.GetSink(), state_store_, handshake_workers_,
+                  identity_, std::make_shared<VerificationCache>(), BuildNodeConfig());
     traffic_scanner_.emplace(loop_.GetRuntime(), *node_);
     services_.emplace(node_->GetStreams(), [this] { is_node_config_stale_ = true; });
     if (Result<> result = StartServers(); !result) {
@@ -111,7 +113,7 @@ class Daemon {
             reply(Reload().map(
                 [this] { return boost::json::object{{"file", config_path_.string()}}; }));
           });
-          enrolment_.emplace(GetView(), identity_, socket_, *local_api_);
+          enrolment_.emplace(GetView(), identity_, sockets_.GetSink(), *local_api_);
           membership_logger_.emplace(GetView());
           share_server_.emplace(config_);
         });
@@ -150,7 +152,7 @@ class Daemon {
             .reload_error = reload_error_,
             .identity = identity_,
             .node = *node_,
-            .socket = socket_,
+            .socket = sockets_.GetListenSocket(),
             .gateway = *gateway_,
             .seeds = seeds_,
             .state_store = state_store_};
@@ -193,7 +195,7 @@ class Daemon {
       node_->Reconfigure(BuildNodeConfig());
     }
     node_->Poll();
-    socket_.Flush();
+    sockets_.GetSink().Flush();
     peak_stream_memory_ = std::max(peak_stream_memory_, GetStreamMemory());
     if (phase_ != Phase::kRunning && node_->GetStreams().GetStatistics().stream_count == 0 &&
         (phase_ == Phase::kResetting || node_->IsDrained())) {
@@ -305,7 +307,7 @@ class Daemon {
   // After `signals_`, so that its thread blocks those signals.
   BackgroundLog log_;
   FileStateStore state_store_;
-  MeshSocket socket_;
+  NodeSockets sockets_;
   std::vector<SocketAddress> local_addresses_;
   bool is_node_config_stale_ = false;
   SeedList seeds_{loop_, [this] { is_node_config_stale_ = true; }};

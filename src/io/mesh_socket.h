@@ -49,8 +49,7 @@ class MeshSocket final : public DatagramSink {
   }
   void EndGsoBatch() override { sender_.EndGsoBatch(); }
   void FinishBurst() override;
-  // Sends the batched datagrams. Call it at the end of each turn.
-  void Flush() { sender_.Flush(); }
+  void Flush() override { sender_.Flush(); }
 
   SocketAddress GetAddress() const;
   MeshSocketStatistics GetStatistics() const;

@@ -203,7 +203,13 @@ void Link::SendProbe() {
   if (IsAwaitingPeer()) {
     SendHello();
   }
+  // A new route may drop the address that the peer dialled, so the host chooses the source of every
+  // second unanswered probe. The peer follows one that arrives.
+  was_probe_unpinned_ = probe_count_ > 0 && !was_probe_unpinned_;
+  const IpAddress local =
+      std::exchange(address_.local, was_probe_unpinned_ ? IpAddress() : address_.local);
   SendControlPacket(ReportUrgency::kImmediate);
+  address_.local = local;
 }
 
 std::optional<IncomingPayload> Link::HandleDatagram(Instant receive_time,

@@ -127,6 +127,7 @@ class Link {
   WeightEncoder demand_encoder_;
   HopRepair hop_repair_;
 
+  bool was_probe_unpinned_ = false;
   bool is_up_ = false;
   bool has_been_up_ = false;
   bool has_avoided_gso_ = false;  // For the last packet.

@@ -176,6 +176,11 @@ bool LinkTable::HandleSetupDatagram(const AddressPair& address, ByteView datagra
       return HandleRecordReply(address.remote, setup->body);
     case SetupType::kUnknownLink:
       return HandleUnknownLink(address.remote, setup->body);
+    case SetupType::kEchoRequest:
+      SendSetupReply(address, SetupType::kEchoReply,
+                     ByteReader(setup->body).ReadBytes(sizeof(uint64_t)));
+      return true;
+    case SetupType::kEchoReply:
     case SetupType::kVersionMismatch:
     case SetupType::kJoinRequest:
     case SetupType::kRenewalRequest:

@@ -177,7 +177,8 @@ TEST_F(LinkTableTest, RepliesToUnauthenticatedDatagramsAreAtMostThreeTimesAsLarg
   size_t reply_count = 0;
   for (const Bytes& prefix :
        {Bytes{1, 'V', 'T', 'G', kProtocolVersion}, Bytes{2, 'V', 'T', 'G', kProtocolVersion},
-        Bytes{1, 'V', 'T', 'G', kProtocolVersion + 1}, Bytes{0x98}}) {
+        Bytes{1, 'V', 'T', 'G', kProtocolVersion + 1}, Bytes{9, 'V', 'T', 'G', kProtocolVersion},
+        Bytes{0x98}}) {
     for (size_t size = prefix.size(); size < 500; ++size) {
       Bytes datagram = prefix;
       datagram.resize(size, 1);

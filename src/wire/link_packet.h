@@ -38,6 +38,9 @@ enum class SetupType : uint8_t {
   kJoinRequest = 6,
   kRenewalRequest = 7,
   kCertificateReply = 8,
+  // Body: a nonce of 8 bytes, which the reply repeats.
+  kEchoRequest = 9,
+  kEchoReply = 10,
 };
 
 struct SetupDatagram {

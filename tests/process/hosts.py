@@ -1,6 +1,7 @@
-"""Two network namespaces joined by a veth pair, for tests that need real interfaces."""
+"""Network namespaces joined by veth pairs, for tests that need real interfaces."""
 
 import contextlib
+import ctypes
 import subprocess
 import uuid
 from collections.abc import Iterator
@@ -10,7 +11,7 @@ HOME_ADDRESS = "192.0.2.2"
 
 
 class Host:
-    """A network namespace whose interface is eth0."""
+    """A network namespace."""
 
     def __init__(self) -> None:
         self.namespace = f"vantage-{uuid.uuid4().hex[:12]}"
@@ -19,18 +20,45 @@ class Host:
     def run_ip(self, arguments: str) -> None:
         subprocess.run(["ip", "-n", self.namespace, *arguments.split()], check=True)
 
+    def run_nft(self, commands: str) -> None:
+        subprocess.run([*self.wrapper, "nft", "-f", "-"], input=commands, text=True, check=True)
+
+    @contextlib.contextmanager
+    def enter_namespace(self) -> Iterator[None]:
+        """The sockets that the calling thread creates meanwhile belong to this host."""
+        setns = ctypes.CDLL(None).setns
+        with open("/proc/thread-self/ns/net") as original, \
+                open(f"/run/netns/{self.namespace}") as target:
+            assert setns(target.fileno(), 0) == 0
+            try:
+                yield
+            finally:
+                assert setns(original.fileno(), 0) == 0
+
+
+@contextlib.contextmanager
+def create_host() -> Iterator[Host]:
+    host = Host()
+    subprocess.run(["ip", "netns", "add", host.namespace], check=True)
+    try:
+        host.run_ip("link set lo up")
+        yield host
+    finally:
+        subprocess.run(["ip", "netns", "delete", host.namespace])
+
+
+def connect_hosts(interface: str, addresses: dict[Host, str]) -> None:
+    """Joins two hosts in a /24. Both ends are named `interface`."""
+    first, second = addresses
+    first.run_ip(f"link add {interface} type veth peer name {interface} netns {second.namespace}")
+    for host, address in addresses.items():
+        host.run_ip(f"address add {address}/24 dev {interface}")
+        host.run_ip(f"link set {interface} up")
+
 
 @contextlib.contextmanager
 def create_hosts() -> Iterator[tuple[Host, Host]]:
-    """Yields the office's host and the home's."""
-    office, home = Host(), Host()
-    with contextlib.ExitStack() as stack:
-        for host in (office, home):
-            subprocess.run(["ip", "netns", "add", host.namespace], check=True)
-            stack.callback(subprocess.run, ["ip", "netns", "delete", host.namespace])
-        office.run_ip(f"link add eth0 type veth peer name eth0 netns {home.namespace}")
-        for host, address in [(office, OFFICE_ADDRESS), (home, HOME_ADDRESS)]:
-            host.run_ip(f"address add {address}/24 dev eth0")
-            host.run_ip("link set eth0 up")
-            host.run_ip("link set lo up")
+    """Yields the office's host and the home's, joined by eth0."""
+    with create_host() as office, create_host() as home:
+        connect_hosts("eth0", {office: OFFICE_ADDRESS, home: HOME_ADDRESS})
         yield office, home

@@ -30,9 +30,8 @@ def wait_for_link(node, peer_address):
 def test_replies_leave_from_the_dialled_address(office, home, hosts):
     hosts[0].run_ip("address add 192.0.2.10/24 dev eth0")
     # Like a NAT, the home drops what comes from an address that it has not dialled.
-    subprocess.run([*hosts[1].wrapper, "nft", "-f", "-"], check=True, text=True, input=(
-        "table ip filter { chain input { type filter hook input priority 0;"
-        f"ip saddr {OFFICE_ADDRESS} drop; }}; }}"))
+    hosts[1].run_nft("table ip filter { chain input { type filter hook input priority 0;"
+                     f"ip saddr {OFFICE_ADDRESS} drop; }}; }}")
     home.config["seeds"] = ["192.0.2.10:7400"]
     office.start(hosts[0].wrapper)
     home.start(hosts[1].wrapper)
