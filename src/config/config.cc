@@ -145,10 +145,15 @@ class ConfigParser {
     return address;
   }
 
+  static std::optional<Duration> ReadStallTimeout(TableReader& table) {
+    const std::optional<double> seconds = table.ReadNumber("stall_timeout_s", 1, 86'400);
+    return seconds ? std::optional(FromSeconds(*seconds)) : std::nullopt;
+  }
+
   void ReadServices() {
     std::set<std::string> names;
-    for (TableReader& table :
-         root_.ReadTableArray("service", {"name", "target", "allow", "class", "protocol"})) {
+    for (TableReader& table : root_.ReadTableArray(
+             "service", {"name", "target", "allow", "class", "protocol", "stall_timeout_s"})) {
       table.Require({"name", "allow"});
       config_.services.push_back({
           .name = ReadUniqueName(table, ParseServiceName, names),
@@ -157,6 +162,7 @@ class ConfigParser {
           .stream_class = static_cast<StreamClass>(
               table.ReadChoice("class", {"auto", "interactive", "bulk"}).value_or(0)),
           .protocol = ReadProtocol(table),
+          .stall_timeout = ReadStallTimeout(table),
       });
     }
   }
@@ -227,9 +233,7 @@ class ConfigParser {
     if (const auto count = table->ReadInteger("max_streams", 1, 16'777'216)) {
       config_.max_streams = *count;
     }
-    if (const auto timeout = table->ReadNumber("stall_timeout_s", 1, 86'400)) {
-      config_.stall_timeout = FromSeconds(*timeout);
-    }
+    config_.stall_timeout = ReadStallTimeout(*table).value_or(config_.stall_timeout);
   }
 
   void ReadTuning() {

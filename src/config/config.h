@@ -31,6 +31,8 @@ struct ServiceConfig {
   AccessList allow;
   StreamClass stream_class = StreamClass::kAuto;
   Protocol protocol = Protocol::kTcp;
+  // Replaces Config::stall_timeout at both ends of the service's streams.
+  std::optional<Duration> stall_timeout;
 
   bool operator==(const ServiceConfig&) const = default;
 };

@@ -170,6 +170,11 @@ class Daemon {
     if (!result.relay_monthly_quota && identity_.certificate.role == Role::kHome) {
       result.relay_monthly_quota = kDefaultHomeQuotaBytes;
     }
+    for (const ServiceConfig& service : config_.services) {
+      if (service.stall_timeout) {
+        result.service_stall_timeouts[service.name] = *service.stall_timeout;
+      }
+    }
     // Before the registry exists, the node's first record takes the names from the configuration.
     if (services_) {
       result.service_names = services_->ListPublishedNames();

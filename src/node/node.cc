@@ -48,7 +48,8 @@ class Node::Components final : public CircuitHandler {
 
   void ApplyConfig() {
     relay.Reconfigure({config.relay_enabled, config.relay_max_rate, config.relay_monthly_quota});
-    streams.SetLimits({.max_streams = config.max_streams});
+    streams.SetLimits({.max_streams = config.max_streams,
+                       .service_stall_timeouts = config.service_stall_timeouts});
     sessions.SetStallTimeout(config.stall_timeout);
   }
 

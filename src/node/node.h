@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -38,6 +39,8 @@ struct NodeConfig {
 
   size_t max_streams = 131'072;
   Duration stall_timeout = 10s;
+  // See StreamLimits.
+  std::map<std::string, Duration> service_stall_timeouts;
   Tuning tuning;
 };
 

@@ -136,6 +136,7 @@ struct Stream {
   bool is_accepted : 1 = false;
   // True once a reliable frame has left, which tells the peer of the open or the accept.
   bool is_announced : 1 = false;
+  bool has_acked_frame : 1 = false;
   bool has_sent_datagram : 1 = false;
   bool is_released : 1 = false;
   // True if the FIN of the sending or the receiving direction is not a clean end.
@@ -149,6 +150,8 @@ struct Stream {
   // The list of PeerMemory::holders that `holder_hook` is in.
   uint8_t size_class = 0;
   StateVersions state;
+  // Replaces the session's stall timeout unless it is zero.
+  uint32_t stall_timeout_ms = 0;
 };
 
 }  // namespace vantage

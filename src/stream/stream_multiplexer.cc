@@ -159,6 +159,41 @@ void StreamMultiplexer::FailUnanswered(const Error& error, Instant opened_by) {
   }
 }
 
+void StreamMultiplexer::SetStallTimeout(Stream& stream, Duration timeout) {
+  if (timeout > Duration::zero()) {
+    stream.stall_timeout_ms = static_cast<uint32_t>(timeout / 1ms);
+    min_stall_timeout_ = std::min(min_stall_timeout_, timeout);
+  }
+}
+
+Instant StreamMultiplexer::FailStalled(Instant stall_start, Duration default_timeout,
+                                       const std::function<Error(Duration)>& make_error) {
+  const Instant now = GetNow();
+  if (const Instant earliest = stall_start + std::min(default_timeout, min_stall_timeout_);
+      now < earliest) {
+    return earliest;
+  }
+  Instant next_time =
+      now < stall_start + default_timeout ? stall_start + default_timeout : kDistantFuture;
+  std::vector<std::pair<Stream*, Duration>> expired;
+  for (const auto& [stream_id, stream] : streams_) {
+    const Duration timeout =
+        stream->stall_timeout_ms != 0 ? stream->stall_timeout_ms * 1ms : default_timeout;
+    if (now >= stall_start + timeout) {
+      expired.emplace_back(stream, timeout);
+    } else {
+      next_time = std::min(next_time, stall_start + timeout);
+    }
+  }
+  for (const auto& [stream, timeout] : expired) {
+    // The session gives an unanswered stream a timeout of its own, from its opening.
+    if (!stream->unanswered) {
+      FailStream(*stream, make_error(timeout), StreamTable::Notification::kAbort);
+    }
+  }
+  return next_time;
+}
+
 void StreamMultiplexer::MoveStreams(StreamMultiplexer& target, Instant first_sent_since,
                                     const Error& error) {
   CheckInvariant(&target != this && target.role_ == Role::kOpener && target.peer_ == peer_,
@@ -185,6 +220,7 @@ void StreamMultiplexer::HandleAcked(const SentFrames& record) {
       scheduler_.HandleAbortAcked(frame.stream_id);
     } else if (Stream* stream = FindStream(frame.stream_id)) {
       stream->unanswered.reset();
+      stream->has_acked_frame = true;
       const uint64_t acked_offset = stream->send.GetAckedOffset();
       if (frame.kind == SentFrame::Kind::kData) {
         stream->send.HandleAcked(frame.GetRange());

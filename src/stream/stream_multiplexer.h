@@ -2,6 +2,7 @@
 
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
 #include <list>
 #include <memory>
 #include <optional>
@@ -103,6 +104,11 @@ class StreamMultiplexer {
   void FailUnanswered(const Error& error, Instant opened_by = kDistantFuture);
   // The same for the unverified streams.
   void FailUnverified(const Error& error, Instant opened_by);
+  // Fails each stream whose own timeout, or else `default_timeout`, has passed since `stall_start`,
+  // with `make_error(timeout)`. Returns when to call again; kDistantFuture if no stream is left and
+  // `default_timeout` has passed.
+  Instant FailStalled(Instant stall_start, Duration default_timeout,
+                      const std::function<Error(Duration)>& make_error);
   // Restarts on `target` the unanswered streams that never left or first left at or after
   // `first_sent_since`, and fails the others with `error`. Both multiplexers are openers.
   void MoveStreams(StreamMultiplexer& target, Instant first_sent_since, const Error& error);
@@ -126,6 +132,7 @@ class StreamMultiplexer {
   void FailStreams(const Error& error, StreamTable::Notification notification);
   void ExpediteIfBlocked(Stream& stream) const;
   void RecordActivity(const Stream& stream);
+  void SetStallTimeout(Stream& stream, Duration timeout);
   void AnnounceAccept(Stream& stream);
   void SendDeferredAccepts();
 
@@ -167,6 +174,8 @@ class StreamMultiplexer {
   const NodeId peer_;
   const std::shared_ptr<const Certificate> peer_certificate_;
   Duration rtt_ = 100ms;
+  // The lowest Stream::stall_timeout_ms that has been set.
+  Duration min_stall_timeout_ = Duration::max();
 
   FrameScheduler scheduler_;
   // The attached streams that have an ID. The others are in `unanswered_`.

@@ -78,6 +78,7 @@ Result<Stream*> StreamMultiplexer::ResolveStream(const StreamFrameHeader& header
       stream->is_accepted = true;
       stream->unanswered.reset();
       stream->classifier.SetPinnedClass(header.stream_class);
+      SetStallTimeout(*stream, header.stall_timeout_ms * 1ms);
       table_.RaiseEvent(*stream, StreamEvent::kAccepted);
     }
     return stream;
@@ -106,6 +107,10 @@ Stream* StreamMultiplexer::AdmitStream(const StreamFrameHeader& header) {
   stream.id = header.stream_id;
   stream.multiplexer = this;
   stream.classifier.SetPinnedClass(header.stream_class);
+  const auto& stall_timeouts = table_.GetMemory().GetLimits().service_stall_timeouts;
+  if (const auto entry = stall_timeouts.find(stream.service); entry != stall_timeouts.end()) {
+    SetStallTimeout(stream, entry->second);
+  }
   streams_[stream.id] = &stream;
   ++stream_count_;
   table_.AnnounceIncoming({stream.handle, stream.service, peer_, peer_certificate_});

@@ -116,9 +116,11 @@ bool StreamMultiplexer::WriteStates(ByteWriter& writer, SentFrames& record) {
 }
 
 StreamFrameHeader StreamMultiplexer::GetFrameHeader(const Stream& stream) const {
-  return {.stream_id = stream.id == 0 ? next_stream_id_ : stream.id,
-          .stream_class = stream.classifier.GetPinnedClass(),
-          .service = stream.unanswered ? std::string_view(stream.service) : std::string_view()};
+  return {
+      .stream_id = stream.id == 0 ? next_stream_id_ : stream.id,
+      .stream_class = stream.classifier.GetPinnedClass(),
+      .service = stream.unanswered ? std::string_view(stream.service) : std::string_view(),
+      .stall_timeout_ms = stream.is_opener || stream.has_acked_frame ? 0 : stream.stall_timeout_ms};
 }
 
 void StreamMultiplexer::MarkFrameSent(Stream& stream) {

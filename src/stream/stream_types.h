@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -113,6 +114,8 @@ struct StreamLimits {
   size_t interactive_reserve_bytes = size_t{64} << 20;
   // The buffers of the streams to and from one peer.
   size_t max_peer_buffer_bytes = size_t{256} << 20;
+  // By the name of a local service: replaces the session's stall timeout at both ends.
+  std::map<std::string, Duration> service_stall_timeouts;
 };
 
 struct StreamStatistics {

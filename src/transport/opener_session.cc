@@ -34,7 +34,11 @@ StreamMultiplexer* OpenerSession::PrepareForNewStream() {
   const Instant now = runtime_.GetNow();
   // After a suspend, the timers have not yet seen how long the session has been silent.
   if (now - last_receive_time_ > kIdleTimeout / 2) {
-    Abort({ErrorCode::kTimeout, "the session expired"});
+    if (streams_->GetStreamCount() > 0) {
+      EnforceStallTimeouts(last_receive_time_, "no packet from the peer");
+    } else {
+      Abort({ErrorCode::kTimeout, "the session expired"});
+    }
   }
   if (IsClosed()) {
     return nullptr;
@@ -97,7 +101,7 @@ bool OpenerSession::HandleRejection(const Circuit& circuit, ByteView body) {
     return false;
   }
   const Error error{rejection.code, MaskUnprintable(rejection.message)};
-  if (rejection.code == ErrorCode::kPeerRestarted) {
+  if (rejection.IsSessionLost()) {
     Restart(rejection);
     return true;
   }
@@ -124,11 +128,11 @@ void OpenerSession::Restart(const SessionRejection& rejection) {
                         "the peer lost the session after the stream's data may have arrived"},
                        unusable_since);
   lost->MoveStreams(*streams_, unusable_since,
-                    {ErrorCode::kPeerRestarted, MaskUnprintable(rejection.message)});
+                    {rejection.code, MaskUnprintable(rejection.message)});
   lost.reset();
   // All of an office's clients get here at once, so only those with streams repeat the handshake.
   if (GetLimits().is_responder_shared && streams_->GetStreamCount() == 0) {
-    Close({ErrorCode::kPeerRestarted, MaskUnprintable(rejection.message)});
+    Close({rejection.code, MaskUnprintable(rejection.message)});
     return;
   }
 

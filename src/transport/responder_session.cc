@@ -100,14 +100,13 @@ void ResponderSession::ApplyPlan() {
 
 Instant ResponderSession::Maintain() {
   const Instant now = runtime_.GetNow();
-  // An opener with streams sends keepalives, so its silence means that no route works.
-  const Instant stall_deadline =
-      last_receive_time_ + GetLimits().max_keepalive_interval + context_.stall_timeout;
-  const Instant deadline =
-      streams_->GetStreamCount() > 0 ? stall_deadline : last_receive_time_ + kIdleTimeout;
-  if (now >= deadline) {
-    Close({ErrorCode::kTimeout, fmt::format("no packet from the peer for stall_timeout_s={}",
-                                            ToSeconds(context_.stall_timeout))});
+  Instant deadline = last_receive_time_ + kIdleTimeout;
+  if (streams_->GetStreamCount() > 0) {
+    // An opener with streams sends keepalives, so its silence means that no route works.
+    deadline = EnforceStallTimeouts(last_receive_time_ + GetLimits().max_keepalive_interval,
+                                    "no packet from the peer");
+  } else if (now >= deadline) {
+    Close({ErrorCode::kTimeout, "the session expired"});
   }
   return std::min({deadline, now + context_.stall_timeout, PingSilentOpener(), ReportStall()});
 }

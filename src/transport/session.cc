@@ -251,13 +251,25 @@ Result<> Session::AdmitStream() {
                                  : admission_.AdmitStream(counts, {}, {});
 }
 
+Instant Session::EnforceStallTimeouts(Instant start_time, std::string_view cause) {
+  const auto make_error = [&](Duration timeout) {
+    return Error{keys_.final_secret ? ErrorCode::kTimeout : ErrorCode::kUnreachable,
+                 fmt::format("{} for stall_timeout_s={}{}", cause, ToSeconds(timeout),
+                             DescribeMtuFailure())};
+  };
+  const Instant deadline = streams_->FailStalled(start_time, context_.stall_timeout, make_error);
+  if (deadline == kDistantFuture) {
+    Close(make_error(context_.stall_timeout));
+  }
+  return deadline;
+}
+
 void Session::HandleMaintenanceTimer() {
   const Instant now = runtime_.GetNow();
-  const Instant stall_deadline = stall_.GetStartTime() + context_.stall_timeout;
-  if (now >= stall_deadline) {
-    Close({keys_.final_secret ? ErrorCode::kTimeout : ErrorCode::kUnreachable,
-           fmt::format("no working route for stall_timeout_s={}{}",
-                       ToSeconds(context_.stall_timeout), DescribeMtuFailure())});
+  const Instant stall_deadline =
+      IsStalled() ? EnforceStallTimeouts(stall_.GetStartTime(), "no working route")
+                  : kDistantFuture;
+  if (is_closed_) {
     return;
   }
   UpdateBacklog();

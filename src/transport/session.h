@@ -62,6 +62,9 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   // Returns those of `assigned` that work, and the interactive circuit in place of any others.
   std::vector<Circuit*> SelectBulkCircuits(const std::vector<CircuitNumber>& assigned) const;
   void ScheduleMaintenance(Instant time) { maintenance_timer_.ArmNoLaterThan(time); }
+  // Fails the streams whose stall timeout has passed since `start_time`, and closes the session
+  // after the last one, but not before its own timeout. Returns the next deadline.
+  Instant EnforceStallTimeouts(Instant start_time, std::string_view cause);
   bool HasWaitingData() const;
   // Returns a suffix for an error message if a hop's MTU is too small, or else an empty string.
   std::string DescribeMtuFailure() const;

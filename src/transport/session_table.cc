@@ -14,6 +14,14 @@ constexpr size_t kMaxSessionCountPerPeer = 64;
 constexpr size_t kMaxClosedSessionCount = 16'384;
 constexpr size_t kMaxRejectionMessageSize = 200;
 
+std::string DescribeLostSession(ErrorCode code) {
+  if (code == ErrorCode::kTimeout) {
+    return "the session timed out at the peer, which has its own stall_timeout_s";
+  }
+  return code == ErrorCode::kPeerRestarted ? "the peer has restarted"
+                                           : "the peer no longer has the session";
+}
+
 }  // namespace
 
 // A copy of a packet with an early setup, which waits for its handshake.
@@ -46,7 +54,7 @@ SessionTable::SessionTable(LinkContext& link_context, LinkTable& links,
       runtime_(link_context.runtime),
       loopback_(runtime_, streams,
                 std::make_shared<Certificate>(handshakes.GetSetupKeys().GetIdentity().certificate)),
-      forgotten_time_(runtime_.GetNow()),
+      forgotten_session_{runtime_.GetNow(), ErrorCode::kPeerRestarted},
       retirement_timer_(runtime_,
                         [this] {
                           AnnounceClosedSessions();
@@ -178,12 +186,10 @@ ResponderSession* SessionTable::FindSession(Neighbor& from, CircuitId id,
   if (const auto entry = responders_.find(setup.token); entry != responders_.end()) {
     return entry->second.get();
   }
-  const auto closed = close_times_.find(setup.token);
-  const bool is_remembered = closed != close_times_.end();
-  SendRejection(from, id, setup,
-                {ErrorCode::kPeerRestarted,
-                 is_remembered ? "the peer has closed the session" : "the peer has restarted"},
-                runtime_.GetNow() - (is_remembered ? closed->second : forgotten_time_));
+  const auto entry = closed_sessions_.find(setup.token);
+  const ClosedSession closed = entry != closed_sessions_.end() ? entry->second : forgotten_session_;
+  SendRejection(from, id, setup, {closed.code, DescribeLostSession(closed.code)},
+                runtime_.GetNow() - closed.time);
   return nullptr;
 }
 
@@ -207,8 +213,7 @@ bool SessionTable::AcceptSession(Neighbor& from, CircuitId id, const CircuitSetu
   const SetupAdmission admission =
       setup_keys.AdmitSetup(hint, acceptance->noise.GetHandshakeHash());
   if (admission == SetupAdmission::kRepeated) {
-    SendRejection(from, id, setup, {ErrorCode::kPeerRestarted, "the peer has closed the session"},
-                  {});
+    SendRejection(from, id, setup, {ErrorCode::kReset, DescribeLostSession(ErrorCode::kReset)}, {});
     return false;
   }
   const auto peer_count = responder_counts_.find(setup.opener);
@@ -263,15 +268,17 @@ void SessionTable::RetireSession(Session& session) {
   if (--responder_counts_[session.GetPeerId()] == 0) {
     responder_counts_.erase(session.GetPeerId());
   }
-  RememberClosedSession(responder.key());
+  RememberClosedSession(responder.key(), session.GetCloseReason().code);
   retired_sessions_.push_back(std::move(responder.mapped()));
 }
 
-void SessionTable::RememberClosedSession(const SessionToken& token) {
-  close_times_[token] = runtime_.GetNow();
+void SessionTable::RememberClosedSession(const SessionToken& token, ErrorCode code) {
+  closed_sessions_[token] = {runtime_.GetNow(),
+                             code == ErrorCode::kTimeout ? code : ErrorCode::kReset};
   close_order_.push_back(token);
   if (close_order_.size() > kMaxClosedSessionCount) {
-    forgotten_time_ = close_times_.extract(close_order_.front()).mapped();
+    forgotten_session_ = {closed_sessions_.extract(close_order_.front()).mapped().time,
+                          ErrorCode::kReset};
     close_order_.pop_front();
   }
 }

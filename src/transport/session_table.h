@@ -38,6 +38,11 @@ class SessionTable {
 
  private:
   struct HeldPacket;
+  struct ClosedSession {
+    Instant time;
+    // Of the rejection that answers its packets.
+    ErrorCode code{};
+  };
 
   // Returns null unless the circuit exists, is open and leads to `from`.
   const SessionContext::CircuitEntry* FindCircuit(const Neighbor& from, CircuitId id) const;
@@ -55,7 +60,7 @@ class SessionTable {
                      Duration unusable_duration);
 
   void RetireSession(Session& session);
-  void RememberClosedSession(const SessionToken& token);
+  void RememberClosedSession(const SessionToken& token, ErrorCode code);
   void AnnounceClosedSessions();
   std::vector<Session*> ListOpenSessions() const;
 
@@ -68,10 +73,10 @@ class SessionTable {
   std::map<Sha256Digest, ResponderSession*> responders_by_initiation_;
   std::map<NodeId, size_t> responder_counts_;
 
-  // When recent sessions closed. Any other unknown session has been gone since `forgotten_time_`.
-  std::map<SessionToken, Instant> close_times_;
+  // The recently closed sessions. `forgotten_session_` stands for any other unknown session.
+  std::map<SessionToken, ClosedSession> closed_sessions_;
   std::deque<SessionToken> close_order_;
-  Instant forgotten_time_;
+  ClosedSession forgotten_session_;
   // When a session last closed whose opener may lack the handshake's reply. Until then it accepted
   // early data, even if its setup key had been retired.
   Instant early_close_time_ = kDistantPast;

@@ -102,12 +102,17 @@ std::optional<CircuitNotice> ParseCircuitNotice(ByteView payload);
 // The responder's statement that it will not accept packets of a session. A signature by its
 // identity key follows, over these bytes and the setup's key hint and initiation, or its token.
 struct SessionRejection {
-  // kPeerRestarted if the responder lacks the setup key or the session; otherwise a refusal.
   ErrorCode code = ErrorCode::kPeerRestarted;
   // For at least this long, no packet of the session can have been accepted.
   Duration unusable_duration{};
   std::array<uint8_t, 32> setup_key{};
   std::string_view message;
+
+  // The responder lacks the setup key or the session, and `code` says why. Otherwise it refuses.
+  bool IsSessionLost() const {
+    return code == ErrorCode::kPeerRestarted || code == ErrorCode::kTimeout ||
+           code == ErrorCode::kReset;
+  }
 };
 
 void WriteSessionRejection(const SessionRejection& rejection, ByteWriter& writer);

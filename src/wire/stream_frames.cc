@@ -33,25 +33,34 @@ size_t GetTextSize(std::string_view text) { return GetVarintSize(text.size()) + 
 
 size_t GetHeaderSize(const StreamFrameHeader& header) {
   return 1 + GetVarintSize(header.stream_id) +
-         (header.service.empty() ? 0 : GetTextSize(header.service));
+         (header.service.empty() ? 0 : GetTextSize(header.service)) +
+         (header.stall_timeout_ms == 0 ? 0 : 1 + sizeof(header.stall_timeout_ms));
 }
 
 void WriteHeader(uint8_t type, const StreamFrameHeader& header, ByteWriter& writer) {
-  writer.WriteU8(type | GetBitIf(!header.service.empty(), kOpenBit) |
+  writer.WriteU8(type |
+                 GetBitIf(!header.service.empty() || header.stall_timeout_ms != 0, kOpenBit) |
                  static_cast<uint8_t>(header.stream_class));
   writer.WriteVarint(header.stream_id);
   if (!header.service.empty()) {
     writer.WriteText(header.service);
+  } else if (header.stall_timeout_ms != 0) {
+    writer.WriteText("");
+    writer.WriteU32(header.stall_timeout_ms);
   }
 }
 
 StreamFrameHeader ReadHeader(uint8_t type, ByteReader& reader) {
   const bool is_open = (type & kOpenBit) != 0;
-  const StreamFrameHeader header{.stream_id = reader.ReadVarint(),
-                                 .stream_class = static_cast<StreamClass>(type & kClassMask),
-                                 .service = is_open ? reader.ReadText() : std::string_view()};
+  StreamFrameHeader header{.stream_id = reader.ReadVarint(),
+                           .stream_class = static_cast<StreamClass>(type & kClassMask),
+                           .service = is_open ? reader.ReadText() : std::string_view()};
+  if (is_open && header.service.empty()) {
+    header.stall_timeout_ms = reader.ReadU32();
+  }
   if (header.stream_id == 0 || header.stream_class > StreamClass::kBulk ||
-      is_open == header.service.empty() || header.service.size() > kMaxServiceNameSize) {
+      (is_open && header.service.empty() && header.stall_timeout_ms == 0) ||
+      header.service.size() > kMaxServiceNameSize) {
     reader.Invalidate();
   }
   return header;

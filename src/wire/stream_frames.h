@@ -27,6 +27,8 @@ struct StreamFrameHeader {
   StreamClass stream_class = StreamClass::kAuto;
   // Not empty if the frame opens the stream.
   std::string_view service;
+  // From the acceptor, until a frame is acknowledged: the service's own stall timeout, or zero.
+  uint32_t stall_timeout_ms = 0;
 
   bool operator==(const StreamFrameHeader&) const = default;
 };

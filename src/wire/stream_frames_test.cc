@@ -63,8 +63,9 @@ TEST(StreamFramesTest, RandomFramesRoundTrip) {
   const auto draw_flag = [&] { return random() % 2 == 0; };
   for (int round = 0; round < 5000 && !HasFailure(); ++round) {
     const std::string service(draw_flag() ? 0 : random() % (kMaxServiceNameSize + 1), 's');
-    const StreamFrameHeader header{draw_number() + 1, static_cast<StreamClass>(random() % 3),
-                                   service};
+    StreamFrameHeader header{draw_number() + 1, static_cast<StreamClass>(random() % 3), service};
+    header.stall_timeout_ms =
+        service.empty() && draw_flag() ? static_cast<uint32_t>(draw_number()) : 0;
     Bytes data(random() % 1500);
     random.Fill(data);
 

@@ -174,3 +174,19 @@ def test_mtu_below_the_minimum_is_named(home, network, kind):
 
     result = home.run("nc", "download.london", expected_code=1, input="", errors="replace")
     assert f"the MTU of a route {expected}" in result.stderr
+
+
+def test_service_sets_the_stall_timeout_of_both_ends(office, home, network):
+    office.add_service("ssh", ECHO, stall_timeout_s=300)
+    office.config["limits"] = home.config["limits"] = {"stall_timeout_s": 3}
+    office.reload()
+    ssh_address = home.add_forward("ssh.london")
+    home.start(network.home.wrapper)
+    with network.connect_forward(ssh_address) as ssh, network.connect_forward(ECHO) as other:
+        assert_echoes_large_message(ssh)
+        assert_echoes_large_message(other)
+        network.router.run_ip("link set wan0 down")
+        assert receive_until_end(other) == (b"", "reset")
+        wait_until(lambda: office.get_status()["stream_count"] < 2, "the office times out")
+        network.router.run_ip("link set wan0 up")
+        assert_resumes(ssh)
