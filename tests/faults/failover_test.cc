@@ -52,7 +52,8 @@ INSTANTIATE_TEST_SUITE_P(Faults, RelayFaultTest,
                          testing::Values(Fault::kCrash, Fault::kCrashOldDisk, Fault::kPause,
                                          Fault::kCut, Fault::kCutInbound, Fault::kCutOutbound,
                                          Fault::kDropLarge, Fault::kShrinkMtu,
-                                         Fault::kChangeAddress),
+                                         Fault::kChangeAddress, Fault::kDropLargeInbound,
+                                         Fault::kMinMtu),
                          FormatFaultName);
 
 TEST(FailoverTest, TrafficReturnsToRecoveredRelay) {

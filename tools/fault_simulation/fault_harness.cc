@@ -18,12 +18,26 @@ Scenario ParseValidScenario(std::string_view text) {
   return *std::move(scenario);
 }
 
+uint32_t GetMtu(Fault fault) {
+  switch (fault) {
+    case Fault::kDropLarge:
+      return 576;
+    case Fault::kDropLargeInbound:
+      return 700;
+    case Fault::kMinMtu:
+      return 1100;
+    default:
+      return 1280;
+  }
+}
+
 }  // namespace
 
 std::string_view GetFaultName(Fault fault) {
-  static constexpr std::array<std::string_view, 9> kNames = {
-      "crash",        "crash_old_disk", "pause",      "cut",           "cut_inbound",
-      "cut_outbound", "drop_large",     "shrink_mtu", "change_address"};
+  static constexpr std::array<std::string_view, 11> kNames = {
+      "crash",          "crash_old_disk",     "pause",      "cut",
+      "cut_inbound",    "cut_outbound",       "drop_large", "shrink_mtu",
+      "change_address", "drop_large_inbound", "min_mtu"};
   return kNames[static_cast<size_t>(fault)];
 }
 
@@ -35,7 +49,8 @@ FaultHarness::FaultHarness(std::string_view scenario_text, const Options& option
 }
 
 SimulatorOptions FaultHarness::MakeSimulatorOptions(const Options& options) {
-  SimulatorOptions simulator_options{.packet_cost = options.packet_cost};
+  SimulatorOptions simulator_options{.wakeup_latency = options.wakeup_latency,
+                                     .packet_cost = options.packet_cost};
   simulator_options.configure = [configure = options.configure](NodeIndex node,
                                                                 NodeConfig& config) {
     config.service_names = {std::string(ScriptedApplication::kService)};
@@ -125,11 +140,14 @@ void FaultHarness::InjectFault(NodeIndex node, Fault fault, Duration duration) {
       repair.action = EventAction::kHeal;
       break;
     case Fault::kDropLarge:
+    case Fault::kDropLargeInbound:
       RecordFault(node, checker::EventType::kCut, duration);
       [[fallthrough]];
     case Fault::kShrinkMtu:
+    case Fault::kMinMtu:
       event.action = repair.action = EventAction::kSetMtu;
-      event.mtu = fault == Fault::kDropLarge ? 576 : 1280;
+      event.mtu = GetMtu(fault);
+      event.blocks_outbound = fault != Fault::kDropLargeInbound;
       repair.mtu = scenario_.nodes[node].mtu;
       break;
     case Fault::kChangeAddress:

@@ -25,6 +25,10 @@ enum class Fault : uint8_t {
   // Lowers the MTU to 1,280 bytes, which leaves the route usable.
   kShrinkMtu,
   kChangeAddress,
+  // Drops inbound packets that are larger than 700 bytes.
+  kDropLargeInbound,
+  // Lowers the MTU to 1,100 bytes, the least that is usable.
+  kMinMtu,
 };
 std::string_view GetFaultName(Fault fault);
 
@@ -40,6 +44,7 @@ class FaultHarness {
     ScriptedApplication::ConnectShim shim;
     // See SimulatorOptions.
     Duration packet_cost;
+    Duration wakeup_latency;
   };
 
   // Runs the mesh until it has settled, which is time zero. Aborts on an invalid scenario.

@@ -7,10 +7,13 @@
 #include <mutex>
 #include <thread>
 
+#include "fault_simulation/lossy_uplink_run.h"
 #include "fault_simulation/random_run.h"
 
 namespace vantage::testbed {
 namespace {
+
+using RunFunction = RandomRunResult (*)(uint64_t seed, Trace trace);
 
 thread_local uint64_t current_seed = 0;
 
@@ -35,9 +38,8 @@ void PrintDistribution(std::string_view name, std::vector<Duration> durations) {
   fmt::print("\n");
 }
 
-int RunSeed(uint64_t seed, const std::string& history_file, bool prints_rates) {
-  const RandomRunResult result =
-      RunRandomFaults(seed, prints_rates ? Trace::kStatesAndRates : Trace::kStates);
+int RunSeed(RunFunction run, uint64_t seed, const std::string& history_file, bool prints_rates) {
+  const RandomRunResult result = run(seed, prints_rates ? Trace::kStatesAndRates : Trace::kStates);
   fmt::print("{}\n{}\n", result.scenario_text, result.fault_log);
   for (const checker::Violation& violation : result.verdict.violations) {
     fmt::print("{}\n", violation.ToString());
@@ -49,7 +51,7 @@ int RunSeed(uint64_t seed, const std::string& history_file, bool prints_rates) {
   return result.verdict.violations.empty() ? 0 : 1;
 }
 
-int RunSeeds(uint64_t first_seed, uint64_t seed_count, unsigned job_count,
+int RunSeeds(RunFunction run, uint64_t first_seed, uint64_t seed_count, unsigned job_count,
              Duration reported_stall) {
   std::atomic<uint64_t> next_seed = first_seed;
   std::mutex mutex;
@@ -61,7 +63,7 @@ int RunSeeds(uint64_t first_seed, uint64_t seed_count, unsigned job_count,
   const auto run_job = [&] {
     for (uint64_t seed = next_seed++; seed < first_seed + seed_count; seed = next_seed++) {
       current_seed = seed;
-      const RandomRunResult result = RunRandomFaults(seed);
+      const RandomRunResult result = run(seed, Trace::kNone);
       const std::scoped_lock lock(mutex);
       total.Merge(result.verdict);
       fault_count += std::ranges::count(result.fault_log, '\n');
@@ -98,6 +100,7 @@ int main(int argc, char** argv) {
   double reported_stall_s = 2;
   std::string history_file;
   bool prints_rates = false;
+  bool is_lossy_uplink = false;
   CLI::App app("Runs the randomized fault simulation. For a single seed, prints its details.");
   app.add_option("--seed", seed, "The first seed");
   CLI::Option* count_option =
@@ -107,8 +110,12 @@ int main(int argc, char** argv) {
                  "Lists seeds with a stall of this many seconds");
   app.add_option("--history", history_file, "Writes the history here")->excludes(count_option);
   app.add_flag("--rates", prints_rates, "Traces the rates of all links")->excludes(count_option);
+  app.add_flag("--lossy-uplink", is_lossy_uplink,
+               "Runs uploads through relays that drop large inbound packets");
   CLI11_PARSE(app, argc, argv);
-  return seed_count == 1 ? vantage::testbed::RunSeed(seed, history_file, prints_rates)
-                         : vantage::testbed::RunSeeds(seed, seed_count, job_count,
+  const auto run =
+      is_lossy_uplink ? vantage::testbed::RunLossyUplinkFaults : vantage::testbed::RunRandomFaults;
+  return seed_count == 1 ? vantage::testbed::RunSeed(run, seed, history_file, prints_rates)
+                         : vantage::testbed::RunSeeds(run, seed, seed_count, job_count,
                                                       vantage::FromSeconds(reported_stall_s));
 }

@@ -41,9 +41,7 @@ class RandomRun {
         healthy_times_(simulator_.GetScenario().nodes.size()) {}
 
   RandomRunResult Run(Trace trace) {
-    const auto tracer = trace != Trace::kNone ? std::make_unique<StateTracer>(
-                                                    simulator_, trace == Trace::kStatesAndRates)
-                                              : nullptr;
+    const std::unique_ptr<StateTracer> tracer = StartTracer(simulator_, trace);
     StartWorkloads();
     harness_.SnapshotDisks();
     while (simulator_.GetNow() < kFaultPhaseDuration) {

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "checker/checker.h"
+#include "fault_simulation/state_tracer.h"
 
 namespace vantage::testbed {
 
@@ -13,9 +14,6 @@ struct RandomRunResult {
   std::string scenario_text;
   std::string fault_log;
 };
-
-// What a StateTracer prints during the run.
-enum class Trace : uint8_t { kNone, kStates, kStatesAndRates };
 
 // Runs a random mesh under load through random faults, then without faults, and checks its history.
 // The result depends only on `seed`.

@@ -85,4 +85,10 @@ std::string StateTracer::DescribeCircuit(const CircuitMetrics& circuit,
       kStateNames[static_cast<size_t>(circuit.state)]);
 }
 
+std::unique_ptr<StateTracer> StartTracer(Simulator& simulator, Trace trace) {
+  return trace == Trace::kNone
+             ? nullptr
+             : std::make_unique<StateTracer>(simulator, trace == Trace::kStatesAndRates);
+}
+
 }  // namespace vantage::testbed

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -26,5 +27,11 @@ class StateTracer {
   std::map<NodeId, NodeIndex> indexes_;
   std::vector<std::string> descriptions_;
 };
+
+// What a StateTracer prints during the run.
+enum class Trace : uint8_t { kNone, kStates, kStatesAndRates };
+
+// Returns null for Trace::kNone.
+std::unique_ptr<StateTracer> StartTracer(Simulator& simulator, Trace trace);
 
 }  // namespace vantage::testbed

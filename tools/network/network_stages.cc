@@ -170,7 +170,8 @@ void NetworkStages::ApplyEvent(const EventSpec& event) {
     AccessLink& uplink = uplinks_[node];
     AccessLink& downlink = downlinks_[node];
     if (event.action == EventAction::kSetMtu) {
-      uplink.mtu = downlink.mtu = event.mtu;
+      uplink.mtu = event.blocks_outbound ? event.mtu : uplink.mtu;
+      downlink.mtu = event.blocks_inbound ? event.mtu : downlink.mtu;
     } else if (event.action == EventAction::kIsolate) {
       uplink.is_blocked |= event.blocks_outbound;
       downlink.is_blocked |= event.blocks_inbound;

@@ -165,7 +165,7 @@ struct EventSpec {
   std::optional<Bandwidth> up_rate;  // kSetRate.
   std::optional<Bandwidth> down_rate;
   uint32_t mtu = 0;            // kSetMtu.
-  bool blocks_inbound = true;  // kIsolate.
+  bool blocks_inbound = true;  // kIsolate and kSetMtu.
   bool blocks_outbound = true;
   std::vector<std::pair<SiteIndex, SiteIndex>> site_pairs;  // kSetPath.
   std::optional<Duration> rtt;
