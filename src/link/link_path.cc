@@ -120,8 +120,7 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
                               std::optional<Duration> delay) {
   const Instant now = context_.runtime.GetNow();
   // Such a loss says nothing about congestion, and would leave the rate near its minimum.
-  const bool is_too_large =
-      !delay && (is_black_hole || packet.datagram_size > mtu_.GetMaxDatagramSize());
+  const bool is_too_large = !delay && (is_black_hole || mtu_.IsTooLarge(packet.datagram_size));
   // Overflow in a flood or behind a long queue ends with it. MTU probes, and redundancy sized for
   // it, would keep the queue full.
   const bool is_overflowing =

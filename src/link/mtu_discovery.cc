@@ -79,6 +79,9 @@ void MtuDiscovery::HandleFeedback(Instant now, Instant send_time, size_t datagra
   const bool is_above_base = max_datagram_size_ > kBaseDatagramSize;
   const bool is_large = datagram_size > (is_above_base ? kBaseDatagramSize : kLargePacketSize);
   if (!is_lost) {
+    if (is_below_base_ && round_count_ > 1 && datagram_size > max_delivered_size_) {
+      probe_time_ = now;  // The path may have recovered.
+    }
     max_delivered_size_ = std::max(max_delivered_size_, datagram_size);
     max_datagram_size_ = std::max(max_datagram_size_, datagram_size);
     if (datagram_size + kFullSizeTolerance > max_datagram_size_) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <optional>
 #include <string>
@@ -7,6 +8,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "wire/lane.h"
 #include "wire/link_packet.h"
 
 namespace vantage {
@@ -18,6 +20,11 @@ class MtuDiscovery {
   size_t GetMaxDatagramSize() const { return max_datagram_size_; }
   // Datagrams of kBaseDatagramSize are lost, while smaller ones arrive.
   bool IsBelowBase() const { return is_below_base_; }
+  // True if the path's MTU explains the loss of such a datagram.
+  bool IsTooLarge(size_t datagram_size) const {
+    return datagram_size >
+           (is_below_base_ ? std::max(max_delivered_size_, kLargePacketSize) : max_datagram_size_);
+  }
   // If either direction does not carry kBaseDatagramSize, returns the largest size that it has.
   std::optional<size_t> GetInsufficientSize() const;
 

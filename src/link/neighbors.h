@@ -7,6 +7,8 @@
 #include "base/bytes.h"
 #include "base/node_id.h"
 #include "base/units.h"
+#include "crypto/link_mac.h"
+#include "wire/link_packet.h"
 #include "wire/route.h"
 
 namespace vantage {
@@ -84,7 +86,7 @@ class NeighborObserver {
 // after about a minute without a packet.
 class Neighbors {
  public:
-  static constexpr size_t kMaxMessageSize = 1052;
+  static constexpr size_t kMaxMessageSize = kBaseDatagramSize - LinkHeader::kSize - kLinkTagSize;
 
   virtual ~Neighbors() = default;
 

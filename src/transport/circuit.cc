@@ -195,9 +195,7 @@ void Circuit::HandleAck(const AckFrame& ack, Instant receive_time) {
   if (now - result->newest_acked_send_time < std::max(kMinStaleAge, 2 * GetHealthTimeout())) {
     needs_setup_ = false;
     health_.HandleAck(
-        now,
-        NeedsLargeProbe() ? result->newest_large_send_time != kDistantPast
-                          : result->has_data_packet,
+        now, result->max_acked_size,
         std::ranges::any_of(sent_, [](const auto& lane) { return lane.GetBytesInFlight() > 0; }),
         std::ranges::any_of(sent_, &SentPackets::HasDataPacketInFlight));
     NotifyHealthChange();

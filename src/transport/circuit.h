@@ -209,6 +209,8 @@ class Circuit {
   void ScheduleRepetition(const OutgoingPayload& payload);
   void HandleSendTimer();
   size_t GetMaxPacketSize() const;
+  // The size of a padded probe, which grows to kBaseDatagramSize as each relay adds its hop.
+  size_t GetBasePacketSize() const;
   LossStatistics GetOutboundLoss() const;
 
   LinkContext& context_;
@@ -251,7 +253,7 @@ class Circuit {
 
   CircuitRtt rtt_;
 
-  CircuitHealth health_;
+  CircuitHealth health_{GetBasePacketSize()};
   Instant large_delivery_time_ = kDistantPast;
   Instant copy_until_ = kDistantPast;
   bool is_refused_ = false;

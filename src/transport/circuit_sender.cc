@@ -33,11 +33,6 @@ bool WriteCopy(RingQueue<Bytes>& copies, size_t max_size, ByteWriter& writer) {
   return true;
 }
 
-// The size of a padded probe, which grows to kBaseDatagramSize as each relay adds its hop.
-size_t GetBasePacketSize(const Route& route) {
-  return kBaseDatagramSize - Link::kOverhead - (route.size() * CircuitHeader::kHopMetricsSize);
-}
-
 }  // namespace
 
 bool Circuit::HasPacket(Lane lane) {
@@ -248,7 +243,7 @@ void Circuit::WriteProbePacket(OutgoingPayload& payload) {
   WriteProbeFrame({telemetry_.GetInboundHops(), owner_.GetPlan(), health_.IsFailing(), is_routine},
                   draft.frames);
   if (health_.NeedsLargeProbe()) {
-    const size_t packet_size = GetBasePacketSize(identity_.route);
+    const size_t packet_size = GetBasePacketSize();
     const size_t unpadded_size = payload.writer.GetSize() + draft.frames.GetSize() + kPacketTagSize;
     WritePadding(packet_size - std::min(packet_size, unpadded_size), draft.frames);
   }
@@ -374,12 +369,16 @@ CircuitHeader Circuit::BuildHeader(Lane lane) const {
   return header;
 }
 
+size_t Circuit::GetBasePacketSize() const {
+  return kBaseDatagramSize - Link::kOverhead -
+         (identity_.route.size() * CircuitHeader::kHopMetricsSize);
+}
+
 size_t Circuit::GetMaxPacketSize() const {
   const size_t datagram_size =
       std::min(next_hop_->GetMaxDatagramSize(), telemetry_.GetMaxDatagramSize());
   // With no smaller size to fall back to, data must fit wherever a padded probe does.
-  return datagram_size > kBaseDatagramSize ? datagram_size - Link::kOverhead
-                                           : GetBasePacketSize(identity_.route);
+  return datagram_size > kBaseDatagramSize ? datagram_size - Link::kOverhead : GetBasePacketSize();
 }
 
 size_t Circuit::GetMaxStreamFramesSize(Lane lane) const {
@@ -415,7 +414,7 @@ void Circuit::FinishPacket(Draft& draft, OutgoingPayload& payload) {
   payload.urgency = draft.is_tracked || draft.lane != Lane::kUrgent ? ReportUrgency::kPrompt
                                                                     : ReportUrgency::kNone;
   if (draft.is_tracked) {
-    health_.HandlePacketSent(now, size >= SentPackets::kDataPacketSize);
+    health_.HandlePacketSent(now, size);
     if (was_idle || !recovery_timer_.IsArmed()) {
       ArmRecoveryTimer();
     }

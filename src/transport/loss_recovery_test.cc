@@ -271,46 +271,59 @@ TEST(RepairTest, InconsistentRepairFramesRecoverNothing) {
 class CircuitHealthTest : public testing::Test {
  protected:
   static constexpr Duration kTimeout = 60ms;
+  static constexpr size_t kSmallSize = 100;
+  static constexpr size_t kFullSize = 1400;
 
   void Expire() {
     now = health.GetDeadline(kTimeout);
     health.HandleTimeout(now);
   }
-  void Acknowledge(bool is_large) { health.HandleAck(now, is_large, false, false); }
+  void Acknowledge(size_t size) { health.HandleAck(now, size, false, false); }
 
   Instant now = kStart;
-  CircuitHealth health;
+  CircuitHealth health{/*padded_probe_size=*/1051};
 };
 
 TEST_F(CircuitHealthTest, FirstTimeoutRaisesDoubtAndTheSecondFailsUntilAnAck) {
-  Acknowledge(false);
+  Acknowledge(kSmallSize);
   EXPECT_GE(health.GetDeadline(kTimeout), kDistantFuture);
-  health.HandlePacketSent(now, false);
-  health.HandlePacketSent(now + 30ms, false);
+  health.HandlePacketSent(now, kSmallSize);
+  health.HandlePacketSent(now + 30ms, kSmallSize);
 
   Expire();
   EXPECT_EQ(now, kStart + kTimeout);
   EXPECT_TRUE(health.IsInDoubt() && !health.IsFailing());
   Expire();
   EXPECT_TRUE(health.IsFailing());
-  Acknowledge(false);
+  Acknowledge(kSmallSize);
   EXPECT_FALSE(health.IsInDoubt());
 }
 
 TEST_F(CircuitHealthTest, SmallAcksDoNotClearALargePacketsTimeout) {
-  health.HandlePacketSent(now, true);
+  health.HandlePacketSent(now, kFullSize);
   for (int index = 0; index < 2; ++index) {
     Expire();
-    Acknowledge(false);
+    Acknowledge(kSmallSize);
   }
   EXPECT_TRUE(health.IsFailing() && health.NeedsLargeProbe());
 
-  Acknowledge(true);
+  Acknowledge(kFullSize);
   EXPECT_FALSE(health.IsInDoubt() || health.NeedsLargeProbe());
 }
 
+TEST_F(CircuitHealthTest, MediumAcksDoNotPostponeAFullPacketsTimeout) {
+  health.HandlePacketSent(now, kFullSize);
+  now += kTimeout / 2;
+  health.HandlePacketSent(now, 650);
+  Acknowledge(650);
+  Expire();
+  EXPECT_EQ(now, kStart + kTimeout);
+  Acknowledge(650);
+  EXPECT_TRUE(health.NeedsLargeProbe());
+}
+
 TEST_F(CircuitHealthTest, NewCircuitGetsAThirdTimeoutAndIsThenProbedEverySecond) {
-  health.HandlePacketSent(now, false);
+  health.HandlePacketSent(now, kSmallSize);
   Expire();
   Expire();
   EXPECT_FALSE(health.IsFailing());

@@ -67,7 +67,7 @@ std::optional<SentPackets::AckResult> SentPackets::HandleAck(Instant now, const 
       if (packet.state == State::kInFlight || packet.state == State::kLost) {
         result.acked_bytes += packet.size;
         result.newest_acked_send_time = packet.send_time;
-        result.has_data_packet = result.has_data_packet || packet.size >= kDataPacketSize;
+        result.max_acked_size = std::max<size_t>(result.max_acked_size, packet.size);
         if (packet.size >= kLargePacketSize) {
           result.newest_large_send_time = packet.send_time;
         }

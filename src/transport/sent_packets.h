@@ -15,10 +15,6 @@ namespace vantage {
 // losses by time (after RFC 8985).
 class SentPackets {
  public:
-  // A route that drops large packets may also drop those of this size, once their headers are
-  // added.
-  static constexpr size_t kDataPacketSize = 400;
-
   struct Timing {
     Duration rtt{};
     Duration rtt_upper_bound{};
@@ -38,7 +34,7 @@ class SentPackets {
     Instant newest_acked_send_time = kDistantPast;
     // The same among large packets.
     Instant newest_large_send_time = kDistantPast;
-    bool has_data_packet = false;
+    size_t max_acked_size = 0;
     // Set if the highest number in the frame was new.
     std::optional<Instant> highest_send_time;
     Bandwidth delivery_rate;

@@ -8,6 +8,8 @@ namespace vantage {
 
 // Packets of this size show whether a route carries data; some routes pass only smaller ones.
 inline constexpr size_t kLargePacketSize = 600;
+// A route that drops large packets may also drop those of this size, once their headers are added.
+inline constexpr size_t kDataPacketSize = 400;
 
 // The traffic class of a packet, in descending priority. Packets of one circuit and lane stay in
 // order at relays; lanes overtake each other, so each has its own packet numbers.

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "fault_simulation/lossy_uplink_run.h"
 #include "fault_simulation/random_run.h"
 
 namespace vantage::testbed {
@@ -38,6 +39,13 @@ INSTANTIATE_TEST_SUITE_P(Seeds, RegressionSeedTest,
                                          8296, 8792, 9412, 10076, 10926, 11955, 12132, 12145, 12473,
                                          13089, 14572, 16132, 16357, 18708, 30197),
                          testing::PrintToStringParamName());
+
+// Seed 88 kept a relay that still passed requests of 400 to 700 bytes.
+TEST(LossyUplinkTest, UploadsLeaveARelayThatDropsLargeInboundPackets) {
+  const checker::Verdict verdict = RunLossyUplinkFaults(88).verdict;
+  EXPECT_TRUE(verdict.violations.empty());
+  EXPECT_LT(verdict.longest_stall, 2s);
+}
 
 TEST(RandomRunTest, DependsOnlyOnSeed) {
   EXPECT_TRUE(RunRandomFaults(3).history == RunRandomFaults(3).history);

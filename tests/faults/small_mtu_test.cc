@@ -1,4 +1,4 @@
-// An endpoint's MTU is at, or just below, the minimum of 1,100 bytes.
+// A node's MTU is at or below the minimum of 1,100 bytes.
 
 #include "relayed_mesh.h"
 
@@ -44,6 +44,18 @@ TEST_P(SmallMtuTest, StreamsDoNotHangBelowTheMinimum) {
                 FindEvent(harness, stream, checker::Side::kOpener, checker::EventType::kError))
         << "mtu=" << mtu;
   }
+}
+
+TEST(RelayMtuTest, MediumSizedRequestsDoNotHideTheLossOfAnUpload) {
+  FaultHarness harness(MakeRelayedScenario(/*loss_percent=*/0.5));
+  harness.OpenStream(kClient, kServer, {.request_size = 6'000'000});
+  harness.GetSimulator().RunFor(2s);
+  harness.InjectFault(kRelays[0], Fault::kDropLargeInbound, 8s);
+  for (int index = 0; index < 200; ++index) {
+    harness.OpenStream(kClient, kServer, {.request_size = 500});
+    harness.GetSimulator().RunFor(40ms);
+  }
+  EXPECT_LT(ExpectNoViolation(harness).longest_stall, 1s);
 }
 
 INSTANTIATE_TEST_SUITE_P(Endpoints, SmallMtuTest,
