@@ -78,6 +78,9 @@ void MtuDiscovery::HandleFeedback(Instant now, Instant send_time, size_t datagra
                                   bool is_lost) {
   const bool is_above_base = max_datagram_size_ > kBaseDatagramSize;
   const bool is_large = datagram_size > (is_above_base ? kBaseDatagramSize : kLargePacketSize);
+  if (large_loss_count_ == 0) {
+    fallback_size_ = kBaseDatagramSize;
+  }
   if (!is_lost) {
     if (is_below_base_ && round_count_ > 1 && datagram_size > max_delivered_size_) {
       probe_time_ = now;  // The path may have recovered.
@@ -89,6 +92,7 @@ void MtuDiscovery::HandleFeedback(Instant now, Instant send_time, size_t datagra
       last_delivered_time_ = send_time;
     } else if (is_large) {
       large_loss_count_ = std::max(0, large_loss_count_ - 1);
+      fallback_size_ = std::max(fallback_size_, datagram_size);
     }
     if (is_below_base_ && datagram_size >= kBaseDatagramSize) {
       is_below_base_ = false;
@@ -108,7 +112,7 @@ void MtuDiscovery::HandleFeedback(Instant now, Instant send_time, size_t datagra
 
 void MtuDiscovery::HandleBlackHole() {
   is_below_base_ = max_datagram_size_ == kBaseDatagramSize;
-  max_datagram_size_ = kBaseDatagramSize;
+  max_datagram_size_ = fallback_size_;
   max_delivered_size_ = 0;
   round_count_ = 0;
   large_loss_count_ = 0;

@@ -56,8 +56,10 @@ class MtuDiscovery {
   size_t insufficient_inbound_size_ = 0;
   Instant probe_time_ = kDistantPast;
   int round_count_ = 0;
-  // Consecutive losses among packets that exceed the next lower size to fall back to.
+  // Consecutive losses among packets above kBaseDatagramSize or, at that size, kLargePacketSize.
   int large_loss_count_ = 0;
+  // The largest size that has arrived since the first of those losses.
+  size_t fallback_size_ = kBaseDatagramSize;
   // The send time of the last full-sized packet that arrived. Others that left with it and were
   // lost have overflowed a buffer, as further probes would.
   Instant last_delivered_time_ = kDistantPast;

@@ -57,6 +57,16 @@ TEST_F(MtuDiscoveryTest, SmallProbesOfThePeerRevealTheInboundLimit) {
   EXPECT_EQ(mtu.GetInsufficientSize(), std::nullopt);
 }
 
+TEST_F(MtuDiscoveryTest, BlackHoleKeepsASizeThatStillArrives) {
+  ASSERT_EQ(RunFor(1s, kMaxDatagramSize), kMaxDatagramSize);
+  for (int index = 0; index < 40; ++index) {
+    const bool is_lost = index % 5 != 0;
+    mtu.HandleFeedback(now, now, is_lost ? kMaxDatagramSize : 1252, is_lost);
+    ASSERT_GE(mtu.GetMaxDatagramSize(), 1252);
+  }
+  EXPECT_EQ(mtu.GetMaxDatagramSize(), 1252);
+}
+
 TEST_F(MtuDiscoveryTest, RandomLossKeepsTheSize) {
   ASSERT_EQ(RunFor(1s, kMaxDatagramSize), kMaxDatagramSize);
   for (int index = 0; index < 10'000; ++index) {
