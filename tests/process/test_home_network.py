@@ -185,8 +185,8 @@ def test_service_sets_the_stall_timeout_of_both_ends(office, home, network):
     with network.connect_forward(ssh_address) as ssh, network.connect_forward(ECHO) as other:
         assert_echoes_large_message(ssh)
         assert_echoes_large_message(other)
-        network.router.run_ip("link set wan0 down")
+        network.router.run_ip("route add blackhole 192.0.2.0/24")
         assert receive_until_end(other) == (b"", "reset")
         wait_until(lambda: office.get_status()["stream_count"] < 2, "the office times out")
-        network.router.run_ip("link set wan0 up")
+        network.router.run_ip("route delete blackhole 192.0.2.0/24")
         assert_resumes(ssh)
