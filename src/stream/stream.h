@@ -150,8 +150,6 @@ struct Stream {
   // The list of PeerMemory::holders that `holder_hook` is in.
   uint8_t size_class = 0;
   StateVersions state;
-  // Replaces the session's stall timeout unless it is zero.
-  uint32_t stall_timeout_ms = 0;
 };
 
 }  // namespace vantage

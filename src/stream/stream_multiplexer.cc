@@ -63,6 +63,7 @@ void StreamMultiplexer::AttachUnanswered(Stream& stream) {
 void StreamMultiplexer::Detach(Stream& stream) {
   scheduler_.Remove(stream);
   streams_.erase(stream.id);
+  stall_timeouts_.erase(stream.id);
   stream.unanswered.reset();
   stream.multiplexer = nullptr;
   --stream_count_;
@@ -159,11 +160,16 @@ void StreamMultiplexer::FailUnanswered(const Error& error, Instant opened_by) {
   }
 }
 
-void StreamMultiplexer::SetStallTimeout(Stream& stream, Duration timeout) {
+void StreamMultiplexer::SetStallTimeout(const Stream& stream, Duration timeout) {
   if (timeout > Duration::zero()) {
-    stream.stall_timeout_ms = static_cast<uint32_t>(timeout / 1ms);
+    stall_timeouts_[stream.id] = timeout;
     min_stall_timeout_ = std::min(min_stall_timeout_, timeout);
   }
+}
+
+Duration StreamMultiplexer::GetStallTimeout(const Stream& stream, Duration default_timeout) const {
+  const auto entry = stall_timeouts_.find(stream.id);
+  return entry != stall_timeouts_.end() ? entry->second : default_timeout;
 }
 
 Instant StreamMultiplexer::FailStalled(Instant stall_start, Duration default_timeout,
@@ -177,8 +183,7 @@ Instant StreamMultiplexer::FailStalled(Instant stall_start, Duration default_tim
       now < stall_start + default_timeout ? stall_start + default_timeout : kDistantFuture;
   std::vector<std::pair<Stream*, Duration>> expired;
   for (const auto& [stream_id, stream] : streams_) {
-    const Duration timeout =
-        stream->stall_timeout_ms != 0 ? stream->stall_timeout_ms * 1ms : default_timeout;
+    const Duration timeout = GetStallTimeout(*stream, default_timeout);
     if (now >= stall_start + timeout) {
       expired.emplace_back(stream, timeout);
     } else {

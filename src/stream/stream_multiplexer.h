@@ -132,7 +132,8 @@ class StreamMultiplexer {
   void FailStreams(const Error& error, StreamTable::Notification notification);
   void ExpediteIfBlocked(Stream& stream) const;
   void RecordActivity(const Stream& stream);
-  void SetStallTimeout(Stream& stream, Duration timeout);
+  void SetStallTimeout(const Stream& stream, Duration timeout);
+  Duration GetStallTimeout(const Stream& stream, Duration default_timeout) const;
   void AnnounceAccept(Stream& stream);
   void SendDeferredAccepts();
 
@@ -174,8 +175,6 @@ class StreamMultiplexer {
   const NodeId peer_;
   const std::shared_ptr<const Certificate> peer_certificate_;
   Duration rtt_ = 100ms;
-  // The lowest Stream::stall_timeout_ms that has been set.
-  Duration min_stall_timeout_ = Duration::max();
 
   FrameScheduler scheduler_;
   // The attached streams that have an ID. The others are in `unanswered_`.
@@ -184,6 +183,10 @@ class StreamMultiplexer {
   StreamGrowth growth_;
   // Stream IDs with the time of their latest frame, indexed by the ID's low bits.
   std::array<std::pair<uint64_t, Instant>, 8> recent_streams_{};
+
+  // By stream ID, where a service replaces the session's timeout; and the lowest value ever added.
+  boost::unordered_flat_map<uint64_t, Duration> stall_timeouts_;
+  Duration min_stall_timeout_ = Duration::max();
 
   // Openers only. `unanswered_` is in order of opening.
   uint64_t next_stream_id_ = 1;

@@ -116,11 +116,12 @@ bool StreamMultiplexer::WriteStates(ByteWriter& writer, SentFrames& record) {
 }
 
 StreamFrameHeader StreamMultiplexer::GetFrameHeader(const Stream& stream) const {
-  return {
-      .stream_id = stream.id == 0 ? next_stream_id_ : stream.id,
-      .stream_class = stream.classifier.GetPinnedClass(),
-      .service = stream.unanswered ? std::string_view(stream.service) : std::string_view(),
-      .stall_timeout_ms = stream.is_opener || stream.has_acked_frame ? 0 : stream.stall_timeout_ms};
+  return {.stream_id = stream.id == 0 ? next_stream_id_ : stream.id,
+          .stream_class = stream.classifier.GetPinnedClass(),
+          .service = stream.unanswered ? std::string_view(stream.service) : std::string_view(),
+          .stall_timeout_ms = stream.is_opener || stream.has_acked_frame
+                                  ? 0
+                                  : static_cast<uint32_t>(GetStallTimeout(stream, 0ms) / 1ms)};
 }
 
 void StreamMultiplexer::MarkFrameSent(Stream& stream) {
