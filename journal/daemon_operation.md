@@ -54,4 +54,4 @@ The bridge keeps its last datagram, and sends it to the next address when the ke
 
 Of 26 variants of the example file, as editors and people write it, 12 loaded and 14 were rejected with
 the line and the cause; all 14 break TOML or the rules for names and types. Syntax errors now give the
-column too, and a UTF-16 file is named as such.
+column too, and name the cause for a UTF-16 file and for missing or typographic quotes.

@@ -270,8 +270,11 @@ Result<Config> ParseConfig(std::string_view text, const std::filesystem::path& p
   try {
     document = toml::parse(text, path.string());
   } catch (const toml::parse_error& error) {
-    return MakeError(ErrorCode::kInvalidArgument, "{}:{}: {} (column {})", path.string(),
-                     error.source().begin.line, error.description(), error.source().begin.column);
+    // Such as a string without quotes, or with those of a word processor.
+    const bool is_unknown_value = error.description().ends_with("could not determine value type");
+    return MakeError(ErrorCode::kInvalidArgument, "{}:{}: {} (column {}){}", path.string(),
+                     error.source().begin.line, error.description(), error.source().begin.column,
+                     is_unknown_value ? R"(; a string needs ASCII quotes, as in "text")" : "");
   }
   std::vector<std::string> errors;
   Config config = ConfigParser(document, std::filesystem::absolute(path), errors).Parse();

@@ -108,5 +108,15 @@ TEST(ConfigTest, ErrorsNameFileLineAndKey) {
   }
 }
 
+TEST(ConfigTest, NamesTheCauseOfAnEditorsChanges) {
+  for (const auto& [text, expected] : std::vector<std::pair<std::string, std::string>>{
+           {"state_dir = \u201cstate\u201d", "(column 13); a string needs ASCII quotes"},
+           {"state_dir = /var/lib/vantage", "a string needs ASCII quotes"},
+           {"\xff\xfes", "the file is UTF-16"}}) {
+    const std::string message = ParseConfig(text, "node.toml").error().message;
+    EXPECT_NE(message.find(expected), std::string::npos) << message;
+  }
+}
+
 }  // namespace
 }  // namespace vantage

@@ -56,6 +56,7 @@ class HttpBridge final : public GatewayConnection, private StreamHandler {
     } else if (readiness == Readiness::kFailed && !has_sent_end_) {
       Destroy();
     } else {
+      is_readable_ = readiness == Readiness::kReadable;
       Advance();
     }
   }
@@ -77,7 +78,7 @@ class HttpBridge final : public GatewayConnection, private StreamHandler {
   // Returns false if the socket failed.
   bool CopyRequest() {
     WriteRequest();
-    if (CanReadSocket()) {
+    if (std::exchange(is_readable_, false) && CanReadSocket()) {
       std::array<char, kReadSize> buffer;
       const ssize_t size = recv(socket_.Get(), buffer.data(), buffer.size(), 0);
       if (size < 0 && errno != EAGAIN) {
@@ -231,6 +232,7 @@ class HttpBridge final : public GatewayConnection, private StreamHandler {
   std::string request_output_;
   std::string response_input_;
   std::string response_output_;
+  bool is_readable_ = true;
   // The socket's ends of file.
   bool has_received_end_ = false;
   bool has_sent_end_ = false;
