@@ -22,6 +22,7 @@ struct CaOptions {
   std::vector<std::string> groups;
   std::string state_directory;
   std::string lifetime;
+  bool is_renewable = false;
   bool with_intermediate = false;
   bool without_intermediate = false;
 };
@@ -48,6 +49,7 @@ Result<IssueOptions> BuildIssueOptions(const CaOptions& options) {
                               .role = role,
                               .groups = options.groups,
                               .lifetime = lifetime,
+                              .is_renewable = options.lifetime.empty() || options.is_renewable,
                               .with_intermediate = !options.without_intermediate &&
                                                    (options.with_intermediate || is_first_office)};
         });
@@ -146,7 +148,8 @@ void AddCaCommands(Command ca) {
       .AddOption("--group", options->groups, "A group for allow lists; repeatable")
       .AddOption("--out", options->state_directory, "The member's new state_dir", kRequired)
       .AddOption("--lifetime", options->lifetime,
-                 "How long the certificate is valid; default: 365d for a home, 3650d for an office")
+                 "Access ends after this long; by default the certificate renews itself")
+      .AddFlag("--renewable", options->is_renewable, "Let a certificate with --lifetime be renewed")
       .AddFlag("--intermediate", options->with_intermediate,
                "Let this office enrol and renew homes; the default for the first office")
       .AddFlag("--no-intermediate", options->without_intermediate, "Override that default")

@@ -28,6 +28,9 @@ OwnRecord::OwnRecord(const ControlContext& context, SetupKeyRing& setup_keys,
                      }),
       rotation_timer_(context.runtime, [this] { RotateKeysIfDue(); }) {
   content_.software_version = VANTAGE_VERSION;
+  if (setup_keys.GetIdentity().issuer) {
+    content_.features |= GetFeatureMask(Feature::kSignsCertificates);
+  }
 }
 
 void OwnRecord::Start() {
@@ -81,6 +84,7 @@ void OwnRecord::Sign() {
     content_.version = std::max(content_.version, stored->version);
   }
   ++content_.version;
+  content_.signed_at = context_.is_office ? context_.runtime.GetWallTime() : WallTime();
   content_.setup_key = setup_keys_.GetCurrentKey().GetPublicKey();
   content_.next_setup_key = setup_keys_.GetNextKey().GetPublicKey();
   record_ = MemberRecord::Sign(setup_keys_.GetIdentity(), content_);

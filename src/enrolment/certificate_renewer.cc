@@ -37,8 +37,9 @@ CertificateRenewer::CertificateRenewer(Runtime& runtime, const Identity& identit
 }
 
 bool CertificateRenewer::IsDue() const {
-  return identity_.certificate.expires_at - runtime_.GetWallTime() <
-         std::chrono::floor<std::chrono::seconds>(lead_time_);
+  return identity_.certificate.is_renewable &&
+         identity_.certificate.expires_at - runtime_.GetWallTime() <
+             std::chrono::floor<std::chrono::seconds>(lead_time_);
 }
 
 void CertificateRenewer::HandleTimer() {

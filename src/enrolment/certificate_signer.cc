@@ -89,6 +89,10 @@ Result<Certificate> CertificateSigner::Renew(const RenewalRequest& request) {
   if (members_.GetRevocations().IsRevoked(certificate)) {
     return MakeError(ErrorCode::kDenied, "the certificate of {} is revoked", certificate.name);
   }
+  if (!certificate.is_renewable) {
+    return MakeError(ErrorCode::kDenied, "the certificate of {} is not renewable",
+                     certificate.name);
+  }
   if (runtime_.GetWallTime() >= certificate.expires_at + kRenewalGracePeriod) {
     return MakeError(ErrorCode::kDenied,
                      "the certificate of {} expired more than {} days ago; join with a new token",

@@ -10,7 +10,7 @@ namespace {
 
 // Requests are padded to this size and no reply is larger, so an office amplifies no spoofed
 // request.
-constexpr size_t kRequestBodySize = 512;
+constexpr size_t kRequestBodySize = 640;
 constexpr size_t kMaxRefusalSize = 400;
 constexpr std::string_view kRenewalLabel = "vantage renewal";
 

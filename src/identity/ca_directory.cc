@@ -138,8 +138,10 @@ Result<> AttachIntermediate(const Issuer& root, WallTime now, RandomSource& rand
                      GetRoleName(certificate.role));
   }
   const SigningKey key = SigningKey::Generate(random);
-  return IssueIntermediate(root.key, certificate.name, key.GetVerifyingKey(), certificate.issued_at,
-                           now + kIntermediateLifetime)
+  const WallTime expires_at =
+      certificate.is_renewable ? now + kIntermediateLifetime : certificate.expires_at;
+  return IssueIntermediate(
+             root.key, {certificate.name, key.GetVerifyingKey(), certificate.issued_at, expires_at})
       .map([&](IntermediateCertificate intermediate) {
         identity.issuer = {.key = key, .intermediate = std::move(intermediate)};
       });
@@ -190,7 +192,8 @@ Result<Identity> IssueIdentity(const std::filesystem::path& ca_directory,
                                                 .role = options.role,
                                                 .groups = options.groups,
                                                 .issued_at = entry->GetNextIssueTime(now),
-                                                .expires_at = now + options.lifetime},
+                                                .expires_at = now + options.lifetime,
+                                                .is_renewable = options.is_renewable},
                                                random);
   if (!identity) {
     return identity;

@@ -32,6 +32,7 @@ struct IssueOptions {
   Role role = Role::kHome;
   std::vector<std::string> groups;
   std::chrono::seconds lifetime = kDefaultCertificateLifetime;
+  bool is_renewable = true;
   // Offices only: also issue an intermediate, with which the office enrols members and renews
   // certificates. Whoever controls that office can then obtain a certificate for any name.
   bool with_intermediate = false;

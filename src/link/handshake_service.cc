@@ -38,8 +38,8 @@ struct HandshakeService::Computation {
     if (!noise) {
       return;
     }
-    certificate = members.AuthenticateCredential(noise->GetPayload(), noise->GetInitiatorKey());
-    if (certificate && request.needs_reply) {
+    credential = members.AuthenticateCredential(noise->GetPayload(), noise->GetInitiatorKey());
+    if (credential && request.needs_reply) {
       reply = noise->WriteMessage2({}, DhKeyPair(ephemeral_private_key));
     }
     EraseSecret(ephemeral_private_key);
@@ -50,7 +50,7 @@ struct HandshakeService::Computation {
   Secret ephemeral_private_key{};
 
   Result<NoiseResponder> noise = tl::unexpected(Error());
-  Result<Certificate> certificate;
+  Result<Credential> credential;
   std::optional<NoiseCompletion> reply;
 };
 
@@ -64,8 +64,10 @@ HandshakeService::HandshakeService(LinkContext& context, BackgroundExecutor& exe
 
 Result<NoiseInitiator> HandshakeService::Initiate(const DhPublicKey& responder_key,
                                                   ByteView prologue) {
+  // The offices' time keeps the credential valid if this node's clock is behind.
+  const WallTime now = std::max(context_.runtime.GetWallTime(), members_.GetLatestOfficeTime());
   return NoiseInitiator::Create(setup_keys_.GetCurrentKey(), responder_key, prologue,
-                                setup_keys_.GetCredential(), context_.runtime.GetRandom());
+                                setup_keys_.GetCredential(now), context_.runtime.GetRandom());
 }
 
 void HandshakeService::Accept(Request request, AcceptCallback callback) {
@@ -119,17 +121,18 @@ Result<HandshakeService::Acceptance> HandshakeService::Authorize(Computation& co
   if (!computation.noise) {
     return MakeError(ErrorCode::kInvalidArgument, "{}", computation.noise.error().message);
   }
-  const Result<> validity = computation.certificate.and_then([this](const Certificate& claimed) {
-    return members_.CheckCertificate(claimed, context_.runtime.GetWallTime());
+  const Result<> validity = computation.credential.and_then([this](const Credential& claimed) {
+    return members_.CheckCredential(claimed, context_.runtime.GetWallTime());
   });
   if (!validity) {
     ++context_.counters.handshakes_refused;
     return MakeError(ErrorCode::kDenied, "{}", validity.error().message);
   }
   budget_.Consume(kAcceptedHandshakeCost - 1);
-  return Acceptance{std::move(*computation.noise),
-                    std::make_shared<const Certificate>(std::move(*computation.certificate)),
-                    std::move(computation.reply)};
+  return Acceptance{
+      std::move(*computation.noise),
+      std::make_shared<const Certificate>(std::move(computation.credential->certificate)),
+      std::move(computation.reply)};
 }
 
 // Established sessions come first.
@@ -155,7 +158,8 @@ bool HandshakeService::TryConsume(double cost) {
 }
 
 bool HandshakeService::IsStillAuthorized(const Certificate& certificate) const {
-  return members_.CheckCertificate(certificate, WallTime()).has_value();
+  const WallTime now = certificate.is_renewable ? WallTime() : context_.runtime.GetWallTime();
+  return members_.CheckCertificate(certificate, now).has_value();
 }
 
 }  // namespace vantage

@@ -61,8 +61,8 @@ class HandshakeService {
   enum class SignatureOperation : uint8_t { kVerify, kSign };
   [[nodiscard]] bool TryConsumeBudget(SignatureOperation operation = SignatureOperation::kVerify);
 
-  // False once the certificate is revoked. Expiry does not end live links and sessions, whose
-  // member may have renewed meanwhile.
+  // False once the certificate is revoked, or has expired and is not renewable. The member of a
+  // live link or session may have renewed any other meanwhile.
   bool IsStillAuthorized(const Certificate& certificate) const;
 
   SetupKeyRing& GetSetupKeys() { return setup_keys_; }

@@ -16,7 +16,7 @@ constexpr Bandwidth kMaxReplyRate = Bandwidth::FromMbps(16);
 constexpr double kMaxReplyBurst = 256 * 1024;
 // A reply to an unauthenticated datagram is at most this many times its size (RFC 9000, 8.1).
 constexpr size_t kMaxAmplification = 3;
-constexpr size_t kRecordQuerySize = (kMaxRecordSize / kMaxAmplification) + 1;
+constexpr size_t kRecordQuerySize = kMaxRecordSize / kMaxAmplification;
 
 Bytes BuildPrologue(LinkId id) {
   Bytes prologue;
@@ -43,6 +43,7 @@ LinkTable::LinkTable(LinkContext& context, EgressScheduler& scheduler, Handshake
       handshakes_(handshakes),
       members_(members),
       own_id_(handshakes.GetSetupKeys().GetIdentity().certificate.GetId()),
+      mesh_cipher_(members.GetCaKey()),
       expiry_timer_(context.runtime, [this] { RemoveExpiredLinks(); }) {
   if (context.tuning.large_mesh) {
     context.load.ForceShared();
@@ -168,12 +169,11 @@ bool LinkTable::HandleSetupDatagram(const AddressPair& address, ByteView datagra
     case SetupType::kHello:
       return HandleHello(address, setup->body);
     case SetupType::kRecordQuery:
-      if (setup->body.size() >= kRecordQuerySize) {
-        SendSetupReply(address, SetupType::kRecordReply, observer_->GetOwnRecord());
-      }
-      return setup->body.size() >= kRecordQuerySize;
+      return HandleRecordQuery(address, setup->body);
     case SetupType::kRecordReply:
       return HandleRecordReply(address.remote, setup->body);
+    case SetupType::kRevocationReply:
+      return HandleRevocationReply(setup->body);
     case SetupType::kUnknownLink:
       return HandleUnknownLink(address.remote, setup->body);
     case SetupType::kEchoRequest:
@@ -218,9 +218,10 @@ bool LinkTable::AcceptLink(const AddressPair& address, LinkId id, size_t hello_s
   if (!acceptance) {
     const ErrorCode code = acceptance.error().code;
     if (code == ErrorCode::kPeerRestarted &&
-        GetIpSize(address.remote, kSetupHeaderSize + observer_->GetOwnRecord().size()) <=
+        GetIpSize(address.remote,
+                  kSetupHeaderSize + MeshCipher::kOverhead + observer_->GetOwnRecord().size()) <=
             kMaxAmplification * GetIpSize(address.remote, kSetupHeaderSize + hello_size)) {
-      SendSetupReply(address, SetupType::kRecordReply, observer_->GetOwnRecord());
+      SendSealedReply(address, SetupType::kRecordReply, observer_->GetOwnRecord());
     }
     return code == ErrorCode::kPeerRestarted || code == ErrorCode::kOverloaded;
   }
@@ -236,12 +237,42 @@ bool LinkTable::AcceptLink(const AddressPair& address, LinkId id, size_t hello_s
   return true;
 }
 
+// The query holds its sender's certificate, so that a revoked member can be told why it is refused.
+bool LinkTable::HandleRecordQuery(const AddressPair& address, ByteView body) {
+  if (body.size() < kRecordQuerySize + MeshCipher::kOverhead) {
+    return false;
+  }
+  const std::optional<Bytes> query = mesh_cipher_.Open(SetupType::kRecordQuery, body);
+  if (!query) {
+    SendSetupReply(address, SetupType::kRecordReply, {});
+    return false;
+  }
+  ByteReader reader(*query);
+  if (const Revocation* revocation =
+          members_.GetRevocations().FindRevocation(Certificate::Read(reader))) {
+    SendSealedReply(address, SetupType::kRevocationReply, revocation->Encode());
+  } else {
+    SendSealedReply(address, SetupType::kRecordReply, observer_->GetOwnRecord());
+  }
+  return true;
+}
+
+bool LinkTable::HandleRevocationReply(ByteView body) {
+  const std::optional<Bytes> revocation = mesh_cipher_.Open(SetupType::kRevocationReply, body);
+  return revocation && (!handshakes_.TryConsumeBudget() || members_.AddRevocation(*revocation));
+}
+
 bool LinkTable::HandleRecordReply(const SocketAddress& address, ByteView body) {
+  const std::optional<Bytes> encoded = mesh_cipher_.Open(SetupType::kRecordReply, body);
+  if (!encoded) {
+    observer_->HandleInvalidRecord(address, "the peer belongs to the mesh of another CA");
+    return false;
+  }
   if (!handshakes_.TryConsumeBudget()) {
     return true;
   }
   const Result<MemberRecordPtr> record =
-      members_.VerifyRecord(body, context_.runtime.GetWallTime());
+      members_.VerifyRecord(*encoded, context_.runtime.GetWallTime());
   if (!record) {
     observer_->HandleInvalidRecord(address, record.error().message);
     return false;
@@ -281,6 +312,10 @@ void LinkTable::SendSetupReply(const AddressPair& address, SetupType type, ByteV
   writer.WriteBytes(body);
   reply_budget_.Consume(
       static_cast<double>(context_.SendDatagram(address, Lane::kUrgent, writer.GetSize())));
+}
+
+void LinkTable::SendSealedReply(const AddressPair& address, SetupType type, ByteView plaintext) {
+  SendSetupReply(address, type, mesh_cipher_.Seal(type, plaintext));
 }
 
 std::optional<Link::Parameters> LinkTable::InitiateLink(const SocketAddress& address,
@@ -328,9 +363,11 @@ bool LinkTable::IsKnown(NodeId peer) const {
 }
 
 void LinkTable::QueryRecord(const SocketAddress& address) {
+  Bytes query = handshakes_.GetSetupKeys().GetIdentity().certificate.Encode();
+  query.resize(std::max(query.size(), kRecordQuerySize));
   ByteWriter writer(context_.sink.GetBuffer());
   WriteSetupHeader(SetupType::kRecordQuery, writer);
-  std::ranges::fill(writer.Reserve(kRecordQuerySize), 0);
+  writer.WriteBytes(mesh_cipher_.Seal(SetupType::kRecordQuery, query));
   context_.SendDatagram({address}, Lane::kUrgent, writer.GetSize());
 }
 

@@ -6,6 +6,7 @@
 #include "link/handshake_service.h"
 #include "link/neighbor.h"
 #include "link/neighbors.h"
+#include "membership/mesh_cipher.h"
 #include "wire/circuit_packet.h"
 
 namespace vantage {
@@ -73,12 +74,15 @@ class LinkTable final : public Neighbors {
   bool HandleHello(const AddressPair& address, ByteView body);
   bool AcceptLink(const AddressPair& address, LinkId id, size_t hello_size,
                   const Result<HandshakeService::Acceptance>& acceptance);
+  bool HandleRecordQuery(const AddressPair& address, ByteView body);
+  bool HandleRevocationReply(ByteView body);
   bool HandleRecordReply(const SocketAddress& address, ByteView body);
   bool HandleUnknownLink(const SocketAddress& address, ByteView body);
 
   void AnnounceAddress(NodeId reporter);
   // Answers an unauthenticated datagram, within a rate limit.
   void SendSetupReply(const AddressPair& address, SetupType type, ByteView body);
+  void SendSealedReply(const AddressPair& address, SetupType type, ByteView plaintext);
   // Fills all but the peer's certificate.
   std::optional<Link::Parameters> InitiateLink(const SocketAddress& address,
                                                const DhPublicKey& setup_key);
@@ -90,6 +94,7 @@ class LinkTable final : public Neighbors {
   HandshakeService& handshakes_;
   MemberStore& members_;
   NodeId own_id_;
+  MeshCipher mesh_cipher_;
   NeighborObserver* observer_ = nullptr;
   CircuitHandler* circuit_handler_ = nullptr;
 

@@ -155,6 +155,36 @@ TEST_F(LinkTableTest, MemberOfAnotherMeshGetsNoLink) {
   EXPECT_GT(server->counters.handshakes_refused, 0);
 }
 
+TEST_F(LinkTableTest, RecordIsNeverSentInPlaintextOrToAnotherMesh) {
+  TestNode& stranger = StartNode(TestAuthority(2).CreateIdentity("stranger"), 3);
+  std::map<SocketAddress, size_t> reply_sizes;
+  filter = [&](const TestDatagram& datagram) {
+    EXPECT_EQ(AsText(datagram.bytes).find(server->record->GetName()), std::string_view::npos);
+    EXPECT_EQ(AsText(datagram.bytes).find(client.record->GetName()), std::string_view::npos);
+    reply_sizes[datagram.destination] = datagram.bytes.size();
+    return true;
+  };
+  client.members.RemoveRecord(server->id);
+  client.links.QueryRecord(server->address);
+  stranger.links.QueryRecord(server->address);
+  RunFor(1s);
+
+  EXPECT_TRUE(client.members.FindRecord(server->id));
+  EXPECT_EQ(reply_sizes[stranger.address], kSetupHeaderSize);
+  EXPECT_EQ(stranger.invalid_record_reason, "the peer belongs to the mesh of another CA");
+}
+
+TEST_F(LinkTableTest, RecordQueryOfARevokedMemberIsAnsweredWithItsRevocation) {
+  ASSERT_TRUE(server->members.AddRevocation(
+      Revocation::Sign(authority.GetRoot(), client.record->GetName(), {}).value().Encode()));
+  client.members.RemoveRecord(server->id);
+  client.links.QueryRecord(server->address);
+  RunFor(1s);
+
+  EXPECT_FALSE(client.members.FindRecord(server->id));
+  EXPECT_TRUE(client.members.GetRevocations().IsRevoked(client.record->GetCertificate()));
+}
+
 TEST_F(LinkTableTest, UnvalidatedAddressOfANewLinkGetsOneReplyAtMost) {
   for (TestDatagram datagram : Capture("request")) {
     datagram.source = other_address;

@@ -12,6 +12,9 @@ namespace {
 
 constexpr std::string_view kIntermediateLabel = "vantage intermediate";
 constexpr std::string_view kCertificateLabel = "vantage certificate";
+// Tags of a certificate's extensions.
+constexpr uint8_t kNotRenewableTag = 1;
+constexpr uint8_t kInvitationUseTag = 2;
 
 Bytes EncodeSignedFields(const IntermediateCertificate& intermediate) {
   Bytes encoded;
@@ -20,13 +23,37 @@ Bytes EncodeSignedFields(const IntermediateCertificate& intermediate) {
   writer.WriteBytes(intermediate.key.bytes);
   WriteWallTime(writer, intermediate.issued_at);
   WriteWallTime(writer, intermediate.expires_at);
+  WriteExtensions(writer, intermediate.unknown_extensions);
   return encoded;
+}
+
+Extensions CollectExtensions(const CertificateClaims& claims) {
+  Extensions extensions = claims.unknown_extensions;
+  if (!claims.is_renewable) {
+    extensions[kNotRenewableTag] = {};
+  }
+  if (claims.invitation_use) {
+    ByteWriter writer(extensions[kInvitationUseTag]);
+    writer.WriteU64(claims.invitation_use->invitation_id);
+    writer.WriteU16(claims.invitation_use->index);
+  }
+  return extensions;
+}
+
+void ReadClaimExtensions(ByteReader& reader, SignedFormat format, CertificateClaims& claims) {
+  claims.unknown_extensions = ReadExtensions(reader, format);
+  TakeExtension(reader, claims.unknown_extensions, kNotRenewableTag,
+                [&](ByteReader&) { claims.is_renewable = false; });
+  TakeExtension(reader, claims.unknown_extensions, kInvitationUseTag, [&](ByteReader& value) {
+    claims.invitation_use = {.invitation_id = value.ReadU64(), .index = value.ReadU16()};
+  });
 }
 
 Bytes EncodeSignedFields(const Certificate& certificate) {
   Bytes encoded;
   ByteWriter writer(encoded);
-  writer.WriteU8(kMembershipFormatVersion);
+  const Extensions extensions = CollectExtensions(certificate);
+  WriteSignedFormat(writer, extensions);
   writer.WriteText(certificate.name);
   writer.WriteU8(static_cast<uint8_t>(certificate.role));
   WriteNameList(writer, certificate.groups);
@@ -34,6 +61,7 @@ Bytes EncodeSignedFields(const Certificate& certificate) {
   WriteWallTime(writer, certificate.issued_at);
   WriteWallTime(writer, certificate.expires_at);
   WriteOptionalIntermediate(writer, certificate.intermediate);
+  WriteExtensions(writer, extensions);
   return encoded;
 }
 
@@ -85,14 +113,17 @@ std::string FormatWallTime(WallTime time) {
 }
 
 IntermediateCertificate IntermediateCertificate::Read(ByteReader& reader) {
+  const SignedFormat format = ReadSignedFormat(reader);
   return {.name = ReadName(reader),
           .key = {reader.ReadArray<kPublicKeySize>()},
           .issued_at = ReadWallTime(reader),
           .expires_at = ReadWallTime(reader),
+          .unknown_extensions = ReadExtensions(reader, format),
           .signature = reader.ReadArray<kSignatureSize>()};
 }
 
 void IntermediateCertificate::Write(ByteWriter& writer) const {
+  WriteSignedFormat(writer, unknown_extensions);
   writer.WriteBytes(EncodeSignedFields(*this));
   writer.WriteBytes(signature);
 }
@@ -102,18 +133,18 @@ bool IntermediateCertificate::IsSignedBy(const VerifyingKey& ca_key,
   return cache.VerifySignature(ca_key, kIntermediateLabel, EncodeSignedFields(*this), signature);
 }
 
-const VerifyingKey* FindIssuerKey(const std::optional<IntermediateCertificate>& intermediate,
-                                  const VerifyingKey& ca_key, VerificationCache& cache) {
-  if (!intermediate) {
-    return &ca_key;
-  }
-  return intermediate->IsSignedBy(ca_key, cache) ? &intermediate->key : nullptr;
+bool VerifyIssuerSignature(const std::optional<IntermediateCertificate>& intermediate,
+                           const VerifyingKey& ca_key, std::string_view label, ByteView message,
+                           const Signature& signature, VerificationCache& cache) {
+  return (!intermediate || intermediate->IsSignedBy(ca_key, cache)) &&
+         cache.VerifySignature(intermediate ? intermediate->key : ca_key, label, message,
+                               signature);
 }
 
 Certificate Certificate::Read(ByteReader& reader) {
   const size_t initial_size = reader.PeekRemaining().size();
   Certificate certificate;
-  ReadFormatVersion(reader);
+  const SignedFormat format = ReadSignedFormat(reader);
   certificate.name = ReadName(reader);
   certificate.role = static_cast<Role>(ReadFlags(reader, static_cast<uint8_t>(Role::kOffice)));
   certificate.groups = ReadNameList(reader);
@@ -121,6 +152,7 @@ Certificate Certificate::Read(ByteReader& reader) {
   certificate.issued_at = ReadWallTime(reader);
   certificate.expires_at = ReadWallTime(reader);
   certificate.intermediate = ReadOptionalIntermediate(reader);
+  ReadClaimExtensions(reader, format, certificate);
   certificate.signature = reader.ReadArray<kSignatureSize>();
   if (initial_size - reader.PeekRemaining().size() > kMaxCertificateSize) {
     reader.Invalidate();
@@ -146,12 +178,10 @@ Bytes Certificate::Encode() const {
 }
 
 Result<> Certificate::VerifyChain(const VerifyingKey& ca_key, VerificationCache& cache) const {
-  const VerifyingKey* issuer_key = FindIssuerKey(intermediate, ca_key, cache);
-  if (issuer_key == nullptr || !cache.VerifySignature(*issuer_key, kCertificateLabel,
-                                                      EncodeSignedFields(*this), signature)) {
-    return MakeError(ErrorCode::kDenied,
-                     "the certificate of {} was not issued by this mesh's CA: ca_key={}", name,
-                     EncodeHex(ca_key.bytes));
+  if (!VerifyIssuerSignature(intermediate, ca_key, kCertificateLabel, EncodeSignedFields(*this),
+                             signature, cache)) {
+    return MakeError(ErrorCode::kDenied, "the certificate of {} was not issued by this mesh's CA",
+                     name);
   }
   return CheckIssuerScope(*this);
 }
@@ -179,17 +209,16 @@ Result<Certificate> IssueCertificate(const Issuer& issuer, CertificateClaims cla
   }
   certificate.signature =
       issuer.key.SignMessage(kCertificateLabel, EncodeSignedFields(certificate));
-  return certificate;
+  // Extensions can exceed the size limits.
+  return Certificate::Decode(certificate.Encode());
 }
 
-Result<IntermediateCertificate> IssueIntermediate(const SigningKey& root_key, std::string_view name,
-                                                  const VerifyingKey& key, WallTime issued_at,
-                                                  WallTime expires_at) {
-  return NormalizeName(name).map([&](std::string normalized) {
-    IntermediateCertificate intermediate{.name = std::move(normalized),
-                                         .key = key,
-                                         .issued_at = ClampWallTime(issued_at),
-                                         .expires_at = ClampWallTime(expires_at)};
+Result<IntermediateCertificate> IssueIntermediate(const SigningKey& root_key,
+                                                  IntermediateCertificate intermediate) {
+  return NormalizeName(intermediate.name).map([&](std::string normalized) {
+    intermediate.name = std::move(normalized);
+    intermediate.issued_at = ClampWallTime(intermediate.issued_at);
+    intermediate.expires_at = ClampWallTime(intermediate.expires_at);
     intermediate.signature =
         root_key.SignMessage(kIntermediateLabel, EncodeSignedFields(intermediate));
     return intermediate;

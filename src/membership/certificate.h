@@ -10,15 +10,16 @@
 #include "base/node_id.h"
 #include "base/units.h"
 #include "crypto/keys.h"
+#include "membership/extensions.h"
 #include "membership/name.h"
 #include "membership/verification_cache.h"
 #include "wire/byte_io.h"
 
 namespace vantage {
 
-// A credential (certificate and one signature) is in every packet of a cold first flight.
-inline constexpr size_t kMaxCredentialSize = 480;
-inline constexpr size_t kMaxCertificateSize = kMaxCredentialSize - kSignatureSize;
+// A certificate is in every packet of a cold first flight. The limit leaves room for the extensions
+// of either the certificate or its intermediate.
+inline constexpr size_t kMaxCertificateSize = 416 + kMaxExtensionsSize;
 // Limits a name plus its groups, with one more byte per group. Any intermediate can then renew the
 // certificate within kMaxCertificateSize.
 inline constexpr size_t kMaxCertifiedNamesSize = 135;
@@ -33,6 +34,7 @@ struct IntermediateCertificate {
   VerifyingKey key;
   WallTime issued_at;
   WallTime expires_at;
+  Extensions unknown_extensions;
   Signature signature{};
 
   // Invalidates `reader` on malformed input. Verifies no signature.
@@ -43,15 +45,24 @@ struct IntermediateCertificate {
   bool operator==(const IntermediateCertificate&) const = default;
 };
 
-// Returns the key of `intermediate`, or `ca_key` if there is none, or null if `ca_key` did not sign
-// `intermediate`.
-const VerifyingKey* FindIssuerKey(const std::optional<IntermediateCertificate>& intermediate,
-                                  const VerifyingKey& ca_key, VerificationCache& cache);
+// True if `signature` is by an `intermediate` that `ca_key` signed or, without one, by `ca_key`.
+bool VerifyIssuerSignature(const std::optional<IntermediateCertificate>& intermediate,
+                           const VerifyingKey& ca_key, std::string_view label, ByteView message,
+                           const Signature& signature, VerificationCache& cache);
 
 // A key that signs certificates and revocations: the root if `intermediate` is empty.
 struct Issuer {
   SigningKey key;
   std::optional<IntermediateCertificate> intermediate;
+};
+
+// Identifies the use of a token with which a member enrolled.
+struct InvitationUse {
+  uint64_t invitation_id = 0;
+  // The number of earlier uses.
+  uint16_t index = 0;
+
+  auto operator<=>(const InvitationUse&) const = default;
 };
 
 // The statement that a certificate makes.
@@ -64,6 +75,10 @@ struct CertificateClaims {
   // it, so a renewal that races a revocation is revoked too.
   WallTime issued_at;
   WallTime expires_at;
+  // If false, `expires_at` is final, and it also ends live links and sessions.
+  bool is_renewable = true;
+  std::optional<InvitationUse> invitation_use;
+  Extensions unknown_extensions;
 
   bool operator==(const CertificateClaims&) const = default;
 };
@@ -93,8 +108,8 @@ struct Certificate : CertificateClaims {
 // office only, and `expires_at` is limited to its own.
 Result<Certificate> IssueCertificate(const Issuer& issuer, CertificateClaims claims);
 
-Result<IntermediateCertificate> IssueIntermediate(const SigningKey& root_key, std::string_view name,
-                                                  const VerifyingKey& key, WallTime issued_at,
-                                                  WallTime expires_at);
+// Normalizes the fields of `intermediate` and replaces its signature.
+Result<IntermediateCertificate> IssueIntermediate(const SigningKey& root_key,
+                                                  IntermediateCertificate intermediate);
 
 }  // namespace vantage

@@ -16,7 +16,7 @@ TEST(CertificateTest, TypicalCredentialIsSmallAndNormalized) {
       TestAuthority().CreateIdentity("Home-17", Role::kHome, {"IT", "artists", "it"});
   EXPECT_EQ(identity.certificate.name, "home-17");
   EXPECT_THAT(identity.certificate.groups, ElementsAre("artists", "it"));
-  EXPECT_EQ(Credential::Create(identity, {}).Encode().size(), 193);
+  EXPECT_EQ(Credential::Create(identity, {}, {}).Encode().size(), 198);
 }
 
 TEST(CertificateTest, LargestCertificateFitsTheLimitUnderAnyIntermediate) {
@@ -24,7 +24,8 @@ TEST(CertificateTest, LargestCertificateFitsTheLimitUnderAnyIntermediate) {
   const Issuer issuer = authority.CreateIntermediate(std::string(kMaxNameSize, 'o'));
   CertificateClaims claims{
       .name = "home-17",
-      .groups = {std::string(kMaxNameSize, 'a'), std::string(kMaxNameSize, 'b')}};
+      .groups = {std::string(kMaxNameSize, 'a'), std::string(kMaxNameSize, 'b')},
+      .unknown_extensions = {{100, Bytes(kMaxExtensionsSize - 3)}}};
   const Bytes encoded = IssueCertificate(issuer, claims).value().Encode();
   EXPECT_EQ(encoded.size(), kMaxCertificateSize);
   EXPECT_TRUE(Certificate::Decode(encoded));
@@ -86,8 +87,8 @@ TEST(CertificateTest, IntermediateIsLimitedInScopeAndTime) {
 
 TEST(CertificateTest, ReportsAnUnknownFormatVersion) {
   Bytes encoded = TestAuthority().CreateIdentity("a").certificate.Encode();
-  encoded[0] = 2;
-  EXPECT_THAT(Certificate::Decode(encoded).error().message, HasSubstr("version=2, expected=1"));
+  encoded[0] = 3;
+  EXPECT_THAT(Certificate::Decode(encoded).error().message, HasSubstr("version=3, max_version=2"));
 }
 
 }  // namespace

@@ -9,8 +9,8 @@
 namespace vantage {
 namespace {
 
-// Seeded properties of each signed format: it round-trips, stays within its size limit, and is
-// rejected after any modification.
+// Seeded properties of each signed format: it round-trips with extensions that this version does
+// not know, stays within its size limit, and is rejected after any modification.
 class MembershipCodecTest : public testing::TestWithParam<uint64_t> {
  protected:
   std::string DrawName(size_t max_size = kMaxNameSize) {
@@ -21,13 +21,32 @@ class MembershipCodecTest : public testing::TestWithParam<uint64_t> {
     return name;
   }
 
+  // The tags are unknown to this version.
+  Extensions DrawExtensions() {
+    Extensions extensions;
+    for (uint64_t count = random_() % 3; count > 0; --count) {
+      extensions[100 + (random_() % 100)] = CopyBytes(AsBytes(DrawName(6)));
+    }
+    return extensions;
+  }
+
   Identity DrawIdentity() {
     CertificateClaims claims{.name = DrawName(),
                              .groups = std::vector<std::string>(random_() % 5),
                              .issued_at = WallTime(std::chrono::seconds(random_() >> 32)),
-                             .expires_at = WallTime(std::chrono::seconds(random_() >> 24))};
+                             .expires_at = WallTime(std::chrono::seconds(random_() >> 24)),
+                             .is_renewable = random_() % 2 == 0,
+                             .unknown_extensions = DrawExtensions()};
+    if (random_() % 2 == 0) {
+      claims.invitation_use = {random_(), static_cast<uint16_t>(random_())};
+    }
     std::ranges::generate(claims.groups, [this] { return DrawName(16); });
-    return GenerateIdentity(issuer_, ca_key_, claims, random_).value();
+    Identity identity = GenerateIdentity(issuer_, ca_key_, claims, random_).value();
+    EXPECT_EQ(identity.certificate.is_renewable, claims.is_renewable);
+    EXPECT_EQ(identity.certificate.invitation_use, claims.invitation_use);
+    EXPECT_EQ(identity.certificate.unknown_extensions, claims.unknown_extensions);
+    EXPECT_EQ(identity.certificate.intermediate, issuer_.intermediate);
+    return identity;
   }
 
   RecordContent DrawContent() {
@@ -39,7 +58,10 @@ class MembershipCodecTest : public testing::TestWithParam<uint64_t> {
                           .rendezvous_offices = std::vector<NodeId>(random_() % 6),
                           .services = std::vector<std::string>(random_() % 40),
                           .relay_enabled = random_() % 2 == 0,
-                          .software_version = DrawName()};
+                          .software_version = DrawName(),
+                          .features = random_() >> (1 + (random_() % 63)),
+                          .signed_at = WallTime(std::chrono::seconds(random_() >> 24)),
+                          .unknown_extensions = DrawExtensions()};
     std::ranges::generate(content.addresses, [this] {
       const auto port = static_cast<uint16_t>(random_());
       return port % 2 == 0 ? SocketAddress::FromIpv4(static_cast<uint32_t>(random_()), port)
@@ -65,15 +87,16 @@ class MembershipCodecTest : public testing::TestWithParam<uint64_t> {
   SeededRandom random_{GetParam()};
   TestAuthority authority_{~GetParam()};
   VerifyingKey ca_key_ = authority_.GetCaKey();
-  Issuer issuer_ =
-      GetParam() % 2 == 0 ? authority_.GetRoot() : authority_.CreateIntermediate(DrawName());
+  Issuer issuer_ = GetParam() % 2 == 0
+                       ? authority_.GetRoot()
+                       : authority_.CreateIntermediate(DrawName(), {{100, Bytes(GetParam())}});
   VerificationCache cache_{4};
 };
 
 TEST_P(MembershipCodecTest, Credential) {
   const Identity identity = DrawIdentity();
   const DhPublicKey setup_key{random_.DrawBytes<kPublicKeySize>()};
-  const Bytes encoded = Credential::Create(identity, setup_key).Encode();
+  const Bytes encoded = Credential::Create(identity, setup_key, WallTime(1h)).Encode();
   EXPECT_LE(encoded.size(), kMaxCredentialSize);
   EXPECT_EQ(Credential::Decode(encoded).value().certificate, identity.certificate);
   ExpectModificationsRejected(encoded, [&](ByteView bytes) {
@@ -99,7 +122,8 @@ TEST_P(MembershipCodecTest, Record) {
 
 TEST_P(MembershipCodecTest, Revocation) {
   const Revocation revocation =
-      Revocation::Sign(issuer_, DrawName(), WallTime(std::chrono::seconds(random_() >> 24)))
+      Revocation::Sign(issuer_, {DrawName(), WallTime(std::chrono::seconds(random_() >> 24)),
+                                 random_() % 2 == 0, DrawExtensions()})
           .value();
   EXPECT_LE(revocation.Encode().size(), kMaxRevocationSize);
   EXPECT_EQ(Revocation::Verify(revocation.Encode(), ca_key_, cache_).value(), revocation);

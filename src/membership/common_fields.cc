@@ -13,16 +13,12 @@ constexpr WallTime kMaxWallTime{std::chrono::seconds((int64_t{1} << (8 * kWallTi
 
 }  // namespace
 
-void ReadFormatVersion(ByteReader& reader) {
-  if (reader.ReadU8() != kMembershipFormatVersion) {
-    reader.Invalidate();
-  }
-}
-
 tl::unexpected<Error> MakeDecodeError(std::string_view type_name, ByteView encoded) {
-  if (!encoded.empty() && encoded[0] != kMembershipFormatVersion) {
-    return MakeError(ErrorCode::kInvalidArgument, "unsupported {} format: version={}, expected={}",
-                     type_name, encoded[0], kMembershipFormatVersion);
+  constexpr auto kMaxVersion = static_cast<uint8_t>(SignedFormat::kExtended);
+  if (!encoded.empty() && encoded[0] > kMaxVersion) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "unsupported {} format: version={}, max_version={}", type_name, encoded[0],
+                     kMaxVersion);
   }
   return MakeError(ErrorCode::kInvalidArgument, "malformed {}: size={}", type_name, encoded.size());
 }
@@ -69,7 +65,8 @@ void WriteWallTime(ByteWriter& writer, WallTime time) {
 }
 
 std::optional<IntermediateCertificate> ReadOptionalIntermediate(ByteReader& reader) {
-  if (ReadFlags(reader, 1) == 0) {
+  if (ByteReader(reader).ReadU8() == 0) {
+    reader.ReadU8();
     return std::nullopt;
   }
   return IntermediateCertificate::Read(reader);
@@ -77,9 +74,10 @@ std::optional<IntermediateCertificate> ReadOptionalIntermediate(ByteReader& read
 
 void WriteOptionalIntermediate(ByteWriter& writer,
                                const std::optional<IntermediateCertificate>& intermediate) {
-  writer.WriteU8(intermediate ? 1 : 0);
   if (intermediate) {
     intermediate->Write(writer);
+  } else {
+    writer.WriteU8(0);
   }
 }
 

@@ -16,10 +16,6 @@
 
 namespace vantage {
 
-// The first byte of every certificate, record and revocation.
-inline constexpr uint8_t kMembershipFormatVersion = 1;
-
-void ReadFormatVersion(ByteReader& reader);
 // Returns the error for `encoded`, which did not parse as a `type_name`.
 tl::unexpected<Error> MakeDecodeError(std::string_view type_name, ByteView encoded);
 
@@ -36,7 +32,7 @@ WallTime ClampWallTime(WallTime time);
 WallTime ReadWallTime(ByteReader& reader);
 void WriteWallTime(ByteWriter& writer, WallTime time);
 
-// A presence byte and, if it is 1, the intermediate.
+// A zero byte, or the intermediate, which starts with its nonzero SignedFormat.
 std::optional<IntermediateCertificate> ReadOptionalIntermediate(ByteReader& reader);
 void WriteOptionalIntermediate(ByteWriter& writer,
                                const std::optional<IntermediateCertificate>& intermediate);

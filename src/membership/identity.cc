@@ -10,8 +10,11 @@ namespace {
 constexpr std::string_view kCredentialLabel = "vantage credential";
 
 // The name is signed too, so that the signature is useless with another member's certificate.
-Bytes EncodeBinding(const Certificate& certificate, const DhPublicKey& setup_key) {
-  return PrependLabel(certificate.name, setup_key.bytes);
+Bytes EncodeBinding(const Credential& credential, const DhPublicKey& setup_key) {
+  Bytes binding = PrependLabel(credential.certificate.name, setup_key.bytes);
+  ByteWriter writer(binding);
+  WriteWallTime(writer, credential.expires_at);
+  return binding;
 }
 
 }  // namespace
@@ -42,15 +45,18 @@ Result<Identity> GenerateIdentity(const Issuer& issuer, const VerifyingKey& ca_k
   });
 }
 
-Credential Credential::Create(const Identity& identity, const DhPublicKey& setup_key) {
-  return {.certificate = identity.certificate,
-          .signature = identity.signing_key.SignMessage(
-              kCredentialLabel, EncodeBinding(identity.certificate, setup_key))};
+Credential Credential::Create(const Identity& identity, const DhPublicKey& setup_key,
+                              WallTime expires_at) {
+  Credential credential{identity.certificate, ClampWallTime(expires_at)};
+  credential.signature =
+      identity.signing_key.SignMessage(kCredentialLabel, EncodeBinding(credential, setup_key));
+  return credential;
 }
 
 Result<Credential> Credential::Decode(ByteView encoded) {
   ByteReader reader(encoded);
   Credential credential{.certificate = Certificate::Read(reader),
+                        .expires_at = ReadWallTime(reader),
                         .signature = reader.ReadArray<kSignatureSize>()};
   if (!reader.IsComplete()) {
     return MakeDecodeError("credential", encoded);
@@ -60,7 +66,9 @@ Result<Credential> Credential::Decode(ByteView encoded) {
 
 Bytes Credential::Encode() const {
   Bytes encoded = certificate.Encode();
-  ByteWriter(encoded).WriteBytes(signature);
+  ByteWriter writer(encoded);
+  WriteWallTime(writer, expires_at);
+  writer.WriteBytes(signature);
   return encoded;
 }
 
@@ -69,8 +77,8 @@ Result<> Credential::VerifySignatures(const VerifyingKey& ca_key, const DhPublic
   if (Result<> chain = certificate.VerifyChain(ca_key, cache); !chain) {
     return chain;
   }
-  if (!cache.VerifySignature(certificate.key, kCredentialLabel,
-                             EncodeBinding(certificate, setup_key), signature)) {
+  if (!cache.VerifySignature(certificate.key, kCredentialLabel, EncodeBinding(*this, setup_key),
+                             signature)) {
     return MakeError(ErrorCode::kDenied, "the credential of {} is not signed for setup_key={}",
                      certificate.name, EncodeHex(setup_key.bytes));
   }

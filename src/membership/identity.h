@@ -27,13 +27,19 @@ struct Identity {
 Result<Identity> GenerateIdentity(const Issuer& issuer, const VerifyingKey& ca_key,
                                   CertificateClaims claims, RandomSource& random);
 
+inline constexpr size_t kMaxCredentialSize = kMaxCertificateSize + 5 + kSignatureSize;
+// Limits the use of a stolen setup key, and is the tolerance for wrong clocks.
+inline constexpr std::chrono::days kCredentialLifetime{3};
+
 // A member's statement that `setup_key` is the Noise static key of its process. It is the payload
 // of Noise message 1, which carries the setup key itself.
 struct Credential {
   Certificate certificate;
+  WallTime expires_at;
   Signature signature{};
 
-  static Credential Create(const Identity& identity, const DhPublicKey& setup_key);
+  static Credential Create(const Identity& identity, const DhPublicKey& setup_key,
+                           WallTime expires_at);
   // Verifies no signature: use MemberStore::AuthenticateCredential().
   static Result<Credential> Decode(ByteView encoded);
   // Returns at most kMaxCredentialSize bytes.

@@ -15,6 +15,9 @@ constexpr std::string_view kRecordLabel = "vantage member record";
 constexpr uint8_t kRelayEnabledFlag = 1;
 constexpr uint8_t kUnlistedServicesFlag = 2;
 constexpr size_t kIpv4Size = 4;
+// Tags of a record's extensions.
+constexpr uint8_t kFeaturesTag = 1;
+constexpr uint8_t kSignedAtTag = 2;
 
 void WriteAddress(ByteWriter& writer, const SocketAddress& address) {
   writer.WriteBlob(ByteView(address.ip).last(address.IsIpv4() ? kIpv4Size : address.ip.size()));
@@ -35,10 +38,23 @@ SocketAddress ReadAddress(ByteReader& reader) {
   return address;
 }
 
+Extensions CollectExtensions(const RecordContent& content) {
+  Extensions extensions = content.unknown_extensions;
+  if (content.features != 0) {
+    ByteWriter(extensions[kFeaturesTag]).WriteVarint(content.features);
+  }
+  if (content.signed_at > WallTime()) {
+    ByteWriter writer(extensions[kSignedAtTag]);
+    WriteWallTime(writer, content.signed_at);
+  }
+  return extensions;
+}
+
 Bytes EncodeSignedFields(const Certificate& certificate, const RecordContent& content) {
   Bytes encoded;
   ByteWriter writer(encoded);
-  writer.WriteU8(kMembershipFormatVersion);
+  const Extensions extensions = CollectExtensions(content);
+  WriteSignedFormat(writer, extensions);
   certificate.Write(writer);
   writer.WriteVarint(content.version);
   writer.WriteU64(content.incarnation);
@@ -56,10 +72,11 @@ Bytes EncodeSignedFields(const Certificate& certificate, const RecordContent& co
   }
   WriteNameList(writer, content.services);
   writer.WriteText(content.software_version);
+  WriteExtensions(writer, extensions);
   return encoded;
 }
 
-RecordContent ReadContent(ByteReader& reader) {
+RecordContent ReadContent(ByteReader& reader, SignedFormat format) {
   RecordContent content{.version = reader.ReadVarint(),
                         .incarnation = reader.ReadU64(),
                         .setup_key = {reader.ReadArray<kPublicKeySize>()},
@@ -81,6 +98,11 @@ RecordContent ReadContent(ByteReader& reader) {
   if (!std::ranges::all_of(content.software_version, IsPrintableAscii)) {
     reader.Invalidate();
   }
+  content.unknown_extensions = ReadExtensions(reader, format);
+  TakeExtension(reader, content.unknown_extensions, kFeaturesTag,
+                [&](ByteReader& value) { content.features = value.ReadVarint(); });
+  TakeExtension(reader, content.unknown_extensions, kSignedAtTag,
+                [&](ByteReader& value) { content.signed_at = ReadWallTime(value); });
   return content;
 }
 
@@ -136,9 +158,9 @@ Result<MemberRecordPtr> MemberRecord::Verify(ByteView encoded, const VerifyingKe
     return cached;
   }
   ByteReader reader(encoded);
-  ReadFormatVersion(reader);
+  const SignedFormat format = ReadSignedFormat(reader);
   Certificate certificate = Certificate::Read(reader);
-  RecordContent content = ReadContent(reader);
+  RecordContent content = ReadContent(reader, format);
   const Signature signature = reader.ReadArray<kSignatureSize>();
   if (!reader.IsComplete()) {
     return MakeDecodeError("member record", encoded);

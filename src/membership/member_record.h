@@ -22,6 +22,16 @@ inline constexpr size_t kMaxRecordAddressCount = 4;
 inline constexpr size_t kMaxRendezvousOfficeCount = 3;
 inline constexpr size_t kMaxSoftwareVersionSize = 32;
 
+// Optional capabilities of a node, as bit indexes of RecordContent::features. Append only.
+enum class Feature : uint8_t {
+  // An office that holds an intermediate key.
+  kSignsCertificates = 0,
+};
+
+constexpr uint64_t GetFeatureMask(Feature feature) {
+  return uint64_t{1} << static_cast<int>(feature);
+}
+
 // The part of a record that the member chooses.
 struct RecordContent {
   // Below 2^63. Increases with every change.
@@ -40,6 +50,13 @@ struct RecordContent {
   bool relay_enabled = true;
   // Printable ASCII.
   std::string software_version;
+  // A set of Feature bits, below 2^63. Unknown bits are ignored.
+  uint64_t features = 0;
+  // Offices only: the signer's wall clock. The epoch means none.
+  WallTime signed_at;
+  Extensions unknown_extensions;
+
+  bool HasFeature(Feature feature) const { return (features & GetFeatureMask(feature)) != 0; }
 
   bool operator==(const RecordContent&) const = default;
 };

@@ -9,48 +9,60 @@ namespace vantage {
 namespace {
 
 constexpr std::string_view kRevocationLabel = "vantage revocation";
+// The tag of a revocation's only extension.
+constexpr uint8_t kRetirementTag = 1;
 
 Bytes EncodeSignedFields(const Revocation& revocation) {
   Bytes encoded;
   ByteWriter writer(encoded);
-  writer.WriteU8(kMembershipFormatVersion);
+  Extensions extensions = revocation.unknown_extensions;
+  if (revocation.is_retirement) {
+    extensions[kRetirementTag] = {};
+  }
+  WriteSignedFormat(writer, extensions);
   writer.WriteText(revocation.name);
   WriteWallTime(writer, revocation.issued_until);
   WriteOptionalIntermediate(writer, revocation.intermediate);
+  WriteExtensions(writer, extensions);
   return encoded;
 }
 
 }  // namespace
 
-Result<Revocation> Revocation::Sign(const Issuer& issuer, std::string_view name,
-                                    WallTime issued_until) {
-  return NormalizeName(name).map([&](std::string normalized) {
-    Revocation revocation{.name = std::move(normalized),
-                          .issued_until = ClampWallTime(issued_until),
-                          .intermediate = issuer.intermediate};
+Result<Revocation> Revocation::Sign(const Issuer& issuer, Revocation revocation) {
+  return NormalizeName(revocation.name).map([&](std::string normalized) {
+    revocation.name = std::move(normalized);
+    revocation.issued_until = ClampWallTime(revocation.issued_until);
+    revocation.intermediate = issuer.intermediate;
     revocation.signature = issuer.key.SignMessage(kRevocationLabel, EncodeSignedFields(revocation));
     return revocation;
   });
 }
 
-Result<Revocation> Revocation::Verify(ByteView encoded, const VerifyingKey& ca_key,
-                                      VerificationCache& cache) {
+Result<Revocation> Revocation::Decode(ByteView encoded) {
   ByteReader reader(encoded);
-  ReadFormatVersion(reader);
+  const SignedFormat format = ReadSignedFormat(reader);
   Revocation revocation{.name = ReadName(reader),
                         .issued_until = ReadWallTime(reader),
-                        .intermediate = ReadOptionalIntermediate(reader),
-                        .signature = reader.ReadArray<kSignatureSize>()};
+                        .intermediate = ReadOptionalIntermediate(reader)};
+  revocation.unknown_extensions = ReadExtensions(reader, format);
+  TakeExtension(reader, revocation.unknown_extensions, kRetirementTag,
+                [&](ByteReader&) { revocation.is_retirement = true; });
+  revocation.signature = reader.ReadArray<kSignatureSize>();
   if (!reader.IsComplete()) {
     return MakeDecodeError("revocation", encoded);
   }
-  const VerifyingKey* issuer_key = FindIssuerKey(revocation.intermediate, ca_key, cache);
-  if (issuer_key == nullptr ||
-      !cache.VerifySignature(*issuer_key, kRevocationLabel, EncodeSignedFields(revocation),
-                             revocation.signature)) {
-    return MakeError(ErrorCode::kDenied,
-                     "the revocation of {} was not signed by this mesh's CA: ca_key={}",
-                     revocation.name, EncodeHex(ca_key.bytes));
+  return revocation;
+}
+
+Result<Revocation> Revocation::Verify(ByteView encoded, const VerifyingKey& ca_key,
+                                      VerificationCache& cache) {
+  Result<Revocation> revocation = Decode(encoded);
+  if (revocation &&
+      !VerifyIssuerSignature(revocation->intermediate, ca_key, kRevocationLabel,
+                             EncodeSignedFields(*revocation), revocation->signature, cache)) {
+    return MakeError(ErrorCode::kDenied, "the revocation of {} was not signed by this mesh's CA",
+                     revocation->name);
   }
   return revocation;
 }
@@ -86,29 +98,49 @@ Result<bool> RevocationSet::Insert(Revocation revocation) {
   return true;
 }
 
-bool RevocationSet::IsRevoked(const Certificate& certificate) const {
-  const auto found = cutoffs_.find(certificate.name);
-  return (found != cutoffs_.end() && certificate.issued_at <= found->second.by_any_issuer) ||
-         IsRevoked(certificate.intermediate);
+const Revocation* RevocationSet::FindRevocation(const Certificate& certificate) const {
+  const Revocation* revocation =
+      FindRevocation(certificate.name, certificate.issued_at, &LatestEntries::by_any_issuer);
+  return revocation != nullptr ? revocation
+                               : FindRevocation(certificate.intermediate, &LatestEntries::by_root);
 }
 
-bool RevocationSet::IsRevoked(const std::optional<IntermediateCertificate>& intermediate) const {
-  if (!intermediate) {
-    return false;
+WallTime RevocationSet::GetNextIssueTime(const std::string& name, WallTime now) const {
+  const Revocation* revocation = FindRevocation(name, now, &LatestEntries::by_any_issuer);
+  return revocation != nullptr ? revocation->issued_until + 1s : now;
+}
+
+const Revocation* RevocationSet::FindRevocation(const std::string& name, WallTime issued_at,
+                                                EntryKind kind) const {
+  const auto latest = latest_entries_.find(name);
+  if (latest == latest_entries_.end()) {
+    return nullptr;
   }
-  const auto found = cutoffs_.find(intermediate->name);
-  return found != cutoffs_.end() && intermediate->issued_at <= found->second.by_root;
+  const auto entry = entries_.find(latest->second.*kind);
+  return entry != entries_.end() && issued_at <= entry->second.issued_until ? &entry->second
+                                                                            : nullptr;
+}
+
+const Revocation* RevocationSet::FindRevocation(
+    const std::optional<IntermediateCertificate>& intermediate, EntryKind kind) const {
+  return intermediate ? FindRevocation(intermediate->name, intermediate->issued_at, kind) : nullptr;
 }
 
 void RevocationSet::IndexEntry(uint64_t fingerprint, const Revocation& revocation) {
   digest_ ^= fingerprint;
-  Cutoffs& cutoffs = cutoffs_[revocation.name];
-  cutoffs.by_any_issuer = std::max(cutoffs.by_any_issuer, revocation.issued_until);
+  const auto update_latest = [&](EntryKind kind) {
+    if (FindRevocation(revocation.name, revocation.issued_until, kind) == nullptr) {
+      latest_entries_[revocation.name].*kind = fingerprint;
+    }
+  };
+  if (!revocation.is_retirement) {
+    update_latest(&LatestEntries::by_any_issuer);
+  }
   if (revocation.intermediate) {
     signers_.insert(revocation.intermediate->name);
     ++delegated_count_;
   } else {
-    cutoffs.by_root = std::max(cutoffs.by_root, revocation.issued_until);
+    update_latest(revocation.is_retirement ? &LatestEntries::retirement : &LatestEntries::by_root);
   }
 }
 

@@ -15,19 +15,29 @@
 
 namespace vantage {
 
-inline constexpr size_t kMaxRevocationSize = 320;
+inline constexpr size_t kMaxRevocationSize = 305 + (2 * kMaxExtensionsSize);
 
 // Revokes the certificates of `name` whose `issued_at` is not after `issued_until`. If the root
 // signed, it also revokes that name's intermediates, and with them everything that they signed.
 struct Revocation {
   std::string name;
   WallTime issued_until;
+  // A retirement revokes nothing. It stops the intermediates that the same revocation would revoke
+  // from signing, and makes their homes renew elsewhere. Only the root's has an effect.
+  bool is_retirement = false;
+  Extensions unknown_extensions;
   // Empty if the root signed.
   std::optional<IntermediateCertificate> intermediate;
   Signature signature{};
 
+  // Normalizes the fields of `revocation`, and replaces its intermediate and signature.
+  static Result<Revocation> Sign(const Issuer& issuer, Revocation revocation);
   static Result<Revocation> Sign(const Issuer& issuer, std::string_view name,
-                                 WallTime issued_until);
+                                 WallTime issued_until) {
+    return Sign(issuer, {std::string(name), issued_until});
+  }
+  // Verifies no signature.
+  static Result<Revocation> Decode(ByteView encoded);
   // Decodes and checks the signatures. A revocation never expires.
   static Result<Revocation> Verify(ByteView encoded, const VerifyingKey& ca_key,
                                    VerificationCache& cache);
@@ -51,7 +61,19 @@ class RevocationSet {
   // full.
   Result<bool> Insert(Revocation revocation);
 
-  bool IsRevoked(const Certificate& certificate) const;
+  bool IsRevoked(const Certificate& certificate) const {
+    return FindRevocation(certificate) != nullptr;
+  }
+  bool IsRevoked(const std::optional<IntermediateCertificate>& intermediate) const {
+    return FindRevocation(intermediate, &LatestEntries::by_root) != nullptr;
+  }
+  bool IsRetired(const std::optional<IntermediateCertificate>& intermediate) const {
+    return FindRevocation(intermediate, &LatestEntries::retirement) != nullptr;
+  }
+  // Returns an entry that revokes `certificate` or its intermediate, or null.
+  const Revocation* FindRevocation(const Certificate& certificate) const;
+  // Returns the earliest `issued_at` from `now` on that no revocation of `name` covers.
+  WallTime GetNextIssueTime(const std::string& name, WallTime now) const;
   // Keyed by Revocation::GetFingerprint().
   const std::map<uint64_t, Revocation>& GetEntries() const { return entries_; }
   size_t GetSize() const { return entries_.size(); }
@@ -59,18 +81,23 @@ class RevocationSet {
   uint64_t GetDigest() const { return digest_; }
 
  private:
-  // The latest `issued_until` for one name.
-  struct Cutoffs {
-    WallTime by_any_issuer = WallTime::min();
-    WallTime by_root = WallTime::min();
+  // For one name, the fingerprints of the entries with the latest `issued_until`, or 0.
+  struct LatestEntries {
+    uint64_t by_any_issuer = 0;
+    uint64_t by_root = 0;
+    uint64_t retirement = 0;
   };
+  using EntryKind = uint64_t LatestEntries::*;
 
-  bool IsRevoked(const std::optional<IntermediateCertificate>& intermediate) const;
+  const Revocation* FindRevocation(const std::string& name, WallTime issued_at,
+                                   EntryKind kind) const;
+  const Revocation* FindRevocation(const std::optional<IntermediateCertificate>& intermediate,
+                                   EntryKind kind) const;
   void IndexEntry(uint64_t fingerprint, const Revocation& revocation);
   void RemoveEntriesOfRevokedSigners();
 
   std::map<uint64_t, Revocation> entries_;
-  std::map<std::string, Cutoffs> cutoffs_;
+  std::map<std::string, LatestEntries> latest_entries_;
   // The offices whose intermediates signed an entry.
   std::set<std::string> signers_;
   size_t delegated_count_ = 0;

@@ -11,6 +11,7 @@ namespace {
 // The next, current and previous key.
 constexpr size_t kMaxUsableKeyCount = 3;
 constexpr double kRotationSpread = 0.25;
+constexpr std::chrono::hours kCredentialRefreshInterval{1};
 
 }  // namespace
 
@@ -36,7 +37,7 @@ const DhKeyPair* SetupKeyRing::FindKey(SetupKeyHint hint) const {
 void SetupKeyRing::SetCertificate(Certificate certificate) {
   CheckInvariant(certificate.key == identity_.certificate.key, "a renewal keeps the signing key");
   identity_.certificate = std::move(certificate);
-  UpdateCredential();
+  credential_.clear();
 }
 
 SetupAdmission SetupKeyRing::AdmitSetup(SetupKeyHint hint, const Sha256Digest& handshake_hash) {
@@ -88,7 +89,7 @@ void SetupKeyRing::RotateKeys(Instant now) {
   }
   last_rotation_ = now;
   scheduled_rotation_ = now + random_.DrawInterval(options_.rotation_interval, kRotationSpread);
-  UpdateCredential();
+  credential_.clear();
 }
 
 size_t SetupKeyRing::FindKeyIndex(SetupKeyHint hint) const {
@@ -98,8 +99,15 @@ size_t SetupKeyRing::FindKeyIndex(SetupKeyHint hint) const {
   return static_cast<size_t>(found - keys_.begin());
 }
 
-void SetupKeyRing::UpdateCredential() {
-  credential_ = Credential::Create(identity_, GetCurrentKey().GetPublicKey()).Encode();
+const Bytes& SetupKeyRing::GetCredential(WallTime now) {
+  if (credential_.empty() ||
+      std::chrono::abs(now - credential_time_) > kCredentialRefreshInterval) {
+    credential_time_ = now;
+    credential_ =
+        Credential::Create(identity_, GetCurrentKey().GetPublicKey(), now + kCredentialLifetime)
+            .Encode();
+  }
+  return credential_;
 }
 
 }  // namespace vantage

@@ -54,8 +54,9 @@ class SetupKeyRing {
   const DhKeyPair& GetNextKey() const { return keys_[0].key_pair; }
   // Returns null unless the key is usable.
   const DhKeyPair* FindKey(SetupKeyHint hint) const;
-  // The encoded Credential for the current key.
-  const Bytes& GetCredential() const { return credential_; }
+  // The encoded Credential for the current key, which expires about kCredentialLifetime after
+  // `now`.
+  const Bytes& GetCredential(WallTime now);
 
   const Identity& GetIdentity() const { return identity_; }
   // Installs a renewed certificate for the same signing key.
@@ -88,7 +89,6 @@ class SetupKeyRing {
 
   // Returns keys_.size() if no usable key matches.
   size_t FindKeyIndex(SetupKeyHint hint) const;
-  void UpdateCredential();
 
   Identity identity_;
   RandomSource& random_;
@@ -100,7 +100,9 @@ class SetupKeyRing {
   Instant unknown_keys_unusable_since_;
   Instant last_rotation_;
   Instant scheduled_rotation_;
+  // Empty if it must be signed again.
   Bytes credential_;
+  WallTime credential_time_;
 };
 
 }  // namespace vantage

@@ -31,9 +31,12 @@ class TestAuthority {
         .value();
   }
 
-  Issuer CreateIntermediate(std::string_view name) {
+  Issuer CreateIntermediate(std::string_view name, Extensions extensions = {}) {
     const SigningKey key = SigningKey::Generate(random_);
-    return {key, IssueIntermediate(root_.key, name, key.GetVerifyingKey(), {}, kExpiry).value()};
+    return {key, IssueIntermediate(
+                     root_.key,
+                     {std::string(name), key.GetVerifyingKey(), {}, kExpiry, std::move(extensions)})
+                     .value()};
   }
 
  private:

@@ -71,7 +71,8 @@ void Session::Close(const Error& error) {
 
 void Session::CheckAuthorization() {
   if (peer_certificate_ && !context_.handshakes.IsStillAuthorized(*peer_certificate_)) {
-    Close({ErrorCode::kDenied, fmt::format("member {} has been revoked", peer_certificate_->name)});
+    Close({ErrorCode::kDenied, fmt::format("the certificate of {} has been revoked or has expired",
+                                           peer_certificate_->name)});
   }
 }
 

@@ -31,8 +31,10 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
                             const IncomingPayload& payload) = 0;
   // Fails every stream with `error`. The session takes no more input and is destroyed soon.
   void Close(const Error& error);
-  // Closes the session if the peer's certificate has been revoked.
+  // Closes the session if the peer's certificate has been revoked or has expired for good.
   void CheckAuthorization();
+  // Null until the peer is known.
+  const std::shared_ptr<const Certificate>& GetPeerCertificate() const { return peer_certificate_; }
 
  protected:
   // The responder forgets a session after this much silence, and the opener stops using it at half.

@@ -13,6 +13,8 @@ constexpr size_t kMaxSessionCount = 65'536;
 constexpr size_t kMaxSessionCountPerPeer = 64;
 constexpr size_t kMaxClosedSessionCount = 16'384;
 constexpr size_t kMaxRejectionMessageSize = 200;
+// The wall clock may step.
+constexpr std::chrono::seconds kMaxExpiryCheckInterval = 1min;
 
 std::string DescribeLostSession(ErrorCode code) {
   if (code == ErrorCode::kTimeout) {
@@ -60,16 +62,29 @@ SessionTable::SessionTable(LinkContext& link_context, LinkTable& links,
                           AnnounceClosedSessions();
                           retired_sessions_.clear();
                         }),
-      revocation_timer_(runtime_, [this] {
-        for (Session* session : ListOpenSessions()) {
-          session->CheckAuthorization();
-        }
-      }) {
+      authorization_timer_(runtime_, [this] { CheckAuthorizations(); }) {
   members.AddRevocationCallback(
-      [this](const Revocation&) { revocation_timer_.ArmAt(runtime_.GetNow()); });
+      [this](const Revocation&) { authorization_timer_.ArmAt(runtime_.GetNow()); });
 }
 
 SessionTable::~SessionTable() = default;
+
+void SessionTable::CheckAuthorizations() {
+  for (Session* session : ListOpenSessions()) {
+    session->CheckAuthorization();
+    if (!session->IsClosed() && session->GetPeerCertificate()) {
+      ScheduleExpiryCheck(*session->GetPeerCertificate());
+    }
+  }
+}
+
+void SessionTable::ScheduleExpiryCheck(const Certificate& certificate) {
+  if (!certificate.is_renewable) {
+    authorization_timer_.ArmNoLaterThan(
+        runtime_.GetNow() +
+        std::min(certificate.expires_at - runtime_.GetWallTime(), kMaxExpiryCheckInterval));
+  }
+}
 
 Result<StreamMultiplexer*> SessionTable::AcquireMultiplexer(NodeId destination) {
   if (destination == context_.own_id) {
@@ -82,6 +97,10 @@ Result<StreamMultiplexer*> SessionTable::AcquireMultiplexer(NodeId destination) 
     if (StreamMultiplexer* streams = entry->second->PrepareForNewStream()) {
       return streams;
     }
+  }
+  const Certificate& own_certificate = context_.handshakes.GetSetupKeys().GetIdentity().certificate;
+  if (!context_.handshakes.IsStillAuthorized(own_certificate)) {
+    return MakeError(ErrorCode::kDenied, "this node's certificate has been revoked or has expired");
   }
   if (openers_.size() >= kMaxSessionCount) {
     return MakeError(ErrorCode::kOverloaded, "session refused: max_sessions={}", kMaxSessionCount);
@@ -228,6 +247,7 @@ bool SessionTable::AcceptSession(Neighbor& from, CircuitId id, const CircuitSetu
   }
   auto session = std::make_unique<ResponderSession>(context_, setup, *acceptance);
   ++responder_counts_[setup.opener];
+  ScheduleExpiryCheck(*acceptance->certificate);
   responders_by_initiation_[session->GetInitiationDigest()] = session.get();
   responders_[session->GetKeys().token] = std::move(session);
   return true;

@@ -59,6 +59,8 @@ class SessionTable {
   void SendRejection(Neighbor& to, CircuitId id, const CircuitSetup& setup, const Error& error,
                      Duration unusable_duration);
 
+  void CheckAuthorizations();
+  void ScheduleExpiryCheck(const Certificate& certificate);
   void RetireSession(Session& session);
   void RememberClosedSession(const SessionToken& token, ErrorCode code);
   void AnnounceClosedSessions();
@@ -85,7 +87,7 @@ class SessionTable {
   // Retired sessions whose end the policy has not been told yet.
   std::vector<OpenerSession*> unannounced_openers_;
   Timer retirement_timer_;
-  Timer revocation_timer_;
+  Timer authorization_timer_;
 };
 
 }  // namespace vantage

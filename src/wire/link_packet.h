@@ -26,9 +26,9 @@ using LinkId = uint32_t;
 enum class SetupType : uint8_t {
   // Body: link ID, setup key hint, Noise message 1.
   kHello = 1,
-  // Body: padding, so that the reply is no larger than the query.
+  // Body, under the MeshCipher: the sender's certificate, and padding that bounds amplification.
   kRecordQuery = 2,
-  // Body: the sender's signed record.
+  // Body, under the MeshCipher: the sender's signed record. Empty for a query of another mesh.
   kRecordReply = 3,
   // Body: the ID of a link that the sender does not have.
   kUnknownLink = 4,
@@ -41,6 +41,8 @@ enum class SetupType : uint8_t {
   // Body: a nonce of 8 bytes, which the reply repeats.
   kEchoRequest = 9,
   kEchoReply = 10,
+  // Answers the record query of a revoked member. Body, under the MeshCipher: its revocation.
+  kRevocationReply = 11,
 };
 
 struct SetupDatagram {

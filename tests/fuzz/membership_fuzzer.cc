@@ -37,15 +37,18 @@ void CheckTextParsers(std::string_view text) {
 
 std::vector<Bytes> ListSeedInputs() {
   const Identity& member = GetMember();
-  const Issuer intermediate = GetAuthority().CreateIntermediate("london");
+  const Issuer intermediate = GetAuthority().CreateIntermediate("london", {{100, Bytes(2)}});
   const RecordContent content = {.version = 7,
                                  .addresses = {SocketAddress::FromIpv4(0x7f000001, 7400)},
                                  .rendezvous_offices = {GetNodeId("london")},
                                  .services = {"assets"},
-                                 .software_version = "1.0"};
+                                 .software_version = "1.0",
+                                 .features = 1,
+                                 .signed_at = WallTime(1h),
+                                 .unknown_extensions = {{100, Bytes(2)}}};
   return {member.certificate.Encode(),
           IssueCertificate(intermediate, member.certificate).value().Encode(),
-          Credential::Create(member, {}).Encode(),
+          Credential::Create(member, {}, {}).Encode(),
           CopyBytes(MemberRecord::Sign(member, content)->GetEncoded()),
           Revocation::Sign(intermediate, "home-2", {}).value().Encode(),
           StoredItems{.revocations = {Bytes(3)}, .records = {Bytes(2)}}.Encode(),

@@ -59,8 +59,8 @@ def test_second_office_invites_only_after_delegation(cluster, office):
 
 @pytest.mark.parametrize("lifetime", ["10d", "1s"], ids=["expiring", "expired"])
 def test_certificates_renew_by_themselves(cluster, start_server, lifetime):
-    office = cluster.add_node("london", "office", ["--lifetime", "10d"])
-    home = cluster.add_node("home-17", "home", ["--lifetime", lifetime])
+    office = cluster.add_node("london", "office", ["--lifetime", "10d", "--renewable"])
+    home = cluster.add_node("home-17", "home", ["--lifetime", lifetime, "--renewable"])
     office.add_service("echo", start_server(echo))
     forward = home.add_forward("echo.london")
     shutil.rmtree(cluster.ca_directory)
