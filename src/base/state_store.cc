@@ -20,27 +20,33 @@ LoadOutcome StateStore::Load(std::string_view name, const Parser& parser) {
 }
 
 Result<> StateStore::Save(std::string_view name, ByteView value) {
-  if (const auto found = load_errors_.find(name); found != load_errors_.end()) {
-    return tl::unexpected(found->second);
-  }
-  return WriteValue(name, value);
+  return CheckWritable(name).and_then([&] { return WriteValue(name, value); });
 }
 
-void StateStore::SaveInBackground(std::string_view name, ByteView value) {
-  if (!load_errors_.contains(name)) {
-    WriteValueInBackground(name, value);
-  }
+SaveReceipt StateStore::SaveInBackground(std::string_view name, ByteView value) {
+  return CheckWritable(name) ? WriteValueInBackground(name, value)
+                             : std::make_shared<std::atomic<bool>>(false);
 }
 
-Result<uint8_t> GetStoredFormatVersion(ByteView value, uint8_t max_version) {
+bool StateStore::IsAbsent(std::string_view name) {
+  const Result<std::optional<Bytes>> value = ReadValue(name);
+  return value && !*value;
+}
+
+Result<> StateStore::CheckWritable(std::string_view name) const {
+  const auto found = load_errors_.find(name);
+  return found == load_errors_.end() ? Result<>() : tl::unexpected(found->second);
+}
+
+Result<> CheckStoredVersion(ByteView value, uint8_t expected_version) {
   if (value.empty()) {
     return MakeCorruptionError(value);
   }
-  if (value[0] == 0 || value[0] > max_version) {
-    return MakeError(ErrorCode::kInvalidArgument, "unsupported format: version={}, max_version={}",
-                     value[0], max_version);
+  if (value[0] != expected_version) {
+    return MakeError(ErrorCode::kInvalidArgument, "unsupported format: version={}, expected={}",
+                     value[0], expected_version);
   }
-  return value[0];
+  return {};
 }
 
 tl::unexpected<Error> MakeCorruptionError(ByteView value) {

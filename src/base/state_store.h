@@ -1,8 +1,10 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -14,6 +16,9 @@
 namespace vantage {
 
 enum class LoadOutcome : uint8_t { kLoaded, kAbsent, kUnreadable };
+
+// Becomes true once a background save is durable, and stays false if it fails.
+using SaveReceipt = std::shared_ptr<std::atomic<bool>>;
 
 // Small named values that survive a restart. They may come back stale, damaged or not at all. A
 // value that exists but cannot be read or parsed is never overwritten.
@@ -28,10 +33,14 @@ class StateStore {
   LoadOutcome Load(std::string_view name, const Parser& parser);
   // Replaces the value atomically. It is durable on success. May block, so call it rarely.
   Result<> Save(std::string_view name, ByteView value);
-  // For a value whose loss in a crash is harmless. The daemon does not wait for the disk, which a
-  // download can keep busy for seconds. Use either this or Save() for a given `name`.
-  void SaveInBackground(std::string_view name, ByteView value);
+  // Does not wait for the disk, which a download can keep busy for seconds. Use either this or
+  // Save() for a given `name`.
+  SaveReceipt SaveInBackground(std::string_view name, ByteView value);
 
+  // True only if the value is known not to exist.
+  bool IsAbsent(std::string_view name);
+  // Fails with the error of Load(), if any.
+  Result<> CheckWritable(std::string_view name) const;
   // Keyed by name.
   const std::map<std::string, Error, std::less<>>& GetLoadErrors() const { return load_errors_; }
 
@@ -43,8 +52,8 @@ class StateStore {
   // Returns std::nullopt only if the value is known not to exist.
   virtual Result<std::optional<Bytes>> ReadValue(std::string_view name) = 0;
   virtual Result<> WriteValue(std::string_view name, ByteView value) = 0;
-  virtual void WriteValueInBackground(std::string_view name, ByteView value) {
-    std::ignore = WriteValue(name, value);
+  virtual SaveReceipt WriteValueInBackground(std::string_view name, ByteView value) {
+    return std::make_shared<std::atomic<bool>>(WriteValue(name, value).has_value());
   }
   // Identifies the value in error messages.
   virtual std::string GetLocation(std::string_view name) const { return std::string(name); }
@@ -52,8 +61,8 @@ class StateStore {
   std::map<std::string, Error, std::less<>> load_errors_;
 };
 
-// Fails unless the first byte of a stored `value` is in [1, `max_version`]. Returns that byte.
-Result<uint8_t> GetStoredFormatVersion(ByteView value, uint8_t max_version);
+// Fails unless the first byte of a stored `value` is `expected_version`.
+Result<> CheckStoredVersion(ByteView value, uint8_t expected_version);
 // The error of a parser whose `value` is truncated or corrupt.
 tl::unexpected<Error> MakeCorruptionError(ByteView value);
 

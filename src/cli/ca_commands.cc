@@ -1,19 +1,15 @@
-#include <algorithm>
 #include <memory>
 
 #include "cli/commands.h"
-#include "cli/report_format.h"
-#include "crypto/hash.h"
+#include "daemon/file_state_store.h"
+#include "directory/office_state.h"
 #include "identity/ca_directory.h"
 #include "io/system.h"
-#include "local_api/control.h"
 
 namespace vantage {
 namespace {
 
 constexpr auto kRequired = Command::Presence::kRequired;
-// An office that is down delays the member list, and must not delay a revocation for long.
-constexpr Duration kMemberListTimeout = 1s;
 
 struct CaOptions {
   std::string directory;
@@ -43,23 +39,43 @@ Result<IssueOptions> BuildIssueOptions(const CaOptions& options) {
     return (options.lifetime.empty() ? default_lifetime
                                      : ParseDurationOption("--lifetime", options.lifetime))
         .map([&](std::chrono::seconds lifetime) {
-          // Invitations and renewals need one signing office; each further one is a further risk.
-          const bool is_first_office = role == Role::kOffice && !HasIssuedOffice(options.directory);
-          return IssueOptions{.name = options.name,
-                              .role = role,
-                              .groups = options.groups,
-                              .lifetime = lifetime,
-                              .is_renewable = options.lifetime.empty() || options.is_renewable,
-                              .with_intermediate = !options.without_intermediate &&
-                                                   (options.with_intermediate || is_first_office)};
+          return IssueOptions{
+              .name = options.name,
+              .role = role,
+              .groups = options.groups,
+              .lifetime = lifetime,
+              .is_renewable = options.lifetime.empty() || options.is_renewable,
+              .with_intermediate = options.with_intermediate && !options.without_intermediate};
         });
   });
+}
+
+// An office starts with the CA's revocations and names, so that it can later tell a new disk from
+// one that has lost them.
+Result<Identity> IssueOffice(const CaOptions& options, IssueOptions issue_options,
+                             CaContents contents) {
+  SystemRandom random;
+  const bool is_first_office = !contents.HasValidOffice(ReadWallClock());
+  // Invitations and renewals need one signing office; each further one is a further risk.
+  issue_options.with_intermediate |= is_first_office && !options.without_intermediate;
+  return IssueIdentity(options.directory, issue_options, options.state_directory, ReadWallClock(),
+                       random)
+      .and_then([&](const Identity& identity) {
+        FileStateStore state_store(options.state_directory);
+        return InitializeOfficeState(state_store, is_first_office, contents.revocations,
+                                     contents.certificates)
+            .map([&] { return identity; });
+      });
 }
 
 Result<> RunIssue(const CaOptions& options) {
   SystemRandom random;
   return BuildIssueOptions(options)
       .and_then([&](const IssueOptions& issue_options) {
+        if (issue_options.role == Role::kOffice) {
+          return LoadCaContents(options.directory)
+              .and_then(std::bind_front(IssueOffice, options, issue_options));
+        }
         return IssueIdentity(options.directory, issue_options, options.state_directory,
                              ReadWallClock(), random);
       })
@@ -80,54 +96,6 @@ Result<> RunDelegate(const CaOptions& options) {
         fmt::print("{} now holds an intermediate key. Restart that office.\n",
                    options.state_directory);
       });
-}
-
-// A misspelt `name` would leave the intended member in the mesh. It is no error, because a member
-// that has never run is not listed either.
-void WarnIfNotMember(const Config& config, std::string_view name) {
-  const Result<boost::json::object> list =
-      CallDaemon(config.socket_path, "members", {}, kMemberListTimeout);
-  if (list && list->at("complete") == true &&
-      std::ranges::none_of(list->at("members").as_array(), [name](const auto& member) {
-        return GetText(member, "name") == name;
-      })) {
-    fmt::print(stderr,
-               "vantage: warning: {} is not among \"vantage members\": it is misspelt, already "
-               "revoked, or has never run\n",
-               name);
-  }
-}
-
-Result<> RunRevoke(const CaOptions& options, const Config& config, bool is_json) {
-  // Asking first keeps the CA directory from recording a revocation that cannot be distributed.
-  const Result<boost::json::object> report =
-      CallDaemon(config.socket_path, "status")
-          .and_then([&](const boost::json::object&) { return ParseNodeName(options.name); })
-          .and_then([&](const std::string& name) {
-            WarnIfNotMember(config, name);
-            return CreateRevocation(options.directory, name, ReadWallClock());
-          })
-          .and_then([&](const Revocation& revocation) {
-            return CallDaemon(config.socket_path, "revoke",
-                              {{"revocation", EncodeHex(revocation.Encode())}});
-          });
-  if (!report) {
-    return tl::unexpected(report.error());
-  }
-  const std::string stored = JoinTexts(report->at("stored"));
-  const std::string not_stored = JoinTexts(report->at("not_stored"));
-  if (is_json) {
-    PrintJson(*report);
-  } else if (!stored.empty()) {
-    fmt::print("Revoked {}. Stored by: {}\n", options.name, stored);
-  }
-  if (stored.empty() || !not_stored.empty()) {
-    return MakeError(ErrorCode::kUnreachable,
-                     "offices that have not stored the revocation yet: {}; they get it when they "
-                     "next contact a node that has it",
-                     not_stored.empty() ? "all" : not_stored);
-  }
-  return {};
 }
 
 }  // namespace
@@ -159,11 +127,7 @@ void AddCaCommands(Command ca) {
       .AddOption("STATE_DIR", options->state_directory, "The office's state_dir", kRequired)
       .SetAction([options] { return RunDelegate(*options); });
 
-  Command revoke = add_command("revoke", "Remove a member from the mesh, through the local daemon");
-  revoke.AddOption("NAME", options->name, "The member's name", kRequired)
-      .SetConfigAction([options, is_json = AddJsonFlag(revoke)](const Config& config) {
-        return RunRevoke(*options, config, *is_json);
-      });
+  AddRevocationCommands(ca);
 }
 
 }  // namespace vantage

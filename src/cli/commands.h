@@ -15,9 +15,11 @@ void AddDoctorCommand(Command root);
 void AddStreamCommands(Command root);
 // get, put
 void AddTransferCommands(Command root);
-// ca init, ca issue, ca delegate, ca revoke
+// ca init, ca issue, ca delegate
 void AddCaCommands(Command ca);
-// join, ca invite
+// ca revoke, ca retire, ca publish
+void AddRevocationCommands(Command ca);
+// join, force-ready, ca invite, ca invitations, ca cancel
 void AddEnrolmentCommands(Command root, Command ca);
 
 }  // namespace vantage

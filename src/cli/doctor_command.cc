@@ -48,10 +48,14 @@ class Doctor {
     const std::string_view health = GetText(*status, "health");
     AddCheck("daemon", health == "ok" ? Severity::kOk : Severity::kWarning,
              fmt::format("vantage {} is running: {}", GetText(*status, "version"), health),
-             "If the cause is the certificate, enrol the node again under an unused name.");
+             "See the checks below.");
     for (const json::value& problem : status->at("membership_problems").as_array()) {
       AddCheck(GetText(problem, "check"), Severity::kError, std::string(GetText(problem, "detail")),
                std::string(GetText(problem, "fix")));
+      // Members refuse this node, so the network checks would report a wrong cause.
+      if (problem.at("check") == "certificate") {
+        return;
+      }
     }
     // A user who may command the daemon need not be able to read its key.
     CheckCertificate(GetText(*status, "certificate_expiry"),
@@ -173,7 +177,7 @@ class Doctor {
              fmt::format("{} links are up, {} of them to offices", link_count,
                          GetNumber(network, "linked_office_count")),
              "List a running office in seeds, and let firewalls pass UDP; there is no TCP "
-             "fallback. If both hold, this node may be revoked.");
+             "fallback.");
     if (GetNumber(status.at("counters"), "incompatible_datagrams") > 0) {
       AddCheck("version", Severity::kWarning,
                "a node with an incompatible protocol version made contact",

@@ -12,6 +12,7 @@
 #include "identity/state_directory.h"
 #include "io/durable_file.h"
 #include "io/mesh_socket.h"
+#include "io/system.h"
 #include "local_api/control.h"
 
 namespace vantage {
@@ -46,10 +47,47 @@ Result<> RunInvite(const InviteOptions& options, const Config& config, bool is_j
         }
         fmt::print(stderr,
                    "Run \"vantage join TOKEN\" on the new machine with this token. It is secret, "
-                   "admits {} machine(s) until {}, and leads to {}.\n",
-                   options.use_count, GetText(report, "expires"),
-                   JoinTexts(report.at("addresses")));
+                   "admits {} machine(s) until {}, and leads to {}. Its ID is {}.\n",
+                   options.use_count, GetText(report, "expires"), JoinTexts(report.at("addresses")),
+                   GetText(report, "id"));
         fmt::print("{}\n", GetText(report, "token"));
+      });
+}
+
+void PrintInvitations(const boost::json::object& report) {
+  std::vector<std::vector<std::string>> rows = {
+      {"ID", "STATE", "USES", "EXPIRES", "OFFICE", "NAME", "GROUPS"}};
+  for (const boost::json::value& invitation : report.at("invitations").as_array()) {
+    const auto get_field = [&](std::string_view key) {
+      return std::string(GetText(invitation, key));
+    };
+    rows.push_back(
+        {get_field("id"), get_field("state"),
+         fmt::format("{}/{}", GetNumber(invitation, "use_count"), GetNumber(invitation, "uses")),
+         get_field("expires"), get_field("office"), get_field("name"),
+         JoinTexts(invitation.at("groups"))});
+  }
+  fmt::print(
+      "{} invitation(s){}\n", rows.size() - 1,
+      report.at("complete") == true ? "" : "; this office has not compared them with another yet");
+  PrintTable(rows);
+}
+
+void AddInvitationCommands(Command ca) {
+  Command list = ca.AddSubcommand("invitations", "List the mesh's tokens, on a running office");
+  list.SetConfigAction([is_json = AddJsonFlag(list)](const Config& config) {
+    return CallDaemon(config.socket_path, "invitations")
+        .map(*is_json ? PrintJson : PrintInvitations);
+  });
+
+  const auto id = std::make_shared<std::string>();
+  Command cancel = ca.AddSubcommand("cancel", "Cancel a token; the members that used it stay");
+  cancel.AddOption("ID", *id, "From \"vantage ca invitations\"", Command::Presence::kRequired)
+      .SetConfigAction([id, is_json = AddJsonFlag(cancel)](const Config& config) {
+        return CallDaemon(config.socket_path, "cancel", {{"id", *id}})
+            .and_then([&](const boost::json::object& report) {
+              return PrintStorageReport("Cancelled " + *id, report, *is_json);
+            });
       });
 }
 
@@ -106,14 +144,6 @@ Result<> WriteConfig(const fs::path& path, const std::string& text) {
   });
 }
 
-// Fails before a token is spent on an identity that could not be saved.
-Result<> CheckStateDirectory(const fs::path& directory) {
-  const fs::path probe = directory / "join.probe";
-  return CheckIdentityAbsent(directory)
-      .and_then([&] { return WriteDurableFile(probe, {}, ExistingFile::kReplace); })
-      .map([&] { fs::remove(probe); });
-}
-
 Result<> RunJoin(const JoinOptions& options, const std::string& config_path) {
   const Result<JoinToken> token = JoinToken::Parse(options.token);
   const Result<std::string> name =
@@ -129,8 +159,10 @@ Result<> RunJoin(const JoinOptions& options, const std::string& config_path) {
       has_config ? Result<>() : WriteConfig(config_path, FormatConfig(*token, state_directory));
   const Result<> joined =
       written.and_then([&] { return LoadConfig(config_path); }).and_then([&](const Config& config) {
-        return CheckStateDirectory(config.state_directory)
-            .and_then([&] { return JoinMesh(*token, *name); })
+        SystemRandom random;
+        return CheckIdentityAbsent(config.state_directory)
+            .and_then([&] { return AcquireJoinKey(config.state_directory, random); })
+            .and_then([&](const SigningKey& key) { return JoinMesh(*token, *name, key); })
             .and_then([&](const Identity& identity) {
               return SaveNewIdentity(config.state_directory, identity);
             });
@@ -161,6 +193,17 @@ void AddEnrolmentCommands(Command root, Command ca) {
                  "HOST:PORT of this office, if its seeds and interfaces lack it; repeatable")
       .SetConfigAction([invite_options, is_json = AddJsonFlag(invite)](const Config& config) {
         return RunInvite(*invite_options, config, *is_json);
+      });
+
+  AddInvitationCommands(ca);
+
+  root.AddSubcommand("force-ready", "Make this node trust its own revocations and invitations")
+      .SetConfigAction([](const Config& config) {
+        return CallDaemon(config.socket_path, "force_ready").map([](const boost::json::object&) {
+          fmt::print(
+              "This node is ready. It admits any member whose revocation it has missed, until it "
+              "hears from a node that has it.\n");
+        });
       });
 
   const auto join_options = std::make_shared<JoinOptions>();

@@ -67,4 +67,22 @@ void PrintTable(const std::vector<std::vector<std::string>>& rows) {
   }
 }
 
+Result<> PrintStorageReport(std::string_view action, const boost::json::object& report,
+                            bool is_json) {
+  const std::string stored = JoinTexts(report.at("stored"));
+  const std::string not_stored = JoinTexts(report.at("not_stored"));
+  if (is_json) {
+    PrintJson(report);
+  } else if (!stored.empty()) {
+    fmt::print("{}. Stored by: {}\n", action, stored);
+  }
+  if (stored.empty() || !not_stored.empty()) {
+    return MakeError(ErrorCode::kUnreachable,
+                     "offices that have not stored it yet: {}; they get it when they next contact "
+                     "a node that has it",
+                     not_stored.empty() ? "all" : not_stored);
+  }
+  return {};
+}
+
 }  // namespace vantage

@@ -32,4 +32,8 @@ std::string FormatByteCount(double byte_count);
 // Prints left-aligned columns after an empty line. Prints nothing if there is only the header row.
 void PrintTable(const std::vector<std::vector<std::string>>& rows);
 
+// Prints which offices have stored the result of `action`. Fails unless all of them have.
+Result<> PrintStorageReport(std::string_view action, const boost::json::object& report,
+                            bool is_json);
+
 }  // namespace vantage

@@ -1,7 +1,5 @@
 #include "daemon/control_commands.h"
 
-#include <boost/algorithm/hex.hpp>
-
 #include "daemon/json_values.h"
 #include "node/node.h"
 #include "routing/router.h"
@@ -65,21 +63,11 @@ json::object DescribeMembers(const MemberList& list) {
   return {{"complete", list.is_complete}, {"members", ToJsonArray(list.members, DescribeMember)}};
 }
 
-json::object DescribeRevocation(const RevocationReport& report) {
-  return {{"stored", ToJsonArray(report.stored)}, {"not_stored", ToJsonArray(report.not_stored)}};
-}
-
 template <typename Report>
 Router::Callback<Report> ReplyWith(ControlReply reply, json::object (*describe)(const Report&)) {
   return [reply = std::move(reply), describe](const Result<Report>& report) {
     reply(report.map(describe));
   };
-}
-
-// Returns an empty string unless `key` has a string value.
-std::string_view GetString(const json::object& request, std::string_view key) {
-  const json::value* value = request.if_contains(key);
-  return value != nullptr && value->is_string() ? value->get_string() : std::string_view();
 }
 
 }  // namespace
@@ -93,16 +81,6 @@ void AddControlCommands(LocalApiServer& server, const DaemonView& daemon) {
   });
   server.AddCommand("members", [&router](const json::object&, ControlReply reply) {
     router.ListMembers(ReplyWith(std::move(reply), DescribeMembers));
-  });
-  server.AddCommand("revoke", [&router](const json::object& request, ControlReply reply) {
-    Bytes revocation;
-    try {
-      boost::algorithm::unhex(GetString(request, "revocation"), std::back_inserter(revocation));
-    } catch (const boost::algorithm::hex_decode_error&) {
-      reply(MakeError(ErrorCode::kInvalidArgument, "revocation is not hexadecimal"));
-      return;
-    }
-    router.Revoke(revocation, ReplyWith(std::move(reply), DescribeRevocation));
   });
 }
 

@@ -5,7 +5,7 @@
 
 namespace vantage {
 
-// Serves the commands "ping", "members" and "revoke". Their responses are what the
+// Serves the commands "ping" and "members". Their responses are what the
 // command line prints with --json.
 void AddControlCommands(LocalApiServer& server, const DaemonView& daemon);
 

@@ -15,17 +15,19 @@
 #include "daemon/enrolment_service.h"
 #include "daemon/event_logger.h"
 #include "daemon/file_state_store.h"
+#include "daemon/membership_commands.h"
 #include "daemon/membership_problems.h"
 #include "daemon/node_sockets.h"
 #include "daemon/seed_list.h"
+#include "daemon/state_upgrade.h"
 #include "daemon/status_report.h"
 #include "daemon/systemd_notifier.h"
 #include "gateway/gateway.h"
 #include "identity/state_directory.h"
+#include "io/interface_addresses.h"
 #include "io/mesh_socket.h"
 #include "io/signal_watcher.h"
 #include "io/socket.h"
-#include "io/socket_address.h"
 #include "io/worker_pool.h"
 #include "local_api/local_api_server.h"
 #include "monitoring/monitoring_server.h"
@@ -79,9 +81,6 @@ class Daemon {
     spdlog::info("vantage {} runs as {} {} on UDP {}", VANTAGE_VERSION,
                  GetRoleName(identity_.certificate.role), identity_.certificate.name,
                  config_.listen.ToString());
-    if (const Result<> validity = identity_.certificate.CheckExpiry(ReadWallClock()); !validity) {
-      spdlog::error("{}; members refuse this node until it is renewed", validity.error().message);
-    }
     if (const Result<> status = CheckListenAddresses(config_); !status) {
       spdlog::warn("{}; it works once it is", status.error().message);
     }
@@ -107,12 +106,16 @@ class Daemon {
         .map([this](std::unique_ptr<LocalApiServer> server) {
           local_api_ = std::move(server);
           AddControlCommands(*local_api_, GetView());
+          AddMembershipCommands(*local_api_, GetView());
           local_api_->AddCommand(
               "status", [this](const auto&, const ControlReply& reply) { RequestStatus(reply); });
-          local_api_->AddCommand("reload", [this](const auto&, const ControlReply& reply) {
-            reply(Reload().map(
-                [this] { return boost::json::object{{"file", config_path_.string()}}; }));
-          });
+          local_api_->AddCommand(
+              "reload",
+              [this](const auto&, const ControlReply& reply) {
+                reply(Reload().map(
+                    [this] { return boost::json::object{{"file", config_path_.string()}}; }));
+              },
+              Privilege::kAdministrator);
           enrolment_.emplace(GetView(), identity_, sockets_.GetSink(), *local_api_);
           membership_logger_.emplace(GetView());
           share_server_.emplace(config_);
@@ -160,6 +163,8 @@ class Daemon {
 
   NodeConfig BuildNodeConfig() const {
     NodeConfig result{.seeds = seeds_.GetAddresses(),
+                      .seed_digest = seeds_.GetDigest(),
+                      .has_unresolved_seed = seeds_.HasUnresolvedSeed(),
                       .local_addresses = local_addresses_,
                       .relay_enabled = config_.relay.enabled,
                       .relay_max_rate = config_.relay.max_rate,
@@ -352,6 +357,9 @@ Result<> RunDaemon(const std::filesystem::path& config_path, const Config& confi
   if (!*lock) {
     return MakeError(ErrorCode::kIo, "another vantage process is running with state_dir {}",
                      config.state_directory.string());
+  }
+  if (Result<> upgraded = UpgradeStateDirectory(config.state_directory, *identity); !upgraded) {
+    return upgraded;
   }
   ReserveDescriptors(std::min(RaiseDescriptorLimit(), identity->certificate.role == Role::kOffice
                                                           ? config.max_streams

@@ -9,7 +9,7 @@
 #include "daemon/seed_list.h"
 #include "enrolment/join_token.h"
 #include "identity/state_directory.h"
-#include "io/socket_address.h"
+#include "io/interface_addresses.h"
 #include "node/node.h"
 #include "routing/router.h"
 
@@ -41,9 +41,8 @@ Result<InvitationRequest> ParseInvitationRequest(const json::object& request, Wa
       }
       result.addresses.push_back(std::move(*address));
     }
-    if (result.terms.max_use_count == 0 || result.addresses.size() > JoinToken::kMaxAddressCount) {
-      return MakeError(ErrorCode::kInvalidArgument,
-                       "an invitation needs at least 1 use and at most {} addresses",
+    if (result.addresses.size() > JoinToken::kMaxAddressCount) {
+      return MakeError(ErrorCode::kInvalidArgument, "an invitation has at most {} addresses",
                        JoinToken::kMaxAddressCount);
     }
     return result;
@@ -59,50 +58,59 @@ EnrolmentService::EnrolmentService(const DaemonView& daemon, Identity& identity,
     : daemon_(daemon),
       identity_(identity),
       sink_(sink),
+      cipher_(identity.ca_key),
       renewer_(
           daemon.runtime, identity, daemon.node.GetMembers(),
-          [this](ByteView datagram) { SendRenewalRequest(datagram); },
+          [this](const RenewalRequest& request) { SendRenewalRequest(request); },
           [this](const Result<Certificate>& certificate) { HandleRenewalResult(certificate); }) {
   if (identity.issuer) {
-    signer_.emplace(daemon.runtime, identity, daemon.node.GetMembers(), daemon.state_store);
+    Router& router = daemon.node.GetRouter();
+    server_.emplace(daemon.runtime, identity, daemon.node.GetMembers(), router.GetDirectory(),
+                    router.GetLedgerClient());
   }
-  server.AddCommand("invite", [this](const json::object& request, const ControlReply& reply) {
-    reply(CreateInvitation(request));
-  });
+  server.AddCommand("invite", std::bind_front(&EnrolmentService::CreateInvitation, this),
+                    Privilege::kAdministrator);
+  server.AddCommand("cancel", std::bind_front(&EnrolmentService::CancelInvitation, this),
+                    Privilege::kAdministrator);
 }
 
 void EnrolmentService::HandleDatagram(const AddressPair& address, const SetupDatagram& datagram) {
-  if (datagram.type == SetupType::kCertificateReply) {
-    if (const std::optional<CertificateReply> reply = CertificateReply::Parse(datagram.body)) {
-      renewer_.HandleReply(*reply);
-    }
+  const std::optional<EnrolmentMessage> message = OpenEnrolmentMessage(cipher_, datagram);
+  if (!message) {
     return;
   }
-  // Until the node is ready it may lack a revocation. Requesters retransmit.
-  if (!signer_ || !daemon_.node.GetRouter().IsReady()) {
-    return;
-  }
-  if (const std::optional<CertificateReply> reply = signer_->HandleRequest(datagram)) {
-    sink_.SendCopy(address, reply->EncodeDatagram());
-    if (reply->certificate) {
-      spdlog::info("{} {} at {}", datagram.type == SetupType::kJoinRequest ? "enrolled" : "renewed",
-                   reply->certificate->name, address.remote.ToString());
-    }
+  if (const auto* reply = std::get_if<CertificateReply>(&*message)) {
+    renewer_.HandleReply(*reply);
+  } else if (const auto* join = std::get_if<JoinRequest>(&*message); join != nullptr && server_) {
+    server_->HandleRequest(
+        *join, std::bind_front(&EnrolmentService::SendReply, this, address, "enrolled"));
+  } else if (server_) {
+    server_->HandleRequest(std::get<RenewalRequest>(*message),
+                           std::bind_front(&EnrolmentService::SendReply, this, address, "renewed"));
   }
 }
 
-void EnrolmentService::SendRenewalRequest(ByteView datagram) {
+void EnrolmentService::SendReply(const AddressPair& address, std::string_view action,
+                                 const CertificateReply& reply) {
+  sink_.SendCopy(address, SealEnrolmentMessage(cipher_, reply));
+  if (reply.certificate) {
+    spdlog::info("{} {} at {}", action, reply.certificate->name, address.remote.ToString());
+  }
+}
+
+void EnrolmentService::SendRenewalRequest(const RenewalRequest& request) {
   if (identity_.certificate.role == Role::kOffice) {
     // No intermediate but its own may sign an office.
-    if (!signer_) {
+    if (server_) {
+      server_->HandleRequest(
+          request, [this](const CertificateReply& reply) { renewer_.HandleReply(reply); });
+    } else {
       spdlog::warn("this office's certificate expires at {} and only the root key can replace it",
                    FormatWallTime(identity_.certificate.expires_at));
-    } else if (const auto reply =
-                   signer_->HandleRequest(ParseEnrolmentDatagram(datagram).value())) {
-      renewer_.HandleReply(*reply);
     }
     return;
   }
+  const Bytes datagram = SealEnrolmentMessage(cipher_, request);
   const std::vector<SocketAddress> seeds = daemon_.seeds.GetAddresses();
   std::set<SocketAddress> addresses(seeds.begin(), seeds.end());
   for (const auto& [id, record] : daemon_.node.GetMembers().GetRecords()) {
@@ -130,38 +138,82 @@ void EnrolmentService::HandleRenewalResult(const Result<Certificate>& certificat
   spdlog::info("certificate renewed until {}", FormatWallTime(identity_.certificate.expires_at));
 }
 
-Result<json::object> EnrolmentService::CreateInvitation(const json::object& request) {
-  if (!signer_) {
-    return MakeError(
-        ErrorCode::kDenied,
-        "{} holds no intermediate key; invite on an office that does, or give this one "
-        "a key with \"vantage ca delegate\" and restart it",
-        identity_.certificate.name);
+Result<EnrolmentServer*> EnrolmentService::GetServer() {
+  if (!server_) {
+    return MakeError(ErrorCode::kDenied,
+                     "{} holds no intermediate key; use an office that does, or give this one "
+                     "a key with \"vantage ca delegate\" and restart it",
+                     identity_.certificate.name);
   }
-  return ParseInvitationRequest(request, daemon_.runtime.GetWallTime())
-      .and_then([this](const InvitationRequest& parsed) {
-        return signer_->CreateInvitation(parsed.terms).map([&](const Secret& secret) {
-          const JoinToken token{
-              .ca_key = identity_.ca_key,
-              .secret = secret,
-              .office = identity_.certificate.name,
-              .name = parsed.terms.name,
-              .addresses = parsed.addresses.empty() ? ListDefaultAddresses() : parsed.addresses};
-          return json::object{{"token", token.ToString()},
-                              {"expires", FormatWallTime(parsed.terms.expires_at)},
-                              {"uses", parsed.terms.max_use_count},
-                              {"addresses", ToJsonArray(token.addresses, &HostPort::ToString)}};
-        });
-      });
+  return &*server_;
 }
 
-// The seeds come first: they usually include this office's public name.
+void EnrolmentService::CreateInvitation(const json::object& request, const ControlReply& reply) {
+  const Result<EnrolmentServer*> server = GetServer();
+  const Result<InvitationRequest> parsed = server.and_then([&](const EnrolmentServer*) {
+    return ParseInvitationRequest(request, daemon_.runtime.GetWallTime());
+  });
+  if (!parsed) {
+    reply(tl::unexpected(parsed.error()));
+    return;
+  }
+  const auto describe = [this, invitation = *parsed](const Secret& secret) {
+    const JoinToken token{
+        .ca_key = identity_.ca_key,
+        .secret = secret,
+        .office = identity_.certificate.name,
+        .name = invitation.terms.name,
+        .addresses = invitation.addresses.empty() ? ListDefaultAddresses() : invitation.addresses};
+    const std::string id = FormatInvitationId(GetInvitationId(secret));
+    spdlog::info("created invitation {}", id);
+    return json::object{{"token", token.ToString()},
+                        {"id", id},
+                        {"expires", FormatWallTime(invitation.terms.expires_at)},
+                        {"uses", invitation.terms.max_use_count},
+                        {"addresses", ToJsonArray(token.addresses, &HostPort::ToString)}};
+  };
+  (*server)->CreateInvitation(parsed->terms, [reply, describe](const Result<Secret>& secret) {
+    reply(secret.map(describe));
+  });
+}
+
+void EnrolmentService::CancelInvitation(const json::object& request, const ControlReply& reply) {
+  const Result<EnrolmentServer*> server = GetServer();
+  const Result<uint64_t> id = server.and_then(
+      [&](const EnrolmentServer*) { return ParseInvitationId(GetString(request, "id")); });
+  if (!id) {
+    reply(tl::unexpected(id.error()));
+    return;
+  }
+  const auto describe = [this, id = *id](const LedgerClient::Outcome& outcome) {
+    spdlog::info("cancelled invitation {}", FormatInvitationId(id));
+    const auto get_name = [this](NodeId office) {
+      return daemon_.node.GetRouter().GetMemberName(office);
+    };
+    return json::object{{"stored", ToJsonArray(outcome.stored, get_name)},
+                        {"not_stored", ToJsonArray(outcome.not_stored, get_name)}};
+  };
+  (*server)->CancelInvitation(*id, [reply, describe](const Result<LedgerClient::Outcome>& outcome) {
+    reply(outcome.map(describe));
+  });
+}
+
+// The seeds come first: they usually include this office's public name. The other signing offices
+// come last.
 std::vector<HostPort> EnrolmentService::ListDefaultAddresses() const {
   std::vector<HostPort> addresses = daemon_.config.seeds;
   addresses.resize(std::min(addresses.size(), kMaxTokenSeedCount));
+  std::vector<SocketAddress> signer_addresses;
+  for (const NodeId office : daemon_.node.GetRouter().GetDirectory().GetReplica().GetOffices()) {
+    const std::optional<LinkMetrics> link = daemon_.node.GetNeighbors().GetLinkMetrics(office);
+    if (link &&
+        daemon_.node.GetMembers().FindRecord(office)->HasFeature(Feature::kSignsCertificates)) {
+      signer_addresses.push_back(link->address.remote);
+    }
+  }
   for (const std::vector<SocketAddress>& list :
        {daemon_.node.GetRouter().GetDiagnostics().observed_addresses,
-        ListLocalAddresses(daemon_.config.listen)}) {
+        ListLocalAddresses(daemon_.config.listen), signer_addresses}) {
     for (const SocketAddress& element : list) {
       const Result<HostPort> address = HostPort::Parse(element.ToString());
       if (address && addresses.size() < JoinToken::kMaxAddressCount &&

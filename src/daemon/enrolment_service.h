@@ -5,7 +5,7 @@
 #include "base/datagram_sink.h"
 #include "daemon/daemon_view.h"
 #include "enrolment/certificate_renewer.h"
-#include "enrolment/certificate_signer.h"
+#include "enrolment/enrolment_server.h"
 #include "local_api/local_api_server.h"
 
 namespace vantage {
@@ -14,22 +14,28 @@ namespace vantage {
 // others.
 class EnrolmentService {
  public:
-  // Replaces `identity` at each renewal. Serves the control command "invite" on `server`.
+  // Replaces `identity` at each renewal. Serves the control commands "invite" and "cancel" on
+  // `server`.
   EnrolmentService(const DaemonView& daemon, Identity& identity, DatagramSink& sink,
                    LocalApiServer& server);
 
   void HandleDatagram(const AddressPair& address, const SetupDatagram& datagram);
 
  private:
-  void SendRenewalRequest(ByteView datagram);
+  void SendReply(const AddressPair& address, std::string_view action,
+                 const CertificateReply& reply);
+  void SendRenewalRequest(const RenewalRequest& request);
   void HandleRenewalResult(const Result<Certificate>& certificate);
-  Result<boost::json::object> CreateInvitation(const boost::json::object& request);
+  Result<EnrolmentServer*> GetServer();
+  void CreateInvitation(const boost::json::object& request, const ControlReply& reply);
+  void CancelInvitation(const boost::json::object& request, const ControlReply& reply);
   std::vector<HostPort> ListDefaultAddresses() const;
 
   DaemonView daemon_;
   Identity& identity_;
   DatagramSink& sink_;
-  std::optional<CertificateSigner> signer_;
+  MeshCipher cipher_;
+  std::optional<EnrolmentServer> server_;
   CertificateRenewer renewer_;
 };
 

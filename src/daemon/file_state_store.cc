@@ -25,17 +25,20 @@ Result<std::optional<Bytes>> FileStateStore::ReadValue(std::string_view name) {
 }
 
 Result<> FileStateStore::WriteValue(std::string_view name, ByteView value) {
-  Result<> result = WriteDurableFile(GetLocation(name), value, ExistingFile::kReplace);
+  Result<> result = WriteDurableFile(GetLocation(name), value, ExistingFile::kReplace,
+                                     FileOwner::kDirectoryOwner);
   if (!result) {
     spdlog::error("{}", result.error().message);
   }
   return result;
 }
 
-void FileStateStore::WriteValueInBackground(std::string_view name, ByteView value) {
+SaveReceipt FileStateStore::WriteValueInBackground(std::string_view name, ByteView value) {
   const std::scoped_lock lock(mutex_);
-  pending_values_[std::string(name)] = CopyBytes(value);
+  PendingValue& pending = pending_values_[std::string(name)];
+  pending.value = CopyBytes(value);
   condition_.notify_one();
+  return pending.receipt;
 }
 
 void FileStateStore::SavePendingValues(const std::stop_token& stop_token) {
@@ -44,7 +47,7 @@ void FileStateStore::SavePendingValues(const std::stop_token& stop_token) {
   while (condition_.wait(lock, stop_token, [this] { return !pending_values_.empty(); })) {
     const auto entry = pending_values_.extract(pending_values_.begin());
     lock.unlock();
-    std::ignore = WriteValue(entry.key(), entry.mapped());
+    *entry.mapped().receipt = WriteValue(entry.key(), entry.mapped().value).has_value();
     lock.lock();
   }
 }

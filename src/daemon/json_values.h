@@ -24,4 +24,10 @@ boost::json::value ToJsonOrNull(const std::optional<T>& optional, Converter conv
   return optional ? boost::json::value(std::invoke(convert, *optional)) : boost::json::value();
 }
 
+// Returns an empty string unless `key` has a string value.
+inline std::string_view GetString(const boost::json::object& request, std::string_view key) {
+  const boost::json::value* value = request.if_contains(key);
+  return value != nullptr && value->is_string() ? value->get_string() : std::string_view();
+}
+
 }  // namespace vantage

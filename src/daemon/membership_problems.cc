@@ -5,21 +5,102 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/state_store.h"
+#include "directory/directory.h"
+#include "node/node.h"
+#include "routing/router.h"
 
 namespace vantage {
 namespace {
 
 constexpr Duration kLogInterval = 2s;
 
+std::optional<MembershipProblem> FindCertificateProblem(const DaemonView& daemon) {
+  const Certificate& certificate = daemon.identity.certificate;
+  const MemberStore& members = daemon.node.GetMembers();
+  const std::string enrol = "Stop the daemon, delete its state_dir, and enrol the machine again";
+  if (const Revocation* revocation = members.GetRevocations().FindRevocation(certificate)) {
+    return MembershipProblem{
+        "certificate",
+        revocation->name == certificate.name
+            ? "this node's certificate has been revoked"
+            : fmt::format(
+                  "this node's certificate has been revoked with office {}, which signed it",
+                  revocation->name),
+        enrol + "."};
+  }
+  if (!certificate.CheckExpiry(daemon.runtime.GetWallTime())) {
+    return MembershipProblem{
+        "certificate",
+        fmt::format("this node's certificate expired at {}",
+                    FormatWallTime(certificate.expires_at)),
+        certificate.is_renewable
+            ? "Check the clock, and that an office with an intermediate key is up to renew it."
+            : enrol + "."};
+  }
+  if (const MemberRecordPtr record = members.FindRecord(certificate.GetId());
+      record && record->GetCertificate().key != certificate.key) {
+    return MembershipProblem{"certificate", "another machine has a newer certificate for this name",
+                             enrol + " under an unused name."};
+  }
+  if (daemon.node.GetRouter().GetDirectory().GetOwnRecord().IsCloned()) {
+    return MembershipProblem{"certificate", "another machine runs a clone of this node's identity",
+                             enrol + " under another name, on all but one of the machines."};
+  }
+  return std::nullopt;
+}
+
+std::optional<MembershipProblem> FindCatchUpProblem(const DaemonView& daemon) {
+  const CatchUpMonitor& catch_up = daemon.node.GetRouter().GetDirectory().GetCatchUpMonitor();
+  const ReplicaHealth health = catch_up.GetHealth();
+  const bool is_only_office =
+      daemon.identity.certificate.role == Role::kOffice && health.office_count == 1;
+  if (catch_up.IsStarting()) {
+    return std::nullopt;
+  }
+  if (!health.is_ready && is_only_office && !health.has_intact_revocations) {
+    return MembershipProblem{
+        "catch-up",
+        "this office refuses streams: its saved revocations are missing or damaged, and it has not "
+        "caught up with the mesh",
+        "Make another office reachable. If there is none, restore state_dir from a backup, or run "
+        "\"vantage ca publish\" on each file in the CA's revoked/ directory and then \"vantage "
+        "force-ready\"."};
+  }
+  if (!health.is_ready) {
+    return MembershipProblem{
+        "catch-up",
+        "this node refuses streams: it has not caught up with the mesh's revocations since it "
+        "started",
+        "Make an office reachable, other than this node. \"vantage force-ready\" ends the wait, at "
+        "the risk of admitting a revoked member."};
+  }
+  if (daemon.identity.issuer && is_only_office && !health.has_intact_ledger) {
+    return MembershipProblem{"catch-up",
+                             "this office enrols nobody: its saved invitations and members' names "
+                             "are missing or damaged",
+                             "Restore invitations.state from a backup. Or wait until every member "
+                             "has connected, and run "
+                             "\"vantage force-ready\": a token can then take any other name."};
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::vector<MembershipProblem> ListMembershipProblems(const DaemonView& daemon) {
   std::vector<MembershipProblem> problems;
+  if (std::optional<MembershipProblem> problem = FindCertificateProblem(daemon)) {
+    problems.push_back(std::move(*problem));
+  }
+  const bool has_valid_certificate = problems.empty();
   for (const auto& [name, error] : daemon.state_store.GetLoadErrors()) {
     problems.push_back({"state", error.message,
                         "The file is left unchanged. Correct its permissions, restore it from a "
                         "backup or move it out of state_dir, then restart the daemon."});
+  }
+  if (std::optional<MembershipProblem> problem = FindCatchUpProblem(daemon);
+      problem && has_valid_certificate) {
+    problems.push_back(std::move(*problem));
   }
   return problems;
 }

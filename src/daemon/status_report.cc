@@ -10,7 +10,6 @@
 #include "gateway/gateway.h"
 #include "io/mesh_socket.h"
 #include "membership/identity.h"
-#include "membership/member_store.h"
 #include "node/node.h"
 #include "routing/router.h"
 
@@ -167,18 +166,12 @@ std::string DescribeHealth(const DaemonView& daemon, bool is_ready, size_t link_
   if (const auto problems = ListMembershipProblems(daemon); !problems.empty()) {
     return problems.front().detail;
   }
-  const Certificate& certificate = daemon.identity.certificate;
-  if (!daemon.node.GetMembers().CheckCertificate(certificate, daemon.runtime.GetWallTime())) {
-    return "the certificate is expired or revoked";
-  }
-  if (const MemberRecordPtr record = daemon.node.GetMembers().FindRecord(certificate.GetId());
-      record && record->GetCertificate().key != certificate.key) {
-    return "another machine has a newer certificate for this name";
-  }
   if (!is_ready) {
     return "starting";
   }
-  return certificate.role == Role::kHome && link_count == 0 ? "no member is reachable" : "ok";
+  return daemon.identity.certificate.role == Role::kHome && link_count == 0
+             ? "no member is reachable"
+             : "ok";
 }
 
 }  // namespace

@@ -16,6 +16,8 @@ constexpr size_t kFullListOfficeCount = 2;
 // Both attempts end within the 10 s in which a revocation must spread.
 constexpr Duration kStoreTimeout = 4500ms;
 constexpr size_t kMaxStoreAttemptCount = 2;
+constexpr Duration kWaitInterval = 100ms;
+constexpr size_t kMaxWaitingJobCount = 64;
 
 struct ListJob {
   std::function<void(Result<MemberList>)> callback;
@@ -53,26 +55,43 @@ struct ListJob {
   }
 };
 
+struct NameJob {
+  std::function<void(const NameReport&)> callback;
+  NameReport report;
+  size_t pending_count = 0;
+
+  void FinishPart(const std::optional<NameResponse>& answer) {
+    const NameResponse response = answer.value_or(NameResponse());
+    report.is_complete &= answer.has_value();
+    report.has_answer |= response.has_intact_ledger;
+    report.has_unrevoked_certificate |= response.has_unrevoked_certificate;
+    report.latest_issued_at = std::max(report.latest_issued_at, response.latest_issued_at);
+    report.dependent_home_count =
+        std::max<size_t>(report.dependent_home_count, response.dependent_home_count);
+    if (--pending_count == 0) {
+      callback(report);
+    }
+  }
+};
+
 }  // namespace
 
 struct Administration::RevocationJob {
   std::function<void(Result<RevocationReport>)> callback;
   Bytes revocation;
+  // The job waits until then for this node to know every office.
+  Instant deadline;
   RevocationReport report;
-  size_t office_count = 0;
-
-  void RecordResult(std::string office, bool is_stored) {
-    (is_stored ? report.stored : report.not_stored).push_back(std::move(office));
-    if (report.stored.size() + report.not_stored.size() == office_count) {
-      std::ranges::sort(report.stored);
-      std::ranges::sort(report.not_stored);
-      callback(std::move(report));
-    }
-  }
+  std::set<NodeId> called_offices;
+  size_t pending_count = 0;
 };
 
 Administration::Administration(const ControlContext& context, Directory& directory, Rpc& rpc)
-    : context_(context), directory_(directory), rpc_(rpc) {
+    : context_(context), directory_(directory), rpc_(rpc), wait_timer_(context.runtime, [this] {
+        for (const auto& job : std::exchange(waiting_jobs_, {})) {
+          AdvanceRevocation(job);
+        }
+      }) {
   context.members.AddRecordCallback(
       [this](const MemberRecordPtr& previous, const MemberRecordPtr& current) {
         if (!current) {
@@ -119,7 +138,7 @@ void Administration::ListMembers(std::function<void(Result<MemberList>)> callbac
   const auto job = std::make_shared<ListJob>(ListJob{.callback = std::move(callback),
                                                      .pending_count = offices.size() + 1,
                                                      .is_complete = context_.is_office});
-  job->Merge(Respond({.include_all = true}));
+  job->Merge(Respond(MemberListRequest{.include_all = true}));
   for (size_t index = 0; index < offices.size(); ++index) {
     const bool include_all = !context_.is_office && index < kFullListOfficeCount;
     CallDirectory<MemberListResponse>(
@@ -135,6 +154,42 @@ void Administration::ListMembers(std::function<void(Result<MemberList>)> callbac
   job->FinishPart();
 }
 
+NameResponse Administration::Respond(const NameRequest& request) const {
+  const LedgerReplica& ledger = directory_.GetReplica().GetLedger();
+  const RevocationSet& revocations = context_.members.GetRevocations();
+  std::vector<Certificate> certificates = ledger.Get().ListCertificates(request.name);
+  if (const MemberRecordPtr record = context_.members.FindRecord(request.name)) {
+    certificates.push_back(record->GetCertificate());
+  }
+  NameResponse response{.has_intact_ledger = ledger.IsIntact()};
+  for (const Certificate& certificate : certificates) {
+    response.has_unrevoked_certificate |= !revocations.IsRevoked(certificate);
+    response.latest_issued_at = std::max(response.latest_issued_at, certificate.issued_at);
+  }
+  if (std::ranges::count(certificates, Role::kOffice, &Certificate::role) > 0) {
+    response.dependent_home_count =
+        static_cast<uint32_t>(ledger.Get().CountDependentHomes(request.name, revocations));
+  }
+  return response;
+}
+
+void Administration::InspectName(const std::string& name, Duration timeout,
+                                 std::function<void(const NameReport&)> callback) {
+  const Replica& replica = directory_.GetReplica();
+  const auto job = std::make_shared<NameJob>(
+      NameJob{.callback = std::move(callback),
+              .report = {.is_office = context_.IsOffice(GetNodeId(name)),
+                         .is_complete = true,
+                         .has_other_signer = replica.HasOtherSigner(GetNodeId(name))},
+              .pending_count = replica.GetOffices().size() + 1});
+  for (const NodeId office : replica.GetOffices()) {
+    CallDirectory<NameResponse>(
+        rpc_, office, NameRequest{name}, timeout,
+        [job](const std::optional<NameResponse>& response) { job->FinishPart(response); });
+  }
+  job->FinishPart(Respond(NameRequest{name}));
+}
+
 void Administration::Revoke(ByteView revocation,
                             std::function<void(Result<RevocationReport>)> callback) {
   const Result<> added = directory_.AddRevocation(revocation);
@@ -142,21 +197,38 @@ void Administration::Revoke(ByteView revocation,
     callback(tl::unexpected(added.error()));
     return;
   }
-  const std::set<NodeId> offices = directory_.GetReplica().GetOffices();
+  const auto job = std::make_shared<RevocationJob>(
+      RevocationJob{std::move(callback), CopyBytes(revocation), context_.GetNow() + kStoreTimeout});
   const bool is_saved = directory_.GetReplica().SaveRevocations().has_value();
-  if (offices.empty() && !context_.is_office) {
-    callback(MakeError(ErrorCode::kUnreachable, "this node knows no office; check the seeds"));
+  if (context_.is_office) {
+    (is_saved ? job->report.stored : job->report.not_stored)
+        .push_back(directory_.GetOwnRecord().Get()->GetName());
+  }
+  AdvanceRevocation(job);
+}
+
+void Administration::AdvanceRevocation(const std::shared_ptr<RevocationJob>& job) {
+  for (const NodeId office : directory_.GetReplica().GetOffices()) {
+    if (job->called_offices.insert(office).second) {
+      ++job->pending_count;
+      StoreRevocation(job, office, 1);
+    }
+  }
+  if (job->pending_count > 0) {
     return;
   }
-  const auto job = std::make_shared<RevocationJob>(
-      RevocationJob{.callback = std::move(callback),
-                    .revocation = CopyBytes(revocation),
-                    .office_count = offices.size() + (context_.is_office ? 1 : 0)});
-  for (const NodeId office : offices) {
-    StoreRevocation(job, office, 1);
-  }
-  if (context_.is_office) {
-    job->RecordResult(context_.GetName(context_.self), is_saved);
+  if (directory_.IsReady() && !directory_.GetCatchUpMonitor().HasUnknownOffice()) {
+    std::ranges::sort(job->report.stored);
+    std::ranges::sort(job->report.not_stored);
+    job->callback(std::move(job->report));
+  } else if (context_.GetNow() < job->deadline && waiting_jobs_.size() < kMaxWaitingJobCount) {
+    waiting_jobs_.push_back(job);
+    wait_timer_.ArmNoLaterThan(context_.GetNow() + kWaitInterval);
+  } else {
+    job->callback(
+        MakeError(ErrorCode::kUnreachable,
+                  "this node has not caught up with the mesh, so some offices may lack the "
+                  "revocation; run \"vantage doctor\", and repeat the command"));
   }
 }
 
@@ -166,7 +238,10 @@ void Administration::StoreRevocation(const std::shared_ptr<RevocationJob>& job, 
       rpc_, office, DirectoryItems{.revocations = {job->revocation}}, kStoreTimeout,
       [this, job, office, attempt_count](const std::optional<DirectoryItems>& response) {
         if (response || attempt_count == kMaxStoreAttemptCount) {
-          job->RecordResult(context_.GetName(office), response.has_value());
+          (response ? job->report.stored : job->report.not_stored)
+              .push_back(context_.GetName(office));
+          --job->pending_count;
+          AdvanceRevocation(job);
         } else {
           StoreRevocation(job, office, attempt_count + 1);
         }

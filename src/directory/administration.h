@@ -18,15 +18,21 @@ class Administration {
   // Notes that `peer` was heard from just now.
   void RecordContact(NodeId peer);
   MemberListResponse Respond(const MemberListRequest& request) const;
+  NameResponse Respond(const NameRequest& request) const;
 
   // The callbacks may run before these calls return.
   void ListMembers(std::function<void(Result<MemberList>)> callback);
+  // Waits for each office for at most `timeout`.
+  void InspectName(const std::string& name, Duration timeout,
+                   std::function<void(const NameReport&)> callback);
+  // Fails, after storing and flooding the revocation, if this node may not know every office.
   void Revoke(ByteView revocation, std::function<void(Result<RevocationReport>)> callback);
 
  private:
   struct RevocationJob;
 
   uint32_t GetContactAge(NodeId member) const;
+  void AdvanceRevocation(const std::shared_ptr<RevocationJob>& job);
   void StoreRevocation(const std::shared_ptr<RevocationJob>& job, NodeId office,
                        size_t attempt_count);
 
@@ -35,6 +41,8 @@ class Administration {
   Rpc& rpc_;
   // Has entries only for members whose record is held.
   boost::unordered_flat_map<NodeId, Instant> contact_times_;
+  std::vector<std::shared_ptr<RevocationJob>> waiting_jobs_;
+  Timer wait_timer_;
 };
 
 }  // namespace vantage

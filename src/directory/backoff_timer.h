@@ -28,6 +28,7 @@ class BackoffTimer {
     interval_ = minimum_;
     ScheduleNext();
   }
+  void Cancel() { timer_.Cancel(); }
   Duration GetInterval() const { return interval_; }
 
  private:

@@ -12,9 +12,14 @@ constexpr Duration kHomeStatusInterval = 20s;
 constexpr Duration kOfficeStatusInterval = 4s;
 // Records change all the time in a large mesh, so their digests often differ.
 constexpr Duration kMinRecordSynchronizationInterval = 500ms;
-// A node that no office has answered by then asks other members for revocations.
-constexpr Duration kMemberContactDelay = 1s;
+// A node that no office has made ready asks other members for revocations.
+constexpr Duration kMinContactInterval = 700ms;
+constexpr Duration kMaxContactInterval = 30s;
 constexpr size_t kMemberContactCount = 8;
+constexpr size_t kMaxWaitingPeerCount = 8192;
+// Most ledger entries arrive in records, so the ledger waits for those, but at most this long.
+constexpr Duration kMaxLedgerDelay = 5s;
+constexpr Duration kLedgerSynchronizationInterval = 10s;
 // Coalesces the records that change together.
 constexpr Duration kRecordAnnouncementDelay = 50ms;
 // Beyond this many changed records, homes get the digest and fetch the difference.
@@ -35,6 +40,14 @@ bool IsPrimaryOffice(NodeId office, const MemberRecord& home) {
   return home.rendezvous_offices.empty() || home.rendezvous_offices.front() == office;
 }
 
+bool ConcernsLedger(const DirectoryMessage& request) {
+  const auto* difference = std::get_if<DifferenceRequest>(&request);
+  const auto* items = std::get_if<DirectoryItems>(&request);
+  return std::holds_alternative<LedgerRequest>(request) ||
+         (difference != nullptr && difference->scope == DirectoryScope::kLedger) ||
+         (items != nullptr && !items->ledger_entries.empty());
+}
+
 }  // namespace
 
 Directory::Directory(const ControlContext& context, SetupKeyRing& setup_keys,
@@ -42,19 +55,21 @@ Directory::Directory(const ControlContext& context, SetupKeyRing& setup_keys,
     : context_(context),
       replica_(context, state_store),
       own_record_(context, setup_keys, [this] { PublishOwnRecord(); }),
-      synchronizer_(context, replica_, rpc, [this](NodeId peer) { HandleComparison(peer); }),
+      catch_up_(context, replica_, state_store, [this] { AnnounceReadiness(); }),
+      attestations_(context, setup_keys, own_record_, replica_, catch_up_),
+      synchronizer_(context, replica_, rpc, catch_up_),
       broadcaster_(context),
       catch_up_end_(context.GetNow() + kCatchUpTime),
+      next_ledger_synchronization_time_(context.GetNow()),
       status_timer_(context.runtime, kMinStatusInterval,
                     context.is_office ? kOfficeStatusInterval : kHomeStatusInterval,
                     [this] { PollStatus(); }),
-      contact_timer_(context.runtime, [this] { ContactMembers(); }),
-      ready_timer_(context.runtime, [this] { BecomeReady(); }),
+      contact_timer_(context.runtime, kMinContactInterval, kMaxContactInterval,
+                     [this] { ContactMembers(); }),
       record_announcement_timer_(context.runtime, [this] { AnnouncePublicRecords(); }),
       digest_announcement_timer_(context.runtime, [this] { AnnounceRevocationDigest(); }) {}
 
-void Directory::Start(std::function<void()> ready_callback) {
-  ready_callback_ = std::move(ready_callback);
+void Directory::Start(std::function<void()> startup_callback) {
   replica_.Load();
   own_record_.Start();
   context_.members.AddRecordCallback([this](const MemberRecordPtr&, const MemberRecordPtr& record) {
@@ -69,8 +84,8 @@ void Directory::Start(std::function<void()> ready_callback) {
                                               context_.DrawInterval(kDigestAnnouncementInterval));
   });
   status_timer_.Restart();
-  contact_timer_.ArmAfter(kMemberContactDelay);
-  ready_timer_.ArmAfter(kMaxCatchUpTime);
+  contact_timer_.Restart();
+  catch_up_.Start(std::move(startup_callback));
 }
 
 size_t Directory::GetMemberCount() const {
@@ -81,15 +96,18 @@ size_t Directory::GetMemberCount() const {
   return reported_member_count_ > 0 ? reported_member_count_ : held_count;
 }
 
-Result<DirectoryMessage> Directory::Respond(const DirectoryMessage& request) {
+Result<DirectoryMessage> Directory::Respond(NodeId peer, const DirectoryMessage& request) {
+  if (ConcernsLedger(request) && (!context_.is_office || !context_.IsOffice(peer))) {
+    return MakeError(ErrorCode::kDenied, "only offices exchange the ledger");
+  }
+  if (const auto* ledger_request = std::get_if<LedgerRequest>(&request)) {
+    return Respond(*ledger_request);
+  }
   if (const auto* digests = std::get_if<BucketDigests>(&request)) {
     return synchronizer_.Respond(*digests);
   }
   if (const auto* difference = std::get_if<DifferenceRequest>(&request)) {
-    return synchronizer_.Respond(*difference).map([this](DifferenceResponse response) {
-      response.is_ready = is_ready_;
-      return response;
-    });
+    return synchronizer_.Respond(*difference);
   }
   if (const auto* items = std::get_if<DirectoryItems>(&request)) {
     // A single revocation is probably new to the whole mesh, so it is flooded.
@@ -100,6 +118,13 @@ Result<DirectoryMessage> Directory::Respond(const DirectoryMessage& request) {
   }
   return MakeError(ErrorCode::kInvalidArgument, "message type {} is not a request",
                    request.index());
+}
+
+Result<LedgerResponse> Directory::Respond(const LedgerRequest& request) {
+  return replica_.GetLedger().Respond(request).map([this](LedgerResponse response) {
+    response.is_current = catch_up_.IsLedgerCurrent();
+    return response;
+  });
 }
 
 void Directory::SetRendezvousOffices(std::vector<NodeId> offices) {
@@ -117,7 +142,7 @@ Result<> Directory::AddRevocation(ByteView encoded) {
 }
 
 void Directory::HandleLinkUp(NodeId peer) {
-  if (!context_.is_office || !is_ready_ || context_.IsOffice(peer)) {
+  if (!context_.is_office || !IsReady() || context_.IsOffice(peer)) {
     SendStatus(peer, true);
   }
   // The office may have restarted with an empty disk.
@@ -130,6 +155,10 @@ void Directory::Handle(NodeId peer, const StatusMessage& status) {
   const bool is_from_office = context_.IsOffice(peer);
   if (status.requests_reply) {
     SendStatus(peer, false);
+    if (context_.is_office && !IsReady() && !status.health.is_ready &&
+        waiting_peers_.size() < kMaxWaitingPeerCount) {
+      waiting_peers_.insert(peer);
+    }
   } else {
     CompareStatus(peer, status);
   }
@@ -176,10 +205,10 @@ void Directory::Handle(NodeId /*peer*/, const RevocationMessage& message) {
 }
 
 StatusMessage Directory::CreateStatus() const {
-  return {.is_ready = is_ready_,
+  return {.health = catch_up_.GetHealth(),
           .revocation_digest = context_.members.GetRevocations().GetDigest(),
-          .public_digest = replica_.GetRecordDigest(DirectoryScope::kPublicRecords),
-          .full_digest = replica_.GetRecordDigest(DirectoryScope::kAllRecords),
+          .public_digest = replica_.GetDigest(DirectoryScope::kPublicRecords),
+          .full_digest = replica_.GetDigest(DirectoryScope::kAllRecords),
           .member_count = GetMemberCount(),
           .wall_time = context_.runtime.GetWallTime()};
 }
@@ -187,6 +216,7 @@ StatusMessage Directory::CreateStatus() const {
 void Directory::SendStatus(NodeId peer, bool requests_reply) {
   StatusMessage status = CreateStatus();
   status.requests_reply = requests_reply;
+  status.ledger_digest = context_.IsOffice(peer) ? replica_.GetDigest(DirectoryScope::kLedger) : 0;
   if (const MemberRecordPtr held = context_.members.FindRecord(peer)) {
     status.held_fingerprint = held->GetFingerprint();
   }
@@ -194,16 +224,26 @@ void Directory::SendStatus(NodeId peer, bool requests_reply) {
     status.observed_address = link->address.remote;
   }
   context_.Send(peer, status);
+  if (requests_reply && !IsReady() &&
+      (!catch_up_.IsStarting() || replica_.ListLinkedOffices().empty())) {
+    attestations_.RequestAttestation(peer);
+  }
 }
 
 void Directory::PollStatus() {
+  SynchronizeLedgerWithoutLink();
   std::vector<NodeId> peers =
       context_.is_office ? replica_.ListLinkedOffices() : rendezvous_offices_;
   std::erase_if(peers, [this](NodeId peer) { return !context_.FindLink(peer); });
-  if (peers.empty() && (!context_.is_office || !is_ready_)) {
-    peers = context_.neighbors.ListNeighbors();
+  const bool needs_members =
+      IsReady() ? peers.empty() && !context_.is_office : peers.empty() || !catch_up_.IsStarting();
+  context_.KeepRandom(peers, context_.is_office && IsReady() ? 1 : kMaxRendezvousOfficeCount);
+  if (needs_members) {
+    std::vector<NodeId> neighbors = context_.neighbors.ListNeighbors();
+    std::erase_if(neighbors, [&](NodeId neighbor) { return Contains(peers, neighbor); });
+    context_.KeepRandom(neighbors, kMaxRendezvousOfficeCount);
+    peers.insert(peers.end(), neighbors.begin(), neighbors.end());
   }
-  context_.KeepRandom(peers, context_.is_office && is_ready_ ? 1 : kMaxRendezvousOfficeCount);
   for (const NodeId peer : peers) {
     SendStatus(peer, true);
   }
@@ -212,15 +252,18 @@ void Directory::PollStatus() {
 void Directory::CompareStatus(NodeId peer, const StatusMessage& status) {
   const bool has_same_revocations =
       status.revocation_digest == context_.members.GetRevocations().GetDigest();
-  if (has_same_revocations && status.is_ready) {
-    HandleComparison(peer);
+  if (has_same_revocations) {
+    catch_up_.HandleRevocationComparison(peer, status.health);
   }
   DirectoryScope scope = DirectoryScope::kRevocations;
   bool has_same_records = true;
   if (context_.IsOffice(peer)) {
     scope = context_.is_office ? DirectoryScope::kAllRecords : DirectoryScope::kPublicRecords;
-    has_same_records = replica_.GetRecordDigest(scope) ==
+    has_same_records = replica_.GetDigest(scope) ==
                        (context_.is_office ? status.full_digest : status.public_digest);
+  }
+  if (scope == DirectoryScope::kAllRecords && status.ledger_digest != 0) {
+    CompareLedger(peer, status, has_same_records);
   }
   // Each synchronization opens a session, so a home stays with its own offices.
   const bool may_fetch_records = context_.GetNow() >= next_record_synchronization_time_ &&
@@ -232,14 +275,37 @@ void Directory::CompareStatus(NodeId peer, const StatusMessage& status) {
   }
 }
 
-void Directory::HandleComparison(NodeId peer) {
-  if (context_.IsOffice(peer)) {
-    BecomeReady();
+void Directory::CompareLedger(NodeId peer, const StatusMessage& status, bool has_same_records) {
+  const Instant now = context_.GetNow();
+  if (status.ledger_digest == replica_.GetDigest(DirectoryScope::kLedger)) {
+    catch_up_.HandleLedgerComparison(status.health);
+    next_ledger_synchronization_time_ = now;
+  } else if (!synchronizer_.IsBusy() &&
+             now >= next_ledger_synchronization_time_ + (has_same_records ? 0s : kMaxLedgerDelay)) {
+    next_ledger_synchronization_time_ =
+        now + (catch_up_.IsLedgerCurrent() ? kLedgerSynchronizationInterval : 0s);
+    synchronizer_.Synchronize(peer, DirectoryScope::kLedger);
+  }
+}
+
+// A session can reach another office through relays.
+void Directory::SynchronizeLedgerWithoutLink() {
+  if (!context_.is_office || !IsReady() || catch_up_.IsLedgerCurrent() || synchronizer_.IsBusy() ||
+      context_.GetNow() < next_ledger_synchronization_time_ ||
+      !replica_.ListLinkedOffices().empty()) {
+    return;
+  }
+  std::vector<NodeId> offices(replica_.GetOffices().begin(), replica_.GetOffices().end());
+  context_.KeepRandom(offices, 1);
+  for (const NodeId office : offices) {
+    next_ledger_synchronization_time_ = context_.GetNow() + kLedgerSynchronizationInterval;
+    synchronizer_.Synchronize(office, DirectoryScope::kLedger);
   }
 }
 
 void Directory::ContactMembers() {
-  if (is_ready_ || !replica_.ListLinkedOffices().empty()) {
+  // An office that has a link but is not ready either gets until the end of the startup.
+  if (catch_up_.IsStarting() && !replica_.ListLinkedOffices().empty()) {
     return;
   }
   std::vector<NodeId> members;
@@ -254,14 +320,10 @@ void Directory::ContactMembers() {
   }
 }
 
-void Directory::BecomeReady() {
-  if (std::exchange(is_ready_, true)) {
-    return;
-  }
-  ready_timer_.Cancel();
-  if (ready_callback_) {
-    ready_callback_();
-  }
+void Directory::AnnounceReadiness() {
+  contact_timer_.Cancel();
+  const std::set<NodeId> peers = std::exchange(waiting_peers_, {});
+  broadcaster_.Send({peers.begin(), peers.end()}, CreateStatus());
 }
 
 void Directory::PublishOwnRecord() {

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "directory/attestation_exchange.h"
 #include "directory/backoff_timer.h"
 #include "directory/broadcaster.h"
 #include "directory/own_record.h"
@@ -17,22 +18,23 @@ namespace vantage {
 // unreliably. Status messages carry digests, and a mismatch starts anti-entropy.
 class Directory {
  public:
-  // A node is ready this long after it starts, even if no office has answered.
-  static constexpr Duration kMaxCatchUpTime = 2800ms;
-
   Directory(const ControlContext& context, SetupKeyRing& setup_keys, StateStore& state_store,
             Rpc& rpc);
 
-  void Start(std::function<void()> ready_callback);
-  bool IsReady() const { return is_ready_; }
+  // CatchUpMonitor::Start() describes `startup_callback`.
+  void Start(std::function<void()> startup_callback);
+  bool IsReady() const { return catch_up_.IsReady(); }
+  CatchUpMonitor& GetCatchUpMonitor() { return catch_up_; }
   size_t GetMemberCount() const;
 
+  AttestationExchange& GetAttestations() { return attestations_; }
   OwnRecord& GetOwnRecord() { return own_record_; }
   const OwnRecord& GetOwnRecord() const { return own_record_; }
   Replica& GetReplica() { return replica_; }
   const Replica& GetReplica() const { return replica_; }
   // Answers the synchronization requests of the "_directory" service.
-  Result<DirectoryMessage> Respond(const DirectoryMessage& request);
+  Result<DirectoryMessage> Respond(NodeId peer, const DirectoryMessage& request);
+  Result<LedgerResponse> Respond(const LedgerRequest& request);
 
   // The offices that a home publishes its record to and follows, nearest first.
   void SetRendezvousOffices(std::vector<NodeId> offices);
@@ -50,9 +52,10 @@ class Directory {
   void SendStatus(NodeId peer, bool requests_reply);
   void PollStatus();
   void CompareStatus(NodeId peer, const StatusMessage& status);
-  void HandleComparison(NodeId peer);
+  void CompareLedger(NodeId peer, const StatusMessage& status, bool has_same_records);
+  void SynchronizeLedgerWithoutLink();
   void ContactMembers();
-  void BecomeReady();
+  void AnnounceReadiness();
   void PublishOwnRecord();
   void AnnouncePublicRecords();
   void AnnounceRevocationDigest();
@@ -60,20 +63,22 @@ class Directory {
   const ControlContext& context_;
   Replica replica_;
   OwnRecord own_record_;
+  CatchUpMonitor catch_up_;
+  AttestationExchange attestations_;
   Synchronizer synchronizer_;
   Broadcaster broadcaster_;
-  std::function<void()> ready_callback_;
-  bool is_ready_ = false;
+  // Peers that asked for the status while neither they nor this office were ready.
+  std::set<NodeId> waiting_peers_;
   std::vector<NodeId> rendezvous_offices_;
   size_t reported_member_count_ = 0;
   Instant catch_up_end_;
   Instant next_record_synchronization_time_ = kDistantPast;
+  Instant next_ledger_synchronization_time_;
   // Public records that an office has not yet sent to its homes.
   std::set<NodeId> unannounced_members_;
   size_t pending_digest_announcement_count_ = 0;
   BackoffTimer status_timer_;
-  Timer contact_timer_;
-  Timer ready_timer_;
+  BackoffTimer contact_timer_;
   Timer record_announcement_timer_;
   Timer digest_announcement_timer_;
 };

@@ -13,6 +13,11 @@ constexpr Duration kRotationCheckInterval = 10s;
 // Versions start from the wall clock, so that a restarted node usually exceeds its old version
 // without asking the mesh.
 constexpr uint64_t kVersionsPerSecond = 16;
+// A process that has ended can outrank this one once or twice, but only a running one keeps doing
+// so.
+constexpr size_t kMinCloneConflictCount = 3;
+// Exceeds the longest interval between a home's status exchanges.
+constexpr Duration kConflictLifetime = 1min;
 
 }  // namespace
 
@@ -41,7 +46,7 @@ void OwnRecord::Start() {
   // The mesh holds a record of an earlier process with a higher version.
   context_.members.AddRecordCallback([this](const MemberRecordPtr&, const MemberRecordPtr& stored) {
     if (stored && stored->GetId() == context_.self && stored != record_) {
-      ScheduleSigning();
+      HandleForeignRecord(*stored);
     }
   });
   RotateKeysIfDue();
@@ -70,6 +75,20 @@ void OwnRecord::SetOffers(std::vector<std::string> services, bool relay_enabled)
 
 void OwnRecord::SetCertificate(const Certificate& certificate) {
   setup_keys_.SetCertificate(certificate);
+  ScheduleSigning();
+}
+
+bool OwnRecord::IsCloned() const {
+  return conflict_count_ >= kMinCloneConflictCount &&
+         context_.GetNow() < conflict_time_ + kConflictLifetime;
+}
+
+void OwnRecord::HandleForeignRecord(const MemberRecord& foreign) {
+  if (foreign.GetCertificate().key == record_->GetCertificate().key && !signing_timer_.IsArmed()) {
+    conflict_count_ =
+        context_.GetNow() < conflict_time_ + kConflictLifetime ? conflict_count_ + 1 : 1;
+    conflict_time_ = context_.GetNow();
+  }
   ScheduleSigning();
 }
 

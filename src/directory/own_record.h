@@ -21,6 +21,9 @@ class OwnRecord {
   // Null before Start().
   const MemberRecordPtr& Get() const { return record_; }
 
+  // True while another process keeps publishing records with this node's key.
+  bool IsCloned() const;
+
   // Changes are coalesced into one version.
   void SetAddresses(std::vector<SocketAddress> addresses);
   void SetRendezvousOffices(std::vector<NodeId> offices);
@@ -30,6 +33,7 @@ class OwnRecord {
  private:
   template <typename T>
   void SetField(T& field, T value);
+  void HandleForeignRecord(const MemberRecord& foreign);
   void ScheduleSigning();
   void Sign();
   void RotateKeysIfDue();
@@ -41,6 +45,9 @@ class OwnRecord {
   MemberRecordPtr record_;
   // The earliest time of the next version.
   Instant next_signing_time_ = kDistantPast;
+  // Counts the records of other processes that replaced this one, without a long pause.
+  size_t conflict_count_ = 0;
+  Instant conflict_time_ = kDistantPast;
   Timer signing_timer_;
   Timer rotation_timer_;
 };

@@ -66,7 +66,7 @@ std::vector<NodeId> RecordResolver::ListOffices() const {
 
 // Members that start together with this node may not have reached an office yet.
 bool RecordResolver::IsStarting() const {
-  return context_.GetNow() < creation_time_ + Directory::kMaxCatchUpTime;
+  return context_.GetNow() < creation_time_ + CatchUpMonitor::kStartupTime;
 }
 
 std::optional<Error> RecordResolver::CheckFailure(NodeId member, const Lookup& lookup) const {

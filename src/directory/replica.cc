@@ -1,7 +1,6 @@
 #include "directory/replica.h"
 
 #include <algorithm>
-#include <string_view>
 
 namespace vantage {
 namespace {
@@ -18,6 +17,7 @@ constexpr Duration kSaveRetryInterval = 10s;
 Replica::Replica(const ControlContext& context, StateStore& state_store)
     : context_(context),
       state_store_(state_store),
+      ledger_(context, state_store),
       revocation_save_timer_(context.runtime,
                              [this] {
                                if (!SaveRevocations()) {
@@ -35,12 +35,15 @@ Replica::Replica(const ControlContext& context, StateStore& state_store)
 }
 
 void Replica::Load() {
-  for (const std::string_view name : {kRevocationsStateName, kRecordsStateName}) {
-    state_store_.Load(name, [this](ByteView saved) {
-      return StoredItems::Decode(saved).and_then(
-          [this](const StoredItems& items) { return AddStoredItems(items); });
-    });
+  if (context_.is_office) {
+    ledger_.Load();
   }
+  const auto parse = [this](ByteView saved) {
+    return StoredItems::Decode(saved).and_then(
+        [this](const StoredItems& items) { return AddStoredItems(items); });
+  };
+  revocations_outcome_ = state_store_.Load(kRevocationsStateName, parse);
+  state_store_.Load(kRecordsStateName, parse);
   saved_revocation_digest_ = context_.members.GetRevocations().GetDigest();
 }
 
@@ -66,7 +69,7 @@ Result<> Replica::AddStoredItems(const StoredItems& items) {
 
 Result<> Replica::SaveRevocations() {
   const uint64_t digest = context_.members.GetRevocations().GetDigest();
-  if (digest == saved_revocation_digest_) {
+  if (digest == saved_revocation_digest_ && HasSavedRevocations()) {
     return {};
   }
   const StoredItems items{
@@ -75,6 +78,7 @@ Result<> Replica::SaveRevocations() {
                          .revocations};
   return state_store_.Save(kRevocationsStateName, items.Encode()).map([&] {
     saved_revocation_digest_ = digest;
+    revocations_outcome_ = LoadOutcome::kLoaded;
   });
 }
 
@@ -98,7 +102,10 @@ void Replica::SaveRecords() {
   }
 }
 
-uint64_t Replica::GetRecordDigest(DirectoryScope scope) const {
+uint64_t Replica::GetDigest(DirectoryScope scope) const {
+  if (scope == DirectoryScope::kLedger) {
+    return ledger_.Get().GetDigest();
+  }
   if (scope == DirectoryScope::kRevocations) {
     return 0;
   }
@@ -112,6 +119,18 @@ std::vector<NodeId> Replica::ListLinkedOffices() const {
   return offices;
 }
 
+bool Replica::HasOtherSigner(NodeId excluded) const {
+  return std::ranges::any_of(public_members_, [&](NodeId id) {
+    const MemberRecordPtr record = context_.members.FindRecord(id);
+    // An intermediate has the `issued_at` of its office.
+    const IntermediateCertificate intermediate{.name = record->GetName(),
+                                               .issued_at = record->GetCertificate().issued_at};
+    return id != excluded && record->IsOffice() &&
+           record->HasFeature(Feature::kSignsCertificates) &&
+           !context_.members.GetRevocations().IsRetired(intermediate);
+  });
+}
+
 std::vector<uint64_t> Replica::ListFingerprints(DirectoryScope scope) const {
   std::vector<uint64_t> fingerprints;
   for (const auto& [fingerprint, revocation] : context_.members.GetRevocations().GetEntries()) {
@@ -119,6 +138,11 @@ std::vector<uint64_t> Replica::ListFingerprints(DirectoryScope scope) const {
   }
   VisitRecords(
       scope, [&](const MemberRecord& record) { fingerprints.push_back(record.GetFingerprint()); });
+  if (scope == DirectoryScope::kLedger) {
+    for (const auto& [fingerprint, entry] : ledger_.Get().GetEntries()) {
+      fingerprints.push_back(fingerprint);
+    }
+  }
   return fingerprints;
 }
 
@@ -136,13 +160,20 @@ DirectoryItems Replica::CollectItems(DirectoryScope scope,
       items.records.push_back(CopyBytes(record.GetEncoded()));
     }
   });
+  if (scope == DirectoryScope::kLedger) {
+    for (const auto& [fingerprint, entry] : ledger_.Get().GetEntries()) {
+      if (items.GetCount() < max_count && filter(fingerprint)) {
+        items.ledger_entries.push_back(entry);
+      }
+    }
+  }
   return items;
 }
 
 // Public records come first, because routing needs them first.
 void Replica::VisitRecords(DirectoryScope scope,
                            const std::function<void(const MemberRecord&)>& visit) const {
-  if (scope == DirectoryScope::kRevocations) {
+  if (scope == DirectoryScope::kRevocations || scope == DirectoryScope::kLedger) {
     return;
   }
   for (const NodeId id : public_members_) {
@@ -165,6 +196,10 @@ void Replica::HandleRecordChange(const MemberRecordPtr& previous, const MemberRe
     return;
   }
   IndexRecord(*current, true);
+  // After a restart of the whole mesh, the offices must find each other without seeds.
+  if (!previous && current->IsOffice() && context_.is_office) {
+    next_record_save_time_ = kDistantPast;
+  }
   const bool is_new_contact = !previous || previous->addresses != current->addresses;
   if (is_new_contact && (context_.is_office || IsPublic(*current))) {
     record_save_timer_.ArmNoLaterThan(

@@ -7,6 +7,7 @@
 
 #include "base/state_store.h"
 #include "directory/control_context.h"
+#include "directory/ledger_replica.h"
 #include "membership/stored_items.h"
 #include "wire/directory_message.h"
 
@@ -21,12 +22,20 @@ class Replica {
   void Load();
   // Makes every revocation in the MemberStore durable.
   Result<> SaveRevocations();
+  // Both are false if the saved revocations are unreadable.
+  bool HasSavedRevocations() const { return revocations_outcome_ == LoadOutcome::kLoaded; }
+  bool AreSavedRevocationsAbsent() const { return revocations_outcome_ == LoadOutcome::kAbsent; }
 
-  // The XOR of the fingerprints of the records that `scope` adds to the revocations.
-  uint64_t GetRecordDigest(DirectoryScope scope) const;
+  LedgerReplica& GetLedger() { return ledger_; }
+  const LedgerReplica& GetLedger() const { return ledger_; }
+
+  // The XOR of the fingerprints of the items that `scope` adds to the revocations.
+  uint64_t GetDigest(DirectoryScope scope) const;
   // Every known office but this node.
   const std::set<NodeId>& GetOffices() const { return offices_; }
   std::vector<NodeId> ListLinkedOffices() const;
+  // True if an office other than `excluded`, which may be this node, can sign certificates.
+  bool HasOtherSigner(NodeId excluded) const;
 
   // Revocations come first.
   std::vector<uint64_t> ListFingerprints(DirectoryScope scope) const;
@@ -45,10 +54,12 @@ class Replica {
 
   const ControlContext& context_;
   StateStore& state_store_;
+  LedgerReplica ledger_;
   std::set<NodeId> offices_;
   std::set<NodeId> public_members_;
   uint64_t public_digest_ = 0;
   uint64_t full_digest_ = 0;
+  LoadOutcome revocations_outcome_ = LoadOutcome::kAbsent;
   uint64_t saved_revocation_digest_ = 0;
   Instant next_record_save_time_ = kDistantPast;
   Timer revocation_save_timer_;

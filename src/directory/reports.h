@@ -31,4 +31,19 @@ struct RevocationReport {
   std::vector<std::string> not_stored;
 };
 
+// What the offices know about the certificates of one name.
+struct NameReport {
+  bool is_office = false;
+  // An office with an intact ledger answered. Otherwise the following fields may be too low.
+  bool has_answer = false;
+  // Every office answered.
+  bool is_complete = false;
+  bool has_unrevoked_certificate = false;
+  WallTime latest_issued_at;
+  // The homes that a revocation of this office would revoke too.
+  size_t dependent_home_count = 0;
+  // Another office that is not retired holds an intermediate.
+  bool has_other_signer = false;
+};
+
 }  // namespace vantage

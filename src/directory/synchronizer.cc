@@ -40,11 +40,11 @@ std::vector<uint64_t> SortFingerprints(std::vector<uint64_t> fingerprints) {
 }  // namespace
 
 Synchronizer::Synchronizer(const ControlContext& context, Replica& replica, Rpc& rpc,
-                           std::function<void(NodeId)> comparison_callback)
+                           CatchUpMonitor& catch_up)
     : context_(context),
       replica_(replica),
       rpc_(rpc),
-      comparison_callback_(std::move(comparison_callback)),
+      catch_up_(catch_up),
       import_timer_(context.runtime, [this] { ImportBatch(); }) {}
 
 void Synchronizer::Synchronize(NodeId peer, DirectoryScope scope) {
@@ -96,28 +96,48 @@ void Synchronizer::RequestDifference(Bytes bucket_mask) {
 }
 
 // An item that fails verification is skipped: the peer's clock or revocations may differ.
-void Synchronizer::ImportBatch() {
+void Synchronizer::ImportItem(size_t index) {
   const DirectoryItems& items = job_->difference.items;
-  const size_t end = std::min(job_->imported_count + kImportBatchSize, items.GetCount());
-  for (size_t& index = job_->imported_count; index < end; ++index) {
-    if (index < items.revocations.size()) {
-      std::ignore = context_.members.AddRevocation(items.revocations[index]);
-    } else {
-      std::ignore = context_.members.AddRecord(items.records[index - items.revocations.size()],
-                                               context_.runtime.GetWallTime());
+  const size_t record_index = index - items.revocations.size();
+  if (index < items.revocations.size()) {
+    std::ignore = context_.members.AddRevocation(items.revocations[index]);
+  } else if (record_index < items.records.size()) {
+    std::ignore =
+        context_.members.AddRecord(items.records[record_index], context_.runtime.GetWallTime());
+  } else if (job_->scope == DirectoryScope::kLedger) {
+    std::ignore =
+        replica_.GetLedger().AddEntry(items.ledger_entries[record_index - items.records.size()]);
+  }
+}
+
+void Synchronizer::ImportBatch() {
+  const DifferenceResponse& difference = job_->difference;
+  const size_t item_count = difference.items.GetCount();
+  const size_t revocation_count = difference.items.revocations.size();
+  const size_t end = std::min(job_->imported_count + kImportBatchSize, item_count);
+  while (job_->imported_count < end) {
+    ImportItem(job_->imported_count++);
+  }
+  // Revocations come first, so a response with another item has all of them.
+  if (end >= revocation_count && (!difference.is_truncated || item_count > revocation_count) &&
+      !std::exchange(job_->has_all_revocations, true)) {
+    // A peer that lacks a revocation may still count the revoked office.
+    ReplicaHealth health = difference.health;
+    if (std::ranges::any_of(difference.missing_fingerprints, [this](uint64_t fingerprint) {
+          return context_.members.GetRevocations().GetEntries().contains(fingerprint);
+        })) {
+      health.office_count = 0;
     }
+    catch_up_.HandleRevocationComparison(job_->peer, health);
   }
-  // Revocations precede records, so a response with a record has all of them.
-  const bool has_all_revocations =
-      end >= items.revocations.size() && (!job_->difference.is_truncated || !items.records.empty());
-  if (has_all_revocations && std::exchange(job_->difference.is_ready, false)) {
-    comparison_callback_(job_->peer);
-  }
-  if (end < items.GetCount()) {
+  if (end < item_count) {
     import_timer_.ArmAfter(kImportBatchInterval);
-  } else {
-    ExportMissingItems();
+    return;
   }
+  if (job_->scope == DirectoryScope::kLedger && !difference.is_truncated) {
+    catch_up_.HandleLedgerComparison(difference.health);
+  }
+  ExportMissingItems();
 }
 
 void Synchronizer::ExportMissingItems() {
@@ -169,7 +189,7 @@ Result<BucketDigests> Synchronizer::Respond(const BucketDigests& request) const 
 Result<DifferenceResponse> Synchronizer::Respond(const DifferenceRequest& request) const {
   return CheckBucketCount(request.bucket_mask.size()).map([&] {
     const std::vector<uint64_t> remote = SortFingerprints(request.fingerprints);
-    DifferenceResponse response;
+    DifferenceResponse response{.health = catch_up_.GetHealth()};
     response.items = replica_.CollectItems(
         request.scope,
         [&](uint64_t fingerprint) {
@@ -195,6 +215,9 @@ Result<DirectoryItems> Synchronizer::Respond(const DirectoryItems& request) {
       result = tl::unexpected(added.error());
     }
   }
+  for (const Bytes& entry : request.ledger_entries) {
+    std::ignore = replica_.GetLedger().AddEntry(entry);
+  }
   DirectoryItems newer;
   for (const Bytes& encoded : request.records) {
     const Result<MemberRecordPtr> record =
@@ -204,7 +227,10 @@ Result<DirectoryItems> Synchronizer::Respond(const DirectoryItems& request) {
           CopyBytes(context_.members.FindRecord((*record)->GetId())->GetEncoded()));
     }
   }
-  return result.and_then([&] { return replica_.SaveRevocations(); }).map([&] { return newer; });
+  if (result && !request.revocations.empty()) {
+    result = replica_.SaveRevocations();
+  }
+  return result.map([&] { return newer; });
 }
 
 }  // namespace vantage

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string_view>
 
+#include "directory/catch_up_monitor.h"
 #include "directory/replica.h"
 #include "directory/rpc.h"
 
@@ -25,9 +26,8 @@ void CallDirectory(Rpc& rpc, NodeId peer, const DirectoryMessage& request, Durat
 // one round trip. A large one first compares bucket digests, so the traffic follows the difference.
 class Synchronizer {
  public:
-  // `comparison_callback` runs when this node has all revocations of a `peer` that is ready.
-  Synchronizer(const ControlContext& context, Replica& replica, Rpc& rpc,
-               std::function<void(NodeId peer)> comparison_callback);
+  // Reports completed comparisons to `catch_up`.
+  Synchronizer(const ControlContext& context, Replica& replica, Rpc& rpc, CatchUpMonitor& catch_up);
 
   bool IsBusy() const { return job_.has_value(); }
   // Requires !IsBusy(). A failure ends the job silently; the next status exchange repeats it.
@@ -44,6 +44,7 @@ class Synchronizer {
     size_t round_count = 0;
     DifferenceResponse difference;
     size_t imported_count = 0;
+    bool has_all_revocations = false;
   };
 
   // Ends the job if the call fails.
@@ -51,6 +52,7 @@ class Synchronizer {
   void CallPeer(const DirectoryMessage& request, std::function<void(Response)> callback);
   void StartRound();
   void RequestDifference(Bytes bucket_mask);
+  void ImportItem(size_t index);
   void ImportBatch();
   void ExportMissingItems();
   void FinishRound(bool has_more);
@@ -59,7 +61,7 @@ class Synchronizer {
   const ControlContext& context_;
   Replica& replica_;
   Rpc& rpc_;
-  std::function<void(NodeId)> comparison_callback_;
+  CatchUpMonitor& catch_up_;
   std::optional<Job> job_;
   Timer import_timer_;
 };

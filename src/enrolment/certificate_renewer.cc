@@ -10,14 +10,14 @@ namespace {
 // together.
 constexpr Duration kMeanLeadTime = std::chrono::days(90);
 constexpr double kLeadTimeSpread = 1.0 / 3;
-// The expiry is a wall time, and the wall clock may step, so it is polled.
-constexpr Duration kCheckInterval = 1min;
+// The expiry is a wall time, and the wall clock may step, so it is polled, as is a retirement.
+constexpr Duration kCheckInterval = 10s;
 constexpr Duration kMinRetryInterval = 1s;
 constexpr Duration kMaxRetryInterval = 1h;
 // This long before the expiry, and after it, requests repeat at the shorter interval.
 constexpr std::chrono::hours kNearExpiryPeriod{2};
 constexpr Duration kMaxRetryIntervalNearExpiry = 30s;
-// Anyone can forge a reply, and each costs signature verifications.
+// Any member can forge a reply, and each costs signature verifications.
 constexpr int kMaxVerificationsPerRequest = 64;
 
 }  // namespace
@@ -37,9 +37,11 @@ CertificateRenewer::CertificateRenewer(Runtime& runtime, const Identity& identit
 }
 
 bool CertificateRenewer::IsDue() const {
-  return identity_.certificate.is_renewable &&
-         identity_.certificate.expires_at - runtime_.GetWallTime() <
-             std::chrono::floor<std::chrono::seconds>(lead_time_);
+  const Certificate& certificate = identity_.certificate;
+  return certificate.is_renewable &&
+         (certificate.expires_at - runtime_.GetWallTime() <
+              std::chrono::floor<std::chrono::seconds>(lead_time_) ||
+          members_.GetRevocations().IsRetired(certificate.intermediate));
 }
 
 void CertificateRenewer::HandleTimer() {
@@ -55,7 +57,7 @@ void CertificateRenewer::HandleTimer() {
   timer_.ArmAfter(runtime_.GetRandom().DrawInterval(retry_interval_));
   remaining_verification_count_ = kMaxVerificationsPerRequest;
   has_reported_refusal_ = false;
-  sender_(RenewalRequest::Create(identity_).EncodeDatagram());
+  sender_(RenewalRequest::Sign(identity_));
 }
 
 void CertificateRenewer::HandleReply(const CertificateReply& reply) {

@@ -8,12 +8,12 @@
 
 namespace vantage {
 
-// Asks for a new certificate from a random time 60 to 120 days before the expiry until it has one.
-// Performs no I/O.
+// Asks for a new certificate from a random time 60 to 120 days before the expiry, or from the
+// retirement of its office, until it has one. Performs no I/O.
 class CertificateRenewer {
  public:
-  // Sends the datagram to every office that might sign.
-  using RequestSender = std::function<void(ByteView datagram)>;
+  // Sends the request to every office that might sign.
+  using RequestSender = std::function<void(const RenewalRequest& request)>;
   // Gets a verified certificate, which it must install in the identity for the requests to stop, or
   // an office's refusal.
   using ResultHandler = std::function<void(const Result<Certificate>& certificate)>;

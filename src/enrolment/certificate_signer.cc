@@ -4,81 +4,130 @@
 #include <utility>
 
 namespace vantage {
+namespace {
 
-Result<Secret> CertificateSigner::CreateInvitation(InvitationTerms terms) {
+Result<> CheckOpen(InvitationState state, const InvitationTerms& terms) {
+  switch (state) {
+    case InvitationState::kOpen:
+      break;
+    case InvitationState::kUsedUp:
+      return MakeError(ErrorCode::kDenied, "the token has been used up: uses={}",
+                       terms.max_use_count);
+    case InvitationState::kExpired:
+      return MakeError(ErrorCode::kDenied, "the token expired at {}",
+                       FormatWallTime(terms.expires_at));
+    case InvitationState::kCancelled:
+      return MakeError(ErrorCode::kDenied, "the token has been cancelled; ask for a new one");
+    case InvitationState::kRevoked:
+      return MakeError(ErrorCode::kDenied,
+                       "the token has been cancelled by the revocation of its office or of a "
+                       "member that used it; ask for a new one");
+  }
+  return {};
+}
+
+}  // namespace
+
+InvitationState GetInvitationState(const Invitation& invitation, const EnrolmentLedger& ledger,
+                                   const RevocationSet& revocations, WallTime now) {
+  if (invitation.is_cancelled) {
+    return InvitationState::kCancelled;
+  }
+  if (revocations.IsRevoked(invitation.intermediate) ||
+      std::ranges::any_of(ledger.ListUses(invitation.id),
+                          [&](const Certificate& use) { return revocations.IsRevoked(use); })) {
+    return InvitationState::kRevoked;
+  }
+  if (now >= invitation.terms.expires_at) {
+    return InvitationState::kExpired;
+  }
+  return ledger.GetUseCount(invitation.id) < invitation.terms.max_use_count
+             ? InvitationState::kOpen
+             : InvitationState::kUsedUp;
+}
+
+Result<Invitation> CertificateSigner::SignInvitation(const Secret& secret, InvitationTerms terms,
+                                                     bool needs_majority) const {
+  if (terms.max_use_count == 0 || terms.max_use_count > InvitationTerms::kMaxUseCount) {
+    return MakeError(ErrorCode::kInvalidArgument, "uses={}: expected 1 to {}", terms.max_use_count,
+                     InvitationTerms::kMaxUseCount);
+  }
   // A trial certificate validates and normalizes the names.
-  return Sign({.name = terms.name.empty() ? "home" : terms.name,
-               .groups = terms.groups,
-               .issued_at = WallTime::max()})
-      .and_then([&](const Certificate& trial) {
+  return SignClaims({.name = terms.name.empty() ? "home" : terms.name,
+                     .groups = terms.groups,
+                     .issued_at = WallTime::max()})
+      .map([&](const Certificate& trial) {
         terms.groups = trial.groups;
         terms.name = terms.name.empty() ? "" : trial.name;
-        const auto secret = runtime_.GetRandom().DrawBytes<sizeof(Secret)>();
-        return invitations_.AddInvitation({secret, std::move(terms)}, runtime_.GetWallTime())
-            .map([&] { return secret; });
+        return Invitation::Sign(identity_.issuer.value(),
+                                {.id = GetInvitationId(secret),
+                                 .key = GetInvitationKey(secret).GetVerifyingKey(),
+                                 .terms = std::move(terms),
+                                 .office = identity_.certificate.name,
+                                 .needs_majority = needs_majority});
       });
 }
 
-std::optional<CertificateReply> CertificateSigner::HandleRequest(const SetupDatagram& datagram) {
-  if (datagram.type == SetupType::kJoinRequest) {
-    const std::optional<JoinRequest> request = JoinRequest::Parse(datagram.body);
-    if (request && request->office == identity_.certificate.GetId() &&
-        request_budget_.TryConsume(runtime_.GetNow())) {
-      return CertificateReply{request->key, Enrol(*request)};
-    }
-  } else if (datagram.type == SetupType::kRenewalRequest) {
-    const std::optional<RenewalRequest> request = RenewalRequest::Parse(datagram.body);
-    if (request && request_budget_.TryConsume(runtime_.GetNow())) {
-      return CertificateReply{request->certificate.key, Renew(*request)};
+Result<Certificate> CertificateSigner::SignEnrolment(const JoinRequest& request) const {
+  const std::optional<Invitation> invitation = ledger_.FindInvitation(request.invitation_id);
+  if (!invitation) {
+    return MakeError(ErrorCode::kDenied, "the token expired");
+  }
+  const WallTime now = runtime_.GetWallTime();
+  const RevocationSet& revocations = members_.GetRevocations();
+  const std::optional<Certificate> previous = FindEnrolment(request);
+  const InvitationState state = GetInvitationState(*invitation, ledger_, revocations, now);
+  const bool is_repeatable =
+      state == InvitationState::kUsedUp || state == InvitationState::kExpired;
+  return CheckOpen(previous && is_repeatable ? InvitationState::kOpen : state, invitation->terms)
+      .and_then([&] { return CheckName(request, invitation->terms); })
+      .and_then([&] {
+        const InvitationUse use{invitation->id,
+                                static_cast<uint16_t>(ledger_.GetUseCount(invitation->id))};
+        return previous ? *previous
+                        : SignClaims({.name = request.name,
+                                      .groups = invitation->terms.groups,
+                                      .key = request.key,
+                                      .issued_at = revocations.GetNextIssueTime(request.name, now),
+                                      .invitation_use = use});
+      });
+}
+
+std::optional<Certificate> CertificateSigner::FindEnrolment(const JoinRequest& request) const {
+  for (const Certificate& certificate : ledger_.ListCertificates(request.name)) {
+    const std::optional<InvitationUse>& use = certificate.invitation_use;
+    const auto is_conflict = [&](const Certificate& other) {
+      return other.invitation_use == use &&
+             (other.key != request.key || other.name != request.name);
+    };
+    if (certificate.key == request.key && use && use->invitation_id == request.invitation_id &&
+        std::ranges::none_of(ledger_.ListUses(use->invitation_id, use->index), is_conflict)) {
+      return certificate;
     }
   }
   return std::nullopt;
 }
 
-Result<Certificate> CertificateSigner::Enrol(const JoinRequest& request) {
-  if (!invitations_.IsReadable()) {
-    return MakeError(ErrorCode::kDenied,
-                     "office {} cannot read its invitations; run \"vantage doctor\" there",
-                     identity_.certificate.name);
-  }
-  const WallTime now = runtime_.GetWallTime();
-  const Invitation* invitation = invitations_.FindInvitation(request.invitation_id);
-  if (invitation == nullptr || !request.IsAuthentic(invitation->secret)) {
-    return MakeError(ErrorCode::kDenied, "the token is unknown; ask for a new one");
-  }
-  for (const Certificate& certificate : invitation->certificates) {
-    if (certificate.key == request.key && certificate.name == request.name) {
-      return certificate;
-    }
-  }
-  const InvitationTerms& terms = invitation->terms;
-  if (now >= terms.expires_at) {
-    return MakeError(ErrorCode::kDenied, "the token expired at {}",
-                     FormatWallTime(terms.expires_at));
-  }
-  if (invitation->certificates.size() >= terms.max_use_count) {
-    return MakeError(ErrorCode::kDenied, "the token has been used up: uses={}",
-                     terms.max_use_count);
-  }
+// An allow list may still hold the name of an expired certificate, so only a token for that name
+// can take it over.
+Result<> CertificateSigner::CheckName(const JoinRequest& request,
+                                      const InvitationTerms& terms) const {
   if (!terms.name.empty() && request.name != terms.name) {
     return MakeError(ErrorCode::kDenied, "the token is for the name {} only", terms.name);
   }
-  if (std::ranges::any_of(ListCertificates(request.name), [&](const Certificate& certificate) {
-        return members_.CheckCertificate(certificate, now).has_value();
+  if (std::ranges::any_of(ledger_.ListCertificates(request.name), [&](const Certificate& other) {
+        return (other.key != request.key || !other.invitation_use) &&
+               !members_.GetRevocations().IsRevoked(other) &&
+               (terms.name.empty() || other.CheckExpiry(runtime_.GetWallTime()));
       })) {
     return MakeError(ErrorCode::kDenied,
                      "the name {} is taken; choose another with --name, or have it revoked",
                      request.name);
   }
-  return Sign({.name = request.name, .groups = terms.groups, .key = request.key, .issued_at = now})
-      .and_then([&](const Certificate& certificate) {
-        return invitations_.AddCertificate(request.invitation_id, certificate).map([&] {
-          return certificate;
-        });
-      });
+  return {};
 }
 
-Result<Certificate> CertificateSigner::Renew(const RenewalRequest& request) {
+Result<Certificate> CertificateSigner::SignRenewal(const RenewalRequest& request) const {
   const Certificate& certificate = request.certificate;
   if (!request.IsAuthentic()) {
     return MakeError(ErrorCode::kDenied, "the request is not signed by the certificate's key");
@@ -98,35 +147,29 @@ Result<Certificate> CertificateSigner::Renew(const RenewalRequest& request) {
                      "the certificate of {} expired more than {} days ago; join with a new token",
                      certificate.name, kRenewalGracePeriod.count());
   }
-  if (std::ranges::any_of(ListCertificates(certificate.name), [&](const Certificate& other) {
-        return other.key != certificate.key && other.issued_at > certificate.issued_at;
-      })) {
+  if (std::ranges::any_of(
+          ledger_.ListCertificates(certificate.name), [&](const Certificate& other) {
+            return other.key != certificate.key && other.issued_at > certificate.issued_at;
+          })) {
     return MakeError(ErrorCode::kDenied, "the name {} now belongs to another machine",
                      certificate.name);
   }
-  return Sign(certificate);
+  return SignClaims(certificate);
 }
 
-std::vector<Certificate> CertificateSigner::ListCertificates(std::string_view name) const {
-  std::vector<Certificate> certificates = invitations_.ListCertificates(name);
-  if (const MemberRecordPtr record = members_.FindRecord(name)) {
-    certificates.push_back(record->GetCertificate());
+Result<Certificate> CertificateSigner::SignClaims(CertificateClaims claims) const {
+  const Issuer& issuer = identity_.issuer.value();
+  if (members_.GetRevocations().IsRetired(issuer.intermediate)) {
+    return MakeError(ErrorCode::kUnreachable, "office {} is retired, and signs no certificates",
+                     identity_.certificate.name);
   }
-  if (name == identity_.certificate.name) {
-    certificates.push_back(identity_.certificate);
-  }
-  return certificates;
-}
-
-Result<Certificate> CertificateSigner::Sign(CertificateClaims claims) const {
   const WallTime now = runtime_.GetWallTime();
-  claims.expires_at = now + kDefaultCertificateLifetime;
-  return IssueCertificate(*identity_.issuer, std::move(claims))
-      .and_then([&](const Certificate& certificate) {
-        // Fails if the intermediate is revoked or expired, or a revocation of the name postdates
-        // this office's clock.
-        return members_.CheckCertificate(certificate, now).map([&] { return certificate; });
-      });
+  // The expiry orders a member's certificates.
+  claims.expires_at = std::max(now + kDefaultCertificateLifetime, claims.expires_at + 1s);
+  return IssueCertificate(issuer, std::move(claims)).and_then([&](const Certificate& certificate) {
+    // Fails if the intermediate is revoked or expired.
+    return members_.CheckCertificate(certificate, now).map([&] { return certificate; });
+  });
 }
 
 }  // namespace vantage

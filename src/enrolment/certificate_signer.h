@@ -2,45 +2,53 @@
 
 #include <optional>
 
-#include "base/action_budget.h"
 #include "base/timer.h"
-#include "enrolment/invitation_store.h"
 #include "enrolment/messages.h"
+#include "membership/enrolment_ledger.h"
 #include "membership/member_store.h"
 
 namespace vantage {
 
-// Enrols homes and renews certificates with an office's intermediate key. Performs no I/O.
+enum class InvitationState : uint8_t {
+  kOpen,
+  kUsedUp,
+  kExpired,
+  kCancelled,
+  // A member that enrolled with it, or the office that signed it, has been revoked.
+  kRevoked,
+};
+
+InvitationState GetInvitationState(const Invitation& invitation, const EnrolmentLedger& ledger,
+                                   const RevocationSet& revocations, WallTime now);
+
+// Decides which invitations and certificates an office's intermediate key signs, from the current
+// content of the ledger. It changes no state and performs no I/O.
 class CertificateSigner {
  public:
   // How long after its expiry a certificate is still renewed, as for a laptop that was off.
   static constexpr std::chrono::days kRenewalGracePeriod{180};
 
-  // `identity.issuer` is set. All references must outlive the signer, and `members` must have the
-  // mesh's revocations before the first request.
-  CertificateSigner(Runtime& runtime, const Identity& identity, const MemberStore& members,
-                    StateStore& state_store)
-      : runtime_(runtime), identity_(identity), members_(members), invitations_(state_store) {}
+  // `identity.issuer` is set. All references must outlive the signer.
+  CertificateSigner(const Runtime& runtime, const Identity& identity, const MemberStore& members,
+                    const EnrolmentLedger& ledger)
+      : runtime_(runtime), identity_(identity), members_(members), ledger_(ledger) {}
 
-  // Returns the invitation's secret.
-  Result<Secret> CreateInvitation(InvitationTerms terms);
-  // Returns std::nullopt if the request is malformed, for another office or beyond the rate limit.
-  std::optional<CertificateReply> HandleRequest(const SetupDatagram& datagram);
+  Result<Invitation> SignInvitation(const Secret& secret, InvitationTerms terms,
+                                    bool needs_majority) const;
+  // `request` is signed by the key of its invitation. Returns the ledger's certificate for a
+  // repeated request, unless another machine holds the same use of the token, and else a new one.
+  Result<Certificate> SignEnrolment(const JoinRequest& request) const;
+  Result<Certificate> SignRenewal(const RenewalRequest& request) const;
 
  private:
-  Result<Certificate> Enrol(const JoinRequest& request);
-  Result<Certificate> Renew(const RenewalRequest& request);
-  // Lists the certificates of `name` that this office knows of.
-  std::vector<Certificate> ListCertificates(std::string_view name) const;
-  Result<Certificate> Sign(CertificateClaims claims) const;
+  std::optional<Certificate> FindEnrolment(const JoinRequest& request) const;
+  Result<> CheckName(const JoinRequest& request, const InvitationTerms& terms) const;
+  Result<Certificate> SignClaims(CertificateClaims claims) const;
 
-  Runtime& runtime_;
+  const Runtime& runtime_;
   const Identity& identity_;
   const MemberStore& members_;
-  InvitationStore invitations_;
-  // Anyone can send requests, and one costs up to four signature operations. This keeps them under
-  // 3% of the event loop.
-  ActionBudget request_budget_{10ms, 10};
+  const EnrolmentLedger& ledger_;
 };
 
 }  // namespace vantage

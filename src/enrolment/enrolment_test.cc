@@ -2,10 +2,13 @@
 #include <gtest/gtest.h>
 
 #include "base/memory_state_store.h"
+#include "base/test_executor.h"
 #include "enrolment/certificate_renewer.h"
-#include "enrolment/certificate_signer.h"
+#include "enrolment/enrolment_server.h"
 #include "enrolment/join_token.h"
 #include "membership/test_authority.h"
+#include "node/node.h"
+#include "routing/router.h"
 
 namespace vantage {
 namespace {
@@ -19,34 +22,71 @@ std::string GetRefusal(const Result<Certificate>& result) {
   return result ? "" : result.error().message;
 }
 
+struct DiscardingSink final : DatagramSink {
+  MutableByteView GetBuffer() override { return buffer; }
+  void SendDatagram(const AddressPair& /*address*/, size_t /*size*/) override {}
+
+  Bytes buffer = Bytes(kMaxDatagramSize);
+};
+
+// The only office of a mesh.
 struct EnrolmentTest : testing::Test {
   EnrolmentTest() {
     office.issuer = authority.CreateIntermediate("london");
+    InitializeOfficeState(state_store, true);
     RestartSigner();
   }
 
-  void RestartSigner() { signer.emplace(runtime, office, members, state_store); }
+  void RestartSigner() {
+    node.emplace(runtime, sink, state_store, executor, office,
+                 std::make_shared<VerificationCache>(), NodeConfig());
+    server.emplace(runtime, office, node->GetMembers(), GetDirectory(),
+                   node->GetRouter().GetLedgerClient());
+    AdvanceTime(3s);
+  }
+  Directory& GetDirectory() { return node->GetRouter().GetDirectory(); }
   void AdvanceTime(std::chrono::seconds interval) {
     runtime.SetTime(runtime.GetNow() + interval, runtime.GetWallTime() + interval);
-    runtime.RunExpiredTimers();
+    node->Poll();
   }
 
-  CertificateReply Exchange(const Bytes& request) {
-    const Bytes reply =
-        signer->HandleRequest(ParseEnrolmentDatagram(request).value()).value().EncodeDatagram();
-    EXPECT_LE(reply.size(), request.size());
-    return CertificateReply::Parse(ParseEnrolmentDatagram(reply).value().body).value();
+  // Passes `message` through its encoding.
+  template <typename Message>
+  Message Transmit(const Message& message) {
+    const Bytes datagram = SealEnrolmentMessage(cipher, message);
+    return std::get<Message>(
+        OpenEnrolmentMessage(cipher, ParseEnrolmentDatagram(datagram).value()).value());
+  }
+  CertificateReply Exchange(const auto& request) {
+    std::optional<CertificateReply> reply;
+    runtime.SetTime(runtime.GetNow() + 10ms, runtime.GetWallTime());
+    server->HandleRequest(Transmit(request), [&](const CertificateReply& value) { reply = value; });
+    node->Poll();
+    EXPECT_LE(SealEnrolmentMessage(cipher, reply.value()).size(),
+              SealEnrolmentMessage(cipher, request).size());
+    return Transmit(reply.value());
   }
   Secret Invite(InvitationTerms terms = {}) {
     terms.expires_at = runtime.GetWallTime() + days(1);
-    return signer->CreateInvitation(std::move(terms)).value();
+    Secret secret{};
+    server->CreateInvitation(std::move(terms),
+                             [&](const Result<Secret>& result) { secret = result.value(); });
+    node->Poll();
+    return secret;
+  }
+  static JoinRequest SignJoin(const Secret& secret, const std::string& name, uint8_t key_byte = 1) {
+    return JoinRequest::Sign(secret,
+                             {.office = GetNodeId("london"), .name = name, .key = {{key_byte}}});
   }
   Result<Certificate> Join(const Secret& secret, const std::string& name, uint8_t key_byte = 1) {
-    return Exchange(JoinRequest::Create("london", secret, name, {{key_byte}}).EncodeDatagram())
-        .certificate;
+    return Exchange(SignJoin(secret, name, key_byte)).certificate;
   }
   Result<Certificate> Renew(const Identity& identity) {
-    return Exchange(RenewalRequest::Create(identity).EncodeDatagram()).certificate;
+    return Exchange(RenewalRequest::Sign(identity)).certificate;
+  }
+  void PublishRecord(const Identity& identity) {
+    const MemberRecordPtr record = MemberRecord::Sign(identity, {});
+    GetDirectory().Handle(record->GetId(), RecordMessage{CopyBytes(record->GetEncoded())});
   }
   Identity CreateHome(const std::string& name) {
     return GenerateIdentity(authority.GetRoot(), authority.GetCaKey(),
@@ -58,7 +98,7 @@ struct EnrolmentTest : testing::Test {
         .value();
   }
   void Revoke(std::string_view name) {
-    ASSERT_TRUE(members.AddRevocation(
+    ASSERT_TRUE(GetDirectory().AddRevocation(
         Revocation::Sign(authority.GetRoot(), name, runtime.GetWallTime()).value().Encode()));
   }
 
@@ -66,9 +106,12 @@ struct EnrolmentTest : testing::Test {
   SeededRandom random{2};
   Runtime runtime{random, Instant(), kStartTime};
   Identity office = authority.CreateIdentity("london", Role::kOffice);
-  MemberStore members{authority.GetCaKey(), std::make_shared<VerificationCache>()};
+  MeshCipher cipher{authority.GetCaKey()};
   MemoryStateStore state_store;
-  std::optional<CertificateSigner> signer;
+  DiscardingSink sink;
+  TestExecutor executor{runtime};
+  std::optional<Node> node;
+  std::optional<EnrolmentServer> server;
 };
 
 TEST(JoinTokenTest, SurvivesLineBreaksAndDetectsEveryTypo) {
@@ -88,7 +131,7 @@ TEST(JoinTokenTest, SurvivesLineBreaksAndDetectsEveryTypo) {
 TEST_F(EnrolmentTest, TokenAdmitsOneKeyAcrossRestartsAndRepeats) {
   const Secret secret = Invite({.groups = {"Artists"}});
   const Certificate certificate = Join(secret, "home-17").value();
-  EXPECT_TRUE(certificate.VerifyChain(authority.GetCaKey(), members.GetCache()));
+  EXPECT_TRUE(certificate.VerifyChain(authority.GetCaKey(), node->GetMembers().GetCache()));
   EXPECT_THAT(certificate.groups, testing::ElementsAre("artists"));
   RestartSigner();
   EXPECT_EQ(Join(secret, "home-17").value(), certificate);
@@ -99,9 +142,9 @@ TEST_F(EnrolmentTest, TokenAdmitsOneKeyAcrossRestartsAndRepeats) {
 TEST_F(EnrolmentTest, RefusesUnknownAlteredAndExpiredTokens) {
   const Secret secret = Invite({.name = "Home-17"});
   EXPECT_THAT(GetRefusal(Join(Secret{}, "home-17")), HasSubstr("unknown"));
-  JoinRequest altered = JoinRequest::Create("london", secret, "home-17", {{1}});
+  JoinRequest altered = SignJoin(secret, "home-17");
   altered.key = {{2}};
-  EXPECT_THAT(GetRefusal(Exchange(altered.EncodeDatagram()).certificate), HasSubstr("unknown"));
+  EXPECT_THAT(GetRefusal(Exchange(altered).certificate), HasSubstr("unknown"));
   EXPECT_THAT(GetRefusal(Join(secret, "home-18")), HasSubstr("home-17 only"));
   AdvanceTime(days(1));
   EXPECT_THAT(GetRefusal(Join(secret, "home-17")), HasSubstr("expired"));
@@ -109,22 +152,80 @@ TEST_F(EnrolmentTest, RefusesUnknownAlteredAndExpiredTokens) {
 
 TEST_F(EnrolmentTest, NameIsTakenUntilItIsRevoked) {
   const Secret secret = Invite({.max_use_count = 2});
-  ASSERT_TRUE(members.InsertRecord(MemberRecord::Sign(CreateHome("running"), {})));
+  // More members than there are saved records.
+  std::vector<std::string> names = {"london", "joined"};
+  for (int index = 0; index < 150; ++index) {
+    PublishRecord(CreateHome(names.emplace_back(fmt::format("running-{}", index))));
+  }
   ASSERT_TRUE(Join(secret, "joined"));
-  for (const char* name : {"london", "running", "joined"}) {
+  RestartSigner();
+  for (const std::string& name : names) {
     EXPECT_THAT(GetRefusal(Join(secret, name, 2)), HasSubstr("is taken"));
   }
   Revoke("joined");
-  AdvanceTime(1s);
-  EXPECT_TRUE(Join(secret, "joined", 2));
+  EXPECT_THAT(GetRefusal(Join(secret, "joined")), HasSubstr("cancelled"));
+  EXPECT_THAT(GetRefusal(Join(secret, "other", 2)), HasSubstr("cancelled"));
+  EXPECT_TRUE(Join(Invite(), "joined", 2));
+}
+
+TEST_F(EnrolmentTest, ExpiredNameNeedsATokenForThatName) {
+  PublishRecord(CreateHome("farm"));
+  AdvanceTime(days(1000));
+  EXPECT_THAT(GetRefusal(Join(Invite(), "farm")), HasSubstr("is taken"));
+  EXPECT_TRUE(Join(Invite({.name = "farm"}), "farm"));
+}
+
+TEST_F(EnrolmentTest, OfficeWithAnOldDiskLearnsUsesFromOneMembersRecord) {
+  const Secret secret = Invite({.max_use_count = 2});
+  const DiskImage old_disk = state_store.GetDisk();
+  ASSERT_TRUE(Join(secret, "first"));
+  Identity second = CreateHome("second");
+  const JoinRequest request{
+      .accepts_any_office = true, .name = "second", .key = second.certificate.key};
+  second.certificate = Exchange(JoinRequest::Sign(secret, request)).certificate.value();
+  state_store.GetDisk() = old_disk;
+  RestartSigner();
+  PublishRecord(second);
+  EXPECT_THAT(GetRefusal(Join(secret, "third")), HasSubstr("used up"));
 }
 
 TEST_F(EnrolmentTest, UseThatCannotBeSavedIsNotGranted) {
   const Secret secret = Invite();
   state_store.SetDiskFull(true);
-  EXPECT_FALSE(Join(secret, "home-17"));
+  std::string refusal;
+  server->HandleRequest(SignJoin(secret, "home-17"), [&](const CertificateReply& reply) {
+    refusal = GetRefusal(reply.certificate);
+  });
+  node->Poll();
+  AdvanceTime(3s);
+  EXPECT_THAT(refusal, HasSubstr("has not recorded the token's use"));
   state_store.SetDiskFull(false);
-  EXPECT_TRUE(Join(secret, "home-18", 2));
+  AdvanceTime(11s);
+  EXPECT_TRUE(Join(secret, "home-17"));
+}
+
+TEST_F(EnrolmentTest, UnknownExtensionsAreSkippedAndSurviveRenewal) {
+  const Extensions extensions = {{100, {1, 2, 3}}};
+  const Secret secret = Invite();
+  JoinRequest request = SignJoin(secret, "joined");
+  request.unknown_extensions = extensions;
+  EXPECT_THAT(GetRefusal(Exchange(request).certificate), HasSubstr("unknown"));
+  CertificateReply reply = Exchange(JoinRequest::Sign(secret, request));
+  reply.unknown_extensions = extensions;
+  EXPECT_EQ(Transmit(reply).certificate.value().name, "joined");
+
+  Identity home = CreateHome("home-17");
+  home.certificate.unknown_extensions = extensions;
+  home.certificate = IssueCertificate(authority.GetRoot(), home.certificate).value();
+  EXPECT_EQ(Exchange(RenewalRequest::Sign(home, extensions)).certificate.value().unknown_extensions,
+            extensions);
+}
+
+TEST_F(EnrolmentTest, MessagesAreUnreadableWithoutTheMeshKey) {
+  const Bytes datagram = SealEnrolmentMessage(cipher, RenewalRequest::Sign(CreateHome("home-17")));
+  EXPECT_THAT(std::string(AsText(datagram)), testing::Not(HasSubstr("home-17")));
+  MeshCipher other_cipher(TestAuthority(7).GetCaKey());
+  EXPECT_FALSE(OpenEnrolmentMessage(other_cipher, ParseEnrolmentDatagram(datagram).value()));
 }
 
 TEST_F(EnrolmentTest, RenewalNeedsAValidRecentAndUnrevokedCertificate) {
@@ -133,10 +234,15 @@ TEST_F(EnrolmentTest, RenewalNeedsAValidRecentAndUnrevokedCertificate) {
   impostor.certificate = home.certificate;
   EXPECT_THAT(GetRefusal(Renew(impostor)), HasSubstr("not signed"));
   EXPECT_THAT(GetRefusal(Renew(TestAuthority(7).CreateIdentity("stranger"))), HasSubstr("CA"));
+  Identity contractor = CreateHome("contractor");
+  contractor.certificate.is_renewable = false;
+  contractor.certificate = IssueCertificate(authority.GetRoot(), contractor.certificate).value();
+  EXPECT_THAT(GetRefusal(Renew(contractor)), HasSubstr("not renewable"));
   Revoke("revoked");
   EXPECT_THAT(GetRefusal(Renew(CreateHome("revoked"))), HasSubstr("revoked"));
 
-  AdvanceTime(days(365) + CertificateSigner::kRenewalGracePeriod - 1s);
+  AdvanceTime(home.certificate.expires_at + CertificateSigner::kRenewalGracePeriod - 1s -
+              runtime.GetWallTime());
   EXPECT_EQ(Renew(home).value().issued_at, kStartTime);
   ASSERT_TRUE(Join(Invite(), "reused"));
   EXPECT_THAT(GetRefusal(Renew(CreateHome("reused"))), HasSubstr("another machine"));
@@ -145,10 +251,10 @@ TEST_F(EnrolmentTest, RenewalNeedsAValidRecentAndUnrevokedCertificate) {
 }
 
 TEST_F(EnrolmentTest, RequestsAreRateLimited) {
-  const Bytes request = RenewalRequest::Create(CreateHome("home-17")).EncodeDatagram();
+  const RenewalRequest request = RenewalRequest::Sign(CreateHome("home-17"));
   int reply_count = 0;
   for (int count = 0; count < 100; ++count) {
-    reply_count += signer->HandleRequest(ParseEnrolmentDatagram(request).value()) ? 1 : 0;
+    server->HandleRequest(request, [&](const CertificateReply&) { ++reply_count; });
   }
   EXPECT_EQ(reply_count, 10);
 }
@@ -157,11 +263,11 @@ TEST_F(EnrolmentTest, CertificateStaysValidForYearsWithFewRequests) {
   Identity home = CreateHome("home-17");
   int request_count = 0;
   CertificateRenewer renewer(
-      runtime, home, members,
-      [&](ByteView request) {
+      runtime, home, node->GetMembers(),
+      [&](const RenewalRequest& request) {
         // Two of three requests are lost.
         if (++request_count % 3 == 0) {
-          renewer.HandleReply(Exchange(CopyBytes(request)));
+          renewer.HandleReply(Exchange(request));
         }
       },
       [&](const Result<Certificate>& certificate) { home.certificate = certificate.value(); });

@@ -15,13 +15,16 @@ namespace {
 
 constexpr Duration kRetransmissionInterval = 500ms;
 constexpr Duration kJoinTimeout = 15s;
+// The token's office gets this long to answer before every signing office is asked.
+constexpr Duration kFallbackDelay = 2s;
 
 class JoinClient {
  public:
-  JoinClient(const JoinToken& token, const std::string& name, Descriptor socket)
+  JoinClient(const JoinToken& token, const std::string& name, const SigningKey& key,
+             Descriptor socket)
       : token_(token),
-        key_(SigningKey::Generate(loop_.GetRuntime().GetRandom())),
-        request_(JoinRequest::Create(token.office, token.secret, name, key_.GetVerifyingKey())),
+        key_(key),
+        request_{.office = GetNodeId(token.office), .name = name, .key = key.GetVerifyingKey()},
         socket_(loop_, std::move(socket), [this](Instant, const AddressPair&, ByteView datagram) {
           HandleDatagram(datagram);
         }) {
@@ -34,6 +37,8 @@ class JoinClient {
     Runtime& runtime = loop_.GetRuntime();
     Timer timeout(runtime, [this] { result_ = MakeTimeoutError(); });
     timeout.ArmAfter(kJoinTimeout);
+    Timer fallback(runtime, [this] { request_.accepts_any_office = true; });
+    fallback.ArmAfter(kFallbackDelay);
     SendRequests();
     loop_.Run([&] {
       runtime.RunExpiredTimers();
@@ -47,9 +52,11 @@ class JoinClient {
 
  private:
   void SendRequests() {
+    const Bytes datagram =
+        SealEnrolmentMessage(cipher_, JoinRequest::Sign(token_.secret, request_));
     for (const HostResolver& resolver : resolvers_) {
       for (const SocketAddress& address : resolver.GetAddresses()) {
-        socket_.SendCopy({.remote = address}, request_.EncodeDatagram());
+        socket_.SendCopy({.remote = address}, datagram);
       }
     }
     socket_.Flush();
@@ -65,8 +72,14 @@ class JoinClient {
       incompatible_version_ = setup->version;
       return;
     }
-    const std::optional<CertificateReply> reply = CertificateReply::Parse(setup->body);
-    if (setup->type != SetupType::kCertificateReply || !reply || reply->key != request_.key) {
+    const std::optional<EnrolmentMessage> message = OpenEnrolmentMessage(cipher_, *setup);
+    const auto* reply = message ? std::get_if<CertificateReply>(&*message) : nullptr;
+    if (setup->type != SetupType::kCertificateReply || reply == nullptr ||
+        reply->key != request_.key) {
+      return;
+    }
+    if (!reply->certificate && reply->certificate.error().code == ErrorCode::kUnreachable) {
+      transient_error_ = reply->certificate.error();
       return;
     }
     if (!reply->certificate) {
@@ -80,6 +93,9 @@ class JoinClient {
   }
 
   tl::unexpected<Error> MakeTimeoutError() const {
+    if (transient_error_) {
+      return tl::unexpected(*transient_error_);
+    }
     if (incompatible_version_) {
       return MakeError(ErrorCode::kUnreachable,
                        "the mesh speaks protocol version {} and this program version {}",
@@ -93,6 +109,7 @@ class JoinClient {
   }
 
   const JoinToken& token_;
+  MeshCipher cipher_{token_.ca_key};
   EventLoop loop_;
   SigningKey key_;
   JoinRequest request_;
@@ -100,14 +117,15 @@ class JoinClient {
   std::list<HostResolver> resolvers_;
   Timer retransmission_timer_{loop_.GetRuntime(), [this] { SendRequests(); }};
   std::optional<uint8_t> incompatible_version_;
+  std::optional<Error> transient_error_;
   std::optional<Result<Identity>> result_;
 };
 
 }  // namespace
 
-Result<Identity> JoinMesh(const JoinToken& token, const std::string& name) {
+Result<Identity> JoinMesh(const JoinToken& token, const std::string& name, const SigningKey& key) {
   return MeshSocket::Bind(SocketAddress::FromIpv4(0, 0)).and_then([&](Descriptor socket) {
-    return JoinClient(token, name, std::move(socket)).Run();
+    return JoinClient(token, name, key, std::move(socket)).Run();
   });
 }
 

@@ -7,7 +7,7 @@
 
 namespace vantage {
 
-// Generates a key and has the token's office certify it for the normalized `name`. Blocks.
-Result<Identity> JoinMesh(const JoinToken& token, const std::string& name);
+// Has one of the token's offices certify `key` for the normalized `name`. Blocks.
+Result<Identity> JoinMesh(const JoinToken& token, const std::string& name, const SigningKey& key);
 
 }  // namespace vantage

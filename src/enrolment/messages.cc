@@ -4,39 +4,96 @@
 
 #include "base/text.h"
 #include "membership/common_fields.h"
+#include "membership/invitation.h"
 
 namespace vantage {
 namespace {
 
 // Requests are padded to this size and no reply is larger, so an office amplifies no spoofed
 // request.
-constexpr size_t kRequestBodySize = 640;
+constexpr size_t kMinRequestSize = 640;
 constexpr size_t kMaxRefusalSize = 400;
+constexpr std::string_view kJoinLabel = "vantage join request";
 constexpr std::string_view kRenewalLabel = "vantage renewal";
 
-static_assert(kMaxCertificateSize + kSignatureSize <= kRequestBodySize);
+static_assert(2 + kPublicKeySize + kMaxCertificateSize + kMaxExtensionsSize <= kMinRequestSize);
 
-Bytes EncodeTaggedFields(const JoinRequest& request) {
-  Bytes bytes;
-  ByteWriter writer(bytes);
+// An unknown outcome counts as kDenied.
+enum class Outcome : uint8_t { kDenied = 0, kGranted = 1, kUnavailable = 2 };
+
+void WriteFields(const JoinRequest& request, ByteWriter& writer) {
   writer.WriteU64(static_cast<uint64_t>(request.office));
+  writer.WriteU8(request.accepts_any_office ? 1 : 0);
   writer.WriteU64(request.invitation_id);
   writer.WriteText(request.name);
   writer.WriteBytes(request.key.bytes);
-  return bytes;
 }
 
-Sha256Digest ComputeTag(const JoinRequest& request, const Secret& secret) {
-  return DeriveSecret(secret, "vantage join request", EncodeTaggedFields(request));
+void WriteFields(const RenewalRequest& request, ByteWriter& writer) {
+  request.certificate.Write(writer);
 }
 
-Bytes EncodeRequest(SetupType type, ByteView fields, ByteView authenticator) {
-  Bytes datagram(kSetupHeaderSize + kRequestBodySize);
-  ByteWriter writer((MutableByteView(datagram)));
-  WriteSetupHeader(type, writer);
-  writer.WriteBytes(fields);
-  writer.WriteBytes(authenticator);
-  return datagram;
+void WriteFields(const CertificateReply& reply, ByteWriter& writer) {
+  writer.WriteBytes(reply.key.bytes);
+  if (reply.certificate) {
+    writer.WriteU8(static_cast<uint8_t>(Outcome::kGranted));
+    reply.certificate->Write(writer);
+    return;
+  }
+  const Error& error = reply.certificate.error();
+  writer.WriteU8(static_cast<uint8_t>(error.code == ErrorCode::kUnreachable ? Outcome::kUnavailable
+                                                                            : Outcome::kDenied));
+  writer.WriteText(error.message.substr(0, kMaxRefusalSize));
+}
+
+// Everything before the signature.
+Bytes EncodeFields(const auto& message) {
+  Bytes encoded;
+  ByteWriter writer(encoded);
+  WriteSignedFormat(writer, message.unknown_extensions);
+  WriteFields(message, writer);
+  WriteExtensions(writer, message.unknown_extensions);
+  return encoded;
+}
+
+Bytes EncodeBody(const auto& message) {
+  Bytes body = EncodeFields(message);
+  if constexpr (requires { message.signature; }) {
+    ByteWriter(body).WriteBytes(message.signature);
+    body.resize(std::max(body.size(), kMinRequestSize));
+  }
+  return body;
+}
+
+Result<Certificate> ReadOutcome(ByteReader& reader) {
+  const Outcome outcome{reader.ReadU8()};
+  if (outcome == Outcome::kGranted) {
+    return Certificate::Read(reader);
+  }
+  return MakeError(outcome == Outcome::kUnavailable ? ErrorCode::kUnreachable : ErrorCode::kDenied,
+                   "{}", MaskUnprintable(reader.ReadText()));
+}
+
+EnrolmentMessage ReadMessage(SetupType type, ByteReader& reader) {
+  if (type != SetupType::kCertificateReply && reader.PeekRemaining().size() < kMinRequestSize) {
+    reader.Invalidate();
+  }
+  const SignedFormat format = ReadSignedFormat(reader);
+  if (type == SetupType::kJoinRequest) {
+    return JoinRequest{.office = NodeId{reader.ReadU64()},
+                       .accepts_any_office = ReadFlags(reader, 1) != 0,
+                       .invitation_id = reader.ReadU64(),
+                       .name = ReadName(reader),
+                       .key = {reader.ReadArray<kPublicKeySize>()},
+                       .unknown_extensions = ReadExtensions(reader, format),
+                       .signature = reader.ReadArray<kSignatureSize>()};
+  }
+  if (type == SetupType::kRenewalRequest) {
+    return RenewalRequest{Certificate::Read(reader), ReadExtensions(reader, format),
+                          reader.ReadArray<kSignatureSize>()};
+  }
+  return CertificateReply{
+      {reader.ReadArray<kPublicKeySize>()}, ReadOutcome(reader), ReadExtensions(reader, format)};
 }
 
 }  // namespace
@@ -52,79 +109,43 @@ std::optional<SetupDatagram> ParseEnrolmentDatagram(ByteView datagram) {
              : std::nullopt;
 }
 
-uint64_t GetInvitationId(const Secret& secret) {
-  return ComputeFingerprint(DeriveSecret(secret, "vantage invitation id"));
-}
-
-JoinRequest JoinRequest::Create(std::string_view office, const Secret& secret, std::string name,
-                                const VerifyingKey& key) {
-  JoinRequest request{GetNodeId(office), GetInvitationId(secret), std::move(name), key};
-  request.tag = ComputeTag(request, secret);
+JoinRequest JoinRequest::Sign(const Secret& secret, JoinRequest request) {
+  request.invitation_id = GetInvitationId(secret);
+  request.signature = GetInvitationKey(secret).SignMessage(kJoinLabel, EncodeFields(request));
   return request;
 }
 
-std::optional<JoinRequest> JoinRequest::Parse(ByteView body) {
-  ByteReader reader(body);
-  JoinRequest request{.office = NodeId{reader.ReadU64()},
-                      .invitation_id = reader.ReadU64(),
-                      .name = ReadName(reader),
-                      .key = {reader.ReadArray<kPublicKeySize>()},
-                      .tag = reader.ReadArray<sizeof(Sha256Digest)>()};
-  return reader.IsValid() && body.size() == kRequestBodySize ? std::optional(std::move(request))
-                                                             : std::nullopt;
+bool JoinRequest::IsSignedBy(const VerifyingKey& invitation_key) const {
+  return invitation_key.VerifySignature(kJoinLabel, EncodeFields(*this), signature);
 }
 
-Bytes JoinRequest::EncodeDatagram() const {
-  return EncodeRequest(SetupType::kJoinRequest, EncodeTaggedFields(*this), tag);
-}
-
-bool JoinRequest::IsAuthentic(const Secret& secret) const {
-  return IsEqualConstantTime(tag, ComputeTag(*this, secret));
-}
-
-RenewalRequest RenewalRequest::Create(const Identity& identity) {
-  return {identity.certificate,
-          identity.signing_key.SignMessage(kRenewalLabel, identity.certificate.Encode())};
-}
-
-std::optional<RenewalRequest> RenewalRequest::Parse(ByteView body) {
-  ByteReader reader(body);
-  RenewalRequest request{Certificate::Read(reader), reader.ReadArray<kSignatureSize>()};
-  return reader.IsValid() && body.size() == kRequestBodySize ? std::optional(std::move(request))
-                                                             : std::nullopt;
-}
-
-Bytes RenewalRequest::EncodeDatagram() const {
-  return EncodeRequest(SetupType::kRenewalRequest, certificate.Encode(), signature);
+RenewalRequest RenewalRequest::Sign(const Identity& identity, Extensions extensions) {
+  RenewalRequest request{identity.certificate, std::move(extensions)};
+  request.signature = identity.signing_key.SignMessage(kRenewalLabel, EncodeFields(request));
+  return request;
 }
 
 bool RenewalRequest::IsAuthentic() const {
-  return certificate.key.VerifySignature(kRenewalLabel, certificate.Encode(), signature);
+  return certificate.key.VerifySignature(kRenewalLabel, EncodeFields(*this), signature);
 }
 
-std::optional<CertificateReply> CertificateReply::Parse(ByteView body) {
-  ByteReader reader(body);
-  CertificateReply reply{.key = {reader.ReadArray<kPublicKeySize>()}};
-  if (ReadFlags(reader, 1) == 1) {
-    reply.certificate = Certificate::Read(reader);
-  } else {
-    reply.certificate = MakeError(ErrorCode::kDenied, "{}", MaskUnprintable(reader.ReadText()));
-  }
-  return reader.IsComplete() ? std::optional(std::move(reply)) : std::nullopt;
-}
-
-Bytes CertificateReply::EncodeDatagram() const {
+Bytes SealEnrolmentMessage(MeshCipher& cipher, const EnrolmentMessage& message) {
+  const auto type =
+      static_cast<SetupType>(static_cast<size_t>(SetupType::kJoinRequest) + message.index());
   Bytes datagram;
   ByteWriter writer(datagram);
-  WriteSetupHeader(SetupType::kCertificateReply, writer);
-  writer.WriteBytes(key.bytes);
-  writer.WriteU8(certificate ? 1 : 0);
-  if (certificate) {
-    certificate->Write(writer);
-  } else {
-    writer.WriteText(certificate.error().message.substr(0, kMaxRefusalSize));
-  }
+  WriteSetupHeader(type, writer);
+  writer.WriteBytes(
+      cipher.Seal(type, std::visit([](const auto& value) { return EncodeBody(value); }, message)));
   return datagram;
+}
+
+std::optional<EnrolmentMessage> OpenEnrolmentMessage(MeshCipher& cipher,
+                                                     const SetupDatagram& datagram) {
+  const Bytes body = cipher.Open(datagram.type, datagram.body).value_or(Bytes());
+  ByteReader reader(body);
+  EnrolmentMessage message = ReadMessage(datagram.type, reader);
+  return reader.IsValid() ? std::optional(std::move(message)) : std::nullopt;
 }
 
 }  // namespace vantage

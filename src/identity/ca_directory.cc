@@ -10,7 +10,6 @@
 
 #include "identity/state_directory.h"
 #include "identity/tagged_file.h"
-#include "wire/byte_io.h"
 
 namespace vantage {
 namespace {
@@ -75,8 +74,8 @@ class CaEntry {
     });
   }
   Result<> SaveRevocation(const Revocation& revocation) {
-    return WriteTaggedFile(GetRevocationPath(), kRevocationType, revocation.Encode(),
-                           ExistingFile::kReplace);
+    return revocation.is_retirement ? Result<>()
+                                    : WriteRevocationFile(GetRevocationPath(), revocation);
   }
 
  private:
@@ -107,7 +106,7 @@ class CaEntry {
         .map([this](const Revocation& revocation) { revoked_until_ = revocation.issued_until; });
   }
   Result<> SaveCertificate(const Certificate& certificate) {
-    return WriteTaggedFile(GetCertificatePath(), kCertificateType, certificate.Encode(),
+    return WriteTaggedFile(GetCertificatePath(), kCertificateType, {certificate.Encode()},
                            ExistingFile::kReplace);
   }
   // A failure here only leaves the name reserved.
@@ -147,6 +146,27 @@ Result<> AttachIntermediate(const Issuer& root, WallTime now, RandomSource& rand
       });
 }
 
+// Other names are those of temporary files.
+template <typename T>
+Result<> ReadEntries(const std::filesystem::path& directory, std::string_view type,
+                     std::vector<T>& entries) {
+  std::error_code error;
+  for (const auto& file : std::filesystem::directory_iterator(directory, error)) {
+    if (!IsNormalizedName(file.path().filename().string())) {
+      continue;
+    }
+    Result<T> entry = ReadTaggedFile(file.path(), type).and_then(T::Decode);
+    if (!entry) {
+      return tl::unexpected(entry.error());
+    }
+    entries.push_back(std::move(*entry));
+  }
+  if (error && !IsMissingPath(directory)) {
+    return MakeError(ErrorCode::kIo, "cannot read {}: {}", directory.string(), error.message());
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<VerifyingKey> InitCa(const std::filesystem::path& ca_directory, RandomSource& random) {
@@ -154,29 +174,45 @@ Result<VerifyingKey> InitCa(const std::filesystem::path& ca_directory, RandomSou
     return MakeError(ErrorCode::kInvalidArgument, "{} already holds a CA", ca_directory.string());
   }
   const SigningKey key = SigningKey::Generate(random);
-  return WriteTaggedFile(GetRootKeyPath(ca_directory), kRootKeyType, key.GetSeed(),
+  return WriteTaggedFile(GetRootKeyPath(ca_directory), kRootKeyType, {CopyBytes(key.GetSeed())},
                          ExistingFile::kRefuse)
       .map([&] { return key.GetVerifyingKey(); });
 }
 
 Result<Issuer> LoadRootIssuer(const std::filesystem::path& ca_directory) {
-  const Result<Bytes> body = ReadTaggedFile(GetRootKeyPath(ca_directory), kRootKeyType);
-  if (!body || body->size() != sizeof(Secret)) {
-    return MakeError(body ? ErrorCode::kInvalidArgument : body.error().code,
-                     "no usable CA in {}: {} (`vantage ca init` creates one)",
-                     ca_directory.string(), body ? "malformed root key" : body.error().message);
+  const Result<SigningKey> key = ReadKeyFile(GetRootKeyPath(ca_directory), kRootKeyType);
+  if (!key) {
+    return MakeError(key.error().code, "no usable CA in {}: {} (`vantage ca init` creates one)",
+                     ca_directory.string(), key.error().message);
   }
-  return Issuer{.key = SigningKey(ByteReader(*body).ReadArray<sizeof(Secret)>())};
+  return Issuer{.key = *key};
 }
 
-bool HasIssuedOffice(const std::filesystem::path& ca_directory) {
-  std::error_code ignored;
-  return std::ranges::any_of(
-      std::filesystem::directory_iterator(ca_directory / "issued", ignored), [](const auto& entry) {
-        const Result<Certificate> certificate =
-            ReadTaggedFile(entry.path(), kCertificateType).and_then(Certificate::Decode);
-        return certificate && certificate->role == Role::kOffice;
-      });
+bool IsIssuedOffice(const std::filesystem::path& ca_directory, const std::string& name) {
+  const Result<Certificate> certificate =
+      ReadTaggedFile(ca_directory / "issued" / name, kCertificateType)
+          .and_then(Certificate::Decode);
+  return certificate && certificate->role == Role::kOffice;
+}
+
+bool CaContents::HasValidOffice(WallTime now) const {
+  RevocationSet revoked;
+  for (const Revocation& revocation : revocations) {
+    std::ignore = revoked.Insert(revocation);
+  }
+  return std::ranges::any_of(certificates, [&](const Certificate& certificate) {
+    return certificate.role == Role::kOffice && certificate.CheckExpiry(now) &&
+           !revoked.IsRevoked(certificate);
+  });
+}
+
+Result<CaContents> LoadCaContents(const std::filesystem::path& ca_directory) {
+  CaContents contents;
+  return ReadEntries(ca_directory / "issued", kCertificateType, contents.certificates)
+      .and_then([&] {
+        return ReadEntries(ca_directory / "revoked", kRevocationType, contents.revocations);
+      })
+      .map([&] { return std::move(contents); });
 }
 
 Result<Identity> IssueIdentity(const std::filesystem::path& ca_directory,
@@ -230,13 +266,21 @@ Result<> AddIntermediate(const std::filesystem::path& ca_directory,
 }
 
 Result<Revocation> CreateRevocation(const std::filesystem::path& ca_directory,
-                                    std::string_view name, WallTime now) {
-  return CaEntry::Open(ca_directory, name).and_then([&](CaEntry entry) {
-    return Revocation::Sign(entry.GetRoot(), name, std::max(now, entry.GetLastEventTime()))
-        .and_then([&](Revocation revocation) {
-          return entry.SaveRevocation(revocation).map([&] { return std::move(revocation); });
-        });
+                                    Revocation revocation) {
+  return CaEntry::Open(ca_directory, revocation.name).and_then([&](CaEntry entry) {
+    revocation.issued_until = std::max(revocation.issued_until, entry.GetLastEventTime());
+    return Revocation::Sign(entry.GetRoot(), revocation).and_then([&](Revocation created) {
+      return entry.SaveRevocation(created).map([&] { return std::move(created); });
+    });
   });
+}
+
+Result<> WriteRevocationFile(const std::filesystem::path& path, const Revocation& revocation) {
+  return WriteTaggedFile(path, kRevocationType, {revocation.Encode()}, ExistingFile::kReplace);
+}
+
+Result<Revocation> ReadRevocationFile(const std::filesystem::path& path) {
+  return ReadTaggedFile(path, kRevocationType).and_then(Revocation::Decode);
 }
 
 }  // namespace vantage

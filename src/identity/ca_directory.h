@@ -25,7 +25,19 @@ Result<VerifyingKey> InitCa(const std::filesystem::path& ca_directory, RandomSou
 
 Result<Issuer> LoadRootIssuer(const std::filesystem::path& ca_directory);
 
-bool HasIssuedOffice(const std::filesystem::path& ca_directory);
+// `name` is normalized.
+bool IsIssuedOffice(const std::filesystem::path& ca_directory, const std::string& name);
+
+// The latest certificate and revocation that the root signed for each name.
+struct CaContents {
+  std::vector<Certificate> certificates;
+  std::vector<Revocation> revocations;
+
+  bool HasValidOffice(WallTime now) const;
+};
+
+// Fails if any of the files is unreadable.
+Result<CaContents> LoadCaContents(const std::filesystem::path& ca_directory);
 
 struct IssueOptions {
   std::string name;
@@ -50,9 +62,14 @@ Result<> AddIntermediate(const std::filesystem::path& ca_directory,
                          const std::filesystem::path& state_directory, WallTime now,
                          RandomSource& random);
 
-// Signs and records a revocation of every certificate issued for `name` so far. The name need not
-// be in the directory, because offices issue certificates too. The caller distributes the result.
+// Signs `revocation`, with an `issued_until` that also covers every certificate that this directory
+// issued for the name, and records it unless it is a retirement. The name need not be in the
+// directory, because offices issue certificates too. The caller distributes the result.
 Result<Revocation> CreateRevocation(const std::filesystem::path& ca_directory,
-                                    std::string_view name, WallTime now);
+                                    Revocation revocation);
+
+Result<> WriteRevocationFile(const std::filesystem::path& path, const Revocation& revocation);
+// Verifies no signature.
+Result<Revocation> ReadRevocationFile(const std::filesystem::path& path);
 
 }  // namespace vantage

@@ -73,7 +73,7 @@ TEST_F(CaDirectoryTest, NameIsReusableAfterRevocationWhateverTheClockSays) {
   EXPECT_THAT(IssueInto("second", {.name = "A"}).error().message, HasSubstr("revoke it first"));
 
   RevocationSet revocations;
-  EXPECT_TRUE(revocations.Insert(CreateRevocation(ca_directory_, "A", kNow - 1h).value()));
+  EXPECT_TRUE(revocations.Insert(CreateRevocation(ca_directory_, {"A", kNow - 1h}).value()));
   const Identity second = IssueInto("second", {.name = "a"}, kNow - 2h).value();
   EXPECT_TRUE(revocations.IsRevoked(first.certificate));
   EXPECT_FALSE(revocations.IsRevoked(second.certificate));
@@ -107,7 +107,7 @@ TEST_F(CaDirectoryTest, OfficeReceivesAnIntermediateOnRequest) {
   EXPECT_TRUE(IssueInto("b", {.name = "b", .role = Role::kOffice}));
   EXPECT_TRUE(AddIntermediate(ca_directory_, directory_ / "b", kNow, random_));
   EXPECT_TRUE(LoadIdentity(directory_ / "b").value().issuer);
-  EXPECT_TRUE(CreateRevocation(ca_directory_, "b", kNow));
+  EXPECT_TRUE(CreateRevocation(ca_directory_, {"b", kNow}));
   EXPECT_FALSE(AddIntermediate(ca_directory_, directory_ / "b", kNow, random_));
 }
 
@@ -124,7 +124,7 @@ TEST_F(CaDirectoryTest, ReportsMissingAndDamagedFiles) {
     return identity ? "" : identity.error().message;
   };
   EXPECT_THAT(get_load_error({}), HasSubstr("unsupported format"));
-  EXPECT_THAT(get_load_error(AsBytes("vantage identity 2\n")), HasSubstr("unsupported format"));
+  EXPECT_THAT(get_load_error(AsBytes("vantage identity 3\n")), HasSubstr("unsupported format"));
   EXPECT_THAT(get_load_error(ByteView(content).first(25)), HasSubstr("corrupt"));
   EXPECT_THAT(get_load_error(Bytes(5000)), HasSubstr("too large"));
   content[30] ^= 1;

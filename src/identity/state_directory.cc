@@ -8,6 +8,9 @@ namespace vantage {
 namespace {
 
 constexpr std::string_view kFileType = "identity";
+constexpr int kFormatVersion = 2;
+constexpr std::string_view kJoinKeyType = "join-key";
+constexpr std::string_view kJoinKeyName = "join.key";
 
 // One file holds keys and certificates, so that a crash cannot leave them inconsistent.
 std::filesystem::path GetIdentityPath(const std::filesystem::path& state_directory) {
@@ -15,7 +18,7 @@ std::filesystem::path GetIdentityPath(const std::filesystem::path& state_directo
 }
 
 Result<> WriteIdentity(const std::filesystem::path& state_directory, const Identity& identity,
-                       ExistingFile existing_file) {
+                       int version, ExistingFile existing_file) {
   return identity.Validate().and_then([&] {
     Bytes body;
     ByteWriter writer(body);
@@ -27,7 +30,8 @@ Result<> WriteIdentity(const std::filesystem::path& state_directory, const Ident
     if (identity.issuer) {
       writer.WriteBytes(identity.issuer->key.GetSeed());
     }
-    return WriteTaggedFile(GetIdentityPath(state_directory), kFileType, body, existing_file);
+    return WriteTaggedFile(GetIdentityPath(state_directory), kFileType, {body, version},
+                           existing_file, FileOwner::kDirectoryOwner);
   });
 }
 
@@ -46,11 +50,15 @@ Result<Identity> DecodeIdentity(ByteView body) {
   return identity.Validate().map([&] { return identity; });
 }
 
+Result<TaggedContent> ReadIdentityFile(const std::filesystem::path& state_directory) {
+  return ReadVersionedFile(GetIdentityPath(state_directory), kFileType, kFormatVersion);
+}
+
 }  // namespace
 
 Result<Identity> LoadIdentity(const std::filesystem::path& state_directory) {
-  return ReadTaggedFile(GetIdentityPath(state_directory), kFileType)
-      .and_then(DecodeIdentity)
+  return ReadIdentityFile(state_directory)
+      .and_then([](const TaggedContent& file) { return DecodeIdentity(file.body); })
       .map_error([&](Error error) {
         error.message = fmt::format(
             "no usable identity in {}: {} (`vantage ca issue` or `vantage join` creates one)",
@@ -68,9 +76,14 @@ Result<> CheckIdentityAbsent(const std::filesystem::path& state_directory) {
 }
 
 Result<> SaveNewIdentity(const std::filesystem::path& state_directory, const Identity& identity) {
-  return CheckIdentityAbsent(state_directory).and_then([&] {
-    return WriteIdentity(state_directory, identity, ExistingFile::kRefuse);
-  });
+  return CheckIdentityAbsent(state_directory)
+      .and_then([&] {
+        return WriteIdentity(state_directory, identity, kFormatVersion, ExistingFile::kRefuse);
+      })
+      .map([&] {
+        std::error_code ignored;
+        std::filesystem::remove(state_directory / kJoinKeyName, ignored);
+      });
 }
 
 Result<> UpdateIdentity(const std::filesystem::path& state_directory, const Identity& identity) {
@@ -80,8 +93,36 @@ Result<> UpdateIdentity(const std::filesystem::path& state_directory, const Iden
                        "cannot update the identity of {} in {}: the signing key differs",
                        stored.certificate.name, state_directory.string());
     }
-    return WriteIdentity(state_directory, identity, ExistingFile::kReplace);
+    return ReadIdentityFile(state_directory).and_then([&](const TaggedContent& file) {
+      return WriteIdentity(state_directory, identity, file.version, ExistingFile::kReplace);
+    });
   });
+}
+
+Result<> UpgradeIdentityFormat(const std::filesystem::path& state_directory,
+                               const std::function<Result<>()>& create_state) {
+  return ReadIdentityFile(state_directory).and_then([&](const TaggedContent& file) -> Result<> {
+    if (file.version == kFormatVersion) {
+      return {};
+    }
+    return create_state()
+        .and_then([&] { return DecodeIdentity(file.body); })
+        .and_then([&](const Identity& identity) {
+          return WriteIdentity(state_directory, identity, kFormatVersion, ExistingFile::kReplace);
+        });
+  });
+}
+
+Result<SigningKey> AcquireJoinKey(const std::filesystem::path& state_directory,
+                                  RandomSource& random) {
+  const std::filesystem::path path = state_directory / kJoinKeyName;
+  if (IsMissingPath(path)) {
+    const SigningKey key = SigningKey::Generate(random);
+    return WriteTaggedFile(path, kJoinKeyType, {CopyBytes(key.GetSeed())}, ExistingFile::kRefuse,
+                           FileOwner::kDirectoryOwner)
+        .map([&] { return key; });
+  }
+  return ReadKeyFile(path, kJoinKeyType);
 }
 
 }  // namespace vantage

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "base/error.h"
 #include "membership/identity.h"
@@ -20,5 +21,15 @@ Result<> SaveNewIdentity(const std::filesystem::path& state_directory, const Ide
 
 // Atomically replaces the stored identity by one with the same signing key, as after a renewal.
 Result<> UpdateIdentity(const std::filesystem::path& state_directory, const Identity& identity);
+
+// From format 2 on, an office's other state files exist from the start, so their absence means
+// that they were lost. If the identity file has format 1, runs `create_state` and then raises it.
+Result<> UpgradeIdentityFormat(const std::filesystem::path& state_directory,
+                               const std::function<Result<>()>& create_state);
+
+// Returns the key that `vantage join` asks an office to certify. It is on disk before a token is
+// spent on it, and stays until SaveNewIdentity(), so a repeated attempt gets the same certificate.
+Result<SigningKey> AcquireJoinKey(const std::filesystem::path& state_directory,
+                                  RandomSource& random);
 
 }  // namespace vantage

@@ -43,8 +43,31 @@ Result<> CreateDurableDirectory(const std::filesystem::path& directory) {
   });
 }
 
+// Like the next function, returns false and sets errno on failure.
+bool AdoptDirectoryOwner(int descriptor, const std::filesystem::path& path) {
+  struct stat directory = {};
+  return geteuid() != 0 ||
+         (stat((path.parent_path() / ".").c_str(), &directory) == 0 &&
+          (directory.st_uid == 0 || fchown(descriptor, directory.st_uid, directory.st_gid) == 0 ||
+           errno == EPERM));
+}
+
+// NFS and many FUSE file systems lack RENAME_NOREPLACE. There an empty file claims `path` first.
+bool RenameFile(const std::string& source, const std::filesystem::path& path,
+                ExistingFile existing_file) {
+  if (existing_file == ExistingFile::kRefuse) {
+    if (renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, path.c_str(), RENAME_NOREPLACE) == 0) {
+      return true;
+    }
+    if (errno != EINVAL || !File(std::fopen(path.c_str(), "wxe"), std::fclose)) {
+      return false;
+    }
+  }
+  return std::rename(source.c_str(), path.c_str()) == 0;
+}
+
 Result<> WriteAndRename(const std::filesystem::path& path, ByteView content,
-                        ExistingFile existing_file) {
+                        ExistingFile existing_file, FileOwner owner) {
   std::string temporary_path = path.string() + ".XXXXXX";
   // mkostemp() creates the file with mode 0600.
   const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);
@@ -52,11 +75,10 @@ Result<> WriteAndRename(const std::filesystem::path& path, ByteView content,
     return MakeFileError("create", path);
   }
   const File file(fdopen(descriptor, "w"), std::fclose);
-  const unsigned flags = existing_file == ExistingFile::kRefuse ? RENAME_NOREPLACE : 0;
-  if (!file ||
+  if (!file || (owner == FileOwner::kDirectoryOwner && !AdoptDirectoryOwner(descriptor, path)) ||
       (!content.empty() && std::fwrite(content.data(), content.size(), 1, file.get()) != 1) ||
       std::fflush(file.get()) != 0 || fsync(descriptor) != 0 ||
-      renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, path.c_str(), flags) != 0) {
+      !RenameFile(temporary_path, path, existing_file)) {
     tl::unexpected<Error> error = MakeFileError("write", path);
     unlink(temporary_path.c_str());
     return error;
@@ -67,14 +89,14 @@ Result<> WriteAndRename(const std::filesystem::path& path, ByteView content,
 }  // namespace
 
 Result<> WriteDurableFile(const std::filesystem::path& path, ByteView content,
-                          ExistingFile existing_file) {
+                          ExistingFile existing_file, FileOwner owner) {
   std::error_code error;
   const std::filesystem::path directory = std::filesystem::absolute(path, error).parent_path();
   if (error) {
     return MakeError(ErrorCode::kIo, "cannot resolve {}: {}", path.string(), error.message());
   }
   return CreateDurableDirectory(directory)
-      .and_then([&] { return WriteAndRename(path, content, existing_file); })
+      .and_then([&] { return WriteAndRename(path, content, existing_file, owner); })
       .and_then([&] { return SyncDirectory(directory); });
 }
 

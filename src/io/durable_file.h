@@ -9,11 +9,13 @@
 namespace vantage {
 
 enum class ExistingFile : uint8_t { kRefuse, kReplace };
+// kDirectoryOwner makes a difference only for root, as under sudo in a service's directory.
+enum class FileOwner : uint8_t { kCurrentUser, kDirectoryOwner };
 
 // Writes a file with mode 0600, atomically, and syncs it and its directory. Creates a missing
 // parent directory with mode 0700.
 Result<> WriteDurableFile(const std::filesystem::path& path, ByteView content,
-                          ExistingFile existing_file);
+                          ExistingFile existing_file, FileOwner owner = FileOwner::kCurrentUser);
 
 // Fails if the file is larger than `max_size` bytes.
 Result<Bytes> ReadBoundedFile(const std::filesystem::path& path, size_t max_size);

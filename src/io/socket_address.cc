@@ -1,21 +1,13 @@
 #include "io/socket_address.h"
 
 #include <arpa/inet.h>
-#include <ifaddrs.h>
-#include <net/if.h>
 
-#include <algorithm>
 #include <cstring>
-#include <memory>
 
 namespace vantage {
 namespace {
 
 constexpr size_t kIpv4Offset = 12;
-
-bool IsIpv6LinkLocal(const SocketAddress& address) {
-  return address.ip[0] == 0xfe && (address.ip[1] & 0xc0) == 0x80;
-}
 
 }  // namespace
 
@@ -70,31 +62,6 @@ bool IsLoopback(const SocketAddress& address) {
 
 bool IsUnspecified(const SocketAddress& address) {
   return address.ip == IpAddress{} || address.ip == SocketAddress::FromIpv4(0, 0).ip;
-}
-
-std::vector<SocketAddress> ListLocalAddresses(const SocketAddress& listen) {
-  if (!IsUnspecified(listen)) {
-    return {listen};
-  }
-  ifaddrs* first = nullptr;
-  if (getifaddrs(&first) != 0) {
-    return {};
-  }
-  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(first, freeifaddrs);
-  std::vector<SocketAddress> addresses;
-  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    const sockaddr* native = entry->ifa_addr;
-    if ((entry->ifa_flags & IFF_UP) == 0 || native == nullptr ||
-        (native->sa_family != AF_INET && native->sa_family != AF_INET6)) {
-      continue;
-    }
-    const SocketAddress address{.ip = ToSocketAddress(*native).ip, .port = listen.port};
-    if (!IsLoopback(address) && !IsIpv6LinkLocal(address)) {
-      addresses.push_back(address);
-    }
-  }
-  std::ranges::sort(addresses);
-  return addresses;
 }
 
 }  // namespace vantage

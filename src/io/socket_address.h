@@ -35,7 +35,4 @@ bool IsLoopback(const SocketAddress& address);
 // True for 0.0.0.0 and ::.
 bool IsUnspecified(const SocketAddress& address);
 
-// The addresses at which other hosts may reach a socket bound to `listen`, sorted with IPv4 first.
-std::vector<SocketAddress> ListLocalAddresses(const SocketAddress& listen);
-
 }  // namespace vantage

@@ -162,4 +162,11 @@ bool HandshakeService::IsStillAuthorized(const Certificate& certificate) const {
   return members_.CheckCertificate(certificate, now).has_value();
 }
 
+Result<> HandshakeService::CheckOwnCertificate() const {
+  if (!IsStillAuthorized(setup_keys_.GetIdentity().certificate)) {
+    return MakeError(ErrorCode::kDenied, "this node's certificate has been revoked or has expired");
+  }
+  return {};
+}
+
 }  // namespace vantage

@@ -64,6 +64,8 @@ class HandshakeService {
   // False once the certificate is revoked, or has expired and is not renewable. The member of a
   // live link or session may have renewed any other meanwhile.
   bool IsStillAuthorized(const Certificate& certificate) const;
+  // Fails with kDenied unless this node IsStillAuthorized().
+  Result<> CheckOwnCertificate() const;
 
   SetupKeyRing& GetSetupKeys() { return setup_keys_; }
 

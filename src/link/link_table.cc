@@ -174,6 +174,8 @@ bool LinkTable::HandleSetupDatagram(const AddressPair& address, ByteView datagra
       return HandleRecordReply(address.remote, setup->body);
     case SetupType::kRevocationReply:
       return HandleRevocationReply(setup->body);
+    case SetupType::kHeldRecord:
+      return HandleHeldRecord(setup->body);
     case SetupType::kUnknownLink:
       return HandleUnknownLink(address.remote, setup->body);
     case SetupType::kEchoRequest:
@@ -260,6 +262,21 @@ bool LinkTable::HandleRecordQuery(const AddressPair& address, ByteView body) {
 bool LinkTable::HandleRevocationReply(ByteView body) {
   const std::optional<Bytes> revocation = mesh_cipher_.Open(SetupType::kRevocationReply, body);
   return revocation && (!handshakes_.TryConsumeBudget() || members_.AddRevocation(*revocation));
+}
+
+// Replies go to the active link only, so a second process would never see the other's record.
+void LinkTable::SendHeldRecordToClone(const Neighbor& neighbor, const Link& link) {
+  if (link.IsUp() && link.GetPeerSetupKey() != neighbor.GetActiveLink()->GetPeerSetupKey()) {
+    if (const MemberRecordPtr record = members_.FindRecord(neighbor.GetId())) {
+      SendSealedReply(link.GetAddress(), SetupType::kHeldRecord, record->GetEncoded());
+    }
+  }
+}
+
+bool LinkTable::HandleHeldRecord(ByteView body) {
+  const std::optional<Bytes> record = mesh_cipher_.Open(SetupType::kHeldRecord, body);
+  return record && (!handshakes_.TryConsumeBudget() ||
+                    members_.AddRecord(*record, context_.runtime.GetWallTime()));
 }
 
 bool LinkTable::HandleRecordReply(const SocketAddress& address, ByteView body) {

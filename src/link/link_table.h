@@ -76,6 +76,7 @@ class LinkTable final : public Neighbors {
                   const Result<HandshakeService::Acceptance>& acceptance);
   bool HandleRecordQuery(const AddressPair& address, ByteView body);
   bool HandleRevocationReply(ByteView body);
+  bool HandleHeldRecord(ByteView body);
   bool HandleRecordReply(const SocketAddress& address, ByteView body);
   bool HandleUnknownLink(const SocketAddress& address, ByteView body);
 
@@ -83,6 +84,7 @@ class LinkTable final : public Neighbors {
   // Answers an unauthenticated datagram, within a rate limit.
   void SendSetupReply(const AddressPair& address, SetupType type, ByteView body);
   void SendSealedReply(const AddressPair& address, SetupType type, ByteView plaintext);
+  void SendHeldRecordToClone(const Neighbor& neighbor, const Link& link);
   // Fills all but the peer's certificate.
   std::optional<Link::Parameters> InitiateLink(const SocketAddress& address,
                                                const DhPublicKey& setup_key);

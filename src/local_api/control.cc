@@ -1,5 +1,8 @@
 #include "local_api/control.h"
 
+#include <sys/socket.h>
+#include <unistd.h>
+
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 
@@ -20,15 +23,28 @@ Result<boost::json::object> ParseObject(std::string_view text) {
 
 }  // namespace
 
-void ControlTable::AddCommand(const std::string& name, ControlHandler handler) {
-  handlers_.insert_or_assign(name, std::move(handler));
+Privilege GetPeerPrivilege(int socket) {
+  ucred peer{};
+  socklen_t size = sizeof(peer);
+  const bool is_known = getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0;
+  return is_known && (peer.uid == 0 || peer.uid == geteuid()) ? Privilege::kAdministrator
+                                                              : Privilege::kUser;
+}
+
+void ControlTable::AddCommand(const std::string& name, ControlHandler handler,
+                              Privilege required_privilege) {
+  entries_.insert_or_assign(name, Entry{std::move(handler), required_privilege});
 }
 
 void ControlTable::RunCommand(std::string_view name, std::string_view request_json,
-                              ControlReply reply) const {
-  const auto handler = handlers_.find(name);
-  if (handler == handlers_.end()) {
+                              Privilege privilege, ControlReply reply) const {
+  const auto entry = entries_.find(name);
+  if (entry == entries_.end()) {
     reply(MakeError(ErrorCode::kInvalidArgument, "unknown control command {}", QuoteText(name)));
+    return;
+  }
+  if (privilege < entry->second.required_privilege) {
+    reply(MakeError(ErrorCode::kDenied, "only root and the daemon's user may run this command"));
     return;
   }
   const Result<boost::json::object> request = ParseObject(request_json);
@@ -36,7 +52,7 @@ void ControlTable::RunCommand(std::string_view name, std::string_view request_js
     reply(request);
     return;
   }
-  handler->second(*request, std::move(reply));
+  entry->second.handler(*request, std::move(reply));
 }
 
 Result<boost::json::object> CallDaemon(const std::filesystem::path& socket_path,

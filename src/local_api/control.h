@@ -18,15 +18,29 @@ using ControlReply = std::function<void(const Result<boost::json::object>& respo
 // `request` is untrusted and valid only during the call.
 using ControlHandler = std::function<void(const boost::json::object& request, ControlReply reply)>;
 
+// kAdministrator is that of root and of the daemon's user.
+enum class Privilege : uint8_t { kUser, kAdministrator };
+
+// Returns the privilege of the process that connected to the Unix socket.
+Privilege GetPeerPrivilege(int socket);
+
 // The control commands of a daemon, by name.
 class ControlTable {
  public:
-  void AddCommand(const std::string& name, ControlHandler handler);
-  // Replies with kInvalidArgument if `name` is unknown or `request_json` is not a JSON object.
-  void RunCommand(std::string_view name, std::string_view request_json, ControlReply reply) const;
+  void AddCommand(const std::string& name, ControlHandler handler,
+                  Privilege required_privilege = Privilege::kUser);
+  // Replies with kInvalidArgument if `name` is unknown or `request_json` is not a JSON object, and
+  // with kDenied if `privilege` is too low.
+  void RunCommand(std::string_view name, std::string_view request_json, Privilege privilege,
+                  ControlReply reply) const;
 
  private:
-  std::map<std::string, ControlHandler, std::less<>> handlers_;
+  struct Entry {
+    ControlHandler handler;
+    Privilege required_privilege = Privilege::kUser;
+  };
+
+  std::map<std::string, Entry, std::less<>> entries_;
 };
 
 // Runs one control command on the daemon that listens at `socket_path`, and blocks for its reply.

@@ -37,8 +37,9 @@ LocalApiServer::LocalApiServer(EventLoop& loop, StreamHost& streams, ServiceRegi
 
 LocalApiServer::~LocalApiServer() { unlink(socket_path_.c_str()); }
 
-void LocalApiServer::AddCommand(const std::string& name, ControlHandler handler) {
-  context_->commands.AddCommand(name, std::move(handler));
+void LocalApiServer::AddCommand(const std::string& name, ControlHandler handler,
+                                Privilege required_privilege) {
+  context_->commands.AddCommand(name, std::move(handler), required_privilege);
 }
 
 void LocalApiServer::Reconfigure(const Config& config) {

@@ -30,7 +30,8 @@ class LocalApiServer {
   // Resets the clients' streams and removes the socket.
   ~LocalApiServer();
 
-  void AddCommand(const std::string& name, ControlHandler handler);
+  void AddCommand(const std::string& name, ControlHandler handler,
+                  Privilege required_privilege = Privilege::kUser);
   // Applies the [[service]] entries that have no target to later incoming streams.
   void Reconfigure(const Config& config);
 

@@ -267,7 +267,7 @@ Result<> LocalConnection::StartCall(ChannelId channel, std::string_view command,
       self->SendFailure(channel, status.error());
     }
   };
-  context_.commands.RunCommand(command, request_json, reply);
+  context_.commands.RunCommand(command, request_json, GetPeerPrivilege(socket_->Get()), reply);
   return {};
 }
 

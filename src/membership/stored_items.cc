@@ -26,16 +26,15 @@ void WriteBlobList(ByteWriter& writer, const std::vector<Bytes>& blobs) {
 }  // namespace
 
 Result<StoredItems> StoredItems::Decode(ByteView encoded) {
-  return GetStoredFormatVersion(encoded, kFormatVersion)
-      .and_then([&](uint8_t) -> Result<StoredItems> {
-        ByteReader reader(encoded.subspan(1));
-        reader.ReadBoundedU8(0);
-        StoredItems items{.revocations = ReadBlobList(reader), .records = ReadBlobList(reader)};
-        if (!reader.IsComplete()) {
-          return MakeCorruptionError(encoded);
-        }
-        return items;
-      });
+  return CheckStoredVersion(encoded, kFormatVersion).and_then([&]() -> Result<StoredItems> {
+    ByteReader reader(encoded.subspan(1));
+    reader.ReadBoundedU8(0);
+    StoredItems items{.revocations = ReadBlobList(reader), .records = ReadBlobList(reader)};
+    if (!reader.IsComplete()) {
+      return MakeCorruptionError(encoded);
+    }
+    return items;
+  });
 }
 
 Bytes StoredItems::Encode() const {

@@ -38,12 +38,19 @@ class Node::Components final : public CircuitHandler {
     ApplyConfig();
     // An old disk may lack a revocation, so no stream is accepted until the lists are compared.
     streams.HoldIncomingStreams(true);
+    streams.SetRequesterCheck(
+        [this](NodeId requester) { return router.CheckRequester(requester); });
     router.Start([this] { streams.HoldIncomingStreams(false); });
   }
 
   RouterConfig BuildRouterConfig() const {
-    return {config.seeds, config.local_addresses, config.service_names,
-            config.relay_enabled && relay.IsWilling(), config.tuning};
+    return {config.seeds,
+            config.local_addresses,
+            config.service_names,
+            config.relay_enabled && relay.IsWilling(),
+            config.tuning,
+            config.seed_digest,
+            config.has_unresolved_seed};
   }
 
   void ApplyConfig() {

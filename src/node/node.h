@@ -27,6 +27,9 @@ class VerificationCache;
 struct NodeConfig {
   // Resolved addresses of offices. May be empty, unreachable or include this node.
   std::vector<SocketAddress> seeds;
+  // Identifies the configured seeds, whatever they resolve to.
+  uint64_t seed_digest = 0;
+  bool has_unresolved_seed = false;
   // Addresses of the host's interfaces at which this node listens.
   std::vector<SocketAddress> local_addresses;
   // Names to publish in this node's record. Listeners are registered with the StreamHost.

@@ -31,7 +31,7 @@ RelayQuota::RelayQuota(Runtime& runtime, StateStore& state_store, const NodeCoun
       }) == LoadOutcome::kUnreadable) {}
 
 Result<> RelayQuota::ParseUsage(ByteView saved) {
-  return GetStoredFormatVersion(saved, kFormatVersion).and_then([&](uint8_t) -> Result<> {
+  return CheckStoredVersion(saved, kFormatVersion).and_then([&]() -> Result<> {
     ByteReader reader(saved.subspan(1));
     const uint64_t month = reader.ReadVarint();
     const uint64_t used_bytes = reader.ReadVarint();

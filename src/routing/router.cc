@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "directory/administration.h"
+#include "directory/ledger_client.h"
 #include "routing/address_observer.h"
 #include "routing/ping_client.h"
 #include "routing/ping_server.h"
@@ -27,18 +28,19 @@ class Router::Components final : public NeighborObserver {
         config(std::move(router_config)),
         directory(context, setup_keys, state_store, rpc) {}
 
-  void Start(std::function<void()> ready_callback) {
+  void Start(std::function<void()> startup_callback) {
     ApplyRecordConfig();
-    directory.Start(std::move(ready_callback));
+    directory.Start(std::move(startup_callback));
     context.members.AddRecordCallback(
         [this](const MemberRecordPtr& previous, const MemberRecordPtr& current) {
           HandleRecordChange(previous, current);
         });
     rpc.Serve(std::string(kDirectoryService),
-              [this](NodeId, ByteView request) { return ServeDirectory(request); });
+              [this](NodeId peer, ByteView request) { return ServeDirectory(peer, request); });
     exchange.Start();
     ping_server.Start();
     seeds.SetSeeds(config.seeds);
+    ReportSeeds();
     neighbor_selector.Start();
     cleanup_timer_.ArmAfter(context.DrawInterval(kCleanupInterval));
   }
@@ -46,6 +48,14 @@ class Router::Components final : public NeighborObserver {
   void ApplyRecordConfig() {
     directory.GetOwnRecord().SetOffers(config.service_names, config.relay_enabled);
     addresses.SetLocalAddresses(config.local_addresses);
+  }
+
+  void ReportSeeds() {
+    const bool has_other_seed = std::ranges::any_of(seeds.GetSeeds(), [](const SeedReport& seed) {
+      return seed.state != SeedReport::State::kThisNode;
+    });
+    directory.GetCatchUpMonitor().SetSeeds(config.seed_digest,
+                                           has_other_seed || config.has_unresolved_seed);
   }
 
   // Returns a callback that passes its result to `callback` from a timer.
@@ -65,6 +75,7 @@ class Router::Components final : public NeighborObserver {
   void HandleRecordReply(const SocketAddress& address, NodeId member) override {
     prober.HandleRecordReply(member);
     seeds.HandleRecordReply(address, member);
+    ReportSeeds();
     hole_puncher.HandleRecordReply(address, member);
   }
 
@@ -88,8 +99,8 @@ class Router::Components final : public NeighborObserver {
     if (const std::optional<ControlMessage> message = DecodeControlMessage(encoded)) {
       std::visit(
           [&](const auto& alternative) {
-            Dispatch(peer, alternative, directory, resolver, exchange, addresses, hole_puncher,
-                     stall_notifier);
+            Dispatch(peer, alternative, directory, directory.GetAttestations(), resolver, exchange,
+                     addresses, hole_puncher, stall_notifier);
           },
           *message);
       administration.RecordContact(peer);
@@ -101,6 +112,7 @@ class Router::Components final : public NeighborObserver {
   Rpc rpc{context};
   Directory directory;
   Administration administration{context, directory, rpc};
+  LedgerClient ledger_client{context, directory, rpc};
   RecordResolver resolver{context, directory, [this](NodeId member, const Error& error) {
                             route_selector.HandleLookupFailure(member, error);
                           }};
@@ -150,7 +162,7 @@ class Router::Components final : public NeighborObserver {
     (offer(components), ...);
   }
 
-  Result<Bytes> ServeDirectory(ByteView encoded) {
+  Result<Bytes> ServeDirectory(NodeId peer, ByteView encoded) {
     const std::optional<DirectoryMessage> request = DecodeDirectoryMessage(encoded);
     if (!request) {
       return MakeError(ErrorCode::kInvalidArgument, "malformed directory request");
@@ -158,7 +170,10 @@ class Router::Components final : public NeighborObserver {
     if (const auto* list_request = std::get_if<MemberListRequest>(&*request)) {
       return EncodeDirectoryMessage(administration.Respond(*list_request));
     }
-    return directory.Respond(*request).map(EncodeDirectoryMessage);
+    if (const auto* name_request = std::get_if<NameRequest>(&*request)) {
+      return EncodeDirectoryMessage(administration.Respond(*name_request));
+    }
+    return directory.Respond(peer, *request).map(EncodeDirectoryMessage);
   }
 
   void HandleRecordChange(const MemberRecordPtr& previous, const MemberRecordPtr& current) {
@@ -174,6 +189,7 @@ class Router::Components final : public NeighborObserver {
     cleanup_timer_.ArmAfter(context.DrawInterval(kCleanupInterval));
     context.members.RemoveExpiredRecords(context.runtime.GetWallTime());
     if (context.is_office) {
+      directory.GetReplica().GetLedger().RemoveExpiredInvitations();
       return;
     }
     std::vector<NodeId> unused;
@@ -213,14 +229,21 @@ NeighborObserver& Router::GetNeighborObserver() { return *components_; }
 
 RoutePolicy& Router::GetRoutePolicy() { return components_->route_selector; }
 
-void Router::Start(std::function<void()> ready_callback) {
-  components_->Start(std::move(ready_callback));
+Directory& Router::GetDirectory() { return components_->directory; }
+
+Administration& Router::GetAdministration() { return components_->administration; }
+
+LedgerClient& Router::GetLedgerClient() { return components_->ledger_client; }
+
+void Router::Start(std::function<void()> startup_callback) {
+  components_->Start(std::move(startup_callback));
 }
 
 void Router::Reconfigure(const RouterConfig& config) {
   components_->config = config;
   components_->ApplyRecordConfig();
   components_->seeds.SetSeeds(config.seeds);
+  components_->ReportSeeds();
 }
 
 void Router::RenewIdentity(const Identity& identity) {
@@ -228,6 +251,10 @@ void Router::RenewIdentity(const Identity& identity) {
 }
 
 bool Router::IsReady() const { return components_->directory.IsReady(); }
+
+Result<> Router::CheckRequester(NodeId requester) const {
+  return components_->directory.GetCatchUpMonitor().CheckRequester(requester);
+}
 
 size_t Router::GetMemberCount() const { return components_->directory.GetMemberCount(); }
 

@@ -17,7 +17,10 @@
 
 namespace vantage {
 
+class Administration;
+class Directory;
 struct Identity;
+class LedgerClient;
 class MemberStore;
 class SetupKeyRing;
 class StreamHost;
@@ -29,6 +32,9 @@ struct RouterConfig {
   // Pass false while the node drains or its relay quota is used up, so that peers avoid it.
   bool relay_enabled = true;
   Tuning tuning;
+  // As in NodeConfig.
+  uint64_t seed_digest = 0;
+  bool has_unresolved_seed = false;
 };
 
 // The control plane of one node: its signed record and setup key rotation, the directory, the
@@ -50,19 +56,23 @@ class Router {
 
   NeighborObserver& GetNeighborObserver();
   RoutePolicy& GetRoutePolicy();
+  Directory& GetDirectory();
+  Administration& GetAdministration();
+  LedgerClient& GetLedgerClient();
 
-  // Loads the saved directory, signs this node's record and contacts the seeds. `ready_callback`
-  // runs once, when IsReady() becomes true.
-  void Start(std::function<void()> ready_callback = {});
+  // Loads the saved directory, signs this node's record and contacts the seeds. `startup_callback`
+  // runs once, when the node is ready and within 3 s. Until then the node holds back incoming
+  // streams, except those to services whose name starts with "_".
+  void Start(std::function<void()> startup_callback = {});
   // Applies everything but `config.tuning`.
   void Reconfigure(const RouterConfig& config);
   // Installs the certificate in the SetupKeyRing and publishes a record with it.
   void RenewIdentity(const Identity& identity);
 
-  // True once the revocations have been compared with an office, and at most 3 s after Start().
-  // Until then the node must hold back incoming streams, except those to services whose name starts
-  // with "_".
+  // True once the node has caught up with the mesh's revocations: see directory/catch_up_monitor.h.
   bool IsReady() const;
+  // Fails if the node must not accept an application's stream from `requester` yet.
+  Result<> CheckRequester(NodeId requester) const;
   // Includes this node. A home reports its offices' count, which exceeds the records that it holds.
   size_t GetMemberCount() const;
   // Returns the member's name if its record is held, else its ID in hexadecimal.

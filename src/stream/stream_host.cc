@@ -77,6 +77,10 @@ Result<> StreamHost::Listen(std::string_view service, StreamListener& listener) 
 
 void StreamHost::HoldIncomingStreams(bool is_holding) { table_->HoldIncoming(is_holding); }
 
+void StreamHost::SetRequesterCheck(std::function<Result<>(NodeId)> check) {
+  table_->SetRequesterCheck(std::move(check));
+}
+
 void StreamHost::StopListening(std::string_view service) { table_->RemoveListener(service); }
 
 Result<StreamHandle> StreamHost::Open(NodeId destination, std::string_view service,

@@ -38,6 +38,8 @@ class StreamHost {
   void RecheckIncomingStreams(const AccessCheck& check);
   // While set, listeners get only the streams of services whose name starts with "_". Others wait.
   void HoldIncomingStreams(bool is_holding);
+  // Such a stream is refused with the error of `check`, once it is no longer held.
+  void SetRequesterCheck(std::function<Result<>(NodeId requester)> check);
 
   // The stream is writable at once; data written before the node next sends leaves with the open.
   // `service` has 1 to 63 bytes and is compared without case.

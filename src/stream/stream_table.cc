@@ -222,7 +222,10 @@ void StreamTable::DispatchIncoming(const IncomingStream& incoming) {
     held_.push_back(incoming);
     return;
   }
-  const Result<StreamListener*> listener = FindListener(incoming.service);
+  const Result<StreamListener*> listener =
+      (stream->IsInternal() ? Result<>() : check_requester_(incoming.peer)).and_then([&] {
+        return FindListener(incoming.service);
+      });
   if (!listener) {
     Abort(*stream, listener.error());
   } else if (stream->error) {

@@ -37,6 +37,9 @@ class StreamTable {
   Result<> AddListener(std::string_view service, StreamListener& listener);
   void RemoveListener(std::string_view service);
   void HoldIncoming(bool is_holding);
+  void SetRequesterCheck(std::function<Result<>(NodeId)> check) {
+    check_requester_ = std::move(check);
+  }
   Result<StreamListener*> FindListener(std::string_view service) const;
 
   // Fails with kOverloaded at a limit, or with the error of `admission`. The caller attaches the
@@ -94,6 +97,7 @@ class StreamTable {
   uint64_t last_handle_ = 0;
   std::map<std::string, StreamListener*, std::less<>> listeners_;
   bool is_holding_ = false;
+  std::function<Result<>(NodeId)> check_requester_ = [](NodeId) { return Result<>(); };
   std::vector<IncomingStream> held_;
   std::deque<IncomingStream> incoming_;
   // The streams whose `pending_events` is not zero.

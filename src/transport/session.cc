@@ -70,7 +70,9 @@ void Session::Close(const Error& error) {
 }
 
 void Session::CheckAuthorization() {
-  if (peer_certificate_ && !context_.handshakes.IsStillAuthorized(*peer_certificate_)) {
+  if (const Result<> valid = context_.handshakes.CheckOwnCertificate(); !valid) {
+    Close(valid.error());
+  } else if (peer_certificate_ && !context_.handshakes.IsStillAuthorized(*peer_certificate_)) {
     Close({ErrorCode::kDenied, fmt::format("the certificate of {} has been revoked or has expired",
                                            peer_certificate_->name)});
   }

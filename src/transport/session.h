@@ -31,7 +31,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
                             const IncomingPayload& payload) = 0;
   // Fails every stream with `error`. The session takes no more input and is destroyed soon.
   void Close(const Error& error);
-  // Closes the session if the peer's certificate has been revoked or has expired for good.
+  // Closes the session if either side's certificate has been revoked or has expired for good.
   void CheckAuthorization();
   // Null until the peer is known.
   const std::shared_ptr<const Certificate>& GetPeerCertificate() const { return peer_certificate_; }

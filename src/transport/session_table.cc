@@ -98,9 +98,8 @@ Result<StreamMultiplexer*> SessionTable::AcquireMultiplexer(NodeId destination) 
       return streams;
     }
   }
-  const Certificate& own_certificate = context_.handshakes.GetSetupKeys().GetIdentity().certificate;
-  if (!context_.handshakes.IsStillAuthorized(own_certificate)) {
-    return MakeError(ErrorCode::kDenied, "this node's certificate has been revoked or has expired");
+  if (const Result<> valid = context_.handshakes.CheckOwnCertificate(); !valid) {
+    return tl::unexpected(valid.error());
   }
   if (openers_.size() >= kMaxSessionCount) {
     return MakeError(ErrorCode::kOverloaded, "session refused: max_sessions={}", kMaxSessionCount);

@@ -12,9 +12,9 @@ constexpr Bandwidth kRateStep = Bandwidth::FromBytesPerSecond(1000);
 template <>
 struct FieldList<StatusMessage> {
   static void Visit(auto& codec, auto& status) {
-    codec(status.requests_reply, status.is_ready, status.revocation_digest, status.public_digest,
+    codec(status.requests_reply, status.health, status.revocation_digest, status.public_digest,
           status.full_digest, status.member_count, status.held_fingerprint, status.observed_address,
-          status.wall_time);
+          status.wall_time, status.ledger_digest);
   }
 };
 
@@ -101,6 +101,18 @@ struct FieldList<Introduction> {
 template <>
 struct FieldList<StallNotice> {
   static void Visit(auto& codec, auto& notice) { codec(notice.responder, notice.opener); }
+};
+
+template <>
+struct FieldList<AttestationRequest> {
+  static void Visit(auto& codec, auto& request) { codec(request.requester, request.incarnation); }
+};
+
+template <>
+struct FieldList<Attestation> {
+  static void Visit(auto& codec, auto& attestation) {
+    codec(attestation.requester, attestation.office, attestation.status, attestation.signature);
+  }
 };
 
 Bytes EncodeControlMessage(const ControlMessage& message) { return EncodeFields(message); }

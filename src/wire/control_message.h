@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/node_id.h"
 #include "base/units.h"
+#include "wire/replica_health.h"
 
 namespace vantage {
 
@@ -17,7 +18,7 @@ namespace vantage {
 // A summary of the sender's directory. A digest is the XOR of the fingerprints in a set.
 struct StatusMessage {
   bool requests_reply = false;
-  bool is_ready = false;
+  ReplicaHealth health;
   uint64_t revocation_digest = 0;
   uint64_t public_digest = 0;
   uint64_t full_digest = 0;
@@ -27,6 +28,8 @@ struct StatusMessage {
   // The receiver's address as the sender sees it.
   SocketAddress observed_address;
   WallTime wall_time;
+  // Between offices only.
+  uint64_t ledger_digest = 0;
 
   bool operator==(const StatusMessage&) const = default;
 };
@@ -137,10 +140,30 @@ struct StallNotice {
   bool operator==(const StallNotice&) const = default;
 };
 
+// Asks a neighbour for an Attestation from each of a few offices.
+struct AttestationRequest {
+  NodeId requester{};
+  // Of the requester's process.
+  uint64_t incarnation = 0;
+
+  bool operator==(const AttestationRequest&) const = default;
+};
+
+// An office's encoded StatusMessage, and its signature of the request and that status.
+struct Attestation {
+  NodeId requester{};
+  NodeId office{};
+  Bytes status;
+  Bytes signature;
+
+  bool operator==(const Attestation&) const = default;
+};
+
 // The index of an alternative is its type on the wire: append only.
-using ControlMessage = std::variant<StatusMessage, RecordMessage, RevocationMessage, LookupMessage,
-                                    UnknownMemberMessage, LinkQuery, LinkReport,
-                                    IntroductionRequest, Introduction, StallNotice>;
+using ControlMessage =
+    std::variant<StatusMessage, RecordMessage, RevocationMessage, LookupMessage,
+                 UnknownMemberMessage, LinkQuery, LinkReport, IntroductionRequest, Introduction,
+                 StallNotice, AttestationRequest, Attestation>;
 
 Bytes EncodeControlMessage(const ControlMessage& message);
 // Returns std::nullopt for a malformed message or one of an unknown type.

@@ -16,7 +16,8 @@ constexpr Bandwidth kRate = Bandwidth::FromMbps(80);
 std::vector<ControlMessage> ListControlMessages() {
   const SocketAddress address = SocketAddress::FromIpv4(0xc0000201, 7400);
   return {
-      StatusMessage{true, true, 1, 2, 3, 6040, 5, address, WallTime(1'800'000'000s)},
+      StatusMessage{
+          true, {true, true, true, 40}, 1, 2, 3, 6040, 5, address, WallTime(1'800'000'000s), 6},
       RecordMessage{{1, 2, 3}},
       RevocationMessage{{4, 5}},
       LookupMessage{kMember},
@@ -25,7 +26,9 @@ std::vector<ControlMessage> ListControlMessages() {
       LinkReport{true, true, {{kRate, kRate / 2, kRate / 5}, {}}, {{kMember, 45100us, 1, true}}},
       IntroductionRequest{kMember},
       Introduction{kMember, address},
-      StallNotice{kMember, NodeId{7}}};
+      StallNotice{kMember, NodeId{7}},
+      AttestationRequest{kMember, 8},
+      Attestation{kMember, NodeId{7}, {1}, {2}}};
 }
 
 std::vector<DirectoryMessage> ListDirectoryMessages() {
@@ -33,7 +36,11 @@ std::vector<DirectoryMessage> ListDirectoryMessages() {
   return {items,
           BucketDigests{DirectoryScope::kAllRecords, {7, 8}},
           DifferenceRequest{DirectoryScope::kPublicRecords, {0, 1}, {9}},
-          DifferenceResponse{true, items, true, {10}},
+          DifferenceResponse{{.is_ready = true}, items, true, {10}},
+          LedgerRequest{{1}, 2, 3, "farm"},
+          LedgerResponse{true, true, {{1}, {2}}},
+          NameRequest{"farm"},
+          NameResponse{true, true, WallTime(1s), 2},
           MemberListRequest{true},
           MemberListResponse{{{"london", true, "0.1.0", WallTime(1s), 12}}}};
 }

@@ -6,13 +6,15 @@ namespace vantage {
 
 template <>
 struct FieldList<DirectoryItems> {
-  static void Visit(auto& codec, auto& items) { codec(items.revocations, items.records); }
+  static void Visit(auto& codec, auto& items) {
+    codec(items.revocations, items.records, items.ledger_entries);
+  }
 };
 
 template <>
 struct FieldList<BucketDigests> {
   static void Visit(auto& codec, auto& message) {
-    codec.Enumerate(message.scope, DirectoryScope::kAllRecords);
+    codec.Enumerate(message.scope, DirectoryScope::kLedger);
     codec(message.digests);
   }
 };
@@ -20,7 +22,7 @@ struct FieldList<BucketDigests> {
 template <>
 struct FieldList<DifferenceRequest> {
   static void Visit(auto& codec, auto& request) {
-    codec.Enumerate(request.scope, DirectoryScope::kAllRecords);
+    codec.Enumerate(request.scope, DirectoryScope::kLedger);
     codec(request.bucket_mask, request.fingerprints);
   }
 };
@@ -28,7 +30,7 @@ struct FieldList<DifferenceRequest> {
 template <>
 struct FieldList<DifferenceResponse> {
   static void Visit(auto& codec, auto& response) {
-    codec(response.is_ready, response.items, response.is_truncated, response.missing_fingerprints);
+    codec(response.health, response.items, response.is_truncated, response.missing_fingerprints);
   }
 };
 
@@ -48,6 +50,33 @@ struct FieldList<ListedMember> {
 template <>
 struct FieldList<MemberListResponse> {
   static void Visit(auto& codec, auto& response) { codec(response.members); }
+};
+
+template <>
+struct FieldList<LedgerRequest> {
+  static void Visit(auto& codec, auto& request) {
+    codec(request.entry, request.invitation_id, request.min_use_index, request.name);
+  }
+};
+
+template <>
+struct FieldList<LedgerResponse> {
+  static void Visit(auto& codec, auto& response) {
+    codec(response.is_saved, response.is_current, response.entries);
+  }
+};
+
+template <>
+struct FieldList<NameRequest> {
+  static void Visit(auto& codec, auto& request) { codec(request.name); }
+};
+
+template <>
+struct FieldList<NameResponse> {
+  static void Visit(auto& codec, auto& response) {
+    codec(response.has_intact_ledger, response.has_unrevoked_certificate, response.latest_issued_at,
+          response.dependent_home_count);
+  }
 };
 
 Bytes EncodeDirectoryMessage(const DirectoryMessage& message) { return EncodeFields(message); }

@@ -8,28 +8,32 @@
 
 #include "base/bytes.h"
 #include "base/units.h"
+#include "wire/replica_health.h"
 
 namespace vantage {
 
-// The requests and responses of the "_directory" service: one of each per stream. Records and
-// revocations are "items", identified by their fingerprints. With N buckets, an item is in bucket
-// fingerprint % N.
+// The requests and responses of the "_directory" service: one of each per stream. Records,
+// revocations and ledger entries are "items", identified by their fingerprints. With N buckets, an
+// item is in bucket fingerprint % N.
 
-// Each scope includes the preceding ones.
+// Each scope includes the revocations.
 enum class DirectoryScope : uint8_t {
   kRevocations,
   // The records of offices and of members that offer a service.
   kPublicRecords,
   kAllRecords,
+  // The entries of the offices' EnrolmentLedger.
+  kLedger,
 };
 
-// Encoded records and revocations. As a request, the receiver stores them, revocations durably, and
+// Encoded items. As a request, the receiver stores them, revocations durably, and
 // responds with the records that it holds in a newer version.
 struct DirectoryItems {
   std::vector<Bytes> revocations;
   std::vector<Bytes> records;
+  std::vector<Bytes> ledger_entries;
 
-  size_t GetCount() const { return revocations.size() + records.size(); }
+  size_t GetCount() const { return revocations.size() + records.size() + ledger_entries.size(); }
   bool operator==(const DirectoryItems&) const = default;
 };
 
@@ -52,7 +56,7 @@ struct DifferenceRequest {
 };
 
 struct DifferenceResponse {
-  bool is_ready = false;
+  ReplicaHealth health;
   // The items that the requester lacks, or some of them if `is_truncated`.
   DirectoryItems items;
   bool is_truncated = false;
@@ -87,9 +91,49 @@ struct MemberListResponse {
   bool operator==(const MemberListResponse&) const = default;
 };
 
-// The index of an alternative is its type on the wire and on disk: append only.
+// From one office to another: store `entry`, unless it is empty, and return the invitation, its
+// uses from `min_use_index` on, and the certificates of `name`.
+struct LedgerRequest {
+  Bytes entry;
+  uint64_t invitation_id = 0;
+  uint16_t min_use_index = 0;
+  std::string name;
+
+  bool operator==(const LedgerRequest&) const = default;
+};
+
+struct LedgerResponse {
+  // False while the request's entry is not on disk yet: the requester asks again.
+  bool is_saved = false;
+  // False if the responder may have forgotten entries that it once stored.
+  bool is_current = false;
+  std::vector<Bytes> entries;
+
+  bool operator==(const LedgerResponse&) const = default;
+};
+
+// Asks an office what a revocation of `name` must cover, and what it would take with it.
+struct NameRequest {
+  std::string name;
+
+  bool operator==(const NameRequest&) const = default;
+};
+
+struct NameResponse {
+  bool has_intact_ledger = false;
+  bool has_unrevoked_certificate = false;
+  // Of all certificates of the name.
+  WallTime latest_issued_at;
+  // The homes whose certificate the name's intermediate signed.
+  uint32_t dependent_home_count = 0;
+
+  bool operator==(const NameResponse&) const = default;
+};
+
+// The index of an alternative is its type on the wire: append only.
 using DirectoryMessage = std::variant<DirectoryItems, BucketDigests, DifferenceRequest,
-                                      DifferenceResponse, MemberListRequest, MemberListResponse>;
+                                      DifferenceResponse, MemberListRequest, MemberListResponse,
+                                      LedgerRequest, LedgerResponse, NameRequest, NameResponse>;
 
 Bytes EncodeDirectoryMessage(const DirectoryMessage& message);
 // Returns std::nullopt for a malformed message or one of another version.

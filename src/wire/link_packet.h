@@ -43,6 +43,9 @@ enum class SetupType : uint8_t {
   kEchoReply = 10,
   // Answers the record query of a revoked member. Body, under the MeshCipher: its revocation.
   kRevocationReply = 11,
+  // For one of two processes that use the same identity. Body, under the MeshCipher: its record, as
+  // the sender holds it.
+  kHeldRecord = 12,
 };
 
 struct SetupDatagram {

@@ -21,10 +21,14 @@ std::vector<Bytes> ListSeedInputs() {
           EncodeControlMessage(RecordMessage{Bytes(10)}),
           EncodeControlMessage(LinkReport{.links = {{NodeId{1}, 20ms}}}),
           EncodeControlMessage(Introduction{}),
+          EncodeControlMessage(Attestation{.status = Bytes(4), .signature = Bytes(64)}),
           EncodeDirectoryMessage(items),
           EncodeDirectoryMessage(BucketDigests{.digests = {1, 2}}),
           EncodeDirectoryMessage(DifferenceRequest{.bucket_mask = {1, 0}, .fingerprints = {3}}),
           EncodeDirectoryMessage(DifferenceResponse{.items = items}),
+          EncodeDirectoryMessage(LedgerRequest{.entry = Bytes(3), .name = "farm"}),
+          EncodeDirectoryMessage(LedgerResponse{.entries = {Bytes(3)}}),
+          EncodeDirectoryMessage(NameResponse{.dependent_home_count = 1}),
           EncodeDirectoryMessage(MemberListResponse{{{.name = "london"}}})};
 }
 

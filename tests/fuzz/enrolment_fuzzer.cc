@@ -1,44 +1,87 @@
 #include "base/memory_state_store.h"
-#include "enrolment/invitation_store.h"
+#include "directory/ledger_replica.h"
+#include "directory/office_state.h"
 #include "enrolment/join_token.h"
 #include "enrolment/messages.h"
+#include "enrolment/state_migration.h"
 #include "fuzz/fuzz_target.h"
+#include "membership/stored_value.h"
 #include "membership/test_authority.h"
 
-// Gives the input to the parsers of tokens, enrolment datagrams and saved invitations.
+// Gives the input to the parsers of tokens, enrolment messages, ledger entries and an office's
+// state. Encryption and checksums are applied to it here, so that mutations reach the parsers.
 namespace vantage::fuzz {
+namespace {
+
+const Identity& GetOffice() {
+  static const Identity kOffice = [] {
+    TestAuthority authority;
+    Identity office = authority.CreateIdentity("london", Role::kOffice);
+    office.issuer = authority.CreateIntermediate("london");
+    return office;
+  }();
+  return kOffice;
+}
+
+Bytes EncodePlaintext(const EnrolmentMessage& message) {
+  MeshCipher cipher(GetOffice().ca_key);
+  const Bytes datagram = SealEnrolmentMessage(cipher, message);
+  const SetupDatagram setup = ParseEnrolmentDatagram(datagram).value();
+  return cipher.Open(setup.type, setup.body).value();
+}
+
+void CheckMessageParser(SetupType type, ByteView plaintext) {
+  MeshCipher cipher(GetOffice().ca_key);
+  CheckInvariant(!cipher.Open(type, plaintext), "only a sealed body opens");
+  const auto message =
+      OpenEnrolmentMessage(cipher, {.type = type, .body = cipher.Seal(type, plaintext)});
+  if (const auto* join = message ? std::get_if<JoinRequest>(&*message) : nullptr) {
+    CheckInvariant(!join->IsSignedBy(GetOffice().ca_key), "a request needs the invitation's key");
+  }
+  if (const auto* renewal = message ? std::get_if<RenewalRequest>(&*message) : nullptr) {
+    CheckInvariant(!renewal->IsAuthentic() || renewal->certificate.name == "london",
+                   "only a signed renewal is authentic");
+  }
+}
+
+}  // namespace
 
 std::vector<Bytes> ListSeedInputs() {
-  const Identity identity = TestAuthority().CreateIdentity("home");
+  const Identity& office = GetOffice();
   const JoinToken token{.office = "london", .addresses = {{"london.example.com", 7400}}};
-  MemoryStateStore store;
-  std::ignore = InvitationStore(store).AddInvitation(
-      {.terms = {.groups = {"artists"}}, .certificates = {identity.certificate}}, {});
+  // An invitation of format 1 with a zero secret, empty terms and one certificate.
+  Bytes unsigned_invitation(46);
+  unsigned_invitation.push_back(1);
+  ByteWriter(unsigned_invitation).WriteBytes(office.certificate.Encode());
   return {CopyBytes(AsBytes(token.ToString())),
-          store.GetDisk()["invitations"],
-          JoinRequest::Create("london", {}, "home", {}).EncodeDatagram(),
-          RenewalRequest::Create(identity).EncodeDatagram(),
-          CertificateReply{.certificate = identity.certificate}.EncodeDatagram(),
-          CertificateReply{.certificate = MakeError(ErrorCode::kDenied, "no")}.EncodeDatagram()};
+          unsigned_invitation,
+          EncodeLedgerEntry(office.certificate),
+          EncodeLedgerEntry(Invitation::Sign(
+              office.issuer.value(), {.terms = {.groups = {"artists"}}, .office = "london"})),
+          EncodePlaintext(JoinRequest::Sign({}, {.name = "home"})),
+          EncodePlaintext(RenewalRequest::Sign(office, {{100, Bytes(2)}})),
+          EncodePlaintext(CertificateReply{.certificate = office.certificate}),
+          EncodePlaintext(CertificateReply{.certificate = MakeError(ErrorCode::kDenied, "no")})};
 }
 
 void RunInput(ByteView input) {
   if (const Result<JoinToken> token = JoinToken::Parse(AsText(input))) {
     CheckInvariant(JoinToken::Parse(token->ToString()).has_value(), "a token formats again");
   }
-  if (const std::optional<SetupDatagram> datagram = ParseEnrolmentDatagram(input)) {
-    if (const auto request = JoinRequest::Parse(datagram->body)) {
-      CheckInvariant(!request->IsAuthentic({1}), "a request needs the invitation's secret");
-    }
-    if (const auto request = RenewalRequest::Parse(datagram->body)) {
-      CheckInvariant(!request->IsAuthentic() || request->certificate.name == "home",
-                     "only a signed renewal is authentic");
-    }
-    CertificateReply::Parse(datagram->body);
+  for (const SetupType type :
+       {SetupType::kJoinRequest, SetupType::kRenewalRequest, SetupType::kCertificateReply}) {
+    CheckMessageParser(type, input);
   }
+  if (const Result<LedgerEntry> entry = DecodeLedgerEntry(input)) {
+    CheckInvariant(DecodeLedgerEntry(EncodeLedgerEntry(*entry)).value() == *entry,
+                   "a ledger entry survives a round trip");
+  }
+  const Bytes value = EncodeStoredValue(1, input);
+  std::ignore = OfficeState::Decode(value);
   MemoryStateStore store;
-  store.GetDisk()["invitations"] = CopyBytes(input);
-  InvitationStore(store).ListCertificates("home");
+  store.GetDisk().emplace(kLedgerStateName, value);
+  CheckInvariant(MigrateInvitations(GetOffice(), store).has_value(),
+                 "a migration fails only to save");
 }
 
 }  // namespace vantage::fuzz

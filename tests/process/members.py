@@ -2,8 +2,11 @@
 
 import base64
 import hashlib
+import shutil
+import signal
+import subprocess
 
-from cluster import Address, Cluster, Node, format_address
+from cluster import TIMEOUT, VANTAGE, Address, Cluster, Node, format_address
 
 TOKEN_PREFIX = "vantage1-"
 # The CA's key and the secret.
@@ -14,9 +17,11 @@ def invite(office: Node, *options: str) -> str:
     return office.run("ca", "invite", *options).stdout.strip()
 
 
-def join(cluster: Cluster, token: str, name: str, expected_code: int = 0) -> tuple[Node, str]:
+def join(cluster: Cluster, token: str, name: str, expected_code: int = 0,
+         directory_name: str = ".") -> tuple[Node, str]:
     """Returns the new node and the command's stderr."""
     node = Node(cluster, name, [first.address for first in cluster.nodes[:1]])
+    node.config_path = cluster.directory / directory_name / node.config_path.name
     return node, node.run("join", token, "--name", name, expected_code=expected_code).stderr
 
 
@@ -29,3 +34,37 @@ def replace_token_address(token: str, address: Address) -> str:
     content = content[:addresses_offset] + bytes([1, len(text)]) + text
     content += hashlib.sha256(content).digest()[:8]
     return TOKEN_PREFIX + base64.urlsafe_b64encode(content).decode().rstrip("=")
+
+
+def add_joined_node(cluster: Cluster, token: str, name: str) -> Node:
+    """Joins, and adds the node to the cluster without starting it."""
+    node, _ = join(cluster, token, name)
+    cluster.nodes.append(node)
+    return node
+
+
+def open_stream(node: Node, address: str = "echo.london") -> subprocess.CompletedProcess[str]:
+    """Sends "ping" to a service, and returns the outcome of `vantage nc`."""
+    return node.run("nc", address, input="ping", expected_code=None)
+
+
+def copy_disk(node: Node, pattern: str = "*") -> dict[str, bytes]:
+    """Returns the identity and state files whose names match `pattern`."""
+    return {path.name: path.read_bytes() for path in node.state_directory.glob(pattern)
+            if path.suffix in (".key", ".state")}
+
+
+def restart_with_disk(node: Node, disk: dict[str, bytes]) -> None:
+    """Kills the node and starts it from a result of copy_disk(). Does not wait for readiness."""
+    node.stop(signal.SIGKILL)
+    for path in node.state_directory.iterdir():
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    for name, content in disk.items():
+        (node.state_directory / name).write_bytes(content)
+    node.start(waits_until_ready=False)
+
+
+def run_with_clock_offset(offset: str, *arguments: object) -> None:
+    """Runs `vantage` with a wall clock that is wrong by `offset`, such as "-5m"."""
+    subprocess.run(["faketime", "--exclude-monotonic", "-f", offset, str(VANTAGE),
+                    *map(str, arguments)], check=True, timeout=TIMEOUT)

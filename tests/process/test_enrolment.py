@@ -2,13 +2,14 @@
 
 import json
 import shutil
+import signal
 import time
 import tomllib
 
 import pytest
-from cluster import format_address, run_vantage, wait_until
-from members import invite, join
-from servers import echo, exchange
+from cluster import connect, format_address, run_vantage, wait_until
+from members import copy_disk, invite, join, restart_with_disk
+from servers import echo, exchange, receive_until_end
 
 
 def test_joined_machine_reaches_its_groups_service(cluster, office, start_server):
@@ -76,5 +77,100 @@ def test_certificates_renew_by_themselves(cluster, start_server, lifetime):
     expiry = home.get_status()["certificate_expiry"]
     office.stop()
     home.stop()
-    home.start()
+    home.start(waits_until_ready=False)
     assert home.get_status()["certificate_expiry"] == expiry
+
+
+def test_explicit_lifetime_ends_access_and_open_streams(cluster, office, start_server):
+    office.add_service("echo", start_server(echo))
+    office.start()
+    contractor = cluster.add_node("contractor", "home", ["--lifetime", "12s"])
+    forward = contractor.add_forward("echo.london")
+    contractor.start()
+    with connect(forward) as connection:
+        connection.sendall(b"ping")
+        assert receive_until_end(connection) == (b"ping", "reset")
+    assert exchange(forward) == (b"", "reset")
+    assert "certificate expired" in contractor.get_status()["health"]
+
+
+def test_name_stays_taken_across_a_restart_without_saved_records(cluster, office):
+    farm = cluster.add_node("farm")
+    cluster.start()
+    farm.stop()
+    token = invite(office)
+    disk = copy_disk(office)
+    disk.pop("records.state", None)
+    restart_with_disk(office, disk)
+    result = run_vantage("join", token, "--name", "farm", "--config",
+                         cluster.directory / "elsewhere" / "node.toml", expected_code=1)
+    assert "the name farm is taken" in result.stderr
+
+
+def test_only_office_that_lost_its_names_enrols_after_an_override(cluster, office):
+    (office.state_directory / "invitations.state").unlink()
+    office.start()
+    token = invite(office)
+    restart_with_disk(office, copy_disk(office))
+    assert "has not compared its invitations" in join(cluster, token, "farm", expected_code=1)[1]
+    assert "enrols nobody" in office.get_status()["health"]
+    office.run("force-ready")
+    join(cluster, token, "farm")
+
+
+def test_tokens_are_listed_and_cancelled(cluster, office):
+    montreal = cluster.add_node("montreal", "office")
+    cluster.start()
+    leaked, rollout, unused = (
+        json.loads(invite(office, "--uses", "500", "--json")) for _ in range(3))
+    join(cluster, leaked["token"], "first")
+    join(cluster, rollout["token"], "second")
+    assert "Stored by" in office.run("ca", "cancel", leaked["id"]).stdout
+    office.run("ca", "revoke", "--dir", cluster.ca_directory, "second")
+
+    for invitation in (leaked, rollout):
+        assert "cancelled" in join(cluster, invitation["token"], "third", expected_code=1)[1]
+    for node in (office, montreal):
+        entries = json.loads(node.run("ca", "invitations", "--json").stdout)["invitations"]
+        assert {entry["id"]: (entry["state"], entry["members"]) for entry in entries} == {
+            leaked["id"]: ("cancelled", ["first"]), rollout["id"]: ("revoked", ["second"]),
+            unused["id"]: ("open", [])}
+    assert "1/500" in office.run("ca", "invitations").stdout
+    assert "no invitation" in office.run("ca", "cancel", "0" * 16, expected_code=2).stderr
+    assert "hexadecimal" in office.run("ca", "cancel", "first", expected_code=2).stderr
+
+
+@pytest.mark.parametrize("kept_files", ["*", "identity.key"], ids=["old", "empty"])
+def test_office_regains_the_uses_that_its_disk_lost(cluster, office, kept_files):
+    cluster.add_node("montreal", "office")
+    cluster.start()
+    spent_token, unused_token = invite(office), invite(office)
+    old_disk = copy_disk(office, kept_files)
+    join(cluster, spent_token, "first")
+    restart_with_disk(office, old_disk)
+    assert "used up" in join(cluster, spent_token, "second", expected_code=1)[1]
+    join(cluster, unused_token, "second")
+
+
+def test_second_signing_office_honours_a_token_once(cluster, office):
+    cluster.add_node("montreal", "office", ["--intermediate"])
+    cluster.add_node("paris", "office")
+    cluster.start()
+    token = invite(office)
+    office.stop(signal.SIGKILL)
+    join(cluster, token, "first")
+    assert "used up" in join(cluster, token, "second", expected_code=1)[1]
+
+
+def test_join_that_cannot_save_its_identity_can_be_repeated(cluster, office):
+    office.start()
+    token = invite(office)
+    assert "is taken" in join(cluster, token, "london", expected_code=1, directory_name="new")[1]
+    key_path = cluster.directory / "new/london-state/join.key"
+    # Both attempts start from the same key file, as after a failure to write the identity.
+    for directory_name in ("attempt-1", "attempt-2"):
+        state_directory = cluster.directory / directory_name / "first-state"
+        state_directory.mkdir(parents=True)
+        shutil.copy(key_path, state_directory)
+        join(cluster, token, "first", directory_name=directory_name)
+        assert [path.name for path in state_directory.iterdir()] == ["identity.key"]

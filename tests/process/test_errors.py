@@ -64,7 +64,7 @@ def test_node_of_another_ca_is_rejected(cluster, office, start_server, tmp_path)
     try:
         stranger = other_cluster.add_node("stranger", seeds=[office.address])
         forward = stranger.add_forward("echo.london")
-        stranger.start()
+        stranger.start(waits_until_ready=False)
         stranger.wait_for_log(f"seed {format_address(office.address)} is rejected")
         assert exchange(forward) == (b"", "reset")
         assert "same CA" in stranger.run("doctor", expected_code=1).stdout

@@ -5,38 +5,12 @@
 #include <numeric>
 #include <ranges>
 
-#include "network/test_scenarios.h"
+#include "directory_test_support.h"
 #include "simulator/footprint.h"
 #include "simulator/workload_runner.h"
-#include "simulator_test_support.h"
 
 namespace vantage::testbed {
 namespace {
-
-// Homes "home-N" and offices "office-N" at 80 ms from each other, with 3% loss.
-Scenario MakeMesh(int home_count, int office_count, std::string_view extra = "",
-                  std::string_view timing = "settle_s = 6\nduration_s = 10") {
-  const auto format_count = [](int count) {
-    return fmt::format("buffer_ms = 100\ncount = {}\nsite_count = {}", count, std::min(count, 8));
-  };
-  return MakeTestScenario(FormatNode("home", 5, 5, format_count(home_count)) +
-                              FormatNode("office", 200, 200, format_count(office_count)) +
-                              FormatPath("*", "*", 80, "loss_percent = 3") + std::string(extra),
-                          timing);
-}
-
-Bytes SignRevocation(Simulator& simulator, std::string_view name) {
-  return Revocation::Sign(simulator.GetAuthority().GetRoot(), name, WallTime(1s))->Encode();
-}
-
-Result<RevocationReport> Revoke(Simulator& simulator, std::string_view node, ByteView revocation) {
-  return AwaitResult<RevocationReport>(simulator, [&](Router::Callback<RevocationReport> callback) {
-    WakeRouter(simulator, node).Revoke(revocation, std::move(callback));
-  });
-}
-
-bool HasRevocation(const Node& node) { return node.GetMembers().GetRevocations().GetSize() > 0; }
-bool IsReady(const Node& node) { return node.GetStatus().ready; }
 
 // The member count selects the limits of a large mesh.
 TEST(DirectoryTest, OfficeThatRestartsWithoutRecordsDoesNotLowerTheMemberCountOfItsHomes) {
@@ -53,14 +27,14 @@ TEST(DirectoryTest, OfficeThatRestartsWithoutRecordsDoesNotLowerTheMemberCountOf
   EXPECT_FALSE(simulator.RunUntil(has_low_count, 10s));
 }
 
-TEST(DirectoryTest, NodesAreReadyWithinThreeSecondsEvenWithoutASeed) {
+TEST(DirectoryTest, HomesWithoutASeedAreNotReadyAndFailTheirStreams) {
   const Scenario scenario = MakeMesh(4, 2);
   Simulator simulator(scenario, {.start_spread = 0s});
   simulator.RunFor(1ms);
   simulator.Kill(GetIndex(simulator, "office-0"));
   simulator.Kill(GetIndex(simulator, "office-1"));
   simulator.RunFor(2999ms);
-  EXPECT_EQ(CountNodes(simulator, IsReady), 4);
+  EXPECT_EQ(CountNodes(simulator, IsReady), 0);
 
   const Result<PingReport> ping = RunPing(simulator, "home-0", "office-0");
   ASSERT_FALSE(ping);

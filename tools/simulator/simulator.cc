@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "directory/office_state.h"
 #include "membership/name.h"
 #include "simulator/machine.h"
 
@@ -53,6 +54,9 @@ Simulator::Simulator(const Scenario& scenario, SimulatorOptions options)
     const Duration start_time = now_ + Scale(spread, random.DrawFraction());
     if (IsLocal(node)) {
       machines_[node] = std::make_unique<Machine>(*this, node, std::move(identity));
+      if (spec.is_office) {
+        InitializeOfficeState(*machines_[node], offices_.size() == 1);
+      }
       Schedule(start_time, [this, node] { Restart(node); });
     }
   }

@@ -1,0 +1,226 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <memory>
+
+#include "cli/commands.h"
+#include "cli/report_format.h"
+#include "identity/ca_directory.h"
+#include "io/durable_file.h"
+#include "io/system.h"
+#include "local_api/control.h"
+
+namespace vantage {
+namespace {
+
+namespace json = boost::json;
+
+constexpr auto kRequired = Command::Presence::kRequired;
+
+struct RevocationOptions {
+  std::string directory;
+  std::string name;
+  // The file that carries a revocation from the CA's machine to a member.
+  std::string path;
+  // Unix seconds.
+  uint32_t min_issued_until = 0;
+  bool revokes_homes = false;
+  std::shared_ptr<const bool> is_json;
+};
+
+Result<json::value> InspectName(const Config& config, const std::string& name) {
+  return CallDaemon(config.socket_path, "inspect_name", {{"name", name}, {"quick", true}});
+}
+
+WallTime GetLatestIssueTime(const json::value& inspection) {
+  return WallTime(std::chrono::seconds(inspection.at("latest_issued_at").to_number<int64_t>()));
+}
+
+tl::unexpected<Error> MakeConfirmationError(std::string_view office,
+                                            std::optional<double> home_count) {
+  return MakeError(ErrorCode::kDenied,
+                   "revoking {0} would also revoke {1} home(s) whose certificates it signed. Move "
+                   "them first with "
+                   "\"vantage ca retire {0}\", or confirm with --revoke-homes",
+                   office, home_count ? fmt::to_string(*home_count) : "an unknown number of");
+}
+
+Result<> CheckConsequences(const RevocationOptions& options, const Revocation& revocation,
+                           const json::value& inspection) {
+  const std::string& name = revocation.name;
+  if (revocation.is_retirement) {
+    if (inspection.at("office") == false || inspection.at("other_signer") == false) {
+      return MakeError(ErrorCode::kDenied,
+                       "{} must be an office, and another office must hold an intermediate key to "
+                       "renew its homes; "
+                       "\"vantage ca delegate\" gives it one",
+                       name);
+    }
+    return {};
+  }
+  const double home_count = GetNumber(inspection, "dependent_home_count");
+  const bool is_count_unknown =
+      inspection.at("office") == true && inspection.at("answered") == false;
+  if ((home_count > 0 || is_count_unknown) && !options.revokes_homes) {
+    return MakeConfirmationError(name, is_count_unknown ? std::nullopt : std::optional(home_count));
+  }
+  // A misspelt name would leave the intended member in the mesh. It is no error, because a member
+  // that has never run may be unknown too.
+  if (inspection.at("answered") == true && inspection.at("member") == false) {
+    fmt::print(stderr,
+               "vantage: warning: {} is not among \"vantage members\": it is misspelt, already "
+               "revoked, or has never run\n",
+               name);
+  }
+  return {};
+}
+
+// An office whose clock is ahead of the CA's may have issued a certificate that `revocation`
+// misses.
+Result<> CheckCoverage(const Config& config, const Revocation& revocation) {
+  return CallDaemon(config.socket_path, "inspect_name", {{"name", revocation.name}})
+      .and_then([&](const json::value& inspection) -> Result<> {
+        const WallTime issued_at = GetLatestIssueTime(inspection);
+        if (inspection.at("member") == true && issued_at > revocation.issued_until) {
+          return MakeError(ErrorCode::kDenied,
+                           "{} is still a member: its certificate was issued at {}, and the "
+                           "revocation covers those until {}. "
+                           "Revoke it again with --issued-until {}",
+                           revocation.name, FormatWallTime(issued_at),
+                           FormatWallTime(revocation.issued_until),
+                           issued_at.time_since_epoch().count());
+        }
+        if (inspection.at("complete") == false) {
+          return MakeError(ErrorCode::kUnreachable,
+                           "an office has not confirmed that it knows no later certificate of {}; "
+                           "repeat the command",
+                           revocation.name);
+        }
+        return {};
+      });
+}
+
+Result<> DistributeRevocation(const RevocationOptions& options, const Config& config,
+                              const Revocation& revocation) {
+  return CallDaemon(config.socket_path, "revoke", {{"revocation", EncodeHex(revocation.Encode())}})
+      .and_then([&](const json::object& report) {
+        const bool needs_check =
+            !revocation.is_retirement && report.at("not_stored").as_array().empty();
+        return (needs_check ? CheckCoverage(config, revocation) : Result<>()).and_then([&] {
+          return PrintStorageReport(
+              fmt::format("{} {}", revocation.is_retirement ? "Retired" : "Revoked",
+                          revocation.name),
+              report, *options.is_json);
+        });
+      });
+}
+
+// The CA directory records the revocation only once the daemon can distribute it.
+Result<> RevokeThroughDaemon(const RevocationOptions& options, const std::string& config_path,
+                             Revocation revocation) {
+  if (IsMissingPath(config_path)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{} does not exist. Name a member's configuration with --config or, on a "
+                     "machine outside the mesh, "
+                     "add --out FILE and run \"vantage ca publish FILE\" on a member",
+                     config_path);
+  }
+  return LoadConfig(config_path).and_then([&](const Config& config) {
+    return InspectName(config, revocation.name)
+        .and_then([&](const json::value& inspection) {
+          revocation.issued_until =
+              std::max(revocation.issued_until, GetLatestIssueTime(inspection));
+          return CheckConsequences(options, revocation, inspection);
+        })
+        .and_then([&] { return CreateRevocation(options.directory, revocation); })
+        .and_then([&](const Revocation& created) {
+          return DistributeRevocation(options, config, created);
+        });
+  });
+}
+
+// A new office gets the CA directory's revocations, so signing one needs the confirmation too.
+Result<> RevokeOffline(const RevocationOptions& options, const Revocation& revocation) {
+  if (!revocation.is_retirement && !options.revokes_homes &&
+      IsIssuedOffice(options.directory, revocation.name)) {
+    return MakeConfirmationError(revocation.name, std::nullopt);
+  }
+  if (!IsMissingPath(options.path) && !ReadRevocationFile(options.path)) {
+    return MakeError(ErrorCode::kInvalidArgument, "--out {} exists and is not a revocation",
+                     options.path);
+  }
+  return CreateRevocation(options.directory, revocation)
+      .and_then(
+          [&](const Revocation& created) { return WriteRevocationFile(options.path, created); })
+      .map([&] {
+        fmt::print(
+            stderr,
+            "Wrote {0}. It has no effect until you run \"vantage ca publish {0}\" on a member.\n",
+            options.path);
+      });
+}
+
+Result<> RunRevoke(const RevocationOptions& options, const std::string& config_path,
+                   bool is_retirement) {
+  return ParseNodeName(options.name).and_then([&](const std::string& name) -> Result<> {
+    const Revocation revocation{
+        name, std::max(ReadWallClock(), WallTime(std::chrono::seconds(options.min_issued_until))),
+        is_retirement};
+    if (options.path.empty()) {
+      return RevokeThroughDaemon(options, config_path, revocation);
+    }
+    return RevokeOffline(options, revocation);
+  });
+}
+
+Result<> RunPublish(const RevocationOptions& options, const Config& config) {
+  return ReadRevocationFile(options.path).and_then([&](const Revocation& revocation) {
+    return InspectName(config, revocation.name)
+        .and_then([&](const json::value& inspection) {
+          return CheckConsequences(options, revocation, inspection);
+        })
+        .and_then([&] { return DistributeRevocation(options, config, revocation); });
+  });
+}
+
+void AddRevokeHomesFlag(Command& command, RevocationOptions& options) {
+  command.AddFlag("--revoke-homes", options.revokes_homes,
+                  "Confirm that the homes that this office signed are revoked too");
+}
+
+void AddSigningCommand(Command command, bool is_retirement) {
+  const auto options = std::make_shared<RevocationOptions>();
+  options->is_json = AddJsonFlag(command);
+  command.AddOption("--dir", options->directory, "The certificate authority's directory", kRequired)
+      .AddOption("NAME", options->name, "The member's name", kRequired)
+      .AddOption("--out", options->path,
+                 "Write a file for \"vantage ca publish\" instead of using a daemon")
+      .SetAction([command, options, is_retirement] {
+        return RunRevoke(*options, command.GetConfigPath(), is_retirement);
+      });
+  if (!is_retirement) {
+    command.AddOption("--issued-until", options->min_issued_until,
+                      "Cover certificates issued until this Unix time, if it is later");
+    AddRevokeHomesFlag(command, *options);
+  }
+}
+
+}  // namespace
+
+void AddRevocationCommands(Command ca) {
+  AddSigningCommand(ca.AddSubcommand("revoke", "Remove a member from the mesh"), false);
+  AddSigningCommand(
+      ca.AddSubcommand("retire", "Stop an office from signing, and move its homes to the others"),
+      true);
+
+  const auto options = std::make_shared<RevocationOptions>();
+  Command publish = ca.AddSubcommand("publish", "Distribute a revocation that was signed offline");
+  options->is_json = AddJsonFlag(publish);
+  AddRevokeHomesFlag(publish, *options);
+  publish
+      .AddOption("FILE", options->path, "From --out of \"vantage ca revoke\" or \"retire\"",
+                 kRequired)
+      .SetConfigAction([options](const Config& config) { return RunPublish(*options, config); });
+}
+
+}  // namespace vantage

@@ -1,0 +1,75 @@
+#include "directory/attestation_exchange.h"
+
+namespace vantage {
+namespace {
+
+constexpr std::string_view kAttestationLabel = "vantage attestation";
+// Keeps a forwarded attestation within one datagram.
+constexpr size_t kMaxStatusSize = 512;
+
+Bytes EncodeSignedFields(const AttestationRequest& request, ByteView status) {
+  Bytes encoded;
+  ByteWriter writer(encoded);
+  writer.WriteU64(static_cast<uint64_t>(request.requester));
+  writer.WriteU64(request.incarnation);
+  writer.WriteBytes(status);
+  return encoded;
+}
+
+}  // namespace
+
+void AttestationExchange::RequestAttestation(NodeId neighbor) {
+  if (request_budget_.TryConsume(context_.GetNow())) {
+    context_.Send(neighbor, AttestationRequest{context_.self, own_record_.Get()->incarnation});
+  }
+}
+
+void AttestationExchange::Handle(NodeId peer, const AttestationRequest& request) {
+  if (!budget_.TryConsume(context_.GetNow())) {
+    return;
+  }
+  if (peer == request.requester) {
+    std::vector<NodeId> offices = replica_.ListLinkedOffices();
+    std::erase(offices, peer);
+    context_.KeepRandom(offices, kMaxRendezvousOfficeCount);
+    for (const NodeId office : offices) {
+      context_.Send(office, request);
+    }
+  } else if (context_.is_office) {
+    const Bytes status = EncodeControlMessage(
+        StatusMessage{.health = catch_up_.GetHealth(),
+                      .revocation_digest = context_.members.GetRevocations().GetDigest()});
+    const Signature signature = setup_keys_.GetIdentity().signing_key.SignMessage(
+        kAttestationLabel, EncodeSignedFields(request, status));
+    context_.Send(peer,
+                  Attestation{request.requester, context_.self, status, CopyBytes(signature)});
+  }
+}
+
+void AttestationExchange::Handle(NodeId peer, const Attestation& attestation) {
+  const MemberRecordPtr office = context_.members.FindRecord(attestation.office);
+  if (!office || !office->IsOffice() || attestation.status.size() > kMaxStatusSize ||
+      attestation.signature.size() != kSignatureSize) {
+    return;
+  }
+  if (attestation.requester != context_.self) {
+    if (peer == attestation.office && context_.FindLink(attestation.requester)) {
+      context_.Send(attestation.requester, RecordMessage{CopyBytes(office->GetEncoded())});
+      context_.Send(attestation.requester, attestation);
+    }
+    return;
+  }
+  const std::optional<ControlMessage> message = DecodeControlMessage(attestation.status);
+  const auto* status = message ? std::get_if<StatusMessage>(&*message) : nullptr;
+  const AttestationRequest request{context_.self, own_record_.Get()->incarnation};
+  if (!catch_up_.IsReady() && status != nullptr && attestation.office != context_.self &&
+      status->revocation_digest == context_.members.GetRevocations().GetDigest() &&
+      budget_.TryConsume(context_.GetNow()) &&
+      office->GetCertificate().key.VerifySignature(
+          kAttestationLabel, EncodeSignedFields(request, attestation.status),
+          ByteReader(attestation.signature).ReadArray<kSignatureSize>())) {
+    catch_up_.HandleRevocationComparison(attestation.office, status->health);
+  }
+}
+
+}  // namespace vantage

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "base/action_budget.h"
+#include "directory/catch_up_monitor.h"
+#include "directory/own_record.h"
+
+namespace vantage {
+
+// Lets a node that is not ready compare its revocations with an office to which it has no path. A
+// neighbour forwards its request to an office, and the office's signed answer back. The signature
+// covers the requester's incarnation, so the neighbour can neither forge nor replay it. The
+// revocations themselves arrive through the neighbour's own replica.
+class AttestationExchange {
+ public:
+  AttestationExchange(const ControlContext& context, const SetupKeyRing& setup_keys,
+                      const OwnRecord& own_record, const Replica& replica, CatchUpMonitor& catch_up)
+      : context_(context),
+        setup_keys_(setup_keys),
+        own_record_(own_record),
+        replica_(replica),
+        catch_up_(catch_up) {}
+
+  void RequestAttestation(NodeId neighbor);
+
+  void Handle(NodeId peer, const AttestationRequest& request);
+  void Handle(NodeId peer, const Attestation& attestation);
+
+ private:
+  const ControlContext& context_;
+  const SetupKeyRing& setup_keys_;
+  const OwnRecord& own_record_;
+  const Replica& replica_;
+  CatchUpMonitor& catch_up_;
+  // Thousands of homes may connect to an office that has just started.
+  ActionBudget request_budget_{100ms, 8};
+  // Bounds the signature operations and the forwarded requests.
+  ActionBudget budget_{10ms, 32};
+};
+
+}  // namespace vantage

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/state_store.h"
+#include "directory/control_context.h"
+#include "membership/enrolment_ledger.h"
+#include "wire/directory_message.h"
+
+namespace vantage {
+
+inline constexpr std::string_view kLedgerStateName = "invitations";
+
+Bytes EncodeStoredLedger(const EnrolmentLedger& ledger, bool is_intact);
+
+// An office's copy of the EnrolmentLedger, and its saved state. It adds the certificate of every
+// record that reaches the MemberStore. It stays empty at a home.
+class LedgerReplica {
+ public:
+  LedgerReplica(const ControlContext& context, StateStore& state_store);
+  // Saves the remaining changes.
+  ~LedgerReplica();
+
+  void Load();
+  const EnrolmentLedger& Get() const { return ledger_; }
+
+  // Fails if the saved ledger is unreadable, so that no change can be saved.
+  Result<> CheckWritable() const;
+  // False from the loss of the saved ledger until MarkIntact(), also across restarts.
+  bool IsIntact() const { return is_intact_; }
+  void MarkIntact();
+
+  // Verifies and stores an encoded entry, and saves it soon.
+  Result<> AddEntry(ByteView encoded);
+  void RemoveExpiredInvitations();
+  // Sets all fields but `is_current`.
+  Result<LedgerResponse> Respond(const LedgerRequest& request);
+
+ private:
+  Result<> Insert(const LedgerEntry& entry);
+  void ScheduleSave();
+  // Does nothing if the ledger is known to be on disk.
+  void Save();
+
+  const ControlContext& context_;
+  StateStore& state_store_;
+  EnrolmentLedger ledger_;
+  bool is_intact_ = false;
+  bool has_unsaved_changes_ = false;
+  // Of the latest save, if any.
+  SaveReceipt receipt_;
+  Instant next_save_time_ = kDistantPast;
+  Timer save_timer_;
+};
+
+}  // namespace vantage

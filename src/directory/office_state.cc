@@ -1,0 +1,54 @@
+#include "directory/office_state.h"
+
+#include <algorithm>
+
+#include "directory/ledger_replica.h"
+#include "membership/stored_items.h"
+#include "membership/stored_value.h"
+
+namespace vantage {
+namespace {
+
+constexpr uint8_t kFormatVersion = 1;
+
+}  // namespace
+
+Result<OfficeState> OfficeState::Decode(ByteView encoded) {
+  OfficeState state;
+  const auto parse = [&](ByteReader& reader) {
+    state = {.peers = Peers{reader.ReadBoundedU8(static_cast<uint8_t>(Peers::kAbsent))},
+             .seed_digest = reader.ReadU64(),
+             .has_intact_revocations = reader.ReadBoundedU8(1) != 0};
+  };
+  return DecodeStoredValue(encoded, kFormatVersion, parse).map([&] { return state; });
+}
+
+Bytes OfficeState::Encode() const {
+  Bytes body = {static_cast<uint8_t>(peers)};
+  ByteWriter writer(body);
+  writer.WriteU64(seed_digest);
+  writer.WriteU8(has_intact_revocations ? 1 : 0);
+  return EncodeStoredValue(kFormatVersion, body);
+}
+
+Result<> InitializeOfficeState(StateStore& state_store, bool is_first_office,
+                               const std::vector<Revocation>& revocations,
+                               const std::vector<Certificate>& certificates) {
+  const auto create_value = [&](std::string_view name, ByteView value) {
+    return state_store.IsAbsent(name) ? state_store.Save(name, value) : Result<>();
+  };
+  StoredItems items;
+  std::ranges::transform(revocations, std::back_inserter(items.revocations), &Revocation::Encode);
+  EnrolmentLedger ledger;
+  for (const Certificate& certificate : certificates) {
+    std::ignore = ledger.Insert(certificate, WallTime());
+  }
+  const OfficeState state{
+      .peers = is_first_office ? OfficeState::Peers::kNotIssued : OfficeState::Peers::kIssued,
+      .has_intact_revocations = true};
+  return create_value(kRevocationsStateName, items.Encode())
+      .and_then([&] { return create_value(kLedgerStateName, EncodeStoredLedger(ledger, true)); })
+      .and_then([&] { return create_value(OfficeState::kStateName, state.Encode()); });
+}
+
+}  // namespace vantage

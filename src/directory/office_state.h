@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "base/state_store.h"
+#include "membership/revocation.h"
+
+namespace vantage {
+
+// What an office stores to decide, after a restart, whether it may trust its own disk.
+struct OfficeState {
+  static constexpr std::string_view kStateName = "office";
+
+  // The values are stored: append only.
+  enum class Peers : uint8_t {
+    // The mesh has another office, or the state was lost.
+    kPresent,
+    // The office has not been ready yet, and its CA had issued another before it.
+    kIssued,
+    // The office has not been ready yet, and is its CA's first.
+    kNotIssued,
+    // The office was ready and knew of no other, with the seeds of `seed_digest`.
+    kAbsent,
+  };
+
+  Peers peers = Peers::kPresent;
+  uint64_t seed_digest = 0;
+  // False from the loss of the saved revocations until the office has caught up and saved them.
+  bool has_intact_revocations = false;
+
+  static Result<OfficeState> Decode(ByteView encoded);
+  Bytes Encode() const;
+
+  bool operator==(const OfficeState&) const = default;
+};
+
+// Writes each value that an office needs to trust its disk, unless that value exists.
+// `revocations` and `certificates` are those of the CA.
+Result<> InitializeOfficeState(StateStore& state_store, bool is_first_office,
+                               const std::vector<Revocation>& revocations = {},
+                               const std::vector<Certificate>& certificates = {});
+
+}  // namespace vantage

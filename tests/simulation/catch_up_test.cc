@@ -1,0 +1,258 @@
+// When a node that has started may accept streams.
+
+#include <gtest/gtest.h>
+
+#include "directory/directory.h"
+#include "directory_test_support.h"
+#include "membership/stored_items.h"
+
+namespace vantage::testbed {
+namespace {
+
+class CatchUpMesh {
+ public:
+  CatchUpMesh(int home_count, int office_count) : scenario(MakeMesh(home_count, office_count)) {
+    simulator.RunUntil(0s);
+  }
+
+  DiskImage& GetDisk(std::string_view node) { return simulator.GetDisk(GetIndex(simulator, node)); }
+  void Kill(std::string_view node) { simulator.Kill(GetIndex(simulator, node)); }
+  void Restart(std::string_view node) { simulator.Restart(GetIndex(simulator, node)); }
+  bool WaitUntilReady(std::string_view node, Duration timeout) {
+    return simulator.RunUntil([&] { return IsReady(GetNode(simulator, node)); }, timeout);
+  }
+  bool AcceptsStreams(std::string_view node, std::string_view requester) {
+    return WakeRouter(simulator, node).CheckRequester(GetNodeId(requester)).has_value();
+  }
+  void RestartAll() {
+    for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
+      simulator.Restart(node);
+    }
+  }
+
+  // Stands for a change of the configured seeds, which then include one that never answers.
+  uint64_t seed_digest = 0;
+  Scenario scenario;
+  Simulator simulator{scenario, {.configure = [this](NodeIndex, NodeConfig& config) {
+                        config.seed_digest = seed_digest;
+                        config.has_unresolved_seed = seed_digest != 0;
+                      }}};
+};
+
+enum class DiskFault : uint8_t {
+  kOld,
+  kEmpty,
+  kRevocationsDeleted,
+  kRevocationsTruncated,
+  kBitFlipped
+};
+
+// Revokes home-0, and restarts office-0 with `fault` on its disk.
+void RevokeAndRestart(CatchUpMesh& mesh, DiskFault fault) {
+  DiskImage& disk = mesh.GetDisk("office-0");
+  const DiskImage old_disk = disk;
+  ASSERT_TRUE(Revoke(mesh.simulator, "office-0", SignRevocation(mesh.simulator, "home-0")));
+  const std::string name(kRevocationsStateName);
+  if (fault == DiskFault::kOld || fault == DiskFault::kEmpty) {
+    disk = fault == DiskFault::kOld ? old_disk : DiskImage();
+  } else if (fault == DiskFault::kRevocationsDeleted) {
+    disk.erase(name);
+  } else if (fault == DiskFault::kRevocationsTruncated) {
+    disk.at(name).pop_back();
+  } else {
+    disk.at(name).at(6) ^= 1;
+  }
+  mesh.Restart("office-0");
+}
+
+class DiskFaultTest : public testing::TestWithParam<DiskFault> {};
+
+TEST_P(DiskFaultTest, OfficeWaitsForTheOtherOffice) {
+  CatchUpMesh mesh(1, 2);
+  // The home stays ready and never learns of its revocation.
+  mesh.simulator.Pause(GetIndex(mesh.simulator, "home-0"));
+  RevokeAndRestart(mesh, GetParam());
+  mesh.simulator.Pause(GetIndex(mesh.simulator, "office-1"));
+  mesh.Restart("home-0");
+  WakeRouter(mesh.simulator, "home-0").GetDirectory().GetCatchUpMonitor().ForceReady();
+  EXPECT_FALSE(mesh.WaitUntilReady("office-0", 10min));
+  EXPECT_FALSE(mesh.AcceptsStreams("office-0", "home-0"));
+
+  mesh.simulator.Resume(GetIndex(mesh.simulator, "office-1"));
+  EXPECT_TRUE(mesh.WaitUntilReady("office-0", 10s));
+  EXPECT_TRUE(HasRevocation(GetNode(mesh.simulator, "office-0")));
+}
+
+TEST_P(DiskFaultTest, OnlyOfficeTrustsOnlyAnIntactDisk) {
+  CatchUpMesh mesh(2, 1);
+  RevokeAndRestart(mesh, GetParam());
+  // Revocations that the homes report must not make the disk intact.
+  mesh.simulator.RunFor(1min);
+  mesh.Restart("office-0");
+  EXPECT_EQ(mesh.WaitUntilReady("office-0", 10min), GetParam() == DiskFault::kOld);
+  EXPECT_TRUE(HasRevocation(GetNode(mesh.simulator, "office-0")));
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, DiskFaultTest,
+                         testing::Values(DiskFault::kOld, DiskFault::kEmpty,
+                                         DiskFault::kRevocationsDeleted,
+                                         DiskFault::kRevocationsTruncated, DiskFault::kBitFlipped));
+
+TEST(CatchUpTest, OverrideOfTheOnlyOfficeLastsAcrossRestarts) {
+  CatchUpMesh mesh(1, 1);
+  RevokeAndRestart(mesh, DiskFault::kEmpty);
+  WakeRouter(mesh.simulator, "office-0").GetDirectory().GetCatchUpMonitor().ForceReady();
+  EXPECT_TRUE(IsReady(GetNode(mesh.simulator, "office-0")));
+  mesh.Restart("office-0");
+  EXPECT_TRUE(mesh.WaitUntilReady("office-0", 3s));
+}
+
+TEST(CatchUpTest, RequesterIsNotOneOfTheTwoHomes) {
+  CatchUpMesh mesh(3, 2);
+  mesh.Kill("office-1");
+  mesh.Kill("home-2");
+  mesh.Restart("office-0");
+  mesh.simulator.RunFor(1min);
+  EXPECT_TRUE(mesh.AcceptsStreams("office-0", "home-2"));
+  EXPECT_FALSE(mesh.AcceptsStreams("office-0", "home-0"));
+  EXPECT_FALSE(mesh.AcceptsStreams("office-0", "home-1"));
+}
+
+TEST(CatchUpTest, HomeCatchesUpFromOtherHomesWhileEveryOfficeIsDown) {
+  CatchUpMesh mesh(6, 1);
+  mesh.Kill("office-0");
+  mesh.Restart("home-0");
+  EXPECT_TRUE(mesh.WaitUntilReady("home-0", 30s));
+}
+
+TEST(CatchUpTest, NodesThatAreNotReadyDoNotMakeEachOtherReady) {
+  CatchUpMesh mesh(6, 3);
+  mesh.GetDisk("office-0").clear();
+  mesh.GetDisk("office-1").clear();
+  mesh.RestartAll();
+  mesh.Kill("office-2");
+  mesh.simulator.RunFor(2min);
+  EXPECT_EQ(CountNodes(mesh.simulator, IsReady), 0);
+
+  mesh.Kill("office-0");
+  mesh.Kill("office-1");
+  mesh.Restart("office-2");
+  mesh.simulator.RunFor(2min);
+  EXPECT_EQ(CountNodes(mesh.simulator, IsReady), 0);
+}
+
+TEST(CatchUpTest, WholeMeshRestartsByItself) {
+  for (const int office_count : {1, 2, 5}) {
+    CatchUpMesh mesh(10, office_count);
+    mesh.RestartAll();
+    EXPECT_TRUE(mesh.WaitUntilReady("office-0", 3s)) << office_count;
+    mesh.simulator.RunFor(5s);
+    EXPECT_EQ(CountNodes(mesh.simulator, IsReady), 10 + office_count);
+  }
+}
+
+TEST(CatchUpTest, OnlyOfficeWaitsForASeedThatItsDiskDoesNotKnow) {
+  CatchUpMesh mesh(1, 1);
+  mesh.seed_digest = 1;
+  mesh.Restart("office-0");
+  EXPECT_FALSE(mesh.WaitUntilReady("office-0", 1min));
+}
+
+TEST(CatchUpTest, OnlyTheFirstOfficeStartsWithoutItsSeeds) {
+  const Scenario scenario = MakeMesh(1, 2);
+  for (const std::string_view office : {"office-0", "office-1"}) {
+    Simulator simulator(scenario, {.start_spread = 0s});
+    simulator.RunFor(1ms);
+    simulator.Kill(GetIndex(simulator, office == "office-0" ? "office-1" : "office-0"));
+    for (int start_count = 0; start_count < 2; ++start_count) {
+      simulator.Restart(GetIndex(simulator, office));
+      simulator.RunFor(3s);
+      EXPECT_EQ(IsReady(GetNode(simulator, office)), office == "office-0");
+    }
+  }
+}
+
+TEST(CatchUpTest, OfficeIsAloneAgainOnceTheOtherIsRevoked) {
+  CatchUpMesh mesh(2, 2);
+  mesh.Kill("office-1");
+  ASSERT_TRUE(Revoke(mesh.simulator, "office-0", SignRevocation(mesh.simulator, "office-1")));
+  mesh.RestartAll();
+  mesh.Kill("office-1");
+  EXPECT_TRUE(mesh.WaitUntilReady("office-0", 3s));
+}
+
+TEST(CatchUpTest, NodeThatMayNotKnowEveryOfficeConfirmsNoRevocation) {
+  CatchUpMesh mesh(1, 2);
+  mesh.Kill("home-0");
+  mesh.Kill("office-1");
+  mesh.GetDisk("office-0").clear();
+  mesh.Restart("office-0");
+  EXPECT_FALSE(Revoke(mesh.simulator, "office-0", SignRevocation(mesh.simulator, "home-0")));
+}
+
+TEST(CatchUpTest, OfficesWithoutAPathCatchUpThroughAHomeThatDoesNotRelay) {
+  const Scenario scenario =
+      MakeTestScenario(FormatNode("home", 20, 20) + FormatNode("near", 200, 200) +
+                           FormatNode("far", 200, 200) + FormatPath("home", "*", 100),
+                       "settle_s = 3\nduration_s = 10");
+  Simulator simulator(
+      scenario, {.start_spread = 0s,
+                 .configure = [](NodeIndex, NodeConfig& config) { config.relay_enabled = false; }});
+  simulator.RunUntil(0s);
+  EXPECT_EQ(CountNodes(simulator, IsReady), 3);
+
+  ASSERT_TRUE(Revoke(simulator, "near", SignRevocation(simulator, "contractor")));
+  simulator.GetDisk(GetIndex(simulator, "far")).clear();
+  simulator.Restart(GetIndex(simulator, "far"));
+  EXPECT_TRUE(simulator.RunUntil([&] { return IsReady(GetNode(simulator, "far")); }, 30s));
+  EXPECT_TRUE(HasRevocation(GetNode(simulator, "far")));
+}
+
+TEST(CatchUpTest, AttestationMustBeSignedByAnOfficeForThisProcess) {
+  std::map<std::string, Identity> identities;
+  const Scenario scenario = MakeMesh(1, 2);
+  Simulator simulator(scenario, {.adjust_identity = [&](NodeIndex, Identity& identity) {
+                        identities.emplace(identity.certificate.name, identity);
+                      }});
+  simulator.RunUntil(0s);
+  simulator.Kill(GetIndex(simulator, "office-1"));
+  simulator.Restart(GetIndex(simulator, "office-0"));
+  Directory& directory = WakeRouter(simulator, "office-0").GetDirectory();
+  const auto is_accepted = [&](std::string_view office, const std::string& signer,
+                               uint64_t incarnation) {
+    const Bytes status = EncodeControlMessage(StatusMessage{.health = {.is_ready = true}});
+    Bytes fields;
+    ByteWriter writer(fields);
+    writer.WriteU64(static_cast<uint64_t>(GetNodeId("office-0")));
+    writer.WriteU64(incarnation);
+    writer.WriteBytes(status);
+    const Signature signature =
+        identities.at(signer).signing_key.SignMessage("vantage attestation", fields);
+    directory.GetAttestations().Handle(
+        GetNodeId("home-0"),
+        Attestation{GetNodeId("office-0"), GetNodeId(office), status, CopyBytes(signature)});
+    return directory.IsReady();
+  };
+  const uint64_t incarnation = directory.GetOwnRecord().Get()->incarnation;
+  EXPECT_FALSE(is_accepted("office-1", "office-1", incarnation + 1));
+  EXPECT_FALSE(is_accepted("office-1", "home-0", incarnation));
+  EXPECT_FALSE(is_accepted("home-0", "home-0", incarnation));
+  EXPECT_FALSE(is_accepted("office-0", "office-0", incarnation));
+  EXPECT_TRUE(is_accepted("office-1", "office-1", incarnation));
+}
+
+TEST(CredentialTest, ClockThatIsYearsWrongLocksNobodyOut) {
+  for (const std::string_view node : {"home-0", "office-0"}) {
+    for (const int year_count : {-10, 10}) {
+      CatchUpMesh mesh(1, 1);
+      mesh.simulator.StepWallClock(GetIndex(mesh.simulator, node), std::chrono::years(year_count));
+      mesh.RestartAll();
+      mesh.simulator.RunFor(5s);
+      EXPECT_TRUE(RunPing(mesh.simulator, "home-0", "office-0")) << node << year_count;
+      EXPECT_TRUE(RunPing(mesh.simulator, "office-0", "home-0")) << node << year_count;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace vantage::testbed
