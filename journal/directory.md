@@ -17,7 +17,8 @@ Records and revocations are both just fingerprints to the synchronizer. A stale 
 the answer to it is the newer one. The same answer tells a node with an old disk to raise its version.
 
 Only a *ready* office counts for readiness. Otherwise two offices restored from old disks would vouch for each other. The
-price is that a new mesh takes 2.8 s to become ready.
+price is that a new mesh takes 2.8 s to become ready. That timer also made an office with an old disk ready;
+[fail_closed_membership.md](fail_closed_membership.md) replaced it.
 
 ## Neighbour discovery made hubs
 

@@ -25,6 +25,8 @@ root key must be able to stay offline, and a node has one UDP port.
 - **180 days of grace.** It brings back a laptop without help. The price is that expiry alone does
   not remove a member.
 
+[fail_closed_membership.md](fail_closed_membership.md) later replaced the per-office uses and the MAC.
+
 ## A bug that only the process test found
 
 A node that started with an expired certificate renewed it within a second, but had no link a minute

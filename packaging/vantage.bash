@@ -2,7 +2,7 @@
 # Completes subcommands and options from `vantage ... --help`, and otherwise file names.
 
 _vantage_list_subcommands() {
-  "$@" --help 2>/dev/null | sed -n '/^Subcommands:/,/^$/s/^  \([a-z]\+\).*/\1/p'
+  "$@" --help 2>/dev/null | sed -n '/^Subcommands:/,/^$/s/^  \([a-z-]\+\).*/\1/p'
 }
 
 _vantage() {
