@@ -66,6 +66,12 @@ std::optional<MembershipProblem> FindCatchUpProblem(const DaemonView& daemon) {
         "\"vantage ca publish\" on each file in the CA's revoked/ directory and then \"vantage "
         "force-ready\"."};
   }
+  if (!health.is_ready && daemon.identity.certificate.role == Role::kHome &&
+      daemon.node.GetNeighbors().ListNeighbors().empty()) {
+    return MembershipProblem{"catch-up", "no member is reachable",
+                             "Make an office reachable. This node refuses streams until it has "
+                             "caught up with the mesh's revocations."};
+  }
   if (!health.is_ready) {
     return MembershipProblem{
         "catch-up",

@@ -103,7 +103,6 @@ void OwnRecord::Sign() {
     content_.version = std::max(content_.version, stored->version);
   }
   ++content_.version;
-  content_.signed_at = context_.is_office ? context_.runtime.GetWallTime() : WallTime();
   content_.setup_key = setup_keys_.GetCurrentKey().GetPublicKey();
   content_.next_setup_key = setup_keys_.GetNextKey().GetPublicKey();
   record_ = MemberRecord::Sign(setup_keys_.GetIdentity(), content_);

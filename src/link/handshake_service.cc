@@ -38,8 +38,9 @@ struct HandshakeService::Computation {
     if (!noise) {
       return;
     }
-    credential = members.AuthenticateCredential(noise->GetPayload(), noise->GetInitiatorKey());
-    if (credential && request.needs_reply) {
+    certificate = members.AuthenticateCredential(
+        noise->GetPayload(), {noise->GetInitiatorKey(), static_key.GetPublicKey()});
+    if (certificate && request.needs_reply) {
       reply = noise->WriteMessage2({}, DhKeyPair(ephemeral_private_key));
     }
     EraseSecret(ephemeral_private_key);
@@ -50,7 +51,7 @@ struct HandshakeService::Computation {
   Secret ephemeral_private_key{};
 
   Result<NoiseResponder> noise = tl::unexpected(Error());
-  Result<Credential> credential;
+  Result<Certificate> certificate;
   std::optional<NoiseCompletion> reply;
 };
 
@@ -64,10 +65,9 @@ HandshakeService::HandshakeService(LinkContext& context, BackgroundExecutor& exe
 
 Result<NoiseInitiator> HandshakeService::Initiate(const DhPublicKey& responder_key,
                                                   ByteView prologue) {
-  // The offices' time keeps the credential valid if this node's clock is behind.
-  const WallTime now = std::max(context_.runtime.GetWallTime(), members_.GetLatestOfficeTime());
   return NoiseInitiator::Create(setup_keys_.GetCurrentKey(), responder_key, prologue,
-                                setup_keys_.GetCredential(now), context_.runtime.GetRandom());
+                                setup_keys_.SignCredential(responder_key),
+                                context_.runtime.GetRandom());
 }
 
 void HandshakeService::Accept(Request request, AcceptCallback callback) {
@@ -121,18 +121,17 @@ Result<HandshakeService::Acceptance> HandshakeService::Authorize(Computation& co
   if (!computation.noise) {
     return MakeError(ErrorCode::kInvalidArgument, "{}", computation.noise.error().message);
   }
-  const Result<> validity = computation.credential.and_then([this](const Credential& claimed) {
-    return members_.CheckCredential(claimed, context_.runtime.GetWallTime());
+  const Result<> validity = computation.certificate.and_then([this](const Certificate& claimed) {
+    return members_.CheckCertificate(claimed, context_.runtime.GetWallTime());
   });
   if (!validity) {
     ++context_.counters.handshakes_refused;
     return MakeError(ErrorCode::kDenied, "{}", validity.error().message);
   }
   budget_.Consume(kAcceptedHandshakeCost - 1);
-  return Acceptance{
-      std::move(*computation.noise),
-      std::make_shared<const Certificate>(std::move(computation.credential->certificate)),
-      std::move(computation.reply)};
+  return Acceptance{std::move(*computation.noise),
+                    std::make_shared<const Certificate>(std::move(*computation.certificate)),
+                    std::move(computation.reply)};
 }
 
 // Established sessions come first.

@@ -106,6 +106,9 @@ bool LinkTable::HandleLinkPacket(Instant receive_time, const AddressPair& addres
     return false;
   }
   neighbor->HandlePacketReceived(*link, header.load);
+  if (payload->kind == PayloadKind::kMessage) {
+    SendHeldRecordToClone(*neighbor, *link);
+  }
   return HandlePayload(*neighbor, *payload);
 }
 

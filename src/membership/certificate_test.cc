@@ -16,7 +16,7 @@ TEST(CertificateTest, TypicalCredentialIsSmallAndNormalized) {
       TestAuthority().CreateIdentity("Home-17", Role::kHome, {"IT", "artists", "it"});
   EXPECT_EQ(identity.certificate.name, "home-17");
   EXPECT_THAT(identity.certificate.groups, ElementsAre("artists", "it"));
-  EXPECT_EQ(Credential::Create(identity, {}, {}).Encode().size(), 198);
+  EXPECT_EQ(Credential::Create(identity, {}).Encode().size(), 193);
 }
 
 TEST(CertificateTest, LargestCertificateFitsTheLimitUnderAnyIntermediate) {

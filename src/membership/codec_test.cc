@@ -60,7 +60,6 @@ class MembershipCodecTest : public testing::TestWithParam<uint64_t> {
                           .relay_enabled = random_() % 2 == 0,
                           .software_version = DrawName(),
                           .features = random_() >> (1 + (random_() % 63)),
-                          .signed_at = WallTime(std::chrono::seconds(random_() >> 24)),
                           .unknown_extensions = DrawExtensions()};
     std::ranges::generate(content.addresses, [this] {
       const auto port = static_cast<uint16_t>(random_());
@@ -95,13 +94,14 @@ class MembershipCodecTest : public testing::TestWithParam<uint64_t> {
 
 TEST_P(MembershipCodecTest, Credential) {
   const Identity identity = DrawIdentity();
-  const DhPublicKey setup_key{random_.DrawBytes<kPublicKeySize>()};
-  const Bytes encoded = Credential::Create(identity, setup_key, WallTime(1h)).Encode();
+  const HandshakeKeys keys{{random_.DrawBytes<kPublicKeySize>()},
+                           {random_.DrawBytes<kPublicKeySize>()}};
+  const Bytes encoded = Credential::Create(identity, keys).Encode();
   EXPECT_LE(encoded.size(), kMaxCredentialSize);
   EXPECT_EQ(Credential::Decode(encoded).value().certificate, identity.certificate);
   ExpectModificationsRejected(encoded, [&](ByteView bytes) {
     const Result<Credential> credential = Credential::Decode(bytes);
-    return credential && credential->VerifySignatures(ca_key_, setup_key, cache_);
+    return credential && credential->VerifySignatures(ca_key_, keys, cache_);
   });
 }
 

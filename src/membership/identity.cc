@@ -10,10 +10,9 @@ namespace {
 constexpr std::string_view kCredentialLabel = "vantage credential";
 
 // The name is signed too, so that the signature is useless with another member's certificate.
-Bytes EncodeBinding(const Credential& credential, const DhPublicKey& setup_key) {
-  Bytes binding = PrependLabel(credential.certificate.name, setup_key.bytes);
-  ByteWriter writer(binding);
-  WriteWallTime(writer, credential.expires_at);
+Bytes EncodeBinding(const Certificate& certificate, const HandshakeKeys& keys) {
+  Bytes binding = PrependLabel(certificate.name, keys.initiator.bytes);
+  ByteWriter(binding).WriteBytes(keys.responder.bytes);
   return binding;
 }
 
@@ -45,18 +44,15 @@ Result<Identity> GenerateIdentity(const Issuer& issuer, const VerifyingKey& ca_k
   });
 }
 
-Credential Credential::Create(const Identity& identity, const DhPublicKey& setup_key,
-                              WallTime expires_at) {
-  Credential credential{identity.certificate, ClampWallTime(expires_at)};
-  credential.signature =
-      identity.signing_key.SignMessage(kCredentialLabel, EncodeBinding(credential, setup_key));
-  return credential;
+Credential Credential::Create(const Identity& identity, const HandshakeKeys& keys) {
+  return {.certificate = identity.certificate,
+          .signature = identity.signing_key.SignMessage(kCredentialLabel,
+                                                        EncodeBinding(identity.certificate, keys))};
 }
 
 Result<Credential> Credential::Decode(ByteView encoded) {
   ByteReader reader(encoded);
   Credential credential{.certificate = Certificate::Read(reader),
-                        .expires_at = ReadWallTime(reader),
                         .signature = reader.ReadArray<kSignatureSize>()};
   if (!reader.IsComplete()) {
     return MakeDecodeError("credential", encoded);
@@ -66,21 +62,19 @@ Result<Credential> Credential::Decode(ByteView encoded) {
 
 Bytes Credential::Encode() const {
   Bytes encoded = certificate.Encode();
-  ByteWriter writer(encoded);
-  WriteWallTime(writer, expires_at);
-  writer.WriteBytes(signature);
+  ByteWriter(encoded).WriteBytes(signature);
   return encoded;
 }
 
-Result<> Credential::VerifySignatures(const VerifyingKey& ca_key, const DhPublicKey& setup_key,
+Result<> Credential::VerifySignatures(const VerifyingKey& ca_key, const HandshakeKeys& keys,
                                       VerificationCache& cache) const {
   if (Result<> chain = certificate.VerifyChain(ca_key, cache); !chain) {
     return chain;
   }
-  if (!cache.VerifySignature(certificate.key, kCredentialLabel, EncodeBinding(*this, setup_key),
+  if (!cache.VerifySignature(certificate.key, kCredentialLabel, EncodeBinding(certificate, keys),
                              signature)) {
     return MakeError(ErrorCode::kDenied, "the credential of {} is not signed for setup_key={}",
-                     certificate.name, EncodeHex(setup_key.bytes));
+                     certificate.name, EncodeHex(keys.initiator.bytes));
   }
   return {};
 }

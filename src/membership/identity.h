@@ -27,26 +27,29 @@ struct Identity {
 Result<Identity> GenerateIdentity(const Issuer& issuer, const VerifyingKey& ca_key,
                                   CertificateClaims claims, RandomSource& random);
 
-inline constexpr size_t kMaxCredentialSize = kMaxCertificateSize + 5 + kSignatureSize;
-// Limits the use of a stolen setup key, and is the tolerance for wrong clocks.
-inline constexpr std::chrono::days kCredentialLifetime{3};
+inline constexpr size_t kMaxCredentialSize = kMaxCertificateSize + kSignatureSize;
 
-// A member's statement that `setup_key` is the Noise static key of its process. It is the payload
-// of Noise message 1, which carries the setup key itself.
+// The Noise static keys of one handshake.
+struct HandshakeKeys {
+  DhPublicKey initiator;
+  DhPublicKey responder;
+};
+
+// A member's statement that it initiates a handshake with these keys. It is the payload of Noise
+// message 1. It expires with the responder's setup key, whatever the clocks say, which limits the
+// use of a stolen setup key.
 struct Credential {
   Certificate certificate;
-  WallTime expires_at;
   Signature signature{};
 
-  static Credential Create(const Identity& identity, const DhPublicKey& setup_key,
-                           WallTime expires_at);
+  static Credential Create(const Identity& identity, const HandshakeKeys& keys);
   // Verifies no signature: use MemberStore::AuthenticateCredential().
   static Result<Credential> Decode(ByteView encoded);
   // Returns at most kMaxCredentialSize bytes.
   Bytes Encode() const;
 
-  // Checks the certificate chain and the binding to `setup_key`, but not expiry or revocation.
-  Result<> VerifySignatures(const VerifyingKey& ca_key, const DhPublicKey& setup_key,
+  // Checks the certificate chain and the binding to `keys`, but not expiry or revocation.
+  Result<> VerifySignatures(const VerifyingKey& ca_key, const HandshakeKeys& keys,
                             VerificationCache& cache) const;
 };
 

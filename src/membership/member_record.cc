@@ -15,9 +15,8 @@ constexpr std::string_view kRecordLabel = "vantage member record";
 constexpr uint8_t kRelayEnabledFlag = 1;
 constexpr uint8_t kUnlistedServicesFlag = 2;
 constexpr size_t kIpv4Size = 4;
-// Tags of a record's extensions.
+// The tag of a record's only extension.
 constexpr uint8_t kFeaturesTag = 1;
-constexpr uint8_t kSignedAtTag = 2;
 
 void WriteAddress(ByteWriter& writer, const SocketAddress& address) {
   writer.WriteBlob(ByteView(address.ip).last(address.IsIpv4() ? kIpv4Size : address.ip.size()));
@@ -42,10 +41,6 @@ Extensions CollectExtensions(const RecordContent& content) {
   Extensions extensions = content.unknown_extensions;
   if (content.features != 0) {
     ByteWriter(extensions[kFeaturesTag]).WriteVarint(content.features);
-  }
-  if (content.signed_at > WallTime()) {
-    ByteWriter writer(extensions[kSignedAtTag]);
-    WriteWallTime(writer, content.signed_at);
   }
   return extensions;
 }
@@ -101,8 +96,6 @@ RecordContent ReadContent(ByteReader& reader, SignedFormat format) {
   content.unknown_extensions = ReadExtensions(reader, format);
   TakeExtension(reader, content.unknown_extensions, kFeaturesTag,
                 [&](ByteReader& value) { content.features = value.ReadVarint(); });
-  TakeExtension(reader, content.unknown_extensions, kSignedAtTag,
-                [&](ByteReader& value) { content.signed_at = ReadWallTime(value); });
   return content;
 }
 

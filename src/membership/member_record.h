@@ -52,8 +52,6 @@ struct RecordContent {
   std::string software_version;
   // A set of Feature bits, below 2^63. Unknown bits are ignored.
   uint64_t features = 0;
-  // Offices only: the signer's wall clock. The epoch means none.
-  WallTime signed_at;
   Extensions unknown_extensions;
 
   bool HasFeature(Feature feature) const { return (features & GetFeatureMask(feature)) != 0; }

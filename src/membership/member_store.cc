@@ -35,9 +35,6 @@ Result<bool> MemberStore::InsertRecord(const MemberRecordPtr& record) {
     return false;
   }
   records_[record->GetId()] = record;
-  if (record->IsOffice()) {
-    latest_office_time_ = std::max(latest_office_time_, record->signed_at);
-  }
   NotifyRecordChange(previous, record);
   return true;
 }
@@ -94,25 +91,17 @@ Result<bool> MemberStore::AddRevocation(ByteView encoded) {
   return inserted;
 }
 
-Result<Credential> MemberStore::AuthenticateCredential(ByteView encoded,
-                                                       const DhPublicKey& setup_key) const {
+Result<Certificate> MemberStore::AuthenticateCredential(ByteView encoded,
+                                                        const HandshakeKeys& keys) const {
   return Credential::Decode(encoded).and_then([&](Credential credential) {
-    return credential.VerifySignatures(ca_key_, setup_key, *cache_).map([&] {
-      return std::move(credential);
+    return credential.VerifySignatures(ca_key_, keys, *cache_).map([&] {
+      return std::move(credential.certificate);
     });
   });
 }
 
 Result<> MemberStore::CheckCertificate(const Certificate& certificate, WallTime now) const {
   return CheckRevocation(certificate).and_then([&] { return certificate.CheckExpiry(now); });
-}
-
-Result<> MemberStore::CheckCredential(const Credential& credential, WallTime now) const {
-  if (credential.expires_at < std::min(now, latest_office_time_)) {
-    return MakeError(ErrorCode::kDenied, "the credential of {} expired at {}; check its clock",
-                     credential.certificate.name, FormatWallTime(credential.expires_at));
-  }
-  return CheckCertificate(credential.certificate, now);
 }
 
 Result<> MemberStore::CheckRevocation(const Certificate& certificate) const {

@@ -62,16 +62,11 @@ class MemberStore {
   Result<bool> AddRevocation(ByteView encoded);
   const RevocationSet& GetRevocations() const { return revocations_; }
 
-  // Checks the signatures of the payload of Noise message 1 against the initiator's static key.
-  // CheckCredential() must follow. The only method that other threads may call.
-  Result<Credential> AuthenticateCredential(ByteView encoded, const DhPublicKey& setup_key) const;
+  // Checks the signatures of the payload of Noise message 1 against the handshake's static keys.
+  // CheckCertificate() must follow. The only method that other threads may call.
+  Result<Certificate> AuthenticateCredential(ByteView encoded, const HandshakeKeys& keys) const;
   // Fails with kDenied if an already verified certificate is expired or revoked.
   Result<> CheckCertificate(const Certificate& certificate, WallTime now) const;
-  // As CheckCertificate(), and fails if the credential has expired by both `now` and
-  // GetLatestOfficeTime(), so that a clock that is ahead locks nobody out.
-  Result<> CheckCredential(const Credential& credential, WallTime now) const;
-  // The latest `signed_at` of an office's record that has been stored.
-  WallTime GetLatestOfficeTime() const { return latest_office_time_; }
 
   const VerifyingKey& GetCaKey() const { return ca_key_; }
   VerificationCache& GetCache() const { return *cache_; }
@@ -86,7 +81,6 @@ class MemberStore {
   size_t max_record_count_;
   RecordMap records_;
   RevocationSet revocations_;
-  WallTime latest_office_time_;
   std::vector<RecordCallback> record_callbacks_;
   std::vector<RevocationCallback> revocation_callbacks_;
 };

@@ -85,18 +85,6 @@ TEST_F(MemberStoreTest, SharedCacheSharesRecordsWithinOneCaOnly) {
   EXPECT_FALSE(MemberStore(TestAuthority(2).GetCaKey(), cache_).VerifyRecord(encoded, kNow));
 }
 
-TEST_F(MemberStoreTest, CredentialExpiresOnceTheLocalClockAndAnOfficeAgree) {
-  const Credential credential = Credential::Create(member_, {}, kNow);
-  ASSERT_TRUE(store_.InsertRecord(MemberRecord::Sign(member_, {.signed_at = kNow + 1s})));
-  EXPECT_TRUE(store_.CheckCredential(credential, kNow + 1s));
-
-  const Identity office = authority_.CreateIdentity("london", Role::kOffice);
-  ASSERT_TRUE(store_.InsertRecord(MemberRecord::Sign(office, {.signed_at = kNow + 1s})));
-  EXPECT_TRUE(store_.CheckCredential(credential, kNow));
-  EXPECT_THAT(store_.CheckCredential(credential, kNow + 1s).error().message,
-              HasSubstr("the credential of home-1 expired"));
-}
-
 TEST_F(MemberStoreTest, RetirementRevokesNothing) {
   const Certificate certificate = CreateIdentity(london_, "home-2").certificate;
   const Revocation retirement{.name = "london", .issued_until = kNow, .is_retirement = true};
@@ -108,12 +96,13 @@ TEST_F(MemberStoreTest, RetirementRevokesNothing) {
   EXPECT_TRUE(store_.CheckCertificate(CreateIdentity(root_, "london").certificate, kNow));
 }
 
-TEST_F(MemberStoreTest, CredentialNeedsItsSetupKeyAndAValidCertificate) {
-  const DhPublicKey key{{1}};
-  const Bytes credential = Credential::Create(member_, key, kNow).Encode();
-  EXPECT_EQ(store_.AuthenticateCredential(credential, key).value().certificate,
-            member_.certificate);
-  EXPECT_FALSE(store_.AuthenticateCredential(credential, DhPublicKey{{2}}));
+TEST_F(MemberStoreTest, CredentialNeedsBothSetupKeysAndAValidCertificate) {
+  const HandshakeKeys keys{{{1}}, {{2}}};
+  const DhPublicKey other_key{{3}};
+  const Bytes credential = Credential::Create(member_, keys).Encode();
+  EXPECT_EQ(store_.AuthenticateCredential(credential, keys).value(), member_.certificate);
+  EXPECT_FALSE(store_.AuthenticateCredential(credential, {other_key, keys.responder}));
+  EXPECT_FALSE(store_.AuthenticateCredential(credential, {keys.initiator, other_key}));
   EXPECT_THAT(store_.CheckCertificate(member_.certificate, kExpiry).error().message,
               HasSubstr("expired"));
   EXPECT_EQ(store_.AddRevocation(SignRevocation(root_, "home-1")), true);

@@ -11,7 +11,6 @@ namespace {
 // The next, current and previous key.
 constexpr size_t kMaxUsableKeyCount = 3;
 constexpr double kRotationSpread = 0.25;
-constexpr std::chrono::hours kCredentialRefreshInterval{1};
 
 }  // namespace
 
@@ -37,7 +36,6 @@ const DhKeyPair* SetupKeyRing::FindKey(SetupKeyHint hint) const {
 void SetupKeyRing::SetCertificate(Certificate certificate) {
   CheckInvariant(certificate.key == identity_.certificate.key, "a renewal keeps the signing key");
   identity_.certificate = std::move(certificate);
-  credential_.clear();
 }
 
 SetupAdmission SetupKeyRing::AdmitSetup(SetupKeyHint hint, const Sha256Digest& handshake_hash) {
@@ -89,7 +87,6 @@ void SetupKeyRing::RotateKeys(Instant now) {
   }
   last_rotation_ = now;
   scheduled_rotation_ = now + random_.DrawInterval(options_.rotation_interval, kRotationSpread);
-  credential_.clear();
 }
 
 size_t SetupKeyRing::FindKeyIndex(SetupKeyHint hint) const {
@@ -99,15 +96,8 @@ size_t SetupKeyRing::FindKeyIndex(SetupKeyHint hint) const {
   return static_cast<size_t>(found - keys_.begin());
 }
 
-const Bytes& SetupKeyRing::GetCredential(WallTime now) {
-  if (credential_.empty() ||
-      std::chrono::abs(now - credential_time_) > kCredentialRefreshInterval) {
-    credential_time_ = now;
-    credential_ =
-        Credential::Create(identity_, GetCurrentKey().GetPublicKey(), now + kCredentialLifetime)
-            .Encode();
-  }
-  return credential_;
+Bytes SetupKeyRing::SignCredential(const DhPublicKey& responder_key) const {
+  return Credential::Create(identity_, {GetCurrentKey().GetPublicKey(), responder_key}).Encode();
 }
 
 }  // namespace vantage

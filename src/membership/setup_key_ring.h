@@ -54,9 +54,8 @@ class SetupKeyRing {
   const DhKeyPair& GetNextKey() const { return keys_[0].key_pair; }
   // Returns null unless the key is usable.
   const DhKeyPair* FindKey(SetupKeyHint hint) const;
-  // The encoded Credential for the current key, which expires about kCredentialLifetime after
-  // `now`.
-  const Bytes& GetCredential(WallTime now);
+  // The encoded Credential for a handshake from the current key to `responder_key`.
+  Bytes SignCredential(const DhPublicKey& responder_key) const;
 
   const Identity& GetIdentity() const { return identity_; }
   // Installs a renewed certificate for the same signing key.
@@ -100,9 +99,6 @@ class SetupKeyRing {
   Instant unknown_keys_unusable_since_;
   Instant last_rotation_;
   Instant scheduled_rotation_;
-  // Empty if it must be signed again.
-  Bytes credential_;
-  WallTime credential_time_;
 };
 
 }  // namespace vantage

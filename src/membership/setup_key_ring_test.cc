@@ -15,11 +15,11 @@ constexpr SetupKeyHint kUnknownHint{1};
 class SetupKeyRingTest : public testing::Test {
  protected:
   static SetupKeyHint GetHint(const DhKeyPair& key) { return GetSetupKeyHint(key.GetPublicKey()); }
-  Result<> VerifyCredential() {
+  Result<> VerifyCredential() const {
     VerificationCache cache;
-    return Credential::Decode(ring_.GetCredential({}))
+    return Credential::Decode(ring_.SignCredential({}))
         .value()
-        .VerifySignatures(identity_.ca_key, ring_.GetCurrentKey().GetPublicKey(), cache);
+        .VerifySignatures(identity_.ca_key, {ring_.GetCurrentKey().GetPublicKey()}, cache);
   }
 
   SeededRandom random_{7};
@@ -86,14 +86,7 @@ TEST_F(SetupKeyRingTest, CredentialFollowsRotationAndRenewal) {
       IssueCertificate(authority_.CreateIntermediate("paris"), identity_.certificate).value();
   ring_.SetCertificate(renewed);
   EXPECT_TRUE(VerifyCredential());
-  EXPECT_EQ(Credential::Decode(ring_.GetCredential({})).value().certificate, renewed);
-}
-
-TEST_F(SetupKeyRingTest, CredentialFollowsTheClockInBothDirections) {
-  for (const WallTime now : {WallTime(100h), WallTime(102h), WallTime(50h)}) {
-    EXPECT_EQ(Credential::Decode(ring_.GetCredential(now)).value().expires_at,
-              now + kCredentialLifetime);
-  }
+  EXPECT_EQ(Credential::Decode(ring_.SignCredential({})).value().certificate, renewed);
 }
 
 }  // namespace

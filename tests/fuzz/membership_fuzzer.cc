@@ -44,11 +44,10 @@ std::vector<Bytes> ListSeedInputs() {
                                  .services = {"assets"},
                                  .software_version = "1.0",
                                  .features = 1,
-                                 .signed_at = WallTime(1h),
                                  .unknown_extensions = {{100, Bytes(2)}}};
   return {member.certificate.Encode(),
           IssueCertificate(intermediate, member.certificate).value().Encode(),
-          Credential::Create(member, {}, {}).Encode(),
+          Credential::Create(member, {}).Encode(),
           CopyBytes(MemberRecord::Sign(member, content)->GetEncoded()),
           Revocation::Sign(intermediate, "home-2", {}).value().Encode(),
           StoredItems{.revocations = {Bytes(3)}, .records = {Bytes(2)}}.Encode(),

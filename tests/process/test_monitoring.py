@@ -40,7 +40,7 @@ def test_metrics_follow_the_node_and_cover_the_alert_rules(cluster, home, add_tu
 
 def test_health_needs_a_reachable_member(office, home):
     address = home.add_listener("metrics")
-    home.start()
+    home.start(waits_until_ready=False)
     assert fetch(address, "/healthz") == (503, "no member is reachable\n")
     office.start()
     wait_until(lambda: fetch(address, "/healthz") == (200, "ok\n"), "the home is healthy")

@@ -58,7 +58,7 @@ def test_doctor_finds_each_missing_piece(cluster, office, home):
 
     home.write_config()
     assert get_failed_checks() == ["daemon"]
-    home.start()
+    home.start(waits_until_ready=False)
     assert get_failed_checks() == ["udp"]
     office.start()
     wait_until(lambda: not get_failed_checks(), "the home reaches the office")
