@@ -54,7 +54,10 @@ std::optional<MembershipProblem> FindCatchUpProblem(const DaemonView& daemon) {
   const ReplicaHealth health = catch_up.GetHealth();
   const bool is_only_office =
       daemon.identity.certificate.role == Role::kOffice && health.office_count == 1;
-  if (catch_up.IsStarting()) {
+  // The network checks report the cause at a home that reaches nobody.
+  if (catch_up.IsStarting() ||
+      (!health.is_ready && daemon.identity.certificate.role == Role::kHome &&
+       daemon.node.GetNeighbors().ListNeighbors().empty())) {
     return std::nullopt;
   }
   if (!health.is_ready && is_only_office && !health.has_intact_revocations) {
@@ -65,12 +68,6 @@ std::optional<MembershipProblem> FindCatchUpProblem(const DaemonView& daemon) {
         "Make another office reachable. If there is none, restore state_dir from a backup, or run "
         "\"vantage ca publish\" on each file in the CA's revoked/ directory and then \"vantage "
         "force-ready\"."};
-  }
-  if (!health.is_ready && daemon.identity.certificate.role == Role::kHome &&
-      daemon.node.GetNeighbors().ListNeighbors().empty()) {
-    return MembershipProblem{"catch-up", "no member is reachable",
-                             "Make an office reachable. This node refuses streams until it has "
-                             "caught up with the mesh's revocations."};
   }
   if (!health.is_ready) {
     return MembershipProblem{

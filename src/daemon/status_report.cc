@@ -166,12 +166,10 @@ std::string DescribeHealth(const DaemonView& daemon, bool is_ready, size_t link_
   if (const auto problems = ListMembershipProblems(daemon); !problems.empty()) {
     return problems.front().detail;
   }
-  if (!is_ready) {
-    return "starting";
+  if (daemon.identity.certificate.role == Role::kHome && link_count == 0) {
+    return "no member is reachable";
   }
-  return daemon.identity.certificate.role == Role::kHome && link_count == 0
-             ? "no member is reachable"
-             : "ok";
+  return is_ready ? "ok" : "starting";
 }
 
 }  // namespace

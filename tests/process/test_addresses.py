@@ -108,7 +108,7 @@ def test_seed_is_resolved_again_after_dns_was_down(office, home, hosts, tmp_path
     office.start(hosts[0].wrapper)
     # `ip netns exec` has its own mount namespace, and the host has no route to any DNS server.
     home.start([*hosts[1].wrapper, "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"',
-                hosts_file])
+                hosts_file], waits_until_ready=False)
     home.wait_for_log('cannot resolve "london.test"')
     assert "london.test" in home.run("doctor", expected_code=1).stdout
 
