@@ -94,7 +94,7 @@ def test_latency_promise_check_catches_a_controller_that_fills_the_buffer(
 
     assert process.returncode == expected_miss_count
     assert f"{expected_miss_count} of 1 scenarios miss" in process.stdout
-    assert ("P4 without loss: 1" in process.stdout) == bool(expected_miss_count)
+    assert ("  P4 with" in process.stdout) == bool(expected_miss_count)
 
 
 def test_wide_check_catches_planted_misses_in_saved_results(tmp_path: Path) -> None:
