@@ -23,15 +23,19 @@ constexpr size_t kMaxEventsPerTurn = 256;
 // that has no core to spare.
 constexpr Duration kLoadInterval = 50ms;
 
-// A busy loop is woken by input more often than this, so its timers lose little, and it reprograms
-// the hardware timer less often. Divides the pacing tick.
-constexpr Duration kBusyTimerResolution = 200us;
+// The second turn takes the replies of local servers to the requests that the first passed on.
+constexpr int kTurnsPerBatch = 2;
 
 // By Readiness.
 constexpr std::array<uint32_t, 3> kEventMasks = {EPOLLIN, EPOLLOUT, EPOLLERR};
 
 constexpr uint32_t GetEventMask(Readiness readiness) {
   return kEventMasks[static_cast<size_t>(readiness)];
+}
+
+timespec ToTimespec(Instant instant) {
+  const Duration time = instant.time_since_epoch();
+  return {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()};
 }
 
 }  // namespace
@@ -98,9 +102,11 @@ class EventLoop::Implementation {
       UpdateRegistration(*state);
     }
     changed_states_.clear();
-    const bool should_sleep = deadline > ReadMonotonicClock();
+    const bool should_sleep = !IsBatching() && deadline > ReadMonotonicClock();
     if (should_sleep) {
-      ArmWakeup(IsBusy() ? RoundUpToPeriod(deadline, kBusyTimerResolution) : deadline);
+      ArmWakeup(deadline);
+    } else if (IsBatching()) {
+      WaitForBatch();
     }
     std::array<epoll_event, kMaxEventsPerTurn> events;
     const int count = epoll_wait(epoll_.Get(), events.data(), events.size(), should_sleep ? -1 : 0);
@@ -139,6 +145,13 @@ class EventLoop::Implementation {
 
   bool IsBusy() const { return load_ >= min_busy_load_; }
 
+  void SetBatchInterval(Duration interval, Instant end_time) {
+    batch_interval_ = interval;
+    batching_end_time_ = interval > Duration::zero() ? end_time : kDistantPast;
+  }
+
+  bool IsBatching() const { return runtime.GetNow() < batching_end_time_; }
+
   SystemRandom random;
   Runtime runtime{random, ReadMonotonicClock(), ReadWallClock()};
   bool is_stopped = false;
@@ -149,11 +162,20 @@ class EventLoop::Implementation {
     return std::exchange(tasks_, {});
   }
 
+  // Does not sleep if the last batch took longer than the interval.
+  void WaitForBatch() {
+    if (++batch_turn_count_ >= kTurnsPerBatch) {
+      const timespec time = ToTimespec(next_batch_time_);
+      clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &time, nullptr);
+      next_batch_time_ = RoundUpToPeriod(ReadMonotonicClock(), batch_interval_);
+      batch_turn_count_ = 0;
+    }
+  }
+
   // `deadline` is in the future, so if it is unchanged, the timer has not fired.
   void ArmWakeup(Instant deadline) {
     if (std::exchange(wakeup_time_, deadline) != deadline) {
-      const Duration time = deadline.time_since_epoch();
-      const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()}};
+      const itimerspec setting{.it_value = ToTimespec(deadline)};
       timerfd_settime(wakeup_timer_.Get(), TFD_TIMER_ABSTIME, &setting, nullptr);
     }
   }
@@ -162,6 +184,10 @@ class EventLoop::Implementation {
   // Unlike the timeout of epoll_wait(), it counts suspend and has no timer slack.
   Descriptor wakeup_timer_{timerfd_create(CLOCK_BOOTTIME, TFD_NONBLOCK | TFD_CLOEXEC)};
   Instant wakeup_time_ = kDistantPast;
+  Duration batch_interval_{};
+  Instant batching_end_time_ = kDistantPast;
+  Instant next_batch_time_;
+  int batch_turn_count_ = 0;
   // Has every state whose awaited and registered events differ.
   std::vector<std::shared_ptr<State>> changed_states_;
   std::vector<std::pair<std::shared_ptr<State>, uint32_t>> ready_states_;
@@ -185,6 +211,12 @@ Runtime& EventLoop::GetRuntime() { return implementation_->runtime; }
 void EventLoop::UpdateTime() { GetRuntime().SetTime(ReadMonotonicClock(), ReadWallClock()); }
 
 bool EventLoop::IsBusy() const { return implementation_->IsBusy(); }
+
+void EventLoop::SetBatchInterval(Duration interval, Instant end_time) {
+  implementation_->SetBatchInterval(interval, end_time);
+}
+
+bool EventLoop::IsBatching() const { return implementation_->IsBatching(); }
 
 void EventLoop::Post(Task task) { implementation_->Post(std::move(task)); }
 

@@ -18,9 +18,9 @@ class EventLoop {
   // Runs the Runtime's expired timers and returns when the next turn is due.
   using TurnHandler = std::function<Instant()>;
 
-  // IsBusy() holds while the thread uses at least `min_busy_load` of a core. The default leaves
-  // room for bursts; below it, a wake-up of another thread would only add latency.
-  explicit EventLoop(double min_busy_load = 0.5);
+  // IsBusy() holds while the thread uses at least `min_busy_load` of a core. Below the default,
+  // waking another thread would only add latency and CPU time.
+  explicit EventLoop(double min_busy_load = 0.8);
   EventLoop(const EventLoop&) = delete;
   EventLoop& operator=(const EventLoop&) = delete;
   ~EventLoop();
@@ -31,6 +31,10 @@ class EventLoop {
   void UpdateTime();
   // True if the thread has recently used so much of a core that work is worth passing to another.
   bool IsBusy() const;
+  // Until `end_time`, the loop wakes only at multiples of `interval`, and then handles all input
+  // and timers that have become due. With an `interval` of zero, it wakes for each.
+  void SetBatchInterval(Duration interval, Instant end_time);
+  bool IsBatching() const;
 
   // Runs `task` in the next turn. The only method that other threads may call.
   void Post(Task task);

@@ -120,7 +120,7 @@ void MeshSocket::SendDatagram(const AddressPair& address, size_t size) {
 
 // Sending wakes other threads, which may preempt this one. A busy loop needs the larger batches.
 void MeshSocket::FinishBurst() {
-  if (!loop_.IsBusy()) {
+  if (!loop_.IsBusy() && !loop_.IsBatching()) {
     sender_.Flush();
   }
   loop_.UpdateTime();
@@ -156,9 +156,11 @@ bool MeshSocket::ReceiveBatch() {
   size_t bulk_size = 0;
   while (DatagramReader* reader = SelectReader()) {
     bulk_size += reader == &bulk_reader_ ? reader->GetFront().data.size() : 0;
+    batching_policy_.AddSource(reader->GetFront().address.remote);
     DeliverMessage(reader->GetFront());
     reader->PopFront();
   }
+  loop_.SetBatchInterval(batching_policy_.UpdateInterval(now), now + BatchingPolicy::kWindow);
   const std::optional<Instant> read_time = moderator_.HandleRead(now, bulk_size);
   const bool has_backlog = reader_.HasBacklog() || bulk_reader_.HasBacklog();
   if (!has_backlog) {

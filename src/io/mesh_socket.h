@@ -7,6 +7,7 @@
 #include "base/address.h"
 #include "base/datagram_sink.h"
 #include "base/error.h"
+#include "io/batching_policy.h"
 #include "io/datagram_reader.h"
 #include "io/datagram_sender.h"
 #include "io/event_loop.h"
@@ -73,6 +74,7 @@ class MeshSocket final : public DatagramSink {
   DatagramReader reader_;
   DatagramReader bulk_reader_;
   ReadModerator moderator_;
+  BatchingPolicy batching_policy_;
   Timer read_timer_;
   TimestampConverter timestamp_converter_;
   Instant last_receive_time_ = kDistantPast;
