@@ -2,16 +2,16 @@
 
 #include <array>
 #include <cstdint>
-#include <memory>
 
 #include "base/bytes.h"
 #include "crypto/hash.h"
 
-struct evp_cipher_ctx_st;  // NOLINT(readability-identifier-naming): OpenSSL's name.
-
 namespace vantage {
 
-// AES-256-GCM with an expanded key. Input and output are either the same memory or disjoint.
+// AES-256-GCM. Input and output are either the same memory or disjoint.
+//
+// Each thread keeps the expansions of its few most recent keys. An expansion takes 1.2 KB, so at a
+// node with thousands of peers it is faster to repeat it than to load it from memory.
 class AesGcm {
  public:
   // The 96-bit nonce: `prefix` then `counter`, both big-endian.
@@ -30,10 +30,9 @@ class AesGcm {
                           MutableByteView plaintext);
 
  private:
-  void ApplyCipher(bool encrypt, Nonce nonce, ByteView associated_data, ByteView input,
-                   MutableByteView output);
-
-  std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> context_;
+  Secret key_;
+  // Identifies `key_` in the cache of expansions. Never zero.
+  uint64_t key_id_ = 1;
   size_t tag_size_;
 };
 

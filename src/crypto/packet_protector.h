@@ -1,8 +1,8 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <optional>
-#include <vector>
 
 #include "base/bytes.h"
 #include "crypto/aes_gcm.h"
@@ -47,7 +47,7 @@ class PacketProtector {
 
   Secret secret_;
   // In order of insertion.
-  std::vector<EpochCipher> ciphers_;
+  boost::container::small_vector<EpochCipher, 1> ciphers_;
 };
 
 }  // namespace vantage

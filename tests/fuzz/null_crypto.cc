@@ -8,8 +8,7 @@
 
 namespace vantage {
 
-AesGcm::AesGcm(const Secret& /*key*/, size_t tag_size)
-    : context_(nullptr, nullptr), tag_size_(tag_size) {}
+AesGcm::AesGcm(const Secret& key, size_t tag_size) : key_(key), tag_size_(tag_size) {}
 
 void AesGcm::Seal(Nonce /*nonce*/, ByteView /*associated_data*/, ByteView plaintext,
                   MutableByteView sealed) {

@@ -14,11 +14,6 @@
 #include "crypto/link_mac.h"
 #include "simulator/cpu_model.h"
 
-// AesGcm stores only a pointer to this type, which OpenSSL's headers leave incomplete.
-struct evp_cipher_ctx_st {
-  uint64_t key_checksum = 0;
-};
-
 namespace vantage {
 namespace {
 
@@ -39,8 +34,8 @@ std::array<uint8_t, kSize> ExpandChecksum(uint64_t checksum) {
   return std::bit_cast<std::array<uint8_t, kSize>>(words);
 }
 
-uint64_t ComputePacketKey(const evp_cipher_ctx_st& context, AesGcm::Nonce nonce) {
-  return context.key_checksum + (uint64_t{nonce.prefix} << 56) + nonce.counter;
+uint64_t ComputePacketKey(uint64_t key_checksum, AesGcm::Nonce nonce) {
+  return key_checksum + (uint64_t{nonce.prefix} << 56) + nonce.counter;
 }
 
 // Masks the first eight bytes, by which PacketTracer identifies a packet.
@@ -61,14 +56,11 @@ Signature ComputeSignature(const VerifyingKey& key, std::string_view label, Byte
 }  // namespace
 
 AesGcm::AesGcm(const Secret& key, size_t tag_size)
-    : context_(
-          std::make_unique<evp_cipher_ctx_st>(ComputeChecksum(0, {key})).release(),
-          [](evp_cipher_ctx_st* context) { std::default_delete<evp_cipher_ctx_st>()(context); }),
-      tag_size_(tag_size) {}
+    : key_(key), key_id_(ComputeChecksum(0, {key})), tag_size_(tag_size) {}
 
 void AesGcm::Seal(Nonce nonce, ByteView associated_data, ByteView plaintext,
                   MutableByteView sealed) {
-  const uint64_t packet_key = ComputePacketKey(*context_, nonce);
+  const uint64_t packet_key = ComputePacketKey(key_id_, nonce);
   const auto tag = ExpandChecksum<16>(ComputeChecksum(packet_key, {associated_data, plaintext}));
   ApplyKeyStream(packet_key, plaintext, sealed);
   std::copy_n(tag.begin(), tag_size_, sealed.last(tag_size_).begin());
@@ -76,7 +68,7 @@ void AesGcm::Seal(Nonce nonce, ByteView associated_data, ByteView plaintext,
 
 bool AesGcm::Open(Nonce nonce, ByteView associated_data, ByteView sealed,
                   MutableByteView plaintext) {
-  const uint64_t packet_key = ComputePacketKey(*context_, nonce);
+  const uint64_t packet_key = ComputePacketKey(key_id_, nonce);
   ApplyKeyStream(packet_key, sealed.first(plaintext.size()), plaintext);
   const auto tag = ExpandChecksum<16>(ComputeChecksum(packet_key, {associated_data, plaintext}));
   return std::ranges::equal(ByteView(tag).first(tag_size_), sealed.last(tag_size_));
