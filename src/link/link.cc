@@ -125,6 +125,10 @@ size_t Link::SendPacket(PacketSource& source) {
     suppression_end_ = context_.runtime.GetNow() +
                        context_.runtime.GetRandom().DrawInterval(GetLimits().silent_send_interval);
   }
+  // A message that carries a due report is usually a reply, which ends the exchange.
+  if (payload.kind == PayloadKind::kMessage && is_up_ && report_timer_.IsArmed()) {
+    payload.urgency = ReportUrgency::kNone;
+  }
   // Repair packets and copies help only if the packets of a flight are lost independently.
   const bool avoids_gso = source.GetLane() != Lane::kBulk && path_.HasBatchLoss();
   if (std::exchange(has_avoided_gso_, avoids_gso) || avoids_gso) {

@@ -111,8 +111,15 @@ bool Circuit::HandlePlaintext(Lane lane, uint64_t number, ByteView plaintext,
   if (IsPaced(lane) && payload.queue_delay > Duration::zero()) {
     queue_delay = EncodeDelay(DecodeDelay(queue_delay) + payload.queue_delay);
   }
-  received.AddPacket(number, payload.receive_time, frames.IsAckEliciting(), queue_delay);
-  ScheduleAck(lane, frames, payload.urgency);
+  // The acknowledgment of a reply often leaves before its last repair packets arrive.
+  const bool is_redundant =
+      lane == Lane::kInteractive && frames.repair &&
+      received.HasAll(frames.repair->first_packet_number, frames.repair->source_count);
+  received.AddPacket(number, payload.receive_time, frames.IsAckEliciting() && !is_redundant,
+                     queue_delay);
+  if (received.GetUnacknowledgedCount() > 0) {
+    ScheduleAck(lane, frames, payload.urgency);
+  }
   for (const AckFrame& ack : frames.acks) {
     HandleAck(ack, payload.receive_time);
   }

@@ -411,8 +411,9 @@ void Circuit::FinishPacket(Draft& draft, OutgoingPayload& payload) {
   const size_t size = payload.writer.GetSize();
   const bool was_idle = sent.GetBytesInFlight() == 0;
   sent.AddPacket(now, size, draft.is_tracked, std::move(draft.record));
-  payload.urgency = draft.is_tracked || draft.lane != Lane::kUrgent ? ReportUrgency::kPrompt
-                                                                    : ReportUrgency::kNone;
+  // A packet that draws no acknowledgment should not draw a link report either.
+  payload.urgency =
+      draft.is_tracked || IsPaced(draft.lane) ? ReportUrgency::kPrompt : ReportUrgency::kNone;
   if (draft.is_tracked) {
     health_.HandlePacketSent(now, size);
     if (was_idle || !recovery_timer_.IsArmed()) {

@@ -4,6 +4,15 @@
 
 namespace vantage {
 
+bool ReceivedPackets::HasAll(uint64_t first_number, size_t count) const {
+  for (uint64_t number = first_number; number < first_number + count; ++number) {
+    if (IsFresh(number)) {
+      return false;
+    }
+  }
+  return true;
+}
+
 void ReceivedPackets::AddPacket(uint64_t number, Instant receive_time, bool is_ack_eliciting,
                                 uint8_t queue_delay) {
   if (number >= GetNextExpected()) {

@@ -15,6 +15,8 @@ class ReceivedPackets {
  public:
   uint64_t GetNextExpected() const { return window_.GetNextExpected(); }
   bool IsFresh(uint64_t number) const { return window_.IsFresh(number); }
+  // True if none of the `count` numbers from `first_number` on is fresh.
+  bool HasAll(uint64_t first_number, size_t count) const;
   // `number` must be fresh. `queue_delay` is the encoded value that an acknowledgment echoes.
   void AddPacket(uint64_t number, Instant receive_time, bool is_ack_eliciting, uint8_t queue_delay);
 

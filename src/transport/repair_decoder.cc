@@ -46,13 +46,12 @@ std::vector<RepairDecoder::RecoveredPacket> RepairDecoder::DecodeBlock(
   const uint64_t end = first + block->second.source_count;
   std::vector<std::optional<ByteView>> sources;
   size_t absent_count = 0;
-  bool is_complete = true;
+  const bool is_complete = received.HasAll(first, block->second.source_count);
   for (uint64_t number = first; number < end; ++number) {
     const auto source = sources_.find(number);
     sources.push_back(source != sources_.end() ? std::optional<ByteView>(source->second)
                                                : std::nullopt);
     absent_count += source == sources_.end() ? 1 : 0;
-    is_complete = is_complete && !received.IsFresh(number);
   }
   if (!is_complete && absent_count > block->second.symbols.size()) {
     return {};
