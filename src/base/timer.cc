@@ -23,15 +23,15 @@ void Timer::ArmAt(Instant deadline) {
     return;
   }
   const bool is_distant = deadline >= runtime_.GetNow() + kMinDistantDelay;
-  const TimerHeap::Entry entry{deadline, runtime_.next_sequence_++, this};
+  const uint64_t sequence = runtime_.next_sequence_++;
   if (IsArmed() && deadline < kDistantFuture && is_distant == is_distant_) {
-    runtime_.GetHeap(is_distant).ReplaceEntry(heap_index_, entry);
+    runtime_.GetHeap(is_distant).UpdateEntry({deadline, sequence, slot_});
   } else {
     if (IsArmed()) {
-      runtime_.GetHeap(is_distant_).RemoveEntry(heap_index_);
+      runtime_.GetHeap(is_distant_).RemoveEntry(slot_);
     }
     if (deadline < kDistantFuture) {
-      runtime_.GetHeap(is_distant).AddEntry(entry);
+      slot_ = runtime_.GetHeap(is_distant).AddEntry(deadline, sequence, *this);
     }
   }
   deadline_ = deadline;
@@ -42,19 +42,27 @@ void Timer::ArmAfter(Duration delay) { ArmAt(runtime_.GetNow() + delay); }
 
 TimerHeap::~TimerHeap() {
   for (const Entry& entry : entries_) {
-    entry.timer->deadline_ = kDistantFuture;
+    slots_[entry.slot].timer->deadline_ = kDistantFuture;
   }
 }
 
-void TimerHeap::AddEntry(Entry entry) {
+uint32_t TimerHeap::AddEntry(Instant deadline, uint64_t sequence, Timer& timer) {
+  if (free_slots_.empty()) {
+    free_slots_.push_back(static_cast<uint32_t>(slots_.size()));
+    slots_.emplace_back();
+  }
+  const uint32_t slot = free_slots_.back();
+  free_slots_.pop_back();
+  slots_[slot].timer = &timer;
   entries_.emplace_back();
-  ReplaceEntry(entries_.size() - 1, entry);
+  ReplaceEntry(entries_.size() - 1, {deadline, sequence, slot});
+  return slot;
 }
 
 void TimerHeap::ReplaceEntry(size_t index, Entry entry) {
   const auto fill_from = [&](size_t source_index) {
     entries_[index] = entries_[source_index];
-    entries_[index].timer->heap_index_ = static_cast<uint32_t>(index);
+    slots_[entries_[index].slot].index = index;
     index = source_index;
   };
   while (index > 0 && entry < entries_[(index - 1) / kHeapArity]) {
@@ -71,10 +79,12 @@ void TimerHeap::ReplaceEntry(size_t index, Entry entry) {
     fill_from(&earliest - entries_.data());
   }
   entries_[index] = entry;
-  entry.timer->heap_index_ = static_cast<uint32_t>(index);
+  slots_[entry.slot].index = index;
 }
 
-void TimerHeap::RemoveEntry(size_t index) {
+void TimerHeap::RemoveEntry(uint32_t slot) {
+  const size_t index = slots_[slot].index;
+  free_slots_.push_back(slot);
   const Entry last = entries_.back();
   entries_.pop_back();
   if (index < entries_.size()) {
@@ -89,7 +99,7 @@ void Runtime::RunExpiredTimers() {
   }
   last_run_time_ = now_;
   while (GetNextDeadline() <= now_) {
-    Timer& timer = *std::min(near_timers_.GetFront(), distant_timers_.GetFront()).timer;
+    Timer& timer = GetHeap(distant_timers_.GetFront() < near_timers_.GetFront()).GetFrontTimer();
     timer.Cancel();
     timer.callback_();
   }

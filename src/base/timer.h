@@ -15,15 +15,15 @@ namespace vantage {
 class Runtime;
 class Timer;
 
-// The armed timers of a Runtime, in a d-ary min-heap. The keys are in the array, because following
-// a pointer to each of an office's tens of thousands of timers misses the cache.
+// The armed timers of a Runtime, in a d-ary min-heap. Keys and indices are in arrays, because
+// following a pointer to each of an office's tens of thousands of timers misses the cache.
 class TimerHeap {
  public:
   struct Entry {
     Instant deadline = kDistantFuture;
     // Orders timers of equal deadline by when they were armed.
     uint64_t sequence = 0;
-    Timer* timer = nullptr;
+    uint32_t slot = 0;
 
     bool operator<(const Entry& other) const {
       return std::pair(deadline, sequence) < std::pair(other.deadline, other.sequence);
@@ -38,13 +38,26 @@ class TimerHeap {
 
   // Returns a default Entry if the heap is empty.
   Entry GetFront() const { return entries_.empty() ? Entry() : entries_.front(); }
-  void AddEntry(Entry entry);
-  // Overwrites the entry at `index` with `entry`, and restores the heap's order.
-  void ReplaceEntry(size_t index, Entry entry);
-  void RemoveEntry(size_t index);
+  // The heap must not be empty.
+  Timer& GetFrontTimer() const { return *slots_[entries_.front().slot].timer; }
+  // Returns the slot, which identifies the entry until it is removed.
+  uint32_t AddEntry(Instant deadline, uint64_t sequence, Timer& timer);
+  // Overwrites the entry of the same slot.
+  void UpdateEntry(Entry entry) { ReplaceEntry(slots_[entry.slot].index, entry); }
+  void RemoveEntry(uint32_t slot);
 
  private:
+  struct Slot {
+    Timer* timer = nullptr;
+    size_t index = 0;  // Into `entries_`.
+  };
+
+  // Overwrites the entry at `index` with `entry`, and restores the heap's order.
+  void ReplaceEntry(size_t index, Entry entry);
+
   std::vector<Entry> entries_;
+  std::vector<Slot> slots_;
+  std::vector<uint32_t> free_slots_;
 };
 
 // A one-shot timer, cancelled on destruction. The callback may re-arm or destroy its own timer; it
@@ -79,7 +92,7 @@ class Timer {
   std::function<void()> callback_;
   Instant deadline_ = kDistantFuture;
   // Where the timer's entry is, while it is armed.
-  uint32_t heap_index_ = 0;
+  uint32_t slot_ = 0;
   bool is_distant_ = false;
 };
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <array>
+#include <boost/unordered/unordered_map.hpp>
 #include <cstddef>
-#include <map>
 #include <optional>
 #include <set>
 
@@ -65,7 +65,7 @@ class MemoryGuard {
   Stream* FindPeerVictim(NodeId id, Instant now);
 
   BufferPool pool_;
-  std::map<NodeId, PeerMemory> peers_;
+  boost::unordered_map<NodeId, PeerMemory> peers_;
   std::map<NodeId, std::set<StreamHandle>> waiters_;
   // Limits how often all peers are searched in vain for a stalled stream.
   Instant next_search_time_ = kDistantPast;

@@ -303,7 +303,7 @@ void Circuit::DeclareAllLost() {
   }
 }
 
-// The timer may fire early, which is cheaper than moving it for every packet.
+// Sending does not move the timer, so it may fire early.
 void Circuit::ArmRecoveryTimer() {
   Instant deadline = GetHealthDeadline();
   for (const Lane lane : kLanes) {
@@ -311,7 +311,7 @@ void Circuit::ArmRecoveryTimer() {
       deadline = std::min(deadline, sent_[GetIndex(lane)].GetLossDeadline(GetTiming(lane)));
     }
   }
-  recovery_timer_.ArmNoLaterThan(deadline);
+  recovery_timer_.ArmAt(deadline);
 }
 
 void Circuit::HandleRecoveryTimer() {

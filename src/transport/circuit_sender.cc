@@ -326,7 +326,9 @@ void Circuit::WriteAcks(ByteWriter& writer) {
     }
   }
   owner_.WriteAdmissionFrame(writer);
-  ack_deadline_ = kDistantFuture;
+  if (std::exchange(ack_deadline_, kDistantFuture) != kDistantFuture) {
+    send_timer_.ArmAt(std::min(repetitions_.GetDueTime(), bulk_release_time_));
+  }
   is_ack_critical_ = false;
 }
 
