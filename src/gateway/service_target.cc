@@ -24,13 +24,13 @@ constexpr uint32_t kExtraSourceCount = 128;
 
 // Starts one TCP connection. Any thread may run it.
 struct ConnectionAttempt {
-  void Run() {
+  void Run(bool will_send) {
     if (prefers_default_source) {
-      socket = ConnectTcp(target, std::nullopt);
+      socket = ConnectTcp(target, std::nullopt, will_send);
     }
     if (extra_source &&
         (!prefers_default_source || (!socket && socket.error().code == ErrorCode::kOverloaded))) {
-      socket = ConnectTcp(target, extra_source);
+      socket = ConnectTcp(target, extra_source, will_send);
     }
   }
 
@@ -93,7 +93,7 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
   void Connect() {
     attempt_ = shared_->PrepareAttempt(GetAddress());
     if (!GetContext().loop.IsBusy() || shared_->pending_count > kMaxQueuedCount) {
-      attempt_->Run();
+      attempt_->Run(IsLoopback(GetAddress()) && GetStreams().HasUnreadData(stream_));
       FinishAttempt();
       return;
     }
@@ -101,7 +101,7 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
     GetContext().connector.Submit(
         [weak_attempt = std::weak_ptr(attempt_)] {
           if (const auto attempt = weak_attempt.lock()) {
-            attempt->Run();
+            attempt->Run(/*will_send=*/false);
           }
         },
         [this, weak_attempt = std::weak_ptr(attempt_)] {

@@ -16,9 +16,10 @@ namespace {
 constexpr int kSocketBufferSize = 256 << 10;
 // Linux sizes a server's send buffer from its segment size and its congestion window, which the
 // receive buffer limits. With loopback's defaults each slow download holds 4 MB, and a few hundred
-// exhaust net.ipv4.tcp_mem. Neither limit helps alone. With its overhead, a segment fills one page.
-constexpr int kLoopbackTargetSegmentSize = 3400;
-constexpr int kLoopbackTargetReceiveBufferSize = 24 << 10;
+// exhaust net.ipv4.tcp_mem. Neither limit helps alone. With its overhead, a segment fills 16 KB.
+// Smaller ones save little more, and cost a window update for every read.
+constexpr int kLoopbackTargetSegmentSize = 15'600;
+constexpr int kLoopbackTargetReceiveBufferSize = 32 << 10;
 // Enough for 1 Gbit/s at a round trip of 1 ms.
 constexpr int kRemoteTargetReceiveBufferSize = 96 << 10;
 constexpr int kKeepaliveIdleSeconds = 60;
@@ -83,7 +84,7 @@ Result<Descriptor> ListenTcp(const SocketAddress& address) {
 }
 
 Result<Descriptor> ConnectTcp(const SocketAddress& target,
-                              const std::optional<SocketAddress>& source) {
+                              const std::optional<SocketAddress>& source, bool will_send) {
   Descriptor connection = OpenSocket(
       target, SOCK_STREAM,
       IsLoopback(target) ? kLoopbackTargetReceiveBufferSize : kRemoteTargetReceiveBufferSize);
@@ -93,6 +94,9 @@ Result<Descriptor> ConnectTcp(const SocketAddress& target,
   SetTcpOptions(connection.Get(), target);
   if (IsLoopback(target)) {
     SetSocketOption(connection.Get(), IPPROTO_TCP, TCP_MAXSEG, kLoopbackTargetSegmentSize);
+  }
+  if (will_send) {
+    SetSocketOption(connection.Get(), IPPROTO_TCP, TCP_DEFER_ACCEPT, 1);
   }
   if (source) {
     SetSocketOption(connection.Get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);

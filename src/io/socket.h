@@ -18,8 +18,10 @@ namespace vantage {
 // Accepted sockets inherit the options.
 Result<Descriptor> ListenTcp(const SocketAddress& address);
 // Starts a connection, from `source` if given. Fails with kOverloaded if no local port is free.
+// With `will_send`, the caller must send as soon as it is established: that data completes the
+// handshake, which saves a segment and a wake-up of the server.
 Result<Descriptor> ConnectTcp(const SocketAddress& target,
-                              const std::optional<SocketAddress>& source);
+                              const std::optional<SocketAddress>& source, bool will_send = false);
 // Returns true once the connection that ConnectTcp() started is established.
 Result<bool> PollConnection(int socket, const SocketAddress& target);
 // Makes close() deliver the remaining data and an end of file.

@@ -294,6 +294,11 @@ std::optional<Error> StreamHost::GetError(StreamHandle handle) const {
   return stream != nullptr && stream->error ? std::optional(*stream->error) : std::nullopt;
 }
 
+bool StreamHost::HasUnreadData(StreamHandle handle) const {
+  const Stream* stream = table_->FindStream(handle);
+  return stream != nullptr && stream->receive.GetUnreadBytes() > 0;
+}
+
 std::optional<StreamInfo> StreamHost::GetInfo(StreamHandle handle) const {
   const Stream* stream = table_->FindStream(handle);
   return stream != nullptr ? std::optional(stream->GetInfo()) : std::nullopt;

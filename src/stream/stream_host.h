@@ -95,6 +95,8 @@ class StreamHost {
 
   // Returns why the stream failed, or std::nullopt if it has not.
   std::optional<Error> GetError(StreamHandle handle) const;
+  // Unlike Peek(), works before Accept().
+  bool HasUnreadData(StreamHandle handle) const;
   std::optional<StreamInfo> GetInfo(StreamHandle handle) const;
   // Returns at most `max_count` streams, in no particular order.
   std::vector<StreamInfo> ListStreams(size_t max_count) const;
