@@ -3,7 +3,7 @@
 import json
 import math
 import statistics
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from operator import itemgetter
 
@@ -63,6 +63,28 @@ def decode_number(value: float | None) -> float:
     return math.inf if value is None else value
 
 
+def format_core_usage(machines: list[Json]) -> list[str]:
+    """Return what used the cores of the busiest and the median machine, for each set of roles."""
+    groups: dict[str, list[Json]] = defaultdict(list)
+    for machine in sorted(machines, key=itemgetter("cpu_load")):
+        roles = sorted({f"{daemon['role']}s" for daemon in machine["daemons"]})
+        groups[" and ".join(roles) or "no daemon"].append(machine)
+    lines = []
+    for name, group in sorted(groups.items()):
+        samples = {"cores": group[0]} if len(machines) == 1 else {
+            f"cores of the median machine with {name}": group[len(group) // 2],
+            f"cores of the busiest machine with {name}": group[-1]}
+        for title, machine in samples.items():
+            parts = {"daemons": sum(daemon["cores"] for daemon in machine["daemons"]),
+                     "emulator": machine["emulator_cores"],
+                     "load generators": machine["load_generator_cores"]}
+            busy_cores = machine["cpu_load"] * machine["core_count"]
+            parts["other"] = max(0, busy_cores - sum(parts.values()))
+            lines.append(f"{title}: {busy_cores:.2f} of {machine['core_count']}; "
+                         + ", ".join(f"{part} {cores:.2f}" for part, cores in parts.items()))
+    return lines
+
+
 def format_machines(report: Json) -> str:
     """Return how trustworthy the test bed was, and what the daemons cost."""
     machines = report["machines"]
@@ -82,7 +104,8 @@ def format_machines(report: Json) -> str:
         f"p99 {find_max('timing_error_p99_ms'):.2f} ms, "
         f"max {find_max('timing_error_max_ms'):.2f} ms, "
         f"{sum_counts('unintended_drop_count')} unintended drops, "
-        f"{find_max('emulator_cores'):.2f} cores; machine CPU load {find_max('cpu_load'):.0%}"]
+        f"{find_max('emulator_cores'):.2f} cores; machine CPU load {find_max('cpu_load'):.0%}",
+        *format_core_usage(machines)]
     if len(machines) + len(report["missing_hosts"]) > 1:
         lines += [
             f"machines: {len(machines)} (worst shown above), missing {report['missing_hosts']}; "
