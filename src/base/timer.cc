@@ -1,6 +1,7 @@
 #include "base/timer.h"
 
 #include <algorithm>
+#include <bit>
 #include <span>
 
 namespace vantage {
@@ -39,6 +40,12 @@ void Timer::ArmAt(Instant deadline) {
 }
 
 void Timer::ArmAfter(Duration delay) { ArmAt(runtime_.GetNow() + delay); }
+
+void Timer::ArmCoarselyAfter(Duration delay) {
+  const Duration period(std::bit_floor(static_cast<uint64_t>(std::max(delay / 2, 1ns).count())));
+  const Duration uptime = runtime_.GetNow() + delay + (period / 2) - runtime_.start_time_;
+  ArmAt(runtime_.start_time_ + uptime - (uptime % period));
+}
 
 TimerHeap::~TimerHeap() {
   for (const Entry& entry : entries_) {

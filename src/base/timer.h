@@ -73,6 +73,9 @@ class Timer {
   // Replaces the deadline. kDistantFuture cancels.
   void ArmAt(Instant deadline);
   void ArmAfter(Duration delay);
+  // Expires within a quarter of `delay` of that time, at an instant that the Runtime's other such
+  // timers share. For periodic work of each peer, whose wake-ups would cost more than the work.
+  void ArmCoarselyAfter(Duration delay);
   // Arms the timer unless it already expires at or before `deadline`.
   void ArmNoLaterThan(Instant deadline) {
     if (deadline < GetDeadline()) {
@@ -130,6 +133,8 @@ class Runtime {
   RandomSource& random_;
   Instant now_;
   WallTime wall_time_;
+  // The phase of coarse timers, which must differ between nodes.
+  Instant start_time_ = now_;
   Instant last_run_time_ = kDistantFuture;
   Duration mean_lateness_{};
   // Most timers of a large node are those of idle peers, and most changes are to others. Kept

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,16 @@ class TimerTest : public testing::Test {
   Timer second{runtime, [this] { calls += '2'; }};
   Timer third{runtime, [this] { calls += '3'; }};
 };
+
+TEST_F(TimerTest, CoarseTimersShareFewDeadlinesNearTheirDelays) {
+  std::set<Instant> deadlines;
+  for (Duration delay = 300ms; delay < 1300ms; delay += 1ms) {
+    first.ArmCoarselyAfter(delay);
+    EXPECT_LE(std::chrono::abs(first.GetDeadline() - Instant(delay)), delay / 4);
+    deadlines.insert(first.GetDeadline());
+  }
+  EXPECT_LE(deadlines.size(), 6);
+}
 
 TEST_F(TimerTest, RunsOnceInDeadlineOrderAndThenInArmingOrder) {
   first.ArmAfter(20ms);

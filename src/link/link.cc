@@ -180,7 +180,7 @@ size_t Link::FinishPacket(Lane lane, const OutgoingPayload& payload, size_t max_
     last_eliciting_sequence_ = sequence;
     unanswered_since_ = std::min(unanswered_since_, now);
     if (!liveness_timer_.IsArmed()) {
-      liveness_timer_.ArmAt(std::max(GetReportDeadline(), now + (IsDown() ? 1s : 0s)));
+      liveness_timer_.ArmAt(std::max(GetProbeDeadline(), now + (IsDown() ? 1s : 0s)));
     }
   }
   return ip_size;
@@ -324,7 +324,7 @@ void Link::HandleReport(const DelayReport& report) {
     liveness_timer_.Cancel();
   } else {
     unanswered_since_ = path_.GetOldestUnreportedTime();
-    liveness_timer_.ArmNoLaterThan(GetReportDeadline());
+    liveness_timer_.ArmAt(GetProbeDeadline());
   }
   if (has_been_up_ && IsWorthCalibrating()) {
     calibration_timer_.ArmNoLaterThan(
@@ -343,11 +343,12 @@ Instant Link::GetReportDeadline() const {
   return unanswered_since_ + path_.GetRtt().GetUpperBound() + kPromptReportDelay;
 }
 
+Instant Link::GetProbeDeadline() const { return GetReportDeadline() + GetLimits().liveness_margin; }
+
 void Link::HandleLivenessTimer() {
   const Instant now = context_.runtime.GetNow();
   const LinkLimits limits = GetLimits();
-  const Instant deadline =
-      std::max(GetReportDeadline() + limits.liveness_margin, owner_.GetPeerLoad().GetRetryTime());
+  const Instant deadline = std::max(GetProbeDeadline(), owner_.GetPeerLoad().GetRetryTime());
   if (now < deadline) {
     liveness_timer_.ArmAt(deadline);
     return;

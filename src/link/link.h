@@ -107,6 +107,7 @@ class Link {
 
   LinkLimits GetLimits() const { return owner_.GetPeerLoad().GetLinkLimits(); }
   Instant GetReportDeadline() const;
+  Instant GetProbeDeadline() const;
   void HandleLivenessTimer();
   bool IsSuppressingPackets() const;
   bool IsWorthCalibrating() const;

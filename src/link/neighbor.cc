@@ -298,7 +298,7 @@ void Neighbor::HandleKeepaliveTimer() {
     keepalive_timer_.ArmAt(due_time);
   } else {
     active_link_->SendProbe();
-    keepalive_timer_.ArmAfter(std::min<Duration>(interval, 3s));
+    keepalive_timer_.ArmCoarselyAfter(std::min<Duration>(interval, 3s));
   }
 }
 

@@ -75,7 +75,7 @@ void SessionRouter::Inspect(Duration duration) {
 
 void SessionRouter::Update() {
   const Instant now = context_.GetNow();
-  timer_.ArmAfter(context_.control.DrawInterval(kIdleUpdateInterval));
+  timer_.ArmCoarselyAfter(context_.control.DrawInterval(kIdleUpdateInterval));
   circuits_.Refresh();
   TrackUse();
   interactive_.Update(last_use_time_ != kDistantPast);
@@ -111,9 +111,10 @@ void SessionRouter::Update() {
            !(circuit.route.empty() && now < inspection_end_);
   });
   ProbeCandidates();
-  if (is_in_use || circuits_.GetStreamCount() > 0) {
-    timer_.ArmNoLaterThan(now + context_.control.DrawInterval(is_working ? kActiveUpdateInterval
-                                                                         : kBusyUpdateInterval));
+  // An update that is due at once stays so.
+  if ((is_in_use || circuits_.GetStreamCount() > 0) && timer_.GetDeadline() > context_.GetNow()) {
+    timer_.ArmCoarselyAfter(
+        context_.control.DrawInterval(is_working ? kActiveUpdateInterval : kBusyUpdateInterval));
   }
 }
 

@@ -308,7 +308,8 @@ void Circuit::ArmRecoveryTimer() {
   Instant deadline = GetHealthDeadline();
   for (const Lane lane : kLanes) {
     if (sent_[GetIndex(lane)].GetBytesInFlight() > 0) {
-      deadline = std::min(deadline, sent_[GetIndex(lane)].GetLossDeadline(GetTiming(lane)));
+      const Instant loss_time = sent_[GetIndex(lane)].GetLossDeadline(GetTiming(lane));
+      deadline = std::min(deadline, lane == Lane::kBulk ? RoundUpToTick(loss_time) : loss_time);
     }
   }
   recovery_timer_.ArmAt(deadline);
