@@ -18,8 +18,7 @@ namespace vantage::testbed {
 namespace {
 
 // Every other epoll token is a node index.
-constexpr uint32_t kTunnelToken = std::numeric_limits<uint32_t>::max();
-constexpr uint32_t kCallerToken = kTunnelToken - 1;
+constexpr uint32_t kCallerToken = std::numeric_limits<uint32_t>::max();
 // Bounds how long reading can postpone deliveries.
 constexpr int kMaxBatchSize = 64;
 constexpr int kMaxWriterCount = 8;
@@ -28,6 +27,8 @@ constexpr Duration kMaxSleep = 1s;
 // A wake-up costs as much as ten packets (up to 60 us in a virtual machine), so timed ones happen
 // only at multiples of this.
 constexpr Duration kTick = 200us;
+// Packets cross the tunnel ahead of their time, so it is polled instead of causing wake-ups.
+constexpr Duration kTunnelPollInterval = 1ms;
 
 // Leaves half of the cores to the programs under test.
 size_t ChooseWriterCount() {
@@ -44,7 +45,6 @@ Emulator::Emulator(const Scenario& scenario, MachineOptions machine)
       epoll_(AdoptDescriptor(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {
   if (machine_.hosts.size() > 1) {
     tunnel_.emplace(machine_.hosts, machine_.host_index, machine_.port);
-    WatchDescriptor(tunnel_->GetDescriptor(), kTunnelToken);
   } else {
     machine_.placement.assign(scenario.nodes.size(), machine_.host_index);
   }
@@ -131,7 +131,7 @@ void Emulator::WatchDescriptor(int descriptor, uint32_t token) {
 bool Emulator::RunIteration() {
   Instant deadline = origin_ + std::min(model_->GetNextDeadline(), next_sample_time_);
   if (tunnel_) {
-    deadline = std::min(deadline, tunnel_->SendDueDatagrams(ReadMachineClock()));
+    deadline = std::min(deadline, last_tunnel_poll_time_ + kTunnelPollInterval);
   }
   const Instant now = ReadMachineClock();
   const Duration rounding = kTick - deadline.time_since_epoch() % kTick;
@@ -146,13 +146,16 @@ bool Emulator::RunIteration() {
   for (const epoll_event event : std::span(events).first(static_cast<size_t>(event_count))) {
     if (event.data.u32 == kCallerToken) {
       is_caller_readable = true;
-    } else if (event.data.u32 == kTunnelToken) {
-      ReadFromTunnel();
     } else {
       ReadFromNode(event.data.u32);
     }
   }
   DeliverDuePackets();
+  if (const Instant time = ReadMachineClock(); tunnel_ && time >= last_tunnel_poll_time_ + kTick) {
+    last_tunnel_poll_time_ = time;
+    ReadFromTunnel();
+    tunnel_->SendDueDatagrams(time);
+  }
   SampleStatistics();
   return is_caller_readable;
 }

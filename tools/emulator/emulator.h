@@ -74,6 +74,7 @@ class Emulator {
   Descriptor epoll_;
   std::map<NodeIndex, NodeNamespace> namespaces_;
   std::optional<Tunnel> tunnel_;
+  Instant last_tunnel_poll_time_;
   Instant origin_;
   std::unique_ptr<NetworkModel> model_;
 

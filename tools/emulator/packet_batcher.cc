@@ -9,10 +9,9 @@ namespace vantage::testbed {
 namespace {
 
 // Transit takes about 0.5 ms, and several when a host preempts a virtual core. It keeps this much
-// of a packet's remaining delay, and half of the rest.
+// of a packet's remaining delay, and half of the rest up to the maximum.
 constexpr Duration kMinTransitAllowance = 8ms;
-// Bounds how long a packet is held on a path with a long delay or a deep uplink queue.
-constexpr Duration kMaxHoldTime = 30ms;
+constexpr Duration kMaxTransitAllowance = 24ms;
 
 }  // namespace
 
@@ -25,8 +24,8 @@ void PacketBatcher::AddRecord(size_t host_index, ByteView record, Instant due, I
     SendBatch(host_index);
   }
   ByteWriter(batch.records).WriteBytes(record);
-  const Duration hold_time = std::min((due - now - kMinTransitAllowance) / 2, kMaxHoldTime);
-  batch.deadline = std::min(batch.deadline, now + hold_time);
+  const Duration allowance = std::min((due - now + kMinTransitAllowance) / 2, kMaxTransitAllowance);
+  batch.deadline = std::min(batch.deadline, due - allowance);
   next_deadline_ = std::min(next_deadline_, batch.deadline);
 }
 

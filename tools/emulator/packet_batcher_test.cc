@@ -32,7 +32,7 @@ TEST_F(PacketBatcherTest, MostUrgentRecordReleasesOnlyItsHostsBatch) {
 
   batcher_.SendDueBatches(deadline);
   EXPECT_EQ(sent_, (SentBatches{{1, {1, 3}}}));
-  EXPECT_LE(batcher_.GetNextDeadline(), kStart + 50ms);
+  EXPECT_LE(batcher_.GetNextDeadline(), kStart + 80ms);
   batcher_.SendDueBatches(batcher_.GetNextDeadline());
   EXPECT_EQ(sent_, (SentBatches{{1, {1, 3}}, {2, {2}}}));
   EXPECT_EQ(batcher_.GetNextDeadline(), kDistantFuture);

@@ -1,7 +1,9 @@
 #include "emulator/tunnel.h"
 
 #include <fmt/core.h>
+#include <linux/sockios.h>
 #include <netdb.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -22,6 +24,8 @@ using RecordBuffer = std::array<uint8_t, kEmulatedMtu + 32>;
 constexpr int kSocketBufferSize = 32 << 20;
 // Bounds how long reading can postpone deliveries.
 constexpr int kMaxReadCount = 32;
+// A longer one may be a step of the wall clock. Uncorrected, it only makes a clock exchange slow.
+constexpr Duration kMaxSocketDelay = 2ms;
 constexpr Duration kMaintenanceInterval = 100ms;
 // Every peer gets a datagram once in this many intervals (10 s). That keeps neighbour caches and
 // overlay networks from delaying the first packet after a pause.
@@ -109,20 +113,32 @@ void Tunnel::HandleDatagram(const sockaddr_in& sender, ByteReader& reader,
     HandleBatch(reader, handle_packet);
     return;
   }
+  const Duration socket_delay = ReadSocketDelay();
   const Instant now = ReadMachineClock();
   const Instant time = ReadTime(reader);
   if (type == DatagramType::kClockRequest && reader.IsComplete()) {
     RecordBuffer buffer;
     ByteWriter writer(buffer);
-    WriteTime(writer, time);
+    WriteTime(writer, time + socket_delay);
     WriteTime(writer, now);
     SendDatagram(sender, DatagramType::kClockReply, writer.GetWritten());
   } else if (type == DatagramType::kClockReply) {
     const Instant reference = ReadTime(reader);
     if (reader.IsComplete()) {
-      clock_.AddExchange(time, reference, now);
+      clock_.AddExchange(time, reference, now - socket_delay);
     }
   }
+}
+
+Duration Tunnel::ReadSocketDelay() const {
+  timespec time{};
+  // The first call fails, and enables timestamps.
+  if (ioctl(socket_.Get(), SIOCGSTAMPNS, &time) != 0) {
+    return {};
+  }
+  const Duration delay = std::chrono::system_clock::now().time_since_epoch() -
+                         std::chrono::seconds(time.tv_sec) - Duration(time.tv_nsec);
+  return delay > 0ns && delay < kMaxSocketDelay ? delay : 0ns;
 }
 
 void Tunnel::HandleBatch(ByteReader& reader, const PacketHandler& handle_packet) {
@@ -141,13 +157,12 @@ void Tunnel::HandleBatch(ByteReader& reader, const PacketHandler& handle_packet)
   }
 }
 
-Instant Tunnel::SendDueDatagrams(Instant now) {
+void Tunnel::SendDueDatagrams(Instant now) {
   if (now >= next_maintenance_) {
     SendMaintenance();
     next_maintenance_ = now + kMaintenanceInterval;
   }
   batcher_.SendDueBatches(now);
-  return std::min(next_maintenance_, batcher_.GetNextDeadline());
 }
 
 void Tunnel::SendMaintenance() {

@@ -25,16 +25,14 @@ class Tunnel {
   Tunnel(const Tunnel&) = delete;
   Tunnel& operator=(const Tunnel&) = delete;
 
-  int GetDescriptor() const { return socket_.Get(); }
-
   using PacketHandler = std::function<void(NetworkPacket)>;
 
   // Here a packet's `time` counts from the epoch of this machine's clock.
   void QueuePacket(size_t host_index, const NetworkPacket& packet, Instant now);
   // Reads a bounded batch of datagrams.
   void ReceivePackets(const PacketHandler& handle_packet);
-  // Sends the packets, clock requests and keepalives that are due, and returns when to call again.
-  Instant SendDueDatagrams(Instant now);
+  // Sends the packets, clock requests and keepalives that are due.
+  void SendDueDatagrams(Instant now);
 
   bool IsSynchronized() const;
   const ClockEstimator& GetClock() const { return clock_; }
@@ -49,10 +47,12 @@ class Tunnel {
   enum class DatagramType : uint8_t {
     kBatch,         // Per packet: reference time, corruption, source, destination, IP packet blob.
     kClockRequest,  // Sender's time.
-    kClockReply,    // The request's time, reference time.
+    kClockReply,    // The request's time plus its wait in the socket, reference time.
     kKeepalive,
   };
 
+  // How long the datagram that was read last had waited in the socket.
+  Duration ReadSocketDelay() const;
   void SendMaintenance();
   void SendDatagram(const sockaddr_in& address, DatagramType type, ByteView body);
   void HandleBatch(ByteReader& reader, const PacketHandler& handle_packet);
