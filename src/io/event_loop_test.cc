@@ -50,6 +50,19 @@ class EventLoopTest : public testing::Test {
   bool destroys_socket = false;
 };
 
+TEST_F(EventLoopTest, BatchingLimitsTheTurnsAndStillReportsEvents) {
+  const Instant start_time = loop.GetRuntime().GetNow();
+  loop.SetBatchInterval(5ms, kDistantFuture);
+  Timer frequent_timer(loop.GetRuntime(), [&] { frequent_timer.ArmAfter(10us); });
+  frequent_timer.ArmAfter(10us);
+  socket->Wait(kWritable);
+
+  const int turn_count = RunFor(50ms);
+
+  EXPECT_LE(turn_count, 2 * (((loop.GetRuntime().GetNow() - start_time) / 5ms) + 3));
+  EXPECT_EQ(events, std::vector{kWritable});
+}
+
 TEST_F(EventLoopTest, WaitIsOneShotAndLevelTriggered) {
   ASSERT_EQ(write(peer.Get(), "x", 1), 1);
   for (size_t count = 1; count <= 2; ++count) {
