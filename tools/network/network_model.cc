@@ -7,6 +7,7 @@ namespace {
 
 // Disjoint from the FastRandom streams of NetworkStages.
 constexpr uint64_t kWifiStream = 4ULL << 40;
+constexpr int kSequenceBits = 44;
 
 }  // namespace
 
@@ -36,7 +37,12 @@ NetworkPacket NetworkModel::TakePacket(uint32_t slot) {
 }
 
 void NetworkModel::Schedule(uint32_t slot, Stage stage, Duration time) {
-  steps_.push({.time = time, .sequence = next_sequence_++, .slot = slot, .stage = stage});
+  // Simultaneous arrivals are ordered by source, which does not depend on the division into shards.
+  const uint64_t source_rank = stage == Stage::kDownlink ? packets_[slot].source + 1 : 0;
+  steps_.push({.time = time,
+               .sequence = (source_rank << kSequenceBits) + next_sequence_++,
+               .slot = slot,
+               .stage = stage});
 }
 
 bool NetworkModel::ApplyResult(uint32_t slot, const StageResult& result) {
