@@ -13,6 +13,7 @@ constexpr uint8_t kFormatVersion = 2;
 constexpr Duration kSaveIntervalPerEntry = 1ms;
 constexpr Duration kSaveRetryInterval = 10s;
 constexpr size_t kMaxReportedUseCount = 64;
+constexpr size_t kMaxReportedCertificateCount = 32;
 
 }  // namespace
 
@@ -98,10 +99,15 @@ Result<LedgerResponse> LedgerReplica::Respond(const LedgerRequest& request) {
   if (uses.size() > kMaxReportedUseCount) {
     uses.erase(uses.begin() + kMaxReportedUseCount - 1, uses.end() - 1);
   }
-  for (const std::vector<Certificate>& certificates :
-       {uses, ledger_.ListCertificates(request.name)}) {
-    std::ranges::transform(certificates, std::back_inserter(response.entries), EncodeLedgerEntry);
-  }
+  // A name that is enrolled again and again has many certificates.
+  std::vector<Certificate> certificates = ledger_.ListCertificates(request.name);
+  std::erase_if(certificates, [this](const Certificate& certificate) {
+    return context_.members.GetRevocations().IsRevoked(certificate);
+  });
+  std::ranges::stable_sort(certificates, std::greater(), &Certificate::expires_at);
+  certificates.resize(std::min(certificates.size(), kMaxReportedCertificateCount));
+  std::ranges::transform(uses, std::back_inserter(response.entries), EncodeLedgerEntry);
+  std::ranges::transform(certificates, std::back_inserter(response.entries), EncodeLedgerEntry);
   return response;
 }
 

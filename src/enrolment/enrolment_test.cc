@@ -168,6 +168,21 @@ TEST_F(EnrolmentTest, NameIsTakenUntilItIsRevoked) {
   EXPECT_TRUE(Join(Invite(), "joined", 2));
 }
 
+TEST_F(EnrolmentTest, NameCanBeRevokedAndEnrolledManyTimes) {
+  for (uint8_t key_byte = 0; key_byte < 140; ++key_byte) {
+    ASSERT_TRUE(Join(Invite(), "runner", key_byte)) << int{key_byte};
+    Revoke("runner");
+  }
+}
+
+TEST_F(EnrolmentTest, HomeCannotReadTheLedger) {
+  PublishRecord(CreateHome("home-17"));
+  const DifferenceRequest request{.scope = DirectoryScope::kLedger, .bucket_mask = {1}};
+  EXPECT_TRUE(GetDirectory().Respond(GetNodeId("london"), request));
+  EXPECT_FALSE(GetDirectory().Respond(GetNodeId("home-17"), request));
+  EXPECT_FALSE(GetDirectory().Respond(GetNodeId("home-17"), LedgerRequest{.name = "london"}));
+}
+
 TEST_F(EnrolmentTest, ExpiredNameNeedsATokenForThatName) {
   PublishRecord(CreateHome("farm"));
   AdvanceTime(days(1000));

@@ -1,5 +1,7 @@
 // Replication of records and revocations, readiness, and the cost of the control plane.
 
+#include "directory/directory.h"
+
 #include <gtest/gtest.h>
 
 #include <numeric>
@@ -92,6 +94,7 @@ TEST(DirectoryTest, NodeWithAnOldDiskAndClockRaisesItsVersion) {
     EXPECT_NE(get_record(office)->incarnation, old_record->incarnation);
   }
   EXPECT_TRUE(RunPing(simulator, "home-1", "home-0"));
+  EXPECT_FALSE(WakeRouter(simulator, "home-0").GetDirectory().GetOwnRecord().IsCloned());
 }
 
 TEST(DirectoryTest, RevocationReachesEveryNodeWithinTenSeconds) {

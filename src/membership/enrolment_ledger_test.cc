@@ -1,0 +1,65 @@
+#include "membership/enrolment_ledger.h"
+
+#include <gtest/gtest.h>
+
+#include "membership/test_authority.h"
+
+namespace vantage {
+namespace {
+
+class EnrolmentLedgerTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kId = 7;
+
+  static Certificate SignUse(const Issuer& issuer, std::string name, uint16_t index,
+                             WallTime expires_at) {
+    return IssueCertificate(issuer, {.name = std::move(name),
+                                     .expires_at = expires_at,
+                                     .invitation_use = {{kId, index}}})
+        .value();
+  }
+
+  TestAuthority authority_;
+  Issuer london_ = authority_.CreateIntermediate("london");
+  Issuer paris_ = authority_.CreateIntermediate("paris");
+  Invitation invitation_ = Invitation::Sign(london_, {.id = kId, .office = "london"});
+};
+
+TEST_F(EnrolmentLedgerTest, ContentDoesNotDependOnTheOrderOfInsertion) {
+  Invitation cancelled = invitation_;
+  cancelled.is_cancelled = true;
+  std::vector<LedgerEntry> entries = {
+      invitation_, Invitation::Sign(paris_, cancelled), SignUse(london_, "moved", 0, WallTime(1h)),
+      SignUse(paris_, "moved", 0, WallTime(2h)), SignUse(london_, "remaining", 4, WallTime(1h))};
+  SeededRandom random(1);
+  std::set<uint64_t> digests;
+  for (int order_count = 0; order_count < 20; ++order_count) {
+    std::ranges::shuffle(entries, random);
+    EnrolmentLedger ledger;
+    for (const LedgerEntry& entry : entries) {
+      ASSERT_TRUE(ledger.Insert(entry, {}));
+    }
+    digests.insert(ledger.GetDigest());
+    EXPECT_EQ(ledger.GetEntries().size(), 3);
+    EXPECT_TRUE(ledger.ListInvitations().at(0).is_cancelled);
+    EXPECT_EQ(ledger.GetUseCount(kId), 5);
+    EXPECT_EQ(ledger.GetUseCount(kId + 1), 0);
+    EXPECT_EQ(ledger.CountDependentHomes("london", {}), 1);
+  }
+  EXPECT_EQ(digests.size(), 1);
+}
+
+TEST_F(EnrolmentLedgerTest, InvitationIsForgottenAfterItsRetentionButItsNamesAreNot) {
+  const WallTime end(EnrolmentLedger::kRetentionPeriod);
+  EnrolmentLedger ledger;
+  ASSERT_TRUE(ledger.Insert(invitation_, {}) && ledger.Insert(SignUse(london_, "farm", 0, {}), {}));
+  ledger.RemoveExpiredInvitations(end);
+  EXPECT_TRUE(ledger.FindInvitation(kId));
+  ledger.RemoveExpiredInvitations(end + 1s);
+  EXPECT_FALSE(ledger.Insert(invitation_, end + 1s).value());
+  EXPECT_FALSE(ledger.FindInvitation(kId));
+  EXPECT_EQ(ledger.ListCertificates("farm").size(), 1);
+}
+
+}  // namespace
+}  // namespace vantage
