@@ -170,8 +170,10 @@ void Directory::Handle(NodeId peer, const StatusMessage& status) {
     context_.Send(peer, CreateRecordMessage(*own_record_.Get()));
   }
   if (is_from_office && is_follower) {
+    // An office that is not ready may not have heard another office's count yet.
+    const bool may_decrease = !context_.is_office && status.health.is_ready;
     reported_member_count_ =
-        std::max<size_t>(status.member_count, context_.is_office ? reported_member_count_ : 0);
+        std::max<size_t>(status.member_count, may_decrease ? 0 : reported_member_count_);
   }
 }
 

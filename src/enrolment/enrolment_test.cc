@@ -172,6 +172,7 @@ TEST_F(EnrolmentTest, NameCanBeRevokedAndEnrolledManyTimes) {
   for (uint8_t key_byte = 0; key_byte < 140; ++key_byte) {
     ASSERT_TRUE(Join(Invite(), "runner", key_byte)) << int{key_byte};
     Revoke("runner");
+    AdvanceTime(1s);
   }
 }
 
