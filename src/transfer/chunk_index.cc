@@ -3,6 +3,9 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <map>
+
+#include "base/range_set.h"
 #include "transfer/tree_walker.h"
 #include "wire/byte_io.h"
 
@@ -25,8 +28,10 @@ ChunkIndex::ChunkIndex(const Destination& destination, TransferCache& cache)
 void ChunkIndex::SelectBasis(const std::string& path) {
   basis_path_ = path;
   basis_.reset();
+  alignment_.reset();
   if (Result<ChunkReader> reader = ChunkReader::Open(destination_.GetDirectory(), path, &cache_)) {
     basis_ = std::move(*reader);
+    alignment_ = {path, 0};
   }
 }
 
@@ -48,22 +53,66 @@ void ChunkIndex::IndexCandidates(const Segment& segment, uint64_t offset, uint64
   }
 }
 
-std::optional<ChunkIndex::Location> ChunkIndex::FindChunk(const Chunk& chunk) {
+std::optional<FileRange> ChunkIndex::FindChunk(const Chunk& chunk) {
   Database::Cursor row =
       database_.RunQuery("SELECT path, position FROM chunks WHERE key = ?", GetChunkKey(chunk));
   if (!row.ReadRow()) {
     return std::nullopt;
   }
-  return Location{row.GetText(0), static_cast<uint64_t>(row.GetInteger(1))};
+  return FileRange{row.GetText(0), static_cast<uint64_t>(row.GetInteger(1)), chunk.size};
 }
 
-ByteView ChunkIndex::ReadContent(const Location& location, size_t size) {
-  if (location.path != open_path_) {
-    open_path_ = location.path;
+// A run of needed chunks is aligned once with the chunk found before it and once with the chunk
+// found after it. The start and the end of the basis stand in where there is no such chunk.
+std::vector<FileRange> ChunkIndex::FindReplacedRanges(const Segment& segment, uint64_t offset,
+                                                      uint64_t file_size, const Need& need) {
+  std::map<std::string, RangeSet> ranges_by_path;
+  uint64_t run_size = 0;
+  const auto add_aligned_run = [&](const std::optional<Alignment>& alignment) {
+    // In an incomplete tree, another file may be replaced before the delta arrives.
+    if (alignment &&
+        (alignment->path == basis_path_ || destination_.GetStaging().IsDestinationIntact())) {
+      const int64_t end_offset = offset + alignment->shift;
+      if (run_size != 0 && end_offset > 0) {
+        ranges_by_path[alignment->path].Insert(
+            end_offset - std::min<uint64_t>(end_offset, run_size), end_offset);
+      }
+    }
+  };
+  for (size_t index = 0; const Chunk& chunk : segment.chunks) {
+    if (need.HasChunk(index++)) {
+      run_size += chunk.size;
+    } else {
+      add_aligned_run(alignment_);
+      if (const std::optional<FileRange> found = FindChunk(chunk)) {
+        alignment_ = {found->path, static_cast<int64_t>(found->offset - offset)};
+      }
+      add_aligned_run(alignment_);
+      run_size = 0;
+    }
+    offset += chunk.size;
+  }
+  add_aligned_run(alignment_);
+  if (basis_) {
+    add_aligned_run(
+        Alignment{basis_path_, static_cast<int64_t>(basis_->GetStamp().size - file_size)});
+  }
+  std::vector<FileRange> ranges;
+  for (const auto& [path, file_ranges] : ranges_by_path) {
+    for (const auto& [start_offset, end_offset] : file_ranges) {
+      ranges.push_back({path, start_offset, end_offset - start_offset});
+    }
+  }
+  return ranges;
+}
+
+ByteView ChunkIndex::ReadRange(const FileRange& range) {
+  if (range.path != open_path_) {
+    open_path_ = range.path;
     open_file_ = destination_.GetDirectory().OpenFile(open_path_, O_RDONLY).value_or(Descriptor());
   }
-  buffer_.resize(std::max(buffer_.size(), size));
-  const ssize_t read_size = pread(open_file_.Get(), buffer_.data(), size, location.offset);
+  buffer_.resize(std::max<size_t>(buffer_.size(), range.size));
+  const ssize_t read_size = pread(open_file_.Get(), buffer_.data(), range.size, range.offset);
   return ByteView(buffer_).first(std::max<ssize_t>(read_size, 0));
 }
 

@@ -5,6 +5,7 @@
 
 #include "transfer/chunk_reader.h"
 #include "transfer/database.h"
+#include "transfer/delta.h"
 #include "transfer/destination.h"
 
 namespace vantage::transfer {
@@ -17,11 +18,6 @@ class ChunkIndex {
   // Receiving a smaller file costs less than searching for it.
   static constexpr uint64_t kMinIndexedFileSize = 2048;
 
-  struct Location {
-    std::string path;
-    uint64_t offset = 0;
-  };
-
   ChunkIndex(const Destination& destination, TransferCache& cache);
 
   // Selects the basis: the old file at the path of the file that is being received, if it exists.
@@ -32,11 +28,21 @@ class ChunkIndex {
   // `file_size` bytes.
   void IndexCandidates(const Segment& segment, uint64_t offset, uint64_t file_size);
 
-  std::optional<Location> FindChunk(const Chunk& chunk);
-  // Returns up to `size` bytes, which are valid until the next call.
-  ByteView ReadContent(const Location& location, size_t size);
+  std::optional<FileRange> FindChunk(const Chunk& chunk);
+  // Returns the old data that the chunks in `need` probably replace. Call it for each segment of
+  // the file in order, with the arguments of IndexCandidates().
+  std::vector<FileRange> FindReplacedRanges(const Segment& segment, uint64_t offset,
+                                            uint64_t file_size, const Need& need);
+  // A DeltaBasis::Reader.
+  ByteView ReadRange(const FileRange& range);
 
  private:
+  // The old data for an offset of the new file is `shift` bytes further in the file at `path`.
+  struct Alignment {
+    std::string path;
+    int64_t shift = 0;
+  };
+
   std::optional<Segment> IndexSegment(const std::string& path, ChunkReader& reader);
   uint64_t GetMissingSize(const Segment& segment);
   void IndexFilesOfSimilarSize(const Segment& segment, uint64_t file_size);
@@ -50,7 +56,9 @@ class ChunkIndex {
   bool has_listed_files_ = false;
   std::string basis_path_;
   std::optional<ChunkReader> basis_;
-  // The file that ReadContent() used last.
+  // That of the last chunk found.
+  std::optional<Alignment> alignment_;
+  // The file that ReadRange() used last.
   std::string open_path_;
   Descriptor open_file_;
   Bytes buffer_;

@@ -9,6 +9,9 @@ namespace {
 // The most chunks that a sender's window can hold.
 constexpr size_t kMaxExpectedChunkCount =
     kMaxWindowSize / kMinChunkSize + kMaxWindowSegmentCount + kMaxSegmentChunkCount;
+// Bounds the memory of delta bases, and keeps their signatures within the read-ahead of the
+// sender's MessageStream.
+constexpr size_t kMaxOfferedPieceCount = size_t{1} << 20;
 
 // Fails unless `segment` is a legal continuation of a file that lacks `remaining_size` bytes.
 Result<> CheckSegment(const Segment& segment, uint64_t remaining_size) {
@@ -54,11 +57,13 @@ Result<> FileAssembler::HandleSegment(const Segment& segment) {
   }
   const std::shared_ptr<IncomingFile> file = listed_file_;
   RETURN_IF_ERROR(CheckSegment(segment, file->record.entry.size - file->listed_size));
-  ASSIGN_OR_RETURN(const Need need, PlanSegment(segment));
+  ASSIGN_OR_RETURN(Need need, PlanSegment(segment));
+  const std::shared_ptr<const DeltaBasis> delta_basis = OfferDeltaBasis(segment, need);
   for (size_t index = 0; const Chunk& chunk : segment.chunks) {
     const bool is_needed = need.HasChunk(index++);
     if (is_needed || context_.is_pushed) {
-      expected_chunks_.push_back({is_needed ? file : nullptr, file->listed_size, chunk});
+      expected_chunks_.push_back(
+          {is_needed ? file : nullptr, file->listed_size, chunk, delta_basis});
     }
     file->missing_chunk_count += is_needed ? 1 : 0;
     file->listed_size += chunk.size;
@@ -78,8 +83,9 @@ Result<> FileAssembler::HandleSegment(const Segment& segment) {
   return FinishIfComplete(*file);
 }
 
-Result<> FileAssembler::HandleChunk(ByteView content) {
-  if (expected_chunks_.empty()) {
+Result<> FileAssembler::HandleChunk(const Message& message) {
+  const bool is_delta = message.type == MessageType::kDelta;
+  if (expected_chunks_.empty() || (is_delta && !expected_chunks_.front().delta_basis)) {
     return MakeProtocolError("unexpected chunk");
   }
   const ExpectedChunk expected = std::move(expected_chunks_.front());
@@ -87,6 +93,12 @@ Result<> FileAssembler::HandleChunk(ByteView content) {
   if (!expected.file) {
     return {};
   }
+  if (expected.delta_basis.use_count() == 1) {
+    offered_piece_count_ -= expected.delta_basis->GetPieceCount();
+  }
+  ASSIGN_OR_RETURN(const Bytes patched_content,
+                   is_delta ? expected.delta_basis->ApplyDelta(message.payload) : Bytes());
+  const ByteView content = is_delta ? patched_content : message.payload;
   StagedFile& staged = *expected.file->staged;
   if (Chunk::FromContent(content) != expected.chunk) {
     return MakeError(
@@ -96,7 +108,7 @@ Result<> FileAssembler::HandleChunk(ByteView content) {
   }
   RETURN_IF_ERROR(staged.WriteChunk(expected.offset, content));
   context_.progress.finished_byte_count += content.size();
-  context_.progress.transferred_byte_count += content.size();
+  context_.progress.transferred_byte_count += message.payload.size();
   --expected.file->missing_chunk_count;
   return FinishIfComplete(*expected.file);
 }
@@ -142,7 +154,7 @@ Result<Need> FileAssembler::ReuseChunks(const Segment& segment, uint64_t offset)
       continue;
     }
     const auto location = uses_index_ ? index_.FindChunk(chunk) : std::nullopt;
-    const ByteView content = location ? index_.ReadContent(*location, chunk.size) : ByteView();
+    const ByteView content = location ? index_.ReadRange(*location) : ByteView();
     if (location && Chunk::FromContent(content) == chunk) {
       RETURN_IF_ERROR(staged.WriteChunk(offset, content));
     } else {
@@ -165,6 +177,27 @@ Result<Need> FileAssembler::PlanSegment(const Segment& segment) {
     index_.IndexCandidates(segment, file.listed_size, file.record.entry.size);
   }
   return ReuseChunks(segment, file.listed_size);
+}
+
+std::shared_ptr<const DeltaBasis> FileAssembler::OfferDeltaBasis(const Segment& segment,
+                                                                 Need& need) {
+  if (!uses_index_ || context_.is_pushed ||
+      !context_.destination.GetOptions().may_disclose_content) {
+    return nullptr;
+  }
+  const uint64_t file_size = listed_file_->record.entry.size;
+  const std::vector<FileRange> ranges =
+      index_.FindReplacedRanges(segment, listed_file_->listed_size, file_size, need);
+  if (ranges.empty() || offered_piece_count_ >= kMaxOfferedPieceCount) {
+    return nullptr;
+  }
+  auto basis = std::make_shared<DeltaBasis>(
+      file_size, [this](const FileRange& range) { return index_.ReadRange(range); });
+  for (const FileRange& range : ranges) {
+    basis->AddRange(range, need.signature);
+  }
+  offered_piece_count_ += basis->GetPieceCount();
+  return basis;
 }
 
 Result<> FileAssembler::FinishIfComplete(IncomingFile& file) {

@@ -34,7 +34,8 @@ class FileAssembler {
   // describes `creation_directory`.
   Result<> BeginFile(ManifestRecord record, bool may_keep_old_file, std::string creation_directory);
   Result<> HandleSegment(const Segment& segment);
-  Result<> HandleChunk(ByteView content);
+  // Takes a kChunk or a kDelta.
+  Result<> HandleChunk(const Message& message);
 
   bool ExpectsSegment() const { return listed_file_ != nullptr; }
   bool ExpectsChunk() const { return !expected_chunks_.empty(); }
@@ -52,6 +53,8 @@ class FileAssembler {
     std::shared_ptr<IncomingFile> file;
     uint64_t offset = 0;
     Chunk chunk;
+    // Shared by the chunks of a segment. Null if the answer had no signature.
+    std::shared_ptr<const DeltaBasis> delta_basis;
   };
 
   // Starts to write `listed_file_`, with the segments that were equal to those of `old_file_`.
@@ -59,6 +62,8 @@ class FileAssembler {
   // Stores the chunks of `segment` that are available locally, and returns the others.
   Result<Need> ReuseChunks(const Segment& segment, uint64_t offset);
   Result<Need> PlanSegment(const Segment& segment);
+  // Adds a signature to `need`, if there is old data that may resemble its chunks.
+  std::shared_ptr<const DeltaBasis> OfferDeltaBasis(const Segment& segment, Need& need);
   Result<> FinishIfComplete(IncomingFile& file);
 
   const Context context_;
@@ -69,6 +74,8 @@ class FileAssembler {
   std::optional<ChunkReader> old_file_;
   bool uses_index_ = false;
   std::deque<ExpectedChunk> expected_chunks_;
+  // The pieces of their delta bases.
+  size_t offered_piece_count_ = 0;
 };
 
 }  // namespace vantage::transfer

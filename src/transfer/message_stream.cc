@@ -13,6 +13,8 @@ namespace {
 // Type (1 byte), then the payload size as a varint.
 constexpr size_t kMaxHeaderSize = 4;
 constexpr size_t kFlushThreshold = size_t{64} << 10;
+// Small messages can be far apart while files are hashed, and the peer should work meanwhile.
+constexpr Duration kFlushInterval = 2ms;
 constexpr size_t kRetainedCapacity = 4 * kMaxChunkSize;
 // Exceeds the receiver's answers to a full window of segments.
 constexpr size_t kMaxReadAheadSize = kMaxWindowSize / 32;
@@ -44,7 +46,9 @@ Result<> MessageStream::Send(MessageType type, ByteView payload) {
   writer.WriteVarint(payload.size());
   output_.Append(writer.GetWritten());
   output_.Append(payload);
-  return output_.GetSize() < kFlushThreshold ? Result<>() : Flush();
+  const bool is_flush_due = output_.GetSize() >= kFlushThreshold ||
+                            std::chrono::steady_clock::now() >= flush_time_ + kFlushInterval;
+  return is_flush_due ? Flush() : Result<>();
 }
 
 Result<> MessageStream::Flush() {
@@ -62,6 +66,7 @@ Result<> MessageStream::Flush() {
     while (input_.GetSize() < kMaxReadAheadSize && ReadInput(0s)) {
     }
   }
+  flush_time_ = std::chrono::steady_clock::now();
   return {};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <optional>
 
 #include "client/byte_queue.h"
@@ -14,7 +15,7 @@ struct Message {
 };
 
 // Exchanges messages over a stream, from one thread. Sends are buffered until the buffer is full or
-// Receive() has to read. A kError message from the peer is returned as its error.
+// old, or Receive() has to read. A kError message from the peer is returned as its error.
 class MessageStream {
  public:
   explicit MessageStream(client::Stream& stream);
@@ -49,6 +50,7 @@ class MessageStream {
   Bytes read_buffer_;
   // The size of the last message returned, which is still at the front of `input_`.
   size_t returned_size_ = 0;
+  std::chrono::steady_clock::time_point flush_time_ = std::chrono::steady_clock::now();
   bool has_received_message_ = false;
 };
 

@@ -195,7 +195,15 @@ Bytes Segment::Encode() const {
 Result<Need> Need::Decode(ByteView payload) {
   ByteReader reader(payload);
   Need need{.chunk_mask = reader.ReadU64()};
-  if (!reader.IsValid()) {
+  Signature& signature = need.signature;
+  signature.min_piece_size = reader.ReadVarint();
+  ByteReader hashes(reader.ReadBlob());
+  while (!hashes.IsEmpty()) {
+    signature.piece_hashes.push_back(hashes.ReadU64());
+  }
+  if (!reader.IsValid() || !hashes.IsValid() ||
+      signature.min_piece_size < Signature::kLowestMinPieceSize ||
+      signature.min_piece_size > Signature::kHighestMinPieceSize) {
     return MakeProtocolError("malformed answer to a segment");
   }
   return need;
@@ -205,6 +213,11 @@ Bytes Need::Encode() const {
   Bytes payload;
   ByteWriter writer(payload);
   writer.WriteU64(chunk_mask);
+  writer.WriteVarint(signature.min_piece_size);
+  writer.WriteVarint(signature.piece_hashes.size() * sizeof(uint64_t));
+  for (const uint64_t hash : signature.piece_hashes) {
+    writer.WriteU64(hash);
+  }
   return payload;
 }
 

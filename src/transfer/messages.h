@@ -41,6 +41,7 @@ enum class MessageType : uint8_t {
   kEntry = 4,
   kSegment = 5,
   kChunk = 6,
+  kDelta = 7,
   kEnd = 8,
   // From the receiver.
   kAccept = 9,
@@ -156,10 +157,23 @@ struct Segment {
   bool operator==(const Segment&) const = default;
 };
 
+// Describes old data of the receiver, to which a kDelta may refer. See delta.h.
+struct Signature {
+  static constexpr size_t kLowestMinPieceSize = 256;
+  static constexpr size_t kHighestMinPieceSize = 2048;
+  static constexpr size_t kMaxPieceCount = 32'768;
+
+  size_t min_piece_size = kLowestMinPieceSize;
+  std::vector<uint64_t> piece_hashes;
+
+  bool operator==(const Signature&) const = default;
+};
+
 // The receiver's answer to a segment.
 struct Need {
   // Bit N is set if the receiver lacks the chunk with index N.
   uint64_t chunk_mask = 0;
+  Signature signature;
 
   bool HasChunk(size_t index) const { return (chunk_mask >> index & 1) != 0; }
 

@@ -83,7 +83,8 @@ class Receiver {
           return assembler_->HandleSegment(segment);
         });
       case MessageType::kChunk:
-        return assembler_->HandleChunk(message.payload);
+      case MessageType::kDelta:
+        return assembler_->HandleChunk(message);
       default:
         return MakeProtocolError("unexpected message from the sender");
     }

@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "transfer/chunk_reader.h"
 #include "transfer/database.h"
+#include "transfer/delta.h"
 #include "transfer/result_macros.h"
 
 namespace vantage::transfer {
@@ -15,8 +16,6 @@ namespace {
 
 // The window is sized to hold this many bytes that the receiver needs: 250 ms at 1 Gbit/s.
 constexpr uint64_t kMinWindowSize = uint64_t{32} << 20;
-// Segments that describe this many bytes are flushed, so that both sides hash at the same time.
-constexpr uint64_t kMaxUnflushedFileSize = uint64_t{2} << 20;
 
 class Sender {
  public:
@@ -92,12 +91,7 @@ class Sender {
   // except while the window is too small to cover a round trip.
   Result<> AddToWindow(ListedSegment listed) {
     listed_size_ += listed.segment.GetSize();
-    unflushed_file_size_ += listed.segment.GetSize();
     window_.push_back(std::move(listed));
-    if (unflushed_file_size_ >= kMaxUnflushedFileSize) {
-      unflushed_file_size_ = 0;
-      RETURN_IF_ERROR(messages_.Flush());
-    }
     while (window_.size() >= kMaxWindowSegmentCount || listed_size_ >= window_size_ ||
            (listed_size_ >= kMinWindowSize && messages_.HasInput())) {
       RETURN_IF_ERROR(ServeOldestSegment());
@@ -118,6 +112,7 @@ class Sender {
 
   Result<> SendChunks(const Descriptor& file, const ListedSegment& listed, const Need& need) {
     const std::string display_path = source_.GetDisplayPath(listed.path);
+    const DeltaEncoder encoder(need.signature);
     uint64_t offset = listed.offset;
     for (size_t index = 0; const Chunk& chunk : listed.segment.chunks) {
       const bool is_needed = need.HasChunk(index++);
@@ -125,8 +120,11 @@ class Sender {
         const MutableByteView content(buffer_.get(), chunk.size);
         RETURN_IF_ERROR(ReadFileRange(file, offset, content, display_path));
         RETURN_IF_ERROR(CheckStamp(file, listed.stamp, display_path));
-        progress_.transferred_byte_count += chunk.size;
-        RETURN_IF_ERROR(messages_.Send(MessageType::kChunk, content));
+        const Bytes delta = encoder.EncodeChunk(content);
+        const ByteView payload = delta.empty() ? ByteView(content) : delta;
+        progress_.transferred_byte_count += payload.size();
+        RETURN_IF_ERROR(
+            messages_.Send(delta.empty() ? MessageType::kChunk : MessageType::kDelta, payload));
       }
       ResizeWindow(chunk.size, is_needed);
       progress_.finished_byte_count += chunk.size;
@@ -166,7 +164,6 @@ class Sender {
   std::deque<ListedSegment> window_;
   uint64_t listed_size_ = 0;
   uint64_t window_size_ = 4 * kMinWindowSize;
-  uint64_t unflushed_file_size_ = 0;
   // The listed files that can change without a change of their stamp.
   Database unreliable_files_ = Database::CreateTemporary("CREATE TABLE files(path, digest)");
   const std::unique_ptr<uint8_t[]> buffer_ =

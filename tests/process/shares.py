@@ -18,6 +18,8 @@ from cluster import TIMEOUT, VANTAGE, format_toml, wait_until
 STAGING_PATTERN = ".vantage-partial-*"
 # Exceeds the buffers between a sender and a paused receiver.
 LARGE_SIZE = 24_000_000
+# The hash cache ignores a file that changed within the last 20 ms.
+CACHEABLE_AGE_S = 0.05
 WITHOUT_CAPABILITIES = ["setpriv", "--bounding-set=-all"] if os.geteuid() == 0 else []
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="chown and mount need root")

@@ -9,12 +9,9 @@ import subprocess
 import time
 
 import pytest
-from cluster import TIMEOUT, wait_until
-from shares import (LARGE_SIZE, STAGING_PATTERN, Transfer, describe_tree, overwrite_bytes,
+from cluster import wait_until
+from shares import (CACHEABLE_AGE_S, LARGE_SIZE, Transfer, describe_tree, overwrite_bytes,
                     requires_root, wait_for_unlock, write_build, write_random_file)
-
-# The hash cache ignores a file that changed within the last 20 ms.
-CACHEABLE_AGE_S = 0.05
 
 
 @pytest.fixture

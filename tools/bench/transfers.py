@@ -1,114 +1,121 @@
-"""Times `vantage get` beside rsync over ssh, for a large file and a tree of small files.
+"""Compares the time and traffic of `vantage get` with rsync over ssh and with a plain stream.
 
-usage: PYTHONPATH=tools:clients/python python3 -m bench.transfers SCENARIO
+usage: PYTHONPATH=tools:clients/python python3 -m bench.transfers SCENARIO [WORKLOAD...]
 """
 
+import argparse
 import getpass
 import os
-import random
 import shutil
 import statistics
 import subprocess
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
-import vantage
-from bench.interfaces import (REPLY_SIZE, Testbed, make_parser, open_network, time_fetch,
-                              write_file)
-from bench.programs import BenchError, Command, run_checked
+from bench.interfaces import REPLY_SIZE, Testbed, make_parser, open_network, time_fetch
+from bench.programs import Command, run_checked
 from bench.systems import TUNNEL_SERVER_PORT, Ssh
+from bench.transfer_workloads import WORKLOADS, list_files
 
-FILES_PER_DIRECTORY = 200
-MAX_SMALL_FILE_SIZE = 4000
 LOOKUP_INTERVAL_S = 0.02
+TIMEOUT_EXIT_CODE = 124
+WARM_UP_SIZE = 50_000_000
 
 
-def write_tree(root: Path, file_count: int) -> None:
-    generator = random.Random(1)
-    for index in range(file_count):
-        directory = root / f"directory-{index // FILES_PER_DIRECTORY}"
-        directory.mkdir(parents=True, exist_ok=True)
-        (directory / f"asset-{index}.bin").write_bytes(
-            generator.randbytes(generator.randrange(MAX_SMALL_FILE_SIZE)))
-
-
-def sum_file_sizes(root: Path) -> int:
-    return sum(path.stat().st_size for path in root.rglob("*") if path.is_file())
-
-
-def make_rsync_command(testbed: Testbed, name: str, destination: Path) -> Command:
+def make_rsync_command(testbed: Testbed, source: Path, destination: Path) -> Command:
     network = testbed.network
     ssh = (f"ssh -q -F /dev/null -i {network.directory}/ssh.keys/key -p {TUNNEL_SERVER_PORT} "
            "-oBatchMode=yes -oStrictHostKeyChecking=no -oUserKnownHostsFile=/dev/null")
-    source = f"{getpass.getuser()}@{network.get_address(testbed.server)}:{testbed.share / name}"
+    remote = f"{getpass.getuser()}@{network.get_address(testbed.server)}:{source}/"
     return network.wrap_command(
-        testbed.client, ["rsync", "--archive", "--partial", "--rsh", ssh, source, destination])
+        testbed.client, ["rsync", "--archive", "--delete", "--rsh", ssh, remote, destination])
 
 
-def time_transfer(command: Command, source: Path, destination: Path, time_limit_s: float,
-                  time_lookup: Callable[[], float] | None = None) -> str:
-    """Run a command that copies `source` into `destination`, and return a line of results.
-
-    A transfer that is stopped at the time limit is rated by the bytes that have arrived.
-    """
-    destination.mkdir()
-    os.sync()
-    lookup_times = []
+def time_command(command: Command, timeout_s: float) -> float:
+    """Return the elapsed seconds, or infinity if the command was stopped after `timeout_s`."""
     start_time = time.monotonic()
-    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
-        ended = False
-        while not ended and time.monotonic() < start_time + time_limit_s:
-            if time_lookup:
-                lookup_times.append(time_lookup())
-            time.sleep(LOOKUP_INTERVAL_S)
-            ended = process.poll() is not None
-        elapsed_s = time.monotonic() - start_time
-        process.terminate()
-    if ended:
-        if process.returncode != 0:
-            raise BenchError(f"{command} exited with status {process.returncode}")
-        run_checked(["diff", "--recursive", "--brief", source, destination / source.name])
-    else:
-        time.sleep(1)  # rsync's other processes outlive the one that was started here.
-    size = sum_file_sizes(destination)
-    shutil.rmtree(destination)
-    line = (f"{size / 1e6:8.1f} MB {elapsed_s:6.1f} s {size * 8e-6 / elapsed_s:6.1f} Mbit/s "
-            f"{'complete' if ended else 'stopped'}")
+    result = subprocess.run(["timeout", str(timeout_s), *command])
+    if result.returncode == TIMEOUT_EXIT_CODE:
+        return float("inf")
+    result.check_returncode()
+    return time.monotonic() - start_time
+
+
+def report_run(testbed: Testbed, label: str, time_run: Callable[[], float],
+               adds_lookups: bool) -> float:
+    """Print and return the seconds that `time_run` measures, with the IP bytes in each direction."""
+    os.sync()
+    start_bytes = testbed.network.get_sent_bytes()
+    lookup_times = []
+    with ThreadPoolExecutor() as executor:
+        run = executor.submit(time_run)
+        while adds_lookups and not wait([run], LOOKUP_INTERVAL_S).done:
+            lookup_times.append(time_fetch(testbed.fetch_by_forward, REPLY_SIZE))
+    end_bytes = testbed.network.get_sent_bytes()
+    down_mb, up_mb = ((end_bytes[node] - start_bytes[node]) / 1e6
+                      for node in (testbed.server, testbed.client))
+    line = f"{label:28} {run.result():7.2f} s {down_mb:8.1f} MB down {up_mb:6.1f} MB up"
     if lookup_times:
         line += (f"; {len(lookup_times)} lookups: median "
                  f"{statistics.median(lookup_times) * 1e3:.0f} ms, "
                  f"slowest {max(lookup_times) * 1e3:.0f} ms")
-    return line
+    print(line, flush=True)
+    return run.result()
+
+
+def run_workload(testbed: Testbed, name: str, options: argparse.Namespace) -> None:
+    workload = WORKLOADS[name]
+    source = testbed.share / name
+    old_tree, destination = (testbed.network.get_node_directory(testbed.client) / directory_name
+                             for directory_name in ("old", "destination"))
+    workload.write_trees(source, old_tree, options.bulk_mb * 1_000_000)
+    size = sum(path.stat().st_size for path in list_files(source))
+    commands = {"get": testbed.make_command("get", "--quiet", "--delete",
+                                            f"{testbed.server}:files/{name}", destination)}
+    if not options.no_rsync:
+        commands["rsync"] = make_rsync_command(testbed, source, destination)
+    for _ in range(options.repeats):
+        if not workload.edit_file:
+            report_run(testbed, f"{name} stream",
+                       lambda: time_fetch(testbed.fetch_by_forward, size), options.lookups)
+        for program, command in commands.items():
+            if workload.edit_file:
+                shutil.copytree(old_tree, destination, copy_function=os.link)
+                for path in list_files(destination):
+                    os.utime(path, (0, 0))
+            elapsed_s = report_run(testbed, f"{name} {program}",
+                                   lambda: time_command(command, options.time_limit),
+                                   options.lookups)
+            if elapsed_s <= options.time_limit:
+                run_checked(["diff", "--recursive", "--brief", source, destination])
+            shutil.rmtree(destination)
+    for tree in (source, old_tree):
+        shutil.rmtree(tree, ignore_errors=True)
 
 
 def main() -> None:
     parser = make_parser(__doc__)
-    parser.add_argument("--file-count", type=int, default=200_000, help="files in the tree")
-    parser.add_argument("--time-limit", type=float, default=60, help="seconds for each transfer")
-    parser.add_argument("--tcp", nargs="*", default=["cubic", "bbr"], help="rsync's controllers")
-    options = parser.parse_args()
+    parser.add_argument("workloads", nargs="*", default=list(WORKLOADS),
+                        help=f"default: {' '.join(WORKLOADS)}")
+    parser.add_argument("--time-limit", type=float, default=300, help="seconds for each transfer")
+    parser.add_argument("--tcp", default="bbr", help="rsync's congestion control")
+    parser.add_argument("--no-rsync", action="store_true")
+    parser.add_argument("--lookups", action="store_true",
+                        help="time 10 KB requests meanwhile, which adds their traffic")
+    options = parser.parse_intermixed_args()
+    if unknown_names := set(options.workloads) - set(WORKLOADS):
+        parser.error(f"unknown workloads: {' '.join(sorted(unknown_names))}")
     with open_network(options.scenario) as network:
+        os.environ["XDG_CACHE_HOME"] = str(network.directory / "cache")
+        network.set_congestion_control(options.tcp)
         Ssh(network)
         testbed = Testbed(network)
-        write_file(testbed.share / "file", options.bulk_mb * 1_000_000)
-        write_tree(testbed.share / "tree", options.file_count)
-        destination = network.get_node_directory(testbed.client) / "destination"
-        with vantage.Client(testbed.socket_path) as client:
-            def time_lookup() -> float:
-                return time_fetch(lambda size: testbed.fetch_by_python(client, size), REPLY_SIZE)
-
-            for name in ["file", "tree"] * options.repeats:
-                arguments = (testbed.share / name, destination, options.time_limit)
-                get = testbed.make_command("get", f"{testbed.server}:files/{name}",
-                                           f"{destination}/")
-                print(f"{name} get         {time_transfer(get, *arguments, time_lookup)}",
-                      flush=True)
-                for algorithm in options.tcp:
-                    network.set_congestion_control(algorithm)
-                    rsync = make_rsync_command(testbed, name, destination)
-                    print(f"{name} rsync {algorithm:5} {time_transfer(rsync, *arguments)}",
-                          flush=True)
+        # Lets the daemons measure the path, which would otherwise slow only the first run.
+        time_fetch(testbed.fetch_by_forward, WARM_UP_SIZE)
+        for name in options.workloads:
+            run_workload(testbed, name, options)
 
 
 if __name__ == "__main__":
