@@ -1,5 +1,7 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
+#include <pwd.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <boost/json/parse.hpp>
@@ -56,16 +58,16 @@ std::string DescribeBulkRoutes(const transfer::TransferOptions& options) {
   return fmt::format("{}", fmt::join(descriptions, " + "));
 }
 
-// Follows the XDG Base Directory Specification. A service account without a home directory shares
-// the daemon's cache, if it may.
-std::filesystem::path GetCacheDirectory(const Config& config) {
+// Follows the XDG Base Directory Specification.
+std::filesystem::path GetCacheDirectory() {
   for (const auto& [variable, suffix] :
        {std::pair("XDG_CACHE_HOME", "vantage"), std::pair("HOME", ".cache/vantage")}) {
     if (const char* value = std::getenv(variable); value != nullptr && value[0] == '/') {
       return std::filesystem::path(value) / suffix;
     }
   }
-  return config.state_directory;
+  const passwd* user = getpwuid(geteuid());
+  return std::filesystem::path(user != nullptr ? user->pw_dir : "/") / ".cache/vantage";
 }
 
 // Returns a file name as it is, or quoted and escaped if it has characters that need it.
@@ -129,7 +131,7 @@ Result<> RunTransferCommand(const TransferArguments& arguments, const Config& co
   }
   transfer::Progress progress;
   transfer::TransferOptions options{.socket_path = config.socket_path,
-                                    .cache_directory = GetCacheDirectory(config),
+                                    .cache_directory = GetCacheDirectory(),
                                     .operation = arguments.operation,
                                     .remote = *remote,
                                     .local_path = arguments.local_path,

@@ -29,20 +29,13 @@ class Committer {
         manifest_(manifest),
         summary_(summary) {}
 
-  // Gives a file whose content was already there the source's attributes.
-  Result<> UpdateUnchangedFile(ManifestRecord& record) {
-    const std::string display_path = root_.GetDisplayPath(record.path);
-    ASSIGN_OR_RETURN(const Descriptor file, root_.OpenFile(record.path, O_RDONLY));
-    const auto read_stamp = [&] {
-      return InspectFile(file.Get(), display_path).map(FileStamp::FromStatus);
-    };
-    ASSIGN_OR_RETURN(const FileStamp stamp, read_stamp());
-    RETURN_IF_ERROR(VerifyFile(root_, record.path, stamp, record));
-    RETURN_IF_ERROR(ApplyAttributes(file.Get(), record.entry, display_path));
-    ASSIGN_OR_RETURN(record.stamp, read_stamp());
-    record.state = RecordState::kPublished;
-    ++summary_.unchanged_file_count;
-    return manifest_.UpdateRecord(record);
+  Result<> FinishLoneFile(const Entry& entry) {
+    const std::string& name = destination_.GetLoneFileName();
+    ASSIGN_OR_RETURN(const struct stat status, root_.InspectChild(name));
+    ASSIGN_OR_RETURN(const std::optional<ManifestRecord> record, manifest_.FindRecord(name));
+    RETURN_IF_ERROR(VerifyEntry(TreeEntry::FromStatus(name, status), record.value()));
+    RETURN_IF_ERROR(destination_.GetStaging().Remove());
+    return SyncDirectoryAndFile(root_, name, entry);
   }
 
   Result<> FinishTree(const Entry& root_entry, bool is_complete) {
@@ -76,7 +69,7 @@ class Committer {
         continue;
       }
       ASSIGN_OR_RETURN(const std::optional<ManifestRecord> record, manifest_.FindRecord(item.path));
-      if (record && record->state == RecordState::kPublished) {
+      if (record && record->state != RecordState::kFailed) {
         RETURN_IF_ERROR(VerifyEntry(item, *record));
         continue;
       }
@@ -85,8 +78,7 @@ class Committer {
         RETURN_IF_ERROR(HandleUnlistedEntry(item));
       }
     }
-    ASSIGN_OR_RETURN(const uint64_t expected_count,
-                     manifest_.CountRecords(RecordState::kPublished));
+    ASSIGN_OR_RETURN(const uint64_t expected_count, manifest_.CountTransferredRecords());
     if (verified_count_ != expected_count) {
       return MakeError(ErrorCode::kIo,
                        "{} changed during the transfer, or its file system alters names: "
@@ -105,13 +97,25 @@ class Committer {
       return {};
     }
     RETURN_IF_ERROR(VerifyFile(root_, item.path, item.stamp, record));
+    const bool is_unchanged = record.state == RecordState::kUnchanged;
+    summary_.unchanged_file_count += is_unchanged ? 1 : 0;
+    const bool needs_attributes =
+        is_unchanged && (item.entry.mode != record.entry.mode ||
+                         item.entry.modification_time != record.entry.modification_time);
+    if (!needs_attributes && !destination_.RequiresFileSyncs()) {
+      return {};
+    }
+    const std::string display_path = root_.GetDisplayPath(item.path);
+    ASSIGN_OR_RETURN(const Descriptor file, root_.OpenFile(item.path, O_RDONLY));
+    if (needs_attributes) {
+      RETURN_IF_ERROR(ApplyAttributes(file.Get(), record.entry, display_path));
+    }
     if (!destination_.RequiresFileSyncs()) {
       return {};
     }
     // This covers the rename of a new file, and an unchanged one that was never synced.
     last_synced_file_ = record;
-    ASSIGN_OR_RETURN(const Descriptor file, root_.OpenFile(item.path, O_RDONLY));
-    return SyncFile(file.Get(), root_.GetDisplayPath(item.path));
+    return SyncFile(file.Get(), display_path);
   }
 
   Result<> HandleUnlistedEntry(const TreeEntry& item) {
@@ -155,16 +159,10 @@ Result<> CommitTransfer(const Destination& destination, const Entry& root_entry,
                         Publisher& publisher, Summary& summary) {
   RETURN_IF_ERROR(publisher.PublishRemainingEntries());
   Committer committer(destination, manifest, summary);
-  RETURN_IF_ERROR(manifest.VisitRecords(RecordState::kUnchanged, [&](ManifestRecord& record) {
-    return committer.UpdateUnchangedFile(record);
-  }));
-  if (destination.IsTree()) {
-    // A tree that refused some entries is a mixture of versions, so it stays marked as incomplete.
-    return committer.FinishTree(root_entry, /*is_complete=*/!publisher.HasFailedEntries());
-  }
-  RETURN_IF_ERROR(destination.GetStaging().Remove());
-  return SyncDirectoryAndFile(destination.GetDirectory(), destination.GetLoneFileName(),
-                              root_entry);
+  // A tree that refused some entries is a mixture of versions, so it stays marked as incomplete.
+  return destination.IsTree()
+             ? committer.FinishTree(root_entry, /*is_complete=*/!publisher.HasFailedEntries())
+             : committer.FinishLoneFile(root_entry);
 }
 
 }  // namespace vantage::transfer

@@ -9,9 +9,6 @@ namespace {
 // The most chunks that a sender's window can hold.
 constexpr size_t kMaxExpectedChunkCount =
     kMaxWindowSize / kMinChunkSize + kMaxWindowSegmentCount + kMaxSegmentChunkCount;
-// Bounds the memory of delta bases, and keeps their signatures within the read-ahead of the
-// sender's MessageStream.
-constexpr size_t kMaxOfferedPieceCount = size_t{1} << 20;
 
 // Fails unless `segment` is a legal continuation of a file that lacks `remaining_size` bytes.
 Result<> CheckSegment(const Segment& segment, uint64_t remaining_size) {
@@ -188,7 +185,7 @@ std::shared_ptr<const DeltaBasis> FileAssembler::OfferDeltaBasis(const Segment& 
   const uint64_t file_size = listed_file_->record.entry.size;
   const std::vector<FileRange> ranges =
       index_.FindReplacedRanges(segment, listed_file_->listed_size, file_size, need);
-  if (ranges.empty() || offered_piece_count_ >= kMaxOfferedPieceCount) {
+  if (ranges.empty() || offered_piece_count_ >= kMaxWindowPieceCount) {
     return nullptr;
   }
   auto basis = std::make_shared<DeltaBasis>(

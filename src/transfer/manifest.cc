@@ -89,9 +89,9 @@ Result<std::optional<ManifestRecord>> Manifest::FindRecord(std::string_view path
   return found;
 }
 
-Result<> Manifest::VisitRecords(RecordState state, const Visitor& visit) {
+Result<> Manifest::VisitPendingRecords(const Visitor& visit) {
   return VisitRows(database_.RunQuery("SELECT record FROM records WHERE state = ? ORDER BY id",
-                                      static_cast<int>(state)),
+                                      static_cast<int>(RecordState::kPending)),
                    visit);
 }
 
@@ -103,9 +103,9 @@ Result<> Manifest::VisitDirectories(const Visitor& visit) {
       visit);
 }
 
-Result<uint64_t> Manifest::CountRecords(RecordState state) {
-  Database::Cursor row =
-      database_.RunQuery("SELECT count(*) FROM records WHERE state = ?", static_cast<int>(state));
+Result<uint64_t> Manifest::CountTransferredRecords() {
+  Database::Cursor row = database_.RunQuery("SELECT count(*) FROM records WHERE state != ?",
+                                            static_cast<int>(RecordState::kFailed));
   const uint64_t count = row.ReadRow() ? row.GetInteger(0) : 0;
   return database_.GetStatus().map([&] { return count; });
 }

@@ -45,11 +45,12 @@ class Manifest {
   Result<> UpdateRecord(const ManifestRecord& record);
   Result<std::optional<ManifestRecord>> FindRecord(std::string_view path);
 
-  // Visits the records in `state`, parents first. `visit` may update its record.
-  Result<> VisitRecords(RecordState state, const Visitor& visit);
+  // Visits the kPending records, parents first. `visit` may update its record.
+  Result<> VisitPendingRecords(const Visitor& visit);
   // Visits the published directories, children first.
   Result<> VisitDirectories(const Visitor& visit);
-  Result<uint64_t> CountRecords(RecordState state);
+  // Counts the records that have not failed.
+  Result<uint64_t> CountTransferredRecords();
 
  private:
   std::string GetKey(std::string_view path) const;

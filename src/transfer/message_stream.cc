@@ -17,7 +17,7 @@ constexpr size_t kFlushThreshold = size_t{64} << 10;
 constexpr Duration kFlushInterval = 2ms;
 constexpr size_t kRetainedCapacity = 4 * kMaxChunkSize;
 // Exceeds the receiver's answers to a full window of segments.
-constexpr size_t kMaxReadAheadSize = kMaxWindowSize / 32;
+constexpr size_t kMaxReadAheadSize = kMaxWindowPieceCount * sizeof(uint64_t) + kMaxPayloadSize;
 constexpr Duration kReadAheadInterval = 100ms;
 
 Error DecodePeerError(ByteView payload) {

@@ -131,7 +131,7 @@ Result<Header> Header::Decode(ByteView payload) {
                   .byte_count = reader.ReadU64(),
                   .resolved_path = std::string(reader.ReadText())};
     if (!reader.IsValid() || header.root.type > EntryType::kDirectory ||
-        !IsValidPath(header.resolved_path)) {
+        !header.root.content.empty() || !IsValidPath(header.resolved_path)) {
       return MakeProtocolError("malformed header");
     }
     return header;

@@ -21,11 +21,13 @@ inline constexpr std::string_view kStagingPrefix = ".vantage-partial-";
 // Only the last chunk of a file may be smaller than kMinChunkSize.
 inline constexpr size_t kMinChunkSize = size_t{32} << 10;
 inline constexpr size_t kMaxChunkSize = size_t{256} << 10;
-inline constexpr size_t kMaxPayloadSize = 2 * kMaxChunkSize;
+inline constexpr size_t kMaxPayloadSize = size_t{1} << 20;
 inline constexpr size_t kMaxSegmentChunkCount = 64;
 // Limits on the segments that the sender has listed but not yet served, and on their file bytes.
 inline constexpr size_t kMaxWindowSegmentCount = 16'384;
 inline constexpr uint64_t kMaxWindowSize = uint64_t{1} << 30;
+// The receiver sends no further signature while those of the window have this many pieces.
+inline constexpr size_t kMaxWindowPieceCount = size_t{1} << 19;
 // Below PATH_MAX, because the kernel resolves each path whole.
 inline constexpr size_t kMaxPathSize = 4000;
 // The sender keeps one descriptor open per level.

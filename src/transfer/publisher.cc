@@ -88,7 +88,7 @@ Result<> Publisher::PublishRemainingEntries() {
   RETURN_IF_ERROR(RecordBatch(last_batch));
   RETURN_IF_ERROR(destination_.BeginCommit());
   ParentCache parents(destination_.GetDirectory());
-  return manifest_.VisitRecords(RecordState::kPending, [&](ManifestRecord& record) -> Result<> {
+  return manifest_.VisitPendingRecords([&](ManifestRecord& record) -> Result<> {
     if (destination_.IsTree()) {
       RETURN_IF_ERROR(destination_.GetStaging().MarkIncomplete());
     }
@@ -127,14 +127,11 @@ Result<Publisher::Batch> Publisher::ProcessBatch(Batch batch) const {
       has_files = true;
     }
   }
-  // Where each file needs its own sync too, this leaves little for those to write.
-  if (has_files && destination_.IsTree()) {
-    RETURN_IF_ERROR(SyncFileSystem(destination_.GetDirectory()));
-  }
-  for (const Item& item : batch) {
-    if (item.file && destination_.RequiresFileSyncs()) {
-      RETURN_IF_ERROR(item.file->Sync());
-    }
+  if (const Result<> status = has_files ? SyncFiles(batch) : Result<>(); !status) {
+    // The kernel reports a write error once and keeps the unwritten pages readable, so a resumed
+    // transfer would take them for durable.
+    static_cast<void>(destination_.GetStaging().DiscardContent());
+    return tl::unexpected(status.error());
   }
   if (!is_deferred_) {
     ParentCache parents(destination_.GetDirectory());
@@ -143,6 +140,19 @@ Result<Publisher::Batch> Publisher::ProcessBatch(Batch batch) const {
     }
   }
   return batch;
+}
+
+Result<> Publisher::SyncFiles(const Batch& batch) const {
+  // Where each file needs its own sync too, this leaves little for those to write.
+  if (destination_.IsTree()) {
+    RETURN_IF_ERROR(SyncFileSystem(destination_.GetDirectory()));
+  }
+  for (const Item& item : batch) {
+    if (item.file && destination_.RequiresFileSyncs()) {
+      RETURN_IF_ERROR(item.file->Sync());
+    }
+  }
+  return {};
 }
 
 Result<> Publisher::PublishItem(Item& item, ParentCache& parents) const {

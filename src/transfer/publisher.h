@@ -41,8 +41,9 @@ class Publisher {
   Result<> WaitForBatch();
   Result<> RecordBatch(const Batch& batch);
   Result<> RecordItem(const Item& item);
-  // These two also run on the background thread.
+  // These three also run on the background thread.
   Result<Batch> ProcessBatch(Batch batch) const;
+  Result<> SyncFiles(const Batch& batch) const;
   Result<> PublishItem(Item& item, ParentCache& parents) const;
 
   const Destination& destination_;

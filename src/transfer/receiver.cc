@@ -157,8 +157,8 @@ class Receiver {
       ASSIGN_OR_RETURN(const auto other, manifest_.FindRecord(record.path));
       record.state = RecordState::kFailed;
       status = MakeError(ErrorCode::kIo, "{} and {} are one name in the file system of {}",
-                         QuoteText(record.path), QuoteText(other.value_or(record).path),
-                         QuoteText(root_.GetDisplayPath()));
+                         QuoteText(record.entry.name), QuoteText(other.value_or(record).entry.name),
+                         QuoteText(root_.GetDisplayPath(GetParentPath(record.path))));
     }
     if (!status && destination_.IsTree()) {
       summary_.failures.AddItem(status.error().message);

@@ -56,8 +56,15 @@ Result<Summary> HandlePut(MessageStream& messages, const AuthorizedRequest& auth
   ASSIGN_OR_RETURN(const auto destination, Destination::Open(options, header.root));
   const bool is_empty = destination->WasEmpty();
   RETURN_IF_ERROR(messages.Send(MessageType::kAccept, std::array{static_cast<uint8_t>(is_empty)}));
+  // The client does not retry after kIo, so the staging directory need not stay for this upload.
+  const auto release_ownership = [&](const Error& error) {
+    if (error.code == ErrorCode::kIo) {
+      static_cast<void>(RevokeStagingOwner(destination->GetStaging().GetDirectory(), ""));
+    }
+  };
   ASSIGN_OR_RETURN(Summary summary,
-                   ReceiveSource(messages, header, *destination, is_empty, cache, progress));
+                   ReceiveSource(messages, header, *destination, is_empty, cache, progress)
+                       .or_else(release_ownership));
   if (!authorized.may_read) {
     summary.extra_paths.items.clear();
   }

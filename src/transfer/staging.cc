@@ -89,10 +89,14 @@ Result<> StagingDirectory::SetOwner(std::string_view transfer_id) const {
   return WriteFileRange(file, 0, AsBytes(transfer_id), directory_.GetDisplayPath(kOwnerName));
 }
 
+Result<> StagingDirectory::DiscardContent() const {
+  return DeleteChildren(directory_, "", ExcludeList({kIntactName}));
+}
+
 Result<> StagingDirectory::Remove() {
   is_removed_ = true;
   // The marker goes last, so that an intact tree does not look incomplete meanwhile.
-  RETURN_IF_ERROR(DeleteChildren(directory_, "", ExcludeList({kIntactName})));
+  RETURN_IF_ERROR(DiscardContent());
   unlinkat(directory_.Get(), kIntactName, 0);
   if (unlinkat(parent_.Get(), name_.c_str(), AT_REMOVEDIR) != 0) {
     return MakeFileError("delete", directory_.GetDisplayPath());

@@ -37,6 +37,8 @@ class StagingDirectory {
   Result<> MarkIncomplete();
 
   Result<> SetOwner(std::string_view transfer_id) const;
+  // Deletes the staged files and the ownership.
+  Result<> DiscardContent() const;
   // Deletes the directory and its content. Does not sync.
   Result<> Remove();
 

@@ -136,11 +136,11 @@ class TransferClient {
   Result<> RunDownload(MessageStream& messages) {
     ASSIGN_OR_RETURN(const Header header,
                      messages.ReceivePayload(MessageType::kHeader).and_then(Header::Decode));
+    ASSIGN_OR_RETURN(const auto destination, Destination::Open(local_, header.root));
     request_.is_resumed = true;
     request_.path = header.resolved_path;
     request_.version = header.version;
     progress_.SetTotals(header);
-    ASSIGN_OR_RETURN(const auto destination, Destination::Open(local_, header.root));
     ASSIGN_OR_RETURN(summary_, ReceiveSource(messages, header, *destination,
                                              request_.is_destination_empty, cache_, progress_));
     // The server only logs the result, so it gets no local path and need not receive it.

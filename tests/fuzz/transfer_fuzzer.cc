@@ -1,6 +1,11 @@
+#include <fnmatch.h>
+
+#include <algorithm>
 #include <filesystem>
 
 #include "fuzz/fuzz_target.h"
+#include "transfer/delta.h"
+#include "transfer/exclude_list.h"
 #include "transfer/messages.h"
 
 namespace vantage::fuzz {
@@ -14,6 +19,37 @@ void CheckCodec(ByteView input) {
   }
 }
 
+// `input` is the old file, an untrusted delta against it, and with an insertion the new chunk.
+void CheckDelta(ByteView input) {
+  transfer::DeltaBasis basis(input.size(), [input](const transfer::FileRange& range) {
+    return input.subspan(range.offset, range.size);
+  });
+  transfer::Signature signature;
+  basis.AddRange({"old", 0, input.size()}, signature);
+  CheckInvariant(basis.ApplyDelta(input).value_or(Bytes()).size() <= transfer::kMaxChunkSize,
+                 "a delta yields at most one chunk");
+
+  Bytes chunk = CopyBytes(input.first(std::min(input.size(), transfer::kMinChunkSize)));
+  chunk.insert(chunk.begin() + chunk.size() / 2, 0);
+  const Bytes delta = transfer::DeltaEncoder(signature).EncodeChunk(chunk);
+  CheckInvariant(delta.empty() || basis.ApplyDelta(delta) == chunk, "a delta restores its chunk");
+  if (const Result<transfer::Need> need = transfer::Need::Decode(input)) {
+    std::ignore = transfer::DeltaEncoder(need->signature).EncodeChunk(chunk);
+  }
+}
+
+// `input` is a pattern, a newline and a path.
+void CheckExcludePattern(std::string_view input) {
+  input = input.substr(0, std::min(input.find('\0'), transfer::kMaxExcludePatternSize));
+  const std::string pattern(input.substr(0, input.find('\n')));
+  const std::string path(input.substr(input.find('\n') + 1));
+  const bool is_excluded =
+      transfer::ExcludeList({pattern}).IsExcluded(path, /*is_directory=*/false);
+  CheckInvariant(input.find_first_of("/[\\") != std::string_view::npos ||
+                     is_excluded == (fnmatch(pattern.c_str(), path.c_str(), 0) == 0),
+                 "wildcards match a name as in fnmatch()");
+}
+
 }  // namespace
 
 std::vector<Bytes> ListSeedInputs() {
@@ -24,7 +60,9 @@ std::vector<Bytes> ListSeedInputs() {
           transfer::Header{}.Encode(),
           transfer::Segment{{{.size = 1}}}.Encode(),
           transfer::Summary{1, {1, {"extra"}}}.Encode(),
-          CopyBytes(AsBytes("../a/b"))};
+          CopyBytes(AsBytes("../a/b")),
+          transfer::Need{1, {.piece_hashes = std::vector<uint64_t>(500, 1)}}.Encode(),
+          CopyBytes(AsBytes("/a/**/[![:digit:]]?*\na/b/cd"))};
 }
 
 void RunInput(ByteView input) {
@@ -34,6 +72,8 @@ void RunInput(ByteView input) {
   CheckCodec<transfer::Segment>(input);
   CheckCodec<transfer::Need>(input);
   CheckCodec<transfer::Summary>(input);
+  CheckDelta(input);
+  CheckExcludePattern(AsText(input));
 
   const auto resolve = [&] {
     return (std::filesystem::path("/tree/directory") / AsText(input)).lexically_normal();
