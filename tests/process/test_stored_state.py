@@ -2,9 +2,10 @@
 
 import json
 import shutil
+import signal
 
 import pytest
-from cluster import REPOSITORY, Node, run_vantage
+from cluster import REPOSITORY, Node, format_address, run_vantage
 from members import invite, join, replace_token_address
 from servers import echo, exchange
 
@@ -97,3 +98,14 @@ def test_repaired_invitation_file_honours_its_tokens(cluster, office):
     path.write_bytes(content[:1] + path.read_bytes()[1:])
     office.start()
     join(cluster, token, "first")
+
+
+@pytest.mark.parametrize("seed_kinds", [[], ["self"], ["unreachable"], ["self", "unreachable"]],
+                         ids=str)
+def test_only_office_starts_and_restarts_with_any_seeds(cluster, office, seed_kinds):
+    addresses = {"self": office.address, "unreachable": cluster.allocate_address()}
+    office.config["seeds"] = [format_address(addresses[kind]) for kind in seed_kinds]
+    for _ in range(2):
+        office.start()
+        assert office.get_status()["health"] == "ok"
+        office.stop(signal.SIGKILL)
