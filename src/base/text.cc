@@ -9,17 +9,16 @@
 
 namespace vantage {
 
-std::string QuoteText(std::string_view text) {
-  constexpr size_t kMaxQuotedSize = 160;
+std::string QuoteText(std::string_view text, size_t max_size) {
   std::string quoted = "\"";
-  for (const uint8_t byte : AsBytes(text.substr(0, kMaxQuotedSize))) {
+  for (const uint8_t byte : AsBytes(text.substr(0, max_size))) {
     if (IsPrintableAscii(static_cast<char>(byte)) && byte != '"' && byte != '\\') {
       quoted += static_cast<char>(byte);
     } else {
       quoted += fmt::format("\\x{:02x}", byte);
     }
   }
-  return quoted + (text.size() > kMaxQuotedSize ? "\"..." : "\"");
+  return quoted + (text.size() > max_size ? "\"..." : "\"");
 }
 
 std::string MaskUnprintable(std::string_view message) {

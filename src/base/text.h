@@ -8,8 +8,8 @@
 namespace vantage {
 
 constexpr bool IsPrintableAscii(char character) { return character >= ' ' && character <= '~'; }
-// Returns untrusted `text` quoted, escaped and truncated, for a log or an error message.
-std::string QuoteText(std::string_view text);
+// Returns untrusted `text` quoted, escaped and cut to `max_size` bytes, for a log or a message.
+std::string QuoteText(std::string_view text, size_t max_size = 160);
 // Returns an untrusted message with "?" in place of each byte that is not printable ASCII.
 std::string MaskUnprintable(std::string_view message);
 

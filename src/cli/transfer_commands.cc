@@ -70,17 +70,27 @@ std::filesystem::path GetCacheDirectory() {
   return std::filesystem::path(user != nullptr ? user->pw_dir : "/") / ".cache/vantage";
 }
 
-// Returns a file name as it is, or quoted and escaped if it has characters that need it.
+// The JSON parser validates the encoding of strings.
+bool IsValidUtf8(const std::string& text) {
+  json::error_code error;
+  return json::parse(json::serialize(json::string_view(text)), error).is_string();
+}
+
+// Returns a file name as it is, or quoted and escaped if it is not UTF-8 or has a control
+// character.
 std::string FormatFileName(const std::string& name) {
-  std::string quoted = fmt::format("{:?}", name);
-  return quoted.size() == name.size() + 2 ? name : quoted;
+  const auto is_c0_control = [](uint8_t byte) { return byte < 0x20 || byte == 0x7f; };
+  const auto is_c1_control = [](uint8_t first, uint8_t second) {
+    return first == 0xc2 && second < 0xa0;
+  };
+  const bool is_printable = IsValidUtf8(name) && std::ranges::none_of(name, is_c0_control) &&
+                            std::ranges::adjacent_find(name, is_c1_control) == name.end();
+  return is_printable ? name : QuoteText(name, name.size());
 }
 
 // JSON text must be UTF-8, which a file name need not be.
 json::value EncodeFileName(const std::string& name) {
-  json::error_code error;
-  const json::value value = json::parse(json::serialize(json::string_view(name)), error);
-  return error ? json::value(MaskUnprintable(name)) : value;
+  return json::string(IsValidUtf8(name) ? name : MaskUnprintable(name));
 }
 
 void PrintExtraPaths(const transfer::TruncatedList& paths, bool are_deleted) {

@@ -22,14 +22,15 @@ bool IsPeerAllowed(const AccessList& rules, const client::Peer& peer) {
 
 std::string DescribeRequest(const Request& request) {
   constexpr std::array kOperationNames = {"get", "put", "ls"};
-  // Unlike QuoteText(), this does not truncate the path.
-  return fmt::format("operation={} path={:?}{}",
-                     kOperationNames[static_cast<size_t>(request.operation)],
-                     JoinPath(request.share, request.path),
-                     request.operation == Operation::kPut
-                         ? fmt::format(" source_name={:?} delete={}", request.source_name,
-                                       request.deletes_extra_entries)
-                         : "");
+  std::string description =
+      fmt::format("operation={} path={}", kOperationNames[static_cast<size_t>(request.operation)],
+                  QuoteText(JoinPath(request.share, request.path), kMaxPathSize));
+  if (request.operation == Operation::kPut) {
+    description +=
+        fmt::format(" source_name={} delete={}", QuoteText(request.source_name, kMaxPathSize),
+                    request.deletes_extra_entries);
+  }
+  return description;
 }
 
 }  // namespace

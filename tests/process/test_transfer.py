@@ -8,7 +8,6 @@ import signal
 import stat
 import struct
 import subprocess
-import time
 
 import pytest
 import vantage

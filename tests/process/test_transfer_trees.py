@@ -3,9 +3,9 @@
 import json
 import os
 import stat
+import struct
 import subprocess
 
-import pytest
 from shares import describe_tree, requires_root, write_random_file
 
 OTHER_USER = 12345
@@ -104,6 +104,20 @@ def test_existing_subdirectories_keep_their_permissions_and_setgid_applies(unpri
     assert (transfer.destination / "private/asset").stat().st_gid == os.getegid()
 
 
+def test_default_acl_of_an_existing_subdirectory_applies(transfer):
+    write_files(transfer.source, "shared/asset", "asset")
+    (transfer.destination / "shared").mkdir(parents=True)
+    # The kernel's encoding of entries for the owner, one user, the group, the mask and others.
+    entries = [struct.pack("<HHi", tag, 7, OTHER_USER if tag == 2 else -1)
+               for tag in (1, 2, 4, 16, 32)]
+    os.setxattr(transfer.destination / "shared", "system.posix_acl_default",
+                struct.pack("<I", 2) + b"".join(entries))
+    transfer.run()
+    access_acl = "system.posix_acl_access"
+    assert entries[1] in os.getxattr(transfer.destination / "shared/asset", access_acl)
+    assert access_acl not in os.listxattr(transfer.destination / "asset")
+
+
 @requires_root
 def test_tree_arrives_in_group_writable_directories_of_another_user(unprivileged_transfer):
     transfer = unprivileged_transfer
@@ -123,14 +137,14 @@ def test_tree_arrives_in_group_writable_directories_of_another_user(unprivileged
 
 
 def test_ls_lists_a_directory_or_a_file(home, office, share):
-    write_files(share, "game/asset", "new\nline", os.fsdecode(b"\x87"), ".vantage-partial-1/data")
+    write_files(share, "game/asset", "new\nline", os.fsdecode(b"\xf0"), ".vantage-partial-1/data")
     (share / "latest").symlink_to("game")
     entries = json.loads(home.run("ls", "london:builds/", "--json").stdout)["entries"]
     assert [(entry["name"], entry["type"]) for entry in entries] == [
         ("game", "directory"), ("latest", "symlink"), ("new\nline", "file"), ("?", "file")]
     lines = home.run("ls", "london:builds").stdout.splitlines()
     assert [line.split(":")[1][3:] for line in lines] == [
-        "game", "latest -> game", r'"new\nline"', r'"\x87"']
+        "game", "latest -> game", r'"new\x0aline"', r'"\xf0"']
     for path in ("latest", "latest/asset"):
         fields = home.run("ls", f"london:builds/{path}").stdout.split()
         assert fields[:3] + fields[5:] == ["-rw-r--r--", "10", "B", "asset"]
@@ -143,9 +157,9 @@ def test_ls_lists_a_directory_or_a_file(home, office, share):
 def test_each_transfer_is_logged_with_its_member_path_and_result(home, office, share, tmp_path):
     home.run("put", write_random_file(tmp_path / "asset", 10), "london:builds/incoming/")
     home.run("get", "london:builds/incoming", tmp_path / "copy")
-    home.run("get", "london:builds/new\nline", tmp_path / "copy", expected_code=1)
+    home.run("get", os.fsdecode(b"london:builds/\n\xf0"), tmp_path / "copy", expected_code=1)
     for text in ['put path="builds/incoming/" source_name="asset" delete=false file_count=1 '
                  "transferred_bytes=10 result=ok",
                  'get path="builds/incoming" file_count=1 transferred_bytes=10 result=ok',
-                 r'get path="builds/new\nline" file_count=0 transferred_bytes=0 result="io_']:
+                 r'get path="builds/\x0a\xf0" file_count=0 transferred_bytes=0 result="io_']:
         office.wait_for_log(f"transfer: member=home-17 operation={text}")

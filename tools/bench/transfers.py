@@ -45,7 +45,7 @@ def time_command(command: Command, timeout_s: float) -> float:
 
 def report_run(testbed: Testbed, label: str, time_run: Callable[[], float],
                adds_lookups: bool) -> float:
-    """Print and return the seconds that `time_run` measures, with the IP bytes in each direction."""
+    """Print and return the seconds that `time_run` measures, and print the IP bytes sent."""
     os.sync()
     start_bytes = testbed.network.get_sent_bytes()
     lookup_times = []
@@ -72,8 +72,8 @@ def run_workload(testbed: Testbed, name: str, options: argparse.Namespace) -> No
                              for directory_name in ("old", "destination"))
     workload.write_trees(source, old_tree, options.bulk_mb * 1_000_000)
     size = sum(path.stat().st_size for path in list_files(source))
-    commands = {"get": testbed.make_command("get", "--quiet", "--delete",
-                                            f"{testbed.server}:files/{name}", destination)}
+    commands: dict[str, Command] = {"get": testbed.make_command(
+        "get", "--quiet", "--delete", f"{testbed.server}:files/{name}", destination)}
     if not options.no_rsync:
         commands["rsync"] = make_rsync_command(testbed, source, destination)
     for _ in range(options.repeats):
