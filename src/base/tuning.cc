@@ -14,6 +14,7 @@ Result<> Tuning::Set(std::string_view name, std::string_view value) {
       {"egress_shaping", &egress_shaping},
       {"ingress_ceiling", &ingress_ceiling},
       {"erasure_coding", &erasure_coding},
+      {"large_message_lane", &large_message_lane},
       {"hop_repair", &hop_repair},
       {"standby_copy", &standby_copy},
       {"large_mesh", &large_mesh},

@@ -1,6 +1,7 @@
 #include "congestion/link_pacer.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "congestion/delay_sample.h"
 
@@ -22,6 +23,8 @@ constexpr Duration kFloodDelay = 25ms;
 // that a relay fills its downlink.
 constexpr Duration kSustainedQueue = 12ms;
 constexpr Duration kFloodReportDelay = 50ms;
+// Where other links fill the path, large messages queue at most this fraction of a round trip.
+constexpr double kLargeMessageQueueFraction = 0.2;
 constexpr Duration kShallowBatchDuration = 250us;
 // A turn on a shared uplink queues at most this much at the link's narrowest hop. With the packet
 // that overdraws the credit, the largest turn is what one acknowledgment covers.
@@ -84,7 +87,10 @@ void LinkPacer::Refill(Instant now) {
 
 Instant LinkPacer::GetReleaseTime(Instant now, Lane lane) {
   Refill(now);
-  if (IsPaced(lane)) {
+  if (lane == Lane::kLargeMessage) {
+    return GetLargeMessageReleaseTime(now);
+  }
+  if (lane == Lane::kBulk) {
     return GetBulkReleaseTime(now);
   }
   if (lane == Lane::kUrgent) {
@@ -127,6 +133,33 @@ Instant LinkPacer::GetBulkReleaseTime(Instant now) {
   return RoundUpToTick(budget_time);
 }
 
+double LinkPacer::GetLargeMessageAllowance() const {
+  const PathProperties& path = controller_.GetPath();
+  const Duration queue_delay = Scale(path.base_rtt, kLargeMessageQueueFraction);
+  return std::min(path.mean_peak_rate.value_or(Bandwidth()), controller_.GetBurstRate())
+      .GetBytesIn(path.buffer_depth ? std::min(queue_delay, *path.buffer_depth / 3) : queue_delay);
+}
+
+Instant LinkPacer::GetLargeMessageReleaseTime(Instant now) {
+  const Instant bulk_time = GetBulkReleaseTime(now);
+  // Other links remove the overdraft's queue within about two round trips.
+  const double allowance = GetLargeMessageAllowance();
+  const Duration drain_time = 2 * (controller_.GetPath().base_rtt + kPacingTick);
+  overdraft_budget_.Refill(
+      now, std::max(controller_.GetRate(), Bandwidth::FromBytes(allowance, drain_time)), allowance);
+  // A backlog that outlasts the allowance is sent exactly as bulk, whose probes raise the rate.
+  if (overdraft_budget_.GetTokens() <= 0 || now < overdraft_resume_time_) {
+    overdraft_resume_time_ = std::max(now, bulk_time) + GetPacingCredit(runtime_);
+    return bulk_time;
+  }
+  // Batches of one tick, at the rate of the narrowest hop.
+  const double batch_size =
+      controller_.GetPath().mean_peak_rate.value_or(Bandwidth()).GetBytesIn(kPacingTick);
+  const Instant overdraft_time = own_queue_.GetReleaseTime(std::min(batch_size, allowance));
+  is_overdrawing_ = overdraft_time <= now && bulk_time > now;
+  return std::min(bulk_time, overdraft_time <= now ? now : RoundUpToTick(overdraft_time));
+}
+
 PacingMark LinkPacer::HandlePacketSent(Instant now, Lane lane, size_t size) {
   Refill(now);
   PulseProbe& pulse = controller_.GetPulse();
@@ -139,6 +172,9 @@ PacingMark LinkPacer::HandlePacketSent(Instant now, Lane lane, size_t size) {
     pulse.HandlePacketSent(now, size);
   }
   const auto byte_count = static_cast<double>(size);
+  if (std::exchange(is_overdrawing_, false)) {
+    overdraft_budget_.Consume(byte_count);
+  }
   budget_.Consume(byte_count);
   own_queue_.Consume(byte_count);
   // Far below the path's capacity a burst leaves no queue, and repaying it would only starve bulk.

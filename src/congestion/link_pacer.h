@@ -40,12 +40,19 @@ class LinkPacer {
   Bandwidth GetSustainedRate() const;
   void Refill(Instant now);
   Instant GetBulkReleaseTime(Instant now);
+  // The bytes by which large messages may overdraw `budget_`.
+  double GetLargeMessageAllowance() const;
+  Instant GetLargeMessageReleaseTime(Instant now);
 
   Runtime& runtime_;
   LinkRateController controller_;
   TokenBucket budget_;
   TokenBucket burst_budget_;
   TokenBucket sustained_budget_;
+  TokenBucket overdraft_budget_;
+  Instant overdraft_resume_time_ = kDistantPast;
+  // The last packet to be released is a large message's, and overdraws `budget_`.
+  bool is_overdrawing_ = false;
   // In debt by the bytes that this link alone would keep queued at its narrowest hop.
   TokenBucket own_queue_;
   RateMeter unused_rate_{kUsageAveragingTime};

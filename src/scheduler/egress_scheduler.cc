@@ -24,6 +24,8 @@ constexpr double kMinWeight = 1.0 / 64;
 constexpr int kMaxBypassCount = 15;
 constexpr double kBulkCreditPerByte = 0.25;
 constexpr double kMaxBulkCredit = 64 * 1024;
+// On a slow port bulk keeps up to every second packet, so that each stream sends at this interval.
+constexpr Duration kMaxBulkStreamGap = 300ms;
 // In bulk streams: what a port with large messages asks of the neighbour's downlink.
 constexpr double kLargeMessageDemand = 64;
 constexpr std::array<Lane, kLaneCount> kLanesWithBulkCredit = {Lane::kUrgent, Lane::kInteractive,
@@ -112,18 +114,26 @@ void EgressPort::RemoveSource(PacketSource& source) {
 }
 
 EgressPort::LaneQueue& EgressPort::SelectQueue(LaneQueue& queue) {
-  if (queue.lane != Lane::kLargeMessage || !HasSources(Lane::kBulk) ||
-      ++bypass_count_ <= kMaxBypassCount) {
+  if (queue.lane != Lane::kLargeMessage || !HasSources(Lane::kBulk)) {
+    return queue;
+  }
+  LaneQueue& bulk = queues_[GetIndex(Lane::kBulk)];
+  const Duration bulk_wait =
+      std::min(scheduler_.runtime_.GetNow() - last_bulk_time_, kMaxBulkStreamGap);
+  const bool is_bulk_overdue =
+      Scale(bulk_wait, std::max(1.0, bulk.total_demand)) >= kMaxBulkStreamGap;
+  if (++bypass_count_ <= (is_bulk_overdue ? 1 : kMaxBypassCount)) {
     return queue;
   }
   bypass_count_ = 0;
-  return queues_[GetIndex(Lane::kBulk)];
+  return bulk;
 }
 
 size_t EgressPort::ServeSource(LaneQueue& queue) {
   PacketSource& source = queue.sources.GetFront();
   if (IsPaced(queue.lane)) {
     const LaneQueue& bulk = queues_[GetIndex(Lane::kBulk)];
+    last_bulk_time_ = queue.lane == Lane::kBulk ? scheduler_.runtime_.GetNow() : last_bulk_time_;
     bulk_weight_ = bulk.total_weight;
     bulk_demand_ = bulk.total_demand + (HasSources(Lane::kLargeMessage) ? kLargeMessageDemand : 0);
   }

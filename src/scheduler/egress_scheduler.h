@@ -117,6 +117,7 @@ class EgressPort {
   double bulk_demand_ = 0;
   // The packets of large messages that have passed the next bulk packet.
   int bypass_count_ = 0;
+  Instant last_bulk_time_ = kDistantPast;
 };
 
 // Orders everything that a node sends: lanes by priority, and within a lane fairly across ports and

@@ -152,7 +152,7 @@ TEST_F(EgressSchedulerTest, LargeMessageLeavesItsPortsBulkOnePacketInSixteen) {
   const TestSource message(port, Lane::kLargeMessage, log, 'm', 20);
   Poll();
 
-  EXPECT_EQ(log, std::string(15, 'm') + "bmmmmmbb");
+  EXPECT_EQ(log, "mb" + std::string(15, 'm') + "bmmmmb");
 }
 
 TEST_F(EgressSchedulerTest, LargeMessagesLeaveOtherPortsBulkAFifth) {

@@ -7,6 +7,12 @@ namespace vantage {
 namespace {
 
 constexpr size_t kMaxFreeChunkCount = 64;
+// With the default limits, spare memory ends when a peer's buffers reach 64 MB or the node's 320
+// MB, before MemoryGuard resets any stream.
+constexpr size_t kMinSpareAllowance = size_t{64} << 20;
+// About 10 MB and 80 MB.
+constexpr size_t kMaxPeerReadAheadCount = 8;
+constexpr size_t kMaxReadAheadCount = 64;
 
 size_t SubtractSaturating(size_t minuend, size_t subtrahend) {
   return minuend - std::min(minuend, subtrahend);
@@ -78,11 +84,33 @@ void BufferAccount::Refund(size_t size) {
   pool_.used_bytes -= size;
 }
 
+bool BufferAccount::TryAcquireReadAhead(bool may_use_reserve) {
+  const size_t factor = may_use_reserve ? 2 : 1;
+  if (read_ahead_count_ >= factor * kMaxPeerReadAheadCount ||
+      pool_.read_ahead_count >= factor * kMaxReadAheadCount || !HasSpareMemory()) {
+    return false;
+  }
+  ++read_ahead_count_;
+  ++pool_.read_ahead_count;
+  return true;
+}
+
+void BufferAccount::ReleaseReadAhead() {
+  --read_ahead_count_;
+  --pool_.read_ahead_count;
+}
+
+bool BufferAccount::IsNodeReadAheadExhausted() const {
+  return pool_.read_ahead_count >= kMaxReadAheadCount;
+}
+
 size_t BufferAccount::GetGrowthAllowance() const {
   return std::min(SubtractSaturating(GetBulkBudget(pool_.limits), pool_.used_bytes),
                   SubtractSaturating(GetPeerBulkBudget(pool_.limits), used_bytes_)) /
          2;
 }
+
+bool BufferAccount::HasSpareMemory() const { return GetGrowthAllowance() >= kMinSpareAllowance; }
 
 bool BufferAccount::IsExhausted() const {
   return IsPoolExhausted(pool_) || used_bytes_ >= pool_.limits.max_peer_buffer_bytes;

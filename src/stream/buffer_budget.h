@@ -24,6 +24,7 @@ using ChunkIndex = std::deque<Chunk>;
 struct BufferPool {
   StreamLimits limits;
   size_t used_bytes = 0;
+  size_t read_ahead_count = 0;
   // Unused small and full-size chunks.
   std::array<std::vector<Chunk>, 2> free_chunks;
   // A reader that keeps up empties its buffer after every batch of packets and needs an index again
@@ -45,18 +46,27 @@ class BufferAccount {
   // For memory that is not in chunks.
   void Charge(size_t size);
   void Refund(size_t size);
+  // Bound the number of streams that take a whole large message from their application. The
+  // reserve, of the same size again, is for streams that may be displays.
+  bool TryAcquireReadAhead(bool may_use_reserve);
+  void ReleaseReadAhead();
+  // True if the node's streams hold all but the reserve, as when many pulls have just started.
+  bool IsNodeReadAheadExhausted() const;
 
   size_t GetUsedBytes() const { return used_bytes_; }
   // Returns the bytes that one stream may buffer beyond its initial window: half of what is left of
   // the node's or the peer's bulk budget. Streams therefore converge on equal shares and always
   // leave some memory free (Choudhury and Hahne, "Dynamic queue length thresholds", 1998).
   size_t GetGrowthAllowance() const;
+  // True while both have enough memory left for read-ahead and for overdrafts of credit.
+  bool HasSpareMemory() const;
   // True if the node or the peer has too little memory left to take data from an application.
   bool IsExhausted() const;
 
  private:
   BufferPool& pool_;
   size_t used_bytes_ = 0;
+  size_t read_ahead_count_ = 0;
 };
 
 // Each returns the memory that windows may grow into: of the node, and of one peer.

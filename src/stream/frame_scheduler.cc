@@ -6,8 +6,22 @@
 namespace vantage {
 namespace {
 
-// The priority of a stream with lost interactive data. It precedes every virtual time.
-constexpr uint64_t kRetransmissionPriority = 0;
+// The priority of a stream that has lost data or is starved. It precedes every virtual time.
+constexpr uint64_t kFirstPriority = 0;
+// Large messages are ranked in levels of attained service, each kLevelGrowth times the previous.
+constexpr uint64_t kFirstLevelSize = 80 << 10;
+constexpr uint64_t kLevelGrowth = 4;
+// A large message waits for at most two such intervals between packets.
+constexpr Duration kStarvationCheckInterval = 150ms;
+
+// Returns the attained service at which the level of `service_bytes` ends.
+uint64_t GetLevelEnd(uint64_t service_bytes) {
+  uint64_t level_end = kFirstLevelSize;
+  while (level_end <= service_bytes) {
+    level_end *= kLevelGrowth;
+  }
+  return level_end;
+}
 
 std::optional<Lane> SelectLane(const Stream& stream) {
   if (stream.HasOutgoingDatagram()) {
@@ -19,8 +33,8 @@ std::optional<Lane> SelectLane(const Stream& stream) {
   if (pending_size == 0) {
     return std::nullopt;
   }
-  if (stream.classifier.IsBulk()) {
-    return stream.is_expedited ? Lane::kInteractive : Lane::kBulk;
+  if (const Lane lane = stream.classifier.GetLane(); IsPaced(lane)) {
+    return stream.is_expedited ? Lane::kInteractive : lane;
   }
   return pending_size <= FrameScheduler::kMaxUrgentSize && !stream.is_mid_message
              ? Lane::kUrgent
@@ -28,7 +42,7 @@ std::optional<Lane> SelectLane(const Stream& stream) {
 }
 
 uint64_t GetInteractiveSize(const Stream& stream) {
-  return (stream.classifier.IsBulk() ? 0 : stream.send.GetPendingSize()) +
+  return (IsPaced(stream.classifier.GetLane()) ? 0 : stream.send.GetPendingSize()) +
          (stream.datagrams ? stream.datagrams->GetOutgoingBytes() : 0);
 }
 
@@ -49,17 +63,17 @@ void FrameScheduler::Schedule(Stream& stream) {
 
 void FrameScheduler::ScheduleData(Stream& stream) {
   const std::optional<Lane> lane = SelectLane(stream);
-  const bool is_retransmission = lane == Lane::kInteractive && stream.send.HasLostData();
+  const bool has_deadlines = lane == Lane::kInteractive || lane == Lane::kLargeMessage;
+  const bool is_first = has_deadlines && (stream.send.HasLostData() || stream.is_starved);
   if (lane != stream.lane ||
-      (lane == Lane::kInteractive &&
-       is_retransmission != (stream.lane_priority == kRetransmissionPriority))) {
+      (has_deadlines && is_first != (stream.lane_priority == kFirstPriority))) {
     LeaveLane(stream);
   }
   if (!lane) {
     stream.is_mid_message = false;
   } else if (!stream.lane_hook.is_linked()) {
     stream.lane = *lane;
-    stream.lane_priority = is_retransmission ? kRetransmissionPriority : GetPriority(stream, *lane);
+    stream.lane_priority = is_first ? kFirstPriority : GetPriority(stream, *lane);
     LaneQueue& queue = lanes_[GetIndex(*lane)];
     queue.insert(queue.end(), stream);
   }
@@ -69,29 +83,61 @@ void FrameScheduler::ScheduleData(Stream& stream) {
 }
 
 uint64_t FrameScheduler::GetPriority(const Stream& stream, Lane lane) const {
-  if (lane != Lane::kInteractive) {
+  if (lane == Lane::kUrgent || lane == Lane::kBulk) {
     return 0;
   }
-  // A message's deadline in virtual time grows with the stream's current burst. A short message
-  // therefore passes long ones, equal messages leave whole in order of arrival, and none starves.
+  // A message's deadline in virtual time grows with its size, as far as that is known. A short
+  // message therefore passes long ones, equal messages leave whole in order of arrival, and none
+  // starves.
+  const uint64_t virtual_time = served_bytes_[GetIndex(lane)] + 1;
+  if (lane == Lane::kLargeMessage) {
+    return virtual_time + GetLevelEnd(stream.classifier.GetServiceBytes());
+  }
   const uint64_t burst_bytes = stream.HasOutgoingDatagram() ? stream.datagrams->GetOutgoingBytes()
                                                             : stream.classifier.GetBurstBytes();
-  return served_bytes_ + 1 + std::min<uint64_t>(burst_bytes, StreamClassifier::kMaxBurstBytes);
+  return virtual_time + std::min<uint64_t>(burst_bytes, StreamClassifier::kMaxBurstBytes);
 }
 
 void FrameScheduler::HandleServed(Stream& stream, size_t size) {
-  if (stream.lane != Lane::kInteractive || stream.is_expedited) {
+  stream.is_starved = false;
+  stream.is_waiting_since_check = false;
+  if (stream.lane == Lane::kUrgent || stream.lane == Lane::kBulk || stream.is_expedited) {
     stream.is_expedited = false;
     LeaveLane(stream);
     return;
   }
-  served_bytes_ += size;
+  served_bytes_[GetIndex(stream.lane)] += size;
+  if (stream.lane == Lane::kLargeMessage) {
+    const uint64_t service_bytes = stream.classifier.GetServiceBytes();
+    if (stream.lane_priority == kFirstPriority ||
+        service_bytes >= GetLevelEnd(service_bytes - std::min<uint64_t>(size, service_bytes))) {
+      LeaveLane(stream);
+    }
+    return;
+  }
   stream.is_mid_message = true;
   // A stream that stays backlogged gets a new deadline after each interactive allowance.
   if (stream.turn_bytes + size >= StreamClassifier::kInteractiveAllowance) {
     LeaveLane(stream);
   } else {
     stream.turn_bytes = static_cast<uint16_t>(stream.turn_bytes + size);
+  }
+}
+
+void FrameScheduler::PreventStarvation(Instant now) {
+  if (now < starvation_check_time_) {
+    return;
+  }
+  starvation_check_time_ = now + kStarvationCheckInterval;
+  LaneQueue& queue = lanes_[GetIndex(Lane::kLargeMessage)];
+  // ScheduleData() moves a stream only towards the front.
+  for (auto entry = queue.begin(); entry != queue.end();) {
+    Stream& stream = *entry++;
+    if (stream.is_waiting_since_check) {
+      stream.is_starved = true;
+      ScheduleData(stream);
+    }
+    stream.is_waiting_since_check = true;
   }
 }
 

@@ -30,6 +30,9 @@ class FrameScheduler {
   void Remove(Stream& stream);
   // Records that the first stream of its lane sent `size` bytes. Schedule() must follow.
   void HandleServed(Stream& stream, size_t size);
+  // Call before each packet of the large-message lane. On a slow route a message can wait seconds
+  // for shorter ones, so this lets it send a packet now and then.
+  void PreventStarvation(Instant now);
 
   bool HasData(Lane lane) const;
   // Each returns null if its queue is empty.
@@ -72,9 +75,10 @@ class FrameScheduler {
   std::array<LaneQueue, kLaneCount> lanes_;
   std::array<bool, kLaneCount> was_ready_{};
   IntrusiveList<Stream, &Stream::control_hook> state_queue_;
-  // The bytes sent on the interactive lane so far, which is that lane's virtual time.
-  uint64_t served_bytes_ = 0;
+  // The bytes sent on each lane that has deadlines, which are its virtual time.
+  std::array<uint64_t, kLaneCount> served_bytes_{};
   uint64_t interactive_bytes_ = 0;
+  Instant starvation_check_time_ = kDistantPast;
   std::map<uint64_t, Abort> aborts_;
   std::set<uint64_t> unsent_aborts_;
 };

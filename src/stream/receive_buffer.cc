@@ -29,10 +29,11 @@ Result<> ReceiveBuffer::Insert(uint64_t offset, ByteView data, bool has_fin, Ins
     return {};
   }
   const uint64_t end = offset + data.size();
-  if (end > credit_limit_) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "stream data exceeds the credit: end_offset={}, credit_limit={}", end,
-                     credit_limit_);
+  if (end > credit_limit_ + kMaxCreditOverdraft) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "stream data exceeds the credit: end_offset={}, credit_limit={}, max_overdraft={}", end,
+        credit_limit_, kMaxCreditOverdraft);
   }
   const bool is_end_known = final_size_ != kUnknownSize;
   if (end > final_size_ || (has_fin && end < (is_end_known ? final_size_ : GetHighestOffset()))) {
@@ -40,7 +41,7 @@ Result<> ReceiveBuffer::Insert(uint64_t offset, ByteView data, bool has_fin, Ins
                      "stream data contradicts the end of the stream: end_offset={}, has_fin={}",
                      end, has_fin);
   }
-  const size_t max_gap_count = kBaseGapCount + ((credit_limit_ - consumed_) / kBytesPerGap);
+  const size_t max_gap_count = kBaseGapCount + (GetWindow() / kBytesPerGap);
   if (out_of_order_ && out_of_order_->GetRangeCount() > max_gap_count) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "stream data is too fragmented: gap_count={}, max_gap_count={}",

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <limits>
 #include <memory>
@@ -14,6 +15,11 @@ namespace vantage {
 
 // The credit that each direction of a stream starts with. Part of the protocol.
 inline constexpr uint64_t kInitialStreamWindow = uint64_t{64} << 10;
+// 1 MiB and its protocols' overhead. A longer transfer is bulk.
+inline constexpr uint64_t kMaxLargeMessageSize = uint64_t{1280} << 10;
+// How far a sender may exceed its credit, so that a large message needs no round trip to get more.
+// Part of the protocol.
+inline constexpr uint64_t kMaxCreditOverdraft = kMaxLargeMessageSize;
 
 // The receiving direction of a stream: reassembly and the flow-control window.
 class ReceiveBuffer {
@@ -21,8 +27,8 @@ class ReceiveBuffer {
   explicit ReceiveBuffer(BufferAccount& account) : chunks_(account) {}
 
   // Stores the new bytes of a frame; bytes that arrived before never change. Fails, storing
-  // nothing, if the frame exceeds the credit or contradicts the stream's end, or if there are more
-  // gaps than loss can explain.
+  // nothing, if the frame exceeds the credit by more than kMaxCreditOverdraft or contradicts the
+  // stream's end, or if there are more gaps than loss can explain.
   Result<> Insert(uint64_t offset, ByteView data, bool has_fin, Instant now, Duration rtt);
 
   ByteView Peek() const;
@@ -35,6 +41,7 @@ class ReceiveBuffer {
   bool UpdateCredit(Instant now, Duration rtt);
 
   uint64_t GetCreditLimit() const { return credit_limit_; }
+  uint64_t GetWindow() const { return credit_limit_ - std::min(credit_limit_, consumed_); }
   uint64_t GetConsumedOffset() const { return consumed_; }
   // Returns the offset below which every byte has arrived.
   uint64_t GetContiguousOffset() const { return contiguous_; }

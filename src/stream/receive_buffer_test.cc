@@ -52,7 +52,7 @@ TEST_F(ReceiveBufferTest, KeepsTheFirstCopyOfEachByte) {
 }
 
 TEST_F(ReceiveBufferTest, RejectsDataBeyondTheCreditOrTheEnd) {
-  EXPECT_FALSE(Insert(kInitialStreamWindow, 1));
+  EXPECT_FALSE(Insert(kInitialStreamWindow + kMaxCreditOverdraft, 1));
   ASSERT_TRUE(Insert(100, 100));
   EXPECT_FALSE(Insert(0, 199, /*has_fin=*/true));
   ASSERT_TRUE(Insert(300, 0, /*has_fin=*/true));

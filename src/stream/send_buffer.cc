@@ -1,12 +1,13 @@
 #include "stream/send_buffer.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace vantage {
 namespace {
 
 // Unsent data covers this much time at the stream's rate. The writer is woken at half of it.
-constexpr Duration kUnsentInterval = 30ms;
+constexpr Duration kUnsentInterval = 5ms;
 constexpr uint64_t kMinBulkUnsentLimit = kChunkSize;
 // Exceeds the interactive allowance, so that a large message is recognized before any of it leaves.
 constexpr uint64_t kMinInteractiveUnsentLimit = kInitialStreamWindow;
@@ -20,21 +21,48 @@ constexpr uint64_t kMinWakeBytes = kChunkSize / 2;
 
 }  // namespace
 
-uint64_t SendBuffer::GetUnsentLimit(bool is_bulk, Instant now) const {
+uint64_t SendBuffer::GetUnsentLimit(Lane lane, Instant now) const {
+  if (read_ahead_ == ReadAhead::kOn) {
+    return kMaxLargeMessageSize + kChunkSize;
+  }
   return std::clamp(static_cast<uint64_t>(recent_bytes_.GetValue(now, kUnsentInterval)),
-                    is_bulk ? kMinBulkUnsentLimit : kMinInteractiveUnsentLimit, kMaxUnsentLimit);
+                    lane == Lane::kBulk ? kMinBulkUnsentLimit : kMinInteractiveUnsentLimit,
+                    kMaxUnsentLimit);
 }
 
-uint64_t SendBuffer::GetWritableBytes(bool is_bulk, Instant now) const {
+uint64_t SendBuffer::GetWritableBytes(Lane lane, Instant now) const {
+  const uint64_t max_beyond_credit =
+      read_ahead_ == ReadAhead::kOn ? kMaxLargeMessageSize : kMaxBytesBeyondCredit;
   const uint64_t end =
-      std::min({sent_ + GetUnsentLimit(is_bulk, now), credit_limit_ + kMaxBytesBeyondCredit,
+      std::min({sent_ + GetUnsentLimit(lane, now), credit_limit_ + max_beyond_credit,
                 acked_ + kBaseAllowance + chunks_.GetAccount().GetGrowthAllowance()});
   return end - std::min(end, written_);
 }
 
-bool SendBuffer::ShouldWakeWriter(bool is_bulk, Instant now) const {
-  return GetUnsentBytes() <= GetUnsentLimit(is_bulk, now) / 2 &&
-         GetWritableBytes(is_bulk, now) >= kMinWakeBytes;
+bool SendBuffer::ShouldWakeWriter(Lane lane, Instant now) const {
+  return GetUnsentBytes() <= GetUnsentLimit(lane, now) / 2 &&
+         GetWritableBytes(lane, now) >= kMinWakeBytes;
+}
+
+void SendBuffer::StartReadAhead(bool may_use_reserve) {
+  if (read_ahead_ == ReadAhead::kOff && GetUnsentBytes() > 0 &&
+      chunks_.GetAccount().TryAcquireReadAhead(may_use_reserve)) {
+    read_ahead_ = ReadAhead::kOn;
+  }
+}
+
+void SendBuffer::StopReadAhead() {
+  if (GetUnsentBytes() <= kMaxUnsentLimit) {
+    ReleaseReadAhead();
+  } else if (read_ahead_ == ReadAhead::kOn) {
+    read_ahead_ = ReadAhead::kDraining;
+  }
+}
+
+void SendBuffer::ReleaseReadAhead() {
+  if (std::exchange(read_ahead_, ReadAhead::kOff) != ReadAhead::kOff) {
+    chunks_.GetAccount().ReleaseReadAhead();
+  }
 }
 
 void SendBuffer::Append(ByteView data) {
@@ -46,6 +74,21 @@ void SendBuffer::FinishAppend(size_t size) {
   written_ += size;
   ReleaseAckedChunks();
   chunks_.ShrinkToFit(written_);
+}
+
+uint64_t SendBuffer::RaiseCreditLimit(uint64_t limit) {
+  credit_limit_ = std::max(credit_limit_, limit);
+  const auto overdraft =
+      static_cast<uint32_t>(std::min<uint64_t>(overdraft_, credit_limit_ - limit));
+  return std::exchange(overdraft_, overdraft) - overdraft;
+}
+
+uint64_t SendBuffer::OverdrawCredit(uint64_t limit, uint64_t max_size) {
+  const uint64_t size = std::min(
+      {limit - std::min(limit, credit_limit_), max_size, kMaxCreditOverdraft - overdraft_});
+  credit_limit_ += size;
+  overdraft_ += static_cast<uint32_t>(size);
+  return size;
 }
 
 uint64_t SendBuffer::GetSendableEnd() const {
@@ -67,6 +110,9 @@ void SendBuffer::Transmit(Range range, MutableByteView output, Instant now) {
   } else {
     sent_ = range.end;
     recent_bytes_.Add(range.GetSize(), now, kUnsentInterval);
+  }
+  if (sent_ >= written_) {
+    ReleaseReadAhead();
   }
 }
 
@@ -119,11 +165,13 @@ void SendBuffer::ReleaseAckedChunks() {
 
 void SendBuffer::Rewind() {
   sent_ = 0;
+  credit_limit_ -= std::exchange(overdraft_, 0);
   gaps_.reset();
 }
 
 void SendBuffer::Discard() {
   is_discarded_ = true;
+  ReleaseReadAhead();
   gaps_.reset();
   chunks_.Clear(written_);
 }

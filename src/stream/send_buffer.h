@@ -8,6 +8,7 @@
 #include "stream/chunk_buffer.h"
 #include "stream/decaying_counter.h"
 #include "stream/receive_buffer.h"
+#include "wire/lane.h"
 
 namespace vantage {
 
@@ -17,12 +18,21 @@ namespace vantage {
 class SendBuffer {
  public:
   explicit SendBuffer(BufferAccount& account) : chunks_(account) {}
+  SendBuffer(const SendBuffer&) = delete;
+  SendBuffer& operator=(const SendBuffer&) = delete;
+  ~SendBuffer() { ReleaseReadAhead(); }
 
   // Returns how many bytes to take from the application now: enough to keep the lane busy at the
   // recent rate, and little more.
-  uint64_t GetWritableBytes(bool is_bulk, Instant now) const;
+  uint64_t GetWritableBytes(Lane lane, Instant now) const;
   // True if enough room is free to be worth waking a blocked writer.
-  bool ShouldWakeWriter(bool is_bulk, Instant now) const;
+  bool ShouldWakeWriter(Lane lane, Instant now) const;
+  // If the account allows it, takes more than kMaxLargeMessageSize from the application until
+  // StopReadAhead() or until everything is sent. That shows a message's length, and the writer's
+  // own pace, before much has left.
+  void StartReadAhead(bool may_use_reserve);
+  // Call after every other write.
+  void StopReadAhead();
   void Append(ByteView data);
   // Returns storage for a non-empty prefix of `size` bytes. FinishAppend() must follow.
   MutableByteView Reserve(size_t size) { return chunks_.Reserve(written_, size); }
@@ -35,8 +45,11 @@ class SendBuffer {
   void Transmit(Range range, MutableByteView output, Instant now);
   void HandleAcked(Range range);
   void HandleLost(Range range);
-  void RaiseCreditLimit(uint64_t limit) { credit_limit_ = std::max(credit_limit_, limit); }
-  // Marks everything as unsent. Nothing may have been acknowledged.
+  // Applies the peer's credit. Returns the part of the overdraft that it repays.
+  uint64_t RaiseCreditLimit(uint64_t limit);
+  // Allows up to `max_size` more bytes below `limit` without the peer's credit. Returns how many.
+  uint64_t OverdrawCredit(uint64_t limit, uint64_t max_size);
+  // Marks everything as unsent and ends the overdraft. Nothing may have been acknowledged.
   void Rewind();
   // Releases the data and sends nothing more.
   void Discard();
@@ -48,6 +61,7 @@ class SendBuffer {
   uint64_t GetWrittenOffset() const { return written_; }
   uint64_t GetSentOffset() const { return std::min(sent_, written_); }
   uint64_t GetAckedOffset() const { return std::min(acked_, written_); }
+  uint64_t GetOverdraft() const { return overdraft_; }
   bool HasFin() const { return has_fin_; }
   bool HasSentFin() const { return sent_ > written_; }
   bool IsFlowBlocked() const {
@@ -59,6 +73,9 @@ class SendBuffer {
   size_t GetAllocatedBytes() const { return chunks_.GetAllocatedBytes(); }
 
  private:
+  // The account counts a stream until the data that it has read ahead is sent.
+  enum class ReadAhead : uint8_t { kOff, kOn, kDraining };
+
   // The state of the positions between `acked_` and `sent_`. Exists only after loss or reordering.
   struct Gaps {
     RangeSet acked;
@@ -66,10 +83,11 @@ class SendBuffer {
     uint64_t lost_size = 0;
   };
 
-  uint64_t GetUnsentLimit(bool is_bulk, Instant now) const;
+  uint64_t GetUnsentLimit(Lane lane, Instant now) const;
   uint64_t GetSendableEnd() const;
   Gaps& GetGaps();
   void ReleaseAckedChunks();
+  void ReleaseReadAhead();
 
   ChunkBuffer chunks_;
   std::unique_ptr<Gaps> gaps_;
@@ -79,7 +97,10 @@ class SendBuffer {
   // Every position below has been sent at least once.
   uint64_t sent_ = 0;
   uint64_t written_ = 0;
+  // Includes `overdraft_`.
   uint64_t credit_limit_ = kInitialStreamWindow;
+  uint32_t overdraft_ = 0;
+  ReadAhead read_ahead_ = ReadAhead::kOff;
   bool has_fin_ = false;
   bool is_discarded_ = false;
 };

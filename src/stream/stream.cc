@@ -66,12 +66,12 @@ StreamInfo Stream::GetInfo() const {
           .service = service,
           .is_opener = is_opener,
           .is_accepted = is_accepted,
-          .is_bulk = classifier.IsBulk(),
+          .is_bulk = classifier.GetLane() == Lane::kBulk,
           .is_flow_blocked = send.IsFlowBlocked(),
           .written_bytes = send.GetWrittenOffset(),
           .acknowledged_bytes = send.GetAckedOffset(),
           .read_bytes = receive.GetConsumedOffset(),
-          .receive_window = receive.GetCreditLimit() - receive.GetConsumedOffset(),
+          .receive_window = receive.GetWindow(),
           .buffer_bytes = GetAllocatedBytes()};
 }
 

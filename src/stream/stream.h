@@ -129,8 +129,11 @@ struct Stream {
   Lane lane = Lane::kUrgent;
   // True while the rest of a message that began on the interactive lane is pending.
   bool is_mid_message : 1 = false;
-  // True if the next packet of a bulk stream takes the interactive lane.
+  // True if the next packet of a paced stream takes the interactive lane.
   bool is_expedited : 1 = false;
+  // True if the stream has sent nothing since the last check for starvation, and the one before.
+  bool is_waiting_since_check : 1 = false;
+  bool is_starved : 1 = false;
 
   const bool is_opener : 1;
   bool is_accepted : 1 = false;

@@ -1,42 +1,104 @@
 #include "stream/stream_classifier.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "stream/receive_buffer.h"
 
 namespace vantage {
 namespace {
 
 // A one-way stream below this rate stays interactive. It empties a full burst in 260 ms.
 constexpr Bandwidth kInteractiveRate = Bandwidth::FromMbps(2);
-// A backlog that lasts this long saturates the route. A pause ends it.
-constexpr Duration kBacklogTick = 10us;
-constexpr int64_t kSaturationTicks = 500ms / kBacklogTick;
-constexpr Duration kMinPause = 2ms;
+// Idle time offsets this multiple of busy time, so a stream that is backlogged for less than two
+// thirds of the time accumulates no service.
+constexpr int kIdleGain = 2;
+// kMaxLargeMessageSize takes this long at about 5 Mbit/s.
+constexpr Duration kMaxLargeMessageTime = 2500ms;
+
+// A self-paced stream may stay backlogged this long. That lets a display catch up after a cold
+// start or a failover, which a bulk stream's share may never allow.
+constexpr Duration kMaxCatchUpTime = AttainedService::kMaxBusyTime;
+// Under the frame interval at 144 frames/s, and above most scheduling delays of a writer.
+constexpr Duration kMinWriterPause = 5ms;
+
+// A pinned stream saturates the route if it has no pause of kMinPinnedPause for this long.
+constexpr Duration kMaxPinnedBusyTime = 500ms;
+constexpr Duration kMinPinnedPause = 2ms;
 
 }  // namespace
 
 void StreamClassifier::HandleIdle(Instant now, Duration rtt) {
-  const Duration idle_time = now - last_send_time_;
-  // An answer to the end of a bulk message needs a round trip. Data that arrives sooner is the
+  const Duration idle_time =
+      std::min(now - std::exchange(last_send_time_, now), AttainedService::kMaxBusyTime);
+  // An answer to the end of a long message needs a round trip. Data that arrives sooner is the
   // peer's own traffic, such as SSH window updates, and must not promote a running transfer.
-  const bool is_new_exchange = has_peer_spoken_ && (!IsBulk() || idle_time >= rtt / 2);
+  const bool is_new_exchange =
+      has_received_since_write_ && (!IsPaced(GetLane()) || idle_time >= rtt / 2);
   const double remaining_bytes = burst_bytes_ - kInteractiveRate.GetBytesIn(idle_time);
   burst_bytes_ = is_new_exchange ? 0 : static_cast<uint32_t>(std::max(remaining_bytes, 0.0));
-  last_send_time_ = now;
-  if (idle_time >= kMinPause) {
-    backlog_ticks_ = 0;
+
+  if (pinned_class_ == StreamClass::kAuto) {
+    service_.Decay(kIdleGain * idle_time);
+  } else if (idle_time >= kMinPinnedPause) {
+    service_ = {};
+  }
+  if (service_.GetByteCount() == 0) {
+    pause_count_ = is_network_limited_ ? 0 : pause_count_;
+    is_network_limited_ = false;
+    is_demoted_ = false;
   }
 }
 
-void StreamClassifier::HandleWrite(uint64_t size) {
+void StreamClassifier::HandleWrite(Instant now, Duration rtt, uint64_t size,
+                                   uint64_t unsent_bytes) {
+  if (size == 0) {
+    return;
+  }
+  const Duration pause = now - std::exchange(last_write_time_, now);
+  const bool may_be_reply = has_received_since_write_ && pause >= rtt / 2;
+  const bool continues_burst = burst_bytes_ > 0 && burst_bytes_ + size > kInteractiveAllowance / 2;
+  if (pause >= kMinWriterPause && continues_burst && !was_write_blocked_ && !may_be_reply &&
+      pause_count_ < kSelfPacedPauseCount) {
+    ++pause_count_;
+    is_demoted_ = is_demoted_ && !IsSelfPaced();
+  }
   burst_bytes_ = static_cast<uint32_t>(std::min<uint64_t>(burst_bytes_ + size, kMaxBurstBytes));
-  has_peer_spoken_ = has_peer_spoken_ && size == 0;
-  is_saturating_ = backlog_ticks_ == kSaturationTicks && burst_bytes_ > kInteractiveAllowance;
+  has_received_since_write_ = false;
+  was_write_blocked_ = false;
+  CheckServiceLimit(unsent_bytes);
 }
 
-void StreamClassifier::HandleSend(Instant now) {
-  backlog_ticks_ = static_cast<uint16_t>(
-      std::min(kSaturationTicks, backlog_ticks_ + ((now - last_send_time_) / kBacklogTick)));
-  last_send_time_ = now;
+Duration StreamClassifier::HandleSend(Instant now, uint64_t size) {
+  const Duration wait_time = now - std::exchange(last_send_time_, now);
+  service_.Add(size, wait_time);
+  CheckServiceLimit(0);
+  return wait_time;
+}
+
+void StreamClassifier::CheckServiceLimit(uint64_t unsent_bytes) {
+  const Duration busy_time = service_.GetBusyTime();
+  if (pinned_class_ != StreamClass::kAuto) {
+    is_network_limited_ |= busy_time >= kMaxPinnedBusyTime;
+  } else if (IsSelfPaced()) {
+    is_network_limited_ |= busy_time >= kMaxCatchUpTime;
+  } else {
+    is_network_limited_ |= busy_time >= kMaxLargeMessageTime ||
+                           service_.GetByteCount() + unsent_bytes > kMaxLargeMessageSize;
+  }
+}
+
+Lane StreamClassifier::GetLane() const {
+  if (pinned_class_ == StreamClass::kBulk) {
+    return Lane::kBulk;
+  }
+  if (burst_bytes_ <= kInteractiveAllowance) {
+    return Lane::kInteractive;
+  }
+  if (is_network_limited_ || is_demoted_) {
+    return Lane::kBulk;
+  }
+  return pinned_class_ == StreamClass::kAuto ? Lane::kLargeMessage : Lane::kInteractive;
 }
 
 }  // namespace vantage

@@ -3,15 +3,18 @@
 #include <cstdint>
 
 #include "base/units.h"
+#include "stream/attained_service.h"
+#include "wire/lane.h"
 #include "wire/stream_class.h"
 
 namespace vantage {
 
-// Decides whether one direction of a stream is bulk. It counts the bytes of the current burst of
-// writes, and forgets them while the stream has nothing to send or when the peer answers.
+// Chooses the lane of one direction of a stream. A short burst of writes is interactive. Beyond
+// that the stream sends large messages, until its attained service shows that the network limits it
+// and not its application. It is then bulk until it has been idle enough to clear that service.
 //
 // A stream that is pinned to interactive is bulk while its writer persistently outruns the route,
-// because only bulk is paced to keep queues empty.
+// because the interactive lane is not paced to keep queues empty.
 class StreamClassifier {
  public:
   // A burst up to this size is interactive.
@@ -20,30 +23,50 @@ class StreamClassifier {
 
   // Call before a write, if everything written earlier has been sent.
   void HandleIdle(Instant now, Duration rtt);
-  void HandleWrite(uint64_t size);
-  // Call when new data is sent.
-  void HandleSend(Instant now);
-  void HandlePeerData() { has_peer_spoken_ = true; }
-  bool HasPeerSpokenLast() const { return has_peer_spoken_; }
+  // `unsent_bytes` includes the `size` bytes just written.
+  void HandleWrite(Instant now, Duration rtt, uint64_t size, uint64_t unsent_bytes);
+  // The writer has more data than the stream takes. Call after HandleWrite().
+  void HandleWriteBlocked() { was_write_blocked_ = true; }
+  // Call when `size` new bytes are sent. Returns how long they were the next to be sent.
+  Duration HandleSend(Instant now, uint64_t size);
+  void HandlePeerData() { has_received_since_write_ = true; }
+  // Makes the large messages bulk until the attained service is cleared or the stream turns out to
+  // be self-paced.
+  void Demote() { is_demoted_ = true; }
 
   void SetPinnedClass(StreamClass pinned_class) { pinned_class_ = pinned_class; }
   StreamClass GetPinnedClass() const { return pinned_class_; }
-  bool IsBulk() const {
-    return pinned_class_ == StreamClass::kAuto
-               ? burst_bytes_ > kInteractiveAllowance
-               : pinned_class_ == StreamClass::kBulk || is_saturating_;
+  // Never Lane::kUrgent, which FrameScheduler chooses for the smallest interactive messages.
+  Lane GetLane() const;
+  // True if the application writes at its own pace, as a display does, and not only in reply.
+  bool IsSelfPaced() const { return pause_count_ == kSelfPacedPauseCount; }
+  // True if further writes can show whether the current large message is a frame or a transfer.
+  bool IsUndecided() const {
+    return pinned_class_ == StreamClass::kAuto && burst_bytes_ > kInteractiveAllowance &&
+           !is_network_limited_ && !IsSelfPaced();
   }
+  bool HasWriterPaused() const { return pause_count_ > 0; }
+  bool HasReceivedSinceWrite() const { return has_received_since_write_; }
   uint32_t GetBurstBytes() const { return burst_bytes_; }
+  uint64_t GetServiceBytes() const { return service_.GetByteCount(); }
 
  private:
+  // Fewer pauses may be scheduling delays of a writer that has more data.
+  static constexpr int kSelfPacedPauseCount = 4;
+
+  void CheckServiceLimit(uint64_t unsent_bytes);
+
   Instant last_send_time_ = kDistantPast;
+  Instant last_write_time_ = kDistantPast;
+  AttainedService service_;
   uint32_t burst_bytes_ = 0;
-  // How long the stream has sent without a pause. Compact, because every idle stream has it.
-  uint16_t backlog_ticks_ = 0;
   StreamClass pinned_class_ = StreamClass::kAuto;
-  // True if the peer sent data since the last write.
-  bool has_peer_spoken_ : 1 = false;
-  bool is_saturating_ : 1 = false;
+  // The writer's own pauses since the stream was last bulk. Saturates.
+  uint8_t pause_count_ = 0;
+  bool has_received_since_write_ : 1 = false;
+  bool was_write_blocked_ : 1 = false;
+  bool is_network_limited_ : 1 = false;
+  bool is_demoted_ : 1 = false;
 };
 
 }  // namespace vantage

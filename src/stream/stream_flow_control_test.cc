@@ -58,7 +58,8 @@ TEST(StreamFlowControlTest, SlowPullsBufferLittle) {
   }
   pair.RunFor(4s);
   EXPECT_GT(MeasureUtilization(pair, 1s), 0.995);
-  EXPECT_LT(pair.server.host.GetStatistics().buffer_bytes, 1000U * 40'000);
+  // Eight pulls still hold their read-ahead.
+  EXPECT_LT(pair.server.host.GetStatistics().buffer_bytes, 40'000'000 + (8 * kMaxLargeMessageSize));
 }
 
 TEST(StreamFlowControlTest, WindowFollowsASlowReader) {
@@ -178,7 +179,7 @@ TEST(StreamFlowControlTest, IdleStreamsOwnNoBufferAndNoTimer) {
   EXPECT_EQ(pair.server.host.GetStatistics().buffer_bytes, 0U);
   EXPECT_EQ(pair.client.host.GetStatistics().buffer_bytes, 0U);
   EXPECT_EQ(pair.runtime.GetNextDeadline(), kDistantFuture);
-  EXPECT_LT(sizeof(Stream), 400U);
+  EXPECT_LT(sizeof(Stream), 416U);
 }
 
 }  // namespace

@@ -46,10 +46,8 @@ Result<Stream*> FindWritableStream(const StreamTable& table, StreamHandle handle
   });
 }
 
-// Returns how many of `requested_size` bytes the stream takes. If they are fewer than
-// `required_size`, arranges for the `writable` event.
-size_t BeginWrite(StreamTable& table, Stream& stream, Duration rtt, size_t requested_size,
-                  size_t required_size) {
+// Returns how many of `requested_size` bytes the stream takes.
+size_t BeginWrite(StreamTable& table, Stream& stream, Duration rtt, size_t requested_size) {
   if (stream.peer.account.IsExhausted()) {
     table.GetMemory().AddWaiter(stream);
     return 0;
@@ -58,10 +56,13 @@ size_t BeginWrite(StreamTable& table, Stream& stream, Duration rtt, size_t reque
   if (stream.send.GetUnsentBytes() == 0) {
     stream.classifier.HandleIdle(now, rtt);
   }
-  const size_t size =
-      std::min(requested_size, stream.send.GetWritableBytes(stream.classifier.IsBulk(), now));
-  stream.is_write_blocked = stream.is_write_blocked || size < required_size;
-  return size;
+  return std::min(requested_size, stream.send.GetWritableBytes(stream.classifier.GetLane(), now));
+}
+
+// Arranges for the `writable` event.
+void BlockWriter(Stream& stream) {
+  stream.is_write_blocked = stream.is_write_blocked || !stream.is_waiting_for_memory;
+  stream.classifier.HandleWriteBlocked();
 }
 
 }  // namespace
@@ -145,10 +146,12 @@ void StreamHost::SetHandler(StreamHandle handle, StreamHandler* handler) {
 
 Result<size_t> StreamHost::Write(StreamHandle handle, ByteView data) {
   return FindWritableStream(*table_, handle).map([&](Stream* stream) {
-    const size_t size =
-        BeginWrite(*table_, *stream, stream->multiplexer->rtt_, data.size(), data.size());
+    const size_t size = BeginWrite(*table_, *stream, stream->multiplexer->rtt_, data.size());
     stream->send.Append(data.first(size));
-    stream->classifier.HandleWrite(size);
+    stream->multiplexer->HandleWritten(*stream, size);
+    if (size < data.size()) {
+      BlockWriter(*stream);
+    }
     table_->Update(*stream);
     return size;
   });
@@ -156,15 +159,19 @@ Result<size_t> StreamHost::Write(StreamHandle handle, ByteView data) {
 
 Result<MutableByteView> StreamHost::ReserveWrite(StreamHandle handle) {
   return FindWritableStream(*table_, handle).map([&](Stream* stream) {
-    const size_t size = BeginWrite(*table_, *stream, stream->multiplexer->rtt_, kChunkSize, 1);
-    return size == 0 ? MutableByteView() : stream->send.Reserve(size);
+    const size_t size = BeginWrite(*table_, *stream, stream->multiplexer->rtt_, kChunkSize);
+    if (size == 0) {
+      BlockWriter(*stream);
+      return MutableByteView();
+    }
+    return stream->send.Reserve(size);
   });
 }
 
 void StreamHost::FinishWrite(StreamHandle handle, size_t size) {
   if (const Result<Stream*> stream = FindWritableStream(*table_, handle)) {
     (*stream)->send.FinishAppend(size);
-    (*stream)->classifier.HandleWrite(size);
+    (*stream)->multiplexer->HandleWritten(**stream, size);
     table_->Update(**stream);
   }
 }

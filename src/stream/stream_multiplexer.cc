@@ -12,6 +12,15 @@ constexpr Duration kAcceptDelay = 25ms;
 // A lost packet that has blocked a bulk stream for this long is resent in the interactive lane: a
 // starved hop may hold or drop bulk for seconds.
 constexpr Duration kMaxBulkBlockedTime = 200ms;
+// Bounds what a session sends without credit before the peer can report that it is short of memory.
+constexpr uint64_t kMaxSessionOverdraft = uint64_t{16} << 20;
+// A stream overdraws only this far beyond its sent data, because the rest may turn out to be bulk.
+constexpr uint64_t kOverdraftLead = kInitialStreamWindow;
+
+// A self-paced stream has only its own limit, so that other streams cannot get a display demoted.
+bool UsesLargeMessageBudget(const Stream& stream) {
+  return stream.classifier.GetLane() == Lane::kLargeMessage && !stream.classifier.IsSelfPaced();
+}
 
 }  // namespace
 
@@ -62,6 +71,7 @@ void StreamMultiplexer::AttachUnanswered(Stream& stream) {
 
 void StreamMultiplexer::Detach(Stream& stream) {
   scheduler_.Remove(stream);
+  overdraft_bytes_ -= stream.send.GetOverdraft();
   streams_.erase(stream.id);
   stall_timeouts_.erase(stream.id);
   stream.unanswered.reset();
@@ -238,8 +248,51 @@ void StreamMultiplexer::HandleAcked(const SentFrames& record) {
   table_.RelieveMemoryPressure(peer_);
 }
 
+void StreamMultiplexer::HandleWritten(Stream& stream, size_t size) {
+  stream.classifier.HandleWrite(GetNow(), rtt_, size, stream.send.GetUnsentBytes());
+  DemoteIfOverBudget(stream);
+  if (stream.classifier.IsUndecided()) {
+    stream.send.StartReadAhead(/*may_use_reserve=*/stream.classifier.HasWriterPaused());
+  } else {
+    stream.send.StopReadAhead();
+  }
+  OverdrawCredit(stream);
+}
+
+void StreamMultiplexer::HandleNewDataSent(Stream& stream, size_t size) {
+  const Duration wait_time = stream.classifier.HandleSend(GetNow(), size);
+  if (UsesLargeMessageBudget(stream)) {
+    large_message_budget_.HandleSend(GetNow(), size, wait_time);
+    DemoteIfOverBudget(stream);
+  }
+  OverdrawCredit(stream);
+}
+
+void StreamMultiplexer::OverdrawCredit(Stream& stream) {
+  // The frames of a pinned stream cannot refuse an overdraft.
+  if (stream.classifier.GetLane() == Lane::kBulk || is_overdraft_refused_ ||
+      stream.classifier.GetPinnedClass() != StreamClass::kAuto) {
+    return;
+  }
+  SendBuffer& send = stream.send;
+  overdraft_bytes_ +=
+      send.OverdrawCredit(std::min(send.GetWrittenOffset(), send.GetSentOffset() + kOverdraftLead),
+                          kMaxSessionOverdraft - overdraft_bytes_);
+}
+
+void StreamMultiplexer::DemoteIfOverBudget(Stream& stream) const {
+  if (stream.classifier.GetLane() != Lane::kLargeMessage) {
+    return;
+  }
+  const bool is_over_budget =
+      large_message_budget_.IsSuspended(GetNow()) || stream.peer.account.IsNodeReadAheadExhausted();
+  if (!has_large_message_lane_ || (is_over_budget && UsesLargeMessageBudget(stream))) {
+    stream.classifier.Demote();
+  }
+}
+
 void StreamMultiplexer::ExpediteIfBlocked(Stream& stream) const {
-  stream.is_expedited = stream.classifier.IsBulk() && stream.send.HasLostData() &&
+  stream.is_expedited = IsPaced(stream.classifier.GetLane()) && stream.send.HasLostData() &&
                         stream.send.GetNextRange().begin == stream.send.GetAckedOffset() &&
                         GetNow() - stream.progress_time > kMaxBulkBlockedTime;
 }

@@ -12,6 +12,7 @@
 #include "base/range_set.h"
 #include "base/units.h"
 #include "stream/frame_scheduler.h"
+#include "stream/large_message_budget.h"
 #include "stream/sent_frames.h"
 #include "stream/stream_growth.h"
 #include "stream/stream_host.h"
@@ -59,11 +60,13 @@ class StreamMultiplexer {
 
   // The smoothed round-trip time, which scales flow-control windows.
   void SetRtt(Duration rtt) { rtt_ = rtt; }
+  // Sends large messages as bulk, for Tuning::large_message_lane.
+  void DisableLargeMessageLane() { has_large_message_lane_ = false; }
 
   bool HasData(Lane lane) const { return scheduler_.HasData(lane); }
   // Fills the remaining room of the fixed-size `writer`, or a part of it, and appends to `record`.
   // The last frame may extend to the end of the packet, so nothing may follow it. Returns true if
-  // the packet ended an interactive message.
+  // the packet ended a message outside the bulk lane.
   bool WriteFrames(Lane lane, ByteWriter& writer, SentFrames& record);
   // Handles the frames of a packet from the first type byte of 0x10 or more. An error is a protocol
   // violation by the peer: close the session.
@@ -130,6 +133,11 @@ class StreamMultiplexer {
   Stream* FindStream(uint64_t stream_id) const;
   void FailStream(Stream& stream, Error error, StreamTable::Notification notification);
   void FailStreams(const Error& error, StreamTable::Notification notification);
+  // The application has appended `size` bytes to the stream's send buffer.
+  void HandleWritten(Stream& stream, size_t size);
+  void HandleNewDataSent(Stream& stream, size_t size);
+  void OverdrawCredit(Stream& stream);
+  void DemoteIfOverBudget(Stream& stream) const;
   void ExpediteIfBlocked(Stream& stream) const;
   void RecordActivity(const Stream& stream);
   void SetStallTimeout(const Stream& stream, Duration timeout);
@@ -177,6 +185,12 @@ class StreamMultiplexer {
   Duration rtt_ = 100ms;
 
   FrameScheduler scheduler_;
+  LargeMessageBudget large_message_budget_;
+  // The sum of the attached streams' overdrafts of credit.
+  uint64_t overdraft_bytes_ = 0;
+  bool has_large_message_lane_ = true;
+  // As of the peer's latest frame.
+  bool is_overdraft_refused_ = false;
   // The attached streams that have an ID. The others are in `unanswered_`.
   boost::unordered_flat_map<uint64_t, Stream*> streams_;
   size_t stream_count_ = 0;

@@ -29,6 +29,9 @@ Result<> StreamMultiplexer::HandleFrame(const Frame& frame) {
     return {};
   }
   RecordActivity(**stream);
+  if (frame.header.stream_class == StreamClass::kAuto) {
+    is_overdraft_refused_ = frame.header.refuses_overdraft;
+  }
   Result<> result = ApplyFrame(**stream, frame);
   table_.Update(**stream);
   return result;
@@ -172,7 +175,7 @@ Result<> StreamMultiplexer::ApplyFrame(Stream& stream, const StreamStateFrame& f
         "state exceeds the data sent: committed_offset={}, received_offset={}, sent_offset={}",
         frame.committed_offset, frame.received_offset, stream.send.GetSentOffset());
   }
-  stream.send.RaiseCreditLimit(frame.credit_limit);
+  overdraft_bytes_ -= stream.send.RaiseCreditLimit(frame.credit_limit);
   if (frame.received_offset > stream.send.GetAckedOffset()) {
     stream.send.HandleAcked({0, frame.received_offset});
     ExpediteIfBlocked(stream);

@@ -30,7 +30,7 @@ std::optional<size_t> GetFragmentSize(Lane lane, uint64_t size, size_t overhead,
     return std::nullopt;
   }
   const size_t capacity = room - overhead;
-  if (lane == Lane::kBulk) {
+  if (IsPaced(lane)) {
     return capacity;
   }
   // A repair packet is as long as the longest packet that it covers, so all get the same size.
@@ -52,6 +52,9 @@ bool StreamMultiplexer::WriteFrames(Lane lane, ByteWriter& writer, SentFrames& r
   const size_t initial_size = writer.GetSize();
   if (lane == Lane::kUrgent && !(WriteAborts(writer, record) && WriteStates(writer, record))) {
     return false;
+  }
+  if (lane == Lane::kLargeMessage) {
+    scheduler_.PreventStarvation(GetNow());
   }
   bool ends_message = false;
   while (Stream* stream = scheduler_.GetNextDataStream(lane)) {
@@ -121,7 +124,9 @@ StreamFrameHeader StreamMultiplexer::GetFrameHeader(const Stream& stream) const 
           .service = stream.unanswered ? std::string_view(stream.service) : std::string_view(),
           .stall_timeout_ms = stream.is_opener || stream.has_acked_frame
                                   ? 0
-                                  : static_cast<uint32_t>(GetStallTimeout(stream, 0ms) / 1ms)};
+                                  : static_cast<uint32_t>(GetStallTimeout(stream, 0ms) / 1ms),
+          .refuses_overdraft = stream.classifier.GetPinnedClass() == StreamClass::kAuto &&
+                               !stream.peer.account.HasSpareMemory()};
 }
 
 void StreamMultiplexer::MarkFrameSent(Stream& stream) {
@@ -154,7 +159,7 @@ std::optional<StreamMultiplexer::WrittenFrame> StreamMultiplexer::WriteData(Stre
   const bool has_fin = *size == pending_bytes && pending.end > send.GetWrittenOffset();
   frame.end = has_fin ? GetStreamEnd(stream) : StreamEnd::kNone;
   const bool is_exchange_over =
-      stream.classifier.HasPeerSpokenLast() ||
+      stream.classifier.HasReceivedSinceWrite() ||
       (stream.receive.IsComplete() && send.GetAckedOffset() == send.GetWrittenOffset());
 
   record.push_back({.stream_id = frame.header.stream_id,
@@ -163,8 +168,8 @@ std::optional<StreamMultiplexer::WrittenFrame> StreamMultiplexer::WriteData(Stre
                     .kind = SentFrame::Kind::kData,
                     .has_fin = has_fin,
                     .is_cleanup = *size == 0 && is_exchange_over});
-  if (pending.begin == send.GetSentOffset()) {
-    stream.classifier.HandleSend(GetNow());
+  if (pending.begin == send.GetSentOffset() && *size > 0) {
+    HandleNewDataSent(stream, *size);
   }
   send.Transmit(record.back().GetRange(), WriteFrame(frame, *size, writer), GetNow());
   stream.is_announced = true;

@@ -117,16 +117,17 @@ TEST(StreamSchedulingTest, PinnedStreamIsBulkWhileItSaturatesTheRoute) {
   EXPECT_EQ(GetLaneBytes(pair.client, Lane::kBulk), bulk_bytes);
 }
 
-TEST(StreamSchedulingTest, LargeMessagesAreBulkFromTheFirstByteAndShareEqually) {
+TEST(StreamSchedulingTest, LongTransfersAreBulkFromTheFirstByteAndShareEqually) {
   TestStreamPair pair;
   for (int index = 0; index < 3; ++index) {
-    pair.Open().Send(1'000'000);
+    pair.Open().Send(2'000'000);
   }
   EXPECT_EQ(pair.client.multiplexer->GetBackloggedBulkStreamCount(), 3U);
   pair.RunUntil([&] { return pair.client.packets.size() == 6; });
   EXPECT_EQ(ListStreamIds(pair.client, Lane::kBulk), (std::vector{1, 2, 3, 1, 2, 3}));
   pair.RunFor(5s);
   EXPECT_EQ(GetLaneBytes(pair.client, Lane::kInteractive), 0U);
+  EXPECT_EQ(GetLaneBytes(pair.client, Lane::kLargeMessage), 0U);
   EXPECT_EQ(pair.client.multiplexer->GetBackloggedBulkStreamCount(), 0U);
 }
 
@@ -146,7 +147,7 @@ TEST(StreamSchedulingTest, ConnectionIsReclassifiedForEachExchange) {
   }
 }
 
-TEST(StreamSchedulingTest, SustainedStreamIsBulkUntilItPauses) {
+TEST(StreamSchedulingTest, SustainedStreamIsPacedUntilItPauses) {
   TestStreamPair pair;
   TestApplication& client = pair.Open();
   pair.RunFor(1s);
@@ -158,6 +159,7 @@ TEST(StreamSchedulingTest, SustainedStreamIsBulkUntilItPauses) {
     pair.RunFor(10ms);
   }
   EXPECT_LT(GetLaneBytes(pair.client, Lane::kInteractive), 80'000U);
+  EXPECT_EQ(GetLaneBytes(pair.client, Lane::kBulk), 0U);
 
   pair.RunFor(300ms);
   const uint64_t bulk_bytes = GetLaneBytes(pair.client, Lane::kBulk);

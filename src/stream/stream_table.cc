@@ -106,7 +106,7 @@ void StreamTable::Update(Stream& stream, bool has_progressed) {
   }
   const Instant now = runtime_.GetNow();
   MemoryGuard::UpdateHolder(stream, has_progressed, now);
-  if (stream.is_write_blocked && stream.send.ShouldWakeWriter(stream.classifier.IsBulk(), now)) {
+  if (stream.is_write_blocked && stream.send.ShouldWakeWriter(stream.classifier.GetLane(), now)) {
     stream.is_write_blocked = false;
     RaiseEvent(stream, StreamEvent::kWritable);
   }

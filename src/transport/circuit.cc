@@ -336,6 +336,7 @@ void Circuit::HandleRecoveryTimer() {
   }
   DetectLosses(Lane::kUrgent);
   DetectLosses(Lane::kInteractive);
+  DetectLosses(Lane::kLargeMessage);
   unreported_lost_bytes_ += DetectLosses(Lane::kBulk);
   ArmRecoveryTimer();
 }

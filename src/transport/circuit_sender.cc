@@ -278,7 +278,9 @@ void Circuit::WriteCodedPacket(Lane lane, RepairEncoder& encoder, bool has_data,
     }
   }
   FinishPacket(draft, payload);
-  sent_[GetIndex(lane)].PostponeLoss(protected_count, runtime_.GetNow());
+  // A paced block can take so long that a retransmission arrives before its repair packets.
+  sent_[GetIndex(lane)].PostponeLoss(protected_count, runtime_.GetNow(),
+                                     IsPaced(lane) ? GetRtt() : 1h);
 }
 
 void Circuit::WriteLargeMessagePacket(OutgoingPayload& payload) {

@@ -27,12 +27,13 @@ void RepairEncoder::AddSource(ByteView plaintext, bool ends_message) {
 
 void RepairEncoder::CloseBlock(const LossStatistics& loss) {
   source_count_ = sources_.size();
-  const double residual_loss =
-      lane_ == Lane::kLargeMessage ? kLargeBlockResidualLoss : kBlockResidualLoss;
-  // Beyond doubling the traffic, redundancy would feed the overload that causes such loss.
+  const bool is_large = lane_ == Lane::kLargeMessage;
+  // Beyond doubling the traffic, redundancy would feed the overload that causes such loss. Beyond a
+  // sixth, it would delay a large message more than a retransmission does.
   const size_t repair_count =
-      std::min(GetRepairCount(source_count_, loss.rate, loss.continuation, residual_loss),
-               source_count_ + 2);
+      std::min(GetRepairCount(source_count_, loss.rate, loss.continuation,
+                              is_large ? kLargeBlockResidualLoss : kBlockResidualLoss),
+               (source_count_ / (is_large ? 6 : 1)) + 2);
   const std::vector<ByteView> views(sources_.begin(), sources_.end());
   symbols_ = repair_count > 0 ? EncodeRepairSymbols(views, repair_count) : std::vector<Bytes>();
   next_index_ = 0;

@@ -29,10 +29,10 @@ void SentPackets::AddPacket(Instant now, size_t size, bool is_tracked, SentFrame
   }
 }
 
-void SentPackets::PostponeLoss(size_t packet_count, Instant time) {
+void SentPackets::PostponeLoss(size_t packet_count, Instant time, Duration max_delay) {
   for (size_t index = packets_.size() - std::min(packet_count, packets_.size());
        index < packets_.size(); ++index) {
-    packets_[index].last_redundancy_time = time;
+    packets_[index].last_redundancy_time = std::min(time, packets_[index].send_time + max_delay);
   }
 }
 

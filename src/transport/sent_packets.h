@@ -54,8 +54,8 @@ class SentPackets {
   // Only a tracked packet counts as in flight and can be lost.
   void AddPacket(Instant now, size_t size, bool is_tracked, SentFrames frames);
   // Redundancy for the last `packet_count` packets leaves at `time`, so their loss cannot be known
-  // until a round trip after that.
-  void PostponeLoss(size_t packet_count, Instant time);
+  // until a round trip after that. No packet's loss is postponed by more than `max_delay`.
+  void PostponeLoss(size_t packet_count, Instant time, Duration max_delay = 1h);
 
   // Returns std::nullopt if `ack` covers a packet that was never sent.
   std::optional<AckResult> HandleAck(Instant now, const AckFrame& ack, StreamMultiplexer& streams);

@@ -43,10 +43,15 @@ Session::~Session() {
 
 std::unique_ptr<StreamMultiplexer> Session::CreateMultiplexer() {
   StreamMultiplexer::Delegate& delegate = *this;
-  return std::make_unique<StreamMultiplexer>(
+  auto multiplexer = std::make_unique<StreamMultiplexer>(
       context_.streams, delegate,
       is_opener_ ? StreamMultiplexer::Role::kOpener : StreamMultiplexer::Role::kAcceptor,
       GetPeerId(), peer_certificate_);
+  if (const Tuning& tuning = context_.link_context.tuning;
+      !tuning.large_message_lane || !tuning.link_control) {
+    multiplexer->DisableLargeMessageLane();
+  }
+  return multiplexer;
 }
 
 SessionLimits Session::GetLimits() const {

@@ -6,6 +6,8 @@ namespace {
 // Bits of every type byte but those of abort and extension frames.
 constexpr uint8_t kOpenBit = 0x40;
 constexpr uint8_t kClassMask = 0x03;
+// The class bits of StreamClass::kAuto with `refuses_overdraft`.
+constexpr uint8_t kNoOverdraftClass = 3;
 
 constexpr uint8_t kDataType = 0x80;
 constexpr uint8_t kLengthBit = 0x20;
@@ -38,9 +40,9 @@ size_t GetHeaderSize(const StreamFrameHeader& header) {
 }
 
 void WriteHeader(uint8_t type, const StreamFrameHeader& header, ByteWriter& writer) {
-  writer.WriteU8(type |
-                 GetBitIf(!header.service.empty() || header.stall_timeout_ms != 0, kOpenBit) |
-                 static_cast<uint8_t>(header.stream_class));
+  writer.WriteU8(
+      type | GetBitIf(!header.service.empty() || header.stall_timeout_ms != 0, kOpenBit) |
+      (header.refuses_overdraft ? kNoOverdraftClass : static_cast<uint8_t>(header.stream_class)));
   writer.WriteVarint(header.stream_id);
   if (!header.service.empty()) {
     writer.WriteText(header.service);
@@ -55,10 +57,14 @@ StreamFrameHeader ReadHeader(uint8_t type, ByteReader& reader) {
   StreamFrameHeader header{.stream_id = reader.ReadVarint(),
                            .stream_class = static_cast<StreamClass>(type & kClassMask),
                            .service = is_open ? reader.ReadText() : std::string_view()};
+  if ((type & kClassMask) == kNoOverdraftClass) {
+    header.stream_class = StreamClass::kAuto;
+    header.refuses_overdraft = true;
+  }
   if (is_open && header.service.empty()) {
     header.stall_timeout_ms = reader.ReadU32();
   }
-  if (header.stream_id == 0 || header.stream_class > StreamClass::kBulk ||
+  if (header.stream_id == 0 ||
       (is_open && header.service.empty() && header.stall_timeout_ms == 0) ||
       header.service.size() > kMaxServiceNameSize) {
     reader.Invalidate();

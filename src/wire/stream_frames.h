@@ -29,6 +29,9 @@ struct StreamFrameHeader {
   std::string_view service;
   // From the acceptor, until a frame is acknowledged: the service's own stall timeout, or zero.
   uint32_t stall_timeout_ms = 0;
+  // The sender is short of memory, so no stream of the session should exceed its credit. Only with
+  // StreamClass::kAuto.
+  bool refuses_overdraft = false;
 
   bool operator==(const StreamFrameHeader&) const = default;
 };

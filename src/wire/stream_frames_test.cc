@@ -66,6 +66,7 @@ TEST(StreamFramesTest, RandomFramesRoundTrip) {
     StreamFrameHeader header{draw_number() + 1, static_cast<StreamClass>(random() % 3), service};
     header.stall_timeout_ms =
         service.empty() && draw_flag() ? static_cast<uint32_t>(draw_number()) : 0;
+    header.refuses_overdraft = header.stream_class == StreamClass::kAuto && draw_flag();
     Bytes data(random() % 1500);
     random.Fill(data);
 
@@ -98,7 +99,6 @@ TEST(StreamFramesTest, RejectsIllegalFields) {
   EXPECT_FALSE(Decode(Encode(StreamAbortFrame{.stream_id = 1, .reason = long_text})));
   EXPECT_FALSE(Decode(Encode(StreamDatagramFrame{
       .header = {.stream_id = 1}, .total_size = 12, .offset = 3, .data = data})));
-  EXPECT_FALSE(Decode(Bytes{0x83, 1})) << "class 3";
   EXPECT_FALSE(Decode(Bytes{0xc0, 1, 0})) << "open with an empty service name";
   EXPECT_FALSE(Decode(Bytes{0x0f, 1, 0, 0})) << "type of the transport";
 }
