@@ -10,7 +10,7 @@ from pathlib import Path
 
 from bench.mesh import FIRST_FORWARD_PORT, Mesh
 from bench.network import Network
-from bench.programs import VANTAGE, BenchError, run_checked
+from bench.programs import VANTAGE, BenchError, Command, run_checked
 from bench.scenario import Channel, Route
 
 SERVER_PORT = 7000
@@ -136,29 +136,42 @@ class TunnelSystem(System):
         return {server for _, server in self.pairs} & self.local_nodes
 
 
+def create_ssh_key(network: Network) -> Path:
+    """Return a new private key, which serves as both the host's and the user's."""
+    key_file = network.directory / "ssh.keys" / "key"
+    key_file.parent.mkdir()
+    network.cluster.create_shared_directory(key_file.parent, lambda: run_checked(
+        ["ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", key_file]))
+    Path("/run/sshd").mkdir(exist_ok=True)
+    return key_file
+
+
+def make_sshd_command(key_file: Path, port: int) -> Command:
+    # sshd's children leave its process group; a PID namespace ends them with it.
+    return ["unshare", "--pid", "--kill-child", "/usr/sbin/sshd", "-D", "-e",
+            "-f", "/dev/null", "-p", str(port), "-h", key_file,
+            f"-oAuthorizedKeysFile={key_file}.pub", "-oStrictModes=no", "-oPidFile=none",
+            "-oUsePAM=yes", "-oAuthenticationMethods=publickey", "-oMaxStartups=1000"]
+
+
+def make_ssh_command(key_file: Path, port: int) -> Command:
+    return ["ssh", "-F", "/dev/null", "-i", key_file, "-p", str(port),
+            "-oIdentitiesOnly=yes", "-oBatchMode=yes", "-oConnectionAttempts=30",
+            "-oStrictHostKeyChecking=no", "-oUserKnownHostsFile=/dev/null"]
+
+
 class Ssh(TunnelSystem):
     """`ssh -L` on the direct path."""
 
     def __init__(self, network: Network) -> None:
         super().__init__(network)
-        key_file = network.directory / "ssh.keys" / "key"
-        key_file.parent.mkdir()
-        network.cluster.create_shared_directory(key_file.parent, lambda: run_checked(
-            ["ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", key_file]))
-        Path("/run/sshd").mkdir(exist_ok=True)
+        key_file = create_ssh_key(network)
         for server in self.list_local_servers():
-            # sshd's children leave its process group; a PID namespace ends them with it.
-            network.add_daemon(server, "sshd", [
-                "unshare", "--pid", "--kill-child", "/usr/sbin/sshd", "-D", "-e",
-                "-f", "/dev/null", "-p", str(TUNNEL_SERVER_PORT), "-h", key_file,
-                f"-oAuthorizedKeysFile={key_file}.pub", "-oStrictModes=no", "-oPidFile=none",
-                "-oUsePAM=yes", "-oAuthenticationMethods=publickey", "-oMaxStartups=1000"])
+            network.add_daemon(server, "sshd", make_sshd_command(key_file, TUNNEL_SERVER_PORT))
         for client, server in self.pairs:
             if client in self.local_nodes:
                 network.add_daemon(client, "ssh", [
-                    "ssh", "-N", "-F", "/dev/null", "-i", key_file, "-p", str(TUNNEL_SERVER_PORT),
-                    "-oIdentitiesOnly=yes", "-oBatchMode=yes", "-oConnectionAttempts=30",
-                    "-oStrictHostKeyChecking=no", "-oUserKnownHostsFile=/dev/null",
+                    *make_ssh_command(key_file, TUNNEL_SERVER_PORT), "-N",
                     "-L", f"127.0.0.1:{self.get_local_port(server)}:127.0.0.1:{SERVER_PORT}",
                     f"{getpass.getuser()}@{network.get_address(server)}"])
 
