@@ -10,6 +10,8 @@
 #include <fstream>
 #include <stdexcept>
 
+#include "daemon/file_state_store.h"
+#include "directory/office_state.h"
 #include "emulator/system.h"
 #include "identity/state_directory.h"
 #include "simulator/workload_application.h"
@@ -28,7 +30,11 @@ std::filesystem::path CreateTemporaryDirectory() {
 OfficeProcess::OfficeProcess(const std::filesystem::path& binary, const Identity& identity,
                              const SocketAddress& address, uint16_t server_port)
     : directory_(CreateTemporaryDirectory()) {
-  if (const Result<> result = SaveNewIdentity(directory_ / "state", identity); !result) {
+  const Result<> result = SaveNewIdentity(directory_ / "state", identity).and_then([this] {
+    FileStateStore state_store(directory_ / "state");
+    return InitializeOfficeState(state_store, /*is_first_office=*/true);
+  });
+  if (!result) {
     throw std::runtime_error(result.error().message);
   }
   const std::filesystem::path config_path = directory_ / "vantage.toml";
