@@ -1,10 +1,15 @@
-"""A short fault campaign on real daemons, through forwards and the client library."""
+"""Short fault campaigns on real daemons: for streams, and for transfers and membership."""
 
 import re
+from collections import Counter
 from pathlib import Path
 
+from cluster import VANTAGE
 from emulation import requires_emulator
 from fault_injection.campaign import run_campaign
+from fault_injection.commands import campaign as command_campaign
+from fault_injection.commands.checker import check_history
+from fault_injection.commands.history import Kind
 
 
 @requires_emulator
@@ -16,3 +21,14 @@ def test_history_is_correct_under_faults(tmp_path: Path) -> None:
     assert counts["violations"] == 0
     assert counts["completed"] > 100
     assert counts["commits"] > 50
+
+
+@requires_emulator
+def test_transfers_and_membership_are_correct_under_faults(tmp_path: Path) -> None:
+    # One round of each kind.
+    operations = command_campaign.run_campaign(tmp_path, round_count=7, seed=1, binary=VANTAGE)
+
+    assert check_history(operations) == []
+    success_counts = Counter(operation.kind for operation in operations if operation.succeeded)
+    assert min(success_counts[kind] for kind in (Kind.GET, Kind.PUT, Kind.READ_SHARE)) > 20
+    assert min(success_counts[kind] for kind in (Kind.JOIN, Kind.REVOKE, Kind.ACCESS)) > 3

@@ -42,7 +42,6 @@ class MembershipWorkload:
         self._tokens: list[str] = []
         self._names = list(studio.homes)
         self._revoked_members: list[Member] = []
-        self._seeds = [f"{studio.network.get_address(office)}:{MESH_PORT}" for office in OFFICES]
         share = studio.network.directory / "private"
         share.mkdir()
         (share / "plan").write_text("for members only")
@@ -58,8 +57,9 @@ class MembershipWorkload:
         if member is None:
             self._studio.stop_event.wait(0.2)
             return False
-        with self._run_daemon(host, member):
-            had_access = self._access_offices(host, member, duration_s=0.7)
+        with self._run_daemon(host, member, seeds=OFFICES):
+            had_access = self._access_offices(host, member)
+            self._studio.stop_event.wait(generator.uniform(0, 2))
             operation = Operation(Kind.REVOKE, member=member.name,
                                   node=generator.choice(OFFICES + self._studio.homes))
             self._studio.run_command(operation, "ca", "revoke", member.name,
@@ -67,17 +67,22 @@ class MembershipWorkload:
             self._studio.history.record_operation(operation)
             if operation.succeeded:
                 self._revoked_members.append(member)
-                self._access_offices(host, member, duration_s=0.1)
+                self._access_offices(host, member)
         return had_access and operation.succeeded
 
     def use_revoked_member(self, host: str, generator: random.Random) -> None:
-        """The member starts from a disk that does not know of the revocation."""
+        """A daemon that learns of its own revocation stops asking, which would test no office.
+
+        So each attempt starts from a disk that predates it, with only the tested office as seed.
+        """
         if not self._revoked_members:
             self._studio.stop_event.wait(0.2)
             return
         member = generator.choice(self._revoked_members[-generator.choice([1, 3, 100]):])
-        with self._run_daemon(host, member):
-            self._access_offices(host, member, duration_s=generator.uniform(1, 4))
+        for office in generator.sample(OFFICES, len(OFFICES)):
+            with self._run_daemon(host, member, seeds=[office]):
+                self._access_office(host, member, office)
+            self._studio.stop_event.wait(0.1)
 
     def join_again(self, host: str, generator: random.Random) -> None:
         """Try a token that may be spent or cancelled, or a name that may be taken."""
@@ -124,9 +129,10 @@ class MembershipWorkload:
         return Member(name, config_file.with_name(identity))
 
     @contextlib.contextmanager
-    def _run_daemon(self, host: str, member: Member) -> Iterator[None]:
+    def _run_daemon(self, host: str, member: Member, seeds: list[str]) -> Iterator[None]:
         config_file = self._studio.mesh.get_config_file(host)
-        config_file.write_text(format_keys(state_dir="state", seeds=self._seeds))
+        config_file.write_text(format_keys(state_dir="state", seeds=[
+            f"{self._studio.network.get_address(seed)}:{MESH_PORT}" for seed in seeds]))
         state_directory = self._studio.mesh.get_state_directory(host)
         copy_state_directory(member.state_directory, state_directory)
         command = self._studio.network.wrap_command(
@@ -142,22 +148,17 @@ class MembershipWorkload:
         finally:
             daemon.kill()
 
-    def _access_offices(self, host: str, member: Member, duration_s: float) -> bool:
-        """Keep reading the share of every office, and return whether any read succeeded."""
-        deadline = time.monotonic() + duration_s
-
-        def access_office(office: str) -> bool:
-            had_access = False
-            while time.monotonic() < deadline:
-                operation = Operation(Kind.ACCESS, node=host, target=f"{office}:private/plan",
-                                      member=member.name, identity=member.state_directory.name)
-                destination = self._studio.network.get_node_directory(host) / f"plan-{office}"
-                self._studio.run_command(operation, "get", "--quiet", operation.target, destination,
-                                         timeout_s=ACCESS_TIMEOUT_S)
-                self._studio.history.record_operation(operation)
-                had_access |= operation.succeeded
-                time.sleep(0.3)
-            return had_access
-
+    def _access_offices(self, host: str, member: Member) -> bool:
+        """Read the share of every office at once, and return whether any read succeeded."""
         with ThreadPoolExecutor() as executor:
-            return any(list(executor.map(access_office, OFFICES)))
+            return any(list(executor.map(
+                lambda office: self._access_office(host, member, office), OFFICES)))
+
+    def _access_office(self, host: str, member: Member, office: str) -> bool:
+        operation = Operation(Kind.ACCESS, node=host, target=f"{office}:private/plan",
+                              member=member.name, identity=member.state_directory.name)
+        destination = self._studio.network.get_node_directory(host) / f"plan-{office}"
+        self._studio.run_command(operation, "get", "--quiet", operation.target, destination,
+                                 timeout_s=ACCESS_TIMEOUT_S)
+        self._studio.history.record_operation(operation)
+        return operation.succeeded
