@@ -33,7 +33,7 @@ def record_recovery(studio: Studio, transfers: TransferWorkload,
     operations += [transfers.get_path(home, path) for home in studio.homes for path in LAYOUTS]
     failures = [operation.message for operation in operations if not operation.succeeded]
     deadline, generator = time.monotonic() + RECOVERY_TIMEOUT_S, random.Random(0)
-    while not membership.run_member_lifecycle(studio.guests[0], generator):
+    while not membership.run_member_lifecycle(studio.member_hosts[0], generator):
         if time.monotonic() >= deadline:
             failures.append("no member could join, read a share and be revoked")
             break
@@ -52,8 +52,8 @@ def run_campaign(directory: Path, round_count: int, seed: int, binary: Path) -> 
             transfers.change_sources, transfers.read_share,
             *(functools.partial(transfers.run_random_transfer, home) for home in studio.homes),
             *(functools.partial(membership.run_member_lifecycle, host)
-              for host in studio.guests[:2]),
-            *(functools.partial(step, host) for host in studio.guests[2:]
+              for host in studio.member_hosts),
+            *(functools.partial(step, host) for host in studio.revoked_member_hosts
               for step in (membership.use_revoked_member, membership.join_again))]
         with ThreadPoolExecutor(len(steps)) as executor:
             users = [executor.submit(repeat_step, studio, step, random.Random(f"{seed} {index}"))

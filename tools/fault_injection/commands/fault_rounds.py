@@ -93,11 +93,16 @@ class FaultRounds:
         for other_node in failing_nodes:
             if other_node != node:
                 self._apply_fault(other_node, self._random.choice(OUTAGES))
+        if failing_nodes == self._nodes:
+            for host in self._studio.member_hosts:
+                self._apply_fault(host, "cut")
+        self._membership.suspected_office = node if node in OFFICES else None
         if fault == "kill_damaged_disk":
             self._repairs.callback(self._faults.damage_disk(node))
         else:
             self._faults.apply_fault(node, fault)()
         time.sleep(self._random.uniform(6, 9))
+        self._membership.suspected_office = None
 
     def _wait_until_ready(self) -> bool:
         operation = Operation(Kind.RECOVER)

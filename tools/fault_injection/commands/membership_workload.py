@@ -37,6 +37,8 @@ class MembershipWorkload:
     def __init__(self, studio: Studio) -> None:
         # A token that join_again() keeps trying.
         self.contested_token: str | None = None
+        # The only office that use_revoked_member() tries, if set.
+        self.suspected_office: str | None = None
         self._studio = studio
         self._indexes = itertools.count()
         self._tokens: list[str] = []
@@ -79,10 +81,10 @@ class MembershipWorkload:
             self._studio.stop_event.wait(0.2)
             return
         member = generator.choice(self._revoked_members[-generator.choice([1, 3, 100]):])
-        for office in generator.sample(OFFICES, len(OFFICES)):
-            with self._run_daemon(host, member, seeds=[office]):
-                self._access_office(host, member, office)
-            self._studio.stop_event.wait(0.1)
+        office = self.suspected_office or generator.choice(OFFICES)
+        with self._run_daemon(host, member, seeds=[office]):
+            self._access_office(host, member, office)
+        self._studio.stop_event.wait(0.1)
 
     def join_again(self, host: str, generator: random.Random) -> None:
         """Try a token that may be spent or cancelled, or a name that may be taken."""

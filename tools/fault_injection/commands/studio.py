@@ -26,7 +26,8 @@ class Studio:
         self.network = network
         self.binary = binary
         self.homes = [name for name in network.local_nodes if name.startswith("home")]
-        self.guests = [name for name in network.local_nodes if name.startswith("guest")]
+        guests = [name for name in network.local_nodes if name.startswith("guest")]
+        self.member_hosts, self.revoked_member_hosts = guests[:2], guests[2:]
         network.local_nodes = OFFICES + self.homes
         self.mesh = Mesh(network, binary)
         for office in SIGNING_OFFICES:
