@@ -47,6 +47,9 @@ class FrameScheduler {
   size_t GetAbortCount() const { return aborts_.size(); }
 
   size_t GetBulkStreamCount() const { return lanes_[GetIndex(Lane::kBulk)].size(); }
+  bool IsOnlyBulkStream(uint64_t stream_id) const {
+    return GetBulkStreamCount() == 1 && lanes_[GetIndex(Lane::kBulk)].begin()->id == stream_id;
+  }
   uint64_t GetInteractiveBytes() const { return interactive_bytes_; }
 
  private:

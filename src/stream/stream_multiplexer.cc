@@ -12,6 +12,8 @@ constexpr Duration kAcceptDelay = 25ms;
 // A lost packet that has blocked a bulk stream for this long is resent in the interactive lane: a
 // starved hop may hold or drop bulk for seconds.
 constexpr Duration kMaxBulkBlockedTime = 200ms;
+// After a request on a bulk stream, another is expected for this long.
+constexpr Duration kBulkRequestLifetime = 5s;
 // Bounds what a session sends without credit before the peer can report that it is short of memory.
 constexpr uint64_t kMaxSessionOverdraft = uint64_t{16} << 20;
 // A stream overdraws only this far beyond its sent data, because the rest may turn out to be bulk.
@@ -266,6 +268,11 @@ void StreamMultiplexer::HandleNewDataSent(Stream& stream, size_t size) {
     DemoteIfOverBudget(stream);
   }
   OverdrawCredit(stream);
+}
+
+bool StreamMultiplexer::IsBulkLatencySensitive() const {
+  return GetNow() - bulk_request_time_ < kBulkRequestLifetime &&
+         scheduler_.IsOnlyBulkStream(bulk_request_stream_id_);
 }
 
 void StreamMultiplexer::OverdrawCredit(Stream& stream) {

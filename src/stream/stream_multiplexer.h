@@ -81,6 +81,9 @@ class StreamMultiplexer {
   bool IsIdle() const { return stream_count_ == 0 && scheduler_.GetAbortCount() == 0; }
   // Counts the bulk streams that have data to send and credit for it.
   size_t GetBackloggedBulkStreamCount() const { return scheduler_.GetBulkStreamCount(); }
+  // True if the only backlogged bulk stream also carries requests, as HTTP/2 and SSH do. Their
+  // replies wait for every lost packet before them.
+  bool IsBulkLatencySensitive() const;
   // Returns the bytes that could be sent on the urgent and interactive lanes now.
   uint64_t GetInteractiveBacklogBytes() const { return scheduler_.GetInteractiveBytes(); }
   // At an opener, counts the streams that have left and those that wait. At an acceptor, counts
@@ -188,6 +191,9 @@ class StreamMultiplexer {
   LargeMessageBudget large_message_budget_;
   // The sum of the attached streams' overdrafts of credit.
   uint64_t overdraft_bytes_ = 0;
+  // The bulk stream on which the peer last sent a small message, and when.
+  uint64_t bulk_request_stream_id_ = 0;
+  Instant bulk_request_time_ = kDistantPast;
   bool has_large_message_lane_ = true;
   // As of the peer's latest frame.
   bool is_overdraft_refused_ = false;

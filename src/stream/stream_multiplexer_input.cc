@@ -16,6 +16,8 @@ constexpr size_t kMaxStreamIdGapCount = size_t{1} << 16;
 constexpr size_t kMaxAbortCount = size_t{1} << 18;
 // A duplicate this far below the received offset is answered with that offset.
 constexpr uint64_t kMinReportedBacklog = 4096;
+// File transfers send requests on their bulk stream too, but need only throughput.
+constexpr std::string_view kBuiltInServicePrefix = "vantage-";
 
 }  // namespace
 
@@ -148,6 +150,13 @@ Result<> StreamMultiplexer::ApplyFrame(Stream& stream, const StreamDataFrame& fr
   growth_.AddRange(old_highest_offset, receive.GetHighestOffset());
   if (receive.GetContiguousOffset() > old_offset) {
     stream.classifier.HandlePeerData();
+    if (frame.data.size() <= FrameScheduler::kMaxUrgentSize &&
+        stream.classifier.GetLane() == Lane::kBulk &&
+        stream.classifier.GetPinnedClass() != StreamClass::kBulk &&
+        !stream.service.starts_with(kBuiltInServicePrefix)) {
+      bulk_request_stream_id_ = stream.id;
+      bulk_request_time_ = GetNow();
+    }
   }
   if (receive.GetContiguousOffset() > old_offset || receive.IsComplete() != was_complete) {
     table_.RaiseEvent(stream, StreamEvent::kReadable);

@@ -52,6 +52,25 @@ Circuit::LargeMessageState& Circuit::GetLargeMessageState() {
   return *large_messages_;
 }
 
+Circuit::BulkRepairState& Circuit::GetBulkRepairState() {
+  if (!bulk_repair_) {
+    bulk_repair_ = std::make_unique<BulkRepairState>();
+  }
+  return *bulk_repair_;
+}
+
+RepairDecoder* Circuit::SelectRepairDecoder(Lane lane, uint64_t number, bool is_repair) {
+  if (IsErasureCoded(lane)) {
+    return IsPaced(lane) ? &GetLargeMessageState().repair_decoder : &repair_decoder_;
+  }
+  if (is_repair) {
+    // Outlasts the loss of all repair packets of two blocks.
+    GetBulkRepairState().coded_end = number + (4 * kMaxSourceCount);
+  }
+  const bool is_coded = lane == Lane::kBulk && bulk_repair_ && number < bulk_repair_->coded_end;
+  return is_coded ? &bulk_repair_->decoder : nullptr;
+}
+
 bool Circuit::IsAuthentic(PacketProtector protector, const CircuitHeader& header, ByteView body) {
   std::array<uint8_t, kMaxDatagramSize> plaintext{};
   return protector.Open(header.lane, header.packet_number, {}, body, plaintext).has_value();
@@ -103,7 +122,7 @@ bool Circuit::HandlePacket(const CircuitHeader& header, MutableByteView body,
 bool Circuit::HandlePlaintext(Lane lane, uint64_t number, ByteView plaintext,
                               const CircuitHeader& header, const IncomingPayload& payload) {
   PacketFrames frames;
-  if (!ParsePacketFrames(plaintext, number, frames) || (frames.repair && !IsErasureCoded(lane))) {
+  if (!ParsePacketFrames(plaintext, number, frames) || (frames.repair && lane == Lane::kUrgent)) {
     return false;
   }
   ReceivedPackets& received = received_[GetIndex(lane)];
@@ -127,11 +146,9 @@ bool Circuit::HandlePlaintext(Lane lane, uint64_t number, ByteView plaintext,
     HandleProbe(*frames.probe, header);
   }
   owner_.HandleFrames(*this, lane, frames);
-  if (IsErasureCoded(lane)) {
-    RepairDecoder& decoder =
-        IsPaced(lane) ? GetLargeMessageState().repair_decoder : repair_decoder_;
-    for (const auto& packet : frames.repair ? decoder.AddRepair(*frames.repair, received)
-                                            : decoder.AddSource(number, plaintext, received)) {
+  if (RepairDecoder* decoder = SelectRepairDecoder(lane, number, frames.repair.has_value())) {
+    for (const auto& packet : frames.repair ? decoder->AddRepair(*frames.repair, received)
+                                            : decoder->AddSource(number, plaintext, received)) {
       context_.counters.packets_repaired += 1;
       if (received.IsFresh(packet.number) &&
           !HandlePlaintext(lane, packet.number, packet.plaintext, header, payload)) {

@@ -164,7 +164,18 @@ class Circuit {
     LargeMessageWindow window;
   };
 
+  // Allocated once bulk is latency-sensitive in either direction.
+  struct BulkRepairState {
+    RepairEncoder encoder{Lane::kBulk};
+    RepairDecoder decoder;
+    // Received packets below this number may be followed by repair packets.
+    uint64_t coded_end = 0;
+  };
+
   LargeMessageState& GetLargeMessageState();
+  BulkRepairState& GetBulkRepairState();
+  // Returns null if the packet needs no decoder.
+  RepairDecoder* SelectRepairDecoder(Lane lane, uint64_t number, bool is_repair);
 
   // Receiving.
   // Returns false if the plaintext is malformed.
@@ -189,6 +200,7 @@ class Circuit {
   // In bytes. Only relayed circuits have one.
   double GetInteractiveWindow() const;
   bool CanSendBulk();
+  bool ShouldRepairBulk() const;
   bool CanSendLargeMessage();
   // Activates the paced lanes at `release_time`.
   void ArmPacingTimer(Instant release_time);
@@ -238,6 +250,7 @@ class Circuit {
                                             SentPackets(true), SentPackets(true)};
   RepairEncoder repair_encoder_;
   std::unique_ptr<LargeMessageState> large_messages_;
+  std::unique_ptr<BulkRepairState> bulk_repair_;
   RepetitionQueue repetitions_;
   std::array<RingQueue<Bytes>, 2> copies_;
   RateMeter interactive_delivery_rate_{300ms};
@@ -248,7 +261,8 @@ class Circuit {
   // Declared lost by the timer, for the controller's next sample.
   size_t unreported_lost_bytes_ = 0;
   int64_t lost_packet_count_ = 0;
-  WeightEncoder weight_encoder_;
+  // A cache.
+  mutable WeightEncoder weight_encoder_;
   BulkAckPolicy bulk_ack_policy_;
 
   CircuitRtt rtt_;

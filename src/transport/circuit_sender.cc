@@ -18,6 +18,9 @@ constexpr double kMinInteractiveWindow = 32 * 1024;
 constexpr double kInitialInteractiveWindow = 128'000;
 constexpr double kInteractiveWindowGain = 1.3;
 
+// At a lower loss rate a block of bulk would get no repair packet.
+constexpr double kMinBulkRepairLoss = 0.0005;
+
 // Moves the first of `copies` that fits `max_size` to `writer`. Returns false if there is none.
 bool WriteCopy(RingQueue<Bytes>& copies, size_t max_size, ByteWriter& writer) {
   // The MTU may have shrunk. An empty packet would make the scheduler forget the waiting data.
@@ -292,14 +295,25 @@ void Circuit::WriteLargeMessagePacket(OutgoingPayload& payload) {
   context_.own_bulk_send_rate.Add(runtime_.GetNow(), static_cast<double>(size));
 }
 
+bool Circuit::ShouldRepairBulk() const {
+  if (bulk_repair_ &&
+      (bulk_repair_->encoder.HasRepair() || bulk_repair_->encoder.GetOpenSourceCount() > 0)) {
+    return true;
+  }
+  return owner_.GetStreams().IsBulkLatencySensitive() &&
+         GetOutboundLoss().rate > kMinBulkRepairLoss;
+}
+
 void Circuit::WriteBulkPacket(OutgoingPayload& payload) {
-  CircuitHeader header = BuildHeader(Lane::kBulk);
-  header.weight = weight_encoder_.Encode(owner_.GetBulkWeight(*this));
-  Draft draft = StartPacket(header, payload);
-  owner_.WriteStreamFrames(Lane::kBulk, draft.frames.GetRemainingSize(), draft.frames,
-                           draft.record);
-  draft.is_tracked = true;
-  FinishPacket(draft, payload);
+  if (ShouldRepairBulk()) {
+    WriteCodedPacket(Lane::kBulk, GetBulkRepairState().encoder, /*has_data=*/true, payload);
+  } else {
+    Draft draft = StartPacket(BuildHeader(Lane::kBulk), payload);
+    owner_.WriteStreamFrames(Lane::kBulk, draft.frames.GetRemainingSize(), draft.frames,
+                             draft.record);
+    draft.is_tracked = true;
+    FinishPacket(draft, payload);
+  }
   payload.urgency = bulk_ack_policy_.SelectUrgency(runtime_.GetNow(), payload.writer.GetSize());
   const auto size = static_cast<double>(payload.writer.GetSize());
   bulk_budget_.Consume(size);
@@ -363,7 +377,8 @@ CircuitHeader Circuit::BuildHeader(Lane lane) const {
   header.circuit_id = identity_.id;
   header.lane = lane;
   static const uint8_t kUnitWeight = EncodeWeight(1);
-  header.weight = kUnitWeight;
+  header.weight =
+      lane == Lane::kBulk ? weight_encoder_.Encode(owner_.GetBulkWeight(*this)) : kUnitWeight;
   header.packet_number = static_cast<uint32_t>(sent_[GetIndex(lane)].GetNextNumber());
   if (!is_opener_) {
     header.handshake_response = keys_.handshake_message;

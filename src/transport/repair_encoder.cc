@@ -14,26 +14,32 @@ constexpr size_t kPreferredSourceCount = 16;
 constexpr double kBlockResidualLoss = 0.003;
 // A message of 1 MB has 16 blocks of kMaxSourceCount packets.
 constexpr double kLargeBlockResidualLoss = 0.0004;
+// A reply within bulk waits only for the blocks of one round trip.
+constexpr double kBulkBlockResidualLoss = 0.02;
 constexpr double kCopyResidualLoss = 0.001;
+
+double GetResidualLoss(Lane lane) {
+  if (lane == Lane::kBulk) {
+    return kBulkBlockResidualLoss;
+  }
+  return lane == Lane::kLargeMessage ? kLargeBlockResidualLoss : kBlockResidualLoss;
+}
 
 }  // namespace
 
 void RepairEncoder::AddSource(ByteView plaintext, bool ends_message) {
   sources_.push_back(CopyBytes(plaintext));
-  const size_t max_count =
-      lane_ == Lane::kLargeMessage ? kMaxSourceCount : 2 * kPreferredSourceCount;
+  const size_t max_count = IsPaced(lane_) ? kMaxSourceCount : 2 * kPreferredSourceCount;
   is_full_ = sources_.size() >= (ends_message ? kPreferredSourceCount : max_count);
 }
 
 void RepairEncoder::CloseBlock(const LossStatistics& loss) {
   source_count_ = sources_.size();
-  const bool is_large = lane_ == Lane::kLargeMessage;
   // Beyond doubling the traffic, redundancy would feed the overload that causes such loss. Beyond a
   // sixth, it would delay a large message more than a retransmission does.
   const size_t repair_count =
-      std::min(GetRepairCount(source_count_, loss.rate, loss.continuation,
-                              is_large ? kLargeBlockResidualLoss : kBlockResidualLoss),
-               (source_count_ / (is_large ? 6 : 1)) + 2);
+      std::min(GetRepairCount(source_count_, loss.rate, loss.continuation, GetResidualLoss(lane_)),
+               (source_count_ / (IsPaced(lane_) ? 6 : 1)) + 2);
   const std::vector<ByteView> views(sources_.begin(), sources_.end());
   symbols_ = repair_count > 0 ? EncodeRepairSymbols(views, repair_count) : std::vector<Bytes>();
   next_index_ = 0;
