@@ -29,6 +29,7 @@ constexpr Bandwidth kMaxRate = Bandwidth::FromMbps(400);
 constexpr double kMaxGrowth = 0.1;
 constexpr double kMinGrowth = 0.003;
 constexpr double kGrowthReduction = 4;
+constexpr double kMinBucketRatio = 1.5;
 constexpr Duration kEpisodeGap = 1s;
 constexpr Duration kOverflowMemory = 20s;
 
@@ -39,7 +40,7 @@ void BurstLimit::AddFeedback(const PacketFeedback& feedback, const PathPropertie
     return;
   }
   const Instant time = feedback.sample.send_time;
-  const Bandwidth pacing_rate = std::min(rate_, path.mean_peak_rate.value_or(rate_));
+  const Bandwidth pacing_rate = std::min(rate_, path.bandwidth.mean.value_or(rate_));
   if (time - flight_.last_send_time >
       pacing_rate.GetTransferTime(kFlightGapPacketCount * kFullPacketSize) + kPacingTick) {
     FinishFlight(path);
@@ -59,6 +60,10 @@ void BurstLimit::FinishFlight(const PathProperties& path) {
   if (flight.packet_count < kMinFlightLength || flight.lost_count == flight.packet_count) {
     return;
   }
+  // A token bucket that bulk has emptied drops a flight at any pace, and passes it once refilled.
+  if (path.bandwidth.queued && path.bandwidth.mean > *path.bandwidth.queued * kMinBucketRatio) {
+    growth_ = kMaxGrowth;
+  }
   const bool is_mostly_lost = 2 * flight.lost_count >= flight.packet_count;
   if (std::exchange(was_mostly_lost_, is_mostly_lost) && is_mostly_lost) {
     HandleOverflow(flight, kMinRate);
@@ -67,10 +72,10 @@ void BurstLimit::FinishFlight(const PathProperties& path) {
   } else if (path.buffer_depth) {
     const Bandwidth affordable_rate = Bandwidth::FromBytes(
         kFlightLength * kFullPacketSize, Scale(path.base_rtt + kPacingTick, kMaxPacingFraction));
-    HandleOverflow(flight, std::min(affordable_rate, path.mean_peak_rate.value_or(kMinRate)));
-  } else if (path.mean_peak_rate) {
+    HandleOverflow(flight, std::min(affordable_rate, path.bandwidth.mean.value_or(kMinRate)));
+  } else if (path.bandwidth.mean) {
     // Until the buffer is known to be shallow, a flight only stops overtaking its narrowest hop.
-    HandleOverflow(flight, *path.mean_peak_rate);
+    HandleOverflow(flight, *path.bandwidth.mean);
   }
 }
 

@@ -51,13 +51,13 @@ TEST_F(BurstLimitTest, BurstyLossAndOutagesSetNoLimit) {
 }
 
 TEST_F(BurstLimitTest, OccasionalOverflowCostsAtMostPartOfARoundTrip) {
-  path_ = {.base_rtt = 9ms, .mean_peak_rate = Bandwidth::FromMbps(100), .buffer_depth = 3ms};
+  path_ = {.base_rtt = 9ms, .bandwidth = {.mean = Bandwidth::FromMbps(100)}, .buffer_depth = 3ms};
   SendFlights(".....xxx");
   EXPECT_NEAR(limit_.GetRate().ToMbps(), 32, 0.01);
 }
 
 TEST_F(BurstLimitTest, LossBehindAnUnknownBufferLimitsBurstsOnlyToThePeakRate) {
-  path_.mean_peak_rate = Bandwidth::FromMbps(50);
+  path_.bandwidth.mean = Bandwidth::FromMbps(50);
   SendFlights(".....xxx");
   EXPECT_EQ(limit_.GetRate(), Bandwidth::FromMbps(50));
 }

@@ -25,7 +25,7 @@ void CommonDelay::Add(const SampledLink& link, Duration delay, const GrossDelay&
   min_delay_ = std::min(min_delay_, delay);
   min_gross_delay_ = std::min(min_gross_delay_, gross.delay);
   min_jitter_ = std::min(min_jitter_, gross.jitter.value_or(Duration::max()));
-  AddLink(link.id, link.bulk_rate, link.peak_rate.value_or(Bandwidth()));
+  AddLink(link.id, link.bulk_rate, link.bandwidth);
   const double uncertainty =
       std::min(kMaxPeakRateError, GetPeakRateError(gross.jitter.value_or(Duration())));
   if (link.peak_rate && link.bulk_rate >= *link.peak_rate * (kMaxWitnessLoad - uncertainty)) {
@@ -51,15 +51,17 @@ void CommonDelay::Merge(const CommonDelay& other) {
       other.witness_samples_.begin(),
       std::min(other.witness_samples_.size(), kMaxWitnessSampleCount - witness_samples_.size()),
       std::back_inserter(witness_samples_));
-  AddLink(other.first_link_, other.bulk_rate_, other.peak_rate_);
+  AddLink(other.first_link_, other.bulk_rate_, other.bandwidth_);
+  max_bandwidth_ = std::max(max_bandwidth_, other.max_bandwidth_);
   has_several_links_ |= other.has_several_links_;
 }
 
-void CommonDelay::AddLink(uint32_t id, Bandwidth bulk_rate, Bandwidth peak_rate) {
+void CommonDelay::AddLink(uint32_t id, Bandwidth bulk_rate, const BottleneckBandwidth& bandwidth) {
   if (bulk_rate > bulk_rate_) {
     bulk_rate_ = bulk_rate;
-    peak_rate_ = peak_rate;
+    bandwidth_ = bandwidth;
   }
+  max_bandwidth_ = std::max(max_bandwidth_, bandwidth.mean.value_or(Bandwidth()));
   first_link_ = first_link_ != 0 ? first_link_ : id;
   has_several_links_ |= id != first_link_;
 }

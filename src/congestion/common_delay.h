@@ -22,6 +22,7 @@ struct SampledLink {
   Bandwidth bulk_rate;
   // Of its narrowest hop.
   std::optional<Bandwidth> peak_rate;
+  BottleneckBandwidth bandwidth;
 };
 
 // The queueing delay that the packets which crossed an access link in some interval have in common.
@@ -37,8 +38,11 @@ class CommonDelay {
   Duration GetDelay() const;
   // True if so many links share the access link that each has only a small part of it.
   bool HasManyLinks() const;
-  // The peak rate of the fastest link with bulk, or zero.
-  Bandwidth GetPeakRate() const { return peak_rate_; }
+  bool HasSample() const { return first_link_ != 0; }
+  // Of the link with the most bulk.
+  const BottleneckBandwidth& GetBandwidth() const { return bandwidth_; }
+  // The highest mean bandwidth of any link, or zero.
+  Bandwidth GetMaxBandwidth() const { return max_bandwidth_; }
 
  private:
   // A link ID and a gross delay.
@@ -47,7 +51,7 @@ class CommonDelay {
   Duration RemoveJitter(Duration gross_delay) const;
   // Returns the lowest sample of each witness.
   std::vector<WitnessSample> ListWitnesses() const;
-  void AddLink(uint32_t id, Bandwidth bulk_rate, Bandwidth peak_rate);
+  void AddLink(uint32_t id, Bandwidth bulk_rate, const BottleneckBandwidth& bandwidth);
 
   Duration min_delay_ = Duration::max();
   // A witness is a link that is too slow to have built a queue itself.
@@ -57,7 +61,8 @@ class CommonDelay {
   std::vector<WitnessSample> witness_samples_;
   // Of the fastest link with bulk.
   Bandwidth bulk_rate_;
-  Bandwidth peak_rate_;
+  BottleneckBandwidth bandwidth_;
+  Bandwidth max_bandwidth_;
   // Identifies the first link sampled. Zero before that.
   uint32_t first_link_ = 0;
   bool has_several_links_ = false;

@@ -15,8 +15,7 @@ constexpr Duration kAmbiguousExcess = 1ms;
 
 // Packets sent closer together queue behind each other's jitter and so hide it.
 constexpr Duration kJitterSampleGap = 8ms;
-constexpr int kJitterSampleCount = 12;
-constexpr Duration kMaxJitter = 15ms;
+constexpr Duration kMaxJitter = 60ms;
 // Of pacing batches that vary by less, some always show the base delay. The hosts' late wake-ups
 // usually stay below it.
 constexpr Duration kHarmlessSpread = 600us;
@@ -28,6 +27,23 @@ constexpr int kPlateauEpochCount = 3;
 constexpr double kPlateauPacketCount = 60;
 constexpr double kMaxPlateauGapRate = 0.07;
 
+constexpr int kJitterRiseDivisor = 40;
+// Uniform jitter has a spread of four times its roughness, which 12 samples show within a factor
+// of two.
+constexpr double kSpreadPerRoughness = 8;
+
+// Returns the median distance of a delay from the mean of its neighbours. A queue changes smoothly
+// or in rare steps, and adds little to it.
+Duration ComputeRoughness(const std::array<Duration, kJitterSampleCount>& delays) {
+  std::array<Duration, kJitterSampleCount - 2> distances{};
+  for (size_t index = 0; index < distances.size(); ++index) {
+    distances[index] =
+        std::chrono::abs(delays[index + 1] - ((delays[index] + delays[index + 2]) / 2));
+  }
+  std::ranges::sort(distances);
+  return distances[distances.size() / 2];
+}
+
 }  // namespace
 
 void DelayEstimator::Spread::Add(Duration value) {
@@ -38,13 +54,14 @@ void DelayEstimator::Spread::Add(Duration value) {
 }
 
 Duration DelayEstimator::AddSample(Instant now, Direction direction, const DelaySample& sample,
-                                   bool is_consecutive) {
+                                   bool is_consecutive, bool follows_loss) {
   State& state = states_[static_cast<size_t>(direction)];
   State& opposite = states_[1 - static_cast<size_t>(direction)];
   const auto size = static_cast<double>(sample.size);
 
-  state.peak_rate.AddPacket(sample, is_consecutive, state.jitter);
   const Duration serialization = EstimateSerialization(state, size);
+  state.bandwidth.AddPacket(sample, is_consecutive, state.jitter,
+                            sample.delay - state.base - serialization - state.jitter);
   UpdateJitter(state, sample, sample.delay - serialization);
   state.latest_delay = sample.delay;
   state.latest_send_time = sample.send_time;
@@ -55,14 +72,14 @@ Duration DelayEstimator::AddSample(Instant now, Direction direction, const Delay
   state.epoch_min = std::min(state.epoch_min, sample.delay);
   state.epoch_bytes += size;
   ++state.epoch_packet_count;
-  state.epoch_gap_count += is_consecutive ? 0 : 1;
+  state.epoch_gap_count += follows_loss ? 1 : 0;
   // A direction that carries only full packets must still show a falling base at once.
-  if (const std::optional<Bandwidth> max_rate = state.peak_rate.GetMaxRate()) {
+  if (const std::optional<Bandwidth> max_rate = state.bandwidth.GetMaxRate()) {
     state.base = std::min(state.base, sample.delay - max_rate->GetTransferTime(size * 0.9));
   }
   UpdateBases(now, state, opposite, sample.delay);
 
-  state.peak_rate.AddExcessDelay(sample.size, sample.delay - state.base);
+  state.bandwidth.AddExcessDelay(sample.size, sample.delay - state.base);
   state.latest_excess = sample.delay - state.base - serialization;
   return std::max(Duration::zero(), state.latest_excess - state.jitter);
 }
@@ -73,7 +90,7 @@ GrossDelay DelayEstimator::GetLatestGrossDelay(Direction direction) const {
 }
 
 Duration DelayEstimator::EstimateSerialization(const State& state, double size) {
-  return state.peak_rate.GetMeanRate().value_or(Bandwidth::Unlimited()).GetTransferTime(size);
+  return state.bandwidth.GetMeanRate().value_or(Bandwidth::Unlimited()).GetTransferTime(size);
 }
 
 // Load only adds to the spread, so the estimate falls quickly and rises slowly.
@@ -85,6 +102,7 @@ void DelayEstimator::UpdateJitter(State& state, const DelaySample& sample, Durat
   if (gap > kEpochDuration) {
     state.jitter_samples = {};  // Clock drift would count as jitter.
   }
+  state.jitter_values[static_cast<size_t>(state.jitter_samples.count)] = delay;
   state.jitter_samples.Add(delay);
   if (state.jitter_samples.count < kJitterSampleCount) {
     return;
@@ -98,7 +116,8 @@ void DelayEstimator::UpdateJitter(State& state, const DelaySample& sample, Durat
   const Spread& samples = state.jitter_samples;
   // The highest sample may be a stalled host's. Under jitter the second is about a tenth lower.
   const Duration top = samples.second_max + ((samples.second_max - samples.min) / 10);
-  const Duration own_spread = compute_allowance(top - samples.min);
+  const Duration own_spread = compute_allowance(std::min(
+      top - samples.min, Scale(ComputeRoughness(state.jitter_values), kSpreadPerRoughness)));
   const Duration height = compute_allowance(top - std::min(state.base, samples.min));
   const Duration spread = std::clamp(state.jitter, own_spread, height);
   if (!state.has_jitter) {
@@ -106,7 +125,8 @@ void DelayEstimator::UpdateJitter(State& state, const DelaySample& sample, Durat
   } else if (spread < state.jitter / 2) {
     state.jitter = (state.jitter + (3 * spread)) / 4;
   } else {
-    state.jitter += (std::min(spread, (2 * state.jitter) + kHarmlessSpread) - state.jitter) / 64;
+    state.jitter += (std::min(spread, (2 * state.jitter) + kHarmlessSpread) - state.jitter) /
+                    kJitterRiseDivisor;
   }
   state.has_jitter = true;
   state.jitter_samples = {};

@@ -3,12 +3,15 @@
 #include <array>
 #include <optional>
 
+#include "congestion/bandwidth_estimator.h"
 #include "congestion/delay_sample.h"
-#include "congestion/peak_rate_estimator.h"
 
 namespace vantage {
 
 enum class Direction : uint8_t { kOutbound, kInbound };
+
+// The spaced packets that give one estimate of the jitter.
+inline constexpr int kJitterSampleCount = 12;
 
 // Separates queueing from propagation in the one-way delays of both directions of a link.
 //
@@ -18,9 +21,9 @@ enum class Direction : uint8_t { kOutbound, kInbound };
 class DelayEstimator {
  public:
   // Returns the packet's queueing delay, net of serialization and jitter. `is_consecutive` is false
-  // if the packet before it was not sampled.
+  // if the packet before it was not sampled, which reordering causes too.
   Duration AddSample(Instant now, Direction direction, const DelaySample& sample,
-                     bool is_consecutive);
+                     bool is_consecutive, bool follows_loss = false);
 
   // std::nullopt until both directions have a sample.
   std::optional<Duration> GetBaseRtt() const { return base_rtt_; }
@@ -28,8 +31,8 @@ class DelayEstimator {
   Duration GetJitter(Direction direction) const { return GetState(direction).jitter; }
   // The delay of the latest sample, before AddSample() subtracted the jitter.
   GrossDelay GetLatestGrossDelay(Direction direction) const;
-  const PeakRateEstimator& GetPeakRate(Direction direction) const {
-    return GetState(direction).peak_rate;
+  const BandwidthEstimator& GetBandwidthEstimator(Direction direction) const {
+    return GetState(direction).bandwidth;
   }
   // The reference for expanding a truncated delay. Zero before the first sample.
   Duration GetLatestDelay(Direction direction) const { return GetState(direction).latest_delay; }
@@ -61,7 +64,7 @@ class DelayEstimator {
     Duration latest_delay{};
     Duration latest_excess{};  // Over the base and the serialization.
     Instant latest_send_time = kDistantPast;
-    PeakRateEstimator peak_rate;
+    BandwidthEstimator bandwidth;
 
     // The current epoch, of about half a second.
     Instant epoch_start = kDistantPast;
@@ -77,6 +80,7 @@ class DelayEstimator {
     Plateau plateau;
 
     Spread jitter_samples;
+    std::array<Duration, kJitterSampleCount> jitter_values{};
     Duration jitter{};
     bool has_jitter = false;
   };

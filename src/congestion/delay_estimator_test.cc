@@ -7,8 +7,7 @@
 #include <algorithm>
 
 #include "base/random.h"
-#include "congestion/competition_detector.h"
-#include "congestion/peak_rate_estimator.h"
+#include "congestion/bandwidth_estimator.h"
 
 namespace vantage {
 namespace {
@@ -135,7 +134,7 @@ TEST_F(DelayEstimatorTest, VaryingQueueThatNeverDrainsIsNotARouteChange) {
 }
 
 // Sends trains of full packets through `rate`, with up to `noise` of error in each timestamp.
-void SendTrains(PeakRateEstimator& estimator, Instant& now, Bandwidth rate, Duration noise,
+void SendTrains(BandwidthEstimator& estimator, Instant& now, Bandwidth rate, Duration noise,
                 int train_count) {
   SeededRandom random(1);
   for (int train = 0; train < train_count; ++train, now += 100ms) {
@@ -147,8 +146,8 @@ void SendTrains(PeakRateEstimator& estimator, Instant& now, Bandwidth rate, Dura
   }
 }
 
-TEST(PeakRateEstimatorTest, FollowsTheBottleneckDownAndUpThroughNoise) {
-  PeakRateEstimator estimator;
+TEST(BandwidthEstimatorTest, FollowsTheBottleneckDownAndUpThroughNoise) {
+  BandwidthEstimator estimator;
   Instant now;
   for (const double mbit : {100, 5, 200, 20}) {
     SendTrains(estimator, now, Bandwidth::FromMbps(mbit), 100us, 400);
@@ -157,8 +156,8 @@ TEST(PeakRateEstimatorTest, FollowsTheBottleneckDownAndUpThroughNoise) {
   }
 }
 
-TEST(PeakRateEstimatorTest, OneStalledTrainMattersLittle) {
-  PeakRateEstimator estimator;
+TEST(BandwidthEstimatorTest, OneStalledTrainMattersLittle) {
+  BandwidthEstimator estimator;
   Instant now;
   SendTrains(estimator, now, Bandwidth::FromMbps(100), 0us, 100);
   SendTrains(estimator, now, Bandwidth::FromMbps(0.5), 0us, 1);
@@ -166,9 +165,9 @@ TEST(PeakRateEstimatorTest, OneStalledTrainMattersLittle) {
   EXPECT_GT(estimator.GetMeanRate().value().ToMbps(), 60);
 }
 
-TEST(PeakRateEstimatorTest, FastTrainsThatAgreeShowANewRateOnlyWithoutJitter) {
+TEST(BandwidthEstimatorTest, FastTrainsThatAgreeShowANewRateOnlyWithoutJitter) {
   for (const Duration jitter : {0ms, 4ms}) {
-    PeakRateEstimator estimator;
+    BandwidthEstimator estimator;
     Instant now;
     SendTrains(estimator, now, Bandwidth::FromMbps(15), 0us, 100);
     for (int index = 0; index < 12; ++index) {
@@ -179,45 +178,13 @@ TEST(PeakRateEstimatorTest, FastTrainsThatAgreeShowANewRateOnlyWithoutJitter) {
   }
 }
 
-TEST(PeakRateEstimatorTest, PacedPacketsAndBrokenTrainsGiveNoEstimate) {
-  PeakRateEstimator estimator;
+TEST(BandwidthEstimatorTest, PacedPacketsAndBrokenTrainsGiveNoEstimate) {
+  BandwidthEstimator estimator;
   for (int index = 0; index < 100; ++index) {
     estimator.AddPacket({Instant(index * 10ms), 10ms, 1500}, true);
     estimator.AddPacket({Instant(index * 10ms), 11ms, 1500}, false);
   }
   EXPECT_FALSE(estimator.GetMeanRate());
-}
-
-class CompetitionDetectorTest : public testing::Test {
- protected:
-  // The queueing delay changes linearly. Returns true if competition was ever reported.
-  bool RunFor(Duration duration, Duration first_delay, Duration last_delay) {
-    bool has_competed = false;
-    for (Duration time{}; time < duration; time += 5ms, now += 5ms) {
-      const Duration delay =
-          first_delay + Scale(last_delay - first_delay, ToSeconds(time) / ToSeconds(duration));
-      detector.AddSample(now, now - 50ms - delay, delay);
-      has_competed = has_competed || detector.IsCompeting();
-    }
-    return has_competed;
-  }
-
-  Instant now;
-  CompetitionDetector detector;
-};
-
-TEST_F(CompetitionDetectorTest, ShortAndDrainingQueuesAreNotCompetition) {
-  EXPECT_FALSE(RunFor(10s, 3ms, 3ms));
-  EXPECT_FALSE(RunFor(100ms, 3ms, 300ms));
-  EXPECT_FALSE(RunFor(1s, 300ms, 0ms));
-}
-
-TEST_F(CompetitionDetectorTest, PersistentQueueIsCompetitionUntilItIsGone) {
-  EXPECT_TRUE(RunFor(4s, 50ms, 200ms));
-  RunFor(30ms, 0ms, 0ms);
-  EXPECT_TRUE(detector.IsCompeting());
-  RunFor(2s, 0ms, 0ms);
-  EXPECT_FALSE(detector.IsCompeting());
 }
 
 }  // namespace

@@ -22,6 +22,23 @@ inline double GetPeakRateError(Duration jitter) {
   return ToSeconds(jitter) / ToSeconds(kDoublingJitter);
 }
 
+// The relative error of a measured capacity.
+inline constexpr double kCapacityError = 0.011;
+// The fraction of a bottleneck that its only sender leaves free.
+inline constexpr double kMinHeadroom = 0.015;
+
+// The raw rate of a path's narrowest hop, from packet trains. Each is empty until measured.
+struct BottleneckBandwidth {
+  // Total bytes over total time of recent trains.
+  std::optional<Bandwidth> mean;
+  // The fastest of recent trains: rarely below the true rate.
+  std::optional<Bandwidth> max;
+  // Of the trains that waited in a queue. Only they show the fill rate of a token bucket.
+  std::optional<Bandwidth> queued;
+  // `mean` without the time by which jitter may have stretched the trains.
+  Bandwidth upper_bound = Bandwidth::Unlimited();
+};
+
 // One packet's passage over one direction of a link.
 struct DelaySample {
   // By the sender's clock.

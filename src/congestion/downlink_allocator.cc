@@ -16,32 +16,27 @@ constexpr Duration kDemandTimeout = 250ms;
 
 // Interactive bursts from one link queue behind another link's bulk and drain only through the
 // headroom, so it grows with their load.
-constexpr double kMinHeadroom = 0.015;
+constexpr double kMinDownlinkHeadroom = 0.015;
 constexpr double kHeadroomPerLoad = 1.3;
 constexpr double kMaxHeadroom = 0.06;
 // A link that has this much of the downlink drains its own bursts, by pausing its bulk.
 constexpr double kRepayingFraction = 0.3;
 constexpr double kPolicedHeadroom = 0.05;
-constexpr Duration kSharedHoldTime = 3s;
-constexpr double kMinSharedLoad = 0.012;
 
 // What a sender may ask for: this multiple of its rate, and at least kMinDemand.
 constexpr double kMaxGrowth = 3;
 constexpr Bandwidth kMinDemand = Bandwidth::FromMbps(2);
 
-// At 3% random loss, this many packets rarely have this fraction of gaps.
-constexpr double kGapAveragingCount = 200;
-constexpr double kMaxRandomGapFraction = 0.075;
-
-// A link has a bottleneck elsewhere if its delay usually exceeds the common one by this much.
-constexpr Duration kRemoteQueueDelay = 500us;
-constexpr double kRemoteEvidenceThreshold = 0.5;
-constexpr Duration kRemoteEvidenceTime = 500ms;
+// A link has a bottleneck elsewhere if its delay exceeds the common one by this much in
+// kRemoteWindowCount windows. The memory outlasts the link's longest cruise at a plain bottleneck.
+constexpr Duration kRemoteQueueDelay = 1ms;
+constexpr int kRemoteWindowCount = 3;
+constexpr Duration kRemoteBottleneckMemory = 8s;
 
 }  // namespace
 
 bool DownlinkAllocator::Sender::IsLimitedElsewhere(Instant now) const {
-  return remote_bottleneck_ > kRemoteEvidenceThreshold || now - last_demand_time_ > kDemandTimeout;
+  return now < remote_bottleneck_until_ || now - last_demand_time_ > kDemandTimeout;
 }
 
 void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& packet) {
@@ -66,52 +61,57 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
   if (!packet.is_bulk) {
     interactive_rate_.Add(now, size);
     flood_monitor_.AddPacket(sender.flood_state_, packet.size, packet.queue_delay,
-                             packet.peak_rate);
+                             packet.bandwidth.mean);
     const double bulk_fraction =
         sender.bulk_rate_.GetRate(now) / estimator_.GetCapacity().value_or(Bandwidth::Unlimited());
     unmanaged_rate_.Add(now, size * std::max(0.0, 1 - (bulk_fraction / kRepayingFraction)));
   }
   mean_rtt_ += Scale(packet.base_rtt - mean_rtt_, size / 2e5);
 
-  gap_fraction_ += ((packet.follows_loss ? 1 : 0) - gap_fraction_) / kGapAveragingCount;
-
   window_bytes_ += size;
-  window_delay_.Add(
-      {packet.link, sender.is_linked() ? sender.recent_rate_ : Bandwidth(), packet.peak_rate},
-      packet.queue_delay, packet.gross_delay);
+  window_delay_.Add({packet.link, sender.is_linked() ? sender.recent_rate_ : Bandwidth(),
+                     packet.bandwidth.mean, packet.bandwidth},
+                    packet.queue_delay, packet.gross_delay);
   const Duration duration = packet.arrival_time - window_start_;
   if (duration >= kMaxWindowDuration ||
       (duration >= kMinWindowDuration && window_bytes_ >= kMinWindowBytes &&
-       window_delay_.IsConclusive())) {
+       (window_delay_.IsConclusive() || estimator_.IsSaturated()))) {
     FinishWindow(now, packet.arrival_time);
   }
+}
+
+double DownlinkAllocator::GetUnmanagedLoad(Instant now) const {
+  return unmanaged_rate_.GetRate(now) / estimator_.GetLimit();
 }
 
 void DownlinkAllocator::FinishWindow(Instant now, Instant end_time) {
   const Duration duration = end_time - window_start_;
   const Duration common_delay = window_delay_.GetDelay();
   flood_monitor_.FinishWindow(now, common_delay);
-  const CapacityEstimator::Window window{.send_time = now - mean_rtt_ - common_delay,
-                                         .duration = duration,
-                                         .common_delay = common_delay,
-                                         .peak_rate = window_delay_.GetPeakRate(),
-                                         .has_many_links = window_delay_.HasManyLinks(),
-                                         .rate = Bandwidth::FromBytes(window_bytes_, duration),
-                                         .loop_delay = mean_rtt_ + 30ms,
-                                         .is_limit_in_use = is_limit_in_use_,
-                                         .is_overflowing = gap_fraction_ > kMaxRandomGapFraction,
-                                         .is_rate_exact = true};
-  if (window_delay_.IsConclusive() && window_bytes_ >= kMinWindowBytes) {
-    estimator_.AddWindow(now, window);
-  } else {
-    estimator_.AddUnsampledInterval(now, window);
-  }
+  // A policer passes a burst only if headroom has refilled its bucket.
+  const double headroom = std::clamp(
+      kMinDownlinkHeadroom + (kHeadroomPerLoad * GetUnmanagedLoad(now)),
+      estimator_.HasTokenBucket() ? std::min(kMaxHeadroom, kPolicedHeadroom) : 0, kMaxHeadroom);
+  estimator_.AddWindow(now,
+                       {.duration = std::min<Duration>(duration, 10s),
+                        .byte_count = window_bytes_,
+                        .is_at_receiver = true,
+                        .loop_delay = mean_rtt_ + 30ms,
+                        .headroom = headroom},
+                       window_bytes_ >= kMinWindowBytes ? window_delay_ : CommonDelay());
 
-  const double gain = std::min(1.0, ToSeconds(duration) / ToSeconds(kRemoteEvidenceTime));
+  const bool is_local = window_delay_.IsConclusive() || estimator_.IsSaturated();
+  const Duration remote_delay = (is_local ? 2 * common_delay : Duration()) + kRemoteQueueDelay +
+                                estimator_.GetLimit().GetTransferTime(kFullPacketSize);
   for (Sender& sender : senders_) {
-    if (sender.window_min_delay_ != Duration::max() && !estimator_.IsBusy()) {
-      const bool is_remote = sender.window_min_delay_ > window.common_delay + kRemoteQueueDelay;
-      sender.remote_bottleneck_ += gain * ((is_remote ? 1 : 0) - sender.remote_bottleneck_);
+    if (sender.window_min_delay_ != Duration::max()) {
+      sender.remote_queue_count_ =
+          sender.window_min_delay_ > remote_delay ? sender.remote_queue_count_ + 1 : 0;
+    }
+    if (sender.remote_queue_count_ >= kRemoteWindowCount) {
+      sender.remote_bottleneck_until_ = now + kRemoteBottleneckMemory;
+    } else if (sender.recent_rate_ > sender.max_share_) {
+      sender.remote_bottleneck_until_ = kDistantPast;
     }
     sender.window_min_delay_ = Duration::max();
     sender.recent_rate_ = sender.bulk_rate_.GetRate(now);
@@ -159,29 +159,18 @@ void DownlinkAllocator::AllocateCeilings(Instant now) {
     }
     return;
   }
-  const double interactive_load = unmanaged_rate_.GetRate(now) / *capacity;
-  // A policer passes a burst only if headroom has refilled its bucket.
-  const Bandwidth limit = estimator_.GetLimit(
-      estimator_.IsPoliced(now)
-          ? kPolicedHeadroom
-          : std::min(kMaxHeadroom, kMinHeadroom + (kHeadroomPerLoad * interactive_load)));
+  const Bandwidth limit = estimator_.GetLimit();
   const Bandwidth budget = std::max(limit - interactive_rate_.GetRate(now), limit / 8);
   ComputeFairShares(now, budget);
-  if (interactive_load > kMinSharedLoad ||
-      (!senders_.empty() && std::next(senders_.begin()) != senders_.end())) {
-    shared_until_ = now + kSharedHoldTime;
-  }
 
   spare_rate_ = budget;
   Bandwidth total_shortfall;
-  is_limit_in_use_ = receive_rate_.GetRate(now) > limit * 0.8;
   for (Sender& sender : senders_) {
     const Bandwidth rate = sender.bulk_rate_.GetRate(now);
     sender.grant_ = std::min(sender.grant_, sender.share_);
     // A few percent above the grant is measurement noise.
     spare_rate_ -= std::max(sender.grant_, rate * 0.97);
     total_shortfall += sender.share_ - sender.grant_;
-    is_limit_in_use_ = is_limit_in_use_ || rate > sender.max_share_ * 0.9;
   }
   spare_rate_ = std::max(spare_rate_, Bandwidth());
   if (total_shortfall > Bandwidth()) {
@@ -195,20 +184,13 @@ void DownlinkAllocator::AllocateCeilings(Instant now) {
 
 Bandwidth DownlinkAllocator::GetCeiling(Instant now, const Sender& sender) const {
   const std::optional<Bandwidth> capacity = estimator_.GetCapacity();
-  if (!is_enabled_ || !capacity) {
-    const bool is_joining = is_enabled_ && !sender.is_linked() && !senders_.empty();
-    return is_joining ? estimator_.GetJoinLimit(GetReceiveRate(now)) : Bandwidth::Unlimited();
+  if (!is_enabled_ || !capacity || now < sender.remote_bottleneck_until_) {
+    return Bandwidth::Unlimited();
   }
   const Bandwidth rate = sender.bulk_rate_.GetRate(now);
   const Bandwidth interactive_rate = sender.interactive_rate_.GetRate(now);
   if (!sender.is_linked()) {
     return interactive_rate + (spare_rate_ / 2) + (*capacity / 64);
-  }
-  // A link that is alone on the downlink keeps the queue empty by itself, and needs no headroom.
-  // It would keep a token bucket empty too.
-  if (now > shared_until_ && sender.max_share_ < Bandwidth::Unlimited() &&
-      !estimator_.IsTokenBucket(now)) {
-    return Bandwidth::Unlimited();
   }
   // A sender that is limited elsewhere must stay free to find out when that ends.
   const Bandwidth ceiling = sender.IsLimitedElsewhere(now) ? rate * 1.25 : sender.grant_;

@@ -2,7 +2,7 @@
 
 #include <boost/intrusive/list.hpp>
 
-#include "congestion/capacity_estimator.h"
+#include "congestion/access_link_model.h"
 #include "congestion/downlink_flood_monitor.h"
 #include "congestion/rate_meter.h"
 
@@ -31,8 +31,9 @@ class DownlinkAllocator {
     RateMeter bulk_rate_{100ms};
     RateMeter interactive_rate_{kInteractiveAveragingTime};
     Duration window_min_delay_ = Duration::max();
-    // Average evidence, from 0 to 1, that a queue elsewhere on the link's path limits it.
-    double remote_bottleneck_ = 0;
+    // The consecutive windows in which the link had a queue elsewhere on its path.
+    int remote_queue_count_ = 0;
+    Instant remote_bottleneck_until_ = kDistantPast;
     // The fair share if the sender could use any rate, and given what it can use.
     Bandwidth max_share_;
     Bandwidth share_;
@@ -49,12 +50,10 @@ class DownlinkAllocator {
     Duration queue_delay{};
     GrossDelay gross_delay;
     Duration base_rtt{};
-    std::optional<Bandwidth> peak_rate;
+    BottleneckBandwidth bandwidth;
     // The weight that the link's header declares.
     double demand_weight = 0;
     bool is_bulk = false;
-    // The link's packets just before this one are missing.
-    bool follows_loss = false;
   };
 
   explicit DownlinkAllocator(bool is_enabled) : is_enabled_(is_enabled) {}
@@ -63,27 +62,26 @@ class DownlinkAllocator {
   // The rate at which the sender's packets may arrive: its interactive load, and a grant for bulk.
   Bandwidth GetCeiling(Instant now, const Sender& sender) const;
 
-  const CapacityEstimator& GetEstimator() const { return estimator_; }
+  const AccessLinkModel& GetEstimator() const { return estimator_; }
   // What one backlogged bulk stream may get. Zero until the capacity is known.
   Bandwidth GetFairRate() const { return fair_rate_; }
   Bandwidth GetReceiveRate(Instant now) const { return receive_rate_.GetRate(now); }
   const DownlinkFloodMonitor& GetFloodMonitor() const { return flood_monitor_; }
 
  private:
+  double GetUnmanagedLoad(Instant now) const;
   void FinishWindow(Instant now, Instant end_time);
   void ComputeFairShares(Instant now, Bandwidth budget);
   void AllocateCeilings(Instant now);
 
   bool is_enabled_;
-  CapacityEstimator estimator_;
+  AccessLinkModel estimator_;
   DownlinkFloodMonitor flood_monitor_;
   // The senders of bulk.
   boost::intrusive::list<Sender, boost::intrusive::constant_time_size<false>> senders_;
   // Capacity that is neither used nor granted.
   Bandwidth spare_rate_;
   Bandwidth fair_rate_;
-  bool is_limit_in_use_ = false;
-  Instant shared_until_ = kDistantPast;
 
   RateMeter receive_rate_{1s};
   // No ceiling holds this traffic back.
@@ -92,9 +90,6 @@ class DownlinkAllocator {
   RateMeter unmanaged_rate_{kInteractiveAveragingTime};
   // Weighted by bytes.
   Duration mean_rtt_ = 100ms;
-
-  // The fraction of recent packets that followed a loss, so a burst counts once.
-  double gap_fraction_ = 0;
 
   Instant window_start_ = kDistantPast;
   double window_bytes_ = 0;

@@ -52,7 +52,7 @@ class DownlinkAllocatorTest : public testing::Test {
                               .size = kPacketSize,
                               .queue_delay = queue_delay,
                               .base_rtt = 40ms,
-                              .peak_rate = kCapacity,
+                              .bandwidth = {.mean = kCapacity},
                               .demand_weight = links[index].weight,
                               .is_bulk = is_bulk});
     }

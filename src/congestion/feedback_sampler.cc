@@ -7,9 +7,11 @@ namespace {
 
 // The lowest delay of a few pacing batches is free of the queue that each builds itself.
 constexpr Duration kGroupDuration = 4ms;
-constexpr Duration kMinWindowDuration = 30ms;
+constexpr Duration kSampleWindow = 20ms;
+constexpr double kDelayWindowPerJitter = 1.5;
+constexpr double kWindowPerJitter = 10;
 constexpr uint64_t kMinWindowBytes = 6000;
-constexpr size_t kMaxWindowSize = 48;
+constexpr size_t kMaxWindowSize = 160;
 // A link that stays in debt for longer is overloaded, not bursting.
 constexpr Duration kMaxBurstDuration = 150ms;
 
@@ -20,7 +22,7 @@ std::optional<PathSample> FeedbackSampler::AddFeedback(const PacketFeedback& fee
   const bool is_starved =
       window_.empty() ||
       feedback.sample.send_time - window_.back().sample.send_time > kMaxBurstDuration;
-  if (feedback.is_lost || feedback.mark.is_in_pulse ||
+  if (feedback.is_lost || feedback.mark.is_in_probe ||
       (feedback.mark.is_behind_burst && !is_starved)) {
     return std::nullopt;
   }
@@ -28,7 +30,7 @@ std::optional<PathSample> FeedbackSampler::AddFeedback(const PacketFeedback& fee
   if (!group_best_ || feedback.queue_delay <= group_best_->queue_delay) {
     group_best_ = feedback;
   }
-  if (std::chrono::abs(arrival_time - group_start_) < kGroupDuration) {
+  if (arrival_time - group_start_ < kGroupDuration && group_start_ - arrival_time < 1s) {
     return std::nullopt;
   }
   group_start_ = arrival_time;
@@ -38,30 +40,34 @@ std::optional<PathSample> FeedbackSampler::AddFeedback(const PacketFeedback& fee
 }
 
 PathSample FeedbackSampler::FinishGroup(const PacketFeedback& best, Duration jitter) {
-  PathSample sample{.send_time = best.sample.send_time,
-                    .preceding_bytes = best.preceding_bytes,
-                    .queue_delay = best.queue_delay};
-  if (!window_.empty()) {
-    sample.interval = best.sample.send_time - window_.back().sample.send_time;
-    sample.arrival_interval =
-        std::max(Duration(), best.sample.GetArrivalTime() - window_.back().sample.GetArrivalTime());
-  }
+  const PacketFeedback& previous = window_.empty() ? best : window_.back();
+  PathSample sample{
+      .byte_count = static_cast<double>(best.preceding_bytes - previous.preceding_bytes),
+      .interval = best.sample.send_time - previous.sample.send_time,
+      .arrival_interval = best.sample.GetArrivalTime() - previous.sample.GetArrivalTime(),
+      .queue_delay = std::min(best.queue_delay, previous.queue_delay)};
   window_.push_back(best);
 
-  const auto is_long_enough = [&](const PacketFeedback& start) {
-    return best.sample.GetArrivalTime() - start.sample.GetArrivalTime() >=
-               kMinWindowDuration + (8 * jitter) &&
+  const auto spans = [&](const PacketFeedback& start, Duration duration) {
+    return best.sample.GetArrivalTime() - start.sample.GetArrivalTime() >= duration &&
            best.preceding_bytes - start.preceding_bytes >= kMinWindowBytes &&
            best.sample.send_time > start.sample.send_time;
   };
-  while (window_.size() > kMaxWindowSize || (window_.size() > 2 && is_long_enough(window_[1]))) {
+  const Duration rate_window = kSampleWindow + Scale(jitter, kWindowPerJitter);
+  while (window_.size() > kMaxWindowSize ||
+         (window_.size() > 2 && spans(window_[1], rate_window))) {
     window_.erase(window_.begin());
   }
-  sample.window_queue_delay =
-      std::ranges::min(window_, {}, &PacketFeedback::queue_delay).queue_delay;
+  sample.standing_delay = sample.queue_delay;
+  for (auto earlier = window_.rbegin(); earlier != window_.rend(); ++earlier) {
+    sample.standing_delay = std::min(sample.standing_delay, earlier->queue_delay);
+    if (spans(*earlier, kSampleWindow + Scale(jitter, kDelayWindowPerJitter))) {
+      break;
+    }
+  }
 
   const PacketFeedback& start = window_.front();
-  if (is_long_enough(start)) {
+  if (spans(start, rate_window)) {
     const auto byte_count = static_cast<double>(best.preceding_bytes - start.preceding_bytes);
     sample.send_rate =
         Bandwidth::FromBytes(byte_count, best.sample.send_time - start.sample.send_time);

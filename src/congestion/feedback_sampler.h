@@ -9,14 +9,13 @@ namespace vantage {
 
 // The state of a link's path over the last few tens of milliseconds of feedback.
 struct PathSample {
-  Instant send_time;
-  uint64_t preceding_bytes = 0;
-  // Since the previous sample, at the sender and at the receiver.
+  // Since the previous sample: the bytes sent, and their span at the sender and at the receiver.
+  double byte_count = 0;
   Duration interval{};
   Duration arrival_interval{};
-  // The minimum in the newest group of packets, and over the whole window.
+  // The minimum in the newest two groups of packets, and over the whole window.
   Duration queue_delay{};
-  Duration window_queue_delay{};
+  Duration standing_delay{};
   // The window's bytes, lost ones included, over its span at the sender and at the receiver. They
   // are equal unless the queue changed. Zero while the window is too short.
   Bandwidth send_rate;

@@ -31,9 +31,10 @@ constexpr Duration kShallowBatchDuration = 250us;
 constexpr Duration kMaxTurnQueue = 2ms;
 constexpr double kMaxTurnCredit = 5 * kFullPacketSize;
 constexpr Duration kRestartIdleTime = 1s;
-// Longer than the queue that clock drift can hide between two calibrations.
-constexpr Duration kCalibrationMargin = 700us;
-constexpr Duration kCalibrationInterval = 1s;
+// A drain lasts long enough to include a train. A shallow buffer may drop a packet of each.
+constexpr Duration kTrainInterval = 150ms;
+constexpr Duration kShallowTrainInterval = 1s;
+constexpr int kBulkTrainLength = 2;
 
 }  // namespace
 
@@ -43,7 +44,7 @@ int LinkPacer::GetTrainLength() const {
     return kTrainLength;
   }
   const double buffer_size =
-      path.mean_peak_rate.value_or(Bandwidth()).GetBytesIn(*path.buffer_depth);
+      path.bandwidth.mean.value_or(Bandwidth()).GetBytesIn(*path.buffer_depth);
   return std::clamp(static_cast<int>(buffer_size / (3 * kFullPacketSize)), 1, kTrainLength);
 }
 
@@ -51,10 +52,10 @@ int LinkPacer::GetTrainLength() const {
 // in the scheduler, and together such links would leave the uplink idle.
 double LinkPacer::GetTurnCredit() const {
   const PathProperties& path = controller_.GetPath();
-  if (!is_uplink_shared_ || path.buffer_depth || !path.mean_peak_rate) {
+  if (!is_uplink_shared_ || path.buffer_depth || !path.bandwidth.mean) {
     return 0;
   }
-  return std::min(kMaxTurnCredit, path.mean_peak_rate->GetBytesIn(kMaxTurnQueue));
+  return std::min(kMaxTurnCredit, path.bandwidth.mean->GetBytesIn(kMaxTurnQueue));
 }
 
 Bandwidth LinkPacer::GetSustainedRate() const {
@@ -62,7 +63,7 @@ Bandwidth LinkPacer::GetSustainedRate() const {
     return std::max(controller_.GetRate(), controller_.GetMinInteractiveRate());
   }
   const PathProperties& path = controller_.GetPath();
-  return path.mean_peak_rate.value_or(Bandwidth::Unlimited()) *
+  return path.bandwidth.upper_bound *
          (1 + (ToSeconds(kSustainedQueue) / ToSeconds(path.base_rtt + kFloodReportDelay)));
 }
 
@@ -72,12 +73,9 @@ void LinkPacer::Refill(Instant now) {
   if (const std::optional<Duration> depth = controller_.GetPath().buffer_depth) {
     credit = std::min(credit, std::max(*depth / 3, 2 * kShallowBatchDuration));
   }
-  if (now <= calibration_end_time_ + kPacingTick) {
-    credit += controller_.GetTargetDelay();
-  }
   unused_rate_.Add(now,
                    budget_.Refill(now, rate, std::max(rate.GetBytesIn(credit), GetTurnCredit())));
-  own_queue_.Refill(now, std::max(rate, controller_.GetPath().mean_peak_rate.value_or(rate)), 0);
+  own_queue_.Refill(now, std::max(rate, controller_.GetPath().bandwidth.mean.value_or(rate)), 0);
   sustained_budget_.Refill(now, GetSustainedRate(), kBurstAllowance);
   const Bandwidth burst_rate = controller_.GetBurstRate();
   const int head_start_count = controller_.IsBurstLimited() ? 0 : GetTrainLength() - 1;
@@ -106,25 +104,27 @@ Instant LinkPacer::GetBulkReleaseTime(Instant now) {
     budget_.LimitDebt(0);
     last_bulk_time_ = now;
     train_packet_count_ = 0;
-    next_calibration_time_ = now + runtime_.GetRandom().DrawInterval(kCalibrationInterval);
+    next_train_time_ = now + runtime_.GetRandom().DrawInterval(2 * kTrainInterval, 0.25);
   }
-  const PulseProbe& pulse = controller_.GetPulse();
+  const BandwidthProbe& probe = controller_.GetProbe();
   const Instant budget_time = std::min(budget_.GetReleaseTime(), last_bulk_time_ + kMaxBulkGap);
-  if (!pulse.IsSending(now) && budget_time <= now) {
-    controller_.StartPulseIfDue(now, runtime_.GetMeanLateness());
+  if (!probe.IsSending(now) && budget_time <= now) {
+    controller_.StartProbeIfDue(now, runtime_.GetMeanLateness());
   }
-  if (pulse.IsSending(now)) {
-    return pulse.GetReleaseTime();
+  if (probe.IsSending(now)) {
+    return probe.GetReleaseTime();
   }
-  if (now >= next_calibration_time_ && budget_time <= now) {
-    next_calibration_time_ = now + runtime_.GetRandom().DrawInterval(kCalibrationInterval);
-    calibration_end_time_ = now +
-                            std::min(controller_.GetQueueDelay(), controller_.GetTargetDelay()) +
-                            kCalibrationMargin;
-    train_packet_count_ = std::max(2, GetTrainLength());
+  if (now >= next_train_time_ && budget_time <= now) {
+    next_train_time_ =
+        now +
+        runtime_.GetRandom().DrawInterval(
+            controller_.GetPath().buffer_depth
+                ? kShallowTrainInterval
+                : kTrainInterval + controller_.GetRate().GetTransferTime(4 * kFullPacketSize));
+    train_packet_count_ = kBulkTrainLength;
   }
   if (train_packet_count_ > 0) {
-    return calibration_end_time_;
+    return now;
   }
   if (budget_time <= now || controller_.GetPath().buffer_depth) {
     // A shallow buffer has no room for a batch.
@@ -136,7 +136,7 @@ Instant LinkPacer::GetBulkReleaseTime(Instant now) {
 double LinkPacer::GetLargeMessageAllowance() const {
   const PathProperties& path = controller_.GetPath();
   const Duration queue_delay = Scale(path.base_rtt, kLargeMessageQueueFraction);
-  return std::min(path.mean_peak_rate.value_or(Bandwidth()), controller_.GetBurstRate())
+  return std::min(path.bandwidth.mean.value_or(Bandwidth()), controller_.GetBurstRate())
       .GetBytesIn(path.buffer_depth ? std::min(queue_delay, *path.buffer_depth / 3) : queue_delay);
 }
 
@@ -154,7 +154,7 @@ Instant LinkPacer::GetLargeMessageReleaseTime(Instant now) {
   }
   // Batches of one tick, at the rate of the narrowest hop.
   const double batch_size =
-      controller_.GetPath().mean_peak_rate.value_or(Bandwidth()).GetBytesIn(kPacingTick);
+      controller_.GetPath().bandwidth.mean.value_or(Bandwidth()).GetBytesIn(kPacingTick);
   const Instant overdraft_time = own_queue_.GetReleaseTime(std::min(batch_size, allowance));
   is_overdrawing_ = overdraft_time <= now && bulk_time > now;
   return std::min(bulk_time, overdraft_time <= now ? now : RoundUpToTick(overdraft_time));
@@ -162,14 +162,14 @@ Instant LinkPacer::GetLargeMessageReleaseTime(Instant now) {
 
 PacingMark LinkPacer::HandlePacketSent(Instant now, Lane lane, size_t size) {
   Refill(now);
-  PulseProbe& pulse = controller_.GetPulse();
+  BandwidthProbe& probe = controller_.GetProbe();
   const PacingMark mark{
       .is_behind_burst = budget_.GetTokens() < -200 && own_queue_.GetTokens() < -200,
-      .is_in_pulse = lane == Lane::kBulk && pulse.IsSending(now),
+      .is_in_probe = lane == Lane::kBulk && probe.IsSending(now),
       .is_beside_bulk = lane == Lane::kBulk || IsSendingBulk(now),
       .is_interactive = lane == Lane::kInteractive};
-  if (pulse.IsSending(now)) {
-    pulse.HandlePacketSent(now, size);
+  if (probe.IsSending(now)) {
+    probe.HandlePacketSent(now, size);
   }
   const auto byte_count = static_cast<double>(size);
   if (std::exchange(is_overdrawing_, false)) {
@@ -197,8 +197,10 @@ PacingMark LinkPacer::HandlePacketSent(Instant now, Lane lane, size_t size) {
 
 bool LinkPacer::IsSendingBulk(Instant now) const { return now - last_bulk_time_ < kMaxBulkGap; }
 
-bool LinkPacer::IsRateLimited(Instant now) const {
-  return IsSendingBulk(now) && unused_rate_.GetRate(now) < controller_.GetRate() * 0.15;
+double LinkPacer::GetUtilization(Instant now) const {
+  return IsSendingBulk(now) ? 1 - (unused_rate_.GetRate(now) / controller_.GetRate()) : 0;
 }
+
+bool LinkPacer::IsRateLimited(Instant now) const { return GetUtilization(now) > 0.85; }
 
 }  // namespace vantage

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "congestion/link_rate_controller.h"
+#include "congestion/link_controller.h"
 #include "congestion/rate_meter.h"
 #include "congestion/token_bucket.h"
 #include "wire/lane.h"
@@ -12,10 +12,10 @@ namespace vantage {
 // the next burst.
 class LinkPacer {
  public:
-  explicit LinkPacer(Runtime& runtime) : runtime_(runtime), controller_(runtime.GetRandom()) {}
+  explicit LinkPacer(Runtime& runtime) : runtime_(runtime) {}
 
-  LinkRateController& GetController() { return controller_; }
-  const LinkRateController& GetController() const { return controller_; }
+  LinkController& GetController() { return controller_; }
+  const LinkController& GetController() const { return controller_; }
 
   // While set, bulk also waits for its turn among many other links of the node.
   void SetUplinkShared(bool is_shared) { is_uplink_shared_ = is_shared; }
@@ -26,6 +26,8 @@ class LinkPacer {
   PacingMark HandlePacketSent(Instant now, Lane lane, size_t size);
 
   bool IsSendingBulk(Instant now) const;
+  // The fraction of the rate that the link has recently used. Zero without bulk.
+  double GetUtilization(Instant now) const;
   // Bulk has recently used nearly all of the rate.
   bool IsRateLimited(Instant now) const;
 
@@ -45,7 +47,7 @@ class LinkPacer {
   Instant GetLargeMessageReleaseTime(Instant now);
 
   Runtime& runtime_;
-  LinkRateController controller_;
+  LinkController controller_;
   TokenBucket budget_;
   TokenBucket burst_budget_;
   TokenBucket sustained_budget_;
@@ -60,10 +62,8 @@ class LinkPacer {
   Instant last_bulk_time_ = kDistantPast;
   bool is_uplink_shared_ = false;
 
-  // About once a second bulk pauses until the standing queue is gone, which shows the base delay,
-  // and then sends a train, which shows the peak rate.
-  Instant next_calibration_time_ = kDistantPast;
-  Instant calibration_end_time_ = kDistantPast;
+  // Bulk regularly leaves as a train, which shows the bottleneck bandwidth.
+  Instant next_train_time_ = kDistantPast;
   int train_packet_count_ = 0;
 };
 

@@ -12,7 +12,7 @@ int CountPacketsOfTurn(bool is_uplink_shared, const PathProperties& path) {
   Runtime runtime(random, now, {});
   LinkPacer pacer(runtime);
   pacer.GetController().SetPath(path);
-  pacer.GetController().SetCeiling(now, Bandwidth::FromMbps(1));
+  pacer.GetController().SetReceiverLimit(now, Bandwidth::FromMbps(1));
   pacer.SetUplinkShared(is_uplink_shared);
   pacer.GetReleaseTime(now, Lane::kBulk);
 
@@ -25,8 +25,9 @@ int CountPacketsOfTurn(bool is_uplink_shared, const PathProperties& path) {
 }
 
 TEST(LinkPacerTest, SlowLinkOnASharedUplinkKeepsTheCreditThatItsPathAbsorbs) {
-  const PathProperties fast_path{.base_rtt = 100ms, .mean_peak_rate = Bandwidth::FromMbps(100)};
-  const PathProperties slow_path{.base_rtt = 100ms, .mean_peak_rate = Bandwidth::FromMbps(10)};
+  const PathProperties fast_path{.base_rtt = 100ms,
+                                 .bandwidth = {.mean = Bandwidth::FromMbps(100)}};
+  const PathProperties slow_path{.base_rtt = 100ms, .bandwidth = {.mean = Bandwidth::FromMbps(10)}};
   PathProperties shallow_path = fast_path;
   shallow_path.buffer_depth = 1ms;
 

@@ -13,8 +13,8 @@ struct PacingMark {
   // The link's earlier packets had overdrawn its rate, so part of this packet's delay comes from
   // the link's own burst and is already being repaid.
   bool is_behind_burst = false;
-  // A bulk packet of a probing pulse.
-  bool is_in_pulse = false;
+  // A bulk packet of a probing probe.
+  bool is_in_probe = false;
   // The link carried bulk at the time, so its rate was the controller's choice.
   bool is_beside_bulk = false;
   bool is_interactive = false;
@@ -44,9 +44,7 @@ struct PacketFeedback {
 struct PathProperties {
   Duration base_rtt{};
   Duration jitter{};
-  // See PeakRateEstimator.
-  std::optional<Bandwidth> mean_peak_rate;
-  std::optional<Bandwidth> max_peak_rate;
+  BottleneckBandwidth bandwidth;
   // See BufferDepthEstimator.
   std::optional<Duration> buffer_depth;
 };

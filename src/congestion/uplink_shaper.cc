@@ -6,7 +6,7 @@ namespace vantage {
 namespace {
 
 // About the error of the capacity estimate.
-constexpr double kHeadroom = 0.015;
+constexpr double kUplinkHeadroom = 0.015;
 constexpr double kMinSharedFraction = 0.015;
 constexpr Duration kMinWindowDuration = 20ms;
 constexpr Duration kMaxWindowDuration = 200ms;
@@ -30,25 +30,18 @@ constexpr double kMaxBulkFraction = 0.1;
 // More loss than this on all links together is overflow of the uplink's own buffer.
 constexpr double kMaxRandomLoss = 0.08;
 
-// The common delay of many links also falls when its quantile moves to links that have taken a
-// level queue into their base delay. No FIFO drains faster than time passes, and the limit drains
-// one at most half as fast.
-Duration LimitQuantileFall(Duration growth, Duration elapsed) {
-  return growth < -elapsed ? Duration() : std::max(growth, -elapsed / 2);
-}
-
 }  // namespace
 
 void UplinkShaper::Refill(Instant now) {
   interactive_.Refill(now, is_enabled_ ? estimator_.GetCapacity().value_or(Bandwidth::Unlimited())
                                        : Bandwidth::Unlimited());
   const Bandwidth limit =
-      is_enabled_ ? std::min(estimator_.GetLimit(kHeadroom), interactive_.GetMeasuredLimit(now))
+      is_enabled_ ? std::min(estimator_.GetProvisionalLimit(), interactive_.GetMeasuredLimit(now))
                   : Bandwidth::Unlimited();
   budget_.Refill(now, limit, limit.GetBytesIn(GetPacingCredit(runtime_)));
   budget_.LimitDebt(is_shared_ ? std::max(kMinDebtLimit, limit.GetBytesIn(kMaxDebtDuration)) : 0);
 
-  const Bandwidth capacity = estimator_.GetLimit(0);
+  const Bandwidth capacity = estimator_.GetProvisionalLimit();
   const Bandwidth reserved_rate =
       std::clamp(Bandwidth::FromBytes(static_cast<double>(waiting_link_count_) * kFullPacketSize,
                                       kReservedPacketInterval),
@@ -90,7 +83,6 @@ void UplinkShaper::HandlePacketSent(Instant now, uint32_t link, Lane lane, size_
   Refill(now);
   budget_.Consume(byte_count);
   if (lane == Lane::kBulk) {
-    last_bulk_time_ = now;
     reserved_bulk_budget_.Consume(byte_count);
     reserved_bulk_budget_.LimitDebt(kFullPacketSize);
   } else {
@@ -105,7 +97,8 @@ void UplinkShaper::HandlePacketSent(Instant now, uint32_t link, Lane lane, size_
   const int64_t index = GetBinIndex(now);
   if (GetBin(index).index != index) {
     EvaluateBins(now);
-    is_shared_ = other_links_rate_.GetRate(now) > estimator_.GetLimit(0) * kMinSharedFraction;
+    is_shared_ =
+        other_links_rate_.GetRate(now) > estimator_.GetProvisionalLimit() * kMinSharedFraction;
     GetBin(index) = {.index = index};
   }
   GetBin(index).sent_bytes += byte_count;
@@ -116,6 +109,8 @@ void UplinkShaper::HandleFeedback(Instant now, const SampledLink& link,
                                   const PacketFeedback& feedback) {
   const Duration age = std::min(now - feedback.sample.send_time, kMaxFeedbackAge);
   feedback_age_ += Scale(age - feedback_age_, static_cast<double>(feedback.sample.size) / 2e5);
+  max_feedback_age_ = std::max(
+      age, Scale(max_feedback_age_, 1 - (static_cast<double>(feedback.sample.size) / 2e7)));
   if (is_enabled_) {
     interactive_.HandleFeedback(now, link, feedback, feedback_age_);
   }
@@ -134,7 +129,9 @@ void UplinkShaper::HandleFeedback(Instant now, const SampledLink& link,
 }
 
 void UplinkShaper::EvaluateBins(Instant now) {
-  const int64_t end_index = GetBinIndex(now - feedback_age_ - 20ms);
+  const Duration age =
+      estimator_.GetCapacity() || estimator_.HasManyLinks(now) ? feedback_age_ : max_feedback_age_;
+  const int64_t end_index = GetBinIndex(now - age - 20ms);
   if (end_index - next_bin_index_ > std::ssize(bins_)) {
     next_bin_index_ = end_index;
     window_ = {};
@@ -158,34 +155,18 @@ void UplinkShaper::EvaluateBins(Instant now) {
 }
 
 void UplinkShaper::FinishWindow(Instant now) {
-  CapacityEstimator::Window window{
-      .send_time = Instant(next_bin_index_ * kBinDuration),
-      .duration = window_bin_count_ * kBinDuration,
-      .common_delay = window_.delay.GetDelay(),
-      .peak_rate = window_.delay.GetPeakRate(),
-      .has_many_links = window_.delay.HasManyLinks(),
-      .rate = Bandwidth::FromBytes(window_.sent_bytes, window_bin_count_ * kBinDuration),
-      .loop_delay = feedback_age_ + 40ms,
-      .is_limit_in_use = IsLimiting(now) || GetSendRate(now) > estimator_.GetLimit(kHeadroom)};
-  if (window_.delay.IsConclusive() && window_.sent_bytes >= kMinWindowBytes &&
-      window_.data_bytes >= window_.sent_bytes * kMinDataFraction) {
-    // What was sent took longer to leave by as much as the queue grew.
-    Duration growth = window.common_delay - previous_window_delay_;
-    // Without bulk, the pauses of InteractiveShaper drain the FIFO at full speed.
-    if (estimator_.HasManyLinks(now) && now - last_bulk_time_ < kMaxFeedbackAge) {
-      growth = LimitQuantileFall(growth, window.duration);
-    }
-    const double loss_rate = static_cast<double>(window_.lost_count) / window_.reported_count;
-    const double served_fraction = window_.lost_count >= 8 && loss_rate > kMaxRandomLoss
-                                       ? 1 - loss_rate + (kMaxRandomLoss / 2)
-                                       : 1;
-    window.rate = Bandwidth::FromBytes(window_.sent_bytes * served_fraction,
-                                       std::max(window.duration + growth, window.duration / 4));
-    previous_window_delay_ = window.common_delay;
-    estimator_.AddWindow(now, window);
-  } else {
-    estimator_.AddUnsampledInterval(now, window);
-  }
+  const bool is_sampled = window_.sent_bytes >= kMinWindowBytes &&
+                          window_.data_bytes >= window_.sent_bytes * kMinDataFraction;
+  const double loss_rate = window_.lost_count / std::max(1.0, 1.0 * window_.reported_count);
+  const double served_fraction = window_.lost_count >= 8 && loss_rate > kMaxRandomLoss
+                                     ? 1 - loss_rate + (kMaxRandomLoss / 2)
+                                     : 1;
+  estimator_.AddWindow(now,
+                       {.duration = window_bin_count_ * kBinDuration,
+                        .byte_count = window_.sent_bytes * served_fraction,
+                        .loop_delay = feedback_age_ + 40ms,
+                        .headroom = kUplinkHeadroom},
+                       is_sampled ? window_.delay : CommonDelay());
   window_ = {};
   window_bin_count_ = 0;
 }

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "congestion/capacity_estimator.h"
+#include "congestion/access_link_model.h"
 #include "congestion/interactive_shaper.h"
 #include "congestion/packet_feedback.h"
 #include "congestion/rate_meter.h"
@@ -28,13 +28,7 @@ class UplinkShaper {
   void HandlePacketSent(Instant now, uint32_t link, Lane lane, size_t size);
   void HandleFeedback(Instant now, const SampledLink& link, const PacketFeedback& feedback);
 
-  // The limit for `link` while it sends no bulk. See CapacityEstimator::GetJoinLimit().
-  Bandwidth GetJoinLimit(Instant now, uint32_t link) const {
-    return is_enabled_ && link != last_bulk_link_ ? estimator_.GetJoinLimit(GetSendRate(now))
-                                                  : Bandwidth::Unlimited();
-  }
-
-  const CapacityEstimator& GetEstimator() const { return estimator_; }
+  const AccessLinkModel& GetEstimator() const { return estimator_; }
   Bandwidth GetSendRate(Instant now) const { return send_rate_.GetRate(now); }
   // The scheduler gave `byte_count` bytes per unit of weight to every backlogged bulk source.
   void HandleBulkService(Instant now, double byte_count) { fair_rate_.Add(now, byte_count); }
@@ -76,7 +70,7 @@ class UplinkShaper {
 
   const Runtime& runtime_;
   bool is_enabled_;
-  CapacityEstimator estimator_;
+  AccessLinkModel estimator_;
   TokenBucket budget_;
   // Releases bulk whatever the other lanes have used.
   TokenBucket reserved_bulk_budget_;
@@ -88,16 +82,16 @@ class UplinkShaper {
   uint32_t last_bulk_link_ = 0;
   RateMeter other_links_rate_{500ms};
   bool is_shared_ = false;
-  Instant last_bulk_time_ = kDistantPast;
   Instant last_blocked_time_ = kDistantPast;
 
   std::array<Bin, 128> bins_;
   // The mean age of feedback. Bins are evaluated when they are this old.
   Duration feedback_age_ = 100ms;
+  // The highest recent age. Until the capacity is known, bins wait for the feedback of every link.
+  Duration max_feedback_age_{};
   int64_t next_bin_index_ = 0;
   Bin window_;
   int window_bin_count_ = 0;
-  Duration previous_window_delay_{};
 };
 
 }  // namespace vantage

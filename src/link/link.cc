@@ -29,9 +29,6 @@ constexpr Duration kStallMargin = 50ms;
 // One reply of 20 KB with its repair packets, in base-sized datagrams.
 constexpr int64_t kUnvalidatedAllowance = 48 * 1024;
 
-// The link's controller drains any longer queue itself, or has found that it is other programs'.
-constexpr Duration kMaxControlledDelay = 3ms;
-
 constexpr Duration kJitterProbeInterval = 16ms;
 
 constexpr size_t kBulkCoveredPrefix = LinkHeader::kSize + CircuitHeader::kMinBulkSize;
@@ -153,6 +150,8 @@ size_t Link::FinishPacket(Lane lane, const OutgoingPayload& payload, size_t max_
   WriteLinkHeader({.payload_kind = payload.kind,
                    .urgency = payload.urgency,
                    .has_report = has_report,
+                   .is_competing = context_.tuning.link_control &&
+                                   path_.GetPacer().GetController().IsCompeting(),
                    .link_id = id_,
                    .sequence = static_cast<uint32_t>(sequence),
                    .timestamp = ToTimestamp(now),
@@ -257,6 +256,7 @@ std::optional<IncomingPayload> Link::HandleDatagram(Instant receive_time,
       receive_time, header, sequence, GetIpSize(address.remote, datagram.size()));
   // After a drop in capacity, every millisecond that the sender does not know queues many more.
   const bool has_delay_jumped = header.urgency == ReportUrgency::kPrompt && header.demand != 0 &&
+                                sequence >= expected_sequence &&
                                 queue_delay > alarm_delay_ + kDelayJump;
   alarm_delay_ = has_delay_jumped ? queue_delay : std::min(alarm_delay_, queue_delay);
   const bool needs_repair = context_.tuning.hop_repair && sequence > expected_sequence;
@@ -270,9 +270,8 @@ std::optional<IncomingPayload> Link::HandleDatagram(Instant receive_time,
              last_receive_time_ - last_probe_time_ > kMinProbeInterval) {
     SendProbe();
   }
-  return IncomingPayload{
-      header.payload_kind, header.urgency, body.first(*payload_size), receive_time,
-      context_.tuning.link_control ? std::min(queue_delay, kMaxControlledDelay) : queue_delay};
+  return IncomingPayload{header.payload_kind, header.urgency, body.first(*payload_size),
+                         receive_time, header.is_competing ? Duration() : queue_delay};
 }
 
 void Link::ScheduleReport(ReportUrgency urgency) {
@@ -305,7 +304,7 @@ void Link::HandleReportTimer() {
 }
 
 void Link::HandleReport(const DelayReport& report) {
-  const std::optional<uint64_t> sequence = path_.HandleReport(report);
+  const std::optional<uint64_t> sequence = path_.HandleReport(report, owner_.GetDemandWeight());
   if (!sequence) {
     return;
   }

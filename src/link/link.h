@@ -21,7 +21,8 @@ struct IncomingPayload {
   ReportUrgency urgency = ReportUrgency::kNone;
   MutableByteView bytes;
   Instant receive_time;
-  // The last hop's contribution to the queueing delay that a circuit's controller sees.
+  // The last hop's contribution to the queueing delay that a circuit's controller sees. Zero while
+  // the queue is other programs', to which the circuit would yield everything.
   Duration queue_delay{};
 };
 

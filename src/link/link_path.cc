@@ -50,7 +50,7 @@ Instant LinkPath::GetOldestUnreportedTime() const {
   return sent_packets_.empty() ? kDistantFuture : sent_packets_.front().send_time;
 }
 
-std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report) {
+std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report, double bulk_weight) {
   const uint64_t first =
       ExpandTruncatedNumber(report.first_sequence, kSequenceBits, first_unreported_);
   const uint64_t end = first + report.offsets.size();
@@ -63,31 +63,26 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report) {
     DropOldestPacket();
     was_previous_delivered_ = false;
   }
-  LinkRateController& controller = pacer_.GetController();
-  const PeakRateEstimator& peak_rate = delays_.GetPeakRate(Direction::kOutbound);
-  controller.SetPath({delays_.GetBaseRtt().value_or(rtt_.GetSmoothed()),
-                      delays_.GetJitter(Direction::kOutbound), peak_rate.GetMeanRate(),
-                      peak_rate.GetMaxRate(),
-                      peak_rate.PassesNoPair() ? kMinBufferDepth : buffer_depth_.GetDepth()});
+  LinkController& controller = pacer_.GetController();
+  controller.SetPath(model_.GetOutboundProperties());
+  const BottleneckBandwidth& bandwidth = controller.GetPath().bandwidth;
   const Instant now = context_.runtime.GetNow();
   if (report.flood_delay > Duration::zero()) {
     peer_flood_delay_ = std::min(report.flood_delay, kMaxFloodDelay);
     peer_flood_end_time_ = now + peer_flood_delay_ + kFloodMemory;
   }
   pacer_.SetUplinkShared(context_.uplink.IsShapingManyLinks(now));
-  controller.SetCeiling(
-      now, pacer_.IsSendingBulk(now)
-               ? report.ceiling
-               : std::min(report.ceiling, context_.uplink.GetJoinLimit(now, link_id_)));
+  controller.SetDemand(pacer_.GetUtilization(now), bulk_weight);
+  controller.SetReceiverLimit(now, report.ceiling);
 
   // The two directions' delays add up to a round trip, which resolves the timestamps' wrap-around.
-  const Duration inbound_delay = delays_.GetLatestDelay(Direction::kInbound);
+  const Duration inbound_delay = model_.delays.GetLatestDelay(Direction::kInbound);
   const Duration base_delay = ExpandTimestampDifference(report.base_delay_ticks, -inbound_delay);
   // The meter lags a link that ramps up, and the allowed rate overstates one that is held
   // elsewhere.
   const Bandwidth rate = pacer_.IsRateLimited(now) ? controller.GetRate() : send_rate_.GetRate(now);
-  const SampledLink link{link_id_, pacer_.IsSendingBulk(now) ? rate : Bandwidth(),
-                         peak_rate.GetMeanRate()};
+  const SampledLink link{link_id_, pacer_.IsSendingBulk(now) ? rate : Bandwidth(), bandwidth.mean,
+                         bandwidth};
   const bool is_black_hole = ShowsBlackHole(report, first);
   while (first_unreported_ < end) {
     const uint16_t offset = report.offsets[first_unreported_ - first];
@@ -98,7 +93,7 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report) {
     DropOldestPacket();
   }
   ShrinkIfSparse(sent_packets_);
-  rtt_.AddSample(delays_.GetLatestDelay(Direction::kOutbound) + inbound_delay);
+  model_.rtt.AddSample(model_.delays.GetLatestDelay(Direction::kOutbound) + inbound_delay);
   return end - 1;
 }
 
@@ -134,24 +129,25 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
                           .mark = packet.mark};
   if (delay) {
     feedback.queue_delay =
-        delays_.AddSample(now, Direction::kOutbound, feedback.sample, was_previous_delivered_);
-    feedback.gross_delay = delays_.GetLatestGrossDelay(Direction::kOutbound);
+        model_.delays.AddSample(now, Direction::kOutbound, feedback.sample, was_previous_delivered_,
+                                !was_previous_delivered_);
+    feedback.gross_delay = model_.delays.GetLatestGrossDelay(Direction::kOutbound);
     feedback.SubtractHostDelay(context_.sink.GetSendDelay(packet.send_time));
   }
   was_previous_delivered_ = delay.has_value();
   if (!is_too_large) {
     const Duration gap = packet.send_time - std::exchange(previous_send_time_, packet.send_time);
     if (batch_loss_.AddPacket(packet.send_time, packet.datagram_size, feedback.is_lost)) {
-      outbound_loss_ = {};
+      model_.outbound_loss = {};
     }
     // Bulk keeps its batches, each of which is one sample of the loss that single packets see.
     const bool continues_batch = HasBatchLoss() && gap == 0s && !packet.mark.is_interactive;
     if (!is_overflowing && !continues_batch) {
-      outbound_loss_.AddPacket(
+      model_.outbound_loss.AddPacket(
           feedback.is_lost,
           link.peak_rate.value_or(Bandwidth::Unlimited()).GetBytesIn(gap) <= packet.ip_size);
     }
-    buffer_depth_.AddFeedback(feedback);
+    model_.outbound_buffer.AddFeedback(feedback);
     pacer_.GetController().HandleFeedback(now, feedback);
     context_.uplink.HandleFeedback(now, link, feedback);
   }
@@ -160,8 +156,9 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
 Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& header,
                                         uint64_t sequence, size_t ip_size) {
   const Instant now = context_.runtime.GetNow();
-  const Duration delay = ExpandTimestampDifference(ToTimestamp(receive_time) - header.timestamp,
-                                                   delays_.GetLatestDelay(Direction::kInbound));
+  const Duration delay =
+      ExpandTimestampDifference(ToTimestamp(receive_time) - header.timestamp,
+                                model_.delays.GetLatestDelay(Direction::kInbound));
   const bool follows_loss = report_builder_.AddPacket(receive_time, sequence, delay);
   receive_rate_.Add(now, static_cast<double>(ip_size));
 
@@ -172,7 +169,7 @@ Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& 
 
   const DelaySample sample{Instant(header.timestamp * kTimestampTick), delay, ip_size};
   const Duration queue_delay =
-      delays_.AddSample(now, Direction::kInbound, sample, sequence == expected);
+      model_.delays.AddSample(now, Direction::kInbound, sample, sequence == expected, follows_loss);
   inbound_queue_delay_ += (queue_delay - inbound_queue_delay_) / 8;
 
   if (header.demand != 0 && header.demand != demand_code_) {
@@ -180,19 +177,18 @@ Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& 
     demand_weight_ = DecodeWeight(header.demand);
   }
   // Without a base, the first packets of a link would always show an empty queue.
-  if (const std::optional<Duration> base_rtt = delays_.GetBaseRtt()) {
+  if (const std::optional<Duration> base_rtt = model_.delays.GetBaseRtt()) {
     context_.downlink.HandlePacket(
         now, downlink_share_,
         {.link = link_id_,
          .arrival_time = receive_time,
          .size = ip_size,
          .queue_delay = queue_delay,
-         .gross_delay = delays_.GetLatestGrossDelay(Direction::kInbound),
+         .gross_delay = model_.delays.GetLatestGrossDelay(Direction::kInbound),
          .base_rtt = *base_rtt,
-         .peak_rate = delays_.GetPeakRate(Direction::kInbound).GetMeanRate(),
+         .bandwidth = model_.GetBandwidth(Direction::kInbound),
          .demand_weight = header.demand != 0 ? demand_weight_ : 0,
-         .is_bulk = header.payload_kind == PayloadKind::kCircuitBulk,
-         .follows_loss = follows_loss});
+         .is_bulk = header.payload_kind == PayloadKind::kCircuitBulk});
   }
   return queue_delay;
 }
@@ -223,12 +219,12 @@ Duration LinkPath::GetPeerFloodDelay() const {
 }
 
 Bandwidth LinkPath::GetPeakRate(Direction direction) const {
-  return delays_.GetPeakRate(direction).GetMeanRate().value_or(Bandwidth());
+  return model_.GetBandwidth(direction).mean.value_or(Bandwidth());
 }
 
 LossStatistics LinkPath::GetOutboundLoss() const {
-  const LossStatistics measured = outbound_loss_.GetStatistics();
-  double overflow_rate = buffer_depth_.GetDepth() ? kShallowOverflowRate : 0;
+  const LossStatistics measured = model_.outbound_loss.GetStatistics();
+  double overflow_rate = model_.outbound_buffer.GetDepth() ? kShallowOverflowRate : 0;
   if (pacer_.GetController().IsCompeting()) {
     overflow_rate = kCompetingOverflowRate;
   }
@@ -237,18 +233,18 @@ LossStatistics LinkPath::GetOutboundLoss() const {
 }
 
 bool LinkPath::HasLongQueue() const {
-  const LinkRateController& controller = pacer_.GetController();
+  const LinkController& controller = pacer_.GetController();
   return controller.GetQueueDelay() >= kOverflowDelay && !controller.IsCompeting();
 }
 
 SendLimit LinkPath::GetSendLimit() const {
   const Instant now = context_.runtime.GetNow();
-  const LinkRateController& controller = pacer_.GetController();
+  const LinkController& controller = pacer_.GetController();
   if (controller.IsCompeting()) {
     return SendLimit::kCompetingTraffic;
   }
   if (pacer_.IsRateLimited(now)) {
-    return controller.IsAtCeiling() ? SendLimit::kPeerDownlink : SendLimit::kPath;
+    return controller.IsAtReceiverLimit() ? SendLimit::kPeerDownlink : SendLimit::kPath;
   }
   return pacer_.IsSendingBulk(now) && context_.uplink.IsLimiting(now) ? SendLimit::kOwnUplink
                                                                       : SendLimit::kNone;
@@ -256,13 +252,14 @@ SendLimit LinkPath::GetSendLimit() const {
 
 HopMetrics LinkPath::GetOutboundMetrics(double bulk_weight) const {
   const Instant now = context_.runtime.GetNow();
-  const LinkRateController& controller = pacer_.GetController();
+  const LinkController& controller = pacer_.GetController();
   const Bandwidth send_rate = send_rate_.GetRate(now);
 
   Bandwidth available_rate = send_rate / (bulk_weight + 1);
   if (GetSendLimit() == SendLimit::kNone) {
-    const Bandwidth capacity = std::min(
-        std::max(GetPeakRate(Direction::kOutbound), controller.GetRate()), controller.GetCeiling());
+    const Bandwidth capacity =
+        std::min(std::max(GetPeakRate(Direction::kOutbound), controller.GetRate()),
+                 controller.GetReceiverLimit());
     Bandwidth spare_rate = capacity - send_rate;
     if (const auto uplink_capacity = context_.uplink.GetEstimator().GetCapacity()) {
       spare_rate =
@@ -271,7 +268,7 @@ HopMetrics LinkPath::GetOutboundMetrics(double bulk_weight) const {
     }
     available_rate = std::max(available_rate, spare_rate);
   }
-  return {.base_rtt = delays_.GetBaseRtt().value_or(Duration()),
+  return {.base_rtt = model_.delays.GetBaseRtt().value_or(Duration()),
           .queue_delay = controller.GetQueueDelay(),
           .loss = GetOutboundLoss(),
           .allowed_rate = controller.GetRate(),
@@ -282,16 +279,16 @@ HopMetrics LinkPath::GetOutboundMetrics(double bulk_weight) const {
 
 LinkMetrics LinkPath::GetMetrics(double bulk_weight) const {
   const Instant now = context_.runtime.GetNow();
-  return {
-      .smoothed_rtt = rtt_.GetSmoothed(),
-      .jitter = delays_.GetJitter(Direction::kOutbound) + delays_.GetJitter(Direction::kInbound),
-      .outbound = GetOutboundMetrics(bulk_weight),
-      .inbound_queue_delay = inbound_queue_delay_,
-      .inbound_loss = inbound_loss_.GetStatistics(),
-      .inbound_peak_rate = GetPeakRate(Direction::kInbound),
-      .send_rate = send_rate_.GetRate(now),
-      .receive_rate = receive_rate_.GetRate(now),
-      .send_limit = GetSendLimit()};
+  return {.smoothed_rtt = model_.rtt.GetSmoothed(),
+          .jitter = model_.delays.GetJitter(Direction::kOutbound) +
+                    model_.delays.GetJitter(Direction::kInbound),
+          .outbound = GetOutboundMetrics(bulk_weight),
+          .inbound_queue_delay = inbound_queue_delay_,
+          .inbound_loss = inbound_loss_.GetStatistics(),
+          .inbound_peak_rate = GetPeakRate(Direction::kInbound),
+          .send_rate = send_rate_.GetRate(now),
+          .receive_rate = receive_rate_.GetRate(now),
+          .send_limit = GetSendLimit()};
 }
 
 }  // namespace vantage

@@ -3,11 +3,8 @@
 #include <optional>
 
 #include "base/ring_queue.h"
-#include "congestion/buffer_depth_estimator.h"
-#include "congestion/delay_estimator.h"
 #include "congestion/link_pacer.h"
-#include "congestion/loss_estimator.h"
-#include "congestion/rtt_estimator.h"
+#include "congestion/path_model.h"
 #include "link/batch_loss_detector.h"
 #include "link/link_context.h"
 #include "link/mtu_discovery.h"
@@ -28,7 +25,7 @@ class LinkPath {
   // Consumes the next sequence number.
   void HandlePacketSent(Lane lane, size_t datagram_size, size_t ip_size);
   // Returns the highest sequence number that `report` newly shows as received.
-  std::optional<uint64_t> HandleReport(const DelayReport& report);
+  std::optional<uint64_t> HandleReport(const DelayReport& report, double bulk_weight);
   // Returns the send time of the oldest packet that no report has covered, or kDistantFuture.
   Instant GetOldestUnreportedTime() const;
 
@@ -46,7 +43,7 @@ class LinkPath {
   MtuDiscovery& GetMtu() { return mtu_; }
   const MtuDiscovery& GetMtu() const { return mtu_; }
   // Excludes the time that the peer holds a report.
-  const RttEstimator& GetRtt() const { return rtt_; }
+  const RttEstimator& GetRtt() const { return model_.rtt; }
 
   // See DelayReport::flood_delay. Zero unless a recent report has had one.
   Duration GetPeerFloodDelay() const;
@@ -81,14 +78,11 @@ class LinkPath {
 
   LinkContext& context_;
   LinkId link_id_;
-  DelayEstimator delays_;
-  RttEstimator rtt_;
+  PathModel model_;
 
   LinkPacer pacer_;
   MtuDiscovery mtu_;
-  LossEstimator outbound_loss_;
   BatchLossDetector batch_loss_;
-  BufferDepthEstimator buffer_depth_;
   RateMeter send_rate_{1s};
   uint64_t sent_bytes_ = 0;
   uint64_t first_unreported_;

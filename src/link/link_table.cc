@@ -479,7 +479,7 @@ AccessMetrics LinkTable::GetAccessMetrics() const {
                         .uplink_fair_rate = context_.uplink.GetFairRate(now),
                         .downlink_fair_rate = context_.downlink.GetFairRate(),
                         .is_uplink_saturated = context_.uplink.IsLimiting(now),
-                        .is_downlink_saturated = context_.downlink.GetEstimator().IsSaturated(now)};
+                        .is_downlink_saturated = context_.downlink.GetEstimator().IsSaturated()};
   const PeakRates& peak_rates = GetPeakRates();
   metrics.uplink_peak_rate = peak_rates.outbound;
   metrics.downlink_peak_rate = peak_rates.inbound;

@@ -57,7 +57,7 @@ class RelayTableTest : public testing::Test, public TestNetwork {
     RunFor(1s);
   }
 
-  void SendPacket(TestNode& from, const CircuitHeader& header, size_t body_size = 1000) {
+  void SendPacket(TestNode& from, const CircuitHeader& header, size_t body_size = 960) {
     Bytes packet;
     ByteWriter writer(packet);
     WriteCircuitHeader(header, writer);
@@ -76,7 +76,7 @@ class RelayTableTest : public testing::Test, public TestNetwork {
 
   // For `duration`, offers 1,000 bytes per millisecond on each of `headers`.
   void OfferLoad(Duration duration, const std::vector<CircuitHeader>& headers,
-                 size_t body_size = 1000) {
+                 size_t body_size = 960) {
     for (Duration time{}; time < duration; time += 1ms) {
       for (const CircuitHeader& header : headers) {
         for (size_t size = 0; size < 1000; size += body_size) {

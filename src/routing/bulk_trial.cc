@@ -5,7 +5,7 @@
 namespace vantage {
 namespace {
 
-// The start-up that LinkRateController is built to meet.
+// The start-up that LinkController is built to meet.
 constexpr Duration kMinRampTime = 1s;
 constexpr int kRampRoundTripCount = 10;
 

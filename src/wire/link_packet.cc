@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint32_t kMagic = 0x565447;  // "VTG"
 constexpr uint8_t kLinkPacketFlag = 0x80;
+constexpr uint8_t kCompetingFlag = 0x40;
 constexpr uint8_t kReportFlag = 0x20;
 constexpr int kUrgencyShift = 3;
 // The two higher bits of the field are reserved flags: sent as zero and ignored on receipt.
@@ -65,7 +66,8 @@ Duration ExpandTimestampDifference(uint32_t ticks, Duration reference) {
 }
 
 void WriteLinkHeader(const LinkHeader& header, ByteWriter& writer) {
-  writer.WriteU8(kLinkPacketFlag | (header.has_report ? kReportFlag : 0) |
+  writer.WriteU8(kLinkPacketFlag | (header.is_competing ? kCompetingFlag : 0) |
+                 (header.has_report ? kReportFlag : 0) |
                  (static_cast<uint8_t>(header.urgency) << kUrgencyShift) |
                  static_cast<uint8_t>(header.payload_kind));
   writer.WriteU32(header.link_id);
@@ -84,6 +86,7 @@ LinkHeader ReadLinkHeader(ByteReader& reader) {
   return {.payload_kind = static_cast<PayloadKind>(flags & 7),
           .urgency = static_cast<ReportUrgency>((flags >> kUrgencyShift) & 3),
           .has_report = (flags & kReportFlag) != 0,
+          .is_competing = (flags & kCompetingFlag) != 0,
           .link_id = reader.ReadU32(),
           .sequence = reader.ReadU24() & kSequenceMask,
           .timestamp = reader.ReadU24(),

@@ -136,6 +136,8 @@ struct LinkHeader {
   ReportUrgency urgency = ReportUrgency::kNone;
   // A DelayReport follows the payload.
   bool has_report = false;
+  // The sender has found that other programs' traffic keeps the queue on this hop.
+  bool is_competing = false;
   LinkId link_id = 0;
   // Truncated to kSequenceBits.
   uint32_t sequence = 0;

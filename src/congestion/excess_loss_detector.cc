@@ -1,4 +1,4 @@
-#include "congestion/loss_guard.h"
+#include "congestion/excess_loss_detector.h"
 
 #include <algorithm>
 
@@ -21,7 +21,8 @@ constexpr double kMaxBackgroundRate = 0.15;
 
 }  // namespace
 
-std::optional<Bandwidth> LossGuard::AddFeedback(Instant now, const PacketFeedback& feedback) {
+std::optional<Bandwidth> ExcessLossDetector::AddFeedback(Instant now,
+                                                         const PacketFeedback& feedback) {
   if (feedback.sample.send_time < reaction_time_) {
     return std::nullopt;
   }
@@ -46,14 +47,14 @@ std::optional<Bandwidth> LossGuard::AddFeedback(Instant now, const PacketFeedbac
 }
 
 // The sum is a random walk with negative drift; its maximum has an exponential tail.
-double LossGuard::GetThreshold() const {
+double ExcessLossDetector::GetThreshold() const {
   const double rate = background_.GetLossRate();
   const double drift = (rate * (kToleranceFactor - 1)) + kToleranceRate;
   const double mean_run_length = (background_.losses + 1) / (background_.runs + 1);
   return kSignificance * (rate + drift / 2) * ((2 * mean_run_length) - 1) / (2 * drift);
 }
 
-void LossGuard::AbsorbExcursion() {
+void ExcessLossDetector::AbsorbExcursion() {
   const double decay = std::min(1.0, kBackgroundPacketCount / background_.packets);
   background_ = {(background_.packets * decay) + excursion_.packets,
                  (background_.losses * decay) + excursion_.losses,
@@ -63,7 +64,7 @@ void LossGuard::AbsorbExcursion() {
   excess_sum_ = 0;
 }
 
-Bandwidth LossGuard::React(Instant now, const PacketFeedback& last) {
+Bandwidth ExcessLossDetector::React(Instant now, const PacketFeedback& last) {
   const double loss_rate = excursion_.GetLossRate();
   const auto sent_bytes = static_cast<double>(last.preceding_bytes - first_.preceding_bytes);
   const Bandwidth send_rate =

@@ -1,44 +1,44 @@
-#include "congestion/pulse_probe.h"
+#include "congestion/bandwidth_probe.h"
 
 #include <algorithm>
 
 namespace vantage {
 namespace {
 
-// The queue that a pulse builds on a full path.
+// The queue that a probe builds on a full path.
 constexpr Duration kQueueBudget = 2ms;
-constexpr double kMinPulseBytes = 6 * kFullPacketSize;
-constexpr Duration kMaxPulseDuration = 40ms;
+constexpr double kMinProbeBytes = 6 * kFullPacketSize;
+constexpr Duration kMaxProbeDuration = 40ms;
 // Cross traffic makes trains understate the capacity, which would overstate the spare rate. It
 // can be as large as the part of the capacity that this link does not use.
 constexpr double kPeakRateMargin = 0.35;
 // A smaller rise in delay is noise.
 constexpr Duration kNoiseFloor = 250us;
-// How far a pulse catches up after a late wake-up, on a punctual host.
+// How far a probe catches up after a late wake-up, on a punctual host.
 constexpr Duration kMinCredit = 300us;
 
 }  // namespace
 
-void PulseProbe::Start(Instant now, Bandwidth rate, Bandwidth pulse_rate,
-                       const PathProperties& path, Duration lateness) {
+void BandwidthProbe::Start(Instant now, Bandwidth rate, Bandwidth probe_rate,
+                           const PathProperties& path, Duration lateness) {
   *this = {};
   credit_ = kMinCredit + (4 * lateness);
   phase_ = Phase::kSending;
-  pulse_rate_ = pulse_rate;
-  const Bandwidth peak_rate = std::max(rate, path.mean_peak_rate.value_or(rate));
-  assumed_capacity_ = std::min(peak_rate + ((peak_rate - rate) * kPeakRateMargin), pulse_rate * 8);
+  probe_rate_ = probe_rate;
+  const Bandwidth peak_rate = std::max(rate, path.bandwidth.mean.value_or(rate));
+  assumed_capacity_ = std::min(peak_rate + ((peak_rate - rate) * kPeakRateMargin), probe_rate * 8);
   const double excess_bytes =
       assumed_capacity_.GetBytesIn(std::min(kQueueBudget, path.buffer_depth.value_or(1s) / 3) +
                                    Scale(path.jitter, 1.5) + lateness);
-  remaining_bytes_ = std::max(kMinPulseBytes, std::min(excess_bytes / (1 - (rate / pulse_rate)),
-                                                       pulse_rate.GetBytesIn(kMaxPulseDuration)));
+  remaining_bytes_ = std::max(kMinProbeBytes, std::min(excess_bytes / (1 - (rate / probe_rate)),
+                                                       probe_rate.GetBytesIn(kMaxProbeDuration)));
   release_time_ = now;
-  end_deadline_ = now + (2 * pulse_rate.GetTransferTime(remaining_bytes_)) + 5ms + credit_;
+  end_deadline_ = now + (2 * probe_rate.GetTransferTime(remaining_bytes_)) + 5ms + credit_;
 }
 
-void PulseProbe::HandlePacketSent(Instant now, size_t size) {
+void BandwidthProbe::HandlePacketSent(Instant now, size_t size) {
   release_time_ = std::max(release_time_, now - credit_) +
-                  pulse_rate_.GetTransferTime(static_cast<double>(size));
+                  probe_rate_.GetTransferTime(static_cast<double>(size));
   remaining_bytes_ -= static_cast<double>(size);
   if (remaining_bytes_ <= 0) {
     phase_ = Phase::kWaiting;
@@ -46,14 +46,14 @@ void PulseProbe::HandlePacketSent(Instant now, size_t size) {
   }
 }
 
-std::optional<PulseProbe::Measurement> PulseProbe::AddFeedback(const PacketFeedback& feedback,
-                                                               const PathProperties& path) {
+std::optional<BandwidthProbe::Measurement> BandwidthProbe::AddFeedback(
+    const PacketFeedback& feedback, const PathProperties& path) {
   if (phase_ == Phase::kIdle) {
     return std::nullopt;
   }
-  if (feedback.mark.is_in_pulse && feedback.is_lost) {
+  if (feedback.mark.is_in_probe && feedback.is_lost) {
     ++lost_count_;
-  } else if (feedback.mark.is_in_pulse) {
+  } else if (feedback.mark.is_in_probe) {
     if (samples_.empty()) {
       first_preceding_bytes_ = feedback.preceding_bytes;
     }
@@ -68,9 +68,9 @@ std::optional<PulseProbe::Measurement> PulseProbe::AddFeedback(const PacketFeedb
 }
 
 // Jitter and stalled hosts only add delay, so the queue shows in the lower convex hull of the
-// samples. Its edge at the middle of the pulse is the line below all samples that is nearest to
+// samples. Its edge at the middle of the probe is the line below all samples that is nearest to
 // them.
-double PulseProbe::EstimateSlope() const {
+double BandwidthProbe::EstimateSlope() const {
   const auto get_slope = [](const DelaySample& earlier, const DelaySample& later) {
     return ToSeconds(later.delay - earlier.delay) / ToSeconds(later.send_time - earlier.send_time);
   };
@@ -91,14 +91,15 @@ double PulseProbe::EstimateSlope() const {
   return get_slope(*std::prev(later), *later);
 }
 
-std::optional<PulseProbe::Measurement> PulseProbe::Evaluate(const PathProperties& path) const {
+std::optional<BandwidthProbe::Measurement> BandwidthProbe::Evaluate(
+    const PathProperties& path) const {
   const Duration span =
       samples_.size() < 3 ? Duration() : samples_.back().send_time - samples_.front().send_time;
   if (span <= Duration::zero()) {
     return Measurement();
   }
   Bandwidth rate = std::min(
-      pulse_rate_, Bandwidth::FromBytes(
+      probe_rate_, Bandwidth::FromBytes(
                        static_cast<double>(last_preceding_bytes_ - first_preceding_bytes_), span));
   const double loss_rate = lost_count_ / static_cast<double>(lost_count_ + std::ssize(samples_));
   const bool has_overflowed = lost_count_ >= 3 && loss_rate > 0.12;

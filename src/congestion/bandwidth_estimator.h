@@ -9,10 +9,11 @@ namespace vantage {
 
 // Estimates the raw rate of a path's narrowest link from how far it spreads packets that were sent
 // back to back. Cross traffic biases the result low; a token bucket or aggregation biases it high.
-class PeakRateEstimator {
+class BandwidthEstimator {
  public:
   // Packets in sending order. `is_consecutive` is false after a lost one.
-  void AddPacket(const DelaySample& sample, bool is_consecutive, Duration jitter = {});
+  void AddPacket(const DelaySample& sample, bool is_consecutive, Duration jitter = {},
+                 Duration queue_delay = {});
   // `excess` is a packet's delay above that of small packets. Until a train arrives, which it never
   // does through a buffer of one packet, the lowest excess counts as the time to serialize `size`.
   void AddExcessDelay(size_t size, Duration excess);
@@ -21,6 +22,9 @@ class PeakRateEstimator {
   std::optional<Bandwidth> GetMeanRate() const { return mean_rate_; }
   // The fastest of recent trains: rarely below the true rate.
   std::optional<Bandwidth> GetMaxRate() const { return max_rate_; }
+  BottleneckBandwidth GetBandwidth() const {
+    return {mean_rate_, max_rate_, queued_rate_, upper_bound_};
+  }
   // Only single packets have arrived, at a rate at which the smallest buffers hold no more.
   bool PassesNoPair() const { return mean_rate_ && !max_rate_; }
 
@@ -38,8 +42,14 @@ class PeakRateEstimator {
   Train current_;
   int packet_count_ = 0;
 
-  Instant last_long_train_time_ = kDistantPast;
+  bool is_queued_ = false;
+  // Of the latest packet.
+  Duration queue_delay_{};
   Train total_;
+  Duration total_jitter_{};
+  Bandwidth upper_bound_ = Bandwidth::Unlimited();
+  Train queued_total_;
+  std::optional<Bandwidth> queued_rate_;
   std::array<Bandwidth, 8> recent_rates_{};
   size_t next_index_ = 0;
   std::optional<Bandwidth> mean_rate_;

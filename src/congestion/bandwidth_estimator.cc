@@ -1,17 +1,22 @@
-#include "congestion/peak_rate_estimator.h"
+#include "congestion/bandwidth_estimator.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace vantage {
 namespace {
 
 // The spacing of smaller packets is mostly timing noise.
 constexpr size_t kMinPacketSize = 900;
-// Pairs are noisier, and are used only where a buffer is too small for this many.
-constexpr int kMinTrainLength = 3;
+// A train counts as queued if its first packet waited this long.
+constexpr Duration kMinQueueDelay = 500us;
+// Jitter stretches a train by up to this part of its spread on average.
+constexpr double kJitterSpanFraction = 0.4;
+// The weight of earlier queued trains. A drain includes only a few.
+constexpr double kQueuedRetention = 0.75;
 constexpr Duration kMinSpan = 4us;
 constexpr double kMaxAgreeingRatio = 1.3;
-constexpr double kMinChangeRatio = 1.6;
+constexpr double kMinChangeRatio = 3;
 // Trains that a stalled host delivers in one piece agree too, at about the host's own speed.
 constexpr Bandwidth kMaxCredibleRate = Bandwidth::FromMbps(400);
 // About the span of a train at 30 Mbit/s.
@@ -26,7 +31,9 @@ constexpr Bandwidth kMaxSingleRate = Bandwidth::FromMbps(15);
 
 }  // namespace
 
-void PeakRateEstimator::AddPacket(const DelaySample& sample, bool is_consecutive, Duration jitter) {
+void BandwidthEstimator::AddPacket(const DelaySample& sample, bool is_consecutive, Duration jitter,
+                                   Duration queue_delay) {
+  const Duration previous_queue_delay = std::exchange(queue_delay_, queue_delay);
   const bool is_large = sample.size >= kMinPacketSize;
   if (packet_count_ > 0 && is_large && is_consecutive && sample.send_time == first_.send_time) {
     current_.byte_count += static_cast<double>(sample.size);
@@ -36,11 +43,13 @@ void PeakRateEstimator::AddPacket(const DelaySample& sample, bool is_consecutive
   }
   FinishTrain(jitter);
   first_ = sample;
+  // One delayed packet is more often a stalled host, which then delivers the train in one piece.
+  is_queued_ = std::min(queue_delay, previous_queue_delay) > kMinQueueDelay;
   current_ = {};
   packet_count_ = is_large ? 1 : 0;
 }
 
-void PeakRateEstimator::AddExcessDelay(size_t size, Duration excess) {
+void BandwidthEstimator::AddExcessDelay(size_t size, Duration excess) {
   if (size < kMinPacketSize || next_index_ > 0) {
     return;
   }
@@ -51,15 +60,20 @@ void PeakRateEstimator::AddExcessDelay(size_t size, Duration excess) {
   mean_rate_ = is_usable ? std::optional(single_rate_) : std::nullopt;
 }
 
-void PeakRateEstimator::FinishTrain(Duration jitter) {
-  const bool accepts_pairs = std::chrono::abs(first_.send_time - last_long_train_time_) > 3s;
-  if (packet_count_ < (accepts_pairs ? 2 : kMinTrainLength) || current_.span < Duration::zero()) {
+void BandwidthEstimator::FinishTrain(Duration jitter) {
+  if (packet_count_ < 2) {
     return;
   }
-  if (packet_count_ >= kMinTrainLength) {
-    last_long_train_time_ = first_.send_time;
+  if (current_.span < Duration::zero()) {
+    total_jitter_ -= current_.span;  // Reordering stretches as many trains as it reverses.
+    return;
   }
   current_.span = std::max(current_.span, kMinSpan);
+  if (is_queued_) {
+    queued_total_ = {(queued_total_.byte_count * kQueuedRetention) + current_.byte_count,
+                     Scale(queued_total_.span, kQueuedRetention) + current_.span};
+    queued_rate_ = Bandwidth::FromBytes(queued_total_.byte_count, queued_total_.span);
+  }
   if (mean_rate_) {
     // A host that stalls in the middle of one train must not dominate the sum.
     current_.span = std::min(
@@ -71,6 +85,9 @@ void PeakRateEstimator::FinishTrain(Duration jitter) {
   total_ = {(total_.byte_count * retained) + current_.byte_count,
             Scale(total_.span, retained) + current_.span};
   mean_rate_ = Bandwidth::FromBytes(total_.byte_count, total_.span);
+  total_jitter_ = Scale(total_jitter_, retained) + Scale(jitter, kJitterSpanFraction);
+  upper_bound_ = Bandwidth::FromBytes(
+      total_.byte_count, std::max(total_.span - total_jitter_ - jitter, total_.span / 100));
 
   recent_rates_[next_index_++ % recent_rates_.size()] =
       Bandwidth::FromBytes(current_.byte_count, current_.span);
@@ -82,7 +99,7 @@ void PeakRateEstimator::FinishTrain(Duration jitter) {
 }
 
 // Noise scatters, so trains that agree with each other but not with the mean show a new rate.
-void PeakRateEstimator::DetectRateChange() {
+void BandwidthEstimator::DetectRateChange() {
   const auto get_rate = [&](size_t age) {
     return recent_rates_[(next_index_ - age) % recent_rates_.size()];
   };

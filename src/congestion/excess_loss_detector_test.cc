@@ -1,6 +1,6 @@
 // The estimators that work on losses.
 
-#include "congestion/loss_guard.h"
+#include "congestion/excess_loss_detector.h"
 
 #include <gtest/gtest.h>
 
@@ -58,7 +58,7 @@ class RandomLossTest : public testing::TestWithParam<std::pair<double, double>> 
 };
 
 TEST_P(RandomLossTest, GuardRarelyReacts) {
-  LossGuard guard;
+  ExcessLossDetector guard;
   int reaction_count = 0;
   for (int index = 0; index < 300 * kPacketsPerSecond; ++index) {
     const PacketFeedback feedback = path.Send(kRate);
@@ -68,7 +68,7 @@ TEST_P(RandomLossTest, GuardRarelyReacts) {
 }
 
 TEST_P(RandomLossTest, GuardFindsAPolicersRateWithinASecond) {
-  LossGuard guard;
+  ExcessLossDetector guard;
   TokenBucket policer;
   const auto send = [&](Bandwidth rate) {
     PacketFeedback feedback = path.Send(rate);

@@ -9,7 +9,7 @@ namespace vantage {
 // Detects loss that rises with the rate, as at a policer or a buffer too small to show delay, with
 // a cumulative-sum test against the background loss. Random loss does not fall when the rate does,
 // and so becomes the background.
-class LossGuard {
+class ExcessLossDetector {
  public:
   // Returns the rate that the path delivered if the loss is significantly above the background.
   std::optional<Bandwidth> AddFeedback(Instant now, const PacketFeedback& feedback);

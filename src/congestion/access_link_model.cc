@@ -1,0 +1,95 @@
+#include "congestion/access_link_model.h"
+
+#include <algorithm>
+
+namespace vantage {
+namespace {
+
+using State = RateController::State;
+
+// The common delay of many links is a quantile, which the hosts' noise moves more than a minimum.
+constexpr Duration kManyLinksBusyDelay = 2ms;
+// Bridges the windows whose reports are late or lost.
+constexpr Duration kManyLinksMemory = 2s;
+constexpr Duration kRateAveragingTime = 150ms;
+constexpr double kMinSaturation = 0.9;
+// The limit grows only while less than this fraction of it is unused.
+constexpr double kAccessSlack = 0.05;
+// A packet waits for this part of another link's packet on average.
+constexpr double kThresholdPackets = 0.5;
+// The provisional limit, as a multiple of the fastest trains' rate. It grows from the first value
+// to the second while the links carry kMinProvisionalLoad of that rate, and then ends.
+constexpr double kMinProvisionalGain = 0.95;
+constexpr double kMaxProvisionalGain = 1.12;
+constexpr double kProvisionalGrowth = 0.15;
+constexpr double kMinProvisionalLoad = 0.8;
+constexpr Duration kMaxBandwidthMemory = 20s;
+
+}  // namespace
+
+void AccessLinkModel::AddWindow(Instant now, const Window& window, const CommonDelay& delay) {
+  many_links_until_ = delay.HasManyLinks() ? now + kManyLinksMemory : many_links_until_;
+  bandwidth_ = delay.GetBandwidth().mean ? delay.GetBandwidth() : bandwidth_;
+  const Bandwidth rate = Bandwidth::FromBytes(window.byte_count, window.duration);
+  mean_rate_ += (rate - mean_rate_) *
+                std::min(1.0, ToSeconds(window.duration) / ToSeconds(kRateAveragingTime));
+
+  max_bandwidth_ = std::max(
+      delay.GetMaxBandwidth(),
+      max_bandwidth_ * (1 - (ToSeconds(window.duration) / ToSeconds(kMaxBandwidthMemory))));
+  provisional_duration_ = mean_rate_ >= max_bandwidth_ * kMinProvisionalLoad
+                              ? provisional_duration_ + window.duration
+                              : Duration();
+
+  // At the known capacity, a queue needs no second link to confirm it.
+  const bool is_attributed =
+      delay.IsConclusive() || (delay.HasSample() && (IsSaturated() || IsBusy()));
+  const Duration queue_delay = is_attributed ? delay.GetDelay() : Duration();
+  // What was sent took longer to arrive by as much as the queue grew.
+  const Duration growth = queue_delay - previous_.queue_delay;
+  const Duration other_duration =
+      std::max(window.duration + (window.is_at_receiver ? -growth : growth), window.duration / 4);
+  PathSample sample{.byte_count = window.byte_count,
+                    .interval = window.is_at_receiver ? other_duration : window.duration,
+                    .arrival_interval = window.is_at_receiver ? window.duration : other_duration,
+                    .queue_delay = queue_delay,
+                    .standing_delay = std::min(queue_delay, previous_.queue_delay)};
+  sample.send_rate = Bandwidth::FromBytes(sample.byte_count, sample.interval);
+  sample.arrival_rate = Bandwidth::FromBytes(sample.byte_count, sample.arrival_interval);
+  previous_ = sample;
+
+  // Without a limit in force, the next queue is measured from the traffic alone.
+  if (!GetCapacity() && !IsBusy() && controller_.GetState() != State::kCompete) {
+    controller_.Restart(now, Bandwidth::Unlimited());
+  }
+  const Bandwidth capacity = GetCapacity().value_or(std::max(rate, RateController::kMinRate));
+  controller_.HandleSample(
+      now, sample,
+      {.loop_delay = window.loop_delay,
+       .threshold = (HasManyLinks(now) ? kManyLinksBusyDelay : kBusyDelay) +
+                    capacity.GetTransferTime(kThresholdPackets * kFullPacketSize),
+       .headroom = window.headroom,
+       .is_rate_in_use = mean_rate_ > controller_.GetRate() * (1 - kAccessSlack),
+       .bandwidth = bandwidth_,
+       .is_aggregate = true});
+}
+
+std::optional<Bandwidth> AccessLinkModel::GetCapacity() const {
+  const bool is_known = controller_.IsDominant() && controller_.GetState() != State::kStartup;
+  return is_known ? std::optional(controller_.GetCapacity()) : std::nullopt;
+}
+
+Bandwidth AccessLinkModel::GetLimit() const {
+  return GetCapacity() ? controller_.GetRate() : Bandwidth::Unlimited();
+}
+
+Bandwidth AccessLinkModel::GetProvisionalLimit() const {
+  const double gain = kMinProvisionalGain + (kProvisionalGrowth * ToSeconds(provisional_duration_));
+  const bool applies =
+      !GetCapacity() && max_bandwidth_ > RateController::kInitialRate && gain < kMaxProvisionalGain;
+  return applies ? max_bandwidth_ * gain : GetLimit();
+}
+
+bool AccessLinkModel::IsSaturated() const { return mean_rate_ > GetLimit() * kMinSaturation; }
+
+}  // namespace vantage

@@ -1,0 +1,230 @@
+#include "congestion/link_controller.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace vantage {
+namespace {
+
+using State = RateController::State;
+
+// The mean time that feedback waits for a report.
+constexpr Duration kReportDelay = 15ms;
+
+// The lowest threshold is above the hosts' noise. The highest is a small part of a short round
+// trip.
+constexpr Duration kMinQueueThreshold = 600us;
+constexpr Duration kMaxQueueThreshold = 4ms;
+constexpr double kThresholdGain = 0.9;
+
+// Refills a token bucket for the next reply, and keeps a shallow buffer empty.
+constexpr double kBucketHeadroom = 0.03;
+// The controller's rate exceeds the receiver's limit by at most this fraction, which lets the link
+// follow small changes of that limit.
+constexpr double kMaxLead = 0.1;
+constexpr Duration kRestartIntervalAfterLoss = 3s;
+// The rate grows only while less than this fraction of it is unused.
+constexpr double kLinkSlack = 0.2;
+// Startup ends this fraction under the bottleneck bandwidth, because probes miss others' bursts.
+constexpr double kStartupMargin = 0.06;
+// The largest step where jitter hides the bottleneck bandwidth.
+constexpr double kBlindStep = 0.3;
+// The same for its excess over the arrival rate.
+constexpr double kMaxDeliveryLead = 0.3;
+
+// Startup multiplies the rate by e in this time, within these steps per probe. A token
+// bucket passes every probe, so this bounds the overshoot when it runs empty.
+constexpr Duration kStartupGrowthTime = 100ms;
+constexpr double kMinStep = 0.5;
+constexpr double kMaxStep = 3;
+constexpr double kMinProbeGain = 0.25;
+// The part of the measured spare capacity that is taken. Others may be measuring the same.
+constexpr double kProbeAdoption = 0.8;
+// Timing noise makes a probe overstate the spare capacity by up to this fraction of the rate.
+constexpr double kProbeError = 0.08;
+// Far below the bottleneck bandwidth, a probe that finds nothing is more often noise than a full
+// path.
+constexpr int kProbeAttemptCount = 3;
+constexpr Duration kRestartInterval = 200ms;
+
+// The multiple of the bottleneck bandwidth at which a burst leaves for a downlink that other links
+// fill.
+constexpr double kSharedBurstGain = 3;
+// Under jitter, bursts assume this fraction of the bandwidth's upper bound.
+constexpr double kBurstBoundFraction = 0.3;
+// However bursts overflow, they leave fast enough that the link's own requests rarely wait.
+constexpr double kMinBurstToLoadRatio = 4;
+
+}  // namespace
+
+// A slower stream tolerates a longer queue, which equalizes the rates at a shared bottleneck.
+Duration LinkController::GetThreshold() const {
+  const Bandwidth rate = controller_.GetRate() / (controller_.IsDominant() ? 1 : weight_);
+  const double packet_milliseconds = ToMilliseconds(rate.GetTransferTime(kFullPacketSize));
+  return std::min(
+      path_.buffer_depth ? *path_.buffer_depth / 6 : kMaxQueueThreshold,
+      kMinQueueThreshold + FromMilliseconds(kThresholdGain * std::sqrt(packet_milliseconds)));
+}
+
+Duration LinkController::GetLoopDelay() const {
+  return path_.base_rtt + kReportDelay + (2 * path_.jitter) +
+         std::min<Duration>(GetRate().GetTransferTime(kFullPacketSize), 100ms);
+}
+
+Bandwidth LinkController::GetRate() const {
+  return std::min({controller_.GetRate(), receiver_limit_, collapse_rate_});
+}
+
+Bandwidth LinkController::GetBurstRate() const {
+  return std::min(GetUnlimitedBurstRate(), GetBurstLimit());
+}
+
+Bandwidth LinkController::GetBurstLimit() const {
+  return std::max({burst_limit_.GetRate(), GetRate(), interactive_load_ * kMinBurstToLoadRatio});
+}
+
+Bandwidth LinkController::GetUnlimitedBurstRate() const {
+  // A burst would overflow a full buffer, and gains little beside its delay.
+  if (smoothed_queue_delay_ > kMaxQueueThreshold + 20ms) {
+    return std::max(GetRate(), GetMinInteractiveRate());
+  }
+  if (!path_.bandwidth.mean) {
+    return Bandwidth::Unlimited();
+  }
+  const Bandwidth bandwidth = std::max(
+      {GetRate(), *path_.bandwidth.mean,
+       path_.buffer_depth ? Bandwidth() : path_.bandwidth.upper_bound * kBurstBoundFraction});
+  if (path_.buffer_depth) {
+    return bandwidth;
+  }
+  // Where other links fill the receiver's downlink, a faster burst gets ahead of more of their
+  // packets.
+  return receiver_limit_ < bandwidth / 2 ? bandwidth * kSharedBurstGain
+                                         : std::clamp(path_.bandwidth.max.value_or(bandwidth) * 1.1,
+                                                      bandwidth * 1.1, bandwidth * 1.4);
+}
+
+Bandwidth LinkController::GetMinInteractiveRate() const {
+  return path_.bandwidth.mean.value_or(RateController::kInitialRate) / 4;
+}
+
+bool LinkController::IsRampingUp() const {
+  const Bandwidth rate = controller_.GetRate();
+  return IsInState(State::kStartup) &&
+         rate * 1.5 < std::min(receiver_limit_, path_.bandwidth.mean.value_or(rate));
+}
+
+void LinkController::SetDemand(double utilization, double weight) {
+  utilization_ = utilization * (GetRate() / controller_.GetRate());
+  weight_ = weight > 0 ? weight : weight_;
+}
+
+void LinkController::SetReceiverLimit(Instant now, Bandwidth limit) {
+  receiver_limit_ = std::max(limit, RateController::kMinRate);
+  controller_.LimitRate(now, receiver_limit_ * (1 + kMaxLead));
+  // The receiver grants only capacity that is free.
+  if (limit < Bandwidth::Unlimited() && limit > controller_.GetRate() &&
+      now >= next_restart_time_ && (IsInState(State::kCruise) || IsInState(State::kProbe))) {
+    controller_.Restart(now, controller_.GetRate());
+  }
+}
+
+void LinkController::HandleInteractiveLoad(Bandwidth load) {
+  interactive_load_ = load;
+  controller_.RaiseRate(load * 1.2);
+}
+
+void LinkController::Restart(Instant now) {
+  if (!IsCompeting()) {
+    controller_.Restart(
+        now, std::max(RateController::kInitialRate, controller_.GetRate() / (1 + kMaxStep)));
+  }
+}
+
+void LinkController::HandleFeedback(Instant now, const PacketFeedback& feedback) {
+  delivery_rate_.Add(now, feedback.is_lost ? 0 : static_cast<double>(feedback.sample.size));
+  const std::optional<Bandwidth> delivered_rate = loss_detector_.AddFeedback(now, feedback);
+  // One outage or burst of loss must not count as the path's rate.
+  if (feedback.mark.is_beside_bulk && delivered_rate && *delivered_rate > GetRate() * 0.1) {
+    next_restart_time_ = now + kRestartIntervalAfterLoss;
+    controller_.HandleExcessLoss(now, std::max(*delivered_rate, delivery_rate_.GetRate(now) * 0.9));
+  }
+  burst_limit_.AddFeedback(feedback, path_);
+  if (const auto measurement = probe_.AddFeedback(feedback, path_)) {
+    HandleProbeResult(now, *measurement);
+  }
+  if (const auto sample = sampler_.AddFeedback(feedback, path_.jitter)) {
+    HandleSample(now, *sample);
+  }
+}
+
+void LinkController::HandleSample(Instant now, const PathSample& sample) {
+  const bool is_growing = sample.queue_delay > queue_delay_;
+  queue_delay_ = sample.queue_delay;
+  const double gain = ToSeconds(sample.arrival_interval) / ToSeconds(12ms + (4 * path_.jitter));
+  smoothed_queue_delay_ += Scale(queue_delay_ - smoothed_queue_delay_, std::clamp(gain, 0.0, 1.0));
+
+  const Duration threshold = GetThreshold();
+  controller_.HandleSample(
+      now, sample,
+      {.loop_delay = GetLoopDelay(),
+       .threshold = threshold,
+       .jitter = path_.jitter,
+       .headroom =
+           controller_.HasTokenBucket() || path_.buffer_depth ? kBucketHeadroom : kMinHeadroom,
+       .is_rate_in_use = utilization_ > 1 - kLinkSlack &&
+                         sample.arrival_rate * (1 + kMaxDeliveryLead) > GetRate(),
+       .weight = weight_,
+       .bandwidth = path_.bandwidth});
+
+  if (queue_delay_ > threshold + 4ms + path_.jitter && sample.interval > Duration::zero() &&
+      sample.arrival_interval > (2 * sample.interval) + path_.jitter && !IsCompeting()) {
+    collapse_rate_ = std::max(RateController::kMinRate,
+                              Bandwidth::FromBytes(sample.byte_count, sample.arrival_interval));
+  } else if (!is_growing || IsCompeting()) {
+    collapse_rate_ = Bandwidth::Unlimited();
+  }
+}
+
+void LinkController::StartProbeIfDue(Instant now, Duration timer_lateness) {
+  if (!IsInState(State::kStartup) || !probe_.IsIdle() || IsAtReceiverLimit()) {
+    return;
+  }
+  const Bandwidth rate = controller_.GetRate();
+  const double max_step = std::clamp(
+      std::expm1(ToSeconds(GetLoopDelay()) / ToSeconds(kStartupGrowthTime)), kMinStep, kMaxStep);
+  // Sending far above the narrowest link adds nothing to the measurement.
+  const Bandwidth useful_rate = std::min(receiver_limit_, path_.bandwidth.upper_bound) * 1.3;
+  const Bandwidth probe_rate =
+      std::max(rate * (1 + kMinProbeGain),
+               std::min(useful_rate, rate * (1 + kProbeError + (max_step / kProbeAdoption))));
+  probe_.Start(now, rate, probe_rate, path_, timer_lateness);
+}
+
+void LinkController::HandleProbeResult(Instant now,
+                                       const BandwidthProbe::Measurement& measurement) {
+  if (!IsInState(State::kStartup)) {
+    return;
+  }
+  const Bandwidth rate = controller_.GetRate();
+  const double step = kProbeAdoption * ((measurement.available_rate / rate) - 1 - kProbeError);
+  // Jitter makes short trains understate the bottleneck bandwidth.
+  Bandwidth limit = std::min(std::max(rate * (1 + kBlindStep),
+                                      path_.bandwidth.mean.value_or(Bandwidth::Unlimited())),
+                             path_.bandwidth.upper_bound) *
+                    (1 - kStartupMargin);
+  // A token bucket passes every probe. Only the receiver knows of room in it.
+  if (controller_.HasTokenBucket() && receiver_limit_ == Bandwidth::Unlimited()) {
+    limit = std::min(limit, controller_.GetCapacity() * (1 - kBucketHeadroom));
+  }
+  controller_.RaiseRate(std::min(rate * (1 + step), limit));
+  if (controller_.GetRate() > rate * (1 + kProbeError)) {
+    failed_probe_count_ = 0;
+  } else if (!IsRampingUp() || ++failed_probe_count_ >= kProbeAttemptCount) {
+    failed_probe_count_ = 0;
+    next_restart_time_ = now + GetLoopDelay() + kRestartInterval;
+    controller_.FinishStartup(now);
+  }
+}
+
+}  // namespace vantage

@@ -1,0 +1,79 @@
+#pragma once
+
+#include "congestion/bandwidth_probe.h"
+#include "congestion/burst_limit.h"
+#include "congestion/excess_loss_detector.h"
+#include "congestion/feedback_sampler.h"
+#include "congestion/rate_controller.h"
+#include "congestion/rate_meter.h"
+
+namespace vantage {
+
+// Chooses the rate of one direction of a link. It runs a RateController on the link's feedback,
+// finds spare capacity for it with bandwidth probes, and applies the receiver's rate limit.
+class LinkController {
+ public:
+  void SetPath(const PathProperties& path) { path_ = path; }
+  // `utilization` is the fraction of GetRate() that `weight` bulk streams and the requests use.
+  void SetDemand(double utilization, double weight);
+  // A finite limit also says that the receiver controls the link's bottleneck.
+  void SetReceiverLimit(Instant now, Bandwidth limit);
+  // Packets in sending order.
+  void HandleFeedback(Instant now, const PacketFeedback& feedback);
+  // Interactive traffic that the path carries without a queue is a lower bound on its capacity.
+  void HandleInteractiveLoad(Bandwidth load);
+  // Bulk starts after a pause, during which others may have taken the link's share.
+  void Restart(Instant now);
+
+  // Call when bulk waits for the rate. Starts a bandwidth probe if one is due.
+  void StartProbeIfDue(Instant now, Duration timer_lateness);
+  BandwidthProbe& GetProbe() { return probe_; }
+
+  // For all lanes together.
+  Bandwidth GetRate() const;
+  // The rate at which an interactive burst leaves.
+  Bandwidth GetBurstRate() const;
+  // Bursts leave below the bottleneck bandwidth, because faster ones have overflowed a buffer.
+  bool IsBurstLimited() const { return GetBurstLimit() < GetUnlimitedBurstRate(); }
+  // What requests may have behind a long queue. A rate that has yielded to other programs' traffic
+  // can be far lower.
+  Bandwidth GetMinInteractiveRate() const;
+  const PathProperties& GetPath() const { return path_; }
+  Duration GetQueueDelay() const { return smoothed_queue_delay_; }
+  // The rate is still well below what the path has been seen to carry.
+  bool IsRampingUp() const;
+  bool IsCompeting() const { return IsInState(RateController::State::kCompete); }
+  Bandwidth GetReceiverLimit() const { return receiver_limit_; }
+  bool IsAtReceiverLimit() const { return controller_.GetRate() >= receiver_limit_; }
+
+ private:
+  bool IsInState(RateController::State state) const { return controller_.GetState() == state; }
+  Duration GetLoopDelay() const;
+  Duration GetThreshold() const;
+  Bandwidth GetBurstLimit() const;
+  Bandwidth GetUnlimitedBurstRate() const;
+  void HandleSample(Instant now, const PathSample& sample);
+  void HandleProbeResult(Instant now, const BandwidthProbe::Measurement& measurement);
+
+  PathProperties path_{.base_rtt = 100ms};
+  RateController controller_;
+  FeedbackSampler sampler_;
+  BandwidthProbe probe_;
+  ExcessLossDetector loss_detector_;
+  BurstLimit burst_limit_;
+  RateMeter delivery_rate_{200ms};
+
+  double utilization_ = 0;
+  double weight_ = 1;
+  Bandwidth interactive_load_;
+  Bandwidth receiver_limit_ = Bandwidth::Unlimited();
+  // From when packets arrive at under half their sending rate until the queue stops growing: that
+  // rate. Every millisecond spent waiting for a full window of such samples would queue many more.
+  Bandwidth collapse_rate_ = Bandwidth::Unlimited();
+  Duration queue_delay_{};
+  Duration smoothed_queue_delay_{};
+  int failed_probe_count_ = 0;
+  Instant next_restart_time_ = kDistantPast;
+};
+
+}  // namespace vantage

@@ -1,0 +1,136 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "congestion/feedback_sampler.h"
+#include "congestion/token_bucket_model.h"
+
+namespace vantage {
+
+// The congestion control law, for one bottleneck. Each link runs it on its path, and each node on
+// the two directions of its access link. See docs/congestion-control.md.
+//
+// The rate cycles around the capacity: it grows until a queue stands, drains that queue while it
+// measures the capacity, and resumes just below it. Every sender behind a queue drains it, so the
+// queue empties in each cycle however many senders there are.
+class RateController {
+ public:
+  enum class State : uint8_t {
+    // The capacity is unknown. The owner raises the rate through RaiseRate().
+    kStartup,
+    // A queue stands. The capacity follows the arrival rate, and the rate is below it.
+    kDrain,
+    // The rate is the capacity less the headroom.
+    kCruise,
+    // The rate grows until a queue stands.
+    kProbe,
+    // Draining did not shorten the queue, so it is other programs'. The rate is held.
+    kCompete,
+  };
+
+  // What the owner knows about the bottleneck at the time of a sample.
+  struct Conditions {
+    // From a change of the rate to a sample that shows it.
+    Duration loop_delay = 100ms;
+    // A standing queue above this is congestion.
+    Duration threshold = 1ms;
+    Duration jitter{};
+    // The fraction of the capacity that a dominant sender leaves free.
+    double headroom = 0;
+    // The sender uses nearly all of GetRate(), so that its samples test that rate.
+    bool is_rate_in_use = true;
+    // The number of bulk streams, by which senders share a bottleneck.
+    double weight = 1;
+    BottleneckBandwidth bandwidth;
+    // The samples cover all of a node's links.
+    bool is_aggregate = false;
+  };
+
+  static constexpr Bandwidth kInitialRate = Bandwidth::FromMbps(2);
+  // About five packets per second, so that feedback never ends.
+  static constexpr Bandwidth kMinRate = Bandwidth::FromMbps(0.064);
+
+  void HandleSample(Instant now, const PathSample& sample, const Conditions& conditions);
+  // The bottleneck drops packets, and delivers `delivered_rate`.
+  void HandleExcessLoss(Instant now, Bandwidth delivered_rate);
+
+  // Enters kStartup at `rate`.
+  void Restart(Instant now, Bandwidth rate);
+  // In kStartup and kProbe: the path has carried `rate` without a queue.
+  void RaiseRate(Bandwidth rate);
+  // Something else limits the sender, so a rate above `max_rate` would go untested.
+  void LimitRate(Instant now, Bandwidth max_rate);
+  // In kStartup: the path has little spare capacity left.
+  void FinishStartup(Instant now);
+
+  State GetState() const { return state_; }
+  Bandwidth GetRate() const { return rate_; }
+  // The sender's part of the bottleneck when that was last full.
+  Bandwidth GetCapacity() const { return capacity_; }
+  // The sender had most of the bottleneck then.
+  bool IsDominant() const { return is_dominant_; }
+  // The bottleneck passes bursts faster than its capacity, as a shaper or a policer does.
+  bool HasTokenBucket() const { return bucket_.HasDepth(); }
+
+ private:
+  struct Snapshot {
+    State state{};
+    Bandwidth rate;
+    Bandwidth capacity;
+    bool is_dominant = false;
+  };
+
+  void SetState(Instant now, State state);
+  void SetRate(Bandwidth rate) { rate_ = std::max(rate, kMinRate); }
+  // Of the full bottleneck, for all its senders together.
+  Bandwidth GetServiceRate() const;
+  double GetHeadroom() const;
+
+  void UpdateWithoutQueue(Instant now, const PathSample& sample);
+  // Returns the relative growth of the rate per second.
+  double ComputeGrowth() const;
+  bool HasSpareCapacity(Instant now) const;
+
+  void StartDrain(Instant now, const PathSample& sample);
+  void UpdateDrain(Instant now, const PathSample& sample);
+  void FinishDrain(Instant now);
+  // Accepts `capacity_` as a measurement.
+  void StartCruise(Instant now);
+  void UpdateBucketModel(bool has_repeated);
+
+  void TrackShrinking(Instant now, const PathSample& sample);
+  Bandwidth GetCompetingFloor() const;
+  void UpdateCompetition(Instant now, const PathSample& sample);
+
+  Conditions conditions_;
+  State state_ = State::kStartup;
+  bool is_dominant_ = false;
+  // During the current drain.
+  bool has_overflowed_ = false;
+  Instant state_start_time_ = kDistantPast;
+  Bandwidth rate_ = kInitialRate;
+  Bandwidth capacity_ = kInitialRate;
+  Snapshot before_drain_;
+  TokenBucketModel bucket_;
+
+  // The last measurement, the highest that was repeated, their mean relative change, and how many
+  // in a row were within kCapacityError of the previous one.
+  Bandwidth measured_capacity_ = kMinRate;
+  Bandwidth max_capacity_;
+  double capacity_variation_ = 0;
+  int exact_repetition_count_ = 0;
+  Instant last_dominant_time_ = kDistantPast;
+  Duration cruise_duration_{};
+  Instant cruise_end_time_ = kDistantPast;
+
+  // The mean rate of recent samples without a queue, and its slowly decaying maximum.
+  Bandwidth carried_rate_;
+  Bandwidth max_carried_rate_;
+  // The longest queue since `last_shrink_time_`.
+  Duration peak_delay_{};
+  Instant last_shrink_time_;
+  Instant last_long_queue_time_;
+};
+
+}  // namespace vantage
