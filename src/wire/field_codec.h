@@ -164,7 +164,8 @@ class FieldDecoder {
  private:
   using WireType = protozero::pbf_wire_type;
 
-  explicit FieldDecoder(ByteView input) : message_(AsText(input).data(), input.size()) {}
+  explicit FieldDecoder(ByteView input)
+      : message_(reinterpret_cast<const char*>(input.data()), input.size()) {}
 
   static void CheckInput(bool is_valid) {
     if (!is_valid) {
