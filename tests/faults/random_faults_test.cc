@@ -40,11 +40,13 @@ INSTANTIATE_TEST_SUITE_P(Seeds, RegressionSeedTest,
                                          13089, 14572, 16132, 16357, 18708, 30197),
                          testing::PrintToStringParamName());
 
-// Seed 88 kept a relay that still passed requests of 400 to 700 bytes.
+// These seeds have kept a relay that still passed packets of 400 to 700 bytes.
 TEST(LossyUplinkTest, UploadsLeaveARelayThatDropsLargeInboundPackets) {
-  const checker::Verdict verdict = RunLossyUplinkFaults(88).verdict;
-  EXPECT_TRUE(verdict.violations.empty());
-  EXPECT_LT(verdict.longest_stall, 2s);
+  for (const uint64_t seed : {88, 1328, 1392, 1609, 1948, 1980}) {
+    const checker::Verdict verdict = RunLossyUplinkFaults(seed).verdict;
+    EXPECT_TRUE(verdict.violations.empty()) << "seed=" << seed;
+    EXPECT_LT(verdict.longest_stall, 2s) << "seed=" << seed;
+  }
 }
 
 TEST(RandomRunTest, DependsOnlyOnSeed) {
