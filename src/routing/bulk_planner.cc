@@ -214,11 +214,13 @@ void BulkPlanner::SelectRoutes() {
   }
   // Separate bottlenecks can pass for a full access link, but seldom twice in a row.
   const bool is_limited = state_ == AccessState::kFull || local_state == AccessState::kAtPeakRate;
-  if (is_limited && state_ == previous_state && TryRemoveRoute()) {
-    return;
-  }
   const bool is_on_plateau =
       now < plateau_expiry_ && demand_.rate > plateau_rate_ * kMinPlateauFraction;
+  const bool has_needless_route =
+      (is_limited && state_ == previous_state) || (is_on_plateau && routes_.DuplicatesDirectPath());
+  if (has_needless_route && TryRemoveRoute()) {
+    return;
+  }
   if (state_ != AccessState::kFull && !is_on_plateau &&
       !candidates_.StartLoadQuery(routes_.ListUsed(), rtt_)) {
     OpenOfferedRoutes();
@@ -319,18 +321,22 @@ void BulkPlanner::AdmitPendingRoutes() {
   });
 }
 
-// Neither a replacement nor the preferred route is on trial: each takes over from another route.
+// A replacement is on trial too, or sessions behind one bottleneck would exchange relays forever.
 // The limit falls with the rate, which must not displace a route that has only just been added.
 void BulkPlanner::AddRoute(const Route& route) {
-  if (!trial_ && !route.empty() && CountFreeSlots() == 0) {
-    routes_.Remove(routes_.FindSlowest(std::nullopt).route);
-  } else if (route != preferred_route_) {
-    if (!trial_) {
-      trial_.emplace(BulkTrial::Kind::kAddition, routes_.ListUsed(), demand_.rate);
-    }
-    trial_->RestartMeasurement(context_.GetNow(), rtt_);
+  const bool is_replacement = !trial_ && !route.empty() && CountFreeSlots() == 0;
+  if (route != preferred_route_ && !trial_) {
+    trial_.emplace(BulkTrial::Kind::kAddition, routes_.ListUsed(), demand_.rate);
+  }
+  if (is_replacement) {
+    routes_.Remove(
+        routes_.FindSlowest(routes_.DuplicatesDirectPath() ? std::optional(Route()) : std::nullopt)
+            .route);
   }
   routes_.Add(route);
+  if (route != preferred_route_ && trial_) {
+    trial_->RestartMeasurement(context_.GetNow(), rtt_, routes_.DuplicatesDirectPath());
+  }
   next_removal_time_ =
       std::max(next_removal_time_, context_.GetNow() + GetRampTime(rtt_) + kBulkRateWindow);
 }
@@ -343,7 +349,7 @@ bool BulkPlanner::TryRemoveRoute() {
     return false;
   }
   trial_.emplace(BulkTrial::Kind::kRemoval, routes_.ListUsed(), rates_.GetRate(kBulkRateWindow));
-  trial_->RestartMeasurement(context_.GetNow(), rtt_);
+  trial_->RestartMeasurement(context_.GetNow(), rtt_, routes_.DuplicatesDirectPath());
   routes_.Remove(slowest.route);
   return true;
 }
@@ -368,7 +374,8 @@ void BulkPlanner::EvaluateTrial() {
     next_decision_time_ = now;
   } else {
     for (const Route& route : routes_.ListUsed()) {
-      if (ranker_.HasHomeRelay(route) && !Contains(trial.GetPreviousRoutes(), route)) {
+      if ((ranker_.HasHomeRelay(route) || (trial.NeedsLargeEffect() && !route.empty())) &&
+          !Contains(trial.GetPreviousRoutes(), route)) {
         candidates_.Reject(route);
       }
     }

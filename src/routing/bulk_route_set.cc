@@ -46,6 +46,17 @@ size_t BulkRouteSet::CountFailed() const {
       ListUsed(), [this](const Route& route) { return !circuits_.Find(route)->IsWorking(); }));
 }
 
+bool BulkRouteSet::DuplicatesDirectPath() const {
+  const auto is_short = [](const HopMetrics& hop) { return hop.base_rtt < kMaxCollocatedRtt; };
+  const auto is_duplicate = [&](const Route& route) {
+    const TrackedCircuit& circuit = *circuits_.Find(route);
+    return route.empty() ||
+           (std::ranges::any_of(circuit.GetHops(direction_), is_short) &&
+            std::chrono::abs(circuit.base_rtt - circuits_.Find({})->base_rtt) < kMaxCollocatedRtt);
+  };
+  return Contains(ListUsed(), Route()) && std::ranges::all_of(routes_, is_duplicate);
+}
+
 double BulkRouteSet::GetStreamCount() const {
   double weight = 0;
   for (const Route& route : ListUsed()) {

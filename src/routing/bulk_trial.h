@@ -26,10 +26,12 @@ class BulkTrial {
       : kind_(kind), previous_routes_(std::move(routes)), previous_rate_(rate) {}
 
   // Call after each change that is part of the trial.
-  void RestartMeasurement(Instant now, Duration rtt);
+  // If `needs_large_effect`, a route is worth keeping only for a change beyond any noise.
+  void RestartMeasurement(Instant now, Duration rtt, bool needs_large_effect = false);
   // `rate` is the mean over kBulkRateWindow.
   Outcome Evaluate(Instant now, Bandwidth rate) const;
 
+  bool NeedsLargeEffect() const { return needs_large_effect_; }
   bool IsRemoval() const { return kind_ == Kind::kRemoval; }
   const std::vector<Route>& GetPreviousRoutes() const { return previous_routes_; }
 
@@ -37,6 +39,7 @@ class BulkTrial {
   Kind kind_;
   std::vector<Route> previous_routes_;
   Bandwidth previous_rate_;
+  bool needs_large_effect_ = false;
   Instant end_time_ = kDistantFuture;
 };
 
