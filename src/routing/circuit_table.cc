@@ -56,8 +56,9 @@ Duration ComputeOverloadCost(const TrackedCircuit& metrics) {
       metrics.outbound_hops.empty() || metrics.inbound_hops.empty()) {
     return {};
   }
-  Duration delay = metrics.smoothed_rtt - metrics.base_rtt - kNormalQueueDelay -
-                   metrics.outbound_hops.front().queue_delay -
+  // The average remembers packets that waited in a paused relay.
+  Duration delay = std::min(metrics.smoothed_rtt, metrics.latest_rtt) - metrics.base_rtt -
+                   kNormalQueueDelay - metrics.outbound_hops.front().queue_delay -
                    metrics.inbound_hops.back().queue_delay;
   // Acknowledgments pass the replies that wait for a relay, so the round trip does not show those.
   for (const HopMetrics& hop : metrics.inbound_hops) {

@@ -19,6 +19,8 @@ constexpr Duration kFlapInterval = 10s;
 // The transport already uses the standby meanwhile, so a short outage changes nothing.
 constexpr Duration kFailoverDelay = 500ms;
 constexpr Duration kMaxRecoveryWait = 60s;
+// The first round trips after a recovery may include the outage.
+constexpr Duration kRemeasurementTime = 3s;
 constexpr double kStandbySwitchGain = 0.25;
 // Exceeds the cost of any usable route, so that a standby's tier decides before its cost.
 constexpr Duration kStandbyTierPenalty = 10s;
@@ -102,6 +104,9 @@ bool InteractivePlanner::NeedsCircuit(const TrackedCircuit& circuit) const {
   if (!circuit.IsWorking()) {
     return !circuit.HasFailed(now);
   }
+  if (circuit.route == displaced_route_ && now < circuit.state_time + kRemeasurementTime) {
+    return true;
+  }
   return circuit.probe_reply_count < kTrialProbeCount || !current->IsWorking() ||
          current->is_in_doubt || IsImprovement(circuit.route, circuit.cost, *current);
 }
@@ -181,8 +186,9 @@ void InteractivePlanner::AdoptBetterRoute(const TrackedCircuit& current) {
                                   ? best->route != displaced_route_ &&
                                         best->cost < Scale(current.cost, 1 - kHoldDownSwitchGain)
                                   : IsConverging();
+    const Duration delay = best->route == displaced_route_ ? switch_delay_ / 2 : switch_delay_;
     switch_time_ = context_.GetNow() +
-                   (is_immediate ? Duration::zero() : context_.control.DrawInterval(switch_delay_));
+                   (is_immediate ? Duration::zero() : context_.control.DrawInterval(delay));
   }
   if (context_.GetNow() >= *switch_time_ || circuits_.HasLossyRelay(route_)) {
     hold_down_end_ = context_.GetNow() + context_.control.DrawInterval(kMeanHoldDown);
@@ -221,6 +227,10 @@ void InteractivePlanner::OpenTrials(const TrackedCircuit& current) {
   for (const RouteCandidate& candidate : ranker_.ListCandidates()) {
     if (trial_count >= kMaxTrialCount) {
       return;
+    }
+    // Detours through the relay of a route that is about to return cannot beat that route.
+    if (switch_time_ && displaced_route_ && ShareRelay(candidate.route, *displaced_route_)) {
+      continue;
     }
     if (!candidate.is_suspect && (candidate.is_estimated || candidate.route.empty()) &&
         IsImprovement(candidate.route, candidate.cost, current) &&

@@ -413,6 +413,8 @@ CircuitMetrics Circuit::GetMetrics() const {
           .is_in_doubt = IsInDoubt(),
           .base_rtt = rtt_.GetInteractive().HasSample() ? GetMinRtt() : Duration(),
           .smoothed_rtt = rtt_.GetInteractive().HasSample() ? GetRtt() : Duration(),
+          .latest_rtt =
+              rtt_.GetInteractive().HasSample() ? rtt_.GetInteractive().GetLatest() : Duration(),
           .outbound_hops = telemetry_.GetOutboundHops(),
           .inbound_hops = telemetry_.GetInboundHops(),
           .last_probe_reply_time = last_probe_reply_time_,

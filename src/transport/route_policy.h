@@ -36,9 +36,11 @@ struct CircuitMetrics {
   CircuitState state = CircuitState::kConnecting;
   // A packet has timed out, and nothing has been acknowledged since.
   bool is_in_doubt = false;
-  // Interactive round trips: the minimum of recent samples, and their average. Zero until measured.
+  // Interactive round trips: the minimum of recent samples, their average and the last. Zero until
+  // measured.
   Duration base_rtt{};
   Duration smoothed_rtt{};
+  Duration latest_rtt{};
   // From the latest probe, in the order of travel; empty until one has returned.
   RouteMetrics outbound_hops;
   RouteMetrics inbound_hops;
