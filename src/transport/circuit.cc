@@ -17,6 +17,8 @@ constexpr size_t kMaxBulkPacketsPerAck = 120;
 constexpr Duration kMinHealthTimeout = 50ms;
 // Assumed for each hop that has not been measured.
 constexpr Duration kUnknownHopRtt = 100ms;
+// A gap in a lane's numbers after this much silence does not count towards the loss rate.
+constexpr Duration kMinOutageTime = 1s;
 constexpr Duration kMinStaleAge = 1s;
 // A little below the wait in relays at which the interactive window shrinks.
 constexpr Duration kProbedQueueDelay = 30ms;
@@ -92,6 +94,10 @@ bool Circuit::HandlePacket(const CircuitHeader& header, MutableByteView body,
   }
   last_receive_time_ = runtime_.GetNow();
   ++received_packet_count_;
+  if (number > received.GetNextExpected() &&
+      payload.receive_time - received.GetHighestReceiveTime() > kMinOutageTime) {
+    received_packet_count_ += static_cast<int64_t>(number - received.GetNextExpected());
+  }
   awaits_opener_ = false;
   // The other direction may have recovered with this one, so the backoff does not apply.
   if (health_.IsFailing() && last_receive_time_ - last_probe_time_ > GetRtt()) {

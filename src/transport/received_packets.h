@@ -14,6 +14,7 @@ namespace vantage {
 class ReceivedPackets {
  public:
   uint64_t GetNextExpected() const { return window_.GetNextExpected(); }
+  Instant GetHighestReceiveTime() const { return highest_receive_time_; }
   bool IsFresh(uint64_t number) const { return window_.IsFresh(number); }
   // True if none of the `count` numbers from `first_number` on is fresh.
   bool HasAll(uint64_t first_number, size_t count) const;

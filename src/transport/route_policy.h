@@ -53,7 +53,8 @@ struct CircuitMetrics {
   // The circuit's part of the backlogged bulk streams, at this end and at the peer.
   double sent_bulk_weight = 0;
   double received_bulk_weight = 0;
-  // Inbound losses are counted before erasure decoding, and outbound ones after it.
+  // Inbound losses are counted before erasure decoding, and outbound ones after it. Neither
+  // includes outages.
   PacketCounts inbound_packets;
   PacketCounts outbound_packets;
 };

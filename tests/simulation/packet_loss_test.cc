@@ -24,7 +24,9 @@ TEST(PacketLossTest, ReorderedPacketsAreNeitherReportedLostNorResent) {
                                    MakePull("", "reorder_percent = 25")}) {
     SCOPED_TRACE(fmt::format("jitter_ms={}", ToMilliseconds(scenario.nodes[0].jitter)));
     WorkloadRunner runner(scenario);
-    EXPECT_EQ(runner.Run().corrupt_count, 0);
+    const Metrics metrics = runner.Run();
+    ExpectNoFailure(metrics);
+    EXPECT_GT(metrics.bulk.goodput_ratio, 0.8);
 
     const auto counters = GetNode(runner.GetSimulator(), "office").GetStatus().counters;
     EXPECT_LT(counters.packets_lost, counters.datagrams_sent / 200);
