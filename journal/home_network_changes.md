@@ -46,6 +46,10 @@ instead of 9 on an office's thousands of links that never search. Links start at
 Falling straight to 1,072 made a relay drop packets that its senders had already shrunk, and
 `RelayFaultTest` stalled for 1.15 s (limit 1 s). It now falls to the largest size that still arrives.
 
+Any delivered datagram above the minimum used to cancel one loss, so medium-sized requests delayed that
+fallback by up to 2 s. Now only one as large as a lost datagram does. With a relay's MTU cut to 1,280 on
+100 seeds, the three longest stalls fell from 1.20, 1.22 and 1.28 s to 0.89, 0.90 and 1.04 s.
+
 ## A relay that drops inbound packets over 700 bytes
 
 The fault simulator's 576-byte fault had not shown this. `vantage-fault-sim --lossy-uplink` did: any

@@ -80,6 +80,7 @@ void MtuDiscovery::HandleFeedback(Instant now, Instant send_time, size_t datagra
   const bool is_large = datagram_size > (is_above_base ? kBaseDatagramSize : kLargePacketSize);
   if (large_loss_count_ == 0) {
     fallback_size_ = kBaseDatagramSize;
+    min_lost_size_ = max_datagram_size_;
   }
   if (!is_lost) {
     if (is_below_base_ && round_count_ > 1 && datagram_size > max_delivered_size_) {
@@ -91,7 +92,8 @@ void MtuDiscovery::HandleFeedback(Instant now, Instant send_time, size_t datagra
       large_loss_count_ = 0;
       last_delivered_time_ = send_time;
     } else if (is_large) {
-      large_loss_count_ = std::max(0, large_loss_count_ - 1);
+      // The arrival of a smaller datagram says nothing about the lost ones.
+      large_loss_count_ -= large_loss_count_ > 0 && datagram_size >= min_lost_size_ ? 1 : 0;
       fallback_size_ = std::max(fallback_size_, datagram_size);
     }
     if (is_below_base_ && datagram_size >= kBaseDatagramSize) {
@@ -100,7 +102,11 @@ void MtuDiscovery::HandleFeedback(Instant now, Instant send_time, size_t datagra
       probe_time_ = now;
     }
   } else if (is_large && datagram_size <= max_datagram_size_ && !is_below_base_ &&
-             send_time != last_delivered_time_ && ++large_loss_count_ >= kSuspectLossCount) {
+             send_time != last_delivered_time_) {
+    min_lost_size_ = std::min(min_lost_size_, datagram_size);
+    if (++large_loss_count_ < kSuspectLossCount) {
+      return;
+    }
     // Up to kInitialDatagramSize, a needless fallback costs less than a verification.
     if (large_loss_count_ >= kBlackHoleLossCount ||
         (is_above_base && max_datagram_size_ <= kInitialDatagramSize)) {

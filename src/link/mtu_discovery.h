@@ -58,6 +58,7 @@ class MtuDiscovery {
   int round_count_ = 0;
   // Consecutive losses among packets above kBaseDatagramSize or, at that size, kLargePacketSize.
   int large_loss_count_ = 0;
+  size_t min_lost_size_ = 0;
   // The largest size that has arrived since the first of those losses.
   size_t fallback_size_ = kBaseDatagramSize;
   // The send time of the last full-sized packet that arrived. Others that left with it and were

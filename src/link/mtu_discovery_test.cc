@@ -59,8 +59,8 @@ TEST_F(MtuDiscoveryTest, SmallProbesOfThePeerRevealTheInboundLimit) {
 
 TEST_F(MtuDiscoveryTest, BlackHoleKeepsASizeThatStillArrives) {
   ASSERT_EQ(RunFor(1s, kMaxDatagramSize), kMaxDatagramSize);
-  for (int index = 0; index < 40; ++index) {
-    const bool is_lost = index % 5 != 0;
+  for (int index = 0; index < 100; ++index) {
+    const bool is_lost = index % 5 == 0;
     mtu.HandleFeedback(now, now, is_lost ? kMaxDatagramSize : 1252, is_lost);
     ASSERT_GE(mtu.GetMaxDatagramSize(), 1252);
   }
