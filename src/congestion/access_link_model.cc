@@ -18,10 +18,10 @@ constexpr double kAccessSlack = 0.05;
 // A packet waits for this part of another link's packet on average.
 constexpr double kThresholdPackets = 0.5;
 // The provisional limit, as a multiple of the fastest trains' rate. It grows from the first value
-// to the second while the links carry kMinProvisionalLoad of that rate, and then ends.
+// to the second while it is binding, and ends until the load falls under kMinProvisionalLoad.
 constexpr double kMinProvisionalGain = 0.95;
-constexpr double kMaxProvisionalGain = 1.12;
-constexpr double kProvisionalGrowth = 0.15;
+constexpr double kMaxProvisionalGain = 1.08;
+constexpr double kProvisionalGrowth = 0.1;
 constexpr double kMinProvisionalLoad = 0.8;
 constexpr Duration kMaxBandwidthMemory = 20s;
 
@@ -37,9 +37,11 @@ void AccessLinkModel::AddWindow(Instant now, const Window& window, const CommonD
   max_bandwidth_ = std::max(
       delay.GetMaxBandwidth(),
       max_bandwidth_ * (1 - (ToSeconds(window.duration) / ToSeconds(kMaxBandwidthMemory))));
-  provisional_duration_ = mean_rate_ >= max_bandwidth_ * kMinProvisionalLoad
-                              ? provisional_duration_ + window.duration
-                              : Duration();
+  if (window.is_limit_binding) {
+    provisional_duration_ += window.duration;
+  } else if (mean_rate_ < max_bandwidth_ * kMinProvisionalLoad) {
+    provisional_duration_ = {};
+  }
 
   // At the known capacity, a queue needs no second link to confirm it.
   const bool is_attributed =
@@ -69,7 +71,8 @@ void AccessLinkModel::AddWindow(Instant now, const Window& window, const CommonD
        .threshold = (HasManyLinks(now) ? kManyLinksBusyDelay : kBusyDelay) +
                     capacity.GetTransferTime(kThresholdPackets * kFullPacketSize),
        .headroom = window.headroom,
-       .is_rate_in_use = mean_rate_ > controller_.GetRate() * (1 - kAccessSlack),
+       .is_rate_in_use =
+           window.is_limit_binding || mean_rate_ > controller_.GetRate() * (1 - kAccessSlack),
        .bandwidth = bandwidth_,
        .is_aggregate = true});
 }

@@ -20,6 +20,8 @@ class AccessLinkModel {
     bool is_at_receiver = false;
     Duration loop_delay{};
     double headroom = kMinHeadroom;
+    // The owner knows that packets waited for the limit.
+    bool is_limit_binding = false;
   };
 
   void AddWindow(Instant now, const Window& window, const CommonDelay& delay);

@@ -24,13 +24,13 @@ constexpr double kBucketHeadroom = 0.03;
 constexpr double kMaxLead = 0.1;
 constexpr Duration kRestartIntervalAfterLoss = 3s;
 // The rate grows only while less than this fraction of it is unused.
-constexpr double kLinkSlack = 0.2;
+constexpr double kLinkSlack = 0.15;
 // Startup ends this fraction under the bottleneck bandwidth, because probes miss others' bursts.
 constexpr double kStartupMargin = 0.06;
 // The largest step where jitter hides the bottleneck bandwidth.
 constexpr double kBlindStep = 0.3;
 // The same for its excess over the arrival rate.
-constexpr double kMaxDeliveryLead = 0.3;
+constexpr double kMaxDeliveryLead = 0.25;
 
 // Startup multiplies the rate by e in this time, within these steps per probe. A token
 // bucket passes every probe, so this bounds the overshoot when it runs empty.

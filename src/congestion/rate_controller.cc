@@ -26,6 +26,8 @@ constexpr double kCollapseRatio = 0.8;
 constexpr double kMinCarriedFraction = 0.8;
 // A queue that ends within this fraction of the loop delay was not drained by the lower rate.
 constexpr double kSpuriousFraction = 0.75;
+// In seconds per second.
+constexpr double kDelayFloorRise = 0.002;
 
 // Cruise.
 
@@ -147,9 +149,9 @@ void RateController::FinishStartup(Instant now) {
   SetState(now, State::kProbe);
 }
 
-void RateController::HandleSample(Instant now, const PathSample& sample,
-                                  const Conditions& conditions) {
+void RateController::HandleSample(Instant now, PathSample sample, const Conditions& conditions) {
   conditions_ = conditions;
+  SubtractDelayFloor(now, sample);
   if (state_ == State::kCompete) {
     UpdateCompetition(now, sample);
   } else if (state_ == State::kDrain) {
@@ -160,6 +162,18 @@ void RateController::HandleSample(Instant now, const PathSample& sample,
   } else {
     UpdateWithoutQueue(now, sample);
   }
+}
+
+// A delay too short for kCompete would otherwise lower the rate without end.
+void RateController::SubtractDelayFloor(Instant now, PathSample& sample) {
+  if (state_ == State::kDrain &&
+      sample.queue_delay < kMinCompetitionDelay + conditions_.threshold &&
+      now - state_start_time_ > kCompetitionTimeout + conditions_.loop_delay) {
+    delay_floor_ += FromSeconds(kDelayFloorRise * GetSampledSeconds(sample));
+  }
+  delay_floor_ = std::min(delay_floor_, sample.queue_delay);
+  sample.queue_delay -= delay_floor_;
+  sample.standing_delay -= delay_floor_;
 }
 
 Bandwidth RateController::GetServiceRate() const {

@@ -51,7 +51,7 @@ class RateController {
   // About five packets per second, so that feedback never ends.
   static constexpr Bandwidth kMinRate = Bandwidth::FromMbps(0.064);
 
-  void HandleSample(Instant now, const PathSample& sample, const Conditions& conditions);
+  void HandleSample(Instant now, PathSample sample, const Conditions& conditions);
   // The bottleneck drops packets, and delivers `delivered_rate`.
   void HandleExcessLoss(Instant now, Bandwidth delivered_rate);
 
@@ -87,6 +87,7 @@ class RateController {
   Bandwidth GetServiceRate() const;
   double GetHeadroom() const;
 
+  void SubtractDelayFloor(Instant now, PathSample& sample);
   void UpdateWithoutQueue(Instant now, const PathSample& sample);
   // Returns the relative growth of the rate per second.
   double ComputeGrowth() const;
@@ -127,6 +128,8 @@ class RateController {
   // The mean rate of recent samples without a queue, and its slowly decaying maximum.
   Bandwidth carried_rate_;
   Bandwidth max_carried_rate_;
+  // The part of every sample's delay that draining has not removed: an error of the base delay.
+  Duration delay_floor_{};
   // The longest queue since `last_shrink_time_`.
   Duration peak_delay_{};
   Instant last_shrink_time_;

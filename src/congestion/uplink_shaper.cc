@@ -165,7 +165,8 @@ void UplinkShaper::FinishWindow(Instant now) {
                        {.duration = window_bin_count_ * kBinDuration,
                         .byte_count = window_.sent_bytes * served_fraction,
                         .loop_delay = feedback_age_ + 40ms,
-                        .headroom = kUplinkHeadroom},
+                        .headroom = kUplinkHeadroom,
+                        .is_limit_binding = IsLimiting(now)},
                        is_sampled ? window_.delay : CommonDelay());
   window_ = {};
   window_bin_count_ = 0;
