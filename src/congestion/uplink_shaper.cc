@@ -7,7 +7,6 @@ namespace {
 
 // About the error of the capacity estimate.
 constexpr double kUplinkHeadroom = 0.015;
-constexpr double kMinSharedFraction = 0.015;
 constexpr Duration kMinWindowDuration = 20ms;
 constexpr Duration kMaxWindowDuration = 200ms;
 constexpr double kMinWindowBytes = 12 * kFullPacketSize;
@@ -39,7 +38,7 @@ void UplinkShaper::Refill(Instant now) {
       is_enabled_ ? std::min(estimator_.GetProvisionalLimit(), interactive_.GetMeasuredLimit(now))
                   : Bandwidth::Unlimited();
   budget_.Refill(now, limit, limit.GetBytesIn(GetPacingCredit(runtime_)));
-  budget_.LimitDebt(is_shared_ ? std::max(kMinDebtLimit, limit.GetBytesIn(kMaxDebtDuration)) : 0);
+  budget_.LimitDebt(std::max(kMinDebtLimit, limit.GetBytesIn(kMaxDebtDuration)));
 
   const Bandwidth capacity = estimator_.GetProvisionalLimit();
   const Bandwidth reserved_rate =
@@ -52,8 +51,7 @@ void UplinkShaper::Refill(Instant now) {
 
 Instant UplinkShaper::GetReleaseTime(Instant now, Lane lane) {
   Refill(now);
-  // A link that is alone on the uplink keeps the queue empty by itself, and needs no headroom.
-  if (lane == Lane::kUrgent || (lane == Lane::kBulk && !is_shared_)) {
+  if (lane == Lane::kUrgent) {
     return now;
   }
   Instant release_time = interactive_.GetReleaseTime();
@@ -78,7 +76,7 @@ bool UplinkShaper::CanContinueTurn(Instant now, Lane lane) {
           std::max(budget_.GetReleaseTime(), interactive_.GetReleaseTime()) <= now + kMaxTurnDebt);
 }
 
-void UplinkShaper::HandlePacketSent(Instant now, uint32_t link, Lane lane, size_t size) {
+void UplinkShaper::HandlePacketSent(Instant now, Lane lane, size_t size) {
   const auto byte_count = static_cast<double>(size);
   Refill(now);
   budget_.Consume(byte_count);
@@ -89,16 +87,10 @@ void UplinkShaper::HandlePacketSent(Instant now, uint32_t link, Lane lane, size_
     interactive_.HandlePacketSent(now, lane, size);
   }
   send_rate_.Add(now, byte_count);
-  if (link != last_bulk_link_) {
-    other_links_rate_.Add(now, byte_count);
-    last_bulk_link_ = lane == Lane::kBulk ? link : last_bulk_link_;
-  }
 
   const int64_t index = GetBinIndex(now);
   if (GetBin(index).index != index) {
     EvaluateBins(now);
-    is_shared_ =
-        other_links_rate_.GetRate(now) > estimator_.GetProvisionalLimit() * kMinSharedFraction;
     GetBin(index) = {.index = index};
   }
   GetBin(index).sent_bytes += byte_count;

@@ -24,8 +24,7 @@ class UplinkShaper {
   Instant GetReleaseTime(Instant now, Lane lane);
   // Whether a link that has just sent a packet of `lane` may send another.
   bool CanContinueTurn(Instant now, Lane lane);
-  // `link` is any non-zero value that identifies the link.
-  void HandlePacketSent(Instant now, uint32_t link, Lane lane, size_t size);
+  void HandlePacketSent(Instant now, Lane lane, size_t size);
   void HandleFeedback(Instant now, const SampledLink& link, const PacketFeedback& feedback);
 
   const AccessLinkModel& GetEstimator() const { return estimator_; }
@@ -78,10 +77,6 @@ class UplinkShaper {
   InteractiveShaper interactive_;
   RateMeter send_rate_{1s};
   RateMeter fair_rate_{1s};
-  // Packets of any link but the one that last sent bulk.
-  uint32_t last_bulk_link_ = 0;
-  RateMeter other_links_rate_{500ms};
-  bool is_shared_ = false;
   Instant last_blocked_time_ = kDistantPast;
 
   std::array<Bin, 128> bins_;

@@ -172,7 +172,7 @@ size_t Link::FinishPacket(Lane lane, const OutgoingPayload& payload, size_t max_
       payload.urgency == ReportUrgency::kPrompt) {
     hop_repair_.AddPacket(sequence, payload.writer.GetWritten());
   }
-  const size_t ip_size = context_.SendDatagram(address_, lane, writer.GetSize(), id_);
+  const size_t ip_size = context_.SendDatagram(address_, lane, writer.GetSize());
   path_.HandlePacketSent(lane, writer.GetSize(), ip_size);
   unvalidated_allowance_ -= static_cast<int64_t>(ip_size);
   if (payload.urgency >= ReportUrgency::kPrompt) {
