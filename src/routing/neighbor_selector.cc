@@ -17,6 +17,7 @@ constexpr size_t kCandidatesPerRound = 8;
 
 constexpr Duration kMinRoundInterval = 400ms;
 constexpr Duration kMaxRoundInterval = 60s;
+constexpr Duration kMinRetryInterval = 3s;
 constexpr Duration kSelectionDelay = 100ms;
 constexpr Duration kMinQuerySpacing = 30ms;
 constexpr Duration kRemeasurementDelay = 11s;
@@ -68,7 +69,8 @@ NeighborSelector::NeighborSelector(const ControlContext& context, Directory& dir
       round_timer_(context.runtime, kMinRoundInterval, kMaxRoundInterval, [this] { RunRound(); }),
       selection_timer_(context.runtime, [this] { SelectNeighbors(); }),
       query_timer_(context.runtime, [this] { QueryOldestReport(); }),
-      remeasurement_timer_(context.runtime, [this] { RemeasureOffices(); }) {}
+      remeasurement_timer_(context.runtime, [this] { RemeasureOffices(); }),
+      retry_timer_(context.runtime, [this] { ProbeUnreachableOffices(); }) {}
 
 void NeighborSelector::Start() {
   ProbeOffices();
@@ -140,6 +142,10 @@ void NeighborSelector::HandleLinkDown(NodeId peer) {
     links_.RecordProbe(peer, std::nullopt);
     prober_.Probe(peer);
   }
+  if (IsSelected(peer) && context_.IsOffice(peer)) {
+    office_failure_time_ = context_.GetNow();
+    retry_timer_.ArmAfter(context_.DrawInterval(kMinRetryInterval));
+  }
 }
 
 void NeighborSelector::ScheduleSelection() {
@@ -150,6 +156,7 @@ void NeighborSelector::RunRound() {
   links_.RecordAllLinks();
   SelectNeighbors();
   ProbeOldestMeasurement();
+  ProbeUnreachableOffices();
   if (!context_.is_office) {
     ProbeReportedMembers();
     for (const NodeId peer : context_.neighbors.ListNeighbors()) {
@@ -236,20 +243,31 @@ void NeighborSelector::RemeasureOffices() {
   }
 }
 
-// Offices that did not answer are retried in every round.
 void NeighborSelector::ProbeOldestMeasurement() {
-  std::vector<NodeId> unreachable_offices;
   const LinkMap::Measurement* oldest = nullptr;
   for (const auto& [peer, measurement] : links_.GetMeasurements()) {
-    if (measurement.link.is_office && !measurement.is_reachable) {
-      unreachable_offices.push_back(peer);
-    } else if (measurement.link.is_office &&
-               (oldest == nullptr || measurement.time < oldest->time)) {
+    if (measurement.link.is_office && measurement.is_reachable &&
+        (oldest == nullptr || measurement.time < oldest->time)) {
       oldest = &measurement;
     }
   }
   if (oldest != nullptr && oldest->time + kRemeasurementAge < context_.GetNow()) {
     prober_.Probe(oldest->link.peer);
+  }
+}
+
+// Runs in every round, and more often after an office has failed.
+void NeighborSelector::ProbeUnreachableOffices() {
+  std::vector<NodeId> unreachable_offices;
+  for (const auto& [peer, measurement] : links_.GetMeasurements()) {
+    if (measurement.link.is_office && !measurement.is_reachable) {
+      unreachable_offices.push_back(peer);
+    }
+  }
+  const Duration interval =
+      std::max(kMinRetryInterval, (context_.GetNow() - office_failure_time_) / 3);
+  if (!unreachable_offices.empty() && interval < kMaxRoundInterval) {
+    retry_timer_.ArmAfter(context_.DrawInterval(interval));
   }
   context_.KeepRandom(unreachable_offices, kCandidatesPerRound);
   for (const NodeId office : unreachable_offices) {

@@ -41,6 +41,7 @@ class NeighborSelector {
   void RemeasureOffices();
   void ProbeReportedMembers();
   void ProbeOldestMeasurement();
+  void ProbeUnreachableOffices();
   void SelectNeighbors();
   std::vector<NodeId> SelectRendezvousOffices() const;
   // `intervals` has the keepalive interval of each selected member.
@@ -59,6 +60,8 @@ class NeighborSelector {
   Timer selection_timer_;
   Timer query_timer_;
   Timer remeasurement_timer_;
+  Timer retry_timer_;
+  Instant office_failure_time_ = kDistantPast;
 };
 
 }  // namespace vantage

@@ -196,6 +196,7 @@ void RouteRanker::ForgetFailures(NodeId neighbor) {
         const auto& [route, trial] = entry;
         return trial.failure_count > 0 && (route.empty() ? peer_ : route.front()) == neighbor;
       }) > 0) {
+    ExpectChanges();
     ranking_expiry_ = kDistantPast;
   }
 }
