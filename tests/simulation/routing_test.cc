@@ -213,5 +213,17 @@ INSTANTIATE_TEST_SUITE_P(Kinds, NatTraversalTest,
                                          NatCase{"symmetric", "symmetric", false}),
                          [](const auto& info) { return std::to_string(info.index); });
 
+// By 200 s the periodic neighbour selection runs only once a minute.
+TEST(RoutingTest, StandbyRelayIsUsedAgainSoonAfterItsRestart) {
+  const Scenario scenario = MakeTestScenario(FormatDetour() + FormatRequests() +
+                                                 FormatEvent(200, "kill", "node = 'relay-b'") +
+                                                 FormatEvent(215, "restart", "node = 'relay-b'") +
+                                                 FormatEvent(223, "kill", "node = 'relay-a'"),
+                                             "settle_s = 8\nduration_s = 230");
+  WorkloadRunner runner(scenario);
+  runner.GetSimulator().RunUntil(226s);
+  EXPECT_EQ(GetInteractiveRoute(runner.GetSimulator()), Names{"relay-b"});
+}
+
 }  // namespace
 }  // namespace vantage::testbed
