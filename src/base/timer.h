@@ -120,6 +120,21 @@ class Runtime {
   void RunExpiredTimers();
   // How late the owner has recently been in running timers.
   Duration GetMeanLateness() const { return mean_lateness_; }
+  // How long the earliest timer of this turn of the event loop has waited.
+  Duration GetTurnDelay() const { return turn_delay_; }
+  void SetTurnDelay(Duration delay) { turn_delay_ = delay; }
+  // The time between a link's batches of bulk while this node, or one that sends it bulk, is short
+  // of CPU time. Otherwise zero.
+  Duration GetBulkBatchInterval() const {
+    return now_ < batch_expiry_ ? batch_interval_ : Duration();
+  }
+  // Keeps GetBulkBatchInterval() at `interval` or above for a second.
+  void RaiseBulkBatchInterval(Duration interval) {
+    if (interval >= GetBulkBatchInterval()) {
+      batch_interval_ = interval;
+      batch_expiry_ = now_ + 1s;
+    }
+  }
   // Returns kDistantFuture if no timer is armed.
   Instant GetNextDeadline() const {
     return std::min(near_timers_.GetFront().deadline, distant_timers_.GetFront().deadline);
@@ -137,6 +152,9 @@ class Runtime {
   Instant start_time_ = now_;
   Instant last_run_time_ = kDistantFuture;
   Duration mean_lateness_{};
+  Duration turn_delay_{};
+  Duration batch_interval_{};
+  Instant batch_expiry_ = kDistantPast;
   // Most timers of a large node are those of idle peers, and most changes are to others. Kept
   // apart, the idle ones are not moved by those changes.
   TimerHeap near_timers_;

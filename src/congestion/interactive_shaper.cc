@@ -35,8 +35,8 @@ constexpr Duration kMinStandingTime = 85ms;
 constexpr double kMinFloodBytes = 80'000;
 // The deepest FIFO of a modem.
 constexpr Duration kMaxPause = 2s;
-// A longer pause probably ends early. Counting all of it would then hide the backlog's growth.
-constexpr Duration kUsualBufferDepth = 300ms;
+// Assumed until feedback shows that a pause has drained the FIFO.
+constexpr Duration kUsualFloodDelay = 60ms;
 // The queue that growth builds before feedback shows that it has passed the capacity.
 constexpr Duration kGrowthQueue = 4ms;
 // Slow growth uses up the headroom of a correct measurement within this many feedback loops.
@@ -91,13 +91,6 @@ void InteractiveShaper::HandlePacketSent(Instant now, Lane lane, size_t size) {
   history_.AddBytes(now, size);
 }
 
-uint64_t InteractiveShaper::GetFifoBytes() const {
-  const Duration uncertain_time = std::max(
-      pause_end_time_ - std::max(refill_time_, pause_start_time_ + kUsualBufferDepth), Duration());
-  return static_cast<uint64_t>(
-      std::max(0.0, -budget_.GetTokens() - rate_.GetBytesIn(uncertain_time)));
-}
-
 Bandwidth InteractiveShaper::GetMeasuredLimit(Instant now) const {
   return now - measurement_time_ < kRateMemory ? rate_ : Bandwidth::Unlimited();
 }
@@ -106,9 +99,7 @@ bool InteractiveShaper::WasFlooded(Instant now) const { return now < next_pause_
 
 // Feedback that predates the end of a pause shows only that there was a queue.
 Duration InteractiveShaper::GetQueueDelay(Instant now) const {
-  return now < next_pause_time_
-             ? std::max(std::min(queue_delay_, 4 * kStandingDelay), pause_end_time_ - now)
-             : queue_delay_;
+  return now < next_pause_time_ ? std::max(kUsualFloodDelay, pause_end_time_ - now) : queue_delay_;
 }
 
 void InteractiveShaper::HandleFeedback(Instant now, const SampledLink& link,
@@ -147,7 +138,9 @@ void InteractiveShaper::FinishWindow(Instant now, Duration loop_delay) {
   // Trains have crossed the uplink much faster, so the rate is probably a wrong measurement.
   const bool is_below_peak =
       rate_.GetBytesIn(window_.peak_time) < window_.peak_bytes * kMinPeakLoad;
-  if (blocked_until_ < window_.start_time || queue_delay_ > kMaxGrowthDelay ||
+  const Instant limited_until =
+      is_below_peak ? std::max(blocked_until_, refusal_time_) : blocked_until_;
+  if (limited_until < window_.start_time || queue_delay_ > kMaxGrowthDelay ||
       (now - measurement_time_ < kHoldTime && !is_below_peak)) {
     growth_start_time_ = now;
     if (now - std::max(blocked_until_, measurement_time_) >= kRateMemory) {

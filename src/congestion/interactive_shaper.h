@@ -25,6 +25,9 @@ class InteractiveShaper {
   Instant GetReleaseTime() const;
   // Interactive packets wait until `release_time`.
   void HandleBlocked(Instant release_time);
+  // A stream was refused to keep the backlog short, so the rate limits demand although nothing
+  // waits.
+  void HandleRefusal(Instant now) { refusal_time_ = now; }
   bool IsBlocking(Instant now) const { return now <= blocked_until_; }
   // `lane` is not bulk.
   void HandlePacketSent(Instant now, Lane lane, size_t size);
@@ -33,7 +36,8 @@ class InteractiveShaper {
                       Duration loop_delay);
 
   // The bytes that have been sent ahead of the rate, or that a pause is likely to drain.
-  uint64_t GetFifoBytes() const;
+  double GetFifoBytes() const { return std::max(0.0, -budget_.GetTokens()); }
+  Bandwidth GetRate() const { return rate_; }
   // The rate that a recent flood has shown, which bounds bulk too.
   Bandwidth GetMeasuredLimit(Instant now) const;
   // The packets that feedback now reports may have overflowed the FIFO.
@@ -74,6 +78,7 @@ class InteractiveShaper {
   // The end of the last window that showed a queue or in which no packet was held back.
   Instant growth_start_time_ = kDistantPast;
   Instant blocked_until_ = kDistantPast;
+  Instant refusal_time_ = kDistantPast;
   Instant measurement_time_ = kDistantPast;
   Instant pause_start_time_ = kDistantPast;
   // When the last pause has drained the FIFO, and when feedback will have shown that.

@@ -79,8 +79,12 @@ void LinkPacer::Refill(Instant now) {
   sustained_budget_.Refill(now, GetSustainedRate(), kBurstAllowance);
   const Bandwidth burst_rate = controller_.GetBurstRate();
   const int head_start_count = controller_.IsBurstLimited() ? 0 : GetTrainLength() - 1;
-  burst_budget_.Refill(now, burst_rate,
-                       std::max(head_start_count * kFullPacketSize, burst_rate.GetBytesIn(300us)));
+  // A slow event loop would otherwise send one train per turn, and queue replies without knowing.
+  const Duration burst_credit = std::clamp<Duration>(
+      std::max(runtime_.GetTurnDelay(), runtime_.GetBulkBatchInterval()), 300us, 20ms);
+  burst_budget_.Refill(
+      now, burst_rate,
+      std::max(head_start_count * kFullPacketSize, burst_rate.GetBytesIn(burst_credit)));
 }
 
 Instant LinkPacer::GetReleaseTime(Instant now, Lane lane) {

@@ -39,7 +39,7 @@ class UplinkShaper {
   bool IsShapingManyLinks(Instant now) const {
     return is_enabled_ && estimator_.GetCapacity() && estimator_.HasManyLinks(now);
   }
-  const InteractiveShaper& GetInteractiveShaper(Instant now) {
+  InteractiveShaper& GetInteractiveShaper(Instant now) {
     Refill(now);
     return interactive_;
   }

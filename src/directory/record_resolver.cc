@@ -25,11 +25,13 @@ void RecordResolver::Resolve(NodeId member) {
   timer_.ArmAfter(Duration::zero());
 }
 
-void RecordResolver::RequestRecord(NodeId member) {
+void RecordResolver::RequestRecord(NodeId member, bool can_wait) {
   std::vector<NodeId> offices = ListOffices();
   context_.KeepRandom(offices, 1);
   for (const NodeId office : offices) {
-    context_.Send(office, LookupMessage{member});
+    if (!can_wait || context_.neighbors.TryChargeBackgroundWork(office)) {
+      context_.Send(office, LookupMessage{member});
+    }
   }
 }
 

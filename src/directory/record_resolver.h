@@ -20,7 +20,8 @@ class RecordResolver {
   // starts, it waits for the member to appear.
   void Resolve(NodeId member);
   // Sends one lookup, also for a record that is held and may be stale, and reports no failure.
-  void RequestRecord(NodeId member);
+  // If `can_wait`, as ControlContext::TrySendInBackground() does.
+  void RequestRecord(NodeId member, bool can_wait = false);
 
   void Handle(NodeId peer, const LookupMessage& message);
   void Handle(NodeId peer, const UnknownMemberMessage& message);

@@ -161,7 +161,8 @@ bool MeshSocket::ReceiveBatch() {
     reader->PopFront();
   }
   loop_.SetBatchInterval(batching_policy_.UpdateInterval(now), now + BatchingPolicy::kWindow);
-  const std::optional<Instant> read_time = moderator_.HandleRead(now, bulk_size);
+  const std::optional<Instant> read_time =
+      moderator_.HandleRead(now, bulk_size, loop_.GetRuntime().GetBulkBatchInterval());
   const bool has_backlog = reader_.HasBacklog() || bulk_reader_.HasBacklog();
   if (!has_backlog) {
     timestamp_converter_.ForgetEarlierOffsets();

@@ -17,19 +17,21 @@ constexpr int kMinDenseReadCount = 3;
 
 }  // namespace
 
-std::optional<Instant> ReadModerator::HandleRead(Instant now, size_t byte_count) {
+std::optional<Instant> ReadModerator::HandleRead(Instant now, size_t byte_count,
+                                                 Duration batch_interval) {
   if (byte_count == 0) {
     if (read_time_ <= now) {
       read_time_.reset();
     }
     return read_time_;
   }
+  const Duration max_interval = std::max(kMaxInterval, batch_interval * 3 / 4);
   const Duration elapsed = now - std::exchange(last_data_time_, now);
-  const bool is_dense = read_time_ || elapsed < kMaxInterval;
+  const bool is_dense = read_time_ || elapsed < max_interval;
   dense_read_count_ = is_dense ? std::min(dense_read_count_ + 1, kMinDenseReadCount) : 0;
   const Duration interval = std::min(
-      now - last_send_time_ < kMaxInterval ? kPacingTick : kMaxInterval,
-      Scale(std::min(elapsed, kMaxInterval), kBatchSize / static_cast<double>(byte_count)));
+      now - last_send_time_ < max_interval ? max_interval / 4 : max_interval,
+      Scale(std::min(elapsed, max_interval), kBatchSize / static_cast<double>(byte_count)));
   if (dense_read_count_ < kMinDenseReadCount || interval < kMinInterval) {
     read_time_.reset();
   } else if (interval < kPacingTick) {

@@ -15,8 +15,8 @@ class ReadModerator {
   static constexpr Duration kMaxInterval = 4ms;
 
   // `byte_count` is what a read at `now` took from the bulk socket. Returns the time of the next
-  // read, or std::nullopt if the next packet should cause it.
-  std::optional<Instant> HandleRead(Instant now, size_t byte_count);
+  // read, or std::nullopt if the next packet should cause it. See Runtime::GetBulkBatchInterval().
+  std::optional<Instant> HandleRead(Instant now, size_t byte_count, Duration batch_interval = {});
   // A node that sends bulk wakes on every pacing tick anyway, and may be relaying what it reads.
   void HandleBulkSent(Instant now) { last_send_time_ = now; }
 

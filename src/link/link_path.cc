@@ -118,8 +118,8 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
   const bool is_too_large = !delay && (is_black_hole || mtu_.IsTooLarge(packet.datagram_size));
   // Overflow in a flood or behind a long queue ends with it. MTU probes, and redundancy sized for
   // it, would keep the queue full.
-  const bool is_overflowing =
-      now < peer_flood_end_time_ || context_.uplink.WasFlooded(now) || HasLongQueue();
+  const bool is_overflowing = now < std::max(peer_flood_end_time_, peer_overflow_end_time_) ||
+                              context_.uplink.WasFlooded(now) || HasLongQueue();
   if (delay || !is_overflowing) {
     mtu_.HandleFeedback(now, packet.send_time, packet.datagram_size, !delay);
   }
@@ -160,6 +160,9 @@ Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& 
       ExpandTimestampDifference(ToTimestamp(receive_time) - header.timestamp,
                                 model_.delays.GetLatestDelay(Direction::kInbound));
   const bool follows_loss = report_builder_.AddPacket(receive_time, sequence, delay);
+  if (header.load.lateness >= kOverflowDelay) {
+    peer_overflow_end_time_ = now + header.load.lateness + kFloodMemory;
+  }
   receive_rate_.Add(now, static_cast<double>(ip_size));
 
   const uint64_t expected = highest_received_ ? *highest_received_ + 1 : sequence;

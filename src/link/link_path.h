@@ -92,6 +92,8 @@ class LinkPath {
   bool was_previous_delivered_ = false;
   Duration peer_flood_delay_{};
   Instant peer_flood_end_time_ = kDistantPast;
+  // Until then, losses may be those of a late peer's full socket.
+  Instant peer_overflow_end_time_ = kDistantPast;
 
   ReportBuilder report_builder_;
   DownlinkAllocator::Sender downlink_share_;

@@ -105,6 +105,11 @@ bool LinkTable::HandleLinkPacket(Instant receive_time, const AddressPair& addres
   if (!payload) {
     return false;
   }
+  // Each acknowledgment costs the sender as much as several packets.
+  if (header.payload_kind == PayloadKind::kCircuitBulk) {
+    context_.runtime.RaiseBulkBatchInterval(std::min(
+        LoadMonitor::kBatchPerLateness * header.load.lateness, BulkThrottle::kMaxBatchInterval));
+  }
   neighbor->HandlePacketReceived(*link, header.load);
   if (payload->kind == PayloadKind::kMessage) {
     SendHeldRecordToClone(*neighbor, *link);
@@ -453,10 +458,12 @@ bool LinkTable::TryChargeBackgroundWork(NodeId peer) {
                                       : !context_.load.IsCpuLimited(context_.runtime.GetNow());
 }
 
-bool LinkTable::IsPeerLate(NodeId peer) const {
+Duration LinkTable::GetPeerLateness(NodeId peer) const {
   const auto neighbor = neighbors_.find(peer);
-  return neighbor != neighbors_.end() && neighbor->second->GetPeerLoad().IsLate();
+  return neighbor != neighbors_.end() ? neighbor->second->GetPeerLoad().GetLateness() : Duration();
 }
+
+bool LinkTable::IsPeerLate(NodeId peer) const { return PeerLoad::IsLate(GetPeerLateness(peer)); }
 
 bool LinkTable::IsSharedOffice(NodeId peer) const {
   const auto neighbor = neighbors_.find(peer);

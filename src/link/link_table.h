@@ -36,6 +36,8 @@ class LinkTable final : public Neighbors {
   std::shared_ptr<Neighbor> AcquireNeighbor(NodeId peer);
   // True if there is a link to `peer`, or a record with which to open one.
   bool IsKnown(NodeId peer) const;
+  // See PeerLoad::GetLateness().
+  Duration GetPeerLateness(NodeId peer) const;
   // Call after a renewal: an unanswered hello would keep repeating the old certificate.
   void AbandonHandshakes();
 
@@ -44,7 +46,6 @@ class LinkTable final : public Neighbors {
   void SetKeepalive(NodeId peer, std::optional<Duration> interval) override;
   void SendMessage(NodeId peer, ByteView message) override;
   std::optional<LinkMetrics> GetLinkMetrics(NodeId peer) const override;
-  const EgressScheduler& GetScheduler() const { return scheduler_; }
   std::vector<NodeId> ListNeighbors() const override;
   AccessMetrics GetAccessMetrics() const override;
   bool IsPeerLate(NodeId peer) const override;

@@ -110,9 +110,10 @@ void Node::HandleDatagram(Instant receive_time, const AddressPair& address,
 void Node::Poll() {
   Runtime& runtime = components_->link_context.runtime;
   DatagramSink& sink = components_->link_context.sink;
+  const Instant deadline = runtime.GetNextDeadline();
+  runtime.SetTurnDelay(std::max(runtime.GetNow() - deadline, Duration()));
   // A deadline that had passed when the last call ended shows no wait for the event loop.
-  if (const Instant deadline = runtime.GetNextDeadline();
-      deadline > components_->last_poll_time && deadline <= runtime.GetNow()) {
+  if (deadline > components_->last_poll_time && deadline <= runtime.GetNow()) {
     components_->link_context.load.AddEvent(runtime.GetNow(), deadline);
   }
   for (int round = 0; round < kMaxRoundsPerPoll; ++round) {
@@ -157,6 +158,10 @@ StreamHost& Node::GetStreams() { return components_->streams; }
 Router& Node::GetRouter() { return components_->router; }
 const MemberStore& Node::GetMembers() const { return components_->members; }
 const Neighbors& Node::GetNeighbors() const { return components_->links; }
+
+PeerAvailability Node::GetPeerAvailability(NodeId peer) const {
+  return components_->sessions.GetPeerAvailability(peer);
+}
 
 NodeStatus Node::GetStatus() const {
   const Components& components = *components_;

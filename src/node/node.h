@@ -20,6 +20,7 @@ namespace vantage {
 
 struct Identity;
 class MemberStore;
+struct PeerAvailability;
 class Router;
 class StreamHost;
 class VerificationCache;
@@ -96,6 +97,7 @@ class Node {
   Router& GetRouter();
   const MemberStore& GetMembers() const;
   const Neighbors& GetNeighbors() const;
+  PeerAvailability GetPeerAvailability(NodeId peer) const;
   NodeStatus GetStatus() const;
   // Sessions are spread evenly over partitions, so that thousands can be listed in several steps.
   static constexpr size_t kSessionPartitionCount = 256;

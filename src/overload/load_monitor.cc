@@ -26,13 +26,15 @@ constexpr size_t kMinSharedLinkCount = 128;
 void LoadMonitor::AddEvent(Instant now, Instant due_time) {
   if (now - std::max(due_time, std::exchange(last_event_time_, now)) > kMinStallTime) {
     stall_end_time_ = now;
-  } else if (due_time < stall_end_time_) {
+  }
+  if (due_time < stall_end_time_) {
     return;
   }
+  latest_delay_ = now - due_time;
   if (now - window_start_time_ >= kWindowDuration) {
     FinishWindow(now);
   }
-  delay_sum_ += now - due_time;
+  delay_sum_ += latest_delay_;
   ++event_count_;
 }
 
@@ -40,8 +42,8 @@ void LoadMonitor::AddDatagram(Instant now, Instant receive_time, size_t bulk_siz
   if (bulk_size > 0) {
     bulk_throttle_.HandleBulkReceived(now, bulk_size);
   }
-  // The event loop reads bulk late on purpose, by less than kMinLateness.
-  if (bulk_size == 0 || now - receive_time > 2 * kMinLateness) {
+  // The event loop reads bulk late on purpose, by up to 15 ms.
+  if (bulk_size == 0 || now - receive_time > 4 * kMinLateness) {
     AddEvent(now, receive_time);
   }
 }
@@ -51,11 +53,13 @@ void LoadMonitor::FinishWindow(Instant now) {
   const Duration mean_delay =
       std::exchange(delay_sum_, {}) / std::max(1, std::exchange(event_count_, 0));
   delays_ = {elapsed < kWindowTimeout + mean_delay ? mean_delay : Duration(), delays_[0],
-             delays_[1]};
-  bulk_throttle_.AdaptLimit(now, delays_[0]);
+             latest_delay_};
+  const Duration min_delay = now - refusal_time_ < kLatenessHalfLife ? kMinLateness : Duration();
+  bulk_throttle_.AdaptLimit(now, std::max(delays_[0], 2 * min_delay));
 
   const double decay = std::exp2(-ToSeconds(elapsed) / ToSeconds(kLatenessHalfLife));
-  lateness_ = std::max(Scale(lateness_, decay), GetDelay(now));
+  lateness_ = std::max({Scale(lateness_, decay),
+                        GetDelay(now) >= kMinLateness ? delays_[0] : Duration(), min_delay});
   late_until_ = lateness_ >= kMinLateness ? now + kWindowTimeout : kDistantPast;
   shared_until_ = std::max(shared_until_, late_until_ + kSharedHoldTime);
 }

@@ -16,15 +16,22 @@ class LoadMonitor {
  public:
   // Twice the longest delay that the BulkThrottle allows.
   static constexpr Duration kMinLateness = 10ms;
+  // A node that only throttles its bulk announces its batch interval divided by this as lateness.
+  static constexpr int kBatchPerLateness = 3;
 
   // An event that was due at `due_time` is handled at `now`.
   void AddEvent(Instant now, Instant due_time);
   // `bulk_size` is 0 unless the datagram is bulk.
   void AddDatagram(Instant now, Instant receive_time, size_t bulk_size);
+  // Streams are being refused for lack of CPU time. That keeps the delay short, but the node stays
+  // late, so that bulk and background work do not take the time that the refusals have freed.
+  void HandleRefusals(Instant now) { refusal_time_ = now; }
   void SetLinkCount(size_t link_count);
   // Makes the node shared whatever it measures.
   void ForceShared() { shared_until_ = kDistantFuture; }
 
+  // How long the event that is being handled has waited.
+  Duration GetLatestDelay() const { return latest_delay_; }
   // The standing queue now.
   Duration GetDelay(Instant now) const;
   // The recent peak of GetDelay(), or zero if that is below kMinLateness.
@@ -33,7 +40,7 @@ class LoadMonitor {
   // Work that can wait should.
   bool IsCpuLimited(Instant now) const { return IsLate(now) || bulk_throttle_.IsLimiting(); }
   CpuLoad GetLoad(Instant now) const {
-    const Duration min_lateness = bulk_throttle_.IsLimiting() ? kMinLateness / 4 : Duration();
+    const Duration min_lateness = bulk_throttle_.GetBatchInterval() / kBatchPerLateness;
     return {std::max(GetLateness(now), min_lateness), has_many_links_ || now < shared_until_};
   }
   BulkThrottle& GetBulkThrottle() { return bulk_throttle_; }
@@ -42,15 +49,17 @@ class LoadMonitor {
   void FinishWindow(Instant now);
 
   Instant window_start_time_ = kDistantPast;
+  Duration latest_delay_{};
   Duration delay_sum_{};
   int event_count_ = 0;
-  // The mean delays of the last windows, newest first.
+  // The mean delays of the last window and the one before, and the first delay of the present one.
   std::array<Duration, 3> delays_{};
   // Events that were due before this time waited for a stall that has been counted.
   Instant stall_end_time_ = kDistantPast;
   Instant last_event_time_ = kDistantPast;
 
   Duration lateness_{};
+  Instant refusal_time_ = kDistantPast;
   Instant late_until_ = kDistantPast;
   Instant shared_until_ = kDistantPast;
   bool has_many_links_ = false;

@@ -7,12 +7,14 @@ namespace {
 
 // An overloaded peer may answer nothing for this long. A longer silence is taken for a failure.
 constexpr Duration kLoadLifetime = 5s;
+// No frame announces the end of this lateness.
+constexpr Duration kSessionLatenessLifetime = 2s;
 // Of a shared node that has restarted, to which all its peers reconnect at once.
 constexpr Duration kRestartLateness = 200ms;
 // A queue can double before it is announced, and its tail exceeds its mean.
 constexpr int kTimeoutFactor = 3;
-// Keeps a failover within the 3 s of P2.
-constexpr Duration kMaxTimeoutMargin = 1s;
+// Probes wait twice as long as retransmissions. This keeps a failover within the 3 s of P2.
+constexpr Duration kMaxTimeoutMargin = 500ms;
 
 constexpr Duration kBudget = 1s;
 // A retry takes this multiple of the lateness from the budget, up to the maximum.
@@ -20,7 +22,7 @@ constexpr int kRetryCostFactor = 10;
 constexpr Duration kMaxRetryCost = 600ms;
 // This many packets of the peer pay for one retry, as in gRPC's retry throttling.
 constexpr int kPacketsPerRetry = 10;
-// Between pieces of background work while a CPU limits bulk, and while it is late.
+// Between pieces of background work while a CPU limits bulk, and while it is late or shared too.
 constexpr Duration kBackgroundInterval = 3s;
 constexpr Duration kLateBackgroundInterval = 30s;
 
@@ -35,6 +37,11 @@ void PeerLoad::HandlePacket(const CpuLoad& load) {
   }
 }
 
+void PeerLoad::SetLateness(Duration lateness) {
+  session_lateness_ = lateness;
+  session_expiry_ = runtime_.GetNow() + kSessionLatenessLifetime;
+}
+
 void PeerLoad::AssumeLate() {
   load_.lateness =
       std::max(GetLateness(), load_.is_shared ? kRestartLateness : LoadMonitor::kMinLateness);
@@ -45,19 +52,25 @@ Duration PeerLoad::GetTotalLateness() const {
   return (IsLate() ? GetLateness() : Duration()) + own_load_.GetLateness(runtime_.GetNow());
 }
 
+Duration PeerLoad::GetTimeoutMargin(Duration route_delay) const {
+  const Duration lateness =
+      GetLateness() + own_load_.GetLoad(runtime_.GetNow()).lateness + route_delay;
+  return std::min(kTimeoutFactor * lateness, kMaxTimeoutMargin);
+}
+
 LinkLimits PeerLoad::GetLinkLimits() const {
   LinkLimits limits = load_.is_shared || own_load_.GetLoad(runtime_.GetNow()).is_shared
                           ? kSharedLinkLimits
                           : LinkLimits();
-  limits.liveness_margin += std::min(kTimeoutFactor * GetTotalLateness(), kMaxTimeoutMargin);
+  limits.liveness_margin += 2 * GetTimeoutMargin({});
   return limits;
 }
 
-SessionLimits PeerLoad::GetSessionLimits(bool is_responder_shared) const {
+SessionLimits PeerLoad::GetSessionLimits(bool is_responder_shared, Duration route_delay) const {
   SessionLimits limits = is_responder_shared ? kSharedSessionLimits : kDefaultSessionLimits;
-  if (const Duration lateness = GetTotalLateness(); lateness > Duration::zero()) {
-    limits.retransmission_margin = std::min(kTimeoutFactor * lateness, kMaxTimeoutMargin);
-    limits.health_margin += limits.retransmission_margin;
+  limits.retransmission_margin = GetTimeoutMargin(route_delay);
+  limits.health_margin += 2 * limits.retransmission_margin;
+  if (GetTotalLateness() > Duration::zero()) {
     limits.max_copy_count = 1;
     limits.repeats_routine_probes = limits.verifies_new_streams = false;
   }
@@ -70,7 +83,8 @@ Duration PeerLoad::GetRetryCost() const {
 
 Instant PeerLoad::GetRetryTime() const {
   const Duration cost = GetRetryCost();
-  return cost > Duration::zero() ? full_time_ + cost - kBudget : kDistantPast;
+  return cost > Duration::zero() ? std::max(full_time_, runtime_.GetNow()) + cost - kBudget
+                                 : kDistantPast;
 }
 
 void PeerLoad::ChargeRetry() {
@@ -84,8 +98,9 @@ bool PeerLoad::TryChargeBackgroundWork() {
     return true;
   }
   const bool is_allowed =
-      now - last_background_time_ >=
-      (GetTotalLateness() > Duration::zero() ? kLateBackgroundInterval : kBackgroundInterval);
+      now - last_background_time_ >= (load_.is_shared || GetTotalLateness() > Duration::zero()
+                                          ? kLateBackgroundInterval
+                                          : kBackgroundInterval);
   last_background_time_ = is_allowed ? now : last_background_time_;
   return is_allowed;
 }

@@ -20,18 +20,26 @@ class PeerLoad {
 
   // Call for each packet of the peer, with the load that it announces.
   void HandlePacket(const CpuLoad& load);
+  // For an OpenLimitFrame, which also passes relays, and covers the queues of the peer's links.
+  void SetLateness(Duration lateness);
   // Counts the peer as late until its next packet.
   void AssumeLate();
 
   // As the peer last announced. Zero after a silence that shows a failure rather than an overload.
-  Duration GetLateness() const { return runtime_.GetNow() < expiry_ ? load_.lateness : Duration(); }
-  bool IsLate() const { return GetLateness() > LoadMonitor::kMinLateness / 2; }
+  Duration GetLateness() const {
+    const Instant now = runtime_.GetNow();
+    return std::max(now < expiry_ ? load_.lateness : Duration(),
+                    now < session_expiry_ ? session_lateness_ : Duration());
+  }
+  // A smaller `lateness` shows only that the peer throttles its bulk.
+  static bool IsLate(Duration lateness) { return lateness > LoadMonitor::kMinLateness * 3 / 4; }
+  bool IsLate() const { return IsLate(GetLateness()); }
   // Returns `fallback` if the peer has never announced its load.
   bool IsShared(bool fallback) const { return is_known_ ? load_.is_shared : fallback; }
 
-  // Both extend the timeouts by the lateness of the two nodes.
+  // Both extend the timeouts by the lateness of the two nodes, to which `route_delay` adds.
   LinkLimits GetLinkLimits() const;
-  SessionLimits GetSessionLimits(bool is_responder_shared) const;
+  SessionLimits GetSessionLimits(bool is_responder_shared, Duration route_delay = {}) const;
 
   // The earliest time at which a timeout may cause a retry.
   Instant GetRetryTime() const;
@@ -48,6 +56,7 @@ class PeerLoad {
   bool TryCharge(Duration reserve);
   // A round trip waits for both event loops.
   Duration GetTotalLateness() const;
+  Duration GetTimeoutMargin(Duration route_delay) const;
   Duration GetRetryCost() const;
 
   const Runtime& runtime_;
@@ -55,6 +64,8 @@ class PeerLoad {
   CpuLoad load_;
   bool is_known_ = false;
   Instant expiry_ = kDistantPast;
+  Duration session_lateness_{};
+  Instant session_expiry_ = kDistantPast;
   // When the budget will be full again.
   Instant full_time_ = kDistantPast;
   Instant last_background_time_ = runtime_.GetNow();

@@ -22,7 +22,7 @@ constexpr Bandwidth kMaxInteractiveRate = Bandwidth::FromMbps(40);
 constexpr Duration kMaxBacklogTime = 250ms;
 // At an office that sends no bulk to the same next hop. It outlasts the onset of an overload. That
 // link's bulk rate is still low, so even a demand that fits would stay backlogged and demoted.
-constexpr Duration kMaxUncontendedBacklogTime = 1500ms;
+constexpr Duration kMaxUncontendedBacklogTime = 10s;
 constexpr Duration kDemotionTime = 1s;
 constexpr Duration kRateUpdateInterval = 100ms;
 // Smaller packets are acknowledgments and probes, which keep their priority up to this rate.

@@ -118,7 +118,7 @@ TEST_F(RelayTableTest, RefusesRoutesThatDoNotPassFromTheSenderToAKnownNode) {
                                             {opener.id, {relay.id, relay.id}, responder.id},
                                             {opener.id, {relay.id}, NodeId{7}}};
   for (const CircuitSetup& setup : setups) {
-    SendPacket(opener, {.circuit_id = 1, .setup = setup});
+    SendPacket(opener, {.circuit_id = 1, .setup = setup}, /*body_size=*/900);
   }
   RunFor(1s);
 

@@ -98,6 +98,9 @@ void CircuitTable::Refresh() {
   const SessionMetrics metrics = session_.GetMetrics();
   stream_count_ = metrics.stream_count;
   last_activity_time_ = metrics.last_activity_time;
+  if (metrics.is_endpoint_overloaded) {
+    downlink_overload_time_ = endpoint_overload_time_ = context_.GetNow();
+  }
   const auto find_metrics = [&](const TrackedCircuit& circuit) {
     return std::ranges::find(metrics.circuits, circuit.number, &CircuitMetrics::number);
   };
@@ -149,7 +152,8 @@ void CircuitTable::Update(TrackedCircuit& circuit, const CircuitMetrics& metrics
   static_cast<CircuitMetrics&>(circuit) = metrics;
   // The samples around an outage say nothing about load. A wait for this node's own downlink forms
   // in the last relay, and would follow the session to any other office.
-  if (!circuit.route.empty() && !circuit.has_home_relay && HasAccessLinkQueue()) {
+  if (!circuit.route.empty() && !circuit.has_home_relay &&
+      (endpoint_overload_time_ == context_.GetNow() || HasAccessLinkQueue())) {
     ranker_.ForgetOverload(circuit.route);
   } else if (context_.GetNow() > circuit.state_time + kSettlingTime &&
              (circuit.has_home_relay || !WasDownlinkOverloaded())) {

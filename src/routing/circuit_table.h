@@ -108,6 +108,7 @@ class CircuitTable {
   std::deque<TrackedCircuit> circuits_;
   Instant refresh_time_ = kDistantPast;
   RateMeter interactive_rate_{200ms};
+  Instant endpoint_overload_time_ = kDistantPast;
   Instant downlink_overload_time_ = kDistantPast;
   // The last route that was lossy, and when.
   Route lossy_route_;

@@ -78,7 +78,7 @@ void RttProber::Attempt(NodeId member, PendingProbe& probe) {
     if (probe.attempt_count == 1 && context_.FindLink(probe.reporter)) {
       context_.Send(probe.reporter, LookupMessage{member});
     } else {
-      resolver_.RequestRecord(member);
+      resolver_.RequestRecord(member, /*can_wait=*/true);
     }
     return;
   }

@@ -77,7 +77,11 @@ EgressPort::~EgressPort() {
 
 void EgressPort::WakeLanes() {
   for (LaneQueue& queue : queues_) {
-    WakeLane(queue);
+    const bool awaits_batch = queue.lane == Lane::kBulk && queue.release_timer.IsArmed() &&
+                              scheduler_.bulk_throttle_.IsLimiting();
+    if (!awaits_batch) {
+      WakeLane(queue);
+    }
   }
 }
 
@@ -150,6 +154,7 @@ size_t EgressPort::ServeSource(LaneQueue& queue) {
 
 void EgressScheduler::SendPackets() {
   resume_timer_.Cancel();
+  runtime_.RaiseBulkBatchInterval(bulk_throttle_.GetBatchInterval());
   shaper_.SetWaitingLinkCount(ready_ports_[GetIndex(Lane::kLargeMessage)].GetSize() +
                               ready_ports_[GetIndex(Lane::kBulk)].GetSize());
   PacketCounts packet_counts{};
@@ -157,7 +162,6 @@ void EgressScheduler::SendPackets() {
     packet_counts[GetIndex(GetAccountingLane(*lane))] +=
         ServePort(ready_ports_[GetIndex(*lane)].GetFront());
   }
-  is_saturated_ = packet_counts[GetIndex(Lane::kInteractive)] >= kMaxPriorityPacketsPerCall;
 }
 
 std::optional<Lane> EgressScheduler::SelectLane(const PacketCounts& packet_counts) {
@@ -212,7 +216,8 @@ int EgressScheduler::ServePort(EgressPort::LaneQueue& queue) {
     bulk_throttle_.HandleBulkSent(now, IsPaced(queue.lane) ? byte_count : 0);
   }
   if (release_time > now) {
-    queue.release_timer.ArmAt(release_time);
+    queue.release_timer.ArmAt(
+        queue.lane == Lane::kBulk ? bulk_throttle_.GetBatchTime(now, release_time) : release_time);
   } else {
     queue.port.WakeLane(queue);
   }

@@ -134,8 +134,6 @@ class EgressScheduler {
   // Sends what pacing allows, up to a bound that keeps input from waiting. Arms a timer for the
   // rest.
   void SendPackets();
-  // The last SendPackets() reached its bound on interactive packets.
-  bool IsSaturated() const { return is_saturated_; }
 
  private:
   friend class EgressPort;
@@ -155,7 +153,6 @@ class EgressScheduler {
   std::array<FairQueue<EgressPort::LaneQueue>, kLaneCount> ready_ports_;
   // The bytes that bulk may send ahead of large messages, for those that have passed it.
   double bulk_credit_ = 0;
-  bool is_saturated_ = false;
   // Only wakes the node, which then calls SendPackets().
   Timer resume_timer_;
 };

@@ -195,10 +195,9 @@ TEST_F(EgressSchedulerTest, UrgentBacklogStarvesNoOtherLane) {
   const TestSource interactive(port, Lane::kInteractive, log, 'i', 1500);
   const TestSource bulk(port, Lane::kBulk, log, 'b', 10'000);
   Poll();
-  EXPECT_TRUE(scheduler.IsSaturated());
+  EXPECT_LT(std::ranges::count(log, 'i'), 1500);
   Poll();
 
-  EXPECT_FALSE(scheduler.IsSaturated());
   EXPECT_EQ(std::ranges::count(log, 'i'), 1500);
   EXPECT_GE(std::ranges::count(log, 'b'), 2 * 32);
   EXPECT_LT(std::ranges::count(log, 'b'), 4 * 32);

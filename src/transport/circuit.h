@@ -125,6 +125,7 @@ class Circuit {
   // The send time of the newest large packet that has been acknowledged.
   Instant GetLargeDeliveryTime() const { return large_delivery_time_; }
   Instant GetLastProbeTime() const { return last_probe_time_; }
+  uint64_t GetBytesInFlight(Lane lane) const { return sent_[GetIndex(lane)].GetBytesInFlight(); }
   uint64_t GetDeliveredBytes(Lane lane) const { return sent_[GetIndex(lane)].GetDeliveredBytes(); }
   // The most stream frames that a packet of `lane` holds.
   size_t GetMaxStreamFramesSize(Lane lane) const;

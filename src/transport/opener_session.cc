@@ -49,6 +49,15 @@ StreamMultiplexer* OpenerSession::PrepareForNewStream() {
   return streams_.get();
 }
 
+PeerAvailability OpenerSession::GetAvailability() const {
+  const Duration rtt = interactive_ != nullptr ? interactive_->GetRtt() : Duration();
+  const Instant waiting_since =
+      IsStalled() ? last_receive_time_
+                  : std::max(last_receive_time_, streams_->GetOldestUnansweredOpenTime());
+  return {GetAdmission().GetOpenFraction(rtt), GetPeerLoad().GetLateness(),
+          std::max(runtime_.GetNow() - waiting_since - rtt, Duration())};
+}
+
 bool OpenerSession::StartHandshake(const DhPublicKey& setup_key) {
   Result<NoiseInitiator> handshake =
       context_.handshakes.Initiate(setup_key, BuildSessionPrologue(keys_.opener, keys_.responder));

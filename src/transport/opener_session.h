@@ -7,6 +7,17 @@
 
 namespace vantage {
 
+// How well a peer is expected to serve a new stream. The defaults mean that nothing speaks against
+// it.
+struct PeerAvailability {
+  // The part of new streams that the opener sends. It refuses the others for the peer's overload.
+  double open_fraction = 1;
+  // See CpuLoad.
+  Duration lateness{};
+  // How long an answer has been overdue while nothing else arrived.
+  Duration silence{};
+};
+
 // The end of a session that opens its streams. It starts the handshake, owns the circuits' routes
 // and roles, and sends the probes and keepalives.
 class OpenerSession final : public Session, public RoutedSession {
@@ -15,6 +26,7 @@ class OpenerSession final : public Session, public RoutedSession {
 
   // Returns null if the session must not take new streams.
   StreamMultiplexer* PrepareForNewStream();
+  PeerAvailability GetAvailability() const;
   bool HandlePacket(Circuit& circuit, const CircuitHeader& header, MutableByteView body,
                     const IncomingPayload& payload) override;
 

@@ -65,6 +65,8 @@ struct SessionMetrics {
   bool is_established = false;
   // Streams are open and no circuit has worked for 3 s.
   bool is_stalled = false;
+  // An endpoint's access link or CPU causes refusals, as it would on any route.
+  bool is_endpoint_overloaded = false;
   size_t stream_count = 0;
   // When a stream was last opened, or one of its frames sent or received. Now, if one waits.
   Instant last_activity_time;

@@ -7,6 +7,8 @@ namespace vantage {
 namespace {
 
 constexpr Duration kStalledThreshold = 3s;
+// One request or reply of 20 KB with its repair packets.
+constexpr uint64_t kMaxFlightSize = 28'000;
 constexpr Duration kFirstMaintenanceDelay = 250ms;
 
 void ActivatePacedLane(Circuit& circuit, Lane lane) {
@@ -62,7 +64,12 @@ SessionLimits Session::GetLimits() const {
   const LinkContext& node = context_.link_context;
   const bool is_shared = is_opener_ ? GetPeerLoad().IsShared(node.KnowsSharedOffice())
                                     : node.load.GetLoad(runtime_.GetNow()).is_shared;
-  return GetPeerLoad().GetSessionLimits(is_office && is_shared);
+  // Behind a queue that this session's own requests fill, retransmissions would only lengthen it.
+  const bool fills_queue = interactive_ != nullptr &&
+                           interactive_->GetBytesInFlight(Lane::kInteractive) > kMaxFlightSize &&
+                           interactive_->GetQueueDelay() > AdmissionController::kLongQueueWait;
+  return GetPeerLoad().GetSessionLimits(is_office && is_shared,
+                                        fills_queue ? interactive_->GetQueueDelay() : Duration());
 }
 
 void Session::Close(const Error& error) {
@@ -223,6 +230,9 @@ void Session::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& fram
     peer_alternative_until_ = kDistantPast;
   }
   admission_.HandleFrames(lane, frames);
+  if (frames.open_limit) {
+    GetPeerLoad().SetLateness(frames.open_limit->lateness);
+  }
   if (frames.stream_frames.empty()) {
     return;
   }
@@ -253,10 +263,13 @@ Result<> Session::AdmitStream() {
     return MakeError(ErrorCode::kOverloaded, "{}", kDrainRefusalMessage);
   }
   UpdateBacklog();
-  const StreamMultiplexer::OpenCounts counts = streams_->GetOpenCounts();
-  return interactive_ != nullptr ? admission_.AdmitStream(counts, interactive_->GetQueueDelay(),
-                                                          interactive_->GetMinRtt())
-                                 : admission_.AdmitStream(counts, {}, {});
+  SessionAdmission::RouteState route;
+  if (interactive_ != nullptr) {
+    route = {interactive_->GetQueueDelay(), interactive_->GetMinRtt(),
+             interactive_->GetBytesInFlight(Lane::kInteractive),
+             std::max(interactive_->GetRelayWait(), peer_->GetPeerFloodDelay())};
+  }
+  return admission_.AdmitStream(streams_->GetOpenCounts(), route);
 }
 
 Instant Session::EnforceStallTimeouts(Instant start_time, std::string_view cause) {
@@ -300,6 +313,7 @@ SessionMetrics Session::GetSessionMetrics() const {
       .is_established = keys_.final_secret.has_value(),
       .is_stalled = streams_->GetStreamCount() > 0 &&
                     now - std::min(stall_.GetStartTime(), silent_since) >= kStalledThreshold,
+      .is_endpoint_overloaded = admission_.IsEndpointOverloaded(),
       .stream_count = streams_->GetStreamCount(),
       .last_activity_time = HasWaitingData() ? now : last_activity_time_,
       .roles = roles_};

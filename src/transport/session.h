@@ -67,6 +67,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   // Fails the streams whose stall timeout has passed since `start_time`, and closes the session
   // after the last one, but not before its own timeout. Returns the next deadline.
   Instant EnforceStallTimeouts(Instant start_time, std::string_view cause);
+  const SessionAdmission& GetAdmission() const { return admission_; }
   bool HasWaitingData() const;
   // Returns a suffix for an error message if a hop's MTU is too small, or else an empty string.
   std::string DescribeMtuFailure() const;

@@ -36,7 +36,7 @@ struct SessionContext {
   bool is_draining = false;
   // Every circuit that ends at this node.
   boost::unordered_flat_map<CircuitId, CircuitEntry> circuits;
-  NodeAdmission admission{link_context, links.GetScheduler()};
+  NodeAdmission admission{link_context};
 };
 
 }  // namespace vantage

@@ -118,6 +118,13 @@ Result<StreamMultiplexer*> SessionTable::AcquireMultiplexer(NodeId destination) 
   return tl::unexpected(session.GetCloseReason());
 }
 
+PeerAvailability SessionTable::GetPeerAvailability(NodeId peer) const {
+  const auto entry = openers_.find(peer);
+  return entry != openers_.end()
+             ? entry->second->GetAvailability()
+             : PeerAvailability{.lateness = context_.links.GetPeerLateness(peer)};
+}
+
 const SessionContext::CircuitEntry* SessionTable::FindCircuit(const Neighbor& from,
                                                               CircuitId id) const {
   const auto entry = context_.circuits.find(id);

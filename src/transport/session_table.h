@@ -27,6 +27,8 @@ class SessionTable {
 
   // Returns the multiplexer for a new stream to `destination`, opening a session if necessary.
   Result<StreamMultiplexer*> AcquireMultiplexer(NodeId destination);
+  // Takes one lookup, sends nothing and opens no session.
+  PeerAvailability GetPeerAvailability(NodeId peer) const;
 
   // Returns false if the packet is invalid. `body` follows `header` in `payload`.
   bool HandlePacket(Neighbor& from, const IncomingPayload& payload, const CircuitHeader& header,

@@ -4,8 +4,6 @@
 #include <array>
 #include <utility>
 
-#include "transport/overload_thresholds.h"
-
 namespace vantage {
 namespace {
 
@@ -13,19 +11,25 @@ namespace {
 constexpr Duration kOverloadedWait = 1s;
 // A shorter backlog is a burst, or a transfer that is about to be classified as bulk.
 constexpr Duration kMinBacklogTime = 1s;
-// Bulk has given way long before.
-constexpr Duration kMaxCpuDelay = 80ms;
+// In streams. Covers the chance arrivals of an opener with few streams.
+constexpr double kMinUploadAllowance = 4;
+// Packets of several peers arrive unevenly, however their streams are paced, so the mean delay must
+// be this much lower for the same tail.
+constexpr double kDownlinkDelayWeight = 1.5;
+// More than the requests for lookups that are in flight at once.
+constexpr uint64_t kMinUploadSize = 5000;
 // Keeps waits finite.
 constexpr Bandwidth kMinRate = Bandwidth::FromMbps(0.1);
-// A refusal costs about six packets, so this many per second take a tenth of a core. Openers are
-// asked to make the others.
-constexpr double kMaxRefusalRate = 1000;
-// The limit is computed when a stream arrives, and is announced until the next probe is overdue.
-constexpr Duration kOpenLimitLifetime = OpenThrottle::kProbeInterval + 500ms;
 // Streams that wait behind less are about to leave.
-constexpr uint64_t kMaxFlightBytes = 20'000;
+constexpr double kMaxFlightBytes = 20'000;
 // One stream stands for at most this many, which is the lowest open fraction above 0.
 constexpr double kMaxOfferedCount = 255;
+// The part of a full packet that is stream data.
+constexpr double kPayloadFraction = 0.92;
+// The CPU's controller counts each stream as this many bytes.
+constexpr double kCpuStreamSize = 10'000;
+// If fewer streams wait for the CPU, its delay has another cause, which refusals would not remove.
+constexpr double kMinCpuQueueCount = 5;
 
 // Raises `count` to `total`, and returns by how much.
 double AdvanceCount(uint64_t& count, uint64_t total) {
@@ -36,8 +40,8 @@ double AdvanceCount(uint64_t& count, uint64_t total) {
 Result<> MakeRefusal(const OpenLimitFrame& limit) {
   if (limit.bottleneck == Bottleneck::kCpu) {
     return MakeError(ErrorCode::kOverloaded,
-                     "stream refused: the CPU is overloaded: max_input_delay_ms={}",
-                     kMaxCpuDelay / 1ms);
+                     "stream refused: the CPU is overloaded: max_streams_per_s={:.0f}",
+                     limit.capacity.ToBytesPerSecond() / kCpuStreamSize);
   }
   constexpr std::array<std::string_view, 3> kNames = {"route", "node", "downlink"};
   return MakeError(ErrorCode::kOverloaded,
@@ -45,80 +49,143 @@ Result<> MakeRefusal(const OpenLimitFrame& limit) {
                    kNames[static_cast<size_t>(limit.bottleneck)], limit.capacity.ToMbps());
 }
 
+OpenLimitFrame CombineLimits(const OpenLimitFrame& first, const OpenLimitFrame& second) {
+  OpenLimitFrame limit =
+      second.open_fraction < first.open_fraction || !first.IsLimiting() ? second : first;
+  limit.pause = std::max(first.pause, second.pause);
+  return limit;
+}
+
 }  // namespace
 
 // Unless the node holds it back, the backlog waits for the sessions' own routes.
-uint64_t NodeAdmission::GetQueuedBytes() const {
-  const Instant now = context_.runtime.GetNow();
+double NodeAdmission::GetUplinkQueuedBytes() const {
+  const InteractiveShaper& shaper = context_.uplink.GetInteractiveShaper(GetNow());
+  return shaper.GetFifoBytes() + (shaper.IsBlocking(GetNow()) ? backlog_bytes_ : 0);
+}
+
+NodeAdmission::Sample NodeAdmission::SampleUplink() const {
+  const Instant now = GetNow();
   const InteractiveShaper& shaper = context_.uplink.GetInteractiveShaper(now);
-  const bool is_held = shaper.IsBlocking(now) || scheduler_.IsSaturated();
-  return shaper.GetFifoBytes() + (is_held ? load_.backlog_bytes : 0);
+  return {.totals = {admitted_count_, sent_bytes_ + backlog_bytes_, sent_bytes_},
+          .service_rate = shaper.IsBlocking(now)
+                              ? std::optional(shaper.GetRate() * kPayloadFraction)
+                              : std::nullopt,
+          .queued_bytes = GetUplinkQueuedBytes(),
+          .delay = shaper.GetQueueDelay(now),
+          .rtt = mean_rtt_};
 }
 
-Result<> NodeAdmission::AdmitOwnStream() {
-  if (const std::optional<Bottleneck> bottleneck = FindBottleneck(1)) {
-    return MakeRefusal(MakeLimit(*bottleneck));
+// Most of the queue is in the peers, or has overflowed the FIFO.
+NodeAdmission::Sample NodeAdmission::SampleDownlink() const {
+  const Instant now = GetNow();
+  const DownlinkFloodMonitor& monitor = context_.downlink.GetFloodMonitor();
+  Sample sample{.totals = received_,
+                .is_queue_hidden = true,
+                .delay = Scale(monitor.GetMeanDelay(), kDownlinkDelayWeight),
+                .rtt = mean_rtt_};
+  if (const std::optional<Bandwidth> rate = monitor.GetFloodRate(now)) {
+    sample.service_rate = (*rate * kPayloadFraction) - later_data_rate_.GetRate(now);
+    sample.queued_bytes = rate->GetBytesIn(monitor.GetFloodDelay(now));
   }
-  return downlink_.AdmitOwnStream(context_.runtime.GetNow())
-             ? Result<>()
-             : MakeRefusal(MakeLimit(Bottleneck::kDownlink));
+  return sample;
 }
 
-Result<> NodeAdmission::AdmitPeerStream(double open_count, double refusal_count) {
-  const Instant now = context_.runtime.GetNow();
-  const double receiving_fraction = downlink_.AddPeerStream(now, open_count, refusal_count);
-  const std::optional<Bottleneck> bottleneck = FindBottleneck(1 + refusal_count);
-  last_bottleneck_ = bottleneck.value_or(last_bottleneck_);
-  admitted_rate_.Add(now, bottleneck ? 0 : 1);
-  refused_rate_.Add(now, refusal_count + (bottleneck ? 1 : 0));
-
-  const double admitted_rate = admitted_rate_.GetRate(now).ToBytesPerSecond();
-  const double sending_fraction = (admitted_rate + kMaxRefusalRate) /
-                                  (admitted_rate + refused_rate_.GetRate(now).ToBytesPerSecond());
-  open_limit_ = sending_fraction < receiving_fraction
-                    ? MakeLimit(last_bottleneck_, sending_fraction)
-                    : MakeLimit(Bottleneck::kDownlink, receiving_fraction);
-  open_limit_end_time_ = open_limit_.open_fraction < 1 ? now + kOpenLimitLifetime : kDistantPast;
-  return bottleneck ? MakeRefusal(MakeLimit(*bottleneck)) : Result<>();
-}
-
-std::optional<Bottleneck> NodeAdmission::FindBottleneck(double offered_count) {
-  const Instant now = context_.runtime.GetNow();
-  if (context_.load.GetDelay(now) > kMaxCpuDelay) {
-    return Bottleneck::kCpu;
+NodeAdmission::Sample NodeAdmission::SampleCpu() {
+  const Instant now = GetNow();
+  const double byte_count = admitted_count_ * kCpuStreamSize;
+  const Duration delay = context_.load.GetDelay(now);
+  // A reply waits for the event loop about as long as its request has. One stall must not count.
+  Sample sample{.totals = {admitted_count_, byte_count, byte_count - backlog_bytes_},
+                .is_queue_hidden = true,
+                .delay = 2 * std::min(context_.load.GetLatestDelay(), 4 * delay),
+                .rtt = mean_rtt_};
+  if (delay < LoadMonitor::kMinLateness) {
+    cpu_meter_.Reset();
+    route_backlog_bytes_ = backlog_bytes_;
+    return sample;
   }
-  UplinkShaper& uplink = context_.uplink;
-  const Duration delay = uplink.GetInteractiveShaper(now).GetQueueDelay(now);
-  const Duration rtt = std::max(uplink.GetFeedbackAge() - delay, Duration());
-  // The limit must not grow until the CPU is the bottleneck. A reply waits for it about as long as
-  // the request has, hence twice.
-  const Duration cpu_delay =
-      detector_.IsOverloaded(now) ? 2 * context_.load.GetDelay(now) : Duration();
-  return detector_.AdmitStream(now,
-                               {load_, GetQueuedBytes(), delay + cpu_delay, rtt, offered_count})
-             ? std::nullopt
-             : std::optional(Bottleneck::kUplink);
+  const double unsent_bytes = std::max(0.0, backlog_bytes_ - route_backlog_bytes_);
+  // Behind refusals, the CPU's queue no longer shows how many streams it could serve.
+  const Bandwidth known_rate = cpu_.GetOpenLimit(now).capacity;
+  const std::optional<Bandwidth> measured_rate =
+      cpu_.IsOverloaded(now) ? known_rate : cpu_meter_.MeasureRate(now, byte_count - unsent_bytes);
+  if (!measured_rate) {
+    return sample;
+  }
+  const Bandwidth rate = std::max(*measured_rate, known_rate);
+  const double queued_bytes = rate.GetBytesIn(delay) + unsent_bytes;
+  if (queued_bytes >= kMinCpuQueueCount * kCpuStreamSize) {
+    sample.service_rate = rate;
+    sample.queued_bytes = queued_bytes;
+  }
+  return sample;
 }
 
-OpenLimitFrame NodeAdmission::MakeLimit(Bottleneck bottleneck, double open_fraction) const {
-  return {open_fraction, bottleneck,
-          bottleneck == Bottleneck::kDownlink ? downlink_.GetCapacity() : detector_.GetCapacity()};
+Result<> NodeAdmission::AdmitStream(const Arrival& arrival, bool is_own_stream, Duration rtt) {
+  const Instant now = GetNow();
+  mean_rtt_ += (rtt - mean_rtt_) / 16;
+  context_.load.GetBulkThrottle().SetRequestRtt(mean_rtt_);
+  const auto add_arrival = [&](AdmissionController& controller, const Sample& sample,
+                               Duration age) {
+    controller.AddArrival(
+        now, {is_own_stream ? Duration() : age, arrival.opened_count, arrival.refused_count},
+        sample);
+    return sample;
+  };
+  const Sample cpu = add_arrival(cpu_, SampleCpu(), context_.load.GetLatestDelay());
+  const Sample uplink = add_arrival(uplink_, SampleUplink(), {});
+  const Sample downlink = add_arrival(downlink_, SampleDownlink(),
+                                      context_.downlink.GetFloodMonitor().GetFloodDelay(now));
+  if (cpu_.IsOverloaded(now)) {
+    context_.load.HandleRefusals(now);
+  }
+  if (!is_own_stream && (cpu_.IsInGracePeriod(now) || uplink_.IsInGracePeriod(now))) {
+    ++admitted_count_;
+    return {};
+  }
+  if (!cpu_.TryAdmit(now, cpu)) {
+    return MakeRefusal(cpu_.GetOpenLimit(now));
+  }
+  if (!uplink_.TryAdmit(now, uplink)) {
+    context_.uplink.GetInteractiveShaper(now).HandleRefusal(now);
+    return MakeRefusal(uplink_.GetOpenLimit(now));
+  }
+  // A peer's request has crossed the downlink already, so only its opener can spare that.
+  if (is_own_stream && !downlink_.TryAdmit(now, downlink)) {
+    return MakeRefusal(downlink_.GetOpenLimit(now));
+  }
+  ++admitted_count_;
+  return {};
 }
 
-std::optional<OpenLimitFrame> NodeAdmission::GetOpenLimit() const {
-  return context_.runtime.GetNow() < open_limit_end_time_ ? std::optional(open_limit_)
-                                                          : std::nullopt;
+OpenLimitFrame NodeAdmission::GetOpenLimit() const {
+  const Instant now = GetNow();
+  return CombineLimits(CombineLimits(cpu_.GetOpenLimit(now), uplink_.GetOpenLimit(now)),
+                       downlink_.GetOpenLimit(now));
 }
 
 void SessionAdmission::SetBacklog(uint64_t backlog_bytes) {
-  backlog_start_time_ = load_.backlog_bytes == 0 ? GetNow() : backlog_start_time_;
-  node_.load_.backlog_bytes += backlog_bytes - std::exchange(load_.backlog_bytes, backlog_bytes);
+  if (backlog_bytes_ == 0) {
+    backlog_start_time_ = GetNow();
+    send_meter_.Reset();
+  }
+  const auto byte_count = static_cast<double>(backlog_bytes);
+  node_.backlog_bytes_ += byte_count - std::exchange(backlog_bytes_, byte_count);
 }
 
 void SessionAdmission::AddSentBytes(size_t size) {
-  send_rate_.Add(GetNow(), static_cast<double>(size));
-  load_.carried_bytes += size;
-  node_.load_.carried_bytes += size;
+  const auto byte_count = static_cast<double>(size);
+  send_rate_.Add(GetNow(), byte_count);
+  sent_bytes_ += byte_count;
+  node_.sent_bytes_ += byte_count;
+}
+
+void SessionAdmission::AddReceivedData(const StreamGrowth& growth) {
+  node_.received_.stream_count += static_cast<double>(growth.started_count);
+  node_.received_.demanded_bytes += static_cast<double>(growth.initial_bytes);
+  node_.received_.carried_bytes = node_.received_.demanded_bytes;
+  node_.later_data_rate_.Add(GetNow(), static_cast<double>(growth.later_bytes));
 }
 
 void SessionAdmission::HandleFrames(Lane lane, const PacketFrames& frames) {
@@ -132,63 +199,110 @@ void SessionAdmission::HandleFrames(Lane lane, const PacketFrames& frames) {
 
 void SessionAdmission::WriteFrame(const StreamMultiplexer::OpenCounts& counts,
                                   ByteWriter& writer) const {
+  const Instant now = GetNow();
   if (is_opener_) {
-    if ((counts.waiting_count > 0 && load_.backlog_bytes > kMaxFlightBytes) ||
-        throttle_.HasRecentRefusal(GetNow())) {
+    if ((counts.waiting_count > 0 && backlog_bytes_ > kMaxFlightBytes) ||
+        throttle_.HasUnreportedRefusal(now)) {
       WriteDemandFrame({counts.total_count, throttle_.GetRefusalCount()}, writer);
     }
     return;
   }
-  const double route_fraction = detector_.GetOpenFraction(GetNow(), load_.backlog_bytes);
-  const std::optional<OpenLimitFrame> node_limit = node_.GetOpenLimit();
-  if (route_fraction < node_limit.value_or(OpenLimitFrame()).open_fraction) {
-    WriteOpenLimitFrame(MakeRouteLimit(route_fraction), writer);
-  } else if (node_limit) {
-    WriteOpenLimitFrame(*node_limit, writer);
+  OpenLimitFrame limit = CombineLimits(route_.GetOpenLimit(now), node_.GetOpenLimit());
+  const Duration flood_delay = node_.context_.downlink.GetFloodMonitor().GetFloodDelay(now);
+  limit.lateness =
+      std::max({node_.context_.load.GetLateness(now),
+                limit.bottleneck == Bottleneck::kRoute ? Duration() : limit.pause,
+                flood_delay > AdmissionController::kLongQueueWait ? flood_delay : Duration()});
+  if (limit.IsLimiting() || limit.lateness > Duration::zero()) {
+    WriteOpenLimitFrame(limit, writer);
   }
 }
 
-OpenLimitFrame SessionAdmission::MakeRouteLimit(double open_fraction) const {
-  return {open_fraction, Bottleneck::kRoute, detector_.GetCapacity()};
+AdmissionController::Sample SessionAdmission::SampleRoute(const RouteState& route) {
+  const Instant now = GetNow();
+  AdmissionController::Sample sample{
+      .totals = {admitted_count_, sent_bytes_ + backlog_bytes_, sent_bytes_},
+      .delay = route.queue_delay,
+      .rtt = route.base_rtt};
+  // While the uplink drains or the event loop is slow, the backlog does not wait for the route.
+  if (node_.context_.uplink.WasFlooded(now) || node_.uplink_.IsDraining(now) ||
+      node_.context_.load.GetLatestDelay() >= LoadMonitor::kMinLateness) {
+    return sample;
+  }
+  if (backlog_bytes_ > 0) {
+    // A window can be closed for longer than the meter's shortest measurement.
+    if (const auto rate = send_meter_.MeasureRate(now, sent_bytes_)) {
+      sample.service_rate = std::max(*rate, send_rate_.GetRate(now) / 2);
+    }
+    sample.queued_bytes = backlog_bytes_;
+  }
+  return sample;
+}
+
+// A server sees uploads only after they have crossed the queue, and not at all if a relay holds it.
+// So meanwhile each opener adds no more than a second of its usual streams, and then one at a time.
+bool SessionAdmission::TryAdmitUpload(const RouteState& route) {
+  const Instant now = GetNow();
+  if (route.bytes_in_flight > kMinUploadSize &&
+      route.shared_wait > AdmissionController::kLongQueueWait) {
+    if (now - std::exchange(upload_queue_time_, now) > kMinBacklogTime) {
+      upload_allowance_ = kMinUploadAllowance + open_rate_.GetRate(now).GetBytesIn(kMinBacklogTime);
+    }
+    if (upload_allowance_ < 1) {
+      return false;
+    }
+    --upload_allowance_;
+  }
+  open_rate_.Add(now, 1);
+  return true;
 }
 
 Result<> SessionAdmission::AdmitStream(const StreamMultiplexer::OpenCounts& counts,
-                                       Duration queue_delay, Duration rtt) {
-  if (!throttle_.AdmitStream(GetNow())) {
+                                       const RouteState& route) {
+  const Instant now = GetNow();
+  if (!throttle_.AdmitStream(now, route.base_rtt, node_.context_.runtime.GetRandom())) {
     return MakeRefusal(throttle_.GetLimit());
   }
-  const double open_count = AdvanceCount(
-      counted_demand_.open_count,
-      std::max(counts.total_count, reported_demand_.open_count) - counts.internal_count);
-  const double refusal_count =
-      AdvanceCount(counted_demand_.refusal_count, reported_demand_.refusal_count);
-  // While the uplink drains a flood, the backlog does not wait for the route.
-  const uint64_t queued_bytes =
-      node_.context_.uplink.WasFlooded(GetNow()) ? 0 : load_.backlog_bytes;
-  if (!detector_.AdmitStream(GetNow(),
-                             {load_, queued_bytes, queue_delay, rtt, 1 + refusal_count})) {
-    return MakeRefusal(MakeRouteLimit());
+  if (is_opener_ && !TryAdmitUpload(route)) {
+    return MakeRefusal(route_.GetOpenLimit(now));
   }
-  node_.downlink_.AddRtt(rtt);
-  node_.context_.load.GetBulkThrottle().AddRequestRtt(rtt);
+  AdmissionController::Arrival arrival;
+  if (!is_opener_) {
+    arrival.opened_count = AdvanceCount(
+        counted_demand_.open_count,
+        std::max(counts.total_count, reported_demand_.open_count) - counts.internal_count);
+    arrival.refused_count =
+        AdvanceCount(counted_demand_.refusal_count, reported_demand_.refusal_count);
+  }
+  const AdmissionController::Sample sample = SampleRoute(route);
+  route_.AddArrival(now, arrival, sample);
+  if ((is_opener_ || !route_.IsInGracePeriod(now)) && !route_.TryAdmit(now, sample)) {
+    return MakeRefusal(route_.GetOpenLimit(now));
+  }
   // Refusals for the route's own limit are no demand on the node.
-  return is_opener_ ? node_.AdmitOwnStream()
-                    : node_.AdmitPeerStream(open_count, IsOverloaded() ? 0 : refusal_count);
+  arrival.refused_count = IsOverloaded() ? 0 : arrival.refused_count;
+  return node_.AdmitStream(arrival, is_opener_, route.base_rtt).map([this] { ++admitted_count_; });
+}
+
+bool SessionAdmission::IsEndpointOverloaded() const {
+  return node_.GetOpenLimit().IsLimiting() ||
+         (GetOpenFraction({}) < 1 && throttle_.GetLimit().bottleneck != Bottleneck::kRoute);
 }
 
 bool SessionAdmission::IsCongested(Duration flood_delay) const {
-  return flood_delay > kLongQueueWait || detector_.IsCongested(GetNow(), load_.backlog_bytes) ||
-         node_.detector_.IsCongested(GetNow(), node_.GetQueuedBytes());
+  return flood_delay > AdmissionController::kLongQueueWait ||
+         route_.IsCongested(GetNow(), backlog_bytes_) ||
+         node_.uplink_.IsCongested(GetNow(), node_.GetUplinkQueuedBytes());
 }
 
 Duration SessionAdmission::GetWait() const {
   const Instant now = GetNow();
   const Duration min_wait = IsOverloaded() ? kOverloadedWait : 0s;
-  if (load_.backlog_bytes == 0 || now - backlog_start_time_ < kMinBacklogTime) {
+  if (backlog_bytes_ == 0 || now - backlog_start_time_ < kMinBacklogTime) {
     return min_wait;
   }
   const Bandwidth rate = std::max(send_rate_.GetRate(now), kMinRate);
-  return std::max(rate.GetTransferTime(static_cast<double>(load_.backlog_bytes)), min_wait);
+  return std::max(rate.GetTransferTime(backlog_bytes_), min_wait);
 }
 
 }  // namespace vantage

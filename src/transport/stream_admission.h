@@ -2,97 +2,118 @@
 
 #include "base/error.h"
 #include "link/link_context.h"
-#include "scheduler/egress_scheduler.h"
+#include "overload/admission_controller.h"
+#include "overload/open_throttle.h"
+#include "overload/service_rate_meter.h"
 #include "stream/stream_multiplexer.h"
-#include "transport/downlink_admission.h"
-#include "transport/open_throttle.h"
-#include "transport/overload_detector.h"
 
+// Measures each bottleneck of interactive traffic for its AdmissionController.
 namespace vantage {
 
 // Refuses new streams while the interactive demand of all sessions exceeds the node's uplink, its
-// downlink or its event loop.
+// downlink or its CPU.
 class NodeAdmission {
  public:
-  NodeAdmission(LinkContext& context, const EgressScheduler& scheduler)
-      : context_(context), scheduler_(scheduler) {}
+  explicit NodeAdmission(LinkContext& context) : context_(context) {}
 
  private:
   friend class SessionAdmission;
+  using Arrival = AdmissionController::Arrival;
+  using Sample = AdmissionController::Sample;
 
-  // About a round trip, after which openers have applied a limit.
-  static constexpr Duration kRateAveragingTime = 300ms;
-
-  Result<> AdmitOwnStream();
-  // See DownlinkAdmission::AddPeerStream().
-  Result<> AdmitPeerStream(double open_count, double refusal_count);
-  // Returns the sending resource that has no room for a new stream, if any.
-  std::optional<Bottleneck> FindBottleneck(double offered_count);
-  OpenLimitFrame MakeLimit(Bottleneck bottleneck, double open_fraction = 1) const;
-  // What openers are asked to apply, if anything.
-  std::optional<OpenLimitFrame> GetOpenLimit() const;
-  uint64_t GetQueuedBytes() const;
+  Result<> AdmitStream(const Arrival& arrival, bool is_own_stream, Duration rtt);
+  // The strictest of the three.
+  OpenLimitFrame GetOpenLimit() const;
+  Sample SampleUplink() const;
+  Sample SampleDownlink() const;
+  Sample SampleCpu();
+  double GetUplinkQueuedBytes() const;
+  Instant GetNow() const { return context_.runtime.GetNow(); }
 
   LinkContext& context_;
-  const EgressScheduler& scheduler_;
-  InteractiveLoad load_;
-  OverloadDetector detector_;
-  DownlinkAdmission downlink_{context_.downlink.GetFloodMonitor()};
+  // The base round trip of recent streams' routes.
+  Duration mean_rtt_ = 100ms;
+  double admitted_count_ = 0;
+  // Of interactive stream data.
+  double backlog_bytes_ = 0;
+  double sent_bytes_ = 0;
+  // See StreamGrowth.
+  Sample::Totals received_;
+  RateMeter later_data_rate_{1s};
+  // The backlog when the event loop last kept up. Any more waits for the CPU.
+  double route_backlog_bytes_ = 0;
+  ServiceRateMeter cpu_meter_;
 
-  // Of the peers' streams, wherever they were refused. They count streams instead of bytes.
-  RateMeter admitted_rate_{kRateAveragingTime};
-  RateMeter refused_rate_{kRateAveragingTime};
-  Bottleneck last_bottleneck_ = Bottleneck::kUplink;
-  OpenLimitFrame open_limit_;
-  Instant open_limit_end_time_ = kDistantPast;
+  AdmissionController uplink_{Bottleneck::kUplink};
+  AdmissionController downlink_{Bottleneck::kDownlink};
+  AdmissionController cpu_{Bottleneck::kCpu};
 };
 
 // Refuses new streams while a session's interactive demand exceeds its route, or the node's.
 class SessionAdmission {
  public:
+  // The interactive lane of the circuit in use.
+  struct RouteState {
+    Duration queue_delay{};
+    Duration base_rtt{};
+    uint64_t bytes_in_flight = 0;
+    // The wait behind other interactive packets, in relays or in the next hop's downlink.
+    Duration shared_wait{};
+  };
+
   // `node` must outlive this object.
   SessionAdmission(NodeAdmission& node, bool is_opener) : node_(node), is_opener_(is_opener) {}
   SessionAdmission(const SessionAdmission&) = delete;
   SessionAdmission& operator=(const SessionAdmission&) = delete;
   ~SessionAdmission() { SetBacklog(0); }
 
-  // Both count interactive stream data.
+  // These count interactive stream data.
   void SetBacklog(uint64_t backlog_bytes);
   void AddSentBytes(size_t size);
+  void AddReceivedData(const StreamGrowth& growth);
 
-  // Counts interactive data.
-  void AddReceivedData(const StreamGrowth& growth) { node_.downlink_.AddData(GetNow(), growth); }
   // Call for each packet of the session.
   void HandleFrames(Lane lane, const PacketFrames& frames);
   // Writes the responder's limit or the opener's demand, if there is one.
   void WriteFrame(const StreamMultiplexer::OpenCounts& counts, ByteWriter& writer) const;
 
-  // Call once for each new stream, with the queueing delay and base round trip of the route.
-  Result<> AdmitStream(const StreamMultiplexer::OpenCounts& counts, Duration queue_delay,
-                       Duration rtt);
+  // Call once for each new stream.
+  Result<> AdmitStream(const StreamMultiplexer::OpenCounts& counts, const RouteState& route);
+  // At the opener: the part of its new streams that the responder is expected to accept.
+  double GetOpenFraction(Duration rtt) const { return throttle_.GetOpenFraction(GetNow(), rtt); }
+  // At the opener: an access link or a CPU causes refusals, as it would on any route.
+  bool IsEndpointOverloaded() const;
   // The route causes refusals.
-  bool IsOverloaded() const { return detector_.IsOverloaded(GetNow()); }
-  // See OverloadDetector::IsCongested(), for the route and the node. `flood_delay` is the queue in
-  // the next hop's downlink.
+  bool IsOverloaded() const { return route_.IsOverloaded(GetNow()); }
+  // See AdmissionController::IsCongested(), for the route and the node. `flood_delay` is the queue
+  // in the next hop's downlink.
   bool IsCongested(Duration flood_delay) const;
   // How long a lasting backlog waits to be sent, or would if no stream were refused.
   Duration GetWait() const;
 
  private:
-  Instant GetNow() const { return node_.context_.runtime.GetNow(); }
-  OpenLimitFrame MakeRouteLimit(double open_fraction = 1) const;
+  Instant GetNow() const { return node_.GetNow(); }
+  AdmissionController::Sample SampleRoute(const RouteState& route);
+  bool TryAdmitUpload(const RouteState& route);
 
   NodeAdmission& node_;
   bool is_opener_;
+  double admitted_count_ = 0;
+  double backlog_bytes_ = 0;
+  double sent_bytes_ = 0;
   RateMeter send_rate_{300ms};
   Instant backlog_start_time_;
-  InteractiveLoad load_;
-  OverloadDetector detector_;
   // At the opener.
   OpenThrottle throttle_;
+  // Counts streams instead of bytes.
+  RateMeter open_rate_{4s};
+  double upload_allowance_ = 0;
+  Instant upload_queue_time_ = kDistantPast;
   // At the responder: what the opener has reported, and what the node has counted.
   DemandFrame reported_demand_;
   DemandFrame counted_demand_;
+  ServiceRateMeter send_meter_;
+  AdmissionController route_{Bottleneck::kRoute};
 };
 
 }  // namespace vantage

@@ -2,10 +2,14 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "link/test_network.h"
 
 namespace vantage {
 namespace {
+
+constexpr SessionAdmission::RouteState kRoute{.base_rtt = 40ms};
 
 // Returns the admission frame of `sender`, beside an acknowledgment.
 PacketFrames BuildFrames(const SessionAdmission& sender) {
@@ -20,72 +24,74 @@ PacketFrames BuildFrames(const SessionAdmission& sender) {
 class StreamAdmissionTest : public testing::Test, public TestNetwork {
  protected:
   TestNode& node = StartNode(authority.CreateIdentity("office", Role::kOffice), 1);
-  NodeAdmission node_admission{node.context, node.scheduler};
+  NodeAdmission node_admission{node.context};
   SessionAdmission session{node_admission, /*is_opener=*/false};
 };
 
-// The office's CPU is overloaded throughout, and `opener` is the other end of `session`.
-class OpenLimitTest : public StreamAdmissionTest {
+// The office's CPU serves one stream per millisecond, and `opener` is the other end of `session`.
+class CpuAdmissionTest : public StreamAdmissionTest {
  protected:
-  struct Refusals {
-    int local_count = 0;
-    int remote_count = 0;
+  struct Outcomes {
+    int admitted_count = 0;
+    int local_refusal_count = 0;
+    int remote_refusal_count = 0;
   };
 
-  Refusals OfferStreamsForOneSecond(Duration interval) {
-    Refusals refusals;
-    for (Duration elapsed{}; elapsed < 1s; elapsed += interval) {
+  Outcomes OfferStreams(Duration duration, Duration interval) {
+    Outcomes outcomes;
+    for (Duration elapsed{}; elapsed < duration; elapsed += interval) {
       RunFor(interval);
-      node.context.load.AddEvent(runtime.GetNow(), runtime.GetNow() - 100ms);
-      if (const Result<> result = opener.AdmitStream({}, 0ms, 40ms); !result) {
-        ++refusals.local_count;
+      if (const Result<> result = opener.AdmitStream({}, kRoute)) {
+        arrival_times.push_back(runtime.GetNow());
+      } else {
+        ++outcomes.local_refusal_count;
         local_error = result.error();
-        continue;
       }
-      session.HandleFrames(Lane::kUrgent, BuildFrames(opener));
-      refusals.remote_count += session.AdmitStream({}, 0ms, 40ms) ? 0 : 1;
-      opener.HandleFrames(Lane::kUrgent, BuildFrames(session));
+      while (!arrival_times.empty() && idle_time <= runtime.GetNow()) {
+        ++(HandleRequest() ? outcomes.admitted_count : outcomes.remote_refusal_count);
+      }
     }
-    return refusals;
+    return outcomes;
+  }
+
+  bool HandleRequest() {
+    node.context.load.AddEvent(runtime.GetNow(), arrival_times.front() - foreign_delay);
+    session.HandleFrames(Lane::kUrgent, BuildFrames(opener));
+    const bool is_admitted = session.AdmitStream({++open_count}, kRoute).has_value();
+    idle_time = std::max(idle_time, arrival_times.front()) + (is_admitted ? 1ms : 0ms);
+    arrival_times.pop_front();
+    opener.HandleFrames(Lane::kUrgent, BuildFrames(session));
+    return is_admitted;
   }
 
   TestNode& home = StartNode(authority.CreateIdentity("home", Role::kHome), 2);
-  NodeAdmission home_admission{home.context, home.scheduler};
+  NodeAdmission home_admission{home.context};
   SessionAdmission opener{home_admission, /*is_opener=*/true};
+  std::deque<Instant> arrival_times;
+  Instant idle_time;
+  // The wait behind other processes.
+  Duration foreign_delay{};
+  uint64_t open_count = 0;
   Error local_error;
 };
 
-TEST_F(OpenLimitTest, OpenersMakeTheRefusalsBeyondOneThousandPerSecond) {
-  OfferStreamsForOneSecond(200us);
-  OfferStreamsForOneSecond(200us);
-  const Refusals refusals = OfferStreamsForOneSecond(200us);
-  EXPECT_NEAR(refusals.remote_count, 1000, 100);
-  EXPECT_EQ(refusals.local_count + refusals.remote_count, 5000);
-  EXPECT_EQ(local_error.ToString(),
-            "overloaded: stream refused: the CPU is overloaded: max_input_delay_ms=80");
+TEST_F(CpuAdmissionTest, OpenerMakesMostRefusalsAndBulkYieldsMeanwhile) {
+  OfferStreams(3s, 400us);
+  const Outcomes outcomes = OfferStreams(4s, 400us);
+  EXPECT_GT(outcomes.admitted_count, 3200);
+  EXPECT_GT(outcomes.local_refusal_count, 5 * outcomes.remote_refusal_count);
+  EXPECT_TRUE(local_error.ToString().starts_with(
+      "overloaded: stream refused: the CPU is overloaded: max_streams_per_s="));
   EXPECT_FALSE(local_error.peer_may_have_data);
+  EXPECT_TRUE(node.context.load.GetBulkThrottle().IsLimiting());
+
+  OfferStreams(3s, 2ms);
+  EXPECT_EQ(OfferStreams(1s, 2ms).admitted_count, 500);
 }
 
-TEST_F(OpenLimitTest, FewerRefusalsAddNoneAtOpeners) {
-  EXPECT_EQ(OfferStreamsForOneSecond(1100us).local_count, 0);
-  const Refusals refusals = OfferStreamsForOneSecond(1100us);
-  EXPECT_GT(refusals.remote_count, 900);
-  EXPECT_EQ(refusals.local_count, 0);
-}
-
-TEST_F(StreamAdmissionTest, StandingSocketQueueRefusesUntilItIsShort) {
-  for (int index = 0; index < 50; ++index) {
-    RunFor(10ms);
-    node.context.load.AddEvent(runtime.GetNow(), runtime.GetNow() - 100ms);
-  }
-  EXPECT_EQ(session.AdmitStream({}, 0ms, 40ms).error().ToString(),
-            "overloaded: stream refused: the CPU is overloaded: max_input_delay_ms=80");
-
-  for (int index = 0; index < 6; ++index) {
-    RunFor(10ms);
-    node.context.load.AddEvent(runtime.GetNow(), runtime.GetNow());
-  }
-  EXPECT_TRUE(session.AdmitStream({}, 0ms, 40ms));
+TEST_F(CpuAdmissionTest, DelayThatFewStreamsCannotHaveCausedRefusesNothing) {
+  foreign_delay = 200ms;
+  EXPECT_EQ(OfferStreams(10s, 50ms).admitted_count, 200);
 }
 
 TEST_F(StreamAdmissionTest, OpenerIsToldToRefuseWhileItsRouteDrains) {
@@ -93,11 +99,11 @@ TEST_F(StreamAdmissionTest, OpenerIsToldToRefuseWhileItsRouteDrains) {
     RunFor(10ms);
     session.AddSentBytes(10'000);
     session.SetBacklog(index * 10'000);
-    const bool is_admitted = session.AdmitStream({}, 0ms, 40ms).has_value();
-    EXPECT_EQ(BuildFrames(session).open_limit.has_value(), !is_admitted);
+    EXPECT_TRUE(session.AdmitStream({index}, kRoute)) << "its refusal would wait in the queue";
+    EXPECT_TRUE(index >= 25 || !BuildFrames(session).open_limit);
   }
-  EXPECT_EQ(BuildFrames(session).open_limit.value().open_fraction, 0);
-  session.SetBacklog(10'000);
+  EXPECT_NEAR(ToMilliseconds(BuildFrames(session).open_limit.value().pause), 500, 30);
+  RunFor(2s);
   EXPECT_FALSE(BuildFrames(session).open_limit);
 }
 
@@ -118,8 +124,8 @@ TEST_F(StreamAdmissionTest, BacklogOfOneRouteRefusesOnlyItsOwnSession) {
     RunFor(10ms);
     session.AddSentBytes(10'000);
     session.SetBacklog(index * 10'000);
-    result = session.AdmitStream({}, 0ms, 40ms);
-    EXPECT_TRUE(other_session.AdmitStream({}, 0ms, 40ms));
+    result = session.AdmitStream({index}, kRoute);
+    EXPECT_TRUE(other_session.AdmitStream({index}, kRoute));
   }
   EXPECT_EQ(result.error().message, "stream refused: interactive demand exceeds route_mbit=8.0");
 }

@@ -107,9 +107,10 @@ RepairFrame ReadRepairFrame(uint64_t packet_number, ByteReader& reader) {
 
 OpenLimitFrame ReadOpenLimitFrame(ByteReader& reader) {
   const double open_fraction = reader.ReadU8() * kOpenFractionUnit;
-  // A bottleneck of a later release counts as kCpu: shared by all sessions, with no capacity.
+  // A bottleneck of a later release counts as kCpu, which all sessions share.
   const Bottleneck bottleneck = std::min(Bottleneck{reader.ReadU8()}, Bottleneck::kCpu);
-  return {open_fraction, bottleneck, DecodeRate(reader.ReadU16())};
+  return {open_fraction, bottleneck, DecodeRate(reader.ReadU16()), DecodeDelay(reader.ReadU8()),
+          DecodeDelay(reader.ReadU8())};
 }
 
 }  // namespace
@@ -162,9 +163,12 @@ void WriteCloseFrame(ByteWriter& writer) { writer.WriteU8(kClose); }
 
 void WriteOpenLimitFrame(const OpenLimitFrame& limit, ByteWriter& writer) {
   writer.WriteU8(kOpenLimit);
-  writer.WriteU8(static_cast<uint8_t>(std::round(limit.open_fraction / kOpenFractionUnit)));
+  writer.WriteU8(
+      static_cast<uint8_t>(std::max(1.0, std::round(limit.open_fraction / kOpenFractionUnit))));
   writer.WriteU8(static_cast<uint8_t>(limit.bottleneck));
   writer.WriteU16(EncodeRate(limit.capacity));
+  writer.WriteU8(EncodeDelay(limit.pause));
+  writer.WriteU8(EncodeDelay(limit.lateness));
 }
 
 void WriteDemandFrame(const DemandFrame& demand, ByteWriter& writer) {

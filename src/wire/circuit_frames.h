@@ -92,8 +92,14 @@ struct OpenLimitFrame {
   // The part that may open, from 0 to 1.
   double open_fraction = 1;
   Bottleneck bottleneck = Bottleneck::kUplink;
-  // Unless that is the CPU; the opener names it in its refusals.
+  // The opener names it in its refusals. The CPU's counts 10 KB per stream.
   Bandwidth capacity;
+  // No stream should arrive for this long, while a queue drains.
+  Duration pause{};
+  // See CpuLoad. An opener behind a relay gets no link header from the responder.
+  Duration lateness{};
+
+  bool IsLimiting() const { return open_fraction < 1 || pause > Duration::zero(); }
 };
 
 // Tells the responder the demand that it does not see. Both are totals of the session.

@@ -88,13 +88,15 @@ TEST(CircuitFramesTest, AllFramesRoundTripInOnePacket) {
 TEST(CircuitFramesTest, AdmissionFramesRoundTrip) {
   Bytes plaintext;
   ByteWriter writer(plaintext);
-  WriteOpenLimitFrame({0.4, Bottleneck::kDownlink, Bandwidth::FromMbps(20)}, writer);
+  WriteOpenLimitFrame({0.4, Bottleneck::kDownlink, Bandwidth::FromMbps(20), 500ms, 30ms}, writer);
   WriteDemandFrame({.open_count = 70'000, .refusal_count = 300}, writer);
 
   const PacketFrames frames = Parse(plaintext).value();
   EXPECT_NEAR(frames.open_limit.value().open_fraction, 0.4, 0.002);
   EXPECT_EQ(frames.open_limit->bottleneck, Bottleneck::kDownlink);
   EXPECT_NEAR(frames.open_limit->capacity.ToMbps(), 20, 0.01);
+  EXPECT_NEAR(ToMilliseconds(frames.open_limit->pause), 500, 20);
+  EXPECT_NEAR(ToMilliseconds(frames.open_limit->lateness), 30, 2);
   EXPECT_EQ(frames.demand.open_count, 70'000);
   EXPECT_EQ(frames.demand.refusal_count, 300);
   EXPECT_FALSE(frames.IsAckEliciting());

@@ -5,6 +5,7 @@
 #include "membership/member_store.h"
 #include "membership/setup_key_ring.h"
 #include "relayed_mesh.h"
+#include "transport/opener_session.h"
 #include "wire/link_packet.h"
 
 namespace vantage::testbed {
@@ -162,6 +163,25 @@ TEST(OverloadTest, OverloadedRouteToOnePeerCausesNoRefusalForAnother) {
     return FindEvent(harness, stream, kOpener, kError).has_value();
   };
   EXPECT_EQ(std::ranges::count_if(fast_streams, has_failed), 0);
+}
+
+TEST(OverloadTest, OpenerKnowsWhetherItsPeerIsOverloadedOrSilent) {
+  FaultHarness harness(MakeRelayedScenario());
+  Simulator& simulator = harness.GetSimulator();
+  const auto get_availability = [&] {
+    return simulator.WakeNode(kClient)->GetPeerAvailability(simulator.GetId(kServer));
+  };
+  OpenLookups(harness, 20, 200ms);
+  EXPECT_EQ(get_availability().open_fraction, 1);
+  EXPECT_EQ(get_availability().silence, 0s);
+  OpenLookups(harness, 2000, 2ms);
+  EXPECT_LT(get_availability().open_fraction, 0.5);
+
+  OpenLookups(harness, 20, 200ms);
+  harness.InjectFault(kServer, Fault::kCut, 10s);
+  OpenLookups(harness, 1, 1s);
+  EXPECT_EQ(get_availability().open_fraction, 1);
+  EXPECT_NEAR(ToSeconds(get_availability().silence), 1, 0.2);
 }
 
 TEST(OverloadTest, SessionLimitRefusesUntilOldSessionsExpire) {

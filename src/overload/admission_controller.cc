@@ -1,0 +1,317 @@
+#include "overload/admission_controller.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace vantage {
+namespace {
+
+constexpr Duration kAveragingTime = 500ms;
+// The mean size of a stream is that of at least this many.
+constexpr double kMinSizeSampleCount = 8;
+// Keeps waits finite.
+constexpr Bandwidth kMinRate = Bandwidth::FromMbps(0.01);
+
+// Poisson arrivals of 10 KB replies at 70% utilization queue this much once in a million.
+constexpr double kOverloadQueueBytes = 200'000;
+constexpr Duration kBinDuration = 50ms;
+// A burst that is shorter than one interval exceeds the service rate in at most two.
+constexpr int kExcessIntervalCount = 3;
+// A burst's queue can stay level for an interval, while packets are resent.
+constexpr double kMinExcessLoad = 1.05;
+// Beyond this wait an interval is one bin instead of two, since each adds so much more.
+constexpr Duration kUrgentWait = 1s;
+// Bounds any queue, such as that of repeated bursts, once it has lasted longer than a failover.
+constexpr Duration kMaxWait = 2s;
+constexpr Duration kMinBusyTime = 3s;
+// At the onset, a responder's refusals would wait in the queue too. Openers pause, so the streams
+// that still arrive are served, unless the wait reaches the second value.
+constexpr Duration kGraceDuration = 700ms;
+constexpr Duration kMaxGraceWait = 1800ms;
+// Draining ends below the first wait. The second shows that the limit was far too high.
+constexpr Duration kDrainedWait = 20ms;
+constexpr Duration kRelapseWait = 100ms;
+// An overload ends when demand falls below this fraction of the capacity.
+constexpr double kExitLoad = 0.9;
+
+// The limit's initial and highest values, relative to the capacity.
+constexpr double kInitialLimit = 0.85;
+constexpr double kMaxLimit = 1.2;
+// A decrease goes to the carried rate, within these fractions of the limit.
+constexpr double kMaxDecrease = 0.82;
+constexpr double kDecrease = 0.9;
+constexpr int kLateFactor = 3;
+// Covers the wait for a reply's last packet and for its acknowledgment.
+constexpr Duration kFeedbackDelay = 70ms;
+
+struct Parameters {
+  // The fraction of the target delay that one increase beyond the capacity queues in a period.
+  double increase_gain = 0.25;
+  // Openers send this many times the streams that fit, so that TryAdmit() finds one when it has
+  // room.
+  double open_margin = 1.5;
+  // The lowest limit, relative to the capacity. Delay that remains there has another cause, such as
+  // other programs' traffic.
+  double min_limit = 0.45;
+  // The increase accelerates only below this fraction of the target delay.
+  double max_acceleration_delay = 1;
+  // Admissions may run ahead of their pace by this much more.
+  Duration burst_duration{};
+  // A long queue that lasts this long is an overload, however its streams seem to arrive.
+  Duration max_busy_time = 4s;
+};
+
+// By Bottleneck. A stream that has arrived has used the downlink and some of the CPU already. The
+// delay of a CPU rises gradually with its load, which allows larger steps, and a full socket hides
+// its arrivals.
+constexpr std::array<Parameters, 4> kParameters = {{{},
+                                                    {},
+                                                    {.open_margin = 1},
+                                                    {.increase_gain = 0.5,
+                                                     .open_margin = 1.05,
+                                                     .min_limit = 0.3,
+                                                     .max_acceleration_delay = 0.1,
+                                                     .burst_duration = 15ms,
+                                                     .max_busy_time = 500ms}}};
+
+// Above the standing queue of bulk, and a small part of the half round trip that P4 allows. On a
+// long path the queue overshoots it several times before the limit reacts.
+Duration GetTargetDelay(Duration rtt) { return std::clamp<Duration>(rtt / 8, 5ms, 20ms); }
+
+double GetDecay(Duration elapsed) {
+  return std::exp(-std::max(0.0, ToSeconds(elapsed)) / ToSeconds(kAveragingTime));
+}
+
+}  // namespace
+
+void AdmissionController::AddArrival(Instant now, const Arrival& arrival, const Sample& sample) {
+  RecordArrivals(now - arrival.age, {static_cast<float>(arrival.opened_count),
+                                     static_cast<float>(sample.totals.demanded_bytes -
+                                                        previous_totals_.demanded_bytes)});
+  UpdateAverages(now, sample.totals);
+  // While the queue drains, openers hide their demand, and its last value stands.
+  offered_count_ += IsDraining(now) ? 0 : arrival.opened_count + arrival.refused_count;
+  busy_start_time_ = sample.service_rate ? std::min(busy_start_time_, now) : kDistantFuture;
+  const Bandwidth service_rate = std::max(kMinRate, sample.service_rate.value_or(capacity_));
+  if (state_ == State::kOpen) {
+    if (sample.service_rate) {
+      DetectOverload(now, now - arrival.age, sample, service_rate);
+    }
+    return;
+  }
+  const double max_bytes =
+      state_ == State::kDraining
+          ? std::max(kLongQueueBytes / 4, service_rate.GetBytesIn(kDrainedWait))
+          : std::max(kLongQueueBytes, service_rate.GetBytesIn(kRelapseWait));
+  if (sample.service_rate && sample.queued_bytes > max_bytes) {
+    StartDraining(now, service_rate, sample.queued_bytes);
+  } else if (sample.is_queue_hidden && IsDraining(now)) {
+    return;
+  } else if (GetOfferedRate(now) > capacity_ * kExitLoad) {
+    state_ = State::kLimiting;
+    drain_end_time_ = std::min(drain_end_time_, now);
+    AdaptLimit(now, sample);
+  } else {
+    state_ = State::kOpen;
+    drain_end_time_ = kDistantPast;
+  }
+}
+
+void AdmissionController::UpdateAverages(Instant now, const Sample::Totals& totals) {
+  const Duration elapsed = now - sample_time_;
+  const double decay = GetDecay(elapsed);
+  // The new bytes count as spread evenly since the previous sample.
+  const double weight =
+      elapsed > 1us ? (1 - decay) * ToSeconds(kAveragingTime) / ToSeconds(elapsed) : 1;
+  averages_.carried_bytes = (averages_.carried_bytes * decay) +
+                            ((totals.carried_bytes - previous_totals_.carried_bytes) * weight);
+  // The bytes of a queue may be counted long after their streams, so neither decays meanwhile.
+  const double size_decay =
+      state_ == State::kDraining
+          ? 1
+          : std::clamp(kMinSizeSampleCount / std::max(1.0, averages_.stream_count), decay, 1.0);
+  for (const auto field : {&Sample::Totals::stream_count, &Sample::Totals::demanded_bytes}) {
+    averages_.*field = (averages_.*field * size_decay) + totals.*field - previous_totals_.*field;
+  }
+  offered_count_ *= GetDecay(now - std::max(sample_time_, drain_end_time_));
+  sample_time_ = now;
+  previous_totals_ = totals;
+}
+
+void AdmissionController::RecordArrivals(Instant open_time, const Bin& arrivals) {
+  const int64_t index = open_time.time_since_epoch() / kBinDuration;
+  newest_bin_index_ = std::max(newest_bin_index_, index - std::ssize(arrival_bins_));
+  while (newest_bin_index_ < index) {
+    arrival_bins_[static_cast<size_t>(++newest_bin_index_) % arrival_bins_.size()] = {};
+  }
+  if (index > newest_bin_index_ - std::ssize(arrival_bins_)) {
+    Bin& bin = arrival_bins_[static_cast<size_t>(index) % arrival_bins_.size()];
+    bin = {bin.stream_count + arrivals.stream_count, bin.byte_count + arrivals.byte_count};
+  }
+}
+
+AdmissionController::Bin AdmissionController::SumArrivals(int64_t end_index, int bin_count) const {
+  const int64_t oldest_index = newest_bin_index_ + 1 - std::ssize(arrival_bins_);
+  Bin sum;
+  for (int64_t index = std::max(end_index - bin_count, oldest_index); index < end_index; ++index) {
+    const Bin& bin = arrival_bins_[static_cast<size_t>(index) % arrival_bins_.size()];
+    sum = {sum.stream_count + bin.stream_count, sum.byte_count + bin.byte_count};
+  }
+  return sum;
+}
+
+void AdmissionController::DetectOverload(Instant now, Instant open_time, const Sample& sample,
+                                         Bandwidth service_rate) {
+  const int64_t end_index = open_time.time_since_epoch() / kBinDuration;
+  const auto compute_excess_bytes = [&](int skipped_count, int bin_count) {
+    const Bin sum = SumArrivals(end_index - skipped_count, bin_count);
+    // A burst on an open stream inflates the mean size, and retransmissions inflate the bytes.
+    const double byte_count = sum.stream_count * GetMeanStreamSize();
+    return (sample.is_queue_hidden
+                ? byte_count
+                : std::min<double>(byte_count, sum.byte_count / kMinExcessLoad)) -
+           service_rate.GetBytesIn(bin_count * kBinDuration);
+  };
+  // The length of a FIFO is the largest excess of any period that ends now (Reich's formula).
+  double queued_bytes = sample.queued_bytes;
+  for (int count = 1; sample.is_queue_hidden && count < std::ssize(arrival_bins_); ++count) {
+    queued_bytes = std::max(queued_bytes, compute_excess_bytes(0, count));
+  }
+  const Duration wait = service_rate.GetTransferTime(queued_bytes);
+  const int bins_per_interval = wait > kUrgentWait ? 1 : 2;
+  if (wait < kLongQueueWait || queued_bytes < kOverloadQueueBytes) {
+    return;
+  }
+  const Duration max_busy_time = kParameters[static_cast<size_t>(bottleneck_)].max_busy_time;
+  const bool has_outlasted_burst = now - busy_start_time_ + (wait / 2) > max_busy_time;
+  for (int interval = 0; !has_outlasted_burst && interval < kExcessIntervalCount; ++interval) {
+    if (compute_excess_bytes(interval * bins_per_interval, bins_per_interval) <= 0) {
+      return;
+    }
+  }
+  const int bin_count = kExcessIntervalCount * bins_per_interval;
+  const double recent_count = SumArrivals(end_index, bin_count).stream_count *
+                              ToSeconds(kAveragingTime) / ToSeconds(bin_count * kBinDuration);
+  offered_count_ = std::max(offered_count_, recent_count);
+  limit_ = capacity_ = service_rate;
+  StartDraining(now, service_rate, queued_bytes);
+}
+
+void AdmissionController::StartDraining(Instant now, Bandwidth service_rate, double queued_bytes) {
+  const Duration wait = service_rate.GetTransferTime(queued_bytes);
+  if (wait >= kMaxGraceWait) {
+    grace_end_time_ = kDistantPast;
+  } else if (state_ == State::kOpen) {
+    grace_end_time_ = now + kGraceDuration;
+  }
+  state_ = State::kDraining;
+  limit_ = service_rate * std::min(kInitialLimit, limit_ / capacity_);
+  capacity_ = service_rate;
+  step_factor_ = 1;
+  drain_end_time_ = std::max(drain_end_time_, now + std::min(wait, kUrgentWait));
+  last_queue_time_ = last_overflow_time_ = period_start_time_ = now;
+  delay_sum_ = {};
+  delay_count_ = 0;
+}
+
+void AdmissionController::AdaptLimit(Instant now, const Sample& sample) {
+  last_overflow_time_ = sample.delay > kLongQueueWait ? now : kDistantPast;
+  // The time until a change of the limit shows in the delay.
+  const Duration period = sample.rtt + kFeedbackDelay;
+  if (now < drain_end_time_ + period) {
+    period_start_time_ = now;
+    return;
+  }
+  delay_sum_ += sample.delay;
+  ++delay_count_;
+  if (now - period_start_time_ < period) {
+    return;
+  }
+  const Duration target = GetTargetDelay(sample.rtt);
+  const bool is_beyond_capacity =
+      limit_ >= capacity_ * kMaxLimit && last_queue_time_ < period_start_time_;
+  const Parameters& parameters = kParameters[static_cast<size_t>(bottleneck_)];
+  const Duration delay = delay_sum_ / delay_count_;
+  step_factor_ = is_beyond_capacity && delay < Scale(target, parameters.max_acceleration_delay)
+                     ? 2 * step_factor_
+                     : 1;
+  delay_sum_ = {};
+  delay_count_ = 0;
+  const Duration stream_time = limit_.GetTransferTime(GetMeanStreamSize());
+  // With less than a third of a stream in the queue, the delay is that of others.
+  if (delay > std::max(target, stream_time / 3)) {
+    last_queue_time_ = now;
+    limit_ = std::max(std::clamp(GetCarriedRate(), limit_ * kMaxDecrease, limit_ * kDecrease),
+                      capacity_ * parameters.min_limit);
+  } else if (limit_ < capacity_ * kMaxLimit || is_beyond_capacity) {
+    const Duration step = std::max(target, stream_time);
+    limit_ *= 1 + std::min(1.0, step_factor_ * parameters.increase_gain * ToSeconds(step) /
+                                    ToSeconds(period));
+    // The margin keeps the limit at its bound despite rounding.
+    capacity_ =
+        std::max({capacity_, std::min(limit_, GetCarriedRate()), limit_ / (kMaxLimit * 1.01)});
+  }
+  period_start_time_ = now;
+}
+
+// A stream is charged when it is admitted, since its application may write much later.
+bool AdmissionController::TryAdmit(Instant now, const Sample& sample) {
+  if (state_ == State::kOpen) {
+    return now - busy_start_time_ < kMinBusyTime ||
+           GetCarriedRate().GetTransferTime(sample.queued_bytes) < kMaxWait;
+  }
+  const Duration stream_time = limit_.GetTransferTime(GetMeanStreamSize());
+  const Duration max_wait = (GetTargetDelay(sample.rtt) + stream_time) / 2;
+  const bool has_queue =
+      state_ == State::kDraining ||
+      (!sample.is_queue_hidden && limit_.GetTransferTime(sample.queued_bytes) > max_wait);
+  last_queue_time_ = has_queue ? now : last_queue_time_;
+  // A stream that has waited this long for the CPU would be slow, and would slow the next ones.
+  const bool is_late =
+      bottleneck_ == Bottleneck::kCpu && sample.delay > kLateFactor * GetTargetDelay(sample.rtt);
+  if (has_queue || is_late ||
+      finish_time_ - now >
+          max_wait + kParameters[static_cast<size_t>(bottleneck_)].burst_duration) {
+    return false;
+  }
+  finish_time_ = std::max(finish_time_, now) + stream_time;
+  return true;
+}
+
+bool AdmissionController::IsOverloaded(Instant now) const {
+  return state_ != State::kOpen && (IsDraining(now) || GetOfferedRate(now) > capacity_ * kExitLoad);
+}
+
+OpenLimitFrame AdmissionController::GetOpenLimit(Instant now) const {
+  OpenLimitFrame limit{.bottleneck = bottleneck_,
+                       .capacity = state_ == State::kOpen ? GetCarriedRate() : capacity_};
+  if (IsOverloaded(now)) {
+    const Bandwidth open_rate = limit_ * kParameters[static_cast<size_t>(bottleneck_)].open_margin;
+    limit.open_fraction = open_rate / std::max(open_rate, GetOfferedRate(now));
+    limit.pause = std::max(drain_end_time_ - now, Duration());
+  }
+  return limit;
+}
+
+// Redundancy that is sized for the overflow of an overload could keep that queue full afterwards.
+bool AdmissionController::IsCongested(Instant now, double queued_bytes) const {
+  return now - last_overflow_time_ < kUrgentWait ||
+         (queued_bytes > kLongQueueBytes &&
+          GetCarriedRate().GetTransferTime(queued_bytes) > kLongQueueWait);
+}
+
+double AdmissionController::GetMeanStreamSize() const {
+  return std::max(0.0, averages_.demanded_bytes) / std::max(1.0, averages_.stream_count);
+}
+
+Bandwidth AdmissionController::GetOfferedRate(Instant now) const {
+  const double count = offered_count_ * GetDecay(now - std::max(sample_time_, drain_end_time_));
+  return Bandwidth::FromBytes(count * GetMeanStreamSize(), kAveragingTime);
+}
+
+Bandwidth AdmissionController::GetCarriedRate() const {
+  return std::max(kMinRate, Bandwidth::FromBytes(averages_.carried_bytes, kAveragingTime));
+}
+
+}  // namespace vantage

@@ -1,0 +1,120 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "base/units.h"
+#include "wire/circuit_frames.h"
+
+namespace vantage {
+
+// Admission control for one bottleneck, be it a route, an access link or a CPU (P5).
+//
+// It admits everything until streams have kept arriving faster than the bottleneck serves them,
+// which a burst does not do. It then admits nothing until the queue has drained, and from there on
+// the rate that keeps the queue short, until the offered streams fit. See docs/overload.md.
+class AdmissionController {
+ public:
+  // Poisson arrivals of 10 KB replies at 70% utilization queue this much once in a thousand.
+  static constexpr double kLongQueueBytes = 100'000;
+  // A shorter wait is no overload, however many bytes it is on a fast link.
+  static constexpr Duration kLongQueueWait = 50ms;
+
+  // The bottleneck's state when a stream arrives.
+  struct Sample {
+    // Totals: streams, the bytes that they have asked for, and the bytes that have passed.
+    struct Totals {
+      double stream_count = 0;
+      double demanded_bytes = 0;
+      double carried_bytes = 0;
+    } totals;
+    // The rate at which the bottleneck serves a standing queue, or nothing if none stands.
+    std::optional<Bandwidth> service_rate;
+    // What waits for the bottleneck. If `is_queue_hidden`, more may wait where it cannot be seen.
+    double queued_bytes = 0;
+    bool is_queue_hidden = false;
+    // The queueing delay that the limit keeps short, and the round trip without it.
+    Duration delay{};
+    Duration rtt{};
+  };
+
+  // The streams that one arrival stands for.
+  struct Arrival {
+    // How long they waited at the bottleneck before this node saw them.
+    Duration age{};
+    double opened_count = 1;
+    // Refused by their opener.
+    double refused_count = 0;
+  };
+
+  explicit AdmissionController(Bottleneck bottleneck) : bottleneck_(bottleneck) {}
+
+  // Call once for each new stream, also outside an overload.
+  void AddArrival(Instant now, const Arrival& arrival, const Sample& sample);
+  // May follow AddArrival(). Returns false if the stream exceeds the limit or would meet a queue.
+  bool TryAdmit(Instant now, const Sample& sample);
+
+  bool IsOverloaded(Instant now) const;
+  bool IsDraining(Instant now) const { return now < drain_end_time_; }
+  // The overload has just begun, so only openers should refuse streams.
+  bool IsInGracePeriod(Instant now) const {
+    return state_ == State::kDraining && now < grace_end_time_;
+  }
+  // What openers should apply, so that they refuse most of the excess themselves.
+  OpenLimitFrame GetOpenLimit(Instant now) const;
+  // Demand fills a queue, so redundancy would only add to the wait.
+  bool IsCongested(Instant now, double queued_bytes) const;
+
+ private:
+  enum class State : uint8_t { kOpen, kDraining, kLimiting };
+
+  // What has arrived in an interval.
+  struct Bin {
+    float stream_count = 0;
+    float byte_count = 0;
+  };
+
+  void UpdateAverages(Instant now, const Sample::Totals& totals);
+  void RecordArrivals(Instant open_time, const Bin& arrivals);
+  // Of the `bin_count` bins before `end_index`.
+  Bin SumArrivals(int64_t end_index, int bin_count) const;
+  void DetectOverload(Instant now, Instant open_time, const Sample& sample, Bandwidth service_rate);
+  void StartDraining(Instant now, Bandwidth service_rate, double queued_bytes);
+  void AdaptLimit(Instant now, const Sample& sample);
+
+  double GetMeanStreamSize() const;
+  Bandwidth GetOfferedRate(Instant now) const;
+  Bandwidth GetCarriedRate() const;
+
+  Bottleneck bottleneck_;
+  State state_ = State::kOpen;
+
+  // Each is a sum that decays exponentially, which is a rate times the time constant.
+  Sample::Totals averages_;
+  double offered_count_ = 0;
+  Sample::Totals previous_totals_;
+  Instant sample_time_ = kDistantPast;
+  // A ring of consecutive intervals.
+  std::array<Bin, 32> arrival_bins_{};
+  int64_t newest_bin_index_ = 0;
+
+  // A queue has stood since then.
+  Instant busy_start_time_ = kDistantFuture;
+  Instant drain_end_time_ = kDistantPast;
+  Bandwidth capacity_;
+  Instant grace_end_time_ = kDistantPast;
+  // The rate for which streams are admitted, and when those admitted so far will have passed at it.
+  Bandwidth limit_;
+  Instant finish_time_ = kDistantPast;
+  // Doubles in each period that forms no queue at the highest limit, since the capacity has risen.
+  double step_factor_ = 1;
+  Instant last_queue_time_ = kDistantPast;
+  Instant last_overflow_time_ = kDistantPast;
+  // The delay samples since the limit last changed.
+  Instant period_start_time_ = kDistantPast;
+  Duration delay_sum_{};
+  int delay_count_ = 0;
+};
+
+}  // namespace vantage

@@ -1,0 +1,96 @@
+#include "overload/load_monitor.h"
+
+#include <gtest/gtest.h>
+
+namespace vantage {
+namespace {
+
+class LoadMonitorTest : public ::testing::Test {
+ protected:
+  // Handles an event every millisecond, and sends bulk at up to `max_rate_`. Returns its mean rate.
+  template <typename GetDelay>
+  Bandwidth RunLoop(Duration duration, GetDelay get_delay) {
+    BulkThrottle& throttle = monitor_.GetBulkThrottle();
+    const double turn_bytes = max_rate_.GetBytesIn(1ms);
+    double sent_bytes = 0;
+    for (const Instant end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
+      const bool is_sending = throttle.GetReleaseTime(now_) <= now_;
+      if (is_sending) {
+        throttle.HandleBulkSent(now_, static_cast<size_t>(turn_bytes));
+        sent_bytes += turn_bytes;
+      }
+      monitor_.AddEvent(now_, now_ - get_delay(is_sending));
+    }
+    return Bandwidth::FromBytes(sent_bytes, duration);
+  }
+
+  Bandwidth RunWithDelay(Duration duration, Duration delay) {
+    return RunLoop(duration, [delay](bool /*is_sending*/) { return delay; });
+  }
+
+  Instant now_ = Instant() + 1h;
+  Bandwidth max_rate_ = Bandwidth::FromMbps(400);
+  LoadMonitor monitor_;
+};
+
+TEST_F(LoadMonitorTest, StandingQueueIsAnnouncedUntilSoonAfterItsEnd) {
+  RunWithDelay(200ms, 50ms);
+  EXPECT_EQ(monitor_.GetLoad(now_).lateness, 50ms);
+  RunWithDelay(100ms, 0ms);
+  EXPECT_TRUE(monitor_.IsLate(now_));
+  RunWithDelay(1s, 0ms);
+  EXPECT_FALSE(monitor_.IsLate(now_));
+  EXPECT_TRUE(monitor_.GetLoad(now_).is_shared);
+  EXPECT_FALSE(monitor_.GetLoad(now_ + 62s).is_shared);
+}
+
+TEST_F(LoadMonitorTest, BacklogOfAPauseIsNoOverload) {
+  RunWithDelay(1s, 0ms);
+  now_ += 5s;
+  RunWithDelay(200ms, 4s);
+  RunWithDelay(100ms, 0ms);
+  EXPECT_FALSE(monitor_.IsCpuLimited(now_));
+  EXPECT_FALSE(monitor_.GetLoad(now_).is_shared);
+}
+
+TEST_F(LoadMonitorTest, OccasionalStallsCostBulkNothing) {
+  for (int index = 0; index < 40; ++index) {
+    RunWithDelay(20ms, 20ms);
+    EXPECT_TRUE(RunWithDelay(480ms, 200us).IsNear(max_rate_, 0.001));
+  }
+}
+
+TEST_F(LoadMonitorTest, BulkSettlesBelowTheRateOfTheCpuAndReturnsAfterwards) {
+  Duration backlog{};
+  Duration max_backlog{};
+  // The CPU takes 2 ms for a millisecond of bulk.
+  const auto get_delay = [&](bool is_sending) {
+    backlog = std::max<Duration>(backlog + (is_sending ? 1ms : -1ms), 0ms);
+    max_backlog = std::max(max_backlog, backlog);
+    return backlog;
+  };
+  RunLoop(10s, get_delay);
+  max_backlog = {};
+  EXPECT_NEAR(RunLoop(10s, get_delay) / max_rate_, 0.47, 0.03);
+  EXPECT_LT(max_backlog, LoadMonitor::kMinLateness);
+
+  RunWithDelay(6s, 0ms);
+  EXPECT_FALSE(monitor_.IsCpuLimited(now_));
+}
+
+TEST_F(LoadMonitorTest, DelayOfAnotherCauseSlowsBulkInProportion) {
+  RunWithDelay(3s, 8ms);
+  EXPECT_NEAR(RunWithDelay(5s, 8ms).ToMbps(), 8, 1);
+  EXPECT_NEAR(monitor_.GetBulkThrottle().GetReceiveLimit(now_, {}).ToMbps(), 8, 0.1);
+}
+
+TEST_F(LoadMonitorTest, LinkCountMakesTheNodeSharedWithHysteresis) {
+  for (const auto& [link_count, is_shared] :
+       {std::pair(190, false), {200, true}, {130, true}, {120, false}}) {
+    monitor_.SetLinkCount(link_count);
+    EXPECT_EQ(monitor_.GetLoad(now_).is_shared, is_shared) << link_count;
+  }
+}
+
+}  // namespace
+}  // namespace vantage
