@@ -119,8 +119,9 @@ TEST(LinkPacketTest, HeaderRoundTripsAndRejectsTruncation) {
 }
 
 TEST(LinkPacketTest, HeaderHasTheDocumentedLayout) {
-  const LinkHeader header{PayloadKind::kMessage, ReportUrgency::kLazy, true, 0x01020304, 5, 6, 7,
-                          {.is_shared = true}};
+  const LinkHeader header{
+      PayloadKind::kMessage, ReportUrgency::kLazy, true, false, 0x01020304, 5, 6, 7,
+      {.is_shared = true}};
   EXPECT_EQ(EncodeWith(WriteLinkHeader, header), Bytes({0xaa, 1, 2, 3, 4, 0, 0, 5, 0, 0, 6, 7, 1}));
 }
 
