@@ -167,7 +167,9 @@ TEST_P(LaterReleaseTest, OptionalAdditionIsSkipped) {
 
   EXPECT_GT(ExpectNoViolation(harness).completed_count, 100);
   EXPECT_GT(rewriter.GetRewriteCount(), 10);
-  EXPECT_EQ(SumCounter(&vantage::NodeCounters::invalid_datagrams), initial_invalid_count);
+  // A rejected addition would make every rewritten packet invalid. Without any addition, a late
+  // setup of a closed circuit counts as invalid too.
+  EXPECT_LE(SumCounter(&vantage::NodeCounters::invalid_datagrams), initial_invalid_count + 2);
   EXPECT_EQ(SumCounter(&vantage::NodeCounters::failovers), initial_failover_count);
   EXPECT_EQ(rewriter.GetForwardedExtensionCount() > 0, addition == Addition::kHeaderExtension);
 
