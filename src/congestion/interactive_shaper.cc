@@ -143,16 +143,18 @@ void InteractiveShaper::FinishWindow(Instant now, Duration loop_delay) {
   if (limited_until < window_.start_time || queue_delay_ > kMaxGrowthDelay ||
       (now - measurement_time_ < kHoldTime && !is_below_peak)) {
     growth_start_time_ = now;
-    if (now - std::max(blocked_until_, measurement_time_) >= kRateMemory) {
+    if (now - std::max({blocked_until_, measurement_time_, refusal_time_}) >= kRateMemory) {
       learned_rate_.reset();
     }
     return;
   }
-  // Growth accelerates once feedback has shown that it built no queue.
+  // Growth accelerates once feedback has shown that it built no queue, unless the streams that
+  // are admitted meanwhile must stay fast.
   const Duration loop = loop_delay + kWindowDuration;
   const Duration slow_time = now - measurement_time_ < kRateMemory ? kSlowLoopCount * loop : loop;
-  const Duration queue = std::clamp((now - growth_start_time_ - slow_time) / kAccelerationDivisor,
-                                    kGrowthQueue, kMaxGrowthQueue);
+  const Duration queue =
+      std::clamp((now - growth_start_time_ - slow_time) / kAccelerationDivisor, kGrowthQueue,
+                 now - refusal_time_ < kHoldTime ? kGrowthQueue : kMaxGrowthQueue);
   const Bandwidth grown_rate =
       std::max(delivery_rate_.GetRate(now), is_below_peak ? rate_ : Bandwidth()) *
       (1 + (ToSeconds(queue) / ToSeconds(loop)));

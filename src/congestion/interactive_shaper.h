@@ -25,9 +25,9 @@ class InteractiveShaper {
   Instant GetReleaseTime() const;
   // Interactive packets wait until `release_time`.
   void HandleBlocked(Instant release_time);
-  // A stream was refused to keep the backlog short, so the rate limits demand although nothing
+  // Streams are refused to keep the backlog short, so the rate limits demand although nothing
   // waits.
-  void HandleRefusal(Instant now) { refusal_time_ = now; }
+  void HandleRefusals(Instant now) { refusal_time_ = now; }
   bool IsBlocking(Instant now) const { return now <= blocked_until_; }
   // `lane` is not bulk.
   void HandlePacketSent(Instant now, Lane lane, size_t size);

@@ -58,7 +58,10 @@ struct Parameters {
   double max_acceleration_delay = 1;
   // Admissions may run ahead of their pace by this much more.
   Duration burst_duration{};
-  // A long queue that lasts this long is an overload, however its streams seem to arrive.
+  // A shorter or younger queue is no overload.
+  Duration min_wait = AdmissionController::kLongQueueWait;
+  Duration min_busy_time{};
+  // A queue that lasts this long is an overload, however its streams seem to arrive.
   Duration max_busy_time = 4s;
 };
 
@@ -73,7 +76,13 @@ constexpr std::array<Parameters, 4> kParameters = {{{},
                                                      .min_limit = 0.3,
                                                      .max_acceleration_delay = 0.1,
                                                      .burst_duration = 15ms,
-                                                     .max_busy_time = 500ms}}};
+                                                     .min_wait = 100ms,
+                                                     .min_busy_time = 400ms,
+                                                     .max_busy_time = 600ms}}};
+
+const Parameters& GetParameters(Bottleneck bottleneck) {
+  return kParameters[static_cast<size_t>(bottleneck)];
+}
 
 // Above the standing queue of bulk, and a small part of the half round trip that P4 allows. On a
 // long path the queue overshoots it several times before the limit reacts.
@@ -180,11 +189,13 @@ void AdmissionController::DetectOverload(Instant now, Instant open_time, const S
   }
   const Duration wait = service_rate.GetTransferTime(queued_bytes);
   const int bins_per_interval = wait > kUrgentWait ? 1 : 2;
-  if (wait < kLongQueueWait || queued_bytes < kOverloadQueueBytes) {
+  const Parameters& parameters = GetParameters(bottleneck_);
+  const Duration busy_time = now - busy_start_time_ + wait;
+  if (busy_time < parameters.min_busy_time || wait < parameters.min_wait ||
+      queued_bytes < kOverloadQueueBytes) {
     return;
   }
-  const Duration max_busy_time = kParameters[static_cast<size_t>(bottleneck_)].max_busy_time;
-  const bool has_outlasted_burst = now - busy_start_time_ + (wait / 2) > max_busy_time;
+  const bool has_outlasted_burst = busy_time > parameters.max_busy_time;
   for (int interval = 0; !has_outlasted_burst && interval < kExcessIntervalCount; ++interval) {
     if (compute_excess_bytes(interval * bins_per_interval, bins_per_interval) <= 0) {
       return;
@@ -231,7 +242,7 @@ void AdmissionController::AdaptLimit(Instant now, const Sample& sample) {
   const Duration target = GetTargetDelay(sample.rtt);
   const bool is_beyond_capacity =
       limit_ >= capacity_ * kMaxLimit && last_queue_time_ < period_start_time_;
-  const Parameters& parameters = kParameters[static_cast<size_t>(bottleneck_)];
+  const Parameters& parameters = GetParameters(bottleneck_);
   const Duration delay = delay_sum_ / delay_count_;
   step_factor_ = is_beyond_capacity && delay < Scale(target, parameters.max_acceleration_delay)
                      ? 2 * step_factor_
@@ -271,8 +282,7 @@ bool AdmissionController::TryAdmit(Instant now, const Sample& sample) {
   const bool is_late =
       bottleneck_ == Bottleneck::kCpu && sample.delay > kLateFactor * GetTargetDelay(sample.rtt);
   if (has_queue || is_late ||
-      finish_time_ - now >
-          max_wait + kParameters[static_cast<size_t>(bottleneck_)].burst_duration) {
+      finish_time_ - now > max_wait + GetParameters(bottleneck_).burst_duration) {
     return false;
   }
   finish_time_ = std::max(finish_time_, now) + stream_time;
@@ -287,7 +297,7 @@ OpenLimitFrame AdmissionController::GetOpenLimit(Instant now) const {
   OpenLimitFrame limit{.bottleneck = bottleneck_,
                        .capacity = state_ == State::kOpen ? GetCarriedRate() : capacity_};
   if (IsOverloaded(now)) {
-    const Bandwidth open_rate = limit_ * kParameters[static_cast<size_t>(bottleneck_)].open_margin;
+    const Bandwidth open_rate = limit_ * GetParameters(bottleneck_).open_margin;
     limit.open_fraction = open_rate / std::max(open_rate, GetOfferedRate(now));
     limit.pause = std::max(drain_end_time_ - now, Duration());
   }

@@ -91,7 +91,7 @@ NodeAdmission::Sample NodeAdmission::SampleDownlink() const {
   return sample;
 }
 
-NodeAdmission::Sample NodeAdmission::SampleCpu() {
+NodeAdmission::Sample NodeAdmission::SampleCpu(const Sample& uplink) {
   const Instant now = GetNow();
   const double byte_count = admitted_count_ * kCpuStreamSize;
   const Duration delay = context_.load.GetDelay(now);
@@ -100,6 +100,10 @@ NodeAdmission::Sample NodeAdmission::SampleCpu() {
                 .is_queue_hidden = true,
                 .delay = 2 * std::min(context_.load.GetLatestDelay(), 4 * delay),
                 .rtt = mean_rtt_};
+  // The limit must not grow until the uplink is the bottleneck.
+  sample.delay +=
+      uplink.delay +
+      uplink.service_rate.value_or(Bandwidth::Unlimited()).GetTransferTime(uplink.queued_bytes);
   if (delay < LoadMonitor::kMinLateness) {
     cpu_meter_.Reset();
     route_backlog_bytes_ = backlog_bytes_;
@@ -133,12 +137,15 @@ Result<> NodeAdmission::AdmitStream(const Arrival& arrival, bool is_own_stream, 
         sample);
     return sample;
   };
-  const Sample cpu = add_arrival(cpu_, SampleCpu(), context_.load.GetLatestDelay());
   const Sample uplink = add_arrival(uplink_, SampleUplink(), {});
+  const Sample cpu = add_arrival(cpu_, SampleCpu(uplink), context_.load.GetLatestDelay());
   const Sample downlink = add_arrival(downlink_, SampleDownlink(),
                                       context_.downlink.GetFloodMonitor().GetFloodDelay(now));
   if (cpu_.IsOverloaded(now)) {
     context_.load.HandleRefusals(now);
+  }
+  if (uplink_.IsOverloaded(now)) {
+    context_.uplink.GetInteractiveShaper(now).HandleRefusals(now);
   }
   if (!is_own_stream && (cpu_.IsInGracePeriod(now) || uplink_.IsInGracePeriod(now))) {
     ++admitted_count_;
@@ -148,7 +155,6 @@ Result<> NodeAdmission::AdmitStream(const Arrival& arrival, bool is_own_stream, 
     return MakeRefusal(cpu_.GetOpenLimit(now));
   }
   if (!uplink_.TryAdmit(now, uplink)) {
-    context_.uplink.GetInteractiveShaper(now).HandleRefusal(now);
     return MakeRefusal(uplink_.GetOpenLimit(now));
   }
   // A peer's request has crossed the downlink already, so only its opener can spare that.

@@ -26,7 +26,7 @@ class NodeAdmission {
   OpenLimitFrame GetOpenLimit() const;
   Sample SampleUplink() const;
   Sample SampleDownlink() const;
-  Sample SampleCpu();
+  Sample SampleCpu(const Sample& uplink);
   double GetUplinkQueuedBytes() const;
   Instant GetNow() const { return context_.runtime.GetNow(); }
 

@@ -56,7 +56,7 @@ class Bottleneck:
 
 
 BOTTLENECKS = {
-    "cpu": Bottleneck(40, 50, 1, 200, cpu_us=100, nominal_rate=625),
+    "cpu": Bottleneck(40, 50, 1, 200, cpu_us=100, nominal_rate=750),
     "uplink": Bottleneck(19, 50, 1, 10),
     "uplink_lossy": Bottleneck(19, 50, 1, 10, rtt_ms=200, loss_percent=1),
     "uplink_fast": Bottleneck(19, 50, 1, 50, rtt_ms=40, nominal_rate=625),
