@@ -26,15 +26,22 @@ constexpr Duration kFloodReportDelay = 50ms;
 // Where other links fill the path, large messages queue at most this fraction of a round trip.
 constexpr double kLargeMessageQueueFraction = 0.2;
 constexpr Duration kShallowBatchDuration = 250us;
-// A turn on a shared uplink queues at most this much at the link's narrowest hop. With the packet
-// that overdraws the credit, the largest turn is what one acknowledgment covers.
+// A turn on a shared uplink queues at most this much, or this fraction of a long round trip, at the
+// link's narrowest hop. With the packet that overdraws the credit, the largest turn is what one
+// acknowledgment covers.
 constexpr Duration kMaxTurnQueue = 2ms;
+constexpr double kTurnRttFraction = 0.05;
 constexpr double kMaxTurnCredit = 5 * kFullPacketSize;
 constexpr Duration kRestartIdleTime = 1s;
 // A drain lasts long enough to include a train. A shallow buffer may drop a packet of each.
 constexpr Duration kTrainInterval = 150ms;
 constexpr Duration kShallowTrainInterval = 1s;
 constexpr int kBulkTrainLength = 2;
+// On a shared uplink, a link that has been silent for the gap sends up to a period of its rate.
+constexpr Duration kMinBurstGap = 2ms;
+constexpr Duration kMaxBurstPeriod = 250ms;
+// A reply of 20 KB with its repair packets.
+constexpr int kSharedFlightLength = 18;
 
 }  // namespace
 
@@ -55,7 +62,30 @@ double LinkPacer::GetTurnCredit() const {
   if (!is_uplink_shared_ || path.buffer_depth || !path.bandwidth.mean) {
     return 0;
   }
-  return std::min(kMaxTurnCredit, path.bandwidth.mean->GetBytesIn(kMaxTurnQueue));
+  const Duration max_queue =
+      std::max(kMaxTurnQueue, Scale(path.base_rtt, has_many_peers_ ? kTurnRttFraction : 0));
+  return std::min(kMaxTurnCredit, path.bandwidth.mean->GetBytesIn(max_queue));
+}
+
+// Each burst costs a system call, an acknowledgment and a wake-up of the receiver, which together
+// take as much CPU time as several packets.
+int LinkPacer::GetBurstLength() const {
+  if (!has_many_peers_) {
+    return 0;
+  }
+  return 1 + static_cast<int>(
+                 std::min(GetTurnCredit(), controller_.GetRate().GetBytesIn(kMaxBurstPeriod)) /
+                 kFullPacketSize);
+}
+
+// With hundreds of links, a timer for each few packets of a reply costs more than it gains.
+int LinkPacer::GetUnpacedPacketCount() const {
+  if (controller_.IsBurstLimited()) {
+    return 1;
+  }
+  const bool has_room =
+      !controller_.GetPath().buffer_depth && controller_.GetQueueDelay() < kFloodDelay;
+  return has_many_peers_ && has_room ? kSharedFlightLength : GetTrainLength();
 }
 
 Bandwidth LinkPacer::GetSustainedRate() const {
@@ -78,7 +108,7 @@ void LinkPacer::Refill(Instant now) {
   own_queue_.Refill(now, std::max(rate, controller_.GetPath().bandwidth.mean.value_or(rate)), 0);
   sustained_budget_.Refill(now, GetSustainedRate(), kBurstAllowance);
   const Bandwidth burst_rate = controller_.GetBurstRate();
-  const int head_start_count = controller_.IsBurstLimited() ? 0 : GetTrainLength() - 1;
+  const int head_start_count = GetUnpacedPacketCount() - 1;
   // A slow event loop would otherwise send one train per turn, and queue replies without knowing.
   const Duration burst_credit = std::clamp<Duration>(
       std::max(runtime_.GetTurnDelay(), runtime_.GetBulkBatchInterval()), 300us, 20ms);
@@ -125,7 +155,10 @@ Instant LinkPacer::GetBulkReleaseTime(Instant now) {
             controller_.GetPath().buffer_depth
                 ? kShallowTrainInterval
                 : kTrainInterval + controller_.GetRate().GetTransferTime(4 * kFullPacketSize));
-    train_packet_count_ = kBulkTrainLength;
+    train_packet_count_ = std::max(kBulkTrainLength, GetBurstLength());
+  }
+  if (train_packet_count_ == 0 && budget_time <= now && now - last_bulk_time_ > kMinBurstGap) {
+    train_packet_count_ = GetBurstLength();
   }
   if (train_packet_count_ > 0) {
     return now;

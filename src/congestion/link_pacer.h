@@ -19,6 +19,8 @@ class LinkPacer {
 
   // While set, bulk also waits for its turn among many other links of the node.
   void SetUplinkShared(bool is_shared) { is_uplink_shared_ = is_shared; }
+  // While set, packets leave in larger bursts, which saves CPU time at both ends.
+  void SetManyPeers(bool has_many_peers) { has_many_peers_ = has_many_peers; }
 
   // Call only if `lane` has a packet to send. A result that is not after `now` means "send".
   Instant GetReleaseTime(Instant now, Lane lane);
@@ -36,6 +38,8 @@ class LinkPacer {
 
   // The packets that may leave back to back.
   int GetTrainLength() const;
+  int GetBurstLength() const;
+  int GetUnpacedPacketCount() const;
   // The bytes of credit that the link keeps while it waits for its turn on a shared uplink.
   double GetTurnCredit() const;
   // Of interactive packets beyond the burst allowance.
@@ -61,6 +65,7 @@ class LinkPacer {
   RateMeter interactive_rate_{400ms};
   Instant last_bulk_time_ = kDistantPast;
   bool is_uplink_shared_ = false;
+  bool has_many_peers_ = false;
 
   // Bulk regularly leaves as a train, which shows the bottleneck bandwidth.
   Instant next_train_time_ = kDistantPast;

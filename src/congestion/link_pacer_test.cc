@@ -6,7 +6,8 @@ namespace vantage {
 namespace {
 
 // Returns the full packets that a link of 1 Mbit/s sends at once after waiting 200 ms for its turn.
-int CountPacketsOfTurn(bool is_uplink_shared, const PathProperties& path) {
+int CountPacketsOfTurn(bool is_uplink_shared, const PathProperties& path,
+                       bool has_many_peers = false) {
   SeededRandom random(1);
   Instant now(1h);
   Runtime runtime(random, now, {});
@@ -14,6 +15,7 @@ int CountPacketsOfTurn(bool is_uplink_shared, const PathProperties& path) {
   pacer.GetController().SetPath(path);
   pacer.GetController().SetReceiverLimit(now, Bandwidth::FromMbps(1));
   pacer.SetUplinkShared(is_uplink_shared);
+  pacer.SetManyPeers(has_many_peers);
   pacer.GetReleaseTime(now, Lane::kBulk);
 
   now += 200ms;
@@ -34,6 +36,8 @@ TEST(LinkPacerTest, SlowLinkOnASharedUplinkKeepsTheCreditThatItsPathAbsorbs) {
   EXPECT_EQ(CountPacketsOfTurn(true, fast_path), 6);
   EXPECT_EQ(CountPacketsOfTurn(true, slow_path), 2);
   EXPECT_EQ(CountPacketsOfTurn(true, shallow_path), 1);
+  EXPECT_EQ(CountPacketsOfTurn(true, slow_path, /*has_many_peers=*/true), 5);
+  EXPECT_EQ(CountPacketsOfTurn(true, shallow_path, /*has_many_peers=*/true), 1);
   EXPECT_EQ(CountPacketsOfTurn(false, fast_path), 1);
 }
 

@@ -71,6 +71,7 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report, double
     peer_flood_delay_ = std::min(report.flood_delay, kMaxFloodDelay);
     peer_flood_end_time_ = now + peer_flood_delay_ + kFloodMemory;
   }
+  pacer_.SetManyPeers(context_.load.GetLoad(now).is_shared);
   pacer_.SetUplinkShared(context_.uplink.IsShapingManyLinks(now));
   controller.SetDemand(pacer_.GetUtilization(now), bulk_weight);
   controller.SetReceiverLimit(now, report.ceiling);

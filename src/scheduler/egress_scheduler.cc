@@ -17,7 +17,7 @@ constexpr int kMinBulkPacketsPerCall = 32;
 constexpr int kMaxPacketsPerTurn = 32;
 // A port's turn in the bulk lane ends after this much of its fair rate, which bounds the time
 // between its turns however many ports are backlogged.
-constexpr Duration kBulkRoundDuration = 150ms;
+constexpr Duration kBulkRoundDuration = 300ms;
 constexpr double kMinWeight = 1.0 / 64;
 // Bulk keeps one packet in 16 on a port with large messages, and a fifth of a node's full uplink.
 // The second share is larger because many ports can have large messages at once.

@@ -95,8 +95,9 @@ double Circuit::GetInteractiveWindow() const {
 bool Circuit::CanSendBulk() {
   const Instant now = runtime_.GetNow();
   const Bandwidth rate = controller_->GetPacingRate();
-  bulk_budget_.Refill(now, rate,
-                      rate.GetBytesIn(2 * GetPacingCredit(runtime_)) + (2 * kFullPacketSize));
+  const int burst_length = context_.load.GetLoad(now).is_shared ? 5 : 2;
+  bulk_budget_.Refill(
+      now, rate, rate.GetBytesIn(2 * GetPacingCredit(runtime_)) + (burst_length * kFullPacketSize));
   const Instant release_time = bulk_budget_.GetReleaseTime();
   const bool is_window_open =
       sent_[GetIndex(Lane::kBulk)].GetBytesInFlight() < controller_->GetWindow();
