@@ -23,9 +23,6 @@ constexpr size_t kMaxEventsPerTurn = 256;
 // that has no core to spare.
 constexpr Duration kLoadInterval = 50ms;
 
-// The second turn takes the replies of local servers to the requests that the first passed on.
-constexpr int kTurnsPerBatch = 2;
-
 // By Readiness.
 constexpr std::array<uint32_t, 3> kEventMasks = {EPOLLIN, EPOLLOUT, EPOLLERR};
 
@@ -164,12 +161,9 @@ class EventLoop::Implementation {
 
   // Does not sleep if the last batch took longer than the interval.
   void WaitForBatch() {
-    if (++batch_turn_count_ >= kTurnsPerBatch) {
-      const timespec time = ToTimespec(next_batch_time_);
-      clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &time, nullptr);
-      next_batch_time_ = RoundUpToPeriod(ReadMonotonicClock(), batch_interval_);
-      batch_turn_count_ = 0;
-    }
+    const timespec time = ToTimespec(next_batch_time_);
+    clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &time, nullptr);
+    next_batch_time_ = RoundUpToPeriod(ReadMonotonicClock(), batch_interval_);
   }
 
   // `deadline` is in the future, so if it is unchanged, the timer has not fired.
@@ -187,7 +181,6 @@ class EventLoop::Implementation {
   Duration batch_interval_{};
   Instant batching_end_time_ = kDistantPast;
   Instant next_batch_time_;
-  int batch_turn_count_ = 0;
   // Has every state whose awaited and registered events differ.
   std::vector<std::shared_ptr<State>> changed_states_;
   std::vector<std::pair<std::shared_ptr<State>, uint32_t>> ready_states_;

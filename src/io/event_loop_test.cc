@@ -59,7 +59,7 @@ TEST_F(EventLoopTest, BatchingLimitsTheTurnsAndStillReportsEvents) {
 
   const int turn_count = RunFor(50ms);
 
-  EXPECT_LE(turn_count, 2 * (((loop.GetRuntime().GetNow() - start_time) / 5ms) + 3));
+  EXPECT_LE(turn_count, ((loop.GetRuntime().GetNow() - start_time) / 5ms) + 3);
   EXPECT_EQ(events, std::vector{kWritable});
 }
 

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/prefetch.h"
-
 namespace vantage {
 namespace {
 
@@ -99,8 +97,6 @@ bool LinkTable::HandleLinkPacket(Instant receive_time, const AddressPair& addres
     return false;
   }
   const auto [neighbor, link] = entry->second;
-  Prefetch(*link);
-  Prefetch(*neighbor);
   const auto payload = link->HandleDatagram(receive_time, address, header, datagram);
   if (!payload) {
     return false;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/prefetch.h"
-
 namespace vantage {
 namespace {
 
@@ -131,8 +129,6 @@ const SessionContext::CircuitEntry* SessionTable::FindCircuit(const Neighbor& fr
   if (entry == context_.circuits.end()) {
     return nullptr;
   }
-  Prefetch(*entry->second.circuit);
-  Prefetch(*entry->second.session);
   const bool is_match =
       !entry->second.session->IsClosed() && &entry->second.circuit->GetNextHop() == &from;
   return is_match ? &entry->second : nullptr;
