@@ -19,13 +19,16 @@ constexpr int kMinDenseReadCount = 3;
 
 std::optional<Instant> ReadModerator::HandleRead(Instant now, size_t byte_count,
                                                  Duration batch_interval) {
+  const Duration max_interval = std::max(kMaxInterval, batch_interval);
   if (byte_count == 0) {
     if (read_time_ <= now) {
-      read_time_.reset();
+      // The sender's next batch is due, and its first packets would each cause a wake-up.
+      read_time_ = now - last_data_time_ < 2 * batch_interval
+                       ? std::optional(RoundUpToTick(now + max_interval))
+                       : std::nullopt;
     }
     return read_time_;
   }
-  const Duration max_interval = std::max(kMaxInterval, batch_interval * 3 / 4);
   const Duration elapsed = now - std::exchange(last_data_time_, now);
   const bool is_dense = read_time_ || elapsed < max_interval;
   dense_read_count_ = is_dense ? std::min(dense_read_count_ + 1, kMinDenseReadCount) : 0;

@@ -67,5 +67,19 @@ TEST(ReadModeratorTest, StopsTheTimerWhenTrafficEnds) {
   EXPECT_FALSE(moderator.HandleRead(read_time.value_or(Instant()), 0));
 }
 
+TEST(ReadModeratorBatchTest, KeepsItsTimerBetweenTheBatchesOfASenderThatSavesCpuTime) {
+  constexpr Duration kBatchInterval = 20ms;
+  ReadModerator moderator;
+  Instant now = Instant() + 1h;
+  std::optional<Instant> read_time;
+  for (int index = 0; index < 4; ++index) {
+    now += 5ms;
+    read_time = moderator.HandleRead(now, 1500, kBatchInterval);
+  }
+  EXPECT_EQ(read_time, now + kBatchInterval);
+  EXPECT_EQ(moderator.HandleRead(now + 20ms, 0, kBatchInterval), now + 40ms);
+  EXPECT_EQ(moderator.HandleRead(now + 40ms, 0, kBatchInterval), std::nullopt);
+}
+
 }  // namespace
 }  // namespace vantage

@@ -42,7 +42,7 @@ void LoadMonitor::AddDatagram(Instant now, Instant receive_time, size_t bulk_siz
   if (bulk_size > 0) {
     bulk_throttle_.HandleBulkReceived(now, bulk_size);
   }
-  // The event loop reads bulk late on purpose, by up to 15 ms.
+  // The event loop reads bulk late on purpose, by up to 20 ms.
   if (bulk_size == 0 || now - receive_time > 4 * kMinLateness) {
     AddEvent(now, receive_time);
   }
