@@ -1,12 +1,12 @@
 """TigerVNC showing a video. As a program, this module is the X client that draws it."""
 
+import random
 import select
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-import numpy
 from Xlib import X
 from Xlib.display import Display
 from Xlib.ext import xtest
@@ -18,6 +18,7 @@ from bench.session.testbed import APPLICATION_PORT, HOME, OFFICE, SETTLE_S, Meas
 WIDTH, HEIGHT = 1024, 768
 # TigerVNC's default JPEG quality makes about 20 Mbit/s of this noise.
 VIDEO_WIDTH, VIDEO_HEIGHT, VIDEO_FRAME_RATE = 480, 270, 30
+SQUARE_SIZE = 15
 # An X request holds at most 256 KB.
 STRIP_HEIGHT = 90
 # The square that each key press inverts.
@@ -26,22 +27,27 @@ KEY_CODE = 38
 TIMEOUT_S = 10
 
 
+def generate_strip(generator: random.Random) -> bytes:
+    """Return STRIP_HEIGHT rows of 32-bit pixels, in squares of random colour."""
+    return b"".join(
+        b"".join(generator.randbytes(4) * SQUARE_SIZE for _ in range(VIDEO_WIDTH // SQUARE_SIZE))
+        * SQUARE_SIZE for _ in range(STRIP_HEIGHT // SQUARE_SIZE))
+
+
 def draw_video(display: Any) -> None:
     screen = display.screen()
     window = screen.root.create_window(0, 0, WIDTH, HEIGHT, 0, screen.root_depth,
                                        background_pixel=0, event_mask=X.KeyPressMask)
     window.map()
     copy_context, invert_context = window.create_gc(), window.create_gc(function=X.GXinvert)
-    generator = numpy.random.default_rng(1)
+    generator = random.Random(1)
     frame_time = time.monotonic()
     while True:
         if time.monotonic() >= frame_time:
             frame_time = max(frame_time + 1 / VIDEO_FRAME_RATE, time.monotonic())
             for top in range(0, VIDEO_HEIGHT, STRIP_HEIGHT):
-                noise = generator.integers(0, 256, (STRIP_HEIGHT // 15, VIDEO_WIDTH // 15, 4))
-                pixels = noise.astype(numpy.uint8).repeat(15, axis=0).repeat(15, axis=1)
                 window.put_image(copy_context, 0, top, VIDEO_WIDTH, STRIP_HEIGHT, X.ZPixmap,
-                                 screen.root_depth, 0, pixels.tobytes())
+                                 screen.root_depth, 0, generate_strip(generator))
         while display.pending_events():
             if display.next_event().type == X.KeyPress:
                 window.fill_rectangle(invert_context, MARKER_X, MARKER_Y, MARKER_SIZE, MARKER_SIZE)
