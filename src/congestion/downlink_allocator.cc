@@ -23,6 +23,8 @@ constexpr double kMaxHeadroom = 0.06;
 constexpr double kRepayingFraction = 0.3;
 constexpr double kPolicedHeadroom = 0.05;
 
+// In bulk streams.
+constexpr double kLargeBacklogWeight = 64;
 // What a sender may ask for: this multiple of its rate, and at least kMinDemand.
 constexpr double kMaxGrowth = 3;
 constexpr Bandwidth kMinDemand = Bandwidth::FromMbps(2);
@@ -43,11 +45,15 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
   const auto size = static_cast<double>(packet.size);
   receive_rate_.Add(now, size);
   (packet.is_bulk ? sender.bulk_rate_ : sender.interactive_rate_).Add(now, size);
-  if (packet.demand_weight > 0) {
-    sender.weight_ = packet.demand_weight;
+  if (packet.has_large_backlog) {
+    sender.bulk_rate_.Add(now, size);
+  }
+  const double weight = packet.has_large_backlog ? kLargeBacklogWeight : packet.demand_weight;
+  if (weight > 0) {
+    sender.weight_ = weight;
     sender.last_demand_time_ = now;
   }
-  if (packet.is_bulk || packet.demand_weight > 0) {
+  if (packet.is_bulk || weight > 0) {
     sender.last_bulk_time_ = now;
     if (!sender.is_linked()) {
       sender.max_share_ = Bandwidth::Unlimited();
@@ -60,6 +66,8 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
   }
   if (!packet.is_bulk) {
     interactive_rate_.Add(now, size);
+  }
+  if (!packet.is_bulk && !packet.is_large_message) {
     flood_monitor_.AddPacket(sender.flood_state_, packet.size, packet.queue_delay,
                              packet.bandwidth.mean);
     const double bulk_fraction =

@@ -54,6 +54,10 @@ class DownlinkAllocator {
     // The weight that the link's header declares.
     double demand_weight = 0;
     bool is_bulk = false;
+    // Is deducted like interactive load, but needs no headroom and is never a flood.
+    bool is_large_message = false;
+    // The average of that load lags, so a backlog also gets a share, ahead of bulk.
+    bool has_large_backlog = false;
   };
 
   explicit DownlinkAllocator(bool is_enabled) : is_enabled_(is_enabled) {}

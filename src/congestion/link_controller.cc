@@ -141,6 +141,12 @@ void LinkController::Restart(Instant now) {
   }
 }
 
+void LinkController::RestartAtSameRate(Instant now) {
+  if (!IsCompeting()) {
+    controller_.Restart(now, std::max(RateController::kInitialRate, controller_.GetRate()));
+  }
+}
+
 void LinkController::HandleFeedback(Instant now, const PacketFeedback& feedback) {
   delivery_rate_.Add(now, feedback.is_lost ? 0 : static_cast<double>(feedback.sample.size));
   const std::optional<Bandwidth> delivered_rate = loss_detector_.AddFeedback(now, feedback);

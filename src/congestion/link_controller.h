@@ -24,6 +24,8 @@ class LinkController {
   void HandleInteractiveLoad(Bandwidth load);
   // Bulk starts after a pause, during which others may have taken the link's share.
   void Restart(Instant now);
+  // A large message starts after a pause. It would be over before the rate had recovered.
+  void RestartAtSameRate(Instant now);
 
   // Call when bulk waits for the rate. Starts a bandwidth probe if one is due.
   void StartProbeIfDue(Instant now, Duration timer_lateness);

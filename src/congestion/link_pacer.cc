@@ -1,7 +1,6 @@
 #include "congestion/link_pacer.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "congestion/delay_sample.h"
 
@@ -23,8 +22,6 @@ constexpr Duration kFloodDelay = 25ms;
 // that a relay fills its downlink.
 constexpr Duration kSustainedQueue = 12ms;
 constexpr Duration kFloodReportDelay = 50ms;
-// Where other links fill the path, large messages queue at most this fraction of a round trip.
-constexpr double kLargeMessageQueueFraction = 0.2;
 constexpr Duration kShallowBatchDuration = 250us;
 // A turn on a shared uplink queues at most this much, or this fraction of a long round trip, at the
 // link's narrowest hop. With the packet that overdraws the credit, the largest turn is what one
@@ -32,6 +29,8 @@ constexpr Duration kShallowBatchDuration = 250us;
 constexpr Duration kMaxTurnQueue = 2ms;
 constexpr double kTurnRttFraction = 0.05;
 constexpr double kMaxTurnCredit = 5 * kFullPacketSize;
+// A shorter backlog would be gone before other senders had made room for it.
+constexpr Duration kMinLargeBacklogTime = 1s;
 constexpr Duration kRestartIdleTime = 1s;
 // A drain lasts long enough to include a train. A shallow buffer may drop a packet of each.
 constexpr Duration kTrainInterval = 150ms;
@@ -123,7 +122,7 @@ Instant LinkPacer::GetReleaseTime(Instant now, Lane lane) {
     return GetLargeMessageReleaseTime(now);
   }
   if (lane == Lane::kBulk) {
-    return GetBulkReleaseTime(now);
+    return GetPacedReleaseTime(now, lane);
   }
   if (lane == Lane::kUrgent) {
     return burst_budget_.GetReleaseTime(kUrgentAllowance);
@@ -131,9 +130,13 @@ Instant LinkPacer::GetReleaseTime(Instant now, Lane lane) {
   return std::max(burst_budget_.GetReleaseTime(), sustained_budget_.GetReleaseTime());
 }
 
-Instant LinkPacer::GetBulkReleaseTime(Instant now) {
+Instant LinkPacer::GetPacedReleaseTime(Instant now, Lane lane) {
   if (now - last_bulk_time_ > kRestartIdleTime) {
-    controller_.Restart(now);
+    if (lane == Lane::kBulk) {
+      controller_.Restart(now);
+    } else {
+      controller_.RestartAtSameRate(now);
+    }
     unused_rate_ = RateMeter(kUsageAveragingTime);
     budget_.LimitDebt(0);
     last_bulk_time_ = now;
@@ -170,31 +173,19 @@ Instant LinkPacer::GetBulkReleaseTime(Instant now) {
   return RoundUpToTick(budget_time);
 }
 
-double LinkPacer::GetLargeMessageAllowance() const {
-  const PathProperties& path = controller_.GetPath();
-  const Duration queue_delay = Scale(path.base_rtt, kLargeMessageQueueFraction);
-  return std::min(path.bandwidth.mean.value_or(Bandwidth()), controller_.GetBurstRate())
-      .GetBytesIn(path.buffer_depth ? std::min(queue_delay, *path.buffer_depth / 3) : queue_delay);
+Instant LinkPacer::GetLargeMessageReleaseTime(Instant now) {
+  const Instant bulk_time = GetPacedReleaseTime(now, Lane::kLargeMessage);
+  const Instant excess_time = large_messages_.GetReleaseTime(runtime_, controller_);
+  is_excess_released_ = bulk_time > now;
+  if (now > large_release_time_ + GetPacingCredit(runtime_)) {
+    large_backlog_start_ = now;
+  }
+  large_release_time_ = std::max(now, std::min(bulk_time, excess_time));
+  return large_release_time_;
 }
 
-Instant LinkPacer::GetLargeMessageReleaseTime(Instant now) {
-  const Instant bulk_time = GetBulkReleaseTime(now);
-  // Other links remove the overdraft's queue within about two round trips.
-  const double allowance = GetLargeMessageAllowance();
-  const Duration drain_time = 2 * (controller_.GetPath().base_rtt + kPacingTick);
-  overdraft_budget_.Refill(
-      now, std::max(controller_.GetRate(), Bandwidth::FromBytes(allowance, drain_time)), allowance);
-  // A backlog that outlasts the allowance is sent exactly as bulk, whose probes raise the rate.
-  if (overdraft_budget_.GetTokens() <= 0 || now < overdraft_resume_time_) {
-    overdraft_resume_time_ = std::max(now, bulk_time) + GetPacingCredit(runtime_);
-    return bulk_time;
-  }
-  // Batches of one tick, at the rate of the narrowest hop.
-  const double batch_size =
-      controller_.GetPath().bandwidth.mean.value_or(Bandwidth()).GetBytesIn(kPacingTick);
-  const Instant overdraft_time = own_queue_.GetReleaseTime(std::min(batch_size, allowance));
-  is_overdrawing_ = overdraft_time <= now && bulk_time > now;
-  return std::min(bulk_time, overdraft_time <= now ? now : RoundUpToTick(overdraft_time));
+bool LinkPacer::HasLargeBacklog(Instant now) const {
+  return now - large_backlog_start_ > kMinLargeBacklogTime;
 }
 
 PacingMark LinkPacer::HandlePacketSent(Instant now, Lane lane, size_t size) {
@@ -202,24 +193,28 @@ PacingMark LinkPacer::HandlePacketSent(Instant now, Lane lane, size_t size) {
   BandwidthProbe& probe = controller_.GetProbe();
   const PacingMark mark{
       .is_behind_burst = budget_.GetTokens() < -200 && own_queue_.GetTokens() < -200,
-      .is_in_probe = lane == Lane::kBulk && probe.IsSending(now),
-      .is_beside_bulk = lane == Lane::kBulk || IsSendingBulk(now),
+      .is_in_probe = IsPaced(lane) && probe.IsSending(now),
+      .is_beside_bulk = IsPaced(lane) || IsSendingBulk(now),
       .is_interactive = lane == Lane::kInteractive};
   if (probe.IsSending(now)) {
     probe.HandlePacketSent(now, size);
   }
-  const auto byte_count = static_cast<double>(size);
-  if (std::exchange(is_overdrawing_, false)) {
-    overdraft_budget_.Consume(byte_count);
+  // Large messages alone do not test the rate, so a pull that joins them starts afresh.
+  if (lane == Lane::kBulk && large_messages_.HasOnlyLargeMessages(now)) {
+    controller_.Restart(now);
   }
-  budget_.Consume(byte_count);
+  const auto byte_count = static_cast<double>(size);
+  // The excess leaves no debt, so that the controller goes on probing beneath it.
+  const bool is_excess = lane == Lane::kLargeMessage && is_excess_released_;
+  large_messages_.HandlePacketSent(now, lane, byte_count, is_excess);
+  budget_.Consume(is_excess ? 0 : byte_count);
   own_queue_.Consume(byte_count);
   // Far below the path's capacity a burst leaves no queue, and repaying it would only starve bulk.
   const Bandwidth rate = controller_.GetRate();
   budget_.LimitDebt(controller_.IsRampingUp()
                         ? std::max(2 * kFullPacketSize, rate.GetBytesIn(kRampDebtDuration))
                         : std::max(kMinDebtLimit, rate.GetBytesIn(kMaxDebtDuration)));
-  if (lane == Lane::kBulk) {
+  if (IsPaced(lane)) {
     last_bulk_time_ = now;
     train_packet_count_ = std::max(0, train_packet_count_ - 1);
   } else {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "congestion/large_message_pacer.h"
 #include "congestion/link_controller.h"
 #include "congestion/rate_meter.h"
 #include "congestion/token_bucket.h"
@@ -16,6 +17,8 @@ class LinkPacer {
 
   LinkController& GetController() { return controller_; }
   const LinkController& GetController() const { return controller_; }
+  LargeMessagePacer& GetLargeMessagePacer() { return large_messages_; }
+  Bandwidth GetLargeMessageCapacity() const { return large_messages_.GetCapacity(controller_); }
 
   // While set, bulk also waits for its turn among many other links of the node.
   void SetUplinkShared(bool is_shared) { is_uplink_shared_ = is_shared; }
@@ -32,6 +35,8 @@ class LinkPacer {
   double GetUtilization(Instant now) const;
   // Bulk has recently used nearly all of the rate.
   bool IsRateLimited(Instant now) const;
+  // While a large message is being sent: its lane has waited for the link for a long time.
+  bool HasLargeBacklog(Instant now) const;
 
  private:
   static constexpr Duration kUsageAveragingTime = 100ms;
@@ -45,9 +50,7 @@ class LinkPacer {
   // Of interactive packets beyond the burst allowance.
   Bandwidth GetSustainedRate() const;
   void Refill(Instant now);
-  Instant GetBulkReleaseTime(Instant now);
-  // The bytes by which large messages may overdraw `budget_`.
-  double GetLargeMessageAllowance() const;
+  Instant GetPacedReleaseTime(Instant now, Lane lane);
   Instant GetLargeMessageReleaseTime(Instant now);
 
   Runtime& runtime_;
@@ -55,10 +58,11 @@ class LinkPacer {
   TokenBucket budget_;
   TokenBucket burst_budget_;
   TokenBucket sustained_budget_;
-  TokenBucket overdraft_budget_;
-  Instant overdraft_resume_time_ = kDistantPast;
-  // The last packet to be released is a large message's, and overdraws `budget_`.
-  bool is_overdrawing_ = false;
+  LargeMessagePacer large_messages_;
+  Instant large_backlog_start_ = kDistantPast;
+  Instant large_release_time_ = kDistantPast;
+  // The next packet of a large message exceeds the controller's rate.
+  bool is_excess_released_ = false;
   // In debt by the bytes that this link alone would keep queued at its narrowest hop.
   TokenBucket own_queue_;
   RateMeter unused_rate_{kUsageAveragingTime};

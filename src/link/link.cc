@@ -131,7 +131,7 @@ size_t Link::SendPacket(PacketSource& source) {
   if (std::exchange(has_avoided_gso_, avoids_gso) || avoids_gso) {
     context_.sink.EndGsoBatch();
   }
-  return FinishPacket(GetAccountingLane(source.GetLane()), payload, max_datagram_size);
+  return FinishPacket(source.GetLane(), payload, max_datagram_size);
 }
 
 OutgoingPayload Link::StartPacket(size_t max_datagram_size) {
@@ -157,6 +157,8 @@ size_t Link::FinishPacket(Lane lane, const OutgoingPayload& payload, size_t max_
                    .timestamp = ToTimestamp(now),
                    .demand = demand_encoder_.Encode(
                        path_.GetPacer().IsRateLimited(now) ? owner_.GetDemandWeight() : 0),
+                   .is_large_message = lane == Lane::kLargeMessage,
+                   .has_large_backlog = path_.GetPacer().HasLargeBacklog(now),
                    .load = context_.load.GetLoad(now)},
                   writer);
   writer.Reserve(payload_size);
@@ -172,7 +174,7 @@ size_t Link::FinishPacket(Lane lane, const OutgoingPayload& payload, size_t max_
       payload.urgency == ReportUrgency::kPrompt) {
     hop_repair_.AddPacket(sequence, payload.writer.GetWritten());
   }
-  const size_t ip_size = context_.SendDatagram(address_, lane, writer.GetSize());
+  const size_t ip_size = context_.SendDatagram(address_, GetAccountingLane(lane), writer.GetSize());
   path_.HandlePacketSent(lane, writer.GetSize(), ip_size);
   unvalidated_allowance_ -= static_cast<int64_t>(ip_size);
   if (payload.urgency >= ReportUrgency::kPrompt) {

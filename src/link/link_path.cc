@@ -73,6 +73,11 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report, double
   }
   pacer_.SetManyPeers(context_.load.GetLoad(now).is_shared);
   pacer_.SetUplinkShared(context_.uplink.IsShapingManyLinks(now));
+  pacer_.GetLargeMessagePacer().SetAccessLinks(
+      {.uplink_capacity =
+           context_.uplink.GetEstimator().GetCapacity().value_or(Bandwidth::Unlimited()),
+       .downlink_capacity = report.capacity,
+       .is_uplink_limiting = context_.uplink.IsLimiting(now)});
   controller.SetDemand(pacer_.GetUtilization(now), bulk_weight);
   controller.SetReceiverLimit(now, report.ceiling);
 
@@ -192,7 +197,9 @@ Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& 
          .base_rtt = *base_rtt,
          .bandwidth = model_.GetBandwidth(Direction::kInbound),
          .demand_weight = header.demand != 0 ? demand_weight_ : 0,
-         .is_bulk = header.payload_kind == PayloadKind::kCircuitBulk});
+         .is_bulk = header.payload_kind == PayloadKind::kCircuitBulk && !header.is_large_message,
+         .is_large_message = header.is_large_message,
+         .has_large_backlog = header.has_large_backlog});
   }
   return queue_delay;
 }
@@ -214,6 +221,7 @@ DelayReport LinkPath::TakeReport() {
   report.ceiling = std::min(report.ceiling, context_.load.GetBulkThrottle().GetReceiveLimit(
                                                 context_.runtime.GetNow(),
                                                 receive_rate_.GetRate(context_.runtime.GetNow())));
+  report.capacity = context_.downlink.GetEstimator().GetCapacity().value_or(Bandwidth::Unlimited());
   report.flood_delay = context_.downlink.GetFloodMonitor().GetFloodDelay(context_.runtime.GetNow());
   return report;
 }

@@ -39,6 +39,7 @@ class LinkPath {
   DelayReport TakeReport();
 
   LinkPacer& GetPacer() { return pacer_; }
+  const LinkPacer& GetPacer() const { return pacer_; }
   bool IsSendingBulk() const { return pacer_.IsSendingBulk(context_.runtime.GetNow()); }
   MtuDiscovery& GetMtu() { return mtu_; }
   const MtuDiscovery& GetMtu() const { return mtu_; }

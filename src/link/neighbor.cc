@@ -55,6 +55,11 @@ LossStatistics Neighbor::GetOutboundLoss() const {
                                  : active_link_->GetPath().GetOutboundLoss();
 }
 
+Bandwidth Neighbor::GetLargeMessageCapacity() const {
+  return active_link_ == nullptr ? Bandwidth()
+                                 : active_link_->GetPath().GetPacer().GetLargeMessageCapacity();
+}
+
 size_t Neighbor::GetMaxDatagramSize() const {
   return active_link_ == nullptr ? kInitialDatagramSize
                                  : active_link_->GetPath().GetMtu().GetMaxDatagramSize();

@@ -40,6 +40,8 @@ class Neighbor final : public EgressPort, private Link::Owner {
   // Cautious defaults if there is no link.
   HopMetrics GetOutboundMetrics() const;
   LossStatistics GetOutboundLoss() const;
+  // Zero without a link.
+  Bandwidth GetLargeMessageCapacity() const;
   size_t GetMaxDatagramSize() const;
 
   // Returns whether a new relayed circuit may lead here. While the peer is silent or overloaded,

@@ -223,8 +223,8 @@ void RelayTable::EnqueuePacket(Leg& leg, const IncomingPayload& payload,
     HopMetrics hop = leg.next_hop->GetOutboundMetrics();
     hop.relay_wait = std::max(leg.queues[GetIndex(Lane::kInteractive)].GetWaitTime(),
                               leg.demoted_queue.GetWaitTime());
-    hop.allowed_rate =
-        std::min(std::max(hop.allowed_rate, hop.available_rate), resources_.GetMaxPacedRate());
+    hop.allowed_rate = std::min(std::max(hop.allowed_rate, leg.next_hop->GetLargeMessageCapacity()),
+                                resources_.GetMaxPacedRate());
     extended.hops.value().push_back(hop);
     WriteCircuitHeader(extended, writer);
     writer.WriteBytes(body);

@@ -26,8 +26,6 @@ constexpr double kBulkCreditPerByte = 0.25;
 constexpr double kMaxBulkCredit = 64 * 1024;
 // On a slow port bulk keeps up to every second packet, so that each stream sends at this interval.
 constexpr Duration kMaxBulkStreamGap = 300ms;
-// In bulk streams: what a port with large messages asks of the neighbour's downlink.
-constexpr double kLargeMessageDemand = 64;
 constexpr std::array<Lane, kLaneCount> kLanesWithBulkCredit = {Lane::kUrgent, Lane::kInteractive,
                                                                Lane::kBulk, Lane::kLargeMessage};
 
@@ -135,11 +133,10 @@ EgressPort::LaneQueue& EgressPort::SelectQueue(LaneQueue& queue) {
 
 size_t EgressPort::ServeSource(LaneQueue& queue) {
   PacketSource& source = queue.sources.GetFront();
-  if (IsPaced(queue.lane)) {
-    const LaneQueue& bulk = queues_[GetIndex(Lane::kBulk)];
-    last_bulk_time_ = queue.lane == Lane::kBulk ? scheduler_.runtime_.GetNow() : last_bulk_time_;
-    bulk_weight_ = bulk.total_weight;
-    bulk_demand_ = bulk.total_demand + (HasSources(Lane::kLargeMessage) ? kLargeMessageDemand : 0);
+  if (queue.lane == Lane::kBulk) {
+    last_bulk_time_ = scheduler_.runtime_.GetNow();
+    bulk_weight_ = queue.total_weight;
+    bulk_demand_ = queue.total_demand;
   }
   const size_t size = source.HasPacket() ? SendPacket(source) : 0;
   RemoveSource(source);
@@ -192,6 +189,11 @@ int EgressScheduler::ServePort(EgressPort::LaneQueue& queue) {
   const double quantum = queue.lane == Lane::kBulk
                              ? weight * shaper_.GetFairRate(now).GetBytesIn(kBulkRoundDuration)
                              : std::numeric_limits<double>::infinity();
+  // A new pull passes through this lane, which its link must not take for a large message.
+  while (queue.lane == Lane::kLargeMessage && !queue.sources.IsEmpty() &&
+         !queue.sources.GetFront().HasPacket()) {
+    queue.port.RemoveSource(queue.sources.GetFront());
+  }
   int packet_count = 0;
   size_t byte_count = 0;
   Instant release_time = now;

@@ -65,7 +65,7 @@ class EgressPort {
 
   // The total weight of the bulk sources when one of them last sent.
   double GetBulkWeight() const { return bulk_weight_; }
-  // The same without their weight factors, and much more while a large message waits.
+  // The same without their weight factors.
   double GetBulkDemand() const { return bulk_demand_; }
 
  protected:

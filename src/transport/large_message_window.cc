@@ -7,7 +7,7 @@ namespace vantage {
 namespace {
 
 // Above 1, so that a relay's next hop has a backlog and can raise its rate.
-constexpr double kPacingGain = 1.2;
+constexpr double kPacingGain = 1.1;
 constexpr double kMaxBurstSize = 64 * 1024;
 // Keeps acknowledgments coming whatever a relay reports.
 constexpr Bandwidth kMinRate = Bandwidth::FromMbps(0.5);

@@ -8,8 +8,9 @@
 namespace vantage {
 namespace {
 
-// Packets are kept while they are within this many numbers of the newest.
-constexpr uint64_t kRetainedPacketCount = kMaxSourceCount + kMaxRepairCount;
+// Packets are kept while they are within this many numbers of the newest, which allows for a block
+// and as much reordering again.
+constexpr uint64_t kRetainedPacketCount = 2 * (kMaxSourceCount + kMaxRepairCount);
 
 }  // namespace
 

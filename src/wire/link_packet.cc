@@ -11,6 +11,8 @@ constexpr uint32_t kMagic = 0x565447;  // "VTG"
 constexpr uint8_t kLinkPacketFlag = 0x80;
 constexpr uint8_t kCompetingFlag = 0x40;
 constexpr uint8_t kReportFlag = 0x20;
+// Plus one for `has_large_backlog`.
+constexpr uint8_t kLargeMessageDemand = 0xfe;
 constexpr int kUrgencyShift = 3;
 // The two higher bits of the field are reserved flags: sent as zero and ignored on receipt.
 constexpr uint32_t kSequenceMask = (uint32_t{1} << kSequenceBits) - 1;
@@ -73,7 +75,9 @@ void WriteLinkHeader(const LinkHeader& header, ByteWriter& writer) {
   writer.WriteU32(header.link_id);
   writer.WriteU24(header.sequence & kSequenceMask);
   writer.WriteU24(header.timestamp);
-  writer.WriteU8(header.demand);
+  writer.WriteU8(header.is_large_message
+                     ? kLargeMessageDemand + (header.has_large_backlog ? 1 : 0)
+                     : std::min<uint8_t>(header.demand, kLargeMessageDemand - 1));
   writer.WriteU8(header.load.Encode());
 }
 
@@ -83,20 +87,27 @@ LinkHeader ReadLinkHeader(ByteReader& reader) {
     reader.Invalidate();
     return {};
   }
-  return {.payload_kind = static_cast<PayloadKind>(flags & 7),
-          .urgency = static_cast<ReportUrgency>((flags >> kUrgencyShift) & 3),
-          .has_report = (flags & kReportFlag) != 0,
-          .is_competing = (flags & kCompetingFlag) != 0,
-          .link_id = reader.ReadU32(),
-          .sequence = reader.ReadU24() & kSequenceMask,
-          .timestamp = reader.ReadU24(),
-          .demand = reader.ReadU8(),
-          .load = CpuLoad::Decode(reader.ReadU8())};
+  LinkHeader header{.payload_kind = static_cast<PayloadKind>(flags & 7),
+                    .urgency = static_cast<ReportUrgency>((flags >> kUrgencyShift) & 3),
+                    .has_report = (flags & kReportFlag) != 0,
+                    .is_competing = (flags & kCompetingFlag) != 0,
+                    .link_id = reader.ReadU32(),
+                    .sequence = reader.ReadU24() & kSequenceMask,
+                    .timestamp = reader.ReadU24(),
+                    .demand = reader.ReadU8(),
+                    .load = CpuLoad::Decode(reader.ReadU8())};
+  if (header.demand >= kLargeMessageDemand) {
+    header.has_large_backlog = header.demand > kLargeMessageDemand;
+    header.demand = 0;
+    header.is_large_message = true;
+  }
+  return header;
 }
 
 void WriteDelayReport(const DelayReport& report, ByteWriter& writer) {
   writer.WriteU24(report.first_sequence);
   writer.WriteU16(EncodeRate(report.ceiling));
+  writer.WriteU16(EncodeRate(report.capacity));
   writer.WriteU24(report.base_delay_ticks);
   for (const uint16_t offset : report.offsets) {
     writer.WriteU16(offset);
@@ -121,6 +132,7 @@ std::optional<size_t> ParseTrailingDelayReport(ByteView body, DelayReport& repor
   ByteReader reader(body.subspan(payload_size));
   report.first_sequence = reader.ReadU24();
   report.ceiling = DecodeRate(reader.ReadU16());
+  report.capacity = DecodeRate(reader.ReadU16());
   report.base_delay_ticks = reader.ReadU24();
   report.offsets.resize(body.back());
   for (uint16_t& offset : report.offsets) {

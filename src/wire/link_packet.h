@@ -86,6 +86,8 @@ struct DelayReport {
   uint32_t first_sequence = 0;
   // The share of the reporter's downlink that the link may use.
   Bandwidth ceiling = Bandwidth::Unlimited();
+  // Of that downlink. Unlimited while unknown.
+  Bandwidth capacity = Bandwidth::Unlimited();
   // The queue that the interactive packets of several links keep in that downlink, or zero.
   Duration flood_delay{};
   // The lowest receive timestamp minus send timestamp. It includes the clock offset.
@@ -94,7 +96,7 @@ struct DelayReport {
   boost::container::static_vector<uint16_t, kMaxPacketCount> offsets;
 
   static constexpr size_t GetEncodedSize(size_t packet_count, Duration flood_delay = {}) {
-    return 9 + (2 * packet_count) + (flood_delay > Duration::zero() ? 2 : 0);
+    return 11 + (2 * packet_count) + (flood_delay > Duration::zero() ? 2 : 0);
   }
 };
 
@@ -144,6 +146,10 @@ struct LinkHeader {
   uint32_t timestamp = 0;
   // The encoded weight of the bulk streams that wait for this link's rate; 0 if none does.
   uint8_t demand = 0;
+  // The payload is in the large-message lane. Replaces `demand`, whose highest code is 253.
+  bool is_large_message = false;
+  // With `is_large_message`: that lane has long waited for this link's rate.
+  bool has_large_backlog = false;
   CpuLoad load;
 };
 

@@ -94,19 +94,23 @@ TEST(LinkPacketTest, TimestampDifferenceSurvivesWrapAround) {
 auto GetFields(const LinkHeader& header) {
   return std::tuple(header.payload_kind, header.urgency, header.has_report, header.load.is_shared,
                     header.load.lateness, header.link_id, header.sequence, header.timestamp,
-                    header.demand);
+                    header.demand, header.is_large_message, header.has_large_backlog);
 }
 
 TEST(LinkPacketTest, HeaderRoundTripsAndRejectsTruncation) {
   CheckProperty([](TestValues& values) {
-    const LinkHeader header{.payload_kind = static_cast<PayloadKind>(values.DrawBelow(8)),
-                            .urgency = static_cast<ReportUrgency>(values.DrawBelow(4)),
-                            .has_report = values.DrawFlag(),
-                            .link_id = values.DrawInteger<LinkId>(),
-                            .sequence = values.DrawInteger<uint32_t>(kSequenceBits),
-                            .timestamp = values.DrawInteger<uint32_t>(kTimestampBits),
-                            .demand = values.DrawInteger<uint8_t>(),
-                            .load = CpuLoad::Decode(values.DrawInteger<uint8_t>())};
+    const bool is_large_message = values.DrawBelow(2) == 0;
+    const LinkHeader header{
+        .payload_kind = static_cast<PayloadKind>(values.DrawBelow(8)),
+        .urgency = static_cast<ReportUrgency>(values.DrawBelow(4)),
+        .has_report = values.DrawFlag(),
+        .link_id = values.DrawInteger<LinkId>(),
+        .sequence = values.DrawInteger<uint32_t>(kSequenceBits),
+        .timestamp = values.DrawInteger<uint32_t>(kTimestampBits),
+        .demand = static_cast<uint8_t>(is_large_message ? 0 : values.DrawBelow(254)),
+        .is_large_message = is_large_message,
+        .has_large_backlog = is_large_message && values.DrawFlag(),
+        .load = CpuLoad::Decode(values.DrawInteger<uint8_t>())};
     const Bytes encoded = EncodeWith(WriteLinkHeader, header);
     ByteReader reader(encoded);
 
@@ -119,9 +123,14 @@ TEST(LinkPacketTest, HeaderRoundTripsAndRejectsTruncation) {
 }
 
 TEST(LinkPacketTest, HeaderHasTheDocumentedLayout) {
-  const LinkHeader header{
-      PayloadKind::kMessage, ReportUrgency::kLazy, true, false, 0x01020304, 5, 6, 7,
-      {.is_shared = true}};
+  const LinkHeader header{.payload_kind = PayloadKind::kMessage,
+                          .urgency = ReportUrgency::kLazy,
+                          .has_report = true,
+                          .link_id = 0x01020304,
+                          .sequence = 5,
+                          .timestamp = 6,
+                          .demand = 7,
+                          .load = {.is_shared = true}};
   EXPECT_EQ(EncodeWith(WriteLinkHeader, header), Bytes({0xaa, 1, 2, 3, 4, 0, 0, 5, 0, 0, 6, 7, 1}));
 }
 
@@ -146,6 +155,7 @@ TEST(LinkPacketTest, ReportRoundTripsAfterAnyPayload) {
     DelayReport report{
         .first_sequence = values.DrawInteger<uint32_t>(kSequenceBits),
         .ceiling = Bandwidth::FromMbps(1 + values.DrawInteger<uint16_t>()),
+        .capacity = Bandwidth::FromMbps(1 + values.DrawInteger<uint16_t>()),
         .flood_delay = DecodeDelay(values.DrawFlag() ? values.DrawInteger<uint8_t>() : 0),
         .base_delay_ticks = values.DrawInteger<uint32_t>(kTimestampBits)};
     report.offsets.resize(1 + values.DrawBelow(DelayReport::kMaxPacketCount));
@@ -162,6 +172,7 @@ TEST(LinkPacketTest, ReportRoundTripsAfterAnyPayload) {
     EXPECT_EQ(std::tie(parsed.first_sequence, parsed.base_delay_ticks, parsed.offsets),
               std::tie(report.first_sequence, report.base_delay_ticks, report.offsets));
     EXPECT_EQ(parsed.flood_delay, report.flood_delay);
+    EXPECT_NEAR(parsed.capacity / report.capacity, 1, 1e-3);
     EXPECT_NEAR(parsed.ceiling / report.ceiling, 1, 1e-3);
     const size_t truncated_size = values.DrawBelow(body.size() - payload_size);
     EXPECT_FALSE(ParseTrailingDelayReport(ByteView(body).last(truncated_size), parsed));
