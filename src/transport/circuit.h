@@ -4,19 +4,16 @@
 #include <memory>
 #include <optional>
 
-#include "congestion/circuit_controller.h"
 #include "link/link_table.h"
-#include "transport/circuit_health.h"
+#include "transport/ack_scheduler.h"
+#include "transport/circuit_pacer.h"
 #include "transport/circuit_protection.h"
-#include "transport/circuit_rtt.h"
+#include "transport/circuit_redundancy.h"
 #include "transport/large_message_window.h"
-#include "transport/received_packets.h"
-#include "transport/repair_decoder.h"
-#include "transport/repair_encoder.h"
+#include "transport/loss_recovery.h"
 #include "transport/repetition_queue.h"
 #include "transport/route_policy.h"
 #include "transport/route_telemetry.h"
-#include "transport/sent_packets.h"
 #include "transport/session_keys.h"
 #include "wire/log_scale.h"
 
@@ -95,13 +92,13 @@ class Circuit {
 
   CircuitState GetState() const;
   bool IsUsable() const { return GetState() < CircuitState::kFailing; }
-  bool IsInDoubt() const { return health_.IsInDoubt(); }
-  bool IsAwaitingAck() const { return health_.IsAwaitingAck(); }
-  bool IsConfirmed() const { return health_.IsConfirmed(); }
+  bool IsInDoubt() const { return recovery_.GetHealth().IsInDoubt(); }
+  bool IsAwaitingAck() const { return recovery_.GetHealth().IsAwaitingAck(); }
+  bool IsConfirmed() const { return recovery_.GetHealth().IsConfirmed(); }
   // See CircuitHealth.
-  void RequireLargeAck() { health_.RequireLargeAck(runtime_.GetNow()); }
-  bool NeedsLargeAck() const { return health_.NeedsLargeAck(); }
-  bool NeedsLargeProbe() const { return health_.NeedsLargeProbe(); }
+  void RequireLargeAck() { recovery_.GetHealth().RequireLargeAck(runtime_.GetNow()); }
+  bool NeedsLargeAck() const { return recovery_.GetHealth().NeedsLargeAck(); }
+  bool NeedsLargeProbe() const { return recovery_.GetHealth().NeedsLargeProbe(); }
   // The circuit may not be delivering, so interactive packets should take another one too.
   bool NeedsCopies() const {
     return IsInDoubt() || (is_opener_ && !IsConfirmed()) || runtime_.GetNow() < copy_until_ ||
@@ -109,24 +106,28 @@ class Circuit {
   }
   bool IsInteractiveWindowFull() const;
   // Packets get through, even if a relay is draining.
-  bool IsAlive() const { return !health_.IsFailing() && !is_failing_at_peer_; }
-  bool IsFailingOutbound() const { return health_.IsFailing(); }
+  bool IsAlive() const { return !recovery_.GetHealth().IsFailing() && !is_failing_at_peer_; }
+  bool IsFailingOutbound() const { return recovery_.GetHealth().IsFailing(); }
   bool IsFailingAtPeer() const { return is_failing_at_peer_; }
-  Duration GetRtt() const { return rtt_.GetInteractive().GetSmoothed(); }
-  Duration GetBulkRtt() const { return rtt_.GetBulk().GetSmoothed(); }
+  Duration GetRtt() const { return recovery_.GetRtt().GetInteractive().GetSmoothed(); }
+  Duration GetBulkRtt() const { return recovery_.GetRtt().GetBulk().GetSmoothed(); }
   // The round trip of the route without queues.
   Duration GetMinRtt() const;
   // How far the latest interactive round trip exceeded GetMinRtt().
-  Duration GetQueueDelay() const { return rtt_.GetInteractive().GetLatest() - GetMinRtt(); }
+  Duration GetQueueDelay() const {
+    return recovery_.GetRtt().GetInteractive().GetLatest() - GetMinRtt();
+  }
   // The delay of interactive packets in the relays' own queues.
   Duration GetRelayWait() const;
   Instant GetLastReceiveTime() const { return last_receive_time_; }
   Instant GetLastProbeReplyTime() const { return last_probe_reply_time_; }
   // The send time of the newest large packet that has been acknowledged.
-  Instant GetLargeDeliveryTime() const { return large_delivery_time_; }
+  Instant GetLargeDeliveryTime() const { return recovery_.GetLargeDeliveryTime(); }
   Instant GetLastProbeTime() const { return last_probe_time_; }
-  uint64_t GetBytesInFlight(Lane lane) const { return sent_[GetIndex(lane)].GetBytesInFlight(); }
-  uint64_t GetDeliveredBytes(Lane lane) const { return sent_[GetIndex(lane)].GetDeliveredBytes(); }
+  uint64_t GetBytesInFlight(Lane lane) const { return recovery_.GetSent(lane).GetBytesInFlight(); }
+  uint64_t GetDeliveredBytes(Lane lane) const {
+    return recovery_.GetSent(lane).GetDeliveredBytes();
+  }
   // The most stream frames that a packet of `lane` holds.
   size_t GetMaxStreamFramesSize(Lane lane) const;
   CircuitSetup GetSetup() const;
@@ -150,7 +151,7 @@ class Circuit {
   };
 
   // A packet under construction.
-  struct Draft {
+  struct PacketBuilder {
     Lane lane = Lane::kUrgent;
     // Has room for the plaintext only.
     ByteWriter frames;
@@ -158,38 +159,15 @@ class Circuit {
     bool is_tracked = false;
   };
 
-  // Allocated by the circuit's first large message in either direction.
-  struct LargeMessageState {
-    RepairEncoder repair_encoder{Lane::kLargeMessage};
-    RepairDecoder repair_decoder;
-    LargeMessageWindow window;
-  };
-
-  // Allocated once bulk is latency-sensitive in either direction.
-  struct BulkRepairState {
-    RepairEncoder encoder{Lane::kBulk};
-    RepairDecoder decoder;
-    // Received packets below this number may be followed by repair packets.
-    uint64_t coded_end = 0;
-  };
-
-  LargeMessageState& GetLargeMessageState();
-  BulkRepairState& GetBulkRepairState();
-  // Returns null if the packet needs no decoder.
-  RepairDecoder* SelectRepairDecoder(Lane lane, uint64_t number, bool is_repair);
-
   // Receiving.
   // Returns false if the plaintext is malformed.
-  bool HandlePlaintext(Lane lane, uint64_t number, ByteView plaintext, const CircuitHeader& header,
+  bool HandlePlaintext(uint64_t number, ByteView plaintext, const CircuitHeader& header,
                        const IncomingPayload& payload);
   void HandleProbe(const ProbeFrame& probe, const CircuitHeader& header);
-  void ScheduleAck(Lane lane, const PacketFrames& frames, ReportUrgency urgency);
   void HandleAck(const AckFrame& ack, Instant receive_time);
 
   // Timeouts.
-  SentPackets::Timing GetTiming(Lane lane) const;
-  Duration GetHealthTimeout() const;
-  Instant GetHealthDeadline() const;
+  LossRecovery::Margins GetMargins() const;
   size_t DetectLosses(Lane lane);
   void ArmRecoveryTimer();
   void HandleRecoveryTimer();
@@ -203,22 +181,22 @@ class Circuit {
   bool CanSendBulk();
   bool ShouldRepairBulk() const;
   bool CanSendLargeMessage();
-  // Activates the paced lanes at `release_time`.
-  void ArmPacingTimer(Instant release_time);
+  // Returns true if `release_time` has come. Otherwise activates the paced lanes then.
+  bool CheckReleaseTime(Instant release_time);
   void WritePacket(Lane lane, OutgoingPayload& payload);
   void WriteUrgentPacket(OutgoingPayload& payload);
   void WriteLargePingPacket(OutgoingPayload& payload);
   void WriteProbePacket(OutgoingPayload& payload);
   void WriteLargeMessagePacket(OutgoingPayload& payload);
   // Writes a repair packet or else, if `has_data`, a source packet.
-  void WriteCodedPacket(Lane lane, RepairEncoder& encoder, bool has_data, OutgoingPayload& payload);
+  void WriteCodedPacket(Lane lane, bool has_data, OutgoingPayload& payload);
   void WriteBulkPacket(OutgoingPayload& payload);
   void WriteAcks(ByteWriter& writer);
   // Writes waiting copies or else the session's data. Returns true if that ended a message.
-  bool WriteStreamFrames(Draft& draft, size_t reserved_size);
+  bool WriteStreamFrames(PacketBuilder& builder, size_t reserved_size);
   CircuitHeader BuildHeader(Lane lane) const;
-  Draft StartPacket(const CircuitHeader& header, OutgoingPayload& payload);
-  void FinishPacket(Draft& draft, OutgoingPayload& payload);
+  PacketBuilder StartPacket(const CircuitHeader& header, OutgoingPayload& payload);
+  void FinishPacket(PacketBuilder& builder, OutgoingPayload& payload);
   void ScheduleRepetition(const OutgoingPayload& payload);
   void HandleSendTimer();
   size_t GetMaxPacketSize() const;
@@ -235,41 +213,24 @@ class Circuit {
   std::shared_ptr<Neighbor> next_hop_;
   CircuitProtection protection_{keys_, identity_, is_opener_};
 
-  std::array<ReceivedPackets, kLaneCount> received_;
-  RepairDecoder repair_decoder_;
+  AckScheduler acks_;
   Instant last_receive_time_ = kDistantPast;
   int64_t received_packet_count_ = 0;
   uint64_t bulk_bytes_received_ = 0;
   uint64_t interactive_bytes_received_ = 0;
   uint8_t received_weight_code_ = 0;
-  Instant last_ack_sent_time_ = kDistantPast;
-  Instant ack_deadline_ = kDistantFuture;
-  // The next acknowledgment decides whether the peer gives up the circuit, so it is repeated.
-  bool is_ack_critical_ = false;
 
-  std::array<SentPackets, kLaneCount> sent_{SentPackets(false), SentPackets(false),
-                                            SentPackets(true), SentPackets(true)};
-  RepairEncoder repair_encoder_;
-  std::unique_ptr<LargeMessageState> large_messages_;
-  std::unique_ptr<BulkRepairState> bulk_repair_;
+  LossRecovery recovery_{GetBasePacketSize()};
+  CircuitRedundancy redundancy_;
   RepetitionQueue repetitions_;
-  std::array<RingQueue<Bytes>, 2> copies_;
+
   RateMeter interactive_delivery_rate_{300ms};
-  std::unique_ptr<CircuitController> controller_;
-  TokenBucket bulk_budget_;
+  LargeMessageWindow large_message_window_;
+  CircuitPacer bulk_pacer_;
   Instant bulk_release_time_ = kDistantFuture;
-  Instant last_controller_limited_time_ = kDistantPast;
-  // Declared lost by the timer, for the controller's next sample.
-  size_t unreported_lost_bytes_ = 0;
-  int64_t lost_packet_count_ = 0;
   // A cache.
   mutable WeightEncoder weight_encoder_;
-  BulkAckPolicy bulk_ack_policy_;
 
-  CircuitRtt rtt_;
-
-  CircuitHealth health_{GetBasePacketSize()};
-  Instant large_delivery_time_ = kDistantPast;
   Instant copy_until_ = kDistantPast;
   bool is_refused_ = false;
   bool is_failing_at_peer_ = false;

@@ -6,8 +6,6 @@
 namespace vantage {
 namespace {
 
-constexpr size_t kMaxAckSize = 110;
-constexpr size_t kMaxQueuedCopyCount = 256;
 // Under bursty loss, copies that leave apart are less likely to share a burst.
 constexpr double kBurstyContinuation = 0.15;
 constexpr Duration kBurstyRepetitionGap = 2ms;
@@ -21,40 +19,23 @@ constexpr double kInteractiveWindowGain = 1.3;
 // At a lower loss rate a block of bulk would get no repair packet.
 constexpr double kMinBulkRepairLoss = 0.0005;
 
-// Moves the first of `copies` that fits `max_size` to `writer`. Returns false if there is none.
-bool WriteCopy(RingQueue<Bytes>& copies, size_t max_size, ByteWriter& writer) {
-  // The MTU may have shrunk. An empty packet would make the scheduler forget the waiting data.
-  while (!copies.empty() && copies.front().size() > max_size) {
-    copies.pop_front();
-  }
-  if (copies.empty()) {
-    return false;
-  }
-  writer.WriteBytes(copies.front());
-  copies.pop_front();
-  ShrinkIfSparse(copies);
-  return true;
-}
-
 }  // namespace
 
 bool Circuit::HasPacket(Lane lane) {
   const Instant now = runtime_.GetNow();
   switch (lane) {
     case Lane::kUrgent:
-      return is_probe_due_ || is_ping_due_ || is_large_ping_due_ || ack_deadline_ <= now ||
-             repetitions_.GetDueTime() <= now || !copies_[GetIndex(lane)].empty() ||
+      return is_probe_due_ || is_ping_due_ || is_large_ping_due_ || acks_.GetDeadline() <= now ||
+             repetitions_.GetDueTime() <= now || redundancy_.HasCopy(lane) ||
              owner_.HasStreamData(*this, lane);
     case Lane::kInteractive:
-      return repair_encoder_.HasRepair() || repair_encoder_.GetOpenSourceCount() > 0 ||
-             HasInteractiveData();
+      return redundancy_.HasRepair(lane) || redundancy_.HasOpenBlock(lane) || HasInteractiveData();
     case Lane::kLargeMessage:
-      if (large_messages_ && large_messages_->repair_encoder.HasRepair()) {
+      if (redundancy_.HasRepair(lane)) {
         return true;
       }
-      return owner_.HasStreamData(*this, lane)
-                 ? CanSendLargeMessage()
-                 : large_messages_ && large_messages_->repair_encoder.GetOpenSourceCount() > 0;
+      return owner_.HasStreamData(*this, lane) ? CanSendLargeMessage()
+                                               : redundancy_.HasOpenBlock(lane);
     case Lane::kBulk:
       return owner_.HasStreamData(*this, lane) && CanSendBulk();
   }
@@ -62,14 +43,14 @@ bool Circuit::HasPacket(Lane lane) {
 }
 
 bool Circuit::HasInteractiveData() {
-  return (!copies_[GetIndex(Lane::kInteractive)].empty() ||
+  return (redundancy_.HasCopy(Lane::kInteractive) ||
           owner_.HasStreamData(*this, Lane::kInteractive)) &&
          !IsInteractiveWindowFull();
 }
 
 bool Circuit::IsInteractiveWindowFull() const {
   const auto in_flight =
-      static_cast<double>(sent_[GetIndex(Lane::kInteractive)].GetBytesInFlight());
+      static_cast<double>(recovery_.GetSent(Lane::kInteractive).GetBytesInFlight());
   return !identity_.route.empty() && in_flight >= kMinInteractiveWindow &&
          in_flight >= GetInteractiveWindow();
 }
@@ -93,46 +74,33 @@ double Circuit::GetInteractiveWindow() const {
 }
 
 bool Circuit::CanSendBulk() {
-  const Instant now = runtime_.GetNow();
-  const Bandwidth rate = controller_->GetPacingRate();
-  const int burst_length = context_.load.GetLoad(now).is_shared ? 5 : 2;
-  bulk_budget_.Refill(
-      now, rate, rate.GetBytesIn(2 * GetPacingCredit(runtime_)) + (burst_length * kFullPacketSize));
-  const Instant release_time = bulk_budget_.GetReleaseTime();
-  const bool is_window_open =
-      sent_[GetIndex(Lane::kBulk)].GetBytesInFlight() < controller_->GetWindow();
-  if (is_window_open && release_time <= now) {
-    return true;
-  }
-  last_controller_limited_time_ = now;
-  if (is_window_open) {
-    ArmPacingTimer(release_time);
-  }
-  return false;
+  // A node with many links sends larger bursts: see LinkPacer::SetManyPeers().
+  const int burst_length = context_.load.GetLoad(runtime_.GetNow()).is_shared ? 5 : 2;
+  return CheckReleaseTime(
+      bulk_pacer_.GetReleaseTime(runtime_, GetBytesInFlight(Lane::kBulk), burst_length));
 }
 
 bool Circuit::CanSendLargeMessage() {
-  if (identity_.route.empty()) {
-    return true;
-  }
-  const Instant now = runtime_.GetNow();
-  const Instant release_time = GetLargeMessageState().window.GetReleaseTime(
-      now, telemetry_.GetOutboundHops(), sent_[GetIndex(Lane::kLargeMessage)].GetBytesInFlight());
-  if (release_time > now && release_time != kDistantFuture) {
-    ArmPacingTimer(release_time);
-  }
-  return release_time <= now;
+  return identity_.route.empty() || CheckReleaseTime(large_message_window_.GetReleaseTime(
+                                        runtime_.GetNow(), telemetry_.GetOutboundHops(),
+                                        GetBytesInFlight(Lane::kLargeMessage)));
 }
 
-void Circuit::ArmPacingTimer(Instant release_time) {
-  bulk_release_time_ = std::min(bulk_release_time_, RoundUpToTick(release_time));
-  send_timer_.ArmNoLaterThan(bulk_release_time_);
+bool Circuit::CheckReleaseTime(Instant release_time) {
+  if (release_time <= runtime_.GetNow()) {
+    return true;
+  }
+  if (release_time != kDistantFuture) {
+    bulk_release_time_ = std::min(bulk_release_time_, RoundUpToTick(release_time));
+    send_timer_.ArmNoLaterThan(bulk_release_time_);
+  }
+  return false;
 }
 
 void Circuit::HandleSendTimer() {
   const Instant now = runtime_.GetNow();
   const Instant repetition_time = repetitions_.GetDueTime();
-  if (std::min(ack_deadline_, repetition_time) <= now) {
+  if (std::min(acks_.GetDeadline(), repetition_time) <= now) {
     Activate(Lane::kUrgent);
   }
   if (bulk_release_time_ <= now) {
@@ -143,14 +111,13 @@ void Circuit::HandleSendTimer() {
       }
     }
   }
-  for (const Instant deadline : {ack_deadline_, repetition_time, bulk_release_time_}) {
+  for (const Instant deadline : {acks_.GetDeadline(), repetition_time, bulk_release_time_}) {
     send_timer_.ArmNoLaterThan(deadline > now ? deadline : kDistantFuture);
   }
 }
 
 void Circuit::SendCopy(Lane lane, ByteView stream_frames) {
-  if (RingQueue<Bytes>& copies = copies_[GetIndex(lane)]; copies.size() < kMaxQueuedCopyCount) {
-    PushGrowing(copies, CopyBytes(stream_frames));
+  if (redundancy_.AddCopy(lane, stream_frames)) {
     Activate(lane);
   }
 }
@@ -174,9 +141,9 @@ void Circuit::SendLargePing() {
 void Circuit::SendClose() {
   std::array<uint8_t, kBaseDatagramSize - Link::kOverhead> buffer{};
   OutgoingPayload payload{ByteWriter(buffer)};
-  Draft draft = StartPacket(BuildHeader(Lane::kUrgent), payload);
-  WriteCloseFrame(draft.frames);
-  FinishPacket(draft, payload);
+  PacketBuilder builder = StartPacket(BuildHeader(Lane::kUrgent), payload);
+  WriteCloseFrame(builder.frames);
+  FinishPacket(builder, payload);
   next_hop_->SendPayload(payload.kind, payload.writer.GetWritten());
 }
 
@@ -184,7 +151,7 @@ void Circuit::WritePacket(Lane lane, OutgoingPayload& payload) {
   if (lane == Lane::kBulk) {
     WriteBulkPacket(payload);
   } else if (lane == Lane::kInteractive) {
-    WriteCodedPacket(lane, repair_encoder_, HasInteractiveData(), payload);
+    WriteCodedPacket(lane, HasInteractiveData(), payload);
   } else if (lane == Lane::kLargeMessage) {
     WriteLargeMessagePacket(payload);
   } else if (repetitions_.GetDueTime() <= runtime_.GetNow()) {
@@ -200,32 +167,32 @@ void Circuit::WritePacket(Lane lane, OutgoingPayload& payload) {
 }
 
 void Circuit::WriteUrgentPacket(OutgoingPayload& payload) {
-  Draft draft = StartPacket(BuildHeader(Lane::kUrgent), payload);
-  const bool is_ack_critical = is_ack_critical_;
-  if (copies_[GetIndex(Lane::kUrgent)].empty()) {
-    WriteAcks(draft.frames);
+  PacketBuilder builder = StartPacket(BuildHeader(Lane::kUrgent), payload);
+  const bool is_ack_critical = acks_.IsCritical();
+  if (!redundancy_.HasCopy(Lane::kUrgent)) {
+    WriteAcks(builder.frames);
     if (std::exchange(is_ping_due_, false)) {
-      WritePingFrame(draft.frames);
-      draft.is_tracked = true;
+      WritePingFrame(builder.frames);
+      builder.is_tracked = true;
     }
   }
-  const size_t control_size = draft.frames.GetSize();
-  WriteStreamFrames(draft, 0);
+  const size_t control_size = builder.frames.GetSize();
+  WriteStreamFrames(builder, 0);
   const bool is_cleanup =
-      !draft.record.empty() && std::ranges::all_of(draft.record, &SentFrame::is_cleanup);
-  FinishPacket(draft, payload);
-  if (is_ack_critical || (draft.frames.GetSize() > control_size && !is_cleanup)) {
+      !builder.record.empty() && std::ranges::all_of(builder.record, &SentFrame::is_cleanup);
+  FinishPacket(builder, payload);
+  if (is_ack_critical || (builder.frames.GetSize() > control_size && !is_cleanup)) {
     ScheduleRepetition(payload);
   }
 }
 
 void Circuit::WriteLargePingPacket(OutgoingPayload& payload) {
   is_large_ping_due_ = false;
-  Draft draft = StartPacket(BuildHeader(Lane::kUrgent), payload);
-  WritePingFrame(draft.frames);
-  WritePadding(std::min(kLargePacketSize, draft.frames.GetRemainingSize()), draft.frames);
-  draft.is_tracked = true;
-  FinishPacket(draft, payload);
+  PacketBuilder builder = StartPacket(BuildHeader(Lane::kUrgent), payload);
+  WritePingFrame(builder.frames);
+  WritePadding(std::min(kLargePacketSize, builder.frames.GetRemainingSize()), builder.frames);
+  builder.is_tracked = true;
+  FinishPacket(builder, payload);
 }
 
 void Circuit::WriteProbePacket(OutgoingPayload& payload) {
@@ -240,65 +207,63 @@ void Circuit::WriteProbePacket(OutgoingPayload& payload) {
   if (is_opener_) {
     header.setup = GetSetup();
   }
-  Draft draft = StartPacket(header, payload);
+  PacketBuilder builder = StartPacket(header, payload);
   const bool is_routine =
-      !owner_.GetLimits().repeats_routine_probes && !health_.IsInDoubt() && !is_ack_critical_;
-  WriteAcks(draft.frames);
-  WriteProbeFrame({telemetry_.GetInboundHops(), owner_.GetPlan(), health_.IsFailing(), is_routine},
-                  draft.frames);
-  if (health_.NeedsLargeProbe()) {
+      !owner_.GetLimits().repeats_routine_probes && !IsInDoubt() && !acks_.IsCritical();
+  WriteAcks(builder.frames);
+  WriteProbeFrame({telemetry_.GetInboundHops(), owner_.GetPlan(), IsFailingOutbound(), is_routine},
+                  builder.frames);
+  if (NeedsLargeProbe()) {
     const size_t packet_size = GetBasePacketSize();
-    const size_t unpadded_size = payload.writer.GetSize() + draft.frames.GetSize() + kPacketTagSize;
-    WritePadding(packet_size - std::min(packet_size, unpadded_size), draft.frames);
+    const size_t unpadded_size =
+        payload.writer.GetSize() + builder.frames.GetSize() + kPacketTagSize;
+    WritePadding(packet_size - std::min(packet_size, unpadded_size), builder.frames);
   }
-  draft.is_tracked = true;
-  FinishPacket(draft, payload);
+  builder.is_tracked = true;
+  FinishPacket(builder, payload);
   // A queue that has just formed puts all its circuits in doubt, and their copies would keep it
   // full.
-  if (!is_routine && !health_.IsFailing() && !next_hop_->HasLongQueue() &&
-      (health_.IsInDoubt() || !IsConfirmed() || !is_opener_)) {
+  if (!is_routine && !IsFailingOutbound() && !next_hop_->HasLongQueue() &&
+      (IsInDoubt() || !IsConfirmed() || !is_opener_)) {
     ScheduleRepetition(payload);
   }
 }
 
-void Circuit::WriteCodedPacket(Lane lane, RepairEncoder& encoder, bool has_data,
-                               OutgoingPayload& payload) {
+void Circuit::WriteCodedPacket(Lane lane, bool has_data, OutgoingPayload& payload) {
+  RepairEncoder& encoder = redundancy_.GetEncoder(lane);
   if (encoder.GetOpenSourceCount() > 0 && (encoder.IsFull() || !has_data)) {
     encoder.CloseBlock(GetOutboundLoss());
   }
-  Draft draft = StartPacket(BuildHeader(lane), payload);
+  PacketBuilder builder = StartPacket(BuildHeader(lane), payload);
   size_t protected_count = 0;
   if (encoder.HasRepair()) {
-    protected_count = encoder.WriteRepair(draft.frames.GetRemainingSize(), draft.frames);
+    protected_count = encoder.WriteRepair(builder.frames.GetRemainingSize(), builder.frames);
   }
   if (protected_count == 0 && has_data) {
-    if (!IsPaced(lane) && copies_[GetIndex(lane)].empty()) {
-      WriteAcks(draft.frames);
+    if (!IsPaced(lane) && !redundancy_.HasCopy(lane)) {
+      WriteAcks(builder.frames);
     }
-    const bool ends_message = WriteStreamFrames(draft, RepairEncoder::kOverhead);
-    if (context_.tuning.erasure_coding && draft.frames.GetSize() > 0) {
-      encoder.AddSource(draft.frames.GetWritten(), ends_message);
+    const bool ends_message = WriteStreamFrames(builder, RepairEncoder::kOverhead);
+    if (context_.tuning.erasure_coding && builder.frames.GetSize() > 0) {
+      encoder.AddSource(builder.frames.GetWritten(), ends_message);
       protected_count = encoder.GetOpenSourceCount();
     }
   }
-  FinishPacket(draft, payload);
+  FinishPacket(builder, payload);
   // A paced block can take so long that a retransmission arrives before its repair packets.
-  sent_[GetIndex(lane)].PostponeLoss(protected_count, runtime_.GetNow(),
-                                     IsPaced(lane) ? GetRtt() : 1h);
+  recovery_.GetSent(lane).PostponeLoss(protected_count, runtime_.GetNow(),
+                                       IsPaced(lane) ? GetRtt() : 1h);
 }
 
 void Circuit::WriteLargeMessagePacket(OutgoingPayload& payload) {
-  LargeMessageState& state = GetLargeMessageState();
-  WriteCodedPacket(Lane::kLargeMessage, state.repair_encoder,
-                   owner_.HasStreamData(*this, Lane::kLargeMessage), payload);
+  WriteCodedPacket(Lane::kLargeMessage, owner_.HasStreamData(*this, Lane::kLargeMessage), payload);
   const size_t size = payload.writer.GetSize();
-  state.window.HandlePacketSent(size);
+  large_message_window_.HandlePacketSent(size);
   context_.own_bulk_send_rate.Add(runtime_.GetNow(), static_cast<double>(size));
 }
 
 bool Circuit::ShouldRepairBulk() const {
-  if (bulk_repair_ &&
-      (bulk_repair_->encoder.HasRepair() || bulk_repair_->encoder.GetOpenSourceCount() > 0)) {
+  if (redundancy_.HasRepair(Lane::kBulk) || redundancy_.HasOpenBlock(Lane::kBulk)) {
     return true;
   }
   return owner_.GetStreams().IsBulkLatencySensitive() &&
@@ -307,17 +272,17 @@ bool Circuit::ShouldRepairBulk() const {
 
 void Circuit::WriteBulkPacket(OutgoingPayload& payload) {
   if (ShouldRepairBulk()) {
-    WriteCodedPacket(Lane::kBulk, GetBulkRepairState().encoder, /*has_data=*/true, payload);
+    WriteCodedPacket(Lane::kBulk, /*has_data=*/true, payload);
   } else {
-    Draft draft = StartPacket(BuildHeader(Lane::kBulk), payload);
-    owner_.WriteStreamFrames(Lane::kBulk, draft.frames.GetRemainingSize(), draft.frames,
-                             draft.record);
-    draft.is_tracked = true;
-    FinishPacket(draft, payload);
+    PacketBuilder builder = StartPacket(BuildHeader(Lane::kBulk), payload);
+    owner_.WriteStreamFrames(Lane::kBulk, builder.frames.GetRemainingSize(), builder.frames,
+                             builder.record);
+    builder.is_tracked = true;
+    FinishPacket(builder, payload);
   }
-  payload.urgency = bulk_ack_policy_.SelectUrgency(runtime_.GetNow(), payload.writer.GetSize());
+  payload.urgency = recovery_.SelectBulkUrgency(runtime_.GetNow(), payload.writer.GetSize());
   const auto size = static_cast<double>(payload.writer.GetSize());
-  bulk_budget_.Consume(size);
+  bulk_pacer_.HandlePacketSent(payload.writer.GetSize());
   context_.own_bulk_send_rate.Add(runtime_.GetNow(), size);
 }
 
@@ -330,36 +295,28 @@ void Circuit::ScheduleRepetition(const OutgoingPayload& payload) {
   const Instant now = runtime_.GetNow();
   if (repetitions_.AddPacket(now, payload, count, gap) && gap > Duration::zero()) {
     send_timer_.ArmNoLaterThan(now + gap);
-    sent_[GetIndex(Lane::kUrgent)].PostponeLoss(1, now + (static_cast<int64_t>(count) * gap));
+    recovery_.GetSent(Lane::kUrgent).PostponeLoss(1, now + (static_cast<int64_t>(count) * gap));
   }
 }
 
 void Circuit::WriteAcks(ByteWriter& writer) {
-  for (const Lane lane : kLanes) {
-    if (ReceivedPackets& received = received_[GetIndex(lane)];
-        received.GetUnacknowledgedCount() > 0) {
-      WriteAckFrame(received.TakeAck(runtime_.GetNow(), lane), kMaxAckSize, writer);
-      last_ack_sent_time_ = runtime_.GetNow();
-    }
-  }
-  owner_.WriteAdmissionFrame(writer);
-  if (std::exchange(ack_deadline_, kDistantFuture) != kDistantFuture) {
+  if (acks_.GetDeadline() != kDistantFuture) {
     send_timer_.ArmAt(std::min(repetitions_.GetDueTime(), bulk_release_time_));
   }
-  is_ack_critical_ = false;
+  acks_.WriteAcks(runtime_.GetNow(), writer);
+  owner_.WriteAdmissionFrame(writer);
 }
 
-bool Circuit::WriteStreamFrames(Draft& draft, size_t reserved_size) {
-  const Lane lane = draft.lane;
-  const size_t max_size = draft.frames.GetRemainingSize() - reserved_size;
-  const size_t initial_size = draft.frames.GetSize();
+bool Circuit::WriteStreamFrames(PacketBuilder& builder, size_t reserved_size) {
+  const Lane lane = builder.lane;
+  const size_t max_size = builder.frames.GetRemainingSize() - reserved_size;
+  const size_t initial_size = builder.frames.GetSize();
   bool ends_message = false;
-  const bool has_copy =
-      !IsPaced(lane) && WriteCopy(copies_[GetIndex(lane)], max_size, draft.frames);
+  const bool has_copy = !IsPaced(lane) && redundancy_.WriteCopy(lane, max_size, builder.frames);
   if (!has_copy && owner_.HasStreamData(*this, lane)) {
-    ends_message = owner_.WriteStreamFrames(lane, max_size, draft.frames, draft.record);
+    ends_message = owner_.WriteStreamFrames(lane, max_size, builder.frames, builder.record);
   }
-  draft.is_tracked = draft.is_tracked || draft.frames.GetSize() > initial_size;
+  builder.is_tracked = builder.is_tracked || builder.frames.GetSize() > initial_size;
   return ends_message;
 }
 
@@ -380,7 +337,7 @@ CircuitHeader Circuit::BuildHeader(Lane lane) const {
   static const uint8_t kUnitWeight = EncodeWeight(1);
   header.weight =
       lane == Lane::kBulk ? weight_encoder_.Encode(owner_.GetBulkWeight(*this)) : kUnitWeight;
-  header.packet_number = static_cast<uint32_t>(sent_[GetIndex(lane)].GetNextNumber());
+  header.packet_number = static_cast<uint32_t>(recovery_.GetSent(lane).GetNextNumber());
   if (!is_opener_) {
     header.handshake_response = keys_.handshake_message;
   } else if (needs_setup_ || !keys_.final_secret) {
@@ -408,7 +365,7 @@ size_t Circuit::GetMaxStreamFramesSize(Lane lane) const {
   return GetMaxPacketSize() - writer.GetSize() - kPacketTagSize - RepairEncoder::kOverhead;
 }
 
-Circuit::Draft Circuit::StartPacket(const CircuitHeader& header, OutgoingPayload& payload) {
+Circuit::PacketBuilder Circuit::StartPacket(const CircuitHeader& header, OutgoingPayload& payload) {
   const size_t max_size = std::min(GetMaxPacketSize(), payload.writer.GetRemainingSize());
   WriteCircuitHeader(header, payload.writer);
   if (IsPaced(header.lane) && !header.HasOptionalParts()) {
@@ -418,24 +375,24 @@ Circuit::Draft Circuit::StartPacket(const CircuitHeader& header, OutgoingPayload
   return {header.lane, ByteWriter(payload.writer.GetUnwritten().first(max_plaintext_size))};
 }
 
-void Circuit::FinishPacket(Draft& draft, OutgoingPayload& payload) {
-  if (draft.frames.GetSize() == 0) {
+void Circuit::FinishPacket(PacketBuilder& builder, OutgoingPayload& payload) {
+  if (builder.frames.GetSize() == 0) {
     payload.writer = ByteWriter(MutableByteView());
     return;
   }
-  SentPackets& sent = sent_[GetIndex(draft.lane)];
-  protection_.Seal(draft.lane, sent.GetNextNumber(),
-                   payload.writer.Reserve(draft.frames.GetSize() + kPacketTagSize));
+  SentPackets& sent = recovery_.GetSent(builder.lane);
+  protection_.Seal(builder.lane, sent.GetNextNumber(),
+                   payload.writer.Reserve(builder.frames.GetSize() + kPacketTagSize));
 
   const Instant now = runtime_.GetNow();
   const size_t size = payload.writer.GetSize();
   const bool was_idle = sent.GetBytesInFlight() == 0;
-  sent.AddPacket(now, size, draft.is_tracked, std::move(draft.record));
+  sent.AddPacket(now, size, builder.is_tracked, std::move(builder.record));
   // A packet that draws no acknowledgment should not draw a link report either.
   payload.urgency =
-      draft.is_tracked || IsPaced(draft.lane) ? ReportUrgency::kPrompt : ReportUrgency::kNone;
-  if (draft.is_tracked) {
-    health_.HandlePacketSent(now, size);
+      builder.is_tracked || IsPaced(builder.lane) ? ReportUrgency::kPrompt : ReportUrgency::kNone;
+  if (builder.is_tracked) {
+    recovery_.GetHealth().HandlePacketSent(now, size);
     if (was_idle || !recovery_timer_.IsArmed()) {
       ArmRecoveryTimer();
     }

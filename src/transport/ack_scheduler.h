@@ -1,0 +1,35 @@
+#pragma once
+
+#include <array>
+
+#include "link/link.h"
+#include "transport/received_packets.h"
+#include "wire/circuit_packet.h"
+
+namespace vantage {
+
+// Records the packets that a circuit receives, and decides when they are acknowledged.
+class AckScheduler {
+ public:
+  const ReceivedPackets& GetReceived(Lane lane) const { return received_[GetIndex(lane)]; }
+  // `number` must be fresh. Returns when this packet must be acknowledged, or kDistantFuture.
+  Instant AddPacket(Instant now, const CircuitHeader& header, uint64_t number,
+                    const PacketFrames& frames, const IncomingPayload& payload, Duration rtt);
+  // When WriteAcks() is due, or kDistantFuture.
+  Instant GetDeadline() const { return deadline_; }
+  void WriteAcks(Instant now, ByteWriter& writer);
+
+  // The next acknowledgment decides whether the peer gives up the circuit, so it is repeated.
+  void MarkCritical() { is_critical_ = true; }
+  bool IsCritical() const { return is_critical_; }
+
+ private:
+  Duration GetBulkDelay(Instant now, Lane lane, ReportUrgency urgency, Duration rtt) const;
+
+  std::array<ReceivedPackets, kLaneCount> received_;
+  Instant last_ack_time_ = kDistantPast;
+  Instant deadline_ = kDistantFuture;
+  bool is_critical_ = false;
+};
+
+}  // namespace vantage

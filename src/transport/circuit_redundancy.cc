@@ -1,0 +1,66 @@
+#include "transport/circuit_redundancy.h"
+
+namespace vantage {
+namespace {
+
+constexpr size_t kMaxQueuedCopyCount = 256;
+
+}  // namespace
+
+CircuitRedundancy::Code& CircuitRedundancy::GetCode(Lane lane) {
+  std::unique_ptr<Code>& code = codes_[GetIndex(lane)];
+  if (!code) {
+    code = std::make_unique<Code>(lane);
+  }
+  return *code;
+}
+
+bool CircuitRedundancy::HasRepair(Lane lane) const {
+  const std::unique_ptr<Code>& code = codes_[GetIndex(lane)];
+  return code && code->encoder.HasRepair();
+}
+
+bool CircuitRedundancy::HasOpenBlock(Lane lane) const {
+  const std::unique_ptr<Code>& code = codes_[GetIndex(lane)];
+  return code && code->encoder.GetOpenSourceCount() > 0;
+}
+
+std::vector<RepairDecoder::RecoveredPacket> CircuitRedundancy::RecoverPackets(
+    Lane lane, uint64_t number, ByteView plaintext, const std::optional<RepairFrame>& repair,
+    const ReceivedPackets& received) {
+  if (repair) {
+    // Outlasts the loss of all repair packets of two blocks.
+    coded_bulk_end_ = lane == Lane::kBulk ? number + (4 * kMaxSourceCount) : coded_bulk_end_;
+    return GetCode(lane).decoder.AddRepair(*repair, received);
+  }
+  if (IsErasureCoded(lane) || (lane == Lane::kBulk && number < coded_bulk_end_)) {
+    return GetCode(lane).decoder.AddSource(number, plaintext, received);
+  }
+  return {};
+}
+
+bool CircuitRedundancy::AddCopy(Lane lane, ByteView stream_frames) {
+  RingQueue<Bytes>& copies = copies_[GetIndex(lane)];
+  if (copies.size() >= kMaxQueuedCopyCount) {
+    return false;
+  }
+  PushGrowing(copies, CopyBytes(stream_frames));
+  return true;
+}
+
+bool CircuitRedundancy::WriteCopy(Lane lane, size_t max_size, ByteWriter& writer) {
+  RingQueue<Bytes>& copies = copies_[GetIndex(lane)];
+  // The MTU may have shrunk. An empty packet would make the scheduler forget the waiting data.
+  while (!copies.empty() && copies.front().size() > max_size) {
+    copies.pop_front();
+  }
+  if (copies.empty()) {
+    return false;
+  }
+  writer.WriteBytes(copies.front());
+  copies.pop_front();
+  ShrinkIfSparse(copies);
+  return true;
+}
+
+}  // namespace vantage

@@ -1,0 +1,91 @@
+#include "transport/loss_recovery.h"
+
+#include <algorithm>
+
+#include "congestion/token_bucket.h"
+#include "wire/log_scale.h"
+
+namespace vantage {
+namespace {
+
+constexpr Duration kMinHealthTimeout = 50ms;
+constexpr Duration kMinStaleAge = 1s;
+
+}  // namespace
+
+std::optional<SentPackets::AckResult> LossRecovery::HandleAck(Instant now, Instant receive_time,
+                                                              const AckFrame& ack,
+                                                              StreamMultiplexer& streams) {
+  const auto result = GetSent(ack.lane).HandleAck(now, ack, streams);
+  if (!result) {
+    return std::nullopt;
+  }
+  if (const std::optional<Instant> send_time = result->highest_send_time) {
+    rtt_.AddSample(now, ack.lane, *send_time, receive_time - *send_time - ack.ack_delay,
+                   DecodeDelay(ack.queue_delay));
+  }
+  large_delivery_time_ = std::max(large_delivery_time_, result->newest_large_send_time);
+  return result;
+}
+
+bool LossRecovery::ConfirmHealth(Instant now, const SentPackets::AckResult& result,
+                                 const Margins& margins) {
+  // A relay that resumes delivers old acknowledgments.
+  if (now - result.newest_acked_send_time >=
+      std::max(kMinStaleAge, 2 * GetHealthTimeout(now, margins))) {
+    return false;
+  }
+  health_.HandleAck(
+      now, result.max_acked_size,
+      std::ranges::any_of(sent_, [](const auto& lane) { return lane.GetBytesInFlight() > 0; }),
+      std::ranges::any_of(sent_, &SentPackets::HasDataPacketInFlight));
+  return true;
+}
+
+SentPackets::LossResult LossRecovery::DetectLosses(Instant now, Lane lane, const Margins& margins,
+                                                   StreamMultiplexer& streams) {
+  const auto result = GetSent(lane).DetectLosses(now, GetTiming(now, lane, margins), streams);
+  lost_count_ += result.has_timed_out ? 0 : static_cast<int64_t>(result.lost_count);
+  return result;
+}
+
+void LossRecovery::DeclareAllLost(StreamMultiplexer& streams) {
+  for (SentPackets& sent : sent_) {
+    sent.DeclareAllLost(streams);
+  }
+}
+
+Instant LossRecovery::GetNextDeadline(Instant now, const Margins& margins) const {
+  Instant deadline = GetHealthDeadline(now, margins);
+  for (const Lane lane : kLanes) {
+    if (GetSent(lane).GetBytesInFlight() > 0) {
+      const Instant loss_time = GetSent(lane).GetLossDeadline(GetTiming(now, lane, margins));
+      deadline = std::min(deadline, lane == Lane::kBulk ? RoundUpToTick(loss_time) : loss_time);
+    }
+  }
+  return deadline;
+}
+
+SentPackets::Timing LossRecovery::GetTiming(Instant now, Lane lane, const Margins& margins) const {
+  SentPackets::Timing timing = rtt_.GetTiming(now, lane);
+  if (lane == Lane::kBulk) {
+    timing.max_age = rtt_.GetMaxBulkAge(margins.alternative_bulk_rtt);
+    timing.max_ack_delay = bulk_ack_policy_.GetMaxAckDelay(now);
+  } else if (!IsPaced(lane)) {
+    // An incast's queue grows as fast as time passes, so it has doubled since it was measured.
+    timing.rtt_upper_bound += 2 * margins.peer_queue_delay;
+  }
+  timing.max_ack_delay += margins.retransmission;
+  return timing;
+}
+
+Duration LossRecovery::GetHealthTimeout(Instant now, const Margins& margins) const {
+  const bool has_bulk = GetSent(Lane::kBulk).GetBytesInFlight() > 0 ||
+                        GetSent(Lane::kLargeMessage).GetBytesInFlight() > 0;
+  const Duration ack_delay =
+      has_bulk ? bulk_ack_policy_.GetMaxAckDelay(now) + kBulkAckDelay : kInteractiveAckDelay;
+  return std::max(kMinHealthTimeout, GetTiming(now, Lane::kInteractive, margins).rtt_upper_bound +
+                                         ack_delay + margins.health);
+}
+
+}  // namespace vantage
