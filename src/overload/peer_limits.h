@@ -21,13 +21,13 @@ struct SessionLimits {
   Duration active_probe_interval = 2s;
   Duration standby_probe_interval = 6s;
   Duration idle_probe_interval = 18s;
-  // Added to the time within which a packet must be acknowledged before its circuit is in doubt.
+  // Added to the time within which a packet must be acknowledged before its circuit is suspected.
   Duration health_margin = 0ms;
   // Added to the time after which an unacknowledged packet is resent.
   Duration retransmission_margin = 0ms;
   // Extra copies of an urgent packet. Where loss comes from overload, more would add to it.
   size_t max_copy_count = 5;
-  // Probes of a circuit that is not in doubt, and their replies, are sent more than once.
+  // Probes of a circuit that is not suspected, and their replies, are sent more than once.
   bool repeats_routine_probes = true;
   // A new stream fails unless a large packet passes, if need be a padded ping.
   bool verifies_new_streams = true;

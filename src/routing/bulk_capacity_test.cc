@@ -27,7 +27,7 @@ TEST(AccessStateTest, ShareIsAtMostTheRateOfTheLink) {
   EXPECT_EQ(ClassifyAccessLink(MakeLoad(30, 29, 60), MakeDemand(27)), AccessState::kFull);
 }
 
-TEST(AccessStateTest, UnmeasuredLinkIsInDoubtOnlyNearItsPeakRate) {
+TEST(AccessStateTest, UnmeasuredLinkIsSuspectedOnlyNearItsPeakRate) {
   EXPECT_EQ(ClassifyAccessLink(MakeLoad(100, 20), MakeDemand(19)), AccessState::kHasRoom);
   EXPECT_EQ(ClassifyAccessLink(MakeLoad(20, 19), MakeDemand(18)), AccessState::kAtPeakRate);
   EXPECT_EQ(ClassifyAccessLink(MakeLoad(20, 40), MakeDemand(37)), AccessState::kHasRoom);

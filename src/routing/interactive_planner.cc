@@ -108,7 +108,7 @@ bool InteractivePlanner::NeedsCircuit(const TrackedCircuit& circuit) const {
     return true;
   }
   return circuit.probe_reply_count < kTrialProbeCount || !current->IsWorking() ||
-         current->is_in_doubt || IsImprovement(circuit.route, circuit.cost, *current);
+         current->is_suspected || IsImprovement(circuit.route, circuit.cost, *current);
 }
 
 bool InteractivePlanner::IsRouteUrgent() const {

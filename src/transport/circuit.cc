@@ -215,7 +215,7 @@ size_t Circuit::DetectLosses(Lane lane) {
   }
   if (result.has_timed_out && IsPaced(lane)) {
     owner_.HandleBulkTimeout(*this);
-    if (IsInDoubt()) {
+    if (IsSuspected()) {
       bulk_pacer_.HandleTimeout();
     }
   }
@@ -259,7 +259,7 @@ void Circuit::HandleRecoveryTimer() {
 }
 
 void Circuit::NotifyHealthChange() {
-  const std::pair health(GetState(), IsInDoubt());
+  const std::pair health(GetState(), IsSuspected());
   const CircuitState previous_state = notified_health_.first;
   if (std::exchange(notified_health_, health) == health) {
     return;
@@ -311,7 +311,7 @@ CircuitMetrics Circuit::GetMetrics() const {
   return {.number = identity_.number,
           .route = identity_.route,
           .state = GetState(),
-          .is_in_doubt = IsInDoubt(),
+          .is_suspected = IsSuspected(),
           .base_rtt = recovery_.GetRtt().GetInteractive().HasSample() ? GetMinRtt() : Duration(),
           .smoothed_rtt = recovery_.GetRtt().GetInteractive().HasSample() ? GetRtt() : Duration(),
           .latest_rtt = recovery_.GetRtt().GetInteractive().HasSample()

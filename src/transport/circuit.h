@@ -48,7 +48,7 @@ class CircuitOwner {
 
   // Called for every authentic packet, before its stream frames count as received.
   virtual void HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) = 0;
-  // GetState() or IsInDoubt() changed.
+  // GetState() or IsSuspected() changed.
   virtual void HandleHealthChange(Circuit& circuit) = 0;
   // Bulk packets timed out with no later one acknowledged.
   virtual void HandleBulkTimeout(const Circuit& circuit) = 0;
@@ -92,7 +92,7 @@ class Circuit {
 
   CircuitState GetState() const;
   bool IsUsable() const { return GetState() < CircuitState::kFailing; }
-  bool IsInDoubt() const { return recovery_.GetHealth().IsInDoubt(); }
+  bool IsSuspected() const { return recovery_.GetHealth().IsSuspected(); }
   bool IsAwaitingAck() const { return recovery_.GetHealth().IsAwaitingAck(); }
   bool IsConfirmed() const { return recovery_.GetHealth().IsConfirmed(); }
   // See CircuitHealth.
@@ -101,7 +101,7 @@ class Circuit {
   bool NeedsLargeProbe() const { return recovery_.GetHealth().NeedsLargeProbe(); }
   // The circuit may not be delivering, so interactive packets should take another one too.
   bool NeedsCopies() const {
-    return IsInDoubt() || (is_opener_ && !IsConfirmed()) || runtime_.GetNow() < copy_until_ ||
+    return IsSuspected() || (is_opener_ && !IsConfirmed()) || runtime_.GetNow() < copy_until_ ||
            next_hop_->IsPeerSilent();
   }
   bool IsInteractiveWindowFull() const;

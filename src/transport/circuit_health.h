@@ -68,12 +68,12 @@ class CircuitHealth {
 
   bool IsConfirmed() const { return is_confirmed_; }
   bool IsAwaitingAck() const { return unanswered_since_ != kDistantFuture; }
-  bool IsInDoubt() const { return timeout_count_ > 0; }
+  bool IsSuspected() const { return timeout_count_ > 0; }
   // A new circuit gets one more timeout, because its round trip is a guess.
   bool IsFailing() const { return timeout_count_ >= (is_confirmed_ ? 2 : 3); }
   bool NeedsLargeAck() const { return needs_large_ack_; }
   bool NeedsLargeProbe() const {
-    return needs_large_ack_ || (IsInDoubt() && large_unanswered_since_ != kDistantFuture);
+    return needs_large_ack_ || (IsSuspected() && large_unanswered_since_ != kDistantFuture);
   }
 
  private:

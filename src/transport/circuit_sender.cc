@@ -209,7 +209,7 @@ void Circuit::WriteProbePacket(OutgoingPayload& payload) {
   }
   PacketBuilder builder = StartPacket(header, payload);
   const bool is_routine =
-      !owner_.GetLimits().repeats_routine_probes && !IsInDoubt() && !acks_.IsCritical();
+      !owner_.GetLimits().repeats_routine_probes && !IsSuspected() && !acks_.IsCritical();
   WriteAcks(builder.frames);
   WriteProbeFrame({telemetry_.GetInboundHops(), owner_.GetPlan(), IsFailingOutbound(), is_routine},
                   builder.frames);
@@ -221,10 +221,10 @@ void Circuit::WriteProbePacket(OutgoingPayload& payload) {
   }
   builder.is_tracked = true;
   FinishPacket(builder, payload);
-  // A queue that has just formed puts all its circuits in doubt, and their copies would keep it
+  // A queue that has just formed makes all its circuits suspected, and their copies would keep it
   // full.
   if (!is_routine && !IsFailingOutbound() && !next_hop_->HasLongQueue() &&
-      (IsInDoubt() || !IsConfirmed() || !is_opener_)) {
+      (IsSuspected() || !IsConfirmed() || !is_opener_)) {
     ScheduleRepetition(payload);
   }
 }

@@ -292,11 +292,11 @@ TEST_F(CircuitHealthTest, FirstTimeoutRaisesDoubtAndTheSecondFailsUntilAnAck) {
 
   Expire();
   EXPECT_EQ(now, kStart + kTimeout);
-  EXPECT_TRUE(health.IsInDoubt() && !health.IsFailing());
+  EXPECT_TRUE(health.IsSuspected() && !health.IsFailing());
   Expire();
   EXPECT_TRUE(health.IsFailing());
   Acknowledge(kSmallSize);
-  EXPECT_FALSE(health.IsInDoubt());
+  EXPECT_FALSE(health.IsSuspected());
 }
 
 TEST_F(CircuitHealthTest, SmallAcksDoNotClearALargePacketsTimeout) {
@@ -308,7 +308,7 @@ TEST_F(CircuitHealthTest, SmallAcksDoNotClearALargePacketsTimeout) {
   EXPECT_TRUE(health.IsFailing() && health.NeedsLargeProbe());
 
   Acknowledge(kFullSize);
-  EXPECT_FALSE(health.IsInDoubt() || health.NeedsLargeProbe());
+  EXPECT_FALSE(health.IsSuspected() || health.NeedsLargeProbe());
 }
 
 TEST_F(CircuitHealthTest, MediumAcksDoNotPostponeAFullPacketsTimeout) {

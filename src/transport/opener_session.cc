@@ -388,7 +388,7 @@ Instant OpenerSession::VerifyNewStreams() {
   if (now >= std::max(open_time + GetVerificationDelay(), next_verification_time_)) {
     next_verification_time_ = now + kVerificationInterval;
     for (Circuit* circuit : {interactive_, standby_}) {
-      if (circuit != nullptr && circuit->IsConfirmed() && !circuit->IsInDoubt()) {
+      if (circuit != nullptr && circuit->IsConfirmed() && !circuit->IsSuspected()) {
         circuit->SendLargePing();
       }
     }

@@ -139,7 +139,7 @@ Instant ResponderSession::PingSilentOpener() {
     return due_time;
   }
   for (Circuit* circuit : {interactive_, standby_}) {
-    if (circuit != nullptr && !circuit->IsInDoubt()) {
+    if (circuit != nullptr && !circuit->IsSuspected()) {
       circuit->SendPing();
     }
   }

@@ -35,7 +35,7 @@ struct CircuitMetrics {
   Route route;
   CircuitState state = CircuitState::kConnecting;
   // A packet has timed out, and nothing has been acknowledged since.
-  bool is_in_doubt = false;
+  bool is_suspected = false;
   // Interactive round trips: the minimum of recent samples, their average and the last. Zero until
   // measured.
   Duration base_rtt{};

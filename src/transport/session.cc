@@ -14,7 +14,7 @@ constexpr Duration kFirstMaintenanceDelay = 250ms;
 void ActivatePacedLane(Circuit& circuit, Lane lane) {
   circuit.Activate(lane);
   // While the link holds the lane back, nothing else would be sent that could time out.
-  if (circuit.GetNextHop().IsHoldingBulk() && !circuit.IsAwaitingAck() && !circuit.IsInDoubt()) {
+  if (circuit.GetNextHop().IsHoldingBulk() && !circuit.IsAwaitingAck() && !circuit.IsSuspected()) {
     circuit.SendPing();
   }
 }

@@ -35,7 +35,7 @@ Circuit* Session::FindBestCircuit(std::optional<CircuitNumber> preferred,
                                   const Circuit* excluded) const {
   const auto get_rank = [&](const Circuit& circuit) {
     return std::tuple(!circuit.IsUsable(), !circuit.IsAlive(), circuit.GetNumber() != preferred,
-                      circuit.IsInDoubt(), circuit.GetNumber() != roles_.standby,
+                      circuit.IsSuspected(), circuit.GetNumber() != roles_.standby,
                       !circuit.IsConfirmed(), circuit.GetRtt());
   };
   Circuit* best = nullptr;
@@ -49,10 +49,11 @@ Circuit* Session::FindBestCircuit(std::optional<CircuitNumber> preferred,
 
 void Session::SelectCircuits() {
   interactive_ = FindBestCircuit(roles_.interactive, nullptr);
-  // Copies exist for when the interactive circuit is in doubt, so they go to one that is not.
+  // Copies exist for when the interactive circuit is suspected, so they go to one that is not.
   const Circuit* assigned = roles_.standby ? FindCircuit(*roles_.standby) : nullptr;
   standby_ = FindBestCircuit(
-      assigned != nullptr && !assigned->IsInDoubt() ? roles_.standby : std::nullopt, interactive_);
+      assigned != nullptr && !assigned->IsSuspected() ? roles_.standby : std::nullopt,
+      interactive_);
   can_overflow_ = standby_ != nullptr && standby_->IsUsable() && HasHomeRelay(*interactive_);
   bulk_.Assign(SelectBulkCircuits(is_opener_ ? roles_.push : roles_.pull));
   UpdateStall();
@@ -146,15 +147,15 @@ std::string Session::DescribeMtuFailure() const {
 
 void Session::HandleHealthChange(Circuit& circuit) {
   // If the cause is common to several routes, they are all found out in the same two timeouts.
-  if (&circuit == interactive_ && circuit.IsInDoubt()) {
+  if (&circuit == interactive_ && circuit.IsSuspected()) {
     for (const auto& other : circuits_) {
-      if (!other->IsInDoubt() &&
+      if (!other->IsSuspected() &&
           runtime_.GetNow() - other->GetLastReceiveTime() > other->GetRtt()) {
         other->SendPing();
       }
     }
   }
-  if (circuit.IsInDoubt()) {
+  if (circuit.IsSuspected()) {
     stall_.HandleTimeout(runtime_.GetNow());
   }
   const bool was_in_use = &circuit == interactive_ || roles_.HasBulkRole(circuit.GetNumber());
