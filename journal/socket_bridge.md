@@ -55,3 +55,8 @@ Two more ways into the wrong server showed up in the design. After a successful 
 client believes that the *proxy* speaks HTTP/2, so that offer is removed. And after an early response
 to `Expect: 100-continue`, a client may omit the body, so that its next request would be read as the
 body; such a response ends the connection.
+
+On loopback beside 0.1.0, three alternating runs on a loaded machine: 1,000 requests of 10 KB took
+1.00-1.07 s instead of 1.12-1.17 s, because the client's connection persists. A download of 1 GiB took
+4.7-6.4 s instead of 3.5-4.2 s, which is still far above any link of the studio. A `recv()` per event was
+removed afterwards, and not measured again.
