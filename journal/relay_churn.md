@@ -32,6 +32,45 @@ and `shared_core` moved by under 0.01, and `relay_failure` fell from 0.874 to 0.
 In `routing/lossy_relay`, requests left a relay with 30% loss after 4-5 s, and bulk never did. A link's loss
 estimate averages 4,096 packets, and reaches the opener only in probes.
 
-The opener now counts each circuit's packet numbers itself, and requests and bulk leave after 1.3-1.8 s. It needs three
-consecutive lossy intervals, so that one overflow or outage does not count. A faster link estimator was not tried,
-because it would also size repair for every overflow.
+The opener now counts each circuit's packet numbers itself. The first version acted after three lossy intervals,
+in 1.3-1.8 s. Behind policers it took the home's own overflow for a lossy relay, so an episode must now last 1.8 s. It
+still fires in 5 of 80 generated meshes with shaped homes; turning it off there changed nothing measurable (geometric
+mean p99 1.565, against 1.556). A faster link estimator was not tried, because it would also size repair for every overflow.
+
+## Latency between failures
+
+The remaining sections use the congestion controller of 0.2.0. On seed 11 of `relay_churn` the failed relay is also the
+fastest, and p99 between the failures was 1.39. A few sessions never returned to it.
+
+| Cumulative change | p99 between failures |
+|---|---|
+| A round trip that includes the outage no longer counts as overload, and the route returns after 0.75 s instead of 1.5 | 1.35 |
+| Not kept: an office is charged only for a queue that lasts 1.5 s. The guess was that returning bulk drove requests away | 1.35 |
+| An outage does not count as loss. Each lane had found its gap in another interval, which looked like a lossy relay | 1.11 |
+
+A failed office was probed again only once a minute. On seed 1 of `relay_failure`, one home therefore failed over to the
+slow direct path (p99 2.07). With earlier probes all of seeds 1-8 give at most 1.10.
+
+## Routes that share a bottleneck
+
+In `shared_core`, sessions added the neighbouring offices as relays, and exchanged them every few seconds for the whole run.
+
+| Variant | Mean goodput ratio, seeds 11-13 | Lowest share |
+|---|---|---|
+| Before | 0.882 | 0.49 |
+| A replacement is on trial. Noise passed the 8% threshold, so the exchanges went on | 0.886 | 0.57 |
+| A probable duplicate of the direct path must also gain 50% | 0.890 | 0.69 |
+| `routing=single_path`, for comparison | 0.891 | 0.59 |
+
+## Second routes on shaped downlinks: not solved
+
+Behind a token bucket or Wi-Fi, packet trains overstate the capacity, so a full link seems to have room. These are 80
+generated meshes with such a home and several offices.
+
+| Variant | Geometric mean p99 | Goodput ratio |
+|---|---|---|
+| Unchanged (placebo) | 1.56 (1.53) | 0.840 (0.843) |
+| Not kept: a failed trial marks the node's link as full at that rate | 1.54 | 0.839 |
+| Not kept: a route that gained under 50% is removed again, as a second trial | 1.54 | 0.840 |
+| Not kept: the same for every route | 1.53 | 0.843 |
+| `routing=single_path`; its lowest share falls from about 0.3 to 0.03 | 1.44 | 0.826 |

@@ -369,7 +369,10 @@ void BulkPlanner::EvaluateTrial() {
     return;
   }
   const BulkTrial trial = *std::exchange(trial_, std::nullopt);
-  const bool is_success = outcome == BulkTrial::Outcome::kSuccess;
+  // A removed route was needless if this node's link is still full, whatever the rate's noise.
+  const bool is_still_full = trial.IsRemoval() && GetLocalLoad().fair_rate > Bandwidth() &&
+                             ClassifyLocalLink() == AccessState::kFull;
+  const bool is_success = outcome == BulkTrial::Outcome::kSuccess || is_still_full;
   if (is_success) {
     next_decision_time_ = now;
   } else {

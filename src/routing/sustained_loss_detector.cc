@@ -1,8 +1,5 @@
 #include "routing/sustained_loss_detector.h"
 
-#include <algorithm>
-#include <numeric>
-
 namespace vantage {
 namespace {
 
@@ -10,9 +7,17 @@ constexpr Duration kMinInterval = 300ms;
 constexpr int64_t kMinPacketCount = 16;
 // Three hops at the highest supported loss lose 9%.
 constexpr double kMinIntervalLossRate = 0.12;
-constexpr double kMinMeanLossRate = 0.2;
+constexpr double kMinMeanLossRate = 0.23;
+// A policer's losses end sooner, because the sender slows down.
+constexpr Duration kMinEpisodeDuration = 1800ms;
+constexpr int64_t kMinEpisodePacketCount = 48;
 // A higher rate is an outage, which the circuit's health timeouts handle.
 constexpr double kMaxIntervalLossRate = 0.9;
+
+double ComputeLossRate(const PacketCounts& before, const PacketCounts& after) {
+  return static_cast<double>(after.lost_count - before.lost_count) /
+         static_cast<double>(after.sent_count - before.sent_count);
+}
 
 }  // namespace
 
@@ -25,20 +30,17 @@ bool SustainedLossDetector::Update(Instant now, const PacketCounts& totals) {
   if (sent_count < kMinPacketCount || now < interval_start_ + kMinInterval) {
     return false;
   }
-  loss_rates_[interval_count_++ % loss_rates_.size()] =
-      static_cast<double>(totals.lost_count - totals_at_start_.lost_count) /
-      static_cast<double>(sent_count);
+  const double loss_rate = ComputeLossRate(totals_at_start_, totals);
   totals_at_start_ = totals;
   interval_start_ = now;
-  return IsLossy();
-}
-
-bool SustainedLossDetector::IsLossy() const {
-  const auto [lowest, highest] = std::ranges::minmax(loss_rates_);
-  const double mean =
-      std::reduce(loss_rates_.begin(), loss_rates_.end()) / static_cast<double>(loss_rates_.size());
-  return lowest >= kMinIntervalLossRate && highest <= kMaxIntervalLossRate &&
-         mean >= kMinMeanLossRate;
+  if (loss_rate < kMinIntervalLossRate || loss_rate > kMaxIntervalLossRate ||
+      episode_start_ == kDistantPast) {
+    totals_before_episode_ = totals;
+    episode_start_ = now;
+  }
+  return now >= episode_start_ + kMinEpisodeDuration &&
+         totals.sent_count >= totals_before_episode_.sent_count + kMinEpisodePacketCount &&
+         ComputeLossRate(totals_before_episode_, totals) >= kMinMeanLossRate;
 }
 
 }  // namespace vantage

@@ -1,8 +1,5 @@
 #pragma once
 
-#include <array>
-#include <cstddef>
-
 #include "transport/route_policy.h"
 
 namespace vantage {
@@ -11,17 +8,16 @@ namespace vantage {
 // estimates average over thousands of packets, and arrive only with probes.
 class SustainedLossDetector {
  public:
-  // Returns true if this call ends the third consecutive interval with heavy loss. One outage or
+  // Returns true if this call ends an interval of a long episode of heavy loss. One outage or
   // overflow is not enough.
   bool Update(Instant now, const PacketCounts& totals);
 
  private:
-  bool IsLossy() const;
-
   Instant interval_start_ = kDistantPast;
   PacketCounts totals_at_start_;
-  std::array<double, 3> loss_rates_{};
-  size_t interval_count_ = 0;
+  // An episode is a run of intervals that all had heavy loss.
+  Instant episode_start_ = kDistantPast;
+  PacketCounts totals_before_episode_;
 };
 
 }  // namespace vantage
