@@ -31,6 +31,7 @@ add_subdirectory(src/relay)
 add_subdirectory(src/stream)
 add_subdirectory(src/transport)
 add_subdirectory(src/directory)
+add_subdirectory(src/anycast)
 add_subdirectory(src/routing)
 add_subdirectory(src/node)
 

@@ -70,7 +70,8 @@ Result<Identity> IssueOffice(const CaOptions& options, IssueOptions issue_option
 
 Result<> RunIssue(const CaOptions& options) {
   SystemRandom random;
-  return BuildIssueOptions(options)
+  return NormalizeNewMemberName(options.name)
+      .and_then([&](const std::string&) { return BuildIssueOptions(options); })
       .and_then([&](const IssueOptions& issue_options) {
         if (issue_options.role == Role::kOffice) {
           return LoadCaContents(options.directory)

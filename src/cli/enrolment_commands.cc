@@ -98,15 +98,16 @@ struct JoinOptions {
 
 Result<std::string> ChooseName(const JoinOptions& options, const JoinToken& token) {
   if (!options.name.empty() || !token.name.empty()) {
-    return NormalizeName(options.name.empty() ? token.name : options.name);
+    return NormalizeNewMemberName(options.name.empty() ? token.name : options.name);
   }
   std::array<char, HOST_NAME_MAX + 1> buffer{};
   gethostname(buffer.data(), buffer.size() - 1);
   const std::string_view host_name = buffer.data();
-  return NormalizeName(host_name.substr(0, host_name.find('.'))).map_error([](Error error) {
-    error.message = "the host name is unsuitable; pass --name: " + error.message;
-    return error;
-  });
+  return NormalizeNewMemberName(host_name.substr(0, host_name.find('.')))
+      .map_error([](Error error) {
+        error.message = "the host name is unsuitable; pass --name: " + error.message;
+        return error;
+      });
 }
 
 // Prefers the standard port. Another daemon on this machine may have it.

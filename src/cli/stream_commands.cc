@@ -108,7 +108,8 @@ Result<> BridgeStandardStreams(client::Stream stream) {
 void AddStreamCommands(Command root) {
   const auto address = std::make_shared<std::string>();
   root.AddSubcommand("nc", "Connect stdin and stdout to a service, as ssh's ProxyCommand does")
-      .AddOption("ADDRESS", *address, "SERVICE.NODE", Command::Presence::kRequired)
+      .AddOption("ADDRESS", *address, "SERVICE.NODE, or SERVICE.any for the best office",
+                 Command::Presence::kRequired)
       .SetConfigAction([address](const Config& config) {
         return ServiceAddress::Parse(*address)
             .and_then(

@@ -42,6 +42,8 @@ constexpr uint64_t kDefaultHomeQuotaBytes = 100'000'000'000;
 constexpr Duration kMaintenanceInterval = 2s;
 // How long SIGTERM waits for relayed circuits to move and for this node's streams to end.
 constexpr Duration kDrainTimeout = 5s;
+// How long the node then refuses new streams, while the latest ones end.
+constexpr Duration kStopTimeout = 500ms;
 // How long the resets of the remaining streams then get to reach the peers.
 constexpr Duration kResetTimeout = 500ms;
 // Descriptors that forwards and services leave for commands, clients, files and DNS.
@@ -92,7 +94,7 @@ class Daemon {
   }
 
  private:
-  enum class Phase : uint8_t { kRunning, kDraining, kResetting };
+  enum class Phase : uint8_t { kRunning, kDraining, kStopping, kResetting };
 
   Result<> StartServers() {
     const size_t descriptor_limit = RaiseDescriptorLimit();
@@ -209,7 +211,8 @@ class Daemon {
     peak_stream_memory_ = std::max(peak_stream_memory_, GetStreamMemory());
     if (phase_ != Phase::kRunning && node_->GetStreams().GetStatistics().stream_count == 0 &&
         (phase_ == Phase::kResetting || node_->IsDrained())) {
-      loop_.Stop();
+      AdvanceShutdown();
+      return kDistantPast;
     }
     // A timer may have changed the services.
     return is_node_config_stale_ ? kDistantPast : node_->GetNextDeadline();
@@ -282,7 +285,7 @@ class Daemon {
                           })});
   }
 
-  // A signal or the end of the current phase's timeout starts the next phase.
+  // A signal, the end of all streams or the current phase's timeout starts the next phase.
   void AdvanceShutdown() {
     if (phase_ == Phase::kRunning) {
       spdlog::info("draining");
@@ -293,6 +296,10 @@ class Daemon {
       node_->StartDrain();
       shutdown_timer_.ArmAfter(kDrainTimeout);
     } else if (phase_ == Phase::kDraining) {
+      phase_ = Phase::kStopping;
+      node_->StopServing();
+      shutdown_timer_.ArmAfter(kStopTimeout);
+    } else if (phase_ == Phase::kStopping) {
       phase_ = Phase::kResetting;
       local_api_.reset();
       gateway_->ResetConnections();

@@ -110,6 +110,7 @@ json::object DescribeCounters(const NodeCounters& node, const StreamStatistics& 
           {"streams_accepted", streams.accepted_count},
           {"streams_overloaded", streams.overloaded_count},
           {"streams_evicted", streams.evicted_count},
+          {"streams_moved", streams.moved_count},
           {"socket_receive_drops", socket.receive_drop_count},
           {"socket_send_drops", socket.send_drop_count}};
 }

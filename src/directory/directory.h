@@ -24,6 +24,7 @@ class Directory {
   // CatchUpMonitor::Start() describes `startup_callback`.
   void Start(std::function<void()> startup_callback);
   bool IsReady() const { return catch_up_.IsReady(); }
+  bool IsSynchronizing() const { return synchronizer_.IsBusy(); }
   CatchUpMonitor& GetCatchUpMonitor() { return catch_up_; }
   size_t GetMemberCount() const;
 

@@ -53,9 +53,10 @@ Result<Invitation> CertificateSigner::SignInvitation(const Secret& secret, Invit
                      InvitationTerms::kMaxUseCount);
   }
   // A trial certificate validates and normalizes the names.
-  return SignClaims({.name = terms.name.empty() ? "home" : terms.name,
-                     .groups = terms.groups,
-                     .issued_at = WallTime::max()})
+  return NormalizeNewMemberName(terms.name.empty() ? "home" : terms.name)
+      .and_then([&](const std::string& name) {
+        return SignClaims({.name = name, .groups = terms.groups, .issued_at = WallTime::max()});
+      })
       .map([&](const Certificate& trial) {
         terms.groups = trial.groups;
         terms.name = terms.name.empty() ? "" : trial.name;
@@ -112,6 +113,9 @@ std::optional<Certificate> CertificateSigner::FindEnrolment(const JoinRequest& r
 // can take it over.
 Result<> CertificateSigner::CheckName(const JoinRequest& request,
                                       const InvitationTerms& terms) const {
+  if (const Result<std::string> name = NormalizeNewMemberName(request.name); !name) {
+    return MakeError(ErrorCode::kDenied, "{}", name.error().message);
+  }
   if (!terms.name.empty() && request.name != terms.name) {
     return MakeError(ErrorCode::kDenied, "the token is for the name {} only", terms.name);
   }

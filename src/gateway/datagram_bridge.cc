@@ -155,6 +155,8 @@ class DatagramForward::Flow final : public StreamHandler {
   Flow& operator=(const Flow&) = delete;
   ~Flow() override { streams_.Reset(stream_); }
 
+  bool HasReplacement() const { return streams_.HasReplacement(stream_); }
+
   void Send(ByteView datagram, const ReplyAddress& reply_address) {
     reply_address_ = reply_address;
     if (streams_.SendDatagram(stream_, datagram)) {
@@ -218,7 +220,11 @@ void DatagramForward::ReceiveDatagrams() {
 
 Result<DatagramForward::Flow*> DatagramForward::FindOrOpenFlow(const SocketAddress& source) {
   if (const auto entry = flows_.find(source); entry != flows_.end()) {
-    return entry->second.get();
+    if (!entry->second->HasReplacement()) {
+      return entry->second.get();
+    }
+    // A UDP client sees no error on which it could reconnect, so later datagrams take a new flow.
+    flows_.erase(entry);
   }
   if (flows_.size() >= kMaxFlowCount) {
     return MakeError(ErrorCode::kOverloaded, "too many sources: max_flow_count={}", kMaxFlowCount);

@@ -39,6 +39,15 @@ Result<std::string> NormalizeName(std::string_view name) {
   return lower;
 }
 
+Result<std::string> NormalizeNewMemberName(std::string_view name) {
+  if (ToLowerAscii(name) == kAnycastName) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the name {0} is reserved: SERVICE.{0} is the best office that offers SERVICE",
+                     kAnycastName);
+  }
+  return NormalizeName(name);
+}
+
 Result<std::string> ParseNodeName(std::string_view text) {
   if (ToLowerAscii(text).ends_with(kDomainSuffix)) {
     text.remove_suffix(kDomainSuffix.size());

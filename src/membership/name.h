@@ -14,10 +14,15 @@ inline constexpr size_t kMaxNameSize = 63;
 // May follow the name of a node.
 inline constexpr std::string_view kDomainSuffix = ".vantage";
 
+// In place of a node's name, stands for the best office that offers the service.
+inline constexpr std::string_view kAnycastName = "any";
+
 // True for a lower-case DNS label: 1 to 63 letters, digits and interior hyphens.
 bool IsNormalizedName(std::string_view name);
 // Validates a node, group or service name and returns it in lower case.
 Result<std::string> NormalizeName(std::string_view name);
+// Like NormalizeName(), but fails for kAnycastName.
+Result<std::string> NormalizeNewMemberName(std::string_view name);
 // Like NormalizeName(), but also accepts "NODE.vantage".
 Result<std::string> ParseNodeName(std::string_view text);
 

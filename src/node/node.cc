@@ -1,9 +1,13 @@
 #include "node/node.h"
 
+#include <algorithm>
 #include <utility>
 
+#include "anycast/office_selector.h"
+#include "anycast/state_announcer.h"
 #include "relay/relay_table.h"
 #include "routing/router.h"
+#include "stream/stream_dispatcher.h"
 #include "transport/session_table.h"
 
 namespace vantage {
@@ -35,6 +39,7 @@ class Node::Components final : public CircuitHandler {
                BuildRouterConfig()) {
     links.SetHandlers(router.GetNeighborObserver(), *this);
     sessions.SetRoutePolicy(router.GetRoutePolicy());
+    router.GetPeerHealth().SetCheckCallback([this] { dispatcher.ScheduleDispatch(); });
     ApplyConfig();
     // An old disk may lack a revocation, so no stream is accepted until the lists are compared.
     streams.HoldIncomingStreams(true);
@@ -58,6 +63,18 @@ class Node::Components final : public CircuitHandler {
     streams.SetLimits({.max_streams = config.max_streams,
                        .service_stall_timeouts = config.service_stall_timeouts});
     sessions.SetStallTimeout(config.stall_timeout);
+  }
+
+  OfficeEstimate EstimateOffice(NodeId office) {
+    const PathEstimate path = router.EstimatePath(office);
+    const PeerAvailability availability = sessions.GetPeerAvailability(office);
+    return {std::max(path.cost, availability.relayed_rtt), path.is_directly_reachable,
+            availability.silence - availability.lateness};
+  }
+
+  void AnnounceState(ServingState state) {
+    router.GetPeerHealth().SetState(router.GetContext().self, state);
+    router.GetStateAnnouncer().AnnounceOwnState(state);
   }
 
   bool HandleCircuitPacket(Neighbor& from, const IncomingPayload& payload) override {
@@ -92,6 +109,9 @@ class Node::Components final : public CircuitHandler {
   StreamHost streams;
   SessionTable sessions;
   Router router;
+  OfficeSelector office_selector{router.GetContext(), router.GetDirectory(), router.GetPeerHealth(),
+                                 [this](NodeId office) { return EstimateOffice(office); }};
+  StreamDispatcher dispatcher{streams, office_selector};
 };
 
 Node::Node(Runtime& runtime, DatagramSink& sink, StateStore& state_store,
@@ -149,10 +169,18 @@ void Node::RenewIdentity(const Identity& identity) {
 
 void Node::StartDrain() {
   components_->relay.StartDrain();
-  components_->sessions.StartDrain();
+  components_->AnnounceState(ServingState::kDraining);
 }
 
-bool Node::IsDrained() const { return components_->relay.IsDrained(); }
+void Node::StopServing() {
+  components_->sessions.StartDrain();
+  components_->AnnounceState(ServingState::kStopping);
+}
+
+bool Node::IsDrained() const {
+  return components_->relay.IsDrained() &&
+         !components_->router.GetStateAnnouncer().IsAnnouncingOwnState();
+}
 
 StreamHost& Node::GetStreams() { return components_->streams; }
 Router& Node::GetRouter() { return components_->router; }

@@ -88,9 +88,12 @@ class Node {
   void Reconfigure(const NodeConfig& config);
   // Switches to a renewed certificate of the same name and signing key.
   void RenewIdentity(const Identity& identity);
-  // Refuses new streams and circuits, tells the sources of relayed circuits to move, and saves
-  // state. The node may exit without disturbing others once IsDrained().
+  // Refuses new circuits, tells the sources of relayed circuits and of SERVICE.any streams to go
+  // elsewhere, and saves state. Streams are still accepted.
   void StartDrain();
+  // Refuses new streams, and tells their openers to hold them for this node's next process.
+  void StopServing();
+  // True once the peers have reacted to the latest of these two calls.
   bool IsDrained() const;
 
   StreamHost& GetStreams();

@@ -86,6 +86,12 @@ enum class NatKind : uint8_t {
 // Returns "unknown", "none", "translated", "endpoint_independent" or "symmetric".
 std::string_view GetNatKindName(NatKind kind);
 
+struct PathEstimate {
+  // Of the best measured route: see RouteCostModel::ComputePathCost().
+  Duration cost{};
+  bool is_directly_reachable = false;
+};
+
 struct RoutingDiagnostics {
   std::vector<SeedReport> seeds;
   // This node's address as its offices see it, without duplicates.

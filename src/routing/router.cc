@@ -3,9 +3,13 @@
 #include <list>
 #include <utility>
 
+#include "anycast/office_monitor.h"
+#include "anycast/peer_health.h"
+#include "anycast/state_announcer.h"
 #include "directory/administration.h"
 #include "directory/ledger_client.h"
 #include "routing/address_observer.h"
+#include "routing/path_estimator.h"
 #include "routing/ping_client.h"
 #include "routing/ping_server.h"
 #include "routing/route_selector.h"
@@ -39,6 +43,8 @@ class Router::Components final : public NeighborObserver {
               [this](NodeId peer, ByteView request) { return ServeDirectory(peer, request); });
     exchange.Start();
     ping_server.Start();
+    health.Start();
+    office_monitor.Start();
     seeds.SetSeeds(config.seeds);
     ReportSeeds();
     neighbor_selector.Start();
@@ -100,7 +106,7 @@ class Router::Components final : public NeighborObserver {
       std::visit(
           [&](const auto& alternative) {
             Dispatch(peer, alternative, directory, directory.GetAttestations(), resolver, exchange,
-                     addresses, hole_puncher, stall_notifier);
+                     addresses, hole_puncher, stall_notifier, health, announcer, office_monitor);
           },
           *message);
       administration.RecordContact(peer);
@@ -148,6 +154,13 @@ class Router::Components final : public NeighborObserver {
                                  route_selector.HandleStallNotice(responder, office);
                                }};
   RouteSelector route_selector{routing, stall_notifier};
+  PathEstimator path_estimator{routing};
+  PeerHealth health{context, directory, rpc};
+  StateAnnouncer announcer{context, directory};
+  OfficeMonitor office_monitor{context, directory, [this](NodeId office) {
+                                 health.Handle(context.self, {office, ServingState::kUnreachable});
+                                 announcer.AnnounceFailure(office);
+                               }};
   PingServer ping_server{context};
   std::list<std::optional<PingClient>> pings;
 
@@ -234,6 +247,16 @@ Directory& Router::GetDirectory() { return components_->directory; }
 Administration& Router::GetAdministration() { return components_->administration; }
 
 LedgerClient& Router::GetLedgerClient() { return components_->ledger_client; }
+
+const ControlContext& Router::GetContext() const { return components_->context; }
+
+PeerHealth& Router::GetPeerHealth() { return components_->health; }
+
+StateAnnouncer& Router::GetStateAnnouncer() { return components_->announcer; }
+
+PathEstimate Router::EstimatePath(NodeId office) {
+  return components_->path_estimator.EstimatePath(office);
+}
 
 void Router::Start(std::function<void()> startup_callback) {
   components_->Start(std::move(startup_callback));

@@ -18,11 +18,14 @@
 namespace vantage {
 
 class Administration;
+struct ControlContext;
 class Directory;
 struct Identity;
 class LedgerClient;
 class MemberStore;
+class PeerHealth;
 class SetupKeyRing;
+class StateAnnouncer;
 class StreamHost;
 
 struct RouterConfig {
@@ -59,6 +62,9 @@ class Router {
   Directory& GetDirectory();
   Administration& GetAdministration();
   LedgerClient& GetLedgerClient();
+  const ControlContext& GetContext() const;
+  PeerHealth& GetPeerHealth();
+  StateAnnouncer& GetStateAnnouncer();
 
   // Loads the saved directory, signs this node's record and contacts the seeds. `startup_callback`
   // runs once, when the node is ready and within 3 s. Until then the node holds back incoming
@@ -78,6 +84,7 @@ class Router {
   // Returns the member's name if its record is held, else its ID in hexadecimal.
   std::string GetMemberName(NodeId id) const;
   RoutingDiagnostics GetDiagnostics() const;
+  PathEstimate EstimatePath(NodeId office);
 
   // Takes about 2 s, or about 8 s `with_load`. Fails as a stream to `node` would.
   void Ping(std::string_view node, bool with_load, Callback<PingReport> callback);

@@ -156,15 +156,32 @@ void SendBuffer::HandleLost(Range range) {
 }
 
 void SendBuffer::ReleaseAckedChunks() {
-  if (acked_ >= written_) {
+  const uint64_t offset = retains_data_ ? 0 : acked_;
+  if (offset >= written_) {
     chunks_.Clear(written_);
   } else {
-    chunks_.ReleaseBelow(acked_);
+    chunks_.ReleaseBelow(offset);
   }
 }
 
+void SendBuffer::SetRetention(bool retains_data) {
+  retains_data_ = retains_data;
+  if (!is_discarded_) {
+    ReleaseAckedChunks();
+  }
+}
+
+void SendBuffer::CopyTo(SendBuffer& target) const {
+  for (uint64_t offset = 0; offset < written_;) {
+    const ByteView data = chunks_.Peek(offset, written_ - offset);
+    target.Append(data);
+    offset += data.size();
+  }
+  target.has_fin_ = has_fin_;
+}
+
 void SendBuffer::Rewind() {
-  sent_ = 0;
+  sent_ = acked_ = 0;
   credit_limit_ -= std::exchange(overdraft_, 0);
   gaps_.reset();
 }

@@ -49,8 +49,12 @@ class SendBuffer {
   uint64_t RaiseCreditLimit(uint64_t limit);
   // Allows up to `max_size` more bytes below `limit` without the peer's credit. Returns how many.
   uint64_t OverdrawCredit(uint64_t limit, uint64_t max_size);
-  // Marks everything as unsent and ends the overdraft. Nothing may have been acknowledged.
+  // While set, acknowledged data is kept. The next two methods require that none has been released.
+  void SetRetention(bool retains_data);
+  // Marks everything as unsent and ends the overdraft.
   void Rewind();
+  // Appends all data, and the FIN if there is one, to `target`.
+  void CopyTo(SendBuffer& target) const;
   // Releases the data and sends nothing more.
   void Discard();
 
@@ -103,6 +107,7 @@ class SendBuffer {
   ReadAhead read_ahead_ = ReadAhead::kOff;
   bool has_fin_ = false;
   bool is_discarded_ = false;
+  bool retains_data_ = false;
 };
 
 }  // namespace vantage

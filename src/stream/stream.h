@@ -94,7 +94,7 @@ struct Stream {
   // Forgets that anything was sent, for a stream that the peer provably never saw.
   void Restart();
 
-  const StreamHandle handle;
+  StreamHandle handle;
   PeerMemory& peer;
   // Owned by the table, which keeps one copy of each name.
   const std::string& service;

@@ -6,6 +6,7 @@
 #include <string>
 #include <utility>
 
+#include "stream/stream_dispatcher.h"
 #include "stream/stream_multiplexer.h"
 #include "stream/stream_table.h"
 
@@ -91,14 +92,20 @@ Result<StreamHandle> StreamHost::Open(NodeId destination, std::string_view servi
                      service.size(), kMaxServiceNameSize);
   }
   const std::string name = boost::to_lower_copy(std::string(service), std::locale::classic());
-  return provider_(destination)
-      .and_then([&](StreamMultiplexer* multiplexer) { return multiplexer->OpenStream(name); })
+  StreamDispatcher* dispatcher = IsInternalService(name) ? nullptr : table_->GetDispatcher();
+  return (dispatcher != nullptr ? dispatcher->OpenStream(destination, name)
+                                : OpenAtPeer(destination, name))
       .map([&](Stream* stream) {
         stream->handler = options.handler;
         stream->classifier.SetPinnedClass(options.stream_class);
         table_->Update(*stream);
         return stream->handle;
       });
+}
+
+Result<Stream*> StreamHost::OpenAtPeer(NodeId peer, std::string_view service) {
+  return provider_(peer).and_then(
+      [&](StreamMultiplexer* multiplexer) { return multiplexer->OpenStream(service); });
 }
 
 void StreamHost::Accept(StreamHandle handle, const StreamOptions& options) {
@@ -299,6 +306,12 @@ void StreamHost::Reset(StreamHandle handle, std::string_view reason) {
 std::optional<Error> StreamHost::GetError(StreamHandle handle) const {
   const Stream* stream = table_->FindStream(handle);
   return stream != nullptr && stream->error ? std::optional(*stream->error) : std::nullopt;
+}
+
+bool StreamHost::HasReplacement(StreamHandle handle) {
+  const Stream* stream = table_->FindStream(handle);
+  StreamDispatcher* dispatcher = table_->GetDispatcher();
+  return stream != nullptr && dispatcher != nullptr && dispatcher->HasReplacement(*stream);
 }
 
 bool StreamHost::HasUnreadData(StreamHandle handle) const {

@@ -12,6 +12,7 @@
 
 namespace vantage {
 
+struct Stream;
 class StreamMultiplexer;
 class StreamTable;
 
@@ -95,6 +96,9 @@ class StreamHost {
 
   // Returns why the stream failed, or std::nullopt if it has not.
   std::optional<Error> GetError(StreamHandle handle) const;
+  // True if the stream went to SERVICE.any, its office has stopped serving, and a new stream would
+  // go to one that serves.
+  bool HasReplacement(StreamHandle handle);
   // Unlike Peek(), works before Accept().
   bool HasUnreadData(StreamHandle handle) const;
   std::optional<StreamInfo> GetInfo(StreamHandle handle) const;
@@ -113,7 +117,10 @@ class StreamHost {
   void DispatchEvents();
 
  private:
+  friend class StreamDispatcher;
   friend class StreamMultiplexer;
+
+  Result<Stream*> OpenAtPeer(NodeId peer, std::string_view service);
 
   std::unique_ptr<StreamTable> table_;
   MultiplexerProvider provider_;

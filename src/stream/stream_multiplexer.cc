@@ -4,6 +4,8 @@
 #include <utility>
 #include <vector>
 
+#include "stream/stream_dispatcher.h"
+
 namespace vantage {
 namespace {
 
@@ -43,7 +45,7 @@ StreamMultiplexer::~StreamMultiplexer() {
 Result<Stream*> StreamMultiplexer::OpenStream(std::string_view service) {
   CheckInvariant(role_ == Role::kOpener, "only the opener of a session opens streams");
   return CreateStream(service).map([this](Stream* stream) {
-    AttachUnanswered(*stream);
+    AttachUnanswered(*stream, GetNow());
     return stream;
   });
 }
@@ -62,13 +64,21 @@ StreamMultiplexer::OpenCounts StreamMultiplexer::GetOpenCounts() const {
           .internal_count = internal_stream_count_};
 }
 
-void StreamMultiplexer::AttachUnanswered(Stream& stream) {
+void StreamMultiplexer::AttachUnanswered(Stream& stream, Instant open_time) {
   stream.multiplexer = this;
   ++stream_count_;
   stream.unanswered = std::make_unique<UnansweredOpen>();
   stream.unanswered->stream = &stream;
-  stream.unanswered->open_time = GetNow();
-  unanswered_.push_back(*stream.unanswered);
+  SetOpenTime(stream, open_time);
+}
+
+void StreamMultiplexer::SetOpenTime(Stream& stream, Instant open_time) {
+  stream.unanswered->hook.unlink();
+  stream.unanswered->open_time = open_time;
+  const auto previous =
+      std::find_if(unanswered_.rbegin(), unanswered_.rend(),
+                   [&](const UnansweredOpen& other) { return other.open_time <= open_time; });
+  unanswered_.insert(previous.base(), *stream.unanswered);
 }
 
 void StreamMultiplexer::Detach(Stream& stream) {
@@ -147,10 +157,17 @@ void StreamMultiplexer::FailUnverified(const Error& error, Instant opened_by) {
   }
 }
 
+bool StreamMultiplexer::TryRecover(Stream& stream, const Error& error, bool is_refusal) {
+  StreamDispatcher* dispatcher = table_.GetDispatcher();
+  return dispatcher != nullptr && dispatcher->TryRecover(stream, error, is_refusal);
+}
+
 void StreamMultiplexer::FailStream(Stream& stream, Error error,
                                    StreamTable::Notification notification) {
   error.peer_may_have_data = stream.HasSentData();
-  table_.Fail(stream, std::move(error), notification);
+  if (!TryRecover(stream, error, /*is_refusal=*/false)) {
+    table_.Fail(stream, std::move(error), notification);
+  }
 }
 
 void StreamMultiplexer::FailStreams(const Error& error, StreamTable::Notification notification) {
@@ -224,8 +241,7 @@ void StreamMultiplexer::MoveStreams(StreamMultiplexer& target, Instant first_sen
     const Instant open_time = stream.unanswered->open_time;
     Detach(stream);
     stream.Restart();
-    target.AttachUnanswered(stream);
-    stream.unanswered->open_time = open_time;
+    target.AttachUnanswered(stream, open_time);
     table_.Update(stream);
   }
   FailAll(error);

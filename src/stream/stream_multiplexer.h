@@ -120,6 +120,7 @@ class StreamMultiplexer {
   void MoveStreams(StreamMultiplexer& target, Instant first_sent_since, const Error& error);
 
  private:
+  friend class StreamDispatcher;
   friend class StreamHost;
   friend class StreamTable;
 
@@ -131,9 +132,12 @@ class StreamMultiplexer {
   // Lifetime of streams (stream_multiplexer.cc).
   Result<Stream*> OpenStream(std::string_view service);
   Result<Stream*> CreateStream(std::string_view service);
-  void AttachUnanswered(Stream& stream);
+  void AttachUnanswered(Stream& stream, Instant open_time);
+  void SetOpenTime(Stream& stream, Instant open_time);
   void Detach(Stream& stream);
   Stream* FindStream(uint64_t stream_id) const;
+  // See StreamDispatcher::TryRecover().
+  bool TryRecover(Stream& stream, const Error& error, bool is_refusal);
   void FailStream(Stream& stream, Error error, StreamTable::Notification notification);
   void FailStreams(const Error& error, StreamTable::Notification notification);
   // The application has appended `size` bytes to the stream's send buffer.

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "base/text.h"
+#include "stream/stream_dispatcher.h"
 #include "stream/stream_multiplexer.h"
 
 namespace vantage {
@@ -85,6 +86,9 @@ Result<Stream*> StreamMultiplexer::ResolveStream(const StreamFrameHeader& header
       stream->classifier.SetPinnedClass(header.stream_class);
       SetStallTimeout(*stream, header.stall_timeout_ms * 1ms);
       table_.RaiseEvent(*stream, StreamEvent::kAccepted);
+      if (StreamDispatcher* dispatcher = table_.GetDispatcher()) {
+        dispatcher->HandleAccept(*stream);
+      }
     }
     return stream;
   }
@@ -129,8 +133,10 @@ Result<> StreamMultiplexer::HandleFrame(const StreamAbortFrame& frame) {
     return RegisterStreamId(frame.stream_id).map([](bool) {});
   }
   const bool is_refused = frame.is_refusal && stream->is_opener && !stream->is_accepted;
-  table_.Fail(*stream, {frame.code, MaskUnprintable(frame.reason), !is_refused},
-              StreamTable::Notification::kNone);
+  const Error error{frame.code, MaskUnprintable(frame.reason), !is_refused};
+  if (!TryRecover(*stream, error, is_refused)) {
+    table_.Fail(*stream, error, StreamTable::Notification::kNone);
+  }
   return {};
 }
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "stream/stream_dispatcher.h"
 #include "stream/stream_multiplexer.h"
 
 namespace vantage {
@@ -113,6 +114,9 @@ void StreamTable::Update(Stream& stream, bool has_progressed) {
 }
 
 void StreamTable::Destroy(Stream& stream) {
+  if (dispatcher_ != nullptr) {
+    dispatcher_->HandleDestruction(stream.handle);
+  }
   memory_.RemoveWaiter(stream);
   --GetStreamCount(stream);
   PeerMemory& peer = stream.peer;
@@ -148,6 +152,22 @@ void StreamTable::Fail(Stream& stream, Error error, Notification notification) {
 void StreamTable::Abort(Stream& stream, const Error& error) {
   stream.is_released = true;
   Fail(stream, error, Notification::kAbort);
+}
+
+void StreamTable::ReplaceStream(Stream& stream, Stream& replacement) {
+  std::swap(streams_.at(stream.handle), streams_.at(replacement.handle));
+  const bool is_writer_blocked = stream.is_write_blocked || stream.is_waiting_for_memory;
+  memory_.RemoveWaiter(stream);
+  std::swap(stream.handle, replacement.handle);
+  replacement.pending_events = stream.pending_events;
+  stream.multiplexer->Detach(stream);
+  Destroy(stream);
+  --statistics_.opened_count;
+  ++statistics_.moved_count;
+  if (is_writer_blocked) {
+    RaiseEvent(replacement, StreamEvent::kWritable);
+  }
+  Update(replacement);
 }
 
 void StreamTable::RelieveMemoryPressure(NodeId active_peer) {

@@ -16,6 +16,8 @@
 
 namespace vantage {
 
+class StreamDispatcher;
+
 // The bits of Stream::pending_events, one for each field of StreamEvents.
 enum class StreamEvent : uint8_t {
   kAccepted = 1 << 0,
@@ -42,6 +44,11 @@ class StreamTable {
   }
   Result<StreamListener*> FindListener(std::string_view service) const;
 
+  void SetDispatcher(StreamDispatcher* dispatcher) { dispatcher_ = dispatcher; }
+  // May return null.
+  StreamDispatcher* GetDispatcher() const { return dispatcher_; }
+
+  Result<> CheckAdmission(NodeId peer, bool is_internal) const;
   // Fails with kOverloaded at a limit, or with the error of `admission`. The caller attaches the
   // stream to its multiplexer.
   Result<Stream*> CreateStream(NodeId peer, std::string_view service, bool is_opener,
@@ -57,6 +64,8 @@ class StreamTable {
   void Fail(Stream& stream, Error error, Notification notification);
   // Fails the stream and releases its handle. Destroys `stream`.
   void Abort(Stream& stream, const Error& error);
+  // Gives the handle of `stream` to the new stream `replacement`. Destroys `stream`.
+  void ReplaceStream(Stream& stream, Stream& replacement);
   // Resets streams until memory is within its limits. Call after input from `active_peer`.
   void RelieveMemoryPressure(NodeId active_peer);
 
@@ -81,7 +90,6 @@ class StreamTable {
   std::vector<StreamInfo> ListStreams(size_t max_count) const;
 
  private:
-  Result<> CheckAdmission(NodeId peer, bool is_internal) const;
   size_t& GetStreamCount(const Stream& stream);
   void Destroy(Stream& stream);
   void DispatchIncoming(const IncomingStream& incoming);
@@ -90,6 +98,7 @@ class StreamTable {
   Runtime& runtime_;
   MemoryGuard memory_;
   StreamStatistics statistics_;
+  StreamDispatcher* dispatcher_ = nullptr;
   TransmitObserver transmit_observer_;
   // The service names in use, with the number of streams that refer to each.
   std::map<std::string, size_t> service_names_;

@@ -129,6 +129,8 @@ struct StreamStatistics {
   uint64_t accepted_count = 0;
   uint64_t overloaded_count = 0;
   uint64_t evicted_count = 0;
+  // Streams that waited for a peer, or went to another after a refusal.
+  uint64_t moved_count = 0;
   uint64_t dropped_datagram_count = 0;
 };
 

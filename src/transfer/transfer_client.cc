@@ -196,6 +196,11 @@ Result<RemotePath> RemotePath::Parse(std::string_view text) {
     return MakeError(ErrorCode::kInvalidArgument, "NODE and SHARE must be DNS labels in {}",
                      QuoteText(text));
   }
+  // A retry must reach the node that holds the transfer's version, or the outcome of its put.
+  if (*node == kAnycastName) {
+    return MakeError(ErrorCode::kInvalidArgument, "a transfer needs the name of one node, not {}",
+                     QuoteText(kAnycastName));
+  }
   const size_t path_start = std::min(text.find_first_not_of('/', separator), text.size());
   return RemotePath{*node, *share, std::string(text.substr(path_start))};
 }

@@ -54,8 +54,11 @@ PeerAvailability OpenerSession::GetAvailability() const {
   const Instant waiting_since =
       IsStalled() ? last_receive_time_
                   : std::max(last_receive_time_, streams_->GetOldestUnansweredOpenTime());
+  const bool is_relayed = interactive_ != nullptr && interactive_->IsConfirmed() &&
+                          !interactive_->GetIdentity().route.empty();
   return {GetAdmission().GetOpenFraction(rtt), GetPeerLoad().GetLateness(),
-          std::max(runtime_.GetNow() - waiting_since - rtt, Duration())};
+          std::max(runtime_.GetNow() - waiting_since - rtt, Duration()),
+          is_relayed ? interactive_->GetMinRtt() : Duration()};
 }
 
 bool OpenerSession::StartHandshake(const DhPublicKey& setup_key) {

@@ -16,6 +16,8 @@ struct PeerAvailability {
   Duration lateness{};
   // How long an answer has been overdue while nothing else arrived.
   Duration silence{};
+  // The unloaded round trip of the route in use, if that has a relay.
+  Duration relayed_rtt{};
 };
 
 // The end of a session that opens its streams. It starts the handshake, owns the circuits' routes

@@ -260,7 +260,9 @@ void Session::UpdateBacklog() {
 
 Result<> Session::AdmitStream() {
   if (context_.is_draining) {
-    return MakeError(ErrorCode::kOverloaded, "{}", kDrainRefusalMessage);
+    // kPeerRestarted makes the opener keep the stream for this node's next process.
+    return MakeError(is_opener_ ? ErrorCode::kOverloaded : ErrorCode::kPeerRestarted, "{}",
+                     kDrainRefusalMessage);
   }
   UpdateBacklog();
   SessionAdmission::RouteState route;

@@ -115,6 +115,24 @@ struct FieldList<Attestation> {
   }
 };
 
+template <>
+struct FieldList<Heartbeat> {
+  static void Visit(auto& codec, auto& heartbeat) { codec(heartbeat.is_last); }
+};
+
+template <>
+struct FieldList<HeartbeatRequest> {
+  static void Visit(auto& /*codec*/, auto& /*request*/) {}
+};
+
+template <>
+struct FieldList<StateNotice> {
+  static void Visit(auto& codec, auto& notice) {
+    codec(notice.member);
+    codec.Enumerate(notice.state, ServingState::kUnreachable);
+  }
+};
+
 Bytes EncodeControlMessage(const ControlMessage& message) { return EncodeFields(message); }
 
 std::optional<ControlMessage> DecodeControlMessage(ByteView encoded) {

@@ -159,11 +159,45 @@ struct Attestation {
   bool operator==(const Attestation&) const = default;
 };
 
+// From an office to one of its monitors.
+struct Heartbeat {
+  // True if the receiver is not, or no longer, a monitor.
+  bool is_last = false;
+
+  bool operator==(const Heartbeat&) const = default;
+};
+
+// Answered with a Heartbeat.
+struct HeartbeatRequest {
+  bool operator==(const HeartbeatRequest&) const = default;
+};
+
+// Whether a member takes new streams, from best to worst.
+enum class ServingState : uint8_t {
+  kServing,
+  // It holds them until it has caught up with the mesh's revocations.
+  kStarting,
+  // It takes them, but is about to stop.
+  kDraining,
+  // It refuses them, and exits within a second.
+  kStopping,
+  kUnreachable,
+};
+
+// From `member` itself, or from an office about another.
+struct StateNotice {
+  NodeId member{};
+  ServingState state = ServingState::kServing;
+
+  bool operator==(const StateNotice&) const = default;
+};
+
 // The index of an alternative is its type on the wire: append only.
 using ControlMessage =
     std::variant<StatusMessage, RecordMessage, RevocationMessage, LookupMessage,
                  UnknownMemberMessage, LinkQuery, LinkReport, IntroductionRequest, Introduction,
-                 StallNotice, AttestationRequest, Attestation>;
+                 StallNotice, AttestationRequest, Attestation, Heartbeat, HeartbeatRequest,
+                 StateNotice>;
 
 Bytes EncodeControlMessage(const ControlMessage& message);
 // Returns std::nullopt for a malformed message or one of an unknown type.

@@ -27,6 +27,9 @@ std::vector<ControlMessage> ListControlMessages() {
       IntroductionRequest{kMember},
       Introduction{kMember, address},
       StallNotice{kMember, NodeId{7}},
+      Heartbeat{.is_last = true},
+      HeartbeatRequest{},
+      StateNotice{kMember, ServingState::kStopping},
       AttestationRequest{kMember, 8},
       Attestation{kMember, NodeId{7}, {1}, {2}}};
 }

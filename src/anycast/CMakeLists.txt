@@ -1,0 +1,1 @@
+vantage_add_library(anycast DEPENDS vantage_directory)

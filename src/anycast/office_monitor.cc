@@ -1,0 +1,147 @@
+#include "anycast/office_monitor.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace vantage {
+namespace {
+
+// A failure is detected unless all of them fail at the same moment.
+constexpr size_t kMonitorCount = 3;
+constexpr Duration kSelectionInterval = 500ms;
+constexpr Duration kHeartbeatInterval = 100ms;
+// A monitor requests heartbeats after this much silence, so that loss alone causes no report.
+constexpr Duration kRequestDelay = 160ms;
+constexpr Duration kRequestInterval = 40ms;
+// It reports the office once the requests have taken the longer of these two.
+constexpr Duration kMinRequestTime = 240ms;
+constexpr Duration kRttMargin = 120ms;
+// Added with each request.
+constexpr size_t kReferencePeerCount = 3;
+
+bool ShareService(const MemberRecord& first, const MemberRecord& second) {
+  return first.has_unlisted_services || second.has_unlisted_services ||
+         std::ranges::find_first_of(first.services, second.services) != first.services.end();
+}
+
+}  // namespace
+
+OfficeMonitor::OfficeMonitor(const ControlContext& context, const Directory& directory,
+                             std::function<void(NodeId)> failure_callback)
+    : context_(context),
+      directory_(directory),
+      failure_callback_(std::move(failure_callback)),
+      selection_timer_(context.runtime, [this] { SelectMonitors(); }),
+      heartbeat_timer_(context.runtime, [this] { SendHeartbeats(); }) {}
+
+void OfficeMonitor::Start() {
+  if (context_.is_office) {
+    selection_timer_.ArmAfter(kSelectionInterval);
+  }
+}
+
+bool OfficeMonitor::HasReplicatedService() const {
+  return std::ranges::any_of(directory_.GetReplica().GetOffices(), [this](NodeId office) {
+    return ShareService(*directory_.GetOwnRecord().Get(), *context_.members.FindRecord(office));
+  });
+}
+
+void OfficeMonitor::SelectMonitors() {
+  selection_timer_.ArmCoarselyAfter(kSelectionInterval);
+  std::erase_if(monitored_, [](const auto& entry) { return !entry.second.timer.IsArmed(); });
+  std::vector<std::pair<Duration, NodeId>> offices;
+  if (HasReplicatedService()) {
+    for (const NodeId office : directory_.GetReplica().GetOffices()) {
+      if (const auto link = context_.FindLink(office); link && !link->is_peer_silent) {
+        // Only a much nearer office replaces a monitor.
+        offices.emplace_back(link->outbound.base_rtt / (Contains(monitors_, office) ? 2 : 1),
+                             office);
+      }
+    }
+  }
+  std::ranges::sort(offices);
+  offices.resize(std::min(offices.size(), kMonitorCount));
+  const std::vector<NodeId> previous = std::exchange(monitors_, {});
+  for (const auto& [rtt, office] : offices) {
+    monitors_.push_back(office);
+  }
+  for (const NodeId office : previous) {
+    if (!Contains(monitors_, office) && IsAnswering(office)) {
+      context_.Send(office, Heartbeat{.is_last = true});
+    }
+  }
+  if (!heartbeat_timer_.IsArmed()) {
+    SendHeartbeats();
+  }
+}
+
+bool OfficeMonitor::IsAnswering(NodeId office) const {
+  const std::optional<LinkMetrics> link = context_.FindLink(office);
+  return link && !link->is_peer_silent;
+}
+
+// An office that can only send is of no use, so it falls silent too.
+void OfficeMonitor::SendHeartbeats() {
+  for (const NodeId monitor : monitors_) {
+    if (IsAnswering(monitor)) {
+      context_.Send(monitor, Heartbeat{});
+    }
+  }
+  if (!monitors_.empty()) {
+    heartbeat_timer_.ArmAfter(context_.runtime.GetRandom().DrawInterval(kHeartbeatInterval, 0.2));
+  }
+}
+
+void OfficeMonitor::Handle(NodeId peer, const HeartbeatRequest& /*request*/) {
+  if (context_.is_office && context_.IsOffice(peer)) {
+    context_.Send(peer, Heartbeat{.is_last = !Contains(monitors_, peer)});
+  }
+}
+
+void OfficeMonitor::Handle(NodeId peer, const Heartbeat& heartbeat) {
+  const std::optional<LinkMetrics> link = context_.neighbors.GetLinkMetrics(peer);
+  if (heartbeat.is_last || !link || !context_.is_office || !context_.IsOffice(peer)) {
+    monitored_.erase(peer);
+    return;
+  }
+  MonitoredOffice& office =
+      monitored_.try_emplace(peer, context_.runtime, [this, peer] { HandleMissingHeartbeat(peer); })
+          .first->second;
+  office.request_count = 0;
+  office.request_timeout = std::max(kMinRequestTime, link->smoothed_rtt + kRttMargin);
+  office.reference_peers = monitors_;
+  office.timer.ArmAfter(kRequestDelay);
+}
+
+void OfficeMonitor::HandleMissingHeartbeat(NodeId office) {
+  MonitoredOffice& monitored = monitored_.at(office);
+  const Duration request_time = monitored.request_count++ * kRequestInterval;
+  const bool is_receiving = HasInboundTraffic(monitored);
+  if (request_time >= monitored.request_timeout && is_receiving) {
+    failure_callback_(office);
+    return;
+  }
+  if (request_time >= 2 * monitored.request_timeout) {
+    return;
+  }
+  monitored.timer.ArmAfter(kRequestInterval);
+  context_.Send(office, HeartbeatRequest{});
+  // The fault may be this node's own. Any message makes the link's other end answer.
+  if (!is_receiving && monitored.request_count > 2) {
+    std::vector<NodeId> peers = context_.neighbors.ListNeighbors();
+    context_.KeepRandom(peers, kReferencePeerCount);
+    for (const NodeId peer : peers) {
+      context_.Send(peer, HeartbeatRequest{});
+      monitored.reference_peers.push_back(peer);
+    }
+  }
+}
+
+bool OfficeMonitor::HasInboundTraffic(const MonitoredOffice& monitored) const {
+  return std::ranges::any_of(monitored.reference_peers, [this](NodeId peer) {
+    const std::optional<LinkMetrics> link = context_.FindLink(peer);
+    return link && context_.GetNow() - link->last_receive_time < kMinRequestTime;
+  });
+}
+
+}  // namespace vantage

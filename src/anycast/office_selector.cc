@@ -1,0 +1,190 @@
+#include "anycast/office_selector.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace vantage {
+namespace {
+
+// Each node adds a fixed random part of this to each office's cost. Equally near offices then get
+// equal numbers of nodes, and each node keeps to one office.
+constexpr double kPerturbationFraction = 0.05;
+constexpr Duration kMinPerturbation = 1ms;
+// Delayed acknowledgments and single losses explain a shorter silence.
+constexpr Duration kNormalSilence = 50ms;
+// After this much silence only a health check is sent to the office.
+constexpr Duration kMaxSilence = 1s;
+// Gives a health check time to disprove a report.
+constexpr Duration kMinReplacedOutage = 300ms;
+
+// A hold-down doubles with each refusal that follows it. An overload ends soon once streams leave.
+constexpr Duration kMinHoldDown = 1s;
+constexpr Duration kMinOverloadHoldDown = 50ms;
+constexpr int kMaxHoldDownFactor = 32;
+constexpr size_t kMaxHoldDownCount = 4096;
+
+}  // namespace
+
+OfficeSelector::OfficeSelector(const ControlContext& context, const Directory& directory,
+                               PeerHealth& health,
+                               std::function<OfficeEstimate(NodeId)> estimate_office)
+    : context_(context),
+      directory_(directory),
+      health_(health),
+      estimate_office_(std::move(estimate_office)) {}
+
+bool OfficeSelector::NeedsSelection(NodeId destination) const {
+  return destination == anycast_id_ || health_.IsRestarting(destination);
+}
+
+Result<std::optional<NodeId>> OfficeSelector::SelectPeer(NodeId destination,
+                                                         const std::string& service,
+                                                         std::span<const NodeId> excluded) {
+  if (destination == anycast_id_) {
+    return SelectOffice(service, excluded);
+  }
+  if (!excluded.empty()) {
+    return MakeError(ErrorCode::kConnectionRefused, "{} refused the stream",
+                     context_.GetName(destination));
+  }
+  if (health_.GetState(destination) < ServingState::kStopping) {
+    return destination;
+  }
+  health_.RequestCheck(destination, /*is_urgent=*/true);
+  return std::nullopt;
+}
+
+Result<std::optional<NodeId>> OfficeSelector::SelectOffice(const std::string& service,
+                                                           std::span<const NodeId> excluded) {
+  if (const MemberRecordPtr member = context_.members.FindRecord(anycast_id_);
+      member && Contains(member->services, service)) {
+    return MakeError(ErrorCode::kUnknownNode,
+                     "{0}.{1} is ambiguous, because a member named {1} offers that service; revoke "
+                     "the member and enrol it under another name",
+                     service, kAnycastName);
+  }
+  const std::vector<Candidate> candidates = ListCandidates(service, excluded);
+  if (candidates.empty()) {
+    if (excluded.empty() && (!directory_.IsReady() || directory_.IsSynchronizing())) {
+      return std::nullopt;
+    }
+    return MakeError(ErrorCode::kUnknownService, "no office offers service \"{}\"", service);
+  }
+  // A refused stream is safe to retry, which it would no longer be after a move to a dead office.
+  const Candidate& best = candidates.front();
+  const bool is_usable = best.rank < (excluded.empty() ? Rank::kUnavailable : Rank::kUnverified);
+  const bool is_waiting = !is_usable && (excluded.empty() || best.rank == Rank::kUnverified);
+  for (const Candidate& candidate : candidates) {
+    const bool is_in_doubt =
+        candidate.rank == Rank::kInTransition || candidate.rank >= Rank::kUnverified;
+    if (is_in_doubt && (best.rank != Rank::kServing || candidate.cost < best.cost)) {
+      health_.RequestCheck(candidate.office, is_waiting);
+    }
+  }
+  if (!is_usable && !is_waiting) {
+    return MakeError(ErrorCode::kUnreachable, "no other office serves \"{}\"", service);
+  }
+  return is_usable ? std::optional(best.office) : std::nullopt;
+}
+
+std::vector<OfficeSelector::Candidate> OfficeSelector::ListCandidates(
+    const std::string& service, std::span<const NodeId> excluded) {
+  std::vector<Candidate> candidates;
+  const auto add_candidate = [&](const MemberRecord& record) {
+    const NodeId office = record.GetId();
+    const bool is_listed = Contains(record.services, service);
+    if (!record.IsOffice() || !(is_listed || record.has_unlisted_services) ||
+        Contains(excluded, office)) {
+      return;
+    }
+    // Where all offices are overloaded, moving the refused streams would multiply the load.
+    if (const HoldDown* hold_down = FindHoldDown(office, service);
+        !excluded.empty() && hold_down != nullptr && hold_down->code == ErrorCode::kOverloaded) {
+      return;
+    }
+    Candidate& candidate = candidates.emplace_back(CreateCandidate(office, service));
+    candidate.rank = std::max(candidate.rank, is_listed ? Rank::kServing : Rank::kUnlisted);
+  };
+  add_candidate(*directory_.GetOwnRecord().Get());
+  for (const NodeId office : directory_.GetReplica().GetOffices()) {
+    add_candidate(*context_.members.FindRecord(office));
+  }
+  std::ranges::sort(candidates);
+  return candidates;
+}
+
+OfficeSelector::Candidate OfficeSelector::CreateCandidate(NodeId office,
+                                                          const std::string& service) {
+  const OfficeEstimate estimate =
+      office == context_.self ? OfficeEstimate{.is_reachable = true} : estimate_office_(office);
+  if (estimate.silence > kMaxSilence) {
+    health_.SetState(office, ServingState::kUnreachable);
+  }
+  Candidate candidate{.office = office};
+  if (const ServingState state = health_.GetState(office); state >= ServingState::kStopping) {
+    candidate.rank = Rank::kUnavailable;
+  } else if (!estimate.is_reachable && !health_.HasAnsweredRecently(office)) {
+    candidate.rank = Rank::kUnverified;
+  } else if (FindHoldDown(office, service) != nullptr) {
+    candidate.rank = Rank::kRefusedRecently;
+  } else if (state != ServingState::kServing || health_.IsRecovering(office)) {
+    candidate.rank = Rank::kInTransition;
+  }
+  // Both IDs are hashes, so this is uniform in [0, 1), and zero for this node.
+  const double perturbation = std::ldexp(
+      static_cast<double>(static_cast<uint64_t>(office) ^ static_cast<uint64_t>(context_.self)),
+      -64);
+  // Load does not enter: the session refuses exactly the office's excess, which then takes the next
+  // candidate. A second reaction to the same load makes the streams oscillate (journal/anycast.md).
+  candidate.cost =
+      estimate.path_cost +
+      Scale(Scale(estimate.path_cost, kPerturbationFraction) + kMinPerturbation, perturbation) +
+      std::max(estimate.silence - kNormalSilence, Duration());
+  return candidate;
+}
+
+bool OfficeSelector::HasReplacement(NodeId destination, const std::string& service, NodeId peer) {
+  if (destination != anycast_id_ || health_.GetState(peer) == ServingState::kServing) {
+    return false;
+  }
+  health_.RequestCheck(peer, /*is_urgent=*/false);
+  if (health_.GetOutageDuration(peer) < kMinReplacedOutage) {
+    return false;
+  }
+  const std::vector<Candidate> candidates = ListCandidates(service, {});
+  return !candidates.empty() && candidates.front().rank == Rank::kServing;
+}
+
+void OfficeSelector::HandleAccept(NodeId peer, const std::string& service) {
+  health_.RecordAnswer(peer);
+  hold_downs_.erase({peer, service});
+}
+
+void OfficeSelector::HandleFailure(NodeId peer, const std::string& service, ErrorCode code,
+                                   bool is_refusal) {
+  if (!is_refusal) {
+    if (code == ErrorCode::kUnreachable || code == ErrorCode::kTimeout) {
+      health_.SetState(peer, ServingState::kUnreachable);
+    }
+  } else if (code == ErrorCode::kPeerRestarted) {
+    health_.SetState(peer, ServingState::kStopping);
+  } else if (context_.IsOffice(peer) && FindHoldDown(peer, service) == nullptr) {
+    if (hold_downs_.size() == kMaxHoldDownCount) {
+      hold_downs_.clear();
+    }
+    HoldDown& hold_down = hold_downs_[{peer, service}];
+    const Duration minimum = code == ErrorCode::kOverloaded ? kMinOverloadHoldDown : kMinHoldDown;
+    hold_down.duration = std::clamp(2 * hold_down.duration, minimum, kMaxHoldDownFactor * minimum);
+    hold_down.expiry = context_.GetNow() + hold_down.duration;
+    hold_down.code = code;
+  }
+}
+
+const OfficeSelector::HoldDown* OfficeSelector::FindHoldDown(NodeId office,
+                                                             const std::string& service) const {
+  const auto entry = hold_downs_.find({office, service});
+  return entry != hold_downs_.end() && context_.GetNow() < entry->second.expiry ? &entry->second
+                                                                                : nullptr;
+}
+
+}  // namespace vantage

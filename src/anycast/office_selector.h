@@ -1,0 +1,85 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "anycast/peer_health.h"
+#include "stream/destination_policy.h"
+
+namespace vantage {
+
+// What this node has measured of an office.
+struct OfficeEstimate {
+  // The expected round trip of the best route, without queues.
+  Duration path_cost{};
+  // The office answered on the direct path when that was last tried.
+  bool is_reachable = false;
+  // How long an answer has been overdue while nothing else arrived, less the announced lateness.
+  Duration silence{};
+};
+
+// Resolves SERVICE.any to an office, and holds the streams to a named peer while it restarts.
+// docs/anycast.md describes the rules.
+class OfficeSelector final : public DestinationPolicy {
+ public:
+  OfficeSelector(const ControlContext& context, const Directory& directory, PeerHealth& health,
+                 std::function<OfficeEstimate(NodeId office)> estimate_office);
+
+  bool NeedsSelection(NodeId destination) const override;
+  Result<std::optional<NodeId>> SelectPeer(NodeId destination, const std::string& service,
+                                           std::span<const NodeId> excluded) override;
+  bool HasReplacement(NodeId destination, const std::string& service, NodeId peer) override;
+  void HandleAccept(NodeId peer, const std::string& service) override;
+  void HandleFailure(NodeId peer, const std::string& service, ErrorCode code,
+                     bool is_refusal) override;
+
+ private:
+  // In descending order of preference. The cost orders the offices of one rank.
+  enum class Rank : uint8_t {
+    kServing,
+    // Starting, recovering or draining.
+    kInTransition,
+    kRefusedRecently,
+    // The record is too long to show whether the office has the service.
+    kUnlisted,
+    // No route to the office is known to work.
+    kUnverified,
+    // Never selected.
+    kUnavailable,
+  };
+
+  struct Candidate {
+    Rank rank = Rank::kServing;
+    Duration cost{};
+    NodeId office{};
+
+    auto operator<=>(const Candidate&) const = default;
+  };
+
+  struct HoldDown {
+    Instant expiry = kDistantPast;
+    Duration duration{};
+    ErrorCode code{};
+  };
+
+  Result<std::optional<NodeId>> SelectOffice(const std::string& service,
+                                             std::span<const NodeId> excluded);
+  // Best first.
+  std::vector<Candidate> ListCandidates(const std::string& service,
+                                        std::span<const NodeId> excluded);
+  Candidate CreateCandidate(NodeId office, const std::string& service);
+  // Returns null if there is none or it has expired.
+  const HoldDown* FindHoldDown(NodeId office, const std::string& service) const;
+
+  const ControlContext& context_;
+  const Directory& directory_;
+  PeerHealth& health_;
+  std::function<OfficeEstimate(NodeId)> estimate_office_;
+  const NodeId anycast_id_ = GetNodeId(kAnycastName);
+  std::map<std::pair<NodeId, std::string>, HoldDown> hold_downs_;
+};
+
+}  // namespace vantage

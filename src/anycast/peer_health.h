@@ -1,0 +1,69 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "directory/directory.h"
+
+namespace vantage {
+
+// Tracks whether the members that offer services take new streams. Any report can take a peer out
+// of service, but only its own answer puts it back, so a false report costs one round trip.
+class PeerHealth {
+ public:
+  PeerHealth(const ControlContext& context, const Directory& directory, Rpc& rpc)
+      : context_(context), directory_(directory), rpc_(rpc) {}
+
+  // Starts to answer health checks.
+  void Start();
+  // `callback` runs after each health check of a peer.
+  void SetCheckCallback(std::function<void()> callback) { check_callback_ = std::move(callback); }
+
+  // `peer` may be this node. Ignores a peer whose record lists no service.
+  void SetState(NodeId peer, ServingState state);
+  // `peer` has accepted a stream.
+  void RecordAnswer(NodeId peer);
+  // Asks `peer` for its state, by any route. Unless `is_urgent`, failed checks back off.
+  void RequestCheck(NodeId peer, bool is_urgent);
+  void Handle(NodeId sender, const StateNotice& notice);
+
+  // kServing if nothing is known.
+  ServingState GetState(NodeId peer) const;
+  // How long `peer` has been in other states than kServing.
+  Duration GetOutageDuration(NodeId peer) const;
+  // True if `peer` stopped so recently that its next process may be about to start.
+  bool IsRestarting(NodeId peer) const;
+  // True for about a second after `peer` has passed a check that follows a failed one.
+  bool IsRecovering(NodeId peer) const;
+  bool HasAnsweredRecently(NodeId peer) const;
+
+ private:
+  struct Entry {
+    ServingState state = ServingState::kServing;
+    Instant outage_start_time;
+    Instant report_time;
+    Instant stop_time = kDistantPast;
+    Instant answer_time = kDistantPast;
+    Instant recovery_end_time = kDistantPast;
+    // When the latest check ended.
+    Instant check_time = kDistantPast;
+    bool is_checking = false;
+    int failed_check_count = 0;
+  };
+
+  // Returns the defaults for a peer without an entry.
+  const Entry& GetEntry(NodeId peer) const;
+  // Returns null unless the record of `peer` lists a service.
+  Entry* AcquireEntry(NodeId peer);
+  void HandleCheckResult(NodeId peer, const Result<Bytes>& response);
+
+  const ControlContext& context_;
+  const Directory& directory_;
+  Rpc& rpc_;
+  std::function<void()> check_callback_ = [] {};
+  // At most one for each record.
+  std::map<NodeId, Entry> entries_;
+  size_t check_count_ = 0;
+};
+
+}  // namespace vantage

@@ -1,0 +1,99 @@
+#include "anycast/state_announcer.h"
+
+#include <algorithm>
+
+namespace vantage {
+namespace {
+
+constexpr int kRepetitionCount = 2;
+constexpr Duration kRepetitionInterval = 60ms;
+// Covers the repetitions and the longest round trip.
+constexpr Duration kPropagationTime = 400ms;
+// Covers the copies of a notice from all monitors of an office.
+constexpr Duration kDuplicateWindow = 600ms;
+
+}  // namespace
+
+StateAnnouncer::StateAnnouncer(const ControlContext& context, const Directory& directory)
+    : context_(context),
+      directory_(directory),
+      broadcaster_(context),
+      repetition_timer_(context.runtime, [this] { RepeatAnnouncements(); }),
+      own_state_timer_(context.runtime, [] {}) {}
+
+void StateAnnouncer::AnnounceOwnState(ServingState state) {
+  if (!directory_.GetOwnRecord().Get()->HasServices()) {
+    return;
+  }
+  // Telling thousands takes a second, so the active ones go first.
+  std::multimap<Instant, NodeId> by_activity;
+  for (const NodeId peer : context_.neighbors.ListNeighbors()) {
+    by_activity.emplace(context_.FindLink(peer).value_or(LinkMetrics()).last_receive_time, peer);
+  }
+  std::vector<NodeId> peers;
+  peers.reserve(by_activity.size());
+  for (const auto& [time, peer] : by_activity) {
+    peers.push_back(peer);
+  }
+  if (!peers.empty()) {
+    own_state_timer_.ArmAfter(kPropagationTime);
+  }
+  StartAnnouncement({context_.self, state}, std::move(peers));
+}
+
+void StateAnnouncer::AnnounceFailure(NodeId office) {
+  const StateNotice notice{office, ServingState::kUnreachable};
+  NotifyHomes(notice);
+  std::vector<NodeId> offices = directory_.GetReplica().ListLinkedOffices();
+  std::erase(offices, office);
+  if (budget_.TryConsume(context_.GetNow())) {
+    StartAnnouncement(notice, std::move(offices));
+  }
+}
+
+void StateAnnouncer::Handle(NodeId sender, const StateNotice& notice) {
+  if (context_.is_office && context_.IsOffice(sender) && context_.IsOffice(notice.member) &&
+      notice.member != context_.self) {
+    NotifyHomes(notice);
+  }
+}
+
+void StateAnnouncer::NotifyHomes(const StateNotice& notice) {
+  const Instant now = context_.GetNow();
+  std::erase_if(notification_times_,
+                [now](const auto& entry) { return now > entry.second + kDuplicateWindow; });
+  if (!notification_times_.try_emplace({notice.member, notice.state}, now).second ||
+      !budget_.TryConsume(now)) {
+    return;
+  }
+  const auto has_rendezvous_office = [this](NodeId home, NodeId office) {
+    const MemberRecordPtr record = context_.members.FindRecord(home);
+    return record && Contains(record->rendezvous_offices, office);
+  };
+  std::vector<NodeId> homes = context_.neighbors.ListNeighbors();
+  std::erase_if(homes, [&](NodeId home) { return !has_rendezvous_office(home, context_.self); });
+  // The homes near that office are the likeliest to use it.
+  std::ranges::stable_partition(
+      homes, [&](NodeId home) { return !has_rendezvous_office(home, notice.member); });
+  StartAnnouncement(notice, std::move(homes));
+}
+
+void StateAnnouncer::StartAnnouncement(const StateNotice& notice, std::vector<NodeId> recipients) {
+  broadcaster_.SendFirst(recipients, notice);
+  announcements_.push_back({notice, std::move(recipients)});
+  repetition_timer_.ArmNoLaterThan(context_.GetNow() + kRepetitionInterval);
+}
+
+void StateAnnouncer::RepeatAnnouncements() {
+  for (Announcement& announcement : announcements_) {
+    broadcaster_.Send(announcement.recipients, announcement.notice);
+    ++announcement.repetition_count;
+  }
+  announcements_.remove_if(
+      [](const Announcement& entry) { return entry.repetition_count == kRepetitionCount; });
+  if (!announcements_.empty()) {
+    repetition_timer_.ArmAfter(kRepetitionInterval);
+  }
+}
+
+}  // namespace vantage

@@ -1,0 +1,192 @@
+#include "stream/stream_dispatcher.h"
+
+#include <utility>
+#include <vector>
+
+namespace vantage {
+namespace {
+
+// With the round trip of a refusal, stays within the 3 s of P2.
+constexpr Duration kWaitTimeout = 2500ms;
+constexpr Duration kPollInterval = 50ms;
+constexpr size_t kMaxWaitingCount = 16'384;
+// A move costs a round trip. A refusal by this end of the session costs none.
+constexpr int kMaxMoveCount = 3;
+constexpr size_t kMaxExcludedCount = 8;
+
+// Repeats on `target` what the application has done to `source`.
+void CopyOutput(Stream& source, Stream& target, StreamTable& table) {
+  source.send.CopyTo(target.send);
+  target.handler = source.handler;
+  target.classifier.SetPinnedClass(source.classifier.GetPinnedClass());
+  target.sends_reset_end = source.sends_reset_end;
+  while (source.HasOutgoingDatagram()) {
+    const StreamDatagramFrame frame = source.datagrams->PeekOutgoing();
+    if (frame.offset == 0) {
+      table.GetDatagramChannel(target).Send(frame.data);
+    }
+    source.datagrams->ConsumeOutgoing(frame.data.size());
+  }
+  if (source.is_released) {
+    target.Close();
+  } else if (source.receive.IsDiscarded()) {
+    target.StopReading();
+  }
+}
+
+}  // namespace
+
+void StreamDispatcher::DispatchState::RecordRefusal(NodeId peer, const Error& error) {
+  excluded.push_back(peer);
+  first_refusal = first_refusal.value_or(error);
+}
+
+StreamDispatcher::StreamDispatcher(StreamHost& host, DestinationPolicy& policy)
+    : host_(host),
+      table_(*host.table_),
+      policy_(policy),
+      waiting_(host, *this, StreamMultiplexer::Role::kOpener, NodeId{}, nullptr),
+      timer_(table_.GetRuntime(), [this] { DispatchWaitingStreams(); }) {
+  table_.SetDispatcher(this);
+}
+
+StreamDispatcher::~StreamDispatcher() { table_.SetDispatcher(nullptr); }
+
+void StreamDispatcher::ScheduleDispatch() {
+  if (waiting_.GetStreamCount() > 0) {
+    timer_.ArmAfter(Duration::zero());
+  }
+}
+
+Result<Stream*> StreamDispatcher::OpenStream(NodeId destination, const std::string& service) {
+  std::optional<DispatchState> state;
+  if (policy_.NeedsSelection(destination)) {
+    state = DispatchState{.destination = destination};
+  }
+  Result<Stream*> stream =
+      state ? OpenAtSelectedPeer(*state, service) : host_.OpenAtPeer(destination, service);
+  if (stream && *stream == nullptr) {
+    stream = CheckWaitingCount().and_then([&] { return waiting_.OpenStream(service); });
+    timer_.ArmNoLaterThan(waiting_.GetNow() + kPollInterval);
+  }
+  if (stream) {
+    (*stream)->send.SetRetention(true);
+    if (state) {
+      states_[(*stream)->handle] = *std::move(state);
+    }
+  }
+  return stream;
+}
+
+Result<Stream*> StreamDispatcher::OpenAtSelectedPeer(DispatchState& state,
+                                                     const std::string& service) {
+  // A limit of this node would refuse the stream for every peer, after opening a session to each.
+  if (!table_.CheckAdmission(NodeId{}, /*is_internal=*/false)) {
+    return waiting_.OpenStream(service);
+  }
+  while (true) {
+    const Result<std::optional<NodeId>> selection =
+        policy_.SelectPeer(state.destination, service, state.excluded);
+    if (!selection) {
+      return tl::unexpected(state.first_refusal.value_or(selection.error()));
+    }
+    const std::optional<NodeId> peer = *selection;
+    if (!peer) {
+      return nullptr;
+    }
+    Result<Stream*> stream = host_.OpenAtPeer(*peer, service);
+    if (stream || state.excluded.size() >= kMaxExcludedCount) {
+      return stream;
+    }
+    state.RecordRefusal(*peer, stream.error());
+  }
+}
+
+Result<> StreamDispatcher::CheckWaitingCount() const {
+  if (waiting_.GetStreamCount() >= kMaxWaitingCount) {
+    return MakeError(ErrorCode::kOverloaded, "stream refused: max_waiting_streams={}",
+                     kMaxWaitingCount);
+  }
+  return {};
+}
+
+bool StreamDispatcher::HasReplacement(const Stream& stream) {
+  const auto state = states_.find(stream.handle);
+  return state != states_.end() && stream.multiplexer != &waiting_ &&
+         policy_.HasReplacement(state->second.destination, stream.service, stream.peer.id);
+}
+
+void StreamDispatcher::HandleAccept(Stream& stream) {
+  stream.send.SetRetention(false);
+  if (states_.contains(stream.handle)) {
+    policy_.HandleAccept(stream.peer.id, stream.service);
+  }
+}
+
+bool StreamDispatcher::TryRecover(Stream& stream, const Error& error, bool is_refusal) {
+  if (!stream.is_opener || stream.is_accepted || stream.IsInternal() ||
+      stream.multiplexer == &waiting_) {
+    return false;
+  }
+  const NodeId peer = stream.peer.id;
+  policy_.HandleFailure(peer, stream.service, error.code, is_refusal);
+  // An older stream has used up the time within which P2 promises an error.
+  const bool is_unsent =
+      stream.id == 0 && waiting_.GetNow() < stream.unanswered->open_time + kWaitTimeout;
+  const auto entry = states_.find(stream.handle);
+  DispatchState state = entry != states_.end() ? entry->second : DispatchState{.destination = peer};
+  if (!(is_refusal || is_unsent) || !policy_.NeedsSelection(state.destination) ||
+      ++state.move_count > kMaxMoveCount || !CheckWaitingCount()) {
+    return false;
+  }
+  // A peer that restarts has not refused on behalf of its next process.
+  if (error.code != ErrorCode::kPeerRestarted) {
+    state.RecordRefusal(peer, error);
+  }
+  states_[stream.handle] = std::move(state);
+  // A refusal shows that a route exists, so the timeouts start anew.
+  const Instant open_time = is_refusal ? waiting_.GetNow() : stream.unanswered->open_time;
+  stream.multiplexer->Detach(stream);
+  stream.Restart();
+  waiting_.AttachUnanswered(stream, open_time);
+  table_.Update(stream);
+  // The caller may be closing a session, so the next one is opened later.
+  ScheduleDispatch();
+  return true;
+}
+
+void StreamDispatcher::DispatchWaitingStreams() {
+  std::vector<Stream*> streams;
+  for (const UnansweredOpen& open : waiting_.unanswered_) {
+    streams.push_back(open.stream);
+  }
+  for (Stream* stream : streams) {
+    DispatchStream(*stream);
+  }
+  if (waiting_.GetStreamCount() > 0) {
+    timer_.ArmNoLaterThan(waiting_.GetNow() + kPollInterval);
+  }
+}
+
+void StreamDispatcher::DispatchStream(Stream& stream) {
+  DispatchState& state = states_.at(stream.handle);
+  const Instant open_time = stream.unanswered->open_time;
+  Result<Stream*> opened = OpenAtSelectedPeer(state, stream.service);
+  if (opened && *opened == nullptr && waiting_.GetNow() >= open_time + kWaitTimeout) {
+    opened = tl::unexpected(state.first_refusal.value_or(Error{
+        ErrorCode::kUnreachable, fmt::format("service \"{}\" did not become available within {} s",
+                                             stream.service, ToSeconds(kWaitTimeout))}));
+  }
+  if (!opened) {
+    table_.Fail(stream, {opened.error().code, opened.error().message},
+                StreamTable::Notification::kNone);
+  } else if (Stream* target = *opened) {
+    CopyOutput(stream, *target, table_);
+    target->send.SetRetention(true);
+    target->multiplexer->SetOpenTime(*target, open_time);
+    target->multiplexer->HandleWritten(*target, target->send.GetWrittenOffset());
+    table_.ReplaceStream(stream, *target);
+  }
+}
+
+}  // namespace vantage

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "stream/destination_policy.h"
+#include "stream/stream_multiplexer.h"
+
+namespace vantage {
+
+// Gives the applications' new streams to the peers that a DestinationPolicy selects. A stream waits
+// here while no peer can take it, and returns here, under the same handle, if its peer provably
+// never saw it (P3): the peer refused it, or none of its frames left.
+class StreamDispatcher final : private StreamMultiplexer::Delegate {
+ public:
+  // Serves `host` until destroyed. Destroy it before the host's other multiplexers.
+  StreamDispatcher(StreamHost& host, DestinationPolicy& policy);
+  StreamDispatcher(const StreamDispatcher&) = delete;
+  StreamDispatcher& operator=(const StreamDispatcher&) = delete;
+  ~StreamDispatcher() override;
+
+  // Call when the policy may have a peer for the waiting streams.
+  void ScheduleDispatch();
+
+  // The rest is for the classes of this directory.
+  Result<Stream*> OpenStream(NodeId destination, const std::string& service);
+  bool HasReplacement(const Stream& stream);
+  void HandleAccept(Stream& stream);
+  void HandleDestruction(StreamHandle handle) { states_.erase(handle); }
+  // Returns true if the stream now waits for another peer, and so must not fail with `error`.
+  bool TryRecover(Stream& stream, const Error& error, bool is_refusal);
+
+ private:
+  // Of a stream whose peer the policy selects.
+  struct DispatchState {
+    // As the application named it.
+    NodeId destination{};
+    int move_count = 0;
+    // The peers that have refused the stream.
+    std::vector<NodeId> excluded;
+    std::optional<Error> first_refusal;
+
+    void RecordRefusal(NodeId peer, const Error& error);
+  };
+
+  void HandleLaneReady(Lane /*lane*/) override {}
+
+  // Returns a new stream to the first selected peer whose session admits it, or null to wait.
+  Result<Stream*> OpenAtSelectedPeer(DispatchState& state, const std::string& service);
+  Result<> CheckWaitingCount() const;
+  void DispatchWaitingStreams();
+  void DispatchStream(Stream& stream);
+
+  StreamHost& host_;
+  StreamTable& table_;
+  DestinationPolicy& policy_;
+  std::map<StreamHandle, DispatchState> states_;
+  // Belongs to no session, so its streams take writes and send nothing.
+  StreamMultiplexer waiting_;
+  Timer timer_;
+};
+
+}  // namespace vantage
