@@ -9,6 +9,7 @@ from bench.programs import LOAD_GENERATOR, REPOSITORY, BenchError, Json, run_che
 
 SCENARIO_DIRECTORY = REPOSITORY / "bench" / "scenarios"
 CROSS_TRAFFIC = "cross"
+ANYCAST_PREFIX = "any-"
 
 
 @dataclass(frozen=True)
@@ -30,7 +31,7 @@ class Channel:
 
     client: str
     server: str
-    name: str  # The service's class, or CROSS_TRAFFIC.
+    name: str  # The service's class, after ANYCAST_PREFIX if any server will do; or CROSS_TRAFFIC.
 
 
 @dataclass(frozen=True)

@@ -11,7 +11,7 @@ from pathlib import Path
 from bench.mesh import FIRST_FORWARD_PORT, Mesh
 from bench.network import Network
 from bench.programs import VANTAGE, BenchError, Command, run_checked
-from bench.scenario import Channel, Route
+from bench.scenario import ANYCAST_PREFIX, Channel, Route
 
 SERVER_PORT = 7000
 TUNNEL_SERVER_PORT = 7100
@@ -65,17 +65,24 @@ class Vantage(System):
         self.mesh = Mesh(network, binary)
         for server, name in sorted({(channel.server, channel.name) for channel in self.channels}):
             self.mesh.add_service(server, f"load-{name}", network.get_port(server, SERVER_PORT),
-                                  traffic_class=name)
-        self._ports = {
-            channel: self.mesh.add_forward(channel.client, f"load-{channel.name}.{channel.server}")
-            for channel in self.channels if channel.client in self.local_nodes}
+                                  traffic_class=name.removeprefix(ANYCAST_PREFIX))
+        forwards = dict.fromkeys(
+            self._get_forward(channel) for channel in self.channels
+            if channel.client in self.local_nodes)
+        self._ports = {forward: self.mesh.add_forward(*forward) for forward in forwards}
         self._extra_config = extra_config
 
     def start_daemons(self) -> None:
         self.mesh.start_daemons(self._extra_config)
 
+    @staticmethod
+    def _get_forward(channel: Channel) -> tuple[str, str]:
+        """Return the node of the channel's forward, and its destination."""
+        server = "any" if channel.name.startswith(ANYCAST_PREFIX) else channel.server
+        return channel.client, f"load-{channel.name}.{server}"
+
     def get_endpoint(self, channel: Channel) -> Endpoint:
-        return "127.0.0.1", self._ports[channel]
+        return "127.0.0.1", self._ports[self._get_forward(channel)]
 
     def get_socket_path(self, node: str) -> Path:
         return self.mesh.get_state_directory(node) / "vantage.sock"

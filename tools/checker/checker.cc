@@ -47,6 +47,14 @@ std::string Verdict::FormatSummary() const {
   return text;
 }
 
+uint32_t StreamRecord::GetNode(Side side) const {
+  if (side == Side::kOpener) {
+    return GetOpen().node;
+  }
+  const Event* accept = IsAnycast() ? FindFirst(EventType::kAccept) : nullptr;
+  return accept != nullptr ? accept->node : static_cast<uint32_t>(GetOpen().value);
+}
+
 const Event* StreamRecord::FindFirst(EventType type, std::optional<Side> side) const {
   const auto found = std::ranges::find_if(events_, [&](const Event* event) {
     return event->type == type && event->side == side.value_or(event->side);

@@ -20,12 +20,15 @@ namespace vantage::checker {
 
 inline constexpr std::string_view kHistoryHeader = "vantage-history 1";
 
+// The destination of a stream to SERVICE.any.
+inline constexpr uint32_t kAnyNode = UINT32_MAX;
+
 enum class Side : uint8_t { kOpener, kAcceptor };
 
 std::string_view GetSideName(Side side);
 
 enum class EventType : uint8_t {
-  kOpen,       // `value` is the destination node.
+  kOpen,       // `value` is the destination node, or kAnyNode.
   kAccept,     // The accepting application received the stream's first bytes.
   kWrite,      // `value` bytes.
   kShutdown,   // The sending direction ended.

@@ -38,9 +38,7 @@ class LivenessCheck {
         limits_(limits),
         lifetime_{stream.GetOpen().time, stream.GetEvents().back()->time} {
     for (const Event* fault : faults) {
-      if ((fault->node == stream.GetNode(Side::kOpener) ||
-           fault->node == stream.GetNode(Side::kAcceptor)) &&
-          fault->time <= lifetime_.end &&
+      if ((IsOfEndpoint(*fault) || MayMisleadAnycast(*fault)) && fault->time <= lifetime_.end &&
           fault->GetEndTime() + limits.resume_time >= lifetime_.begin) {
         (fault->type == EventType::kOverload ? overloads_ : outages_).push_back(fault);
       }
@@ -58,6 +56,18 @@ class LivenessCheck {
   }
 
  private:
+  bool IsOfEndpoint(const Event& fault) const {
+    return fault.node == stream_.GetNode(Side::kOpener) ||
+           fault.node == stream_.GetNode(Side::kAcceptor);
+  }
+
+  // An anycast stream that nobody accepted may have gone to any office whose fault was news. A cut
+  // may hit only large packets, which the opener learns only by sending some.
+  bool MayMisleadAnycast(const Event& fault) const {
+    return stream_.GetNode(Side::kAcceptor) == kAnyNode &&
+           (fault.type >= EventType::kCut || fault.time + limits_.resume_time > lifetime_.begin);
+  }
+
   // Returns whether an outage that began by `time` permits the stream to fail. An established
   // stream must survive an outage that ends early enough to resume before the stall timeout.
   bool MayFailBy(Duration time) const {
@@ -166,7 +176,8 @@ class LivenessCheck {
     const bool has_no_route = std::ranges::any_of(outages_, [&](const Event* outage) {
       // A crashed node runs again up to `resume_time` before it is due to be ready.
       const Duration margin = outage->type == EventType::kCrash ? limits_.resume_time : 0s;
-      return outage->time <= lifetime_.begin && outage->GetEndTime() - margin >= deadline;
+      return IsOfEndpoint(*outage) && outage->time <= lifetime_.begin &&
+             outage->GetEndTime() - margin >= deadline;
     });
     const bool is_opener_inactive = stream_.FindFirst(EventType::kIdle, Side::kOpener) != nullptr ||
                                     std::ranges::any_of(outages_, [&](const Event* outage) {

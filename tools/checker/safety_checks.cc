@@ -73,9 +73,10 @@ void CheckDelivery(const StreamRecord& stream) {
     }
     if (event != accept) {
       stream.AddViolation(Property::kAtMostOnce, event->time,
-                          fmt::format("already accepted at {:.3f}s", ToSeconds(accept->time)));
+                          fmt::format("node={} accepted what node={} had accepted at {:.3f}s",
+                                      event->node, accept->node, ToSeconds(accept->time)));
     }
-    if (event->node != stream.GetNode(Side::kAcceptor)) {
+    if (!stream.IsAnycast() && event->node != stream.GetNode(Side::kAcceptor)) {
       stream.AddViolation(Property::kIntegrity, event->time,
                           fmt::format("accepted by node={}, expected node={}", event->node,
                                       stream.GetNode(Side::kAcceptor)));

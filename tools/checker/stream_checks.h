@@ -18,9 +18,9 @@ class StreamRecord {
 
   const std::vector<const Event*>& GetEvents() const { return events_; }
   const Event& GetOpen() const { return *events_.front(); }
-  uint32_t GetNode(Side side) const {
-    return side == Side::kOpener ? GetOpen().node : static_cast<uint32_t>(GetOpen().value);
-  }
+  bool IsAnycast() const { return GetOpen().value == kAnyNode; }
+  // The acceptor of an anycast stream is the first node that accepted it, or else kAnyNode.
+  uint32_t GetNode(Side side) const;
   // These return null if there is no such event.
   const Event* FindFirst(EventType type, std::optional<Side> side = std::nullopt) const;
   const Event* FindLast(Side side) const;

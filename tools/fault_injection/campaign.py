@@ -17,9 +17,9 @@ RAMP_UP_S = 3
 DRAIN_TIMEOUT_S = 60
 
 
-def make_application_command(mesh: Mesh, node: str, seed: int) -> list[str]:
-    servers = [name for name in mesh.network.scenario.node_names
-               if node.startswith("home") and name.startswith("office")]
+def make_application_command(mesh: Mesh, node: str, seed: int, is_anycast: bool) -> list[str]:
+    offices = [name for name in mesh.network.scenario.node_names if name.startswith("office")]
+    servers = (["any"] if is_anycast else offices) if node.startswith("home") else []
     return make_scripted_command(mesh, node, servers, f"--seed={seed}", "--requests-per-second=20",
                                  "--bulk-streams=3", "--max-bulk-size=12000000")
 
@@ -35,13 +35,14 @@ def send_signals(applications: list[Daemon], signal_number: int) -> None:
         application.send_signal(signal_number)
 
 
-def run_campaign(directory: Path, fault_count: int, seed: int, safety_only: bool) -> str:
+def run_campaign(directory: Path, fault_count: int, seed: int, safety_only: bool,
+                 is_anycast: bool = False) -> str:
     """Return the checker's summary, or raise BenchError with the violations."""
     scenario = Scenario(Path(__file__).with_name("topology.toml"))
     with EmulatedNetwork(scenario, directory) as network:
         mesh = Mesh(network)
         applications = [
-            network.start_background(node, make_application_command(mesh, node, seed))
+            network.start_background(node, make_application_command(mesh, node, seed, is_anycast))
             for node in scenario.node_names if not node.startswith("relay")]
         mesh.start()
         injector = Injector(network, mesh, seed)

@@ -34,10 +34,10 @@ uint32_t GetMtu(Fault fault) {
 }  // namespace
 
 std::string_view GetFaultName(Fault fault) {
-  static constexpr std::array<std::string_view, 11> kNames = {
+  static constexpr std::array<std::string_view, 12> kNames = {
       "crash",          "crash_old_disk",     "pause",      "cut",
       "cut_inbound",    "cut_outbound",       "drop_large", "shrink_mtu",
-      "change_address", "drop_large_inbound", "min_mtu"};
+      "change_address", "drop_large_inbound", "min_mtu",    "shutdown"};
   return kNames[static_cast<size_t>(fault)];
 }
 
@@ -74,9 +74,13 @@ ScriptedApplication* FaultHarness::WakeApplication(NodeIndex node) {
              : static_cast<ScriptedApplication*>(simulator_.FindApplication(node));
 }
 
+NodeId FaultHarness::GetDestinationId(NodeIndex destination) const {
+  return destination == checker::kAnyNode ? GetNodeId(kAnycastName) : simulator_.GetId(destination);
+}
+
 uint64_t FaultHarness::OpenStream(NodeIndex source, NodeIndex destination, checker::Script script) {
   script.sequence = (++opened_count_ * kSequenceStride) - 1;
-  WakeApplication(source)->OpenStream(script, destination, simulator_.GetId(destination));
+  WakeApplication(source)->OpenStream(script, destination, GetDestinationId(destination));
   return script.Encode();
 }
 
@@ -96,7 +100,7 @@ void FaultHarness::PollClient(Client& client) {
     while (const auto script = client.workload->Poll(now, application->GetOpenBulkCount())) {
       const NodeIndex destination =
           client.destinations[client.workload->GetRandom()() % client.destinations.size()];
-      application->OpenStream(*script, destination, simulator_.GetId(destination));
+      application->OpenStream(*script, destination, GetDestinationId(destination));
     }
     next_time = std::min(next_time, client.workload->GetNextArrival());
   }
@@ -150,6 +154,9 @@ void FaultHarness::InjectFault(NodeIndex node, Fault fault, Duration duration) {
       event.blocks_outbound = fault != Fault::kDropLargeInbound;
       repair.mtu = scenario_.nodes[node].mtu;
       break;
+    case Fault::kShutdown:
+      ShutDown(node, duration);
+      return;
     case Fault::kChangeAddress:
       RecordFault(node, checker::EventType::kCut, 0s);
       simulator_.ChangeAddress(node);
@@ -158,6 +165,16 @@ void FaultHarness::InjectFault(NodeIndex node, Fault fault, Duration duration) {
   simulator_.ApplyEvent(event);
   simulator_.Schedule(simulator_.GetNow() + duration,
                       [this, repair] { simulator_.ApplyEvent(repair); });
+}
+
+void FaultHarness::ShutDown(NodeIndex node, Duration duration) {
+  simulator_.WakeNode(node)->StartDrain();
+  simulator_.Schedule(simulator_.GetNow() + (kShutdownTime / 2), [this, node] {
+    RecordFault(node, checker::EventType::kCrash, kShutdownTime / 2);
+    simulator_.WakeNode(node)->StopServing();
+  });
+  simulator_.Schedule(simulator_.GetNow() + kShutdownTime,
+                      [this, node, duration] { InjectFault(node, Fault::kCrash, duration); });
 }
 
 void FaultHarness::CutPath(NodeIndex first, NodeIndex second, Duration duration) {

@@ -29,6 +29,8 @@ enum class Fault : uint8_t {
   kDropLargeInbound,
   // Lowers the MTU to 1,100 bytes, the least that is usable.
   kMinMtu,
+  // Drains and stops as on SIGTERM, which takes kShutdownTime, before the outage begins.
+  kShutdown,
 };
 std::string_view GetFaultName(Fault fault);
 
@@ -38,6 +40,8 @@ class FaultHarness {
  public:
   // A restarted node is due to be ready after this long.
   static constexpr Duration kReadyTime = 3s;
+
+  static constexpr Duration kShutdownTime = 1s;
 
   struct Options {
     std::function<void(NodeIndex, NodeConfig&)> configure;
@@ -58,6 +62,7 @@ class FaultHarness {
   // One line per fault, for diagnosis.
   const std::string& GetFaultLog() const { return fault_log_; }
 
+  // A destination may be checker::kAnyNode.
   // Opens a stream now, and returns its ID. Assigns `script.sequence`. `source` must be running.
   uint64_t OpenStream(NodeIndex source, NodeIndex destination, checker::Script script);
   // Has `source` open streams to random `destinations` from now on.
@@ -85,6 +90,8 @@ class FaultHarness {
   };
 
   SimulatorOptions MakeSimulatorOptions(const Options& options);
+  NodeId GetDestinationId(NodeIndex destination) const;
+  void ShutDown(NodeIndex node, Duration duration);
   void PollClient(Client& client);
   void RecordFault(NodeIndex node, checker::EventType type, Duration duration);
   // Returns a node that holds a stream of an application, if any does.

@@ -100,7 +100,7 @@ int main(int argc, char** argv) {
   double reported_stall_s = 2;
   std::string history_file;
   bool prints_rates = false;
-  bool is_lossy_uplink = false;
+  vantage::testbed::RunFunction run = vantage::testbed::RunRandomFaults;
   CLI::App app("Runs the randomized fault simulation. For a single seed, prints its details.");
   app.add_option("--seed", seed, "The first seed");
   CLI::Option* count_option =
@@ -110,11 +110,13 @@ int main(int argc, char** argv) {
                  "Lists seeds with a stall of this many seconds");
   app.add_option("--history", history_file, "Writes the history here")->excludes(count_option);
   app.add_flag("--rates", prints_rates, "Traces the rates of all links")->excludes(count_option);
-  app.add_flag("--lossy-uplink", is_lossy_uplink,
-               "Runs uploads through relays that drop large inbound packets");
+  app.add_flag_callback(
+      "--anycast", [&] { run = vantage::testbed::RunAnycastFaults; },
+      "Sends the streams to SERVICE.any");
+  app.add_flag_callback(
+      "--lossy-uplink", [&] { run = vantage::testbed::RunLossyUplinkFaults; },
+      "Runs uploads through relays that drop large inbound packets");
   CLI11_PARSE(app, argc, argv);
-  const auto run =
-      is_lossy_uplink ? vantage::testbed::RunLossyUplinkFaults : vantage::testbed::RunRandomFaults;
   return seed_count == 1 ? vantage::testbed::RunSeed(run, seed, history_file, prints_rates)
                          : vantage::testbed::RunSeeds(run, seed, seed_count, job_count,
                                                       vantage::FromSeconds(reported_stall_s));

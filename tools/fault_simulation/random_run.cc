@@ -20,20 +20,21 @@ constexpr size_t kOverloadedStreamLimit = 6;
 
 class RandomRun {
  public:
-  explicit RandomRun(uint64_t seed)
-      : random_(seed),
+  RandomRun(uint64_t seed, bool is_anycast)
+      : is_anycast_(is_anycast),
+        random_(seed),
         path_random_(~seed),
         topology_(DrawTopology(seed, random_)),
-        is_overloaded_(DrawChance(0.1)),
+        is_overloaded_(DrawChance(is_anycast ? 0.5 : 0.1)),
+        overloaded_node_(is_anycast ? topology_.relays[0] : topology_.servers[0]),
         is_large_mesh_(seed % 4 == 0),
-        harness_(topology_.scenario_text,
-                 {.configure =
-                      [this](NodeIndex node, NodeConfig& config) {
-                        config.tuning.large_mesh = is_large_mesh_;
-                        if (is_overloaded_ && node == topology_.servers[0]) {
-                          config.max_streams = kOverloadedStreamLimit;
-                        }
-                      }}),
+        harness_(topology_.scenario_text, {.configure =
+                                               [this](NodeIndex node, NodeConfig& config) {
+                                                 config.tuning.large_mesh = is_large_mesh_;
+                                                 if (is_overloaded_ && node == overloaded_node_) {
+                                                   config.max_streams = kOverloadedStreamLimit;
+                                                 }
+                                               }}),
         simulator_(harness_.GetSimulator()),
         replayer_(simulator_,
                   {.capture_probability = 0.1, .delay_probability = DrawChance(0.3) ? 0.003 : 0},
@@ -73,7 +74,7 @@ class RandomRun {
     for (const NodeIndex client : topology_.clients) {
       // Without bulk and at a low rate, sessions go idle and setups meet faults.
       const size_t bulk_stream_count = random_() % 3;
-      harness_.AddWorkload(client, topology_.servers,
+      harness_.AddWorkload(client, is_anycast_ ? std::vector{checker::kAnyNode} : topology_.servers,
                            {.requests_per_second = DrawLogUniform(random_, 0.5, 8),
                             .bulk_stream_count = bulk_stream_count,
                             .max_bulk_size = 1'500'000});
@@ -83,7 +84,7 @@ class RandomRun {
                            {.requests_per_second = 1, .bulk_stream_count = 0});
     }
     if (is_overloaded_) {
-      harness_.DeclareOverload(topology_.servers[0]);
+      harness_.DeclareOverload(overloaded_node_);
     }
   }
 
@@ -122,7 +123,7 @@ class RandomRun {
     }
     relays.resize(std::min(relays.size() - 1, DrawChance(0.4) ? relays.size() : 1));
     for (const NodeIndex relay : relays) {
-      const Fault fault = DrawElement(kFaults);
+      const Fault fault = is_anycast_ && DrawChance(0.2) ? kShutdown : DrawElement(kFaults);
       InjectFault(relay, fault, FromSeconds(DrawLogUniform(random_, 0.2, 12)));
     }
     if (path_random_.DrawFraction() < 0.3) {
@@ -146,6 +147,7 @@ class RandomRun {
   void InjectFault(NodeIndex node, Fault fault, Duration duration) {
     duration = fault == kChangeAddress ? 0s : duration;
     harness_.InjectFault(node, fault, duration);
+    duration += fault == kShutdown ? FaultHarness::kShutdownTime : 0s;
     healthy_times_[node] = simulator_.GetNow() + duration + FaultHarness::kReadyTime;
   }
 
@@ -175,11 +177,13 @@ class RandomRun {
                         FaultHarness::kReadyTime);
   }
 
+  bool is_anycast_;
   SeededRandom random_;
   // Separate, so that the cuts of direct paths leave a seed's other faults as they are.
   SeededRandom path_random_;
   RandomTopology topology_;
   bool is_overloaded_;
+  NodeIndex overloaded_node_;
   bool is_large_mesh_;
   FaultHarness harness_;
   Simulator& simulator_;
@@ -191,6 +195,12 @@ class RandomRun {
 
 }  // namespace
 
-RandomRunResult RunRandomFaults(uint64_t seed, Trace trace) { return RandomRun(seed).Run(trace); }
+RandomRunResult RunRandomFaults(uint64_t seed, Trace trace) {
+  return RandomRun(seed, /*is_anycast=*/false).Run(trace);
+}
+
+RandomRunResult RunAnycastFaults(uint64_t seed, Trace trace) {
+  return RandomRun(seed, /*is_anycast=*/true).Run(trace);
+}
 
 }  // namespace vantage::testbed

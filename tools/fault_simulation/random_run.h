@@ -18,5 +18,8 @@ struct RandomRunResult {
 // Runs a random mesh under load through random faults, then without faults, and checks its history.
 // The result depends only on `seed`.
 RandomRunResult RunRandomFaults(uint64_t seed, Trace trace = Trace::kNone);
+// The same, with the clients' streams going to SERVICE.any. The relays are its offices; they also
+// shut down gracefully, and refuse streams beyond a low limit.
+RandomRunResult RunAnycastFaults(uint64_t seed, Trace trace = Trace::kNone);
 
 }  // namespace vantage::testbed

@@ -1,6 +1,7 @@
 #include "loadgen/node_workload.h"
 
 #include <algorithm>
+#include <array>
 #include <vector>
 
 namespace vantage::testbed {
@@ -9,10 +10,11 @@ std::string_view GetChannelName(const TrafficSpec& traffic, bool is_overlay) {
   if (!is_overlay) {
     return "cross";
   }
-  if (traffic.pinned_class == PinnedClass::kAuto) {
-    return "auto";
-  }
-  return traffic.pinned_class == PinnedClass::kBulk ? "bulk" : "interactive";
+  // By PinnedClass.
+  static constexpr std::array kNames = {"auto", "interactive", "bulk"};
+  static constexpr std::array kAnycastNames = {"any-auto", "any-interactive", "any-bulk"};
+  return (traffic.is_anycast ? kAnycastNames : kNames)
+      .at(static_cast<size_t>(traffic.pinned_class));
 }
 
 NodeWorkload SelectNodeWorkload(const Scenario& scenario, const WorkloadPlan& plan, NodeIndex node,

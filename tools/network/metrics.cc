@@ -56,16 +56,40 @@ std::array<double, 3> MeasureRoute(const Topology& topology, const IdealRoute& r
   return {ToMilliseconds(route.rtt), rate.ToMbps(), 100 * (1 - delivery)};
 }
 
+// Returns the server of an anycast request that has the best live route, if any has one.
+NodeIndex FindBestServer(Topology& topology, const TrafficSpec& traffic,
+                         const PlannedRequest& request) {
+  return std::ranges::min(traffic.servers, {}, [&](NodeIndex server) {
+    const IdealRoute* route = topology.FindBestRoute(request.client, server);
+    const bool is_up = topology.FindOutage(server, request.start) > request.start;
+    return route != nullptr && is_up ? route->rtt : kNever;
+  });
+}
+
+// True if the outage of a server began within kOutageMargin before `time`.
+bool HasRecentFailure(const Topology& topology, const TrafficSpec& traffic, Duration time) {
+  return std::ranges::any_of(traffic.servers, [&](NodeIndex server) {
+    const Duration outage = topology.FindOutage(server, time - kOutageMargin);
+    return outage > time - kOutageMargin && outage <= time;
+  });
+}
+
 // Returns std::nullopt if the network gave the request no chance.
 std::optional<Observation> ObserveRequest(Topology& topology, uint32_t index,
-                                          const PlannedRequest& request,
-                                          const RequestResult* result) {
+                                          PlannedRequest request, const RequestResult* result) {
   topology.AdvanceTo(request.start);
+  const bool is_success = result != nullptr && result->outcome == Outcome::kSuccess;
+  if (const TrafficSpec& traffic = topology.GetScenario().interactive[request.spec_index].traffic;
+      traffic.is_anycast) {
+    if (HasRecentFailure(topology, traffic, request.start)) {
+      return std::nullopt;
+    }
+    request.server = FindBestServer(topology, traffic, request);
+  }
   const IdealRoute* route = topology.FindBestRoute(request.client, request.server);
   if (route == nullptr) {
     return std::nullopt;
   }
-  const bool is_success = result != nullptr && result->outcome == Outcome::kSuccess;
   const Duration outage = std::min(topology.FindOutage(request.client, request.start),
                                    topology.FindOutage(request.server, request.start));
   if (outage <

@@ -34,6 +34,12 @@ std::optional<NodeIndex> Scenario::FindNode(std::string_view node_name) const {
   return static_cast<NodeIndex>(found - nodes.begin());
 }
 
+NodeIndex Scenario::FindNearestServer(const TrafficSpec& traffic, NodeIndex client) const {
+  return std::ranges::min(traffic.servers, {}, [&](NodeIndex server) {
+    return GetPath(nodes[client].site, nodes[server].site).rtt;
+  });
+}
+
 std::vector<bool> Scenario::FindEndpoints() const {
   std::vector<bool> is_endpoint(nodes.size());
   const auto mark_endpoints = [&](const auto& specs) {

@@ -108,6 +108,8 @@ struct TrafficSpec {
   std::vector<NodeIndex> clients;
   std::vector<NodeIndex> servers;  // In Zipf rank order.
   double zipf = 0;
+  // The system under test chooses among `servers`. A plan names the nearest one.
+  bool is_anycast = false;
   PinnedClass pinned_class = PinnedClass::kAuto;
   Range start_s;
   Range stop_s;
@@ -194,6 +196,8 @@ struct Scenario {
     return paths[GetPathIndex(from, to)];
   }
   std::optional<NodeIndex> FindNode(std::string_view node_name) const;
+  // Returns the server of `traffic` with the shortest direct path to `client`, before any event.
+  NodeIndex FindNearestServer(const TrafficSpec& traffic, NodeIndex client) const;
   // Returns, per node, whether it is a client or a server of any workload.
   std::vector<bool> FindEndpoints() const;
 };

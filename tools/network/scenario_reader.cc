@@ -91,8 +91,41 @@ class ScenarioReader {
     return traffic;
   }
 
+  void CheckAnycastServers(TableReader& table, const TrafficSpec& traffic) const {
+    for (const NodeIndex server : traffic.servers) {
+      if (!scenario_.nodes[server].is_office || std::ranges::count(traffic.clients, server) > 0) {
+        table.Fail("to", "anycast needs offices that are not among its clients");
+      }
+    }
+    for (const InteractiveSpec& other : scenario_.interactive) {
+      if (other.traffic.is_anycast && other.traffic.servers != traffic.servers) {
+        table.Fail("to", "all anycast tables must match the same offices");
+      }
+    }
+  }
+
+  // Returns the office that is the nearest one for the most anycast requests.
+  NodeIndex FindBusiestOffice(TableReader& table) const {
+    std::vector<double> rates(scenario_.nodes.size());
+    for (const InteractiveSpec& spec : scenario_.interactive) {
+      for (const NodeIndex client : spec.traffic.clients) {
+        rates[scenario_.FindNearestServer(spec.traffic, client)] +=
+            spec.traffic.is_anycast ? spec.rate_per_s : 0;
+      }
+    }
+    const auto busiest = std::ranges::max_element(rates);
+    if (*busiest == 0) {
+      table.Fail("node", "'busiest-office' needs an [[interactive]] table with anycast = true");
+    }
+    return static_cast<NodeIndex>(busiest - rates.begin());
+  }
+
   void ReadInteractive(TableReader& table) {
     InteractiveSpec spec{.traffic = ReadTraffic(table)};
+    spec.traffic.is_anycast = table.ReadFlag("anycast", false);
+    if (spec.traffic.is_anycast) {
+      CheckAnycastServers(table, spec.traffic);
+    }
     spec.label = table.ReadText("label", "interactive");
     spec.rate_per_s = table.ReadNumber("rate_per_s", {.low = 1e-6, .high = 1e6});
     spec.is_periodic =
@@ -157,6 +190,8 @@ class ScenarioReader {
     const std::string node = table.ReadText("node");
     if (node == "busiest-relay") {
       event.target = EventTarget::kBusiestRelay;
+    } else if (node == "busiest-office") {
+      event.nodes = {FindBusiestOffice(table)};
     } else if (node == "active-relays") {
       event.target = EventTarget::kActiveRelays;
     } else if (node == "previous") {

@@ -59,7 +59,9 @@ void PlanRequests(const Scenario& scenario, uint32_t spec_index,
     Duration time = DrawTime(scenario, spec.traffic.start_s, random);
     const Duration stop = DrawTime(scenario, spec.traffic.stop_s, random);
     // Periodic traffic models one session, so it has a random phase and stays with one server.
-    NodeIndex server = picker.DrawServer(random, client);
+    NodeIndex server = spec.traffic.is_anycast ? scenario.FindNearestServer(spec.traffic, client)
+                                               : picker.DrawServer(random, client);
+    const bool keeps_server = spec.is_periodic || spec.traffic.is_anycast;
     time += FromSeconds(spec.is_periodic ? interval_s * random.DrawFraction()
                                          : random.DrawExponential(interval_s));
     while (time < stop) {
@@ -70,7 +72,7 @@ void PlanRequests(const Scenario& scenario, uint32_t spec_index,
                           .request_bytes = DrawSize(spec.request_bytes, random),
                           .response_bytes = DrawSize(spec.response_bytes, random)});
       time += FromSeconds(spec.is_periodic ? interval_s : random.DrawExponential(interval_s));
-      server = spec.is_periodic ? server : picker.DrawServer(random, client);
+      server = keeps_server ? server : picker.DrawServer(random, client);
     }
   }
 }

@@ -20,8 +20,10 @@ Outcome GetOutcome(const Error& error) {
 
 WorkloadApplication::WorkloadApplication(WorkloadContext& context, StreamHost& host)
     : context_(context), scenario_(context.simulator.GetScenario()), host_(host) {
-  for (const std::string_view service : kServiceNames) {
-    CheckInvariant(host_.Listen(service, *this).has_value(), "the workload's services are unused");
+  for (const ServiceNames& names : {kServiceNames, kAnycastServiceNames}) {
+    for (const std::string_view name : names) {
+      CheckInvariant(host_.Listen(name, *this).has_value(), "the workload's services are unused");
+    }
   }
   host_.SetTransmitObserver([this](StreamHandle handle, uint64_t offset, size_t size) {
     HandleTransmission(handle, offset, size);
@@ -31,7 +33,9 @@ WorkloadApplication::WorkloadApplication(WorkloadContext& context, StreamHost& h
 WorkloadApplication::~WorkloadApplication() { host_.SetTransmitObserver({}); }
 
 void WorkloadApplication::HandleIncomingStream(const IncomingStream& stream) {
-  const auto class_index = std::ranges::find(kServiceNames, stream.service) - kServiceNames.begin();
+  const ServiceNames& names =
+      std::ranges::count(kServiceNames, stream.service) > 0 ? kServiceNames : kAnycastServiceNames;
+  const auto class_index = std::ranges::find(names, stream.service) - names.begin();
   streams_.emplace(stream.handle,
                    std::make_unique<Stream>(Stream{.endpoint = ExchangeEndpoint::MakeServer()}));
   host_.Accept(stream.handle,
@@ -57,9 +61,10 @@ void WorkloadApplication::HandleTransmission(StreamHandle handle, uint64_t offse
 }
 
 Result<StreamHandle> WorkloadApplication::Open(NodeIndex server, const TrafficSpec& traffic) {
+  const ServiceNames& names = traffic.is_anycast ? kAnycastServiceNames : kServiceNames;
   auto handle =
-      host_.Open(context_.simulator.GetId(server),
-                 kServiceNames.at(static_cast<size_t>(traffic.pinned_class)), {.handler = this});
+      host_.Open(traffic.is_anycast ? GetNodeId(kAnycastName) : context_.simulator.GetId(server),
+                 names.at(static_cast<size_t>(traffic.pinned_class)), {.handler = this});
   if (handle) {
     streams_.emplace(*handle, std::make_unique<Stream>(Stream{.is_client = true}));
   }

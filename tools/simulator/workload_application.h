@@ -32,9 +32,10 @@ struct WorkloadContext {
   std::map<ErrorCode, ErrorSummary> errors;
 };
 
-// The service that accepts streams of each PinnedClass.
-inline constexpr std::array<std::string_view, 3> kServiceNames = {"load", "load-interactive",
-                                                                  "load-bulk"};
+// The services that accept streams of each PinnedClass: named ones, and anycast ones.
+using ServiceNames = std::array<std::string_view, 3>;
+inline constexpr ServiceNames kServiceNames = {"load", "load-interactive", "load-bulk"};
+inline constexpr ServiceNames kAnycastServiceNames = {"any", "any-interactive", "any-bulk"};
 
 // The workload's client and server in one process. It verifies every byte that it receives.
 class WorkloadApplication final : public Application, StreamListener, StreamHandler {

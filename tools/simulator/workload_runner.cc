@@ -41,10 +41,20 @@ SimulatorOptions WorkloadRunner::AddApplications(SimulatorOptions options) {
       is_server[stream.server] = true;
     }
   }
-  options.configure = [is_server, configure = std::move(options.configure)](NodeIndex node,
-                                                                            NodeConfig& config) {
+  std::vector<NodeIndex> anycast_servers;
+  for (const InteractiveSpec& spec : scenario_.interactive) {
+    if (spec.traffic.is_anycast) {
+      anycast_servers = spec.traffic.servers;
+    }
+  }
+  options.configure = [is_server, anycast_servers, configure = std::move(options.configure)](
+                          NodeIndex node, NodeConfig& config) {
     if (is_server[node]) {
       config.service_names.assign(kServiceNames.begin(), kServiceNames.end());
+    }
+    if (std::ranges::count(anycast_servers, node) > 0) {
+      config.service_names.insert(config.service_names.end(), kAnycastServiceNames.begin(),
+                                  kAnycastServiceNames.end());
     }
     if (configure) {
       configure(node, config);

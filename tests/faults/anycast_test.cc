@@ -1,0 +1,361 @@
+// SERVICE.any, and restarts, as the applications of a mesh of three offices observe them.
+
+#include <map>
+
+#include "fault_simulation/random_run.h"
+#include "relayed_mesh.h"
+
+namespace vantage::testbed {
+namespace {
+
+using checker::EventType;
+using checker::kAnyNode;
+using checker::Side;
+
+// Every node offers the service. kOtherHome is the nearest one to kHome.
+constexpr NodeIndex kNear = 0;
+constexpr NodeIndex kMiddle = 1;
+constexpr NodeIndex kFar = 2;
+constexpr NodeIndex kHome = 3;
+constexpr NodeIndex kOtherHome = 4;
+constexpr std::array<Duration, 3> kOfficeRtts = {40ms, 80ms, 200ms};
+// 10 KB at 20 Mbit/s.
+constexpr Duration kSerializationTime = 4ms;
+
+struct MeshOptions {
+  std::array<Duration, 3> rtts = kOfficeRtts;
+  size_t home_count = 2;
+  double loss_percent = 0;
+  std::string_view far_name = "office-2";
+};
+
+std::string MakeScenario(const MeshOptions& options = {}) {
+  constexpr std::string_view kLinkKeys = "up_mbit = 20\ndown_mbit = 20\nbuffer_ms = 300\n";
+  std::string text = fmt::format(
+      "name = \"anycast\"\nsettle_s = 15\nduration_s = 1\n"
+      "[[path]]\nbetween = [\"*\", \"*\"]\nrtt_ms = 180\nloss_percent = {}\n",
+      options.loss_percent);
+  for (const NodeIndex office : {kNear, kMiddle, kFar}) {
+    text += fmt::format(
+        "[[node]]\nname = \"{0}\"\nrole = \"office\"\nsite = \"s{1}\"\n{2}"
+        "[[path]]\nbetween = [\"city\", \"s{1}\"]\nrtt_ms = {3}\n",
+        office == kFar ? std::string(options.far_name) : fmt::format("office-{}", office), office,
+        kLinkKeys, ToMilliseconds(options.rtts.at(office)));
+  }
+  return text +
+         fmt::format("[[node]]\nname = \"home\"\ncount = {}\nrole = \"home\"\nsite = \"city\"\n{}",
+                     options.home_count, kLinkKeys);
+}
+
+struct StreamOutcome {
+  // kAnyNode if no application accepted the stream.
+  NodeIndex acceptor = kAnyNode;
+  // Until the response had ended, or the error.
+  Duration duration = kNever;
+  std::string error;
+  bool is_retry_safe = false;
+};
+
+StreamOutcome GetOutcome(const FaultHarness& harness, uint64_t stream) {
+  StreamOutcome outcome;
+  Duration open_time{};
+  for (const checker::Event& event : harness.GetHistory()) {
+    if (event.stream != stream) {
+      continue;
+    }
+    if (event.type == EventType::kOpen) {
+      open_time = event.time;
+    } else if (event.type == EventType::kAccept) {
+      outcome.acceptor = event.node;
+    } else if (event.side == Side::kOpener &&
+               (event.type == EventType::kEnd || event.type == EventType::kError)) {
+      outcome = {outcome.acceptor, event.time - open_time, event.error, event.value == 0};
+    }
+  }
+  return outcome;
+}
+
+// Opens `count` streams from kHome, one each `interval`, and lets them end.
+std::vector<StreamOutcome> RunLookups(FaultHarness& harness, NodeIndex destination, size_t count,
+                                      Duration interval = 20ms) {
+  std::vector<uint64_t> streams(count);
+  for (uint64_t& stream : streams) {
+    stream = harness.OpenStream(kHome, destination, kLookup);
+    harness.GetSimulator().RunFor(interval);
+  }
+  harness.GetSimulator().RunFor(3s);
+  std::vector<StreamOutcome> outcomes(count);
+  std::ranges::transform(streams, outcomes.begin(),
+                         [&](uint64_t stream) { return GetOutcome(harness, stream); });
+  return outcomes;
+}
+
+StreamOutcome RunLookup(FaultHarness& harness) { return RunLookups(harness, kAnyNode, 1).front(); }
+
+void ExpectLatencyOfOffice(const StreamOutcome& outcome, NodeIndex office) {
+  ASSERT_EQ(outcome.error, "");
+  EXPECT_LT(ToMilliseconds(outcome.duration),
+            1.5 * ToMilliseconds(kOfficeRtts.at(office) + kSerializationTime));
+}
+
+void ExpectOneRoundTrip(const StreamOutcome& outcome, NodeIndex office) {
+  ASSERT_EQ(outcome.acceptor, office) << outcome.error;
+  ExpectLatencyOfOffice(outcome, office);
+}
+
+void SetStreamLimit(FaultHarness& harness, NodeIndex node, size_t max_streams) {
+  harness.GetSimulator().WakeNode(node)->GetStreams().SetLimits({.max_streams = max_streams});
+  harness.DeclareOverload(node);
+}
+
+TEST(AnycastTest, FirstRequestReachesNearestOfficeInOneRoundTrip) {
+  FaultHarness harness(MakeScenario());
+  ExpectOneRoundTrip(RunLookup(harness), kNear);
+}
+
+TEST(AnycastTest, OfficeServesItself) {
+  FaultHarness harness(MakeScenario());
+  const uint64_t stream = harness.OpenStream(kFar, kAnyNode, kLookup);
+  ExpectNoViolation(harness);
+  EXPECT_EQ(GetOutcome(harness, stream).acceptor, kFar);
+}
+
+TEST(AnycastTest, HomeDoesNotQualify) {
+  FaultHarness harness(MakeScenario(), {.configure = [](NodeIndex node, NodeConfig& config) {
+                         config.service_names.resize(node == kOtherHome ? 1 : 0);
+                       }});
+  const StreamOutcome outcome = RunLookup(harness);
+  EXPECT_EQ(outcome.error, "unknown_service");
+  EXPECT_EQ(outcome.duration, 0s);
+}
+
+TEST(AnycastTest, OfficeIsReachedThroughRelays) {
+  FaultHarness harness(MakeRelayedScenario(), {.configure = [](NodeIndex node, NodeConfig& config) {
+                         config.service_names.resize(node == kServer ? 1 : 0);
+                       }});
+  const uint64_t stream = harness.OpenStream(kClient, kAnyNode, kLookup);
+  ExpectNoViolation(harness);
+  EXPECT_EQ(GetOutcome(harness, stream).acceptor, kServer);
+  EXPECT_LT(GetOutcome(harness, stream).duration, Scale(kRoundTrip, 1.5));
+}
+
+TEST(AnycastTest, MemberNamedAnyMakesItsServicesAmbiguous) {
+  FaultHarness harness(MakeScenario({.far_name = "any"}));
+  const StreamOutcome outcome = RunLookup(harness);
+  EXPECT_EQ(outcome.error, "unknown_node");
+  EXPECT_EQ(outcome.acceptor, kAnyNode);
+
+  const uint64_t own_stream = harness.OpenStream(kFar, kNear, kLookup);
+  harness.GetSimulator().RunFor(1s);
+  EXPECT_EQ(GetOutcome(harness, own_stream).acceptor, kNear);
+}
+
+TEST(AnycastTest, EquallyNearOfficesShareHomesAndEachHomeKeepsToOne) {
+  constexpr size_t kHomeCount = 30;
+  FaultHarness harness(MakeScenario({.rtts = {40ms, 40ms, 40ms}, .home_count = kHomeCount}));
+  std::map<NodeIndex, size_t> home_counts;
+  size_t switch_count = 0;
+  for (NodeIndex home = kHome; home < kHome + kHomeCount; ++home) {
+    const uint64_t first = harness.OpenStream(home, kAnyNode, kLookup);
+    harness.GetSimulator().RunFor(100ms);
+    const uint64_t second = harness.OpenStream(home, kAnyNode, kLookup);
+    harness.GetSimulator().RunFor(100ms);
+    ++home_counts[GetOutcome(harness, first).acceptor];
+    switch_count +=
+        GetOutcome(harness, first).acceptor != GetOutcome(harness, second).acceptor ? 1 : 0;
+  }
+  for (const NodeIndex office : {kNear, kMiddle, kFar}) {
+    EXPECT_GE(home_counts[office], kHomeCount / 6) << "office=" << office;
+  }
+  EXPECT_LE(switch_count, kHomeCount / 10);
+}
+
+TEST(AnycastTest, LossBetweenOfficesMovesNoRequest) {
+  FaultHarness harness(MakeScenario({.loss_percent = 3}));
+  for (const StreamOutcome& outcome : RunLookups(harness, kAnyNode, 1000, 100ms)) {
+    ExpectOneRoundTrip(outcome, kNear);
+  }
+}
+
+class OfficeFailureTest : public testing::TestWithParam<std::tuple<Fault, bool>> {
+ protected:
+  FaultHarness harness_{MakeScenario(), {.configure = [](NodeIndex, NodeConfig& config) {
+                          config.tuning.large_mesh = std::get<bool>(GetParam());
+                        }}};
+};
+
+TEST_P(OfficeFailureTest, IdleHomeAvoidsOfficeAfterOneSecond) {
+  harness_.InjectFault(kNear, std::get<Fault>(GetParam()), 20s);
+  harness_.GetSimulator().RunFor(1s);
+  for (const StreamOutcome& outcome : RunLookups(harness_, kAnyNode, 150, 100ms)) {
+    ExpectOneRoundTrip(outcome, kMiddle);
+  }
+  ExpectNoViolation(harness_);
+}
+
+TEST_P(OfficeFailureTest, ActiveHomeLeavesOfficeAndReturnsToIt) {
+  ExpectOneRoundTrip(RunLookup(harness_), kNear);
+  harness_.InjectFault(kNear, std::get<Fault>(GetParam()), 10s);
+  const std::vector<StreamOutcome> outcomes = RunLookups(harness_, kAnyNode, 200, 100ms);
+  for (size_t index = 10; index < outcomes.size(); ++index) {
+    ExpectLatencyOfOffice(outcomes[index], kMiddle);
+  }
+  EXPECT_EQ(outcomes.back().acceptor, kNear);
+  ExpectNoViolation(harness_);
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, OfficeFailureTest,
+                         testing::Combine(testing::Values(Fault::kCrash, Fault::kPause, Fault::kCut,
+                                                          Fault::kCutInbound, Fault::kCutOutbound),
+                                          testing::Bool()));
+
+TEST(AnycastTest, WithoutAnyOfficeStreamsFailInTimeAndRecover) {
+  FaultHarness harness(MakeScenario());
+  for (const NodeIndex office : {kNear, kMiddle, kFar}) {
+    harness.InjectFault(office, Fault::kCut, 13s);
+  }
+  const std::vector<StreamOutcome> outcomes = RunLookups(harness, kAnyNode, 100, 100ms);
+  for (const StreamOutcome& outcome : outcomes) {
+    EXPECT_EQ(outcome.error, "unreachable");
+    EXPECT_LT(outcome.duration, 3s);
+  }
+  EXPECT_TRUE(outcomes.back().is_retry_safe);
+  harness.GetSimulator().RunFor(3s);
+  EXPECT_EQ(RunLookup(harness).error, "");
+}
+
+TEST(AnycastTest, RefusedUploadMovesWithAllItsData) {
+  FaultHarness harness(MakeScenario());
+  SetStreamLimit(harness, kNear, 0);
+  harness.GetSimulator().WakeNode(kMiddle)->GetStreams().StopListening(
+      ScriptedApplication::kService);
+  const uint64_t stream = harness.OpenStream(kHome, kAnyNode, {.request_size = 3'000'000});
+  EXPECT_EQ(ExpectNoViolation(harness).completed_count, 1);
+  EXPECT_EQ(GetOutcome(harness, stream).acceptor, kFar);
+}
+
+// The office acknowledges the request, and refuses it once its target has failed to answer.
+TEST(AnycastTest, LateRefusalMovesAcknowledgedDataAndSparesLaterRequests) {
+  struct SlowListener final : StreamListener {
+    void HandleIncomingStream(const IncomingStream& stream) override { handle = stream.handle; }
+    StreamHandle handle{};
+  } listener;
+  FaultHarness harness(MakeScenario());
+  Simulator& simulator = harness.GetSimulator();
+  StreamHost& host = simulator.WakeNode(kNear)->GetStreams();
+  host.StopListening(ScriptedApplication::kService);
+  ASSERT_TRUE(host.Listen(ScriptedApplication::kService, listener));
+
+  const uint64_t stream = harness.OpenStream(kHome, kAnyNode, {.request_size = 40'000});
+  simulator.RunFor(500ms);
+  const StreamHost& opener = simulator.WakeNode(kHome)->GetStreams();
+  ASSERT_TRUE(std::ranges::any_of(opener.ListStreams(SIZE_MAX), [](const StreamInfo& info) {
+    return info.acknowledged_bytes > 39'000;
+  }));
+  simulator.WakeNode(kNear)->GetStreams().Refuse(listener.handle, {ErrorCode::kConnectionRefused});
+  simulator.RunFor(500ms);
+
+  ExpectOneRoundTrip(RunLookup(harness), kMiddle);
+  EXPECT_EQ(ExpectNoViolation(harness).completed_count, 2);
+  EXPECT_EQ(GetOutcome(harness, stream).acceptor, kMiddle);
+}
+
+TEST(AnycastTest, RefusalOfEveryOfficeIsSafeToRetry) {
+  FaultHarness harness(MakeScenario());
+  for (const NodeIndex office : {kNear, kMiddle, kFar}) {
+    SetStreamLimit(harness, office, 0);
+  }
+  constexpr size_t kRequestCount = 500;
+  for (const StreamOutcome& outcome : RunLookups(harness, kAnyNode, kRequestCount)) {
+    ASSERT_EQ(outcome.error, "overloaded");
+    ASSERT_TRUE(outcome.is_retry_safe);
+    ASSERT_LT(outcome.duration, 400ms);
+  }
+  const StreamHost& host = harness.GetSimulator().WakeNode(kHome)->GetStreams();
+  EXPECT_LT(host.GetStatistics().moved_count, kRequestCount / 4);
+}
+
+TEST(AnycastTest, GracefulRestartDelaysNoRequest) {
+  FaultHarness harness(MakeScenario());
+  harness.GetSimulator().Schedule(1s, [&] { harness.InjectFault(kNear, Fault::kShutdown, 100ms); });
+  const std::vector<StreamOutcome> outcomes = RunLookups(harness, kAnyNode, 300);
+  for (const StreamOutcome& outcome : outcomes) {
+    ExpectOneRoundTrip(outcome, std::min(outcome.acceptor, kMiddle));
+  }
+  EXPECT_EQ(outcomes.back().acceptor, kNear);
+  ExpectNoViolation(harness);
+}
+
+TEST(GracefulRestartTest, NamedRequestsWaitForNextProcess) {
+  FaultHarness harness(MakeScenario());
+  harness.GetSimulator().Schedule(1s, [&] { harness.InjectFault(kNear, Fault::kShutdown, 100ms); });
+  for (const StreamOutcome& outcome : RunLookups(harness, kNear, 300)) {
+    EXPECT_EQ(outcome.error, "");
+    EXPECT_EQ(outcome.acceptor, kNear);
+    EXPECT_LT(ToMilliseconds(outcome.duration), 1500);
+  }
+  ExpectNoViolation(harness);
+}
+
+TEST(GracefulRestartTest, NamedRequestFailsInTimeIfNoProcessFollows) {
+  FaultHarness harness(MakeScenario());
+  harness.InjectFault(kNear, Fault::kShutdown, 20s);
+  harness.GetSimulator().RunFor(FaultHarness::kShutdownTime / 2);
+  for (const StreamOutcome& outcome : RunLookups(harness, kNear, 100)) {
+    EXPECT_EQ(outcome.error, "unreachable");
+    EXPECT_TRUE(outcome.is_retry_safe);
+    EXPECT_LT(outcome.duration, 3s);
+  }
+}
+
+// Plants the classic failover bug: it sends the request again if the first office stays silent.
+checker::Verdict RunOneWayCut(bool resends_blindly) {
+  Bytes request;
+  FaultHarness harness(MakeScenario(), {.shim = [&](const auto& connect, ByteView early_data) {
+                         request = CopyBytes(early_data);
+                         return connect(early_data);
+                       }});
+  harness.InjectFault(kNear, Fault::kCutOutbound, 5s);
+  harness.OpenStream(kHome, kAnyNode, kLookup);
+  harness.GetSimulator().RunFor(1s);
+  if (resends_blindly) {
+    StreamHost& host = harness.GetSimulator().WakeNode(kHome)->GetStreams();
+    const StreamHandle handle =
+        host.Open(GetNodeId(kAnycastName), ScriptedApplication::kService, {}).value();
+    EXPECT_EQ(host.Write(handle, request).value(), request.size());
+    host.CloseWithReset(handle);
+  }
+  return harness.DrainAndCheck();
+}
+
+TEST(AnycastTest, RequestThatMayHaveArrivedIsNotMoved) {
+  const checker::Verdict verdict = RunOneWayCut(/*resends_blindly=*/false);
+  EXPECT_TRUE(verdict.violations.empty());
+  EXPECT_EQ(verdict.opener_error_counts, (std::map<std::string, uint64_t>{{"unreachable", 1}}));
+}
+
+TEST(AnycastTest, CheckerCatchesSecondDeliveryAtAnotherOffice) {
+  const checker::Verdict verdict = RunOneWayCut(/*resends_blindly=*/true);
+  EXPECT_TRUE(std::ranges::any_of(verdict.violations, [](const checker::Violation& violation) {
+    return violation.property == checker::Property::kAtMostOnce &&
+           violation.message.starts_with("node=1 accepted what node=0 had accepted");
+  }));
+}
+
+class RandomAnycastFaultsTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(RandomAnycastFaultsTest, KeepsEveryPromise) {
+  for (uint64_t seed = GetParam(); seed < GetParam() + 10; ++seed) {
+    const checker::Verdict verdict = RunAnycastFaults(seed).verdict;
+    for (const checker::Violation& violation : verdict.violations) {
+      ADD_FAILURE() << "vantage-fault-sim --anycast --seed " << seed << ": "
+                    << violation.ToString();
+    }
+    EXPECT_GT(verdict.completed_count, 0) << "seed=" << seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Batches, RandomAnycastFaultsTest, testing::Values(1, 11, 21, 31));
+
+}  // namespace
+}  // namespace vantage::testbed

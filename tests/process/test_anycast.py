@@ -1,0 +1,144 @@
+"""SERVICE.any through each interface, and restarts of an office."""
+
+import contextlib
+import signal
+import socket
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import vantage
+from cluster import TIMEOUT, connect, format_address, run_vantage, wait_until
+from servers import exchange, receive_until_end
+
+
+@pytest.fixture
+def offices(cluster, office, start_server):
+    """Two offices by name, not started yet. Their service "name" replies with that name."""
+    nodes = {node.name.encode(): node for node in (office, cluster.add_node("paris", "office"))}
+    for name, node in nodes.items():
+        def send_name(connection, name=name):
+            connection.recv(100)
+            connection.sendall(name)
+        node.add_service("name", start_server(send_name))
+    return nodes
+
+
+def start_mesh(cluster, home):
+    cluster.start()
+    wait_until(lambda: len(home.get_status()["links"]) == 2, "the home has links to both offices")
+
+
+def test_each_interface_reaches_an_office(cluster, offices, home, web_server):
+    (web_server[1] / "asset").write_text("content")
+    offices[b"paris"].add_service("assets", web_server[0])
+    forward, proxy = home.add_forward("name.any"), home.add_listener("proxy")
+    start_mesh(cluster, home)
+
+    assert exchange(forward)[0] in offices
+    assert home.run("nc", "name.ANY.vantage", input="ping").stdout.encode() in offices
+    with vantage.Client(home.socket_path) as client:
+        assert client.connect("name.any", b"ping").read(timeout=TIMEOUT) in offices
+    for options in (["--socks5-hostname"], ["--proxy"], ["--proxytunnel", "--proxy"]):
+        assert subprocess.check_output(
+            ["curl", "-sS", "--noproxy", "", *options, format_address(proxy),
+             "http://assets.any.vantage/asset"], timeout=TIMEOUT) == b"content"
+    error = home.run("nc", "none.any", input="", expected_code=1).stderr
+    assert 'unknown_service: no office offers service "none"' in error
+
+
+def test_office_whose_server_is_down_fails_no_request(cluster, offices, home, start_server):
+    def send_size(connection):
+        connection.sendall(b"%d" % len(receive_until_end(connection)[0]))
+
+    # Each office has one of the two services working, so one of them meets a refusal.
+    for node in offices.values():
+        for name in ("london", "paris"):
+            node.add_service(
+                name, start_server(send_size) if name == node.name else cluster.allocate_address())
+    forwards = [home.add_forward("london.any"), home.add_forward("paris.any")]
+    start_mesh(cluster, home)
+
+    for forward in forwards * 5:
+        assert exchange(forward, bytes(2_000_000)) == (b"2000000", "eof")
+    assert home.get_status()["counters"]["streams_moved"] > 0
+
+
+def test_requests_leave_a_killed_office(cluster, offices, home):
+    forward = home.add_forward("name.any")
+    start_mesh(cluster, home)
+
+    offices.pop(exchange(forward)[0]).stop(signal.SIGKILL)
+    wait_until(lambda: exchange(forward)[0] in offices, "the other office answers")
+
+
+def test_udp_source_leaves_a_killed_office(cluster, offices, home):
+    with contextlib.ExitStack() as stack:
+        client = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+        servers = {}
+        for name, node in offices.items():
+            servers[name] = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+            servers[name].bind(cluster.allocate_address())
+            # Without the move, the flow would outlast the test.
+            node.add_service("dns", servers[name].getsockname(), protocol="udp",
+                             stall_timeout_s=600)
+        forward = home.add_forward("dns.any", protocol="udp")
+        start_mesh(cluster, home)
+
+        def find_receiver():
+            client.sendto(b"query", forward)
+            for name in offices:
+                with contextlib.suppress(BlockingIOError):
+                    assert servers[name].recv(100, socket.MSG_DONTWAIT) == b"query"
+                    return name
+            return None
+
+        offices.pop(wait_until(find_receiver, "an office receives")).stop(signal.SIGKILL)
+        wait_until(find_receiver, "the other office receives")
+
+
+def test_graceful_restart_of_each_office_fails_no_request(cluster, offices, home):
+    forward = home.add_forward("name.any")
+    start_mesh(cluster, home)
+    is_finished = threading.Event()
+
+    def send_requests():
+        replies = set()
+        while not is_finished.wait(0.005):
+            replies.add(exchange(forward))
+        return replies
+
+    with ThreadPoolExecutor() as executor:
+        replies = executor.submit(send_requests)
+        try:
+            for node in offices.values():
+                assert node.stop() == 0
+                node.start()
+        finally:
+            is_finished.set()
+    assert replies.result() == {(name, "eof") for name in offices}
+
+
+def test_draining_office_serves_requests_for_its_name(cluster, offices, office, home):
+    forward = home.add_forward("name.london")
+    start_mesh(cluster, home)
+
+    with connect(forward):
+        wait_until(lambda: office.get_status()["stream_count"] == 1, "the idle stream is open")
+        office.send_signal(signal.SIGTERM)
+        office.wait_for_log("draining")
+        assert exchange(forward) == (b"london", "eof")
+
+
+def test_name_is_refused_for_members_and_transfers(cluster, office):
+    cluster.start()
+    token = office.run("ca", "invite").stdout.strip()
+    for result in (
+            run_vantage("ca", "issue", "--dir", cluster.ca_directory, "--name", "Any", "--role",
+                        "home", "--out", cluster.directory / "any-state", expected_code=2),
+            office.run("ca", "invite", "--name", "any", expected_code=2),
+            run_vantage("join", token, "--name", "any", "--config",
+                        cluster.directory / "joined.toml", expected_code=2)):
+        assert "the name any is reserved" in result.stderr
+    assert "one node" in office.run("ls", "any:builds/", expected_code=2).stderr
