@@ -42,7 +42,7 @@ struct Tuning {
   // Off because it doubles interactive traffic and helps only where the standby is nearly as fast;
   // turn it on for such a pair of routes. See journal/loss_repair.md.
   bool standby_copy = false;
-  // Behaves as in a large mesh whatever the member count, so that small tests cover that behavior.
+  // Makes the node shared (CpuLoad) whatever its load, so that small tests cover that behavior.
   bool large_mesh = false;
   // A slow home pulls through its nearest office while that has spare capacity.
   bool nearest_last_hop = false;

@@ -25,7 +25,7 @@ constexpr Duration kRecordAnnouncementDelay = 50ms;
 // Beyond this many changed records, homes get the digest and fetch the difference.
 constexpr size_t kMaxAnnouncedRecordCount = 48;
 // For this long after its start, an office may hold fewer records than the others. It reports their
-// count meanwhile, or it and its homes would use the limits of a small mesh under the highest load.
+// count meanwhile.
 constexpr Duration kCatchUpTime = 1min;
 // The digest follows a new revocation this many times, for the neighbours that lost it.
 constexpr size_t kDigestAnnouncementCount = 3;

@@ -68,8 +68,9 @@ SessionLimits Session::GetLimits() const {
   const bool fills_queue = interactive_ != nullptr &&
                            interactive_->GetBytesInFlight(Lane::kInteractive) > kMaxFlightSize &&
                            interactive_->GetQueueDelay() > AdmissionController::kLongQueueWait;
-  return GetPeerLoad().GetSessionLimits(is_office && is_shared,
-                                        fills_queue ? interactive_->GetQueueDelay() : Duration());
+  return GetPeerLoad().GetSessionLimits(
+      is_office && is_shared, std::max(admission_.GetUploadWait(),
+                                       fills_queue ? interactive_->GetQueueDelay() : Duration()));
 }
 
 void Session::Close(const Error& error) {
@@ -159,7 +160,9 @@ Circuit* Session::GetCopyTarget() const {
     }
   }
   const bool needs_copy = interactive_->NeedsCopies() || context_.link_context.tuning.standby_copy;
-  return needs_copy && standby_ != nullptr && standby_->IsAlive() ? standby_ : nullptr;
+  return needs_copy && standby_ != nullptr && standby_->IsAlive() && GetPeerLoad().TryChargeCopy()
+             ? standby_
+             : nullptr;
 }
 
 bool Session::WriteStreamFrames(Lane lane, size_t max_size, ByteWriter& writer,

@@ -251,6 +251,7 @@ bool SessionAdmission::TryAdmitUpload(const RouteState& route) {
   const Instant now = GetNow();
   if (route.bytes_in_flight > kMinUploadSize &&
       route.shared_wait > AdmissionController::kLongQueueWait) {
+    upload_wait_ = std::max(GetUploadWait(), route.shared_wait);
     if (now - std::exchange(upload_queue_time_, now) > kMinBacklogTime) {
       upload_allowance_ = kMinUploadAllowance + open_rate_.GetRate(now).GetBytesIn(kMinBacklogTime);
     }
@@ -290,13 +291,17 @@ Result<> SessionAdmission::AdmitStream(const StreamMultiplexer::OpenCounts& coun
   return node_.AdmitStream(arrival, is_opener_, route.base_rtt).map([this] { ++admitted_count_; });
 }
 
+Duration SessionAdmission::GetUploadWait() const {
+  return GetNow() - upload_queue_time_ < kMinBacklogTime + upload_wait_ ? upload_wait_ : Duration();
+}
+
 bool SessionAdmission::IsEndpointOverloaded() const {
   return node_.GetOpenLimit().IsLimiting() ||
          (GetOpenFraction({}) < 1 && throttle_.GetLimit().bottleneck != Bottleneck::kRoute);
 }
 
 bool SessionAdmission::IsCongested(Duration flood_delay) const {
-  return flood_delay > AdmissionController::kLongQueueWait ||
+  return std::max(flood_delay, GetUploadWait()) > AdmissionController::kLongQueueWait ||
          route_.IsCongested(GetNow(), backlog_bytes_) ||
          node_.uplink_.IsCongested(GetNow(), node_.GetUplinkQueuedBytes());
 }

@@ -83,6 +83,8 @@ class SessionAdmission {
   double GetOpenFraction(Duration rtt) const { return throttle_.GetOpenFraction(GetNow(), rtt); }
   // At the opener: an access link or a CPU causes refusals, as it would on any route.
   bool IsEndpointOverloaded() const;
+  // The longest recent wait of this opener's uploads behind those of others, or zero.
+  Duration GetUploadWait() const;
   // The route causes refusals.
   bool IsOverloaded() const { return route_.IsOverloaded(GetNow()); }
   // See AdmissionController::IsCongested(), for the route and the node. `flood_delay` is the queue
@@ -108,6 +110,7 @@ class SessionAdmission {
   // Counts streams instead of bytes.
   RateMeter open_rate_{4s};
   double upload_allowance_ = 0;
+  Duration upload_wait_{};
   Instant upload_queue_time_ = kDistantPast;
   // At the responder: what the opener has reported, and what the node has counted.
   DemandFrame reported_demand_;

@@ -206,6 +206,23 @@ TEST_P(CpuOverloadTest, ExcessIsRefusedQuicklyUntilOverloadEnds) {
   ExpectQuickRefusals(0.1, 2s, 5s, /*onset=*/2s, /*min_utilization=*/1.0 / 2);
 }
 
+// Its socket overflows, which hides how many streams arrive.
+TEST_P(CpuOverloadTest, TenfoldOverloadLeavesMostOfTheCapacityAndThenEnds) {
+  OfferLoad(0.1, 2s);
+  const Duration begin = GetNow() + 4s;
+  OfferLoad(7, 6s);
+  const Duration end = GetNow();
+  OfferLoad(0.3, 4s);
+  size_t served_bytes = 0;
+  for (const Outcome& outcome : ListOutcomes()) {
+    ASSERT_FALSE(outcome.is_refused && outcome.open_time > end + 3s);
+    const bool is_served = !outcome.is_refused && outcome.duration < 500ms;
+    served_bytes +=
+        is_served && outcome.open_time > begin && outcome.open_time < end ? kPayloadSize : 0;
+  }
+  EXPECT_GT(served_bytes, bottleneck_.rate.GetBytesIn(end - begin) * 0.7 * 0.8);
+}
+
 INSTANTIATE_TEST_SUITE_P(Servers, CpuOverloadTest,
                          ::testing::Values(OverloadCase({.name = "Slow",
                                                          .scenario = MakeTwoSiteScenario(19, 50, 1,

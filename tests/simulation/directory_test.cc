@@ -14,7 +14,6 @@
 namespace vantage::testbed {
 namespace {
 
-// The member count selects the limits of a large mesh.
 TEST(DirectoryTest, OfficeThatRestartsWithoutRecordsDoesNotLowerTheMemberCountOfItsHomes) {
   const Scenario scenario = MakeMesh(40, 2);
   Simulator simulator(scenario);

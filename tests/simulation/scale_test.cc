@@ -193,5 +193,33 @@ TEST(ScaleTest, HomeStateAndControlTrafficStayFlatWhenTheMeshTriples) {
   EXPECT_LT(large.sent_bytes, 1.25 * small.sent_bytes);
 }
 
+// The pulls alone would need three times the office's CPU, and the lookups half of it.
+TEST(ScaleTest, OfficeThatIsShortOfCpuTimeSlowsItsPullsAndRefusesNothing) {
+  const Scenario scenario = ParseScenario(R"(
+    name = "slow-office"
+    settle_s = 8
+    duration_s = 12
+    warmup_s = 5
+    node = [
+      {name="home", count=60, role="home", site="a", up_mbit=20, down_mbit=50, buffer_ms=300},
+      {name="office", role="office", site="b", up_mbit=200, down_mbit=200, buffer_ms=100},
+    ]
+    path = [{between=["a", "b"], rtt_ms=100, loss_percent=1}]
+    bulk = [{from="home-*", to="office", streams=1, direction="pull", start_s=[0, 2]}]
+    [[interactive]]
+    from = "home-*"
+    to = "office"
+    rate_per_s = 3
+    request_bytes = 200
+    response_bytes = 10000
+    connection = "new")",
+                                          "scenario")
+                                .value();
+  const Metrics metrics = WorkloadRunner(scenario, {.packet_cost = 150us}).Run();
+  EXPECT_LT(metrics.headline, 1.5);
+  EXPECT_GT(metrics.bulk.goodput_mbit, 15);
+  EXPECT_LT(metrics.bulk.longest_stall_ms, 1500);
+}
+
 }  // namespace
 }  // namespace vantage::testbed
