@@ -41,7 +41,6 @@ constexpr double kMaxLimit = 1.2;
 // A decrease goes to the carried rate, within these fractions of the limit.
 constexpr double kMaxDecrease = 0.82;
 constexpr double kDecrease = 0.9;
-constexpr int kLateFactor = 3;
 // Covers the wait for a reply's last packet and for its acknowledgment.
 constexpr Duration kFeedbackDelay = 70ms;
 
@@ -54,8 +53,12 @@ struct Parameters {
   // The lowest limit, relative to the capacity. Delay that remains there has another cause, such as
   // other programs' traffic.
   double min_limit = 0.45;
+  // Above the lowest limit, no stream is admitted behind this multiple of the target delay.
+  int late_factor = 2;
   // The increase accelerates only below this fraction of the target delay.
   double max_acceleration_delay = 1;
+  // Below this fraction of the capacity it accelerates too.
+  double fast_recovery_limit = 0;
   // Admissions may run ahead of their pace by this much more.
   Duration burst_duration{};
   // A shorter or younger queue is no overload.
@@ -74,7 +77,9 @@ constexpr std::array<Parameters, 4> kParameters = {{{},
                                                     {.increase_gain = 0.5,
                                                      .open_margin = 1.05,
                                                      .min_limit = 0.3,
+                                                     .late_factor = 3,
                                                      .max_acceleration_delay = 0.1,
+                                                     .fast_recovery_limit = 1,
                                                      .burst_duration = 15ms,
                                                      .min_wait = 100ms,
                                                      .min_busy_time = 400ms,
@@ -244,14 +249,19 @@ void AdmissionController::AdaptLimit(Instant now, const Sample& sample) {
       limit_ >= capacity_ * kMaxLimit && last_queue_time_ < period_start_time_;
   const Parameters& parameters = GetParameters(bottleneck_);
   const Duration delay = delay_sum_ / delay_count_;
-  step_factor_ = is_beyond_capacity && delay < Scale(target, parameters.max_acceleration_delay)
+  step_factor_ = (is_beyond_capacity || limit_ < capacity_ * parameters.fast_recovery_limit) &&
+                         delay < Scale(target, parameters.max_acceleration_delay)
                      ? 2 * step_factor_
                      : 1;
   delay_sum_ = {};
   delay_count_ = 0;
   const Duration stream_time = limit_.GetTransferTime(GetMeanStreamSize());
   // With less than a third of a stream in the queue, the delay is that of others.
-  if (delay > std::max(target, stream_time / 3)) {
+  const bool has_queue = delay > std::max(target, stream_time / 3);
+  const bool is_queue_draining = std::exchange(previous_delay_, delay) - delay > period / 2;
+  if (has_queue && is_queue_draining) {
+    last_queue_time_ = now;
+  } else if (has_queue) {
     last_queue_time_ = now;
     limit_ = std::max(std::clamp(GetCarriedRate(), limit_ * kMaxDecrease, limit_ * kDecrease),
                       capacity_ * parameters.min_limit);
@@ -278,11 +288,10 @@ bool AdmissionController::TryAdmit(Instant now, const Sample& sample) {
       state_ == State::kDraining ||
       (!sample.is_queue_hidden && limit_.GetTransferTime(sample.queued_bytes) > max_wait);
   last_queue_time_ = has_queue ? now : last_queue_time_;
-  // A stream that has waited this long for the CPU would be slow, and would slow the next ones.
-  const bool is_late =
-      bottleneck_ == Bottleneck::kCpu && sample.delay > kLateFactor * GetTargetDelay(sample.rtt);
-  if (has_queue || is_late ||
-      finish_time_ - now > max_wait + GetParameters(bottleneck_).burst_duration) {
+  const Parameters& parameters = GetParameters(bottleneck_);
+  const bool is_late = limit_ > capacity_ * parameters.min_limit &&
+                       sample.delay > parameters.late_factor * GetTargetDelay(sample.rtt);
+  if (has_queue || is_late || finish_time_ - now > max_wait + parameters.burst_duration) {
     return false;
   }
   finish_time_ = std::max(finish_time_, now) + stream_time;

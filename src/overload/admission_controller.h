@@ -115,6 +115,7 @@ class AdmissionController {
   Instant period_start_time_ = kDistantPast;
   Duration delay_sum_{};
   int delay_count_ = 0;
+  Duration previous_delay_{};
 };
 
 }  // namespace vantage
