@@ -59,13 +59,13 @@ def complete(*words):
 
 
 def test_completion_offers_subcommands_and_options():
-    assert complete("ca", "i") == ["init", "invite", "issue"]
+    assert complete("ca", "i") == ["init", "invitations", "invite", "issue"]
     assert complete("--config", "a.toml", "ping", "london", "--l") == ["--load"]
     assert complete("--config", "") == []
 
 
 def test_references_cover_every_command():
-    man_page = (REPOSITORY / "packaging/vantage.1").read_text()
+    man_page = (REPOSITORY / "packaging/vantage.1").read_text().replace(r"\-", "-")
     reference = (REPOSITORY / "docs/commands.md").read_text()
     commands = [f"{name} {subcommand}".strip()
                 for name in complete("") for subcommand in complete(name, "") or [""]]
