@@ -13,6 +13,7 @@ Result<> Tuning::Set(std::string_view name, std::string_view value) {
       {"link_control", &link_control},
       {"egress_shaping", &egress_shaping},
       {"ingress_ceiling", &ingress_ceiling},
+      {"reply_reservation", &reply_reservation},
       {"erasure_coding", &erasure_coding},
       {"large_message_lane", &large_message_lane},
       {"hop_repair", &hop_repair},

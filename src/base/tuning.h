@@ -29,6 +29,8 @@ struct Tuning {
   bool link_control = true;
   bool egress_shaping = true;
   bool ingress_ceiling = true;
+  // Bulk senders leave a gap for each reply that a requester expects.
+  bool reply_reservation = true;
   // Interactive loss repair: erasure-coded flights and duplicated small packets.
   bool erasure_coding = true;
   // Large replies and application-limited streams pass bulk. Needs link_control, which paces them.

@@ -35,6 +35,23 @@ constexpr Duration kRemoteQueueDelay = 1ms;
 constexpr int kRemoteWindowCount = 3;
 constexpr Duration kRemoteBottleneckMemory = 8s;
 
+// IP bytes per stream byte of a reply, with headers and repair packets.
+constexpr double kReplyOverhead = 1.4;
+// A reply that takes less time on the downlink is not worth a reservation.
+constexpr Duration kMinReservedTime = 1500us;
+// Nor is one beside less bulk than this fraction of the capacity, or beside so many senders that
+// each has no packet to skip.
+constexpr double kMinReservedLoad = 0.4;
+constexpr size_t kMaxReservedSenderCount = 6;
+// A link that has this fraction of the bulk makes room for its own replies.
+constexpr double kSelfReservingFraction = 0.7;
+// Beyond this fraction of the capacity, requests may be an overload, and will be refused.
+constexpr double kMaxReservedLoad = 0.3;
+// The gap starts this long before the reply is expected.
+constexpr Duration kReservationLead = 2ms;
+// The budget already excludes the replies, so this part of the skipped bytes is returned to a link.
+constexpr double kReservationRefund = 0.7;
+
 }  // namespace
 
 bool DownlinkAllocator::Sender::IsLimitedElsewhere(Instant now) const {
@@ -55,6 +72,8 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
   }
   if (packet.is_bulk || weight > 0) {
     sender.last_bulk_time_ = now;
+    sender.link_ = packet.link;
+    sender.base_rtt_ = packet.base_rtt;
     if (!sender.is_linked()) {
       sender.max_share_ = Bandwidth::Unlimited();
       sender.grant_ = sender.bulk_rate_.GetRate(now);
@@ -190,13 +209,56 @@ void DownlinkAllocator::AllocateCeilings(Instant now) {
   }
 }
 
+std::vector<std::pair<uint32_t, Reservation>> DownlinkAllocator::ReserveReply(Instant now,
+                                                                              uint32_t reply_link,
+                                                                              double size,
+                                                                              Duration delay) {
+  const Bandwidth capacity = estimator_.GetCapacity().value_or(Bandwidth::Unlimited());
+  const double byte_count = std::min<double>(size * kReplyOverhead, UINT16_MAX);
+  if (!is_enabled_ || capacity.GetTransferTime(byte_count) < kMinReservedTime) {
+    return {};
+  }
+  Bandwidth total_rate;
+  Bandwidth reply_link_rate;
+  size_t sender_count = 0;
+  for (const Sender& sender : senders_) {
+    if (++sender_count > kMaxReservedSenderCount) {
+      return {};
+    }
+    total_rate += sender.grant_;
+    reply_link_rate = sender.link_ == reply_link ? sender.grant_ : reply_link_rate;
+  }
+  if (total_rate < capacity * kMinReservedLoad ||
+      reply_link_rate > total_rate * kSelfReservingFraction) {
+    return {};
+  }
+  reservation_budget_.Refill(now, capacity * kMaxReservedLoad, kBurstAllowance);
+  if (reservation_budget_.GetTokens() <= 0) {
+    return {};
+  }
+  reservation_budget_.Consume(byte_count);
+  std::vector<std::pair<uint32_t, Reservation>> reservations;
+  for (Sender& sender : senders_) {
+    const double part = byte_count * (sender.grant_ / total_rate);
+    if (sender.link_ != reply_link && part >= kFullPacketSize / 2) {
+      sender.reserved_rate_.Add(now, part);
+      reservations.emplace_back(
+          sender.link_,
+          Reservation{static_cast<uint16_t>(part),
+                      std::max(delay - sender.base_rtt_ - kReservationLead, Duration())});
+    }
+  }
+  return reservations;
+}
+
 Bandwidth DownlinkAllocator::GetCeiling(Instant now, const Sender& sender) const {
   const std::optional<Bandwidth> capacity = estimator_.GetCapacity();
   if (!is_enabled_ || !capacity || now < sender.remote_bottleneck_until_) {
     return Bandwidth::Unlimited();
   }
   const Bandwidth rate = sender.bulk_rate_.GetRate(now);
-  const Bandwidth interactive_rate = sender.interactive_rate_.GetRate(now);
+  const Bandwidth interactive_rate = sender.interactive_rate_.GetRate(now) +
+                                     (sender.reserved_rate_.GetRate(now) * kReservationRefund);
   if (!sender.is_linked()) {
     return interactive_rate + (spare_rate_ / 2) + (*capacity / 64);
   }

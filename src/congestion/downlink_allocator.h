@@ -1,10 +1,14 @@
 #pragma once
 
 #include <boost/intrusive/list.hpp>
+#include <utility>
+#include <vector>
 
 #include "congestion/access_link_model.h"
 #include "congestion/downlink_flood_monitor.h"
 #include "congestion/rate_meter.h"
+#include "congestion/token_bucket.h"
+#include "wire/link_packet.h"
 
 namespace vantage {
 
@@ -23,6 +27,8 @@ class DownlinkAllocator {
     // By another hop of its path, the sending node, or the application.
     bool IsLimitedElsewhere(Instant now) const;
 
+    uint32_t link_ = 0;
+    Duration base_rtt_{};
     double weight_ = 1;
     // As of the last window.
     Bandwidth recent_rate_;
@@ -30,6 +36,8 @@ class DownlinkAllocator {
     Instant last_bulk_time_;
     RateMeter bulk_rate_{100ms};
     RateMeter interactive_rate_{kInteractiveAveragingTime};
+    // What reservations take from its bulk.
+    RateMeter reserved_rate_{kInteractiveAveragingTime};
     Duration window_min_delay_ = Duration::max();
     // The consecutive windows in which the link had a queue elsewhere on its path.
     int remote_queue_count_ = 0;
@@ -65,6 +73,10 @@ class DownlinkAllocator {
   void HandlePacket(Instant now, Sender& sender, const Packet& packet);
   // The rate at which the sender's packets may arrive: its interactive load, and a grant for bulk.
   Bandwidth GetCeiling(Instant now, const Sender& sender) const;
+  // Returns the reservation for each link that should leave room for a reply of `size` stream
+  // bytes, which will arrive on `reply_link` after `delay`.
+  std::vector<std::pair<uint32_t, Reservation>> ReserveReply(Instant now, uint32_t reply_link,
+                                                             double size, Duration delay);
 
   const AccessLinkModel& GetEstimator() const { return estimator_; }
   // What one backlogged bulk stream may get. Zero until the capacity is known.
@@ -86,6 +98,7 @@ class DownlinkAllocator {
   // Capacity that is neither used nor granted.
   Bandwidth spare_rate_;
   Bandwidth fair_rate_;
+  TokenBucket reservation_budget_;
 
   RateMeter receive_rate_{1s};
   // No ceiling holds this traffic back.

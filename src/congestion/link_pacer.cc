@@ -29,6 +29,7 @@ constexpr Duration kShallowBatchDuration = 250us;
 constexpr Duration kMaxTurnQueue = 2ms;
 constexpr double kTurnRttFraction = 0.05;
 constexpr double kMaxTurnCredit = 5 * kFullPacketSize;
+constexpr size_t kMaxReservationCount = 64;
 // A shorter backlog would be gone before other senders had made room for it.
 constexpr Duration kMinLargeBacklogTime = 1s;
 constexpr Duration kRestartIdleTime = 1s;
@@ -130,6 +131,23 @@ Instant LinkPacer::GetReleaseTime(Instant now, Lane lane) {
   return std::max(burst_budget_.GetReleaseTime(), sustained_budget_.GetReleaseTime());
 }
 
+void LinkPacer::AddReservation(Instant now, const Reservation& reservation) {
+  if (IsSendingBulk(now) && reservations_.size() < kMaxReservationCount) {
+    reservations_.emplace_back(now + reservation.delay, reservation.byte_count);
+  }
+}
+
+void LinkPacer::ApplyReservations(Instant now) {
+  std::erase_if(reservations_, [&](const std::pair<Instant, uint16_t>& reservation) {
+    const auto [time, byte_count] = reservation;
+    if (time <= now && now - time < kMaxBulkGap) {
+      budget_.Consume(byte_count);
+      skipped_bytes_ += byte_count;
+    }
+    return time <= now;
+  });
+}
+
 Instant LinkPacer::GetPacedReleaseTime(Instant now, Lane lane) {
   if (now - last_bulk_time_ > kRestartIdleTime) {
     if (lane == Lane::kBulk) {
@@ -143,6 +161,7 @@ Instant LinkPacer::GetPacedReleaseTime(Instant now, Lane lane) {
     train_packet_count_ = 0;
     next_train_time_ = now + runtime_.GetRandom().DrawInterval(2 * kTrainInterval, 0.25);
   }
+  ApplyReservations(now);
   const BandwidthProbe& probe = controller_.GetProbe();
   const Instant budget_time = std::min(budget_.GetReleaseTime(), last_bulk_time_ + kMaxBulkGap);
   if (!probe.IsSending(now) && budget_time <= now) {

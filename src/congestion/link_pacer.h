@@ -1,10 +1,14 @@
 #pragma once
 
+#include <utility>
+#include <vector>
+
 #include "congestion/large_message_pacer.h"
 #include "congestion/link_controller.h"
 #include "congestion/rate_meter.h"
 #include "congestion/token_bucket.h"
 #include "wire/lane.h"
+#include "wire/link_packet.h"
 
 namespace vantage {
 
@@ -30,6 +34,10 @@ class LinkPacer {
   // `size` is in IP bytes.
   PacingMark HandlePacketSent(Instant now, Lane lane, size_t size);
 
+  void AddReservation(Instant now, const Reservation& reservation);
+  // Returns the bytes that reservations have taken from bulk since the last call.
+  uint32_t TakeSkippedBytes() { return std::exchange(skipped_bytes_, 0); }
+
   bool IsSendingBulk(Instant now) const;
   // The fraction of the rate that the link has recently used. Zero without bulk.
   double GetUtilization(Instant now) const;
@@ -49,6 +57,7 @@ class LinkPacer {
   double GetTurnCredit() const;
   // Of interactive packets beyond the burst allowance.
   Bandwidth GetSustainedRate() const;
+  void ApplyReservations(Instant now);
   void Refill(Instant now);
   Instant GetPacedReleaseTime(Instant now, Lane lane);
   Instant GetLargeMessageReleaseTime(Instant now);
@@ -74,6 +83,10 @@ class LinkPacer {
   // Bulk regularly leaves as a train, which shows the bottleneck bandwidth.
   Instant next_train_time_ = kDistantPast;
   int train_packet_count_ = 0;
+
+  uint32_t skipped_bytes_ = 0;
+  // Their times and sizes.
+  std::vector<std::pair<Instant, uint16_t>> reservations_;
 };
 
 }  // namespace vantage

@@ -65,6 +65,9 @@ class Link {
                                                 const LinkHeader& header, MutableByteView datagram);
   // The peer says that it lacks this link.
   void HandleUnknownAtPeer();
+  void HandleReservation(const Reservation& reservation) {
+    path_.GetPacer().AddReservation(context_.runtime.GetNow(), reservation);
+  }
 
   // See EgressPort.
   Instant GetReleaseTime(Lane lane);

@@ -34,6 +34,8 @@ void LinkPath::HandlePacketSent(Lane lane, size_t datagram_size, size_t ip_size)
   if (sent_packets_.size() == kMaxUnreportedCount) {
     DropOldestPacket();
   }
+  // The reply took their place, so the controller must see no drop in rate.
+  sent_bytes_ += pacer_.TakeSkippedBytes();
   PushGrowing(sent_packets_,
               {now, sent_bytes_, static_cast<uint16_t>(datagram_size),
                static_cast<uint16_t>(ip_size), pacer_.HandlePacketSent(now, lane, ip_size)});

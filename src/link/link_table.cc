@@ -126,6 +126,13 @@ bool LinkTable::HandlePayload(Neighbor& neighbor, IncomingPayload payload) {
     case PayloadKind::kAddressChange:
       AnnounceAddress(neighbor.GetId());
       return true;
+    case PayloadKind::kReservation: {
+      const std::optional<Reservation> reservation = ParseReservation(payload.bytes);
+      if (reservation) {
+        neighbor.HandleReservation(*reservation);
+      }
+      return reservation.has_value();
+    }
     case PayloadKind::kMessage:
       observer_->HandleMessage(neighbor.GetId(), payload.bytes);
       return true;
@@ -471,6 +478,20 @@ bool LinkTable::IsSharedOffice(NodeId peer) const {
 
 bool LinkTable::TryChargeRetry(NodeId peer) {
   return AcquireNeighbor(peer)->GetPeerLoad().TryChargeRetry();
+}
+
+void LinkTable::ReserveDownlink(const Neighbor& last_hop, double size, Duration delay) {
+  const Link* reply_link = last_hop.GetActiveLink();
+  for (const auto& [link_id, reservation] : context_.downlink.ReserveReply(
+           context_.runtime.GetNow(), reply_link != nullptr ? reply_link->GetId() : 0, size,
+           delay)) {
+    if (const auto found = links_.find(link_id); found != links_.end()) {
+      Bytes payload;
+      ByteWriter writer(payload);
+      WriteReservation(reservation, writer);
+      found->second.neighbor->SendPayload(PayloadKind::kExtended, payload);
+    }
+  }
 }
 
 AccessMetrics LinkTable::GetAccessMetrics() const {

@@ -34,6 +34,9 @@ class LinkTable final : public Neighbors {
   void HandleDatagram(Instant receive_time, const AddressPair& address, MutableByteView datagram);
   // Creates the neighbour if necessary. It connects when it first has a packet to send.
   std::shared_ptr<Neighbor> AcquireNeighbor(NodeId peer);
+  // Asks the senders of bulk to leave room for `size` stream bytes that will arrive from `last_hop`
+  // after `delay`.
+  void ReserveDownlink(const Neighbor& last_hop, double size, Duration delay);
   // True if there is a link to `peer`, or a record with which to open one.
   bool IsKnown(NodeId peer) const;
   // See PeerLoad::GetLateness().

@@ -60,6 +60,11 @@ class Neighbor final : public EgressPort, private Link::Owner {
   void SendProbe();
   void HandlePacketReceived(Link& link, const CpuLoad& load);
   void HandleUnknownAtPeer(Link& link);
+  void HandleReservation(const Reservation& reservation) {
+    if (active_link_ != nullptr) {
+      active_link_->HandleReservation(reservation);
+    }
+  }
   // The peer at `address` has shown `record`. Repeats a hello that used another setup key.
   void HandleRecordReply(const SocketAddress& address, const MemberRecord& record);
   // Opens links to the addresses that the peer's record has gained, if the present link leads to

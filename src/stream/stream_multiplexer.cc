@@ -278,12 +278,26 @@ void StreamMultiplexer::HandleWritten(Stream& stream, size_t size) {
 }
 
 void StreamMultiplexer::HandleNewDataSent(Stream& stream, size_t size) {
+  if (stream.is_opener && !IsPaced(stream.lane) && !stream.IsInternal() &&
+      stream.send.GetSentOffset() + size == stream.send.GetWrittenOffset()) {
+    PredictReply(stream, size);
+  }
   const Duration wait_time = stream.classifier.HandleSend(GetNow(), size);
   if (UsesLargeMessageBudget(stream)) {
     large_message_budget_.HandleSend(GetNow(), size, wait_time);
     DemoteIfOverBudget(stream);
   }
   OverdrawCredit(stream);
+}
+
+void StreamMultiplexer::PredictReply(const Stream& stream, size_t request_size) {
+  if (!reply_predictor_) {
+    reply_predictor_ = std::make_unique<ReplyPredictor>();
+  }
+  if (const auto prediction =
+          reply_predictor_->HandleRequest(GetNow(), stream.handle, stream.service, request_size)) {
+    delegate_.HandleReplyPrediction(*prediction);
+  }
 }
 
 bool StreamMultiplexer::IsBulkLatencySensitive() const {

@@ -13,6 +13,7 @@
 #include "base/units.h"
 #include "stream/frame_scheduler.h"
 #include "stream/large_message_budget.h"
+#include "stream/reply_predictor.h"
 #include "stream/sent_frames.h"
 #include "stream/stream_growth.h"
 #include "stream/stream_host.h"
@@ -45,6 +46,8 @@ class StreamMultiplexer {
     virtual void HandleLaneReady(Lane lane) = 0;
     // Called once for each new local or incoming stream of an application. An error refuses it.
     virtual Result<> AdmitStream() { return {}; }
+    // A request is leaving. Called from WriteFrames().
+    virtual void HandleReplyPrediction(const ReplyPredictor::Prediction& /*prediction*/) {}
   };
 
   // With at least this much room, WriteFrames() writes a frame whenever HasData() is true.
@@ -143,6 +146,7 @@ class StreamMultiplexer {
   // The application has appended `size` bytes to the stream's send buffer.
   void HandleWritten(Stream& stream, size_t size);
   void HandleNewDataSent(Stream& stream, size_t size);
+  void PredictReply(const Stream& stream, size_t request_size);
   void OverdrawCredit(Stream& stream);
   void DemoteIfOverBudget(Stream& stream) const;
   void ExpediteIfBlocked(Stream& stream) const;
@@ -186,6 +190,8 @@ class StreamMultiplexer {
 
   StreamTable& table_;
   Delegate& delegate_;
+  // Only at an opener, from its first request.
+  std::unique_ptr<ReplyPredictor> reply_predictor_;
   const Role role_;
   const NodeId peer_;
   const std::shared_ptr<const Certificate> peer_certificate_;

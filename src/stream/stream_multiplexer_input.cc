@@ -154,6 +154,10 @@ Result<> StreamMultiplexer::ApplyFrame(Stream& stream, const StreamDataFrame& fr
     return inserted;
   }
   growth_.AddRange(old_highest_offset, receive.GetHighestOffset());
+  if (reply_predictor_) {
+    reply_predictor_->HandleReplyData(GetNow(), stream.handle,
+                                      receive.GetHighestOffset() - old_highest_offset);
+  }
   if (receive.GetContiguousOffset() > old_offset) {
     stream.classifier.HandlePeerData();
     if (frame.data.size() <= FrameScheduler::kMaxUrgentSize &&

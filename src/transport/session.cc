@@ -165,6 +165,12 @@ Circuit* Session::GetCopyTarget() const {
              : nullptr;
 }
 
+void Session::HandleReplyPrediction(const ReplyPredictor::Prediction& prediction) {
+  if (interactive_ != nullptr && context_.link_context.tuning.reply_reservation) {
+    context_.links.ReserveDownlink(interactive_->GetNextHop(), prediction.size, prediction.delay);
+  }
+}
+
 bool Session::WriteStreamFrames(Lane lane, size_t max_size, ByteWriter& writer,
                                 SentFrames& record) {
   const Instant now = runtime_.GetNow();

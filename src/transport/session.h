@@ -109,6 +109,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   void HandleLaneReady(Lane lane) override;
   // Refuses new streams while the node drains or interactive demand exceeds a link.
   Result<> AdmitStream() override;
+  void HandleReplyPrediction(const ReplyPredictor::Prediction& prediction) override;
 
   // Returns the best circuit but `excluded`: `preferred` if it works, else the fastest that does.
   Circuit* FindBestCircuit(std::optional<CircuitNumber> preferred, const Circuit* excluded) const;

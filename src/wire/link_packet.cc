@@ -57,6 +57,19 @@ std::optional<ExtendedPayload> ParseExtendedPayload(ByteView encoded) {
   return reader.IsValid() ? std::optional(extended) : std::nullopt;
 }
 
+void WriteReservation(const Reservation& reservation, ByteWriter& writer) {
+  writer.WriteU8(static_cast<uint8_t>(PayloadKind::kReservation));
+  writer.WriteBlob(ByteView());
+  writer.WriteU16(reservation.byte_count);
+  writer.WriteU16(static_cast<uint16_t>(reservation.delay / Reservation::kDelayUnit));
+}
+
+std::optional<Reservation> ParseReservation(ByteView encoded) {
+  ByteReader reader(encoded);
+  const Reservation reservation{reader.ReadU16(), reader.ReadU16() * Reservation::kDelayUnit};
+  return reader.IsValid() ? std::optional(reservation) : std::nullopt;
+}
+
 uint32_t ToTimestamp(Instant time) {
   return static_cast<uint32_t>((time.time_since_epoch() / kTimestampTick) &
                                (kTimestampModulus - 1));

@@ -115,6 +115,7 @@ enum class PayloadKind : uint8_t {
   kAddressChange = 6,
   // An ExtendedPayload. The header has three bits for the kind, so higher kinds travel inside one.
   kExtended = 7,
+  kReservation = 8,
 };
 
 // A payload of any kind, preceded by link extensions. None is defined yet.
@@ -127,6 +128,20 @@ struct ExtendedPayload {
 
 // Does not validate `kind`.
 std::optional<ExtendedPayload> ParseExtendedPayload(ByteView encoded);
+
+// Asks the receiver to leave out `byte_count` bytes of bulk after `delay`, which makes room for a
+// reply in the sender's downlink.
+struct Reservation {
+  static constexpr Duration kDelayUnit = 100us;
+
+  uint16_t byte_count = 0;
+  Duration delay{};
+};
+
+// Writes a whole payload of kind kExtended.
+void WriteReservation(const Reservation& reservation, ByteWriter& writer);
+// Parses the inner payload.
+std::optional<Reservation> ParseReservation(ByteView encoded);
 
 // How soon the receiver must report a packet.
 enum class ReportUrgency : uint8_t { kNone = 0, kLazy = 1, kPrompt = 2, kImmediate = 3 };

@@ -44,6 +44,21 @@ TEST(CongestionControlTest, PullsFromSeveralOfficesLeaveRoomForRequests) {
   EXPECT_LE(MeasureHeadline("churn", 0.8), 1.35);
 }
 
+TEST(CongestionControlTest, BulkLeavesRoomForAnotherSendersReply) {
+  EXPECT_LE(MeasureHeadline("cases/reservation", 0.82), 1.3);
+  EXPECT_GT(MeasureHeadline("cases/reservation", 0, {}, {.tuning = {.reply_reservation = false}}),
+            1.3);
+}
+
+TEST(CongestionControlTest, UnrelatedSendersKeepASharedQueueShort) {
+  EXPECT_LE(MeasureHeadline("shared_core", 0.86, {.duration_s = 30}), 1.25);
+  EXPECT_LE(MeasureHeadline("shared_core_branch", 0.84, {.duration_s = 30}), 1.35);
+}
+
+TEST(CongestionControlTest, RepeatedTransfersDoNotOvershootAShaper) {
+  EXPECT_LE(MeasureHeadline("shaper", 0.84), 1.35);
+}
+
 TEST(CongestionControlTest, LateHostDoesNotIdleALongFastLink) {
   EXPECT_LE(MeasureHeadline("long_haul", 0.86, {.duration_s = 20}, kLateHost), 1.2);
 }
