@@ -108,7 +108,8 @@ class Diagnosis {
   }
 
   void ExamineLink(const LinkMetrics& link) {
-    if (link.outbound.max_datagram_size < kBaseDatagramSize) {
+    if (link.outbound.max_datagram_size > 0 &&
+        link.outbound.max_datagram_size < kBaseDatagramSize) {
       AddFinding("mtu", "{}",
                  DescribeInsufficientMtu("the path to " + get_name_(link.peer),
                                          link.outbound.max_datagram_size));
