@@ -18,21 +18,25 @@ requires_loop_devices = pytest.mark.skipif(
 
 
 @contextlib.contextmanager
-def mount_image(image):
-    directory = image.with_suffix("")
+def mount_directory(command, directory):
     directory.mkdir(exist_ok=True)
-    # Only an explicit sync commits the journal, and a rename does not imply one.
-    subprocess.run(["mount", "-o", "loop,commit=600,noauto_da_alloc", image, directory], check=True)
+    subprocess.run([*command, directory], check=True)
     try:
         yield directory
     finally:
         subprocess.run(["umount", "--lazy", directory], check=True)
 
 
+def mount_image(image):
+    # Only an explicit sync commits the journal, and a rename does not imply one.
+    return mount_directory(["mount", "-o", "loop,commit=600,noauto_da_alloc", image],
+                           image.with_suffix(""))
+
+
 @contextlib.contextmanager
-def create_ext4_disk(parent_directory):
+def create_ext4_disk(parent_directory, size="32M"):
     image = parent_directory / "disk.image"
-    subprocess.run(["/sbin/mkfs.ext4", "-q", "-b4096", "-m0", image, "32M"], check=True)
+    subprocess.run(["/sbin/mkfs.ext4", "-q", "-b4096", "-m0", image, size], check=True)
     with mount_image(image) as directory:
         yield directory
 

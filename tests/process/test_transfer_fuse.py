@@ -1,27 +1,16 @@
 """Transfers to FUSE file systems: exFAT, which ignores case, and bindfs, which ignores syncfs()."""
 
-import contextlib
 import os
 import shutil
 import subprocess
 from pathlib import Path
 
 import pytest
-from disks import create_ext4_disk, mount_after_power_loss, requires_loop_devices
+from disks import create_ext4_disk, mount_after_power_loss, mount_directory, requires_loop_devices
 from shares import describe_tree, write_random_file
 
 pytestmark = [requires_loop_devices,
               pytest.mark.skipif(not Path("/dev/fuse").exists(), reason="needs FUSE")]
-
-
-@contextlib.contextmanager
-def mount_fuse(command, directory):
-    directory.mkdir()
-    subprocess.run([*command, directory], check=True)
-    try:
-        yield directory
-    finally:
-        subprocess.run(["umount", "--lazy", directory], check=True)
 
 
 @pytest.fixture
@@ -30,7 +19,8 @@ def exfat_transfer(start_transfer_to, tmp_path):
     image.touch()
     os.truncate(image, 32 << 20)
     subprocess.run(["/sbin/mkfs.exfat", image], check=True)
-    with mount_fuse(["mount", "-t", "exfat-fuse", "-o", "loop", image], tmp_path / "exfat") as path:
+    command = ["mount", "-t", "exfat-fuse", "-o", "loop", image]
+    with mount_directory(command, tmp_path / "exfat") as path:
         yield start_transfer_to(path)
 
 
@@ -64,7 +54,7 @@ def test_second_transfer_to_exfat_sends_nothing(exfat_transfer):
 
 def test_tree_on_bindfs_survives_power_loss(start_transfer_to, tmp_path):
     with (create_ext4_disk(tmp_path) as disk,
-          mount_fuse(["bindfs", disk], tmp_path / "bindfs") as directory):
+          mount_directory(["bindfs", disk], tmp_path / "bindfs") as directory):
         transfer = start_transfer_to(directory)
         for index in range(20):
             write_random_file(transfer.source / str(index % 3) / str(index), 50_000)

@@ -10,8 +10,9 @@ import time
 
 import pytest
 from cluster import wait_until
+from disks import create_ext4_disk, mount_directory, requires_loop_devices
 from shares import (CACHEABLE_AGE_S, LARGE_SIZE, Transfer, describe_tree, overwrite_bytes,
-                    requires_root, wait_for_unlock, write_build, write_random_file)
+                    wait_for_unlock, write_build, write_random_file)
 
 
 @pytest.fixture
@@ -27,6 +28,17 @@ def upload(home, share, tmp_path):
 @pytest.fixture
 def other_upload(home, share, tmp_path):
     return Transfer("put", home, share, tmp_path / "other-upload")
+
+
+@pytest.fixture(params=["ext4", "tmpfs"])
+def isolated_transfer(request, unprivileged_transfer, tmp_path):
+    """Its source has a file system of its own, so that no other program's sync cleans its pages."""
+    with contextlib.ExitStack() as stack:
+        options = (["-t", "tmpfs", "tmpfs"] if request.param == "tmpfs"
+                   else ["--bind", stack.enter_context(create_ext4_disk(tmp_path, "256M"))])
+        stack.enter_context(
+            mount_directory(["mount", *options], unprivileged_transfer.source_directory))
+        yield unprivileged_transfer
 
 
 @contextlib.contextmanager
@@ -55,9 +67,10 @@ def test_change_that_keeps_the_size_and_time_is_transferred(transfer, side):
     transfer.assert_copied()
 
 
-@pytest.mark.parametrize("owner", [-1, pytest.param(12345, marks=requires_root)])
-def test_write_to_a_dirty_mapping_between_transfers_is_transferred(unprivileged_transfer, owner):
-    transfer = unprivileged_transfer
+@requires_loop_devices
+@pytest.mark.parametrize("owner", [-1, 12345], ids=["own_file", "other_owner"])
+def test_write_to_a_dirty_mapping_between_transfers_is_transferred(isolated_transfer, owner):
+    transfer = isolated_transfer
     os.chown(write_random_file(transfer.source, 500_000), owner, -1)
     with map_dirty_pages(transfer.source) as mapping:
         transfer.run()
@@ -67,15 +80,12 @@ def test_write_to_a_dirty_mapping_between_transfers_is_transferred(unprivileged_
         assert transfer.destination.read_bytes() == mapping[:]
 
 
-@pytest.mark.parametrize("file_system", ["native", pytest.param("tmpfs", marks=requires_root)])
-def test_write_to_a_dirty_mapping_during_a_transfer_is_an_error(transfer, file_system):
-    with contextlib.ExitStack() as stack:
-        if file_system == "tmpfs":
-            subprocess.run(["mount", "-t", "tmpfs", "tmpfs", transfer.source_directory], check=True)
-            stack.callback(subprocess.run, ["umount", "--lazy", transfer.source_directory])
-        write_random_file(transfer.source, 2 * LARGE_SIZE)
-        mapping = stack.enter_context(map_dirty_pages(transfer.source))
-        command = stack.enter_context(transfer.start_paused(1_000_000, "--quiet"))
+@requires_loop_devices
+def test_write_to_a_dirty_mapping_during_a_transfer_is_an_error(isolated_transfer):
+    transfer = isolated_transfer
+    write_random_file(transfer.source, 2 * LARGE_SIZE)
+    with (map_dirty_pages(transfer.source) as mapping,
+          transfer.start_paused(1_000_000, "--quiet") as command):
         mapping[0] = mapping[-1] = 1
         assert "changed during the transfer" in command.finish(expected_code=1)[1]
     assert not transfer.destination.exists()
