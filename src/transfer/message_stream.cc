@@ -113,11 +113,6 @@ Result<ByteView> MessageStream::ReceivePayload(MessageType type, client::Timeout
   });
 }
 
-bool MessageStream::HasInput() {
-  input_.Consume(std::exchange(returned_size_, 0));
-  return !input_.IsEmpty() || ReadInput(0s);
-}
-
 Result<> MessageStream::CheckStream() {
   const std::optional<Error> error = stream_.GetError();
   return error ? tl::unexpected(FindPeerError(*error)) : Result<>();

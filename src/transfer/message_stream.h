@@ -29,8 +29,6 @@ class MessageStream {
   // As Receive(), but fails for a message of another type.
   Result<ByteView> ReceivePayload(MessageType type, client::Timeout timeout = client::kNoTimeout);
 
-  // True if the peer has sent bytes that Receive() has not returned. Does not block.
-  bool HasInput();
   // Returns the stream's error, if it has one, so that long local work can end early.
   Result<> CheckStream();
 

@@ -87,13 +87,12 @@ class Sender {
     return {};
   }
 
-  // Returns when the next segment may be listed. Sending chunks takes precedence over listing,
-  // except while the window is too small to cover a round trip.
+  // Returns when the next segment may be listed. A window that stays full interleaves segments with
+  // chunks, so the receiver hashes its old files while data arrives.
   Result<> AddToWindow(ListedSegment listed) {
     listed_size_ += listed.segment.GetSize();
     window_.push_back(std::move(listed));
-    while (window_.size() >= kMaxWindowSegmentCount || listed_size_ >= window_size_ ||
-           (listed_size_ >= kMinWindowSize && messages_.HasInput())) {
+    while (window_.size() >= kMaxWindowSegmentCount || listed_size_ >= window_size_) {
       RETURN_IF_ERROR(ServeOldestSegment());
     }
     return {};
@@ -163,7 +162,7 @@ class Sender {
   // The segments whose kNeed has not been handled, and the file bytes that they describe.
   std::deque<ListedSegment> window_;
   uint64_t listed_size_ = 0;
-  uint64_t window_size_ = 4 * kMinWindowSize;
+  uint64_t window_size_ = 2 * kMinWindowSize;
   // The listed files that can change without a change of their stamp.
   Database unreliable_files_ = Database::CreateTemporary("CREATE TABLE files(path, digest)");
   const std::unique_ptr<uint8_t[]> buffer_ =
