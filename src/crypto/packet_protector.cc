@@ -1,7 +1,5 @@
 #include "crypto/packet_protector.h"
 
-#include <utility>
-
 #include "base/error.h"
 
 namespace vantage {
@@ -46,7 +44,7 @@ std::optional<MutableByteView> PacketProtector::Open(Lane lane, uint64_t packet_
     return std::nullopt;
   }
   if (new_cipher) {
-    CacheCipher(epoch, std::move(*new_cipher));
+    CacheCipher(epoch, *new_cipher);
   }
   return plaintext;
 }
@@ -64,11 +62,11 @@ AesGcm PacketProtector::CreateCipher(uint64_t epoch) const {
   return {DeriveSecret(secret_, "vantage packet key", epoch), kPacketTagSize};
 }
 
-AesGcm& PacketProtector::CacheCipher(uint64_t epoch, AesGcm cipher) {
+AesGcm& PacketProtector::CacheCipher(uint64_t epoch, const AesGcm& cipher) {
   if (ciphers_.size() == kMaxCipherCount) {
     ciphers_.erase(ciphers_.begin());
   }
-  ciphers_.push_back({.epoch = epoch, .cipher = std::move(cipher)});
+  ciphers_.push_back({.epoch = epoch, .cipher = cipher});
   return ciphers_.back().cipher;
 }
 

@@ -43,7 +43,7 @@ class PacketProtector {
 
   AesGcm* FindCipher(uint64_t epoch);
   AesGcm CreateCipher(uint64_t epoch) const;
-  AesGcm& CacheCipher(uint64_t epoch, AesGcm cipher);
+  AesGcm& CacheCipher(uint64_t epoch, const AesGcm& cipher);
 
   Secret secret_;
   // In order of insertion.
