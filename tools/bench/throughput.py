@@ -26,6 +26,8 @@ table ip filter {{
   chain inbound {{
     type filter hook input priority filter;
     udp sport . udp dport {{ {0} . {1}, {1} . {0} }} drop;
+    # A daemon would otherwise reach the blocked peer from another port.
+    udp sport != {{ {2} }} drop;
   }}
 }}"""
 
@@ -34,7 +36,8 @@ def measure_route(route: str, binary: Path) -> Json:
     with (tempfile.TemporaryDirectory(prefix="vantage-bench-") as directory,
           Network(Scenario("cpu/unshaped"), Path(directory)) as network):
         ports = (network.get_port(node, MESH_PORT) for node in BLOCKED_PAIRS[route])
-        run_checked(["nft", FILTER_RULES.format(*ports)])
+        all_ports = ", ".join(str(network.get_port(node, MESH_PORT)) for node in NODES)
+        run_checked(["nft", FILTER_RULES.format(*ports, all_ports)])
         system = Vantage(network, binary)
         with Load(system) as load:
             report = build_report(route, [run_scenario(system, load)])
