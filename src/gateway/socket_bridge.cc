@@ -13,6 +13,10 @@ namespace {
 
 // Per direction. Takes some tens of microseconds, after which other sockets get their turn.
 constexpr size_t kMaxBytesPerTurn = 128 << 10;
+// From this rate (270 Mbit/s), the window updates of a small receive buffer cost much CPU time. A
+// node has few connections that fast, so their memory does not matter.
+constexpr size_t kFastInputSize = size_t{8} << 20;
+constexpr Duration kFastInputDuration = 250ms;
 // An application that is blocked in a write reads no reply, so input that the peer no longer takes
 // is discarded, up to this size.
 constexpr size_t kMaxDiscardSize = size_t{64} << 20;
@@ -125,6 +129,7 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
       const int error_number = size < 0 ? errno : 0;
       GetStreams().FinishWrite(stream_, std::max<ssize_t>(size, 0));
       total_size += std::max<ssize_t>(size, 0);
+      MeasureInputRate(std::max<ssize_t>(size, 0));
       if (size == 0 || (size < 0 && error_number != EAGAIN)) {
         EndInput(error_number);
       } else if (size < 0 || total_size >= kMaxBytesPerTurn) {
@@ -134,6 +139,17 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
     }
     if (drain_) {
       DiscardInput();
+    }
+  }
+
+  void MeasureInputRate(size_t size) {
+    measured_input_size_ += size;
+    if (measured_input_size_ >= kFastInputSize) {
+      measured_input_size_ = 0;
+      const Instant now = GetContext().loop.GetRuntime().GetNow();
+      if (now < std::exchange(measurement_start_time_, now) + kFastInputDuration) {
+        EnlargeReceiveBuffer(socket_.Get());
+      }
     }
   }
 
@@ -272,6 +288,8 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
   StreamHandle stream_;
   ConnectionLabel label_;
   std::unique_ptr<Drain> drain_;
+  size_t measured_input_size_ = 0;
+  Instant measurement_start_time_ = kDistantPast;
   DirectionState input_ = DirectionState::kOpen;
   DirectionState output_ = DirectionState::kOpen;
   bool is_output_blocked_ = false;

@@ -125,6 +125,11 @@ Result<bool> PollConnection(int socket, const SocketAddress& target) {
   return MakeSocketError("connect to", target);
 }
 
+void EnlargeReceiveBuffer(int socket) {
+  SetSocketOption(socket, SOL_SOCKET, SO_RCVBUF, kSocketBufferSize);
+  SetSocketOption(socket, IPPROTO_TCP, TCP_WINDOW_CLAMP, kSocketBufferSize);
+}
+
 void EnableOrderlyClose(int socket) { SetAbortOnClose(socket, false); }
 
 size_t GetUnacknowledgedSize(int socket) {

@@ -24,6 +24,8 @@ Result<Descriptor> ConnectTcp(const SocketAddress& target,
                               const std::optional<SocketAddress>& source, bool will_send = false);
 // Returns true once the connection that ConnectTcp() started is established.
 Result<bool> PollConnection(int socket, const SocketAddress& target);
+// Lifts the limit by which ConnectTcp() keeps the server's send buffer small.
+void EnlargeReceiveBuffer(int socket);
 // Makes close() deliver the remaining data and an end of file.
 void EnableOrderlyClose(int socket);
 // Bytes, counting an end of file as one, that the other end has not acknowledged.
