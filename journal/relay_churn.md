@@ -33,9 +33,10 @@ In `routing/lossy_relay`, requests left a relay with 30% loss after 4-5 s, and b
 estimate averages 4,096 packets, and reaches the opener only in probes.
 
 The opener now counts each circuit's packet numbers itself. The first version acted after three lossy intervals,
-in 1.3-1.8 s. Behind policers it took the home's own overflow for a lossy relay, so an episode must now last 1.8 s. It
-still fires in 5 of 80 generated meshes with shaped homes; turning it off there changed nothing measurable (geometric
-mean p99 1.565, against 1.556). A faster link estimator was not tried, because it would also size repair for every overflow.
+in 1.3-1.8 s. Behind policers it took the home's own overflow for a lossy relay. With a minimum episode of 1.8 s it
+still fired in 5 of 80 generated meshes with shaped homes; turning it off there changed nothing measurable (geometric
+mean p99 1.565, against 1.556). One of 18 sessions then took over 3 s to leave, so the minimum is 1.4 s.
+A faster link estimator was not tried, because it would also size repair for every overflow.
 
 ## Latency between failures
 

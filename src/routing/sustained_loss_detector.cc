@@ -9,7 +9,7 @@ constexpr int64_t kMinPacketCount = 16;
 constexpr double kMinIntervalLossRate = 0.12;
 constexpr double kMinMeanLossRate = 0.23;
 // A policer's losses end sooner, because the sender slows down.
-constexpr Duration kMinEpisodeDuration = 1800ms;
+constexpr Duration kMinEpisodeDuration = 1400ms;
 constexpr int64_t kMinEpisodePacketCount = 48;
 // A higher rate is an outage, which the circuit's health timeouts handle.
 constexpr double kMaxIntervalLossRate = 0.9;
