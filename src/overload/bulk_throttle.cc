@@ -25,6 +25,9 @@ constexpr double kTargetFraction = 0.8;
 constexpr double kGain = 0.03;
 constexpr double kMaxIncrease = 0.01;
 constexpr double kMaxDecrease = 0.12;
+// After a second under a quarter of the target, the core is far from that point.
+constexpr Duration kMinIdleTime = 1s;
+constexpr double kIdleError = 0.75;
 // Batches change this many times as fast, because they cost no goodput.
 constexpr double kBatchGain = 3;
 // The shortest batch interval. It also replaces kPacingTick, so that more links share a wake-up.
@@ -51,7 +54,9 @@ void BulkThrottle::AdaptLimit(Instant now, Duration delay) {
     return;
   }
   const double error = 1 - (ToSeconds(delay) / (ToSeconds(max_delay_) * kTargetFraction));
-  const double change = std::clamp(kGain * error, -kMaxDecrease, kMaxIncrease);
+  busy_time_ = error > kIdleError ? busy_time_ : now;
+  const double change = std::clamp(kGain * error, -kMaxDecrease,
+                                   now - busy_time_ > kMinIdleTime ? kGain : kMaxIncrease);
   if (change < 0 || !limit_) {
     batch_interval_ =
         std::clamp(Scale(batch_interval_, 1 - (kBatchGain * change)), kBusyTick, kMaxBatchInterval);

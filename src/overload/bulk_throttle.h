@@ -44,6 +44,7 @@ class BulkThrottle {
   Duration max_delay_ = kHighestMaxDelay;
   // Rises with each measurement above `max_delay_` and falls otherwise, from 0 to 1.
   double pressure_ = 0;
+  Instant busy_time_ = kDistantPast;
   Duration batch_interval_{};
   // Differs between nodes, so that those of one machine do not all wake at once.
   Duration batch_phase_{};

@@ -25,12 +25,18 @@ constexpr int kPacketsPerRetry = 10;
 // Between pieces of background work while a CPU limits bulk, and while it is late or shared too.
 constexpr Duration kBackgroundInterval = 3s;
 constexpr Duration kLateBackgroundInterval = 30s;
+// The postponed work of thousands of peers would overload a shared node again if it came at once.
+constexpr Duration kMaxResumeDelay = 60s;
 
 }  // namespace
 
 void PeerLoad::HandlePacket(const CpuLoad& load) {
   load_ = load;
   is_known_ = true;
+  if (load.is_shared && load.lateness > Duration::zero()) {
+    shortage_time_ = runtime_.GetNow();
+    resume_fraction_ = resume_fraction_ ? *resume_fraction_ : runtime_.GetRandom().DrawFraction();
+  }
   expiry_ = runtime_.GetNow() + kLoadLifetime;
   if (full_time_ > runtime_.GetNow()) {
     full_time_ -= GetRetryCost() / kPacketsPerRetry;
@@ -94,13 +100,15 @@ void PeerLoad::ChargeRetry() {
 
 bool PeerLoad::TryChargeBackgroundWork() {
   const Instant now = runtime_.GetNow();
-  if (GetLateness() == Duration::zero() && !own_load_.IsCpuLimited(now)) {
+  const double fraction = resume_fraction_.value_or(0.5);
+  if (GetLateness() == Duration::zero() && !own_load_.IsCpuLimited(now) &&
+      now > shortage_time_ + Scale(kMaxResumeDelay, fraction)) {
     return true;
   }
+  const bool is_rare = load_.is_shared || GetTotalLateness() > Duration::zero();
   const bool is_allowed =
-      now - last_background_time_ >= (load_.is_shared || GetTotalLateness() > Duration::zero()
-                                          ? kLateBackgroundInterval
-                                          : kBackgroundInterval);
+      now - last_background_time_ >=
+      Scale(is_rare ? kLateBackgroundInterval : kBackgroundInterval, 0.5 + fraction);
   last_background_time_ = is_allowed ? now : last_background_time_;
   return is_allowed;
 }

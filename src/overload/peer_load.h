@@ -15,7 +15,7 @@ namespace vantage {
 class PeerLoad {
  public:
   // Both must outlive this object.
-  PeerLoad(const Runtime& runtime, const LoadMonitor& own_load)
+  PeerLoad(Runtime& runtime, const LoadMonitor& own_load)
       : runtime_(runtime), own_load_(own_load) {}
 
   // Call for each packet of the peer, with the load that it announces.
@@ -59,7 +59,7 @@ class PeerLoad {
   Duration GetTimeoutMargin(Duration route_delay) const;
   Duration GetRetryCost() const;
 
-  const Runtime& runtime_;
+  Runtime& runtime_;
   const LoadMonitor& own_load_;
   CpuLoad load_;
   bool is_known_ = false;
@@ -68,6 +68,10 @@ class PeerLoad {
   Instant session_expiry_ = kDistantPast;
   // When the budget will be full again.
   Instant full_time_ = kDistantPast;
+  // When a shared peer was last short of CPU time, and this node's random position among the peers
+  // that resume background work afterwards, from 0 to 1.
+  Instant shortage_time_ = kDistantPast;
+  std::optional<double> resume_fraction_;
   Instant last_background_time_ = runtime_.GetNow();
 };
 

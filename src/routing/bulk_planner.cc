@@ -293,7 +293,9 @@ void BulkPlanner::OpenOfferedRoutes() {
 // The decisions' intervals limit these circuits, so they need not wait for the ActionBudget, which
 // a home's many interactive sessions keep empty.
 void BulkPlanner::OpenCandidate(const RouteCandidate& candidate) {
-  if (circuits_.TryChargeBackgroundWork() && circuits_.OpenWithoutBudget(candidate) != nullptr) {
+  const bool has_cpu_time = circuits_.HasSharedOffice() ? !circuits_.IsPeerOverloaded()
+                                                        : circuits_.TryChargeBackgroundWork();
+  if (has_cpu_time && circuits_.OpenWithoutBudget(candidate) != nullptr) {
     pending_routes_.push_back(candidate.route);
   }
 }
