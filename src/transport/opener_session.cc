@@ -373,7 +373,8 @@ Instant OpenerSession::VerifyNewStreams() {
   for (const auto& circuit : circuits_) {
     streams_->MarkVerified(circuit->GetLargeDeliveryTime());
   }
-  if (!GetLimits().verifies_new_streams) {
+  // The lateness of a peer does not excuse a session that has no working route.
+  if (!GetLimits().verifies_new_streams && !IsStalled()) {
     streams_->MarkVerified(now);
   }
   // Behind another program's queue of seconds, the delay and the ping take two round trips.

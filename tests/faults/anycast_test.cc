@@ -355,7 +355,9 @@ TEST_P(RandomAnycastFaultsTest, KeepsEveryPromise) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Batches, RandomAnycastFaultsTest, testing::Values(1, 11, 21, 31));
+// Seeds 138 and 969 have exposed a bug. journal/anycast.md has the causes.
+INSTANTIATE_TEST_SUITE_P(Batches, RandomAnycastFaultsTest,
+                         testing::Values(1, 11, 21, 31, 138, 969));
 
 }  // namespace
 }  // namespace vantage::testbed
