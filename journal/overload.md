@@ -231,3 +231,5 @@ Two causes of refusing demand that fits turned up on the way:
   utilization (0.49). The suite runs seeds 1-4.
 - 6,000 homes that all start using one office within 16 s saturate it for good in the simulator at
   14 us per datagram, before and after this work.
+
+[overload_stability.md](overload_stability.md) continues with the design that replaced these detectors.

@@ -373,7 +373,7 @@ void Link::HandleLivenessTimer() {
   }
 }
 
-// An office of a large mesh has thousands of links that carry a few requests a minute.
+// A shared office has thousands of links that carry a few requests a minute.
 bool Link::IsWorthCalibrating() const {
   return path_.GetSentBytes() >= GetLimits().min_calibrated_bytes || path_.GetMtu().IsBelowBase();
 }
