@@ -10,7 +10,7 @@ namespace vantage {
 // Chooses the event loop's batch interval from the number of peers that send to the node. Their
 // packets arrive independently, and a wake-up for each would cost more than handling it. Unlike CPU
 // load, that number does not depend on the interval, so the choice cannot oscillate. A few peers
-// never cause batching, so a fast LAN client keeps its round trip. See journal/cpu.md.
+// never cause batching, so a fast LAN client keeps its round trip. See journal/large_office.md.
 class BatchingPolicy {
  public:
   static constexpr Duration kWindow = 50ms;
