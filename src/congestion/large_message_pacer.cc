@@ -18,6 +18,10 @@ constexpr Duration kLaneMemory = 1s;
 constexpr double kDominantFraction = 0.7;
 // Trains pass a token bucket at line rate until its rate is known.
 constexpr Bandwidth kMaxCapacity = Bandwidth::FromMbps(200);
+// A higher capacity may be only an office's link before such a bucket. The excess is then limited
+// to this many bytes per round trip, and the controller has to find the rest.
+constexpr Bandwidth kMaxTrustedCapacity = Bandwidth::FromMbps(150);
+constexpr double kUntrustedAllowance = 80 * 1024;
 // The receiver's limit for a link without bulk includes half of the downlink's spare capacity.
 constexpr double kReceiverLimitGain = 2;
 
@@ -68,7 +72,14 @@ Instant LargeMessagePacer::GetReleaseTime(const Runtime& runtime,
   capacity_budget_.Refill(now, capacity_, batch_size_);
   const Bandwidth excess_rate = std::clamp(GetFreeRate(now, controller) - controller.GetRate(),
                                            capacity_ * kMinExcessFraction, capacity_);
-  excess_budget_.Refill(now, excess_rate, capacity_.GetBytesIn(max_queue_delay));
+  const double allowance = capacity_.GetBytesIn(max_queue_delay);
+  if (capacity_ > kMaxTrustedCapacity) {
+    excess_budget_.Refill(now,
+                          Bandwidth::FromBytes(kUntrustedAllowance, path.base_rtt + kPacingTick),
+                          std::min(allowance, kUntrustedAllowance));
+  } else {
+    excess_budget_.Refill(now, excess_rate, allowance);
+  }
   const Instant release_time =
       std::max(capacity_budget_.GetReleaseTime(), excess_budget_.GetReleaseTime());
   return release_time <= now ? now : RoundUpToTick(release_time);
