@@ -92,9 +92,11 @@ def measure_ssh(testbed: Testbed) -> Measurement:
                 raise BenchError(f"ssh echoed {echo!r}, expected b'k'")
 
         def count_download() -> int:
-            output = download.stdout
-            assert output
-            return sum(map(len, iter(lambda: output.read(READ_SIZE), b"")))
+            assert download.stdout
+            size = 0
+            while data := download.stdout.read(READ_SIZE):
+                size += len(data)
+            return size
 
         assert shell.stdout
         shell.stdout.read(1)

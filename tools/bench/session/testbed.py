@@ -102,7 +102,8 @@ class Testbed:
                    f"http://{self.address[0]}:{self._http_port}/download"]
         with contextlib.ExitStack() as stack:
             pulls = [stack.enter_context(self.run_client(command)) for _ in range(pull_count)]
-            return self.compute_mbit(sum(int(pull.communicate()[0]) for pull in pulls))
+            byte_count = sum(int(pull.communicate()[0]) for pull in pulls)
+        return self.compute_mbit(byte_count)
 
     def compute_mbit(self, byte_count: int) -> float:
         return byte_count * 8e-6 / self.run_time_s
