@@ -50,6 +50,7 @@ constexpr double kMaxReservedLoad = 0.3;
 // The gap starts this long before the reply is expected.
 constexpr Duration kReservationLead = 2ms;
 // The budget already excludes the replies, so this part of the skipped bytes is returned to a link.
+// Behind a token bucket all are, because its tokens absorb a reply that is larger than predicted.
 constexpr double kReservationRefund = 0.7;
 
 }  // namespace
@@ -257,8 +258,9 @@ Bandwidth DownlinkAllocator::GetCeiling(Instant now, const Sender& sender) const
     return Bandwidth::Unlimited();
   }
   const Bandwidth rate = sender.bulk_rate_.GetRate(now);
-  const Bandwidth interactive_rate = sender.interactive_rate_.GetRate(now) +
-                                     (sender.reserved_rate_.GetRate(now) * kReservationRefund);
+  const Bandwidth interactive_rate =
+      sender.interactive_rate_.GetRate(now) +
+      (sender.reserved_rate_.GetRate(now) * (estimator_.HasTokenBucket() ? 1 : kReservationRefund));
   if (!sender.is_linked()) {
     return interactive_rate + (spare_rate_ / 2) + (*capacity / 64);
   }
