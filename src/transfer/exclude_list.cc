@@ -42,6 +42,8 @@ bool ExcludeList::IsExcluded(std::string_view path, bool is_directory) const {
 }
 
 ExcludeList::Rule ExcludeList::ParseRule(std::string_view pattern) {
+  // rsync's optional prefix of an exclude rule.
+  pattern.remove_prefix(pattern.starts_with("- ") ? 2 : 0);
   if (pattern.ends_with("/***")) {
     pattern.remove_suffix(3);
   }

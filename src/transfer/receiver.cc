@@ -182,6 +182,11 @@ class Receiver {
       return MakeError(ErrorCode::kIo, "cannot replace {}, which is not a regular file",
                        quoted_path);
     }
+    // A pattern that ends with "/" matches the old directory, but not the source's entry.
+    if (destination_.GetOptions().excludes.IsExcluded(record.path, S_ISDIR(old_mode))) {
+      return MakeError(ErrorCode::kIo, "{} is an excluded directory, unlike its source",
+                       quoted_path);
+    }
     if (!destination_.GetOptions().deletes_extra_entries) {
       return MakeError(ErrorCode::kIo, "{} is a {}, unlike its source; --delete replaces it",
                        quoted_path, DescribeFileType(old_mode));

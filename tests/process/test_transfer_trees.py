@@ -50,7 +50,7 @@ def test_exclude_and_delete_agree_with_rsync(transfer, tmp_path):
     for index, pattern in enumerate([
             "*.pdb", "cache", "cache/", "/cache", "/bin/*.pdb", "bin/**.pdb", "bin/*", "**/cache",
             "cache/***", "?.txt", "[!a]*.txt", "*[[:digit:]].txt", r"\[x\]", "src/**/y", "*",
-            "/*/cache", "deep/y", "/**/a.pdb", "**"]):
+            "/*/cache", "deep/y", "/**/a.pdb", "**", "- cache"]):
         copy, expected = transfer.destination_directory / str(index), tmp_path / f"rsync-{index}"
         for root in (copy, expected):
             write_files(root, "old.pdb", "old/cache/z", "old/c.txt", "bin/old.pdb")
@@ -84,6 +84,17 @@ def test_entry_of_another_type_is_replaced_only_with_delete(transfer):
         "asset", "was-directory", "was-directory/child", "was-file"]
     transfer.run(options=["--delete"])
     transfer.assert_copied()
+
+
+def test_excluded_directory_is_not_replaced_by_a_file_or_symlink(transfer):
+    write_files(transfer.source, "asset", "saves")
+    (transfer.source / "cache").symlink_to("asset")
+    write_files(transfer.destination, "saves/slot", "cache/shader")
+    message = transfer.run_failing(
+        options=["--delete", "--exclude", "saves/", "--exclude", "/cache/***"])
+    assert 'saves" is an excluded directory' in message and "2 entries failed" in message
+    assert list_paths(transfer.destination) == [
+        "asset", "cache", "cache/shader", "saves", "saves/slot"]
 
 
 @requires_root
