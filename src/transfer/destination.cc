@@ -78,6 +78,23 @@ Result<> CheckOwnership(const DestinationOptions& options, const Directory& base
       QuoteText(base.GetDisplayPath(target_path)));
 }
 
+// Fails with kOverloaded while a transfer is receiving a tree above or below `root`. The caller
+// holds the lock of `root`, so at least one of two such transfers sees the other.
+Result<> CheckOverlappingTreesAreUnlocked(const Directory& root, const ExcludeList& excludes) {
+  RETURN_IF_ERROR(VisitAncestors(root, CheckTreeIsUnlocked));
+  for (TreeWalker walker(root, excludes); !walker.IsFinished();) {
+    ASSIGN_OR_RETURN(const TreeEntry item, walker.ReadEntry());
+    if (!item.IsStaging()) {
+      continue;
+    }
+    walker.SkipChildren(item);
+    if (const std::string parent_path = GetParentPath(item.path); !parent_path.empty()) {
+      RETURN_IF_ERROR(root.OpenDirectory(parent_path).and_then(CheckTreeIsUnlocked));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 bool IsDestinationEmpty(const DestinationOptions& options) {
@@ -106,6 +123,9 @@ Result<std::unique_ptr<Destination>> Destination::Open(const DestinationOptions&
   ASSIGN_OR_RETURN(destination->staging_,
                    StagingDirectory::Open(destination->directory_, destination->file_name_));
   RETURN_IF_ERROR(check_resumption());
+  if (is_tree) {
+    RETURN_IF_ERROR(CheckOverlappingTreesAreUnlocked(destination->directory_, options.excludes));
+  }
   StagingDirectory& staging = *destination->staging_;
   RETURN_IF_ERROR(options.upload_id.empty() ? RevokeStagingOwner(staging.GetDirectory(), "")
                                             : staging.SetOwner(options.upload_id));

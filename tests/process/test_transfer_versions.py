@@ -194,6 +194,18 @@ def test_interrupted_upload_does_not_undo_a_later_one(upload, other_upload, offi
     assert describe_tree(upload.destination / "0") == describe_tree(later_file)
 
 
+def test_upload_waits_for_a_running_upload_to_its_subdirectory(upload, other_upload):
+    write_build(upload.source / "data")
+    write_build(other_upload.source / "data")
+    with upload.start_paused(LARGE_SIZE // 8, "--quiet", paths=["game/data"] * 2) as command:
+        upload.wait_for_partial_file()
+        message = other_upload.run_failing(options=["--retry-timeout=0"])
+        assert "another transfer is writing" in message
+        command.finish()
+    other_upload.run()
+    other_upload.assert_copied()
+
+
 @pytest.mark.parametrize("damage", [lambda path: os.truncate(path, 1000), os.unlink,
                                     lambda path: overwrite_bytes(path, 0, b"damaged")],
                          ids=["truncate", "delete", "overwrite"])
