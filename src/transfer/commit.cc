@@ -50,6 +50,7 @@ class Committer {
     }));
     RETURN_IF_ERROR(destination_.RequiresFileSyncs() ? root_.Sync() : SyncFileSystem(root_));
     if (is_complete) {
+      RETURN_IF_ERROR(has_nested_staging_ ? RemoveNestedStaging() : Result<>());
       RETURN_IF_ERROR(destination_.GetStaging().Remove());
     }
     // Removing the staging directory has set the root's modification time.
@@ -122,6 +123,7 @@ class Committer {
     if (item.IsStaging()) {
       // An earlier upload to a part of this tree must not resume and overwrite it.
       const bool is_own = item.path == StagingDirectory::GetDirectoryName("");
+      has_nested_staging_ |= !is_own;
       return is_own ? Result<>() : RevokeStagingOwner(root_, item.path);
     }
     summary_.extra_paths.AddItem(item.path + (item.entry.type == EntryType::kDirectory ? "/" : ""));
@@ -129,6 +131,20 @@ class Committer {
       extra_entries_.RunStatement("INSERT INTO entries VALUES(?)", item.path);
     }
     return {};
+  }
+
+  // An interrupted transfer to a subdirectory has marked it as incomplete, which it no longer is.
+  Result<> RemoveNestedStaging() {
+    const std::string name = StagingDirectory::GetDirectoryName("");
+    return manifest_.VisitDirectories([&](const ManifestRecord& record) -> Result<> {
+      ASSIGN_OR_RETURN(const Directory directory, root_.OpenDirectory(record.path));
+      if (!directory.OpenDirectory(name)) {
+        return {};
+      }
+      RETURN_IF_ERROR(DeleteRecursively(directory, name, {}));
+      RETURN_IF_ERROR(ApplyAttributes(directory.Get(), record.entry, directory.GetDisplayPath()));
+      return directory.Sync();
+    });
   }
 
   Result<> DeleteExtraEntries() {
@@ -149,6 +165,7 @@ class Committer {
   Manifest& manifest_;
   Summary& summary_;
   uint64_t verified_count_ = 0;
+  bool has_nested_staging_ = false;
   std::optional<ManifestRecord> last_synced_file_;
   Database extra_entries_ = Database::CreateTemporary("CREATE TABLE entries(path)");
 };

@@ -5,7 +5,6 @@ import mmap
 import os
 import shutil
 import signal
-import subprocess
 import time
 
 import pytest
@@ -204,6 +203,16 @@ def test_upload_waits_for_a_running_upload_to_its_subdirectory(upload, other_upl
         command.finish()
     other_upload.run()
     other_upload.assert_copied()
+
+
+def test_upload_completes_a_subdirectory_whose_own_upload_was_interrupted(upload, download):
+    write_build(upload.source / "data")
+    with upload.start_paused(LARGE_SIZE // 8, "--quiet", paths=["game/data"] * 2):
+        upload.wait_for_partial_file()
+    wait_for_unlock(upload.destination / "data")
+    upload.run()
+    download.run()
+    assert describe_tree(download.destination) == describe_tree(upload.source)
 
 
 @pytest.mark.parametrize("damage", [lambda path: os.truncate(path, 1000), os.unlink,
