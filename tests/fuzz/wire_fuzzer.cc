@@ -80,6 +80,8 @@ void RunInput(ByteView input) {
   ParseSetupDatagram(input);
   ParseHello(input);
   ParseCircuitNotice(input);
+  ParseExtendedPayload(input);
+  ParseReservation(input);
   if (DelayReport report; const auto payload_size = ParseTrailingDelayReport(input, report)) {
     CheckInvariant(*payload_size + Encode(report, WriteDelayReport).size() == input.size(),
                    "a report has its encoded size");
