@@ -59,6 +59,15 @@ than bytes. A saturated core batches by itself, which is why the old code's good
 and 0.80 at 4.8, 4.8 and 3.7, beside the three runs in the manual). The wait also jumps from under 1 ms to
 20 ms within a few percent of load, so fast increases oscillated.
 
+A higher target delay buys no goodput, because the daemons keep the core 90-97% busy at every target.
+Three seeds each, side by side on a machine that was about 25% busy:
+
+| Maximum delay | p99 / floor | Goodput ratio |
+|---|---|---|
+| R / 24, at least 1.5 ms (kept) | 1.52, 1.74, 1.48 | 0.46, 0.46, 0.42 |
+| R / 14, at least 2.5 ms | 1.70, 1.72, 1.88 | 0.50, 0.54, 0.40 |
+| R / 10, at least 3.5 ms | 2.26, 2.12, 2.62 | 0.46, 0.50, 0.26 (the core was 77% theirs) |
+
 With the whole test bed on two cores, the limit changed neither `head_of_line` nor `long_haul`. It moved
 `herd` from 4.0 at 0.31 to 2.1 at 0.13.
 

@@ -1,0 +1,71 @@
+# Journal
+
+What was tried, what was measured and why the design is as it is. A page's figures are those of the
+commit that it names; [the manual](../README.md#documentation) describes today's product. Pages marked
+"0.1.0" are about code that has since been replaced.
+
+## Congestion control
+
+- [One control law for links and access links](rate_controller.md)
+- [Reserving room for a reply](reply_reservation.md)
+- [Reordering, and loss of whole batches](reordering.md)
+- [Pulling through the nearest office](nearest_last_hop.md)
+- [Which congestion controller](controller_choice.md)
+- [The comparison controllers](comparison_controllers.md)
+- [The link's rate controller](link_control.md) (0.1.0)
+- [Uplink shaping and the downlink ceiling](access_links.md) (0.1.0)
+- [An uplink shared by hundreds of slow links](shared_uplink.md) (0.1.0)
+- [Finding blind spots with one-factor sweeps](blind_spots.md) (0.1.0)
+- [What generated scenarios found](generated_scenarios.md) (0.1.0)
+- [Other networks on real processes](real_process_variants.md) (0.1.0)
+
+## Streams and loss repair
+
+- [Scheduling by attained service](stream_scheduling.md)
+- [Stream flow control and memory](stream_flow_control.md)
+- [Closing and refusing streams](stream_close.md)
+- [Repairing interactive loss](loss_repair.md)
+- [The erasure code and its size](erasure_code.md)
+- [Ending a forwarded TCP connection](socket_bridge.md)
+- [The local API](local_api.md)
+- [A wire format that can grow](protocol_evolution.md)
+
+## Routing and failover
+
+- [Choosing routes](route_selection.md)
+- [Herding](herding.md)
+- [Relays that fail, return or become lossy](relay_churn.md)
+- [A relay's owner comes first](relay_owner.md)
+- [Failover where the remaining routes are narrow](mass_failure.md)
+- [SERVICE.any and graceful restarts](anycast.md)
+- [When a home's network changes](home_network_changes.md)
+
+## Overload, CPU and scale
+
+- [Stable overload](overload_stability.md)
+- [Interactive overload (P5)](overload.md) (0.1.0)
+- [The CPU time of a large office](large_office.md)
+- [CPU cost and the host's share of latency](cpu.md)
+- [The daemon's event loop](event_loop.md)
+- [Scale: control traffic at an office](scale.md)
+
+## Membership, transfers and operation
+
+- [Membership that fails closed](fail_closed_membership.md)
+- [Identity, revocation and setup keys](identity.md)
+- [Enrolment and renewal](enrolment.md)
+- [Replicating the directory](directory.md)
+- [File transfer](file_transfer.md)
+- [Running the daemon in an imperfect environment](daemon_operation.md)
+
+## Measurements and checks
+
+- [The baseline commit](baseline_commit.md)
+- [Baselines](baselines.md)
+- [Where the time and the link go](latency_budget.md)
+- [Promise check](promise_check.md)
+- [Fault testing](fault_testing.md)
+- [Fault testing of transfers and membership](command_fault_testing.md)
+- [The network model and the simulator](simulator.md)
+- [The WAN emulator](emulator.md)
+- [Architecture review](architecture_review.md)
