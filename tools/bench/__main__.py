@@ -10,6 +10,7 @@ from pathlib import Path
 from bench.cli import run_main
 from bench.cluster import DEFAULT_PORT, Cluster
 from bench.history import HistoryRecorder
+from bench.kernel_shaper import QDISC_NAMES
 from bench.load import DEFAULT_MAX_TCP_IDLE_COUNT, Load
 from bench.network import EmulatedNetwork, can_emulate
 from bench.programs import VANTAGE, BenchError, Json
@@ -43,6 +44,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--duration", type=float, metavar="SECONDS", help="replace the scenario's duration_s")
     add("--scale", type=float, help="multiply node counts")
     add("--data-dir", type=Path, help="where the scenario's traces and matrices are")
+    add("--kernel-shaper", choices=QDISC_NAMES,
+        help="shape the nodes that have burst_kb with this qdisc instead of the emulator")
     add("--json", type=Path, metavar="FILE", help="also write the full report there")
     add("--keep-logs", type=Path, metavar="DIRECTORY",
         help="keep each node's configuration, log and status in a new directory there")
@@ -85,7 +88,8 @@ def run_systems(arguments: argparse.Namespace, directory: Path) -> dict[str, Jso
     extra_config = arguments.vantage_config.read_text() if arguments.vantage_config else ""
     shares = {}
     for name in arguments.system:
-        with EmulatedNetwork(scenario, directory / name, cluster) as network:
+        with EmulatedNetwork(scenario, directory / name, cluster,
+                             arguments.kernel_shaper) as network:
             network.reserve_emulator_core()
             system = (BASELINES[name](network) if name in BASELINES
                       else Vantage(network, arguments.vantage.resolve(), extra_config))

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any, Self
 
 from bench.cluster import Cluster, place_nodes
+from bench.kernel_shaper import list_setup_commands, make_rate_command
 from bench.programs import EMULATOR, BenchError, Command, Json, JsonProcess, run_checked
 from bench.scenario import Scenario
 from bench.usage import ProcessSnapshot, Usage
@@ -180,17 +181,23 @@ class Network:
 
 
 class EmulatedNetwork(Network):
-    """Gives each of this machine's nodes a network namespace on the emulated WAN. Needs root."""
+    """Gives each of this machine's nodes a network namespace on the emulated WAN. Needs root.
+
+    With `qdisc`, that kernel qdisc shapes the nodes that have a token bucket.
+    """
 
     LISTEN_ADDRESS = "0.0.0.0"
 
-    def __init__(self, scenario: Scenario, directory: Path, cluster: Cluster | None = None) -> None:
+    def __init__(self, scenario: Scenario, directory: Path, cluster: Cluster | None = None,
+                 qdisc: str | None = None) -> None:
         super().__init__(scenario, directory, cluster)
+        self._qdisc = qdisc
         self.placement = place_nodes(scenario, len(self.cluster.hosts))
         self.emulator = JsonProcess("vantage-emulator", [
             EMULATOR, *scenario.arguments, f"--hosts={','.join(self.cluster.hosts)}",
             f"--host-index={self.cluster.host_index}", f"--port={self.cluster.port}",
-            f"--placement={','.join(map(str, self.placement))}"])
+            f"--placement={','.join(map(str, self.placement))}",
+            *(["--no-token-buckets"] if qdisc else [])])
         self._control_lock = threading.Lock()
         self._program_cores = os.sched_getaffinity(0)
         reply = self.call_emulator("list_namespaces")
@@ -204,6 +211,9 @@ class EmulatedNetwork(Network):
                 self.run_command(node, ["nft", NAT_RULES.format(translation=translation)])
                 self.run_command(
                     node, ["sysctl", "net.netfilter.nf_conntrack_udp_timeout_stream=30"])
+            if qdisc and scenario.nodes[node].burst_bytes:
+                for command in list_setup_commands(qdisc, scenario.nodes[node]):
+                    self.run_command(node, command)
 
     def close(self) -> None:
         super().close()
@@ -275,13 +285,18 @@ class EmulatedNetwork(Network):
         """Apply an event now. The arguments are the keys of a scenario's [[event]] table."""
         lines = [f"{key} = {json.dumps(value)}"
                  for key, value in {"action": action, **fields}.items()]
-        self._apply_to_processes(self.call_emulator("inject_event", fields="\n".join(lines)))
+        self._apply_to_hosts(self.call_emulator("inject_event", fields="\n".join(lines)))
 
     def apply_scenario_event(self, event: Json) -> None:
         """Apply an event that the emulator's poll_events command returned."""
         self.call_emulator("apply_event", index=event["index"], nodes=event["nodes"])
-        self._apply_to_processes(event)
+        self._apply_to_hosts(event)
 
-    def _apply_to_processes(self, event: Json) -> None:
+    def _apply_to_hosts(self, event: Json) -> None:
         for index in event["nodes"]:
-            self.apply_process_action(event["action"], self.scenario.node_names[index])
+            node = self.scenario.nodes[self.scenario.node_names[index]]
+            self.apply_process_action(event["action"], node.name)
+            if self._qdisc and node.burst_bytes:
+                for direction, rate_mbit in event["rates_mbit"].items():
+                    self.run_command(
+                        node.name, make_rate_command(self._qdisc, node, direction, rate_mbit))

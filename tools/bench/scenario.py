@@ -23,6 +23,9 @@ class Node:
     nat: str
     up_mbit: float
     down_mbit: float
+    up_buffer_bytes: int
+    down_buffer_bytes: int
+    burst_bytes: int  # Zero unless the access link is a token bucket.
 
 
 @dataclass(frozen=True)

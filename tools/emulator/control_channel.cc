@@ -16,9 +16,17 @@ using json::value_to;
 constexpr int kProtocolVersion = 1;
 
 json::value DescribeEvent(const EventSpec& event) {
+  json::object rates;
+  if (event.up_rate) {
+    rates["up"] = event.up_rate->ToMbps();
+  }
+  if (event.down_rate) {
+    rates["down"] = event.down_rate->ToMbps();
+  }
   return {{"index", event.index},
           {"action", GetActionName(event.action)},
-          {"nodes", json::value_from(event.nodes)}};
+          {"nodes", json::value_from(event.nodes)},
+          {"rates_mbit", rates}};
 }
 
 }  // namespace

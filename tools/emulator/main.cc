@@ -26,8 +26,22 @@ void RequestPreciseTiming() {
   sched_setscheduler(0, SCHED_RR, &parameters);
 }
 
-void RunEmulator(ScenarioOptions options, const MachineOptions& machine) {
-  const Scenario scenario = GetOrThrow(LoadScenario(options.file, options.overrides));
+// A bucket that never runs empty limits nothing, whatever rates later events set.
+void DisableTokenBuckets(Scenario& scenario) {
+  constexpr double kUnlimitedBurstBytes = 1e13;
+  for (NodeSpec& node : scenario.nodes) {
+    if (node.uplink.burst_bytes > 0) {
+      node.uplink.burst_bytes = node.downlink.burst_bytes = kUnlimitedBurstBytes;
+    }
+  }
+}
+
+void RunEmulator(ScenarioOptions options, const MachineOptions& machine,
+                 bool disables_token_buckets) {
+  Scenario scenario = GetOrThrow(LoadScenario(options.file, options.overrides));
+  if (disables_token_buckets) {
+    DisableTokenBuckets(scenario);
+  }
   if (options.overrides.data_directory.empty()) {
     options.overrides.data_directory = std::filesystem::path(options.file).parent_path();
   }
@@ -68,8 +82,11 @@ int main(int argc, char** argv) try {
   app.add_option("--host-index", machine.host_index, "This machine's index in --hosts");
   app.add_option("--port", machine.port, "UDP port of the tunnel between machines");
   app.add_option("--placement", machine.placement, "Each node's host index")->delimiter(',');
+  bool disables_token_buckets = false;
+  app.add_flag("--no-token-buckets", disables_token_buckets,
+               "Do not limit nodes with burst_kb, because the caller shapes them");
   CLI11_PARSE(app, argc, argv);
-  vantage::testbed::RunEmulator(options, machine);
+  vantage::testbed::RunEmulator(options, machine, disables_token_buckets);
   return 0;
 } catch (const std::exception& error) {
   std::cerr << "vantage-emulator: " << error.what() << '\n';

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <array>
 #include <boost/json.hpp>
+#include <cmath>
 #include <iostream>
 #include <set>
 
@@ -58,7 +59,10 @@ json::object DescribeNode(const Scenario& scenario, NodeIndex index) {
           {"site_has_bottleneck", HasBottleneck(scenario, node.site)},
           {"nat", kNatNames.at(static_cast<size_t>(node.nat))},
           {"up_mbit", node.uplink.rate.ToMbps()},
-          {"down_mbit", node.downlink.rate.ToMbps()}};
+          {"down_mbit", node.downlink.rate.ToMbps()},
+          {"up_buffer_bytes", std::llround(node.uplink.buffer_bytes)},
+          {"down_buffer_bytes", std::llround(node.downlink.buffer_bytes)},
+          {"burst_bytes", std::llround(node.uplink.burst_bytes)}};
 }
 
 json::object DescribeRoute(const Topology& topology, const IdealRoute& route) {
