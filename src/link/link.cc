@@ -31,6 +31,9 @@ constexpr int64_t kUnvalidatedAllowance = 48 * 1024;
 
 constexpr Duration kJitterProbeInterval = 16ms;
 
+// Below this rate, GSO saves too little CPU time to matter to a node that has some to spare.
+constexpr Bandwidth kMinGsoRate = Bandwidth::FromMbps(300);
+
 constexpr size_t kBulkCoveredPrefix = LinkHeader::kSize + CircuitHeader::kMinBulkSize;
 constexpr size_t kMinBulkPayloadSize = CircuitHeader::kMinBulkSize + kPacketTagSize;
 
@@ -126,12 +129,22 @@ size_t Link::SendPacket(PacketSource& source) {
   if (payload.kind == PayloadKind::kMessage && is_up_ && report_timer_.IsArmed()) {
     payload.urgency = ReportUrgency::kNone;
   }
-  // Repair packets and copies help only if the packets of a flight are lost independently.
-  const bool avoids_gso = source.GetLane() != Lane::kBulk && path_.HasBatchLoss();
+  const bool avoids_gso = !AllowsGso(source.GetLane());
   if (std::exchange(has_avoided_gso_, avoids_gso) || avoids_gso) {
     context_.sink.EndGsoBatch();
   }
   return FinishPacket(source.GetLane(), payload, max_datagram_size);
+}
+
+bool Link::AllowsGso(Lane lane) const {
+  // Repair packets and copies help only if the packets of a flight are lost independently.
+  if (lane != Lane::kBulk && path_.HasBatchLoss()) {
+    return false;
+  }
+  // A shaper on this machine releases a GSO batch in one piece, which hides its rate from trains.
+  const Instant now = context_.runtime.GetNow();
+  return context_.load.GetLoad(now).is_shared || context_.load.IsCpuLimited(now) ||
+         path_.GetPacer().GetController().GetRate() > kMinGsoRate;
 }
 
 OutgoingPayload Link::StartPacket(size_t max_datagram_size) {
