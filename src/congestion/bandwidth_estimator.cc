@@ -19,6 +19,7 @@ constexpr double kMaxAgreeingRatio = 1.3;
 constexpr double kMinChangeRatio = 3;
 // Trains that a stalled host delivers in one piece agree too, at about the host's own speed.
 constexpr Bandwidth kMaxCredibleRate = Bandwidth::FromMbps(400);
+constexpr double kMaxGsoBatchSize = 64 * 1024;
 // About the span of a train at 30 Mbit/s.
 constexpr Duration kMaxAgreeingJitter = 800us;
 constexpr Duration kAveragingSpan = 25ms;
@@ -69,7 +70,10 @@ void BandwidthEstimator::FinishTrain(Duration jitter) {
     return;
   }
   current_.span = std::max(current_.span, kMinSpan);
-  if (is_queued_) {
+  // A GSO batch waits in a shaper's queue, but leaves it in one piece.
+  const bool is_batch = jitter < kMaxAgreeingJitter && current_.byte_count < kMaxGsoBatchSize &&
+                        current_.span < kMaxCredibleRate.GetTransferTime(current_.byte_count);
+  if (is_queued_ && !is_batch) {
     queued_total_ = {(queued_total_.byte_count * kQueuedRetention) + current_.byte_count,
                      Scale(queued_total_.span, kQueuedRetention) + current_.span};
     queued_rate_ = Bandwidth::FromBytes(queued_total_.byte_count, queued_total_.span);
@@ -95,6 +99,9 @@ void BandwidthEstimator::FinishTrain(Duration jitter) {
   // Jitter joins a train's packets, and a fast hop behind it then spaces all such trains alike.
   if (jitter < kMaxAgreeingJitter) {
     DetectRateChange();
+    forecaster_.AddTrain(first_.send_time, current_.byte_count, current_.span);
+  } else {
+    forecaster_ = {};
   }
 }
 

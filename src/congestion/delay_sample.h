@@ -27,6 +27,9 @@ inline constexpr double kCapacityError = 0.011;
 // The fraction of a bottleneck that its only sender leaves free.
 inline constexpr double kMinHeadroom = 0.015;
 
+// A sender whose loop delay is longer cannot use BottleneckBandwidth::forecast.
+inline constexpr Duration kForecastHorizon = 130ms;
+
 // The raw rate of a path's narrowest hop, from packet trains. Each is empty until measured.
 struct BottleneckBandwidth {
   // Total bytes over total time of recent trains.
@@ -37,6 +40,8 @@ struct BottleneckBandwidth {
   std::optional<Bandwidth> queued;
   // `mean` without the time by which jitter may have stretched the trains.
   Bandwidth upper_bound = Bandwidth::Unlimited();
+  // Only while the rate varies. See BandwidthForecaster.
+  std::optional<Bandwidth> forecast;
 };
 
 // One packet's passage over one direction of a link.

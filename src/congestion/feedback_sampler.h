@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -20,6 +21,9 @@ struct PathSample {
   // are equal unless the queue changed. Zero while the window is too short.
   Bandwidth send_rate;
   Bandwidth arrival_rate;
+
+  // Returns the time that the sample covers. A longer `interval` is a pause of the sender.
+  double GetActiveSeconds() const { return ToSeconds(std::min<Duration>(interval, 200ms)); }
 };
 
 // Reduces per-packet feedback to samples that are free of the link's own bursts and of most noise:

@@ -36,10 +36,11 @@ bool LargeMessagePacer::HasOnlyLargeMessages(Instant now) const {
 }
 
 Bandwidth LargeMessagePacer::GetCapacity(const LinkController& controller) const {
-  return std::max(RateController::kMinRate,
-                  std::min({controller.GetPath().bandwidth.mean.value_or(controller.GetRate()),
-                            controller.GetBurstRate(), access_links_.uplink_capacity,
-                            access_links_.downlink_capacity, kMaxCapacity}));
+  return std::max(
+      RateController::kMinRate,
+      std::min({controller.GetPath().bandwidth.mean.value_or(controller.GetRate()),
+                controller.GetBurstRate(), controller.GetBucketRate(),
+                access_links_.uplink_capacity, access_links_.downlink_capacity, kMaxCapacity}));
 }
 
 Bandwidth LargeMessagePacer::GetFreeRate(Instant now, const LinkController& controller) const {

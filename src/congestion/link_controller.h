@@ -45,6 +45,11 @@ class LinkController {
   // The rate is still well below what the path has been seen to carry.
   bool IsRampingUp() const;
   bool IsCompeting() const { return IsInState(RateController::State::kCompete); }
+  // The fill rate of a token bucket that the link has had to itself, or Bandwidth::Unlimited().
+  Bandwidth GetBucketRate() const {
+    const bool is_known = controller_.HasTokenBucket() && controller_.IsDominant();
+    return is_known ? controller_.GetCapacity() : Bandwidth::Unlimited();
+  }
   Bandwidth GetReceiverLimit() const { return receiver_limit_; }
   bool IsAtReceiverLimit() const { return controller_.GetRate() >= receiver_limit_; }
 

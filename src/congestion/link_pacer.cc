@@ -36,6 +36,8 @@ constexpr Duration kRestartIdleTime = 1s;
 // A drain lasts long enough to include a train. A shallow buffer may drop a packet of each.
 constexpr Duration kTrainInterval = 150ms;
 constexpr Duration kShallowTrainInterval = 1s;
+// A forecast of the bandwidth needs recent trains.
+constexpr Duration kVaryingTrainInterval = 12ms;
 constexpr int kBulkTrainLength = 2;
 // On a shared uplink, a link that has been silent for the gap sends up to a period of its rate.
 constexpr Duration kMinBurstGap = 2ms;
@@ -171,12 +173,11 @@ Instant LinkPacer::GetPacedReleaseTime(Instant now, Lane lane) {
     return probe.GetReleaseTime();
   }
   if (now >= next_train_time_ && budget_time <= now) {
-    next_train_time_ =
-        now +
-        runtime_.GetRandom().DrawInterval(
-            controller_.GetPath().buffer_depth
-                ? kShallowTrainInterval
-                : kTrainInterval + controller_.GetRate().GetTransferTime(4 * kFullPacketSize));
+    const PathProperties& path = controller_.GetPath();
+    const Duration interval = (path.bandwidth.forecast ? kVaryingTrainInterval : kTrainInterval) +
+                              controller_.GetRate().GetTransferTime(4 * kFullPacketSize);
+    next_train_time_ = now + runtime_.GetRandom().DrawInterval(
+                                 path.buffer_depth ? kShallowTrainInterval : interval);
     train_packet_count_ = std::max(kBulkTrainLength, GetBurstLength());
   }
   if (train_packet_count_ == 0 && budget_time <= now && now - last_bulk_time_ > kMinBurstGap) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace vantage {
 namespace {
@@ -40,36 +41,26 @@ constexpr double kSharedHeadroom = 0.03;
 constexpr double kSharedHeadroomSlope = 0.02;
 constexpr double kMaxSharedHeadroom = 0.07;
 constexpr Bandwidth kReferenceRate = Bandwidth::FromMbps(4);
-// A dominant sender cruises kCruiseGrowth times as long each time that the capacity repeats within
-// kCapacityTolerance, or within kLossTolerance if loss measured it.
+// A dominant sender cruises kCruiseGrowth times as long each time that the capacity repeats.
 constexpr Duration kMinCruiseDuration = 250ms;
 constexpr Duration kMaxCruiseDuration = 6s;
 constexpr double kCruiseGrowth = 4;
-constexpr double kCapacityTolerance = 0.04;
+// The relative error of a capacity that loss has measured.
 constexpr double kLossTolerance = 0.15;
-// Probing empties a token bucket, and requests then wait or lose packets for about 0.3 s. At this
-// interval that affects 1% of them.
-constexpr Duration kBucketCruiseDuration = 30s;
-// A capacity under this fraction of an earlier one may return to it, and is probed as usual.
-constexpr double kDroppedCapacityRatio = 0.7;
-constexpr double kMaxCapacityDecay = 0.97;
+// Each probe of a policer costs requests packets for about 0.3 s, which is 1% of this interval.
+constexpr Duration kPolicerCruiseDuration = 30s;
 
 // A capacity that varies between measurements gets more headroom and faster growth. Beyond
-// kMaxBucketVariation, the variation explains trains of up to kMaxVaryingRatio times the capacity.
-constexpr double kVariationGain = 0.25;
-constexpr double kMaxVariation = 0.25;
+// kMaxBucketVariation, the variation explains fast trains better than a token bucket does.
 constexpr double kHeadroomPerVariation = 0.3;
 constexpr double kGrowthPerVariation = 2;
 constexpr double kMaxBucketVariation = 0.12;
-constexpr double kMaxVaryingRatio = 5;
 
 // Probe. Growth is relative, per second.
 
 // The queue that a dominant sender's growth builds in one loop delay.
 constexpr Duration kProbeQueue = 1ms;
 constexpr double kMaxDominantGrowth = 0.04;
-// While tokens hide an excess, it is limited to what would queue this much in one loop delay.
-constexpr Duration kHiddenProbeQueue = 2ms;
 // The growth of other senders at kReferenceRate per stream. Slower ones grow faster.
 constexpr double kSharedGrowth = 0.15;
 constexpr double kSharedGrowthExponent = 0.4;
@@ -107,11 +98,6 @@ constexpr double kOverflowFactor = 0.65;
 constexpr Duration kCarriedAveragingTime = 300ms;
 // TCP can take a sender's share over several seconds before it builds a long queue.
 constexpr double kCarriedDecayPerSecond = 0.1;
-
-// Returns the time that `sample` covers. A longer gap is a pause of the sender.
-double GetSampledSeconds(const PathSample& sample) {
-  return ToSeconds(std::min<Duration>(sample.interval, 200ms));
-}
 
 }  // namespace
 
@@ -169,7 +155,7 @@ void RateController::SubtractDelayFloor(Instant now, PathSample& sample) {
   if (state_ == State::kDrain &&
       sample.queue_delay < kMinCompetitionDelay + conditions_.threshold &&
       now - state_start_time_ > kCompetitionTimeout + conditions_.loop_delay) {
-    delay_floor_ += FromSeconds(kDelayFloorRise * GetSampledSeconds(sample));
+    delay_floor_ += FromSeconds(kDelayFloorRise * sample.GetActiveSeconds());
   }
   delay_floor_ = std::min(delay_floor_, sample.queue_delay);
   sample.queue_delay -= delay_floor_;
@@ -178,12 +164,20 @@ void RateController::SubtractDelayFloor(Instant now, PathSample& sample) {
 
 Bandwidth RateController::GetServiceRate() const {
   const Bandwidth mean = conditions_.bandwidth.mean.value_or(capacity_);
-  return std::min(mean, conditions_.bandwidth.queued.value_or(mean));
+  const auto forecast = history_.IsVarying() ? conditions_.bandwidth.forecast : std::nullopt;
+  return std::min({mean, conditions_.bandwidth.queued.value_or(mean), forecast.value_or(mean)});
+}
+
+std::optional<Bandwidth> RateController::GetForecast() const {
+  const bool applies = is_dominant_ && conditions_.loop_delay < kForecastHorizon &&
+                       history_.IsVarying() && !bucket_.HasRunEmptyAbruptly() &&
+                       history_.CanReach(bucket_.GetMaxTrainRate());
+  return applies ? conditions_.bandwidth.forecast : std::nullopt;
 }
 
 double RateController::GetHeadroom() const {
   if (is_dominant_) {
-    return std::max(conditions_.headroom, kHeadroomPerVariation * capacity_variation_);
+    return std::max(conditions_.headroom, kHeadroomPerVariation * history_.GetVariation());
   }
   // A faster sender yields more in each cycle, and grows more slowly, so the shares converge.
   const double scale = std::log(capacity_ / (kReferenceRate * conditions_.weight));
@@ -192,13 +186,18 @@ double RateController::GetHeadroom() const {
 }
 
 void RateController::UpdateWithoutQueue(Instant now, const PathSample& sample) {
-  const double seconds = GetSampledSeconds(sample);
+  const double seconds = sample.GetActiveSeconds();
   carried_rate_ +=
       (sample.send_rate - carried_rate_) * (seconds / ToSeconds(kCarriedAveragingTime));
   max_carried_rate_ =
       std::max(carried_rate_, max_carried_rate_ * (1 - (kCarriedDecayPerSecond * seconds)));
   bucket_.AddSample(now, sample, capacity_, conditions_.bandwidth.mean.value_or(Bandwidth()));
 
+  if (const std::optional<Bandwidth> forecast = GetForecast()) {
+    capacity_ = std::max(*forecast, kMinRate);
+    SetRate(capacity_ * (1 - GetHeadroom()));
+    return;
+  }
   if (state_ == State::kCruise) {
     bucket_.ClearExcess();
     SetRate(capacity_ * (1 - GetHeadroom()));
@@ -227,10 +226,12 @@ double RateController::ComputeGrowth() const {
     return std::min(kMaxSharedGrowth, kSharedGrowth * scale) +
            std::min(kMaxSharedAcceleration, compute_acceleration(kSharedExcessMargin));
   }
-  const double max_hidden_excess =
-      kCapacityError + (4 * capacity_variation_) + (ToSeconds(kHiddenProbeQueue) / loop_delay);
-  if (bucket_.GetTokens() > 0 &&
-      std::min(rate_, carried_rate_ * (1 + kCapacityError)) > capacity_ * (1 + max_hidden_excess)) {
+  if (HasTokenBucket() && excess < -2 * GetHeadroom()) {
+    return -excess / (kAccelerationLoopCount * loop_delay);  // A burst has ended startup early.
+  }
+  const double carried_excess =
+      std::min(excess, (carried_rate_ * (1 + kCapacityError) / capacity_) - 1);
+  if (bucket_.HidesExcess(carried_excess - (4 * history_.GetVariation()), conditions_.loop_delay)) {
     return 0;
   }
   const bool has_capacity_risen =
@@ -239,8 +240,8 @@ double RateController::ComputeGrowth() const {
       !rate_.IsNear(conditions_.bandwidth.mean.value_or(Bandwidth::Unlimited()),
                     kBandwidthTolerance);
   return std::min(kMaxDominantGrowth, 2 * ToSeconds(kProbeQueue) / (loop_delay * loop_delay)) +
-         (kGrowthPerVariation * std::max(0.0, capacity_variation_ - kCapacityError)) +
-         (has_capacity_risen ? compute_acceleration(0) : 0);
+         (kGrowthPerVariation * std::max(0.0, history_.GetVariation() - kCapacityError)) +
+         (has_capacity_risen ? std::min(compute_acceleration(0), bucket_.GetMaxGrowth(rate_)) : 0);
 }
 
 bool RateController::HasSpareCapacity(Instant now) const {
@@ -248,7 +249,9 @@ bool RateController::HasSpareCapacity(Instant now) const {
   if (now - state_start_time_ < (was_dominant ? conditions_.loop_delay : kSharedProbeDuration)) {
     return false;
   }
-  return std::min(rate_, carried_rate_) > capacity_ * kObsoleteCapacityRatio ||
+  const Bandwidth rate = std::min(rate_, carried_rate_);
+  return (rate > capacity_ * kObsoleteCapacityRatio &&
+          (!is_dominant_ || bucket_.AllowsStartup(rate))) ||
          (!HasTokenBucket() && conditions_.bandwidth.mean > rate_ / kSpareBandwidthRatio);
 }
 
@@ -286,12 +289,14 @@ void RateController::UpdateDrain(Instant now, const PathSample& sample) {
   capacity_ = std::max(capacity_, kMinRate);
   is_dominant_ =
       capacity_ > GetServiceRate() * (is_dominant_ ? kMinLastingDominance : kMinDominance);
+  bucket_.AddQueuedSample(now, sample);
 
   const Duration loop_delay =
       is_dominant_ ? conditions_.loop_delay : std::max(conditions_.loop_delay, kSharedLoopDelay);
   const double drain_fraction =
       kDrainGain * ToSeconds(sample.queue_delay) / ToSeconds(loop_delay + (sample.queue_delay / 2));
-  SetRate(capacity_ * std::max(kMinRateFraction, 1 - GetHeadroom() - drain_fraction));
+  SetRate(std::min(capacity_, GetForecast().value_or(capacity_)) *
+          std::max(kMinRateFraction, 1 - GetHeadroom() - drain_fraction));
 
   TrackShrinking(now, sample);
   if (sample.standing_delay > kMinCompetitionDelay &&
@@ -307,7 +312,7 @@ void RateController::FinishDrain(Instant now) {
   const bool is_brief = !has_overflowed_ &&
                         now - state_start_time_ < Scale(conditions_.loop_delay, kSpuriousFraction);
   const bool was_expected = before.rate > capacity_ * (1 - kCapacityError) &&
-                            capacity_.IsNear(measured_capacity_, kCapacityError);
+                            capacity_.IsNear(history_.GetLatest(), kCapacityError);
   // A burst or a stalled host caused the queue. But senders that share a bottleneck must all yield,
   // also when those with shorter round trips have already drained it.
   if (is_brief && !was_expected &&
@@ -323,46 +328,40 @@ void RateController::FinishDrain(Instant now) {
 }
 
 void RateController::StartCruise(Instant now) {
-  const double change = std::abs(std::log(capacity_ / measured_capacity_));
-  const bool has_repeated = change < kCapacityTolerance;
-  measured_capacity_ = capacity_;
-  max_capacity_ =
-      has_repeated ? std::max(capacity_, max_capacity_ * kMaxCapacityDecay) : max_capacity_;
+  history_.AddMeasurement(capacity_);
+  const bool has_repeated = history_.HasRepeated();
   // Jitter can spoil the service rate. A share of a bottleneck rarely repeats this exactly.
-  exact_repetition_count_ = change < kCapacityError ? exact_repetition_count_ + 1 : 0;
-  is_dominant_ = is_dominant_ || (conditions_.is_aggregate && exact_repetition_count_ >= 2);
-  if (is_dominant_) {
-    if (now - last_dominant_time_ < 2 * kMaxCruiseDuration) {
-      capacity_variation_ +=
-          kVariationGain * (std::min(change, kMaxVariation) - capacity_variation_);
-    }
-    last_dominant_time_ = now;
+  is_dominant_ = is_dominant_ || (conditions_.is_aggregate && history_.GetExactRepeatCount() >= 2);
+  if (is_dominant_ && now - std::exchange(last_dominant_time_, now) < 2 * kMaxCruiseDuration) {
+    history_.UpdateVariation();
   }
-  UpdateBucketModel(has_repeated);
+  UpdateBucketModel();
 
   if (!is_dominant_) {
     cruise_duration_ = {};
     cruise_end_time_ = now;
   } else if (!has_repeated || before_drain_.state != State::kCruise) {
-    const bool is_known_bucket = HasTokenBucket() && exact_repetition_count_ > 0 &&
-                                 capacity_ > max_capacity_ * kDroppedCapacityRatio;
+    // An aggregate sees no loss, but the trains in a short queue confirm that it is its own.
+    const bool assumes_overflow =
+        conditions_.is_aggregate && capacity_.IsNear(GetServiceRate(), 1 - kMinDominance);
+    const bool is_known_policer = bucket_.IsPolicer(assumes_overflow) && history_.IsSettled();
     cruise_duration_ = std::clamp(Scale(cruise_duration_, has_repeated ? kCruiseGrowth : 0),
                                   kMinCruiseDuration, kMaxCruiseDuration);
-    cruise_end_time_ = now + (is_known_bucket ? kBucketCruiseDuration : cruise_duration_);
+    cruise_end_time_ = now + (is_known_policer ? kPolicerCruiseDuration : cruise_duration_);
   }
   SetState(now, State::kCruise);
   SetRate(capacity_ * (1 - GetHeadroom()));
 }
 
-void RateController::UpdateBucketModel(bool has_repeated) {
+void RateController::UpdateBucketModel() {
   // A policer queues no train, so its service rate is not measured.
   const bool is_policed = is_dominant_ && GetServiceRate() > capacity_ * 2;
   const Bandwidth fill_rate = is_policed ? capacity_ : std::max(capacity_, GetServiceRate());
   // Other senders' packets enter a queued train, and so make the service rate too low.
   bucket_.HandleEmptyBucket(capacity_, fill_rate * (is_dominant_ ? kMinBurstRatio : 2),
-                            has_repeated);
-  if (capacity_variation_ > kMaxBucketVariation &&
-      bucket_.GetMaxTrainRate() < capacity_ * kMaxVaryingRatio) {
+                            history_.HasRepeated());
+  if (history_.GetVariation() > kMaxBucketVariation &&
+      history_.CanReach(bucket_.GetMaxTrainRate())) {
     bucket_.ClearDepth();
   }
 }
@@ -399,12 +398,13 @@ void RateController::UpdateCompetition(Instant now, const PathSample& sample) {
                                  : GetCompetingFloor();
   if (rate_ < max_rate && conditions_.is_rate_in_use &&
       now - std::max(last_shrink_time_, state_start_time_) > kCompetitionTimeout) {
-    SetRate(rate_ * (1 + (kCompetingGrowth * GetSampledSeconds(sample))));
+    SetRate(rate_ * (1 + (kCompetingGrowth * sample.GetActiveSeconds())));
   }
 }
 
 void RateController::HandleExcessLoss(Instant now, Bandwidth delivered_rate) {
   delivered_rate = std::max(delivered_rate, kMinRate);
+  bucket_.HandleOverflow();
   if (state_ == State::kCompete) {
     // Overflow cuts all competing senders at once, and none grows while the queue then shrinks.
     const Bandwidth min_rate =
@@ -419,7 +419,7 @@ void RateController::HandleExcessLoss(Instant now, Bandwidth delivered_rate) {
     capacity_ = std::min(rate_, delivered_rate);
     is_dominant_ = state_ == State::kStartup || !conditions_.bandwidth.queued ||
                    capacity_ > GetServiceRate() * kMinDominance ||
-                   capacity_.IsNear(measured_capacity_, kLossTolerance);
+                   capacity_.IsNear(history_.GetLatest(), kLossTolerance);
     StartCruise(now);
   }
 }

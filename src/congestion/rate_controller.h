@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 
+#include "congestion/capacity_history.h"
 #include "congestion/feedback_sampler.h"
 #include "congestion/token_bucket_model.h"
 
@@ -85,6 +87,9 @@ class RateController {
   void SetRate(Bandwidth rate) { rate_ = std::max(rate, kMinRate); }
   // Of the full bottleneck, for all its senders together.
   Bandwidth GetServiceRate() const;
+  // Empty unless trains predict the sender's varying capacity. It then follows them and needs no
+  // probing.
+  std::optional<Bandwidth> GetForecast() const;
   double GetHeadroom() const;
 
   void SubtractDelayFloor(Instant now, PathSample& sample);
@@ -98,7 +103,7 @@ class RateController {
   void FinishDrain(Instant now);
   // Accepts `capacity_` as a measurement.
   void StartCruise(Instant now);
-  void UpdateBucketModel(bool has_repeated);
+  void UpdateBucketModel();
 
   void TrackShrinking(Instant now, const PathSample& sample);
   Bandwidth GetCompetingFloor() const;
@@ -114,13 +119,8 @@ class RateController {
   Bandwidth capacity_ = kInitialRate;
   Snapshot before_drain_;
   TokenBucketModel bucket_;
+  CapacityHistory history_{kMinRate};
 
-  // The last measurement, the highest that was repeated, their mean relative change, and how many
-  // in a row were within kCapacityError of the previous one.
-  Bandwidth measured_capacity_ = kMinRate;
-  Bandwidth max_capacity_;
-  double capacity_variation_ = 0;
-  int exact_repetition_count_ = 0;
   Instant last_dominant_time_ = kDistantPast;
   Duration cruise_duration_{};
   Instant cruise_end_time_ = kDistantPast;

@@ -175,6 +175,15 @@ TEST_F(RateControllerTest, RefilledTokenBucketIsNotTakenForMoreCapacity) {
   EXPECT_LT(measurement.max_queue_delay, 6ms);
 }
 
+TEST_F(RateControllerTest, RateReturnsToAKnownBucketAlthoughStartupEndsEarly) {
+  bucket_depth = 32'000;
+  AddSender(55ms, 90);
+  RunFor(30s);
+  senders[0].controller.Restart(now, capacity / 4);
+  EXPECT_LT(RunFor(1s).max_queue_delay, 1ms);
+  EXPECT_GT(RunFor(1s).utilization, 0.9);
+}
+
 TEST_F(RateControllerTest, RateStaysAtItsMinimumOnASlowerHop) {
   capacity = RateController::kMinRate * 0.99;
   AddSender(60ms, 0.07);

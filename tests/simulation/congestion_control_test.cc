@@ -59,6 +59,14 @@ TEST(CongestionControlTest, RepeatedTransfersDoNotOvershootAShaper) {
   EXPECT_LE(MeasureHeadline("shaper", 0.84), 1.35);
 }
 
+TEST(CongestionControlTest, OnlyTheFirstTransferOvershootsADeepBucket) {
+  EXPECT_LE(MeasureHeadline("shapers/repeated", 0.8), 1.7);
+}
+
+TEST(CongestionControlTest, RateFollowsAVaryingLink) {
+  EXPECT_LE(MeasureHeadline("cases/varying_rate", 0.65), 1.55);
+}
+
 TEST(CongestionControlTest, LateHostDoesNotIdleALongFastLink) {
   EXPECT_LE(MeasureHeadline("long_haul", 0.86, {.duration_s = 20}, kLateHost), 1.2);
 }
