@@ -7,6 +7,7 @@ commit that it names; [the manual](../README.md#documentation) describes today's
 ## Congestion control
 
 - [One control law for links and access links](rate_controller.md)
+- [Kernel shapers, varying links and Wi-Fi](shapers_and_wireless.md)
 - [Reserving room for a reply](reply_reservation.md)
 - [Reordering, and loss of whole batches](reordering.md)
 - [Pulling through the nearest office](nearest_last_hop.md)

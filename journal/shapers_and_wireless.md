@@ -38,7 +38,7 @@ pull. "Before" is the rate controller without these changes. The goodput ratio i
 | 100, 3 MB | 242 | 290 | 43 | 43 | 45 | 293 |
 
 The last column is from an earlier build, in which large messages had no limit on an unmeasured path; that
-explains its 644 ms. Two of about ten runs of earlier builds had one later overshoot of 300-460 ms. In the
+explains its 644 ms. Three of twelve runs of earlier builds had one later overshoot of 260-460 ms. In the
 one that was traced, the first overshoot had given too low a depth. A lower bound from that overshoot's
 rate was added, and six runs since had none.
 
@@ -113,4 +113,4 @@ Of the 230 wide seeds, three have a goodput ratio under 0.6 (five before), and t
 of its share (two before). Seeds 194 and 223 cannot reach 0.6: they push and pull over one half-duplex
 Wi-Fi hop, whose rate the fair total counts once per direction. Its saturation rate, less 10% for headers,
 bounds their ratios at 0.57 and 0.53. `household` lost 0.01 of its goodput ratio on 16 seeds, for an
-unknown reason.
+unknown reason. Seeds 193 and 199, policers whose rate varies, fell from 0.80 and 0.76 to 0.63 and 0.65.
