@@ -1,5 +1,8 @@
 # File transfer
 
+This is the design of 0.1.0. [transfer_versions.md](transfer_versions.md) replaced its listing, skipping
+and checkpoints.
+
 ## Problem
 
 Pull 40 GB files and trees of 200,000 small files at the stream's rate over 250 ms of delay, in constant
