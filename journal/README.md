@@ -57,6 +57,7 @@ commit that it names; [the manual](../README.md#documentation) describes today's
 - [Enrolment and renewal](enrolment.md)
 - [Replicating the directory](directory.md)
 - [File transfer](file_transfer.md)
+- [A transfer is one version of a tree](transfer_versions.md)
 - [Running the daemon in an imperfect environment](daemon_operation.md)
 
 ## Measurements and checks
