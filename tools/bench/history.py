@@ -13,7 +13,7 @@ from bench.programs import BINARY_DIRECTORY, BenchError, Json
 HISTORY_HEADER = "vantage-history 1"
 SERVICE_PORT = 8000
 # As kAnyNode in tools/checker/history.h.
-ANY_NODE_INDEX = 2**32 - 1
+ANY_SERVER_INDEX = 2**32 - 1
 # The longest period for which a script ignores its stream.
 MAX_IDLE_S = 15
 # A restarted daemon is due to be ready after this long.
@@ -37,7 +37,7 @@ def make_scripted_command(mesh: Mesh, node: str, servers: Sequence[str],
                f"--history={mesh.network.directory / node}.history", *options]
     for server in servers:
         port = mesh.add_forward(node, f"scripted-tcp.{server}")
-        index = ANY_NODE_INDEX if server == "any" else nodes[server].index
+        index = ANY_SERVER_INDEX if server == "any" else nodes[server].index
         command += ["--destination", str(index), server, str(port)]
     return command
 
