@@ -2,7 +2,7 @@ add_custom_target(gtests)
 
 # Builds every *_test.cc of the current directory into <name>_test, linked with ARGN.
 function(vantage_add_tests name)
-  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
+  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc comparison/*_test.cc)
   if(NOT BUILD_TESTING OR NOT test_sources)
     return()
   endif()
@@ -16,7 +16,7 @@ endfunction()
 # main.cc and *_fuzzer.cc are left for the caller.
 function(vantage_add_library name)
   cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "DEPENDS;TEST_DEPENDS")
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc comparison/*.cc)
   list(FILTER sources EXCLUDE REGEX "(_test|_fuzzer|_benchmark|/main)\\.cc$")
   add_library(vantage_${name} STATIC ${sources})
   # Headers are included as "base/units.h" from src/ and as "network/scenario.h" from tools/.

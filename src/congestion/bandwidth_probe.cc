@@ -11,7 +11,7 @@ constexpr double kMinProbeBytes = 6 * kFullPacketSize;
 constexpr Duration kMaxProbeDuration = 40ms;
 // Cross traffic makes trains understate the capacity, which would overstate the spare rate. It
 // can be as large as the part of the capacity that this link does not use.
-constexpr double kPeakRateMargin = 0.35;
+constexpr double kBottleneckBandwidthMargin = 0.35;
 // A smaller rise in delay is noise.
 constexpr Duration kNoiseFloor = 250us;
 // How far a probe catches up after a late wake-up, on a punctual host.
@@ -25,8 +25,10 @@ void BandwidthProbe::Start(Instant now, Bandwidth rate, Bandwidth probe_rate,
   credit_ = kMinCredit + (4 * lateness);
   phase_ = Phase::kSending;
   probe_rate_ = probe_rate;
-  const Bandwidth peak_rate = std::max(rate, path.bandwidth.mean.value_or(rate));
-  assumed_capacity_ = std::min(peak_rate + ((peak_rate - rate) * kPeakRateMargin), probe_rate * 8);
+  const Bandwidth bottleneck_bandwidth = std::max(rate, path.bandwidth.mean.value_or(rate));
+  assumed_capacity_ =
+      std::min(bottleneck_bandwidth + ((bottleneck_bandwidth - rate) * kBottleneckBandwidthMargin),
+               probe_rate * 8);
   const double excess_bytes =
       assumed_capacity_.GetBytesIn(std::min(kQueueBudget, path.buffer_depth.value_or(1s) / 3) +
                                    Scale(path.jitter, 1.5) + lateness);

@@ -36,7 +36,7 @@ class BurstLimitTest : public testing::Test {
   Instant now_{100s};
 };
 
-TEST_F(BurstLimitTest, BufferOfOnePacketLimitsBurstsWithoutAPeakRate) {
+TEST_F(BurstLimitTest, BufferOfOnePacketLimitsBurstsWithoutABottleneckBandwidth) {
   SendFlights(".xxxxxxx", 2);
   EXPECT_NEAR(limit_.GetRate().ToMbps(), 4, 0.01);
 }
@@ -56,7 +56,7 @@ TEST_F(BurstLimitTest, OccasionalOverflowCostsAtMostPartOfARoundTrip) {
   EXPECT_NEAR(limit_.GetRate().ToMbps(), 32, 0.01);
 }
 
-TEST_F(BurstLimitTest, LossBehindAnUnknownBufferLimitsBurstsOnlyToThePeakRate) {
+TEST_F(BurstLimitTest, LossBehindAnUnknownBufferLimitsBurstsOnlyToTheBottleneckBandwidth) {
   path_.bandwidth.mean = Bandwidth::FromMbps(50);
   SendFlights(".....xxx");
   EXPECT_EQ(limit_.GetRate(), Bandwidth::FromMbps(50));

@@ -1,6 +1,6 @@
 #include "congestion/circuit_controller.h"
 
-#include "congestion/comparison_controllers.h"
+#include "congestion/comparison/comparison_controllers.h"
 #include "congestion/delay_controller.h"
 
 namespace vantage {

@@ -6,36 +6,39 @@
 namespace vantage {
 namespace {
 
-// A witness has fewer packets, so its minimum is higher by a pacing batch or so.
-constexpr Duration kWitnessTolerance = 1500us;
-constexpr double kMaxWitnessLoad = 0.8;
-constexpr double kMaxPeakRateError = 0.25;
+// A reference link has fewer packets, so its minimum is higher by a pacing batch or so.
+constexpr Duration kReferenceTolerance = 1500us;
+constexpr double kMaxReferenceLoad = 0.8;
+constexpr double kMaxBottleneckBandwidthError = 0.25;
 // Estimates of the same jitter differ by less than this factor.
 constexpr int kJitterEstimateSpread = 2;
 // Among hundreds of links some always read too low: a new link's base includes the queue, and an
-// idle link's base has drifted. So beyond this many witnesses, one in kWitnessesPerOutlier is
-// ignored.
-constexpr size_t kTrustedWitnessCount = 12;
-constexpr size_t kWitnessesPerOutlier = 3;
-constexpr size_t kMaxWitnessSampleCount = 1024;
+// idle link's base has drifted. So beyond this many reference links, one in
+// kReferenceLinksPerOutlier is ignored.
+constexpr size_t kTrustedReferenceCount = 12;
+constexpr size_t kReferenceLinksPerOutlier = 3;
+constexpr size_t kMaxReferenceSampleCount = 1024;
 
 }  // namespace
 
-void CommonDelay::Add(const SampledLink& link, Duration delay, const GrossDelay& gross) {
+void CommonDelay::Add(const SampledLink& link, Duration delay,
+                      const UnfilteredQueueDelay& unfiltered) {
   min_delay_ = std::min(min_delay_, delay);
-  min_gross_delay_ = std::min(min_gross_delay_, gross.delay);
-  min_jitter_ = std::min(min_jitter_, gross.jitter.value_or(Duration::max()));
+  min_unfiltered_delay_ = std::min(min_unfiltered_delay_, unfiltered.delay);
+  min_jitter_ = std::min(min_jitter_, unfiltered.jitter.value_or(Duration::max()));
   AddLink(link.id, link.bulk_rate, link.bandwidth);
   const double uncertainty =
-      std::min(kMaxPeakRateError, GetPeakRateError(gross.jitter.value_or(Duration())));
-  if (link.peak_rate && link.bulk_rate >= *link.peak_rate * (kMaxWitnessLoad - uncertainty)) {
+      std::min(kMaxBottleneckBandwidthError,
+               GetBottleneckBandwidthError(unfiltered.jitter.value_or(Duration())));
+  if (link.bottleneck_bandwidth &&
+      link.bulk_rate >= *link.bottleneck_bandwidth * (kMaxReferenceLoad - uncertainty)) {
     return;
   }
-  min_witness_delay_ = std::min(min_witness_delay_, delay);
-  if (!witness_samples_.empty() && witness_samples_.back().first == link.id) {
-    witness_samples_.back().second = std::min(witness_samples_.back().second, gross.delay);
-  } else if (witness_samples_.size() < kMaxWitnessSampleCount) {
-    witness_samples_.emplace_back(link.id, gross.delay);
+  min_reference_delay_ = std::min(min_reference_delay_, delay);
+  if (!reference_samples_.empty() && reference_samples_.back().first == link.id) {
+    reference_samples_.back().second = std::min(reference_samples_.back().second, unfiltered.delay);
+  } else if (reference_samples_.size() < kMaxReferenceSampleCount) {
+    reference_samples_.emplace_back(link.id, unfiltered.delay);
   }
 }
 
@@ -44,13 +47,13 @@ void CommonDelay::Merge(const CommonDelay& other) {
     return;
   }
   min_delay_ = std::min(min_delay_, other.min_delay_);
-  min_witness_delay_ = std::min(min_witness_delay_, other.min_witness_delay_);
-  min_gross_delay_ = std::min(min_gross_delay_, other.min_gross_delay_);
+  min_reference_delay_ = std::min(min_reference_delay_, other.min_reference_delay_);
+  min_unfiltered_delay_ = std::min(min_unfiltered_delay_, other.min_unfiltered_delay_);
   min_jitter_ = std::min(min_jitter_, other.min_jitter_);
-  std::copy_n(
-      other.witness_samples_.begin(),
-      std::min(other.witness_samples_.size(), kMaxWitnessSampleCount - witness_samples_.size()),
-      std::back_inserter(witness_samples_));
+  std::copy_n(other.reference_samples_.begin(),
+              std::min(other.reference_samples_.size(),
+                       kMaxReferenceSampleCount - reference_samples_.size()),
+              std::back_inserter(reference_samples_));
   AddLink(other.first_link_, other.bulk_rate_, other.bandwidth_);
   max_bandwidth_ = std::max(max_bandwidth_, other.max_bandwidth_);
   has_several_links_ |= other.has_several_links_;
@@ -67,38 +70,40 @@ void CommonDelay::AddLink(uint32_t id, Bandwidth bulk_rate, const BottleneckBand
 }
 
 bool CommonDelay::IsConclusive() const {
-  const Duration delay = RemoveJitter(min_gross_delay_);
+  const Duration delay = RemoveJitter(min_unfiltered_delay_);
   return has_several_links_ &&
-         (delay < kBusyDelay || min_witness_delay_ < Scale(delay, 1.3) + kWitnessTolerance);
+         (delay < kBusyDelay || min_reference_delay_ < Scale(delay, 1.3) + kReferenceTolerance);
 }
 
 // A link with few packets takes the swings of the access link's queue for jitter. The access link's
 // own jitter would show on every link, so the lowest estimate bounds it.
-Duration CommonDelay::RemoveJitter(Duration gross_delay) const {
+Duration CommonDelay::RemoveJitter(Duration unfiltered_delay) const {
   return min_jitter_ == Duration::max()
              ? min_delay_
-             : std::max(min_delay_, gross_delay - (kJitterEstimateSpread * min_jitter_));
+             : std::max(min_delay_, unfiltered_delay - (kJitterEstimateSpread * min_jitter_));
 }
 
-std::vector<CommonDelay::WitnessSample> CommonDelay::ListWitnesses() const {
-  std::vector<WitnessSample> witnesses = witness_samples_;
-  std::ranges::sort(witnesses);
-  witnesses.erase(std::ranges::unique(witnesses, {}, &WitnessSample::first).begin(),
-                  witnesses.end());
-  return witnesses;
+std::vector<CommonDelay::ReferenceSample> CommonDelay::ListReferenceLinks() const {
+  std::vector<ReferenceSample> references = reference_samples_;
+  std::ranges::sort(references);
+  references.erase(std::ranges::unique(references, {}, &ReferenceSample::first).begin(),
+                   references.end());
+  return references;
 }
 
-bool CommonDelay::HasManyLinks() const { return ListWitnesses().size() > kTrustedWitnessCount; }
+bool CommonDelay::HasManyLinks() const {
+  return ListReferenceLinks().size() > kTrustedReferenceCount;
+}
 
 Duration CommonDelay::GetDelay() const {
-  std::vector<WitnessSample> witnesses = ListWitnesses();
-  Duration gross_delay = min_gross_delay_;
-  if (witnesses.size() > kTrustedWitnessCount) {
-    std::ranges::sort(witnesses, {}, &WitnessSample::second);
-    gross_delay =
-        witnesses[(witnesses.size() - kTrustedWitnessCount) / kWitnessesPerOutlier].second;
+  std::vector<ReferenceSample> references = ListReferenceLinks();
+  Duration unfiltered_delay = min_unfiltered_delay_;
+  if (references.size() > kTrustedReferenceCount) {
+    std::ranges::sort(references, {}, &ReferenceSample::second);
+    unfiltered_delay =
+        references[(references.size() - kTrustedReferenceCount) / kReferenceLinksPerOutlier].second;
   }
-  return RemoveJitter(gross_delay);
+  return RemoveJitter(unfiltered_delay);
 }
 
 }  // namespace vantage

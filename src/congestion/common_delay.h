@@ -21,7 +21,7 @@ struct SampledLink {
   // Zero unless the link carries bulk.
   Bandwidth bulk_rate;
   // Of its narrowest hop.
-  std::optional<Bandwidth> peak_rate;
+  std::optional<Bandwidth> bottleneck_bandwidth;
   BottleneckBandwidth bandwidth;
 };
 
@@ -30,10 +30,10 @@ struct SampledLink {
 // access link, unless each has filled a narrow hop of its own.
 class CommonDelay {
  public:
-  void Add(const SampledLink& link, Duration delay, const GrossDelay& gross);
+  void Add(const SampledLink& link, Duration delay, const UnfilteredQueueDelay& unfiltered);
   void Merge(const CommonDelay& other);
 
-  // True if GetDelay() is the access link's: it is negligible, or a witness saw the same.
+  // True if GetDelay() is the access link's: it is negligible, or a reference link saw the same.
   bool IsConclusive() const;
   Duration GetDelay() const;
   // True if so many links share the access link that each has only a small part of it.
@@ -45,20 +45,20 @@ class CommonDelay {
   Bandwidth GetMaxBandwidth() const { return max_bandwidth_; }
 
  private:
-  // A link ID and a gross delay.
-  using WitnessSample = std::pair<uint32_t, Duration>;
+  // A link ID and an unfiltered delay.
+  using ReferenceSample = std::pair<uint32_t, Duration>;
 
-  Duration RemoveJitter(Duration gross_delay) const;
-  // Returns the lowest sample of each witness.
-  std::vector<WitnessSample> ListWitnesses() const;
+  Duration RemoveJitter(Duration unfiltered_delay) const;
+  // Returns the lowest sample of each reference link.
+  std::vector<ReferenceSample> ListReferenceLinks() const;
   void AddLink(uint32_t id, Bandwidth bulk_rate, const BottleneckBandwidth& bandwidth);
 
   Duration min_delay_ = Duration::max();
-  // A witness is a link that is too slow to have built a queue itself.
-  Duration min_witness_delay_ = Duration::max();
-  Duration min_gross_delay_ = Duration::max();
+  // A reference link is a link that is too slow to have built a queue itself.
+  Duration min_reference_delay_ = Duration::max();
+  Duration min_unfiltered_delay_ = Duration::max();
   Duration min_jitter_ = Duration::max();
-  std::vector<WitnessSample> witness_samples_;
+  std::vector<ReferenceSample> reference_samples_;
   // Of the fastest link with bulk.
   Bandwidth bulk_rate_;
   BottleneckBandwidth bandwidth_;

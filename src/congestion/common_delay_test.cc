@@ -39,7 +39,7 @@ TEST(CommonDelayTest, QueuesOfLinksThatFillTheirOwnHopsAreNotCommon) {
   CommonDelay common;
   for (uint32_t id = 1; id <= 100; ++id) {
     const Bandwidth rate = Bandwidth::FromMbps(5);
-    common.Add({.id = id, .bulk_rate = rate, .peak_rate = rate}, 3ms,
+    common.Add({.id = id, .bulk_rate = rate, .bottleneck_bandwidth = rate}, 3ms,
                {.delay = 3ms, .jitter = 0ms});
   }
   common.Add({.id = 101}, 0ms, {.delay = 0ms, .jitter = 0ms});
@@ -50,8 +50,8 @@ TEST(CommonDelayTest, QueuesOfLinksThatFillTheirOwnHopsAreNotCommon) {
 TEST(CommonDelayTest, JitterOfOneFullLinkDoesNotMakeTheOthersQueuesCommon) {
   const Bandwidth rate = Bandwidth::FromMbps(50);
   CommonDelay common;
-  common.Add({.id = 1, .bulk_rate = rate, .peak_rate = rate}, 1200us, {1200us, 0ms});
-  common.Add({.id = 2, .bulk_rate = rate, .peak_rate = rate * 1.3}, 0ms, {4ms, 5ms});
+  common.Add({.id = 1, .bulk_rate = rate, .bottleneck_bandwidth = rate}, 1200us, {1200us, 0ms});
+  common.Add({.id = 2, .bulk_rate = rate, .bottleneck_bandwidth = rate * 1.3}, 0ms, {4ms, 5ms});
   EXPECT_FALSE(common.IsConclusive());
 }
 

@@ -22,7 +22,7 @@ constexpr Duration kHarmlessSpread = 600us;
 // Makes the estimate reach the full spread at about 5 ms.
 constexpr double kSpreadGain = 1.15;
 
-// A plateau spans a calibration, which empties a real queue, and has no more than random loss.
+// A plateau spans a drain, which empties a real queue, and has no more than random loss.
 constexpr int kPlateauEpochCount = 3;
 constexpr double kPlateauPacketCount = 60;
 constexpr double kMaxPlateauGapRate = 0.07;
@@ -84,7 +84,7 @@ Duration DelayEstimator::AddSample(Instant now, Direction direction, const Delay
   return std::max(Duration::zero(), state.latest_excess - state.jitter);
 }
 
-GrossDelay DelayEstimator::GetLatestGrossDelay(Direction direction) const {
+UnfilteredQueueDelay DelayEstimator::GetLatestUnfilteredQueueDelay(Direction direction) const {
   const State& state = GetState(direction);
   return {state.latest_excess, state.has_jitter ? std::optional(state.jitter) : std::nullopt};
 }

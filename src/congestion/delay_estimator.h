@@ -30,7 +30,7 @@ class DelayEstimator {
   // The spread of delays on the idle path.
   Duration GetJitter(Direction direction) const { return GetState(direction).jitter; }
   // The delay of the latest sample, before AddSample() subtracted the jitter.
-  GrossDelay GetLatestGrossDelay(Direction direction) const;
+  UnfilteredQueueDelay GetLatestUnfilteredQueueDelay(Direction direction) const;
   const BandwidthEstimator& GetBandwidthEstimator(Direction direction) const {
     return GetState(direction).bandwidth;
   }

@@ -16,8 +16,8 @@ inline constexpr Duration kMinBufferDepth = 3ms;
 // Interactive bursts up to this size are exempt from the rates of the link and of the uplink.
 inline constexpr double kBurstAllowance = 48 * 1024;
 
-// The relative error that `jitter` can cause in the peak rate that short trains measure.
-inline double GetPeakRateError(Duration jitter) {
+// The relative error that `jitter` can cause in the bottleneck bandwidth that short trains measure.
+inline double GetBottleneckBandwidthError(Duration jitter) {
   constexpr Duration kDoublingJitter = 15ms;
   return ToSeconds(jitter) / ToSeconds(kDoublingJitter);
 }
@@ -57,7 +57,7 @@ struct DelaySample {
 };
 
 // A packet's queueing delay together with its jitter.
-struct GrossDelay {
+struct UnfilteredQueueDelay {
   Duration delay{};
   // The link's estimate, once it has one.
   std::optional<Duration> jitter;

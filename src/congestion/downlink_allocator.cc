@@ -99,7 +99,7 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
   window_bytes_ += size;
   window_delay_.Add({packet.link, sender.is_linked() ? sender.recent_rate_ : Bandwidth(),
                      packet.bandwidth.mean, packet.bandwidth},
-                    packet.queue_delay, packet.gross_delay);
+                    packet.queue_delay, packet.unfiltered_delay);
   const Duration duration = packet.arrival_time - window_start_;
   if (duration >= kMaxWindowDuration ||
       (duration >= kMinWindowDuration && window_bytes_ >= kMinWindowBytes &&
@@ -146,7 +146,7 @@ void DownlinkAllocator::FinishWindow(Instant now, Instant end_time) {
   }
   senders_.remove_if(
       [&](const Sender& sender) { return now - sender.last_bulk_time_ > kDemandTimeout; });
-  AllocateCeilings(now);
+  AllocateRateLimits(now);
 
   window_start_ = end_time;
   window_bytes_ = 0;
@@ -179,7 +179,7 @@ void DownlinkAllocator::ComputeFairShares(Instant now, Bandwidth budget) {
 // A grant falls to the weighted max-min fair share at once, but rises only into capacity that the
 // other senders have already vacated. Otherwise a near sender would speed up before a far one
 // slows.
-void DownlinkAllocator::AllocateCeilings(Instant now) {
+void DownlinkAllocator::AllocateRateLimits(Instant now) {
   const std::optional<Bandwidth> capacity = estimator_.GetCapacity();
   if (!capacity) {
     for (Sender& sender : senders_) {
@@ -252,7 +252,7 @@ std::vector<std::pair<uint32_t, Reservation>> DownlinkAllocator::ReserveReply(In
   return reservations;
 }
 
-Bandwidth DownlinkAllocator::GetCeiling(Instant now, const Sender& sender) const {
+Bandwidth DownlinkAllocator::GetRateLimit(Instant now, const Sender& sender) const {
   const std::optional<Bandwidth> capacity = estimator_.GetCapacity();
   if (!is_enabled_ || !capacity || now < sender.remote_bottleneck_until_) {
     return Bandwidth::Unlimited();
@@ -265,10 +265,10 @@ Bandwidth DownlinkAllocator::GetCeiling(Instant now, const Sender& sender) const
     return interactive_rate + (spare_rate_ / 2) + (*capacity / 64);
   }
   // A sender that is limited elsewhere must stay free to find out when that ends.
-  const Bandwidth ceiling = sender.IsLimitedElsewhere(now) ? rate * 1.25 : sender.grant_;
+  const Bandwidth rate_limit = sender.IsLimitedElsewhere(now) ? rate * 1.25 : sender.grant_;
   return interactive_rate +
          std::min(sender.max_share_,
-                  std::max(ceiling + (spare_rate_ / 2), std::min(kMinDemand, *capacity / 64)));
+                  std::max(rate_limit + (spare_rate_ / 2), std::min(kMinDemand, *capacity / 64)));
 }
 
 }  // namespace vantage

@@ -4,10 +4,10 @@
 #include <utility>
 #include <vector>
 
+#include "base/rate_meter.h"
+#include "base/token_bucket.h"
 #include "congestion/access_link_model.h"
 #include "congestion/downlink_flood_monitor.h"
-#include "congestion/rate_meter.h"
-#include "congestion/token_bucket.h"
 #include "wire/link_packet.h"
 
 namespace vantage {
@@ -56,7 +56,7 @@ class DownlinkAllocator {
     Instant arrival_time;
     size_t size = 0;
     Duration queue_delay{};
-    GrossDelay gross_delay;
+    UnfilteredQueueDelay unfiltered_delay;
     Duration base_rtt{};
     BottleneckBandwidth bandwidth;
     // The weight that the link's header declares.
@@ -72,7 +72,7 @@ class DownlinkAllocator {
 
   void HandlePacket(Instant now, Sender& sender, const Packet& packet);
   // The rate at which the sender's packets may arrive: its interactive load, and a grant for bulk.
-  Bandwidth GetCeiling(Instant now, const Sender& sender) const;
+  Bandwidth GetRateLimit(Instant now, const Sender& sender) const;
   // Returns the reservation for each link that should leave room for a reply of `size` stream
   // bytes, which will arrive on `reply_link` after `delay`.
   std::vector<std::pair<uint32_t, Reservation>> ReserveReply(Instant now, uint32_t reply_link,
@@ -88,7 +88,7 @@ class DownlinkAllocator {
   double GetUnmanagedLoad(Instant now) const;
   void FinishWindow(Instant now, Instant end_time);
   void ComputeFairShares(Instant now, Bandwidth budget);
-  void AllocateCeilings(Instant now);
+  void AllocateRateLimits(Instant now);
 
   bool is_enabled_;
   AccessLinkModel estimator_;
@@ -101,7 +101,7 @@ class DownlinkAllocator {
   TokenBucket reservation_budget_;
 
   RateMeter receive_rate_{1s};
-  // No ceiling holds this traffic back.
+  // No rate limit holds this traffic back.
   RateMeter interactive_rate_{kInteractiveAveragingTime};
   // The part of it for which the sending link has too little bulk to pause.
   RateMeter unmanaged_rate_{kInteractiveAveragingTime};

@@ -7,7 +7,7 @@
 namespace vantage {
 namespace {
 
-// A 24 Mbit/s downlink with two senders of bulk, which obey their ceilings at once.
+// A 24 Mbit/s downlink with two senders of bulk, which obey their rate limits at once.
 class DownlinkAllocatorTest : public testing::Test {
  protected:
   static constexpr Bandwidth kCapacity = Bandwidth::FromMbps(24);
@@ -34,10 +34,10 @@ class DownlinkAllocatorTest : public testing::Test {
     }
   }
 
-  // Without a ceiling each link sends at 55% of the capacity.
+  // Without a rate limit each link sends at 55% of the capacity.
   Bandwidth GetBulkRate(size_t index) const {
-    const Bandwidth ceiling = allocator.GetCeiling(now, links[index].sender);
-    const Bandwidth rate = ceiling < Bandwidth::Unlimited() ? ceiling : kCapacity * 0.55;
+    const Bandwidth rate_limit = allocator.GetRateLimit(now, links[index].sender);
+    const Bandwidth rate = rate_limit < Bandwidth::Unlimited() ? rate_limit : kCapacity * 0.55;
     return std::max(Bandwidth(), rate - links[index].interactive_rate);
   }
 

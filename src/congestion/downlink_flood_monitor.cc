@@ -17,7 +17,7 @@ constexpr double kMinBusyLoad = 0.75;
 }  // namespace
 
 void DownlinkFloodMonitor::AddPacket(Sender& sender, size_t size, Duration queue_delay,
-                                     std::optional<Bandwidth> peak_rate) {
+                                     std::optional<Bandwidth> bottleneck_bandwidth) {
   received_bytes_ += size;
   mean_delay_ += (queue_delay - mean_delay_) / 8;
   if (!is_busy_) {
@@ -27,7 +27,8 @@ void DownlinkFloodMonitor::AddPacket(Sender& sender, size_t size, Duration queue
   period_.link_count +=
       std::exchange(sender.period_number, period_.number) != period_.number ? 1 : 0;
   period_.byte_count += byte_count;
-  period_.peak_time += peak_rate.value_or(Bandwidth::Unlimited()).GetTransferTime(byte_count);
+  period_.peak_time +=
+      bottleneck_bandwidth.value_or(Bandwidth::Unlimited()).GetTransferTime(byte_count);
 }
 
 void DownlinkFloodMonitor::FinishWindow(Instant now, Duration common_delay) {

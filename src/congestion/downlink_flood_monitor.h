@@ -9,7 +9,7 @@
 namespace vantage {
 
 // Detects a flood: the interactive packets of several links together keep a queue in a node's
-// downlink. No ceiling holds them back, and each sender sees only its own part. A flood may be a
+// downlink. No rate limit holds them back, and each sender sees only its own part. A flood may be a
 // burst or an overload. See journal/overload.md.
 class DownlinkFloodMonitor {
  public:
@@ -19,9 +19,9 @@ class DownlinkFloodMonitor {
     uint64_t period_number = 0;
   };
 
-  // Call for each packet that is not bulk. `peak_rate` is that of its link.
+  // Call for each packet that is not bulk. `bottleneck_bandwidth` is that of its link.
   void AddPacket(Sender& sender, size_t size, Duration queue_delay,
-                 std::optional<Bandwidth> peak_rate);
+                 std::optional<Bandwidth> bottleneck_bandwidth);
   // `common_delay` is the lowest queueing delay since the previous call; see CommonDelay.
   void FinishWindow(Instant now, Duration common_delay);
 
@@ -41,7 +41,7 @@ class DownlinkFloodMonitor {
     Instant start_time = kDistantPast;
     int link_count = 0;
     double byte_count = 0;
-    // How long the packets take at their links' peak rates.
+    // How long the packets take at their links' bottleneck bandwidths.
     Duration peak_time{};
   };
 

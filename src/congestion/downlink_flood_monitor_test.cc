@@ -8,18 +8,19 @@ namespace vantage {
 namespace {
 
 constexpr size_t kPacketSize = 1250;
-constexpr Bandwidth kPeakRate = Bandwidth::FromMbps(10);
+constexpr Bandwidth kBottleneckBandwidth = Bandwidth::FromMbps(10);
 
 class DownlinkFloodMonitorTest : public ::testing::Test {
  protected:
-  // For 200 ms, `link_count` links deliver `load` times kPeakRate together, behind `queue_delay`.
+  // For 200 ms, `link_count` links deliver `load` times kBottleneckBandwidth together, behind
+  // `queue_delay`.
   void Receive(size_t link_count, double load, Duration queue_delay) {
-    const Duration gap = (kPeakRate * load).GetTransferTime(kPacketSize);
+    const Duration gap = (kBottleneckBandwidth * load).GetTransferTime(kPacketSize);
     size_t packet_count = 0;
     for (int window_index = 0; window_index < 10; ++window_index) {
       for (const Instant end_time = now_ + 20ms; now_ < end_time; now_ += gap) {
         monitor_.AddPacket(senders_[packet_count++ % link_count], kPacketSize, queue_delay,
-                           kPeakRate);
+                           kBottleneckBandwidth);
       }
       monitor_.FinishWindow(now_, queue_delay);
     }

@@ -41,7 +41,7 @@ std::optional<Bandwidth> ExcessLossDetector::AddFeedback(Instant now,
   }
   if (!feedback.is_lost && excess_sum_ > kMinThreshold && excess_sum_ > GetThreshold() &&
       feedback.sample.send_time - first_.sample.send_time >= kMinInterval) {
-    return React(now, feedback);
+    return ComputeDeliveredRate(now, feedback);
   }
   return std::nullopt;
 }
@@ -64,7 +64,7 @@ void ExcessLossDetector::AbsorbExcursion() {
   excess_sum_ = 0;
 }
 
-Bandwidth ExcessLossDetector::React(Instant now, const PacketFeedback& last) {
+Bandwidth ExcessLossDetector::ComputeDeliveredRate(Instant now, const PacketFeedback& last) {
   const double loss_rate = excursion_.GetLossRate();
   const auto sent_bytes = static_cast<double>(last.preceding_bytes - first_.preceding_bytes);
   const Bandwidth send_rate =

@@ -26,7 +26,7 @@ class ExcessLossDetector {
 
   double GetThreshold() const;
   void AbsorbExcursion();
-  Bandwidth React(Instant now, const PacketFeedback& last);
+  Bandwidth ComputeDeliveredRate(Instant now, const PacketFeedback& last);
 
   // Starts from a prior of 3%.
   Counts background_{.packets = 200, .losses = 6, .runs = 4};

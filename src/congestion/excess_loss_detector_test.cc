@@ -8,9 +8,9 @@
 #include <utility>
 
 #include "base/random.h"
+#include "base/token_bucket.h"
 #include "congestion/buffer_depth_estimator.h"
 #include "congestion/loss_estimator.h"
-#include "congestion/token_bucket.h"
 
 namespace vantage {
 namespace {

@@ -21,7 +21,8 @@ constexpr double kMinBusyLoad = 0.6;
 constexpr double kMinPeakLoad = 0.9;
 // Reports arrive in batches, so about this much of a busy period may be reported after its end.
 constexpr double kUnreportedBytes = 8000;
-// Where no train has measured a peak rate, as after a pause, a capacity needs this much feedback.
+// Where no train has measured a bottleneck bandwidth, as after a pause, a capacity needs this much
+// feedback.
 constexpr double kMinUncheckedBytes = 32'000;
 // Covers the error of a measurement.
 constexpr double kHeadroom = 0.04;
@@ -114,12 +115,12 @@ void InteractiveShaper::HandleFeedback(Instant now, const SampledLink& link,
       SetPause(now, {}, loop_delay);
     }
     const auto size = static_cast<double>(feedback.sample.size);
-    window_.delay.Add(link, feedback.queue_delay, feedback.gross_delay);
+    window_.delay.Add(link, feedback.queue_delay, feedback.unfiltered_delay);
     window_.delivered_bytes += size;
     delivery_rate_.Add(now, size);
-    if (link.peak_rate) {
+    if (link.bottleneck_bandwidth) {
       window_.peak_bytes += size;
-      window_.peak_time += link.peak_rate->GetTransferTime(size);
+      window_.peak_time += link.bottleneck_bandwidth->GetTransferTime(size);
     }
   }
 }

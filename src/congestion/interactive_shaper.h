@@ -2,11 +2,11 @@
 
 #include <optional>
 
+#include "base/rate_meter.h"
+#include "base/token_bucket.h"
 #include "congestion/common_delay.h"
 #include "congestion/packet_feedback.h"
-#include "congestion/rate_meter.h"
 #include "congestion/send_history.h"
-#include "congestion/token_bucket.h"
 #include "wire/lane.h"
 
 namespace vantage {
@@ -51,7 +51,7 @@ class InteractiveShaper {
     Instant start_time = kDistantPast;
     CommonDelay delay;
     double delivered_bytes = 0;
-    // The part from links with a peak rate, and how long it takes at those rates.
+    // The part from links with a bottleneck bandwidth, and how long it takes at those rates.
     double peak_bytes = 0;
     Duration peak_time{};
   };

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "base/token_bucket.h"
 #include "congestion/link_controller.h"
-#include "congestion/token_bucket.h"
 #include "wire/lane.h"
 
 namespace vantage {

@@ -1,11 +1,11 @@
 #pragma once
 
+#include "base/rate_meter.h"
 #include "congestion/bandwidth_probe.h"
 #include "congestion/burst_limit.h"
 #include "congestion/excess_loss_detector.h"
 #include "congestion/feedback_sampler.h"
 #include "congestion/rate_controller.h"
-#include "congestion/rate_meter.h"
 
 namespace vantage {
 

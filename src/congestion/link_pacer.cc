@@ -17,9 +17,9 @@ constexpr Duration kMaxBulkGap = 400ms;
 constexpr double kUrgentAllowance = 32 * 1024;
 // Behind a longer queue, interactive packets beyond the allowance keep to the controller's rate.
 constexpr Duration kFloodDelay = 25ms;
-// Until feedback shows that queue, they exceed the peak rate by what queues this much in a round
-// trip and a report's delay. More would delay the first refusals; less would hide from the receiver
-// that a relay fills its downlink.
+// Until feedback shows that queue, they exceed the bottleneck bandwidth by what queues this much in
+// a round trip and a report's delay. More would delay the first refusals; less would hide from the
+// receiver that a relay fills its downlink.
 constexpr Duration kSustainedQueue = 12ms;
 constexpr Duration kFloodReportDelay = 50ms;
 constexpr Duration kShallowBatchDuration = 250us;

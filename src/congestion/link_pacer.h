@@ -3,10 +3,10 @@
 #include <utility>
 #include <vector>
 
+#include "base/rate_meter.h"
+#include "base/token_bucket.h"
 #include "congestion/large_message_pacer.h"
 #include "congestion/link_controller.h"
-#include "congestion/rate_meter.h"
-#include "congestion/token_bucket.h"
 #include "wire/lane.h"
 #include "wire/link_packet.h"
 

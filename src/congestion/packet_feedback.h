@@ -25,7 +25,7 @@ struct PacketFeedback {
   // The delays are meaningless for a lost packet.
   DelaySample sample;
   Duration queue_delay{};
-  GrossDelay gross_delay;
+  UnfilteredQueueDelay unfiltered_delay;
   bool is_lost = false;
   // IP bytes that the link had sent before this packet.
   uint64_t preceding_bytes = 0;
@@ -36,7 +36,7 @@ struct PacketFeedback {
     const Duration host_delay = std::min(queue_delay, max_host_delay);
     sample.delay -= host_delay;
     queue_delay -= host_delay;
-    gross_delay.delay -= std::min(gross_delay.delay, max_host_delay);
+    unfiltered_delay.delay -= std::min(unfiltered_delay.delay, max_host_delay);
   }
 };
 

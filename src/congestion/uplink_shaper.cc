@@ -116,7 +116,7 @@ void UplinkShaper::HandleFeedback(Instant now, const SampledLink& link,
   if (feedback.is_lost) {
     ++bin.lost_count;
   } else {
-    bin.delay.Add(link, feedback.queue_delay, feedback.gross_delay);
+    bin.delay.Add(link, feedback.queue_delay, feedback.unfiltered_delay);
   }
 }
 

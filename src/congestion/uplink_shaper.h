@@ -2,11 +2,11 @@
 
 #include <array>
 
+#include "base/rate_meter.h"
+#include "base/token_bucket.h"
 #include "congestion/access_link_model.h"
 #include "congestion/interactive_shaper.h"
 #include "congestion/packet_feedback.h"
-#include "congestion/rate_meter.h"
-#include "congestion/token_bucket.h"
 #include "wire/lane.h"
 
 namespace vantage {

@@ -44,16 +44,17 @@ class Diagnosis {
 
   // Links that each have a bottleneck of their own look like a saturated access link, unless packet
   // trains have shown that it is faster.
-  static bool IsFull(bool is_saturated, Bandwidth rate, Bandwidth peak_rate) {
-    return is_saturated && rate >= peak_rate * kSaturatedShare;
+  static bool IsFull(bool is_saturated, Bandwidth rate, Bandwidth bottleneck_bandwidth) {
+    return is_saturated && rate >= bottleneck_bandwidth * kSaturatedShare;
   }
   bool IsDownlinkFull() const {
     const AccessMetrics& access = traffic_.access;
-    return IsFull(access.is_downlink_saturated, access.receive_rate, access.downlink_peak_rate);
+    return IsFull(access.is_downlink_saturated, access.receive_rate,
+                  access.downlink_bottleneck_bandwidth);
   }
 
   void ExamineAccess(const AccessMetrics& access) {
-    if (IsFull(access.is_uplink_saturated, access.send_rate, access.uplink_peak_rate)) {
+    if (IsFull(access.is_uplink_saturated, access.send_rate, access.uplink_bottleneck_bandwidth)) {
       AddFinding("uplink", "this node's uplink is full at {:.1f} Mbit/s",
                  access.send_rate.ToMbps());
     }

@@ -40,7 +40,7 @@ TEST(DiagnosisTest, PrefersAFullDownlinkToItsHop) {
   TrafficSnapshot traffic = MakePull(10, 50, 10);
   traffic.access = {.receive_rate = Bandwidth::FromMbps(10), .is_downlink_saturated = true};
   EXPECT_EQ(Diagnose(traffic), "downlink: this node's downlink is full at 10.0 Mbit/s;");
-  traffic.access.downlink_peak_rate = Bandwidth::FromMbps(50);
+  traffic.access.downlink_bottleneck_bandwidth = Bandwidth::FromMbps(50);
   EXPECT_TRUE(Diagnose(traffic).starts_with("path: "));
 }
 

@@ -21,8 +21,8 @@ namespace json = boost::json;
 json::object DescribeAccess(const AccessMetrics& access) {
   return {{"uplink_capacity_mbit", ToJsonOrNull(access.uplink_capacity, &Bandwidth::ToMbps)},
           {"downlink_capacity_mbit", ToJsonOrNull(access.downlink_capacity, &Bandwidth::ToMbps)},
-          {"uplink_peak_mbit", access.uplink_peak_rate.ToMbps()},
-          {"downlink_peak_mbit", access.downlink_peak_rate.ToMbps()},
+          {"uplink_peak_mbit", access.uplink_bottleneck_bandwidth.ToMbps()},
+          {"downlink_peak_mbit", access.downlink_bottleneck_bandwidth.ToMbps()},
           {"send_mbit", access.send_rate.ToMbps()},
           {"receive_mbit", access.receive_rate.ToMbps()},
           {"uplink_saturated", access.is_uplink_saturated},

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "congestion/token_bucket.h"
+#include "base/token_bucket.h"
 
 namespace vantage {
 namespace {

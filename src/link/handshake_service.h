@@ -10,7 +10,7 @@
 #include "base/action_budget.h"
 #include "base/background_executor.h"
 #include "base/timer.h"
-#include "congestion/token_bucket.h"
+#include "base/token_bucket.h"
 #include "crypto/noise.h"
 #include "link/link_context.h"
 #include "membership/member_store.h"

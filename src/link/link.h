@@ -6,7 +6,7 @@
 #include "crypto/keys.h"
 #include "crypto/link_mac.h"
 #include "crypto/replay_window.h"
-#include "link/hop_repair.h"
+#include "link/comparison/hop_repair.h"
 #include "link/link_path.h"
 #include "membership/certificate.h"
 #include "overload/peer_load.h"

@@ -2,10 +2,10 @@
 
 #include "base/counters.h"
 #include "base/datagram_sink.h"
+#include "base/rate_meter.h"
 #include "base/timer.h"
 #include "base/tuning.h"
 #include "congestion/downlink_allocator.h"
-#include "congestion/rate_meter.h"
 #include "congestion/uplink_shaper.h"
 #include "overload/load_monitor.h"
 #include "wire/link_packet.h"

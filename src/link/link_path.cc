@@ -14,7 +14,7 @@ constexpr size_t kBlackHoleLossCount = 7;
 constexpr double kShallowOverflowRate = 0.01;
 constexpr double kCompetingOverflowRate = 0.04;
 constexpr Duration kOverflowDelay = 50ms;
-// More loss is probably the downlink's own overflow, which a higher ceiling would prolong.
+// More loss is probably the downlink's own overflow, which a higher rate limit would prolong.
 constexpr double kMaxRandomLoss = 0.03;
 // Beyond its own length, a flood is remembered for a round trip and the gap between two requests.
 constexpr Duration kFloodMemory = 500ms;
@@ -81,7 +81,7 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report, double
        .downlink_capacity = report.capacity,
        .is_uplink_limiting = context_.uplink.IsLimiting(now)});
   controller.SetDemand(pacer_.GetUtilization(now), bulk_weight);
-  controller.SetReceiverLimit(now, report.ceiling);
+  controller.SetReceiverLimit(now, report.rate_limit);
 
   // The two directions' delays add up to a round trip, which resolves the timestamps' wrap-around.
   const Duration inbound_delay = model_.delays.GetLatestDelay(Direction::kInbound);
@@ -139,7 +139,7 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
     feedback.queue_delay =
         model_.delays.AddSample(now, Direction::kOutbound, feedback.sample, was_previous_delivered_,
                                 !was_previous_delivered_);
-    feedback.gross_delay = model_.delays.GetLatestGrossDelay(Direction::kOutbound);
+    feedback.unfiltered_delay = model_.delays.GetLatestUnfilteredQueueDelay(Direction::kOutbound);
     feedback.SubtractHostDelay(context_.sink.GetSendDelay(packet.send_time));
   }
   was_previous_delivered_ = delay.has_value();
@@ -153,7 +153,8 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
     if (!is_overflowing && !continues_batch) {
       model_.outbound_loss.AddPacket(
           feedback.is_lost,
-          link.peak_rate.value_or(Bandwidth::Unlimited()).GetBytesIn(gap) <= packet.ip_size);
+          link.bottleneck_bandwidth.value_or(Bandwidth::Unlimited()).GetBytesIn(gap) <=
+              packet.ip_size);
     }
     model_.outbound_buffer.AddFeedback(feedback);
     pacer_.GetController().HandleFeedback(now, feedback);
@@ -195,7 +196,7 @@ Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& 
          .arrival_time = receive_time,
          .size = ip_size,
          .queue_delay = queue_delay,
-         .gross_delay = model_.delays.GetLatestGrossDelay(Direction::kInbound),
+         .unfiltered_delay = model_.delays.GetLatestUnfilteredQueueDelay(Direction::kInbound),
          .base_rtt = *base_rtt,
          .bandwidth = model_.GetBandwidth(Direction::kInbound),
          .demand_weight = header.demand != 0 ? demand_weight_ : 0,
@@ -218,11 +219,12 @@ DelayReport LinkPath::TakeReport() {
     inbound_loss_.AddPacket(offset == DelayReport::kMissing);
   }
   // Packets lost on the way never load the downlink.
-  report.ceiling = context_.downlink.GetCeiling(context_.runtime.GetNow(), downlink_share_) /
-                   (1 - std::min(kMaxRandomLoss, inbound_loss_.GetStatistics().rate));
-  report.ceiling = std::min(report.ceiling, context_.load.GetBulkThrottle().GetReceiveLimit(
-                                                context_.runtime.GetNow(),
-                                                receive_rate_.GetRate(context_.runtime.GetNow())));
+  report.rate_limit = context_.downlink.GetRateLimit(context_.runtime.GetNow(), downlink_share_) /
+                      (1 - std::min(kMaxRandomLoss, inbound_loss_.GetStatistics().rate));
+  report.rate_limit =
+      std::min(report.rate_limit,
+               context_.load.GetBulkThrottle().GetReceiveLimit(
+                   context_.runtime.GetNow(), receive_rate_.GetRate(context_.runtime.GetNow())));
   report.capacity = context_.downlink.GetEstimator().GetCapacity().value_or(Bandwidth::Unlimited());
   report.flood_delay = context_.downlink.GetFloodMonitor().GetFloodDelay(context_.runtime.GetNow());
   return report;
@@ -232,7 +234,7 @@ Duration LinkPath::GetPeerFloodDelay() const {
   return context_.runtime.GetNow() < peer_flood_end_time_ ? peer_flood_delay_ : Duration();
 }
 
-Bandwidth LinkPath::GetPeakRate(Direction direction) const {
+Bandwidth LinkPath::GetBottleneckBandwidth(Direction direction) const {
   return model_.GetBandwidth(direction).mean.value_or(Bandwidth());
 }
 
@@ -272,7 +274,7 @@ HopMetrics LinkPath::GetOutboundMetrics(double bulk_weight) const {
   Bandwidth available_rate = send_rate / (bulk_weight + 1);
   if (GetSendLimit() == SendLimit::kNone) {
     const Bandwidth capacity =
-        std::min(std::max(GetPeakRate(Direction::kOutbound), controller.GetRate()),
+        std::min(std::max(GetBottleneckBandwidth(Direction::kOutbound), controller.GetRate()),
                  controller.GetReceiverLimit());
     Bandwidth spare_rate = capacity - send_rate;
     if (const auto uplink_capacity = context_.uplink.GetEstimator().GetCapacity()) {
@@ -299,7 +301,7 @@ LinkMetrics LinkPath::GetMetrics(double bulk_weight) const {
           .outbound = GetOutboundMetrics(bulk_weight),
           .inbound_queue_delay = inbound_queue_delay_,
           .inbound_loss = inbound_loss_.GetStatistics(),
-          .inbound_peak_rate = GetPeakRate(Direction::kInbound),
+          .inbound_bottleneck_bandwidth = GetBottleneckBandwidth(Direction::kInbound),
           .send_rate = send_rate_.GetRate(now),
           .receive_rate = receive_rate_.GetRate(now),
           .send_limit = GetSendLimit()};

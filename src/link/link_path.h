@@ -58,7 +58,7 @@ class LinkPath {
   HopMetrics GetOutboundMetrics(double bulk_weight) const;
   // Fills the measured fields.
   LinkMetrics GetMetrics(double bulk_weight) const;
-  Bandwidth GetPeakRate(Direction direction) const;
+  Bandwidth GetBottleneckBandwidth(Direction direction) const;
 
  private:
   struct SentPacket {

@@ -8,8 +8,9 @@ namespace {
 
 constexpr size_t kMaxLinkCount = 200'000;
 constexpr Duration kExpiryInterval = 10s;
-// Visiting a link takes about 0.15 us, so the search for the peak rates uses 0.03% of a core.
-constexpr Duration kPeakRateLifetimePerLink = 500us;
+// Visiting a link takes about 0.15 us, so the search for the bottleneck bandwidths uses 0.03% of a
+// core.
+constexpr Duration kBottleneckBandwidthLifetimePerLink = 500us;
 constexpr Bandwidth kMaxReplyRate = Bandwidth::FromMbps(16);
 constexpr double kMaxReplyBurst = 256 * 1024;
 // A reply to an unauthenticated datagram is at most this many times its size (RFC 9000, 8.1).
@@ -442,17 +443,19 @@ std::vector<NodeId> LinkTable::ListNeighbors() const {
   return peers;
 }
 
-const LinkTable::PeakRates& LinkTable::GetPeakRates() const {
+const LinkTable::BottleneckBandwidths& LinkTable::GetBottleneckBandwidths() const {
   const Instant now = context_.runtime.GetNow();
-  if (now >= peak_rates_.expiry) {
-    peak_rates_ = {.expiry = now + (kPeakRateLifetimePerLink * std::ssize(links_))};
+  if (now >= bandwidths_.expiry) {
+    bandwidths_ = {.expiry = now + (kBottleneckBandwidthLifetimePerLink * std::ssize(links_))};
     for (const auto& [id, entry] : links_) {
       const LinkPath& path = entry.link->GetPath();
-      peak_rates_.outbound = std::max(peak_rates_.outbound, path.GetPeakRate(Direction::kOutbound));
-      peak_rates_.inbound = std::max(peak_rates_.inbound, path.GetPeakRate(Direction::kInbound));
+      bandwidths_.outbound =
+          std::max(bandwidths_.outbound, path.GetBottleneckBandwidth(Direction::kOutbound));
+      bandwidths_.inbound =
+          std::max(bandwidths_.inbound, path.GetBottleneckBandwidth(Direction::kInbound));
     }
   }
-  return peak_rates_;
+  return bandwidths_;
 }
 
 bool LinkTable::TryChargeBackgroundWork(NodeId peer) {
@@ -504,9 +507,9 @@ AccessMetrics LinkTable::GetAccessMetrics() const {
                         .downlink_fair_rate = context_.downlink.GetFairRate(),
                         .is_uplink_saturated = context_.uplink.IsLimiting(now),
                         .is_downlink_saturated = context_.downlink.GetEstimator().IsSaturated()};
-  const PeakRates& peak_rates = GetPeakRates();
-  metrics.uplink_peak_rate = peak_rates.outbound;
-  metrics.downlink_peak_rate = peak_rates.inbound;
+  const BottleneckBandwidths& bottleneck_bandwidths = GetBottleneckBandwidths();
+  metrics.uplink_bottleneck_bandwidth = bottleneck_bandwidths.outbound;
+  metrics.downlink_bottleneck_bandwidth = bottleneck_bandwidths.inbound;
   return metrics;
 }
 

@@ -65,7 +65,7 @@ class LinkTable final : public Neighbors {
   };
 
   // The highest of any link.
-  struct PeakRates {
+  struct BottleneckBandwidths {
     Bandwidth outbound;
     Bandwidth inbound;
     Instant expiry = kDistantPast;
@@ -93,7 +93,7 @@ class LinkTable final : public Neighbors {
   std::optional<Link::Parameters> InitiateLink(const SocketAddress& address,
                                                const DhPublicKey& setup_key);
   void RemoveExpiredLinks();
-  const PeakRates& GetPeakRates() const;
+  const BottleneckBandwidths& GetBottleneckBandwidths() const;
 
   LinkContext& context_;
   EgressScheduler& scheduler_;
@@ -106,7 +106,7 @@ class LinkTable final : public Neighbors {
 
   boost::unordered_flat_map<LinkId, LinkEntry> links_;
   boost::unordered_flat_map<NodeId, std::shared_ptr<Neighbor>> neighbors_;
-  mutable PeakRates peak_rates_;
+  mutable BottleneckBandwidths bandwidths_;
   TokenBucket reply_budget_;
   // Every peer that an announcement reaches reports the change again.
   ActionBudget announcement_budget_{2s, 1};

@@ -51,7 +51,7 @@ std::vector<size_t> MtuDiscovery::TakeProbeSizes(Instant now, size_t upper_limit
   const int round = round_count_++;
   probe_time_ = now + (round_count_ < kRoundCount ? timeout * (1 + round) : kSearchInterval);
   if (round == 0 && !is_below_base_) {
-    // As a train, these also measure the link's peak rate.
+    // As a train, these also measure the link's bottleneck bandwidth.
     return {upper_limit, upper_limit, upper_limit};
   }
   return ListSearchSizes(upper_limit);

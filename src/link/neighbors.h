@@ -38,7 +38,7 @@ struct LinkMetrics {
   Duration inbound_queue_delay{};
   LossStatistics inbound_loss;
   // From packet trains; zero until one has arrived.
-  Bandwidth inbound_peak_rate;
+  Bandwidth inbound_bottleneck_bandwidth;
   // IP bytes, averaged over about one second.
   Bandwidth send_rate;
   Bandwidth receive_rate;
@@ -50,8 +50,8 @@ struct AccessMetrics {
   std::optional<Bandwidth> uplink_capacity;
   std::optional<Bandwidth> downlink_capacity;
   // Highest rates that packet trains have shown: lower bounds on the raw link rates, or zero.
-  Bandwidth uplink_peak_rate;
-  Bandwidth downlink_peak_rate;
+  Bandwidth uplink_bottleneck_bandwidth;
+  Bandwidth downlink_bottleneck_bandwidth;
   Bandwidth send_rate;
   Bandwidth receive_rate;
   // What one backlogged bulk stream gets. Valid while that direction is at its known capacity.

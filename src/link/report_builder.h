@@ -24,7 +24,7 @@ class ReportBuilder {
   bool IsEmpty() const { return entries_.empty(); }
   // The size of the next report, missing packets included.
   size_t GetPacketCount() const { return reportable_count_; }
-  // GetPacketCount() must be positive. Leaves `ceiling` at its default.
+  // GetPacketCount() must be positive. Leaves `rate_limit` at its default.
   DelayReport TakeReport(Instant now);
 
  private:

@@ -3,8 +3,8 @@
 #include <cstddef>
 #include <optional>
 
-#include "congestion/rate_meter.h"
-#include "congestion/token_bucket.h"
+#include "base/rate_meter.h"
+#include "base/token_bucket.h"
 
 namespace vantage {
 

@@ -35,10 +35,10 @@ SpareRates ComputeLimits(Bandwidth capacity, Bandwidth own_bulk_rate,
 
 SpareRates ComputeSpareRates(const AccessMetrics& access, const RelayContention& contention) {
   const SpareRates uplink =
-      ComputeLimits(access.uplink_capacity.value_or(access.uplink_peak_rate),
+      ComputeLimits(access.uplink_capacity.value_or(access.uplink_bottleneck_bandwidth),
                     contention.own_bulk_send_rate, contention.relayed_interactive_rate);
   const SpareRates downlink =
-      ComputeLimits(access.downlink_capacity.value_or(access.downlink_peak_rate),
+      ComputeLimits(access.downlink_capacity.value_or(access.downlink_bottleneck_bandwidth),
                     contention.own_bulk_receive_rate, contention.relayed_interactive_rate);
   return {std::min(uplink.bulk, downlink.bulk), std::min(uplink.interactive, downlink.interactive)};
 }

@@ -2,7 +2,7 @@
 
 #include "base/datagram_sink.h"
 #include "base/timer.h"
-#include "congestion/token_bucket.h"
+#include "base/token_bucket.h"
 
 namespace vantage {
 

@@ -5,7 +5,7 @@
 #include <memory>
 #include <optional>
 
-#include "congestion/rate_meter.h"
+#include "base/rate_meter.h"
 #include "link/link_table.h"
 #include "relay/relay_queue.h"
 #include "relay/relay_quota.h"

@@ -1,2 +1,1 @@
 vantage_add_library(routing DEPENDS vantage_anycast vantage_directory)
-target_sources(vantage_routing PRIVATE comparison/naive_bulk_planner.cc)

@@ -12,7 +12,8 @@ namespace {
 constexpr double kMinFairFraction = 0.7;
 // On a busy host a full link carries as little as this, and its averaged rate lags behind a start.
 constexpr double kMinPeakFraction = 0.6;
-// A node that exceeds the peak rate of each of its links has an access link faster than them all.
+// A node that exceeds the bottleneck bandwidth of each of its links has an access link faster than
+// them all.
 constexpr double kMaxPeakFraction = 1.15;
 
 // Relaying loads both directions alike, so a larger difference is the owner's own traffic. The
@@ -32,7 +33,7 @@ Bandwidth GetSpareRate(const AccessLoad& load, bool is_office) {
   if (load.fair_rate > Bandwidth()) {
     return {};
   }
-  // A capacity below the rate is only the peak rate of one link, and so says nothing.
+  // A capacity below the rate is only the bottleneck bandwidth of one link, and so says nothing.
   const bool is_known = load.capacity * kMaxPeakFraction > load.rate;
   return is_known ? std::max(load.capacity - load.rate, Bandwidth())
                   : GetAssumedCapacity(is_office);
@@ -47,7 +48,7 @@ AccessState ClassifyAccessLink(const AccessLoad& load, const BulkDemand& demand)
   }
   const Bandwidth rate = std::max(load.rate, demand.rate);
   return rate > load.capacity * kMinPeakFraction && rate < load.capacity * kMaxPeakFraction
-             ? AccessState::kAtPeakRate
+             ? AccessState::kAtBottleneckBandwidth
              : AccessState::kHasRoom;
 }
 

@@ -21,7 +21,7 @@ enum class AccessState : uint8_t {
   // The link carries as much as its fastest packet train. That train may have been slowed by a
   // hop
   // beyond it, which only a trial of a second route can rule out.
-  kAtPeakRate,
+  kAtBottleneckBandwidth,
   // The link is at its measured capacity, and the session has its fair share.
   kFull,
 };

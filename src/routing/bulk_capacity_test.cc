@@ -27,14 +27,16 @@ TEST(AccessStateTest, ShareIsAtMostTheRateOfTheLink) {
   EXPECT_EQ(ClassifyAccessLink(MakeLoad(30, 29, 60), MakeDemand(27)), AccessState::kFull);
 }
 
-TEST(AccessStateTest, UnmeasuredLinkIsSuspectedOnlyNearItsPeakRate) {
+TEST(AccessStateTest, UnmeasuredLinkIsSuspectedOnlyNearItsBottleneckBandwidth) {
   EXPECT_EQ(ClassifyAccessLink(MakeLoad(100, 20), MakeDemand(19)), AccessState::kHasRoom);
-  EXPECT_EQ(ClassifyAccessLink(MakeLoad(20, 19), MakeDemand(18)), AccessState::kAtPeakRate);
+  EXPECT_EQ(ClassifyAccessLink(MakeLoad(20, 19), MakeDemand(18)),
+            AccessState::kAtBottleneckBandwidth);
   EXPECT_EQ(ClassifyAccessLink(MakeLoad(20, 40), MakeDemand(37)), AccessState::kHasRoom);
 }
 
 TEST(AccessStateTest, SessionRateCountsBeforeTheLinkAverageHasRisen) {
-  EXPECT_EQ(ClassifyAccessLink(MakeLoad(20, 5), MakeDemand(18)), AccessState::kAtPeakRate);
+  EXPECT_EQ(ClassifyAccessLink(MakeLoad(20, 5), MakeDemand(18)),
+            AccessState::kAtBottleneckBandwidth);
 }
 
 TEST(RelayOfferTest, HomeOffersNothingWhileItsOwnerUsesTheLink) {

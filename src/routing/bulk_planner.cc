@@ -101,8 +101,8 @@ void BulkPlanner::Update(const Route& interactive_route) {
 // rate to spare for that. They must relay it all the same if the direct path is too narrow.
 bool BulkPlanner::PrefersDirectPath(const Route& interactive_route) const {
   const std::optional<LinkMetrics> link = context_.control.FindLink(peer_);
-  const bool is_narrow = IsPull() && link && link->inbound_peak_rate > Bandwidth() &&
-                         link->inbound_peak_rate < demand_.rate * kMinSteadyFraction;
+  const bool is_narrow = IsPull() && link && link->inbound_bottleneck_bandwidth > Bandwidth() &&
+                         link->inbound_bottleneck_bandwidth < demand_.rate * kMinSteadyFraction;
   return !is_narrow && (circuits_.HasSharedOffice() || ranker_.HasHomeRelay(interactive_route));
 }
 
@@ -213,7 +213,8 @@ void BulkPlanner::SelectRoutes() {
     return;
   }
   // Separate bottlenecks can pass for a full access link, but seldom twice in a row.
-  const bool is_limited = state_ == AccessState::kFull || local_state == AccessState::kAtPeakRate;
+  const bool is_limited =
+      state_ == AccessState::kFull || local_state == AccessState::kAtBottleneckBandwidth;
   const bool is_on_plateau =
       now < plateau_expiry_ && demand_.rate > plateau_rate_ * kMinPlateauFraction;
   const bool has_needless_route =
@@ -262,7 +263,7 @@ AccessState BulkPlanner::ClassifyLocalLink() const {
   const ConfirmedBottleneck& bottleneck = GetConfirmedBottleneck();
   const bool is_confirmed = context_.GetNow() < bottleneck.expiry &&
                             GetLocalLoad().rate > bottleneck.rate * kMinPlateauFraction;
-  return state == AccessState::kAtPeakRate && is_confirmed ? AccessState::kFull : state;
+  return state == AccessState::kAtBottleneckBandwidth && is_confirmed ? AccessState::kFull : state;
 }
 
 const AccessLoad& BulkPlanner::GetLocalLoad() const {

@@ -5,7 +5,7 @@
 #include <deque>
 #include <functional>
 
-#include "congestion/rate_meter.h"
+#include "base/rate_meter.h"
 #include "routing/route_ranker.h"
 #include "routing/sustained_loss_detector.h"
 #include "transport/route_policy.h"

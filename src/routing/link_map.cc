@@ -28,11 +28,11 @@ constexpr double kMinFullFraction = 0.85;
 // A measured capacity is kept current only by traffic that comes near it.
 constexpr double kMinTrackedFraction = 0.5;
 
-AccessLoad CreateAccessLoad(std::optional<Bandwidth> measured_capacity, Bandwidth peak_rate,
-                            Bandwidth rate, Bandwidth fair_rate) {
+AccessLoad CreateAccessLoad(std::optional<Bandwidth> measured_capacity,
+                            Bandwidth bottleneck_bandwidth, Bandwidth rate, Bandwidth fair_rate) {
   const Bandwidth capacity = measured_capacity.value_or(Bandwidth());
   if (!measured_capacity || rate < capacity * kMinTrackedFraction) {
-    return {std::max(capacity, peak_rate), rate};
+    return {std::max(capacity, bottleneck_bandwidth), rate};
   }
   return {capacity, rate, rate > capacity * kMinFullFraction ? fair_rate : Bandwidth()};
 }
@@ -207,9 +207,9 @@ const NodeLoad& LinkMap::GetOwnLoad() {
   }
   own_load_expiry_ = context_.GetNow() + kOwnLoadLifetime;
   const AccessMetrics access = context_.neighbors.GetAccessMetrics();
-  own_load_ = {CreateAccessLoad(access.uplink_capacity, access.uplink_peak_rate, access.send_rate,
-                                access.uplink_fair_rate),
-               CreateAccessLoad(access.downlink_capacity, access.downlink_peak_rate,
+  own_load_ = {CreateAccessLoad(access.uplink_capacity, access.uplink_bottleneck_bandwidth,
+                                access.send_rate, access.uplink_fair_rate),
+               CreateAccessLoad(access.downlink_capacity, access.downlink_bottleneck_bandwidth,
                                 access.receive_rate, access.downlink_fair_rate)};
   return own_load_;
 }

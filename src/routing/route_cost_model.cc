@@ -112,13 +112,14 @@ Duration RouteCostModel::ComputeNarrowPathCost(const Route& route) const {
   });
   const std::optional<LinkMetrics> link =
       context_.control.FindLink(remote == route.end() ? peer_ : *remote);
-  if (!link || link->inbound_peak_rate <= Bandwidth()) {
+  if (!link || link->inbound_bottleneck_bandwidth <= Bandwidth()) {
     return {};
   }
   const Duration excess_delay = std::max(link->inbound_queue_delay - kNormalQueueDelay, Duration());
   return Scale(
-      link->inbound_peak_rate.GetTransferTime(kTypicalMessageSize) + (kQueueWeight * excess_delay),
-      std::clamp(2 * (1 - (link->inbound_peak_rate / kMinAccessRate)), 0.0, 1.0));
+      link->inbound_bottleneck_bandwidth.GetTransferTime(kTypicalMessageSize) +
+          (kQueueWeight * excess_delay),
+      std::clamp(2 * (1 - (link->inbound_bottleneck_bandwidth / kMinAccessRate)), 0.0, 1.0));
 }
 
 bool RouteCostModel::RecordInteractiveBytes(uint64_t byte_count) {

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <map>
 
-#include "congestion/rate_meter.h"
+#include "base/rate_meter.h"
 #include "routing/routing_context.h"
 #include "wire/route.h"
 

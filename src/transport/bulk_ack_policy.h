@@ -2,8 +2,8 @@
 
 #include <cstddef>
 
+#include "base/rate_meter.h"
 #include "base/units.h"
-#include "congestion/rate_meter.h"
 #include "wire/link_packet.h"
 
 namespace vantage {

@@ -3,9 +3,9 @@
 #include <memory>
 #include <utility>
 
+#include "base/token_bucket.h"
 #include "congestion/circuit_controller.h"
 #include "congestion/delay_sample.h"
-#include "congestion/token_bucket.h"
 
 namespace vantage {
 

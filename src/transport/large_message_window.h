@@ -2,7 +2,7 @@
 
 #include <limits>
 
-#include "congestion/token_bucket.h"
+#include "base/token_bucket.h"
 #include "wire/route.h"
 
 namespace vantage {

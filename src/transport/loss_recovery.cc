@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "congestion/token_bucket.h"
+#include "base/token_bucket.h"
 #include "wire/log_scale.h"
 
 namespace vantage {

@@ -274,7 +274,7 @@ void OpenerSession::NotifyPolicy() {
   }
 }
 
-Instant OpenerSession::Maintain() {
+Instant OpenerSession::ProcessTimeouts() {
   const Instant idle_deadline = last_activity_time_ + (kIdleTimeout / 2);
   if (streams_->IsIdle() && runtime_.GetNow() >= idle_deadline) {
     Abort({ErrorCode::kTimeout, "the session expired"});

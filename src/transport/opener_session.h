@@ -45,7 +45,7 @@ class OpenerSession final : public Session, public RoutedSession {
   void HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) override;
   void HandleHealthChange(Circuit& circuit) override;
   void HandleSelectionChange() override;
-  Instant Maintain() override;
+  Instant ProcessTimeouts() override;
 
   bool StartHandshake(const DhPublicKey& setup_key);
   bool FinishHandshake(ByteView response);

@@ -98,7 +98,7 @@ void ResponderSession::ApplyPlan() {
   SelectCircuits();
 }
 
-Instant ResponderSession::Maintain() {
+Instant ResponderSession::ProcessTimeouts() {
   const Instant now = runtime_.GetNow();
   Instant deadline = last_receive_time_ + kIdleTimeout;
   if (streams_->GetStreamCount() > 0) {

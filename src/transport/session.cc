@@ -306,8 +306,8 @@ void Session::HandleMaintenanceTimer() {
   }
   UpdateBacklog();
   ActivateLanes();
-  const Instant next_time =
-      std::min(Maintain(), now < bulk_.GetRecoveryEnd() ? bulk_.GetRecoveryEnd() : kDistantFuture);
+  const Instant next_time = std::min(
+      ProcessTimeouts(), now < bulk_.GetRecoveryEnd() ? bulk_.GetRecoveryEnd() : kDistantFuture);
   if (!is_closed_) {
     ScheduleMaintenance(std::max(now + 1ms, std::min(next_time, stall_deadline)));
   }

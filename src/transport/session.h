@@ -50,7 +50,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   void HandleHealthChange(Circuit& circuit) override;
 
   // Does the subclass's periodic work and returns when it is next due.
-  virtual Instant Maintain() = 0;
+  virtual Instant ProcessTimeouts() = 0;
   // The circuits in use may have changed.
   virtual void HandleSelectionChange() {}
 

@@ -119,7 +119,7 @@ LinkHeader ReadLinkHeader(ByteReader& reader) {
 
 void WriteDelayReport(const DelayReport& report, ByteWriter& writer) {
   writer.WriteU24(report.first_sequence);
-  writer.WriteU16(EncodeRate(report.ceiling));
+  writer.WriteU16(EncodeRate(report.rate_limit));
   writer.WriteU16(EncodeRate(report.capacity));
   writer.WriteU24(report.base_delay_ticks);
   for (const uint16_t offset : report.offsets) {
@@ -144,7 +144,7 @@ std::optional<size_t> ParseTrailingDelayReport(ByteView body, DelayReport& repor
   const size_t payload_size = body.size() - DelayReport::GetEncodedSize(body.back());
   ByteReader reader(body.subspan(payload_size));
   report.first_sequence = reader.ReadU24();
-  report.ceiling = DecodeRate(reader.ReadU16());
+  report.rate_limit = DecodeRate(reader.ReadU16());
   report.capacity = DecodeRate(reader.ReadU16());
   report.base_delay_ticks = reader.ReadU24();
   report.offsets.resize(body.back());

@@ -85,7 +85,7 @@ struct DelayReport {
   // Truncated to kSequenceBits.
   uint32_t first_sequence = 0;
   // The share of the reporter's downlink that the link may use.
-  Bandwidth ceiling = Bandwidth::Unlimited();
+  Bandwidth rate_limit = Bandwidth::Unlimited();
   // Of that downlink. Unlimited while unknown.
   Bandwidth capacity = Bandwidth::Unlimited();
   // The queue that the interactive packets of several links keep in that downlink, or zero.

@@ -62,7 +62,7 @@ TEST(LogScaleTest, ErrorIsWithinTheResolution) {
     const Duration delay = values.DrawInteger<uint32_t>(20) * 1us;
     EXPECT_LE(std::chrono::abs(DecodeDelay(EncodeDelay(delay)) - delay), 11us + (delay / 60));
 
-    // Rounding a ceiling down would lower it each time that it is echoed.
+    // Rounding a rate limit down would lower it each time that it is echoed.
     const auto rate = Bandwidth::FromBytesPerSecond(1.0 + values.DrawInteger<uint32_t>());
     EXPECT_NEAR(DecodeRate(EncodeRate(rate)) / rate, 1.00025, 0.000251);
   });
@@ -154,7 +154,7 @@ TEST(LinkPacketTest, ReportRoundTripsAfterAnyPayload) {
   CheckProperty([](TestValues& values) {
     DelayReport report{
         .first_sequence = values.DrawInteger<uint32_t>(kSequenceBits),
-        .ceiling = Bandwidth::FromMbps(1 + values.DrawInteger<uint16_t>()),
+        .rate_limit = Bandwidth::FromMbps(1 + values.DrawInteger<uint16_t>()),
         .capacity = Bandwidth::FromMbps(1 + values.DrawInteger<uint16_t>()),
         .flood_delay = DecodeDelay(values.DrawFlag() ? values.DrawInteger<uint8_t>() : 0),
         .base_delay_ticks = values.DrawInteger<uint32_t>(kTimestampBits)};
@@ -173,7 +173,7 @@ TEST(LinkPacketTest, ReportRoundTripsAfterAnyPayload) {
               std::tie(report.first_sequence, report.base_delay_ticks, report.offsets));
     EXPECT_EQ(parsed.flood_delay, report.flood_delay);
     EXPECT_NEAR(parsed.capacity / report.capacity, 1, 1e-3);
-    EXPECT_NEAR(parsed.ceiling / report.ceiling, 1, 1e-3);
+    EXPECT_NEAR(parsed.rate_limit / report.rate_limit, 1, 1e-3);
     const size_t truncated_size = values.DrawBelow(body.size() - payload_size);
     EXPECT_FALSE(ParseTrailingDelayReport(ByteView(body).last(truncated_size), parsed));
   });

@@ -1,4 +1,4 @@
-#include "congestion/cubic_controller.h"
+#include "congestion/comparison/cubic_controller.h"
 
 #include <algorithm>
 #include <cmath>

@@ -1,4 +1,4 @@
-#include "congestion/vegas_controller.h"
+#include "congestion/comparison/vegas_controller.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "congestion/bbr_controller.h"
+#include "congestion/comparison/bbr_controller.h"
 
 #include <gtest/gtest.h>
 

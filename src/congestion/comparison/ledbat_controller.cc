@@ -1,4 +1,4 @@
-#include "congestion/ledbat_controller.h"
+#include "congestion/comparison/ledbat_controller.h"
 
 #include <algorithm>
 

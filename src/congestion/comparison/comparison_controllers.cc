@@ -1,9 +1,9 @@
-#include "congestion/comparison_controllers.h"
+#include "congestion/comparison/comparison_controllers.h"
 
-#include "congestion/bbr_controller.h"
-#include "congestion/cubic_controller.h"
-#include "congestion/ledbat_controller.h"
-#include "congestion/vegas_controller.h"
+#include "congestion/comparison/bbr_controller.h"
+#include "congestion/comparison/cubic_controller.h"
+#include "congestion/comparison/ledbat_controller.h"
+#include "congestion/comparison/vegas_controller.h"
 
 namespace vantage {
 namespace {

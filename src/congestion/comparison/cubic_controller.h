@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "base/units.h"
-#include "congestion/window_controller.h"
+#include "congestion/comparison/window_controller.h"
 
 namespace vantage {
 

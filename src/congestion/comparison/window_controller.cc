@@ -1,4 +1,4 @@
-#include "congestion/window_controller.h"
+#include "congestion/comparison/window_controller.h"
 
 #include <algorithm>
 

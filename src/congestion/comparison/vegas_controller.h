@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/units.h"
-#include "congestion/round_counter.h"
-#include "congestion/window_controller.h"
+#include "congestion/comparison/round_counter.h"
+#include "congestion/comparison/window_controller.h"
 
 namespace vantage {
 

@@ -6,7 +6,7 @@
 
 #include "base/units.h"
 #include "congestion/circuit_controller.h"
-#include "congestion/round_counter.h"
+#include "congestion/comparison/round_counter.h"
 
 namespace vantage {
 

@@ -1,4 +1,4 @@
-#include "congestion/comparison_controllers.h"
+#include "congestion/comparison/comparison_controllers.h"
 
 #include <gtest/gtest.h>
 

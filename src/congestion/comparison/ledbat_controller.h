@@ -3,7 +3,7 @@
 #include <boost/circular_buffer.hpp>
 
 #include "base/units.h"
-#include "congestion/window_controller.h"
+#include "congestion/comparison/window_controller.h"
 
 namespace vantage {
 
