@@ -162,6 +162,8 @@ TEST_F(HomeRelayTest, CircuitsBeyondTheLimitAreRefusedAndTheOthersStillWork) {
 
 TEST_F(RelayTableTest, ForwardingAllocatesOnlyWhileTheQueueFirstGrows) {
   constexpr int kBurstSize = 2000;
+  // Longer than a packet stays queued, and shorter than any interval between trims of the pool.
+  constexpr Duration kBurstInterval = 1200ms;
   OpenCircuit(1);
   const CircuitHeader header{.circuit_id = 1, .lane = Lane::kBulk};
   Bytes packet;
@@ -188,11 +190,11 @@ TEST_F(RelayTableTest, ForwardingAllocatesOnlyWhileTheQueueFirstGrows) {
   };
 
   EXPECT_GE(count_burst_allocations(), kBurstSize - 1);
-  RunFor(2s);
+  RunFor(kBurstInterval);
   for (int round = 0; round < 3; ++round) {
     EXPECT_EQ(count_burst_allocations(), 0);
     EXPECT_EQ(count_send_allocations(), 0);
-    RunFor(2s);
+    RunFor(kBurstInterval);
   }
 }
 
