@@ -10,7 +10,11 @@ Circuit& Session::CreateCircuit(const CircuitIdentity& identity, NodeId next_hop
   Circuit& circuit = *circuits_.emplace_back(
       std::make_unique<Circuit>(context_.link_context, owner, keys_, is_opener_, identity,
                                 context_.links.AcquireNeighbor(next_hop)));
-  InheritLargePacketDoubt(circuit);
+  // The circuit of any failed relay has lost large packets. While another works, padded probes on
+  // every trial would only fill the paths that remain.
+  if (IsStalled()) {
+    InheritLargePacketDoubt(circuit);
+  }
   context_.circuits[identity.id] = {this, &circuit};
   return circuit;
 }

@@ -54,19 +54,34 @@ size_t CountRoutes(FaultHarness& harness, NodeIndex client, auto CircuitRoles::*
   return count;
 }
 
-// The parameter selects the limits of a large mesh.
-class NarrowFallbackTest : public testing::TestWithParam<bool> {};
-
 // The city's requests need 4.8 Mbit/s.
-TEST_P(NarrowFallbackTest, CityThatLosesItsRelayDoesNotOverloadThePathToItsNearestOffice) {
+void CheckCityFailover(bool is_large_mesh, uint64_t seed) {
   constexpr NodeIndex kClientCount = 20;
-  FaultHarness harness(FormatDegradedCity(kClientCount), GetOptions(GetParam()));
+  FaultHarness harness(fmt::format("seed = {}\n{}", seed, FormatDegradedCity(kClientCount)),
+                       GetOptions(is_large_mesh));
   RunLookups(harness, kClientCount, 10s);
   EXPECT_LE(CountRoutes(harness, kOfficeCount, &CircuitRoles::standby, /*relay=*/0), 1);
   harness.InjectFault(harness.GetIndex("home-relay"), Fault::kCrash, 60s);
   RunLookups(harness, kClientCount, 15s);
   const checker::Verdict verdict = ExpectNoViolation(harness);
   EXPECT_EQ(verdict.completed_count, verdict.stream_count);
+}
+
+class CityFailoverSeedTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(CityFailoverSeedTest, PaddedProbesDoNotOverloadTheRemainingPaths) {
+  CheckCityFailover(/*is_large_mesh=*/false, GetParam());
+}
+
+// These seeds have stalled for over 3 s. journal/mass_failure.md has the cause.
+INSTANTIATE_TEST_SUITE_P(Seeds, CityFailoverSeedTest, testing::Values(4, 5, 7, 28, 33),
+                         testing::PrintToStringParamName());
+
+// The parameter selects the limits of a large mesh.
+class NarrowFallbackTest : public testing::TestWithParam<bool> {};
+
+TEST_P(NarrowFallbackTest, CityThatLosesItsRelayDoesNotOverloadThePathToItsNearestOffice) {
+  CheckCityFailover(GetParam(), /*seed=*/1);
 }
 
 TEST_P(NarrowFallbackTest, AllSessionsOfAHomeFindTheNextRelayWithinSeconds) {
