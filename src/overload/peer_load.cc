@@ -78,7 +78,12 @@ SessionLimits PeerLoad::GetSessionLimits(bool is_responder_shared, Duration rout
   limits.health_margin += 2 * limits.retransmission_margin;
   if (GetTotalLateness() > Duration::zero()) {
     limits.max_copy_count = 1;
-    limits.repeats_routine_probes = limits.verifies_new_streams = false;
+    limits.repeats_routine_probes = false;
+  }
+  // `session_lateness_` may be the queue of a link, to which a ping adds little.
+  const Instant now = runtime_.GetNow();
+  if ((now < expiry_ && IsLate(load_.lateness)) || own_load_.GetLateness(now) > Duration::zero()) {
+    limits.verifies_new_streams = false;
   }
   return limits;
 }

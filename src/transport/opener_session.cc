@@ -376,6 +376,10 @@ Instant OpenerSession::VerifyNewStreams() {
   // The lateness of a peer does not excuse a session that has no working route.
   if (!GetLimits().verifies_new_streams && !IsStalled()) {
     streams_->MarkVerified(now);
+  } else if (GetPeerLoad().IsLate() && !IsStalled()) {
+    // Pings must not add to an overload that already causes refusals.
+    const bool is_refusing = GetAdmission().GetOpenFraction({}) < 1;
+    streams_->MarkVerified(is_refusing ? now : now - kOpenTimeout);
   }
   // Behind another program's queue of seconds, the delay and the ping take two round trips.
   const Duration timeout =
