@@ -276,9 +276,12 @@ Result<> Session::AdmitStream() {
   UpdateBacklog();
   SessionAdmission::RouteState route;
   if (interactive_ != nullptr) {
+    // If the first hop's reports are overdue, the last round trip is stale and shows no queue.
+    const Duration relay_wait =
+        interactive_->GetNextHop().IsHoldingBulk() ? Duration() : interactive_->GetRelayWait();
     route = {interactive_->GetQueueDelay(), interactive_->GetMinRtt(),
              interactive_->GetBytesInFlight(Lane::kInteractive),
-             std::max(interactive_->GetRelayWait(), peer_->GetPeerFloodDelay())};
+             std::max(relay_wait, peer_->GetPeerFloodDelay())};
   }
   return admission_.AdmitStream(streams_->GetOpenCounts(), route);
 }
