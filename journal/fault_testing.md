@@ -205,6 +205,18 @@ those that did, or were reset.
 At b1109e0, 2 of 20,000 seeds failed (10076, 10926), although an earlier build had passed them all. At
 318e32d none of 40,000 did, and 300 faults on real daemons gave a longest stall of 1.8 s.
 
+## Stale signs of overload
+
+With the retry budget and admission control, 3 of 4,000 seeds from 700001 failed, and a fourth did once
+those runs had changed. In three, a delay measured before a fault was still taken for an overload.
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 703014 | Stall of 3.05 s | The last queueing delay through a crashed relay extended each timeout of its circuit | No such margin while the first relay is silent |
+| 701509 | Error after 10.9 s | A peer had announced 93 ms of lateness, so new streams counted as verified on a route that dropped large packets | Only a late CPU or refusals end the verification |
+| 701102 | Two false refusals | The last round trip through a relay that was cut off counted as a queue of uploads | Ignored while the first hop's reports are overdue |
+| 703279 | Three false refusals | After a failover, uploads waited 64-110 ms in a relay | None yet |
+
 ## Routes that pass only small packets
 
 Small packets open a stream and get it answered, so the limit for unanswered streams never applied.

@@ -71,6 +71,23 @@ Three pulls alone on such a path, at 400 ms, kept requests 197 ms above their fl
 price is that bulk gets 15% of a link under 3 Mbit/s beside real TCP. The floor of `PreventStarvation`
 may sustain itself on a wider shared path too; that was not examined.
 
+## Padded probes
+
+Near office in a small mesh later stalled for 3.0-3.4 s in 5 of 60 seeds. In seed 33 the offices sent up
+to 62 Mbit/s for 4.8 Mbit/s of replies, and 27 Mbit/s of it were padded probes and their copies. The
+circuit through the dead relay had lost large packets, so every trial of its session had to pass one
+too. A new circuit now inherits that requirement only while its session has no working circuit.
+
+| Change, each alone | Seeds | Longest stall: median, maximum |
+|---|---|---|
+| None | 60 | 2.19, 3.37 s |
+| A long queue limits redundancy on a competing link too (not kept) | 16 | 1.75, 2.57 s |
+| No redundancy behind 50 ms of queue on any hop (not kept) | 16 | 1.93, 2.92 s |
+| No copies of padded probes (not kept) | 16 | 1.01, 2.16 s |
+| New circuits are padded only during a stall | 16 | 0.91, 1.50 s |
+
+All four together gave 0.87 and 1.01 s. With the kept change, the 60 seeds gave 0.99 and 1.50 s.
+
 ## The stall after a pause
 
 [The promise check](promise_check.md) saw 250 waiting requests stall for 3.7 s after a home had been

@@ -64,6 +64,12 @@ SessionLimits Session::GetLimits() const {
   const LinkContext& node = context_.link_context;
   const bool is_shared = is_opener_ ? GetPeerLoad().IsShared(node.KnowsSharedOffice())
                                     : node.load.GetLoad(runtime_.GetNow()).is_shared;
+  // A relay with a queue still sends packets. The last delay of a silent one must not postpone the
+  // failover.
+  if (interactive_ != nullptr && !interactive_->GetIdentity().route.empty() &&
+      interactive_->GetNextHop().IsPeerSilent()) {
+    return GetPeerLoad().GetSessionLimits(is_office && is_shared, /*route_delay=*/{});
+  }
   // Behind a queue that this session's own requests fill, retransmissions would only lengthen it.
   const bool fills_queue = interactive_ != nullptr &&
                            interactive_->GetBytesInFlight(Lane::kInteractive) > kMaxFlightSize &&
