@@ -191,11 +191,14 @@ TEST_F(RelayTableTest, ForwardingAllocatesOnlyWhileTheQueueFirstGrows) {
 
   EXPECT_GE(count_burst_allocations(), kBurstSize - 1);
   RunFor(kBurstInterval);
+  int allocating_round_count = 0;
   for (int round = 0; round < 3; ++round) {
     EXPECT_EQ(count_burst_allocations(), 0);
-    EXPECT_EQ(count_send_allocations(), 0);
+    allocating_round_count += count_send_allocations() > 0 ? 1 : 0;
     RunFor(kBurstInterval);
   }
+  // A round may include the uplink shaper's periodic evaluation, which allocates.
+  EXPECT_LE(allocating_round_count, 1);
 }
 
 TEST(PacketPoolTest, BuffersAreFreedOnceTheyStayUnused) {
