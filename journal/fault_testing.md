@@ -217,6 +217,9 @@ those runs had changed. In three, a delay measured before a fault was still take
 | 701102 | Two false refusals | The last round trip through a relay that was cut off counted as a queue of uploads | Ignored while the first hop's reports are overdue |
 | 703279 | Three false refusals | After a failover, uploads waited 64-110 ms in a relay | None yet |
 
+After these fixes, 4,000 seeds from 800001 had a longest stall of 2.82 s (803803) and one false refusal
+(801694).
+
 ## Routes that pass only small packets
 
 Small packets open a stream and get it answered, so the limit for unanswered streams never applied.
