@@ -82,6 +82,9 @@ Result<FileStamp> StagedFile::Finish(const Entry& entry) {
   if (partial_size_ > entry.size && ftruncate(file.Get(), entry.size) != 0) {
     return MakeFileError("truncate", display_path_);
   }
+  // The stamp precedes the read-back, so that a write to bytes that were already read changes it.
+  RETURN_IF_ERROR(ApplyAttributes(file.Get(), entry, display_path_));
+  ASSIGN_OR_RETURN(const struct stat status, InspectFile(file.Get(), display_path_));
   const auto buffer =
       std::make_unique_for_overwrite<uint8_t[]>(std::min<uint64_t>(entry.size, kMaxChunkSize));
   uint64_t offset = 0;
@@ -92,8 +95,6 @@ Result<FileStamp> StagedFile::Finish(const Entry& entry) {
     checksum += ComputeChunkChecksum(offset, content);
     offset += size;
   }
-  RETURN_IF_ERROR(ApplyAttributes(file.Get(), entry, display_path_));
-  ASSIGN_OR_RETURN(const struct stat status, InspectFile(file.Get(), display_path_));
   if (checksum != checksum_ || static_cast<uint64_t>(status.st_size) != entry.size) {
     return MakeError(ErrorCode::kIo, "the partial copy of {} changed during the transfer",
                      QuoteText(display_path_));

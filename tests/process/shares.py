@@ -149,10 +149,13 @@ class ThrottledCommand:
         self._set_allowance(byte_count)
         wait_until(lambda: self._allowance <= 0, f"{byte_count} bytes have passed")
 
+    def remove_limit(self):
+        self._set_allowance(math.inf)
+
     def drop_replies(self):
         """Lifts the limit, but discards what the daemon sends until disconnect()."""
         self._drops_replies = True
-        self._set_allowance(math.inf)
+        self.remove_limit()
 
     def disconnect(self):
         self._drops_replies = False
@@ -160,7 +163,7 @@ class ThrottledCommand:
 
     def finish(self, expected_code=0):
         """Lifts the limit, and returns the command's stdout and stderr."""
-        self._set_allowance(math.inf)
+        self.remove_limit()
         output = self.process.communicate(timeout=TIMEOUT)
         assert self.process.returncode == expected_code, output
         return output
@@ -168,7 +171,7 @@ class ThrottledCommand:
     def close(self):
         with self.process, self._listener:
             self.process.kill()
-            self._set_allowance(math.inf)
+            self.remove_limit()
             self._listener.shutdown(socket.SHUT_RDWR)
         os.close(self._daemon_directory)
 

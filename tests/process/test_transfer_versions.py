@@ -239,3 +239,21 @@ def test_damage_to_a_published_file_before_the_end_is_an_error(transfer, damage)
         assert "changed during the transfer" in command.finish(expected_code=1)[1]
     transfer.run()
     transfer.assert_copied()
+
+
+def test_damage_during_the_read_back_is_an_error(download):
+    write_random_file(download.source, 8 * LARGE_SIZE)
+    with download.start_paused(LARGE_SIZE, "--quiet") as command:
+        partial_file = download.wait_for_partial_file()
+        with partial_file.open("r+b", buffering=0) as file:
+            os.utime(file.fileno(), (0, 0))
+            command.remove_limit()
+            # The read-back sets the access time.
+            while os.fstat(file.fileno()).st_atime == 0 and command.process.poll() is None:
+                time.sleep(0.001)
+            command.process.send_signal(signal.SIGSTOP)
+            time.sleep(0.1)
+            if is_staged := partial_file.exists():
+                file.write(b"damaged")
+            command.process.send_signal(signal.SIGCONT)
+        command.finish(expected_code=int(is_staged))
