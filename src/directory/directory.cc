@@ -72,12 +72,15 @@ Directory::Directory(const ControlContext& context, SetupKeyRing& setup_keys,
 void Directory::Start(std::function<void()> startup_callback) {
   replica_.Load();
   own_record_.Start();
-  context_.members.AddRecordCallback([this](const MemberRecordPtr&, const MemberRecordPtr& record) {
-    if (context_.is_office && record && IsPublic(*record)) {
-      unannounced_members_.insert(record->GetId());
-      record_announcement_timer_.ArmNoLaterThan(context_.GetNow() + kRecordAnnouncementDelay);
-    }
-  });
+  context_.members.AddRecordCallback(
+      [this](const MemberRecordPtr& previous, const MemberRecordPtr& record) {
+        if (context_.is_office && record && IsPublic(*record)) {
+          unannounced_members_.insert(record->GetId());
+          has_office_moved_ |=
+              previous && record->IsOffice() && previous->addresses != record->addresses;
+          record_announcement_timer_.ArmNoLaterThan(context_.GetNow() + kRecordAnnouncementDelay);
+        }
+      });
   context_.members.AddRevocationCallback([this](const Revocation&) {
     pending_digest_announcement_count_ = kDigestAnnouncementCount;
     digest_announcement_timer_.ArmNoLaterThan(context_.GetNow() +
@@ -335,10 +338,15 @@ void Directory::PublishOwnRecord() {
 }
 
 void Directory::AnnouncePublicRecords() {
+  // A home behind NAT has no link to an office that has moved until it learns the new address, so
+  // that must not depend on its primary office alone.
+  const bool is_urgent = std::exchange(has_office_moved_, false);
   std::vector<NodeId> homes = context_.neighbors.ListNeighbors();
-  std::erase_if(homes, [this](NodeId peer) {
+  std::erase_if(homes, [&](NodeId peer) {
     const MemberRecordPtr record = context_.members.FindRecord(peer);
-    return !record || record->IsOffice() || !IsPrimaryOffice(context_.self, *record);
+    return !record || record->IsOffice() ||
+           !(is_urgent ? Contains(record->rendezvous_offices, context_.self)
+                       : IsPrimaryOffice(context_.self, *record));
   });
   const std::set<NodeId> members = std::exchange(unannounced_members_, {});
   if (members.size() > kMaxAnnouncedRecordCount) {

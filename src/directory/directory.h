@@ -77,6 +77,8 @@ class Directory {
   Instant next_ledger_synchronization_time_;
   // Public records that an office has not yet sent to its homes.
   std::set<NodeId> unannounced_members_;
+  // True if one of them changes an office's addresses.
+  bool has_office_moved_ = false;
   size_t pending_digest_announcement_count_ = 0;
   BackoffTimer status_timer_;
   BackoffTimer contact_timer_;
