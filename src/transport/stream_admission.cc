@@ -255,7 +255,9 @@ bool SessionAdmission::TryAdmitUpload(const RouteState& route) {
     if (now - std::exchange(upload_queue_time_, now) > kMinBacklogTime) {
       upload_allowance_ = kMinUploadAllowance + open_rate_.GetRate(now).GetBytesIn(kMinBacklogTime);
     }
-    if (upload_allowance_ < 1) {
+    // A session's own few uploads can cause a short wait, as after a failover.
+    const bool is_wait_short = upload_wait_ < 2 * AdmissionController::kLongQueueWait;
+    if (upload_allowance_ + (is_wait_short ? kMinUploadAllowance : 0) < 1) {
       return false;
     }
     --upload_allowance_;
