@@ -1,10 +1,115 @@
 # Promise check
 
+## The check of 0.2.0
+
+A model that wrote none of the code checked streams, transfers and membership from outside, on real daemons,
+with its own clients and checkers. It then fixed what it found, so those fixes have had no second reader.
+The results are of commit **4ebe508**, on a 32-core machine with a load average of 15 to 30. The scripts are
+not in the repository.
+
+### Violations found and fixed
+
+| Finding | Found by | Cause and fix |
+|---|---|---|
+| `--delete --exclude saves/` deleted `saves` and exited with 0, if the source had a file or symlink of that name | Reading. rsync replaces it too, so comparing with rsync missed it | Replacing an entry of another type ignored the patterns. The entry now fails |
+| `--exclude '- saves'` protected nothing | Comparing with rsync | rsync's rule prefix was taken literally |
+| A running `put` to `game/data` overwrote 29 of 30 files of a later, acknowledged `put` to `game` | Reading | Only the locks of ancestors were checked. A tree now waits for those inside it, at the cost of one more walk of the destination |
+| After an acknowledged `put` to `game`, `get` still refused `game/data` as incomplete | Reading | An interrupted transfer's marker stayed. The commit now removes it |
+| `get` exited with 0 after another program had damaged a partial file | 1 of 68 such faults | The file's stamp was taken after the read-back, so it covered a write behind the reader. It is now taken before |
+| Streams failed although a route existed (seed 810736) | 6,000 fresh seeds at 214b753 | Only a home's primary office, which was down, sent it another office's new address. All its rendezvous offices now do |
+| Refusals at a few requests a second (seeds 812789, 813605, 815018) | The same | The allowance of 4 uploads ran out behind a wait of 60-74 ms. It is now 8 while the wait is under 100 ms |
+
+An allowance of 8 at any wait also passed those seeds, but cost more. With 19 clients that upload at four
+times a link's rate, the slowest outcome was 2.81 s with 4, 3.47 s with 8, and 2.85 s with the chosen rule
+(median of five seeds). p99 / floor in seconds 1-4 was 11, 21 and 14.
+
+### Results
+
+| Check | Size | Result |
+|---|---|---|
+| `vantage-fault-sim --seed 930000 --count 6000` | 53,702 faults, 714,137 streams | Longest stall 2.71 s. **Seed 931151:** two streams of a client that dropped large packets were still open after 3.3 and 3.6 s |
+| `--anycast --seed 936000 --count 2000` | 19,474 faults, 242,509 streams | **Seed 936052:** a stall of 3.06 s, after two offices moved and a third crashed |
+| `--lossy-uplink --seed 938000 --count 1000` | 4,000 faults, 135,966 streams | No violation; 1.30 s |
+| `fault_injection`, seed 931, and 932 with `--anycast` | 400 faults, 63,799 streams | No violation; 1.62 and 2.31 s |
+| `fault_injection.commands --rounds 36 --seed 933` | 124 faults, 2,071 transfers, 1,178 joins, 201 revocations | No violation |
+| Streams to `SERVICE.any` and to named offices, two of three of which at a time are killed, paused, cut off or restarted gracefully | 110 faults, 21,513 requests | No wrong byte, second delivery, wrong `peer_may_have_data` or late error |
+| Messages of 1 byte to 2.5 MB on one connection, which changes lanes, under the same faults of relays | 129 faults, 8,869 messages | None failed; longest stall 1.23 s |
+| Random trees with `--delete` and `--exclude`, against rsync | 459 transfers | Nothing lost that rsync kept; equal trees after every exit code 0 |
+| Deltas with killed commands and daemons, changes during the transfer, writes through `mmap` or with restored times, and damaged destinations | 839 transfers | Every exit code 0 matched one version; every repeat succeeded |
+| Three concurrent uploads to nested paths | 270 transfers | Always one acknowledged version. One failed with "No such file or directory" |
+| Upgrading one and three offices from 0.1.0, with tokens, a revocation and four damaged partial transfers; `ca cancel` with one and two offices; revoking and retiring an office; old, empty and damaged disks | 128 checks | One failed: **a sole office restored from a backup honours a token cancelled since.** No other node stores that, so it is documented as a limit |
+
+All settings were the defaults, except in one run to `SERVICE.any`. There one office had `max_streams = 2` and
+another no server, to make streams move. 76 of its refusals took over 340 ms. In two such runs on earlier
+commits, every slow refusal overlapped an office's fault.
+
+Overloads were Poisson 10 KB transfers for 12 s on a 10 Mbit/s bottleneck without loss. Each cell has three
+runs. Bold values miss a limit.
+
+| Bottleneck | Load; round trip, ms | Slowest refusal, ms | p99 / floor from 2 s | Slowest accepted, s |
+|---|---|---|---|---|
+| A home's downlink | 6; 80. 4; 200. 4; 200 | 132, 260, 255 | **1.54**, 1.27, 1.22 | 2.2, 2.0, 1.8 |
+| The same with 8 servers | 6; 40. 2; 200. 6; 40 | 22, 5, 5 | 1.47, 1.14, 1.46 | 1.6, 0.9, 1.6 |
+| An office's uplink, 6 homes | 6; 200. 2; 200. 2; 80 | **540**, 235, 102 | 1.27, 1.14, 1.21 | 2.5, 1.6, 0.7 |
+| An office's downlink, 12 homes that upload | 6; 200. 2; 200. 4; 40 | 23, 8, 3 | **3.69**, **2.10**, **5.14** | **3.4**, 2.0, 2.1 |
+
+At 214b753, both sixfold overloads of an uplink had late refusals too: 142 and 11.
+
+### Planted faults
+
+The stream checker reported all 52 planted faults and no other request. Servers flipped bits, truncated
+replies and paused for 3.2 s; edited records showed second deliveries, unsafe retries and late refusals. The
+transfer checkers reported 27 of 27 deleted files and 32 of 32 altered ones, and the check of nested uploads
+failed 6 times on the code before its fix. The membership checks failed when `ca revoke` and `ca cancel` were
+skipped.
+
+### Not fixed, and not checked
+
+- Seeds 931151 and 936052 above, and the three false refusals of seed 703279.
+- A stream that was opened while its peer was down, and sent nothing, can fail with `outcome_unknown`. Its
+  `peer_may_have_data` is correctly false, but the name and message suggest otherwise.
+- One transfer exited with 2 instead of 1 when its own daemon was killed as it started.
+- Not checked: P4, CPU overload, more than 13 live nodes, power loss, file systems other than ext4, the HTTP
+  proxy and UDP forwards.
+
+### Older figures
+
+These were in `docs/guarantees.md`. Earlier in the work on 0.2.0, the campaign for transfers and membership
+ran longer. Seeds 21 to 24 ran 560 rounds with 1,926 faults, and violated no property:
+
+| Command | Run | Succeeded |
+|---|---|---|
+| `get` | 18,668 | 15,268 |
+| `put` | 10,388 | 8,854 |
+| `join`, including those that must be refused | 18,774 | 7,659 |
+| `ca revoke` | 3,322 | 2,996 |
+| Reads by members, before and after their revocation | 79,760 | 9,843 |
+
+The rest is of 0.1.0.
+
+| Run | Faults | Streams | Verified | Missed limits |
+|---|---|---|---|---|
+| 20,000 simulated seeds | 179,327 | 2,377,512 | 217 GB | None. The longest stall was 2.2 s; 99% of the seeds stayed under 1.3 s |
+| Real daemons on the emulator, 3 runs | 300 | 50,618 | 3.7 GB | None; the longest stall was 2.2 s |
+| 6,040 real daemons, 2 [mass failures](../docs/scale.md) | | 35,939 | 8.3 GB | None. Nothing with a route failed; the slowest request took 1.7 s and the longest bulk stall 1.6 s |
+| 6,040 real daemons, [three regimes](../docs/scale.md), no fault | | 33,293 | 0.2 GB | None; the longest stall of 7,400 pulls was 1.3 s |
+| 13 fuzzers, 10 minutes each | | | | No finding |
+
+On real processes without loss, p99 was 1.30 round trips on `bufferbloat`, 1.18 on `detour`, 1.15 on
+`head_of_line` and 1.04 on `long_haul`. P4 was missed in 42 of 200 generated meshes (seeds 9001-9200):
+
+| Requests | Meshes over the limit | By more than 10% | Worst |
+|---|---|---|---|
+| Without loss | 31 | 10 | 3.6 round trips, against 1.8 |
+| With loss, against the limit plus one round trip | 21 | 11 | 8.2, against 2.5 |
+
+## The checks of 0.1.0
+
 A model that wrote none of the transport, congestion or routing code checked the promises from outside,
 on real daemons under the emulator, with its own clients and checker and with default settings. The
 results are of commit **9a76098** unless another is named. The scripts are not in the repository.
 
-## Method
+### Method
 
 Both ends of each stream record its byte count, checksum, times of progress, commit and ending, on the
 monotonic clock. A separate program regenerates the bytes and compares the records with the fault log.
@@ -22,7 +127,7 @@ checker reported all 71, and no other stream. It also reported records edited to
 a wrong `peer_may_have_data`, a late error on a new and on an open stream, a refusal that is late, early,
 unsafe, missing or after the overload, and slow accepted requests.
 
-## Results
+### Results
 
 | Promise | Run | Result |
 |---|---|---|
@@ -42,7 +147,7 @@ expired, and after the receiver restarted with its own, an old and an empty disk
 first flight was dropped and its sender killed. Its first replay delivered it, so replays reach the
 session layer.
 
-## P4
+### P4
 
 p99 in round trips of 200 B requests with 10 KB replies, from a C++ client with a thread per stream.
 Each home has a pull and a push. One run per cell, of 450-2,700 loaded requests, on reserved cores. The
@@ -65,7 +170,7 @@ trips that P4 allows after a loss. The requests themselves take 0.6-4 Mbit/s of 
 - P4 also needs the requests to be a small part of the link. At 70% of an uplink with 1% loss they queue
   behind each other: p99 is 2.4-2.7 round trips, and nothing is refused.
 
-### Why the first check measured 1.51-1.86
+#### Why the first check measured 1.51-1.86
 
 Its Python client, which shares an event loop with the bulk streams, ran beside the C++ client on the
 same daemons, on the relayed route without loss.
@@ -84,7 +189,7 @@ same daemons, on the relayed route without loss.
 - Neither check for a busy host finds this: the unloaded control stays at 1.2, and the emulator's
   timing error was 0.23-0.26 ms at p99 in runs that measured 1.9-2.95. The worst run had 3.72.
 
-## P5
+### P5
 
 Poisson 10 KB transfers for 15 s at twice a 10 Mbit/s bottleneck, on a 90 ms route without loss, on
 reserved cores. The limits are a round trip plus 100 ms for a refusal (190 ms), and 1.5 times the floor
@@ -106,7 +211,7 @@ for the p99 of accepted requests after the first 2 s (147 ms).
 Refusals stopped within 3.5 s of the overload's end, and in the last row within 3.8 s. Three runs at 70%
 of an office's uplink with 1% loss had none.
 
-## Violations found in earlier commits
+### Violations found in earlier commits
 
 | Finding | Cause | Fixed by |
 |---|---|---|
@@ -118,14 +223,14 @@ of an office's uplink with 1% loss had none.
 | With one server, the first 60-160 refusals were late by up to 89 ms: in 3 of 3 runs at 250 ms, and at times at 90 ms (1beabde) | The server's own backlog had filled the downlink's queue ahead of them | 253f134, 9a76098 |
 | At 70% of an uplink, 2 of 6 runs refused 40% or more of the requests until the load ended (0a15d07, d4c0339) | A Poisson burst began an overload at too low a capacity | Less frequent since 253f134; it still occurs in simulation |
 
-## Sanitizers
+### Sanitizers
 
 The test suite runs no daemon under a sanitizer, so this was done once. ThreadSanitizer at f8ee22e covered
 most process tests, and 30 homes that reconnected four times under load. AddressSanitizer and UBSan at
 ceed1e1 covered the same, 33 faults and two overloads. The only finding was a dangling view in `doctor`,
 fixed by 0a15d07.
 
-## Review of the changed tests and promises
+### Review of the changed tests and promises
 
 From 2a740c7 to 9a76098, no fault or overload test has a weaker limit, timing, workload or seed, and none
 is disabled. The five promises have the same wording.
@@ -143,7 +248,7 @@ is disabled. The five promises have the same wording.
 The check of 5829048 to 318e32d found none weakened either, and three limits restored that had once
 been relaxed.
 
-## Not checked
+### Not checked
 
 More than 37 live nodes, so also CPU overload and a mass failure at full size; a relay that replays a
 setup under its own link keys; key rotation; address changes; power loss; clock steps and suspend; IPv6
