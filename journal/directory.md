@@ -70,7 +70,7 @@ delays only homes. [shared_uplink.md](shared_uplink.md#restart) has the restart 
 
 ## Ten times the size
 
-60,000 homes and 400 offices took 21 minutes on 6 threads and 52 GB; [docs/scale.md](../docs/scale.md#ten-times-the-studio) has
+60,000 homes and 400 offices took 21 minutes on 6 threads and 52 GB; [scale.md](scale.md#ten-times-the-studio) has
 the figures. Two things grow that did not show at 40 offices:
 
 - Every home holds every office's record, so 400 of its 507 records are offices'.

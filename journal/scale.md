@@ -170,7 +170,7 @@ Not tried: room for link reports in bulk packets (at most 540), and a first repl
 
 ## The published runs
 
-[docs/scale.md](../docs/scale.md) has the figures of 9a76098. With 6,040 daemons, one run each:
+[A later section](#the-figures-of-010) has the figures of 9a76098. With 6,040 daemons, one run each:
 
 | Build | Scenario, seed | Headline, goodput ratio | Notes |
 |---|---|---|---|
@@ -220,3 +220,231 @@ benchmark of system calls and cache misses put them between 128 and 195, and bet
 - The degraded regime misses its goodput ratio by 0.007. Against the `all_pull` run of c4829d9, offices
   with at most 1% of stolen time carried 2% less bulk, and those with over 5% carried 5% less. A standing
   queue would bridge such stalls, and would delay every request.
+
+## Two-core machines
+
+The first full-scale runs of the new congestion controller and overload control used 250 two-core machines
+as they came. [docs/scale.md](../docs/scale.md) has those of 17480c3, one seed each. Every target was missed,
+and no fix was tried. A run takes 105 s and 15 core-hours. One earlier run on the same machines:
+
+| | `all_pull` at 214b753 |
+|---|---|
+| Seed | 101 |
+| p99 ratio | infinite |
+| Goodput ratio | 0.31 |
+| Requests refused or failed | 9.4% |
+| p99 ratio of those not refused | 3.22 |
+| Slowest refusal, beyond the round trip | 16.2 s |
+| Idle streams that failed, of 282,000 | 37,306 |
+| Pulls that failed | 803 of 6,000 |
+| Lowest bulk share | 0.00 |
+| Longest bulk stall | 24.0 s |
+| Cores, median office machine | 0.36 / 0.27 / 0.05 / 0.48 |
+| Cores, median home machine | 0.42 / 0.19 / 0.05 / 0.27 |
+| Timing error p99, median machine | 3.9 ms |
+
+- **The machines are full.** Between 32 and 56 s of that run, the busiest office's machine spent 0.43 cores in
+  user mode, 1.02 in the kernel and 0.32 stolen, and its daemon got 0.30 on average. Most office machines
+  had a timing error p99 of 5 to 18 ms. Two had no stolen time: they did their work with about half to two thirds
+  of the CPU, had a timing error of 0.3 ms, and sent the most packets.
+- **The busiest office still collapses.** It read 357,000 datagrams, its socket dropped 1,473,000, and it
+  accepted 2,906 streams. Its machine received 1.95 million packets and the second office's 0.70 million,
+  where their Zipf weights differ by a factor of 1.41. So its peers sent it about twice the packets per unit of demand.
+- **A guess, not tested:** the retry budget and the openers' throttle depend on load reports from the office,
+  and retries are free without reported lateness. An office that drops most datagrams reaches few of its
+  6,000 peers, and they take the silence for a failed path. It counted 14,834 failovers.
+
+## The figures of 0.1.0
+
+The manual gave these for 0.1.0, on 107 larger machines. "Headline" is the p99 ratio.
+
+### Method
+
+- 6,000 homes and 40 offices. Streams open during 28 s, and statistics cover seconds 32 to 56, with
+  12,000 lookups and 6,000 input requests per second.
+- Of the 282,000 idle streams, about 260,000 were TCP connections and 22,000 used the client
+  library. Input uses 12,000 more TCP connections, and bulk up to 6,000.
+- Each office had a virtual machine of 4 cores, the busiest offices the fastest ones. 90 homes
+  shared each machine of 8 cores. The machines share hosts, differ in speed by over a factor of 2,
+  and are joined by a userspace tunnel. The daemons ran under `nice 5`.
+  [testbed.md](../docs/testbed.md#several-machines) has the commands.
+- Offices had `net.ipv4.tcp_notsent_lowat = 262144`, which that commit needed.
+- The load generator verifies every byte. The history checker judged 11,100 more streams between 200
+  homes and all offices (`--history-clients 200`), except in the overload.
+- Each figure is one run of commit 9a76098 with seed 1, unless stated. Runs differ: on other machines
+  the earlier commit c4829d9 gave 1.18 at 0.87 when all pull.
+  [journal/scale.md](scale.md#the-published-runs) lists every run.
+
+### The three regimes
+
+| | Few pull | All pull | Degraded |
+|---|---|---|---|
+| Headline | 1.16 | 1.31 | 1.38 |
+| Goodput ratio | 0.866 | 0.856 | **0.843** |
+| Lowest bulk share | 0.65 | 0.52 | 0.57 |
+| Longest bulk stall | 0.4 s | 1.0 s | 1.3 s |
+| `input`, p99 | 1.14 | 1.23 | 1.25 |
+| `lookup` | 1.16 | 1.29 | 1.38 |
+| `lookup-10k` | 1.16 | 1.31 | 1.38 |
+| Slowest request | 0.7 s | 0.6 s | 0.6 s |
+| Worst home: its slowest request / floor | 7.0 | 12.2 | 8.6 |
+| Failed requests and streams, the ramp included | 0 | 0 | 0 |
+| History checker's violations | 0 | 0 | 0 |
+| Machine CPU load, median / worst | 28% / 55% | 36% / 79% | 39% / 74% |
+| Timing error p99, median / worst machine | 0.9 / 3.5 ms | 0.8 / 45 ms | 1.3 / 20 ms |
+
+The p50 of every label is 1.02 to 1.05.
+
+- Headers, repair packets, retransmissions and control traffic take 9% of the median office's uplink,
+  and 18% of the busiest one's (counted at c4829d9). Another 1.5% stays free so that no queue forms.
+- An office's uplink idles while the hypervisor holds its cores. In the degraded run, offices that
+  lost over 5% of their time carried about 3% less than those that lost none.
+- When all pull, the busiest office sent only 150 to 195 of its 200 Mbit/s, and its own requests had a p99
+  of 1.51. The cause is not known.
+
+p99 of time / floor by band, for `lookup-10k`:
+
+| Band | Few pull | All pull | Degraded |
+|---|---|---|---|
+| RTT below 50 ms | 1.31 | 1.86 | 1.65 |
+| 50-100 ms | 1.16 | 1.39 | 1.51 |
+| 100-175 ms | 1.09 | 1.22 | 1.30 |
+| Above 175 ms | 1.06 | 1.15 | 1.16 |
+| Rate below 10 Mbit/s | 1.17 | 1.29 | 1.37 |
+| 10-20 Mbit/s | 1.15 | 1.31 | 1.36 |
+| 20-50 Mbit/s | 1.15 | 1.29 | 1.39 |
+| Above 50 Mbit/s | 1.16 | 1.32 | 1.40 |
+| Loss below 1% | 1.15 | 1.29 | 1.26 |
+| 1-2% | 1.16 | 1.32 | 1.35 |
+| 2-3% | 1.16 | 1.33 | 1.40 |
+| Above 3% | | | 1.62 |
+
+### Mass failure
+
+In the degraded regime, a tenth of the relays in use are killed at 34 s, paused at 41 s
+and cut off at 48 s, each time for 4 s. At about 32 s three machines also lose power for good, with
+one office and 180 homes in six cities. Traffic whose own endpoint is down is left out. The
+checker's homes also run transfers (`--history-bulk 1`), which take about 7% of the capacity and do
+not count as goodput.
+
+| | Seed 1 | Seed 2 |
+|---|---|---|
+| Headline at goodput ratio | 1.88 at 0.76 | 1.69 at 0.76 |
+| Failed requests, of 406,000, and failed streams | 0 | 0 |
+| Slowest request (limit 3 s) | 1.7 s | 1.6 s |
+| Longest bulk stall (limit 3 s) | 1.6 s | 1.6 s |
+| Lowest bulk share | 0.42 | 0.44 |
+| History checker's violations, in about 18,000 streams | 0 | 0 |
+
+### Overload
+
+With few pulling, the busiest office is asked for 400 Mbit/s more in 10 KB lookups, twice its
+uplink, from 38 to 46 s.
+
+| | |
+|---|---|
+| Refused | 35,497 requests, all for that office; 10,947 of the 39,870 extra lookups were admitted |
+| Time to a refusal, beyond the round trip (limit 100 ms) | p50 2 ms, p99 25 ms. **48 took longer, up to 445 ms**; 47 of them in the first second |
+| Requests that the office admitted, time / floor (target 1.5) | p50 1.05, **p99 7.2**. After the first second p99 is 1.48, and **up to 1.67** in single seconds. The slowest took 1.2 s |
+| Memory of the largest office, at the end | 167 MB; 165 MB without the overload |
+| Recovery (target 3 s) | The last refused request started at 47.5 s, and the office's p99 is 1.12 from 46 s |
+
+### Growth
+
+Resources are those of the few-pull regime. The two smaller meshes ran the older commit 7c92f53, the
+one of 604 nodes with seeds 1 and 2.
+
+| Nodes | 61 | 604 | 6,040 |
+|---|---|---|---|
+| Few pull: headline at goodput ratio | 1.05 at 0.93 | 1.11 at 0.88, 1.13 at 0.88 | 1.16 at 0.87 |
+| All pull | 1.09 at 0.90 | 1.21 at 0.85, 1.31 at **0.83** | 1.31 at 0.86 |
+| Degraded | 1.07 at 0.88 | 1.24 at 0.86, 1.24 at 0.85 | 1.38 at **0.84** |
+| Median home: cores, memory | 0.006, 14 MB | 0.006, 14 MB | 0.013, 15 MB |
+| Its sessions and links | 1 and 15 | 4 and 28 | 37 and 63 |
+| Its control traffic | 19 kbit/s | 18 kbit/s | 23 kbit/s |
+| Median office: cores, memory | 0.29, 20 MB | 0.38, 36 MB | 0.46, 136 MB |
+| Its control traffic | 1.1 Mbit/s | 2.4 Mbit/s | 2.2 Mbit/s |
+| Busiest office at peak: cores, memory | 0.36, 20 MB | 0.62, 40 MB | 0.65, 165 MB |
+
+Control traffic is all that a node sends from 62 to 70 s, when only idle streams remain, so it
+includes their last exchange. Medians of CPU are averaged over seconds 32 to 70, of which the last
+14 are that quiet.
+
+The first limit is an office's event loop. When all pull, the busiest office handles about 39,000
+datagrams per second with 1.0 core in all threads; [cpu.md](../docs/cpu.md) has the loop's capacity.
+
+### Other runs
+
+One run each, of the older commit 7c92f53. It ran handshakes on the event loop, at most 1,800 per
+second, the probable cause of the failures below. These scenarios have not been run on many machines
+since.
+
+| Scenario | Result |
+|---|---|
+| `studio/cold_start`: all pull, and every stream opens within 8 s | **52,222 of 282,000 idle streams and 18,435 requests fail** in the first 9 s, mostly by refusal. From 12 s on no request fails, and the headline is 1.38 at **0.79** |
+| `cpu/large_office`: one office with 2,001 sessions and 74,800 streams | p99 of 46.5 ms, against 46.3 ms with 11 sessions; 0.15 cores and 111 MB. 1,152 of the 76,000 streams failed while the sessions opened within about 2 s |
+| `measured/rtt_matrix`: 200 daemons on 9 machines | Headline 1.33 and no failure. The routes of 3,571 sessions save 1.05 times what the best single relays would, and none is 1% slower than direct |
+
+### Simulated results
+
+The [simulator](../docs/simulator.md) runs the production core of all 6,040 nodes, at 10 us of CPU per
+datagram. It has no timing error and charges nothing for streams and sockets, so it is more
+favourable than real machines. Each figure is one run with seed 1, and a second value is seed 2. They
+ran on an AMD EPYC virtual machine that had other load, with jemalloc and huge pages.
+[journal/simulator.md](simulator.md#builds-of-the-published-runs) names the builds.
+
+```sh
+sim="build/release/bin/vantage-sim --threads 4 --seconds --footprint"
+$sim bench/scenarios/studio/all_pull.toml --cpu-us 10    # Or few_pull, degraded, mass_failure.
+$sim bench/scenarios/studio/restart.toml --cpu-us 10 --start-spread 60
+$sim bench/scenarios/routing/idle_office.toml --cpu-us 10 --start-spread 60
+$sim bench/scenarios/routing/idle_hub.toml --start-spread 60    # Or idle_studio, silent_hub.
+$sim bench/scenarios/routing/tenfold_studio.toml --cpu-us 10 --start-spread 60
+```
+
+| | Few pull | All pull | Degraded | Mass failure |
+|---|---|---|---|---|
+| Headline (target 1.5 without failures) | 1.08 | 1.09 | 1.29 | 1.57, 1.56 |
+| Goodput ratio (0.85) | 0.88 | 0.88 | 0.86 | 0.85, 0.85 |
+| Lowest bulk share (0.5) | 0.67 | 0.66 | **0.49** | 0.51, 0.52 |
+| Slowest request | 0.6 s | 0.6 s | 0.7 s | 1.1, 1.3 s |
+| Longest bulk stall | 0.6 s | 1.0 s | 1.4 s | 1.4, 1.4 s |
+| CPU time of the run; memory | 1,900 s; 13 GB | 2,800 s; 13 GB | 2,900 s; 14 GB | 3,100 s; 14 GB |
+
+No request or stream with a live endpoint fails or is refused. A run takes 9 to 14 minutes.
+
+When all pull, the mesh's p99 is 1.4 to 1.8 during the first 11 s of the ramp, before statistics begin.
+The cause is not known.
+
+#### Start, restart and idle cost
+
+All homes start within a minute.
+
+| Run | Result |
+|---|---|
+| The busiest of 40 offices restarts, with 6,000 sessions and 1,600 requests per second | Its CPU peaks at 0.83, and it refuses 34 streams in the first 2 s. No request that starts 3 s or more after the restart fails, and the slowest takes 1.2 s. p99 is under 1.5 after 5 s |
+| A lone office restarts, with 300 requests per second and no idle streams | None of 9,650 requests fails, outside the 3 s after the restart. The slowest takes 1.1 s |
+| No traffic, 40 offices | Control traffic is at most 0.28% of a home's uplink and 0.21% of an office's (target 1%) |
+| No traffic, one office with 6,000 neighbours | 0.13% and 0.76% |
+| The same, and each neighbour holds a silent stream | 0.13% and 0.98% |
+
+#### Ten times the studio
+
+Each home makes a lookup every 50 s. The figures cover 30 to 45 s after the last home has started,
+and include that traffic. The smaller run is `--scale 0.1`.
+
+| Mean / maximum | 6,000 homes, 40 offices | 60,000 homes, 400 offices |
+|---|---|---|
+| Headline; failed requests | 1.04; 0 | 1.05; 0 |
+| A home's links | 34 / 93 | 37 / 104 |
+| It sends, kbit/s | 8.0 / 29 | 8.7 / 258 |
+| Its records of offices | 40 | 400 |
+| Its other records | 115 / 195 | 107 / 200 |
+| An office's links | 1,457 / 3,123 | 1,858 / 9,323 |
+| Its records | 6,040 | 57,462 / 60,001 of 60,400 |
+| It sends, Mbit/s | 0.6 / 1.6 | 5.7 / 20.5 |
+| CPU time of the run; memory | 260 s; 3.5 GB | 5,950 s; 52 GB |
+
+A home's state and mean traffic are flat, except for one record per office. An office's records and
+replication traffic grow with the mesh. Above 65 offices it gets some records only by anti-entropy,
+which had not finished when this run ended.

@@ -82,7 +82,7 @@ relaying, so that the nodes have no reason to meet, and asserts that they did no
 
 ## Builds of the published runs
 
-| Runs in `docs/scale.md` | Build |
+| Runs in [scale.md](scale.md#simulated-results) | Build |
 |---|---|
 | Few pull, all pull and silent streams | 9a76098 |
 | The mass failure with seed 2, and the busiest office's restart | 9650c9b |
