@@ -45,8 +45,9 @@ void CheckExcludePattern(std::string_view input) {
   const std::string path(input.substr(input.find('\n') + 1));
   const bool is_excluded =
       transfer::ExcludeList({pattern}).IsExcluded(path, /*is_directory=*/false);
+  const std::string wildcard = pattern.substr(pattern.starts_with("- ") ? 2 : 0);
   CheckInvariant(input.find_first_of("/[\\") != std::string_view::npos ||
-                     is_excluded == (fnmatch(pattern.c_str(), path.c_str(), 0) == 0),
+                     is_excluded == (fnmatch(wildcard.c_str(), path.c_str(), 0) == 0),
                  "wildcards match a name as in fnmatch()");
 }
 
