@@ -254,6 +254,25 @@ and no fix was tried. A run takes 105 s and 15 core-hours. One earlier run on th
   and retries are free without reported lateness. An office that drops most datagrams reaches few of its
   6,000 peers, and they take the silence for a failed path. It counted 14,834 failovers.
 
+`all_pull` beside 0.1.0, on the same machines a few minutes apart, one run each. 0.1.0 ran without the
+`tcp_notsent_lowat` setting that its package installs.
+
+| | 17480c3, four-core offices | 0.1.0, four-core offices | 17480c3, two-core offices | 0.1.0, two-core offices |
+|---|---|---|---|---|
+| Seed | 111 | 111 | 111 | 111 |
+| p99 ratio | 1.73 | 1.70 | infinite | infinite |
+| Goodput ratio | 0.84 | 0.81 | 0.33 | 0.08 |
+| Requests refused or failed | 0 | 0 | 4.3% | 75.3% |
+| p99 ratio of those not refused | 1.73 | 1.70 | 2.86 | 467.93 |
+| Slowest refusal, beyond the round trip |  |  | 4.1 s | 36.7 s |
+| Idle streams that failed, of 282,000 | 0 | 3 | 26,472 | 234,930 |
+| Pulls that failed | 0 of 6,000 | 0 of 6,000 | 530 of 6,000 | 4,675 of 6,000 |
+| Lowest bulk share | 0.46 | 0.14 | 0.01 | 0.00 |
+| Longest bulk stall | 1.5 s | 13.7 s | 29.2 s | 53.2 s |
+| Cores, median office machine | 0.47 / 0.30 / 0.07 / 0.53 | 0.63 / 0.38 / 0.07 / 0.86 | 0.35 / 0.26 / 0.06 / 0.47 | 0.42 / 0.41 / 0.01 / 1.01 |
+| Cores, median home machine | 0.47 / 0.20 / 0.07 / 0.19 | 0.55 / 0.21 / 0.08 / 0.22 | 0.44 / 0.19 / 0.05 / 0.27 | 0.84 / 0.35 / 0.03 / 0.58 |
+| Timing error p99, median machine | 1.4 ms | 1.6 ms | 3.3 ms | 31.8 ms |
+
 ## The figures of 0.1.0
 
 The manual gave these for 0.1.0, on 107 larger machines. "Headline" is the p99 ratio.
