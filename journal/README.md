@@ -7,9 +7,9 @@ commit that it names; [the manual](../README.md#documentation) describes today's
 ## Congestion control
 
 - [One control law for links and access links](rate_controller.md)
-- [Kernel shapers, varying links and Wi-Fi](shapers_and_wireless.md)
 - [Reserving room for a reply](reply_reservation.md)
 - [Reordering, and loss of whole batches](reordering.md)
+- [Kernel shapers, varying links and Wi-Fi](shapers_and_wireless.md)
 - [Pulling through the nearest office](nearest_last_hop.md)
 - [Which congestion controller](controller_choice.md)
 - [The comparison controllers](comparison_controllers.md)
@@ -57,7 +57,6 @@ commit that it names; [the manual](../README.md#documentation) describes today's
 - [Enrolment and renewal](enrolment.md)
 - [Replicating the directory](directory.md)
 - [File transfer](file_transfer.md)
-- [A transfer is one version of a tree](transfer_versions.md)
 - [Running the daemon in an imperfect environment](daemon_operation.md)
 
 ## Measurements and checks

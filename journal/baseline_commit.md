@@ -175,3 +175,47 @@ A check after the failover and overload fixes that followed e8d4f96. Same method
 - In `herd` the emulator now has a core of its own, which the baseline's test bed does not give it.
 - A whole run took 724 CPU seconds (721-733) against 914 (906-916), test bed included.
 - `cases/nat` has a headline of 16 because its floor is a direct path that two symmetric NATs cannot use.
+
+## 5d3af91 against release 0.1.0
+
+The commits ran alternately on seeds 101 to 103, both under the test bed of 5d3af91, by the method in
+[performance.md](../docs/performance.md#real-processes-on-one-machine). A cell is the p99 latency ratio and
+the goodput ratio. The virtual cores waited for the host for 3, 61 and 2 s in the runs of 0.1.0, and for 19,
+30 and 1 s in the others, of 4,400 core-seconds each.
+
+| Scenario | 0.1.0: 101 | 102 | 103 | 5d3af91: 101 | 102 | 103 |
+|---|---|---|---|---|---|---|
+| `bufferbloat` | 1.11, 0.885 | 1.14, 0.879 | 1.12, 0.886 | 1.13, 0.892 | 1.13, 0.892 | 1.12, 0.897 |
+| `head_of_line` | 1.06, 0.893 | 1.07, 0.891 | 1.06, 0.893 | 1.06, 0.878 | 1.06, 0.876 | 1.05, 0.878 |
+| `long_haul` | 1.02, 0.903 | 1.02, 0.907 | 1.03, 0.905 | 1.06, 0.878 | 1.06, 0.886 | 1.04, 0.892 |
+| `detour` | 1.12, 0.893 | 1.13, 0.887 | 1.11, 0.891 | 1.14, 0.864 | 1.15, 0.867 | 1.10, 0.881 |
+| `churn` | 1.26, 0.872 | 1.27, 0.877 | 1.25, 0.877 | 1.36, 0.862 | 1.29, 0.866 | 1.25, 0.871 |
+| `slow_link` | 1.21, 0.890 | 1.23, 0.891 | 1.23, 0.891 | 1.21, 0.897 | 1.24, 0.896 | 1.23, 0.896 |
+| `herd` | 1.19, 0.889 | 1.18, 0.887 | 1.17, 0.888 | 1.23, 0.883 | 1.21, 0.884 | 1.20, 0.849 |
+| `last_mile` | 1.24, 0.905 | 1.22, 0.901 | 1.24, 0.901 | 1.21, 0.890 | 1.20, 0.893 | 1.22, 0.900 |
+| `household` | 4.28, 0.853 | 4.28, 0.864 | 4.27, 0.858 | 4.27, 0.867 | 4.28, 0.869 | 4.28, 0.880 |
+| `rate_drop` | 2.90, 0.859 | 3.98, 0.820 | 3.40, 0.879 | 2.71, 0.881 | 5.29, 0.876 | 3.66, 0.881 |
+| `relay_failure` | 1.29, 0.866 | 1.45, 0.841 | 1.21, 0.864 | 1.31, 0.648 | 1.28, 0.670 | 1.28, 0.745 |
+| `reordering` | 2.49, 0.209 | 3.48, 0.013 | 3.04, 0.116 | 1.31, 0.913 | 1.29, 0.912 | 1.30, 0.910 |
+| `shaper` | 4.58, 0.872 | 3.66, 0.865 | 1.70, 0.869 | 1.26, 0.854 | 1.07, 0.876 | 1.09, 0.872 |
+| `shared_core` | 1.97, 0.701 | 1.73, 0.743 | 1.66, 0.740 | 1.14, 0.885 | 1.11, 0.881 | 1.12, 0.879 |
+| `large_replies` | 3.84, 0.937 | 3.88, 0.937 | 3.91, 0.938 | 1.30, 0.914 | 1.36, 0.914 | 1.29, 0.914 |
+| `wireless` | 2.37, 0.562 | 2.25, 0.611 | 2.18, 0.596 | 2.01, 0.497 | 1.97, 0.589 | 2.10, 0.622 |
+| `shared_cpu` | 5.54, 0.344 | 5.45, 0.528 | 5.61, 0.472 | 1.50, 0.437 | 1.54, 0.380 | 1.49, 0.530 |
+
+p99.9 of `head_of_line` rose from 1.08 to 2.09 in every run: more requests need a retransmission.
+
+### Goodput of relay_failure
+
+It fell from 0.86 to 0.67 above, and the simulator gives 0.85. The first guess was `BulkThrottle`, and the
+second the CPU time that sending without GSO costs. Neither was confirmed, so nothing changed.
+
+| Goodput ratio | Unchanged | Throttle starts at twice the delay | No throttle | Always GSO | 0.1.0 |
+|---|---|---|---|---|---|
+| Another machine, three cores per run; 3 seeds | 0.85 | | | 0.85-0.87 | |
+| Two runs on four cores | 0.85 | 0.85 | | 0.85-0.86 | 0.87 |
+| Three runs on four cores | 0.79-0.81 | 0.75-0.82 | | 0.77-0.81 | 0.85 |
+| Virtual cores wait 20-33% of the time; 6 runs | 0.10-0.36 | 0.09-0.39 | 0.09-0.34 | 0.11-0.50 | Not run |
+
+The last row is as low without the throttle. Stalls of the emulator or a daemon probably reach the rate
+controller as queueing delay. The next step is to model such stalls in the simulator, beside 0.1.0.
