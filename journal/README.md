@@ -56,7 +56,8 @@ commit that it names; [the manual](../README.md#documentation) describes today's
 - [Identity, revocation and setup keys](identity.md)
 - [Enrolment and renewal](enrolment.md)
 - [Replicating the directory](directory.md)
-- [File transfer](file_transfer.md)
+- [A transfer is one version of a tree](transfer_versions.md)
+- [File transfer](file_transfer.md) (0.1.0)
 - [Running the daemon in an imperfect environment](daemon_operation.md)
 
 ## Measurements and checks
