@@ -387,7 +387,13 @@ Instant OpenerSession::VerifyNewStreams() {
   if (streams_->GetOldestUnverifiedOpenTime() <= now - timeout) {
     streams_->FailUnverified(CreateUnreachableError(), now - timeout);
   }
-  const Instant open_time = streams_->GetOldestUnverifiedOpenTime();
+  Instant open_time = streams_->GetOldestUnverifiedOpenTime();
+  // Several large pings were lost. Lost packets can also fill the window, so that a new stream
+  // never sends its first frame and is not listed. It fails as it would in a stalled session.
+  if (open_time <= now - (timeout / 2)) {
+    streams_->FailUnanswered(CreateUnreachableError(), now - timeout);
+    open_time = std::min(open_time, streams_->GetOldestUnansweredOpenTime());
+  }
   if (open_time == kDistantFuture) {
     // A stream that has sent nothing yet is not listed.
     return streams_->GetOldestUnansweredOpenTime() == kDistantFuture ? kDistantFuture

@@ -38,7 +38,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, RegressionSeedTest,
                                          2420, 2476, 2636, 4880, 4992, 5300, 5653, 6123, 6391, 7276,
                                          8296, 8792, 9412, 10076, 10926, 11955, 12132, 12145, 12473,
                                          13089, 14572, 16132, 16357, 18708, 30197, 701102, 701509,
-                                         703014, 810736, 812789, 813605, 815018),
+                                         703014, 810736, 812789, 813605, 815018, 931151),
                          testing::PrintToStringParamName());
 
 // These seeds have kept a relay that still passed packets of 400 to 700 bytes.
