@@ -69,6 +69,7 @@ skipped.
 - Seed 931151 was fixed afterwards: its streams waited behind a window of lost packets, sent no frame, and so
   had no verification deadline. With that fix, 3,000 seeds from 950000 gave one false refusal (950711), and
   600 `--anycast` seeds from 960000 one stall of 3.19 s (960200). Both also occur without it.
+  In 960200 the direct circuit counts as working for 3 s after the office changes its address.
 - A stream that was opened while its peer was down, and sent nothing, can fail with `outcome_unknown`. Its
   `peer_may_have_data` is correctly false, but the name and message suggest otherwise.
 - One transfer exited with 2 instead of 1 when its own daemon was killed as it started.
