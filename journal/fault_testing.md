@@ -182,11 +182,11 @@ changes landed between them.
 | 6123 | A client that heard nothing retransmitted 5 Mbit/s into the server's downlink | A failing circuit carries only probes |
 | 1000 | Races had backed off to 4 s when the outage ended | At most 0.8 s |
 | 1004, 6668 | An idle relay had moved. It did not know, and a NAT dropped its packets | Peers report the move; links follow the record |
-| 906, 1032, 5019 | After a failover onto a hop at 0.1-0.5 Mbit/s, the packet that blocked the stream waited or was dropped there | It takes the interactive lane |
+| 906, 1032, 5019 | After a failover onto a hop at 0.1-0.5 Mbit/s, the packet that blocked the stream waited or was dropped there | It takes interactive priority |
 | 10308 | The failed circuit had lost a round trip of acknowledgments, so the slow hop carried duplicates first | The received offset in the state frame |
 | 2476, 30197 | A packet that arrived 10 s late made a dead opener seem alive | Links drop it; a new circuit ends a responder's stall only once acknowledged |
 | 1451, 4992 | A recovered relay's small packets ended the stall of a route that dropped large ones | Only a probe's answer ends it |
-| 10076 | A copy for the standby no longer fitted its MTU. The empty packet made the scheduler drop the source, and the interactive lane stayed silent. Probably also the reply that took 68 s among 6,040 daemons | Such copies are skipped, and maintenance reactivates every lane. Only the seed reproduces it |
+| 10076 | A copy for the standby no longer fitted its MTU. The empty packet made the scheduler drop the source, and interactive priority stayed silent. Probably also the reply that took 68 s among 6,040 daemons | Such copies are skipped, and maintenance reactivates every priority. Only the seed reproduces it |
 | 10926 | After a pause, the uplink's shaper learned 0.5 Mbit/s from 7 KB of reports | Without a peak rate it needs 32 KB |
 | 15848 | After a long cut, reconnection and then the race each waited out a backoff | Every 0.6 s while a stream waits |
 | Real daemons | An overload of the own downlink counted against each relay in turn | Not for office relays. The simulated test passes without this |

@@ -22,7 +22,7 @@ The worst six all had a home as their best relay.
 
 | Cause | Change | Result |
 |---|---|---|
-| The cap that protects the owner's bulk also held relayed requests to a tenth of the link | A separate limit of 40% for the interactive lanes | With the next two: seed 121 from 98 to 2.0, seed 135 from 55 to 2.5 |
+| The cap that protects the owner's bulk also held relayed requests to a tenth of the link | A separate limit of 40% for the interactive priorities | With the next two: seed 121 from 98 to 2.0, seed 135 from 55 to 2.5 |
 | The opener measures its round trip with small packets, which pass the waiting replies, so it never left | Probes carry the wait at a relay, and at a sender that holds data back for one | |
 | One such session's backlog counted as overload of the office's uplink, which refused every client | The uplink counts as overloaded only if requests use much of it | Seeds 131 and 148: from over 900 refusals to none |
 

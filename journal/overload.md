@@ -74,7 +74,7 @@ long as they would still queue. Alone, this took the 250 ms case from a p99 of 6
   which is 20-40 Mbit/s at turns of 10 ms, even at an unlimited rate. The allowance now covers the
   loop's measured lateness. A minimum share kept as "one packet per interval" had the same flaw.
 - **Acknowledgments starved replies**, first in the shaper and then in the scheduler's bound per call.
-  The interactive lane now has half of the rate, and a bound of its own.
+  The interactive priority now has half of the rate, and a bound of its own.
 - **A stalled host delays every link**, as a flood does. A flood must now explain the delay, and show
   at least the rate that was just carried.
 - **Counting the backlog whenever the socket was late** learned a capacity of 0.2 Mbit/s during a

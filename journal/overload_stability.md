@@ -17,7 +17,7 @@ A census of the office's packets by type, once a second, showed each of these.
 | Lateness caused | Because | Bound |
 |---|---|---|
 | Retransmissions and probes | Round trips subtract the acknowledgment's delay and use kernel timestamps, so no timeout ever saw a wait for the CPU | Timeouts add the announced lateness |
-| Link reports of their own, a sixth of all packets | A turn read 512 datagrams and sent 192 urgent ones, so reports timed out before the acknowledgment that could carry them | A turn sends up to 1,024 per lane |
+| Link reports of their own, a sixth of all packets | A turn read 512 datagrams and sent 192 urgent ones, so reports timed out before the acknowledgment that could carry them | A turn sends up to 1,024 per priority |
 | Copies, races, reconnections | Each timeout starts them | The retry budget |
 | MTU probes, 700 a second | Loss at the full socket looked like a black hole | Not counted while the peer is late |
 | Copies of whole uploads on the standby, 400-500 packets a second | A relay's queue caused timeouts, and the standby led into the same downlink | None while uploads queue |

@@ -33,7 +33,7 @@ times a link's rate, the slowest outcome was 2.81 s with 4, 3.47 s with 8, and 2
 | `fault_injection`, seed 931, and 932 with `--anycast` | 400 faults, 63,799 streams | No violation; 1.62 and 2.31 s |
 | `fault_injection.commands --rounds 36 --seed 933` | 124 faults, 2,071 transfers, 1,178 joins, 201 revocations | No violation |
 | Streams to `SERVICE.any` and to named offices, two of three of which at a time are killed, paused, cut off or restarted gracefully | 110 faults, 21,513 requests | No wrong byte, second delivery, wrong `peer_may_have_data` or late error |
-| Messages of 1 byte to 2.5 MB on one connection, which changes lanes, under the same faults of relays | 129 faults, 8,869 messages | None failed; longest stall 1.23 s |
+| Messages of 1 byte to 2.5 MB on one connection, which changes priorities, under the same faults of relays | 129 faults, 8,869 messages | None failed; longest stall 1.23 s |
 | Random trees with `--delete` and `--exclude`, against rsync | 459 transfers | Nothing lost that rsync kept; equal trees after every exit code 0 |
 | Deltas with killed commands and daemons, changes during the transfer, writes through `mmap` or with restored times, and damaged destinations | 839 transfers | Every exit code 0 matched one version; every repeat succeeded |
 | Three concurrent uploads to nested paths | 270 transfers | Always one acknowledged version. One failed with "No such file or directory" |

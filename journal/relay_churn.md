@@ -47,7 +47,7 @@ fastest, and p99 between the failures was 1.39. A few sessions never returned to
 |---|---|
 | A round trip that includes the outage no longer counts as overload, and the route returns after 0.75 s instead of 1.5 | 1.35 |
 | Not kept: an office is charged only for a queue that lasts 1.5 s. The guess was that returning bulk drove requests away | 1.35 |
-| An outage does not count as loss. Each lane had found its gap in another interval, which looked like a lossy relay | 1.11 |
+| An outage does not count as loss. Each priority had found its gap in another interval, which looked like a lossy relay | 1.11 |
 
 A failed office was probed again only once a minute. On seed 1 of `relay_failure`, one home therefore failed over to the
 slow direct path (p99 2.07). With earlier probes all of seeds 1-8 give at most 1.10.

@@ -31,4 +31,4 @@ sender can still fill a neighbour's downlink, as it could with any UDP traffic.
 
 **Demotion needs memory.** Demoting only the packets that find a long queue keeps that queue
 backlogged, so it keeps the whole link. A demoted circuit now stays demoted while its packets are
-backlogged in the bulk lane, and for 1 s more.
+backlogged at bulk priority, and for 1 s more.

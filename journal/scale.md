@@ -190,7 +190,7 @@ Not tried: room for link reports in bulk packets (at most 540), and a first repl
 Each build ran on other machines. Two earlier runs:
 
 - **mass_failure at 7c92f53, seed 1:** 2.60 at 0.72, 152 requests over 3 s, the slowest 14.7 s. The
-  checker found one stream whose response arrived 68 s late with no error. 318e32d fixes a lane that
+  checker found one stream whose response arrived 68 s late with no error. 318e32d fixes a priority that
   was left unscheduled, which fits that symptom. The hang was not reproduced, and did not recur in
   the two runs after the fix, which is weak evidence for an event of one in 17,500 streams.
 - **mass_failure with 604 nodes at 5b5fc04:** no failure and no violation; the slowest request took

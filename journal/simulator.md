@@ -60,7 +60,7 @@ or 30 us per packet. The largest item left is route enumeration at the homes, 10
 Real offices collapsed where the simulator showed nothing. A process is now busy for a fixed time per datagram and per X25519
 operation, and reads and polls in separate turns as the daemon does. Charging the whole turn after it was rejected, because
 replies would leave before their requests had been paid for. The first full-scale run reproduced a saturated office that never
-recovered, and a later one the starved interactive lane seen on real daemons. The model charges nothing for timers, streams or
+recovered, and a later one the starved interactive priority seen on real daemons. The model charges nothing for timers, streams or
 local sockets, so it understates an office: 0.43 of a core where real ones used 0.75 to 0.9.
 
 ## Wake-up latency

@@ -13,9 +13,9 @@ Ratios are p99 of T / floor. Figures are simulated and from one seed unless stat
 
 | Option | Outcome |
 |---|---|
-| A larger interactive allowance | Not built. A relay has one FIFO per lane, so lookups would wait behind 1 MB, and admission would take a display for an overload |
-| A high weight in the bulk lane | Not built. No repair packets, the same FIFO as pulls, and a fixed weight means little beside 500 pulls |
-| **A fourth lane**, with repair packets and a credit overdraft | `large_replies` 3.80 at 0.937 to 1.30 at 0.928 (three seeds). `--set large_message_lane=false` is the old design |
+| A larger interactive allowance | Not built. A relay has one FIFO per priority, so lookups would wait behind 1 MB, and admission would take a display for an overload |
+| A high weight at bulk priority | Not built. No repair packets, the same FIFO as pulls, and a fixed weight means little beside 500 pulls |
+| **A fourth priority**, with repair packets and a credit overdraft | `large_replies` 3.80 at 0.937 to 1.30 at 0.928 (three seeds). `--set large_message_priority=false` is the old design |
 
 I did not measure the order, the repair packets and the overdraft apart. A larger initial window would
 let every stalled reader hold 1.25 MiB. The overdraft is bounded per session, and the receiver can end it.
@@ -25,7 +25,7 @@ let every stalled reader hold 1.25 MiB. The overdraft is bounded per session, an
 | Option | Outcome |
 |---|---|
 | Attained service alone: each pull's first 1.25 MiB has priority | `churn` 1.21 at 0.875 became 1.49 at 0.839; lowest share 0.72 became 0.44 |
-| **Also read 1.25 MiB ahead** | The eleven older scenarios and `shaper` give the same results with and without the lane |
+| **Also read 1.25 MiB ahead** | The eleven older scenarios and `shaper` give the same results with and without the priority |
 
 A real server supplies data over some milliseconds, so a real pull still sends a little as a large message.
 
@@ -42,7 +42,7 @@ cycles instead: two thirds for a stream, and half for a session's messages toget
 First in, first out within a level stalled a stream for 7.5 s in a fault seed where the route carried
 14 packets a second. Three changes together removed that: a packet for each waiting message every 300 ms,
 the same floor for bulk, and a bound of one round trip on the wait for a block's repair packets. Over 400
-other seeds the longest stall has a p99 of 1.48 s, and 1.51 s without the lane.
+other seeds the longest stall has a p99 of 1.48 s, and 1.51 s without the priority.
 
 ## Pacing
 

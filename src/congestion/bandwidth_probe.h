@@ -28,7 +28,7 @@ class BandwidthProbe {
   bool IsSending(Instant now) const { return phase_ == Phase::kSending && now < end_deadline_; }
   // While IsSending(): when the next bulk packet is due.
   Instant GetReleaseTime() const { return release_time_; }
-  // While IsSending(), for packets of any lane.
+  // While IsSending(), for packets of any priority.
   void HandlePacketSent(Instant now, size_t size);
 
   // Returns the result once feedback has passed the end of the probe, unless noise spoiled it.

@@ -9,7 +9,7 @@
 
 namespace vantage {
 
-// What one acknowledgment says about a circuit's bulk lane.
+// What one acknowledgment says about a circuit's bulk priority.
 struct AckSample {
   Instant now;
   // Of the newest packet acknowledged.
@@ -28,7 +28,7 @@ struct AckSample {
   bool is_controller_limited = false;
 };
 
-// The end-to-end congestion controller of one circuit's bulk lane, shared by all its streams.
+// The end-to-end congestion controller of one circuit's bulk priority, shared by all its streams.
 class CircuitController {
  public:
   static constexpr size_t kPacketSize = 1400;

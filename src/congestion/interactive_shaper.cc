@@ -7,7 +7,7 @@
 namespace vantage {
 namespace {
 
-// Urgent packets are charged too, but leave the interactive lane this part of the rate.
+// Urgent packets are charged too, but leave the interactive priority this part of the rate.
 constexpr double kMinInteractiveShare = 0.5;
 // The longest turn of an overloaded event loop.
 constexpr Duration kMaxLateness = 15ms;
@@ -79,12 +79,12 @@ void InteractiveShaper::HandleBlocked(Instant release_time) {
   blocked_until_ = release_time + (2 * (kPacingTick + lateness_));
 }
 
-void InteractiveShaper::HandlePacketSent(Instant now, Lane lane, size_t size) {
+void InteractiveShaper::HandlePacketSent(Instant now, Priority priority, size_t size) {
   budget_.Consume(static_cast<double>(size));
   budget_.LimitDebt((2 * GetAllowance()) +
                     rate_.GetBytesIn(std::max(pause_end_time_ - now, Duration())));
   total_history_.AddBytes(now, size);
-  if (lane == Lane::kUrgent) {
+  if (priority == Priority::kUrgent) {
     return;
   }
   reserved_budget_.Consume(static_cast<double>(size));

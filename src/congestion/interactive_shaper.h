@@ -7,7 +7,7 @@
 #include "congestion/common_delay.h"
 #include "congestion/packet_feedback.h"
 #include "congestion/send_history.h"
-#include "wire/lane.h"
+#include "wire/priority.h"
 
 namespace vantage {
 
@@ -29,8 +29,8 @@ class InteractiveShaper {
   // waits.
   void HandleRefusals(Instant now) { refusal_time_ = now; }
   bool IsBlocking(Instant now) const { return now <= blocked_until_; }
-  // `lane` is not bulk.
-  void HandlePacketSent(Instant now, Lane lane, size_t size);
+  // `priority` is not bulk.
+  void HandlePacketSent(Instant now, Priority priority, size_t size);
   // `loop_delay` is the mean age of feedback.
   void HandleFeedback(Instant now, const SampledLink& link, const PacketFeedback& feedback,
                       Duration loop_delay);
@@ -64,7 +64,7 @@ class InteractiveShaper {
   void SetPause(Instant now, Duration duration, Duration loop_delay);
 
   TokenBucket budget_;
-  // The interactive lane's share, which urgent packets do not consume.
+  // The interactive priority's share, which urgent packets do not consume.
   TokenBucket reserved_budget_;
   Bandwidth rate_ = Bandwidth::Unlimited();
   Instant refill_time_ = kDistantPast;
@@ -85,7 +85,7 @@ class InteractiveShaper {
   Instant pause_end_time_ = kDistantPast;
   Instant next_pause_time_ = kDistantPast;
 
-  // Of the interactive lane, and of the urgent lane too.
+  // Of the interactive priority, and of urgent priority too.
   SendHistory history_;
   SendHistory total_history_;
 

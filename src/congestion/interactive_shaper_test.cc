@@ -24,11 +24,11 @@ class InteractiveShaperTest : public testing::Test {
       DeliverFeedback();
       shaper_.Refill(now_, first_guess_);
       for (int count = count_packets(urgent_mbit); count > 0; --count) {
-        SendPacket(Lane::kUrgent);
+        SendPacket(Priority::kUrgent);
       }
       int count = count_packets(interactive_mbit);
       for (; count > 0 && shaper_.GetReleaseTime() <= now_; --count) {
-        SendPacket(Lane::kInteractive);
+        SendPacket(Priority::kInteractive);
         sent_bytes += kPacketSize;
       }
       if (count > 0) {
@@ -49,8 +49,8 @@ class InteractiveShaperTest : public testing::Test {
   bool has_feedback_ = true;
 
  private:
-  void SendPacket(Lane lane) {
-    shaper_.HandlePacketSent(now_, lane, kPacketSize);
+  void SendPacket(Priority priority) {
+    shaper_.HandlePacketSent(now_, priority, kPacketSize);
     const Duration delay = GetFifoDelay();
     const bool is_lost = delay > buffer_depth_;
     if (!is_lost) {

@@ -13,7 +13,7 @@ constexpr double kMinExcessFraction = 0.15;
 constexpr double kLongQueueGain = 2;
 // The path then counts as shared for this long.
 constexpr Duration kLongQueueMemory = 30s;
-constexpr Duration kLaneMemory = 1s;
+constexpr Duration kPriorityMemory = 1s;
 // A link whose bulk has this fraction of the capacity gains too little from an excess.
 constexpr double kDominantFraction = 0.7;
 // Trains pass a token bucket at line rate until its rate is known.
@@ -28,11 +28,11 @@ constexpr double kReceiverLimitGain = 2;
 }  // namespace
 
 bool LargeMessagePacer::HasRecentBulk(Instant now) const {
-  return now - last_bulk_time_ < kLaneMemory;
+  return now - last_bulk_time_ < kPriorityMemory;
 }
 
 bool LargeMessagePacer::HasOnlyLargeMessages(Instant now) const {
-  return now - last_message_time_ < kLaneMemory && !HasRecentBulk(now);
+  return now - last_message_time_ < kPriorityMemory && !HasRecentBulk(now);
 }
 
 Bandwidth LargeMessagePacer::GetCapacity(const LinkController& controller) const {
@@ -86,9 +86,10 @@ Instant LargeMessagePacer::GetReleaseTime(const Runtime& runtime,
   return release_time <= now ? now : RoundUpToTick(release_time);
 }
 
-void LargeMessagePacer::HandlePacketSent(Instant now, Lane lane, double size, bool is_excess) {
-  if (IsPaced(lane)) {
-    (lane == Lane::kBulk ? last_bulk_time_ : last_message_time_) = now;
+void LargeMessagePacer::HandlePacketSent(Instant now, Priority priority, double size,
+                                         bool is_excess) {
+  if (IsPaced(priority)) {
+    (priority == Priority::kBulk ? last_bulk_time_ : last_message_time_) = now;
   }
   capacity_budget_.Refill(now, capacity_, batch_size_);
   capacity_budget_.Consume(size);

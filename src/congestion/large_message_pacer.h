@@ -2,7 +2,7 @@
 
 #include "base/token_bucket.h"
 #include "congestion/link_controller.h"
-#include "wire/lane.h"
+#include "wire/priority.h"
 
 namespace vantage {
 
@@ -26,8 +26,8 @@ class LargeMessagePacer {
   Bandwidth GetCapacity(const LinkController& controller) const;
   // When a large message may send beyond the controller's rate.
   Instant GetReleaseTime(const Runtime& runtime, const LinkController& controller);
-  // For the packets of all lanes. `is_excess` marks those that GetReleaseTime() has allowed.
-  void HandlePacketSent(Instant now, Lane lane, double size, bool is_excess);
+  // For the packets of all priorities. `is_excess` marks those that GetReleaseTime() has allowed.
+  void HandlePacketSent(Instant now, Priority priority, double size, bool is_excess);
 
  private:
   bool HasRecentBulk(Instant now) const;

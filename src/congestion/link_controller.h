@@ -31,7 +31,7 @@ class LinkController {
   void StartProbeIfDue(Instant now, Duration timer_lateness);
   BandwidthProbe& GetProbe() { return probe_; }
 
-  // For all lanes together.
+  // For all priorities together.
   Bandwidth GetRate() const;
   // The rate at which an interactive burst leaves.
   Bandwidth GetBurstRate() const;

@@ -119,15 +119,15 @@ void LinkPacer::Refill(Instant now) {
       std::max(head_start_count * kFullPacketSize, burst_rate.GetBytesIn(burst_credit)));
 }
 
-Instant LinkPacer::GetReleaseTime(Instant now, Lane lane) {
+Instant LinkPacer::GetReleaseTime(Instant now, Priority priority) {
   Refill(now);
-  if (lane == Lane::kLargeMessage) {
+  if (priority == Priority::kLargeMessage) {
     return GetLargeMessageReleaseTime(now);
   }
-  if (lane == Lane::kBulk) {
-    return GetPacedReleaseTime(now, lane);
+  if (priority == Priority::kBulk) {
+    return GetPacedReleaseTime(now, priority);
   }
-  if (lane == Lane::kUrgent) {
+  if (priority == Priority::kUrgent) {
     return burst_budget_.GetReleaseTime(kUrgentAllowance);
   }
   return std::max(burst_budget_.GetReleaseTime(), sustained_budget_.GetReleaseTime());
@@ -150,9 +150,9 @@ void LinkPacer::ApplyReservations(Instant now) {
   });
 }
 
-Instant LinkPacer::GetPacedReleaseTime(Instant now, Lane lane) {
+Instant LinkPacer::GetPacedReleaseTime(Instant now, Priority priority) {
   if (now - last_bulk_time_ > kRestartIdleTime) {
-    if (lane == Lane::kBulk) {
+    if (priority == Priority::kBulk) {
       controller_.Restart(now);
     } else {
       controller_.RestartAtSameRate(now);
@@ -194,7 +194,7 @@ Instant LinkPacer::GetPacedReleaseTime(Instant now, Lane lane) {
 }
 
 Instant LinkPacer::GetLargeMessageReleaseTime(Instant now) {
-  const Instant bulk_time = GetPacedReleaseTime(now, Lane::kLargeMessage);
+  const Instant bulk_time = GetPacedReleaseTime(now, Priority::kLargeMessage);
   const Instant excess_time = large_messages_.GetReleaseTime(runtime_, controller_);
   is_excess_released_ = bulk_time > now;
   if (now > large_release_time_ + GetPacingCredit(runtime_)) {
@@ -208,25 +208,25 @@ bool LinkPacer::HasLargeBacklog(Instant now) const {
   return now - large_backlog_start_ > kMinLargeBacklogTime;
 }
 
-PacingMark LinkPacer::HandlePacketSent(Instant now, Lane lane, size_t size) {
+PacingMark LinkPacer::HandlePacketSent(Instant now, Priority priority, size_t size) {
   Refill(now);
   BandwidthProbe& probe = controller_.GetProbe();
   const PacingMark mark{
       .is_behind_burst = budget_.GetTokens() < -200 && own_queue_.GetTokens() < -200,
-      .is_in_probe = IsPaced(lane) && probe.IsSending(now),
-      .is_beside_bulk = IsPaced(lane) || IsSendingBulk(now),
-      .is_interactive = lane == Lane::kInteractive};
+      .is_in_probe = IsPaced(priority) && probe.IsSending(now),
+      .is_beside_bulk = IsPaced(priority) || IsSendingBulk(now),
+      .is_interactive = priority == Priority::kInteractive};
   if (probe.IsSending(now)) {
     probe.HandlePacketSent(now, size);
   }
   // Large messages alone do not test the rate, so a pull that joins them starts afresh.
-  if (lane == Lane::kBulk && large_messages_.HasOnlyLargeMessages(now)) {
+  if (priority == Priority::kBulk && large_messages_.HasOnlyLargeMessages(now)) {
     controller_.Restart(now);
   }
   const auto byte_count = static_cast<double>(size);
   // The excess leaves no debt, so that the controller goes on probing beneath it.
-  const bool is_excess = lane == Lane::kLargeMessage && is_excess_released_;
-  large_messages_.HandlePacketSent(now, lane, byte_count, is_excess);
+  const bool is_excess = priority == Priority::kLargeMessage && is_excess_released_;
+  large_messages_.HandlePacketSent(now, priority, byte_count, is_excess);
   budget_.Consume(is_excess ? 0 : byte_count);
   own_queue_.Consume(byte_count);
   // Far below the path's capacity a burst leaves no queue, and repaying it would only starve bulk.
@@ -234,7 +234,7 @@ PacingMark LinkPacer::HandlePacketSent(Instant now, Lane lane, size_t size) {
   budget_.LimitDebt(controller_.IsRampingUp()
                         ? std::max(2 * kFullPacketSize, rate.GetBytesIn(kRampDebtDuration))
                         : std::max(kMinDebtLimit, rate.GetBytesIn(kMaxDebtDuration)));
-  if (IsPaced(lane)) {
+  if (IsPaced(priority)) {
     last_bulk_time_ = now;
     train_packet_count_ = std::max(0, train_packet_count_ - 1);
   } else {

@@ -7,14 +7,14 @@
 #include "base/token_bucket.h"
 #include "congestion/large_message_pacer.h"
 #include "congestion/link_controller.h"
-#include "wire/lane.h"
 #include "wire/link_packet.h"
+#include "wire/priority.h"
 
 namespace vantage {
 
-// Decides when each lane of a link may send. Interactive packets leave at the path's raw rate and
-// overdraw the link's budget; bulk waits until the debt is repaid, so the FIFO is empty again for
-// the next burst.
+// Decides when each priority of a link may send. Interactive packets leave at the path's raw rate
+// and overdraw the link's budget; bulk waits until the debt is repaid, so the FIFO is empty again
+// for the next burst.
 class LinkPacer {
  public:
   explicit LinkPacer(Runtime& runtime) : runtime_(runtime) {}
@@ -29,10 +29,10 @@ class LinkPacer {
   // While set, packets leave in larger bursts, which saves CPU time at both ends.
   void SetManyPeers(bool has_many_peers) { has_many_peers_ = has_many_peers; }
 
-  // Call only if `lane` has a packet to send. A result that is not after `now` means "send".
-  Instant GetReleaseTime(Instant now, Lane lane);
+  // Call only if `priority` has a packet to send. A result that is not after `now` means "send".
+  Instant GetReleaseTime(Instant now, Priority priority);
   // `size` is in IP bytes.
-  PacingMark HandlePacketSent(Instant now, Lane lane, size_t size);
+  PacingMark HandlePacketSent(Instant now, Priority priority, size_t size);
 
   void AddReservation(Instant now, const Reservation& reservation);
   // Returns the bytes that reservations have taken from bulk since the last call.
@@ -43,7 +43,7 @@ class LinkPacer {
   double GetUtilization(Instant now) const;
   // Bulk has recently used nearly all of the rate.
   bool IsRateLimited(Instant now) const;
-  // While a large message is being sent: its lane has waited for the link for a long time.
+  // While a large message is being sent: its priority has waited for the link for a long time.
   bool HasLargeBacklog(Instant now) const;
 
  private:
@@ -59,7 +59,7 @@ class LinkPacer {
   Bandwidth GetSustainedRate() const;
   void ApplyReservations(Instant now);
   void Refill(Instant now);
-  Instant GetPacedReleaseTime(Instant now, Lane lane);
+  Instant GetPacedReleaseTime(Instant now, Priority priority);
   Instant GetLargeMessageReleaseTime(Instant now);
 
   Runtime& runtime_;

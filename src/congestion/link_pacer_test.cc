@@ -16,12 +16,12 @@ int CountPacketsOfTurn(bool is_uplink_shared, const PathProperties& path,
   pacer.GetController().SetReceiverLimit(now, Bandwidth::FromMbps(1));
   pacer.SetUplinkShared(is_uplink_shared);
   pacer.SetManyPeers(has_many_peers);
-  pacer.GetReleaseTime(now, Lane::kBulk);
+  pacer.GetReleaseTime(now, Priority::kBulk);
 
   now += 200ms;
   int packet_count = 0;
-  for (; pacer.GetReleaseTime(now, Lane::kBulk) <= now; ++packet_count) {
-    pacer.HandlePacketSent(now, Lane::kBulk, static_cast<size_t>(kFullPacketSize));
+  for (; pacer.GetReleaseTime(now, Priority::kBulk) <= now; ++packet_count) {
+    pacer.HandlePacketSent(now, Priority::kBulk, static_cast<size_t>(kFullPacketSize));
   }
   return packet_count;
 }

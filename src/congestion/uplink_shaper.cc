@@ -49,13 +49,13 @@ void UplinkShaper::Refill(Instant now) {
                                reserved_rate.GetBytesIn(GetPacingCredit(runtime_)));
 }
 
-Instant UplinkShaper::GetReleaseTime(Instant now, Lane lane) {
+Instant UplinkShaper::GetReleaseTime(Instant now, Priority priority) {
   Refill(now);
-  if (lane == Lane::kUrgent) {
+  if (priority == Priority::kUrgent) {
     return now;
   }
   Instant release_time = interactive_.GetReleaseTime();
-  if (lane == Lane::kBulk) {
+  if (priority == Priority::kBulk) {
     release_time = std::min(std::max(release_time, budget_.GetReleaseTime()),
                             reserved_bulk_budget_.GetReleaseTime());
   }
@@ -63,28 +63,28 @@ Instant UplinkShaper::GetReleaseTime(Instant now, Lane lane) {
     return now;
   }
   last_blocked_time_ = now;
-  if (lane == Lane::kBulk) {
+  if (priority == Priority::kBulk) {
     return RoundUpToTick(release_time);
   }
   interactive_.HandleBlocked(release_time);
   return release_time;
 }
 
-bool UplinkShaper::CanContinueTurn(Instant now, Lane lane) {
-  return GetReleaseTime(now, lane) <= now ||
-         (lane == Lane::kBulk && IsShapingManyLinks(now) && !estimator_.IsBusy() &&
+bool UplinkShaper::CanContinueTurn(Instant now, Priority priority) {
+  return GetReleaseTime(now, priority) <= now ||
+         (priority == Priority::kBulk && IsShapingManyLinks(now) && !estimator_.IsBusy() &&
           std::max(budget_.GetReleaseTime(), interactive_.GetReleaseTime()) <= now + kMaxTurnDebt);
 }
 
-void UplinkShaper::HandlePacketSent(Instant now, Lane lane, size_t size) {
+void UplinkShaper::HandlePacketSent(Instant now, Priority priority, size_t size) {
   const auto byte_count = static_cast<double>(size);
   Refill(now);
   budget_.Consume(byte_count);
-  if (lane == Lane::kBulk) {
+  if (priority == Priority::kBulk) {
     reserved_bulk_budget_.Consume(byte_count);
     reserved_bulk_budget_.LimitDebt(kFullPacketSize);
   } else {
-    interactive_.HandlePacketSent(now, lane, size);
+    interactive_.HandlePacketSent(now, priority, size);
   }
   send_rate_.Add(now, byte_count);
 

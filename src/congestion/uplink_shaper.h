@@ -7,7 +7,7 @@
 #include "congestion/access_link_model.h"
 #include "congestion/interactive_shaper.h"
 #include "congestion/packet_feedback.h"
-#include "wire/lane.h"
+#include "wire/priority.h"
 
 namespace vantage {
 
@@ -20,11 +20,11 @@ class UplinkShaper {
 
   // The number of links whose bulk waits for the shaper.
   void SetWaitingLinkCount(size_t count) { waiting_link_count_ = count; }
-  // Call only if `lane` has a packet to send. A result that is not after `now` means "send".
-  Instant GetReleaseTime(Instant now, Lane lane);
-  // Whether a link that has just sent a packet of `lane` may send another.
-  bool CanContinueTurn(Instant now, Lane lane);
-  void HandlePacketSent(Instant now, Lane lane, size_t size);
+  // Call only if `priority` has a packet to send. A result that is not after `now` means "send".
+  Instant GetReleaseTime(Instant now, Priority priority);
+  // Whether a link that has just sent a packet of `priority` may send another.
+  bool CanContinueTurn(Instant now, Priority priority);
+  void HandlePacketSent(Instant now, Priority priority, size_t size);
   void HandleFeedback(Instant now, const SampledLink& link, const PacketFeedback& feedback);
 
   const AccessLinkModel& GetEstimator() const { return estimator_; }
@@ -71,7 +71,7 @@ class UplinkShaper {
   bool is_enabled_;
   AccessLinkModel estimator_;
   TokenBucket budget_;
-  // Releases bulk whatever the other lanes have used.
+  // Releases bulk whatever the other priorities have used.
   TokenBucket reserved_bulk_budget_;
   size_t waiting_link_count_ = 0;
   InteractiveShaper interactive_;

@@ -13,7 +13,7 @@ void MeasureSeal(benchmark::State& state) {
   Bytes packet(state.range() + kPacketTagSize);
   uint64_t number = 0;
   while (state.KeepRunning()) {
-    protector.Seal(Lane::kBulk, number++, header, packet);
+    protector.Seal(Priority::kBulk, number++, header, packet);
   }
 }
 BENCHMARK(MeasureSeal)->Arg(40)->Arg(1400);
@@ -23,9 +23,9 @@ void MeasureOpen(benchmark::State& state) {
   const Bytes header(16);
   Bytes packet(state.range() + kPacketTagSize);
   Bytes output(packet.size());
-  protector.Seal(Lane::kBulk, 0, header, packet);
+  protector.Seal(Priority::kBulk, 0, header, packet);
   while (state.KeepRunning()) {
-    CheckInvariant(protector.Open(Lane::kBulk, 0, header, packet, output).has_value(),
+    CheckInvariant(protector.Open(Priority::kBulk, 0, header, packet, output).has_value(),
                    "the packet is authentic");
   }
 }

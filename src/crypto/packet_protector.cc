@@ -5,16 +5,16 @@
 namespace vantage {
 namespace {
 
-// Each lane can be in a different epoch, and reordering spans an epoch boundary.
-constexpr size_t kMaxCipherCount = kLaneCount + 1;
+// Each priority can be in a different epoch, and reordering spans an epoch boundary.
+constexpr size_t kMaxCipherCount = kPriorityCount + 1;
 
-AesGcm::Nonce MakeNonce(Lane lane, uint64_t packet_number) {
-  return {.prefix = static_cast<uint32_t>(lane), .counter = packet_number};
+AesGcm::Nonce MakeNonce(Priority priority, uint64_t packet_number) {
+  return {.prefix = static_cast<uint32_t>(priority), .counter = packet_number};
 }
 
 }  // namespace
 
-void PacketProtector::Seal(Lane lane, uint64_t packet_number, ByteView associated_data,
+void PacketProtector::Seal(Priority priority, uint64_t packet_number, ByteView associated_data,
                            MutableByteView packet) {
   CheckInvariant(packet.size() >= kPacketTagSize, "packet has space for the tag");
   const uint64_t epoch = packet_number / kPacketsPerEpoch;
@@ -22,11 +22,11 @@ void PacketProtector::Seal(Lane lane, uint64_t packet_number, ByteView associate
   if (cipher == nullptr) {
     cipher = &CacheCipher(epoch, CreateCipher(epoch));
   }
-  cipher->Seal(MakeNonce(lane, packet_number), associated_data,
+  cipher->Seal(MakeNonce(priority, packet_number), associated_data,
                packet.first(packet.size() - kPacketTagSize), packet);
 }
 
-std::optional<MutableByteView> PacketProtector::Open(Lane lane, uint64_t packet_number,
+std::optional<MutableByteView> PacketProtector::Open(Priority priority, uint64_t packet_number,
                                                      ByteView associated_data, ByteView packet,
                                                      MutableByteView output) {
   if (packet.size() < kPacketTagSize || output.size() < packet.size() - kPacketTagSize) {
@@ -40,7 +40,7 @@ std::optional<MutableByteView> PacketProtector::Open(Lane lane, uint64_t packet_
   if (cipher == nullptr) {
     cipher = &new_cipher.emplace(CreateCipher(epoch));
   }
-  if (!cipher->Open(MakeNonce(lane, packet_number), associated_data, packet, plaintext)) {
+  if (!cipher->Open(MakeNonce(priority, packet_number), associated_data, packet, plaintext)) {
     return std::nullopt;
   }
   if (new_cipher) {

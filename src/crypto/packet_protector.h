@@ -7,14 +7,14 @@
 #include "base/bytes.h"
 #include "crypto/aes_gcm.h"
 #include "crypto/hash.h"
-#include "wire/lane.h"
+#include "wire/priority.h"
 
 namespace vantage {
 
 inline constexpr size_t kPacketTagSize = 12;
 
 // Encrypts and authenticates the packets of one direction of one circuit. The sender must never
-// seal two packets with the same secret, lane and packet number. The key changes every
+// seal two packets with the same secret, priority and packet number. The key changes every
 // kPacketsPerEpoch packet numbers without signalling. Construction allocates nothing.
 class PacketProtector {
  public:
@@ -23,17 +23,19 @@ class PacketProtector {
   explicit PacketProtector(const Secret& secret) : secret_(secret) {}
 
   // In place: `packet` is the plaintext followed by kPacketTagSize bytes that receive the tag.
-  void Seal(Lane lane, uint64_t packet_number, ByteView associated_data, MutableByteView packet);
+  void Seal(Priority priority, uint64_t packet_number, ByteView associated_data,
+            MutableByteView packet);
 
   // In place: returns the plaintext, which is a prefix of `packet`. On failure `packet` is
   // overwritten and the protector is unchanged.
-  std::optional<MutableByteView> Open(Lane lane, uint64_t packet_number, ByteView associated_data,
-                                      MutableByteView packet) {
-    return Open(lane, packet_number, associated_data, packet, packet);
+  std::optional<MutableByteView> Open(Priority priority, uint64_t packet_number,
+                                      ByteView associated_data, MutableByteView packet) {
+    return Open(priority, packet_number, associated_data, packet, packet);
   }
   // Leaves `packet` intact and returns a prefix of `output`. Fails if `output` is too small.
-  std::optional<MutableByteView> Open(Lane lane, uint64_t packet_number, ByteView associated_data,
-                                      ByteView packet, MutableByteView output);
+  std::optional<MutableByteView> Open(Priority priority, uint64_t packet_number,
+                                      ByteView associated_data, ByteView packet,
+                                      MutableByteView output);
 
  private:
   struct EpochCipher {

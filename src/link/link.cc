@@ -77,19 +77,19 @@ LinkTag Link::ComputeTag(const LinkMac& mac, uint64_t sequence, PayloadKind kind
                         packet.subspan(LinkHeader::kSize + payload_size - kPacketTagSize));
 }
 
-Instant Link::GetReleaseTime(Lane lane) {
+Instant Link::GetReleaseTime(Priority priority) {
   const Instant now = context_.runtime.GetNow();
-  if (IsDown() && !IsPaced(lane)) {
+  if (IsDown() && !IsPaced(priority)) {
     // A packet that waited here could never time out. Probes keep to the allowance.
     return now;
   }
   if (validation_sequence_ && !IsAwaitingPeer() && unvalidated_allowance_ <= 0) {
     return kDistantFuture;
   }
-  if (IsPaced(lane) && IsHoldingBulk()) {
+  if (IsPaced(priority) && IsHoldingBulk()) {
     return kDistantFuture;
   }
-  return context_.tuning.link_control ? path_.GetPacer().GetReleaseTime(now, lane) : now;
+  return context_.tuning.link_control ? path_.GetPacer().GetReleaseTime(now, priority) : now;
 }
 
 bool Link::IsHoldingBulk() const {
@@ -129,16 +129,16 @@ size_t Link::SendPacket(PacketSource& source) {
   if (payload.kind == PayloadKind::kMessage && is_up_ && report_timer_.IsArmed()) {
     payload.urgency = ReportUrgency::kNone;
   }
-  const bool avoids_gso = !AllowsGso(source.GetLane());
+  const bool avoids_gso = !AllowsGso(source.GetPriority());
   if (std::exchange(has_avoided_gso_, avoids_gso) || avoids_gso) {
     context_.sink.EndGsoBatch();
   }
-  return FinishPacket(source.GetLane(), payload, max_datagram_size);
+  return FinishPacket(source.GetPriority(), payload, max_datagram_size);
 }
 
-bool Link::AllowsGso(Lane lane) const {
+bool Link::AllowsGso(Priority priority) const {
   // Repair packets and copies help only if the packets of a flight are lost independently.
-  if (lane != Lane::kBulk && path_.HasBatchLoss()) {
+  if (priority != Priority::kBulk && path_.HasBatchLoss()) {
     return false;
   }
   // A shaper on this machine releases a GSO batch in one piece, which hides its rate from trains.
@@ -152,7 +152,8 @@ OutgoingPayload Link::StartPacket(size_t max_datagram_size) {
       context_.sink.GetBuffer().subspan(LinkHeader::kSize, max_datagram_size - kOverhead))};
 }
 
-size_t Link::FinishPacket(Lane lane, const OutgoingPayload& payload, size_t max_datagram_size) {
+size_t Link::FinishPacket(Priority priority, const OutgoingPayload& payload,
+                          size_t max_datagram_size) {
   const Instant now = context_.runtime.GetNow();
   const uint64_t sequence = path_.GetNextSequence();
   const size_t payload_size = payload.writer.GetSize();
@@ -170,7 +171,7 @@ size_t Link::FinishPacket(Lane lane, const OutgoingPayload& payload, size_t max_
                    .timestamp = ToTimestamp(now),
                    .demand = demand_encoder_.Encode(
                        path_.GetPacer().IsRateLimited(now) ? owner_.GetDemandWeight() : 0),
-                   .is_large_message = lane == Lane::kLargeMessage,
+                   .is_large_message = priority == Priority::kLargeMessage,
                    .has_large_backlog = path_.GetPacer().HasLargeBacklog(now),
                    .load = context_.load.GetLoad(now)},
                   writer);
@@ -187,8 +188,9 @@ size_t Link::FinishPacket(Lane lane, const OutgoingPayload& payload, size_t max_
       payload.urgency == ReportUrgency::kPrompt) {
     hop_repair_.AddPacket(sequence, payload.writer.GetWritten());
   }
-  const size_t ip_size = context_.SendDatagram(address_, GetAccountingLane(lane), writer.GetSize());
-  path_.HandlePacketSent(lane, writer.GetSize(), ip_size);
+  const size_t ip_size =
+      context_.SendDatagram(address_, GetAccountingPriority(priority), writer.GetSize());
+  path_.HandlePacketSent(priority, writer.GetSize(), ip_size);
   unvalidated_allowance_ -= static_cast<int64_t>(ip_size);
   if (payload.urgency >= ReportUrgency::kPrompt) {
     last_eliciting_sequence_ = sequence;
@@ -208,12 +210,12 @@ void Link::SendControlPacket(ReportUrgency urgency, PayloadKind kind, size_t pad
   if (padded_size > 0) {
     std::ranges::fill(payload.writer.Reserve(payload.writer.GetRemainingSize()), 0);
   }
-  FinishPacket(Lane::kUrgent, payload, max_datagram_size);
+  FinishPacket(Priority::kUrgent, payload, max_datagram_size);
 }
 
 void Link::SendHello() {
   std::ranges::copy(hello_, context_.sink.GetBuffer().begin());
-  context_.SendDatagram(address_, Lane::kUrgent, hello_.size());
+  context_.SendDatagram(address_, Priority::kUrgent, hello_.size());
 }
 
 void Link::SendProbe() {
@@ -331,7 +333,7 @@ void Link::HandleReport(const DelayReport& report) {
   for (const Bytes& lost_payload : hop_repair_.TakeLostPayloads(report, *sequence)) {
     OutgoingPayload payload = StartPacket(kMaxDatagramSize);
     payload.writer.WriteBytes(lost_payload);
-    FinishPacket(Lane::kInteractive, payload, path_.GetMtu().GetMaxDatagramSize());
+    FinishPacket(Priority::kInteractive, payload, path_.GetMtu().GetMaxDatagramSize());
   }
   if (*sequence >= last_eliciting_sequence_) {
     unanswered_since_ = kDistantFuture;

@@ -70,7 +70,7 @@ class Link {
   }
 
   // See EgressPort.
-  Instant GetReleaseTime(Lane lane);
+  Instant GetReleaseTime(Priority priority);
   size_t SendPacket(PacketSource& source);
   // Sends a packet that the peer reports at once, and more until it does or the link is down.
   void SendProbe();
@@ -99,9 +99,9 @@ class Link {
 
   static LinkTag ComputeTag(const LinkMac& mac, uint64_t sequence, PayloadKind kind,
                             ByteView packet, size_t payload_size);
-  bool AllowsGso(Lane lane) const;
+  bool AllowsGso(Priority priority) const;
   OutgoingPayload StartPacket(size_t max_datagram_size);
-  size_t FinishPacket(Lane lane, const OutgoingPayload& payload, size_t max_datagram_size);
+  size_t FinishPacket(Priority priority, const OutgoingPayload& payload, size_t max_datagram_size);
   void SendControlPacket(ReportUrgency urgency, PayloadKind kind = PayloadKind::kNone,
                          size_t padded_size = 0);
   void SendHello();

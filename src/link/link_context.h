@@ -39,10 +39,10 @@ struct LinkContext {
   bool KnowsSharedOffice() const { return runtime.GetNow() < shared_office_expiry; }
 
   // Sends the first `size` bytes of the sink's buffer, and returns their IP size.
-  size_t SendDatagram(const AddressPair& address, Lane lane, size_t size) {
+  size_t SendDatagram(const AddressPair& address, Priority priority, size_t size) {
     const size_t ip_size = GetIpSize(address.remote, size);
     sink.SendDatagram(address, size);
-    uplink.HandlePacketSent(runtime.GetNow(), lane, ip_size);
+    uplink.HandlePacketSent(runtime.GetNow(), priority, ip_size);
     ++counters.datagrams_sent;
     counters.bytes_sent += ip_size;
     return ip_size;

@@ -29,7 +29,7 @@ LinkPath::LinkPath(LinkContext& context, LinkId link_id, uint64_t first_sequence
       pacer_(context.runtime),
       first_unreported_(first_sequence) {}
 
-void LinkPath::HandlePacketSent(Lane lane, size_t datagram_size, size_t ip_size) {
+void LinkPath::HandlePacketSent(Priority priority, size_t datagram_size, size_t ip_size) {
   const Instant now = context_.runtime.GetNow();
   if (sent_packets_.size() == kMaxUnreportedCount) {
     DropOldestPacket();
@@ -38,7 +38,7 @@ void LinkPath::HandlePacketSent(Lane lane, size_t datagram_size, size_t ip_size)
   sent_bytes_ += pacer_.TakeSkippedBytes();
   PushGrowing(sent_packets_,
               {now, sent_bytes_, static_cast<uint16_t>(datagram_size),
-               static_cast<uint16_t>(ip_size), pacer_.HandlePacketSent(now, lane, ip_size)});
+               static_cast<uint16_t>(ip_size), pacer_.HandlePacketSent(now, priority, ip_size)});
   sent_bytes_ += ip_size;
   send_rate_.Add(now, static_cast<double>(ip_size));
 }

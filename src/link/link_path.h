@@ -23,7 +23,7 @@ class LinkPath {
   uint64_t GetSentBytes() const { return sent_bytes_; }
   uint64_t GetNextSequence() const { return first_unreported_ + sent_packets_.size(); }
   // Consumes the next sequence number.
-  void HandlePacketSent(Lane lane, size_t datagram_size, size_t ip_size);
+  void HandlePacketSent(Priority priority, size_t datagram_size, size_t ip_size);
   // Returns the highest sequence number that `report` newly shows as received.
   std::optional<uint64_t> HandleReport(const DelayReport& report, double bulk_weight);
   // Returns the send time of the oldest packet that no report has covered, or kDistantFuture.

@@ -340,7 +340,7 @@ void LinkTable::SendSetupReply(const AddressPair& address, SetupType type, ByteV
   WriteSetupHeader(type, writer);
   writer.WriteBytes(body);
   reply_budget_.Consume(
-      static_cast<double>(context_.SendDatagram(address, Lane::kUrgent, writer.GetSize())));
+      static_cast<double>(context_.SendDatagram(address, Priority::kUrgent, writer.GetSize())));
 }
 
 void LinkTable::SendSealedReply(const AddressPair& address, SetupType type, ByteView plaintext) {
@@ -397,7 +397,7 @@ void LinkTable::QueryRecord(const SocketAddress& address) {
   ByteWriter writer(context_.sink.GetBuffer());
   WriteSetupHeader(SetupType::kRecordQuery, writer);
   writer.WriteBytes(mesh_cipher_.Seal(SetupType::kRecordQuery, query));
-  context_.SendDatagram({address}, Lane::kUrgent, writer.GetSize());
+  context_.SendDatagram({address}, Priority::kUrgent, writer.GetSize());
 }
 
 void LinkTable::Connect(NodeId peer, std::optional<SocketAddress> address) {

@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "base/units.h"
-#include "wire/lane.h"
 #include "wire/link_packet.h"
+#include "wire/priority.h"
 
 namespace vantage {
 

@@ -75,14 +75,14 @@ void Neighbor::SendPayload(PayloadKind kind, ByteView payload) {
   payload_queue_.Push(kind, payload);
 }
 
-Instant Neighbor::GetReleaseTime(Lane lane) {
+Instant Neighbor::GetReleaseTime(Priority priority) {
   if (active_link_ == nullptr || active_link_->IsDown()) {
     ReconnectIfDue();
   }
   if (active_link_ != nullptr) {
-    return active_link_->GetReleaseTime(lane);
+    return active_link_->GetReleaseTime(priority);
   }
-  return IsPaced(lane) ? kDistantFuture : runtime_.GetNow();
+  return IsPaced(priority) ? kDistantFuture : runtime_.GetNow();
 }
 
 void Neighbor::FinishBurst() { table_.context_.sink.FinishBurst(); }
@@ -267,7 +267,7 @@ void Neighbor::SetActiveLink(Link* link) {
   if (link != active_link_) {
     active_link_ = link;
     notification_timer_.ArmAt(runtime_.GetNow());
-    WakeLanes();
+    WakePriorities();
   }
 }
 

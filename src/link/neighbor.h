@@ -48,7 +48,7 @@ class Neighbor final : public EgressPort, private Link::Owner {
   // all its clients look for other routes at once, and only a few are admitted.
   bool TryAdmitCircuit();
 
-  // Queues one unreliable packet in the urgent lane.
+  // Queues one unreliable packet at urgent priority.
   void SendPayload(PayloadKind kind, ByteView payload);
   // See Neighbors.
   void Connect(std::optional<SocketAddress> address);
@@ -78,7 +78,7 @@ class Neighbor final : public EgressPort, private Link::Owner {
  private:
   class PayloadQueue final : public PacketSource {
    public:
-    explicit PayloadQueue(EgressPort& port) : PacketSource(port, Lane::kUrgent) {}
+    explicit PayloadQueue(EgressPort& port) : PacketSource(port, Priority::kUrgent) {}
     void Push(PayloadKind kind, ByteView payload);
     bool HasPacket() override { return !payloads_.empty(); }
     void WritePacket(OutgoingPayload& payload) override;
@@ -87,11 +87,11 @@ class Neighbor final : public EgressPort, private Link::Owner {
     RingQueue<std::pair<PayloadKind, Bytes>> payloads_;
   };
 
-  Instant GetReleaseTime(Lane lane) override;
+  Instant GetReleaseTime(Priority priority) override;
   size_t SendPacket(PacketSource& source) override;
   void FinishBurst() override;
   void HandleLinkStateChange(Link& link) override;
-  void HandleLinkFeedback() override { WakeLanes(); }
+  void HandleLinkFeedback() override { WakePriorities(); }
   double GetDemandWeight() const override { return GetBulkDemand(); }
 
   void OpenLink(const SocketAddress& address, const DhPublicKey& setup_key,

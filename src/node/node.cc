@@ -82,7 +82,7 @@ class Node::Components final : public CircuitHandler {
     const CircuitHeader header = ReadCircuitHeader(reader);
     // The link's tag covers only a minimal header of such a packet.
     if (!reader.IsValid() || (payload.kind == PayloadKind::kCircuitBulk &&
-                              (!IsPaced(header.lane) || header.HasOptionalParts()))) {
+                              (!IsPaced(header.priority) || header.HasOptionalParts()))) {
       return false;
     }
     const MutableByteView body = payload.bytes.last(reader.PeekRemaining().size());

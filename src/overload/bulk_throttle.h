@@ -31,7 +31,7 @@ class BulkThrottle {
   Duration GetBatchInterval() const { return batch_interval_; }
   // Returns when a link whose pacer allows more bulk at `release_time` should send its next batch.
   Instant GetBatchTime(Instant now, Instant release_time) const;
-  // A result that is not after `now` allows one link's turn in the bulk lane.
+  // A result that is not after `now` allows one link's turn at bulk priority.
   Instant GetReleaseTime(Instant now, size_t waiting_link_count = 1);
   // Returns the rate to which the sender of a link that now delivers `link_rate` must keep.
   Bandwidth GetReceiveLimit(Instant now, Bandwidth link_rate) const;

@@ -20,7 +20,7 @@ struct RelayContention {
   Bandwidth relayed_interactive_rate;
 };
 
-// A packet is relayed while the total of all lanes is under its lane's limit.
+// A packet is relayed while the total of all priorities is under its priority's limit.
 struct SpareRates {
   Bandwidth bulk = Bandwidth::Unlimited();
   Bandwidth interactive = Bandwidth::Unlimited();

@@ -7,14 +7,14 @@
 namespace vantage {
 namespace {
 
-// About 64 MB in all, of which the paced lanes may take 48 MB.
+// About 64 MB in all, of which the paced priorities may take 48 MB.
 constexpr size_t kMaxPacketCount = 42'000;
 constexpr size_t kMaxBulkPacketCount = 32'000;
 
 }  // namespace
 
-RelayedPacket* PacketPool::AcquirePacket(Lane lane) {
-  if (used_count_ >= (IsPaced(lane) ? kMaxBulkPacketCount : kMaxPacketCount)) {
+RelayedPacket* PacketPool::AcquirePacket(Priority priority) {
+  if (used_count_ >= (IsPaced(priority) ? kMaxBulkPacketCount : kMaxPacketCount)) {
     return nullptr;
   }
   peak_used_count_ = std::max(peak_used_count_, ++used_count_);

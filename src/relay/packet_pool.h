@@ -6,14 +6,14 @@
 
 #include "base/datagram_sink.h"
 #include "base/units.h"
-#include "wire/lane.h"
 #include "wire/link_packet.h"
+#include "wire/priority.h"
 
 namespace vantage {
 
 struct RelayedPacket : boost::intrusive::slist_base_hook<> {
   Instant enqueue_time;
-  // Accumulated before this node. Bulk lane only.
+  // Accumulated before this node. Bulk priority only.
   std::optional<Duration> queue_delay;
   PayloadKind kind = PayloadKind::kCircuit;
   ReportUrgency urgency = ReportUrgency::kPrompt;
@@ -33,8 +33,8 @@ class PacketPool {
   // Every packet must have been released.
   ~PacketPool() { FreePackets(free_packets_.size()); }
 
-  // Returns null if the buffers are used up. Bulk leaves a reserve for the other lanes.
-  RelayedPacket* AcquirePacket(Lane lane);
+  // Returns null if the buffers are used up. Bulk leaves a reserve for the other priorities.
+  RelayedPacket* AcquirePacket(Priority priority);
   void ReleasePacket(RelayedPacket& packet);
   // Frees half of the buffers that have not been needed since the last call.
   void Trim();

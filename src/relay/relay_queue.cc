@@ -33,7 +33,7 @@ void RelayResources::SetMaxRates(const SpareRates& max_rates) {
 
 bool RelayResources::CheckRateCap(RelayQueue& queue) {
   const Instant release_time =
-      (IsPaced(queue.GetLane()) ? bulk_cap_ : interactive_cap_).GetReleaseTime();
+      (IsPaced(queue.GetPriority()) ? bulk_cap_ : interactive_cap_).GetReleaseTime();
   if (release_time <= runtime_.GetNow()) {
     return true;
   }
@@ -61,7 +61,7 @@ RelayedPacket* RelayQueue::AppendPacket() {
     ++resources_.counters_.relay_drops;
   }
   RelayedPacket* packet =
-      packets_.size() < kMaxQueueLength ? resources_.pool_.AcquirePacket(GetLane()) : nullptr;
+      packets_.size() < kMaxQueueLength ? resources_.pool_.AcquirePacket(GetPriority()) : nullptr;
   if (packet == nullptr) {
     ++resources_.counters_.relay_drops;
     return nullptr;

@@ -36,20 +36,20 @@ class RelayResources {
   NodeCounters& counters_;
   const RelayQuota& quota_;
   PacketPool pool_;
-  // Each is charged for the packets of all lanes.
+  // Each is charged for the packets of all priorities.
   RateCap bulk_cap_;
   RateCap interactive_cap_;
   boost::intrusive::list<WaitHook, boost::intrusive::constant_time_size<false>> waiting_queues_;
   Timer release_timer_;
 };
 
-// The packets of one lane of one direction of a relayed circuit. A relay never waits for a missing
-// packet, so a loss delays no other stream.
+// The packets of one priority of one direction of a relayed circuit. A relay never waits for a
+// missing packet, so a loss delays no other stream.
 class RelayQueue final : public PacketSource, public RelayResources::WaitHook {
  public:
   // `weight_factor` is the part of a circuit's declared weight that this relay grants.
-  RelayQueue(RelayResources& resources, EgressPort& port, Lane lane, double weight_factor)
-      : PacketSource(port, lane), resources_(resources), weight_factor_(weight_factor) {}
+  RelayQueue(RelayResources& resources, EgressPort& port, Priority priority, double weight_factor)
+      : PacketSource(port, priority), resources_(resources), weight_factor_(weight_factor) {}
   ~RelayQueue() override;
 
   // Appends an empty packet for the caller to fill. Returns null, and counts a drop, if the queue

@@ -17,7 +17,8 @@ constexpr Duration kMaintenanceInterval = 3s;
 constexpr Duration kNoticeInterval = 200ms;
 constexpr Duration kDrainQuietTime = 500ms;
 
-// A circuit whose interactive lanes exceed this rate, or stay backlogged, is scheduled as bulk.
+// A circuit whose interactive priorities exceed this rate, or stay backlogged, is scheduled as
+// bulk.
 constexpr Bandwidth kMaxInteractiveRate = Bandwidth::FromMbps(40);
 constexpr Duration kMaxBacklogTime = 250ms;
 // At an office that sends no bulk to the same next hop. It outlasts the onset of an overload. That
@@ -35,17 +36,17 @@ constexpr Bandwidth kMaxControlRate = Bandwidth::FromMbps(1);
 struct RelayTable::Leg {
   Leg(RelayResources& resources, std::shared_ptr<Neighbor> neighbor, double weight_factor)
       : next_hop(std::move(neighbor)),
-        queues{{{resources, *next_hop, Lane::kUrgent, weight_factor},
-                {resources, *next_hop, Lane::kInteractive, weight_factor},
-                {resources, *next_hop, Lane::kLargeMessage, weight_factor},
-                {resources, *next_hop, Lane::kBulk, weight_factor}}},
-        demoted_queue(resources, *next_hop, Lane::kBulk, weight_factor) {}
+        queues{{{resources, *next_hop, Priority::kUrgent, weight_factor},
+                {resources, *next_hop, Priority::kInteractive, weight_factor},
+                {resources, *next_hop, Priority::kLargeMessage, weight_factor},
+                {resources, *next_hop, Priority::kBulk, weight_factor}}},
+        demoted_queue(resources, *next_hop, Priority::kBulk, weight_factor) {}
 
-  // Polices a packet of the urgent or the interactive lane. A demotion lasts while the demoted
+  // Polices a packet of the urgent or the interactive priority. A demotion lasts while the demoted
   // packets stay backlogged too, so a greedy sender does not regain priority.
-  RelayQueue& SelectInteractiveQueue(Instant now, Lane lane, size_t size, bool is_data,
+  RelayQueue& SelectInteractiveQueue(Instant now, Priority priority, size_t size, bool is_data,
                                      bool is_office) {
-    RelayQueue& queue = queues[GetIndex(lane)];
+    RelayQueue& queue = queues[GetIndex(priority)];
     (is_data ? interactive_rate : control_rate).Add(now, static_cast<double>(size));
     if (!is_data && control_rate.GetRate(now) < kMaxControlRate) {
       return queue;
@@ -60,7 +61,7 @@ struct RelayTable::Leg {
   }
 
   std::shared_ptr<Neighbor> next_hop;
-  std::array<RelayQueue, kLaneCount> queues;
+  std::array<RelayQueue, kPriorityCount> queues;
   // Has the weight of one bulk stream.
   RelayQueue demoted_queue;
   RateMeter interactive_rate{1s};
@@ -197,14 +198,14 @@ RelayTable::Circuit* RelayTable::CreateCircuit(Neighbor& from, CircuitId id,
 void RelayTable::EnqueuePacket(Leg& leg, const IncomingPayload& payload,
                                const CircuitHeader& header, ByteView body) {
   const Instant now = context_.runtime.GetNow();
-  const bool is_data = header.lane != Lane::kUrgent || body.size() >= kMinDataSize;
-  RelayQueue* queue = &leg.queues[GetIndex(header.lane)];
-  if (IsPaced(header.lane)) {
+  const bool is_data = header.priority != Priority::kUrgent || body.size() >= kMinDataSize;
+  RelayQueue* queue = &leg.queues[GetIndex(header.priority)];
+  if (IsPaced(header.priority)) {
     queue->SetWeight(header.weight);
   } else {
     interactive_rate_.Add(now, static_cast<double>(payload.bytes.size()));
-    queue =
-        &leg.SelectInteractiveQueue(now, header.lane, payload.bytes.size(), is_data, is_office_);
+    queue = &leg.SelectInteractiveQueue(now, header.priority, payload.bytes.size(), is_data,
+                                        is_office_);
   }
   last_data_time_ = is_data ? now : last_data_time_;
   if (now - rate_update_time_ >= kRateUpdateInterval) {
@@ -221,7 +222,7 @@ void RelayTable::EnqueuePacket(Leg& leg, const IncomingPayload& payload,
   if (adds_hop) {
     CircuitHeader extended = header;
     HopMetrics hop = leg.next_hop->GetOutboundMetrics();
-    hop.relay_wait = std::max(leg.queues[GetIndex(Lane::kInteractive)].GetWaitTime(),
+    hop.relay_wait = std::max(leg.queues[GetIndex(Priority::kInteractive)].GetWaitTime(),
                               leg.demoted_queue.GetWaitTime());
     hop.allowed_rate = std::min(std::max(hop.allowed_rate, leg.next_hop->GetLargeMessageCapacity()),
                                 resources_.GetMaxPacedRate());
@@ -235,7 +236,7 @@ void RelayTable::EnqueuePacket(Leg& leg, const IncomingPayload& payload,
   packet->kind = payload.kind;
   packet->urgency = payload.urgency;
   packet->queue_delay.reset();
-  if (IsPaced(header.lane)) {
+  if (IsPaced(header.priority)) {
     packet->queue_delay = DecodeDelay(header.queue_delay) + payload.queue_delay;
   }
 }

@@ -165,7 +165,7 @@ TEST_F(RelayTableTest, ForwardingAllocatesOnlyWhileTheQueueFirstGrows) {
   // Longer than a packet stays queued, and shorter than any interval between trims of the pool.
   constexpr Duration kBurstInterval = 1200ms;
   OpenCircuit(1);
-  const CircuitHeader header{.circuit_id = 1, .lane = Lane::kBulk};
+  const CircuitHeader header{.circuit_id = 1, .priority = Priority::kBulk};
   Bytes packet;
   ByteWriter writer(packet);
   WriteCircuitHeader(header, writer);
@@ -204,7 +204,7 @@ TEST_F(RelayTableTest, ForwardingAllocatesOnlyWhileTheQueueFirstGrows) {
 TEST(PacketPoolTest, BuffersAreFreedOnceTheyStayUnused) {
   PacketPool pool;
   std::vector<RelayedPacket*> packets(100);
-  std::ranges::generate(packets, [&] { return pool.AcquirePacket(Lane::kBulk); });
+  std::ranges::generate(packets, [&] { return pool.AcquirePacket(Priority::kBulk); });
   for (RelayedPacket* packet : packets) {
     pool.ReleasePacket(*packet);
   }
@@ -255,7 +255,7 @@ TEST_F(RelayTableTest, QuotaStopsQueuedPacketsToo) {
   constexpr uint64_t kQuota = 100'000;
   table.Reconfigure({.max_rate = Bandwidth::FromMbps(2), .monthly_quota = kQuota});
   OpenCircuit(1);
-  OfferLoad(1s, {{.circuit_id = 1, .lane = Lane::kInteractive}});
+  OfferLoad(1s, {{.circuit_id = 1, .priority = Priority::kInteractive}});
   RunFor(5s);
 
   EXPECT_NEAR(table.GetMonthlyBytes(), kQuota, kMaxDatagramSize);
@@ -263,17 +263,17 @@ TEST_F(RelayTableTest, QuotaStopsQueuedPacketsToo) {
   EXPECT_EQ(opener.notices.at(0), Reason::kRefused);
 }
 
-// The parameter is the lane and the body size of a circuit that always has packets waiting.
+// The parameter is the priority and the body size of a circuit that always has packets waiting.
 class GreedyCircuitTest : public RelayTableTest,
-                          public testing::WithParamInterface<std::pair<Lane, size_t>> {};
+                          public testing::WithParamInterface<std::pair<Priority, size_t>> {};
 
 TEST_P(GreedyCircuitTest, GetsNoMoreThanABulkStreamAndKeepsToTheRateCap) {
   constexpr Bandwidth kCap = Bandwidth::FromMbps(4);
   constexpr size_t kPacketOverhead = 58;
-  const auto [lane, body_size] = GetParam();
+  const auto [priority, body_size] = GetParam();
   const std::vector<CircuitHeader> headers = {
-      {.circuit_id = 1, .lane = lane, .weight = EncodeWeight(1)},
-      {.circuit_id = 2, .lane = Lane::kBulk, .weight = EncodeWeight(1)}};
+      {.circuit_id = 1, .priority = priority, .weight = EncodeWeight(1)},
+      {.circuit_id = 2, .priority = Priority::kBulk, .weight = EncodeWeight(1)}};
   table.Reconfigure({.max_rate = kCap});
   OpenCircuit(1);
   OpenCircuit(2);
@@ -288,19 +288,20 @@ TEST_P(GreedyCircuitTest, GetsNoMoreThanABulkStreamAndKeepsToTheRateCap) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Marking, GreedyCircuitTest,
-                         testing::Values(std::pair(Lane::kBulk, 1000),
-                                         std::pair(Lane::kInteractive, 1000),
-                                         std::pair(Lane::kUrgent, 1000),
-                                         std::pair(Lane::kUrgent, 250)));
+                         testing::Values(std::pair(Priority::kBulk, 1000),
+                                         std::pair(Priority::kInteractive, 1000),
+                                         std::pair(Priority::kUrgent, 1000),
+                                         std::pair(Priority::kUrgent, 250)));
 
 TEST_F(RelayTableTest, LightInteractiveTrafficPassesBackloggedBulk) {
-  const CircuitHeader bulk{.circuit_id = 2, .lane = Lane::kBulk, .weight = EncodeWeight(100)};
+  const CircuitHeader bulk{
+      .circuit_id = 2, .priority = Priority::kBulk, .weight = EncodeWeight(100)};
   table.Reconfigure({.max_rate = Bandwidth::FromMbps(4)});
   OpenCircuit(1);
   OpenCircuit(2);
   for (int count = 1; count < 20; ++count) {
     OfferLoad(100ms, {bulk});
-    SendPacket(opener, {.circuit_id = 1, .lane = Lane::kInteractive});
+    SendPacket(opener, {.circuit_id = 1, .priority = Priority::kInteractive});
     RunFor((2 * kDelay) + 5ms);
     EXPECT_EQ(delivered_counts[1], count + 1);
   }

@@ -9,7 +9,7 @@
 
 namespace vantage {
 
-// Bulk adds less queueing than this to the interactive lanes; more shows an overloaded hop.
+// Bulk adds less queueing than this to the interactive priorities; more shows an overloaded hop.
 inline constexpr Duration kNormalQueueDelay = 20ms;
 
 // Predicts the time of one session's requests on a route. Bulk load does not enter, so it cannot

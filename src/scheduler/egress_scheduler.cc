@@ -6,16 +6,17 @@
 namespace vantage {
 namespace {
 
-// Per lane above bulk. It covers the replies to one turn's input, so a node finishes the work that
-// it has accepted before it reads more, and an overload queues in the socket, where it is measured.
+// Per priority above bulk. It covers the replies to one turn's input, so a node finishes the work
+// that it has accepted before it reads more, and an overload queues in the socket, where it is
+// measured.
 constexpr int kMaxPriorityPacketsPerCall = 1024;
 constexpr int kMaxPacketsPerCall = 192;
-// Bulk gets what the other lanes leave of that bound, but no less than this. On a saturated event
-// loop, with calls 15 ms apart, each of 500 pulls then still sends four packets a second.
+// Bulk gets what the other priorities leave of that bound, but no less than this. On a saturated
+// event loop, with calls 15 ms apart, each of 500 pulls then still sends four packets a second.
 constexpr int kMinBulkPacketsPerCall = 32;
 // Consecutive packets to one neighbour can leave in one system call.
 constexpr int kMaxPacketsPerTurn = 32;
-// A port's turn in the bulk lane ends after this much of its fair rate, which bounds the time
+// A port's turn at bulk priority ends after this much of its fair rate, which bounds the time
 // between its turns however many ports are backlogged.
 constexpr Duration kBulkRoundDuration = 300ms;
 constexpr double kMinWeight = 1.0 / 64;
@@ -26,16 +27,16 @@ constexpr double kBulkCreditPerByte = 0.25;
 constexpr double kMaxBulkCredit = 64 * 1024;
 // On a slow port bulk keeps up to every second packet, so that each stream sends at this interval.
 constexpr Duration kMaxBulkStreamGap = 300ms;
-constexpr std::array<Lane, kLaneCount> kLanesWithBulkCredit = {Lane::kUrgent, Lane::kInteractive,
-                                                               Lane::kBulk, Lane::kLargeMessage};
+constexpr std::array<Priority, kPriorityCount> kPrioritiesWithBulkCredit = {
+    Priority::kUrgent, Priority::kInteractive, Priority::kBulk, Priority::kLargeMessage};
 
-int GetPacketLimit(Lane lane, const std::array<int, kLaneCount>& packet_counts) {
-  if (!IsPaced(lane)) {
+int GetPacketLimit(Priority priority, const std::array<int, kPriorityCount>& packet_counts) {
+  if (!IsPaced(priority)) {
     return kMaxPriorityPacketsPerCall;
   }
   return std::max(kMinBulkPacketsPerCall, kMaxPacketsPerCall -
-                                              packet_counts[GetIndex(Lane::kUrgent)] -
-                                              packet_counts[GetIndex(Lane::kInteractive)]);
+                                              packet_counts[GetIndex(Priority::kUrgent)] -
+                                              packet_counts[GetIndex(Priority::kInteractive)]);
 }
 
 }  // namespace
@@ -43,7 +44,7 @@ int GetPacketLimit(Lane lane, const std::array<int, kLaneCount>& packet_counts) 
 PacketSource::~PacketSource() {
   if (is_linked()) {
     port_.RemoveSource(*this);
-    port_.ResumeBulkAfter(lane_);
+    port_.ResumeBulkAfter(priority_);
   }
 }
 
@@ -53,73 +54,73 @@ void PacketSource::Activate() {
   }
 }
 
-EgressPort::LaneQueue::LaneQueue(EgressPort& owner, Lane own_lane)
+EgressPort::PriorityQueue::PriorityQueue(EgressPort& owner, Priority own_priority)
     : port(owner),
-      lane(own_lane),
-      release_timer(owner.scheduler_.runtime_, [this] { port.WakeLane(*this); }) {}
+      priority(own_priority),
+      release_timer(owner.scheduler_.runtime_, [this] { port.WakePriority(*this); }) {}
 
 EgressPort::EgressPort(EgressScheduler& scheduler)
     : scheduler_(scheduler),
-      queues_{{{*this, Lane::kUrgent},
-               {*this, Lane::kInteractive},
-               {*this, Lane::kLargeMessage},
-               {*this, Lane::kBulk}}} {}
+      queues_{{{*this, Priority::kUrgent},
+               {*this, Priority::kInteractive},
+               {*this, Priority::kLargeMessage},
+               {*this, Priority::kBulk}}} {}
 
 EgressPort::~EgressPort() {
-  for (LaneQueue& queue : queues_) {
+  for (PriorityQueue& queue : queues_) {
     if (queue.is_linked()) {
-      scheduler_.ready_ports_[GetIndex(queue.lane)].Remove(queue);
+      scheduler_.ready_ports_[GetIndex(queue.priority)].Remove(queue);
     }
   }
 }
 
-void EgressPort::WakeLanes() {
-  for (LaneQueue& queue : queues_) {
-    const bool awaits_batch = queue.lane == Lane::kBulk && queue.release_timer.IsArmed() &&
+void EgressPort::WakePriorities() {
+  for (PriorityQueue& queue : queues_) {
+    const bool awaits_batch = queue.priority == Priority::kBulk && queue.release_timer.IsArmed() &&
                               scheduler_.bulk_throttle_.IsLimiting();
     if (!awaits_batch) {
-      WakeLane(queue);
+      WakePriority(queue);
     }
   }
 }
 
-void EgressPort::WakeLane(LaneQueue& queue) {
-  if (!queue.is_linked() && NeedsTurn(queue.lane)) {
+void EgressPort::WakePriority(PriorityQueue& queue) {
+  if (!queue.is_linked() && NeedsTurn(queue.priority)) {
     queue.release_timer.Cancel();
-    scheduler_.ready_ports_[GetIndex(queue.lane)].Push(queue);
+    scheduler_.ready_ports_[GetIndex(queue.priority)].Push(queue);
   }
 }
 
-void EgressPort::ResumeBulkAfter(Lane lane) {
-  if (lane == Lane::kLargeMessage) {
-    WakeLane(queues_[GetIndex(Lane::kBulk)]);
+void EgressPort::ResumeBulkAfter(Priority priority) {
+  if (priority == Priority::kLargeMessage) {
+    WakePriority(queues_[GetIndex(Priority::kBulk)]);
   }
 }
 
 void EgressPort::AddSource(PacketSource& source) {
-  LaneQueue& queue = queues_[GetIndex(source.lane_)];
+  PriorityQueue& queue = queues_[GetIndex(source.priority_)];
   source.queued_demand_ = std::max(kMinWeight, source.GetWeight());
   source.queued_weight_ = std::max(kMinWeight, source.queued_demand_ * source.GetWeightFactor());
   queue.total_demand += source.queued_demand_;
   queue.total_weight += source.queued_weight_;
   queue.sources.Push(source);
   if (!queue.release_timer.IsArmed()) {
-    WakeLane(queue);
+    WakePriority(queue);
   }
 }
 
 void EgressPort::RemoveSource(PacketSource& source) {
-  LaneQueue& queue = queues_[GetIndex(source.lane_)];
+  PriorityQueue& queue = queues_[GetIndex(source.priority_)];
   queue.sources.Remove(source);
   queue.total_weight = queue.sources.IsEmpty() ? 0 : queue.total_weight - source.queued_weight_;
   queue.total_demand = queue.sources.IsEmpty() ? 0 : queue.total_demand - source.queued_demand_;
 }
 
-EgressPort::LaneQueue& EgressPort::SelectQueue(LaneQueue& queue) {
-  if (queue.lane != Lane::kLargeMessage || !HasSources(Lane::kBulk)) {
+EgressPort::PriorityQueue& EgressPort::SelectQueue(PriorityQueue& queue) {
+  if (queue.priority != Priority::kLargeMessage || !HasSources(Priority::kBulk)) {
     return queue;
   }
-  LaneQueue& bulk = queues_[GetIndex(Lane::kBulk)];
+  PriorityQueue& bulk = queues_[GetIndex(Priority::kBulk)];
   const Duration bulk_wait =
       std::min(scheduler_.runtime_.GetNow() - last_bulk_time_, kMaxBulkStreamGap);
   const bool is_bulk_overdue =
@@ -131,9 +132,9 @@ EgressPort::LaneQueue& EgressPort::SelectQueue(LaneQueue& queue) {
   return bulk;
 }
 
-size_t EgressPort::ServeSource(LaneQueue& queue) {
+size_t EgressPort::ServeSource(PriorityQueue& queue) {
   PacketSource& source = queue.sources.GetFront();
-  if (queue.lane == Lane::kBulk) {
+  if (queue.priority == Priority::kBulk) {
     last_bulk_time_ = scheduler_.runtime_.GetNow();
     bulk_weight_ = queue.total_weight;
     bulk_demand_ = queue.total_demand;
@@ -152,56 +153,58 @@ size_t EgressPort::ServeSource(LaneQueue& queue) {
 void EgressScheduler::SendPackets() {
   resume_timer_.Cancel();
   runtime_.RaiseBulkBatchInterval(bulk_throttle_.GetBatchInterval());
-  shaper_.SetWaitingLinkCount(ready_ports_[GetIndex(Lane::kLargeMessage)].GetSize() +
-                              ready_ports_[GetIndex(Lane::kBulk)].GetSize());
+  shaper_.SetWaitingLinkCount(ready_ports_[GetIndex(Priority::kLargeMessage)].GetSize() +
+                              ready_ports_[GetIndex(Priority::kBulk)].GetSize());
   PacketCounts packet_counts{};
-  while (const std::optional<Lane> lane = SelectLane(packet_counts)) {
-    packet_counts[GetIndex(GetAccountingLane(*lane))] +=
-        ServePort(ready_ports_[GetIndex(*lane)].GetFront());
+  while (const std::optional<Priority> priority = SelectPriority(packet_counts)) {
+    packet_counts[GetIndex(GetAccountingPriority(*priority))] +=
+        ServePort(ready_ports_[GetIndex(*priority)].GetFront());
   }
 }
 
-std::optional<Lane> EgressScheduler::SelectLane(const PacketCounts& packet_counts) {
-  for (const Lane lane : bulk_credit_ > 0 ? kLanesWithBulkCredit : kLanes) {
-    if (ready_ports_[GetIndex(lane)].IsEmpty()) {
+std::optional<Priority> EgressScheduler::SelectPriority(const PacketCounts& packet_counts) {
+  for (const Priority priority : bulk_credit_ > 0 ? kPrioritiesWithBulkCredit : kPriorities) {
+    if (ready_ports_[GetIndex(priority)].IsEmpty()) {
       continue;
     }
-    if (packet_counts[GetIndex(GetAccountingLane(lane))] >= GetPacketLimit(lane, packet_counts)) {
+    if (packet_counts[GetIndex(GetAccountingPriority(priority))] >=
+        GetPacketLimit(priority, packet_counts)) {
       resume_timer_.ArmAt(runtime_.GetNow());
       continue;
     }
     Instant release_time =
-        IsPaced(lane) ? bulk_throttle_.GetReleaseTime(runtime_.GetNow()) : kDistantPast;
+        IsPaced(priority) ? bulk_throttle_.GetReleaseTime(runtime_.GetNow()) : kDistantPast;
     if (release_time <= runtime_.GetNow()) {
-      release_time = shaper_.GetReleaseTime(runtime_.GetNow(), GetAccountingLane(lane));
+      release_time = shaper_.GetReleaseTime(runtime_.GetNow(), GetAccountingPriority(priority));
     }
     if (release_time <= runtime_.GetNow()) {
-      return lane;
+      return priority;
     }
     resume_timer_.ArmNoLaterThan(release_time);
   }
   return std::nullopt;
 }
 
-int EgressScheduler::ServePort(EgressPort::LaneQueue& queue) {
+int EgressScheduler::ServePort(EgressPort::PriorityQueue& queue) {
   const Instant now = runtime_.GetNow();
   const double weight = std::max(kMinWeight, queue.total_weight);
-  const double quantum = queue.lane == Lane::kBulk
+  const double quantum = queue.priority == Priority::kBulk
                              ? weight * shaper_.GetFairRate(now).GetBytesIn(kBulkRoundDuration)
                              : std::numeric_limits<double>::infinity();
-  // A new pull passes through this lane, which its link must not take for a large message.
-  while (queue.lane == Lane::kLargeMessage && !queue.sources.IsEmpty() &&
+  // A new pull passes through this priority, which its link must not take for a large message.
+  while (queue.priority == Priority::kLargeMessage && !queue.sources.IsEmpty() &&
          !queue.sources.GetFront().HasPacket()) {
     queue.port.RemoveSource(queue.sources.GetFront());
   }
   int packet_count = 0;
   size_t byte_count = 0;
   Instant release_time = now;
-  while (queue.port.NeedsTurn(queue.lane) && packet_count < kMaxPacketsPerTurn &&
+  while (queue.port.NeedsTurn(queue.priority) && packet_count < kMaxPacketsPerTurn &&
          static_cast<double>(byte_count) <= quantum) {
-    release_time = queue.port.GetReleaseTime(queue.lane);
+    release_time = queue.port.GetReleaseTime(queue.priority);
     if (release_time > now ||
-        (packet_count > 0 && !shaper_.CanContinueTurn(now, GetAccountingLane(queue.lane)))) {
+        (packet_count > 0 &&
+         !shaper_.CanContinueTurn(now, GetAccountingPriority(queue.priority)))) {
       break;
     }
     const size_t size = queue.port.ServeSource(queue.port.SelectQueue(queue));
@@ -209,30 +212,31 @@ int EgressScheduler::ServePort(EgressPort::LaneQueue& queue) {
     packet_count += size > 0 ? 1 : 0;
   }
 
-  FairQueue<EgressPort::LaneQueue>& ready_ports = ready_ports_[GetIndex(queue.lane)];
+  FairQueue<EgressPort::PriorityQueue>& ready_ports = ready_ports_[GetIndex(queue.priority)];
   ready_ports.Remove(queue);
   if (byte_count > 0) {
     const double service = ready_ports.Charge(queue, static_cast<double>(byte_count), weight);
-    shaper_.HandleBulkService(now, queue.lane == Lane::kBulk ? service : 0);
-    UpdateBulkCredit(queue.lane, byte_count);
-    bulk_throttle_.HandleBulkSent(now, IsPaced(queue.lane) ? byte_count : 0);
+    shaper_.HandleBulkService(now, queue.priority == Priority::kBulk ? service : 0);
+    UpdateBulkCredit(queue.priority, byte_count);
+    bulk_throttle_.HandleBulkSent(now, IsPaced(queue.priority) ? byte_count : 0);
   }
   if (release_time > now) {
-    queue.release_timer.ArmAt(
-        queue.lane == Lane::kBulk ? bulk_throttle_.GetBatchTime(now, release_time) : release_time);
+    queue.release_timer.ArmAt(queue.priority == Priority::kBulk
+                                  ? bulk_throttle_.GetBatchTime(now, release_time)
+                                  : release_time);
   } else {
-    queue.port.WakeLane(queue);
+    queue.port.WakePriority(queue);
   }
-  queue.port.ResumeBulkAfter(queue.lane);
+  queue.port.ResumeBulkAfter(queue.priority);
   queue.port.FinishBurst();
   return packet_count;
 }
 
-void EgressScheduler::UpdateBulkCredit(Lane lane, size_t byte_count) {
+void EgressScheduler::UpdateBulkCredit(Priority priority, size_t byte_count) {
   const auto size = static_cast<double>(byte_count);
-  if (lane == Lane::kLargeMessage && !ready_ports_[GetIndex(Lane::kBulk)].IsEmpty()) {
+  if (priority == Priority::kLargeMessage && !ready_ports_[GetIndex(Priority::kBulk)].IsEmpty()) {
     bulk_credit_ = std::min(kMaxBulkCredit, bulk_credit_ + (size * kBulkCreditPerByte));
-  } else if (lane == Lane::kBulk && bulk_credit_ > 0) {
+  } else if (priority == Priority::kBulk && bulk_credit_ > 0) {
     bulk_credit_ -= size;
   }
 }

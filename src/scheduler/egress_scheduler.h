@@ -8,8 +8,8 @@
 #include "overload/bulk_throttle.h"
 #include "scheduler/fair_queue.h"
 #include "wire/byte_io.h"
-#include "wire/lane.h"
 #include "wire/link_packet.h"
+#include "wire/priority.h"
 
 namespace vantage {
 
@@ -24,19 +24,19 @@ struct OutgoingPayload {
   ReportUrgency urgency = ReportUrgency::kPrompt;
 };
 
-// Produces the packets of one lane for one port. They are built when they leave, so they carry
+// Produces the packets of one priority for one port. They are built when they leave, so they carry
 // current data and never wait in a queue of their own.
 class PacketSource : public FairQueueItem {
  public:
   // `port` must outlive the source.
-  PacketSource(EgressPort& port, Lane lane) : port_(port), lane_(lane) {}
+  PacketSource(EgressPort& port, Priority priority) : port_(port), priority_(priority) {}
   PacketSource(const PacketSource&) = delete;
   PacketSource& operator=(const PacketSource&) = delete;
   virtual ~PacketSource();
 
   // Makes the scheduler poll this source. Call whenever HasPacket() may have become true.
   void Activate();
-  Lane GetLane() const { return lane_; }
+  Priority GetPriority() const { return priority_; }
 
   virtual bool HasPacket() = 0;
   // Called after HasPacket() returned true. May write nothing. Must not destroy a source.
@@ -50,7 +50,7 @@ class PacketSource : public FairQueueItem {
   friend class EgressPort;
 
   EgressPort& port_;
-  Lane lane_;
+  Priority priority_;
   double queued_weight_ = 0;
   double queued_demand_ = 0;
 };
@@ -70,11 +70,11 @@ class EgressPort {
 
  protected:
   // Call when a release time may have moved earlier.
-  void WakeLanes();
+  void WakePriorities();
 
   // A result that is not after the current time allows a packet. kDistantFuture waits for
-  // WakeLanes().
-  virtual Instant GetReleaseTime(Lane lane) = 0;
+  // WakePriorities().
+  virtual Instant GetReleaseTime(Priority priority) = 0;
   // Sends one packet of `source` and returns its IP size, or 0 if the source wrote nothing.
   virtual size_t SendPacket(PacketSource& source) = 0;
   // Follows a run of packets to this port. May advance the Runtime's time.
@@ -85,11 +85,11 @@ class EgressPort {
   friend class PacketSource;
 
   // Is in the scheduler's queue while it has sources, unless it waits for its release time.
-  struct LaneQueue : FairQueueItem {
-    LaneQueue(EgressPort& owner, Lane own_lane);
+  struct PriorityQueue : FairQueueItem {
+    PriorityQueue(EgressPort& owner, Priority own_priority);
 
     EgressPort& port;
-    Lane lane;
+    Priority priority;
     FairQueue<PacketSource> sources;
     double total_weight = 0;
     double total_demand = 0;
@@ -98,21 +98,24 @@ class EgressPort {
 
   void AddSource(PacketSource& source);
   void RemoveSource(PacketSource& source);
-  void WakeLane(LaneQueue& queue);
-  // Call when `lane` may have lost its last source.
-  void ResumeBulkAfter(Lane lane);
+  void WakePriority(PriorityQueue& queue);
+  // Call when `priority` may have lost its last source.
+  void ResumeBulkAfter(Priority priority);
   // Sends one packet of the front source, and returns its size or 0.
-  size_t ServeSource(LaneQueue& queue);
+  size_t ServeSource(PriorityQueue& queue);
   // Returns the queue that sends the next packet of a turn of `queue`.
-  LaneQueue& SelectQueue(LaneQueue& queue);
-  bool HasSources(Lane lane) const { return !queues_[GetIndex(lane)].sources.IsEmpty(); }
+  PriorityQueue& SelectQueue(PriorityQueue& queue);
+  bool HasSources(Priority priority) const {
+    return !queues_[GetIndex(priority)].sources.IsEmpty();
+  }
   // While large messages wait, the port's bulk is sent only within their turns.
-  bool NeedsTurn(Lane lane) const {
-    return HasSources(lane) && (lane != Lane::kBulk || !HasSources(Lane::kLargeMessage));
+  bool NeedsTurn(Priority priority) const {
+    return HasSources(priority) &&
+           (priority != Priority::kBulk || !HasSources(Priority::kLargeMessage));
   }
 
   EgressScheduler& scheduler_;
-  std::array<LaneQueue, kLaneCount> queues_;
+  std::array<PriorityQueue, kPriorityCount> queues_;
   double bulk_weight_ = 0;
   double bulk_demand_ = 0;
   // The packets of large messages that have passed the next bulk packet.
@@ -120,7 +123,7 @@ class EgressPort {
   Instant last_bulk_time_ = kDistantPast;
 };
 
-// Orders everything that a node sends: lanes by priority, and within a lane fairly across ports and
+// Orders everything that a node sends: by priority, and within a priority fairly across ports and
 // across each port's sources, by weight. Large messages leave bulk a part of each port's rate and
 // of the node's.
 class EgressScheduler {
@@ -138,19 +141,19 @@ class EgressScheduler {
  private:
   friend class EgressPort;
 
-  using PacketCounts = std::array<int, kLaneCount>;
+  using PacketCounts = std::array<int, kPriorityCount>;
 
-  // Returns the highest lane that is within its bound and has a ready port that the shaper
+  // Returns the highest priority that is within its bound and has a ready port that the shaper
   // releases.
-  std::optional<Lane> SelectLane(const PacketCounts& packet_counts);
+  std::optional<Priority> SelectPriority(const PacketCounts& packet_counts);
   // Returns the number of packets sent.
-  int ServePort(EgressPort::LaneQueue& queue);
-  void UpdateBulkCredit(Lane lane, size_t byte_count);
+  int ServePort(EgressPort::PriorityQueue& queue);
+  void UpdateBulkCredit(Priority priority, size_t byte_count);
 
   Runtime& runtime_;
   UplinkShaper& shaper_;
   BulkThrottle& bulk_throttle_;
-  std::array<FairQueue<EgressPort::LaneQueue>, kLaneCount> ready_ports_;
+  std::array<FairQueue<EgressPort::PriorityQueue>, kPriorityCount> ready_ports_;
   // The bytes that bulk may send ahead of large messages, for those that have passed it.
   double bulk_credit_ = 0;
   // Only wakes the node, which then calls SendPackets().

@@ -57,13 +57,13 @@ TEST(FairQueueTest, IdleTimeEarnsNoCredit) {
 class TestPort final : public EgressPort {
  public:
   using EgressPort::EgressPort;
-  using EgressPort::WakeLanes;
+  using EgressPort::WakePriorities;
 
   Instant bulk_release_time = kDistantPast;
 
  private:
-  Instant GetReleaseTime(Lane lane) override {
-    return IsPaced(lane) ? bulk_release_time : kDistantPast;
+  Instant GetReleaseTime(Priority priority) override {
+    return IsPaced(priority) ? bulk_release_time : kDistantPast;
   }
   size_t SendPacket(PacketSource& source) override {
     std::array<uint8_t, 1000> buffer{};
@@ -76,9 +76,9 @@ class TestPort final : public EgressPort {
 // Appends its name to `log` for each packet.
 class TestSource final : public PacketSource {
  public:
-  TestSource(EgressPort& port, Lane lane, std::string& log, char name, int packet_count,
+  TestSource(EgressPort& port, Priority priority, std::string& log, char name, int packet_count,
              double weight = 1)
-      : PacketSource(port, lane),
+      : PacketSource(port, priority),
         log_(log),
         name_(name),
         packet_count_(packet_count),
@@ -123,10 +123,10 @@ class EgressSchedulerTest : public testing::Test {
   std::string log;
 };
 
-TEST_F(EgressSchedulerTest, LanesHaveStrictPriorityAcrossPorts) {
-  const TestSource bulk(port, Lane::kBulk, log, 'b', 2, 1000);
-  const TestSource interactive(other_port, Lane::kInteractive, log, 'i', 2);
-  const TestSource urgent(port, Lane::kUrgent, log, 'u', 2);
+TEST_F(EgressSchedulerTest, PrioritiesAreStrictAcrossPorts) {
+  const TestSource bulk(port, Priority::kBulk, log, 'b', 2, 1000);
+  const TestSource interactive(other_port, Priority::kInteractive, log, 'i', 2);
+  const TestSource urgent(port, Priority::kUrgent, log, 'u', 2);
   Poll();
 
   EXPECT_EQ(log, "uuiibb");
@@ -134,9 +134,9 @@ TEST_F(EgressSchedulerTest, LanesHaveStrictPriorityAcrossPorts) {
 }
 
 TEST_F(EgressSchedulerTest, SourcesShareByWeightWhicheverPortTheyUse) {
-  const TestSource first(port, Lane::kBulk, log, '1', 1'000'000, 1);
-  const TestSource second(port, Lane::kBulk, log, '2', 1'000'000, 2);
-  const TestSource third(other_port, Lane::kBulk, log, '3', 1'000'000, 7);
+  const TestSource first(port, Priority::kBulk, log, '1', 1'000'000, 1);
+  const TestSource second(port, Priority::kBulk, log, '2', 1'000'000, 2);
+  const TestSource third(other_port, Priority::kBulk, log, '3', 1'000'000, 7);
   while (log.size() < 20'000) {
     Poll();
   }
@@ -148,16 +148,16 @@ TEST_F(EgressSchedulerTest, SourcesShareByWeightWhicheverPortTheyUse) {
 }
 
 TEST_F(EgressSchedulerTest, LargeMessageLeavesItsPortsBulkOnePacketInSixteen) {
-  const TestSource bulk(port, Lane::kBulk, log, 'b', 3, 1000);
-  const TestSource message(port, Lane::kLargeMessage, log, 'm', 20);
+  const TestSource bulk(port, Priority::kBulk, log, 'b', 3, 1000);
+  const TestSource message(port, Priority::kLargeMessage, log, 'm', 20);
   Poll();
 
   EXPECT_EQ(log, "mb" + std::string(15, 'm') + "bmmmmb");
 }
 
 TEST_F(EgressSchedulerTest, LargeMessagesLeaveOtherPortsBulkAFifth) {
-  const TestSource bulk(other_port, Lane::kBulk, log, 'b', 1'000'000, 1000);
-  const TestSource message(port, Lane::kLargeMessage, log, 'm', 1'000'000);
+  const TestSource bulk(other_port, Priority::kBulk, log, 'b', 1'000'000, 1000);
+  const TestSource message(port, Priority::kLargeMessage, log, 'm', 1'000'000);
   while (log.size() < 20'000) {
     Poll();
   }
@@ -167,9 +167,9 @@ TEST_F(EgressSchedulerTest, LargeMessagesLeaveOtherPortsBulkAFifth) {
 
 TEST_F(EgressSchedulerTest, BulkResumesWhenALargeMessageSourceIsDestroyed) {
   port.bulk_release_time = Instant(5ms);
-  const TestSource bulk(port, Lane::kBulk, log, 'b', 1);
+  const TestSource bulk(port, Priority::kBulk, log, 'b', 1);
   {
-    const TestSource message(port, Lane::kLargeMessage, log, 'm', 1);
+    const TestSource message(port, Priority::kLargeMessage, log, 'm', 1);
     Poll();
   }
   Poll(5ms);
@@ -178,22 +178,22 @@ TEST_F(EgressSchedulerTest, BulkResumesWhenALargeMessageSourceIsDestroyed) {
 }
 
 TEST_F(EgressSchedulerTest, BacklogYieldsToInputAndThenToUrgentPackets) {
-  const TestSource bulk(port, Lane::kBulk, log, 'b', 1'000'000);
+  const TestSource bulk(port, Priority::kBulk, log, 'b', 1'000'000);
   Poll();
   EXPECT_LT(log.size(), 1000);
   EXPECT_EQ(runtime.GetNextDeadline(), runtime.GetNow());
 
   log.clear();
-  const TestSource urgent(port, Lane::kUrgent, log, 'u', 1);
+  const TestSource urgent(port, Priority::kUrgent, log, 'u', 1);
   Poll();
   EXPECT_TRUE(log.starts_with("ub"));
 }
 
-TEST_F(EgressSchedulerTest, UrgentBacklogStarvesNoOtherLane) {
+TEST_F(EgressSchedulerTest, UrgentBacklogStarvesNoOtherPriority) {
   TestPort port(scheduler);
-  const TestSource urgent(port, Lane::kUrgent, log, 'u', 10'000);
-  const TestSource interactive(port, Lane::kInteractive, log, 'i', 1500);
-  const TestSource bulk(port, Lane::kBulk, log, 'b', 10'000);
+  const TestSource urgent(port, Priority::kUrgent, log, 'u', 10'000);
+  const TestSource interactive(port, Priority::kInteractive, log, 'i', 1500);
+  const TestSource bulk(port, Priority::kBulk, log, 'b', 10'000);
   Poll();
   EXPECT_LT(std::ranges::count(log, 'i'), 1500);
   Poll();
@@ -208,8 +208,8 @@ TEST_F(EgressSchedulerTest, EachOfHundredsOfBulkPortsSendsWithinHalfASecond) {
   std::deque<TestPort> ports;
   std::deque<TestSource> sources;
   for (int index = 0; index < 500; ++index) {
-    sources.emplace_back(ports.emplace_back(scheduler), Lane::kBulk, log, index == 0 ? '0' : 'b',
-                         1'000'000);
+    sources.emplace_back(ports.emplace_back(scheduler), Priority::kBulk, log,
+                         index == 0 ? '0' : 'b', 1'000'000);
   }
   Duration last_send_time{};
   for (Duration time{}; time < 10s; time += 50ms) {
@@ -220,11 +220,11 @@ TEST_F(EgressSchedulerTest, EachOfHundredsOfBulkPortsSendsWithinHalfASecond) {
   }
 }
 
-TEST_F(EgressSchedulerTest, PacedLaneDelaysNoOtherLaneOrPort) {
+TEST_F(EgressSchedulerTest, PacedPriorityDelaysNoOtherPriorityOrPort) {
   port.bulk_release_time = Instant(5ms);
-  const TestSource paced(port, Lane::kBulk, log, 'p', 1);
-  const TestSource interactive(port, Lane::kInteractive, log, 'i', 1);
-  const TestSource other(other_port, Lane::kBulk, log, 'o', 1);
+  const TestSource paced(port, Priority::kBulk, log, 'p', 1);
+  const TestSource interactive(port, Priority::kInteractive, log, 'i', 1);
+  const TestSource other(other_port, Priority::kBulk, log, 'o', 1);
   Poll();
   EXPECT_EQ(log, "io");
   EXPECT_EQ(runtime.GetNextDeadline(), Instant(5ms));
@@ -233,15 +233,15 @@ TEST_F(EgressSchedulerTest, PacedLaneDelaysNoOtherLaneOrPort) {
   EXPECT_EQ(log, "iop");
 }
 
-TEST_F(EgressSchedulerTest, BlockedLaneResumesAfterWakeLanes) {
+TEST_F(EgressSchedulerTest, BlockedPriorityResumesAfterWakePriorities) {
   port.bulk_release_time = kDistantFuture;
-  const TestSource bulk(port, Lane::kBulk, log, 'b', 1);
+  const TestSource bulk(port, Priority::kBulk, log, 'b', 1);
   Poll();
   port.bulk_release_time = kDistantPast;
   Poll(1s);
   EXPECT_EQ(log, "");
 
-  port.WakeLanes();
+  port.WakePriorities();
   Poll(1s);
   EXPECT_EQ(log, "b");
 }
@@ -249,10 +249,10 @@ TEST_F(EgressSchedulerTest, BlockedLaneResumesAfterWakeLanes) {
 TEST_F(EgressSchedulerTest, DestroyedSourcesAndPortsLeaveTheQueues) {
   {
     TestPort temporary_port(scheduler);
-    const TestSource on_temporary_port(temporary_port, Lane::kBulk, log, 'x', 1);
-    const TestSource temporary(port, Lane::kBulk, log, 'y', 1, 5);
+    const TestSource on_temporary_port(temporary_port, Priority::kBulk, log, 'x', 1);
+    const TestSource temporary(port, Priority::kBulk, log, 'y', 1, 5);
   }
-  const TestSource bulk(port, Lane::kBulk, log, 'b', 1);
+  const TestSource bulk(port, Priority::kBulk, log, 'b', 1);
   Poll();
 
   EXPECT_EQ(log, "b");

@@ -7,7 +7,7 @@ namespace vantage {
 namespace {
 
 // The priority of a stream that has lost data or is starved. It precedes every virtual time.
-constexpr uint64_t kFirstPriority = 0;
+constexpr uint64_t kFirstSortKey = 0;
 // Large messages are ranked in levels of attained service, each kLevelGrowth times the previous.
 constexpr uint64_t kFirstLevelSize = 80 << 10;
 constexpr uint64_t kLevelGrowth = 4;
@@ -23,26 +23,26 @@ uint64_t GetLevelEnd(uint64_t service_bytes) {
   return level_end;
 }
 
-std::optional<Lane> SelectLane(const Stream& stream) {
+std::optional<Priority> SelectPriority(const Stream& stream) {
   if (stream.HasOutgoingDatagram()) {
     const bool is_small =
         stream.datagrams->PeekOutgoing().total_size <= FrameScheduler::kMaxUrgentSize;
-    return is_small ? Lane::kUrgent : Lane::kInteractive;
+    return is_small ? Priority::kUrgent : Priority::kInteractive;
   }
   const uint64_t pending_size = stream.send.GetPendingSize();
   if (pending_size == 0) {
     return std::nullopt;
   }
-  if (const Lane lane = stream.classifier.GetLane(); IsPaced(lane)) {
-    return stream.is_expedited ? Lane::kInteractive : lane;
+  if (const Priority priority = stream.classifier.GetPriority(); IsPaced(priority)) {
+    return stream.is_expedited ? Priority::kInteractive : priority;
   }
   return pending_size <= FrameScheduler::kMaxUrgentSize && !stream.is_mid_message
-             ? Lane::kUrgent
-             : Lane::kInteractive;
+             ? Priority::kUrgent
+             : Priority::kInteractive;
 }
 
 uint64_t GetInteractiveSize(const Stream& stream) {
-  return (IsPaced(stream.classifier.GetLane()) ? 0 : stream.send.GetPendingSize()) +
+  return (IsPaced(stream.classifier.GetPriority()) ? 0 : stream.send.GetPendingSize()) +
          (stream.datagrams ? stream.datagrams->GetOutgoingBytes() : 0);
 }
 
@@ -58,23 +58,24 @@ void FrameScheduler::Schedule(Stream& stream) {
   } else if (!stream.control_hook.is_linked()) {
     state_queue_.push_back(stream);
   }
-  NotifyReadyLanes();
+  NotifyReadyPriorities();
 }
 
 void FrameScheduler::ScheduleData(Stream& stream) {
-  const std::optional<Lane> lane = SelectLane(stream);
-  const bool has_deadlines = lane == Lane::kInteractive || lane == Lane::kLargeMessage;
+  const std::optional<Priority> priority = SelectPriority(stream);
+  const bool has_deadlines =
+      priority == Priority::kInteractive || priority == Priority::kLargeMessage;
   const bool is_first = has_deadlines && (stream.send.HasLostData() || stream.is_starved);
-  if (lane != stream.lane ||
-      (has_deadlines && is_first != (stream.lane_priority == kFirstPriority))) {
-    LeaveLane(stream);
+  if (priority != stream.priority ||
+      (has_deadlines && is_first != (stream.sort_key == kFirstSortKey))) {
+    LeavePriority(stream);
   }
-  if (!lane) {
+  if (!priority) {
     stream.is_mid_message = false;
-  } else if (!stream.lane_hook.is_linked()) {
-    stream.lane = *lane;
-    stream.lane_priority = is_first ? kFirstPriority : GetPriority(stream, *lane);
-    LaneQueue& queue = lanes_[GetIndex(*lane)];
+  } else if (!stream.priority_hook.is_linked()) {
+    stream.priority = *priority;
+    stream.sort_key = is_first ? kFirstSortKey : GetSortKey(stream, *priority);
+    PriorityQueue& queue = priorities_[GetIndex(*priority)];
     queue.insert(queue.end(), stream);
   }
   interactive_bytes_ -= stream.queued_bytes;
@@ -82,15 +83,15 @@ void FrameScheduler::ScheduleData(Stream& stream) {
   interactive_bytes_ += stream.queued_bytes;
 }
 
-uint64_t FrameScheduler::GetPriority(const Stream& stream, Lane lane) const {
-  if (lane == Lane::kUrgent || lane == Lane::kBulk) {
+uint64_t FrameScheduler::GetSortKey(const Stream& stream, Priority priority) const {
+  if (priority == Priority::kUrgent || priority == Priority::kBulk) {
     return 0;
   }
   // A message's deadline in virtual time grows with its size, as far as that is known. A short
   // message therefore passes long ones, equal messages leave whole in order of arrival, and none
   // starves.
-  const uint64_t virtual_time = served_bytes_[GetIndex(lane)] + 1;
-  if (lane == Lane::kLargeMessage) {
+  const uint64_t virtual_time = served_bytes_[GetIndex(priority)] + 1;
+  if (priority == Priority::kLargeMessage) {
     return virtual_time + GetLevelEnd(stream.classifier.GetServiceBytes());
   }
   const uint64_t burst_bytes = stream.HasOutgoingDatagram() ? stream.datagrams->GetOutgoingBytes()
@@ -101,24 +102,25 @@ uint64_t FrameScheduler::GetPriority(const Stream& stream, Lane lane) const {
 void FrameScheduler::HandleServed(Stream& stream, size_t size) {
   stream.is_starved = false;
   stream.is_waiting_since_check = false;
-  if (stream.lane == Lane::kUrgent || stream.lane == Lane::kBulk || stream.is_expedited) {
+  if (stream.priority == Priority::kUrgent || stream.priority == Priority::kBulk ||
+      stream.is_expedited) {
     stream.is_expedited = false;
-    LeaveLane(stream);
+    LeavePriority(stream);
     return;
   }
-  served_bytes_[GetIndex(stream.lane)] += size;
-  if (stream.lane == Lane::kLargeMessage) {
+  served_bytes_[GetIndex(stream.priority)] += size;
+  if (stream.priority == Priority::kLargeMessage) {
     const uint64_t service_bytes = stream.classifier.GetServiceBytes();
-    if (stream.lane_priority == kFirstPriority ||
+    if (stream.sort_key == kFirstSortKey ||
         service_bytes >= GetLevelEnd(service_bytes - std::min<uint64_t>(size, service_bytes))) {
-      LeaveLane(stream);
+      LeavePriority(stream);
     }
     return;
   }
   stream.is_mid_message = true;
   // A stream that stays backlogged gets a new deadline after each interactive allowance.
   if (stream.turn_bytes + size >= StreamClassifier::kInteractiveAllowance) {
-    LeaveLane(stream);
+    LeavePriority(stream);
   } else {
     stream.turn_bytes = static_cast<uint16_t>(stream.turn_bytes + size);
   }
@@ -129,7 +131,7 @@ void FrameScheduler::PreventStarvation(Instant now) {
     return;
   }
   starvation_check_time_ = now + kStarvationCheckInterval;
-  LaneQueue& queue = lanes_[GetIndex(Lane::kLargeMessage)];
+  PriorityQueue& queue = priorities_[GetIndex(Priority::kLargeMessage)];
   // ScheduleData() moves a stream only towards the front.
   for (auto entry = queue.begin(); entry != queue.end();) {
     Stream& stream = *entry++;
@@ -141,37 +143,37 @@ void FrameScheduler::PreventStarvation(Instant now) {
   }
 }
 
-void FrameScheduler::LeaveLane(Stream& stream) {
-  if (stream.lane_hook.is_linked()) {
-    LaneQueue& queue = lanes_[GetIndex(stream.lane)];
+void FrameScheduler::LeavePriority(Stream& stream) {
+  if (stream.priority_hook.is_linked()) {
+    PriorityQueue& queue = priorities_[GetIndex(stream.priority)];
     queue.erase(queue.iterator_to(stream));
     stream.turn_bytes = 0;
   }
 }
 
 void FrameScheduler::Remove(Stream& stream) {
-  LeaveLane(stream);
+  LeavePriority(stream);
   stream.control_hook.unlink();
   interactive_bytes_ -= std::exchange(stream.queued_bytes, 0);
-  NotifyReadyLanes();
+  NotifyReadyPriorities();
 }
 
-void FrameScheduler::NotifyReadyLanes() {
-  for (const Lane lane : kLanes) {
-    const bool is_ready = HasData(lane);
-    if (!std::exchange(was_ready_[GetIndex(lane)], is_ready) && is_ready) {
-      handle_lane_ready_(lane);
+void FrameScheduler::NotifyReadyPriorities() {
+  for (const Priority priority : kPriorities) {
+    const bool is_ready = HasData(priority);
+    if (!std::exchange(was_ready_[GetIndex(priority)], is_ready) && is_ready) {
+      handle_priority_ready_(priority);
     }
   }
 }
 
-bool FrameScheduler::HasData(Lane lane) const {
-  return !lanes_[GetIndex(lane)].empty() ||
-         (lane == Lane::kUrgent && !(state_queue_.empty() && unsent_aborts_.empty()));
+bool FrameScheduler::HasData(Priority priority) const {
+  return !priorities_[GetIndex(priority)].empty() ||
+         (priority == Priority::kUrgent && !(state_queue_.empty() && unsent_aborts_.empty()));
 }
 
-Stream* FrameScheduler::GetNextDataStream(Lane lane) {
-  LaneQueue& queue = lanes_[GetIndex(lane)];
+Stream* FrameScheduler::GetNextDataStream(Priority priority) {
+  PriorityQueue& queue = priorities_[GetIndex(priority)];
   return queue.empty() ? nullptr : &*queue.begin();
 }
 
@@ -190,7 +192,7 @@ std::optional<StreamAbortFrame> FrameScheduler::GetNextAbort() const {
 
 void FrameScheduler::HandleAbortSent(uint64_t stream_id) {
   unsent_aborts_.erase(stream_id);
-  NotifyReadyLanes();
+  NotifyReadyPriorities();
 }
 
 void FrameScheduler::HandleAbortAcked(uint64_t stream_id) {
@@ -201,7 +203,7 @@ void FrameScheduler::HandleAbortAcked(uint64_t stream_id) {
 void FrameScheduler::HandleAbortLost(uint64_t stream_id) {
   if (aborts_.contains(stream_id)) {
     unsent_aborts_.insert(stream_id);
-    NotifyReadyLanes();
+    NotifyReadyPriorities();
   }
 }
 

@@ -9,34 +9,34 @@
 
 #include "base/error.h"
 #include "stream/stream.h"
-#include "wire/lane.h"
+#include "wire/priority.h"
 #include "wire/stream_frames.h"
 
 namespace vantage {
 
-// Decides which stream of a session sends next on each lane, and keeps resets and refusals until
-// they are acknowledged.
+// Decides which stream of a session sends next at each priority, and keeps resets and refusals
+// until they are acknowledged.
 class FrameScheduler {
  public:
-  // An interactive message up to this size takes the urgent lane.
+  // An interactive message up to this size takes urgent priority.
   static constexpr size_t kMaxUrgentSize = 400;
 
-  // `handle_lane_ready` runs when HasData() becomes true.
-  explicit FrameScheduler(std::function<void(Lane)> handle_lane_ready)
-      : handle_lane_ready_(std::move(handle_lane_ready)) {}
+  // `handle_priority_ready` runs when HasData() becomes true.
+  explicit FrameScheduler(std::function<void(Priority)> handle_priority_ready)
+      : handle_priority_ready_(std::move(handle_priority_ready)) {}
 
   // Puts the stream in the queues that its state calls for. It keeps its position in a queue.
   void Schedule(Stream& stream);
   void Remove(Stream& stream);
-  // Records that the first stream of its lane sent `size` bytes. Schedule() must follow.
+  // Records that the first stream of its priority sent `size` bytes. Schedule() must follow.
   void HandleServed(Stream& stream, size_t size);
-  // Call before each packet of the large-message lane. On a slow route a message can wait seconds
+  // Call before each packet of large-message priority. On a slow route a message can wait seconds
   // for shorter ones, so this lets it send a packet now and then.
   void PreventStarvation(Instant now);
 
-  bool HasData(Lane lane) const;
+  bool HasData(Priority priority) const;
   // Each returns null if its queue is empty.
-  Stream* GetNextDataStream(Lane lane);
+  Stream* GetNextDataStream(Priority priority);
   Stream* GetNextStateStream() { return state_queue_.empty() ? nullptr : &state_queue_.front(); }
 
   void QueueAbort(uint64_t stream_id, bool is_refusal, const Error& error);
@@ -46,9 +46,10 @@ class FrameScheduler {
   void HandleAbortLost(uint64_t stream_id);
   size_t GetAbortCount() const { return aborts_.size(); }
 
-  size_t GetBulkStreamCount() const { return lanes_[GetIndex(Lane::kBulk)].size(); }
+  size_t GetBulkStreamCount() const { return priorities_[GetIndex(Priority::kBulk)].size(); }
   bool IsOnlyBulkStream(uint64_t stream_id) const {
-    return GetBulkStreamCount() == 1 && lanes_[GetIndex(Lane::kBulk)].begin()->id == stream_id;
+    return GetBulkStreamCount() == 1 &&
+           priorities_[GetIndex(Priority::kBulk)].begin()->id == stream_id;
   }
   uint64_t GetInteractiveBytes() const { return interactive_bytes_; }
 
@@ -60,26 +61,27 @@ class FrameScheduler {
   };
   struct PriorityOrder {
     bool operator()(const Stream& left, const Stream& right) const {
-      return left.lane_priority < right.lane_priority;
+      return left.sort_key < right.sort_key;
     }
   };
-  using LaneQueue = boost::intrusive::multiset<
+  using PriorityQueue = boost::intrusive::multiset<
       Stream,
-      boost::intrusive::member_hook<Stream, decltype(Stream::lane_hook), &Stream::lane_hook>,
+      boost::intrusive::member_hook<Stream, decltype(Stream::priority_hook),
+                                    &Stream::priority_hook>,
       boost::intrusive::compare<PriorityOrder>>;
 
   void ScheduleData(Stream& stream);
-  uint64_t GetPriority(const Stream& stream, Lane lane) const;
-  void LeaveLane(Stream& stream);
-  void NotifyReadyLanes();
+  uint64_t GetSortKey(const Stream& stream, Priority priority) const;
+  void LeavePriority(Stream& stream);
+  void NotifyReadyPriorities();
 
-  std::function<void(Lane)> handle_lane_ready_;
+  std::function<void(Priority)> handle_priority_ready_;
   // Lowest priority value first; first in, first out among equal values.
-  std::array<LaneQueue, kLaneCount> lanes_;
-  std::array<bool, kLaneCount> was_ready_{};
+  std::array<PriorityQueue, kPriorityCount> priorities_;
+  std::array<bool, kPriorityCount> was_ready_{};
   IntrusiveList<Stream, &Stream::control_hook> state_queue_;
-  // The bytes sent on each lane that has deadlines, which are its virtual time.
-  std::array<uint64_t, kLaneCount> served_bytes_{};
+  // The bytes sent at each priority that has deadlines, which are its virtual time.
+  std::array<uint64_t, kPriorityCount> served_bytes_{};
   uint64_t interactive_bytes_ = 0;
   Instant starvation_check_time_ = kDistantPast;
   std::map<uint64_t, Abort> aborts_;

@@ -21,27 +21,27 @@ constexpr uint64_t kMinWakeBytes = kChunkSize / 2;
 
 }  // namespace
 
-uint64_t SendBuffer::GetUnsentLimit(Lane lane, Instant now) const {
+uint64_t SendBuffer::GetUnsentLimit(Priority priority, Instant now) const {
   if (read_ahead_ == ReadAhead::kOn) {
     return kMaxLargeMessageSize + kChunkSize;
   }
   return std::clamp(static_cast<uint64_t>(recent_bytes_.GetValue(now, kUnsentInterval)),
-                    lane == Lane::kBulk ? kMinBulkUnsentLimit : kMinInteractiveUnsentLimit,
+                    priority == Priority::kBulk ? kMinBulkUnsentLimit : kMinInteractiveUnsentLimit,
                     kMaxUnsentLimit);
 }
 
-uint64_t SendBuffer::GetWritableBytes(Lane lane, Instant now) const {
+uint64_t SendBuffer::GetWritableBytes(Priority priority, Instant now) const {
   const uint64_t max_beyond_credit =
       read_ahead_ == ReadAhead::kOn ? kMaxLargeMessageSize : kMaxBytesBeyondCredit;
   const uint64_t end =
-      std::min({sent_ + GetUnsentLimit(lane, now), credit_limit_ + max_beyond_credit,
+      std::min({sent_ + GetUnsentLimit(priority, now), credit_limit_ + max_beyond_credit,
                 acked_ + kBaseAllowance + chunks_.GetAccount().GetGrowthAllowance()});
   return end - std::min(end, written_);
 }
 
-bool SendBuffer::ShouldWakeWriter(Lane lane, Instant now) const {
-  return GetUnsentBytes() <= GetUnsentLimit(lane, now) / 2 &&
-         GetWritableBytes(lane, now) >= kMinWakeBytes;
+bool SendBuffer::ShouldWakeWriter(Priority priority, Instant now) const {
+  return GetUnsentBytes() <= GetUnsentLimit(priority, now) / 2 &&
+         GetWritableBytes(priority, now) >= kMinWakeBytes;
 }
 
 void SendBuffer::StartReadAhead(bool may_use_reserve) {

@@ -8,7 +8,7 @@
 #include "stream/chunk_buffer.h"
 #include "stream/decaying_counter.h"
 #include "stream/receive_buffer.h"
-#include "wire/lane.h"
+#include "wire/priority.h"
 
 namespace vantage {
 
@@ -22,11 +22,11 @@ class SendBuffer {
   SendBuffer& operator=(const SendBuffer&) = delete;
   ~SendBuffer() { ReleaseReadAhead(); }
 
-  // Returns how many bytes to take from the application now: enough to keep the lane busy at the
-  // recent rate, and little more.
-  uint64_t GetWritableBytes(Lane lane, Instant now) const;
+  // Returns how many bytes to take from the application now: enough to keep the priority busy at
+  // the recent rate, and little more.
+  uint64_t GetWritableBytes(Priority priority, Instant now) const;
   // True if enough room is free to be worth waking a blocked writer.
-  bool ShouldWakeWriter(Lane lane, Instant now) const;
+  bool ShouldWakeWriter(Priority priority, Instant now) const;
   // If the account allows it, takes more than kMaxLargeMessageSize from the application until
   // StopReadAhead() or until everything is sent. That shows a message's length, and the writer's
   // own pace, before much has left.
@@ -87,7 +87,7 @@ class SendBuffer {
     uint64_t lost_size = 0;
   };
 
-  uint64_t GetUnsentLimit(Lane lane, Instant now) const;
+  uint64_t GetUnsentLimit(Priority priority, Instant now) const;
   uint64_t GetSendableEnd() const;
   Gaps& GetGaps();
   void ReleaseAckedChunks();

@@ -66,7 +66,7 @@ StreamInfo Stream::GetInfo() const {
           .service = service,
           .is_opener = is_opener,
           .is_accepted = is_accepted,
-          .is_bulk = classifier.GetLane() == Lane::kBulk,
+          .is_bulk = classifier.GetPriority() == Priority::kBulk,
           .is_flow_blocked = send.IsFlowBlocked(),
           .written_bytes = send.GetWrittenOffset(),
           .acknowledged_bytes = send.GetAckedOffset(),

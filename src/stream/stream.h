@@ -13,7 +13,7 @@
 #include "stream/send_buffer.h"
 #include "stream/stream_classifier.h"
 #include "stream/stream_types.h"
-#include "wire/lane.h"
+#include "wire/priority.h"
 
 namespace vantage {
 
@@ -119,17 +119,17 @@ struct Stream {
   Instant progress_time;
 
   // Used by FrameScheduler.
-  boost::intrusive::set_member_hook<boost::intrusive::optimize_size<true>> lane_hook;
+  boost::intrusive::set_member_hook<boost::intrusive::optimize_size<true>> priority_hook;
   ListHook control_hook;
-  uint64_t lane_priority = 0;
+  uint64_t sort_key = 0;
   // The stream's share of FrameScheduler::GetInteractiveBytes().
   uint32_t queued_bytes = 0;
-  // The bytes sent since `lane_priority` was set.
+  // The bytes sent since `sort_key` was set.
   uint16_t turn_bytes = 0;
-  Lane lane = Lane::kUrgent;
-  // True while the rest of a message that began on the interactive lane is pending.
+  Priority priority = Priority::kUrgent;
+  // True while the rest of a message that began at interactive priority is pending.
   bool is_mid_message : 1 = false;
-  // True if the next packet of a paced stream takes the interactive lane.
+  // True if the next packet of a paced stream takes interactive priority.
   bool is_expedited : 1 = false;
   // True if the stream has sent nothing since the last check for starvation, and the one before.
   bool is_waiting_since_check : 1 = false;

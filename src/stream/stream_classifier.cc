@@ -34,7 +34,7 @@ void StreamClassifier::HandleIdle(Instant now, Duration rtt) {
   // An answer to the end of a long message needs a round trip. Data that arrives sooner is the
   // peer's own traffic, such as SSH window updates, and must not promote a running transfer.
   const bool is_new_exchange =
-      has_received_since_write_ && (!IsPaced(GetLane()) || idle_time >= rtt / 2);
+      has_received_since_write_ && (!IsPaced(GetPriority()) || idle_time >= rtt / 2);
   const double remaining_bytes = burst_bytes_ - kInteractiveRate.GetBytesIn(idle_time);
   burst_bytes_ = is_new_exchange ? 0 : static_cast<uint32_t>(std::max(remaining_bytes, 0.0));
 
@@ -88,17 +88,17 @@ void StreamClassifier::CheckServiceLimit(uint64_t unsent_bytes) {
   }
 }
 
-Lane StreamClassifier::GetLane() const {
+Priority StreamClassifier::GetPriority() const {
   if (pinned_class_ == StreamClass::kBulk) {
-    return Lane::kBulk;
+    return Priority::kBulk;
   }
   if (burst_bytes_ <= kInteractiveAllowance) {
-    return Lane::kInteractive;
+    return Priority::kInteractive;
   }
   if (is_network_limited_ || is_demoted_) {
-    return Lane::kBulk;
+    return Priority::kBulk;
   }
-  return pinned_class_ == StreamClass::kAuto ? Lane::kLargeMessage : Lane::kInteractive;
+  return pinned_class_ == StreamClass::kAuto ? Priority::kLargeMessage : Priority::kInteractive;
 }
 
 }  // namespace vantage

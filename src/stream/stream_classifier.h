@@ -4,17 +4,17 @@
 
 #include "base/units.h"
 #include "stream/attained_service.h"
-#include "wire/lane.h"
+#include "wire/priority.h"
 #include "wire/stream_class.h"
 
 namespace vantage {
 
-// Chooses the lane of one direction of a stream. A short burst of writes is interactive. Beyond
+// Chooses the priority of one direction of a stream. A short burst of writes is interactive. Beyond
 // that the stream sends large messages, until its attained service shows that the network limits it
 // and not its application. It is then bulk until it has been idle enough to clear that service.
 //
 // A stream that is pinned to interactive is bulk while its writer persistently outruns the route,
-// because the interactive lane is not paced to keep queues empty.
+// because the interactive priority is not paced to keep queues empty.
 class StreamClassifier {
  public:
   // A burst up to this size is interactive.
@@ -36,8 +36,8 @@ class StreamClassifier {
 
   void SetPinnedClass(StreamClass pinned_class) { pinned_class_ = pinned_class; }
   StreamClass GetPinnedClass() const { return pinned_class_; }
-  // Never Lane::kUrgent, which FrameScheduler chooses for the smallest interactive messages.
-  Lane GetLane() const;
+  // Never Priority::kUrgent, which FrameScheduler chooses for the smallest interactive messages.
+  Priority GetPriority() const;
   // True if the application writes at its own pace, as a display does, and not only in reply.
   bool IsSelfPaced() const { return pause_count_ == kSelfPacedPauseCount; }
   // True if further writes can show whether the current large message is a frame or a transfer.

@@ -44,7 +44,7 @@ class StreamDispatcher final : private StreamMultiplexer::Delegate {
     void RecordRefusal(NodeId peer, const Error& error);
   };
 
-  void HandleLaneReady(Lane /*lane*/) override {}
+  void HandlePriorityReady(Priority /*priority*/) override {}
 
   // Returns a new stream to the first selected peer whose session admits it, or null to wait.
   Result<Stream*> OpenAtSelectedPeer(DispatchState& state, const std::string& service);

@@ -17,7 +17,7 @@ void ServePulls(TestStreamPair& pair) {
 
 // Returns the fraction of the channel's rate that the server sends during `duration`.
 double MeasureUtilization(TestStreamPair& pair, Duration duration) {
-  const uint64_t& sent_bytes = pair.server.sent_bytes[GetIndex(Lane::kBulk)];
+  const uint64_t& sent_bytes = pair.server.sent_bytes[GetIndex(Priority::kBulk)];
   const uint64_t old_bytes = sent_bytes;
   pair.RunFor(duration);
   return static_cast<double>(sent_bytes - old_bytes) / pair.options.rate.GetBytesIn(duration);
@@ -35,8 +35,8 @@ TEST(StreamFlowControlTest, FiveHundredFirstFlightsNeedNoCredit) {
     ASSERT_TRUE(pair.client.applications[index]->has_read_end);
   }
   for (const TestEndpoint* endpoint : {&pair.client, &pair.server}) {
-    EXPECT_EQ(endpoint->sent_bytes[GetIndex(Lane::kUrgent)], 0U);
-    EXPECT_EQ(endpoint->sent_bytes[GetIndex(Lane::kBulk)], 0U);
+    EXPECT_EQ(endpoint->sent_bytes[GetIndex(Priority::kUrgent)], 0U);
+    EXPECT_EQ(endpoint->sent_bytes[GetIndex(Priority::kBulk)], 0U);
   }
 }
 

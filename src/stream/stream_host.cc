@@ -57,7 +57,8 @@ size_t BeginWrite(StreamTable& table, Stream& stream, Duration rtt, size_t reque
   if (stream.send.GetUnsentBytes() == 0) {
     stream.classifier.HandleIdle(now, rtt);
   }
-  return std::min(requested_size, stream.send.GetWritableBytes(stream.classifier.GetLane(), now));
+  return std::min(requested_size,
+                  stream.send.GetWritableBytes(stream.classifier.GetPriority(), now));
 }
 
 // Arranges for the `writable` event.

@@ -11,7 +11,7 @@ namespace {
 
 // A reply that is written within this time also tells the opener of the accept.
 constexpr Duration kAcceptDelay = 25ms;
-// A lost packet that has blocked a bulk stream for this long is resent in the interactive lane: a
+// A lost packet that has blocked a bulk stream for this long is resent at interactive priority: a
 // starved hop may hold or drop bulk for seconds.
 constexpr Duration kMaxBulkBlockedTime = 200ms;
 // After a request on a bulk stream, another is expected for this long.
@@ -23,7 +23,8 @@ constexpr uint64_t kOverdraftLead = kInitialStreamWindow;
 
 // A self-paced stream has only its own limit, so that other streams cannot get a display demoted.
 bool UsesLargeMessageBudget(const Stream& stream) {
-  return stream.classifier.GetLane() == Lane::kLargeMessage && !stream.classifier.IsSelfPaced();
+  return stream.classifier.GetPriority() == Priority::kLargeMessage &&
+         !stream.classifier.IsSelfPaced();
 }
 
 }  // namespace
@@ -35,7 +36,7 @@ StreamMultiplexer::StreamMultiplexer(StreamHost& host, Delegate& delegate, Role 
       role_(role),
       peer_(peer),
       peer_certificate_(std::move(peer_certificate)),
-      scheduler_([&delegate](Lane lane) { delegate.HandleLaneReady(lane); }),
+      scheduler_([&delegate](Priority priority) { delegate.HandlePriorityReady(priority); }),
       accept_timer_(table_.GetRuntime(), [this] { SendDeferredAccepts(); }) {}
 
 StreamMultiplexer::~StreamMultiplexer() {
@@ -278,7 +279,7 @@ void StreamMultiplexer::HandleWritten(Stream& stream, size_t size) {
 }
 
 void StreamMultiplexer::HandleNewDataSent(Stream& stream, size_t size) {
-  if (stream.is_opener && !IsPaced(stream.lane) && !stream.IsInternal() &&
+  if (stream.is_opener && !IsPaced(stream.priority) && !stream.IsInternal() &&
       stream.send.GetSentOffset() + size == stream.send.GetWrittenOffset()) {
     PredictReply(stream, size);
   }
@@ -307,7 +308,7 @@ bool StreamMultiplexer::IsBulkLatencySensitive() const {
 
 void StreamMultiplexer::OverdrawCredit(Stream& stream) {
   // The frames of a pinned stream cannot refuse an overdraft.
-  if (stream.classifier.GetLane() == Lane::kBulk || is_overdraft_refused_ ||
+  if (stream.classifier.GetPriority() == Priority::kBulk || is_overdraft_refused_ ||
       stream.classifier.GetPinnedClass() != StreamClass::kAuto) {
     return;
   }
@@ -318,18 +319,18 @@ void StreamMultiplexer::OverdrawCredit(Stream& stream) {
 }
 
 void StreamMultiplexer::DemoteIfOverBudget(Stream& stream) const {
-  if (stream.classifier.GetLane() != Lane::kLargeMessage) {
+  if (stream.classifier.GetPriority() != Priority::kLargeMessage) {
     return;
   }
   const bool is_over_budget =
       large_message_budget_.IsSuspended(GetNow()) || stream.peer.account.IsNodeReadAheadExhausted();
-  if (!has_large_message_lane_ || (is_over_budget && UsesLargeMessageBudget(stream))) {
+  if (!has_large_message_priority_ || (is_over_budget && UsesLargeMessageBudget(stream))) {
     stream.classifier.Demote();
   }
 }
 
 void StreamMultiplexer::ExpediteIfBlocked(Stream& stream) const {
-  stream.is_expedited = IsPaced(stream.classifier.GetLane()) && stream.send.HasLostData() &&
+  stream.is_expedited = IsPaced(stream.classifier.GetPriority()) && stream.send.HasLostData() &&
                         stream.send.GetNextRange().begin == stream.send.GetAckedOffset() &&
                         GetNow() - stream.progress_time > kMaxBulkBlockedTime;
 }

@@ -20,7 +20,7 @@
 #include "stream/stream_table.h"
 #include "stream/unverified_streams.h"
 #include "wire/byte_io.h"
-#include "wire/lane.h"
+#include "wire/priority.h"
 
 namespace vantage {
 
@@ -41,9 +41,9 @@ class StreamMultiplexer {
   class Delegate {
    public:
     virtual ~Delegate() = default;
-    // HasData(lane) became true. Runs inside any call on the host or the multiplexer, so it must
-    // only schedule the sending and call nothing but const methods.
-    virtual void HandleLaneReady(Lane lane) = 0;
+    // HasData(priority) became true. Runs inside any call on the host or the multiplexer, so it
+    // must only schedule the sending and call nothing but const methods.
+    virtual void HandlePriorityReady(Priority priority) = 0;
     // Called once for each new local or incoming stream of an application. An error refuses it.
     virtual Result<> AdmitStream() { return {}; }
     // A request is leaving. Called from WriteFrames().
@@ -63,14 +63,14 @@ class StreamMultiplexer {
 
   // The smoothed round-trip time, which scales flow-control windows.
   void SetRtt(Duration rtt) { rtt_ = rtt; }
-  // Sends large messages as bulk, for Tuning::large_message_lane.
-  void DisableLargeMessageLane() { has_large_message_lane_ = false; }
+  // Sends large messages as bulk, for Tuning::large_message_priority.
+  void DisableLargeMessagePriority() { has_large_message_priority_ = false; }
 
-  bool HasData(Lane lane) const { return scheduler_.HasData(lane); }
+  bool HasData(Priority priority) const { return scheduler_.HasData(priority); }
   // Fills the remaining room of the fixed-size `writer`, or a part of it, and appends to `record`.
   // The last frame may extend to the end of the packet, so nothing may follow it. Returns true if
-  // the packet ended a message outside the bulk lane.
-  bool WriteFrames(Lane lane, ByteWriter& writer, SentFrames& record);
+  // the packet ended a message outside bulk priority.
+  bool WriteFrames(Priority priority, ByteWriter& writer, SentFrames& record);
   // Handles the frames of a packet from the first type byte of 0x10 or more. An error is a protocol
   // violation by the peer: close the session.
   Result<> HandleFrames(ByteView frames);
@@ -87,7 +87,7 @@ class StreamMultiplexer {
   // True if the only backlogged bulk stream also carries requests, as HTTP/2 and SSH do. Their
   // replies wait for every lost packet before them.
   bool IsBulkLatencySensitive() const;
-  // Returns the bytes that could be sent on the urgent and interactive lanes now.
+  // Returns the bytes that could be sent on the urgent and interactive priorities now.
   uint64_t GetInteractiveBacklogBytes() const { return scheduler_.GetInteractiveBytes(); }
   // At an opener, counts the streams that have left and those that wait. At an acceptor, counts
   // those that have arrived or whose ID a later one has skipped, already in
@@ -204,7 +204,7 @@ class StreamMultiplexer {
   // The bulk stream on which the peer last sent a small message, and when.
   uint64_t bulk_request_stream_id_ = 0;
   Instant bulk_request_time_ = kDistantPast;
-  bool has_large_message_lane_ = true;
+  bool has_large_message_priority_ = true;
   // As of the peer's latest frame.
   bool is_overdraft_refused_ = false;
   // The attached streams that have an ID. The others are in `unanswered_`.

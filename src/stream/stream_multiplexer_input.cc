@@ -161,7 +161,7 @@ Result<> StreamMultiplexer::ApplyFrame(Stream& stream, const StreamDataFrame& fr
   if (receive.GetContiguousOffset() > old_offset) {
     stream.classifier.HandlePeerData();
     if (frame.data.size() <= FrameScheduler::kMaxUrgentSize &&
-        stream.classifier.GetLane() == Lane::kBulk &&
+        stream.classifier.GetPriority() == Priority::kBulk &&
         stream.classifier.GetPinnedClass() != StreamClass::kBulk &&
         !stream.service.starts_with(kBuiltInServicePrefix)) {
       bulk_request_stream_id_ = stream.id;

@@ -20,7 +20,7 @@ constexpr Duration kMaxUnverifiedTime = 5s;
 
 // Returns how many of `size` pending bytes go into a frame with `overhead` bytes of header, or
 // std::nullopt if the frame should wait for the next packet.
-std::optional<size_t> GetFragmentSize(Lane lane, uint64_t size, size_t overhead,
+std::optional<size_t> GetFragmentSize(Priority priority, uint64_t size, size_t overhead,
                                       const ByteWriter& writer) {
   const size_t room = std::min(writer.GetRemainingSize(), kMaxFrameDataSize);
   if (overhead + size <= room) {
@@ -30,7 +30,7 @@ std::optional<size_t> GetFragmentSize(Lane lane, uint64_t size, size_t overhead,
     return std::nullopt;
   }
   const size_t capacity = room - overhead;
-  if (IsPaced(lane)) {
+  if (IsPaced(priority)) {
     return capacity;
   }
   // A repair packet is as long as the longest packet that it covers, so all get the same size.
@@ -48,18 +48,19 @@ StreamEnd GetStreamEnd(const Stream& stream) {
 
 }  // namespace
 
-bool StreamMultiplexer::WriteFrames(Lane lane, ByteWriter& writer, SentFrames& record) {
+bool StreamMultiplexer::WriteFrames(Priority priority, ByteWriter& writer, SentFrames& record) {
   const size_t initial_size = writer.GetSize();
-  if (lane == Lane::kUrgent && !(WriteAborts(writer, record) && WriteStates(writer, record))) {
+  if (priority == Priority::kUrgent &&
+      !(WriteAborts(writer, record) && WriteStates(writer, record))) {
     return false;
   }
-  if (lane == Lane::kLargeMessage) {
+  if (priority == Priority::kLargeMessage) {
     scheduler_.PreventStarvation(GetNow());
   }
   bool ends_message = false;
-  while (Stream* stream = scheduler_.GetNextDataStream(lane)) {
+  while (Stream* stream = scheduler_.GetNextDataStream(priority)) {
     // Splitting an urgent message would double its exposure to loss, so it waits for a new packet.
-    if (lane == Lane::kUrgent && writer.GetSize() > initial_size &&
+    if (priority == Priority::kUrgent && writer.GetSize() > initial_size &&
         writer.GetRemainingSize() <
             std::min<size_t>(stream->queued_bytes, FrameScheduler::kMaxUrgentSize) +
                 kMaxFrameOverhead) {
@@ -71,7 +72,7 @@ bool StreamMultiplexer::WriteFrames(Lane lane, ByteWriter& writer, SentFrames& r
     if (!frame) {
       break;
     }
-    ends_message = frame->ends_message && lane != Lane::kBulk;
+    ends_message = frame->ends_message && priority != Priority::kBulk;
     MarkFrameSent(*stream);
     scheduler_.HandleServed(*stream, frame->data_size);
     table_.Update(*stream);
@@ -148,13 +149,14 @@ std::optional<StreamMultiplexer::WrittenFrame> StreamMultiplexer::WriteData(Stre
   const uint64_t pending_bytes = std::min(pending.end, send.GetWrittenOffset()) - pending.begin;
   StreamDataFrame frame{.header = GetFrameHeader(stream), .offset = pending.begin};
   const std::optional<size_t> size = GetFragmentSize(
-      stream.lane, stream.is_expedited ? std::min(pending_bytes, kMaxExpeditedSize) : pending_bytes,
+      stream.priority,
+      stream.is_expedited ? std::min(pending_bytes, kMaxExpeditedSize) : pending_bytes,
       GetFrameOverhead(frame), writer);
   if (!size) {
     return std::nullopt;
   }
   // An interactive packet holds one frame, so that a loss delays one message.
-  frame.has_length = stream.lane != Lane::kInteractive && *size == pending_bytes &&
+  frame.has_length = stream.priority != Priority::kInteractive && *size == pending_bytes &&
                      GetFrameOverhead(frame) + *size + kMinFragmentSize < writer.GetRemainingSize();
   const bool has_fin = *size == pending_bytes && pending.end > send.GetWrittenOffset();
   frame.end = has_fin ? GetStreamEnd(stream) : StreamEnd::kNone;
@@ -188,7 +190,7 @@ std::optional<StreamMultiplexer::WrittenFrame> StreamMultiplexer::WriteDatagram(
     frame.data = {};
   }
   const std::optional<size_t> size =
-      GetFragmentSize(stream.lane, pending.size(), GetFrameOverhead(frame), writer);
+      GetFragmentSize(stream.priority, pending.size(), GetFrameOverhead(frame), writer);
   if (!size) {
     return std::nullopt;
   }
@@ -196,7 +198,7 @@ std::optional<StreamMultiplexer::WrittenFrame> StreamMultiplexer::WriteDatagram(
   WriteFrame(frame, writer);
   stream.datagrams->ConsumeOutgoing(*size);
   stream.has_sent_datagram = true;
-  return WrittenFrame{*size, *size == pending.size(), stream.lane == Lane::kInteractive};
+  return WrittenFrame{*size, *size == pending.size(), stream.priority == Priority::kInteractive};
 }
 
 }  // namespace vantage

@@ -200,7 +200,7 @@ TEST(StreamPropertyTest, DatagramsArriveIntactAtMostOnce) {
   }
   EXPECT_GT(sizes.size(), kDatagramCount / 2);
   EXPECT_GT(*sizes.rbegin(), 50'000U);
-  EXPECT_EQ(pair.client.sent_bytes[GetIndex(Lane::kBulk)], 0U);
+  EXPECT_EQ(pair.client.sent_bytes[GetIndex(Priority::kBulk)], 0U);
 
   pair.client.host.Close(client.handle);
   pair.server.host.Close(pair.GetAccepted().handle);

@@ -1,4 +1,4 @@
-// Classification and the order of streams within a lane.
+// Classification and the order of streams within a priority.
 
 #include <gtest/gtest.h>
 
@@ -7,15 +7,15 @@
 namespace vantage {
 namespace {
 
-uint64_t GetLaneBytes(const TestEndpoint& endpoint, Lane lane) {
-  return endpoint.sent_bytes[GetIndex(lane)];
+uint64_t GetPriorityBytes(const TestEndpoint& endpoint, Priority priority) {
+  return endpoint.sent_bytes[GetIndex(priority)];
 }
 
 // Returns the stream ID of each recorded data packet, which must be below 128.
-std::vector<int> ListStreamIds(const TestEndpoint& endpoint, Lane lane) {
+std::vector<int> ListStreamIds(const TestEndpoint& endpoint, Priority priority) {
   std::vector<int> stream_ids;
   for (const TestPacket& packet : endpoint.packets) {
-    if (packet.lane == lane) {
+    if (packet.priority == priority) {
       stream_ids.push_back(packet.frames[1]);
     }
   }
@@ -30,7 +30,7 @@ TEST(StreamSchedulingTest, MessageIsSplitIntoEqualInteractivePackets) {
   const std::vector<TestPacket>& packets = pair.client.packets;
   ASSERT_EQ(packets.size(), 8U);
   for (const TestPacket& packet : packets) {
-    EXPECT_EQ(packet.lane, Lane::kInteractive);
+    EXPECT_EQ(packet.priority, Priority::kInteractive);
     EXPECT_NEAR(packet.frames.size(), 1259, 3);
     EXPECT_EQ(packet.ends_message, &packet == &packets.back());
   }
@@ -44,7 +44,7 @@ TEST(StreamSchedulingTest, ShortMessagePassesAndEqualMessagesDoNotInterleave) {
   pair.RunFor(1us);
   pair.Open().Send(1000);
   pair.RunFor(10ms);
-  EXPECT_EQ(ListStreamIds(pair.client, Lane::kInteractive),
+  EXPECT_EQ(ListStreamIds(pair.client, Priority::kInteractive),
             (std::vector{1, 2, 1, 1, 1, 3, 3, 3, 3}));
 }
 
@@ -55,10 +55,10 @@ TEST(StreamSchedulingTest, DuplicateMakesTheSenderSkipWhatHasArrived) {
   upload.Send(12'000);
   // The packets arrive, but their circuit fails before any acknowledgment does.
   std::vector<SentFrames> records;
-  while (pair.client.multiplexer->HasData(Lane::kBulk)) {
+  while (pair.client.multiplexer->HasData(Priority::kBulk)) {
     Bytes frames(1200);
     ByteWriter writer{MutableByteView(frames)};
-    pair.client.multiplexer->WriteFrames(Lane::kBulk, writer, records.emplace_back());
+    pair.client.multiplexer->WriteFrames(Priority::kBulk, writer, records.emplace_back());
     ASSERT_TRUE(pair.server.multiplexer->HandleFrames(writer.GetWritten()));
   }
   ASSERT_GE(records.size(), 10U);
@@ -82,7 +82,7 @@ bool IsServerEndCleanup(Duration delay) {
   Bytes frames(1200);
   ByteWriter writer{MutableByteView(frames)};
   SentFrames record;
-  pair.server.multiplexer->WriteFrames(Lane::kUrgent, writer, record);
+  pair.server.multiplexer->WriteFrames(Priority::kUrgent, writer, record);
   return record.at(0).has_fin && record.at(0).is_cleanup;
 }
 
@@ -99,7 +99,7 @@ TEST(StreamSchedulingTest, LookupPassesABackloggedPinnedStream) {
   pair.Open().Send(10'000, /*shuts_down=*/true);
   pair.RunFor(75ms);
   EXPECT_TRUE(pair.GetAccepted(1).has_read_end);
-  EXPECT_EQ(GetLaneBytes(pair.client, Lane::kBulk), 0U);
+  EXPECT_EQ(GetPriorityBytes(pair.client, Priority::kBulk), 0U);
 }
 
 TEST(StreamSchedulingTest, PinnedStreamIsBulkWhileItSaturatesTheRoute) {
@@ -107,14 +107,14 @@ TEST(StreamSchedulingTest, PinnedStreamIsBulkWhileItSaturatesTheRoute) {
   TestApplication& display = pair.Open("test", StreamClass::kInteractive);
   display.Send(10'000'000);
   pair.RunFor(10s);
-  const uint64_t bulk_bytes = GetLaneBytes(pair.client, Lane::kBulk);
+  const uint64_t bulk_bytes = GetPriorityBytes(pair.client, Priority::kBulk);
   EXPECT_GT(bulk_bytes, 8'000'000U);
 
   for (int frame = 0; frame < 100; ++frame) {
     display.Send(60'000);
     pair.RunFor(33ms);
   }
-  EXPECT_EQ(GetLaneBytes(pair.client, Lane::kBulk), bulk_bytes);
+  EXPECT_EQ(GetPriorityBytes(pair.client, Priority::kBulk), bulk_bytes);
 }
 
 TEST(StreamSchedulingTest, LongTransfersAreBulkFromTheFirstByteAndShareEqually) {
@@ -124,10 +124,10 @@ TEST(StreamSchedulingTest, LongTransfersAreBulkFromTheFirstByteAndShareEqually) 
   }
   EXPECT_EQ(pair.client.multiplexer->GetBackloggedBulkStreamCount(), 3U);
   pair.RunUntil([&] { return pair.client.packets.size() == 6; });
-  EXPECT_EQ(ListStreamIds(pair.client, Lane::kBulk), (std::vector{1, 2, 3, 1, 2, 3}));
+  EXPECT_EQ(ListStreamIds(pair.client, Priority::kBulk), (std::vector{1, 2, 3, 1, 2, 3}));
   pair.RunFor(5s);
-  EXPECT_EQ(GetLaneBytes(pair.client, Lane::kInteractive), 0U);
-  EXPECT_EQ(GetLaneBytes(pair.client, Lane::kLargeMessage), 0U);
+  EXPECT_EQ(GetPriorityBytes(pair.client, Priority::kInteractive), 0U);
+  EXPECT_EQ(GetPriorityBytes(pair.client, Priority::kLargeMessage), 0U);
   EXPECT_EQ(pair.client.multiplexer->GetBackloggedBulkStreamCount(), 0U);
 }
 
@@ -139,11 +139,11 @@ TEST(StreamSchedulingTest, ConnectionIsReclassifiedForEachExchange) {
   for (const uint64_t size : {32'000, 32'000, 32'000, 2'000'000, 32'000, 32'000, 500'000, 10'000}) {
     client.Send(100);
     ASSERT_TRUE(pair.RunUntil([&] { return server.read == client.written; }));
-    const Lane unexpected_lane = size > 32'000 ? Lane::kInteractive : Lane::kBulk;
-    const uint64_t old_bytes = GetLaneBytes(pair.server, unexpected_lane);
+    const Priority unexpected_priority = size > 32'000 ? Priority::kInteractive : Priority::kBulk;
+    const uint64_t old_bytes = GetPriorityBytes(pair.server, unexpected_priority);
     server.Send(size);
     ASSERT_TRUE(pair.RunUntil([&] { return client.read == server.send_target; }));
-    EXPECT_EQ(GetLaneBytes(pair.server, unexpected_lane), old_bytes) << "size=" << size;
+    EXPECT_EQ(GetPriorityBytes(pair.server, unexpected_priority), old_bytes) << "size=" << size;
   }
 }
 
@@ -158,17 +158,17 @@ TEST(StreamSchedulingTest, SustainedStreamIsPacedUntilItPauses) {
     }
     pair.RunFor(10ms);
   }
-  EXPECT_LT(GetLaneBytes(pair.client, Lane::kInteractive), 80'000U);
-  EXPECT_EQ(GetLaneBytes(pair.client, Lane::kBulk), 0U);
+  EXPECT_LT(GetPriorityBytes(pair.client, Priority::kInteractive), 80'000U);
+  EXPECT_EQ(GetPriorityBytes(pair.client, Priority::kBulk), 0U);
 
   pair.RunFor(300ms);
-  const uint64_t bulk_bytes = GetLaneBytes(pair.client, Lane::kBulk);
+  const uint64_t bulk_bytes = GetPriorityBytes(pair.client, Priority::kBulk);
   for (int index = 0; index < 2000; ++index) {
     client.Send(100);
     pair.RunFor(4ms);
-    ASSERT_EQ(pair.client.packets.back().lane, Lane::kUrgent);
+    ASSERT_EQ(pair.client.packets.back().priority, Priority::kUrgent);
   }
-  EXPECT_EQ(GetLaneBytes(pair.client, Lane::kBulk), bulk_bytes);
+  EXPECT_EQ(GetPriorityBytes(pair.client, Priority::kBulk), bulk_bytes);
 }
 
 TEST(StreamSchedulingTest, ServicePinsBothDirections) {
@@ -179,8 +179,8 @@ TEST(StreamSchedulingTest, ServicePinsBothDirections) {
   client.Send(100);
   pair.GetAccepted().Send(100);
   pair.RunFor(1ms);
-  EXPECT_EQ(pair.client.packets.back().lane, Lane::kBulk);
-  EXPECT_EQ(pair.server.packets.back().lane, Lane::kBulk);
+  EXPECT_EQ(pair.client.packets.back().priority, Priority::kBulk);
+  EXPECT_EQ(pair.server.packets.back().priority, Priority::kBulk);
 }
 
 }  // namespace

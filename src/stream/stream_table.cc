@@ -107,7 +107,8 @@ void StreamTable::Update(Stream& stream, bool has_progressed) {
   }
   const Instant now = runtime_.GetNow();
   MemoryGuard::UpdateHolder(stream, has_progressed, now);
-  if (stream.is_write_blocked && stream.send.ShouldWakeWriter(stream.classifier.GetLane(), now)) {
+  if (stream.is_write_blocked &&
+      stream.send.ShouldWakeWriter(stream.classifier.GetPriority(), now)) {
     stream.is_write_blocked = false;
     RaiseEvent(stream, StreamEvent::kWritable);
   }

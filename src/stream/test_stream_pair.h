@@ -150,7 +150,7 @@ struct ChannelOptions {
 };
 
 struct TestPacket {
-  Lane lane = Lane::kUrgent;
+  Priority priority = Priority::kUrgent;
   Bytes frames;
   bool ends_message = false;
 };
@@ -164,7 +164,7 @@ struct TestEndpoint final : StreamMultiplexer::Delegate {
     return std::make_shared<StreamMultiplexer>(host, *this, role, NodeId{1}, nullptr);
   }
   // Packets are pulled only after this notification, so a missing one stalls the test.
-  void HandleLaneReady(Lane lane) override { is_ready[GetIndex(lane)] = true; }
+  void HandlePriorityReady(Priority priority) override { is_ready[GetIndex(priority)] = true; }
   Result<> AdmitStream() override { return admission; }
 
   TestApplication& AddApplication(StreamHandle handle) {
@@ -175,11 +175,11 @@ struct TestEndpoint final : StreamMultiplexer::Delegate {
 
   Result<> admission;
   StreamHost host;
-  std::array<bool, kLaneCount> is_ready{};
+  std::array<bool, kPriorityCount> is_ready{};
   std::shared_ptr<StreamMultiplexer> multiplexer;
   std::vector<std::unique_ptr<TestApplication>> applications;
   Instant next_send_time;
-  std::array<uint64_t, kLaneCount> sent_bytes{};
+  std::array<uint64_t, kPriorityCount> sent_bytes{};
   // Recorded only if `records_packets` is set.
   std::vector<TestPacket> packets;
   bool records_packets = true;
@@ -258,12 +258,12 @@ class TestStreamPair final : public StreamListener {
   // Sends at most one packet and returns when to poll again.
   Instant Poll(TestEndpoint& sender, TestEndpoint& receiver) {
     sender.host.DispatchEvents();
-    for (const Lane lane : kLanes) {
-      bool& is_ready = sender.is_ready[GetIndex(lane)];
-      is_ready = is_ready && sender.multiplexer && sender.multiplexer->HasData(lane);
+    for (const Priority priority : kPriorities) {
+      bool& is_ready = sender.is_ready[GetIndex(priority)];
+      is_ready = is_ready && sender.multiplexer && sender.multiplexer->HasData(priority);
       if (is_ready) {
         if (sender.next_send_time <= GetNow()) {
-          SendPacket(sender, receiver, lane);
+          SendPacket(sender, receiver, priority);
         }
         return sender.next_send_time;
       }
@@ -271,18 +271,18 @@ class TestStreamPair final : public StreamListener {
     return kDistantFuture;
   }
 
-  void SendPacket(TestEndpoint& sender, TestEndpoint& receiver, Lane lane) {
+  void SendPacket(TestEndpoint& sender, TestEndpoint& receiver, Priority priority) {
     Bytes frames(options.min_room + (random() % (options.max_room - options.min_room + 1)));
     ByteWriter writer{MutableByteView(frames)};
     SentFrames record;
-    const bool ends_message = sender.multiplexer->WriteFrames(lane, writer, record);
-    CheckInvariant(writer.GetSize() > 0, "a lane that has data writes a frame");
+    const bool ends_message = sender.multiplexer->WriteFrames(priority, writer, record);
+    CheckInvariant(writer.GetSize() > 0, "a priority that has data writes a frame");
     frames.resize(writer.GetSize());
-    sender.sent_bytes[GetIndex(lane)] += frames.size();
+    sender.sent_bytes[GetIndex(priority)] += frames.size();
     sender.next_send_time =
         GetNow() + options.rate.GetTransferTime(static_cast<double>(frames.size()));
     if (sender.records_packets) {
-      sender.packets.push_back({lane, frames, ends_message});
+      sender.packets.push_back({priority, frames, ends_message});
     }
 
     const bool is_lost = random.DrawFraction() < options.loss;

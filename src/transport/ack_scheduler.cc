@@ -20,15 +20,15 @@ constexpr size_t kMaxBulkPacketsPerAck = 120;
 Instant AckScheduler::AddPacket(Instant now, const CircuitHeader& header, uint64_t number,
                                 const PacketFrames& frames, const IncomingPayload& payload,
                                 Duration rtt) {
-  const Lane lane = header.lane;
-  ReceivedPackets& received = received_[GetIndex(lane)];
+  const Priority priority = header.priority;
+  ReceivedPackets& received = received_[GetIndex(priority)];
   uint8_t queue_delay = header.queue_delay;
-  if (IsPaced(lane) && payload.queue_delay > Duration::zero()) {
+  if (IsPaced(priority) && payload.queue_delay > Duration::zero()) {
     queue_delay = EncodeDelay(DecodeDelay(queue_delay) + payload.queue_delay);
   }
   // The acknowledgment of a reply often leaves before its last repair packets arrive.
   const bool is_redundant =
-      lane == Lane::kInteractive && frames.repair &&
+      priority == Priority::kInteractive && frames.repair &&
       received.HasAll(frames.repair->first_packet_number, frames.repair->source_count);
   received.AddPacket(number, payload.receive_time, frames.IsAckEliciting() && !is_redundant,
                      queue_delay);
@@ -36,9 +36,9 @@ Instant AckScheduler::AddPacket(Instant now, const CircuitHeader& header, uint64
     return kDistantFuture;
   }
   Instant deadline = now;
-  if (IsPaced(lane)) {
-    deadline += GetBulkDelay(now, lane, payload.urgency, rtt);
-  } else if (lane == Lane::kInteractive) {
+  if (IsPaced(priority)) {
+    deadline += GetBulkDelay(now, priority, payload.urgency, rtt);
+  } else if (priority == Priority::kInteractive) {
     deadline += frames.repair ? kRepairAckDelay : kInteractiveAckDelay;
   } else if (!frames.stream_frames.empty()) {
     deadline += kUrgentAckDelay;
@@ -47,9 +47,9 @@ Instant AckScheduler::AddPacket(Instant now, const CircuitHeader& header, uint64
   return deadline;
 }
 
-Duration AckScheduler::GetBulkDelay(Instant now, Lane lane, ReportUrgency urgency,
+Duration AckScheduler::GetBulkDelay(Instant now, Priority priority, ReportUrgency urgency,
                                     Duration rtt) const {
-  const size_t count = GetReceived(lane).GetUnacknowledgedCount();
+  const size_t count = GetReceived(priority).GetUnacknowledgedCount();
   const Duration min_interval = std::clamp<Duration>(rtt / 8, 2ms, kBulkAckDelay / 2);
   if (count >= kMaxBulkPacketsPerAck ||
       (count >= kBulkPacketsPerAck && now - last_ack_time_ >= min_interval)) {
@@ -59,10 +59,10 @@ Duration AckScheduler::GetBulkDelay(Instant now, Lane lane, ReportUrgency urgenc
 }
 
 void AckScheduler::WriteAcks(Instant now, ByteWriter& writer) {
-  for (const Lane lane : kLanes) {
-    if (ReceivedPackets& received = received_[GetIndex(lane)];
+  for (const Priority priority : kPriorities) {
+    if (ReceivedPackets& received = received_[GetIndex(priority)];
         received.GetUnacknowledgedCount() > 0) {
-      WriteAckFrame(received.TakeAck(now, lane), kMaxAckSize, writer);
+      WriteAckFrame(received.TakeAck(now, priority), kMaxAckSize, writer);
       last_ack_time_ = now;
     }
   }

@@ -11,7 +11,9 @@ namespace vantage {
 // Records the packets that a circuit receives, and decides when they are acknowledged.
 class AckScheduler {
  public:
-  const ReceivedPackets& GetReceived(Lane lane) const { return received_[GetIndex(lane)]; }
+  const ReceivedPackets& GetReceived(Priority priority) const {
+    return received_[GetIndex(priority)];
+  }
   // `number` must be fresh. Returns when this packet must be acknowledged, or kDistantFuture.
   Instant AddPacket(Instant now, const CircuitHeader& header, uint64_t number,
                     const PacketFrames& frames, const IncomingPayload& payload, Duration rtt);
@@ -24,9 +26,9 @@ class AckScheduler {
   bool IsCritical() const { return is_critical_; }
 
  private:
-  Duration GetBulkDelay(Instant now, Lane lane, ReportUrgency urgency, Duration rtt) const;
+  Duration GetBulkDelay(Instant now, Priority priority, ReportUrgency urgency, Duration rtt) const;
 
-  std::array<ReceivedPackets, kLaneCount> received_;
+  std::array<ReceivedPackets, kPriorityCount> received_;
   Instant last_ack_time_ = kDistantPast;
   Instant deadline_ = kDistantFuture;
   bool is_critical_ = false;

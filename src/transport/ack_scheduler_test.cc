@@ -12,7 +12,7 @@ class AckSchedulerTest : public testing::Test {
 
   void ReceivePackets(std::initializer_list<uint64_t> numbers) {
     CircuitHeader header;
-    header.lane = Lane::kInteractive;
+    header.priority = Priority::kInteractive;
     for (const uint64_t number : numbers) {
       PacketFrames frames;
       if (number < 3) {

@@ -21,7 +21,7 @@ void BulkCircuits::Assign(const std::vector<Circuit*>& circuits) {
   entries_.clear();
   for (Circuit* circuit : circuits) {
     entries_.push_back({circuit, 1.0 / static_cast<double>(circuits.size()),
-                        circuit->GetDeliveredBytes(Lane::kBulk)});
+                        circuit->GetDeliveredBytes(Priority::kBulk)});
   }
 }
 
@@ -58,7 +58,7 @@ void BulkCircuits::UpdateShares(Instant now) {
   }
   last_share_update_time_ = now;
   const auto get_new_bytes = [](const Entry& entry) {
-    return static_cast<double>(entry.circuit->GetDeliveredBytes(Lane::kBulk) -
+    return static_cast<double>(entry.circuit->GetDeliveredBytes(Priority::kBulk) -
                                entry.delivered_bytes);
   };
   double total_bytes = 1;
@@ -69,7 +69,7 @@ void BulkCircuits::UpdateShares(Instant now) {
   for (Entry& entry : entries_) {
     entry.share +=
         0.3 * (std::max(kMinBulkShare, get_new_bytes(entry) / total_bytes) - entry.share);
-    entry.delivered_bytes = entry.circuit->GetDeliveredBytes(Lane::kBulk);
+    entry.delivered_bytes = entry.circuit->GetDeliveredBytes(Priority::kBulk);
     total_share += entry.share;
   }
   for (Entry& entry : entries_) {

@@ -10,7 +10,7 @@ namespace {
 
 // Assumed for each hop that has not been measured.
 constexpr Duration kUnknownHopRtt = 100ms;
-// A gap in a lane's numbers after this much silence does not count towards the loss rate.
+// A gap in a priority's numbers after this much silence does not count towards the loss rate.
 constexpr Duration kMinOutageTime = 1s;
 // A little below the wait in relays at which the interactive window shrinks.
 constexpr Duration kProbedQueueDelay = 30ms;
@@ -28,10 +28,10 @@ Circuit::Circuit(LinkContext& context, CircuitOwner& owner, const SessionKeys& k
       next_hop_(std::move(next_hop)),
       bulk_pacer_(CreateCircuitController(context.tuning.controller).value()),
       needs_setup_(is_opener),
-      sources_{{{*this, Lane::kUrgent},
-                {*this, Lane::kInteractive},
-                {*this, Lane::kLargeMessage},
-                {*this, Lane::kBulk}}},
+      sources_{{{*this, Priority::kUrgent},
+                {*this, Priority::kInteractive},
+                {*this, Priority::kLargeMessage},
+                {*this, Priority::kBulk}}},
       send_timer_(runtime_, [this] { HandleSendTimer(); }),
       recovery_timer_(runtime_, [this] { HandleRecoveryTimer(); }) {
   if (const Duration rtt = next_hop_->GetOutboundMetrics().base_rtt; rtt > Duration::zero()) {
@@ -41,17 +41,17 @@ Circuit::Circuit(LinkContext& context, CircuitOwner& owner, const SessionKeys& k
 
 bool Circuit::IsAuthentic(PacketProtector protector, const CircuitHeader& header, ByteView body) {
   std::array<uint8_t, kMaxDatagramSize> plaintext{};
-  return protector.Open(header.lane, header.packet_number, {}, body, plaintext).has_value();
+  return protector.Open(header.priority, header.packet_number, {}, body, plaintext).has_value();
 }
 
 bool Circuit::HandlePacket(const CircuitHeader& header, MutableByteView body,
                            const IncomingPayload& payload) {
-  const Lane lane = header.lane;
-  const ReceivedPackets& received = acks_.GetReceived(lane);
+  const Priority priority = header.priority;
+  const ReceivedPackets& received = acks_.GetReceived(priority);
   const uint64_t number =
       ExpandTruncatedNumber(header.packet_number, kPacketNumberBits, received.GetNextExpected());
   if (!received.IsFresh(number)) {
-    received_packet_count_ += lane != Lane::kUrgent ? 1 : 0;
+    received_packet_count_ += priority != Priority::kUrgent ? 1 : 0;
     return true;  // A repetition, or a packet that was recovered before it arrived.
   }
   const std::optional<ByteView> plaintext = protection_.Open(header, number, body);
@@ -69,19 +69,21 @@ bool Circuit::HandlePacket(const CircuitHeader& header, MutableByteView body,
   if (IsFailingOutbound() && last_receive_time_ - last_probe_time_ > GetRtt()) {
     SendProbe();
   }
-  interactive_bytes_received_ += lane == Lane::kInteractive ? payload.bytes.size() : 0;
+  interactive_bytes_received_ += priority == Priority::kInteractive ? payload.bytes.size() : 0;
   // Delay that the hops have not reported shrinks the responder's window, and their rates pace its
   // large messages. Only the opener's probes ask them.
-  const bool needs_hops = lane == Lane::kLargeMessage ||
-                          (lane == Lane::kInteractive && GetQueueDelay() > kProbedQueueDelay);
+  const bool needs_hops =
+      priority == Priority::kLargeMessage ||
+      (priority == Priority::kInteractive && GetQueueDelay() > kProbedQueueDelay);
   if (needs_hops && is_opener_ && !identity_.route.empty() &&
       last_receive_time_ - last_probe_time_ > GetRtt()) {
     SendProbe();
   }
-  if (IsPaced(lane)) {
+  if (IsPaced(priority)) {
     bulk_bytes_received_ += payload.bytes.size();
-    received_weight_code_ =
-        lane == Lane::kBulk ? header.weight : std::max(received_weight_code_, header.weight);
+    received_weight_code_ = priority == Priority::kBulk
+                                ? header.weight
+                                : std::max(received_weight_code_, header.weight);
     context_.own_bulk_receive_rate.Add(last_receive_time_,
                                        static_cast<double>(payload.bytes.size()));
   }
@@ -93,15 +95,16 @@ bool Circuit::HandlePacket(const CircuitHeader& header, MutableByteView body,
 
 bool Circuit::HandlePlaintext(uint64_t number, ByteView plaintext, const CircuitHeader& header,
                               const IncomingPayload& payload) {
-  const Lane lane = header.lane;
+  const Priority priority = header.priority;
   PacketFrames frames;
-  if (!ParsePacketFrames(plaintext, number, frames) || (frames.repair && lane == Lane::kUrgent)) {
+  if (!ParsePacketFrames(plaintext, number, frames) ||
+      (frames.repair && priority == Priority::kUrgent)) {
     return false;
   }
   const Instant now = runtime_.GetNow();
   if (const Instant ack_time = acks_.AddPacket(now, header, number, frames, payload, GetRtt());
       ack_time == now) {
-    Activate(Lane::kUrgent);
+    Activate(Priority::kUrgent);
   } else if (ack_time != kDistantFuture) {
     send_timer_.ArmNoLaterThan(acks_.GetDeadline());
   }
@@ -111,10 +114,10 @@ bool Circuit::HandlePlaintext(uint64_t number, ByteView plaintext, const Circuit
   if (frames.probe) {
     HandleProbe(*frames.probe, header);
   }
-  owner_.HandleFrames(*this, lane, frames);
-  const ReceivedPackets& received = acks_.GetReceived(lane);
+  owner_.HandleFrames(*this, priority, frames);
+  const ReceivedPackets& received = acks_.GetReceived(priority);
   for (const auto& packet :
-       redundancy_.RecoverPackets(lane, number, plaintext, frames.repair, received)) {
+       redundancy_.RecoverPackets(priority, number, plaintext, frames.repair, received)) {
     context_.counters.packets_repaired += 1;
     if (received.IsFresh(packet.number) &&
         !HandlePlaintext(packet.number, packet.plaintext, header, payload)) {
@@ -143,19 +146,19 @@ void Circuit::HandleProbe(const ProbeFrame& probe, const CircuitHeader& header) 
 
 void Circuit::HandleAck(const AckFrame& ack, Instant receive_time) {
   const Instant now = runtime_.GetNow();
-  const SentPackets& sent = recovery_.GetSent(ack.lane);
+  const SentPackets& sent = recovery_.GetSent(ack.priority);
   const auto result = recovery_.HandleAck(now, receive_time, ack, owner_.GetStreams());
   if (!result) {
     owner_.HandleProtocolViolation("acknowledgment of a packet that was not sent");
     return;
   }
   const Duration queue_delay = DecodeDelay(ack.queue_delay);
-  const size_t lost_bytes = DetectLosses(ack.lane);
+  const size_t lost_bytes = DetectLosses(ack.priority);
   if (recovery_.ConfirmHealth(now, *result, GetMargins())) {
     needs_setup_ = false;
     NotifyHealthChange();
   }
-  if (ack.lane == Lane::kBulk && result->highest_send_time) {
+  if (ack.priority == Priority::kBulk && result->highest_send_time) {
     bulk_pacer_.HandleAck({.now = now,
                            .send_time = *result->highest_send_time,
                            .rtt = recovery_.GetRtt().GetBulk().GetLatest(),
@@ -164,13 +167,13 @@ void Circuit::HandleAck(const AckFrame& ack, Instant receive_time) {
                            .acked_bytes = result->acked_bytes,
                            .lost_bytes = lost_bytes,
                            .bytes_in_flight = sent.GetBytesInFlight()});
-  } else if (ack.lane == Lane::kLargeMessage) {
+  } else if (ack.priority == Priority::kLargeMessage) {
     large_message_window_.HandleAck(result->acked_bytes, sent.GetBytesInFlight(), queue_delay);
-  } else if (ack.lane == Lane::kInteractive) {
+  } else if (ack.priority == Priority::kInteractive) {
     interactive_delivery_rate_.Add(now, static_cast<double>(result->acked_bytes));
   }
-  if (ack.lane != Lane::kUrgent && owner_.HasStreamData(*this, ack.lane)) {
-    Activate(ack.lane);
+  if (ack.priority != Priority::kUrgent && owner_.HasStreamData(*this, ack.priority)) {
+    Activate(ack.priority);
   }
   ArmRecoveryTimer();
 }
@@ -196,31 +199,31 @@ void Circuit::HandleNotice(CircuitNotice::Reason reason) {
 
 LossRecovery::Margins Circuit::GetMargins() const {
   const SessionLimits limits = owner_.GetLimits();
-  const bool has_bulk = GetBytesInFlight(Lane::kBulk) > 0;
+  const bool has_bulk = GetBytesInFlight(Priority::kBulk) > 0;
   return {.retransmission = limits.retransmission_margin,
           .health = limits.health_margin,
           .peer_queue_delay = next_hop_->GetPeerFloodDelay(),
           .alternative_bulk_rtt = has_bulk ? owner_.GetAlternativeBulkRtt(*this) : 1h};
 }
 
-size_t Circuit::DetectLosses(Lane lane) {
+size_t Circuit::DetectLosses(Priority priority) {
   const SentPackets::LossResult result =
-      recovery_.DetectLosses(runtime_.GetNow(), lane, GetMargins(), owner_.GetStreams());
+      recovery_.DetectLosses(runtime_.GetNow(), priority, GetMargins(), owner_.GetStreams());
   context_.counters.packets_lost += result.lost_count;
   if (result.has_timed_out) {
     owner_.GetPeerLoad().ChargeRetry();
   }
-  if (result.has_timed_out && !IsPaced(lane)) {
+  if (result.has_timed_out && !IsPaced(priority)) {
     copy_until_ = runtime_.GetNow() + GetRtt();
   }
-  if (result.has_timed_out && IsPaced(lane)) {
+  if (result.has_timed_out && IsPaced(priority)) {
     owner_.HandleBulkTimeout(*this);
     if (IsSuspected()) {
       bulk_pacer_.HandleTimeout();
     }
   }
-  if (result.lost_count > 0 && owner_.HasStreamData(*this, lane)) {
-    Activate(lane);
+  if (result.lost_count > 0 && owner_.HasStreamData(*this, priority)) {
+    Activate(priority);
   }
   return result.lost_bytes;
 }
@@ -251,10 +254,10 @@ void Circuit::HandleRecoveryTimer() {
     }
     NotifyHealthChange();
   }
-  DetectLosses(Lane::kUrgent);
-  DetectLosses(Lane::kInteractive);
-  DetectLosses(Lane::kLargeMessage);
-  bulk_pacer_.AddLostBytes(DetectLosses(Lane::kBulk));
+  DetectLosses(Priority::kUrgent);
+  DetectLosses(Priority::kInteractive);
+  DetectLosses(Priority::kLargeMessage);
+  bulk_pacer_.AddLostBytes(DetectLosses(Priority::kBulk));
   ArmRecoveryTimer();
 }
 
@@ -303,31 +306,32 @@ Duration Circuit::GetRelayWait() const {
 CircuitMetrics Circuit::GetMetrics() const {
   PacketCounts inbound;
   PacketCounts outbound{.lost_count = recovery_.GetLostCount()};
-  for (const Lane lane : kLanes) {
-    inbound.sent_count += static_cast<int64_t>(acks_.GetReceived(lane).GetNextExpected());
-    outbound.sent_count += static_cast<int64_t>(recovery_.GetSent(lane).GetNextNumber());
+  for (const Priority priority : kPriorities) {
+    inbound.sent_count += static_cast<int64_t>(acks_.GetReceived(priority).GetNextExpected());
+    outbound.sent_count += static_cast<int64_t>(recovery_.GetSent(priority).GetNextNumber());
   }
   inbound.lost_count = inbound.sent_count - received_packet_count_;
-  return {.number = identity_.number,
-          .route = identity_.route,
-          .state = GetState(),
-          .is_suspected = IsSuspected(),
-          .base_rtt = recovery_.GetRtt().GetInteractive().HasSample() ? GetMinRtt() : Duration(),
-          .smoothed_rtt = recovery_.GetRtt().GetInteractive().HasSample() ? GetRtt() : Duration(),
-          .latest_rtt = recovery_.GetRtt().GetInteractive().HasSample()
-                            ? recovery_.GetRtt().GetInteractive().GetLatest()
-                            : Duration(),
-          .outbound_hops = telemetry_.GetOutboundHops(),
-          .inbound_hops = telemetry_.GetInboundHops(),
-          .last_probe_reply_time = last_probe_reply_time_,
-          .bulk_bytes_delivered =
-              GetDeliveredBytes(Lane::kBulk) + GetDeliveredBytes(Lane::kLargeMessage),
-          .bulk_bytes_received = bulk_bytes_received_,
-          .interactive_bytes = GetDeliveredBytes(Lane::kInteractive) + interactive_bytes_received_,
-          .sent_bulk_weight = owner_.GetBulkWeight(*this),
-          .received_bulk_weight = DecodeWeight(received_weight_code_),
-          .inbound_packets = inbound,
-          .outbound_packets = outbound};
+  return {
+      .number = identity_.number,
+      .route = identity_.route,
+      .state = GetState(),
+      .is_suspected = IsSuspected(),
+      .base_rtt = recovery_.GetRtt().GetInteractive().HasSample() ? GetMinRtt() : Duration(),
+      .smoothed_rtt = recovery_.GetRtt().GetInteractive().HasSample() ? GetRtt() : Duration(),
+      .latest_rtt = recovery_.GetRtt().GetInteractive().HasSample()
+                        ? recovery_.GetRtt().GetInteractive().GetLatest()
+                        : Duration(),
+      .outbound_hops = telemetry_.GetOutboundHops(),
+      .inbound_hops = telemetry_.GetInboundHops(),
+      .last_probe_reply_time = last_probe_reply_time_,
+      .bulk_bytes_delivered =
+          GetDeliveredBytes(Priority::kBulk) + GetDeliveredBytes(Priority::kLargeMessage),
+      .bulk_bytes_received = bulk_bytes_received_,
+      .interactive_bytes = GetDeliveredBytes(Priority::kInteractive) + interactive_bytes_received_,
+      .sent_bulk_weight = owner_.GetBulkWeight(*this),
+      .received_bulk_weight = DecodeWeight(received_weight_code_),
+      .inbound_packets = inbound,
+      .outbound_packets = outbound};
 }
 
 }  // namespace vantage

@@ -27,10 +27,10 @@ class CircuitOwner {
   virtual ~CircuitOwner() = default;
 
   virtual StreamMultiplexer& GetStreams() = 0;
-  // True if `circuit` is the one to carry the session's waiting data of `lane`.
-  virtual bool HasStreamData(const Circuit& circuit, Lane lane) = 0;
+  // True if `circuit` is the one to carry the session's waiting data of `priority`.
+  virtual bool HasStreamData(const Circuit& circuit, Priority priority) = 0;
   // As StreamMultiplexer::WriteFrames(), using at most `max_size` bytes.
-  virtual bool WriteStreamFrames(Lane lane, size_t max_size, ByteWriter& writer,
+  virtual bool WriteStreamFrames(Priority priority, size_t max_size, ByteWriter& writer,
                                  SentFrames& record) = 0;
   virtual double GetBulkWeight(const Circuit& circuit) const = 0;
   // The lowest bulk round trip of the other circuits that carry bulk, or an hour if there is none.
@@ -47,7 +47,7 @@ class CircuitOwner {
   virtual void WriteAdmissionFrame(ByteWriter& writer) const = 0;
 
   // Called for every authentic packet, before its stream frames count as received.
-  virtual void HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) = 0;
+  virtual void HandleFrames(Circuit& circuit, Priority priority, const PacketFrames& frames) = 0;
   // GetState() or IsSuspected() changed.
   virtual void HandleHealthChange(Circuit& circuit) = 0;
   // Bulk packets timed out with no later one acknowledged.
@@ -77,10 +77,10 @@ class Circuit {
   // Returns true if `body` decrypts under `protector`. Changes nothing.
   static bool IsAuthentic(PacketProtector protector, const CircuitHeader& header, ByteView body);
 
-  // Call when the owner may have data of `lane` for this circuit.
-  void Activate(Lane lane) { sources_[GetIndex(lane)].Activate(); }
+  // Call when the owner may have data of `priority` for this circuit.
+  void Activate(Priority priority) { sources_[GetIndex(priority)].Activate(); }
   // Sends stream frames that another circuit has sent too. They are not retransmitted.
-  void SendCopy(Lane lane, ByteView stream_frames);
+  void SendCopy(Priority priority, ByteView stream_frames);
   // A probe measures the route and recreates the relays' state; a ping is only acknowledged.
   void SendProbe();
   void SendPing();
@@ -124,26 +124,28 @@ class Circuit {
   // The send time of the newest large packet that has been acknowledged.
   Instant GetLargeDeliveryTime() const { return recovery_.GetLargeDeliveryTime(); }
   Instant GetLastProbeTime() const { return last_probe_time_; }
-  uint64_t GetBytesInFlight(Lane lane) const { return recovery_.GetSent(lane).GetBytesInFlight(); }
-  uint64_t GetDeliveredBytes(Lane lane) const {
-    return recovery_.GetSent(lane).GetDeliveredBytes();
+  uint64_t GetBytesInFlight(Priority priority) const {
+    return recovery_.GetSent(priority).GetBytesInFlight();
   }
-  // The most stream frames that a packet of `lane` holds.
-  size_t GetMaxStreamFramesSize(Lane lane) const;
+  uint64_t GetDeliveredBytes(Priority priority) const {
+    return recovery_.GetSent(priority).GetDeliveredBytes();
+  }
+  // The most stream frames that a packet of `priority` holds.
+  size_t GetMaxStreamFramesSize(Priority priority) const;
   CircuitSetup GetSetup() const;
   CircuitMetrics GetMetrics() const;
 
  private:
   class Source final : public PacketSource {
    public:
-    Source(Circuit& circuit, Lane lane)
-        : PacketSource(*circuit.next_hop_, lane), circuit_(circuit) {}
-    bool HasPacket() override { return circuit_.HasPacket(GetLane()); }
+    Source(Circuit& circuit, Priority priority)
+        : PacketSource(*circuit.next_hop_, priority), circuit_(circuit) {}
+    bool HasPacket() override { return circuit_.HasPacket(GetPriority()); }
     void WritePacket(OutgoingPayload& payload) override {
-      circuit_.WritePacket(GetLane(), payload);
+      circuit_.WritePacket(GetPriority(), payload);
     }
     double GetWeight() const override {
-      return GetLane() == Lane::kBulk ? circuit_.owner_.GetBulkWeight(circuit_) : 1;
+      return GetPriority() == Priority::kBulk ? circuit_.owner_.GetBulkWeight(circuit_) : 1;
     }
 
    private:
@@ -152,7 +154,7 @@ class Circuit {
 
   // A packet under construction.
   struct PacketBuilder {
-    Lane lane = Lane::kUrgent;
+    Priority priority = Priority::kUrgent;
     // Has room for the plaintext only.
     ByteWriter frames;
     SentFrames record;
@@ -168,33 +170,33 @@ class Circuit {
 
   // Timeouts.
   LossRecovery::Margins GetMargins() const;
-  size_t DetectLosses(Lane lane);
+  size_t DetectLosses(Priority priority);
   void ArmRecoveryTimer();
   void HandleRecoveryTimer();
   void NotifyHealthChange();
 
   // Sending.
-  bool HasPacket(Lane lane);
+  bool HasPacket(Priority priority);
   bool HasInteractiveData();
   // In bytes. Only relayed circuits have one.
   double GetInteractiveWindow() const;
   bool CanSendBulk();
   bool ShouldRepairBulk() const;
   bool CanSendLargeMessage();
-  // Returns true if `release_time` has come. Otherwise activates the paced lanes then.
+  // Returns true if `release_time` has come. Otherwise activates the paced priorities then.
   bool CheckReleaseTime(Instant release_time);
-  void WritePacket(Lane lane, OutgoingPayload& payload);
+  void WritePacket(Priority priority, OutgoingPayload& payload);
   void WriteUrgentPacket(OutgoingPayload& payload);
   void WriteLargePingPacket(OutgoingPayload& payload);
   void WriteProbePacket(OutgoingPayload& payload);
   void WriteLargeMessagePacket(OutgoingPayload& payload);
   // Writes a repair packet or else, if `has_data`, a source packet.
-  void WriteCodedPacket(Lane lane, bool has_data, OutgoingPayload& payload);
+  void WriteCodedPacket(Priority priority, bool has_data, OutgoingPayload& payload);
   void WriteBulkPacket(OutgoingPayload& payload);
   void WriteAcks(ByteWriter& writer);
   // Writes waiting copies or else the session's data. Returns true if that ended a message.
   bool WriteStreamFrames(PacketBuilder& builder, size_t reserved_size);
-  CircuitHeader BuildHeader(Lane lane) const;
+  CircuitHeader BuildHeader(Priority priority) const;
   PacketBuilder StartPacket(const CircuitHeader& header, OutgoingPayload& payload);
   void FinishPacket(PacketBuilder& builder, OutgoingPayload& payload);
   void ScheduleRepetition(const OutgoingPayload& payload);
@@ -248,7 +250,7 @@ class Circuit {
   Instant last_probe_reply_time_ = kDistantPast;
   RouteTelemetry telemetry_{identity_.route.size()};
 
-  std::array<Source, kLaneCount> sources_;
+  std::array<Source, kPriorityCount> sources_;
   Timer send_timer_;
   Timer recovery_timer_;
 };

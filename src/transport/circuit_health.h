@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/units.h"
-#include "wire/lane.h"
+#include "wire/priority.h"
 
 namespace vantage {
 

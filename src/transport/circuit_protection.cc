@@ -2,11 +2,12 @@
 
 namespace vantage {
 
-void CircuitProtection::Seal(Lane lane, uint64_t packet_number, MutableByteView body) {
+void CircuitProtection::Seal(Priority priority, uint64_t packet_number, MutableByteView body) {
   if (!send_protector_ && keys_.final_secret) {
     send_protector_ = DeriveProtector(*keys_.final_secret, identity_, is_opener_);
   }
-  (send_protector_ ? *send_protector_ : GetEarlyProtector()).Seal(lane, packet_number, {}, body);
+  (send_protector_ ? *send_protector_ : GetEarlyProtector())
+      .Seal(priority, packet_number, {}, body);
 }
 
 std::optional<ByteView> CircuitProtection::Open(const CircuitHeader& header, uint64_t packet_number,
@@ -15,7 +16,7 @@ std::optional<ByteView> CircuitProtection::Open(const CircuitHeader& header, uin
   if (protector == nullptr) {
     return std::nullopt;
   }
-  return protector->Open(header.lane, packet_number, {}, body);
+  return protector->Open(header.priority, packet_number, {}, body);
 }
 
 PacketProtector& CircuitProtection::GetEarlyProtector() {

@@ -15,7 +15,7 @@ class CircuitProtection {
       : keys_(keys), identity_(identity), is_opener_(is_opener) {}
 
   // `body` is the plaintext followed by room for the tag.
-  void Seal(Lane lane, uint64_t packet_number, MutableByteView body);
+  void Seal(Priority priority, uint64_t packet_number, MutableByteView body);
   // Decrypts in place. Returns the plaintext, or std::nullopt if `body` is not authentic.
   std::optional<ByteView> Open(const CircuitHeader& header, uint64_t packet_number,
                                MutableByteView body);

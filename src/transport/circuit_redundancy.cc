@@ -7,40 +7,41 @@ constexpr size_t kMaxQueuedCopyCount = 256;
 
 }  // namespace
 
-CircuitRedundancy::Code& CircuitRedundancy::GetCode(Lane lane) {
-  std::unique_ptr<Code>& code = codes_[GetIndex(lane)];
+CircuitRedundancy::Code& CircuitRedundancy::GetCode(Priority priority) {
+  std::unique_ptr<Code>& code = codes_[GetIndex(priority)];
   if (!code) {
-    code = std::make_unique<Code>(lane);
+    code = std::make_unique<Code>(priority);
   }
   return *code;
 }
 
-bool CircuitRedundancy::HasRepair(Lane lane) const {
-  const std::unique_ptr<Code>& code = codes_[GetIndex(lane)];
+bool CircuitRedundancy::HasRepair(Priority priority) const {
+  const std::unique_ptr<Code>& code = codes_[GetIndex(priority)];
   return code && code->encoder.HasRepair();
 }
 
-bool CircuitRedundancy::HasOpenBlock(Lane lane) const {
-  const std::unique_ptr<Code>& code = codes_[GetIndex(lane)];
+bool CircuitRedundancy::HasOpenBlock(Priority priority) const {
+  const std::unique_ptr<Code>& code = codes_[GetIndex(priority)];
   return code && code->encoder.GetOpenSourceCount() > 0;
 }
 
 std::vector<RepairDecoder::RecoveredPacket> CircuitRedundancy::RecoverPackets(
-    Lane lane, uint64_t number, ByteView plaintext, const std::optional<RepairFrame>& repair,
-    const ReceivedPackets& received) {
+    Priority priority, uint64_t number, ByteView plaintext,
+    const std::optional<RepairFrame>& repair, const ReceivedPackets& received) {
   if (repair) {
     // Outlasts the loss of all repair packets of two blocks.
-    coded_bulk_end_ = lane == Lane::kBulk ? number + (4 * kMaxSourceCount) : coded_bulk_end_;
-    return GetCode(lane).decoder.AddRepair(*repair, received);
+    coded_bulk_end_ =
+        priority == Priority::kBulk ? number + (4 * kMaxSourceCount) : coded_bulk_end_;
+    return GetCode(priority).decoder.AddRepair(*repair, received);
   }
-  if (IsErasureCoded(lane) || (lane == Lane::kBulk && number < coded_bulk_end_)) {
-    return GetCode(lane).decoder.AddSource(number, plaintext, received);
+  if (IsErasureCoded(priority) || (priority == Priority::kBulk && number < coded_bulk_end_)) {
+    return GetCode(priority).decoder.AddSource(number, plaintext, received);
   }
   return {};
 }
 
-bool CircuitRedundancy::AddCopy(Lane lane, ByteView stream_frames) {
-  RingQueue<Bytes>& copies = copies_[GetIndex(lane)];
+bool CircuitRedundancy::AddCopy(Priority priority, ByteView stream_frames) {
+  RingQueue<Bytes>& copies = copies_[GetIndex(priority)];
   if (copies.size() >= kMaxQueuedCopyCount) {
     return false;
   }
@@ -48,8 +49,8 @@ bool CircuitRedundancy::AddCopy(Lane lane, ByteView stream_frames) {
   return true;
 }
 
-bool CircuitRedundancy::WriteCopy(Lane lane, size_t max_size, ByteWriter& writer) {
-  RingQueue<Bytes>& copies = copies_[GetIndex(lane)];
+bool CircuitRedundancy::WriteCopy(Priority priority, size_t max_size, ByteWriter& writer) {
+  RingQueue<Bytes>& copies = copies_[GetIndex(priority)];
   // The MTU may have shrunk. An empty packet would make the scheduler forget the waiting data.
   while (!copies.empty() && copies.front().size() > max_size) {
     copies.pop_front();

@@ -14,7 +14,7 @@ constexpr Duration kMinRttPeriod = 10s;
 
 }  // namespace
 
-void CircuitRtt::AddSample(Instant now, Lane lane, Instant send_time, Duration rtt,
+void CircuitRtt::AddSample(Instant now, Priority priority, Instant send_time, Duration rtt,
                            Duration queue_delay) {
   // Packets that waited in a paused node would inflate every timeout for long afterwards. A flight
   // therefore yields at most one outlier, clamped; a real increase still doubles the bound per
@@ -22,13 +22,13 @@ void CircuitRtt::AddSample(Instant now, Lane lane, Instant send_time, Duration r
   if (send_time < last_outlier_time_) {
     return;
   }
-  if (const Duration limit = (2 * GetTiming(now, lane).rtt_upper_bound) + kRttOutlierMargin;
+  if (const Duration limit = (2 * GetTiming(now, priority).rtt_upper_bound) + kRttOutlierMargin;
       rtt > limit) {
     last_outlier_time_ = now;
     rtt = limit;
   }
-  if (IsPaced(lane)) {
-    (lane == Lane::kBulk ? bulk_rtt_ : large_message_rtt_).AddSample(rtt);
+  if (IsPaced(priority)) {
+    (priority == Priority::kBulk ? bulk_rtt_ : large_message_rtt_).AddSample(rtt);
     network_rtt_ = rtt - queue_delay;
     network_rtt_time_ = now;
     return;
@@ -43,9 +43,9 @@ void CircuitRtt::AddSample(Instant now, Lane lane, Instant send_time, Duration r
   min_rtts_[0] = std::min(min_rtts_[0], rtt_.GetLatest());
 }
 
-SentPackets::Timing CircuitRtt::GetTiming(Instant now, Lane lane) const {
-  if (IsPaced(lane)) {
-    const RttEstimator& rtt = lane == Lane::kBulk ? bulk_rtt_ : large_message_rtt_;
+SentPackets::Timing CircuitRtt::GetTiming(Instant now, Priority priority) const {
+  if (IsPaced(priority)) {
+    const RttEstimator& rtt = priority == Priority::kBulk ? bulk_rtt_ : large_message_rtt_;
     const Duration limit = rtt_.GetUpperBound() + kMaxBulkQueueDelay;
     return {std::min(limit, std::max(rtt.GetLatest(), rtt.GetSmoothed())),
             std::min(limit, rtt.GetUpperBound()) + kBulkReorderWindow, kBulkReorderWindow,
@@ -58,8 +58,8 @@ SentPackets::Timing CircuitRtt::GetTiming(Instant now, Lane lane) const {
   return {std::max({rtt_.GetLatest(), std::min(limit, rtt_.GetSmoothed()), network_rtt}),
           std::max(std::min(limit, rtt_.GetUpperBound()), Scale(network_rtt, 1.1)),
           kInteractiveReorderWindow,
-          lane == Lane::kUrgent ? kUrgentAckDelay + 1ms : kInteractiveAckDelay,
-          lane == Lane::kUrgent ? 0ms : kFlightSilenceMargin};
+          priority == Priority::kUrgent ? kUrgentAckDelay + 1ms : kInteractiveAckDelay,
+          priority == Priority::kUrgent ? 0ms : kFlightSilenceMargin};
 }
 
 Duration CircuitRtt::GetMaxBulkAge(Duration alternative_rtt) const {

@@ -14,13 +14,14 @@ namespace vantage {
 inline constexpr Duration kUrgentAckDelay = 4ms;
 inline constexpr Duration kInteractiveAckDelay = 10ms;
 
-// The round trips of a circuit, and the loss timeouts that follow from them. Each paced lane is
+// The round trips of a circuit, and the loss timeouts that follow from them. Each paced priority is
 // measured apart, because it waits in a queue of its own in relays.
 class CircuitRtt {
  public:
   void SetInitialRtt(Duration rtt) { rtt_.SetInitialRtt(rtt); }
   // `queue_delay` is the part of a bulk `rtt` that the packet's header accumulated.
-  void AddSample(Instant now, Lane lane, Instant send_time, Duration rtt, Duration queue_delay);
+  void AddSample(Instant now, Priority priority, Instant send_time, Duration rtt,
+                 Duration queue_delay);
 
   const RttEstimator& GetInteractive() const { return rtt_; }
   const RttEstimator& GetBulk() const { return bulk_rtt_; }
@@ -30,7 +31,7 @@ class CircuitRtt {
   }
 
   // Leaves `max_age` at its default.
-  SentPackets::Timing GetTiming(Instant now, Lane lane) const;
+  SentPackets::Timing GetTiming(Instant now, Priority priority) const;
   // Packets that trickle through a starved hop block their streams, so at this age a circuit whose
   // bulk round trip is `alternative_rtt` resends them.
   Duration GetMaxBulkAge(Duration alternative_rtt) const;

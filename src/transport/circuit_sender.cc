@@ -21,36 +21,37 @@ constexpr double kMinBulkRepairLoss = 0.0005;
 
 }  // namespace
 
-bool Circuit::HasPacket(Lane lane) {
+bool Circuit::HasPacket(Priority priority) {
   const Instant now = runtime_.GetNow();
-  switch (lane) {
-    case Lane::kUrgent:
+  switch (priority) {
+    case Priority::kUrgent:
       return is_probe_due_ || is_ping_due_ || is_large_ping_due_ || acks_.GetDeadline() <= now ||
-             repetitions_.GetDueTime() <= now || redundancy_.HasCopy(lane) ||
-             owner_.HasStreamData(*this, lane);
-    case Lane::kInteractive:
-      return redundancy_.HasRepair(lane) || redundancy_.HasOpenBlock(lane) || HasInteractiveData();
-    case Lane::kLargeMessage:
-      if (redundancy_.HasRepair(lane)) {
+             repetitions_.GetDueTime() <= now || redundancy_.HasCopy(priority) ||
+             owner_.HasStreamData(*this, priority);
+    case Priority::kInteractive:
+      return redundancy_.HasRepair(priority) || redundancy_.HasOpenBlock(priority) ||
+             HasInteractiveData();
+    case Priority::kLargeMessage:
+      if (redundancy_.HasRepair(priority)) {
         return true;
       }
-      return owner_.HasStreamData(*this, lane) ? CanSendLargeMessage()
-                                               : redundancy_.HasOpenBlock(lane);
-    case Lane::kBulk:
-      return owner_.HasStreamData(*this, lane) && CanSendBulk();
+      return owner_.HasStreamData(*this, priority) ? CanSendLargeMessage()
+                                                   : redundancy_.HasOpenBlock(priority);
+    case Priority::kBulk:
+      return owner_.HasStreamData(*this, priority) && CanSendBulk();
   }
   return false;
 }
 
 bool Circuit::HasInteractiveData() {
-  return (redundancy_.HasCopy(Lane::kInteractive) ||
-          owner_.HasStreamData(*this, Lane::kInteractive)) &&
+  return (redundancy_.HasCopy(Priority::kInteractive) ||
+          owner_.HasStreamData(*this, Priority::kInteractive)) &&
          !IsInteractiveWindowFull();
 }
 
 bool Circuit::IsInteractiveWindowFull() const {
   const auto in_flight =
-      static_cast<double>(recovery_.GetSent(Lane::kInteractive).GetBytesInFlight());
+      static_cast<double>(recovery_.GetSent(Priority::kInteractive).GetBytesInFlight());
   return !identity_.route.empty() && in_flight >= kMinInteractiveWindow &&
          in_flight >= GetInteractiveWindow();
 }
@@ -77,13 +78,13 @@ bool Circuit::CanSendBulk() {
   // A node with many links sends larger bursts: see LinkPacer::SetManyPeers().
   const int burst_length = context_.load.GetLoad(runtime_.GetNow()).is_shared ? 5 : 2;
   return CheckReleaseTime(
-      bulk_pacer_.GetReleaseTime(runtime_, GetBytesInFlight(Lane::kBulk), burst_length));
+      bulk_pacer_.GetReleaseTime(runtime_, GetBytesInFlight(Priority::kBulk), burst_length));
 }
 
 bool Circuit::CanSendLargeMessage() {
   return identity_.route.empty() || CheckReleaseTime(large_message_window_.GetReleaseTime(
                                         runtime_.GetNow(), telemetry_.GetOutboundHops(),
-                                        GetBytesInFlight(Lane::kLargeMessage)));
+                                        GetBytesInFlight(Priority::kLargeMessage)));
 }
 
 bool Circuit::CheckReleaseTime(Instant release_time) {
@@ -101,13 +102,13 @@ void Circuit::HandleSendTimer() {
   const Instant now = runtime_.GetNow();
   const Instant repetition_time = repetitions_.GetDueTime();
   if (std::min(acks_.GetDeadline(), repetition_time) <= now) {
-    Activate(Lane::kUrgent);
+    Activate(Priority::kUrgent);
   }
   if (bulk_release_time_ <= now) {
     bulk_release_time_ = kDistantFuture;
-    for (const Lane lane : {Lane::kLargeMessage, Lane::kBulk}) {
-      if (owner_.HasStreamData(*this, lane)) {
-        Activate(lane);
+    for (const Priority priority : {Priority::kLargeMessage, Priority::kBulk}) {
+      if (owner_.HasStreamData(*this, priority)) {
+        Activate(priority);
       }
     }
   }
@@ -116,48 +117,48 @@ void Circuit::HandleSendTimer() {
   }
 }
 
-void Circuit::SendCopy(Lane lane, ByteView stream_frames) {
-  if (redundancy_.AddCopy(lane, stream_frames)) {
-    Activate(lane);
+void Circuit::SendCopy(Priority priority, ByteView stream_frames) {
+  if (redundancy_.AddCopy(priority, stream_frames)) {
+    Activate(priority);
   }
 }
 
 void Circuit::SendProbe() {
   is_probe_due_ = true;
   last_probe_time_ = runtime_.GetNow();
-  Activate(Lane::kUrgent);
+  Activate(Priority::kUrgent);
 }
 
 void Circuit::SendPing() {
   is_ping_due_ = true;
-  Activate(Lane::kUrgent);
+  Activate(Priority::kUrgent);
 }
 
 void Circuit::SendLargePing() {
   is_large_ping_due_ = true;
-  Activate(Lane::kUrgent);
+  Activate(Priority::kUrgent);
 }
 
 void Circuit::SendClose() {
   std::array<uint8_t, kBaseDatagramSize - Link::kOverhead> buffer{};
   OutgoingPayload payload{ByteWriter(buffer)};
-  PacketBuilder builder = StartPacket(BuildHeader(Lane::kUrgent), payload);
+  PacketBuilder builder = StartPacket(BuildHeader(Priority::kUrgent), payload);
   WriteCloseFrame(builder.frames);
   FinishPacket(builder, payload);
   next_hop_->SendPayload(payload.kind, payload.writer.GetWritten());
 }
 
-void Circuit::WritePacket(Lane lane, OutgoingPayload& payload) {
-  if (lane == Lane::kBulk) {
+void Circuit::WritePacket(Priority priority, OutgoingPayload& payload) {
+  if (priority == Priority::kBulk) {
     WriteBulkPacket(payload);
-  } else if (lane == Lane::kInteractive) {
-    WriteCodedPacket(lane, HasInteractiveData(), payload);
-  } else if (lane == Lane::kLargeMessage) {
+  } else if (priority == Priority::kInteractive) {
+    WriteCodedPacket(priority, HasInteractiveData(), payload);
+  } else if (priority == Priority::kLargeMessage) {
     WriteLargeMessagePacket(payload);
   } else if (repetitions_.GetDueTime() <= runtime_.GetNow()) {
     repetitions_.WriteCopy(runtime_.GetNow(), payload);
     send_timer_.ArmNoLaterThan(repetitions_.GetDueTime());
-  } else if (is_probe_due_ && !owner_.HasStreamData(*this, lane)) {
+  } else if (is_probe_due_ && !owner_.HasStreamData(*this, priority)) {
     WriteProbePacket(payload);
   } else if (is_large_ping_due_) {
     WriteLargePingPacket(payload);
@@ -167,9 +168,9 @@ void Circuit::WritePacket(Lane lane, OutgoingPayload& payload) {
 }
 
 void Circuit::WriteUrgentPacket(OutgoingPayload& payload) {
-  PacketBuilder builder = StartPacket(BuildHeader(Lane::kUrgent), payload);
+  PacketBuilder builder = StartPacket(BuildHeader(Priority::kUrgent), payload);
   const bool is_ack_critical = acks_.IsCritical();
-  if (!redundancy_.HasCopy(Lane::kUrgent)) {
+  if (!redundancy_.HasCopy(Priority::kUrgent)) {
     WriteAcks(builder.frames);
     if (std::exchange(is_ping_due_, false)) {
       WritePingFrame(builder.frames);
@@ -188,7 +189,7 @@ void Circuit::WriteUrgentPacket(OutgoingPayload& payload) {
 
 void Circuit::WriteLargePingPacket(OutgoingPayload& payload) {
   is_large_ping_due_ = false;
-  PacketBuilder builder = StartPacket(BuildHeader(Lane::kUrgent), payload);
+  PacketBuilder builder = StartPacket(BuildHeader(Priority::kUrgent), payload);
   WritePingFrame(builder.frames);
   WritePadding(std::min(kLargePacketSize, builder.frames.GetRemainingSize()), builder.frames);
   builder.is_tracked = true;
@@ -197,7 +198,7 @@ void Circuit::WriteLargePingPacket(OutgoingPayload& payload) {
 
 void Circuit::WriteProbePacket(OutgoingPayload& payload) {
   is_probe_due_ = false;
-  CircuitHeader header = BuildHeader(Lane::kUrgent);
+  CircuitHeader header = BuildHeader(Priority::kUrgent);
   HopMetrics hop = next_hop_->GetOutboundMetrics();
   // The interactive window moves a relay's queue to this node.
   if (GetRelayWait() > kMaxRelayWait / 4) {
@@ -229,18 +230,18 @@ void Circuit::WriteProbePacket(OutgoingPayload& payload) {
   }
 }
 
-void Circuit::WriteCodedPacket(Lane lane, bool has_data, OutgoingPayload& payload) {
-  RepairEncoder& encoder = redundancy_.GetEncoder(lane);
+void Circuit::WriteCodedPacket(Priority priority, bool has_data, OutgoingPayload& payload) {
+  RepairEncoder& encoder = redundancy_.GetEncoder(priority);
   if (encoder.GetOpenSourceCount() > 0 && (encoder.IsFull() || !has_data)) {
     encoder.CloseBlock(GetOutboundLoss());
   }
-  PacketBuilder builder = StartPacket(BuildHeader(lane), payload);
+  PacketBuilder builder = StartPacket(BuildHeader(priority), payload);
   size_t protected_count = 0;
   if (encoder.HasRepair()) {
     protected_count = encoder.WriteRepair(builder.frames.GetRemainingSize(), builder.frames);
   }
   if (protected_count == 0 && has_data) {
-    if (!IsPaced(lane) && !redundancy_.HasCopy(lane)) {
+    if (!IsPaced(priority) && !redundancy_.HasCopy(priority)) {
       WriteAcks(builder.frames);
     }
     const bool ends_message = WriteStreamFrames(builder, RepairEncoder::kOverhead);
@@ -251,19 +252,20 @@ void Circuit::WriteCodedPacket(Lane lane, bool has_data, OutgoingPayload& payloa
   }
   FinishPacket(builder, payload);
   // A paced block can take so long that a retransmission arrives before its repair packets.
-  recovery_.GetSent(lane).PostponeLoss(protected_count, runtime_.GetNow(),
-                                       IsPaced(lane) ? GetRtt() : 1h);
+  recovery_.GetSent(priority).PostponeLoss(protected_count, runtime_.GetNow(),
+                                           IsPaced(priority) ? GetRtt() : 1h);
 }
 
 void Circuit::WriteLargeMessagePacket(OutgoingPayload& payload) {
-  WriteCodedPacket(Lane::kLargeMessage, owner_.HasStreamData(*this, Lane::kLargeMessage), payload);
+  WriteCodedPacket(Priority::kLargeMessage, owner_.HasStreamData(*this, Priority::kLargeMessage),
+                   payload);
   const size_t size = payload.writer.GetSize();
   large_message_window_.HandlePacketSent(size);
   context_.own_bulk_send_rate.Add(runtime_.GetNow(), static_cast<double>(size));
 }
 
 bool Circuit::ShouldRepairBulk() const {
-  if (redundancy_.HasRepair(Lane::kBulk) || redundancy_.HasOpenBlock(Lane::kBulk)) {
+  if (redundancy_.HasRepair(Priority::kBulk) || redundancy_.HasOpenBlock(Priority::kBulk)) {
     return true;
   }
   return owner_.GetStreams().IsBulkLatencySensitive() &&
@@ -272,10 +274,10 @@ bool Circuit::ShouldRepairBulk() const {
 
 void Circuit::WriteBulkPacket(OutgoingPayload& payload) {
   if (ShouldRepairBulk()) {
-    WriteCodedPacket(Lane::kBulk, /*has_data=*/true, payload);
+    WriteCodedPacket(Priority::kBulk, /*has_data=*/true, payload);
   } else {
-    PacketBuilder builder = StartPacket(BuildHeader(Lane::kBulk), payload);
-    owner_.WriteStreamFrames(Lane::kBulk, builder.frames.GetRemainingSize(), builder.frames,
+    PacketBuilder builder = StartPacket(BuildHeader(Priority::kBulk), payload);
+    owner_.WriteStreamFrames(Priority::kBulk, builder.frames.GetRemainingSize(), builder.frames,
                              builder.record);
     builder.is_tracked = true;
     FinishPacket(builder, payload);
@@ -295,7 +297,7 @@ void Circuit::ScheduleRepetition(const OutgoingPayload& payload) {
   const Instant now = runtime_.GetNow();
   if (repetitions_.AddPacket(now, payload, count, gap) && gap > Duration::zero()) {
     send_timer_.ArmNoLaterThan(now + gap);
-    recovery_.GetSent(Lane::kUrgent).PostponeLoss(1, now + (static_cast<int64_t>(count) * gap));
+    recovery_.GetSent(Priority::kUrgent).PostponeLoss(1, now + (static_cast<int64_t>(count) * gap));
   }
 }
 
@@ -308,13 +310,14 @@ void Circuit::WriteAcks(ByteWriter& writer) {
 }
 
 bool Circuit::WriteStreamFrames(PacketBuilder& builder, size_t reserved_size) {
-  const Lane lane = builder.lane;
+  const Priority priority = builder.priority;
   const size_t max_size = builder.frames.GetRemainingSize() - reserved_size;
   const size_t initial_size = builder.frames.GetSize();
   bool ends_message = false;
-  const bool has_copy = !IsPaced(lane) && redundancy_.WriteCopy(lane, max_size, builder.frames);
-  if (!has_copy && owner_.HasStreamData(*this, lane)) {
-    ends_message = owner_.WriteStreamFrames(lane, max_size, builder.frames, builder.record);
+  const bool has_copy =
+      !IsPaced(priority) && redundancy_.WriteCopy(priority, max_size, builder.frames);
+  if (!has_copy && owner_.HasStreamData(*this, priority)) {
+    ends_message = owner_.WriteStreamFrames(priority, max_size, builder.frames, builder.record);
   }
   builder.is_tracked = builder.is_tracked || builder.frames.GetSize() > initial_size;
   return ends_message;
@@ -330,14 +333,14 @@ CircuitSetup Circuit::GetSetup() const {
           .token = keys_.token};
 }
 
-CircuitHeader Circuit::BuildHeader(Lane lane) const {
+CircuitHeader Circuit::BuildHeader(Priority priority) const {
   CircuitHeader header;
   header.circuit_id = identity_.id;
-  header.lane = lane;
+  header.priority = priority;
   static const uint8_t kUnitWeight = EncodeWeight(1);
-  header.weight =
-      lane == Lane::kBulk ? weight_encoder_.Encode(owner_.GetBulkWeight(*this)) : kUnitWeight;
-  header.packet_number = static_cast<uint32_t>(recovery_.GetSent(lane).GetNextNumber());
+  header.weight = priority == Priority::kBulk ? weight_encoder_.Encode(owner_.GetBulkWeight(*this))
+                                              : kUnitWeight;
+  header.packet_number = static_cast<uint32_t>(recovery_.GetSent(priority).GetNextNumber());
   if (!is_opener_) {
     header.handshake_response = keys_.handshake_message;
   } else if (needs_setup_ || !keys_.final_secret) {
@@ -358,21 +361,21 @@ size_t Circuit::GetMaxPacketSize() const {
   return datagram_size > kBaseDatagramSize ? datagram_size - Link::kOverhead : GetBasePacketSize();
 }
 
-size_t Circuit::GetMaxStreamFramesSize(Lane lane) const {
+size_t Circuit::GetMaxStreamFramesSize(Priority priority) const {
   std::array<uint8_t, kMaxDatagramSize> buffer;
   ByteWriter writer(buffer);
-  WriteCircuitHeader(BuildHeader(lane), writer);
+  WriteCircuitHeader(BuildHeader(priority), writer);
   return GetMaxPacketSize() - writer.GetSize() - kPacketTagSize - RepairEncoder::kOverhead;
 }
 
 Circuit::PacketBuilder Circuit::StartPacket(const CircuitHeader& header, OutgoingPayload& payload) {
   const size_t max_size = std::min(GetMaxPacketSize(), payload.writer.GetRemainingSize());
   WriteCircuitHeader(header, payload.writer);
-  if (IsPaced(header.lane) && !header.HasOptionalParts()) {
+  if (IsPaced(header.priority) && !header.HasOptionalParts()) {
     payload.kind = PayloadKind::kCircuitBulk;
   }
   const size_t max_plaintext_size = max_size - payload.writer.GetSize() - kPacketTagSize;
-  return {header.lane, ByteWriter(payload.writer.GetUnwritten().first(max_plaintext_size))};
+  return {header.priority, ByteWriter(payload.writer.GetUnwritten().first(max_plaintext_size))};
 }
 
 void Circuit::FinishPacket(PacketBuilder& builder, OutgoingPayload& payload) {
@@ -380,8 +383,8 @@ void Circuit::FinishPacket(PacketBuilder& builder, OutgoingPayload& payload) {
     payload.writer = ByteWriter(MutableByteView());
     return;
   }
-  SentPackets& sent = recovery_.GetSent(builder.lane);
-  protection_.Seal(builder.lane, sent.GetNextNumber(),
+  SentPackets& sent = recovery_.GetSent(builder.priority);
+  protection_.Seal(builder.priority, sent.GetNextNumber(),
                    payload.writer.Reserve(builder.frames.GetSize() + kPacketTagSize));
 
   const Instant now = runtime_.GetNow();
@@ -389,8 +392,8 @@ void Circuit::FinishPacket(PacketBuilder& builder, OutgoingPayload& payload) {
   const bool was_idle = sent.GetBytesInFlight() == 0;
   sent.AddPacket(now, size, builder.is_tracked, std::move(builder.record));
   // A packet that draws no acknowledgment should not draw a link report either.
-  payload.urgency =
-      builder.is_tracked || IsPaced(builder.lane) ? ReportUrgency::kPrompt : ReportUrgency::kNone;
+  payload.urgency = builder.is_tracked || IsPaced(builder.priority) ? ReportUrgency::kPrompt
+                                                                    : ReportUrgency::kNone;
   if (builder.is_tracked) {
     recovery_.GetHealth().HandlePacketSent(now, size);
     if (was_idle || !recovery_timer_.IsArmed()) {

@@ -13,14 +13,14 @@ constexpr Duration kRtt = 1ms;
 
 // Returns false if `sender` had nothing to send.
 bool TransferPacket(StreamMultiplexer& sender, StreamMultiplexer& receiver) {
-  for (const Lane lane : kLanes) {
-    if (!sender.HasData(lane)) {
+  for (const Priority priority : kPriorities) {
+    if (!sender.HasData(priority)) {
       continue;
     }
     std::array<uint8_t, kPacketSize> packet;
     ByteWriter writer{MutableByteView(packet)};
     SentFrames record;
-    sender.WriteFrames(lane, writer, record);
+    sender.WriteFrames(priority, writer, record);
     const Result<> result = receiver.HandleFrames(ByteView(packet).first(writer.GetSize()));
     CheckInvariant(result.has_value(), "a node accepts its own frames");
     sender.HandleAcked(record);
@@ -42,7 +42,9 @@ LoopbackSession::LoopbackSession(Runtime& runtime, StreamHost& streams,
   acceptor_.SetRtt(kRtt);
 }
 
-void LoopbackSession::HandleLaneReady(Lane /*lane*/) { timer_.ArmNoLaterThan(runtime_.GetNow()); }
+void LoopbackSession::HandlePriorityReady(Priority /*priority*/) {
+  timer_.ArmNoLaterThan(runtime_.GetNow());
+}
 
 void LoopbackSession::TransferFrames() {
   while (TransferPacket(opener_, acceptor_) || TransferPacket(acceptor_, opener_)) {

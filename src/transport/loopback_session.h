@@ -18,7 +18,7 @@ class LoopbackSession final : private StreamMultiplexer::Delegate {
   StreamMultiplexer& GetOpener() { return opener_; }
 
  private:
-  void HandleLaneReady(Lane lane) override;
+  void HandlePriorityReady(Priority priority) override;
   // Ends because no application runs meanwhile, so only buffered data moves.
   void TransferFrames();
 

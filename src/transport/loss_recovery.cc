@@ -16,12 +16,12 @@ constexpr Duration kMinStaleAge = 1s;
 std::optional<SentPackets::AckResult> LossRecovery::HandleAck(Instant now, Instant receive_time,
                                                               const AckFrame& ack,
                                                               StreamMultiplexer& streams) {
-  const auto result = GetSent(ack.lane).HandleAck(now, ack, streams);
+  const auto result = GetSent(ack.priority).HandleAck(now, ack, streams);
   if (!result) {
     return std::nullopt;
   }
   if (const std::optional<Instant> send_time = result->highest_send_time) {
-    rtt_.AddSample(now, ack.lane, *send_time, receive_time - *send_time - ack.ack_delay,
+    rtt_.AddSample(now, ack.priority, *send_time, receive_time - *send_time - ack.ack_delay,
                    DecodeDelay(ack.queue_delay));
   }
   large_delivery_time_ = std::max(large_delivery_time_, result->newest_large_send_time);
@@ -37,14 +37,17 @@ bool LossRecovery::ConfirmHealth(Instant now, const SentPackets::AckResult& resu
   }
   health_.HandleAck(
       now, result.max_acked_size,
-      std::ranges::any_of(sent_, [](const auto& lane) { return lane.GetBytesInFlight() > 0; }),
+      std::ranges::any_of(sent_,
+                          [](const auto& priority) { return priority.GetBytesInFlight() > 0; }),
       std::ranges::any_of(sent_, &SentPackets::HasDataPacketInFlight));
   return true;
 }
 
-SentPackets::LossResult LossRecovery::DetectLosses(Instant now, Lane lane, const Margins& margins,
+SentPackets::LossResult LossRecovery::DetectLosses(Instant now, Priority priority,
+                                                   const Margins& margins,
                                                    StreamMultiplexer& streams) {
-  const auto result = GetSent(lane).DetectLosses(now, GetTiming(now, lane, margins), streams);
+  const auto result =
+      GetSent(priority).DetectLosses(now, GetTiming(now, priority, margins), streams);
   lost_count_ += result.has_timed_out ? 0 : static_cast<int64_t>(result.lost_count);
   return result;
 }
@@ -57,21 +60,24 @@ void LossRecovery::DeclareAllLost(StreamMultiplexer& streams) {
 
 Instant LossRecovery::GetNextDeadline(Instant now, const Margins& margins) const {
   Instant deadline = GetHealthDeadline(now, margins);
-  for (const Lane lane : kLanes) {
-    if (GetSent(lane).GetBytesInFlight() > 0) {
-      const Instant loss_time = GetSent(lane).GetLossDeadline(GetTiming(now, lane, margins));
-      deadline = std::min(deadline, lane == Lane::kBulk ? RoundUpToTick(loss_time) : loss_time);
+  for (const Priority priority : kPriorities) {
+    if (GetSent(priority).GetBytesInFlight() > 0) {
+      const Instant loss_time =
+          GetSent(priority).GetLossDeadline(GetTiming(now, priority, margins));
+      deadline =
+          std::min(deadline, priority == Priority::kBulk ? RoundUpToTick(loss_time) : loss_time);
     }
   }
   return deadline;
 }
 
-SentPackets::Timing LossRecovery::GetTiming(Instant now, Lane lane, const Margins& margins) const {
-  SentPackets::Timing timing = rtt_.GetTiming(now, lane);
-  if (lane == Lane::kBulk) {
+SentPackets::Timing LossRecovery::GetTiming(Instant now, Priority priority,
+                                            const Margins& margins) const {
+  SentPackets::Timing timing = rtt_.GetTiming(now, priority);
+  if (priority == Priority::kBulk) {
     timing.max_age = rtt_.GetMaxBulkAge(margins.alternative_bulk_rtt);
     timing.max_ack_delay = bulk_ack_policy_.GetMaxAckDelay(now);
-  } else if (!IsPaced(lane)) {
+  } else if (!IsPaced(priority)) {
     // An incast's queue grows as fast as time passes, so it has doubled since it was measured.
     timing.rtt_upper_bound += 2 * margins.peer_queue_delay;
   }
@@ -80,12 +86,13 @@ SentPackets::Timing LossRecovery::GetTiming(Instant now, Lane lane, const Margin
 }
 
 Duration LossRecovery::GetHealthTimeout(Instant now, const Margins& margins) const {
-  const bool has_bulk = GetSent(Lane::kBulk).GetBytesInFlight() > 0 ||
-                        GetSent(Lane::kLargeMessage).GetBytesInFlight() > 0;
+  const bool has_bulk = GetSent(Priority::kBulk).GetBytesInFlight() > 0 ||
+                        GetSent(Priority::kLargeMessage).GetBytesInFlight() > 0;
   const Duration ack_delay =
       has_bulk ? bulk_ack_policy_.GetMaxAckDelay(now) + kBulkAckDelay : kInteractiveAckDelay;
-  return std::max(kMinHealthTimeout, GetTiming(now, Lane::kInteractive, margins).rtt_upper_bound +
-                                         ack_delay + margins.health);
+  return std::max(
+      kMinHealthTimeout,
+      GetTiming(now, Priority::kInteractive, margins).rtt_upper_bound + ack_delay + margins.health);
 }
 
 }  // namespace vantage

@@ -9,7 +9,7 @@
 
 namespace vantage {
 
-// What a circuit has in flight in all lanes, and when those packets, or the circuit, time out.
+// What a circuit has in flight at all priorities, and when those packets, or the circuit, time out.
 class LossRecovery {
  public:
   // What the timeouts depend on outside the circuit.
@@ -26,8 +26,8 @@ class LossRecovery {
   // `probe_size` is that of a padded probe.
   explicit LossRecovery(size_t probe_size) : health_(probe_size) {}
 
-  SentPackets& GetSent(Lane lane) { return sent_[GetIndex(lane)]; }
-  const SentPackets& GetSent(Lane lane) const { return sent_[GetIndex(lane)]; }
+  SentPackets& GetSent(Priority priority) { return sent_[GetIndex(priority)]; }
+  const SentPackets& GetSent(Priority priority) const { return sent_[GetIndex(priority)]; }
   CircuitHealth& GetHealth() { return health_; }
   const CircuitHealth& GetHealth() const { return health_; }
   const CircuitRtt& GetRtt() const { return rtt_; }
@@ -42,14 +42,14 @@ class LossRecovery {
                                                   const AckFrame& ack, StreamMultiplexer& streams);
   // Returns false, changing nothing, if the acknowledgment is too old to show that the route works.
   bool ConfirmHealth(Instant now, const SentPackets::AckResult& result, const Margins& margins);
-  SentPackets::LossResult DetectLosses(Instant now, Lane lane, const Margins& margins,
+  SentPackets::LossResult DetectLosses(Instant now, Priority priority, const Margins& margins,
                                        StreamMultiplexer& streams);
   void DeclareAllLost(StreamMultiplexer& streams);
 
   Instant GetHealthDeadline(Instant now, const Margins& margins) const {
     return health_.GetDeadline(GetHealthTimeout(now, margins));
   }
-  // The earlier of GetHealthDeadline() and when DetectLosses() is next due for any lane.
+  // The earlier of GetHealthDeadline() and when DetectLosses() is next due for any priority.
   Instant GetNextDeadline(Instant now, const Margins& margins) const;
 
   // The send time of the newest large packet that has been acknowledged.
@@ -58,11 +58,11 @@ class LossRecovery {
   int64_t GetLostCount() const { return lost_count_; }
 
  private:
-  SentPackets::Timing GetTiming(Instant now, Lane lane, const Margins& margins) const;
+  SentPackets::Timing GetTiming(Instant now, Priority priority, const Margins& margins) const;
   Duration GetHealthTimeout(Instant now, const Margins& margins) const;
 
-  std::array<SentPackets, kLaneCount> sent_{SentPackets(false), SentPackets(false),
-                                            SentPackets(true), SentPackets(true)};
+  std::array<SentPackets, kPriorityCount> sent_{SentPackets(false), SentPackets(false),
+                                                SentPackets(true), SentPackets(true)};
   CircuitRtt rtt_;
   CircuitHealth health_;
   BulkAckPolicy bulk_ack_policy_;

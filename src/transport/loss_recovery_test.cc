@@ -37,7 +37,7 @@ TEST(ReceivedPacketsTest, AcksCoverEachPacketRepeatedlyAndNeverAMissingOne) {
         ack_counts[first + offset] = 0;
       }
     }
-    const AckFrame ack = received.TakeAck(kStart, Lane::kBulk);
+    const AckFrame ack = received.TakeAck(kStart, Priority::kBulk);
     for (uint64_t number = 0; number < first + 20; ++number) {
       if (IsCovered(ack, number)) {
         ASSERT_TRUE(ack_counts.contains(number)) << "number=" << number;
@@ -55,9 +55,9 @@ TEST(ReceivedPacketsTest, RangesBeyondOneFrameWaitForTheNext) {
   for (uint64_t number = 0; number < 120; number += 2) {
     received.AddPacket(number, kStart, true, 0);
   }
-  const AckFrame first = received.TakeAck(kStart, Lane::kBulk);
+  const AckFrame first = received.TakeAck(kStart, Priority::kBulk);
   received.AddPacket(120, kStart, true, 0);
-  const AckFrame second = received.TakeAck(kStart, Lane::kBulk);
+  const AckFrame second = received.TakeAck(kStart, Priority::kBulk);
 
   EXPECT_TRUE(IsCovered(first, 0) && IsCovered(first, 118));
   for (uint64_t number = 0; number <= 120; ++number) {
@@ -71,7 +71,7 @@ TEST(ReceivedPacketsTest, AckDescribesTheHighestPacket) {
   received.AddPacket(4, kStart + 2ms, false, 40);
   EXPECT_EQ(received.GetUnacknowledgedCount(), 1);
 
-  const AckFrame ack = received.TakeAck(kStart + 3ms, Lane::kBulk);
+  const AckFrame ack = received.TakeAck(kStart + 3ms, Priority::kBulk);
   EXPECT_EQ(ack.ack_delay, 3ms);
   EXPECT_EQ(ack.queue_delay, 50);
   EXPECT_EQ(received.GetUnacknowledgedCount(), 0);
@@ -184,12 +184,12 @@ TEST_F(SentPacketsTest, DeclareAllLostHandsFramesBackToTheStreams) {
   Bytes packet(kSize);
   ByteWriter writer(MutableByteView{packet});
   SentFrames record;
-  streams.WriteFrames(Lane::kUrgent, writer, record);
+  streams.WriteFrames(Priority::kUrgent, writer, record);
   sent.AddPacket(kStart, kSize, true, record);
-  ASSERT_FALSE(streams.HasData(Lane::kUrgent));
+  ASSERT_FALSE(streams.HasData(Priority::kUrgent));
 
   sent.DeclareAllLost(streams);
-  EXPECT_TRUE(streams.HasData(Lane::kUrgent));
+  EXPECT_TRUE(streams.HasData(Priority::kUrgent));
   EXPECT_FALSE(sent.HasDataPacketInFlight());
 }
 

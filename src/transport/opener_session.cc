@@ -243,8 +243,8 @@ void OpenerSession::HandleSelectionChange() {
   }
 }
 
-void OpenerSession::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) {
-  Session::HandleFrames(circuit, lane, frames);
+void OpenerSession::HandleFrames(Circuit& circuit, Priority priority, const PacketFrames& frames) {
+  Session::HandleFrames(circuit, priority, frames);
   if (frames.probe) {
     confirmed_plan_version_ = std::max(confirmed_plan_version_, frames.probe->plan.version);
     QueuePolicyUpdate(circuit);

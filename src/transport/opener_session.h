@@ -42,7 +42,7 @@ class OpenerSession final : public Session, public RoutedSession {
 
  private:
   CircuitPlan GetPlan() const override { return plan_; }
-  void HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) override;
+  void HandleFrames(Circuit& circuit, Priority priority, const PacketFrames& frames) override;
   void HandleHealthChange(Circuit& circuit) override;
   void HandleSelectionChange() override;
   Instant ProcessTimeouts() override;

@@ -31,13 +31,13 @@ void ReceivedPackets::AddPacket(uint64_t number, Instant receive_time, bool is_a
   unacknowledged_count_ += is_ack_eliciting ? 1 : 0;
 }
 
-AckFrame ReceivedPackets::TakeAck(Instant now, Lane lane) {
+AckFrame ReceivedPackets::TakeAck(Instant now, Priority priority) {
   const uint64_t lowest = std::ranges::min(lowest_new_numbers_);
   while (ranges_.GetRangeCount() > 1 && ranges_.GetLowest().end <= lowest) {
     ranges_.DropLowest();
   }
   AckFrame ack;
-  ack.lane = lane;
+  ack.priority = priority;
   ack.ack_delay = now - highest_receive_time_;
   ack.queue_delay = highest_queue_delay_;
   SelectRanges(ack);

@@ -10,7 +10,7 @@
 
 namespace vantage {
 
-// The packet numbers received on one lane of a circuit: for deduplication and acknowledgments.
+// The packet numbers received at one priority of a circuit: for deduplication and acknowledgments.
 class ReceivedPackets {
  public:
   uint64_t GetNextExpected() const { return window_.GetNextExpected(); }
@@ -25,7 +25,7 @@ class ReceivedPackets {
   size_t GetUnacknowledgedCount() const { return unacknowledged_count_; }
   // GetUnacknowledgedCount() must be positive. Each packet appears in several consecutive
   // acknowledgments, so the loss of a few of them causes no retransmission.
-  AckFrame TakeAck(Instant now, Lane lane);
+  AckFrame TakeAck(Instant now, Priority priority);
 
  private:
   static constexpr size_t kRepeatCount = 6;

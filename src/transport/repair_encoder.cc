@@ -18,18 +18,18 @@ constexpr double kLargeBlockResidualLoss = 0.0004;
 constexpr double kBulkBlockResidualLoss = 0.02;
 constexpr double kCopyResidualLoss = 0.001;
 
-double GetResidualLoss(Lane lane) {
-  if (lane == Lane::kBulk) {
+double GetResidualLoss(Priority priority) {
+  if (priority == Priority::kBulk) {
     return kBulkBlockResidualLoss;
   }
-  return lane == Lane::kLargeMessage ? kLargeBlockResidualLoss : kBlockResidualLoss;
+  return priority == Priority::kLargeMessage ? kLargeBlockResidualLoss : kBlockResidualLoss;
 }
 
 }  // namespace
 
 void RepairEncoder::AddSource(ByteView plaintext, bool ends_message) {
   sources_.push_back(CopyBytes(plaintext));
-  const size_t max_count = IsPaced(lane_) ? kMaxSourceCount : 2 * kPreferredSourceCount;
+  const size_t max_count = IsPaced(priority_) ? kMaxSourceCount : 2 * kPreferredSourceCount;
   is_full_ = sources_.size() >= (ends_message ? kPreferredSourceCount : max_count);
 }
 
@@ -37,9 +37,9 @@ void RepairEncoder::CloseBlock(const LossStatistics& loss) {
   source_count_ = sources_.size();
   // Beyond doubling the traffic, redundancy would feed the overload that causes such loss. Beyond a
   // sixth, it would delay a large message more than a retransmission does.
-  const size_t repair_count =
-      std::min(GetRepairCount(source_count_, loss.rate, loss.continuation, GetResidualLoss(lane_)),
-               (source_count_ / (IsPaced(lane_) ? 6 : 1)) + 2);
+  const size_t repair_count = std::min(
+      GetRepairCount(source_count_, loss.rate, loss.continuation, GetResidualLoss(priority_)),
+      (source_count_ / (IsPaced(priority_) ? 6 : 1)) + 2);
   const std::vector<ByteView> views(sources_.begin(), sources_.end());
   symbols_ = repair_count > 0 ? EncodeRepairSymbols(views, repair_count) : std::vector<Bytes>();
   next_index_ = 0;

@@ -8,13 +8,14 @@
 
 namespace vantage {
 
-// Groups the packets of one lane of a circuit into blocks and produces each block's repair packets.
+// Groups the packets of one priority of a circuit into blocks and produces each block's repair
+// packets.
 class RepairEncoder {
  public:
   // A repair packet is this much longer than the longest plaintext of its block.
   static constexpr size_t kOverhead = RepairFrame::kHeaderSize + kRepairOverhead;
 
-  explicit RepairEncoder(Lane lane = Lane::kInteractive) : lane_(lane) {}
+  explicit RepairEncoder(Priority priority = Priority::kInteractive) : priority_(priority) {}
 
   // No repair frame may be pending.
   void AddSource(ByteView plaintext, bool ends_message);
@@ -32,7 +33,7 @@ class RepairEncoder {
 
  private:
   std::vector<Bytes> sources_;
-  Lane lane_;
+  Priority priority_;
   bool is_full_ = false;
 
   size_t source_count_ = 0;

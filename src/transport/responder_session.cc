@@ -72,8 +72,9 @@ bool ResponderSession::HandlePacket(Circuit& circuit, const CircuitHeader& heade
   return true;
 }
 
-void ResponderSession::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) {
-  Session::HandleFrames(circuit, lane, frames);
+void ResponderSession::HandleFrames(Circuit& circuit, Priority priority,
+                                    const PacketFrames& frames) {
+  Session::HandleFrames(circuit, priority, frames);
   if (!frames.stream_frames.empty() && !IsClosed()) {
     ScheduleMaintenance(runtime_.GetNow() + GetLimits().min_keepalive_interval + kKeepaliveMargin);
   }

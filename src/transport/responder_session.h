@@ -23,7 +23,7 @@ class ResponderSession final : public Session {
 
  private:
   CircuitPlan GetPlan() const override { return {.version = plan_.version}; }
-  void HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) override;
+  void HandleFrames(Circuit& circuit, Priority priority, const PacketFrames& frames) override;
   Instant ProcessTimeouts() override;
   void ApplyPlan();
   // Each returns when it is next due.

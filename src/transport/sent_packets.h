@@ -11,7 +11,7 @@
 
 namespace vantage {
 
-// The packets sent on one lane of a circuit: numbers them, applies acknowledgments and detects
+// The packets sent at one priority of a circuit: numbers them, applies acknowledgments and detects
 // losses by time (after RFC 8985).
 class SentPackets {
  public:
@@ -47,7 +47,8 @@ class SentPackets {
     bool has_timed_out = false;
   };
 
-  // A bulk lane times out only when its acknowledgments stop, because it may wait inside relays.
+  // A bulk priority times out only when its acknowledgments stop, because it may wait inside
+  // relays.
   explicit SentPackets(bool is_bulk) : is_bulk_(is_bulk) {}
 
   uint64_t GetNextNumber() const { return first_number_ + packets_.size(); }

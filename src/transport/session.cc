@@ -11,9 +11,9 @@ constexpr Duration kStalledThreshold = 3s;
 constexpr uint64_t kMaxFlightSize = 28'000;
 constexpr Duration kFirstMaintenanceDelay = 250ms;
 
-void ActivatePacedLane(Circuit& circuit, Lane lane) {
-  circuit.Activate(lane);
-  // While the link holds the lane back, nothing else would be sent that could time out.
+void ActivatePacedPriority(Circuit& circuit, Priority priority) {
+  circuit.Activate(priority);
+  // While the link holds the priority back, nothing else would be sent that could time out.
   if (circuit.GetNextHop().IsHoldingBulk() && !circuit.IsAwaitingAck() && !circuit.IsSuspected()) {
     circuit.SendPing();
   }
@@ -50,8 +50,8 @@ std::unique_ptr<StreamMultiplexer> Session::CreateMultiplexer() {
       is_opener_ ? StreamMultiplexer::Role::kOpener : StreamMultiplexer::Role::kAcceptor,
       GetPeerId(), peer_certificate_);
   if (const Tuning& tuning = context_.link_context.tuning;
-      !tuning.large_message_lane || !tuning.link_control) {
-    multiplexer->DisableLargeMessageLane();
+      !tuning.large_message_priority || !tuning.link_control) {
+    multiplexer->DisableLargeMessagePriority();
   }
   return multiplexer;
 }
@@ -71,9 +71,10 @@ SessionLimits Session::GetLimits() const {
     return GetPeerLoad().GetSessionLimits(is_office && is_shared, /*route_delay=*/{});
   }
   // Behind a queue that this session's own requests fill, retransmissions would only lengthen it.
-  const bool fills_queue = interactive_ != nullptr &&
-                           interactive_->GetBytesInFlight(Lane::kInteractive) > kMaxFlightSize &&
-                           interactive_->GetQueueDelay() > AdmissionController::kLongQueueWait;
+  const bool fills_queue =
+      interactive_ != nullptr &&
+      interactive_->GetBytesInFlight(Priority::kInteractive) > kMaxFlightSize &&
+      interactive_->GetQueueDelay() > AdmissionController::kLongQueueWait;
   return GetPeerLoad().GetSessionLimits(
       is_office && is_shared, std::max(admission_.GetUploadWait(),
                                        fills_queue ? interactive_->GetQueueDelay() : Duration()));
@@ -101,29 +102,30 @@ void Session::HandleProtocolViolation(std::string_view reason) {
   Close({ErrorCode::kReset, fmt::format("the peer violated the protocol: {}", reason)});
 }
 
-void Session::HandleLaneReady(Lane lane) {
+void Session::HandlePriorityReady(Priority priority) {
   if (is_closed_) {
     return;
   }
-  if (lane == Lane::kBulk) {
+  if (priority == Priority::kBulk) {
     for (Circuit* circuit : bulk_.GetCircuits()) {
-      ActivatePacedLane(*circuit, lane);
+      ActivatePacedPriority(*circuit, priority);
     }
-  } else if (lane == Lane::kLargeMessage) {
+  } else if (priority == Priority::kLargeMessage) {
     if (interactive_ != nullptr) {
-      ActivatePacedLane(*interactive_, lane);
+      ActivatePacedPriority(*interactive_, priority);
     }
   } else if (interactive_ != nullptr) {
-    interactive_->Activate(lane);
+    interactive_->Activate(priority);
     if (IsOverflowing()) {
-      standby_->Activate(lane);
+      standby_->Activate(priority);
     }
     UpdateBacklog();
   }
 }
 
 bool Session::HasWaitingData() const {
-  return std::ranges::any_of(kLanes, [this](Lane lane) { return streams_->HasData(lane); });
+  return std::ranges::any_of(kPriorities,
+                             [this](Priority priority) { return streams_->HasData(priority); });
 }
 
 // Retransmissions would fill the links of a peer that cannot answer, and add to an overload. While
@@ -135,13 +137,13 @@ bool Session::CarriesOnlyProbes(const Circuit& circuit) const {
           (is_opener_ || circuit.NeedsLargeAck()));
 }
 
-bool Session::HasStreamData(const Circuit& circuit, Lane lane) {
-  if (is_closed_ || !streams_->HasData(lane) || CarriesOnlyProbes(circuit)) {
+bool Session::HasStreamData(const Circuit& circuit, Priority priority) {
+  if (is_closed_ || !streams_->HasData(priority) || CarriesOnlyProbes(circuit)) {
     return false;
   }
-  if (lane != Lane::kBulk) {
+  if (priority != Priority::kBulk) {
     return &circuit == interactive_ ||
-           (&circuit == standby_ && lane == Lane::kInteractive && IsOverflowing());
+           (&circuit == standby_ && priority == Priority::kInteractive && IsOverflowing());
   }
   return bulk_.CanSend(runtime_.GetNow(), circuit);
 }
@@ -177,28 +179,28 @@ void Session::HandleReplyPrediction(const ReplyPredictor::Prediction& prediction
   }
 }
 
-bool Session::WriteStreamFrames(Lane lane, size_t max_size, ByteWriter& writer,
+bool Session::WriteStreamFrames(Priority priority, size_t max_size, ByteWriter& writer,
                                 SentFrames& record) {
   const Instant now = runtime_.GetNow();
   last_activity_time_ = now;
-  Circuit* copy_target = !IsPaced(lane) ? GetCopyTarget() : nullptr;
+  Circuit* copy_target = !IsPaced(priority) ? GetCopyTarget() : nullptr;
   if (copy_target != nullptr) {
-    max_size = std::min(max_size, copy_target->GetMaxStreamFramesSize(lane));
+    max_size = std::min(max_size, copy_target->GetMaxStreamFramesSize(priority));
   }
-  if (IsPaced(lane)) {
+  if (IsPaced(priority)) {
     max_size = bulk_.LimitFramesSize(now, max_size);
   }
   ByteWriter frames(writer.GetUnwritten().first(max_size));
-  const bool ends_message = streams_->WriteFrames(lane, frames, record);
+  const bool ends_message = streams_->WriteFrames(priority, frames, record);
   writer.Reserve(frames.GetSize());
   if (copy_target != nullptr && frames.GetSize() > 0) {
-    copy_target->SendCopy(lane, frames.GetWritten());
+    copy_target->SendCopy(priority, frames.GetWritten());
   }
   // This packet may fill the window.
-  if (lane == Lane::kInteractive && can_overflow_) {
-    standby_->Activate(lane);
+  if (priority == Priority::kInteractive && can_overflow_) {
+    standby_->Activate(priority);
   }
-  if (!IsPaced(lane)) {
+  if (!IsPaced(priority)) {
     admission_.AddSentBytes(frames.GetSize());
     UpdateBacklog();
   } else {
@@ -217,7 +219,7 @@ Duration Session::GetAlternativeBulkRtt(const Circuit& circuit) const {
   return bulk_.GetAlternativeRtt(circuit);
 }
 
-void Session::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) {
+void Session::HandleFrames(Circuit& circuit, Priority priority, const PacketFrames& frames) {
   const Instant now = runtime_.GetNow();
   last_receive_time_ = now;
   stall_.HandlePacketReceived();
@@ -244,7 +246,7 @@ void Session::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& fram
   if (&circuit == interactive_ && !frames.acks.empty()) {
     peer_alternative_until_ = kDistantPast;
   }
-  admission_.HandleFrames(lane, frames);
+  admission_.HandleFrames(priority, frames);
   if (frames.open_limit) {
     GetPeerLoad().SetLateness(frames.open_limit->lateness);
   }
@@ -252,10 +254,10 @@ void Session::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& fram
     return;
   }
   last_activity_time_ = last_data_receive_time_ = now;
-  last_bulk_receive_time_ = IsPaced(lane) ? now : last_bulk_receive_time_;
+  last_bulk_receive_time_ = IsPaced(priority) ? now : last_bulk_receive_time_;
   // Only the responder follows, or each side's copies would keep the other's going. A packet
   // that the interactive circuit delivered while the copy was under way has ended the doubt.
-  if (!is_opener_ && !IsPaced(lane) && &circuit != interactive_ && interactive_ != nullptr &&
+  if (!is_opener_ && !IsPaced(priority) && &circuit != interactive_ && interactive_ != nullptr &&
       now - interactive_->GetLastReceiveTime() >
           std::max(interactive_->GetRtt(), circuit.GetRtt()) / 2) {
     peer_alternative_ = circuit.GetNumber();
@@ -264,7 +266,7 @@ void Session::HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& fram
   if (const Result<> result = streams_->HandleFrames(frames.stream_frames); !result) {
     HandleProtocolViolation(result.error().message);
   }
-  if (const StreamGrowth growth = streams_->TakeGrowth(); !IsPaced(lane)) {
+  if (const StreamGrowth growth = streams_->TakeGrowth(); !IsPaced(priority)) {
     admission_.AddReceivedData(growth);
   }
 }
@@ -286,7 +288,7 @@ Result<> Session::AdmitStream() {
     const Duration relay_wait =
         interactive_->GetNextHop().IsHoldingBulk() ? Duration() : interactive_->GetRelayWait();
     route = {interactive_->GetQueueDelay(), interactive_->GetMinRtt(),
-             interactive_->GetBytesInFlight(Lane::kInteractive),
+             interactive_->GetBytesInFlight(Priority::kInteractive),
              std::max(relay_wait, peer_->GetPeerFloodDelay())};
   }
   return admission_.AdmitStream(streams_->GetOpenCounts(), route);
@@ -314,7 +316,7 @@ void Session::HandleMaintenanceTimer() {
     return;
   }
   UpdateBacklog();
-  ActivateLanes();
+  ActivatePriorities();
   const Instant next_time = std::min(
       ProcessTimeouts(), now < bulk_.GetRecoveryEnd() ? bulk_.GetRecoveryEnd() : kDistantFuture);
   if (!is_closed_) {

@@ -11,8 +11,8 @@
 namespace vantage {
 
 // What both ends of a session do: own the streams and the circuits, decide which circuit carries
-// which lane, fail over, and end the session when no circuit works. session_circuits.cc selects the
-// circuits, and session.cc moves the data.
+// which priority, fail over, and end the session when no circuit works. session_circuits.cc selects
+// the circuits, and session.cc moves the data.
 class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
  public:
   Session(const Session&) = delete;
@@ -46,7 +46,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   StreamMultiplexer& GetStreams() override { return *streams_; }
   SessionLimits GetLimits() const override;
   PeerLoad& GetPeerLoad() const override { return peer_->GetPeerLoad(); }
-  void HandleFrames(Circuit& circuit, Lane lane, const PacketFrames& frames) override;
+  void HandleFrames(Circuit& circuit, Priority priority, const PacketFrames& frames) override;
   void HandleHealthChange(Circuit& circuit) override;
 
   // Does the subclass's periodic work and returns when it is next due.
@@ -94,8 +94,8 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   Instant last_bulk_receive_time_ = kDistantPast;
 
  private:
-  bool HasStreamData(const Circuit& circuit, Lane lane) override;
-  bool WriteStreamFrames(Lane lane, size_t max_size, ByteWriter& writer,
+  bool HasStreamData(const Circuit& circuit, Priority priority) override;
+  bool WriteStreamFrames(Priority priority, size_t max_size, ByteWriter& writer,
                          SentFrames& record) override;
   double GetBulkWeight(const Circuit& circuit) const override;
   Duration GetAlternativeBulkRtt(const Circuit& circuit) const override;
@@ -106,7 +106,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   }
   void HandleBulkTimeout(const Circuit& circuit) override;
   void HandleProtocolViolation(std::string_view reason) override;
-  void HandleLaneReady(Lane lane) override;
+  void HandlePriorityReady(Priority priority) override;
   // Refuses new streams while the node drains or interactive demand exceeds a link.
   Result<> AdmitStream() override;
   void HandleReplyPrediction(const ReplyPredictor::Prediction& prediction) override;
@@ -119,7 +119,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   bool CarriesOnlyProbes(const Circuit& circuit) const;
   // Returns the circuit that gets a copy of interactive packets now, or null.
   Circuit* GetCopyTarget() const;
-  void ActivateLanes();
+  void ActivatePriorities();
   bool ProvesRoute(const Circuit& circuit) const;
   void UpdateStall();
   void InheritLargePacketDoubt(Circuit& circuit) const;

@@ -61,7 +61,7 @@ void Session::SelectCircuits() {
   can_overflow_ = standby_ != nullptr && standby_->IsUsable() && HasHomeRelay(*interactive_);
   bulk_.Assign(SelectBulkCircuits(is_opener_ ? roles_.push : roles_.pull));
   UpdateStall();
-  ActivateLanes();
+  ActivatePriorities();
   HandleSelectionChange();
 }
 
@@ -76,10 +76,10 @@ bool Session::IsOverflowing() const {
   return can_overflow_ && interactive_->IsInteractiveWindowFull();
 }
 
-void Session::ActivateLanes() {
-  for (const Lane lane : kLanes) {
-    if (streams_->HasData(lane)) {
-      HandleLaneReady(lane);
+void Session::ActivatePriorities() {
+  for (const Priority priority : kPriorities) {
+    if (streams_->HasData(priority)) {
+      HandlePriorityReady(priority);
     }
   }
 }

@@ -142,7 +142,7 @@ bool SessionTable::HandlePacket(Neighbor& from, const IncomingPayload& payload,
   }
   if (!header.setup) {
     // Only the opener can act on this, and each of its flights has an urgent or a first packet.
-    if (!header.is_rejection && (!IsPaced(header.lane) || header.packet_number % 16 == 0)) {
+    if (!header.is_rejection && (!IsPaced(header.priority) || header.packet_number % 16 == 0)) {
       SendCircuitNotice(from, {id, CircuitNotice::Reason::kUnknown});
     }
     return true;

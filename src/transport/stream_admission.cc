@@ -194,11 +194,11 @@ void SessionAdmission::AddReceivedData(const StreamGrowth& growth) {
   node_.later_data_rate_.Add(GetNow(), static_cast<double>(growth.later_bytes));
 }
 
-void SessionAdmission::HandleFrames(Lane lane, const PacketFrames& frames) {
+void SessionAdmission::HandleFrames(Priority priority, const PacketFrames& frames) {
   if (!is_opener_) {
     reported_demand_ = {std::max(reported_demand_.open_count, frames.demand.open_count),
                         std::max(reported_demand_.refusal_count, frames.demand.refusal_count)};
-  } else if (!frames.acks.empty() || (!IsPaced(lane) && !frames.stream_frames.empty())) {
+  } else if (!frames.acks.empty() || (!IsPaced(priority) && !frames.stream_frames.empty())) {
     throttle_.SetLimit(GetNow(), frames.open_limit);
   }
 }

@@ -52,7 +52,7 @@ class NodeAdmission {
 // Refuses new streams while a session's interactive demand exceeds its route, or the node's.
 class SessionAdmission {
  public:
-  // The interactive lane of the circuit in use.
+  // The interactive priority of the circuit in use.
   struct RouteState {
     Duration queue_delay{};
     Duration base_rtt{};
@@ -73,7 +73,7 @@ class SessionAdmission {
   void AddReceivedData(const StreamGrowth& growth);
 
   // Call for each packet of the session.
-  void HandleFrames(Lane lane, const PacketFrames& frames);
+  void HandleFrames(Priority priority, const PacketFrames& frames);
   // Writes the responder's limit or the opener's demand, if there is one.
   void WriteFrame(const StreamMultiplexer::OpenCounts& counts, ByteWriter& writer) const;
 

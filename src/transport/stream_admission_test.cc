@@ -56,11 +56,11 @@ class CpuAdmissionTest : public StreamAdmissionTest {
 
   bool HandleRequest() {
     node.context.load.AddEvent(runtime.GetNow(), arrival_times.front() - foreign_delay);
-    session.HandleFrames(Lane::kUrgent, BuildFrames(opener));
+    session.HandleFrames(Priority::kUrgent, BuildFrames(opener));
     const bool is_admitted = session.AdmitStream({++open_count}, kRoute).has_value();
     idle_time = std::max(idle_time, arrival_times.front()) + (is_admitted ? 1ms : 0ms);
     arrival_times.pop_front();
-    opener.HandleFrames(Lane::kUrgent, BuildFrames(session));
+    opener.HandleFrames(Priority::kUrgent, BuildFrames(session));
     return is_admitted;
   }
 

@@ -11,7 +11,7 @@ namespace {
 
 enum FrameType : uint8_t {
   kPadding = 0,
-  // Plus the lane's index.
+  // Plus the priority's index.
   kAck = 1,
   kProbe = 5,
   kRepair = 6,
@@ -30,13 +30,13 @@ constexpr Duration kAckDelayUnit = 64us;
 constexpr uint64_t kMaxAckDelayUnits = 1 << 20;
 constexpr double kOpenFractionUnit = 1.0 / 255;
 
-AckFrame ReadAckFrame(Lane lane, ByteReader& reader) {
+AckFrame ReadAckFrame(Priority priority, ByteReader& reader) {
   AckFrame ack;
-  ack.lane = lane;
+  ack.priority = priority;
   uint64_t end = reader.ReadVarint();
   ack.ack_delay =
       static_cast<int64_t>(std::min(reader.ReadVarint(), kMaxAckDelayUnits)) * kAckDelayUnit;
-  ack.queue_delay = IsPaced(lane) ? reader.ReadU8() : 0;
+  ack.queue_delay = IsPaced(priority) ? reader.ReadU8() : 0;
   while (reader.IsValid()) {
     const uint64_t size = reader.ReadVarint();
     const uint64_t gap = reader.ReadVarint();
@@ -125,10 +125,10 @@ bool CircuitRoles::CarriesBulk(CircuitNumber number) const {
 
 void WriteAckFrame(const AckFrame& ack, size_t max_size, ByteWriter& writer) {
   const size_t size_limit = writer.GetSize() + max_size;
-  writer.WriteU8(static_cast<uint8_t>(kAck + GetIndex(ack.lane)));
+  writer.WriteU8(static_cast<uint8_t>(kAck + GetIndex(ack.priority)));
   writer.WriteVarint(ack.ranges.front().end);
   writer.WriteVarint(static_cast<uint64_t>(ack.ack_delay / kAckDelayUnit));
-  if (IsPaced(ack.lane)) {
+  if (IsPaced(ack.priority)) {
     writer.WriteU8(ack.queue_delay);
   }
   writer.WriteVarint(ack.ranges.front().GetSize());
@@ -204,8 +204,8 @@ bool ParsePacketFrames(ByteView plaintext, uint64_t packet_number, PacketFrames&
     if (type == kPadding) {
       break;
     }
-    if (type < kAck + kLaneCount && frames.acks.size() < kLaneCount) {
-      frames.acks.push_back(ReadAckFrame(kLanes[type - kAck], reader));
+    if (type < kAck + kPriorityCount && frames.acks.size() < kPriorityCount) {
+      frames.acks.push_back(ReadAckFrame(kPriorities[type - kAck], reader));
     } else if (type == kPing) {
       frames.has_ping = true;
     } else if (type == kProbe) {

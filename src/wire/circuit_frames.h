@@ -8,7 +8,7 @@
 #include "base/range_set.h"
 #include "wire/byte_io.h"
 #include "wire/extension.h"
-#include "wire/lane.h"
+#include "wire/priority.h"
 #include "wire/route.h"
 
 // The encrypted frames that belong to a circuit. They precede a packet's stream frames.
@@ -24,10 +24,10 @@ inline constexpr size_t kMaxCircuitsPerSession = 12;
 struct AckFrame {
   static constexpr size_t kMaxRangeCount = 40;
 
-  Lane lane = Lane::kUrgent;
+  Priority priority = Priority::kUrgent;
   // Since the arrival of the highest packet.
   Duration ack_delay{};
-  // Bulk lane only: the encoded queueing delay in that packet's header.
+  // Bulk priority only: the encoded queueing delay in that packet's header.
   uint8_t queue_delay = 0;
   // Not empty, in descending order.
   boost::container::static_vector<Range, kMaxRangeCount> ranges;
@@ -112,7 +112,7 @@ struct DemandFrame {
 
 // The plaintext of one packet.
 struct PacketFrames {
-  boost::container::static_vector<AckFrame, kLaneCount> acks;
+  boost::container::static_vector<AckFrame, kPriorityCount> acks;
   bool has_ping = false;
   std::optional<ProbeFrame> probe;
   std::optional<RepairFrame> repair;

@@ -11,11 +11,11 @@ namespace {
 
 constexpr size_t kUnlimitedSize = 10'000;
 
-AckFrame DrawAck(TestValues& values, Lane lane) {
+AckFrame DrawAck(TestValues& values, Priority priority) {
   AckFrame ack;
-  ack.lane = lane;
+  ack.priority = priority;
   ack.ack_delay = values.DrawInteger<uint32_t>(20) * 64us;
-  ack.queue_delay = IsPaced(lane) ? values.DrawInteger<uint8_t>() : 0;
+  ack.queue_delay = IsPaced(priority) ? values.DrawInteger<uint8_t>() : 0;
   ack.ranges.resize(1 + values.DrawBelow(AckFrame::kMaxRangeCount));
   uint64_t begin = values.DrawInteger(40);
   for (auto range = ack.ranges.rbegin(); range != ack.ranges.rend(); ++range) {
@@ -44,7 +44,7 @@ ProbeFrame DrawProbe(TestValues& values) {
 }
 
 auto GetFields(const AckFrame& ack) {
-  return std::tie(ack.lane, ack.ack_delay, ack.queue_delay, ack.ranges);
+  return std::tie(ack.priority, ack.ack_delay, ack.queue_delay, ack.ranges);
 }
 
 auto GetFields(const ProbeFrame& probe) {
@@ -62,8 +62,8 @@ TEST(CircuitFramesTest, AllFramesRoundTripInOnePacket) {
     Bytes plaintext;
     ByteWriter writer(plaintext);
     std::vector<AckFrame> acks;
-    for (const Lane lane : kLanes) {
-      WriteAckFrame(acks.emplace_back(DrawAck(values, lane)), kUnlimitedSize, writer);
+    for (const Priority priority : kPriorities) {
+      WriteAckFrame(acks.emplace_back(DrawAck(values, priority)), kUnlimitedSize, writer);
     }
     const ProbeFrame probe = DrawProbe(values);
     WritePingFrame(writer);
@@ -75,7 +75,7 @@ TEST(CircuitFramesTest, AllFramesRoundTripInOnePacket) {
 
     const PacketFrames frames = Parse(plaintext).value();
 
-    for (size_t index = 0; index < kLaneCount; ++index) {
+    for (size_t index = 0; index < kPriorityCount; ++index) {
       EXPECT_EQ(GetFields(frames.acks.at(index)), GetFields(acks[index]));
     }
     EXPECT_TRUE(frames.has_ping && frames.has_close);
@@ -108,7 +108,7 @@ TEST(CircuitFramesTest, AdmissionFramesRoundTrip) {
 
 TEST(CircuitFramesTest, AckKeepsItsHighestRangesWithinTheSizeLimit) {
   CheckProperty([](TestValues& values) {
-    AckFrame ack = DrawAck(values, Lane::kBulk);
+    AckFrame ack = DrawAck(values, Priority::kBulk);
     const size_t max_size = 16 + values.DrawBelow(100);
     const Bytes encoded = EncodeWith(WriteAckFrame, ack, max_size);
     const PacketFrames frames = Parse(encoded).value();
@@ -125,7 +125,8 @@ TEST(CircuitFramesTest, AckKeepsItsHighestRangesWithinTheSizeLimit) {
 TEST(CircuitFramesTest, TruncatedFramesAreInvalid) {
   CheckProperty([](TestValues& values) {
     for (const Bytes& encoded :
-         {EncodeWith(WriteAckFrame, DrawAck(values, kLanes[values.DrawBelow(3)]), kUnlimitedSize),
+         {EncodeWith(WriteAckFrame, DrawAck(values, kPriorities[values.DrawBelow(3)]),
+                     kUnlimitedSize),
           EncodeWith(WriteProbeFrame, DrawProbe(values))}) {
       for (size_t size = 1; size < encoded.size(); ++size) {
         EXPECT_FALSE(Parse(ByteView(encoded).first(size))) << "size=" << size;
@@ -175,7 +176,7 @@ TEST(CircuitFramesTest, MalformedFramesAreInvalid) {
   EXPECT_FALSE(Parse(Bytes({0x0f, 9, 2, 0}))) << "truncated extension";
 
   Bytes many_acks;
-  for (size_t index = 0; index <= kLaneCount; ++index) {
+  for (size_t index = 0; index <= kPriorityCount; ++index) {
     many_acks.insert(many_acks.end(), {1, 5, 0, 5, 0});
   }
   EXPECT_FALSE(Parse(many_acks));
@@ -192,7 +193,7 @@ TEST(CircuitFramesTest, MalformedFramesAreInvalid) {
 
 TEST(CircuitFramesTest, MutatedAckIsInvalidOrHasDescendingRanges) {
   CheckProperty([](TestValues& values) {
-    Bytes encoded = EncodeWith(WriteAckFrame, DrawAck(values, Lane::kUrgent), kUnlimitedSize);
+    Bytes encoded = EncodeWith(WriteAckFrame, DrawAck(values, Priority::kUrgent), kUnlimitedSize);
     encoded[values.DrawBelow(encoded.size())] = values.DrawInteger<uint8_t>();
     const PacketFrames frames = Parse(encoded).value_or(PacketFrames());
     for (const AckFrame& ack : frames.acks) {

@@ -8,7 +8,7 @@
 namespace vantage {
 namespace {
 
-constexpr uint8_t kLaneMask = 0x03;
+constexpr uint8_t kPriorityMask = 0x03;
 constexpr uint8_t kSetupFlag = 0x04;
 constexpr uint8_t kResponseFlag = 0x08;
 constexpr uint8_t kHopsFlag = 0x10;
@@ -58,12 +58,12 @@ CircuitSetup ReadSetup(ByteReader& reader) {
 
 void WriteCircuitHeader(const CircuitHeader& header, ByteWriter& writer) {
   writer.WriteU32(header.circuit_id);
-  writer.WriteU8(static_cast<uint8_t>(header.lane) | (header.setup ? kSetupFlag : 0) |
+  writer.WriteU8(static_cast<uint8_t>(header.priority) | (header.setup ? kSetupFlag : 0) |
                  (header.handshake_response.empty() ? 0 : kResponseFlag) |
                  (header.hops ? kHopsFlag : 0) | (header.is_rejection ? kRejectionFlag : 0) |
                  (header.extensions.empty() ? 0 : kExtensionsFlag));
   writer.WriteU24(header.packet_number);
-  if (IsPaced(header.lane)) {
+  if (IsPaced(header.priority)) {
     writer.WriteU8(header.weight);
     writer.WriteU8(header.queue_delay);
   }
@@ -89,10 +89,10 @@ CircuitHeader ReadCircuitHeader(ByteReader& reader) {
     reader.Invalidate();
     return header;
   }
-  header.lane = static_cast<Lane>(flags & kLaneMask);
+  header.priority = static_cast<Priority>(flags & kPriorityMask);
   header.is_rejection = (flags & kRejectionFlag) != 0;
   header.packet_number = reader.ReadU24();
-  if (IsPaced(header.lane)) {
+  if (IsPaced(header.priority)) {
     header.weight = reader.ReadU8();
     header.queue_delay = reader.ReadU8();
   }

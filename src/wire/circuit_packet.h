@@ -8,7 +8,7 @@
 #include "base/error.h"
 #include "base/node_id.h"
 #include "wire/byte_io.h"
-#include "wire/lane.h"
+#include "wire/priority.h"
 #include "wire/route.h"
 
 // The part of a circuit packet that relays read. docs/protocol.md has the layouts.
@@ -45,11 +45,11 @@ struct CircuitHeader {
   static constexpr size_t kHopMetricsSize = 14;
 
   CircuitId circuit_id = 0;
-  Lane lane = Lane::kUrgent;
+  Priority priority = Priority::kUrgent;
   // Truncated to kPacketNumberBits.
   uint32_t packet_number = 0;
-  // Paced lanes only, encoded as in log_scale.h: the circuit's scheduling weight, and the queueing
-  // delay that the packet has accumulated.
+  // Paced priorities only, encoded as in log_scale.h: the circuit's scheduling weight, and the
+  // queueing delay that the packet has accumulated.
   uint8_t weight = 0;
   uint8_t queue_delay = 0;
   // The body is a signed SessionRejection instead of encrypted frames.
@@ -71,7 +71,7 @@ struct CircuitHeader {
 void WriteCircuitHeader(const CircuitHeader& header, ByteWriter& writer);
 // The header's views point into the reader's input.
 CircuitHeader ReadCircuitHeader(ByteReader& reader);
-// Rewrites `queue_delay` in an encoded packet of a paced lane.
+// Rewrites `queue_delay` in an encoded packet of a paced priority.
 void SetQueueDelay(MutableByteView packet, uint8_t queue_delay);
 
 void WriteRouteMetrics(const RouteMetrics& hops, ByteWriter& writer);

@@ -17,7 +17,7 @@ auto GetFields(const CircuitSetup& setup) {
 }
 
 auto GetFields(const CircuitHeader& header) {
-  return std::tuple(header.circuit_id, header.lane, header.packet_number, header.weight,
+  return std::tuple(header.circuit_id, header.priority, header.packet_number, header.weight,
                     header.queue_delay, header.is_rejection, CopyBytes(header.handshake_response),
                     CopyBytes(header.extensions), header.hops.has_value(), header.setup.has_value(),
                     GetFields(header.setup.value_or(CircuitSetup())));
@@ -49,7 +49,7 @@ TEST(CircuitPacketTest, HeaderRoundTripsAndRejectsTruncation) {
     const Bytes handshake_message = values.DrawBytes(1, 200);
     CircuitHeader header{
         .circuit_id = values.DrawInteger<CircuitId>(),
-        .lane = kLanes[values.DrawBelow(kLaneCount)],
+        .priority = kPriorities[values.DrawBelow(kPriorityCount)],
         .packet_number = values.DrawInteger<uint32_t>(kPacketNumberBits),
         .is_rejection = values.DrawFlag(),
         .setup =
@@ -57,7 +57,7 @@ TEST(CircuitPacketTest, HeaderRoundTripsAndRejectsTruncation) {
         .handshake_response = values.DrawFlag() ? ByteView(handshake_message) : ByteView(),
         .hops = values.DrawFlag() ? std::optional(values.DrawHops()) : std::nullopt,
         .extensions = values.DrawFlag() ? AsBytes("\11\1x") : ByteView()};
-    if (IsPaced(header.lane)) {
+    if (IsPaced(header.priority)) {
       header.weight = values.DrawInteger<uint8_t>();
       header.queue_delay = values.DrawInteger<uint8_t>();
     }
@@ -75,7 +75,7 @@ TEST(CircuitPacketTest, HeaderRoundTripsAndRejectsTruncation) {
 TEST(CircuitPacketTest, BulkHeaderHasTheDocumentedLayoutAndARewritableDelay) {
   Bytes encoded = EncodeWith(
       WriteCircuitHeader,
-      CircuitHeader{.circuit_id = 1, .lane = Lane::kBulk, .packet_number = 3, .weight = 4});
+      CircuitHeader{.circuit_id = 1, .priority = Priority::kBulk, .packet_number = 3, .weight = 4});
   SetQueueDelay(encoded, 5);
   EXPECT_EQ(encoded, Bytes({0, 0, 0, 1, 3, 0, 0, 3, 4, 5}));
   EXPECT_EQ(encoded.size(), CircuitHeader::kMinBulkSize);

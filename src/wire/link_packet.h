@@ -108,7 +108,7 @@ enum class PayloadKind : uint8_t {
   kMessage = 2,
   kCircuitNotice = 3,
   kCircuit = 4,
-  // A circuit packet of the bulk lane with a minimal header. The link's tag covers that header and
+  // A circuit packet of bulk priority with a minimal header. The link's tag covers that header and
   // the end-to-end tag but not the ciphertext between them, which saves relays a pass over it.
   kCircuitBulk = 5,
   // No payload. The sender has seen the receiver's address change.
@@ -161,9 +161,9 @@ struct LinkHeader {
   uint32_t timestamp = 0;
   // The encoded weight of the bulk streams that wait for this link's rate; 0 if none does.
   uint8_t demand = 0;
-  // The payload is in the large-message lane. Replaces `demand`, whose highest code is 253.
+  // The payload is at large-message priority. Replaces `demand`, whose highest code is 253.
   bool is_large_message = false;
-  // With `is_large_message`: that lane has long waited for this link's rate.
+  // With `is_large_message`: that priority has long waited for this link's rate.
   bool has_large_backlog = false;
   CpuLoad load;
 };

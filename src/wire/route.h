@@ -24,7 +24,7 @@ struct LossStatistics {
 // One direction of one link, as measured by its sender.
 struct HopMetrics {
   Duration base_rtt{};
-  // Time in the network's queues, which every lane suffers.
+  // Time in the network's queues, which every priority suffers.
   Duration queue_delay{};
   // Time that this circuit's interactive data waits inside the sender because a relay is full.
   Duration relay_wait{};

@@ -71,7 +71,7 @@ TEST(FailoverTest, TrafficReturnsToRecoveredRelay) {
   ExpectNoViolation(harness);
 }
 
-TEST(FailoverTest, BulkProgressesThroughAHopThatDropsItsWholeLane) {
+TEST(FailoverTest, BulkProgressesThroughAHopThatDropsItsWholePriority) {
   FaultHarness harness(MakeRelayedScenario());
   Simulator& simulator = harness.GetSimulator();
   harness.OpenStream(kClient, kServer, kPull);

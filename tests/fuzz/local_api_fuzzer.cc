@@ -24,9 +24,9 @@ class LoopbackStreams final : private StreamMultiplexer::Delegate {
       : host(runtime, {}, [this](NodeId) { return &opener_; }) {}
 
   void ExchangeFrames() {
-    for (const Lane lane : kLanes) {
-      TransferFrames(lane, opener_, acceptor_);
-      TransferFrames(lane, acceptor_, opener_);
+    for (const Priority priority : kPriorities) {
+      TransferFrames(priority, opener_, acceptor_);
+      TransferFrames(priority, acceptor_, opener_);
     }
     host.DispatchEvents();
   }
@@ -34,18 +34,19 @@ class LoopbackStreams final : private StreamMultiplexer::Delegate {
   StreamHost host;
 
  private:
-  static void TransferFrames(Lane lane, StreamMultiplexer& source, StreamMultiplexer& destination) {
-    while (source.HasData(lane)) {
+  static void TransferFrames(Priority priority, StreamMultiplexer& source,
+                             StreamMultiplexer& destination) {
+    while (source.HasData(priority)) {
       std::array<uint8_t, 1200> packet{};
       ByteWriter writer(packet);
       SentFrames record;
-      source.WriteFrames(lane, writer, record);
+      source.WriteFrames(priority, writer, record);
       CheckInvariant(destination.HandleFrames(writer.GetWritten()).has_value(),
                      "no local client can make the node violate the protocol");
       source.HandleAcked(record);
     }
   }
-  void HandleLaneReady(Lane /*lane*/) override {}
+  void HandlePriorityReady(Priority /*priority*/) override {}
 
   StreamMultiplexer opener_{host, *this, StreamMultiplexer::Role::kOpener, NodeId{1}, nullptr};
   StreamMultiplexer acceptor_{host, *this, StreamMultiplexer::Role::kAcceptor, NodeId{2},

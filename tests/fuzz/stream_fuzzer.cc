@@ -42,7 +42,8 @@ class Endpoint final : private StreamListener, private StreamMultiplexer::Delega
       return false;
     }
     if (operation == Operation::kSend) {
-      SendPacket(multiplexer, static_cast<Lane>(argument / 2 % kLaneCount), sent.emplace_back());
+      SendPacket(multiplexer, static_cast<Priority>(argument / 2 % kPriorityCount),
+                 sent.emplace_back());
     } else if (operation == Operation::kAcknowledge && !sent.empty()) {
       multiplexer.HandleAcked(sent[argument / 2 % sent.size()]);
     } else if (operation == Operation::kLose && !sent.empty()) {
@@ -73,12 +74,12 @@ class Endpoint final : private StreamListener, private StreamMultiplexer::Delega
   }
 
  private:
-  static void SendPacket(StreamMultiplexer& multiplexer, Lane lane, SentFrames& record) {
+  static void SendPacket(StreamMultiplexer& multiplexer, Priority priority, SentFrames& record) {
     std::array<uint8_t, kPacketSize> packet{};
     ByteWriter writer(packet);
-    const bool has_data = multiplexer.HasData(lane);
-    multiplexer.WriteFrames(lane, writer, record);
-    CheckInvariant(!has_data || writer.GetSize() > 0, "a lane with data yields a frame");
+    const bool has_data = multiplexer.HasData(priority);
+    multiplexer.WriteFrames(priority, writer, record);
+    CheckInvariant(!has_data || writer.GetSize() > 0, "a priority with data yields a frame");
     for (ByteReader reader(writer.GetWritten()); !reader.IsEmpty();) {
       CheckInvariant(ReadStreamFrame(reader).has_value(), "sent frames parse");
     }
@@ -110,7 +111,7 @@ class Endpoint final : private StreamListener, private StreamMultiplexer::Delega
     handles_.push_back(stream.handle);
     host_.Accept(stream.handle, {});
   }
-  void HandleLaneReady(Lane /*lane*/) override {}
+  void HandlePriorityReady(Priority /*priority*/) override {}
 
   SeededRandom random_{1};
   Runtime runtime_{random_, Instant(1h), {}};

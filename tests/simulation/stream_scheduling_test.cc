@@ -90,9 +90,9 @@ TEST(LargeReplyTest, BenchmarkMeetsItsTargets) {
   EXPECT_GE(metrics.bulk.goodput_ratio, 0.85);
 }
 
-TEST(LargeReplyTest, BenchmarkIsMissedWithoutTheLane) {
+TEST(LargeReplyTest, BenchmarkIsMissedWithoutThePriority) {
   const Metrics metrics = RunScenarioFile("large_replies", {.duration_s = 15},
-                                          {.tuning = {.large_message_lane = false}});
+                                          {.tuning = {.large_message_priority = false}});
   EXPECT_GT(metrics.headline, 2.5);
 }
 

@@ -14,7 +14,7 @@ constexpr Duration kRotationInterval = 3s;
 
 struct CircuitPacketId {
   uint64_t ciphertext_prefix = 0;
-  Lane lane = Lane::kUrgent;
+  Priority priority = Priority::kUrgent;
 };
 
 std::optional<CircuitPacketId> IdentifyCircuitPacket(ByteView datagram, bool includes_bulk) {
@@ -26,8 +26,8 @@ std::optional<CircuitPacketId> IdentifyCircuitPacket(ByteView datagram, bool inc
   if (kind != PayloadKind::kCircuit && (kind != PayloadKind::kCircuitBulk || !includes_bulk)) {
     return std::nullopt;
   }
-  const Lane lane = ReadCircuitHeader(reader).lane;
-  return CircuitPacketId{.ciphertext_prefix = reader.ReadU64(), .lane = lane};
+  const Priority priority = ReadCircuitHeader(reader).priority;
+  return CircuitPacketId{.ciphertext_prefix = reader.ReadU64(), .priority = priority};
 }
 
 }  // namespace
@@ -88,7 +88,7 @@ PacketTracer::PacketView PacketTracer::Inspect(const NetworkPacket& packet) cons
     }
   }
   return {.category =
-              IsErasureCoded(id->lane) ? ByteCategory::kRepair : ByteCategory::kCircuitControl};
+              IsErasureCoded(id->priority) ? ByteCategory::kRepair : ByteCategory::kCircuitControl};
 }
 
 bool PacketTracer::IsCounting() const {
@@ -116,7 +116,7 @@ void PacketTracer::HandleSent(const NetworkPacket& packet) {
   const bool has_payload = pending_.payload_bytes != Contents().payload_bytes;
   if (!pending_.messages.empty() || (has_payload && !byte_counts_.empty())) {
     if (const auto id = IdentifyCircuitPacket(packet.data, true)) {
-      has_bulk_messages_ |= IsPaced(id->lane);
+      has_bulk_messages_ |= IsPaced(id->priority);
       tables_[0][id->ciphertext_prefix] = pending_;
     }
   }

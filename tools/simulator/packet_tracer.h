@@ -32,7 +32,7 @@ enum class ByteCategory : uint8_t {
   kInteractivePayload,
   kRetransmission,
   kHeader,          // All else in a packet that has payload.
-  kRepair,          // Interactive-lane packets without payload.
+  kRepair,          // Interactive-priority packets without payload.
   kCircuitControl,  // Other circuit packets without payload: acknowledgments, copies and probes.
   kLinkControl,
   kCrossTraffic,
@@ -87,7 +87,7 @@ class PacketTracer final : public PacketObserver {
   std::vector<RequestTrace> requests_;
   std::vector<NodeByteCounts> byte_counts_;
   Contents pending_;
-  // Until the table has a bulk-lane packet, that lane needs no lookup.
+  // Until the table has a bulk-priority packet, that priority needs no lookup.
   bool has_bulk_messages_ = false;
   // By the first bytes of the ciphertext. The older table is discarded every few seconds.
   std::array<ContentsTable, 2> tables_;
