@@ -163,7 +163,7 @@ ceiling's cheap form, left the time of detection unchanged.
 
 ### Telling a flood from an overload
 
-`DownlinkFloodMonitor` says only that several links keep the downlink full. Each verdict on top of it
+`IncastMonitor` says only that several links keep the downlink full. Each verdict on top of it
 was run against 65% load and a burst:
 
 | Verdict | Result |

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <cmath>
-
+#include "base/exponential_moving_sum.h"
 #include "base/units.h"
 
 namespace vantage {
@@ -25,10 +24,7 @@ class RateMeter {
 
  private:
   double GetDecayedBytes(Instant now) const {
-    const double exponent = ToSeconds(now - time_) / ToSeconds(time_constant_);
-    // Under load the exponent is small, and the series is exact to 6e-6.
-    return bytes_ * (std::abs(exponent) < 1.0 / 32 ? 1 - (exponent * (1 - (exponent / 2)))
-                                                   : std::exp(-exponent));
+    return bytes_ * ComputeDecayFactor(now - time_, time_constant_);
   }
 
   Duration time_constant_;

@@ -88,8 +88,8 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
     interactive_rate_.Add(now, size);
   }
   if (!packet.is_bulk && !packet.is_large_message) {
-    flood_monitor_.AddPacket(sender.flood_state_, packet.size, packet.queue_delay,
-                             packet.bandwidth.mean);
+    incast_monitor_.AddPacket(sender.incast_state_, packet.size, packet.queue_delay,
+                              packet.bandwidth.mean);
     const double bulk_fraction =
         sender.bulk_rate_.GetRate(now) / estimator_.GetCapacity().value_or(Bandwidth::Unlimited());
     unmanaged_rate_.Add(now, size * std::max(0.0, 1 - (bulk_fraction / kRepayingFraction)));
@@ -115,7 +115,7 @@ double DownlinkAllocator::GetUnmanagedLoad(Instant now) const {
 void DownlinkAllocator::FinishWindow(Instant now, Instant end_time) {
   const Duration duration = end_time - window_start_;
   const Duration common_delay = window_delay_.GetDelay();
-  flood_monitor_.FinishWindow(now, common_delay);
+  incast_monitor_.FinishWindow(now, common_delay);
   // A policer passes a burst only if headroom has refilled its bucket.
   const double headroom = std::clamp(
       kMinDownlinkHeadroom + (kHeadroomPerLoad * GetUnmanagedLoad(now)),

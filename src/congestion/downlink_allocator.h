@@ -7,7 +7,7 @@
 #include "base/rate_meter.h"
 #include "base/token_bucket.h"
 #include "congestion/access_link_model.h"
-#include "congestion/downlink_flood_monitor.h"
+#include "congestion/incast_monitor.h"
 #include "wire/link_packet.h"
 
 namespace vantage {
@@ -47,7 +47,7 @@ class DownlinkAllocator {
     Bandwidth share_;
     // The part of `share_` that is free.
     Bandwidth grant_;
-    DownlinkFloodMonitor::Sender flood_state_;
+    IncastMonitor::Sender incast_state_;
   };
 
   struct Packet {
@@ -62,7 +62,7 @@ class DownlinkAllocator {
     // The weight that the link's header declares.
     double demand_weight = 0;
     bool is_bulk = false;
-    // Is deducted like interactive load, but needs no headroom and is never a flood.
+    // Is deducted like interactive load, but needs no headroom and is never an incast.
     bool is_large_message = false;
     // The average of that load lags, so a backlog also gets a share, ahead of bulk.
     bool has_large_backlog = false;
@@ -82,7 +82,7 @@ class DownlinkAllocator {
   // What one backlogged bulk stream may get. Zero until the capacity is known.
   Bandwidth GetFairRate() const { return fair_rate_; }
   Bandwidth GetReceiveRate(Instant now) const { return receive_rate_.GetRate(now); }
-  const DownlinkFloodMonitor& GetFloodMonitor() const { return flood_monitor_; }
+  const IncastMonitor& GetIncastMonitor() const { return incast_monitor_; }
 
  private:
   double GetUnmanagedLoad(Instant now) const;
@@ -92,7 +92,7 @@ class DownlinkAllocator {
 
   bool is_enabled_;
   AccessLinkModel estimator_;
-  DownlinkFloodMonitor flood_monitor_;
+  IncastMonitor incast_monitor_;
   // The senders of bulk.
   boost::intrusive::list<Sender, boost::intrusive::constant_time_size<false>> senders_;
   // Capacity that is neither used nor granted.

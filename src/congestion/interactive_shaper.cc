@@ -28,16 +28,16 @@ constexpr double kMinUncheckedBytes = 32'000;
 constexpr double kHeadroom = 0.04;
 // A rate below what was just carried without a queue shows that reports are late or lost.
 constexpr double kMinCarriedFraction = 0.9;
-// Interactive packets have built a queue if they exceed kFloodLoad times the capacity by
-// kMinFloodBytes, or kFullLoad times once the queue has stood for kMinStandingTime.
-constexpr double kFloodLoad = 1.05;
+// Interactive packets have built a queue if they exceed kOverloadFactor times the capacity by
+// kMinExcessBytes, or kFullLoad times once the queue has stood for kMinStandingTime.
+constexpr double kOverloadFactor = 1.05;
 constexpr double kFullLoad = 0.85;
 constexpr Duration kMinStandingTime = 85ms;
-constexpr double kMinFloodBytes = 80'000;
+constexpr double kMinExcessBytes = 80'000;
 // The deepest FIFO of a modem.
 constexpr Duration kMaxPause = 2s;
 // Assumed until feedback shows that a pause has drained the FIFO.
-constexpr Duration kUsualFloodDelay = 60ms;
+constexpr Duration kUsualOverloadDelay = 60ms;
 // The queue that growth builds before feedback shows that it has passed the capacity.
 constexpr Duration kGrowthQueue = 4ms;
 // Slow growth uses up the headroom of a correct measurement within this many feedback loops.
@@ -96,11 +96,12 @@ Bandwidth InteractiveShaper::GetMeasuredLimit(Instant now) const {
   return now - measurement_time_ < kRateMemory ? rate_ : Bandwidth::Unlimited();
 }
 
-bool InteractiveShaper::WasFlooded(Instant now) const { return now < next_pause_time_; }
+bool InteractiveShaper::WasOverloaded(Instant now) const { return now < next_pause_time_; }
 
 // Feedback that predates the end of a pause shows only that there was a queue.
 Duration InteractiveShaper::GetQueueDelay(Instant now) const {
-  return now < next_pause_time_ ? std::max(kUsualFloodDelay, pause_end_time_ - now) : queue_delay_;
+  return now < next_pause_time_ ? std::max(kUsualOverloadDelay, pause_end_time_ - now)
+                                : queue_delay_;
 }
 
 void InteractiveShaper::HandleFeedback(Instant now, const SampledLink& link,
@@ -174,10 +175,10 @@ void InteractiveShaper::HandleBusyWindow(Instant now, Duration loop_delay) {
   // A stalled host delays every link too, but then the packets sent do not explain the delay.
   const bool is_own_queue =
       now - busy_start_time_ < kMinStandingTime
-          ? history_.ComputeFifoBytes(now, capacity * kFloodLoad) >
-                std::max(kMinFloodBytes, capacity.GetBytesIn(queue_delay_ / 2))
-          : history_.ComputeFifoBytes(now, capacity * kFullLoad) > kMinFloodBytes;
-  // What a flood has left in the FIFO stands while the backlog keeps the uplink full.
+          ? history_.ComputeFifoBytes(now, capacity * kOverloadFactor) >
+                std::max(kMinExcessBytes, capacity.GetBytesIn(queue_delay_ / 2))
+          : history_.ComputeFifoBytes(now, capacity * kFullLoad) > kMinExcessBytes;
+  // What an overload has left in the FIFO stands while the backlog keeps the uplink full.
   const bool is_remainder =
       now - measurement_time_ < kHoldTime && blocked_until_ >= window_.start_time;
   if (!is_own_queue && !is_remainder) {

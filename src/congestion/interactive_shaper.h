@@ -14,8 +14,8 @@ namespace vantage {
 // Keeps a node's interactive packets from filling its uplink's FIFO, so that an overload queues in
 // the node, where it is measured and where refusals pass it. See journal/overload.md.
 //
-// The capacity that bulk has learned is only its first guess. A flood can fill the FIFO within a
-// round trip, before any capacity is known, and an estimate that is too low would look like an
+// The capacity that bulk has learned is only its first guess. An overload can fill the FIFO within
+// a round trip, before any capacity is known, and an estimate that is too low would look like an
 // overload. So the rate rises while it holds packets back and no queue forms, and falls to the rate
 // at which feedback arrives while one stands.
 class InteractiveShaper {
@@ -38,10 +38,10 @@ class InteractiveShaper {
   // The bytes that have been sent ahead of the rate, or that a pause is likely to drain.
   double GetFifoBytes() const { return std::max(0.0, -budget_.GetTokens()); }
   Bandwidth GetRate() const { return rate_; }
-  // The rate that a recent flood has shown, which bounds bulk too.
+  // The rate that a recent overload has shown, which bounds bulk too.
   Bandwidth GetMeasuredLimit(Instant now) const;
   // The packets that feedback now reports may have overflowed the FIFO.
-  bool WasFlooded(Instant now) const;
+  bool WasOverloaded(Instant now) const;
   // The wait in the uplink's FIFO.
   Duration GetQueueDelay(Instant now) const;
 

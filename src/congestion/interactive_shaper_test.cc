@@ -75,7 +75,7 @@ class InteractiveShaperTest : public testing::Test {
   uint32_t feedback_count_ = 0;
 };
 
-TEST_F(InteractiveShaperTest, FloodOfUnknownUplinkIsDrainedAndHeldAtCapacity) {
+TEST_F(InteractiveShaperTest, OverloadOfUnknownUplinkIsDrainedAndHeldAtCapacity) {
   RunFor(500ms, 300);
   EXPECT_LT(GetFifoDelay(), 30ms);
   EXPECT_NEAR(RunFor(5s, 300), 96, 5);

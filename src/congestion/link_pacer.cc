@@ -16,12 +16,12 @@ constexpr Duration kMaxBulkGap = 400ms;
 // Urgent packets pass a paced interactive burst, up to this many bytes.
 constexpr double kUrgentAllowance = 32 * 1024;
 // Behind a longer queue, interactive packets beyond the allowance keep to the controller's rate.
-constexpr Duration kFloodDelay = 25ms;
+constexpr Duration kOverloadDelay = 25ms;
 // Until feedback shows that queue, they exceed the bottleneck bandwidth by what queues this much in
 // a round trip and a report's delay. More would delay the first refusals; less would hide from the
 // receiver that a relay fills its downlink.
 constexpr Duration kSustainedQueue = 12ms;
-constexpr Duration kFloodReportDelay = 50ms;
+constexpr Duration kOverloadReportDelay = 50ms;
 constexpr Duration kShallowBatchDuration = 250us;
 // A turn on a shared uplink queues at most this much, or this fraction of a long round trip, at the
 // link's narrowest hop. With the packet that overdraws the credit, the largest turn is what one
@@ -86,17 +86,17 @@ int LinkPacer::GetUnpacedPacketCount() const {
     return 1;
   }
   const bool has_room =
-      !controller_.GetPath().buffer_depth && controller_.GetQueueDelay() < kFloodDelay;
+      !controller_.GetPath().buffer_depth && controller_.GetQueueDelay() < kOverloadDelay;
   return has_many_peers_ && has_room ? kSharedFlightLength : GetTrainLength();
 }
 
 Bandwidth LinkPacer::GetSustainedRate() const {
-  if (controller_.GetQueueDelay() > kFloodDelay) {
+  if (controller_.GetQueueDelay() > kOverloadDelay) {
     return std::max(controller_.GetRate(), controller_.GetMinInteractiveRate());
   }
   const PathProperties& path = controller_.GetPath();
   return path.bandwidth.upper_bound *
-         (1 + (ToSeconds(kSustainedQueue) / ToSeconds(path.base_rtt + kFloodReportDelay)));
+         (1 + (ToSeconds(kSustainedQueue) / ToSeconds(path.base_rtt + kOverloadReportDelay)));
 }
 
 void LinkPacer::Refill(Instant now) {

@@ -44,7 +44,7 @@ class UplinkShaper {
     return interactive_;
   }
   // See InteractiveShaper.
-  bool WasFlooded(Instant now) const { return interactive_.WasFlooded(now); }
+  bool WasOverloaded(Instant now) const { return interactive_.WasOverloaded(now); }
   Duration GetFeedbackAge() const { return feedback_age_; }
 
  private:

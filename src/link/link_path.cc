@@ -16,10 +16,10 @@ constexpr double kCompetingOverflowRate = 0.04;
 constexpr Duration kOverflowDelay = 50ms;
 // More loss is probably the downlink's own overflow, which a higher rate limit would prolong.
 constexpr double kMaxRandomLoss = 0.03;
-// Beyond its own length, a flood is remembered for a round trip and the gap between two requests.
-constexpr Duration kFloodMemory = 500ms;
+// Beyond its own length, an incast is remembered for a round trip and the gap between two requests.
+constexpr Duration kIncastMemory = 500ms;
 // Round trips have shown a longer queue by then, and a failover must not wait for it.
-constexpr Duration kMaxFloodDelay = 400ms;
+constexpr Duration kMaxIncastDelay = 400ms;
 
 }  // namespace
 
@@ -69,9 +69,9 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report, double
   controller.SetPath(model_.GetOutboundProperties());
   const BottleneckBandwidth& bandwidth = controller.GetPath().bandwidth;
   const Instant now = context_.runtime.GetNow();
-  if (report.flood_delay > Duration::zero()) {
-    peer_flood_delay_ = std::min(report.flood_delay, kMaxFloodDelay);
-    peer_flood_end_time_ = now + peer_flood_delay_ + kFloodMemory;
+  if (report.incast_delay > Duration::zero()) {
+    peer_incast_delay_ = std::min(report.incast_delay, kMaxIncastDelay);
+    peer_incast_end_time_ = now + peer_incast_delay_ + kIncastMemory;
   }
   pacer_.SetManyPeers(context_.load.GetLoad(now).is_shared);
   pacer_.SetUplinkShared(context_.uplink.IsShapingManyLinks(now));
@@ -124,10 +124,10 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
   const Instant now = context_.runtime.GetNow();
   // Such a loss says nothing about congestion, and would leave the rate near its minimum.
   const bool is_too_large = !delay && (is_black_hole || mtu_.IsTooLarge(packet.datagram_size));
-  // Overflow in a flood or behind a long queue ends with it. MTU probes, and redundancy sized for
+  // Overflow in an incast or behind a long queue ends with it. MTU probes, and redundancy sized for
   // it, would keep the queue full.
-  const bool is_overflowing = now < std::max(peer_flood_end_time_, peer_overflow_end_time_) ||
-                              context_.uplink.WasFlooded(now) || HasLongQueue();
+  const bool is_overflowing = now < std::max(peer_incast_end_time_, peer_overflow_end_time_) ||
+                              context_.uplink.WasOverloaded(now) || HasLongQueue();
   if (delay || !is_overflowing) {
     mtu_.HandleFeedback(now, packet.send_time, packet.datagram_size, !delay);
   }
@@ -170,7 +170,7 @@ Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& 
                                 model_.delays.GetLatestDelay(Direction::kInbound));
   const bool follows_loss = report_builder_.AddPacket(receive_time, sequence, delay);
   if (header.load.lateness >= kOverflowDelay) {
-    peer_overflow_end_time_ = now + header.load.lateness + kFloodMemory;
+    peer_overflow_end_time_ = now + header.load.lateness + kIncastMemory;
   }
   receive_rate_.Add(now, static_cast<double>(ip_size));
 
@@ -210,7 +210,7 @@ Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& 
 size_t LinkPath::GetReportSize() const {
   return DelayReport::GetEncodedSize(
       GetUnreportedCount(),
-      context_.downlink.GetFloodMonitor().GetFloodDelay(context_.runtime.GetNow()));
+      context_.downlink.GetIncastMonitor().GetIncastDelay(context_.runtime.GetNow()));
 }
 
 DelayReport LinkPath::TakeReport() {
@@ -226,12 +226,13 @@ DelayReport LinkPath::TakeReport() {
                context_.load.GetBulkThrottle().GetReceiveLimit(
                    context_.runtime.GetNow(), receive_rate_.GetRate(context_.runtime.GetNow())));
   report.capacity = context_.downlink.GetEstimator().GetCapacity().value_or(Bandwidth::Unlimited());
-  report.flood_delay = context_.downlink.GetFloodMonitor().GetFloodDelay(context_.runtime.GetNow());
+  report.incast_delay =
+      context_.downlink.GetIncastMonitor().GetIncastDelay(context_.runtime.GetNow());
   return report;
 }
 
-Duration LinkPath::GetPeerFloodDelay() const {
-  return context_.runtime.GetNow() < peer_flood_end_time_ ? peer_flood_delay_ : Duration();
+Duration LinkPath::GetPeerIncastDelay() const {
+  return context_.runtime.GetNow() < peer_incast_end_time_ ? peer_incast_delay_ : Duration();
 }
 
 Bandwidth LinkPath::GetBottleneckBandwidth(Direction direction) const {

@@ -46,8 +46,8 @@ class LinkPath {
   // Excludes the time that the peer holds a report.
   const RttEstimator& GetRtt() const { return model_.rtt; }
 
-  // See DelayReport::flood_delay. Zero unless a recent report has had one.
-  Duration GetPeerFloodDelay() const;
+  // See DelayReport::incast_delay. Zero unless a recent report has had one.
+  Duration GetPeerIncastDelay() const;
 
   // The loss that repair packets should be sized for.
   LossStatistics GetOutboundLoss() const;
@@ -91,8 +91,8 @@ class LinkPath {
   // Of the last packet that a report covered.
   Instant previous_send_time_ = kDistantPast;
   bool was_previous_delivered_ = false;
-  Duration peer_flood_delay_{};
-  Instant peer_flood_end_time_ = kDistantPast;
+  Duration peer_incast_delay_{};
+  Instant peer_incast_end_time_ = kDistantPast;
   // Until then, losses may be those of a late peer's full socket.
   Instant peer_overflow_end_time_ = kDistantPast;
 

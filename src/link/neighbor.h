@@ -32,8 +32,8 @@ class Neighbor final : public EgressPort, private Link::Owner {
   }
   PeerLoad& GetPeerLoad() override { return peer_load_; }
   const PeerLoad& GetPeerLoad() const { return peer_load_; }
-  Duration GetPeerFloodDelay() const {
-    return active_link_ != nullptr ? active_link_->GetPath().GetPeerFloodDelay() : Duration();
+  Duration GetPeerIncastDelay() const {
+    return active_link_ != nullptr ? active_link_->GetPath().GetPeerIncastDelay() : Duration();
   }
   // Null if there is no link.
   const Link* GetActiveLink() const { return active_link_; }

@@ -6,10 +6,10 @@
 #include <memory>
 
 #include "base/error.h"
+#include "base/exponential_moving_sum.h"
 #include "base/range_set.h"
 #include "base/units.h"
 #include "stream/chunk_buffer.h"
-#include "stream/decaying_counter.h"
 
 namespace vantage {
 
@@ -64,8 +64,8 @@ class ReceiveBuffer {
   // The bytes above `contiguous_` that have arrived. Null if there are none.
   std::unique_ptr<RangeSet> out_of_order_;
   // The bytes that arrived and that were consumed in about the last round trip.
-  DecayingCounter recent_arrivals_;
-  DecayingCounter recent_reads_;
+  ExponentialMovingSum recent_arrivals_;
+  ExponentialMovingSum recent_reads_;
   uint64_t consumed_ = 0;
   uint64_t contiguous_ = 0;
   uint64_t final_size_ = kUnknownSize;

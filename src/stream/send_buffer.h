@@ -3,10 +3,10 @@
 #include <cstdint>
 #include <memory>
 
+#include "base/exponential_moving_sum.h"
 #include "base/range_set.h"
 #include "base/units.h"
 #include "stream/chunk_buffer.h"
-#include "stream/decaying_counter.h"
 #include "stream/receive_buffer.h"
 #include "wire/priority.h"
 
@@ -95,7 +95,7 @@ class SendBuffer {
 
   ChunkBuffer chunks_;
   std::unique_ptr<Gaps> gaps_;
-  DecayingCounter recent_bytes_;
+  ExponentialMovingSum recent_bytes_;
   // Every position below is acknowledged.
   uint64_t acked_ = 0;
   // Every position below has been sent at least once.

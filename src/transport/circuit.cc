@@ -202,7 +202,7 @@ LossRecovery::Margins Circuit::GetMargins() const {
   const bool has_bulk = GetBytesInFlight(Priority::kBulk) > 0;
   return {.retransmission = limits.retransmission_margin,
           .health = limits.health_margin,
-          .peer_queue_delay = next_hop_->GetPeerFloodDelay(),
+          .peer_queue_delay = next_hop_->GetPeerIncastDelay(),
           .alternative_bulk_rtt = has_bulk ? owner_.GetAlternativeBulkRtt(*this) : 1h};
 }
 

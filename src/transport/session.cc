@@ -155,7 +155,7 @@ void Session::HandleBulkTimeout(const Circuit& circuit) {
 
 bool Session::IsCongested() const {
   return admission_.IsCongested(
-      interactive_ != nullptr ? interactive_->GetNextHop().GetPeerFloodDelay() : Duration());
+      interactive_ != nullptr ? interactive_->GetNextHop().GetPeerIncastDelay() : Duration());
 }
 
 Circuit* Session::GetCopyTarget() const {
@@ -289,7 +289,7 @@ Result<> Session::AdmitStream() {
         interactive_->GetNextHop().IsHoldingBulk() ? Duration() : interactive_->GetRelayWait();
     route = {interactive_->GetQueueDelay(), interactive_->GetMinRtt(),
              interactive_->GetBytesInFlight(Priority::kInteractive),
-             std::max(relay_wait, peer_->GetPeerFloodDelay())};
+             std::max(relay_wait, peer_->GetPeerIncastDelay())};
   }
   return admission_.AdmitStream(streams_->GetOpenCounts(), route);
 }

@@ -79,14 +79,14 @@ NodeAdmission::Sample NodeAdmission::SampleUplink() const {
 // Most of the queue is in the peers, or has overflowed the FIFO.
 NodeAdmission::Sample NodeAdmission::SampleDownlink() const {
   const Instant now = GetNow();
-  const DownlinkFloodMonitor& monitor = context_.downlink.GetFloodMonitor();
+  const IncastMonitor& monitor = context_.downlink.GetIncastMonitor();
   Sample sample{.totals = received_,
                 .is_queue_hidden = true,
                 .delay = Scale(monitor.GetMeanDelay(), kDownlinkDelayWeight),
                 .rtt = mean_rtt_};
-  if (const std::optional<Bandwidth> rate = monitor.GetFloodRate(now)) {
+  if (const std::optional<Bandwidth> rate = monitor.GetIncastRate(now)) {
     sample.service_rate = (*rate * kPayloadFraction) - later_data_rate_.GetRate(now);
-    sample.queued_bytes = rate->GetBytesIn(monitor.GetFloodDelay(now));
+    sample.queued_bytes = rate->GetBytesIn(monitor.GetIncastDelay(now));
   }
   return sample;
 }
@@ -140,7 +140,7 @@ Result<> NodeAdmission::AdmitStream(const Arrival& arrival, bool is_own_stream, 
   const Sample uplink = add_arrival(uplink_, SampleUplink(), {});
   const Sample cpu = add_arrival(cpu_, SampleCpu(uplink), context_.load.GetLatestDelay());
   const Sample downlink = add_arrival(downlink_, SampleDownlink(),
-                                      context_.downlink.GetFloodMonitor().GetFloodDelay(now));
+                                      context_.downlink.GetIncastMonitor().GetIncastDelay(now));
   if (cpu_.IsOverloaded(now)) {
     context_.load.HandleRefusals(now);
   }
@@ -214,11 +214,11 @@ void SessionAdmission::WriteFrame(const StreamMultiplexer::OpenCounts& counts,
     return;
   }
   OpenLimitFrame limit = CombineLimits(route_.GetOpenLimit(now), node_.GetOpenLimit());
-  const Duration flood_delay = node_.context_.downlink.GetFloodMonitor().GetFloodDelay(now);
+  const Duration incast_delay = node_.context_.downlink.GetIncastMonitor().GetIncastDelay(now);
   limit.lateness =
       std::max({node_.context_.load.GetLateness(now),
                 limit.bottleneck == Bottleneck::kRoute ? Duration() : limit.pause,
-                flood_delay > AdmissionController::kLongQueueWait ? flood_delay : Duration()});
+                incast_delay > AdmissionController::kLongQueueWait ? incast_delay : Duration()});
   if (limit.IsLimiting() || limit.lateness > Duration::zero()) {
     WriteOpenLimitFrame(limit, writer);
   }
@@ -231,7 +231,7 @@ AdmissionController::Sample SessionAdmission::SampleRoute(const RouteState& rout
       .delay = route.queue_delay,
       .rtt = route.base_rtt};
   // While the uplink drains or the event loop is slow, the backlog does not wait for the route.
-  if (node_.context_.uplink.WasFlooded(now) || node_.uplink_.IsDraining(now) ||
+  if (node_.context_.uplink.WasOverloaded(now) || node_.uplink_.IsDraining(now) ||
       node_.context_.load.GetLatestDelay() >= LoadMonitor::kMinLateness) {
     return sample;
   }
@@ -302,8 +302,8 @@ bool SessionAdmission::IsEndpointOverloaded() const {
          (GetOpenFraction({}) < 1 && throttle_.GetLimit().bottleneck != Bottleneck::kRoute);
 }
 
-bool SessionAdmission::IsCongested(Duration flood_delay) const {
-  return std::max(flood_delay, GetUploadWait()) > AdmissionController::kLongQueueWait ||
+bool SessionAdmission::IsCongested(Duration incast_delay) const {
+  return std::max(incast_delay, GetUploadWait()) > AdmissionController::kLongQueueWait ||
          route_.IsCongested(GetNow(), backlog_bytes_) ||
          node_.uplink_.IsCongested(GetNow(), node_.GetUplinkQueuedBytes());
 }

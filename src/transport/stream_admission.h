@@ -87,9 +87,9 @@ class SessionAdmission {
   Duration GetUploadWait() const;
   // The route causes refusals.
   bool IsOverloaded() const { return route_.IsOverloaded(GetNow()); }
-  // See AdmissionController::IsCongested(), for the route and the node. `flood_delay` is the queue
+  // See AdmissionController::IsCongested(), for the route and the node. `incast_delay` is the queue
   // in the next hop's downlink.
-  bool IsCongested(Duration flood_delay) const;
+  bool IsCongested(Duration incast_delay) const;
   // How long a lasting backlog waits to be sent, or would if no stream were refused.
   Duration GetWait() const;
 

@@ -126,16 +126,16 @@ void WriteDelayReport(const DelayReport& report, ByteWriter& writer) {
     writer.WriteU16(offset);
   }
   writer.WriteU8(static_cast<uint8_t>(report.offsets.size()));
-  if (report.flood_delay > Duration::zero()) {
-    writer.WriteU8(std::max<uint8_t>(1, EncodeDelay(report.flood_delay)));
+  if (report.incast_delay > Duration::zero()) {
+    writer.WriteU8(std::max<uint8_t>(1, EncodeDelay(report.incast_delay)));
     writer.WriteU8(0);
   }
 }
 
 std::optional<size_t> ParseTrailingDelayReport(ByteView body, DelayReport& report) {
-  // No report has a count of 0, which therefore marks a flood delay. Its code is never 0.
+  // No report has a count of 0, which therefore marks an incast delay. Its code is never 0.
   if (body.size() >= 2 && body.back() == 0 && body[body.size() - 2] != 0) {
-    report.flood_delay = DecodeDelay(body[body.size() - 2]);
+    report.incast_delay = DecodeDelay(body[body.size() - 2]);
     body = body.first(body.size() - 2);
   }
   if (body.empty() || body.size() < DelayReport::GetEncodedSize(body.back())) {

@@ -89,14 +89,14 @@ struct DelayReport {
   // Of that downlink. Unlimited while unknown.
   Bandwidth capacity = Bandwidth::Unlimited();
   // The queue that the interactive packets of several links keep in that downlink, or zero.
-  Duration flood_delay{};
+  Duration incast_delay{};
   // The lowest receive timestamp minus send timestamp. It includes the clock offset.
   uint32_t base_delay_ticks = 0;
   // Each packet's delay above that, or kMissing. Not empty.
   boost::container::static_vector<uint16_t, kMaxPacketCount> offsets;
 
-  static constexpr size_t GetEncodedSize(size_t packet_count, Duration flood_delay = {}) {
-    return 11 + (2 * packet_count) + (flood_delay > Duration::zero() ? 2 : 0);
+  static constexpr size_t GetEncodedSize(size_t packet_count, Duration incast_delay = {}) {
+    return 11 + (2 * packet_count) + (incast_delay > Duration::zero() ? 2 : 0);
   }
 };
 

@@ -156,7 +156,7 @@ TEST(LinkPacketTest, ReportRoundTripsAfterAnyPayload) {
         .first_sequence = values.DrawInteger<uint32_t>(kSequenceBits),
         .rate_limit = Bandwidth::FromMbps(1 + values.DrawInteger<uint16_t>()),
         .capacity = Bandwidth::FromMbps(1 + values.DrawInteger<uint16_t>()),
-        .flood_delay = DecodeDelay(values.DrawFlag() ? values.DrawInteger<uint8_t>() : 0),
+        .incast_delay = DecodeDelay(values.DrawFlag() ? values.DrawInteger<uint8_t>() : 0),
         .base_delay_ticks = values.DrawInteger<uint32_t>(kTimestampBits)};
     report.offsets.resize(1 + values.DrawBelow(DelayReport::kMaxPacketCount));
     std::ranges::generate(report.offsets, [&] { return values.DrawInteger<uint16_t>(); });
@@ -165,13 +165,13 @@ TEST(LinkPacketTest, ReportRoundTripsAfterAnyPayload) {
     ByteWriter writer(body);
     WriteDelayReport(report, writer);
     EXPECT_EQ(body.size() - payload_size,
-              DelayReport::GetEncodedSize(report.offsets.size(), report.flood_delay));
+              DelayReport::GetEncodedSize(report.offsets.size(), report.incast_delay));
 
     DelayReport parsed;
     ASSERT_EQ(ParseTrailingDelayReport(body, parsed), payload_size);
     EXPECT_EQ(std::tie(parsed.first_sequence, parsed.base_delay_ticks, parsed.offsets),
               std::tie(report.first_sequence, report.base_delay_ticks, report.offsets));
-    EXPECT_EQ(parsed.flood_delay, report.flood_delay);
+    EXPECT_EQ(parsed.incast_delay, report.incast_delay);
     EXPECT_NEAR(parsed.capacity / report.capacity, 1, 1e-3);
     EXPECT_NEAR(parsed.rate_limit / report.rate_limit, 1, 1e-3);
     const size_t truncated_size = values.DrawBelow(body.size() - payload_size);
@@ -201,15 +201,16 @@ TEST(LinkPacketTest, SetupDatagramNeedsTheMagicButNotTheVersion) {
   EXPECT_FALSE(ParseSetupDatagram(Bytes({1, 'V', 'T', 'X', kProtocolVersion})));
 }
 
-TEST(DelayReportTest, FloodDelayBelowTheResolutionKeepsItsEncodedSize) {
-  const DelayReport report{.flood_delay = 1ns, .offsets = {7}};
+TEST(DelayReportTest, IncastDelayBelowTheResolutionKeepsItsEncodedSize) {
+  const DelayReport report{.incast_delay = 1ns, .offsets = {7}};
   Bytes encoded;
   ByteWriter writer(encoded);
   WriteDelayReport(report, writer);
 
   DelayReport parsed;
   EXPECT_EQ(ParseTrailingDelayReport(encoded, parsed), 0);
-  EXPECT_EQ(DelayReport::GetEncodedSize(parsed.offsets.size(), parsed.flood_delay), encoded.size());
+  EXPECT_EQ(DelayReport::GetEncodedSize(parsed.offsets.size(), parsed.incast_delay),
+            encoded.size());
 }
 
 }  // namespace

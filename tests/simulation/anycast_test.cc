@@ -7,7 +7,7 @@ TEST(AnycastScenarioTest, RequestsMeetTheirNewFloorOneSecondAfterOfficeFailure) 
   const Metrics metrics = RunScenarioFile("cases/office_failure", {.duration_s = 20});
   ExpectNoFailure(metrics);
   EXPECT_EQ(metrics.labels.size(), 3);
-  EXPECT_LT(metrics.headline, 1.5);
+  EXPECT_LT(metrics.p99_latency_ratio, 1.5);
 }
 
 TEST(AnycastScenarioTest, OverloadedOfficeShedsWithoutRefusal) {

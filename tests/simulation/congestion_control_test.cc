@@ -8,14 +8,14 @@ namespace {
 const SimulatorOptions kLateHost{.wakeup_latency = 150us, .network_timing_error = 100us};
 
 // Returns p99 of T / floor after checking the run's other results.
-double MeasureHeadline(const std::string& name, double min_goodput_ratio,
-                       const ScenarioOverrides& overrides = {},
-                       const SimulatorOptions& options = {}) {
+double MeasureLatencyRatio(const std::string& name, double min_goodput_ratio,
+                           const ScenarioOverrides& overrides = {},
+                           const SimulatorOptions& options = {}) {
   const Metrics metrics = RunScenarioFile(name, overrides, options);
   SCOPED_TRACE(FormatTextReport(metrics));
   ExpectNoFailure(metrics);
   EXPECT_GE(metrics.bulk.goodput_ratio, min_goodput_ratio);
-  return metrics.headline;
+  return metrics.p99_latency_ratio;
 }
 
 TEST(CongestionControlTest, LoneLinkKeepsNoStandingQueue) {
@@ -41,65 +41,66 @@ TEST(CongestionControlTest, RateDropQueuesLittleBeyondTheDataInFlight) {
 }
 
 TEST(CongestionControlTest, PullsFromSeveralOfficesLeaveRoomForRequests) {
-  EXPECT_LE(MeasureHeadline("churn", 0.8), 1.35);
+  EXPECT_LE(MeasureLatencyRatio("churn", 0.8), 1.35);
 }
 
 TEST(CongestionControlTest, BulkLeavesRoomForAnotherSendersReply) {
-  EXPECT_LE(MeasureHeadline("cases/reservation", 0.82), 1.3);
-  EXPECT_GT(MeasureHeadline("cases/reservation", 0, {}, {.tuning = {.reply_reservation = false}}),
-            1.3);
+  EXPECT_LE(MeasureLatencyRatio("cases/reservation", 0.82), 1.3);
+  EXPECT_GT(
+      MeasureLatencyRatio("cases/reservation", 0, {}, {.tuning = {.reply_reservation = false}}),
+      1.3);
 }
 
 TEST(CongestionControlTest, UnrelatedSendersKeepASharedQueueShort) {
-  EXPECT_LE(MeasureHeadline("shared_core", 0.86, {.duration_s = 30}), 1.25);
-  EXPECT_LE(MeasureHeadline("shared_core_branch", 0.84, {.duration_s = 30}), 1.35);
+  EXPECT_LE(MeasureLatencyRatio("shared_core", 0.86, {.duration_s = 30}), 1.25);
+  EXPECT_LE(MeasureLatencyRatio("shared_core_branch", 0.84, {.duration_s = 30}), 1.35);
 }
 
 TEST(CongestionControlTest, RepeatedTransfersDoNotOvershootAShaper) {
-  EXPECT_LE(MeasureHeadline("shaper", 0.84), 1.35);
+  EXPECT_LE(MeasureLatencyRatio("shaper", 0.84), 1.35);
 }
 
 TEST(CongestionControlTest, OnlyTheFirstTransferOvershootsADeepBucket) {
-  EXPECT_LE(MeasureHeadline("shapers/repeated", 0.8), 1.7);
+  EXPECT_LE(MeasureLatencyRatio("shapers/repeated", 0.8), 1.7);
 }
 
 TEST(CongestionControlTest, RateFollowsAVaryingLink) {
-  EXPECT_LE(MeasureHeadline("cases/varying_rate", 0.65), 1.55);
+  EXPECT_LE(MeasureLatencyRatio("cases/varying_rate", 0.65), 1.55);
 }
 
 TEST(CongestionControlTest, LateHostDoesNotIdleALongFastLink) {
-  EXPECT_LE(MeasureHeadline("long_haul", 0.86, {.duration_s = 20}, kLateHost), 1.2);
+  EXPECT_LE(MeasureLatencyRatio("long_haul", 0.86, {.duration_s = 20}, kLateHost), 1.2);
 }
 
 TEST(CongestionControlTest, HeadroomKeepsATokenBucketFull) {
-  EXPECT_LE(MeasureHeadline("cases/token_bucket", 0.85), 1.1);
+  EXPECT_LE(MeasureLatencyRatio("cases/token_bucket", 0.85), 1.1);
 }
 
 TEST(CongestionControlTest, SharedPolicerIsNotEmptiedToTestItsRate) {
   for (const uint64_t seed : {1, 2, 3}) {
-    EXPECT_LE(MeasureHeadline("cases/shared_policer", 0.8, {.seed = seed}), 1.2) << seed;
+    EXPECT_LE(MeasureLatencyRatio("cases/shared_policer", 0.8, {.seed = seed}), 1.2) << seed;
   }
 }
 
 TEST(CongestionControlTest, BufferOfOnePacketPassesRepliesAndBulk) {
   for (const uint64_t seed : {1, 4, 5}) {
-    EXPECT_LE(MeasureHeadline("cases/one_packet_buffer", 0.7, {.seed = seed}, kLateHost), 2.1)
+    EXPECT_LE(MeasureLatencyRatio("cases/one_packet_buffer", 0.7, {.seed = seed}, kLateHost), 2.1)
         << seed;
   }
 }
 
 TEST(CongestionControlTest, YieldingToATcpDownloadDoesNotThrottleRequests) {
   for (const uint64_t seed : {1, 4, 10}) {
-    EXPECT_LE(MeasureHeadline("household", 0.75, {.seed = seed}, kLateHost), 5) << seed;
+    EXPECT_LE(MeasureLatencyRatio("household", 0.75, {.seed = seed}, kLateHost), 5) << seed;
   }
 }
 
 TEST(CongestionControlTest, TcpBehindAShortBufferDoesNotStarveBulk) {
-  EXPECT_LE(MeasureHeadline("cases/household_short_buffer", 0.8), 2.5);
+  EXPECT_LE(MeasureLatencyRatio("cases/household_short_buffer", 0.8), 2.5);
 }
 
 TEST(CongestionControlTest, OverflowWithoutBulkDoesNotThrottleRequests) {
-  EXPECT_LE(MeasureHeadline("cases/short_buffer", 0, {.disable_bulk = true}), 1.35);
+  EXPECT_LE(MeasureLatencyRatio("cases/short_buffer", 0, {.disable_bulk = true}), 1.35);
 }
 
 }  // namespace

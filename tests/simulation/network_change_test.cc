@@ -51,7 +51,7 @@ TEST_P(NetworkChangeTest, RequestsFailOverToTheOtherRelayAndNotToTheSlowDirectPa
   SCOPED_TRACE(FormatTextReport(metrics));
   ExpectNoFailure(metrics);
   EXPECT_LT(metrics.slowest_request_ms, 500);
-  EXPECT_LT(metrics.headline, 1.3);
+  EXPECT_LT(metrics.p99_latency_ratio, 1.3);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, NetworkChangeTest, testing::Values(1, 2, 3));

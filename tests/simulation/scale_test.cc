@@ -43,7 +43,7 @@ TEST(ScaleTest, SlowPullsAndNewLinksLeaveTheOfficeFifoEmpty) {
 
   SCOPED_TRACE(FormatTextReport(metrics));
   ExpectNoFailure(metrics);
-  EXPECT_LE(metrics.headline, 1.5);
+  EXPECT_LE(metrics.p99_latency_ratio, 1.5);
   EXPECT_LE(metrics.labels.at(0).excess_ms.p50, 3);
   EXPECT_GE(metrics.bulk.goodput_ratio, 0.85);
   EXPECT_GE(metrics.bulk.lowest_share, 0.5);
@@ -216,7 +216,7 @@ TEST(ScaleTest, OfficeThatIsShortOfCpuTimeSlowsItsPullsAndRefusesNothing) {
                                           "scenario")
                                 .value();
   const Metrics metrics = WorkloadRunner(scenario, {.packet_cost = 150us}).Run();
-  EXPECT_LT(metrics.headline, 1.5);
+  EXPECT_LT(metrics.p99_latency_ratio, 1.5);
   EXPECT_GT(metrics.bulk.goodput_mbit, 15);
   EXPECT_LT(metrics.bulk.longest_stall_ms, 1500);
 }

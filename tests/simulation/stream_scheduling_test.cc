@@ -85,7 +85,7 @@ TEST(LargeReplyTest, BenchmarkMeetsItsTargets) {
   const Metrics metrics = RunScenarioFile("large_replies");
   SCOPED_TRACE(FormatTextReport(metrics));
   ExpectNoFailure(metrics);
-  EXPECT_LE(metrics.headline, 1.5);
+  EXPECT_LE(metrics.p99_latency_ratio, 1.5);
   EXPECT_LE(GetLabel(metrics, "10k").floor_ratio.p99, 1.2);
   EXPECT_GE(metrics.bulk.goodput_ratio, 0.85);
 }
@@ -93,7 +93,7 @@ TEST(LargeReplyTest, BenchmarkMeetsItsTargets) {
 TEST(LargeReplyTest, BenchmarkIsMissedWithoutThePriority) {
   const Metrics metrics = RunScenarioFile("large_replies", {.duration_s = 15},
                                           {.tuning = {.large_message_priority = false}});
-  EXPECT_GT(metrics.headline, 2.5);
+  EXPECT_GT(metrics.p99_latency_ratio, 2.5);
 }
 
 struct Topology {

@@ -1,4 +1,4 @@
-"""Runs a scenario on Vantage and the baselines. The first system's headline is printed last."""
+"""Runs a scenario on Vantage and the baselines. The first system's summary is printed last."""
 
 import argparse
 import gzip

@@ -1,4 +1,4 @@
-"""Plots each system's headline against its goodput ratio, one point per scenario.
+"""Plots each system's p99 latency ratio against its goodput ratio, one point per scenario.
 
 Usage: PYTHONPATH=tools python3 -m bench.plot bench/results.csv docs/latency.svg
 """
@@ -11,12 +11,12 @@ from pathlib import Path
 import matplotlib
 from matplotlib.figure import Figure
 
-# Goodput ratio and headline.
+# Goodput ratio and p99 latency ratio.
 Point = tuple[float, float]
 
 
 def read_points(file: Path) -> dict[str, list[Point]]:
-    """Return the points by system. An infinite headline is valid, and is not drawn."""
+    """Return the points by system. An infinite p99 latency ratio is valid, and is not drawn."""
     points = defaultdict(list)
     for row in csv.DictReader(file.read_text().splitlines()):
         points[row["system"]].append((float(row["goodput_ratio"]), float(row["headline"])))

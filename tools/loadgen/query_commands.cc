@@ -163,7 +163,7 @@ void PrintReport(Scenario scenario) {
   const Metrics metrics = ComputeMetrics(scenario, PlanWorkload(scenario), results);
   std::cout << json::object{{"metrics", json::parse(FormatJsonReport(metrics))},
                             {"text", FormatTextReport(metrics)},
-                            {"headline", FormatHeadline(metrics)}};
+                            {"headline", FormatSummaryLine(metrics)}};
 }
 
 }  // namespace vantage::testbed

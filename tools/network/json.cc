@@ -28,8 +28,8 @@ BOOST_DESCRIBE_STRUCT(BulkMetrics, (),
 BOOST_DESCRIBE_STRUCT(RelayMetrics, (), (name, mean_mbit, variation))
 BOOST_DESCRIBE_STRUCT(SecondMetrics, (), (goodput_mbit, floor_ratio, slowest_ms))
 BOOST_DESCRIBE_STRUCT(Metrics, (),
-                      (scenario, seed, headline, slowest_request_ms, corrupt_count,
-                       idle_failed_count, no_route_count, labels, bulk, relays, seconds, slowest))
+                      (scenario, seed, slowest_request_ms, corrupt_count, idle_failed_count,
+                       no_route_count, labels, bulk, relays, seconds, slowest))
 
 namespace {
 
@@ -93,16 +93,16 @@ void Decode(const json::value& input, T& value) {
   }
 }
 
-template <typename T>
-std::string SerializeVersioned(const T& value) {
-  json::value document = Encode(value);
+std::string SerializeVersioned(json::value document) {
   document.as_object()["version"] = kFormatVersion;
   return json::serialize(document);
 }
 
 }  // namespace
 
-std::string SerializeRawResults(const RawResults& results) { return SerializeVersioned(results); }
+std::string SerializeRawResults(const RawResults& results) {
+  return SerializeVersioned(Encode(results));
+}
 
 Result<RawResults> ParseRawResults(std::string_view json) {
   try {
@@ -119,6 +119,10 @@ Result<RawResults> ParseRawResults(std::string_view json) {
   }
 }
 
-std::string FormatJsonReport(const Metrics& metrics) { return SerializeVersioned(metrics); }
+std::string FormatJsonReport(const Metrics& metrics) {
+  json::value document = Encode(metrics);
+  document.as_object()["headline"] = Encode(metrics.p99_latency_ratio);
+  return SerializeVersioned(std::move(document));
+}
 
 }  // namespace vantage::testbed

@@ -288,7 +288,7 @@ Metrics ComputeMetrics(const Scenario& scenario, const WorkloadPlan& plan,
     LabelMetrics& label = metrics.labels.emplace_back(
         SummarizeLabel(scenario, observations, results.tracks_packet_loss));
     label.label = name;
-    metrics.headline = std::max(metrics.headline, label.floor_ratio.p99);
+    metrics.p99_latency_ratio = std::max(metrics.p99_latency_ratio, label.floor_ratio.p99);
     metrics.slowest_request_ms = std::max(metrics.slowest_request_ms, label.time_ms.max);
   }
   AddSlowest(std::move(samples), metrics);

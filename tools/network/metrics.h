@@ -90,7 +90,7 @@ struct Metrics {
   std::vector<RelayMetrics> relays;
   std::vector<SecondMetrics> seconds;
   std::vector<RequestSample> slowest;  // Up to 100, by descending T / floor.
-  double headline = 0;                 // The highest p99 of T / floor among the labels.
+  double p99_latency_ratio = 0;        // The highest p99 of T / floor among the labels.
   double slowest_request_ms = 0;
   size_t corrupt_count = 0;
   size_t idle_failed_count = 0;

@@ -83,7 +83,7 @@ TEST(MetricsTest, FloorIsBestRoutePlusSerializationAndFailuresAreInfinite) {
   RawResults results = CompleteRequests(plan, 150ms);
   results.requests.pop_back();
   Metrics metrics = ComputeMetrics(scenario, plan, results);
-  EXPECT_NEAR(metrics.headline, 1.5, 1e-6);
+  EXPECT_NEAR(metrics.p99_latency_ratio, 1.5, 1e-6);
   EXPECT_NEAR(metrics.labels.at(0).rtt_ratio.p50, 150.0 / 94, 1e-6);
   EXPECT_NEAR(metrics.labels.at(0).excess_ms.p95, 50, 1e-4);
   EXPECT_EQ(metrics.labels.at(0).bands.at(1).name, "rate 10-20 Mbit/s");

@@ -49,7 +49,7 @@ std::string FormatBulk(const BulkMetrics& bulk) {
 
 }  // namespace
 
-std::string FormatHeadline(const Metrics& metrics) {
+std::string FormatSummaryLine(const Metrics& metrics) {
   size_t failed_count = metrics.bulk.failed_count + metrics.idle_failed_count;
   for (const LabelMetrics& label : metrics.labels) {
     failed_count += label.failed_count;
@@ -57,7 +57,7 @@ std::string FormatHeadline(const Metrics& metrics) {
   return fmt::format(
       "headline {:.3f} goodput_ratio {:.3f} lowest_share {:.2f} slowest_ms {:.0f} failed {} "
       "corrupt {}",
-      metrics.headline, metrics.bulk.goodput_ratio, metrics.bulk.lowest_share,
+      metrics.p99_latency_ratio, metrics.bulk.goodput_ratio, metrics.bulk.lowest_share,
       metrics.slowest_request_ms, failed_count, metrics.corrupt_count);
 }
 
@@ -84,7 +84,7 @@ std::string FormatTextReport(const Metrics& metrics) {
     text +=
         fmt::format("left out for lack of a live endpoint or route: {}\n", metrics.no_route_count);
   }
-  return text + FormatHeadline(metrics) + "\n";
+  return text + FormatSummaryLine(metrics) + "\n";
 }
 
 }  // namespace vantage::testbed

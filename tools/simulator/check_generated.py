@@ -138,7 +138,7 @@ def print_distributions(results: list[ScenarioResult]) -> None:
     if not runs:
         return
     ratios = sorted((run.goodput_ratio for run in runs), reverse=True)
-    print("p99 latency ratio:", format_distribution(sorted(run.headline for run in runs)))
+    print("p99 latency ratio:", format_distribution(sorted(run.p99_latency_ratio for run in runs)))
     print("goodput ratio:    ", format_distribution(ratios), f" mean {statistics.mean(ratios):.3f}")
     print("failed streams in:", " ".join(run.name for run in runs if run.failed_count) or "none")
 

@@ -18,14 +18,14 @@ from typing import Any
 
 ROOT = Path(__file__).resolve().parents[2]
 DEFAULT_PROGRAM = str(ROOT / "build/release/bin/vantage-sim")
-TARGET_HEADLINE = 1.2
+TARGET_LATENCY_RATIO = 1.2
 TARGET_GOODPUT_RATIO = 0.85
 
 
 @dataclass
 class RunSummary:
     name: str
-    headline: float = math.inf
+    p99_latency_ratio: float = math.inf
     goodput_ratio: float = 0
     failed_count: int = 1
     details: str = ""
@@ -33,7 +33,7 @@ class RunSummary:
     def compute_shortfall(self) -> float:
         """Returns the larger of the factors by which the run misses the two targets."""
         goodput_factor = TARGET_GOODPUT_RATIO / max(self.goodput_ratio, 1e-3)
-        return max(self.headline / TARGET_HEADLINE, goodput_factor)
+        return max(self.p99_latency_ratio / TARGET_LATENCY_RATIO, goodput_factor)
 
 
 def decode_number(value: float | None) -> float:
@@ -53,8 +53,8 @@ def summarize_metrics(name: str, metrics: dict[str, Any], elapsed_s: float) -> R
         f"{label['label']}={decode_number(label['floor_ratio']['p99']):.2f}" for label in labels
     )
     goodput_ratio = bulk["goodput_ratio"] if bulk["stream_count"] else 1
-    headline = decode_number(metrics["headline"])
-    return RunSummary(name, headline, goodput_ratio, failed_count, details)
+    p99_latency_ratio = decode_number(metrics["headline"])
+    return RunSummary(name, p99_latency_ratio, goodput_ratio, failed_count, details)
 
 
 def run_simulation(name: str, command: list[str], timeout_s: float) -> RunSummary:
@@ -98,15 +98,17 @@ def print_report(summaries: list[RunSummary]) -> None:
     print(f"{'run':24} headline goodput failed  share   jain stall_ms slowest_ms wall_s  labels")
     for run in sorted(summaries, key=RunSummary.compute_shortfall, reverse=True):
         print(
-            f"{run.name:24} {run.headline:8.3f} {run.goodput_ratio:7.3f} "
+            f"{run.name:24} {run.p99_latency_ratio:8.3f} {run.goodput_ratio:7.3f} "
             f"{run.failed_count:6} {run.details}"
         )
-    print("headline:      ", format_distribution(sorted(run.headline for run in summaries)))
+    print("headline:      ",
+          format_distribution(sorted(run.p99_latency_ratio for run in summaries)))
     ratios = sorted((run.goodput_ratio for run in summaries), reverse=True)
     print("goodput ratio: ", format_distribution(ratios))
     met_count = sum(run.compute_shortfall() <= 1 for run in summaries)
     print(
-        f"{met_count} of {len(summaries)} runs reach {TARGET_HEADLINE} at {TARGET_GOODPUT_RATIO}; "
+        f"{met_count} of {len(summaries)} runs reach {TARGET_LATENCY_RATIO} "
+        f"at {TARGET_GOODPUT_RATIO}; "
         f"{sum(run.failed_count > 0 for run in summaries)} have failures"
     )
 

@@ -7,9 +7,17 @@
 
 namespace vantage {
 
+// Returns exp(-elapsed / time_constant).
+inline double ComputeDecayFactor(Duration elapsed, Duration time_constant) {
+  const double exponent = ToSeconds(elapsed) / ToSeconds(time_constant);
+  // Under load the exponent is small, and the series is exact to 6e-6.
+  return std::abs(exponent) < 1.0 / 32 ? 1 - (exponent * (1 - (exponent / 2)))
+                                       : std::exp(-exponent);
+}
+
 // A byte count that decays exponentially. At a steady rate it equals rate * `time_constant`, and
 // it includes a burst at once.
-class DecayingCounter {
+class ExponentialMovingSum {
  public:
   void Add(uint64_t size, Instant now, Duration time_constant) {
     value_ = static_cast<float>(GetValue(now, time_constant) + static_cast<double>(size));
@@ -17,13 +25,11 @@ class DecayingCounter {
   }
   double GetValue(Instant now, Duration time_constant) const {
     const uint32_t tick_count = GetTick(now) - update_tick_;
-    return tick_count == 0
-               ? value_
-               : value_ * std::exp(-ToSeconds(tick_count * kTick) / ToSeconds(time_constant));
+    return value_ * ComputeDecayFactor(tick_count * kTick, time_constant);
   }
 
  private:
-  // Every stream has three counters, so they are compact. Ticks wrap after 78 hours; a stream that
+  // Every stream has three sums, so they are compact. Ticks wrap after 78 hours; a stream that
   // is idle for almost exactly that long resumes with its old value, which is harmless.
   static constexpr Duration kTick{1 << 16};
 

@@ -1,4 +1,4 @@
-#include "congestion/downlink_flood_monitor.h"
+#include "congestion/incast_monitor.h"
 
 #include <utility>
 
@@ -16,8 +16,8 @@ constexpr double kMinBusyLoad = 0.75;
 
 }  // namespace
 
-void DownlinkFloodMonitor::AddPacket(Sender& sender, size_t size, Duration queue_delay,
-                                     std::optional<Bandwidth> bottleneck_bandwidth) {
+void IncastMonitor::AddPacket(Sender& sender, size_t size, Duration queue_delay,
+                              std::optional<Bandwidth> bottleneck_bandwidth) {
   received_bytes_ += size;
   mean_delay_ += (queue_delay - mean_delay_) / 8;
   if (!is_busy_) {
@@ -31,7 +31,7 @@ void DownlinkFloodMonitor::AddPacket(Sender& sender, size_t size, Duration queue
       bottleneck_bandwidth.value_or(Bandwidth::Unlimited()).GetTransferTime(byte_count);
 }
 
-void DownlinkFloodMonitor::FinishWindow(Instant now, Duration common_delay) {
+void IncastMonitor::FinishWindow(Instant now, Duration common_delay) {
   const bool was_busy = is_busy_ && now - window_end_time_ < kWindowTimeout;
   is_busy_ = common_delay > kStandingDelay;
   window_end_time_ = now;
@@ -41,20 +41,20 @@ void DownlinkFloodMonitor::FinishWindow(Instant now, Duration common_delay) {
   const Duration duration = now - period_.start_time;
   const Duration busy_time = Scale(duration, kMinBusyLoad);
   // A link that fills a hop of its own is busy all the time. Links that share one take turns.
-  const bool is_flood =
+  const bool is_incast =
       period_.peak_time > busy_time && period_.peak_time < period_.link_count * busy_time;
-  flood_delay_ = is_flood ? common_delay : Duration();
-  flood_rate_ = is_flood && duration >= kMinRateDuration
-                    ? std::optional(Bandwidth::FromBytes(period_.byte_count, duration))
-                    : std::nullopt;
+  incast_delay_ = is_incast ? common_delay : Duration();
+  incast_rate_ = is_incast && duration >= kMinRateDuration
+                     ? std::optional(Bandwidth::FromBytes(period_.byte_count, duration))
+                     : std::nullopt;
 }
 
-Duration DownlinkFloodMonitor::GetFloodDelay(Instant now) const {
-  return now - window_end_time_ < kWindowTimeout ? flood_delay_ : Duration();
+Duration IncastMonitor::GetIncastDelay(Instant now) const {
+  return now - window_end_time_ < kWindowTimeout ? incast_delay_ : Duration();
 }
 
-std::optional<Bandwidth> DownlinkFloodMonitor::GetFloodRate(Instant now) const {
-  return now - window_end_time_ < kWindowTimeout ? flood_rate_ : std::nullopt;
+std::optional<Bandwidth> IncastMonitor::GetIncastRate(Instant now) const {
+  return now - window_end_time_ < kWindowTimeout ? incast_rate_ : std::nullopt;
 }
 
 }  // namespace vantage

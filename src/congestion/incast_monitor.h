@@ -8,10 +8,10 @@
 
 namespace vantage {
 
-// Detects a flood: the interactive packets of several links together keep a queue in a node's
-// downlink. No rate limit holds them back, and each sender sees only its own part. A flood may be a
-// burst or an overload. See journal/overload.md.
-class DownlinkFloodMonitor {
+// Detects an incast: the interactive packets of several links together keep a queue in a node's
+// downlink. No rate limit holds them back, and each sender sees only its own part. An incast may be
+// a burst or an overload. See journal/overload.md.
+class IncastMonitor {
  public:
   // The monitor's state for one link, owned by that link.
   struct Sender {
@@ -25,10 +25,10 @@ class DownlinkFloodMonitor {
   // `common_delay` is the lowest queueing delay since the previous call; see CommonDelay.
   void FinishWindow(Instant now, Duration common_delay);
 
-  // Returns the queue of a flood, or zero if there is none.
-  Duration GetFloodDelay(Instant now) const;
-  // Returns the rate of a flood's packets, once it has lasted long enough to show that.
-  std::optional<Bandwidth> GetFloodRate(Instant now) const;
+  // Returns the queue of an incast, or zero if there is none.
+  Duration GetIncastDelay(Instant now) const;
+  // Returns the rate of an incast's packets, once it has lasted long enough to show that.
+  std::optional<Bandwidth> GetIncastRate(Instant now) const;
   // The mean queueing delay of the last few packets, from any hop of their links.
   Duration GetMeanDelay() const { return mean_delay_; }
   // The total size of the packets.
@@ -51,8 +51,8 @@ class DownlinkFloodMonitor {
   // The rest is as of the last window.
   Instant window_end_time_ = kDistantPast;
   bool is_busy_ = false;
-  Duration flood_delay_{};
-  std::optional<Bandwidth> flood_rate_;
+  Duration incast_delay_{};
+  std::optional<Bandwidth> incast_rate_;
 };
 
 }  // namespace vantage

@@ -1,4 +1,4 @@
-#include "congestion/downlink_flood_monitor.h"
+#include "congestion/incast_monitor.h"
 
 #include <gtest/gtest.h>
 
@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kPacketSize = 1250;
 constexpr Bandwidth kBottleneckBandwidth = Bandwidth::FromMbps(10);
 
-class DownlinkFloodMonitorTest : public ::testing::Test {
+class IncastMonitorTest : public ::testing::Test {
  protected:
   // For 200 ms, `link_count` links deliver `load` times kBottleneckBandwidth together, behind
   // `queue_delay`.
@@ -27,33 +27,33 @@ class DownlinkFloodMonitorTest : public ::testing::Test {
   }
 
   Instant now_ = Instant() + 1h;
-  std::vector<DownlinkFloodMonitor::Sender> senders_{8};
-  DownlinkFloodMonitor monitor_;
+  std::vector<IncastMonitor::Sender> senders_{8};
+  IncastMonitor monitor_;
 };
 
-TEST_F(DownlinkFloodMonitorTest, LinksThatFillOneQueueTogetherAreAFlood) {
+TEST_F(IncastMonitorTest, LinksThatFillOneQueueTogetherAreAnIncast) {
   Receive(8, 1, 80ms);
-  EXPECT_EQ(monitor_.GetFloodDelay(now_), 80ms);
-  EXPECT_NEAR(monitor_.GetFloodRate(now_).value().ToMbps(), 10, 0.1);
+  EXPECT_EQ(monitor_.GetIncastDelay(now_), 80ms);
+  EXPECT_NEAR(monitor_.GetIncastRate(now_).value().ToMbps(), 10, 0.1);
 }
 
-TEST_F(DownlinkFloodMonitorTest, FloodEndsWithItsQueueOrWithSilence) {
+TEST_F(IncastMonitorTest, IncastEndsWithItsQueueOrWithSilence) {
   Receive(8, 1, 80ms);
-  EXPECT_EQ(monitor_.GetFloodDelay(now_ + 300ms), 0ms);
-  EXPECT_FALSE(monitor_.GetFloodRate(now_ + 300ms));
+  EXPECT_EQ(monitor_.GetIncastDelay(now_ + 300ms), 0ms);
+  EXPECT_FALSE(monitor_.GetIncastRate(now_ + 300ms));
   Receive(8, 1, 5ms);
-  EXPECT_FALSE(monitor_.GetFloodRate(now_));
+  EXPECT_FALSE(monitor_.GetIncastRate(now_));
 }
 
-TEST_F(DownlinkFloodMonitorTest, QueueOfOtherProgramsIsNoFlood) {
+TEST_F(IncastMonitorTest, QueueOfOtherProgramsIsNoIncast) {
   Receive(8, 0.5, 80ms);
-  EXPECT_EQ(monitor_.GetFloodDelay(now_), 0ms);
+  EXPECT_EQ(monitor_.GetIncastDelay(now_), 0ms);
 }
 
-TEST_F(DownlinkFloodMonitorTest, LinksThatEachFillTheirOwnHopAreNoFlood) {
+TEST_F(IncastMonitorTest, LinksThatEachFillTheirOwnHopAreNoIncast) {
   for (const size_t link_count : {1, 2, 4}) {
     Receive(link_count, static_cast<double>(link_count), 80ms);
-    EXPECT_EQ(monitor_.GetFloodDelay(now_), 0ms) << "link_count=" << link_count;
+    EXPECT_EQ(monitor_.GetIncastDelay(now_), 0ms) << "link_count=" << link_count;
     Receive(1, 0.1, 0ms);
   }
 }
