@@ -164,7 +164,7 @@ def test_machines_share_a_scenario_and_its_events(tmp_path):
     # The handshake with the relay, then the relay's with the office, then the exchange.
     assert labels["before"]["time_ms"]["p50"] >= 118
     offsets_s = [machine["clock_offset_ns"] / 1e9 for machine in report["machines"]]
-    assert offsets_s == pytest.approx([0, -1000, -2000], abs=0.01)
+    assert offsets_s == pytest.approx([2000, 1000, 0], abs=0.01)
     assert sum(machine["tunnel_received_count"] for machine in report["machines"]) > 0
 
     report_without_home = run_bench(tmp_path, "--merge", *files[1:])

@@ -4,6 +4,7 @@ A busy machine only ever adds delay, so the tests compare minima, medians and co
 """
 
 import contextlib
+import signal
 import socket
 import statistics
 import struct
@@ -46,14 +47,18 @@ class Flow:
                 time.sleep(interval_s)
         return times
 
+    def receive_datagram(self):
+        """Return the arrival time and the payload."""
+        payload, control, _, _ = self.receiver.recvmsg(2000, 100)
+        seconds, nanoseconds = struct.unpack("qq", control[0][2])
+        return seconds + nanoseconds / 1e9, payload
+
     def receive_datagrams(self):
         """Return (arrival time, payload) pairs, up to the first silence."""
         arrivals = []
         with contextlib.suppress(TimeoutError):
             while True:
-                payload, control, _, _ = self.receiver.recvmsg(2000, 100)
-                seconds, nanoseconds = struct.unpack("qq", control[0][2])
-                arrivals.append((seconds + nanoseconds / 1e9, payload))
+                arrivals.append(self.receive_datagram())
         return arrivals
 
     def count_deliveries(self, count):
@@ -95,6 +100,17 @@ def test_one_way_delay_is_half_the_rtt_plus_access_delays(open_flow):
     assert status["unintended_drop_count"] == 0
     assert 0 < status["timing_error_p50_ms"] <= status["timing_error_max_ms"]
     assert flow.network.get_sent_bytes() == {"a": 100 * IP_PACKET_BYTES, "b": 0}
+
+
+def test_delay_counts_from_transmission_when_the_emulator_reads_late(open_flow):
+    flow = open_flow(rtt_ms=4000)
+    flow.receiver.settimeout(30)
+    flow.network.emulator.process.send_signal(signal.SIGSTOP)
+    send_times = flow.send_datagrams(1)
+    time.sleep(1.5)
+    resume_time = time.time()
+    flow.network.emulator.process.send_signal(signal.SIGCONT)
+    assert send_times[0] + 2 <= flow.receive_datagram()[0] < resume_time + 2
 
 
 @pytest.mark.parametrize("bottleneck", [

@@ -20,6 +20,8 @@ from bench.scenario import Scenario
 from bench.systems import BASELINES, Vantage
 
 SYSTEM_NAMES = ["vantage", *BASELINES]
+# Machines that share a scenario have no core to spare for the emulator's wake-ups.
+DISTRIBUTED_TICK_US = 500
 
 
 def parse_system_names(text: str) -> list[str]:
@@ -46,6 +48,9 @@ def parse_arguments() -> argparse.Namespace:
     add("--data-dir", type=Path, help="where the scenario's traces and matrices are")
     add("--kernel-shaper", choices=QDISC_NAMES,
         help="shape the nodes that have burst_kb with this qdisc instead of the emulator")
+    add("--tick-us", type=int, metavar="MICROSECONDS",
+        help="interval between the emulator's deliveries (default: 200, or "
+             f"{DISTRIBUTED_TICK_US} on several machines)")
     add("--json", type=Path, metavar="FILE", help="also write the full report there")
     add("--keep-logs", type=Path, metavar="DIRECTORY",
         help="keep each node's configuration, log and status in a new directory there")
@@ -62,6 +67,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--hosts", type=Path, metavar="FILE", help="all machines' addresses, one per line")
     add("--host-index", type=int, default=0, help="this machine's line in --hosts, from 0")
     add("--port", type=int, default=DEFAULT_PORT, help="TCP and UDP port between machines")
+    add("--no-forwarding", action="store_true",
+        help="send each packet directly to its destination's machine")
     add("--output", type=Path, metavar="FILE", help="write this machine's results for --merge")
     arguments = parser.parse_args()
     if arguments.hosts and not arguments.output:
@@ -78,6 +85,15 @@ def load_scenario(arguments: argparse.Namespace) -> Scenario:
                     *(flag for flag, is_set in flags.items() if is_set))
 
 
+def list_emulator_options(arguments: argparse.Namespace) -> list[str]:
+    options = ["--no-forwarding"] if arguments.no_forwarding else []
+    if arguments.tick_us is not None:
+        options.append(f"--tick-us={arguments.tick_us}")
+    elif arguments.hosts:
+        options.append(f"--tick-us={DISTRIBUTED_TICK_US}")
+    return options
+
+
 def run_systems(arguments: argparse.Namespace, directory: Path) -> dict[str, Json]:
     """Return this machine's results by system."""
     scenario = load_scenario(arguments)
@@ -88,8 +104,8 @@ def run_systems(arguments: argparse.Namespace, directory: Path) -> dict[str, Jso
     extra_config = arguments.vantage_config.read_text() if arguments.vantage_config else ""
     shares = {}
     for name in arguments.system:
-        with EmulatedNetwork(scenario, directory / name, cluster,
-                             arguments.kernel_shaper) as network:
+        with EmulatedNetwork(scenario, directory / name, cluster, arguments.kernel_shaper,
+                             list_emulator_options(arguments)) as network:
             network.reserve_emulator_core()
             system = (BASELINES[name](network) if name in BASELINES
                       else Vantage(network, arguments.vantage.resolve(), extra_config))

@@ -26,8 +26,8 @@ def place_nodes(scenario: Scenario, host_count: int) -> list[int]:
     """Return each node's host index, balancing the traffic that the machines will carry.
 
     A site behind a core bottleneck stays on one machine, because only one emulator can hold that
-    queue. So does a site that is at most half a machine's share: two machines then have few
-    distinct delays between them, and their packets travel in larger batches.
+    queue. The other nodes of a role fill the machines site by site, nearby sites in turn: the
+    packets for a machine and its neighbours then have similar delays, and travel in larger batches.
     """
     role_sizes = Counter(node.role for node in scenario.nodes.values())
 
@@ -40,8 +40,7 @@ def place_nodes(scenario: Scenario, host_count: int) -> list[int]:
         sites[node.site].append(node)
     groups = []
     for nodes in sites.values():
-        is_whole = nodes[0].site_has_bottleneck or estimate_load(nodes) <= 0.5 / host_count
-        groups += [nodes] if is_whole else [[node] for node in nodes]
+        groups += [nodes] if nodes[0].site_has_bottleneck else [[node] for node in nodes]
 
     placement = [0] * len(scenario.nodes)
     loads = [(0.0, host_index) for host_index in range(host_count)]
@@ -49,6 +48,13 @@ def place_nodes(scenario: Scenario, host_count: int) -> list[int]:
         load, host_index = loads[0]
         heapq.heapreplace(loads, (load + estimate_load(group), host_index))
         for node in group:
+            placement[node.index] = host_index
+    for role in role_sizes:
+        movable_nodes = [node for site in sorted(sites, key=scenario.site_ranks.__getitem__)
+                         for node in sites[site]
+                         if node.role == role and not node.site_has_bottleneck]
+        host_indices = sorted(placement[node.index] for node in movable_nodes)
+        for node, host_index in zip(movable_nodes, host_indices):
             placement[node.index] = host_index
     return placement
 

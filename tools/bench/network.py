@@ -8,6 +8,7 @@ import socket
 import subprocess
 import threading
 from collections import defaultdict
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Self
@@ -189,7 +190,7 @@ class EmulatedNetwork(Network):
     LISTEN_ADDRESS = "0.0.0.0"
 
     def __init__(self, scenario: Scenario, directory: Path, cluster: Cluster | None = None,
-                 qdisc: str | None = None) -> None:
+                 qdisc: str | None = None, emulator_options: Sequence[str] = ()) -> None:
         super().__init__(scenario, directory, cluster)
         self._qdisc = qdisc
         self.placement = place_nodes(scenario, len(self.cluster.hosts))
@@ -197,7 +198,7 @@ class EmulatedNetwork(Network):
             EMULATOR, *scenario.arguments, f"--hosts={','.join(self.cluster.hosts)}",
             f"--host-index={self.cluster.host_index}", f"--port={self.cluster.port}",
             f"--placement={','.join(map(str, self.placement))}",
-            *(["--no-token-buckets"] if qdisc else [])])
+            *(["--no-token-buckets"] if qdisc else []), *emulator_options])
         self._control_lock = threading.Lock()
         self._program_cores = os.sched_getaffinity(0)
         reply = self.call_emulator("list_namespaces")

@@ -1,5 +1,6 @@
 """Runs one system through one scenario on this machine's share of the nodes."""
 
+import heapq
 import os
 import sys
 import time
@@ -15,7 +16,7 @@ from bench.programs import BenchError, Json
 from bench.systems import System
 from bench.usage import ProcessSnapshot, Usage, read_machine_cpu_s
 
-RESULT_VERSION = 1
+RESULT_VERSION = 2
 # Added to the settle time for each local node, so that the last daemon to start gets all of it.
 NODE_START_S = 0.01
 # Machines agree on an event's nodes this long before it is due, so a lost machine cannot delay it.
@@ -26,6 +27,7 @@ DRAIN_POLL_INTERVAL_S = 0.1
 DRAIN_ROUND_TIMEOUT_S = 2.0
 # Covers an acceptor's wait for two stall timeouts, after a script's idle period.
 HISTORY_DRAIN_TIMEOUT_S = 45
+REPORTED_COMMAND_COUNT = 6
 # Precedes every event.
 DISTANT_PAST_NS = -10**18
 
@@ -74,6 +76,8 @@ class EventPlayer:
 class UsageSample:
     time_s: float
     machine_cpu_s: float
+    steal_s: float
+    command_cpu_s: dict[str, float]
     emulator: Usage
     load_generators: Usage
     daemons: dict[str, Usage]  # By node.
@@ -82,7 +86,7 @@ class UsageSample:
 def sample_usage(network: Network, load: Load) -> UsageSample:
     snapshot = ProcessSnapshot()
     return UsageSample(
-        time.monotonic(), read_machine_cpu_s(),
+        time.monotonic(), *read_machine_cpu_s(), snapshot.command_cpu_s,
         snapshot.get_tree_usage(network.emulator.process.pid)
         if isinstance(network, EmulatedNetwork) else Usage(),
         sum((snapshot.get_tree_usage(each.process.pid) for each in load.processes), Usage()),
@@ -94,10 +98,15 @@ def describe_machine(network: Network, first: UsageSample, last: UsageSample) ->
     """CPU figures are in cores, averaged between the two samples."""
     interval_s = last.time_s - first.time_s
     core_count = len(os.sched_getaffinity(0))
+    command_cores = [(command, (cpu_s - first.command_cpu_s.get(command, 0)) / interval_s)
+                     for command, cpu_s in last.command_cpu_s.items()]
     return {
         "host_index": network.cluster.host_index,
         "core_count": core_count,
         "cpu_load": (last.machine_cpu_s - first.machine_cpu_s) / interval_s / core_count,
+        "steal_cores": (last.steal_s - first.steal_s) / interval_s,
+        "busiest_commands": dict(heapq.nlargest(REPORTED_COMMAND_COUNT, command_cores,
+                                                key=itemgetter(1))),
         "emulator_cores": (last.emulator.cpu_s - first.emulator.cpu_s) / interval_s,
         "load_generator_cores":
             (last.load_generators.cpu_s - first.load_generators.cpu_s) / interval_s,
@@ -116,14 +125,17 @@ def read_emulator_status(network: Network) -> Json:
 
 
 def read_clock_offset_ns(network: Network) -> int:
-    """Return the clock of machine 0 minus this machine's."""
+    """Return the reference clock, which is the last machine's, minus this machine's."""
     return int(read_emulator_status(network).get("clock_offset_ns", 0))
 
 
 def agree_on_origin(network: Network) -> int:
-    """Wait for all machines, and return the scenario's time zero on the clock of machine 0."""
-    return network.cluster.combine_values(len(network.local_nodes), lambda counts: int(
-        (time.monotonic() + network.scenario.settle_s + NODE_START_S * max(counts)) * 1e9))
+    """Wait for all machines, and return the scenario's time zero on the reference clock."""
+    def choose_origin(node_counts: list[int]) -> int:
+        delay_s = network.scenario.settle_s + NODE_START_S * max(node_counts)
+        return time.monotonic_ns() + read_clock_offset_ns(network) + int(delay_s * 1e9)
+
+    return network.cluster.combine_values(len(network.local_nodes), choose_origin)
 
 
 def wait_until_drained(network: Network, is_finished: Callable[[], bool], deadline_ns: int) -> None:

@@ -4,6 +4,7 @@ import json
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
+from typing import NamedTuple
 
 from bench.programs import LOAD_GENERATOR, REPOSITORY, BenchError, Json, run_checked
 
@@ -28,8 +29,7 @@ class Node:
     burst_bytes: int  # Zero unless the access link is a token bucket.
 
 
-@dataclass(frozen=True)
-class Channel:
+class Channel(NamedTuple):
     """The traffic from one client to one server that enters through one local port."""
 
     client: str
@@ -61,10 +61,16 @@ class Scenario:
         self.drain_timeout_s: float = description["drain_timeout_s"]
         self.nodes = {fields["name"]: Node(**fields) for fields in description["nodes"]}
         self.node_names = list(self.nodes)
+        # Sites with similar ranks are near each other.
+        self.site_ranks: dict[int, int] = {
+            site: rank for rank, site in enumerate(description["sites_by_proximity"])}
+        distinct_traffic = dict.fromkeys(
+            (tuple(traffic["clients"]), tuple(traffic["servers"]), traffic["channel"])
+            for traffic in description["traffic"])
         self.channels = list(dict.fromkeys(
-            Channel(self.node_names[client], self.node_names[server], traffic["channel"])
-            for traffic in description["traffic"]
-            for client in traffic["clients"] for server in traffic["servers"] if client != server))
+            Channel(self.node_names[client], self.node_names[server], name)
+            for clients, servers, name in distinct_traffic
+            for client in clients for server in servers if client != server))
         self.overlay_channels = [
             channel for channel in self.channels if channel.name != CROSS_TRAFFIC]
 

@@ -25,10 +25,15 @@ class ProcessSnapshot:
     def __init__(self) -> None:
         self._usage: dict[int, Usage] = {}
         self._children: dict[int, list[int]] = defaultdict(list)
+        # Of the processes themselves, by command name.
+        self.command_cpu_s: dict[str, float] = defaultdict(float)
         for directory in Path("/proc").glob("[0-9]*"):
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):
                 # In proc(5), the fields after the command name start at number 3.
-                fields = (directory / "stat").read_bytes().rpartition(b")")[2].split()
+                head, _, tail = (directory / "stat").read_bytes().rpartition(b")")
+                fields = tail.split()
+                command = head.partition(b"(")[2].decode(errors="replace").partition("/")[0]
+                self.command_cpu_s[command] += sum(map(int, fields[11:13])) / TICKS_PER_SECOND
                 self._children[int(fields[1])].append(int(directory.name))
                 self._usage[int(directory.name)] = Usage(
                     sum(map(int, fields[11:15])) / TICKS_PER_SECOND,
@@ -39,13 +44,15 @@ class ProcessSnapshot:
         return sum(map(self.get_tree_usage, self._children[pid]), self._usage.get(pid, Usage()))
 
 
-def read_machine_cpu_s() -> float:
-    """Return the CPU time that this process's allowed cores did not spend idle, since boot."""
+def read_machine_cpu_s() -> tuple[float, float]:
+    """Return the CPU time that this process's allowed cores did not spend idle since boot, and the
+    part of it that the hypervisor took."""
     cores = {f"cpu{core}" for core in os.sched_getaffinity(0)}
-    busy_ticks = 0
+    busy_ticks = steal_ticks = 0
     for line in Path("/proc/stat").read_text().splitlines():
         name, *fields = line.split()
         if name in cores:
             user, nice, system, _idle, _iowait, irq, softirq, steal = map(int, fields[:8])
             busy_ticks += user + nice + system + irq + softirq + steal
-    return busy_ticks / TICKS_PER_SECOND
+            steal_ticks += steal
+    return busy_ticks / TICKS_PER_SECOND, steal_ticks / TICKS_PER_SECOND

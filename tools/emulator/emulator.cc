@@ -1,13 +1,12 @@
 #include "emulator/emulator.h"
 
 #include <fmt/core.h>
+#include <poll.h>
 #include <sched.h>
 #include <sys/epoll.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
-#include <limits>
 #include <span>
 #include <stdexcept>
 #include <thread>
@@ -17,50 +16,60 @@
 namespace vantage::testbed {
 namespace {
 
-// Every other epoll token is a node index.
-constexpr uint32_t kCallerToken = std::numeric_limits<uint32_t>::max();
 // Bounds how long reading can postpone deliveries.
-constexpr int kMaxBatchSize = 64;
+constexpr int kMaxReadNodeCount = 256;
 constexpr int kMaxWriterCount = 8;
+// With fewer, a writer thread would take the only other core from the programs under test.
+constexpr int kMinCoreCountForWriterThreads = 4;
+// A packet that is this much later than its tick shows that the main thread has fallen behind.
+constexpr Duration kMaxInlineLateness = 100us;
 constexpr Duration kMaxLateness = 20ms;
-constexpr Duration kMaxSleep = 1s;
-// A wake-up costs as much as ten packets (up to 60 us in a virtual machine), so timed ones happen
-// only at multiples of this.
-constexpr Duration kTick = 200us;
-// Packets cross the tunnel ahead of their time, so it is polled instead of causing wake-ups.
-constexpr Duration kTunnelPollInterval = 1ms;
+// Packets are read well ahead of their delivery, so inputs are polled instead of causing wake-ups.
+constexpr Duration kMaxPollInterval = 1ms;
 
-// Leaves half of the cores to the programs under test.
-size_t ChooseWriterCount() {
+int CountCores() {
   cpu_set_t cores;
   CheckSystemCall(sched_getaffinity(0, sizeof(cores), &cores), "sched_getaffinity");
-  return static_cast<size_t>(std::clamp(CPU_COUNT(&cores) / 2, 1, kMaxWriterCount));
+  return CPU_COUNT(&cores);
 }
 
 }  // namespace
 
-Emulator::Emulator(const Scenario& scenario, MachineOptions machine)
+Emulator::Emulator(const Scenario& scenario, MachineOptions machine, Duration tick)
     : scenario_(scenario),
       machine_(std::move(machine)),
+      tick_(tick),
+      poll_interval_(kMaxPollInterval),
       epoll_(AdoptDescriptor(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {
-  if (machine_.hosts.size() > 1) {
-    tunnel_.emplace(machine_.hosts, machine_.host_index, machine_.port);
-  } else {
+  const bool is_distributed = machine_.hosts.size() > 1;
+  if (!is_distributed) {
     machine_.placement.assign(scenario.nodes.size(), machine_.host_index);
   }
   if (machine_.placement.size() != scenario.nodes.size() ||
-      (tunnel_ && std::ranges::max(machine_.placement) >= machine_.hosts.size())) {
+      (is_distributed && std::ranges::max(machine_.placement) >= machine_.hosts.size())) {
     throw std::runtime_error(fmt::format("placement must give each of {} nodes an index below {}",
                                          scenario.nodes.size(), machine_.hosts.size()));
   }
-  for (size_t count = ChooseWriterCount(); count > 0; --count) {
-    writers_.emplace_back(timing_error_);
+  if (is_distributed) {
+    tunnel_.emplace(scenario, machine_);
+  }
+  for (const PathSpec& path : scenario.paths) {
+    LimitPollInterval(path.rtt);
+  }
+  // The writers leave half of the cores to the programs under test.
+  const int core_count = CountCores();
+  for (int count = std::clamp(core_count / 2, 1, kMaxWriterCount); count > 0; --count) {
+    writers_.emplace_back(timing_error_, core_count < kMinCoreCountForWriterThreads
+                                             ? kNever
+                                             : tick + kMaxInlineLateness);
   }
   node_writers_.resize(scenario.nodes.size());
   for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
     if (machine_.placement[node] == machine_.host_index) {
       const auto entry = namespaces_.emplace(node, GetNodeAddress(node)).first;
-      WatchDescriptor(entry->second.GetTunDescriptor(), node);
+      const int capture = captures_.emplace(node, entry->second).first->second.GetDescriptor();
+      epoll_event event{.events = EPOLLIN, .data = {.u32 = node}};
+      CheckSystemCall(epoll_ctl(epoll_.Get(), EPOLL_CTL_ADD, capture, &event), "epoll_ctl");
       node_writers_[node] = &writers_[namespaces_.size() % writers_.size()];
     }
   }
@@ -72,16 +81,17 @@ Emulator::~Emulator() {
   // Closing a TUN device waits about 60 ms for RCU grace periods, which concurrent closes share.
   std::vector<std::jthread> threads;
   while (!namespaces_.empty()) {
-    threads.emplace_back(
-        [entry = namespaces_.extract(namespaces_.begin())]() mutable { entry = {}; });
+    threads.emplace_back([capture = captures_.extract(captures_.begin()),
+                          node_namespace = namespaces_.extract(namespaces_.begin())]() mutable {
+      capture = {};
+      node_namespace = {};
+    });
   }
 }
 
 void Emulator::RunUntilReadable(int descriptor) {
-  WatchDescriptor(descriptor, kCallerToken);
-  while (!RunIteration()) {
+  while (!RunIteration(descriptor)) {
   }
-  CheckSystemCall(epoll_ctl(epoll_.Get(), EPOLL_CTL_DEL, descriptor, nullptr), "epoll_ctl");
 }
 
 void Emulator::RunUntilSynchronized(Duration timeout) {
@@ -89,9 +99,10 @@ void Emulator::RunUntilSynchronized(Duration timeout) {
   while (tunnel_ && !tunnel_->IsSynchronized()) {
     if (ReadMachineClock() > deadline) {
       throw std::runtime_error(fmt::format("no clock reply from {} on UDP port {} within {} s",
-                                           machine_.hosts[0], machine_.port, ToSeconds(timeout)));
+                                           machine_.hosts.back(), machine_.port,
+                                           ToSeconds(timeout)));
     }
-    RunIteration();
+    RunIteration(/*descriptor=*/-1);
   }
 }
 
@@ -102,13 +113,15 @@ void Emulator::SetOrigin(Instant origin) {
   }
   origin_ = origin;
   model_ = std::make_unique<NetworkModel>(scenario_, std::move(is_local));
+  model_time_ = ReadScenarioTime();
   results_ = {};
   next_sample_time_ = 0s;
   sampled_byte_counts_.clear();
 }
 
 void Emulator::ApplyEvent(EventSpec event) {
-  event.time = ReadScenarioTime();
+  event.time = model_time_;
+  LimitPollInterval(event.rtt.value_or(kNever));
   model_->ApplyEvent(event);
 }
 
@@ -117,96 +130,98 @@ uint64_t Emulator::ReadUnintendedDropCount() const {
   for (const PacketWriter& writer : writers_) {
     count += writer.GetDropCount();
   }
-  for (const auto& [node, node_namespace] : namespaces_) {
-    count += node_namespace.ReadQueueDropCount();
+  for (const auto& [node, capture] : captures_) {
+    count += capture.ReadDropCount();
   }
   return count;
 }
 
-void Emulator::WatchDescriptor(int descriptor, uint32_t token) {
-  epoll_event event{.events = EPOLLIN, .data = {.u32 = token}};
-  CheckSystemCall(epoll_ctl(epoll_.Get(), EPOLL_CTL_ADD, descriptor, &event), "epoll_ctl");
-}
-
-bool Emulator::RunIteration() {
-  Instant deadline = origin_ + std::min(model_->GetNextDeadline(), next_sample_time_);
+bool Emulator::RunIteration(int descriptor) {
+  const bool is_readable = SleepUntilNextDeadline(descriptor);
   if (tunnel_) {
-    deadline = std::min(deadline, last_tunnel_poll_time_ + kTunnelPollInterval);
-  }
-  const Instant now = ReadMachineClock();
-  const Duration rounding = kTick - deadline.time_since_epoch() % kTick;
-  const Duration sleep = deadline <= now ? 0ns : std::min(deadline + rounding - now, kMaxSleep);
-  const timespec timeout{.tv_sec = sleep / 1s, .tv_nsec = (sleep % 1s).count()};
-  std::array<epoll_event, kMaxBatchSize> events{};
-  // The only failure is EINTR, after this process was stopped and continued.
-  const int event_count =
-      std::max(0, epoll_pwait2(epoll_.Get(), events.data(), kMaxBatchSize, &timeout, nullptr));
-
-  bool is_caller_readable = false;
-  for (const epoll_event event : std::span(events).first(static_cast<size_t>(event_count))) {
-    if (event.data.u32 == kCallerToken) {
-      is_caller_readable = true;
-    } else {
-      ReadFromNode(event.data.u32);
-    }
-  }
-  DeliverDuePackets();
-  if (const Instant time = ReadMachineClock(); tunnel_ && time >= last_tunnel_poll_time_ + kTick) {
-    last_tunnel_poll_time_ = time;
     ReadFromTunnel();
-    tunnel_->SendDueDatagrams(time);
+  }
+  // The model does not pass a time before which packets may still be unread.
+  const Duration now = ReadScenarioTime();
+  for (NetworkPacket& packet : ReadFromNodes()) {
+    AdvanceModel(packet.time);
+    model_->Send(std::move(packet), model_time_);
+  }
+  AdvanceModel(now);
+  for (PacketWriter& writer : writers_) {
+    writer.Flush();
+  }
+  if (tunnel_) {
+    tunnel_->SendDueDatagrams(ReadMachineClock());
   }
   SampleStatistics();
-  return is_caller_readable;
+  return is_readable;
 }
 
-void Emulator::ReadFromNode(NodeIndex source) {
-  const int tun = namespaces_.at(source).GetTunDescriptor();
-  std::array<uint8_t, kEmulatedMtu> buffer{};
-  for (int index = 0; index < kMaxBatchSize; ++index) {
-    const ssize_t size = read(tun, buffer.data(), buffer.size());
-    if (size < 0) {
-      return;
-    }
-    const MutableByteView packet = MutableByteView(buffer).first(static_cast<size_t>(size));
-    // When Linux translates a UDP GSO batch for a device without checksum offload, it leaves the
-    // segments with wrong checksums. A separate NAT router would not.
-    if (scenario_.nodes[source].nat != NatKind::kNone) {
-      ClearUdpChecksum(packet);
-    }
-    if (const auto destination = FindDestinationNode(packet, scenario_.nodes.size())) {
-      model_->Send({.source = source,
-                    .destination = *destination,
-                    .size = static_cast<uint32_t>(size),
-                    .data = CopyBytes(packet)},
-                   ReadScenarioTime());
-    }
+bool Emulator::SleepUntilNextDeadline(int descriptor) const {
+  const Duration next_poll = model_time_ + std::max(poll_interval_ - tick_, 0ns);
+  Instant deadline = origin_ + std::min({model_->GetNextDeadline(), next_sample_time_, next_poll});
+  deadline += tick_ - deadline.time_since_epoch() % tick_;
+  const Duration sleep = std::max(deadline - ReadMachineClock(), 0ns);
+  const timespec timeout{.tv_sec = sleep / 1s, .tv_nsec = (sleep % 1s).count()};
+  pollfd input{.fd = descriptor, .events = POLLIN};
+  // The only failure is EINTR, after this process was stopped and continued.
+  return ppoll(&input, 1, &timeout, nullptr) > 0;
+}
+
+void Emulator::LimitPollInterval(Duration rtt) {
+  poll_interval_ = std::min(poll_interval_, rtt / 2);
+}
+
+std::vector<NetworkPacket> Emulator::ReadFromNodes() {
+  static std::array<epoll_event, kMaxReadNodeCount> events;
+  const int event_count = std::max(0, epoll_wait(epoll_.Get(), events.data(), events.size(), 0));
+  std::vector<NetworkPacket> packets;
+  for (const epoll_event event : std::span(events).first(static_cast<size_t>(event_count))) {
+    const NodeIndex source = event.data.u32;
+    Duration time = model_time_;
+    captures_.at(source).ReadPackets([&](MutableByteView packet, Instant send_time) {
+      // When Linux translates a UDP GSO batch for a device without checksum offload, it leaves the
+      // segments with wrong checksums. A separate NAT router would not.
+      if (scenario_.nodes[source].nat != NatKind::kNone) {
+        ClearUdpChecksum(packet);
+      }
+      if (const auto destination = FindDestinationNode(packet, scenario_.nodes.size())) {
+        // Neither a step of the wall clock nor an error of its conversion may reorder packets.
+        time = std::clamp(send_time - origin_, time, ReadScenarioTime());
+        packets.push_back({.source = source,
+                           .destination = *destination,
+                           .size = static_cast<uint32_t>(packet.size()),
+                           .data = CopyBytes(packet),
+                           .time = time});
+      }
+    });
   }
+  std::ranges::stable_sort(packets, {}, &NetworkPacket::time);
+  return packets;
 }
 
 void Emulator::ReadFromTunnel() {
   tunnel_->ReceivePackets([this](NetworkPacket packet) {
-    if (packet.source < scenario_.nodes.size() && namespaces_.contains(packet.destination)) {
-      packet.time -= origin_.time_since_epoch();
-      const Duration lateness = std::max<Duration>(ReadScenarioTime() - packet.time, 0s);
-      transit_lateness_.AddSample(lateness);
-      // The model would drop a packet that is later than its downlink's buffer is deep.
-      if (lateness > kMaxLateness) {
-        timing_error_.AddSample(lateness);
-        packet.time += lateness - kMaxLateness;
-      }
-      model_->Receive(std::move(packet));
+    packet.time -= origin_.time_since_epoch();
+    const Duration lateness = std::max<Duration>(ReadScenarioTime() - packet.time, 0s);
+    transit_lateness_.AddSample(lateness);
+    // The model would drop a packet that is later than its downlink's buffer is deep.
+    if (lateness > kMaxLateness) {
+      timing_error_.AddSample(lateness);
+      packet.time += lateness - kMaxLateness;
     }
+    model_->Receive(std::move(packet));
   });
 }
 
-void Emulator::DeliverDuePackets() {
-  const Duration now = ReadScenarioTime();
-  while (std::optional<NetworkPacket> packet = model_->Poll(now)) {
+void Emulator::AdvanceModel(Duration time) {
+  model_time_ = std::max(model_time_, time);
+  while (std::optional<NetworkPacket> packet = model_->Poll(model_time_)) {
     const auto destination = namespaces_.find(packet->destination);
     if (destination == namespaces_.end()) {
       packet->time += origin_.time_since_epoch();
-      tunnel_->QueuePacket(machine_.placement[packet->destination], *packet, origin_ + now);
+      tunnel_->QueuePacket(*packet, origin_ + model_time_);
       continue;
     }
     if (packet->corruption != 0) {
@@ -216,9 +231,6 @@ void Emulator::DeliverDuePackets() {
     node_writers_[packet->destination]->Deliver(
         {.descriptor = tun, .packet = std::move(packet->data), .due = origin_ + packet->time},
         ReadMachineClock());
-  }
-  for (PacketWriter& writer : writers_) {
-    writer.Flush();
   }
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "emulator/node_namespace.h"
+#include "emulator/packet_capture.h"
 #include "emulator/packet_writer.h"
 #include "emulator/timing_histogram.h"
 #include "emulator/tunnel.h"
@@ -17,27 +18,20 @@
 
 namespace vantage::testbed {
 
-// Which nodes this machine runs. The default is a single machine that runs all of them.
-struct MachineOptions {
-  std::vector<std::string> hosts;
-  uint32_t host_index = 0;
-  uint16_t port = 0;                // The tunnel's UDP port on every host.
-  std::vector<uint32_t> placement;  // Per node, an index into `hosts`.
-};
-
 // Moves IP packets between the TUN devices of this machine's nodes, and the tunnel, through the
 // network model in real time. Not thread-safe. Failures throw std::exception.
 class Emulator {
  public:
-  // `scenario` must outlive the emulator.
-  Emulator(const Scenario& scenario, MachineOptions machine);
+  // `scenario` must outlive the emulator. A wake-up costs as much as ten packets (up to 60 us in a
+  // virtual machine), so the emulator wakes only at multiples of `tick`.
+  Emulator(const Scenario& scenario, MachineOptions machine, Duration tick);
   Emulator(const Emulator&) = delete;
   Emulator& operator=(const Emulator&) = delete;
   ~Emulator();
 
   // Forwards packets until `descriptor` is readable or closed.
   void RunUntilReadable(int descriptor);
-  // Forwards packets until this machine knows the clock of machine 0; throws after `timeout`.
+  // Forwards packets until this machine knows the reference clock; throws after `timeout`.
   void RunUntilSynchronized(Duration timeout);
 
   // Restarts the model with the scenario's time zero at `origin`, which is the time of construction
@@ -60,23 +54,30 @@ class Emulator {
 
  private:
   Duration ReadScenarioTime() const { return ReadMachineClock() - origin_; }
-  void WatchDescriptor(int descriptor, uint32_t token);
-  // Waits for input or the next deadline and handles it. Returns true if the descriptor of
-  // RunUntilReadable() is readable.
-  bool RunIteration();
-  void ReadFromNode(NodeIndex source);
+  // Sleeps until the next deadline and does the work that is due. Returns true, without sleeping
+  // on, if `descriptor` is readable; a negative one is ignored.
+  bool RunIteration(int descriptor);
+  bool SleepUntilNextDeadline(int descriptor) const;
+  // Makes the emulator read each packet before it can be due over a path with this `rtt`.
+  void LimitPollInterval(Duration rtt);
+  // Returns the packets that the nodes have sent, each with its `time` of transmission.
+  std::vector<NetworkPacket> ReadFromNodes();
   void ReadFromTunnel();
-  void DeliverDuePackets();
+  // Runs the model up to `time`, unless it is past that, and delivers the packets that leave it.
+  void AdvanceModel(Duration time);
   void SampleStatistics();
 
   const Scenario& scenario_;
   MachineOptions machine_;
-  Descriptor epoll_;
+  Duration tick_;
+  Duration poll_interval_;
+  Descriptor epoll_;  // Watches the captures; a token is a node index.
   std::map<NodeIndex, NodeNamespace> namespaces_;
+  std::map<NodeIndex, PacketCapture> captures_;
   std::optional<Tunnel> tunnel_;
-  Instant last_tunnel_poll_time_;
   Instant origin_;
   std::unique_ptr<NetworkModel> model_;
+  Duration model_time_{};
 
   TimingHistogram timing_error_;
   TimingHistogram transit_lateness_;

@@ -36,7 +36,7 @@ void DisableTokenBuckets(Scenario& scenario) {
   }
 }
 
-void RunEmulator(ScenarioOptions options, const MachineOptions& machine,
+void RunEmulator(ScenarioOptions options, const MachineOptions& machine, Duration tick,
                  bool disables_token_buckets) {
   Scenario scenario = GetOrThrow(LoadScenario(options.file, options.overrides));
   if (disables_token_buckets) {
@@ -47,7 +47,7 @@ void RunEmulator(ScenarioOptions options, const MachineOptions& machine,
   }
   std::ifstream file(options.file);
   RequestPreciseTiming();
-  Emulator emulator(scenario, machine);
+  Emulator emulator(scenario, machine, tick);
   ControlChannel channel(scenario, {std::istreambuf_iterator<char>(file), {}}, options.overrides,
                          emulator);
   emulator.RunUntilSynchronized(kSynchronizationTimeout);
@@ -82,11 +82,17 @@ int main(int argc, char** argv) try {
   app.add_option("--host-index", machine.host_index, "This machine's index in --hosts");
   app.add_option("--port", machine.port, "UDP port of the tunnel between machines");
   app.add_option("--placement", machine.placement, "Each node's host index")->delimiter(',');
+  app.add_flag("!--no-forwarding", machine.uses_forwarding,
+               "Send each packet directly to its destination's machine");
+  int tick_us = 200;
+  app.add_option("--tick-us", tick_us, "Interval between the times at which packets are delivered")
+      ->check(CLI::Range(10, 1000));
   bool disables_token_buckets = false;
   app.add_flag("--no-token-buckets", disables_token_buckets,
                "Do not limit nodes with burst_kb, because the caller shapes them");
   CLI11_PARSE(app, argc, argv);
-  vantage::testbed::RunEmulator(options, machine, disables_token_buckets);
+  vantage::testbed::RunEmulator(options, machine, std::chrono::microseconds(tick_us),
+                                disables_token_buckets);
   return 0;
 } catch (const std::exception& error) {
   std::cerr << "vantage-emulator: " << error.what() << '\n';

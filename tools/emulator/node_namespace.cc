@@ -10,20 +10,15 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
-#include <array>
 #include <cstring>
 #include <future>
-#include <sstream>
 #include <string_view>
 
 namespace vantage::testbed {
 namespace {
 
-constexpr std::string_view kDeviceName = "wan0";
 // 100 ms of full-sized packets at 1 Gbit/s, which absorbs a sender's largest burst.
 constexpr int kTunQueueLength = 8192;
-// Position of the transmit "drop" column in /proc/net/dev, counted from 1.
-constexpr int kTransmitDropColumn = 12;
 
 ifreq MakeRequest(std::string_view device_name) {
   ifreq request{};
@@ -46,6 +41,12 @@ void SetDeviceAddress(int control_socket, uint64_t command, uint32_t address) {
 
 }  // namespace
 
+void SetDeviceQueueLength(const Descriptor& socket, int length) {
+  ifreq request = MakeRequest(kDeviceName);
+  request.ifr_qlen = length;
+  CheckSystemCall(ioctl(socket.Get(), SIOCSIFTXQLEN, &request), "SIOCSIFTXQLEN");
+}
+
 NodeNamespace::NodeNamespace(uint32_t address) {
   // unshare() moves only the calling thread, so a temporary thread leaves the caller in place.
   std::async(std::launch::async, [&] { Configure(address); }).get();
@@ -57,7 +58,6 @@ void NodeNamespace::Configure(uint32_t address) {
     return AdoptDescriptor(open(path, flags | O_CLOEXEC), fmt::format("open {}", path));
   };
   namespace_ = open_file("/proc/thread-self/ns/net", O_RDONLY);
-  device_statistics_ = open_file("/proc/thread-self/net/dev", O_RDONLY);
   tun_ = open_file("/dev/net/tun", O_RDWR | O_NONBLOCK);
 
   ifreq request = MakeRequest(kDeviceName);
@@ -66,8 +66,7 @@ void NodeNamespace::Configure(uint32_t address) {
 
   const Descriptor control =
       AdoptDescriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket");
-  request.ifr_qlen = kTunQueueLength;
-  CheckSystemCall(ioctl(control.Get(), SIOCSIFTXQLEN, &request), "SIOCSIFTXQLEN");
+  SetDeviceQueueLength(control, kTunQueueLength);
   request.ifr_mtu = kEmulatedMtu;
   CheckSystemCall(ioctl(control.Get(), SIOCSIFMTU, &request), "SIOCSIFMTU");
   SetDeviceAddress(control.Get(), SIOCSIFADDR, address);
@@ -82,20 +81,6 @@ std::string NodeNamespace::GetPath() const {
 
 void NodeNamespace::Enter() const {
   CheckSystemCall(setns(namespace_.Get(), CLONE_NEWNET), "enter a network namespace");
-}
-
-uint64_t NodeNamespace::ReadQueueDropCount() const {
-  std::array<char, 4096> buffer{};
-  const ssize_t size = CheckSystemCall(
-      pread(device_statistics_.Get(), buffer.data(), buffer.size(), 0), "read net/dev");
-  const std::string_view table(buffer.data(), static_cast<size_t>(size));
-  const size_t row_start = table.find(kDeviceName) + kDeviceName.size() + 1;
-  std::istringstream row{std::string(table.substr(row_start))};
-  uint64_t value = 0;
-  for (int column = 0; column < kTransmitDropColumn; ++column) {
-    row >> value;
-  }
-  return value;
 }
 
 }  // namespace vantage::testbed

@@ -8,6 +8,10 @@
 namespace vantage::testbed {
 
 inline constexpr size_t kEmulatedMtu = 1500;
+inline constexpr const char* kDeviceName = "wan0";
+
+// Sets the length, in packets, of the TUN queue of wan0 in the namespace of `socket`.
+void SetDeviceQueueLength(const Descriptor& socket, int length);
 
 // An anonymous network namespace with a loopback device and the TUN device "wan0". The kernel
 // removes both once this object and every process inside are gone, however they ended.
@@ -23,15 +27,12 @@ class NodeNamespace {
   std::string GetPath() const;
   // Moves the calling thread, and those that it starts later, into the namespace.
   void Enter() const;
-  // Counts packets that the kernel dropped because the TUN queue was not read in time.
-  uint64_t ReadQueueDropCount() const;
 
  private:
   void Configure(uint32_t address);
 
   Descriptor namespace_;
   Descriptor tun_;
-  Descriptor device_statistics_;
 };
 
 }  // namespace vantage::testbed

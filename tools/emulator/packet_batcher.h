@@ -14,8 +14,8 @@ namespace vantage::testbed {
 // packet is held for a part of its modelled delay, so batching does not delay its delivery.
 class PacketBatcher {
  public:
-  // Below the UDP limit, and about 20 packets, beyond which a larger batch saves little.
-  static constexpr size_t kMaxBatchSize = 32'000;
+  // Below the UDP limit, with room for the headers of a virtual network.
+  static constexpr size_t kMaxBatchSize = 58'000;
 
   using BatchHandler = std::function<void(size_t host_index, ByteView batch)>;
 

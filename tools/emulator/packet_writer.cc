@@ -10,18 +10,17 @@
 namespace vantage::testbed {
 namespace {
 
-// A packet that is later than this shows that the caller's thread has fallen behind.
-constexpr Duration kMaxInlineLateness = 300us;
 constexpr size_t kMaxUnwrittenCount = 65'536;
 
 }  // namespace
 
-PacketWriter::PacketWriter(TimingHistogram& timing_error)
+PacketWriter::PacketWriter(TimingHistogram& timing_error, Duration max_inline_lateness)
     : timing_error_(timing_error),
+      max_inline_lateness_(max_inline_lateness),
       thread_([this](const std::stop_token& stop_token) { RunThread(stop_token); }) {}
 
 void PacketWriter::Deliver(Delivery delivery, Instant now) {
-  if (unwritten_count_ == 0 && now - delivery.due <= kMaxInlineLateness) {
+  if (unwritten_count_ == 0 && now - delivery.due <= max_inline_lateness_) {
     WritePacket(delivery);
   } else if (unwritten_count_ < kMaxUnwrittenCount) {
     ++unwritten_count_;

@@ -24,7 +24,8 @@ struct Delivery {
 class PacketWriter {
  public:
   // Records in `timing_error`, which must outlive the writer, how late each packet is written.
-  explicit PacketWriter(TimingHistogram& timing_error);
+  // The thread takes over at a packet that is later than `max_inline_lateness`.
+  PacketWriter(TimingHistogram& timing_error, Duration max_inline_lateness);
 
   // Writes the packet or holds it for Flush(). Only one thread may call these two.
   void Deliver(Delivery delivery, Instant now);
@@ -38,6 +39,7 @@ class PacketWriter {
   void RunThread(const std::stop_token& stop_token);
 
   TimingHistogram& timing_error_;
+  Duration max_inline_lateness_;
   std::vector<Delivery> held_;
   std::atomic<size_t> unwritten_count_ = 0;  // Held, queued or being written by the thread.
   std::atomic<uint64_t> drop_count_ = 0;

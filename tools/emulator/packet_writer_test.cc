@@ -16,7 +16,7 @@ TEST(PacketWriterTest, KeepsOrderAcrossInlineAndThreadedWrites) {
   const Descriptor read_end(ends[0]);
   const Descriptor write_end(ends[1]);
   TimingHistogram timing_error;
-  PacketWriter writer(timing_error);
+  PacketWriter writer(timing_error, /*max_inline_lateness=*/300us);
 
   constexpr int kPacketCount = 20'000;
   for (int index = 0; index < kPacketCount; ++index) {
@@ -42,7 +42,7 @@ TEST(PacketWriterTest, KeepsOrderAcrossInlineAndThreadedWrites) {
 
 TEST(PacketWriterTest, CountsAFailedWriteAsADrop) {
   TimingHistogram timing_error;
-  PacketWriter writer(timing_error);
+  PacketWriter writer(timing_error, /*max_inline_lateness=*/300us);
   const Instant now = ReadMachineClock();
   writer.Deliver({.descriptor = -1, .packet = {1}, .due = now}, now);
   EXPECT_EQ(writer.GetDropCount(), 1);

@@ -16,8 +16,8 @@
 namespace vantage::testbed {
 namespace {
 
-constexpr uint8_t kVersion = 2;
-constexpr size_t kHeaderSize = 2;
+constexpr uint8_t kVersion = 3;
+constexpr size_t kHeaderSize = 4;
 
 using RecordBuffer = std::array<uint8_t, kEmulatedMtu + 32>;
 
@@ -27,6 +27,9 @@ constexpr int kMaxReadCount = 32;
 // A longer one may be a step of the wall clock. Uncorrected, it only makes a clock exchange slow.
 constexpr Duration kMaxSocketDelay = 2ms;
 constexpr Duration kMaintenanceInterval = 100ms;
+// The first exchanges, one per maintenance interval, establish the drift. Fewer then suffice.
+constexpr uint64_t kInitialClockExchangeCount = 128;
+constexpr Duration kClockRequestInterval = 450ms;
 // Every peer gets a datagram once in this many intervals (10 s). That keeps neighbour caches and
 // overlay networks from delaying the first packet after a pause.
 constexpr size_t kKeepaliveIntervalCount = 100;
@@ -54,30 +57,33 @@ Instant ReadTime(ByteReader& reader) {
 
 }  // namespace
 
-Tunnel::Tunnel(const std::vector<std::string>& hosts, size_t host_index, uint16_t port)
-    : host_index_(host_index),
+Tunnel::Tunnel(const Scenario& scenario, const MachineOptions& machine)
+    : machine_(machine),
+      forwarding_table_(scenario, machine.placement, machine.hosts.size(), machine.host_index,
+                        machine.uses_forwarding),
       socket_(
           AdoptDescriptor(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket")),
-      batcher_(hosts.size(),
+      batcher_(machine.hosts.size(),
                [this](size_t destination, ByteView batch) {
                  SendDatagram(hosts_[destination], DatagramType::kBatch, batch);
                  ++batch_count_;
                }),
       receive_buffer_(kHeaderSize + PacketBatcher::kMaxBatchSize),
-      next_keepalive_host_(host_index) {
-  for (const std::string& host : hosts) {
-    hosts_.push_back(ResolveHost(host, port));
+      next_keepalive_host_(machine.host_index) {
+  for (const std::string& host : machine.hosts) {
+    hosts_.push_back(ResolveHost(host, machine.port));
   }
   for (const int option : {SO_RCVBUFFORCE, SO_SNDBUFFORCE}) {
     CheckSystemCall(setsockopt(socket_.Get(), SOL_SOCKET, option, &kSocketBufferSize, sizeof(int)),
                     "set the tunnel's socket buffer size");
   }
-  const auto* local = reinterpret_cast<const sockaddr*>(&hosts_.at(host_index));
-  CheckSystemCall(bind(socket_.Get(), local, sizeof(sockaddr_in)),
-                  fmt::format("bind the tunnel to {}:{}", hosts[host_index], port));
+  const auto* local = reinterpret_cast<const sockaddr*>(&hosts_.at(machine.host_index));
+  CheckSystemCall(
+      bind(socket_.Get(), local, sizeof(sockaddr_in)),
+      fmt::format("bind the tunnel to {}:{}", machine.hosts[machine.host_index], machine.port));
 }
 
-void Tunnel::QueuePacket(size_t host_index, const NetworkPacket& packet, Instant now) {
+void Tunnel::QueuePacket(const NetworkPacket& packet, Instant now) {
   RecordBuffer buffer;
   ByteWriter writer(buffer);
   const Instant due(packet.time);
@@ -86,8 +92,13 @@ void Tunnel::QueuePacket(size_t host_index, const NetworkPacket& packet, Instant
   writer.WriteU32(packet.source);
   writer.WriteU32(packet.destination);
   writer.WriteBlob(packet.data);
-  batcher_.AddRecord(host_index, writer.GetWritten(), due, now);
+  QueueRecord(writer.GetWritten(), packet.destination, due, now);
   ++sent_count_;
+}
+
+void Tunnel::QueueRecord(ByteView record, NodeIndex destination, Instant due, Instant now) {
+  batcher_.AddRecord(forwarding_table_.ChooseNextHop(machine_.placement[destination], due, now),
+                     record, due, now);
 }
 
 void Tunnel::ReceivePackets(const PacketHandler& handle_packet) {
@@ -109,6 +120,9 @@ void Tunnel::ReceivePackets(const PacketHandler& handle_packet) {
 void Tunnel::HandleDatagram(const sockaddr_in& sender, ByteReader& reader,
                             const PacketHandler& handle_packet) {
   const auto type = static_cast<DatagramType>(reader.ReadU8());
+  if (const size_t host_index = reader.ReadU16(); host_index < hosts_.size()) {
+    forwarding_table_.RecordArrival(host_index, ReadMachineClock());
+  }
   if (type == DatagramType::kBatch) {
     HandleBatch(reader, handle_packet);
     return;
@@ -125,6 +139,7 @@ void Tunnel::HandleDatagram(const sockaddr_in& sender, ByteReader& reader,
   } else if (type == DatagramType::kClockReply) {
     const Instant reference = ReadTime(reader);
     if (reader.IsComplete()) {
+      ++clock_reply_count_;
       clock_.AddExchange(time, reference, now - socket_delay);
     }
   }
@@ -136,52 +151,67 @@ Duration Tunnel::ReadSocketDelay() const {
   if (ioctl(socket_.Get(), SIOCGSTAMPNS, &time) != 0) {
     return {};
   }
-  const Duration delay = std::chrono::system_clock::now().time_since_epoch() -
-                         std::chrono::seconds(time.tv_sec) - Duration(time.tv_nsec);
+  const Instant arrival = TimestampConverter().ToMachineTime(time);
+  const Duration delay = ReadMachineClock() - arrival;
   return delay > 0ns && delay < kMaxSocketDelay ? delay : 0ns;
 }
 
 void Tunnel::HandleBatch(ByteReader& reader, const PacketHandler& handle_packet) {
-  const Duration offset = clock_.GetOffset(ReadMachineClock());
+  const Instant now = ReadMachineClock();
+  const Duration offset = clock_.GetOffset(now);
   while (!reader.IsEmpty()) {
-    NetworkPacket packet{.time = ReadTime(reader).time_since_epoch() - offset};
+    const ByteView records = reader.PeekRemaining();
+    const Instant due = ReadTime(reader) - offset;
+    NetworkPacket packet{.time = due.time_since_epoch()};
     packet.corruption = reader.ReadU32();
     packet.source = reader.ReadU32();
     packet.destination = reader.ReadU32();
-    packet.data = CopyBytes(reader.ReadBlob());
-    packet.size = static_cast<uint32_t>(packet.data.size());
-    if (reader.IsValid() && packet.data.size() <= kEmulatedMtu) {
-      ++received_count_;
-      handle_packet(std::move(packet));
+    const ByteView data = reader.ReadBlob();
+    if (!reader.IsValid() || data.size() > kEmulatedMtu ||
+        std::max(packet.source, packet.destination) >= machine_.placement.size()) {
+      return;
     }
+    if (machine_.placement[packet.destination] != machine_.host_index) {
+      QueueRecord(records.first(records.size() - reader.PeekRemaining().size()), packet.destination,
+                  due, now);
+      continue;
+    }
+    packet.data = CopyBytes(data);
+    packet.size = static_cast<uint32_t>(data.size());
+    ++received_count_;
+    handle_packet(std::move(packet));
   }
 }
 
 void Tunnel::SendDueDatagrams(Instant now) {
   if (now >= next_maintenance_) {
-    SendMaintenance();
+    SendMaintenance(now);
     next_maintenance_ = now + kMaintenanceInterval;
   }
   batcher_.SendDueBatches(now);
 }
 
-void Tunnel::SendMaintenance() {
-  if (host_index_ != 0) {
+void Tunnel::SendMaintenance(Instant now) {
+  if (!IsReference() && now >= next_clock_request_) {
+    next_clock_request_ =
+        now + (clock_reply_count_ < kInitialClockExchangeCount ? 0ms : kClockRequestInterval);
     RecordBuffer buffer;
     ByteWriter writer(buffer);
     WriteTime(writer, ReadMachineClock());
-    SendDatagram(hosts_[0], DatagramType::kClockRequest, writer.GetWritten());
+    SendDatagram(hosts_.back(), DatagramType::kClockRequest, writer.GetWritten());
   }
   for (size_t count = 0; count <= hosts_.size() / kKeepaliveIntervalCount; ++count) {
     SendDatagram(hosts_[++next_keepalive_host_ % hosts_.size()], DatagramType::kKeepalive, {});
   }
 }
 
-bool Tunnel::IsSynchronized() const { return host_index_ == 0 || clock_.HasEstimate(); }
+bool Tunnel::IsSynchronized() const { return IsReference() || clock_.HasEstimate(); }
 
 void Tunnel::SendDatagram(const sockaddr_in& address, DatagramType type, ByteView body) {
   Bytes datagram = {kVersion, static_cast<uint8_t>(type)};
-  ByteWriter(datagram).WriteBytes(body);
+  ByteWriter writer(datagram);
+  writer.WriteU16(static_cast<uint16_t>(machine_.host_index));
+  writer.WriteBytes(body);
   // A failure is a lost datagram, which the sent and received counts expose.
   sendto(socket_.Get(), datagram.data(), datagram.size(), 0,
          reinterpret_cast<const sockaddr*>(&address), sizeof(address));

@@ -3,7 +3,9 @@
 #include <boost/json.hpp>
 #include <cmath>
 #include <iostream>
+#include <numeric>
 #include <set>
+#include <span>
 
 #include "base/address.h"
 #include "emulator/ip_packet.h"
@@ -45,6 +47,46 @@ bool HasBottleneck(const Scenario& scenario, SiteIndex site) {
     }
   }
   return false;
+}
+
+// Orders `sites` by recursive bisection, so that consecutive ones are near each other. Each cut is
+// across the longest axis, and has as many nodes on one side as on the other.
+void SortByProximity(const Scenario& scenario, const std::vector<size_t>& node_counts,
+                     std::span<SiteIndex> sites) {
+  if (sites.size() <= 2) {
+    return;
+  }
+  const auto get_rtt = [&](SiteIndex from, SiteIndex to) {
+    return ToSeconds(std::min<Duration>(scenario.GetPath(from, to).rtt, 1min));
+  };
+  const auto find_farthest = [&](SiteIndex from) {
+    return std::ranges::max(sites, {}, [&](SiteIndex site) { return get_rtt(from, site); });
+  };
+  const SiteIndex last = find_farthest(sites[0]);
+  const SiteIndex first = find_farthest(last);
+  std::ranges::stable_sort(
+      sites, {}, [&](SiteIndex site) { return get_rtt(first, site) - get_rtt(last, site); });
+  size_t total_count = 0;
+  for (const SiteIndex site : sites) {
+    total_count += node_counts[site];
+  }
+  size_t cut = 1;
+  for (size_t count = node_counts[sites[0]]; cut + 1 < sites.size() && 2 * count < total_count;) {
+    count += node_counts[sites[cut++]];
+  }
+  SortByProximity(scenario, node_counts, sites.first(cut));
+  SortByProximity(scenario, node_counts, sites.subspan(cut));
+}
+
+std::vector<SiteIndex> ListSitesByProximity(const Scenario& scenario) {
+  std::vector<size_t> node_counts(scenario.sites.size());
+  for (const NodeSpec& node : scenario.nodes) {
+    ++node_counts[node.site];
+  }
+  std::vector<SiteIndex> sites(scenario.sites.size());
+  std::iota(sites.begin(), sites.end(), 0);
+  SortByProximity(scenario, node_counts, sites);
+  return sites;
 }
 
 json::object DescribeNode(const Scenario& scenario, NodeIndex index) {
@@ -119,13 +161,15 @@ void PrintDescription(const Scenario& scenario) {
                        {"servers", json::value_from(spec->servers)},
                        {"channel", GetChannelName(*spec, is_overlay)}});
   }
-  std::cout << json::object{{"name", scenario.name},
-                            {"settle_s", ToSeconds(scenario.settle)},
-                            {"warmup_s", ToSeconds(scenario.warmup)},
-                            {"duration_s", ToSeconds(scenario.duration)},
-                            {"drain_timeout_s", ToSeconds(kDrainTimeout)},
-                            {"nodes", nodes},
-                            {"traffic", traffic}};
+  std::cout << json::object{
+      {"name", scenario.name},
+      {"settle_s", ToSeconds(scenario.settle)},
+      {"warmup_s", ToSeconds(scenario.warmup)},
+      {"duration_s", ToSeconds(scenario.duration)},
+      {"drain_timeout_s", ToSeconds(kDrainTimeout)},
+      {"nodes", nodes},
+      {"sites_by_proximity", json::value_from(ListSitesByProximity(scenario))},
+      {"traffic", traffic}};
 }
 
 void PrintRoutes(const Scenario& scenario) {
