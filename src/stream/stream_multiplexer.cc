@@ -233,10 +233,13 @@ void StreamMultiplexer::MoveStreams(StreamMultiplexer& target, Instant first_sen
                                     const Error& error) {
   CheckInvariant(&target != this && target.role_ == Role::kOpener && target.peer_ == peer_,
                  "streams move to another opener for the same peer");
+  const Error unknown_outcome{ErrorCode::kOutcomeUnknown,
+                              "the peer lost the session after the stream's data may have arrived"};
   while (!unanswered_.empty()) {
     Stream& stream = *unanswered_.front().stream;
     if (stream.unanswered->first_send_time < first_sent_since) {
-      FailStream(stream, error, StreamTable::Notification::kAbort);
+      FailStream(stream, stream.HasSentData() ? unknown_outcome : error,
+                 StreamTable::Notification::kAbort);
       continue;
     }
     const Instant open_time = stream.unanswered->open_time;

@@ -119,7 +119,8 @@ class StreamMultiplexer {
   Instant FailStalled(Instant stall_start, Duration default_timeout,
                       const std::function<Error(Duration)>& make_error);
   // Restarts on `target` the unanswered streams that never left or first left at or after
-  // `first_sent_since`, and fails the others with `error`. Both multiplexers are openers.
+  // `first_sent_since`, and fails the others with `error`, or with kOutcomeUnknown if they have
+  // sent data and are unanswered. Both multiplexers are openers.
   void MoveStreams(StreamMultiplexer& target, Instant first_sent_since, const Error& error);
 
  private:

@@ -136,9 +136,6 @@ void OpenerSession::Restart(const SessionRejection& rejection) {
     DestroyCircuit(*circuits_.front());
   }
   std::unique_ptr<StreamMultiplexer> lost = std::exchange(streams_, CreateMultiplexer());
-  lost->FailUnanswered({ErrorCode::kOutcomeUnknown,
-                        "the peer lost the session after the stream's data may have arrived"},
-                       unusable_since);
   lost->MoveStreams(*streams_, unusable_since,
                     {rejection.code, MaskUnprintable(rejection.message)});
   lost.reset();

@@ -87,6 +87,16 @@ TEST_P(RestartTest, RequestThatFollowsRestartSucceeds) {
   EXPECT_TRUE(FindEvent(harness_, stream, kOpener, kClose));
 }
 
+// A session without a working circuit holds new streams back.
+TEST_P(RestartTest, RequestThatWaitedUnsentForTheRestartSucceeds) {
+  harness_.InjectFault(kServer, std::get<0>(GetParam()), 4s);
+  harness_.OpenStream(kClient, kServer, kLookup);
+  simulator_.RunFor(3700ms);
+  const uint64_t stream = harness_.OpenStream(kClient, kServer, kLookup);
+  ExpectNoViolation(harness_);
+  EXPECT_TRUE(FindEvent(harness_, stream, kOpener, kClose));
+}
+
 INSTANTIATE_TEST_SUITE_P(DisksAndClocks, RestartTest,
                          testing::Combine(testing::Values(Fault::kCrash, Fault::kCrashOldDisk),
                                           /*step_days=*/testing::Values(-400, 0, 400),

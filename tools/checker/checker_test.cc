@@ -153,6 +153,14 @@ TEST_F(CheckerTest, CatchesUndocumentedError) {
   ExpectViolations({"termination"});
 }
 
+TEST_F(CheckerTest, CatchesUnknownOutcomeOfStreamThatSentNothing) {
+  AddFault(kCrash, 1s);
+  AddError(kOpener, "outcome_unknown", /*peer_may_have_data=*/false);
+  ExpectViolations({"termination"});
+  history_.back().value = 1;
+  ExpectViolations({});
+}
+
 TEST_F(CheckerTest, CatchesFailureWhileRouteExists) {
   AddFault(kCrash, 60s, /*node=*/2);
   AddError(kOpener, "timeout");

@@ -103,6 +103,9 @@ void CheckTermination(const StreamRecord& stream, Side side) {
     stream.AddViolation(
         Property::kTermination, last->time,
         fmt::format("{} got undocumented error={}", GetSideName(side), last->error));
+  } else if (last->error == "outcome_unknown" && last->value == 0) {
+    stream.AddViolation(Property::kTermination, last->time,
+                        "error=outcome_unknown although the stream sent no data");
   }
   if (side == Side::kOpener && last->type == EventType::kClose) {
     ++stream.GetVerdict().completed_count;
