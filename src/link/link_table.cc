@@ -16,6 +16,9 @@ constexpr double kMaxReplyBurst = 256 * 1024;
 // A reply to an unauthenticated datagram is at most this many times its size (RFC 9000, 8.1).
 constexpr size_t kMaxAmplification = 3;
 constexpr size_t kRecordQuerySize = kMaxRecordSize / kMaxAmplification;
+// Set in an "unknown link" reply for this long after a hello was dropped for lack of budget.
+constexpr uint8_t kDroppingHellosFlag = 1;
+constexpr Duration kHelloDropMemory = 1s;
 
 Bytes BuildPrologue(LinkId id) {
   Bytes prologue;
@@ -93,7 +96,7 @@ bool LinkTable::HandleLinkPacket(Instant receive_time, const AddressPair& addres
   }
   if (entry == links_.end()) {
     if (header.urgency >= ReportUrgency::kPrompt) {
-      SendSetupReply(address, SetupType::kUnknownLink, datagram.subspan(1, sizeof(LinkId)));
+      SendUnknownLink(address, header.link_id);
     }
     return false;
   }
@@ -231,6 +234,8 @@ bool LinkTable::AcceptLink(const AddressPair& address, LinkId id, size_t hello_s
                            const Result<HandshakeService::Acceptance>& acceptance) {
   if (!acceptance) {
     const ErrorCode code = acceptance.error().code;
+    hello_drop_time_ =
+        code == ErrorCode::kOverloaded ? context_.runtime.GetNow() : hello_drop_time_;
     if (code == ErrorCode::kPeerRestarted &&
         GetIpSize(address.remote,
                   kSetupHeaderSize + MeshCipher::kOverhead + observer_->GetOwnRecord().size()) <=
@@ -319,15 +324,25 @@ bool LinkTable::HandleRecordReply(const SocketAddress& address, ByteView body) {
   return true;
 }
 
+void LinkTable::SendUnknownLink(const AddressPair& address, LinkId id) {
+  std::array<uint8_t, sizeof(LinkId) + 1> body{};
+  ByteWriter writer(body);
+  writer.WriteU32(id);
+  writer.WriteU8(
+      context_.runtime.GetNow() < hello_drop_time_ + kHelloDropMemory ? kDroppingHellosFlag : 0);
+  SendSetupReply(address, SetupType::kUnknownLink, body);
+}
+
 // Anyone who has seen the link's ID can forge this, but it only costs a new handshake.
 bool LinkTable::HandleUnknownLink(const SocketAddress& address, ByteView body) {
   ByteReader reader(body);
   const auto entry = links_.find(reader.ReadU32());
+  const bool is_dropping_hellos = (reader.ReadU8() & kDroppingHellosFlag) != 0;
   if (!reader.IsValid() || entry == links_.end() ||
       entry->second.link->GetAddress().remote != address) {
     return false;
   }
-  entry->second.neighbor->HandleUnknownAtPeer(*entry->second.link);
+  entry->second.neighbor->HandleUnknownAtPeer(*entry->second.link, is_dropping_hellos);
   return true;
 }
 

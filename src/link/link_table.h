@@ -82,6 +82,7 @@ class LinkTable final : public Neighbors {
   bool HandleRevocationReply(ByteView body);
   bool HandleHeldRecord(ByteView body);
   bool HandleRecordReply(const SocketAddress& address, ByteView body);
+  void SendUnknownLink(const AddressPair& address, LinkId id);
   bool HandleUnknownLink(const SocketAddress& address, ByteView body);
 
   void AnnounceAddress(NodeId reporter);
@@ -110,6 +111,7 @@ class LinkTable final : public Neighbors {
   TokenBucket reply_budget_;
   // Every peer that an announcement reaches reports the change again.
   ActionBudget announcement_budget_{2s, 1};
+  Instant hello_drop_time_ = kDistantPast;
   Timer expiry_timer_;
 };
 

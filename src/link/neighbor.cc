@@ -144,7 +144,7 @@ void Neighbor::OpenLink(const SocketAddress& address, const DhPublicKey& setup_k
   if (std::optional<Link::Parameters> parameters = table_.InitiateLink(address, setup_key)) {
     parameters->peer_certificate = std::move(certificate);
     // All neighbours of an office that has restarted reconnect at once.
-    const bool has_restarted = std::ranges::any_of(links_, &Link::IsUnknownAtPeer);
+    const bool has_restarted = active_link_ != nullptr && active_link_->IsUnknownAtPeer();
     Link& link = AddLink(std::move(*parameters));
     if (has_restarted) {
       peer_load_.AssumeLate();
@@ -204,10 +204,12 @@ void Neighbor::HandlePacketReceived(Link& link, const CpuLoad& load) {
   }
 }
 
-void Neighbor::HandleUnknownAtPeer(Link& link) {
+void Neighbor::HandleUnknownAtPeer(Link& link, bool is_dropping_hellos) {
   if (link.IsAwaitingPeer()) {
-    // The peer answers, but has ignored the hello, so its handshake budget may be spent.
-    peer_load_.AssumeLate();
+    // Otherwise the hello was lost or overtaken.
+    if (is_dropping_hellos) {
+      peer_load_.AssumeLate();
+    }
     return;
   }
   if (link.IsUnknownAtPeer()) {

@@ -59,7 +59,8 @@ class Neighbor final : public EgressPort, private Link::Owner {
   // Probes the link that carries the traffic, if there is one.
   void SendProbe();
   void HandlePacketReceived(Link& link, const CpuLoad& load);
-  void HandleUnknownAtPeer(Link& link);
+  // If `is_dropping_hellos`, the peer's handshake budget is spent.
+  void HandleUnknownAtPeer(Link& link, bool is_dropping_hellos);
   void HandleReservation(const Reservation& reservation) {
     if (active_link_ != nullptr) {
       active_link_->HandleReservation(reservation);

@@ -36,6 +36,9 @@ constexpr Duration kMaxRaceInterval = 800ms;
 constexpr Duration kMaxActiveAge = 3s;
 // The timeouts of a peer that reports overload are most likely due to that, on any route.
 constexpr Duration kOverloadedPeerRaceDelay = 1s;
+// The first race of an outage waits neither for that nor for the retry budget once the route has
+// left a packet unanswered for this long. Relays limit the circuits that reach a late peer.
+constexpr Duration kMaxFirstRaceDelay = 1700ms;
 
 }  // namespace
 
@@ -308,6 +311,16 @@ void InteractivePlanner::UpdateStandby() {
   }
 }
 
+bool InteractivePlanner::TryChargeRace() {
+  const Instant now = context_.GetNow();
+  const TrackedCircuit& current = *circuits_.Find(route_);
+  if (race_interval_ == kMinRaceInterval && now - kMaxFirstRaceDelay >= current.unanswered_since) {
+    return context_.budgets.races.TryConsume(now);
+  }
+  return (!circuits_.IsPeerOverloaded() || now >= current.state_time + kOverloadedPeerRaceDelay) &&
+         circuits_.TryChargeRetry() && context_.budgets.races.TryConsume(now);
+}
+
 void InteractivePlanner::RaceCandidates() {
   const Instant now = context_.GetNow();
   if (now < next_race_time_ || circuits_.GetStreamCount() == 0 ||
@@ -318,9 +331,7 @@ void InteractivePlanner::RaceCandidates() {
           })) {
     return;
   }
-  if ((circuits_.IsPeerOverloaded() &&
-       now < circuits_.Find(route_)->state_time + kOverloadedPeerRaceDelay) ||
-      !context_.budgets.races.TryConsume(now) || !circuits_.TryChargeRetry()) {
+  if (!TryChargeRace()) {
     return;
   }
   next_race_time_ = now + context_.control.DrawInterval(race_interval_);

@@ -45,6 +45,8 @@ class InteractivePlanner {
   // Added to a route's cost when standbys are compared.
   Duration GetStandbyPenalty(const Route& route, bool has_home_relay, bool is_measured) const;
   void UpdateStandby();
+  // Returns whether the budgets and the peer's load allow a race now.
+  bool TryChargeRace();
   void RaceCandidates();
   std::vector<RouteCandidate> SelectRaceCandidates(size_t max_count);
 

@@ -237,7 +237,9 @@ void Circuit::ArmRecoveryTimer() {
 
 void Circuit::HandleRecoveryTimer() {
   const Instant now = runtime_.GetNow();
-  if (const Instant retry_time = owner_.GetPeerLoad().GetRetryTime(); now < retry_time) {
+  const Instant retry_time =
+      recovery_.LimitRetryTime(now, owner_.GetPeerLoad().GetRetryTime(), GetMargins());
+  if (now < retry_time) {
     recovery_timer_.ArmAt(retry_time);
     return;
   }
@@ -316,6 +318,7 @@ CircuitMetrics Circuit::GetMetrics() const {
       .route = identity_.route,
       .state = GetState(),
       .is_suspected = IsSuspected(),
+      .unanswered_since = recovery_.GetHealth().GetUnansweredSince(),
       .base_rtt = recovery_.GetRtt().GetInteractive().HasSample() ? GetMinRtt() : Duration(),
       .smoothed_rtt = recovery_.GetRtt().GetInteractive().HasSample() ? GetRtt() : Duration(),
       .latest_rtt = recovery_.GetRtt().GetInteractive().HasSample()

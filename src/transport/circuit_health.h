@@ -60,12 +60,15 @@ class CircuitHealth {
   // `timeout` is the time within which a packet is normally acknowledged.
   Instant GetDeadline(Duration timeout) const {
     if (timeout_count_ == 0) {
-      return std::min(unanswered_since_, large_unanswered_since_) + timeout;
+      return GetUnansweredSince() + timeout;
     }
     const Duration backoff = IsFailing() ? std::min(timeout_count_, 10) * kMaxBackoff / 10 : 0ms;
     return last_timeout_time_ + std::max(timeout, backoff);
   }
 
+  Instant GetUnansweredSince() const {
+    return std::min(unanswered_since_, large_unanswered_since_);
+  }
   bool IsConfirmed() const { return is_confirmed_; }
   bool IsAwaitingAck() const { return unanswered_since_ != kDistantFuture; }
   bool IsSuspected() const { return timeout_count_ > 0; }

@@ -9,6 +9,10 @@ namespace vantage {
 namespace {
 
 constexpr Duration kMinHealthTimeout = 50ms;
+// Margins and the retry budget reflect what the peer announced before the failure. Whatever that
+// was, two timeouts and a race of new circuits must fit in the 3 s of P2. Only measured round trips
+// lead beyond this.
+constexpr Duration kMaxExtendedHealthTimeout = 850ms;
 constexpr Duration kMinStaleAge = 1s;
 
 }  // namespace
@@ -58,6 +62,15 @@ void LossRecovery::DeclareAllLost(StreamMultiplexer& streams) {
   }
 }
 
+Instant LossRecovery::LimitRetryTime(Instant now, Instant retry_time,
+                                     const Margins& margins) const {
+  if (health_.IsFailing()) {
+    return retry_time;
+  }
+  return std::min(retry_time, health_.GetDeadline(std::max(GetHealthTimeout(now, margins),
+                                                           kMaxExtendedHealthTimeout)));
+}
+
 Instant LossRecovery::GetNextDeadline(Instant now, const Margins& margins) const {
   Instant deadline = GetHealthDeadline(now, margins);
   for (const Priority priority : kPriorities) {
@@ -90,9 +103,10 @@ Duration LossRecovery::GetHealthTimeout(Instant now, const Margins& margins) con
                         GetSent(Priority::kLargeMessage).GetBytesInFlight() > 0;
   const Duration ack_delay =
       has_bulk ? bulk_ack_policy_.GetMaxAckDelay(now) + kBulkAckDelay : kInteractiveAckDelay;
+  const Duration timeout =
+      GetTiming(now, Priority::kInteractive, margins).rtt_upper_bound + ack_delay;
   return std::max(
-      kMinHealthTimeout,
-      GetTiming(now, Priority::kInteractive, margins).rtt_upper_bound + ack_delay + margins.health);
+      {kMinHealthTimeout, timeout, std::min(timeout + margins.health, kMaxExtendedHealthTimeout)});
 }
 
 }  // namespace vantage

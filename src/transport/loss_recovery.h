@@ -49,6 +49,8 @@ class LossRecovery {
   Instant GetHealthDeadline(Instant now, const Margins& margins) const {
     return health_.GetDeadline(GetHealthTimeout(now, margins));
   }
+  // Returns `retry_time` of the retry budget, or an earlier time if failure detection needs that.
+  Instant LimitRetryTime(Instant now, Instant retry_time, const Margins& margins) const;
   // The earlier of GetHealthDeadline() and when DetectLosses() is next due for any priority.
   Instant GetNextDeadline(Instant now, const Margins& margins) const;
 

@@ -36,6 +36,8 @@ struct CircuitMetrics {
   CircuitState state = CircuitState::kConnecting;
   // A packet has timed out, and nothing has been acknowledged since.
   bool is_suspected = false;
+  // Since when an acknowledgment has been due, or kDistantFuture.
+  Instant unanswered_since = kDistantFuture;
   // Interactive round trips: the minimum of recent samples, their average and the last. Zero until
   // measured.
   Duration base_rtt{};

@@ -9,10 +9,6 @@ namespace {
 using enum checker::EventType;
 using enum checker::Side;
 
-FaultHarness::Options GetLargeMeshOptions() {
-  return {.configure = [](NodeIndex, NodeConfig& config) { config.tuning.large_mesh = true; }};
-}
-
 std::string MakeDirectScenario() {
   return MakeRelayedScenario() + "[[path]]\nbetween = [\"s0\", \"s1\"]\nrtt_ms = 60\n";
 }

@@ -32,6 +32,10 @@ inline std::string MakeRelayedScenario(double loss_percent = 0) {
   return text;
 }
 
+inline FaultHarness::Options GetLargeMeshOptions() {
+  return {.configure = [](NodeIndex, NodeConfig& config) { config.tuning.large_mesh = true; }};
+}
+
 inline checker::Verdict ExpectNoViolation(FaultHarness& harness,
                                           const checker::Limits& limits = {}) {
   checker::Verdict verdict = harness.DrainAndCheck(limits);

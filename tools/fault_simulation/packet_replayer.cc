@@ -1,7 +1,5 @@
 #include "fault_simulation/packet_replayer.h"
 
-#include "link/link_table.h"
-
 namespace vantage::testbed {
 namespace {
 
@@ -10,6 +8,10 @@ constexpr Duration kMeanDelay = 6s;
 constexpr double kSpoofProbability = 0.25;
 
 }  // namespace
+
+LinkTable& GetLinkTable(const Node& node) {
+  return static_cast<LinkTable&>(const_cast<Neighbors&>(node.GetNeighbors()));
+}
 
 PacketReplayer::PacketReplayer(Simulator& simulator, const Options& options, uint64_t seed)
     : simulator_(simulator), options_(options), random_(seed) {
@@ -72,9 +74,8 @@ void PacketReplayer::ReplayAsMember(const NetworkPacket& packet, NodeIndex sourc
   WriteCircuitHeader(header, writer);
   writer.WriteBytes(body_reader.PeekRemaining());
   if (payload.size() + Link::kOverhead <= kBaseDatagramSize) {
-    // The product offers no way to misbehave, so this reaches into the node's link table.
-    auto& links = static_cast<LinkTable&>(const_cast<Neighbors&>(node->GetNeighbors()));
-    links.AcquireNeighbor(simulator_.GetId(packet.destination))
+    GetLinkTable(*node)
+        .AcquireNeighbor(simulator_.GetId(packet.destination))
         ->SendPayload(PayloadKind::kCircuit, payload);
     replayed_setup_count_ += header.setup->IsEarly() ? 1 : 0;
   }

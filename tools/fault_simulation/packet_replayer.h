@@ -3,9 +3,13 @@
 #include <vector>
 
 #include "base/random.h"
+#include "link/link_table.h"
 #include "simulator/simulator.h"
 
 namespace vantage::testbed {
+
+// For faults that the node's interface offers no way to inject.
+LinkTable& GetLinkTable(const Node& node);
 
 // Captures datagrams, delays some by seconds, and replays them in two ways: unchanged, as an
 // attacker on the path can, and under fresh link authentication, as a member that relays them can.

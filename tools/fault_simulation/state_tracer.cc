@@ -62,8 +62,9 @@ std::string StateTracer::DescribeNode(const Node& node) const {
     if (session.stream_count == 0) {
       continue;
     }
-    text += fmt::format(" | {} {}{}:", session.is_opener ? "to" : "from", indexes_.at(session.peer),
-                        session.is_established ? "" : " (no keys)");
+    text += fmt::format(" | {} {}{}{}:", session.is_opener ? "to" : "from",
+                        indexes_.at(session.peer), session.is_established ? "" : " (no keys)",
+                        node.GetNeighbors().IsPeerLate(session.peer) ? " (late)" : "");
     for (const CircuitMetrics& circuit : session.circuits) {
       text += DescribeCircuit(circuit, session.roles);
     }
@@ -82,7 +83,9 @@ std::string StateTracer::DescribeCircuit(const CircuitMetrics& circuit,
   return fmt::format(
       " {}[{}]{}{}{}={}", circuit.number, relays, roles.interactive == circuit.number ? "i" : "",
       roles.standby == circuit.number ? "s" : "", roles.HasBulkRole(circuit.number) ? "b" : "",
-      kStateNames[static_cast<size_t>(circuit.state)]);
+      circuit.is_suspected && circuit.state == CircuitState::kWorking
+          ? "suspected"
+          : kStateNames[static_cast<size_t>(circuit.state)]);
 }
 
 std::unique_ptr<StateTracer> StartTracer(Simulator& simulator, Trace trace) {

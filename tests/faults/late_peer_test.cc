@@ -1,0 +1,76 @@
+// P2 while a peer counts as late, which lengthens timeouts and rations retries.
+
+#include "fault_simulation/packet_replayer.h"
+#include "relayed_mesh.h"
+
+namespace vantage::testbed {
+namespace {
+
+constexpr checker::Script kUpload = {.request_size = 3'000'000, .response_size = 200};
+
+// The client's NAT drops what the server sends from a new address.
+std::string MakeNatScenario(int direct_rtt_ms) {
+  std::string text = MakeRelayedScenario();
+  text.insert(text.find("role = \"home\""), "nat = \"symmetric\"\n");
+  return text + fmt::format("[[path]]\nbetween = [\"s0\", \"s1\"]\nrtt_ms = {}\n", direct_rtt_ms);
+}
+
+PeerLoad& GetPeerLoad(FaultHarness& harness, NodeIndex node, NodeIndex peer) {
+  Simulator& simulator = harness.GetSimulator();
+  return GetLinkTable(*simulator.WakeNode(node))
+      .AcquireNeighbor(simulator.GetId(peer))
+      ->GetPeerLoad();
+}
+
+// The last packet before the failure announces the lateness, so no later one can withdraw it.
+TEST(LatePeerTest, StreamResumesWhenDirectPathFailsDuringPeakOfLateness) {
+  for (const checker::Script& script : {kLookup, kPull, kUpload}) {
+    for (const Duration lateness : {20ms, 60ms, 200ms, 1000ms}) {
+      FaultHarness harness(MakeNatScenario(70), GetLargeMeshOptions());
+      harness.OpenStream(kClient, kServer, kLookup);
+      harness.GetSimulator().RunFor(15s);
+      harness.OpenStream(kClient, kServer, script);
+      harness.GetSimulator().RunFor(script.response_size == kLookup.response_size ? 0ms : 200ms);
+      harness.CutPath(kClient, kServer, 60s);
+      harness.GetSimulator().RunFor(60ms);
+      GetPeerLoad(harness, kClient, kServer).HandlePacket({lateness, /*is_shared=*/true});
+      const checker::Verdict verdict = ExpectNoViolation(harness);
+      EXPECT_EQ(verdict.completed_count, 2);
+      EXPECT_LT(verdict.longest_stall, 2300ms)
+          << "lateness_ms=" << ToMilliseconds(lateness) << " request_size=" << script.request_size
+          << " stall_s=" << ToSeconds(verdict.longest_stall);
+    }
+  }
+}
+
+// The server answers the packet behind a lost hello with "unknown link", as it does when its
+// handshake budget is spent.
+TEST(LatePeerTest, LostHelloAfterAddressChangeDoesNotDelayFailover) {
+  for (const checker::Script& script : {kPull, kUpload}) {
+    FaultHarness harness(MakeNatScenario(60), GetLargeMeshOptions());
+    Simulator& simulator = harness.GetSimulator();
+    harness.OpenStream(kClient, kServer, script);
+    simulator.RunFor(300ms);
+    int hello_count = 0;
+    Duration first_hello_time{};
+    // Drops the first hello, and from one round trip later everything on the direct path.
+    simulator.SetPacketFilter([&](const NetworkPacket& packet) {
+      if (packet.source != kClient || packet.destination != kServer) {
+        return true;
+      }
+      const auto setup = IsLinkPacket(packet.data) ? std::nullopt : ParseSetupDatagram(packet.data);
+      if (setup && setup->type == SetupType::kHello) {
+        first_hello_time = hello_count++ == 0 ? simulator.GetNow() : first_hello_time;
+        return false;
+      }
+      return hello_count == 0 || simulator.GetNow() < first_hello_time + 60ms;
+    });
+    harness.InjectFault(kServer, Fault::kChangeAddress, 0s);
+    const checker::Verdict verdict = ExpectNoViolation(harness);
+    EXPECT_GT(hello_count, 0);
+    EXPECT_LT(ToSeconds(verdict.longest_stall), 1);
+  }
+}
+
+}  // namespace
+}  // namespace vantage::testbed
