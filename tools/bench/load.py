@@ -1,6 +1,7 @@
 """Runs a load generator on each local endpoint of a scenario."""
 
 import select
+import sys
 from collections import Counter, defaultdict
 from typing import Self
 
@@ -34,8 +35,18 @@ class Load:
                 channels[channel.client].append({
                     "server": network.scenario.nodes[channel.server].index, "name": channel.name,
                     "address": address, "port": port})
-        for node in sorted(endpoints & self._system.local_nodes):
-            self._start_process(node, channels[node])
+        nodes = sorted(endpoints & self._system.local_nodes)
+        has_library = any(map(self._system.get_socket_path, nodes))
+        workloads = network.scenario.plan_workloads(
+            nodes, self._max_tcp_idle_count if has_library else sys.maxsize)
+        for node in nodes:
+            self.processes.append(JsonProcess(f"vantage-loadgen on {node}", network.wrap_command(
+                node, [LOAD_GENERATOR, "run", *network.scenario.arguments])))
+        for node, workload, process in zip(nodes, workloads, self.processes):
+            process.send_message({
+                "workload": workload, "channels": channels[node],
+                "address": network.LISTEN_ADDRESS, "port": network.get_port(node, SERVER_PORT),
+                "socket_path": str(self._system.get_socket_path(node) or "")})
         for process in self.processes:
             process.receive_message()
         return self
@@ -69,15 +80,3 @@ class Load:
             results.append(message["results"])
             counts.update(message["counts"])
         return results, counts
-
-    def _start_process(self, node: str, channels: list[Json]) -> None:
-        network = self._system.network
-        process = JsonProcess(f"vantage-loadgen on {node}", network.wrap_command(
-            node, [LOAD_GENERATOR, "run", *network.scenario.arguments]))
-        self.processes.append(process)
-        config = {"node": network.scenario.nodes[node].index, "channels": channels,
-                  "address": network.LISTEN_ADDRESS, "port": network.get_port(node, SERVER_PORT)}
-        if socket_path := self._system.get_socket_path(node):
-            config["library"] = {"socket_path": str(socket_path),
-                                 "max_tcp_idle_count": self._max_tcp_idle_count}
-        process.send_message(config)

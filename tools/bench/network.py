@@ -19,7 +19,7 @@ from bench.programs import EMULATOR, BenchError, Command, Json, JsonProcess, run
 from bench.scenario import Scenario
 from bench.usage import ProcessSnapshot, Usage
 
-CONTROL_PROTOCOL_VERSION = 1
+CONTROL_PROTOCOL_VERSION = 2
 # With fewer, the programs under test need the emulator's core too.
 MIN_CORE_COUNT_FOR_RESERVATION = 4
 # The node's own host does the translation: its UDP leaves from another port, and only replies to a

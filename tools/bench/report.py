@@ -77,12 +77,12 @@ def format_core_usage(machines: list[Json]) -> list[str]:
         for title, machine in samples.items():
             parts = {"daemons": sum(daemon["cores"] for daemon in machine["daemons"]),
                      "emulator": machine["emulator_cores"],
-                     "load generators": machine["load_generator_cores"],
-                     "steal": machine["steal_cores"]}
+                     "load generators": machine["load_generator_cores"]}
             busy_cores = machine["cpu_load"] * machine["core_count"]
             parts["other"] = max(0, busy_cores - sum(parts.values()))
             lines.append(f"{title}: {busy_cores:.2f} of {machine['core_count']}; "
-                         + ", ".join(f"{part} {cores:.2f}" for part, cores in parts.items()))
+                         + ", ".join(f"{part} {cores:.2f}" for part, cores in parts.items())
+                         + f"; steal {machine['steal_cores']:.2f}")
     return lines
 
 

@@ -14,7 +14,7 @@ from bench.load import Load
 from bench.network import EmulatedNetwork, Network
 from bench.programs import BenchError, Json
 from bench.systems import System
-from bench.usage import ProcessSnapshot, Usage, read_machine_cpu_s
+from bench.usage import ProcessSnapshot, Usage, read_idle_and_steal_s
 
 RESULT_VERSION = 2
 # Added to the settle time for each local node, so that the last daemon to start gets all of it.
@@ -75,7 +75,7 @@ class EventPlayer:
 @dataclass(frozen=True)
 class UsageSample:
     time_s: float
-    machine_cpu_s: float
+    idle_s: float
     steal_s: float
     command_cpu_s: dict[str, float]
     emulator: Usage
@@ -86,7 +86,7 @@ class UsageSample:
 def sample_usage(network: Network, load: Load) -> UsageSample:
     snapshot = ProcessSnapshot()
     return UsageSample(
-        time.monotonic(), *read_machine_cpu_s(), snapshot.command_cpu_s,
+        time.monotonic(), *read_idle_and_steal_s(), snapshot.command_cpu_s,
         snapshot.get_tree_usage(network.emulator.process.pid)
         if isinstance(network, EmulatedNetwork) else Usage(),
         sum((snapshot.get_tree_usage(each.process.pid) for each in load.processes), Usage()),
@@ -103,7 +103,7 @@ def describe_machine(network: Network, first: UsageSample, last: UsageSample) ->
     return {
         "host_index": network.cluster.host_index,
         "core_count": core_count,
-        "cpu_load": (last.machine_cpu_s - first.machine_cpu_s) / interval_s / core_count,
+        "cpu_load": 1 - (last.idle_s - first.idle_s) / interval_s / core_count,
         "steal_cores": (last.steal_s - first.steal_s) / interval_s,
         "busiest_commands": dict(heapq.nlargest(REPORTED_COMMAND_COUNT, command_cores,
                                                 key=itemgetter(1))),
@@ -135,6 +135,8 @@ def agree_on_origin(network: Network) -> int:
         delay_s = network.scenario.settle_s + NODE_START_S * max(node_counts)
         return time.monotonic_ns() + read_clock_offset_ns(network) + int(delay_s * 1e9)
 
+    if isinstance(network, EmulatedNetwork):
+        network.call_emulator("wait_until_synchronized")
     return network.cluster.combine_values(len(network.local_nodes), choose_origin)
 
 

@@ -80,6 +80,14 @@ class Scenario:
         routes = (Route(**fields) for fields in self._run_query("routes")["routes"])
         return {(route.nodes[0], route.nodes[-1]): route for route in routes}
 
-    def _run_query(self, subcommand: str) -> Json:
-        reply: Json = json.loads(run_checked([LOAD_GENERATOR, subcommand, *self.arguments]))
+    def plan_workloads(self, nodes: list[str], max_tcp_idle_count: int) -> list[Json]:
+        """Return what the load generator of each node must do."""
+        workloads: list[Json] = self._run_query(
+            "plan", nodes=[self.nodes[node].index for node in nodes],
+            max_tcp_idle_count=max_tcp_idle_count)["workloads"]
+        return workloads
+
+    def _run_query(self, subcommand: str, **request: object) -> Json:
+        reply: Json = json.loads(
+            run_checked([LOAD_GENERATOR, subcommand, *self.arguments], json.dumps(request)))
         return reply

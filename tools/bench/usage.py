@@ -44,15 +44,17 @@ class ProcessSnapshot:
         return sum(map(self.get_tree_usage, self._children[pid]), self._usage.get(pid, Usage()))
 
 
-def read_machine_cpu_s() -> tuple[float, float]:
-    """Return the CPU time that this process's allowed cores did not spend idle since boot, and the
-    part of it that the hypervisor took."""
+def read_idle_and_steal_s() -> tuple[float, float]:
+    """Return how long this process's allowed cores have been idle, and waiting for the hypervisor.
+
+    The kernel measures both exactly. It only samples busy time, which misses periodic short work.
+    """
     cores = {f"cpu{core}" for core in os.sched_getaffinity(0)}
-    busy_ticks = steal_ticks = 0
+    idle_ticks = steal_ticks = 0
     for line in Path("/proc/stat").read_text().splitlines():
         name, *fields = line.split()
         if name in cores:
-            user, nice, system, _idle, _iowait, irq, softirq, steal = map(int, fields[:8])
-            busy_ticks += user + nice + system + irq + softirq + steal
+            idle, iowait, _irq, _softirq, steal = map(int, fields[3:8])
+            idle_ticks += idle + iowait
             steal_ticks += steal
-    return busy_ticks / TICKS_PER_SECOND, steal_ticks / TICKS_PER_SECOND
+    return idle_ticks / TICKS_PER_SECOND, steal_ticks / TICKS_PER_SECOND

@@ -13,7 +13,8 @@ namespace {
 namespace json = boost::json;
 using json::value_to;
 
-constexpr int kProtocolVersion = 1;
+constexpr int kProtocolVersion = 2;
+constexpr Duration kSynchronizationTimeout = 120s;
 
 json::value DescribeEvent(const EventSpec& event) {
   json::object rates;
@@ -76,6 +77,8 @@ json::value ControlChannel::DispatchCommand(const json::value& command) {
   }
   if (name == "apply_event") {
     ApplyScenarioEvent(command);
+  } else if (name == "wait_until_synchronized") {
+    emulator_.RunUntilSynchronized(kSynchronizationTimeout);
   } else if (name == "set_origin") {
     emulator_.SetOrigin(Instant(Duration(command.at("origin_ns").as_int64())));
   } else {

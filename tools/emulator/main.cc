@@ -15,8 +15,6 @@
 namespace vantage::testbed {
 namespace {
 
-constexpr Duration kSynchronizationTimeout = 120s;
-
 // A packet must leave on time even when the programs under test keep every core busy. Where the
 // kernel refuses the priority, the reported timing error shows the effect. Threads inherit both
 // settings.
@@ -50,7 +48,6 @@ void RunEmulator(ScenarioOptions options, const MachineOptions& machine, Duratio
   Emulator emulator(scenario, machine, tick);
   ControlChannel channel(scenario, {std::istreambuf_iterator<char>(file), {}}, options.overrides,
                          emulator);
-  emulator.RunUntilSynchronized(kSynchronizationTimeout);
 
   std::string input;
   std::vector<char> buffer(1 << 16);

@@ -8,6 +8,7 @@ namespace vantage::testbed {
 
 void PrintDescription(const Scenario& scenario);
 void PrintRoutes(const Scenario& scenario);
+void PrintWorkloads(const Scenario& scenario);
 void RunLoad(const Scenario& scenario);
 void PrintReport(Scenario scenario);
 

@@ -20,6 +20,7 @@ int main(int argc, char** argv) try {
   };
   add_command("describe", "Prints the nodes and who talks to whom", testbed::PrintDescription);
   add_command("routes", "Prints the best route of each client and server", testbed::PrintRoutes);
+  add_command("plan", "Prints the workloads of the given nodes", testbed::PrintWorkloads);
   add_command("run", "Runs one node's client and server", testbed::RunLoad);
   add_command("report", "Merges raw results into metrics", testbed::PrintReport);
   CLI11_PARSE(app, argc, argv);

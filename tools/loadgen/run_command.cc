@@ -3,13 +3,21 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/json.hpp>
 #include <iostream>
-#include <limits>
 
 #include "loadgen/commands.h"
 #include "loadgen/load_client.h"
 #include "loadgen/load_server.h"
+#include "network/json_codec.h"
 
 namespace vantage::testbed {
+
+BOOST_DESCRIBE_STRUCT(PlannedRequest, (),
+                      (start, spec_index, client, server, request_bytes, response_bytes))
+BOOST_DESCRIBE_STRUCT(PlannedStream, (), (start, stop, spec_index, client, server))
+BOOST_DESCRIBE_STRUCT(NodeWorkload, (),
+                      (requests, bulk, idle, library_idle, served_cross_traffic,
+                       serves_library_streams))
+
 namespace {
 
 namespace asio = boost::asio;
@@ -46,17 +54,23 @@ json::object DescribeCounts(const StreamCounts& counts) {
 
 }  // namespace
 
+void PrintWorkloads(const Scenario& scenario) {
+  const json::value request = ReadMessage();
+  const auto max_tcp_idle_count = value_to<size_t>(request.at("max_tcp_idle_count"));
+  const WorkloadPlan plan = PlanWorkload(scenario);
+  json::array workloads;
+  for (const NodeIndex node : value_to<std::vector<NodeIndex>>(request.at("nodes"))) {
+    workloads.push_back(EncodeJson(SelectNodeWorkload(scenario, plan, node, max_tcp_idle_count)));
+  }
+  WriteMessage({{"workloads", workloads}});
+}
+
 void RunLoad(const Scenario& scenario) {
   const json::object config = ReadMessage().as_object();
-  std::string socket_path;
-  size_t max_tcp_idle_count = std::numeric_limits<size_t>::max();
-  if (const json::value* library = config.if_contains("library")) {
-    socket_path = value_to<std::string>(library->at("socket_path"));
-    max_tcp_idle_count = value_to<size_t>(library->at("max_tcp_idle_count"));
-  }
+  const auto socket_path = value_to<std::string>(config.at("socket_path"));
+  NodeWorkload workload;
+  DecodeJson(config.at("workload"), workload);
   LoadContext context{.scenario = scenario};
-  NodeWorkload workload = SelectNodeWorkload(
-      scenario, PlanWorkload(scenario), value_to<NodeIndex>(config.at("node")), max_tcp_idle_count);
 
   LoadServer server(context, ParseEndpoint(config), workload.served_cross_traffic, socket_path);
   context.SpawnTask(server.AcceptTcpStreams());

@@ -1,11 +1,6 @@
 // Implements every JSON function of this directory, because Boost.JSON compiles slowly.
 
-#include <boost/describe/class.hpp>
-#include <boost/json.hpp>
-#include <boost/mp11/algorithm.hpp>
-#include <cmath>
-#include <ranges>
-
+#include "network/json_codec.h"
 #include "network/raw_results.h"
 #include "network/report.h"
 
@@ -37,62 +32,6 @@ namespace json = boost::json;
 
 constexpr int kFormatVersion = 1;
 
-template <typename T>
-concept Described = boost::describe::has_describe_members<T>::value;
-
-template <Described T, typename Visitor>
-void VisitMembers(Visitor visit) {
-  boost::mp11::mp_for_each<boost::describe::describe_members<T, boost::describe::mod_public>>(
-      visit);
-}
-
-// Durations are nanoseconds, and maps are arrays of [key, value].
-template <typename T>
-json::value Encode(const T& value) {
-  if constexpr (Described<T>) {
-    json::object object;
-    VisitMembers<T>([&](auto member) { object[member.name] = Encode(value.*member.pointer); });
-    return object;
-  } else if constexpr (std::is_same_v<T, Duration>) {
-    return value.count();
-  } else if constexpr (std::is_enum_v<T>) {
-    return static_cast<int>(value);
-  } else if constexpr (std::is_floating_point_v<T>) {
-    return std::isfinite(value) ? json::value(value) : json::value();
-  } else if constexpr (requires { value.second; }) {
-    return json::array{Encode(value.first), Encode(value.second)};
-  } else if constexpr (std::ranges::range<T> && !std::is_same_v<T, std::string>) {
-    json::array array;
-    for (const auto& element : value) {
-      array.push_back(Encode(element));
-    }
-    return array;
-  } else {
-    return json::value(value);
-  }
-}
-
-template <typename T>
-void Decode(const json::value& input, T& value) {
-  if constexpr (Described<T>) {
-    VisitMembers<T>([&](auto member) { Decode(input.at(member.name), value.*member.pointer); });
-  } else if constexpr (std::is_same_v<T, Duration>) {
-    value = Duration(input.as_int64());
-  } else if constexpr (std::is_enum_v<T>) {
-    value = static_cast<T>(input.to_number<uint8_t>());
-  } else if constexpr (requires { typename T::mapped_type; }) {
-    for (const json::value& entry : input.as_array()) {
-      Decode(entry.at(1), value[entry.at(0).to_number<typename T::key_type>()]);
-    }
-  } else if constexpr (std::ranges::range<T>) {
-    for (const json::value& element : input.as_array()) {
-      Decode(element, value.emplace_back());
-    }
-  } else {
-    value = json::value_to<T>(input);
-  }
-}
-
 std::string SerializeVersioned(json::value document) {
   document.as_object()["version"] = kFormatVersion;
   return json::serialize(document);
@@ -101,7 +40,7 @@ std::string SerializeVersioned(json::value document) {
 }  // namespace
 
 std::string SerializeRawResults(const RawResults& results) {
-  return SerializeVersioned(Encode(results));
+  return SerializeVersioned(EncodeJson(results));
 }
 
 Result<RawResults> ParseRawResults(std::string_view json) {
@@ -112,7 +51,7 @@ Result<RawResults> ParseRawResults(std::string_view json) {
                        version, kFormatVersion);
     }
     RawResults results;
-    Decode(document, results);
+    DecodeJson(document, results);
     return results;
   } catch (const std::exception& error) {
     return MakeError(ErrorCode::kInvalidArgument, "malformed raw results: {}", error.what());
@@ -120,8 +59,8 @@ Result<RawResults> ParseRawResults(std::string_view json) {
 }
 
 std::string FormatJsonReport(const Metrics& metrics) {
-  json::value document = Encode(metrics);
-  document.as_object()["headline"] = Encode(metrics.p99_latency_ratio);
+  json::value document = EncodeJson(metrics);
+  document.as_object()["headline"] = EncodeJson(metrics.p99_latency_ratio);
   return SerializeVersioned(std::move(document));
 }
 
