@@ -45,10 +45,7 @@ class ProcessSnapshot:
 
 
 def read_idle_and_steal_s() -> tuple[float, float]:
-    """Return how long this process's allowed cores have been idle, and waiting for the hypervisor.
-
-    The kernel measures both exactly. It only samples busy time, which misses periodic short work.
-    """
+    """Return how long this process's cores have been idle, and waiting for the hypervisor."""
     cores = {f"cpu{core}" for core in os.sched_getaffinity(0)}
     idle_ticks = steal_ticks = 0
     for line in Path("/proc/stat").read_text().splitlines():

@@ -23,6 +23,9 @@ constexpr int kMaxWriterCount = 8;
 constexpr int kMinCoreCountForWriterThreads = 4;
 // A packet that is this much later than its tick shows that the main thread has fallen behind.
 constexpr Duration kMaxInlineLateness = 100us;
+// The kernel samples CPU use at its own tick. At a constant phase to that, the samples would miss
+// the emulator and the programs that it wakes.
+constexpr Duration kTickSkew = 1us;
 constexpr Duration kMaxLateness = 20ms;
 // Packets are read well ahead of their delivery, so inputs are polled instead of causing wake-ups.
 constexpr Duration kMaxPollInterval = 1ms;
@@ -38,7 +41,7 @@ int CountCores() {
 Emulator::Emulator(const Scenario& scenario, MachineOptions machine, Duration tick)
     : scenario_(scenario),
       machine_(std::move(machine)),
-      tick_(tick),
+      tick_(tick - kTickSkew),
       poll_interval_(kMaxPollInterval),
       epoll_(AdoptDescriptor(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {
   const bool is_distributed = machine_.hosts.size() > 1;

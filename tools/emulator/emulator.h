@@ -23,7 +23,7 @@ namespace vantage::testbed {
 class Emulator {
  public:
   // `scenario` must outlive the emulator. A wake-up costs as much as ten packets (up to 60 us in a
-  // virtual machine), so the emulator wakes only at multiples of `tick`.
+  // virtual machine), so the emulator wakes at most about once per `tick`.
   Emulator(const Scenario& scenario, MachineOptions machine, Duration tick);
   Emulator(const Emulator&) = delete;
   Emulator& operator=(const Emulator&) = delete;
