@@ -117,11 +117,15 @@ void OfficeMonitor::HandleMissingHeartbeat(NodeId office) {
   MonitoredOffice& monitored = monitored_.at(office);
   const Duration request_time = monitored.request_count++ * kRequestInterval;
   const bool is_receiving = HasInboundTraffic(monitored);
-  if (request_time >= monitored.request_timeout && is_receiving) {
+  // After an outage of this node, the office's answer may take longer than the first other packet.
+  if (!is_receiving) {
+    monitored.min_report_time = context_.GetNow() + kRequestDelay;
+  }
+  if (request_time >= monitored.request_timeout && context_.GetNow() >= monitored.min_report_time) {
     failure_callback_(office);
     return;
   }
-  if (request_time >= 2 * monitored.request_timeout) {
+  if (request_time >= 2 * monitored.request_timeout && !is_receiving) {
     return;
   }
   monitored.timer.ArmAfter(kRequestInterval);

@@ -31,6 +31,7 @@ class OfficeMonitor {
     // Counts timer intervals rather than elapsed time, which a pause of this process would inflate.
     int request_count = 0;
     Duration request_timeout{};
+    Instant min_report_time = kDistantPast;
     // Other neighbours whose packets show that this node still receives.
     std::vector<NodeId> reference_peers;
   };

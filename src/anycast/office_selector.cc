@@ -16,6 +16,8 @@ constexpr Duration kNormalSilence = 50ms;
 constexpr Duration kMaxSilence = 1s;
 // Gives a health check time to disprove a report.
 constexpr Duration kMinReplacedOutage = 300ms;
+// A refused stream waits for a health check for two round trips and this long.
+constexpr Duration kRefreshMargin = 100ms;
 
 // A hold-down doubles with each refusal that follows it. An overload ends soon once streams leave.
 constexpr Duration kMinHoldDown = 1s;
@@ -73,12 +75,16 @@ Result<std::optional<NodeId>> OfficeSelector::SelectOffice(const std::string& se
   // A refused stream is safe to retry, which it would no longer be after a move to a dead office.
   const Candidate& best = candidates.front();
   const bool is_usable = best.rank < (excluded.empty() ? Rank::kUnavailable : Rank::kUnverified);
-  const bool is_waiting = !is_usable && (excluded.empty() || best.rank == Rank::kUnverified);
+  bool is_waiting = !is_usable && (excluded.empty() || best.rank == Rank::kUnverified);
   for (const Candidate& candidate : candidates) {
     const bool is_in_doubt =
         candidate.rank == Rank::kInTransition || candidate.rank >= Rank::kUnverified;
     if (is_in_doubt && (best.rank != Rank::kServing || candidate.cost < best.cost)) {
-      health_.RequestCheck(candidate.office, is_waiting);
+      health_.RequestCheck(candidate.office, /*is_urgent=*/!is_usable);
+      // Nobody announces a recovery, so a refusal is not final until an old report has been
+      // checked.
+      is_waiting = is_waiting ||
+                   health_.IsRefreshing(candidate.office, (2 * candidate.cost) + kRefreshMargin);
     }
   }
   if (!is_usable && !is_waiting) {

@@ -18,6 +18,7 @@ constexpr Duration kReportLifetime = 10s;
 constexpr Duration kRestartTime = 3s;
 // Lets the links and routes to a peer settle, and spreads the return of its clients.
 constexpr Duration kRecoveryTime = 1500ms;
+constexpr Duration kMinStaleAge = 1s;
 constexpr Duration kAnswerLifetime = 30s;
 
 }  // namespace
@@ -99,6 +100,7 @@ void PeerHealth::RequestCheck(NodeId peer, bool is_urgent) {
     return;
   }
   entry->is_checking = true;
+  entry->check_start_time = context_.GetNow();
   ++check_count_;
   rpc_.Call(peer, kHealthService, Bytes(kCheckSize), kCheckTimeout,
             [this, peer](const Result<Bytes>& response) { HandleCheckResult(peer, response); });
@@ -150,6 +152,12 @@ bool PeerHealth::IsRestarting(NodeId peer) const {
 
 bool PeerHealth::IsRecovering(NodeId peer) const {
   return context_.GetNow() < GetEntry(peer).recovery_end_time;
+}
+
+bool PeerHealth::IsRefreshing(NodeId peer, Duration max_duration) const {
+  const Entry& entry = GetEntry(peer);
+  return entry.is_checking && entry.check_start_time > entry.report_time + kMinStaleAge &&
+         context_.GetNow() < entry.check_start_time + max_duration;
 }
 
 bool PeerHealth::HasAnsweredRecently(NodeId peer) const {

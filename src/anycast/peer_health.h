@@ -36,6 +36,8 @@ class PeerHealth {
   // True for about a second after `peer` has passed a check that follows a failed one.
   bool IsRecovering(NodeId peer) const;
   bool HasAnsweredRecently(NodeId peer) const;
+  // True if the state of `peer` is old, and a check of it has run for less than `max_duration`.
+  bool IsRefreshing(NodeId peer, Duration max_duration) const;
 
  private:
   struct Entry {
@@ -45,7 +47,8 @@ class PeerHealth {
     Instant stop_time = kDistantPast;
     Instant answer_time = kDistantPast;
     Instant recovery_end_time = kDistantPast;
-    // When the latest check ended.
+    // When the latest check began and ended.
+    Instant check_start_time = kDistantPast;
     Instant check_time = kDistantPast;
     bool is_checking = false;
     int failed_check_count = 0;

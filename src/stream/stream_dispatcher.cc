@@ -145,14 +145,29 @@ bool StreamDispatcher::TryRecover(Stream& stream, const Error& error, bool is_re
   }
   states_[stream.handle] = std::move(state);
   // A refusal shows that a route exists, so the timeouts start anew.
-  const Instant open_time = is_refusal ? waiting_.GetNow() : stream.unanswered->open_time;
+  RequeueStream(stream, is_refusal ? waiting_.GetNow() : stream.unanswered->open_time);
+  return true;
+}
+
+void StreamDispatcher::ReselectPeer(Stream& stream) {
+  const auto entry = states_.find(stream.handle);
+  if (entry == states_.end() || !CheckWaitingCount()) {
+    return;
+  }
+  const DispatchState& state = entry->second;
+  const auto selection = policy_.SelectPeer(state.destination, stream.service, state.excluded);
+  if (selection && *selection != stream.peer.id) {
+    RequeueStream(stream, stream.unanswered->open_time);
+  }
+}
+
+void StreamDispatcher::RequeueStream(Stream& stream, Instant open_time) {
   stream.multiplexer->Detach(stream);
   stream.Restart();
   waiting_.AttachUnanswered(stream, open_time);
   table_.Update(stream);
   // The caller may be closing a session, so the next one is opened later.
   ScheduleDispatch();
-  return true;
 }
 
 void StreamDispatcher::DispatchWaitingStreams() {

@@ -30,6 +30,8 @@ class StreamDispatcher final : private StreamMultiplexer::Delegate {
   void HandleDestruction(StreamHandle handle) { states_.erase(handle); }
   // Returns true if the stream now waits for another peer, and so must not fail with `error`.
   bool TryRecover(Stream& stream, const Error& error, bool is_refusal);
+  // Moves `stream`, which has sent no frame, if the policy no longer selects its peer.
+  void ReselectPeer(Stream& stream);
 
  private:
   // Of a stream whose peer the policy selects.
@@ -49,6 +51,7 @@ class StreamDispatcher final : private StreamMultiplexer::Delegate {
   // Returns a new stream to the first selected peer whose session admits it, or null to wait.
   Result<Stream*> OpenAtSelectedPeer(DispatchState& state, const std::string& service);
   Result<> CheckWaitingCount() const;
+  void RequeueStream(Stream& stream, Instant open_time);
   void DispatchWaitingStreams();
   void DispatchStream(Stream& stream);
 

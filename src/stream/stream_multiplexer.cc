@@ -190,6 +190,15 @@ void StreamMultiplexer::FailUnanswered(const Error& error, Instant opened_by) {
   }
 }
 
+void StreamMultiplexer::RedispatchUnsent() {
+  StreamDispatcher* dispatcher = table_.GetDispatcher();
+  for (auto entry = unanswered_.begin(); dispatcher != nullptr && entry != unanswered_.end();) {
+    if (Stream& stream = *(entry++)->stream; stream.id == 0) {
+      dispatcher->ReselectPeer(stream);
+    }
+  }
+}
+
 void StreamMultiplexer::SetStallTimeout(const Stream& stream, Duration timeout) {
   if (timeout > Duration::zero()) {
     stall_timeouts_[stream.id] = timeout;

@@ -111,6 +111,8 @@ class StreamMultiplexer {
   void FailAll(const Error& error);
   // Fails the unanswered streams that were opened at or before `opened_by`. The session goes on.
   void FailUnanswered(const Error& error, Instant opened_by = kDistantFuture);
+  // Lets the streams that have sent no frame move to another peer, if their destination has one.
+  void RedispatchUnsent();
   // The same for the unverified streams.
   void FailUnverified(const Error& error, Instant opened_by);
   // Fails each stream whose own timeout, or else `default_timeout`, has passed since `stall_start`,

@@ -52,7 +52,7 @@ StreamMultiplexer* OpenerSession::PrepareForNewStream() {
 PeerAvailability OpenerSession::GetAvailability() const {
   const Duration rtt = interactive_ != nullptr ? interactive_->GetRtt() : Duration();
   const Instant waiting_since =
-      IsStalled() ? last_receive_time_
+      IsStalled() ? GetStallStartTime()
                   : std::max(last_receive_time_, streams_->GetOldestUnansweredOpenTime());
   const bool is_relayed = interactive_ != nullptr && interactive_->IsConfirmed() &&
                           !interactive_->GetIdentity().route.empty();
@@ -370,6 +370,7 @@ Instant OpenerSession::VerifyNewStreams() {
   for (const auto& circuit : circuits_) {
     streams_->MarkVerified(circuit->GetLargeDeliveryTime());
   }
+  streams_->RedispatchUnsent();
   // The lateness of a peer does not excuse a session that has no working route.
   if (!GetLimits().verifies_new_streams && !IsStalled()) {
     streams_->MarkVerified(now);

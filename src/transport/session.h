@@ -72,6 +72,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   // Returns a suffix for an error message if a hop's MTU is too small, or else an empty string.
   std::string DescribeMtuFailure() const;
   bool IsStalled() const { return stall_.IsStalled(); }
+  Instant GetStallStartTime() const { return stall_.GetStartTime(); }
 
   SessionContext& context_;
   Runtime& runtime_;

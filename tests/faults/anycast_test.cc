@@ -224,6 +224,35 @@ TEST(AnycastTest, WithoutAnyOfficeStreamsFailInTimeAndRecover) {
   EXPECT_EQ(RunLookup(harness).error, "");
 }
 
+// The office's heartbeats pass, so no monitor reports it.
+TEST(AnycastTest, UnsentStreamLeavesOfficeThatDropsLargePackets) {
+  FaultHarness harness(MakeScenario());
+  ExpectOneRoundTrip(RunLookup(harness), kNear);
+  harness.InjectFault(kNear, Fault::kDropLarge, 20s);
+  for (const StreamOutcome& outcome : RunLookups(harness, kAnyNode, 200)) {
+    EXPECT_TRUE(outcome.error.empty() || !outcome.is_retry_safe) << outcome.error;
+  }
+  ExpectNoViolation(harness);
+}
+
+TEST(AnycastTest, MonitorThatWasCutOffReportsNoHealthyOffice) {
+  for (Duration outage = 300ms; outage <= 700ms; outage += 50ms) {
+    FaultHarness harness(MakeScenario());
+    harness.InjectFault(kMiddle, Fault::kCutInbound, outage);
+    harness.GetSimulator().RunFor(1500ms);
+    ExpectOneRoundTrip(RunLookup(harness), kNear);
+  }
+}
+
+TEST(AnycastTest, RefusedStreamMovesToOfficeThatRecoveredUnnoticed) {
+  FaultHarness harness(MakeScenario());
+  harness.InjectFault(kMiddle, Fault::kCut, 2s);
+  harness.GetSimulator().RunFor(6s);
+  SetStreamLimit(harness, kNear, 0);
+  SetStreamLimit(harness, kFar, 0);
+  EXPECT_EQ(RunLookup(harness).acceptor, kMiddle);
+}
+
 TEST(AnycastTest, RefusedUploadMovesWithAllItsData) {
   FaultHarness harness(MakeScenario());
   SetStreamLimit(harness, kNear, 0);

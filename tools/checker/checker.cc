@@ -70,13 +70,14 @@ const Event* StreamRecord::FindLast(Side side) const {
 
 Verdict CheckHistory(History history, const Limits& limits) {
   std::ranges::stable_sort(history, {}, &Event::time);
-  std::vector<const Event*> faults;
+  std::vector<const Event*> node_events;
   std::map<uint64_t, std::vector<const Event*>> streams;
   for (const Event& event : history) {
-    (event.IsFault() ? faults : streams[event.stream]).push_back(&event);
+    (event.IsNodeEvent() ? node_events : streams[event.stream]).push_back(&event);
   }
 
   Verdict verdict;
+  std::vector<StreamRecord> anycast_failures;
   for (auto& [id, events] : streams) {
     const StreamRecord stream(std::move(events), verdict);
     if (stream.GetOpen().type != EventType::kOpen || stream.GetOpen().side != Side::kOpener) {
@@ -86,10 +87,11 @@ Verdict CheckHistory(History history, const Limits& limits) {
     }
     ++verdict.stream_count;
     CheckSafety(stream);
-    if (limits.checks_liveness) {
-      CheckLiveness(stream, faults, limits);
+    if (limits.checks_liveness && CheckLiveness(stream, node_events, limits)) {
+      anycast_failures.push_back(stream);
     }
   }
+  CheckAnycastFailures(std::move(anycast_failures), node_events, limits);
   std::ranges::stable_sort(verdict.violations, {}, &Violation::time);
   return verdict;
 }

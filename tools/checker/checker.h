@@ -27,6 +27,8 @@ std::string_view GetPropertyName(Property property);
 struct Limits {
   Duration resume_time = 3s;
   Duration stall_timeout = 10s;
+  // Streams to SERVICE.any avoid an office this long after their opener could learn of its failure.
+  Duration anycast_notice_time = 1s;
   // R + 100 ms on a network without loss or faults.
   Duration refusal_time = 3s;
   // False skips kAvailability to kRefusalTime, which a machine that is short of CPU can violate.

@@ -223,6 +223,56 @@ TEST_F(CheckerTest, CatchesSlowRefusal) {
   ExpectViolations({"refusal_time"}, {.refusal_time = 199ms});
 }
 
+// Builds the history of failed anycast streams from node 0 in a mesh whose offices are nodes 1
+// and 2.
+class AnycastCheckerTest : public CheckerTest {
+ protected:
+  AnycastCheckerTest() {
+    history_.clear();
+    AddFault(kOffer, 0s, 1);
+    AddFault(kOffer, 0s, 2);
+  }
+
+  void AddFailure(Duration open_time, const std::string& name, bool peer_may_have_data = true) {
+    const uint64_t stream = history_.size();
+    history_.push_back({open_time, 0, kOpen, stream, kOpener, kAnyNode});
+    history_.push_back(
+        {open_time + 2s, 0, kError, stream, kOpener, peer_may_have_data ? 1U : 0U, 0, name});
+  }
+};
+
+TEST_F(AnycastCheckerTest, CatchesFailureOneSecondAfterReportedOutage) {
+  AddFault(kCut, 60s);
+  AddFailure(900ms, "unreachable");
+  ExpectViolations({});
+  AddFailure(1s, "unreachable");
+  ExpectViolations({"availability"});
+}
+
+TEST_F(AnycastCheckerTest, CatchesFailureOneSecondAfterFirstFailureInUnreportedOutage) {
+  AddFault(kCutLarge, 60s);
+  AddFailure(5s, "unreachable");
+  AddFailure(5900ms, "unreachable");
+  ExpectViolations({});
+  AddFailure(6s, "unreachable");
+  ExpectViolations({"availability"});
+}
+
+TEST_F(AnycastCheckerTest, CatchesFailureOfStreamThatCouldHaveMoved) {
+  AddFault(kCrash, 60s);
+  AddFailure(0s, "unreachable", /*peer_may_have_data=*/false);
+  ExpectViolations({"availability"});
+}
+
+TEST_F(AnycastCheckerTest, CatchesRefusalUnlessEveryOfficeIsUnavailable) {
+  AddFault(kOverload, 60s);
+  AddFault(kCut, 60s, /*node=*/3);
+  AddFailure(0s, "overloaded", /*peer_may_have_data=*/false);
+  ExpectViolations({"availability"});
+  AddFault(kCut, 60s, /*node=*/2);
+  ExpectViolations({});
+}
+
 TEST(HistoryTest, NamesMalformedLine) {
   EXPECT_EQ(ParseHistory("vantage-history 2\n").error().message,
             "line 1: expected \"vantage-history 1\"");

@@ -48,7 +48,9 @@ enum class EventType : uint8_t {
   // No route for data-sized packets, in at least one direction. An address change is a cut of zero
   // duration.
   kCut,
+  kCutLarge,  // A cut that small packets pass.
   kOverload,
+  kOffer,  // No fault: `node` is an office that serves SERVICE.any.
 };
 
 struct Event {
@@ -61,7 +63,7 @@ struct Event {
   uint32_t checksum = 0;
   std::string error;
 
-  bool IsFault() const { return type >= EventType::kCrash; }
+  bool IsNodeEvent() const { return type >= EventType::kCrash; }
   // For kIdle and faults.
   Duration GetEndTime() const { return time + Duration(value); }
   bool operator==(const Event&) const = default;

@@ -38,7 +38,8 @@ class LivenessCheck {
         limits_(limits),
         lifetime_{stream.GetOpen().time, stream.GetEvents().back()->time} {
     for (const Event* fault : faults) {
-      if ((IsOfEndpoint(*fault) || MayMisleadAnycast(*fault)) && fault->time <= lifetime_.end &&
+      if (IsOfEndpoint(*fault) && fault->type != EventType::kOffer &&
+          fault->time <= lifetime_.end &&
           fault->GetEndTime() + limits.resume_time >= lifetime_.begin) {
         (fault->type == EventType::kOverload ? overloads_ : outages_).push_back(fault);
       }
@@ -55,27 +56,29 @@ class LivenessCheck {
     CheckRefusalTime();
   }
 
+  bool HasFailedWithHealthyOpener() const {
+    const Event* error = FindFailure();
+    return error != nullptr && !MayFailBy(error->time, Side::kOpener);
+  }
+
  private:
   bool IsOfEndpoint(const Event& fault) const {
     return fault.node == stream_.GetNode(Side::kOpener) ||
            fault.node == stream_.GetNode(Side::kAcceptor);
   }
 
-  // An anycast stream that nobody accepted may have gone to any office whose fault was news. A cut
-  // may hit only large packets, which the opener learns only by sending some.
-  bool MayMisleadAnycast(const Event& fault) const {
-    return stream_.GetNode(Side::kAcceptor) == kAnyNode &&
-           (fault.type >= EventType::kCut || fault.time + limits_.resume_time > lifetime_.begin);
-  }
-
-  // Returns whether an outage that began by `time` permits the stream to fail. An established
-  // stream must survive an outage that ends early enough to resume before the stall timeout.
-  bool MayFailBy(Duration time) const {
+  // Returns whether an outage that began by `time`, at `side` if given, permits the stream to fail.
+  // An established stream must survive an outage that ends early enough to resume before the stall
+  // timeout.
+  bool MayFailBy(Duration time, std::optional<Side> side = std::nullopt) const {
     const Event* accept = stream_.FindFirst(EventType::kAccept);
     Interval merged{-kDistantFuture.time_since_epoch(), -kDistantFuture.time_since_epoch()};
     for (const Event* outage : outages_) {
       if (outage->time > time) {
         break;
+      }
+      if (side && outage->node != stream_.GetNode(*side)) {
+        continue;
       }
       if (outage->time > merged.end + limits_.resume_time) {
         merged.begin = outage->time;
@@ -111,10 +114,11 @@ class LivenessCheck {
     return exclusions;
   }
 
-  void CheckAvailability() const {
+  // Returns the stream's first error, unless a reset or an endpoint's overload explains it.
+  const Event* FindFailure() const {
     const Event* error = stream_.FindFirst(EventType::kError);
-    if (error == nullptr || MayFailBy(error->time)) {
-      return;
+    if (error == nullptr) {
+      return nullptr;
     }
     const Event* reset = stream_.FindFirst(EventType::kReset);
     const bool is_reset = reset != nullptr && reset->time <= error->time;
@@ -123,7 +127,14 @@ class LivenessCheck {
                             (error->error == "reset" && !stream_.FindFirst(EventType::kAccept));
     const bool is_shed =
         !overloads_.empty() && (is_refusal || stream_.FindFirst(EventType::kIdle) != nullptr);
-    if (!is_reset && !is_shed) {
+    return is_reset || is_shed ? nullptr : error;
+  }
+
+  bool IsAcceptorKnown() const { return stream_.GetNode(Side::kAcceptor) != kAnyNode; }
+
+  void CheckAvailability() const {
+    if (const Event* error = FindFailure();
+        error != nullptr && IsAcceptorKnown() && !MayFailBy(error->time)) {
       stream_.AddViolation(Property::kAvailability, error->time,
                            fmt::format("{} got error={} although a route existed",
                                        GetSideName(error->side), error->error));
@@ -134,7 +145,7 @@ class LivenessCheck {
     // A stream that might have failed but did not must resume like any other.
     const bool has_failed = stream_.FindFirst(EventType::kError) != nullptr ||
                             stream_.FindFirst(EventType::kReset) != nullptr;
-    if (has_failed && MayFailBy(lifetime_.end)) {
+    if (has_failed && (!IsAcceptorKnown() || MayFailBy(lifetime_.end))) {
       return;
     }
     const Interval gap =
@@ -176,8 +187,7 @@ class LivenessCheck {
     const bool has_no_route = std::ranges::any_of(outages_, [&](const Event* outage) {
       // A crashed node runs again up to `resume_time` before it is due to be ready.
       const Duration margin = outage->type == EventType::kCrash ? limits_.resume_time : 0s;
-      return IsOfEndpoint(*outage) && outage->time <= lifetime_.begin &&
-             outage->GetEndTime() - margin >= deadline;
+      return outage->time <= lifetime_.begin && outage->GetEndTime() - margin >= deadline;
     });
     const bool is_opener_inactive = stream_.FindFirst(EventType::kIdle, Side::kOpener) != nullptr ||
                                     std::ranges::any_of(outages_, [&](const Event* outage) {
@@ -216,9 +226,11 @@ class LivenessCheck {
 
 }  // namespace
 
-void CheckLiveness(const StreamRecord& stream, std::span<const Event* const> faults,
+bool CheckLiveness(const StreamRecord& stream, std::span<const Event* const> node_events,
                    const Limits& limits) {
-  LivenessCheck(stream, faults, limits).Run();
+  const LivenessCheck check(stream, node_events, limits);
+  check.Run();
+  return stream.IsAnycast() && check.HasFailedWithHealthyOpener();
 }
 
 }  // namespace vantage::checker

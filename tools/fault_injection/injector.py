@@ -22,10 +22,12 @@ class Injector:
     """Keeps faults on the relays and, one at a time, on the endpoints of a running mesh."""
 
     def __init__(self, network: EmulatedNetwork, mesh: Mesh, seed: int) -> None:
-        self.history_lines = [HISTORY_HEADER]
         self._network = network
         self._random = random.Random(seed)
         names = network.scenario.node_names
+        self.history_lines = [HISTORY_HEADER] + [
+            f"0 {index} offer 0 opener 0 0 -"
+            for index, name in enumerate(names) if name.startswith("office")]
         self._healthy_relays = [name for name in names if name.startswith("relay")]
         self._endpoints = [name for name in names if name not in self._healthy_relays]
         self._timers: list[tuple[float, int, Action]] = []

@@ -51,11 +51,14 @@ FaultHarness::FaultHarness(std::string_view scenario_text, const Options& option
 SimulatorOptions FaultHarness::MakeSimulatorOptions(const Options& options) {
   SimulatorOptions simulator_options{.wakeup_latency = options.wakeup_latency,
                                      .packet_cost = options.packet_cost};
-  simulator_options.configure = [configure = options.configure](NodeIndex node,
-                                                                NodeConfig& config) {
+  simulator_options.configure = [this, configure = options.configure](NodeIndex node,
+                                                                      NodeConfig& config) {
     config.service_names = {std::string(ScriptedApplication::kService)};
     if (configure) {
       configure(node, config);
+    }
+    if (scenario_.nodes[node].is_office && !config.service_names.empty()) {
+      history_.push_back({.node = node, .type = checker::EventType::kOffer});
     }
   };
   simulator_options.make_application = [this, shim = options.shim](const ProcessContext& context) {
@@ -145,7 +148,7 @@ void FaultHarness::InjectFault(NodeIndex node, Fault fault, Duration duration) {
       break;
     case Fault::kDropLarge:
     case Fault::kDropLargeInbound:
-      RecordFault(node, checker::EventType::kCut, duration);
+      RecordFault(node, checker::EventType::kCutLarge, duration);
       [[fallthrough]];
     case Fault::kShrinkMtu:
     case Fault::kMinMtu:
