@@ -9,6 +9,7 @@ from pathlib import Path
 
 from bench.network import EmulatedNetwork
 from bench.scenario import Scenario
+from fault_injection.commands.edited_tree_workload import EditedTreeWorkload
 from fault_injection.commands.fault_rounds import FaultRounds
 from fault_injection.commands.history import Kind, Operation
 from fault_injection.commands.membership_workload import MembershipWorkload
@@ -26,11 +27,12 @@ def repeat_step(studio: Studio, step: Step, generator: random.Random) -> None:
         step(generator)
 
 
-def record_recovery(studio: Studio, transfers: TransferWorkload,
+def record_recovery(studio: Studio, transfers: TransferWorkload, edited_tree: EditedTreeWorkload,
                     membership: MembershipWorkload) -> None:
     """Without faults or other users, every kind of command must succeed."""
     operations = [transfers.put_path(studio.homes[0], path) for path in PUT_PATHS]
     operations += [transfers.get_path(home, path) for home in studio.homes for path in LAYOUTS]
+    operations.append(edited_tree.get_tree(random.Random(0)))
     failures = [operation.message for operation in operations if not operation.succeeded]
     deadline, generator = time.monotonic() + RECOVERY_TIMEOUT_S, random.Random(0)
     while not membership.run_member_lifecycle(studio.member_hosts[0], generator):
@@ -46,10 +48,12 @@ def run_campaign(directory: Path, round_count: int, seed: int, binary: Path) -> 
     with EmulatedNetwork(Scenario(Path(__file__).with_name("topology.toml")), directory) as network:
         studio = Studio(network, binary)
         transfers, membership = TransferWorkload(studio), MembershipWorkload(studio)
+        edited_tree = EditedTreeWorkload(studio)
         studio.mesh.start()
         rounds = FaultRounds(studio, transfers, membership, seed)
         steps: list[Step] = [
             transfers.change_sources, transfers.read_share,
+            edited_tree.edit_tree, edited_tree.get_tree,
             *(functools.partial(transfers.run_random_transfer, home) for home in studio.homes),
             *(functools.partial(membership.run_member_lifecycle, host)
               for host in studio.member_hosts),
@@ -64,5 +68,5 @@ def run_campaign(directory: Path, round_count: int, seed: int, binary: Path) -> 
                 studio.stop_event.set()
             for user in users:
                 user.result()
-        record_recovery(studio, transfers, membership)
+        record_recovery(studio, transfers, edited_tree, membership)
         return studio.history.operations
