@@ -26,7 +26,7 @@ def place_nodes(scenario: Scenario, host_count: int) -> list[int]:
     """Return each node's host index, balancing the traffic that the machines will carry.
 
     A site behind a core bottleneck stays on one machine, because only one emulator can hold that
-    queue. The other nodes of a role fill the machines site by site, nearby sites in turn: the
+    queue. The other homes fill the machines site by site, nearby sites in turn: the
     packets for a machine and its neighbours then have similar delays, and travel in larger batches.
     """
     role_sizes = Counter(node.role for node in scenario.nodes.values())
@@ -49,13 +49,12 @@ def place_nodes(scenario: Scenario, host_count: int) -> list[int]:
         heapq.heapreplace(loads, (load + estimate_load(group), host_index))
         for node in group:
             placement[node.index] = host_index
-    for role in role_sizes:
-        movable_nodes = [node for site in sorted(sites, key=scenario.site_ranks.__getitem__)
-                         for node in sites[site]
-                         if node.role == role and not node.site_has_bottleneck]
-        host_indices = sorted(placement[node.index] for node in movable_nodes)
-        for node, host_index in zip(movable_nodes, host_indices):
-            placement[node.index] = host_index
+    movable_homes = [node for site in sorted(sites, key=scenario.site_ranks.__getitem__)
+                     for node in sites[site]
+                     if node.role == "home" and not node.site_has_bottleneck]
+    host_indices = sorted(placement[node.index] for node in movable_homes)
+    for node, host_index in zip(movable_homes, host_indices):
+        placement[node.index] = host_index
     return placement
 
 

@@ -11,6 +11,8 @@ from bench.history import check_histories
 from bench.programs import LOAD_GENERATOR, BenchError, Json, run_checked
 from bench.runner import RESULT_VERSION
 
+MIN_REPORTED_TCP_MEMORY = 0.75
+
 
 def build_report(system: str, shares: list[Json]) -> Json:
     """Merge what run_scenario() returned on each machine.
@@ -107,6 +109,9 @@ def format_machines(report: Json) -> str:
         f"{sum_counts('unintended_drop_count')} unintended drops, "
         f"{find_max('emulator_cores'):.2f} cores; machine CPU load {find_max('cpu_load'):.0%}",
         *format_core_usage(machines)]
+    lines += [f"TCP memory of host {machine['host_index']} is {fraction:.0%} of the kernel's "
+              "pressure threshold" for machine in machines
+              if (fraction := machine["tcp_memory_fraction"] or 0) > MIN_REPORTED_TCP_MEMORY]
     if len(machines) + len(report["missing_hosts"]) > 1:
         lines += [
             f"machines: {len(machines)} (worst shown above), missing {report['missing_hosts']}; "

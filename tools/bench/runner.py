@@ -14,7 +14,7 @@ from bench.load import Load
 from bench.network import EmulatedNetwork, Network
 from bench.programs import BenchError, Json
 from bench.systems import System
-from bench.usage import ProcessSnapshot, Usage, read_idle_and_steal_s
+from bench.usage import ProcessSnapshot, Usage, read_idle_and_steal_s, read_tcp_memory_fraction
 
 RESULT_VERSION = 2
 # Added to the settle time for each local node, so that the last daemon to start gets all of it.
@@ -78,6 +78,7 @@ class UsageSample:
     idle_s: float
     steal_s: float
     command_cpu_s: dict[str, float]
+    tcp_memory_fraction: float | None
     emulator: Usage
     load_generators: Usage
     daemons: dict[str, Usage]  # By node.
@@ -87,6 +88,7 @@ def sample_usage(network: Network, load: Load) -> UsageSample:
     snapshot = ProcessSnapshot()
     return UsageSample(
         time.monotonic(), *read_idle_and_steal_s(), snapshot.command_cpu_s,
+        read_tcp_memory_fraction(),
         snapshot.get_tree_usage(network.emulator.process.pid)
         if isinstance(network, EmulatedNetwork) else Usage(),
         sum((snapshot.get_tree_usage(each.process.pid) for each in load.processes), Usage()),
@@ -107,6 +109,7 @@ def describe_machine(network: Network, first: UsageSample, last: UsageSample) ->
         "steal_cores": (last.steal_s - first.steal_s) / interval_s,
         "busiest_commands": dict(heapq.nlargest(REPORTED_COMMAND_COUNT, command_cores,
                                                 key=itemgetter(1))),
+        "tcp_memory_fraction": first.tcp_memory_fraction,
         "emulator_cores": (last.emulator.cpu_s - first.emulator.cpu_s) / interval_s,
         "load_generator_cores":
             (last.load_generators.cpu_s - first.load_generators.cpu_s) / interval_s,

@@ -55,3 +55,16 @@ def read_idle_and_steal_s() -> tuple[float, float]:
             idle_ticks += idle + iowait
             steal_ticks += steal
     return idle_ticks / TICKS_PER_SECOND, steal_ticks / TICKS_PER_SECOND
+
+
+def read_tcp_memory_fraction() -> float | None:
+    """Return the machine's TCP memory over the amount at which the kernel starts to withhold it.
+
+    The limit covers all network namespaces, but is visible only in the initial one.
+    """
+    with contextlib.suppress(FileNotFoundError):
+        pressure_page_count = int(Path("/proc/sys/net/ipv4/tcp_mem").read_text().split()[1])
+        for line in Path("/proc/net/sockstat").read_text().splitlines():
+            if line.startswith("TCP:"):
+                return int(line.split()[-1]) / pressure_page_count
+    return None
