@@ -16,6 +16,7 @@ Result<> Tuning::Set(std::string_view name, std::string_view value) {
       {"reply_reservation", &reply_reservation},
       {"erasure_coding", &erasure_coding},
       {"large_message_priority", &large_message_priority},
+      {"preemption", &preemption},
       {"hop_repair", &hop_repair},
       {"standby_copy", &standby_copy},
       {"large_mesh", &large_mesh},

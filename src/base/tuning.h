@@ -36,6 +36,8 @@ struct Tuning {
   // Large replies and application-limited streams pass bulk. Needs link_control, which paces them.
   // See journal/stream_scheduling.md.
   bool large_message_priority = true;
+  // Large messages also pass the bulk of other senders to the same downlink.
+  bool preemption = true;
   // Links resend lost interactive packets. On a relayed route a repair then takes one hop's round
   // trip and no redundancy. Off because erasure coding needs no round trip; turn it on, with
   // erasure_coding=false, where goodput matters more than p99. See journal/loss_repair.md.

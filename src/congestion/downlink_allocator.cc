@@ -1,9 +1,11 @@
 #include "congestion/downlink_allocator.h"
 
 #include <algorithm>
+#include <ranges>
 #include <vector>
 
 #include "congestion/delay_sample.h"
+#include "wire/preemption.h"
 
 namespace vantage {
 namespace {
@@ -23,6 +25,10 @@ constexpr double kMaxHeadroom = 0.06;
 constexpr double kRepayingFraction = 0.3;
 constexpr double kPolicedHeadroom = 0.05;
 
+// Large messages that have lasted this long without such a gap, as a display's do, are deducted even
+// if they preempt. They then need no further preemption.
+constexpr Duration kMinSteadyTime = 1s;
+constexpr Duration kMaxFrameGap = 100ms;
 // In bulk streams.
 constexpr double kLargeBacklogWeight = 64;
 // What a sender may ask for: this multiple of its rate, and at least kMinDemand.
@@ -62,7 +68,17 @@ bool DownlinkAllocator::Sender::IsLimitedElsewhere(Instant now) const {
 void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& packet) {
   const auto size = static_cast<double>(packet.size);
   receive_rate_.Add(now, size);
-  (packet.is_bulk ? sender.bulk_rate_ : sender.interactive_rate_).Add(now, size);
+  if (packet.is_large_message && now - std::exchange(sender.last_large_time_, now) > kMaxFrameGap) {
+    sender.large_run_start_ = now;
+  }
+  const bool is_deducted =
+      !packet.is_bulk && (!packet.is_preempting || now - sender.large_run_start_ > kMinSteadyTime);
+  if (packet.is_preempting) {
+    CreditPreemptedSenders(now, sender, size);
+  }
+  if (packet.is_bulk || is_deducted) {
+    (packet.is_bulk ? sender.bulk_rate_ : sender.interactive_rate_).Add(now, size);
+  }
   if (packet.has_large_backlog) {
     sender.bulk_rate_.Add(now, size);
   }
@@ -84,7 +100,7 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
   if (sender.is_linked()) {
     sender.window_min_delay_ = std::min(sender.window_min_delay_, packet.queue_delay);
   }
-  if (!packet.is_bulk) {
+  if (is_deducted) {
     interactive_rate_.Add(now, size);
   }
   if (!packet.is_bulk && !packet.is_large_message) {
@@ -108,6 +124,34 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
   }
 }
 
+// Their grants must outlast the gap, which is no sign of lower demand.
+void DownlinkAllocator::CreditPreemptedSenders(Instant now, const Sender& preempting_sender,
+                                               double size) {
+  auto others = senders_ | std::views::take(SenderList::static_capacity) |
+                std::views::filter([&](const Sender& other) { return &other != &preempting_sender; });
+  Bandwidth total_rate = RateController::kMinRate;
+  for (const Sender& sender : others) {
+    total_rate += sender.recent_rate_;
+  }
+  for (Sender& sender : others) {
+    sender.bulk_rate_.Add(now, size * (sender.recent_rate_ / total_rate));
+  }
+}
+
+std::vector<std::pair<uint32_t, Bandwidth>> DownlinkAllocator::ListBulkRates(
+    Instant now, size_t max_count) const {
+  std::vector<std::pair<uint32_t, Bandwidth>> rates;
+  for (const Sender& sender : senders_) {
+    if (rates.size() == max_count) {
+      return {};
+    }
+    if (now - sender.last_bulk_time_ <= kDemandTimeout) {
+      rates.emplace_back(sender.link_, sender.bulk_rate_.GetRate(now));
+    }
+  }
+  return rates;
+}
+
 double DownlinkAllocator::GetUnmanagedLoad(Instant now) const {
   return unmanaged_rate_.GetRate(now) / estimator_.GetLimit();
 }
@@ -120,6 +164,8 @@ void DownlinkAllocator::FinishWindow(Instant now, Instant end_time) {
   const double headroom = std::clamp(
       kMinDownlinkHeadroom + (kHeadroomPerLoad * GetUnmanagedLoad(now)),
       estimator_.HasTokenBucket() ? std::min(kMaxHeadroom, kPolicedHeadroom) : 0, kMaxHeadroom);
+  preemptions_.AdvanceTo(now);
+  if (!preemptions_.ExpectsQueue(end_time)) {
   estimator_.AddWindow(now,
                        {.duration = std::min<Duration>(duration, 10s),
                         .byte_count = window_bytes_,
@@ -127,6 +173,7 @@ void DownlinkAllocator::FinishWindow(Instant now, Instant end_time) {
                         .loop_delay = mean_rtt_ + 30ms,
                         .headroom = headroom},
                        window_bytes_ >= kMinWindowBytes ? window_delay_ : CommonDelay());
+}
 
   const bool is_local = window_delay_.IsConclusive() || estimator_.IsSaturated();
   const Duration remote_delay = (is_local ? 2 * common_delay : Duration()) + kRemoteQueueDelay +

@@ -8,6 +8,7 @@
 #include "base/token_bucket.h"
 #include "congestion/access_link_model.h"
 #include "congestion/incast_monitor.h"
+#include "congestion/preemption_schedule.h"
 #include "wire/link_packet.h"
 
 namespace vantage {
@@ -34,6 +35,9 @@ class DownlinkAllocator {
     Bandwidth recent_rate_;
     Instant last_demand_time_ = kDistantPast;
     Instant last_bulk_time_;
+    // The current run of large messages without a pause.
+    Instant large_run_start_ = kDistantPast;
+    Instant last_large_time_ = kDistantPast;
     RateMeter bulk_rate_{100ms};
     RateMeter interactive_rate_{kInteractiveAveragingTime};
     // What reservations take from its bulk.
@@ -66,6 +70,8 @@ class DownlinkAllocator {
     bool is_large_message = false;
     // The average of that load lags, so a backlog also gets a share, ahead of bulk.
     bool has_large_backlog = false;
+    // Counts as the bulk of the other senders, which have left room for it.
+    bool is_preempting = false;
   };
 
   explicit DownlinkAllocator(bool is_enabled) : is_enabled_(is_enabled) {}
@@ -77,6 +83,9 @@ class DownlinkAllocator {
   // bytes, which will arrive on `reply_link` after `delay`.
   std::vector<std::pair<uint32_t, Reservation>> ReserveReply(Instant now, uint32_t reply_link,
                                                              double size, Duration delay);
+  void AddSlot(const PreemptionSchedule::Slot& slot) { preemptions_.AddSlot(slot); }
+  // Returns the link and the rate of each sender of bulk, or none if there are over `max_count`.
+  std::vector<std::pair<uint32_t, Bandwidth>> ListBulkRates(Instant now, size_t max_count) const;
 
   const AccessLinkModel& GetEstimator() const { return estimator_; }
   // What one backlogged bulk stream may get. Zero until the capacity is known.
@@ -85,6 +94,7 @@ class DownlinkAllocator {
   const IncastMonitor& GetIncastMonitor() const { return incast_monitor_; }
 
  private:
+  void CreditPreemptedSenders(Instant now, const Sender& preempting_sender, double size);
   double GetUnmanagedLoad(Instant now) const;
   void FinishWindow(Instant now, Instant end_time);
   void ComputeFairShares(Instant now, Bandwidth budget);
@@ -99,6 +109,7 @@ class DownlinkAllocator {
   Bandwidth spare_rate_;
   Bandwidth fair_rate_;
   TokenBucket reservation_budget_;
+  PreemptionSchedule preemptions_;
 
   RateMeter receive_rate_{1s};
   // No rate limit holds this traffic back.

@@ -105,8 +105,13 @@ void LinkPacer::Refill(Instant now) {
   if (const std::optional<Duration> depth = controller_.GetPath().buffer_depth) {
     credit = std::min(credit, std::max(*depth / 3, 2 * kShallowBatchDuration));
   }
-  unused_rate_.Add(now,
-                   budget_.Refill(now, rate, std::max(rate.GetBytesIn(credit), GetTurnCredit())));
+  const double yielded_size = large_messages_.RunSlots(now);
+  budget_.Consume(yielded_size);
+  skipped_bytes_ += IsSendingBulk(now) ? static_cast<uint32_t>(yielded_size) : 0;
+  const double unused_size =
+      budget_.Refill(now, rate, std::max(rate.GetBytesIn(credit), GetTurnCredit()));
+  unused_rate_.Add(now, unused_size);
+  large_messages_.HandleUnusedRate(unused_size);
   own_queue_.Refill(now, std::max(rate, controller_.GetPath().bandwidth.mean.value_or(rate)), 0);
   sustained_budget_.Refill(now, GetSustainedRate(), kBurstAllowance);
   const Bandwidth burst_rate = controller_.GetBurstRate();

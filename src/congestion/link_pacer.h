@@ -35,6 +35,13 @@ class LinkPacer {
   PacingMark HandlePacketSent(Instant now, Priority priority, size_t size);
 
   void AddReservation(Instant now, const Reservation& reservation);
+  // See LargeMessagePacer.
+  std::optional<PreemptionSchedule::Slot> PlanSlot(Instant now, double backlog, Duration lead_time) {
+    Refill(now);
+    return large_messages_.PlanSlot(runtime_, controller_, backlog, lead_time);
+  }
+  // While a large message is being sent: other senders leave room for this packet.
+  bool IsPreempting() const { return is_excess_released_ && large_messages_.HasOwnSlot(); }
   // Returns the bytes that reservations have taken from bulk since the last call.
   uint32_t TakeSkippedBytes() { return std::exchange(skipped_bytes_, 0); }
 

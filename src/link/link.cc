@@ -77,6 +77,12 @@ LinkTag Link::ComputeTag(const LinkMac& mac, uint64_t sequence, PayloadKind kind
                         packet.subspan(LinkHeader::kSize + payload_size - kPacketTagSize));
 }
 
+// No packet is empty, so the token is no packet's tag.
+PreemptionToken Link::ComputePreemptionToken(Direction direction) const {
+  const LinkTag tag = (direction == Direction::kOutbound ? send_mac_ : receive_mac_).ComputeTag(0, {});
+  return ByteReader(tag).ReadU64();
+}
+
 Instant Link::GetReleaseTime(Priority priority) {
   const Instant now = context_.runtime.GetNow();
   if (IsDown() && !IsPaced(priority)) {
@@ -114,6 +120,9 @@ size_t Link::SendPacket(PacketSource& source) {
   }
   const size_t max_datagram_size = path_.GetMtu().GetMaxDatagramSize();
   OutgoingPayload payload = StartPacket(max_datagram_size);
+  if (source.GetPriority() == Priority::kLargeMessage) {
+    payload.lead_time = path_.GetPacer().GetLargeMessagePacer().GetLeadTime();
+  }
   source.WritePacket(payload);
   if (payload.writer.GetSize() == 0) {
     return 0;
@@ -173,6 +182,7 @@ size_t Link::FinishPacket(Priority priority, const OutgoingPayload& payload,
                        path_.GetPacer().IsRateLimited(now) ? owner_.GetDemandWeight() : 0),
                    .is_large_message = priority == Priority::kLargeMessage,
                    .has_large_backlog = path_.GetPacer().HasLargeBacklog(now),
+                   .is_preempting = path_.GetPacer().IsPreempting(),
                    .load = context_.load.GetLoad(now)},
                   writer);
   writer.Reserve(payload_size);

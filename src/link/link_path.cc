@@ -135,6 +135,7 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
                           .is_lost = !delay,
                           .preceding_bytes = packet.preceding_bytes,
                           .mark = packet.mark};
+  feedback.mark.is_behind_burst |= pacer_.GetLargeMessagePacer().ExpectsQueue(packet.send_time);
   if (delay) {
     feedback.queue_delay =
         model_.delays.AddSample(now, Direction::kOutbound, feedback.sample, was_previous_delivered_,
@@ -202,7 +203,8 @@ Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& 
          .demand_weight = header.demand != 0 ? demand_weight_ : 0,
          .is_bulk = header.payload_kind == PayloadKind::kCircuitBulk && !header.is_large_message,
          .is_large_message = header.is_large_message,
-         .has_large_backlog = header.has_large_backlog});
+         .has_large_backlog = header.has_large_backlog,
+         .is_preempting = header.is_preempting});
   }
   return queue_delay;
 }

@@ -111,6 +111,9 @@ bool LinkTable::HandleLinkPacket(Instant receive_time, const AddressPair& addres
         LoadMonitor::kBatchPerLateness * header.load.lateness, BulkThrottle::kMaxBatchInterval));
   }
   neighbor->HandlePacketReceived(*link, header.load);
+  if (header.is_large_message) {
+    preemption_.HandleLargeMessage(*neighbor);
+  }
   if (payload->kind == PayloadKind::kMessage) {
     SendHeldRecordToClone(*neighbor, *link);
   }
@@ -137,6 +140,15 @@ bool LinkTable::HandlePayload(Neighbor& neighbor, IncomingPayload payload) {
       }
       return reservation.has_value();
     }
+    case PayloadKind::kSenderList: {
+      const std::optional<SenderList> senders = ParseSenderList(payload.bytes);
+      if (senders) {
+        neighbor.GetPacer().GetLargeMessagePacer().SetOtherSenders(payload.receive_time, *senders);
+      }
+      return senders.has_value();
+    }
+    case PayloadKind::kPreemption:
+      return preemption_.HandlePreemption(neighbor, payload.bytes);
     case PayloadKind::kMessage:
       observer_->HandleMessage(neighbor.GetId(), payload.bytes);
       return true;
@@ -400,6 +412,16 @@ std::shared_ptr<Neighbor> LinkTable::AcquireNeighbor(NodeId peer) {
     neighbor = std::make_shared<Neighbor>(*this, peer);
   }
   return neighbor;
+}
+
+Neighbor* LinkTable::FindNeighbor(NodeId peer) const {
+  const auto found = neighbors_.find(peer);
+  return found == neighbors_.end() ? nullptr : found->second.get();
+}
+
+Neighbor* LinkTable::FindLinkOwner(LinkId link) const {
+  const auto found = links_.find(link);
+  return found == links_.end() ? nullptr : found->second.neighbor;
 }
 
 bool LinkTable::IsKnown(NodeId peer) const {

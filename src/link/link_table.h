@@ -6,6 +6,7 @@
 #include "link/handshake_service.h"
 #include "link/neighbor.h"
 #include "link/neighbors.h"
+#include "link/preemption_service.h"
 #include "membership/mesh_cipher.h"
 #include "wire/circuit_packet.h"
 
@@ -34,6 +35,10 @@ class LinkTable final : public Neighbors {
   void HandleDatagram(Instant receive_time, const AddressPair& address, MutableByteView datagram);
   // Creates the neighbour if necessary. It connects when it first has a packet to send.
   std::shared_ptr<Neighbor> AcquireNeighbor(NodeId peer);
+  // Each returns null if there is none.
+  Neighbor* FindNeighbor(NodeId peer) const;
+  Neighbor* FindLinkOwner(LinkId link) const;
+  bool IsOffice(NodeId node) const { return members_.IsOffice(node); }
   // Asks the senders of bulk to leave room for `size` stream bytes that will arrive from `last_hop`
   // after `delay`.
   void ReserveDownlink(const Neighbor& last_hop, double size, Duration delay);
@@ -102,6 +107,7 @@ class LinkTable final : public Neighbors {
   MemberStore& members_;
   NodeId own_id_;
   MeshCipher mesh_cipher_;
+  PreemptionService preemption_{context_, *this, own_id_};
   NeighborObserver* observer_ = nullptr;
   CircuitHandler* circuit_handler_ = nullptr;
 

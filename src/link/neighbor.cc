@@ -79,6 +79,9 @@ Instant Neighbor::GetReleaseTime(Priority priority) {
   if (active_link_ == nullptr || active_link_->IsDown()) {
     ReconnectIfDue();
   }
+  if (priority == Priority::kLargeMessage && !IsHoldingBulk()) {
+    table_.preemption_.RequestSlot(*this);
+  }
   if (active_link_ != nullptr) {
     return active_link_->GetReleaseTime(priority);
   }

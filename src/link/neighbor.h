@@ -37,6 +37,8 @@ class Neighbor final : public EgressPort, private Link::Owner {
   }
   // Null if there is no link.
   const Link* GetActiveLink() const { return active_link_; }
+  // Requires a link.
+  LinkPacer& GetPacer() { return active_link_->GetPacer(); }
   // Cautious defaults if there is no link.
   HopMetrics GetOutboundMetrics() const;
   LossStatistics GetOutboundLoss() const;

@@ -107,7 +107,8 @@ void RelayQueue::WritePacket(OutgoingPayload& payload) {
   payload.urgency = packet.urgency;
   payload.writer.WriteBytes(ByteView(packet.bytes).first(packet.size));
   if (packet.queue_delay) {
-    SetQueueDelay(payload.writer.GetWritten(), EncodeDelay(*packet.queue_delay + GetWaitTime()));
+    const Duration wait_time = std::max(GetWaitTime() - payload.lead_time, Duration());
+    SetQueueDelay(payload.writer.GetWritten(), EncodeDelay(*packet.queue_delay + wait_time));
   }
   const size_t ip_size = packet.size + Link::kOverhead + kIpv4Overhead;
   resources_.counters_.relayed_bytes += ip_size;

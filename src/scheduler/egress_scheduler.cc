@@ -20,6 +20,8 @@ constexpr int kMaxPacketsPerTurn = 32;
 // between its turns however many ports are backlogged.
 constexpr Duration kBulkRoundDuration = 300ms;
 constexpr double kMinWeight = 1.0 / 64;
+// Bounds the work per packet. Further sources count once these have been served.
+constexpr size_t kMaxCountedSources = 8;
 // Bulk keeps one packet in 16 on a port with large messages, and a fifth of a node's full uplink.
 // The second share is larger because many ports can have large messages at once.
 constexpr int kMaxBypassCount = 15;
@@ -72,6 +74,11 @@ EgressPort::~EgressPort() {
       scheduler_.ready_ports_[GetIndex(queue.priority)].Remove(queue);
     }
   }
+}
+
+double EgressPort::GetLargeMessageBacklog() const {
+  return queues_[GetIndex(Priority::kLargeMessage)].sources.SumValues(
+      &PacketSource::GetBacklogBytes, kMaxCountedSources);
 }
 
 void EgressPort::WakePriorities() {

@@ -22,6 +22,8 @@ struct OutgoingPayload {
   ByteWriter writer;
   PayloadKind kind = PayloadKind::kCircuit;
   ReportUrgency urgency = ReportUrgency::kPrompt;
+  // Set by the link: how long large messages wait for other senders to yield. It is no congestion.
+  Duration lead_time{};
 };
 
 // Produces the packets of one priority for one port. They are built when they leave, so they carry
@@ -45,6 +47,8 @@ class PacketSource : public FairQueueItem {
   virtual double GetWeight() const { return 1; }
   // The part of that weight which counts on this node's uplink.
   virtual double GetWeightFactor() const { return 1; }
+  // At large-message priority: about the IP bytes that wait.
+  virtual double GetBacklogBytes() const { return 0; }
 
  private:
   friend class EgressPort;
@@ -67,6 +71,8 @@ class EgressPort {
   double GetBulkWeight() const { return bulk_weight_; }
   // The same without their weight factors.
   double GetBulkDemand() const { return bulk_demand_; }
+  // In IP bytes.
+  double GetLargeMessageBacklog() const;
 
  protected:
   // Call when a release time may have moved earlier.

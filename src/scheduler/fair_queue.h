@@ -25,6 +25,14 @@ class FairQueue {
   bool IsEmpty() const { return items_.empty(); }
   size_t GetSize() const { return items_.size(); }
   Item& GetFront() { return static_cast<Item&>(*items_.begin()); }
+  // Returns the sum of `get_value` over the first `max_count` items.
+  double SumValues(double (Item::*get_value)() const, size_t max_count) const {
+    double sum = 0;
+    for (auto item = items_.begin(); item != items_.end() && max_count-- > 0; ++item) {
+      sum += (static_cast<const Item&>(*item).*get_value)();
+    }
+    return sum;
+  }
 
   // `item` must not be queued.
   void Push(Item& item) {

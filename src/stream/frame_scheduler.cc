@@ -1,6 +1,7 @@
 #include "stream/frame_scheduler.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 namespace vantage {
@@ -8,19 +9,17 @@ namespace {
 
 // The priority of a stream that has lost data or is starved. It precedes every virtual time.
 constexpr uint64_t kFirstSortKey = 0;
-// Large messages are ranked in levels of attained service, each kLevelGrowth times the previous.
+// Large messages are ranked in levels of size, each twice the previous.
 constexpr uint64_t kFirstLevelSize = 80 << 10;
-constexpr uint64_t kLevelGrowth = 4;
 // A large message waits for at most two such intervals between packets.
 constexpr Duration kStarvationCheckInterval = 150ms;
+constexpr int kMaxCountedMessages = 8;
+constexpr uint64_t kMinOpenCredit = 16 << 10;
 
-// Returns the attained service at which the level of `service_bytes` ends.
-uint64_t GetLevelEnd(uint64_t service_bytes) {
-  uint64_t level_end = kFirstLevelSize;
-  while (level_end <= service_bytes) {
-    level_end *= kLevelGrowth;
-  }
-  return level_end;
+// Returns the level that the stream's attained service will have reached once its data is sent.
+uint8_t GetLevel(const Stream& stream) {
+  const uint64_t size = stream.classifier.GetServiceBytes() + stream.send.GetUnsentBytes();
+  return static_cast<uint8_t>(std::bit_width(size / kFirstLevelSize));
 }
 
 std::optional<Priority> SelectPriority(const Stream& stream) {
@@ -66,7 +65,8 @@ void FrameScheduler::ScheduleData(Stream& stream) {
   const bool has_deadlines =
       priority == Priority::kInteractive || priority == Priority::kLargeMessage;
   const bool is_first = has_deadlines && (stream.send.HasLostData() || stream.is_starved);
-  if (priority != stream.priority ||
+  const uint8_t level = priority == Priority::kLargeMessage ? GetLevel(stream) : 0;
+  if (priority != stream.priority || level > stream.level ||
       (has_deadlines && is_first != (stream.sort_key == kFirstSortKey))) {
     LeavePriority(stream);
   }
@@ -74,6 +74,7 @@ void FrameScheduler::ScheduleData(Stream& stream) {
     stream.is_mid_message = false;
   } else if (!stream.priority_hook.is_linked()) {
     stream.priority = *priority;
+    stream.level = level;
     stream.sort_key = is_first ? kFirstSortKey : GetSortKey(stream, *priority);
     PriorityQueue& queue = priorities_[GetIndex(*priority)];
     queue.insert(queue.end(), stream);
@@ -92,7 +93,7 @@ uint64_t FrameScheduler::GetSortKey(const Stream& stream, Priority priority) con
   // starves.
   const uint64_t virtual_time = served_bytes_[GetIndex(priority)] + 1;
   if (priority == Priority::kLargeMessage) {
-    return virtual_time + GetLevelEnd(stream.classifier.GetServiceBytes());
+    return virtual_time + (kFirstLevelSize << GetLevel(stream));
   }
   const uint64_t burst_bytes = stream.HasOutgoingDatagram() ? stream.datagrams->GetOutgoingBytes()
                                                             : stream.classifier.GetBurstBytes();
@@ -110,9 +111,7 @@ void FrameScheduler::HandleServed(Stream& stream, size_t size) {
   }
   served_bytes_[GetIndex(stream.priority)] += size;
   if (stream.priority == Priority::kLargeMessage) {
-    const uint64_t service_bytes = stream.classifier.GetServiceBytes();
-    if (stream.sort_key == kFirstSortKey ||
-        service_bytes >= GetLevelEnd(service_bytes - std::min<uint64_t>(size, service_bytes))) {
+    if (stream.sort_key == kFirstSortKey) {
       LeavePriority(stream);
     }
     return;
@@ -170,6 +169,20 @@ void FrameScheduler::NotifyReadyPriorities() {
 bool FrameScheduler::HasData(Priority priority) const {
   return !priorities_[GetIndex(priority)].empty() ||
          (priority == Priority::kUrgent && !(state_queue_.empty() && unsent_aborts_.empty()));
+}
+
+uint64_t FrameScheduler::GetLargeMessageBytes() const {
+  uint64_t byte_count = 0;
+  int stream_count = 0;
+  for (const Stream& stream : priorities_[GetIndex(Priority::kLargeMessage)]) {
+    // An overdraft is extended as the data leaves, so credit that runs short shows its end.
+    const uint64_t pending_size = stream.send.GetPendingSize();
+    byte_count += pending_size < kMinOpenCredit ? pending_size : stream.send.GetUnsentBytes();
+    if (++stream_count == kMaxCountedMessages) {
+      break;
+    }
+  }
+  return byte_count;
 }
 
 Stream* FrameScheduler::GetNextDataStream(Priority priority) {

@@ -52,6 +52,8 @@ class FrameScheduler {
            priorities_[GetIndex(Priority::kBulk)].begin()->id == stream_id;
   }
   uint64_t GetInteractiveBytes() const { return interactive_bytes_; }
+  // Returns the unsent bytes of the first few large messages, as far as credit will allow them.
+  uint64_t GetLargeMessageBytes() const;
 
  private:
   struct Abort {

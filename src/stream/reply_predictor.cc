@@ -62,6 +62,9 @@ void ReplyPredictor::HandleReplyData(Instant now, StreamHandle stream, uint64_t 
 }
 
 void ReplyPredictor::AddExchange(const Exchange& exchange) {
+  if (static_cast<double>(exchange.reply_size) > kMaxReplySize) {
+    return;
+  }
   const double size = std::min(static_cast<double>(exchange.reply_size), 2 * kMaxReplySize);
   const Duration delay = std::min(exchange.reply_time - exchange.request_time, kReplyTimeout);
   const auto found = std::ranges::find(statistics_, exchange.key, &Statistics::key);

@@ -126,6 +126,8 @@ struct Stream {
   uint32_t queued_bytes = 0;
   // The bytes sent since `sort_key` was set.
   uint16_t turn_bytes = 0;
+  // The size class of a large message when `sort_key` was set.
+  uint8_t level = 0;
   Priority priority = Priority::kUrgent;
   // True while the rest of a message that began at interactive priority is pending.
   bool is_mid_message : 1 = false;

@@ -89,6 +89,7 @@ class StreamMultiplexer {
   bool IsBulkLatencySensitive() const;
   // Returns the bytes that could be sent on the urgent and interactive priorities now.
   uint64_t GetInteractiveBacklogBytes() const { return scheduler_.GetInteractiveBytes(); }
+  uint64_t GetLargeMessageBacklogBytes() const { return scheduler_.GetLargeMessageBytes(); }
   // At an opener, counts the streams that have left and those that wait. At an acceptor, counts
   // those that have arrived or whose ID a later one has skipped, already in
   // Delegate::AdmitStream().

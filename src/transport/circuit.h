@@ -147,6 +147,7 @@ class Circuit {
     double GetWeight() const override {
       return GetPriority() == Priority::kBulk ? circuit_.owner_.GetBulkWeight(circuit_) : 1;
     }
+    double GetBacklogBytes() const override { return circuit_.GetLargeMessageBacklog(); }
 
    private:
     Circuit& circuit_;
@@ -183,6 +184,8 @@ class Circuit {
   bool CanSendBulk();
   bool ShouldRepairBulk() const;
   bool CanSendLargeMessage();
+  // In IP bytes.
+  double GetLargeMessageBacklog() const;
   // Returns true if `release_time` has come. Otherwise activates the paced priorities then.
   bool CheckReleaseTime(Instant release_time);
   void WritePacket(Priority priority, OutgoingPayload& payload);

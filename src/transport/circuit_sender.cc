@@ -16,6 +16,10 @@ constexpr double kMinInteractiveWindow = 32 * 1024;
 constexpr double kInitialInteractiveWindow = 128'000;
 constexpr double kInteractiveWindowGain = 1.3;
 
+// IP bytes per stream byte of a large message: without loss, and more per unit of the loss rate.
+constexpr double kHeaderOverhead = 1.08;
+constexpr double kRepairPerLoss = 4;
+
 // At a lower loss rate a block of bulk would get no repair packet.
 constexpr double kMinBulkRepairLoss = 0.0005;
 
@@ -85,6 +89,12 @@ bool Circuit::CanSendLargeMessage() {
   return identity_.route.empty() || CheckReleaseTime(large_message_window_.GetReleaseTime(
                                         runtime_.GetNow(), telemetry_.GetOutboundHops(),
                                         GetBytesInFlight(Priority::kLargeMessage)));
+}
+
+double Circuit::GetLargeMessageBacklog() const {
+  const auto size = static_cast<double>(owner_.GetStreams().GetLargeMessageBacklogBytes());
+  return std::min(size * (kHeaderOverhead + (kRepairPerLoss * GetOutboundLoss().rate)),
+                  large_message_window_.GetMaxBacklog());
 }
 
 bool Circuit::CheckReleaseTime(Instant release_time) {

@@ -16,20 +16,23 @@ constexpr Duration kMaxQueueDelay = 60ms;
 constexpr double kMinWindow = 16 * 1024;
 // Applies until a probe has returned the hops.
 constexpr double kUnmeasuredWindow = 320 * 1024;
+constexpr Duration kBacklogHorizon = 100ms;
 
 }  // namespace
 
 Instant LargeMessageWindow::GetReleaseTime(Instant now, const RouteMetrics& hops,
                                            size_t bytes_in_flight) {
-  Bandwidth rate = Bandwidth::Unlimited();
+  rate_ = Bandwidth::Unlimited();
   // The first hop has its link's pacer.
   for (const HopMetrics& hop : hops | std::views::drop(1)) {
-    rate = std::min(rate, std::max(hop.allowed_rate * kPacingGain, kMinRate));
+    rate_ = std::min(rate_, std::max(hop.allowed_rate * kPacingGain, kMinRate));
   }
-  budget_.Refill(now, rate, kMaxBurstSize);
+  budget_.Refill(now, rate_, kMaxBurstSize);
   const double window = hops.empty() ? std::min(window_, kUnmeasuredWindow) : window_;
   return static_cast<double>(bytes_in_flight) < window ? budget_.GetReleaseTime() : kDistantFuture;
 }
+
+double LargeMessageWindow::GetMaxBacklog() const { return rate_.GetBytesIn(kBacklogHorizon); }
 
 void LargeMessageWindow::HandleAck(size_t acked_bytes, size_t bytes_in_flight,
                                    Duration queue_delay) {

@@ -18,9 +18,12 @@ class LargeMessageWindow {
   void HandlePacketSent(size_t size) { budget_.Consume(static_cast<double>(size)); }
   // `queue_delay` is what the newest acknowledged packet has accumulated along the route.
   void HandleAck(size_t acked_bytes, size_t bytes_in_flight, Duration queue_delay);
+  // The most bytes for which the first hop should make room, because the later hops carry no more.
+  double GetMaxBacklog() const;
 
  private:
   TokenBucket budget_;
+  Bandwidth rate_ = Bandwidth::Unlimited();
   double window_ = std::numeric_limits<double>::infinity();
 };
 

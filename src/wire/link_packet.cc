@@ -11,12 +11,23 @@ constexpr uint32_t kMagic = 0x565447;  // "VTG"
 constexpr uint8_t kLinkPacketFlag = 0x80;
 constexpr uint8_t kCompetingFlag = 0x40;
 constexpr uint8_t kReportFlag = 0x20;
-// Plus one for `has_large_backlog`.
-constexpr uint8_t kLargeMessageDemand = 0xfe;
+constexpr uint8_t kLargeMessageDemand = 253;
+constexpr uint8_t kPreemptingDemand = 254;
+constexpr uint8_t kLargeBacklogDemand = 255;
 constexpr int kUrgencyShift = 3;
 // The two higher bits of the field are reserved flags: sent as zero and ignored on receipt.
 constexpr uint32_t kSequenceMask = (uint32_t{1} << kSequenceBits) - 1;
 constexpr int64_t kTimestampModulus = int64_t{1} << kTimestampBits;
+
+uint8_t EncodeDemand(const LinkHeader& header) {
+  if (!header.is_large_message) {
+    return std::min<uint8_t>(header.demand, kLargeMessageDemand - 1);
+  }
+  if (header.is_preempting) {
+    return kPreemptingDemand;
+  }
+  return header.has_large_backlog ? kLargeBacklogDemand : kLargeMessageDemand;
+}
 
 }  // namespace
 
@@ -50,6 +61,11 @@ std::optional<Hello> ParseHello(ByteView body) {
   return reader.IsValid() ? std::optional(hello) : std::nullopt;
 }
 
+void WriteExtendedHeader(PayloadKind kind, ByteWriter& writer) {
+  writer.WriteU8(static_cast<uint8_t>(kind));
+  writer.WriteBlob(ByteView());
+}
+
 std::optional<ExtendedPayload> ParseExtendedPayload(ByteView encoded) {
   ByteReader reader(encoded);
   const ExtendedPayload extended{PayloadKind{reader.ReadU8()}, reader.ReadBlob(),
@@ -58,8 +74,7 @@ std::optional<ExtendedPayload> ParseExtendedPayload(ByteView encoded) {
 }
 
 void WriteReservation(const Reservation& reservation, ByteWriter& writer) {
-  writer.WriteU8(static_cast<uint8_t>(PayloadKind::kReservation));
-  writer.WriteBlob(ByteView());
+  WriteExtendedHeader(PayloadKind::kReservation, writer);
   writer.WriteU16(reservation.byte_count);
   writer.WriteU16(static_cast<uint16_t>(reservation.delay / Reservation::kDelayUnit));
 }
@@ -88,9 +103,7 @@ void WriteLinkHeader(const LinkHeader& header, ByteWriter& writer) {
   writer.WriteU32(header.link_id);
   writer.WriteU24(header.sequence & kSequenceMask);
   writer.WriteU24(header.timestamp);
-  writer.WriteU8(header.is_large_message
-                     ? kLargeMessageDemand + (header.has_large_backlog ? 1 : 0)
-                     : std::min<uint8_t>(header.demand, kLargeMessageDemand - 1));
+  writer.WriteU8(EncodeDemand(header));
   writer.WriteU8(header.load.Encode());
 }
 
@@ -110,7 +123,8 @@ LinkHeader ReadLinkHeader(ByteReader& reader) {
                     .demand = reader.ReadU8(),
                     .load = CpuLoad::Decode(reader.ReadU8())};
   if (header.demand >= kLargeMessageDemand) {
-    header.has_large_backlog = header.demand > kLargeMessageDemand;
+    header.has_large_backlog = header.demand == kLargeBacklogDemand;
+    header.is_preempting = header.demand == kPreemptingDemand;
     header.demand = 0;
     header.is_large_message = true;
   }

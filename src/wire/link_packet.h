@@ -116,6 +116,9 @@ enum class PayloadKind : uint8_t {
   // An ExtendedPayload. The header has three bits for the kind, so higher kinds travel inside one.
   kExtended = 7,
   kReservation = 8,
+  // See preemption.h.
+  kSenderList = 12,
+  kPreemption = 13,
 };
 
 // A payload of any kind, preceded by link extensions. None is defined yet.
@@ -126,6 +129,8 @@ struct ExtendedPayload {
   ByteView payload;
 };
 
+// Starts a payload of kind kExtended that has no extension.
+void WriteExtendedHeader(PayloadKind kind, ByteWriter& writer);
 // Does not validate `kind`.
 std::optional<ExtendedPayload> ParseExtendedPayload(ByteView encoded);
 
@@ -161,10 +166,12 @@ struct LinkHeader {
   uint32_t timestamp = 0;
   // The encoded weight of the bulk streams that wait for this link's rate; 0 if none does.
   uint8_t demand = 0;
-  // The payload is at large-message priority. Replaces `demand`, whose highest code is 253.
+  // The payload is at large-message priority. Replaces `demand`, whose highest code is 252.
   bool is_large_message = false;
   // With `is_large_message`: that priority has long waited for this link's rate.
   bool has_large_backlog = false;
+  // With `is_large_message`, and instead of that: the packet replaces bulk that was preempted.
+  bool is_preempting = false;
   CpuLoad load;
 };
 

@@ -2,6 +2,7 @@
 #include "wire/circuit_frames.h"
 #include "wire/circuit_packet.h"
 #include "wire/link_packet.h"
+#include "wire/preemption.h"
 #include "wire/stream_frames.h"
 
 // Gives the input to every link and circuit codec. What parses must encode, and then be stable.
@@ -82,6 +83,8 @@ void RunInput(ByteView input) {
   ParseCircuitNotice(input);
   ParseExtendedPayload(input);
   ParseReservation(input);
+  ParseSenderList(input);
+  ParsePreemption(input);
   if (DelayReport report; const auto payload_size = ParseTrailingDelayReport(input, report)) {
     CheckInvariant(*payload_size + Encode(report, WriteDelayReport).size() == input.size(),
                    "a report has its encoded size");

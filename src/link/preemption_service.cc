@@ -1,0 +1,187 @@
+#include "link/preemption_service.h"
+
+#include <algorithm>
+
+#include "link/link_table.h"
+
+namespace vantage {
+namespace {
+
+constexpr size_t kMaxSubscriberCount = 8;
+constexpr Duration kSubscriptionTimeout = 10min;
+// A list is checked for changes at the first interval, and repeated at the second.
+constexpr Duration kPublishInterval = 250ms;
+constexpr Duration kRefreshInterval = LargeMessagePacer::kSenderListLifetime / 4;
+// A rate counts as changed by this fraction of the node's receive rate.
+constexpr double kMinRateChange = 0.04;
+// A lost request would queue the whole message on the downlink.
+constexpr int kRequestCopyCount = 2;
+
+Duration GetBaseRtt(const Neighbor& neighbor) {
+  return neighbor.GetActiveLink()->GetPath().GetPacer().GetController().GetPath().base_rtt;
+}
+
+void SendWithCopies(Neighbor& next_hop, const Preemption& preemption) {
+  const Bytes payload = EncodePreemption(preemption);
+  for (int index = 0; index < kRequestCopyCount; ++index) {
+    next_hop.SendPayload(PayloadKind::kExtended, payload);
+  }
+}
+
+}  // namespace
+
+PreemptionService::PreemptionService(LinkContext& context, LinkTable& links, NodeId own_id)
+    : context_(context),
+      links_(links),
+      own_id_(own_id),
+      publish_timer_(context.runtime, [this] { PublishSenders(); }) {}
+
+void PreemptionService::HandleLargeMessage(const Neighbor& sender) {
+  if (!context_.tuning.preemption) {
+    return;
+  }
+  const Instant now = context_.runtime.GetNow();
+  if (const auto found = std::ranges::find(subscribers_, sender.GetId(), &Subscriber::node);
+      found != subscribers_.end()) {
+    found->last_message_time = now;
+  } else if (subscribers_.size() < kMaxSubscriberCount) {
+    subscribers_.push_back({sender.GetId(), now});
+    publish_timer_.ArmAt(now);
+  } else {
+    *std::ranges::min_element(subscribers_, {}, &Subscriber::last_message_time) = {sender.GetId(),
+                                                                                   now};
+  }
+}
+
+std::vector<DownlinkSender> PreemptionService::ListSenders() const {
+  std::vector<DownlinkSender> senders;
+  const auto add_sender = [&](const Neighbor* neighbor, Bandwidth rate) {
+    if (neighbor != nullptr && neighbor->IsUp() &&
+        std::ranges::count(senders, neighbor->GetId(), &DownlinkSender::node) == 0) {
+      senders.push_back({neighbor->GetId(), GetBaseRtt(*neighbor), rate, neighbor->GetActiveLink()->ComputePreemptionToken(Direction::kInbound)});
+    }
+  };
+  for (const auto& [link_id, rate] :
+       context_.downlink.ListBulkRates(context_.runtime.GetNow(), SenderList::static_capacity)) {
+    add_sender(links_.FindLinkOwner(link_id), rate);
+  }
+  for (const Subscriber& subscriber : subscribers_) {
+    add_sender(senders.empty() ? nullptr : links_.FindNeighbor(subscriber.node), Bandwidth());
+  }
+  return senders;
+}
+
+void PreemptionService::PublishSenders() {
+  const Instant now = context_.runtime.GetNow();
+  std::erase_if(subscribers_, [&](const Subscriber& subscriber) {
+    return now - subscriber.last_message_time > kSubscriptionTimeout ||
+           links_.FindNeighbor(subscriber.node) == nullptr;
+  });
+  const std::vector<DownlinkSender> senders = ListSenders();
+  const Bandwidth tolerance = context_.downlink.GetReceiveRate(now) * kMinRateChange;
+  const auto is_similar = [&](const DownlinkSender& left, const DownlinkSender& right) {
+    const auto [low, high] = std::minmax(left.bulk_rate, right.bulk_rate);
+    return left.token == right.token && high - low <= tolerance;
+  };
+  for (Subscriber& subscriber : subscribers_) {
+    SenderList others;
+    for (const DownlinkSender& sender : senders) {
+      if (sender.node != subscriber.node && others.size() < SenderList::static_capacity) {
+        others.push_back(sender);
+      }
+    }
+    Neighbor& neighbor = *links_.FindNeighbor(subscriber.node);
+    const bool is_due = !std::ranges::equal(others, subscriber.senders, is_similar) ||
+                        (!others.empty() && now - subscriber.list_time > kRefreshInterval);
+    if (is_due && neighbor.IsUp() && !neighbor.GetPeerLoad().IsLate()) {
+      neighbor.SendPayload(PayloadKind::kExtended, EncodeSenderList(others));
+      subscriber.senders = others;
+      subscriber.list_time = now;
+    }
+  }
+  if (!subscribers_.empty()) {
+    publish_timer_.ArmAfter(context_.runtime.GetRandom().DrawInterval(kPublishInterval));
+  }
+}
+
+PreemptionService::RequestRoute PreemptionService::SelectRoute(Neighbor& receiver,
+                                                               const DownlinkSender& target) const {
+  const Duration forwarded_rtt = GetBaseRtt(receiver) + target.base_rtt;
+  Neighbor* neighbor = links_.FindNeighbor(target.node);
+  if (neighbor != nullptr && neighbor->IsUp() && GetBaseRtt(*neighbor) < forwarded_rtt) {
+    return {neighbor, GetBaseRtt(*neighbor) / 2};
+  }
+  return {&receiver, forwarded_rtt / 2};
+}
+
+void PreemptionService::RequestSlot(Neighbor& receiver) {
+  const Instant now = context_.runtime.GetNow();
+  LinkPacer& pacer = receiver.GetPacer();
+  const std::span<const DownlinkSender> targets = pacer.GetLargeMessagePacer().GetOtherSenders();
+  if (targets.empty()) {
+    return;
+  }
+  // A packet that leaves after the lead time arrives with the start of the target's gap.
+  const auto get_lead_time = [&](const DownlinkSender& target) {
+    return SelectRoute(receiver, target).delay + ((target.base_rtt - GetBaseRtt(receiver)) / 2);
+  };
+  Duration lead_time{};
+  Bandwidth total_rate;
+  for (const DownlinkSender& target : targets) {
+    total_rate += target.bulk_rate;
+    if (target.bulk_rate > RateController::kMinRate) {
+      lead_time = std::max(lead_time, get_lead_time(target));
+    }
+  }
+  const std::optional<PreemptionSchedule::Slot> slot =
+      pacer.PlanSlot(now, receiver.GetLargeMessageBacklog(), lead_time);
+  if (!slot) {
+    return;
+  }
+  Preemption request{.id = slot->id,
+                     .receiver = receiver.GetId(),
+                     .target = receiver.GetId(),
+                     .lead_time = lead_time,
+                     .delay = lead_time,
+                     .duration = slot->duration};
+  receiver.SendPayload(PayloadKind::kExtended, EncodePreemption(request));
+  for (const DownlinkSender& target : targets) {
+    request.target = target.node;
+    request.token = target.token;
+    request.delay = lead_time - get_lead_time(target);
+    request.rate = slot->rate * (target.bulk_rate / total_rate);
+    SendWithCopies(*SelectRoute(receiver, target).next_hop, request);
+  }
+}
+
+bool PreemptionService::HandlePreemption(const Neighbor& from, ByteView encoded) {
+  const std::optional<Preemption> preemption = ParsePreemption(encoded);
+  if (!preemption) {
+    return false;
+  }
+  const Instant now = context_.runtime.GetNow();
+  const PreemptionSchedule::Slot slot{.id = preemption->id,
+                                      .start_time = now + preemption->delay,
+                                      .lead_time = preemption->lead_time,
+                                      .duration = preemption->duration,
+                                      .rate = preemption->rate};
+  if (preemption->receiver == own_id_) {
+    const auto subscriber = std::ranges::find(subscribers_, from.GetId(), &Subscriber::node);
+    Neighbor* target = links_.FindNeighbor(preemption->target);
+    if (subscriber != subscribers_.end() && preemption->target == own_id_) {
+      context_.downlink.AddSlot(slot);
+    } else if (subscriber != subscribers_.end() && target != nullptr &&
+        std::ranges::count(subscriber->senders, preemption->target, &DownlinkSender::node) > 0) {
+      target->SendPayload(PayloadKind::kExtended, EncodePreemption(*preemption));
+    }
+    return true;
+  }
+  Neighbor* receiver = links_.FindNeighbor(preemption->receiver);
+  if (preemption->target == own_id_ && receiver != nullptr && receiver->IsUp() &&
+      preemption->token == receiver->GetActiveLink()->ComputePreemptionToken(Direction::kOutbound)) {
+    receiver->GetPacer().GetLargeMessagePacer().AddSlot(slot);
+  }
+  return true;
+}
+
+}  // namespace vantage
