@@ -25,8 +25,8 @@ constexpr double kMaxHeadroom = 0.06;
 constexpr double kRepayingFraction = 0.3;
 constexpr double kPolicedHeadroom = 0.05;
 
-// Large messages that have lasted this long without such a gap, as a display's do, are deducted even
-// if they preempt. They then need no further preemption.
+// Large messages that have lasted this long without such a gap, as a display's do, are deducted
+// even if they preempt. They then need no further preemption.
 constexpr Duration kMinSteadyTime = 1s;
 constexpr Duration kMaxFrameGap = 100ms;
 // In bulk streams.
@@ -127,8 +127,9 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
 // Their grants must outlast the gap, which is no sign of lower demand.
 void DownlinkAllocator::CreditPreemptedSenders(Instant now, const Sender& preempting_sender,
                                                double size) {
-  auto others = senders_ | std::views::take(SenderList::static_capacity) |
-                std::views::filter([&](const Sender& other) { return &other != &preempting_sender; });
+  auto others =
+      senders_ | std::views::take(SenderList::static_capacity) |
+      std::views::filter([&](const Sender& other) { return &other != &preempting_sender; });
   Bandwidth total_rate = RateController::kMinRate;
   for (const Sender& sender : others) {
     total_rate += sender.recent_rate_;
@@ -166,14 +167,14 @@ void DownlinkAllocator::FinishWindow(Instant now, Instant end_time) {
       estimator_.HasTokenBucket() ? std::min(kMaxHeadroom, kPolicedHeadroom) : 0, kMaxHeadroom);
   preemptions_.AdvanceTo(now);
   if (!preemptions_.ExpectsQueue(end_time)) {
-  estimator_.AddWindow(now,
-                       {.duration = std::min<Duration>(duration, 10s),
-                        .byte_count = window_bytes_,
-                        .is_at_receiver = true,
-                        .loop_delay = mean_rtt_ + 30ms,
-                        .headroom = headroom},
-                       window_bytes_ >= kMinWindowBytes ? window_delay_ : CommonDelay());
-}
+    estimator_.AddWindow(now,
+                         {.duration = std::min<Duration>(duration, 10s),
+                          .byte_count = window_bytes_,
+                          .is_at_receiver = true,
+                          .loop_delay = mean_rtt_ + 30ms,
+                          .headroom = headroom},
+                         window_bytes_ >= kMinWindowBytes ? window_delay_ : CommonDelay());
+  }
 
   const bool is_local = window_delay_.IsConclusive() || estimator_.IsSaturated();
   const Duration remote_delay = (is_local ? 2 * common_delay : Duration()) + kRemoteQueueDelay +

@@ -57,15 +57,27 @@ Bandwidth LargeMessagePacer::GetCapacity(const LinkController& controller) const
   if (downlink_rate == Bandwidth::Unlimited()) {
     downlink_rate = HasOtherBulk() ? shared_->bulk_rate : Bandwidth();
   }
-  Bandwidth path_rate = trains.mean.value_or(controller.GetRate());
+  Bandwidth path_rate =
+      std::max(trains.mean.value_or(controller.GetRate()), message_rate_.GetRate());
   if (trains.max) {
     path_rate =
         std::max(path_rate, std::min(downlink_rate, std::max(*trains.max, trains.upper_bound)));
   }
+  // Beside other senders, the link has measured only its share of a token bucket.
+  const Bandwidth bucket_rate =
+      controller.GetBucketRate() + (shared_ ? shared_->bulk_rate : Bandwidth());
   return std::max(
       RateController::kMinRate,
-      std::min({path_rate, controller.GetBurstRate(), controller.GetBucketRate(),
-                access_links_.uplink_capacity, access_links_.downlink_capacity, kMaxCapacity}));
+      std::min({path_rate, controller.GetBurstLimit(), bucket_rate, access_links_.uplink_capacity,
+                access_links_.downlink_capacity, kMaxCapacity}));
+}
+
+void LargeMessagePacer::HandleFeedback(const PacketFeedback& feedback,
+                                       const LinkController& controller) {
+  if (feedback.sample.send_time <= last_message_time_) {
+    message_rate_.AddFeedback(feedback, controller.GetPath().jitter,
+                              ExpectsQueue(feedback.sample.send_time));
+  }
 }
 
 LargeMessagePacer::SharedDownlink& LargeMessagePacer::AcquireSharedDownlink(Instant expiry) {
@@ -217,7 +229,8 @@ Instant LargeMessagePacer::GetReleaseTime(const Runtime& runtime,
     return now;
   }
   // A slot fills `excess_budget_` faster than its rate.
-  return RoundUpToTick(has_own_slot ? std::max(capacity_budget_.GetReleaseTime(), now + 1ns) : release_time);
+  return RoundUpToTick(has_own_slot ? std::max(capacity_budget_.GetReleaseTime(), now + 1ns)
+                                    : release_time);
 }
 
 void LargeMessagePacer::HandlePacketSent(Instant now, Priority priority, double size,

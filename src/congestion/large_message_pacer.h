@@ -6,6 +6,7 @@
 
 #include "base/token_bucket.h"
 #include "congestion/link_controller.h"
+#include "congestion/message_rate_estimator.h"
 #include "congestion/preemption_schedule.h"
 #include "wire/preemption.h"
 #include "wire/priority.h"
@@ -36,6 +37,7 @@ class LargeMessagePacer {
   Instant GetReleaseTime(const Runtime& runtime, const LinkController& controller);
   // For the packets of all priorities. `is_excess` marks those that GetReleaseTime() has allowed.
   void HandlePacketSent(Instant now, Priority priority, double size, bool is_excess);
+  void HandleFeedback(const PacketFeedback& feedback, const LinkController& controller);
   // The link has left `size` bytes of its rate unused, which drains the queue of an earlier burst.
   void HandleUnusedRate(double size) { excess_budget_.Consume(shared_ ? -size : 0); }
 
@@ -93,6 +95,7 @@ class LargeMessagePacer {
   Bandwidth capacity_ = Bandwidth::Unlimited();
   double batch_size_ = 0;
   AccessLinks access_links_;
+  MessageRateEstimator message_rate_;
   std::unique_ptr<SharedDownlink> shared_;
   Instant last_bulk_time_ = kDistantPast;
   Instant last_message_time_ = kDistantPast;

@@ -35,6 +35,8 @@ class LinkController {
   Bandwidth GetRate() const;
   // The rate at which an interactive burst leaves.
   Bandwidth GetBurstRate() const;
+  // Faster bursts have overflowed a buffer.
+  Bandwidth GetBurstLimit() const;
   // Bursts leave below the bottleneck bandwidth, because faster ones have overflowed a buffer.
   bool IsBurstLimited() const { return GetBurstLimit() < GetUnlimitedBurstRate(); }
   // What requests may have behind a long queue. A rate that has yielded to other programs' traffic
@@ -57,7 +59,6 @@ class LinkController {
   bool IsInState(RateController::State state) const { return controller_.GetState() == state; }
   Duration GetLoopDelay() const;
   Duration GetThreshold() const;
-  Bandwidth GetBurstLimit() const;
   Bandwidth GetUnlimitedBurstRate() const;
   void HandleSample(Instant now, const PathSample& sample);
   void HandleProbeResult(Instant now, const BandwidthProbe::Measurement& measurement);

@@ -36,7 +36,8 @@ class LinkPacer {
 
   void AddReservation(Instant now, const Reservation& reservation);
   // See LargeMessagePacer.
-  std::optional<PreemptionSchedule::Slot> PlanSlot(Instant now, double backlog, Duration lead_time) {
+  std::optional<PreemptionSchedule::Slot> PlanSlot(Instant now, double backlog,
+                                                   Duration lead_time) {
     Refill(now);
     return large_messages_.PlanSlot(runtime_, controller_, backlog, lead_time);
   }

@@ -79,7 +79,8 @@ LinkTag Link::ComputeTag(const LinkMac& mac, uint64_t sequence, PayloadKind kind
 
 // No packet is empty, so the token is no packet's tag.
 PreemptionToken Link::ComputePreemptionToken(Direction direction) const {
-  const LinkTag tag = (direction == Direction::kOutbound ? send_mac_ : receive_mac_).ComputeTag(0, {});
+  const LinkTag tag =
+      (direction == Direction::kOutbound ? send_mac_ : receive_mac_).ComputeTag(0, {});
   return ByteReader(tag).ReadU64();
 }
 

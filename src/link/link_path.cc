@@ -67,8 +67,12 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report, double
   }
   LinkController& controller = pacer_.GetController();
   controller.SetPath(model_.GetOutboundProperties());
-  const BottleneckBandwidth& bandwidth = controller.GetPath().bandwidth;
   const Instant now = context_.runtime.GetNow();
+  BottleneckBandwidth bandwidth = controller.GetPath().bandwidth;
+  // The uplink's provisional limit would hold messages to the rate of trains that jitter stretches.
+  if (bandwidth.mean && pacer_.GetLargeMessagePacer().HasOnlyLargeMessages(now)) {
+    bandwidth.mean = std::max(*bandwidth.mean, pacer_.GetLargeMessageCapacity());
+  }
   if (report.incast_delay > Duration::zero()) {
     peer_incast_delay_ = std::min(report.incast_delay, kMaxIncastDelay);
     peer_incast_end_time_ = now + peer_incast_delay_ + kIncastMemory;
@@ -159,6 +163,7 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
     }
     model_.outbound_buffer.AddFeedback(feedback);
     pacer_.GetController().HandleFeedback(now, feedback);
+    pacer_.GetLargeMessagePacer().HandleFeedback(feedback, pacer_.GetController());
     context_.uplink.HandleFeedback(now, link, feedback);
   }
 }

@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kMaxSubscriberCount = 8;
 constexpr Duration kSubscriptionTimeout = 10min;
+// Every pull begins as a large message, and an office with thousands must not get their lists.
+constexpr Duration kSharedSubscriptionTimeout = 10s;
 // A list is checked for changes at the first interval, and repeated at the second.
 constexpr Duration kPublishInterval = 250ms;
 constexpr Duration kRefreshInterval = LargeMessagePacer::kSenderListLifetime / 4;
@@ -58,7 +60,8 @@ std::vector<DownlinkSender> PreemptionService::ListSenders() const {
   const auto add_sender = [&](const Neighbor* neighbor, Bandwidth rate) {
     if (neighbor != nullptr && neighbor->IsUp() &&
         std::ranges::count(senders, neighbor->GetId(), &DownlinkSender::node) == 0) {
-      senders.push_back({neighbor->GetId(), GetBaseRtt(*neighbor), rate, neighbor->GetActiveLink()->ComputePreemptionToken(Direction::kInbound)});
+      senders.push_back({neighbor->GetId(), GetBaseRtt(*neighbor), rate,
+                         neighbor->GetActiveLink()->ComputePreemptionToken(Direction::kInbound)});
     }
   };
   for (const auto& [link_id, rate] :
@@ -74,8 +77,11 @@ std::vector<DownlinkSender> PreemptionService::ListSenders() const {
 void PreemptionService::PublishSenders() {
   const Instant now = context_.runtime.GetNow();
   std::erase_if(subscribers_, [&](const Subscriber& subscriber) {
-    return now - subscriber.last_message_time > kSubscriptionTimeout ||
-           links_.FindNeighbor(subscriber.node) == nullptr;
+    const Neighbor* neighbor = links_.FindNeighbor(subscriber.node);
+    return neighbor == nullptr ||
+           now - subscriber.last_message_time > (neighbor->GetPeerLoad().IsShared(false)
+                                                     ? kSharedSubscriptionTimeout
+                                                     : kSubscriptionTimeout);
   });
   const std::vector<DownlinkSender> senders = ListSenders();
   const Bandwidth tolerance = context_.downlink.GetReceiveRate(now) * kMinRateChange;
@@ -100,7 +106,7 @@ void PreemptionService::PublishSenders() {
     }
   }
   if (!subscribers_.empty()) {
-    publish_timer_.ArmAfter(context_.runtime.GetRandom().DrawInterval(kPublishInterval));
+    publish_timer_.ArmAfter(kPublishInterval);
   }
 }
 
@@ -171,14 +177,16 @@ bool PreemptionService::HandlePreemption(const Neighbor& from, ByteView encoded)
     if (subscriber != subscribers_.end() && preemption->target == own_id_) {
       context_.downlink.AddSlot(slot);
     } else if (subscriber != subscribers_.end() && target != nullptr &&
-        std::ranges::count(subscriber->senders, preemption->target, &DownlinkSender::node) > 0) {
+               std::ranges::count(subscriber->senders, preemption->target, &DownlinkSender::node) >
+                   0) {
       target->SendPayload(PayloadKind::kExtended, EncodePreemption(*preemption));
     }
     return true;
   }
   Neighbor* receiver = links_.FindNeighbor(preemption->receiver);
   if (preemption->target == own_id_ && receiver != nullptr && receiver->IsUp() &&
-      preemption->token == receiver->GetActiveLink()->ComputePreemptionToken(Direction::kOutbound)) {
+      preemption->token ==
+          receiver->GetActiveLink()->ComputePreemptionToken(Direction::kOutbound)) {
     receiver->GetPacer().GetLargeMessagePacer().AddSlot(slot);
   }
   return true;

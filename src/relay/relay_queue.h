@@ -66,7 +66,9 @@ class RelayQueue final : public PacketSource, public RelayResources::WaitHook {
   void WritePacket(OutgoingPayload& payload) override;
   double GetWeight() const override { return weight_; }
   double GetWeightFactor() const override { return weight_factor_; }
-  double GetBacklogBytes() const override { return static_cast<double>(packets_.size()) * kFullPacketSize; }
+  double GetBacklogBytes() const override {
+    return static_cast<double>(packets_.size()) * kFullPacketSize;
+  }
 
  private:
   void PopPacket();

@@ -100,6 +100,7 @@ auto GetFields(const LinkHeader& header) {
 TEST(LinkPacketTest, HeaderRoundTripsAndRejectsTruncation) {
   CheckProperty([](TestValues& values) {
     const bool is_large_message = values.DrawBelow(2) == 0;
+    const bool is_preempting = is_large_message && values.DrawFlag();
     const LinkHeader header{
         .payload_kind = static_cast<PayloadKind>(values.DrawBelow(8)),
         .urgency = static_cast<ReportUrgency>(values.DrawBelow(4)),
@@ -107,9 +108,10 @@ TEST(LinkPacketTest, HeaderRoundTripsAndRejectsTruncation) {
         .link_id = values.DrawInteger<LinkId>(),
         .sequence = values.DrawInteger<uint32_t>(kSequenceBits),
         .timestamp = values.DrawInteger<uint32_t>(kTimestampBits),
-        .demand = static_cast<uint8_t>(is_large_message ? 0 : values.DrawBelow(254)),
+        .demand = static_cast<uint8_t>(is_large_message ? 0 : values.DrawBelow(253)),
         .is_large_message = is_large_message,
-        .has_large_backlog = is_large_message && values.DrawFlag(),
+        .has_large_backlog = is_large_message && !is_preempting && values.DrawFlag(),
+        .is_preempting = is_preempting,
         .load = CpuLoad::Decode(values.DrawInteger<uint8_t>())};
     const Bytes encoded = EncodeWith(WriteLinkHeader, header);
     ByteReader reader(encoded);

@@ -52,7 +52,8 @@ std::optional<SenderList> ParseSenderList(ByteView encoded) {
   ByteReader reader(encoded);
   SenderList senders(std::min<size_t>(reader.ReadU8(), SenderList::static_capacity));
   for (DownlinkSender& sender : senders) {
-    sender = {NodeId{reader.ReadU64()}, ReadDuration(reader), DecodeRate(reader.ReadU16()), reader.ReadU64()};
+    sender = {NodeId{reader.ReadU64()}, ReadDuration(reader), DecodeRate(reader.ReadU16()),
+              reader.ReadU64()};
   }
   return reader.IsValid() ? std::optional(senders) : std::nullopt;
 }
@@ -63,8 +64,8 @@ std::optional<Preemption> ParsePreemption(ByteView encoded) {
                               .receiver = NodeId{reader.ReadU64()},
                               .target = NodeId{reader.ReadU64()},
                               .token = reader.ReadU64(),
-.lead_time = ReadDuration(reader),
-.delay = ReadDuration(reader),
+                              .lead_time = ReadDuration(reader),
+                              .delay = ReadDuration(reader),
                               .duration = ReadDuration(reader),
                               .rate = DecodeRate(reader.ReadU16())};
   return reader.IsValid() ? std::optional(preemption) : std::nullopt;

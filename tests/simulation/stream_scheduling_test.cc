@@ -96,6 +96,34 @@ TEST(LargeReplyTest, BenchmarkIsMissedWithoutThePriority) {
   EXPECT_GT(metrics.p99_latency_ratio, 2.5);
 }
 
+TEST(LargeReplyTest, RepliesPreemptThePullsOfAnotherOffice) {
+  const Metrics metrics = RunScenarioFile("cases/preemption", {.duration_s = 30});
+  SCOPED_TRACE(FormatTextReport(metrics));
+  ExpectNoFailure(metrics);
+  EXPECT_LE(GetLabel(metrics, "250k").floor_ratio.p95, 1.5);
+  EXPECT_LE(GetLabel(metrics, "10k").floor_ratio.p99, 1.2);
+  EXPECT_GE(metrics.bulk.goodput_ratio, 0.85);
+}
+
+TEST(LargeReplyTest, RepliesAreSlowWithoutPreemption) {
+  const Metrics metrics =
+      RunScenarioFile("cases/preemption", {.duration_s = 20}, {.tuning = {.preemption = false}});
+  EXPECT_GT(GetLabel(metrics, "250k").floor_ratio.p95, 2);
+}
+
+TEST(LargeReplyTest, RepliesFindTheRateOfAnIdlePathThatReorders) {
+  const Scenario scenario =
+      MakeTestScenario(FormatNode("home", 20, 50) + "jitter_ms = 5\njitter_reorders = true\n" +
+                           FormatNode("office", 200, 200) + FormatPath("home", "office", 60) +
+                           FormatReplies("lookup", 15, 10'000) +
+                           FormatReplies("large", 1, 1'000'000) + "arrivals = \"periodic\"\n",
+                       "settle_s = 8\nduration_s = 30\nwarmup_s = 5");
+  const Metrics metrics = WorkloadRunner(scenario).Run();
+  SCOPED_TRACE(FormatTextReport(metrics));
+  EXPECT_LE(GetLabel(metrics, "large").floor_ratio.p95, 1.3);
+  EXPECT_LE(GetLabel(metrics, "lookup").floor_ratio.p95, 1.3);
+}
+
 struct Topology {
   std::string name;
   std::string text;
@@ -147,11 +175,11 @@ INSTANTIATE_TEST_SUITE_P(
                     Topology{"DirectBesidePulls", FormatDirectPath(50) + FormatPulls()},
                     Topology{"Relayed", FormatDetour(50)},
                     Topology{"RelayedBesidePulls", FormatDetour(50) + FormatPulls()},
-                    // The other office yields only a round trip after a reply has begun.
-                    Topology{"BesideAnotherOffice",
-                             FormatDirectPath(50) + FormatNode("office-b", 200, 200) +
-                                 FormatPath("*", "office-b", 60) + FormatPulls("office-b"),
-                             4, 1.4, 0.1}),
+                    Topology{
+                        "BesideAnotherOffice",
+                        FormatDirectPath(50) + FormatNode("office-b", 200, 200) +
+                            FormatPath("*", "office-b", 60) + FormatPulls("office-b"),
+                    }),
     [](const auto& info) { return info.param.name; });
 
 // Returns the fraction of a download's data that waits for a retransmission.
