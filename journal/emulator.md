@@ -50,8 +50,8 @@ late. On `bufferbloat` with Vantage, side by side:
 
 The headline did not move, so the test bed does not spin.
 
-The error covers delivery only. Time that a packet waits in the TUN queue before it is read is not
-measured, though the same stalls cause both.
+That error covered delivery only. The time that a packet waited in the TUN queue was not measured, and
+has [since been removed](#kernel-timestamps-instead-of-wake-ups).
 
 ## Several machines
 
@@ -137,6 +137,97 @@ and scripts. Instead the checker's own applications run on a sample of homes and
 beside the load. Times are converted to the first machine's clock, whose error of about 1 ms is well
 below the shortest one-way delay, so no effect precedes its cause. Its first full-scale run found
 streams that hung for 87 s without an error, which the load generator had only counted as failed.
+
+## A lighter test bed
+
+In the full studio on two-core machines, the median office's daemon used 0.35 cores, the emulator 0.26 to
+0.32, and everything else 0.47 to 0.74, mostly the machines' own userspace network. The timing error was 2
+to 10 ms at p99.
+
+### Kernel timestamps instead of wake-ups
+
+A packet entered the model when it was read from the TUN device. So every send woke a real-time thread,
+which preempted the sender, and a late wake-up became network delay that no figure showed. A packet socket
+on the same device gives each packet's time of transmission. The emulator now polls those sockets, at least
+once per millisecond and per shortest one-way delay, and replays the packets in time order. A test stops the
+emulator for 1.5 s and still gets the packet on time. With fewer than four cores, no writer thread is used.
+
+Rejected without building: a memory-mapped ring, which pins 13 MB per node for the same depth, and veth
+pairs, which change the device that the programs see.
+
+The daemon of 6d83e71, alternately on two reserved cores, as p99 / floor at the goodput ratio:
+
+| Scenario | Emulator's cores, before | After | Result before | After |
+|---|---|---|---|---|
+| `bufferbloat` | 0.18-0.20 | 0.17-0.18 | 1.11-1.13 at 0.89-0.90 | 1.10-1.14 at 0.90 |
+| `head_of_line`, two runs | 0.24-0.28 | 0.21-0.24 | 1.05-1.07 at 0.88 | 1.05-1.06 at 0.88 |
+| `herd` | 0.48-0.51 | 0.37-0.41 | 1.90-2.07 at 0.12-0.21 | 1.79-1.91 at 0.15-0.31 |
+| `shared_cpu`, daemons on their own core | 0.49-0.53 | 0.47-0.50 | 1.53-1.65 at 0.38-0.40 | 1.50-1.54 at 0.37-0.46 |
+| The same with nothing pinned, two runs | 0.54-0.55 | 0.47-0.48 | 1.59-1.62 at 0.41-0.56 | 1.81-1.82 at 0.38-0.50 |
+
+With CPU to spare the results are unchanged. The last row is worse, and its cause was not isolated; each
+preemption used to give the scheduler a chance to run another daemon. We had expected a larger saving. What
+remains is 5,000 timed wake-ups a second at about 30 us each, and the receivers' network stack.
+
+### A longer tick
+
+At 500 us the emulator takes 0.09-0.11 cores on `bufferbloat`, with a result of 1.12-1.13 at 0.89-0.90. But
+packets then arrive in batches, which saves the daemons 8 to 18% of their CPU time, and doubles the goodput
+of `herd` on two cores (0.30 and 0.38, against 0.15 and 0.16). That flatters the product, so one machine
+keeps 200 us. Several machines use 500 us, because their network already costs what a real one would not.
+
+### Forwarding in a grid
+
+An office's machine has few packets for each of 210 others. Options:
+
+| Option | Assessment |
+|---|---|
+| Hold packets longer | About 15% fewer datagrams by calculation, since the shortest paths dominate |
+| Place homes with the office that they pull from | Lookups and keepalives still go everywhere, and one machine's stall would look like a queue at that office |
+| Dedicated switch machines | About 20 more machines, each near a full core |
+| Home machines forward in a grid | Chosen |
+
+Datagrams in and out per second, from a model that drives the real forwarding table with the studio's delays and
+synthetic traffic on 250 machines:
+
+| | Busiest office | Mean office | Mean home machine | Its MB/s |
+|---|---|---|---|---|
+| Direct | 7,440 | 5,770 | 1,360 | 4.4 |
+| Sites together, nearby ones on consecutive machines | 5,110 | 5,750 | 1,350 | 4.4 |
+| Also the grid | 1,500 | 1,780 | 1,670 | 12.4 |
+| Also 58 KB instead of 32 KB | 1,330 | 1,610 | 1,640 | 12.4 |
+| Also 6 to 16 ms for transit instead of 8 to 24 (not adopted) | 1,230 | 1,490 | 1,530 | 12.4 |
+
+Reading the code found two more costs. At 250 machines, placement had not kept sites together at all: a site
+just exceeded its size limit. And the first machine, which runs the busiest office, answered every machine's
+clock requests, another 5,000 datagrams a second. The last machine now does, at a fifth of that rate after
+the first 13 s.
+
+One office and 150 homes, as 31 shares on one busy machine's loopback device:
+
+| | Office's emulator, cores | Datagrams that it sent | Result |
+|---|---|---|---|
+| Before | 0.34 | 34,800 | 1.19 at 0.86 |
+| Timestamps, placement and clock | 0.25 | 26,400 | 1.13 at 0.87 |
+| Also the grid | 0.23 | 11,300 | 1.10 at 0.87 |
+| The longer tick instead | 0.19 | 26,100 | 1.09 and 1.09 at 0.87 |
+| Both | 0.19 | 11,400 | 1.31, 1.09 and 1.09 at 0.86-0.87 |
+
+The 1.31 comes from a single second. Killing a home's machine in mid-run failed no request: 1.11 at 0.85, with
+2.5 in that second.
+
+### Set-up
+
+Each of a machine's 29 load generators planned the whole studio's workload (4.2 s on two cores), the runner
+listed 1.2 million channels (2.9 s under the profiler), and both waited for the clock (1.6 s). Planning once,
+listing each channel once and synchronizing meanwhile cut set-up and tear-down from about 10 s to 3 s.
+
+### CPU figures from /proc/stat
+
+A core on which the emulator and the load generators used 0.55 showed as 0.17 busy. The kernel samples at its
+tick, a multiple of the emulator's, and so always looked just before the work began. Using idle time instead
+of busy time was a wrong guess, as that is sampled too. A tick that is 1 us shorter gives 0.46. On nearly idle
+cores the figure is still only about half the processes' own, so "other" is a lower bound.
 
 ## Many streams
 

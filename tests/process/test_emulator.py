@@ -4,37 +4,41 @@ A busy machine only ever adds delay, so the tests compare minima, medians and co
 """
 
 import contextlib
+import operator
 import signal
 import socket
 import statistics
 import struct
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from bench.cluster import Cluster
 from bench.network import EmulatedNetwork
 from bench.programs import BenchError
 from emulation import make_node, make_path, make_scenario, requires_emulator
 
 pytestmark = requires_emulator
 
-PORT = 5000
 IP_PACKET_BYTES = 1250
 PAYLOAD_BYTES = IP_PACKET_BYTES - 28
 SO_SNDBUFFORCE, SO_RCVBUFFORCE, SO_TIMESTAMPNS = 32, 33, 35
 
 
 class Flow:
-    """Numbered UDP datagrams from node "a" to node "b", with kernel arrival times."""
+    """Numbered UDP datagrams between two nodes, with kernel arrival times."""
 
-    def __init__(self, network):
+    def __init__(self, network, source="a", destination="b", destination_network=None):
         self.network = network
-        self.sender = network.create_socket("a", socket.SOCK_DGRAM)
+        self.sender = network.create_socket(source, socket.SOCK_DGRAM)
         self.sender.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, 1 << 25)
-        self.receiver = network.create_socket("b", socket.SOCK_DGRAM)
+        self.receiver = (destination_network or network).create_socket(
+            destination, socket.SOCK_DGRAM)
         self.receiver.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 25)
         self.receiver.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
-        self.receiver.bind(("", PORT))
+        self.receiver.bind(("", 0))
+        self.address = (network.get_address(destination), self.receiver.getsockname()[1])
         self.receiver.settimeout(1.5)
 
     def send_datagrams(self, count, interval_s=0):
@@ -42,7 +46,7 @@ class Flow:
         times = []
         for index in range(count):
             times.append(time.time())
-            self.sender.sendto(make_payload(index), (self.network.get_address("b"), PORT))
+            self.sender.sendto(make_payload(index), self.address)
             if interval_s:
                 time.sleep(interval_s)
         return times
@@ -203,3 +207,34 @@ def test_nat_translates_outbound_and_drops_unsolicited_datagrams(open_flow):
     flow.receiver.sendto(b"reply", public_address)
     flow.sender.settimeout(30)
     assert flow.sender.recv(100) == b"reply"
+
+
+def test_forwarding_machines_change_neither_content_nor_order_nor_delay(tmp_path):
+    scenario = make_scenario(tmp_path, make_node("office", "office"), make_node("home", count=16),
+                             make_path("office", "home", 2000))
+    hosts = [f"127.0.1.{index + 1}" for index in range(len(scenario.nodes))]
+    with socket.create_server(("", 0)) as probe:
+        port = probe.getsockname()[1]
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(2 * len(hosts)) as executor:
+        def start_machine(index):
+            network = stack.enter_context(
+                EmulatedNetwork(scenario, tmp_path, Cluster(hosts, index, port), None,
+                                ["--tick-us=1000"]))
+            network.call_emulator("wait_until_synchronized")
+            return network
+
+        def check_flow(source, destination):
+            flow = Flow(source, source.local_nodes[0], destination.local_nodes[0], destination)
+            with flow.sender, flow.receiver:
+                flow.receiver.settimeout(30)
+                send_times = flow.send_datagrams(100, interval_s=0.01)
+                times, payloads = zip(*(flow.receive_datagram() for _ in send_times))
+            assert payloads == tuple(map(make_payload, range(100)))
+            assert min(map(operator.sub, times, send_times)) == pytest.approx(1, abs=0.01)
+
+        office, *homes = executor.map(start_machine, range(len(hosts)))
+        offices = [office] * len(homes)
+        list(executor.map(check_flow, offices + homes, homes + offices))
+        office_count, *home_counts = (network.call_emulator("get_status")["tunnel_forwarded_count"]
+                                      for network in [office, *homes])
+    assert office_count == 0 < sum(home_counts)

@@ -116,6 +116,7 @@ json::value ControlChannel::GetStatus() const {
     status["transit_lateness_p99_ms"] =
         ToMilliseconds(emulator_.GetTransitLateness().GetQuantile(0.99));
     status["tunnel_batch_count"] = tunnel->GetBatchCount();
+    status["tunnel_forwarded_count"] = tunnel->GetForwardedCount();
     status["tunnel_sent_count"] = tunnel->GetSentCount();
     status["tunnel_received_count"] = tunnel->GetReceivedCount();
   }

@@ -174,6 +174,7 @@ void Tunnel::HandleBatch(ByteReader& reader, const PacketHandler& handle_packet)
     if (machine_.placement[packet.destination] != machine_.host_index) {
       QueueRecord(records.first(records.size() - reader.PeekRemaining().size()), packet.destination,
                   due, now);
+      ++forwarded_count_;
       continue;
     }
     packet.data = CopyBytes(data);

@@ -51,6 +51,7 @@ class Tunnel {
   // Summed over all machines, the difference of these is the number of packets lost in transit.
   uint64_t GetSentCount() const { return sent_count_; }
   uint64_t GetReceivedCount() const { return received_count_; }
+  uint64_t GetForwardedCount() const { return forwarded_count_; }
   // The datagrams that carried the sent and the forwarded packets.
   uint64_t GetBatchCount() const { return batch_count_; }
 
@@ -87,6 +88,7 @@ class Tunnel {
   uint64_t clock_reply_count_ = 0;
   uint64_t sent_count_ = 0;
   uint64_t received_count_ = 0;
+  uint64_t forwarded_count_ = 0;
   uint64_t batch_count_ = 0;
 };
 
