@@ -104,7 +104,7 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
     interactive_rate_.Add(now, size);
   }
   if (!packet.is_bulk && !packet.is_large_message) {
-    incast_monitor_.AddPacket(sender.incast_state_, packet.size, packet.queue_delay,
+    incast_monitor_.AddPacket(now, sender.incast_state_, packet.size, packet.queue_delay,
                               packet.bandwidth.mean);
     const double bulk_fraction =
         sender.bulk_rate_.GetRate(now) / estimator_.GetCapacity().value_or(Bandwidth::Unlimited());

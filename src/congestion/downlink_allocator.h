@@ -91,7 +91,7 @@ class DownlinkAllocator {
   // What one backlogged bulk stream may get. Zero until the capacity is known.
   Bandwidth GetFairRate() const { return fair_rate_; }
   Bandwidth GetReceiveRate(Instant now) const { return receive_rate_.GetRate(now); }
-  const IncastMonitor& GetIncastMonitor() const { return incast_monitor_; }
+  IncastMonitor& GetIncastMonitor() { return incast_monitor_; }
 
  private:
   void CreditPreemptedSenders(Instant now, const Sender& preempting_sender, double size);

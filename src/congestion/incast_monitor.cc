@@ -13,17 +13,31 @@ constexpr Duration kWindowTimeout = 250ms;
 constexpr Duration kMinRateDuration = 60ms;
 // Further below the rate of packet trains, a queue is other programs'.
 constexpr double kMinBusyLoad = 0.75;
+constexpr Duration kRelayedWindowDuration = 20ms;
+// A relay serves its circuits in turn, which gives a longer tail than a FIFO with the same mean.
+constexpr double kRelayDelayWeight = 1.5;
+// Eight full packets.
+constexpr double kDelayAveragingBytes = 11'000;
+
+// Refusals for a long mean delay stop the packets that would lower it, so silence does that too.
+double GetSilenceWeight(Duration silence) {
+  return std::min(1.0, ToSeconds(silence) / ToSeconds(100ms));
+}
 
 }  // namespace
 
-void IncastMonitor::AddPacket(Sender& sender, size_t size, Duration queue_delay,
+void IncastMonitor::AddPacket(Instant now, Sender& sender, size_t size, Duration queue_delay,
                               std::optional<Bandwidth> bottleneck_bandwidth) {
   received_bytes_ += size;
-  mean_delay_ += (queue_delay - mean_delay_) / 8;
+  const auto byte_count = static_cast<double>(size);
+  packet_weight_ = std::max(byte_count / kDelayAveragingBytes,
+                            GetSilenceWeight(now - std::exchange(packet_time_, now)));
+  mean_delay_ += Scale(queue_delay - mean_delay_, packet_weight_);
+  window_.byte_count += byte_count;
+  window_.min_delay = std::min(window_.min_delay, queue_delay);
   if (!is_busy_) {
     return;
   }
-  const auto byte_count = static_cast<double>(size);
   period_.link_count +=
       std::exchange(sender.period_number, period_.number) != period_.number ? 1 : 0;
   period_.byte_count += byte_count;
@@ -31,7 +45,28 @@ void IncastMonitor::AddPacket(Sender& sender, size_t size, Duration queue_delay,
       bottleneck_bandwidth.value_or(Bandwidth::Unlimited()).GetTransferTime(byte_count);
 }
 
+void IncastMonitor::AddRelayedPacket(Instant now, NodeId peer, size_t size, Duration delay) {
+  mean_delay_ += Scale(delay, kRelayDelayWeight * packet_weight_);
+  if (delay > kStandingDelay) {
+    window_.delayed_bytes += static_cast<double>(size);
+    window_.delay_sum += static_cast<double>(size) * ToSeconds(delay);
+  }
+  period_.has_several_relayed_peers |=
+      std::exchange(period_.relayed_peer, peer).value_or(peer) != peer;
+  // The downlink's own windows are long while one link fills it.
+  if (now - window_end_time_ > kRelayedWindowDuration && window_.byte_count > 0) {
+    FinishWindow(now, window_.min_delay);
+  }
+}
+
 void IncastMonitor::FinishWindow(Instant now, Duration common_delay) {
+  if (now - window_end_time_ < kRelayedWindowDuration / 2) {
+    return;
+  }
+  if (const Window window = std::exchange(window_, {});
+      window.delayed_bytes > window.byte_count / 2) {
+    common_delay += Scale(1s, window.delay_sum / window.byte_count);
+  }
   const bool was_busy = is_busy_ && now - window_end_time_ < kWindowTimeout;
   is_busy_ = common_delay > kStandingDelay;
   window_end_time_ = now;
@@ -42,11 +77,19 @@ void IncastMonitor::FinishWindow(Instant now, Duration common_delay) {
   const Duration busy_time = Scale(duration, kMinBusyLoad);
   // A link that fills a hop of its own is busy all the time. Links that share one take turns.
   const bool is_incast =
-      period_.peak_time > busy_time && period_.peak_time < period_.link_count * busy_time;
+      period_.peak_time > busy_time &&
+      (period_.peak_time < period_.link_count * busy_time || period_.has_several_relayed_peers);
   incast_delay_ = is_incast ? common_delay : Duration();
+  // A relay slows down behind the queue, and then leaves the downlink idle for a moment.
+  const Duration service_time =
+      period_.has_several_relayed_peers ? std::min(duration, period_.peak_time) : duration;
   incast_rate_ = is_incast && duration >= kMinRateDuration
-                     ? std::optional(Bandwidth::FromBytes(period_.byte_count, duration))
+                     ? std::optional(Bandwidth::FromBytes(period_.byte_count, service_time))
                      : std::nullopt;
+}
+
+Duration IncastMonitor::GetMeanDelay(Instant now) const {
+  return Scale(mean_delay_, 1 - GetSilenceWeight(now - packet_time_));
 }
 
 Duration IncastMonitor::GetIncastDelay(Instant now) const {

@@ -4,13 +4,14 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/node_id.h"
 #include "base/units.h"
 
 namespace vantage {
 
-// Detects an incast: the interactive packets of several links together keep a queue in a node's
-// downlink. No rate limit holds them back, and each sender sees only its own part. An incast may be
-// a burst or an overload. See journal/overload.md.
+// Detects an incast: the interactive packets of several peers together keep a queue in a node's
+// downlink, or in the relay that fills it. No rate limit holds them back, and each sender sees only
+// its own part. An incast may be a burst or an overload. See journal/overload.md.
 class IncastMonitor {
  public:
   // The monitor's state for one link, owned by that link.
@@ -20,8 +21,11 @@ class IncastMonitor {
   };
 
   // Call for each packet that is not bulk. `bottleneck_bandwidth` is that of its link.
-  void AddPacket(Sender& sender, size_t size, Duration queue_delay,
+  void AddPacket(Instant now, Sender& sender, size_t size, Duration queue_delay,
                  std::optional<Bandwidth> bottleneck_bandwidth);
+  // Call also for each of those packets that relays bring from `peer`, and that has waited `delay`
+  // before its last hop.
+  void AddRelayedPacket(Instant now, NodeId peer, size_t size, Duration delay);
   // `common_delay` is the lowest queueing delay since the previous call; see CommonDelay.
   void FinishWindow(Instant now, Duration common_delay);
 
@@ -29,8 +33,8 @@ class IncastMonitor {
   Duration GetIncastDelay(Instant now) const;
   // Returns the rate of an incast's packets, once it has lasted long enough to show that.
   std::optional<Bandwidth> GetIncastRate(Instant now) const;
-  // The mean queueing delay of the last few packets, from any hop of their links.
-  Duration GetMeanDelay() const { return mean_delay_; }
+  // The mean queueing delay of the last few packets, from any hop or relay.
+  Duration GetMeanDelay(Instant now) const;
   // The total size of the packets.
   uint64_t GetReceivedBytes() const { return received_bytes_; }
 
@@ -40,13 +44,27 @@ class IncastMonitor {
     uint64_t number = 0;
     Instant start_time = kDistantPast;
     int link_count = 0;
+    std::optional<NodeId> relayed_peer;
+    bool has_several_relayed_peers = false;
     double byte_count = 0;
     // How long the packets take at their links' bottleneck bandwidths.
     Duration peak_time{};
   };
 
+  struct Window {
+    double byte_count = 0;
+    // The part that has waited in a relay's standing queue, and its delay in byte-seconds.
+    double delayed_bytes = 0;
+    double delay_sum = 0;
+    Duration min_delay = Duration::max();
+  };
+
+  Window window_;
   uint64_t received_bytes_ = 0;
   Duration mean_delay_{};
+  // The last packet's time, and its weight in `mean_delay_`.
+  Instant packet_time_ = kDistantPast;
+  double packet_weight_ = 0;
   BusyPeriod period_;
   // The rest is as of the last window.
   Instant window_end_time_ = kDistantPast;

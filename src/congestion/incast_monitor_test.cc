@@ -19,7 +19,7 @@ class IncastMonitorTest : public ::testing::Test {
     size_t packet_count = 0;
     for (int window_index = 0; window_index < 10; ++window_index) {
       for (const Instant end_time = now_ + 20ms; now_ < end_time; now_ += gap) {
-        monitor_.AddPacket(senders_[packet_count++ % link_count], kPacketSize, queue_delay,
+        monitor_.AddPacket(now_, senders_[packet_count++ % link_count], kPacketSize, queue_delay,
                            kBottleneckBandwidth);
       }
       monitor_.FinishWindow(now_, queue_delay);

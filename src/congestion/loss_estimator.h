@@ -28,12 +28,13 @@ class LossEstimator {
 
   // Starts from a cautious prior of 2.5% and converges on the measured values.
   LossStatistics GetStatistics() const {
-    const double rate = (lost_count_ + 1.5) / (packet_count_ + 60);
+    const double prior_rate = 1.5 / (packet_count_ + 60);
+    const double rate = prior_rate + (lost_count_ / (packet_count_ + 60));
     const double continuation = std::max(rate, (continued_count_ + (2 * rate)) / (lost_count_ + 2));
     // Other links' packets share a burst, so spaced packets see less of it than a flight does.
     const double adjacent_continuation =
         (adjacent_lost_count_ + (2 * continuation)) / (adjacent_count_ + 2);
-    return {rate, std::max(continuation, adjacent_continuation)};
+    return {rate, std::max(continuation, adjacent_continuation), prior_rate};
   }
 
  private:

@@ -253,7 +253,7 @@ LossStatistics LinkPath::GetOutboundLoss() const {
     overflow_rate = kCompetingOverflowRate;
   }
   return {std::min(1.0, measured.rate + overflow_rate),
-          std::min(1.0, measured.continuation + overflow_rate)};
+          std::min(1.0, measured.continuation + overflow_rate), measured.prior_rate};
 }
 
 bool LinkPath::HasLongQueue() const {

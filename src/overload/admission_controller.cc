@@ -34,10 +34,15 @@ constexpr Duration kDrainedWait = 20ms;
 constexpr Duration kRelapseWait = 100ms;
 // An overload ends when demand falls below this fraction of the capacity.
 constexpr double kExitLoad = 0.9;
+// After a pause the demand reads too low, because openers report refusals with their next stream.
+constexpr Duration kSettlingTime = 1500ms;
+constexpr double kSettlingExitLoad = 0.5;
 
 // The limit's initial and highest values, relative to the capacity.
 constexpr double kInitialLimit = 0.85;
 constexpr double kMaxLimit = 1.2;
+// With random arrivals, the initial limit aims at this fraction of the target delay.
+constexpr double kInitialDelayFraction = 0.8;
 // A decrease goes to the carried rate, within these fractions of the limit.
 constexpr double kMaxDecrease = 0.82;
 constexpr double kDecrease = 0.9;
@@ -66,24 +71,33 @@ struct Parameters {
   Duration min_busy_time{};
   // A queue that lasts this long is an overload, however its streams seem to arrive.
   Duration max_busy_time = 4s;
+  // While limiting. Streams that have partly arrived make the mean of a few too noisy.
+  double min_size_sample_count = kMinSizeSampleCount;
+  // Each sample of a queue extends the pause by at most this much.
+  Duration max_pause = kUrgentWait;
 };
 
 // By Bottleneck. A stream that has arrived has used the downlink and some of the CPU already. The
 // delay of a CPU rises gradually with its load, which allows larger steps, and a full socket hides
 // its arrivals.
-constexpr std::array<Parameters, 4> kParameters = {{{},
-                                                    {},
-                                                    {.open_margin = 1},
-                                                    {.increase_gain = 0.5,
-                                                     .open_margin = 1.05,
-                                                     .min_limit = 0.3,
-                                                     .late_factor = 3,
-                                                     .max_acceleration_delay = 0.1,
-                                                     .fast_recovery_limit = 1,
-                                                     .burst_duration = 15ms,
-                                                     .min_wait = 100ms,
-                                                     .min_busy_time = 400ms,
-                                                     .max_busy_time = 600ms}}};
+constexpr std::array<Parameters, 4> kParameters = {
+    {{},
+     {},
+     {.open_margin = 1, .min_size_sample_count = 128, .max_pause = 300ms},
+     {.increase_gain = 0.5,
+      .open_margin = 1.05,
+      .min_limit = 0.3,
+      .late_factor = 3,
+      .max_acceleration_delay = 0.1,
+      .fast_recovery_limit = 1,
+      .burst_duration = 15ms,
+      .min_wait = 100ms,
+      .min_busy_time = 400ms,
+      .max_busy_time = 600ms}}};
+
+// The delay of one period is mostly chance, and a limit that followed it would lengthen the tail.
+constexpr Parameters kRandomArrivalParameters = {
+    .increase_gain = 0.06, .max_acceleration_delay = 0.1, .fast_recovery_limit = kMaxLimit};
 
 const Parameters& GetParameters(Bottleneck bottleneck) {
   return kParameters[static_cast<size_t>(bottleneck)];
@@ -110,7 +124,7 @@ void AdmissionController::AddArrival(Instant now, const Arrival& arrival, const 
   const Bandwidth service_rate = std::max(kMinRate, sample.service_rate.value_or(capacity_));
   if (state_ == State::kOpen) {
     if (sample.service_rate) {
-      DetectOverload(now, now - arrival.age, sample, service_rate);
+      DetectOverload(now, arrival, sample, service_rate);
     }
     return;
   }
@@ -119,10 +133,10 @@ void AdmissionController::AddArrival(Instant now, const Arrival& arrival, const 
           ? std::max(kLongQueueBytes / 4, service_rate.GetBytesIn(kDrainedWait))
           : std::max(kLongQueueBytes, service_rate.GetBytesIn(kRelapseWait));
   if (sample.service_rate && sample.queued_bytes > max_bytes) {
-    StartDraining(now, service_rate, sample.queued_bytes);
+    StartDraining(now, sample, service_rate, sample.queued_bytes);
   } else if (sample.is_queue_hidden && IsDraining(now)) {
     return;
-  } else if (GetOfferedRate(now) > capacity_ * kExitLoad) {
+  } else if (ExceedsCapacity(now)) {
     state_ = State::kLimiting;
     drain_end_time_ = std::min(drain_end_time_, now);
     AdaptLimit(now, sample);
@@ -140,11 +154,14 @@ void AdmissionController::UpdateAverages(Instant now, const Sample::Totals& tota
       elapsed > 1us ? (1 - decay) * ToSeconds(kAveragingTime) / ToSeconds(elapsed) : 1;
   averages_.carried_bytes = (averages_.carried_bytes * decay) +
                             ((totals.carried_bytes - previous_totals_.carried_bytes) * weight);
+  const double min_sample_count = state_ == State::kLimiting
+                                      ? GetParameters(bottleneck_).min_size_sample_count
+                                      : kMinSizeSampleCount;
   // The bytes of a queue may be counted long after their streams, so neither decays meanwhile.
   const double size_decay =
       state_ == State::kDraining
           ? 1
-          : std::clamp(kMinSizeSampleCount / std::max(1.0, averages_.stream_count), decay, 1.0);
+          : std::clamp(min_sample_count / std::max(1.0, averages_.stream_count), decay, 1.0);
   for (const auto field : {&Sample::Totals::stream_count, &Sample::Totals::demanded_bytes}) {
     averages_.*field = (averages_.*field * size_decay) + totals.*field - previous_totals_.*field;
   }
@@ -175,9 +192,9 @@ AdmissionController::Bin AdmissionController::SumArrivals(int64_t end_index, int
   return sum;
 }
 
-void AdmissionController::DetectOverload(Instant now, Instant open_time, const Sample& sample,
+void AdmissionController::DetectOverload(Instant now, const Arrival& arrival, const Sample& sample,
                                          Bandwidth service_rate) {
-  const int64_t end_index = open_time.time_since_epoch() / kBinDuration;
+  const int64_t end_index = (now - arrival.age).time_since_epoch() / kBinDuration;
   const auto compute_excess_bytes = [&](int skipped_count, int bin_count) {
     const Bin sum = SumArrivals(end_index - skipped_count, bin_count);
     // A burst on an open stream inflates the mean size, and retransmissions inflate the bytes.
@@ -200,21 +217,28 @@ void AdmissionController::DetectOverload(Instant now, Instant open_time, const S
       queued_bytes < kOverloadQueueBytes) {
     return;
   }
-  const bool has_outlasted_burst = busy_time > parameters.max_busy_time;
-  for (int interval = 0; !has_outlasted_burst && interval < kExcessIntervalCount; ++interval) {
-    if (compute_excess_bytes(interval * bins_per_interval, bins_per_interval) <= 0) {
-      return;
+  const bool has_outlasted_burst = arrival.is_sustained || busy_time > parameters.max_busy_time;
+  const auto has_excess = [&](int bin_count) {
+    for (int interval = 0; interval < kExcessIntervalCount; ++interval) {
+      if (compute_excess_bytes(interval * bin_count, bin_count) <= 0) {
+        return false;
+      }
     }
+    return true;
+  };
+  if (!has_outlasted_burst && !has_excess(bins_per_interval) && !has_excess(3) && !has_excess(4)) {
+    return;
   }
   const int bin_count = kExcessIntervalCount * bins_per_interval;
   const double recent_count = SumArrivals(end_index, bin_count).stream_count *
                               ToSeconds(kAveragingTime) / ToSeconds(bin_count * kBinDuration);
   offered_count_ = std::max(offered_count_, recent_count);
   limit_ = capacity_ = service_rate;
-  StartDraining(now, service_rate, queued_bytes);
+  StartDraining(now, sample, service_rate, queued_bytes);
 }
 
-void AdmissionController::StartDraining(Instant now, Bandwidth service_rate, double queued_bytes) {
+void AdmissionController::StartDraining(Instant now, const Sample& sample, Bandwidth service_rate,
+                                        double queued_bytes) {
   const Duration wait = service_rate.GetTransferTime(queued_bytes);
   if (wait >= kMaxGraceWait) {
     grace_end_time_ = kDistantPast;
@@ -223,9 +247,16 @@ void AdmissionController::StartDraining(Instant now, Bandwidth service_rate, dou
   }
   state_ = State::kDraining;
   limit_ = service_rate * std::min(kInitialLimit, limit_ / capacity_);
+  if (sample.has_random_arrivals) {
+    // The utilization at which an M/D/1 queue has that delay (Pollaczek-Khinchine).
+    const double target_bytes =
+        2 * kInitialDelayFraction * service_rate.GetBytesIn(GetTargetDelay(sample.rtt));
+    limit_ = std::min(limit_, service_rate * (target_bytes / (target_bytes + GetMeanStreamSize())));
+  }
   capacity_ = service_rate;
   step_factor_ = 1;
-  drain_end_time_ = std::max(drain_end_time_, now + std::min(wait, kUrgentWait));
+  drain_end_time_ =
+      std::max(drain_end_time_, now + std::min(wait, GetParameters(bottleneck_).max_pause));
   last_queue_time_ = last_overflow_time_ = period_start_time_ = now;
   delay_sum_ = {};
   delay_count_ = 0;
@@ -247,7 +278,8 @@ void AdmissionController::AdaptLimit(Instant now, const Sample& sample) {
   const Duration target = GetTargetDelay(sample.rtt);
   const bool is_beyond_capacity =
       limit_ >= capacity_ * kMaxLimit && last_queue_time_ < period_start_time_;
-  const Parameters& parameters = GetParameters(bottleneck_);
+  const Parameters& parameters =
+      sample.has_random_arrivals ? kRandomArrivalParameters : GetParameters(bottleneck_);
   const Duration delay = delay_sum_ / delay_count_;
   step_factor_ = (is_beyond_capacity || limit_ < capacity_ * parameters.fast_recovery_limit) &&
                          delay < Scale(target, parameters.max_acceleration_delay)
@@ -261,6 +293,11 @@ void AdmissionController::AdaptLimit(Instant now, const Sample& sample) {
   const bool is_queue_draining = std::exchange(previous_delay_, delay) - delay > period / 2;
   if (has_queue && is_queue_draining) {
     last_queue_time_ = now;
+  } else if (has_queue && sample.has_random_arrivals && delay < 5 * target) {
+    last_queue_time_ = now;
+    limit_ = std::max(limit_ * (1 - (2 * parameters.increase_gain * ToSeconds(delay - target) /
+                                     ToSeconds(period))),
+                      capacity_ * parameters.min_limit);
   } else if (has_queue) {
     last_queue_time_ = now;
     limit_ = std::max(std::clamp(GetCarriedRate(), limit_ * kMaxDecrease, limit_ * kDecrease),
@@ -299,7 +336,7 @@ bool AdmissionController::TryAdmit(Instant now, const Sample& sample) {
 }
 
 bool AdmissionController::IsOverloaded(Instant now) const {
-  return state_ != State::kOpen && (IsDraining(now) || GetOfferedRate(now) > capacity_ * kExitLoad);
+  return state_ != State::kOpen && (IsDraining(now) || ExceedsCapacity(now));
 }
 
 OpenLimitFrame AdmissionController::GetOpenLimit(Instant now) const {
@@ -318,6 +355,11 @@ bool AdmissionController::IsCongested(Instant now, double queued_bytes) const {
   return now - last_overflow_time_ < kUrgentWait ||
          (queued_bytes > kLongQueueBytes &&
           GetCarriedRate().GetTransferTime(queued_bytes) > kLongQueueWait);
+}
+
+bool AdmissionController::ExceedsCapacity(Instant now) const {
+  const bool is_settling = now < drain_end_time_ + kSettlingTime;
+  return GetOfferedRate(now) > capacity_ * (is_settling ? kSettlingExitLoad : kExitLoad);
 }
 
 double AdmissionController::GetMeanStreamSize() const {

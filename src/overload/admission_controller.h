@@ -37,6 +37,8 @@ class AdmissionController {
     // The queueing delay that the limit keeps short, and the round trip without it.
     Duration delay{};
     Duration rtt{};
+    // Independent openers send the load, so a short queue forms by chance below the capacity.
+    bool has_random_arrivals = false;
   };
 
   // The streams that one arrival stands for.
@@ -46,6 +48,8 @@ class AdmissionController {
     double opened_count = 1;
     // Refused by their opener.
     double refused_count = 0;
+    // Their opener has seen that the demand is no burst.
+    bool is_sustained = false;
   };
 
   explicit AdmissionController(Bottleneck bottleneck) : bottleneck_(bottleneck) {}
@@ -63,6 +67,8 @@ class AdmissionController {
   }
   // What openers should apply, so that they refuse most of the excess themselves.
   OpenLimitFrame GetOpenLimit(Instant now) const;
+  // The mean time between two streams at the limit.
+  Duration GetStreamInterval() const { return limit_.GetTransferTime(GetMeanStreamSize()); }
   // Demand fills a queue, so redundancy would only add to the wait.
   bool IsCongested(Instant now, double queued_bytes) const;
 
@@ -79,10 +85,13 @@ class AdmissionController {
   void RecordArrivals(Instant open_time, const Bin& arrivals);
   // Of the `bin_count` bins before `end_index`.
   Bin SumArrivals(int64_t end_index, int bin_count) const;
-  void DetectOverload(Instant now, Instant open_time, const Sample& sample, Bandwidth service_rate);
-  void StartDraining(Instant now, Bandwidth service_rate, double queued_bytes);
+  void DetectOverload(Instant now, const Arrival& arrival, const Sample& sample,
+                      Bandwidth service_rate);
+  void StartDraining(Instant now, const Sample& sample, Bandwidth service_rate,
+                     double queued_bytes);
   void AdaptLimit(Instant now, const Sample& sample);
 
+  bool ExceedsCapacity(Instant now) const;
   double GetMeanStreamSize() const;
   Bandwidth GetOfferedRate(Instant now) const;
   Bandwidth GetCarriedRate() const;

@@ -20,6 +20,9 @@ void OpenThrottle::SetLimit(Instant now, const std::optional<OpenLimitFrame>& li
   const bool is_limited = limit && limit->IsLimiting();
   limit_ = is_limited ? *limit : OpenLimitFrame();
   limit_time_ = now;
+  if (limit_.pause > Duration::zero()) {
+    gap_start_time_.reset();
+  }
   unanswered_since_ = kDistantFuture;
 }
 
@@ -36,19 +39,38 @@ bool OpenThrottle::AdmitStream(Instant now, Duration rtt, RandomSource& random) 
   if (fraction == 0) {
     return false;
   }
-  if (fraction < 1) {
-    const double credit = (credit_ ? *credit_ : random.DrawFraction()) + fraction;
-    credit_ = credit < 1 ? credit : credit - 1;
-    if (credit < 1) {
-      ++refusal_count_;
-      report_end_time_ = kDistantFuture;
-      return false;
-    }
+  const bool has_gap = limit_.open_gap > Duration::zero() && now < limit_time_ + kLimitLifetime;
+  if (has_gap ? !TryStartGap(now, random) : fraction < 1 && !TryConsumeCredit(fraction, random)) {
+    RecordRefusal();
+    return false;
   }
   if (limit_.IsLimiting()) {
     unanswered_since_ = std::min(unanswered_since_, now);
   }
   report_end_time_ = std::min(report_end_time_, now + kReportDuration);
+  return true;
+}
+
+void OpenThrottle::RecordRefusal() {
+  ++refusal_count_;
+  report_end_time_ = kDistantFuture;
+}
+
+bool OpenThrottle::TryConsumeCredit(double fraction, RandomSource& random) {
+  const double credit = (credit_ ? *credit_ : random.DrawFraction()) + fraction;
+  credit_ = credit < 1 ? credit : credit - 1;
+  return credit >= 1;
+}
+
+bool OpenThrottle::TryStartGap(Instant now, RandomSource& random) {
+  // The pauses of all openers end together, so each starts at a random phase of its gap.
+  if (!gap_start_time_) {
+    gap_start_time_ = limit_time_ + limit_.pause - Scale(limit_.open_gap, random.DrawFraction());
+  }
+  if (now < *gap_start_time_ + limit_.open_gap) {
+    return false;
+  }
+  gap_start_time_ = now;
   return true;
 }
 

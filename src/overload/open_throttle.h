@@ -23,18 +23,25 @@ class OpenThrottle {
   // Call once for each new stream. Returns false to refuse it. Admissions are evenly spaced, from a
   // phase that `random` draws, so that openers with few streams are not biased.
   bool AdmitStream(Instant now, Duration rtt, RandomSource& random);
+  // Counts a refusal that AdmitStream() has not made.
+  void RecordRefusal();
   // Leaves out the refusals of a pause, during which the responder does not measure demand.
   uint64_t GetRefusalCount() const { return refusal_count_; }
   // The responder may not know of the last refusal yet.
   bool HasUnreportedRefusal(Instant now) const { return now < report_end_time_; }
 
  private:
+  bool TryConsumeCredit(double fraction, RandomSource& random);
+  bool TryStartGap(Instant now, RandomSource& random);
+
   OpenLimitFrame limit_;
   Instant limit_time_ = kDistantPast;
   // The first admission since the responder's last packet.
   Instant unanswered_since_ = kDistantFuture;
   // In streams, below 1.
   std::optional<double> credit_;
+  // Nothing until the first stream after a pause.
+  std::optional<Instant> gap_start_time_;
   uint64_t refusal_count_ = 0;
   Instant report_end_time_ = kDistantPast;
 };

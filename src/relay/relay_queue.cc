@@ -10,11 +10,13 @@ namespace {
 
 // About 12 MB.
 constexpr size_t kMaxQueueLength = 8000;
-// A packet that has waited longer has been retransmitted or has failed over.
-constexpr Duration kMaxWaitTime = 1s;
 constexpr double kMaxWeight = 1024;
 // Interactive packets may overdraw the rate cap by this much; bulk repays it.
 constexpr Duration kInteractiveRateDebt = 100ms;
+
+// A packet that has waited longer has been retransmitted or has failed over. The senders of an
+// incast wait longer, and would need another second to notice a drop.
+Duration GetMaxWaitTime(Priority priority) { return priority == Priority::kInteractive ? 2s : 1s; }
 
 }  // namespace
 
@@ -56,7 +58,7 @@ RelayQueue::~RelayQueue() {
 }
 
 RelayedPacket* RelayQueue::AppendPacket() {
-  while (GetWaitTime() > kMaxWaitTime) {
+  while (GetWaitTime() > GetMaxWaitTime(GetPriority())) {
     PopPacket();
     ++resources_.counters_.relay_drops;
   }
@@ -94,8 +96,9 @@ Duration RelayQueue::GetBacklogTime() const {
 bool RelayQueue::HasPacket() { return !packets_.empty() && resources_.CheckRateCap(*this); }
 
 void RelayQueue::WritePacket(OutgoingPayload& payload) {
-  while (!packets_.empty() && (packets_.front().size > payload.writer.GetRemainingSize() ||
-                               GetWaitTime() > kMaxWaitTime || resources_.quota_.IsExhausted())) {
+  while (!packets_.empty() &&
+         (packets_.front().size > payload.writer.GetRemainingSize() ||
+          GetWaitTime() > GetMaxWaitTime(GetPriority()) || resources_.quota_.IsExhausted())) {
     PopPacket();
     ++resources_.counters_.relay_drops;
   }

@@ -236,7 +236,7 @@ void RelayTable::EnqueuePacket(Leg& leg, const IncomingPayload& payload,
   packet->kind = payload.kind;
   packet->urgency = payload.urgency;
   packet->queue_delay.reset();
-  if (IsPaced(header.priority)) {
+  if (header.priority != Priority::kUrgent) {
     packet->queue_delay = DecodeDelay(header.queue_delay) + payload.queue_delay;
   }
 }

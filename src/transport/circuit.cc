@@ -48,8 +48,8 @@ bool Circuit::HandlePacket(const CircuitHeader& header, MutableByteView body,
                            const IncomingPayload& payload) {
   const Priority priority = header.priority;
   const ReceivedPackets& received = acks_.GetReceived(priority);
-  const uint64_t number =
-      ExpandTruncatedNumber(header.packet_number, kPacketNumberBits, received.GetNextExpected());
+  const uint64_t number = ExpandTruncatedNumber(header.packet_number, GetPacketNumberBits(priority),
+                                                received.GetNextExpected());
   if (!received.IsFresh(number)) {
     received_packet_count_ += priority != Priority::kUrgent ? 1 : 0;
     return true;  // A repetition, or a packet that was recovered before it arrived.
@@ -70,6 +70,11 @@ bool Circuit::HandlePacket(const CircuitHeader& header, MutableByteView body,
     SendProbe();
   }
   interactive_bytes_received_ += priority == Priority::kInteractive ? payload.bytes.size() : 0;
+  if (priority == Priority::kInteractive && !identity_.route.empty()) {
+    context_.downlink.GetIncastMonitor().AddRelayedPacket(
+        last_receive_time_, is_opener_ ? keys_.responder : keys_.opener, payload.bytes.size(),
+        DecodeDelay(header.queue_delay));
+  }
   // Delay that the hops have not reported shrinks the responder's window, and their rates pace its
   // large messages. Only the opener's probes ask them.
   const bool needs_hops =

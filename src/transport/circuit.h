@@ -40,11 +40,11 @@ class CircuitOwner {
   // Of the other end of the session.
   virtual PeerLoad& GetPeerLoad() const = 0;
   // Interactive demand fills a queue, so redundancy would cause more loss than it repairs.
-  virtual bool IsCongested() const = 0;
+  virtual bool AllowsRedundancy(const LossStatistics& loss) const = 0;
   // How long interactive data waits to be sent, or would if no stream were refused.
   virtual Duration GetInteractiveWait() const = 0;
   // During an overload, adds a frame of a few bytes to the acknowledgments.
-  virtual void WriteAdmissionFrame(ByteWriter& writer) const = 0;
+  virtual void WriteAdmissionFrame(ByteWriter& writer) = 0;
 
   // Called for every authentic packet, before its stream frames count as received.
   virtual void HandleFrames(Circuit& circuit, Priority priority, const PacketFrames& frames) = 0;
@@ -84,6 +84,8 @@ class Circuit {
   // A probe measures the route and recreates the relays' state; a ping is only acknowledged.
   void SendProbe();
   void SendPing();
+  // Sends what CircuitOwner::WriteAdmissionFrame() writes, once and unacknowledged.
+  void SendAdmissionFrame();
   void SendLargePing();
   // Sends one unreliable packet that outlives this object.
   void SendClose();
@@ -119,6 +121,9 @@ class Circuit {
   }
   // The delay of interactive packets in the relays' own queues.
   Duration GetRelayWait() const;
+  Bandwidth GetInteractiveDeliveryRate() const {
+    return interactive_delivery_rate_.GetRate(runtime_.GetNow());
+  }
   Instant GetLastReceiveTime() const { return last_receive_time_; }
   Instant GetLastProbeReplyTime() const { return last_probe_reply_time_; }
   // The send time of the newest large packet that has been acknowledged.
@@ -230,6 +235,7 @@ class Circuit {
   RepetitionQueue repetitions_;
 
   RateMeter interactive_delivery_rate_{300ms};
+  bool is_admission_frame_due_ = false;
   LargeMessageWindow large_message_window_;
   CircuitPacer bulk_pacer_;
   Instant bulk_release_time_ = kDistantFuture;

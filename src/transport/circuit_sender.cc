@@ -29,9 +29,9 @@ bool Circuit::HasPacket(Priority priority) {
   const Instant now = runtime_.GetNow();
   switch (priority) {
     case Priority::kUrgent:
-      return is_probe_due_ || is_ping_due_ || is_large_ping_due_ || acks_.GetDeadline() <= now ||
-             repetitions_.GetDueTime() <= now || redundancy_.HasCopy(priority) ||
-             owner_.HasStreamData(*this, priority);
+      return is_admission_frame_due_ || is_probe_due_ || is_ping_due_ || is_large_ping_due_ ||
+             acks_.GetDeadline() <= now || repetitions_.GetDueTime() <= now ||
+             redundancy_.HasCopy(priority) || owner_.HasStreamData(*this, priority);
     case Priority::kInteractive:
       return redundancy_.HasRepair(priority) || redundancy_.HasOpenBlock(priority) ||
              HasInteractiveData();
@@ -141,6 +141,11 @@ void Circuit::SendProbe() {
 
 void Circuit::SendPing() {
   is_ping_due_ = true;
+  Activate(Priority::kUrgent);
+}
+
+void Circuit::SendAdmissionFrame() {
+  is_admission_frame_due_ = true;
   Activate(Priority::kUrgent);
 }
 
@@ -317,6 +322,7 @@ void Circuit::WriteAcks(ByteWriter& writer) {
   }
   acks_.WriteAcks(runtime_.GetNow(), writer);
   owner_.WriteAdmissionFrame(writer);
+  is_admission_frame_due_ = false;
 }
 
 bool Circuit::WriteStreamFrames(PacketBuilder& builder, size_t reserved_size) {
@@ -413,10 +419,8 @@ void Circuit::FinishPacket(PacketBuilder& builder, OutgoingPayload& payload) {
 }
 
 LossStatistics Circuit::GetOutboundLoss() const {
-  if (owner_.IsCongested()) {
-    return {};
-  }
-  return telemetry_.GetOutboundLoss(next_hop_->GetOutboundLoss());
+  const LossStatistics loss = telemetry_.GetOutboundLoss(next_hop_->GetOutboundLoss());
+  return owner_.AllowsRedundancy(loss) ? loss : LossStatistics();
 }
 
 }  // namespace vantage

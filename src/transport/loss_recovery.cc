@@ -14,6 +14,8 @@ constexpr Duration kMinHealthTimeout = 50ms;
 // lead beyond this.
 constexpr Duration kMaxExtendedHealthTimeout = 850ms;
 constexpr Duration kMinStaleAge = 1s;
+// The retransmission margin for a queue of 50 ms, which may grow faster than the margin follows.
+constexpr Duration kLongQueueMargin = 150ms;
 
 }  // namespace
 
@@ -95,6 +97,7 @@ SentPackets::Timing LossRecovery::GetTiming(Instant now, Priority priority,
     timing.rtt_upper_bound += 2 * margins.peer_queue_delay;
   }
   timing.max_ack_delay += margins.retransmission;
+  timing.restarts_on_ack = margins.retransmission > kLongQueueMargin;
   return timing;
 }
 

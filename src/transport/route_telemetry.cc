@@ -67,7 +67,7 @@ LossStatistics RouteTelemetry::GetOutboundLoss(const LossStatistics& first_hop) 
                          rate_sum;
     total.rate = 1 - ((1 - total.rate) * (1 - hop.rate));
   }
-  return {std::min(total.rate, 0.5), std::min(total.continuation, 0.9)};
+  return {std::min(total.rate, 0.5), std::min(total.continuation, 0.9), total.prior_rate};
 }
 
 }  // namespace vantage

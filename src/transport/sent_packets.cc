@@ -128,7 +128,7 @@ Instant SentPackets::GetLossDeadline(const Timing& timing) const {
       std::max(is_partly_acked ? Duration() : timing.silence_margin, reorder_window_.GetDuration());
   return std::min(
       send_time + timing.max_age,
-      (is_bulk_ ? std::max(send_time, last_ack_time_) : send_time) +
+      (is_bulk_ || timing.restarts_on_ack ? std::max(send_time, last_ack_time_) : send_time) +
           std::max(timeout, std::min(timeout * (1 << backoff_exponent_), kMaxBackoffTimeout)));
 }
 

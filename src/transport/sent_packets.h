@@ -26,6 +26,8 @@ class SentPackets {
     Duration silence_margin{};
     // A packet times out at this age even while earlier ones are still being acknowledged.
     Duration max_age = 1h;
+    // Each acknowledgment restarts the timeout (RFC 6298, 5.3), as it always does for bulk.
+    bool restarts_on_ack = false;
   };
 
   struct AckResult {

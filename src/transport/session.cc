@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kStalledThreshold = 3s;
 // One request or reply of 20 KB with its repair packets.
 constexpr uint64_t kMaxFlightSize = 28'000;
+// At a lower loss rate, under 1% of 10 KB requests lose a packet.
+constexpr double kMinRepairedOverloadLoss = 0.001;
 constexpr Duration kFirstMaintenanceDelay = 250ms;
 
 void ActivatePacedPriority(Circuit& circuit, Priority priority) {
@@ -158,6 +160,12 @@ bool Session::IsCongested() const {
       interactive_ != nullptr ? interactive_->GetNextHop().GetPeerIncastDelay() : Duration());
 }
 
+// In an overloaded downlink, a repair packet takes the place of an eighth of a request.
+bool Session::AllowsRedundancy(const LossStatistics& loss) const {
+  return !IsCongested() &&
+         (!admission_.IsGapped() || loss.rate - loss.prior_rate > kMinRepairedOverloadLoss);
+}
+
 Circuit* Session::GetCopyTarget() const {
   if (IsCongested() || admission_.IsOverloaded() || IsOverflowing()) {
     return nullptr;
@@ -246,7 +254,7 @@ void Session::HandleFrames(Circuit& circuit, Priority priority, const PacketFram
   if (&circuit == interactive_ && !frames.acks.empty()) {
     peer_alternative_until_ = kDistantPast;
   }
-  admission_.HandleFrames(priority, frames);
+  admission_.HandleFrames(frames);
   if (frames.open_limit) {
     GetPeerLoad().SetLateness(frames.open_limit->lateness);
   }
@@ -275,6 +283,12 @@ void Session::UpdateBacklog() {
   admission_.SetBacklog(IsStalled() ? 0 : streams_->GetInteractiveBacklogBytes());
 }
 
+void Session::SendAdmissionFrame() {
+  if (interactive_ != nullptr && !is_closed_) {
+    interactive_->SendAdmissionFrame();
+  }
+}
+
 Result<> Session::AdmitStream() {
   if (context_.is_draining) {
     // kPeerRestarted makes the opener keep the stream for this node's next process.
@@ -287,9 +301,12 @@ Result<> Session::AdmitStream() {
     // If the first hop's reports are overdue, the last round trip is stale and shows no queue.
     const Duration relay_wait =
         interactive_->GetNextHop().IsHoldingBulk() ? Duration() : interactive_->GetRelayWait();
-    route = {interactive_->GetQueueDelay(), interactive_->GetMinRtt(),
+    route = {interactive_->GetQueueDelay(),
+             interactive_->GetMinRtt(),
              interactive_->GetBytesInFlight(Priority::kInteractive),
-             std::max(relay_wait, peer_->GetPeerIncastDelay())};
+             std::max(relay_wait, peer_->GetPeerIncastDelay()),
+             interactive_->GetInteractiveDeliveryRate(),
+             streams_->GetInteractiveBacklogBytes()};
   }
   return admission_.AdmitStream(streams_->GetOpenCounts(), route);
 }

@@ -100,9 +100,9 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
                          SentFrames& record) override;
   double GetBulkWeight(const Circuit& circuit) const override;
   Duration GetAlternativeBulkRtt(const Circuit& circuit) const override;
-  bool IsCongested() const override;
+  bool AllowsRedundancy(const LossStatistics& loss) const override;
   Duration GetInteractiveWait() const override { return admission_.GetWait(); }
-  void WriteAdmissionFrame(ByteWriter& writer) const override {
+  void WriteAdmissionFrame(ByteWriter& writer) override {
     admission_.WriteFrame(streams_->GetOpenCounts(), writer);
   }
   void HandleBulkTimeout(const Circuit& circuit) override;
@@ -124,7 +124,9 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   bool ProvesRoute(const Circuit& circuit) const;
   void UpdateStall();
   void InheritLargePacketDoubt(Circuit& circuit) const;
+  bool IsCongested() const;
   void UpdateBacklog();
+  void SendAdmissionFrame();
   void HandleMaintenanceTimer();
 
   bool is_opener_;
@@ -139,7 +141,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   CircuitNumber peer_alternative_ = 0;
   Instant peer_alternative_until_ = kDistantPast;
 
-  SessionAdmission admission_{context_.admission, is_opener_};
+  SessionAdmission admission_{context_.admission, is_opener_, [this] { SendAdmissionFrame(); }};
   Timer maintenance_timer_;
 };
 

@@ -11,13 +11,16 @@ namespace {
 constexpr Duration kOverloadedWait = 1s;
 // A shorter backlog is a burst, or a transfer that is about to be classified as bulk.
 constexpr Duration kMinBacklogTime = 1s;
-// In streams. Covers the chance arrivals of an opener with few streams.
-constexpr double kMinUploadAllowance = 4;
+// Of the node's limit, while a link is overloaded.
+constexpr Duration kUpdateInterval = 25ms;
+// A longer incast is announced. At ten times the capacity, each 10 ms more admits 100 ms of queue.
+constexpr Duration kMinAnnouncedIncastDelay = 30ms;
+// Between an opener's reports of a full UploadWindow.
+constexpr Duration kRefusalReportInterval = 100ms;
 // Packets of several peers arrive unevenly, however their streams are paced, so the mean delay must
 // be this much lower for the same tail.
-constexpr double kDownlinkDelayWeight = 1.5;
-// More than the requests for lookups that are in flight at once.
-constexpr uint64_t kMinUploadSize = 5000;
+constexpr double kUploadDelayWeight = 1.5;
+constexpr double kReplyDelayWeight = 1.1;
 // Keeps waits finite.
 constexpr Bandwidth kMinRate = Bandwidth::FromMbps(0.1);
 // Streams that wait behind less are about to leave.
@@ -53,6 +56,7 @@ OpenLimitFrame CombineLimits(const OpenLimitFrame& first, const OpenLimitFrame& 
   OpenLimitFrame limit =
       second.open_fraction < first.open_fraction || !first.IsLimiting() ? second : first;
   limit.pause = std::max(first.pause, second.pause);
+  limit.incast_delay = std::max(first.incast_delay, second.incast_delay);
   return limit;
 }
 
@@ -82,8 +86,10 @@ NodeAdmission::Sample NodeAdmission::SampleDownlink() const {
   const IncastMonitor& monitor = context_.downlink.GetIncastMonitor();
   Sample sample{.totals = received_,
                 .is_queue_hidden = true,
-                .delay = Scale(monitor.GetMeanDelay(), kDownlinkDelayWeight),
-                .rtt = mean_rtt_};
+                .delay = Scale(monitor.GetMeanDelay(now),
+                               ArePeersOpeningMost() ? kUploadDelayWeight : kReplyDelayWeight),
+                .rtt = mean_rtt_,
+                .has_random_arrivals = ArePeersOpeningMost()};
   if (const std::optional<Bandwidth> rate = monitor.GetIncastRate(now)) {
     sample.service_rate = (*rate * kPayloadFraction) - later_data_rate_.GetRate(now);
     sample.queued_bytes = rate->GetBytesIn(monitor.GetIncastDelay(now));
@@ -129,6 +135,7 @@ NodeAdmission::Sample NodeAdmission::SampleCpu(const Sample& uplink) {
 Result<> NodeAdmission::AdmitStream(const Arrival& arrival, bool is_own_stream, Duration rtt) {
   const Instant now = GetNow();
   mean_rtt_ += (rtt - mean_rtt_) / 16;
+  own_stream_fraction_ += ((is_own_stream ? 1 : 0) - own_stream_fraction_) / 16;
   context_.load.GetBulkThrottle().SetRequestRtt(mean_rtt_);
   const auto add_arrival = [&](AdmissionController& controller, const Sample& sample,
                                Duration age) {
@@ -141,6 +148,7 @@ Result<> NodeAdmission::AdmitStream(const Arrival& arrival, bool is_own_stream, 
   const Sample cpu = add_arrival(cpu_, SampleCpu(uplink), context_.load.GetLatestDelay());
   const Sample downlink = add_arrival(downlink_, SampleDownlink(),
                                       context_.downlink.GetIncastMonitor().GetIncastDelay(now));
+  StartUpdates();
   if (cpu_.IsOverloaded(now)) {
     context_.load.HandleRefusals(now);
   }
@@ -167,8 +175,53 @@ Result<> NodeAdmission::AdmitStream(const Arrival& arrival, bool is_own_stream, 
 
 OpenLimitFrame NodeAdmission::GetOpenLimit() const {
   const Instant now = GetNow();
-  return CombineLimits(CombineLimits(cpu_.GetOpenLimit(now), uplink_.GetOpenLimit(now)),
-                       downlink_.GetOpenLimit(now));
+  OpenLimitFrame downlink = downlink_.GetOpenLimit(now);
+  downlink.incast_delay = GetAnnouncedIncastDelay();
+  if (downlink_.IsOverloaded(now) && ArePeersOpeningMost()) {
+    downlink.open_gap = downlink_gap_.GetGap();
+  }
+  return CombineLimits(CombineLimits(cpu_.GetOpenLimit(now), uplink_.GetOpenLimit(now)), downlink);
+}
+
+Duration NodeAdmission::GetAnnouncedIncastDelay() const {
+  const Duration delay = context_.downlink.GetIncastMonitor().GetIncastDelay(GetNow());
+  return delay > kMinAnnouncedIncastDelay ? delay : Duration();
+}
+
+bool NodeAdmission::NeedsUpdates() const {
+  return GetAnnouncedIncastDelay() > Duration::zero() || downlink_.IsOverloaded(GetNow()) ||
+         uplink_.IsDraining(GetNow());
+}
+
+void NodeAdmission::StartUpdates() {
+  if (!update_timer_.IsArmed() && NeedsUpdates()) {
+    update_timer_.ArmAt(GetNow());
+  }
+}
+
+// While openers pause, no stream arrives that would sample the queue or carry a limit back.
+void NodeAdmission::HandleUpdateTimer() {
+  if (!NeedsUpdates()) {
+    return;
+  }
+  const Instant now = GetNow();
+  const bool is_draining = downlink_.IsDraining(now);
+  if (is_draining) {
+    downlink_.AddArrival(now, {.opened_count = 0}, SampleDownlink());
+  }
+  const OpenLimitFrame limit = GetOpenLimit();
+  const size_t opener_count = openers_.RenewLimits(now, limit);
+  if (is_draining) {
+    downlink_gap_.Restart(now + limit.pause + mean_rtt_, opener_count,
+                          downlink_.GetStreamInterval());
+  }
+  update_timer_.ArmAfter(kUpdateInterval);
+}
+
+Duration NodeAdmission::AssignGap() {
+  return downlink_.IsOverloaded(GetNow())
+             ? downlink_gap_.AssignGap(GetNow(), downlink_.GetStreamInterval(), mean_rtt_)
+             : Duration();
 }
 
 void SessionAdmission::SetBacklog(uint64_t backlog_bytes) {
@@ -194,17 +247,38 @@ void SessionAdmission::AddReceivedData(const StreamGrowth& growth) {
   node_.later_data_rate_.Add(GetNow(), static_cast<double>(growth.later_bytes));
 }
 
-void SessionAdmission::HandleFrames(Priority priority, const PacketFrames& frames) {
+AdmissionController::Arrival SessionAdmission::CountDemand(uint64_t open_count) {
+  return {
+      .opened_count =
+          AdvanceCount(counted_demand_.open_count,
+                       std::max(open_count, reported_demand_.open_count) - internal_count_),
+      .refused_count = AdvanceCount(counted_demand_.refusal_count, reported_demand_.refusal_count)};
+}
+
+void SessionAdmission::HandleFrames(const PacketFrames& frames) {
   if (!is_opener_) {
+    const bool has_new_refusal = frames.demand.refusal_count > reported_demand_.refusal_count;
     reported_demand_ = {std::max(reported_demand_.open_count, frames.demand.open_count),
                         std::max(reported_demand_.refusal_count, frames.demand.refusal_count)};
-  } else if (!frames.acks.empty() || (!IsPaced(priority) && !frames.stream_frames.empty())) {
+    // Without a limit, only a full UploadWindow makes an opener refuse.
+    if (has_new_refusal && node_.GetAnnouncedIncastDelay() > Duration::zero() && !IsOverloaded() &&
+        !node_.GetOpenLimit().IsLimiting()) {
+      AdmissionController::Arrival arrival = CountDemand(internal_count_);
+      arrival.age = node_.GetAnnouncedIncastDelay();
+      arrival.is_sustained = true;
+      node_.downlink_.AddArrival(GetNow(), arrival, node_.SampleDownlink());
+    }
+    node_.StartUpdates();
+  } else if (frames.open_limit || !frames.acks.empty()) {
     throttle_.SetLimit(GetNow(), frames.open_limit);
+    if (frames.open_limit && frames.open_limit->incast_delay > Duration::zero()) {
+      upload_window_.HandleIncast(GetNow());
+      RecordUploadWait(frames.open_limit->incast_delay);
+    }
   }
 }
 
-void SessionAdmission::WriteFrame(const StreamMultiplexer::OpenCounts& counts,
-                                  ByteWriter& writer) const {
+void SessionAdmission::WriteFrame(const StreamMultiplexer::OpenCounts& counts, ByteWriter& writer) {
   const Instant now = GetNow();
   if (is_opener_) {
     if ((counts.waiting_count > 0 && backlog_bytes_ > kMaxFlightBytes) ||
@@ -214,13 +288,17 @@ void SessionAdmission::WriteFrame(const StreamMultiplexer::OpenCounts& counts,
     return;
   }
   OpenLimitFrame limit = CombineLimits(route_.GetOpenLimit(now), node_.GetOpenLimit());
-  const Duration incast_delay = node_.context_.downlink.GetIncastMonitor().GetIncastDelay(now);
-  limit.lateness =
-      std::max({node_.context_.load.GetLateness(now),
-                limit.bottleneck == Bottleneck::kRoute ? Duration() : limit.pause,
-                incast_delay > AdmissionController::kLongQueueWait ? incast_delay : Duration()});
-  if (limit.IsLimiting() || limit.lateness > Duration::zero()) {
+  if (limit.open_gap > Duration::zero() && limit.pause == Duration::zero()) {
+    limit.open_gap = open_gap_;
+  }
+  open_gap_ = limit.open_gap;
+  limit.lateness = std::max(
+      {node_.context_.load.GetLateness(now),
+       limit.bottleneck == Bottleneck::kRoute ? Duration() : limit.pause,
+       limit.incast_delay > AdmissionController::kLongQueueWait ? limit.incast_delay : Duration()});
+  if (limit.IsLimiting() || std::max(limit.lateness, limit.incast_delay) > Duration::zero()) {
     WriteOpenLimitFrame(limit, writer);
+    opener_.RecordLimit(now, limit);
   }
 }
 
@@ -245,43 +323,48 @@ AdmissionController::Sample SessionAdmission::SampleRoute(const RouteState& rout
   return sample;
 }
 
-// A server sees uploads only after they have crossed the queue, and not at all if a relay holds it.
-// So meanwhile each opener adds no more than a second of its usual streams, and then one at a time.
-bool SessionAdmission::TryAdmitUpload(const RouteState& route) {
-  const Instant now = GetNow();
-  if (route.bytes_in_flight > kMinUploadSize &&
-      route.shared_wait > AdmissionController::kLongQueueWait) {
-    upload_wait_ = std::max(GetUploadWait(), route.shared_wait);
-    if (now - std::exchange(upload_queue_time_, now) > kMinBacklogTime) {
-      upload_allowance_ = kMinUploadAllowance + open_rate_.GetRate(now).GetBytesIn(kMinBacklogTime);
-    }
-    // A session's own few uploads can cause a short wait, as after a failover.
-    const bool is_wait_short = upload_wait_ < 2 * AdmissionController::kLongQueueWait;
-    if (upload_allowance_ + (is_wait_short ? kMinUploadAllowance : 0) < 1) {
-      return false;
-    }
-    --upload_allowance_;
+void SessionAdmission::RecordUploadWait(Duration wait) {
+  if (wait > AdmissionController::kLongQueueWait) {
+    upload_wait_ = std::max(GetUploadWait(), wait);
+    upload_queue_time_ = GetNow();
   }
-  open_rate_.Add(now, 1);
-  return true;
+}
+
+Result<> SessionAdmission::ApplyResponderLimits(const RouteState& route) {
+  const Instant now = GetNow();
+  if (!throttle_.AdmitStream(now, route.base_rtt, node_.context_.runtime.GetRandom())) {
+    return MakeRefusal(throttle_.GetLimit());
+  }
+  if (static_cast<double>(route.bytes_in_flight) > UploadWindow::kMinUploadBytes) {
+    RecordUploadWait(route.shared_wait);
+  }
+  if (upload_window_.TryAdmit(now, static_cast<double>(route.bytes_in_flight + route.backlog_bytes),
+                              route.delivery_rate)) {
+    return {};
+  }
+  throttle_.RecordRefusal();
+  if (now - refusal_report_time_ > kRefusalReportInterval) {
+    refusal_report_time_ = now;
+    send_frame_();
+  }
+  return MakeError(ErrorCode::kOverloaded,
+                   "stream refused: uploads queue for the peer's downlink: outstanding_bytes={}",
+                   route.bytes_in_flight + route.backlog_bytes);
 }
 
 Result<> SessionAdmission::AdmitStream(const StreamMultiplexer::OpenCounts& counts,
                                        const RouteState& route) {
   const Instant now = GetNow();
-  if (!throttle_.AdmitStream(now, route.base_rtt, node_.context_.runtime.GetRandom())) {
-    return MakeRefusal(throttle_.GetLimit());
-  }
-  if (is_opener_ && !TryAdmitUpload(route)) {
-    return MakeRefusal(route_.GetOpenLimit(now));
-  }
   AdmissionController::Arrival arrival;
-  if (!is_opener_) {
-    arrival.opened_count = AdvanceCount(
-        counted_demand_.open_count,
-        std::max(counts.total_count, reported_demand_.open_count) - counts.internal_count);
-    arrival.refused_count =
-        AdvanceCount(counted_demand_.refusal_count, reported_demand_.refusal_count);
+  if (is_opener_) {
+    if (Result<> result = ApplyResponderLimits(route); !result) {
+      return result;
+    }
+  } else {
+    node_.openers_.AddStream(now, opener_);
+    open_gap_ = node_.AssignGap();
+    internal_count_ = counts.internal_count;
+    arrival = CountDemand(counts.total_count);
   }
   const AdmissionController::Sample sample = SampleRoute(route);
   route_.AddArrival(now, arrival, sample);

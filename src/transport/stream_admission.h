@@ -1,10 +1,16 @@
 #pragma once
 
+#include <functional>
+#include <utility>
+
 #include "base/error.h"
 #include "link/link_context.h"
 #include "overload/admission_controller.h"
+#include "overload/gap_controller.h"
 #include "overload/open_throttle.h"
+#include "overload/recent_openers.h"
 #include "overload/service_rate_meter.h"
+#include "overload/upload_window.h"
 #include "stream/stream_multiplexer.h"
 
 // Measures each bottleneck of interactive traffic for its AdmissionController.
@@ -14,7 +20,8 @@ namespace vantage {
 // downlink or its CPU.
 class NodeAdmission {
  public:
-  explicit NodeAdmission(LinkContext& context) : context_(context) {}
+  explicit NodeAdmission(LinkContext& context)
+      : context_(context), update_timer_(context.runtime, [this] { HandleUpdateTimer(); }) {}
 
  private:
   friend class SessionAdmission;
@@ -24,6 +31,13 @@ class NodeAdmission {
   Result<> AdmitStream(const Arrival& arrival, bool is_own_stream, Duration rtt);
   // The strictest of the three.
   OpenLimitFrame GetOpenLimit() const;
+  Duration GetAnnouncedIncastDelay() const;
+  bool ArePeersOpeningMost() const { return own_stream_fraction_ < 0.5; }
+  // Call for each stream of a peer. See GapController.
+  Duration AssignGap();
+  bool NeedsUpdates() const;
+  void StartUpdates();
+  void HandleUpdateTimer();
   Sample SampleUplink() const;
   Sample SampleDownlink() const;
   Sample SampleCpu(const Sample& uplink);
@@ -33,6 +47,7 @@ class NodeAdmission {
   LinkContext& context_;
   // The base round trip of recent streams' routes.
   Duration mean_rtt_ = 100ms;
+  double own_stream_fraction_ = 0;
   double admitted_count_ = 0;
   // Of interactive stream data.
   double backlog_bytes_ = 0;
@@ -47,6 +62,9 @@ class NodeAdmission {
   AdmissionController uplink_{Bottleneck::kUplink};
   AdmissionController downlink_{Bottleneck::kDownlink};
   AdmissionController cpu_{Bottleneck::kCpu};
+  GapController downlink_gap_;
+  RecentOpeners openers_;
+  Timer update_timer_;
 };
 
 // Refuses new streams while a session's interactive demand exceeds its route, or the node's.
@@ -59,10 +77,15 @@ class SessionAdmission {
     uint64_t bytes_in_flight = 0;
     // The wait behind other interactive packets, in relays or in the next hop's downlink.
     Duration shared_wait{};
+    Bandwidth delivery_rate;
+    // Unlike SetBacklog(), also while the session is stalled.
+    uint64_t backlog_bytes = 0;
   };
 
-  // `node` must outlive this object.
-  SessionAdmission(NodeAdmission& node, bool is_opener) : node_(node), is_opener_(is_opener) {}
+  // `node` must outlive this object. `send_frame` must cause a packet that calls WriteFrame().
+  SessionAdmission(
+      NodeAdmission& node, bool is_opener, std::function<void()> send_frame = [] {})
+      : node_(node), is_opener_(is_opener), send_frame_(std::move(send_frame)) {}
   SessionAdmission(const SessionAdmission&) = delete;
   SessionAdmission& operator=(const SessionAdmission&) = delete;
   ~SessionAdmission() { SetBacklog(0); }
@@ -73,9 +96,9 @@ class SessionAdmission {
   void AddReceivedData(const StreamGrowth& growth);
 
   // Call for each packet of the session.
-  void HandleFrames(Priority priority, const PacketFrames& frames);
+  void HandleFrames(const PacketFrames& frames);
   // Writes the responder's limit or the opener's demand, if there is one.
-  void WriteFrame(const StreamMultiplexer::OpenCounts& counts, ByteWriter& writer) const;
+  void WriteFrame(const StreamMultiplexer::OpenCounts& counts, ByteWriter& writer);
 
   // Call once for each new stream.
   Result<> AdmitStream(const StreamMultiplexer::OpenCounts& counts, const RouteState& route);
@@ -85,6 +108,8 @@ class SessionAdmission {
   bool IsEndpointOverloaded() const;
   // The longest recent wait of this opener's uploads behind those of others, or zero.
   Duration GetUploadWait() const;
+  // At the opener: the responder's downlink is overloaded.
+  bool IsGapped() const { return throttle_.GetLimit().open_gap > Duration::zero(); }
   // The route causes refusals.
   bool IsOverloaded() const { return route_.IsOverloaded(GetNow()); }
   // See AdmissionController::IsCongested(), for the route and the node. `incast_delay` is the queue
@@ -96,10 +121,14 @@ class SessionAdmission {
  private:
   Instant GetNow() const { return node_.GetNow(); }
   AdmissionController::Sample SampleRoute(const RouteState& route);
-  bool TryAdmitUpload(const RouteState& route);
+  // At the responder: returns the streams since the previous call, of `open_count` in all.
+  AdmissionController::Arrival CountDemand(uint64_t open_count);
+  void RecordUploadWait(Duration wait);
+  Result<> ApplyResponderLimits(const RouteState& route);
 
   NodeAdmission& node_;
   bool is_opener_;
+  std::function<void()> send_frame_;
   double admitted_count_ = 0;
   double backlog_bytes_ = 0;
   double sent_bytes_ = 0;
@@ -107,14 +136,16 @@ class SessionAdmission {
   Instant backlog_start_time_;
   // At the opener.
   OpenThrottle throttle_;
-  // Counts streams instead of bytes.
-  RateMeter open_rate_{4s};
-  double upload_allowance_ = 0;
+  UploadWindow upload_window_;
+  Instant refusal_report_time_ = kDistantPast;
   Duration upload_wait_{};
   Instant upload_queue_time_ = kDistantPast;
   // At the responder: what the opener has reported, and what the node has counted.
   DemandFrame reported_demand_;
   DemandFrame counted_demand_;
+  uint64_t internal_count_ = 0;
+  RecentOpeners::Opener opener_{.send_limit = send_frame_};
+  Duration open_gap_{};
   ServiceRateMeter send_meter_;
   AdmissionController route_{Bottleneck::kRoute};
 };

@@ -12,7 +12,7 @@ namespace {
 constexpr SessionAdmission::RouteState kRoute{.base_rtt = 40ms};
 
 // Returns the admission frame of `sender`, beside an acknowledgment.
-PacketFrames BuildFrames(const SessionAdmission& sender) {
+PacketFrames BuildFrames(SessionAdmission& sender) {
   Bytes plaintext;
   ByteWriter writer(plaintext);
   sender.WriteFrame({}, writer);
@@ -56,11 +56,11 @@ class CpuAdmissionTest : public StreamAdmissionTest {
 
   bool HandleRequest() {
     node.context.load.AddEvent(runtime.GetNow(), arrival_times.front() - foreign_delay);
-    session.HandleFrames(Priority::kUrgent, BuildFrames(opener));
+    session.HandleFrames(BuildFrames(opener));
     const bool is_admitted = session.AdmitStream({++open_count}, kRoute).has_value();
     idle_time = std::max(idle_time, arrival_times.front()) + (is_admitted ? 1ms : 0ms);
     arrival_times.pop_front();
-    opener.HandleFrames(Priority::kUrgent, BuildFrames(session));
+    opener.HandleFrames(BuildFrames(session));
     return is_admitted;
   }
 

@@ -28,6 +28,7 @@ constexpr uint8_t kRoutineFlag = 2;
 
 constexpr Duration kAckDelayUnit = 64us;
 constexpr uint64_t kMaxAckDelayUnits = 1 << 20;
+constexpr Duration kOpenGapUnit = 100us;
 constexpr double kOpenFractionUnit = 1.0 / 255;
 
 AckFrame ReadAckFrame(Priority priority, ByteReader& reader) {
@@ -109,7 +110,12 @@ OpenLimitFrame ReadOpenLimitFrame(ByteReader& reader) {
   const double open_fraction = reader.ReadU8() * kOpenFractionUnit;
   // A bottleneck of a later release counts as kCpu, which all sessions share.
   const Bottleneck bottleneck = std::min(Bottleneck{reader.ReadU8()}, Bottleneck::kCpu);
-  return {open_fraction, bottleneck, DecodeRate(reader.ReadU16()), DecodeDelay(reader.ReadU8()),
+  return {open_fraction,
+          bottleneck,
+          DecodeRate(reader.ReadU16()),
+          DecodeDelay(reader.ReadU8()),
+          DecodeDelay(reader.ReadU8()),
+          reader.ReadU16() * kOpenGapUnit,
           DecodeDelay(reader.ReadU8())};
 }
 
@@ -169,6 +175,8 @@ void WriteOpenLimitFrame(const OpenLimitFrame& limit, ByteWriter& writer) {
   writer.WriteU16(EncodeRate(limit.capacity));
   writer.WriteU8(EncodeDelay(limit.pause));
   writer.WriteU8(EncodeDelay(limit.lateness));
+  writer.WriteU16(static_cast<uint16_t>(std::min<int64_t>(limit.open_gap / kOpenGapUnit, 0xffff)));
+  writer.WriteU8(EncodeDelay(limit.incast_delay));
 }
 
 void WriteDemandFrame(const DemandFrame& demand, ByteWriter& writer) {

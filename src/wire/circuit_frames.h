@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
 #include <optional>
@@ -98,8 +99,14 @@ struct OpenLimitFrame {
   Duration pause{};
   // See CpuLoad. An opener behind a relay gets no link header from the responder.
   Duration lateness{};
+  // Unless zero, the opener keeps this time between two streams instead of applying the fraction.
+  Duration open_gap{};
+  // The queue of a long incast at the responder, or zero. See IncastMonitor.
+  Duration incast_delay{};
 
-  bool IsLimiting() const { return open_fraction < 1 || pause > Duration::zero(); }
+  bool IsLimiting() const {
+    return open_fraction < 1 || std::max(pause, open_gap) > Duration::zero();
+  }
 };
 
 // Tells the responder the demand that it does not see. Both are totals of the session.

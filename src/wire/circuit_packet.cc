@@ -8,6 +8,11 @@
 namespace vantage {
 namespace {
 
+// An interactive header ends with the high bits of its delay's code.
+constexpr int kShortDelayBits = 24 - GetPacketNumberBits(Priority::kInteractive);
+constexpr int kShortDelayShift = 8 - kShortDelayBits;
+constexpr size_t kInteractiveHeaderSize = 8;
+
 constexpr uint8_t kPriorityMask = 0x03;
 constexpr uint8_t kSetupFlag = 0x04;
 constexpr uint8_t kResponseFlag = 0x08;
@@ -62,7 +67,10 @@ void WriteCircuitHeader(const CircuitHeader& header, ByteWriter& writer) {
                  (header.handshake_response.empty() ? 0 : kResponseFlag) |
                  (header.hops ? kHopsFlag : 0) | (header.is_rejection ? kRejectionFlag : 0) |
                  (header.extensions.empty() ? 0 : kExtensionsFlag));
-  writer.WriteU24(header.packet_number);
+  writer.WriteU24(header.priority == Priority::kInteractive
+                      ? (header.packet_number << kShortDelayBits) |
+                            (header.queue_delay >> kShortDelayShift)
+                      : header.packet_number);
   if (IsPaced(header.priority)) {
     writer.WriteU8(header.weight);
     writer.WriteU8(header.queue_delay);
@@ -92,6 +100,10 @@ CircuitHeader ReadCircuitHeader(ByteReader& reader) {
   header.priority = static_cast<Priority>(flags & kPriorityMask);
   header.is_rejection = (flags & kRejectionFlag) != 0;
   header.packet_number = reader.ReadU24();
+  if (header.priority == Priority::kInteractive) {
+    header.queue_delay = static_cast<uint8_t>(header.packet_number << kShortDelayShift);
+    header.packet_number >>= kShortDelayBits;
+  }
   if (IsPaced(header.priority)) {
     header.weight = reader.ReadU8();
     header.queue_delay = reader.ReadU8();
@@ -112,7 +124,13 @@ CircuitHeader ReadCircuitHeader(ByteReader& reader) {
 }
 
 void SetQueueDelay(MutableByteView packet, uint8_t queue_delay) {
-  packet[CircuitHeader::kMinBulkSize - 1] = queue_delay;
+  if (static_cast<Priority>(packet[sizeof(CircuitId)] & kPriorityMask) == Priority::kInteractive) {
+    uint8_t& last_byte = packet[kInteractiveHeaderSize - 1];
+    last_byte = static_cast<uint8_t>((last_byte >> kShortDelayBits << kShortDelayBits) |
+                                     (queue_delay >> kShortDelayShift));
+  } else {
+    packet[CircuitHeader::kMinBulkSize - 1] = queue_delay;
+  }
 }
 
 void WriteRouteMetrics(const RouteMetrics& hops, ByteWriter& writer) {

@@ -21,7 +21,9 @@ using CircuitId = uint32_t;
 // present it before the responder has the session.
 using SessionToken = std::array<uint8_t, 12>;
 
-inline constexpr int kPacketNumberBits = 24;
+constexpr int GetPacketNumberBits(Priority priority) {
+  return priority == Priority::kInteractive ? 18 : 24;
+}
 
 // Everything that a relay or the responder needs to create a circuit.
 struct CircuitSetup {
@@ -46,10 +48,11 @@ struct CircuitHeader {
 
   CircuitId circuit_id = 0;
   Priority priority = Priority::kUrgent;
-  // Truncated to kPacketNumberBits.
+  // Truncated to GetPacketNumberBits().
   uint32_t packet_number = 0;
-  // Paced priorities only, encoded as in log_scale.h: the circuit's scheduling weight, and the
-  // queueing delay that the packet has accumulated.
+  // Encoded as in log_scale.h: the circuit's scheduling weight, at paced priorities, and the
+  // queueing delay that the packet has accumulated, at all but the urgent priority. An interactive
+  // packet omits the two low bits.
   uint8_t weight = 0;
   uint8_t queue_delay = 0;
   // The body is a signed SessionRejection instead of encrypted frames.
@@ -71,7 +74,7 @@ struct CircuitHeader {
 void WriteCircuitHeader(const CircuitHeader& header, ByteWriter& writer);
 // The header's views point into the reader's input.
 CircuitHeader ReadCircuitHeader(ByteReader& reader);
-// Rewrites `queue_delay` in an encoded packet of a paced priority.
+// Rewrites `queue_delay` in an encoded packet that is not urgent.
 void SetQueueDelay(MutableByteView packet, uint8_t queue_delay);
 
 void WriteRouteMetrics(const RouteMetrics& hops, ByteWriter& writer);

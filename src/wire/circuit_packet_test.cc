@@ -50,14 +50,16 @@ TEST(CircuitPacketTest, HeaderRoundTripsAndRejectsTruncation) {
     CircuitHeader header{
         .circuit_id = values.DrawInteger<CircuitId>(),
         .priority = kPriorities[values.DrawBelow(kPriorityCount)],
-        .packet_number = values.DrawInteger<uint32_t>(kPacketNumberBits),
         .is_rejection = values.DrawFlag(),
         .setup =
             values.DrawFlag() ? std::optional(DrawSetup(values, handshake_message)) : std::nullopt,
         .handshake_response = values.DrawFlag() ? ByteView(handshake_message) : ByteView(),
         .hops = values.DrawFlag() ? std::optional(values.DrawHops()) : std::nullopt,
         .extensions = values.DrawFlag() ? AsBytes("\11\1x") : ByteView()};
-    if (IsPaced(header.priority)) {
+    header.packet_number = values.DrawInteger<uint32_t>(GetPacketNumberBits(header.priority));
+    if (header.priority == Priority::kInteractive) {
+      header.queue_delay = values.DrawInteger<uint8_t>() & 0xfc;
+    } else if (IsPaced(header.priority)) {
       header.weight = values.DrawInteger<uint8_t>();
       header.queue_delay = values.DrawInteger<uint8_t>();
     }
@@ -79,6 +81,15 @@ TEST(CircuitPacketTest, BulkHeaderHasTheDocumentedLayoutAndARewritableDelay) {
   SetQueueDelay(encoded, 5);
   EXPECT_EQ(encoded, Bytes({0, 0, 0, 1, 3, 0, 0, 3, 4, 5}));
   EXPECT_EQ(encoded.size(), CircuitHeader::kMinBulkSize);
+}
+
+TEST(CircuitPacketTest, InteractiveHeaderHasARewritableDelayBesideItsNumber) {
+  Bytes encoded = EncodeWith(WriteCircuitHeader, CircuitHeader{.circuit_id = 1,
+                                                               .priority = Priority::kInteractive,
+                                                               .packet_number = 0x40007,
+                                                               .queue_delay = 0xff});
+  SetQueueDelay(encoded, 0x17);
+  EXPECT_EQ(encoded, Bytes({0, 0, 0, 1, 1, 0, 1, 0xc5}));
 }
 
 TEST(CircuitPacketTest, IllegalFlagsAndCountsAreInvalid) {

@@ -19,6 +19,8 @@ struct LossStatistics {
   double rate = 0;
   // Probability that the packet after a lost one is lost too. Equals `rate` for independent loss.
   double continuation = 0;
+  // The part of `rate` that is this node's assumption about its own link. It is not sent.
+  double prior_rate = 0;
 };
 
 // One direction of one link, as measured by its sender.

@@ -252,8 +252,6 @@ INSTANTIATE_TEST_SUITE_P(
           .scenario = MakeDetourScenario(4),
           .rtt = 90ms,
           .server_count = 4},
-         // Independent openers cannot be paced, so their requests collide even on a half-empty
-         // link.
          {.name = "Uploads",
           .scenario = MakeTwoSiteScenario(19, 50, 1, 10),
           .script = kUpload,

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "base/rate_meter.h"
+#include "base/units.h"
+
+namespace vantage {
+
+// Bounds what one opener adds to an incast at its responder, which sees uploads only after they
+// have crossed the queue. The openers' delivery rates add up to the responder's capacity, so their
+// windows bound the wait. See docs/overload.md.
+class UploadWindow {
+ public:
+  // More than the requests for lookups that are in flight at once.
+  static constexpr double kMinUploadBytes = 5000;
+
+  // The responder has announced an incast.
+  void HandleIncast(Instant now) { expiry_ = now + kLifetime; }
+
+  // Call once for each new stream. `outstanding_bytes` are unsent or unacknowledged.
+  bool TryAdmit(Instant now, double outstanding_bytes, Bandwidth delivery_rate) {
+    const Bandwidth open_rate = open_rate_.GetRate(now);
+    const double usage =
+        outstanding_bytes / (kMinWindowBytes + delivery_rate.GetBytesIn(kDuration));
+    const bool fits = usage <= 1;
+    const double cost = std::min(usage / 2, kMaxCost);
+    if (fits) {
+      max_allowance_ = kMinAllowance + open_rate.GetBytesIn(kDuration);
+    }
+    allowance_ = std::min(
+        max_allowance_, allowance_ + open_rate.GetBytesIn(now - std::exchange(refill_time_, now)));
+    if (fits || now >= expiry_) {
+      allowance_ = max_allowance_;
+    } else if (allowance_ >= cost) {
+      allowance_ -= cost;
+    } else {
+      return false;
+    }
+    open_rate_.Add(now, 1);
+    return true;
+  }
+
+ private:
+  static constexpr Duration kLifetime = 1s;
+  static constexpr Duration kDuration = 500ms;
+  static constexpr double kMinWindowBytes = 40'000;
+  static constexpr double kMinAllowance = 1.5;
+  // In streams of the allowance. One at twice the window costs 1.
+  static constexpr double kMaxCost = 1.5;
+
+  Instant expiry_ = kDistantPast;
+  // Counts streams instead of bytes.
+  RateMeter open_rate_{4s};
+  // The streams that may open whatever the window, so that the usual ones follow a burst.
+  double allowance_ = 0;
+  double max_allowance_ = kMinAllowance;
+  Instant refill_time_ = kDistantPast;
+};
+
+}  // namespace vantage
