@@ -36,9 +36,9 @@ constexpr Duration kMaxRaceInterval = 800ms;
 constexpr Duration kMaxActiveAge = 3s;
 // The timeouts of a peer that reports overload are most likely due to that, on any route.
 constexpr Duration kOverloadedPeerRaceDelay = 1s;
-// The first race of an outage waits neither for that nor for the retry budget once the route has
-// left a packet unanswered for this long. Relays limit the circuits that reach a late peer.
-constexpr Duration kMaxFirstRaceDelay = 1700ms;
+// Once the route has left a packet unanswered for this long, one race of kRaceWidth waits neither
+// for that nor for the retry budget. Relays limit the circuits that reach a late peer.
+constexpr Duration kMaxFullRaceDelay = 1700ms;
 
 }  // namespace
 
@@ -86,6 +86,7 @@ void InteractivePlanner::Update(bool has_been_used) {
   current = circuits_.Find(route_);
   if (current->IsWorking()) {
     race_interval_ = kMinRaceInterval;
+    has_raced_fully_ = false;
     OpenTrials(*current);
     CheckDirectPath();
   } else {
@@ -114,9 +115,12 @@ bool InteractivePlanner::NeedsCircuit(const TrackedCircuit& circuit) const {
          current->is_suspected || IsImprovement(circuit.route, circuit.cost, *current);
 }
 
+bool InteractivePlanner::IsActive() const {
+  return context_.GetNow() < circuits_.GetLastActivityTime() + kMaxActiveAge;
+}
+
 bool InteractivePlanner::IsRouteUrgent() const {
-  return context_.GetNow() < circuits_.GetLastActivityTime() + kMaxActiveAge &&
-         !circuits_.IsPeerOverloaded();
+  return IsActive() && !circuits_.IsPeerOverloaded();
 }
 
 // No hold-down keeps a session on a relay that is slower than the direct path.
@@ -150,7 +154,9 @@ void InteractivePlanner::ReplaceBrokenRoute(const TrackedCircuit& current) {
       (is_failing && is_covered && now < current.state_time + kFailoverDelay)) {
     return;
   }
-  const TrackedCircuit* best = FindBest([](const TrackedCircuit&) { return true; });
+  // A suspected circuit may have failed too, and would only postpone the race.
+  const TrackedCircuit* best =
+      FindBest([](const TrackedCircuit& circuit) { return !circuit.is_suspected; });
   if (best == nullptr) {
     return;
   }
@@ -311,33 +317,29 @@ void InteractivePlanner::UpdateStandby() {
   }
 }
 
-bool InteractivePlanner::TryChargeRace() {
-  const Instant now = context_.GetNow();
-  const TrackedCircuit& current = *circuits_.Find(route_);
-  if (race_interval_ == kMinRaceInterval && now - kMaxFirstRaceDelay >= current.unanswered_since) {
-    return context_.budgets.races.TryConsume(now);
-  }
-  return (!circuits_.IsPeerOverloaded() || now >= current.state_time + kOverloadedPeerRaceDelay) &&
-         circuits_.TryChargeRetry() && context_.budgets.races.TryConsume(now);
-}
-
 void InteractivePlanner::RaceCandidates() {
   const Instant now = context_.GetNow();
-  if (now < next_race_time_ || circuits_.GetStreamCount() == 0 ||
-      std::ranges::any_of(
-          circuits_.GetCircuits(),
-          [&](const TrackedCircuit& circuit) {
-            return circuit.IsWorking() || (circuit.IsPending(now) && circuit.route == route_);
-          })) {
+  const TrackedCircuit& current = *circuits_.Find(route_);
+  const bool is_overdue =
+      !has_raced_fully_ && now - kMaxFullRaceDelay >= current.unanswered_since && IsActive();
+  if ((now < next_race_time_ && !is_overdue) || circuits_.GetStreamCount() == 0 ||
+      std::ranges::any_of(circuits_.GetCircuits(), [&](const TrackedCircuit& circuit) {
+        return (circuit.IsWorking() && !circuit.is_suspected) ||
+               (circuit.IsPending(now) && circuit.route == route_);
+      })) {
     return;
   }
-  if (!TryChargeRace()) {
+  const bool is_delayed =
+      circuits_.IsPeerOverloaded() && now < current.state_time + kOverloadedPeerRaceDelay;
+  if (!(is_overdue || (!is_delayed && circuits_.TryChargeRetry())) ||
+      !context_.budgets.races.TryConsume(now)) {
     return;
   }
+  const bool is_full = is_overdue || IsRouteUrgent();
+  has_raced_fully_ = has_raced_fully_ || is_full;
   next_race_time_ = now + context_.control.DrawInterval(race_interval_);
   race_interval_ = std::min(Scale(race_interval_, 1.3), kMaxRaceInterval);
-  const std::vector<RouteCandidate> candidates =
-      SelectRaceCandidates(IsRouteUrgent() ? kRaceWidth : 1);
+  const std::vector<RouteCandidate> candidates = SelectRaceCandidates(is_full ? kRaceWidth : 1);
   was_race_empty_ = candidates.empty();
   for (const RouteCandidate& candidate : candidates) {
     circuits_.OpenWithoutBudget(candidate);

@@ -45,8 +45,7 @@ class InteractivePlanner {
   // Added to a route's cost when standbys are compared.
   Duration GetStandbyPenalty(const Route& route, bool has_home_relay, bool is_measured) const;
   void UpdateStandby();
-  // Returns whether the budgets and the peer's load allow a race now.
-  bool TryChargeRace();
+  bool IsActive() const;
   void RaceCandidates();
   std::vector<RouteCandidate> SelectRaceCandidates(size_t max_count);
 
@@ -68,6 +67,8 @@ class InteractivePlanner {
   Instant next_race_time_ = kDistantPast;
   Duration race_interval_;
   bool was_race_empty_ = false;
+  // The present outage has had a race of several candidates.
+  bool has_raced_fully_ = false;
 };
 
 }  // namespace vantage

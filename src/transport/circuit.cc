@@ -183,6 +183,14 @@ void Circuit::HandleAck(const AckFrame& ack, Instant receive_time) {
   ArmRecoveryTimer();
 }
 
+void Circuit::HandleFailureReport(Instant report_time) {
+  // The news of a recovery may have overtaken the report.
+  if (last_probe_reply_time_ < report_time) {
+    is_failing_at_peer_ = true;
+    NotifyHealthChange();
+  }
+}
+
 void Circuit::HandleNotice(CircuitNotice::Reason reason) {
   if (reason == CircuitNotice::Reason::kTooLarge) {
     telemetry_.ResetMaxDatagramSize();
@@ -216,7 +224,7 @@ size_t Circuit::DetectLosses(Priority priority) {
       recovery_.DetectLosses(runtime_.GetNow(), priority, GetMargins(), owner_.GetStreams());
   context_.counters.packets_lost += result.lost_count;
   if (result.has_timed_out) {
-    owner_.GetPeerLoad().ChargeRetry();
+    ChargeRetry();
   }
   if (result.has_timed_out && !IsPaced(priority)) {
     copy_until_ = runtime_.GetNow() + GetRtt();
@@ -231,6 +239,14 @@ size_t Circuit::DetectLosses(Priority priority) {
     Activate(priority);
   }
   return result.lost_bytes;
+}
+
+// A failing circuit has a backoff of its own. It waits for the budget but takes none, or it would
+// starve the retransmissions of the working circuits.
+void Circuit::ChargeRetry() {
+  if (!IsFailingOutbound()) {
+    owner_.GetPeerLoad().ChargeRetry();
+  }
 }
 
 void Circuit::DeclareAllLost() { recovery_.DeclareAllLost(owner_.GetStreams()); }
@@ -249,7 +265,7 @@ void Circuit::HandleRecoveryTimer() {
     return;
   }
   if (now >= recovery_.GetHealthDeadline(now, GetMargins())) {
-    owner_.GetPeerLoad().ChargeRetry();
+    ChargeRetry();
     recovery_.GetHealth().HandleTimeout(now);
     needs_setup_ = is_opener_;
     if (IsFailingOutbound()) {
@@ -323,7 +339,7 @@ CircuitMetrics Circuit::GetMetrics() const {
       .route = identity_.route,
       .state = GetState(),
       .is_suspected = IsSuspected(),
-      .unanswered_since = recovery_.GetHealth().GetUnansweredSince(),
+      .unanswered_since = GetUnansweredSince(),
       .base_rtt = recovery_.GetRtt().GetInteractive().HasSample() ? GetMinRtt() : Duration(),
       .smoothed_rtt = recovery_.GetRtt().GetInteractive().HasSample() ? GetRtt() : Duration(),
       .latest_rtt = recovery_.GetRtt().GetInteractive().HasSample()

@@ -36,6 +36,10 @@ class CircuitOwner {
   // The lowest bulk round trip of the other circuits that carry bulk, or an hour if there is none.
   virtual Duration GetAlternativeBulkRtt(const Circuit& circuit) const = 0;
   virtual CircuitPlan GetPlan() const = 0;
+  // See ProbeFrame.
+  virtual std::vector<CircuitNumber> ListFailingCircuits(const Circuit& /*excluded*/) const {
+    return {};
+  }
   virtual SessionLimits GetLimits() const = 0;
   // Of the other end of the session.
   virtual PeerLoad& GetPeerLoad() const = 0;
@@ -73,6 +77,8 @@ class Circuit {
   // Returns false if the packet is not authentic. `body` follows `header` in `payload`.
   bool HandlePacket(const CircuitHeader& header, MutableByteView body,
                     const IncomingPayload& payload);
+  // The responder has reported this circuit as failing, at about `report_time`, on another circuit.
+  void HandleFailureReport(Instant report_time);
   void HandleNotice(CircuitNotice::Reason reason);
   // Returns true if `body` decrypts under `protector`. Changes nothing.
   static bool IsAuthentic(PacketProtector protector, const CircuitHeader& header, ByteView body);
@@ -96,6 +102,7 @@ class Circuit {
   bool IsUsable() const { return GetState() < CircuitState::kFailing; }
   bool IsSuspected() const { return recovery_.GetHealth().IsSuspected(); }
   bool IsAwaitingAck() const { return recovery_.GetHealth().IsAwaitingAck(); }
+  Instant GetUnansweredSince() const { return recovery_.GetHealth().GetUnansweredSince(); }
   bool IsConfirmed() const { return recovery_.GetHealth().IsConfirmed(); }
   // See CircuitHealth.
   void RequireLargeAck() { recovery_.GetHealth().RequireLargeAck(runtime_.GetNow()); }
@@ -126,6 +133,10 @@ class Circuit {
   }
   Instant GetLastReceiveTime() const { return last_receive_time_; }
   Instant GetLastProbeReplyTime() const { return last_probe_reply_time_; }
+  // False for the circuits that carry the handshake.
+  bool IsAwaitingFirstProbeReply() const {
+    return is_added_after_handshake_ && last_probe_reply_time_ == kDistantPast;
+  }
   // The send time of the newest large packet that has been acknowledged.
   Instant GetLargeDeliveryTime() const { return recovery_.GetLargeDeliveryTime(); }
   Instant GetLastProbeTime() const { return last_probe_time_; }
@@ -177,6 +188,7 @@ class Circuit {
   // Timeouts.
   LossRecovery::Margins GetMargins() const;
   size_t DetectLosses(Priority priority);
+  void ChargeRetry();
   void ArmRecoveryTimer();
   void HandleRecoveryTimer();
   void NotifyHealthChange();
@@ -243,6 +255,7 @@ class Circuit {
   mutable WeightEncoder weight_encoder_;
 
   Instant copy_until_ = kDistantPast;
+  bool is_added_after_handshake_ = keys_.final_secret.has_value();
   bool is_refused_ = false;
   bool is_failing_at_peer_ = false;
   // Every packet of the opener carries the route until one is acknowledged.

@@ -227,7 +227,8 @@ void Circuit::WriteProbePacket(OutgoingPayload& payload) {
   const bool is_routine =
       !owner_.GetLimits().repeats_routine_probes && !IsSuspected() && !acks_.IsCritical();
   WriteAcks(builder.frames);
-  WriteProbeFrame({telemetry_.GetInboundHops(), owner_.GetPlan(), IsFailingOutbound(), is_routine},
+  WriteProbeFrame({telemetry_.GetInboundHops(), owner_.GetPlan(), IsFailingOutbound(), is_routine,
+                   owner_.ListFailingCircuits(*this)},
                   builder.frames);
   if (NeedsLargeProbe()) {
     const size_t packet_size = GetBasePacketSize();

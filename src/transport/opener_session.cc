@@ -54,8 +54,8 @@ PeerAvailability OpenerSession::GetAvailability() const {
   const Instant waiting_since =
       IsStalled() ? GetStallStartTime()
                   : std::max(last_receive_time_, streams_->GetOldestUnansweredOpenTime());
-  const bool is_relayed = interactive_ != nullptr && interactive_->IsConfirmed() &&
-                          !interactive_->GetIdentity().route.empty();
+  const bool is_relayed =
+      interactive_ != nullptr && keys_.final_secret && !interactive_->GetIdentity().route.empty();
   return {GetAdmission().GetOpenFraction(rtt), GetPeerLoad().GetLateness(),
           std::max(runtime_.GetNow() - waiting_since - rtt, Duration()),
           is_relayed ? interactive_->GetMinRtt() : Duration()};
@@ -244,6 +244,11 @@ void OpenerSession::HandleFrames(Circuit& circuit, Priority priority, const Pack
   Session::HandleFrames(circuit, priority, frames);
   if (frames.probe) {
     confirmed_plan_version_ = std::max(confirmed_plan_version_, frames.probe->plan.version);
+    for (const CircuitNumber number : frames.probe->failing_circuits) {
+      if (Circuit* failing = FindCircuit(number)) {
+        failing->HandleFailureReport(runtime_.GetNow() - (circuit.GetRtt() / 2));
+      }
+    }
     QueuePolicyUpdate(circuit);
   }
   if (!frames.stream_frames.empty() && !IsClosed()) {

@@ -84,6 +84,26 @@ void ResponderSession::HandleFrames(Circuit& circuit, Priority priority,
   }
 }
 
+std::vector<CircuitNumber> ResponderSession::ListFailingCircuits(const Circuit& excluded) const {
+  std::vector<CircuitNumber> numbers;
+  for (const auto& circuit : circuits_) {
+    if (circuit->IsFailingOutbound() && circuit.get() != &excluded &&
+        numbers.size() < kMaxCircuitsPerSession) {
+      numbers.push_back(circuit->GetNumber());
+    }
+  }
+  return numbers;
+}
+
+// An opener with nothing in flight would not notice the failure until its next keepalive.
+void ResponderSession::HandleHealthChange(Circuit& circuit) {
+  const bool was_in_use = &circuit == interactive_ || roles_.HasBulkRole(circuit.GetNumber());
+  Session::HandleHealthChange(circuit);
+  if (was_in_use && circuit.IsFailingOutbound() && !IsClosed() && interactive_->IsAlive()) {
+    interactive_->SendProbe();
+  }
+}
+
 bool ResponderSession::IsClosedByPlan(CircuitNumber number) const {
   return number < plan_.next_number &&
          std::ranges::find(plan_.open_circuits, number) == plan_.open_circuits.end();

@@ -24,6 +24,8 @@ class ResponderSession final : public Session {
  private:
   CircuitPlan GetPlan() const override { return {.version = plan_.version}; }
   void HandleFrames(Circuit& circuit, Priority priority, const PacketFrames& frames) override;
+  std::vector<CircuitNumber> ListFailingCircuits(const Circuit& excluded) const override;
+  void HandleHealthChange(Circuit& circuit) override;
   Instant ProcessTimeouts() override;
   void ApplyPlan();
   // Each returns when it is next due.

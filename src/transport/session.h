@@ -123,6 +123,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   void ActivatePriorities();
   bool ProvesRoute(const Circuit& circuit) const;
   void UpdateStall();
+  void PingOtherCircuits();
   void InheritLargePacketDoubt(Circuit& circuit) const;
   bool IsCongested() const;
   void UpdateBacklog();

@@ -1,18 +1,22 @@
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "transport/session.h"
 
 namespace vantage {
 
 Circuit& Session::CreateCircuit(const CircuitIdentity& identity, NodeId next_hop) {
+  const bool is_any_working = std::ranges::any_of(circuits_, [this](const auto& circuit) {
+    return ProvesRoute(*circuit) && !circuit->IsSuspected();
+  });
   CircuitOwner& owner = *this;
   Circuit& circuit = *circuits_.emplace_back(
       std::make_unique<Circuit>(context_.link_context, owner, keys_, is_opener_, identity,
                                 context_.links.AcquireNeighbor(next_hop)));
   // The circuit of any failed relay has lost large packets. While another works, padded probes on
   // every trial would only fill the paths that remain.
-  if (IsStalled()) {
+  if (!is_any_working) {
     InheritLargePacketDoubt(circuit);
   }
   context_.circuits[identity.id] = {this, &circuit};
@@ -52,7 +56,7 @@ Circuit* Session::FindBestCircuit(std::optional<CircuitNumber> preferred,
 }
 
 void Session::SelectCircuits() {
-  interactive_ = FindBestCircuit(roles_.interactive, nullptr);
+  Circuit* previous = std::exchange(interactive_, FindBestCircuit(roles_.interactive, nullptr));
   // Copies exist for when the interactive circuit is suspected, so they go to one that is not.
   const Circuit* assigned = roles_.standby ? FindCircuit(*roles_.standby) : nullptr;
   standby_ = FindBestCircuit(
@@ -60,6 +64,11 @@ void Session::SelectCircuits() {
       interactive_);
   can_overflow_ = standby_ != nullptr && standby_->IsUsable() && HasHomeRelay(*interactive_);
   bulk_.Assign(SelectBulkCircuits(is_opener_ ? roles_.push : roles_.pull));
+  // A route that never answered may take much longer to time out than its replacement to deliver.
+  if (previous != nullptr && previous->IsSuspected() && !previous->IsConfirmed() &&
+      interactive_->IsConfirmed()) {
+    previous->DeclareAllLost();
+  }
   UpdateStall();
   ActivatePriorities();
   HandleSelectionChange();
@@ -110,7 +119,7 @@ bool Session::ProvesRoute(const Circuit& circuit) const {
     return circuit.IsAlive() && !circuit.NeedsLargeAck() &&
            (circuit.IsConfirmed() || stall_.GetDetectionTime() == kDistantPast);
   }
-  return circuit.IsAlive() && circuit.IsConfirmed() &&
+  return circuit.IsAlive() && circuit.IsConfirmed() && !circuit.IsAwaitingFirstProbeReply() &&
          circuit.GetLastProbeReplyTime() >= stall_.GetDetectionTime();
 }
 
@@ -149,15 +158,28 @@ std::string Session::DescribeMtuFailure() const {
   return min_size < kBaseDatagramSize ? "; " + DescribeInsufficientMtu("a route", min_size) : "";
 }
 
-void Session::HandleHealthChange(Circuit& circuit) {
-  // If the cause is common to several routes, they are all found out in the same two timeouts.
-  if (&circuit == interactive_ && circuit.IsSuspected()) {
-    for (const auto& other : circuits_) {
-      if (!other->IsSuspected() &&
-          runtime_.GetNow() - other->GetLastReceiveTime() > other->GetRtt()) {
-        other->SendPing();
-      }
+// If the cause is common to several routes, they are all found out in the same two timeouts.
+void Session::PingOtherCircuits() {
+  // With shorter timeouts, the failover's own large packets test the standby soon enough.
+  constexpr Duration kMinLargePingDelay = 400ms;
+  const Instant now = runtime_.GetNow();
+  const bool needs_large_ping = interactive_->NeedsLargeProbe() &&
+                                interactive_->GetUnansweredSince() < now - kMinLargePingDelay;
+  for (const auto& other : circuits_) {
+    if (other->IsSuspected()) {
+      continue;
     }
+    if (needs_large_ping && other.get() == standby_) {
+      other->SendLargePing();
+    } else if (now - other->GetLastReceiveTime() > other->GetRtt()) {
+      other->SendPing();
+    }
+  }
+}
+
+void Session::HandleHealthChange(Circuit& circuit) {
+  if (&circuit == interactive_ && circuit.IsSuspected()) {
+    PingOtherCircuits();
   }
   if (circuit.IsSuspected()) {
     stall_.HandleTimeout(runtime_.GetNow());

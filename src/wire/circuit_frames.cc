@@ -25,6 +25,7 @@ enum FrameType : uint8_t {
 
 constexpr uint8_t kFailingFlag = 1;
 constexpr uint8_t kRoutineFlag = 2;
+constexpr uint8_t kFailingListFlag = 4;
 
 constexpr Duration kAckDelayUnit = 64us;
 constexpr uint64_t kMaxAckDelayUnits = 1 << 20;
@@ -91,6 +92,9 @@ ProbeFrame ReadProbeFrame(ByteReader& reader) {
   plan.roles.pull = ReadNumbers(reader);
   plan.open_circuits = ReadNumbers(reader);
   plan.next_number = ReadNumber(reader);
+  if ((flags & kFailingListFlag) != 0) {
+    probe.failing_circuits = ReadNumbers(reader);
+  }
   return probe;
 }
 
@@ -155,7 +159,8 @@ void WritePingFrame(ByteWriter& writer) { writer.WriteU8(kPing); }
 void WriteProbeFrame(const ProbeFrame& probe, ByteWriter& writer) {
   const CircuitPlan& plan = probe.plan;
   writer.WriteU8(kProbe);
-  writer.WriteU8((probe.is_failing ? kFailingFlag : 0) | (probe.is_routine ? kRoutineFlag : 0));
+  writer.WriteU8((probe.is_failing ? kFailingFlag : 0) | (probe.is_routine ? kRoutineFlag : 0) |
+                 (probe.failing_circuits.empty() ? 0 : kFailingListFlag));
   WriteRouteMetrics(probe.echoed_hops, writer);
   writer.WriteVarint(plan.version);
   writer.WriteVarint(plan.roles.interactive);
@@ -163,6 +168,9 @@ void WriteProbeFrame(const ProbeFrame& probe, ByteWriter& writer) {
   WriteNumbers(plan.roles.pull, writer);
   WriteNumbers(plan.open_circuits, writer);
   writer.WriteVarint(plan.next_number);
+  if (!probe.failing_circuits.empty()) {
+    WriteNumbers(probe.failing_circuits, writer);
+  }
 }
 
 void WriteCloseFrame(ByteWriter& writer) { writer.WriteU8(kClose); }

@@ -73,6 +73,8 @@ struct ProbeFrame {
   bool is_failing = false;
   // The sender does not doubt the circuit, so one copy of the answer is enough.
   bool is_routine = false;
+  // The responder's other circuits that are failing, and so cannot carry that news themselves.
+  std::vector<CircuitNumber> failing_circuits;
 };
 
 // One repair symbol for the interactive packets [first_packet_number, +source_count).

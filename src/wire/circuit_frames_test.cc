@@ -40,7 +40,8 @@ ProbeFrame DrawProbe(TestValues& values) {
                .open_circuits = draw_numbers(),
                .next_number = values.DrawInteger<CircuitNumber>()},
       .is_failing = values.DrawFlag(),
-      .is_routine = values.DrawFlag()};
+      .is_routine = values.DrawFlag(),
+      .failing_circuits = draw_numbers()};
 }
 
 auto GetFields(const AckFrame& ack) {
@@ -48,8 +49,8 @@ auto GetFields(const AckFrame& ack) {
 }
 
 auto GetFields(const ProbeFrame& probe) {
-  return std::tie(probe.is_failing, probe.is_routine, probe.plan.version, probe.plan.roles,
-                  probe.plan.open_circuits, probe.plan.next_number);
+  return std::tie(probe.is_failing, probe.is_routine, probe.failing_circuits, probe.plan.version,
+                  probe.plan.roles, probe.plan.open_circuits, probe.plan.next_number);
 }
 
 std::optional<PacketFrames> Parse(ByteView plaintext, uint64_t packet_number = 100) {

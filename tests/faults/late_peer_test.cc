@@ -43,6 +43,21 @@ TEST(LatePeerTest, StreamResumesWhenDirectPathFailsDuringPeakOfLateness) {
   }
 }
 
+TEST(LatePeerTest, UploadResumesWhenRelayAndStandbyFailDuringPeakOfLateness) {
+  for (const Fault fault : {Fault::kCrash, Fault::kDropLarge}) {
+    FaultHarness harness(MakeRelayedScenario(), GetLargeMeshOptions());
+    harness.OpenStream(kClient, kServer, kLookup);
+    harness.GetSimulator().RunFor(15s);
+    harness.InjectFault(kRelays[0], fault, 60s);
+    harness.InjectFault(kRelays[1], fault, 60s);
+    GetPeerLoad(harness, kClient, kServer).HandlePacket({200ms, /*is_shared=*/true});
+    harness.OpenStream(kClient, kServer, {.request_size = 10'000, .response_size = 200});
+    const checker::Verdict verdict = ExpectNoViolation(harness);
+    EXPECT_EQ(verdict.completed_count, 2);
+    EXPECT_LT(ToSeconds(verdict.longest_stall), 2.3) << GetFaultName(fault);
+  }
+}
+
 // The server answers the packet behind a lost hello with "unknown link", as it does when its
 // handshake budget is spent.
 TEST(LatePeerTest, LostHelloAfterAddressChangeDoesNotDelayFailover) {

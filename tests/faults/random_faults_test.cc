@@ -41,6 +41,15 @@ INSTANTIATE_TEST_SUITE_P(Seeds, RegressionSeedTest,
                                          703014, 810736, 812789, 813605, 815018, 931151),
                          testing::PrintToStringParamName());
 
+// Seeds 100, 103, 282 and 286 have exposed a bug. journal/late_peer_failover.md has the causes.
+TEST(WideFaultsTest, KeepsEveryPromise) {
+  for (const uint64_t seed : {1, 2, 3, 4, 5, 6, 7, 8, 100, 103, 282, 286}) {
+    for (const checker::Violation& violation : RunWideFaults(seed).verdict.violations) {
+      ADD_FAILURE() << "vantage-fault-sim --wide --seed " << seed << ": " << violation.ToString();
+    }
+  }
+}
+
 // These seeds have kept a relay that still passed packets of 400 to 700 bytes.
 TEST(LossyUplinkTest, UploadsLeaveARelayThatDropsLargeInboundPackets) {
   for (const uint64_t seed : {88, 1328, 1392, 1609, 1948, 1980}) {

@@ -95,7 +95,10 @@ class Node:
         return address
 
     def write_config(self) -> None:
-        self.config_path.write_text(format_toml(self.config))
+        """Replaces the file atomically, because a running command may be about to read it."""
+        temporary_path = self.config_path.with_suffix(".new")
+        temporary_path.write_text(format_toml(self.config))
+        temporary_path.replace(self.config_path)
 
     def start(self, wrapper: Sequence[str] = (), waits_until_ready: bool = True) -> None:
         """Returns once the node is ready or, without `waits_until_ready`, answers commands.

@@ -117,6 +117,14 @@ def test_transfer_resumes_by_itself_after_a_daemon_was_killed(transfer, stopped_
     transfer.assert_copied()
 
 
+@pytest.mark.parametrize("byte_count", [0, 1, 100, 100_000])
+def test_transfer_exits_with_1_if_its_daemon_stays_down(transfer, home, byte_count):
+    write_random_file(transfer.source, LARGE_SIZE)
+    with transfer.start_paused(byte_count, "--retry-timeout", "0") as command:
+        home.stop(signal.SIGKILL)
+        assert "daemon" in command.finish(expected_code=1)[1]
+
+
 def test_corrupt_part_of_a_partial_file_is_sent_again(transfer):
     write_random_file(transfer.source, LARGE_SIZE)
     with transfer.start_paused(LARGE_SIZE // 2, "--quiet"):

@@ -114,6 +114,9 @@ int main(int argc, char** argv) {
       "--anycast", [&] { run = vantage::testbed::RunAnycastFaults; },
       "Sends the streams to SERVICE.any");
   app.add_flag_callback(
+      "--wide", [&] { run = vantage::testbed::RunWideFaults; },
+      "Adds late endpoints and relays that fail in part, on long round trips");
+  app.add_flag_callback(
       "--lossy-uplink", [&] { run = vantage::testbed::RunLossyUplinkFaults; },
       "Runs uploads through relays that drop large inbound packets");
   CLI11_PARSE(app, argc, argv);

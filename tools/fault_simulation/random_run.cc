@@ -18,16 +18,19 @@ constexpr Duration kFaultPhaseDuration = 12s;
 constexpr Duration kEndpointFaultGap = 4s;
 constexpr size_t kOverloadedStreamLimit = 6;
 
+enum class Campaign : uint8_t { kBasic, kAnycast, kWide };
+
 class RandomRun {
  public:
-  RandomRun(uint64_t seed, bool is_anycast)
-      : is_anycast_(is_anycast),
+  RandomRun(uint64_t seed, Campaign campaign)
+      : is_anycast_(campaign == Campaign::kAnycast),
+        is_wide_(campaign == Campaign::kWide),
         random_(seed),
         path_random_(~seed),
-        topology_(DrawTopology(seed, random_)),
-        is_overloaded_(DrawChance(is_anycast ? 0.5 : 0.1)),
-        overloaded_node_(is_anycast ? topology_.relays[0] : topology_.servers[0]),
-        is_large_mesh_(seed % 4 == 0),
+        topology_(DrawTopology(seed, is_wide_ ? 120 : 30, random_)),
+        is_overloaded_(DrawChance(is_anycast_ ? 0.5 : 0.1)),
+        overloaded_node_(is_anycast_ ? topology_.relays[0] : topology_.servers[0]),
+        is_large_mesh_(seed % (is_wide_ ? 2 : 4) == 0),
         harness_(topology_.scenario_text, {.configure =
                                                [this](NodeIndex node, NodeConfig& config) {
                                                  config.tuning.large_mesh = is_large_mesh_;
@@ -122,7 +125,14 @@ class RandomRun {
       std::ranges::shuffle(relays, random_);
     }
     relays.resize(std::min(relays.size() - 1, DrawChance(0.4) ? relays.size() : 1));
+    if (is_wide_ && DrawChance(0.5)) {
+      ScheduleLateness();
+    }
     for (const NodeIndex relay : relays) {
+      if (is_wide_ && DrawChance(0.5)) {
+        InjectPartialFault(relay);
+        continue;
+      }
       const Fault fault = is_anycast_ && DrawChance(0.2) ? kShutdown : DrawElement(kFaults);
       InjectFault(relay, fault, FromSeconds(DrawLogUniform(random_, 0.2, 12)));
     }
@@ -132,13 +142,50 @@ class RandomRun {
     }
   }
 
+  // The relay loses one of its paths, fails and recovers repeatedly, drains, or limits packet
+  // sizes.
+  void InjectPartialFault(NodeIndex relay) {
+    const Duration now = simulator_.GetNow();
+    const Duration duration = FromSeconds(DrawLogUniform(random_, 1, 12));
+    const double choice = random_.DrawFraction();
+    healthy_times_[relay] = now + duration + FaultHarness::kReadyTime;
+    if (choice < 0.4) {
+      harness_.CutPath(relay, DrawEndpoint(), duration);
+    } else if (choice < 0.6) {
+      const Duration period = FromSeconds(DrawLogUniform(random_, 0.1, 1));
+      for (Duration time = now; time + period <= now + duration; time += period) {
+        simulator_.Schedule(time,
+                            [=, this] { harness_.InjectFault(relay, kCut, Scale(period, 0.8)); });
+      }
+    } else {
+      InjectFault(relay, DrawElement(std::array{kShutdown, kMinMtu, kDropLargeInbound}), duration);
+    }
+  }
+
+  // Just after a fault, every other node takes an endpoint for late, as if that were the content of
+  // the last packet on a failed route. A later packet of the endpoint withdraws it.
+  void ScheduleLateness() {
+    const NodeId endpoint = simulator_.GetId(DrawEndpoint());
+    const CpuLoad load{FromSeconds(DrawLogUniform(random_, 0.02, 0.5)), is_large_mesh_};
+    simulator_.Schedule(simulator_.GetNow() + 130ms, [=, this] {
+      for (NodeIndex index = 0; index < healthy_times_.size(); ++index) {
+        if (const Node* node = simulator_.WakeNode(index);
+            node != nullptr && simulator_.GetId(index) != endpoint) {
+          GetLinkTable(*node).AcquireNeighbor(endpoint)->GetPeerLoad().HandlePacket(load);
+        }
+      }
+    });
+  }
+
   void FailEndpoint() {
     static constexpr std::array kFaults = {kCrash,     kCrashOldDisk, kPause,
                                            kCut,       kCutInbound,   kCutOutbound,
                                            kDropLarge, kShrinkMtu,    kChangeAddress};
     if (simulator_.GetNow() >= next_endpoint_fault_time_) {
       const NodeIndex node = DrawEndpoint();
-      const Fault fault = DrawElement(kFaults);
+      Fault fault = DrawElement(kFaults);
+      // New streams to a late peer are not verified with large packets (docs/guarantees.md).
+      fault = is_wide_ && fault == kDropLarge ? kMinMtu : fault;
       InjectFault(node, fault, FromSeconds(DrawLogUniform(random_, 0.05, 25)));
       next_endpoint_fault_time_ = healthy_times_[node] + kEndpointFaultGap;
     }
@@ -178,6 +225,7 @@ class RandomRun {
   }
 
   bool is_anycast_;
+  bool is_wide_;
   SeededRandom random_;
   // Separate, so that the cuts of direct paths leave a seed's other faults as they are.
   SeededRandom path_random_;
@@ -196,11 +244,15 @@ class RandomRun {
 }  // namespace
 
 RandomRunResult RunRandomFaults(uint64_t seed, Trace trace) {
-  return RandomRun(seed, /*is_anycast=*/false).Run(trace);
+  return RandomRun(seed, Campaign::kBasic).Run(trace);
 }
 
 RandomRunResult RunAnycastFaults(uint64_t seed, Trace trace) {
-  return RandomRun(seed, /*is_anycast=*/true).Run(trace);
+  return RandomRun(seed, Campaign::kAnycast).Run(trace);
+}
+
+RandomRunResult RunWideFaults(uint64_t seed, Trace trace) {
+  return RandomRun(seed, Campaign::kWide).Run(trace);
 }
 
 }  // namespace vantage::testbed

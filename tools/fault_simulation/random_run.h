@@ -21,5 +21,7 @@ RandomRunResult RunRandomFaults(uint64_t seed, Trace trace = Trace::kNone);
 // The same, with the clients' streams going to SERVICE.any. The relays are its offices; they also
 // shut down gracefully, and refuse streams beyond a low limit.
 RandomRunResult RunAnycastFaults(uint64_t seed, Trace trace = Trace::kNone);
+// As RunRandomFaults(), with long round trips, late endpoints, and relays that fail in part.
+RandomRunResult RunWideFaults(uint64_t seed, Trace trace = Trace::kNone);
 
 }  // namespace vantage::testbed

@@ -7,13 +7,13 @@ namespace {
 
 class TopologyWriter {
  public:
-  TopologyWriter(uint64_t seed, RandomSource& random)
+  TopologyWriter(uint64_t seed, double min_rtt_ms, RandomSource& random)
       : random_(random),
         text_(fmt::format("name = \"faults\"\nseed = {}\nsettle_s = 8\nduration_s = 1\n"
                           "warmup_s = 0\n",
                           seed)),
         // Of a whole route, which has two paths.
-        max_rtt_ms_(DrawLogUniform(random, 30, 250)),
+        max_rtt_ms_(DrawLogUniform(random, min_rtt_ms, 250)),
         max_loss_percent_(DrawChance(0.15) ? 0 : DrawLogUniform(random, 0.5, 3)) {}
 
   // Each node has a site of its own, named after its index.
@@ -62,8 +62,8 @@ double DrawLogUniform(RandomSource& random, double low, double high) {
   return Range{low, high}.InterpolateLogarithmic(random.DrawFraction());
 }
 
-RandomTopology DrawTopology(uint64_t seed, RandomSource& random) {
-  TopologyWriter writer(seed, random);
+RandomTopology DrawTopology(uint64_t seed, double min_rtt_ms, RandomSource& random) {
+  TopologyWriter writer(seed, min_rtt_ms, random);
   RandomTopology topology;
   // The links are at the slow end of the supported range, so saturating them costs little CPU.
   for (uint64_t count = 1 + (random() % 2); count > 0; --count) {

@@ -17,7 +17,8 @@ struct RandomTopology {
   std::vector<NodeIndex> relays;
 };
 
-RandomTopology DrawTopology(uint64_t seed, RandomSource& random);
+// The longest round trip of a route is drawn from `min_rtt_ms` to 250 ms.
+RandomTopology DrawTopology(uint64_t seed, double min_rtt_ms, RandomSource& random);
 
 // Returns a value whose logarithm is uniformly distributed.
 double DrawLogUniform(RandomSource& random, double low, double high);
