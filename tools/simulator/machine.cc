@@ -33,6 +33,8 @@ Simulator::Machine::Machine(Simulator& simulator, NodeIndex index, Identity iden
       random_(simulator.scenario_.seed, (5ULL << 56) + index),
       clock_(DrawClock(random_, simulator.options_.max_drift_ppm)),
       cpu_(simulator.options_.packet_cost),
+      stalls_(simulator.options_.process_stalls, {simulator.scenario_.seed, (13ULL << 56) + index},
+              simulator.now_),
       process_random_(random_.DrawInteger()) {
   if (const NatKind kind = simulator.scenario_.nodes[index].nat; kind != NatKind::kNone) {
     nat_.emplace(kind);
@@ -158,6 +160,10 @@ void Simulator::Machine::ReadDatagrams() {
 void Simulator::Machine::Run() {
   const Duration now = simulator_.now_;
   run_time_ = kNever;
+  if (const Duration resume_time = stalls_.GetResumeTime(now); resume_time > now) {
+    RequestRun(resume_time);
+    return;
+  }
   UpdateClock();
   if (std::exchange(needs_reconfiguration_, false)) {
     node_->Reconfigure(simulator_.MakeConfig(index_));

@@ -69,6 +69,7 @@ class Simulator::Machine final : public DatagramSink,
   NodeClock clock_;
   std::optional<Nat> nat_;
   CpuModel cpu_;
+  StallModel stalls_;
   BatchTracker batches_;
 
   bool is_paused_ = false;

@@ -33,6 +33,9 @@ struct Arguments {
   std::vector<std::string> settings;
   double wakeup_us = 0;
   double timing_error_us = 0;
+  double process_stall_percent = 0;
+  double network_stall_percent = 0;
+  double stall_ms = ToMilliseconds(StallSpec().mean_duration);
   double packet_cost_us = 0;
   double start_spread_s = ToSeconds(kDefaultStartSpread);
   size_t thread_count = 1;
@@ -66,6 +69,14 @@ void DefineOptions(CLI::App& app, Arguments& arguments) {
   app.add_option("--timing-error-us", arguments.timing_error_us, "Median lateness of the network");
   app.add_option("--wakeup-us", arguments.wakeup_us, "Mean wake-up latency of a process")
       ->check(CLI::Range(0.0, 1e6));
+  app.add_option("--process-stall-percent", arguments.process_stall_percent,
+                 "Part of the time for which each process does not run")
+      ->check(CLI::Range(0.0, 90.0));
+  app.add_option("--network-stall-percent", arguments.network_stall_percent,
+                 "Part of the time for which the network moves no packet")
+      ->check(CLI::Range(0.0, 90.0));
+  app.add_option("--stall-ms", arguments.stall_ms, "Mean duration of a stall")
+      ->check(CLI::Range(0.01, 1e3));
   app.add_option("--cpu-us", arguments.packet_cost_us, "CPU time of a datagram sent or received")
       ->check(CLI::Range(0.0, 1e4));
   app.add_option("--start-spread", arguments.start_spread_s, "Seconds over which the homes start")
@@ -98,6 +109,10 @@ Result<SimulatorOptions> MakeOptions(const Arguments& arguments) {
   SimulatorOptions options{
       .wakeup_latency = FromMilliseconds(arguments.wakeup_us / 1000),
       .network_timing_error = FromMilliseconds(arguments.timing_error_us / 1000),
+      .process_stalls = {arguments.process_stall_percent / 100,
+                         FromMilliseconds(arguments.stall_ms)},
+      .network_stalls = {arguments.network_stall_percent / 100,
+                         FromMilliseconds(arguments.stall_ms)},
       .packet_cost = FromMilliseconds(arguments.packet_cost_us / 1000),
       .start_spread = FromSeconds(arguments.start_spread_s)};
   for (const std::string_view setting : arguments.settings) {

@@ -149,6 +149,8 @@ bool Simulator::RunStep(Duration limit) {
     const NodeIndex node = wakeups_.top().second;
     wakeups_.pop();
     machines_[node]->HandleWakeup();
+  } else if (const Duration resume_time = network_stalls_.GetResumeTime(now_); resume_time > now_) {
+    network_resume_time_ = resume_time;
   } else if (std::optional<NetworkPacket> packet = network_.Poll(now_)) {
     if (!IsLocal(packet->destination)) {
       exported_packets_.push_back(*std::move(packet));
@@ -184,7 +186,13 @@ void Simulator::Transmit(NetworkPacket packet) {
   for (PacketObserver* observer : observers_) {
     observer->HandleSent(packet);
   }
-  network_.Send(std::move(packet), now_);
+  if (const Duration resume_time = network_stalls_.GetResumeTime(now_); resume_time > now_) {
+    Schedule(resume_time, [this, packet = std::move(packet)]() mutable {
+      network_.Send(std::move(packet), now_);
+    });
+  } else {
+    network_.Send(std::move(packet), now_);
+  }
 }
 
 void Simulator::Deliver(NetworkPacket packet) {

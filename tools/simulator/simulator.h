@@ -18,6 +18,7 @@
 #include "network/scenario.h"
 #include "node/node.h"
 #include "simulator/nat.h"
+#include "simulator/stall_model.h"
 
 namespace vantage::testbed {
 
@@ -55,6 +56,10 @@ struct SimulatorOptions {
   // The median of a heavy-tailed delay before the network delivers what is due, as on an emulator
   // whose host is busy. The 99th percentile is 20 times as long.
   Duration network_timing_error{};
+  // Each process stalls independently. Its datagrams still get their true arrival times.
+  StallSpec process_stalls;
+  // The network accepts and delivers no packet, as a stalled emulator does.
+  StallSpec network_stalls;
   // The CPU time of each datagram that a process sends or receives; see CpuModel.
   Duration packet_cost{};
   // Processes start at random times within this interval, from -Scenario::settle. Offices start
@@ -177,6 +182,7 @@ class Simulator {
   // The network delivers nothing before this time.
   Duration network_resume_time_ = -kNever;
   FastRandom timing_error_random_{1, 0};
+  StallModel network_stalls_{options_.network_stalls, {scenario_.seed, 12ULL << 56}, now_};
   std::priority_queue<Wakeup, std::vector<Wakeup>, std::greater<>> wakeups_;
   Bytes send_buffer_ = Bytes(kMaxDatagramSize);
   std::vector<Bytes> free_buffers_;
