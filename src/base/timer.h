@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/batch_grid.h"
 #include "base/random.h"
 #include "base/units.h"
 
@@ -123,18 +124,8 @@ class Runtime {
   // How long the earliest timer of this turn of the event loop has waited.
   Duration GetTurnDelay() const { return turn_delay_; }
   void SetTurnDelay(Duration delay) { turn_delay_ = delay; }
-  // The time between a link's batches of bulk while this node, or one that sends it bulk, is short
-  // of CPU time. Otherwise zero.
-  Duration GetBulkBatchInterval() const {
-    return now_ < batch_expiry_ ? batch_interval_ : Duration();
-  }
-  // Keeps GetBulkBatchInterval() at `interval` or above for a second.
-  void RaiseBulkBatchInterval(Duration interval) {
-    if (interval >= GetBulkBatchInterval()) {
-      batch_interval_ = interval;
-      batch_expiry_ = now_ + 1s;
-    }
-  }
+  BatchGrid& GetBatchGrid() { return batch_grid_; }
+  const BatchGrid& GetBatchGrid() const { return batch_grid_; }
   // Returns kDistantFuture if no timer is armed.
   Instant GetNextDeadline() const {
     return std::min(near_timers_.GetFront().deadline, distant_timers_.GetFront().deadline);
@@ -153,8 +144,7 @@ class Runtime {
   Instant last_run_time_ = kDistantFuture;
   Duration mean_lateness_{};
   Duration turn_delay_{};
-  Duration batch_interval_{};
-  Instant batch_expiry_ = kDistantPast;
+  BatchGrid batch_grid_{RoundUpToPeriod(start_time_ - 1s, 1ms)};
   // Most timers of a large node are those of idle peers, and most changes are to others. Kept
   // apart, the idle ones are not moved by those changes.
   TimerHeap near_timers_;

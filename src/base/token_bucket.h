@@ -43,7 +43,7 @@ inline constexpr Duration kPacingTick = 1ms;
 // Returns the credit that a bulk pacer keeps: one tick, and what the host's late wake-ups would
 // otherwise cost. More would turn a single stall into a standing queue.
 inline Duration GetPacingCredit(const Runtime& runtime) {
-  return std::max(kPacingTick, runtime.GetBulkBatchInterval()) +
+  return (runtime.GetBatchGrid().IsActive() ? BatchGrid::kTick : kPacingTick) +
          std::clamp<Duration>(4 * runtime.GetMeanLateness(), 600us, 8ms);
 }
 

@@ -243,6 +243,10 @@ class Doctor {
     AddCheck("descriptors", is_limited ? Severity::kWarning : Severity::kOk,
              fmt::format("{} of at most {} connections are open", socket_count, max_socket_count),
              "Raise the daemon's hard limit (ulimit -Hn, or LimitNOFILE in its systemd unit).");
+    const json::value& cpu = status.at("cpu");
+    AddCheck("cpu", cpu.at("bulk_limit_mbit").is_null() ? Severity::kOk : Severity::kWarning,
+             FormatCpu(cpu),
+             "Give the daemon a core of its own, or a higher priority (Nice in its systemd unit).");
   }
 
   json::array checks_;

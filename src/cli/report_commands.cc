@@ -92,6 +92,7 @@ void PrintStatus(const json::value& status) {
              GetNumber(status, "session_count"), GetNumber(status, "stream_count"));
   fmt::print("Uplink:    {}\n", FormatAccess(status.at("access"), "uplink", "send_mbit"));
   fmt::print("Downlink:  {}\n", FormatAccess(status.at("access"), "downlink", "receive_mbit"));
+  fmt::print("CPU:       {}\n", FormatCpu(status.at("cpu")));
   fmt::print("Relayed:   {} circuits, {} this month\n", GetNumber(status, "relayed_circuit_count"),
              FormatByteCount(GetNumber(status, "relayed_bytes_this_month")));
   const json::array& findings = status.at("diagnosis").as_array();

@@ -38,6 +38,16 @@ std::string FormatRelays(const boost::json::value& relays) {
   return relays.as_array().empty() ? "direct" : "via " + JoinTexts(relays);
 }
 
+std::string FormatCpu(const boost::json::value& cpu) {
+  std::string text = fmt::format("events wait {:.1f} ms", GetNumber(cpu, "wait_ms"));
+  if (!cpu.at("bulk_limit_mbit").is_null()) {
+    text += fmt::format(", so bulk is limited to {:.1f} Mbit/s", GetNumber(cpu, "bulk_limit_mbit"));
+  } else if (cpu.at("batching").as_bool()) {
+    text += ", so bulk moves in larger batches";
+  }
+  return text;
+}
+
 std::string FormatByteCount(double byte_count) {
   constexpr std::array kUnits = {"B", "KB", "MB", "GB", "TB"};
   size_t index = 0;

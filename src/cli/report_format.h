@@ -26,6 +26,8 @@ double GetNumber(const boost::json::value& object, std::string_view key);
 std::string JoinTexts(const boost::json::value& array, std::string_view separator = ", ");
 // Returns "direct", or "via" and the names in the array `relays`.
 std::string FormatRelays(const boost::json::value& relays);
+// Describes the `cpu` object of a status report.
+std::string FormatCpu(const boost::json::value& cpu);
 // Returns a size with a decimal prefix, such as "1.5 GB".
 std::string FormatByteCount(double byte_count);
 

@@ -10,6 +10,9 @@ namespace vantage {
 // The IP size of a full packet, as the controllers assume it.
 inline constexpr double kFullPacketSize = 1500;
 
+// The packets that a circuit sends back to back while CPU time is short.
+inline constexpr int kMaxBatchLength = 20;
+
 // The smallest buffer that access links have.
 inline constexpr Duration kMinBufferDepth = 3ms;
 

@@ -8,6 +8,8 @@ namespace {
 // The lowest delay of a few pacing batches is free of the queue that each builds itself.
 constexpr Duration kGroupDuration = 4ms;
 constexpr Duration kSampleWindow = 20ms;
+// One of this many batches usually meets no batch of another sender.
+constexpr int kWindowBatchCount = 4;
 constexpr double kDelayWindowPerJitter = 1.5;
 constexpr double kWindowPerJitter = 10;
 constexpr uint64_t kMinWindowBytes = 6000;
@@ -18,7 +20,7 @@ constexpr Duration kMaxBurstDuration = 150ms;
 }  // namespace
 
 std::optional<PathSample> FeedbackSampler::AddFeedback(const PacketFeedback& feedback,
-                                                       Duration jitter) {
+                                                       Duration jitter, Duration batch_period) {
   const bool is_starved =
       window_.empty() ||
       feedback.sample.send_time - window_.back().sample.send_time > kMaxBurstDuration;
@@ -30,16 +32,19 @@ std::optional<PathSample> FeedbackSampler::AddFeedback(const PacketFeedback& fee
   if (!group_best_ || feedback.queue_delay <= group_best_->queue_delay) {
     group_best_ = feedback;
   }
-  if (arrival_time - group_start_ < kGroupDuration && group_start_ - arrival_time < 1s) {
+  if (arrival_time - group_start_ < std::max(kGroupDuration, batch_period) &&
+      group_start_ - arrival_time < 1s) {
     return std::nullopt;
   }
   group_start_ = arrival_time;
   const PacketFeedback best = *group_best_;
   group_best_.reset();
-  return FinishGroup(best, jitter);
+  return FinishGroup(best, jitter, batch_period);
 }
 
-PathSample FeedbackSampler::FinishGroup(const PacketFeedback& best, Duration jitter) {
+PathSample FeedbackSampler::FinishGroup(const PacketFeedback& best, Duration jitter,
+                                        Duration batch_period) {
+  const Duration sample_window = std::max(kSampleWindow, kWindowBatchCount * batch_period);
   const PacketFeedback& previous = window_.empty() ? best : window_.back();
   PathSample sample{
       .byte_count = static_cast<double>(best.preceding_bytes - previous.preceding_bytes),
@@ -53,7 +58,7 @@ PathSample FeedbackSampler::FinishGroup(const PacketFeedback& best, Duration jit
            best.preceding_bytes - start.preceding_bytes >= kMinWindowBytes &&
            best.sample.send_time > start.sample.send_time;
   };
-  const Duration rate_window = kSampleWindow + Scale(jitter, kWindowPerJitter);
+  const Duration rate_window = sample_window + Scale(jitter, kWindowPerJitter);
   while (window_.size() > kMaxWindowSize ||
          (window_.size() > 2 && spans(window_[1], rate_window))) {
     window_.erase(window_.begin());
@@ -61,7 +66,7 @@ PathSample FeedbackSampler::FinishGroup(const PacketFeedback& best, Duration jit
   sample.standing_delay = sample.queue_delay;
   for (auto earlier = window_.rbegin(); earlier != window_.rend(); ++earlier) {
     sample.standing_delay = std::min(sample.standing_delay, earlier->queue_delay);
-    if (spans(*earlier, kSampleWindow + Scale(jitter, kDelayWindowPerJitter))) {
+    if (spans(*earlier, sample_window + Scale(jitter, kDelayWindowPerJitter))) {
       break;
     }
   }

@@ -30,10 +30,12 @@ struct PathSample {
 // each group of a few milliseconds is represented by its least delayed packet.
 class FeedbackSampler {
  public:
-  std::optional<PathSample> AddFeedback(const PacketFeedback& feedback, Duration jitter);
+  // `batch_period` is the time between the link's bursts on the BatchGrid.
+  std::optional<PathSample> AddFeedback(const PacketFeedback& feedback, Duration jitter,
+                                        Duration batch_period = {});
 
  private:
-  PathSample FinishGroup(const PacketFeedback& best, Duration jitter);
+  PathSample FinishGroup(const PacketFeedback& best, Duration jitter, Duration batch_period);
 
   std::optional<PacketFeedback> group_best_;
   Instant group_start_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/batch_grid.h"
+
 namespace vantage {
 namespace {
 
@@ -67,7 +69,9 @@ Duration LinkController::GetThreshold() const {
 }
 
 Duration LinkController::GetLoopDelay() const {
-  return path_.base_rtt + kReportDelay + (2 * path_.jitter) +
+  const Duration read_delay =
+      batch_period_ > Duration::zero() ? BatchGrid::kReadPeriod / 2 : Duration();
+  return path_.base_rtt + kReportDelay + read_delay + (2 * path_.jitter) +
          std::min<Duration>(GetRate().GetTransferTime(kFullPacketSize), 100ms);
 }
 
@@ -159,7 +163,7 @@ void LinkController::HandleFeedback(Instant now, const PacketFeedback& feedback)
   if (const auto measurement = probe_.AddFeedback(feedback, path_)) {
     HandleProbeResult(now, *measurement);
   }
-  if (const auto sample = sampler_.AddFeedback(feedback, path_.jitter)) {
+  if (const auto sample = sampler_.AddFeedback(feedback, path_.jitter, batch_period_)) {
     HandleSample(now, *sample);
   }
 }

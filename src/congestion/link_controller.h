@@ -18,6 +18,8 @@ class LinkController {
   void SetDemand(double utilization, double weight);
   // A finite limit also says that the receiver controls the link's bottleneck.
   void SetReceiverLimit(Instant now, Bandwidth limit);
+  // The time between bursts on the BatchGrid, or zero.
+  void SetBatchPeriod(Duration period) { batch_period_ = period; }
   // Packets in sending order.
   void HandleFeedback(Instant now, const PacketFeedback& feedback);
   // Interactive traffic that the path carries without a queue is a lower bound on its capacity.
@@ -73,6 +75,7 @@ class LinkController {
 
   double utilization_ = 0;
   double weight_ = 1;
+  Duration batch_period_{};
   Bandwidth interactive_load_;
   Bandwidth receiver_limit_ = Bandwidth::Unlimited();
   // From when packets arrive at under half their sending rate until the queue stops growing: that

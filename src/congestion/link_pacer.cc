@@ -29,6 +29,8 @@ constexpr Duration kShallowBatchDuration = 250us;
 constexpr Duration kMaxTurnQueue = 2ms;
 constexpr double kTurnRttFraction = 0.05;
 constexpr double kMaxTurnCredit = 5 * kFullPacketSize;
+// The bound of that queue on the BatchGrid, where a turn has up to kMaxBatchLength packets.
+constexpr Duration kMaxBatchQueue = 8ms;
 constexpr size_t kMaxReservationCount = 64;
 // A shorter backlog would be gone before other senders had made room for it.
 constexpr Duration kMinLargeBacklogTime = 1s;
@@ -47,6 +49,15 @@ constexpr int kSharedFlightLength = 18;
 
 }  // namespace
 
+void LinkPacer::SetBatching(bool is_batching) {
+  is_batching_ = is_batching;
+  controller_.SetBatchPeriod(
+      runtime_.GetBatchGrid().IsActive()
+          ? std::clamp<Duration>(controller_.GetRate().GetTransferTime(GetTurnCredit()),
+                                 BatchGrid::kTick, BatchGrid::kReadPeriod)
+          : Duration());
+}
+
 int LinkPacer::GetTrainLength() const {
   const PathProperties& path = controller_.GetPath();
   if (!path.buffer_depth) {
@@ -61,8 +72,16 @@ int LinkPacer::GetTrainLength() const {
 // in the scheduler, and together such links would leave the uplink idle.
 double LinkPacer::GetTurnCredit() const {
   const PathProperties& path = controller_.GetPath();
-  if (!is_uplink_shared_ || path.buffer_depth || !path.bandwidth.mean) {
+  const bool uses_grid = runtime_.GetBatchGrid().IsActive();
+  if (!(is_uplink_shared_ || uses_grid) || path.buffer_depth || !path.bandwidth.mean) {
     return 0;
+  }
+  if (uses_grid) {
+    const Duration max_queue =
+        std::clamp(Scale(path.base_rtt, kTurnRttFraction), kMaxTurnQueue, kMaxBatchQueue);
+    return std::min(
+        (kMaxBatchLength - 1) * kFullPacketSize,
+        std::min(*path.bandwidth.mean, controller_.GetBucketRate()).GetBytesIn(max_queue));
   }
   const Duration max_queue =
       std::max(kMaxTurnQueue, Scale(path.base_rtt, has_many_peers_ ? kTurnRttFraction : 0));
@@ -72,7 +91,7 @@ double LinkPacer::GetTurnCredit() const {
 // Each burst costs a system call, an acknowledgment and a wake-up of the receiver, which together
 // take as much CPU time as several packets.
 int LinkPacer::GetBurstLength() const {
-  if (!has_many_peers_) {
+  if (!has_many_peers_ && !is_batching_) {
     return 0;
   }
   return 1 + static_cast<int>(
@@ -117,8 +136,9 @@ void LinkPacer::Refill(Instant now) {
   const Bandwidth burst_rate = controller_.GetBurstRate();
   const int head_start_count = GetUnpacedPacketCount() - 1;
   // A slow event loop would otherwise send one train per turn, and queue replies without knowing.
-  const Duration burst_credit = std::clamp<Duration>(
-      std::max(runtime_.GetTurnDelay(), runtime_.GetBulkBatchInterval()), 300us, 20ms);
+  const Duration burst_credit =
+      std::clamp<Duration>(runtime_.GetTurnDelay(),
+                           runtime_.GetBatchGrid().IsActive() ? 2 * BatchGrid::kTick : 300us, 20ms);
   burst_budget_.Refill(
       now, burst_rate,
       std::max(head_start_count * kFullPacketSize, burst_rate.GetBytesIn(burst_credit)));

@@ -24,10 +24,12 @@ class LinkPacer {
   LargeMessagePacer& GetLargeMessagePacer() { return large_messages_; }
   Bandwidth GetLargeMessageCapacity() const { return large_messages_.GetCapacity(controller_); }
 
-  // While set, bulk also waits for its turn among many other links of the node.
+  // While set, bulk also waits for its turn among the other links of the node.
   void SetUplinkShared(bool is_shared) { is_uplink_shared_ = is_shared; }
   // While set, packets leave in larger bursts, which saves CPU time at both ends.
   void SetManyPeers(bool has_many_peers) { has_many_peers_ = has_many_peers; }
+  // The same while the node is short of CPU time. Call before each report is handled.
+  void SetBatching(bool is_batching);
 
   // Call only if `priority` has a packet to send. A result that is not after `now` means "send".
   Instant GetReleaseTime(Instant now, Priority priority);
@@ -87,6 +89,7 @@ class LinkPacer {
   Instant last_bulk_time_ = kDistantPast;
   bool is_uplink_shared_ = false;
   bool has_many_peers_ = false;
+  bool is_batching_ = false;
 
   // Bulk regularly leaves as a train, which shows the bottleneck bandwidth.
   Instant next_train_time_ = kDistantPast;

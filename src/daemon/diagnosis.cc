@@ -54,6 +54,10 @@ class Diagnosis {
   }
 
   void ExamineAccess(const AccessMetrics& access) {
+    if (access.cpu.bulk_limit) {
+      AddFinding("cpu", "this node waits {:.1f} ms for the CPU, and limits bulk to {:.1f} Mbit/s",
+                 ToMilliseconds(access.cpu.delay), access.cpu.bulk_limit->ToMbps());
+    }
     if (IsFull(access.is_uplink_saturated, access.send_rate, access.uplink_bottleneck_bandwidth)) {
       AddFinding("uplink", "this node's uplink is full at {:.1f} Mbit/s",
                  access.send_rate.ToMbps());
@@ -120,6 +124,9 @@ class Diagnosis {
     }
     const std::string peer = get_name_(link.peer);
     const double send_mbit = link.send_rate.ToMbps();
+    if (link.receives_batches) {
+      AddFinding("peer_cpu", "{}, or a node that it relays for, is short of CPU time", peer);
+    }
     if (link.send_limit == SendLimit::kCompetingTraffic) {
       AddFinding("other_traffic", "other programs' traffic fills a queue on the path to {}", peer);
     } else if (link.send_limit == SendLimit::kPeerDownlink) {

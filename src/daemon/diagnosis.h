@@ -20,7 +20,7 @@ struct TrafficSnapshot {
 
 struct Finding {
   // "stalled", "uplink", "downlink", "other_traffic", "peer_downlink", "path", "relay",
-  // "application", "queueing", "loss" or "mtu".
+  // "application", "queueing", "loss", "mtu", "cpu" or "peer_cpu".
   std::string cause;
   std::string detail;
 };

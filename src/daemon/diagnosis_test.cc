@@ -36,6 +36,17 @@ TEST(DiagnosisTest, NamesTheHopThatLimitsAPull) {
   EXPECT_EQ(Diagnose(MakePull(2, 10, 50)), "");
 }
 
+TEST(DiagnosisTest, NamesTheNodeThatIsShortOfCpuTime) {
+  TrafficSnapshot traffic = MakePull(2, 10, 50);
+  traffic.access.cpu = {.delay = 3ms, .is_batching = true};
+  EXPECT_EQ(Diagnose(traffic), "");
+  traffic.access.cpu.bulk_limit = Bandwidth::FromMbps(2);
+  traffic.links.front().receives_batches = true;
+  EXPECT_EQ(Diagnose(traffic),
+            "cpu: this node waits 3.0 ms for the CPU, and limits bulk to 2.0 Mbit/s;"
+            "peer_cpu: paris, or a node that it relays for, is short of CPU time;");
+}
+
 TEST(DiagnosisTest, PrefersAFullDownlinkToItsHop) {
   TrafficSnapshot traffic = MakePull(10, 50, 10);
   traffic.access = {.receive_rate = Bandwidth::FromMbps(10), .is_downlink_saturated = true};

@@ -29,6 +29,12 @@ json::object DescribeAccess(const AccessMetrics& access) {
           {"downlink_saturated", access.is_downlink_saturated}};
 }
 
+json::object DescribeCpu(const CpuMetrics& cpu) {
+  return {{"wait_ms", ToMilliseconds(cpu.delay)},
+          {"batching", cpu.is_batching},
+          {"bulk_limit_mbit", ToJsonOrNull(cpu.bulk_limit, &Bandwidth::ToMbps)}};
+}
+
 json::object DescribeLink(const LinkMetrics& link, const Router& router) {
   constexpr std::array kLimitNames = {"none", "path", "uplink", "peer_downlink", "other_traffic"};
   return {{"peer", router.GetMemberName(link.peer)},
@@ -206,6 +212,7 @@ json::object BuildStatusReport(const DaemonView& daemon, const TrafficSummary& s
       {"relayed_bytes_this_month", status.relayed_bytes_this_month},
       {"diagnosis", ToJsonArray(DiagnoseTraffic(traffic, get_name), DescribeFinding)},
       {"access", DescribeAccess(status.access)},
+      {"cpu", DescribeCpu(status.access.cpu)},
       {"network", DescribeNetwork(daemon)},
       {"links",
        ToJsonArray(traffic.links, [&](const auto& link) { return DescribeLink(link, router); })},

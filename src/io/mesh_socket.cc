@@ -112,7 +112,7 @@ MeshSocket::MeshSocket(EventLoop& loop, Descriptor socket, Receiver receiver)
 }
 
 void MeshSocket::SendDatagram(const AddressPair& address, size_t size) {
-  if (IsBulkPacket(GetBuffer().first(size))) {
+  if (IsBulkData(GetBuffer().first(size))) {
     moderator_.HandleBulkSent(loop_.GetRuntime().GetNow());
   }
   sender_.SendDatagram(address, size);
@@ -162,7 +162,7 @@ bool MeshSocket::ReceiveBatch() {
   }
   loop_.SetBatchInterval(batching_policy_.UpdateInterval(now), now + BatchingPolicy::kWindow);
   const std::optional<Instant> read_time =
-      moderator_.HandleRead(now, bulk_size, loop_.GetRuntime().GetBulkBatchInterval());
+      moderator_.HandleRead(now, bulk_size, loop_.GetRuntime().GetBatchGrid());
   const bool has_backlog = reader_.HasBacklog() || bulk_reader_.HasBacklog();
   if (!has_backlog) {
     timestamp_converter_.ForgetEarlierOffsets();
@@ -189,6 +189,10 @@ void MeshSocket::DeliverMessage(const ReceivedMessage& message) {
       message.timestamp
           ? std::clamp(timestamp_converter_.Convert(*message.timestamp), last_receive_time_, now)
           : now;
+  if (ByteReader reader(message.data);
+      loop_.GetRuntime().GetBatchGrid().IsActive() && ReadLinkHeader(reader).is_large_message) {
+    moderator_.HandleLargeMessageRead(now);
+  }
   MutableByteView remainder = message.data;
   do {
     const size_t size = std::min(remainder.size(), message.segment_size);

@@ -14,27 +14,28 @@ constexpr double kBatchSize = 64 * 1024;
 constexpr Duration kMinInterval = 250us;
 // A timer that finds no packet is a wasted wake-up, so sparse traffic is not moderated.
 constexpr int kMinDenseReadCount = 3;
+// On a BatchGrid.
+constexpr double kMaxBatchSize = 2 * kBatchSize;
+constexpr Duration kIdleTimeout = 2 * BatchGrid::kReadPeriod;
 
 }  // namespace
 
 std::optional<Instant> ReadModerator::HandleRead(Instant now, size_t byte_count,
-                                                 Duration batch_interval) {
-  const Duration max_interval = std::max(kMaxInterval, batch_interval);
+                                                 const BatchGrid& grid) {
+  if (grid.IsActive()) {
+    read_time_ = ScheduleBatchRead(now, byte_count, grid);
+    return read_time_;
+  }
   if (byte_count == 0) {
-    if (read_time_ <= now) {
-      // The sender's next batch is due, and its first packets would each cause a wake-up.
-      read_time_ = now - last_data_time_ < 2 * batch_interval
-                       ? std::optional(RoundUpToTick(now + max_interval))
-                       : std::nullopt;
-    }
+    read_time_ = read_time_ <= now ? std::nullopt : read_time_;
     return read_time_;
   }
   const Duration elapsed = now - std::exchange(last_data_time_, now);
-  const bool is_dense = read_time_ || elapsed < max_interval;
+  const bool is_dense = read_time_ || elapsed < kMaxInterval;
   dense_read_count_ = is_dense ? std::min(dense_read_count_ + 1, kMinDenseReadCount) : 0;
   const Duration interval = std::min(
-      now - last_send_time_ < max_interval ? max_interval / 4 : max_interval,
-      Scale(std::min(elapsed, max_interval), kBatchSize / static_cast<double>(byte_count)));
+      now - last_send_time_ < kMaxInterval ? kMaxInterval / 4 : kMaxInterval,
+      Scale(std::min(elapsed, kMaxInterval), kBatchSize / static_cast<double>(byte_count)));
   if (dense_read_count_ < kMinDenseReadCount || interval < kMinInterval) {
     read_time_.reset();
   } else if (interval < kPacingTick) {
@@ -44,6 +45,20 @@ std::optional<Instant> ReadModerator::HandleRead(Instant now, size_t byte_count,
     read_time_ = RoundUpToTick(now + interval - kPacingTick + 1ns);
   }
   return read_time_;
+}
+
+std::optional<Instant> ReadModerator::ScheduleBatchRead(Instant now, size_t byte_count,
+                                                        const BatchGrid& grid) {
+  read_rate_.Add(now, static_cast<double>(byte_count));
+  last_data_time_ = byte_count > 0 ? now : last_data_time_;
+  const Duration fill_time = read_rate_.GetRate(now).GetTransferTime(kMaxBatchSize);
+  if (now - last_data_time_ > kIdleTimeout || fill_time < kMinInterval) {
+    return std::nullopt;
+  }
+  const bool reads_each_tick =
+      now - std::max(last_send_time_, last_large_message_time_) < kIdleTimeout;
+  return std::min(reads_each_tick ? grid.RoundUpToTick(now + 1ns) : grid.GetNextReadTime(now),
+                  now + fill_time);
 }
 
 }  // namespace vantage

@@ -3,7 +3,8 @@
 #include <cstddef>
 #include <optional>
 
-#include "base/units.h"
+#include "base/batch_grid.h"
+#include "base/rate_meter.h"
 
 namespace vantage {
 
@@ -15,13 +16,19 @@ class ReadModerator {
   static constexpr Duration kMaxInterval = 4ms;
 
   // `byte_count` is what a read at `now` took from the bulk socket. Returns the time of the next
-  // read, or std::nullopt if the next packet should cause it. See Runtime::GetBulkBatchInterval().
-  std::optional<Instant> HandleRead(Instant now, size_t byte_count, Duration batch_interval = {});
+  // read, or std::nullopt if the next packet should cause it.
+  std::optional<Instant> HandleRead(Instant now, size_t byte_count, const BatchGrid& grid = {});
   // A node that sends bulk wakes on every pacing tick anyway, and may be relaying what it reads.
   void HandleBulkSent(Instant now) { last_send_time_ = now; }
+  // A large message must not wait for BatchGrid::kReadPeriod.
+  void HandleLargeMessageRead(Instant now) { last_large_message_time_ = now; }
 
  private:
+  std::optional<Instant> ScheduleBatchRead(Instant now, size_t byte_count, const BatchGrid& grid);
+
+  RateMeter read_rate_{100ms};
   Instant last_send_time_ = kDistantPast;
+  Instant last_large_message_time_ = kDistantPast;
   // Of the last read that found data.
   Instant last_data_time_ = kDistantPast;
   // Consecutive reads that found data soon after the previous one.

@@ -14,7 +14,9 @@ struct ReadStatistics {
 };
 
 // Feeds one second of evenly spaced packets to a moderated reader.
-ReadStatistics ReadPackets(Duration gap, bool is_sending = false) {
+ReadStatistics ReadPackets(Duration gap, bool is_sending = false, bool uses_grid = false) {
+  BatchGrid grid;
+  grid.SetActive(uses_grid);
   ReadModerator moderator;
   ReadStatistics statistics;
   std::optional<Instant> read_time;
@@ -28,7 +30,7 @@ ReadStatistics ReadPackets(Duration gap, bool is_sending = false) {
     if (is_sending) {
       moderator.HandleBulkSent(now);
     }
-    read_time = moderator.HandleRead(now, packet_count * kPacketSize);
+    read_time = moderator.HandleRead(now, packet_count * kPacketSize, grid);
     ++statistics.read_count;
     statistics.max_packet_count = std::max(statistics.max_packet_count, packet_count);
   }
@@ -67,18 +69,23 @@ TEST(ReadModeratorTest, StopsTheTimerWhenTrafficEnds) {
   EXPECT_FALSE(moderator.HandleRead(read_time.value_or(Instant()), 0));
 }
 
-TEST(ReadModeratorBatchTest, KeepsItsTimerBetweenTheBatchesOfASenderThatSavesCpuTime) {
-  constexpr Duration kBatchInterval = 20ms;
-  ReadModerator moderator;
-  Instant now = Instant() + 1h;
-  std::optional<Instant> read_time;
-  for (int index = 0; index < 4; ++index) {
-    now += 5ms;
-    read_time = moderator.HandleRead(now, 1500, kBatchInterval);
+TEST(ReadModeratorTest, OnTheBatchGridAReceiverWakesOncePerReadPeriod) {
+  for (const Duration gap : {1ms, 10ms}) {
+    const ReadStatistics statistics = ReadPackets(gap, /*is_sending=*/false, /*uses_grid=*/true);
+    EXPECT_LE(statistics.read_count, 33);
+    EXPECT_LE(statistics.max_wait, BatchGrid::kReadPeriod);
   }
-  EXPECT_EQ(read_time, now + kBatchInterval);
-  EXPECT_EQ(moderator.HandleRead(now + 20ms, 0, kBatchInterval), now + 40ms);
-  EXPECT_EQ(moderator.HandleRead(now + 40ms, 0, kBatchInterval), std::nullopt);
+  EXPECT_LE(ReadPackets(1ms, /*is_sending=*/true, /*uses_grid=*/true).max_wait, BatchGrid::kTick);
+}
+
+TEST(ReadModeratorTest, OnTheBatchGridALargeMessageWaitsOneTickAndIdlenessStopsTheTimer) {
+  BatchGrid grid;
+  grid.SetActive(true);
+  ReadModerator moderator;
+  const Instant now(1s);
+  moderator.HandleLargeMessageRead(now);
+  EXPECT_EQ(moderator.HandleRead(now, kPacketSize, grid), now + BatchGrid::kTick);
+  EXPECT_EQ(moderator.HandleRead(now + 100ms, 0, grid), std::nullopt);
 }
 
 }  // namespace

@@ -18,6 +18,8 @@ constexpr size_t kLazyReportCount = 8;
 constexpr size_t kImmediateReportCount = 128;
 
 constexpr Duration kDelayJump = 4ms;
+// More than the batches of a few senders queue.
+constexpr Duration kBatchDelayJump = 20ms;
 
 // A peer that does not answer a probe counts as silent once it has sent nothing for this long.
 constexpr Duration kMinSilenceTime = 300ms;
@@ -153,7 +155,7 @@ bool Link::AllowsGso(Priority priority) const {
   }
   // A shaper on this machine releases a GSO batch in one piece, which hides its rate from trains.
   const Instant now = context_.runtime.GetNow();
-  return context_.load.GetLoad(now).is_shared || context_.load.IsCpuLimited(now) ||
+  return context_.load.GetLoad(now).is_shared || context_.runtime.GetBatchGrid().IsActive() ||
          path_.GetPacer().GetController().GetRate() > kMinGsoRate;
 }
 
@@ -171,11 +173,14 @@ size_t Link::FinishPacket(Priority priority, const OutgoingPayload& payload,
                           kOverhead + payload_size + path_.GetReportSize() <= max_datagram_size;
 
   ByteWriter writer(context_.sink.GetBuffer());
+  const bool is_own_batch =
+      priority == Priority::kBulk && context_.load.GetBulkThrottle().IsBatching();
   WriteLinkHeader({.payload_kind = payload.kind,
                    .urgency = payload.urgency,
                    .has_report = has_report,
                    .is_competing = context_.tuning.link_control &&
                                    path_.GetPacer().GetController().IsCompeting(),
+                   .is_batched = payload.is_batched || is_own_batch,
                    .link_id = id_,
                    .sequence = static_cast<uint32_t>(sequence),
                    .timestamp = ToTimestamp(now),
@@ -283,9 +288,11 @@ std::optional<IncomingPayload> Link::HandleDatagram(Instant receive_time,
   const Duration queue_delay = path_.HandlePacketReceived(
       receive_time, header, sequence, GetIpSize(address.remote, datagram.size()));
   // After a drop in capacity, every millisecond that the sender does not know queues many more.
-  const bool has_delay_jumped = header.urgency == ReportUrgency::kPrompt && header.demand != 0 &&
-                                sequence >= expected_sequence &&
-                                queue_delay > alarm_delay_ + kDelayJump;
+  const bool has_delay_jumped =
+      header.urgency == ReportUrgency::kPrompt && header.demand != 0 &&
+      sequence >= expected_sequence &&
+      queue_delay > alarm_delay_ +
+                        (context_.runtime.GetBatchGrid().IsActive() ? kBatchDelayJump : kDelayJump);
   alarm_delay_ = has_delay_jumped ? queue_delay : std::min(alarm_delay_, queue_delay);
   const bool needs_repair = context_.tuning.hop_repair && sequence > expected_sequence;
   ScheduleReport(has_delay_jumped || needs_repair ? ReportUrgency::kImmediate : header.urgency);
@@ -298,8 +305,12 @@ std::optional<IncomingPayload> Link::HandleDatagram(Instant receive_time,
              last_receive_time_ - last_probe_time_ > kMinProbeInterval) {
     SendProbe();
   }
-  return IncomingPayload{header.payload_kind, header.urgency, body.first(*payload_size),
-                         receive_time, header.is_competing ? Duration() : queue_delay};
+  return IncomingPayload{header.payload_kind,
+                         header.urgency,
+                         body.first(*payload_size),
+                         receive_time,
+                         header.is_competing ? Duration() : queue_delay,
+                         header.is_batched};
 }
 
 void Link::ScheduleReport(ReportUrgency urgency) {
@@ -314,6 +325,12 @@ void Link::ScheduleReport(ReportUrgency urgency) {
   }
   if (urgency == ReportUrgency::kImmediate || count >= kImmediateReportCount) {
     report_timer_.ArmNoLaterThan(now);
+  } else if (const BatchGrid& grid = context_.runtime.GetBatchGrid();
+             urgency == ReportUrgency::kPrompt && grid.IsActive()) {
+    // An acknowledgment that leaves at the feedback time carries the report.
+    report_timer_.ArmNoLaterThan(
+        std::max(now, grid.GetFeedbackTime(last_in_order_time_ + kPromptReportDelay)) +
+        kPacingTick);
   } else if (urgency == ReportUrgency::kPrompt) {
     report_timer_.ArmNoLaterThan(now + kPromptReportDelay);
   } else if (urgency == ReportUrgency::kLazy || count >= kLazyReportCount) {

@@ -24,6 +24,7 @@ struct IncomingPayload {
   // The last hop's contribution to the queueing delay that a circuit's controller sees. Zero while
   // the queue is other programs', to which the circuit would yield everything.
   Duration queue_delay{};
+  bool is_batched = false;
 };
 
 // One authenticated UDP hop: its keys, address, liveness and probes.

@@ -79,6 +79,7 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report, double
   }
   pacer_.SetManyPeers(context_.load.GetLoad(now).is_shared);
   pacer_.SetUplinkShared(context_.uplink.IsShapingManyLinks(now));
+  pacer_.SetBatching(context_.load.GetBulkThrottle().IsBatching());
   pacer_.GetLargeMessagePacer().SetAccessLinks(
       {.uplink_capacity =
            context_.uplink.GetEstimator().GetCapacity().value_or(Bandwidth::Unlimited()),
@@ -178,6 +179,7 @@ Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& 
   if (header.load.lateness >= kOverflowDelay) {
     peer_overflow_end_time_ = now + header.load.lateness + kIncastMemory;
   }
+  last_batch_time_ = header.is_batched ? now : last_batch_time_;
   receive_rate_.Add(now, static_cast<double>(ip_size));
 
   const uint64_t expected = highest_received_ ? *highest_received_ + 1 : sequence;
@@ -206,7 +208,8 @@ Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& 
          .base_rtt = *base_rtt,
          .bandwidth = model_.GetBandwidth(Direction::kInbound),
          .demand_weight = header.demand != 0 ? demand_weight_ : 0,
-         .is_bulk = header.payload_kind == PayloadKind::kCircuitBulk && !header.is_large_message,
+         .is_bulk = header.payload_kind == PayloadKind::kCircuitBulk &&
+                    header.urgency != ReportUrgency::kNone && !header.is_large_message,
          .is_large_message = header.is_large_message,
          .has_large_backlog = header.has_large_backlog,
          .is_preempting = header.is_preempting});
@@ -312,7 +315,8 @@ LinkMetrics LinkPath::GetMetrics(double bulk_weight) const {
           .inbound_bottleneck_bandwidth = GetBottleneckBandwidth(Direction::kInbound),
           .send_rate = send_rate_.GetRate(now),
           .receive_rate = receive_rate_.GetRate(now),
-          .send_limit = GetSendLimit()};
+          .send_limit = GetSendLimit(),
+          .receives_batches = now - last_batch_time_ < 1s};
 }
 
 }  // namespace vantage

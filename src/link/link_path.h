@@ -105,6 +105,8 @@ class LinkPath {
   // The last nonzero demand code and its value.
   uint8_t demand_code_ = 0;
   double demand_weight_ = 0;
+  // Of the last packet that arrived with LinkHeader::is_batched.
+  Instant last_batch_time_ = kDistantPast;
 };
 
 }  // namespace vantage

@@ -105,10 +105,8 @@ bool LinkTable::HandleLinkPacket(Instant receive_time, const AddressPair& addres
   if (!payload) {
     return false;
   }
-  // Each acknowledgment costs the sender as much as several packets.
-  if (header.payload_kind == PayloadKind::kCircuitBulk) {
-    context_.runtime.RaiseBulkBatchInterval(std::min(
-        LoadMonitor::kBatchPerLateness * header.load.lateness, BulkThrottle::kMaxBatchInterval));
+  if (header.is_batched) {
+    context_.load.GetBulkThrottle().HandleBatchReceived(context_.runtime.GetNow(), datagram.size());
   }
   neighbor->HandlePacketReceived(*link, header.load);
   if (header.is_large_message) {
@@ -543,7 +541,8 @@ AccessMetrics LinkTable::GetAccessMetrics() const {
                         .uplink_fair_rate = context_.uplink.GetFairRate(now),
                         .downlink_fair_rate = context_.downlink.GetFairRate(),
                         .is_uplink_saturated = context_.uplink.IsLimiting(now),
-                        .is_downlink_saturated = context_.downlink.GetEstimator().IsSaturated()};
+                        .is_downlink_saturated = context_.downlink.GetEstimator().IsSaturated(),
+                        .cpu = context_.load.GetBulkThrottle().GetMetrics()};
   const BottleneckBandwidths& bottleneck_bandwidths = GetBottleneckBandwidths();
   metrics.uplink_bottleneck_bandwidth = bottleneck_bandwidths.outbound;
   metrics.downlink_bottleneck_bandwidth = bottleneck_bandwidths.inbound;

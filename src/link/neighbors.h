@@ -8,6 +8,7 @@
 #include "base/node_id.h"
 #include "base/units.h"
 #include "crypto/link_mac.h"
+#include "overload/bulk_throttle.h"
 #include "wire/link_packet.h"
 #include "wire/route.h"
 
@@ -43,6 +44,8 @@ struct LinkMetrics {
   Bandwidth send_rate;
   Bandwidth receive_rate;
   SendLimit send_limit = SendLimit::kNone;
+  // Bulk has recently arrived from a source that is short of CPU time.
+  bool receives_batches = false;
 };
 
 // This node's own access link. A capacity is unknown until several links have filled it together.
@@ -59,6 +62,7 @@ struct AccessMetrics {
   Bandwidth downlink_fair_rate;
   bool is_uplink_saturated = false;
   bool is_downlink_saturated = false;
+  CpuMetrics cpu;
 };
 
 // Callbacks may call any method of Neighbors.

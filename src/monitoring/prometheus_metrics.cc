@@ -49,6 +49,10 @@ constexpr auto kGauges = std::to_array<GaugeDefinition>({
      "Measured downlink capacity", kBytesPerMegabit},
     {"uplink_saturated", "/access/uplink_saturated", "1 while the uplink is full"},
     {"downlink_saturated", "/access/downlink_saturated", "1 while the downlink is full"},
+    {"cpu_wait_seconds", "/cpu/wait_ms", "Mean wait of events for the event loop", 1e-3},
+    {"cpu_batching", "/cpu/batching", "1 while bulk moves in larger batches to save CPU time"},
+    {"cpu_bulk_limit_bytes_per_second", "/cpu/bulk_limit_mbit",
+     "The limit on bulk while CPU time is short", kBytesPerMegabit},
 });
 
 constexpr auto kLinkGauges = std::to_array<GaugeDefinition>({

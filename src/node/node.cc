@@ -81,8 +81,9 @@ class Node::Components final : public CircuitHandler {
     ByteReader reader(payload.bytes);
     const CircuitHeader header = ReadCircuitHeader(reader);
     // The link's tag covers only a minimal header of such a packet.
-    if (!reader.IsValid() || (payload.kind == PayloadKind::kCircuitBulk &&
-                              (!IsPaced(header.priority) || header.HasOptionalParts()))) {
+    if (!reader.IsValid() ||
+        (payload.kind == PayloadKind::kCircuitBulk &&
+         (header.priority == Priority::kInteractive || header.HasOptionalParts()))) {
       return false;
     }
     const MutableByteView body = payload.bytes.last(reader.PeekRemaining().size());

@@ -1,6 +1,7 @@
 #include "overload/bulk_throttle.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "congestion/delay_sample.h"
 
@@ -12,28 +13,34 @@ namespace {
 constexpr int kRttPerMaxDelay = 24;
 // Above the delay that the event loop adds on purpose, to batch its work.
 constexpr Duration kLowestMaxDelay = 1500us;
-// The throttle starts after eight measurements above the maximum, if those are more than one in
-// six. It outlasts the last one by 5 s.
+// Batching starts after eight measurements above the maximum, if those are more than one in six.
 constexpr double kPressureRise = 1.0 / 8;
 constexpr double kPressureFall = 1.0 / 40;
-constexpr double kLimitingPressureFall = kPressureFall / 4;
-// It then aims at this fraction of the maximum.
-constexpr double kTargetFraction = 0.8;
+// Batches hide the load that they save. So they outlast a mean delay above this fraction of the
+// maximum by the hold time.
+constexpr double kIdleFraction = 0.25;
+constexpr Duration kBatchingHoldTime = 5s;
+// A node uses the BatchGrid if this fraction of its bulk arrives in batches.
+constexpr double kMinBatchedFraction = 0.25;
 
-// The change of the limit per measurement and relative error of the delay, and its bounds. A core
-// goes from short waits to long ones within a few percent of load, so increases are small.
-constexpr double kGain = 0.03;
-constexpr double kMaxIncrease = 0.01;
+constexpr int kRecentSampleCount = 4;
+constexpr int kMeanSampleCount = 16;
+// A measurement counts as at most this multiple of the recent or the maximum delay, so that one
+// stall changes the limit little.
+constexpr int kMaxOutlierRatio = 4;
+// Batches reach the peers, and their acknowledgments return, within this time.
+constexpr Duration kBatchingTrialTime = 400ms;
+
+// The limit aims at this fraction of the maximum delay.
+constexpr double kTargetFraction = 0.7;
+// Its change per measurement and error of the delay, and the bounds of that change.
+constexpr double kIncreaseGain = 0.015;
+constexpr double kDecreaseGain = 0.025;
+constexpr double kMaxIncrease = 0.05;
 constexpr double kMaxDecrease = 0.12;
-// After a second under a quarter of the target, the core is far from that point.
-constexpr Duration kMinIdleTime = 1s;
-constexpr double kIdleError = 0.75;
-// Batches change this many times as fast, because they cost no goodput.
-constexpr double kBatchGain = 3;
-// The shortest batch interval. It also replaces kPacingTick, so that more links share a wake-up.
-constexpr Duration kBusyTick = 4ms;
-// Bulk may always have this much waiting for the CPU, which takes a fraction of a millisecond. So a
-// delay that has another cause slows bulk in proportion, and never stops it.
+// A delay that rises by 1% of this lowers the limit by 1% at once, which damps its oscillation.
+constexpr Duration kDampingTime = 50ms;
+// Bulk may always have this much waiting for the CPU, which takes a fraction of a millisecond.
 constexpr double kMinQueuedBytes = 8000;
 constexpr Duration kMaxCountedDelay = 40ms;
 // Each link sends at least this often, so that no pull stalls for the 3 s of P2.
@@ -43,34 +50,100 @@ constexpr double kMaxHeadroom = 1.5;
 // The part of the limit that a link gets however little it delivers, so that it can start.
 constexpr double kMinLinkShare = 1.0 / 16;
 
+// Half the rate must bring the delay down to this fraction within the timeout. Otherwise the delay
+// has another cause, and the target becomes a multiple of it.
+constexpr double kMaxRemainingFraction = 0.7;
+constexpr Duration kReductionTimeout = 1s;
+constexpr double kBaseDelayMargin = 1.6;
+// Per measurement. The verdict is tested again after about 15 s.
+constexpr double kBaseDelayDecay = 0.999;
+// A node that waits longer is late, and bulk gives way whatever the cause.
+constexpr Duration kMaxTargetDelay = 9ms;
+
 }  // namespace
 
-void BulkThrottle::AdaptLimit(Instant now, Duration delay) {
-  const double fall = IsLimiting() ? kLimitingPressureFall : kPressureFall;
-  pressure_ = std::clamp(pressure_ + (delay > max_delay_ ? kPressureRise : -fall), 0.0, 1.0);
-  if (IsLimiting() ? pressure_ == 0 && !limit_ : pressure_ < 1) {
-    batch_interval_ = {};
-    batch_phase_ = RoundUpToTick(now).time_since_epoch() % kBusyTick;
-    return;
+void BulkThrottle::AddDelay(Instant now, Duration delay) {
+  delay = std::min(delay, kMaxOutlierRatio * std::max(recent_delay_, max_delay_));
+  const Duration rise = (delay - recent_delay_) / kRecentSampleCount;
+  recent_delay_ += rise;
+  if (limit_) {
+    *limit_ *=
+        1 - std::clamp(ToSeconds(rise) / ToSeconds(kDampingTime), -kMaxIncrease, kMaxDecrease);
   }
-  const double error = 1 - (ToSeconds(delay) / (ToSeconds(max_delay_) * kTargetFraction));
-  busy_time_ = error > kIdleError ? busy_time_ : now;
-  const double change = std::clamp(kGain * error, -kMaxDecrease,
-                                   now - busy_time_ > kMinIdleTime ? kGain : kMaxIncrease);
-  if (change < 0 || !limit_) {
-    batch_interval_ =
-        std::clamp(Scale(batch_interval_, 1 - (kBatchGain * change)), kBusyTick, kMaxBatchInterval);
-  }
+  mean_delay_ += (delay - mean_delay_) / kMeanSampleCount;
+  base_delay_ = Scale(base_delay_, kBaseDelayDecay);
+
   const Bandwidth rate = std::max(send_rate_.GetRate(now), receive_rate_.GetRate(now));
-  if (change < 0) {
-    limit_ = std::max(std::min(limit_.value_or(rate), rate * (1 + kMaxDecrease)) * (1 + change),
-                      Bandwidth::FromBytes(kMinQueuedBytes, std::min(delay, kMaxCountedDelay)));
+  has_batching_source_ = batched_rate_.GetRate(now) >
+                         std::max(rate * kMinBatchedFraction,
+                                  Bandwidth::FromBytes(kFullPacketSize, kMaxPacketInterval));
+  UpdateBatching(now, delay);
+  if (limit_ || (is_batching_ && (now - batching_start_time_ > kBatchingTrialTime ||
+                                  recent_delay_ > kMaxTargetDelay))) {
+    UpdateLimit(rate);
+    VerifyReduction(now);
+  }
+}
+
+void BulkThrottle::UpdateBatching(Instant now, Duration delay) {
+  pressure_ =
+      std::clamp(pressure_ + (delay > max_delay_ ? kPressureRise : -kPressureFall), 0.0, 1.0);
+  if (!is_batching_) {
+    batching_start_time_ = now;
+  }
+  if (pressure_ == 1 || (is_batching_ && mean_delay_ > Scale(max_delay_, kIdleFraction))) {
+    batching_end_time_ = now + kBatchingHoldTime;
+  }
+  is_batching_ = limit_ || now < batching_end_time_;
+}
+
+Duration BulkThrottle::GetTargetDelay() const {
+  return std::clamp(Scale(base_delay_, kBaseDelayMargin), Scale(max_delay_, kTargetFraction),
+                    kMaxTargetDelay);
+}
+
+Bandwidth BulkThrottle::GetMinLimit() const {
+  return Bandwidth::FromBytes(kMinQueuedBytes,
+                              std::clamp(recent_delay_, GetTargetDelay(), kMaxCountedDelay));
+}
+
+// A core goes from short waits to long ones within a few percent of load. The logarithm makes
+// increases small near that point, and large far below it.
+void BulkThrottle::UpdateLimit(Bandwidth rate) {
+  const double ratio = ToSeconds(recent_delay_ + 1us) / ToSeconds(GetTargetDelay());
+  if (ratio > 1) {
+    const double decrease = std::min(kDecreaseGain * (ratio - 1), kMaxDecrease);
+    const Bandwidth max_limit = rate * (1 + kMaxDecrease);
+    limit_ =
+        std::max(std::min(limit_.value_or(max_limit), max_limit) * (1 - decrease), GetMinLimit());
   } else if (limit_ && *limit_ < rate * kMaxHeadroom) {
     // The constant part makes the nodes of one core converge to equal rates.
-    *limit_ += (*limit_ + Bandwidth::FromBytes(kMinQueuedBytes, max_delay_)) * change;
+    *limit_ += (*limit_ + Bandwidth::FromBytes(kMinQueuedBytes, max_delay_)) *
+               std::min(-kIncreaseGain * std::log(ratio), kMaxIncrease);
   } else {
     limit_.reset();
   }
+}
+
+void BulkThrottle::VerifyReduction(Instant now) {
+  if (!limit_ || std::max(recent_delay_, mean_delay_) < GetTargetDelay()) {
+    reduction_.reset();
+    return;
+  }
+  Reduction& reduction = reduction_ ? *reduction_ : reduction_.emplace(Reduction{*limit_});
+  reduction.max_mean_delay = std::max(reduction.max_mean_delay, mean_delay_);
+  if (*limit_ <= std::max(reduction.start_rate / 2, GetMinLimit())) {
+    reduction.low_time = std::min(reduction.low_time, now);
+  }
+  if (now - kReductionTimeout < reduction.low_time) {
+    return;
+  }
+  if (mean_delay_ > Scale(reduction.max_mean_delay, kMaxRemainingFraction) &&
+      mean_delay_ < kMaxTargetDelay) {
+    base_delay_ = mean_delay_;
+    limit_ = reduction.start_rate;
+  }
+  reduction_.reset();
 }
 
 void BulkThrottle::SetRequestRtt(Duration rtt) {
@@ -89,18 +162,8 @@ Instant BulkThrottle::GetReleaseTime(Instant now, size_t waiting_link_count) {
   const Bandwidth rate = std::max(
       *limit_, Bandwidth::FromBytes(static_cast<double>(waiting_link_count) * kFullPacketSize,
                                     kMaxPacketInterval));
-  send_budget_.Refill(now, rate, rate.GetBytesIn(3 * kBusyTick));
-  const Instant release_time = send_budget_.GetReleaseTime();
-  return release_time <= now ? now : RoundUpToBusyTick(release_time);
-}
-
-Instant BulkThrottle::GetBatchTime(Instant now, Instant release_time) const {
-  return IsLimiting() ? RoundUpToBusyTick(std::max(release_time, now + batch_interval_ - kBusyTick))
-                      : release_time;
-}
-
-Instant BulkThrottle::RoundUpToBusyTick(Instant time) const {
-  return RoundUpToPeriod(time - batch_phase_, kBusyTick) + batch_phase_;
+  send_budget_.Refill(now, rate, rate.GetBytesIn(3 * BatchGrid::kTick));
+  return std::max(now, send_budget_.GetReleaseTime());
 }
 
 Bandwidth BulkThrottle::GetReceiveLimit(Instant now, Bandwidth link_rate) const {

@@ -8,15 +8,21 @@
 
 namespace vantage {
 
-// Batches and limits the bulk that a node sends and receives, so that its CPU keeps a short queue.
-// Priority inside the node cannot do that, because the bulk of one process delays the requests of
-// every other process on its core. See docs/overload.md.
+struct CpuMetrics {
+  // The mean time for which events have recently waited for the event loop.
+  Duration delay{};
+  bool is_batching = false;
+  // Of the bulk in each direction.
+  std::optional<Bandwidth> bulk_limit;
+};
+
+// Batches, and if that is not enough limits, the bulk that a node sends and receives, so that its
+// CPU keeps a short queue. Priority inside the node cannot do that, because the bulk of one process
+// delays the requests of every other process on its core. See docs/overload.md.
 class BulkThrottle {
  public:
-  static constexpr Duration kMaxBatchInterval = 20ms;
-
   // Call once per measurement of the CPU's queueing delay.
-  void AdaptLimit(Instant now, Duration delay);
+  void AddDelay(Instant now, Duration delay);
   // The base round trip of the node's requests scales the target delay.
   void SetRequestRtt(Duration rtt);
 
@@ -24,35 +30,57 @@ class BulkThrottle {
   void HandleBulkReceived(Instant now, size_t byte_count) {
     receive_rate_.Add(now, static_cast<double>(byte_count));
   }
+  // For the part of the received bulk whose source batches it.
+  void HandleBatchReceived(Instant now, size_t byte_count) {
+    batched_rate_.Add(now, static_cast<double>(byte_count));
+  }
 
   // The CPU has been too slow for long enough that it is no single stall.
-  bool IsLimiting() const { return batch_interval_ > Duration::zero(); }
-  // See Runtime::GetBulkBatchInterval().
-  Duration GetBatchInterval() const { return batch_interval_; }
-  // Returns when a link whose pacer allows more bulk at `release_time` should send its next batch.
-  Instant GetBatchTime(Instant now, Instant release_time) const;
+  bool IsBatching() const { return is_batching_; }
+  // The node batches, or much of its bulk comes from nodes that do.
+  bool NeedsBatchGrid() const { return is_batching_ || has_batching_source_; }
   // A result that is not after `now` allows one link's turn at bulk priority.
   Instant GetReleaseTime(Instant now, size_t waiting_link_count = 1);
   // Returns the rate to which the sender of a link that now delivers `link_rate` must keep.
   Bandwidth GetReceiveLimit(Instant now, Bandwidth link_rate) const;
+  CpuMetrics GetMetrics() const { return {mean_delay_, is_batching_, limit_}; }
 
  private:
+  // A fall of the limit, which must prove that it shortens the delay.
+  struct Reduction {
+    Bandwidth start_rate;
+    Duration max_mean_delay{};
+    // Since when the limit has been low enough for a verdict.
+    Instant low_time = kDistantFuture;
+  };
+
+  Duration GetTargetDelay() const;
+  Bandwidth GetMinLimit() const;
+  void UpdateBatching(Instant now, Duration delay);
+  void UpdateLimit(Bandwidth rate);
+  void VerifyReduction(Instant now);
+
   static constexpr Duration kHighestMaxDelay = 5ms;
 
-  Instant RoundUpToBusyTick(Instant time) const;
-
   Duration max_delay_ = kHighestMaxDelay;
+  // Moving averages over about 0.1 s and 0.5 s.
+  Duration recent_delay_{};
+  Duration mean_delay_{};
+  // The delay that a lower limit did not remove.
+  Duration base_delay_{};
   // Rises with each measurement above `max_delay_` and falls otherwise, from 0 to 1.
   double pressure_ = 0;
-  Instant busy_time_ = kDistantPast;
-  Duration batch_interval_{};
-  // Differs between nodes, so that those of one machine do not all wake at once.
-  Duration batch_phase_{};
+  bool is_batching_ = false;
+  bool has_batching_source_ = false;
+  Instant batching_start_time_ = kDistantPast;
+  Instant batching_end_time_ = kDistantPast;
   // Of each direction.
   std::optional<Bandwidth> limit_;
+  std::optional<Reduction> reduction_;
   TokenBucket send_budget_;
   RateMeter send_rate_{200ms};
   RateMeter receive_rate_{200ms};
+  RateMeter batched_rate_{200ms};
 };
 
 }  // namespace vantage

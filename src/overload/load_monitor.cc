@@ -42,8 +42,8 @@ void LoadMonitor::AddDatagram(Instant now, Instant receive_time, size_t bulk_siz
   if (bulk_size > 0) {
     bulk_throttle_.HandleBulkReceived(now, bulk_size);
   }
-  // The event loop reads bulk late on purpose, by up to 20 ms.
-  if (bulk_size == 0 || now - receive_time > 4 * kMinLateness) {
+  // The event loop reads bulk late on purpose, by up to BatchGrid::kReadPeriod.
+  if (bulk_size == 0 || now - receive_time > BatchGrid::kReadPeriod + (2 * kMinLateness)) {
     AddEvent(now, receive_time);
   }
 }
@@ -55,7 +55,7 @@ void LoadMonitor::FinishWindow(Instant now) {
   delays_ = {elapsed < kWindowTimeout + mean_delay ? mean_delay : Duration(), delays_[0],
              latest_delay_};
   const Duration min_delay = now - refusal_time_ < kLatenessHalfLife ? kMinLateness : Duration();
-  bulk_throttle_.AdaptLimit(now, std::max(delays_[0], 2 * min_delay));
+  bulk_throttle_.AddDelay(now, std::max(delays_[0], 2 * min_delay));
 
   const double decay = std::exp2(-ToSeconds(elapsed) / ToSeconds(kLatenessHalfLife));
   lateness_ = std::max({Scale(lateness_, decay),

@@ -16,8 +16,8 @@ class LoadMonitor {
  public:
   // Twice the longest delay that the BulkThrottle allows.
   static constexpr Duration kMinLateness = 10ms;
-  // A node that only throttles its bulk announces its batch interval divided by this as lateness.
-  static constexpr int kBatchPerLateness = 3;
+  // What a node on the BatchGrid announces at least. Peers extend timeouts by three times as much.
+  static constexpr Duration kBatchLateness = (BatchGrid::kMaxFeedbackDelay + 2ms) / 3;
 
   // An event that was due at `due_time` is handled at `now`.
   void AddEvent(Instant now, Instant due_time);
@@ -38,9 +38,9 @@ class LoadMonitor {
   Duration GetLateness(Instant now) const { return now < late_until_ ? lateness_ : Duration(); }
   bool IsLate(Instant now) const { return now < late_until_; }
   // Work that can wait should.
-  bool IsCpuLimited(Instant now) const { return IsLate(now) || bulk_throttle_.IsLimiting(); }
+  bool IsCpuLimited(Instant now) const { return IsLate(now) || bulk_throttle_.IsBatching(); }
   CpuLoad GetLoad(Instant now) const {
-    const Duration min_lateness = bulk_throttle_.GetBatchInterval() / kBatchPerLateness;
+    const Duration min_lateness = bulk_throttle_.NeedsBatchGrid() ? kBatchLateness : Duration();
     return {std::max(GetLateness(now), min_lateness), has_many_links_ || now < shared_until_};
   }
   BulkThrottle& GetBulkThrottle() { return bulk_throttle_; }

@@ -74,14 +74,38 @@ TEST_F(LoadMonitorTest, BulkSettlesBelowTheRateOfTheCpuAndReturnsAfterwards) {
   EXPECT_NEAR(RunLoop(10s, get_delay) / max_rate_, 0.47, 0.03);
   EXPECT_LT(max_backlog, LoadMonitor::kMinLateness);
 
-  RunWithDelay(6s, 0ms);
+  RunWithDelay(7s, 0ms);
   EXPECT_FALSE(monitor_.IsCpuLimited(now_));
 }
 
-TEST_F(LoadMonitorTest, DelayOfAnotherCauseSlowsBulkInProportion) {
-  RunWithDelay(3s, 8ms);
-  EXPECT_NEAR(RunWithDelay(5s, 8ms).ToMbps(), 8, 1);
-  EXPECT_NEAR(monitor_.GetBulkThrottle().GetReceiveLimit(now_, {}).ToMbps(), 8, 0.1);
+TEST_F(LoadMonitorTest, BatchesThatShortenTheDelayPreventALimit) {
+  const BulkThrottle& throttle = monitor_.GetBulkThrottle();
+  const Bandwidth rate =
+      RunLoop(20s, [&](bool /*is_sending*/) { return throttle.IsBatching() ? 2ms : 8ms; });
+  EXPECT_TRUE(rate.IsNear(max_rate_, 0.001));
+  EXPECT_TRUE(throttle.IsBatching());
+}
+
+TEST_F(LoadMonitorTest, DelayOfAnotherCauseCostsLittleBulk) {
+  EXPECT_GT(RunWithDelay(120s, 6ms) / max_rate_, 0.75);
+}
+
+TEST_F(LoadMonitorTest, LatenessOfAnyCauseSlowsBulkInProportion) {
+  RunWithDelay(3s, 16ms);
+  EXPECT_NEAR(RunWithDelay(5s, 16ms).ToMbps(), 4, 0.5);
+  EXPECT_NEAR(monitor_.GetBulkThrottle().GetReceiveLimit(now_, {}).ToMbps(), 4, 0.05);
+}
+
+TEST_F(LoadMonitorTest, NodeUsesTheBatchGridWhileMuchOfItsBulkArrivesInBatches) {
+  BulkThrottle& throttle = monitor_.GetBulkThrottle();
+  for (const double fraction : {0.05, 0.9, 0.0}) {
+    RunLoop(1s, [&](bool /*is_sending*/) {
+      throttle.HandleBatchReceived(now_, static_cast<size_t>(max_rate_.GetBytesIn(1ms) * fraction));
+      return 0ms;
+    });
+    EXPECT_EQ(throttle.NeedsBatchGrid(), fraction > 0.5) << fraction;
+    EXPECT_FALSE(throttle.IsBatching());
+  }
 }
 
 TEST_F(LoadMonitorTest, LinkCountMakesTheNodeSharedWithHysteresis) {

@@ -17,6 +17,7 @@ struct RelayedPacket : boost::intrusive::slist_base_hook<> {
   std::optional<Duration> queue_delay;
   PayloadKind kind = PayloadKind::kCircuit;
   ReportUrgency urgency = ReportUrgency::kPrompt;
+  bool is_batched = false;
   size_t size = 0;
   std::array<uint8_t, kMaxDatagramSize> bytes;
 };

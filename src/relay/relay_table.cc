@@ -235,6 +235,7 @@ void RelayTable::EnqueuePacket(Leg& leg, const IncomingPayload& payload,
   packet->size = writer.GetSize();
   packet->kind = payload.kind;
   packet->urgency = payload.urgency;
+  packet->is_batched = payload.is_batched;
   packet->queue_delay.reset();
   if (header.priority != Priority::kUrgent) {
     packet->queue_delay = DecodeDelay(header.queue_delay) + payload.queue_delay;

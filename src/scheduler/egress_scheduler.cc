@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 namespace vantage {
 namespace {
@@ -39,6 +40,11 @@ int GetPacketLimit(Priority priority, const std::array<int, kPriorityCount>& pac
   return std::max(kMinBulkPacketsPerCall, kMaxPacketsPerCall -
                                               packet_counts[GetIndex(Priority::kUrgent)] -
                                               packet_counts[GetIndex(Priority::kInteractive)]);
+}
+
+Instant GetWakeupTime(const Runtime& runtime, Priority priority, Instant release_time) {
+  return priority == Priority::kBulk ? runtime.GetBatchGrid().RoundUpToTick(release_time)
+                                     : release_time;
 }
 
 }  // namespace
@@ -84,7 +90,7 @@ double EgressPort::GetLargeMessageBacklog() const {
 void EgressPort::WakePriorities() {
   for (PriorityQueue& queue : queues_) {
     const bool awaits_batch = queue.priority == Priority::kBulk && queue.release_timer.IsArmed() &&
-                              scheduler_.bulk_throttle_.IsLimiting();
+                              scheduler_.bulk_throttle_.NeedsBatchGrid();
     if (!awaits_batch) {
       WakePriority(queue);
     }
@@ -147,10 +153,16 @@ size_t EgressPort::ServeSource(PriorityQueue& queue) {
     bulk_demand_ = queue.total_demand;
   }
   const size_t size = source.HasPacket() ? SendPacket(source) : 0;
+  source.uncharged_bytes_ += size;
+  if (size > 0 && queue.priority == Priority::kBulk &&
+      static_cast<double>(source.uncharged_bytes_) < scheduler_.source_quantum_ &&
+      source.HasPacket()) {
+    return size;
+  }
   RemoveSource(source);
-  if (size > 0) {
-    queue.sources.Charge(source, static_cast<double>(size), source.queued_weight_);
-    if (source.HasPacket()) {
+  if (const size_t byte_count = std::exchange(source.uncharged_bytes_, 0); byte_count > 0) {
+    queue.sources.Charge(source, static_cast<double>(byte_count), source.queued_weight_);
+    if (size > 0 && source.HasPacket()) {
       source.Activate();
     }
   }
@@ -159,7 +171,13 @@ size_t EgressPort::ServeSource(PriorityQueue& queue) {
 
 void EgressScheduler::SendPackets() {
   resume_timer_.Cancel();
-  runtime_.RaiseBulkBatchInterval(bulk_throttle_.GetBatchInterval());
+  runtime_.GetBatchGrid().SetActive(bulk_throttle_.NeedsBatchGrid());
+  // A circuit's consecutive packets share a wake-up and an acknowledgment beyond a relay.
+  source_quantum_ =
+      bulk_throttle_.NeedsBatchGrid()
+          ? std::min((kMaxBatchLength - 1) * kFullPacketSize,
+                     shaper_.GetFairRate(runtime_.GetNow()).GetBytesIn(kBulkRoundDuration))
+          : 0;
   shaper_.SetWaitingLinkCount(ready_ports_[GetIndex(Priority::kLargeMessage)].GetSize() +
                               ready_ports_[GetIndex(Priority::kBulk)].GetSize());
   PacketCounts packet_counts{};
@@ -187,7 +205,7 @@ std::optional<Priority> EgressScheduler::SelectPriority(const PacketCounts& pack
     if (release_time <= runtime_.GetNow()) {
       return priority;
     }
-    resume_timer_.ArmNoLaterThan(release_time);
+    resume_timer_.ArmNoLaterThan(GetWakeupTime(runtime_, priority, release_time));
   }
   return std::nullopt;
 }
@@ -228,9 +246,7 @@ int EgressScheduler::ServePort(EgressPort::PriorityQueue& queue) {
     bulk_throttle_.HandleBulkSent(now, IsPaced(queue.priority) ? byte_count : 0);
   }
   if (release_time > now) {
-    queue.release_timer.ArmAt(queue.priority == Priority::kBulk
-                                  ? bulk_throttle_.GetBatchTime(now, release_time)
-                                  : release_time);
+    queue.release_timer.ArmAt(GetWakeupTime(runtime_, queue.priority, release_time));
   } else {
     queue.port.WakePriority(queue);
   }

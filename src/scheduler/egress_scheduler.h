@@ -24,6 +24,8 @@ struct OutgoingPayload {
   ReportUrgency urgency = ReportUrgency::kPrompt;
   // Set by the link: how long large messages wait for other senders to yield. It is no congestion.
   Duration lead_time{};
+  // A relayed packet arrived with LinkHeader::is_batched.
+  bool is_batched = false;
 };
 
 // Produces the packets of one priority for one port. They are built when they leave, so they carry
@@ -57,6 +59,8 @@ class PacketSource : public FairQueueItem {
   Priority priority_;
   double queued_weight_ = 0;
   double queued_demand_ = 0;
+  // Sent since the source took the front of its queue.
+  size_t uncharged_bytes_ = 0;
 };
 
 // The way out to one neighbour, with that link's pacing.
@@ -159,6 +163,8 @@ class EgressScheduler {
   Runtime& runtime_;
   UplinkShaper& shaper_;
   BulkThrottle& bulk_throttle_;
+  // The bytes that a bulk source sends before the next one of its port does.
+  double source_quantum_ = 0;
   std::array<FairQueue<EgressPort::PriorityQueue>, kPriorityCount> ready_ports_;
   // The bytes that bulk may send ahead of large messages, for those that have passed it.
   double bulk_credit_ = 0;

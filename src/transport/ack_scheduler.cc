@@ -15,11 +15,15 @@ constexpr size_t kBulkPacketsPerAck = 6;
 // Keeps the losses of one interval within the ranges of one frame.
 constexpr size_t kMaxBulkPacketsPerAck = 120;
 
+Duration GetMaxBulkDelay(ReportUrgency urgency) {
+  return urgency == ReportUrgency::kLazy ? kLazyBulkAckDelay : kBulkAckDelay;
+}
+
 }  // namespace
 
 Instant AckScheduler::AddPacket(Instant now, const CircuitHeader& header, uint64_t number,
                                 const PacketFrames& frames, const IncomingPayload& payload,
-                                Duration rtt) {
+                                Duration rtt, const BatchGrid& grid) {
   const Priority priority = header.priority;
   ReceivedPackets& received = received_[GetIndex(priority)];
   uint8_t queue_delay = header.queue_delay;
@@ -36,7 +40,11 @@ Instant AckScheduler::AddPacket(Instant now, const CircuitHeader& header, uint64
     return kDistantFuture;
   }
   Instant deadline = now;
-  if (IsPaced(priority)) {
+  if (priority == Priority::kBulk && grid.IsActive() &&
+      received.GetUnacknowledgedCount() < kMaxBulkPacketsPerAck) {
+    deadline = std::max(
+        now, grid.GetFeedbackTime(payload.receive_time + GetMaxBulkDelay(payload.urgency)));
+  } else if (IsPaced(priority)) {
     deadline += GetBulkDelay(now, priority, payload.urgency, rtt);
   } else if (priority == Priority::kInteractive) {
     deadline += frames.repair ? kRepairAckDelay : kInteractiveAckDelay;
@@ -55,7 +63,13 @@ Duration AckScheduler::GetBulkDelay(Instant now, Priority priority, ReportUrgenc
       (count >= kBulkPacketsPerAck && now - last_ack_time_ >= min_interval)) {
     return {};
   }
-  return urgency == ReportUrgency::kLazy ? kLazyBulkAckDelay : kBulkAckDelay;
+  return GetMaxBulkDelay(urgency);
+}
+
+bool AckScheduler::HasOnlyBulk() const {
+  return std::ranges::all_of(kPriorities, [&](Priority priority) {
+    return (GetReceived(priority).GetUnacknowledgedCount() > 0) == (priority == Priority::kBulk);
+  });
 }
 
 void AckScheduler::WriteAcks(Instant now, ByteWriter& writer) {

@@ -16,7 +16,10 @@ class AckScheduler {
   }
   // `number` must be fresh. Returns when this packet must be acknowledged, or kDistantFuture.
   Instant AddPacket(Instant now, const CircuitHeader& header, uint64_t number,
-                    const PacketFrames& frames, const IncomingPayload& payload, Duration rtt);
+                    const PacketFrames& frames, const IncomingPayload& payload, Duration rtt,
+                    const BatchGrid& grid = {});
+  // WriteAcks() would acknowledge bulk and nothing else.
+  bool HasOnlyBulk() const;
   // When WriteAcks() is due, or kDistantFuture.
   Instant GetDeadline() const { return deadline_; }
   void WriteAcks(Instant now, ByteWriter& writer);

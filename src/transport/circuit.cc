@@ -107,7 +107,8 @@ bool Circuit::HandlePlaintext(uint64_t number, ByteView plaintext, const Circuit
     return false;
   }
   const Instant now = runtime_.GetNow();
-  if (const Instant ack_time = acks_.AddPacket(now, header, number, frames, payload, GetRtt());
+  if (const Instant ack_time =
+          acks_.AddPacket(now, header, number, frames, payload, GetRtt(), runtime_.GetBatchGrid());
       ack_time == now) {
     Activate(Priority::kUrgent);
   } else if (ack_time != kDistantFuture) {

@@ -80,7 +80,10 @@ double Circuit::GetInteractiveWindow() const {
 
 bool Circuit::CanSendBulk() {
   // A node with many links sends larger bursts: see LinkPacer::SetManyPeers().
-  const int burst_length = context_.load.GetLoad(runtime_.GetNow()).is_shared ? 5 : 2;
+  int burst_length = context_.load.GetLoad(runtime_.GetNow()).is_shared ? 5 : 2;
+  if (runtime_.GetBatchGrid().IsActive()) {
+    burst_length = kMaxBatchLength;
+  }
   return CheckReleaseTime(
       bulk_pacer_.GetReleaseTime(runtime_, GetBytesInFlight(Priority::kBulk), burst_length));
 }
@@ -183,8 +186,11 @@ void Circuit::WritePacket(Priority priority, OutgoingPayload& payload) {
 }
 
 void Circuit::WriteUrgentPacket(OutgoingPayload& payload) {
-  PacketBuilder builder = StartPacket(BuildHeader(Priority::kUrgent), payload);
+  const CircuitHeader header = BuildHeader(Priority::kUrgent);
+  PacketBuilder builder = StartPacket(header, payload);
   const bool is_ack_critical = acks_.IsCritical();
+  const bool can_ack_wait = runtime_.GetBatchGrid().IsActive() && acks_.HasOnlyBulk() &&
+                            !is_ack_critical && !header.HasOptionalParts();
   if (!redundancy_.HasCopy(Priority::kUrgent)) {
     WriteAcks(builder.frames);
     if (std::exchange(is_ping_due_, false)) {
@@ -197,6 +203,9 @@ void Circuit::WriteUrgentPacket(OutgoingPayload& payload) {
   const bool is_cleanup =
       !builder.record.empty() && std::ranges::all_of(builder.record, &SentFrame::is_cleanup);
   FinishPacket(builder, payload);
+  if (can_ack_wait && !builder.is_tracked) {
+    payload.kind = PayloadKind::kCircuitBulk;
+  }
   if (is_ack_critical || (builder.frames.GetSize() > control_size && !is_cleanup)) {
     ScheduleRepetition(payload);
   }

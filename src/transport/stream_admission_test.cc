@@ -83,7 +83,7 @@ TEST_F(CpuAdmissionTest, OpenerMakesMostRefusalsAndBulkYieldsMeanwhile) {
   EXPECT_TRUE(local_error.ToString().starts_with(
       "overloaded: stream refused: the CPU is overloaded: max_streams_per_s="));
   EXPECT_FALSE(local_error.peer_may_have_data);
-  EXPECT_TRUE(node.context.load.GetBulkThrottle().IsLimiting());
+  EXPECT_TRUE(node.context.load.GetBulkThrottle().GetMetrics().bulk_limit);
 
   OfferStreams(3s, 2ms);
   EXPECT_EQ(OfferStreams(1s, 2ms).admitted_count, 500);

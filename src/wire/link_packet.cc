@@ -15,7 +15,8 @@ constexpr uint8_t kLargeMessageDemand = 253;
 constexpr uint8_t kPreemptingDemand = 254;
 constexpr uint8_t kLargeBacklogDemand = 255;
 constexpr int kUrgencyShift = 3;
-// The two higher bits of the field are reserved flags: sent as zero and ignored on receipt.
+// The highest bit of the field is a reserved flag: sent as zero and ignored on receipt.
+constexpr uint32_t kBatchedFlag = uint32_t{1} << kSequenceBits;
 constexpr uint32_t kSequenceMask = (uint32_t{1} << kSequenceBits) - 1;
 constexpr int64_t kTimestampModulus = int64_t{1} << kTimestampBits;
 
@@ -27,6 +28,10 @@ uint8_t EncodeDemand(const LinkHeader& header) {
     return kPreemptingDemand;
   }
   return header.has_large_backlog ? kLargeBacklogDemand : kLargeMessageDemand;
+}
+
+ReportUrgency DecodeUrgency(uint8_t flags) {
+  return static_cast<ReportUrgency>((flags >> kUrgencyShift) & 3);
 }
 
 }  // namespace
@@ -95,13 +100,17 @@ Duration ExpandTimestampDifference(uint32_t ticks, Duration reference) {
   return (lowest + ((ticks - lowest) & (kTimestampModulus - 1))) * kTimestampTick;
 }
 
+bool IsBulkData(ByteView datagram) {
+  return IsBulkPacket(datagram) && DecodeUrgency(datagram[0]) != ReportUrgency::kNone;
+}
+
 void WriteLinkHeader(const LinkHeader& header, ByteWriter& writer) {
   writer.WriteU8(kLinkPacketFlag | (header.is_competing ? kCompetingFlag : 0) |
                  (header.has_report ? kReportFlag : 0) |
                  (static_cast<uint8_t>(header.urgency) << kUrgencyShift) |
                  static_cast<uint8_t>(header.payload_kind));
   writer.WriteU32(header.link_id);
-  writer.WriteU24(header.sequence & kSequenceMask);
+  writer.WriteU24((header.sequence & kSequenceMask) | (header.is_batched ? kBatchedFlag : 0));
   writer.WriteU24(header.timestamp);
   writer.WriteU8(EncodeDemand(header));
   writer.WriteU8(header.load.Encode());
@@ -114,14 +123,16 @@ LinkHeader ReadLinkHeader(ByteReader& reader) {
     return {};
   }
   LinkHeader header{.payload_kind = static_cast<PayloadKind>(flags & 7),
-                    .urgency = static_cast<ReportUrgency>((flags >> kUrgencyShift) & 3),
+                    .urgency = DecodeUrgency(flags),
                     .has_report = (flags & kReportFlag) != 0,
                     .is_competing = (flags & kCompetingFlag) != 0,
                     .link_id = reader.ReadU32(),
-                    .sequence = reader.ReadU24() & kSequenceMask,
+                    .sequence = reader.ReadU24(),
                     .timestamp = reader.ReadU24(),
                     .demand = reader.ReadU8(),
                     .load = CpuLoad::Decode(reader.ReadU8())};
+  header.is_batched = (header.sequence & kBatchedFlag) != 0;
+  header.sequence &= kSequenceMask;
   if (header.demand >= kLargeMessageDemand) {
     header.has_large_backlog = header.demand == kLargeBacklogDemand;
     header.is_preempting = header.demand == kPreemptingDemand;

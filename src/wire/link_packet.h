@@ -108,7 +108,8 @@ enum class PayloadKind : uint8_t {
   kMessage = 2,
   kCircuitNotice = 3,
   kCircuit = 4,
-  // A circuit packet of bulk priority with a minimal header. The link's tag covers that header and
+  // A circuit packet with a minimal header, which the receiver may read late. It has bulk priority,
+  // or ReportUrgency::kNone and only acknowledgments of bulk. The link's tag covers that header and
   // the end-to-end tag but not the ciphertext between them, which saves relays a pass over it.
   kCircuitBulk = 5,
   // No payload. The sender has seen the receiver's address change.
@@ -160,6 +161,8 @@ struct LinkHeader {
   bool has_report = false;
   // The sender has found that other programs' traffic keeps the queue on this hop.
   bool is_competing = false;
+  // The source of this bulk packet is short of CPU time. See BatchGrid.
+  bool is_batched = false;
   LinkId link_id = 0;
   // Truncated to kSequenceBits.
   uint32_t sequence = 0;
@@ -182,6 +185,8 @@ inline constexpr uint8_t kBulkFlags = 0x80 | static_cast<uint8_t>(PayloadKind::k
 inline bool IsBulkPacket(ByteView datagram) {
   return !datagram.empty() && (datagram[0] & kBulkFlagsMask) == kBulkFlags;
 }
+// False for acknowledgments.
+bool IsBulkData(ByteView datagram);
 void WriteLinkHeader(const LinkHeader& header, ByteWriter& writer);
 LinkHeader ReadLinkHeader(ByteReader& reader);
 

@@ -143,6 +143,18 @@ TEST(LinkPacketTest, ReservedFlagsAreIgnored) {
   EXPECT_TRUE(reader.IsComplete());
 }
 
+TEST(LinkPacketTest, BatchedFlagSharesTheSequenceField) {
+  for (const bool is_batched : {false, true}) {
+    Bytes encoded;
+    ByteWriter writer(encoded);
+    WriteLinkHeader({.is_batched = is_batched, .sequence = UINT32_MAX}, writer);
+    ByteReader reader(encoded);
+    const LinkHeader header = ReadLinkHeader(reader);
+    EXPECT_EQ(header.is_batched, is_batched);
+    EXPECT_EQ(header.sequence, (1U << kSequenceBits) - 1);
+  }
+}
+
 TEST(LinkPacketTest, HeaderWithoutLinkPacketFlagIsInvalid) {
   for (const uint8_t flags : {0x00, 0x40}) {
     const Bytes encoded(LinkHeader::kSize, flags);
