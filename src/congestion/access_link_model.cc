@@ -30,6 +30,9 @@ constexpr Duration kMaxBandwidthMemory = 20s;
 void AccessLinkModel::AddWindow(Instant now, const Window& window, const CommonDelay& delay) {
   many_links_until_ = delay.HasManyLinks() ? now + kManyLinksMemory : many_links_until_;
   bandwidth_ = delay.GetBandwidth().mean ? delay.GetBandwidth() : bandwidth_;
+  if (controller_.GetState() == State::kCompete && delay.GetBandwidth().mean) {
+    bandwidth_ = {.mean = delay.GetMaxBandwidth()};  // The busiest link may have a narrower hop.
+  }
   const Bandwidth rate = Bandwidth::FromBytes(window.byte_count, window.duration);
   mean_rate_ += (rate - mean_rate_) *
                 std::min(1.0, ToSeconds(window.duration) / ToSeconds(kRateAveragingTime));
@@ -87,6 +90,10 @@ Bandwidth AccessLinkModel::GetLimit() const {
 }
 
 Bandwidth AccessLinkModel::GetProvisionalLimit() const {
+  // Each competing link may take half of the bottleneck, so together they would keep it full.
+  if (controller_.GetState() == State::kCompete) {
+    return controller_.GetRate();
+  }
   const double gain = kMinProvisionalGain + (kProvisionalGrowth * ToSeconds(provisional_duration_));
   const bool applies =
       !GetCapacity() && max_bandwidth_ > RateController::kInitialRate && gain < kMaxProvisionalGain;

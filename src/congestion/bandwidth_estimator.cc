@@ -20,8 +20,6 @@ constexpr double kMinChangeRatio = 3;
 // Trains that a stalled host delivers in one piece agree too, at about the host's own speed.
 constexpr Bandwidth kMaxCredibleRate = Bandwidth::FromMbps(400);
 constexpr double kMaxGsoBatchSize = 64 * 1024;
-// About the span of a train at 30 Mbit/s.
-constexpr Duration kMaxAgreeingJitter = 800us;
 constexpr Duration kAveragingSpan = 25ms;
 // The packets that set a link's base delay are about this large.
 constexpr size_t kSmallPacketSize = 80;
@@ -43,6 +41,7 @@ void BandwidthEstimator::AddPacket(const DelaySample& sample, bool is_consecutiv
     return;
   }
   FinishTrain(jitter);
+  forecaster_.ExpireForecast(sample.send_time);
   first_ = sample;
   // One delayed packet is more often a stalled host, which then delivers the train in one piece.
   is_queued_ = std::min(queue_delay, previous_queue_delay) > kMinQueueDelay;
@@ -71,7 +70,7 @@ void BandwidthEstimator::FinishTrain(Duration jitter) {
   }
   current_.span = std::max(current_.span, kMinSpan);
   // A GSO batch waits in a shaper's queue, but leaves it in one piece.
-  const bool is_batch = jitter < kMaxAgreeingJitter && current_.byte_count < kMaxGsoBatchSize &&
+  const bool is_batch = jitter < kMaxTrainJitter && current_.byte_count < kMaxGsoBatchSize &&
                         current_.span < kMaxCredibleRate.GetTransferTime(current_.byte_count);
   if (is_queued_ && !is_batch) {
     queued_total_ = {(queued_total_.byte_count * kQueuedRetention) + current_.byte_count,
@@ -97,7 +96,7 @@ void BandwidthEstimator::FinishTrain(Duration jitter) {
       Bandwidth::FromBytes(current_.byte_count, current_.span);
   max_rate_ = std::ranges::max(recent_rates_);
   // Jitter joins a train's packets, and a fast hop behind it then spaces all such trains alike.
-  if (jitter < kMaxAgreeingJitter) {
+  if (jitter < kMaxTrainJitter) {
     DetectRateChange();
     forecaster_.AddTrain(first_.send_time, current_.byte_count, current_.span);
   } else {

@@ -8,13 +8,14 @@ namespace vantage {
 namespace {
 
 // The medium average lags the fast one by about the time that a sender needs to react.
-constexpr Duration kFastAveragingTime = 8ms;
+constexpr Duration kFastAveragingTime = 10ms;
 constexpr Duration kMediumAveragingTime = 70ms;
 constexpr Duration kSlowAveragingTime = 1s;
+constexpr Duration kForecastTimeout = 300ms;
 // The weight of one train in the mean errors.
-constexpr double kErrorGain = 0.01;
-// A forecast needs an RMS error that is lower by this much for the fast average than for the slow.
-constexpr double kMinErrorMargin = 0.05;
+constexpr double kErrorGain = 0.003;
+// A forecast needs a mean error that is lower by this much for the fast average than for the slow.
+constexpr double kMinErrorMargin = 0.01;
 // Leaves room for a fall that has not begun yet.
 constexpr double kSafetyFactor = 0.93;
 // The forecast exceeds the medium average by at most this factor, which bounds the effect of a
@@ -29,12 +30,17 @@ void BandwidthForecaster::MovingAverage::Add(double train_bytes, double train_se
   seconds = (seconds * retention) + train_seconds;
 }
 
+void BandwidthForecaster::ExpireForecast(Instant send_time) {
+  if (send_time - last_send_time_ > kForecastTimeout) {
+    forecast_.reset();
+  }
+}
+
 void BandwidthForecaster::AddTrain(Instant send_time, double byte_count, Duration span) {
   const double seconds = ToSeconds(span);
   const auto compute_error = [&](const MovingAverage& average) {
     const double predicted_seconds = byte_count / average.GetBytesPerSecond();
-    const double error = (seconds - predicted_seconds) / std::max(seconds, predicted_seconds);
-    return error * error;
+    return std::abs(seconds - predicted_seconds) / std::max(seconds, predicted_seconds);
   };
   if (slow_.byte_count > 0) {
     fast_error_ += kErrorGain * (compute_error(fast_) - fast_error_);
@@ -44,13 +50,19 @@ void BandwidthForecaster::AddTrain(Instant send_time, double byte_count, Duratio
   const auto compute_retention = [&](Duration averaging_time) {
     return ToSeconds(averaging_time) / ToSeconds(averaging_time + gap);
   };
-  fast_.Add(byte_count, seconds, compute_retention(kFastAveragingTime));
-  medium_.Add(byte_count, seconds, compute_retention(kMediumAveragingTime));
-  slow_.Add(byte_count, seconds, compute_retention(kSlowAveragingTime));
+  // A late host stretches or compresses single trains, so the averages take the median of three.
+  const double seconds_per_byte = seconds / byte_count;
+  const auto [low, high] = std::ranges::minmax(recent_seconds_per_byte_);
+  const double median_seconds =
+      low > 0 ? byte_count * std::clamp(seconds_per_byte, low, high) : seconds;
+  recent_seconds_per_byte_ = {seconds_per_byte, recent_seconds_per_byte_[0]};
+  fast_.Add(byte_count, median_seconds, compute_retention(kFastAveragingTime));
+  medium_.Add(byte_count, median_seconds, compute_retention(kMediumAveragingTime));
+  slow_.Add(byte_count, median_seconds, compute_retention(kSlowAveragingTime));
 
   const double trend = fast_.GetBytesPerSecond() / medium_.GetBytesPerSecond();
   forecast_.reset();
-  if (std::sqrt(fast_error_) < std::sqrt(slow_error_) - kMinErrorMargin) {
+  if (fast_error_ < slow_error_ - kMinErrorMargin) {
     forecast_ = Bandwidth::FromBytes(medium_.GetBytesPerSecond(), 1s) * kSafetyFactor *
                 (trend < 1 ? trend * trend : std::min(trend, kMaxRise));
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "base/units.h"
@@ -12,6 +13,8 @@ namespace vantage {
 class BandwidthForecaster {
  public:
   void AddTrain(Instant send_time, double byte_count, Duration span);
+  // Ends the forecast if no train has been sent for a while before `send_time`.
+  void ExpireForecast(Instant send_time);
   // The latest rate, less the continuation of its recent fall.
   std::optional<Bandwidth> GetForecast() const { return forecast_; }
 
@@ -26,10 +29,11 @@ class BandwidthForecaster {
   };
 
   Instant last_send_time_ = kDistantPast;
+  std::array<double, 2> recent_seconds_per_byte_{};
   MovingAverage fast_;
   MovingAverage medium_;
   MovingAverage slow_;
-  // The mean squared relative errors with which `fast_` and `slow_` have predicted a train's span.
+  // The mean relative errors with which `fast_` and `slow_` have predicted a train's span.
   double fast_error_ = 0;
   double slow_error_ = 0;
   std::optional<Bandwidth> forecast_;

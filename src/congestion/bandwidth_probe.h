@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "congestion/packet_feedback.h"
@@ -16,6 +17,10 @@ class BandwidthProbe {
     Bandwidth available_rate;
     // The probe built no queue, so the true value may be higher.
     bool is_lower_bound = false;
+    // Of a burst: the bytes that passed without a queue.
+    double passed_bytes = 0;
+    // The link's mean rate since the end of the previous probe.
+    Bandwidth mean_rate;
   };
 
   // Starts a probe at `probe_rate`, which exceeds the link's current `rate`. `lateness` is that of
@@ -23,6 +28,15 @@ class BandwidthProbe {
   void Start(Instant now, Bandwidth rate, Bandwidth probe_rate, const PathProperties& path,
              Duration lateness);
 
+  // The same for a burst of `byte_count`. If it builds a queue, the result is the rate at which
+  // that is served, however much of it other senders need.
+  void StartBurst(Instant now, Bandwidth rate, Bandwidth probe_rate, double byte_count,
+                  Duration lateness);
+
+  // Of the latest probe.
+  bool IsBurst() const { return is_burst_; }
+  // Bulk waits until it has repaid a burst.
+  Instant GetPauseEndTime() const { return is_burst_ ? repaid_time_ : kDistantPast; }
   bool IsIdle() const { return phase_ == Phase::kIdle; }
   // A probe that ran out of data ends by itself.
   bool IsSending(Instant now) const { return phase_ == Phase::kSending && now < end_deadline_; }
@@ -38,24 +52,40 @@ class BandwidthProbe {
  private:
   enum class Phase : uint8_t { kIdle, kSending, kWaiting };
 
+  struct Sample : DelaySample {
+    // What the link had sent before it, at any priority.
+    double preceding_bytes = 0;
+  };
+
+  void StartSending(Instant now, Bandwidth rate, Bandwidth probe_rate, double byte_count,
+                    Duration lateness);
+  // Returns the fraction of the packets that a full buffer has dropped.
+  double GetOverflowRate() const;
+  // The first of `samples` is the last that met no queue.
+  static std::optional<Bandwidth> EstimateServiceRate(std::span<const Sample> samples,
+                                                      Duration jitter);
+  Measurement EvaluateBurst(Duration jitter) const;
   // Returns how fast the delay rose, in seconds per second.
   double EstimateSlope() const;
   std::optional<Measurement> Evaluate(const PathProperties& path) const;
 
   Phase phase_ = Phase::kIdle;
+  bool is_burst_ = false;
+  Bandwidth rate_;
   Bandwidth probe_rate_;
   Bandwidth assumed_capacity_;
   double remaining_bytes_ = 0;
   Duration credit_{};
   Instant release_time_;
   Instant end_deadline_;
+  Instant repaid_time_;
 
   // The probe's packets that arrived.
-  std::vector<DelaySample> samples_;
+  std::vector<Sample> samples_;
+  int sent_count_ = 0;
   int lost_count_ = 0;
-  // What the link had sent before the first and the last of them.
-  uint64_t first_preceding_bytes_ = 0;
-  uint64_t last_preceding_bytes_ = 0;
+  // The last of the previous probe.
+  Sample previous_sample_{{.send_time = kDistantPast}};
 };
 
 }  // namespace vantage

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/units.h"
+#include "congestion/feedback_sampler.h"
 
 namespace vantage {
 
@@ -13,6 +13,14 @@ class CapacityHistory {
  public:
   explicit CapacityHistory(Bandwidth initial_capacity) : latest_(initial_capacity) {}
 
+  void AddSample(const PathSample& sample);
+  // The bottleneck has carried `rate` for `seconds`, without a queue or tokens.
+  void AddCarriedRate(Bandwidth rate, double seconds);
+  // A queue has appeared.
+  void FinishCycle();
+  // A short drain measures imprecisely. But the mean rate from one queue to the next has passed
+  // without tokens, so it is a lower bound on `capacity`, unless that has dropped.
+  Bandwidth CorrectMeasurement(Bandwidth capacity) const;
   void AddMeasurement(Bandwidth capacity);
   // Adds the latest change to the variation. Call only if both measurements were of the whole
   // bottleneck, because a share of one always varies.
@@ -22,8 +30,8 @@ class CapacityHistory {
   bool HasRepeated() const { return latest_change_ < kCapacityTolerance; }
   // How many measurements in a row were within kCapacityError of the previous one.
   int GetExactRepeatCount() const { return exact_repeat_count_; }
-  // The capacity has repeated exactly, and is not well below an earlier one to which it may return.
-  bool IsSettled() const;
+  // The capacity is well below an earlier one, to which it may return.
+  bool HasDropped() const;
   // The mean relative change between measurements.
   double GetVariation() const { return variation_; }
   bool IsVarying() const { return variation_ > kCapacityTolerance; }
@@ -32,11 +40,16 @@ class CapacityHistory {
 
  private:
   Bandwidth latest_;
-  // The highest measurement that was repeated, slowly decaying.
-  Bandwidth max_;
+  // Decays slowly.
+  Bandwidth max_carried_rate_;
+  double cycle_bytes_ = 0;
+  Duration cycle_duration_{};
+  // Of the cycle that the current queue has ended.
+  Bandwidth cycle_rate_;
   double latest_change_ = 0;
   double variation_ = 0;
   int exact_repeat_count_ = 0;
+  bool has_measurement_ = false;
 };
 
 }  // namespace vantage

@@ -1,6 +1,7 @@
 #include "congestion/delay_estimator.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace vantage {
 namespace {
@@ -26,6 +27,14 @@ constexpr double kSpreadGain = 1.15;
 constexpr int kPlateauEpochCount = 3;
 constexpr double kPlateauPacketCount = 60;
 constexpr double kMaxPlateauGapRate = 0.07;
+
+// With batches this far apart, all of a sample window exceed 63% of an independent jitter about
+// once in 20,000 windows.
+constexpr Duration kHidingGap = 2500us;
+constexpr Duration kMinGap = 300us;
+constexpr Duration kMaxGap = 100ms;
+constexpr int kMeanGapCount = 16;
+constexpr int kReorderingMemoryCount = 500;
 
 constexpr int kJitterRiseDivisor = 40;
 // Uniform jitter has a spread of four times its roughness, which 12 samples show within a factor
@@ -63,6 +72,7 @@ Duration DelayEstimator::AddSample(Instant now, Direction direction, const Delay
   state.bandwidth.AddPacket(sample, is_consecutive, state.jitter,
                             sample.delay - state.base - serialization - state.jitter);
   UpdateJitter(state, sample, sample.delay - serialization);
+  UpdateAllowance(state, sample);
   state.latest_delay = sample.delay;
   state.latest_send_time = sample.send_time;
 
@@ -81,12 +91,12 @@ Duration DelayEstimator::AddSample(Instant now, Direction direction, const Delay
 
   state.bandwidth.AddExcessDelay(sample.size, sample.delay - state.base);
   state.latest_excess = sample.delay - state.base - serialization;
-  return std::max(Duration::zero(), state.latest_excess - state.jitter);
+  return std::max(Duration::zero(), state.latest_excess - state.allowance);
 }
 
 UnfilteredQueueDelay DelayEstimator::GetLatestUnfilteredQueueDelay(Direction direction) const {
   const State& state = GetState(direction);
-  return {state.latest_excess, state.has_jitter ? std::optional(state.jitter) : std::nullopt};
+  return {state.latest_excess, state.has_jitter ? std::optional(state.allowance) : std::nullopt};
 }
 
 Duration DelayEstimator::EstimateSerialization(const State& state, double size) {
@@ -130,6 +140,28 @@ void DelayEstimator::UpdateJitter(State& state, const DelaySample& sample, Durat
   }
   state.has_jitter = true;
   state.jitter_samples = {};
+}
+
+// Jitter that keeps packets in order delays all of a fast stream by nearly its maximum. Jitter that
+// reorders them spares some, so a queue shows in their minimum long before it exceeds the jitter.
+void DelayEstimator::UpdateAllowance(State& state, const DelaySample& sample) {
+  const Duration gap = sample.send_time - state.latest_send_time;
+  const Duration fall = state.latest_delay - sample.delay;
+  const bool is_reordered = gap >= Duration() ? fall > gap : fall <= gap;
+  if (is_reordered) {
+    state.reordering_jitter =
+        std::max(state.reordering_jitter, std::min(state.jitter, std::chrono::abs(fall)));
+  }
+  if (gap != Duration()) {
+    state.mean_gap += (std::clamp(gap, -kMaxGap, kMaxGap) - state.mean_gap) / kMeanGapCount;
+    state.reordering_jitter -= state.reordering_jitter / kReorderingMemoryCount;
+  }
+  state.allowance = state.jitter;
+  if (state.reordering_jitter > kHarmlessSpread / 2) {
+    const double visible_fraction =
+        std::exp(-ToSeconds(std::max(state.mean_gap, kMinGap)) / ToSeconds(kHidingGap));
+    state.allowance -= Scale(std::min(state.jitter, state.reordering_jitter), visible_fraction);
+  }
 }
 
 void DelayEstimator::UpdateBases(Instant now, State& state, State& opposite, Duration delay) {

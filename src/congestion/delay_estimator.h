@@ -82,6 +82,12 @@ class DelayEstimator {
     Spread jitter_samples;
     std::array<Duration, kJitterSampleCount> jitter_values{};
     Duration jitter{};
+    // The part of `jitter` by which packets have passed each other.
+    Duration reordering_jitter{};
+    // Between the send times of successive batches.
+    Duration mean_gap{};
+    // The part of `jitter` that is subtracted from a packet's delay.
+    Duration allowance{};
     bool has_jitter = false;
   };
 
@@ -90,6 +96,7 @@ class DelayEstimator {
   }
   static Duration EstimateSerialization(const State& state, double size);
   static void UpdateJitter(State& state, const DelaySample& sample, Duration delay);
+  static void UpdateAllowance(State& state, const DelaySample& sample);
   void UpdateBases(Instant now, State& state, State& opposite, Duration delay);
   void FinishEpoch(Instant now, State& state, State& opposite);
   void DetectRouteChange(State& state, State& opposite, bool is_loaded);

@@ -82,6 +82,25 @@ TEST_F(DelayEstimatorTest, JitterIsNotAQueueButAQueueShowsThroughIt) {
   EXPECT_GT(RunFor(1s), 9);
 }
 
+TEST_F(DelayEstimatorTest, ManyReorderedPacketsShowAQueueBelowTheJitter) {
+  jitter = 6ms;
+  outbound_interval = 20ms;
+  RunFor(5s);
+  outbound_interval = 1ms;
+  RunFor(1s);
+  const auto measure_min_delay = [&](Duration queue_delay) {
+    Duration min_delay = Duration::max();
+    for (const Instant end = now + 30ms; now < end; now += 1ms) {
+      min_delay = std::min(min_delay,
+                           AddSample(Direction::kOutbound,
+                                     outbound_propagation + queue_delay + GetClockOffset(), 1500));
+    }
+    return min_delay;
+  };
+  EXPECT_EQ(measure_min_delay(0ms), 0ms);
+  EXPECT_GT(measure_min_delay(4ms), 1ms);
+}
+
 // Order-preserving jitter above a pacing interval lifts every packet of a fast link above its
 // target.
 TEST_F(DelayEstimatorTest, JitterSlightlyAboveAPacingIntervalIsMeasured) {

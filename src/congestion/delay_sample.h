@@ -29,6 +29,13 @@ inline double GetBottleneckBandwidthError(Duration jitter) {
 inline constexpr double kCapacityError = 0.011;
 // The fraction of a bottleneck that its only sender leaves free.
 inline constexpr double kMinHeadroom = 0.015;
+// Refills a token bucket for the next reply, and keeps a shallow buffer empty.
+inline constexpr double kBucketHeadroom = 0.03;
+// Startup ends this fraction under the bottleneck bandwidth, because probes miss others' bursts.
+inline constexpr double kStartupMargin = 0.06;
+
+// Single trains are meaningless beyond this jitter, which is about the span of one at 30 Mbit/s.
+inline constexpr Duration kMaxTrainJitter = 800us;
 
 // A sender whose loop delay is longer cannot use BottleneckBandwidth::forecast.
 inline constexpr Duration kForecastHorizon = 130ms;

@@ -13,6 +13,8 @@ constexpr int kWindowBatchCount = 4;
 constexpr double kDelayWindowPerJitter = 1.5;
 constexpr double kWindowPerJitter = 10;
 constexpr uint64_t kMinWindowBytes = 6000;
+// Probes and bursts leave gaps without samples. Under jitter, two groups are often both late.
+constexpr int kMinJitterGroupCount = 4;
 constexpr size_t kMaxWindowSize = 160;
 // A link that stays in debt for longer is overloaded, not bursting.
 constexpr Duration kMaxBurstDuration = 150ms;
@@ -58,15 +60,17 @@ PathSample FeedbackSampler::FinishGroup(const PacketFeedback& best, Duration jit
            best.preceding_bytes - start.preceding_bytes >= kMinWindowBytes &&
            best.sample.send_time > start.sample.send_time;
   };
+  const int min_group_count = jitter > 1ms ? kMinJitterGroupCount : 2;
   const Duration rate_window = sample_window + Scale(jitter, kWindowPerJitter);
   while (window_.size() > kMaxWindowSize ||
-         (window_.size() > 2 && spans(window_[1], rate_window))) {
+         (std::ssize(window_) > min_group_count && spans(window_[1], rate_window))) {
     window_.erase(window_.begin());
   }
   sample.standing_delay = sample.queue_delay;
   for (auto earlier = window_.rbegin(); earlier != window_.rend(); ++earlier) {
     sample.standing_delay = std::min(sample.standing_delay, earlier->queue_delay);
-    if (spans(*earlier, sample_window + Scale(jitter, kDelayWindowPerJitter))) {
+    if (earlier - window_.rbegin() + 1 >= min_group_count &&
+        spans(*earlier, sample_window + Scale(jitter, kDelayWindowPerJitter))) {
       break;
     }
   }

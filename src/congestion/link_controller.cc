@@ -19,35 +19,17 @@ constexpr Duration kMinQueueThreshold = 600us;
 constexpr Duration kMaxQueueThreshold = 4ms;
 constexpr double kThresholdGain = 0.9;
 
-// Refills a token bucket for the next reply, and keeps a shallow buffer empty.
-constexpr double kBucketHeadroom = 0.03;
 // The controller's rate exceeds the receiver's limit by at most this fraction, which lets the link
 // follow small changes of that limit.
 constexpr double kMaxLead = 0.1;
+constexpr Duration kRestartInterval = 200ms;
 constexpr Duration kRestartIntervalAfterLoss = 3s;
+// Of its earlier rate, for bulk that starts after a pause.
+constexpr double kRestartFraction = 0.25;
 // The rate grows only while less than this fraction of it is unused.
 constexpr double kLinkSlack = 0.15;
-// Startup ends this fraction under the bottleneck bandwidth, because probes miss others' bursts.
-constexpr double kStartupMargin = 0.06;
-// The largest step where jitter hides the bottleneck bandwidth.
-constexpr double kBlindStep = 0.3;
 // The same for its excess over the arrival rate.
 constexpr double kMaxDeliveryLead = 0.25;
-
-// Startup multiplies the rate by e in this time, within these steps per probe. A token
-// bucket passes every probe, so this bounds the overshoot when it runs empty.
-constexpr Duration kStartupGrowthTime = 100ms;
-constexpr double kMinStep = 0.5;
-constexpr double kMaxStep = 3;
-constexpr double kMinProbeGain = 0.25;
-// The part of the measured spare capacity that is taken. Others may be measuring the same.
-constexpr double kProbeAdoption = 0.8;
-// Timing noise makes a probe overstate the spare capacity by up to this fraction of the rate.
-constexpr double kProbeError = 0.08;
-// Far below the bottleneck bandwidth, a probe that finds nothing is more often noise than a full
-// path.
-constexpr int kProbeAttemptCount = 3;
-constexpr Duration kRestartInterval = 200ms;
 
 // The multiple of the bottleneck bandwidth at which a burst leaves for a downlink that other links
 // fill.
@@ -113,9 +95,7 @@ Bandwidth LinkController::GetMinInteractiveRate() const {
 }
 
 bool LinkController::IsRampingUp() const {
-  const Bandwidth rate = controller_.GetRate();
-  return IsInState(State::kStartup) &&
-         rate * 1.5 < std::min(receiver_limit_, path_.bandwidth.mean.value_or(rate));
+  return vantage::IsRampingUp(controller_, path_, receiver_limit_);
 }
 
 void LinkController::SetDemand(double utilization, double weight) {
@@ -141,7 +121,7 @@ void LinkController::HandleInteractiveLoad(Bandwidth load) {
 void LinkController::Restart(Instant now) {
   if (!IsCompeting()) {
     controller_.Restart(
-        now, std::max(RateController::kInitialRate, controller_.GetRate() / (1 + kMaxStep)));
+        now, std::max(RateController::kInitialRate, controller_.GetRate() * kRestartFraction));
   }
 }
 
@@ -153,15 +133,22 @@ void LinkController::RestartAtSameRate(Instant now) {
 
 void LinkController::HandleFeedback(Instant now, const PacketFeedback& feedback) {
   delivery_rate_.Add(now, feedback.is_lost ? 0 : static_cast<double>(feedback.sample.size));
-  const std::optional<Bandwidth> delivered_rate = loss_detector_.AddFeedback(now, feedback);
+  // A burst measures its own overflow.
+  const bool is_in_burst = feedback.mark.is_in_probe && GetProbe().IsBurst();
+  const std::optional<Bandwidth> delivered_rate =
+      is_in_burst ? std::nullopt : loss_detector_.AddFeedback(now, feedback);
   // One outage or burst of loss must not count as the path's rate.
   if (feedback.mark.is_beside_bulk && delivered_rate && *delivered_rate > GetRate() * 0.1) {
     next_restart_time_ = now + kRestartIntervalAfterLoss;
     controller_.HandleExcessLoss(now, std::max(*delivered_rate, delivery_rate_.GetRate(now) * 0.9));
   }
   burst_limit_.AddFeedback(feedback, path_);
-  if (const auto measurement = probe_.AddFeedback(feedback, path_)) {
-    HandleProbeResult(now, *measurement);
+  const auto measurement = GetProbe().AddFeedback(feedback, path_);
+  if (!IsInState(State::kStartup)) {
+    startup_.ResetBurstSize();
+  } else if (measurement && startup_.HandleResult(GetStartupContext(), *measurement)) {
+    next_restart_time_ = now + GetLoopDelay() + kRestartInterval;
+    controller_.FinishStartup(now);
   }
   if (const auto sample = sampler_.AddFeedback(feedback, path_.jitter, batch_period_)) {
     HandleSample(now, *sample);
@@ -196,44 +183,13 @@ void LinkController::HandleSample(Instant now, const PathSample& sample) {
   }
 }
 
-void LinkController::StartProbeIfDue(Instant now, Duration timer_lateness) {
-  if (!IsInState(State::kStartup) || !probe_.IsIdle() || IsAtReceiverLimit()) {
-    return;
-  }
-  const Bandwidth rate = controller_.GetRate();
-  const double max_step = std::clamp(
-      std::expm1(ToSeconds(GetLoopDelay()) / ToSeconds(kStartupGrowthTime)), kMinStep, kMaxStep);
-  // Sending far above the narrowest link adds nothing to the measurement.
-  const Bandwidth useful_rate = std::min(receiver_limit_, path_.bandwidth.upper_bound) * 1.3;
-  const Bandwidth probe_rate =
-      std::max(rate * (1 + kMinProbeGain),
-               std::min(useful_rate, rate * (1 + kProbeError + (max_step / kProbeAdoption))));
-  probe_.Start(now, rate, probe_rate, path_, timer_lateness);
+StartupSearch::Context LinkController::GetStartupContext() {
+  return {controller_, path_, GetLoopDelay(), receiver_limit_};
 }
 
-void LinkController::HandleProbeResult(Instant now,
-                                       const BandwidthProbe::Measurement& measurement) {
-  if (!IsInState(State::kStartup)) {
-    return;
-  }
-  const Bandwidth rate = controller_.GetRate();
-  const double step = kProbeAdoption * ((measurement.available_rate / rate) - 1 - kProbeError);
-  // Jitter makes short trains understate the bottleneck bandwidth.
-  Bandwidth limit = std::min(std::max(rate * (1 + kBlindStep),
-                                      path_.bandwidth.mean.value_or(Bandwidth::Unlimited())),
-                             path_.bandwidth.upper_bound) *
-                    (1 - kStartupMargin);
-  // A token bucket passes every probe. Only the receiver knows of room in it.
-  if (controller_.HasTokenBucket() && receiver_limit_ == Bandwidth::Unlimited()) {
-    limit = std::min(limit, controller_.GetCapacity() * (1 - kBucketHeadroom));
-  }
-  controller_.RaiseRate(std::min(rate * (1 + step), limit));
-  if (controller_.GetRate() > rate * (1 + kProbeError)) {
-    failed_probe_count_ = 0;
-  } else if (!IsRampingUp() || ++failed_probe_count_ >= kProbeAttemptCount) {
-    failed_probe_count_ = 0;
-    next_restart_time_ = now + GetLoopDelay() + kRestartInterval;
-    controller_.FinishStartup(now);
+void LinkController::StartProbeIfDue(Instant now, Duration timer_lateness) {
+  if (IsInState(State::kStartup) && GetProbe().IsIdle() && !IsAtReceiverLimit()) {
+    startup_.StartProbe(now, GetStartupContext(), timer_lateness);
   }
 }
 

@@ -1,11 +1,11 @@
 #pragma once
 
 #include "base/rate_meter.h"
-#include "congestion/bandwidth_probe.h"
 #include "congestion/burst_limit.h"
 #include "congestion/excess_loss_detector.h"
 #include "congestion/feedback_sampler.h"
 #include "congestion/rate_controller.h"
+#include "congestion/startup_search.h"
 
 namespace vantage {
 
@@ -31,7 +31,7 @@ class LinkController {
 
   // Call when bulk waits for the rate. Starts a bandwidth probe if one is due.
   void StartProbeIfDue(Instant now, Duration timer_lateness);
-  BandwidthProbe& GetProbe() { return probe_; }
+  BandwidthProbe& GetProbe() { return startup_.GetProbe(); }
 
   // For all priorities together.
   Bandwidth GetRate() const;
@@ -48,6 +48,7 @@ class LinkController {
   Duration GetQueueDelay() const { return smoothed_queue_delay_; }
   // The rate is still well below what the path has been seen to carry.
   bool IsRampingUp() const;
+  bool NeedsForecast() const { return controller_.NeedsForecast(); }
   bool IsCompeting() const { return IsInState(RateController::State::kCompete); }
   // The fill rate of a token bucket that the link has had to itself, or Bandwidth::Unlimited().
   Bandwidth GetBucketRate() const {
@@ -63,12 +64,12 @@ class LinkController {
   Duration GetThreshold() const;
   Bandwidth GetUnlimitedBurstRate() const;
   void HandleSample(Instant now, const PathSample& sample);
-  void HandleProbeResult(Instant now, const BandwidthProbe::Measurement& measurement);
+  StartupSearch::Context GetStartupContext();
 
   PathProperties path_{.base_rtt = 100ms};
   RateController controller_;
   FeedbackSampler sampler_;
-  BandwidthProbe probe_;
+  StartupSearch startup_;
   ExcessLossDetector loss_detector_;
   BurstLimit burst_limit_;
   RateMeter delivery_rate_{200ms};
@@ -83,7 +84,6 @@ class LinkController {
   Bandwidth collapse_rate_ = Bandwidth::Unlimited();
   Duration queue_delay_{};
   Duration smoothed_queue_delay_{};
-  int failed_probe_count_ = 0;
   Instant next_restart_time_ = kDistantPast;
 };
 

@@ -38,8 +38,9 @@ constexpr Duration kRestartIdleTime = 1s;
 // A drain lasts long enough to include a train. A shallow buffer may drop a packet of each.
 constexpr Duration kTrainInterval = 150ms;
 constexpr Duration kShallowTrainInterval = 1s;
-// A forecast of the bandwidth needs recent trains.
-constexpr Duration kVaryingTrainInterval = 12ms;
+// A forecast of the bandwidth needs recent trains that are long beside the hosts' timing noise.
+constexpr Duration kVaryingTrainInterval = 4ms;
+constexpr Duration kVaryingTrainSpan = 2500us;
 constexpr int kBulkTrainLength = 2;
 // On a shared uplink, a link that has been silent for the gap sends up to a period of its rate.
 constexpr Duration kMinBurstGap = 2ms;
@@ -175,6 +176,21 @@ void LinkPacer::ApplyReservations(Instant now) {
   });
 }
 
+void LinkPacer::StartTrain(Instant now) {
+  const PathProperties& path = controller_.GetPath();
+  const bool needs_forecast =
+      controller_.NeedsForecast() && path.jitter < kMaxTrainJitter && !path.buffer_depth;
+  const Duration interval =
+      (needs_forecast || path.bandwidth.forecast ? kVaryingTrainInterval : kTrainInterval) +
+      controller_.GetRate().GetTransferTime(4 * kFullPacketSize);
+  next_train_time_ =
+      now + runtime_.GetRandom().DrawInterval(path.buffer_depth ? kShallowTrainInterval : interval);
+  const double span_bytes =
+      needs_forecast ? controller_.GetRate().GetBytesIn(kVaryingTrainSpan) : 0;
+  train_packet_count_ = std::max(
+      {kBulkTrainLength, GetBurstLength(), 1 + static_cast<int>(span_bytes / kFullPacketSize)});
+}
+
 Instant LinkPacer::GetPacedReleaseTime(Instant now, Priority priority) {
   if (now - last_bulk_time_ > kRestartIdleTime) {
     if (priority == Priority::kBulk) {
@@ -190,7 +206,10 @@ Instant LinkPacer::GetPacedReleaseTime(Instant now, Priority priority) {
   }
   ApplyReservations(now);
   const BandwidthProbe& probe = controller_.GetProbe();
-  const Instant budget_time = std::min(budget_.GetReleaseTime(), last_bulk_time_ + kMaxBulkGap);
+  const Instant pause_end_time =
+      priority == Priority::kBulk ? probe.GetPauseEndTime() : kDistantPast;
+  const Instant budget_time =
+      std::min(std::max(budget_.GetReleaseTime(), pause_end_time), last_bulk_time_ + kMaxBulkGap);
   if (!probe.IsSending(now) && budget_time <= now) {
     controller_.StartProbeIfDue(now, runtime_.GetMeanLateness());
   }
@@ -198,12 +217,7 @@ Instant LinkPacer::GetPacedReleaseTime(Instant now, Priority priority) {
     return probe.GetReleaseTime();
   }
   if (now >= next_train_time_ && budget_time <= now) {
-    const PathProperties& path = controller_.GetPath();
-    const Duration interval = (path.bandwidth.forecast ? kVaryingTrainInterval : kTrainInterval) +
-                              controller_.GetRate().GetTransferTime(4 * kFullPacketSize);
-    next_train_time_ = now + runtime_.GetRandom().DrawInterval(
-                                 path.buffer_depth ? kShallowTrainInterval : interval);
-    train_packet_count_ = std::max(kBulkTrainLength, GetBurstLength());
+    StartTrain(now);
   }
   if (train_packet_count_ == 0 && budget_time <= now && now - last_bulk_time_ > kMinBurstGap) {
     train_packet_count_ = GetBurstLength();

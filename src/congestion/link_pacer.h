@@ -69,6 +69,7 @@ class LinkPacer {
   Bandwidth GetSustainedRate() const;
   void ApplyReservations(Instant now);
   void Refill(Instant now);
+  void StartTrain(Instant now);
   Instant GetPacedReleaseTime(Instant now, Priority priority);
   Instant GetLargeMessageReleaseTime(Instant now);
 

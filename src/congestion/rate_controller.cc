@@ -50,17 +50,27 @@ constexpr double kLossTolerance = 0.15;
 // Each probe of a policer costs requests packets for about 0.3 s, which is 1% of this interval.
 constexpr Duration kPolicerCruiseDuration = 30s;
 
+// A plain link passes less than this time's capacity beyond it, in one burst and in a whole probe.
+constexpr Duration kMinDepthDuration = 5ms;
+constexpr Duration kLongBurstDuration = 80ms;
+
 // A capacity that varies between measurements gets more headroom and faster growth. Beyond
-// kMaxBucketVariation, the variation explains fast trains better than a token bucket does.
+// kMaxSteadyVariation, that explains fast trains and a rise better than a token bucket does.
 constexpr double kHeadroomPerVariation = 0.3;
 constexpr double kGrowthPerVariation = 2;
-constexpr double kMaxBucketVariation = 0.12;
+constexpr double kMaxSteadyVariation = 0.07;
 
 // Probe. Growth is relative, per second.
 
 // The queue that a dominant sender's growth builds in one loop delay.
 constexpr Duration kProbeQueue = 1ms;
 constexpr double kMaxDominantGrowth = 0.04;
+// The same until a queue confirms the capacity. Startup resumes at this multiple of it.
+constexpr double kUnconfirmedGrowthGain = 4;
+constexpr double kMaxUnconfirmedRatio = 1.2;
+// While tokens hide an excess that would queue this much in a loop delay, it grows slowly.
+constexpr Duration kHiddenProbeQueue = 2ms;
+constexpr double kHiddenGrowth = 0.01;
 // The growth of other senders at kReferenceRate per stream. Slower ones grow faster.
 constexpr double kSharedGrowth = 0.15;
 constexpr double kSharedGrowthExponent = 0.4;
@@ -77,6 +87,8 @@ constexpr double kMaxSharedAcceleration = 0.5;
 // bandwidth.
 constexpr double kObsoleteCapacityRatio = 1.5;
 constexpr double kSpareBandwidthRatio = 0.7;
+// The multiple behind a token bucket, where startup's bursts overshoot less than acceleration does.
+constexpr double kObsoleteFillRatio = 1.1;
 // A sender that has not been dominant for kDominanceMemory first probes for longer than a cycle.
 constexpr Duration kSharedProbeDuration = 2s;
 constexpr Duration kDominanceMemory = 5s;
@@ -124,13 +136,29 @@ void RateController::LimitRate(Instant now, Bandwidth max_rate) {
   SetRate(std::min(rate_, max_rate));
 }
 
+void RateController::HandleQueuedBurst(Bandwidth service_rate, double burst_size) {
+  max_capacity_ = std::max(service_rate, is_dominant_ ? capacity_ : Bandwidth());
+  SetRate(std::min(rate_, max_capacity_ * (1 - kStartupMargin)));
+  const bool is_long =
+      burst_size > max_capacity_.GetBytesIn(kMinDepthDuration + (2 * conditions_.jitter));
+  bucket_.HandleEmptyBucket(max_capacity_ * 2, is_long ? burst_size : 0);
+  if (bucket_.HasDepth()) {
+    capacity_ = max_capacity_;
+    confidence_ = Confidence::kUnconfirmed;
+  }
+}
+
 void RateController::FinishStartup(Instant now) {
   if (HasTokenBucket()) {
     capacity_ = std::max(capacity_, rate_);
+    is_dominant_ = is_dominant_ || rate_ > max_capacity_ * kMinDominance;
   } else {
     capacity_ = rate_;
     bucket_.ClearExcess();
-    is_dominant_ = rate_ > conditions_.bandwidth.mean.value_or(rate_) * kMinDominance;
+    is_dominant_ = rate_ > GetBottleneckBandwidth() * kMinDominance;
+    if (is_dominant_ && !bucket_.HasDepth() && conditions_.bandwidth.upper_bound > rate_ * 2) {
+      confidence_ = Confidence::kUnconfirmed;
+    }
   }
   SetState(now, State::kProbe);
 }
@@ -138,6 +166,7 @@ void RateController::FinishStartup(Instant now) {
 void RateController::HandleSample(Instant now, PathSample sample, const Conditions& conditions) {
   conditions_ = conditions;
   SubtractDelayFloor(now, sample);
+  history_.AddSample(sample);
   if (state_ == State::kCompete) {
     UpdateCompetition(now, sample);
   } else if (state_ == State::kDrain) {
@@ -162,17 +191,23 @@ void RateController::SubtractDelayFloor(Instant now, PathSample& sample) {
   sample.standing_delay -= delay_floor_;
 }
 
+Bandwidth RateController::GetBottleneckBandwidth() const {
+  return std::min(max_capacity_, conditions_.bandwidth.mean.value_or(rate_));
+}
+
 Bandwidth RateController::GetServiceRate() const {
   const Bandwidth mean = conditions_.bandwidth.mean.value_or(capacity_);
   const auto forecast = history_.IsVarying() ? conditions_.bandwidth.forecast : std::nullopt;
   return std::min({mean, conditions_.bandwidth.queued.value_or(mean), forecast.value_or(mean)});
 }
 
+bool RateController::NeedsForecast() const {
+  return is_dominant_ && conditions_.loop_delay < kForecastHorizon && history_.IsVarying() &&
+         !bucket_.HasRunEmptyAbruptly() && history_.CanReach(bucket_.GetMaxTrainRate());
+}
+
 std::optional<Bandwidth> RateController::GetForecast() const {
-  const bool applies = is_dominant_ && conditions_.loop_delay < kForecastHorizon &&
-                       history_.IsVarying() && !bucket_.HasRunEmptyAbruptly() &&
-                       history_.CanReach(bucket_.GetMaxTrainRate());
-  return applies ? conditions_.bandwidth.forecast : std::nullopt;
+  return NeedsForecast() ? conditions_.bandwidth.forecast : std::nullopt;
 }
 
 double RateController::GetHeadroom() const {
@@ -191,7 +226,10 @@ void RateController::UpdateWithoutQueue(Instant now, const PathSample& sample) {
       (sample.send_rate - carried_rate_) * (seconds / ToSeconds(kCarriedAveragingTime));
   max_carried_rate_ =
       std::max(carried_rate_, max_carried_rate_ * (1 - (kCarriedDecayPerSecond * seconds)));
-  bucket_.AddSample(now, sample, capacity_, conditions_.bandwidth.mean.value_or(Bandwidth()));
+  if (state_ != State::kStartup) {
+    history_.AddCarriedRate(std::min(capacity_, carried_rate_), seconds);
+  }
+  bucket_.AddSample(now, sample, capacity_, conditions_.bandwidth);
 
   if (const std::optional<Bandwidth> forecast = GetForecast()) {
     capacity_ = std::max(*forecast, kMinRate);
@@ -202,15 +240,24 @@ void RateController::UpdateWithoutQueue(Instant now, const PathSample& sample) {
     bucket_.ClearExcess();
     SetRate(capacity_ * (1 - GetHeadroom()));
     if (now >= cruise_end_time_) {
+      SetRate(is_dominant_ && HasTokenBucket() ? capacity_ : rate_);
       SetState(now, State::kProbe);
     }
   } else if (state_ == State::kProbe && conditions_.is_rate_in_use) {
     SetRate(rate_ * (1 + (ComputeGrowth() * seconds)));
   }
   if (state_ != State::kStartup && HasSpareCapacity(now)) {
-    bucket_.ClearDepth();
-    SetState(now, State::kStartup);
+    ResumeStartup(now);
   }
+  if (rate_ > max_capacity_ * (1 + kSharedExcessMargin)) {
+    max_capacity_ = Bandwidth::Unlimited();
+  }
+}
+
+void RateController::ResumeStartup(Instant now) {
+  max_capacity_ = HasTokenBucket() ? Bandwidth::Unlimited() : max_capacity_;
+  confidence_ = Confidence::kObsolete;
+  SetState(now, State::kStartup);
 }
 
 double RateController::ComputeGrowth() const {
@@ -229,19 +276,33 @@ double RateController::ComputeGrowth() const {
   if (HasTokenBucket() && excess < -2 * GetHeadroom()) {
     return -excess / (kAccelerationLoopCount * loop_delay);  // A burst has ended startup early.
   }
+  const double growth =
+      std::min(kMaxDominantGrowth, 2 * ToSeconds(kProbeQueue) / (loop_delay * loop_delay));
+  if (confidence_ == Confidence::kUnconfirmed) {
+    return growth * kUnconfirmedGrowthGain;
+  }
   const double carried_excess =
       std::min(excess, (carried_rate_ * (1 + kCapacityError) / capacity_) - 1);
-  if (bucket_.HidesExcess(carried_excess - (4 * history_.GetVariation()), conditions_.loop_delay)) {
-    return 0;
+  const double max_hidden_excess =
+      kCapacityError + (4 * history_.GetVariation()) + (ToSeconds(kHiddenProbeQueue) / loop_delay);
+  if (bucket_.GetTokens() > 0 && carried_excess > max_hidden_excess) {
+    return kHiddenGrowth;
   }
   const bool has_capacity_risen =
-      -bucket_.GetTokens() >
-          capacity_.GetBytesIn((2 * conditions_.threshold) + conditions_.jitter) &&
+      HasExceededCapacity() &&
       !rate_.IsNear(conditions_.bandwidth.mean.value_or(Bandwidth::Unlimited()),
                     kBandwidthTolerance);
-  return std::min(kMaxDominantGrowth, 2 * ToSeconds(kProbeQueue) / (loop_delay * loop_delay)) +
-         (kGrowthPerVariation * std::max(0.0, history_.GetVariation() - kCapacityError)) +
-         (has_capacity_risen ? std::min(compute_acceleration(0), bucket_.GetMaxGrowth(rate_)) : 0);
+  return growth + (kGrowthPerVariation * std::max(0.0, history_.GetVariation() - kCapacityError)) +
+         (has_capacity_risen ? compute_acceleration(0) : 0);
+}
+
+// A capacity that is slightly too low has let the bucket fill unnoticed.
+bool RateController::HasExceededCapacity() const {
+  const bool is_rise_likely =
+      history_.HasDropped() || history_.GetVariation() > kMaxSteadyVariation;
+  return -bucket_.GetTokens() >
+         capacity_.GetBytesIn((2 * conditions_.threshold) + conditions_.jitter) +
+             (is_rise_likely ? 0 : bucket_.GetMaxDepth());
 }
 
 bool RateController::HasSpareCapacity(Instant now) const {
@@ -250,13 +311,21 @@ bool RateController::HasSpareCapacity(Instant now) const {
     return false;
   }
   const Bandwidth rate = std::min(rate_, carried_rate_);
-  return (rate > capacity_ * kObsoleteCapacityRatio &&
-          (!is_dominant_ || bucket_.AllowsStartup(rate))) ||
-         (!HasTokenBucket() && conditions_.bandwidth.mean > rate_ / kSpareBandwidthRatio);
+  if (confidence_ == Confidence::kUnconfirmed && rate > capacity_ * kMaxUnconfirmedRatio &&
+      bucket_.IsProbablyEmpty()) {
+    return true;
+  }
+  if (rate > capacity_ * kObsoleteCapacityRatio) {
+    return true;
+  }
+  return HasTokenBucket() ? is_dominant_ && history_.GetVariation() <= kMaxSteadyVariation &&
+                                rate > capacity_ * kObsoleteFillRatio && HasExceededCapacity()
+                          : GetBottleneckBandwidth() > rate_ / kSpareBandwidthRatio;
 }
 
 void RateController::StartDrain(Instant now, const PathSample& sample) {
   before_drain_ = {state_, rate_, capacity_, is_dominant_};
+  history_.FinishCycle();
   if (state_ == State::kStartup || carried_rate_ < rate_ * kMinCarriedFraction) {
     capacity_ = std::min(rate_, sample.arrival_rate);
   } else if (state_ == State::kProbe) {
@@ -302,7 +371,10 @@ void RateController::UpdateDrain(Instant now, const PathSample& sample) {
   if (sample.standing_delay > kMinCompetitionDelay &&
       now - last_shrink_time_ > kCompetitionTimeout + conditions_.loop_delay + sample.queue_delay) {
     SetState(now, State::kCompete);
-    SetRate(std::max(rate_, GetCompetingFloor()));
+    // An aggregate's capacity includes what the full buffer drops.
+    const Bandwidth max_rate =
+        conditions_.is_aggregate ? GetServiceRate() * kCompetingFraction : rate_;
+    SetRate(std::max(std::min(rate_, max_rate), GetCompetingFloor()));
     last_long_queue_time_ = now;
   }
 }
@@ -328,6 +400,13 @@ void RateController::FinishDrain(Instant now) {
 }
 
 void RateController::StartCruise(Instant now) {
+  capacity_ = is_dominant_ ? history_.CorrectMeasurement(capacity_) : capacity_;
+  // Where tokens may hide a rise, a short drain's wrong result would last for many seconds.
+  const bool is_doubtful = is_dominant_ && bucket_.GetMaxDepth() > 0 && state_ == State::kDrain &&
+                           now - state_start_time_ < 2 * conditions_.loop_delay &&
+                           !capacity_.IsNear(before_drain_.capacity, kLossTolerance) &&
+                           history_.GetVariation() <= kMaxSteadyVariation;
+  confidence_ = is_doubtful ? Confidence::kUnconfirmed : Confidence::kMeasured;
   history_.AddMeasurement(capacity_);
   const bool has_repeated = history_.HasRepeated();
   // Jitter can spoil the service rate. A share of a bottleneck rarely repeats this exactly.
@@ -344,9 +423,14 @@ void RateController::StartCruise(Instant now) {
     // An aggregate sees no loss, but the trains in a short queue confirm that it is its own.
     const bool assumes_overflow =
         conditions_.is_aggregate && capacity_.IsNear(GetServiceRate(), 1 - kMinDominance);
-    const bool is_known_policer = bucket_.IsPolicer(assumes_overflow) && history_.IsSettled();
-    cruise_duration_ = std::clamp(Scale(cruise_duration_, has_repeated ? kCruiseGrowth : 0),
-                                  kMinCruiseDuration, kMaxCruiseDuration);
+    const bool is_policer = bucket_.IsPolicer(assumes_overflow);
+    const bool is_known_policer =
+        is_policer && history_.GetExactRepeatCount() > 0 && !history_.HasDropped();
+    // Only probing finds out that a shaper's earlier rate has returned.
+    const bool awaits_rise = HasTokenBucket() && !is_policer && history_.HasDropped();
+    cruise_duration_ =
+        std::clamp(Scale(cruise_duration_, has_repeated && !awaits_rise ? kCruiseGrowth : 0),
+                   kMinCruiseDuration, kMaxCruiseDuration);
     cruise_end_time_ = now + (is_known_policer ? kPolicerCruiseDuration : cruise_duration_);
   }
   SetState(now, State::kCruise);
@@ -357,12 +441,19 @@ void RateController::UpdateBucketModel() {
   // A policer queues no train, so its service rate is not measured.
   const bool is_policed = is_dominant_ && GetServiceRate() > capacity_ * 2;
   const Bandwidth fill_rate = is_policed ? capacity_ : std::max(capacity_, GetServiceRate());
+  // Jitter that reorders packets hides a bucket from trains, but not from the count of tokens.
+  const bool has_passed_burst = history_.HasRepeated() &&
+                                capacity_ < before_drain_.capacity * (1 + kCapacityError) &&
+                                bucket_.GetSpentTokens() > capacity_.GetBytesIn(kLongBurstDuration);
   // Other senders' packets enter a queued train, and so make the service rate too low.
-  bucket_.HandleEmptyBucket(capacity_, fill_rate * (is_dominant_ ? kMinBurstRatio : 2),
-                            history_.HasRepeated());
-  if (history_.GetVariation() > kMaxBucketVariation &&
+  bucket_.HandleEmptyBucket(fill_rate * (is_dominant_ ? kMinBurstRatio : 2),
+                            has_passed_burst ? bucket_.GetSpentTokens() : 0);
+  if (history_.GetVariation() > kMaxSteadyVariation &&
       history_.CanReach(bucket_.GetMaxTrainRate())) {
     bucket_.ClearDepth();
+  }
+  if (is_dominant_) {
+    max_capacity_ = HasTokenBucket() ? capacity_ : Bandwidth::Unlimited();
   }
 }
 
@@ -380,7 +471,9 @@ void RateController::TrackShrinking(Instant now, const PathSample& sample) {
 }
 
 Bandwidth RateController::GetCompetingFloor() const {
-  return std::min(max_carried_rate_, conditions_.bandwidth.upper_bound) * kCompetingFraction;
+  const Bandwidth limit =
+      conditions_.is_aggregate ? Bandwidth::Unlimited() : conditions_.bandwidth.upper_bound;
+  return std::min(max_carried_rate_, limit) * kCompetingFraction;
 }
 
 void RateController::UpdateCompetition(Instant now, const PathSample& sample) {
@@ -389,8 +482,7 @@ void RateController::UpdateCompetition(Instant now, const PathSample& sample) {
     last_long_queue_time_ = now;
   } else if (now - last_long_queue_time_ > kCompetitionExitDelay) {
     capacity_ = rate_;
-    bucket_.ClearDepth();
-    SetState(now, State::kStartup);
+    ResumeStartup(now);
     return;
   }
   const Bandwidth max_rate = sample.standing_delay > kLongQueueDelay

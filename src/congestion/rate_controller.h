@@ -56,6 +56,8 @@ class RateController {
   void HandleSample(Instant now, PathSample sample, const Conditions& conditions);
   // The bottleneck drops packets, and delivers `delivered_rate`.
   void HandleExcessLoss(Instant now, Bandwidth delivered_rate);
+  // In kStartup: a burst has passed `burst_size` bytes beyond `service_rate`, and then queued.
+  void HandleQueuedBurst(Bandwidth service_rate, double burst_size);
 
   // Enters kStartup at `rate`.
   void Restart(Instant now, Bandwidth rate);
@@ -73,9 +75,22 @@ class RateController {
   // The sender had most of the bottleneck then.
   bool IsDominant() const { return is_dominant_; }
   // The bottleneck passes bursts faster than its capacity, as a shaper or a policer does.
-  bool HasTokenBucket() const { return bucket_.HasDepth(); }
+  bool HasTokenBucket() const { return bucket_.HasDepth() && confidence_ != Confidence::kObsolete; }
+  // The capacity varies, and the sender is quick enough to follow it.
+  bool NeedsForecast() const;
+  // The whole bottleneck's rate where trains do not show it, or Bandwidth::Unlimited().
+  Bandwidth GetMaxCapacity() const { return max_capacity_; }
 
  private:
+  // In `capacity_`.
+  enum class Confidence : uint8_t {
+    kMeasured,
+    // It is the result of one probe, which noise or other senders may have spoiled.
+    kUnconfirmed,
+    // More has passed since.
+    kObsolete,
+  };
+
   struct Snapshot {
     State state{};
     Bandwidth rate;
@@ -85,6 +100,7 @@ class RateController {
 
   void SetState(Instant now, State state);
   void SetRate(Bandwidth rate) { rate_ = std::max(rate, kMinRate); }
+  Bandwidth GetBottleneckBandwidth() const;
   // Of the full bottleneck, for all its senders together.
   Bandwidth GetServiceRate() const;
   // Empty unless trains predict the sender's varying capacity. It then follows them and needs no
@@ -96,7 +112,10 @@ class RateController {
   void UpdateWithoutQueue(Instant now, const PathSample& sample);
   // Returns the relative growth of the rate per second.
   double ComputeGrowth() const;
+  // More has passed than a token bucket of the measured capacity can explain.
+  bool HasExceededCapacity() const;
   bool HasSpareCapacity(Instant now) const;
+  void ResumeStartup(Instant now);
 
   void StartDrain(Instant now, const PathSample& sample);
   void UpdateDrain(Instant now, const PathSample& sample);
@@ -112,11 +131,13 @@ class RateController {
   Conditions conditions_;
   State state_ = State::kStartup;
   bool is_dominant_ = false;
+  Confidence confidence_ = Confidence::kMeasured;
   // During the current drain.
   bool has_overflowed_ = false;
   Instant state_start_time_ = kDistantPast;
   Bandwidth rate_ = kInitialRate;
   Bandwidth capacity_ = kInitialRate;
+  Bandwidth max_capacity_ = Bandwidth::Unlimited();
   Snapshot before_drain_;
   TokenBucketModel bucket_;
   CapacityHistory history_{kMinRate};

@@ -15,17 +15,21 @@ class TokenBucketModelTest : public testing::Test {
   void AddSample(Bandwidth rate, Bandwidth assumed_capacity, Bandwidth train_rate) {
     now += kStep;
     model.AddSample(now, {.byte_count = rate.GetBytesIn(kStep), .interval = kStep},
-                    assumed_capacity, train_rate);
+                    assumed_capacity,
+                    {.mean = train_rate, .upper_bound = std::max(train_rate, max_train_rate)});
   }
 
-  // Raises the rate linearly from `assumed_capacity` until a full bucket of `depth` bytes is empty.
-  void EmptyBucket(double depth, Bandwidth assumed_capacity, Bandwidth train_rate) {
-    double tokens = depth;
-    for (Bandwidth rate = assumed_capacity; tokens > 0; rate += kCapacity / 400) {
-      tokens = std::min(depth, tokens + (kCapacity - rate).GetBytesIn(kStep));
-      AddSample(rate, assumed_capacity, train_rate);
+  // Raises the rate linearly from the capacity until a full bucket of `depth` bytes is empty.
+  void SpendTokens(double depth, Bandwidth train_rate) {
+    for (Bandwidth rate = kCapacity; depth > 0; rate += kCapacity / 400) {
+      depth -= (rate - kCapacity).GetBytesIn(kStep);
+      AddSample(rate, kCapacity, train_rate);
     }
-    model.HandleEmptyBucket(kCapacity, kCapacity * kMinBurstRatio, assumed_capacity == kCapacity);
+  }
+
+  void EmptyBucket(double depth, Bandwidth train_rate) {
+    SpendTokens(depth, train_rate);
+    model.HandleEmptyBucket(kCapacity * kMinBurstRatio, 0);
   }
 
   double MeasureTokensAfterIdleTime(Bandwidth train_rate) {
@@ -37,22 +41,33 @@ class TokenBucketModelTest : public testing::Test {
 
   Instant now{1h};
   TokenBucketModel model;
+  // What jitter may hide.
+  Bandwidth max_train_rate;
 };
 
-TEST_F(TokenBucketModelTest, FirstOvershootBoundsTheDepth) {
-  EmptyBucket(1e6, kCapacity / 10, kLineRate);
+TEST_F(TokenBucketModelTest, FirstBurstBoundsTheDepth) {
+  model.HandleEmptyBucket(kCapacity * kMinBurstRatio, 1e6);
   const double tokens = MeasureTokensAfterIdleTime(kLineRate);
   EXPECT_GT(tokens, 1e6);
   EXPECT_LT(tokens, 2.5e6);
 }
 
-TEST_F(TokenBucketModelTest, LongBurstShowsABucketThatTrainsDoNot) {
-  EmptyBucket(500'000, kCapacity, kCapacity / 2);
+TEST_F(TokenBucketModelTest, SpentTokensShowABucketThatTrainsDoNot) {
+  max_train_rate = kLineRate;
+  SpendTokens(500'000, kCapacity / 2);
+  model.HandleEmptyBucket(kCapacity * kMinBurstRatio, model.GetSpentTokens());
   EXPECT_GT(MeasureTokensAfterIdleTime(kCapacity / 2), 500'000);
 }
 
+TEST_F(TokenBucketModelTest, SlowTrainsDisproveABurst) {
+  model.HandleEmptyBucket(kCapacity * kMinBurstRatio, 1e6);
+  EXPECT_EQ(MeasureTokensAfterIdleTime(kCapacity), 0);
+  EXPECT_FALSE(model.HasDepth());
+}
+
 TEST_F(TokenBucketModelTest, PlainLinkHasNoDepth) {
-  EmptyBucket(3000, kCapacity, kCapacity);
+  EmptyBucket(3000, kCapacity);
+  EXPECT_EQ(MeasureTokensAfterIdleTime(kCapacity), 0);
   EXPECT_FALSE(model.HasDepth());
 }
 
@@ -69,7 +84,7 @@ TEST_F(TokenBucketModelTest, OnlyTheStartOfAQueueShowsAStep) {
 }
 
 TEST_F(TokenBucketModelTest, PolicerOverflowsWithoutALongQueue) {
-  EmptyBucket(100'000, kCapacity, kLineRate);
+  EmptyBucket(100'000, kLineRate);
   EXPECT_FALSE(model.IsPolicer(/*assumes_overflow=*/false));
   model.HandleOverflow();
   EXPECT_TRUE(model.IsPolicer(/*assumes_overflow=*/false));

@@ -60,6 +60,10 @@ TEST(CongestionControlTest, RepeatedTransfersDoNotOvershootAShaper) {
   EXPECT_LE(MeasureLatencyRatio("shaper", 0.84), 1.35);
 }
 
+TEST(CongestionControlTest, BurstsFindTheRateOfAnUnknownShaper) {
+  EXPECT_LE(MeasureLatencyRatio("shapers/first_transfer", 0.85), 3);
+}
+
 TEST(CongestionControlTest, OnlyTheFirstTransferOvershootsADeepBucket) {
   EXPECT_LE(MeasureLatencyRatio("shapers/repeated", 0.8), 1.7);
 }
