@@ -10,14 +10,14 @@ namespace {
 class BandwidthForecasterTest : public testing::Test {
  protected:
   void AddTrain(double mbit) {
-    now += 20ms;
+    now += 10ms;
     forecaster.AddTrain(now, 1500, Bandwidth::FromMbps(mbit).GetTransferTime(1500));
   }
 
   // Takes 0.3 s.
   void AddRamp(double start_mbit, double end_mbit) {
-    for (int step = 1; step <= 15; ++step) {
-      AddTrain(start_mbit + ((end_mbit - start_mbit) * step / 15));
+    for (int step = 1; step <= 30; ++step) {
+      AddTrain(start_mbit + ((end_mbit - start_mbit) * step / 30));
     }
   }
 
