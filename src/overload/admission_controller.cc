@@ -42,7 +42,7 @@ constexpr double kSettlingExitLoad = 0.5;
 constexpr double kInitialLimit = 0.85;
 constexpr double kMaxLimit = 1.2;
 // With random arrivals, the initial limit aims at this fraction of the target delay.
-constexpr double kInitialDelayFraction = 0.8;
+constexpr double kInitialDelayFraction = 0.6;
 // A decrease goes to the carried rate, within these fractions of the limit.
 constexpr double kMaxDecrease = 0.82;
 constexpr double kDecrease = 0.9;

@@ -299,6 +299,7 @@ void SessionAdmission::WriteFrame(const StreamMultiplexer::OpenCounts& counts, B
   if (limit.IsLimiting() || std::max(limit.lateness, limit.incast_delay) > Duration::zero()) {
     WriteOpenLimitFrame(limit, writer);
     opener_.RecordLimit(now, limit);
+    RecordUploadWait(limit.incast_delay);
   }
 }
 
@@ -386,7 +387,7 @@ bool SessionAdmission::IsEndpointOverloaded() const {
 }
 
 bool SessionAdmission::IsCongested(Duration incast_delay) const {
-  return std::max(incast_delay, GetUploadWait()) > AdmissionController::kLongQueueWait ||
+  return std::max(incast_delay, is_opener_ ? GetUploadWait() : Duration()) > AdmissionController::kLongQueueWait ||
          route_.IsCongested(GetNow(), backlog_bytes_) ||
          node_.uplink_.IsCongested(GetNow(), node_.GetUplinkQueuedBytes());
 }
