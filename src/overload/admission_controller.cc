@@ -42,7 +42,10 @@ constexpr double kSettlingExitLoad = 0.5;
 constexpr double kInitialLimit = 0.85;
 constexpr double kMaxLimit = 1.2;
 // With random arrivals, the initial limit aims at this fraction of the target delay.
-constexpr double kInitialDelayFraction = 0.6;
+constexpr double kInitialDelayFraction = 0.65;
+// Their delay in one period is mostly chance, and a limit that followed it would lengthen the tail.
+// So near the target this replaces Parameters::increase_gain, and decreases are as small.
+constexpr double kChanceGain = 0.06;
 // A decrease goes to the carried rate, within these fractions of the limit.
 constexpr double kMaxDecrease = 0.82;
 constexpr double kDecrease = 0.9;
@@ -94,10 +97,6 @@ constexpr std::array<Parameters, 4> kParameters = {
       .min_wait = 100ms,
       .min_busy_time = 400ms,
       .max_busy_time = 600ms}}};
-
-// The delay of one period is mostly chance, and a limit that followed it would lengthen the tail.
-constexpr Parameters kRandomArrivalParameters = {
-    .increase_gain = 0.06, .max_acceleration_delay = 0.1, .fast_recovery_limit = kMaxLimit};
 
 const Parameters& GetParameters(Bottleneck bottleneck) {
   return kParameters[static_cast<size_t>(bottleneck)];
@@ -226,6 +225,7 @@ void AdmissionController::DetectOverload(Instant now, const Arrival& arrival, co
     }
     return true;
   };
+  // A mild overload often has a short interval without excess.
   if (!has_outlasted_burst && !has_excess(bins_per_interval) && !has_excess(3) && !has_excess(4)) {
     return;
   }
@@ -279,7 +279,7 @@ void AdmissionController::AdaptLimit(Instant now, const Sample& sample) {
   const bool is_beyond_capacity =
       limit_ >= capacity_ * kMaxLimit && last_queue_time_ < period_start_time_;
   const Parameters& parameters =
-      sample.has_random_arrivals ? kRandomArrivalParameters : GetParameters(bottleneck_);
+      GetParameters(bottleneck_);
   const Duration delay = delay_sum_ / delay_count_;
   step_factor_ = (is_beyond_capacity || limit_ < capacity_ * parameters.fast_recovery_limit) &&
                          delay < Scale(target, parameters.max_acceleration_delay)
@@ -291,20 +291,19 @@ void AdmissionController::AdaptLimit(Instant now, const Sample& sample) {
   // With less than a third of a stream in the queue, the delay is that of others.
   const bool has_queue = delay > std::max(target, stream_time / 3);
   const bool is_queue_draining = std::exchange(previous_delay_, delay) - delay > period / 2;
+  const bool is_chance_delay = sample.has_random_arrivals && delay > target / 4 && delay < 5 * target;
   if (has_queue && is_queue_draining) {
     last_queue_time_ = now;
-  } else if (has_queue && sample.has_random_arrivals && delay < 5 * target) {
-    last_queue_time_ = now;
-    limit_ = std::max(limit_ * (1 - (2 * parameters.increase_gain * ToSeconds(delay - target) /
-                                     ToSeconds(period))),
-                      capacity_ * parameters.min_limit);
   } else if (has_queue) {
     last_queue_time_ = now;
-    limit_ = std::max(std::clamp(GetCarriedRate(), limit_ * kMaxDecrease, limit_ * kDecrease),
-                      capacity_ * parameters.min_limit);
+    const Bandwidth lower_limit =
+        is_chance_delay ? limit_ * (1 - (2 * kChanceGain * ToSeconds(delay - target) / ToSeconds(period)))
+                        : std::clamp(GetCarriedRate(), limit_ * kMaxDecrease, limit_ * kDecrease);
+    limit_ = std::max(lower_limit, capacity_ * parameters.min_limit);
   } else if (limit_ < capacity_ * kMaxLimit || is_beyond_capacity) {
     const Duration step = std::max(target, stream_time);
-    limit_ *= 1 + std::min(1.0, step_factor_ * parameters.increase_gain * ToSeconds(step) /
+    const double gain = is_chance_delay ? kChanceGain : parameters.increase_gain;
+    limit_ *= 1 + std::min(1.0, step_factor_ * gain * ToSeconds(step) /
                                     ToSeconds(period));
     // The margin keeps the limit at its bound despite rounding.
     capacity_ =
