@@ -278,8 +278,7 @@ void AdmissionController::AdaptLimit(Instant now, const Sample& sample) {
   const Duration target = GetTargetDelay(sample.rtt);
   const bool is_beyond_capacity =
       limit_ >= capacity_ * kMaxLimit && last_queue_time_ < period_start_time_;
-  const Parameters& parameters =
-      GetParameters(bottleneck_);
+  const Parameters& parameters = GetParameters(bottleneck_);
   const Duration delay = delay_sum_ / delay_count_;
   step_factor_ = (is_beyond_capacity || limit_ < capacity_ * parameters.fast_recovery_limit) &&
                          delay < Scale(target, parameters.max_acceleration_delay)
@@ -291,20 +290,21 @@ void AdmissionController::AdaptLimit(Instant now, const Sample& sample) {
   // With less than a third of a stream in the queue, the delay is that of others.
   const bool has_queue = delay > std::max(target, stream_time / 3);
   const bool is_queue_draining = std::exchange(previous_delay_, delay) - delay > period / 2;
-  const bool is_chance_delay = sample.has_random_arrivals && delay > target / 4 && delay < 5 * target;
+  const bool is_chance_delay =
+      sample.has_random_arrivals && delay > target / 4 && delay < 5 * target;
   if (has_queue && is_queue_draining) {
     last_queue_time_ = now;
   } else if (has_queue) {
     last_queue_time_ = now;
     const Bandwidth lower_limit =
-        is_chance_delay ? limit_ * (1 - (2 * kChanceGain * ToSeconds(delay - target) / ToSeconds(period)))
-                        : std::clamp(GetCarriedRate(), limit_ * kMaxDecrease, limit_ * kDecrease);
+        is_chance_delay
+            ? limit_ * (1 - (2 * kChanceGain * ToSeconds(delay - target) / ToSeconds(period)))
+            : std::clamp(GetCarriedRate(), limit_ * kMaxDecrease, limit_ * kDecrease);
     limit_ = std::max(lower_limit, capacity_ * parameters.min_limit);
   } else if (limit_ < capacity_ * kMaxLimit || is_beyond_capacity) {
     const Duration step = std::max(target, stream_time);
     const double gain = is_chance_delay ? kChanceGain : parameters.increase_gain;
-    limit_ *= 1 + std::min(1.0, step_factor_ * gain * ToSeconds(step) /
-                                    ToSeconds(period));
+    limit_ *= 1 + std::min(1.0, step_factor_ * gain * ToSeconds(step) / ToSeconds(period));
     // The margin keeps the limit at its bound despite rounding.
     capacity_ =
         std::max({capacity_, std::min(limit_, GetCarriedRate()), limit_ / (kMaxLimit * 1.01)});

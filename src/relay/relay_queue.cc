@@ -10,13 +10,15 @@ namespace {
 
 // About 12 MB.
 constexpr size_t kMaxQueueLength = 8000;
+// A packet that has waited longer has been retransmitted or has failed over.
+constexpr Duration kMaxWaitTime = 1s;
+// The senders of an incast wait longer, and would need another second to notice a drop. They had
+// sent its repair packets before they knew of it.
+constexpr Duration kMaxInteractiveWaitTime = 2s;
+constexpr Duration kMaxRepairWaitTime = 250ms;
 constexpr double kMaxWeight = 1024;
 // Interactive packets may overdraw the rate cap by this much; bulk repays it.
 constexpr Duration kInteractiveRateDebt = 100ms;
-
-// A packet that has waited longer has been retransmitted or has failed over. The senders of an
-// incast wait longer, and would need another second to notice a drop.
-Duration GetMaxWaitTime(Priority priority) { return priority == Priority::kInteractive ? 2s : 1s; }
 
 }  // namespace
 
@@ -58,7 +60,7 @@ RelayQueue::~RelayQueue() {
 }
 
 RelayedPacket* RelayQueue::AppendPacket() {
-  while (GetWaitTime() > GetMaxWaitTime(GetPriority())) {
+  while (IsOldestPacketExpired()) {
     PopPacket();
     ++resources_.counters_.relay_drops;
   }
@@ -89,6 +91,14 @@ Duration RelayQueue::GetWaitTime() const {
                           : resources_.runtime_.GetNow() - packets_.front().enqueue_time;
 }
 
+bool RelayQueue::IsOldestPacketExpired() const {
+  if (packets_.empty() || GetPriority() != Priority::kInteractive) {
+    return GetWaitTime() > kMaxWaitTime;
+  }
+  const bool is_repair = packets_.front().urgency == ReportUrgency::kNone;
+  return GetWaitTime() > (is_repair ? kMaxRepairWaitTime : kMaxInteractiveWaitTime);
+}
+
 Duration RelayQueue::GetBacklogTime() const {
   return packets_.empty() ? Duration() : resources_.runtime_.GetNow() - backlog_start_;
 }
@@ -96,9 +106,8 @@ Duration RelayQueue::GetBacklogTime() const {
 bool RelayQueue::HasPacket() { return !packets_.empty() && resources_.CheckRateCap(*this); }
 
 void RelayQueue::WritePacket(OutgoingPayload& payload) {
-  while (!packets_.empty() &&
-         (packets_.front().size > payload.writer.GetRemainingSize() ||
-          GetWaitTime() > GetMaxWaitTime(GetPriority()) || resources_.quota_.IsExhausted())) {
+  while (!packets_.empty() && (packets_.front().size > payload.writer.GetRemainingSize() ||
+                               IsOldestPacketExpired() || resources_.quota_.IsExhausted())) {
     PopPacket();
     ++resources_.counters_.relay_drops;
   }

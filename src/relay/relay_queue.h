@@ -71,6 +71,7 @@ class RelayQueue final : public PacketSource, public RelayResources::WaitHook {
   }
 
  private:
+  bool IsOldestPacketExpired() const;
   void PopPacket();
 
   RelayResources& resources_;

@@ -387,7 +387,8 @@ bool SessionAdmission::IsEndpointOverloaded() const {
 }
 
 bool SessionAdmission::IsCongested(Duration incast_delay) const {
-  return std::max(incast_delay, is_opener_ ? GetUploadWait() : Duration()) > AdmissionController::kLongQueueWait ||
+  return std::max(incast_delay, is_opener_ ? GetUploadWait() : Duration()) >
+             AdmissionController::kLongQueueWait ||
          route_.IsCongested(GetNow(), backlog_bytes_) ||
          node_.uplink_.IsCongested(GetNow(), node_.GetUplinkQueuedBytes());
 }

@@ -106,7 +106,8 @@ class SessionAdmission {
   double GetOpenFraction(Duration rtt) const { return throttle_.GetOpenFraction(GetNow(), rtt); }
   // At the opener: an access link or a CPU causes refusals, as it would on any route.
   bool IsEndpointOverloaded() const;
-  // The longest recent wait of the opener's uploads behind those of others, or zero. Its acknowledgments wait with them.
+  // The longest recent wait of the opener's uploads behind those of others, or zero. Its
+  // acknowledgments wait with them.
   Duration GetUploadWait() const;
   // At the opener: the responder's downlink is overloaded.
   bool IsGapped() const { return throttle_.GetLimit().open_gap > Duration::zero(); }
