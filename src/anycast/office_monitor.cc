@@ -16,6 +16,8 @@ constexpr Duration kRequestInterval = 40ms;
 // It reports the office once the requests have taken the longer of these two.
 constexpr Duration kMinRequestTime = 240ms;
 constexpr Duration kRttMargin = 120ms;
+// An office that is short of CPU time sends its heartbeats late too.
+constexpr Duration kLateOfficeMargin = 400ms;
 // Added with each request.
 constexpr size_t kReferencePeerCount = 3;
 
@@ -108,7 +110,8 @@ void OfficeMonitor::Handle(NodeId peer, const Heartbeat& heartbeat) {
       monitored_.try_emplace(peer, context_.runtime, [this, peer] { HandleMissingHeartbeat(peer); })
           .first->second;
   office.request_count = 0;
-  office.request_timeout = std::max(kMinRequestTime, link->smoothed_rtt + kRttMargin);
+  office.request_timeout = std::max(kMinRequestTime, link->smoothed_rtt + kRttMargin) +
+                           (context_.neighbors.IsPeerLate(peer) ? kLateOfficeMargin : Duration());
   office.reference_peers = monitors_;
   office.timer.ArmAfter(kRequestDelay);
 }

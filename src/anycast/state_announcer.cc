@@ -11,6 +11,8 @@ constexpr Duration kRepetitionInterval = 60ms;
 constexpr Duration kPropagationTime = 400ms;
 // Covers the copies of a notice from all monitors of an office.
 constexpr Duration kDuplicateWindow = 600ms;
+// An overloaded office can be reported again and again. This bounds the resulting messages.
+constexpr Duration kMinIntervalPerHome = 10ms;
 
 }  // namespace
 
@@ -60,10 +62,10 @@ void StateAnnouncer::Handle(NodeId sender, const StateNotice& notice) {
 
 void StateAnnouncer::NotifyHomes(const StateNotice& notice) {
   const Instant now = context_.GetNow();
-  std::erase_if(notification_times_,
-                [now](const auto& entry) { return now > entry.second + kDuplicateWindow; });
-  if (!notification_times_.try_emplace({notice.member, notice.state}, now).second ||
-      !budget_.TryConsume(now)) {
+  std::erase_if(suppression_end_times_, [now](const auto& entry) { return now > entry.second; });
+  const auto [suppression, is_new] =
+      suppression_end_times_.try_emplace({notice.member, notice.state}, now + kDuplicateWindow);
+  if (!is_new || !budget_.TryConsume(now)) {
     return;
   }
   const auto has_rendezvous_office = [this](NodeId home, NodeId office) {
@@ -72,6 +74,7 @@ void StateAnnouncer::NotifyHomes(const StateNotice& notice) {
   };
   std::vector<NodeId> homes = context_.neighbors.ListNeighbors();
   std::erase_if(homes, [&](NodeId home) { return !has_rendezvous_office(home, context_.self); });
+  suppression->second = now + std::max(kDuplicateWindow, std::ssize(homes) * kMinIntervalPerHome);
   // The homes near that office are the likeliest to use it.
   std::ranges::stable_partition(
       homes, [&](NodeId home) { return !has_rendezvous_office(home, notice.member); });

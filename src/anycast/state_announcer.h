@@ -43,8 +43,8 @@ class StateAnnouncer {
   // Bounds `announcements_`, and the traffic that a flapping link between offices causes.
   ActionBudget budget_{500ms, 32};
   std::list<Announcement> announcements_;
-  // When the homes were last told of each office's state.
-  std::map<std::pair<NodeId, ServingState>, Instant> notification_times_;
+  // Until when the homes are not told of each office's state again.
+  std::map<std::pair<NodeId, ServingState>, Instant> suppression_end_times_;
   Timer repetition_timer_;
   Timer own_state_timer_;
 };

@@ -13,6 +13,8 @@ struct NodeCounters {
   uint64_t bytes_received = 0;
   // Dropped because they were malformed, forged, replayed or of an unknown link.
   uint64_t invalid_datagrams = 0;
+  // Dropped because they had waited too long for the CPU.
+  uint64_t stale_datagrams = 0;
   // Handshakes of another protocol version.
   uint64_t incompatible_datagrams = 0;
   uint64_t handshakes_refused = 0;

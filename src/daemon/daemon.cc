@@ -329,7 +329,7 @@ class Daemon {
   bool is_node_config_stale_ = false;
   SeedList seeds_{loop_, [this] { is_node_config_stale_ = true; }};
   std::optional<Node> node_;
-  WorkerPool handshake_workers_{loop_, kMaxHandshakeThreadCount};
+  WorkerPool handshake_workers_{loop_, kMaxHandshakeThreadCount, WorkerPool::ThreadPriority::kLow};
   std::optional<ServiceRegistry> services_;
   std::optional<Gateway> gateway_;
   std::optional<EnrolmentService> enrolment_;

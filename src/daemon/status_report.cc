@@ -104,6 +104,7 @@ json::object DescribeCounters(const NodeCounters& node, const StreamStatistics& 
           {"datagrams_received", node.datagrams_received},
           {"bytes_sent", node.bytes_sent},
           {"bytes_received", node.bytes_received},
+          {"stale_datagrams", node.stale_datagrams},
           {"invalid_datagrams", node.invalid_datagrams},
           {"incompatible_datagrams", node.incompatible_datagrams},
           {"handshakes_refused", node.handshakes_refused},

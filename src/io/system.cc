@@ -73,6 +73,11 @@ void ReserveDescriptors(size_t count) {
   const Descriptor last(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, static_cast<int>(count) - 1));
 }
 
+void LowerThreadPriority() {
+  // On Linux the nice value belongs to the thread.
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + 5);
+}
+
 void RequestShortTimeSlices() {
   // Long enough for a normal turn of the event loop.
   constexpr Duration kTimeSlice = 500us;

@@ -63,6 +63,9 @@ void ReserveDescriptors(size_t count);
 // this.
 void RequestShortTimeSlices();
 
+// Gives the calling thread a third of its creator's weight on a contended core.
+void LowerThreadPriority();
+
 // The result is not joinable if the process is at its limit of threads.
 std::jthread TryStartThread(std::function<void(const std::stop_token&)> function);
 // Runs `function`, and fails with kOverloaded if it throws because it cannot start a thread.

@@ -24,6 +24,9 @@ void WorkerPool::Submit(std::function<void()> work, std::function<void()> comple
 }
 
 void WorkerPool::RunTasks(const std::stop_token& stop_token) {
+  if (priority_ == ThreadPriority::kLow) {
+    LowerThreadPriority();
+  }
   std::unique_lock lock(mutex_);
   while (condition_.wait(lock, stop_token, [this] { return !tasks_.empty(); }) &&
          !stop_token.stop_requested()) {

@@ -18,8 +18,11 @@ namespace vantage {
 // not run afterwards.
 class WorkerPool final : public BackgroundExecutor {
  public:
-  WorkerPool(EventLoop& loop, size_t max_thread_count)
-      : loop_(loop), max_thread_count_(max_thread_count) {}
+  enum class ThreadPriority : uint8_t { kNormal, kLow };
+
+  WorkerPool(EventLoop& loop, size_t max_thread_count,
+             ThreadPriority priority = ThreadPriority::kNormal)
+      : loop_(loop), max_thread_count_(max_thread_count), priority_(priority) {}
 
   void Submit(std::function<void()> work, std::function<void()> completion) override;
 
@@ -28,6 +31,7 @@ class WorkerPool final : public BackgroundExecutor {
 
   EventLoop& loop_;
   size_t max_thread_count_;
+  ThreadPriority priority_;
   std::mutex mutex_;
   std::condition_variable_any condition_;
   std::deque<std::pair<std::function<void()>, std::function<void()>>> tasks_;

@@ -20,8 +20,13 @@ constexpr double kSigningCost = 0.05;
 constexpr Duration kForegroundInterval = 20ms;
 constexpr int kForegroundBurstCount = 8;
 
-// A tenth of a second of background work.
-constexpr size_t kMaxPendingCount = 1024;
+// A link's handshake is refused behind this wait or the maximum count, and a session's behind twice
+// as much. Fewer than the minimum count cannot be the cause of a wait.
+constexpr Duration kMaxLinkWait = 200ms;
+constexpr size_t kMaxLinkBacklogCount = 1024;
+constexpr size_t kMinBacklogCount = 32;
+// The time per handshake is the mean of about 256.
+constexpr double kServiceTimeDecay = 1 - (1.0 / 256);
 // At most 12 MB.
 constexpr size_t kMaxDeferredPacketCount = 8192;
 
@@ -76,10 +81,10 @@ void HandshakeService::Accept(Request request, AcceptCallback callback) {
     callback(MakeUnusableKeyError());
     return;
   }
-  if (deferred_packets_.size() >= kMaxPendingCount || !TryConsume(1)) {
+  const HandshakeKind kind = request.needs_reply ? HandshakeKind::kSession : HandshakeKind::kLink;
+  if (IsBacklogged(kind) || !TryConsume(kAcceptedHandshakeCost)) {
     ++context_.counters.handshakes_refused;
-    callback(MakeError(ErrorCode::kOverloaded, "handshake refused: pending_count={}",
-                       deferred_packets_.size()));
+    callback(tl::unexpected(MakeBacklogError()));
     return;
   }
   const auto computation = std::make_shared<Computation>(std::move(request), *key);
@@ -91,11 +96,31 @@ void HandshakeService::Accept(Request request, AcceptCallback callback) {
     callback(Authorize(*computation));
     return;
   }
+  busy_until_ = deferred_packets_.empty() ? context_.runtime.GetNow() : busy_until_;
   deferred_packets_.try_emplace(computation->request.id);
+  context_.load.HandleBackgroundWait(context_.runtime.GetNow(), PredictWait());
   executor_.Submit([computation, &members = members_] { computation->Run(members); },
                    [this, computation, callback = std::move(callback)] {
                      FinishPending(*computation, callback);
                    });
+}
+
+Duration HandshakeService::PredictWait() const {
+  const size_t count = deferred_packets_.size();
+  return count < kMinBacklogCount ? Duration()
+                                  : Scale(busy_time_, static_cast<double>(count) / finished_count_);
+}
+
+bool HandshakeService::IsBacklogged(HandshakeKind kind) const {
+  const int factor = kind == HandshakeKind::kLink ? 1 : 2;
+  return deferred_packets_.size() >= factor * kMaxLinkBacklogCount ||
+         PredictWait() > factor * kMaxLinkWait ||
+         context_.load.IsSaturated(context_.runtime.GetNow());
+}
+
+Error HandshakeService::MakeBacklogError() const {
+  return {ErrorCode::kOverloaded,
+          fmt::format("handshake refused: pending_count={}", deferred_packets_.size())};
 }
 
 void HandshakeService::DeferPacket(const HandshakeId& id, std::function<void()> handle_packet) {
@@ -106,6 +131,11 @@ void HandshakeService::DeferPacket(const HandshakeId& id, std::function<void()> 
 }
 
 void HandshakeService::FinishPending(Computation& computation, const AcceptCallback& callback) {
+  const Instant now = context_.runtime.GetNow();
+  // The bound keeps a pause of the process out of the mean.
+  busy_time_ = Scale(busy_time_, kServiceTimeDecay) +
+               std::min(now - std::exchange(busy_until_, now), kMaxLinkWait);
+  finished_count_ = (finished_count_ * kServiceTimeDecay) + 1;
   const auto entry = deferred_packets_.extract(computation.request.id);
   deferred_packet_count_ -= entry.mapped().size();
   callback(Authorize(computation));
@@ -119,16 +149,17 @@ Result<HandshakeService::Acceptance> HandshakeService::Authorize(Computation& co
     return MakeUnusableKeyError();
   }
   if (!computation.noise) {
+    budget_.Consume(1 - kAcceptedHandshakeCost);
     return MakeError(ErrorCode::kInvalidArgument, "{}", computation.noise.error().message);
   }
   const Result<> validity = computation.certificate.and_then([this](const Certificate& claimed) {
     return members_.CheckCertificate(claimed, context_.runtime.GetWallTime());
   });
   if (!validity) {
+    budget_.Consume(1 - kAcceptedHandshakeCost);
     ++context_.counters.handshakes_refused;
     return MakeError(ErrorCode::kDenied, "{}", validity.error().message);
   }
-  budget_.Consume(kAcceptedHandshakeCost - 1);
   return Acceptance{std::move(*computation.noise),
                     std::make_shared<const Certificate>(std::move(*computation.certificate)),
                     std::move(computation.reply)};

@@ -52,6 +52,11 @@ class HandshakeService {
   // kOverloaded if the budget is spent, kDenied if the member's certificate is not acceptable, and
   // kInvalidArgument if the message is not authentic.
   void Accept(Request request, AcceptCallback callback);
+  // True if a new handshake would wait too long for the background threads, so that the caller
+  // should refuse it. A session may wait longer than a link, which is wasted without it.
+  enum class HandshakeKind : uint8_t { kLink, kSession };
+  bool IsBacklogged(HandshakeKind kind) const;
+  Error MakeBacklogError() const;
   // True from Accept() until just before its callback.
   bool IsPending(const HandshakeId& id) const { return deferred_packets_.contains(id); }
   // Runs `handle_packet` after the callback of the pending `id`, unless too many packets wait.
@@ -74,6 +79,7 @@ class HandshakeService {
 
   Result<Acceptance> Authorize(Computation& computation);
   void FinishPending(Computation& computation, const AcceptCallback& callback);
+  Duration PredictWait() const;
   bool TryConsume(double cost);
   Bandwidth GetRateLimit() const;
 
@@ -88,6 +94,11 @@ class HandshakeService {
   // Has an entry for each pending handshake.
   std::map<HandshakeId, std::vector<std::function<void()>>> deferred_packets_;
   size_t deferred_packet_count_ = 0;
+  // Exponential moving sums of the background handshakes and of the time during which any was
+  // pending, up to `busy_until_`.
+  double finished_count_ = 1;
+  Duration busy_time_{};
+  Instant busy_until_;
 };
 
 }  // namespace vantage

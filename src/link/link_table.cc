@@ -19,6 +19,8 @@ constexpr size_t kRecordQuerySize = kMaxRecordSize / kMaxAmplification;
 // Set in an "unknown link" reply for this long after a hello was dropped for lack of budget.
 constexpr uint8_t kDroppingHellosFlag = 1;
 constexpr Duration kHelloDropMemory = 1s;
+// The packets of a first flight arrive within this time of their hello.
+constexpr Duration kMaxFlightDuration = 20ms;
 
 Bytes BuildPrologue(LinkId id) {
   Bytes prologue;
@@ -74,6 +76,10 @@ void LinkTable::HandleDatagram(Instant receive_time, const AddressPair& address,
   context_.load.AddDatagram(context_.runtime.GetNow(), receive_time,
                             IsBulkPacket(datagram) ? datagram.size() : 0);
   context_.counters.bytes_received += GetIpSize(address.remote, datagram.size());
+  if (context_.load.ShouldDrop(context_.runtime.GetNow(), receive_time)) {
+    ++context_.counters.stale_datagrams;
+    return;
+  }
   const bool is_valid = datagram.size() <= kMaxDatagramSize &&
                         (IsLinkPacket(datagram) ? HandleLinkPacket(receive_time, address, datagram)
                                                 : HandleSetupDatagram(address, datagram));
@@ -95,9 +101,7 @@ bool LinkTable::HandleLinkPacket(Instant receive_time, const AddressPair& addres
     return true;
   }
   if (entry == links_.end()) {
-    if (header.urgency >= ReportUrgency::kPrompt) {
-      SendUnknownLink(address, header.link_id);
-    }
+    AnswerUnknownLink(address, header, reader.PeekRemaining());
     return false;
   }
   const auto [neighbor, link] = entry->second;
@@ -116,6 +120,31 @@ bool LinkTable::HandleLinkPacket(Instant receive_time, const AddressPair& addres
     SendHeldRecordToClone(*neighbor, *link);
   }
   return HandlePayload(*neighbor, *payload);
+}
+
+void LinkTable::AnswerUnknownLink(const AddressPair& address, const LinkHeader& header,
+                                  ByteView body) {
+  if (header.urgency < ReportUrgency::kPrompt) {
+    return;
+  }
+  Bytes reply;
+  ByteWriter writer(reply);
+  writer.WriteU32(header.link_id);
+  if (header.payload_kind == PayloadKind::kCircuit &&
+      context_.runtime.GetNow() < hello_refusal_time_ + kMaxFlightDuration) {
+    ByteReader reader(body);
+    const CircuitHeader circuit = ReadCircuitHeader(reader);
+    if (reader.IsValid() && circuit.setup && circuit.setup->IsEarly()) {
+      if (const std::optional<Bytes> refusal = circuit_handler_->RefuseSession(circuit)) {
+        writer.WriteBytes(*refusal);
+        SendSetupReply(address, SetupType::kSessionRefusal, reply);
+      }
+      return;
+    }
+  }
+  writer.WriteU8(
+      context_.runtime.GetNow() < hello_drop_time_ + kHelloDropMemory ? kDroppingHellosFlag : 0);
+  SendSetupReply(address, SetupType::kUnknownLink, reply);
 }
 
 bool LinkTable::HandlePayload(Neighbor& neighbor, IncomingPayload payload) {
@@ -203,6 +232,8 @@ bool LinkTable::HandleSetupDatagram(const AddressPair& address, ByteView datagra
       return HandleHeldRecord(setup->body);
     case SetupType::kUnknownLink:
       return HandleUnknownLink(address.remote, setup->body);
+    case SetupType::kSessionRefusal:
+      return HandleSessionRefusal(address.remote, setup->body);
     case SetupType::kEchoRequest:
       SendSetupReply(address, SetupType::kEchoReply,
                      ByteReader(setup->body).ReadBytes(sizeof(uint64_t)));
@@ -228,6 +259,9 @@ bool LinkTable::HandleHello(const AddressPair& address, ByteView body) {
   if (links_.size() >= kMaxLinkCount) {
     ++context_.counters.handshakes_refused;
     return true;
+  }
+  if (handshakes_.IsBacklogged(HandshakeService::HandshakeKind::kLink)) {
+    hello_refusal_time_ = context_.runtime.GetNow();
   }
   handshakes_.Accept(
       {.id = hello->link_id,
@@ -334,26 +368,37 @@ bool LinkTable::HandleRecordReply(const SocketAddress& address, ByteView body) {
   return true;
 }
 
-void LinkTable::SendUnknownLink(const AddressPair& address, LinkId id) {
-  std::array<uint8_t, sizeof(LinkId) + 1> body{};
-  ByteWriter writer(body);
-  writer.WriteU32(id);
-  writer.WriteU8(
-      context_.runtime.GetNow() < hello_drop_time_ + kHelloDropMemory ? kDroppingHellosFlag : 0);
-  SendSetupReply(address, SetupType::kUnknownLink, body);
-}
-
 // Anyone who has seen the link's ID can forge this, but it only costs a new handshake.
 bool LinkTable::HandleUnknownLink(const SocketAddress& address, ByteView body) {
   ByteReader reader(body);
-  const auto entry = links_.find(reader.ReadU32());
+  const LinkEntry* entry = FindLink(reader.ReadU32(), address);
   const bool is_dropping_hellos = (reader.ReadU8() & kDroppingHellosFlag) != 0;
-  if (!reader.IsValid() || entry == links_.end() ||
-      entry->second.link->GetAddress().remote != address) {
+  if (!reader.IsValid() || entry == nullptr) {
     return false;
   }
-  entry->second.neighbor->HandleUnknownAtPeer(*entry->second.link, is_dropping_hellos);
+  entry->neighbor->HandleUnknownAtPeer(*entry->link, is_dropping_hellos);
   return true;
+}
+
+// The link does not authenticate this packet, so only a rejection passes, which has a signature.
+bool LinkTable::HandleSessionRefusal(const SocketAddress& address, ByteView body) {
+  ByteReader reader(body);
+  const LinkEntry* entry = FindLink(reader.ReadU32(), address);
+  Bytes packet = CopyBytes(reader.PeekRemaining());
+  if (entry == nullptr || !ReadCircuitHeader(reader).is_rejection) {
+    return false;
+  }
+  entry->neighbor->GetPeerLoad().AssumeLate();
+  return circuit_handler_->HandleCircuitPacket(
+      *entry->neighbor,
+      {.kind = PayloadKind::kCircuit, .bytes = packet, .receive_time = context_.runtime.GetNow()});
+}
+
+const LinkTable::LinkEntry* LinkTable::FindLink(LinkId id, const SocketAddress& address) const {
+  const auto entry = links_.find(id);
+  return entry != links_.end() && entry->second.link->GetAddress().remote == address
+             ? &entry->second
+             : nullptr;
 }
 
 void LinkTable::SendSetupReply(const AddressPair& address, SetupType type, ByteView body) {

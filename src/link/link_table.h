@@ -19,6 +19,8 @@ class CircuitHandler {
   // Returns false if the packet is invalid.
   virtual bool HandleCircuitPacket(Neighbor& from, const IncomingPayload& payload) = 0;
   virtual void HandleCircuitNotice(Neighbor& from, const CircuitNotice& notice) = 0;
+  // `header` is unauthenticated. Returns the circuit packet that refuses its session, if any.
+  virtual std::optional<Bytes> RefuseSession(const CircuitHeader& header) = 0;
 };
 
 void SendCircuitNotice(Neighbor& neighbor, const CircuitNotice& notice);
@@ -87,9 +89,12 @@ class LinkTable final : public Neighbors {
   bool HandleRevocationReply(ByteView body);
   bool HandleHeldRecord(ByteView body);
   bool HandleRecordReply(const SocketAddress& address, ByteView body);
-  void SendUnknownLink(const AddressPair& address, LinkId id);
   bool HandleUnknownLink(const SocketAddress& address, ByteView body);
+  bool HandleSessionRefusal(const SocketAddress& address, ByteView body);
+  // Returns null unless the link exists and leads to `address`.
+  const LinkEntry* FindLink(LinkId id, const SocketAddress& address) const;
 
+  void AnswerUnknownLink(const AddressPair& address, const LinkHeader& header, ByteView body);
   void AnnounceAddress(NodeId reporter);
   // Answers an unauthenticated datagram, within a rate limit.
   void SendSetupReply(const AddressPair& address, SetupType type, ByteView body);
@@ -115,6 +120,8 @@ class LinkTable final : public Neighbors {
   boost::unordered_flat_map<NodeId, std::shared_ptr<Neighbor>> neighbors_;
   mutable BottleneckBandwidths bandwidths_;
   TokenBucket reply_budget_;
+  // When a hello last met a backlog of handshakes.
+  Instant hello_refusal_time_ = kDistantPast;
   // Every peer that an announcement reaches reports the change again.
   ActionBudget announcement_budget_{2s, 1};
   Instant hello_drop_time_ = kDistantPast;

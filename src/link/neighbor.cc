@@ -28,6 +28,8 @@ void Neighbor::PayloadQueue::Push(PayloadKind kind, ByteView payload) {
 void Neighbor::PayloadQueue::WritePacket(OutgoingPayload& payload) {
   payload.kind = payloads_.front().first;
   payload.writer.WriteBytes(payloads_.front().second);
+  // A circuit packet in this queue ends its session, so nothing depends on its report.
+  payload.urgency = payload.kind == PayloadKind::kCircuit ? ReportUrgency::kNone : payload.urgency;
   payloads_.pop_front();
   ShrinkIfSparse(payloads_);
 }
@@ -161,6 +163,9 @@ Link& Neighbor::AddLink(Link::Parameters parameters) {
     RemoveLink(**std::ranges::min_element(links_, {}, [&](const auto& link) {
       return std::tuple(link.get() == active_link_, link->IsUp(), link->GetLastReceiveTime());
     }));
+  }
+  if (parameters.peer_certificate->role == Role::kOffice && table_.context_.KnowsSharedOffice()) {
+    peer_load_.AssumeShared();
   }
   Link::Owner& owner = *this;
   Link& link =

@@ -38,21 +38,40 @@ void SetupKeyRing::SetCertificate(Certificate certificate) {
   identity_.certificate = std::move(certificate);
 }
 
-SetupAdmission SetupKeyRing::AdmitSetup(SetupKeyHint hint, const Sha256Digest& handshake_hash) {
+SetupAdmission SetupKeyRing::AdmitSetup(SetupKeyHint hint, const Sha256Digest& digest) {
   const size_t index = FindKeyIndex(hint);
   if (index == keys_.size()) {
     return SetupAdmission::kKeyUnusable;
   }
-  std::set<SetupId>& accepted = keys_[index].accepted_setups;
-  const SetupId id = ByteReader(handshake_hash).ReadArray<sizeof(SetupId)>();
-  if (accepted.contains(id)) {
-    return SetupAdmission::kRepeated;
+  auto& setups = keys_[index].setups;
+  const SetupId id = ByteReader(digest).ReadArray<sizeof(SetupId)>();
+  if (const auto entry = setups.find(id); entry != setups.end()) {
+    return entry->second > 0 ? SetupAdmission::kRefused : SetupAdmission::kRepeated;
   }
-  if (accepted.size() >= options_.max_setups_per_key) {
+  if (setups.size() >= options_.max_setups_per_key) {
     return SetupAdmission::kTableFull;
   }
-  accepted.insert(id);
+  setups.emplace(id, 0);
   return SetupAdmission::kAccepted;
+}
+
+uint64_t SetupKeyRing::RefuseSetup(SetupKeyHint hint, const Sha256Digest& digest) {
+  const size_t index = FindKeyIndex(hint);
+  if (index == keys_.size() || 2 * keys_[index].setups.size() >= options_.max_setups_per_key) {
+    return 0;
+  }
+  const auto [entry, is_new] =
+      keys_[index].setups.try_emplace(ByteReader(digest).ReadArray<sizeof(SetupId)>());
+  return is_new || entry->second > 0 ? ++entry->second : 0;
+}
+
+bool SetupKeyRing::IsRefused(SetupKeyHint hint, const Sha256Digest& digest) const {
+  const size_t index = FindKeyIndex(hint);
+  if (index == keys_.size()) {
+    return false;
+  }
+  const auto entry = keys_[index].setups.find(ByteReader(digest).ReadArray<sizeof(SetupId)>());
+  return entry != keys_[index].setups.end() && entry->second > 0;
 }
 
 Duration SetupKeyRing::GetUnusableDuration(SetupKeyHint hint, Instant now) const {
@@ -66,8 +85,7 @@ Duration SetupKeyRing::GetUnusableDuration(SetupKeyHint hint, Instant now) const
 
 Instant SetupKeyRing::GetRotationDeadline() const {
   // Peers may use either published key.
-  const size_t setup_count =
-      std::max(keys_[0].accepted_setups.size(), keys_[1].accepted_setups.size());
+  const size_t setup_count = std::max(keys_[0].setups.size(), keys_[1].setups.size());
   if (2 * setup_count >= options_.max_setups_per_key) {
     return std::min(scheduled_rotation_, last_rotation_ + options_.min_rotation_interval);
   }

@@ -3,7 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <deque>
-#include <set>
+#include <map>
 
 #include "base/bytes.h"
 #include "base/random.h"
@@ -23,6 +23,8 @@ enum class SetupAdmission : uint8_t {
   kAccepted,
   // Accepted before: the caller must not create a session.
   kRepeated,
+  // Recorded by RefuseSetup().
+  kRefused,
   // Not recorded, because the key's table is full. Every later copy gets the same result for as
   // long as the key is usable, so this refusal is final.
   kTableFull,
@@ -61,9 +63,14 @@ class SetupKeyRing {
   // Installs a renewed certificate for the same signing key.
   void SetCertificate(Certificate certificate);
 
-  // Records a session setup, identified by the Noise handshake hash after message 1. It can move
+  // Records a session setup, identified by the `digest` of its message 1. It can move
   // GetRotationDeadline() earlier.
-  SetupAdmission AdmitSetup(SetupKeyHint hint, const Sha256Digest& handshake_hash);
+  SetupAdmission AdmitSetup(SetupKeyHint hint, const Sha256Digest& digest);
+  // Records that an unauthenticated setup must never be accepted, and returns the number of such
+  // calls for it. Returns 0 if a refusal would not be final: the setup was accepted, the key is
+  // unusable, or its table is half full.
+  uint64_t RefuseSetup(SetupKeyHint hint, const Sha256Digest& digest);
+  bool IsRefused(SetupKeyHint hint, const Sha256Digest& digest) const;
 
   // Returns a lower bound on the time for which no process of this identity could accept a setup
   // for `hint`: zero for a usable key.
@@ -74,12 +81,13 @@ class SetupKeyRing {
   void RotateKeys(Instant now);
 
  private:
-  // 128 bits of the handshake hash.
+  // 128 bits of the digest.
   using SetupId = std::array<uint8_t, 16>;
 
   struct UsableKey {
     DhKeyPair key_pair;
-    std::set<SetupId> accepted_setups;
+    // The number of refusals of each setup, which is 0 for an accepted one.
+    std::map<SetupId, uint64_t> setups;
   };
   struct RetiredKey {
     SetupKeyHint hint{};

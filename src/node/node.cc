@@ -97,6 +97,10 @@ class Node::Components final : public CircuitHandler {
     }
   }
 
+  std::optional<Bytes> RefuseSession(const CircuitHeader& header) override {
+    return sessions.RefuseSession(header.circuit_id, header.setup.value());
+  }
+
   NodeConfig config;
   Instant last_poll_time = kDistantFuture;
   NodeCounters counters;

@@ -29,6 +29,9 @@ constexpr Duration kMinBusyTime = 3s;
 // that still arrive are served, unless the wait reaches the second value.
 constexpr Duration kGraceDuration = 700ms;
 constexpr Duration kMaxGraceWait = 1800ms;
+// One read of a full socket can hold seconds of work, which shows only when its replies are
+// written.
+constexpr Duration kMaxCpuGraceWait = 600ms;
 // Draining ends below the first wait. The second shows that the limit was far too high.
 constexpr Duration kDrainedWait = 20ms;
 constexpr Duration kRelapseWait = 100ms;
@@ -49,6 +52,8 @@ constexpr double kChanceGain = 0.06;
 // A decrease goes to the carried rate, within these fractions of the limit.
 constexpr double kMaxDecrease = 0.82;
 constexpr double kDecrease = 0.9;
+// A limit near the capacity forms a queue at least this often.
+constexpr Duration kMaxQueueInterval = 1s;
 // Covers the wait for a reply's last packet and for its acknowledgment.
 constexpr Duration kFeedbackDelay = 70ms;
 
@@ -63,7 +68,8 @@ struct Parameters {
   double min_limit = 0.45;
   // Above the lowest limit, no stream is admitted behind this multiple of the target delay.
   int late_factor = 2;
-  // The increase accelerates only below this fraction of the target delay.
+  // The increase accelerates only below this fraction of the target delay, or after
+  // kMaxQueueInterval.
   double max_acceleration_delay = 1;
   // Below this fraction of the capacity it accelerates too.
   double fast_recovery_limit = 0;
@@ -240,7 +246,7 @@ void AdmissionController::DetectOverload(Instant now, const Arrival& arrival, co
 void AdmissionController::StartDraining(Instant now, const Sample& sample, Bandwidth service_rate,
                                         double queued_bytes) {
   const Duration wait = service_rate.GetTransferTime(queued_bytes);
-  if (wait >= kMaxGraceWait) {
+  if (wait >= (bottleneck_ == Bottleneck::kCpu ? kMaxCpuGraceWait : kMaxGraceWait)) {
     grace_end_time_ = kDistantPast;
   } else if (state_ == State::kOpen) {
     grace_end_time_ = now + kGraceDuration;
@@ -280,8 +286,10 @@ void AdmissionController::AdaptLimit(Instant now, const Sample& sample) {
       limit_ >= capacity_ * kMaxLimit && last_queue_time_ < period_start_time_;
   const Parameters& parameters = GetParameters(bottleneck_);
   const Duration delay = delay_sum_ / delay_count_;
+  const double max_delay_fraction =
+      now - last_queue_time_ > kMaxQueueInterval ? 1 : parameters.max_acceleration_delay;
   step_factor_ = (is_beyond_capacity || limit_ < capacity_ * parameters.fast_recovery_limit) &&
-                         delay < Scale(target, parameters.max_acceleration_delay)
+                         delay < Scale(target, max_delay_fraction)
                      ? 2 * step_factor_
                      : 1;
   delay_sum_ = {};

@@ -24,10 +24,13 @@ constexpr size_t kMinSharedLinkCount = 128;
 }  // namespace
 
 void LoadMonitor::AddEvent(Instant now, Instant due_time) {
-  if (now - std::max(due_time, std::exchange(last_event_time_, now)) > kMinStallTime) {
-    stall_end_time_ = now;
+  const Instant wait_start_time = std::max(due_time, std::exchange(last_event_time_, now));
+  if (now - wait_start_time > kMinStallTime) {
+    // Stalls that follow each other are the long iterations of an overloaded loop.
+    const bool is_isolated = wait_start_time - std::exchange(last_stall_time_, now) > kMinStallTime;
+    stall_end_time_ = is_isolated ? now : stall_end_time_;
   }
-  if (due_time < stall_end_time_) {
+  if (due_time < stall_end_time_ && now < stall_end_time_ + kMinStallTime) {
     return;
   }
   latest_delay_ = now - due_time;
@@ -62,6 +65,13 @@ void LoadMonitor::FinishWindow(Instant now) {
                         GetDelay(now) >= kMinLateness ? delays_[0] : Duration(), min_delay});
   late_until_ = lateness_ >= kMinLateness ? now + kWindowTimeout : kDistantPast;
   shared_until_ = std::max(shared_until_, late_until_ + kSharedHoldTime);
+}
+
+void LoadMonitor::HandleBackgroundWait(Instant now, Duration wait) {
+  if (wait > kSaturationDelay) {
+    lateness_ = std::max(GetLateness(now), wait);
+    late_until_ = now + kWindowTimeout;
+  }
 }
 
 void LoadMonitor::SetLinkCount(size_t link_count) {

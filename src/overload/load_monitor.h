@@ -26,10 +26,22 @@ class LoadMonitor {
   // Streams are being refused for lack of CPU time. That keeps the delay short, but the node stays
   // late, so that bulk and background work do not take the time that the refusals have freed.
   void HandleRefusals(Instant now) { refusal_time_ = now; }
+  // New handshakes would `wait` for the background threads. Their senders must not time out.
+  void HandleBackgroundWait(Instant now, Duration wait);
   void SetLinkCount(size_t link_count);
   // Makes the node shared whatever it measures.
   void ForceShared() { shared_until_ = kDistantFuture; }
 
+  // The queue is about to exceed the timeouts of hundreds of peers, whose retries would multiply
+  // the load. No new stream or session may add to it.
+  bool IsSaturated(Instant now) const {
+    return has_many_links_ && latest_delay_ > kSaturationDelay && GetDelay(now) > kMinLateness;
+  }
+  // True for a datagram that has waited so long in a standing queue that its sender has timed out.
+  // Dropping it costs far less than handling it, which bounds the wait at any arrival rate.
+  bool ShouldDrop(Instant now, Instant receive_time) const {
+    return has_many_links_ && now - receive_time > kMaxDatagramAge;
+  }
   // How long the event that is being handled has waited.
   Duration GetLatestDelay() const { return latest_delay_; }
   // The standing queue now.
@@ -46,6 +58,9 @@ class LoadMonitor {
   BulkThrottle& GetBulkThrottle() { return bulk_throttle_; }
 
  private:
+  static constexpr Duration kSaturationDelay = 80ms;
+  static constexpr Duration kMaxDatagramAge = 400ms;
+
   void FinishWindow(Instant now);
 
   Instant window_start_time_ = kDistantPast;
@@ -56,6 +71,7 @@ class LoadMonitor {
   std::array<Duration, 3> delays_{};
   // Events that were due before this time waited for a stall that has been counted.
   Instant stall_end_time_ = kDistantPast;
+  Instant last_stall_time_ = kDistantPast;
   Instant last_event_time_ = kDistantPast;
 
   Duration lateness_{};

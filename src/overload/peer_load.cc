@@ -11,6 +11,8 @@ constexpr Duration kLoadLifetime = 5s;
 constexpr Duration kSessionLatenessLifetime = 2s;
 // Of a shared node that has restarted, to which all its peers reconnect at once.
 constexpr Duration kRestartLateness = 200ms;
+// The mean. Refusals must end within 3 s of an overload.
+constexpr Duration kSessionBackoff = 1500ms;
 // A queue can double before it is announced, and its tail exceeds its mean.
 constexpr int kTimeoutFactor = 3;
 // Probes wait twice as long as retransmissions. This keeps a failover within the 3 s of P2.
@@ -20,6 +22,9 @@ constexpr Duration kBudget = 1s;
 // A retry takes this multiple of the lateness from the budget, up to the maximum.
 constexpr int kRetryCostFactor = 10;
 constexpr Duration kMaxRetryCost = 600ms;
+// A shared peer that does not answer may be too late to say so. Once the first retry has been
+// unanswered for the time of a failover, each retry costs the rest of the silence.
+constexpr Duration kFreeSilence = 1s;
 // This many packets of the peer pay for one retry, as in gRPC's retry throttling.
 constexpr int kPacketsPerRetry = 10;
 // Between pieces of background work while a CPU limits bulk, and while it is late or shared too.
@@ -33,6 +38,7 @@ constexpr Duration kMaxResumeDelay = 60s;
 void PeerLoad::HandlePacket(const CpuLoad& load) {
   load_ = load;
   is_known_ = true;
+  silence_.reset();
   if (load.is_shared && load.lateness > Duration::zero()) {
     shortage_time_ = runtime_.GetNow();
     resume_fraction_ = resume_fraction_ ? *resume_fraction_ : runtime_.GetRandom().DrawFraction();
@@ -52,6 +58,10 @@ void PeerLoad::AssumeLate() {
   load_.lateness =
       std::max(GetLateness(), load_.is_shared ? kRestartLateness : LoadMonitor::kMinLateness);
   expiry_ = runtime_.GetNow() + kLoadLifetime;
+}
+
+void PeerLoad::HandleSessionRefusal() {
+  session_backoff_end_ = runtime_.GetNow() + runtime_.GetRandom().DrawInterval(kSessionBackoff);
 }
 
 Duration PeerLoad::GetTotalLateness() const {
@@ -80,6 +90,10 @@ SessionLimits PeerLoad::GetSessionLimits(bool is_responder_shared, Duration rout
     limits.max_copy_count = 1;
     limits.repeats_routine_probes = false;
   }
+  // The copies of the first attempt were not all lost by chance.
+  if (load_.is_shared && silence_) {
+    limits.max_copy_count = 0;
+  }
   // `session_lateness_` may be the queue of a link, to which a ping adds little.
   const Instant now = runtime_.GetNow();
   if ((now < expiry_ && IsLate(load_.lateness)) || own_load_.GetLateness(now) > Duration::zero()) {
@@ -89,7 +103,8 @@ SessionLimits PeerLoad::GetSessionLimits(bool is_responder_shared, Duration rout
 }
 
 Duration PeerLoad::GetRetryCost() const {
-  return std::min(kRetryCostFactor * GetTotalLateness(), kMaxRetryCost);
+  const Duration backoff = load_.is_shared && silence_ ? silence_->duration - kFreeSilence : 0s;
+  return std::min(std::max(kRetryCostFactor * GetTotalLateness(), backoff), kMaxRetryCost);
 }
 
 Instant PeerLoad::GetRetryTime() const {
@@ -99,6 +114,12 @@ Instant PeerLoad::GetRetryTime() const {
 }
 
 void PeerLoad::ChargeRetry() {
+  ChargeBudget();
+  const Instant start_time = silence_ ? silence_->start_time : runtime_.GetNow();
+  silence_ = {start_time, runtime_.GetNow() - start_time};
+}
+
+void PeerLoad::ChargeBudget() {
   const Instant now = runtime_.GetNow();
   full_time_ = std::min(std::max(full_time_, now) + GetRetryCost(), now + kBudget);
 }
@@ -118,12 +139,18 @@ bool PeerLoad::TryChargeBackgroundWork() {
   return is_allowed;
 }
 
-bool PeerLoad::TryChargeCopy() { return TryCharge(kBudget / 2); }
-
-bool PeerLoad::TryCharge(Duration reserve) {
-  const bool is_allowed = GetRetryTime() + reserve <= runtime_.GetNow();
+bool PeerLoad::TryChargeRetry() {
+  const bool is_allowed = GetRetryTime() <= runtime_.GetNow();
   if (is_allowed) {
     ChargeRetry();
+  }
+  return is_allowed;
+}
+
+bool PeerLoad::TryChargeCopy() {
+  const bool is_allowed = GetRetryTime() + (kBudget / 2) <= runtime_.GetNow();
+  if (is_allowed) {
+    ChargeBudget();
   }
   return is_allowed;
 }

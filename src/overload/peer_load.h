@@ -20,10 +20,17 @@ class PeerLoad {
 
   // Call for each packet of the peer, with the load that it announces.
   void HandlePacket(const CpuLoad& load);
+  // Call for each packet of a session with the peer, on any route.
+  void HandleSessionPacket() { silence_.reset(); }
   // For an OpenLimitFrame, which also passes relays, and covers the queues of the peer's links.
   void SetLateness(Duration lateness);
   // Counts the peer as late until its next packet.
   void AssumeLate();
+  // Counts the peer as shared until its first packet.
+  void AssumeShared() { load_.is_shared = load_.is_shared || !is_known_; }
+  // The peer has refused a session. This node then refuses new ones itself for a random time.
+  void HandleSessionRefusal();
+  bool IsRefusingSessions() const { return runtime_.GetNow() < session_backoff_end_; }
 
   // As the peer last announced. Zero after a silence that shows a failure rather than an overload.
   Duration GetLateness() const {
@@ -45,7 +52,7 @@ class PeerLoad {
   Instant GetRetryTime() const;
   // Call for each timeout, at or after GetRetryTime().
   void ChargeRetry();
-  bool TryChargeRetry() { return TryCharge({}); }
+  bool TryChargeRetry();
   // Leaves half of the budget to the retries that follow timeouts.
   bool TryChargeCopy();
   // For work that can wait, such as discovery and route search. It is free while both nodes have
@@ -53,7 +60,13 @@ class PeerLoad {
   bool TryChargeBackgroundWork();
 
  private:
-  bool TryCharge(Duration reserve);
+  // From the first retry since the peer's last packet to the latest.
+  struct Silence {
+    Instant start_time;
+    Duration duration;
+  };
+
+  void ChargeBudget();
   // A round trip waits for both event loops.
   Duration GetTotalLateness() const;
   Duration GetTimeoutMargin(Duration route_delay) const;
@@ -66,6 +79,8 @@ class PeerLoad {
   Instant expiry_ = kDistantPast;
   Duration session_lateness_{};
   Instant session_expiry_ = kDistantPast;
+  Instant session_backoff_end_ = kDistantPast;
+  std::optional<Silence> silence_;
   // When the budget will be full again.
   Instant full_time_ = kDistantPast;
   // When a shared peer was last short of CPU time, and this node's random position among the peers

@@ -266,7 +266,6 @@ void Circuit::HandleRecoveryTimer() {
     return;
   }
   if (now >= recovery_.GetHealthDeadline(now, GetMargins())) {
-    ChargeRetry();
     recovery_.GetHealth().HandleTimeout(now);
     needs_setup_ = is_opener_;
     if (IsFailingOutbound()) {
@@ -274,6 +273,7 @@ void Circuit::HandleRecoveryTimer() {
       telemetry_.ResetMaxDatagramSize();
     }
     if (!awaits_opener_) {
+      ChargeRetry();
       SendProbe();
     }
     NotifyHealthChange();

@@ -121,6 +121,7 @@ bool OpenerSession::HandleRejection(const Circuit& circuit, ByteView body) {
     // This refusal is final, so no data was accepted. Restarted streams record that.
     std::unique_ptr<StreamMultiplexer> refused = std::exchange(streams_, CreateMultiplexer());
     refused->MoveStreams(*streams_, kDistantPast, error);
+    GetPeerLoad().HandleSessionRefusal();
   }
   Close(error);
   return true;
@@ -317,7 +318,8 @@ Instant OpenerSession::SendProbes() {
     Duration interval =
         Scale(is_active ? active_interval : limits.idle_probe_interval, interval_factor_);
     if (awaits_reply) {
-      interval = std::min<Duration>(interval, (2 * circuit->GetRtt()) + 10ms);
+      interval = std::min<Duration>(interval,
+                                    (2 * circuit->GetRtt()) + 10ms + limits.retransmission_margin);
     }
     if (awaits_recovery) {
       interval = std::min(interval, kRecoveryProbeInterval);

@@ -231,6 +231,7 @@ void Session::HandleFrames(Circuit& circuit, Priority priority, const PacketFram
   const Instant now = runtime_.GetNow();
   last_receive_time_ = now;
   stall_.HandlePacketReceived();
+  GetPeerLoad().HandleSessionPacket();
   if (is_closed_) {
     return;
   }

@@ -11,6 +11,8 @@ constexpr size_t kMaxSessionCount = 65'536;
 constexpr size_t kMaxSessionCountPerPeer = 64;
 constexpr size_t kMaxClosedSessionCount = 16'384;
 constexpr size_t kMaxRejectionMessageSize = 200;
+// A first flight has up to this many copies of its setup, and each refusal costs a signature.
+constexpr uint64_t kCopiesPerRefusal = 4;
 // The wall clock may step.
 constexpr std::chrono::seconds kMaxExpiryCheckInterval = 1min;
 
@@ -102,6 +104,9 @@ Result<StreamMultiplexer*> SessionTable::AcquireMultiplexer(NodeId destination) 
   if (openers_.size() >= kMaxSessionCount) {
     return MakeError(ErrorCode::kOverloaded, "session refused: max_sessions={}", kMaxSessionCount);
   }
+  if (context_.links.AcquireNeighbor(destination)->GetPeerLoad().IsRefusingSessions()) {
+    return MakeError(ErrorCode::kOverloaded, "session refused: the peer has just refused one");
+  }
   const auto [entry, is_new] = openers_.try_emplace(destination);
   if (is_new) {
     entry->second = std::make_unique<OpenerSession>(context_, destination);
@@ -153,7 +158,7 @@ bool SessionTable::HandlePacket(Neighbor& from, const IncomingPayload& payload,
     return false;
   }
   ResponderSession* session =
-      setup.IsEarly() ? FindEarlySession(from, payload, setup) : FindSession(from, id, setup);
+      setup.IsEarly() ? FindEarlySession(from, payload, id, setup) : FindSession(from, id, setup);
   if (session == nullptr) {
     return true;
   }
@@ -173,9 +178,8 @@ void SessionTable::HandleHeldPacket(const HeldPacket& packet) {
   context_.link_context.counters.invalid_datagrams += is_valid ? 0 : 1;
 }
 
-ResponderSession* SessionTable::FindEarlySession(const Neighbor& from,
-                                                 const IncomingPayload& payload,
-                                                 const CircuitSetup& setup) {
+ResponderSession* SessionTable::FindEarlySession(Neighbor& from, const IncomingPayload& payload,
+                                                 CircuitId id, const CircuitSetup& setup) {
   // A repeat joins the live session, even if its setup key has been retired since.
   const Sha256Digest digest = ComputeSha256(setup.initiation);
   if (const auto entry = responders_by_initiation_.find(digest);
@@ -185,6 +189,13 @@ ResponderSession* SessionTable::FindEarlySession(const Neighbor& from,
   const auto packet = std::make_shared<HeldPacket>(from.GetId(), payload);
   if (context_.handshakes.IsPending(digest)) {
     context_.handshakes.DeferPacket(digest, [this, packet] { HandleHeldPacket(*packet); });
+    return nullptr;
+  }
+  if (context_.handshakes.IsBacklogged(HandshakeService::HandshakeKind::kSession) ||
+      context_.handshakes.GetSetupKeys().IsRefused(SetupKeyHint{setup.key_hint}, digest)) {
+    if (const std::optional<Bytes> refusal = RefuseSession(id, setup)) {
+      from.SendPayload(PayloadKind::kCircuit, *refusal);
+    }
     return nullptr;
   }
   context_.handshakes.Accept(
@@ -200,6 +211,19 @@ ResponderSession* SessionTable::FindEarlySession(const Neighbor& from,
         }
       });
   return nullptr;
+}
+
+std::optional<Bytes> SessionTable::RefuseSession(CircuitId id, const CircuitSetup& setup) {
+  const Sha256Digest digest = ComputeSha256(setup.initiation);
+  if (setup.responder != context_.own_id || context_.handshakes.IsPending(digest)) {
+    return std::nullopt;
+  }
+  const uint64_t copy_count =
+      context_.handshakes.GetSetupKeys().RefuseSetup(SetupKeyHint{setup.key_hint}, digest);
+  if (copy_count % kCopiesPerRefusal != 1) {
+    return std::nullopt;
+  }
+  return BuildRejection(id, setup, context_.handshakes.MakeBacklogError(), {});
 }
 
 ResponderSession* SessionTable::FindSession(Neighbor& from, CircuitId id,
@@ -231,8 +255,11 @@ bool SessionTable::AcceptSession(Neighbor& from, CircuitId id, const CircuitSetu
   if (acceptance->certificate->GetId() != setup.opener) {
     return false;
   }
-  const SetupAdmission admission =
-      setup_keys.AdmitSetup(hint, acceptance->noise.GetHandshakeHash());
+  const SetupAdmission admission = setup_keys.AdmitSetup(hint, ComputeSha256(setup.initiation));
+  if (admission == SetupAdmission::kRefused) {
+    SendRejection(from, id, setup, context_.handshakes.MakeBacklogError(), {});
+    return false;
+  }
   if (admission == SetupAdmission::kRepeated) {
     SendRejection(from, id, setup, {ErrorCode::kReset, DescribeLostSession(ErrorCode::kReset)}, {});
     return false;
@@ -257,8 +284,15 @@ bool SessionTable::AcceptSession(Neighbor& from, CircuitId id, const CircuitSetu
 
 void SessionTable::SendRejection(Neighbor& to, CircuitId id, const CircuitSetup& setup,
                                  const Error& error, Duration unusable_duration) {
+  if (const std::optional<Bytes> packet = BuildRejection(id, setup, error, unusable_duration)) {
+    to.SendPayload(PayloadKind::kCircuit, *packet);
+  }
+}
+
+std::optional<Bytes> SessionTable::BuildRejection(CircuitId id, const CircuitSetup& setup,
+                                                  const Error& error, Duration unusable_duration) {
   if (!context_.handshakes.TryConsumeBudget(HandshakeService::SignatureOperation::kSign)) {
-    return;
+    return std::nullopt;
   }
   const SetupKeyRing& setup_keys = context_.handshakes.GetSetupKeys();
   Bytes packet;
@@ -271,7 +305,7 @@ void SessionTable::SendRejection(Neighbor& to, CircuitId id, const CircuitSetup&
       writer);
   writer.WriteBytes(setup_keys.GetIdentity().signing_key.SignMessage(
       kRejectionLabel, BuildRejectionTranscript(ByteView(packet).subspan(header_size), setup)));
-  to.SendPayload(PayloadKind::kCircuit, packet);
+  return packet;
 }
 
 void SessionTable::RetireSession(Session& session) {

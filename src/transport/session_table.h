@@ -34,6 +34,9 @@ class SessionTable {
   bool HandlePacket(Neighbor& from, const IncomingPayload& payload, const CircuitHeader& header,
                     MutableByteView body);
   void HandleNotice(const Neighbor& from, const CircuitNotice& notice);
+  // Refuses an early `setup` without its handshake. Returns the circuit packet that says so, unless
+  // the refusal would not be final or an earlier copy of the setup was answered.
+  std::optional<Bytes> RefuseSession(CircuitId id, const CircuitSetup& setup);
 
   // Appends the sessions of one of 256 partitions, over which they are spread evenly.
   void ListSessions(uint8_t partition, std::vector<SessionMetrics>& sessions) const;
@@ -51,7 +54,7 @@ class SessionTable {
   void HandleHeldPacket(const HeldPacket& packet);
   // Returns the session that the early `setup` names. If there is none, returns null, and handles
   // the packet again once its handshake has been accepted.
-  ResponderSession* FindEarlySession(const Neighbor& from, const IncomingPayload& payload,
+  ResponderSession* FindEarlySession(Neighbor& from, const IncomingPayload& payload, CircuitId id,
                                      const CircuitSetup& setup);
   // Returns the session that the token of `setup` names, or sends a rejection and returns null.
   ResponderSession* FindSession(Neighbor& from, CircuitId id, const CircuitSetup& setup);
@@ -60,6 +63,9 @@ class SessionTable {
                      const Result<HandshakeService::Acceptance>& acceptance);
   void SendRejection(Neighbor& to, CircuitId id, const CircuitSetup& setup, const Error& error,
                      Duration unusable_duration);
+  // Returns nothing if the budget for signatures is spent.
+  std::optional<Bytes> BuildRejection(CircuitId id, const CircuitSetup& setup, const Error& error,
+                                      Duration unusable_duration);
 
   void CheckAuthorizations();
   void ScheduleExpiryCheck(const Certificate& certificate);

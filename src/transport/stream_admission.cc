@@ -155,6 +155,9 @@ Result<> NodeAdmission::AdmitStream(const Arrival& arrival, bool is_own_stream, 
   if (uplink_.IsOverloaded(now)) {
     context_.uplink.GetInteractiveShaper(now).HandleRefusals(now);
   }
+  if (context_.load.IsSaturated(now)) {
+    return MakeRefusal(cpu_.GetOpenLimit(now));
+  }
   if (!is_own_stream && (cpu_.IsInGracePeriod(now) || uplink_.IsInGracePeriod(now))) {
     ++admitted_count_;
     return {};

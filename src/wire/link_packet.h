@@ -46,6 +46,9 @@ enum class SetupType : uint8_t {
   // For one of two processes that use the same identity. Body, under the MeshCipher: its record, as
   // the sender holds it.
   kHeldRecord = 12,
+  // Answers a session's setup on a link whose hello was refused. Body: the link ID, and a circuit
+  // packet with a SessionRejection.
+  kSessionRefusal = 13,
 };
 
 struct SetupDatagram {

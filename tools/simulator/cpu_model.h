@@ -34,15 +34,22 @@ class CpuModel {
     idle_time_ = std::max(idle_time_, now) + cost;
     total_cost_ += cost;
   }
-  // Runs `work` within RunWork(), and charges only the event loop's part of it.
+  // Runs `work` within RunWork(), and charges only the event loop's part unless `is_single_core`.
   template <typename Work>
-  void RunBackgroundWork(const Work& work) {
+  void RunBackgroundWork(const Work& work, bool is_single_core) {
     const uint64_t operation_count = GetKeyOperationCount();
     work();
-    GetKeyOperationCount() = operation_count;
+    if (!is_single_core) {
+      GetKeyOperationCount() = operation_count;
+    }
     pending_cost_ += kBackgroundWorkCost;
   }
 
+  // Between the handshakes of a thread that gets half of the core. A link's and a session's have
+  // seven operations together.
+  Duration GetSingleCoreTaskInterval() const {
+    return packet_cost_ * static_cast<int64_t>(7 * kKeyOperationCost);
+  }
   // Within RunWork(): the time that its packets have taken so far.
   Duration GetPendingCost() const { return packet_cost_ * static_cast<int64_t>(pending_cost_); }
   // When the work so far ends.

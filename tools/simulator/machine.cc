@@ -53,7 +53,8 @@ SocketAddress Simulator::Machine::GetLocalAddress() const {
 void Simulator::Machine::Start() {
   const Duration now = simulator_.now_;
   runtime_.emplace(process_random_, clock_.ToInstant(now), clock_.ToWallTime(now));
-  executor_.emplace(*runtime_);
+  executor_.emplace(*runtime_,
+                    simulator_.options_.is_single_core ? cpu_.GetSingleCoreTaskInterval() : 0s);
   node_ = std::make_unique<Node>(*runtime_, *this, *this, *this, identity_,
                                  simulator_.verification_cache_, simulator_.MakeConfig(index_));
   if (const auto& make_application = simulator_.options_.make_application) {
@@ -242,8 +243,11 @@ Result<> Simulator::Machine::WriteValue(std::string_view name, ByteView value) {
 }
 
 void Simulator::Machine::Submit(std::function<void()> work, std::function<void()> completion) {
-  executor_->Submit([this, work = std::move(work)] { cpu_.RunBackgroundWork(work); },
-                    std::move(completion));
+  executor_->Submit(
+      [this, work = std::move(work)] {
+        cpu_.RunBackgroundWork(work, simulator_.options_.is_single_core);
+      },
+      std::move(completion));
 }
 
 }  // namespace vantage::testbed

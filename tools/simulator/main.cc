@@ -37,6 +37,7 @@ struct Arguments {
   double network_stall_percent = 0;
   double stall_ms = ToMilliseconds(StallSpec().mean_duration);
   double packet_cost_us = 0;
+  bool is_single_core = false;
   double start_spread_s = ToSeconds(kDefaultStartSpread);
   size_t thread_count = 1;
   bool prints_json = false;
@@ -79,6 +80,8 @@ void DefineOptions(CLI::App& app, Arguments& arguments) {
       ->check(CLI::Range(0.01, 1e3));
   app.add_option("--cpu-us", arguments.packet_cost_us, "CPU time of a datagram sent or received")
       ->check(CLI::Range(0.0, 1e4));
+  app.add_flag("--single-core", arguments.is_single_core,
+               "With --cpu-us: handshakes share the event loop's core");
   app.add_option("--start-spread", arguments.start_spread_s, "Seconds over which the homes start")
       ->check(CLI::Range(0.0, 1e5));
   app.add_flag("--json", arguments.prints_json, "Print only the metrics, as JSON");
@@ -114,6 +117,7 @@ Result<SimulatorOptions> MakeOptions(const Arguments& arguments) {
       .network_stalls = {arguments.network_stall_percent / 100,
                          FromMilliseconds(arguments.stall_ms)},
       .packet_cost = FromMilliseconds(arguments.packet_cost_us / 1000),
+      .is_single_core = arguments.is_single_core,
       .start_spread = FromSeconds(arguments.start_spread_s)};
   for (const std::string_view setting : arguments.settings) {
     const size_t separator = setting.find('=');

@@ -62,6 +62,8 @@ struct SimulatorOptions {
   StallSpec network_stalls;
   // The CPU time of each datagram that a process sends or receives; see CpuModel.
   Duration packet_cost{};
+  // Handshake threads take their time from the event loop's core.
+  bool is_single_core = false;
   // Processes start at random times within this interval, from -Scenario::settle. Offices start
   // within kDefaultStartSpread at most.
   Duration start_spread = kDefaultStartSpread;
