@@ -16,8 +16,9 @@
 namespace vantage {
 namespace {
 
-// Bounds the time for which local sockets can keep the core from being polled.
-constexpr size_t kMaxEventsPerTurn = 256;
+// Bounds the time for which local sockets can keep the core from being polled. It covers the
+// events that one turn's datagrams cause.
+constexpr size_t kMaxEventsPerTurn = 1024;
 
 // Reading the CPU time is a system call. Unlike the time spent awake, it does not grow on a machine
 // that has no core to spare.

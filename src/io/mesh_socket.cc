@@ -15,7 +15,9 @@
 namespace vantage {
 namespace {
 
-constexpr int kMaxBatchesPerTurn = 8;
+// A backlog is read five times per turn. The node must finish the resulting work within that turn,
+// so that an overload queues in the socket, where LoadMonitor measures it.
+constexpr int kMaxBatchesPerRead = 2;
 
 void SetMeshOptions(int socket, int family) {
   // The forced variants exceed net.core.rmem_max and wmem_max, and need CAP_NET_ADMIN.
@@ -140,7 +142,7 @@ MeshSocketStatistics MeshSocket::GetStatistics() const {
 // would drop acknowledgments and then spend its time on needless retransmissions.
 void MeshSocket::ReceiveDatagrams() {
   int batch_count = 0;
-  while (ReceiveBatch() && ++batch_count < kMaxBatchesPerTurn) {
+  while (ReceiveBatch() && ++batch_count < kMaxBatchesPerRead) {
   }
 }
 

@@ -155,13 +155,17 @@ void BulkThrottle::HandleBulkSent(Instant now, size_t byte_count) {
   send_budget_.Consume(limit_ ? static_cast<double>(byte_count) : 0);
 }
 
-Instant BulkThrottle::GetReleaseTime(Instant now, size_t waiting_link_count) {
+Bandwidth BulkThrottle::GetLinkRate() const {
+  return limit_ ? std::max(*limit_ / waiting_link_count_,
+                           Bandwidth::FromBytes(kFullPacketSize, kMaxPacketInterval))
+                : Bandwidth::Unlimited();
+}
+
+Instant BulkThrottle::GetReleaseTime(Instant now) {
   if (!limit_) {
     return now;
   }
-  const Bandwidth rate = std::max(
-      *limit_, Bandwidth::FromBytes(static_cast<double>(waiting_link_count) * kFullPacketSize,
-                                    kMaxPacketInterval));
+  const Bandwidth rate = GetLinkRate() * waiting_link_count_;
   send_budget_.Refill(now, rate, rate.GetBytesIn(3 * BatchGrid::kTick));
   return std::max(now, send_budget_.GetReleaseTime());
 }

@@ -40,7 +40,12 @@ class BulkThrottle {
   // The node batches, or much of its bulk comes from nodes that do.
   bool NeedsBatchGrid() const { return is_batching_ || has_batching_source_; }
   // A result that is not after `now` allows one link's turn at bulk priority.
-  Instant GetReleaseTime(Instant now, size_t waiting_link_count = 1);
+  Instant GetReleaseTime(Instant now);
+  void SetWaitingLinkCount(size_t count) {
+    waiting_link_count_ = std::max(1.0, static_cast<double>(count));
+  }
+  // Each waiting link's share of the limit.
+  Bandwidth GetLinkRate() const;
   // Returns the rate to which the sender of a link that now delivers `link_rate` must keep.
   Bandwidth GetReceiveLimit(Instant now, Bandwidth link_rate) const;
   CpuMetrics GetMetrics() const { return {mean_delay_, is_batching_, limit_}; }
@@ -77,6 +82,7 @@ class BulkThrottle {
   // Of each direction.
   std::optional<Bandwidth> limit_;
   std::optional<Reduction> reduction_;
+  double waiting_link_count_ = 1;
   TokenBucket send_budget_;
   RateMeter send_rate_{200ms};
   RateMeter receive_rate_{200ms};

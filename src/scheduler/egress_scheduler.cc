@@ -169,15 +169,19 @@ size_t EgressPort::ServeSource(PriorityQueue& queue) {
   return size;
 }
 
+double EgressScheduler::GetBulkQuantum() const {
+  return std::min(shaper_.GetFairRate(runtime_.GetNow()), bulk_throttle_.GetLinkRate())
+      .GetBytesIn(kBulkRoundDuration);
+}
+
 void EgressScheduler::SendPackets() {
   resume_timer_.Cancel();
+  bulk_throttle_.SetWaitingLinkCount(ready_ports_[GetIndex(Priority::kBulk)].GetSize());
   runtime_.GetBatchGrid().SetActive(bulk_throttle_.NeedsBatchGrid());
   // A circuit's consecutive packets share a wake-up and an acknowledgment beyond a relay.
-  source_quantum_ =
-      bulk_throttle_.NeedsBatchGrid()
-          ? std::min((kMaxBatchLength - 1) * kFullPacketSize,
-                     shaper_.GetFairRate(runtime_.GetNow()).GetBytesIn(kBulkRoundDuration))
-          : 0;
+  source_quantum_ = bulk_throttle_.NeedsBatchGrid()
+                        ? std::min((kMaxBatchLength - 1) * kFullPacketSize, GetBulkQuantum())
+                        : 0;
   shaper_.SetWaitingLinkCount(ready_ports_[GetIndex(Priority::kLargeMessage)].GetSize() +
                               ready_ports_[GetIndex(Priority::kBulk)].GetSize());
   PacketCounts packet_counts{};
@@ -214,7 +218,7 @@ int EgressScheduler::ServePort(EgressPort::PriorityQueue& queue) {
   const Instant now = runtime_.GetNow();
   const double weight = std::max(kMinWeight, queue.total_weight);
   const double quantum = queue.priority == Priority::kBulk
-                             ? weight * shaper_.GetFairRate(now).GetBytesIn(kBulkRoundDuration)
+                             ? weight * GetBulkQuantum()
                              : std::numeric_limits<double>::infinity();
   // A new pull passes through this priority, which its link must not take for a large message.
   while (queue.priority == Priority::kLargeMessage && !queue.sources.IsEmpty() &&

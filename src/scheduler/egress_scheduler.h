@@ -158,6 +158,8 @@ class EgressScheduler {
   std::optional<Priority> SelectPriority(const PacketCounts& packet_counts);
   // Returns the number of packets sent.
   int ServePort(EgressPort::PriorityQueue& queue);
+  // The bytes of one turn in the bulk priority, per unit of weight.
+  double GetBulkQuantum() const;
   void UpdateBulkCredit(Priority priority, size_t byte_count);
 
   Runtime& runtime_;
