@@ -1,4 +1,4 @@
-vantage_add_library(crypto DEPENDS vantage_wire OpenSSL::Crypto PkgConfig::sodium)
+vantage_add_library(crypto DEPENDS vantage_wire PkgConfig::gcrypt PkgConfig::sodium)
 
 if(BUILD_TESTING)
   find_package(benchmark REQUIRED)

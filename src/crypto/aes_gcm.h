@@ -10,7 +10,7 @@ namespace vantage {
 
 // AES-256-GCM. Input and output are either the same memory or disjoint.
 //
-// Each thread keeps the expansions of its few most recent keys. An expansion takes 1.2 KB, so at a
+// Each thread keeps the expansions of its few most recent keys. An expansion takes 1 KB, so at a
 // node with thousands of peers it is faster to repeat it than to load it from memory.
 class AesGcm {
  public:

@@ -1,38 +1,37 @@
 #include "crypto/hash.h"
 
 #include <fmt/format.h>
-#include <openssl/evp.h>
+#include <gcrypt.h>
 #include <sodium.h>
 
+#include <algorithm>
+
 #include "base/error.h"
+#include "crypto/gcrypt_setup.h"
 #include "wire/byte_io.h"
 
 namespace vantage {
 namespace {
 
-void RestartDigest(EVP_MD_CTX* context) {
-  // EVP_sha256() would repeat the provider lookup in every call.
-  static const EVP_MD* const kAlgorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
-  CheckInvariant(context != nullptr && EVP_DigestInit_ex2(context, kAlgorithm, nullptr) == 1,
-                 "OpenSSL provides SHA-256");
+gcry_md_hd_t OpenSha256() {
+  InitializeGcrypt();
+  gcry_md_hd_t context = nullptr;
+  CheckInvariant(gcry_md_open(&context, GCRY_MD_SHA256, 0) == 0, "libgcrypt provides SHA-256");
+  return context;
 }
 
 }  // namespace
 
-Sha256Hasher::Sha256Hasher() : context_(EVP_MD_CTX_new(), EVP_MD_CTX_free) {
-  RestartDigest(context_.get());
-}
+Sha256Hasher::Sha256Hasher() : context_(OpenSha256(), gcry_md_close) {}
 
 void Sha256Hasher::Update(ByteView bytes) {
-  CheckInvariant(EVP_DigestUpdate(context_.get(), bytes.data(), bytes.size()) == 1,
-                 "EVP_DigestUpdate succeeds");
+  gcry_md_write(context_.get(), bytes.data(), bytes.size());
 }
 
 Sha256Digest Sha256Hasher::Finish() {
   Sha256Digest digest{};
-  CheckInvariant(EVP_DigestFinal_ex(context_.get(), digest.data(), nullptr) == 1,
-                 "EVP_DigestFinal_ex succeeds");
-  RestartDigest(context_.get());
+  std::copy_n(gcry_md_read(context_.get(), GCRY_MD_SHA256), digest.size(), digest.begin());
+  gcry_md_reset(context_.get());
   return digest;
 }
 

@@ -9,7 +9,7 @@
 
 #include "base/bytes.h"
 
-struct evp_md_ctx_st;
+struct gcry_md_handle;
 
 namespace vantage {
 
@@ -27,7 +27,7 @@ class Sha256Hasher {
   Sha256Digest Finish();
 
  private:
-  std::unique_ptr<evp_md_ctx_st, void (*)(evp_md_ctx_st*)> context_;
+  std::unique_ptr<gcry_md_handle, void (*)(gcry_md_handle*)> context_;
 };
 
 Sha256Digest ComputeSha256(ByteView bytes);

@@ -1,2 +1,2 @@
-vantage_add_library(io DEPENDS vantage_wire OpenSSL::Crypto spdlog::spdlog
+vantage_add_library(io DEPENDS vantage_wire spdlog::spdlog
                     PkgConfig::cares Threads::Threads)

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <linux/sched.h>
 #include <malloc.h>
-#include <openssl/rand.h>
 #include <sys/file.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -11,6 +10,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <cstdlib>
 #include <ctime>
 #include <system_error>
 #include <utility>
@@ -52,8 +52,7 @@ void TimestampConverter::UpdateOffset() {
 void SystemRandom::Fill(MutableByteView output) {
   for (uint8_t& byte : output) {
     if (available_size_ == 0) {
-      CheckInvariant(RAND_bytes(buffer_.data(), static_cast<int>(buffer_.size())) == 1,
-                     "RAND_bytes() succeeds");
+      arc4random_buf(buffer_.data(), buffer_.size());
       available_size_ = buffer_.size();
     }
     byte = std::exchange(buffer_[--available_size_], 0);

@@ -59,7 +59,7 @@ Result<> RunRequest(const std::filesystem::path& socket_path, const std::string&
   ASSIGN_OR_RETURN(client::Client client, client::Client::Open(socket_path));
   ASSIGN_OR_RETURN(client::Stream stream, client.Connect(fmt::format("{}.{}", kServiceName, node)));
   MessageStream messages(stream);
-  // Flushing now overlaps the rest of the setup, such as OpenSSL's, with the first round trip.
+  // Flushing now overlaps the rest of the setup with the first round trip.
   Result<> status = messages.Send(MessageType::kRequest, request.Encode())
                         .and_then([&] { return messages.Flush(); })
                         .and_then([&] { return exchange_messages(messages); });
