@@ -1,8 +1,8 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <cstddef>
 #include <cstdint>
-#include <vector>
 
 namespace vantage {
 
@@ -29,7 +29,10 @@ class RangeSet {
   // Adds every value below the second range, which merges the first two. Both must exist.
   void FillBelowSecondRange() { Insert(0, ranges_[1].begin); }
   // Also releases the storage.
-  void Clear() { ranges_ = std::vector<Range>(); }
+  void Clear() {
+    ranges_.clear();
+    ranges_.shrink_to_fit();
+  }
 
   bool Contains(uint64_t value) const { return Contains(value, value + 1); }
   // True if every value of the non-empty [begin, end) is in the set.
@@ -53,7 +56,8 @@ class RangeSet {
   bool operator==(const RangeSet&) const = default;
 
  private:
-  std::vector<Range> ranges_;
+  // Most sets have one range, which then costs no cache miss of its own.
+  boost::container::small_vector<Range, 1> ranges_;
 };
 
 }  // namespace vantage
