@@ -24,6 +24,7 @@
 #include "daemon/systemd_notifier.h"
 #include "gateway/gateway.h"
 #include "identity/state_directory.h"
+#include "io/huge_page_heap.h"
 #include "io/interface_addresses.h"
 #include "io/mesh_socket.h"
 #include "io/signal_watcher.h"
@@ -208,6 +209,9 @@ class Daemon {
     }
     node_->Poll();
     sockets_.GetSink().Flush();
+    if (identity_.certificate.role == Role::kOffice) {
+      heap_.TrackGrowth();
+    }
     peak_stream_memory_ = std::max(peak_stream_memory_, GetStreamMemory());
     if (phase_ != Phase::kRunning && node_->GetStreams().GetStatistics().stream_count == 0 &&
         (phase_ == Phase::kResetting || node_->IsDrained())) {
@@ -330,6 +334,7 @@ class Daemon {
   SeedList seeds_{loop_, [this] { is_node_config_stale_ = true; }};
   std::optional<Node> node_;
   WorkerPool handshake_workers_{loop_, kMaxHandshakeThreadCount, WorkerPool::ThreadPriority::kLow};
+  HugePageHeap heap_{loop_};
   std::optional<ServiceRegistry> services_;
   std::optional<Gateway> gateway_;
   std::optional<EnrolmentService> enrolment_;
