@@ -47,6 +47,7 @@ constexpr Duration kMinBurstGap = 2ms;
 constexpr Duration kMaxBurstPeriod = 250ms;
 // A reply of 20 KB with its repair packets.
 constexpr int kSharedFlightLength = 18;
+constexpr double kMinFillFraction = 0.7;
 
 }  // namespace
 
@@ -117,6 +118,15 @@ Bandwidth LinkPacer::GetSustainedRate() const {
   const PathProperties& path = controller_.GetPath();
   return path.bandwidth.upper_bound *
          (1 + (ToSeconds(kSustainedQueue) / ToSeconds(path.base_rtt + kOverloadReportDelay)));
+}
+
+bool LinkPacer::FillsRate(Bandwidth rate) const {
+  return controller_.GetRate() > rate * kMinFillFraction;
+}
+
+bool LinkPacer::FillsNarrowestHop() const {
+  const PathProperties& path = controller_.GetPath();
+  return path.bandwidth.mean && !path.bandwidth.forecast && FillsRate(*path.bandwidth.mean);
 }
 
 void LinkPacer::Refill(Instant now) {

@@ -48,6 +48,11 @@ class LinkPacer {
   // Returns the bytes that reservations have taken from bulk since the last call.
   uint32_t TakeSkippedBytes() { return std::exchange(skipped_bytes_, 0); }
 
+  // The controller allows most of `rate`, so a hop of that rate can be the one that limits the
+  // link.
+  bool FillsRate(Bandwidth rate) const;
+  // The same for the steady rate that the link's trains measure.
+  bool FillsNarrowestHop() const;
   bool IsSendingBulk(Instant now) const;
   // The fraction of the rate that the link has recently used. Zero without bulk.
   double GetUtilization(Instant now) const;

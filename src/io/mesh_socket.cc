@@ -51,15 +51,21 @@ bool BindMeshSocket(int socket, const SocketAddress& address) {
   return bind(socket, &native.generic, native.GetSize()) == 0;
 }
 
-// Returns a second socket on the port of `main_socket` that receives all of its bulk packets, or no
-// descriptor if the kernel cannot steer them. `main_socket` was bound without SO_REUSEPORT, so that
-// a second daemon on the same port fails.
+// Returns a second socket on the port of `main_socket` that receives its bulk packets and reply
+// fragments, or no descriptor if the kernel cannot steer them. `main_socket` was bound without
+// SO_REUSEPORT, so that a second daemon on the same port fails.
 Descriptor OpenBulkSocket(int main_socket) {
   // Returns the index of the receiving socket, in the order of binding.
-  std::array<sock_filter, 5> instructions = {{
+  std::array<sock_filter, 10> instructions = {{
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
       BPF_STMT(BPF_ALU | BPF_AND | BPF_K, kBulkFlagsMask),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kBulkFlags, 0, 1),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kBulkFlags, 5, 0),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
+      BPF_STMT(BPF_ALU | BPF_AND | BPF_K, kFragmentFlagsMask),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kFragmentFlags, 0, 3),
+      // A batch that GRO has coalesced may include the end of the reply.
+      BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0),
+      BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, kMaxDatagramSize, 1, 0),
       BPF_STMT(BPF_RET | BPF_K, 1),
       BPF_STMT(BPF_RET | BPF_K, 0),
   }};
@@ -156,15 +162,20 @@ bool MeshSocket::ReceiveBatch() {
   loop_.UpdateTime();
   const Instant now = loop_.GetRuntime().GetNow();
   size_t bulk_size = 0;
+  bool is_mid_reply = false;
   while (DatagramReader* reader = SelectReader()) {
-    bulk_size += reader == &bulk_reader_ ? reader->GetFront().data.size() : 0;
+    is_mid_reply = reader == &bulk_reader_ && IsReplyFragment(reader->GetFront().data);
+    bulk_size += reader == &bulk_reader_ && !is_mid_reply ? reader->GetFront().data.size() : 0;
     batching_policy_.AddSource(reader->GetFront().address.remote);
     DeliverMessage(reader->GetFront());
     reader->PopFront();
   }
   loop_.SetBatchInterval(batching_policy_.UpdateInterval(now), now + BatchingPolicy::kWindow);
-  const std::optional<Instant> read_time =
+  std::optional<Instant> read_time =
       moderator_.HandleRead(now, bulk_size, loop_.GetRuntime().GetBatchGrid());
+  if (is_mid_reply && !read_time) {
+    read_time = now + ReadModerator::kMaxInterval;
+  }
   const bool has_backlog = reader_.HasBacklog() || bulk_reader_.HasBacklog();
   if (!has_backlog) {
     timestamp_converter_.ForgetEarlierOffsets();

@@ -127,6 +127,14 @@ TEST_F(MeshSocketTest, KeepsTheOrderOfBulkAndOtherDatagrams) {
       SendMixed(250, [](size_t index) { return index < 100 ? index % 9 != 0 : index % 9 == 0; }));
 }
 
+TEST_F(MeshSocketTest, DeliversReplyFragmentsWhoseEndIsLost) {
+  std::vector<Bytes> expected;
+  for (uint8_t index = 0; index < 5; ++index) {
+    SendBurst(expected.emplace_back(Bytes{kFragmentFlags, index}));
+    ExpectReceived(expected);
+  }
+}
+
 TEST_F(MeshSocketTest, DeliversBulkThatNoOtherDatagramFollows) {
   std::vector<Bytes> expected;
   for (int round = 0; round < 20; ++round) {

@@ -33,9 +33,6 @@ constexpr int64_t kUnvalidatedAllowance = 48 * 1024;
 
 constexpr Duration kJitterProbeInterval = 16ms;
 
-// Below this rate, GSO saves too little CPU time to matter to a node that has some to spare.
-constexpr Bandwidth kMinGsoRate = Bandwidth::FromMbps(300);
-
 constexpr size_t kBulkCoveredPrefix = LinkHeader::kSize + CircuitHeader::kMinBulkSize;
 constexpr size_t kMinBulkPayloadSize = CircuitHeader::kMinBulkSize + kPacketTagSize;
 
@@ -69,10 +66,13 @@ void Link::StartAddressValidation() {
   unvalidated_allowance_ = kUnvalidatedAllowance;
 }
 
-// `packet` excludes the tag.
+// `packet` excludes the tag. The end-to-end tag stands in for the ciphertext of large data packets.
 LinkTag Link::ComputeTag(const LinkMac& mac, uint64_t sequence, PayloadKind kind, ByteView packet,
                          size_t payload_size) {
-  if (kind != PayloadKind::kCircuitBulk || payload_size < kMinBulkPayloadSize) {
+  const bool skips_ciphertext = kind == PayloadKind::kCircuitBulk ||
+                                (kind == PayloadKind::kCircuit &&
+                                 HasMinimalInteractiveHeader(packet.subspan(LinkHeader::kSize)));
+  if (!skips_ciphertext || payload_size < kMinBulkPayloadSize) {
     return mac.ComputeTag(sequence, packet);
   }
   return mac.ComputeTag(sequence, packet.first(kBulkCoveredPrefix),
@@ -141,22 +141,11 @@ size_t Link::SendPacket(PacketSource& source) {
   if (payload.kind == PayloadKind::kMessage && is_up_ && report_timer_.IsArmed()) {
     payload.urgency = ReportUrgency::kNone;
   }
-  const bool avoids_gso = !AllowsGso(source.GetPriority());
+  const bool avoids_gso = !path_.TryUseGso(source.GetPriority());
   if (std::exchange(has_avoided_gso_, avoids_gso) || avoids_gso) {
     context_.sink.EndGsoBatch();
   }
   return FinishPacket(source.GetPriority(), payload, max_datagram_size);
-}
-
-bool Link::AllowsGso(Priority priority) const {
-  // Repair packets and copies help only if the packets of a flight are lost independently.
-  if (priority != Priority::kBulk && path_.HasBatchLoss()) {
-    return false;
-  }
-  // A shaper on this machine releases a GSO batch in one piece, which hides its rate from trains.
-  const Instant now = context_.runtime.GetNow();
-  return context_.load.GetLoad(now).is_shared || context_.runtime.GetBatchGrid().IsActive() ||
-         path_.GetPacer().GetController().GetRate() > kMinGsoRate;
 }
 
 OutgoingPayload Link::StartPacket(size_t max_datagram_size) {
@@ -177,6 +166,7 @@ size_t Link::FinishPacket(Priority priority, const OutgoingPayload& payload,
       priority == Priority::kBulk && context_.load.GetBulkThrottle().IsBatching();
   WriteLinkHeader({.payload_kind = payload.kind,
                    .urgency = payload.urgency,
+                   .is_reply_fragment = payload.is_reply_fragment,
                    .has_report = has_report,
                    .is_competing = context_.tuning.link_control &&
                                    path_.GetPacer().GetController().IsCompeting(),

@@ -102,7 +102,6 @@ class Link {
 
   static LinkTag ComputeTag(const LinkMac& mac, uint64_t sequence, PayloadKind kind,
                             ByteView packet, size_t payload_size);
-  bool AllowsGso(Priority priority) const;
   OutgoingPayload StartPacket(size_t max_datagram_size);
   size_t FinishPacket(Priority priority, const OutgoingPayload& payload, size_t max_datagram_size);
   void SendControlPacket(ReportUrgency urgency, PayloadKind kind = PayloadKind::kNone,

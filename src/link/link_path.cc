@@ -20,6 +20,8 @@ constexpr double kMaxRandomLoss = 0.03;
 constexpr Duration kIncastMemory = 500ms;
 // Round trips have shown a longer queue by then, and a failover must not wait for it.
 constexpr Duration kMaxIncastDelay = 400ms;
+// From this rate, a system call per packet would cost more than wrong trains do.
+constexpr Bandwidth kMinUnconditionalGsoRate = Bandwidth::FromMbps(300);
 
 }  // namespace
 
@@ -29,6 +31,22 @@ LinkPath::LinkPath(LinkContext& context, LinkId link_id, uint64_t first_sequence
       pacer_(context.runtime),
       first_unreported_(first_sequence) {}
 
+bool LinkPath::TryUseGso(Priority priority) {
+  // Repair packets and copies help only if the packets of a flight are lost independently.
+  if (priority != Priority::kBulk && HasBatchLoss()) {
+    return false;
+  }
+  const Instant now = context_.runtime.GetNow();
+  const LinkController& controller = pacer_.GetController();
+  if (context_.load.GetLoad(now).is_shared || context_.runtime.GetBatchGrid().IsActive() ||
+      controller.GetRate() > kMinUnconditionalGsoRate) {
+    return true;
+  }
+  is_next_gso_ = priority == Priority::kBulk && !HasBatchLoss() && pacer_.FillsNarrowestHop() &&
+                 gso_policy_.TryUseGso(now);
+  return is_next_gso_;
+}
+
 void LinkPath::HandlePacketSent(Priority priority, size_t datagram_size, size_t ip_size) {
   const Instant now = context_.runtime.GetNow();
   if (sent_packets_.size() == kMaxUnreportedCount) {
@@ -36,9 +54,10 @@ void LinkPath::HandlePacketSent(Priority priority, size_t datagram_size, size_t 
   }
   // The reply took their place, so the controller must see no drop in rate.
   sent_bytes_ += pacer_.TakeSkippedBytes();
-  PushGrowing(sent_packets_,
-              {now, sent_bytes_, static_cast<uint16_t>(datagram_size),
-               static_cast<uint16_t>(ip_size), pacer_.HandlePacketSent(now, priority, ip_size)});
+  PushGrowing(
+      sent_packets_,
+      {now, sent_bytes_, static_cast<uint16_t>(datagram_size), static_cast<uint16_t>(ip_size),
+       pacer_.HandlePacketSent(now, priority, ip_size), std::exchange(is_next_gso_, false)});
   sent_bytes_ += ip_size;
   send_rate_.Add(now, static_cast<double>(ip_size));
 }
@@ -162,6 +181,7 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
           link.bottleneck_bandwidth.value_or(Bandwidth::Unlimited()).GetBytesIn(gap) <=
               packet.ip_size);
     }
+    gso_policy_.AddFeedback(feedback, packet.is_gso, pacer_);
     model_.outbound_buffer.AddFeedback(feedback);
     pacer_.GetController().HandleFeedback(now, feedback);
     pacer_.GetLargeMessagePacer().HandleFeedback(feedback, pacer_.GetController());

@@ -6,6 +6,7 @@
 #include "congestion/link_pacer.h"
 #include "congestion/path_model.h"
 #include "link/batch_loss_detector.h"
+#include "link/gso_policy.h"
 #include "link/link_context.h"
 #include "link/mtu_discovery.h"
 #include "link/neighbors.h"
@@ -22,6 +23,8 @@ class LinkPath {
 
   uint64_t GetSentBytes() const { return sent_bytes_; }
   uint64_t GetNextSequence() const { return first_unreported_ + sent_packets_.size(); }
+  // Returns true if the next packet, of `priority`, may be part of a GSO batch.
+  bool TryUseGso(Priority priority);
   // Consumes the next sequence number.
   void HandlePacketSent(Priority priority, size_t datagram_size, size_t ip_size);
   // Returns the highest sequence number that `report` newly shows as received.
@@ -67,6 +70,7 @@ class LinkPath {
     uint16_t datagram_size = 0;
     uint16_t ip_size = 0;
     PacingMark mark;
+    bool is_gso = false;
   };
 
   // `delay` is empty for a lost packet.
@@ -84,6 +88,9 @@ class LinkPath {
   LinkPacer pacer_;
   MtuDiscovery mtu_;
   BatchLossDetector batch_loss_;
+  GsoPolicy gso_policy_;
+  // `gso_policy_` has admitted the next packet.
+  bool is_next_gso_ = false;
   RateMeter send_rate_{1s};
   uint64_t sent_bytes_ = 0;
   uint64_t first_unreported_;

@@ -85,6 +85,29 @@ TEST_F(LinkTableTest, OverloadedNodeLetsItsReportWaitForAPacketToRideOn) {
   EXPECT_TRUE(client.IsUp(*server));
 }
 
+TEST_F(LinkTableTest, TagCoversAllButTheCiphertextOfAnInteractivePacket) {
+  Send(client, *server, "first", 5s);
+  size_t accepted_count = 0;
+  server->circuit_callback = [&](Neighbor&, const IncomingPayload&) { return ++accepted_count; };
+  // Sends one packet for each byte of the payload, with that byte changed.
+  const auto count_accepted = [&](Priority priority) {
+    accepted_count = 0;
+    Bytes payload(100);
+    ByteWriter writer{MutableByteView(payload)};
+    WriteCircuitHeader({.priority = priority}, writer);
+    for (size_t index = 0; index < payload.size(); ++index) {
+      client.links.AcquireNeighbor(server->id)->SendPayload(PayloadKind::kCircuit, payload);
+      client.scheduler.SendPackets();
+      TestDatagram datagram = std::exchange(client.outbox, {}).at(0);
+      datagram.bytes[LinkHeader::kSize + index] ^= 1;
+      Deliver(datagram);
+    }
+    return accepted_count;
+  };
+  EXPECT_EQ(count_accepted(Priority::kUrgent), 0);
+  EXPECT_EQ(count_accepted(Priority::kInteractive), 100 - 10 - 12);
+}
+
 TEST_F(LinkTableTest, SimultaneousOpenDeliversBothWays) {
   client.links.SendMessage(server->id, AsBytes("first"));
   Send(*server, client, "first");

@@ -22,6 +22,8 @@ struct OutgoingPayload {
   ByteWriter writer;
   PayloadKind kind = PayloadKind::kCircuit;
   ReportUrgency urgency = ReportUrgency::kPrompt;
+  // As in LinkHeader.
+  bool is_reply_fragment = false;
   // Set by the link: how long large messages wait for other senders to yield. It is no congestion.
   Duration lead_time{};
   // A relayed packet arrived with LinkHeader::is_batched.

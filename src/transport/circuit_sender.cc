@@ -270,6 +270,9 @@ void Circuit::WriteCodedPacket(Priority priority, bool has_data, OutgoingPayload
       WriteAcks(builder.frames);
     }
     const bool ends_message = WriteStreamFrames(builder, RepairEncoder::kOverhead);
+    // A relay must forward each packet at once.
+    payload.is_reply_fragment = !ends_message && !builder.record.empty() && !IsPaced(priority) &&
+                                !is_opener_ && identity_.route.empty();
     if (context_.tuning.erasure_coding && builder.frames.GetSize() > 0) {
       encoder.AddSource(builder.frames.GetWritten(), ends_message);
       protected_count = encoder.GetOpenSourceCount();

@@ -123,6 +123,11 @@ CircuitHeader ReadCircuitHeader(ByteReader& reader) {
   return header;
 }
 
+bool HasMinimalInteractiveHeader(ByteView packet) {
+  return packet.size() > sizeof(CircuitId) &&
+         packet[sizeof(CircuitId)] == static_cast<uint8_t>(Priority::kInteractive);
+}
+
 void SetQueueDelay(MutableByteView packet, uint8_t queue_delay) {
   if (static_cast<Priority>(packet[sizeof(CircuitId)] & kPriorityMask) == Priority::kInteractive) {
     uint8_t& last_byte = packet[kInteractiveHeaderSize - 1];

@@ -74,6 +74,8 @@ struct CircuitHeader {
 void WriteCircuitHeader(const CircuitHeader& header, ByteWriter& writer);
 // The header's views point into the reader's input.
 CircuitHeader ReadCircuitHeader(ByteReader& reader);
+// True if `packet` is of interactive priority, and its header has no optional part.
+bool HasMinimalInteractiveHeader(ByteView packet);
 // Rewrites `queue_delay` in an encoded packet that is not urgent.
 void SetQueueDelay(MutableByteView packet, uint8_t queue_delay);
 

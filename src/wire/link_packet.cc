@@ -105,9 +105,10 @@ bool IsBulkData(ByteView datagram) {
 }
 
 void WriteLinkHeader(const LinkHeader& header, ByteWriter& writer) {
+  const ReportUrgency urgency = header.is_reply_fragment ? ReportUrgency::kLazy : header.urgency;
   writer.WriteU8(kLinkPacketFlag | (header.is_competing ? kCompetingFlag : 0) |
                  (header.has_report ? kReportFlag : 0) |
-                 (static_cast<uint8_t>(header.urgency) << kUrgencyShift) |
+                 (static_cast<uint8_t>(urgency) << kUrgencyShift) |
                  static_cast<uint8_t>(header.payload_kind));
   writer.WriteU32(header.link_id);
   writer.WriteU24((header.sequence & kSequenceMask) | (header.is_batched ? kBatchedFlag : 0));
@@ -133,6 +134,10 @@ LinkHeader ReadLinkHeader(ByteReader& reader) {
                     .load = CpuLoad::Decode(reader.ReadU8())};
   header.is_batched = (header.sequence & kBatchedFlag) != 0;
   header.sequence &= kSequenceMask;
+  if ((flags & kFragmentFlagsMask) == kFragmentFlags) {
+    header.urgency = ReportUrgency::kPrompt;
+    header.is_reply_fragment = true;
+  }
   if (header.demand >= kLargeMessageDemand) {
     header.has_large_backlog = header.demand == kLargeBacklogDemand;
     header.is_preempting = header.demand == kPreemptingDemand;

@@ -160,6 +160,9 @@ struct LinkHeader {
 
   PayloadKind payload_kind = PayloadKind::kNone;
   ReportUrgency urgency = ReportUrgency::kNone;
+  // A packet of kind kCircuit and prompt urgency, which is of no use until the end of its reply
+  // arrives. It need not wake the receiver.
+  bool is_reply_fragment = false;
   // A DelayReport follows the payload.
   bool has_report = false;
   // The sender has found that other programs' traffic keeps the queue on this hop.
@@ -190,6 +193,12 @@ inline bool IsBulkPacket(ByteView datagram) {
 }
 // False for acknowledgments.
 bool IsBulkData(ByteView datagram);
+// The same for LinkHeader::is_reply_fragment, which takes the code of the lazy urgency.
+inline constexpr uint8_t kFragmentFlagsMask = 0x9f;
+inline constexpr uint8_t kFragmentFlags = 0x88 | static_cast<uint8_t>(PayloadKind::kCircuit);
+inline bool IsReplyFragment(ByteView datagram) {
+  return !datagram.empty() && (datagram[0] & kFragmentFlagsMask) == kFragmentFlags;
+}
 void WriteLinkHeader(const LinkHeader& header, ByteWriter& writer);
 LinkHeader ReadLinkHeader(ByteReader& reader);
 
