@@ -214,6 +214,20 @@ TEST(StreamLifecycleTest, FailUnansweredKeepsEstablishedStreams) {
   EXPECT_EQ(multiplexer.GetStreamCount(), 1U);
 }
 
+TEST(StreamLifecycleTest, BulkResumesAlthoughALossIsNeverDetected) {
+  TestStreamPair pair;
+  pair.Open("test", StreamClass::kBulk).Send(10'000, /*shuts_down=*/true);
+  Bytes frames(800);
+  ByteWriter writer{MutableByteView(frames)};
+  SentFrames record;
+  pair.client.multiplexer->WriteFrames(Priority::kBulk, writer, record);
+  ASSERT_FALSE(record.empty());
+  pair.RunFor(900ms);
+  EXPECT_EQ(pair.GetAccepted().read, 0);
+  pair.RunFor(600ms);
+  EXPECT_TRUE(pair.GetAccepted().has_read_end);
+}
+
 TEST(StreamLifecycleTest, MoveStreamsRestartsOnlyStreamsThatThePeerCannotHaveSeen) {
   TestStreamPair pair;
   const StreamsBeforeFailure streams(pair);

@@ -14,6 +14,14 @@ constexpr Duration kAcceptDelay = 25ms;
 // A lost packet that has blocked a bulk stream for this long is resent at interactive priority: a
 // starved hop may hold or drop bulk for seconds.
 constexpr Duration kMaxBulkBlockedTime = 200ms;
+// Behind starved hops, a loss can also stay undetected, or its retransmission unsent, for seconds.
+// So the same is done for any paced stream that has not progressed for this long plus two round
+// trips.
+constexpr Duration kMaxStallTime = 800ms;
+constexpr Duration kStallCheckInterval = 300ms;
+// For each check. This limits a session's expedited data to 0.1 Mbit/s.
+constexpr size_t kMaxStalledCount = 4;
+constexpr size_t kMaxVisitedCount = 1024;
 // After a request on a bulk stream, another is expected for this long.
 constexpr Duration kBulkRequestLifetime = 5s;
 // Bounds what a session sends without credit before the peer can report that it is short of memory.
@@ -37,7 +45,8 @@ StreamMultiplexer::StreamMultiplexer(StreamHost& host, Delegate& delegate, Role 
       peer_(peer),
       peer_certificate_(std::move(peer_certificate)),
       scheduler_([&delegate](Priority priority) { delegate.HandlePriorityReady(priority); }),
-      accept_timer_(table_.GetRuntime(), [this] { SendDeferredAccepts(); }) {}
+      accept_timer_(table_.GetRuntime(), [this] { SendDeferredAccepts(); }),
+      stall_timer_(table_.GetRuntime(), [this] { ExpediteStalledStreams(); }) {}
 
 StreamMultiplexer::~StreamMultiplexer() {
   FailStreams({ErrorCode::kReset, "the session closed"}, StreamTable::Notification::kNone);
@@ -291,6 +300,9 @@ void StreamMultiplexer::HandleWritten(Stream& stream, size_t size) {
 }
 
 void StreamMultiplexer::HandleNewDataSent(Stream& stream, size_t size) {
+  if (!stall_timer_.IsArmed() && IsPaced(stream.classifier.GetPriority())) {
+    stall_timer_.ArmCoarselyAfter(kStallCheckInterval);
+  }
   if (stream.is_opener && !IsPaced(stream.priority) && !stream.IsInternal() &&
       stream.send.GetSentOffset() + size == stream.send.GetWrittenOffset()) {
     PredictReply(stream, size);
@@ -345,6 +357,44 @@ void StreamMultiplexer::ExpediteIfBlocked(Stream& stream) const {
   stream.is_expedited = IsPaced(stream.classifier.GetPriority()) && stream.send.HasLostData() &&
                         stream.send.GetNextRange().begin == stream.send.GetAckedOffset() &&
                         GetNow() - stream.progress_time > kMaxBulkBlockedTime;
+}
+
+std::vector<Stream*> StreamMultiplexer::ListStalledStreams(PeerMemory& peer) const {
+  const Instant cutoff = GetNow() - kMaxStallTime - (2 * rtt_);
+  std::vector<Stream*> stalled;
+  size_t visited_count = 0;
+  for (auto& holders : peer.holders) {
+    for (Stream& stream : holders) {
+      if (stream.progress_time > cutoff || stalled.size() == kMaxStalledCount ||
+          ++visited_count > kMaxVisitedCount) {
+        break;
+      }
+      const SendBuffer& send = stream.send;
+      if (stream.multiplexer == this && IsPaced(stream.classifier.GetPriority()) &&
+          !send.IsFinished() &&
+          (send.GetSentOffset() > send.GetAckedOffset() || send.GetPendingSize() > 0)) {
+        stalled.push_back(&stream);
+      }
+    }
+  }
+  return stalled;
+}
+
+void StreamMultiplexer::ExpediteStalledStreams() {
+  if (streams_.empty()) {
+    return;
+  }
+  PeerMemory& peer = streams_.begin()->second->peer;
+  if (peer.account.GetUsedBytes() > 0) {
+    stall_timer_.ArmCoarselyAfter(kStallCheckInterval);
+  }
+  for (Stream* stream : ListStalledStreams(peer)) {
+    const uint64_t offset = stream->send.GetAckedOffset();
+    stream->send.HandleLost(
+        {offset, std::min(offset + kMaxExpeditedSize, stream->send.GetSentOffset())});
+    stream->is_expedited = true;
+    table_.Update(*stream);
+  }
 }
 
 void StreamMultiplexer::HandleLost(const SentFrames& record) {

@@ -154,11 +154,16 @@ class StreamMultiplexer {
   void OverdrawCredit(Stream& stream);
   void DemoteIfOverBudget(Stream& stream) const;
   void ExpediteIfBlocked(Stream& stream) const;
+  std::vector<Stream*> ListStalledStreams(PeerMemory& peer) const;
+  void ExpediteStalledStreams();
   void RecordActivity(const Stream& stream);
   void SetStallTimeout(const Stream& stream, Duration timeout);
   Duration GetStallTimeout(const Stream& stream, Duration default_timeout) const;
   void AnnounceAccept(Stream& stream);
   void SendDeferredAccepts();
+
+  // Fits a route whose MTU has just been reduced.
+  static constexpr uint64_t kMaxExpeditedSize = 900;
 
   // Sending (stream_multiplexer_output.cc). Each Write method returns false if there is no room.
   bool WriteAborts(ByteWriter& writer, SentFrames& record);
@@ -232,6 +237,8 @@ class StreamMultiplexer {
   uint64_t internal_stream_count_ = 0;
   std::list<DeferredAccept> deferred_accepts_;
   Timer accept_timer_;
+  // Armed from the first paced packet until the streams hold no data.
+  Timer stall_timer_;
 };
 
 }  // namespace vantage

@@ -13,8 +13,6 @@ constexpr size_t kMinFragmentSize = 64;
 constexpr size_t kMaxFrameOverhead = 89;
 // The largest length that fits the two bytes that GetFrameOverhead() allows.
 constexpr size_t kMaxFrameDataSize = 16'383;
-// Fits a route whose MTU has just been reduced.
-constexpr uint64_t kMaxExpeditedSize = 900;
 // Bounds `unverified_` in a session that has no route to verify, such as the loopback session.
 constexpr Duration kMaxUnverifiedTime = 5s;
 

@@ -14,6 +14,8 @@ constexpr Duration kUnknownHopRtt = 100ms;
 constexpr Duration kMinOutageTime = 1s;
 // A little below the wait in relays at which the interactive window shrinks.
 constexpr Duration kProbedQueueDelay = 30ms;
+// What remains of the health margin once another circuit has had an answer.
+constexpr Duration kAnsweredHealthMargin = 100ms;
 
 }  // namespace
 
@@ -192,6 +194,14 @@ void Circuit::HandleFailureReport(Instant report_time) {
   }
 }
 
+void Circuit::HandlePeerAnswer() {
+  if (IsSuspected() && IsConfirmed() && !IsFailingOutbound()) {
+    has_peer_answered_ = true;
+    retry_time_ = kDistantPast;
+    ArmRecoveryTimer();
+  }
+}
+
 void Circuit::HandleNotice(CircuitNotice::Reason reason) {
   if (reason == CircuitNotice::Reason::kTooLarge) {
     telemetry_.ResetMaxDatagramSize();
@@ -214,10 +224,14 @@ void Circuit::HandleNotice(CircuitNotice::Reason reason) {
 LossRecovery::Margins Circuit::GetMargins() const {
   const SessionLimits limits = owner_.GetLimits();
   const bool has_bulk = GetBytesInFlight(Priority::kBulk) > 0;
+  const bool has_large_message = GetBytesInFlight(Priority::kLargeMessage) > 0;
   return {.retransmission = limits.retransmission_margin,
-          .health = limits.health_margin,
+          .health = has_peer_answered_ ? std::min(limits.health_margin, kAnsweredHealthMargin)
+                                       : limits.health_margin,
           .peer_queue_delay = next_hop_->GetPeerIncastDelay(),
-          .alternative_bulk_rtt = has_bulk ? owner_.GetAlternativeBulkRtt(*this) : 1h};
+          .alternative_bulk_rtt = has_bulk ? owner_.GetAlternativeRtt(*this, Priority::kBulk) : 1h,
+          .alternative_large_message_rtt =
+              has_large_message ? owner_.GetAlternativeRtt(*this, Priority::kLargeMessage) : 1h};
 }
 
 size_t Circuit::DetectLosses(Priority priority) {
@@ -261,10 +275,13 @@ void Circuit::HandleRecoveryTimer() {
   const Instant now = runtime_.GetNow();
   const Instant retry_time =
       recovery_.LimitRetryTime(now, owner_.GetPeerLoad().GetRetryTime(), GetMargins());
-  if (now < retry_time) {
-    recovery_timer_.ArmAt(retry_time);
+  // Only a failing circuit yields again to the retries that took the budget while it waited.
+  retry_time_ = IsFailingOutbound() ? retry_time : std::min(retry_time_, retry_time);
+  if (now < retry_time_) {
+    recovery_timer_.ArmAt(retry_time_);
     return;
   }
+  retry_time_ = kDistantFuture;
   if (now >= recovery_.GetHealthDeadline(now, GetMargins())) {
     recovery_.GetHealth().HandleTimeout(now);
     needs_setup_ = is_opener_;
@@ -291,6 +308,7 @@ void Circuit::NotifyHealthChange() {
   if (std::exchange(notified_health_, health) == health) {
     return;
   }
+  has_peer_answered_ = false;
   if (health.first != previous_state && health.first >= CircuitState::kFailing) {
     DeclareAllLost();
   }

@@ -33,8 +33,8 @@ class CircuitOwner {
   virtual bool WriteStreamFrames(Priority priority, size_t max_size, ByteWriter& writer,
                                  SentFrames& record) = 0;
   virtual double GetBulkWeight(const Circuit& circuit) const = 0;
-  // The lowest bulk round trip of the other circuits that carry bulk, or an hour if there is none.
-  virtual Duration GetAlternativeBulkRtt(const Circuit& circuit) const = 0;
+  // The lowest round trip of the other circuits that carry `priority`, or an hour if there is none.
+  virtual Duration GetAlternativeRtt(const Circuit& circuit, Priority priority) const = 0;
   virtual CircuitPlan GetPlan() const = 0;
   // See ProbeFrame.
   virtual std::vector<CircuitNumber> ListFailingCircuits(const Circuit& /*excluded*/) const {
@@ -79,6 +79,8 @@ class Circuit {
                     const IncomingPayload& payload);
   // The responder has reported this circuit as failing, at about `report_time`, on another circuit.
   void HandleFailureReport(Instant report_time);
+  // Another circuit has had an answer, so the peer's lateness does not explain this one's timeout.
+  void HandlePeerAnswer();
   void HandleNotice(CircuitNotice::Reason reason);
   // Returns true if `body` decrypts under `protector`. Changes nothing.
   static bool IsAuthentic(PacketProtector protector, const CircuitHeader& header, ByteView body);
@@ -104,6 +106,7 @@ class Circuit {
   bool IsAwaitingAck() const { return recovery_.GetHealth().IsAwaitingAck(); }
   Instant GetUnansweredSince() const { return recovery_.GetHealth().GetUnansweredSince(); }
   bool IsConfirmed() const { return recovery_.GetHealth().IsConfirmed(); }
+  bool IsAnswering() const { return IsConfirmed() && !IsSuspected(); }
   // See CircuitHealth.
   void RequireLargeAck() { recovery_.GetHealth().RequireLargeAck(runtime_.GetNow()); }
   bool NeedsLargeAck() const { return recovery_.GetHealth().NeedsLargeAck(); }
@@ -254,8 +257,12 @@ class Circuit {
   // A cache.
   mutable WeightEncoder weight_encoder_;
 
+  // Until then a timeout waits for the retry budget.
+  Instant retry_time_ = kDistantFuture;
   Instant copy_until_ = kDistantPast;
   bool is_added_after_handshake_ = keys_.final_secret.has_value();
+  // Since this circuit became suspected.
+  bool has_peer_answered_ = false;
   bool is_refused_ = false;
   bool is_failing_at_peer_ = false;
   // Every packet of the opener carries the route until one is acknowledged.

@@ -92,7 +92,9 @@ SentPackets::Timing LossRecovery::GetTiming(Instant now, Priority priority,
   if (priority == Priority::kBulk) {
     timing.max_age = rtt_.GetMaxBulkAge(margins.alternative_bulk_rtt);
     timing.max_ack_delay = bulk_ack_policy_.GetMaxAckDelay(now);
-  } else if (!IsPaced(priority)) {
+  } else if (priority == Priority::kLargeMessage) {
+    timing.max_age = rtt_.GetMaxBulkAge(margins.alternative_large_message_rtt);
+  } else {
     // An incast's queue grows as fast as time passes, so it has doubled since it was measured.
     timing.rtt_upper_bound += 2 * margins.peer_queue_delay;
   }

@@ -21,6 +21,7 @@ class LossRecovery {
     Duration peer_queue_delay{};
     // As in CircuitRtt::GetMaxBulkAge().
     Duration alternative_bulk_rtt = 1h;
+    Duration alternative_large_message_rtt = 1h;
   };
 
   // `probe_size` is that of a padded probe.

@@ -223,8 +223,11 @@ double Session::GetBulkWeight(const Circuit& circuit) const {
   return static_cast<double>(stream_count) * bulk_.GetShare(circuit);
 }
 
-Duration Session::GetAlternativeBulkRtt(const Circuit& circuit) const {
-  return bulk_.GetAlternativeRtt(circuit);
+Duration Session::GetAlternativeRtt(const Circuit& circuit, Priority priority) const {
+  if (priority == Priority::kBulk) {
+    return bulk_.GetAlternativeRtt(circuit);
+  }
+  return interactive_ != nullptr && interactive_ != &circuit ? interactive_->GetRtt() : 1h;
 }
 
 void Session::HandleFrames(Circuit& circuit, Priority priority, const PacketFrames& frames) {
@@ -254,6 +257,8 @@ void Session::HandleFrames(Circuit& circuit, Priority priority, const PacketFram
   }
   if (&circuit == interactive_ && !frames.acks.empty()) {
     peer_alternative_until_ = kDistantPast;
+  } else if (interactive_ != nullptr && !frames.acks.empty() && !circuit.IsAwaitingAck()) {
+    interactive_->HandlePeerAnswer();
   }
   admission_.HandleFrames(frames);
   if (frames.open_limit) {

@@ -99,7 +99,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   bool WriteStreamFrames(Priority priority, size_t max_size, ByteWriter& writer,
                          SentFrames& record) override;
   double GetBulkWeight(const Circuit& circuit) const override;
-  Duration GetAlternativeBulkRtt(const Circuit& circuit) const override;
+  Duration GetAlternativeRtt(const Circuit& circuit, Priority priority) const override;
   bool AllowsRedundancy(const LossStatistics& loss) const override;
   Duration GetInteractiveWait() const override { return admission_.GetWait(); }
   void WriteAdmissionFrame(ByteWriter& writer) override {

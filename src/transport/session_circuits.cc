@@ -64,9 +64,8 @@ void Session::SelectCircuits() {
       interactive_);
   can_overflow_ = standby_ != nullptr && standby_->IsUsable() && HasHomeRelay(*interactive_);
   bulk_.Assign(SelectBulkCircuits(is_opener_ ? roles_.push : roles_.pull));
-  // A route that never answered may take much longer to time out than its replacement to deliver.
-  if (previous != nullptr && previous->IsSuspected() && !previous->IsConfirmed() &&
-      interactive_->IsConfirmed()) {
+  // A circuit in doubt may take much longer to time out than its replacement to deliver.
+  if (previous != nullptr && !previous->IsAnswering() && interactive_->IsAnswering()) {
     previous->DeclareAllLost();
   }
   UpdateStall();

@@ -43,19 +43,29 @@ TEST(LatePeerTest, StreamResumesWhenDirectPathFailsDuringPeakOfLateness) {
   }
 }
 
-TEST(LatePeerTest, UploadResumesWhenRelayAndStandbyFailDuringPeakOfLateness) {
-  for (const Fault fault : {Fault::kCrash, Fault::kDropLarge}) {
-    FaultHarness harness(MakeRelayedScenario(), GetLargeMeshOptions());
-    harness.OpenStream(kClient, kServer, kLookup);
-    harness.GetSimulator().RunFor(15s);
-    harness.InjectFault(kRelays[0], fault, 60s);
-    harness.InjectFault(kRelays[1], fault, 60s);
-    GetPeerLoad(harness, kClient, kServer).HandlePacket({200ms, /*is_shared=*/true});
-    harness.OpenStream(kClient, kServer, {.request_size = 10'000, .response_size = 200});
-    const checker::Verdict verdict = ExpectNoViolation(harness);
-    EXPECT_EQ(verdict.completed_count, 2);
-    EXPECT_LT(ToSeconds(verdict.longest_stall), 2.3) << GetFaultName(fault);
+// Fails the best `relay_count` relays, and returns the stall of an upload in seconds.
+double MeasureUploadStall(Fault fault, size_t relay_count) {
+  FaultHarness harness(MakeRelayedScenario(), GetLargeMeshOptions());
+  harness.OpenStream(kClient, kServer, kLookup);
+  harness.GetSimulator().RunFor(15s);
+  for (size_t index = 0; index < relay_count; ++index) {
+    harness.InjectFault(kRelays[index], fault, 60s);
   }
+  GetPeerLoad(harness, kClient, kServer).HandlePacket({200ms, /*is_shared=*/true});
+  harness.OpenStream(kClient, kServer, {.request_size = 10'000, .response_size = 200});
+  const checker::Verdict verdict = ExpectNoViolation(harness);
+  EXPECT_EQ(verdict.completed_count, 2);
+  return ToSeconds(verdict.longest_stall);
+}
+
+TEST(LatePeerTest, AnswerOnStandbyEndsTheWaitForTheFailedRelay) {
+  EXPECT_LT(MeasureUploadStall(Fault::kCrash, /*relay_count=*/1), 1.3);
+  EXPECT_LT(MeasureUploadStall(Fault::kDropLarge, /*relay_count=*/1), 1.3);
+}
+
+TEST(LatePeerTest, UploadResumesWhenRelayAndStandbyFailDuringPeakOfLateness) {
+  EXPECT_LT(MeasureUploadStall(Fault::kCrash, /*relay_count=*/2), 2.3);
+  EXPECT_LT(MeasureUploadStall(Fault::kDropLarge, /*relay_count=*/2), 2.3);
 }
 
 // The server answers the packet behind a lost hello with "unknown link", as it does when its

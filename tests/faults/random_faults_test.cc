@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "fault_simulation/continuous_run.h"
 #include "fault_simulation/lossy_uplink_run.h"
 #include "fault_simulation/random_run.h"
 
@@ -41,12 +42,21 @@ INSTANTIATE_TEST_SUITE_P(Seeds, RegressionSeedTest,
                                          703014, 810736, 812789, 813605, 815018, 931151),
                          testing::PrintToStringParamName());
 
-// Seeds 100, 103, 282 and 286 have exposed a bug. journal/late_peer_failover.md has the causes.
+// The seeds from 100 have exposed a bug. journal/late_peer_failover.md has the causes.
 TEST(WideFaultsTest, KeepsEveryPromise) {
-  for (const uint64_t seed : {1, 2, 3, 4, 5, 6, 7, 8, 100, 103, 282, 286}) {
+  for (const uint64_t seed : {1, 2, 3, 4, 5, 6, 7, 8, 100, 103, 282, 286, 1497, 1948, 1996}) {
     for (const checker::Violation& violation : RunWideFaults(seed).verdict.violations) {
       ADD_FAILURE() << "vantage-fault-sim --wide --seed " << seed << ": " << violation.ToString();
     }
+  }
+}
+
+// In these seeds a bulk stream has waited for over 2 s behind a starved hop.
+TEST(ContinuousFaultsTest, KeepsEveryPromise) {
+  for (const uint64_t seed : {230, 375, 429}) {
+    const checker::Verdict verdict = RunContinuousFaults(seed).verdict;
+    EXPECT_TRUE(verdict.violations.empty()) << "seed=" << seed;
+    EXPECT_LT(verdict.longest_stall, 2500ms) << "seed=" << seed;
   }
 }
 

@@ -31,15 +31,26 @@ class AnycastCheck {
     });
     // An opener's error that permits a retry shows that P3 would have allowed a move.
     const bool could_move = error.side == Side::kOpener && error.value == 0;
+    std::vector<Episode> unnoticed;
     for (const Event* fault : faults_) {
       const bool is_of_destination =
           acceptor == kAnyNode ? IsOffice(fault->node) : fault->node == acceptor;
       if (!could_move && is_of_destination && fault->type != EventType::kOverload &&
           IsInEffect(*fault, open.time, error.time)) {
-        is_excused |= open.time < UpdateEvidenceTime(*fault, open) + limits_.anycast_notice_time;
+        const Episode episode{fault, open.node, GetRecoveryTime(open)};
+        if (const std::optional<Duration> time = FindEvidenceTime(episode, open.time)) {
+          is_excused = is_excused || open.time < *time + limits_.anycast_notice_time;
+        } else {
+          unnoticed.push_back(episode);
+        }
       }
     }
-    if (!is_excused) {
+    if (!is_excused && !unnoticed.empty()) {
+      // The history does not show which office got the stream, so each outage excuses one failure.
+      first_failure_times_[std::ranges::min(unnoticed, {}, [](const Episode& episode) {
+        return episode.outage->GetEndTime();
+      })] = open.time;
+    } else if (!is_excused) {
       stream.AddViolation(
           Property::kAvailability, open.time,
           fmt::format("{} got error={} with peer_may_have_data={} although an office was available",
@@ -48,6 +59,15 @@ class AnycastCheck {
   }
 
  private:
+  // An outage of an office, as one opener sees it between two faults of its own.
+  struct Episode {
+    const Event* outage = nullptr;
+    uint32_t opener = 0;
+    Duration opener_recovery_time{};
+
+    auto operator<=>(const Episode&) const = default;
+  };
+
   bool IsOffice(uint32_t node) const { return offices_.contains(node); }
 
   // Returns whether `fault`, or the recovery from it, overlaps the period from `begin` to `end`.
@@ -65,29 +85,34 @@ class AnycastCheck {
            });
   }
 
-  // Returns from when the node of `open`, whose stream failed, could learn of `outage`. Without a
-  // report that is its first failed stream since the outage began, or since its own last fault.
-  Duration UpdateEvidenceTime(const Event& outage, const Event& open) {
-    Duration start_time = outage.time;
+  // Returns when the latest fault of the node of `open` ended.
+  Duration GetRecoveryTime(const Event& open) const {
+    Duration time = Duration::min();
     for (const Event* fault : faults_) {
       if (fault->node == open.node && fault->type != EventType::kOverload &&
           fault->time <= open.time) {
-        start_time = std::max(start_time, fault->GetEndTime());
+        time = std::max(time, fault->GetEndTime());
       }
     }
-    if (open.time <= outage.time ||
-        (start_time == outage.time && IsReportedTo(outage, open.node))) {
+    return time;
+  }
+
+  // Returns from when the opener could learn of the outage. Without a report that is its first
+  // failed stream, and std::nullopt until then.
+  std::optional<Duration> FindEvidenceTime(const Episode& episode, Duration open_time) const {
+    const Event& outage = *episode.outage;
+    if (open_time <= outage.time ||
+        (episode.opener_recovery_time <= outage.time && IsReportedTo(outage, episode.opener))) {
       return outage.time;
     }
-    return first_failure_times_.try_emplace({&outage, open.node, start_time}, open.time)
-        .first->second;
+    const auto entry = first_failure_times_.find(episode);
+    return entry != first_failure_times_.end() ? std::optional(entry->second) : std::nullopt;
   }
 
   const Limits& limits_;
   std::set<uint32_t> offices_;
   std::vector<const Event*> faults_;
-  // By outage, opener, and start of the opener's period without a fault.
-  std::map<std::tuple<const Event*, uint32_t, Duration>, Duration> first_failure_times_;
+  std::map<Episode, Duration> first_failure_times_;
 };
 
 }  // namespace

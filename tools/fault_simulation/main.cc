@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "fault_simulation/continuous_run.h"
 #include "fault_simulation/lossy_uplink_run.h"
 #include "fault_simulation/random_run.h"
 
@@ -116,6 +117,9 @@ int main(int argc, char** argv) {
   app.add_flag_callback(
       "--wide", [&] { run = vantage::testbed::RunWideFaults; },
       "Adds late endpoints and relays that fail in part, on long round trips");
+  app.add_flag_callback(
+      "--continuous", [&] { run = vantage::testbed::RunContinuousFaults; },
+      "Keeps two of three relays faulty during the endpoints' outages");
   app.add_flag_callback(
       "--lossy-uplink", [&] { run = vantage::testbed::RunLossyUplinkFaults; },
       "Runs uploads through relays that drop large inbound packets");
