@@ -162,8 +162,7 @@ bool Session::IsCongested() const {
 
 // In an overloaded downlink, a repair packet takes the place of an eighth of a request.
 bool Session::AllowsRedundancy(const LossStatistics& loss) const {
-  return !IsCongested() &&
-         (!admission_.IsGapped() || loss.rate - loss.prior_rate > kMinRepairedOverloadLoss);
+  return admission_.IsGapped() ? loss.rate - loss.prior_rate > kMinRepairedOverloadLoss : !IsCongested();
 }
 
 Circuit* Session::GetCopyTarget() const {

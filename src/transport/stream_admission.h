@@ -109,8 +109,8 @@ class SessionAdmission {
   // The longest recent wait of the opener's uploads behind those of others, or zero. Its
   // acknowledgments wait with them.
   Duration GetUploadWait() const;
-  // At the opener: the responder's downlink is overloaded.
-  bool IsGapped() const { return throttle_.GetLimit().open_gap > Duration::zero(); }
+  // At the opener: the responder's downlink is overloaded, and its queue has drained.
+  bool IsGapped() const { return throttle_.GetLimit().open_gap > Duration::zero() && GetOpenFraction({}) > 0; }
   // The route causes refusals.
   bool IsOverloaded() const { return route_.IsOverloaded(GetNow()); }
   // See AdmissionController::IsCongested(), for the route and the node. `incast_delay` is the queue
