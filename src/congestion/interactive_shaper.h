@@ -38,7 +38,7 @@ class InteractiveShaper {
   // The bytes that have been sent ahead of the rate, or that a pause is likely to drain.
   double GetFifoBytes() const { return std::max(0.0, -budget_.GetTokens()); }
   Bandwidth GetRate() const { return rate_; }
-  // The rate that a recent overload has shown, which bounds bulk too.
+  // The rate that a recent overload has shown, or at which streams are refused. It bounds bulk too.
   Bandwidth GetMeasuredLimit(Instant now) const;
   // The packets that feedback now reports may have overflowed the FIFO.
   bool WasOverloaded(Instant now) const;

@@ -40,11 +40,10 @@ void UplinkShaper::Refill(Instant now) {
   budget_.Refill(now, limit, limit.GetBytesIn(GetPacingCredit(runtime_)));
   budget_.LimitDebt(std::max(kMinDebtLimit, limit.GetBytesIn(kMaxDebtDuration)));
 
-  const Bandwidth capacity = estimator_.GetProvisionalLimit();
   const Bandwidth reserved_rate =
       std::clamp(Bandwidth::FromBytes(static_cast<double>(waiting_link_count_) * kFullPacketSize,
                                       kReservedPacketInterval),
-                 capacity * kMinBulkFraction, capacity * kMaxBulkFraction);
+                 limit * kMinBulkFraction, limit * kMaxBulkFraction);
   reserved_bulk_budget_.Refill(now, reserved_rate,
                                reserved_rate.GetBytesIn(GetPacingCredit(runtime_)));
 }
