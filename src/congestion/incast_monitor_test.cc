@@ -26,6 +26,14 @@ class IncastMonitorTest : public ::testing::Test {
     }
   }
 
+  // For 200 ms, one relay fills the downlink with the packets of `peer_count` peers.
+  void ReceiveRelayed(uint64_t peer_count, Duration relay_wait) {
+    for (uint64_t index = 0; index < 200; ++index, now_ += 1ms) {
+      monitor_.AddPacket(now_, senders_[0], kPacketSize, 0ms, kBottleneckBandwidth);
+      monitor_.AddRelayedPacket(now_, NodeId{index % peer_count}, kPacketSize, relay_wait);
+    }
+  }
+
   Instant now_ = Instant() + 1h;
   std::vector<IncastMonitor::Sender> senders_{8};
   IncastMonitor monitor_;
@@ -56,6 +64,20 @@ TEST_F(IncastMonitorTest, LinksThatEachFillTheirOwnHopAreNoIncast) {
     EXPECT_EQ(monitor_.GetIncastDelay(now_), 0ms) << "link_count=" << link_count;
     Receive(1, 0.1, 0ms);
   }
+}
+
+TEST_F(IncastMonitorTest, WaitInARelayIsAnIncastOnlyOfSeveralPeers) {
+  ReceiveRelayed(1, 80ms);
+  EXPECT_EQ(monitor_.GetIncastDelay(now_), 0ms);
+  ReceiveRelayed(4, 80ms);
+  EXPECT_NEAR(ToMilliseconds(monitor_.GetIncastDelay(now_)), 80, 1);
+  EXPECT_NEAR(monitor_.GetIncastRate(now_).value().ToMbps(), 10, 0.1);
+}
+
+TEST_F(IncastMonitorTest, MeanDelayEndsWithSilence) {
+  Receive(8, 1, 80ms);
+  EXPECT_GT(monitor_.GetMeanDelay(now_), 75ms);
+  EXPECT_EQ(monitor_.GetMeanDelay(now_ + 100ms), 0ms);
 }
 
 }  // namespace

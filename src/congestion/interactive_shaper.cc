@@ -93,7 +93,9 @@ void InteractiveShaper::HandlePacketSent(Instant now, Priority priority, size_t 
 }
 
 Bandwidth InteractiveShaper::GetMeasuredLimit(Instant now) const {
-  return now - measurement_time_ < kRateMemory || now - refusal_time_ < kHoldTime ? rate_ : Bandwidth::Unlimited();
+  return now - measurement_time_ < kRateMemory || now - refusal_time_ < kHoldTime
+             ? rate_
+             : Bandwidth::Unlimited();
 }
 
 bool InteractiveShaper::WasOverloaded(Instant now) const { return now < next_pause_time_; }

@@ -276,7 +276,8 @@ LossStatistics LinkPath::GetOutboundLoss() const {
     overflow_rate = kCompetingOverflowRate;
   }
   return {std::min(1.0, measured.rate + overflow_rate),
-          std::min(1.0, measured.continuation + overflow_rate), measured.prior_rate + overflow_rate};
+          std::min(1.0, measured.continuation + overflow_rate),
+          measured.prior_rate + overflow_rate};
 }
 
 bool LinkPath::HasLongQueue() const {

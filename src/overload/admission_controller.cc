@@ -297,7 +297,8 @@ void AdmissionController::AdaptLimit(Instant now, const Sample& sample) {
   const Duration stream_time = limit_.GetTransferTime(GetMeanStreamSize());
   // With less than a third of a stream in the queue, the delay is that of others.
   const bool has_queue = delay > std::max(target, stream_time / 3);
-  const bool is_chance_delay = sample.has_random_arrivals && std::max(delay, previous_delay_) > target / 4 && delay < 5 * target;
+  const bool is_chance_delay = sample.has_random_arrivals &&
+                               std::max(delay, previous_delay_) > target / 4 && delay < 5 * target;
   const bool is_queue_draining = std::exchange(previous_delay_, delay) - delay > period / 2;
   if (has_queue && is_queue_draining) {
     last_queue_time_ = now;

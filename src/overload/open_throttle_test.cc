@@ -62,5 +62,11 @@ TEST_F(OpenThrottleTest, LimitExpiresWithoutTraffic) {
   EXPECT_EQ(throttle_.GetOpenFraction(now_ + 2s, 100ms), 1);
 }
 
+TEST_F(OpenThrottleTest, GapReplacesTheFraction) {
+  throttle_.SetLimit(now_, OpenLimitFrame{.open_fraction = 0.5, .open_gap = 100ms});
+  EXPECT_EQ(CountAdmissions(410ms), 4);
+  EXPECT_EQ(throttle_.GetRefusalCount(), 37);
+}
+
 }  // namespace
 }  // namespace vantage

@@ -162,7 +162,8 @@ bool Session::IsCongested() const {
 
 // In an overloaded downlink, a repair packet takes the place of an eighth of a request.
 bool Session::AllowsRedundancy(const LossStatistics& loss) const {
-  return admission_.IsGapped() ? loss.rate - loss.prior_rate > kMinRepairedOverloadLoss : !IsCongested();
+  return admission_.IsGapped() ? loss.rate - loss.prior_rate > kMinRepairedOverloadLoss
+                               : !IsCongested();
 }
 
 Circuit* Session::GetCopyTarget() const {

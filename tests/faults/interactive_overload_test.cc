@@ -44,16 +44,18 @@ std::string MakeTwoSiteScenario(int home_count, int home_mbit, int office_count,
       home_count, home_mbit, office_count, office_mbit, path);
 }
 
-// The best route to each server crosses a relay, and the client's downlink is its bottleneck.
-std::string MakeDetourScenario(int server_count) {
+// The best route to each server crosses a relay. By default the client's downlink is its
+// bottleneck.
+std::string MakeDetourScenario(int server_count, int server_mbit = 100, int home_count = 1,
+                               int home_mbit = 10) {
   return fmt::format(
       R"(name = "detour"
       settle_s = 10
       duration_s = 1
       warmup_s = 0
       node = [
-        {{name="home", role="home", site="a", up_mbit=10, down_mbit=10, buffer_ms=300}},
-        {{name="server",count={},role="office",site="b",up_mbit=100,down_mbit=100,buffer_ms=100}},
+        {{name="home",{2}role="home",site="a",up_mbit={3},down_mbit={3},buffer_ms=300}},
+        {{name="server",count={0},role="office",site="b",up_mbit={1},down_mbit={1},buffer_ms=100}},
         {{name="r1", role="office", site="c", up_mbit=100, down_mbit=100, buffer_ms=100}},
         {{name="r2", role="office", site="d", up_mbit=100, down_mbit=100, buffer_ms=100}},
       ]
@@ -62,7 +64,8 @@ std::string MakeDetourScenario(int server_count) {
         {{between=["b", "c"], rtt_ms=50}}, {{between=["a", "d"], rtt_ms=50}},
         {{between=["b", "d"], rtt_ms=60}}, {{between=["c", "d"], rtt_ms=30}},
       ])",
-      server_count);
+      server_count, server_mbit, home_count > 1 ? fmt::format("count={},", home_count) : "",
+      home_mbit);
 }
 
 struct Outcome {
@@ -158,6 +161,10 @@ class InteractiveOverloadTest : public ::testing::TestWithParam<OverloadCase> {
     }
     ASSERT_GT(times.size() * kPayloadSize,
               bottleneck_.rate.GetBytesIn(duration - onset) * min_utilization);
+    ExpectFastRequests(times);
+  }
+
+  void ExpectFastRequests(std::vector<Duration> times) const {
     std::ranges::sort(times);
     const Duration floor = bottleneck_.rtt + bottleneck_.rate.GetTransferTime(kPayloadSize);
     EXPECT_LT(times[times.size() * 99 / 100], Scale(floor, bottleneck_.max_floor_ratio));
@@ -234,6 +241,40 @@ INSTANTIATE_TEST_SUITE_P(Servers, CpuOverloadTest,
                          GetCaseName);
 
 constexpr checker::Script kUpload = {.request_size = 10'000, .response_size = 200};
+
+class UploadOverloadTest : public InteractiveOverloadTest {};
+
+TEST_P(UploadOverloadTest, SixfoldOverloadIsBoundedAndThenServedQuickly) {
+  OfferLoad(0.3, 6s);
+  const Duration begin = GetNow();
+  OfferLoad(6, 9s);
+  OfferLoad(0.3, 4s);
+  std::vector<Duration> times;
+  size_t steady_bytes = 0;
+  for (const Outcome& outcome : ListOutcomes()) {
+    const Duration offset = outcome.open_time - begin;
+    ASSERT_LT(outcome.duration, 3s);
+    ASSERT_FALSE(outcome.is_refused && (offset < 0s || offset > 12s));
+    if (!outcome.is_refused && offset > 1s && offset < 9s) {
+      times.push_back(outcome.duration);
+      steady_bytes += offset > 4s ? kPayloadSize : 0;
+    }
+  }
+  ASSERT_GT(steady_bytes, bottleneck_.rate.GetBytesIn(5s) * 0.55);
+  ExpectFastRequests(times);
+}
+
+TEST_P(UploadOverloadTest, DemandThatFitsIsNotRefused) { ExpectNoRefusalOfDemandThatFits(); }
+
+INSTANTIATE_TEST_SUITE_P(Routes, UploadOverloadTest,
+                         CombineWithSeeds({{.name = "Direct",
+                                            .scenario = MakeTwoSiteScenario(19, 50, 1, 10),
+                                            .script = kUpload},
+                                           {.name = "BehindRelay",
+                                            .scenario = MakeDetourScenario(1, 10, 19, 50),
+                                            .rtt = 90ms,
+                                            .script = kUpload}}),
+                         GetCaseName);
 
 INSTANTIATE_TEST_SUITE_P(
     Peers, SharedDownlinkOverloadTest,
