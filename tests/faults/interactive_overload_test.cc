@@ -293,10 +293,7 @@ INSTANTIATE_TEST_SUITE_P(
           .scenario = MakeDetourScenario(4),
           .rtt = 90ms,
           .server_count = 4},
-         {.name = "Uploads",
-          .scenario = MakeTwoSiteScenario(19, 50, 1, 10),
-          .script = kUpload,
-          .max_floor_ratio = 2}}),
+         {.name = "Uploads", .scenario = MakeTwoSiteScenario(19, 50, 1, 10), .script = kUpload}}),
     GetCaseName);
 
 INSTANTIATE_TEST_SUITE_P(
