@@ -44,6 +44,7 @@ commit that it names; [the manual](../README.md#documentation) describes today's
 ## Overload, CPU and scale
 
 - [Stable overload](overload_stability.md)
+- [Many uploaders into one downlink](many_uploaders.md)
 - [Interactive overload (P5)](overload.md) (0.1.0)
 - [The CPU time of a large office](large_office.md)
 - [CPU cost and the host's share of latency](cpu.md)

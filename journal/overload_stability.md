@@ -110,5 +110,6 @@ One class replaced four, but the code did not shrink: 1,037 lines against 996, n
 - Many uploaders at 4 to 10 times a downlink's rate wait up to 5 s, or 10 s through a relay. The server has
   seen only the first 30 ms of the overload when it would have to act. Openers could refuse the streams
   that have not left yet, but streams share a circuit by least service, so nearly all have.
+  [Later work](many_uploaders.md) took another way.
 - On a shared core, the office with the most requests measures the longest waits and gets the least bulk.
 - Other programs' load on a core looks like the daemons' own, and slows bulk down to its floor.
