@@ -12,6 +12,8 @@ constexpr double kOwnerGrowthFactor = 1.4;
 constexpr double kMaxContendedShare = 0.6;
 constexpr double kMinContendedShare = 0.1;
 constexpr double kMinBulkShare = 0.05;
+// Relayed requests ignore the downlink's rate limits, so beyond this they would fill its queue.
+constexpr double kMaxInteractiveShare = 0.6;
 
 // For one direction of the access link. `capacity` is zero if unknown.
 SpareRates ComputeLimits(Bandwidth capacity, Bandwidth own_bulk_rate,

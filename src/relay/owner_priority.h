@@ -8,9 +8,6 @@ namespace vantage {
 // The weight of a relayed stream, relative to one of the node's own.
 inline constexpr double kOfficeWeightFactor = 0.7;
 inline constexpr double kHomeWeightFactor = 0.1;
-// The fraction of a home's capacity for relayed requests. They ignore the downlink's rate limits,
-// so beyond this they would fill its queue.
-inline constexpr double kMaxInteractiveShare = 0.4;
 
 // The traffic that competes for a home node's access link.
 struct RelayContention {

@@ -25,6 +25,8 @@ constexpr int kLossyRelayFactor = 2;
 constexpr Duration kCommonLossInterval = 6s;
 constexpr Duration kAccessLossMemory = 20s;
 constexpr Duration kSettlingTime = 2s;
+// A shorter queue may be in an endpoint's access link, before any probe has reported it.
+constexpr Duration kMinOverloadDuration = 1s;
 // Far above what congestion control leaves on a direct path that is merely full.
 constexpr Duration kMinAccessQueueDelay = 50ms;
 // A session's requests may overload the downlink from this part of its capacity on, and that is at
@@ -157,7 +159,13 @@ void CircuitTable::Update(TrackedCircuit& circuit, const CircuitMetrics& metrics
     ranker_.ForgetOverload(circuit.route);
   } else if (context_.GetNow() > circuit.state_time + kSettlingTime &&
              (circuit.has_home_relay || !WasDownlinkOverloaded())) {
-    ranker_.RecordOverload(circuit.route, ComputeOverloadCost(circuit));
+    const Duration cost = ComputeOverloadCost(circuit);
+    circuit.overload_start_time = cost > Duration::zero()
+                                      ? std::min(circuit.overload_start_time, context_.GetNow())
+                                      : kDistantFuture;
+    if (context_.GetNow() - kMinOverloadDuration >= circuit.overload_start_time) {
+      ranker_.RecordOverload(circuit.route, cost);
+    }
   }
   DetectLossyRelay(circuit);
   circuit.cost = ranker_.ComputeCost(metrics.route, metrics.base_rtt, loss.one_way);

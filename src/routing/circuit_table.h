@@ -30,6 +30,8 @@ struct TrackedCircuit : CircuitMetrics {
   // The highest loss of a hop, as of the last probe, and whether that probe showed it falling.
   double worst_hop_loss = 1;
   bool is_loss_falling = true;
+  // Since when every update has shown an overloaded relay.
+  Instant overload_start_time = kDistantFuture;
   SustainedLossDetector inbound_loss;
   SustainedLossDetector outbound_loss;
   // Valid if IsWorking().

@@ -8,7 +8,9 @@ namespace {
 constexpr Duration kConvergenceTime = 10s;
 // A new route must save this fraction of the cost; during a hold-down, the larger one.
 constexpr double kSwitchGain = 0.02;
-constexpr double kHoldDownSwitchGain = 0.25;
+constexpr double kHoldDownSwitchGain = 0.1;
+// A route that saves this fraction is tried, and replaces a fallback, without delay.
+constexpr double kUrgentSwitchGain = 0.25;
 constexpr Duration kMinSwitchSaving = 500us;
 // Drawn intervals are at least half of this, so voluntary changes are 5 minutes apart.
 constexpr Duration kMeanHoldDown = 10min;
@@ -193,7 +195,7 @@ void InteractivePlanner::AdoptBetterRoute(const TrackedCircuit& current) {
     // Only the failed route itself must prove stable before it replaces a far worse fallback.
     const bool is_immediate = displaced_route_
                                   ? best->route != displaced_route_ &&
-                                        best->cost < Scale(current.cost, 1 - kHoldDownSwitchGain)
+                                        best->cost < Scale(current.cost, 1 - kUrgentSwitchGain)
                                   : IsConverging();
     const Duration delay = best->route == displaced_route_ ? switch_delay_ / 2 : switch_delay_;
     switch_time_ = context_.GetNow() +
@@ -245,7 +247,7 @@ void InteractivePlanner::OpenTrials(const TrackedCircuit& current) {
         IsImprovement(candidate.route, candidate.cost, current) &&
         circuits_.Find(candidate.route) == nullptr &&
         !circuits_.SharesFailedRelay(candidate.route)) {
-      circuits_.Open(candidate, candidate.cost < Scale(current.cost, 1 - kHoldDownSwitchGain));
+      circuits_.Open(candidate, candidate.cost < Scale(current.cost, 1 - kUrgentSwitchGain));
       ++trial_count;
     }
   }

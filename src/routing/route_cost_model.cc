@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "relay/owner_priority.h"
-
 namespace vantage {
 namespace {
 
@@ -27,6 +25,9 @@ constexpr double kTypicalMessageSize = 10'000;
 constexpr Bandwidth kMinAccessRate = Bandwidth::FromMbps(4);
 // A standing queue on a narrow path means that it is full, and losses cost more than the wait.
 constexpr int kQueueWeight = 4;
+// The fraction of a home's link that one session's requests may average. The home's own limit is
+// higher, which leaves room for bursts and other sessions.
+constexpr double kMaxHomeLoad = 0.4;
 // Bounds the cost of a home at 400 message times.
 constexpr double kMaxUtilization = 0.95;
 // Spans several requests at the lowest rate that can overload a home.
@@ -35,6 +36,9 @@ constexpr Duration kLoadAveragingTime = 3s;
 // overloaded by others or by an outage, and recovers sooner.
 constexpr Duration kHomeLoadMemory = 2min;
 constexpr Duration kOfficeLoadMemory = 30s;
+// A first overload that lasts less than this is usually the start of a transfer, and is forgotten
+// as quickly.
+constexpr Duration kFirstLoadMemory = 4s;
 constexpr size_t kMaxOverloadCount = 64;
 
 }  // namespace
@@ -78,7 +82,7 @@ Duration RouteCostModel::ComputeLoadCost(const Route& route) const {
   double overload_seconds = 0;
   for (const NodeId relay : route) {
     if (const auto overload = overloads_.find(relay); overload != overloads_.end()) {
-      overload_seconds = std::max(overload_seconds, overload->second.Get(context_.GetNow()));
+      overload_seconds = std::max(overload_seconds, overload->second.delay.Get(context_.GetNow()));
     }
   }
   return FromSeconds(overload_seconds) + ComputeHomeCost(route) + ComputeNarrowPathCost(route);
@@ -96,7 +100,7 @@ Duration RouteCostModel::ComputeHomeCost(const Route& route) const {
   }
   const double utilization =
       Bandwidth::FromBytesPerSecond(peak_interactive_rate_.Get(context_.GetNow())) /
-      (narrowest * kMaxInteractiveShare);
+      (narrowest * kMaxHomeLoad);
   const double idle_fraction = 1 - std::min(utilization, kMaxUtilization);
   return Scale(narrowest.GetTransferTime(kTypicalMessageSize), 1 / (idle_fraction * idle_fraction));
 }
@@ -134,16 +138,24 @@ bool RouteCostModel::RecordOverload(const Route& route, Duration delay) {
     return false;
   }
   const Instant now = context_.GetNow();
-  std::erase_if(overloads_,
-                [now](const auto& entry) { return entry.second.Get(now) < ToSeconds(kRelayCost); });
+  std::erase_if(overloads_, [now](const auto& entry) {
+    const Overload& overload = entry.second;
+    return overload.delay.Get(now) < ToSeconds(kRelayCost) &&
+           now > overload.first_time + kHomeLoadMemory;
+  });
   const auto is_office = [this](NodeId relay) { return context_.control.IsOffice(relay); };
   const bool are_all_offices = std::ranges::all_of(route, is_office);
   bool has_risen = false;
   for (const NodeId relay : route) {
     if (is_office(relay) == are_all_offices &&
         (overloads_.size() < kMaxOverloadCount || overloads_.contains(relay))) {
-      const Duration memory = are_all_offices ? kOfficeLoadMemory : kHomeLoadMemory;
-      has_risen |= overloads_.try_emplace(relay, memory).first->second.Raise(now, ToSeconds(delay));
+      Overload& overload =
+          overloads_.try_emplace(relay, DecayingPeak(kFirstLoadMemory), now).first->second;
+      if (now >= overload.first_time + kFirstLoadMemory &&
+          !std::exchange(overload.has_recurred, true)) {
+        overload.delay = DecayingPeak(are_all_offices ? kOfficeLoadMemory : kHomeLoadMemory);
+      }
+      has_risen |= overload.delay.Raise(now, ToSeconds(delay));
     }
   }
   return has_risen;

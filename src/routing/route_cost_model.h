@@ -48,13 +48,21 @@ class RouteCostModel {
     Instant time_;
   };
 
+  struct Overload {
+    // In seconds of delay.
+    DecayingPeak delay;
+    // When the first overload of the relay was recorded.
+    Instant first_time;
+    bool has_recurred = false;
+  };
+
   Duration ComputeHomeCost(const Route& route) const;
   Duration ComputeNarrowPathCost(const Route& route) const;
 
   const RoutingContext& context_;
   NodeId peer_;
-  // By relay, in seconds of delay.
-  std::map<NodeId, DecayingPeak> overloads_;
+  // By relay.
+  std::map<NodeId, Overload> overloads_;
   RateMeter interactive_rate_;
   // In bytes per second.
   DecayingPeak peak_interactive_rate_;
