@@ -72,7 +72,7 @@ class Circuit {
 
   const CircuitIdentity& GetIdentity() const { return identity_; }
   CircuitNumber GetNumber() const { return identity_.number; }
-  const Neighbor& GetNextHop() const { return *next_hop_; }
+  Neighbor& GetNextHop() const { return *next_hop_; }
 
   // Returns false if the packet is not authentic. `body` follows `header` in `payload`.
   bool HandlePacket(const CircuitHeader& header, MutableByteView body,
@@ -199,6 +199,8 @@ class Circuit {
   // Sending.
   bool HasPacket(Priority priority);
   bool HasInteractiveData();
+  // Another circuit has interactive data left to send.
+  bool ExpectsCopies();
   // In bytes. Only relayed circuits have one.
   double GetInteractiveWindow() const;
   bool CanSendBulk();
@@ -228,6 +230,8 @@ class Circuit {
   // The size of a padded probe, which grows to kBaseDatagramSize as each relay adds its hop.
   size_t GetBasePacketSize() const;
   LossStatistics GetOutboundLoss() const;
+  // See RepairEncoder::CloseBlock().
+  double GetRepairCost() const;
 
   LinkContext& context_;
   Runtime& runtime_;

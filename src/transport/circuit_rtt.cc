@@ -4,7 +4,7 @@ namespace vantage {
 namespace {
 
 // A needless interactive retransmission costs less than a late one.
-constexpr Duration kInteractiveReorderWindow = 4ms;
+constexpr Duration kInteractiveReorderWindow = 2ms;
 constexpr Duration kBulkReorderWindow = 12ms;
 constexpr Duration kFlightSilenceMargin = 30ms;
 constexpr Duration kRttOutlierMargin = 100ms;

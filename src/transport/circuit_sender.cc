@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "transport/circuit.h"
@@ -33,8 +34,8 @@ bool Circuit::HasPacket(Priority priority) {
              acks_.GetDeadline() <= now || repetitions_.GetDueTime() <= now ||
              redundancy_.HasCopy(priority) || owner_.HasStreamData(*this, priority);
     case Priority::kInteractive:
-      return redundancy_.HasRepair(priority) || redundancy_.HasOpenBlock(priority) ||
-             HasInteractiveData();
+      return redundancy_.HasRepair(priority) || HasInteractiveData() ||
+             (redundancy_.HasOpenBlock(priority) && !ExpectsCopies());
     case Priority::kLargeMessage:
       if (redundancy_.HasRepair(priority)) {
         return true;
@@ -51,6 +52,12 @@ bool Circuit::HasInteractiveData() {
   return (redundancy_.HasCopy(Priority::kInteractive) ||
           owner_.HasStreamData(*this, Priority::kInteractive)) &&
          !IsInteractiveWindowFull();
+}
+
+// Copies arrive one at a time. A block for each would need several repair packets per copy.
+bool Circuit::ExpectsCopies() {
+  return owner_.GetStreams().HasData(Priority::kInteractive) &&
+         !owner_.HasStreamData(*this, Priority::kInteractive);
 }
 
 bool Circuit::IsInteractiveWindowFull() const {
@@ -258,7 +265,7 @@ void Circuit::WriteProbePacket(OutgoingPayload& payload) {
 void Circuit::WriteCodedPacket(Priority priority, bool has_data, OutgoingPayload& payload) {
   RepairEncoder& encoder = redundancy_.GetEncoder(priority);
   if (encoder.GetOpenSourceCount() > 0 && (encoder.IsFull() || !has_data)) {
-    encoder.CloseBlock(GetOutboundLoss());
+    encoder.CloseBlock(GetOutboundLoss(), GetRepairCost());
   }
   PacketBuilder builder = StartPacket(BuildHeader(priority), payload);
   size_t protected_count = 0;
@@ -318,9 +325,10 @@ void Circuit::WriteBulkPacket(OutgoingPayload& payload) {
 
 void Circuit::ScheduleRepetition(const OutgoingPayload& payload) {
   const LossStatistics loss = GetOutboundLoss();
-  const size_t count = context_.tuning.erasure_coding && owner_.GetPeerLoad().TryChargeCopy()
-                           ? std::min(GetCopyCount(loss), owner_.GetLimits().max_copy_count)
-                           : 0;
+  const size_t count =
+      context_.tuning.erasure_coding && owner_.GetPeerLoad().TryChargeCopy()
+          ? std::min(GetCopyCount(loss, GetRepairCost()), owner_.GetLimits().max_copy_count)
+          : 0;
   const Duration gap = loss.continuation > kBurstyContinuation ? kBurstyRepetitionGap : 0ms;
   const Instant now = runtime_.GetNow();
   if (repetitions_.AddPacket(now, payload, count, gap) && gap > Duration::zero()) {
@@ -429,6 +437,18 @@ void Circuit::FinishPacket(PacketBuilder& builder, OutgoingPayload& payload) {
       ArmRecoveryTimer();
     }
   }
+}
+
+double Circuit::GetRepairCost() const {
+  // A shared office is short of CPU time and uplink, however fast the route is.
+  if (owner_.GetLimits().is_responder_shared) {
+    return 1;
+  }
+  Bandwidth capacity = next_hop_->GetLargeMessageCapacity();
+  for (const HopMetrics& hop : telemetry_.GetOutboundHops() | std::views::drop(1)) {
+    capacity = std::min(capacity, hop.allowed_rate);
+  }
+  return kFullPacketSize / std::max(kFullPacketSize, capacity.GetBytesIn(GetMinRtt()));
 }
 
 LossStatistics Circuit::GetOutboundLoss() const {

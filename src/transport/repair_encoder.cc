@@ -11,18 +11,25 @@ namespace {
 constexpr size_t kPreferredSourceCount = 16;
 // The fraction of messages that may still need a retransmission. The two directions of a request
 // together stay well under the 1% that would show at p99.
-constexpr double kBlockResidualLoss = 0.003;
+constexpr double kMaxResidualLoss = 0.003;
+// The same for p99.9.
+constexpr double kMinResidualLoss = 0.0003;
+// The residual loss per unit of repair cost.
+constexpr double kResidualLossPerCost = 0.2;
 // A message of 1 MB has 16 blocks of kMaxSourceCount packets.
 constexpr double kLargeBlockResidualLoss = 0.0004;
 // A reply within bulk waits only for the blocks of one round trip.
 constexpr double kBulkBlockResidualLoss = 0.02;
-constexpr double kCopyResidualLoss = 0.001;
+// A copy of a small packet costs less than a repair packet.
+constexpr double kCopyResidualFraction = 1.0 / 3;
 
-double GetResidualLoss(Priority priority) {
+double GetResidualLoss(Priority priority, double repair_cost) {
   if (priority == Priority::kBulk) {
     return kBulkBlockResidualLoss;
   }
-  return priority == Priority::kLargeMessage ? kLargeBlockResidualLoss : kBlockResidualLoss;
+  return priority == Priority::kLargeMessage
+             ? kLargeBlockResidualLoss
+             : std::clamp(repair_cost * kResidualLossPerCost, kMinResidualLoss, kMaxResidualLoss);
 }
 
 }  // namespace
@@ -33,13 +40,13 @@ void RepairEncoder::AddSource(ByteView plaintext, bool ends_message) {
   is_full_ = sources_.size() >= (ends_message ? kPreferredSourceCount : max_count);
 }
 
-void RepairEncoder::CloseBlock(const LossStatistics& loss) {
+void RepairEncoder::CloseBlock(const LossStatistics& loss, double repair_cost) {
   source_count_ = sources_.size();
   // Beyond doubling the traffic, redundancy would feed the overload that causes such loss. Beyond a
   // sixth, it would delay a large message more than a retransmission does.
-  const size_t repair_count = std::min(
-      GetRepairCount(source_count_, loss.rate, loss.continuation, GetResidualLoss(priority_)),
-      (source_count_ / (IsPaced(priority_) ? 6 : 1)) + 2);
+  const size_t repair_count = std::min(GetRepairCount(source_count_, loss.rate, loss.continuation,
+                                                      GetResidualLoss(priority_, repair_cost)),
+                                       (source_count_ / (IsPaced(priority_) ? 6 : 1)) + 2);
   const std::vector<ByteView> views(sources_.begin(), sources_.end());
   symbols_ = repair_count > 0 ? EncodeRepairSymbols(views, repair_count) : std::vector<Bytes>();
   next_index_ = 0;
@@ -60,8 +67,9 @@ size_t RepairEncoder::WriteRepair(size_t max_size, ByteWriter& writer) {
   return fits ? source_count_ + index + 1 : 0;
 }
 
-size_t GetCopyCount(const LossStatistics& loss) {
-  return GetRepairCount(1, loss.rate, loss.continuation, kCopyResidualLoss);
+size_t GetCopyCount(const LossStatistics& loss, double repair_cost) {
+  return GetRepairCount(1, loss.rate, loss.continuation,
+                        GetResidualLoss(Priority::kUrgent, repair_cost) * kCopyResidualFraction);
 }
 
 }  // namespace vantage
