@@ -24,6 +24,8 @@ constexpr double kMaxProvisionalGain = 1.08;
 constexpr double kProvisionalGrowth = 0.1;
 constexpr double kMinProvisionalLoad = 0.8;
 constexpr Duration kMaxBandwidthMemory = 20s;
+// Keeps a shallow buffer empty, and refills a policer's bucket.
+constexpr double kShallowHeadroom = 0.035;
 
 }  // namespace
 
@@ -81,11 +83,17 @@ void AccessLinkModel::AddWindow(Instant now, const Window& window, const CommonD
 }
 
 std::optional<Bandwidth> AccessLinkModel::GetCapacity() const {
+  if (shallow_capacity_) {
+    return shallow_capacity_;
+  }
   const bool is_known = controller_.IsDominant() && controller_.GetState() != State::kStartup;
   return is_known ? std::optional(controller_.GetCapacity()) : std::nullopt;
 }
 
 Bandwidth AccessLinkModel::GetLimit() const {
+  if (shallow_capacity_) {
+    return *shallow_capacity_ * (1 - kShallowHeadroom);
+  }
   return GetCapacity() ? controller_.GetRate() : Bandwidth::Unlimited();
 }
 
@@ -98,6 +106,11 @@ Bandwidth AccessLinkModel::GetProvisionalLimit() const {
   const bool applies =
       !GetCapacity() && max_bandwidth_ > RateController::kInitialRate && gain < kMaxProvisionalGain;
   return applies ? max_bandwidth_ * gain : GetLimit();
+}
+
+bool AccessLinkModel::HasTokenBucket() const {
+  return controller_.HasTokenBucket() ||
+         (shallow_capacity_ && bandwidth_.mean > *shallow_capacity_ * kMinBurstRatio);
 }
 
 bool AccessLinkModel::IsSaturated() const { return mean_rate_ > GetLimit() * kMinSaturation; }

@@ -25,6 +25,9 @@ class AccessLinkModel {
   };
 
   void AddWindow(Instant now, const Window& window, const CommonDelay& delay);
+  // Behind a shallow buffer, probing would drop requests' packets. While `capacity` is set, it
+  // replaces the controller's, and the limit stays below it.
+  void SetShallowCapacity(std::optional<Bandwidth> capacity) { shallow_capacity_ = capacity; }
 
   std::optional<Bandwidth> GetCapacity() const;
   // For all links together. Bandwidth::Unlimited() while the capacity is unknown.
@@ -32,7 +35,7 @@ class AccessLinkModel {
   // The same, but while the capacity is unknown the total passes the rate of the fastest trains
   // only slowly, because that is the likely capacity.
   Bandwidth GetProvisionalLimit() const;
-  bool HasTokenBucket() const { return controller_.HasTokenBucket(); }
+  bool HasTokenBucket() const;
   bool HasManyLinks(Instant now) const { return now < many_links_until_; }
   bool IsBusy() const { return controller_.GetState() == RateController::State::kDrain; }
   // The links use nearly all of a known capacity.
@@ -40,6 +43,7 @@ class AccessLinkModel {
 
  private:
   RateController controller_;
+  std::optional<Bandwidth> shallow_capacity_;
   PathSample previous_;
   BottleneckBandwidth bandwidth_;
   // Of any link, slowly decaying.

@@ -43,6 +43,8 @@ constexpr Duration kRemoteBottleneckMemory = 8s;
 
 // IP bytes per stream byte of a reply, with headers and repair packets.
 constexpr double kReplyOverhead = 1.4;
+// A slot is a little shorter, because the unused end of one would delay the next reply.
+constexpr double kSlotOverhead = 1.25;
 // A reply that takes less time on the downlink is not worth a reservation.
 constexpr Duration kMinReservedTime = 1500us;
 // Nor is one beside less bulk than this fraction of the capacity, or beside so many senders that
@@ -79,6 +81,10 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
   if (packet.is_bulk || is_deducted) {
     (packet.is_bulk ? sender.bulk_rate_ : sender.interactive_rate_).Add(now, size);
   }
+  shallow_estimator_.AddPacket(
+      {packet.arrival_time, packet.size, packet.queue_delay, packet.follows_loss});
+  sender.link_ = packet.link;
+  sender.base_rtt_ = packet.base_rtt;
   if (packet.has_large_backlog) {
     sender.bulk_rate_.Add(now, size);
   }
@@ -89,8 +95,6 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
   }
   if (packet.is_bulk || weight > 0) {
     sender.last_bulk_time_ = now;
-    sender.link_ = packet.link;
-    sender.base_rtt_ = packet.base_rtt;
     if (!sender.is_linked()) {
       sender.max_share_ = Bandwidth::Unlimited();
       sender.grant_ = sender.bulk_rate_.GetRate(now);
@@ -161,6 +165,8 @@ void DownlinkAllocator::FinishWindow(Instant now, Instant end_time) {
   const Duration duration = end_time - window_start_;
   const Duration common_delay = window_delay_.GetDelay();
   incast_monitor_.FinishWindow(now, common_delay);
+  shallow_estimator_.UpdateCapacity(now, window_delay_.GetBandwidth());
+  estimator_.SetShallowCapacity(shallow_estimator_.GetCapacity());
   // A policer passes a burst only if headroom has refilled its bucket.
   const double headroom = std::clamp(
       kMinDownlinkHeadroom + (kHeadroomPerLoad * GetUnmanagedLoad(now)),
@@ -298,6 +304,20 @@ std::vector<std::pair<uint32_t, Reservation>> DownlinkAllocator::ReserveReply(In
     }
   }
   return reservations;
+}
+
+std::vector<Reservation> DownlinkAllocator::ScheduleReply(Instant now, const Sender& sender,
+                                                          double size, Duration delay) {
+  // A deep buffer queues overlapping replies without loss, and leaves no gap between them.
+  const std::optional<Bandwidth> capacity = shallow_estimator_.GetCapacity();
+  if (!is_enabled_ || sender.link_ == 0 || !capacity) {
+    return {};
+  }
+  return reply_schedule_.AddReply(
+      now, {.link = sender.link_,
+            .link_rtt = sender.base_rtt_,
+            .start_time = now + delay - capacity->GetTransferTime(kFullPacketSize),
+            .duration = capacity->GetTransferTime(size * kSlotOverhead)});
 }
 
 Bandwidth DownlinkAllocator::GetRateLimit(Instant now, const Sender& sender) const {

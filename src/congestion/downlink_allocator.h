@@ -9,6 +9,8 @@
 #include "congestion/access_link_model.h"
 #include "congestion/incast_monitor.h"
 #include "congestion/preemption_schedule.h"
+#include "congestion/reply_schedule.h"
+#include "congestion/shallow_downlink_estimator.h"
 #include "wire/link_packet.h"
 
 namespace vantage {
@@ -65,6 +67,8 @@ class DownlinkAllocator {
     BottleneckBandwidth bandwidth;
     // The weight that the link's header declares.
     double demand_weight = 0;
+    // An earlier packet of the link was lost.
+    bool follows_loss = false;
     bool is_bulk = false;
     // Is deducted like interactive load, but needs no headroom and is never an incast.
     bool is_large_message = false;
@@ -86,6 +90,9 @@ class DownlinkAllocator {
   void AddSlot(const PreemptionSchedule::Slot& slot) { preemptions_.AddSlot(slot); }
   // Returns the link and the rate of each sender of bulk, or none if there are over `max_count`.
   std::vector<std::pair<uint32_t, Bandwidth>> ListBulkRates(Instant now, size_t max_count) const;
+  // Returns the pauses with which `sender` keeps such a reply apart from those of other links.
+  std::vector<Reservation> ScheduleReply(Instant now, const Sender& sender, double size,
+                                         Duration delay);
 
   const AccessLinkModel& GetEstimator() const { return estimator_; }
   // What one backlogged bulk stream may get. Zero until the capacity is known.
@@ -102,6 +109,7 @@ class DownlinkAllocator {
 
   bool is_enabled_;
   AccessLinkModel estimator_;
+  ShallowDownlinkEstimator shallow_estimator_;
   IncastMonitor incast_monitor_;
   // The senders of bulk.
   boost::intrusive::list<Sender, boost::intrusive::constant_time_size<false>> senders_;
@@ -110,6 +118,7 @@ class DownlinkAllocator {
   Bandwidth fair_rate_;
   TokenBucket reservation_budget_;
   PreemptionSchedule preemptions_;
+  ReplySchedule reply_schedule_;
 
   RateMeter receive_rate_{1s};
   // No rate limit holds this traffic back.

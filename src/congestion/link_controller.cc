@@ -38,6 +38,10 @@ constexpr double kSharedBurstGain = 3;
 constexpr double kBurstBoundFraction = 0.3;
 // However bursts overflow, they leave fast enough that the link's own requests rarely wait.
 constexpr double kMinBurstToLoadRatio = 4;
+// Far below a known capacity, pacing would delay a reply more than repairing its losses does.
+constexpr double kMinBurstToCapacityRatio = 0.7;
+// Covers the error of the uplink's capacity.
+constexpr double kUplinkBurstGain = 1.1;
 
 }  // namespace
 
@@ -62,11 +66,18 @@ Bandwidth LinkController::GetRate() const {
 }
 
 Bandwidth LinkController::GetBurstRate() const {
-  return std::min(GetUnlimitedBurstRate(), GetBurstLimit());
+  // Urgent packets pass a burst that waits in this node, but not one in its modem.
+  return std::min({GetUnlimitedBurstRate(), GetBurstLimit(),
+                   std::max(GetRate(), uplink_capacity_ * kUplinkBurstGain)});
 }
 
 Bandwidth LinkController::GetBurstLimit() const {
-  return std::max({burst_limit_.GetRate(), GetRate(), interactive_load_ * kMinBurstToLoadRatio});
+  const Bandwidth min_rate =
+      downlink_capacity_ < Bandwidth::Unlimited()
+          ? std::min(uplink_capacity_, downlink_capacity_) * kMinBurstToCapacityRatio
+          : Bandwidth();
+  return std::max(
+      {burst_limit_.GetRate(), min_rate, GetRate(), interactive_load_ * kMinBurstToLoadRatio});
 }
 
 Bandwidth LinkController::GetUnlimitedBurstRate() const {

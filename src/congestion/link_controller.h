@@ -20,6 +20,11 @@ class LinkController {
   void SetReceiverLimit(Instant now, Bandwidth limit);
   // The time between bursts on the BatchGrid, or zero.
   void SetBatchPeriod(Duration period) { batch_period_ = period; }
+  // Of this node's uplink and the neighbour's downlink. Bandwidth::Unlimited() if unknown.
+  void SetAccessCapacities(Bandwidth uplink, Bandwidth downlink) {
+    uplink_capacity_ = uplink;
+    downlink_capacity_ = downlink;
+  }
   // Packets in sending order.
   void HandleFeedback(Instant now, const PacketFeedback& feedback);
   // Interactive traffic that the path carries without a queue is a lower bound on its capacity.
@@ -55,6 +60,10 @@ class LinkController {
     const bool is_known = controller_.HasTokenBucket() && controller_.IsDominant();
     return is_known ? controller_.GetCapacity() : Bandwidth::Unlimited();
   }
+  // A token bucket lets trains pass at over twice the capacity.
+  bool PassesBursts() const {
+    return path_.bandwidth.mean > std::min(downlink_capacity_, GetBucketRate()) * 2;
+  }
   Bandwidth GetReceiverLimit() const { return receiver_limit_; }
   bool IsAtReceiverLimit() const { return controller_.GetRate() >= receiver_limit_; }
 
@@ -78,6 +87,8 @@ class LinkController {
   double weight_ = 1;
   Duration batch_period_{};
   Bandwidth interactive_load_;
+  Bandwidth uplink_capacity_ = Bandwidth::Unlimited();
+  Bandwidth downlink_capacity_ = Bandwidth::Unlimited();
   Bandwidth receiver_limit_ = Bandwidth::Unlimited();
   // From when packets arrive at under half their sending rate until the queue stops growing: that
   // rate. Every millisecond spent waiting for a full window of such samples would queue many more.

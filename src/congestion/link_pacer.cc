@@ -32,6 +32,10 @@ constexpr double kMaxTurnCredit = 5 * kFullPacketSize;
 // The bound of that queue on the BatchGrid, where a turn has up to kMaxBatchLength packets.
 constexpr Duration kMaxBatchQueue = 8ms;
 constexpr size_t kMaxReservationCount = 64;
+constexpr Duration kMaxPauseDuration = 60ms;
+// A burst that overtakes other links' bulk queues at most one reply of 10 KB. A second one would
+// overflow a small buffer.
+constexpr double kMaxOvertakingQueueSize = 9000;
 // A shorter backlog would be gone before other senders had made room for it.
 constexpr Duration kMinLargeBacklogTime = 1s;
 constexpr Duration kRestartIdleTime = 1s;
@@ -142,7 +146,10 @@ void LinkPacer::Refill(Instant now) {
       budget_.Refill(now, rate, std::max(rate.GetBytesIn(credit), GetTurnCredit()));
   unused_rate_.Add(now, unused_size);
   large_messages_.HandleUnusedRate(unused_size);
-  own_queue_.Refill(now, std::max(rate, controller_.GetPath().bandwidth.mean.value_or(rate)), 0);
+  const Bandwidth service_rate =
+      std::max(rate, controller_.GetPath().bandwidth.mean.value_or(rate));
+  own_queue_.Refill(now, service_rate, 0);
+  interactive_queue_.Refill(now, service_rate, 0);
   sustained_budget_.Refill(now, GetSustainedRate(), kBurstAllowance);
   const Bandwidth burst_rate = controller_.GetBurstRate();
   const int head_start_count = GetUnpacedPacketCount() - 1;
@@ -166,11 +173,31 @@ Instant LinkPacer::GetReleaseTime(Instant now, Priority priority) {
   if (priority == Priority::kUrgent) {
     return burst_budget_.GetReleaseTime(kUrgentAllowance);
   }
-  return std::max(burst_budget_.GetReleaseTime(), sustained_budget_.GetReleaseTime());
+  return GetInteractiveReleaseTime(now);
+}
+
+Instant LinkPacer::GetInteractiveReleaseTime(Instant now) const {
+  for (const Pause& pause : pauses_) {
+    if (pause.start_time <= now && now < pause.end_time) {
+      return pause.end_time;
+    }
+  }
+  const bool is_overtaking = controller_.GetBurstRate() / 2 >
+                             controller_.GetPath().bandwidth.mean.value_or(Bandwidth::Unlimited());
+  return std::max(
+      {burst_budget_.GetReleaseTime(), sustained_budget_.GetReleaseTime(),
+       is_overtaking ? interactive_queue_.GetReleaseTime(kMaxOvertakingQueueSize) : kDistantPast});
 }
 
 void LinkPacer::AddReservation(Instant now, const Reservation& reservation) {
-  if (IsSendingBulk(now) && reservations_.size() < kMaxReservationCount) {
+  std::erase_if(pauses_, [now](const Pause& pause) { return pause.end_time <= now; });
+  if (reservation.pause_duration > Duration::zero() && pauses_.size() < kMaxReservationCount) {
+    const Instant start_time = now + reservation.delay;
+    pauses_.push_back(
+        {start_time, start_time + std::min(reservation.pause_duration, kMaxPauseDuration)});
+  }
+  if (reservation.byte_count > 0 && IsSendingBulk(now) &&
+      reservations_.size() < kMaxReservationCount) {
     reservations_.emplace_back(now + reservation.delay, reservation.byte_count);
   }
 }
@@ -288,6 +315,7 @@ PacingMark LinkPacer::HandlePacketSent(Instant now, Priority priority, size_t si
     train_packet_count_ = std::max(0, train_packet_count_ - 1);
   } else {
     burst_budget_.Consume(byte_count);
+    interactive_queue_.Consume(byte_count);
     sustained_budget_.Consume(byte_count);
     sustained_budget_.LimitDebt(kFullPacketSize);
     interactive_rate_.Add(now, byte_count);

@@ -64,6 +64,12 @@ class LinkPacer {
  private:
   static constexpr Duration kUsageAveragingTime = 100ms;
 
+  // An interval without interactive packets, because another link's reply fills the downlink.
+  struct Pause {
+    Instant start_time;
+    Instant end_time;
+  };
+
   // The packets that may leave back to back.
   int GetTrainLength() const;
   int GetBurstLength() const;
@@ -75,6 +81,7 @@ class LinkPacer {
   void ApplyReservations(Instant now);
   void Refill(Instant now);
   void StartTrain(Instant now);
+  Instant GetInteractiveReleaseTime(Instant now) const;
   Instant GetPacedReleaseTime(Instant now, Priority priority);
   Instant GetLargeMessageReleaseTime(Instant now);
 
@@ -90,6 +97,8 @@ class LinkPacer {
   bool is_excess_released_ = false;
   // In debt by the bytes that this link alone would keep queued at its narrowest hop.
   TokenBucket own_queue_;
+  // The same for its urgent and interactive packets alone.
+  TokenBucket interactive_queue_;
   RateMeter unused_rate_{kUsageAveragingTime};
   RateMeter interactive_rate_{400ms};
   Instant last_bulk_time_ = kDistantPast;
@@ -104,6 +113,7 @@ class LinkPacer {
   uint32_t skipped_bytes_ = 0;
   // Their times and sizes.
   std::vector<std::pair<Instant, uint16_t>> reservations_;
+  std::vector<Pause> pauses_;
 };
 
 }  // namespace vantage

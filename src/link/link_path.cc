@@ -11,7 +11,8 @@ constexpr size_t kMaxUnreportedCount = 1 << 16;
 constexpr size_t kBlackHoleLossCount = 7;
 // A buffer that is shallow, or that others fill, overflows in episodes, which an average
 // understates.
-constexpr double kShallowOverflowRate = 0.01;
+constexpr double kShallowOverflowRate = 0.05;
+constexpr double kPolicerOverflowRate = 0.01;
 constexpr double kCompetingOverflowRate = 0.04;
 constexpr Duration kOverflowDelay = 50ms;
 // More loss is probably the downlink's own overflow, which a higher rate limit would prolong.
@@ -99,11 +100,13 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report, double
   pacer_.SetManyPeers(context_.load.GetLoad(now).is_shared);
   pacer_.SetUplinkShared(context_.uplink.IsShapingManyLinks(now));
   pacer_.SetBatching(context_.load.GetBulkThrottle().IsBatching());
+  const Bandwidth uplink_capacity =
+      context_.uplink.GetEstimator().GetCapacity().value_or(Bandwidth::Unlimited());
   pacer_.GetLargeMessagePacer().SetAccessLinks(
-      {.uplink_capacity =
-           context_.uplink.GetEstimator().GetCapacity().value_or(Bandwidth::Unlimited()),
+      {.uplink_capacity = uplink_capacity,
        .downlink_capacity = report.capacity,
        .is_uplink_limiting = context_.uplink.IsLimiting(now)});
+  controller.SetAccessCapacities(uplink_capacity, report.capacity);
   controller.SetDemand(pacer_.GetUtilization(now), bulk_weight);
   controller.SetReceiverLimit(now, report.rate_limit);
 
@@ -228,6 +231,7 @@ Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& 
          .base_rtt = *base_rtt,
          .bandwidth = model_.GetBandwidth(Direction::kInbound),
          .demand_weight = header.demand != 0 ? demand_weight_ : 0,
+         .follows_loss = follows_loss,
          .is_bulk = header.payload_kind == PayloadKind::kCircuitBulk &&
                     header.urgency != ReportUrgency::kNone && !header.is_large_message,
          .is_large_message = header.is_large_message,
@@ -271,7 +275,11 @@ Bandwidth LinkPath::GetBottleneckBandwidth(Direction direction) const {
 
 LossStatistics LinkPath::GetOutboundLoss() const {
   const LossStatistics measured = model_.outbound_loss.GetStatistics();
-  double overflow_rate = model_.outbound_buffer.GetDepth() ? kShallowOverflowRate : 0;
+  double overflow_rate = 0;
+  if (model_.outbound_buffer.GetDepth()) {
+    overflow_rate =
+        pacer_.GetController().PassesBursts() ? kPolicerOverflowRate : kShallowOverflowRate;
+  }
   if (pacer_.GetController().IsCompeting()) {
     overflow_rate = kCompetingOverflowRate;
   }

@@ -54,6 +54,7 @@ class LinkPath {
 
   // The loss that repair packets should be sized for.
   LossStatistics GetOutboundLoss() const;
+  const DownlinkAllocator::Sender& GetDownlinkShare() const { return downlink_share_; }
   bool HasBatchLoss() const { return batch_loss_.HasDetected(); }
   // A queue that other programs do not explain is long enough to overflow.
   bool HasLongQueue() const;

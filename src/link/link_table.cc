@@ -569,10 +569,7 @@ void LinkTable::ReserveDownlink(const Neighbor& last_hop, double size, Duration 
            context_.runtime.GetNow(), reply_link != nullptr ? reply_link->GetId() : 0, size,
            delay)) {
     if (const auto found = links_.find(link_id); found != links_.end()) {
-      Bytes payload;
-      ByteWriter writer(payload);
-      WriteReservation(reservation, writer);
-      found->second.neighbor->SendPayload(PayloadKind::kExtended, payload);
+      found->second.neighbor->SendReservation(reservation);
     }
   }
 }

@@ -50,7 +50,9 @@ std::optional<ReplyPredictor::Prediction> ReplyPredictor::HandleRequest(Instant 
       found->size > kMaxReplySize) {
     return std::nullopt;
   }
-  return Prediction{found->size + found->size_deviation, found->delay - found->delay_deviation};
+  return Prediction{.size = found->size + found->size_deviation,
+                    .delay = found->delay - found->delay_deviation,
+                    .min_size = found->size - found->size_deviation};
 }
 
 void ReplyPredictor::HandleReplyData(Instant now, StreamHandle stream, uint64_t size) {

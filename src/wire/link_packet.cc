@@ -82,11 +82,13 @@ void WriteReservation(const Reservation& reservation, ByteWriter& writer) {
   WriteExtendedHeader(PayloadKind::kReservation, writer);
   writer.WriteU16(reservation.byte_count);
   writer.WriteU16(static_cast<uint16_t>(reservation.delay / Reservation::kDelayUnit));
+  writer.WriteU16(static_cast<uint16_t>(reservation.pause_duration / Reservation::kDelayUnit));
 }
 
 std::optional<Reservation> ParseReservation(ByteView encoded) {
   ByteReader reader(encoded);
-  const Reservation reservation{reader.ReadU16(), reader.ReadU16() * Reservation::kDelayUnit};
+  const Reservation reservation{reader.ReadU16(), reader.ReadU16() * Reservation::kDelayUnit,
+                                reader.ReadU16() * Reservation::kDelayUnit};
   return reader.IsValid() ? std::optional(reservation) : std::nullopt;
 }
 

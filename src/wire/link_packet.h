@@ -145,6 +145,8 @@ struct Reservation {
 
   uint16_t byte_count = 0;
   Duration delay{};
+  // Its interactive packets pause for this long after `delay`.
+  Duration pause_duration{};
 };
 
 // Writes a whole payload of kind kExtended.

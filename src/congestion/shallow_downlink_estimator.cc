@@ -1,0 +1,83 @@
+#include "congestion/shallow_downlink_estimator.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace vantage {
+namespace {
+
+// Above the hosts' timing noise.
+constexpr Duration kMinQueueDelay = 600us;
+// Several times what a packet takes on the slowest supported link.
+constexpr Duration kMaxArrivalGap = 10ms;
+// The least that one measurement covers.
+constexpr Duration kMinBusyDuration = 30ms;
+constexpr int kMinPacketCount = 20;
+// Above the highest supported random loss.
+constexpr double kMinOverflowRate = 0.04;
+// The relative error of the rate of packet trains.
+constexpr double kTrainRateTolerance = 0.1;
+// Idle time lowers a measurement, so a lower one reduces the capacity by at most this factor.
+constexpr double kCapacityDecay = 0.99;
+// kMaxLowRateCount measurements below this fraction of the capacity show that it has dropped, or
+// that other programs use it.
+constexpr double kLowRateFraction = 0.75;
+constexpr int kMaxLowRateCount = 3;
+// Only overflow shows whether a policer's rate has risen, and it costs requests their packets.
+constexpr Duration kCapacityLifetime = 30s;
+
+}  // namespace
+
+void ShallowDownlinkEstimator::AddPacket(const Packet& packet) {
+  const DelaySample sample{.send_time = packet.arrival_time};
+  if (packet.follows_loss) {
+    buffer_.AddFeedback({.sample = sample, .is_lost = true});
+  }
+  buffer_.AddFeedback({.sample = sample, .queue_delay = packet.queue_delay});
+
+  const bool has_waited = packet.queue_delay > kMinQueueDelay;
+  if (queued_arrival_time_) {
+    ++periods_.packet_count;
+    periods_.loss_count += packet.follows_loss ? 1 : 0;
+    if (const Duration gap = packet.arrival_time - *queued_arrival_time_;
+        has_waited && gap < kMaxArrivalGap) {
+      periods_.byte_count += static_cast<double>(packet.size);
+      periods_.duration += gap;
+    }
+  }
+  queued_arrival_time_ = has_waited ? std::optional(packet.arrival_time) : std::nullopt;
+}
+
+void ShallowDownlinkEstimator::UpdateCapacity(Instant now, const BottleneckBandwidth& bandwidth) {
+  if (periods_.duration >= kMinBusyDuration && periods_.packet_count >= kMinPacketCount) {
+    const BusyPeriods periods = std::exchange(periods_, {});
+    if (const std::optional<Bandwidth> mean = bandwidth.mean) {
+      AddMeasurement(now, periods, std::min(*mean, bandwidth.queued.value_or(*mean)));
+    }
+  }
+  if (now >= capacity_expiry_ || !buffer_.GetDepth()) {
+    capacity_.reset();
+  }
+}
+
+// A share of a bottleneck is below the rate of its trains, and does not repeat exactly.
+void ShallowDownlinkEstimator::AddMeasurement(Instant now, const BusyPeriods& periods,
+                                              Bandwidth train_rate) {
+  const Bandwidth rate = Bandwidth::FromBytes(periods.byte_count, periods.duration);
+  const bool is_whole_capacity = rate.IsNear(std::exchange(latest_rate_, rate), kCapacityError) ||
+                                 rate.IsNear(train_rate, kTrainRateTolerance);
+  if (periods.loss_count <= periods.packet_count * kMinOverflowRate) {
+    return;
+  }
+  const Bandwidth previous_capacity = capacity_.value_or(rate);
+  const bool is_low = rate < previous_capacity * kLowRateFraction;
+  if (is_whole_capacity) {
+    capacity_ = is_low ? rate : std::max(rate, previous_capacity * kCapacityDecay);
+    capacity_expiry_ = now + kCapacityLifetime;
+    low_rate_count_ = 0;
+  } else if (is_low && ++low_rate_count_ >= kMaxLowRateCount) {
+    capacity_.reset();
+  }
+}
+
+}  // namespace vantage
