@@ -61,6 +61,8 @@ bool Circuit::HandlePacket(const CircuitHeader& header, MutableByteView body,
     return false;
   }
   last_receive_time_ = runtime_.GetNow();
+  large_receive_time_ =
+      payload.bytes.size() >= kLargePacketSize ? last_receive_time_ : large_receive_time_;
   ++received_packet_count_;
   if (number > received.GetNextExpected() &&
       payload.receive_time - received.GetHighestReceiveTime() > kMinOutageTime) {

@@ -135,6 +135,7 @@ class Circuit {
     return interactive_delivery_rate_.GetRate(runtime_.GetNow());
   }
   Instant GetLastReceiveTime() const { return last_receive_time_; }
+  Instant GetLargeReceiveTime() const { return large_receive_time_; }
   Instant GetLastProbeReplyTime() const { return last_probe_reply_time_; }
   // False for the circuits that carry the handshake.
   bool IsAwaitingFirstProbeReply() const {
@@ -244,6 +245,7 @@ class Circuit {
 
   AckScheduler acks_;
   Instant last_receive_time_ = kDistantPast;
+  Instant large_receive_time_ = kDistantPast;
   int64_t received_packet_count_ = 0;
   uint64_t bulk_bytes_received_ = 0;
   uint64_t interactive_bytes_received_ = 0;

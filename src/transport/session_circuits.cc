@@ -127,7 +127,12 @@ void Session::UpdateStall() {
                           [this](const auto& circuit) { return ProvesRoute(*circuit); })) {
     stall_.End();
   } else if (!IsStalled()) {
-    stall_.Start(runtime_.GetNow(), last_receive_time_);
+    Instant large_packet_time = kDistantPast;
+    for (const auto& circuit : circuits_) {
+      large_packet_time = std::max(
+          {large_packet_time, circuit->GetLargeDeliveryTime(), circuit->GetLargeReceiveTime()});
+    }
+    stall_.Start(runtime_.GetNow(), last_receive_time_, large_packet_time);
     ScheduleMaintenance(runtime_.GetNow());
     for (const auto& circuit : circuits_) {
       InheritLargePacketDoubt(*circuit);
@@ -186,6 +191,7 @@ void Session::HandleHealthChange(Circuit& circuit) {
   const bool was_in_use = &circuit == interactive_ || roles_.HasBulkRole(circuit.GetNumber());
   if (was_in_use && !circuit.IsUsable() && !IsStalled()) {
     ++context_.link_context.counters.failovers;
+    stall_.HandleFailover(runtime_.GetNow());
   }
   if (!is_closed_) {
     SelectCircuits();

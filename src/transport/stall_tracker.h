@@ -13,10 +13,20 @@ class StallTracker {
 
   void HandlePacketReceived() { first_timeout_time_ = kDistantFuture; }
   void HandleTimeout(Instant now) { first_timeout_time_ = std::min(first_timeout_time_, now); }
-  void Start(Instant now, Instant last_receive_time) {
+  // A circuit in use has become failing.
+  void HandleFailover(Instant now) {
+    failover_time_ = now > failover_time_ + kMaxFailoverTime ? now : failover_time_;
+  }
+  // `large_packet_time` is when a large packet last passed, in either direction.
+  void Start(Instant now, Instant last_receive_time, Instant large_packet_time) {
     detection_time_ = now;
     start_time_ =
         std::max(last_receive_time, std::min(first_timeout_time_, now) - kMaxUnnoticedTime);
+    // If only small packets pass, the circuits fail one after another, and the first dates the
+    // stall.
+    if (large_packet_time < failover_time_ && now <= failover_time_ + kMaxFailoverTime) {
+      start_time_ = std::min(start_time_, std::max(failover_time_, now - kMaxUnnoticedTime));
+    }
   }
   void End() {
     start_time_ = kDistantFuture;
@@ -33,9 +43,11 @@ class StallTracker {
   // A failure is dated at most this long before the first timeout, so that after a longer keepalive
   // interval the session still has most of `stall_timeout_s` to recover.
   static constexpr Duration kMaxUnnoticedTime = 1700ms;
+  static constexpr Duration kMaxFailoverTime = 4s;
 
   Instant start_time_;
   Instant detection_time_ = kDistantPast;
+  Instant failover_time_ = kDistantPast;
   // Since the last packet arrived.
   Instant first_timeout_time_ = kDistantFuture;
 };
