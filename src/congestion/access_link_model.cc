@@ -35,6 +35,10 @@ void AccessLinkModel::AddWindow(Instant now, const Window& window, const CommonD
   if (controller_.GetState() == State::kCompete && delay.GetBandwidth().mean) {
     bandwidth_ = {.mean = delay.GetMaxBandwidth()};  // The busiest link may have a narrower hop.
   }
+  // Two neighbours' queues can coincide. An uplink must not then follow the rate of one of them.
+  if (!window.is_at_receiver) {
+    bandwidth_.forecast.reset();
+  }
   const Bandwidth rate = Bandwidth::FromBytes(window.byte_count, window.duration);
   mean_rate_ += (rate - mean_rate_) *
                 std::min(1.0, ToSeconds(window.duration) / ToSeconds(kRateAveragingTime));

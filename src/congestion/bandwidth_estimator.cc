@@ -94,7 +94,10 @@ void BandwidthEstimator::FinishTrain(Duration jitter) {
 
   recent_rates_[next_index_++ % recent_rates_.size()] =
       Bandwidth::FromBytes(current_.byte_count, current_.span);
-  max_rate_ = std::ranges::max(recent_rates_);
+  auto sorted_rates = recent_rates_;
+  std::ranges::sort(sorted_rates, std::greater());
+  max_rate_ = sorted_rates.front();
+  median_rate_ = sorted_rates[std::min(next_index_, sorted_rates.size()) / 2];
   // Jitter joins a train's packets, and a fast hop behind it then spaces all such trains alike.
   if (jitter < kMaxTrainJitter) {
     DetectRateChange();

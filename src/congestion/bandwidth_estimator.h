@@ -24,7 +24,8 @@ class BandwidthEstimator {
   // The fastest of recent trains: rarely below the true rate.
   std::optional<Bandwidth> GetMaxRate() const { return max_rate_; }
   BottleneckBandwidth GetBandwidth() const {
-    return {mean_rate_, max_rate_, queued_rate_, upper_bound_, forecaster_.GetForecast()};
+    return {mean_rate_,   max_rate_,    median_rate_,
+            queued_rate_, upper_bound_, forecaster_.GetForecast()};
   }
   // Only single packets have arrived, at a rate at which the smallest buffers hold no more.
   bool PassesNoPair() const { return mean_rate_ && !max_rate_; }
@@ -58,6 +59,7 @@ class BandwidthEstimator {
   Bandwidth single_rate_;
   int single_count_ = 0;
   std::optional<Bandwidth> max_rate_;
+  Bandwidth median_rate_;
   BandwidthForecaster forecaster_;
 };
 

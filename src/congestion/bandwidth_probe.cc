@@ -155,6 +155,11 @@ BandwidthProbe::Measurement BandwidthProbe::EvaluateBurst(Duration jitter) const
   if (service_rate && *service_rate < result.available_rate) {
     result.available_rate = *service_rate;
     result.is_lower_bound = false;
+  } else if (result.is_lower_bound &&
+             last.delay > max_unqueued_delay + kQueueBudget + (jitter / 2) &&
+             &last - &last_unqueued > 2) {
+    result.available_rate = {};  // A stall, or a queue of too few packets to measure.
+    result.is_lower_bound = false;
   }
   if (!result.is_lower_bound) {
     result.passed_bytes *= 1 - (result.available_rate / probe_rate_);

@@ -13,7 +13,7 @@ namespace vantage {
 class BandwidthProbe {
  public:
   struct Measurement {
-    // The highest rate that would not have built a queue.
+    // The highest rate that would not have built a queue, or zero if the probe has failed.
     Bandwidth available_rate;
     // The probe built no queue, so the true value may be higher.
     bool is_lower_bound = false;

@@ -46,6 +46,8 @@ struct BottleneckBandwidth {
   std::optional<Bandwidth> mean;
   // The fastest of recent trains: rarely below the true rate.
   std::optional<Bandwidth> max;
+  // Of recent trains, or zero. Unlike the mean of a few, one stalled host does not move it.
+  Bandwidth median;
   // Of the trains that waited in a queue. Only they show the fill rate of a token bucket.
   std::optional<Bandwidth> queued;
   // `mean` without the time by which jitter may have stretched the trains.

@@ -45,6 +45,7 @@ constexpr Duration kShallowTrainInterval = 1s;
 // A forecast of the bandwidth needs recent trains that are long beside the hosts' timing noise.
 constexpr Duration kVaryingTrainInterval = 4ms;
 constexpr Duration kVaryingTrainSpan = 2500us;
+constexpr double kFarBelowRatio = 10;
 constexpr int kBulkTrainLength = 2;
 // On a shared uplink, a link that has been silent for the gap sends up to a period of its rate.
 constexpr Duration kMinBurstGap = 2ms;
@@ -213,12 +214,19 @@ void LinkPacer::ApplyReservations(Instant now) {
   });
 }
 
+// Startup then needs several trains to tell a fast link from a shaper, and they queue nothing.
+bool LinkPacer::IsFarBelowBandwidth() const {
+  return controller_.IsRampingUp() &&
+         controller_.GetPath().bandwidth.mean > controller_.GetRate() * kFarBelowRatio;
+}
+
 void LinkPacer::StartTrain(Instant now) {
   const PathProperties& path = controller_.GetPath();
   const bool needs_forecast =
       controller_.NeedsForecast() && path.jitter < kMaxTrainJitter && !path.buffer_depth;
   const Duration interval =
-      (needs_forecast || path.bandwidth.forecast ? kVaryingTrainInterval : kTrainInterval) +
+      (needs_forecast || path.bandwidth.forecast || IsFarBelowBandwidth() ? kVaryingTrainInterval
+                                                                          : kTrainInterval) +
       controller_.GetRate().GetTransferTime(4 * kFullPacketSize);
   next_train_time_ =
       now + runtime_.GetRandom().DrawInterval(path.buffer_depth ? kShallowTrainInterval : interval);
@@ -239,7 +247,9 @@ Instant LinkPacer::GetPacedReleaseTime(Instant now, Priority priority) {
     budget_.LimitDebt(0);
     last_bulk_time_ = now;
     train_packet_count_ = 0;
-    next_train_time_ = now + runtime_.GetRandom().DrawInterval(2 * kTrainInterval, 0.25);
+    next_train_time_ = IsFarBelowBandwidth()
+                           ? now
+                           : now + runtime_.GetRandom().DrawInterval(2 * kTrainInterval, 0.25);
   }
   ApplyReservations(now);
   const BandwidthProbe& probe = controller_.GetProbe();

@@ -80,6 +80,7 @@ class LinkPacer {
   Bandwidth GetSustainedRate() const;
   void ApplyReservations(Instant now);
   void Refill(Instant now);
+  bool IsFarBelowBandwidth() const;
   void StartTrain(Instant now);
   Instant GetInteractiveReleaseTime(Instant now) const;
   Instant GetPacedReleaseTime(Instant now, Priority priority);

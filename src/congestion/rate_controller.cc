@@ -231,7 +231,9 @@ void RateController::UpdateWithoutQueue(Instant now, const PathSample& sample) {
   }
   bucket_.AddSample(now, sample, capacity_, conditions_.bandwidth);
 
-  if (const std::optional<Bandwidth> forecast = GetForecast()) {
+  // An aggregate has the forecast of its busiest link. Only queues show that it applies to all.
+  if (const std::optional<Bandwidth> forecast = GetForecast();
+      forecast && (!conditions_.is_aggregate || now - last_dominant_time_ < kDominanceMemory)) {
     capacity_ = std::max(*forecast, kMinRate);
     SetRate(capacity_ * (1 - GetHeadroom()));
     return;

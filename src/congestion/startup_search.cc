@@ -24,7 +24,7 @@ constexpr int kProbeAttemptCount = 3;
 constexpr double kBlindStep = 0.3;
 
 // Faster trains more likely show a shaper's line rate than a path's capacity.
-constexpr Bandwidth kMinLineRate = Bandwidth::FromMbps(300);
+constexpr Bandwidth kMinLineRate = Bandwidth::FromMbps(400);
 // Jitter that makes trains this uncertain would hide a line rate.
 constexpr double kMaxUncertaintyRatio = 10;
 // A burst lasts this long, so on a plain link the first that is too fast queues for less.
@@ -36,20 +36,24 @@ constexpr double kMinBurstSize = 16'000;
 constexpr double kBurstGrowth = 3;
 // The queue behind a deep bucket grows with the step, which adds this many bytes per loop delay.
 constexpr double kBurstIncrement = 48'000;
-constexpr double kMinBurstStep = 0.35;
+// A short round trip needs no larger steps than these to fill a link in a second.
+constexpr double kBurstGrowthPerSecond = 5;
+constexpr double kMinBurstStep = 0.33;
 constexpr double kMaxBurstStep = 0.7;
 // A step starts from at most this multiple of the rate that the link has used.
 constexpr double kMaxUnusedRatio = 1.25;
 
-bool NeedsBurst(const Context& context) {
+// `follows_burst`: trains slow down just before a bucket runs empty.
+bool NeedsBurst(const Context& context, bool follows_burst) {
   const BottleneckBandwidth& bandwidth = context.path.bandwidth;
-  const Bandwidth max_rate = std::max(bandwidth.upper_bound, bandwidth.max.value_or(Bandwidth()));
+  const Bandwidth max_rate = std::max(bandwidth.upper_bound, bandwidth.median);
   const bool is_unmeasured =
       bandwidth.upper_bound > bandwidth.mean.value_or(Bandwidth()) * kMaxUncertaintyRatio;
   return context.controller.GetMaxCapacity() == Bandwidth::Unlimited() &&
          context.receiver_limit == Bandwidth::Unlimited() && !context.path.buffer_depth &&
-         (is_unmeasured || max_rate > kMinLineRate) &&
-         max_rate > context.controller.GetRate() * kMinBurstGain;
+         (follows_burst || is_unmeasured || max_rate > kMinLineRate) &&
+         context.controller.GetRate() * kMinBurstGain <
+             std::max(max_rate, follows_burst ? kMaxBurstRate : Bandwidth());
 }
 
 // Returns the path with a bucket's fill rate as its bandwidth. The receiver's limit is more recent.
@@ -80,7 +84,7 @@ double StartupSearch::ComputeBurstSize(const Context& context) const {
 
 void StartupSearch::StartProbe(Instant now, const Context& context, Duration timer_lateness) {
   const Bandwidth rate = context.controller.GetRate();
-  if (NeedsBurst(context)) {
+  if (NeedsBurst(context, passed_bytes_ > 0)) {
     const double size = ComputeBurstSize(context);
     const Bandwidth burst_rate =
         std::min(Bandwidth::FromBytes(size, kBurstDuration), kMaxBurstRate);
@@ -134,7 +138,9 @@ void StartupSearch::HandleBurstResult(const Context& context,
   RateController& controller = context.controller;
   const Bandwidth rate = controller.GetRate();
   const double loop_bytes = rate.GetBytesIn(context.loop_delay);
-  const double max_step = std::clamp(kBurstIncrement / loop_bytes, kMinBurstStep, kMaxBurstStep);
+  const double max_step = std::clamp(
+      std::min(kBurstIncrement / loop_bytes, ToSeconds(context.loop_delay) * kBurstGrowthPerSecond),
+      kMinBurstStep, kMaxBurstStep);
   if (measurement.is_lower_bound) {
     const Bandwidth tested_rate =
         passed_bytes_ == 0 ? rate : std::min(rate, measurement.mean_rate * kMaxUnusedRatio);
