@@ -35,8 +35,9 @@ void AccessLinkModel::AddWindow(Instant now, const Window& window, const CommonD
   if (controller_.GetState() == State::kCompete && delay.GetBandwidth().mean) {
     bandwidth_ = {.mean = delay.GetMaxBandwidth()};  // The busiest link may have a narrower hop.
   }
-  // Two neighbours' queues can coincide. An uplink must not then follow the rate of one of them.
-  if (!window.is_at_receiver) {
+  // Two neighbours' queues can coincide. The rate of a link is not the uplink's if another is
+  // faster.
+  if (!window.is_at_receiver && bandwidth_.mean < max_bandwidth_ / kMinBurstRatio) {
     bandwidth_.forecast.reset();
   }
   const Bandwidth rate = Bandwidth::FromBytes(window.byte_count, window.duration);

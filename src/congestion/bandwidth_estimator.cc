@@ -98,6 +98,10 @@ void BandwidthEstimator::FinishTrain(Duration jitter) {
   std::ranges::sort(sorted_rates, std::greater());
   max_rate_ = sorted_rates.front();
   median_rate_ = sorted_rates[std::min(next_index_, sorted_rates.size()) / 2];
+  // Trains that all agree were not stretched, even if a varying queue has passed for jitter.
+  if (sorted_rates.front() < sorted_rates.back() * kMaxAgreeingRatio) {
+    upper_bound_ = std::min(upper_bound_, std::max(sorted_rates.front(), *mean_rate_));
+  }
   // Jitter joins a train's packets, and a fast hop behind it then spaces all such trains alike.
   if (jitter < kMaxTrainJitter) {
     DetectRateChange();

@@ -23,7 +23,7 @@ constexpr Duration kMinBurstRise = 500us;
 constexpr double kBurstRisePerJitter = 0.125;
 constexpr size_t kMinQueuedCount = 7;
 // While a burst's feedback shows a queue, bulk waits for the next report.
-constexpr Duration kPauseExtension = 25ms;
+constexpr Duration kPauseExtension = 35ms;
 
 }  // namespace
 
@@ -88,7 +88,7 @@ std::optional<BandwidthProbe::Measurement> BandwidthProbe::AddFeedback(
     samples_.push_back({feedback.sample, static_cast<double>(feedback.preceding_bytes)});
     if (feedback.queue_delay > kQueueBudget) {
       repaid_time_ = std::max(repaid_time_, feedback.sample.send_time + path.base_rtt +
-                                                (2 * feedback.queue_delay) + kPauseExtension);
+                                                feedback.queue_delay + kPauseExtension);
     }
   }
   // Jitter lets a later packet pass those of the probe.

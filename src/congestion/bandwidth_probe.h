@@ -40,8 +40,11 @@ class BandwidthProbe {
   bool IsIdle() const { return phase_ == Phase::kIdle; }
   // A probe that ran out of data ends by itself.
   bool IsSending(Instant now) const { return phase_ == Phase::kSending && now < end_deadline_; }
-  // While IsSending(): when the next bulk packet is due.
-  Instant GetReleaseTime() const { return release_time_; }
+  // While IsSending(): when the next bulk packet is due. A burst leaves in pairs, so that its queue
+  // shows the fill rate to the trains of both ends.
+  Instant GetReleaseTime(Instant now) const {
+    return is_burst_ && sent_count_ % 2 == 1 ? now : release_time_;
+  }
   // While IsSending(), for packets of any priority.
   void HandlePacketSent(Instant now, size_t size);
 

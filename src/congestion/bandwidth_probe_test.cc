@@ -19,7 +19,7 @@ BandwidthProbe::Measurement SendProbe(BandwidthProbe& probe,
                                       const std::function<Instant(Instant)>& get_arrival_time) {
   Instant now = kStartTime;
   for (uint64_t sent_bytes = 0; probe.IsSending(now); sent_bytes += kSize) {
-    now = probe.GetReleaseTime();
+    now = probe.GetReleaseTime(now);
     probe.HandlePacketSent(now, kSize);
     if (const auto measurement =
             probe.AddFeedback({.sample = {now, get_arrival_time(now) - now, kSize},
@@ -63,10 +63,10 @@ TEST(BandwidthProbeTest, BurstGivesTheRateAndDepthOfATokenBucket) {
   EXPECT_NEAR(measurement.passed_bytes, 200'000, 10'000);
 }
 
-TEST(BandwidthProbeTest, StallAtTheEndOfABurstIsNoQueue) {
-  EXPECT_TRUE(RunBurst([](Instant now) {
-                return now < kStartTime + 4ms ? now : kStartTime + 20ms;
-              }).is_lower_bound);
+TEST(BandwidthProbeTest, StallAtTheEndOfABurstGivesNoRate) {
+  const BandwidthProbe::Measurement measurement =
+      RunBurst([](Instant now) { return now < kStartTime + 4ms ? now : kStartTime + 20ms; });
+  EXPECT_EQ(measurement.available_rate, Bandwidth());
 }
 
 TEST(BandwidthProbeTest, ProbeThatBuildsNoQueueGivesALowerBound) {

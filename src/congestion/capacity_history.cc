@@ -44,7 +44,7 @@ void CapacityHistory::AddMeasurement(Bandwidth capacity) {
   cycle_rate_ = {};
   latest_change_ = std::abs(std::log(capacity / latest_));
   latest_ = capacity;
-  has_measurement_ = true;
+  ++measurement_count_;
   exact_repeat_count_ = latest_change_ < kCapacityError ? exact_repeat_count_ + 1 : 0;
 }
 
@@ -53,7 +53,7 @@ void CapacityHistory::UpdateVariation() {
 }
 
 bool CapacityHistory::HasDropped() const {
-  return latest_ < max_carried_rate_ * kDroppedCapacityRatio && has_measurement_;
+  return latest_ < max_carried_rate_ * kDroppedCapacityRatio && measurement_count_ > 0;
 }
 
 bool CapacityHistory::CanReach(Bandwidth rate) const { return rate < latest_ * kMaxVaryingRatio; }

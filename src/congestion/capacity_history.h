@@ -27,6 +27,7 @@ class CapacityHistory {
   void UpdateVariation();
 
   Bandwidth GetLatest() const { return latest_; }
+  int64_t GetMeasurementCount() const { return measurement_count_; }
   bool HasRepeated() const { return latest_change_ < kCapacityTolerance; }
   // How many measurements in a row were within kCapacityError of the previous one.
   int GetExactRepeatCount() const { return exact_repeat_count_; }
@@ -49,7 +50,7 @@ class CapacityHistory {
   double latest_change_ = 0;
   double variation_ = 0;
   int exact_repeat_count_ = 0;
-  bool has_measurement_ = false;
+  int64_t measurement_count_ = 0;
 };
 
 }  // namespace vantage

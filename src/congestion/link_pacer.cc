@@ -261,7 +261,7 @@ Instant LinkPacer::GetPacedReleaseTime(Instant now, Priority priority) {
     controller_.StartProbeIfDue(now, runtime_.GetMeanLateness());
   }
   if (probe.IsSending(now)) {
-    return probe.GetReleaseTime();
+    return probe.GetReleaseTime(now);
   }
   if (now >= next_train_time_ && budget_time <= now) {
     StartTrain(now);

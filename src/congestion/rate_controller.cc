@@ -247,6 +247,9 @@ void RateController::UpdateWithoutQueue(Instant now, const PathSample& sample) {
     }
   } else if (state_ == State::kProbe && conditions_.is_rate_in_use) {
     SetRate(rate_ * (1 + (ComputeGrowth() * seconds)));
+  } else if (state_ == State::kProbe && is_dominant_ && HasTokenBucket() &&
+             carried_rate_ < capacity_ / 2) {
+    SetRate(std::min(rate_, capacity_));  // A pause returns the tokens that the excess has spent.
   }
   if (state_ != State::kStartup && HasSpareCapacity(now)) {
     ResumeStartup(now);
@@ -280,7 +283,7 @@ double RateController::ComputeGrowth() const {
   }
   const double growth =
       std::min(kMaxDominantGrowth, 2 * ToSeconds(kProbeQueue) / (loop_delay * loop_delay));
-  if (confidence_ == Confidence::kUnconfirmed) {
+  if (confidence_ == Confidence::kUnconfirmed && carried_rate_ < capacity_ * kMaxUnconfirmedRatio) {
     return growth * kUnconfirmedGrowthGain;
   }
   const double carried_excess =
@@ -317,7 +320,7 @@ bool RateController::HasSpareCapacity(Instant now) const {
       bucket_.IsProbablyEmpty()) {
     return true;
   }
-  if (rate > capacity_ * kObsoleteCapacityRatio) {
+  if (rate > capacity_ * kObsoleteCapacityRatio && (!is_dominant_ || bucket_.IsProbablyEmpty())) {
     return true;
   }
   return HasTokenBucket() ? is_dominant_ && history_.GetVariation() <= kMaxSteadyVariation &&
@@ -338,7 +341,7 @@ void RateController::StartDrain(Instant now, const PathSample& sample) {
   }
   is_dominant_ = false;
   has_overflowed_ = false;
-  peak_delay_ = {};
+  peak_delay_ = max_standing_delay_ = {};
   last_shrink_time_ = now;
   SetState(now, State::kDrain);
 }
@@ -361,6 +364,7 @@ void RateController::UpdateDrain(Instant now, const PathSample& sample) {
   is_dominant_ =
       capacity_ > GetServiceRate() * (is_dominant_ ? kMinLastingDominance : kMinDominance);
   bucket_.AddQueuedSample(now, sample);
+  max_standing_delay_ = std::max(max_standing_delay_, sample.standing_delay);
 
   const Duration loop_delay =
       is_dominant_ ? conditions_.loop_delay : std::max(conditions_.loop_delay, kSharedLoopDelay);
@@ -402,12 +406,22 @@ void RateController::FinishDrain(Instant now) {
 }
 
 void RateController::StartCruise(Instant now) {
+  // An aggregate's windows are too coarse for a link's burst. Its trains have the fill rate.
+  if (const auto fill_rate = conditions_.bandwidth.queued;
+      fill_rate && conditions_.is_aggregate && before_drain_.state == State::kStartup &&
+      max_standing_delay_ > kLongQueueDelay && bucket_.GetMaxTrainRate() > *fill_rate * 2) {
+    capacity_ = std::max(capacity_, *fill_rate * (1 - kStartupMargin));
+    is_dominant_ = true;
+  }
   capacity_ = is_dominant_ ? history_.CorrectMeasurement(capacity_) : capacity_;
   // Where tokens may hide a rise, a short drain's wrong result would last for many seconds.
-  const bool is_doubtful = is_dominant_ && bucket_.GetMaxDepth() > 0 && state_ == State::kDrain &&
-                           now - state_start_time_ < 2 * conditions_.loop_delay &&
-                           !capacity_.IsNear(before_drain_.capacity, kLossTolerance) &&
-                           history_.GetVariation() <= kMaxSteadyVariation;
+  const bool is_doubtful =
+      is_dominant_ && bucket_.GetMaxDepth() > 0 && state_ == State::kDrain &&
+      now - state_start_time_ < 2 * conditions_.loop_delay &&
+      !capacity_.IsNear(before_drain_.capacity, kLossTolerance) &&
+      !capacity_.IsNear(conditions_.bandwidth.queued.value_or(Bandwidth::Unlimited()),
+                        2 * kCapacityTolerance) &&
+      history_.GetVariation() <= kMaxSteadyVariation;
   confidence_ = is_doubtful ? Confidence::kUnconfirmed : Confidence::kMeasured;
   history_.AddMeasurement(capacity_);
   const bool has_repeated = history_.HasRepeated();
@@ -447,9 +461,15 @@ void RateController::UpdateBucketModel() {
   const bool has_passed_burst = history_.HasRepeated() &&
                                 capacity_ < before_drain_.capacity * (1 + kCapacityError) &&
                                 bucket_.GetSpentTokens() > capacity_.GetBytesIn(kLongBurstDuration);
+  double burst_size = has_passed_burst ? bucket_.GetSpentTokens() : 0;
+  // The first startup counted no tokens. At least this many have raised the mean rate.
+  if (history_.GetMeasurementCount() == 1 && is_dominant_ &&
+      bucket_.GetMaxTrainRate() > fill_rate * 2) {
+    burst_size =
+        std::max(burst_size, (max_carried_rate_ - fill_rate).GetBytesIn(kCarriedAveragingTime));
+  }
   // Other senders' packets enter a queued train, and so make the service rate too low.
-  bucket_.HandleEmptyBucket(fill_rate * (is_dominant_ ? kMinBurstRatio : 2),
-                            has_passed_burst ? bucket_.GetSpentTokens() : 0);
+  bucket_.HandleEmptyBucket(fill_rate * (is_dominant_ ? kMinBurstRatio : 2), burst_size);
   if (history_.GetVariation() > kMaxSteadyVariation &&
       history_.CanReach(bucket_.GetMaxTrainRate())) {
     bucket_.ClearDepth();

@@ -134,6 +134,7 @@ class RateController {
   Confidence confidence_ = Confidence::kMeasured;
   // During the current drain.
   bool has_overflowed_ = false;
+  Duration max_standing_delay_{};
   Instant state_start_time_ = kDistantPast;
   Bandwidth rate_ = kInitialRate;
   Bandwidth capacity_ = kInitialRate;

@@ -141,18 +141,24 @@ void StartupSearch::HandleBurstResult(const Context& context,
   const double max_step = std::clamp(
       std::min(kBurstIncrement / loop_bytes, ToSeconds(context.loop_delay) * kBurstGrowthPerSecond),
       kMinBurstStep, kMaxBurstStep);
-  if (measurement.is_lower_bound) {
+  const double burst_size = ComputeBurstSize(context);
+  if (!measurement.is_lower_bound) {
+    // A queue that was too short for the burst's own measurement has still spaced its pairs.
+    const auto train_rate =
+        context.path.jitter < kMaxTrainJitter ? context.path.bandwidth.queued : std::nullopt;
+    const std::optional<Bandwidth> service_rate =
+        measurement.available_rate > Bandwidth() ? measurement.available_rate : train_rate;
+    if (service_rate && measurement.passed_bytes > 0) {
+      // The earlier steps above the fill rate have spent tokens too. This is about their sum.
+      const double excess = 1 - (*service_rate / std::max(*service_rate, measurement.mean_rate));
+      const double spent_bytes =
+          measurement.mean_rate.GetBytesIn(context.loop_delay) * excess * excess / max_step;
+      controller.HandleQueuedBurst(*service_rate, measurement.passed_bytes + spent_bytes);
+    }
+  } else if (measurement.passed_bytes > burst_size / (kBurstGrowth + 1)) {
     const Bandwidth tested_rate =
         passed_bytes_ == 0 ? rate : std::min(rate, measurement.mean_rate * kMaxUnusedRatio);
-    controller.RaiseRate(tested_rate *
-                         (1 + std::min(ComputeBurstSize(context) / loop_bytes, max_step)));
-  } else if (const Bandwidth service_rate = measurement.available_rate;
-             service_rate > Bandwidth()) {
-    // The earlier steps above the fill rate have spent tokens too. This is about their sum.
-    const double excess = 1 - (service_rate / std::max(service_rate, measurement.mean_rate));
-    const double spent_bytes =
-        measurement.mean_rate.GetBytesIn(context.loop_delay) * excess * excess / max_step;
-    controller.HandleQueuedBurst(service_rate, measurement.passed_bytes + spent_bytes);
+    controller.RaiseRate(tested_rate * (1 + std::min(burst_size / loop_bytes, max_step)));
   }
   passed_bytes_ = measurement.passed_bytes;
 }
