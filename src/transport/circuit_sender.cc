@@ -182,6 +182,10 @@ void Circuit::WritePacket(Priority priority, OutgoingPayload& payload) {
     WriteLargeMessagePacket(payload);
   } else if (repetitions_.GetDueTime() <= runtime_.GetNow()) {
     repetitions_.WriteCopy(runtime_.GetNow(), payload);
+    // A copy often arrives after the answer to its original, and would draw a report by itself.
+    if (owner_.GetLimits().is_responder_shared) {
+      payload.urgency = ReportUrgency::kNone;
+    }
     send_timer_.ArmNoLaterThan(repetitions_.GetDueTime());
   } else if (is_probe_due_ && !owner_.HasStreamData(*this, priority)) {
     WriteProbePacket(payload);
