@@ -52,7 +52,11 @@ constexpr Duration kMinBurstGap = 2ms;
 constexpr Duration kMaxBurstPeriod = 250ms;
 // A reply of 20 KB with its repair packets.
 constexpr int kSharedFlightLength = 18;
-constexpr double kMinFillFraction = 0.7;
+// Allows for the headroom, a drain and the error of one train.
+constexpr double kMinFillFraction = 0.8;
+// From these values on, a batch of bulk may cover two ticks.
+constexpr Duration kMinDoubleBatchRtt = 60ms;
+constexpr Bandwidth kMinDoubleBatchRate = Bandwidth::FromMbps(40);
 
 }  // namespace
 
@@ -113,7 +117,16 @@ int LinkPacer::GetUnpacedPacketCount() const {
   }
   const bool has_room =
       !controller_.GetPath().buffer_depth && controller_.GetQueueDelay() < kOverloadDelay;
-  return has_many_peers_ && has_room ? kSharedFlightLength : GetTrainLength();
+  if (has_room && has_many_peers_) {
+    return kSharedFlightLength;
+  }
+  // A path that takes batches of bulk without loss takes a reply of their size too.
+  if (has_room && IsSendingBulk(runtime_.GetNow()) && GetBatchDelay() > Duration::zero()) {
+    const double batch_size = controller_.GetRate().GetBytesIn(kPacingTick + GetBatchDelay());
+    return static_cast<int>(
+        std::clamp<double>(batch_size / kFullPacketSize, kTrainLength, kSharedFlightLength));
+  }
+  return GetTrainLength();
 }
 
 Bandwidth LinkPacer::GetSustainedRate() const {
@@ -134,9 +147,20 @@ bool LinkPacer::FillsNarrowestHop() const {
   return path.bandwidth.mean && !path.bandwidth.forecast && FillsRate(*path.bandwidth.mean);
 }
 
+// Halving the wake-ups adds one tick to the peak of the queue, which is little beside a long round
+// trip. The batches of several links would add up, and a shallow buffer would overflow.
+Duration LinkPacer::GetBatchDelay() const {
+  const PathProperties& path = controller_.GetPath();
+  const bool can_wait = path.base_rtt >= kMinDoubleBatchRtt &&
+                        controller_.GetRate() >= kMinDoubleBatchRate && FillsNarrowestHop() &&
+                        !is_uplink_shared_ && !controller_.IsAtReceiverLimit() &&
+                        !path.buffer_depth && !controller_.IsRampingUp();
+  return can_wait ? kPacingTick : Duration();
+}
+
 void LinkPacer::Refill(Instant now) {
   const Bandwidth rate = controller_.GetRate();
-  Duration credit = GetPacingCredit(runtime_);
+  Duration credit = GetPacingCredit(runtime_) + GetBatchDelay();
   if (const std::optional<Duration> depth = controller_.GetPath().buffer_depth) {
     credit = std::min(credit, std::max(*depth / 3, 2 * kShallowBatchDuration));
   }
@@ -276,7 +300,7 @@ Instant LinkPacer::GetPacedReleaseTime(Instant now, Priority priority) {
     // A shallow buffer has no room for a batch.
     return std::max(budget_time, budget_time <= now ? now : now + kShallowBatchDuration);
   }
-  return RoundUpToTick(budget_time);
+  return RoundUpToTick(budget_time + (priority == Priority::kBulk ? GetBatchDelay() : 0ms));
 }
 
 Instant LinkPacer::GetLargeMessageReleaseTime(Instant now) {

@@ -79,6 +79,8 @@ class LinkPacer {
   // Of interactive packets beyond the burst allowance.
   Bandwidth GetSustainedRate() const;
   void ApplyReservations(Instant now);
+  // How long bulk waits beyond its release time, so that it leaves in fewer batches.
+  Duration GetBatchDelay() const;
   void Refill(Instant now);
   bool IsFarBelowBandwidth() const;
   void StartTrain(Instant now);
