@@ -322,8 +322,11 @@ void InteractivePlanner::UpdateStandby() {
 void InteractivePlanner::RaceCandidates() {
   const Instant now = context_.GetNow();
   const TrackedCircuit& current = *circuits_.Find(route_);
+  const Instant silence_start =
+      std::ranges::min_element(circuits_.GetCircuits(), {}, &TrackedCircuit::unanswered_since)
+          ->unanswered_since;
   const bool is_overdue =
-      !has_raced_fully_ && now - kMaxFullRaceDelay >= current.unanswered_since && IsActive();
+      !has_raced_fully_ && now - kMaxFullRaceDelay >= silence_start && IsActive();
   if ((now < next_race_time_ && !is_overdue) || circuits_.GetStreamCount() == 0 ||
       std::ranges::any_of(circuits_.GetCircuits(), [&](const TrackedCircuit& circuit) {
         return (circuit.IsWorking() && !circuit.is_suspected) ||

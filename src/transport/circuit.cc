@@ -14,8 +14,8 @@ constexpr Duration kUnknownHopRtt = 100ms;
 constexpr Duration kMinOutageTime = 1s;
 // A little below the wait in relays at which the interactive window shrinks.
 constexpr Duration kProbedQueueDelay = 30ms;
-// What remains of the health margin once another circuit has had an answer.
-constexpr Duration kAnsweredHealthMargin = 100ms;
+// What remains of the health margin without the peer's lateness.
+constexpr Duration kBaseHealthMargin = kSharedSessionLimits.health_margin;
 
 }  // namespace
 
@@ -166,6 +166,7 @@ void Circuit::HandleAck(const AckFrame& ack, Instant receive_time) {
   const size_t lost_bytes = DetectLosses(ack.priority);
   if (recovery_.ConfirmHealth(now, *result, GetMargins())) {
     needs_setup_ = false;
+    ignores_lateness_ = false;
     NotifyHealthChange();
   }
   if (ack.priority == Priority::kBulk && result->highest_send_time) {
@@ -196,10 +197,9 @@ void Circuit::HandleFailureReport(Instant report_time) {
   }
 }
 
-void Circuit::HandlePeerAnswer() {
-  if (IsSuspected() && IsConfirmed() && !IsFailingOutbound()) {
-    has_peer_answered_ = true;
-    retry_time_ = kDistantPast;
+void Circuit::IgnoreLatenessOnce() {
+  if (IsConfirmed() && !IsFailingOutbound()) {
+    ignores_lateness_ = true;
     ArmRecoveryTimer();
   }
 }
@@ -228,8 +228,8 @@ LossRecovery::Margins Circuit::GetMargins() const {
   const bool has_bulk = GetBytesInFlight(Priority::kBulk) > 0;
   const bool has_large_message = GetBytesInFlight(Priority::kLargeMessage) > 0;
   return {.retransmission = limits.retransmission_margin,
-          .health = has_peer_answered_ ? std::min(limits.health_margin, kAnsweredHealthMargin)
-                                       : limits.health_margin,
+          .health = ignores_lateness_ ? std::min(limits.health_margin, kBaseHealthMargin)
+                                      : limits.health_margin,
           .peer_queue_delay = next_hop_->GetPeerIncastDelay(),
           .alternative_bulk_rtt = has_bulk ? owner_.GetAlternativeRtt(*this, Priority::kBulk) : 1h,
           .alternative_large_message_rtt =
@@ -279,7 +279,7 @@ void Circuit::HandleRecoveryTimer() {
       recovery_.LimitRetryTime(now, owner_.GetPeerLoad().GetRetryTime(), GetMargins());
   // Only a failing circuit yields again to the retries that took the budget while it waited.
   retry_time_ = IsFailingOutbound() ? retry_time : std::min(retry_time_, retry_time);
-  if (now < retry_time_) {
+  if (now < retry_time_ && !ignores_lateness_) {
     recovery_timer_.ArmAt(retry_time_);
     return;
   }
@@ -287,6 +287,7 @@ void Circuit::HandleRecoveryTimer() {
   if (now >= recovery_.GetHealthDeadline(now, GetMargins())) {
     recovery_.GetHealth().HandleTimeout(now);
     needs_setup_ = is_opener_;
+    ignores_lateness_ = false;
     if (IsFailingOutbound()) {
       // A later hop may have stopped carrying the size that its last probe showed.
       telemetry_.ResetMaxDatagramSize();
@@ -310,7 +311,6 @@ void Circuit::NotifyHealthChange() {
   if (std::exchange(notified_health_, health) == health) {
     return;
   }
-  has_peer_answered_ = false;
   if (health.first != previous_state && health.first >= CircuitState::kFailing) {
     DeclareAllLost();
   }

@@ -79,8 +79,8 @@ class Circuit {
                     const IncomingPayload& payload);
   // The responder has reported this circuit as failing, at about `report_time`, on another circuit.
   void HandleFailureReport(Instant report_time);
-  // Another circuit has had an answer, so the peer's lateness does not explain this one's timeout.
-  void HandlePeerAnswer();
+  // The next timeout waits neither for the peer's lateness nor for the retry budget.
+  void IgnoreLatenessOnce();
   void HandleNotice(CircuitNotice::Reason reason);
   // Returns true if `body` decrypts under `protector`. Changes nothing.
   static bool IsAuthentic(PacketProtector protector, const CircuitHeader& header, ByteView body);
@@ -267,8 +267,8 @@ class Circuit {
   Instant retry_time_ = kDistantFuture;
   Instant copy_until_ = kDistantPast;
   bool is_added_after_handshake_ = keys_.final_secret.has_value();
-  // Since this circuit became suspected.
-  bool has_peer_answered_ = false;
+  // Until the next acknowledgment or timeout.
+  bool ignores_lateness_ = false;
   bool is_refused_ = false;
   bool is_failing_at_peer_ = false;
   // Every packet of the opener carries the route until one is acknowledged.

@@ -258,8 +258,10 @@ void Session::HandleFrames(Circuit& circuit, Priority priority, const PacketFram
   }
   if (&circuit == interactive_ && !frames.acks.empty()) {
     peer_alternative_until_ = kDistantPast;
-  } else if (interactive_ != nullptr && !frames.acks.empty() && !circuit.IsAwaitingAck()) {
-    interactive_->HandlePeerAnswer();
+  } else if (interactive_ != nullptr && interactive_->IsSuspected() && !frames.acks.empty() &&
+             !circuit.IsAwaitingAck()) {
+    // The peer answers on another circuit, so its lateness does not explain the timeout.
+    interactive_->IgnoreLatenessOnce();
   }
   admission_.HandleFrames(frames);
   if (frames.open_limit) {

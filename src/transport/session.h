@@ -122,6 +122,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   Circuit* GetCopyTarget() const;
   void ActivatePriorities();
   bool ProvesRoute(const Circuit& circuit) const;
+  void ResendFromFormerCircuits(const Circuit* previous_interactive);
   void UpdateStall();
   void PingOtherCircuits();
   void InheritLargePacketDoubt(Circuit& circuit) const;

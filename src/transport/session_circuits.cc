@@ -64,13 +64,22 @@ void Session::SelectCircuits() {
       interactive_);
   can_overflow_ = standby_ != nullptr && standby_->IsUsable() && HasHomeRelay(*interactive_);
   bulk_.Assign(SelectBulkCircuits(is_opener_ ? roles_.push : roles_.pull));
-  // A circuit in doubt may take much longer to time out than its replacement to deliver.
-  if (previous != nullptr && !previous->IsAnswering() && interactive_->IsAnswering()) {
-    previous->DeclareAllLost();
-  }
+  ResendFromFormerCircuits(previous);
   UpdateStall();
   ActivatePriorities();
   HandleSelectionChange();
+}
+
+// A circuit in doubt may take much longer to time out than its replacement to deliver.
+void Session::ResendFromFormerCircuits(const Circuit* previous_interactive) {
+  for (const auto& circuit : circuits_) {
+    const bool was_in_use = circuit.get() == previous_interactive ||
+                            (circuit->IsSuspected() && !bulk_.Contains(*circuit) &&
+                             circuit->GetBytesInFlight(Priority::kInteractive) > 0);
+    if (was_in_use && !circuit->IsAnswering() && interactive_->IsAnswering()) {
+      circuit->DeclareAllLost();
+    }
+  }
 }
 
 // Every node holds the records of all offices.
@@ -192,6 +201,10 @@ void Session::HandleHealthChange(Circuit& circuit) {
   if (was_in_use && !circuit.IsUsable() && !IsStalled()) {
     ++context_.link_context.counters.failovers;
     stall_.HandleFailover(runtime_.GetNow());
+  }
+  // The margin for the peer's lateness has been spent, and would delay a second failover again.
+  if (&circuit == interactive_ && !circuit.IsAlive() && standby_ != nullptr) {
+    standby_->IgnoreLatenessOnce();
   }
   if (!is_closed_) {
     SelectCircuits();
