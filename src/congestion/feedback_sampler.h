@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "congestion/packet_feedback.h"
 
 namespace vantage {
@@ -33,6 +34,9 @@ class FeedbackSampler {
   // `batch_period` is the time between the link's bursts on the BatchGrid.
   std::optional<PathSample> AddFeedback(const PacketFeedback& feedback, Duration jitter,
                                         Duration batch_period = {});
+  void PrefetchState() const {
+    PrefetchBytes(window_.data(), std::min<size_t>(window_.size(), 3) * sizeof(PacketFeedback));
+  }
 
  private:
   PathSample FinishGroup(const PacketFeedback& best, Duration jitter, Duration batch_period);

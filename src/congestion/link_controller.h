@@ -66,6 +66,7 @@ class LinkController {
   }
   Bandwidth GetReceiverLimit() const { return receiver_limit_; }
   bool IsAtReceiverLimit() const { return controller_.GetRate() >= receiver_limit_; }
+  void PrefetchState() const { sampler_.PrefetchState(); }
 
  private:
   bool IsInState(RateController::State state) const { return controller_.GetState() == state; }

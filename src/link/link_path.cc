@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "wire/log_scale.h"
 
 namespace vantage {
@@ -61,6 +62,12 @@ void LinkPath::HandlePacketSent(Priority priority, size_t datagram_size, size_t 
        pacer_.HandlePacketSent(now, priority, ip_size), std::exchange(is_next_gso_, false)});
   sent_bytes_ += ip_size;
   send_rate_.Add(now, static_cast<double>(ip_size));
+}
+
+void LinkPath::PrefetchState() const {
+  report_builder_.PrefetchState();
+  PrefetchFront(sent_packets_);
+  pacer_.GetController().PrefetchState();
 }
 
 void LinkPath::DropOldestPacket() {

@@ -63,6 +63,8 @@ class LinkPath {
   // Fills the measured fields.
   LinkMetrics GetMetrics(double bulk_weight) const;
   Bandwidth GetBottleneckBandwidth(Direction direction) const;
+  // Prefetches the allocations that a received packet will need.
+  void PrefetchState() const;
 
  private:
   struct SentPacket {

@@ -3,8 +3,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace vantage {
 namespace {
+
+// The state of fewer links stays in the CPU's caches.
+constexpr size_t kMinPrefetchLinkCount = 256;
 
 constexpr size_t kMaxLinkCount = 200'000;
 constexpr Duration kExpiryInterval = 10s;
@@ -105,6 +110,14 @@ bool LinkTable::HandleLinkPacket(Instant receive_time, const AddressPair& addres
     return false;
   }
   const auto [neighbor, link] = entry->second;
+  if (links_.size() >= kMinPrefetchLinkCount) {
+    PrefetchObject(*link);
+    PrefetchObject(*neighbor);
+    if (header.payload_kind == PayloadKind::kCircuit) {
+      circuit_handler_->PrefetchCircuit(reader.ReadU32());
+    }
+    link->GetPath().PrefetchState();
+  }
   const auto payload = link->HandleDatagram(receive_time, address, header, datagram);
   if (!payload) {
     return false;

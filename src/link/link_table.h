@@ -16,6 +16,8 @@ namespace vantage {
 class CircuitHandler {
  public:
   virtual ~CircuitHandler() = default;
+  // A packet that is not authenticated yet names the circuit `id`.
+  virtual void PrefetchCircuit(CircuitId /*id*/) const {}
   // Returns false if the packet is invalid.
   virtual bool HandleCircuitPacket(Neighbor& from, const IncomingPayload& payload) = 0;
   virtual void HandleCircuitNotice(Neighbor& from, const CircuitNotice& notice) = 0;

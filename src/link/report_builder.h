@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "base/prefetch.h"
 #include "base/ring_queue.h"
 #include "congestion/reorder_window.h"
 #include "wire/link_packet.h"
@@ -26,6 +27,7 @@ class ReportBuilder {
   size_t GetPacketCount() const { return reportable_count_; }
   // GetPacketCount() must be positive. Leaves `rate_limit` at its default.
   DelayReport TakeReport(Instant now);
+  void PrefetchState() const { PrefetchFront(entries_); }
 
  private:
   // A missing packet has the `receive_time` of the first packet that passed it.

@@ -77,6 +77,8 @@ class Node::Components final : public CircuitHandler {
     router.GetStateAnnouncer().AnnounceOwnState(state);
   }
 
+  void PrefetchCircuit(CircuitId id) const override { sessions.PrefetchCircuit(id); }
+
   bool HandleCircuitPacket(Neighbor& from, const IncomingPayload& payload) override {
     ByteReader reader(payload.bytes);
     const CircuitHeader header = ReadCircuitHeader(reader);

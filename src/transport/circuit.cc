@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "wire/log_scale.h"
 
 namespace vantage {
@@ -55,6 +56,13 @@ bool Circuit::HandlePacket(const CircuitHeader& header, MutableByteView body,
   if (!received.IsFresh(number)) {
     received_packet_count_ += priority != Priority::kUrgent ? 1 : 0;
     return true;  // A repetition, or a packet that was recovered before it arrived.
+  }
+  if (priority == Priority::kUrgent) {
+    // For its acknowledgments and stream frames. The loads overlap the decryption.
+    for (const Priority acked_priority : kPriorities) {
+      recovery_.GetSent(acked_priority).PrefetchState();
+    }
+    PrefetchObject(owner_.GetStreams());
   }
   const std::optional<ByteView> plaintext = protection_.Open(header, number, body);
   if (!plaintext) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/prefetch.h"
 #include "base/ring_queue.h"
 #include "congestion/reorder_window.h"
 #include "congestion/rtt_estimator.h"
@@ -70,6 +71,7 @@ class SentPackets {
   size_t GetBytesInFlight() const { return bytes_in_flight_; }
   bool HasDataPacketInFlight() const { return data_packet_count_ > 0; }
   uint64_t GetDeliveredBytes() const { return delivered_bytes_; }
+  void PrefetchState() const { PrefetchFront(packets_); }
 
  private:
   enum class State : uint8_t { kUntracked, kInFlight, kLost, kAcked };

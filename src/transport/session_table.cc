@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace vantage {
 namespace {
 
@@ -137,6 +139,13 @@ const SessionContext::CircuitEntry* SessionTable::FindCircuit(const Neighbor& fr
   const bool is_match =
       !entry->second.session->IsClosed() && &entry->second.circuit->GetNextHop() == &from;
   return is_match ? &entry->second : nullptr;
+}
+
+void SessionTable::PrefetchCircuit(CircuitId id) const {
+  if (const auto entry = context_.circuits.find(id); entry != context_.circuits.end()) {
+    PrefetchObject(*entry->second.session);
+    PrefetchObject(*entry->second.circuit);
+  }
 }
 
 bool SessionTable::HandlePacket(Neighbor& from, const IncomingPayload& payload,

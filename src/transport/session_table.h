@@ -40,6 +40,7 @@ class SessionTable {
 
   // Appends the sessions of one of 256 partitions, over which they are spread evenly.
   void ListSessions(uint8_t partition, std::vector<SessionMetrics>& sessions) const;
+  void PrefetchCircuit(CircuitId id) const;
 
  private:
   struct HeldPacket;
