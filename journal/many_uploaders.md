@@ -69,6 +69,8 @@ for each.
 - **Doubling the limit's step while there is no queue.** Openers that take turns form none until the link is
   full, and the limit overshot by half.
 - **A whole byte for the relay's wait.** It worked, but six bits of the packet number cost nothing.
+- Delays without the links' jitter filter moved 100 uploaders from 1.79 at 0.67 served to 1.63 at 0.58, which is
+  about what Poisson arrivals give. A jittery downlink would always look full, so we left it out.
 - A wait of 3 s in the relay instead of 2 s.
 - A window without an allowance that refills refused demand that fits in 4 of 22 runs at 0.7 times the rate.
 

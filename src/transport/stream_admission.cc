@@ -292,7 +292,8 @@ void SessionAdmission::WriteFrame(const StreamMultiplexer::OpenCounts& counts, B
   }
   OpenLimitFrame limit = CombineLimits(route_.GetOpenLimit(now), node_.GetOpenLimit());
   if (limit.open_gap > Duration::zero() && limit.pause == Duration::zero()) {
-    limit.open_gap = open_gap_;
+    // A gap of seconds must not outlast the demand that caused it.
+    limit.open_gap = std::min(open_gap_, 2 * limit.open_gap);
   }
   open_gap_ = limit.open_gap;
   limit.lateness = std::max(
@@ -382,6 +383,14 @@ Result<> SessionAdmission::AdmitStream(const StreamMultiplexer::OpenCounts& coun
 
 Duration SessionAdmission::GetUploadWait() const {
   return GetNow() - upload_queue_time_ < kMinBacklogTime + upload_wait_ ? upload_wait_ : Duration();
+}
+
+bool SessionAdmission::IsGapped() const {
+  if (throttle_.GetLimit().open_gap == Duration::zero()) {
+    return false;
+  }
+  const double fraction = GetOpenFraction({});
+  return fraction > 0 && fraction < 1;
 }
 
 bool SessionAdmission::IsEndpointOverloaded() const {

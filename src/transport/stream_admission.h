@@ -110,9 +110,7 @@ class SessionAdmission {
   // acknowledgments wait with them.
   Duration GetUploadWait() const;
   // At the opener: the responder's downlink is overloaded, and its queue has drained.
-  bool IsGapped() const {
-    return throttle_.GetLimit().open_gap > Duration::zero() && GetOpenFraction({}) > 0;
-  }
+  bool IsGapped() const;
   // The route causes refusals.
   bool IsOverloaded() const { return route_.IsOverloaded(GetNow()); }
   // See AdmissionController::IsCongested(), for the route and the node. `incast_delay` is the queue
