@@ -47,7 +47,7 @@ to each request, a tenth of the link.
 | Before | 5.0 s | 8.1 s |
 | Relays write their wait into interactive headers; pauses are sent to recent openers | 4.4 | 4.2 |
 | The incast itself is announced to them | 3.2 | 4.0 |
-| A window from the delivery rate; its first refusal ends the test for a burst; acknowledgments restart the timeout | 3.1 | 3.7 |
+| A window from the delivery rate; its refusals end the test for a burst; acknowledgments restart the timeout | 3.1 | 3.7 |
 | The window counts the backlog of a stalled session; shorter measurements behind one relay | 2.7 | 3.5 |
 | Interactive packets may wait 2 s in a relay; an announcement from 30 ms instead of 50 | 2.5 | 3.2 |
 | The server extends its own timeouts, since its acknowledgments wait among the uploads | 2.5 | 3.06 |
@@ -61,6 +61,7 @@ for each.
 | The mean delay decays in silence. Refusals for a stale delay had stopped the packets that would lower it | 8 servers at ten times the rate: 0.63 served to 0.73 |
 | Repair packets for measured loss continue through chance queues | 1% loss at 200 ms: early p99 2.3 to 1.3 |
 | Bulk's reserved rate is a part of the measured uplink, not of an expired and so unlimited estimate | Late refusals or a p99 over 1.5 beside pulls: 6 of 40 seeds to none |
+| Arrivals must explain 70 KB of a downlink's queue, and the mean size stands while it grows | Runs through a relay that refused a cold start or a burst: 5 of 60 to 3 |
 
 ## Without gain
 
@@ -95,5 +96,7 @@ Three seeds each; the second figure is from before this work.
 - The code grew: three small classes replace one function.
 - Each opener may have 40 KB outstanding, which is too much for 100 of them on 10 Mbit/s. A share of the link
   instead would refuse a client's few parallel requests during a chance queue.
+- The window still refuses in 3 of 60 relayed and 1 of 60 direct runs of a cold start at 0.6 times the rate and a
+  burst of 0.5 s. New sessions' copies and repair packets really overload the link for a second.
 - A mild overload cannot always be recognized in a second. Seeds with a late onset at 1.2 times the rate had as
   few as 122 arrivals in that second, of which the link serves 115.

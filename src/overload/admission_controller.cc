@@ -84,25 +84,29 @@ struct Parameters {
   double min_size_sample_count = kMinSizeSampleCount;
   // Each sample of a queue extends the pause by at most this much.
   Duration max_pause = kUrgentWait;
+  // The arrivals must explain this much of a hidden queue. Redundancy can fill it at a cold start.
+  double min_computed_bytes = 0;
 };
 
 // By Bottleneck. A stream that has arrived has used the downlink and some of the CPU already. The
 // delay of a CPU rises gradually with its load, which allows larger steps, and a full socket hides
 // its arrivals.
-constexpr std::array<Parameters, 4> kParameters = {
-    {{},
-     {},
-     {.open_margin = 1, .min_size_sample_count = 128, .max_pause = 300ms},
-     {.increase_gain = 0.5,
-      .open_margin = 1.05,
-      .min_limit = 0.3,
-      .late_factor = 3,
-      .max_acceleration_delay = 0.1,
-      .fast_recovery_limit = 1,
-      .burst_duration = 15ms,
-      .min_wait = 100ms,
-      .min_busy_time = 400ms,
-      .max_busy_time = 600ms}}};
+constexpr std::array<Parameters, 4> kParameters = {{{},
+                                                    {},
+                                                    {.open_margin = 1,
+                                                     .min_size_sample_count = 128,
+                                                     .max_pause = 300ms,
+                                                     .min_computed_bytes = 70'000},
+                                                    {.increase_gain = 0.5,
+                                                     .open_margin = 1.05,
+                                                     .min_limit = 0.3,
+                                                     .late_factor = 3,
+                                                     .max_acceleration_delay = 0.1,
+                                                     .fast_recovery_limit = 1,
+                                                     .burst_duration = 15ms,
+                                                     .min_wait = 100ms,
+                                                     .min_busy_time = 400ms,
+                                                     .max_busy_time = 600ms}}};
 
 const Parameters& GetParameters(Bottleneck bottleneck) {
   return kParameters[static_cast<size_t>(bottleneck)];
@@ -122,7 +126,7 @@ void AdmissionController::AddArrival(Instant now, const Arrival& arrival, const 
   RecordArrivals(now - arrival.age, {static_cast<float>(arrival.opened_count),
                                      static_cast<float>(sample.totals.demanded_bytes -
                                                         previous_totals_.demanded_bytes)});
-  UpdateAverages(now, sample.totals);
+  UpdateAverages(now, sample);
   // While the queue drains, openers hide their demand, and its last value stands.
   offered_count_ += IsDraining(now) ? 0 : arrival.opened_count + arrival.refused_count;
   busy_start_time_ = sample.service_rate ? std::min(busy_start_time_, now) : kDistantFuture;
@@ -151,7 +155,8 @@ void AdmissionController::AddArrival(Instant now, const Arrival& arrival, const 
   }
 }
 
-void AdmissionController::UpdateAverages(Instant now, const Sample::Totals& totals) {
+void AdmissionController::UpdateAverages(Instant now, const Sample& sample) {
+  const Sample::Totals& totals = sample.totals;
   const Duration elapsed = now - sample_time_;
   const double decay = GetDecay(elapsed);
   // The new bytes count as spread evenly since the previous sample.
@@ -162,9 +167,11 @@ void AdmissionController::UpdateAverages(Instant now, const Sample::Totals& tota
   const double min_sample_count = state_ == State::kLimiting
                                       ? GetParameters(bottleneck_).min_size_sample_count
                                       : kMinSizeSampleCount;
+  const bool is_onset_hidden =
+      state_ == State::kOpen && sample.is_queue_hidden && sample.service_rate;
   // The bytes of a queue may be counted long after their streams, so neither decays meanwhile.
   const double size_decay =
-      state_ == State::kDraining
+      state_ == State::kDraining || is_onset_hidden
           ? 1
           : std::clamp(min_sample_count / std::max(1.0, averages_.stream_count), decay, 1.0);
   for (const auto field : {&Sample::Totals::stream_count, &Sample::Totals::demanded_bytes}) {
@@ -210,10 +217,11 @@ void AdmissionController::DetectOverload(Instant now, const Arrival& arrival, co
            service_rate.GetBytesIn(bin_count * kBinDuration);
   };
   // The length of a FIFO is the largest excess of any period that ends now (Reich's formula).
-  double queued_bytes = sample.queued_bytes;
+  double computed_bytes = 0;
   for (int count = 1; sample.is_queue_hidden && count < std::ssize(arrival_bins_); ++count) {
-    queued_bytes = std::max(queued_bytes, compute_excess_bytes(0, count));
+    computed_bytes = std::max(computed_bytes, compute_excess_bytes(0, count));
   }
+  const double queued_bytes = std::max(sample.queued_bytes, computed_bytes);
   const Duration wait = service_rate.GetTransferTime(queued_bytes);
   const int bins_per_interval = wait > kUrgentWait ? 1 : 2;
   const Parameters& parameters = GetParameters(bottleneck_);
@@ -232,7 +240,9 @@ void AdmissionController::DetectOverload(Instant now, const Arrival& arrival, co
     return true;
   };
   // A mild overload often has a short interval without excess.
-  if (!has_outlasted_burst && !has_excess(bins_per_interval) && !has_excess(3) && !has_excess(4)) {
+  const bool is_growing = computed_bytes >= parameters.min_computed_bytes &&
+                          (has_excess(bins_per_interval) || has_excess(3) || has_excess(4));
+  if (!has_outlasted_burst && !is_growing) {
     return;
   }
   const int bin_count = kExcessIntervalCount * bins_per_interval;

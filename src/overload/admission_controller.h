@@ -48,7 +48,7 @@ class AdmissionController {
     double opened_count = 1;
     // Refused by their opener.
     double refused_count = 0;
-    // Their opener has seen that the demand is no burst.
+    // Their openers have seen that the demand is no burst.
     bool is_sustained = false;
   };
 
@@ -81,7 +81,7 @@ class AdmissionController {
     float byte_count = 0;
   };
 
-  void UpdateAverages(Instant now, const Sample::Totals& totals);
+  void UpdateAverages(Instant now, const Sample& sample);
   void RecordArrivals(Instant open_time, const Bin& arrivals);
   // Of the `bin_count` bins before `end_index`.
   Bin SumArrivals(int64_t end_index, int bin_count) const;

@@ -17,6 +17,9 @@ constexpr Duration kUpdateInterval = 25ms;
 constexpr Duration kMinAnnouncedIncastDelay = 30ms;
 // Between an opener's reports of a full UploadWindow.
 constexpr Duration kRefusalReportInterval = 100ms;
+// A burst can fill the window of one or two openers by chance.
+constexpr double kMaxBurstRefusalCount = 3;
+constexpr Duration kRefusalAveragingTime = 300ms;
 // Packets of several peers arrive unevenly, however their streams are paced, so the mean delay must
 // be this much lower for the same tail.
 constexpr double kUploadDelayWeight = 1.5;
@@ -268,7 +271,10 @@ void SessionAdmission::HandleFrames(const PacketFrames& frames) {
         !node_.GetOpenLimit().IsLimiting()) {
       AdmissionController::Arrival arrival = CountDemand(internal_count_);
       arrival.age = node_.GetAnnouncedIncastDelay();
-      arrival.is_sustained = true;
+      node_.window_refusals_.Add(static_cast<uint64_t>(arrival.refused_count), GetNow(),
+                                 kRefusalAveragingTime);
+      arrival.is_sustained =
+          node_.window_refusals_.GetValue(GetNow(), kRefusalAveragingTime) > kMaxBurstRefusalCount;
       node_.downlink_.AddArrival(GetNow(), arrival, node_.SampleDownlink());
     }
     node_.StartUpdates();

@@ -63,6 +63,8 @@ class NodeAdmission {
   AdmissionController downlink_{Bottleneck::kDownlink};
   AdmissionController cpu_{Bottleneck::kCpu};
   GapController downlink_gap_;
+  // Counts the streams that openers have refused for their UploadWindow.
+  ExponentialMovingSum window_refusals_;
   RecentOpeners openers_;
   Timer update_timer_;
 };
