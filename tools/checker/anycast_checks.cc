@@ -24,7 +24,7 @@ class AnycastCheck {
     const Event& open = stream.GetOpen();
     const Event& error = *stream.FindFirst(EventType::kError);
     const uint32_t acceptor = stream.GetNode(Side::kAcceptor);
-    bool is_excused = std::ranges::all_of(offices_, [&](uint32_t office) {
+    bool is_excused = !offices_.empty() && std::ranges::all_of(offices_, [&](uint32_t office) {
       return std::ranges::any_of(faults_, [&](const Event* fault) {
         return fault->node == office && IsInEffect(*fault, open.time, error.time);
       });
@@ -55,6 +55,24 @@ class AnycastCheck {
           Property::kAvailability, open.time,
           fmt::format("{} got error={} with peer_may_have_data={} although an office was available",
                       GetSideName(error.side), error.error, error.value != 0));
+    }
+  }
+
+  // Only a refusal, by an office that is overloaded or stops, starts a new stream's timeout anew.
+  void CheckFailureTime(const StreamRecord& stream) const {
+    const Duration open_time = stream.GetOpen().time;
+    const Duration error_time = stream.FindFirst(EventType::kError)->time;
+    const bool may_be_refused = std::ranges::any_of(faults_, [&](const Event* fault) {
+      return (fault->type == EventType::kOverload || fault->type == EventType::kCrash) &&
+             IsInEffect(*fault, open_time, error_time);
+    });
+    if (stream.GetNode(Side::kAcceptor) == kAnyNode &&
+        stream.FindFirst(EventType::kIdle) == nullptr &&
+        error_time - open_time >
+            ((may_be_refused ? 2 : 1) * limits_.resume_time) + kReportingDelay) {
+      stream.AddViolation(Property::kFailureTime, open_time,
+                          fmt::format("accepted by no office, but still open after {:.3f}s",
+                                      ToSeconds(error_time - open_time)));
     }
   }
 
@@ -123,6 +141,7 @@ void CheckAnycastFailures(std::vector<StreamRecord> streams,
   AnycastCheck check(node_events, limits);
   for (const StreamRecord& stream : streams) {
     check.CheckFailure(stream);
+    check.CheckFailureTime(stream);
   }
 }
 

@@ -264,6 +264,19 @@ TEST_F(AnycastCheckerTest, CatchesFailureOfStreamThatCouldHaveMoved) {
   ExpectViolations({"availability"});
 }
 
+TEST_F(AnycastCheckerTest, CatchesLateFailure) {
+  AddFault(kCut, 60s);
+  AddFailure(0s, "unreachable");
+  history_.back().time = 3300ms;
+  ExpectViolations({"failure_time"});
+}
+
+TEST_F(AnycastCheckerTest, HistoryWithoutOfficesExcusesNothing) {
+  history_.clear();
+  AddFailure(0s, "unreachable");
+  ExpectViolations({"availability"});
+}
+
 TEST_F(AnycastCheckerTest, CatchesRefusalUnlessEveryOfficeIsUnavailable) {
   AddFault(kOverload, 60s);
   AddFault(kCut, 60s, /*node=*/3);

@@ -6,9 +6,6 @@
 namespace vantage::checker {
 namespace {
 
-// Covers the delay between a timer's expiry and the application recording the error.
-constexpr Duration kReportingDelay = 200ms;
-
 struct Interval {
   Duration begin{};
   Duration end{};

@@ -10,6 +10,9 @@
 
 namespace vantage::checker {
 
+// Covers the delay between a timer's expiry and the application recording the error.
+inline constexpr Duration kReportingDelay = 200ms;
+
 // The events of one stream, in time order. The first is its kOpen.
 class StreamRecord {
  public:
