@@ -67,7 +67,7 @@ Result<std::optional<NodeId>> OfficeSelector::SelectOffice(const std::string& se
   }
   const std::vector<Candidate> candidates = ListCandidates(service, excluded);
   if (candidates.empty()) {
-    if (excluded.empty() && (!directory_.IsReady() || directory_.IsSynchronizing())) {
+    if (excluded.empty() && !directory_.HasPublicRecords()) {
       return std::nullopt;
     }
     return MakeError(ErrorCode::kUnknownService, "no office offers service \"{}\"", service);

@@ -59,7 +59,6 @@ Directory::Directory(const ControlContext& context, SetupKeyRing& setup_keys,
       attestations_(context, setup_keys, own_record_, replica_, catch_up_),
       synchronizer_(context, replica_, rpc, catch_up_),
       broadcaster_(context),
-      catch_up_end_(context.GetNow() + kCatchUpTime),
       next_ledger_synchronization_time_(context.GetNow()),
       status_timer_(context.runtime, kMinStatusInterval,
                     context.is_office ? kOfficeStatusInterval : kHomeStatusInterval,
@@ -91,10 +90,18 @@ void Directory::Start(std::function<void()> startup_callback) {
   catch_up_.Start(std::move(startup_callback));
 }
 
+// Readiness needs only the revocations. Offices that start together with this node may lack
+// records.
+bool Directory::HasPublicRecords() const {
+  return IsReady() && !synchronizer_.IsBusy() && (has_compared_records_ || context_.is_office) &&
+         context_.GetNow() >= start_time_ + CatchUpMonitor::kStartupTime;
+}
+
 size_t Directory::GetMemberCount() const {
   const size_t held_count = context_.members.GetRecords().size();
   if (context_.is_office) {
-    return std::max(held_count, context_.GetNow() < catch_up_end_ ? reported_member_count_ : 0);
+    return std::max(held_count,
+                    context_.GetNow() < start_time_ + kCatchUpTime ? reported_member_count_ : 0);
   }
   return reported_member_count_ > 0 ? reported_member_count_ : held_count;
 }
@@ -273,6 +280,8 @@ void Directory::CompareStatus(NodeId peer, const StatusMessage& status) {
   // Each synchronization opens a session, so a home stays with its own offices.
   const bool may_fetch_records = context_.GetNow() >= next_record_synchronization_time_ &&
                                  (context_.is_office || Contains(rendezvous_offices_, peer));
+  has_compared_records_ |= context_.IsOffice(peer) &&
+                           (has_same_records || (may_fetch_records && !synchronizer_.IsBusy()));
   if (!synchronizer_.IsBusy() &&
       (!has_same_revocations || (!has_same_records && may_fetch_records))) {
     next_record_synchronization_time_ = context_.GetNow() + kMinRecordSynchronizationInterval;

@@ -24,7 +24,8 @@ class Directory {
   // CatchUpMonitor::Start() describes `startup_callback`.
   void Start(std::function<void()> startup_callback);
   bool IsReady() const { return catch_up_.IsReady(); }
-  bool IsSynchronizing() const { return synchronizer_.IsBusy(); }
+  // False while the lack of a public record does not show that there is none.
+  bool HasPublicRecords() const;
   CatchUpMonitor& GetCatchUpMonitor() { return catch_up_; }
   size_t GetMemberCount() const;
 
@@ -72,7 +73,9 @@ class Directory {
   std::set<NodeId> waiting_peers_;
   std::vector<NodeId> rendezvous_offices_;
   size_t reported_member_count_ = 0;
-  Instant catch_up_end_;
+  Instant start_time_ = context_.GetNow();
+  // An office has had the same records, or a synchronization of them has begun.
+  bool has_compared_records_ = false;
   Instant next_record_synchronization_time_ = kDistantPast;
   Instant next_ledger_synchronization_time_;
   // Public records that an office has not yet sent to its homes.

@@ -129,6 +129,18 @@ TEST(AnycastTest, HomeDoesNotQualify) {
   EXPECT_EQ(outcome.duration, 0s);
 }
 
+// The nearest office makes the home ready before the records of the others have arrived.
+TEST(AnycastTest, HomeWithEmptyDiskWaitsForTheRecords) {
+  FaultHarness harness(MakeScenario(), {.configure = [](NodeIndex node, NodeConfig& config) {
+                         config.service_names.resize(node == kFar ? 1 : 0);
+                       }});
+  harness.InjectFault(kHome, Fault::kCrashOldDisk, 10ms);
+  harness.GetSimulator().RunFor(20ms);
+  for (const StreamOutcome& outcome : RunLookups(harness, kAnyNode, 50)) {
+    EXPECT_EQ(outcome.error, "");
+  }
+}
+
 TEST(AnycastTest, OfficeIsReachedThroughRelays) {
   FaultHarness harness(MakeRelayedScenario(), {.configure = [](NodeIndex node, NodeConfig& config) {
                          config.service_names.resize(node == kServer ? 1 : 0);
