@@ -143,18 +143,18 @@ void DownlinkAllocator::CreditPreemptedSenders(Instant now, const Sender& preemp
   }
 }
 
-std::vector<std::pair<uint32_t, Bandwidth>> DownlinkAllocator::ListBulkRates(
-    Instant now, size_t max_count) const {
-  std::vector<std::pair<uint32_t, Bandwidth>> rates;
+std::vector<DownlinkAllocator::BulkUsage> DownlinkAllocator::ListBulkUsage(Instant now,
+                                                                           size_t max_count) const {
+  std::vector<BulkUsage> usages;
   for (const Sender& sender : senders_) {
-    if (rates.size() == max_count) {
+    if (usages.size() == max_count) {
       return {};
     }
     if (now - sender.last_bulk_time_ <= kDemandTimeout) {
-      rates.emplace_back(sender.link_, sender.bulk_rate_.GetRate(now));
+      usages.push_back({sender.link_, sender.bulk_rate_.GetRate(now), sender.weight_});
     }
   }
-  return rates;
+  return usages;
 }
 
 double DownlinkAllocator::GetUnmanagedLoad(Instant now) const {

@@ -78,6 +78,12 @@ class DownlinkAllocator {
     bool is_preempting = false;
   };
 
+  struct BulkUsage {
+    uint32_t link = 0;
+    Bandwidth rate;
+    double stream_count = 0;
+  };
+
   explicit DownlinkAllocator(bool is_enabled) : is_enabled_(is_enabled) {}
 
   void HandlePacket(Instant now, Sender& sender, const Packet& packet);
@@ -87,12 +93,13 @@ class DownlinkAllocator {
   // bytes, which will arrive on `reply_link` after `delay`.
   std::vector<std::pair<uint32_t, Reservation>> ReserveReply(Instant now, uint32_t reply_link,
                                                              double size, Duration delay);
+  // A sender has announced a queue and the slot that drains it, so it is no congestion.
   void AddSlot(const PreemptionSchedule::Slot& slot) { preemptions_.AddSlot(slot); }
-  // Returns the link and the rate of each sender of bulk, or none if there are over `max_count`.
-  std::vector<std::pair<uint32_t, Bandwidth>> ListBulkRates(Instant now, size_t max_count) const;
   // Returns the pauses with which `sender` keeps such a reply apart from those of other links.
   std::vector<Reservation> ScheduleReply(Instant now, const Sender& sender, double size,
                                          Duration delay);
+  // Returns none if there are more than `max_count`.
+  std::vector<BulkUsage> ListBulkUsage(Instant now, size_t max_count) const;
 
   const AccessLinkModel& GetEstimator() const { return estimator_; }
   // What one backlogged bulk stream may get. Zero until the capacity is known.

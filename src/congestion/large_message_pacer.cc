@@ -72,6 +72,15 @@ Bandwidth LargeMessagePacer::GetCapacity(const LinkController& controller) const
                 access_links_.downlink_capacity, kMaxCapacity}));
 }
 
+Bandwidth LargeMessagePacer::GetFairRate(Instant now, const LinkController& controller,
+                                         double bulk_weight) const {
+  double stream_count = HasRecentBulk(now) ? bulk_weight : 0;
+  for (const DownlinkSender& sender : GetOtherSenders()) {
+    stream_count += sender.bulk_stream_count;
+  }
+  return stream_count > 0 ? GetCapacity(controller) / (stream_count + 1) : Bandwidth::Unlimited();
+}
+
 void LargeMessagePacer::HandleFeedback(const PacketFeedback& feedback,
                                        const LinkController& controller) {
   if (feedback.sample.send_time <= last_message_time_) {

@@ -33,6 +33,9 @@ class LargeMessagePacer {
 
   // The highest rate of large messages.
   Bandwidth GetCapacity(const LinkController& controller) const;
+  // What one more bulk stream would get beside the link's own `bulk_weight` and the other senders,
+  // or Bandwidth::Unlimited() if there is no bulk.
+  Bandwidth GetFairRate(Instant now, const LinkController& controller, double bulk_weight) const;
   // When a large message may send beyond the controller's rate.
   Instant GetReleaseTime(const Runtime& runtime, const LinkController& controller);
   // For the packets of all priorities. `is_excess` marks those that GetReleaseTime() has allowed.

@@ -23,6 +23,9 @@ class LinkPacer {
   const LinkController& GetController() const { return controller_; }
   LargeMessagePacer& GetLargeMessagePacer() { return large_messages_; }
   Bandwidth GetLargeMessageCapacity() const { return large_messages_.GetCapacity(controller_); }
+  Bandwidth GetFairRate(Instant now, double bulk_weight) const {
+    return large_messages_.GetFairRate(now, controller_, bulk_weight);
+  }
 
   // While set, bulk also waits for its turn among the other links of the node.
   void SetUplinkShared(bool is_shared) { is_uplink_shared_ = is_shared; }

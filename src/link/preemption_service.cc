@@ -57,19 +57,19 @@ void PreemptionService::HandleLargeMessage(const Neighbor& sender) {
 
 std::vector<DownlinkSender> PreemptionService::ListSenders() const {
   std::vector<DownlinkSender> senders;
-  const auto add_sender = [&](const Neighbor* neighbor, Bandwidth rate) {
+  const auto add_sender = [&](const Neighbor* neighbor, const DownlinkAllocator::BulkUsage& usage) {
     if (neighbor != nullptr && neighbor->IsUp() &&
         std::ranges::count(senders, neighbor->GetId(), &DownlinkSender::node) == 0) {
-      senders.push_back({neighbor->GetId(), GetBaseRtt(*neighbor), rate,
+      senders.push_back({neighbor->GetId(), GetBaseRtt(*neighbor), usage.rate, usage.stream_count,
                          neighbor->GetActiveLink()->ComputePreemptionToken(Direction::kInbound)});
     }
   };
-  for (const auto& [link_id, rate] :
-       context_.downlink.ListBulkRates(context_.runtime.GetNow(), SenderList::static_capacity)) {
-    add_sender(links_.FindLinkOwner(link_id), rate);
+  for (const DownlinkAllocator::BulkUsage& usage :
+       context_.downlink.ListBulkUsage(context_.runtime.GetNow(), SenderList::static_capacity)) {
+    add_sender(links_.FindLinkOwner(usage.link), usage);
   }
   for (const Subscriber& subscriber : subscribers_) {
-    add_sender(senders.empty() ? nullptr : links_.FindNeighbor(subscriber.node), Bandwidth());
+    add_sender(senders.empty() ? nullptr : links_.FindNeighbor(subscriber.node), {});
   }
   return senders;
 }

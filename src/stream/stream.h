@@ -137,6 +137,11 @@ struct Stream {
   bool is_waiting_since_check : 1 = false;
   bool is_starved : 1 = false;
 
+  // For LargeMessageBudget: the stream's first large message is not acknowledged yet, and has
+  // succeeded another stream's.
+  bool has_first_message : 1 = false;
+  bool is_successor : 1 = false;
+
   const bool is_opener : 1;
   bool is_accepted : 1 = false;
   // True once a reliable frame has left, which tells the peer of the open or the accept.

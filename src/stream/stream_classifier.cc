@@ -10,9 +10,6 @@ namespace {
 
 // A one-way stream below this rate stays interactive. It empties a full burst in 260 ms.
 constexpr Bandwidth kInteractiveRate = Bandwidth::FromMbps(2);
-// Idle time offsets this multiple of busy time, so a stream that is backlogged for less than two
-// thirds of the time accumulates no service.
-constexpr int kIdleGain = 2;
 // kMaxLargeMessageSize takes this long at about 5 Mbit/s.
 constexpr Duration kMaxLargeMessageTime = 2500ms;
 
@@ -39,7 +36,7 @@ void StreamClassifier::HandleIdle(Instant now, Duration rtt) {
   burst_bytes_ = is_new_exchange ? 0 : static_cast<uint32_t>(std::max(remaining_bytes, 0.0));
 
   if (pinned_class_ == StreamClass::kAuto) {
-    service_.Decay(kIdleGain * idle_time);
+    service_.Decay(Scale(idle_time, kIdleGain));
   } else if (idle_time >= kMinPinnedPause) {
     service_ = {};
   }

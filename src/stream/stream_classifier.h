@@ -20,6 +20,9 @@ class StreamClassifier {
   // A burst up to this size is interactive.
   static constexpr uint32_t kInteractiveAllowance = 48 << 10;
   static constexpr uint32_t kMaxBurstBytes = 64 << 10;
+  // Idle time offsets this multiple of busy time, so a stream that is backlogged for less than
+  // 60% of the time accumulates no service. A 20 Mbit/s display needs that on a lossy 50 Mbit/s.
+  static constexpr double kIdleGain = 1.5;
 
   // Call before a write, if everything written earlier has been sent.
   void HandleIdle(Instant now, Duration rtt);
@@ -41,9 +44,11 @@ class StreamClassifier {
   // True if the application writes at its own pace, as a display does, and not only in reply.
   bool IsSelfPaced() const { return pause_count_ == kSelfPacedPauseCount; }
   // True if further writes can show whether the current large message is a frame or a transfer.
-  bool IsUndecided() const {
+  bool IsUndecided() const { return HasLargeMessage() && !IsSelfPaced(); }
+  // True if the stream sends a large message, or would without Demote().
+  bool HasLargeMessage() const {
     return pinned_class_ == StreamClass::kAuto && burst_bytes_ > kInteractiveAllowance &&
-           !is_network_limited_ && !IsSelfPaced();
+           !is_network_limited_;
   }
   bool HasWriterPaused() const { return pause_count_ > 0; }
   bool HasReceivedSinceWrite() const { return has_received_since_write_; }

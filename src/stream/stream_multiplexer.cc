@@ -29,10 +29,8 @@ constexpr uint64_t kMaxSessionOverdraft = uint64_t{16} << 20;
 // A stream overdraws only this far beyond its sent data, because the rest may turn out to be bulk.
 constexpr uint64_t kOverdraftLead = kInitialStreamWindow;
 
-// A self-paced stream has only its own limit, so that other streams cannot get a display demoted.
-bool UsesLargeMessageBudget(const Stream& stream) {
-  return stream.classifier.GetPriority() == Priority::kLargeMessage &&
-         !stream.classifier.IsSelfPaced();
+LargeMessageBudget::Sender MakeSender(const Stream& stream) {
+  return {stream.id, stream.classifier.IsSelfPaced(), stream.is_successor};
 }
 
 }  // namespace
@@ -282,6 +280,12 @@ void StreamMultiplexer::HandleAcked(const SentFrames& record) {
       } else {
         stream->state.HandleAcked(frame.offset);
       }
+      if (stream->has_first_message &&
+          stream->send.GetAckedOffset() == stream->send.GetWrittenOffset()) {
+        stream->has_first_message = false;
+        stream->is_successor = false;
+        large_message_budget_.HandleFirstMessageEnd(GetNow());
+      }
       table_.Update(*stream, /*has_progressed=*/stream->send.GetAckedOffset() > acked_offset);
     }
   }
@@ -290,6 +294,11 @@ void StreamMultiplexer::HandleAcked(const SentFrames& record) {
 
 void StreamMultiplexer::HandleWritten(Stream& stream, size_t size) {
   stream.classifier.HandleWrite(GetNow(), rtt_, size, stream.send.GetUnsentBytes());
+  if (stream.classifier.HasLargeMessage() &&
+      stream.send.GetWrittenOffset() - size <= StreamClassifier::kInteractiveAllowance) {
+    stream.has_first_message = true;
+    stream.is_successor = large_message_budget_.HandleFirstMessageStart(GetNow());
+  }
   DemoteIfOverBudget(stream);
   if (stream.classifier.IsUndecided()) {
     stream.send.StartReadAhead(/*may_use_reserve=*/stream.classifier.HasWriterPaused());
@@ -308,8 +317,11 @@ void StreamMultiplexer::HandleNewDataSent(Stream& stream, size_t size) {
     PredictReply(stream, size);
   }
   const Duration wait_time = stream.classifier.HandleSend(GetNow(), size);
-  if (UsesLargeMessageBudget(stream)) {
-    large_message_budget_.HandleSend(GetNow(), size, wait_time);
+  if (stream.is_successor && stream.classifier.IsUndecided()) {
+    large_message_budget_.ChargeSuccessor(GetNow(), size, delegate_.GetFairRate());
+  }
+  if (stream.classifier.GetPriority() == Priority::kLargeMessage) {
+    large_message_budget_.HandleSend(GetNow(), MakeSender(stream), size, wait_time);
     DemoteIfOverBudget(stream);
   }
   OverdrawCredit(stream);
@@ -346,9 +358,9 @@ void StreamMultiplexer::DemoteIfOverBudget(Stream& stream) const {
   if (stream.classifier.GetPriority() != Priority::kLargeMessage) {
     return;
   }
-  const bool is_over_budget =
-      large_message_budget_.IsSuspended(GetNow()) || stream.peer.account.IsNodeReadAheadExhausted();
-  if (!has_large_message_priority_ || (is_over_budget && UsesLargeMessageBudget(stream))) {
+  if (!has_large_message_priority_ ||
+      large_message_budget_.IsExceeded(GetNow(), MakeSender(stream)) ||
+      (stream.classifier.IsUndecided() && stream.peer.account.IsNodeReadAheadExhausted())) {
     stream.classifier.Demote();
   }
 }

@@ -48,6 +48,9 @@ class StreamMultiplexer {
     virtual Result<> AdmitStream() { return {}; }
     // A request is leaving. Called from WriteFrames().
     virtual void HandleReplyPrediction(const ReplyPredictor::Prediction& /*prediction*/) {}
+    // What one more bulk stream would get on the route of large messages, or Bandwidth::Unlimited()
+    // if they pass no bulk there.
+    virtual Bandwidth GetFairRate() const { return Bandwidth::Unlimited(); }
   };
 
   // With at least this much room, WriteFrames() writes a frame whenever HasData() is true.

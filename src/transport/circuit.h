@@ -85,6 +85,8 @@ class Circuit {
   // Returns true if `body` decrypts under `protector`. Changes nothing.
   static bool IsAuthentic(PacketProtector protector, const CircuitHeader& header, ByteView body);
 
+  // See StreamMultiplexer::Delegate.
+  Bandwidth GetFairRate() const;
   // Call when the owner may have data of `priority` for this circuit.
   void Activate(Priority priority) { sources_[GetIndex(priority)].Activate(); }
   // Sends stream frames that another circuit has sent too. They are not retransmitted.

@@ -107,6 +107,22 @@ double Circuit::GetLargeMessageBacklog() const {
                   large_message_window_.GetMaxBacklog());
 }
 
+Bandwidth Circuit::GetFairRate() const {
+  const Instant now = runtime_.GetNow();
+  Bandwidth rate = context_.uplink.IsLimiting(now) ? context_.uplink.GetFairRate(now) : Bandwidth();
+  // Large messages alone can make the uplink's shaper wait.
+  if (rate < RateController::kMinRate) {
+    rate = Bandwidth::Unlimited();
+  }
+  if (const Link* link = next_hop_->GetActiveLink()) {
+    rate = std::min(rate, link->GetPath().GetPacer().GetFairRate(now, next_hop_->GetBulkWeight()));
+  }
+  for (const HopMetrics& hop : telemetry_.GetOutboundHops() | std::views::drop(1)) {
+    rate = std::min(rate, hop.available_rate);
+  }
+  return std::max(rate, RateController::kMinRate);
+}
+
 bool Circuit::CheckReleaseTime(Instant release_time) {
   if (release_time <= runtime_.GetNow()) {
     return true;

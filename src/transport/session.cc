@@ -181,6 +181,10 @@ Circuit* Session::GetCopyTarget() const {
              : nullptr;
 }
 
+Bandwidth Session::GetFairRate() const {
+  return interactive_ != nullptr ? interactive_->GetFairRate() : Bandwidth::Unlimited();
+}
+
 void Session::HandleReplyPrediction(const ReplyPredictor::Prediction& prediction) {
   if (interactive_ != nullptr && context_.link_context.tuning.reply_reservation) {
     context_.links.ReserveDownlink(interactive_->GetNextHop(), prediction.size, prediction.delay);

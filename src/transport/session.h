@@ -110,6 +110,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   void HandlePriorityReady(Priority priority) override;
   // Refuses new streams while the node drains or interactive demand exceeds a link.
   Result<> AdmitStream() override;
+  Bandwidth GetFairRate() const override;
   void HandleReplyPrediction(const ReplyPredictor::Prediction& prediction) override;
 
   // Returns the best circuit but `excluded`: `preferred` if it works, else the fastest that does.

@@ -28,6 +28,7 @@ Bytes EncodeSenderList(const SenderList& senders) {
     writer.WriteU64(static_cast<uint64_t>(sender.node));
     WriteDuration(sender.base_rtt, writer);
     writer.WriteU16(EncodeRate(sender.bulk_rate));
+    writer.WriteU8(EncodeWeight(sender.bulk_stream_count));
     writer.WriteU64(sender.token);
   }
   return payload;
@@ -53,7 +54,7 @@ std::optional<SenderList> ParseSenderList(ByteView encoded) {
   SenderList senders(std::min<size_t>(reader.ReadU8(), SenderList::static_capacity));
   for (DownlinkSender& sender : senders) {
     sender = {NodeId{reader.ReadU64()}, ReadDuration(reader), DecodeRate(reader.ReadU16()),
-              reader.ReadU64()};
+              DecodeWeight(reader.ReadU8()), reader.ReadU64()};
   }
   return reader.IsValid() ? std::optional(senders) : std::nullopt;
 }

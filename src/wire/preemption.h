@@ -22,6 +22,7 @@ struct DownlinkSender {
   Duration base_rtt{};
   // Zero if it sends only large messages.
   Bandwidth bulk_rate;
+  double bulk_stream_count = 0;
   PreemptionToken token{};
 };
 

@@ -8,7 +8,8 @@ namespace vantage {
 namespace {
 
 TEST(PreemptionCodecTest, SenderListRoundTripsAndRejectsTruncation) {
-  const Bytes encoded = EncodeSenderList({{NodeId{7}, 80ms, Bandwidth::FromMbps(90), 12'345}, {}});
+  const Bytes encoded =
+      EncodeSenderList({{NodeId{7}, 80ms, Bandwidth::FromMbps(90), 4, 12'345}, {}});
   const ExtendedPayload extended = ParseExtendedPayload(encoded).value();
   EXPECT_EQ(extended.kind, PayloadKind::kSenderList);
 
@@ -17,6 +18,7 @@ TEST(PreemptionCodecTest, SenderListRoundTripsAndRejectsTruncation) {
   EXPECT_EQ(senders[0].node, NodeId{7});
   EXPECT_EQ(senders[0].base_rtt, 80ms);
   EXPECT_NEAR(senders[0].bulk_rate.ToMbps(), 90, 0.1);
+  EXPECT_EQ(senders[0].bulk_stream_count, 4);
   EXPECT_EQ(senders[0].token, 12'345U);
   EXPECT_FALSE(ParseSenderList(extended.payload.first(extended.payload.size() - 1)));
 }
