@@ -7,7 +7,8 @@ from collections.abc import Callable
 from bench.session.testbed import WARMUP_S
 
 
-def time_exchanges(run_exchange: Callable[[], None], run_time_s: float) -> list[float]:
+def time_exchanges(run_exchange: Callable[[], None], run_time_s: float,
+                   max_pause_s: float = 0.1) -> list[float]:
     """Return the duration of each call of `run_exchange` that starts after WARMUP_S."""
     generator = random.Random(1)
     origin = time.monotonic()
@@ -16,5 +17,5 @@ def time_exchanges(run_exchange: Callable[[], None], run_time_s: float) -> list[
         run_exchange()
         if start_time >= origin + WARMUP_S:
             durations.append(time.monotonic() - start_time)
-        time.sleep(generator.uniform(0.02, 0.1))
+        time.sleep(generator.uniform(max_pause_s / 5, max_pause_s))
     return durations
