@@ -81,6 +81,14 @@ Bandwidth LargeMessagePacer::GetFairRate(Instant now, const LinkController& cont
   return stream_count > 0 ? GetCapacity(controller) / (stream_count + 1) : Bandwidth::Unlimited();
 }
 
+double LargeMessagePacer::GetMaxDebt(const LinkController& controller) {
+  if (controller.GetBucketRate() == Bandwidth::Unlimited() || controller.IsBurstLimited()) {
+    return 0;
+  }
+  return std::min(kBurstAllowance,
+                  controller.GetRate().GetBytesIn(GetMaxQueueDelay(controller.GetPath())));
+}
+
 void LargeMessagePacer::HandleFeedback(const PacketFeedback& feedback,
                                        const LinkController& controller) {
   if (feedback.sample.send_time <= last_message_time_) {
@@ -137,6 +145,11 @@ std::optional<PreemptionSchedule::Slot> LargeMessagePacer::PlanSlot(
   shared.burst_size = std::min(shared.burst_size, backlog);
   shared.is_awaiting_slot = shared.burst_size <= 0 && backlog > tokens;
   shared.lead_time = lead_time;
+  // The receiver has made room for a steady load, such as a display's, which drains its own bursts.
+  if (!shared.is_awaiting_slot && !HasRecentBulk(now) &&
+      backlog + (allowance - tokens) < free_rate.GetBytesIn(controller.GetPath().base_rtt)) {
+    return std::nullopt;
+  }
 
   // The slot carries what has not left when it starts, and drains the queue of the bursts.
   const PreemptionSchedule::ByteCounts scheduled = shared.schedule.GetRemainingBytes();

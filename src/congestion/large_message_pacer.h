@@ -36,6 +36,9 @@ class LargeMessagePacer {
   // What one more bulk stream would get beside the link's own `bulk_weight` and the other senders,
   // or Bandwidth::Unlimited() if there is no bulk.
   Bandwidth GetFairRate(Instant now, const LinkController& controller, double bulk_weight) const;
+  // The bytes by which a message may overdraw the link's rate, if it then ends. A shaper has saved
+  // tokens for them.
+  static double GetMaxDebt(const LinkController& controller);
   // When a large message may send beyond the controller's rate.
   Instant GetReleaseTime(const Runtime& runtime, const LinkController& controller);
   // For the packets of all priorities. `is_excess` marks those that GetReleaseTime() has allowed.

@@ -38,6 +38,8 @@ constexpr Duration kMaxPauseDuration = 60ms;
 constexpr double kMaxOvertakingQueueSize = 9000;
 // A shorter backlog would be gone before other senders had made room for it.
 constexpr Duration kMinLargeBacklogTime = 1s;
+// A shorter backlog, such as a display's frame, delays bulk less than its circuit tolerates.
+constexpr Duration kMinPreemptionTime = 12ms;
 constexpr Duration kRestartIdleTime = 1s;
 // A drain lasts long enough to include a train. A shallow buffer may drop a packet of each.
 constexpr Duration kTrainInterval = 150ms;
@@ -164,9 +166,11 @@ void LinkPacer::Refill(Instant now) {
   if (const std::optional<Duration> depth = controller_.GetPath().buffer_depth) {
     credit = std::min(credit, std::max(*depth / 3, 2 * kShallowBatchDuration));
   }
-  const double yielded_size = large_messages_.RunSlots(now);
-  budget_.Consume(yielded_size);
-  skipped_bytes_ += IsSendingBulk(now) ? static_cast<uint32_t>(yielded_size) : 0;
+  if (const double yielded_size = large_messages_.RunSlots(now); yielded_size > 0) {
+    budget_.Consume(yielded_size);
+    skipped_bytes_ += IsSendingBulk(now) ? static_cast<uint32_t>(yielded_size) : 0;
+    preemption_end_time_ = now;
+  }
   const double unused_size =
       budget_.Refill(now, rate, std::max(rate.GetBytesIn(credit), GetTurnCredit()));
   unused_rate_.Add(now, unused_size);
@@ -304,11 +308,18 @@ Instant LinkPacer::GetPacedReleaseTime(Instant now, Priority priority) {
 }
 
 Instant LinkPacer::GetLargeMessageReleaseTime(Instant now) {
-  const Instant bulk_time = GetPacedReleaseTime(now, Priority::kLargeMessage);
+  Instant bulk_time = GetPacedReleaseTime(now, Priority::kLargeMessage);
+  if (large_backlog_ - std::min(0.0, budget_.GetTokens()) <
+      LargeMessagePacer::GetMaxDebt(controller_)) {
+    bulk_time = now;
+  }
   const Instant excess_time = large_messages_.GetReleaseTime(runtime_, controller_);
   is_excess_released_ = bulk_time > now;
   if (now > large_release_time_ + GetPacingCredit(runtime_)) {
     large_backlog_start_ = now;
+  }
+  if (now - large_backlog_start_ > kMinPreemptionTime && !HasLargeBacklog(now)) {
+    preemption_end_time_ = now;
   }
   large_release_time_ = std::max(now, std::min(bulk_time, excess_time));
   return large_release_time_;

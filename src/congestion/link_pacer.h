@@ -40,11 +40,12 @@ class LinkPacer {
   PacingMark HandlePacketSent(Instant now, Priority priority, size_t size);
 
   void AddReservation(Instant now, const Reservation& reservation);
+  // The IP bytes that wait at large-message priority.
+  void SetLargeBacklog(double backlog) { large_backlog_ = backlog; }
   // See LargeMessagePacer.
-  std::optional<PreemptionSchedule::Slot> PlanSlot(Instant now, double backlog,
-                                                   Duration lead_time) {
+  std::optional<PreemptionSchedule::Slot> PlanSlot(Instant now, Duration lead_time) {
     Refill(now);
-    return large_messages_.PlanSlot(runtime_, controller_, backlog, lead_time);
+    return large_messages_.PlanSlot(runtime_, controller_, large_backlog_, lead_time);
   }
   // While a large message is being sent: other senders leave room for this packet.
   bool IsPreempting() const { return is_excess_released_ && large_messages_.HasOwnSlot(); }
@@ -63,6 +64,8 @@ class LinkPacer {
   bool IsRateLimited(Instant now) const;
   // While a large message is being sent: its priority has waited for the link for a long time.
   bool HasLargeBacklog(Instant now) const;
+  // When a long message, of this link or of another sender, last took the rate from bulk.
+  Instant GetPreemptionEndTime() const { return preemption_end_time_; }
 
  private:
   static constexpr Duration kUsageAveragingTime = 100ms;
@@ -99,6 +102,8 @@ class LinkPacer {
   LargeMessagePacer large_messages_;
   Instant large_backlog_start_ = kDistantPast;
   Instant large_release_time_ = kDistantPast;
+  Instant preemption_end_time_ = kDistantPast;
+  double large_backlog_ = 0;
   // The next packet of a large message exceeds the controller's rate.
   bool is_excess_released_ = false;
   // In debt by the bytes that this link alone would keep queued at its narrowest hop.

@@ -125,6 +125,8 @@ size_t Link::SendPacket(PacketSource& source) {
   OutgoingPayload payload = StartPacket(max_datagram_size);
   if (source.GetPriority() == Priority::kLargeMessage) {
     payload.lead_time = path_.GetPacer().GetLargeMessagePacer().GetLeadTime();
+  } else if (source.GetPriority() == Priority::kBulk) {
+    payload.preemption_end_time = path_.GetPacer().GetPreemptionEndTime();
   }
   source.WritePacket(payload);
   if (payload.writer.GetSize() == 0) {

@@ -99,6 +99,7 @@ Instant Neighbor::GetReleaseTime(Priority priority) {
     ReconnectIfDue();
   }
   if (priority == Priority::kLargeMessage && !IsHoldingBulk()) {
+    GetPacer().SetLargeBacklog(GetLargeMessageBacklog());
     table_.preemption_.RequestSlot(*this);
   }
   if (active_link_ != nullptr) {

@@ -139,8 +139,7 @@ void PreemptionService::RequestSlot(Neighbor& receiver) {
       lead_time = std::max(lead_time, get_lead_time(target));
     }
   }
-  const std::optional<PreemptionSchedule::Slot> slot =
-      pacer.PlanSlot(now, receiver.GetLargeMessageBacklog(), lead_time);
+  const std::optional<PreemptionSchedule::Slot> slot = pacer.PlanSlot(now, lead_time);
   if (!slot) {
     return;
   }

@@ -16,6 +16,8 @@ constexpr Duration kMaxWaitTime = 1s;
 // sent its repair packets before they knew of it.
 constexpr Duration kMaxInteractiveWaitTime = 2s;
 constexpr Duration kMaxRepairWaitTime = 250ms;
+// A wait for large messages is reported only beyond this, which is well under kMaxWaitTime.
+constexpr Duration kMaxUnreportedWait = 250ms;
 constexpr double kMaxWeight = 1024;
 // Interactive packets may overdraw the rate cap by this much; bulk repays it.
 constexpr Duration kInteractiveRateDebt = 100ms;
@@ -120,8 +122,13 @@ void RelayQueue::WritePacket(OutgoingPayload& payload) {
   payload.is_batched = packet.is_batched;
   payload.writer.WriteBytes(ByteView(packet.bytes).first(packet.size));
   if (packet.queue_delay) {
-    const Duration wait_time = std::max(GetWaitTime() - payload.lead_time, Duration());
-    SetQueueDelay(payload.writer.GetWritten(), EncodeDelay(*packet.queue_delay + wait_time));
+    // The sender could react to a wait for one message only after that has passed.
+    if (packet.enqueue_time > payload.preemption_end_time) {
+      reported_wait_ = std::max(GetWaitTime() - payload.lead_time, Duration());
+    }
+    SetQueueDelay(payload.writer.GetWritten(),
+                  EncodeDelay(*packet.queue_delay +
+                              std::max(reported_wait_, GetWaitTime() - kMaxUnreportedWait)));
   }
   const size_t ip_size = packet.size + Link::kOverhead + kIpv4Overhead;
   resources_.counters_.relayed_bytes += ip_size;

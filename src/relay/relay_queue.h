@@ -77,6 +77,7 @@ class RelayQueue final : public PacketSource, public RelayResources::WaitHook {
   RelayResources& resources_;
   RelayedPacketList packets_;
   Instant backlog_start_;
+  Duration reported_wait_{};
   double weight_factor_;
   uint8_t weight_code_ = 0;
   double weight_ = 1;

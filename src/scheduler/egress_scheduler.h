@@ -28,6 +28,8 @@ struct OutgoingPayload {
   Duration lead_time{};
   // A relayed packet arrived with LinkHeader::is_batched.
   bool is_batched = false;
+  // Set by the link: bulk that was queued before this time has waited for a large message.
+  Instant preemption_end_time = kDistantPast;
 };
 
 // Produces the packets of one priority for one port. They are built when they leave, so they carry

@@ -126,9 +126,9 @@ struct Stream {
   uint32_t queued_bytes = 0;
   // The bytes sent since `sort_key` was set.
   uint16_t turn_bytes = 0;
-  // The size class of a large message when `sort_key` was set.
-  uint8_t level = 0;
   Priority priority = Priority::kUrgent;
+  // The size class of a large message when `sort_key` was set.
+  uint8_t level : 4 = 0;
   // True while the rest of a message that began at interactive priority is pending.
   bool is_mid_message : 1 = false;
   // True if the next packet of a paced stream takes interactive priority.
