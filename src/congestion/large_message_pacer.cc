@@ -58,7 +58,8 @@ Bandwidth LargeMessagePacer::GetCapacity(const LinkController& controller) const
     downlink_rate = HasOtherBulk() ? shared_->bulk_rate : Bandwidth();
   }
   Bandwidth path_rate =
-      std::max(trains.mean.value_or(controller.GetRate()), message_rate_.GetRate());
+      std::max(trains.mean.value_or(std::max(controller.GetRate(), downlink_rate / 2)),
+               message_rate_.GetRate());
   if (trains.max) {
     path_rate =
         std::max(path_rate, std::min(downlink_rate, std::max(*trains.max, trains.upper_bound)));

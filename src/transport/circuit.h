@@ -85,6 +85,9 @@ class Circuit {
   // Returns true if `body` decrypts under `protector`. Changes nothing.
   static bool IsAuthentic(PacketProtector protector, const CircuitHeader& header, ByteView body);
 
+  // Returns about how long a large message of `size` bytes takes to arrive, or std::nullopt if the
+  // relays have not reported their rates.
+  std::optional<Duration> EstimateMessageTime(uint64_t size) const;
   // See StreamMultiplexer::Delegate.
   Bandwidth GetFairRate() const;
   // Call when the owner may have data of `priority` for this circuit.

@@ -107,6 +107,19 @@ double Circuit::GetLargeMessageBacklog() const {
                   large_message_window_.GetMaxBacklog());
 }
 
+std::optional<Duration> Circuit::EstimateMessageTime(uint64_t size) const {
+  const RouteMetrics& hops = telemetry_.GetOutboundHops();
+  if (hops.empty() && !identity_.route.empty()) {
+    return std::nullopt;
+  }
+  Bandwidth rate = next_hop_->GetLargeMessageCapacity();
+  for (const HopMetrics& hop : hops | std::views::drop(1)) {
+    rate = std::min(rate, hop.allowed_rate);
+  }
+  return (GetMinRtt() / 2) +
+         std::max(rate, RateController::kMinRate).GetTransferTime(static_cast<double>(size));
+}
+
 Bandwidth Circuit::GetFairRate() const {
   const Instant now = runtime_.GetNow();
   Bandwidth rate = context_.uplink.IsLimiting(now) ? context_.uplink.GetFairRate(now) : Bandwidth();

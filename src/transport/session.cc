@@ -143,6 +143,14 @@ bool Session::HasStreamData(const Circuit& circuit, Priority priority) {
   if (is_closed_ || !streams_->HasData(priority) || CarriesOnlyProbes(circuit)) {
     return false;
   }
+  if (priority == Priority::kLargeMessage) {
+    // The choice changes with the backlog, so a circuit that loses it hands over.
+    Circuit* selected = SelectLargeMessageCircuit();
+    if (selected != &circuit && selected != nullptr) {
+      ActivatePacedPriority(*selected, priority);
+    }
+    return selected == &circuit;
+  }
   if (priority != Priority::kBulk) {
     return &circuit == interactive_ ||
            (&circuit == standby_ && priority == Priority::kInteractive && IsOverflowing());

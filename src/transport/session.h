@@ -115,6 +115,9 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
 
   // Returns the best circuit but `excluded`: `preferred` if it works, else the fastest that does.
   Circuit* FindBestCircuit(std::optional<CircuitNumber> preferred, const Circuit* excluded) const;
+  // Returns the interactive circuit, unless another would deliver the waiting large messages much
+  // sooner.
+  Circuit* SelectLargeMessageCircuit() const;
   bool HasHomeRelay(const Circuit& circuit) const;
   // True if the standby should carry the interactive data that has to wait for a home relay.
   bool IsOverflowing() const;

@@ -5,6 +5,13 @@
 #include "transport/session.h"
 
 namespace vantage {
+namespace {
+
+// Large messages leave the interactive circuit for one that takes at most this part of its time.
+// A smaller gain is within the error of the routes' rates.
+constexpr double kMaxMessageTimeRatio = 0.75;
+
+}  // namespace
 
 Circuit& Session::CreateCircuit(const CircuitIdentity& identity, NodeId next_hop) {
   const bool is_any_working = std::ranges::any_of(circuits_, [this](const auto& circuit) {
@@ -83,6 +90,30 @@ void Session::ResendFromFormerCircuits(const Circuit* previous_interactive) {
 }
 
 // Every node holds the records of all offices.
+Circuit* Session::SelectLargeMessageCircuit() const {
+  if (interactive_ == nullptr || circuits_.size() == 1) {
+    return interactive_;
+  }
+  const uint64_t size = streams_->GetLargeMessageBacklogBytes();
+  Circuit* best = interactive_;
+  Duration best_time =
+      Scale(best->EstimateMessageTime(size).value_or(Duration()), kMaxMessageTimeRatio);
+  const auto compare_circuit = [&](Circuit* circuit) {
+    if (circuit == nullptr || circuit == interactive_ || !circuit->IsUsable() ||
+        !circuit->IsConfirmed() || circuit->IsSuspected() || circuit->NeedsLargeAck() ||
+        circuit->GetNextHop().IsHoldingBulk()) {
+      return;
+    }
+    if (const auto time = circuit->EstimateMessageTime(size); time && *time < best_time) {
+      best = circuit;
+      best_time = *time;
+    }
+  };
+  compare_circuit(standby_);
+  std::ranges::for_each(bulk_.GetCircuits(), compare_circuit);
+  return best;
+}
+
 bool Session::HasHomeRelay(const Circuit& circuit) const {
   return !std::ranges::all_of(circuit.GetIdentity().route,
                               [this](NodeId relay) { return context_.members.IsOffice(relay); });
