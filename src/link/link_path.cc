@@ -95,11 +95,6 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report, double
   LinkController& controller = pacer_.GetController();
   controller.SetPath(model_.GetOutboundProperties());
   const Instant now = context_.runtime.GetNow();
-  BottleneckBandwidth bandwidth = controller.GetPath().bandwidth;
-  // The uplink's provisional limit would hold messages to the rate of trains that jitter stretches.
-  if (bandwidth.mean && pacer_.GetLargeMessagePacer().HasOnlyLargeMessages(now)) {
-    bandwidth.mean = std::max(*bandwidth.mean, pacer_.GetLargeMessageCapacity());
-  }
   if (report.incast_delay > Duration::zero()) {
     peer_incast_delay_ = std::min(report.incast_delay, kMaxIncastDelay);
     peer_incast_end_time_ = now + peer_incast_delay_ + kIncastMemory;
@@ -120,11 +115,7 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report, double
   // The two directions' delays add up to a round trip, which resolves the timestamps' wrap-around.
   const Duration inbound_delay = model_.delays.GetLatestDelay(Direction::kInbound);
   const Duration base_delay = ExpandTimestampDifference(report.base_delay_ticks, -inbound_delay);
-  // The meter lags a link that ramps up, and the allowed rate overstates one that is held
-  // elsewhere.
-  const Bandwidth rate = pacer_.IsRateLimited(now) ? controller.GetRate() : send_rate_.GetRate(now);
-  const SampledLink link{link_id_, pacer_.IsSendingBulk(now) ? rate : Bandwidth(), bandwidth.mean,
-                         bandwidth};
+  const SampledLink link = DescribeForUplink();
   const bool is_black_hole = ShowsBlackHole(report, first);
   while (first_unreported_ < end) {
     const uint16_t offset = report.offsets[first_unreported_ - first];
@@ -137,6 +128,23 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report, double
   ShrinkIfSparse(sent_packets_);
   model_.rtt.AddSample(model_.delays.GetLatestDelay(Direction::kOutbound) + inbound_delay);
   return end - 1;
+}
+
+SampledLink LinkPath::DescribeForUplink() {
+  const Instant now = context_.runtime.GetNow();
+  const LinkController& controller = pacer_.GetController();
+  BottleneckBandwidth bandwidth = controller.GetPath().bandwidth;
+  // The meter lags a link that ramps up, and the allowed rate overstates one that is held
+  // elsewhere.
+  Bandwidth rate = pacer_.IsRateLimited(now) ? controller.GetRate() : send_rate_.GetRate(now);
+  if (bandwidth.mean && pacer_.GetLargeMessagePacer().HasOnlyLargeMessages(now)) {
+    const Bandwidth capacity = pacer_.GetLargeMessageCapacity();
+    // The uplink's provisional limit must not hold them to trains that jitter has stretched.
+    bandwidth.mean = std::max(*bandwidth.mean, capacity);
+    // Their queue in a full downlink must not be taken for the uplink's.
+    rate = controller.GetReceiverLimit() < capacity ? std::max(rate, capacity) : rate;
+  }
+  return {link_id_, pacer_.IsSendingBulk(now) ? rate : Bandwidth(), bandwidth.mean, bandwidth};
 }
 
 bool LinkPath::ShowsBlackHole(const DelayReport& report, uint64_t first_sequence) const {
@@ -169,7 +177,8 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
                           .is_lost = !delay,
                           .preceding_bytes = packet.preceding_bytes,
                           .mark = packet.mark};
-  feedback.mark.is_behind_burst |= pacer_.GetLargeMessagePacer().ExpectsQueue(packet.send_time);
+  const bool is_queue_expected = pacer_.GetLargeMessagePacer().ExpectsQueue(packet.send_time);
+  feedback.mark.is_behind_burst |= is_queue_expected;
   if (delay) {
     feedback.queue_delay =
         model_.delays.AddSample(now, Direction::kOutbound, feedback.sample, was_previous_delivered_,
@@ -195,7 +204,9 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
     model_.outbound_buffer.AddFeedback(feedback);
     pacer_.GetController().HandleFeedback(now, feedback);
     pacer_.GetLargeMessagePacer().HandleFeedback(feedback, pacer_.GetController());
-    context_.uplink.HandleFeedback(now, link, feedback);
+    if (!is_queue_expected) {
+      context_.uplink.HandleFeedback(now, link, feedback);
+    }
   }
 }
 

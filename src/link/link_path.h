@@ -82,6 +82,7 @@ class LinkPath {
   void HandleFeedback(const SentPacket& packet, const SampledLink& link, bool is_black_hole,
                       std::optional<Duration> delay);
   void DropOldestPacket();
+  SampledLink DescribeForUplink();
   SendLimit GetSendLimit() const;
 
   LinkContext& context_;
