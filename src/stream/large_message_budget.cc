@@ -54,7 +54,8 @@ void LargeMessageBudget::HandleFirstMessageEnd(Instant now) {
 bool LargeMessageBudget::HandleFirstMessageStart(Instant now) {
   const bool is_successor = ended_count_ > 0 && now - last_end_time_ <= kMaxSuccessorDelay;
   ended_count_ -= is_successor ? 1 : 0;
-  return is_successor;
+  // The request can overtake the acknowledgment.
+  return is_successor || std::chrono::abs(now - expected_end_time_) <= kMaxSuccessorDelay / 2;
 }
 
 void LargeMessageBudget::ChargeSuccessor(Instant now, uint64_t size, Bandwidth fair_rate) {

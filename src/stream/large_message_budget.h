@@ -19,7 +19,9 @@ class LargeMessageBudget {
     bool is_successor = false;
   };
 
-  // The first large message of a stream has been acknowledged.
+  // The first large message of a stream has left, and should be acknowledged at `end_time`.
+  void ExpectFirstMessageEnd(Instant end_time) { expected_end_time_ = end_time; }
+  // Such a message has been acknowledged.
   void HandleFirstMessageEnd(Instant now);
   // Another has begun. Returns true if it succeeds one that has just ended. Its client may have
   // waited for that, and would then ask for more the sooner it is served.
@@ -54,6 +56,7 @@ class LargeMessageBudget {
   // First messages that have just ended and have no successor yet.
   int ended_count_ = 0;
   Instant last_end_time_ = kDistantPast;
+  Instant expected_end_time_ = kDistantPast;
   TokenBucket successor_budget_;
 
   // Of the self-paced streams only the newest is suspended, so that a display keeps its priority.

@@ -172,6 +172,9 @@ std::optional<StreamMultiplexer::WrittenFrame> StreamMultiplexer::WriteData(Stre
     HandleNewDataSent(stream, *size);
   }
   send.Transmit(record.back().GetRange(), WriteFrame(frame, *size, writer), GetNow());
+  if (stream.has_first_message && send.GetPendingSize() == 0) {
+    large_message_budget_.ExpectFirstMessageEnd(GetNow() + rtt_);
+  }
   stream.is_announced = true;
   table_.ReportTransmission(stream.handle, pending.begin, *size);
   return WrittenFrame{*size, send.GetPendingSize() == 0, !frame.has_length};
