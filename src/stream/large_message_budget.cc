@@ -72,6 +72,10 @@ bool LargeMessageBudget::IsExceeded(Instant now, const Sender& sender) const {
   return now < resume_time_ || (sender.is_successor && now < successor_budget_.GetReleaseTime());
 }
 
+bool LargeMessageBudget::HasNewSuspension(Instant now) const {
+  return now + kSelfPacedSuspension - kSelfPacedStepTime < self_paced_resume_time_;
+}
+
 void LargeMessageBudget::HandleSend(Instant now, const Sender& sender, uint64_t size,
                                     Duration wait_time) {
   if (IsExceeded(now, sender)) {

@@ -33,6 +33,8 @@ class LargeMessageBudget {
   void HandleSend(Instant now, const Sender& sender, uint64_t size, Duration wait_time);
   // True while the large messages of `sender` are to be sent as bulk.
   bool IsExceeded(Instant now, const Sender& sender) const;
+  // True if a self-paced stream has just been suspended. The backlog of the others was its doing.
+  bool HasNewSuspension(Instant now) const;
 
  private:
   // The attained service of several streams together.

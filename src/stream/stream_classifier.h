@@ -36,6 +36,8 @@ class StreamClassifier {
   // Makes the large messages bulk until the attained service is cleared or the stream turns out to
   // be self-paced.
   void Demote() { is_demoted_ = true; }
+  // Leaves a self-paced stream the whole time to catch up.
+  void ClearService() { service_ = {}; }
 
   void SetPinnedClass(StreamClass pinned_class) { pinned_class_ = pinned_class; }
   StreamClass GetPinnedClass() const { return pinned_class_; }

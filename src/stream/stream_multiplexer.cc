@@ -322,6 +322,9 @@ void StreamMultiplexer::HandleNewDataSent(Stream& stream, size_t size) {
   }
   if (stream.classifier.GetPriority() == Priority::kLargeMessage) {
     large_message_budget_.HandleSend(GetNow(), MakeSender(stream), size, wait_time);
+    if (stream.classifier.IsSelfPaced() && large_message_budget_.HasNewSuspension(GetNow())) {
+      stream.classifier.ClearService();
+    }
     DemoteIfOverBudget(stream);
   }
   OverdrawCredit(stream);
