@@ -129,11 +129,13 @@ TEST(AnycastTest, HomeDoesNotQualify) {
   EXPECT_EQ(outcome.duration, 0s);
 }
 
-// The nearest office makes the home ready before the records of the others have arrived.
+// The home becomes ready, and synchronizes with an office that has lost its records too.
 TEST(AnycastTest, HomeWithEmptyDiskWaitsForTheRecords) {
   FaultHarness harness(MakeScenario(), {.configure = [](NodeIndex node, NodeConfig& config) {
                          config.service_names.resize(node == kFar ? 1 : 0);
                        }});
+  harness.CutPath(kHome, kFar, 400ms);
+  harness.InjectFault(kNear, Fault::kCrashOldDisk, 10ms);
   harness.InjectFault(kHome, Fault::kCrashOldDisk, 10ms);
   harness.GetSimulator().RunFor(20ms);
   for (const StreamOutcome& outcome : RunLookups(harness, kAnyNode, 50)) {
