@@ -68,6 +68,8 @@ commit that it names; [the manual](../README.md#documentation) describes today's
 - [Where the time and the link go](latency_budget.md)
 - [Promise check](promise_check.md)
 - [Fault testing](fault_testing.md)
+- [Failover to a late peer](late_peer_failover.md)
+- [Bulk streams that stall on working routes](stalled_bulk.md)
 - [Fault testing of transfers and membership](command_fault_testing.md)
 - [The network model and the simulator](simulator.md)
 - [The WAN emulator](emulator.md)

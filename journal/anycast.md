@@ -81,3 +81,20 @@ ambiguous until it is renamed.
 
 Moving every unanswered stream, planted in `StreamDispatcher`, is reported as `at_most_once` by 6 of the
 first 40 seeds of `vantage-fault-sim --anycast`.
+
+## What the checker excuses
+
+At first, a stream that no office accepted could fail near any fault of any node, and be refused whenever one
+office was overloaded. The rule is now [what P3 forces](../docs/fault-testing.md#streams-to-serviceany), and 12 of
+the first 300 seeds violated it.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 15 and nine more | A stream that a stalled session held back could move until 2.5 s, but nothing asked before its timeout at 2.8 s. Small packets also hid the office's silence | The session offers such streams to the dispatcher every 300 ms. Silence counts from the stall's start |
+| 135 | A monitor that had been cut off for 0.43 s reported every office as soon as it heard the first | It waits 160 ms more |
+| 135, 208 | A refused stream did not try an office whose reported outage had ended up to 10 s before | It waits for that office's check |
+
+Announcing recoveries was not built: a home that misses the notice would need the check anyway.
+
+On real daemons, a home without stored records answered `unknown_service` in its first 0.65 s. The checker excuses
+any error that soon after a restart. The simulator reproduces it if the nearest office has lost its records too.

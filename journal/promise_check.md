@@ -73,6 +73,10 @@ skipped.
 - A stream that was opened while its peer was down, and sent nothing, can fail with `outcome_unknown`. Its
   `peer_may_have_data` is correctly false, but the name and message suggest otherwise.
 - One transfer exited with 2 instead of 1 when its own daemon was killed as it started.
+- Later work on the items above: [the stalls](late_peer_failover.md) are fixed, and so are the false refusals,
+  which came from the limit on uploads. A stream that never left now restarts, and the checker rejects
+  `outcome_unknown` without sent data. Exit code 2 did not recur in 1,796 transfers whose daemon was killed
+  within 40 ms. The probable cause is the test cluster, which truncated the configuration file at each restart.
 - Not checked: P4, CPU overload, more than 13 live nodes, power loss, file systems other than ext4, the HTTP
   proxy and UDP forwards.
 
