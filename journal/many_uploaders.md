@@ -62,6 +62,7 @@ for each.
 | Repair packets for measured loss continue through chance queues | 1% loss at 200 ms: early p99 2.3 to 1.3 |
 | Bulk's reserved rate is a part of the measured uplink, not of an expired and so unlimited estimate | Late refusals or a p99 over 1.5 beside pulls: 6 of 40 seeds to none |
 | Arrivals must explain 70 KB of a downlink's queue, and the mean size stands while it grows | Runs through a relay that refused a cold start or a burst: 5 of 60 to 3 |
+| A route's queue includes what its pacer has moved into the network | Runs at 1.2 times the rate that were recognized too late: 18 of 120 to 13 |
 
 ## Without gain
 

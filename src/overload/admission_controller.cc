@@ -129,6 +129,7 @@ void AdmissionController::AddArrival(Instant now, const Arrival& arrival, const 
   UpdateAverages(now, sample);
   // While the queue drains, openers hide their demand, and its last value stands.
   offered_count_ += IsDraining(now) ? 0 : arrival.opened_count + arrival.refused_count;
+  idle_delay_ = busy_start_time_ == kDistantFuture ? sample.delay : idle_delay_;
   busy_start_time_ = sample.service_rate ? std::min(busy_start_time_, now) : kDistantFuture;
   const Bandwidth service_rate = std::max(kMinRate, sample.service_rate.value_or(capacity_));
   if (state_ == State::kOpen) {
@@ -221,7 +222,12 @@ void AdmissionController::DetectOverload(Instant now, const Arrival& arrival, co
   for (int count = 1; sample.is_queue_hidden && count < std::ssize(arrival_bins_); ++count) {
     computed_bytes = std::max(computed_bytes, compute_excess_bytes(0, count));
   }
-  const double queued_bytes = std::max(sample.queued_bytes, computed_bytes);
+  // A route's pacer exceeds its rate at first, which moves a part of the queue into the network.
+  const double network_bytes =
+      bottleneck_ == Bottleneck::kRoute
+          ? std::clamp(service_rate.GetBytesIn(sample.delay - idle_delay_), 0.0, kLongQueueBytes)
+          : 0;
+  const double queued_bytes = std::max(sample.queued_bytes + network_bytes, computed_bytes);
   const Duration wait = service_rate.GetTransferTime(queued_bytes);
   const int bins_per_interval = wait > kUrgentWait ? 1 : 2;
   const Parameters& parameters = GetParameters(bottleneck_);

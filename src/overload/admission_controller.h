@@ -108,8 +108,9 @@ class AdmissionController {
   std::array<Bin, 32> arrival_bins_{};
   int64_t newest_bin_index_ = 0;
 
-  // A queue has stood since then.
+  // A queue has stood since then, and the delay at that time.
   Instant busy_start_time_ = kDistantFuture;
+  Duration idle_delay_{};
   Instant drain_end_time_ = kDistantPast;
   Bandwidth capacity_;
   Instant grace_end_time_ = kDistantPast;
