@@ -10,6 +10,7 @@ commit that it names; [the manual](../README.md#documentation) describes today's
 - [Reserving room for a reply](reply_reservation.md)
 - [Reordering, and loss of whole batches](reordering.md)
 - [Kernel shapers, varying links and Wi-Fi](shapers_and_wireless.md)
+- [Starting behind a shaper](startup_behind_shapers.md)
 - [Pulling through the nearest office](nearest_last_hop.md)
 - [Which congestion controller](controller_choice.md)
 - [The comparison controllers](comparison_controllers.md)
