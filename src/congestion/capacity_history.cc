@@ -15,7 +15,7 @@ constexpr double kMaxCorrection = 0.12;
 constexpr double kVariationGain = 0.25;
 // One step of the capacity must not count as a lasting variation.
 constexpr double kMaxVariation = 0.25;
-constexpr double kMaxVaryingRatio = 5;
+constexpr double kMaxVaryingRatio = 3;
 
 }  // namespace
 
@@ -56,6 +56,8 @@ bool CapacityHistory::HasDropped() const {
   return latest_ < max_carried_rate_ * kDroppedCapacityRatio && measurement_count_ > 0;
 }
 
-bool CapacityHistory::CanReach(Bandwidth rate) const { return rate < latest_ * kMaxVaryingRatio; }
+bool CapacityHistory::CanReach(Bandwidth rate) const {
+  return rate < std::max(latest_, max_carried_rate_) * kMaxVaryingRatio;
+}
 
 }  // namespace vantage

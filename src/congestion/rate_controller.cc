@@ -320,6 +320,11 @@ bool RateController::HasSpareCapacity(Instant now) const {
       bucket_.IsProbablyEmpty()) {
     return true;
   }
+  // An access link that counts as full gets no further route, and so no higher load.
+  if (conditions_.is_aggregate &&
+      -bucket_.GetTokens() > bucket_.GetMaxDepth() + capacity_.GetBytesIn(kLongBurstDuration)) {
+    return true;
+  }
   if (rate > capacity_ * kObsoleteCapacityRatio && (!is_dominant_ || bucket_.IsProbablyEmpty())) {
     return true;
   }
