@@ -40,7 +40,11 @@ void BandwidthEstimator::AddPacket(const DelaySample& sample, bool is_consecutiv
     ++packet_count_;
     return;
   }
-  FinishTrain(jitter);
+  // Without jitter, a train that a later packet has passed was held back, not spread.
+  if (jitter >= kMaxTrainJitter ||
+      sample.GetArrivalTime() >= first_.GetArrivalTime() + current_.span) {
+    FinishTrain(jitter);
+  }
   forecaster_.ExpireForecast(sample.send_time);
   first_ = sample;
   // One delayed packet is more often a stalled host, which then delivers the train in one piece.

@@ -37,7 +37,8 @@ TEST(BulkRoutingTest, PushDoesNotTakeTheRoutesOfAPull) {
       kTiming);
   WorkloadRunner runner(scenario);
   Simulator& simulator = runner.GetSimulator();
-  simulator.RunUntil(29s);
+  // From about 15 s the push tries further routes of its own.
+  simulator.RunUntil(13500ms);
 
   EXPECT_GT(ListBulkRoutes(simulator).size(), 1);
   EXPECT_EQ(ListRoutes(simulator,
