@@ -237,7 +237,7 @@ class Circuit {
   size_t GetBasePacketSize() const;
   LossStatistics GetOutboundLoss() const;
   // See RepairEncoder::CloseBlock().
-  double GetRepairCost() const;
+  bool IsRepairCheap() const;
 
   LinkContext& context_;
   Runtime& runtime_;

@@ -23,6 +23,8 @@ constexpr double kRepairPerLoss = 4;
 
 // At a lower loss rate a block of bulk would get no repair packet.
 constexpr double kMinBulkRepairLoss = 0.0005;
+// From this bandwidth-delay product on, a retransmission takes as long as 400 repair packets.
+constexpr double kMinCheapRepairBdp = 600'000;
 
 }  // namespace
 
@@ -298,7 +300,7 @@ void Circuit::WriteProbePacket(OutgoingPayload& payload) {
 void Circuit::WriteCodedPacket(Priority priority, bool has_data, OutgoingPayload& payload) {
   RepairEncoder& encoder = redundancy_.GetEncoder(priority);
   if (encoder.GetOpenSourceCount() > 0 && (encoder.IsFull() || !has_data)) {
-    encoder.CloseBlock(GetOutboundLoss(), GetRepairCost());
+    encoder.CloseBlock(GetOutboundLoss(), IsRepairCheap());
   }
   PacketBuilder builder = StartPacket(BuildHeader(priority), payload);
   size_t protected_count = 0;
@@ -360,7 +362,7 @@ void Circuit::ScheduleRepetition(const OutgoingPayload& payload) {
   const LossStatistics loss = GetOutboundLoss();
   const size_t count =
       context_.tuning.erasure_coding && owner_.GetPeerLoad().TryChargeCopy()
-          ? std::min(GetCopyCount(loss, GetRepairCost()), owner_.GetLimits().max_copy_count)
+          ? std::min(GetCopyCount(loss, IsRepairCheap()), owner_.GetLimits().max_copy_count)
           : 0;
   const Duration gap = loss.continuation > kBurstyContinuation ? kBurstyRepetitionGap : 0ms;
   const Instant now = runtime_.GetNow();
@@ -472,16 +474,17 @@ void Circuit::FinishPacket(PacketBuilder& builder, OutgoingPayload& payload) {
   }
 }
 
-double Circuit::GetRepairCost() const {
+bool Circuit::IsRepairCheap() const {
   // A shared office is short of CPU time and uplink, however fast the route is.
   if (owner_.GetLimits().is_responder_shared) {
-    return 1;
+    return false;
   }
-  Bandwidth capacity = next_hop_->GetLargeMessageCapacity();
+  // The link's own rate, because other nodes may fill the rest of its bottleneck.
+  Bandwidth rate = next_hop_->GetOutboundMetrics().allowed_rate;
   for (const HopMetrics& hop : telemetry_.GetOutboundHops() | std::views::drop(1)) {
-    capacity = std::min(capacity, hop.allowed_rate);
+    rate = std::min(rate, hop.allowed_rate);
   }
-  return kFullPacketSize / std::max(kFullPacketSize, capacity.GetBytesIn(GetMinRtt()));
+  return rate.GetBytesIn(GetMinRtt()) >= kMinCheapRepairBdp;
 }
 
 LossStatistics Circuit::GetOutboundLoss() const {

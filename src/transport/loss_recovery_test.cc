@@ -245,6 +245,7 @@ TEST(RepairTest, RedundancyGrowsWithLossWithinABound) {
   EXPECT_LT(EncodeBlock(random, 10, 0.005).size(), EncodeBlock(random, 10, 0.05).size());
   EXPECT_LE(EncodeBlock(random, 10, 0.5).size(), 22);
   EXPECT_EQ(GetCopyCount({}), 0);
+  EXPECT_LT(GetCopyCount({0.02, 0.02}), GetCopyCount({0.02, 0.02}, /*is_repair_cheap=*/true));
   EXPECT_LT(GetCopyCount({0.02, 0.02}), GetCopyCount({0.02, 0.5}));
 }
 

@@ -11,11 +11,9 @@ namespace {
 constexpr size_t kPreferredSourceCount = 16;
 // The fraction of messages that may still need a retransmission. The two directions of a request
 // together stay well under the 1% that would show at p99.
-constexpr double kMaxResidualLoss = 0.003;
+constexpr double kBlockResidualLoss = 0.003;
 // The same for p99.9.
-constexpr double kMinResidualLoss = 0.0003;
-// The residual loss per unit of repair cost.
-constexpr double kResidualLossPerCost = 0.2;
+constexpr double kLowResidualLoss = 0.0003;
 // A message of 1 MB has 16 blocks of kMaxSourceCount packets.
 constexpr double kLargeBlockResidualLoss = 0.0004;
 // A reply within bulk waits only for the blocks of one round trip.
@@ -23,13 +21,14 @@ constexpr double kBulkBlockResidualLoss = 0.02;
 // A copy of a small packet costs less than a repair packet.
 constexpr double kCopyResidualFraction = 1.0 / 3;
 
-double GetResidualLoss(Priority priority, double repair_cost) {
+double GetResidualLoss(Priority priority, bool is_repair_cheap) {
   if (priority == Priority::kBulk) {
     return kBulkBlockResidualLoss;
   }
-  return priority == Priority::kLargeMessage
-             ? kLargeBlockResidualLoss
-             : std::clamp(repair_cost * kResidualLossPerCost, kMinResidualLoss, kMaxResidualLoss);
+  if (priority == Priority::kLargeMessage) {
+    return kLargeBlockResidualLoss;
+  }
+  return is_repair_cheap ? kLowResidualLoss : kBlockResidualLoss;
 }
 
 }  // namespace
@@ -40,12 +39,12 @@ void RepairEncoder::AddSource(ByteView plaintext, bool ends_message) {
   is_full_ = sources_.size() >= (ends_message ? kPreferredSourceCount : max_count);
 }
 
-void RepairEncoder::CloseBlock(const LossStatistics& loss, double repair_cost) {
+void RepairEncoder::CloseBlock(const LossStatistics& loss, bool is_repair_cheap) {
   source_count_ = sources_.size();
   // Beyond doubling the traffic, redundancy would feed the overload that causes such loss. Beyond a
   // sixth, it would delay a large message more than a retransmission does.
   const size_t repair_count = std::min(GetRepairCount(source_count_, loss.rate, loss.continuation,
-                                                      GetResidualLoss(priority_, repair_cost)),
+                                                      GetResidualLoss(priority_, is_repair_cheap)),
                                        (source_count_ / (IsPaced(priority_) ? 6 : 1)) + 2);
   const std::vector<ByteView> views(sources_.begin(), sources_.end());
   symbols_ = repair_count > 0 ? EncodeRepairSymbols(views, repair_count) : std::vector<Bytes>();
@@ -67,9 +66,10 @@ size_t RepairEncoder::WriteRepair(size_t max_size, ByteWriter& writer) {
   return fits ? source_count_ + index + 1 : 0;
 }
 
-size_t GetCopyCount(const LossStatistics& loss, double repair_cost) {
-  return GetRepairCount(1, loss.rate, loss.continuation,
-                        GetResidualLoss(Priority::kUrgent, repair_cost) * kCopyResidualFraction);
+size_t GetCopyCount(const LossStatistics& loss, bool is_repair_cheap) {
+  return GetRepairCount(
+      1, loss.rate, loss.continuation,
+      GetResidualLoss(Priority::kUrgent, is_repair_cheap) * kCopyResidualFraction);
 }
 
 }  // namespace vantage

@@ -23,9 +23,9 @@ class RepairEncoder {
   size_t GetOpenSourceCount() const { return sources_.size(); }
   // The block should not take another packet.
   bool IsFull() const { return is_full_; }
-  // Sizes the redundancy for `loss`. `repair_cost` is the time that a repair packet takes on the
-  // route, over the round trip that a retransmission would take. A lower cost buys more packets.
-  void CloseBlock(const LossStatistics& loss, double repair_cost = 1);
+  // Sizes the redundancy for `loss`. With `is_repair_cheap`, ten times fewer interactive messages
+  // need a retransmission.
+  void CloseBlock(const LossStatistics& loss, bool is_repair_cheap = false);
 
   bool HasRepair() const { return next_index_ < symbols_.size(); }
   // Writes the next repair frame and returns the number of packets from the block's first to this
@@ -43,6 +43,6 @@ class RepairEncoder {
 };
 
 // Returns how many extra copies of a single small packet to send.
-size_t GetCopyCount(const LossStatistics& loss, double repair_cost = 1);
+size_t GetCopyCount(const LossStatistics& loss, bool is_repair_cheap = false);
 
 }  // namespace vantage
