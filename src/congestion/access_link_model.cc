@@ -25,7 +25,7 @@ constexpr double kProvisionalGrowth = 0.1;
 constexpr double kMinProvisionalLoad = 0.8;
 constexpr Duration kMaxBandwidthMemory = 20s;
 // Keeps a shallow buffer empty, and refills a policer's bucket.
-constexpr double kShallowHeadroom = 0.035;
+constexpr double kShallowHeadroom = 0.03;
 
 }  // namespace
 

@@ -82,7 +82,7 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
     (packet.is_bulk ? sender.bulk_rate_ : sender.interactive_rate_).Add(now, size);
   }
   shallow_estimator_.AddPacket(
-      {packet.arrival_time, packet.size, packet.queue_delay, packet.follows_loss});
+      {packet.link, packet.arrival_time, packet.size, packet.queue_delay, packet.follows_loss});
   sender.link_ = packet.link;
   sender.base_rtt_ = packet.base_rtt;
   if (packet.has_large_backlog) {

@@ -15,6 +15,9 @@ constexpr Duration kMinBusyDuration = 30ms;
 constexpr int kMinPacketCount = 20;
 // Above the highest supported random loss.
 constexpr double kMinOverflowRate = 0.04;
+// Seven packets suffice to attribute a queue to the downlink.
+constexpr double kCommonWaitGain = 0.1;
+constexpr double kMinCommonWaitFraction = 0.5;
 // The relative error of the rate of packet trains.
 constexpr double kTrainRateTolerance = 0.1;
 // Idle time lowers a measurement, so a lower one reduces the capacity by at most this factor.
@@ -23,8 +26,13 @@ constexpr double kCapacityDecay = 0.99;
 // that other programs use it.
 constexpr double kLowRateFraction = 0.75;
 constexpr int kMaxLowRateCount = 3;
-// Only overflow shows whether a policer's rate has risen, and it costs requests their packets.
-constexpr Duration kCapacityLifetime = 30s;
+// Only overflow shows whether a policer's rate has risen, and it drops requests for a second.
+// A single measurement may be wrong, so the lifetime grows with each one that agrees.
+constexpr Duration kMinCapacityLifetime = 2s;
+constexpr Duration kMaxCapacityLifetime = 2min;
+// A capacity that has dropped may soon return.
+constexpr Duration kDroppedCapacityLifetime = 8s;
+constexpr int kLifetimeGrowth = 4;
 
 }  // namespace
 
@@ -37,6 +45,9 @@ void ShallowDownlinkEstimator::AddPacket(const Packet& packet) {
 
   const bool has_waited = packet.queue_delay > kMinQueueDelay;
   if (queued_arrival_time_) {
+    if (packet.link != previous_link_) {
+      common_wait_fraction_ += kCommonWaitGain * ((has_waited ? 1 : 0) - common_wait_fraction_);
+    }
     ++periods_.packet_count;
     periods_.loss_count += packet.follows_loss ? 1 : 0;
     if (const Duration gap = packet.arrival_time - *queued_arrival_time_;
@@ -45,6 +56,7 @@ void ShallowDownlinkEstimator::AddPacket(const Packet& packet) {
       periods_.duration += gap;
     }
   }
+  previous_link_ = packet.link;
   queued_arrival_time_ = has_waited ? std::optional(packet.arrival_time) : std::nullopt;
 }
 
@@ -66,14 +78,20 @@ void ShallowDownlinkEstimator::AddMeasurement(Instant now, const BusyPeriods& pe
   const Bandwidth rate = Bandwidth::FromBytes(periods.byte_count, periods.duration);
   const bool is_whole_capacity = rate.IsNear(std::exchange(latest_rate_, rate), kCapacityError) ||
                                  rate.IsNear(train_rate, kTrainRateTolerance);
-  if (periods.loss_count <= periods.packet_count * kMinOverflowRate) {
+  if (periods.loss_count <= periods.packet_count * kMinOverflowRate ||
+      common_wait_fraction_ < kMinCommonWaitFraction) {
     return;
   }
   const Bandwidth previous_capacity = capacity_.value_or(rate);
   const bool is_low = rate < previous_capacity * kLowRateFraction;
   if (is_whole_capacity) {
+    has_dropped_ = is_low || (has_dropped_ && capacity_);
+    const Duration max_lifetime = has_dropped_ ? kDroppedCapacityLifetime : kMaxCapacityLifetime;
+    capacity_lifetime_ = capacity_ && !is_low
+                             ? std::min(kLifetimeGrowth * capacity_lifetime_, max_lifetime)
+                             : kMinCapacityLifetime;
     capacity_ = is_low ? rate : std::max(rate, previous_capacity * kCapacityDecay);
-    capacity_expiry_ = now + kCapacityLifetime;
+    capacity_expiry_ = now + capacity_lifetime_;
     low_rate_count_ = 0;
   } else if (is_low && ++low_rate_count_ >= kMaxLowRateCount) {
     capacity_.reset();

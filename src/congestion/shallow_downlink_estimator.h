@@ -12,6 +12,7 @@ namespace vantage {
 class ShallowDownlinkEstimator {
  public:
   struct Packet {
+    uint32_t link = 0;
     Instant arrival_time;
     size_t size = 0;
     Duration queue_delay{};
@@ -24,7 +25,7 @@ class ShallowDownlinkEstimator {
   // `bandwidth` is that of the link with the highest bulk rate.
   void UpdateCapacity(Instant now, const BottleneckBandwidth& bandwidth);
 
-  // std::nullopt unless the buffer is shallow and this node's packets have recently overflowed it.
+  // std::nullopt unless several links share a shallow buffer, and have recently overflowed it.
   std::optional<Bandwidth> GetCapacity() const { return capacity_; }
 
  private:
@@ -42,12 +43,18 @@ class ShallowDownlinkEstimator {
   BufferDepthEstimator buffer_;
   // Empty if the previous packet did not wait.
   std::optional<Instant> queued_arrival_time_;
+  uint32_t previous_link_ = 0;
+  // How often a packet waited if its predecessor did and came from another link. A queue further
+  // away, such as a relay's uplink, delays one link only.
+  double common_wait_fraction_ = 0;
   // Since the latest measurement.
   BusyPeriods periods_;
   Bandwidth latest_rate_;
   int low_rate_count_ = 0;
 
   std::optional<Bandwidth> capacity_;
+  bool has_dropped_ = false;
+  Duration capacity_lifetime_{};
   Instant capacity_expiry_ = kDistantPast;
 };
 

@@ -24,7 +24,11 @@ class ShallowDownlinkEstimatorTest : public testing::Test {
       }
       empty_time = departure_time;
       const Duration delay = std::max(departure_time - now, Duration());
-      estimator.AddPacket({now + delay, kPacketSize, delay, std::exchange(was_lost, false)});
+      const uint32_t link = is_downlink && random.DrawFraction() < 0.2 ? 2 : 1;
+      estimator.AddPacket({link, now + delay, kPacketSize, delay, std::exchange(was_lost, false)});
+      if (!is_downlink && random.DrawFraction() < 0.2) {
+        estimator.AddPacket({.link = 2, .arrival_time = now + delay + 100us, .size = kPacketSize});
+      }
       estimator.UpdateCapacity(now, {.mean = Bandwidth::FromMbps(200)});
     }
     return estimator.GetCapacity().value_or(Bandwidth()) / capacity;
@@ -32,6 +36,8 @@ class ShallowDownlinkEstimatorTest : public testing::Test {
 
   Bandwidth capacity = Bandwidth::FromMbps(10);
   Duration buffer_depth = 3ms;
+  // Otherwise the bucket is on the path of link 1 alone.
+  bool is_downlink = true;
   SeededRandom random{1};
   Instant now;
   // When the bucket had, or will have, no tokens and no queue.
@@ -42,7 +48,7 @@ class ShallowDownlinkEstimatorTest : public testing::Test {
 
 TEST_F(ShallowDownlinkEstimatorTest, OverflowGivesTheCapacityUntilItExpires) {
   EXPECT_NEAR(SendPackets(1.2, 2s), 1, 0.01);
-  EXPECT_NEAR(SendPackets(0.95, 25s), 1, 0.01);
+  EXPECT_NEAR(SendPackets(0.95, 115s), 1, 0.01);
   EXPECT_EQ(SendPackets(0.95, 10s), 0);
 }
 
@@ -54,6 +60,11 @@ TEST_F(ShallowDownlinkEstimatorTest, FollowsADropOfTheCapacity) {
 
 TEST_F(ShallowDownlinkEstimatorTest, RandomLossGivesNoCapacity) {
   EXPECT_EQ(SendPackets(0.9, 30s), 0);
+}
+
+TEST_F(ShallowDownlinkEstimatorTest, PolicerOnOnePathGivesNoCapacity) {
+  is_downlink = false;
+  EXPECT_EQ(SendPackets(1.2, 10s), 0);
 }
 
 TEST_F(ShallowDownlinkEstimatorTest, DeepBufferGivesNoCapacity) {

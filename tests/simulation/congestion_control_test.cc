@@ -51,6 +51,10 @@ TEST(CongestionControlTest, BulkLeavesRoomForAnotherSendersReply) {
       1.3);
 }
 
+TEST(CongestionControlTest, SeveralSendersLeaveAPolicersTokensToReplies) {
+  EXPECT_LE(MeasureLatencyRatio("cases/slow_policer", 0.78), 1.3);
+}
+
 TEST(CongestionControlTest, UnrelatedSendersKeepASharedQueueShort) {
   EXPECT_LE(MeasureLatencyRatio("shared_core", 0.86, {.duration_s = 30}), 1.25);
   EXPECT_LE(MeasureLatencyRatio("shared_core_branch", 0.84, {.duration_s = 30}), 1.35);
