@@ -13,13 +13,13 @@ namespace {
 constexpr int kRttPerMaxDelay = 24;
 // Above the delay that the event loop adds on purpose, to batch its work.
 constexpr Duration kLowestMaxDelay = 1500us;
-// Batching starts after eight measurements above the maximum, if those are more than one in six.
+// Batching starts after eight measurements above its threshold, if those are more than one in six.
 constexpr double kPressureRise = 1.0 / 8;
 constexpr double kPressureFall = 1.0 / 40;
 // Batches hide the load that they save. So they outlast a mean delay above this fraction of the
-// maximum by the hold time.
+// threshold by the hold time.
 constexpr double kIdleFraction = 0.25;
-constexpr Duration kBatchingHoldTime = 5s;
+constexpr Duration kBatchingHoldTime = 20s;
 // A node uses the BatchGrid if this fraction of its bulk arrives in batches.
 constexpr double kMinBatchedFraction = 0.25;
 
@@ -86,12 +86,14 @@ void BulkThrottle::AddDelay(Instant now, Duration delay) {
 }
 
 void BulkThrottle::UpdateBatching(Instant now, Duration delay) {
+  // The event loop of a node with many links waits on purpose, and its links already send bursts.
+  const Duration threshold = has_many_links_ ? max_delay_ : kLowestMaxDelay;
   pressure_ =
-      std::clamp(pressure_ + (delay > max_delay_ ? kPressureRise : -kPressureFall), 0.0, 1.0);
+      std::clamp(pressure_ + (delay > threshold ? kPressureRise : -kPressureFall), 0.0, 1.0);
   if (!is_batching_) {
     batching_start_time_ = now;
   }
-  if (pressure_ == 1 || (is_batching_ && mean_delay_ > Scale(max_delay_, kIdleFraction))) {
+  if (pressure_ == 1 || (is_batching_ && mean_delay_ > Scale(threshold, kIdleFraction))) {
     batching_end_time_ = now + kBatchingHoldTime;
   }
   is_batching_ = limit_ || now < batching_end_time_;

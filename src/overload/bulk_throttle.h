@@ -25,6 +25,7 @@ class BulkThrottle {
   void AddDelay(Instant now, Duration delay);
   // The base round trip of the node's requests scales the target delay.
   void SetRequestRtt(Duration rtt);
+  void SetManyLinks(bool has_many_links) { has_many_links_ = has_many_links; }
 
   void HandleBulkSent(Instant now, size_t byte_count);
   void HandleBulkReceived(Instant now, size_t byte_count) {
@@ -37,6 +38,7 @@ class BulkThrottle {
 
   // The CPU has been too slow for long enough that it is no single stall.
   bool IsBatching() const { return is_batching_; }
+  bool IsLimiting() const { return limit_.has_value(); }
   // The node batches, or much of its bulk comes from nodes that do.
   bool NeedsBatchGrid() const { return is_batching_ || has_batching_source_; }
   // A result that is not after `now` allows one link's turn at bulk priority.
@@ -73,8 +75,9 @@ class BulkThrottle {
   Duration mean_delay_{};
   // The delay that a lower limit did not remove.
   Duration base_delay_{};
-  // Rises with each measurement above `max_delay_` and falls otherwise, from 0 to 1.
+  // Rises with each measurement above the threshold and falls otherwise, from 0 to 1.
   double pressure_ = 0;
+  bool has_many_links_ = false;
   bool is_batching_ = false;
   bool has_batching_source_ = false;
   Instant batching_start_time_ = kDistantPast;

@@ -76,6 +76,15 @@ void LoadMonitor::HandleBackgroundWait(Instant now, Duration wait) {
 
 void LoadMonitor::SetLinkCount(size_t link_count) {
   has_many_links_ = link_count > (has_many_links_ ? kMinSharedLinkCount : kMaxUnsharedLinkCount);
+  bulk_throttle_.SetManyLinks(has_many_links_);
+}
+
+CpuLoad LoadMonitor::GetLoad(Instant now) const {
+  Duration lateness = GetLateness(now);
+  if (bulk_throttle_.NeedsBatchGrid()) {
+    lateness = std::max(lateness, bulk_throttle_.IsLimiting() ? kLimitLateness : kBatchLateness);
+  }
+  return {lateness, has_many_links_ || now < shared_until_};
 }
 
 Duration LoadMonitor::GetDelay(Instant now) const {

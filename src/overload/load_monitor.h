@@ -18,6 +18,8 @@ class LoadMonitor {
   static constexpr Duration kMinLateness = 10ms;
   // What a node on the BatchGrid announces at least. Peers extend timeouts by three times as much.
   static constexpr Duration kBatchLateness = (BatchGrid::kMaxFeedbackDelay + 2ms) / 3;
+  // The same while it limits bulk. This is the next value that CpuLoad can encode.
+  static constexpr Duration kLimitLateness = 7300us;
 
   // An event that was due at `due_time` is handled at `now`.
   void AddEvent(Instant now, Instant due_time);
@@ -50,11 +52,8 @@ class LoadMonitor {
   Duration GetLateness(Instant now) const { return now < late_until_ ? lateness_ : Duration(); }
   bool IsLate(Instant now) const { return now < late_until_; }
   // Work that can wait should.
-  bool IsCpuLimited(Instant now) const { return IsLate(now) || bulk_throttle_.IsBatching(); }
-  CpuLoad GetLoad(Instant now) const {
-    const Duration min_lateness = bulk_throttle_.NeedsBatchGrid() ? kBatchLateness : Duration();
-    return {std::max(GetLateness(now), min_lateness), has_many_links_ || now < shared_until_};
-  }
+  bool IsCpuLimited(Instant now) const { return IsLate(now) || bulk_throttle_.IsLimiting(); }
+  CpuLoad GetLoad(Instant now) const;
   BulkThrottle& GetBulkThrottle() { return bulk_throttle_; }
 
  private:

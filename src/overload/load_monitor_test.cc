@@ -84,6 +84,7 @@ TEST_F(LoadMonitorTest, BatchesThatShortenTheDelayPreventALimit) {
       RunLoop(20s, [&](bool /*is_sending*/) { return throttle.IsBatching() ? 2ms : 8ms; });
   EXPECT_TRUE(rate.IsNear(max_rate_, 0.001));
   EXPECT_TRUE(throttle.IsBatching());
+  EXPECT_FALSE(monitor_.IsCpuLimited(now_));
 }
 
 TEST_F(LoadMonitorTest, DelayOfAnotherCauseCostsLittleBulk) {

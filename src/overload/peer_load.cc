@@ -33,13 +33,18 @@ constexpr Duration kLateBackgroundInterval = 30s;
 // The postponed work of thousands of peers would overload a shared node again if it came at once.
 constexpr Duration kMaxResumeDelay = 60s;
 
+// False for a peer that only uses the BatchGrid.
+bool IsCpuLimited(Duration lateness) {
+  return lateness > (LoadMonitor::kBatchLateness + LoadMonitor::kLimitLateness) / 2;
+}
+
 }  // namespace
 
 void PeerLoad::HandlePacket(const CpuLoad& load) {
   load_ = load;
   is_known_ = true;
   silence_.reset();
-  if (load.is_shared && load.lateness > Duration::zero()) {
+  if (load.is_shared && IsCpuLimited(load.lateness)) {
     shortage_time_ = runtime_.GetNow();
     resume_fraction_ = resume_fraction_ ? *resume_fraction_ : runtime_.GetRandom().DrawFraction();
   }
@@ -127,7 +132,7 @@ void PeerLoad::ChargeBudget() {
 bool PeerLoad::TryChargeBackgroundWork() {
   const Instant now = runtime_.GetNow();
   const double fraction = resume_fraction_.value_or(0.5);
-  if (GetLateness() == Duration::zero() && !own_load_.IsCpuLimited(now) &&
+  if (!IsCpuLimited(GetLateness()) && !own_load_.IsCpuLimited(now) &&
       now > shortage_time_ + Scale(kMaxResumeDelay, fraction)) {
     return true;
   }

@@ -53,14 +53,18 @@ TEST_F(PeerLoadTest, TenPacketsOfThePeerPayForOneRetry) {
 
 TEST_F(PeerLoadTest, BackgroundWorkYieldsButNeverStops) {
   EXPECT_EQ(CountSuccesses(1s, 0ms, &PeerLoad::TryChargeBackgroundWork), 100);
-  EXPECT_EQ(CountSuccesses(60s, 3ms, &PeerLoad::TryChargeBackgroundWork), 20);
+  EXPECT_EQ(CountSuccesses(1s, LoadMonitor::kBatchLateness, &PeerLoad::TryChargeBackgroundWork),
+            100);
+  EXPECT_EQ(CountSuccesses(60s, LoadMonitor::kLimitLateness, &PeerLoad::TryChargeBackgroundWork),
+            20);
   EXPECT_EQ(CountSuccesses(60s, 30ms, &PeerLoad::TryChargeBackgroundWork), 2);
 }
 
 TEST_F(PeerLoadTest, PeersOfASharedNodeResumeBackgroundWorkOverAMinute) {
   std::deque<PeerLoad> peers;
   for (int index = 0; index < 600; ++index) {
-    peers.emplace_back(runtime_, own_load_).HandlePacket({.lateness = 3ms, .is_shared = true});
+    peers.emplace_back(runtime_, own_load_)
+        .HandlePacket({.lateness = LoadMonitor::kLimitLateness, .is_shared = true});
     peers.back().HandlePacket({.is_shared = true});
   }
   for (const int expected_count : {50, 100}) {

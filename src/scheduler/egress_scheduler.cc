@@ -20,6 +20,9 @@ constexpr int kMaxPacketsPerTurn = 32;
 // A port's turn at bulk priority ends after this much of its fair rate, which bounds the time
 // between its turns however many ports are backlogged.
 constexpr Duration kBulkRoundDuration = 300ms;
+// A circuit's consecutive packets share a wake-up and an acknowledgment beyond a relay. They hold
+// at most this much of its rate, because a full relay may delay their stream for as long.
+constexpr Duration kMaxBatchDuration = 100ms;
 constexpr double kMinWeight = 1.0 / 64;
 // Bounds the work per packet. Further sources count once these have been served.
 constexpr size_t kMaxCountedSources = 8;
@@ -154,13 +157,21 @@ size_t EgressPort::ServeSource(PriorityQueue& queue) {
   }
   const size_t size = source.HasPacket() ? SendPacket(source) : 0;
   source.uncharged_bytes_ += size;
-  if (size > 0 && queue.priority == Priority::kBulk &&
-      static_cast<double>(source.uncharged_bytes_) < scheduler_.source_quantum_ &&
+  const Instant now = scheduler_.runtime_.GetNow();
+  const bool is_batched =
+      queue.priority == Priority::kBulk && scheduler_.bulk_throttle_.NeedsBatchGrid();
+  if (is_batched && size > 0 &&
+      static_cast<double>(source.uncharged_bytes_) <
+          std::min((kMaxBatchLength - 1) * kFullPacketSize,
+                   source.batch_rate_.GetRate(now).GetBytesIn(kMaxBatchDuration)) &&
       source.HasPacket()) {
     return size;
   }
   RemoveSource(source);
   if (const size_t byte_count = std::exchange(source.uncharged_bytes_, 0); byte_count > 0) {
+    if (is_batched) {
+      source.batch_rate_.Add(now, static_cast<double>(byte_count));
+    }
     queue.sources.Charge(source, static_cast<double>(byte_count), source.queued_weight_);
     if (size > 0 && source.HasPacket()) {
       source.Activate();
@@ -178,10 +189,6 @@ void EgressScheduler::SendPackets() {
   resume_timer_.Cancel();
   bulk_throttle_.SetWaitingLinkCount(ready_ports_[GetIndex(Priority::kBulk)].GetSize());
   runtime_.GetBatchGrid().SetActive(bulk_throttle_.NeedsBatchGrid());
-  // A circuit's consecutive packets share a wake-up and an acknowledgment beyond a relay.
-  source_quantum_ = bulk_throttle_.NeedsBatchGrid()
-                        ? std::min((kMaxBatchLength - 1) * kFullPacketSize, GetBulkQuantum())
-                        : 0;
   shaper_.SetWaitingLinkCount(ready_ports_[GetIndex(Priority::kLargeMessage)].GetSize() +
                               ready_ports_[GetIndex(Priority::kBulk)].GetSize());
   PacketCounts packet_counts{};

@@ -65,6 +65,8 @@ class PacketSource : public FairQueueItem {
   double queued_demand_ = 0;
   // Sent since the source took the front of its queue.
   size_t uncharged_bytes_ = 0;
+  // Of bulk on the BatchGrid.
+  RateMeter batch_rate_{500ms};
 };
 
 // The way out to one neighbour, with that link's pacing.
@@ -169,8 +171,6 @@ class EgressScheduler {
   Runtime& runtime_;
   UplinkShaper& shaper_;
   BulkThrottle& bulk_throttle_;
-  // The bytes that a bulk source sends before the next one of its port does.
-  double source_quantum_ = 0;
   std::array<FairQueue<EgressPort::PriorityQueue>, kPriorityCount> ready_ports_;
   // The bytes that bulk may send ahead of large messages, for those that have passed it.
   double bulk_credit_ = 0;
