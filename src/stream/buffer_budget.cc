@@ -13,6 +13,8 @@ constexpr size_t kMinSpareAllowance = size_t{64} << 20;
 // About 10 MB and 80 MB.
 constexpr size_t kMaxPeerReadAheadCount = 8;
 constexpr size_t kMaxReadAheadCount = 64;
+// A busy host takes up to this long to write and read one socket buffer.
+constexpr Duration kReadAheadTurnTime = 2ms;
 
 size_t SubtractSaturating(size_t minuend, size_t subtrahend) {
   return minuend - std::min(minuend, subtrahend);
@@ -92,7 +94,14 @@ bool BufferAccount::TryAcquireReadAhead(bool may_use_reserve) {
   }
   ++read_ahead_count_;
   ++pool_.read_ahead_count;
+  ++pool_.filling_count;
   return true;
+}
+
+Duration BufferAccount::EstimateReadAheadDelay() const {
+  const auto excess_count = static_cast<int64_t>(
+      pool_.filling_count - std::min(pool_.filling_count, kMaxPeerReadAheadCount));
+  return excess_count * kReadAheadTurnTime;
 }
 
 void BufferAccount::ReleaseReadAhead() {

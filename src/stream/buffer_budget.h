@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/units.h"
 #include "stream/stream_types.h"
 
 namespace vantage {
@@ -25,6 +26,8 @@ struct BufferPool {
   StreamLimits limits;
   size_t used_bytes = 0;
   size_t read_ahead_count = 0;
+  // Those that still take data.
+  size_t filling_count = 0;
   // Unused small and full-size chunks.
   std::array<std::vector<Chunk>, 2> free_chunks;
   // A reader that keeps up empties its buffer after every batch of packets and needs an index again
@@ -49,7 +52,11 @@ class BufferAccount {
   // Bound the number of streams that take a whole large message from their application. The
   // reserve, of the same size again, is for streams that may be displays.
   bool TryAcquireReadAhead(bool may_use_reserve);
+  // Call once after each acquisition, when the stream stops taking data ahead.
+  void StopFilling() { --pool_.filling_count; }
   void ReleaseReadAhead();
+  // How long a writer may wait while the node's other streams fill their read-ahead.
+  Duration EstimateReadAheadDelay() const;
   // True if the node's streams hold all but the reserve, as when many pulls have just started.
   bool IsNodeReadAheadExhausted() const;
 

@@ -56,10 +56,14 @@ void SendBuffer::StopReadAhead() {
     ReleaseReadAhead();
   } else if (read_ahead_ == ReadAhead::kOn) {
     read_ahead_ = ReadAhead::kDraining;
+    chunks_.GetAccount().StopFilling();
   }
 }
 
 void SendBuffer::ReleaseReadAhead() {
+  if (read_ahead_ == ReadAhead::kOn) {
+    chunks_.GetAccount().StopFilling();
+  }
   if (std::exchange(read_ahead_, ReadAhead::kOff) != ReadAhead::kOff) {
     chunks_.GetAccount().ReleaseReadAhead();
   }

@@ -47,16 +47,16 @@ void StreamClassifier::HandleIdle(Instant now, Duration rtt) {
   }
 }
 
-void StreamClassifier::HandleWrite(Instant now, Duration rtt, uint64_t size,
-                                   uint64_t unsent_bytes) {
+void StreamClassifier::HandleWrite(Instant now, Duration rtt, uint64_t size, uint64_t unsent_bytes,
+                                   Duration host_delay) {
   if (size == 0) {
     return;
   }
   const Duration pause = now - std::exchange(last_write_time_, now);
   const bool may_be_reply = has_received_since_write_ && pause >= rtt / 2;
   const bool continues_burst = burst_bytes_ > 0 && burst_bytes_ + size > kInteractiveAllowance / 2;
-  if (pause >= kMinWriterPause && continues_burst && !was_write_blocked_ && !may_be_reply &&
-      pause_count_ < kSelfPacedPauseCount) {
+  if (pause >= kMinWriterPause + host_delay && continues_burst && !was_write_blocked_ &&
+      !may_be_reply && pause_count_ < kSelfPacedPauseCount) {
     ++pause_count_;
     is_demoted_ = is_demoted_ && !IsSelfPaced();
   }

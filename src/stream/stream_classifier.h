@@ -27,7 +27,9 @@ class StreamClassifier {
   // Call before a write, if everything written earlier has been sent.
   void HandleIdle(Instant now, Duration rtt);
   // `unsent_bytes` includes the `size` bytes just written.
-  void HandleWrite(Instant now, Duration rtt, uint64_t size, uint64_t unsent_bytes);
+  // Up to `host_delay` of the time since the last write may have gone to other streams.
+  void HandleWrite(Instant now, Duration rtt, uint64_t size, uint64_t unsent_bytes,
+                   Duration host_delay = {});
   // The writer has more data than the stream takes. Call after HandleWrite().
   void HandleWriteBlocked() { was_write_blocked_ = true; }
   // Call when `size` new bytes are sent. Returns how long they were the next to be sent.

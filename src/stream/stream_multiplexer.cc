@@ -293,7 +293,8 @@ void StreamMultiplexer::HandleAcked(const SentFrames& record) {
 }
 
 void StreamMultiplexer::HandleWritten(Stream& stream, size_t size) {
-  stream.classifier.HandleWrite(GetNow(), rtt_, size, stream.send.GetUnsentBytes());
+  stream.classifier.HandleWrite(GetNow(), rtt_, size, stream.send.GetUnsentBytes(),
+                                stream.peer.account.EstimateReadAheadDelay());
   if (stream.classifier.HasLargeMessage() &&
       stream.send.GetWrittenOffset() - size <= StreamClassifier::kInteractiveAllowance) {
     stream.has_first_message = true;
