@@ -15,6 +15,9 @@ constexpr double kJitterSpanFraction = 0.4;
 // The weight of earlier queued trains. A drain includes only a few.
 constexpr double kQueuedRetention = 0.75;
 constexpr Duration kMinSpan = 4us;
+// A queued train needs confirmation if its span exceeds this multiple of the expected one.
+constexpr double kMaxStretch = 1.5;
+constexpr Duration kSpanNoise = 100us;
 constexpr double kMaxAgreeingRatio = 1.3;
 constexpr double kMinChangeRatio = 3;
 // Trains that a stalled host delivers in one piece agree too, at about the host's own speed.
@@ -77,9 +80,9 @@ void BandwidthEstimator::FinishTrain(Duration jitter) {
   const bool is_batch = jitter < kMaxTrainJitter && current_.byte_count < kMaxGsoBatchSize &&
                         current_.span < kMaxCredibleRate.GetTransferTime(current_.byte_count);
   if (is_queued_ && !is_batch) {
-    queued_total_ = {(queued_total_.byte_count * kQueuedRetention) + current_.byte_count,
-                     Scale(queued_total_.span, kQueuedRetention) + current_.span};
-    queued_rate_ = Bandwidth::FromBytes(queued_total_.byte_count, queued_total_.span);
+    AddQueuedTrain(jitter);
+  } else if (!is_queued_) {
+    last_queued_rate_ = Bandwidth::Unlimited();
   }
   if (mean_rate_) {
     // A host that stalls in the middle of one train must not dominate the sum.
@@ -113,6 +116,20 @@ void BandwidthEstimator::FinishTrain(Duration jitter) {
   } else {
     forecaster_ = {};
   }
+}
+
+// A stall stretches one train. A token bucket that has run empty stretches the next one too.
+void BandwidthEstimator::AddQueuedTrain(Duration jitter) {
+  const Bandwidth expected_rate = std::min(
+      {std::exchange(last_queued_rate_, Bandwidth::FromBytes(current_.byte_count, current_.span)),
+       mean_rate_.value_or(Bandwidth::Unlimited()), queued_rate_.value_or(Bandwidth::Unlimited())});
+  if (current_.span >
+      expected_rate.GetTransferTime(current_.byte_count * kMaxStretch) + jitter + kSpanNoise) {
+    return;
+  }
+  queued_total_ = {(queued_total_.byte_count * kQueuedRetention) + current_.byte_count,
+                   Scale(queued_total_.span, kQueuedRetention) + current_.span};
+  queued_rate_ = Bandwidth::FromBytes(queued_total_.byte_count, queued_total_.span);
 }
 
 // Noise scatters, so trains that agree with each other but not with the mean show a new rate.

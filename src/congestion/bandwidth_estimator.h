@@ -37,6 +37,7 @@ class BandwidthEstimator {
   };
 
   void FinishTrain(Duration jitter);
+  void AddQueuedTrain(Duration jitter);
   void DetectRateChange();
 
   // The train in progress. Its first packet only marks the start.
@@ -51,6 +52,8 @@ class BandwidthEstimator {
   Duration total_jitter_{};
   Bandwidth upper_bound_ = Bandwidth::Unlimited();
   Train queued_total_;
+  // Of the previous train, if that was queued.
+  Bandwidth last_queued_rate_ = Bandwidth::Unlimited();
   std::optional<Bandwidth> queued_rate_;
   std::array<Bandwidth, 8> recent_rates_{};
   size_t next_index_ = 0;

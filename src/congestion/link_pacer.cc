@@ -173,7 +173,9 @@ void LinkPacer::Refill(Instant now) {
   }
   const double unused_size =
       budget_.Refill(now, rate, std::max(rate.GetBytesIn(credit), GetTurnCredit()));
-  unused_rate_.Add(now, unused_size);
+  // The sender tests its rate between stalls. If they counted as unused, the rate could only fall.
+  unused_rate_.Add(now, is_awaiting_budget_ ? 0 : unused_size);
+  is_awaiting_budget_ = is_awaiting_budget_ && unused_size <= 0;
   large_messages_.HandleUnusedRate(unused_size);
   const Bandwidth service_rate =
       std::max(rate, controller_.GetPath().bandwidth.mean.value_or(rate));
@@ -285,6 +287,7 @@ Instant LinkPacer::GetPacedReleaseTime(Instant now, Priority priority) {
       priority == Priority::kBulk ? probe.GetPauseEndTime() : kDistantPast;
   const Instant budget_time =
       std::min(std::max(budget_.GetReleaseTime(), pause_end_time), last_bulk_time_ + kMaxBulkGap);
+  is_awaiting_budget_ = budget_.GetReleaseTime() > now;
   if (!probe.IsSending(now) && budget_time <= now) {
     controller_.StartProbeIfDue(now, runtime_.GetMeanLateness());
   }

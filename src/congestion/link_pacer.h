@@ -97,6 +97,8 @@ class LinkPacer {
   Runtime& runtime_;
   LinkController controller_;
   TokenBucket budget_;
+  // Bulk waits for `budget_`, so only a late wake-up can make it overflow.
+  bool is_awaiting_budget_ = false;
   TokenBucket burst_budget_;
   TokenBucket sustained_budget_;
   LargeMessagePacer large_messages_;

@@ -167,6 +167,9 @@ void RateController::HandleSample(Instant now, PathSample sample, const Conditio
   conditions_ = conditions;
   SubtractDelayFloor(now, sample);
   history_.AddSample(sample);
+  const Duration step = sample.queue_delay - std::exchange(previous_delay_, sample.queue_delay);
+  max_delay_step_ =
+      sample.queue_delay < conditions.threshold ? Duration() : std::max(max_delay_step_, step);
   if (state_ == State::kCompete) {
     UpdateCompetition(now, sample);
   } else if (state_ == State::kDrain) {
@@ -335,9 +338,14 @@ bool RateController::HasSpareCapacity(Instant now) const {
 
 void RateController::StartDrain(Instant now, const PathSample& sample) {
   before_drain_ = {state_, rate_, capacity_, is_dominant_};
+  is_queue_abrupt_ = max_delay_step_ > sample.queue_delay;
+  has_confirmed_capacity_ = conditions_.is_aggregate && is_dominant_ &&
+                            sample.arrival_rate.IsNear(history_.GetLatest(), kCapacityError);
   history_.FinishCycle();
   if (state_ == State::kStartup || carried_rate_ < rate_ * kMinCarriedFraction) {
-    capacity_ = std::min(rate_, sample.arrival_rate);
+    // One stall can halve the arrival rate of a sample.
+    const Bandwidth min_capacity = is_queue_abrupt_ ? carried_rate_ : Bandwidth();
+    capacity_ = std::min(rate_, std::max(min_capacity, sample.arrival_rate));
   } else if (state_ == State::kProbe) {
     const Bandwidth sampled_rate =
         rate_ / (1 + (ComputeGrowth() * ToSeconds(conditions_.loop_delay)));
@@ -390,16 +398,25 @@ void RateController::UpdateDrain(Instant now, const PathSample& sample) {
   }
 }
 
-void RateController::FinishDrain(Instant now) {
+// An excess rate builds a queue gradually, and only a lower rate removes it.
+bool RateController::WasDrainSpurious(Instant now) const {
+  if (has_overflowed_ || has_confirmed_capacity_ ||
+      now - state_start_time_ >= Scale(conditions_.loop_delay, kSpuriousFraction)) {
+    return false;
+  }
+  if (is_queue_abrupt_ && is_dominant_) {
+    return true;
+  }
   const Snapshot& before = before_drain_;
-  const bool is_brief = !has_overflowed_ &&
-                        now - state_start_time_ < Scale(conditions_.loop_delay, kSpuriousFraction);
   const bool was_expected = before.rate > capacity_ * (1 - kCapacityError) &&
                             capacity_.IsNear(history_.GetLatest(), kCapacityError);
-  // A burst or a stalled host caused the queue. But senders that share a bottleneck must all yield,
-  // also when those with shorter round trips have already drained it.
-  if (is_brief && !was_expected &&
-      (before.state == State::kStartup ? !is_dominant_ : before.is_dominant)) {
+  // Senders that share a bottleneck must all yield, also when those with shorter round trips have
+  // already drained it.
+  return !was_expected && (before.state == State::kStartup ? !is_dominant_ : before.is_dominant);
+}
+
+void RateController::FinishDrain(Instant now) {
+  if (const Snapshot& before = before_drain_; WasDrainSpurious(now)) {
     SetState(now, before.state);
     SetRate(before.rate);
     capacity_ = before.capacity;

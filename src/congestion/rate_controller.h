@@ -120,6 +120,8 @@ class RateController {
   void StartDrain(Instant now, const PathSample& sample);
   void UpdateDrain(Instant now, const PathSample& sample);
   void FinishDrain(Instant now);
+  // At the end of a drain: a burst or a stalled host caused the queue, not the rate.
+  bool WasDrainSpurious(Instant now) const;
   // Accepts `capacity_` as a measurement.
   void StartCruise(Instant now);
   void UpdateBucketModel();
@@ -134,6 +136,10 @@ class RateController {
   Confidence confidence_ = Confidence::kMeasured;
   // During the current drain.
   bool has_overflowed_ = false;
+  // The current drain's queue appeared in one step and did not grow further.
+  bool is_queue_abrupt_ = false;
+  // An access link served that queue at its known capacity, so probing on would only use headroom.
+  bool has_confirmed_capacity_ = false;
   Duration max_standing_delay_{};
   Instant state_start_time_ = kDistantPast;
   Bandwidth rate_ = kInitialRate;
@@ -152,6 +158,9 @@ class RateController {
   Bandwidth max_carried_rate_;
   // The part of every sample's delay that draining has not removed: an error of the base delay.
   Duration delay_floor_{};
+  Duration previous_delay_{};
+  // The largest rise between two samples since the queue passed the threshold.
+  Duration max_delay_step_{};
   // The longest queue since `last_shrink_time_`.
   Duration peak_delay_{};
   Instant last_shrink_time_;

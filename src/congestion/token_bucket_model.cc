@@ -8,6 +8,7 @@ namespace {
 
 // Long enough for the headroom to refill a bucket by a few trains.
 constexpr Duration kTrainRateInterval = 3s;
+constexpr Duration kTrainRateAveragingTime = 200ms;
 // The assumed depth is this multiple of the largest burst, which may not have met a full bucket.
 constexpr double kDepthPerBurst = 2;
 constexpr double kMinDepth = 600'000;
@@ -33,6 +34,8 @@ void TokenBucketModel::AddSample(Instant now, const PathSample& sample, Bandwidt
   }
   has_queue_ = false;
   train_rate_ = std::max(train_rate_, bandwidth.mean.value_or(Bandwidth()));
+  recent_train_rate_ += (bandwidth.mean.value_or(Bandwidth()) - recent_train_rate_) *
+                        (sample.GetActiveSeconds() / ToSeconds(kTrainRateAveragingTime));
   train_rate_bound_ = std::max(train_rate_bound_, bandwidth.upper_bound);
   const bool may_have_depth = HasDepth() || bandwidth.upper_bound > capacity * kMinHiddenBurstRatio;
   max_depth_ = may_have_depth ? std::max(kMinDepth, kDepthPerBurst * max_burst_size_) : 0;
@@ -50,7 +53,8 @@ void TokenBucketModel::AddQueuedSample(Instant now, const PathSample& sample) {
 }
 
 void TokenBucketModel::HandleEmptyBucket(Bandwidth min_train_rate, double burst_size) {
-  has_fast_trains_ = has_fast_trains_ || GetMaxTrainRate() > min_train_rate;
+  // A few fast trains some time ago, which a late host delivered in one piece, show no bucket.
+  has_fast_trains_ = has_fast_trains_ || recent_train_rate_ > min_train_rate;
   max_burst_size_ = std::max(max_burst_size_, burst_size);
   tokens_ = max_tokens_ = 0;
 }

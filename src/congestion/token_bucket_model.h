@@ -46,6 +46,7 @@ class TokenBucketModel {
   double tokens_ = 0;
   // Since the bucket was last empty.
   double max_tokens_ = 0;
+  Bandwidth recent_train_rate_;
   // The maxima since `interval_start_`, and in the interval before.
   Bandwidth train_rate_;
   Bandwidth previous_train_rate_;
