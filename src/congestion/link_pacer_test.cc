@@ -26,6 +26,21 @@ int CountPacketsOfTurn(bool is_uplink_shared, const PathProperties& path,
   return packet_count;
 }
 
+TEST(LinkPacerTest, CreditLostInAStallIsNotUnusedRate) {
+  SeededRandom random(1);
+  Instant now(1h);
+  Runtime runtime(random, now, {});
+  LinkPacer pacer(runtime);
+  pacer.GetController().SetReceiverLimit(now, Bandwidth::FromMbps(1));
+  for (int index = 0; index < 50; ++index) {
+    now += 40ms;
+    while (pacer.GetReleaseTime(now, Priority::kBulk) <= now) {
+      pacer.HandlePacketSent(now, Priority::kBulk, static_cast<size_t>(kFullPacketSize));
+    }
+  }
+  EXPECT_TRUE(pacer.IsRateLimited(now));
+}
+
 TEST(LinkPacerTest, SlowLinkOnASharedUplinkKeepsTheCreditThatItsPathAbsorbs) {
   const PathProperties fast_path{.base_rtt = 100ms,
                                  .bandwidth = {.mean = Bandwidth::FromMbps(100)}};

@@ -45,6 +45,12 @@ class TokenBucketModelTest : public testing::Test {
   Bandwidth max_train_rate;
 };
 
+TEST_F(TokenBucketModelTest, OneCompressedTrainShowsNoBucket) {
+  AddSample(kCapacity, kCapacity, kLineRate);
+  EmptyBucket(100'000, kCapacity);
+  EXPECT_FALSE(model.HasDepth());
+}
+
 TEST_F(TokenBucketModelTest, FirstBurstBoundsTheDepth) {
   model.HandleEmptyBucket(kCapacity * kMinBurstRatio, 1e6);
   const double tokens = MeasureTokensAfterIdleTime(kLineRate);
