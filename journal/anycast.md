@@ -98,3 +98,19 @@ Announcing recoveries was not built: a home that misses the notice would need th
 
 On real daemons, a home without stored records answered `unknown_service` in its first 0.65 s. The checker excuses
 any error that soon after a restart. The simulator reproduces it if the nearest office has lost its records too.
+
+## A sudden overload of the CPU
+
+In `cases/office_overload --cpu-us 250`, the load starts at once and needs two of the three equal offices. Each
+office that detects its overload pauses, which sends the whole load to the next, so all three can be paused
+together. The refusals that were traced end within 4 s of the onset. No change to the choice of office helped
+(seeds 11-22, simulated).
+
+| Cost of an office | Seeds with a refusal | Refusals, of about 87,000 |
+|---|---|---|
+| Unchanged (kept) | 3 | 1,005 |
+| Unsent streams do not move | 7 | 1,255 |
+| Twice its lateness is added, for refused streams | 9 | 1,594 |
+| Times a random 1-3, for refused streams | 4 | 1,107 |
+| A random 0-4 times its lateness is added | 7 | 806 |
+| A random 0-2 times its lateness beyond 50 ms is added | 10 | 1,442 |
