@@ -458,10 +458,7 @@ void RateController::StartCruise(Instant now) {
     cruise_duration_ = {};
     cruise_end_time_ = now;
   } else if (!has_repeated || before_drain_.state != State::kCruise) {
-    // An aggregate sees no loss, but the trains in a short queue confirm that it is its own.
-    const bool assumes_overflow =
-        conditions_.is_aggregate && capacity_.IsNear(GetServiceRate(), 1 - kMinDominance);
-    const bool is_policer = bucket_.IsPolicer(assumes_overflow);
+    const bool is_policer = bucket_.IsPolicer();
     const bool is_known_policer =
         is_policer && history_.GetExactRepeatCount() > 0 && !history_.HasDropped();
     // Only probing finds out that a shaper's earlier rate has returned.

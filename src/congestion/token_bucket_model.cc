@@ -68,8 +68,8 @@ bool TokenBucketModel::IsProbablyEmpty() const {
   return tokens_ < 0 || GetSpentTokens() > kDepthPerBurst * max_burst_size_;
 }
 
-bool TokenBucketModel::IsPolicer(bool assumes_overflow) const {
-  return HasDepth() && !has_held_long_queue_ && (has_overflowed_ || assumes_overflow);
+bool TokenBucketModel::IsPolicer() const {
+  return HasDepth() && !has_held_long_queue_ && has_overflowed_;
 }
 
 bool TokenBucketModel::HasRunEmptyAbruptly() const {

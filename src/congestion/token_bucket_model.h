@@ -34,9 +34,8 @@ class TokenBucketModel {
   bool IsProbablyEmpty() const;
   // The highest mean rate of trains in the last few seconds.
   Bandwidth GetMaxTrainRate() const { return std::max(train_rate_, previous_train_rate_); }
-  // The empty bucket drops packets instead of queueing them. `assumes_overflow` stands for a call
-  // of HandleOverflow().
-  bool IsPolicer(bool assumes_overflow) const;
+  // The empty bucket drops packets instead of queueing them.
+  bool IsPolicer() const;
   // A queue has recently begun with a step in the arrival rate, which no train predicts.
   bool HasRunEmptyAbruptly() const;
 

@@ -91,11 +91,11 @@ TEST_F(TokenBucketModelTest, OnlyTheStartOfAQueueShowsAStep) {
 
 TEST_F(TokenBucketModelTest, PolicerOverflowsWithoutALongQueue) {
   EmptyBucket(100'000, kLineRate);
-  EXPECT_FALSE(model.IsPolicer(/*assumes_overflow=*/false));
+  EXPECT_FALSE(model.IsPolicer());
   model.HandleOverflow();
-  EXPECT_TRUE(model.IsPolicer(/*assumes_overflow=*/false));
+  EXPECT_TRUE(model.IsPolicer());
   model.AddQueuedSample(now, {.standing_delay = 50ms});
-  EXPECT_FALSE(model.IsPolicer(/*assumes_overflow=*/true));
+  EXPECT_FALSE(model.IsPolicer());
 }
 
 }  // namespace
