@@ -23,6 +23,9 @@ constexpr double kHighDelayFraction = 0.9;
 // starts hundreds of runs per second.
 constexpr double kDetectionThreshold = 12;
 constexpr double kDecay = 1 - (1.0 / 4096);
+// For HasHeldLongBatch(). A stalled host delays fewer packets without clumping them.
+constexpr Duration kLongBatchDelay = 4500us;
+constexpr int kMinLongDelayCount = 32;
 
 }  // namespace
 
@@ -51,7 +54,12 @@ void BufferDepthEstimator::AddFeedback(const PacketFeedback& feedback) {
   previous_arrival_time_ = feedback.is_lost ? previous_arrival_time_ : arrival_time;
 }
 
+bool BufferDepthEstimator::HasHeldLongBatch() const {
+  return long_delay_count_ == kMinLongDelayCount;
+}
+
 void BufferDepthEstimator::AddDelay(Instant time, Duration delay) {
+  long_delay_count_ += delay > kLongBatchDelay && !HasHeldLongBatch() ? 1 : 0;
   // The maximum rises in steps, so that a few outliers move it little.
   max_delay_ = std::max(max_delay_, std::min(delay, Scale(max_delay_, kMaxDelayStep)));
   if (!depth_ || delay < (2 * *depth_) + 2ms) {

@@ -16,6 +16,8 @@ class BufferDepthEstimator {
 
   // std::nullopt unless the buffer is shallow.
   std::optional<Duration> GetDepth() const { return depth_; }
+  // The buffer has held more than a reply behind two ticks of bulk.
+  bool HasHeldLongBatch() const;
 
  private:
   void AddDelay(Instant time, Duration delay);
@@ -27,6 +29,7 @@ class BufferDepthEstimator {
   std::optional<Duration> previous_delay_;
   Instant previous_arrival_time_ = kDistantPast;
   Instant deep_since_ = kDistantFuture;
+  int long_delay_count_ = 0;
 
   // Packets that followed a low delay, with a prior of 3% loss.
   double low_delay_count_ = 100;

@@ -36,5 +36,19 @@ TEST(BufferDepthEstimatorTest, RandomLossAfterHostStallsShowsNone) {
   EXPECT_FALSE(EstimateDepth(get_stalled_delay, 1s));
 }
 
+TEST(BufferDepthEstimatorTest, OnlySpacedPacketsShowThatTheBufferHoldsALongBatch) {
+  const auto has_held_long_batch = [](Duration queue_delay, Duration arrival_gap) {
+    BufferDepthEstimator estimator;
+    for (int index = 0; index < 100; ++index) {
+      estimator.AddFeedback({.sample = {Instant(1s + (index * arrival_gap)), 40ms, 1500},
+                             .queue_delay = queue_delay});
+    }
+    return estimator.HasHeldLongBatch();
+  };
+  EXPECT_TRUE(has_held_long_batch(6ms, 120us));
+  EXPECT_FALSE(has_held_long_batch(kMinBufferDepth, 120us));
+  EXPECT_FALSE(has_held_long_batch(6ms, 2us));
+}
+
 }  // namespace
 }  // namespace vantage

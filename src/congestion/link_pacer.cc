@@ -56,9 +56,9 @@ constexpr Duration kMaxBurstPeriod = 250ms;
 constexpr int kSharedFlightLength = 18;
 // Allows for the headroom, a drain and the error of one train.
 constexpr double kMinFillFraction = 0.8;
-// From these values on, a batch of bulk may cover two ticks.
-constexpr Duration kMinDoubleBatchRtt = 60ms;
-constexpr Bandwidth kMinDoubleBatchRate = Bandwidth::FromMbps(40);
+// See AllowsLargeBatches().
+constexpr Duration kMinLargeBatchRtt = 60ms;
+constexpr Bandwidth kMinLargeBatchRate = Bandwidth::FromMbps(40);
 
 }  // namespace
 
@@ -123,7 +123,7 @@ int LinkPacer::GetUnpacedPacketCount() const {
     return kSharedFlightLength;
   }
   // A path that takes batches of bulk without loss takes a reply of their size too.
-  if (has_room && IsSendingBulk(runtime_.GetNow()) && GetBatchDelay() > Duration::zero()) {
+  if (has_room && IsSendingBulk(runtime_.GetNow()) && AllowsLargeBatches()) {
     const double batch_size = controller_.GetRate().GetBytesIn(kPacingTick + GetBatchDelay());
     return static_cast<int>(
         std::clamp<double>(batch_size / kFullPacketSize, kTrainLength, kSharedFlightLength));
@@ -149,15 +149,19 @@ bool LinkPacer::FillsNarrowestHop() const {
   return path.bandwidth.mean && !path.bandwidth.forecast && FillsRate(*path.bandwidth.mean);
 }
 
-// Halving the wake-ups adds one tick to the peak of the queue, which is little beside a long round
-// trip. The batches of several links would add up, and a shallow buffer would overflow.
-Duration LinkPacer::GetBatchDelay() const {
+// Fewer wake-ups add a tick to the peak of the queue, which is little beside a long round trip. The
+// batches of several links would add up, and jitter needs many samples.
+bool LinkPacer::AllowsLargeBatches() const {
   const PathProperties& path = controller_.GetPath();
-  const bool can_wait = path.base_rtt >= kMinDoubleBatchRtt &&
-                        controller_.GetRate() >= kMinDoubleBatchRate && FillsNarrowestHop() &&
-                        !is_uplink_shared_ && !controller_.IsAtReceiverLimit() &&
-                        !path.buffer_depth && !controller_.IsRampingUp();
-  return can_wait ? kPacingTick : Duration();
+  return controller_.GetRate() >= kMinLargeBatchRate && path.base_rtt >= kMinLargeBatchRtt &&
+         path.jitter < kPacingTick && FillsNarrowestHop() && !is_uplink_shared_ &&
+         !controller_.IsAtReceiverLimit() && !path.buffer_depth && !controller_.IsRampingUp();
+}
+
+// Two ticks of bulk and a reply overflow kMinBufferDepth.
+Duration LinkPacer::GetBatchDelay() const {
+  return controller_.GetPath().has_held_long_batch && AllowsLargeBatches() ? kPacingTick
+                                                                           : Duration();
 }
 
 void LinkPacer::Refill(Instant now) {

@@ -85,6 +85,7 @@ class LinkPacer {
   // Of interactive packets beyond the burst allowance.
   Bandwidth GetSustainedRate() const;
   void ApplyReservations(Instant now);
+  bool AllowsLargeBatches() const;
   // How long bulk waits beyond its release time, so that it leaves in fewer batches.
   Duration GetBatchDelay() const;
   void Refill(Instant now);

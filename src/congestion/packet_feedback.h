@@ -47,6 +47,7 @@ struct PathProperties {
   BottleneckBandwidth bandwidth;
   // See BufferDepthEstimator.
   std::optional<Duration> buffer_depth;
+  bool has_held_long_batch = false;
 };
 
 }  // namespace vantage

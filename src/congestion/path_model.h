@@ -26,7 +26,8 @@ struct PathModel {
     return {.base_rtt = delays.GetBaseRtt().value_or(rtt.GetSmoothed()),
             .jitter = delays.GetJitter(Direction::kOutbound),
             .bandwidth = GetBandwidth(Direction::kOutbound),
-            .buffer_depth = passes_no_pair ? kMinBufferDepth : outbound_buffer.GetDepth()};
+            .buffer_depth = passes_no_pair ? kMinBufferDepth : outbound_buffer.GetDepth(),
+            .has_held_long_batch = outbound_buffer.HasHeldLongBatch()};
   }
 };
 
