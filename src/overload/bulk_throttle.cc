@@ -31,8 +31,10 @@ constexpr int kMaxOutlierRatio = 4;
 // Batches reach the peers, and their acknowledgments return, within this time.
 constexpr Duration kBatchingTrialTime = 400ms;
 
-// The limit aims at this fraction of the maximum delay.
+// The limit aims at this fraction of the maximum delay. A node with few links shares its core with
+// other processes, whose time slices lengthen the tail, so it subtracts the margin.
 constexpr double kTargetFraction = 0.7;
+constexpr Duration kSharedCoreMargin = 500us;
 // Its change per measurement and error of the delay, and the bounds of that change.
 constexpr double kIncreaseGain = 0.015;
 constexpr double kDecreaseGain = 0.025;
@@ -100,8 +102,9 @@ void BulkThrottle::UpdateBatching(Instant now, Duration delay) {
 }
 
 Duration BulkThrottle::GetTargetDelay() const {
-  return std::clamp(Scale(base_delay_, kBaseDelayMargin), Scale(max_delay_, kTargetFraction),
-                    kMaxTargetDelay);
+  const Duration margin = has_many_links_ ? Duration() : kSharedCoreMargin;
+  return std::clamp(Scale(base_delay_, kBaseDelayMargin),
+                    Scale(max_delay_, kTargetFraction) - margin, kMaxTargetDelay);
 }
 
 Bandwidth BulkThrottle::GetMinLimit() const {
