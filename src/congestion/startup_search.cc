@@ -27,6 +27,8 @@ constexpr double kBlindStep = 0.3;
 constexpr Bandwidth kMinLineRate = Bandwidth::FromMbps(400);
 // Jitter that makes trains this uncertain would hide a line rate.
 constexpr double kMaxUncertaintyRatio = 10;
+constexpr double kMinFullLoad = 0.5;
+constexpr double kMaxFullLoad = 1.09;
 // A burst lasts this long, so on a plain link the first that is too fast queues for less.
 constexpr Duration kBurstDuration = 6ms;
 constexpr Bandwidth kMaxBurstRate = Bandwidth::FromMbps(500);
@@ -49,6 +51,13 @@ bool NeedsBurst(const Context& context, bool follows_burst) {
   const Bandwidth max_rate = std::max(bandwidth.upper_bound, bandwidth.median);
   const bool is_unmeasured =
       bandwidth.upper_bound > bandwidth.mean.value_or(Bandwidth()) * kMaxUncertaintyRatio;
+  // Noisy trains also restart a link that is at its capacity, where the pauses would idle the path.
+  const Bandwidth capacity = context.controller.GetCapacity();
+  const double load = context.controller.GetRate() / capacity;
+  if (!follows_burst && capacity != RateController::kInitialRate && load > kMinFullLoad &&
+      load < kMaxFullLoad && bandwidth.mean < kMinLineRate) {
+    return false;
+  }
   return context.controller.GetMaxCapacity() == Bandwidth::Unlimited() &&
          context.receiver_limit == Bandwidth::Unlimited() && !context.path.buffer_depth &&
          (follows_burst || is_unmeasured || max_rate > kMinLineRate) &&
