@@ -25,6 +25,8 @@ constexpr double kRepairPerLoss = 4;
 constexpr double kMinBulkRepairLoss = 0.0005;
 // From this bandwidth-delay product on, a retransmission takes as long as 400 repair packets.
 constexpr double kMinCheapRepairBdp = 600'000;
+// Up to this interactive fraction of the rate, one more packet per reply takes under 1% of it.
+constexpr double kMaxCheapRepairLoad = 0.07;
 
 }  // namespace
 
@@ -484,7 +486,8 @@ bool Circuit::IsRepairCheap() const {
   for (const HopMetrics& hop : telemetry_.GetOutboundHops() | std::views::drop(1)) {
     rate = std::min(rate, hop.allowed_rate);
   }
-  return rate.GetBytesIn(GetMinRtt()) >= kMinCheapRepairBdp;
+  return rate.GetBytesIn(GetMinRtt()) >= kMinCheapRepairBdp &&
+         interactive_delivery_rate_.GetRate(runtime_.GetNow()) < rate * kMaxCheapRepairLoad;
 }
 
 LossStatistics Circuit::GetOutboundLoss() const {
