@@ -81,8 +81,7 @@ void HandshakeService::Accept(Request request, AcceptCallback callback) {
     callback(MakeUnusableKeyError());
     return;
   }
-  const HandshakeKind kind = request.needs_reply ? HandshakeKind::kSession : HandshakeKind::kLink;
-  if (IsBacklogged(kind) || !TryConsume(kAcceptedHandshakeCost)) {
+  if (!TryConsume(kAcceptedHandshakeCost)) {
     ++context_.counters.handshakes_refused;
     callback(tl::unexpected(MakeBacklogError()));
     return;
@@ -111,11 +110,13 @@ Duration HandshakeService::PredictWait() const {
                                   : Scale(busy_time_, static_cast<double>(count) / finished_count_);
 }
 
-bool HandshakeService::IsBacklogged(HandshakeKind kind) const {
+bool HandshakeService::AdmitHandshake(HandshakeKind kind) {
   const int factor = kind == HandshakeKind::kLink ? 1 : 2;
-  return deferred_packets_.size() >= factor * kMaxLinkBacklogCount ||
-         PredictWait() > factor * kMaxLinkWait ||
-         context_.load.IsSaturated(context_.runtime.GetNow());
+  const bool is_admitted = context_.shedder.AdmitRequest(context_.runtime.GetNow()) &&
+                           deferred_packets_.size() < factor * kMaxLinkBacklogCount &&
+                           PredictWait() <= factor * kMaxLinkWait;
+  context_.counters.handshakes_refused += is_admitted ? 0 : 1;
+  return is_admitted;
 }
 
 Error HandshakeService::MakeBacklogError() const {

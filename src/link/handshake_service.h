@@ -52,10 +52,10 @@ class HandshakeService {
   // kOverloaded if the budget is spent, kDenied if the member's certificate is not acceptable, and
   // kInvalidArgument if the message is not authentic.
   void Accept(Request request, AcceptCallback callback);
-  // True if a new handshake would wait too long for the background threads, so that the caller
-  // should refuse it. A session may wait longer than a link, which is wasted without it.
+  // Call before Accept(). Returns false if the handshake must be refused for lack of CPU time. A
+  // session may wait longer than a link, which is wasted without it.
   enum class HandshakeKind : uint8_t { kLink, kSession };
-  bool IsBacklogged(HandshakeKind kind) const;
+  bool AdmitHandshake(HandshakeKind kind);
   Error MakeBacklogError() const;
   // True from Accept() until just before its callback.
   bool IsPending(const HandshakeId& id) const { return deferred_packets_.contains(id); }

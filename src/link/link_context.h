@@ -7,7 +7,7 @@
 #include "base/tuning.h"
 #include "congestion/downlink_allocator.h"
 #include "congestion/uplink_shaper.h"
-#include "overload/load_monitor.h"
+#include "overload/load_shedder.h"
 #include "wire/link_packet.h"
 
 namespace vantage {
@@ -33,6 +33,7 @@ struct LinkContext {
   RateMeter own_bulk_send_rate{300ms};
   RateMeter own_bulk_receive_rate{300ms};
   LoadMonitor load;
+  LoadShedder shedder{load};
   // Until then, offices that have not announced their load count as shared, because another is.
   Instant shared_office_expiry = tuning.large_mesh ? kDistantFuture : kDistantPast;
 

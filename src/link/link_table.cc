@@ -81,7 +81,7 @@ void LinkTable::HandleDatagram(Instant receive_time, const AddressPair& address,
   context_.load.AddDatagram(context_.runtime.GetNow(), receive_time,
                             IsBulkPacket(datagram) ? datagram.size() : 0);
   context_.counters.bytes_received += GetIpSize(address.remote, datagram.size());
-  if (context_.load.ShouldDrop(context_.runtime.GetNow(), receive_time)) {
+  if (context_.shedder.IsStale(context_.runtime.GetNow(), receive_time)) {
     ++context_.counters.stale_datagrams;
     return;
   }
@@ -273,8 +273,9 @@ bool LinkTable::HandleHello(const AddressPair& address, ByteView body) {
     ++context_.counters.handshakes_refused;
     return true;
   }
-  if (handshakes_.IsBacklogged(HandshakeService::HandshakeKind::kLink)) {
-    hello_refusal_time_ = context_.runtime.GetNow();
+  if (!handshakes_.AdmitHandshake(HandshakeService::HandshakeKind::kLink)) {
+    hello_drop_time_ = hello_refusal_time_ = context_.runtime.GetNow();
+    return true;
   }
   handshakes_.Accept(
       {.id = hello->link_id,

@@ -89,5 +89,23 @@ TEST_F(SetupKeyRingTest, CredentialFollowsRotationAndRenewal) {
   EXPECT_EQ(Credential::Decode(ring_.SignCredential({})).value().certificate, renewed);
 }
 
+TEST_F(SetupKeyRingTest, SetupIsNeverBothAcceptedAndRefused) {
+  EXPECT_EQ(ring_.RefuseSetup(first_hint_, {1}), 1);
+  EXPECT_EQ(ring_.RefuseSetup(first_hint_, {1}), 2);
+  EXPECT_EQ(ring_.AdmitSetup(first_hint_, {1}), SetupAdmission::kRefused);
+
+  const SetupKeyHint next_hint = GetHint(ring_.GetNextKey());
+  EXPECT_EQ(ring_.AdmitSetup(next_hint, {2}), SetupAdmission::kAccepted);
+  EXPECT_EQ(ring_.RefuseSetup(next_hint, {2}), 0);
+  EXPECT_FALSE(ring_.IsRefused(next_hint, {2}));
+}
+
+TEST_F(SetupKeyRingTest, RefusalsLeaveRoomForAuthenticSetups) {
+  for (uint8_t index = 0; index < 100; ++index) {
+    ring_.RefuseSetup(first_hint_, {index});
+  }
+  EXPECT_EQ(ring_.AdmitSetup(first_hint_, {99}), SetupAdmission::kAccepted);
+}
+
 }  // namespace
 }  // namespace vantage

@@ -192,6 +192,7 @@ bool Node::IsDrained() const {
 StreamHost& Node::GetStreams() { return components_->streams; }
 Router& Node::GetRouter() { return components_->router; }
 const MemberStore& Node::GetMembers() const { return components_->members; }
+const NodeCounters& Node::GetCounters() const { return components_->counters; }
 const Neighbors& Node::GetNeighbors() const { return components_->links; }
 
 PeerAvailability Node::GetPeerAvailability(NodeId peer) const {

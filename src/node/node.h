@@ -102,6 +102,7 @@ class Node {
   const Neighbors& GetNeighbors() const;
   PeerAvailability GetPeerAvailability(NodeId peer) const;
   NodeStatus GetStatus() const;
+  const NodeCounters& GetCounters() const;
   // Sessions are spread evenly over partitions, so that thousands can be listed in several steps.
   static constexpr size_t kSessionPartitionCount = 256;
   std::vector<SessionMetrics> ListSessions(size_t first_partition = 0,

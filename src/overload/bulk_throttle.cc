@@ -171,7 +171,9 @@ Instant BulkThrottle::GetReleaseTime(Instant now) {
     return now;
   }
   const Bandwidth rate = GetLinkRate() * waiting_link_count_;
-  send_budget_.Refill(now, rate, rate.GetBytesIn(3 * BatchGrid::kTick));
+  // A late event loop asks only once per iteration, which takes about as long as the delay.
+  const Duration lateness = std::max(recent_delay_ - kMaxTargetDelay, Duration());
+  send_budget_.Refill(now, rate, rate.GetBytesIn((3 * BatchGrid::kTick) + (2 * lateness)));
   return std::max(now, send_budget_.GetReleaseTime());
 }
 

@@ -20,6 +20,8 @@ constexpr Duration kSharedHoldTime = 60s;
 // this many take 3% of a core.
 constexpr size_t kMaxUnsharedLinkCount = 192;
 constexpr size_t kMinSharedLinkCount = 128;
+// The timeouts of a shared node's peers cover a shorter wait.
+constexpr Duration kMinLateBackgroundWait = 80ms;
 
 }  // namespace
 
@@ -68,7 +70,7 @@ void LoadMonitor::FinishWindow(Instant now) {
 }
 
 void LoadMonitor::HandleBackgroundWait(Instant now, Duration wait) {
-  if (wait > kSaturationDelay) {
+  if (wait > kMinLateBackgroundWait) {
     lateness_ = std::max(GetLateness(now), wait);
     late_until_ = now + kWindowTimeout;
   }

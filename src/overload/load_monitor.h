@@ -34,16 +34,7 @@ class LoadMonitor {
   // Makes the node shared whatever it measures.
   void ForceShared() { shared_until_ = kDistantFuture; }
 
-  // The queue is about to exceed the timeouts of hundreds of peers, whose retries would multiply
-  // the load. No new stream or session may add to it.
-  bool IsSaturated(Instant now) const {
-    return has_many_links_ && latest_delay_ > kSaturationDelay && GetDelay(now) > kMinLateness;
-  }
-  // True for a datagram that has waited so long in a standing queue that its sender has timed out.
-  // Dropping it costs far less than handling it, which bounds the wait at any arrival rate.
-  bool ShouldDrop(Instant now, Instant receive_time) const {
-    return has_many_links_ && now - receive_time > kMaxDatagramAge;
-  }
+  bool HasManyLinks() const { return has_many_links_; }
   // How long the event that is being handled has waited.
   Duration GetLatestDelay() const { return latest_delay_; }
   // The standing queue now.
@@ -57,9 +48,6 @@ class LoadMonitor {
   BulkThrottle& GetBulkThrottle() { return bulk_throttle_; }
 
  private:
-  static constexpr Duration kSaturationDelay = 80ms;
-  static constexpr Duration kMaxDatagramAge = 400ms;
-
   void FinishWindow(Instant now);
 
   Instant window_start_time_ = kDistantPast;

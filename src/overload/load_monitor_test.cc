@@ -117,5 +117,13 @@ TEST_F(LoadMonitorTest, LinkCountMakesTheNodeSharedWithHysteresis) {
   }
 }
 
+TEST_F(LoadMonitorTest, ConsecutiveLongIterationsAreAnOverload) {
+  for (int index = 0; index < 3; ++index) {
+    now_ += 600ms;
+    RunWithDelay(100ms, 2s);
+  }
+  EXPECT_TRUE(monitor_.IsLate(now_));
+}
+
 }  // namespace
 }  // namespace vantage

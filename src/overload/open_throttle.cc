@@ -31,7 +31,11 @@ double OpenThrottle::GetOpenFraction(Instant now, Duration rtt) const {
   if (now < limit_time_ + limit_.pause || (silence > kMinSilence && silence < kMaxSilence)) {
     return 0;
   }
-  return now < limit_time_ + kLimitLifetime ? limit_.open_fraction : 1;
+  // The limits of all openers can expire together. Each then sends one stream, whose answer renews
+  // or ends the limit, rather than all its streams of a round trip.
+  const bool awaits_renewal = limit_.bottleneck == Bottleneck::kCpu && unanswered_since_ <= now &&
+                              now < limit_time_ + kMaxSilence;
+  return now < limit_time_ + kLimitLifetime || awaits_renewal ? limit_.open_fraction : 1;
 }
 
 bool OpenThrottle::AdmitStream(Instant now, Duration rtt, RandomSource& random) {

@@ -35,6 +35,16 @@ TEST_F(PeerLoadTest, RetriesBecomeRarerAsLatenessGrows) {
   EXPECT_EQ(CountSuccesses(1s, 0ms, &PeerLoad::TryChargeRetry), 100);
 }
 
+TEST_F(PeerLoadTest, RetriesToASilentSharedPeerBackOffUntilItAnswers) {
+  peer_.HandlePacket({.is_shared = true});
+  EXPECT_EQ(CountSuccesses(1s, 0ms, &PeerLoad::TryChargeRetry), 100);
+  EXPECT_EQ(peer_.GetSessionLimits(/*is_responder_shared=*/true).max_copy_count, 0);
+  CountSuccesses(2s, 0ms, &PeerLoad::TryChargeRetry);
+  EXPECT_NEAR(CountSuccesses(10s, 0ms, &PeerLoad::TryChargeRetry), 17, 1);
+  peer_.HandleSessionPacket();
+  EXPECT_EQ(CountSuccesses(1s, 0ms, &PeerLoad::TryChargeRetry), 100);
+}
+
 TEST_F(PeerLoadTest, CopiesLeaveRoomForTimeoutsAndEndFirst) {
   EXPECT_GT(CountSuccesses(5s, 20ms, &PeerLoad::TryChargeCopy), 0);
   EXPECT_TRUE(peer_.TryChargeRetry());

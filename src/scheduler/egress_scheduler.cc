@@ -187,10 +187,11 @@ double EgressScheduler::GetBulkQuantum() const {
 
 void EgressScheduler::SendPackets() {
   resume_timer_.Cancel();
-  bulk_throttle_.SetWaitingLinkCount(ready_ports_[GetIndex(Priority::kBulk)].GetSize());
+  const size_t waiting_link_count = ready_ports_[GetIndex(Priority::kLargeMessage)].GetSize() +
+                                    ready_ports_[GetIndex(Priority::kBulk)].GetSize();
+  bulk_throttle_.SetWaitingLinkCount(waiting_link_count);
   runtime_.GetBatchGrid().SetActive(bulk_throttle_.NeedsBatchGrid());
-  shaper_.SetWaitingLinkCount(ready_ports_[GetIndex(Priority::kLargeMessage)].GetSize() +
-                              ready_ports_[GetIndex(Priority::kBulk)].GetSize());
+  shaper_.SetWaitingLinkCount(waiting_link_count);
   PacketCounts packet_counts{};
   while (const std::optional<Priority> priority = SelectPriority(packet_counts)) {
     packet_counts[GetIndex(GetAccountingPriority(*priority))] +=
@@ -269,7 +270,12 @@ int EgressScheduler::ServePort(EgressPort::PriorityQueue& queue) {
 void EgressScheduler::UpdateBulkCredit(Priority priority, size_t byte_count) {
   const auto size = static_cast<double>(byte_count);
   if (priority == Priority::kLargeMessage && !ready_ports_[GetIndex(Priority::kBulk)].IsEmpty()) {
-    bulk_credit_ = std::min(kMaxBulkCredit, bulk_credit_ + (size * kBulkCreditPerByte));
+    // A fifth of the BulkThrottle's lowest rate would stall pulls for 5 s.
+    const double credit_per_byte =
+        bulk_throttle_.GetLinkRate().GetBytesIn(kBulkRoundDuration) < kFullPacketSize
+            ? 1
+            : kBulkCreditPerByte;
+    bulk_credit_ = std::min(kMaxBulkCredit, bulk_credit_ + (size * credit_per_byte));
   } else if (priority == Priority::kBulk && bulk_credit_ > 0) {
     bulk_credit_ -= size;
   }

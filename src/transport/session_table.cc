@@ -200,8 +200,8 @@ ResponderSession* SessionTable::FindEarlySession(Neighbor& from, const IncomingP
     context_.handshakes.DeferPacket(digest, [this, packet] { HandleHeldPacket(*packet); });
     return nullptr;
   }
-  if (context_.handshakes.IsBacklogged(HandshakeService::HandshakeKind::kSession) ||
-      context_.handshakes.GetSetupKeys().IsRefused(SetupKeyHint{setup.key_hint}, digest)) {
+  if (context_.handshakes.GetSetupKeys().IsRefused(SetupKeyHint{setup.key_hint}, digest) ||
+      !context_.handshakes.AdmitHandshake(HandshakeService::HandshakeKind::kSession)) {
     if (const std::optional<Bytes> refusal = RefuseSession(id, setup)) {
       from.SendPayload(PayloadKind::kCircuit, *refusal);
     }

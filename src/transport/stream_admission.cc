@@ -36,6 +36,8 @@ constexpr double kPayloadFraction = 0.92;
 constexpr double kCpuStreamSize = 10'000;
 // If fewer streams wait for the CPU, its delay has another cause, which refusals would not remove.
 constexpr double kMinCpuQueueCount = 5;
+// Of the replies that wait for the CPU, which the wait of a request does not show.
+constexpr double kMaxCpuBacklogBytes = 2'000'000;
 
 // Raises `count` to `total`, and returns by how much.
 double AdvanceCount(uint64_t& count, uint64_t total) {
@@ -118,6 +120,10 @@ NodeAdmission::Sample NodeAdmission::SampleCpu(const Sample& uplink) {
     route_backlog_bytes_ = backlog_bytes_;
     return sample;
   }
+  // The LoadShedder replaces the controller.
+  if (context_.load.HasManyLinks()) {
+    return sample;
+  }
   const double unsent_bytes = std::max(0.0, backlog_bytes_ - route_backlog_bytes_);
   // Behind refusals, the CPU's queue no longer shows how many streams it could serve.
   const Bandwidth known_rate = cpu_.GetOpenLimit(now).capacity;
@@ -133,6 +139,26 @@ NodeAdmission::Sample NodeAdmission::SampleCpu(const Sample& uplink) {
     sample.queued_bytes = queued_bytes;
   }
   return sample;
+}
+
+bool NodeAdmission::TryPassShedder(const Arrival& arrival) {
+  const bool has_backlog =
+      context_.load.HasManyLinks() && backlog_bytes_ - route_backlog_bytes_ > kMaxCpuBacklogBytes;
+  const bool is_admitted = context_.shedder.AdmitRequest(GetNow()) && !has_backlog;
+  context_.shedder.CountStream(GetNow(), arrival.opened_count + arrival.refused_count, is_admitted);
+  return is_admitted;
+}
+
+OpenLimitFrame NodeAdmission::GetCpuLimit() const {
+  const Instant now = GetNow();
+  if (!context_.load.HasManyLinks()) {
+    return cpu_.GetOpenLimit(now);
+  }
+  OpenLimitFrame limit{.bottleneck = Bottleneck::kCpu};
+  limit.open_fraction = context_.shedder.GetOpenFraction(now);
+  limit.capacity = Bandwidth::FromBytesPerSecond(context_.shedder.GetAdmittedStreamsPerSecond(now) *
+                                                 kCpuStreamSize);
+  return limit;
 }
 
 Result<> NodeAdmission::AdmitStream(const Arrival& arrival, bool is_own_stream, Duration rtt) {
@@ -158,8 +184,8 @@ Result<> NodeAdmission::AdmitStream(const Arrival& arrival, bool is_own_stream, 
   if (uplink_.IsOverloaded(now)) {
     context_.uplink.GetInteractiveShaper(now).HandleRefusals(now);
   }
-  if (context_.load.IsSaturated(now)) {
-    return MakeRefusal(cpu_.GetOpenLimit(now));
+  if (!TryPassShedder(arrival)) {
+    return MakeRefusal(GetCpuLimit());
   }
   if (!is_own_stream && (cpu_.IsInGracePeriod(now) || uplink_.IsInGracePeriod(now))) {
     ++admitted_count_;
@@ -186,7 +212,7 @@ OpenLimitFrame NodeAdmission::GetOpenLimit() const {
   if (downlink_.IsOverloaded(now) && ArePeersOpeningMost()) {
     downlink.open_gap = downlink_gap_.GetGap();
   }
-  return CombineLimits(CombineLimits(cpu_.GetOpenLimit(now), uplink_.GetOpenLimit(now)), downlink);
+  return CombineLimits(CombineLimits(GetCpuLimit(), uplink_.GetOpenLimit(now)), downlink);
 }
 
 Duration NodeAdmission::GetAnnouncedIncastDelay() const {

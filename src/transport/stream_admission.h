@@ -41,6 +41,9 @@ class NodeAdmission {
   Sample SampleUplink() const;
   Sample SampleDownlink() const;
   Sample SampleCpu(const Sample& uplink);
+  // Returns false if the LoadShedder, or the backlog of replies, refuses the stream.
+  bool TryPassShedder(const Arrival& arrival);
+  OpenLimitFrame GetCpuLimit() const;
   double GetUplinkQueuedBytes() const;
   Instant GetNow() const { return context_.runtime.GetNow(); }
 

@@ -50,7 +50,8 @@ FaultHarness::FaultHarness(std::string_view scenario_text, const Options& option
 
 SimulatorOptions FaultHarness::MakeSimulatorOptions(const Options& options) {
   SimulatorOptions simulator_options{.wakeup_latency = options.wakeup_latency,
-                                     .packet_cost = options.packet_cost};
+                                     .packet_cost = options.packet_cost,
+                                     .is_single_core = options.is_single_core};
   simulator_options.configure = [this, configure = options.configure](NodeIndex node,
                                                                       NodeConfig& config) {
     config.service_names = {std::string(ScriptedApplication::kService)};

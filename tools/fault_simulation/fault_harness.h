@@ -48,6 +48,7 @@ class FaultHarness {
     ScriptedApplication::ConnectShim shim;
     // See SimulatorOptions.
     Duration packet_cost;
+    bool is_single_core;
     Duration wakeup_latency;
   };
 

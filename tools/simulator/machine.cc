@@ -14,7 +14,9 @@ constexpr uint32_t kPrivateNetwork = 0xac100000;
 constexpr uint32_t kIpAndUdpHeaderSize = 28;
 // About 3 MB of full datagrams.
 constexpr size_t kSocketQueueLimit = 2048;
-// As in MeshSocket.
+// Reading and dropping this many stale datagrams costs as much as handling one.
+constexpr uint64_t kDropsPerPacket = 6;
+// About as in MeshSocket.
 constexpr size_t kMaxDatagramsPerTurn = 512;
 constexpr size_t kMaxFreeBufferCount = 1024;
 
@@ -148,8 +150,11 @@ void Simulator::Machine::ReadDatagrams() {
         .remote = SocketAddress::FromIpv4(static_cast<uint32_t>(packet.tag >> 32),
                                           static_cast<uint16_t>(packet.tag >> 16)),
         .local = GetLocalAddress().ip};
+    const uint64_t stale_count = node_->GetCounters().stale_datagrams;
     node_->HandleDatagram(clock_.ToInstant(packet.time), address, packet.data);
-    cpu_.AddPacket();
+    if (node_->GetCounters().stale_datagrams == stale_count || stale_count % kDropsPerPacket == 0) {
+      cpu_.AddPacket();
+    }
     if (simulator_.free_buffers_.size() < kMaxFreeBufferCount) {
       simulator_.free_buffers_.push_back(std::move(packet.data));
     }

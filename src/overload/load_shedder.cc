@@ -1,0 +1,82 @@
+#include "overload/load_shedder.h"
+
+#include <algorithm>
+
+namespace vantage {
+namespace {
+
+// The peers of a shared node time out 100 ms after the round trip.
+constexpr Duration kMaxWait = 80ms;
+// Replaces it for kOverloadHoldTime after a refusal, so that admitted requests stay fast.
+constexpr Duration kMaxOverloadedWait = 20ms;
+constexpr Duration kOverloadHoldTime = 2s;
+// Replaces it for a queue that a stall of the host explains: one that is younger than
+// kMaxTransientDuration, while requests arrive at under kSurgeFactor times their usual rate plus
+// kSurgeMargin.
+constexpr Duration kMaxTransientWait = 300ms;
+constexpr Duration kMaxTransientDuration = 600ms;
+constexpr double kSurgeFactor = 1.5;
+constexpr Bandwidth kSurgeMargin = Bandwidth::FromBytesPerSecond(100);
+
+// Openers send this many times the admitted streams, plus the margin per second, until
+// kOverloadHoldTime after the last refusal.
+constexpr double kOpenFactor = 1.3;
+constexpr double kOpenMargin = 30;
+// A stream stands for at most this multiple of the streams that the open fraction explains.
+constexpr double kMaxReportFactor = 2;
+// Below this fraction each stream extends the hold time, whose end would repeat the overload.
+constexpr double kMinFinalOpenFraction = 0.3;
+constexpr Duration kThrottleExtension = 300ms;
+
+}  // namespace
+
+Duration LoadShedder::GetMaxWait(Instant now) const {
+  const bool has_queue = queue_start_time_ < now;
+  if (now - refusal_time_ < kOverloadHoldTime) {
+    return has_queue ? kMaxOverloadedWait : kMaxWait;
+  }
+  const bool is_surge = recent_arrival_rate_.GetRate(arrival_time_) >
+                        (usual_arrival_rate_.GetRate(arrival_time_) * kSurgeFactor) + kSurgeMargin;
+  if (is_surge || now - queue_start_time_ > kMaxTransientDuration) {
+    return kMaxWait;
+  }
+  return has_queue ? kMaxTransientWait : Duration::max();
+}
+
+bool LoadShedder::AdmitRequest(Instant now) {
+  const Duration wait = load_.GetLatestDelay();
+  arrival_time_ = std::max(arrival_time_, now - wait);
+  recent_arrival_rate_.Add(arrival_time_, 1);
+  usual_arrival_rate_.Add(arrival_time_, 1);
+  queue_start_time_ = load_.GetDelay(now) < LoadMonitor::kMinLateness ? now : queue_start_time_;
+  if (!load_.HasManyLinks() || wait <= GetMaxWait(now)) {
+    return true;
+  }
+  refusal_time_ = now;
+  load_.HandleRefusals(now);
+  return false;
+}
+
+void LoadShedder::CountStream(Instant now, double offered_count, bool is_admitted) {
+  // An opener reports refusals with its next stream, which may follow the overload by seconds.
+  offered_rate_.Add(now, std::min(offered_count, kMaxReportFactor / GetOpenFraction(now)));
+  admitted_rate_.Add(now, is_admitted ? 1 : 0);
+  refusal_time_ = is_admitted ? refusal_time_ : now;
+  if (GetOpenFraction(now) < kMinFinalOpenFraction) {
+    refusal_time_ = std::max(refusal_time_, now - kOverloadHoldTime + kThrottleExtension);
+  }
+  // Bulk that resumed meanwhile would exceed kMaxOverloadedWait, and prolong the refusals.
+  if (now - refusal_time_ < kOverloadHoldTime) {
+    load_.HandleRefusals(now);
+  }
+}
+
+double LoadShedder::GetOpenFraction(Instant now) const {
+  if (now - refusal_time_ > kOverloadHoldTime) {
+    return 1;
+  }
+  const double open_rate = (kOpenFactor * GetAdmittedStreamsPerSecond(now)) + kOpenMargin;
+  return open_rate / std::max(open_rate, offered_rate_.GetRate(now).ToBytesPerSecond());
+}
+
+}  // namespace vantage

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "base/rate_meter.h"
+#include "overload/load_monitor.h"
+
+namespace vantage {
+
+// Admission control for the CPU of a node with hundreds of links. It does nothing at other nodes.
+//
+// Most peers of such a node send too rarely to follow an announced limit, and all of them retry
+// once the queue exceeds their timeouts. So each request, for a stream or a handshake, is judged by
+// its own wait, and no estimate of the capacity can go stale. See docs/overload.md.
+class LoadShedder {
+ public:
+  // `load` must outlive this object.
+  explicit LoadShedder(LoadMonitor& load) : load_(load) {}
+
+  // Call once for the request that is being handled. Returns false to refuse it.
+  bool AdmitRequest(Instant now);
+  // Call for each new stream. It stands for `offered_count`, with those that its opener refused.
+  void CountStream(Instant now, double offered_count, bool is_admitted);
+  // The part of their streams that openers should send, as in gRPC's adaptive throttling.
+  double GetOpenFraction(Instant now) const;
+  double GetAdmittedStreamsPerSecond(Instant now) const {
+    return admitted_rate_.GetRate(now).ToBytesPerSecond();
+  }
+
+  // True for a datagram whose sender has timed out. Dropping it costs far less than handling it,
+  // which bounds the wait.
+  bool IsStale(Instant now, Instant receive_time) const {
+    return load_.HasManyLinks() && now - receive_time > kMaxDatagramAge;
+  }
+
+ private:
+  static constexpr Duration kMaxDatagramAge = 400ms;
+
+  Duration GetMaxWait(Instant now) const;
+
+  LoadMonitor& load_;
+  Instant refusal_time_ = kDistantPast;
+  // Of the last request that met no standing queue.
+  Instant queue_start_time_;
+  // The meters count requests instead of bytes. The first two use the time of arrival.
+  Instant arrival_time_ = kDistantPast;
+  RateMeter recent_arrival_rate_{100ms};
+  RateMeter usual_arrival_rate_{2s};
+  RateMeter offered_rate_{300ms};
+  RateMeter admitted_rate_{300ms};
+};
+
+}  // namespace vantage

@@ -1,0 +1,66 @@
+#include "overload/load_shedder.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace vantage {
+namespace {
+
+// A FIFO server that takes 1 ms to serve a request, and 0.1 ms to refuse it.
+class LoadShedderTest : public ::testing::Test {
+ protected:
+  LoadShedderTest() { monitor_.SetLinkCount(1000); }
+
+  // Returns the number of refusals.
+  int OfferRequests(Duration duration, Duration interval) {
+    int refusal_count = 0;
+    max_wait_ = {};
+    for (const Instant end = arrival_time_ + duration; arrival_time_ < end;
+         arrival_time_ += interval) {
+      now_ = std::max(now_, arrival_time_);
+      max_wait_ = std::max(max_wait_, now_ - arrival_time_);
+      monitor_.AddEvent(now_, arrival_time_);
+      const bool is_admitted = shedder_.AdmitRequest(now_);
+      shedder_.CountStream(now_, 1, is_admitted);
+      refusal_count += is_admitted ? 0 : 1;
+      now_ += is_admitted ? 1000us : 100us;
+    }
+    return refusal_count;
+  }
+
+  Instant now_ = Instant() + 1h;
+  Instant arrival_time_ = now_;
+  Duration max_wait_{};
+  LoadMonitor monitor_;
+  LoadShedder shedder_{monitor_};
+};
+
+TEST_F(LoadShedderTest, OverloadKeepsTheWaitShortAndThrottlesOpenersUntilItEnds) {
+  OfferRequests(5s, 2ms);
+  OfferRequests(1s, 250us);
+  EXPECT_LT(max_wait_, 100ms);
+  EXPECT_NEAR(OfferRequests(1s, 250us), 3333, 50);
+  EXPECT_LT(max_wait_, 25ms);
+  EXPECT_NEAR(shedder_.GetOpenFraction(now_), 0.22, 0.03);
+
+  OfferRequests(100ms, 2ms);
+  EXPECT_EQ(OfferRequests(1s, 2ms), 0);
+  EXPECT_EQ(shedder_.GetOpenFraction(now_), 1);
+}
+
+TEST_F(LoadShedderTest, QueueOfAStallCausesNoRefusal) {
+  OfferRequests(5s, 1500us);
+  now_ += 200ms;
+  EXPECT_EQ(OfferRequests(2s, 1500us), 0);
+}
+
+TEST_F(LoadShedderTest, NodeWithFewLinksShedsNothing) {
+  EXPECT_TRUE(shedder_.IsStale(now_, now_ - 1s));
+  monitor_.SetLinkCount(40);
+  EXPECT_FALSE(shedder_.IsStale(now_, now_ - 1s));
+  EXPECT_EQ(OfferRequests(1s, 250us), 0);
+}
+
+}  // namespace
+}  // namespace vantage

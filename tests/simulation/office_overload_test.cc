@@ -1,0 +1,86 @@
+// An office with hundreds of links that is short of CPU time. See docs/overload.md.
+
+#include "benchmark_test_support.h"
+#include "network/test_scenarios.h"
+#include "simulator/workload_runner.h"
+
+namespace vantage::testbed {
+namespace {
+
+constexpr int kHomeCount = 300;
+
+std::string FormatLargeOffice() {
+  return fmt::format(
+      "[[node]]\nname = 'home'\nsite = 'city'\nrole = 'home'\ncount = {}\nsite_count = 20\n"
+      "up_mbit = 50\ndown_mbit = 50\nbuffer_ms = 300\n{}"
+      "[[path]]\nbetween = ['*', '*']\nrtt_ms = [100, 200]\n",
+      kHomeCount, FormatNode("office", 200, 200));
+}
+
+std::string FormatLookups(std::string_view label, double total_rate_per_s, int start_s,
+                          int stop_s) {
+  return FormatTraffic(
+      "interactive", "home-*", "office",
+      fmt::format("label = '{}'\nrate_per_s = {}\nstart_s = {}\nstop_s = {}\nconnection = 'new'\n"
+                  "request_bytes = 200\nresponse_bytes = 10000",
+                  label, total_rate_per_s / kHomeCount, start_s, stop_s));
+}
+
+const LabelMetrics& GetLabel(const Metrics& metrics, std::string_view label) {
+  return *std::ranges::find(metrics.labels, label, &LabelMetrics::label);
+}
+
+// Expects that every error is a refusal. The office serves about 250 lookups a second.
+Metrics RunSlowOffice(const std::string& traffic, int duration_s) {
+  const Scenario scenario =
+      MakeTestScenario(FormatLargeOffice() + traffic,
+                       fmt::format("settle_s = 30\nwarmup_s = 0\nduration_s = {}", duration_s));
+  WorkloadRunner runner(scenario, {.packet_cost = 200us,
+                                   .is_single_core = true,
+                                   .start_spread = 20s,
+                                   .configure = [](NodeIndex /*node*/, NodeConfig& config) {
+                                     config.relay_enabled = false;
+                                   }});
+  Metrics metrics = runner.Run();
+  for (const auto& [code, summary] : runner.GetErrors()) {
+    EXPECT_EQ(GetErrorName(code), "overloaded") << "error_count=" << summary.count;
+  }
+  return metrics;
+}
+
+TEST(OfficeOverloadTest, SimultaneousSessionsAreServedOrRefused) {
+  const Metrics metrics =
+      RunSlowOffice(FormatLookups("start", 150, 0, 10) + FormatLookups("after", 150, 10, 12) +
+                        FormatTraffic("idle", "home-*", "office",
+                                      "streams = 4\nstart_s = [0, 1]\nstop_s = [12, 20]"),
+                    20);
+  SCOPED_TRACE(FormatTextReport(metrics));
+  EXPECT_GT(GetLabel(metrics, "start").refused_count, 0);
+  EXPECT_EQ(GetLabel(metrics, "after").failed_count, 0);
+  EXPECT_LT(GetLabel(metrics, "after").floor_ratio.p99, 1.5);
+}
+
+class OfficeLoadTest : public testing::TestWithParam<int> {};
+
+TEST_P(OfficeLoadTest, ServesItsCapacityKeepsPullsMovingAndRecovers) {
+  const Metrics metrics = RunSlowOffice(
+      FormatLookups("before", 100, 0, 12) + FormatLookups("onset", GetParam(), 12, 15) +
+          FormatLookups("overload", GetParam(), 15, 20) + FormatLookups("recovery", 100, 20, 24) +
+          FormatLookups("after", 100, 24, 26) +
+          FormatTraffic("bulk", "home-*", "office", "fraction = 0.5\nstart_s = [6, 10]"),
+      26);
+  SCOPED_TRACE(FormatTextReport(metrics));
+  const auto& overload = GetLabel(metrics, "overload");
+  EXPECT_GT(overload.time_ms.count - overload.failed_count, 5 * 250 * 0.8);
+  EXPECT_LT(overload.accepted_floor_ratio.p99, 2);
+  EXPECT_LT(overload.refusal_excess_ms.p99, 100);
+  // The onset of a large overload misses the 3 s of P2.
+  EXPECT_LT(metrics.bulk.longest_stall_ms, GetParam() < 1000 ? 3000 : 5000);
+  EXPECT_EQ(GetLabel(metrics, "after").failed_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(LookupsPerSecond, OfficeLoadTest, testing::Values(360, 600, 1200, 3000),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace vantage::testbed
