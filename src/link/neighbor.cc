@@ -137,8 +137,10 @@ void Neighbor::Connect(std::optional<SocketAddress> address) {
     addresses.push_back(*address);
   } else {
     const int exponent = std::min(failed_connect_count_++, kMaxBackoffExponent);
-    next_connect_time_ =
-        runtime_.GetNow() + runtime_.GetRandom().DrawInterval(kReconnectInterval * (1 << exponent));
+    // A server behind NAT is unreachable until it reconnects.
+    const Duration interval = std::min(kReconnectInterval * (1 << exponent),
+                                       keepalive_interval_.value_or(Duration::max()));
+    next_connect_time_ = runtime_.GetNow() + runtime_.GetRandom().DrawInterval(interval);
     addresses = record ? record->addresses : addresses;
     if (active_link_ != nullptr &&
         std::ranges::find(addresses, active_link_->GetAddress().remote) == addresses.end()) {

@@ -207,6 +207,24 @@ TEST(FailoverTest, StreamOpenedAsALongOutageEndsDoesNotWaitForTheLinksBackoff) {
   }
 }
 
+// Its address has changed, so only its own reconnection makes it reachable.
+TEST(FailoverTest, HomeWithAServiceIsReachableSoonAfterALongOutage) {
+  std::string scenario = MakeRelayedScenario();
+  scenario.insert(scenario.find("role = \"home\""), "nat = \"port-restricted\"\n");
+  for (Duration outage = 10s; outage < 34s; outage += 1s) {
+    FaultHarness harness(scenario);
+    harness.InjectFault(kRelays[1], Fault::kCrash, 60s);
+    harness.InjectFault(kRelays[2], Fault::kCrash, 60s);
+    harness.InjectFault(kClient, Fault::kCut, outage);
+    harness.InjectFault(kClient, Fault::kChangeAddress, 0s);
+    harness.GetSimulator().RunFor(outage);
+    harness.OpenStream(kServer, kClient, kLookup);
+    const checker::Verdict verdict = ExpectNoViolation(harness);
+    EXPECT_EQ(verdict.completed_count, 1) << "outage_s=" << ToSeconds(outage);
+    EXPECT_LT(ToSeconds(verdict.longest_stall), 2.5) << "outage_s=" << ToSeconds(outage);
+  }
+}
+
 TEST(NoRouteTest, OpenStreamShowsStalledThenTimesOut) {
   constexpr Duration kStallTimeout = 7s;
   FaultHarness harness(MakeRelayedScenario(), {.configure = [&](NodeIndex, NodeConfig& config) {
