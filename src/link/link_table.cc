@@ -600,6 +600,7 @@ AccessMetrics LinkTable::GetAccessMetrics() const {
                         .is_downlink_saturated = context_.downlink.GetEstimator().IsSaturated(),
                         .cpu = context_.load.GetBulkThrottle().GetMetrics()};
   const BottleneckBandwidths& bottleneck_bandwidths = GetBottleneckBandwidths();
+  metrics.preempting_neighbor = preemption_.FindDelayedSender();
   metrics.uplink_bottleneck_bandwidth = bottleneck_bandwidths.outbound;
   metrics.downlink_bottleneck_bandwidth = bottleneck_bandwidths.inbound;
   return metrics;

@@ -62,6 +62,8 @@ struct AccessMetrics {
   Bandwidth downlink_fair_rate;
   bool is_uplink_saturated = false;
   bool is_downlink_saturated = false;
+  // The neighbour whose large messages keep waiting for other senders to yield the downlink.
+  std::optional<NodeId> preempting_neighbor;
   CpuMetrics cpu;
 };
 

@@ -18,6 +18,12 @@ constexpr Duration kRefreshInterval = LargeMessagePacer::kSenderListLifetime / 4
 constexpr double kMinRateChange = 0.04;
 // A lost request would queue the whole message on the downlink.
 constexpr int kRequestCopyCount = 2;
+// A message counts as delayed if it waits for this part of a round trip.
+constexpr double kMinDelayFraction = 0.2;
+// Bulk can share the last hop of only one sender, so that one must have nearly all such slots.
+constexpr double kMinDelayedSlotShare = 0.9;
+constexpr double kMinDelayedSlotCount = 8;
+constexpr Duration kDelayedSlotMemory = 8s;
 
 Duration GetBaseRtt(const Neighbor& neighbor) {
   return neighbor.GetActiveLink()->GetPath().GetPacer().GetController().GetPath().base_rtt;
@@ -53,6 +59,19 @@ void PreemptionService::HandleLargeMessage(const Neighbor& sender) {
     *std::ranges::min_element(subscribers_, {}, &Subscriber::last_message_time) = {sender.GetId(),
                                                                                    now};
   }
+}
+
+std::optional<NodeId> PreemptionService::FindDelayedSender() const {
+  const Instant now = context_.runtime.GetNow();
+  double total_count = 0;
+  for (const Subscriber& subscriber : subscribers_) {
+    total_count += subscriber.delayed_slot_count.GetValue(now, kDelayedSlotMemory);
+  }
+  const auto found = std::ranges::find_if(subscribers_, [&](const Subscriber& subscriber) {
+    return subscriber.delayed_slot_count.GetValue(now, kDelayedSlotMemory) >
+           std::max(kMinDelayedSlotCount, total_count * kMinDelayedSlotShare);
+  });
+  return found == subscribers_.end() ? std::nullopt : std::optional(found->node);
 }
 
 std::vector<DownlinkSender> PreemptionService::ListSenders() const {
@@ -175,6 +194,10 @@ bool PreemptionService::HandlePreemption(const Neighbor& from, ByteView encoded)
     Neighbor* target = links_.FindNeighbor(preemption->target);
     if (subscriber != subscribers_.end() && preemption->target == own_id_) {
       context_.downlink.AddSlot(slot);
+      // A shorter slot only drains the queue of a message that has left in a burst.
+      const Duration min_time = Scale(GetBaseRtt(from), kMinDelayFraction);
+      subscriber->delayed_slot_count.Add(std::min(slot.lead_time, slot.duration) > min_time ? 1 : 0,
+                                         now, kDelayedSlotMemory);
     } else if (subscriber != subscribers_.end() && target != nullptr &&
                std::ranges::count(subscriber->senders, preemption->target, &DownlinkSender::node) >
                    0) {

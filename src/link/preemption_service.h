@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/exponential_moving_sum.h"
 #include "link/neighbor.h"
 #include "wire/preemption.h"
 
@@ -16,6 +17,8 @@ class PreemptionService {
 
   // As a receiver: a packet of a large message has arrived from `sender`.
   void HandleLargeMessage(const Neighbor& sender);
+  // Returns the neighbour whose large messages keep waiting for their slots, if only one does.
+  std::optional<NodeId> FindDelayedSender() const;
   // As a sender: requests the rate that the large messages waiting for `receiver` lack.
   void RequestSlot(Neighbor& receiver);
   // Returns false if `encoded` is invalid.
@@ -29,6 +32,7 @@ class PreemptionService {
     // The last list that it was sent.
     SenderList senders;
     Instant list_time = kDistantPast;
+    ExponentialMovingSum delayed_slot_count;
   };
 
   // Of a request, with its one-way delay.

@@ -83,7 +83,7 @@ void BulkPlanner::Update(const Route& interactive_route) {
   RemoveLossyRoute();
   ShedOverloadedRoute();
   AdmitPendingRoutes();
-  if (context_.tuning.nearest_last_hop && IsPull() && !trial_) {
+  if (IsPull() && !trial_) {
     UpdateLastHop();
   }
   if (trial_) {
@@ -161,7 +161,7 @@ void BulkPlanner::ShedOverloadedRoute() {
   }
 }
 
-// The office must have twice the pull's rate to spare, and the pull leaves once it has none.
+// The office must have 1.5 times the pull's rate to spare, and the pull leaves once it has none.
 void BulkPlanner::UpdateLastHop() {
   if (!pending_routes_.empty()) {
     return;
@@ -174,7 +174,7 @@ void BulkPlanner::UpdateLastHop() {
     }
   } else if (ClassifyLocalLink() != AccessState::kHasRoom) {
     const std::optional<RouteCandidate> nearer = last_hops_.FindNearerRoute(routes_.ListUsed());
-    if (nearer && last_hops_.FetchSpareRate(nearer->route.front()) > GetLocalLoad().rate * 2) {
+    if (nearer && last_hops_.FetchSpareRate(nearer->route.front()) > GetLocalLoad().rate * 1.5) {
       nearest_route_ = nearer->route;
       OpenCandidate(*nearer);
     }
@@ -316,6 +316,7 @@ void BulkPlanner::AdmitPendingRoutes() {
       trial_.emplace(BulkTrial::Kind::kRemoval, routes_.ListUsed(),
                      rates_.GetRate(kBulkRateWindow));
       trial_->RestartMeasurement(context_.GetNow(), circuit->base_rtt);
+      trial_->ExpectRamp();
       routes_.Assign({route});
     } else if (!Contains(routes_.ListUsed(), route)) {
       AddRoute(route);

@@ -8,6 +8,8 @@ namespace {
 // The start-up that LinkController is built to meet.
 constexpr Duration kMinRampTime = 1s;
 constexpr int kRampRoundTripCount = 10;
+// A full downlink passes its rate from one sender to another in this time.
+constexpr Duration kHandoverTime = 2s;
 
 // Rates relative to that before the trial. The first two are just beyond the variation of a steady
 // rate. The last two are beyond any noise, and end the trial early.
@@ -27,14 +29,22 @@ void BulkTrial::RestartMeasurement(Instant now, Duration rtt, bool needs_large_e
   end_time_ = now + GetRampTime(rtt) + kBulkRateWindow;
 }
 
+void BulkTrial::ExpectRamp() {
+  expects_ramp_ = true;
+  end_time_ += kHandoverTime;
+}
+
 BulkTrial::Outcome BulkTrial::Evaluate(Instant now, Bandwidth rate) const {
   const bool is_evident =
       IsRemoval() ? rate < previous_rate_ * kEvidentLoss : rate > previous_rate_ * kEvidentGain;
-  if (now < end_time_ && (!is_evident || (needs_large_effect_ && !IsRemoval()))) {
+  if (now < end_time_ && (!is_evident || expects_ramp_ || (needs_large_effect_ && !IsRemoval()))) {
     return Outcome::kPending;
   }
   if (!IsRemoval() && !needs_large_effect_ && rate < previous_rate_ * kMinUndisturbedRate) {
     return Outcome::kVoid;
+  }
+  if (expects_ramp_) {
+    return rate >= previous_rate_ * kMinUndisturbedRate ? Outcome::kSuccess : Outcome::kFailure;
   }
   if (needs_large_effect_) {
     return is_evident != IsRemoval() ? Outcome::kSuccess : Outcome::kFailure;

@@ -28,6 +28,8 @@ class BulkTrial {
   // Call after each change that is part of the trial.
   // If `needs_large_effect`, a route is worth keeping only for a change beyond any noise.
   void RestartMeasurement(Instant now, Duration rtt, bool needs_large_effect = false);
+  // The remaining route starts at a low rate, so the trial must not end early.
+  void ExpectRamp();
   // `rate` is the mean over kBulkRateWindow.
   Outcome Evaluate(Instant now, Bandwidth rate) const;
 
@@ -40,6 +42,7 @@ class BulkTrial {
   std::vector<Route> previous_routes_;
   Bandwidth previous_rate_;
   bool needs_large_effect_ = false;
+  bool expects_ramp_ = false;
   Instant end_time_ = kDistantFuture;
 };
 

@@ -18,8 +18,29 @@ Duration LastHopSelector::GetLastHopRtt(const Route& route) const {
   return hop != nullptr && hop->is_reachable ? hop->link.rtt : 1h;
 }
 
+std::optional<RouteCandidate> LastHopSelector::FindRouteThroughReplySender() const {
+  const Neighbors& neighbors = context_.control.neighbors;
+  const std::optional<NodeId> sender = neighbors.GetAccessMetrics().preempting_neighbor;
+  if (!sender || *sender == peer_ || neighbors.IsSharedOffice(*sender)) {
+    return std::nullopt;
+  }
+  for (const RouteCandidate& candidate : ranker_.ListCandidates()) {
+    if (candidate.route == Route{*sender} && !candidate.has_home_relay &&
+        candidates_.IsEligible(candidate, {})) {
+      return candidate;
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<RouteCandidate> LastHopSelector::FindNearerRoute(
     const std::vector<Route>& used_routes) const {
+  if (std::optional<RouteCandidate> candidate = FindRouteThroughReplySender()) {
+    return candidate;
+  }
+  if (!context_.tuning.nearest_last_hop) {
+    return std::nullopt;
+  }
   Duration longest_rtt{};
   for (const Route& route : used_routes) {
     longest_rtt = std::max(longest_rtt, GetLastHopRtt(route));

@@ -7,21 +7,22 @@
 
 namespace vantage {
 
-// Finds an office near a slow home through which the home should pull. Bulk leaves a gap for a
-// reply only if the reservation reaches the bulk's last hop before that reply would. Used only with
-// Tuning::nearest_last_hop.
+// Finds an office through which a home should pull, because a distant last hop leaves a gap for a
+// reply too late. That is the office that keeps sending it large replies or, with
+// Tuning::nearest_last_hop, the one nearest to a slow home.
 class LastHopSelector {
  public:
   LastHopSelector(const RoutingContext& context, NodeId peer, RouteRanker& ranker,
                   const BulkCandidates& candidates)
       : context_(context), peer_(peer), ranker_(ranker), candidates_(candidates) {}
 
-  // Returns the route through the nearest office, if a last hop of `used_routes` is too distant.
+  // Returns the route through that office, if the last hops of `used_routes` yield too late.
   std::optional<RouteCandidate> FindNearerRoute(const std::vector<Route>& used_routes) const;
   // Returns the unused capacity of `office`, or queries it and returns std::nullopt.
   std::optional<Bandwidth> FetchSpareRate(NodeId office) const;
 
  private:
+  std::optional<RouteCandidate> FindRouteThroughReplySender() const;
   // Returns an hour if the hop has not been measured.
   Duration GetLastHopRtt(const Route& route) const;
 

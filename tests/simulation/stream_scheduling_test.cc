@@ -108,7 +108,19 @@ TEST(LargeReplyTest, RepliesPreemptThePullsOfAnotherOffice) {
 TEST(LargeReplyTest, RepliesAreSlowWithoutPreemption) {
   const Metrics metrics =
       RunScenarioFile("cases/preemption", {.duration_s = 20}, {.tuning = {.preemption = false}});
-  EXPECT_GT(GetLabel(metrics, "250k").floor_ratio.p95, 2);
+  EXPECT_GT(GetLabel(metrics, "250k").floor_ratio.p95, 1.5);
+}
+
+TEST(LargeReplyTest, DistantPullsMoveToTheOfficeThatSendsTheReplies) {
+  const Scenario scenario = MakeTestScenario(
+      FormatDirectPath(50) + FormatNode("office-b", 200, 200) + FormatPath("*", "office-b", 150) +
+          FormatPulls("office-b") + FormatReplies("lookup", 15, 10'000) +
+          FormatReplies("large", 2, 250'000) + "arrivals = \"periodic\"\n",
+      "settle_s = 8\nduration_s = 35\nwarmup_s = 15");
+  const Metrics metrics = WorkloadRunner(scenario).Run();
+  SCOPED_TRACE(FormatTextReport(metrics));
+  EXPECT_LE(GetLabel(metrics, "large").floor_ratio.p95, 1.3);
+  EXPECT_GE(metrics.bulk.goodput_ratio, 0.85);
 }
 
 TEST(LargeReplyTest, RepliesFindTheRateOfAnIdlePathThatReorders) {
