@@ -24,6 +24,7 @@ commit that it names; [the manual](../README.md#documentation) describes today's
 ## Streams and loss repair
 
 - [Scheduling by attained service](stream_scheduling.md)
+- [Large replies beside another office's bulk](preemption.md)
 - [Stream flow control and memory](stream_flow_control.md)
 - [Closing and refusing streams](stream_close.md)
 - [Repairing interactive loss](loss_repair.md)

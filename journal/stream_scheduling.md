@@ -37,6 +37,39 @@ fetches 250 KB in a loop is both a pull and a user of large replies. I considere
 inherit the service of one that had just finished, and rejected it for that reason. The limits are duty
 cycles instead: two thirds for a stream, and half for a session's messages together.
 
+### Narrowing what a pull can gain
+
+Those duty cycles let a loop of 250 KB streams run at nearly its unloaded rate, and each paced stream had a
+limit of its own. The aim is that priority changes when bytes leave, but not a long-run share.
+
+| Option | Outcome |
+|---|---|
+| One token bucket for all large messages, at a bulk stream's rate | Not built. `large_replies` on 50 Mbit/s offers 10 Mbit/s against a share of 9, so every reply would be bulk, although open-loop requests gain no bytes from priority |
+| Tell a display by its cadence, or by input on its stream | Not built. The benchmark's display has no input and drops no frame, and a pull can write at 60 Hz |
+| **That bucket only for successors**, whose message starts as another ends | Built. Poisson arrivals at 11 a second are successors by chance about a quarter of the time, which their share covers |
+| The same within one connection | Not built. A VNC viewer is exactly such a loop |
+| **One duty cycle for all self-paced streams**; the newest yields | Built. Yielding by rate would hit the display first |
+| **60% instead of two thirds** | A pull paced at 30 of 50 Mbit/s falls from 30 to 9.3; one at 27 still passes. By calculation, half would demote the 20 Mbit/s display at 3% loss |
+
+Mbit/s beside four pulls on 50 Mbit/s and 40 ms, where a fifth stream's share is 9.3:
+
+| Client | Without the pulls | Pulls from the same office | From another |
+|---|---|---|---|
+| Loop of 250 KB streams | 23.7 | 8.4 | 13.6 |
+| With pauses of 20 ms; of 50 ms | 19.2; 14.8 | 8.4; 14.4 | 9.9; 13.5 |
+| Loop of 1 MB streams | 22.9 | 8.7 | 9.1 |
+| Four loops of 250 KB (share 23) | 44.3 | 21.5 | 18.3 |
+| Paced at 27; 30; 34 | Their rates | 27; 9.3; 9.3 | 27; 30; 27 |
+| Three paced at 14 (share 20) | 42 | 24.4 | 26.9 |
+
+The two demands conflict for a stream that is paced between its fair share and about 55% of the route. A
+display of 20 Mbit/s beside four pulls on 50 must get twice its share, and a pull that makes the same writes
+cannot be treated differently. With a single competing pull the range is nearly empty.
+
+Two tests that first passed failed after unrelated changes of timing, and both showed real flaws. A request can
+overtake the last acknowledgment, so a message's end is now also predicted. And a display used up its own 6 s
+while it waited behind the paced pulls, so their suspension now clears its service.
+
 ## Stalls
 
 First in, first out within a level stalled a stream for 7.5 s in a fault seed where the route carried
@@ -72,8 +105,7 @@ The last column is a real conflict, because the other office learns of a reply a
 | 30% | 2.4 | 3.6 | 1.48 | 0.81 |
 | 100% | 2.1 | 2.5 | 1.96 | 0.79 |
 
-Lookups are the main job, so they win. Not tried: announcing a message's length, so that the receiver can
-have other senders skip exactly that much.
+Lookups are the main job, so they won. [Preemption](preemption.md) later removed most of this conflict.
 
 ## Requests within a download
 
