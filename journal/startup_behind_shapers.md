@@ -49,6 +49,7 @@ kernel's `tbf`, one run each on a busy machine: 7.9 at 0.89 before, and 2.7 at 0
 | A second route's trial queued 300 ms behind a 3 MB bucket | The old overshoot had taught the access link its capacity; a short queue did not | Bursts leave in pairs, and an access link takes their spacing |
 | A bucket's depth read 7 MB | A capacity error of 3% was integrated over seconds | A burst counts only if the capacity did not rise. The mean rate between two queues bounds the capacity |
 | Overload with bulk failed 6 of 24 seeds, not 2 | A link took a queue's swings for 37 ms of jitter, and so allowed for a bucket | Trains that all agree are certain: 1 of 24 |
+| `last_mile` fell from 0.89 to 0.85 | Noisy trains restarted a full link, and the bursts' pauses idled it | Short probes near a known capacity |
 
 ## Found beside it
 
@@ -56,7 +57,8 @@ kernel's `tbf`, one run each on a busy machine: 7.9 at 0.89 before, and 2.7 at 0
 independent jitter spares some packets of a fast stream. Subtracting less took variants of `reordering` from
 1.31 to 1.23-1.26 at an unchanged goodput ratio. Wi-Fi does not reorder, and stays blind to 10 ms: at a shared
 bottleneck its links keep that much queue, and the others fall to 0.2-0.3 of their share (wide seeds 99, 112
-and 364). That is not fixed.
+and 364). That is not fixed. Weighing the first windows of the jitter estimate more was tried against
+estimates that start too low, and took `shared_core` from 1.12 to 1.21.
 
 **A varying rate on a late host.** Single stretched pairs dominated the squared errors, so the forecast was
 mostly off. `cases/varying_rate`, late host only, 8 seeds:

@@ -150,18 +150,18 @@ bool LinkPacer::FillsNarrowestHop() const {
 }
 
 // Fewer wake-ups add a tick to the peak of the queue, which is little beside a long round trip. The
-// batches of several links would add up, and jitter needs many samples.
+// batches of several links would add up, and jitter needs many samples. A large batch and a reply
+// overflow kMinBufferDepth.
 bool LinkPacer::AllowsLargeBatches() const {
   const PathProperties& path = controller_.GetPath();
   return controller_.GetRate() >= kMinLargeBatchRate && path.base_rtt >= kMinLargeBatchRtt &&
          path.jitter < kPacingTick && FillsNarrowestHop() && !is_uplink_shared_ &&
-         !controller_.IsAtReceiverLimit() && !path.buffer_depth && !controller_.IsRampingUp();
+         !controller_.IsAtReceiverLimit() && !path.buffer_depth && path.has_held_long_batch &&
+         !controller_.IsRampingUp();
 }
 
-// Two ticks of bulk and a reply overflow kMinBufferDepth.
 Duration LinkPacer::GetBatchDelay() const {
-  return controller_.GetPath().has_held_long_batch && AllowsLargeBatches() ? kPacingTick
-                                                                           : Duration();
+  return AllowsLargeBatches() ? kPacingTick : Duration();
 }
 
 void LinkPacer::Refill(Instant now) {
