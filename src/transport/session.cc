@@ -322,12 +322,14 @@ Result<> Session::AdmitStream() {
     // If the first hop's reports are overdue, the last round trip is stale and shows no queue.
     const Duration relay_wait =
         interactive_->GetNextHop().IsHoldingBulk() ? Duration() : interactive_->GetRelayWait();
-    route = {interactive_->GetQueueDelay(),
-             interactive_->GetMinRtt(),
-             interactive_->GetBytesInFlight(Priority::kInteractive),
-             std::max(relay_wait, peer_->GetPeerIncastDelay()),
-             interactive_->GetInteractiveDeliveryRate(),
-             streams_->GetInteractiveBacklogBytes()};
+    route = {
+        interactive_->GetQueueDelay(),
+        interactive_->GetMinRtt(),
+        interactive_->GetBytesInFlight(Priority::kInteractive),
+        std::max(relay_wait, peer_->GetPeerIncastDelay()),
+        interactive_->GetInteractiveDeliveryRate(),
+        streams_->GetInteractiveBacklogBytes(),
+        !interactive_->GetIdentity().route.empty() && interactive_->GetNextHop().IsHoldingBulk()};
   }
   return admission_.AdmitStream(streams_->GetOpenCounts(), route);
 }

@@ -375,7 +375,8 @@ Result<> SessionAdmission::ApplyResponderLimits(const RouteState& route) {
   if (static_cast<double>(route.bytes_in_flight) > UploadWindow::kMinUploadBytes) {
     RecordUploadWait(route.shared_wait);
   }
-  if (upload_window_.TryAdmit(now, static_cast<double>(route.bytes_in_flight + route.backlog_bytes),
+  if (route.is_relay_overdue ||
+      upload_window_.TryAdmit(now, static_cast<double>(route.bytes_in_flight + route.backlog_bytes),
                               route.delivery_rate)) {
     return {};
   }

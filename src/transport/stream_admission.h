@@ -85,6 +85,8 @@ class SessionAdmission {
     Bandwidth delivery_rate;
     // Unlike SetBacklog(), also while the session is stalled.
     uint64_t backlog_bytes = 0;
+    // The first relay's reports are overdue, so the outstanding bytes do not wait at the responder.
+    bool is_relay_overdue = false;
   };
 
   // `node` must outlive this object. `send_frame` must cause a packet that calls WriteFrame().
