@@ -1,6 +1,7 @@
 #include "link/preemption_service.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "link/link_table.h"
 
@@ -20,6 +21,8 @@ constexpr double kMinRateChange = 0.04;
 constexpr int kRequestCopyCount = 2;
 // A message counts as delayed if it waits for this part of a round trip.
 constexpr double kMinDelayFraction = 0.2;
+// A server supplies a message in parts, whose requests are closer together than this.
+constexpr Duration kMaxRequestGap = 8ms;
 // Bulk can share the last hop of only one sender, so that one must have nearly all such slots.
 constexpr double kMinDelayedSlotShare = 0.9;
 constexpr double kMinDelayedSlotCount = 8;
@@ -37,6 +40,20 @@ void SendWithCopies(Neighbor& next_hop, const Preemption& preemption) {
 }
 
 }  // namespace
+
+void PreemptionService::Subscriber::CountSlot(Instant now, const PreemptionSchedule::Slot& slot,
+                                              Duration rtt) {
+  if (now - std::exchange(last_request_time, now) > kMaxRequestGap) {
+    message_duration = {};
+  }
+  // A shorter message has left in a burst, and its slot only drains the queue.
+  const Duration min_time = Scale(rtt, kMinDelayFraction);
+  const bool was_short = message_duration <= min_time;
+  message_duration += slot.duration;
+  if (was_short && std::min(slot.lead_time, message_duration) > min_time) {
+    delayed_slot_count.Add(1, now, kDelayedSlotMemory);
+  }
+}
 
 PreemptionService::PreemptionService(LinkContext& context, LinkTable& links, NodeId own_id)
     : context_(context),
@@ -194,10 +211,7 @@ bool PreemptionService::HandlePreemption(const Neighbor& from, ByteView encoded)
     Neighbor* target = links_.FindNeighbor(preemption->target);
     if (subscriber != subscribers_.end() && preemption->target == own_id_) {
       context_.downlink.AddSlot(slot);
-      // A shorter slot only drains the queue of a message that has left in a burst.
-      const Duration min_time = Scale(GetBaseRtt(from), kMinDelayFraction);
-      subscriber->delayed_slot_count.Add(std::min(slot.lead_time, slot.duration) > min_time ? 1 : 0,
-                                         now, kDelayedSlotMemory);
+      subscriber->CountSlot(now, slot, GetBaseRtt(from));
     } else if (subscriber != subscribers_.end() && target != nullptr &&
                std::ranges::count(subscriber->senders, preemption->target, &DownlinkSender::node) >
                    0) {

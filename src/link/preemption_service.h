@@ -27,11 +27,16 @@ class PreemptionService {
  private:
   // A neighbour that has sent large messages.
   struct Subscriber {
+    void CountSlot(Instant now, const PreemptionSchedule::Slot& slot, Duration rtt);
+
     NodeId node{};
     Instant last_message_time;
     // The last list that it was sent.
     SenderList senders;
     Instant list_time = kDistantPast;
+    Instant last_request_time = kDistantPast;
+    // Of the slots of its latest message together.
+    Duration message_duration{};
     ExponentialMovingSum delayed_slot_count;
   };
 
