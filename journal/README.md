@@ -46,6 +46,7 @@ commit that it names; [the manual](../README.md#documentation) describes today's
 ## Overload, CPU and scale
 
 - [Stable overload](overload_stability.md)
+- [The collapse of a large office](office_collapse.md)
 - [Many uploaders into one downlink](many_uploaders.md)
 - [Interactive overload (P5)](overload.md) (0.1.0)
 - [The CPU time of a large office](large_office.md)
