@@ -237,3 +237,25 @@ Small packets open a stream and get it answered, so the limit for unanswered str
   400 bytes, and recovery from 600.
 - One ambiguity remains. If every circuit fails within a stream's first round trips, and an endpoint's
   outage begins before the failover ends, the stream fails as a new one. No seed has shown it.
+
+## After the fixes for late peers and stalled bulk
+
+[late_peer_failover.md](late_peer_failover.md) and [stalled_bulk.md](stalled_bulk.md) have those fixes. These
+seeds are fresh, and ran on three commits from b16f18b to 6db78c1.
+
+| Campaign | Seeds | Violations | Longest stall | At 6d83e71, of 1,500 seeds |
+|---|---|---|---|---|
+| Default | 3,200 | 0 | 2.24 s | 2.75 s |
+| `--anycast` | 2,700 | 0 | 2.19 s | 2.14 s |
+| `--wide` | 1,500 | 1 | 2.84 s | |
+| `--continuous` | 250 | 0 | 2.39 s | |
+| `--lossy-uplink` | 150 | 0 | 1.21 s | |
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 1300376 | Stall of 2.24 s | After an outage of 19 s, a home with a service waited out its reconnection backoff | The backoff ends at the link's keepalive interval |
+| 7510 of `--wide` | A false refusal | Just after a brief incast, the bytes in flight to a paused relay filled the upload window | The window does not apply while the first relay's reports are overdue |
+
+The directed tests in `tests/faults`, without those of overload and narrow fallbacks, also ran on 12 other seeds.
+No promise was violated. `StreamsResumeOnStandby` exceeded its 1 s on two of them, by up to 0.16 s, and
+`OfficeStopsProbingCircuitsThatTheOpenerHasDropped` counted 8 and 22 notices instead of 3. Neither was traced.
