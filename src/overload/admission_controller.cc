@@ -86,6 +86,8 @@ struct Parameters {
   Duration max_pause = kUrgentWait;
   // The arrivals must explain this much of a hidden queue. Redundancy can fill it at a cold start.
   double min_computed_bytes = 0;
+  // Each interval must add this fraction of the queue. Inexact ages spread a burst over several.
+  double min_interval_growth = 0;
 };
 
 // By Bottleneck. A stream that has arrived has used the downlink and some of the CPU already. The
@@ -96,7 +98,8 @@ constexpr std::array<Parameters, 4> kParameters = {{{},
                                                     {.open_margin = 1,
                                                      .min_size_sample_count = 128,
                                                      .max_pause = 300ms,
-                                                     .min_computed_bytes = 70'000},
+                                                     .min_computed_bytes = 70'000,
+                                                     .min_interval_growth = 0.04},
                                                     {.increase_gain = 0.5,
                                                      .open_margin = 1.05,
                                                      .min_limit = 0.3,
@@ -239,7 +242,8 @@ void AdmissionController::DetectOverload(Instant now, const Arrival& arrival, co
   const bool has_outlasted_burst = arrival.is_sustained || busy_time > parameters.max_busy_time;
   const auto has_excess = [&](int bin_count) {
     for (int interval = 0; interval < kExcessIntervalCount; ++interval) {
-      if (compute_excess_bytes(interval * bin_count, bin_count) <= 0) {
+      if (compute_excess_bytes(interval * bin_count, bin_count) <=
+          parameters.min_interval_growth * queued_bytes) {
         return false;
       }
     }
