@@ -54,8 +54,10 @@ These are medians of three seeds from the 20th second, as p99 at the goodput rat
 | Base, 1 MB every 2 s | 1.83 at 0.90 | 1.90 at 0.86 |
 
 Rare replies do not repay the move, so its threshold then rose from 0.75 to one delayed slot a second. Over 150 ms paths
-the relayed pull sometimes stays at half of its rate, and the move is undone after 6 s; I did not find the cause. The move
-was only simulated.
+the relayed pull sometimes stays at half of its rate, and the move is undone after 6 s; I did not find the cause.
+
+Real daemons at first never moved, and the base mix gave 1.77-1.82 at 0.88 in three seeds. A real server supplies a reply
+in parts, each with a short slot. Counted together, they give 1.20, 1.28 and 1.49 at 0.88-0.89.
 
 The first version always undid the move. The downlink needs 3 s to pass its rate to the new sender, which the
 route trial took for a loss. Letting a message use the receiver's whole limit during that handover gained nothing.
