@@ -49,6 +49,7 @@ commit that it names; [the manual](../README.md#documentation) describes today's
 - [The collapse of a large office](office_collapse.md)
 - [Many uploaders into one downlink](many_uploaders.md)
 - [Interactive overload (P5)](overload.md) (0.1.0)
+- [CPU time per packet and per wake-up](cpu_per_packet.md)
 - [The CPU time of a large office](large_office.md)
 - [CPU cost and the host's share of latency](cpu.md)
 - [The daemon's event loop](event_loop.md)

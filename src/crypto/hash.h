@@ -9,7 +9,7 @@
 
 #include "base/bytes.h"
 
-struct gcry_md_handle;
+struct gcry_md_handle;  // NOLINT(readability-identifier-naming)
 
 namespace vantage {
 
