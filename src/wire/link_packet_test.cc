@@ -94,25 +94,29 @@ TEST(LinkPacketTest, TimestampDifferenceSurvivesWrapAround) {
 auto GetFields(const LinkHeader& header) {
   return std::tuple(header.payload_kind, header.urgency, header.has_report, header.load.is_shared,
                     header.load.lateness, header.link_id, header.sequence, header.timestamp,
-                    header.demand, header.is_large_message, header.has_large_backlog);
+                    header.demand, header.is_large_message, header.has_large_backlog,
+                    header.is_preempting, header.is_reply_fragment);
 }
 
 TEST(LinkPacketTest, HeaderRoundTripsAndRejectsTruncation) {
   CheckProperty([](TestValues& values) {
     const bool is_large_message = values.DrawBelow(2) == 0;
     const bool is_preempting = is_large_message && values.DrawFlag();
-    const LinkHeader header{
-        .payload_kind = static_cast<PayloadKind>(values.DrawBelow(8)),
-        .urgency = static_cast<ReportUrgency>(values.DrawBelow(4)),
-        .has_report = values.DrawFlag(),
-        .link_id = values.DrawInteger<LinkId>(),
-        .sequence = values.DrawInteger<uint32_t>(kSequenceBits),
-        .timestamp = values.DrawInteger<uint32_t>(kTimestampBits),
-        .demand = static_cast<uint8_t>(is_large_message ? 0 : values.DrawBelow(253)),
-        .is_large_message = is_large_message,
-        .has_large_backlog = is_large_message && !is_preempting && values.DrawFlag(),
-        .is_preempting = is_preempting,
-        .load = CpuLoad::Decode(values.DrawInteger<uint8_t>())};
+    LinkHeader header{.payload_kind = static_cast<PayloadKind>(values.DrawBelow(8)),
+                      .urgency = static_cast<ReportUrgency>(values.DrawBelow(4)),
+                      .has_report = values.DrawFlag(),
+                      .link_id = values.DrawInteger<LinkId>(),
+                      .sequence = values.DrawInteger<uint32_t>(kSequenceBits),
+                      .timestamp = values.DrawInteger<uint32_t>(kTimestampBits),
+                      .demand = static_cast<uint8_t>(is_large_message ? 0 : values.DrawBelow(253)),
+                      .is_large_message = is_large_message,
+                      .has_large_backlog = is_large_message && !is_preempting && values.DrawFlag(),
+                      .is_preempting = is_preempting,
+                      .load = CpuLoad::Decode(values.DrawInteger<uint8_t>())};
+    if (header.payload_kind == PayloadKind::kCircuit && header.urgency == ReportUrgency::kLazy) {
+      header.urgency = ReportUrgency::kPrompt;
+      header.is_reply_fragment = true;
+    }
     const Bytes encoded = EncodeWith(WriteLinkHeader, header);
     ByteReader reader(encoded);
 
