@@ -63,6 +63,8 @@ for each.
 | Bulk's reserved rate is a part of the measured uplink, not of an expired and so unlimited estimate | Late refusals or a p99 over 1.5 beside pulls: 6 of 40 seeds to none |
 | Arrivals must explain 70 KB of a downlink's queue, and the mean size stands while it grows | Runs through a relay that refused a cold start or a burst: 5 of 60 to 3 |
 | A route's queue includes what its pacer has moved into the network | Runs at 1.2 times the rate that were recognized too late: 18 of 120 to 13 |
+| Each of a downlink's three intervals must add 4% of its queue | One burst that inexact ages had spread over two intervals is no longer refused |
+| Intervals of 150 and 200 ms count too | At 1.2 times the rate, 3 instead of 5 of 7 bottlenecks had a late seed among nine; one more of 36 runs at 0.7 refused |
 
 ## Without gain
 
