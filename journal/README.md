@@ -8,6 +8,7 @@ commit that it names; [the manual](../README.md#documentation) describes today's
 
 - [One control law for links and access links](rate_controller.md)
 - [Reserving room for a reply](reply_reservation.md)
+- [The remaining misses of P4](remaining_p4_misses.md)
 - [Reordering, and loss of whole batches](reordering.md)
 - [Kernel shapers, varying links and Wi-Fi](shapers_and_wireless.md)
 - [Starting behind a shaper](startup_behind_shapers.md)

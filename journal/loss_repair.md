@@ -32,3 +32,25 @@ is in doubt.
 - **A link's own losses show how bursty its path is.** A burst is shared with other links' packets, so
   paced bulk sees mostly single losses, while a flight sent back to back loses a run. Measuring the
   continuation only on adjacent packets took the bursty two-relay case from 2.10 to 1.08.
+- **Copies on the standby are coded like any flight.** They arrived one at a time, and each closed a block
+  of its own: one copied reply took 30 packets, and overflowed the downlink. The block now stays open
+  while the other circuit has data.
+
+## A lower residual loss
+
+`head_of_line` had a p99.9 of 1.08 in a measurement of 0.1.0, and later 2.09. That was no regression. About 0.15%
+of its requests need a retransmission, so the percentile is either value by chance: in the simulator, 4 of
+8 labels have 2.1 with 0.1.0, and 3 of 8 at 6d83e71.
+
+| Residual loss of 0.03% | `head_of_line`: p99.9 at goodput ratio | `shared_core`: goodput ratio |
+|---|---|---|
+| Nowhere | 1.04 or 2.1 at 0.875 | 0.886 |
+| Where the trains' rate times the round trip is 600 KB | 1.08 at 0.863 | 0.877 |
+| The same for the link's own rate | Real daemons on a busy machine: 1.10-1.32 on five of six labels, at 0.838-0.856 | 0.885 |
+| **And only under 7% of interactive load** | As without, at 0.878 | |
+
+The targets are a goodput ratio of 0.85 and a p99.9 of 2.3, so `head_of_line` cannot afford the third repair
+packet. `long_haul` can: its mean p99.9 falls from 1.40 to 1.16 at the same goodput.
+
+At 0.15%, a run of 200 requests has its p99 at two round trips with a probability of 0.4%, one of 199
+with 4%, and one of 99, whose p99 is its maximum, with 14%. These follow from the binomial distribution.

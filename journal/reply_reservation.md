@@ -46,5 +46,5 @@ have come first.
 
 The remaining misses have no common cause: homes under 10 Mbit/s whose buffer holds less than two
 replies, replies paced for a 3 ms buffer, a narrow home as the best relay, two losses in one request,
-and the timers of one recovery on a 20 ms path. Reply slots, which make senders take turns into a small
-buffer, were not built. Servers that take time are covered by the predictor's unit test only.
+and the timers of one recovery on a 20 ms path. [remaining_p4_misses.md](remaining_p4_misses.md) continues
+from there.

@@ -1,0 +1,82 @@
+# The remaining misses of P4
+
+## Problem
+
+With reservations, 11-14% of generated meshes still missed P4, against a target of 5%. Each slow request of the missing meshes
+among seeds 1-400 was attributed to its largest excess. The largest class was overflow, mostly at homes with a 3 ms buffer.
+
+All figures are simulated, with 10 KB replies. The sets used for tuning came from seeds 1-1200. A change of timing alone moves a
+count of 25 by about 4, so only large differences below mean anything.
+
+## Result
+
+**The tuned seeds improved, and fresh ones did not miss less often.** Requests that lose a packet got faster; the others did not.
+
+| Seeds | Build | P4 misses | Without loss | With loss | p90 of the p99 ratio | Goodput ratio |
+|---|---|---|---|---|---|---|
+| 1-300, tuned on | 6d83e71 | 37 | 17 | 26 | 1.77 | 0.875 |
+| | a674404 | 23 | 14 | 16 | 1.64 | 0.871 |
+| 2001-2400 | 6d83e71 | 48 | 22 | 34 | 1.63 | 0.871 |
+| | a4beb62 | 47 | 28 | 25 | 1.63 | 0.870 |
+| 3001-3400 | 6d83e71 | 43 | 27 | 30 | 1.76 | 0.874 |
+| | a674404 | 43 | 25 | 25 | 1.70 | 0.871 |
+
+The later builds also have other changes to startup, pacing and batching, whose part was not separated.
+
+## The receiver was blind to overflow
+
+The downlink's controller reacts to a standing queue, which a 3 ms buffer cannot hold. It either never learned the capacity, or
+probed above it for most of the run. A policer's bucket was then always empty. On 87 slow meshes with such a home:
+
+| Variant | P4 misses | Geometric mean p99 | Goodput ratio |
+|---|---|---|---|
+| Before | 25 | 1.45 | 0.847 |
+| Oracle: a fixed limit 5-6% below the true capacity | 12 | 1.30 | 0.847 |
+| The rate between queued packets up to three apart | 19 | 1.40 | 0.826 |
+| **The rate between adjacent queued packets, during loss** | 15 | 1.34 | 0.836 |
+| The same, with 6 points of loss added for repair | 9 | 1.31 | 0.826 |
+| The same, but added only without a token bucket; 3% headroom | 15 | 1.35 | 0.837 |
+| **And bursts at no less than 70% of the capacity** | 11 | 1.32 | 0.840 |
+| Instead, repair sized from the loss of interactive packets alone | 16 | 1.39 | 0.835 |
+| Instead, replies paced at a policer's rate | 16 | 1.36 | 0.828 |
+
+With replies of 1-20 KB in half of the homes, the final version has 20 misses at 0.850, against 25 at 0.858. If servers also take
+0-10 ms, reservations and slots together gain little: 21 misses against 25, at the same mean.
+
+**Wrong guess: a rate that matches the trains' is the downlink's.** It can be a home relay's shallow uplink. That capped a
+163 Mbit/s home at 6.5, and the mesh's goodput ratio fell from 0.89 to 0.54. Packets of another link must now wait too, and a lone
+measurement lasts 2 s. On 80 wide meshes the estimator then moved no goodput ratio by over 0.04.
+
+A capacity that expired after 30 s cost a second of lost replies each time, which showed at p99. It now lasts up to 2 minutes.
+
+## Other attempts
+
+| Change | Effect alone | Kept |
+|---|---|---|
+| Reply slots on every slow downlink | 35 misses of 313 against 34, and more meshes above 1.4. A reply sent at three times the rate has left before its pause starts | Only behind a shallow buffer, where the gain is within the noise too |
+| No threefold burst rate | 33 of 72 against 27 | No |
+| That rate for one reply's worth only, measured together with the nearest last hop | 19 misses with loss of 313 against 25 | Yes |
+| [Nearest last hop](nearest_last_hop.md), even through a full office | 19 of 72 against 24, but 14 of 41 against 12; lowest share 0.01 lower | No |
+| An overload must last 1 s; hold-down at 10%; a home relays requests up to 70% (now 60%) | 24 of 72 against 26 | Yes: one 140 ms queue in a home's own uplink had cost it the best relay for the rest of the run |
+| A loss estimate that falls quickly after an episode | 13 of 143 against 14 | No |
+| A new loss estimate once a policer's rate is known | Goodput ratio 0.01 higher, but 11 of 46 against 6 | No |
+| One more repair packet everywhere | 30 of 313 against 33; goodput ratio 0.008 lower | [Only where cheap](loss_repair.md#a-lower-residual-loss) |
+
+## What still misses
+
+The 47 meshes of seeds 2001-2400; six miss both conditions.
+
+| Cause | Without loss | With loss |
+|---|---|---|
+| The best route crosses a narrow home, which queues or overflows | 8 | 9 |
+| Requests take a longer route; in the three cases read, to avoid such a home | 7 | 1 |
+| Replies queue in a slow downlink, on round trips of 22-43 ms | 8 | |
+| The requester's uplink queues, four times behind a token bucket | 5 | 1 |
+| A small buffer overflows | | 10 |
+| A retransmission takes too long on a short path | | 4 |
+
+Home relays are now the largest class, and have no reservations. Six of the eight downlink misses are within 6% of their limit.
+In the traces read, the bulk sender was further away than the server, so its gap came late.
+
+The p90 target of 1.4 leaves no room for bulk: without any, the same meshes have a p90 of 1.40. The floor assumes the best route
+even where that crosses a 6 Mbit/s home and the requests alone are 3-6 Mbit/s.
