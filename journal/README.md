@@ -12,6 +12,7 @@ commit that it names; [the manual](../README.md#documentation) describes today's
 - [Reordering, and loss of whole batches](reordering.md)
 - [Kernel shapers, varying links and Wi-Fi](shapers_and_wireless.md)
 - [Starting behind a shaper](startup_behind_shapers.md)
+- [Stalls of the host](host_stalls.md)
 - [Pulling through the nearest office](nearest_last_hop.md)
 - [Which congestion controller](controller_choice.md)
 - [The comparison controllers](comparison_controllers.md)
@@ -49,6 +50,7 @@ commit that it names; [the manual](../README.md#documentation) describes today's
 - [Stable overload](overload_stability.md)
 - [The collapse of a large office](office_collapse.md)
 - [Many uploaders into one downlink](many_uploaders.md)
+- [Batching bulk when CPU time is short](bulk_batching.md)
 - [Interactive overload (P5)](overload.md) (0.1.0)
 - [CPU time per packet and per wake-up](cpu_per_packet.md)
 - [The CPU time of a large office](large_office.md)

@@ -218,4 +218,4 @@ second the CPU time that sending without GSO costs. Neither was confirmed, so no
 | Virtual cores wait 20-33% of the time; 6 runs | 0.10-0.36 | 0.09-0.39 | 0.09-0.34 | 0.11-0.50 | Not run |
 
 The last row is as low without the throttle. Stalls of the emulator or a daemon probably reach the rate
-controller as queueing delay. The next step is to model such stalls in the simulator, beside 0.1.0.
+controller as queueing delay. [Stalls of the host](host_stalls.md) has the causes, which were found later.
