@@ -229,9 +229,13 @@ int EgressScheduler::ServePort(EgressPort::PriorityQueue& queue) {
                              ? weight * GetBulkQuantum()
                              : std::numeric_limits<double>::infinity();
   // A new pull passes through this priority, which its link must not take for a large message.
-  while (queue.priority == Priority::kLargeMessage && !queue.sources.IsEmpty() &&
-         !queue.sources.GetFront().HasPacket()) {
-    queue.port.RemoveSource(queue.sources.GetFront());
+  while (queue.priority == Priority::kLargeMessage && !queue.sources.IsEmpty()) {
+    // HasPacket() may activate another source, which can become the front.
+    PacketSource& source = queue.sources.GetFront();
+    if (source.HasPacket()) {
+      break;
+    }
+    queue.port.RemoveSource(source);
   }
   int packet_count = 0;
   size_t byte_count = 0;

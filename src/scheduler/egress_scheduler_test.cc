@@ -86,7 +86,15 @@ class TestSource final : public PacketSource {
     Activate();
   }
 
-  bool HasPacket() override { return packet_count_ > 0; }
+  // Makes each call of HasPacket() activate `successor`.
+  void SetSuccessor(TestSource& successor) { successor_ = &successor; }
+
+  bool HasPacket() override {
+    if (successor_ != nullptr) {
+      successor_->Activate();
+    }
+    return packet_count_ > 0;
+  }
   void WritePacket(OutgoingPayload& payload) override {
     --packet_count_;
     log_ += name_;
@@ -99,6 +107,7 @@ class TestSource final : public PacketSource {
   char name_;
   int packet_count_;
   double weight_;
+  TestSource* successor_ = nullptr;
 };
 
 class EgressSchedulerTest : public testing::Test {
@@ -122,6 +131,19 @@ class EgressSchedulerTest : public testing::Test {
   TestPort other_port{scheduler};
   std::string log;
 };
+
+// The successor has had less service, so it goes to the front of the queue.
+TEST_F(EgressSchedulerTest, SourceThatActivatesAnotherWhenPolledIsRemoved) {
+  TestSource source(port, Priority::kLargeMessage, log, 'a', 1);
+  Poll();
+  TestSource successor(port, Priority::kLargeMessage, log, 'b', 0);
+  source.SetSuccessor(successor);
+  source.Activate();
+  const TestSource bulk(port, Priority::kBulk, log, 'c', 1);
+  Poll();
+
+  EXPECT_EQ(log, "ac");
+}
 
 TEST_F(EgressSchedulerTest, PrioritiesAreStrictAcrossPorts) {
   const TestSource bulk(port, Priority::kBulk, log, 'b', 2, 1000);
