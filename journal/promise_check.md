@@ -1,6 +1,116 @@
 # Promise check
 
-## The check of 0.2.0
+## The second check of 0.2.0
+
+A model that wrote none of the product listed the promises, tested the checkers against faulty daemons, and ran
+the campaigns on the changing code and then on commit **6874b62**. It did write the emulator's changes and the fix
+of the hang below, which has had no second reader. The machine has 32 cores, and its load average was 20 to
+100. The scripts that vary the campaigns are not in the repository.
+
+### Promises and their checks
+
+| Promise | Checked by | Fault planted in the real daemon | Reports |
+|---|---|---|---|
+| P1: the same bytes, in order | `integrity` | A bit flipped in a stream's buffer | 92 |
+| P1: no false end of file, even after SIGKILL | `clean_end` | Sockets that close without a reset | 890 |
+| P1: saved only after the receiver's commit | `commit` | Reading commits | 808 |
+| P2: resumption within 3 s | `resume_time` | A sleep of 3.1 s | 4 |
+| P2: failures are explicit, timely and only without a route | `termination`, `failure_time`, `availability` | A wrong error; the other two only in `CheckerTest` | 60 |
+| P3: at most one delivery, also with `SERVICE.any` | `at_most_once` | Streams leave a silent office | 71 and 59 |
+| P3: a retry is safe when the error says so | `safe_retry` | A wrong `peer_may_have_data` | 4 |
+| `SERVICE.any` works 1 s after an office fails, or fails in 3 s | The checker, and a separate script | Only in `AnycastCheckerTest` | |
+| P4 and P5 | The load generator, on the networks below | None | |
+| `get` returns one version, and `--delete` keeps excluded files | `one_version`, `current_version` | No check of a tree's version | **0**, then 1 |
+| A `put` acts at most once, and never overwrites a later one | `put_order` | [0.1.0](command_fault_testing.md) | |
+| A revoked member has no access | `revoked_access` | Revocations ignored | 465 |
+| Tokens keep their limit, and names are unique | `token_uses`, `revoked_token`, `unique_name` | One use too many | 34 |
+
+The campaign for transfers only ever replaced trees as a whole, so it missed its planted fault. It now also edits
+a tree in place and fetches it with `--delete`. That found nothing with 200 files, and one violation in ten rounds with
+1,000, so it is still a weak test. A daemon that neither kept a standby nor replaced its broken interactive route
+also passed, presumably because other circuits took over.
+
+The stream campaign ran on its own network and on variants: links of 5 and 8 Mbit/s with 170 to 250 ms and 3% loss,
+NAT, 24 homes, a fast direct path, messages of up to 1 MB, and twenty times the requests. SIGTERM was added to its
+faults, and `unknown_service`, `unknown_node` and `denied` always counted as violations.
+
+### Violations found
+
+Before 6874b62 there were 40 runs with 5,250 faults for streams, and 5 with 400 for transfers and membership.
+
+| Finding | Found by | Outcome |
+|---|---|---|
+| **A node hung in an endless loop** | `--wide --seed 7132639` never ended | Polling a circuit for a large message activated another one, which the scheduler then removed instead of the first. Present since 45fa054; fixed by 492722b |
+| A home without stored records answered `unknown_service` for `SERVICE.any`, just after its start | 9 streams. The checker excuses any error in those 3 s | Fixed; none since |
+| A pull stalled for 4.0 s after its office's outage | The slow network | Fixed by a stall timer; `--continuous` simulates that network |
+| A request waited 3.02 s after its home's pause of 15 s | The same, with NAT | Not seen again |
+| `ReadModerator` converts an infinite duration to an integer | Daemons built with UBSan | Harmless on x86-64, where the negative result leads to the intended branch |
+
+### Results
+
+| Check | Size | Result |
+|---|---|---|
+| `vantage-fault-sim --seed 7110000 --count 4000` | 35,867 faults | No violation; longest stall 2.39 s |
+| `--anycast --seed 7120000 --count 3000` | 29,147 faults | **7122358:** a stream that opened while its home dropped large packets completed after 5.3 s, instead of failing in 3 |
+| `--wide --seed 7130000 --count 3000`, on 492722b | 46,388 faults | **7132723, 7132821:** stalls of 3.35 and 3.84 s. **7131131:** an accepted stream got `unreachable` from a cut of 5.1 s |
+| `--lossy-uplink --seed 7140000 --count 2000` | 8,000 faults | No violation; 1.28 s |
+| `--continuous --seed 7150000 --count 2000` | 23,173 faults | **7150695, 7151132:** stalls of up to 3.79 and 3.03 s. **7150922:** `unreachable` although a route existed |
+| Real daemons, 12 runs | 2,040 faults, 266,154 streams | **One request waited 3.06 s**, and two were reported as late; see below |
+| The same overloaded or on one core, without time limits | 480 faults, 618,860 streams | No violation |
+| `fault_injection.commands --rounds 30`, seeds 7210 and 7211 | 227 faults, 4,145 transfers, 2,008 joins, 344 revocations | No violation |
+| Daemons under ASan and UBSan, with that conversion avoided, without time limits | 437 faults, 408,605 streams, 1,244 transfers | No finding |
+| Real daemons again, with the fix of the hang | 614 faults, 393,945 streams, 1,386 transfers | No violation; 2.37 s |
+
+The request of 3.06 s opened 1.6 s after a cut of its office had ended, while relays failed. Some of its neighbours
+took 0.12 s and two took 2.5 s, so a busy machine does not explain it. The cause is unknown.
+
+Two streams to `SERVICE.any` failed only after 10 s. Their offices were killed or cut off 0.05 and 0.4 s after they
+opened. Probably the daemon had accepted them and its application had not, which the documentation allows and the history
+cannot show.
+
+P4 was measured beside pulls and a push, as p99 in round trips of 10 KB requests:
+
+| Route | Three runs | Goodput ratio |
+|---|---|---|
+| Direct, 40 ms, 2 s buffer | 1.20, 1.17, 1.19 | 0.93 |
+| The same on cores with a load average of 100 | 1.49, **1.80**, **1.68** | 0.89-0.91 |
+| Relayed, 90 ms | 1.18, 1.17, 1.24 | 0.88-0.90 |
+| The same with 1.5% loss per hop | 1.29, 1.30, 1.28; the slowest request 2.44 | 0.82-0.83 |
+| Direct, 80 ms, pulls from up to four offices | 1.24, 1.24, 1.25 | 0.82-0.83 |
+
+Overloads were Poisson 10 KB transfers for 12 s on a 10 Mbit/s bottleneck without loss. Lateness is the time of the
+slowest refusal beyond the round trip, and its limit is 100 ms.
+
+| Bottleneck | Load; round trip, ms | Lateness in the first second; later, ms | p99 / floor from 1 s | Slowest accepted, s | Served per second |
+|---|---|---|---|---|---|
+| A home's downlink | 6; 80 | 0; 60 | 1.25, 1.20, 1.20 | 2.0 | 85 |
+| The same with 8 servers | 6; 40 | 0; 0 | 1.48, 1.32, 1.47 | 1.7 | 81-85 |
+| An office's uplink, 6 homes | 6; 200 | **273**; 39 | 1.12, 1.16, 1.12 | 2.4 | 67-79 |
+| An office's downlink, 12 homes that upload | 4; 40 | 0; 0 | 1.43, 1.41, **1.51** | 1.5 | 57-62 |
+| The same | 6; 200 | 0; 0 | 1.16, 1.16, 1.20 | 2.5 | 78-80 |
+| An office's core, shared with three busy loops; six runs | 4,000 a second; 80 | **428**; 81 | **1.66-5.05** | 1.0 | 400-1,618 |
+
+In three of the last six runs, one to three requests also failed over 3 s after the overload. The two that served
+under 500 a second ran while the whole machine was saturated.
+
+### Review of the changed tests
+
+Every edit from 6d83e71 to 6874b62 to the existing fault tests, simulator tests, process tests and checkers was read. No
+fault test has a weaker limit, timing, workload or seed, and no test is disabled.
+
+| Change | Assessment |
+|---|---|
+| `BulkRoutingTest.PushDoesNotTakeTheRoutesOfAPull` | **Weaker:** it looks 1.5 s after the push starts instead of 17 s, before the push's own trials |
+| `LoadMonitorTest` | **Weaker:** one recovery gets 7 s instead of 6, and bulk slows in proportion at 16 ms of delay instead of 8 |
+| `PeerLoadTest`, `BandwidthForecasterTest`, `TokenBucketModelTest` | Their inputs follow the changed mechanisms |
+| `LargeReplyTest.RepliesAreSlowWithoutPreemption` | New; its bound was then lowered from 2 to 1.5 |
+| The checker's rule for `SERVICE.any`; the cases `Uploads` and `BesideAnotherOffice` | Stricter |
+| `--wide` never drops an endpoint's large packets | It leaves out a known miss of P2, which [guarantees.md](../docs/guarantees.md) lists |
+
+Not checked: more than 30 nodes on this commit, power loss, address changes on real daemons, `ca cancel`, the
+proxy and UDP forwards.
+
+## The first check of 0.2.0
 
 A model that wrote none of the code checked streams, transfers and membership from outside, on real daemons,
 with its own clients and checkers. It then fixed what it found, so those fixes have had no second reader.

@@ -42,10 +42,11 @@ INSTANTIATE_TEST_SUITE_P(Seeds, RegressionSeedTest,
                                          703014, 810736, 812789, 813605, 815018, 931151),
                          testing::PrintToStringParamName());
 
-// The seeds from 100 have exposed a bug. journal/late_peer_failover.md has the causes.
+// The seeds from 100 have exposed a bug. journal/late_peer_failover.md and journal/promise_check.md
+// have the causes.
 TEST(WideFaultsTest, KeepsEveryPromise) {
   for (const uint64_t seed :
-       {1, 2, 3, 4, 5, 6, 7, 8, 100, 103, 282, 286, 1497, 1948, 1996, 3062, 7510}) {
+       {1, 2, 3, 4, 5, 6, 7, 8, 100, 103, 282, 286, 1497, 1948, 1996, 3062, 7510, 7132639}) {
     for (const checker::Violation& violation : RunWideFaults(seed).verdict.violations) {
       ADD_FAILURE() << "vantage-fault-sim --wide --seed " << seed << ": " << violation.ToString();
     }
