@@ -51,8 +51,13 @@ std::optional<Instant> ReadModerator::ScheduleBatchRead(Instant now, size_t byte
                                                         const BatchGrid& grid) {
   read_rate_.Add(now, static_cast<double>(byte_count));
   last_data_time_ = byte_count > 0 ? now : last_data_time_;
-  const Duration fill_time = read_rate_.GetRate(now).GetTransferTime(kMaxBatchSize);
-  if (now - last_data_time_ > kIdleTimeout || fill_time < kMinInterval) {
+  const Bandwidth rate = read_rate_.GetRate(now);
+  // At a rate near zero the fill time would overflow.
+  if (now - last_data_time_ > kIdleTimeout || rate.ToBytesPerSecond() < 1) {
+    return std::nullopt;
+  }
+  const Duration fill_time = rate.GetTransferTime(kMaxBatchSize);
+  if (fill_time < kMinInterval) {
     return std::nullopt;
   }
   const bool reads_each_tick =

@@ -83,6 +83,7 @@ TEST(ReadModeratorTest, OnTheBatchGridALargeMessageWaitsOneTickAndIdlenessStopsT
   grid.SetActive(true);
   ReadModerator moderator;
   const Instant now(1s);
+  EXPECT_EQ(moderator.HandleRead(now, 0, grid), std::nullopt);
   moderator.HandleLargeMessageRead(now);
   EXPECT_EQ(moderator.HandleRead(now, kPacketSize, grid), now + BatchGrid::kTick);
   EXPECT_EQ(moderator.HandleRead(now + 100ms, 0, grid), std::nullopt);
