@@ -219,3 +219,35 @@ second the CPU time that sending without GSO costs. Neither was confirmed, so no
 
 The last row is as low without the throttle. Stalls of the emulator or a daemon probably reach the rate
 controller as queueing delay. [Stalls of the host](host_stalls.md) has the causes, which were found later.
+
+## 6874b62 against release 0.1.0
+
+The same method, on seeds 201 to 203. The virtual cores waited for the host for 157, 8 and 7 s in the runs of
+0.1.0, and for 294, 3 and 8 s in the others. The first run of 0.1.0 seems to have been disturbed only in its
+second half, from `herd` and `relay_failure` on, so the two first runs do not compare. `relay_failure` is back:
+[stalls had faked token buckets](host_stalls.md).
+
+| Scenario | 0.1.0: 201 | 202 | 203 | 6874b62: 201 | 202 | 203 |
+|---|---|---|---|---|---|---|
+| `bufferbloat` | 1.11, 0.893 | 1.11, 0.890 | 1.11, 0.888 | 1.66, 0.867 | 1.10, 0.901 | 1.13, 0.899 |
+| `head_of_line` | 1.06, 0.893 | 1.06, 0.891 | 1.06, 0.893 | 1.38, 0.855 | 1.05, 0.878 | 1.06, 0.877 |
+| `long_haul` | 1.02, 0.906 | 1.02, 0.905 | 1.02, 0.909 | 1.16, 0.865 | 1.02, 0.898 | 1.02, 0.892 |
+| `detour` | 1.09, 0.895 | 1.10, 0.890 | 1.10, 0.893 | 1.49, 0.743 | 1.09, 0.879 | 1.12, 0.873 |
+| `churn` | 1.26, 0.872 | 1.24, 0.859 | 1.27, 0.874 | 2.44, 0.850 | 1.35, 0.869 | 1.29, 0.864 |
+| `slow_link` | 1.21, 0.891 | 1.24, 0.892 | 1.21, 0.891 | 1.35, 0.855 | 1.25, 0.898 | 1.22, 0.888 |
+| `herd` | 2.30, 0.716 | 1.19, 0.887 | 1.30, 0.857 | 1.32, 0.846 | 1.19, 0.881 | 1.20, 0.889 |
+| `last_mile` | 1.25, 0.908 | 1.21, 0.904 | 1.26, 0.906 | 2.20, 0.825 | 1.20, 0.897 | 1.22, 0.897 |
+| `household` | 4.27, 0.860 | 4.26, 0.872 | 4.27, 0.867 | 4.31, 0.841 | 4.27, 0.880 | 4.27, 0.896 |
+| `rate_drop` | 1.34, 0.875 | 1.21, 0.884 | 2.24, 0.884 | 1.97, 0.865 | 1.23, 0.881 | 1.90, 0.877 |
+| `relay_failure` | 2.30, 0.769 | 1.16, 0.865 | 1.12, 0.876 | 1.36, 0.793 | 1.11, 0.842 | 1.13, 0.862 |
+| `reordering` | 1.77, 0.156 | 3.12, 0.300 | 1.78, 0.055 | 1.54, 0.813 | 1.22, 0.906 | 1.25, 0.904 |
+| `shaper` | 6.10, 0.867 | 5.13, 0.868 | 5.24, 0.866 | 1.40, 0.853 | 1.09, 0.877 | 1.10, 0.868 |
+| `shared_core` | 1.72, 0.706 | 1.75, 0.702 | 1.72, 0.732 | 1.13, 0.877 | 1.13, 0.876 | 1.12, 0.879 |
+| `large_replies` | 4.26, 0.937 | 3.79, 0.938 | 4.21, 0.938 | 1.40, 0.898 | 1.29, 0.914 | 1.32, 0.914 |
+| `wireless` | 2.41, 0.596 | 2.70, 0.604 | 2.84, 0.522 | 2.39, 0.635 | 2.45, 0.654 | 2.49, 0.648 |
+| `shared_cpu` | 6.65, 0.316 | 3.89, 0.546 | 5.04, 0.424 | 1.81, 0.567 | 1.82, 0.544 | 1.59, 0.604 |
+| `shapers/first_transfer` | 26.80, 0.912 | 31.22, 0.916 | 25.57, 0.916 | 4.97, 0.829 | 3.65, 0.854 | 2.85, 0.863 |
+
+Against 5d3af91, on other seeds: Wi-Fi has more goodput and a longer p99 (2.45 at 0.65, from 2.01 at 0.59), and so
+has `shared_cpu` (1.81 at 0.57, from 1.50 at 0.44). Of 1,000 wide meshes, 27 instead of 18 are worse than
+`ledbat_delay_only`, while their p90 fell from 2.43 to 2.23.
