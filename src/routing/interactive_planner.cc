@@ -41,6 +41,9 @@ constexpr Duration kOverloadedPeerRaceDelay = 1s;
 // Once the route has left a packet unanswered for this long, one race of kRaceWidth waits neither
 // for that nor for the retry budget. Relays limit the circuits that reach a late peer.
 constexpr Duration kMaxFullRaceDelay = 1700ms;
+// A race during an endpoint's outage fails, and link probes can then consume the whole retry budget
+// until the peer's lateness expires. So a second such race follows, after the same delay.
+constexpr int kMaxOverdueRaceCount = 2;
 
 }  // namespace
 
@@ -88,7 +91,8 @@ void InteractivePlanner::Update(bool has_been_used) {
   current = circuits_.Find(route_);
   if (current->IsWorking()) {
     race_interval_ = kMinRaceInterval;
-    has_raced_fully_ = false;
+    last_full_race_time_ = kDistantPast;
+    overdue_race_count_ = 0;
     OpenTrials(*current);
     CheckDirectPath();
   } else {
@@ -325,8 +329,8 @@ void InteractivePlanner::RaceCandidates() {
   const Instant silence_start =
       std::ranges::min_element(circuits_.GetCircuits(), {}, &TrackedCircuit::unanswered_since)
           ->unanswered_since;
-  const bool is_overdue =
-      !has_raced_fully_ && now - kMaxFullRaceDelay >= silence_start && IsActive();
+  const bool is_overdue = overdue_race_count_ < kMaxOverdueRaceCount && IsActive() &&
+                          now - kMaxFullRaceDelay >= std::max(silence_start, last_full_race_time_);
   if ((now < next_race_time_ && !is_overdue) || circuits_.GetStreamCount() == 0 ||
       std::ranges::any_of(circuits_.GetCircuits(), [&](const TrackedCircuit& circuit) {
         return (circuit.IsWorking() && !circuit.is_suspected) ||
@@ -341,7 +345,8 @@ void InteractivePlanner::RaceCandidates() {
     return;
   }
   const bool is_full = is_overdue || IsRouteUrgent();
-  has_raced_fully_ = has_raced_fully_ || is_full;
+  last_full_race_time_ = is_full ? now : last_full_race_time_;
+  overdue_race_count_ += is_overdue ? 1 : 0;
   next_race_time_ = now + context_.control.DrawInterval(race_interval_);
   race_interval_ = std::min(Scale(race_interval_, 1.3), kMaxRaceInterval);
   const std::vector<RouteCandidate> candidates = SelectRaceCandidates(is_full ? kRaceWidth : 1);

@@ -67,8 +67,10 @@ class InteractivePlanner {
   Instant next_race_time_ = kDistantPast;
   Duration race_interval_;
   bool was_race_empty_ = false;
-  // The present outage has had a race of several candidates.
-  bool has_raced_fully_ = false;
+  // Of the present outage: the last race of several candidates, and the number of races that were
+  // exempt from the retry budget.
+  Instant last_full_race_time_ = kDistantPast;
+  int overdue_race_count_ = 0;
 };
 
 }  // namespace vantage

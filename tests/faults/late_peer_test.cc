@@ -1,6 +1,7 @@
 // P2 while a peer counts as late, which lengthens timeouts and rations retries.
 
 #include "fault_simulation/packet_replayer.h"
+#include "fault_simulation/random_run.h"
 #include "relayed_mesh.h"
 
 namespace vantage::testbed {
@@ -40,6 +41,13 @@ TEST(LatePeerTest, StreamResumesWhenDirectPathFailsDuringPeakOfLateness) {
           << "lateness_ms=" << ToMilliseconds(lateness) << " request_size=" << script.request_size
           << " stall_s=" << ToSeconds(verdict.longest_stall);
     }
+  }
+}
+
+// In this seed the first race fails during the client's outage, and the peer then becomes late.
+TEST(LatePeerTest, SecondRaceDoesNotWaitForRetryBudget) {
+  for (const checker::Violation& violation : RunWideFaults(7132821).verdict.violations) {
+    ADD_FAILURE() << violation.ToString();
   }
 }
 
