@@ -259,3 +259,15 @@ seeds are fresh, and ran on three commits from b16f18b to 6db78c1.
 The directed tests in `tests/faults`, without those of overload and narrow fallbacks, also ran on 12 other seeds.
 No promise was violated. `StreamsResumeOnStandby` exceeded its 1 s on two of them, by up to 0.16 s, and
 `OfficeStopsProbingCircuitsThatTheOpenerHasDropped` counted 8 and 22 notices instead of 3. Neither was traced.
+
+## Rare misses of P2 with `--wide` and `--anycast`
+
+- **7132821, a stall of 3.84 s; now 1.43 s.** The only race that was exempt from the retry budget ran during the
+  client's own outage. The peer then became late, and no race got the budget, which link probes and reconnections
+  also use, until the lateness expired. An outage now has up to two exempt races, each 1.7 s after the last full one.
+- **7122358, a new stream without a route stayed open for 5.3 s.** The handshake header made two packets large.
+  The route dropped them, but the peer recovered them from repair packets of 453 bytes, sent after the handshake,
+  and its acknowledgment verified the stream. Only the size of a packet's plaintext now counts for that.
+- **7132723, a stall of 3.35 s; not fixed.** With a late peer, the client's MTU shrank, the relay failed 0.6 s later,
+  and the standby changed its address 1.4 s after that. This is the documented limit for a second failure. Keeping
+  the short timeout after a failover until a large packet is acknowledged gave 3.64 s.

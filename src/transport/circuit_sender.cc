@@ -464,7 +464,8 @@ void Circuit::FinishPacket(PacketBuilder& builder, OutgoingPayload& payload) {
   const Instant now = runtime_.GetNow();
   const size_t size = payload.writer.GetSize();
   const bool was_idle = sent.GetBytesInFlight() == 0;
-  sent.AddPacket(now, size, builder.is_tracked, std::move(builder.record));
+  sent.AddPacket(now, size, builder.frames.GetSize(), builder.is_tracked,
+                 std::move(builder.record));
   // A packet that draws no acknowledgment should not draw a link report either.
   payload.urgency = builder.is_tracked || IsPaced(builder.priority) ? ReportUrgency::kPrompt
                                                                     : ReportUrgency::kNone;

@@ -85,7 +85,7 @@ class SentPacketsTest : public testing::Test {
 
   void Send(Duration time, int packet_count = 1) {
     for (int index = 0; index < packet_count; ++index) {
-      sent.AddPacket(kStart + time, kSize, true, {});
+      sent.AddPacket(kStart + time, kSize, kSize, true, {});
     }
   }
 
@@ -106,9 +106,16 @@ class SentPacketsTest : public testing::Test {
   SentPackets sent{false};
 };
 
+TEST_F(SentPacketsTest, HeaderDoesNotCountTowardsLargeDelivery) {
+  sent.AddPacket(kStart, kSize, kLargePacketSize - 1, true, {});
+  sent.AddPacket(kStart, kSize, kLargePacketSize, true, {});
+  EXPECT_EQ(Acknowledge(50ms, 0, 1).value().newest_large_send_time, kDistantPast);
+  EXPECT_EQ(Acknowledge(50ms, 0, 2).value().newest_large_send_time, kStart);
+}
+
 TEST_F(SentPacketsTest, AckCountsOnceAndMustNotCoverAnUnsentPacket) {
   Send(0ms, 3);
-  sent.AddPacket(kStart, kSize, false, {});
+  sent.AddPacket(kStart, kSize, kSize, false, {});
   EXPECT_FALSE(Acknowledge(50ms, 0, 5));
   EXPECT_EQ(sent.GetBytesInFlight(), 3 * kSize);
 
@@ -185,7 +192,7 @@ TEST_F(SentPacketsTest, DeclareAllLostHandsFramesBackToTheStreams) {
   ByteWriter writer(MutableByteView{packet});
   SentFrames record;
   streams.WriteFrames(Priority::kUrgent, writer, record);
-  sent.AddPacket(kStart, kSize, true, record);
+  sent.AddPacket(kStart, kSize, kSize, true, record);
   ASSERT_FALSE(streams.HasData(Priority::kUrgent));
 
   sent.DeclareAllLost(streams);

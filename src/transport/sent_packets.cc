@@ -18,9 +18,11 @@ constexpr size_t kMaxLostPacketCount = 1024;
 
 }  // namespace
 
-void SentPackets::AddPacket(Instant now, size_t size, bool is_tracked, SentFrames frames) {
+void SentPackets::AddPacket(Instant now, size_t size, size_t plaintext_size, bool is_tracked,
+                            SentFrames frames) {
   PushGrowing(packets_, {now, now, delivered_bytes_, static_cast<uint16_t>(size),
-                         is_tracked ? State::kInFlight : State::kUntracked, std::move(frames)});
+                         is_tracked ? State::kInFlight : State::kUntracked,
+                         plaintext_size >= kLargePacketSize, std::move(frames)});
   if (is_tracked) {
     bytes_in_flight_ += size;
     data_packet_count_ += size >= kDataPacketSize ? 1 : 0;
@@ -68,7 +70,7 @@ std::optional<SentPackets::AckResult> SentPackets::HandleAck(Instant now, const 
         result.acked_bytes += packet.size;
         result.newest_acked_send_time = packet.send_time;
         result.max_acked_size = std::max<size_t>(result.max_acked_size, packet.size);
-        if (packet.size >= kLargePacketSize) {
+        if (packet.has_large_plaintext) {
           result.newest_large_send_time = packet.send_time;
         }
         if (number < previous_end) {

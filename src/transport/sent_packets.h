@@ -35,7 +35,8 @@ class SentPackets {
     // Of tracked packets.
     size_t acked_bytes = 0;
     Instant newest_acked_send_time = kDistantPast;
-    // The same among large packets.
+    // The same among packets with a large plaintext. The header does not count, because the peer
+    // may have recovered the packet from repair packets that no longer carry the handshake.
     Instant newest_large_send_time = kDistantPast;
     size_t max_acked_size = 0;
     // Set if the highest number in the frame was new.
@@ -55,8 +56,10 @@ class SentPackets {
   explicit SentPackets(bool is_bulk) : is_bulk_(is_bulk) {}
 
   uint64_t GetNextNumber() const { return first_number_ + packets_.size(); }
-  // Only a tracked packet counts as in flight and can be lost.
-  void AddPacket(Instant now, size_t size, bool is_tracked, SentFrames frames);
+  // Only a tracked packet counts as in flight and can be lost. `size` includes the header and the
+  // tag, and `plaintext_size` neither.
+  void AddPacket(Instant now, size_t size, size_t plaintext_size, bool is_tracked,
+                 SentFrames frames);
   // Redundancy for the last `packet_count` packets leaves at `time`, so their loss cannot be known
   // until a round trip after that. No packet's loss is postponed by more than `max_delay`.
   void PostponeLoss(size_t packet_count, Instant time, Duration max_delay = 1h);
@@ -82,6 +85,7 @@ class SentPackets {
     uint64_t delivered_bytes_at_send = 0;
     uint16_t size = 0;
     State state = State::kUntracked;
+    bool has_large_plaintext = false;
     SentFrames frames;
   };
 
