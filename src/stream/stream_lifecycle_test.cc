@@ -214,6 +214,21 @@ TEST(StreamLifecycleTest, FailUnansweredKeepsEstablishedStreams) {
   EXPECT_EQ(multiplexer.GetStreamCount(), 1U);
 }
 
+TEST(StreamLifecycleTest, FailUnansweredKeepsStreamsSentBeforeARouteWorked) {
+  TestStreamPair pair;
+  const StreamsBeforeFailure streams(pair);
+  StreamMultiplexer& multiplexer = *pair.client.multiplexer;
+  multiplexer.RecordWorkingRoute(streams.late_time - 1ns);
+  EXPECT_EQ(multiplexer.GetOldestNewOpenTime(), streams.late_time);
+  multiplexer.FailUnanswered(kTimeoutError);
+  EXPECT_EQ(multiplexer.GetOldestNewOpenTime(), kDistantFuture);
+  pair.RunFor(1s);
+
+  EXPECT_FALSE(streams.sent_early->error);
+  ExpectError(streams.sent_late->error, ErrorCode::kTimeout, /*peer_may_have_data=*/true);
+  ExpectError(streams.unsent->error, ErrorCode::kTimeout, /*peer_may_have_data=*/false);
+}
+
 TEST(StreamLifecycleTest, BulkResumesAlthoughALossIsNeverDetected) {
   TestStreamPair pair;
   pair.Open("test", StreamClass::kBulk).Send(10'000, /*shuts_down=*/true);

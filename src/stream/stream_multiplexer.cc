@@ -144,6 +144,17 @@ Instant StreamMultiplexer::GetOldestUnansweredOpenTime() const {
   return unanswered_.empty() ? kDistantFuture : unanswered_.front().open_time;
 }
 
+void StreamMultiplexer::RecordWorkingRoute(Instant time) {
+  working_route_time_ = std::max(working_route_time_, time);
+  MarkVerified(time);
+}
+
+Instant StreamMultiplexer::GetOldestNewOpenTime() const {
+  const auto oldest =
+      std::ranges::find_if(unanswered_, [this](const UnansweredOpen& open) { return IsNew(open); });
+  return oldest == unanswered_.end() ? kDistantFuture : oldest->open_time;
+}
+
 void StreamMultiplexer::MarkVerified(Instant opened_by) {
   unverified_.RemoveVerified(opened_by, [this](uint64_t stream_id) {
     const Stream* stream = FindStream(stream_id);
@@ -192,8 +203,11 @@ void StreamMultiplexer::FailAll(const Error& error) {
 }
 
 void StreamMultiplexer::FailUnanswered(const Error& error, Instant opened_by) {
-  while (!unanswered_.empty() && unanswered_.front().open_time <= opened_by) {
-    FailStream(*unanswered_.front().stream, error, StreamTable::Notification::kAbort);
+  for (auto entry = unanswered_.begin();
+       entry != unanswered_.end() && entry->open_time <= opened_by;) {
+    if (const UnansweredOpen& open = *entry++; IsNew(open)) {
+      FailStream(*open.stream, error, StreamTable::Notification::kAbort);
+    }
   }
 }
 

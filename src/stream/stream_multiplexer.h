@@ -102,6 +102,11 @@ class StreamMultiplexer {
   // Returns when the oldest local stream was opened for which the peer has sent neither an
   // acknowledgment nor a frame, or kDistantFuture if there is none.
   Instant GetOldestUnansweredOpenTime() const;
+  // Records that a route worked at `time`. The unanswered streams that had sent a frame by then no
+  // longer count as new, so only the stall timeout fails them in a later outage.
+  void RecordWorkingRoute(Instant time);
+  // Like GetOldestUnansweredOpenTime(), for the streams that count as new.
+  Instant GetOldestNewOpenTime() const;
   // A local stream is unverified from its first frame until the application releases it, it or a
   // later stream receives a large packet, or MarkVerified() is called with its open time or later.
   void MarkVerified(Instant opened_by);
@@ -113,7 +118,7 @@ class StreamMultiplexer {
 
   // These set `error.peer_may_have_data` per stream: false only if none of its data ever left.
   void FailAll(const Error& error);
-  // Fails the unanswered streams that were opened at or before `opened_by`. The session goes on.
+  // Fails the new, unanswered streams opened at or before `opened_by`. The session goes on.
   void FailUnanswered(const Error& error, Instant opened_by = kDistantFuture);
   // Lets the streams that have sent no frame move to another peer, if their destination has one.
   void RedispatchUnsent();
@@ -144,6 +149,9 @@ class StreamMultiplexer {
   Result<Stream*> CreateStream(std::string_view service);
   void AttachUnanswered(Stream& stream, Instant open_time);
   void SetOpenTime(Stream& stream, Instant open_time);
+  bool IsNew(const UnansweredOpen& open) const {
+    return open.first_send_time > working_route_time_;
+  }
   void Detach(Stream& stream);
   Stream* FindStream(uint64_t stream_id) const;
   // See StreamDispatcher::TryRecover().
@@ -234,6 +242,7 @@ class StreamMultiplexer {
   uint64_t next_stream_id_ = 1;
   IntrusiveList<UnansweredOpen, &UnansweredOpen::hook> unanswered_;
   UnverifiedStreams unverified_;
+  Instant working_route_time_ = kDistantPast;
 
   // Acceptors only. An ID that is in `used_stream_ids_` and not in `streams_` is closed for good.
   RangeSet used_stream_ids_;

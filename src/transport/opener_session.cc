@@ -179,13 +179,19 @@ Circuit& OpenerSession::OpenCircuit(CircuitNumber number, const Route& route) {
     identity.id = static_cast<CircuitId>(runtime_.GetRandom()());
   } while (context_.circuits.contains(identity.id));
   Circuit& circuit = CreateCircuit(identity, route.empty() ? GetPeer() : route.front());
+  // The standby may have failed too without having timed out yet. Then this probe is the first
+  // packet that can verify the new streams, so it must be large.
+  if (std::max(last_receive_time_, streams_->GetOldestNewOpenTime()) <
+      runtime_.GetNow() - GetVerificationDelay()) {
+    InheritLargePacketDoubt(circuit);
+  }
   circuit.SendProbe();
   return circuit;
 }
 
 void OpenerSession::RemoveCircuit(CircuitNumber number) {
   if (const Circuit* circuit = FindCircuit(number); circuit != nullptr && !IsClosed()) {
-    streams_->MarkVerified(circuit->GetLargeDeliveryTime());
+    RecordWorkingRoutes();
     DestroyCircuit(*circuit);
     SelectCircuits();
   }
@@ -359,6 +365,12 @@ Instant OpenerSession::SendKeepalive() {
   return now + interval;
 }
 
+void OpenerSession::RecordWorkingRoutes() {
+  for (const auto& circuit : circuits_) {
+    streams_->RecordWorkingRoute(circuit->GetLargeDeliveryTime());
+  }
+}
+
 Instant OpenerSession::FailUnreachableStreams() {
   // Where round trips are long, silence shows the failure before the circuits' timeouts do.
   const Instant deadline =
@@ -366,6 +378,7 @@ Instant OpenerSession::FailUnreachableStreams() {
   if (!IsStalled() && runtime_.GetNow() < deadline) {
     return deadline;
   }
+  RecordWorkingRoutes();
   streams_->FailUnanswered(CreateUnreachableError(), runtime_.GetNow() - kOpenTimeout);
   return runtime_.GetNow() + kStallCheckInterval;
 }
@@ -374,9 +387,7 @@ Instant OpenerSession::FailUnreachableStreams() {
 // a large packet that left after its opening is acknowledged. Most streams end before that matters.
 Instant OpenerSession::VerifyNewStreams() {
   const Instant now = runtime_.GetNow();
-  for (const auto& circuit : circuits_) {
-    streams_->MarkVerified(circuit->GetLargeDeliveryTime());
-  }
+  RecordWorkingRoutes();
   streams_->RedispatchUnsent();
   // The lateness of a peer does not excuse a session that has no working route.
   if (!GetLimits().verifies_new_streams && !IsStalled()) {
@@ -397,7 +408,7 @@ Instant OpenerSession::VerifyNewStreams() {
   // never sends its first frame and is not listed. It fails as it would in a stalled session.
   if (open_time <= now - (timeout / 2)) {
     streams_->FailUnanswered(CreateUnreachableError(), now - timeout);
-    open_time = std::min(open_time, streams_->GetOldestUnansweredOpenTime());
+    open_time = std::min(open_time, streams_->GetOldestNewOpenTime());
   }
   if (open_time == kDistantFuture) {
     // A stream that has sent nothing yet is not listed.

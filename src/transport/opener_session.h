@@ -60,6 +60,7 @@ class OpenerSession final : public Session, public RoutedSession {
   Instant FailUnreachableStreams();
   Instant VerifyNewStreams();
 
+  void RecordWorkingRoutes();
   Duration GetVerificationDelay() const;
   Error CreateUnreachableError() const;
   void QueuePolicyUpdate(const Circuit& circuit);

@@ -58,6 +58,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   Circuit& CreateCircuit(const CircuitIdentity& identity, NodeId next_hop);
   // Its unacknowledged frames are sent again. Call SelectCircuits() afterwards.
   void DestroyCircuit(const Circuit& circuit);
+  void InheritLargePacketDoubt(Circuit& circuit) const;
   Circuit* FindCircuit(CircuitNumber number) const;
   // Applies `roles_` to the circuits that work.
   void SelectCircuits();
@@ -129,7 +130,6 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   void ResendFromFormerCircuits(const Circuit* previous_interactive);
   void UpdateStall();
   void PingOtherCircuits();
-  void InheritLargePacketDoubt(Circuit& circuit) const;
   bool IsCongested() const;
   void UpdateBacklog();
   void SendAdmissionFrame();

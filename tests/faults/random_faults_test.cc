@@ -62,6 +62,13 @@ TEST(ContinuousFaultsTest, KeepsEveryPromise) {
   }
 }
 
+// In these seeds a stream's route and standby fail before its first acknowledgment arrives, and an
+// endpoint's outage begins just after a third route has connected.
+TEST(FailoverBeforeOutageTest, UnansweredStreamDoesNotFailAsUnreachable) {
+  EXPECT_TRUE(RunWideFaults(7131131).verdict.violations.empty());
+  EXPECT_TRUE(RunContinuousFaults(7150922).verdict.violations.empty());
+}
+
 // These seeds have kept a relay that still passed packets of 400 to 700 bytes.
 TEST(LossyUplinkTest, UploadsLeaveARelayThatDropsLargeInboundPackets) {
   for (const uint64_t seed : {88, 1328, 1392, 1609, 1948, 1980}) {
