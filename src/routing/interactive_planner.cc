@@ -195,12 +195,12 @@ void InteractivePlanner::AdoptBetterRoute(const TrackedCircuit& current) {
     }
     return;
   }
-  if (!switch_time_) {
-    // Only the failed route itself must prove stable before it replaces a far worse fallback.
-    const bool is_immediate = displaced_route_
-                                  ? best->route != displaced_route_ &&
-                                        best->cost < Scale(current.cost, 1 - kUrgentSwitchGain)
-                                  : IsConverging();
+  // Only the failed route itself must prove stable before it replaces a far worse fallback. Any
+  // other also cancels a delay that was drawn for a smaller gain.
+  const bool replaces_fallback = displaced_route_ && best->route != displaced_route_ &&
+                                 best->cost < Scale(current.cost, 1 - kUrgentSwitchGain);
+  if (!switch_time_ || replaces_fallback) {
+    const bool is_immediate = displaced_route_ ? replaces_fallback : IsConverging();
     const Duration delay = best->route == displaced_route_ ? switch_delay_ / 2 : switch_delay_;
     switch_time_ = context_.GetNow() +
                    (is_immediate ? Duration::zero() : context_.control.DrawInterval(delay));
