@@ -11,6 +11,8 @@ constexpr size_t kFreeCircuitCount = 2;
 constexpr Duration kAnswerMargin = 100ms;
 constexpr Duration kUnknownRttAnswerTime = 400ms;
 constexpr Duration kConnectTimeout = 2500ms;
+// After an endpoint's outage, the other circuits need up to this long for their next probe.
+constexpr Duration kOutageRecoveryTime = 1s;
 constexpr Duration kRateAveragingTime = 2s;
 // A few replies that arrive together at a slow relay.
 constexpr Duration kNormalRelayWait = 100ms;
@@ -111,13 +113,18 @@ void CircuitTable::Refresh() {
   });
   const bool is_restart = is_established_ && !metrics.is_established;
   is_established_ = metrics.is_established;
+  const bool was_stalled = std::ranges::none_of(circuits_, &TrackedCircuit::IsWorking);
   for (TrackedCircuit& circuit : circuits_) {
     // A repeated handshake sets every circuit up again, and each needs its round trip for that.
     if (is_restart) {
       circuit.creation_time = context_.GetNow();
       circuit.expected_rtt = std::max(circuit.expected_rtt, circuit.base_rtt);
     }
+    const bool was_overdue = !circuit.IsPending(context_.GetNow());
     Update(circuit, *find_metrics(circuit), context_.GetNow() - refresh_time_);
+    if (was_stalled && was_overdue && circuit.IsWorking()) {
+      outage_end_time_ = context_.GetNow();
+    }
   }
   refresh_time_ = context_.GetNow();
 }
@@ -269,6 +276,12 @@ const TrackedCircuit* CircuitTable::OpenWithoutBudget(const RouteCandidate& cand
   return &circuit;
 }
 
+// A failure that an endpoint caused must not exclude the route from the choice of a standby.
+bool CircuitTable::IsRecoveringFromOutage(const TrackedCircuit& circuit) const {
+  return circuit.state != CircuitState::kRefused && circuit.creation_time < outage_end_time_ &&
+         context_.GetNow() < outage_end_time_ + kOutageRecoveryTime;
+}
+
 void CircuitTable::RemoveIf(const std::function<bool(const TrackedCircuit&)>& predicate) {
   std::vector<CircuitNumber> removed;
   for (const TrackedCircuit& circuit : circuits_) {
@@ -277,7 +290,7 @@ void CircuitTable::RemoveIf(const std::function<bool(const TrackedCircuit&)>& pr
     }
     if (circuit.IsWorking()) {
       ranker_.RecordMeasurement(circuit.route, circuit.base_rtt, circuit.cost);
-    } else if (!circuit.IsPending(context_.GetNow())) {
+    } else if (!circuit.IsPending(context_.GetNow()) && !IsRecoveringFromOutage(circuit)) {
       ranker_.RecordFailure(circuit.route);
     }
     session_.RemoveCircuit(circuit.number);

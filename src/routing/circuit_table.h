@@ -103,12 +103,15 @@ class CircuitTable {
   // The direct path has a long queue, which is probably on an endpoint's access link, as after a
   // drop in its rate.
   bool HasAccessLinkQueue() const;
+  bool IsRecoveringFromOutage(const TrackedCircuit& circuit) const;
 
   const RoutingContext& context_;
   RoutedSession& session_;
   RouteRanker& ranker_;
   std::deque<TrackedCircuit> circuits_;
   Instant refresh_time_ = kDistantPast;
+  // When an overdue circuit last ended a stall, which suggests that an endpoint was down.
+  Instant outage_end_time_ = kDistantPast;
   RateMeter interactive_rate_{200ms};
   Instant endpoint_overload_time_ = kDistantPast;
   Instant downlink_overload_time_ = kDistantPast;

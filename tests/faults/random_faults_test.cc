@@ -55,7 +55,7 @@ TEST(WideFaultsTest, KeepsEveryPromise) {
 
 // In these seeds a bulk stream has waited for over 2 s behind a starved hop.
 TEST(ContinuousFaultsTest, KeepsEveryPromise) {
-  for (const uint64_t seed : {230, 375, 429}) {
+  for (const uint64_t seed : {230, 375, 429, 7150695, 7151132}) {
     const checker::Verdict verdict = RunContinuousFaults(seed).verdict;
     EXPECT_TRUE(verdict.violations.empty()) << "seed=" << seed;
     EXPECT_LT(verdict.longest_stall, 2500ms) << "seed=" << seed;
