@@ -78,3 +78,5 @@ overload from 3.0 to 1.5 s. With no grace at all it was the same, but a mild ove
 - Three small offices that enter the CPU controller's pause together refuse `SERVICE.any` streams while half idle.
 - A pull from a server that uses BBR holds 0.8 MB of kernel memory. The busiest office reached 89% of the kernel's
   TCP pressure threshold on 8 GB.
+- At full scale the p99 ratio of `all_pull` alternates from second to second, between about 1.4 and 1.7. Something on
+  all machines has a period of 2 s. Our sampler of `/proc/stat` had; that was not tested.

@@ -224,7 +224,7 @@ benchmark of system calls and cache misses put them between 128 and 195, and bet
 ## Two-core machines
 
 The first full-scale runs of the new congestion controller and overload control used 250 two-core machines
-as they came. [docs/scale.md](../docs/scale.md) has those of 17480c3, one seed each. Every target was missed,
+as they came. [The next section](#the-figures-of-17480c3) has those of 17480c3, one seed each. Every target was missed,
 and no fix was tried. A run takes 105 s and 15 core-hours. One earlier run on the same machines:
 
 | | `all_pull` at 214b753 |
@@ -272,6 +272,94 @@ and no fix was tried. A run takes 105 s and 15 core-hours. One earlier run on th
 | Cores, median office machine | 0.47 / 0.30 / 0.07 / 0.53 | 0.63 / 0.38 / 0.07 / 0.86 | 0.35 / 0.26 / 0.06 / 0.47 | 0.42 / 0.41 / 0.01 / 1.01 |
 | Cores, median home machine | 0.47 / 0.20 / 0.07 / 0.19 | 0.55 / 0.21 / 0.08 / 0.22 | 0.44 / 0.19 / 0.05 / 0.27 | 0.84 / 0.35 / 0.03 / 0.58 |
 | Timing error p99, median machine | 1.4 ms | 1.6 ms | 3.3 ms | 31.8 ms |
+
+## The figures of 17480c3
+
+The manual gave these before [the collapse was fixed](office_collapse.md). The test bed has also become lighter since,
+and the machines were others, so the gain is not the product's alone. Between the two, a77764d with a ramp of 8 s gave
+2.08 at 0.82 in `all_pull`, with 52,290 failures, and 3.49 at 0.58 in `mass_failure`.
+
+### Four-core offices
+
+The target is a p99 ratio of 1.25 at a goodput ratio of 0.85, with no pull under half its share.
+
+| | `few_pull` | `all_pull` | `degraded` | `all_pull`, daemon on one core |
+|---|---|---|---|---|
+| Seed | 112 | 111 | 113 | 111 |
+| p99 ratio | 1.30 | 1.73 | 2.26 | infinite |
+| Goodput ratio | 0.81 | 0.84 | 0.65 | 0.62 |
+| Requests refused or failed | 0 | 0 | 0 | 0.9% |
+| p99 ratio of those not refused | 1.30 | 1.73 | 2.26 | 5.33 |
+| Slowest refusal, beyond the round trip |  |  |  | 1.3 s |
+| Idle streams that failed, of 282,000 | 0 | 0 | 0 | 9,498 |
+| Pulls that failed | 0 of 200 | 0 of 6,000 | 0 of 1,200 | 187 of 6,000 |
+| Lowest bulk share | 0.32 | 0.46 | 0.09 | 0.07 |
+| Longest bulk stall | 0.8 s | 1.5 s | 1.8 s | 10.7 s |
+| Cores, median office machine | 0.50 / 0.26 / 0.09 / 0.31 | 0.47 / 0.30 / 0.07 / 0.53 | 0.51 / 0.32 / 0.09 / 0.62 | 0.42 / 0.34 / 0.06 / 0.65 |
+| Cores, median home machine | 0.30 / 0.20 / 0.03 / 0.18 | 0.47 / 0.20 / 0.07 / 0.19 | 0.47 / 0.25 / 0.04 / 0.32 | 0.47 / 0.21 / 0.07 / 0.22 |
+| Timing error p99, median machine | 1.6 ms | 1.4 ms | 2.6 ms | 1.2 ms |
+
+In the last column, `taskset` confines each office's daemon to one core, which other programs may use too.
+Bulk slows down and the busiest office refuses streams without a collapse, but refusals and stalls exceed their
+limits of 100 ms and 3 s. Files were copied to and from the machines during that run.
+
+### Two-core offices
+
+The target is a p99 ratio of 1.5 at a goodput ratio of 0.85, with no refusal.
+
+| | `few_pull` | `all_pull` | `degraded` |
+|---|---|---|---|
+| Seed | 112 | 111 | 113 |
+| p99 ratio | infinite | infinite | infinite |
+| Goodput ratio | 0.66 | 0.33 | 0.33 |
+| Requests refused or failed | 2.2% | 4.3% | 3.8% |
+| p99 ratio of those not refused | 1.88 | 2.86 | 3.21 |
+| Slowest refusal, beyond the round trip | 24.0 s | 4.1 s | 2.7 s |
+| Idle streams that failed, of 282,000 | 23,851 | 26,472 | 40,829 |
+| Pulls that failed | 19 of 200 | 530 of 6,000 | 181 of 1,200 |
+| Lowest bulk share | 0.04 | 0.01 | 0.00 |
+| Longest bulk stall | 18.3 s | 29.2 s | 6.3 s |
+| Cores, median office machine | 0.39 / 0.27 / 0.07 / 0.26 | 0.35 / 0.26 / 0.06 / 0.47 | 0.38 / 0.32 / 0.06 / 0.53 |
+| Cores, median home machine | 0.36 / 0.14 / 0.04 / 0.26 | 0.44 / 0.19 / 0.05 / 0.27 | 0.45 / 0.23 / 0.04 / 0.31 |
+| Timing error p99, median machine | 2.1 ms | 3.3 ms | 3.7 ms |
+
+An office's daemon waits for a core, so it [lowers its bulk rate](../docs/overload.md#bulk-and-background-work).
+Most offices then refuse nothing. In each run one to four offices fall behind and make nearly all the
+refusals. **Such an office can collapse**: in `all_pull` the socket of the busiest one dropped 65% of its
+datagrams, so refusals came seconds late and pulls stalled.
+
+In `all_pull`, the median home daemon takes 0.014 cores and 20 MB. The median office takes 0.36 cores and
+155 MB, and the largest 179 MB.
+
+### Cold start and mass failure
+
+Offices have two cores. In `cold_start`, every stream should open or be refused within 100 ms beyond its
+round trip, and the p99 ratio should hold from 10 s after the last start.
+
+In `mass_failure`, a tenth of the relays in use are killed at 34 s, paused at 41 s and cut off at 48 s, each
+time for 4 s. Between 31 and 37 s, five machines with one office and 115 homes lose power, and their daemons
+stay down. Traffic whose own endpoint is down is left out. The target is 2.0 at 0.75, with no stall of 3 s.
+
+| | `cold_start` | `mass_failure` |
+|---|---|---|
+| Seed | 114 | 115 |
+| p99 ratio | infinite | infinite |
+| Goodput ratio | 0.18 | 0.09 |
+| Requests refused or failed | 34.7% | 27.1% |
+| p99 ratio of those not refused | 90.92 | 5.39 |
+| Slowest refusal, beyond the round trip | 22.5 s | 26.5 s |
+| Idle streams that failed, of 282,000 | 255,347 | 68,698 |
+| Pulls that failed | 5,296 of 6,000 | 274 of 1,151 |
+| Lowest bulk share | 0.00 | 0.00 |
+| Longest bulk stall | 39.3 s | 55.0 s |
+| Cores, median office machine | 0.46 / 0.32 / 0.04 / 0.74 | 0.41 / 0.30 / 0.05 / 0.72 |
+| Cores, median home machine | 0.63 / 0.22 / 0.06 / 0.30 | 0.63 / 0.22 / 0.04 / 0.37 |
+| Timing error p99, median machine | 9.2 ms | 9.8 ms |
+
+In `cold_start` every office is overloaded. In `mass_failure` streams were refused from the first second, so
+that run measures an overload as well as the faults. The history checker judged 9,852 more streams in it
+(`--history-clients 200`). It found 1,582 that failed although a route existed, 47 that resumed late and 2 late
+refusals, and no violation of integrity.
 
 ## The figures of 0.1.0
 
