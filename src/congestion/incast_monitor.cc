@@ -65,7 +65,8 @@ void IncastMonitor::FinishWindow(Instant now, Duration common_delay) {
   }
   if (const Window window = std::exchange(window_, {});
       window.delayed_bytes > window.byte_count / 2) {
-    common_delay += Scale(1s, window.delay_sum / window.byte_count);
+    // A window can end between AddPacket() and AddRelayedPacket() of the same packet.
+    common_delay += Scale(1s, window.delay_sum / std::max(window.byte_count, window.delayed_bytes));
   }
   const bool was_busy = is_busy_ && now - window_end_time_ < kWindowTimeout;
   is_busy_ = common_delay > kStandingDelay;
