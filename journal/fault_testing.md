@@ -271,3 +271,13 @@ No promise was violated. `StreamsResumeOnStandby` exceeded its 1 s on two of the
 - **7132723, a stall of 3.35 s; not fixed.** With a late peer, the client's MTU shrank, the relay failed 0.6 s later,
   and the standby changed its address 1.4 s after that. This is the documented limit for a second failure. Keeping
   the short timeout after a failover until a large packet is acknowledged gave 3.64 s.
+- **7150922 (`--continuous`) and 7131131, a false `unreachable`.** An unacknowledged stream still counted as new,
+  although a large packet had since passed. It now waits for the stall timeout, and the failover's probe is padded.
+  Small requests to a late peer can still fail this way.
+- **7150695 (`--continuous`), a stall of 3.79 s; now 1.23 s.** A pending delayed switch kept a route that was 45%
+  cheaper from replacing a home relay.
+- **7151132 (`--continuous`), a stall of 3.03 s; now 1.84 s.** An endpoint's outage marked the offices' routes as failed,
+  so a home with 0.14 Mbit/s became the standby.
+
+Those were 7 of 14,000 meshes at 6874b62. At 28e4b52, 1,000 fresh seeds in each of the four modes gave one miss, which
+was not traced: `--wide` 8830884 stalls for 3.08 s.
