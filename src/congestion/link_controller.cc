@@ -28,7 +28,7 @@ constexpr Duration kRestartIntervalAfterLoss = 3s;
 constexpr double kRestartFraction = 0.25;
 // The rate grows only while less than this fraction of it is unused.
 constexpr double kLinkSlack = 0.15;
-// The same for its excess over the arrival rate.
+// It also grows only while it exceeds the arrival rate by less than this fraction.
 constexpr double kMaxDeliveryLead = 0.25;
 
 // The multiple of the bottleneck bandwidth at which a burst leaves for a downlink that other links
