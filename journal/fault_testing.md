@@ -281,3 +281,8 @@ No promise was violated. `StreamsResumeOnStandby` exceeded its 1 s on two of the
 
 Those were 7 of 14,000 meshes at 6874b62. At 28e4b52, 1,000 fresh seeds in each of the four modes gave one miss, which
 was not traced: `--wide` 8830884 stalls for 3.08 s.
+
+That count was too kind. `--wide` had stopped dropping large packets at endpoints after 8 of its first 400 seeds failed.
+With the fault restored, 7 more of the same 1,000 seeds miss `failure_time`. The cause is that new streams to a late
+peer count as verified. Verifying them costs about a large ping per idle stream at an office that is already late, so
+it needs a run of the studio, and is not done.

@@ -47,8 +47,9 @@ INSTANTIATE_TEST_SUITE_P(Seeds, RegressionSeedTest,
 TEST(WideFaultsTest, KeepsEveryPromise) {
   for (const uint64_t seed :
        {1, 2, 3, 4, 5, 6, 7, 8, 100, 103, 282, 286, 1497, 1948, 1996, 3062, 7510, 7132639}) {
-    for (const checker::Violation& violation : RunWideFaults(seed).verdict.violations) {
-      ADD_FAILURE() << "vantage-fault-sim --wide --seed " << seed << ": " << violation.ToString();
+    for (const checker::Violation& violation : RunWideRegression(seed).verdict.violations) {
+      ADD_FAILURE() << "vantage-fault-sim --wide-regression --seed " << seed << ": "
+                    << violation.ToString();
     }
   }
 }

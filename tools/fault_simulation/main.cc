@@ -118,6 +118,9 @@ int main(int argc, char** argv) {
       "--wide", [&] { run = vantage::testbed::RunWideFaults; },
       "Adds late endpoints and relays that fail in part, on long round trips");
   app.add_flag_callback(
+      "--wide-regression", [&] { run = vantage::testbed::RunWideRegression; },
+      "As --wide, but no endpoint drops all large packets");
+  app.add_flag_callback(
       "--continuous", [&] { run = vantage::testbed::RunContinuousFaults; },
       "Keeps two of three relays faulty during the endpoints' outages");
   app.add_flag_callback(

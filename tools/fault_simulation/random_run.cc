@@ -18,13 +18,14 @@ constexpr Duration kFaultPhaseDuration = 12s;
 constexpr Duration kEndpointFaultGap = 4s;
 constexpr size_t kOverloadedStreamLimit = 6;
 
-enum class Campaign : uint8_t { kBasic, kAnycast, kWide };
+enum class Campaign : uint8_t { kBasic, kAnycast, kWide, kWideRegression };
 
 class RandomRun {
  public:
   RandomRun(uint64_t seed, Campaign campaign)
       : is_anycast_(campaign == Campaign::kAnycast),
-        is_wide_(campaign == Campaign::kWide),
+        is_wide_(campaign == Campaign::kWide || campaign == Campaign::kWideRegression),
+        endpoints_drop_large_(campaign != Campaign::kWideRegression),
         random_(seed),
         path_random_(~seed),
         topology_(DrawTopology(seed, is_wide_ ? 120 : 30, random_)),
@@ -184,8 +185,7 @@ class RandomRun {
     if (simulator_.GetNow() >= next_endpoint_fault_time_) {
       const NodeIndex node = DrawEndpoint();
       Fault fault = DrawElement(kFaults);
-      // New streams to a late peer are not verified with large packets (docs/guarantees.md).
-      fault = is_wide_ && fault == kDropLarge ? kMinMtu : fault;
+      fault = fault == kDropLarge && !endpoints_drop_large_ ? kMinMtu : fault;
       InjectFault(node, fault, FromSeconds(DrawLogUniform(random_, 0.05, 25)));
       next_endpoint_fault_time_ = healthy_times_[node] + kEndpointFaultGap;
     }
@@ -226,6 +226,7 @@ class RandomRun {
 
   bool is_anycast_;
   bool is_wide_;
+  bool endpoints_drop_large_;
   SeededRandom random_;
   // Separate, so that the cuts of direct paths leave a seed's other faults as they are.
   SeededRandom path_random_;
@@ -253,6 +254,10 @@ RandomRunResult RunAnycastFaults(uint64_t seed, Trace trace) {
 
 RandomRunResult RunWideFaults(uint64_t seed, Trace trace) {
   return RandomRun(seed, Campaign::kWide).Run(trace);
+}
+
+RandomRunResult RunWideRegression(uint64_t seed, Trace trace) {
+  return RandomRun(seed, Campaign::kWideRegression).Run(trace);
 }
 
 }  // namespace vantage::testbed
