@@ -52,19 +52,16 @@ Result<IssueOptions> BuildIssueOptions(const CaOptions& options) {
 
 // An office starts with the CA's revocations and names, so that it can later tell a new disk from
 // one that has lost them.
-Result<Identity> IssueOffice(const CaOptions& options, IssueOptions issue_options,
-                             CaContents contents) {
+Result<Identity> IssueOffice(const CaOptions& options, const IssueOptions& issue_options) {
   SystemRandom random;
-  const bool is_first_office = !contents.HasValidOffice(ReadWallClock());
   // Invitations and renewals need one signing office; each further one is a further risk.
-  issue_options.with_intermediate |= is_first_office && !options.without_intermediate;
-  return IssueIdentity(options.directory, issue_options, options.state_directory, ReadWallClock(),
-                       random)
-      .and_then([&](const Identity& identity) {
+  return IssueOfficeIdentity(options.directory, issue_options, !options.without_intermediate,
+                             options.state_directory, ReadWallClock(), random)
+      .and_then([&](const IssuedOffice& office) {
         FileStateStore state_store(options.state_directory);
-        return InitializeOfficeState(state_store, is_first_office, contents.revocations,
-                                     contents.certificates)
-            .map([&] { return identity; });
+        return InitializeOfficeState(state_store, office.is_first, office.ca_contents.revocations,
+                                     office.ca_contents.certificates)
+            .map([&] { return office.identity; });
       });
 }
 
@@ -74,8 +71,7 @@ Result<> RunIssue(const CaOptions& options) {
       .and_then([&](const std::string&) { return BuildIssueOptions(options); })
       .and_then([&](const IssueOptions& issue_options) {
         if (issue_options.role == Role::kOffice) {
-          return LoadCaContents(options.directory)
-              .and_then(std::bind_front(IssueOffice, options, issue_options));
+          return IssueOffice(options, issue_options);
         }
         return IssueIdentity(options.directory, issue_options, options.state_directory,
                              ReadWallClock(), random);

@@ -49,11 +49,14 @@ class CaEntry {
   bool IsRevoked(const Certificate& certificate) const {
     return certificate.issued_at <= revoked_until_;
   }
+  // The CA directory does not learn of renewals, so a renewable certificate never frees its name.
   Result<> CheckNameAvailable(WallTime now) const {
-    if (certificate_ && !IsRevoked(*certificate_) && certificate_->CheckExpiry(now)) {
+    if (certificate_ && !IsRevoked(*certificate_) &&
+        (certificate_->is_renewable || certificate_->CheckExpiry(now))) {
       return MakeError(ErrorCode::kInvalidArgument,
-                       "the name {} already has a certificate, valid until {}; revoke it first",
-                       name_, FormatWallTime(certificate_->expires_at));
+                       "the name {} already has a certificate, valid until {}{}; revoke it first",
+                       name_, FormatWallTime(certificate_->expires_at),
+                       certificate_->is_renewable ? " and renewable" : "");
     }
     return {};
   }
@@ -167,6 +170,41 @@ Result<> ReadEntries(const std::filesystem::path& directory, std::string_view ty
   return {};
 }
 
+// The caller holds the lock of a CaEntry.
+Result<CaContents> LoadCaContents(const std::filesystem::path& ca_directory) {
+  CaContents contents;
+  return ReadEntries(ca_directory / "issued", kCertificateType, contents.certificates)
+      .and_then([&] {
+        return ReadEntries(ca_directory / "revoked", kRevocationType, contents.revocations);
+      })
+      .map([&] { return std::move(contents); });
+}
+
+Result<Identity> IssueEntry(CaEntry& entry, const IssueOptions& options,
+                            const std::filesystem::path& state_directory, WallTime now,
+                            RandomSource& random) {
+  Result<Identity> identity = GenerateIdentity(entry.GetRoot(), entry.GetCaKey(),
+                                               {.name = options.name,
+                                                .role = options.role,
+                                                .groups = options.groups,
+                                                .issued_at = entry.GetNextIssueTime(now),
+                                                .expires_at = now + options.lifetime,
+                                                .is_renewable = options.is_renewable},
+                                               random);
+  if (!identity) {
+    return identity;
+  }
+  return entry.CheckNameAvailable(now)
+      .and_then([&] { return CheckIdentityAbsent(state_directory); })
+      .and_then([&] {
+        return options.with_intermediate
+                   ? AttachIntermediate(entry.GetRoot(), now, random, *identity)
+                   : Result<>();
+      })
+      .and_then([&] { return entry.SaveIdentity(*identity, state_directory); })
+      .and_then([&] { return identity; });
+}
+
 }  // namespace
 
 Result<VerifyingKey> InitCa(const std::filesystem::path& ca_directory, RandomSource& random) {
@@ -206,43 +244,28 @@ bool CaContents::HasValidOffice(WallTime now) const {
   });
 }
 
-Result<CaContents> LoadCaContents(const std::filesystem::path& ca_directory) {
-  CaContents contents;
-  return ReadEntries(ca_directory / "issued", kCertificateType, contents.certificates)
-      .and_then([&] {
-        return ReadEntries(ca_directory / "revoked", kRevocationType, contents.revocations);
-      })
-      .map([&] { return std::move(contents); });
-}
-
 Result<Identity> IssueIdentity(const std::filesystem::path& ca_directory,
                                const IssueOptions& options,
                                const std::filesystem::path& state_directory, WallTime now,
                                RandomSource& random) {
-  Result<CaEntry> entry = CaEntry::Open(ca_directory, options.name);
-  if (!entry) {
-    return tl::unexpected(entry.error());
-  }
-  Result<Identity> identity = GenerateIdentity(entry->GetRoot(), entry->GetCaKey(),
-                                               {.name = options.name,
-                                                .role = options.role,
-                                                .groups = options.groups,
-                                                .issued_at = entry->GetNextIssueTime(now),
-                                                .expires_at = now + options.lifetime,
-                                                .is_renewable = options.is_renewable},
-                                               random);
-  if (!identity) {
-    return identity;
-  }
-  return entry->CheckNameAvailable(now)
-      .and_then([&] { return CheckIdentityAbsent(state_directory); })
-      .and_then([&] {
-        return options.with_intermediate
-                   ? AttachIntermediate(entry->GetRoot(), now, random, *identity)
-                   : Result<>();
-      })
-      .and_then([&] { return entry->SaveIdentity(*identity, state_directory); })
-      .and_then([&] { return identity; });
+  return CaEntry::Open(ca_directory, options.name).and_then([&](CaEntry entry) {
+    return IssueEntry(entry, options, state_directory, now, random);
+  });
+}
+
+Result<IssuedOffice> IssueOfficeIdentity(const std::filesystem::path& ca_directory,
+                                         IssueOptions options, bool signs_if_first,
+                                         const std::filesystem::path& state_directory, WallTime now,
+                                         RandomSource& random) {
+  return CaEntry::Open(ca_directory, options.name).and_then([&](CaEntry entry) {
+    return LoadCaContents(ca_directory).and_then([&](const CaContents& contents) {
+      const bool is_first = !contents.HasValidOffice(now);
+      options.with_intermediate |= is_first && signs_if_first;
+      return IssueEntry(entry, options, state_directory, now, random)
+          .map(
+              [&](const Identity& identity) { return IssuedOffice{identity, is_first, contents}; });
+    });
+  });
 }
 
 Result<> AddIntermediate(const std::filesystem::path& ca_directory,

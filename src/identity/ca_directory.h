@@ -36,9 +36,6 @@ struct CaContents {
   bool HasValidOffice(WallTime now) const;
 };
 
-// Fails if any of the files is unreadable.
-Result<CaContents> LoadCaContents(const std::filesystem::path& ca_directory);
-
 struct IssueOptions {
   std::string name;
   Role role = Role::kHome;
@@ -51,11 +48,26 @@ struct IssueOptions {
 };
 
 // Issues a new identity into `state_directory`. Fails if that directory holds an identity, or if
-// the name has a certificate that is neither revoked nor expired.
+// the name has an unrevoked certificate that is renewable or has not expired.
 Result<Identity> IssueIdentity(const std::filesystem::path& ca_directory,
                                const IssueOptions& options,
                                const std::filesystem::path& state_directory, WallTime now,
                                RandomSource& random);
+
+struct IssuedOffice {
+  Identity identity;
+  // The CA had no valid office before.
+  bool is_first = false;
+  // As they were just before this office was issued.
+  CaContents ca_contents;
+};
+
+// As IssueIdentity(), and reads the CA directory under the same lock, so that exactly one of
+// concurrent calls issues the first office. With `signs_if_first`, that one gets an intermediate.
+Result<IssuedOffice> IssueOfficeIdentity(const std::filesystem::path& ca_directory,
+                                         IssueOptions options, bool signs_if_first,
+                                         const std::filesystem::path& state_directory, WallTime now,
+                                         RandomSource& random);
 
 // Gives the office whose identity is in `state_directory` an intermediate, replacing any other.
 Result<> AddIntermediate(const std::filesystem::path& ca_directory,

@@ -49,6 +49,14 @@ TEST_F(CaDirectoryTest, IssuedIdentityLoadsAndFilesArePrivate) {
   }
 }
 
+TEST_F(CaDirectoryTest, ExpiryFreesOnlyANameThatIsNotRenewable) {
+  const WallTime later = kNow + std::chrono::days(1000);
+  ASSERT_TRUE(IssueInto("a", {.name = "renewed"}));
+  EXPECT_FALSE(IssueInto("b", {.name = "renewed"}, later));
+  ASSERT_TRUE(IssueInto("c", {.name = "contractor", .is_renewable = false}));
+  EXPECT_TRUE(IssueInto("d", {.name = "contractor"}, later));
+}
+
 TEST_F(CaDirectoryTest, NeverOverwritesAKey) {
   EXPECT_THAT(InitCa(ca_directory_, random_).error().message, HasSubstr("already holds a CA"));
   EXPECT_FALSE(WriteDurableFile(ca_directory_ / "root.key", {}, ExistingFile::kRefuse));
@@ -77,11 +85,6 @@ TEST_F(CaDirectoryTest, NameIsReusableAfterRevocationWhateverTheClockSays) {
   const Identity second = IssueInto("second", {.name = "a"}, kNow - 2h).value();
   EXPECT_TRUE(revocations.IsRevoked(first.certificate));
   EXPECT_FALSE(revocations.IsRevoked(second.certificate));
-}
-
-TEST_F(CaDirectoryTest, NameIsReusableAfterExpiry) {
-  EXPECT_TRUE(IssueInto("first", {.name = "a", .lifetime = 1h}));
-  EXPECT_TRUE(IssueInto("second", {.name = "a"}, kNow + 1h));
 }
 
 TEST_F(CaDirectoryTest, ConcurrentIssuesOfOneNameYieldOneIdentity) {
