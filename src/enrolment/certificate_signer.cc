@@ -109,8 +109,8 @@ std::optional<Certificate> CertificateSigner::FindEnrolment(const JoinRequest& r
   return std::nullopt;
 }
 
-// An allow list may still hold the name of an expired certificate, so only a token for that name
-// can take it over.
+// An allow list may still hold the name of an expired or revoked certificate, so only a token for
+// that name can take it over.
 Result<> CertificateSigner::CheckName(const JoinRequest& request,
                                       const InvitationTerms& terms) const {
   if (const Result<std::string> name = NormalizeNewMemberName(request.name); !name) {
@@ -119,13 +119,24 @@ Result<> CertificateSigner::CheckName(const JoinRequest& request,
   if (!terms.name.empty() && request.name != terms.name) {
     return MakeError(ErrorCode::kDenied, "the token is for the name {} only", terms.name);
   }
-  if (std::ranges::any_of(ledger_.ListCertificates(request.name), [&](const Certificate& other) {
+  const std::vector<Certificate> certificates = ledger_.ListCertificates(request.name);
+  if (std::ranges::any_of(certificates, [&](const Certificate& other) {
         return (other.key != request.key || !other.invitation_use) &&
                !members_.GetRevocations().IsRevoked(other) &&
                (terms.name.empty() || other.CheckExpiry(runtime_.GetWallTime()));
       })) {
     return MakeError(ErrorCode::kDenied,
                      "the name {} is taken; choose another with --name, or have it revoked",
+                     request.name);
+  }
+  const RevocationSet& revocations = members_.GetRevocations();
+  if (terms.name.empty() && (revocations.HasRevokedName(request.name) ||
+                             std::ranges::any_of(certificates, [&](const Certificate& other) {
+                               return revocations.IsRevoked(other);
+                             }))) {
+    return MakeError(ErrorCode::kDenied,
+                     "the name {0} was revoked; choose another with --name, or ask for a token "
+                     "from \"vantage ca invite --name {0}\"",
                      request.name);
   }
   return {};

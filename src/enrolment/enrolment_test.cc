@@ -165,12 +165,15 @@ TEST_F(EnrolmentTest, NameIsTakenUntilItIsRevoked) {
   Revoke("joined");
   EXPECT_THAT(GetRefusal(Join(secret, "joined")), HasSubstr("cancelled"));
   EXPECT_THAT(GetRefusal(Join(secret, "other", 2)), HasSubstr("cancelled"));
-  EXPECT_TRUE(Join(Invite(), "joined", 2));
+  for (const uint8_t key_byte : {1, 2}) {
+    EXPECT_THAT(GetRefusal(Join(Invite(), "joined", key_byte)), HasSubstr("was revoked"));
+  }
+  EXPECT_TRUE(Join(Invite({.name = "joined"}), "joined", 2));
 }
 
 TEST_F(EnrolmentTest, NameCanBeRevokedAndEnrolledManyTimes) {
   for (uint8_t key_byte = 0; key_byte < 140; ++key_byte) {
-    ASSERT_TRUE(Join(Invite(), "runner", key_byte)) << int{key_byte};
+    ASSERT_TRUE(Join(Invite({.name = "runner"}), "runner", key_byte)) << int{key_byte};
     Revoke("runner");
     AdvanceTime(1s);
   }

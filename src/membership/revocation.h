@@ -70,6 +70,9 @@ class RevocationSet {
   bool IsRetired(const std::optional<IntermediateCertificate>& intermediate) const {
     return FindRevocation(intermediate, &LatestEntries::retirement) != nullptr;
   }
+  bool HasRevokedName(const std::string& name) const {
+    return FindRevocation(name, WallTime(), &LatestEntries::by_any_issuer) != nullptr;
+  }
   // Returns an entry that revokes `certificate` or its intermediate, or null.
   const Revocation* FindRevocation(const Certificate& certificate) const;
   // Returns the earliest `issued_at` from `now` on that no revocation of `name` covers.

@@ -83,7 +83,7 @@ def test_name_revoked_by_a_fast_clock_can_join_again(cluster, office):
     office.start()
     run_with_clock_offset("+5m", "ca", "revoke", "--dir", cluster.ca_directory, "new",
                           "--config", office.config_path)
-    member = add_joined_node(cluster, invite(office), "new")
+    member = add_joined_node(cluster, invite(office, "--name", "new"), "new")
     member.start()
     assert open_stream(member).stdout == "ping"
 
