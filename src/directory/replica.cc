@@ -11,6 +11,8 @@ constexpr size_t kMaxSavedRecordCount = 128;
 constexpr Duration kRecordSaveDelay = 3s;
 constexpr Duration kRecordSaveInterval = 5min;
 constexpr Duration kSaveRetryInterval = 10s;
+// The wall clock may step.
+constexpr std::chrono::seconds kMaxExpiryCheckInterval = 1min;
 
 }  // namespace
 
@@ -24,7 +26,8 @@ Replica::Replica(const ControlContext& context, StateStore& state_store)
                                  revocation_save_timer_.ArmAfter(kSaveRetryInterval);
                                }
                              }),
-      record_save_timer_(context.runtime, [this] { SaveRecords(); }) {
+      record_save_timer_(context.runtime, [this] { SaveRecords(); }),
+      expiry_timer_(context.runtime, [this] { RemoveExpiredRecords(); }) {
   context.members.AddRecordCallback(
       [this](const MemberRecordPtr& previous, const MemberRecordPtr& current) {
         HandleRecordChange(previous, current);
@@ -32,6 +35,12 @@ Replica::Replica(const ControlContext& context, StateStore& state_store)
   context.members.AddRevocationCallback([this](const Revocation&) {
     revocation_save_timer_.ArmNoLaterThan(context_.GetNow() + 100ms);
   });
+}
+
+Replica::~Replica() {
+  if (record_save_timer_.IsArmed()) {
+    SaveRecords();
+  }
 }
 
 void Replica::Load() {
@@ -196,14 +205,31 @@ void Replica::HandleRecordChange(const MemberRecordPtr& previous, const MemberRe
     return;
   }
   IndexRecord(*current, true);
-  // After a restart of the whole mesh, the offices must find each other without seeds.
-  if (!previous && current->IsOffice() && context_.is_office) {
+  ScheduleExpiry(current->GetCertificate());
+  // After a restart, the node must find the offices without its seeds.
+  if (!previous && current->IsOffice()) {
     next_record_save_time_ = kDistantPast;
   }
   const bool is_new_contact = !previous || previous->addresses != current->addresses;
   if (is_new_contact && (context_.is_office || IsPublic(*current))) {
     record_save_timer_.ArmNoLaterThan(
         std::max(context_.GetNow() + kRecordSaveDelay, next_record_save_time_));
+  }
+}
+
+// The periodic cleanup is soon enough for a renewable certificate.
+void Replica::ScheduleExpiry(const Certificate& certificate) {
+  if (!certificate.is_renewable) {
+    expiry_timer_.ArmNoLaterThan(
+        context_.GetNow() +
+        std::min(certificate.expires_at - context_.runtime.GetWallTime(), kMaxExpiryCheckInterval));
+  }
+}
+
+void Replica::RemoveExpiredRecords() {
+  context_.members.RemoveExpiredRecords(context_.runtime.GetWallTime());
+  for (const auto& [id, record] : context_.members.GetRecords()) {
+    ScheduleExpiry(record->GetCertificate());
   }
 }
 

@@ -17,6 +17,8 @@ namespace vantage {
 class Replica {
  public:
   Replica(const ControlContext& context, StateStore& state_store);
+  // Saves the remaining changes.
+  ~Replica();
 
   // Adds the saved revocations and records to the MemberStore, and saves later changes.
   void Load();
@@ -51,6 +53,8 @@ class Replica {
   void VisitRecords(DirectoryScope scope,
                     const std::function<void(const MemberRecord&)>& visit) const;
   void SaveRecords();
+  void ScheduleExpiry(const Certificate& certificate);
+  void RemoveExpiredRecords();
 
   const ControlContext& context_;
   StateStore& state_store_;
@@ -64,6 +68,7 @@ class Replica {
   Instant next_record_save_time_ = kDistantPast;
   Timer revocation_save_timer_;
   Timer record_save_timer_;
+  Timer expiry_timer_;
 };
 
 }  // namespace vantage

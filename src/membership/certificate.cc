@@ -141,6 +141,11 @@ bool VerifyIssuerSignature(const std::optional<IntermediateCertificate>& interme
                                signature);
 }
 
+bool CertificateClaims::IsSameEnrolment(const CertificateClaims& other) const {
+  return key == other.key && issued_at == other.issued_at && name == other.name &&
+         role == other.role && groups == other.groups && invitation_use == other.invitation_use;
+}
+
 Certificate Certificate::Read(ByteReader& reader) {
   const size_t initial_size = reader.PeekRemaining().size();
   Certificate certificate;

@@ -80,6 +80,9 @@ struct CertificateClaims {
   std::optional<InvitationUse> invitation_use;
   Extensions unknown_extensions;
 
+  // True if `other` differs at most by what a renewal changes.
+  bool IsSameEnrolment(const CertificateClaims& other) const;
+
   bool operator==(const CertificateClaims&) const = default;
 };
 

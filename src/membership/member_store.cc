@@ -104,6 +104,18 @@ Result<> MemberStore::CheckCertificate(const Certificate& certificate, WallTime 
   return CheckRevocation(certificate).and_then([&] { return certificate.CheckExpiry(now); });
 }
 
+bool MemberStore::IsStillAuthorized(const Certificate& certificate, WallTime now) const {
+  if (!certificate.is_renewable) {
+    return CheckCertificate(certificate, now).has_value();
+  }
+  if (!revocations_.IsRevoked(certificate)) {
+    return true;
+  }
+  const MemberRecordPtr record = FindRecord(certificate.GetId());
+  return record && record->GetCertificate().IsSameEnrolment(certificate) &&
+         !revocations_.IsRevoked(record->GetCertificate());
+}
+
 Result<> MemberStore::CheckRevocation(const Certificate& certificate) const {
   if (revocations_.IsRevoked(certificate)) {
     return MakeError(ErrorCode::kDenied, "the certificate of {} is revoked: issued_at={}",

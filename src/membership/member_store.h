@@ -67,6 +67,10 @@ class MemberStore {
   Result<Certificate> AuthenticateCredential(ByteView encoded, const HandshakeKeys& keys) const;
   // Fails with kDenied if an already verified certificate is expired or revoked.
   Result<> CheckCertificate(const Certificate& certificate, WallTime now) const;
+  // True if the links, sessions and streams that `certificate` authenticated may continue. They
+  // outlast the expiry of a renewable certificate, and the revocation of an office that the
+  // member's record shows it to have left.
+  bool IsStillAuthorized(const Certificate& certificate, WallTime now) const;
 
   const VerifyingKey& GetCaKey() const { return ca_key_; }
   VerificationCache& GetCache() const { return *cache_; }
