@@ -30,6 +30,8 @@ struct SessionContext {
   NodeId own_id{};
   // Takes a session that has closed, and destroys it after the current event.
   std::function<void(Session&)> retire_session;
+  // Makes every session check its authorization when a certificate that is not renewable expires.
+  std::function<void(const Certificate&)> schedule_expiry_check;
 
   RoutePolicy* policy = nullptr;
   Duration stall_timeout = 10s;
