@@ -189,8 +189,7 @@ bool HandshakeService::TryConsume(double cost) {
 }
 
 bool HandshakeService::IsStillAuthorized(const Certificate& certificate) const {
-  const WallTime now = certificate.is_renewable ? WallTime() : context_.runtime.GetWallTime();
-  return members_.CheckCertificate(certificate, now).has_value();
+  return members_.IsStillAuthorized(certificate, context_.runtime.GetWallTime());
 }
 
 Result<> HandshakeService::CheckOwnCertificate() const {

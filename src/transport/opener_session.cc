@@ -166,6 +166,10 @@ std::optional<CircuitNumber> OpenerSession::AddCircuit(const Route& route) {
       return std::nullopt;
     }
     peer_certificate_ = std::shared_ptr<const Certificate>(record, &record->GetCertificate());
+    context_.schedule_expiry_check(*peer_certificate_);
+  }
+  if (!context_.handshakes.IsStillAuthorized(*peer_certificate_)) {
+    return std::nullopt;
   }
   const CircuitNumber number = plan_.next_number++;
   OpenCircuit(number, route);

@@ -54,7 +54,8 @@ SessionTable::SessionTable(LinkContext& link_context, LinkTable& links,
                .members = members,
                .streams = streams,
                .own_id = handshakes.GetSetupKeys().GetIdentity().certificate.GetId(),
-               .retire_session = [this](Session& session) { RetireSession(session); }},
+               .retire_session = [this](Session& session) { RetireSession(session); },
+               .schedule_expiry_check = std::bind_front(&SessionTable::ScheduleExpiryCheck, this)},
       runtime_(link_context.runtime),
       loopback_(runtime_, streams,
                 std::make_shared<Certificate>(handshakes.GetSetupKeys().GetIdentity().certificate)),
@@ -67,11 +68,15 @@ SessionTable::SessionTable(LinkContext& link_context, LinkTable& links,
       authorization_timer_(runtime_, [this] { CheckAuthorizations(); }) {
   members.AddRevocationCallback(
       [this](const Revocation&) { authorization_timer_.ArmAt(runtime_.GetNow()); });
+  ScheduleExpiryCheck(handshakes.GetSetupKeys().GetIdentity().certificate);
 }
 
 SessionTable::~SessionTable() = default;
 
 void SessionTable::CheckAuthorizations() {
+  if (context_.handshakes.CheckOwnCertificate()) {
+    ScheduleExpiryCheck(context_.handshakes.GetSetupKeys().GetIdentity().certificate);
+  }
   for (Session* session : ListOpenSessions()) {
     session->CheckAuthorization();
     if (!session->IsClosed() && session->GetPeerCertificate()) {
