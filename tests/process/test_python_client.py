@@ -116,6 +116,12 @@ def test_refusal_has_a_stable_name_and_is_safe_to_retry(client, office_client, a
         client.connect(address, b"request").read(timeout=TIMEOUT)
 
 
+def test_argument_error_of_an_open_stream_is_not_safe_to_retry(streams):
+    for call in (lambda: streams[0].read(0), lambda: streams[0].commit(1)):
+        with expect_error("invalid_argument", peer_may_have_data=True):
+            call()
+
+
 def test_listener_needs_an_allow_list_and_a_free_name(office_client, listener):
     with expect_error("invalid_argument", match="needs an allow list"):
         office_client.listen("other")

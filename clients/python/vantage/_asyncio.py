@@ -5,113 +5,83 @@ Cancelling a call loses no data and leaves the object usable.
 
 import asyncio
 import contextlib
-import functools
 import json
-import socket
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Self, TypeVar
 
-from vantage._errors import VantageError, make_timeout_error
-from vantage._protocol import DEFAULT_READ_SIZE, Buffer, Channel, TrafficClass
-from vantage._socket import DRAIN_POLL_INTERVAL_S, DaemonSocket, PathArgument, connect_to_daemon
+from vantage._connection import ChannelRequest, Connection, Deadline
+from vantage._errors import VantageError
+from vantage._protocol import DEFAULT_READ_SIZE, Buffer, Channel, ConcurrentReadError, TrafficClass
+from vantage._socket import PathArgument, connect_to_daemon
 from vantage._stream_base import StreamBase
 
 _T = TypeVar("_T")
 
 
-class _Connection(DaemonSocket):
-    """Drives a Protocol from the running event loop. Credit bounds the queued output."""
+async def _wait_for(connection: Connection, channel: Channel, operation: Callable[[], _T | None],
+                    deadline: Deadline) -> _T:
+    """Repeats `operation` after each change of `channel` until it returns a value."""
+    loop, changed = asyncio.get_running_loop(), asyncio.Event()
 
-    def __init__(self, connection: socket.socket) -> None:
-        super().__init__(connection)
-        self._loop = asyncio.get_running_loop()
-        self._is_awaiting_writable = False
-        self._loop.add_reader(connection, self.run, self._receive_input)
+    def notify_task() -> None:
+        # The event loop may have been closed.
+        with contextlib.suppress(RuntimeError):
+            loop.call_soon_threadsafe(changed.set)
 
-    def run(self, operation: Callable[[], _T]) -> _T:
-        result = operation()
-        self._flush()
+    try:
+        result = connection.try_operation(channel, operation, notify_task)
+        while result is None:
+            timer = loop.call_later(deadline.get_remaining_time(), changed.set)
+            try:
+                await changed.wait()
+            finally:
+                timer.cancel()
+            changed.clear()
+            if (result := connection.try_operation(channel, operation, notify_task)) is None:
+                deadline.raise_if_expired()
         return result
+    except BaseException:
+        connection.remove_waiter(channel, notify_task)
+        raise
 
-    def drain_output(self) -> None:
-        for poller in self._send_queued_frames():
-            poller.poll(1000 * DRAIN_POLL_INTERVAL_S)
-            # The daemon stops reading from a client that leaves too much unread.
-            self.run(self._receive_input)
 
-    async def wait_until_drained(self) -> None:
-        """As drain_output(), but lets other tasks run."""
-        for _ in self._send_queued_frames():
-            await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
-
-    async def wait_for(self, channel: Channel, operation: Callable[[], _T | None],
-                       timeout: float | None, start_time: float | None = None) -> _T:
-        """Repeats `operation` until it returns a value, or `timeout` after `start_time`."""
-        result = self.run(operation)
-        if result is not None:
-            return result
-        elapsed = 0 if start_time is None else asyncio.get_running_loop().time() - start_time
-        changed = asyncio.Event()
-        channel.waiters.append(changed.set)
-        try:
-            async with asyncio.timeout(None if timeout is None else timeout - elapsed):
-                while result is None:
-                    await changed.wait()
-                    changed.clear()
-                    result = self.run(operation)
-            return result
-        except TimeoutError:
-            raise make_timeout_error(timeout) from None
-        finally:
-            channel.waiters.remove(changed.set)
-
-    async def close(self) -> None:
-        self.run(self.protocol.release_abandoned_channels)
-        # Each stream whose frames are still queued has raised this error from its own close().
-        with contextlib.suppress(VantageError):
-            await self.wait_until_drained()
-        self.run(lambda: self.protocol.handle_disconnection(message="the client is closed"))
-
-    def _flush(self) -> None:
-        self._send_output()
-        if self._is_awaiting_writable and not self.protocol.output:
-            self._loop.remove_writer(self._socket)
-        elif self.protocol.output and not (self._is_awaiting_writable or self._loop.is_closed()):
-            self._loop.add_writer(self._socket, self._flush)
-        self._is_awaiting_writable = bool(self.protocol.output)
-        if self.protocol.error and self._socket.fileno() >= 0:
-            self._loop.remove_reader(self._socket)
-            self._socket.close()
+async def _wait_until_drained(connection: Connection) -> None:
+    """As Connection.drain_output(), but lets other tasks run."""
+    for interval in connection.poll_drain():
+        await asyncio.sleep(interval)
 
 
 class AsyncStream(StreamBase):
     """As Stream. An `async with` block closes it, or resets it on an exception."""
 
-    _connection: _Connection
-
     async def read(self, max_size: int = DEFAULT_READ_SIZE, timeout: float | None = None) -> bytes:
-        return await self._connection.wait_for(
-            self._channel, lambda: self._channel.try_read(max_size), timeout)
+        channel, deadline = self._channel, Deadline(timeout)
+        while True:
+            received = await _wait_for(
+                self._connection, channel, lambda: channel.try_peek(max_size), deadline)
+            try:
+                return channel.consume(received)
+            except ConcurrentReadError:
+                continue
 
     async def write(self, data: Buffer, timeout: float | None = None) -> None:
-        start_time = asyncio.get_running_loop().time()
+        deadline = Deadline(timeout)
         view = memoryview(data).cast("B")
         while view:
-            view = await self._connection.wait_for(
-                self._channel, functools.partial(self._channel.try_write, view), timeout,
-                start_time)
+            operation = self._make_write_operation(view)
+            view = view[await _wait_for(self._connection, self._channel, operation, deadline):]
 
     async def wait_committed(self, offset: int, timeout: float | None = None) -> None:
-        await self._connection.wait_for(
-            self._channel, lambda: self._channel.try_wait_committed(offset), timeout)
+        await _wait_for(self._connection, self._channel,
+                        lambda: self._channel.try_wait_committed(offset), Deadline(timeout))
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
         if exception_type is None:
-            self._connection.run(self._channel.close)
-            await self._connection.wait_until_drained()
+            self._connection.release(self._channel.close)
+            await _wait_until_drained(self._connection)
         else:
             self.reset()
 
@@ -119,16 +89,21 @@ class AsyncStream(StreamBase):
 class AsyncListener(contextlib.AbstractAsyncContextManager["AsyncListener"]):
     """As Listener."""
 
-    def __init__(self, connection: _Connection, channel: Channel) -> None:
+    def __init__(self, connection: Connection, channel: Channel) -> None:
         self._connection = connection
         self._channel = channel
 
     async def accept(self, timeout: float | None = None) -> AsyncStream:
-        channel = await self._connection.wait_for(self._channel, self._channel.try_accept, timeout)
-        return AsyncStream(self._connection, channel)
+        connection, request = self._connection, ChannelRequest(self._channel.try_accept)
+        try:
+            return AsyncStream(connection, await _wait_for(
+                connection, self._channel, request.open_channel, Deadline(timeout)))
+        except BaseException:
+            connection.worker.submit(request.reset_channel)
+            raise
 
     def close(self) -> None:
-        self._connection.run(self._channel.close)
+        self._connection.release(self._channel.close)
 
     async def __aexit__(self, *_: object) -> None:
         self.close()
@@ -137,42 +112,47 @@ class AsyncListener(contextlib.AbstractAsyncContextManager["AsyncListener"]):
 class AsyncClient(contextlib.AbstractAsyncContextManager["AsyncClient"]):
     """As Client. Create it with `await AsyncClient.open()`."""
 
-    def __init__(self, connection: _Connection) -> None:
+    def __init__(self, connection: Connection) -> None:
         self._connection = connection
 
     @classmethod
     async def open(cls, socket_path: PathArgument | None = None) -> Self:
-        return cls(_Connection(await asyncio.to_thread(connect_to_daemon, socket_path)))
+        return cls(Connection(await asyncio.to_thread(connect_to_daemon, socket_path)))
 
     async def connect(self, address: str, early_data: Buffer = b"",
                       traffic_class: TrafficClass = TrafficClass.AUTO) -> AsyncStream:
-        connection = self._connection
-        return AsyncStream(connection, connection.run(
-            lambda: connection.protocol.connect(address, early_data, traffic_class)))
+        return AsyncStream._connect(self._connection, address, early_data, traffic_class)
 
     async def listen(self, service: str, allow: Sequence[str] = (),
                      traffic_class: TrafficClass = TrafficClass.AUTO,
                      timeout: float | None = None) -> AsyncListener:
         connection = self._connection
-        channel = connection.protocol.listen(service, allow, traffic_class)
-        async with contextlib.AsyncExitStack() as cleanup:
-            listener = await cleanup.enter_async_context(AsyncListener(connection, channel))
-            await connection.wait_for(channel, channel.try_get_result, timeout)
-            cleanup.pop_all()
-        return listener
+        request = ChannelRequest(lambda: connection.protocol.listen(service, allow, traffic_class))
+        try:
+            channel = connection.run(request.open_channel)
+            await _wait_for(connection, channel, channel.try_get_result, Deadline(timeout))
+            return AsyncListener(connection, channel)
+        except BaseException:
+            connection.worker.submit(request.close_channel)
+            raise
 
     async def call(self, command: str, request: Mapping[str, Any] | None = None,
                    timeout: float | None = None) -> dict[str, Any]:
         connection = self._connection
-        channel = connection.protocol.call(command, request)
+        channel_request = ChannelRequest(lambda: connection.protocol.call(command, request))
         try:
-            response = await connection.wait_for(channel, channel.try_get_result, timeout)
+            channel = connection.run(channel_request.open_channel)
+            return dict(json.loads(
+                await _wait_for(connection, channel, channel.try_get_result, Deadline(timeout))))
         finally:
-            connection.run(channel.close)
-        return dict(json.loads(response))
+            connection.worker.submit(channel_request.close_channel)
 
     async def close(self) -> None:
-        await self._connection.close()
+        self._connection.release(self._connection.protocol.release_abandoned_channels)
+        # Each stream whose frames are still queued has raised this error from its own close().
+        with contextlib.suppress(VantageError):
+            await _wait_until_drained(self._connection)
+        self._connection.close()
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()

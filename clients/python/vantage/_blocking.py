@@ -7,97 +7,33 @@ the code `timeout` and leaves the object usable.
 import contextlib
 import functools
 import json
-import os
-import select
-import socket
-import threading
-import time
+import queue
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Self, TypeVar
 
-from vantage._errors import VantageError, make_timeout_error
-from vantage._protocol import DEFAULT_READ_SIZE, Buffer, Channel, TrafficClass
-from vantage._socket import DRAIN_POLL_INTERVAL_S, DaemonSocket, PathArgument, connect_to_daemon
+from vantage._connection import ChannelRequest, Connection, Deadline
+from vantage._errors import VantageError
+from vantage._protocol import DEFAULT_READ_SIZE, Buffer, Channel, ConcurrentReadError, TrafficClass
+from vantage._socket import PathArgument, connect_to_daemon
 from vantage._stream_base import StreamBase
 
 _T = TypeVar("_T")
 
 
-class _Connection(DaemonSocket):
-    """Drives a Protocol. Callers send without blocking; a thread reads, and sends the remainder."""
-
-    def __init__(self, connection: socket.socket) -> None:
-        super().__init__(connection)
-        self._lock = threading.Lock()
-        self._wakeup_reader, self._wakeup_writer = os.pipe()
-        self._is_wakeup_pending = False
-        self._thread = threading.Thread(target=self._run_io_thread, name="vantage-io", daemon=True)
-        self._thread.start()
-
-    def run(self, operation: Callable[[], _T]) -> _T:
-        with self._lock:
-            result = operation()
-            self._flush()
-            return result
-
-    def wait_for(self, channel: Channel, operation: Callable[[], _T | None],
-                 timeout: float | None, start_time: float | None = None) -> _T:
-        """Repeats `operation` until it returns a value, or `timeout` after `start_time`."""
-        with self._lock:
-            while (result := operation()) is None:
-                self._flush()
-                now = time.monotonic()
-                start_time = start_time or now
-                remaining = None if timeout is None else start_time + timeout - now
-                if remaining is not None and remaining <= 0:
-                    raise make_timeout_error(timeout)
-                changed = threading.Condition(self._lock)
-                channel.waiters.append(changed.notify)
-                try:
-                    changed.wait(remaining and min(remaining, threading.TIMEOUT_MAX))
-                finally:
-                    channel.waiters.remove(changed.notify)
-            self._flush()
-            return result
-
-    def drain_output(self) -> None:
-        steps = self._send_queued_frames()
-        while poller := self.run(lambda: next(steps, None)):
-            poller.poll(1000 * DRAIN_POLL_INTERVAL_S)
-
-    def close(self) -> None:
-        self.run(self.protocol.release_abandoned_channels)
-        # Each stream whose frames are still queued has raised this error from its own close().
-        with contextlib.suppress(VantageError):
-            self.drain_output()
-        with self._lock:
-            if not self.protocol.error:
-                self.protocol.handle_disconnection(message="the client is closed")
-                self._socket.shutdown(socket.SHUT_RDWR)
-        self._thread.join()
-
-    def _flush(self) -> None:
-        self._send_output()
-        if self.protocol.output and not self._is_wakeup_pending:
-            self._is_wakeup_pending = True
-            os.write(self._wakeup_writer, b"\0")
-
-    def _run_io_thread(self) -> None:
-        poller = select.poll()
-        poller.register(self._wakeup_reader, select.POLLIN)
-        while not self.protocol.error:
-            poller.register(
-                self._socket, select.POLLIN | (select.POLLOUT if self.protocol.output else 0))
-            poller.poll()
-            with self._lock:
-                if self._is_wakeup_pending:
-                    self._is_wakeup_pending = False
-                    os.read(self._wakeup_reader, 1)
-                self._receive_input()
-                self._send_output()
-        self._socket.close()
-        os.close(self._wakeup_reader)
-        os.close(self._wakeup_writer)
+def _wait_for(connection: Connection, channel: Channel, operation: Callable[[], _T | None],
+              deadline: Deadline) -> _T:
+    """Repeats `operation` after each change of `channel` until it returns a value."""
+    changes: queue.SimpleQueue[None] = queue.SimpleQueue()
+    waiter = functools.partial(changes.put, None)
+    try:
+        while (result := connection.try_operation(channel, operation, waiter)) is None:
+            deadline.raise_if_expired()
+            with contextlib.suppress(queue.Empty):
+                changes.get(timeout=deadline.get_remaining_time())
+        return result
+    except BaseException:
+        connection.remove_waiter(channel, waiter)
+        raise
 
 
 class Stream(StreamBase):
@@ -106,26 +42,29 @@ class Stream(StreamBase):
     Release it with close() or reset(). A `with` block closes it, or resets it on an exception.
     """
 
-    _connection: _Connection
-
     def read(self, max_size: int = DEFAULT_READ_SIZE, timeout: float | None = None) -> bytes:
         """Returns 1 to `max_size` bytes, or b"" at the peer's clean end of stream."""
-        return self._connection.wait_for(
-            self._channel, lambda: self._channel.try_read(max_size), timeout)
+        channel, deadline = self._channel, Deadline(timeout)
+        while True:
+            received = _wait_for(
+                self._connection, channel, lambda: channel.try_peek(max_size), deadline)
+            try:
+                return channel.consume(received)
+            except ConcurrentReadError:
+                continue
 
     def write(self, data: Buffer, timeout: float | None = None) -> None:
         """Queues all of `data`. After an error, `write_offset` says how much was queued."""
-        start_time = time.monotonic()
+        deadline = Deadline(timeout)
         view = memoryview(data).cast("B")
         while view:
-            view = self._connection.wait_for(
-                self._channel, functools.partial(self._channel.try_write, view), timeout,
-                start_time)
+            operation = self._make_write_operation(view)
+            view = view[_wait_for(self._connection, self._channel, operation, deadline):]
 
     def wait_committed(self, offset: int, timeout: float | None = None) -> None:
         """Returns once the peer's application has committed `offset` or more."""
-        self._connection.wait_for(
-            self._channel, lambda: self._channel.try_wait_committed(offset), timeout)
+        _wait_for(self._connection, self._channel,
+                  lambda: self._channel.try_wait_committed(offset), Deadline(timeout))
 
     def __enter__(self) -> Self:
         return self
@@ -140,17 +79,22 @@ class Stream(StreamBase):
 class Listener(contextlib.AbstractContextManager["Listener"]):
     """A service offered to the mesh until close()."""
 
-    def __init__(self, connection: _Connection, channel: Channel) -> None:
+    def __init__(self, connection: Connection, channel: Channel) -> None:
         self._connection = connection
         self._channel = channel
 
     def accept(self, timeout: float | None = None) -> Stream:
-        return Stream(self._connection,
-                      self._connection.wait_for(self._channel, self._channel.try_accept, timeout))
+        connection, request = self._connection, ChannelRequest(self._channel.try_accept)
+        try:
+            return Stream(connection, _wait_for(
+                connection, self._channel, request.open_channel, Deadline(timeout)))
+        except BaseException:
+            connection.worker.submit(request.reset_channel)
+            raise
 
     def close(self) -> None:
         """Refuses the streams not yet accepted, and fails blocked and later accept() calls."""
-        self._connection.run(self._channel.close)
+        self._connection.release(self._channel.close)
 
     def __exit__(self, *_: object) -> None:
         self.close()
@@ -161,39 +105,45 @@ class Client(contextlib.AbstractContextManager["Client"]):
 
     def __init__(self, socket_path: PathArgument | None = None) -> None:
         """`socket_path` defaults to find_socket_path()."""
-        self._connection = _Connection(connect_to_daemon(socket_path))
+        self._connection = Connection(connect_to_daemon(socket_path))
 
     def connect(self, address: str, early_data: Buffer = b"",
                 traffic_class: TrafficClass = TrafficClass.AUTO) -> Stream:
         """Opens a stream to "SERVICE.NODE" without waiting; the stream's calls raise a refusal."""
-        connection = self._connection
-        return Stream(connection, connection.run(
-            lambda: connection.protocol.connect(address, early_data, traffic_class)))
+        return Stream._connect(self._connection, address, early_data, traffic_class)
 
     def listen(self, service: str, allow: Sequence[str] = (),
                traffic_class: TrafficClass = TrafficClass.AUTO,
                timeout: float | None = None) -> Listener:
         """Offers `service` to the members that match `allow`: "*", "group:G" or "node:N"."""
         connection = self._connection
-        channel = connection.run(lambda: connection.protocol.listen(service, allow, traffic_class))
-        with contextlib.ExitStack() as cleanup:
-            listener = cleanup.enter_context(Listener(connection, channel))
-            connection.wait_for(channel, channel.try_get_result, timeout)
-            cleanup.pop_all()
-        return listener
+        request = ChannelRequest(lambda: connection.protocol.listen(service, allow, traffic_class))
+        try:
+            channel = connection.run(request.open_channel)
+            _wait_for(connection, channel, channel.try_get_result, Deadline(timeout))
+            return Listener(connection, channel)
+        except BaseException:
+            connection.worker.submit(request.close_channel)
+            raise
 
     def call(self, command: str, request: Mapping[str, Any] | None = None,
              timeout: float | None = None) -> dict[str, Any]:
         """Runs a control command, such as "status"."""
         connection = self._connection
-        channel = connection.run(lambda: connection.protocol.call(command, request))
+        channel_request = ChannelRequest(lambda: connection.protocol.call(command, request))
         try:
-            return dict(json.loads(connection.wait_for(channel, channel.try_get_result, timeout)))
+            channel = connection.run(channel_request.open_channel)
+            return dict(json.loads(
+                _wait_for(connection, channel, channel.try_get_result, Deadline(timeout))))
         finally:
-            connection.run(channel.close)
+            connection.worker.submit(channel_request.close_channel)
 
     def close(self) -> None:
         """Hands the queued data to the daemon, which resets the streams that are not closed."""
+        self._connection.release(self._connection.protocol.release_abandoned_channels)
+        # Each stream whose frames are still queued has raised this error from its own close().
+        with contextlib.suppress(VantageError):
+            self._connection.drain_output()
         self._connection.close()
 
     def __exit__(self, *_: object) -> None:

@@ -41,6 +41,18 @@ class Peer:
     groups: tuple[str, ...]
 
 
+@dataclasses.dataclass(slots=True)
+class ReceivedData:
+    """The bytes of a stream from `offset` on."""
+
+    offset: int
+    data: bytes
+
+
+class ConcurrentReadError(Exception):
+    """Another thread or a signal handler has read the data first."""
+
+
 class Channel:
     """One stream, listener or call."""
 
@@ -49,12 +61,14 @@ class Channel:
         self.peer = peer
         self.read_offset = 0
         self.write_offset = 0
-        self.waiters: list[Callable[[], object]] = []
+        self.waiters: set[Callable[[], object]] = set()
         self._protocol = protocol
         self._errors: dict[int, VantageError] = {}
         self._received = bytearray()
+        # The stream offset of `_received[0]`.
+        self._received_offset = 0
         self._has_received_end = False
-        self._unreturned_credit = 0
+        self._credited_offset = 0
         self._write_credit = _frames.WINDOW_SIZE
         self._has_sent_end = False
         self._peer_commit_offset = 0
@@ -64,27 +78,50 @@ class Channel:
     def get_error(self) -> VantageError | None:
         return self._errors.get(_READ) or self._errors.get(_WRITE)
 
-    def try_read(self, max_size: int) -> bytes | None:
+    def try_peek(self, max_size: int) -> ReceivedData | None:
+        """Returns the bytes at `read_offset`, which stay unread until consume()."""
         if max_size <= 0:
-            raise VantageError(ErrorCode.INVALID_ARGUMENT, f"max_size={max_size} is not positive")
-        if not self._received:
-            if self._has_received_end:
-                return b""
+            raise _make_usage_error(f"max_size={max_size} is not positive")
+        offset = self.read_offset
+        if offset < self._received_offset:
+            # consume() was undone after another thread had read on.
+            self.reset("an exception interrupted one of the peer's concurrent reads")
+        del self._received[:offset - self._received_offset]
+        self._received_offset = offset
+        if not self._received and not self._has_received_end:
             self._raise_if_failed(_READ)
             return None
-        data = bytes(memoryview(self._received)[:max_size])
-        del self._received[:max_size]
-        self.read_offset += len(data)
-        self._unreturned_credit += len(data)
-        if self._unreturned_credit >= _frames.WINDOW_SIZE // 4:
-            self._send(FrameType.CREDIT, self._unreturned_credit.to_bytes(8))
-            self._unreturned_credit = 0
-        return data
+        data = bytes(self._received[:max_size])
+        credit = offset + len(data) - self._credited_offset
+        if credit >= _frames.WINDOW_SIZE // 4:
+            self._send(FrameType.CREDIT, credit.to_bytes(8))
+            self._credited_offset += credit
+        return ReceivedData(offset, data)
 
-    def try_write(self, data: memoryview) -> memoryview | None:
-        """Returns the part of `data` that exceeded the credit."""
+    def consume(self, received: ReceivedData) -> bytes:
+        """Counts a result of try_peek() as read. read() must return the value directly.
+
+        This runs on the application's thread, so that `read_offset` never includes bytes that
+        read() has not returned. CPython runs signal handlers and switches threads only at calls and
+        backward jumps, so there must be none from the comparison to the return.
+        """
+        start, end = received.offset, received.offset + len(received.data)
+        is_next = False
+        try:
+            self.read_offset = end if (is_next := self.read_offset == start) else self.read_offset
+            if is_next:
+                return received.data
+        except BaseException:
+            # A trace function, such as a debugger's, can raise on any line.
+            if is_next:
+                self.read_offset = start
+            raise
+        raise ConcurrentReadError
+
+    def try_write(self, data: bytes) -> int | None:
+        """Returns the number of bytes that the credit allowed."""
         if self._has_sent_end:
-            raise VantageError(ErrorCode.INVALID_ARGUMENT, "write after shutdown_write()", True)
+            raise _make_usage_error("write after shutdown_write()")
         self._raise_if_failed(_WRITE)
         size = min(len(data), self._write_credit)
         if size == 0:
@@ -92,7 +129,7 @@ class Channel:
         self._send(FrameType.DATA, data[:size])
         self._write_credit -= size
         self.write_offset += size
-        return data[size:]
+        return size
 
     def shutdown_write(self) -> None:
         if not self._has_sent_end:
@@ -102,8 +139,7 @@ class Channel:
 
     def commit(self, offset: int) -> None:
         if not 0 <= offset <= self.read_offset:
-            raise VantageError(
-                ErrorCode.INVALID_ARGUMENT,
+            raise _make_usage_error(
                 f"cannot commit unread data: offset={offset}, read_offset={self.read_offset}")
         self._raise_if_failed(_READ)
         self._send(FrameType.COMMIT, offset.to_bytes(8))
@@ -132,10 +168,10 @@ class Channel:
         self._release(FrameType.CLOSE)
 
     def reset(self, reason: str) -> None:
-        self._release(FrameType.RESET, reason.encode()[:_MAX_RESET_REASON_SIZE])
+        self._release(FrameType.RESET, reason.encode(errors="replace")[:_MAX_RESET_REASON_SIZE])
 
     def abandon(self) -> None:
-        """Defers the release, because a finalizer may run on any thread and inside any call."""
+        """Schedules the release of a stream that the application no longer refers to."""
         if self.id in self._protocol.channels:
             self._protocol.abandoned_channels.append(self)
 
@@ -179,13 +215,12 @@ class Channel:
         # The daemon refuses a listener's backlog when the listener closes.
         for channel in (self, *(self._backlog or ())):
             self._protocol.channels.pop(channel.id, None)
-        self._received.clear()
+        self._received = bytearray()
         self._has_received_end = False
-        self.fail(_ALL_OPERATIONS, VantageError(
-            ErrorCode.INVALID_ARGUMENT, "the stream or listener is closed", True))
+        self.fail(_ALL_OPERATIONS, _make_usage_error("the stream or listener is closed"))
 
     def _send(self, frame_type: FrameType, payload: Buffer = b"") -> None:
-        if self.id in self._protocol.channels:
+        if self.id in self._protocol.channels and not self._protocol.error:
             self._protocol.send_frame(frame_type, self.id, payload)
 
     def _raise_if_failed(self, operation: int) -> None:
@@ -194,8 +229,8 @@ class Channel:
             raise copy.copy(self._errors[operation])
 
     def _wake_waiters(self) -> None:
-        for waiter in self.waiters:
-            waiter()
+        while self.waiters:
+            self.waiters.pop()()
 
 
 class Protocol:
@@ -210,12 +245,11 @@ class Protocol:
         self._next_channel_id = 1
         self.send_frame(FrameType.HELLO, 0, _frames.HELLO_PAYLOAD)
 
-    def connect(self, address: str, early_data: Buffer, traffic_class: TrafficClass) -> Channel:
-        view = memoryview(early_data).cast("B")
-        _check_size("early_data", len(view), MAX_EARLY_DATA_SIZE)
+    def connect(self, address: str, early_data: bytes, traffic_class: TrafficClass) -> Channel:
+        _check_size("early_data", len(early_data), MAX_EARLY_DATA_SIZE)
         channel = self._open_channel(
             FrameType.CONNECT, bytes([traffic_class]) + _frames.encode_texts([address]))
-        channel.try_write(view)
+        channel.try_write(early_data)
         return channel
 
     def listen(self, service: str, allow: Sequence[str], traffic_class: TrafficClass) -> Channel:
@@ -247,8 +281,15 @@ class Protocol:
         self.error = self.error or VantageError(code, message, True)
         for channel in self.channels.values():
             channel.fail(_ALL_OPERATIONS, self.error)
-        self.channels.clear()
-        self.output.clear()
+        # Not clear(), which fails after a fork during another thread's send().
+        self.output = bytearray()
+
+    def close(self, message: str) -> None:
+        """Fails and releases every channel, and discards its unread data."""
+        self.handle_disconnection(message=message)
+        self.abandoned_channels.clear()
+        for channel in list(self.channels.values()):
+            channel.close()
 
     def release_abandoned_channels(self) -> None:
         """Runs before each new channel, so streams that were never closed do not accumulate."""
@@ -265,6 +306,11 @@ class Protocol:
         self.channels[channel.id] = channel
         self.send_frame(frame_type, channel.id, payload)
         return channel
+
+
+def _make_usage_error(message: str) -> VantageError:
+    """Returns the error for a bad call on an existing stream, whose data may have arrived."""
+    return VantageError(ErrorCode.INVALID_ARGUMENT, message, peer_may_have_data=True)
 
 
 def _check_size(name: str, size: int, max_size: int) -> None:

@@ -1,11 +1,14 @@
 """Locates the daemon's Unix socket, connects to it and exchanges frames on it."""
 
+import contextlib
 import os
 import select
 import socket
+import sys
+import threading
 import time
 import tomllib
-from collections.abc import Iterator
+from collections.abc import Callable
 from pathlib import Path
 
 from vantage._errors import ErrorCode, VantageError
@@ -15,7 +18,6 @@ PathArgument = str | os.PathLike[str]
 
 # How long a close waits for a paused daemon to take any of the queued frames.
 DRAIN_TIMEOUT_S = 10.0
-# Another thread may send the awaited frames and fill the socket again, which ends no poll().
 DRAIN_POLL_INTERVAL_S = 0.002
 _RECEIVE_SIZE = 256 << 10
 
@@ -58,14 +60,100 @@ def connect_to_daemon(socket_path: PathArgument | None) -> socket.socket:
 
 
 class DaemonSocket:
-    """Moves a Protocol's bytes over a non-blocking socket. Its owner serializes the calls."""
+    """Moves a Protocol's bytes over a non-blocking socket.
+
+    Operations send without blocking; `thread` reads, and sends the remainder. The protocol and the
+    other methods are for use inside run().
+    """
 
     def __init__(self, connection: socket.socket) -> None:
         self.protocol = Protocol()
+        # Once True, no operation has any effect.
+        self.is_closed = False
+        self.thread = threading.Thread(target=self._run_io_thread, name="vantage-io", daemon=True)
         self._socket = connection
+        self._lock = threading.Lock()
+        self._wakeup_reader, self._wakeup_writer = socket.socketpair()
+        self._is_wakeup_pending = False
         self._sent_size = 0
         # Since when the socket has taken nothing of the queued output.
         self._blocked_time: float | None = None
+
+    def run(self, operation: Callable[[], object]) -> None:
+        if self.is_closed:
+            operation()
+            return
+        if sys.is_finalizing() and self._lock.locked():
+            raise VantageError(
+                ErrorCode.RESET, "the interpreter's exit has stopped the client's threads", True)
+        with self._lock:
+            operation()
+            self.flush()
+
+    def flush(self) -> None:
+        self._send_output()
+        if self.protocol.output and not self._is_wakeup_pending:
+            self._is_wakeup_pending = True
+            self._wakeup_writer.send(b"\0")
+
+    def get_queued_size(self) -> int:
+        """Returns the number of bytes queued since the start, whether sent or not."""
+        return self._sent_size + len(self.protocol.output)
+
+    def try_drain(self, queued_size: int) -> bool:
+        """Returns True once the first `queued_size` bytes survive this process, or are lost."""
+        self._send_output()
+        if self._sent_size >= queued_size or self.protocol.error:
+            return True
+        if self._blocked_time and time.monotonic() >= self._blocked_time + DRAIN_TIMEOUT_S:
+            raise VantageError(
+                ErrorCode.TIMEOUT, "the local daemon is not reading: "
+                f"unsent_bytes={queued_size - self._sent_size}, timeout={DRAIN_TIMEOUT_S}",
+                peer_may_have_data=True)
+        return False
+
+    def close(self) -> None:
+        """As abort(), but first blocks until the socket has taken the queued frames."""
+        self.protocol.release_abandoned_channels()
+        with contextlib.suppress(VantageError):
+            while not self.try_drain(self.get_queued_size()):
+                time.sleep(DRAIN_POLL_INTERVAL_S)
+        self.abort()
+
+    def abort(self) -> None:
+        if not self.protocol.error:
+            self._socket.shutdown(socket.SHUT_RDWR)
+        self.protocol.close("the client is closed")
+        self.is_closed = True
+
+    def close_after_fork(self) -> None:
+        """Closes a child process's copy, with no effect on the parent. Needs no run()."""
+        self.is_closed = True
+        self.protocol.close("the client belongs to the parent process; open a new one after fork()")
+        self._close_descriptors()
+
+    def _close_descriptors(self) -> None:
+        for descriptor in (self._socket, self._wakeup_reader, self._wakeup_writer):
+            descriptor.close()
+
+    def _run_io_thread(self) -> None:
+        try:
+            poller = select.poll()
+            poller.register(self._wakeup_reader, select.POLLIN)
+            while not self.protocol.error:
+                poller.register(
+                    self._socket, select.POLLIN | (select.POLLOUT if self.protocol.output else 0))
+                poller.poll()
+                with self._lock:
+                    if self._is_wakeup_pending:
+                        self._is_wakeup_pending = False
+                        self._wakeup_reader.recv(1)
+                    self._receive_input()
+                    self._send_output()
+        finally:
+            with self._lock:
+                self.protocol.handle_disconnection()
+                self._close_descriptors()
 
     def _send_output(self) -> None:
         output = self.protocol.output
@@ -76,8 +164,10 @@ class DaemonSocket:
         except BlockingIOError:
             self._blocked_time = self._blocked_time or time.monotonic()
             return
-        except ConnectionError:
-            # The reading side reports it, after the daemon's last frames.
+        except OSError:
+            # No frame may follow the lost ones. The reading side reports the failure, after the
+            # daemon's last frames.
+            self._socket.shutdown(socket.SHUT_WR)
             size = len(output)
         del output[:size]
         self._sent_size += size
@@ -88,27 +178,9 @@ class DaemonSocket:
             data = self._socket.recv(_RECEIVE_SIZE)
         except BlockingIOError:
             return
-        except ConnectionError:
+        except OSError:
             data = b""
         if data:
             self.protocol.receive_data(data)
         else:
             self.protocol.handle_disconnection()
-
-    def _send_queued_frames(self) -> Iterator["select.poll"]:
-        """Sends the frames queued so far, which then survive this process.
-
-        Whenever the socket is full, yields a poll object that waits until it is writable.
-        """
-        target_size = self._sent_size + len(self.protocol.output)
-        self._send_output()
-        while self._sent_size < target_size and not self.protocol.error:
-            if self._blocked_time and time.monotonic() >= self._blocked_time + DRAIN_TIMEOUT_S:
-                raise VantageError(
-                    ErrorCode.TIMEOUT, "the local daemon is not reading: "
-                    f"unsent_bytes={target_size - self._sent_size}, timeout={DRAIN_TIMEOUT_S}",
-                    peer_may_have_data=True)
-            poller = select.poll()
-            poller.register(self._socket, select.POLLOUT)
-            yield poller
-            self._send_output()

@@ -1,20 +1,15 @@
 """The stream methods that never wait for the peer, shared by the blocking and asyncio clients."""
 
-import typing
+import functools
 from collections.abc import Callable
+from typing import Self
 
+from vantage._connection import ChannelRequest, Connection
 from vantage._errors import VantageError
-from vantage._protocol import Channel, Peer
+from vantage._frames import WINDOW_SIZE
+from vantage._protocol import Buffer, Channel, Peer, TrafficClass
 
 DEFAULT_RESET_REASON = "reset by the peer's application"
-
-
-class Connection(typing.Protocol):
-    def run(self, operation: Callable[[], None]) -> None:
-        """Runs `operation`, and sends the frames that it queued."""
-
-    def drain_output(self) -> None:
-        """Blocks until the daemon's socket has taken the queued frames."""
 
 
 class StreamBase:
@@ -23,7 +18,21 @@ class StreamBase:
         self._channel = channel
 
     def __del__(self) -> None:
-        self._channel.abandon()
+        # An exception may have interrupted __init__().
+        if hasattr(self, "_channel"):
+            self._connection.worker.submit(self._channel.abandon)
+
+    @classmethod
+    def _connect(cls, connection: Connection, address: str, early_data: Buffer,
+                 traffic_class: TrafficClass) -> Self:
+        # The operation may outlive an interrupted call, so it gets a copy.
+        data = bytes(memoryview(early_data))
+        request = ChannelRequest(lambda: connection.protocol.connect(address, data, traffic_class))
+        try:
+            return cls(connection, connection.run(request.open_channel))
+        except BaseException:
+            connection.worker.submit(request.reset_channel)
+            raise
 
     @property
     def peer(self) -> Peer | None:
@@ -32,17 +41,18 @@ class StreamBase:
 
     @property
     def read_offset(self) -> int:
+        """The number of bytes that read() has returned."""
         return self._channel.read_offset
 
     @property
     def write_offset(self) -> int:
         """The number of bytes written so far, including early data."""
-        return self._channel.write_offset
+        return self._connection.run(lambda: self._channel.write_offset)
 
     @property
     def error(self) -> VantageError | None:
         """Why reading, or else writing, has failed. An expired call timeout does not set it."""
-        return self._channel.get_error()
+        return self._connection.run(self._channel.get_error)
 
     def shutdown_write(self) -> None:
         """Ends the sending direction after the data written so far."""
@@ -58,9 +68,13 @@ class StreamBase:
         Waits until the daemon's socket has taken the data, so that the process may exit. Raises
         `timeout` if the daemon reads nothing for 10 s; the data then stays queued.
         """
-        self._connection.run(self._channel.close)
+        self._connection.release(self._channel.close)
         self._connection.drain_output()
 
     def reset(self, reason: str = DEFAULT_RESET_REASON) -> None:
         """Discards both directions. The peer's stream fails with `reset` and `reason`."""
-        self._connection.run(lambda: self._channel.reset(reason))
+        self._connection.release(lambda: self._channel.reset(str(reason)))
+
+    def _make_write_operation(self, data: memoryview) -> Callable[[], int | None]:
+        """The operation may outlive an interrupted call, so it gets a copy of what it can send."""
+        return functools.partial(self._channel.try_write, bytes(data[:WINDOW_SIZE]))
