@@ -43,6 +43,12 @@ class Deadline {
   std::chrono::steady_clock::time_point time_;
 };
 
+// For a bad call on an existing stream, whose data may have arrived.
+tl::unexpected<Error> MakeUsageError(std::string message) {
+  return tl::unexpected(
+      Error{ErrorCode::kInvalidArgument, std::move(message), /*peer_may_have_data=*/true});
+}
+
 // `data` must not exceed the channel's credit.
 void QueueData(Connection& connection, Channel& channel, ByteView data) {
   if (!data.empty()) {
@@ -116,7 +122,7 @@ Stream::~Stream() {
 
 Result<size_t> Stream::Read(MutableByteView buffer, Timeout timeout) {
   if (buffer.empty()) {
-    return MakeError(ErrorCode::kInvalidArgument, "the read buffer is empty");
+    return MakeUsageError("the read buffer is empty");
   }
   Channel& channel = *channel_;
   Lock lock = connection_->AcquireLock();
@@ -149,8 +155,7 @@ Result<> Stream::Write(ByteView data, Timeout timeout) {
       return status;
     }
     if (channel.has_sent_end) {
-      return tl::unexpected(Error{ErrorCode::kInvalidArgument, "write after ShutdownWrite()",
-                                  /*peer_may_have_data=*/true});
+      return MakeUsageError("write after ShutdownWrite()");
     }
     const size_t size = std::min(data.size(), channel.write_credit);
     QueueData(*connection_, channel, data.first(size));
@@ -172,9 +177,8 @@ void Stream::ShutdownWrite() {
 Result<> Stream::Commit(uint64_t offset) {
   const Lock lock = connection_->AcquireLock();
   if (offset > channel_->read_offset) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "cannot commit unread data: offset={}, read_offset={}", offset,
-                     channel_->read_offset);
+    return MakeUsageError(fmt::format("cannot commit unread data: offset={}, read_offset={}",
+                                      offset, channel_->read_offset));
   }
   if (channel_->read_error) {
     return tl::unexpected(*channel_->read_error);

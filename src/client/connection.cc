@@ -1,10 +1,12 @@
 #include "client/connection.h"
 
 #include <poll.h>
+#include <pthread.h>
 #include <sys/eventfd.h>
 #include <sys/socket.h>
 
 #include <cerrno>
+#include <unordered_set>
 
 #include "client/unix_socket.h"
 
@@ -20,6 +22,17 @@ constexpr size_t kSocketBufferSize = size_t{256} << 10;
 constexpr std::chrono::seconds kDrainTimeout{10};
 // Another thread may send the awaited frames and fill the socket again, which ends no poll().
 constexpr int kDrainPollIntervalMs = 2;
+
+struct ConnectionRegistry {
+  std::mutex mutex;
+  std::unordered_set<Connection*> connections;
+};
+
+// Never destroyed, because a static object may own a client.
+ConnectionRegistry& GetRegistry() {
+  static auto* registry = new ConnectionRegistry;
+  return *registry;
+}
 
 }  // namespace
 
@@ -58,7 +71,11 @@ Connection::Connection(Descriptor socket, Descriptor wakeup)
   writer.WriteU32(local_protocol::kMagic);
   writer.WriteU16(local_protocol::kVersion);
   AppendFrame({FrameType::kHello, local_protocol::kConnectionChannel, hello}, output_);
+  static std::once_flag fork_handler_flag;
+  std::call_once(fork_handler_flag, RegisterForkHandlers);
+  const std::lock_guard registry_lock(GetRegistry().mutex);
   io_thread_ = std::thread(&Connection::RunIoThread, this);
+  GetRegistry().connections.insert(this);
 }
 
 Connection::~Connection() {
@@ -66,8 +83,47 @@ Connection::~Connection() {
     Lock lock = AcquireLock();
     std::ignore = DrainOutput(lock);
   }
-  shutdown(socket_.Get(), SHUT_RDWR);
-  io_thread_.join();
+  if (io_thread_.joinable()) {
+    shutdown(socket_.Get(), SHUT_RDWR);
+    io_thread_.join();
+  }
+  const std::lock_guard registry_lock(GetRegistry().mutex);
+  GetRegistry().connections.erase(this);
+}
+
+void Connection::RegisterForkHandlers() {
+  static constexpr auto kLockAll = [] {
+    GetRegistry().mutex.lock();
+    for (Connection* connection : GetRegistry().connections) {
+      connection->mutex_.lock();
+    }
+  };
+  static constexpr auto kUnlockAll = [] {
+    for (Connection* connection : GetRegistry().connections) {
+      connection->mutex_.unlock();
+    }
+    GetRegistry().mutex.unlock();
+  };
+  pthread_atfork(kLockAll, kUnlockAll, [] {
+    for (Connection* connection : GetRegistry().connections) {
+      connection->CloseAfterFork();
+    }
+    kUnlockAll();
+  });
+}
+
+void Connection::CloseAfterFork() {
+  FailAllChannels(
+      {ErrorCode::kReset, "the client belongs to the parent process; open a new one after fork()"});
+  // The parent's other threads do not exist here, so the objects that refer to them start anew.
+  std::construct_at(&io_thread_);
+  for (const auto& [id, channel] : channels_) {
+    std::construct_at(&channel->changed);
+    channel->received.Clear();
+    channel->has_received_end = false;
+  }
+  socket_ = {};
+  wakeup_ = {};
 }
 
 Result<std::shared_ptr<Channel>> Connection::OpenChannel(FrameType type, ByteView payload) {

@@ -76,6 +76,10 @@ class Connection {
   Result<> DrainOutput(Lock& lock);
 
  private:
+  // Makes fork() close the child's copy of every connection.
+  static void RegisterForkHandlers();
+  // Fails a child process's copy, with no effect on the parent.
+  void CloseAfterFork();
   void SendOutput();
   void RunIoThread();
   // Returns an error once the connection has ended.
@@ -86,8 +90,8 @@ class Connection {
   // Takes the lock itself.
   void NotifyChangedChannels();
 
-  const Descriptor socket_;
-  const Descriptor wakeup_;
+  Descriptor socket_;
+  Descriptor wakeup_;
   std::mutex mutex_;
   ByteQueue output_;
   // True if the I/O thread waits for the socket to become writable.

@@ -90,6 +90,30 @@ TEST_F(ClientTest, RefusalIsSafeToRetry) {
   EXPECT_FALSE(office.Listen("other", {}));
 }
 
+TEST_F(ClientTest, ArgumentErrorOfAnOpenStreamIsNotSafeToRetry) {
+  auto [sender, receiver] = OpenPair(AsBytes("request"));
+  EXPECT_TRUE(sender.Read({}).error().peer_may_have_data);
+  EXPECT_TRUE(sender.Commit(1).error().peer_may_have_data);
+}
+
+TEST_F(ClientTest, ForkedChildGetsErrorsAndLeavesTheParentUnaffected) {
+  std::optional<Stream> sender =
+      Client::Open(std::getenv("HOME_SOCKET"))->Connect(kAddress).value();
+  Stream receiver = listener.Accept(kTimeout).value();
+  const pid_t child = fork();
+  if (child == 0) {
+    const bool has_failed = !sender->Write(AsBytes("child")) && !home.Connect(kAddress);
+    sender.reset();
+    _exit(has_failed ? 0 : 1);
+  }
+  int status = -1;
+  waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
+  ASSERT_TRUE(sender->Write(AsBytes("parent")));
+  ASSERT_TRUE(sender->Close());
+  EXPECT_EQ(AsText(ReadAll(receiver).value()), "parent");
+}
+
 TEST_F(ClientTest, DestructorResetsUnlessWritingHasEnded) {
   Stream abandoned = OpenPair(AsBytes("incomplete")).second;
   EXPECT_EQ(ReadAll(abandoned).error().code, ErrorCode::kReset);
