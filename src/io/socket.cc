@@ -62,6 +62,19 @@ bool Connect(int socket, const SocketAddress& address) {
   return connect(socket, &native.generic, native.GetSize()) == 0;
 }
 
+// If no server has the target's port, the kernel may choose it as the source port, and `socket`
+// would read its own data. Then returns false, and sets errno as for any other closed port.
+bool VerifyDistinctPeer(int socket) {
+  NativeAddress peer{};
+  socklen_t size = sizeof(peer);
+  if (getpeername(socket, &peer.generic, &size) == 0 &&
+      ToSocketAddress(peer.generic) == GetLocalAddress(socket)) {
+    errno = ECONNREFUSED;
+    return false;
+  }
+  return true;
+}
+
 // Describes errno.
 tl::unexpected<Error> MakeSocketError(std::string_view operation, const SocketAddress& address) {
   const int error_number = errno;
@@ -116,7 +129,7 @@ Result<Descriptor> ConnectTcp(const SocketAddress& target,
 }
 
 Result<bool> PollConnection(int socket, const SocketAddress& target) {
-  if (Connect(socket, target)) {
+  if (Connect(socket, target) && VerifyDistinctPeer(socket)) {
     return true;
   }
   if (errno == EALREADY) {
@@ -161,7 +174,7 @@ bool IsUnassignedAddress(const SocketAddress& address) {
 
 Result<Descriptor> ConnectUdp(const SocketAddress& target) {
   Descriptor result = OpenSocket(target, SOCK_DGRAM);
-  if (result.IsOpen() && Connect(result.Get(), target)) {
+  if (result.IsOpen() && Connect(result.Get(), target) && VerifyDistinctPeer(result.Get())) {
     return result;
   }
   return MakeSocketError("open a UDP socket to", target);
