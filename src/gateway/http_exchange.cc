@@ -8,6 +8,7 @@
 #include <boost/beast/http/parser.hpp>
 #include <functional>
 #include <optional>
+#include <ranges>
 #include <set>
 #include <utility>
 
@@ -30,6 +31,16 @@ struct DiscardedBody {
   };
 };
 // NOLINTEND(readability-identifier-naming)
+
+// True if every recipient splits `framing`, a chunk header or a trailer section, into the same
+// lines. Beast accepts any byte in a quoted chunk extension, and folded lines in a trailer.
+bool HasUnambiguousLines(std::string_view framing) {
+  return std::ranges::all_of(std::views::split(framing, std::string_view("\r\n")), [](auto line) {
+    return line.empty() ||
+           (line.front() != ' ' && line.front() != '\t' &&
+            std::ranges::none_of(line, [](uint8_t byte) { return byte < ' ' && byte != '\t'; }));
+  });
+}
 
 template <bool kIsRequest>
 class MessageParser : public http::parser<kIsRequest, DiscardedBody> {
@@ -61,13 +72,19 @@ class MessageParser : public http::parser<kIsRequest, DiscardedBody> {
     size_t offset = 0;
     while (!this->is_done()) {
       const bool was_at_chunk_end = std::exchange(is_at_chunk_end_, false);
-      const Result<size_t> size = Parse(std::string_view(input).substr(offset), kMaxHttpHeaderSize);
+      const std::string_view remainder = std::string_view(input).substr(offset);
+      has_parsed_chunk_data_ = false;
+      const Result<size_t> size = Parse(remainder, kMaxHttpHeaderSize);
       if (!size) {
         return tl::unexpected(size.error());
       }
       if (*size == 0) {
         is_at_chunk_end_ = was_at_chunk_end;
         break;
+      }
+      if (this->chunked() && !has_parsed_chunk_data_ &&
+          !HasUnambiguousLines(remainder.substr(0, *size))) {
+        return MakeParseError("control character or folded line in a chunk header or trailer");
       }
       offset += *size;
     }
@@ -106,8 +123,11 @@ class MessageParser : public http::parser<kIsRequest, DiscardedBody> {
   // The bytes at the start of the input that are already in the output.
   size_t copied_size_ = 0;
   bool is_at_chunk_end_ = false;
+  // One call of Parse() takes either chunk data or framing.
+  bool has_parsed_chunk_data_ = false;
   std::function<size_t(uint64_t, std::string_view, boost::system::error_code&)> chunk_callback_ =
       [this](uint64_t remaining_size, std::string_view data, boost::system::error_code& /*error*/) {
+        has_parsed_chunk_data_ = true;
         is_at_chunk_end_ = data.size() == remaining_size;
         return data.size();
       };
@@ -134,6 +154,9 @@ bool HasTunnelUpgrade(const http::fields& fields) {
            return boost::icontains(fields[http::field::upgrade], protocol);
          });
 }
+
+// True if some clients expect no body after `status`, and would take one for the next response.
+bool HasAmbiguousBody(unsigned status) { return status < 100 || status == 205; }
 
 bool ShouldForwardField(const http::fields::value_type& field, const FieldNames& connection_options,
                         bool is_upgrade) {
@@ -281,7 +304,8 @@ Result<> HttpExchange::ConvertResponseHeader(std::string& output) {
     }
     ResetResponseParser();
     return {};
-  } else if (request.keep_alive() && request.is_done() && !parsers_->response->need_eof()) {
+  } else if (request.keep_alive() && request.is_done() && !parsers_->response->need_eof() &&
+             !HasAmbiguousBody(response.result_int())) {
     // After an early response a client may omit the rest of its body, and its next request would be
     // taken for that rest. So the connection persists only if the request is complete.
     next_state_ = NextState::kNextRequest;

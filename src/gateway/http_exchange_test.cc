@@ -90,6 +90,37 @@ TEST_P(HttpExchangeTest, RejectsAmbiguousOrOversizedFraming) {
   }
 }
 
+TEST_P(HttpExchangeTest, RejectsChunkFramingThatAClientCouldEndEarlier) {
+  for (const std::string body :
+       {"1;a=\"\nx\n0\n\nHTTP/1.1 200 OK\n\n\"\r\nx\r\n0\r\n\r\n",
+        "1\r\nx\r\n1;a=\"\\\n\"\r\nx\r\n0\r\n\r\n", "0;a=\"\n\nHTTP/1.1 200 OK\"\r\n\r\n",
+        "1\r\nx\r\n0;a=\"\n\n\"\r\n\r\n", "0\r\nA: b\r\n \r\nC: d\r\n\r\n",
+        "0\r\nA: b\n\nc\r\n\r\n"}) {
+    ASSERT_TRUE(StartExchange(kGet));
+    EXPECT_FALSE(SendResponse("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n" + body))
+        << body;
+    EXPECT_FALSE(StartExchange(
+        "PUT http://a.b.vantage/ HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n" + body))
+        << body;
+  }
+}
+
+TEST_P(HttpExchangeTest, RejectsLineFeedsInAResponseHeader) {
+  for (const char* response : {"HTTP/1.1 204 a\n\nb\r\n\r\n", "HTTP/1.1 204 a\r\nB: c\n\nd\r\n\r\n",
+                               "HTTP/1.1 204 a\r\nB: c\r\n d\n\ne\r\n\r\n"}) {
+    ASSERT_TRUE(StartExchange(kGet));
+    EXPECT_FALSE(SendResponse(response)) << response;
+  }
+}
+
+TEST_P(HttpExchangeTest, BodyThatAClientMayNotExpectEndsTheConnection) {
+  for (const std::string status : {"205", "099"}) {
+    ASSERT_TRUE(StartExchange(kGet));
+    ASSERT_TRUE(SendResponse("HTTP/1.1 " + status + " X\r\nContent-Length: 1\r\n\r\na"));
+    EXPECT_EQ(exchange->GetNextState(), NextState::kClosed) << status;
+  }
+}
+
 TEST_P(HttpExchangeTest, FindsTheEndOfEachKindOfResponse) {
   for (const auto& [method, response] : std::vector<std::pair<std::string, std::string>>{
            {"GET", "HTTP/1.0 200 OK\r\nContent-Length: 2\r\nConnection: close\r\n\r\nab"},
