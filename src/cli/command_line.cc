@@ -1,7 +1,12 @@
 #include "cli/command_line.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <CLI/CLI.hpp>
 #include <charconv>
+#include <csignal>
+#include <cstdio>
 #include <map>
 #include <utility>
 
@@ -34,6 +39,30 @@ Result<> FlushStandardOutput() {
   return {};
 }
 
+// Otherwise the next socket or file would take the number of a closed standard descriptor, and
+// receive its output. Writes to the placeholder still fail.
+Result<> ReserveStandardDescriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0 && open("/dev/null", O_RDONLY) < 0) {
+      return MakeSystemError("cannot open /dev/null", errno);
+    }
+  }
+  return {};
+}
+
+// Makes a failed write an error rather than a signal, and makes `stderr` discard what it cannot
+// write. fmt::print() would throw, and a lost diagnostic must not end a command.
+void ConfigureWriteErrors() {
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  const auto write_or_discard = [](void* /*cookie*/, const char* data, size_t size) {
+    std::ignore = write(STDERR_FILENO, data, size);
+    return static_cast<ssize_t>(size);
+  };
+  stderr = fopencookie(nullptr, "w", {.write = write_or_discard});
+  std::setvbuf(stderr, nullptr, _IONBF, 0);
+}
+
 }  // namespace
 
 Result<std::chrono::seconds> ParseDurationOption(std::string_view option, std::string_view text) {
@@ -57,6 +86,10 @@ struct Command::Invocation {
 
 int Command::RunProgram(int argument_count, const char* const* arguments,
                         const std::function<void(Command root)>& add_commands) {
+  ConfigureWriteErrors();
+  if (const Result<> status = ReserveStandardDescriptors(); !status) {
+    return ReportResult(status);
+  }
   Invocation invocation;
   CLI::App app("Moves byte streams between the machines of a mesh over the fastest route.",
                "vantage");
@@ -72,7 +105,7 @@ int Command::RunProgram(int argument_count, const char* const* arguments,
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : kUsageExitCode;
+    return app.exit(error) == 0 ? ReportResult(FlushStandardOutput()) : kUsageExitCode;
   }
   if (!invocation.action) {
     fmt::print(stderr, "{}", app.help());

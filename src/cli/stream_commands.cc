@@ -1,6 +1,8 @@
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
@@ -16,18 +18,55 @@ namespace vantage {
 namespace {
 
 constexpr size_t kBufferSize = size_t{128} << 10;
+// As for a forward.
+constexpr size_t kMaxDiscardSize = size_t{64} << 20;
 
-// Copies stdin to `stream` until it ends or the eventfd `stop_event` is signalled.
+// Returns false once the eventfd `stop_event` is signalled.
+bool WaitForStdin(const Descriptor& stop_event) {
+  std::array<pollfd, 2> waits = {pollfd{STDIN_FILENO, POLLIN}, pollfd{stop_event.Get(), POLLIN}};
+  while (poll(waits.data(), waits.size(), -1) < 0) {
+  }
+  return waits[1].revents == 0;
+}
+
+// True if stdin and stdout are one socket, on which the other end may still send.
+bool IsOpenDuplexSocket() {
+  struct stat input{};
+  struct stat output{};
+  pollfd end_of_input{STDIN_FILENO, POLLRDHUP};
+  return fstat(STDIN_FILENO, &input) == 0 && fstat(STDOUT_FILENO, &output) == 0 &&
+         S_ISSOCK(input.st_mode) && input.st_dev == output.st_dev &&
+         input.st_ino == output.st_ino && poll(&end_of_input, 1, 0) == 0;
+}
+
+// Closes stdin or stdout, and keeps its number reserved. shutdown() also affects the processes that
+// share a socket, so it is used only where the other descriptor would keep the direction open.
+void CloseStandardDescriptor(int descriptor) {
+  if (IsOpenDuplexSocket()) {
+    shutdown(descriptor, descriptor == STDIN_FILENO ? SHUT_RD : SHUT_WR);
+  }
+  dup2(Descriptor(open("/dev/null", O_RDONLY | O_CLOEXEC)).Get(), descriptor);
+}
+
+// A parent that is blocked in a write reads no reply, so input that the peer no longer takes is
+// discarded until `stop_event`. After kMaxDiscardSize the write fails.
+void DiscardStdin(const Descriptor& stop_event) {
+  Bytes buffer(kBufferSize);
+  for (size_t total_size = 0; total_size < kMaxDiscardSize;) {
+    const ssize_t size =
+        WaitForStdin(stop_event) ? read(STDIN_FILENO, buffer.data(), buffer.size()) : 0;
+    if (size == 0 || (size < 0 && errno != EAGAIN)) {
+      return;
+    }
+    total_size += std::max<ssize_t>(size, 0);
+  }
+  CloseStandardDescriptor(STDIN_FILENO);
+}
+
+// Copies stdin to `stream` until it ends or `stop_event` is signalled.
 Result<> CopyFromStdin(client::Stream& stream, const Descriptor& stop_event) {
   Bytes buffer(kBufferSize);
-  while (true) {
-    std::array<pollfd, 2> waits = {pollfd{STDIN_FILENO, POLLIN}, pollfd{stop_event.Get(), POLLIN}};
-    if (poll(waits.data(), waits.size(), -1) < 0) {
-      continue;
-    }
-    if (waits[1].revents != 0) {
-      return {};
-    }
+  while (WaitForStdin(stop_event)) {
     const ssize_t size = read(STDIN_FILENO, buffer.data(), buffer.size());
     if (size == 0) {
       stream.ShutdownWrite();
@@ -43,6 +82,7 @@ Result<> CopyFromStdin(client::Stream& stream, const Descriptor& stop_event) {
       return status;
     }
   }
+  return {};
 }
 
 // The parent process may have made stdout non-blocking.
@@ -68,9 +108,7 @@ Result<> CopyToStdout(client::Stream& stream) {
       return tl::unexpected(size.error());
     }
     if (*size == 0) {
-      // A socket may also be stdin, so closing this descriptor alone would not end it.
-      shutdown(STDOUT_FILENO, SHUT_WR);
-      close(STDOUT_FILENO);
+      CloseStandardDescriptor(STDOUT_FILENO);
       return {};
     }
     if (Result<> status = WriteToStdout(ByteView(buffer).first(*size)); !status) {
@@ -82,12 +120,17 @@ Result<> CopyToStdout(client::Stream& stream) {
 // Ends when both directions have, except that nobody is made to type an end of file.
 Result<> BridgeStandardStreams(client::Stream stream) {
   const Descriptor stop_event(eventfd(0, EFD_CLOEXEC));
-  if (!stop_event.IsOpen()) {
+  const Descriptor download_end_event(eventfd(0, EFD_CLOEXEC));
+  if (!stop_event.IsOpen() || !download_end_event.IsOpen()) {
     return MakeSystemError("eventfd", errno);
   }
-  std::future<Result<>> upload =
-      std::async(std::launch::async, [&] { return CopyFromStdin(stream, stop_event); });
+  std::future<Result<>> upload = std::async(std::launch::async, [&] {
+    return CopyFromStdin(stream, stop_event).or_else([&](const Error&) {
+      DiscardStdin(download_end_event);
+    });
+  });
   Result<> download_status = CopyToStdout(stream);
+  eventfd_write(download_end_event.Get(), 1);
   if (!download_status) {
     stream.Reset();
   }

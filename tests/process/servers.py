@@ -1,10 +1,12 @@
 """Local servers for the tests to reach through the mesh, and their clients' helpers."""
 
 import contextlib
+import fcntl
 import getpass
 import socket
 import struct
 import subprocess
+import termios
 import threading
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -91,6 +93,10 @@ def assert_echoes(connection: socket.socket) -> None:
 def abort(connection: socket.socket) -> None:
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     connection.close()
+
+
+def get_unacknowledged_size(connection: socket.socket) -> int:
+    return int(struct.unpack("i", fcntl.ioctl(connection, termios.TIOCOUTQ, bytes(4)))[0])
 
 
 def is_listening(address: Address) -> bool:

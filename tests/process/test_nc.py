@@ -8,10 +8,12 @@ import shlex
 import signal
 import socket
 import subprocess
+import threading
 
 import pytest
-from cluster import TIMEOUT, VANTAGE
-from servers import echo, receive_until_end, send_forever
+import vantage
+from cluster import TIMEOUT, VANTAGE, wait_until
+from servers import echo, get_unacknowledged_size, receive_until_end, send_forever
 
 
 @pytest.fixture
@@ -86,6 +88,74 @@ def test_refusal_and_bad_usage_have_their_exit_codes(cluster, home):
     cluster.start()
     assert "unknown_service" in home.run("nc", "none.london", input="", expected_code=1).stderr
     assert "SERVICE.NODE" in home.run("nc", "london", input="", expected_code=2).stderr
+
+
+@pytest.mark.parametrize("request_size", [4_000_000, 100_000_000])
+def test_parent_that_writes_first_gets_the_reply_of_a_peer_that_stops_reading(start_nc,
+                                                                              request_size):
+    reply = random.randbytes(200_000)
+
+    def reply_without_reading(connection):
+        connection.sendall(reply)
+        connection.shutdown(socket.SHUT_WR)
+        wait_until(lambda: get_unacknowledged_size(connection) == 0, "the reply has left")
+
+    def write_request():
+        with contextlib.suppress(BrokenPipeError):
+            os.write(process.stdin.fileno(), bytes(request_size))
+
+    process = start_nc(reply_without_reading)
+    writer = threading.Thread(target=write_request, daemon=True)
+    writer.start()
+    writer.join(TIMEOUT)
+    assert not writer.is_alive()
+    assert process.stdout.read() == reply
+    assert process.wait(TIMEOUT) == 1
+
+
+@pytest.fixture
+def run_nc_script(cluster, office, home, start_server):
+    """Runs a shell script, in which "$@" is `vantage nc` to a server that replies "hello world"."""
+    office.add_service("test", start_server(
+        lambda connection: (receive_until_end(connection), connection.sendall(b"hello world\n"))))
+    cluster.start()
+    return lambda script, **options: subprocess.run(
+        ["sh", "-c", script, "sh", VANTAGE, "nc", "test.london", "--config", home.config_path],
+        stderr=subprocess.PIPE, timeout=TIMEOUT, **options)
+
+
+@pytest.mark.parametrize("redirection", ["</dev/null", ""])
+def test_caller_can_still_write_to_a_shared_stdout_socket(run_nc_script, redirection):
+    local_end, script_end = socket.socketpair()
+    with local_end, script_end:
+        local_end.shutdown(socket.SHUT_WR)
+        run_nc_script(f'"$@" {redirection} && echo done', stdin=script_end, stdout=script_end)
+        script_end.close()
+        assert receive_until_end(local_end) == (b"hello world\ndone\n", "eof")
+
+
+def test_duplex_socket_gets_the_end_of_the_download_during_the_upload(cluster, office, home):
+    cluster.start()
+    local_end, nc_end = socket.socketpair()
+    local_end.settimeout(TIMEOUT)
+    with vantage.Client(office.socket_path) as client, client.listen("test", ["*"]) as listener, \
+            subprocess.Popen([VANTAGE, "nc", "test.london", "--config", home.config_path],
+                             stdin=nc_end, stdout=nc_end), \
+            local_end, nc_end, listener.accept(TIMEOUT) as stream:
+        stream.shutdown_write()
+        assert local_end.recv(1) == b""
+        local_end.sendall(b"upload")
+        assert stream.read(timeout=TIMEOUT) == b"upload"
+
+
+def test_closed_stdin_is_empty(run_nc_script):
+    result = run_nc_script('exec "$@" <&-', stdout=subprocess.PIPE)
+    assert (result.returncode, result.stdout) == (0, b"hello world\n")
+
+
+def test_closed_stdout_is_an_error_and_never_the_daemons_socket(run_nc_script):
+    result = run_nc_script('exec "$@" <&- >&-')
+    assert result.returncode == 1 and b"write stdout" in result.stderr
 
 
 def test_ssh_runs_a_command(ssh_command):
