@@ -103,6 +103,8 @@ struct Stream {
   StreamMultiplexer* multiplexer = nullptr;
   // Assigned when the first frame leaves, so that the peer eventually sees every ID. Zero before.
   uint64_t id = 0;
+  // The stall timeout counts from this time at the earliest.
+  Instant creation_time;
 
   SendBuffer send;
   ReceiveBuffer receive;
@@ -144,6 +146,8 @@ struct Stream {
 
   const bool is_opener : 1;
   bool is_accepted : 1 = false;
+  // True if the application opened the stream to SERVICE.any.
+  bool is_anycast : 1 = false;
   // True once a reliable frame has left, which tells the peer of the open or the accept.
   bool is_announced : 1 = false;
   bool has_acked_frame : 1 = false;

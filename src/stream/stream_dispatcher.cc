@@ -95,6 +95,9 @@ Result<Stream*> StreamDispatcher::OpenAtSelectedPeer(DispatchState& state,
       return nullptr;
     }
     Result<Stream*> stream = host_.OpenAtPeer(*peer, service);
+    if (stream) {
+      (*stream)->is_anycast = *peer != state.destination;
+    }
     if (stream || state.excluded.size() >= kMaxExcludedCount) {
       return stream;
     }
