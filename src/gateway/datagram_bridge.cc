@@ -72,20 +72,23 @@ class DatagramBridge final : public GatewayConnection, private StreamHandler {
       socket_.emplace(GetContext().loop, std::move(*socket),
                       [this](Readiness) { ReceiveDatagrams(); });
       socket_->Wait(Readiness::kReadable);
+      has_socket_sent_ = false;
     }
     if (send(socket_->Get(), last_datagram_.data(), last_datagram_.size(), 0) < 0) {
       return CheckSocketError(errno);
     }
+    may_have_arrived_ = std::exchange(has_socket_sent_, true);
     // This host refuses at once, so the datagram can be sent again before the next replaces it.
     return CheckSocketError(addresses_.size() > 1 ? TakeSocketError(socket_->Get()) : 0);
   }
 
-  // While `status` is an error, sends the last datagram to an address that has not refused it.
+  // While `status` is an error, moves to an address that has not refused the last datagram, and
+  // sends it there unless it may have arrived.
   Result<> RetryOnNextAddresses(Result<> status) {
     while (!status && ++refusal_count_ < addresses_.size()) {
       socket_.reset();
       address_index_ = (address_index_ + 1) % addresses_.size();
-      status = SendLastDatagram();
+      status = may_have_arrived_ ? Result<>() : SendLastDatagram();
     }
     return status;
   }
@@ -101,6 +104,7 @@ class DatagramBridge final : public GatewayConnection, private StreamHandler {
     while (std::optional<Bytes> datagram = GetStreams().ReceiveDatagram(stream_)) {
       last_datagram_ = std::move(*datagram);
       refusal_count_ = 0;
+      may_have_arrived_ = false;
       if (const Result<> status = RetryOnNextAddresses(SendLastDatagram()); !status) {
         Fail(status.error());
         return;
@@ -123,6 +127,9 @@ class DatagramBridge final : public GatewayConnection, private StreamHandler {
   Bytes last_datagram_;
   // The number of addresses that have refused `last_datagram_`.
   size_t refusal_count_ = 0;
+  bool has_socket_sent_ = false;
+  // True if `last_datagram_` followed another on its socket, to which an error may belong instead.
+  bool may_have_arrived_ = false;
 };
 
 }  // namespace
