@@ -73,6 +73,11 @@ Result<Descriptor> ConnectUnixSocket(const std::filesystem::path& path) {
 
 Result<Descriptor> ListenOnUnixSocket(const std::filesystem::path& path) {
   if (std::error_code error; std::filesystem::is_socket(path, error)) {
+    const int error_number = CallWithAddress(
+        connect, Descriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0)), path);
+    if (error_number == 0 || error_number == EAGAIN) {
+      return MakeError(ErrorCode::kIo, "another process is running with socket {}", path.native());
+    }
     unlink(path.c_str());
   }
   Descriptor listener(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));

@@ -13,7 +13,7 @@ namespace vantage {
 // Fails with kUnreachable if nothing listens at `path`, and kDenied without permission.
 Result<Descriptor> ConnectUnixSocket(const std::filesystem::path& path);
 // Returns a non-blocking listener that only its owner and group can connect to. Replaces an
-// existing socket.
+// existing socket unless a process listens on it.
 Result<Descriptor> ListenOnUnixSocket(const std::filesystem::path& path);
 
 // Sends and consumes as much of `output` as `socket` takes without blocking. If the peer has

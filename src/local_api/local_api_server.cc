@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "client/unix_socket.h"
+#include "io/system.h"
 #include "local_api/local_connection.h"
 
 namespace vantage {
@@ -17,9 +18,18 @@ constexpr size_t kMaxConnectionCount = 4096;
 Result<std::unique_ptr<LocalApiServer>> LocalApiServer::Start(EventLoop& loop, StreamHost& streams,
                                                               ServiceRegistry& services,
                                                               const Config& config) {
+  Result<std::optional<Descriptor>> lock = TryLockFile(config.socket_path.native() + ".lock");
+  if (!lock) {
+    return tl::unexpected(lock.error());
+  }
+  if (!*lock) {
+    return MakeError(ErrorCode::kIo, "another vantage process is running with socket {}",
+                     config.socket_path.native());
+  }
   return ListenOnUnixSocket(config.socket_path).map([&](Descriptor listener) {
     std::unique_ptr<LocalApiServer> server(
         new LocalApiServer(loop, streams, services, config.socket_path, std::move(listener)));
+    server->socket_lock_ = std::move(**lock);
     server->Reconfigure(config);
     return server;
   });

@@ -22,8 +22,8 @@ struct LocalApiContext;
 // the programs on this machine.
 class LocalApiServer {
  public:
-  // Listens at `config.socket_path` with mode 0660, replacing a stale socket: the caller must hold
-  // the lock on the state directory. `loop`, `streams` and `services` must outlive the server.
+  // Listens at `config.socket_path` with mode 0660, replacing a stale socket. Fails if another
+  // process uses that path. `loop`, `streams` and `services` must outlive the server.
   static Result<std::unique_ptr<LocalApiServer>> Start(EventLoop& loop, StreamHost& streams,
                                                        ServiceRegistry& services,
                                                        const Config& config);
@@ -42,6 +42,8 @@ class LocalApiServer {
   void AddConnection(Descriptor socket);
 
   std::filesystem::path socket_path_;
+  // Only its holder replaces or removes the socket.
+  Descriptor socket_lock_;
   std::unique_ptr<LocalApiContext> context_;
   uint64_t next_connection_id_ = 0;
   std::unordered_map<uint64_t, std::shared_ptr<LocalConnection>> connections_;

@@ -310,6 +310,17 @@ def test_socket_is_private_and_works_in_a_long_state_directory(office, tmp_path)
         assert client.call("status", timeout=TIMEOUT)["name"] == "london"
 
 
+def test_second_daemon_cannot_take_the_socket_of_a_running_one(office, home):
+    office.start()
+    home.config["socket"] = str(office.socket_path)
+    home.write_config()
+    assert "is running with socket" in home.run("run", expected_code=1).stderr
+    # A daemon of release 0.2.0 holds no lock.
+    os.remove(f"{office.socket_path}.lock")
+    assert "is running with socket" in home.run("run", expected_code=1).stderr
+    assert office.get_status()["name"] == "london"
+
+
 def test_both_project_files_describe_the_same_package():
     root, client = (tomllib.loads((REPOSITORY / directory / "pyproject.toml").read_text())
                     for directory in (".", "clients/python"))

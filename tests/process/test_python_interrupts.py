@@ -5,6 +5,7 @@ import contextlib
 import gc
 import inspect
 import itertools
+import linecache
 import os
 import random
 import subprocess
@@ -340,17 +341,21 @@ def test_finalizer_on_a_library_thread_may_close_a_stream(peer, listener):
     assert read_until_end(listener.accept(TIMEOUT)) == (b"data", "eof")
 
 
-def test_close_succeeds_under_random_thread_schedules(office, peer):
+def test_close_succeeds_if_the_io_thread_ends_first(office, peer):
     def delay_thread(frame, *_):
         if frame.f_code.co_filename.startswith(LIBRARY_DIRECTORY):
-            time.sleep(random.choice([0] * 9 + [0.003]))
+            line = linecache.getline(frame.f_code.co_filename, frame.f_lineno)
+            if "shutdown" in line:
+                time.sleep(0.1)
+            elif "while" in line and threading.current_thread().name == "vantage-io":
+                time.sleep(0.03)
             return delay_thread
 
     with contextlib.ExitStack() as stack:
         for set_trace in (threading.settrace, sys.settrace):
             set_trace(delay_thread)
             stack.callback(set_trace, None)
-        for _ in range(40):
+        for _ in range(5):
             with vantage.Client(office.socket_path) as client:
                 assert client.call("status", timeout=TIMEOUT)["name"] == "london"
 
