@@ -85,12 +85,15 @@ void Gateway::ResetConnections() {
 
 void Gateway::ConfigureServices(const Config& config, std::vector<Result<>>& errors) {
   std::erase_if(targets_, [&](const auto& entry) {
-    const bool is_obsolete =
-        std::ranges::find(config.services, entry.second->GetConfig()) == config.services.end();
-    if (is_obsolete) {
-      services_.RemoveService(entry.first);
+    const auto& [name, target] = entry;
+    const auto service = std::ranges::find(config.services, name, &ServiceConfig::name);
+    if (service == config.services.end() || service->target != target->GetConfig().target) {
+      services_.RemoveService(name);
+      return true;
     }
-    return is_obsolete;
+    target->Reconfigure(*service);
+    services_.SetAccessList(name, service->allow);
+    return false;
   });
   for (const ServiceConfig& service : config.services) {
     if (!service.target || targets_.contains(service.name)) {

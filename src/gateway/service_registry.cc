@@ -27,6 +27,10 @@ void ServiceRegistry::RemoveService(const std::string& name) {
   }
 }
 
+void ServiceRegistry::SetAccessList(const std::string& name, AccessList allow) {
+  services_.at(name).allow = std::move(allow);
+}
+
 std::vector<std::string> ServiceRegistry::ListPublishedNames() const {
   std::vector<std::string> names;
   for (const auto& [name, service] : services_) {

@@ -29,6 +29,8 @@ class ServiceRegistry final : private StreamListener {
   Result<> AddService(const std::string& name, AccessList allow, Handler handler);
   // Open streams are unaffected.
   void RemoveService(const std::string& name);
+  // The service `name` must exist.
+  void SetAccessList(const std::string& name, AccessList allow);
   std::vector<std::string> ListPublishedNames() const;
 
  private:

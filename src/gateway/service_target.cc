@@ -182,6 +182,11 @@ ServiceTarget::~ServiceTarget() {
   }
 }
 
+void ServiceTarget::Reconfigure(ServiceConfig config) {
+  config_ = std::move(config);
+  shared_->stream_class = config_.stream_class;
+}
+
 void ServiceTarget::HandleStream(StreamHandle stream) {
   if (std::exchange(shared_->has_failed, false)) {
     resolver_.Refresh();

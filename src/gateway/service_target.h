@@ -23,6 +23,8 @@ class ServiceTarget {
   ~ServiceTarget();
 
   const ServiceConfig& GetConfig() const { return config_; }
+  // `config` has the same name and target, whose addresses are kept.
+  void Reconfigure(ServiceConfig config);
   // Takes ownership of `stream`.
   void HandleStream(StreamHandle stream);
 

@@ -39,7 +39,8 @@ void HostResolver::Refresh() {
 }
 
 void HostResolver::StartLookup() {
-  lookup_.emplace(loop_, host_, port_, std::bind_front(&HostResolver::HandleResult, this));
+  lookup_.emplace(loop_, host_, port_, addresses_,
+                  std::bind_front(&HostResolver::HandleResult, this));
 }
 
 void HostResolver::HandleResult(Result<std::vector<SocketAddress>> result) {
