@@ -27,7 +27,13 @@ class HttpBridge final : public GatewayConnection, private StreamHandler {
                 [this](Readiness readiness) { HandleSocketEvent(readiness); }),
         next_request_handler_(std::move(next_request_handler)),
         request_input_(std::move(input)) {}
-  ~HttpBridge() override { GetStreams().Reset(stream_, "the proxy request was aborted"); }
+  ~HttpBridge() override {
+    // The daemon is stopping, and the kernel can still deliver the complete response.
+    if (is_finished_) {
+      EnableOrderlyClose(socket_.Get());
+    }
+    GetStreams().Reset(stream_, "the proxy request was aborted");
+  }
 
   void Start(const ServiceAddress& destination) {
     label_ = "proxy request to " + destination.ToString();
@@ -50,7 +56,7 @@ class HttpBridge final : public GatewayConnection, private StreamHandler {
   void HandleStreamEvents(StreamHandle /*stream*/, StreamEvents /*events*/) override { Advance(); }
 
   void HandleSocketEvent(Readiness readiness) {
-    if (is_finished_) {
+    if (std::exchange(is_finished_, false)) {
       next_request_handler_(socket_.Release(), std::move(request_input_));
       Destroy();
     } else if (readiness == Readiness::kFailed && !has_sent_end_) {

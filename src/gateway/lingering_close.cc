@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <utility>
 
@@ -12,15 +13,18 @@ namespace {
 
 constexpr Duration kLingerTimeout = 30s;
 // No event tells that a send queue has become empty.
-constexpr Duration kPollInterval = 20ms;
-constexpr size_t kMaxDiscardSize = 128 << 10;
+constexpr Duration kMinPollInterval = 20ms;
+constexpr Duration kMaxPollInterval = 1s;
+constexpr size_t kMaxBytesPerTurn = 128 << 10;
 
+// Keeps the descriptor while output is pending, because Linux resets a closed socket whose reader
+// pauses for some minutes.
 class LingeringSocket final : public GatewayConnection {
  public:
   LingeringSocket(GatewayContext& context, Descriptor socket, bool is_reset)
       : GatewayConnection(context),
         socket_(context.loop, std::move(socket), [this](Readiness) { DiscardInput(); }),
-        timer_(context.loop.GetRuntime(), [this] { HandleTimeout(); }),
+        timer_(context.loop.GetRuntime(), [this] { PollOutput(); }),
         deadline_(context.loop.GetRuntime().GetNow() + kLingerTimeout),
         is_reset_(is_reset) {
     timer_.ArmAfter(is_reset ? 0s : kLingerTimeout);
@@ -29,26 +33,31 @@ class LingeringSocket final : public GatewayConnection {
 
  private:
   void DiscardInput() {
-    const ssize_t size = recv(socket_.Get(), nullptr, kMaxDiscardSize, MSG_TRUNC);
+    const ssize_t size = recv(socket_.Get(), nullptr, kMaxBytesPerTurn, MSG_TRUNC);
+    discarded_size_ += std::max<ssize_t>(size, 0);
     if (size > 0 || (size < 0 && errno == EAGAIN)) {
       socket_.Wait(Readiness::kReadable);
-    } else if (size < 0 || !is_reset_) {
-      Destroy();
+    } else {
+      PollOutput();
     }
   }
 
-  void HandleTimeout() {
-    if (GetUnacknowledgedSize(socket_.Get()) == 0 ||
-        GetContext().loop.GetRuntime().GetNow() >= deadline_) {
+  void PollOutput() {
+    const bool has_deadline = is_reset_ || discarded_size_ >= kMaxDiscardSize;
+    if (!HasPendingOutput(socket_.Get()) ||
+        (has_deadline && GetContext().loop.GetRuntime().GetNow() >= deadline_)) {
       Destroy();
     } else {
-      timer_.ArmAfter(kPollInterval);
+      timer_.ArmAfter(poll_interval_);
+      poll_interval_ = std::min(2 * poll_interval_, kMaxPollInterval);
     }
   }
 
   WatchedDescriptor socket_;
   Timer timer_;
   Instant deadline_;
+  Duration poll_interval_ = kMinPollInterval;
+  size_t discarded_size_ = 0;
   bool is_reset_;
 };
 

@@ -4,13 +4,17 @@
 #include "io/descriptor.h"
 
 // Ways to end a socket from io/socket.h that deliver the data already sent on it. Input is
-// discarded meanwhile, for at most 30 s, because unread input would turn close() into a reset.
+// discarded meanwhile, because unread input would turn close() into a reset.
 
 namespace vantage {
 
-// The application reads an end of file after the data.
+// An application that is blocked in a write reads no reply, so input that the peer no longer takes
+// is discarded, up to this size.
+inline constexpr size_t kMaxDiscardSize = size_t{64} << 20;
+
+// The application reads an end of file after the data, however long it pauses.
 void CloseAfterDelivery(GatewayContext& context, Descriptor socket);
-// The application gets a reset after the data.
+// The application gets a reset after the data, or after 30 s.
 void ResetAfterDelivery(GatewayContext& context, Descriptor socket);
 
 }  // namespace vantage

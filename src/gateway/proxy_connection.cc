@@ -33,6 +33,13 @@ class ProxyConnection final : public GatewayConnection {
     timer_.ArmAfter(kHandshakeTimeout);
   }
 
+  ~ProxyConnection() override {
+    // The daemon is stopping, and the kernel can still deliver an earlier response.
+    if (IsEarlierResponsePending()) {
+      EnableOrderlyClose(socket_.Get());
+    }
+  }
+
   void Start() {
     if (input_.empty()) {
       HandleReadable();
@@ -67,9 +74,12 @@ class ProxyConnection final : public GatewayConnection {
     }
   }
 
-  // An earlier response may still be in the socket.
+  bool IsEarlierResponsePending() const {
+    return step_.reply.empty() && HasPendingOutput(socket_.Get());
+  }
+
   void Close() {
-    const bool is_orderly = input_.empty() || step_.is_complete;
+    const bool is_orderly = input_.empty() || step_.is_complete || IsEarlierResponsePending();
     (is_orderly ? CloseAfterDelivery : ResetAfterDelivery)(GetContext(), socket_.Release());
     Destroy();
   }

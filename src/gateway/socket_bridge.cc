@@ -6,6 +6,7 @@
 #include <cerrno>
 #include <utility>
 
+#include "gateway/lingering_close.h"
 #include "io/socket.h"
 
 namespace vantage {
@@ -17,9 +18,6 @@ constexpr size_t kMaxBytesPerTurn = 128 << 10;
 // node has few connections that fast, so their memory does not matter.
 constexpr size_t kFastInputSize = size_t{8} << 20;
 constexpr Duration kFastInputDuration = 250ms;
-// An application that is blocked in a write reads no reply, so input that the peer no longer takes
-// is discarded, up to this size.
-constexpr size_t kMaxDiscardSize = size_t{64} << 20;
 // How long a reset waits for an application that does not read the data before it.
 constexpr Duration kDrainTimeout = 60s;
 constexpr Duration kMinDrainPollInterval = 1ms;
@@ -234,6 +232,9 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
       Destroy();
     } else if (input_ == DirectionState::kEnded && output_ == DirectionState::kEnded) {
       EnableOrderlyClose(socket_.Get());
+      if (HasPendingOutput(socket_.Get())) {
+        CloseAfterDelivery(GetContext(), socket_.Release());
+      }
       GetStreams().Close(stream_);
       Destroy();
     } else if (input_ == DirectionState::kDestinationClosed ||
@@ -242,10 +243,19 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
     }
   }
 
-  // The socket must be reset, which would discard the output that the application has not taken.
+  // The socket must be closed, which could discard the output that the application has not taken.
   void AdvanceDrain() {
-    if (has_socket_failed_ || IsOutputLost() ||
-        (output_ != DirectionState::kOpen && GetUnacknowledgedSize(socket_.Get()) == 0)) {
+    if (has_socket_failed_ || IsOutputLost()) {
+      Destroy();
+      return;
+    }
+    if (output_ != DirectionState::kOpen && GetUnacknowledgedSize(socket_.Get()) == 0) {
+      // As in TCP, the peer's clean close becomes a reset only if input is lost. The kernel sends
+      // that reset for input that is unread or arrives later.
+      if (output_ == DirectionState::kEnded && !GetStreams().GetError(stream_) &&
+          (!drain_ || drain_->discarded_size == 0)) {
+        EnableOrderlyClose(socket_.Get());
+      }
       Destroy();
       return;
     }

@@ -19,9 +19,10 @@ constexpr int kSocketBufferSize = 256 << 10;
 // exhaust net.ipv4.tcp_mem. Neither limit helps alone. With its overhead, a segment fills 16 KB.
 // Smaller ones save little more, and cost a window update for every read.
 constexpr int kLoopbackTargetSegmentSize = 15'600;
-constexpr int kLoopbackTargetReceiveBufferSize = 32 << 10;
-// Enough for 1 Gbit/s at a round trip of 1 ms.
-constexpr int kRemoteTargetReceiveBufferSize = 96 << 10;
+// A server that closes with input unread discards the part of its reply that this buffer has not
+// admitted, so it must exceed a direct client's, which is 128 KiB after the doubling. Enough for
+// 1 Gbit/s at a round trip of 1 ms.
+constexpr int kTargetReceiveBufferSize = 96 << 10;
 constexpr int kKeepaliveIdleSeconds = 60;
 constexpr int kKeepaliveIntervalSeconds = 10;
 constexpr int kListenBacklog = 65'535;
@@ -44,6 +45,8 @@ Descriptor OpenSocket(const SocketAddress& address, int type,
 void SetTcpOptions(int socket, const SocketAddress& address) {
   SetAbortOnClose(socket, true);
   SetSocketOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // Otherwise recv() skips an urgent byte.
+  SetSocketOption(socket, SOL_SOCKET, SO_OOBINLINE, 1);
   // Another host can vanish without a reset.
   if (!IsLoopback(address)) {
     SetSocketOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
@@ -62,13 +65,20 @@ bool Connect(int socket, const SocketAddress& address) {
   return connect(socket, &native.generic, native.GetSize()) == 0;
 }
 
+// Returns std::nullopt before a connection is established, and after it has closed or failed.
+std::optional<SocketAddress> GetPeerAddress(int socket) {
+  NativeAddress peer{};
+  socklen_t size = sizeof(peer);
+  if (getpeername(socket, &peer.generic, &size) != 0) {
+    return std::nullopt;
+  }
+  return ToSocketAddress(peer.generic);
+}
+
 // If no server has the target's port, the kernel may choose it as the source port, and `socket`
 // would read its own data. Then returns false, and sets errno as for any other closed port.
 bool VerifyDistinctPeer(int socket) {
-  NativeAddress peer{};
-  socklen_t size = sizeof(peer);
-  if (getpeername(socket, &peer.generic, &size) == 0 &&
-      ToSocketAddress(peer.generic) == GetLocalAddress(socket)) {
+  if (GetPeerAddress(socket) == GetLocalAddress(socket)) {
     errno = ECONNREFUSED;
     return false;
   }
@@ -98,9 +108,7 @@ Result<Descriptor> ListenTcp(const SocketAddress& address) {
 
 Result<Descriptor> ConnectTcp(const SocketAddress& target,
                               const std::optional<SocketAddress>& source, bool will_send) {
-  Descriptor connection = OpenSocket(
-      target, SOCK_STREAM,
-      IsLoopback(target) ? kLoopbackTargetReceiveBufferSize : kRemoteTargetReceiveBufferSize);
+  Descriptor connection = OpenSocket(target, SOCK_STREAM, kTargetReceiveBufferSize);
   if (!connection.IsOpen()) {
     return MakeSocketError("open a socket for", target);
   }
@@ -129,10 +137,12 @@ Result<Descriptor> ConnectTcp(const SocketAddress& target,
 }
 
 Result<bool> PollConnection(int socket, const SocketAddress& target) {
-  if (Connect(socket, target) && VerifyDistinctPeer(socket)) {
+  // The server may have replied and reset already. Peeking at its reply leaves that error pending.
+  char byte = 0;
+  if (GetPeerAddress(socket) ? VerifyDistinctPeer(socket) : recv(socket, &byte, 1, MSG_PEEK) >= 0) {
     return true;
   }
-  if (errno == EALREADY) {
+  if (errno == EAGAIN) {
     return false;
   }
   return MakeSocketError("connect to", target);
@@ -149,6 +159,10 @@ size_t GetUnacknowledgedSize(int socket) {
   int size = 0;
   ioctl(socket, SIOCOUTQ, &size);
   return size;
+}
+
+bool HasPendingOutput(int socket) {
+  return GetUnacknowledgedSize(socket) != 0 && GetPeerAddress(socket);
 }
 
 Result<Descriptor> BindUdp(const SocketAddress& address) {

@@ -22,7 +22,8 @@ Result<Descriptor> ListenTcp(const SocketAddress& address);
 // handshake, which saves a segment and a wake-up of the server.
 Result<Descriptor> ConnectTcp(const SocketAddress& target,
                               const std::optional<SocketAddress>& source, bool will_send = false);
-// Returns true once the connection that ConnectTcp() started is established.
+// Returns true once the connection that ConnectTcp() started is established, even if the server
+// has since replied and reset it.
 Result<bool> PollConnection(int socket, const SocketAddress& target);
 // Lifts the limit by which ConnectTcp() keeps the server's send buffer small.
 void EnlargeReceiveBuffer(int socket);
@@ -30,6 +31,8 @@ void EnlargeReceiveBuffer(int socket);
 void EnableOrderlyClose(int socket);
 // Bytes, counting an end of file as one, that the other end has not acknowledged.
 size_t GetUnacknowledgedSize(int socket);
+// True if there are such bytes, and the connection has not failed.
+bool HasPendingOutput(int socket);
 
 Result<Descriptor> BindUdp(const SocketAddress& address);
 Result<Descriptor> ConnectUdp(const SocketAddress& target);

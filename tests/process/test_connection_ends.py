@@ -9,6 +9,7 @@ import threading
 import time
 
 import pytest
+import vantage
 from cluster import TIMEOUT, connect, wait_until
 from servers import (abort, assert_echoes, echo, exchange, receive_exactly, receive_until_end,
                      send_forever)
@@ -105,7 +106,7 @@ def test_complete_reply_reaches_a_slow_reader(cluster, add_tunnel):
         connection.settimeout(TIMEOUT)
         connection.connect(forward)
         connection.shutdown(socket.SHUT_WR)
-        # By the last pause the rest of the reply is in the daemon's socket, which it has closed.
+        # By the last pause the rest of the reply is in the daemon's socket.
         received = receive_exactly(connection, len(reply) - 100_000)
         time.sleep(2)
         remainder, ending = receive_until_end(connection)
@@ -161,3 +162,51 @@ def test_closed_client_stops_an_endless_server(cluster, office, home, add_tunnel
     for node in (office, home):
         wait_until(lambda: (status := node.get_status())["stream_count"] == 0
                    and status["socket_count"] == 0, f"{node.name} has released the connection")
+
+
+@pytest.mark.parametrize("reply_size", [60_000, 120_000])
+def test_reply_that_direct_tcp_delivers_survives_an_immediate_close(cluster, office, add_tunnel,
+                                                                    reply_size):
+    reply = random.randbytes(reply_size)
+
+    def reply_while_the_daemon_is_paused(connection):
+        connection.recv(1)
+        office.send_signal(signal.SIGSTOP)
+        connection.sendall(reply)
+        # A paced sender needs time even if the window is open.
+        time.sleep(0.5)
+        connection.close()
+        office.send_signal(signal.SIGCONT)
+
+    forward = add_tunnel(reply_while_the_daemon_is_paused)
+    cluster.start()
+    assert exchange(forward, b"request") == (reply, "reset")
+
+
+def test_library_close_does_not_reset_a_server_that_greets_late(cluster, office, home,
+                                                                start_server):
+    messages = concurrent.futures.Future()
+
+    def greet_and_receive(connection):
+        wait_until(lambda: office.get_status()["socket_count"] == 0, "the daemon has closed")
+        try:
+            connection.sendall(b"hello")
+            messages.set_result(receive_until_end(connection))
+        except OSError as error:
+            messages.set_exception(error)
+
+    office.add_service("log", start_server(greet_and_receive))
+    cluster.start()
+    with vantage.Client(home.socket_path) as client:
+        client.connect("log.london", b"message").close()
+    assert messages.result(TIMEOUT) == (b"message", "eof")
+
+
+def test_urgent_byte_arrives_in_order(cluster, add_tunnel):
+    forward = add_tunnel(echo)
+    cluster.start()
+    with connect(forward) as connection:
+        connection.sendall(b"abc", socket.MSG_OOB)
+        connection.sendall(b"def")
+        connection.shutdown(socket.SHUT_WR)
+        assert receive_until_end(connection) == (b"abcdef", "eof")

@@ -190,3 +190,16 @@ def test_only_a_complete_response_ends_cleanly(start_proxy, home, fields, end_co
         assert receive_exactly(connection, 6) == b"9\r\nabc"
         has_arrived.set()
         assert receive_until_end(connection) == (b"", expected_ending)
+
+
+@pytest.mark.parametrize("body_size", [200_000, 400_000])
+@pytest.mark.parametrize("next_request", [b"", b"GET "])
+def test_response_in_the_socket_survives_a_graceful_stop(start_proxy, home, body_size,
+                                                         next_request):
+    body = random.randbytes(body_size)
+    with connect(start_proxy(web=make_persistent_server(body, []))) as connection:
+        connection.sendall(format_request(b"web") + next_request)
+        assert b"200 OK" in receive_header(connection)
+        wait_until(lambda: home.get_status()["stream_count"] == 0, "the socket has the response")
+        assert home.stop() == 0
+        assert receive_until_end(connection) == (body, "eof")

@@ -1,12 +1,18 @@
-"""Connections from a daemon to the targets of its services, on a host of their own."""
+"""A daemon's connections to local programs, on a host with its own kernel settings and DNS."""
 
+import contextlib
+import os
+import random
 import socket
+import time
 
 import pytest
 import vantage
-from cluster import TIMEOUT
+from cluster import TIMEOUT, connect, wait_until
 from emulation import requires_emulator
-from hosts import create_host
+from hosts import HOME_ADDRESS, create_host, create_hosts
+from name_server import NameServer
+from servers import TcpServer, echo, receive_until_end
 
 pytestmark = requires_emulator
 
@@ -17,9 +23,29 @@ def host():
         yield instance
 
 
+def set_ipv4_setting(host, name, value):
+    with host.enter_namespace(), open(f"/proc/sys/net/ipv4/{name}", "w") as setting:
+        setting.write(value)
+
+
 def set_port_range(host, first_port, last_port):
-    with host.enter_namespace(), open("/proc/sys/net/ipv4/ip_local_port_range", "w") as setting:
-        setting.write(f"{first_port} {last_port}")
+    set_ipv4_setting(host, "ip_local_port_range", f"{first_port} {last_port}")
+
+
+def serve_on(host, address, handler):
+    with host.enter_namespace():
+        return contextlib.closing(TcpServer(address, handler))
+
+
+def start_with_etc_file(node, host, path):
+    """Starts `node` with `path` mounted over the file of the same name in /etc."""
+    node.start([*host.wrapper, "sh", "-c", f'mount --bind "$0" /etc/{path.name} && exec "$@"',
+                path])
+
+
+def assert_service_echoes(node, address):
+    with vantage.Client(node.socket_path) as client:
+        assert client.connect(address, b"ping").read(timeout=TIMEOUT) == b"ping"
 
 
 @pytest.mark.parametrize("target_host", ["127.0.0.1", "::1"])
@@ -44,3 +70,134 @@ def test_udp_service_never_connects_to_itself(office, host):
         office.wait_for_log("connection_refused")
         with pytest.raises(BlockingIOError):
             client.recv(100, socket.MSG_DONTWAIT)
+
+
+def test_late_refusal_of_one_datagram_does_not_repeat_another(office, tmp_path):
+    (tmp_path / "hosts").write_text(f"{HOME_ADDRESS} voice.test\n192.0.2.3 voice.test\n")
+    office.add_service("voice", ("voice.test", 5000), protocol="udp")
+    forward = office.add_forward("voice.london", protocol="udp")
+    received = []
+    with create_hosts() as (office_host, server_host):
+        server_host.run_ip("address add 192.0.2.3/24 dev eth0")
+        start_with_etc_file(office, office_host, tmp_path / "hosts")
+        with office_host.enter_namespace():
+            client = socket.socket(type=socket.SOCK_DGRAM)
+        with server_host.enter_namespace():
+            server = socket.socket(type=socket.SOCK_DGRAM)
+            packets, icmp = (socket.socket(type=socket.SOCK_RAW, proto=protocol)
+                             for protocol in (socket.IPPROTO_UDP, socket.IPPROTO_ICMP))
+        with client, server, packets, icmp:
+            server.bind(("0.0.0.0", 5000))
+            server.settimeout(TIMEOUT)
+            for datagram in (b"first", b"second"):
+                client.sendto(datagram, forward)
+                received.append(server.recvfrom(100))
+            icmp.sendto(format_port_unreachable(packets.recv(100)), received[0][1])
+            server.settimeout(1)
+            with pytest.raises(TimeoutError):
+                server.recv(100)
+            server.settimeout(TIMEOUT)
+            client.sendto(b"third", forward)
+            datagram, source = server.recvfrom(100)
+            assert datagram == b"third" and source != received[0][1]
+
+
+def format_port_unreachable(packet):
+    """Returns the ICMP message that refuses an IPv4 `packet` (RFC 792)."""
+    checksum = -int.from_bytes(b"\x03\x03" + packet[:28]) % 0xFFFF
+    return b"\x03\x03" + checksum.to_bytes(2) + bytes(4) + packet[:28]
+
+
+@pytest.mark.parametrize("interface", ["forward", "proxy"])
+def test_paused_reader_gets_the_end_of_a_reply(office, host, interface):
+    if not os.path.exists("/proc/sys/net/ipv4/tcp_rto_max_ms"):
+        pytest.skip("tcp_rto_max_ms needs Linux 6.15")
+    # Linux now resets a closed socket with a zero window after 2 s instead of 6 minutes.
+    set_ipv4_setting(host, "tcp_rto_max_ms", "1000")
+    body = random.randbytes(300_000)
+    office.add_service("web", ("127.0.0.1", 8000))
+    address = office.add_listener("proxy") if interface == "proxy" \
+        else office.add_forward("web.london")
+
+    def respond(connection):
+        receive_until_end(connection)
+        connection.sendall(b"HTTP/1.0 200 OK\r\n\r\n" + body)
+
+    office.start(host.wrapper)
+    with serve_on(host, ("127.0.0.1", 8000), respond), host.enter_namespace(), \
+            connect(address) as reader, connect(address) as non_reader:
+        for connection in (reader, non_reader):
+            connection.sendall(b"GET http://web.london.vantage/ HTTP/1.1\r\n\r\n")
+            connection.shutdown(socket.SHUT_WR)
+        time.sleep(8)
+        reply, ending = receive_until_end(reader)
+    assert reply.endswith(body) and ending == "eof"
+    wait_until(lambda: office.get_status()["socket_count"] == 0, "both sockets are released")
+
+
+@pytest.fixture
+def name_server(office, host, tmp_path):
+    """Starts the office with the service "echo", whose server listens only on IPv4."""
+    (tmp_path / "resolv.conf").write_text("nameserver 127.0.0.1\n")
+    office.add_service("echo", ("echo.test", 8000))
+    with host.enter_namespace():
+        server = NameServer()
+    with contextlib.closing(server):
+        start_with_etc_file(office, host, tmp_path / "resolv.conf")
+        with serve_on(host, ("127.0.0.1", 8000), echo):
+            assert_service_echoes(office, "echo.london")
+        yield server
+
+
+def test_reload_during_a_dns_outage_keeps_the_addresses_of_a_target(office, host, name_server):
+    name_server.failing_families = {socket.AF_INET, socket.AF_INET6}
+    with serve_on(host, ("127.0.0.1", 8000), echo):
+        office.config["service"][0]["allow"] = ["node:paris"]
+        office.reload()
+        with pytest.raises(vantage.VantageError, match="^denied"):
+            assert_service_echoes(office, "echo.london")
+        office.config["service"][0]["allow"] = ["node:london"]
+        office.reload()
+        assert_service_echoes(office, "echo.london")
+
+
+def test_failed_query_for_one_family_keeps_its_addresses(office, host, name_server):
+    name_server.failing_families = {socket.AF_INET}
+    # Failed connections cause a lookup every second.
+    end_time = time.monotonic() + 3
+    while time.monotonic() < end_time or name_server.failure_count == 0:
+        with pytest.raises(vantage.VantageError, match="^connection_refused"):
+            assert_service_echoes(office, "echo.london")
+        assert time.monotonic() < end_time + TIMEOUT
+        time.sleep(0.1)
+    with serve_on(host, ("127.0.0.1", 8000), echo):
+        assert_service_echoes(office, "echo.london")
+
+
+def test_daemon_answers_while_it_reads_the_hosts_file(office, host, tmp_path):
+    # Reading a FIFO lasts until its writer closes it.
+    os.mkfifo(tmp_path / "hosts")
+    start_with_etc_file(office, host, tmp_path / "hosts")
+    office.add_service("echo", ("echo.test", 8000))
+    office.reload()
+    with serve_on(host, ("127.0.0.1", 8000), echo):
+        with open(tmp_path / "hosts", "w") as hosts_file:
+            assert office.get_status()["ready"]
+            hosts_file.write("127.0.0.1 echo.test\n")
+        assert_service_echoes(office, "echo.london")
+
+
+def test_exhausted_ports_towards_a_lan_target_are_a_safe_refusal(office):
+    office.add_service("echo", (HOME_ADDRESS, 8000))
+    with create_hosts() as (office_host, server_host), \
+            serve_on(server_host, (HOME_ADDRESS, 8000), echo):
+        office.start(office_host.wrapper)
+        set_port_range(office_host, 50000, 50003)
+        with vantage.Client(office.socket_path) as client, \
+                pytest.raises(vantage.VantageError, match="^overloaded.*port_range") as raised:
+            # The side that closes first keeps its port in TIME_WAIT.
+            for _ in range(5):
+                with client.connect("echo.london") as stream:
+                    stream.shutdown_write()
+                    assert stream.read(timeout=TIMEOUT) == b""
+    assert not raised.value.peer_may_have_data

@@ -1,0 +1,45 @@
+"""A DNS server for tests in a network namespace."""
+
+import contextlib
+import socket
+import struct
+import threading
+
+# By query type: A and AAAA.
+ADDRESSES = {1: (socket.AF_INET, "127.0.0.1"), 28: (socket.AF_INET6, "::1")}
+RESPONSE_FLAGS = 0x8180
+SERVER_FAILURE = 2
+
+
+class NameServer:
+    """Resolves every name to loopback, and answers SERVFAIL for `failing_families`."""
+
+    def __init__(self) -> None:
+        self.failing_families: set[int] = set()
+        self.failure_count = 0
+        self._socket = socket.socket(type=socket.SOCK_DGRAM)
+        self._socket.bind(("127.0.0.1", 53))
+        threading.Thread(target=self._answer_queries, daemon=True).start()
+
+    def close(self) -> None:
+        self._socket.close()
+
+    def _answer_queries(self) -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                query, source = self._socket.recvfrom(512)
+                self._socket.sendto(self._format_response(query), source)
+
+    def _format_response(self, query: bytes) -> bytes:
+        question = query[12:query.index(0, 12) + 5]
+        query_type = int.from_bytes(question[-4:-2])
+        family, text = ADDRESSES[query_type]
+        flags, answer = RESPONSE_FLAGS, b""
+        if family in self.failing_families:
+            self.failure_count += 1
+            flags |= SERVER_FAILURE
+        else:
+            address = socket.inet_pton(family, text)
+            # The name is a pointer to the question.
+            answer = struct.pack(">HHHIH", 0xC00C, query_type, 1, 60, len(address)) + address
+        return query[:2] + struct.pack(">5H", flags, 1, bool(answer), 0, 0) + question + answer
