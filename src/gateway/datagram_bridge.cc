@@ -7,6 +7,7 @@
 
 #include "io/reply_address.h"
 #include "io/socket.h"
+#include "io/socket_address.h"
 
 namespace vantage {
 namespace {
@@ -77,9 +78,11 @@ class DatagramBridge final : public GatewayConnection, private StreamHandler {
     if (send(socket_->Get(), last_datagram_.data(), last_datagram_.size(), 0) < 0) {
       return CheckSocketError(errno);
     }
-    may_have_arrived_ = std::exchange(has_socket_sent_, true);
     // This host refuses at once, so the datagram can be sent again before the next replaces it.
-    return CheckSocketError(addresses_.size() > 1 ? TakeSocketError(socket_->Get()) : 0);
+    Result<> status = CheckSocketError(addresses_.size() > 1 ? TakeSocketError(socket_->Get()) : 0);
+    const bool is_refused = !status && IsLoopback(GetAddress());
+    may_have_arrived_ = std::exchange(has_socket_sent_, true) && !is_refused;
+    return status;
   }
 
   // While `status` is an error, moves to an address that has not refused the last datagram, and
