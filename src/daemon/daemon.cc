@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/combine_errors.h"
+#include "base/text.h"
 #include "daemon/background_log.h"
 #include "daemon/config_change.h"
 #include "daemon/control_commands.h"
@@ -75,6 +76,13 @@ class Daemon {
     seeds_.SetSeeds(config_.seeds);
     node_.emplace(loop_.GetRuntime(), sockets_.GetSink(), state_store_, handshake_workers_,
                   identity_, std::make_shared<VerificationCache>(), BuildNodeConfig());
+    node_->GetStreams().SetClosedFailureObserver(
+        [this](const StreamInfo& stream, const Error& error) {
+          closed_stream_failures_.Record(
+              fmt::format("closed stream {} service {}", stream.is_opener ? "to" : "of",
+                          MaskUnprintable(stream.service)),
+              error);
+        });
     traffic_scanner_.emplace(loop_.GetRuntime(), *node_);
     services_.emplace(node_->GetStreams(), [this] { is_node_config_stale_ = true; });
     if (Result<> result = StartServers(); !result) {
@@ -332,6 +340,8 @@ class Daemon {
   std::vector<SocketAddress> local_addresses_;
   bool is_node_config_stale_ = false;
   SeedList seeds_{loop_, [this] { is_node_config_stale_ = true; }};
+  // Outlives `node_`, whose destruction fails the remaining streams.
+  FailureLog closed_stream_failures_{loop_.GetRuntime()};
   std::optional<Node> node_;
   WorkerPool handshake_workers_{loop_, kMaxHandshakeThreadCount, WorkerPool::ThreadPriority::kLow};
   HugePageHeap heap_{loop_};

@@ -43,9 +43,17 @@ class Node::Components final : public CircuitHandler {
     ApplyConfig();
     // An old disk may lack a revocation, so no stream is accepted until the lists are compared.
     streams.HoldIncomingStreams(true);
-    streams.SetRequesterCheck(
-        [this](NodeId requester) { return router.CheckRequester(requester); });
+    streams.SetRequesterCheck([this](const Certificate& peer) { return CheckRequester(peer); });
     router.Start([this] { streams.HoldIncomingStreams(false); });
+  }
+
+  // The session's handshake may have preceded a revocation, or this node's learning of it.
+  Result<> CheckRequester(const Certificate& requester) const {
+    if (!handshakes.IsStillAuthorized(requester)) {
+      return MakeError(ErrorCode::kDenied, "the certificate of {} has been revoked or has expired",
+                       requester.name);
+    }
+    return router.CheckRequester(requester.GetId());
   }
 
   RouterConfig BuildRouterConfig() const {

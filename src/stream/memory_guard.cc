@@ -46,7 +46,7 @@ Stream* FindLargestHolder(PeerMemory& peer) {
       return &holders.front();
     }
   }
-  return nullptr;
+  return peer.closed_holders.empty() ? nullptr : &peer.closed_holders.back();
 }
 
 MemoryGuard::Eviction MakeEviction(Stream& stream, std::string_view limit_name, size_t limit) {
@@ -88,6 +88,12 @@ void MemoryGuard::UpdateHolder(Stream& stream, bool has_progressed, Instant now)
   const size_t size = stream.GetAllocatedBytes();
   if (size == 0) {
     stream.holder_hook.unlink();
+    return;
+  }
+  if (stream.IsWaitingOnlyForAccept()) {
+    stream.holder_hook.unlink();
+    stream.peer.closed_holders.push_back(stream);
+    stream.size_class = PeerMemory::kSizeClassCount;
     return;
   }
   const auto size_class = static_cast<uint8_t>(

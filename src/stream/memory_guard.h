@@ -24,6 +24,9 @@ struct PeerMemory {
   size_t stream_count = 0;
   // The streams that hold memory, by the logarithm of its size, least recent progress first.
   std::array<IntrusiveList<Stream, &Stream::holder_hook>, kSizeClassCount> holders;
+  // Those that wait only for an accept. They cannot grow, so admission bounds them, and a reset
+  // would lose their data without an error at either application.
+  IntrusiveList<Stream, &Stream::holder_hook> closed_holders;
 };
 
 // Enforces the node's memory budget and the peers' quotas. Credit is not reserved, because most of

@@ -18,7 +18,16 @@ bool Stream::IsFinished() const {
     // The peer reads no more state, but it delivers its data until it hears that reading stopped.
     return receive.IsComplete() || (receive.IsDiscarded() && state.IsAcked());
   }
-  return is_released && send.IsFinished() && state.IsAcked();
+  // An acknowledgment is no delivery: the peer may still refuse the stream, which can then move.
+  return is_released && is_accepted && send.IsFinished() && state.IsAcked();
+}
+
+bool Stream::IsWaitingOnlyForAccept() const {
+  if (is_accepted || error) {
+    return false;
+  }
+  return is_opener ? is_released && send.IsFinished()
+                   : send.IsDiscarded() && receive.IsComplete() && !receive.IsDiscarded();
 }
 
 bool Stream::IsBlockedByReader() const {

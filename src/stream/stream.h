@@ -84,6 +84,9 @@ struct Stream {
   bool HasSentData() const { return send.GetSentOffset() > 0 || has_sent_datagram; }
   // True if no frame needs to be sent or received any more.
   bool IsFinished() const;
+  // True if the opener has ended both directions and the peer's node has all of its data, but no
+  // application has accepted or refused the stream yet.
+  bool IsWaitingOnlyForAccept() const;
   // True if the stream holds data only because one of the two applications does not read.
   bool IsBlockedByReader() const;
   size_t GetAllocatedBytes() const;

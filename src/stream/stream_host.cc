@@ -80,8 +80,12 @@ Result<> StreamHost::Listen(std::string_view service, StreamListener& listener) 
 
 void StreamHost::HoldIncomingStreams(bool is_holding) { table_->HoldIncoming(is_holding); }
 
-void StreamHost::SetRequesterCheck(std::function<Result<>(NodeId)> check) {
+void StreamHost::SetRequesterCheck(RequesterCheck check) {
   table_->SetRequesterCheck(std::move(check));
+}
+
+void StreamHost::SetClosedFailureObserver(ClosedFailureObserver observer) {
+  table_->SetClosedFailureObserver(std::move(observer));
 }
 
 void StreamHost::StopListening(std::string_view service) { table_->RemoveListener(service); }
@@ -114,12 +118,11 @@ void StreamHost::Accept(StreamHandle handle, const StreamOptions& options) {
   if (stream == nullptr || stream->IsUsable()) {
     return;
   }
-  stream->is_accepted = true;
+  table_->Accept(*stream);
   stream->handler = options.handler;
   if (options.stream_class != StreamClass::kAuto) {
     stream->classifier.SetPinnedClass(options.stream_class);
   }
-  table_->CountAccept();
   if (stream->multiplexer != nullptr) {
     stream->multiplexer->AnnounceAccept(*stream);
   }
@@ -136,12 +139,12 @@ void StreamHost::Refuse(StreamHandle handle, const Error& error) {
 void StreamHost::RecheckIncomingStreams(const AccessCheck& check) {
   for (const StreamInfo& info : table_->ListStreams(SIZE_MAX)) {
     Stream* stream = table_->FindStream(info.handle);
-    if (stream == nullptr || stream->is_opener || stream->multiplexer == nullptr) {
+    const Certificate* requester = stream != nullptr ? table_->FindRequester(*stream) : nullptr;
+    if (requester == nullptr) {
       continue;
     }
-    if (Result<> status = check(info.service, *stream->multiplexer->peer_certificate_); !status) {
-      status.error().peer_may_have_data = stream->HasSentData();
-      table_->Fail(*stream, status.error(), StreamTable::Notification::kAbort);
+    if (const Result<> status = check(info.service, *requester); !status) {
+      table_->DiscardAndFail(*stream, status.error());
     }
   }
 }

@@ -34,13 +34,18 @@ class StreamHost {
   // A stream for a service with no listener is refused with kUnknownService.
   Result<> Listen(std::string_view service, StreamListener& listener);
   void StopListening(std::string_view service);
-  // Fails each incoming stream for which `check` returns an error, at both ends.
+  // Fails each incoming stream for which `check` returns an error, at both ends, and discards its
+  // unread data.
   using AccessCheck = std::function<Result<>(std::string_view service, const Certificate& peer)>;
   void RecheckIncomingStreams(const AccessCheck& check);
   // While set, listeners get only the streams of services whose name starts with "_". Others wait.
   void HoldIncomingStreams(bool is_holding);
-  // Such a stream is refused with the error of `check`, once it is no longer held.
-  void SetRequesterCheck(std::function<Result<>(NodeId requester)> check);
+  // Such a stream is refused with the error of `check`, which runs once the stream is no longer
+  // held and again in Accept().
+  void SetRequesterCheck(RequesterCheck check);
+  // `observer` runs when a stream fails after Close() with data that may be undelivered, which no
+  // application can be told. It must not call the host.
+  void SetClosedFailureObserver(ClosedFailureObserver observer);
 
   // The stream is writable at once; data written before the node next sends leaves with the open.
   // `service` has 1 to 63 bytes and is compared without case.

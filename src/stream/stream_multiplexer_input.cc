@@ -82,6 +82,10 @@ Result<Stream*> StreamMultiplexer::ResolveStream(const StreamFrameHeader& header
     // Every frame from the acceptor, other than an abort, implies the accept.
     if (stream->is_opener && !stream->is_accepted) {
       stream->is_accepted = true;
+      if (stream->is_released) {
+        // The peer has yet to hear of the close.
+        stream->state.MarkChanged();
+      }
       stream->unanswered.reset();
       stream->classifier.SetPinnedClass(header.stream_class);
       SetStallTimeout(*stream, header.stall_timeout_ms * 1ms);

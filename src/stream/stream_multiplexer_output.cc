@@ -36,12 +36,16 @@ std::optional<size_t> GetFragmentSize(Priority priority, uint64_t size, size_t o
   return (size + packet_count - 1) / packet_count;
 }
 
+// A peer that has heard of the close sends neither an accept nor a refusal, so an opener reports it
+// only after the accept.
+bool ShouldReportClose(const Stream& stream) { return stream.is_released && stream.is_accepted; }
+
 StreamEnd GetStreamEnd(const Stream& stream) {
   if (stream.sends_reset_end) {
     return StreamEnd::kReset;
   }
-  return stream.is_released && stream.committed_offset == 0 ? StreamEnd::kCleanAndClosed
-                                                            : StreamEnd::kClean;
+  return ShouldReportClose(stream) && stream.committed_offset == 0 ? StreamEnd::kCleanAndClosed
+                                                                   : StreamEnd::kClean;
 }
 
 }  // namespace
@@ -99,7 +103,7 @@ bool StreamMultiplexer::WriteStates(ByteWriter& writer, SentFrames& record) {
                                  .credit_limit = stream->receive.GetCreditLimit(),
                                  .committed_offset = stream->committed_offset,
                                  .has_stopped_reading = stream->receive.IsDiscarded(),
-                                 .is_closed = stream->is_released,
+                                 .is_closed = ShouldReportClose(*stream),
                                  .received_offset = stream->receive.GetContiguousOffset()};
     if (GetFrameOverhead(frame) > writer.GetRemainingSize()) {
       return false;

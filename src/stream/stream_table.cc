@@ -48,6 +48,34 @@ Result<StreamListener*> StreamTable::FindListener(std::string_view service) cons
   return entry->second;
 }
 
+void StreamTable::AnnounceIncoming(IncomingStream incoming) {
+  requesters_[incoming.handle] = incoming.peer_certificate;
+  incoming_.push_back(std::move(incoming));
+}
+
+const Certificate* StreamTable::FindRequester(const Stream& stream) const {
+  if (const auto entry = requesters_.find(stream.handle); entry != requesters_.end()) {
+    return entry->second.get();
+  }
+  return stream.is_opener || stream.multiplexer == nullptr
+             ? nullptr
+             : stream.multiplexer->peer_certificate_.get();
+}
+
+Result<> StreamTable::CheckRequester(const Stream& stream) const {
+  return check_requester_ && !stream.IsInternal() ? check_requester_(*requesters_.at(stream.handle))
+                                                  : Result<>();
+}
+
+void StreamTable::Accept(Stream& stream) {
+  if (const Result<> access = CheckRequester(stream); !access) {
+    DiscardAndFail(stream, access.error());
+  }
+  stream.is_accepted = true;
+  requesters_.erase(stream.handle);
+  ++statistics_.accepted_count;
+}
+
 Result<> StreamTable::CheckAdmission(NodeId peer, bool is_internal) const {
   const StreamLimits& limits = memory_.GetLimits();
   const size_t count = is_internal ? statistics_.internal_stream_count : statistics_.stream_count;
@@ -119,6 +147,7 @@ void StreamTable::Destroy(Stream& stream) {
     dispatcher_->HandleDestruction(stream.handle);
   }
   memory_.RemoveWaiter(stream);
+  requesters_.erase(stream.handle);
   --GetStreamCount(stream);
   PeerMemory& peer = stream.peer;
   const auto name = service_names_.find(stream.service);
@@ -130,11 +159,20 @@ void StreamTable::Destroy(Stream& stream) {
 }
 
 void StreamTable::Fail(Stream& stream, Error error, Notification notification) {
+  const bool is_deliverable = !stream.is_released && stream.IsWaitingOnlyForAccept();
   if (StreamMultiplexer* multiplexer = stream.multiplexer) {
     multiplexer->Detach(stream);
     if (notification == Notification::kAbort && stream.id != 0) {
-      multiplexer->scheduler_.QueueAbort(stream.id, !stream.IsUsable(), error);
+      multiplexer->scheduler_.QueueAbort(stream.id, !stream.IsUsable() && !is_deliverable, error);
     }
+  }
+  if (is_deliverable) {
+    stream.is_peer_closed = true;
+    return;
+  }
+  if (closed_failure_observer_ && stream.is_released && !stream.error && !stream.IsInternal() &&
+      stream.send.GetWrittenOffset() > (stream.is_accepted ? stream.send.GetAckedOffset() : 0)) {
+    closed_failure_observer_(stream.GetInfo(), error);
   }
   stream.send.Discard();
   // The abort of a stream that was not accepted is a refusal, so a later Accept() must find no
@@ -150,8 +188,15 @@ void StreamTable::Fail(Stream& stream, Error error, Notification notification) {
   Update(stream);
 }
 
+void StreamTable::DiscardAndFail(Stream& stream, Error error) {
+  stream.receive.Discard();
+  error.peer_may_have_data = stream.HasSentData();
+  Fail(stream, std::move(error), Notification::kAbort);
+}
+
 void StreamTable::Abort(Stream& stream, const Error& error) {
   stream.is_released = true;
+  stream.error = std::make_unique<Error>(error);
   Fail(stream, error, Notification::kAbort);
 }
 
@@ -174,10 +219,7 @@ void StreamTable::ReplaceStream(Stream& stream, Stream& replacement) {
 void StreamTable::RelieveMemoryPressure(NodeId active_peer) {
   while (auto eviction = memory_.FindEviction(active_peer, runtime_.GetNow())) {
     ++statistics_.evicted_count;
-    Stream& stream = *eviction->stream;
-    stream.receive.Discard();
-    eviction->error.peer_may_have_data = stream.HasSentData();
-    Fail(stream, std::move(eviction->error), Notification::kAbort);
+    DiscardAndFail(*eviction->stream, std::move(eviction->error));
   }
 }
 
@@ -244,9 +286,7 @@ void StreamTable::DispatchIncoming(const IncomingStream& incoming) {
     return;
   }
   const Result<StreamListener*> listener =
-      (stream->IsInternal() ? Result<>() : check_requester_(incoming.peer)).and_then([&] {
-        return FindListener(incoming.service);
-      });
+      CheckRequester(*stream).and_then([&] { return FindListener(incoming.service); });
   if (!listener) {
     Abort(*stream, listener.error());
   } else if (stream->error) {

@@ -39,9 +39,12 @@ class StreamTable {
   Result<> AddListener(std::string_view service, StreamListener& listener);
   void RemoveListener(std::string_view service);
   void HoldIncoming(bool is_holding);
-  void SetRequesterCheck(std::function<Result<>(NodeId)> check) {
-    check_requester_ = std::move(check);
-  }
+  void SetRequesterCheck(RequesterCheck check) { check_requester_ = std::move(check); }
+  // Returns the opener's certificate, or null for a local stream and for an accepted one that has
+  // left its session.
+  const Certificate* FindRequester(const Stream& stream) const;
+  // Marks an incoming stream as accepted. It fails first if its opener has lost its access.
+  void Accept(Stream& stream);
   Result<StreamListener*> FindListener(std::string_view service) const;
 
   void SetDispatcher(StreamDispatcher* dispatcher) { dispatcher_ = dispatcher; }
@@ -59,9 +62,12 @@ class StreamTable {
 
   // Brings the scheduler, the writer and the memory index up to date. May destroy `stream`.
   void Update(Stream& stream, bool has_progressed = false);
-  // Ends both directions, except that a complete inbound direction stays readable. May destroy
+  // Ends both directions, except that a complete inbound direction stays readable. An incoming
+  // stream that waits only for its accept does not fail, but leaves its session. May destroy
   // `stream`.
   void Fail(Stream& stream, Error error, Notification notification);
+  // Like Fail(), but no data stays readable.
+  void DiscardAndFail(Stream& stream, Error error);
   // Fails the stream and releases its handle. Destroys `stream`.
   void Abort(Stream& stream, const Error& error);
   // Gives the handle of `stream` to the new stream `replacement`. Destroys `stream`.
@@ -72,10 +78,13 @@ class StreamTable {
   void RaiseEvent(Stream& stream, StreamEvent event);
   // Raises every event that the stream's state calls for, after Accept() or a failure.
   void RaiseCurrentEvents(Stream& stream);
-  void AnnounceIncoming(IncomingStream incoming) { incoming_.push_back(std::move(incoming)); }
+  void AnnounceIncoming(IncomingStream incoming);
   bool HasPendingEvents() const;
   void DispatchEvents();
 
+  void SetClosedFailureObserver(ClosedFailureObserver observer) {
+    closed_failure_observer_ = std::move(observer);
+  }
   void SetTransmitObserver(TransmitObserver observer) { transmit_observer_ = std::move(observer); }
   void ReportTransmission(StreamHandle handle, uint64_t offset, size_t size) const {
     if (transmit_observer_) {
@@ -86,12 +95,12 @@ class StreamTable {
   Runtime& GetRuntime() const { return runtime_; }
   MemoryGuard& GetMemory() { return memory_; }
   StreamStatistics GetStatistics() const;
-  void CountAccept() { ++statistics_.accepted_count; }
   std::vector<StreamInfo> ListStreams(size_t max_count) const;
 
  private:
   size_t& GetStreamCount(const Stream& stream);
   void Destroy(Stream& stream);
+  Result<> CheckRequester(const Stream& stream) const;
   void DispatchIncoming(const IncomingStream& incoming);
   void DispatchStreamEvents(StreamHandle handle);
 
@@ -100,13 +109,16 @@ class StreamTable {
   StreamStatistics statistics_;
   StreamDispatcher* dispatcher_ = nullptr;
   TransmitObserver transmit_observer_;
+  ClosedFailureObserver closed_failure_observer_;
   // The service names in use, with the number of streams that refer to each.
   std::map<std::string, size_t> service_names_;
   boost::unordered_flat_map<StreamHandle, std::unique_ptr<Stream>> streams_;
   uint64_t last_handle_ = 0;
   std::map<std::string, StreamListener*, std::less<>> listeners_;
   bool is_holding_ = false;
-  std::function<Result<>(NodeId)> check_requester_ = [](NodeId) { return Result<>(); };
+  RequesterCheck check_requester_;
+  // The openers of the incoming streams that are not accepted yet, which can outlive their session.
+  boost::unordered_flat_map<StreamHandle, std::shared_ptr<const Certificate>> requesters_;
   std::vector<IncomingStream> held_;
   std::deque<IncomingStream> incoming_;
   // The streams whose `pending_events` is not zero.

@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "base/bytes.h"
+#include "base/error.h"
 #include "base/node_id.h"
 #include "membership/certificate.h"
 #include "wire/stream_class.h"
@@ -102,6 +103,9 @@ struct StreamInfo {
   uint64_t receive_window = 0;
   uint64_t buffer_bytes = 0;
 };
+
+using RequesterCheck = std::function<Result<>(const Certificate& requester)>;
+using ClosedFailureObserver = std::function<void(const StreamInfo& stream, const Error& error)>;
 
 struct StreamLimits {
   // Streams to services whose name does not start with "_".

@@ -1,0 +1,109 @@
+"""Streams that their opener writes and closes before any application has accepted them."""
+
+import signal
+
+import pytest
+import vantage
+from cluster import TIMEOUT, connect, wait_until
+from members import copy_disk, restart_with_disk
+from servers import receive_until_end
+
+
+def send_messages(node, address, message_count, size=8):
+    messages = [b"%0*d" % (size, index) for index in range(message_count)]
+    with vantage.Client(node.socket_path) as client:
+        for message in messages:
+            client.connect(address, message).close()
+    return messages
+
+
+def receive_message(listener):
+    with listener.accept(timeout=TIMEOUT) as stream:
+        return b"".join(iter(lambda: stream.read(timeout=TIMEOUT), b""))
+
+
+def wait_for_stream_count(node, expected_count):
+    wait_until(lambda: node.get_status()["stream_count"] == expected_count,
+               f"{node.name} has {expected_count} streams")
+
+
+@pytest.fixture
+def listener(cluster, office, home):
+    """Starts the cluster, and returns a listener of the office's service "log"."""
+    office.config["service"] = [{"name": "log", "allow": ["*"]}]
+    cluster.start()
+    with vantage.Client(office.socket_path) as client:
+        yield client.listen("log")
+
+
+def test_refused_message_moves_to_another_office(cluster, office, home, start_server):
+    received = []
+    server = start_server(lambda connection: received.append(receive_until_end(connection)[0]))
+    # Each office has one of the two services working, so one of them meets a refusal.
+    for node in (office, cluster.add_node("paris", "office")):
+        for name in ("london", "paris"):
+            node.add_service(name, server if name == node.name else cluster.allocate_address())
+    cluster.start()
+    wait_until(lambda: len(home.get_status()["links"]) == 2, "the home has links to both offices")
+
+    expected = send_messages(home, "london.any", 20) + send_messages(home, "paris.any", 20)
+    wait_until(lambda: len(received) == len(expected), "every message arrives")
+    assert sorted(received) == sorted(expected)
+    wait_for_stream_count(home, 0)
+
+
+def test_message_that_no_node_accepts_is_logged(cluster, home):
+    cluster.start()
+    send_messages(home, "missing.london", 1)
+    home.wait_for_log("closed stream to service missing")
+
+
+def test_backlog_outlives_the_senders_daemon(office, home, listener):
+    expected = send_messages(home, "log.london", 5)
+    wait_for_stream_count(office, 5)
+    home.stop(signal.SIGKILL)
+    wait_until(lambda: not office.get_status()["sessions"], "the office's sessions end")
+    assert sorted(receive_message(listener) for _ in expected) == expected
+
+
+@pytest.mark.parametrize("change", ["reload", "revoke"])
+def test_backlog_yields_no_data_after_access_ends(cluster, office, home, listener, change):
+    send_messages(home, "log.london", 5)
+    wait_for_stream_count(office, 5)
+    if change == "reload":
+        office.config["service"][0]["allow"] = []
+        office.reload()
+    else:
+        office.run("ca", "revoke", home.name, "--dir", cluster.ca_directory)
+
+    for _ in range(5):
+        with pytest.raises(vantage.VantageError, match="denied"):
+            receive_message(listener)
+
+
+def test_held_streams_of_a_revoked_member_reach_no_service(cluster, office, home, start_server):
+    received = []
+    office.add_service(
+        "log", start_server(lambda connection: received.append(connection.recv(100))))
+    forward = home.add_forward("log.london")
+    paris = cluster.add_node("paris", "office")
+    cluster.start()
+    old_disk = copy_disk(office)
+    home.stop()
+    office.run("ca", "revoke", home.name, "--dir", cluster.ca_directory)
+    paris.send_signal(signal.SIGSTOP)
+    restart_with_disk(office, old_disk)
+    home.start(waits_until_ready=False)
+
+    with connect(forward) as connection:
+        connection.sendall(b"open")
+        send_messages(home, "log.london", 1)
+        # On a slow machine the office may already have stopped holding streams.
+        wait_until(lambda: office.get_status()["stream_count"] == 2
+                   or "has not caught up" in home.read_log(), "the streams reach the office")
+        # Otherwise paris would tell the home of its revocation first.
+        home.send_signal(signal.SIGSTOP)
+        paris.send_signal(signal.SIGCONT)
+        office.wait_until_ready()
+        paris.run("nc", "log.london", input="allowed")
+    assert received == [b"allowed"]
