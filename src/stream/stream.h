@@ -110,8 +110,16 @@ struct Stream {
   Instant creation_time;
 
   SendBuffer send;
-  ReceiveBuffer receive;
-  StreamClassifier classifier;
+  // The small fields after each of the next two members occupy its tail padding.
+  [[no_unique_address]] ReceiveBuffer receive;
+  Priority priority = Priority::kUrgent;
+  // The bytes sent since `sort_key` was set.
+  uint16_t turn_bytes = 0;
+  // The stream's share of FrameScheduler::GetInteractiveBytes().
+  uint32_t queued_bytes = 0;
+  [[no_unique_address]] StreamClassifier classifier;
+  // A bit for each StreamEvent that awaits dispatch.
+  uint8_t pending_events = 0;
   uint64_t committed_offset = 0;
   uint64_t peer_committed_offset = 0;
   std::unique_ptr<UnansweredOpen> unanswered;
@@ -127,11 +135,6 @@ struct Stream {
   boost::intrusive::set_member_hook<boost::intrusive::optimize_size<true>> priority_hook;
   ListHook control_hook;
   uint64_t sort_key = 0;
-  // The stream's share of FrameScheduler::GetInteractiveBytes().
-  uint32_t queued_bytes = 0;
-  // The bytes sent since `sort_key` was set.
-  uint16_t turn_bytes = 0;
-  Priority priority = Priority::kUrgent;
   // The size class of a large message when `sort_key` was set.
   uint8_t level : 4 = 0;
   // True while the rest of a message that began at interactive priority is pending.
@@ -162,8 +165,6 @@ struct Stream {
   bool is_peer_closed : 1 = false;
   bool is_write_blocked : 1 = false;
   bool is_waiting_for_memory : 1 = false;
-  // A bit for each StreamEvent that awaits dispatch.
-  uint8_t pending_events = 0;
   // The list of PeerMemory::holders that `holder_hook` is in.
   uint8_t size_class = 0;
   StateVersions state;
