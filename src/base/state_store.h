@@ -33,12 +33,14 @@ class StateStore {
   LoadOutcome Load(std::string_view name, const Parser& parser);
   // Replaces the value atomically. It is durable on success. May block, so call it rarely.
   Result<> Save(std::string_view name, ByteView value);
-  // Does not wait for the disk, which a download can keep busy for seconds. Use either this or
-  // Save() for a given `name`.
+  // Does not wait for the disk, which a download can keep busy for seconds. Save() must not
+  // follow it for the same `name`.
   SaveReceipt SaveInBackground(std::string_view name, ByteView value);
 
   // True only if the value is known not to exist.
   bool IsAbsent(std::string_view name);
+  // True if the value that Load() read is known to be a copy of a saved one, as from a backup.
+  virtual bool IsCopy(std::string_view /*name*/) const { return false; }
   // Fails with the error of Load(), if any.
   Result<> CheckWritable(std::string_view name) const;
   // Keyed by name.

@@ -58,7 +58,8 @@ Result<Identity> IssueOffice(const CaOptions& options, const IssueOptions& issue
   return IssueOfficeIdentity(options.directory, issue_options, !options.without_intermediate,
                              options.state_directory, ReadWallClock(), random)
       .and_then([&](const IssuedOffice& office) {
-        FileStateStore state_store(options.state_directory);
+        FileStateStore state_store(options.state_directory,
+                                   FileStateStore::CopyDetection::kDisabled);
         return InitializeOfficeState(state_store, office.is_first, office.ca_contents.revocations,
                                      office.ca_contents.certificates)
             .map([&] { return office.identity; });

@@ -69,7 +69,7 @@ void PrintInvitations(const boost::json::object& report) {
   }
   fmt::print(
       "{} invitation(s){}\n", rows.size() - 1,
-      report.at("complete") == true ? "" : "; this office has not compared them with another yet");
+      report.at("complete") == true ? "" : "; this office has not caught up with the others yet");
   PrintTable(rows);
 }
 
@@ -135,16 +135,6 @@ std::string FormatConfig(const JoinToken& token, std::string_view state_director
       boost::json::serialize(ToJsonArray(token.addresses, &HostPort::ToString)), token.office);
 }
 
-// The configuration holds no secret, and the daemon and its users read it under other accounts.
-Result<> WriteConfig(const fs::path& path, const std::string& text) {
-  std::error_code error;
-  fs::create_directories(fs::absolute(path).parent_path(), error);
-  return WriteDurableFile(path, AsBytes(text), ExistingFile::kRefuse).map([&] {
-    fs::permissions(path, fs::perms::group_read | fs::perms::others_read, fs::perm_options::add,
-                    error);
-  });
-}
-
 Result<> RunJoin(const JoinOptions& options, const std::string& config_path) {
   const Result<JoinToken> token = JoinToken::Parse(options.token);
   const Result<std::string> name =
@@ -156,8 +146,10 @@ Result<> RunJoin(const JoinOptions& options, const std::string& config_path) {
   const bool is_system_node = config_path == kDefaultConfigPath;
   const std::string state_directory =
       is_system_node ? std::string(kSystemStateDirectory) : *name + "-state";
+  // The configuration holds no secret, and the daemon and its users read it under other accounts.
   const Result<> written =
-      has_config ? Result<>() : WriteConfig(config_path, FormatConfig(*token, state_directory));
+      has_config ? Result<>()
+                 : CreatePublicFile(config_path, AsBytes(FormatConfig(*token, state_directory)));
   const Result<> joined =
       written.and_then([&] { return LoadConfig(config_path); }).and_then([&](const Config& config) {
         SystemRandom random;

@@ -59,10 +59,18 @@ Result<> CheckConsequences(const RevocationOptions& options, const Revocation& r
     return {};
   }
   const double home_count = GetNumber(inspection, "dependent_home_count");
-  const bool is_count_unknown =
-      inspection.at("office") == true && inspection.at("answered") == false;
+  const bool is_office = inspection.at("office") == true ||
+                         (inspection.at("answered") == false && !options.directory.empty() &&
+                          IsIssuedOffice(options.directory, name));
+  const bool is_count_unknown = is_office && inspection.at("home_count_complete") == false;
   if ((home_count > 0 || is_count_unknown) && !options.revokes_homes) {
     return MakeConfirmationError(name, is_count_unknown ? std::nullopt : std::optional(home_count));
+  }
+  if (inspection.at("disconnects_node") == true && !options.directory.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "revoking {} revokes this node, to which no office could then confirm it. "
+                     "Nothing was revoked; run the command on another member",
+                     name);
   }
   // A misspelt name would leave the intended member in the mesh. It is no error, because a member
   // that has never run may be unknown too.
@@ -76,12 +84,14 @@ Result<> CheckConsequences(const RevocationOptions& options, const Revocation& r
 }
 
 // An office whose clock is ahead of the CA's may have issued a certificate that `revocation`
-// misses.
-Result<> CheckCoverage(const Config& config, const Revocation& revocation) {
+// misses. An office may also know another one that the storage `report` lacks.
+Result<> CheckCoverage(const Config& config, const Revocation& revocation,
+                       const json::object& report) {
   return CallDaemon(config.socket_path, "inspect_name", {{"name", revocation.name}})
       .and_then([&](const json::value& inspection) -> Result<> {
         const WallTime issued_at = GetLatestIssueTime(inspection);
-        if (inspection.at("member") == true && issued_at > revocation.issued_until) {
+        if (!revocation.is_retirement && inspection.at("member") == true &&
+            issued_at > revocation.issued_until) {
           return MakeError(ErrorCode::kDenied,
                            "{} is still a member: its certificate was issued at {}, and the "
                            "revocation covers those until {}. "
@@ -90,11 +100,20 @@ Result<> CheckCoverage(const Config& config, const Revocation& revocation) {
                            FormatWallTime(revocation.issued_until),
                            issued_at.time_since_epoch().count());
         }
-        if (inspection.at("complete") == false) {
+        if (const std::string offices = JoinTexts(inspection.at("silent_offices"));
+            !offices.empty()) {
+          return MakeError(
+              ErrorCode::kUnreachable,
+              "offices that have not confirmed the state of {}: {}; repeat the command",
+              revocation.name, offices);
+        }
+        if (const auto& stored = report.at("stored").as_array(); !std::ranges::all_of(
+                inspection.at("offices").as_array(), [&](const json::value& office) {
+                  return std::ranges::count(stored, office) > 0;
+                })) {
           return MakeError(ErrorCode::kUnreachable,
-                           "an office has not confirmed that it knows no later certificate of {}; "
-                           "repeat the command",
-                           revocation.name);
+                           "this node did not know all of the offices {}; repeat the command",
+                           JoinTexts(inspection.at("offices")));
         }
         return {};
       });
@@ -104,9 +123,8 @@ Result<> DistributeRevocation(const RevocationOptions& options, const Config& co
                               const Revocation& revocation) {
   return CallDaemon(config.socket_path, "revoke", {{"revocation", EncodeHex(revocation.Encode())}})
       .and_then([&](const json::object& report) {
-        const bool needs_check =
-            !revocation.is_retirement && report.at("not_stored").as_array().empty();
-        return (needs_check ? CheckCoverage(config, revocation) : Result<>()).and_then([&] {
+        const bool needs_check = report.at("not_stored").as_array().empty();
+        return (needs_check ? CheckCoverage(config, revocation, report) : Result<>()).and_then([&] {
           return PrintStorageReport(
               fmt::format("{} {}", revocation.is_retirement ? "Retired" : "Revoked",
                           revocation.name),
@@ -177,7 +195,11 @@ Result<> RunPublish(const RevocationOptions& options, const Config& config) {
   return ReadRevocationFile(options.path).and_then([&](const Revocation& revocation) {
     return InspectName(config, revocation.name)
         .and_then([&](const json::value& inspection) {
-          return CheckConsequences(options, revocation, inspection);
+          // Signing the file took the confirmation. An office that has lost its revocations
+          // counts homes that are already revoked.
+          RevocationOptions effective_options = options;
+          effective_options.revokes_homes |= inspection.at("lost_revocations") == true;
+          return CheckConsequences(effective_options, revocation, inspection);
         })
         .and_then([&] { return DistributeRevocation(options, config, revocation); });
   });

@@ -19,6 +19,8 @@ namespace {
 namespace json = boost::json;
 
 constexpr size_t kMaxTokenSeedCount = 4;
+// Referrals are not signed, so this bounds the datagrams that a forged one causes.
+constexpr size_t kMaxReferralCount = 8;
 
 struct InvitationRequest {
   InvitationTerms terms;
@@ -80,13 +82,39 @@ void EnrolmentService::HandleDatagram(const AddressPair& address, const SetupDat
     return;
   }
   if (const auto* reply = std::get_if<CertificateReply>(&*message)) {
-    renewer_.HandleReply(*reply);
+    if (reply->referrals.empty()) {
+      renewer_.HandleReply(*reply);
+    } else if (reply->key == identity_.certificate.key && referrals_.size() < kMaxReferralCount) {
+      referrals_.insert(reply->referrals.begin(), reply->referrals.end());
+    }
   } else if (const auto* join = std::get_if<JoinRequest>(&*message); join != nullptr && server_) {
     server_->HandleRequest(
         *join, std::bind_front(&EnrolmentService::SendReply, this, address, "enrolled"));
-  } else if (server_) {
-    server_->HandleRequest(std::get<RenewalRequest>(*message),
-                           std::bind_front(&EnrolmentService::SendReply, this, address, "renewed"));
+  } else if (const auto* renewal = std::get_if<RenewalRequest>(&*message)) {
+    if (server_ && !server_->IsRetired()) {
+      server_->HandleRequest(
+          *renewal, std::bind_front(&EnrolmentService::SendReply, this, address, "renewed"));
+    } else {
+      SendReferral(address, renewal->certificate);
+    }
+  }
+}
+
+// A home with an expired `certificate` gets no link over which it could learn the signers' records.
+void EnrolmentService::SendReferral(const AddressPair& address, const Certificate& certificate) {
+  if (identity_.certificate.role != Role::kOffice ||
+      certificate.CheckExpiry(daemon_.runtime.GetWallTime())) {
+    return;
+  }
+  CertificateReply reply{
+      .key = certificate.key,
+      .certificate = MakeError(ErrorCode::kUnreachable, "office {} signs no certificates",
+                               identity_.certificate.name),
+      .referrals = ListSignerAddresses()};
+  daemon_.node.GetRouter().GetContext().KeepRandom(reply.referrals,
+                                                   CertificateReply::kMaxReferralCount);
+  if (!reply.referrals.empty()) {
+    sink_.SendCopy(address, SealEnrolmentMessage(cipher_, reply));
   }
 }
 
@@ -112,7 +140,8 @@ void EnrolmentService::SendRenewalRequest(const RenewalRequest& request) {
   }
   const Bytes datagram = SealEnrolmentMessage(cipher_, request);
   const std::vector<SocketAddress> seeds = daemon_.seeds.GetAddresses();
-  std::set<SocketAddress> addresses(seeds.begin(), seeds.end());
+  std::set<SocketAddress> addresses = std::exchange(referrals_, {});
+  addresses.insert(seeds.begin(), seeds.end());
   for (const auto& [id, record] : daemon_.node.GetMembers().GetRecords()) {
     if (record->IsOffice()) {
       addresses.insert(record->addresses.begin(), record->addresses.end());
@@ -185,17 +214,30 @@ void EnrolmentService::CancelInvitation(const json::object& request, const Contr
     reply(tl::unexpected(id.error()));
     return;
   }
-  const auto describe = [this, id = *id](const LedgerClient::Outcome& outcome) {
+  const auto describe = [id = *id](const LedgerClient::Outcome& outcome) {
     spdlog::info("cancelled invitation {}", FormatInvitationId(id));
-    const auto get_name = [this](NodeId office) {
-      return daemon_.node.GetRouter().GetMemberName(office);
-    };
-    return json::object{{"stored", ToJsonArray(outcome.stored, get_name)},
-                        {"not_stored", ToJsonArray(outcome.not_stored, get_name)}};
+    std::set<std::string> stored;
+    std::set<std::string> not_stored;
+    for (const auto& [office, certificate] : outcome.offices) {
+      (outcome.stored.contains(office) ? stored : not_stored).insert(certificate.name);
+    }
+    return json::object{{"stored", ToJsonArray(stored)}, {"not_stored", ToJsonArray(not_stored)}};
   };
   (*server)->CancelInvitation(*id, [reply, describe](const Result<LedgerClient::Outcome>& outcome) {
     reply(outcome.map(describe));
   });
+}
+
+std::vector<SocketAddress> EnrolmentService::ListSignerAddresses() const {
+  std::vector<SocketAddress> addresses;
+  for (const NodeId office : daemon_.node.GetRouter().GetDirectory().GetReplica().GetOffices()) {
+    const std::optional<LinkMetrics> link = daemon_.node.GetNeighbors().GetLinkMetrics(office);
+    if (link &&
+        daemon_.node.GetMembers().FindRecord(office)->HasFeature(Feature::kSignsCertificates)) {
+      addresses.push_back(link->address.remote);
+    }
+  }
+  return addresses;
 }
 
 // The seeds come first: they usually include this office's public name. The other signing offices
@@ -203,17 +245,9 @@ void EnrolmentService::CancelInvitation(const json::object& request, const Contr
 std::vector<HostPort> EnrolmentService::ListDefaultAddresses() const {
   std::vector<HostPort> addresses = daemon_.config.seeds;
   addresses.resize(std::min(addresses.size(), kMaxTokenSeedCount));
-  std::vector<SocketAddress> signer_addresses;
-  for (const NodeId office : daemon_.node.GetRouter().GetDirectory().GetReplica().GetOffices()) {
-    const std::optional<LinkMetrics> link = daemon_.node.GetNeighbors().GetLinkMetrics(office);
-    if (link &&
-        daemon_.node.GetMembers().FindRecord(office)->HasFeature(Feature::kSignsCertificates)) {
-      signer_addresses.push_back(link->address.remote);
-    }
-  }
   for (const std::vector<SocketAddress>& list :
        {daemon_.node.GetRouter().GetDiagnostics().observed_addresses,
-        ListLocalAddresses(daemon_.config.listen), signer_addresses}) {
+        ListLocalAddresses(daemon_.config.listen), ListSignerAddresses()}) {
     for (const SocketAddress& element : list) {
       const Result<HostPort> address = HostPort::Parse(element.ToString());
       if (address && addresses.size() < JoinToken::kMaxAddressCount &&

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "base/datagram_sink.h"
 #include "daemon/daemon_view.h"
@@ -24,11 +25,13 @@ class EnrolmentService {
  private:
   void SendReply(const AddressPair& address, std::string_view action,
                  const CertificateReply& reply);
+  void SendReferral(const AddressPair& address, const Certificate& certificate);
   void SendRenewalRequest(const RenewalRequest& request);
   void HandleRenewalResult(const Result<Certificate>& certificate);
   Result<EnrolmentServer*> GetServer();
   void CreateInvitation(const boost::json::object& request, const ControlReply& reply);
   void CancelInvitation(const boost::json::object& request, const ControlReply& reply);
+  std::vector<SocketAddress> ListSignerAddresses() const;
   std::vector<HostPort> ListDefaultAddresses() const;
 
   DaemonView daemon_;
@@ -37,6 +40,8 @@ class EnrolmentService {
   MeshCipher cipher_;
   std::optional<EnrolmentServer> server_;
   CertificateRenewer renewer_;
+  // The next renewal request also goes to these addresses.
+  std::set<SocketAddress> referrals_;
 };
 
 }  // namespace vantage

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <map>
 #include <mutex>
+#include <set>
 #include <string>
 #include <thread>
 
@@ -15,7 +16,14 @@ namespace vantage {
 // for the background saves.
 class FileStateStore final : public StateStore {
  public:
-  explicit FileStateStore(std::filesystem::path directory);
+  // With kEnabled, the files of the revocations and the ledger end with the birth time of their
+  // own inode, which no copy has. kDisabled is for a directory that has yet to reach its machine.
+  enum class CopyDetection : uint8_t { kEnabled, kDisabled };
+
+  explicit FileStateStore(std::filesystem::path directory,
+                          CopyDetection copy_detection = CopyDetection::kEnabled);
+
+  bool IsCopy(std::string_view name) const override { return copied_names_.contains(name); }
 
  private:
   struct PendingValue {
@@ -30,6 +38,8 @@ class FileStateStore final : public StateStore {
   void SavePendingValues(const std::stop_token& stop_token);
 
   std::filesystem::path directory_;
+  CopyDetection copy_detection_;
+  std::set<std::string, std::less<>> copied_names_;
   std::mutex mutex_;
   std::condition_variable_any condition_;
   std::map<std::string, PendingValue> pending_values_;

@@ -21,25 +21,38 @@ namespace json = boost::json;
 constexpr Duration kQuickInspectionTimeout = 1500ms;
 constexpr Duration kFullInspectionTimeout = 4500ms;
 
-json::object DescribeName(const NameReport& report) {
+json::object DescribeName(const DaemonView& daemon, const std::string& name,
+                          const NameReport& report) {
+  const Certificate& own_certificate = daemon.identity.certificate;
+  Directory& directory = daemon.node.GetRouter().GetDirectory();
+  const ReplicaHealth health = directory.GetCatchUpMonitor().GetHealth();
   return {{"office", report.is_office},
+          {"lost_revocations", own_certificate.role == Role::kOffice && !health.is_ready &&
+                                   !health.is_new && !health.has_intact_revocations},
+          {"disconnects_node",
+           (own_certificate.name == name || own_certificate.DependsOnOffice(name)) &&
+               !directory.GetReplica().GetOffices().empty()},
           {"answered", report.has_answer},
-          {"complete", report.is_complete},
+          {"offices", ToJsonArray(report.offices)},
+          {"silent_offices", ToJsonArray(report.silent_offices)},
+          {"home_count_complete", report.is_home_count_complete},
           {"member", report.has_unrevoked_certificate},
           {"latest_issued_at", report.latest_issued_at.time_since_epoch().count()},
           {"dependent_home_count", report.dependent_home_count},
           {"other_signer", report.has_other_signer}};
 }
 
-void InspectName(Router& router, const json::object& request, const ControlReply& reply) {
+void InspectName(const DaemonView& daemon, const json::object& request, const ControlReply& reply) {
   const Result<std::string> name = NormalizeName(GetString(request, "name"));
   if (!name) {
     reply(tl::unexpected(name.error()));
     return;
   }
-  router.GetAdministration().InspectName(
+  daemon.node.GetRouter().GetAdministration().InspectName(
       *name, request.contains("quick") ? kQuickInspectionTimeout : kFullInspectionTimeout,
-      [reply](const NameReport& report) { reply(DescribeName(report)); });
+      [daemon, name, reply](const NameReport& report) {
+        reply(DescribeName(daemon, *name, report));
+      });
 }
 
 void StoreRevocation(Router& router, const json::object& request, const ControlReply& reply) {
@@ -66,6 +79,10 @@ Result<json::object> ListInvitations(const DaemonView& daemon) {
   }
   const EnrolmentLedger& ledger = replica.Get();
   std::vector<Invitation> invitations = ledger.ListInvitations();
+  std::erase_if(invitations, [&](const Invitation& invitation) {
+    return invitation.terms.expires_at + EnrolmentLedger::kRetentionPeriod <
+           daemon.runtime.GetWallTime();
+  });
   std::ranges::stable_sort(
       invitations, {}, [](const Invitation& invitation) { return invitation.terms.expires_at; });
   const auto describe = [&](const Invitation& invitation) {
@@ -94,7 +111,7 @@ Result<json::object> ListInvitations(const DaemonView& daemon) {
 
 void AddMembershipCommands(LocalApiServer& server, const DaemonView& daemon) {
   Router& router = daemon.node.GetRouter();
-  server.AddCommand("inspect_name", std::bind_front(InspectName, std::ref(router)));
+  server.AddCommand("inspect_name", std::bind_front(InspectName, daemon));
   // The revocation's signature authorizes it.
   server.AddCommand("revoke", std::bind_front(StoreRevocation, std::ref(router)));
   server.AddCommand(

@@ -53,7 +53,8 @@ std::optional<MembershipProblem> FindCatchUpProblem(const DaemonView& daemon) {
   const CatchUpMonitor& catch_up = daemon.node.GetRouter().GetDirectory().GetCatchUpMonitor();
   const ReplicaHealth health = catch_up.GetHealth();
   const bool is_only_office =
-      daemon.identity.certificate.role == Role::kOffice && health.office_count == 1;
+      daemon.identity.certificate.role == Role::kOffice &&
+      daemon.node.GetRouter().GetDirectory().GetReplica().ListMeshOffices().size() == 1;
   // The network checks report the cause at a home that reaches nobody.
   if (catch_up.IsStarting() ||
       (!health.is_ready && daemon.identity.certificate.role == Role::kHome &&
@@ -63,11 +64,11 @@ std::optional<MembershipProblem> FindCatchUpProblem(const DaemonView& daemon) {
   if (!health.is_ready && is_only_office && !health.has_intact_revocations) {
     return MembershipProblem{
         "catch-up",
-        "this office refuses streams: its saved revocations are missing or damaged, and it has not "
-        "caught up with the mesh",
-        "Make another office reachable. If there is none, restore state_dir from a backup, or run "
-        "\"vantage ca publish\" on each file in the CA's revoked/ directory and then \"vantage "
-        "force-ready\"."};
+        "this office refuses streams: its saved revocations are missing, damaged or a copy, and it "
+        "has not caught up with the mesh",
+        "Make another office reachable. If there is none, run \"vantage ca publish\" on each file "
+        "in the CA's revoked/ directory and then \"vantage force-ready\". After a restore, first "
+        "cancel every token that is older than the backup."};
   }
   if (!health.is_ready) {
     return MembershipProblem{
@@ -78,12 +79,20 @@ std::optional<MembershipProblem> FindCatchUpProblem(const DaemonView& daemon) {
         "the risk of admitting a revoked member."};
   }
   if (daemon.identity.issuer && is_only_office && !health.has_intact_ledger) {
-    return MembershipProblem{"catch-up",
-                             "this office enrols nobody: its saved invitations and members' names "
-                             "are missing or damaged",
-                             "Restore invitations.state from a backup. Or wait until every member "
-                             "has connected, and run "
-                             "\"vantage force-ready\": a token can then take any other name."};
+    return MembershipProblem{
+        "catch-up",
+        "this office enrols nobody: its saved invitations and members' names are missing, damaged "
+        "or a copy",
+        "Wait until every member has connected, and run \"vantage force-ready\": a token can then "
+        "take any name that this office does not know. After a restore, first cancel every token "
+        "that is older than the backup."};
+  }
+  if (is_only_office && catch_up.HasUnknownOffice()) {
+    return MembershipProblem{
+        "catch-up",
+        "this office confirms no join or revocation: a member knows an office that this one does "
+        "not",
+        "Make that office reachable. If there is none, run \"vantage force-ready\"."};
   }
   return std::nullopt;
 }

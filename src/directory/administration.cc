@@ -18,6 +18,8 @@ constexpr Duration kStoreTimeout = 4500ms;
 constexpr size_t kMaxStoreAttemptCount = 2;
 constexpr Duration kWaitInterval = 100ms;
 constexpr size_t kMaxWaitingJobCount = 64;
+// Bounds the signatures that one response makes this node verify.
+constexpr size_t kMaxOfficeCount = 512;
 
 struct ListJob {
   std::function<void(Result<MemberList>)> callback;
@@ -55,34 +57,28 @@ struct ListJob {
   }
 };
 
-struct NameJob {
+}  // namespace
+
+struct Administration::NameJob {
+  std::string name;
+  Duration timeout;
   std::function<void(const NameReport&)> callback;
   NameReport report;
+  // The offices that this node or a responder knows, and those that answered with an intact ledger.
+  std::map<std::string, Certificate> offices;
+  std::set<std::string> intact_offices;
   size_t pending_count = 0;
-
-  void FinishPart(const std::optional<NameResponse>& answer) {
-    const NameResponse response = answer.value_or(NameResponse());
-    report.is_complete &= answer.has_value();
-    report.has_answer |= response.has_intact_ledger;
-    report.has_unrevoked_certificate |= response.has_unrevoked_certificate;
-    report.latest_issued_at = std::max(report.latest_issued_at, response.latest_issued_at);
-    report.dependent_home_count =
-        std::max<size_t>(report.dependent_home_count, response.dependent_home_count);
-    if (--pending_count == 0) {
-      callback(report);
-    }
-  }
 };
-
-}  // namespace
 
 struct Administration::RevocationJob {
   std::function<void(Result<RevocationReport>)> callback;
   Bytes revocation;
-  // The job waits until then for this node to know every office.
+  // The job waits until then for this node to save the revocation and to know every office.
   Instant deadline;
+  // Null if this node cannot save the revocation.
+  SaveReceipt receipt;
   RevocationReport report;
-  std::set<NodeId> called_offices;
+  OfficeSet called_offices;
   size_t pending_count = 0;
 };
 
@@ -119,13 +115,30 @@ uint32_t Administration::GetContactAge(NodeId member) const {
 }
 
 MemberListResponse Administration::Respond(const MemberListRequest& request) const {
-  MemberListResponse response;
+  MemberListResponse response{.is_incomplete = !directory_.GetCatchUpMonitor().IsLedgerCurrent()};
   for (const auto& [id, record] : context_.members.GetRecords()) {
     const uint32_t age = GetContactAge(id);
     if (request.include_all || age != ListedMember::kNoContact) {
       response.members.push_back({record->GetName(), record->IsOffice(), record->software_version,
                                   record->GetCertificate().expires_at, age});
     }
+  }
+  if (!request.include_all) {
+    return response;
+  }
+  // Few records survive a restart, and a member that has not run has none.
+  std::map<std::string, ListedMember> unrecorded;
+  for (const Certificate& certificate :
+       directory_.GetReplica().GetLedger().Get().ListCertificates()) {
+    if (!context_.members.FindRecord(certificate.GetId()) &&
+        context_.members.CheckCertificate(certificate, context_.runtime.GetWallTime())) {
+      ListedMember& member = unrecorded[certificate.name];
+      member = {certificate.name, certificate.role == Role::kOffice, "",
+                std::max(member.certificate_expiry, certificate.expires_at)};
+    }
+  }
+  for (auto& [name, member] : unrecorded) {
+    response.members.push_back(std::move(member));
   }
   return response;
 }
@@ -135,18 +148,20 @@ void Administration::ListMembers(std::function<void(Result<MemberList>)> callbac
   std::vector<NodeId> offices(known_offices.begin(), known_offices.end());
   std::ranges::stable_partition(
       offices, [this](NodeId office) { return context_.FindLink(office).has_value(); });
-  const auto job = std::make_shared<ListJob>(ListJob{.callback = std::move(callback),
-                                                     .pending_count = offices.size() + 1,
-                                                     .is_complete = context_.is_office});
+  const auto job = std::make_shared<ListJob>(ListJob{
+      .callback = std::move(callback),
+      .pending_count = offices.size() + 1,
+      .is_complete = context_.is_office && directory_.GetCatchUpMonitor().IsLedgerCurrent()});
   job->Merge(Respond(MemberListRequest{.include_all = true}));
+  const bool needs_full_list = !job->is_complete;
   for (size_t index = 0; index < offices.size(); ++index) {
-    const bool include_all = !context_.is_office && index < kFullListOfficeCount;
+    const bool include_all = needs_full_list && index < kFullListOfficeCount;
     CallDirectory<MemberListResponse>(
         rpc_, offices[index], MemberListRequest{include_all}, kListTimeout,
         [job, include_all](const std::optional<MemberListResponse>& response) {
           if (response) {
             job->Merge(*response);
-            job->is_complete |= include_all;
+            job->is_complete |= include_all && !response->is_incomplete;
           }
           job->FinishPart();
         });
@@ -168,26 +183,87 @@ NameResponse Administration::Respond(const NameRequest& request) const {
   }
   if (std::ranges::count(certificates, Role::kOffice, &Certificate::role) > 0) {
     response.dependent_home_count =
-        static_cast<uint32_t>(ledger.Get().CountDependentHomes(request.name, revocations));
+        static_cast<uint32_t>(ledger.Get().CountDependentHomes(request.name, context_.members));
+  }
+  for (const auto& [id, office] : directory_.GetReplica().ListMeshOffices()) {
+    response.offices.push_back(office.Encode());
   }
   return response;
 }
 
 void Administration::InspectName(const std::string& name, Duration timeout,
                                  std::function<void(const NameReport&)> callback) {
-  const Replica& replica = directory_.GetReplica();
-  const auto job = std::make_shared<NameJob>(
-      NameJob{.callback = std::move(callback),
-              .report = {.is_office = context_.IsOffice(GetNodeId(name)),
-                         .is_complete = true,
-                         .has_other_signer = replica.HasOtherSigner(GetNodeId(name))},
-              .pending_count = replica.GetOffices().size() + 1});
-  for (const NodeId office : replica.GetOffices()) {
-    CallDirectory<NameResponse>(
-        rpc_, office, NameRequest{name}, timeout,
-        [job](const std::optional<NameResponse>& response) { job->FinishPart(response); });
+  const auto job = std::make_shared<NameJob>(NameJob{
+      .name = name,
+      .timeout = timeout,
+      .callback = std::move(callback),
+      .report = {.has_other_signer = directory_.GetReplica().HasOtherSigner(GetNodeId(name))},
+      .pending_count = 1});
+  MergeNameResponse(job, directory_.GetOwnRecord().Get()->GetName(), Respond(NameRequest{name}));
+  FinishNameQuery(*job);
+}
+
+void Administration::QueryOffice(const std::shared_ptr<NameJob>& job, const Certificate& office) {
+  job->offices.emplace(office.name, office);
+  job->report.offices.insert(office.name);
+  if (office.GetId() == context_.self) {
+    return;
   }
-  job->FinishPart(Respond(NameRequest{name}));
+  ++job->pending_count;
+  CallDirectory<NameResponse>(
+      rpc_, office.GetId(), NameRequest{job->name}, job->timeout,
+      [this, job, name = office.name](const std::optional<NameResponse>& response) {
+        if (response) {
+          MergeNameResponse(job, name, *response);
+        } else {
+          job->report.silent_offices.insert(name);
+        }
+        FinishNameQuery(*job);
+      });
+}
+
+void Administration::MergeNameResponse(const std::shared_ptr<NameJob>& job,
+                                       const std::string& responder, const NameResponse& response) {
+  NameReport& report = job->report;
+  if (response.has_intact_ledger) {
+    job->intact_offices.insert(responder);
+  }
+  report.has_unrevoked_certificate |= response.has_unrevoked_certificate;
+  report.latest_issued_at = std::max(report.latest_issued_at, response.latest_issued_at);
+  report.dependent_home_count =
+      std::max<size_t>(report.dependent_home_count, response.dependent_home_count);
+  const MemberStore& members = context_.members;
+  for (const Bytes& encoded :
+       std::span(response.offices).first(std::min(response.offices.size(), kMaxOfficeCount))) {
+    const Result<Certificate> office = Certificate::Decode(encoded);
+    if (office && office->role == Role::kOffice && !job->offices.contains(office->name) &&
+        members.CheckCertificate(*office, context_.runtime.GetWallTime()) &&
+        office->VerifyChain(members.GetCaKey(), members.GetCache())) {
+      QueryOffice(job, *office);
+    }
+  }
+}
+
+// A majority stores each join, so half of the offices know all of them. Only its signer is sure to
+// know a renewal.
+void Administration::FinishNameQuery(NameJob& job) const {
+  if (--job.pending_count > 0) {
+    return;
+  }
+  NameReport& report = job.report;
+  report.has_answer = !job.intact_offices.empty();
+  report.is_home_count_complete =
+      report.has_answer && 2 * job.intact_offices.size() >= job.offices.size();
+  if (const auto office = job.offices.find(job.name); office != job.offices.end()) {
+    report.is_office = true;
+    const MemberRecordPtr record = context_.members.FindRecord(job.name);
+    // An intermediate has the `issued_at` of its office.
+    const bool may_sign = (!record || record->HasFeature(Feature::kSignsCertificates)) &&
+                          !context_.members.GetRevocations().IsRetired(
+                              FormerSigner{GetNodeId(job.name), office->second.issued_at});
+    report.is_home_count_complete &= !may_sign || job.intact_offices.contains(job.name);
+  }
+  job.callback(report);
 }
 
 void Administration::Revoke(ByteView revocation,
@@ -197,31 +273,35 @@ void Administration::Revoke(ByteView revocation,
     callback(tl::unexpected(added.error()));
     return;
   }
-  const auto job = std::make_shared<RevocationJob>(
-      RevocationJob{std::move(callback), CopyBytes(revocation), context_.GetNow() + kStoreTimeout});
-  const bool is_saved = directory_.GetReplica().SaveRevocations().has_value();
-  if (context_.is_office) {
-    (is_saved ? job->report.stored : job->report.not_stored)
-        .push_back(directory_.GetOwnRecord().Get()->GetName());
-  }
-  AdvanceRevocation(job);
+  AdvanceRevocation(std::make_shared<RevocationJob>(
+      RevocationJob{std::move(callback), CopyBytes(revocation), context_.GetNow() + kStoreTimeout,
+                    directory_.GetReplica().SaveRevocations().value_or(nullptr)}));
 }
 
 void Administration::AdvanceRevocation(const std::shared_ptr<RevocationJob>& job) {
-  for (const NodeId office : directory_.GetReplica().GetOffices()) {
-    if (job->called_offices.insert(office).second) {
+  for (const auto& office : directory_.GetReplica().ListMeshOffices()) {
+    if (office.first != context_.self && job->called_offices.insert(office).second) {
       ++job->pending_count;
-      StoreRevocation(job, office, 1);
+      StoreRevocation(job, office.first, 1);
     }
   }
   if (job->pending_count > 0) {
     return;
   }
-  if (directory_.IsReady() && !directory_.GetCatchUpMonitor().HasUnknownOffice()) {
+  const bool is_saved = job->receipt && *job->receipt;
+  const bool can_wait =
+      context_.GetNow() < job->deadline && waiting_jobs_.size() < kMaxWaitingJobCount;
+  const bool is_awaiting_disk = context_.is_office && job->receipt && !is_saved && can_wait;
+  if (!is_awaiting_disk && directory_.IsReady() &&
+      !directory_.GetCatchUpMonitor().HasUnknownOffice()) {
+    if (context_.is_office) {
+      (is_saved ? job->report.stored : job->report.not_stored)
+          .push_back(directory_.GetOwnRecord().Get()->GetName());
+    }
     std::ranges::sort(job->report.stored);
     std::ranges::sort(job->report.not_stored);
     job->callback(std::move(job->report));
-  } else if (context_.GetNow() < job->deadline && waiting_jobs_.size() < kMaxWaitingJobCount) {
+  } else if (can_wait) {
     waiting_jobs_.push_back(job);
     wait_timer_.ArmNoLaterThan(context_.GetNow() + kWaitInterval);
   } else {
@@ -239,7 +319,7 @@ void Administration::StoreRevocation(const std::shared_ptr<RevocationJob>& job, 
       [this, job, office, attempt_count](const std::optional<DirectoryItems>& response) {
         if (response || attempt_count == kMaxStoreAttemptCount) {
           (response ? job->report.stored : job->report.not_stored)
-              .push_back(context_.GetName(office));
+              .push_back(job->called_offices.at(office).name);
           --job->pending_count;
           AdvanceRevocation(job);
         } else {

@@ -29,9 +29,14 @@ class Administration {
   void Revoke(ByteView revocation, std::function<void(Result<RevocationReport>)> callback);
 
  private:
+  struct NameJob;
   struct RevocationJob;
 
   uint32_t GetContactAge(NodeId member) const;
+  void QueryOffice(const std::shared_ptr<NameJob>& job, const Certificate& office);
+  void MergeNameResponse(const std::shared_ptr<NameJob>& job, const std::string& responder,
+                         const NameResponse& response);
+  void FinishNameQuery(NameJob& job) const;
   void AdvanceRevocation(const std::shared_ptr<RevocationJob>& job);
   void StoreRevocation(const std::shared_ptr<RevocationJob>& job, NodeId office,
                        size_t attempt_count);

@@ -10,7 +10,10 @@ namespace {
 constexpr size_t kRequiredHomeCount = 2;
 // Exceeds the required count, because some may turn out to be revoked.
 constexpr size_t kMaxReadyHomeCount = 16;
-constexpr Duration kSaveRetryInterval = 10s;
+constexpr Duration kMinSaveCheckInterval = 10ms;
+constexpr Duration kMaxSaveCheckInterval = 10s;
+
+using Peers = OfficeState::Peers;
 
 }  // namespace
 
@@ -26,6 +29,7 @@ CatchUpMonitor::CatchUpMonitor(const ControlContext& context, Replica& replica,
                           UpdateState();
                         }),
       startup_timer_(context.runtime, [this] { FinishStartup(); }),
+      update_timer_(context.runtime, [this] { UpdateState(); }),
       save_retry_timer_(context.runtime, [this] { SaveOfficeState(); }) {}
 
 void CatchUpMonitor::Start(std::function<void()> startup_callback) {
@@ -34,12 +38,19 @@ void CatchUpMonitor::Start(std::function<void()> startup_callback) {
     return OfficeState::Decode(saved).map(
         [this](const OfficeState& state) { office_state_ = state; });
   });
+  // The loss must be on disk before the next save of the revocations hides it.
+  if (replica_.HasLostRevocations() && std::exchange(office_state_.has_intact_revocations, false)) {
+    *receipt_ = state_store_.Save(OfficeState::kStateName, office_state_.Encode()).has_value();
+  }
   context_.members.AddRecordCallback(
       [this](const MemberRecordPtr& previous, const MemberRecordPtr& current) {
         HandleRecordChange(previous, current);
       });
-  context_.members.AddRevocationCallback(
-      [this](const Revocation& revocation) { ready_homes_.erase(GetNodeId(revocation.name)); });
+  context_.members.AddRevocationCallback([this](const Revocation& revocation) {
+    ready_homes_.erase(GetNodeId(revocation.name));
+    // The mesh may have one office fewer. The caller may have further revocations to add.
+    update_timer_.ArmAfter(Duration::zero());
+  });
   collection_timer_.ArmAfter(kCollectionTime);
   startup_timer_.ArmAfter(kStartupTime);
   UpdateState();
@@ -64,58 +75,121 @@ Result<> CatchUpMonitor::CheckRequester(NodeId requester) const {
                    context_.GetName(context_.self));
 }
 
+bool CatchUpMonitor::NeedsLedgerComparison(NodeId office) const {
+  const auto comparison = ledger_comparisons_.find(office);
+  return context_.is_office && !is_ledger_compared_ &&
+         (comparison == ledger_comparisons_.end() || comparison->second != DiskState::kIntact);
+}
+
+// The disk of a new office holds only what the CA knew when it issued that office.
 ReplicaHealth CatchUpMonitor::GetHealth() const {
   return {.is_ready = is_ready_,
-          .has_intact_revocations = HasIntactRevocations(),
+          .has_intact_revocations = HasIntactRevocations() && office_state_.peers != Peers::kIssued,
           .has_intact_ledger = replica_.GetLedger().IsIntact(),
-          .office_count = CountOffices()};
+          .office_count =
+              static_cast<uint32_t>(replica_.GetOffices().size()) + (context_.is_office ? 1 : 0),
+          .is_new = IsNew()};
 }
 
 void CatchUpMonitor::HandleRevocationComparison(NodeId peer, const ReplicaHealth& peer_health) {
   const bool is_office = context_.IsOffice(peer);
+  if (is_ready_ ? is_office || peer == office_count_source_
+                : peer_health.office_count >= reported_office_count_) {
+    office_count_source_ = peer;
+    if (std::exchange(reported_office_count_, peer_health.office_count) >
+        peer_health.office_count) {
+      UpdateState();
+    }
+  }
   if (is_ready_) {
-    reported_office_count_ = is_office ? peer_health.office_count : reported_office_count_;
     return;
   }
-  reported_office_count_ = std::max(reported_office_count_, peer_health.office_count);
   if (is_office) {
     has_ready_office_ |= peer_health.is_ready;
-    // A home that relied on such an office could in turn make that office ready.
-    has_intact_office_ |= context_.is_office && peer_health.has_intact_revocations;
+    const DiskState state = peer_health.is_new ? DiskState::kNew : DiskState::kLost;
+    revocation_comparisons_[peer] = peer_health.has_intact_revocations ? DiskState::kIntact : state;
   } else if (peer_health.is_ready && ready_homes_.size() < kMaxReadyHomeCount) {
     ready_homes_.insert(peer);
   }
   UpdateState();
 }
 
-void CatchUpMonitor::HandleLedgerComparison(const ReplicaHealth& peer_health) {
-  if (peer_health.has_intact_ledger && !std::exchange(is_ledger_compared_, true)) {
+void CatchUpMonitor::HandleLedgerComparison(NodeId peer, const ReplicaHealth& peer_health) {
+  if (NeedsLedgerComparison(peer)) {
+    const DiskState state = peer_health.is_new ? DiskState::kNew : DiskState::kIntact;
+    ledger_comparisons_[peer] = peer_health.has_intact_ledger ? state : DiskState::kLost;
     UpdateState();
   }
 }
 
 void CatchUpMonitor::ForceReady() {
   reported_office_count_ = 0;
-  is_ledger_compared_ = true;
   UpdateState(true);
 }
 
-uint32_t CatchUpMonitor::CountOffices() const {
-  return static_cast<uint32_t>(replica_.GetOffices().size()) + (context_.is_office ? 1 : 0);
+CatchUpMonitor::OfficeCounts CatchUpMonitor::CountOffices(const Comparisons& comparisons) const {
+  const OfficeSet offices = replica_.ListMeshOffices();
+  OfficeCounts counts{.total_count = std::max<size_t>(offices.size(), reported_office_count_)};
+  for (const auto& [office, state] : comparisons) {
+    counts.new_count += state == DiskState::kNew ? offices.count(office) : 0;
+    counts.intact_count += state == DiskState::kIntact ? offices.count(office) : 0;
+  }
+  return counts;
+}
+
+bool CatchUpMonitor::IsNew() const {
+  return office_state_.peers == Peers::kIssued || office_state_.peers == Peers::kNotVoted;
+}
+
+// True for a CA's first office until it is ready, or meets an office that has been.
+bool CatchUpMonitor::MayFoundMesh() const {
+  return office_state_.peers == Peers::kNotIssued &&
+         std::ranges::all_of(revocation_comparisons_, [](const auto& comparison) {
+           return comparison.second == DiskState::kNew;
+         });
+}
+
+bool CatchUpMonitor::CanFoundMesh() const {
+  if (!is_collection_complete_ || !MayFoundMesh() || !HasIntactRevocations()) {
+    return false;
+  }
+  const OfficeCounts counts = CountOffices(revocation_comparisons_);
+  return 2 * (counts.new_count + 1) > counts.total_count;
+}
+
+// A home that relied on offices that are not ready could in turn make them ready. An office that
+// has lost revocations may have lost that of its source, so it needs two.
+bool CatchUpMonitor::CanTrustOtherDisks() const {
+  if (!context_.is_office) {
+    return false;
+  }
+  const OfficeCounts counts = CountOffices(revocation_comparisons_);
+  return counts.HasCoveringSet() && (HasIntactRevocations() || counts.intact_count > 1);
+}
+
+bool CatchUpMonitor::HasCompleteLedger() const {
+  const OfficeCounts counts = CountOffices(ledger_comparisons_);
+  const bool is_mesh_new =
+      office_state_.peers == Peers::kNotIssued && counts.new_count + 1 == counts.total_count;
+  return counts.HasCoveringSet() || (is_ready_ && replica_.GetLedger().IsIntact() &&
+                                     (IsOnlyOffice() || is_mesh_new || CanFoundMesh()));
 }
 
 bool CatchUpMonitor::HasIntactRevocations() const {
   return context_.is_office && office_state_.has_intact_revocations &&
-         replica_.HasSavedRevocations();
+         state_store_.CheckWritable(kRevocationsStateName);
 }
 
 bool CatchUpMonitor::IsOnlyOffice() const {
-  return context_.is_office && replica_.GetOffices().empty() && !HasUnknownOffice();
+  if (!context_.is_office || !replica_.GetOffices().empty() || reported_office_count_ > 1) {
+    return false;
+  }
+  const OfficeSet offices = replica_.ListMeshOffices();
+  return offices.size() == offices.count(context_.self);
 }
 
 // A seed that did not answer while this office ran alone names no office that it knows of.
 bool CatchUpMonitor::CanTrustDisk() const {
-  using Peers = OfficeState::Peers;
   const Peers peers = office_state_.peers;
   return IsOnlyOffice() && HasIntactRevocations() && peers != Peers::kPresent &&
          (!may_seed_name_office_ || peers == Peers::kNotIssued ||
@@ -133,14 +207,14 @@ void CatchUpMonitor::HandleRecordChange(const MemberRecordPtr& previous,
 
 void CatchUpMonitor::UpdateState(bool is_forced) {
   const bool was_ready = is_ready_;
-  is_ready_ = is_ready_ || is_forced || has_ready_office_ ||
-              (is_collection_complete_ &&
-               (has_intact_office_ || ready_homes_.size() > kRequiredHomeCount || CanTrustDisk()));
+  is_ready_ =
+      is_ready_ || is_forced || has_ready_office_ ||
+      (is_collection_complete_ && (ready_homes_.size() > kRequiredHomeCount || CanTrustDisk() ||
+                                   CanFoundMesh() || CanTrustOtherDisks()));
   if (context_.is_office) {
-    LedgerReplica& ledger = replica_.GetLedger();
-    is_ledger_compared_ |= is_ready_ && IsOnlyOffice() && ledger.IsIntact();
-    if (is_ledger_compared_) {
-      ledger.MarkIntact();
+    if (!is_ledger_compared_ && (is_forced || HasCompleteLedger())) {
+      is_ledger_compared_ = true;
+      replica_.GetLedger().MarkIntact();
     }
     SaveOfficeState();
   }
@@ -152,20 +226,28 @@ void CatchUpMonitor::UpdateState(bool is_forced) {
 
 void CatchUpMonitor::SaveOfficeState() {
   OfficeState state = office_state_;
-  if (!replica_.GetOffices().empty()) {
-    state = {.peers = OfficeState::Peers::kPresent};
-  } else if (is_ready_ && IsOnlyOffice()) {
-    state = {.peers = OfficeState::Peers::kAbsent, .seed_digest = seed_digest_};
+  if (IsNew() && !IsLedgerCurrent()) {
+    state.peers = is_ready_ ? Peers::kNotVoted : state.peers;
+  } else if (!IsOnlyOffice()) {
+    state = {.peers = MayFoundMesh() && !is_ready_ ? Peers::kNotIssued : Peers::kPresent};
+  } else if (is_ready_) {
+    state = {.peers = Peers::kAbsent, .seed_digest = seed_digest_};
   }
   // The state must not claim more than the saved revocations support.
-  const bool are_revocations_saved = is_ready_ && replica_.SaveRevocations();
-  state.has_intact_revocations = are_revocations_saved || (office_state_.has_intact_revocations &&
-                                                           !replica_.AreSavedRevocationsAbsent());
-  if (state == office_state_ || state_store_.Save(OfficeState::kStateName, state.Encode())) {
+  const SaveReceipt revocation_receipt =
+      is_ready_ ? replica_.SaveRevocations().value_or(nullptr) : nullptr;
+  state.has_intact_revocations =
+      office_state_.has_intact_revocations || (revocation_receipt && *revocation_receipt);
+  if (state != office_state_ || (!*receipt_ && !save_retry_timer_.IsArmed())) {
     office_state_ = state;
+    receipt_ = state_store_.SaveInBackground(OfficeState::kStateName, state.Encode());
   }
-  if (state != office_state_ || is_ready_ != are_revocations_saved) {
-    save_retry_timer_.ArmAfter(kSaveRetryInterval);
+  if (*receipt_ && (!revocation_receipt || state.has_intact_revocations)) {
+    save_check_interval_ = {};
+  } else if (!save_retry_timer_.IsArmed()) {
+    save_check_interval_ =
+        std::clamp(2 * save_check_interval_, kMinSaveCheckInterval, kMaxSaveCheckInterval);
+    save_retry_timer_.ArmAfter(save_check_interval_);
   }
 }
 

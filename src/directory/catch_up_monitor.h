@@ -1,6 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <optional>
 #include <set>
 
 #include "directory/office_state.h"
@@ -8,15 +10,20 @@
 
 namespace vantage {
 
-// Decides when a node that has started knows the mesh's revocations, and may accept streams. Its
-// disk may be old, empty or damaged, so it must first compare them with one of:
+// Decides when a node that has started knows the mesh's revocations and may accept streams, and
+// when an office may vote. Its disk may be old, empty or damaged, so it must first compare the
+// revocations with one of:
 //
 // - an office that is ready;
-// - for an office, another office whose disk is intact, so that all offices can restart at once;
+// - for an office, a covering set, so that all offices can restart at once;
 // - two homes that are ready, other than the member that opens the stream.
 //
-// An office with an intact disk that knows of no other office needs no comparison. All but the
-// first case wait for kCollectionTime. No timer makes a node ready by itself.
+// To vote, it must compare the ledger with a covering set: other offices with intact disks that are
+// at least half of the offices, not counting those that report that they are new. Such a set
+// intersects every majority.
+//
+// An office with an intact disk needs no comparison if it is the only one, or starts a new mesh.
+// All but the first case wait for kCollectionTime. No timer makes a node ready by itself.
 class CatchUpMonitor {
  public:
   // Gives every reachable member time to report a revocation.
@@ -39,22 +46,46 @@ class CatchUpMonitor {
   bool IsStarting() const { return startup_timer_.IsArmed(); }
   // Fails with kUnreachable if the node may lack a revocation of `requester`.
   Result<> CheckRequester(NodeId requester) const;
-  // True once an office is ready and has compared its ledger with an intact one, or is the only
-  // office and has an intact one.
+  // True once this office may vote.
   bool IsLedgerCurrent() const { return is_ready_ && is_ledger_compared_; }
+  // True if a comparison with the ledger of `office` may still help this office to vote.
+  bool NeedsLedgerComparison(NodeId office) const;
   // True if a peer knows more offices than this node does.
-  bool HasUnknownOffice() const { return reported_office_count_ > CountOffices(); }
+  bool HasUnknownOffice() const {
+    return reported_office_count_ > replica_.ListMeshOffices().size();
+  }
+  // The peer that HasUnknownOffice() relies on. Its next comparison replaces its count.
+  NodeId GetOfficeCountSource() const { return office_count_source_; }
   ReplicaHealth GetHealth() const;
 
   // Notes that this node has every revocation of `peer`.
   void HandleRevocationComparison(NodeId peer, const ReplicaHealth& peer_health);
-  // Notes that this office has every ledger entry of another.
-  void HandleLedgerComparison(const ReplicaHealth& peer_health);
+  // Notes that this office has every ledger entry of `peer`.
+  void HandleLedgerComparison(NodeId peer, const ReplicaHealth& peer_health);
   // The administrator's statement that this node's revocations and ledger are complete.
   void ForceReady();
 
  private:
-  uint32_t CountOffices() const;
+  enum class DiskState : uint8_t { kLost, kNew, kIntact };
+  // What each office reported in its latest comparison.
+  using Comparisons = std::map<NodeId, DiskState>;
+
+  struct OfficeCounts {
+    size_t total_count = 0;
+    size_t new_count = 0;
+    size_t intact_count = 0;
+
+    bool HasCoveringSet() const {
+      return intact_count > 0 && 2 * intact_count >= total_count - new_count;
+    }
+  };
+
+  OfficeCounts CountOffices(const Comparisons& comparisons) const;
+  bool IsNew() const;
+  bool MayFoundMesh() const;
+  bool CanFoundMesh() const;
+  bool CanTrustOtherDisks() const;
+  bool HasCompleteLedger() const;
   bool HasIntactRevocations() const;
   bool IsOnlyOffice() const;
   bool CanTrustDisk() const;
@@ -68,20 +99,25 @@ class CatchUpMonitor {
   StateStore& state_store_;
   std::function<void()> ready_callback_;
   std::function<void()> startup_callback_;
-  // As on disk.
   OfficeState office_state_;
+  // Of the latest save of `office_state_`.
+  SaveReceipt receipt_ = std::make_shared<std::atomic<bool>>(true);
+  Duration save_check_interval_{};
   uint64_t seed_digest_ = 0;
   bool may_seed_name_office_ = true;
   uint32_t reported_office_count_ = 0;
+  NodeId office_count_source_{};
   // The peers with which the revocations have been compared.
   bool has_ready_office_ = false;
-  bool has_intact_office_ = false;
+  Comparisons revocation_comparisons_;
   std::set<NodeId> ready_homes_;
+  Comparisons ledger_comparisons_;
   bool is_collection_complete_ = false;
   bool is_ready_ = false;
   bool is_ledger_compared_ = false;
   Timer collection_timer_;
   Timer startup_timer_;
+  Timer update_timer_;
   Timer save_retry_timer_;
 };
 

@@ -97,6 +97,16 @@ bool Directory::HasPublicRecords() const {
          context_.GetNow() >= start_time_ + CatchUpMonitor::kStartupTime;
 }
 
+bool Directory::CanDenyMember(NodeId member) const {
+  return catch_up_.IsLedgerCurrent() &&
+         std::ranges::none_of(replica_.GetLedger().Get().ListCertificates(member),
+                              [this](const Certificate& certificate) {
+                                return context_.members
+                                    .CheckCertificate(certificate, context_.runtime.GetWallTime())
+                                    .has_value();
+                              });
+}
+
 size_t Directory::GetMemberCount() const {
   const size_t held_count = context_.members.GetRecords().size();
   if (context_.is_office) {
@@ -131,8 +141,14 @@ Result<DirectoryMessage> Directory::Respond(NodeId peer, const DirectoryMessage&
 }
 
 Result<LedgerResponse> Directory::Respond(const LedgerRequest& request) {
-  return replica_.GetLedger().Respond(request).map([this](LedgerResponse response) {
+  return replica_.GetLedger().Respond(request).map([&](LedgerResponse response) {
     response.is_current = catch_up_.IsLedgerCurrent();
+    if (const OfficeSet offices = replica_.ListMeshOffices();
+        request.office_digest != 0 && request.office_digest != ComputeOfficeDigest(offices)) {
+      for (const auto& [id, certificate] : offices) {
+        response.entries.push_back(EncodeLedgerEntry(certificate));
+      }
+    }
     return response;
   });
 }
@@ -249,7 +265,18 @@ void Directory::PollStatus() {
   std::erase_if(peers, [this](NodeId peer) { return !context_.FindLink(peer); });
   const bool needs_members =
       IsReady() ? peers.empty() && !context_.is_office : peers.empty() || !catch_up_.IsStarting();
+  const auto needs_ledger = std::bind_front(&CatchUpMonitor::NeedsLedgerComparison, &catch_up_);
+  std::vector<NodeId> ledger_sources;
+  if (IsReady()) {
+    std::ranges::copy_if(peers, std::back_inserter(ledger_sources), needs_ledger);
+    std::erase_if(peers, needs_ledger);
+  }
   context_.KeepRandom(peers, context_.is_office && IsReady() ? 1 : kMaxRendezvousOfficeCount);
+  context_.KeepRandom(ledger_sources, kMemberContactCount);
+  peers.insert(peers.end(), ledger_sources.begin(), ledger_sources.end());
+  if (context_.is_office && IsReady() && peers.empty() && catch_up_.HasUnknownOffice()) {
+    peers.push_back(catch_up_.GetOfficeCountSource());
+  }
   if (needs_members) {
     std::vector<NodeId> neighbors = context_.neighbors.ListNeighbors();
     std::erase_if(neighbors, [&](NodeId neighbor) { return Contains(peers, neighbor); });
@@ -292,7 +319,7 @@ void Directory::CompareStatus(NodeId peer, const StatusMessage& status) {
 void Directory::CompareLedger(NodeId peer, const StatusMessage& status, bool has_same_records) {
   const Instant now = context_.GetNow();
   if (status.ledger_digest == replica_.GetDigest(DirectoryScope::kLedger)) {
-    catch_up_.HandleLedgerComparison(status.health);
+    catch_up_.HandleLedgerComparison(peer, status.health);
     next_ledger_synchronization_time_ = now;
   } else if (!synchronizer_.IsBusy() &&
              now >= next_ledger_synchronization_time_ + (has_same_records ? 0s : kMaxLedgerDelay)) {
@@ -305,14 +332,21 @@ void Directory::CompareLedger(NodeId peer, const StatusMessage& status, bool has
 // A session can reach another office through relays.
 void Directory::SynchronizeLedgerWithoutLink() {
   if (!context_.is_office || !IsReady() || catch_up_.IsLedgerCurrent() || synchronizer_.IsBusy() ||
-      context_.GetNow() < next_ledger_synchronization_time_ ||
+      context_.GetNow() < next_relayed_synchronization_time_) {
+    return;
+  }
+  std::vector<NodeId> offices;
+  std::ranges::copy_if(replica_.GetOffices(), std::back_inserter(offices), [this](NodeId office) {
+    return catch_up_.NeedsLedgerComparison(office) && !context_.FindLink(office);
+  });
+  // A call to an office that is down keeps the synchronizer busy, so the links get time first.
+  if (context_.GetNow() < start_time_ + kLedgerSynchronizationInterval &&
       !replica_.ListLinkedOffices().empty()) {
     return;
   }
-  std::vector<NodeId> offices(replica_.GetOffices().begin(), replica_.GetOffices().end());
   context_.KeepRandom(offices, 1);
   for (const NodeId office : offices) {
-    next_ledger_synchronization_time_ = context_.GetNow() + kLedgerSynchronizationInterval;
+    next_relayed_synchronization_time_ = context_.GetNow() + kLedgerSynchronizationInterval;
     synchronizer_.Synchronize(office, DirectoryScope::kLedger);
   }
 }

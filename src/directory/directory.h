@@ -26,6 +26,8 @@ class Directory {
   bool IsReady() const { return catch_up_.IsReady(); }
   // False while the lack of a public record does not show that there is none.
   bool HasPublicRecords() const;
+  // True at an office that has caught up, and knows no valid certificate of `member`.
+  bool CanDenyMember(NodeId member) const;
   CatchUpMonitor& GetCatchUpMonitor() { return catch_up_; }
   size_t GetMemberCount() const;
 
@@ -78,6 +80,7 @@ class Directory {
   bool has_compared_records_ = false;
   Instant next_record_synchronization_time_ = kDistantPast;
   Instant next_ledger_synchronization_time_;
+  Instant next_relayed_synchronization_time_ = kDistantPast;
   // Public records that an office has not yet sent to its homes.
   std::set<NodeId> unannounced_members_;
   // True if one of them changes an office's addresses.

@@ -15,13 +15,26 @@ class LedgerClient {
  public:
   // An office that does not answer delays a request by this long.
   static constexpr Duration kTimeout = 2500ms;
+  // An office whose clock differs by more does not vote: one of the two misjudges every expiry.
+  static constexpr std::chrono::minutes kMaxClockOffset{5};
 
   struct Outcome {
-    // The offices that have the request's entry on disk, and the others.
+    // Includes those that only a responder knew.
+    OfficeSet offices;
+    // The offices that have the request's entry on disk, and whose entries have been merged.
     std::set<NodeId> stored;
-    std::set<NodeId> not_stored;
-    // Those of `stored` whose ledger is current.
+    // Those of `stored` whose clock is within kMaxClockOffset.
+    std::set<NodeId> synchronized;
+    // Those of `synchronized` whose ledger is current.
     std::set<NodeId> current;
+    // The other offices with a pending claim to the invitation or the name.
+    std::set<NodeId> claimants;
+    // The latest clock among `synchronized`.
+    WallTime wall_time;
+
+    // The only quorum rule: fails with kUnreachable unless `voters` are more than half of
+    // `offices`.
+    Result<> CheckMajority(const std::set<NodeId>& voters) const;
   };
   using Predicate = std::function<bool(const Outcome& outcome)>;
   using Callback = std::function<void(const Outcome& outcome)>;
@@ -29,12 +42,16 @@ class LedgerClient {
   LedgerClient(const ControlContext& context, Directory& directory, Rpc& rpc);
 
   // `callback` runs once, after this call has returned: when every office with a link has answered
-  // and the outcome `is_sufficient`, or when every office has answered or timed out.
+  // and the outcome `is_sufficient`, or when every office has answered or timed out. The caller
+  // sets the entry, the invitation and the name of `request`.
   void SendRequest(LedgerRequest request, Predicate is_sufficient, Callback callback);
 
  private:
   struct Job;
 
+  void AddNewOffices(const std::shared_ptr<Job>& job);
+  LedgerRequest BuildRequest(const Job& job, NodeId office) const;
+  void RecordVote(NodeId office, const LedgerResponse& response, Outcome& outcome) const;
   void CallOffice(const std::shared_ptr<Job>& job, NodeId office);
   void HandleResponse(const std::shared_ptr<Job>& job, NodeId office,
                       const std::optional<LedgerResponse>& response);

@@ -45,7 +45,9 @@ void LedgerReplica::Load() {
         }
       }
     };
-    return DecodeStoredValue(saved, kFormatVersion, parse).map([&] { is_intact_ = is_intact; });
+    return DecodeStoredValue(saved, kFormatVersion, parse).map([&] {
+      is_intact_ = is_intact && !state_store_.IsCopy(kLedgerStateName);
+    });
   });
   context_.members.AddRecordCallback([this](const MemberRecordPtr& previous,
                                             const MemberRecordPtr& current) {
@@ -60,13 +62,16 @@ Result<> LedgerReplica::CheckWritable() const {
   return state_store_.CheckWritable(kLedgerStateName);
 }
 
+// Saves even an unchanged ledger, because the copies of one from `vantage ca issue` go undetected.
 void LedgerReplica::MarkIntact() {
-  if (!std::exchange(is_intact_, true)) {
-    ScheduleSave();
-  }
+  is_intact_ = true;
+  ScheduleSave();
 }
 
 Result<> LedgerReplica::AddEntry(ByteView encoded) {
+  if (ledger_.GetEntries().contains(ComputeFingerprint(encoded))) {
+    return {};
+  }
   const MemberStore& members = context_.members;
   const auto verify_chain = [&](const auto& value) {
     return value.VerifyChain(members.GetCaKey(), members.GetCache());
@@ -80,8 +85,16 @@ void LedgerReplica::RemoveExpiredInvitations() {
   ledger_.RemoveExpiredInvitations(context_.runtime.GetWallTime());
 }
 
+bool LedgerReplica::HasPendingClaim(uint64_t invitation_id, std::string_view name) const {
+  return std::ranges::any_of(pending_claims_, [&](const Certificate& claim) {
+    return claim.name == name || claim.invitation_use.value().invitation_id == invitation_id;
+  });
+}
+
 Result<LedgerResponse> LedgerReplica::Respond(const LedgerRequest& request) {
-  LedgerResponse response{.is_saved = true};
+  LedgerResponse response{.is_saved = true,
+                          .has_pending_claim = HasPendingClaim(request.invitation_id, request.name),
+                          .wall_time = context_.runtime.GetWallTime()};
   if (!request.entry.empty()) {
     if (const Result<> added = CheckWritable().and_then([&] { return AddEntry(request.entry); });
         !added) {
@@ -95,20 +108,43 @@ Result<LedgerResponse> LedgerReplica::Respond(const LedgerRequest& request) {
   if (const std::optional<Invitation> invitation = ledger_.FindInvitation(request.invitation_id)) {
     response.entries.push_back(EncodeLedgerEntry(*invitation));
   }
-  std::vector<Certificate> uses = ledger_.ListUses(request.invitation_id, request.min_use_index);
+  if (response.is_saved) {
+    ReportUses(request, response);
+    ReportName(request.name, response);
+  }
+  return response;
+}
+
+void LedgerReplica::ReportUses(const LedgerRequest& request, LedgerResponse& response) const {
+  const std::set<uint64_t> known(request.use_fingerprints.begin(), request.use_fingerprints.end());
+  std::vector<uint64_t> uses =
+      ledger_.ListUseFingerprints(request.invitation_id, request.min_use_index);
+  std::erase_if(uses, [&](uint64_t fingerprint) { return known.contains(fingerprint); });
+  response.has_more_uses = request.earlier_use_digest !=
+                           ledger_.GetUseDigest(request.invitation_id, request.min_use_index);
   if (uses.size() > kMaxReportedUseCount) {
     uses.erase(uses.begin() + kMaxReportedUseCount - 1, uses.end() - 1);
+    response.has_more_uses = true;
   }
-  // A name that is enrolled again and again has many certificates.
-  std::vector<Certificate> certificates = ledger_.ListCertificates(request.name);
-  std::erase_if(certificates, [this](const Certificate& certificate) {
-    return context_.members.GetRevocations().IsRevoked(certificate);
+  for (const uint64_t fingerprint : uses) {
+    response.entries.push_back(ledger_.GetEntries().at(fingerprint));
+  }
+}
+
+// A name that is enrolled again and again has many entries. Those that reserve it come first.
+void LedgerReplica::ReportName(std::string_view name, LedgerResponse& response) const {
+  std::vector<LedgerEntry> entries;
+  for (const uint64_t fingerprint : ledger_.ListNameFingerprints(GetNodeId(name))) {
+    entries.push_back(DecodeLedgerEntry(ledger_.GetEntries().at(fingerprint)).value());
+  }
+  std::ranges::stable_sort(entries, std::greater(), [this](const LedgerEntry& entry) {
+    const Certificate& certificate = GetCertificate(entry);
+    return std::tuple(std::holds_alternative<Certificate>(entry) &&
+                          !context_.members.GetRevocations().IsRevoked(certificate),
+                      certificate.expires_at);
   });
-  std::ranges::stable_sort(certificates, std::greater(), &Certificate::expires_at);
-  certificates.resize(std::min(certificates.size(), kMaxReportedCertificateCount));
-  std::ranges::transform(uses, std::back_inserter(response.entries), EncodeLedgerEntry);
-  std::ranges::transform(certificates, std::back_inserter(response.entries), EncodeLedgerEntry);
-  return response;
+  entries.resize(std::min(entries.size(), kMaxReportedCertificateCount));
+  std::ranges::transform(entries, std::back_inserter(response.entries), EncodeLedgerEntry);
 }
 
 Result<> LedgerReplica::Insert(const LedgerEntry& entry) {

@@ -1,15 +1,14 @@
 #pragma once
 
-#include <string_view>
+#include <vector>
 
 #include "base/state_store.h"
 #include "directory/control_context.h"
 #include "membership/enrolment_ledger.h"
+#include "membership/stored_items.h"
 #include "wire/directory_message.h"
 
 namespace vantage {
-
-inline constexpr std::string_view kLedgerStateName = "invitations";
 
 Bytes EncodeStoredLedger(const EnrolmentLedger& ledger, bool is_intact);
 
@@ -26,18 +25,27 @@ class LedgerReplica {
 
   // Fails if the saved ledger is unreadable, so that no change can be saved.
   Result<> CheckWritable() const;
-  // False from the loss of the saved ledger until MarkIntact(), also across restarts.
+  // False from the loss or restore of the saved ledger until MarkIntact(), also across restarts.
   bool IsIntact() const { return is_intact_; }
   void MarkIntact();
 
   // Verifies and stores an encoded entry, and saves it soon.
   Result<> AddEntry(ByteView encoded);
+  // Stores a verified entry, and saves it soon.
+  Result<> Insert(const LedgerEntry& entry);
   void RemoveExpiredInvitations();
-  // Sets all fields but `is_current`.
+
+  // A claim is a certificate that this office has signed, and neither handed out nor withdrawn.
+  void AddPendingClaim(const Certificate& claim) { pending_claims_.push_back(claim); }
+  void RemovePendingClaim(const Certificate& claim) { std::erase(pending_claims_, claim); }
+  bool HasPendingClaim(uint64_t invitation_id, std::string_view name) const;
+
+  // Leaves `is_current` and the offices' certificates to the caller.
   Result<LedgerResponse> Respond(const LedgerRequest& request);
 
  private:
-  Result<> Insert(const LedgerEntry& entry);
+  void ReportUses(const LedgerRequest& request, LedgerResponse& response) const;
+  void ReportName(std::string_view name, LedgerResponse& response) const;
   void ScheduleSave();
   // Does nothing if the ledger is known to be on disk.
   void Save();
@@ -45,6 +53,7 @@ class LedgerReplica {
   const ControlContext& context_;
   StateStore& state_store_;
   EnrolmentLedger ledger_;
+  std::vector<Certificate> pending_claims_;
   bool is_intact_ = false;
   bool has_unsaved_changes_ = false;
   // Of the latest save, if any.

@@ -16,7 +16,7 @@ constexpr uint8_t kFormatVersion = 1;
 Result<OfficeState> OfficeState::Decode(ByteView encoded) {
   OfficeState state;
   const auto parse = [&](ByteReader& reader) {
-    state = {.peers = Peers{reader.ReadBoundedU8(static_cast<uint8_t>(Peers::kAbsent))},
+    state = {.peers = Peers{reader.ReadBoundedU8(static_cast<uint8_t>(Peers::kNotVoted))},
              .seed_digest = reader.ReadU64(),
              .has_intact_revocations = reader.ReadBoundedU8(1) != 0};
   };

@@ -23,6 +23,8 @@ struct OfficeState {
     kNotIssued,
     // The office was ready and knew of no other, with the seeds of `seed_digest`.
     kAbsent,
+    // As kIssued, but the office has been ready, and has yet to catch up with the ledger.
+    kNotVoted,
   };
 
   Peers peers = Peers::kPresent;

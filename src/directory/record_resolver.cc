@@ -39,7 +39,8 @@ void RecordResolver::Handle(NodeId peer, const LookupMessage& message) {
   if (const MemberRecordPtr record = context_.members.FindRecord(message.member)) {
     context_.Send(peer, RecordMessage{CopyBytes(record->GetEncoded())});
   } else {
-    context_.Send(peer, UnknownMemberMessage{message.member, directory_.IsReady()});
+    context_.Send(peer,
+                  UnknownMemberMessage{message.member, directory_.CanDenyMember(message.member)});
   }
 }
 
@@ -48,9 +49,8 @@ void RecordResolver::Handle(NodeId peer, const UnknownMemberMessage& message) {
   if (found == lookups_.end() || !context_.IsOffice(peer)) {
     return;
   }
-  found->second.has_answer = true;
+  found->second.denials[peer] = message.is_final;
   if (message.is_final) {
-    found->second.denying_offices.insert(peer);
     timer_.ArmAfter(Duration::zero());
   }
 }
@@ -72,16 +72,25 @@ bool RecordResolver::IsStarting() const {
 }
 
 std::optional<Error> RecordResolver::CheckFailure(NodeId member, const Lookup& lookup) const {
-  const bool has_answer = lookup.has_answer || context_.is_office;
-  const bool is_denied =
-      has_answer && !IsStarting() && std::ranges::all_of(ListOffices(), [&](NodeId office) {
-        return lookup.denying_offices.contains(office);
-      });
-  if (!is_denied && context_.GetNow() < lookup.deadline) {
+  std::map<NodeId, bool> denials = lookup.denials;
+  if (context_.is_office) {
+    denials[context_.self] = directory_.CanDenyMember(member);
+  }
+  const bool is_denied = !denials.empty() && std::ranges::all_of(denials, [](const auto& entry) {
+    return entry.second;
+  });
+  const bool has_all_answers =
+      std::ranges::all_of(ListOffices(), [&](NodeId office) { return denials.contains(office); });
+  if ((!is_denied || !has_all_answers || IsStarting()) && context_.GetNow() < lookup.deadline) {
     return std::nullopt;
   }
-  if (has_answer) {
+  if (is_denied) {
     return Error{ErrorCode::kUnknownNode, "no member of the mesh has this name"};
+  }
+  if (!denials.empty()) {
+    return Error{
+        ErrorCode::kUnreachable,
+        "no office knows where this node is: it is offline, or an office has not caught up"};
   }
   return Error{ErrorCode::kUnreachable,
                fmt::format("no office answered the lookup of node {}; check the seeds",

@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <map>
-#include <set>
 
 #include "directory/directory.h"
 
@@ -16,8 +15,8 @@ class RecordResolver {
   RecordResolver(const ControlContext& context, const Directory& directory,
                  std::function<void(NodeId member, const Error& error)> failure_callback);
 
-  // Fails within 3 s with kUnknownNode, or with kUnreachable if no office answers. While the mesh
-  // starts, it waits for the member to appear.
+  // Fails within 3 s with kUnknownNode if the offices deny the member, and else with kUnreachable.
+  // While the mesh starts, it waits for the member to appear.
   void Resolve(NodeId member);
   // Sends one lookup, also for a record that is held and may be stale, and reports no failure.
   // If `can_wait`, as ControlContext::TrySendInBackground() does.
@@ -30,9 +29,8 @@ class RecordResolver {
   struct Lookup {
     Instant deadline;
     Instant next_send_time = kDistantPast;
-    bool has_answer = false;
-    // Offices that are ready and do not know the member.
-    std::set<NodeId> denying_offices;
+    // For each office that lacks the record, whether it last denied that the member exists.
+    std::map<NodeId, bool> denials;
   };
 
   std::vector<NodeId> ListOffices() const;

@@ -11,21 +11,26 @@ constexpr size_t kMaxSavedRecordCount = 128;
 constexpr Duration kRecordSaveDelay = 3s;
 constexpr Duration kRecordSaveInterval = 5min;
 constexpr Duration kSaveRetryInterval = 10s;
+// A save that has not succeeded after this long may have failed.
+constexpr Duration kMinSaveRetryInterval = 1s;
 // The wall clock may step.
 constexpr std::chrono::seconds kMaxExpiryCheckInterval = 1min;
 
 }  // namespace
 
+uint64_t ComputeOfficeDigest(const OfficeSet& offices) {
+  uint64_t digest = 0;
+  for (const auto& [id, certificate] : offices) {
+    digest ^= static_cast<uint64_t>(id);
+  }
+  return digest;
+}
+
 Replica::Replica(const ControlContext& context, StateStore& state_store)
     : context_(context),
       state_store_(state_store),
       ledger_(context, state_store),
-      revocation_save_timer_(context.runtime,
-                             [this] {
-                               if (!SaveRevocations()) {
-                                 revocation_save_timer_.ArmAfter(kSaveRetryInterval);
-                               }
-                             }),
+      revocation_save_timer_(context.runtime, [this] { std::ignore = SaveRevocations(); }),
       record_save_timer_(context.runtime, [this] { SaveRecords(); }),
       expiry_timer_(context.runtime, [this] { RemoveExpiredRecords(); }) {
   context.members.AddRecordCallback(
@@ -51,9 +56,9 @@ void Replica::Load() {
     return StoredItems::Decode(saved).and_then(
         [this](const StoredItems& items) { return AddStoredItems(items); });
   };
-  revocations_outcome_ = state_store_.Load(kRevocationsStateName, parse);
+  has_lost_revocations_ = state_store_.Load(kRevocationsStateName, parse) == LoadOutcome::kAbsent ||
+                          state_store_.IsCopy(kRevocationsStateName);
   state_store_.Load(kRecordsStateName, parse);
-  saved_revocation_digest_ = context_.members.GetRevocations().GetDigest();
 }
 
 // Adds the valid items, and fails if another has an invalid signature.
@@ -76,18 +81,23 @@ Result<> Replica::AddStoredItems(const StoredItems& items) {
   return result;
 }
 
-Result<> Replica::SaveRevocations() {
-  const uint64_t digest = context_.members.GetRevocations().GetDigest();
-  if (digest == saved_revocation_digest_ && HasSavedRevocations()) {
-    return {};
-  }
-  const StoredItems items{
-      .revocations = CollectItems(
-                         DirectoryScope::kRevocations, [](uint64_t) { return true; }, SIZE_MAX)
-                         .revocations};
-  return state_store_.Save(kRevocationsStateName, items.Encode()).map([&] {
-    saved_revocation_digest_ = digest;
-    revocations_outcome_ = LoadOutcome::kLoaded;
+Result<SaveReceipt> Replica::SaveRevocations() {
+  return state_store_.CheckWritable(kRevocationsStateName).map([this] {
+    const uint64_t digest = context_.members.GetRevocations().GetDigest();
+    const Instant now = context_.GetNow();
+    if (!revocation_receipt_ || digest != saved_revocation_digest_ ||
+        (!*revocation_receipt_ && now >= revocation_save_time_ + kMinSaveRetryInterval)) {
+      const DirectoryItems items =
+          CollectItems(DirectoryScope::kRevocations, [](uint64_t) { return true; }, SIZE_MAX);
+      revocation_receipt_ = state_store_.SaveInBackground(kRevocationsStateName,
+                                                          StoredItems{items.revocations}.Encode());
+      saved_revocation_digest_ = digest;
+      revocation_save_time_ = now;
+    }
+    if (!*revocation_receipt_) {
+      revocation_save_timer_.ArmNoLaterThan(now + kSaveRetryInterval);
+    }
+    return revocation_receipt_;
   });
 }
 
@@ -119,6 +129,24 @@ uint64_t Replica::GetDigest(DirectoryScope scope) const {
     return 0;
   }
   return scope == DirectoryScope::kPublicRecords ? public_digest_ : full_digest_;
+}
+
+OfficeSet Replica::ListMeshOffices() const {
+  OfficeSet offices;
+  const auto add_office = [&](NodeId id, const Certificate& certificate) {
+    if (context_.members.CheckCertificate(certificate, context_.runtime.GetWallTime())) {
+      offices.try_emplace(id, certificate);
+    }
+  };
+  for (const auto& [key, certificate] : ledger_.Get().GetOfficeCertificates()) {
+    add_office(key.first, certificate);
+  }
+  for (const NodeId id : public_members_) {
+    if (const MemberRecordPtr record = context_.members.FindRecord(id); record->IsOffice()) {
+      add_office(id, record->GetCertificate());
+    }
+  }
+  return offices;
 }
 
 std::vector<NodeId> Replica::ListLinkedOffices() const {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -13,6 +14,11 @@
 
 namespace vantage {
 
+using OfficeSet = std::map<NodeId, Certificate>;
+
+// The XOR of the offices' IDs.
+uint64_t ComputeOfficeDigest(const OfficeSet& offices);
+
 // This node's copy of the directory: indexes and digests of the MemberStore, and its saved state.
 class Replica {
  public:
@@ -22,18 +28,20 @@ class Replica {
 
   // Adds the saved revocations and records to the MemberStore, and saves later changes.
   void Load();
-  // Makes every revocation in the MemberStore durable.
-  Result<> SaveRevocations();
-  // Both are false if the saved revocations are unreadable.
-  bool HasSavedRevocations() const { return revocations_outcome_ == LoadOutcome::kLoaded; }
-  bool AreSavedRevocationsAbsent() const { return revocations_outcome_ == LoadOutcome::kAbsent; }
+  // Starts to save every revocation in the MemberStore. Fails if the saved ones are unreadable.
+  Result<SaveReceipt> SaveRevocations();
+  // True if Load() found the saved revocations absent, or restored from a copy.
+  bool HasLostRevocations() const { return has_lost_revocations_; }
 
   LedgerReplica& GetLedger() { return ledger_; }
   const LedgerReplica& GetLedger() const { return ledger_; }
 
   // The XOR of the fingerprints of the items that `scope` adds to the revocations.
   uint64_t GetDigest(DirectoryScope scope) const;
-  // Every known office but this node.
+  // The mesh's offices, for every quorum and confirmation: each name with an unrevoked, unexpired
+  // office certificate in the ledger or in a record, whether or not it has ever run.
+  OfficeSet ListMeshOffices() const;
+  // The offices whose record is held, and which can therefore be contacted, except this node.
   const std::set<NodeId>& GetOffices() const { return offices_; }
   std::vector<NodeId> ListLinkedOffices() const;
   // True if an office other than `excluded`, which may be this node, can sign certificates.
@@ -63,8 +71,11 @@ class Replica {
   std::set<NodeId> public_members_;
   uint64_t public_digest_ = 0;
   uint64_t full_digest_ = 0;
-  LoadOutcome revocations_outcome_ = LoadOutcome::kAbsent;
+  bool has_lost_revocations_ = false;
+  // Of the latest save of the revocations. The receipt is null before the first.
+  SaveReceipt revocation_receipt_;
   uint64_t saved_revocation_digest_ = 0;
+  Instant revocation_save_time_;
   Instant next_record_save_time_ = kDistantPast;
   Timer revocation_save_timer_;
   Timer record_save_timer_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,7 +22,7 @@ struct MemberReport {
 struct MemberList {
   // Sorted by name.
   std::vector<MemberReport> members;
-  // False if no office answered, so that `members` has only the records that this home holds.
+  // False unless an office that has caught up contributed its list.
   bool is_complete = false;
 };
 
@@ -36,12 +37,15 @@ struct NameReport {
   bool is_office = false;
   // An office with an intact ledger answered. Otherwise the following fields may be too low.
   bool has_answer = false;
-  // Every office answered.
-  bool is_complete = false;
+  // The names of all offices, and of those that did not answer.
+  std::set<std::string> offices;
+  std::set<std::string> silent_offices;
   bool has_unrevoked_certificate = false;
   WallTime latest_issued_at;
   // The homes that a revocation of this office would revoke too.
   size_t dependent_home_count = 0;
+  // No office that did not answer can know a further such home.
+  bool is_home_count_complete = false;
   // Another office that is not retired holds an intermediate.
   bool has_other_signer = false;
 };

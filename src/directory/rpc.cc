@@ -12,6 +12,7 @@ constexpr size_t kMaxResponseSize = size_t{16} << 20;
 constexpr size_t kMaxBufferedSize = size_t{64} << 20;
 constexpr size_t kMaxExchangeCount = 4096;
 constexpr Duration kServerTimeout = 30s;
+constexpr Duration kReceiptPollInterval = 5ms;
 
 }  // namespace
 
@@ -65,6 +66,7 @@ class Rpc::Exchange final : public StreamHandler {
     }
     if (is_input_complete_ && handler_ != nullptr) {
       Result<Bytes> response = (*std::exchange(handler_, nullptr))(peer_, input_);
+      receipt_ = std::exchange(rpc_.response_receipt_, nullptr);
       if (!response) {
         return tl::unexpected(response.error());
       }
@@ -112,6 +114,10 @@ class Rpc::Exchange final : public StreamHandler {
     if (written_size_ == output_.size()) {
       return;
     }
+    if (receipt_ && !*receipt_) {
+      receipt_timer_.ArmAfter(kReceiptPollInterval);
+      return;
+    }
     written_size_ += streams_.Write(stream_, ByteView(output_).subspan(written_size_)).value_or(0);
     if (written_size_ == output_.size()) {
       streams_.ShutdownWrite(stream_);
@@ -139,6 +145,9 @@ class Rpc::Exchange final : public StreamHandler {
   Error error_;
   Timer timer_;
   StreamHandle stream_{};
+  // If set, the output waits until it is true.
+  SaveReceipt receipt_;
+  Timer receipt_timer_{rpc_.context_.runtime, [this] { HandleStreamEvents(stream_, {}); }};
   NodeId peer_{};
   // Set at the server until it has responded.
   const Handler* handler_ = nullptr;

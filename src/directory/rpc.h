@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/state_store.h"
 #include "directory/control_context.h"
 
 namespace vantage {
@@ -23,6 +24,8 @@ class Rpc final : private StreamListener {
 
   // `service` starts with "_". A handler's error resets the stream.
   void Serve(const std::string& service, Handler handler);
+  // For a handler: delays its response until `receipt` is true.
+  void HoldResponse(SaveReceipt receipt) { response_receipt_ = std::move(receipt); }
   // `callback` runs exactly once, after this call has returned.
   void Call(NodeId peer, std::string_view service, Bytes request, Duration timeout,
             ResponseCallback callback);
@@ -37,6 +40,8 @@ class Rpc final : private StreamListener {
 
   const ControlContext& context_;
   std::map<std::string, Handler> handlers_;
+  // Null outside a handler.
+  SaveReceipt response_receipt_;
   std::multiset<NodeId> called_peers_;
   // The messages of all exchanges.
   size_t buffered_size_ = 0;

@@ -135,7 +135,7 @@ void Synchronizer::ImportBatch() {
     return;
   }
   if (job_->scope == DirectoryScope::kLedger && !difference.is_truncated) {
-    catch_up_.HandleLedgerComparison(difference.health);
+    catch_up_.HandleLedgerComparison(job_->peer, difference.health);
   }
   ExportMissingItems();
 }
@@ -166,6 +166,9 @@ void Synchronizer::ExportMissingItems() {
 void Synchronizer::FinishRound(bool has_more) {
   if (has_more && ++job_->round_count < kMaxRoundCount) {
     StartRound();
+  } else if (job_->scope == DirectoryScope::kAllRecords && catch_up_.IsReady() &&
+             catch_up_.NeedsLedgerComparison(job_->peer)) {
+    Synchronize(job_->peer, DirectoryScope::kLedger);
   } else {
     job_.reset();
   }
@@ -228,7 +231,7 @@ Result<DirectoryItems> Synchronizer::Respond(const DirectoryItems& request) {
     }
   }
   if (result && !request.revocations.empty()) {
-    result = replica_.SaveRevocations();
+    result = replica_.SaveRevocations().map(std::bind_front(&Rpc::HoldResponse, &rpc_));
   }
   return result.map([&] { return newer; });
 }

@@ -17,6 +17,12 @@ constexpr Duration kMaxRetryInterval = 1h;
 // This long before the expiry, and after it, requests repeat at the shorter interval.
 constexpr std::chrono::hours kNearExpiryPeriod{2};
 constexpr Duration kMaxRetryIntervalNearExpiry = 30s;
+// All homes of a retired office ask at once, and the signers drop the excess. The interval starts
+// to grow only after this many requests.
+constexpr size_t kUnthrottledRequestCount = 8;
+// A certificate from another office depends on both. The current signer gets this many requests to
+// answer first.
+constexpr size_t kExclusiveRequestCount = 2;
 // Any member can forge a reply, and each costs signature verifications.
 constexpr int kMaxVerificationsPerRequest = 64;
 
@@ -38,20 +44,23 @@ CertificateRenewer::CertificateRenewer(Runtime& runtime, const Identity& identit
 
 bool CertificateRenewer::IsDue() const {
   const Certificate& certificate = identity_.certificate;
-  return certificate.is_renewable &&
-         (certificate.expires_at - runtime_.GetWallTime() <
-              std::chrono::floor<std::chrono::seconds>(lead_time_) ||
-          members_.GetRevocations().IsRetired(certificate.intermediate));
+  return certificate.is_renewable && (certificate.expires_at - runtime_.GetWallTime() <
+                                          std::chrono::floor<std::chrono::seconds>(lead_time_) ||
+                                      members_.GetRevocations().HasRetiredSigner(certificate));
 }
 
 void CertificateRenewer::HandleTimer() {
   if (!IsDue()) {
     retry_interval_ = kMinRetryInterval;
+    request_count_ = 0;
     timer_.ArmAfter(runtime_.GetRandom().DrawInterval(kCheckInterval));
     return;
   }
   const bool is_near_expiry =
       identity_.certificate.expires_at < runtime_.GetWallTime() + kNearExpiryPeriod;
+  if (++request_count_ <= kUnthrottledRequestCount) {
+    retry_interval_ = kMinRetryInterval;
+  }
   retry_interval_ = std::min(2 * retry_interval_,
                              is_near_expiry ? kMaxRetryIntervalNearExpiry : kMaxRetryInterval);
   timer_.ArmAfter(runtime_.GetRandom().DrawInterval(retry_interval_));
@@ -71,10 +80,17 @@ void CertificateRenewer::HandleReply(const CertificateReply& reply) {
     }
     return;
   }
-  CertificateClaims expected = current;
-  expected.expires_at = reply.certificate->expires_at;
-  if (expected != static_cast<const CertificateClaims&>(*reply.certificate) ||
-      expected.expires_at <= current.expires_at || remaining_verification_count_ == 0) {
+  const Certificate& renewed = *reply.certificate;
+  const RevocationSet& revocations = members_.GetRevocations();
+  // The new signer's intermediate may expire before the current certificate does.
+  const bool is_progress = revocations.HasRetiredSigner(current)
+                               ? !revocations.HasRetiredSigner(renewed)
+                               : renewed.expires_at > current.expires_at;
+  const bool adds_signer = renewed.former_signers.size() > current.former_signers.size();
+  if (!renewed.IsSameEnrolment(current) || !renewed.is_renewable ||
+      renewed.unknown_extensions != current.unknown_extensions || !is_progress ||
+      (adds_signer && request_count_ <= kExclusiveRequestCount) ||
+      remaining_verification_count_ == 0) {
     return;
   }
   --remaining_verification_count_;

@@ -35,6 +35,8 @@ class CertificateRenewer {
   ResultHandler handler_;
   Duration lead_time_;
   Duration retry_interval_;
+  // Since the certificate became due.
+  size_t request_count_ = 0;
   // Bounds the work and the log lines that unauthenticated replies cause, per request.
   int remaining_verification_count_ = 0;
   bool has_reported_refusal_ = true;

@@ -46,8 +46,8 @@ InvitationState GetInvitationState(const Invitation& invitation, const Enrolment
              : InvitationState::kUsedUp;
 }
 
-Result<Invitation> CertificateSigner::SignInvitation(const Secret& secret, InvitationTerms terms,
-                                                     bool needs_majority) const {
+Result<Invitation> CertificateSigner::SignInvitation(const Secret& secret,
+                                                     InvitationTerms terms) const {
   if (terms.max_use_count == 0 || terms.max_use_count > InvitationTerms::kMaxUseCount) {
     return MakeError(ErrorCode::kInvalidArgument, "uses={}: expected 1 to {}", terms.max_use_count,
                      InvitationTerms::kMaxUseCount);
@@ -65,60 +65,111 @@ Result<Invitation> CertificateSigner::SignInvitation(const Secret& secret, Invit
                                  .key = GetInvitationKey(secret).GetVerifyingKey(),
                                  .terms = std::move(terms),
                                  .office = identity_.certificate.name,
-                                 .needs_majority = needs_majority});
+                                 .needs_majority = true});
       });
 }
 
-Result<Certificate> CertificateSigner::SignEnrolment(const JoinRequest& request) const {
-  const std::optional<Invitation> invitation = ledger_.FindInvitation(request.invitation_id);
-  if (!invitation) {
-    return MakeError(ErrorCode::kDenied, "the token expired");
+Result<> CertificateSigner::CheckTerms(const JoinRequest& request, const Invitation& invitation,
+                                       WallTime now) const {
+  const InvitationTerms& terms = invitation.terms;
+  InvitationState state = GetInvitationState(invitation, ledger_, members_.GetRevocations(), now);
+  if (state == InvitationState::kUsedUp ||
+      (state == InvitationState::kExpired && !ListEnrolments(request).empty())) {
+    state = InvitationState::kOpen;
   }
-  const WallTime now = runtime_.GetWallTime();
-  const RevocationSet& revocations = members_.GetRevocations();
-  const std::optional<Certificate> previous = FindEnrolment(request);
-  const InvitationState state = GetInvitationState(*invitation, ledger_, revocations, now);
-  const bool is_repeatable =
-      state == InvitationState::kUsedUp || state == InvitationState::kExpired;
-  return CheckOpen(previous && is_repeatable ? InvitationState::kOpen : state, invitation->terms)
-      .and_then([&] { return CheckName(request, invitation->terms); })
-      .and_then([&] {
-        const InvitationUse use{invitation->id,
-                                static_cast<uint16_t>(ledger_.GetUseCount(invitation->id))};
-        return previous ? *previous
-                        : SignClaims({.name = request.name,
-                                      .groups = invitation->terms.groups,
-                                      .key = request.key,
-                                      .issued_at = revocations.GetNextIssueTime(request.name, now),
-                                      .invitation_use = use});
-      });
+  return CheckOpen(state, terms).and_then([&]() -> Result<> {
+    if (const Result<std::string> name = NormalizeNewMemberName(request.name); !name) {
+      return MakeError(ErrorCode::kDenied, "{}", name.error().message);
+    }
+    if (!terms.name.empty() && request.name != terms.name) {
+      return MakeError(ErrorCode::kDenied, "the token is for the name {} only", terms.name);
+    }
+    return {};
+  });
 }
 
-std::optional<Certificate> CertificateSigner::FindEnrolment(const JoinRequest& request) const {
-  for (const Certificate& certificate : ledger_.ListCertificates(request.name)) {
-    const std::optional<InvitationUse>& use = certificate.invitation_use;
-    const auto is_conflict = [&](const Certificate& other) {
-      return other.invitation_use == use &&
-             (other.key != request.key || other.name != request.name);
-    };
-    if (certificate.key == request.key && use && use->invitation_id == request.invitation_id &&
-        std::ranges::none_of(ledger_.ListUses(use->invitation_id, use->index), is_conflict)) {
-      return certificate;
+Result<> CertificateSigner::CheckConflicts(const JoinRequest& request,
+                                           const Invitation& invitation) const {
+  const uint32_t other_use_count =
+      ledger_.GetUseCount(invitation.id) - (ListEnrolments(request).empty() ? 0 : 1);
+  return other_use_count < invitation.terms.max_use_count
+             ? CheckName(request, invitation.terms)
+             : CheckOpen(InvitationState::kUsedUp, invitation.terms);
+}
+
+std::optional<Certificate> CertificateSigner::FindOwnEnrolment(const JoinRequest& request) const {
+  std::vector<Certificate> certificates = ListEnrolments(request);
+  std::erase_if(certificates, [this](const Certificate& certificate) {
+    return certificate.intermediate != identity_.issuer.value().intermediate;
+  });
+  if (certificates.empty()) {
+    return std::nullopt;
+  }
+  return *std::ranges::max_element(certificates, {}, &Certificate::invitation_use);
+}
+
+Result<Certificate> CertificateSigner::SignEnrolment(const JoinRequest& request,
+                                                     const Invitation& invitation) const {
+  WallTime issued_at =
+      members_.GetRevocations().GetNextIssueTime(request.name, runtime_.GetWallTime());
+  for (const Certificate& other : ledger_.ListCertificates(request.name)) {
+    issued_at = std::max(issued_at, other.issued_at + 1s);
+  }
+  // One revocation must cover the certificates that several offices sign for one request.
+  for (const Certificate& previous : ListEnrolments(request)) {
+    issued_at = std::min(issued_at, previous.issued_at);
+  }
+  const uint32_t index = std::min<uint32_t>(ledger_.GetNextUseIndex(invitation.id), UINT16_MAX);
+  return SignClaims({.name = request.name,
+                     .groups = invitation.terms.groups,
+                     .key = request.key,
+                     .issued_at = issued_at,
+                     .invitation_use = {{invitation.id, static_cast<uint16_t>(index)}}});
+}
+
+std::optional<Revocation> CertificateSigner::SignTakeover(const Certificate& certificate) const {
+  std::optional<WallTime> issued_until;
+  for (const Certificate& other : ledger_.ListCertificates(certificate.name)) {
+    if (other.key != certificate.key && other.is_renewable &&
+        other.issued_at < certificate.issued_at && !members_.GetRevocations().IsRevoked(other)) {
+      issued_until = std::max(issued_until, std::optional(other.issued_at));
     }
   }
-  return std::nullopt;
+  if (!issued_until) {
+    return std::nullopt;
+  }
+  return Revocation::Sign(identity_.issuer.value(), certificate.name, *issued_until).value();
+}
+
+std::vector<Certificate> CertificateSigner::ListEnrolments(const JoinRequest& request) const {
+  std::vector<Certificate> certificates = ledger_.ListCertificates(request.name);
+  std::erase_if(certificates, [&](const Certificate& certificate) {
+    return certificate.key != request.key || !certificate.invitation_use ||
+           certificate.invitation_use->invitation_id != request.invitation_id;
+  });
+  return certificates;
+}
+
+// A thief could have signed `renewed`, so only the root's retirement of its signer releases it.
+std::vector<FormerSigner> CertificateSigner::ListFormerSigners(const Certificate& renewed) const {
+  const auto describe_signer = [](const IntermediateCertificate& intermediate) {
+    return FormerSigner{GetNodeId(intermediate.name), intermediate.issued_at};
+  };
+  std::vector<FormerSigner> signers = renewed.former_signers;
+  if (renewed.intermediate) {
+    signers.push_back(describe_signer(*renewed.intermediate));
+  }
+  std::erase_if(signers, [&](const FormerSigner& signer) {
+    return signer == describe_signer(identity_.issuer.value().intermediate.value()) ||
+           members_.GetRevocations().IsRetired(signer);
+  });
+  return signers;
 }
 
 // An allow list may still hold the name of an expired or revoked certificate, so only a token for
 // that name can take it over.
 Result<> CertificateSigner::CheckName(const JoinRequest& request,
                                       const InvitationTerms& terms) const {
-  if (const Result<std::string> name = NormalizeNewMemberName(request.name); !name) {
-    return MakeError(ErrorCode::kDenied, "{}", name.error().message);
-  }
-  if (!terms.name.empty() && request.name != terms.name) {
-    return MakeError(ErrorCode::kDenied, "the token is for the name {} only", terms.name);
-  }
   const std::vector<Certificate> certificates = ledger_.ListCertificates(request.name);
   if (std::ranges::any_of(certificates, [&](const Certificate& other) {
         return (other.key != request.key || !other.invitation_use) &&
@@ -169,7 +220,15 @@ Result<Certificate> CertificateSigner::SignRenewal(const RenewalRequest& request
     return MakeError(ErrorCode::kDenied, "the name {} now belongs to another machine",
                      certificate.name);
   }
-  return SignClaims(certificate);
+  CertificateClaims claims = certificate;
+  claims.former_signers = ListFormerSigners(certificate);
+  if (claims.former_signers.size() > FormerSigner::kMaxCount) {
+    return MakeError(
+        ErrorCode::kUnreachable,
+        "{} other offices have signed for {}; one of them must renew it, or be retired",
+        claims.former_signers.size(), certificate.name);
+  }
+  return SignClaims(std::move(claims));
 }
 
 Result<Certificate> CertificateSigner::SignClaims(CertificateClaims claims) const {

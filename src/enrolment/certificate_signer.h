@@ -33,15 +33,27 @@ class CertificateSigner {
                     const EnrolmentLedger& ledger)
       : runtime_(runtime), identity_(identity), members_(members), ledger_(ledger) {}
 
-  Result<Invitation> SignInvitation(const Secret& secret, InvitationTerms terms,
-                                    bool needs_majority) const;
-  // `request` is signed by the key of its invitation. Returns the ledger's certificate for a
-  // repeated request, unless another machine holds the same use of the token, and else a new one.
-  Result<Certificate> SignEnrolment(const JoinRequest& request) const;
+  Result<Invitation> SignInvitation(const Secret& secret, InvitationTerms terms) const;
+
+  // In these methods, `request` is signed by the key of `invitation`.
+  //
+  // Fails for the reasons that no withdrawal can remove.
+  Result<> CheckTerms(const JoinRequest& request, const Invitation& invitation, WallTime now) const;
+  // Fails if the certificates of other machines hold the name, or all uses of the token.
+  Result<> CheckConflicts(const JoinRequest& request, const Invitation& invitation) const;
+  // Returns the certificate that this office signed for the same request, unless it is withdrawn.
+  std::optional<Certificate> FindOwnEnrolment(const JoinRequest& request) const;
+  // Signs a new certificate without any check.
+  Result<Certificate> SignEnrolment(const JoinRequest& request, const Invitation& invitation) const;
+  // Returns the revocation of the earlier holders of the name of `certificate`, if an office that
+  // does not know `certificate` could still renew one.
+  std::optional<Revocation> SignTakeover(const Certificate& certificate) const;
+
   Result<Certificate> SignRenewal(const RenewalRequest& request) const;
 
  private:
-  std::optional<Certificate> FindEnrolment(const JoinRequest& request) const;
+  std::vector<Certificate> ListEnrolments(const JoinRequest& request) const;
+  std::vector<FormerSigner> ListFormerSigners(const Certificate& renewed) const;
   Result<> CheckName(const JoinRequest& request, const InvitationTerms& terms) const;
   Result<Certificate> SignClaims(CertificateClaims claims) const;
 

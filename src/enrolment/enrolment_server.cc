@@ -8,30 +8,9 @@ namespace {
 
 // Each holds one call to every office.
 constexpr size_t kMaxPendingJoinCount = 32;
-
-// The office that created the invitation breaks a tie.
-bool HasQuorum(const Invitation& invitation, const LedgerClient::Outcome& outcome) {
-  const size_t creator_count = outcome.current.count(GetNodeId(invitation.office));
-  if (!invitation.needs_majority) {
-    return creator_count > 0;
-  }
-  return (2 * outcome.current.size()) + creator_count >
-         outcome.stored.size() + outcome.not_stored.size();
-}
-
-tl::unexpected<Error> MakeQuorumError(const Invitation& invitation,
-                                      const LedgerClient::Outcome& outcome) {
-  if (!invitation.needs_majority) {
-    return MakeError(ErrorCode::kUnreachable,
-                     "office {} has not recorded the token's use; check that it runs and can write "
-                     "its state_dir",
-                     invitation.office);
-  }
-  return MakeError(
-      ErrorCode::kUnreachable,
-      "only {} of {} offices can record the token's use; it needs more than half, or half with {}",
-      outcome.current.size(), outcome.stored.size() + outcome.not_stored.size(), invitation.office);
-}
+// Within the time for which `vantage join` repeats its request.
+constexpr Duration kConflictTimeout = 10s;
+constexpr Duration kConflictPollInterval = 50ms;
 
 }  // namespace
 
@@ -44,52 +23,59 @@ EnrolmentServer::EnrolmentServer(Runtime& runtime, const Identity& identity,
       directory_(directory),
       ledger_(directory.GetReplica().GetLedger()),
       client_(client),
-      signer_(runtime, identity, members, ledger_.Get()) {}
+      signer_(runtime, identity, members, ledger_.Get()),
+      read_timer_(runtime, [this] {
+        for (PendingJoin* join : std::exchange(waiting_joins_, {})) {
+          ReadOffices(*join);
+        }
+      }) {}
 
 void EnrolmentServer::CreateInvitation(InvitationTerms terms,
                                        std::function<void(Result<Secret>)> callback) {
-  const NodeId self = identity_.certificate.GetId();
   const auto secret = runtime_.GetRandom().DrawBytes<sizeof(Secret)>();
-  const Result<Bytes> entry =
+  const Result<Invitation> invitation =
       ledger_.CheckWritable()
-          .and_then([&] {
-            return signer_.SignInvitation(secret, std::move(terms),
-                                          directory_.GetReplica().HasOtherSigner(self));
-          })
-          .map(EncodeLedgerEntry)
-          .and_then([this](const Bytes& encoded) {
-            return ledger_.AddEntry(encoded).map([&] { return encoded; });
+          .and_then([&] { return signer_.SignInvitation(secret, std::move(terms)); })
+          .and_then([this](const Invitation& value) {
+            return ledger_.Insert(value).map([&] { return value; });
           });
-  if (!entry) {
-    callback(tl::unexpected(entry.error()));
+  if (!invitation) {
+    callback(tl::unexpected(invitation.error()));
     return;
   }
   client_.SendRequest(
-      {.entry = *entry}, [](const LedgerClient::Outcome&) { return true; },
-      [self, secret, callback = std::move(callback)](const LedgerClient::Outcome& outcome) {
-        callback(
-            outcome.stored.contains(self)
-                ? Result<Secret>(secret)
-                : MakeError(ErrorCode::kIo,
-                            "the office has not saved the invitation; check its disk and its log"));
+      {.entry = EncodeLedgerEntry(*invitation)},
+      [](const Outcome& outcome) {
+        return outcome.CheckMajority(outcome.synchronized).has_value();
+      },
+      [this, secret, id = invitation->id, callback = std::move(callback)](const Outcome& outcome) {
+        const Result<> stored = outcome.CheckMajority(outcome.synchronized);
+        if (!stored) {
+          CancelInvitation(id, [](const Result<Outcome>&) {});
+        }
+        callback(stored.map([&] { return secret; }));
       });
 }
 
 void EnrolmentServer::CancelInvitation(
     uint64_t id, std::function<void(Result<LedgerClient::Outcome>)> callback) {
   std::optional<Invitation> invitation = ledger_.Get().FindInvitation(id);
-  if (const Result<> current = CheckLedger(); !current) {
-    callback(tl::unexpected(current.error()));
-  } else if (!invitation) {
-    callback(MakeError(ErrorCode::kInvalidArgument,
+  if (!invitation) {
+    callback(CheckLedger().and_then([&]() -> Result<Outcome> {
+      return MakeError(ErrorCode::kInvalidArgument,
                        "no invitation has the ID {:016x}; \"vantage ca invitations\" lists them",
-                       id));
-  } else {
-    invitation->is_cancelled = true;
-    client_.SendRequest(
-        {.entry = EncodeLedgerEntry(Invitation::Sign(identity_.issuer.value(), *invitation))},
-        [](const LedgerClient::Outcome&) { return false; }, std::move(callback));
+                       id);
+    }));
+    return;
   }
+  // An office that has not caught up stores the cancellation, but may not know every office.
+  invitation->is_cancelled = true;
+  client_.SendRequest(
+      {.entry = EncodeLedgerEntry(Invitation::Sign(identity_.issuer.value(), *invitation))},
+      [](const Outcome&) { return false; },
+      [this, callback = std::move(callback)](const Outcome& outcome) {
+        callback(CheckLedger().map([&] { return outcome; }));
+      });
 }
 
 void EnrolmentServer::HandleRequest(const JoinRequest& request, ReplyCallback reply) {
@@ -100,25 +86,40 @@ void EnrolmentServer::HandleRequest(const JoinRequest& request, ReplyCallback re
     return;
   }
   const Result<Invitation> invitation = AuthenticateJoin(request);
-  if (!invitation && !is_addressed) {
+  // A refusal that depends on neither the clock nor a claim costs the other offices nothing.
+  if (const Result<> valid = CheckLedger().and_then([&] {
+        return invitation ? signer_.CheckTerms(request, *invitation, WallTime()) : Result<>();
+      });
+      !valid) {
+    reply({request.key, tl::unexpected(valid.error())});
     return;
   }
-  // A request that the local ledger refuses costs the other offices nothing.
-  if (const Result<Certificate> trial =
-          invitation.and_then([&](const Invitation&) { return signer_.SignEnrolment(request); });
-      !trial) {
-    reply({request.key, trial});
-    return;
+  if (invitation || unknown_token_budget_.TryConsume(runtime_.GetNow())) {
+    PendingJoin& join = joins_[request.key];
+    join = {request, std::move(reply), runtime_.GetNow() + kConflictTimeout,
+            invitation.has_value()};
+    ReadOffices(join);
   }
-  joins_.emplace(request.key, PendingJoin{request, *invitation, std::move(reply)});
-  QueryOffices(request.key, std::nullopt);
 }
 
 void EnrolmentServer::HandleRequest(const RenewalRequest& request, const ReplyCallback& reply) {
   // Until the node is ready it may lack a revocation. Requesters retransmit.
-  if (directory_.IsReady() && !IsRetired() && request_budget_.TryConsume(runtime_.GetNow())) {
-    reply({request.certificate.key, signer_.SignRenewal(request)});
+  if (directory_.IsReady() && !IsRetired() && renewal_budget_.TryConsume(runtime_.GetNow())) {
+    const Result<Certificate> certificate = signer_.SignRenewal(request);
+    if (certificate) {
+      std::ignore = ledger_.Insert(*certificate);
+    }
+    reply({request.certificate.key, certificate});
   }
+}
+
+// An office of release 0.2.0 answers a repeated request with the claim of another office.
+bool EnrolmentServer::CanWithdraw() const {
+  return std::ranges::all_of(directory_.GetReplica().GetOffices(), [this](NodeId office) {
+    const MemberRecordPtr record = members_.FindRecord(office);
+    return !record->HasFeature(Feature::kSignsCertificates) ||
+           record->HasFeature(Feature::kSupportsWithdrawals);
+  });
 }
 
 bool EnrolmentServer::IsRetired() const {
@@ -128,15 +129,15 @@ bool EnrolmentServer::IsRetired() const {
 Result<> EnrolmentServer::CheckLedger() const {
   const std::string& office = identity_.certificate.name;
   if (!ledger_.CheckWritable()) {
-    return MakeError(ErrorCode::kDenied,
+    return MakeError(ErrorCode::kUnreachable,
                      "office {} cannot read its invitations; run \"vantage doctor\" there", office);
   }
   if (const CatchUpMonitor& catch_up = directory_.GetCatchUpMonitor();
       !catch_up.IsLedgerCurrent() || catch_up.HasUnknownOffice()) {
     return MakeError(
         ErrorCode::kUnreachable,
-        "office {} has not compared its invitations with another office since it started; "
-        "start one, or run \"vantage force-ready\" there",
+        "office {} has not compared its invitations with half of the offices since it started; "
+        "start more of them, revoke those that are gone, or run \"vantage force-ready\" there",
         office);
   }
   return {};
@@ -152,44 +153,124 @@ Result<Invitation> EnrolmentServer::AuthenticateJoin(const JoinRequest& request)
   });
 }
 
-void EnrolmentServer::QueryOffices(const VerifyingKey& key,
-                                   const std::optional<Certificate>& certificate) {
-  const PendingJoin& join = joins_.at(key);
-  const Invitation& invitation = join.invitation;
-  LedgerRequest request{.invitation_id = invitation.id, .name = join.request.name};
-  if (certificate) {
-    request.entry = EncodeLedgerEntry(*certificate);
-    request.min_use_index = certificate->invitation_use.value().index;
-  } else {
-    request.min_use_index = static_cast<uint16_t>(ledger_.Get().GetUseCount(invitation.id));
-  }
-  client_.SendRequest(std::move(request), std::bind_front(HasQuorum, invitation),
-                      [this, key, invitation, certificate](const LedgerClient::Outcome& outcome) {
-                        if (HasQuorum(invitation, outcome)) {
-                          AdvanceJoin(key, certificate);
-                        } else {
-                          FinishJoin(key, MakeQuorumError(invitation, outcome));
-                        }
-                      });
-}
-
-// Each repetition takes a higher use index, so the token's uses bound their number.
-void EnrolmentServer::AdvanceJoin(const VerifyingKey& key,
-                                  const std::optional<Certificate>& stored_certificate) {
-  const Result<Certificate> certificate =
-      signer_.SignEnrolment(joins_.at(key).request).and_then([this](const Certificate& value) {
-        return ledger_.AddEntry(EncodeLedgerEntry(value)).map([&] { return value; });
+void EnrolmentServer::QueryOffices(PendingJoin& join, Bytes entry,
+                                   LedgerClient::Callback callback) {
+  client_.SendRequest(
+      {.entry = std::move(entry),
+       .invitation_id = join.request.invitation_id,
+       .name = join.request.name},
+      [](const Outcome& outcome) { return outcome.CheckMajority(outcome.current).has_value(); },
+      [this, &join, callback = std::move(callback)](const Outcome& outcome) {
+        if (const Result<> majority = outcome.CheckMajority(outcome.current)) {
+          callback(outcome);
+        } else {
+          FinishJoin(join, tl::unexpected(majority.error()));
+        }
       });
-  if (!certificate ||
-      (stored_certificate && stored_certificate->invitation_use == certificate->invitation_use)) {
-    FinishJoin(key,
-               certificate.map([&](const Certificate&) { return stored_certificate.value(); }));
+}
+
+void EnrolmentServer::ReadOffices(PendingJoin& join) {
+  QueryOffices(join, {}, [this, &join](const Outcome& outcome) { AdvanceJoin(join, outcome); });
+}
+
+void EnrolmentServer::ScheduleRead(PendingJoin& join) {
+  waiting_joins_.push_back(&join);
+  read_timer_.ArmNoLaterThan(runtime_.GetNow() +
+                             runtime_.GetRandom().DrawInterval(kConflictPollInterval));
+}
+
+void EnrolmentServer::AdvanceJoin(PendingJoin& join, const Outcome& outcome) {
+  const JoinRequest& request = join.request;
+  const EnrolmentLedger& ledger = ledger_.Get();
+  const std::optional<Invitation> held = ledger.FindInvitation(request.invitation_id);
+  const Result<Invitation> invitation =
+      held && join.is_authenticated ? *held : AuthenticateJoin(request);
+  join.is_authenticated = invitation.has_value();
+  if (const Result<> valid = invitation.and_then([&](const Invitation& value) {
+        return signer_.CheckTerms(request, value, outcome.wall_time);
+      });
+      !valid) {
+    FinishJoin(join, tl::unexpected(valid.error()));
+  } else if (const Result<> available = signer_.CheckConflicts(request, *invitation); !available) {
+    ResolveConflict(join, outcome, available.error());
+  } else if (!join.claim) {
+    const std::optional<Certificate> previous = signer_.FindOwnEnrolment(request);
+    StoreClaim(join, previous ? *previous : signer_.SignEnrolment(request, *invitation), !previous);
+  } else if (!CanWithdraw() &&
+             ledger.GetNextUseIndex(invitation->id) < ledger.GetUseCount(invitation->id)) {
+    // An office of release 0.2.0 takes the highest use index for the number of uses.
+    WithdrawClaim(join);
+    StoreClaim(join, signer_.SignEnrolment(request, *invitation), true);
   } else {
-    QueryOffices(key, *certificate);
+    if (const std::optional<Revocation> takeover = signer_.SignTakeover(*join.claim)) {
+      std::ignore = directory_.AddRevocation(takeover->Encode());
+    }
+    FinishJoin(join, *join.claim);
   }
 }
 
-void EnrolmentServer::FinishJoin(const VerifyingKey& key, const Result<Certificate>& certificate) {
+// A refusal is final, so it must not rest on a claim that may yet be withdrawn.
+void EnrolmentServer::ResolveConflict(PendingJoin& join, const Outcome& outcome,
+                                      const Error& conflict) {
+  const JoinRequest& request = join.request;
+  if (outcome.claimants.empty() && !ledger_.HasPendingClaim(request.invitation_id, request.name)) {
+    FinishJoin(join, tl::unexpected(conflict));
+    return;
+  }
+  if (runtime_.GetNow() >= join.deadline) {
+    FinishJoin(join, MakeError(ErrorCode::kUnreachable, "unless another join in progress fails, {}",
+                               conflict.message));
+    return;
+  }
+  if (outcome.claimants.empty() || *outcome.claimants.begin() < identity_.certificate.GetId()) {
+    WithdrawClaim(join);
+  }
+  ScheduleRead(join);
+}
+
+void EnrolmentServer::StoreClaim(PendingJoin& join, const Result<Certificate>& claim, bool is_new) {
+  if (const Result<> inserted =
+          claim.and_then([this](const Certificate& value) { return ledger_.Insert(value); });
+      !inserted) {
+    FinishJoin(join, tl::unexpected(inserted.error()));
+    return;
+  }
+  // Once the use index is saturated, a claim can equal one that was withdrawn in the same second.
+  if (!signer_.FindOwnEnrolment(join.request)) {
+    FinishJoin(join, MakeError(ErrorCode::kUnreachable, "the request was repeated too soon"));
+    return;
+  }
+  join.claim = *claim;
+  join.is_claim_new = is_new;
+  if (is_new) {
+    ledger_.AddPendingClaim(*claim);
+  }
+  QueryOffices(join, EncodeLedgerEntry(*claim),
+               [this, &join](const Outcome&) { ReadOffices(join); });
+}
+
+void EnrolmentServer::WithdrawClaim(PendingJoin& join) {
+  const std::optional<Certificate> claim = std::exchange(join.claim, std::nullopt);
+  if (!claim || !join.is_claim_new) {
+    return;
+  }
+  ledger_.RemovePendingClaim(*claim);
+  if (CanWithdraw()) {
+    const Withdrawal withdrawal = Withdrawal::Sign(identity_.issuer.value(), *claim);
+    std::ignore = ledger_.Insert(withdrawal);
+    client_.SendRequest(
+        {.entry = EncodeLedgerEntry(withdrawal)}, [](const Outcome&) { return true; },
+        [](const Outcome&) {});
+  }
+}
+
+void EnrolmentServer::FinishJoin(PendingJoin& join, const Result<Certificate>& certificate) {
+  if (certificate) {
+    ledger_.RemovePendingClaim(*certificate);
+  } else {
+    WithdrawClaim(join);
+  }
+  const VerifyingKey key = join.request.key;
   joins_.extract(key).mapped().reply({key, certificate});
 }
 

@@ -11,10 +11,10 @@ namespace vantage {
 
 // Serves invitations, joins and renewals at an office with an intermediate key. Performs no I/O.
 //
-// A join reads the token's uses and the name's certificates from the offices, signs, and then
-// stores the certificate at the offices while it reads again. Each step needs a quorum, and any two
-// quorums of an invitation intersect, so of two offices that sign one use at once, at least one
-// sees the other's certificate and withholds its own.
+// A join takes three steps, each at a majority of the offices: it reads the token's uses and the
+// name's certificates, stores a signed claim, and reads again. Of any set of claims, the one that
+// was stored last therefore sees all others. An office hands out a claim only if it then has no
+// conflict, and otherwise withdraws it. Among pending claims, the office with the lowest ID wins.
 class EnrolmentServer {
  public:
   using ReplyCallback = std::function<void(const CertificateReply& reply)>;
@@ -31,21 +31,35 @@ class EnrolmentServer {
   // `reply` does not run if the request is for another office, in progress or over the rate limit.
   void HandleRequest(const JoinRequest& request, ReplyCallback reply);
   void HandleRequest(const RenewalRequest& request, const ReplyCallback& reply);
+  bool IsRetired() const;
 
  private:
   struct PendingJoin {
     JoinRequest request;
-    Invitation invitation;
     ReplyCallback reply;
+    // The join waits for the pending claims of others until then.
+    Instant deadline;
+    bool is_authenticated = false;
+    std::optional<Certificate> claim;
+    // False if an earlier request may have been answered with `claim`.
+    bool is_claim_new = false;
   };
+  using Outcome = LedgerClient::Outcome;
 
-  bool IsRetired() const;
+  bool CanWithdraw() const;
   Result<> CheckLedger() const;
   Result<Invitation> AuthenticateJoin(const JoinRequest& request) const;
-  // Stores `certificate`, if any, at the offices and reads their entries for the join of `key`.
-  void QueryOffices(const VerifyingKey& key, const std::optional<Certificate>& certificate);
-  void AdvanceJoin(const VerifyingKey& key, const std::optional<Certificate>& stored_certificate);
-  void FinishJoin(const VerifyingKey& key, const Result<Certificate>& certificate);
+  // Stores `entry`, unless it is empty, at the offices and reads their entries for `join`.
+  // Finishes the join instead of running `callback` if no majority has done so.
+  void QueryOffices(PendingJoin& join, Bytes entry, LedgerClient::Callback callback);
+  void ReadOffices(PendingJoin& join);
+  void ScheduleRead(PendingJoin& join);
+  void AdvanceJoin(PendingJoin& join, const Outcome& outcome);
+  void ResolveConflict(PendingJoin& join, const Outcome& outcome, const Error& conflict);
+  void StoreClaim(PendingJoin& join, const Result<Certificate>& claim, bool is_new);
+  void WithdrawClaim(PendingJoin& join);
+  // Destroys `join`.
+  void FinishJoin(PendingJoin& join, const Result<Certificate>& certificate);
 
   Runtime& runtime_;
   const Identity& identity_;
@@ -55,8 +69,14 @@ class EnrolmentServer {
   LedgerClient& client_;
   CertificateSigner signer_;
   std::map<VerifyingKey, PendingJoin> joins_;
-  // A request costs up to four signature operations. This keeps them under 3% of the event loop.
+  std::vector<PendingJoin*> waiting_joins_;
+  Timer read_timer_;
+  // A request costs up to four signature operations. These keep joins under 3% of the event loop,
+  // and renewals, which all homes of a retired office request at once, under 15%.
   ActionBudget request_budget_{10ms, 10};
+  ActionBudget renewal_budget_{2ms, 10};
+  // For the joins whose invitation this office must look for at the others.
+  ActionBudget unknown_token_budget_{500ms, 4};
 };
 
 }  // namespace vantage

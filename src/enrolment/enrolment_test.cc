@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "base/memory_state_store.h"
 #include "base/test_executor.h"
 #include "enrolment/certificate_renewer.h"
@@ -191,7 +193,10 @@ TEST_F(EnrolmentTest, ExpiredNameNeedsATokenForThatName) {
   PublishRecord(CreateHome("farm"));
   AdvanceTime(days(1000));
   EXPECT_THAT(GetRefusal(Join(Invite(), "farm")), HasSubstr("is taken"));
-  EXPECT_TRUE(Join(Invite({.name = "farm"}), "farm"));
+  const Certificate certificate = Join(Invite({.name = "farm"}), "farm").value();
+  // An office that was cut off may have renewed the earlier certificate.
+  EXPECT_TRUE(node->GetMembers().GetRevocations().IsRevoked(CreateHome("farm").certificate));
+  EXPECT_FALSE(node->GetMembers().GetRevocations().IsRevoked(certificate));
 }
 
 TEST_F(EnrolmentTest, OfficeWithAnOldDiskLearnsUsesFromOneMembersRecord) {
@@ -217,10 +222,10 @@ TEST_F(EnrolmentTest, UseThatCannotBeSavedIsNotGranted) {
   });
   node->Poll();
   AdvanceTime(3s);
-  EXPECT_THAT(refusal, HasSubstr("has not recorded the token's use"));
+  EXPECT_THAT(refusal, HasSubstr("london is unreachable or cannot write"));
   state_store.SetDiskFull(false);
   AdvanceTime(11s);
-  EXPECT_TRUE(Join(secret, "home-17"));
+  EXPECT_TRUE(Join(secret, "home-17", 2));
 }
 
 TEST_F(EnrolmentTest, UnknownExtensionsAreSkippedAndSurviveRenewal) {
@@ -267,6 +272,67 @@ TEST_F(EnrolmentTest, RenewalNeedsAValidRecentAndUnrevokedCertificate) {
   EXPECT_THAT(GetRefusal(Renew(CreateHome("reused"))), HasSubstr("another machine"));
   AdvanceTime(1s);
   EXPECT_THAT(GetRefusal(Renew(home)), HasSubstr("new token"));
+}
+
+TEST_F(EnrolmentTest, RenewalDoesNotOutlastTheRevocationOfAFormerSigner) {
+  Identity home = CreateHome("home-17");
+  home.certificate =
+      IssueCertificate(authority.CreateIntermediate("paris"), home.certificate).value();
+  home.certificate = Renew(home).value();
+  home.certificate = Renew(home).value();
+  EXPECT_EQ(home.certificate.former_signers.size(), 1);
+  PublishRecord(home);
+  Revoke("paris");
+  EXPECT_TRUE(node->GetMembers().GetRevocations().IsRevoked(home.certificate));
+  EXPECT_FALSE(node->GetMembers().FindRecord("home-17"));
+}
+
+TEST_F(EnrolmentTest, HomesLeaveARetiredOfficeWithinTwentySecondsEvenForAnEarlierExpiry) {
+  constexpr int kHomeCount = 2500;
+  const Issuer paris = authority.CreateIntermediate("paris");
+  IntermediateCertificate& intermediate = office.issuer.value().intermediate.value();
+  intermediate.expires_at = kStartTime + days(300);
+  intermediate = IssueIntermediate(authority.GetRoot().key, intermediate).value();
+  std::deque<Identity> homes;
+  std::deque<CertificateRenewer> renewers;
+  int moved_count = 0;
+  for (int index = 0; index < kHomeCount; ++index) {
+    Identity& home = homes.emplace_back(CreateHome(fmt::format("home-{}", index)));
+    home.certificate = IssueCertificate(paris, home.certificate).value();
+    renewers.emplace_back(
+        runtime, home, node->GetMembers(),
+        [&, index](const RenewalRequest& request) {
+          server->HandleRequest(
+              request, std::bind_front(&CertificateRenewer::HandleReply, &renewers[index]));
+        },
+        [&](const Result<Certificate>& certificate) {
+          home.certificate = certificate.value();
+          ++moved_count;
+        });
+  }
+  const Certificate previous = homes[0].certificate;
+  ASSERT_TRUE(GetDirectory().AddRevocation(
+      Revocation::Sign(authority.GetRoot(), {.name = "paris", .is_retirement = true})
+          .value()
+          .Encode()));
+  for (int step = 0; step < 2000; ++step) {
+    runtime.SetTime(runtime.GetNow() + 10ms, runtime.GetWallTime());
+    node->Poll();
+  }
+  EXPECT_EQ(moved_count, kHomeCount);
+
+  PublishRecord(homes[0]);
+  Revoke("paris");
+  EXPECT_TRUE(node->GetMembers().IsStillAuthorized(previous, runtime.GetWallTime()));
+  Revoke("home-0");
+  EXPECT_FALSE(node->GetMembers().IsStillAuthorized(previous, runtime.GetWallTime()));
+}
+
+TEST_F(EnrolmentTest, TokenOutlastsAForwardClockStep) {
+  const Secret secret = Invite();
+  AdvanceTime(days(60));
+  runtime.SetTime(runtime.GetNow(), kStartTime + 1h);
+  EXPECT_TRUE(Join(secret, "home-17"));
 }
 
 TEST_F(EnrolmentTest, RequestsAreRateLimited) {

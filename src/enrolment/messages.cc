@@ -15,6 +15,8 @@ constexpr size_t kMinRequestSize = 640;
 constexpr size_t kMaxRefusalSize = 400;
 constexpr std::string_view kJoinLabel = "vantage join request";
 constexpr std::string_view kRenewalLabel = "vantage renewal";
+// The tag of a reply's only extension.
+constexpr uint8_t kReferralsTag = 1;
 
 static_assert(2 + kPublicKeySize + kMaxCertificateSize + kMaxExtensionsSize <= kMinRequestSize);
 
@@ -50,9 +52,17 @@ void WriteFields(const CertificateReply& reply, ByteWriter& writer) {
 Bytes EncodeFields(const auto& message) {
   Bytes encoded;
   ByteWriter writer(encoded);
-  WriteSignedFormat(writer, message.unknown_extensions);
+  Extensions extensions = message.unknown_extensions;
+  if constexpr (requires { message.referrals; }) {
+    for (const SocketAddress& address : message.referrals) {
+      ByteWriter value(extensions[kReferralsTag]);
+      value.WriteBytes(address.ip);
+      value.WriteU16(address.port);
+    }
+  }
+  WriteSignedFormat(writer, extensions);
   WriteFields(message, writer);
-  WriteExtensions(writer, message.unknown_extensions);
+  WriteExtensions(writer, extensions);
   return encoded;
 }
 
@@ -92,8 +102,15 @@ EnrolmentMessage ReadMessage(SetupType type, ByteReader& reader) {
     return RenewalRequest{Certificate::Read(reader), ReadExtensions(reader, format),
                           reader.ReadArray<kSignatureSize>()};
   }
-  return CertificateReply{
+  CertificateReply reply{
       {reader.ReadArray<kPublicKeySize>()}, ReadOutcome(reader), ReadExtensions(reader, format)};
+  TakeExtension(reader, reply.unknown_extensions, kReferralsTag, [&](ByteReader& value) {
+    do {
+      reply.referrals.push_back(
+          {.ip = value.ReadArray<sizeof(IpAddress)>(), .port = value.ReadU16()});
+    } while (value.IsValid() && !value.IsEmpty());
+  });
+  return reply;
 }
 
 }  // namespace

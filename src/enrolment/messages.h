@@ -4,6 +4,7 @@
 #include <string>
 #include <variant>
 
+#include "base/address.h"
 #include "base/bytes.h"
 #include "base/node_id.h"
 #include "membership/identity.h"
@@ -52,6 +53,9 @@ struct CertificateReply {
   // kDenied, and otherwise kUnreachable.
   Result<Certificate> certificate;
   Extensions unknown_extensions;
+  // From an office that cannot sign: where to send the request instead.
+  static constexpr size_t kMaxReferralCount = 3;
+  std::vector<SocketAddress> referrals;
 };
 
 // In the order of their SetupType.

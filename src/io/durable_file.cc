@@ -8,6 +8,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <memory>
+#include <ratio>
 #include <string>
 #include <system_error>
 
@@ -15,6 +16,17 @@ namespace vantage {
 namespace {
 
 using File = std::unique_ptr<FILE, int (*)(FILE*)>;
+
+using ContentFactory = std::function<Bytes(const std::filesystem::path&)>;
+
+constexpr mode_t kPublicFileMode = 0644;
+constexpr mode_t kPublicDirectoryMode = 0755;
+
+struct WriteOptions {
+  ExistingFile existing_file = ExistingFile::kRefuse;
+  FileOwner owner = FileOwner::kCurrentUser;
+  bool is_public = false;
+};
 
 // Reports the current errno.
 tl::unexpected<Error> MakeFileError(std::string_view operation, const std::filesystem::path& path) {
@@ -31,12 +43,14 @@ Result<> SyncDirectory(const std::filesystem::path& directory) {
 }
 
 // `directory` is absolute.
-Result<> CreateDurableDirectory(const std::filesystem::path& directory) {
+Result<> CreateDurableDirectory(const std::filesystem::path& directory, bool is_public) {
   if (IsExistingPath(directory)) {
     return {};
   }
-  return CreateDurableDirectory(directory.parent_path()).and_then([&]() -> Result<> {
-    if (mkdir(directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
+  return CreateDurableDirectory(directory.parent_path(), is_public).and_then([&]() -> Result<> {
+    const bool is_created = mkdir(directory.c_str(), S_IRWXU) == 0;
+    if (is_created ? is_public && chmod(directory.c_str(), kPublicDirectoryMode) != 0
+                   : errno != EEXIST) {
       return MakeFileError("create the directory", directory);
     }
     return SyncDirectory(directory.parent_path());
@@ -66,8 +80,8 @@ bool RenameFile(const std::string& source, const std::filesystem::path& path,
   return std::rename(source.c_str(), path.c_str()) == 0;
 }
 
-Result<> WriteAndRename(const std::filesystem::path& path, ByteView content,
-                        ExistingFile existing_file, FileOwner owner) {
+Result<> WriteAndRename(const std::filesystem::path& path, const ContentFactory& create_content,
+                        const WriteOptions& options) {
   std::string temporary_path = path.string() + ".XXXXXX";
   // mkostemp() creates the file with mode 0600.
   const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);
@@ -75,10 +89,13 @@ Result<> WriteAndRename(const std::filesystem::path& path, ByteView content,
     return MakeFileError("create", path);
   }
   const File file(fdopen(descriptor, "w"), std::fclose);
-  if (!file || (owner == FileOwner::kDirectoryOwner && !AdoptDirectoryOwner(descriptor, path)) ||
+  const Bytes content = create_content(temporary_path);
+  if (!file ||
+      (options.owner == FileOwner::kDirectoryOwner && !AdoptDirectoryOwner(descriptor, path)) ||
+      (options.is_public && fchmod(descriptor, kPublicFileMode) != 0) ||
       (!content.empty() && std::fwrite(content.data(), content.size(), 1, file.get()) != 1) ||
       std::fflush(file.get()) != 0 || fsync(descriptor) != 0 ||
-      !RenameFile(temporary_path, path, existing_file)) {
+      !RenameFile(temporary_path, path, options.existing_file)) {
     tl::unexpected<Error> error = MakeFileError("write", path);
     unlink(temporary_path.c_str());
     return error;
@@ -86,18 +103,42 @@ Result<> WriteAndRename(const std::filesystem::path& path, ByteView content,
   return {};
 }
 
-}  // namespace
-
-Result<> WriteDurableFile(const std::filesystem::path& path, ByteView content,
-                          ExistingFile existing_file, FileOwner owner) {
+Result<> WriteFile(const std::filesystem::path& path, const ContentFactory& create_content,
+                   const WriteOptions& options) {
   std::error_code error;
   const std::filesystem::path directory = std::filesystem::absolute(path, error).parent_path();
   if (error) {
     return MakeError(ErrorCode::kIo, "cannot resolve {}: {}", path.string(), error.message());
   }
-  return CreateDurableDirectory(directory)
-      .and_then([&] { return WriteAndRename(path, content, existing_file, owner); })
+  return CreateDurableDirectory(directory, options.is_public)
+      .and_then([&] { return WriteAndRename(path, create_content, options); })
       .and_then([&] { return SyncDirectory(directory); });
+}
+
+}  // namespace
+
+Result<> WriteDurableFile(const std::filesystem::path& path, ByteView content,
+                          ExistingFile existing_file, FileOwner owner) {
+  return WriteFile(path, [&](const auto&) { return CopyBytes(content); }, {existing_file, owner});
+}
+
+Result<> WriteDurableFile(const std::filesystem::path& path, const ContentFactory& create_content,
+                          ExistingFile existing_file, FileOwner owner) {
+  return WriteFile(path, create_content, {existing_file, owner});
+}
+
+Result<> CreatePublicFile(const std::filesystem::path& path, ByteView content) {
+  return WriteFile(path, [&](const auto&) { return CopyBytes(content); }, {.is_public = true});
+}
+
+uint64_t GetBirthTime(const std::filesystem::path& path) {
+  struct statx status = {};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) != 0 ||
+      (status.stx_mask & STATX_BTIME) == 0) {
+    return 0;
+  }
+  return (static_cast<uint64_t>(status.stx_btime.tv_sec) * std::nano::den) +
+         status.stx_btime.tv_nsec;
 }
 
 Result<Bytes> ReadBoundedFile(const std::filesystem::path& path, size_t max_size) {

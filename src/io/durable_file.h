@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 
 #include "base/bytes.h"
 #include "base/error.h"
@@ -16,6 +17,16 @@ enum class FileOwner : uint8_t { kCurrentUser, kDirectoryOwner };
 // parent directory with mode 0700.
 Result<> WriteDurableFile(const std::filesystem::path& path, ByteView content,
                           ExistingFile existing_file, FileOwner owner = FileOwner::kCurrentUser);
+
+// As above. `create_content` gets the path of the new, still empty file.
+Result<> WriteDurableFile(const std::filesystem::path& path,
+                          const std::function<Bytes(const std::filesystem::path&)>& create_content,
+                          ExistingFile existing_file, FileOwner owner);
+// As WriteDurableFile() with kRefuse, but with the modes 0644 and 0755, whatever the umask.
+Result<> CreatePublicFile(const std::filesystem::path& path, ByteView content);
+
+// Returns the creation time of the file's inode in Unix nanoseconds, or 0 if it is unknown.
+uint64_t GetBirthTime(const std::filesystem::path& path);
 
 // Fails if the file is larger than `max_size` bytes.
 Result<Bytes> ReadBoundedFile(const std::filesystem::path& path, size_t max_size);

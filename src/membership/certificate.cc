@@ -15,6 +15,7 @@ constexpr std::string_view kCertificateLabel = "vantage certificate";
 // Tags of a certificate's extensions.
 constexpr uint8_t kNotRenewableTag = 1;
 constexpr uint8_t kInvitationUseTag = 2;
+constexpr uint8_t kFormerSignersTag = 3;
 
 Bytes EncodeSignedFields(const IntermediateCertificate& intermediate) {
   Bytes encoded;
@@ -37,6 +38,11 @@ Extensions CollectExtensions(const CertificateClaims& claims) {
     writer.WriteU64(claims.invitation_use->invitation_id);
     writer.WriteU16(claims.invitation_use->index);
   }
+  for (const FormerSigner& signer : claims.former_signers) {
+    ByteWriter writer(extensions[kFormerSignersTag]);
+    writer.WriteU64(static_cast<uint64_t>(signer.office));
+    WriteWallTime(writer, signer.issued_at);
+  }
   return extensions;
 }
 
@@ -46,6 +52,11 @@ void ReadClaimExtensions(ByteReader& reader, SignedFormat format, CertificateCla
                 [&](ByteReader&) { claims.is_renewable = false; });
   TakeExtension(reader, claims.unknown_extensions, kInvitationUseTag, [&](ByteReader& value) {
     claims.invitation_use = {.invitation_id = value.ReadU64(), .index = value.ReadU16()};
+  });
+  TakeExtension(reader, claims.unknown_extensions, kFormerSignersTag, [&](ByteReader& value) {
+    do {
+      claims.former_signers.push_back({NodeId{value.ReadU64()}, ReadWallTime(value)});
+    } while (value.IsValid() && !value.IsEmpty());
   });
 }
 
@@ -180,6 +191,13 @@ Bytes Certificate::Encode() const {
   Bytes encoded = EncodeSignedFields(*this);
   ByteWriter(encoded).WriteBytes(signature);
   return encoded;
+}
+
+bool Certificate::DependsOnOffice(std::string_view office) const {
+  return (intermediate && intermediate->name == office) ||
+         std::ranges::any_of(former_signers, [&](const FormerSigner& signer) {
+           return signer.office == GetNodeId(office);
+         });
 }
 
 Result<> Certificate::VerifyChain(const VerifyingKey& ca_key, VerificationCache& cache) const {

@@ -65,6 +65,18 @@ struct InvitationUse {
   auto operator<=>(const InvitationUse&) const = default;
 };
 
+// An office that signed an earlier certificate of a member.
+struct FormerSigner {
+  // As many as fit into a certificate's extensions.
+  static constexpr size_t kMaxCount = 3;
+
+  NodeId office{};
+  // Of the office's intermediate.
+  WallTime issued_at;
+
+  bool operator==(const FormerSigner&) const = default;
+};
+
 // The statement that a certificate makes.
 struct CertificateClaims {
   std::string name;
@@ -78,6 +90,8 @@ struct CertificateClaims {
   // If false, `expires_at` is final, and it also ends live links and sessions.
   bool is_renewable = true;
   std::optional<InvitationUse> invitation_use;
+  // The revocation of any of them revokes this certificate, as that of its intermediate does.
+  std::vector<FormerSigner> former_signers;
   Extensions unknown_extensions;
 
   // True if `other` differs at most by what a renewal changes.
@@ -99,6 +113,8 @@ struct Certificate : CertificateClaims {
   Bytes Encode() const;
 
   NodeId GetId() const { return GetNodeId(name); }
+  // True if the intermediate of `office` signed this certificate, or is a former signer.
+  bool DependsOnOffice(std::string_view office) const;
   // Fails with kDenied unless the signatures lead to `ca_key`.
   Result<> VerifyChain(const VerifyingKey& ca_key, VerificationCache& cache) const;
   // Fails with kDenied if this certificate or its intermediate has expired.

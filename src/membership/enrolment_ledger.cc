@@ -1,23 +1,20 @@
 #include "membership/enrolment_ledger.h"
 
 #include <algorithm>
-#include <tuple>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "membership/common_fields.h"
 
 namespace vantage {
 namespace {
 
-bool IsPastRetention(const Invitation& invitation, WallTime now) {
-  return invitation.terms.expires_at + EnrolmentLedger::kRetentionPeriod < now;
-}
-
 // Of two versions of an entry, the one with the higher rank, and then fingerprint, is kept.
 int64_t GetRank(const LedgerEntry& entry) {
   if (const auto* invitation = std::get_if<Invitation>(&entry)) {
     return invitation->is_cancelled ? 1 : 0;
   }
-  return std::get<Certificate>(entry).expires_at.time_since_epoch().count();
+  const auto* certificate = std::get_if<Certificate>(&entry);
+  return certificate != nullptr ? certificate->expires_at.time_since_epoch().count() : INT64_MAX;
 }
 
 // Lists the fingerprints in `index` whose key is in [`first`, `last`].
@@ -30,6 +27,26 @@ std::vector<uint64_t> ListFingerprints(const std::set<std::pair<Key, uint64_t>>&
     fingerprints.push_back(entry->second);
   }
   return fingerprints;
+}
+
+// Several offices may answer one request, so a later expiry does not show which certificate a home
+// holds. Its record does, unless `certificate` renews the record's. Without a record, only a move
+// from a retired signer does.
+bool MayBeInUse(const Certificate& certificate, const std::vector<Certificate>& alternatives,
+                const MemberStore& members) {
+  const RevocationSet& revocations = members.GetRevocations();
+  const auto is_move = [&](const Certificate& other) {
+    return other.IsSameEnrolment(certificate) && other.expires_at != certificate.expires_at &&
+           revocations.HasRetiredSigner(certificate) && !revocations.HasRetiredSigner(other);
+  };
+  if (const MemberRecordPtr record = members.FindRecord(certificate.name);
+      record && record->GetCertificate().key == certificate.key) {
+    const Certificate& held = record->GetCertificate();
+    return held.IsSameEnrolment(certificate) && !is_move(held) &&
+           (held.intermediate == certificate.intermediate ||
+            held.expires_at < certificate.expires_at);
+  }
+  return std::ranges::none_of(alternatives, is_move);
 }
 
 }  // namespace
@@ -50,15 +67,22 @@ Result<LedgerEntry> DecodeLedgerEntry(ByteView encoded) {
   if (type == 1) {
     return Invitation::Decode(reader.ReadRemaining());
   }
+  if (type == 2) {
+    return Withdrawal::Decode(reader.ReadRemaining());
+  }
   return MakeError(ErrorCode::kInvalidArgument, "unsupported ledger entry: type={}", type);
+}
+
+const Certificate& GetCertificate(const LedgerEntry& entry) {
+  const auto* withdrawal = std::get_if<Withdrawal>(&entry);
+  return withdrawal != nullptr ? withdrawal->certificate : std::get<Certificate>(entry);
 }
 
 Result<bool> EnrolmentLedger::Insert(const LedgerEntry& entry, WallTime now) {
   Bytes encoded = EncodeLedgerEntry(entry);
   const uint64_t fingerprint = ComputeFingerprint(encoded);
   const auto* invitation = std::get_if<Invitation>(&entry);
-  if (entries_.contains(fingerprint) ||
-      (invitation != nullptr && IsPastRetention(*invitation, now))) {
+  if (entries_.contains(fingerprint) || (invitation != nullptr && IsRemovable(*invitation, now))) {
     return false;
   }
   if (const auto previous =
@@ -69,9 +93,9 @@ Result<bool> EnrolmentLedger::Insert(const LedgerEntry& entry, WallTime now) {
     }
     RemoveEntry(*previous);
   }
-  if (entries_.size() >= kMaxSize) {
+  if (entries_.size() >= max_size_) {
     return MakeError(ErrorCode::kOverloaded, "too many members and invitations: max_count={}",
-                     kMaxSize);
+                     max_size_);
   }
   IndexEntry(fingerprint, entry, true);
   entries_.emplace(fingerprint, std::move(encoded));
@@ -80,7 +104,7 @@ Result<bool> EnrolmentLedger::Insert(const LedgerEntry& entry, WallTime now) {
 
 void EnrolmentLedger::RemoveExpiredInvitations(WallTime now) {
   for (const uint64_t fingerprint : ListFingerprints<uint64_t>(invitations_, 0, UINT64_MAX)) {
-    if (IsPastRetention(std::get<Invitation>(GetEntry(fingerprint)), now)) {
+    if (IsRemovable(std::get<Invitation>(GetEntry(fingerprint)), now)) {
       RemoveEntry(fingerprint);
     }
   }
@@ -100,52 +124,76 @@ std::vector<Invitation> EnrolmentLedger::ListInvitations() const {
   return invitations;
 }
 
-std::vector<Certificate> EnrolmentLedger::ListCertificates(std::string_view name) const {
-  const NodeId id = GetNodeId(name);
-  std::vector<Certificate> certificates;
-  for (const uint64_t fingerprint : ListFingerprints(names_, id, id)) {
-    certificates.push_back(std::get<Certificate>(GetEntry(fingerprint)));
-  }
-  return certificates;
+std::vector<Certificate> EnrolmentLedger::ListCertificates() const {
+  return GetCertificates(ListFingerprints(names_, NodeId{0}, NodeId{UINT64_MAX}));
 }
 
-std::vector<Certificate> EnrolmentLedger::ListUses(uint64_t invitation_id,
-                                                   uint16_t min_index) const {
-  std::vector<Certificate> certificates;
-  for (const uint64_t fingerprint : ListFingerprints<InvitationUse>(
-           uses_, {invitation_id, min_index}, {invitation_id, UINT16_MAX})) {
-    certificates.push_back(std::get<Certificate>(GetEntry(fingerprint)));
-  }
-  return certificates;
+std::vector<Certificate> EnrolmentLedger::ListCertificates(NodeId member) const {
+  return GetCertificates(ListNameFingerprints(member));
 }
 
-uint32_t EnrolmentLedger::GetUseCount(uint64_t invitation_id) const {
+std::vector<Certificate> EnrolmentLedger::ListUses(uint64_t invitation_id) const {
+  return GetCertificates(ListUseFingerprints(invitation_id));
+}
+
+std::vector<uint64_t> EnrolmentLedger::ListNameFingerprints(NodeId member) const {
+  return ListFingerprints(names_, member, member);
+}
+
+std::vector<uint64_t> EnrolmentLedger::ListUseFingerprints(uint64_t invitation_id,
+                                                           uint16_t min_index) const {
+  return ListFingerprints<InvitationUse>(uses_, {invitation_id, min_index},
+                                         {invitation_id, UINT16_MAX});
+}
+
+uint64_t EnrolmentLedger::GetUseDigest(uint64_t invitation_id, uint16_t end_index) const {
+  uint64_t digest = 0;
+  const auto end = uses_.lower_bound({{invitation_id, end_index}, 0});
+  for (auto use = uses_.lower_bound({{invitation_id, 0}, 0}); use != end; ++use) {
+    digest ^= use->second;
+  }
+  return digest;
+}
+
+uint32_t EnrolmentLedger::GetNextUseIndex(uint64_t invitation_id) const {
   const auto end = uses_.upper_bound({{invitation_id, UINT16_MAX}, UINT64_MAX});
   const bool is_used = end != uses_.begin() && std::prev(end)->first.invitation_id == invitation_id;
   return is_used ? std::prev(end)->first.index + 1 : 0;
 }
 
-size_t EnrolmentLedger::CountDependentHomes(std::string_view office,
-                                            const RevocationSet& revocations) const {
-  std::map<NodeId, std::tuple<WallTime, WallTime, bool>> latest;
-  for (const auto& [id, fingerprint] : names_) {
-    const auto certificate = std::get<Certificate>(GetEntry(fingerprint));
-    const bool is_dependent = certificate.role == Role::kHome && certificate.intermediate &&
-                              certificate.intermediate->name == office &&
-                              !revocations.IsRevoked(certificate);
-    latest[id] = std::max(latest[id],
-                          std::tuple(certificate.issued_at, certificate.expires_at, is_dependent));
+uint32_t EnrolmentLedger::GetUseCount(uint64_t invitation_id) const {
+  boost::unordered_flat_set<Sha256Digest> machines;
+  uint32_t missing_count = 0;
+  uint32_t next_index = 0;
+  for (auto use = uses_.lower_bound({{invitation_id, 0}, 0});
+       use != uses_.end() && use->first.invitation_id == invitation_id; ++use) {
+    missing_count += std::max<uint32_t>(use->first.index, next_index) - next_index;
+    next_index = use->first.index + 1;
+    if (const auto machine = machines_.find(use->second); machine != machines_.end()) {
+      machines.insert(machine->second);
+    }
   }
-  return std::ranges::count_if(latest,
-                               [](const auto& entry) { return std::get<bool>(entry.second); });
+  return static_cast<uint32_t>(machines.size()) + missing_count;
+}
+
+size_t EnrolmentLedger::CountDependentHomes(std::string_view office,
+                                            const MemberStore& members) const {
+  std::set<std::string> homes;
+  for (const Certificate& certificate : ListCertificates()) {
+    if (certificate.role == Role::kHome && certificate.DependsOnOffice(office) &&
+        !members.GetRevocations().IsRevoked(certificate) &&
+        MayBeInUse(certificate, ListCertificates(certificate.name), members)) {
+      homes.insert(certificate.name);
+    }
+  }
+  return homes.size();
 }
 
 std::optional<uint64_t> EnrolmentLedger::FindVersion(const Certificate& certificate) const {
-  const NodeId id = certificate.GetId();
-  for (const uint64_t fingerprint : ListFingerprints(names_, id, id)) {
-    const auto other = std::get<Certificate>(GetEntry(fingerprint));
-    if (other.key == certificate.key && other.issued_at == certificate.issued_at &&
-        other.invitation_use == certificate.invitation_use) {
+  for (const uint64_t fingerprint : ListNameFingerprints(certificate.GetId())) {
+    const LedgerEntry entry = GetEntry(fingerprint);
+    if (const Certificate& other = GetCertificate(entry);
+        other.IsSameEnrolment(certificate) && other.intermediate == certificate.intermediate) {
       return fingerprint;
     }
   }
@@ -160,6 +208,21 @@ std::optional<uint64_t> EnrolmentLedger::FindVersion(const Invitation& invitatio
 
 LedgerEntry EnrolmentLedger::GetEntry(uint64_t fingerprint) const {
   return DecodeLedgerEntry(entries_.at(fingerprint)).value();
+}
+
+std::vector<Certificate> EnrolmentLedger::GetCertificates(
+    const std::vector<uint64_t>& fingerprints) const {
+  std::vector<Certificate> certificates;
+  for (const uint64_t fingerprint : fingerprints) {
+    if (LedgerEntry entry = GetEntry(fingerprint); std::holds_alternative<Certificate>(entry)) {
+      certificates.push_back(std::get<Certificate>(std::move(entry)));
+    }
+  }
+  return certificates;
+}
+
+bool EnrolmentLedger::IsRemovable(const Invitation& invitation, WallTime now) const {
+  return 2 * entries_.size() >= max_size_ && invitation.terms.expires_at + kRetentionPeriod < now;
 }
 
 void EnrolmentLedger::RemoveEntry(uint64_t fingerprint) {
@@ -180,10 +243,21 @@ void EnrolmentLedger::IndexEntry(uint64_t fingerprint, const LedgerEntry& entry,
     update_index(invitations_, invitation->id);
     return;
   }
-  const auto& certificate = std::get<Certificate>(entry);
+  const Certificate& certificate = GetCertificate(entry);
   update_index(names_, certificate.GetId());
   if (certificate.invitation_use) {
     update_index(uses_, *certificate.invitation_use);
+  }
+  machines_.erase(fingerprint);
+  office_certificates_.erase({certificate.GetId(), fingerprint});
+  if (!is_present || std::holds_alternative<Withdrawal>(entry)) {
+    return;
+  }
+  if (certificate.invitation_use) {
+    machines_[fingerprint] = ComputeSha256({certificate.key.bytes, AsBytes(certificate.name)});
+  }
+  if (certificate.role == Role::kOffice) {
+    office_certificates_[{certificate.GetId(), fingerprint}] = certificate;
   }
 }
 

@@ -10,41 +10,65 @@
 #include <vector>
 
 #include "membership/invitation.h"
-#include "membership/revocation.h"
+#include "membership/member_store.h"
+#include "membership/withdrawal.h"
 
 namespace vantage {
 
 // The index of an alternative is the first byte of its encoding: append only.
-using LedgerEntry = std::variant<Certificate, Invitation>;
+using LedgerEntry = std::variant<Certificate, Invitation, Withdrawal>;
 
 Bytes EncodeLedgerEntry(const LedgerEntry& entry);
 // Verifies no signature.
 Result<LedgerEntry> DecodeLedgerEntry(ByteView encoded);
+// `entry` is a certificate or a withdrawal.
+const Certificate& GetCertificate(const LedgerEntry& entry);
 
-// What the offices know about enrolment: the invitations, and the latest certificate of every
-// machine that has joined or run. A certificate both reserves its name and records the use of a
-// token, so it is never removed. The content does not depend on the order of insertion, so replicas
-// converge. Performs no I/O.
+// What the offices know about enrolment: the invitations, and each signer's latest certificate for
+// every machine that has joined or run. A certificate both reserves its name and records the use of
+// a token, so only its withdrawal removes it. The content does not depend on the order of
+// insertion, so replicas converge. Performs no I/O.
 class EnrolmentLedger {
  public:
   static constexpr size_t kMaxSize = 262'144;
-  // An expired invitation stays this long, so that its holder is told that it expired.
+  // An expired invitation stays at least this long, so that its holder is told that it expired.
   static constexpr std::chrono::days kRetentionPeriod{30};
 
-  // Stores a verified entry. A cancelled invitation replaces the original, and a renewed
-  // certificate its predecessor. Returns false if nothing changes. Fails if the ledger is full.
+  explicit EnrolmentLedger(size_t max_size = kMaxSize) : max_size_(max_size) {}
+
+  // Stores a verified entry. A cancelled invitation replaces the original, and a withdrawal or a
+  // renewal by the same signer replaces a certificate. Returns false if nothing changes. Fails if
+  // the ledger is full.
   Result<bool> Insert(const LedgerEntry& entry, WallTime now);
+  // `now` may be wrong, so this does nothing until the ledger is half full.
   void RemoveExpiredInvitations(WallTime now);
 
   std::optional<Invitation> FindInvitation(uint64_t id) const;
   std::vector<Invitation> ListInvitations() const;
-  std::vector<Certificate> ListCertificates(std::string_view name) const;
-  // Lists the certificates of an invitation whose use index is at least `min_index`, in that order.
-  std::vector<Certificate> ListUses(uint64_t invitation_id, uint16_t min_index = 0) const;
-  // One more than the highest use index, so it is right even if earlier uses are missing.
+  // Each of these lists omits the withdrawn certificates.
+  std::vector<Certificate> ListCertificates() const;
+  std::vector<Certificate> ListCertificates(NodeId member) const;
+  std::vector<Certificate> ListCertificates(std::string_view name) const {
+    return ListCertificates(GetNodeId(name));
+  }
+  std::vector<Certificate> ListUses(uint64_t invitation_id) const;
+  // Keyed by the office and the fingerprint.
+  const std::map<std::pair<NodeId, uint64_t>, Certificate>& GetOfficeCertificates() const {
+    return office_certificates_;
+  }
+
+  // These lists include the withdrawals. The uses are in the order of their index.
+  std::vector<uint64_t> ListNameFingerprints(NodeId member) const;
+  std::vector<uint64_t> ListUseFingerprints(uint64_t invitation_id, uint16_t min_index = 0) const;
+  // The XOR of the fingerprints of the uses whose index is below `end_index`.
+  uint64_t GetUseDigest(uint64_t invitation_id, uint16_t end_index) const;
+  // One more than the highest use index.
+  uint32_t GetNextUseIndex(uint64_t invitation_id) const;
+  // Counts the machines with a certificate of the invitation, and one for each lower use index
+  // that has no entry.
   uint32_t GetUseCount(uint64_t invitation_id) const;
-  // Counts the unrevoked homes whose latest certificate the intermediate of `office` signed.
-  size_t CountDependentHomes(std::string_view office, const RevocationSet& revocations) const;
+  // Counts the unrevoked homes that may hold a certificate that depends on `office`.
+  size_t CountDependentHomes(std::string_view office, const MemberStore& members) const;
 
   // The encoded entries, by their ComputeFingerprint().
   const std::map<uint64_t, Bytes>& GetEntries() const { return entries_; }
@@ -54,8 +78,13 @@ class EnrolmentLedger {
  private:
   // Each returns the fingerprint of the entry that its argument is a version of.
   std::optional<uint64_t> FindVersion(const Certificate& certificate) const;
+  std::optional<uint64_t> FindVersion(const Withdrawal& withdrawal) const {
+    return FindVersion(withdrawal.certificate);
+  }
   std::optional<uint64_t> FindVersion(const Invitation& invitation) const;
   LedgerEntry GetEntry(uint64_t fingerprint) const;
+  std::vector<Certificate> GetCertificates(const std::vector<uint64_t>& fingerprints) const;
+  bool IsRemovable(const Invitation& invitation, WallTime now) const;
   void RemoveEntry(uint64_t fingerprint);
   // Adds `entry` to the indexes and the digest, or removes it.
   void IndexEntry(uint64_t fingerprint, const LedgerEntry& entry, bool is_present);
@@ -64,10 +93,14 @@ class EnrolmentLedger {
   template <typename Key>
   using Index = std::set<std::pair<Key, uint64_t>>;
 
+  size_t max_size_;
   std::map<uint64_t, Bytes> entries_;
   Index<uint64_t> invitations_;
   Index<NodeId> names_;
   Index<InvitationUse> uses_;
+  // Maps the fingerprint of each use that is not withdrawn to a hash of its name and key.
+  boost::unordered_flat_map<uint64_t, Sha256Digest> machines_;
+  std::map<std::pair<NodeId, uint64_t>, Certificate> office_certificates_;
   uint64_t digest_ = 0;
 };
 

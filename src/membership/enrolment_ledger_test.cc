@@ -20,6 +20,7 @@ class EnrolmentLedgerTest : public testing::Test {
   }
 
   TestAuthority authority_;
+  MemberStore members_{authority_.GetCaKey(), std::make_shared<VerificationCache>()};
   Issuer london_ = authority_.CreateIntermediate("london");
   Issuer paris_ = authority_.CreateIntermediate("paris");
   Invitation invitation_ = Invitation::Sign(london_, {.id = kId, .office = "london"});
@@ -28,9 +29,17 @@ class EnrolmentLedgerTest : public testing::Test {
 TEST_F(EnrolmentLedgerTest, ContentDoesNotDependOnTheOrderOfInsertion) {
   Invitation cancelled = invitation_;
   cancelled.is_cancelled = true;
-  std::vector<LedgerEntry> entries = {
-      invitation_, Invitation::Sign(paris_, cancelled), SignUse(london_, "moved", 0, WallTime(1h)),
-      SignUse(paris_, "moved", 0, WallTime(2h)), SignUse(london_, "remaining", 4, WallTime(1h))};
+  const Certificate refused = SignUse(paris_, "refused", 1, WallTime(1h));
+  std::vector<LedgerEntry> entries = {invitation_,
+                                      Invitation::Sign(paris_, cancelled),
+                                      SignUse(london_, "moved", 0, WallTime(1h)),
+                                      SignUse(paris_, "moved", 0, WallTime(2h)),
+                                      SignUse(london_, "remaining", 4, WallTime(1h)),
+                                      SignUse(london_, "remaining", 4, WallTime(2h)),
+                                      refused,
+                                      Withdrawal::Sign(paris_, refused)};
+  ASSERT_TRUE(members_.AddRevocation(
+      Revocation::Sign(authority_.GetRoot(), {.name = "london", .is_retirement = true})->Encode()));
   SeededRandom random(1);
   std::set<uint64_t> digests;
   for (int order_count = 0; order_count < 20; ++order_count) {
@@ -40,18 +49,35 @@ TEST_F(EnrolmentLedgerTest, ContentDoesNotDependOnTheOrderOfInsertion) {
       ASSERT_TRUE(ledger.Insert(entry, {}));
     }
     digests.insert(ledger.GetDigest());
-    EXPECT_EQ(ledger.GetEntries().size(), 3);
+    EXPECT_EQ(ledger.GetEntries().size(), 5);
     EXPECT_TRUE(ledger.ListInvitations().at(0).is_cancelled);
-    EXPECT_EQ(ledger.GetUseCount(kId), 5);
+    EXPECT_EQ(ledger.GetUseCount(kId), 4);
     EXPECT_EQ(ledger.GetUseCount(kId + 1), 0);
-    EXPECT_EQ(ledger.CountDependentHomes("london", {}), 1);
+    EXPECT_EQ(ledger.CountDependentHomes("london", members_), 1);
   }
   EXPECT_EQ(digests.size(), 1);
 }
 
-TEST_F(EnrolmentLedgerTest, InvitationIsForgottenAfterItsRetentionButItsNamesAreNot) {
-  const WallTime end(EnrolmentLedger::kRetentionPeriod);
+TEST_F(EnrolmentLedgerTest, RequestThatTwoOfficesSignIsOneUseAndDependsOnBoth) {
   EnrolmentLedger ledger;
+  ASSERT_TRUE(ledger.Insert(SignUse(london_, "home", 0, WallTime(1h)), {}) &&
+              ledger.Insert(SignUse(paris_, "home", 0, WallTime(1h)), {}));
+  EXPECT_EQ(ledger.GetUseCount(kId), 1);
+  EXPECT_EQ(ledger.CountDependentHomes("london", members_), 1);
+  EXPECT_EQ(ledger.CountDependentHomes("paris", members_), 1);
+}
+
+TEST_F(EnrolmentLedgerTest, OnlyItsSignerWithdrawsACertificate) {
+  const Certificate use = SignUse(london_, "home", 0, WallTime(1h));
+  EXPECT_TRUE(
+      Withdrawal::Sign(london_, use).VerifyChain(authority_.GetCaKey(), members_.GetCache()));
+  EXPECT_FALSE(
+      Withdrawal::Sign(paris_, use).VerifyChain(authority_.GetCaKey(), members_.GetCache()));
+}
+
+TEST_F(EnrolmentLedgerTest, HalfFullLedgerForgetsAnInvitationAfterItsRetentionButNotItsNames) {
+  const WallTime end(EnrolmentLedger::kRetentionPeriod);
+  EnrolmentLedger ledger(2);
   ASSERT_TRUE(ledger.Insert(invitation_, {}) && ledger.Insert(SignUse(london_, "farm", 0, {}), {}));
   ledger.RemoveExpiredInvitations(end);
   EXPECT_TRUE(ledger.FindInvitation(kId));

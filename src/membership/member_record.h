@@ -26,6 +26,8 @@ inline constexpr size_t kMaxSoftwareVersionSize = 32;
 enum class Feature : uint8_t {
   // An office that holds an intermediate key.
   kSignsCertificates = 0,
+  // Such an office hands out only certificates that it signed, so others may withdraw theirs.
+  kSupportsWithdrawals = 1,
 };
 
 constexpr uint64_t GetFeatureMask(Feature feature) {

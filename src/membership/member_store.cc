@@ -81,7 +81,7 @@ Result<bool> MemberStore::AddRevocation(ByteView encoded) {
     // Comparing names first avoids a lookup in the revocation set for every record.
     RemoveRecordsIf([&](const Certificate& certificate) {
       return (certificate.name == revocation->name ||
-              (certificate.intermediate && certificate.intermediate->name == revocation->name)) &&
+              certificate.DependsOnOffice(revocation->name)) &&
              revocations_.IsRevoked(certificate);
     });
     for (const RevocationCallback& callback : revocation_callbacks_) {

@@ -101,8 +101,19 @@ Result<bool> RevocationSet::Insert(Revocation revocation) {
 const Revocation* RevocationSet::FindRevocation(const Certificate& certificate) const {
   const Revocation* revocation =
       FindRevocation(certificate.name, certificate.issued_at, &LatestEntries::by_any_issuer);
+  for (const FormerSigner& signer : certificate.former_signers) {
+    if (revocation == nullptr) {
+      revocation = FindRevocation(signer, &LatestEntries::by_root);
+    }
+  }
   return revocation != nullptr ? revocation
                                : FindRevocation(certificate.intermediate, &LatestEntries::by_root);
+}
+
+bool RevocationSet::HasRetiredSigner(const Certificate& certificate) const {
+  return IsRetired(certificate.intermediate) ||
+         std::ranges::any_of(certificate.former_signers,
+                             [this](const FormerSigner& signer) { return IsRetired(signer); });
 }
 
 WallTime RevocationSet::GetNextIssueTime(const std::string& name, WallTime now) const {
@@ -126,11 +137,17 @@ const Revocation* RevocationSet::FindRevocation(
   return intermediate ? FindRevocation(intermediate->name, intermediate->issued_at, kind) : nullptr;
 }
 
+const Revocation* RevocationSet::FindRevocation(const FormerSigner& signer, EntryKind kind) const {
+  const auto name = names_.find(signer.office);
+  return name != names_.end() ? FindRevocation(name->second, signer.issued_at, kind) : nullptr;
+}
+
 void RevocationSet::IndexEntry(uint64_t fingerprint, const Revocation& revocation) {
   digest_ ^= fingerprint;
   const auto update_latest = [&](EntryKind kind) {
     if (FindRevocation(revocation.name, revocation.issued_until, kind) == nullptr) {
       latest_entries_[revocation.name].*kind = fingerprint;
+      names_.try_emplace(GetNodeId(revocation.name), revocation.name);
     }
   };
   if (!revocation.is_retirement) {

@@ -70,10 +70,15 @@ class RevocationSet {
   bool IsRetired(const std::optional<IntermediateCertificate>& intermediate) const {
     return FindRevocation(intermediate, &LatestEntries::retirement) != nullptr;
   }
+  bool IsRetired(const FormerSigner& signer) const {
+    return FindRevocation(signer, &LatestEntries::retirement) != nullptr;
+  }
+  // True if the intermediate or a former signer of `certificate` is retired.
+  bool HasRetiredSigner(const Certificate& certificate) const;
   bool HasRevokedName(const std::string& name) const {
     return FindRevocation(name, WallTime(), &LatestEntries::by_any_issuer) != nullptr;
   }
-  // Returns an entry that revokes `certificate` or its intermediate, or null.
+  // Returns an entry that revokes `certificate`, its intermediate or a former signer, or null.
   const Revocation* FindRevocation(const Certificate& certificate) const;
   // Returns the earliest `issued_at` from `now` on that no revocation of `name` covers.
   WallTime GetNextIssueTime(const std::string& name, WallTime now) const;
@@ -96,11 +101,14 @@ class RevocationSet {
                                    EntryKind kind) const;
   const Revocation* FindRevocation(const std::optional<IntermediateCertificate>& intermediate,
                                    EntryKind kind) const;
+  const Revocation* FindRevocation(const FormerSigner& signer, EntryKind kind) const;
   void IndexEntry(uint64_t fingerprint, const Revocation& revocation);
   void RemoveEntriesOfRevokedSigners();
 
   std::map<uint64_t, Revocation> entries_;
   std::map<std::string, LatestEntries> latest_entries_;
+  // The keys of `latest_entries_`.
+  std::map<NodeId, std::string> names_;
   // The offices whose intermediates signed an entry.
   std::set<std::string> signers_;
   size_t delegated_count_ = 0;

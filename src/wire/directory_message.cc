@@ -49,20 +49,24 @@ struct FieldList<ListedMember> {
 
 template <>
 struct FieldList<MemberListResponse> {
-  static void Visit(auto& codec, auto& response) { codec(response.members); }
+  static void Visit(auto& codec, auto& response) {
+    codec(response.members, response.is_incomplete);
+  }
 };
 
 template <>
 struct FieldList<LedgerRequest> {
   static void Visit(auto& codec, auto& request) {
-    codec(request.entry, request.invitation_id, request.min_use_index, request.name);
+    codec(request.entry, request.invitation_id, request.min_use_index, request.name,
+          request.use_fingerprints, request.earlier_use_digest, request.office_digest);
   }
 };
 
 template <>
 struct FieldList<LedgerResponse> {
   static void Visit(auto& codec, auto& response) {
-    codec(response.is_saved, response.is_current, response.entries);
+    codec(response.is_saved, response.is_current, response.entries, response.has_more_uses,
+          response.has_pending_claim, response.wall_time);
   }
 };
 
@@ -75,7 +79,7 @@ template <>
 struct FieldList<NameResponse> {
   static void Visit(auto& codec, auto& response) {
     codec(response.has_intact_ledger, response.has_unrevoked_certificate, response.latest_issued_at,
-          response.dependent_home_count);
+          response.dependent_home_count, response.offices);
   }
 };
 

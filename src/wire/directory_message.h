@@ -87,6 +87,8 @@ struct ListedMember {
 
 struct MemberListResponse {
   std::vector<ListedMember> members;
+  // The responder has not caught up, so it may not know every member.
+  bool is_incomplete = false;
 
   bool operator==(const MemberListResponse&) const = default;
 };
@@ -98,6 +100,13 @@ struct LedgerRequest {
   uint64_t invitation_id = 0;
   uint16_t min_use_index = 0;
   std::string name;
+  // The requester's uses from `min_use_index` on, which the response omits.
+  std::vector<uint64_t> use_fingerprints;
+  // The XOR of the fingerprints of the requester's earlier uses.
+  uint64_t earlier_use_digest = 0;
+  // The XOR of the IDs of the requester's offices. If the responder's differs, it adds the
+  // certificates of its own.
+  uint64_t office_digest = 0;
 
   bool operator==(const LedgerRequest&) const = default;
 };
@@ -108,6 +117,12 @@ struct LedgerResponse {
   // False if the responder may have forgotten entries that it once stored.
   bool is_current = false;
   std::vector<Bytes> entries;
+  // The responder may hold uses that neither side has listed: the requester asks again for all.
+  bool has_more_uses = false;
+  // The responder has signed a certificate of the invitation or the name that it may withdraw.
+  bool has_pending_claim = false;
+  // Zero from release 0.2.0.
+  WallTime wall_time;
 
   bool operator==(const LedgerResponse&) const = default;
 };
@@ -126,6 +141,8 @@ struct NameResponse {
   WallTime latest_issued_at;
   // The homes whose certificate the name's intermediate signed.
   uint32_t dependent_home_count = 0;
+  // Encoded certificates of the mesh's offices.
+  std::vector<Bytes> offices;
 
   bool operator==(const NameResponse&) const = default;
 };

@@ -5,10 +5,11 @@ import shutil
 import signal
 import time
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster import connect, format_address, run_vantage, wait_until
-from members import copy_disk, invite, join, restart_with_disk
+from members import copy_disk, invite, join, open_stream, restart_with_disk
 from servers import echo, exchange, receive_until_end
 
 
@@ -94,14 +95,49 @@ def test_explicit_lifetime_ends_access_and_open_streams(cluster, office, start_s
     assert "certificate expired" in contractor.get_status()["health"]
 
 
+def test_explicit_lifetime_ends_streams_to_the_member(cluster, office, home, start_server):
+    forward = home.add_forward("echo.contractor")
+    cluster.start()
+    contractor = cluster.add_node("contractor", "home", ["--lifetime", "12s"])
+    contractor.add_service("echo", start_server(echo))
+    contractor.start()
+    wait_until(lambda: exchange(forward) == (b"ping", "eof"), "the contractor serves")
+    with connect(forward) as connection:
+        connection.settimeout(25)
+        connection.sendall(b"ping")
+        assert receive_until_end(connection) == (b"ping", "reset")
+    for node in (home, office):
+        assert open_stream(node, "echo.contractor").stdout == ""
+
+
+def test_concurrent_commands_issue_one_first_office(cluster):
+    def issue_office(index):
+        return run_vantage("ca", "issue", "--dir", cluster.ca_directory, "--role", "office",
+                           "--name", f"office-{index}", "--out", cluster.directory / str(index))
+
+    with ThreadPoolExecutor(16) as pool:
+        results = list(pool.map(issue_office, range(16)))
+    assert sum("holds an intermediate key" in result.stdout for result in results) == 1
+
+
+def test_revoked_name_needs_a_token_for_that_name(cluster, office):
+    paris = cluster.add_node("paris", "office")
+    cluster.start()
+    token = invite(office, "--uses", "500")
+    paris.stop()
+    office.run("ca", "revoke", "--dir", cluster.ca_directory, "paris")
+    assert "was revoked" in join(cluster, token, "paris", expected_code=1, directory_name="new")[1]
+    join(cluster, invite(office, "--name", "paris"), "paris", directory_name="new")
+
+
 def test_name_stays_taken_across_a_restart_without_saved_records(cluster, office):
     farm = cluster.add_node("farm")
     cluster.start()
     farm.stop()
     token = invite(office)
-    disk = copy_disk(office)
-    disk.pop("records.state", None)
-    restart_with_disk(office, disk)
+    office.stop(signal.SIGKILL)
+    (office.state_directory / "records.state").unlink(missing_ok=True)
+    office.start(waits_until_ready=False)
     result = run_vantage("join", token, "--name", "farm", "--config",
                          cluster.directory / "elsewhere" / "node.toml", expected_code=1)
     assert "the name farm is taken" in result.stderr
@@ -111,7 +147,8 @@ def test_only_office_that_lost_its_names_enrols_after_an_override(cluster, offic
     (office.state_directory / "invitations.state").unlink()
     office.start()
     token = invite(office)
-    restart_with_disk(office, copy_disk(office))
+    office.stop(signal.SIGKILL)
+    office.start(waits_until_ready=False)
     assert "has not compared its invitations" in join(cluster, token, "farm", expected_code=1)[1]
     assert "enrols nobody" in office.get_status()["health"]
     office.run("force-ready")

@@ -27,7 +27,8 @@ def test_identities_records_and_revocations_of_0_1_0_stay_valid(upgraded_nodes, 
     home_forward, revoked_forward = (node.add_forward("echo.london") for node in (home, contractor))
     office.start()
     members = json.loads(office.run("members", "--json").stdout)["members"]
-    assert [member["name"] for member in members] == ["farm", "home-17", "london"]
+    assert [member["name"] for member in members] == [
+        "farm", "home-17", "intern", "laptop", "london"]
     home.start()
     contractor.start(waits_until_ready=False)
     assert exchange(home_forward) == (b"ping", "eof")

@@ -3,75 +3,125 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "directory_test_support.h"
 #include "enrolment/enrolment_server.h"
 
 namespace vantage::testbed {
 namespace {
 
-// Three signing offices. office-0 creates the tokens.
-class EnrolmentQuorumTest : public testing::Test {
- protected:
-  EnrolmentQuorumTest() { simulator.RunUntil(0s); }
+struct SigningOffice final : Application {
+  SigningOffice(const ProcessContext& context, const Identity& identity)
+      : server(context.runtime, identity, context.node.GetMembers(),
+               context.node.GetRouter().GetDirectory(),
+               context.node.GetRouter().GetLedgerClient()) {}
+
+  EnrolmentServer server;
+};
+
+// Every office signs. office-0 creates the tokens.
+class EnrolmentMesh {
+ public:
+  explicit EnrolmentMesh(int office_count = 3, uint64_t seed = 1)
+      : random(seed), scenario(MakeMesh(1, office_count)) {
+    simulator.SetPacketFilter([this](const NetworkPacket& packet) {
+      return isolated_nodes.contains(packet.source) == isolated_nodes.contains(packet.destination);
+    });
+    simulator.RunUntil(0s);
+  }
 
   void AddIntermediate(Identity& identity) {
     if (identity.certificate.role == Role::kOffice) {
       identity.issuer = authority.CreateIntermediate(identity.certificate.name);
       identities.emplace(identity.certificate.name, identity);
+      offices.push_back(identity.certificate.name);
     }
   }
-  // Also wakes the office. Its server does not survive a restart.
+  // Also wakes the office.
   EnrolmentServer& GetServer(const std::string& office) {
-    Router& router = WakeRouter(simulator, office);
-    return servers
-        .try_emplace(office, *runtimes.at(GetIndex(simulator, office)), identities.at(office),
-                     GetNode(simulator, office).GetMembers(), router.GetDirectory(),
-                     router.GetLedgerClient())
-        .first->second;
+    WakeRouter(simulator, office);
+    return dynamic_cast<SigningOffice&>(*simulator.FindApplication(GetIndex(simulator, office)))
+        .server;
   }
-  Secret CreateToken(uint32_t use_count) {
+  Result<Secret> TryCreateToken(uint32_t use_count) {
     const InvitationTerms terms{.expires_at = identities.at("office-0").certificate.expires_at,
                                 .max_use_count = use_count};
     return AwaitResult<Secret>(
-               simulator,
-               [&](auto callback) { GetServer("office-0").CreateInvitation(terms, callback); })
-        .value();
+        simulator, [&](auto callback) { GetServer("office-0").CreateInvitation(terms, callback); });
+  }
+  Secret CreateToken(uint32_t use_count) { return TryCreateToken(use_count).value(); }
+  JoinRequest CreateRequest(const Secret& secret, const std::string& name) {
+    return JoinRequest::Sign(
+        secret,
+        {.accepts_any_office = true, .name = name, .key = {random.DrawBytes<kPublicKeySize>()}});
+  }
+  void SendRequest(const std::string& office, const JoinRequest& request) {
+    GetServer(office).HandleRequest(request, [this, request](const CertificateReply& reply) {
+      outcomes.push_back(reply.certificate ? "granted" : reply.certificate.error().message);
+      if (reply.certificate) {
+        members.emplace(request.key, request);
+      } else if (reply.certificate.error().code == ErrorCode::kDenied) {
+        denied_keys.insert(request.key);
+      }
+    });
   }
   void StartJoin(const std::string& office, const Secret& secret, const std::string& name) {
-    const JoinRequest request{
-        .office = GetNodeId(office), .name = name, .key = {random.DrawBytes<kPublicKeySize>()}};
-    GetServer(office).HandleRequest(
-        JoinRequest::Sign(secret, request), [this](const CertificateReply& reply) {
-          outcomes.push_back(reply.certificate ? "granted" : reply.certificate.error().message);
-        });
+    SendRequest(office, CreateRequest(secret, name));
+  }
+  // Sends each request that has no final answer to a random office, within about 500 ms.
+  void RepeatRequests(const std::vector<JoinRequest>& requests) {
+    for (const JoinRequest& request : requests) {
+      if (!members.contains(request.key) && !denied_keys.contains(request.key)) {
+        SendRequest(offices[random() % offices.size()], request);
+      }
+      simulator.RunFor(random.DrawInterval(Duration(500ms) / std::ssize(requests)));
+    }
+  }
+  size_t CountMembers(const Secret& secret) const {
+    return std::ranges::count(members | std::views::values, GetInvitationId(secret),
+                              &JoinRequest::invitation_id);
   }
   std::vector<std::string> TakeOutcomes() {
     simulator.RunFor(10s);
     return std::exchange(outcomes, {});
   }
+  bool IsVoter(const std::string& office) {
+    return WakeRouter(simulator, office).GetDirectory().GetCatchUpMonitor().IsLedgerCurrent();
+  }
+  bool AreAllVoters() {
+    return std::ranges::all_of(offices, std::bind_front(&EnrolmentMesh::IsVoter, this));
+  }
+  void IsolateOffice(const std::string& office) { isolated_nodes = {GetIndex(simulator, office)}; }
 
-  SeededRandom random{1};
-  Scenario scenario = MakeMesh(1, 3);
+  SeededRandom random;
+  Scenario scenario;
   TestAuthority authority{scenario.seed};
   std::map<std::string, Identity> identities;
-  std::map<NodeIndex, Runtime*> runtimes;
+  std::vector<std::string> offices;
+  // One side of a partition.
+  std::set<NodeIndex> isolated_nodes;
+  std::vector<std::string> outcomes;
+  std::map<VerifyingKey, JoinRequest> members;
+  std::set<VerifyingKey> denied_keys;
   Simulator simulator{
       scenario,
       {.adjust_identity = [this](NodeIndex, Identity& identity) { AddIntermediate(identity); },
        .make_application =
            [this](const ProcessContext& context) {
-             runtimes[context.index] = &context.runtime;
-             return nullptr;
+             const auto identity = identities.find(scenario.nodes[context.index].name);
+             return identity == identities.end()
+                        ? nullptr
+                        : std::make_unique<SigningOffice>(context, identity->second);
            }}};
-  std::map<std::string, EnrolmentServer> servers;
-  std::vector<std::string> outcomes;
 };
+
+class EnrolmentQuorumTest : public testing::Test, public EnrolmentMesh {};
 
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-TEST_F(EnrolmentQuorumTest, ConcurrentJoinsNeverShareAUseOrAName) {
-  int granted_count = 0;
+TEST_F(EnrolmentQuorumTest, ExactlyOneOfTwoConcurrentJoinsGetsAUseOrAName) {
   for (int delay_ms = 0; delay_ms < 300; delay_ms += 20) {
     for (const bool has_same_name : {false, true}) {
       const Secret secret = CreateToken(has_same_name ? 10 : 1);
@@ -80,11 +130,9 @@ TEST_F(EnrolmentQuorumTest, ConcurrentJoinsNeverShareAUseOrAName) {
       simulator.RunFor(std::chrono::milliseconds(delay_ms));
       StartJoin("office-1", secret, has_same_name ? name : name + "-2");
       const auto count = std::ranges::count(TakeOutcomes(), "granted");
-      EXPECT_LE(count, 1) << name;
-      granted_count += static_cast<int>(count);
+      EXPECT_EQ(count, 1) << name;
     }
   }
-  EXPECT_GT(granted_count, 0);
 }
 
 TEST_F(EnrolmentQuorumTest, MajorityHonoursATokenWhoseOfficeIsDown) {
@@ -111,6 +159,136 @@ TEST_F(EnrolmentQuorumTest, MinorityRefusesAndSpendsNoUse) {
   StartJoin("office-0", secret, "second");
   EXPECT_THAT(TakeOutcomes(), ElementsAre("granted"));
 }
+
+TEST_F(EnrolmentQuorumTest, MinorityCreatesNoToken) {
+  IsolateOffice("office-0");
+  EXPECT_FALSE(TryCreateToken(1));
+}
+
+TEST_F(EnrolmentQuorumTest, JoinThatLosesItsMajorityLeavesNoClaim) {
+  const Secret secret = CreateToken(1);
+  StartJoin("office-0", secret, "member");
+  const EnrolmentLedger& ledger =
+      WakeRouter(simulator, "office-0").GetDirectory().GetReplica().GetLedger().Get();
+  ASSERT_TRUE(simulator.RunUntil([&] { return !ledger.ListCertificates("member").empty(); }, 3s));
+  IsolateOffice("office-0");
+  EXPECT_THAT(TakeOutcomes(), ElementsAre(HasSubstr("only 1 of 3 offices")));
+  isolated_nodes.clear();
+  simulator.RunFor(10s);
+  StartJoin("office-1", secret, "member");
+  EXPECT_THAT(TakeOutcomes(), ElementsAre("granted"));
+}
+
+TEST_F(EnrolmentQuorumTest, OfficeWithAnOldDiskDoesNotVoteAfterMeetingOneThatMissedAJoin) {
+  const Secret secret = CreateToken(1);
+  const NodeIndex restored = GetIndex(simulator, "office-0");
+  const DiskImage old_disk = simulator.GetDisk(restored);
+  IsolateOffice("office-2");
+  StartJoin("office-0", secret, "first");
+  ASSERT_THAT(TakeOutcomes(), ElementsAre("granted"));
+
+  IsolateOffice("office-1");
+  simulator.GetDisk(restored) = old_disk;
+  simulator.Restart(restored);
+  simulator.RunFor(30s);
+  StartJoin("office-2", secret, "second");
+  EXPECT_THAT(TakeOutcomes(), ElementsAre(HasSubstr("office-0 has not caught up")));
+  isolated_nodes.clear();
+  simulator.RunFor(30s);
+  StartJoin("office-0", secret, "second");
+  EXPECT_THAT(TakeOutcomes(), ElementsAre(HasSubstr("used up")));
+}
+
+TEST_F(EnrolmentQuorumTest, OfficeWithAWrongClockEnrolsNobody) {
+  const Secret secret = CreateToken(1);
+  simulator.StepWallClock(GetIndex(simulator, "office-0"), -48h);
+  StartJoin("office-0", secret, "first");
+  EXPECT_THAT(TakeOutcomes(), ElementsAre(HasSubstr("clock")));
+  EXPECT_FALSE(TryCreateToken(1));
+  StartJoin("office-1", secret, "first");
+  EXPECT_THAT(TakeOutcomes(), ElementsAre("granted"));
+}
+
+TEST_F(EnrolmentQuorumTest, RolloutThroughAllOfficesEnrolsExactlyTheTokensUses) {
+  constexpr int kUseCount = 100;
+  for (const int machine_count : {kUseCount, 2 * kUseCount}) {
+    const Secret secret = CreateToken(kUseCount);
+    std::vector<JoinRequest> requests(machine_count);
+    std::ranges::generate(requests,
+                          [&] { return CreateRequest(secret, fmt::format("home-{}", random())); });
+    for (int attempt = 0; attempt < 30; ++attempt) {
+      RepeatRequests(requests);
+    }
+    EXPECT_EQ(CountMembers(secret), kUseCount);
+    EXPECT_EQ(denied_keys.size(), machine_count - kUseCount);
+  }
+}
+
+TEST(EvenSplitTest, NeitherHalfEnrols) {
+  EnrolmentMesh mesh(2);
+  const Secret secret = mesh.CreateToken(2);
+  mesh.IsolateOffice("office-0");
+  for (const std::string& office : mesh.offices) {
+    mesh.StartJoin(office, secret, "member");
+    EXPECT_THAT(mesh.TakeOutcomes(), ElementsAre(HasSubstr("only 1 of 2 offices")));
+  }
+}
+
+// Changes the partition, or restarts an office. A disk is lost only while every office votes.
+// Of two offices, one without its disk and one that restarts would need `vantage force-ready`.
+void InjectRandomFault(EnrolmentMesh& mesh, std::map<NodeIndex, DiskImage>& backups) {
+  const NodeIndex office =
+      GetIndex(mesh.simulator, mesh.offices[mesh.random() % mesh.offices.size()]);
+  DiskImage& disk = mesh.simulator.GetDisk(office);
+  const uint64_t choice = mesh.random() % 8;
+  if (choice < 2) {
+    mesh.isolated_nodes.insert(office);
+  } else if (choice < 5) {
+    mesh.isolated_nodes.clear();
+    backups[office] = disk;
+  } else if (mesh.offices.size() > 2 || mesh.AreAllVoters()) {
+    if (choice > 5 && mesh.AreAllVoters()) {
+      disk = choice == 6 ? backups[office] : DiskImage();
+    }
+    mesh.simulator.Restart(office);
+  }
+}
+
+class RandomEnrolmentTest : public testing::TestWithParam<int> {};
+
+TEST_P(RandomEnrolmentTest, NoNameOrUseIsGivenTwice) {
+  constexpr size_t kUseCount = 3;
+  EnrolmentMesh mesh(2 + (GetParam() % 4), GetParam());
+  std::vector<Secret> secrets(20);
+  std::ranges::generate(secrets, [&] { return mesh.CreateToken(kUseCount); });
+  std::map<NodeIndex, DiskImage> backups;
+  for (size_t step = 0; step < 2 * secrets.size(); ++step) {
+    std::vector<JoinRequest> requests(5);
+    std::ranges::generate(requests, [&] {
+      return mesh.CreateRequest(secrets[((step / 2) + (mesh.random() % 2)) % secrets.size()],
+                                fmt::format("member-{}", (2 * step) + (mesh.random() % 8)));
+    });
+    for (uint64_t attempt = 0, fault_attempt = mesh.random() % 3; attempt < 8; ++attempt) {
+      mesh.RepeatRequests(requests);
+      if (attempt == fault_attempt) {
+        InjectRandomFault(mesh, backups);
+      }
+    }
+  }
+  std::set<std::string> names;
+  for (const auto& [key, request] : mesh.members) {
+    EXPECT_TRUE(names.insert(request.name).second) << request.name;
+  }
+  for (const Secret& secret : secrets) {
+    EXPECT_LE(mesh.CountMembers(secret), kUseCount);
+  }
+  EXPECT_GE(names.size(), secrets.size() / 2);
+  mesh.isolated_nodes.clear();
+  mesh.simulator.RunFor(40s);
+  EXPECT_TRUE(mesh.AreAllVoters());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomEnrolmentTest, testing::Range(0, 12));
 
 }  // namespace
 }  // namespace vantage::testbed
