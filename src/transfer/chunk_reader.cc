@@ -18,6 +18,10 @@ namespace {
 // Hashing a smaller file costs less than storing its hash.
 constexpr uint64_t kMinCachedFileSize = uint64_t{16} << 10;
 constexpr size_t kHashBufferSize = 4 * kMaxChunkSize;
+// An O_DIRECT write sets the change time when it starts, and only a lease shows that it has ended.
+// Without one, the stamp counts from the first age, and the hashes are renewed at the second.
+constexpr Duration kMinAgeWithoutLease = 60s;
+constexpr Duration kFinalAgeWithoutLease = 1h;
 
 // Part of each cache key: a power loss can keep a file's stamp and lose its data, and device
 // numbers can change between boots.
@@ -30,24 +34,40 @@ const std::string& GetBootId() {
   return kBootId;
 }
 
+// Another disk, or this one after it has lost writes, can have the same device and stamps.
+uint64_t GetMountId(const Descriptor& file) {
+  // STATX_MNT_ID_UNIQUE. Linux before 6.8 returns an ID that a later mount may reuse.
+  constexpr unsigned kUniqueMountIdMask = 0x4000;
+  struct statx status{};
+  statx(file.Get(), "", AT_EMPTY_PATH, kUniqueMountIdMask, &status);
+  return status.stx_mnt_id;
+}
+
+std::chrono::duration<double> GetChangeAge(const struct stat& status) {
+  return std::chrono::system_clock::now().time_since_epoch() -
+         std::chrono::duration<double>(status.st_ctim.tv_sec + status.st_ctim.tv_nsec * 1e-9);
+}
+
 // A write within the resolution of the change time could leave it equal. The resolution is a
 // scheduler tick of at most 10 ms, or 1 s on a file system that stores no nanoseconds.
 bool IsRecentlyChanged(const struct stat& status) {
-  const auto age =
-      std::chrono::system_clock::now().time_since_epoch() -
-      std::chrono::duration<double>(status.st_ctim.tv_sec + status.st_ctim.tv_nsec * 1e-9);
-  return age < (status.st_ctim.tv_nsec == 0 ? 2000ms : 20ms);
+  return GetChangeAge(status) < (status.st_ctim.tv_nsec == 0 ? 2000ms : 20ms);
 }
+
+enum class WriterPresence : uint8_t { kAbsent, kPresent, kUnknown };
 
 // The kernel grants a read lease only if no process has the file open or mapped for writing, and
 // only to the file's owner or to root.
-bool ProveAbsenceOfWriters(const Descriptor& file) {
+WriterPresence DetectWriters(const Descriptor& file) {
   // A writer that arrives during the lease raises a signal. SIGURG, unlike SIGIO, is ignored.
-  return fcntl(file.Get(), F_SETSIG, SIGURG) == 0 && fcntl(file.Get(), F_SETLEASE, F_RDLCK) == 0 &&
-         fcntl(file.Get(), F_SETLEASE, F_UNLCK) == 0;
+  if (fcntl(file.Get(), F_SETSIG, SIGURG) == 0 && fcntl(file.Get(), F_SETLEASE, F_RDLCK) == 0 &&
+      fcntl(file.Get(), F_SETLEASE, F_UNLCK) == 0) {
+    return WriterPresence::kAbsent;
+  }
+  return errno == EAGAIN ? WriterPresence::kPresent : WriterPresence::kUnknown;
 }
 
-// Completes the writes that have already set the change time. SEEK_DATA takes the inode's lock, so
+// Completes the buffered writes that have already set the change time. SEEK_DATA takes the inode's lock, so
 // it waits for a running write(). Writeback write-protects each dirty mapped page, so the next
 // store to it faults and sets the change time.
 bool FlushPendingWrites(const Descriptor& file) {
@@ -65,11 +85,18 @@ Result<ChunkReader> ChunkReader::Open(Descriptor file, std::string display_path,
   }
   ChunkReader reader;
   reader.stamp_ = FileStamp::FromStatus(status);
-  reader.is_stamp_reliable_ = IsNativeFileSystem(file.Get()) && !IsRecentlyChanged(status) &&
-                              (ProveAbsenceOfWriters(file) || FlushPendingWrites(file));
-  if (reader.is_stamp_reliable_ && reader.stamp_.size >= kMinCachedFileSize &&
-      !GetBootId().empty()) {
-    reader.cache_ = cache;
+  if (IsNativeFileSystem(file.Get()) && !IsRecentlyChanged(status)) {
+    const WriterPresence writers = DetectWriters(file);
+    const auto age = GetChangeAge(status);
+    reader.is_stamp_reliable_ = writers == WriterPresence::kAbsent ||
+                                (FlushPendingWrites(file) && writers == WriterPresence::kUnknown &&
+                                 age >= kMinAgeWithoutLease);
+    if (reader.is_stamp_reliable_ && reader.stamp_.size >= kMinCachedFileSize &&
+        !GetBootId().empty()) {
+      const bool is_final = writers == WriterPresence::kAbsent || age >= kFinalAgeWithoutLease;
+      reader.cache_ = cache;
+      reader.cache_scope_ = fmt::format("{} {} {}", GetBootId(), GetMountId(file), is_final);
+    }
   }
   reader.file_ = std::move(file);
   reader.display_path_ = std::move(display_path);
@@ -83,11 +110,20 @@ Result<ChunkReader> ChunkReader::Open(const Directory& directory, const std::str
 }
 
 Result<Segment> ChunkReader::ReadSegment() {
-  const auto read_through_cache = [this] {
-    const std::string label = fmt::format("segment {} {} ", GetBootId(), offset_);
+  // A cached hash outlives the pages, so it must describe the disk.
+  const auto hash_durable_segment = [this]() -> Result<Bytes> {
+    if (!is_synced_ && fdatasync(file_.Get()) != 0) {
+      return MakeFileError("sync", display_path_);
+    }
+    is_synced_ = true;
+    BypassCachedPages();
+    return HashSegment().map(&Segment::Encode);
+  };
+  const auto read_through_cache = [&] {
+    const std::string label = fmt::format("segment {} {} ", cache_scope_, offset_);
     return cache_
         ->FindOrComputeValue(ComputeSha256({AsBytes(label), stamp_.GetBytes()}),
-                             [this] { return HashSegment().map(&Segment::Encode); })
+                             hash_durable_segment)
         .and_then(Segment::Decode);
   };
   ASSIGN_OR_RETURN(Segment segment, cache_ != nullptr ? read_through_cache() : HashSegment());
@@ -97,7 +133,11 @@ Result<Segment> ChunkReader::ReadSegment() {
   return segment;
 }
 
-Result<Segment> ChunkReader::HashSegment() const {
+Result<Segment> ChunkReader::HashSegment() {
+  if (bypasses_cached_pages_ && !has_evicted_pages_) {
+    RETURN_IF_ERROR(EvictCachedPages(file_, display_path_));
+    has_evicted_pages_ = true;
+  }
   const size_t buffer_size = std::min<uint64_t>(kHashBufferSize, stamp_.size - offset_);
   const auto buffer = std::make_unique_for_overwrite<uint8_t[]>(buffer_size);
   MutableByteView unhashed(buffer.get(), 0);

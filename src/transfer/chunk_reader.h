@@ -29,18 +29,25 @@ class ChunkReader {
   const Sha256Digest& GetDigest() const { return digest_; }
   bool IsFinished() const { return offset_ == stamp_.size; }
 
+  // Makes the segments describe the disk rather than the pages that are cached now.
+  void BypassCachedPages() { bypasses_cached_pages_ = true; }
   // Requires !IsFinished(). Fails if the file's stamp has changed.
   Result<Segment> ReadSegment();
 
  private:
   ChunkReader() = default;
-  Result<Segment> HashSegment() const;
+  Result<Segment> HashSegment();
 
   Descriptor file_;
   std::string display_path_;
   TransferCache* cache_ = nullptr;
+  // Part of each cache key.
+  std::string cache_scope_;
   FileStamp stamp_;
   bool is_stamp_reliable_ = false;
+  bool is_synced_ = false;
+  bool bypasses_cached_pages_ = false;
+  bool has_evicted_pages_ = false;
   uint64_t offset_ = 0;
   Sha256Digest digest_{};
 };

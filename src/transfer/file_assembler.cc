@@ -40,6 +40,7 @@ Result<> FileAssembler::BeginFile(ManifestRecord record, bool may_keep_old_file,
         file.record.state = RecordState::kUnchanged;
         file.record.stamp = reader->GetStamp();
         old_file_ = std::move(*reader);
+        old_file_->BypassCachedPages();
       }
     }
     RETURN_IF_ERROR(old_file_ ? Result<>() : BeginStaging());

@@ -1,10 +1,13 @@
 #include "transfer/file_system.h"
 
 #include <fcntl.h>
+#include <linux/btrfs.h>
 #include <linux/magic.h>
 #include <linux/openat2.h>
+#include <sys/ioctl.h>
 #include <sys/statfs.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
@@ -168,12 +171,25 @@ Result<struct stat> InspectFile(int descriptor, std::string_view display_path) {
   return status;
 }
 
+// 9p reports the type of its server's file system, but has no block device and no Btrfs ioctl.
 bool IsNativeFileSystem(int descriptor) {
-  constexpr std::array<uint32_t, 4> kTypes = {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
-                                              F2FS_SUPER_MAGIC};
-  struct statfs status;
-  return fstatfs(descriptor, &status) == 0 &&
-         std::ranges::count(kTypes, static_cast<uint32_t>(status.f_type)) != 0;
+  struct statfs file_system;
+  struct stat status;
+  if (fstatfs(descriptor, &file_system) != 0 || fstat(descriptor, &status) != 0) {
+    return false;
+  }
+  switch (static_cast<uint32_t>(file_system.f_type)) {
+    case EXT4_SUPER_MAGIC:
+    case XFS_SUPER_MAGIC:
+    case F2FS_SUPER_MAGIC:
+      return major(status.st_dev) != 0;
+    case BTRFS_SUPER_MAGIC: {
+      btrfs_ioctl_fs_info_args information{};
+      return ioctl(descriptor, BTRFS_IOC_FS_INFO, &information) == 0;
+    }
+    default:
+      return false;
+  }
 }
 
 FileTime ToFileTime(const timespec& time) {
@@ -224,6 +240,14 @@ bool CanSyncFileSystem(const Directory& directory) {
   utsname system;
   return IsNativeFileSystem(directory.Get()) && uname(&system) == 0 &&
          strverscmp(system.release, "5.8") >= 0;
+}
+
+Result<> EvictCachedPages(const Descriptor& file, std::string_view display_path) {
+  if (sync_file_range(file.Get(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) != 0) {
+    return MakeFileError("sync", display_path);
+  }
+  errno = posix_fadvise(file.Get(), 0, 0, POSIX_FADV_DONTNEED);
+  return errno == 0 ? Result<>() : MakeFileError("evict the cached pages of", display_path);
 }
 
 Result<> ReadFileRange(const Descriptor& file, uint64_t offset, MutableByteView buffer,

@@ -125,6 +125,11 @@ Result<> SyncFileSystem(const Directory& directory);
 // and directory needs SyncFile().
 bool CanSyncFileSystem(const Directory& directory);
 
+// Writes back and evicts the cached pages of `file`, so that later reads show what the disk holds.
+// After a write error the kernel keeps the unwritten pages readable, and reports the error only to
+// the descriptors that were open then. Does not flush the disk's own cache.
+Result<> EvictCachedPages(const Descriptor& file, std::string_view display_path);
+
 // Fills `buffer` from `offset`. Fails if the file ends before.
 Result<> ReadFileRange(const Descriptor& file, uint64_t offset, MutableByteView buffer,
                        std::string_view display_path);

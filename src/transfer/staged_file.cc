@@ -31,12 +31,15 @@ StagedFile::StagedFile(const Directory& root, const StagingDirectory& staging,
 
 void StagedFile::FindPartialData() {
   const Result<struct stat> status = staging_.InspectChild(staged_name_);
-  // A finished file can be read-only.
-  const auto make_writable = [this](const Descriptor& file) {
-    return ChangeMode(file.Get(), ALLPERMS, 0600, display_path_);
+  // A finished file can be read-only. An earlier attempt's writes may have failed unnoticed.
+  const auto prepare_reuse = [this](const Descriptor& file) {
+    rewrites_kept_chunks_ = !IsNativeFileSystem(file.Get());
+    return ChangeMode(file.Get(), ALLPERMS, 0600, display_path_).and_then([&] {
+      return EvictCachedPages(file, display_path_);
+    });
   };
   if (status && S_ISREG(status->st_mode) &&
-      staging_.OpenFile(staged_name_, O_RDONLY).and_then(make_writable)) {
+      staging_.OpenFile(staged_name_, O_RDONLY).and_then(prepare_reuse)) {
     exists_ = true;
     partial_size_ = status->st_size;
   } else if (status) {
@@ -58,6 +61,9 @@ bool StagedFile::KeepChunk(uint64_t offset, const Chunk& chunk) {
   if (!ReadFileRange(file_, offset, content, display_path_) ||
       Chunk::FromContent(content) != chunk) {
     return false;
+  }
+  if (rewrites_kept_chunks_) {
+    return WriteChunk(offset, content).has_value();
   }
   checksum_ += ComputeChunkChecksum(offset, content);
   return true;

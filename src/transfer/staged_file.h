@@ -45,6 +45,8 @@ class StagedFile {
   std::string creation_directory_;
   Descriptor file_;
   bool exists_ = false;
+  // A stacked file system may have another page cache below the one that can be evicted.
+  bool rewrites_kept_chunks_ = false;
   uint64_t partial_size_ = 0;
   uint64_t size_since_writeback_ = 0;
   std::vector<uint32_t> chunk_sizes_;

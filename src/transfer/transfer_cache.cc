@@ -4,8 +4,9 @@ namespace vantage::transfer {
 namespace {
 
 // `position` is the total size of all rows stored so far, so eviction deletes a range of it.
+// WAL mode would map its index, and a store to that raises SIGBUS on a full copy-on-write disk.
 constexpr std::string_view kCacheSetupSql = R"(
-    PRAGMA busy_timeout = 100; PRAGMA synchronous = OFF; PRAGMA journal_mode = WAL;
+    PRAGMA busy_timeout = 100; PRAGMA synchronous = OFF; PRAGMA journal_mode = PERSIST;
     CREATE TABLE IF NOT EXISTS cache(
         position INTEGER PRIMARY KEY, key INTEGER UNIQUE, checksum INTEGER, value BLOB))";
 constexpr int64_t kRowOverheadSize = 64;
@@ -18,7 +19,7 @@ int64_t ComputeRowChecksum(const Sha256Digest& key, ByteView value) {
 }  // namespace
 
 TransferCache::TransferCache(const std::filesystem::path& directory, int64_t capacity)
-    : path_(directory / "transfer-cache" / "v1.sqlite"), capacity_(capacity) {}
+    : path_(directory / "transfer-cache" / "v2.sqlite"), capacity_(capacity) {}
 
 std::optional<Bytes> TransferCache::FindValue(const Sha256Digest& key) {
   const std::lock_guard lock(database_mutex_);
@@ -70,6 +71,10 @@ Database& TransferCache::GetDatabase() {
   }
   std::filesystem::create_directories(path_.parent_path(), error);
   std::filesystem::permissions(path_.parent_path(), std::filesystem::perms::owner_all, error);
+  // The hashes of version 1 can describe data that the disk never held.
+  for (const char* name : {"v1.sqlite", "v1.sqlite-wal", "v1.sqlite-shm"}) {
+    std::filesystem::remove(path_.parent_path() / name, error);
+  }
   return database_.emplace(path_, std::string(kCacheSetupSql));
 }
 

@@ -16,7 +16,7 @@ class TransferCacheTest : public testing::Test {
 
   const std::filesystem::path directory_ =
       fmt::format("{}transfer-cache-{}", testing::TempDir(), getpid());
-  const std::filesystem::path path_ = directory_ / "transfer-cache/v1.sqlite";
+  const std::filesystem::path path_ = directory_ / "transfer-cache/v2.sqlite";
   const Bytes value_ = Bytes(1000, 7);
 };
 
