@@ -1,7 +1,9 @@
 #include "crypto/aes_gcm.h"
 
 #include <gcrypt.h>
+#include <sodium.h>
 
+#include <algorithm>
 #include <atomic>
 #include <utility>
 
@@ -36,13 +38,33 @@ uint64_t AllocateKeyId() {
   return ++last_id;
 }
 
-gcry_cipher_hd_t StartCipher(const Secret& key, uint64_t key_id, AesGcm::Nonce nonce,
-                             ByteView associated_data) {
-  thread_local std::array<ExpandedKey, kCachedKeyCount> cache;
+std::array<uint8_t, kNonceSize> EncodeNonce(AesGcm::Nonce nonce) {
   std::array<uint8_t, kNonceSize> iv{};
   ByteWriter writer(iv);
   writer.WriteU32(nonce.prefix);
   writer.WriteU64(nonce.counter);
+  return iv;
+}
+
+// In FIPS mode, libgcrypt decrypts with the caller's nonces but does not encrypt with them.
+void SealWithSodium(const Secret& key, AesGcm::Nonce nonce, ByteView associated_data,
+                    ByteView plaintext, MutableByteView sealed) {
+  static const bool kIsSupported = AesGcm::CheckSupport().has_value();
+  std::array<uint8_t, kMaxTagSize> tag{};
+  CheckInvariant(
+      kIsSupported && crypto_aead_aes256gcm_encrypt_detached(
+                          sealed.data(), tag.data(), nullptr, plaintext.data(), plaintext.size(),
+                          associated_data.data(), associated_data.size(), nullptr,
+                          EncodeNonce(nonce).data(), key.data()) == 0,
+      "libsodium provides AES-256-GCM");
+  const MutableByteView sealed_tag = sealed.subspan(plaintext.size());
+  std::copy_n(tag.begin(), sealed_tag.size(), sealed_tag.begin());
+}
+
+gcry_cipher_hd_t StartCipher(const Secret& key, uint64_t key_id, AesGcm::Nonce nonce,
+                             ByteView associated_data) {
+  thread_local std::array<ExpandedKey, kCachedKeyCount> cache;
+  const std::array<uint8_t, kNonceSize> iv = EncodeNonce(nonce);
   ExpandedKey& entry = cache[key_id % cache.size()];
   const bool is_cached = std::exchange(entry.key_id, key_id) == key_id;
   CheckInvariant(
@@ -56,6 +78,15 @@ gcry_cipher_hd_t StartCipher(const Secret& key, uint64_t key_id, AesGcm::Nonce n
 
 }  // namespace
 
+Result<> AesGcm::CheckSupport() {
+  if (IsFipsModeActive() && (sodium_init() < 0 || crypto_aead_aes256gcm_is_available() == 0)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "cannot encrypt with AES-256-GCM: libgcrypt is in FIPS mode, and libsodium "
+                     "does not support this CPU");
+  }
+  return {};
+}
+
 AesGcm::AesGcm(const Secret& key, size_t tag_size)
     : key_(key), key_id_(AllocateKeyId()), tag_size_(tag_size) {
   CheckInvariant(tag_size <= kMaxTagSize, "tag_size is at most 16");
@@ -64,6 +95,11 @@ AesGcm::AesGcm(const Secret& key, size_t tag_size)
 void AesGcm::Seal(Nonce nonce, ByteView associated_data, ByteView plaintext,
                   MutableByteView sealed) {
   CheckInvariant(sealed.size() == plaintext.size() + tag_size_, "sealed has space for the tag");
+  static const bool kUsesSodium = IsFipsModeActive();
+  if (kUsesSodium) [[unlikely]] {
+    SealWithSodium(key_, nonce, associated_data, plaintext, sealed);
+    return;
+  }
   gcry_cipher_hd_t cipher = StartCipher(key_, key_id_, nonce, associated_data);
   CheckInvariant(gcry_cipher_encrypt(cipher, sealed.data(), plaintext.size(), plaintext.data(),
                                      plaintext.size()) == 0 &&

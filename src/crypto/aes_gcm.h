@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/bytes.h"
+#include "base/error.h"
 #include "crypto/hash.h"
 
 namespace vantage {
@@ -19,6 +20,9 @@ class AesGcm {
     uint32_t prefix = 0;
     uint64_t counter = 0;
   };
+
+  // Fails if Seal() cannot work on this host.
+  static Result<> CheckSupport();
 
   // `tag_size` is 12 to 16 bytes.
   AesGcm(const Secret& key, size_t tag_size);

@@ -6,14 +6,18 @@
 
 namespace vantage {
 
-void InitializeGcrypt() {
-  static const bool kIsInitialized = [] {
-    // A host in FIPS mode would otherwise prohibit GCM with the caller's nonces.
-    gcry_control(GCRYCTL_NO_FIPS_MODE);
-    return gcry_check_version(nullptr) != nullptr &&
-           gcry_control(GCRYCTL_INITIALIZATION_FINISHED) == 0;
-  }();
+// libgcrypt reads files while it initializes, and aborts if it has no descriptor for them. This
+// therefore also runs before main(), when the process cannot be at its descriptor limit.
+[[gnu::constructor]] void InitializeGcrypt() {
+  static const bool kIsInitialized =
+      gcry_check_version(nullptr) != nullptr && gcry_control(GCRYCTL_INITIALIZATION_FINISHED) == 0;
   CheckInvariant(kIsInitialized, "libgcrypt initializes");
+}
+
+bool IsFipsModeActive() {
+  InitializeGcrypt();
+  static const bool kIsActive = gcry_fips_mode_active();
+  return kIsActive;
 }
 
 }  // namespace vantage
