@@ -164,6 +164,13 @@ Result<> RunTransferCommand(const TransferArguments& arguments, const Config& co
     if (*arguments.is_json || !arguments.is_quiet) {
       PrintSummary(arguments, summary, progress, std::chrono::steady_clock::now() - start_time);
     }
+    for (const std::string& path : summary.unfinished_paths.items) {
+      const std::string warning = fmt::format(
+          "warning: the destination stays marked as incomplete, because an unfinished transfer "
+          "left {} in it; repeat that transfer, or use --delete\n",
+          QuoteText(path));
+      std::fputs(warning.c_str(), stderr);
+    }
     return summary.CheckFailures();
   });
 }
@@ -253,7 +260,7 @@ void AddTransferCommand(Command command, Operation operation) {
       .AddRepeatedOption("--exclude", arguments->exclude_patterns,
                          "Neither copy nor delete the entries that match this rsync pattern")
       .AddOption("--retry-timeout", arguments->retry_timeout_s,
-                 "Seconds without progress after which an interrupted transfer fails")
+                 "Seconds without progress after which the transfer fails")
       .AddFlag("-q,--quiet", arguments->is_quiet, "Print only errors")
       .SetConfigAction(
           [arguments](const Config& config) { return RunTransferCommand(*arguments, config); });

@@ -79,6 +79,7 @@ class ConfigParser {
 
   Config Parse() && {
     root_.Require({"state_dir"});
+    config_.file_path = path_;
     config_.state_directory = ReadPath(root_, "state_dir").value_or("");
     config_.socket_path =
         ReadPath(root_, "socket").value_or(config_.state_directory / kDefaultSocketName);

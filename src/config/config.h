@@ -76,6 +76,8 @@ struct Config {
   size_t max_streams = 131'072;
   Duration stall_timeout = 10s;
   Tuning tuning;
+  // The file that holds this configuration.
+  std::filesystem::path file_path;
 };
 
 // An error names the file, the line and the key.

@@ -165,7 +165,7 @@ void ChunkIndex::IndexFilesOfSimilarSize(const Segment& segment, uint64_t file_s
 }
 
 void ChunkIndex::ListFiles() {
-  TreeWalker walker(destination_.GetDirectory(), destination_.GetOptions().excludes);
+  TreeWalker walker(destination_.GetDirectory(), destination_.GetExcludes());
   const auto add_entry = [&](const TreeEntry& item) {
     if (item.IsStaging()) {
       walker.SkipChildren(item);

@@ -67,9 +67,9 @@ WriterPresence DetectWriters(const Descriptor& file) {
   return errno == EAGAIN ? WriterPresence::kPresent : WriterPresence::kUnknown;
 }
 
-// Completes the buffered writes that have already set the change time. SEEK_DATA takes the inode's lock, so
-// it waits for a running write(). Writeback write-protects each dirty mapped page, so the next
-// store to it faults and sets the change time.
+// Completes the buffered writes that have already set the change time. SEEK_DATA takes the inode's
+// lock, so it waits for a running write(). Writeback write-protects each dirty mapped page, so the
+// next store to it faults and sets the change time.
 bool FlushPendingWrites(const Descriptor& file) {
   return (lseek(file.Get(), 0, SEEK_DATA) >= 0 || errno == ENXIO) &&
          sync_file_range(file.Get(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) == 0;

@@ -9,11 +9,11 @@
 namespace vantage::transfer {
 namespace {
 
-// Syncs `root`, and then the file at `path` after rewriting its time. Some FUSE file systems ignore
+// Syncs `root`, and then `file` at `path` after rewriting its time. Some FUSE file systems ignore
 // the sync of a directory, but this one commits the underlying journal with every earlier change.
-Result<> SyncDirectoryAndFile(const Directory& root, const std::string& path, const Entry& entry) {
+Result<> SyncDirectoryAndFile(const Directory& root, const Descriptor& file,
+                              const std::string& path, const Entry& entry) {
   RETURN_IF_ERROR(root.Sync());
-  ASSIGN_OR_RETURN(const Descriptor file, root.OpenFile(path, O_RDONLY));
   if (!IsNativeFileSystem(file.Get())) {
     futimens(file.Get(), GetFileTimes(entry).data());
   }
@@ -34,11 +34,14 @@ class Committer {
     ASSIGN_OR_RETURN(const struct stat status, root_.InspectChild(name));
     ASSIGN_OR_RETURN(const std::optional<ManifestRecord> record, manifest_.FindRecord(name));
     RETURN_IF_ERROR(VerifyEntry(TreeEntry::FromStatus(name, status), record.value()));
+    ASSIGN_OR_RETURN(const Descriptor file, root_.OpenFile(name, O_RDONLY));
+    RETURN_IF_ERROR(destination_.CheckIdentity());
     RETURN_IF_ERROR(destination_.GetStaging().Remove());
-    return SyncDirectoryAndFile(root_, name, entry);
+    return SyncDirectoryAndFile(root_, file, name, entry);
   }
 
-  Result<> FinishTree(const Entry& root_entry, bool is_complete) {
+  Result<> FinishTree(const Entry& root_entry) {
+    RETURN_IF_ERROR(destination_.CheckWriteAccess());
     RETURN_IF_ERROR(VerifyTree());
     if (options_.deletes_extra_entries) {
       RETURN_IF_ERROR(DeleteExtraEntries());
@@ -49,22 +52,50 @@ class Committer {
       return destination_.RequiresFileSyncs() ? directory.Sync() : Result<>();
     }));
     RETURN_IF_ERROR(destination_.RequiresFileSyncs() ? root_.Sync() : SyncFileSystem(root_));
-    if (is_complete) {
-      RETURN_IF_ERROR(has_nested_staging_ ? RemoveNestedStaging() : Result<>());
-      RETURN_IF_ERROR(destination_.GetStaging().Remove());
-    }
+    // Once the staging directory is gone, the next transfer may delete this file.
+    ASSIGN_OR_RETURN(const Descriptor file, last_synced_file_
+                                                ? root_.OpenFile(last_synced_file_->path, O_RDONLY)
+                                                : Descriptor());
+    RETURN_IF_ERROR(destination_.CheckIdentity());
+    RETURN_IF_ERROR(ReleaseStaging());
     // Removing the staging directory has set the root's modification time.
     RETURN_IF_ERROR(ApplyAttributes(root_.Get(), root_entry, root_.GetDisplayPath()));
-    return last_synced_file_
-               ? SyncDirectoryAndFile(root_, last_synced_file_->path, last_synced_file_->entry)
-               : root_.Sync();
+    return last_synced_file_ ? SyncDirectoryAndFile(root_, file, last_synced_file_->path,
+                                                    last_synced_file_->entry)
+                             : root_.Sync();
   }
 
  private:
+  // Ends the ownership, and removes the markers of the trees that are whole.
+  Result<> ReleaseStaging() {
+    StagingDirectory& staging = destination_.GetStaging();
+    bool is_whole = staging.IsDestinationIntact();
+    if (summary_.failures.total_count == 0) {
+      RETURN_IF_ERROR(has_nested_staging_ ? RemoveNestedStaging() : Result<>());
+      ASSIGN_OR_RETURN(is_whole, IsTreeWhole(root_, ""));
+    }
+    return is_whole ? staging.Remove() : RevokeStagingOwner(staging.GetDirectory(), "");
+  }
+
+  // True if this transfer has replaced or deleted everything that unfinished transfers wrote in the
+  // directory `tree` at `tree_path`. Otherwise the summary names an entry that remains.
+  Result<bool> IsTreeWhole(const Directory& tree, const std::string& tree_path) {
+    const auto is_replaced = [&](const std::string& path) {
+      return manifest_.FindRecord(JoinPath(tree_path, path)).map([](const auto& record) {
+        return record.has_value();
+      });
+    };
+    ASSIGN_OR_RETURN(const std::optional<std::string> path, FindUnfinishedEntry(tree, is_replaced));
+    if (path) {
+      summary_.unfinished_paths.AddItem(JoinPath(tree_path, *path));
+    }
+    return !path;
+  }
+
   // Listing the tree, unlike looking up each path, also detects two names that the file system
   // treats as one.
   Result<> VerifyTree() {
-    for (TreeWalker walker(root_, options_.excludes); !walker.IsFinished();) {
+    for (TreeWalker walker(root_, destination_.GetExcludes()); !walker.IsFinished();) {
       ASSIGN_OR_RETURN(const TreeEntry item, walker.ReadEntry());
       if (item.entry.name.empty()) {
         continue;
@@ -121,10 +152,13 @@ class Committer {
 
   Result<> HandleUnlistedEntry(const TreeEntry& item) {
     if (item.IsStaging()) {
-      // An earlier upload to a part of this tree must not resume and overwrite it.
-      const bool is_own = item.path == StagingDirectory::GetDirectoryName("");
-      has_nested_staging_ |= !is_own;
-      return is_own ? Result<>() : RevokeStagingOwner(root_, item.path);
+      has_nested_staging_ |= item.path != StagingDirectory::GetDirectoryName("");
+      return {};
+    }
+    // The source may have this entry in the directory that failed.
+    ASSIGN_OR_RETURN(const bool has_collision, manifest_.HasCollision(item.path));
+    if (has_collision) {
+      return {};
     }
     summary_.extra_paths.AddItem(item.path + (item.entry.type == EntryType::kDirectory ? "/" : ""));
     if (options_.deletes_extra_entries) {
@@ -133,15 +167,21 @@ class Committer {
     return {};
   }
 
-  // An interrupted transfer to a subdirectory has marked it as incomplete, which it no longer is.
+  // An interrupted transfer to a subdirectory may have marked it as incomplete.
   Result<> RemoveNestedStaging() {
     const std::string name = StagingDirectory::GetDirectoryName("");
     return manifest_.VisitDirectories([&](const ManifestRecord& record) -> Result<> {
       ASSIGN_OR_RETURN(const Directory directory, root_.OpenDirectory(record.path));
-      if (!directory.OpenDirectory(name)) {
+      // Only its own user can read and remove a staging directory.
+      if (!directory.InspectChild(JoinPath(name, "."))) {
         return {};
       }
-      RETURN_IF_ERROR(DeleteRecursively(directory, name, {}));
+      ASSIGN_OR_RETURN(const bool is_whole, IsTreeWhole(directory, record.path));
+      if (!is_whole) {
+        return {};
+      }
+      RETURN_IF_ERROR(MakeWritable(directory));
+      RETURN_IF_ERROR(RemoveStaging(directory, name));
       RETURN_IF_ERROR(ApplyAttributes(directory.Get(), record.entry, directory.GetDisplayPath()));
       return directory.Sync();
     });
@@ -150,9 +190,13 @@ class Committer {
   Result<> DeleteExtraEntries() {
     for (Database::Cursor row = extra_entries_.RunQuery("SELECT path FROM entries");
          row.ReadRow();) {
+      RETURN_IF_ERROR(destination_.CheckWriteAccess());
       RETURN_IF_ERROR(destination_.GetStaging().MarkIncomplete());
-      if (const Result<> status = DeleteRecursively(root_, row.GetText(0), options_.excludes);
-          !status) {
+      Result<> status = DeleteRecursively(root_, row.GetText(0), destination_.GetExcludes());
+      if (IsOverloaded(status)) {
+        return status;
+      }
+      if (!status) {
         summary_.failures.AddItem(status.error().message);
       }
     }
@@ -176,10 +220,8 @@ Result<> CommitTransfer(const Destination& destination, const Entry& root_entry,
                         Publisher& publisher, Summary& summary) {
   RETURN_IF_ERROR(publisher.PublishRemainingEntries());
   Committer committer(destination, manifest, summary);
-  // A tree that refused some entries is a mixture of versions, so it stays marked as incomplete.
-  return destination.IsTree()
-             ? committer.FinishTree(root_entry, /*is_complete=*/!publisher.HasFailedEntries())
-             : committer.FinishLoneFile(root_entry);
+  return destination.IsTree() ? committer.FinishTree(root_entry)
+                              : committer.FinishLoneFile(root_entry);
 }
 
 }  // namespace vantage::transfer

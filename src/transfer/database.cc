@@ -2,6 +2,8 @@
 
 #include <sqlite3.h>
 
+#include <cerrno>
+
 #include "base/text.h"
 
 namespace vantage::transfer {
@@ -55,7 +57,8 @@ Result<> Database::GetStatus() const {
   if (error_code_ == SQLITE_OK) {
     return {};
   }
-  return MakeError(ErrorCode::kIo, "cannot use {}: {}",
+  return MakeError(lacks_descriptors_ ? ErrorCode::kOverloaded : ErrorCode::kIo,
+                   "cannot use {}: {}",
                    path_.empty() ? "a temporary file in $TMPDIR or /var/tmp" : QuoteText(path_),
                    sqlite3_errstr(error_code_));
 }
@@ -94,6 +97,8 @@ int Database::CountChangedRows() const {
 void Database::RecordResult(int result_code) {
   if (error_code_ == SQLITE_OK && result_code != SQLITE_ROW && result_code != SQLITE_DONE) {
     error_code_ = result_code;
+    const int error_number = sqlite3_system_errno(connection_.get());
+    lacks_descriptors_ = error_number == EMFILE || error_number == ENFILE;
   }
 }
 

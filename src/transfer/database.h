@@ -75,6 +75,7 @@ class Database {
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> connection_;
   std::map<std::string_view, std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)>> statements_;
   int error_code_ = 0;
+  bool lacks_descriptors_ = false;
 };
 
 }  // namespace vantage::transfer

@@ -2,9 +2,8 @@
 
 #include <fcntl.h>
 
-#include <cerrno>
 #include <cstdio>
-#include <random>
+#include <functional>
 
 #include "base/text.h"
 #include "transfer/result_macros.h"
@@ -13,13 +12,8 @@
 namespace vantage::transfer {
 namespace {
 
-// Returns the path in `options.base` that the source becomes.
-std::string ResolveTargetPath(const DestinationOptions& options, bool is_tree) {
-  const std::string last_name = GetFileName(options.path);
-  const bool goes_inside = last_name.empty() || last_name == "." || last_name == ".." ||
-                           (!is_tree && options.base.OpenDirectory(options.path));
-  return goes_inside ? JoinPath(options.path, options.source_name) : options.path;
-}
+using StagingVisitor =
+    std::function<Result<>(const Directory& base, const std::string& staging_path)>;
 
 std::string GetStagingPath(const std::string& target_path, bool is_tree) {
   return is_tree ? JoinPath(target_path, StagingDirectory::GetDirectoryName(""))
@@ -27,69 +21,100 @@ std::string GetStagingPath(const std::string& target_path, bool is_tree) {
                             StagingDirectory::GetDirectoryName(GetFileName(target_path)));
 }
 
-bool IsTargetEmpty(const DestinationOptions& options, bool is_tree) {
-  const std::string path = ResolveTargetPath(options, is_tree);
-  const Result<Directory> directory =
-      options.base.OpenDirectory(is_tree ? path : GetParentPath(path));
-  if (!directory) {
-    return true;
-  }
-  return is_tree ? IsDirectoryEmpty(*directory)
-                 : !directory->InspectChild(GetFileName(path)) &&
-                       !options.base.OpenDirectory(GetStagingPath(path, is_tree));
+Result<bool> HasTargetData(const DestinationOptions& options, bool is_tree) {
+  ASSIGN_OR_RETURN(const std::string path, ResolveTargetPath(options, is_tree));
+  ASSIGN_OR_RETURN(const Directory directory,
+                   options.base.OpenDirectory(is_tree ? path : GetParentPath(path)));
+  return is_tree ? HasChild(directory, [](const TreeEntry&) { return true; })
+                 : directory.InspectChild(GetFileName(path)) ||
+                       options.base.OpenDirectory(GetStagingPath(path, is_tree));
 }
 
 // A new root gets its name only once it contains a staging directory, so that no reader takes it
 // for a complete, empty tree.
 Result<Directory> OpenTreeRoot(const Directory& base, const std::string& path, mode_t mode) {
-  if (Result<Directory> root = base.OpenDirectory(path);
-      root || root.error().code == ErrorCode::kDenied) {
-    return root;
+  ASSIGN_OR_RETURN(std::optional<Directory> old_root, base.FindDirectory(path));
+  if (old_root) {
+    return std::move(*old_root);
   }
   ASSIGN_OR_RETURN(const Directory parent, base.CreateDirectories(GetParentPath(path)));
   const std::string name = GetFileName(path);
-  const std::string temporary_name =
-      fmt::format("{}{:08x}.new", kStagingPrefix, std::random_device()());
-  ASSIGN_OR_RETURN(const Directory root, PrepareDirectory(parent, temporary_name, mode));
-  if (mkdirat(root.Get(), StagingDirectory::GetDirectoryName("").c_str(), 0700) != 0 ||
-      renameat(parent.Get(), temporary_name.c_str(), parent.Get(), name.c_str()) != 0) {
-    const tl::unexpected<Error> error = MakeFileError("create", base.GetDisplayPath(path));
-    RETURN_IF_ERROR(DeleteRecursively(parent, temporary_name, {}));
-    // Another transfer may have created the root meanwhile.
-    if (!parent.InspectChild(name)) {
-      return error;
+  const std::string temporary_name = GenerateTemporaryName();
+  const auto publish = [&](const Directory& root) -> Result<> {
+    RETURN_IF_ERROR(StagingDirectory::MarkNewTree(root));
+    if (renameat(parent.Get(), temporary_name.c_str(), parent.Get(), name.c_str()) != 0) {
+      return MakeFileError("create", base.GetDisplayPath(path));
     }
-  }
-  if (!CanSyncFileSystem(parent)) {
-    RETURN_IF_ERROR(root.Sync().and_then([&] { return parent.Sync(); }));
+    return CanSyncFileSystem(parent) ? Result<>()
+                                     : root.Sync().and_then([&] { return parent.Sync(); });
+  };
+  if (const Result<> status = PrepareDirectory(parent, temporary_name, mode).and_then(publish);
+      !status) {
+    const bool is_published = !parent.InspectChild(temporary_name);
+    static_cast<void>(DeleteRecursively(parent, temporary_name, {}));
+    // Another transfer may have created the root meanwhile.
+    if (is_published || !parent.InspectChild(name)) {
+      return tl::unexpected(status.error());
+    }
   }
   return base.OpenDirectory(path);
 }
 
-Result<> CheckOwnership(const DestinationOptions& options, const Directory& base,
-                        const std::string& target_path, bool is_tree) {
-  if (IsStagingOwner(base, GetStagingPath(target_path, is_tree), options.upload_id)) {
-    return {};
-  }
+tl::unexpected<Error> MakeSupersededError(std::string_view display_path) {
   return MakeError(
       ErrorCode::kIo,
       "the upload to {} cannot continue: another transfer has written there since it "
       "started, or it has already taken effect; check the destination before repeating it",
-      QuoteText(base.GetDisplayPath(target_path)));
+      QuoteText(display_path));
 }
 
-// Fails with kOverloaded while a transfer is receiving a tree above or below `root`. The caller
-// holds the lock of `root`, so at least one of two such transfers sees the other.
-Result<> CheckOverlappingTreesAreUnlocked(const Directory& root, const ExcludeList& excludes) {
-  RETURN_IF_ERROR(VisitAncestors(root, CheckTreeIsUnlocked));
-  for (TreeWalker walker(root, excludes); !walker.IsFinished();) {
+Result<> CheckOwnership(const DestinationOptions& options, const Directory& base,
+                        const std::string& target_path, bool is_tree) {
+  ASSIGN_OR_RETURN(const bool is_owner,
+                   IsStagingOwner(base, GetStagingPath(target_path, is_tree), options.upload_id));
+  return is_owner ? Result<>() : MakeSupersededError(base.GetDisplayPath(target_path));
+}
+
+// True if the file at `path` has the size and the attributes of the lone file `entry`.
+bool HasEqualAttributes(const Directory& base, const std::string& path, const Entry& entry) {
+  const Result<struct stat> status =
+      base.OpenDirectory(GetParentPath(path)).and_then([&](const Directory& parent) {
+        return parent.InspectChild(GetFileName(path));
+      });
+  return status && S_ISREG(status->st_mode) && TreeEntry::FromStatus("", *status).entry == entry;
+}
+
+// Fails with kOverloaded while a transfer is receiving a tree at or above `path`, which need not
+// exist.
+Result<> CheckPathIsUnlocked(const Directory& base, const std::string& path) {
+  ASSIGN_OR_RETURN(const std::optional<Directory> directory, base.FindDirectory(path));
+  if (!directory) {
+    return GetParentPath(path) == path ? Result<>()
+                                       : CheckPathIsUnlocked(base, GetParentPath(path));
+  }
+  return VisitEnclosingTrees(*directory, [](const Directory& tree) {
+    return CheckStagingIsUnlocked(tree, StagingDirectory::GetDirectoryName(""));
+  });
+}
+
+// Visits the staging directory of every other file or tree that shares a path with `destination`.
+// It omits only excluded and unreadable directories, in which a transfer changes nothing.
+Result<> VisitOverlappingStaging(const Destination& destination, const StagingVisitor& visit) {
+  const Directory& root = destination.GetDirectory();
+  const std::string tree_staging_name = StagingDirectory::GetDirectoryName("");
+  RETURN_IF_ERROR(VisitEnclosingTrees(root, [&](const Directory& tree) {
+    return destination.IsTree() && &tree == &root ? Result<>() : visit(tree, tree_staging_name);
+  }));
+  if (!destination.IsTree()) {
+    return {};
+  }
+  for (TreeWalker walker(root, destination.GetExcludes()); !walker.IsFinished();) {
     ASSIGN_OR_RETURN(const TreeEntry item, walker.ReadEntry());
-    if (!item.IsStaging()) {
-      continue;
+    if (item.IsStaging()) {
+      walker.SkipChildren(item);
     }
-    walker.SkipChildren(item);
-    if (const std::string parent_path = GetParentPath(item.path); !parent_path.empty()) {
-      RETURN_IF_ERROR(root.OpenDirectory(parent_path).and_then(CheckTreeIsUnlocked));
+    if (IsStagingDirectoryName(item.entry.name) && item.path != tree_staging_name) {
+      RETURN_IF_ERROR(visit(root, item.path));
     }
   }
   return {};
@@ -97,75 +122,124 @@ Result<> CheckOverlappingTreesAreUnlocked(const Directory& root, const ExcludeLi
 
 }  // namespace
 
+Result<std::string> ResolveTargetPath(const DestinationOptions& options, bool is_tree) {
+  const std::string last_name = GetFileName(options.path);
+  bool goes_inside = last_name.empty() || last_name == "." || last_name == "..";
+  if (!goes_inside && !is_tree) {
+    ASSIGN_OR_RETURN(const auto directory, options.base.FindDirectory(options.path));
+    goes_inside = directory.has_value();
+  }
+  return goes_inside ? JoinPath(options.path, options.source_name) : options.path;
+}
+
 bool IsDestinationEmpty(const DestinationOptions& options) {
-  return IsTargetEmpty(options, /*is_tree=*/true) && IsTargetEmpty(options, /*is_tree=*/false);
+  return !HasTargetData(options, /*is_tree=*/true).value_or(false) &&
+         !HasTargetData(options, /*is_tree=*/false).value_or(false);
 }
 
 Result<std::unique_ptr<Destination>> Destination::Open(const DestinationOptions& options,
                                                        const Entry& root_entry) {
+  const Directory& base = options.base;
   const bool is_tree = root_entry.type == EntryType::kDirectory;
-  const std::string path = ResolveTargetPath(options, is_tree);
-  const auto check_resumption = [&] {
-    return options.is_resumed_upload ? CheckOwnership(options, options.base, path, is_tree)
-                                     : Result<>();
-  };
-  // The first check keeps a refused upload from creating directories; the second holds the lock.
-  RETURN_IF_ERROR(check_resumption());
-  const bool was_empty = IsTargetEmpty(options, is_tree);
-  ASSIGN_OR_RETURN(Directory directory, is_tree
-                                            ? OpenTreeRoot(options.base, path, root_entry.mode)
-                                            : options.base.CreateDirectories(GetParentPath(path)));
-  RETURN_IF_ERROR(VisitAncestors(directory, CheckTreeIsUnlocked));
-  RETURN_IF_ERROR(is_tree ? MakeWritable(directory) : CheckTreeIsUnlocked(directory));
-  auto destination = std::make_unique<Destination>(options, std::move(directory),
-                                                   is_tree ? "" : GetFileName(path));
-  destination->was_empty_ = was_empty;
-  ASSIGN_OR_RETURN(destination->staging_,
-                   StagingDirectory::Open(destination->directory_, destination->file_name_));
-  RETURN_IF_ERROR(check_resumption());
-  if (is_tree) {
-    RETURN_IF_ERROR(CheckOverlappingTreesAreUnlocked(destination->directory_, options.excludes));
+  ASSIGN_OR_RETURN(const std::string path, ResolveTargetPath(options, is_tree));
+  // These two checks keep a refused transfer from creating directories. AcquireLock() repeats them.
+  ASSIGN_OR_RETURN(const bool may_own,
+                   options.is_resumed_upload
+                       ? IsStagingOwner(base, GetStagingPath(path, is_tree), options.upload_id)
+                       : true);
+  // A lone file may have been renamed just before a crash. It is compared, but cannot be written.
+  if (!may_own && !HasEqualAttributes(base, path, root_entry)) {
+    return MakeSupersededError(base.GetDisplayPath(path));
   }
-  StagingDirectory& staging = *destination->staging_;
-  RETURN_IF_ERROR(options.upload_id.empty() ? RevokeStagingOwner(staging.GetDirectory(), "")
-                                            : staging.SetOwner(options.upload_id));
-  if (is_tree && was_empty) {
-    RETURN_IF_ERROR(staging.MarkIncomplete());
+  RETURN_IF_ERROR(CheckPathIsUnlocked(base, path));
+  ASSIGN_OR_RETURN(Directory directory, is_tree ? OpenTreeRoot(base, path, root_entry.mode)
+                                                : base.CreateDirectories(GetParentPath(path)));
+  auto destination = std::make_unique<Destination>(options, std::move(directory), path, is_tree);
+  if (Result<> status = destination->AcquireLock(/*takes_ownership=*/may_own); !status) {
+    // A transfer that started after the first check may have deleted or replaced the directory.
+    const Result<struct stat> directory_status = InspectFile(destination->directory_.Get(), path);
+    return directory_status && directory_status->st_nlink == 0
+               ? MakeLockedError(base.GetDisplayPath(path))
+               : tl::unexpected(status.error());
   }
   return destination;
 }
 
 Destination::Destination(const DestinationOptions& options, Directory directory,
-                         std::string file_name)
+                         std::string target_path, bool is_tree)
     : options_(options),
       directory_(std::move(directory)),
-      file_name_(std::move(file_name)),
-      requires_file_syncs_(!IsTree() || !CanSyncFileSystem(directory_)) {}
+      target_path_(std::move(target_path)),
+      file_name_(is_tree ? "" : GetFileName(target_path_)),
+      requires_file_syncs_(!is_tree || !CanSyncFileSystem(directory_)) {}
 
-Result<> Destination::BeginCommit() const {
-  if (!options_.upload_id.empty()) {
+// Each transfer locks its own staging directory before it tests the others, so of two that overlap,
+// at least one sees the other.
+Result<> Destination::AcquireLock(bool takes_ownership) {
+  RETURN_IF_ERROR(IsTree() ? MakeWritable(directory_) : Result<>());
+  ASSIGN_OR_RETURN(staging_, StagingDirectory::Open(directory_, file_name_));
+  excludes_ = staging_->IsCaseInsensitive() ? options_.excludes.IgnoreCase() : options_.excludes;
+  bool has_overlap = false;
+  RETURN_IF_ERROR(VisitOverlappingStaging(*this, [&](const Directory& base, const auto& path) {
+    has_overlap = true;
+    return CheckStagingIsUnlocked(base, path);
+  }));
+  if (!CheckIdentity()) {
+    return MakeLockedError(directory_.GetDisplayPath(file_name_));
+  }
+  if (!takes_ownership) {
+    return {};
+  }
+  if (options_.is_resumed_upload) {
     RETURN_IF_ERROR(CheckOwnership(options_, directory_, file_name_, IsTree()));
   }
-  const auto revoke_tree_owner = [](const Directory& directory) {
-    return RevokeStagingOwner(directory, StagingDirectory::GetDirectoryName(""));
+  ASSIGN_OR_RETURN(const bool has_partial_data, staging_->HasContent());
+  ASSIGN_OR_RETURN(const bool has_old_data,
+                   IsTree() ? HasChild(directory_, std::not_fn(&TreeEntry::IsStaging))
+                            : directory_.FindChild(file_name_).map([](const auto& status) {
+                                return status.has_value();
+                              }));
+  was_empty_ = !has_partial_data && !has_old_data;
+  RETURN_IF_ERROR(has_overlap ? VisitOverlappingStaging(*this, RevokeStagingOwner) : Result<>());
+  RETURN_IF_ERROR(staging_->SetOwner(options_.upload_id));
+  return IsTree() && was_empty_ ? staging_->MarkIncomplete() : Result<>();
+}
+
+Result<> Destination::CheckIdentity() const {
+  const Directory& base = options_.base;
+  ASSIGN_OR_RETURN(const std::optional<Directory> named_directory,
+                   base.FindDirectory(IsTree() ? target_path_ : GetParentPath(target_path_)));
+  ASSIGN_OR_RETURN(const bool has_lock, staging_->IsLinked());
+  const auto is_same = [](const Directory& directory, int other_base, const std::string& path) {
+    struct stat status;
+    struct stat other_status;
+    return fstat(directory.Get(), &status) == 0 &&
+           fstatat(other_base, path.c_str(), &other_status, AT_EMPTY_PATH) == 0 &&
+           IsSameInode(status, other_status);
   };
-  if (!IsTree()) {
-    // A lone file takes effect at its rename, so its upload must not resume after that. A tree
-    // takes effect when its staging directory is removed, which also ends the ownership.
-    RETURN_IF_ERROR(RevokeStagingOwner(staging_->GetDirectory(), ""));
-    RETURN_IF_ERROR(revoke_tree_owner(directory_));
+  if (has_lock && named_directory && is_same(directory_, named_directory->Get(), "") &&
+      is_same(base, base.Get(), options_.base_path)) {
+    return {};
   }
-  return VisitAncestors(directory_, revoke_tree_owner);
+  return MakeError(ErrorCode::kIo,
+                   "{} or its partial data was moved or deleted during the transfer",
+                   QuoteText(directory_.GetDisplayPath(file_name_)));
+}
+
+Result<> Destination::CheckWriteAccess() const {
+  RETURN_IF_ERROR(CheckIdentity());
+  return options_.upload_id.empty() ? Result<>()
+                                    : CheckOwnership(options_, directory_, file_name_, IsTree());
+}
+
+Result<> Destination::BeginCommit() const {
+  return options_.upload_id.empty() ? Result<>() : staging_->BindOwnerToStagedFile();
 }
 
 Result<Directory> PrepareDirectory(const Directory& parent, const std::string& name, mode_t mode) {
-  const bool is_new = mkdirat(parent.Get(), name.c_str(), mode | S_IRWXU) == 0;
-  if (!is_new && errno != EEXIST) {
-    return MakeFileError("create", parent.GetDisplayPath(name));
-  }
+  ASSIGN_OR_RETURN(const bool is_new, parent.CreateDirectory(name, mode | S_IRWXU));
   ASSIGN_OR_RETURN(Directory directory, parent.OpenDirectory(name));
-  RETURN_IF_ERROR(ChangeMode(directory.Get(), is_new ? ACCESSPERMS : S_IRWXU, mode | S_IRWXU,
-                             directory.GetDisplayPath()));
+  RETURN_IF_ERROR(is_new ? SetInitialMode(directory, mode | S_IRWXU) : MakeWritable(directory));
   return directory;
 }
 

@@ -20,27 +20,37 @@ struct DestinationOptions {
   bool deletes_extra_entries = false;
   // Empty for a download, which may be repeated.
   std::string upload_id;
-  // An earlier attempt of this upload has owned the destination.
+  // This upload has had its turn, so it may continue only if it still owns the destination.
   bool is_resumed_upload = false;
   // False if the sender may not read the destination.
   bool may_disclose_content = true;
+  // If not empty, the path that must still name `base` when the transfer writes.
+  std::string base_path;
 };
+
+// Returns the path in `options.base` that the source becomes.
+Result<std::string> ResolveTargetPath(const DestinationOptions& options, bool is_tree);
 
 // True if neither a file nor a tree would find any data to reuse at the destination.
 bool IsDestinationEmpty(const DestinationOptions& options);
 
-// The directory that receives a transfer, locked against other transfers to the same path.
+// The directory that receives a transfer, locked against other transfers to the same path and to
+// the paths above and below it.
 class Destination {
  public:
-  // Creates the missing directories and takes the lock. Fails for a resumed upload that has already
-  // taken effect, or whose destination another transfer has written since.
+  // Creates the missing directories, takes the lock, and keeps the interrupted uploads to
+  // overlapping destinations from resuming. Fails with kOverloaded while a transfer to one of those
+  // is running. Fails for a resumed upload that has lost the destination in this way.
   static Result<std::unique_ptr<Destination>> Open(const DestinationOptions& options,
                                                    const Entry& root_entry);
-  Destination(const DestinationOptions& options, Directory directory, std::string file_name);
+  Destination(const DestinationOptions& options, Directory directory, std::string target_path,
+              bool is_tree);
 
   const DestinationOptions& GetOptions() const { return options_; }
   // A tree's root, or the parent of a lone file. The receiver's paths are relative to it.
   const Directory& GetDirectory() const { return directory_; }
+  // The patterns as they apply to this file system, which may ignore case.
+  const ExcludeList& GetExcludes() const { return excludes_; }
   // Empty for a tree.
   const std::string& GetLoneFileName() const { return file_name_; }
   bool IsTree() const { return file_name_.empty(); }
@@ -51,15 +61,22 @@ class Destination {
   bool RequiresFileSyncs() const { return requires_file_syncs_; }
   StagingDirectory& GetStaging() const { return *staging_; }
 
-  // Fails if another transfer has superseded this upload. Otherwise ensures that no interrupted
-  // upload to an enclosing tree resumes and overwrites this transfer's result.
+  // Fails if the requested path no longer leads to this directory and its lock.
+  Result<> CheckIdentity() const;
+  // Call it before each change becomes visible. Also fails if this upload is not the owner.
+  Result<> CheckWriteAccess() const;
+  // Call it before a lone file's rename, after which its upload must not write again.
   Result<> BeginCommit() const;
 
  private:
+  Result<> AcquireLock(bool takes_ownership);
+
   const DestinationOptions& options_;
   const Directory directory_;
+  const std::string target_path_;
   const std::string file_name_;
   const bool requires_file_syncs_;
+  ExcludeList excludes_;
   bool was_empty_ = false;
   std::unique_ptr<StagingDirectory> staging_;
 };

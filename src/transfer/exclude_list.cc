@@ -1,10 +1,13 @@
 #include "transfer/exclude_list.h"
 
+#include <fmt/format.h>
 #include <fnmatch.h>
 
 #include <algorithm>
 #include <array>
 #include <cstdint>
+
+#include "transfer/case_folding.h"
 
 namespace vantage::transfer {
 namespace {
@@ -29,38 +32,49 @@ size_t GetBracketExpressionSize(std::string_view pattern) {
 
 }  // namespace
 
-ExcludeList::ExcludeList(const std::vector<std::string>& patterns) {
+ExcludeList::ExcludeList(const std::vector<std::string>& patterns) : patterns_(patterns) {
   for (const std::string_view pattern : patterns) {
     rules_.push_back(ParseRule(pattern));
   }
 }
 
+ExcludeList ExcludeList::IgnoreCase() const {
+  ExcludeList list(patterns_);
+  for (const std::string_view pattern : patterns_) {
+    list.folded_rules_.push_back(ParseRule(FoldCase(pattern)));
+  }
+  return list;
+}
+
 bool ExcludeList::IsExcluded(std::string_view path, bool is_directory) const {
-  return std::ranges::any_of(rules_, [&](const Rule& rule) {
-    return (is_directory || !rule.requires_directory) && MatchRule(rule, path);
-  });
+  const auto has_match = [&](const std::vector<Rule>& rules, std::string_view text) {
+    return std::ranges::any_of(rules, [&](const Rule& rule) {
+      return (is_directory || !rule.requires_directory) &&
+             MatchRule(rule, fmt::format("{}{}{}", rule.has_leading_separator ? "/" : "", text,
+                                         is_directory && rule.has_directory_separator ? "/" : ""));
+    });
+  };
+  return has_match(rules_, path) ||
+         (!folded_rules_.empty() && has_match(folded_rules_, FoldCase(path)));
 }
 
 ExcludeList::Rule ExcludeList::ParseRule(std::string_view pattern) {
   // rsync's optional prefix of an exclude rule.
   pattern.remove_prefix(pattern.starts_with("- ") ? 2 : 0);
-  if (pattern.ends_with("/***")) {
-    pattern.remove_suffix(3);
-  }
   Rule rule{.requires_directory = pattern.ends_with('/')};
   pattern.remove_suffix(rule.requires_directory ? 1 : 0);
+  rule.has_leading_separator = pattern.starts_with("**");
+  rule.has_directory_separator = pattern.ends_with("***");
   rule.is_anchored = pattern.starts_with('/');
   pattern.remove_prefix(rule.is_anchored ? 1 : 0);
-  if (!rule.is_anchored && pattern.starts_with("**/")) {
-    pattern.remove_prefix(3);
-  }
+  const bool has_wildcard = pattern.find_first_of("*?[") != std::string_view::npos;
   while (!pattern.empty()) {
-    rule.tokens.push_back(ParseToken(pattern));
+    rule.tokens.push_back(ParseToken(pattern, /*has_escapes=*/has_wildcard));
   }
   return rule;
 }
 
-ExcludeList::Token ExcludeList::ParseToken(std::string_view& pattern) {
+ExcludeList::Token ExcludeList::ParseToken(std::string_view& pattern, bool has_escapes) {
   Token token{.is_repeated = pattern.starts_with('*')};
   size_t size = GetBracketExpressionSize(pattern);
   if (size != 0) {
@@ -73,7 +87,7 @@ ExcludeList::Token ExcludeList::ParseToken(std::string_view& pattern) {
     size = token.is_repeated ? std::min(pattern.find_first_not_of('*'), pattern.size()) : 1;
     token.bytes.set().set('/', size > 1);
   } else {
-    size = pattern.starts_with('\\') && pattern.size() > 1 ? 2 : 1;
+    size = has_escapes && pattern.starts_with('\\') && pattern.size() > 1 ? 2 : 1;
     token.bytes.set(static_cast<uint8_t>(pattern[size - 1]));
   }
   pattern.remove_prefix(size);

@@ -13,6 +13,9 @@ class ExcludeList {
   ExcludeList() = default;
   explicit ExcludeList(const std::vector<std::string>& patterns);
 
+  // Returns a list that also matches the paths that differ from a match only in case.
+  ExcludeList IgnoreCase() const;
+
   // `path` is relative to the tree's root. Takes time proportional to the size of `path` times that
   // of the patterns.
   bool IsExcluded(std::string_view path, bool is_directory) const;
@@ -27,14 +30,21 @@ class ExcludeList {
     std::vector<Token> tokens;
     bool is_anchored = false;
     bool requires_directory = false;
+    // A "/" is added before the path, so that "**/name" matches at the root.
+    bool has_leading_separator = false;
+    // A "/" is added after a directory's path, so that "name/***" matches the directory itself.
+    bool has_directory_separator = false;
   };
 
   static Rule ParseRule(std::string_view pattern);
   // Removes the token from the front of `pattern`.
-  static Token ParseToken(std::string_view& pattern);
+  static Token ParseToken(std::string_view& pattern, bool has_escapes);
   static bool MatchRule(const Rule& rule, std::string_view path);
 
+  std::vector<std::string> patterns_;
   std::vector<Rule> rules_;
+  // These are matched against FoldCase() of the path.
+  std::vector<Rule> folded_rules_;
 };
 
 }  // namespace vantage::transfer

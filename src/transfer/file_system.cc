@@ -4,6 +4,7 @@
 #include <linux/btrfs.h>
 #include <linux/magic.h>
 #include <linux/openat2.h>
+#include <sched.h>
 #include <sys/ioctl.h>
 #include <sys/statfs.h>
 #include <sys/syscall.h>
@@ -15,31 +16,49 @@
 #include <array>
 #include <cerrno>
 #include <cstring>
+#include <thread>
 
 #include "base/text.h"
+#include "base/units.h"
+#include "transfer/activity.h"
 #include "transfer/result_macros.h"
 
 namespace vantage::transfer {
 namespace {
 
 // The kernel gives up on a confined ".." if any rename happened meanwhile.
-constexpr int kMaxOpenAttemptCount = 64;
+constexpr int kImmediateOpenAttemptCount = 64;
+// An open also fails while the holder of a lease is asked to release it, by default for up to 45 s.
+constexpr Duration kOpenRetryDelay = 10ms;
+constexpr int kMaxOpenAttemptCount = 50s / kOpenRetryDelay;
 
 Descriptor OpenConfined(int directory, const std::string& path, int flags,
                         Confinement confinement) {
   constexpr std::array<uint64_t, 3> kResolveFlags = {0, RESOLVE_BENEATH | RESOLVE_NO_MAGICLINKS,
                                                      RESOLVE_BENEATH | RESOLVE_NO_SYMLINKS};
-  // O_NONBLOCK keeps the open of a FIFO from blocking. Regular files ignore it.
+  // O_NONBLOCK keeps the open of a FIFO from blocking.
   const open_how how{.flags = static_cast<uint64_t>(flags | O_CLOEXEC | O_NOCTTY | O_NONBLOCK),
                      .mode = (flags & O_CREAT) != 0 ? 0600U : 0U,
                      .resolve = kResolveFlags[static_cast<size_t>(confinement)]};
-  int descriptor = -1;
-  int attempt_count = 0;
-  do {
-    descriptor = static_cast<int>(
+  for (int attempt_count = 1;; ++attempt_count) {
+    const auto descriptor = static_cast<int>(
         syscall(SYS_openat2, directory, path.empty() ? "." : path.c_str(), &how, sizeof(how)));
-  } while (descriptor < 0 && errno == EAGAIN && ++attempt_count < kMaxOpenAttemptCount);
-  return Descriptor(descriptor);
+    if (descriptor >= 0 || errno != EAGAIN || attempt_count == kMaxOpenAttemptCount) {
+      return Descriptor(descriptor);
+    }
+    if (attempt_count >= kImmediateOpenAttemptCount) {
+      std::this_thread::sleep_for(kOpenRetryDelay);
+    }
+  }
+}
+
+tl::unexpected<Error> MakeOpenError(const Directory& directory, const std::string& path) {
+  const int error_number = errno;
+  if (error_number == EXDEV) {
+    return MakeError(ErrorCode::kDenied, "path {} leaves {}", QuoteText(path),
+                     QuoteText(directory.GetDisplayPath()));
+  }
+  return MakeSystemError("cannot open " + QuoteText(directory.GetDisplayPath(path)), error_number);
 }
 
 bool IsAttributeUnsupported(int error_number) {
@@ -61,13 +80,10 @@ Result<Directory> Directory::OpenRoot(const std::string& path, std::string displ
 Result<Descriptor> Directory::OpenFile(const std::string& path, int flags) const {
   Descriptor file = OpenConfined(Get(), path, flags, confinement_);
   if (file.IsOpen()) {
+    ReportActivity();
     return file;
   }
-  if (errno == EXDEV) {
-    return MakeError(ErrorCode::kDenied, "path {} leaves {}", QuoteText(path),
-                     QuoteText(display_path_));
-  }
-  return MakeFileError("open", GetDisplayPath(path));
+  return MakeOpenError(*this, path);
 }
 
 Result<Directory> Directory::OpenDirectory(const std::string& path) const {
@@ -98,6 +114,43 @@ Result<struct stat> Directory::InspectChild(const std::string& name) const {
     return MakeFileError("inspect", GetDisplayPath(name));
   }
   return status;
+}
+
+Result<std::optional<Directory>> Directory::FindDirectory(const std::string& path) const {
+  Descriptor descriptor = OpenConfined(Get(), path, O_RDONLY | O_DIRECTORY, confinement_);
+  if (descriptor.IsOpen()) {
+    return Directory(std::move(descriptor), GetDisplayPath(path),
+                     Confinement::kBeneathWithoutSymlinks);
+  }
+  if (errno == ENOENT || errno == ENOTDIR || errno == ELOOP) {
+    return std::nullopt;
+  }
+  return MakeOpenError(*this, path);
+}
+
+Result<std::optional<struct stat>> Directory::FindChild(const std::string& name) const {
+  struct stat status;
+  if (fstatat(Get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0) {
+    return status;
+  }
+  if (errno == ENOENT || errno == ENOTDIR) {
+    return std::nullopt;
+  }
+  return MakeFileError("inspect", GetDisplayPath(name));
+}
+
+// A later chmod() would clear an inherited setgid bit if this user is not in the directory's group.
+Result<bool> Directory::CreateDirectory(const std::string& name, mode_t mode) const {
+  thread_local const bool kHasOwnUmask = unshare(CLONE_FS) == 0;
+  const mode_t previous_umask = kHasOwnUmask ? umask(0) : 0;
+  const bool is_new = mkdirat(Get(), name.c_str(), mode) == 0;
+  if (kHasOwnUmask) {
+    umask(previous_umask);
+  }
+  if (!is_new && errno != EEXIST) {
+    return MakeFileError("create", GetDisplayPath(name));
+  }
+  return is_new;
 }
 
 Result<> Directory::Sync() const { return SyncFile(Get(), display_path_); }
@@ -137,21 +190,20 @@ Result<> VisitAncestors(const Directory& directory,
                         const std::function<Result<>(const Directory& ancestor)>& visit) {
   Directory ancestor;
   for (const Directory* child = &directory;; child = &ancestor) {
-    const Result<struct stat> child_status = child->InspectChild(".");
-    const Result<struct stat> status = child->InspectChild("..");
-    if (!child_status || !status ||
-        (status->st_dev == child_status->st_dev && status->st_ino == child_status->st_ino)) {
+    // Resolving "." requires the permission to search the ancestor.
+    Descriptor descriptor(openat(child->Get(), "../.", O_PATH | O_DIRECTORY | O_CLOEXEC));
+    if (!descriptor.IsOpen()) {
+      return errno == EACCES ? Result<>() : MakeFileError("open", child->GetDisplayPath(".."));
+    }
+    std::string display_path = child->GetDisplayPath("..");
+    ASSIGN_OR_RETURN(const struct stat child_status, InspectFile(child->Get(), display_path));
+    ASSIGN_OR_RETURN(const struct stat status, InspectFile(descriptor.Get(), display_path));
+    if (IsSameInode(status, child_status)) {
       return {};
     }
-    Descriptor descriptor(openat(child->Get(), "..", O_PATH | O_DIRECTORY | O_CLOEXEC));
-    if (!descriptor.IsOpen()) {
-      return MakeFileError("open", child->GetDisplayPath(".."));
-    }
-    ancestor = Directory(std::move(descriptor), child->GetDisplayPath(".."),
+    ancestor = Directory(std::move(descriptor), std::move(display_path),
                          Confinement::kBeneathWithoutSymlinks);
-    if ((status->st_mode & S_ISVTX) == 0) {
-      RETURN_IF_ERROR(visit(ancestor));
-    }
+    RETURN_IF_ERROR(visit(ancestor));
   }
 }
 
@@ -169,6 +221,10 @@ Result<struct stat> InspectFile(int descriptor, std::string_view display_path) {
     return MakeFileError("inspect", display_path);
   }
   return status;
+}
+
+bool IsSameInode(const struct stat& left, const struct stat& right) {
+  return left.st_dev == right.st_dev && left.st_ino == right.st_ino;
 }
 
 // 9p reports the type of its server's file system, but has no block device and no Btrfs ioctl.
@@ -222,6 +278,15 @@ Result<> ApplyAttributes(int descriptor, const Entry& entry, std::string_view di
                     display_path);
 }
 
+Result<> SetInitialMode(const Directory& directory, mode_t mode) {
+  const std::string display_path = directory.GetDisplayPath();
+  ASSIGN_OR_RETURN(const struct stat status, InspectFile(directory.Get(), display_path));
+  const bool would_clear_setgid = (status.st_mode & S_ISGID) != 0 && status.st_gid != getegid() &&
+                                  group_member(status.st_gid) == 0;
+  return ChangeMode(directory.Get(), would_clear_setgid ? S_IRWXU : ACCESSPERMS, mode,
+                    display_path);
+}
+
 Result<> MakeWritable(const Directory& directory) {
   return ChangeMode(directory.Get(), S_IRWXU, S_IRWXU, directory.GetDisplayPath());
 }
@@ -259,6 +324,7 @@ Result<> ReadFileRange(const Descriptor& file, uint64_t offset, MutableByteView 
     }
     offset += size;
     buffer = buffer.subspan(size);
+    ReportActivity();
   }
   return {};
 }

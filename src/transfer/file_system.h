@@ -4,6 +4,7 @@
 
 #include <array>
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -44,6 +45,12 @@ class Directory {
   Result<Directory> CreateDirectories(const std::string& path) const;
   // Returns the status of the child `name`, without following a symlink.
   Result<struct stat> InspectChild(const std::string& name) const;
+  // As OpenDirectory() and InspectChild(), but return nothing if there certainly is no such
+  // directory or child. A missing permission or descriptor is an error.
+  Result<std::optional<Directory>> FindDirectory(const std::string& path) const;
+  Result<std::optional<struct stat>> FindChild(const std::string& name) const;
+  // Creates the child `name` with `mode`, whatever the umask. Returns false if it exists.
+  Result<bool> CreateDirectory(const std::string& name, mode_t mode) const;
   Result<> Sync() const;
 
   int Get() const { return descriptor_.Get(); }
@@ -78,8 +85,15 @@ std::string GetFileName(std::string_view path);
 // Returns `cannot <operation> "<display_path>": <description of errno>`.
 tl::unexpected<Error> MakeFileError(std::string_view operation, std::string_view display_path);
 
-// Calls `visit` for each directory above `directory`, until it fails. Omits directories with the
-// sticky bit, such as /tmp, in which any user can create entries.
+// True after a shortage of descriptors or memory, or while another transfer holds a lock. That is
+// no property of an entry, so the attempt ends and is repeated.
+template <typename T>
+bool IsOverloaded(const Result<T>& result) {
+  return !result && result.error().code == ErrorCode::kOverloaded;
+}
+
+// Calls `visit` for each directory above `directory`, until it fails. Ends below a directory that
+// this user may not search.
 Result<> VisitAncestors(const Directory& directory,
                         const std::function<Result<>(const Directory& ancestor)>& visit);
 
@@ -101,6 +115,7 @@ struct FileStamp {
 };
 
 Result<struct stat> InspectFile(int descriptor, std::string_view display_path);
+bool IsSameInode(const struct stat& left, const struct stat& right);
 
 // True on ext2 to ext4, XFS, Btrfs and F2FS. These have stable inode numbers, a change time that
 // follows the local clock and the first write to each clean mapped page, and a working syncfs().
@@ -116,6 +131,9 @@ Result<> ChangeMode(int descriptor, mode_t changed_bits, mode_t mode,
                     std::string_view display_path);
 // Sets the time and the mode; of a directory's mode, only the owner's bits.
 Result<> ApplyAttributes(int descriptor, const Entry& entry, std::string_view display_path);
+// Sets the permissions of a new directory, which a default ACL may have narrowed, unless that would
+// clear its setgid bit.
+Result<> SetInitialMode(const Directory& directory, mode_t mode);
 // Gives the owner full access to `directory`, until ApplyAttributes().
 Result<> MakeWritable(const Directory& directory);
 

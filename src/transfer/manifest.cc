@@ -1,10 +1,8 @@
 #include "transfer/manifest.h"
 
 #include <bit>
-#include <clocale>
-#include <cwchar>
-#include <cwctype>
 
+#include "transfer/case_folding.h"
 #include "transfer/result_macros.h"
 #include "wire/byte_io.h"
 
@@ -19,6 +17,7 @@ Bytes EncodeRecord(const ManifestRecord& record) {
   writer.WriteText(record.path);
   writer.WriteU8(static_cast<uint8_t>(record.state));
   writer.WriteU8(record.replaces_other_type ? 1 : 0);
+  writer.WriteU8(record.has_old_directory ? 1 : 0);
   writer.WriteVarint(record.index);
   writer.WriteBytes(record.entry.Encode());
   return encoded;
@@ -32,36 +31,19 @@ Result<ManifestRecord> DecodeRecord(ByteView encoded) {
   record.path = reader.ReadText();
   record.state = static_cast<RecordState>(reader.ReadU8());
   record.replaces_other_type = reader.ReadU8() != 0;
+  record.has_old_directory = reader.ReadU8() != 0;
   record.index = reader.ReadVarint();
   ASSIGN_OR_RETURN(record.entry, Entry::Decode(reader.ReadRemaining()));
   return record;
-}
-
-// Returns the upper-case code points of the UTF-8 text `path`. Invalid bytes stay distinct.
-std::string FoldCase(std::string_view path) {
-  static const locale_t kUtf8Locale = newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
-  const locale_t previous_locale = uselocale(kUtf8Locale);
-  Bytes folded;
-  ByteWriter writer(folded);
-  while (!path.empty()) {
-    wchar_t character = 0;
-    std::mbstate_t state{};
-    const size_t size = std::mbrtowc(&character, path.data(), path.size(), &state);
-    const bool is_valid = size != 0 && size <= path.size();
-    writer.WriteVarint(is_valid ? std::towupper(character)
-                                : 0xdc00 + static_cast<uint8_t>(path[0]));
-    path.remove_prefix(is_valid ? size : 1);
-  }
-  uselocale(previous_locale);
-  return std::string(AsText(folded));
 }
 
 }  // namespace
 
 Manifest::Manifest(bool is_case_insensitive)
     : is_case_insensitive_(is_case_insensitive),
-      database_(Database::CreateTemporary("CREATE TABLE records(id INTEGER PRIMARY KEY, key "
-                                          "UNIQUE, is_directory, state, record)")) {}
+      database_(Database::CreateTemporary(
+          "CREATE TABLE records(id INTEGER PRIMARY KEY, key "
+          "UNIQUE, is_directory, state, record); CREATE TABLE collisions(key UNIQUE)")) {}
 
 Result<bool> Manifest::AddRecord(ManifestRecord& record) {
   record.index = ++record_count_;
@@ -69,7 +51,18 @@ Result<bool> Manifest::AddRecord(ManifestRecord& record) {
       database_.RunStatement("INSERT OR IGNORE INTO records VALUES(?, ?, ?, ?, ?)", record.index,
                              GetKey(record.path), record.entry.type == EntryType::kDirectory,
                              static_cast<int>(record.state), EncodeRecord(record));
+  if (row_count == 0) {
+    database_.RunStatement("INSERT OR IGNORE INTO collisions VALUES(?)", GetKey(record.path));
+  }
   return database_.GetStatus().map([&] { return row_count != 0; });
+}
+
+Result<bool> Manifest::HasCollision(std::string_view path) {
+  bool has_collision = false;
+  for (std::string key = GetKey(path); !key.empty() && !has_collision; key = GetParentPath(key)) {
+    has_collision = database_.RunQuery("SELECT 1 FROM collisions WHERE key = ?", key).ReadRow();
+  }
+  return database_.GetStatus().map([&] { return has_collision; });
 }
 
 Result<> Manifest::UpdateRecord(const ManifestRecord& record) {

@@ -26,6 +26,8 @@ struct ManifestRecord {
   RecordState state = RecordState::kPending;
   // The destination has an entry of another type at `path`, which is to be deleted.
   bool replaces_other_type = false;
+  // The entry is a directory that the destination already has.
+  bool has_old_directory = false;
   // A file's digest, and the stamp of the local copy when it was found to have that digest.
   Sha256Digest digest{};
   FileStamp stamp;
@@ -42,6 +44,8 @@ class Manifest {
 
   // Returns false, and adds nothing, if a record has a path that the destination treats as equal.
   Result<bool> AddRecord(ManifestRecord& record);
+  // True if AddRecord() has refused `path` or a directory above it.
+  Result<bool> HasCollision(std::string_view path);
   Result<> UpdateRecord(const ManifestRecord& record);
   Result<std::optional<ManifestRecord>> FindRecord(std::string_view path);
 

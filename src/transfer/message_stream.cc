@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "base/units.h"
 #include "client/local_protocol.h"
+#include "transfer/result_macros.h"
 #include "wire/byte_io.h"
 
 namespace vantage::transfer {
@@ -19,6 +20,7 @@ constexpr size_t kRetainedCapacity = 4 * kMaxChunkSize;
 // Exceeds the receiver's answers to a full window of segments.
 constexpr size_t kMaxReadAheadSize = kMaxWindowPieceCount * sizeof(uint64_t) + kMaxPayloadSize;
 constexpr Duration kReadAheadInterval = 100ms;
+constexpr Duration kWorkReportInterval = 1s;
 
 Error DecodePeerError(ByteView payload) {
   ByteReader reader(payload);
@@ -33,8 +35,9 @@ Error DecodePeerError(ByteView payload) {
 
 }  // namespace
 
-MessageStream::MessageStream(client::Stream& stream)
+MessageStream::MessageStream(client::Stream& stream, client::Timeout stall_timeout)
     : stream_(stream),
+      stall_timeout_(stall_timeout),
       input_(kRetainedCapacity),
       output_(kRetainedCapacity),
       read_buffer_(kMaxChunkSize) {}
@@ -56,18 +59,37 @@ Result<> MessageStream::Flush() {
     const uint64_t start_offset = stream_.GetWriteOffset();
     const Result<> status = stream_.Write(output_.Peek(), kReadAheadInterval);
     output_.Consume(stream_.GetWriteOffset() - start_offset);
+    if (stream_.GetWriteOffset() != start_offset) {
+      stalled_time_ = {};
+    }
     if (status) {
       break;
     }
     if (const std::optional<Error> error = stream_.GetError()) {
       return tl::unexpected(FindPeerError(*error));
     }
+    RETURN_IF_ERROR(AddStalledTime(kReadAheadInterval));
     // Both sides may be blocked in a write. Reading ahead lets the peer's write finish.
     while (input_.GetSize() < kMaxReadAheadSize && ReadInput(0s)) {
     }
   }
   flush_time_ = std::chrono::steady_clock::now();
   return {};
+}
+
+void MessageStream::ReportWork() {
+  const auto now = std::chrono::steady_clock::now();
+  if (now < flush_time_ + kWorkReportInterval) {
+    return;
+  }
+  flush_time_ = now;
+  if (output_.IsEmpty()) {
+    output_.Append(std::array<uint8_t, 2>{static_cast<uint8_t>(MessageType::kWorking), 0});
+  }
+  const uint64_t start_offset = stream_.GetWriteOffset();
+  // The next Flush() sends the rest, or returns the stream's error.
+  static_cast<void>(stream_.Write(output_.Peek(), 0s));
+  output_.Consume(stream_.GetWriteOffset() - start_offset);
 }
 
 void MessageStream::CloseWithError(const Error& error) {
@@ -91,13 +113,14 @@ Result<Message> MessageStream::Receive(client::Timeout timeout) {
       if ((*message)->type == MessageType::kError) {
         return tl::unexpected(DecodePeerError((*message)->payload));
       }
-      if (static_cast<uint8_t>((*message)->type) >= kFirstOptionalMessageType) {
+      if (static_cast<uint8_t>((*message)->type) >= kFirstOptionalMessageType &&
+          (*message)->type != MessageType::kWaiting) {
         continue;
       }
       return **message;
     }
     // Flushing may read ahead, so the input is parsed again before blocking.
-    if (Result<> status = output_.IsEmpty() ? ReadInput(timeout) : Flush(); !status) {
+    if (Result<> status = output_.IsEmpty() ? WaitForInput(timeout) : Flush(); !status) {
       return tl::unexpected(status.error());
     }
   }
@@ -118,11 +141,38 @@ Result<> MessageStream::CheckStream() {
   return error ? tl::unexpected(FindPeerError(*error)) : Result<>();
 }
 
+Result<> MessageStream::AddStalledTime(client::Timeout interval) {
+  stalled_time_ += interval;
+  if (HasStalled()) {
+    return MakeError(ErrorCode::kTimeout,
+                     "no progress for {} s: the peer, its disk or the local daemon has stalled",
+                     stall_timeout_ / 1s);
+  }
+  return {};
+}
+
+Result<> MessageStream::WaitForInput(client::Timeout timeout) {
+  if (timeout != client::kNoTimeout) {
+    return ReadInput(timeout);
+  }
+  while (true) {
+    Result<> status = ReadInput(kWorkReportInterval);
+    if (status || status.error().code != ErrorCode::kTimeout) {
+      return status;
+    }
+    if (stream_.GetError()) {
+      return ReadInput(stall_timeout_);
+    }
+    RETURN_IF_ERROR(AddStalledTime(kWorkReportInterval));
+  }
+}
+
 Result<> MessageStream::ReadInput(client::Timeout timeout) {
   return stream_.Read(read_buffer_, timeout).and_then([this](size_t size) -> Result<> {
     if (size == 0) {
       return MakeProtocolError("the stream ended before the transfer");
     }
+    stalled_time_ = {};
     input_.Append(ByteView(read_buffer_).first(size));
     return {};
   });
@@ -152,7 +202,7 @@ Error MessageStream::FindPeerError(Error write_error) {
     if (message && *message && (*message)->type == MessageType::kError) {
       return DecodePeerError((*message)->payload);
     }
-    if (!message || (!*message && !ReadInput(client::kNoTimeout))) {
+    if (!message || (!*message && !ReadInput(stall_timeout_))) {
       return write_error;
     }
   }

@@ -18,10 +18,14 @@ struct Message {
 // old, or Receive() has to read. A kError message from the peer is returned as its error.
 class MessageStream {
  public:
-  explicit MessageStream(client::Stream& stream);
+  // A call fails with kTimeout if no byte moves in either direction for `stall_timeout`.
+  explicit MessageStream(client::Stream& stream,
+                         client::Timeout stall_timeout = client::kNoTimeout);
 
   Result<> Send(MessageType type, ByteView payload = {});
   Result<> Flush();
+  // Sends kWorking if nothing was sent for a second. Does not block, and keeps a payload valid.
+  void ReportWork();
   // Sends `error` and closes the stream.
   void CloseWithError(const Error& error);
   // The payload is valid until the next call of any method. `timeout` limits each read.
@@ -35,14 +39,21 @@ class MessageStream {
   client::Stream& GetStream() { return stream_; }
   // True once the peer has sent a message.
   bool HasReceivedMessage() const { return has_received_message_; }
+  bool HasStalled() const { return stalled_time_ >= stall_timeout_; }
 
  private:
+  // Fails once the stall timeout has expired. Intervals are added up, unlike clock readings, so
+  // that a pause of this process does not count.
+  Result<> AddStalledTime(client::Timeout interval);
+  Result<> WaitForInput(client::Timeout timeout);
   Result<> ReadInput(client::Timeout timeout);
   // Consumes the next message, if it is complete.
   Result<std::optional<Message>> ParseMessage();
   Error FindPeerError(Error write_error);
 
   client::Stream& stream_;
+  const client::Timeout stall_timeout_;
+  client::Timeout stalled_time_{};
   ByteQueue input_;
   ByteQueue output_;
   Bytes read_buffer_;

@@ -60,6 +60,7 @@ Result<Request> Request::Decode(ByteView payload) {
   request.is_destination_empty = reader.ReadBoundedU8(1) != 0;
   request.deletes_extra_entries = reader.ReadBoundedU8(1) != 0;
   request.exclude_patterns = ReadTexts(reader, kMaxExcludePatternCount);
+  request.has_waited = !reader.IsEmpty() && reader.ReadBoundedU8(1) != 0;
   const bool is_valid_put =
       IsValidName(request.source_name) && request.transfer_id.size() == kTransferIdSize;
   if (!reader.IsValid() || request.operation > Operation::kList ||
@@ -84,6 +85,9 @@ Bytes Request::Encode() const {
     writer.WriteU8(flag ? 1 : 0);
   }
   WriteTexts(exclude_patterns, writer);
+  if (has_waited) {
+    writer.WriteU8(1);
+  }
   return payload;
 }
 
@@ -246,6 +250,10 @@ Result<Summary> Summary::Decode(ByteView payload) {
   for (TruncatedList* list : {&summary.extra_paths, &summary.failures}) {
     *list = {reader.ReadVarint(), ReadTexts(reader, TruncatedList::kMaxItemCount)};
   }
+  if (!reader.IsEmpty()) {
+    summary.unfinished_paths = {reader.ReadVarint(),
+                                ReadTexts(reader, TruncatedList::kMaxItemCount)};
+  }
   if (!reader.IsValid()) {
     return MakeProtocolError("malformed summary");
   }
@@ -256,7 +264,7 @@ Bytes Summary::Encode() const {
   Bytes payload;
   ByteWriter writer(payload);
   writer.WriteVarint(unchanged_file_count);
-  for (const TruncatedList* list : {&extra_paths, &failures}) {
+  for (const TruncatedList* list : {&extra_paths, &failures, &unfinished_paths}) {
     writer.WriteVarint(list->total_count);
     WriteTexts(list->items, writer);
   }

@@ -49,6 +49,9 @@ enum class MessageType : uint8_t {
   kAccept = 9,
   kNeed = 10,
   kDone = 11,
+  // From the server.
+  kWaiting = 128,
+  kWorking = 129,
 };
 // A message of this type or a higher one is optional: a peer that does not know it skips it.
 inline constexpr uint8_t kFirstOptionalMessageType = 128;
@@ -73,6 +76,8 @@ struct Request {
   // kPut: entries that the source lacks are deleted.
   bool deletes_extra_entries = false;
   std::vector<std::string> exclude_patterns;
+  // kPut: an earlier attempt received kWaiting.
+  bool has_waited = false;
 
   static constexpr size_t kTransferIdSize = 32;
 
@@ -204,6 +209,9 @@ struct Summary {
   TruncatedList extra_paths;
   // An error message for each entry that was not transferred or deleted.
   TruncatedList failures;
+  // For each tree that stays incomplete although nothing failed, an entry that an unfinished
+  // transfer has left in it.
+  TruncatedList unfinished_paths;
 
   // Returns an error that lists `failures`, if there are any.
   Result<> CheckFailures() const;

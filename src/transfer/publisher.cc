@@ -7,6 +7,8 @@
 #include <cstdio>
 
 #include "base/units.h"
+#include "transfer/activity.h"
+#include "transfer/change_log.h"
 #include "transfer/chunk_reader.h"
 #include "transfer/result_macros.h"
 #include "transfer/tree_walker.h"
@@ -30,10 +32,56 @@ Result<> StageSymlink(const Directory& staging, const std::string& staged_name, 
   return {};
 }
 
+Result<> CopyStagedFile(const Directory& staging, const std::string& staged_name,
+                        const Directory& parent, const std::string& name, const Entry& entry) {
+  const std::string display_path = parent.GetDisplayPath(entry.name);
+  ASSIGN_OR_RETURN(const Descriptor input, staging.OpenFile(staged_name, O_RDONLY));
+  unlinkat(parent.Get(), name.c_str(), 0);
+  ASSIGN_OR_RETURN(const Descriptor output, parent.OpenFile(name, O_WRONLY | O_CREAT | O_EXCL));
+  for (uint64_t offset = 0; offset < entry.size; offset += kMaxChunkSize) {
+    Bytes content(std::min<uint64_t>(kMaxChunkSize, entry.size - offset));
+    RETURN_IF_ERROR(ReadFileRange(input, offset, content, display_path));
+    RETURN_IF_ERROR(WriteFileRange(output, offset, content, display_path));
+  }
+  RETURN_IF_ERROR(ApplyAttributes(output.Get(), entry, display_path));
+  return SyncFile(output.Get(), display_path);
+}
+
+// A directory with its own project quota refuses a rename from outside, so the entry is copied.
+Result<> MoveStagedEntry(const Directory& staging, const std::string& staged_name,
+                         const Directory& parent, const std::string& name, const Entry& entry) {
+  const std::string display_path = parent.GetDisplayPath(name);
+  if (renameat(staging.Get(), staged_name.c_str(), parent.Get(), name.c_str()) == 0) {
+    return {};
+  }
+  const bool is_cross_device = errno == EXDEV;
+  const tl::unexpected<Error> error = MakeFileError("replace", display_path);
+  const auto get_device = [](const Directory& directory) {
+    return directory.InspectChild(".").map(FileStamp::FromStatus).value_or(FileStamp{}).device;
+  };
+  // The final sync covers only one file system.
+  if (!is_cross_device || get_device(staging) != get_device(parent)) {
+    return error;
+  }
+  const std::string temporary_name = std::string(kStagingPrefix) + staged_name + ".new";
+  Result<> status = entry.type == EntryType::kSymlink
+                        ? StageSymlink(parent, temporary_name, entry, display_path)
+                        : CopyStagedFile(staging, staged_name, parent, temporary_name, entry);
+  if (status && renameat(parent.Get(), temporary_name.c_str(), parent.Get(), name.c_str()) != 0) {
+    status = MakeFileError("replace", display_path);
+  }
+  if (status) {
+    unlinkat(staging.Get(), staged_name.c_str(), 0);
+  } else {
+    unlinkat(parent.Get(), temporary_name.c_str(), 0);
+  }
+  return status;
+}
+
 Result<> CreateEntry(const Destination& destination, ManifestRecord& record, ParentCache& parents) {
   if (record.replaces_other_type) {
-    RETURN_IF_ERROR(DeleteRecursively(destination.GetDirectory(), record.path,
-                                      destination.GetOptions().excludes));
+    RETURN_IF_ERROR(
+        DeleteRecursively(destination.GetDirectory(), record.path, destination.GetExcludes()));
   }
   ASSIGN_OR_RETURN(const Directory* parent, parents.OpenParent(record.path));
   const std::string name = GetFileName(record.path);
@@ -45,13 +93,15 @@ Result<> CreateEntry(const Destination& destination, ManifestRecord& record, Par
   if (record.entry.type == EntryType::kSymlink) {
     RETURN_IF_ERROR(StageSymlink(staging, staged_name, record.entry, parent->GetDisplayPath(name)));
   }
-  if (renameat(staging.Get(), staged_name.c_str(), parent->Get(), name.c_str()) != 0) {
-    return MakeFileError("replace", parent->GetDisplayPath(name));
-  }
+  RETURN_IF_ERROR(MoveStagedEntry(staging, staged_name, *parent, name, record.entry));
   // A rename sets the change time. Any other difference makes VerifyFile() read the file.
   ASSIGN_OR_RETURN(const struct stat status, parent->InspectChild(name));
   record.stamp.change_time_ns = FileStamp::FromStatus(status).change_time_ns;
   return {};
+}
+
+Result<> LogChange(const ManifestRecord& record, ChangeLogWriter& log) {
+  return record.has_old_directory ? Result<>() : log.AddPath(record.path);
 }
 
 }  // namespace
@@ -77,8 +127,11 @@ Result<> Publisher::Poll() {
   }
   return WaitForBatch().map([&] {
     batch_start_time_ = now;
-    running_batch_ = std::async(std::launch::async, &Publisher::ProcessBatch, this,
-                                std::exchange(next_batch_, {}));
+    running_batch_ =
+        std::async(std::launch::async, [this, batch = std::exchange(next_batch_, {})]() mutable {
+          const ActivityObserver observer([this] { has_batch_activity_ = true; });
+          return ProcessBatch(std::move(batch));
+        });
   });
 }
 
@@ -86,10 +139,22 @@ Result<> Publisher::PublishRemainingEntries() {
   RETURN_IF_ERROR(WaitForBatch());
   ASSIGN_OR_RETURN(const Batch last_batch, ProcessBatch(std::exchange(next_batch_, {})));
   RETURN_IF_ERROR(RecordBatch(last_batch));
-  RETURN_IF_ERROR(destination_.BeginCommit());
+  ChangeLogWriter log(destination_.GetStaging().GetDirectory());
+  RETURN_IF_ERROR(manifest_.VisitPendingRecords([&](ManifestRecord& record) -> Result<> {
+    // The old entry belongs to a name that differs only in case, whose failure has been reported.
+    ASSIGN_OR_RETURN(const bool keeps_old_entry,
+                     record.replaces_other_type ? manifest_.HasCollision(record.path) : false);
+    if (keeps_old_entry) {
+      record.replaces_other_type = false;
+      RETURN_IF_ERROR(manifest_.UpdateRecord(record));
+    }
+    return destination_.IsTree() ? LogChange(record, log) : destination_.BeginCommit();
+  }));
+  RETURN_IF_ERROR(log.Sync());
+  RETURN_IF_ERROR(destination_.CheckIdentity());
   ParentCache parents(destination_.GetDirectory());
   return manifest_.VisitPendingRecords([&](ManifestRecord& record) -> Result<> {
-    if (destination_.IsTree()) {
+    if (destination_.IsTree() && !record.has_old_directory) {
       RETURN_IF_ERROR(destination_.GetStaging().MarkIncomplete());
     }
     Item item{std::move(record)};
@@ -100,6 +165,11 @@ Result<> Publisher::PublishRemainingEntries() {
 Result<> Publisher::WaitForBatch() {
   if (!running_batch_.valid()) {
     return {};
+  }
+  while (running_batch_.wait_for(kBatchInterval) != std::future_status::ready) {
+    if (has_batch_activity_.exchange(false)) {
+      ReportActivity();
+    }
   }
   return running_batch_.get().and_then([this](const Batch& batch) { return RecordBatch(batch); });
 }
@@ -114,7 +184,6 @@ Result<> Publisher::RecordBatch(const Batch& batch) {
 Result<> Publisher::RecordItem(const Item& item) {
   if (item.record.state == RecordState::kFailed) {
     failures_.AddItem(item.error_message);
-    has_failed_entries_ = true;
   }
   return manifest_.UpdateRecord(item.record);
 }
@@ -134,6 +203,11 @@ Result<Publisher::Batch> Publisher::ProcessBatch(Batch batch) const {
     return tl::unexpected(status.error());
   }
   if (!is_deferred_) {
+    ChangeLogWriter log(destination_.GetStaging().GetDirectory());
+    for (const Item& item : batch) {
+      RETURN_IF_ERROR(LogChange(item.record, log));
+    }
+    RETURN_IF_ERROR(log.Sync());
     ParentCache parents(destination_.GetDirectory());
     for (Item& item : batch) {
       RETURN_IF_ERROR(PublishItem(item, parents));
@@ -165,10 +239,11 @@ Result<> Publisher::PublishItem(Item& item, ParentCache& parents) const {
     RETURN_IF_ERROR(VerifyFile(staging, staged_name, stamp, record));
     record.stamp = stamp;
   }
+  RETURN_IF_ERROR(destination_.CheckWriteAccess());
   const Result<> status = CreateEntry(destination_, record, parents);
   record.state = status ? RecordState::kPublished : RecordState::kFailed;
   item.error_message = status ? "" : status.error().message;
-  return destination_.IsTree() ? Result<>() : status;
+  return destination_.IsTree() && !IsOverloaded(status) ? Result<>() : status;
 }
 
 Result<> VerifyFile(const Directory& directory, const std::string& path, const FileStamp& stamp,

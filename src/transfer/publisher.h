@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <future>
 #include <memory>
@@ -26,8 +27,6 @@ class Publisher {
   Result<> Poll();
   // Does not sync the renames.
   Result<> PublishRemainingEntries();
-  // True if the destination refused an entry, for example because its disk is full.
-  bool HasFailedEntries() const { return has_failed_entries_; }
 
  private:
   struct Item {
@@ -50,9 +49,9 @@ class Publisher {
   Manifest& manifest_;
   TruncatedList& failures_;
   const bool is_deferred_;
-  bool has_failed_entries_ = false;
   Batch next_batch_;
   std::chrono::steady_clock::time_point batch_start_time_ = std::chrono::steady_clock::now();
+  std::atomic<bool> has_batch_activity_ = false;
   std::future<Result<Batch>> running_batch_;
 };
 

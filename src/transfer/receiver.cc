@@ -113,43 +113,63 @@ class Receiver {
   }
 
   Result<> AddEntry(ManifestRecord record, const OpenDirectory& parent) {
-    const std::optional<struct stat> old_status =
-        parent.has_old_entries ? InspectOldEntry(record.path) : std::nullopt;
+    std::optional<struct stat> old_status;
     if (parent.has_failed) {
       record.state = RecordState::kFailed;
     } else {
-      RETURN_IF_ERROR(RegisterEntry(record, old_status));
+      const Result<std::optional<struct stat>> inspected =
+          parent.has_old_entries ? InspectOldEntry(record.path) : std::nullopt;
+      RETURN_IF_ERROR(RegisterEntry(record, inspected));
+      old_status = inspected.value_or(std::nullopt);
     }
     const bool has_failed = record.state == RecordState::kFailed;
     const bool has_old_entry = old_status && !has_failed && !record.replaces_other_type;
     if (record.entry.type == EntryType::kFile) {
-      const bool may_keep_old_file = has_old_entry && CanApplyMode(*old_status, record.entry.mode);
+      const bool may_keep_old_file = has_old_entry && CanApplyAttributes(*old_status, record.entry);
       return assembler_->BeginFile(std::move(record), may_keep_old_file, parent.creation_directory);
     }
     if (record.entry.type == EntryType::kDirectory) {
-      const bool has_own_inheritance =
-          has_old_entry &&
-          (!parent.creation_directory.empty() || HasInheritedAttributes(root_) ||
-           root_.OpenDirectory(record.path).map(HasInheritedAttributes).value_or(false));
+      record.has_old_directory = has_old_entry;
+      bool has_own_inheritance =
+          has_old_entry && (!parent.creation_directory.empty() || HasInheritedAttributes(root_));
+      if (has_old_entry && !has_own_inheritance) {
+        ASSIGN_OR_RETURN(has_own_inheritance,
+                         root_.OpenDirectory(record.path).map(HasInheritedAttributes));
+      }
       open_directories_.push_back({record.path, has_old_entry, has_failed,
                                    has_own_inheritance ? record.path : parent.creation_directory});
     }
     return has_failed ? Result<>() : publisher_.AddEntry(std::move(record));
   }
 
-  std::optional<struct stat> InspectOldEntry(const std::string& path) {
-    const Result<struct stat> status = parents_.OpenParent(path).and_then(
-        [&](const Directory* parent) { return parent->InspectChild(GetFileName(path)); });
-    return status ? std::optional(*status) : std::nullopt;
+  // Fails for a directory that cannot be listed, because it may hide another transfer's lock.
+  Result<std::optional<struct stat>> InspectOldEntry(const std::string& path) {
+    ASSIGN_OR_RETURN(const Directory* parent, parents_.OpenParent(path));
+    ASSIGN_OR_RETURN(const std::optional<struct stat> status, parent->FindChild(GetFileName(path)));
+    if (status && S_ISDIR(status->st_mode)) {
+      RETURN_IF_ERROR(parent->OpenDirectory(GetFileName(path)));
+    }
+    return status;
   }
 
   // Adds `record` to the manifest. If it cannot be received, reports that and makes it kFailed.
-  Result<> RegisterEntry(ManifestRecord& record, const std::optional<struct stat>& old_status) {
+  Result<> RegisterEntry(ManifestRecord& record,
+                         const Result<std::optional<struct stat>>& old_status) {
     Result<> status;
     if (record.entry.type == EntryType::kUnavailable) {
       status = MakeError(ErrorCode::kIo, "{}", record.entry.content);
-    } else if (old_status) {
-      status = CheckReplacement(record, old_status->st_mode);
+    } else if (destination_.IsTree() &&
+               destination_.GetExcludes().IsExcluded(record.path,
+                                                     record.entry.type == EntryType::kDirectory)) {
+      status = MakeError(ErrorCode::kIo, "{} is excluded, because its file system ignores case",
+                         QuoteText(root_.GetDisplayPath(record.path)));
+    } else {
+      status = old_status.and_then([&](const std::optional<struct stat>& old) {
+        return old ? CheckReplacement(record, old->st_mode) : Result<>();
+      });
+    }
+    if (IsOverloaded(status)) {
+      return status;
     }
     record.state = status ? RecordState::kPending : RecordState::kFailed;
     ASSIGN_OR_RETURN(const bool is_unique, manifest_.AddRecord(record));
@@ -183,7 +203,7 @@ class Receiver {
                        quoted_path);
     }
     // A pattern that ends with "/" matches the old directory, but not the source's entry.
-    if (destination_.GetOptions().excludes.IsExcluded(record.path, S_ISDIR(old_mode))) {
+    if (destination_.GetExcludes().IsExcluded(record.path, S_ISDIR(old_mode))) {
       return MakeError(ErrorCode::kIo, "{} is an excluded directory, unlike its source",
                        quoted_path);
     }
@@ -195,10 +215,14 @@ class Receiver {
     return {};
   }
 
-  // Another user's file can get a new mode only by being replaced. The staging directory shows
-  // which owner the file system reports for this user's files.
-  bool CanApplyMode(const struct stat& old_status, mode_t mode) const {
-    if ((old_status.st_mode & ACCESSPERMS) == mode) {
+  // A file with hard links can get new attributes only by being replaced, and so can another user's
+  // file a new mode. The staging directory shows which owner the file system reports for this user.
+  bool CanApplyAttributes(const struct stat& old_status, const Entry& entry) const {
+    const bool has_mode = (old_status.st_mode & ACCESSPERMS) == entry.mode;
+    if (old_status.st_nlink > 1) {
+      return has_mode && ToFileTime(old_status.st_mtim) == entry.modification_time;
+    }
+    if (has_mode) {
       return true;
     }
     const Result<struct stat> staging = destination_.GetStaging().GetDirectory().InspectChild(".");

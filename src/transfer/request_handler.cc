@@ -1,11 +1,23 @@
 #include "transfer/request_handler.h"
 
+#include <algorithm>
+
+#include "transfer/activity.h"
 #include "transfer/receiver.h"
 #include "transfer/result_macros.h"
 #include "transfer/sender.h"
+#include "transfer/share_root.h"
 
 namespace vantage::transfer {
 namespace {
+
+constexpr Duration kMinLockRetryDelay = 10ms;
+constexpr Duration kMaxLockRetryDelay = 1s;
+
+Result<Directory> OpenShare(const Request& request, const Config& config) {
+  return OpenShareRoot(*std::ranges::find(config.shares, request.share, &ShareConfig::name),
+                       config);
+}
 
 // If a symlink changes before this call, a later attempt finds another version and fails.
 std::string ResolveSymlinks(const std::filesystem::path& share_path, const std::string& path) {
@@ -30,60 +42,144 @@ Result<Summary> HandleGet(MessageStream& messages, const AuthorizedRequest& auth
   return messages.ReceivePayload(MessageType::kDone).and_then(Summary::Decode);
 }
 
-Result<Summary> HandlePut(MessageStream& messages, const AuthorizedRequest& authorized,
-                          const Directory& share, TransferCache& cache, Progress& progress) {
-  const Request& request = authorized.request;
-  ASSIGN_OR_RETURN(const Header header,
-                   messages.ReceivePayload(MessageType::kHeader).and_then(Header::Decode));
-  progress.SetTotals(header);
-  const auto acknowledge = [&](const Summary& summary) {
-    return AcknowledgeTransfer(messages, summary).map([&] { return summary; });
-  };
-  // The receipt repeats a lost kDone. Without it, Destination::Open() refuses a finished upload.
-  const Sha256Digest receipt_key = ComputeSha256({AsBytes("receipt "), AsBytes(request.transfer_id),
-                                                  AsBytes(messages.GetStream().GetPeer().name)});
-  if (const std::optional<Bytes> receipt = cache.FindValue(receipt_key)) {
-    return Summary::Decode(*receipt).and_then(acknowledge);
-  }
-  const DestinationOptions options{.base = share,
-                                   .path = request.path,
-                                   .source_name = request.source_name,
-                                   .excludes = ExcludeList(request.exclude_patterns),
-                                   .deletes_extra_entries = request.deletes_extra_entries,
-                                   .upload_id = request.transfer_id,
-                                   .is_resumed_upload = request.is_resumed,
-                                   .may_disclose_content = authorized.may_read};
-  ASSIGN_OR_RETURN(const auto destination, Destination::Open(options, header.root));
-  const bool is_empty = destination->WasEmpty();
-  RETURN_IF_ERROR(messages.Send(MessageType::kAccept, std::array{static_cast<uint8_t>(is_empty)}));
-  // The client does not retry after kIo, so the staging directory need not stay for this upload.
-  const auto release_ownership = [&](const Error& error) {
-    if (error.code == ErrorCode::kIo) {
-      static_cast<void>(RevokeStagingOwner(destination->GetStaging().GetDirectory(), ""));
+// One attempt of `put`.
+class PutHandler {
+ public:
+  PutHandler(MessageStream& messages, const AuthorizedRequest& authorized,
+             const ServerContext& context, const Header& header)
+      : messages_(messages),
+        request_(authorized.request),
+        context_(context),
+        header_(header),
+        upload_key_(ComputeSha256({AsBytes("receipt "), AsBytes(request_.transfer_id),
+                                   AsBytes(messages.GetStream().GetPeer().name)})),
+        options_{.base = share_,
+                 .path = request_.path,
+                 .source_name = request_.source_name,
+                 .excludes = ExcludeList(request_.exclude_patterns),
+                 .deletes_extra_entries = request_.deletes_extra_entries,
+                 .upload_id = request_.transfer_id,
+                 .may_disclose_content = authorized.may_read,
+                 .base_path = authorized.share_path} {}
+
+  Result<Summary> Run(Progress& progress) {
+    progress.SetTotals(header_);
+    ASSIGN_OR_RETURN(const std::string path, LocateDestination());
+    UploadQueue::Attempt attempt(context_.upload_queue, upload_key_, path,
+                                 request_.is_resumed || request_.has_waited);
+    Result<Summary> summary = WaitForDestination(attempt).and_then(
+        [&] { return receipt_ ? Summary::Decode(*receipt_) : ReceiveUpload(progress); });
+    destination_.reset();
+    // The client does not retry after kIo, and a command that was killed resets its stream.
+    if (summary || summary.error().code == ErrorCode::kIo) {
+      attempt.FinishUpload();
+    } else if (summary.error().code != ErrorCode::kReset) {
+      attempt.ReservePosition();
     }
-  };
-  ASSIGN_OR_RETURN(Summary summary,
-                   ReceiveSource(messages, header, *destination, is_empty, cache, progress)
-                       .or_else(release_ownership));
-  if (!authorized.may_read) {
-    summary.extra_paths.items.clear();
+    return summary;
   }
-  cache.StoreValue(receipt_key, summary.Encode());
-  return acknowledge(summary);
-}
+
+ private:
+  // Opens the share, and returns the absolute path of the destination without symlinks.
+  Result<std::string> LocateDestination() {
+    ASSIGN_OR_RETURN(share_, OpenShare(request_, context_.config));
+    ASSIGN_OR_RETURN(const std::string target_path,
+                     ResolveTargetPath(options_, header_.root.type == EntryType::kDirectory));
+    const std::filesystem::path path = JoinPath(options_.base_path, target_path);
+    std::error_code error;
+    const std::filesystem::path canonical_path = std::filesystem::weakly_canonical(path, error);
+    // Destination::Open() reports the error.
+    return (error ? path : canonical_path).string();
+  }
+
+  Result<> WaitForDestination(UploadQueue::Attempt& attempt) {
+    for (Duration delay = kMinLockRetryDelay;; delay = std::min(2 * delay, kMaxLockRetryDelay)) {
+      Result<> status = TryOpenDestination(attempt);
+      if (!IsOverloaded(status)) {
+        return status;
+      }
+      destination_.reset();
+      share_ = Directory();
+      attempt.SavePosition();
+      RETURN_IF_ERROR(messages_.Send(MessageType::kWaiting, AsBytes(status.error().message)));
+      RETURN_IF_ERROR(messages_.Flush());
+      attempt.WaitForTurn(delay);
+      RETURN_IF_ERROR(messages_.CheckStream());
+    }
+  }
+
+  // Sets `destination_` or `receipt_`, or fails with kOverloaded if the upload must wait.
+  Result<> TryOpenDestination(UploadQueue::Attempt& attempt) {
+    ASSIGN_OR_RETURN(const std::string path, LocateDestination());
+    if (!attempt.HasTurn(path)) {
+      return MakeLockedError(share_.GetDisplayPath(request_.path));
+    }
+    receipt_ = context_.cache.FindValue(upload_key_);
+    if (receipt_) {
+      return {};
+    }
+    options_.is_resumed_upload = request_.is_resumed || attempt.IsSuperseded();
+    ASSIGN_OR_RETURN(destination_, Destination::Open(options_, header_.root));
+    // A later upload that had its turn before this one reconnected may have run meanwhile.
+    if (!options_.is_resumed_upload && attempt.IsSuperseded()) {
+      RETURN_IF_ERROR(destination_->GetStaging().DiscardContent());
+      return MakeLockedError(share_.GetDisplayPath(request_.path));
+    }
+    return attempt.SupersedeEarlierUploads();
+  }
+
+  Result<Summary> ReceiveUpload(Progress& progress) {
+    const bool is_empty = destination_->WasEmpty();
+    RETURN_IF_ERROR(
+        messages_.Send(MessageType::kAccept, std::array{static_cast<uint8_t>(is_empty)}));
+    const auto release_ownership = [this](const Error& error) {
+      if (error.code == ErrorCode::kIo) {
+        static_cast<void>(RevokeStagingOwner(destination_->GetStaging().GetDirectory(), ""));
+      }
+    };
+    ASSIGN_OR_RETURN(Summary summary, ReceiveSource(messages_, header_, *destination_, is_empty,
+                                                    context_.cache, progress)
+                                          .or_else(release_ownership));
+    if (!options_.may_disclose_content) {
+      summary.extra_paths.items.clear();
+      summary.unfinished_paths.items.clear();
+    }
+    context_.cache.StoreValue(upload_key_, summary.Encode());
+    return summary;
+  }
+
+  MessageStream& messages_;
+  const Request& request_;
+  const ServerContext& context_;
+  const Header& header_;
+  // Identifies the upload in the queue, and its receipt in the cache.
+  const Sha256Digest upload_key_;
+  Directory share_;
+  DestinationOptions options_;
+  std::unique_ptr<Destination> destination_;
+  // Repeats a lost kDone. Without it, Destination::Open() refuses a finished upload.
+  std::optional<Bytes> receipt_;
+};
 
 }  // namespace
 
 Result<Summary> HandleRequest(MessageStream& messages, const AuthorizedRequest& authorized,
-                              TransferCache& cache, Progress& progress) {
+                              const ServerContext& context, Progress& progress) {
   const Request& request = authorized.request;
-  ASSIGN_OR_RETURN(const Directory share, Directory::OpenRoot(authorized.share_path, request.share,
-                                                              Confinement::kBeneath));
+  const ActivityObserver observer([&] { messages.ReportWork(); });
+  if (request.operation == Operation::kPut) {
+    ASSIGN_OR_RETURN(const Header header,
+                     messages.ReceivePayload(MessageType::kHeader).and_then(Header::Decode));
+    ASSIGN_OR_RETURN(Summary summary,
+                     PutHandler(messages, authorized, context, header).Run(progress));
+    RETURN_IF_ERROR(AcknowledgeTransfer(messages, summary));
+    return summary;
+  }
+  ASSIGN_OR_RETURN(const Directory share, OpenShare(request, context.config));
   if (request.operation == Operation::kList) {
     return SendListing(messages, share, request.path).map([] { return Summary{}; });
   }
-  return (request.operation == Operation::kGet ? HandleGet : HandlePut)(messages, authorized, share,
-                                                                        cache, progress);
+  return HandleGet(messages, authorized, share, context.cache, progress);
 }
 
 }  // namespace vantage::transfer

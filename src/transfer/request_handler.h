@@ -2,9 +2,11 @@
 
 #include <filesystem>
 
+#include "config/config.h"
 #include "transfer/message_stream.h"
 #include "transfer/progress.h"
 #include "transfer/transfer_cache.h"
+#include "transfer/upload_queue.h"
 
 namespace vantage::transfer {
 
@@ -18,8 +20,16 @@ struct AuthorizedRequest {
   bool operator==(const AuthorizedRequest&) const = default;
 };
 
+// What the transfers of one daemon share.
+struct ServerContext {
+  // The configuration that authorized the request.
+  const Config& config;
+  TransferCache& cache;
+  UploadQueue& upload_queue;
+};
+
 // Runs the server's side of one attempt of `get`, `put` or `ls`.
 Result<Summary> HandleRequest(MessageStream& messages, const AuthorizedRequest& authorized,
-                              TransferCache& cache, Progress& progress);
+                              const ServerContext& context, Progress& progress);
 
 }  // namespace vantage::transfer

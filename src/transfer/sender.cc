@@ -16,6 +16,9 @@ namespace {
 
 // The window is sized to hold this many bytes that the receiver needs: 250 ms at 1 Gbit/s.
 constexpr uint64_t kMinWindowSize = uint64_t{32} << 20;
+// Excluded files can keep a directory changing for ever. An entry that keeps moving would have to
+// escape each of this many walks.
+constexpr int kMaxFinalWalkCount = 24;
 
 class Sender {
  public:
@@ -28,9 +31,10 @@ class Sender {
         progress_(progress) {}
 
   Result<> Run() {
-    RETURN_IF_ERROR(source_.VisitEntries([this](const TreeEntry& item) {
+    const auto list_entry = [this](const TreeEntry& item) {
       return item.entry.type == EntryType::kFile ? ListFile(item) : SendEntry(item);
-    }));
+    };
+    ASSIGN_OR_RETURN(Sha256Digest directory_digest, source_.VisitEntries(list_entry));
     while (!window_.empty()) {
       RETURN_IF_ERROR(ServeOldestSegment());
     }
@@ -38,8 +42,13 @@ class Sender {
     // Every entry is unchanged between its listing and this check, so the manifest describes the
     // source as it was when the listing ended.
     RETURN_IF_ERROR(RehashUnreliableFiles());
-    RETURN_IF_ERROR(
-        source_.VisitEntries([this](const TreeEntry&) { return messages_.CheckStream(); }));
+    const auto check_stream = [this](const TreeEntry&) { return messages_.CheckStream(); };
+    for (int walk_count = 0; walk_count < kMaxFinalWalkCount; ++walk_count) {
+      ASSIGN_OR_RETURN(const Sha256Digest digest, source_.VisitEntries(check_stream));
+      if (std::exchange(directory_digest, digest) == digest) {
+        break;
+      }
+    }
     return messages_.Send(MessageType::kEnd);
   }
 
@@ -65,7 +74,7 @@ class Sender {
   Result<> ListFile(const TreeEntry& file) {
     Result<ChunkReader> reader = OpenReader(file.path);
     if (!reader) {
-      return file.path.empty() || reader.error().code == ErrorCode::kOverloaded
+      return file.path.empty() || IsOverloaded(reader)
                  ? tl::unexpected(reader.error())
                  : SendEntry(TreeEntry::FromError(file.path, reader.error()));
     }
@@ -170,19 +179,10 @@ class Sender {
 };
 
 Result<> SendChildEntries(MessageStream& messages, const Directory& directory) {
-  const ExcludeList excludes;
-  TreeWalker walker(directory, excludes);
-  RETURN_IF_ERROR(walker.ReadEntry());
-  while (true) {
-    ASSIGN_OR_RETURN(const TreeEntry child, walker.ReadEntry());
-    if (walker.IsFinished()) {
-      return {};
-    }
-    walker.SkipChildren(child);
-    if (!child.IsStaging()) {
-      RETURN_IF_ERROR(messages.Send(MessageType::kEntry, child.entry.Encode()));
-    }
-  }
+  return VisitChildren(directory, [&](const TreeEntry& child) {
+    return child.IsStaging() ? Result<>()
+                             : messages.Send(MessageType::kEntry, child.entry.Encode());
+  });
 }
 
 }  // namespace

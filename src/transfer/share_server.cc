@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kMaxTransferCount = 1024;
 constexpr size_t kMaxPeerTransferCount = 64;
 constexpr Duration kRequestTimeout = 30s;
+constexpr const char* kUnknownRequest = "operation=unknown";
 
 bool IsPeerAllowed(const AccessList& rules, const client::Peer& peer) {
   return IsAllowed(rules, {.name = peer.name, .groups = peer.groups});
@@ -33,10 +34,30 @@ std::string DescribeRequest(const Request& request) {
   return description;
 }
 
+void LogAttempt(const client::Stream& stream, std::string_view description,
+                const Progress& progress, const Result<>& result) {
+  spdlog::info("transfer: member={} {} file_count={} transferred_bytes={} result={}",
+               stream.GetPeer().name, description, progress.total_file_count.load(),
+               progress.transferred_byte_count.load(),
+               result ? "ok" : QuoteText(result.error().ToString()));
+}
+
+// Does not wait for the request.
+void RefuseStream(client::Stream& stream, const Error& error) {
+  MessageStream messages(stream);
+  const Result<Request> request =
+      messages.ReceivePayload(MessageType::kRequest, 0s).and_then(Request::Decode);
+  LogAttempt(stream, request.map(DescribeRequest).value_or(kUnknownRequest), Progress{},
+             tl::unexpected(error));
+  messages.CloseWithError(error);
+}
+
 }  // namespace
 
 ShareServer::ShareServer(const Config& config)
-    : socket_path_(config.socket_path), cache_(config.state_directory) {
+    : socket_path_(config.socket_path),
+      cache_(config.state_directory),
+      upload_queue_(config.state_directory) {
   Reconfigure(config);
 }
 
@@ -44,8 +65,8 @@ ShareServer::~ShareServer() = default;
 
 void ShareServer::Reconfigure(const Config& config) {
   const std::lock_guard lock(mutex_);
-  shares_ = config.shares;
-  if (!shares_.empty() && !accept_thread_.joinable()) {
+  config_ = std::make_shared<const Config>(config);
+  if (!config.shares.empty() && !accept_thread_.joinable()) {
     accept_thread_ = TryStartThread([this](const std::stop_token& stop) { AcceptTransfers(stop); });
     if (!accept_thread_.joinable()) {
       spdlog::error("cannot serve shares until a reload: the process is at its thread limit");
@@ -74,7 +95,7 @@ void ShareServer::AcceptTransfers(const std::stop_token& stop) {
     workers_.remove_if([](const Worker& worker) { return worker.is_finished.load(); });
     if (const Result<> admission = AdmitPeer(stream->GetPeer()); !admission) {
       lock.unlock();
-      MessageStream(*stream).CloseWithError(admission.error());
+      RefuseStream(*stream, admission.error());
       continue;
     }
     Worker& worker = workers_.emplace_back(std::move(*stream));
@@ -95,7 +116,7 @@ void ShareServer::StartWorker(Worker& worker) {
     worker.is_finished = true;
   });
   if (!worker.thread.joinable()) {
-    MessageStream(worker.stream).CloseWithError({ErrorCode::kOverloaded, "cannot start a thread"});
+    RefuseStream(worker.stream, {ErrorCode::kOverloaded, "cannot start a thread"});
     worker.is_finished = true;
   }
 }
@@ -103,11 +124,12 @@ void ShareServer::StartWorker(Worker& worker) {
 Result<> ShareServer::AuthorizeWorker(Worker& worker, const Request& request) {
   const std::lock_guard lock(mutex_);
   ASSIGN_OR_RETURN(worker.request, AuthorizeRequest(request, worker.stream.GetPeer()));
+  worker.config = config_;
   return {};
 }
 
 Result<> ShareServer::AdmitPeer(const client::Peer& peer) const {
-  if (std::ranges::none_of(shares_, [&](const ShareConfig& share) {
+  if (std::ranges::none_of(config_->shares, [&](const ShareConfig& share) {
         return IsPeerAllowed(share.allow, peer) || IsPeerAllowed(share.allow_write, peer);
       })) {
     return MakeError(ErrorCode::kDenied, "no share allows {}", QuoteText(peer.name));
@@ -125,7 +147,7 @@ Result<> ShareServer::AdmitPeer(const client::Peer& peer) const {
 void ShareServer::ServeStream(Worker& worker) {
   client::Stream& stream = worker.stream;
   MessageStream messages(stream);
-  std::string description = "operation=unknown";
+  std::string description = kUnknownRequest;
   Progress progress;
   Summary summary;
   const Result<> status = CatchThreadFailure([&]() -> Result<> {
@@ -134,14 +156,12 @@ void ShareServer::ServeStream(Worker& worker) {
         messages.ReceivePayload(MessageType::kRequest, kRequestTimeout).and_then(Request::Decode));
     description = DescribeRequest(request);
     RETURN_IF_ERROR(AuthorizeWorker(worker, request));
-    ASSIGN_OR_RETURN(summary, HandleRequest(messages, *worker.request, cache_, progress));
+    ASSIGN_OR_RETURN(summary, HandleRequest(messages, *worker.request,
+                                            {*worker.config, cache_, upload_queue_}, progress));
     return {};
   });
-  const Result<> result = status.and_then([&] { return summary.CheckFailures(); });
-  spdlog::info("transfer: member={} {} file_count={} transferred_bytes={} result={}",
-               stream.GetPeer().name, description, progress.total_file_count.load(),
-               progress.transferred_byte_count.load(),
-               result ? "ok" : QuoteText(result.error().ToString()));
+  LogAttempt(stream, description, progress,
+             status.and_then([&] { return summary.CheckFailures(); }));
   if (status) {
     stream.Close();
   } else {
@@ -151,8 +171,8 @@ void ShareServer::ServeStream(Worker& worker) {
 
 Result<AuthorizedRequest> ShareServer::AuthorizeRequest(const Request& request,
                                                         const client::Peer& peer) const {
-  const auto share = std::ranges::find(shares_, request.share, &ShareConfig::name);
-  if (share == shares_.end()) {
+  const auto share = std::ranges::find(config_->shares, request.share, &ShareConfig::name);
+  if (share == config_->shares.end()) {
     return MakeError(ErrorCode::kIo, "share {} does not exist", QuoteText(request.share));
   }
   const bool is_read = request.operation != Operation::kPut;

@@ -3,10 +3,10 @@
 #include <atomic>
 #include <filesystem>
 #include <list>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <thread>
-#include <vector>
 
 #include "client/client.h"
 #include "config/config.h"
@@ -34,6 +34,7 @@ class ShareServer {
     std::atomic<bool> is_finished = false;
     // Set once the request is authorized.
     std::optional<AuthorizedRequest> request;
+    std::shared_ptr<const Config> config;
     std::jthread thread;
   };
 
@@ -50,9 +51,10 @@ class ShareServer {
 
   const std::filesystem::path socket_path_;
   TransferCache cache_;
-  // Guards `shares_`, Worker::request and changes to `workers_`.
+  UploadQueue upload_queue_;
+  // Guards `config_`, Worker::request and changes to `workers_`.
   mutable std::mutex mutex_;
-  std::vector<ShareConfig> shares_;
+  std::shared_ptr<const Config> config_;
   // Changed by `accept_thread_` only.
   std::list<Worker> workers_;
   std::jthread accept_thread_;

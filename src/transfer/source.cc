@@ -45,9 +45,21 @@ Result<Descriptor> Source::OpenFile(const std::string& path) const {
   return file;
 }
 
-Result<> Source::VisitEntries(const Visitor& visit) const {
-  ASSIGN_OR_RETURN(const Header header, ScanEntries(visit));
-  return header.version == header_.version ? Result<>() : MakeChangedFileError(GetDisplayPath());
+Result<Sha256Digest> Source::VisitEntries(const Visitor& visit) const {
+  Sha256Hasher directory_hasher;
+  const auto hash_and_visit = [&](TreeEntry item) {
+    if (item.entry.type == EntryType::kDirectory) {
+      directory_hasher.Update(FileStamp{.modification_time_ns = item.stamp.modification_time_ns,
+                                        .change_time_ns = item.stamp.change_time_ns}
+                                  .GetBytes());
+    }
+    return visit(std::move(item));
+  };
+  ASSIGN_OR_RETURN(const Header header, ScanEntries(hash_and_visit));
+  if (header.version != header_.version) {
+    return MakeChangedFileError(GetDisplayPath());
+  }
+  return directory_hasher.Finish();
 }
 
 Result<Header> Source::ScanEntries(const Visitor& visit) const {
@@ -72,15 +84,17 @@ Result<Header> Source::ScanEntries(const Visitor& visit) const {
 }
 
 Result<> Source::WalkTree(const Visitor& visit) const {
-  RETURN_IF_ERROR(CheckTreeIsComplete(root_));
-  RETURN_IF_ERROR(VisitAncestors(root_, CheckTreeIsComplete));
+  RETURN_IF_ERROR(VisitEnclosingTrees(root_, CheckTreeIsComplete));
   for (TreeWalker walker(root_, excludes_); !walker.IsFinished();) {
     ASSIGN_OR_RETURN(TreeEntry item, walker.ReadEntry());
     if (item.IsStaging()) {
       walker.SkipChildren(item);
       continue;
     }
-    if (const Result<> status = CheckEntry(item); !status) {
+    if (Result<> status = CheckEntry(item); !status) {
+      if (IsOverloaded(status)) {
+        return status;
+      }
       walker.SkipChildren(item);
       item = TreeEntry::FromError(item.path, status.error());
     }

@@ -25,8 +25,9 @@ class Source {
   Result<Descriptor> OpenFile(const std::string& path) const;
 
   // Calls `visit` for each entry, starting with the root. Then fails if the entries differed from
-  // those that Open() found.
-  Result<> VisitEntries(const Visitor& visit) const;
+  // those that Open() found. Returns a digest of the directories' stamps. A walk can miss an entry
+  // that is being moved, unless the next walk returns the same digest.
+  Result<Sha256Digest> VisitEntries(const Visitor& visit) const;
 
  private:
   Source() = default;

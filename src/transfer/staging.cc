@@ -5,9 +5,12 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <cstdio>
+#include <random>
 
 #include "base/text.h"
 #include "crypto/hash.h"
+#include "transfer/change_log.h"
 #include "transfer/result_macros.h"
 #include "transfer/tree_walker.h"
 
@@ -16,10 +19,121 @@ namespace {
 
 constexpr const char* kIntactName = "intact";
 constexpr const char* kOwnerName = "owner";
+// While it exists, the owner of a lone file counts only as long as the staged file exists.
+constexpr const char* kCommittingName = "committing";
+// In the order in which they can be deleted.
+constexpr std::array kStateNames = {kOwnerName, kCommittingName, kChangeLogName, kIntactName};
+constexpr mode_t kStagingMode = 0744;
+constexpr size_t kNameDigestSize = 16;
 
-tl::unexpected<Error> MakeLockedError(std::string_view display_path) {
-  return MakeError(ErrorCode::kOverloaded, "another transfer is writing {}",
-                   QuoteText(display_path));
+bool IsAccessible(const Directory& directory, int permissions) {
+  return faccessat(directory.Get(), ".", permissions, AT_EACCESS) == 0;
+}
+
+Result<bool> HasMarker(const Directory& staging, const std::string& name) {
+  if (const Result<std::optional<struct stat>> status = staging.FindChild(name)) {
+    return status->has_value();
+  }
+  // Another user's staging directory can be listed, but not searched.
+  Descriptor descriptor(fcntl(staging.Get(), F_DUPFD_CLOEXEC, 0));
+  const std::unique_ptr<DIR, int (*)(DIR*)> stream(
+      descriptor.IsOpen() ? fdopendir(descriptor.Get()) : nullptr, closedir);
+  if (stream) {
+    descriptor.Release();
+    rewinddir(stream.get());
+    errno = 0;
+    while (const dirent* child = readdir(stream.get())) {
+      if (child->d_name == name) {
+        return true;
+      }
+    }
+  }
+  return errno == 0 ? Result<bool>(false) : MakeFileError("list", staging.GetDisplayPath());
+}
+
+Result<bool> HasName(const Directory& directory, const Directory& parent, const std::string& name) {
+  ASSIGN_OR_RETURN(const std::optional<struct stat> named_status, parent.FindChild(name));
+  const Result<struct stat> status = InspectFile(directory.Get(), name);
+  return named_status && status && IsSameInode(*named_status, *status);
+}
+
+Result<> LockStaging(const Directory& staging, int operation, std::string_view display_path) {
+  if (flock(staging.Get(), operation | LOCK_NB) == 0) {
+    return {};
+  }
+  return errno == EWOULDBLOCK ? MakeLockedError(display_path)
+                              : MakeFileError("lock", staging.GetDisplayPath());
+}
+
+Result<Directory> CreateStaging(const Directory& parent, const std::string& name) {
+  RETURN_IF_ERROR(parent.CreateDirectory(name, kStagingMode));
+  ASSIGN_OR_RETURN(Directory staging, parent.OpenDirectory(name));
+  RETURN_IF_ERROR(SetInitialMode(staging, kStagingMode));
+  RETURN_IF_ERROR(staging.OpenFile(kChangeLogName, O_WRONLY | O_CREAT));
+  return staging;
+}
+
+// Deletes a staging directory that has no staged files.
+Result<> DeleteStagingState(const Directory& parent, const std::string& name) {
+  ASSIGN_OR_RETURN(const Directory staging, parent.OpenDirectory(name));
+  for (const char* state_name : kStateNames) {
+    unlinkat(staging.Get(), state_name, 0);
+  }
+  return unlinkat(parent.Get(), name.c_str(), AT_REMOVEDIR) == 0
+             ? Result<>()
+             : MakeFileError("delete", parent.GetDisplayPath(name));
+}
+
+// The rename cannot replace another staging directory, because its change log makes it non-empty.
+Result<Directory> CreateLockedStaging(const Directory& parent, std::string_view destination_name) {
+  const std::string name = StagingDirectory::GetDirectoryName(destination_name);
+  const std::string display_path = parent.GetDisplayPath(destination_name);
+  const std::string temporary_name = GenerateTemporaryName();
+  const auto publish = [&](Directory staging) -> Result<Directory> {
+    if (destination_name.empty()) {
+      RETURN_IF_ERROR(staging.OpenFile(kIntactName, O_WRONLY | O_CREAT));
+    }
+    RETURN_IF_ERROR(LockStaging(staging, LOCK_EX, display_path));
+    if (renameat(parent.Get(), temporary_name.c_str(), parent.Get(), name.c_str()) == 0) {
+      return staging;
+    }
+    const bool is_taken = errno == ENOTEMPTY || errno == EEXIST;
+    const tl::unexpected<Error> error = MakeFileError("create", parent.GetDisplayPath(name));
+    return is_taken || parent.OpenDirectory(name) ? MakeLockedError(display_path) : error;
+  };
+  return CreateStaging(parent, temporary_name).and_then(publish).or_else([&](const Error&) {
+    static_cast<void>(DeleteStagingState(parent, temporary_name));
+  });
+}
+
+Result<> EnsureChangeLog(const Directory& tree, const Directory& staging) {
+  ASSIGN_OR_RETURN(const bool has_log, HasMarker(staging, kChangeLogName));
+  return has_log ? Result<>() : LogAllEntries(tree, staging);
+}
+
+// The owner goes first, so that a crash cannot leave it without kCommittingName.
+Result<> DeleteStagedContent(const Directory& staging) {
+  if (unlinkat(staging.Get(), kOwnerName, 0) != 0 && errno != ENOENT) {
+    return MakeFileError("delete", staging.GetDisplayPath(kOwnerName));
+  }
+  return DeleteChildren(staging, "", ExcludeList({kIntactName, kChangeLogName}));
+}
+
+// Any user can create entries in a directory such as /tmp. What a third user has left there must
+// not block the transfers below it, so it counts only while it is locked.
+Result<bool> HasTreeStaging(const Directory& directory) {
+  const std::string name = StagingDirectory::GetDirectoryName("");
+  ASSIGN_OR_RETURN(const std::optional<struct stat> staging, directory.FindChild(name));
+  if (!staging) {
+    return false;
+  }
+  ASSIGN_OR_RETURN(const struct stat status, directory.InspectChild("."));
+  constexpr mode_t kPublicBits = S_ISVTX | S_IWOTH;
+  if ((status.st_mode & kPublicBits) != kPublicBits || staging->st_uid == status.st_uid ||
+      staging->st_uid == geteuid() || staging->st_uid == 0) {
+    return true;
+  }
+  return IsOverloaded(CheckStagingIsUnlocked(directory, name));
 }
 
 }  // namespace
@@ -27,33 +141,39 @@ tl::unexpected<Error> MakeLockedError(std::string_view display_path) {
 Result<std::unique_ptr<StagingDirectory>> StagingDirectory::Open(
     const Directory& parent, std::string_view destination_name) {
   const std::string name = GetDirectoryName(destination_name);
-  const bool is_new = mkdirat(parent.Get(), name.c_str(), 0700) == 0;
-  if (!is_new && errno != EEXIST) {
-    return MakeFileError("write in", parent.GetDisplayPath());
+  ASSIGN_OR_RETURN(std::optional<Directory> directory, parent.FindDirectory(name));
+  if (!directory) {
+    return CreateLockedStaging(parent, destination_name).map([&](Directory created) {
+      return std::make_unique<StagingDirectory>(parent, name, std::move(created), true);
+    });
   }
-  // The previous holder of the lock may remove the directory at any point here.
-  Result<Directory> directory = parent.OpenDirectory(name);
-  if (!directory && parent.InspectChild(name)) {
-    return tl::unexpected(directory.error());
-  }
-  struct stat status;
-  if (!directory || flock(directory->Get(), LOCK_EX | LOCK_NB) != 0 ||
-      fstat(directory->Get(), &status) != 0 || status.st_nlink == 0) {
+  RETURN_IF_ERROR(LockStaging(*directory, LOCK_EX, parent.GetDisplayPath(destination_name)));
+  // The previous holder of the lock may have removed the directory.
+  ASSIGN_OR_RETURN(const bool is_linked, HasName(*directory, parent, name));
+  if (!is_linked) {
     return MakeLockedError(parent.GetDisplayPath(destination_name));
   }
-  auto staging = std::make_unique<StagingDirectory>(parent, name, std::move(*directory));
-  if (destination_name.empty()) {
-    if (is_new) {
-      RETURN_IF_ERROR(staging->directory_.OpenFile(kIntactName, O_WRONLY | O_CREAT));
-    }
-    staging->is_destination_intact_ = staging->directory_.InspectChild(kIntactName).has_value();
+  if (!IsAccessible(*directory, W_OK | X_OK)) {
+    return MakeFileError("continue the interrupted transfer in", directory->GetDisplayPath());
   }
-  return staging;
+  // Version 0.2.0 hid the directory from other users.
+  RETURN_IF_ERROR(SetInitialMode(*directory, kStagingMode));
+  ASSIGN_OR_RETURN(const bool is_intact,
+                   destination_name.empty() ? HasMarker(*directory, kIntactName) : true);
+  RETURN_IF_ERROR(
+      is_intact
+          ? directory->OpenFile(kChangeLogName, O_WRONLY | O_CREAT).map([](const Descriptor&) {})
+          : EnsureChangeLog(parent, *directory));
+  return std::make_unique<StagingDirectory>(parent, name, std::move(*directory), is_intact);
+}
+
+Result<> StagingDirectory::MarkNewTree(const Directory& root) {
+  return CreateStaging(root, GetDirectoryName("")).map([](const Directory&) {});
 }
 
 StagingDirectory::~StagingDirectory() {
-  if (!is_removed_ && is_destination_intact_ &&
-      IsDirectoryEmpty(directory_, ExcludeList({kIntactName}))) {
+  if (!is_removed_ && is_destination_intact_ && IsLinked().value_or(false) &&
+      !HasContent().value_or(true)) {
     // The transfer's own error is the one to report.
     static_cast<void>(Remove());
   }
@@ -65,7 +185,7 @@ std::string StagingDirectory::GetDirectoryName(std::string_view destination_name
 
 std::string StagingDirectory::GetStagedName(std::string_view path) {
   const Sha256Digest digest = ComputeSha256(AsBytes(path));
-  return EncodeHex(ByteView(digest).first(16));
+  return EncodeHex(ByteView(digest).first(kNameDigestSize));
 }
 
 bool StagingDirectory::IsCaseInsensitive() const {
@@ -73,73 +193,162 @@ bool StagingDirectory::IsCaseInsensitive() const {
   return parent_.InspectChild(".V" + name_.substr(2)).has_value();
 }
 
+Result<bool> StagingDirectory::IsLinked() const { return HasName(directory_, parent_, name_); }
+
+Result<bool> StagingDirectory::HasContent() const {
+  return HasChild(directory_, [](const TreeEntry& child) {
+    return child.path != kIntactName && child.path != kChangeLogName;
+  });
+}
+
 Result<> StagingDirectory::MarkIncomplete() {
-  if (!std::exchange(is_destination_intact_, false)) {
+  if (!is_destination_intact_) {
     return {};
   }
+  is_destination_intact_ = false;
   if (unlinkat(directory_.Get(), kIntactName, 0) != 0) {
     return MakeFileError("delete", directory_.GetDisplayPath(kIntactName));
   }
   return directory_.Sync().and_then([this] { return parent_.Sync(); });
 }
 
-// Not synced: an upload that lost its ownership fails, which is safe.
+// The new owner is not synced: an upload that lost its ownership fails, which is safe.
 Result<> StagingDirectory::SetOwner(std::string_view transfer_id) const {
+  ASSIGN_OR_RETURN(const bool is_owner,
+                   transfer_id.empty() ? false : IsStagingOwner(parent_, name_, transfer_id));
+  RETURN_IF_ERROR(is_owner ? Result<>() : RevokeStagingOwner(parent_, name_));
+  unlinkat(directory_.Get(), kCommittingName, 0);
+  if (is_owner || transfer_id.empty()) {
+    return {};
+  }
   ASSIGN_OR_RETURN(const Descriptor file, directory_.OpenFile(kOwnerName, O_WRONLY | O_CREAT));
   return WriteFileRange(file, 0, AsBytes(transfer_id), directory_.GetDisplayPath(kOwnerName));
 }
 
-Result<> StagingDirectory::DiscardContent() const {
-  return DeleteChildren(directory_, "", ExcludeList({kIntactName}));
+Result<> StagingDirectory::BindOwnerToStagedFile() const {
+  RETURN_IF_ERROR(directory_.OpenFile(kCommittingName, O_WRONLY | O_CREAT));
+  return directory_.Sync();
 }
+
+Result<> StagingDirectory::DiscardContent() const { return DeleteStagedContent(directory_); }
 
 Result<> StagingDirectory::Remove() {
   is_removed_ = true;
-  // The marker goes last, so that an intact tree does not look incomplete meanwhile.
-  RETURN_IF_ERROR(DiscardContent());
-  unlinkat(directory_.Get(), kIntactName, 0);
-  if (unlinkat(parent_.Get(), name_.c_str(), AT_REMOVEDIR) != 0) {
-    return MakeFileError("delete", directory_.GetDisplayPath());
-  }
-  return {};
+  return RemoveStaging(parent_, name_);
 }
 
-bool IsStagingOwner(const Directory& base, const std::string& staging_path,
-                    std::string_view transfer_id) {
-  const Result<Descriptor> file = base.OpenFile(JoinPath(staging_path, kOwnerName), O_RDONLY);
+std::string GenerateTemporaryName() {
+  std::random_device random;
+  return fmt::format("{}{:08x}{:08x}.new", kStagingPrefix, random(), random());
+}
+
+bool IsStagingDirectoryName(std::string_view name) {
+  return name.starts_with(kStagingPrefix) &&
+         name.size() == kStagingPrefix.size() + 2 * kNameDigestSize;
+}
+
+tl::unexpected<Error> MakeLockedError(std::string_view display_path) {
+  return MakeError(ErrorCode::kOverloaded, "another transfer is writing {}",
+                   QuoteText(display_path));
+}
+
+Result<bool> IsStagingOwner(const Directory& base, const std::string& staging_path,
+                            std::string_view transfer_id) {
+  ASSIGN_OR_RETURN(const std::optional<Directory> staging, base.FindDirectory(staging_path));
+  if (!staging || !IsAccessible(*staging, X_OK)) {
+    return false;
+  }
+  ASSIGN_OR_RETURN(const std::optional<struct stat> status, staging->FindChild(kOwnerName));
+  if (!status || static_cast<size_t>(status->st_size) != transfer_id.size()) {
+    return false;
+  }
+  ASSIGN_OR_RETURN(const Descriptor file, staging->OpenFile(kOwnerName, O_RDONLY));
   Bytes owner(transfer_id.size());
-  return file && ReadFileRange(*file, 0, owner, kOwnerName) && AsText(owner) == transfer_id;
+  RETURN_IF_ERROR(ReadFileRange(file, 0, owner, staging->GetDisplayPath(kOwnerName)));
+  if (AsText(owner) != transfer_id) {
+    return false;
+  }
+  // A lone file's staged copy and its staging directory are named after the same digest.
+  ASSIGN_OR_RETURN(const bool is_committing, HasMarker(*staging, kCommittingName));
+  return is_committing
+             ? HasMarker(*staging, GetFileName(staging_path).substr(kStagingPrefix.size()))
+             : true;
 }
 
 Result<> RevokeStagingOwner(const Directory& base, const std::string& staging_path) {
-  const Result<Directory> staging = base.OpenDirectory(staging_path);
-  return staging && unlinkat(staging->Get(), kOwnerName, 0) == 0 ? staging->Sync() : Result<>();
+  ASSIGN_OR_RETURN(const std::optional<Directory> staging, base.FindDirectory(staging_path));
+  ASSIGN_OR_RETURN(const bool has_owner, staging ? HasMarker(*staging, kOwnerName) : false);
+  if (!has_owner) {
+    return {};
+  }
+  if (unlinkat(staging->Get(), kOwnerName, 0) != 0 && errno != ENOENT) {
+    return MakeFileError("cancel the interrupted upload in", staging->GetDisplayPath());
+  }
+  return staging->Sync();
 }
 
-Result<> CheckTreeIsUnlocked(const Directory& directory) {
-  const Result<Directory> staging = directory.OpenDirectory(StagingDirectory::GetDirectoryName(""));
-  if (staging && flock(staging->Get(), LOCK_SH | LOCK_NB) != 0) {
-    return MakeLockedError(directory.GetDisplayPath());
-  }
-  return {};
+Result<> CheckStagingIsUnlocked(const Directory& base, const std::string& staging_path) {
+  ASSIGN_OR_RETURN(const std::optional<Directory> staging, base.FindDirectory(staging_path));
+  return staging ? LockStaging(*staging, LOCK_SH, base.GetDisplayPath(GetParentPath(staging_path)))
+                 : Result<>();
+}
+
+Result<> VisitEnclosingTrees(const Directory& directory,
+                             const std::function<Result<>(const Directory& tree)>& visit) {
+  const auto visit_if_staged = [&](const Directory& tree) -> Result<> {
+    ASSIGN_OR_RETURN(const bool has_staging, HasTreeStaging(tree));
+    return has_staging ? visit(tree) : Result<>();
+  };
+  RETURN_IF_ERROR(visit_if_staged(directory));
+  return VisitAncestors(directory, visit_if_staged);
 }
 
 Result<> CheckTreeIsComplete(const Directory& directory) {
   static const std::string kName = StagingDirectory::GetDirectoryName("");
-  const auto is_complete = [&] {
-    return !directory.InspectChild(kName) || directory.InspectChild(JoinPath(kName, kIntactName));
-  };
-  if (is_complete()) {
+  ASSIGN_OR_RETURN(const std::optional<Directory> staging, directory.FindDirectory(kName));
+  ASSIGN_OR_RETURN(const bool is_intact, staging ? HasMarker(*staging, kIntactName) : true);
+  if (is_intact) {
     return {};
   }
-  // The second check covers a transfer that has just finished.
-  if (!CheckTreeIsUnlocked(directory) || is_complete()) {
+  RETURN_IF_ERROR(VisitEnclosingTrees(
+      directory, [](const Directory& tree) { return CheckStagingIsUnlocked(tree, kName); }));
+  // This covers a transfer that has just finished.
+  ASSIGN_OR_RETURN(const bool is_linked, HasName(*staging, directory, kName));
+  if (!is_linked) {
     return MakeLockedError(directory.GetDisplayPath());
   }
   return MakeError(ErrorCode::kIo,
-                   "{} is incomplete, because a transfer to it was interrupted; repeat that "
-                   "transfer, or delete {} in it to accept the tree as it is",
+                   "{} is incomplete, because a transfer to it failed or was interrupted; repeat "
+                   "that transfer, or delete {} in it to accept the tree as it is",
                    QuoteText(directory.GetDisplayPath()), kName);
+}
+
+Result<std::optional<std::string>> FindUnfinishedEntry(
+    const Directory& tree,
+    const std::function<Result<bool>(const std::string& path)>& is_replaced) {
+  ASSIGN_OR_RETURN(const std::optional<Directory> staging,
+                   tree.FindDirectory(StagingDirectory::GetDirectoryName("")));
+  ASSIGN_OR_RETURN(const bool is_intact, staging ? HasMarker(*staging, kIntactName) : true);
+  if (is_intact) {
+    return std::nullopt;
+  }
+  RETURN_IF_ERROR(EnsureChangeLog(tree, *staging));
+  return PruneChangeLog(tree, *staging, is_replaced);
+}
+
+// The rename ends the ownership and the markers in one step.
+Result<> RemoveStaging(const Directory& parent, const std::string& name) {
+  RETURN_IF_ERROR(DeleteChildren(
+      parent, name, ExcludeList(std::vector<std::string>(kStateNames.begin(), kStateNames.end()))));
+  const std::string temporary_name = GenerateTemporaryName();
+  if (renameat(parent.Get(), name.c_str(), parent.Get(), temporary_name.c_str()) == 0) {
+    // The directory has no meaning any more, and the next transfer may be deleting it too.
+    static_cast<void>(DeleteStagingState(parent, temporary_name));
+    return {};
+  }
+  // A full disk may have no room for another name.
+  return errno == ENOSPC || errno == EDQUOT ? DeleteStagingState(parent, name)
+                                            : MakeFileError("delete", parent.GetDisplayPath(name));
 }
 
 }  // namespace vantage::transfer

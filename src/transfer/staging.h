@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "transfer/file_system.h"
@@ -10,17 +12,27 @@ namespace vantage::transfer {
 // The hidden directory that holds a transfer's files until they are published. It outlives a failed
 // transfer, so that a later one can resume. It also holds the destination's state:
 //
-// - Its lock excludes other transfers to the same destination.
+// - Its lock excludes other transfers to the same destination, and to those above and below it.
 // - Its presence in a tree marks that tree as incomplete, unless it contains the file "intact".
+// - Its change log says what makes the tree incomplete.
 // - Its file "owner" has the ID of the only upload that may resume.
+//
+// It appears and disappears together with its lock and markers. Every user may list it and test its
+// lock, but only its creator may open its files.
 class StagingDirectory {
  public:
   // `destination_name` is the file to be received into `parent`, or empty for a tree received into
   // it. Fails with kOverloaded while another transfer holds the lock.
   static Result<std::unique_ptr<StagingDirectory>> Open(const Directory& parent,
                                                         std::string_view destination_name);
-  StagingDirectory(const Directory& parent, std::string name, Directory directory)
-      : parent_(parent), name_(std::move(name)), directory_(std::move(directory)) {}
+  // Marks the new tree `root`, which no other transfer can reach yet, as incomplete.
+  static Result<> MarkNewTree(const Directory& root);
+  StagingDirectory(const Directory& parent, std::string name, Directory directory,
+                   bool is_destination_intact)
+      : parent_(parent),
+        name_(std::move(name)),
+        directory_(std::move(directory)),
+        is_destination_intact_(is_destination_intact) {}
   // Removes the directory if it holds neither data nor state.
   ~StagingDirectory();
 
@@ -30,13 +42,20 @@ class StagingDirectory {
   const Directory& GetDirectory() const { return directory_; }
   // True if the file system treats names that differ in case as equal.
   bool IsCaseInsensitive() const;
+  // False once another program has moved or deleted it, after which its lock excludes nobody.
+  Result<bool> IsLinked() const;
+  // True if it has staged files or an owner.
+  Result<bool> HasContent() const;
 
   // True while no transfer has changed part of the destination.
   bool IsDestinationIntact() const { return is_destination_intact_; }
   // Durably marks a tree as incomplete, until Remove().
   Result<> MarkIncomplete();
 
+  // Revokes any other owner. An empty `transfer_id` leaves none.
   Result<> SetOwner(std::string_view transfer_id) const;
+  // Durably makes the ownership end when the lone file's staged copy is renamed.
+  Result<> BindOwnerToStagedFile() const;
   // Deletes the staged files and the ownership.
   Result<> DiscardContent() const;
   // Deletes the directory and its content. Does not sync.
@@ -46,20 +65,36 @@ class StagingDirectory {
   const Directory& parent_;
   const std::string name_;
   const Directory directory_;
-  bool is_destination_intact_ = true;
+  bool is_destination_intact_;
   bool is_removed_ = false;
 };
 
-// In these two, `staging_path` names a staging directory in `base`, which need not exist.
-bool IsStagingOwner(const Directory& base, const std::string& staging_path,
-                    std::string_view transfer_id);
+// Returns a hidden name for an entry that is being created or deleted.
+std::string GenerateTemporaryName();
+bool IsStagingDirectoryName(std::string_view name);
+tl::unexpected<Error> MakeLockedError(std::string_view display_path);
+
+// In these three, `staging_path` names a staging directory in `base`, which need not exist.
+Result<bool> IsStagingOwner(const Directory& base, const std::string& staging_path,
+                            std::string_view transfer_id);
 // Durably prevents the upload that owns the directory from resuming.
 Result<> RevokeStagingOwner(const Directory& base, const std::string& staging_path);
+// Fails with kOverloaded while a transfer holds the lock.
+Result<> CheckStagingIsUnlocked(const Directory& base, const std::string& staging_path);
 
-// Fails with kOverloaded while a transfer is receiving a tree into `directory`.
-Result<> CheckTreeIsUnlocked(const Directory& directory);
-// Fails if a transfer has written only part of the tree in `directory`: with kOverloaded while that
-// transfer is running.
+// Calls `visit` for each of `directory` and its ancestors that has the staging directory of a tree.
+Result<> VisitEnclosingTrees(const Directory& directory,
+                             const std::function<Result<>(const Directory& tree)>& visit);
+
+// Fails if a transfer has written only part of the tree in `directory`: with kOverloaded while a
+// transfer to it is running.
 Result<> CheckTreeIsComplete(const Directory& directory);
+
+// Returns an entry of `tree` that an unfinished transfer has written, and for which `is_replaced`
+// does not hold. The caller holds the lock of `tree` or of a tree around it.
+Result<std::optional<std::string>> FindUnfinishedEntry(
+    const Directory& tree, const std::function<Result<bool>(const std::string& path)>& is_replaced);
+// Deletes the staging directory `name`, which no running transfer uses. Does not sync.
+Result<> RemoveStaging(const Directory& parent, const std::string& name);
 
 }  // namespace vantage::transfer

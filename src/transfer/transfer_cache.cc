@@ -19,9 +19,13 @@ int64_t ComputeRowChecksum(const Sha256Digest& key, ByteView value) {
 }  // namespace
 
 TransferCache::TransferCache(const std::filesystem::path& directory, int64_t capacity)
-    : path_(directory / "transfer-cache" / "v2.sqlite"), capacity_(capacity) {}
+    : path_(directory.empty() ? "" : directory / "transfer-cache" / "v2.sqlite"),
+      capacity_(capacity) {}
 
 std::optional<Bytes> TransferCache::FindValue(const Sha256Digest& key) {
+  if (path_.empty()) {
+    return std::nullopt;
+  }
   const std::lock_guard lock(database_mutex_);
   Database::Cursor row = GetDatabase().RunQuery("SELECT checksum, value FROM cache WHERE key = ?",
                                                 ComputeFingerprint(key));
@@ -32,6 +36,9 @@ std::optional<Bytes> TransferCache::FindValue(const Sha256Digest& key) {
 }
 
 void TransferCache::StoreValue(const Sha256Digest& key, ByteView value) {
+  if (path_.empty()) {
+    return;
+  }
   const std::lock_guard lock(database_mutex_);
   Database& database = GetDatabase();
   database.RunStatement(

@@ -14,7 +14,7 @@ namespace vantage::transfer {
 
 // A persistent key-value cache that threads and processes share. It holds the chunk hashes of files
 // and the results of finished uploads. Any value can be missing, but none is wrong: each has a
-// checksum, a corrupt file is replaced, and an unusable `directory` caches nothing.
+// checksum, a corrupt file is replaced, and an empty or unusable `directory` caches nothing.
 class TransferCache {
  public:
   // Holds the hashes of about 900 GB of large files, or of three million small ones.

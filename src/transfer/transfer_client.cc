@@ -16,6 +16,8 @@ namespace {
 
 constexpr Duration kInitialRetryDelay = 200ms;
 constexpr Duration kMaxRetryDelay = 4s;
+// Even with a shorter retry timeout, an attempt outlasts a slow sync or a change of route.
+constexpr Duration kMinStallTimeout = 30s;
 // `ls` sorts its entries in memory.
 constexpr size_t kMaxListingSize = size_t{512} << 20;
 
@@ -54,11 +56,11 @@ std::string GenerateTransferId() {
 
 // Sends `request` to `node` on a new stream, on which `exchange_messages` then continues.
 Result<> RunRequest(const std::filesystem::path& socket_path, const std::string& node,
-                    const Request& request,
+                    const Request& request, client::Timeout stall_timeout,
                     const std::function<Result<>(MessageStream& messages)>& exchange_messages) {
   ASSIGN_OR_RETURN(client::Client client, client::Client::Open(socket_path));
   ASSIGN_OR_RETURN(client::Stream stream, client.Connect(fmt::format("{}.{}", kServiceName, node)));
-  MessageStream messages(stream);
+  MessageStream messages(stream, stall_timeout);
   // Flushing now overlaps the rest of the setup with the first round trip.
   Result<> status = messages.Send(MessageType::kRequest, request.Encode())
                         .and_then([&] { return messages.Flush(); })
@@ -71,6 +73,23 @@ Result<> RunRequest(const std::filesystem::path& socket_path, const std::string&
   return status;
 }
 
+// Returns an empty path if the cache is inside the local tree, which using it would change.
+std::filesystem::path SelectCacheDirectory(const TransferOptions& options) {
+  std::error_code error;
+  std::filesystem::path tree = options.local_path;
+  if (options.operation == Operation::kGet && !IsValidName(GetFileName(options.local_path))) {
+    tree /= GetSourceName(JoinPath(options.remote.share, options.remote.path));
+  }
+  std::filesystem::path ancestor;
+  for (const auto& name : std::filesystem::weakly_canonical(options.cache_directory, error)) {
+    ancestor /= name;
+    if (std::filesystem::equivalent(ancestor, tree, error)) {
+      return {};
+    }
+  }
+  return options.cache_directory;
+}
+
 class TransferClient {
  public:
   TransferClient(const TransferOptions& options, const Directory& working_directory,
@@ -79,7 +98,7 @@ class TransferClient {
         local_{working_directory, options.local_path, source_name,
                ExcludeList(options.exclude_patterns), options.deletes_extra_entries},
         progress_(progress),
-        cache_(options.cache_directory),
+        cache_(SelectCacheDirectory(options)),
         request_{.operation = options.operation,
                  .share = options.remote.share,
                  .path = options.remote.path,
@@ -87,8 +106,6 @@ class TransferClient {
 
   Result<Summary> Run() {
     if (options_.operation == Operation::kPut) {
-      ASSIGN_OR_RETURN(source_, Source::Open(local_.base, local_.path, local_.excludes));
-      progress_.SetTotals(source_->GetHeader());
       request_.source_name = local_.source_name;
       request_.transfer_id = GenerateTransferId();
       request_.deletes_extra_entries = options_.deletes_extra_entries;
@@ -100,35 +117,46 @@ class TransferClient {
   Result<> RunAttempts() {
     std::random_device random;
     Duration retry_delay = kInitialRetryDelay;
-    auto progress_time = std::chrono::steady_clock::now();
     while (true) {
       const uint64_t previous_byte_count = progress_.transferred_byte_count;
       Result<> status = RunAttempt();
-      if (status || !IsTransient(status.error().code, has_peer_answered_)) {
+      if (status || has_stalled_ || !IsTransient(status.error().code, has_peer_answered_)) {
         return status;
       }
-      const auto now = std::chrono::steady_clock::now();
       if (progress_.transferred_byte_count != previous_byte_count) {
-        progress_time = now;
+        progress_time_ = std::chrono::steady_clock::now();
         retry_delay = kInitialRetryDelay;
       }
-      if (now - progress_time >= options_.retry_timeout) {
-        return status;
-      }
-      options_.retry_callback(status.error());
+      RETURN_IF_ERROR(AnnounceRetry(status.error()));
       // Jitter keeps the clients of a restarted office from returning together.
       std::this_thread::sleep_for(Scale(retry_delay, std::uniform_real_distribution(0.5)(random)));
       retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
     }
   }
 
+  // Fails with `error` if the retry timeout has expired.
+  Result<> AnnounceRetry(const Error& error) const {
+    if (std::chrono::steady_clock::now() - progress_time_ >= options_.retry_timeout) {
+      return tl::unexpected(error);
+    }
+    options_.retry_callback(error);
+    return {};
+  }
+
   Result<> RunAttempt() {
+    if (options_.operation == Operation::kPut && !source_) {
+      ASSIGN_OR_RETURN(source_, Source::Open(local_.base, local_.path, local_.excludes));
+      progress_.SetTotals(source_->GetHeader());
+      progress_time_ = std::chrono::steady_clock::now();
+    }
     progress_.finished_byte_count = 0;
     request_.is_destination_empty = !source_ && IsDestinationEmpty(local_);
     return RunRequest(options_.socket_path, options_.remote.node, request_,
+                      std::max(options_.retry_timeout, kMinStallTimeout),
                       [this](MessageStream& messages) {
                         Result<> status = source_ ? RunUpload(messages) : RunDownload(messages);
                         has_peer_answered_ |= messages.HasReceivedMessage();
+                        has_stalled_ = messages.HasStalled();
                         return status;
                       });
   }
@@ -152,6 +180,12 @@ class TransferClient {
   Result<> RunUpload(MessageStream& messages) {
     RETURN_IF_ERROR(messages.Send(MessageType::kHeader, source_->GetHeader().Encode()));
     ASSIGN_OR_RETURN(Message reply, messages.Receive());
+    while (reply.type == MessageType::kWaiting) {
+      request_.has_waited = true;
+      RETURN_IF_ERROR(
+          AnnounceRetry({ErrorCode::kOverloaded, MaskUnprintable(AsText(reply.payload))}));
+      ASSIGN_OR_RETURN(reply, messages.Receive());
+    }
     if (reply.type == MessageType::kAccept && !reply.payload.empty()) {
       const bool is_destination_empty = reply.payload[0] != 0;
       if (std::exchange(request_.is_resumed, true)) {
@@ -165,7 +199,7 @@ class TransferClient {
     }
     ASSIGN_OR_RETURN(summary_, Summary::Decode(reply.payload));
     client::Stream& stream = messages.GetStream();
-    return stream.WaitCommitted(stream.GetWriteOffset());
+    return stream.WaitCommitted(stream.GetWriteOffset(), kMinStallTimeout);
   }
 
   const TransferOptions& options_;
@@ -178,7 +212,9 @@ class TransferClient {
   // Present for an upload.
   std::optional<Source> source_;
   Summary summary_;
+  std::chrono::steady_clock::time_point progress_time_ = std::chrono::steady_clock::now();
   bool has_peer_answered_ = false;
+  bool has_stalled_ = false;
 };
 
 }  // namespace
@@ -240,7 +276,8 @@ Result<std::vector<Entry>> ListRemotePath(const std::filesystem::path& socket_pa
     return MakeError(ErrorCode::kIo, "the listing exceeds max_size={}", kMaxListingSize);
   };
   RETURN_IF_ERROR(RunRequest(socket_path, remote.node,
-                             {Operation::kList, remote.share, remote.path}, receive_entries));
+                             {Operation::kList, remote.share, remote.path}, client::kNoTimeout,
+                             receive_entries));
   std::ranges::sort(entries, {}, &Entry::name);
   return entries;
 }

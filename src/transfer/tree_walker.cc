@@ -5,8 +5,10 @@
 
 #include <cerrno>
 #include <climits>
+#include <set>
 
 #include "base/text.h"
+#include "transfer/activity.h"
 #include "transfer/result_macros.h"
 
 namespace vantage::transfer {
@@ -22,6 +24,16 @@ Result<> UnlinkEntry(ParentCache& parents, const std::string& path) {
     return {};
   }
   return MakeFileError("delete", parent->GetDisplayPath(name));
+}
+
+// Deletes the staging directories in the directory at `path`, unless it has other entries, which
+// they may mark as incomplete.
+Result<> DeleteUnneededStaging(const Directory& root, const std::string& path) {
+  ASSIGN_OR_RETURN(const Directory directory, root.OpenDirectory(path));
+  ASSIGN_OR_RETURN(const bool has_entries, HasChild(directory, std::not_fn(&TreeEntry::IsStaging)));
+  return has_entries ? Result<>() : VisitChildren(directory, [&](const TreeEntry& child) {
+    return DeleteRecursively(directory, child.path, {});
+  });
 }
 
 }  // namespace
@@ -48,6 +60,7 @@ Result<TreeEntry> TreeWalker::ReadEntry() {
     return EnterDirectory(start_path_);
   }
   while (true) {
+    ReportActivity();
     Level& level = levels_.back();
     errno = 0;
     const dirent* child = readdir(level.stream.get());
@@ -65,13 +78,13 @@ Result<TreeEntry> TreeWalker::ReadEntry() {
     }
     std::string path = JoinPath(level.path, name);
     Result<TreeEntry> described = DescribeChild(dirfd(level.stream.get()), child->d_name, path);
-    // A shortage of descriptors or memory is no property of the entry.
-    if (!described && described.error().code == ErrorCode::kOverloaded) {
+    if (IsOverloaded(described)) {
       return described;
     }
     TreeEntry entry = described ? std::move(*described)
                                 : TreeEntry::FromError(std::move(path), described.error());
-    if (!excludes_.IsExcluded(
+    if (entry.IsStaging() ||
+        !excludes_.IsExcluded(
             entry.path, entry.entry.type == EntryType::kDirectory || child->d_type == DT_DIR)) {
       return entry;
     }
@@ -126,21 +139,47 @@ Result<TreeEntry> TreeWalker::EnterDirectory(const std::string& path) {
   return TreeEntry::FromStatus(path, status);
 }
 
-bool IsDirectoryEmpty(const Directory& directory, const ExcludeList& excludes) {
+Result<> VisitChildren(const Directory& directory,
+                       const std::function<Result<>(const TreeEntry& child)>& visit) {
+  Result<> status;
+  RETURN_IF_ERROR(HasChild(directory, [&](const TreeEntry& child) {
+    status = visit(child);
+    return !status;
+  }));
+  return status;
+}
+
+Result<bool> HasChild(const Directory& directory,
+                      const std::function<bool(const TreeEntry& child)>& predicate) {
+  const ExcludeList excludes;
   TreeWalker walker(directory, excludes);
-  return walker.ReadEntry().and_then([&](const TreeEntry&) { return walker.ReadEntry(); }) &&
-         walker.IsFinished();
+  RETURN_IF_ERROR(walker.ReadEntry());
+  while (true) {
+    ASSIGN_OR_RETURN(const TreeEntry child, walker.ReadEntry());
+    if (walker.IsFinished() || predicate(child)) {
+      return !walker.IsFinished();
+    }
+    walker.SkipChildren(child);
+  }
 }
 
 Result<> DeleteChildren(const Directory& root, const std::string& path,
                         const ExcludeList& excludes) {
   ParentCache parents(root);
+  // At most one for each level of the walk.
+  std::set<std::string> paths_with_staging;
   for (TreeWalker walker(root, excludes, path); !walker.IsFinished();) {
     ASSIGN_OR_RETURN(const TreeEntry item, walker.ReadEntry());
-    if (item.entry.type == EntryType::kDirectory) {
+    if (item.IsStaging() && item.path != path) {
+      walker.SkipChildren(item);
+      paths_with_staging.insert(GetParentPath(item.path));
+    } else if (item.entry.type == EntryType::kDirectory) {
       RETURN_IF_ERROR(root.OpenDirectory(item.path).and_then(MakeWritable));
-    } else if (!walker.IsFinished()) {
-      RETURN_IF_ERROR(UnlinkEntry(parents, item.path));
+    } else {
+      if (paths_with_staging.erase(item.path) != 0) {
+        RETURN_IF_ERROR(DeleteUnneededStaging(root, item.path));
+      }
+      RETURN_IF_ERROR(walker.IsFinished() ? Result<>() : UnlinkEntry(parents, item.path));
     }
   }
   return {};
@@ -148,8 +187,11 @@ Result<> DeleteChildren(const Directory& root, const std::string& path,
 
 Result<> DeleteRecursively(const Directory& root, const std::string& path,
                            const ExcludeList& excludes) {
-  if (root.OpenDirectory(path)) {
+  // An unreadable directory can still be deleted if it is empty.
+  if (const Result<Directory> directory = root.OpenDirectory(path)) {
     RETURN_IF_ERROR(DeleteChildren(root, path, excludes));
+  } else if (IsOverloaded(directory)) {
+    return tl::unexpected(directory.error());
   }
   ParentCache parents(root);
   return UnlinkEntry(parents, path);

@@ -30,6 +30,7 @@ struct TreeEntry {
 class TreeWalker {
  public:
   // Lists the directory at `start_path` in `root`, without the entries that match `excludes`.
+  // No pattern hides a staging directory.
   TreeWalker(const Directory& root, const ExcludeList& excludes, std::string start_path = "")
       : root_(root), excludes_(excludes), start_path_(std::move(start_path)) {}
 
@@ -58,10 +59,14 @@ class TreeWalker {
   std::vector<Level> levels_;
 };
 
-// True if `directory` can be listed and every child matches `excludes`.
-bool IsDirectoryEmpty(const Directory& directory, const ExcludeList& excludes = {});
+// These two include the staging directories.
+Result<> VisitChildren(const Directory& directory,
+                       const std::function<Result<>(const TreeEntry& child)>& visit);
+Result<bool> HasChild(const Directory& directory,
+                      const std::function<bool(const TreeEntry& child)>& predicate);
 
-// These two keep the entries that match `excludes`, and the directories that contain such entries.
+// These two keep the entries that match `excludes`, and the directories that contain such entries,
+// with their staging directories.
 // Deletes everything in the directory at `path`.
 Result<> DeleteChildren(const Directory& root, const std::string& path,
                         const ExcludeList& excludes);

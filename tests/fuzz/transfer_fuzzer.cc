@@ -46,8 +46,10 @@ void CheckExcludePattern(std::string_view input) {
   const bool is_excluded =
       transfer::ExcludeList({pattern}).IsExcluded(path, /*is_directory=*/false);
   const std::string wildcard = pattern.substr(pattern.starts_with("- ") ? 2 : 0);
+  // As in rsync, a leading "**" sees a separator before the path.
+  const std::string text = wildcard.starts_with("**") ? "/" + path : path;
   CheckInvariant(input.find_first_of("/[\\") != std::string_view::npos ||
-                     is_excluded == (fnmatch(wildcard.c_str(), path.c_str(), 0) == 0),
+                     is_excluded == (fnmatch(wildcard.c_str(), text.c_str(), 0) == 0),
                  "wildcards match a name as in fnmatch()");
 }
 

@@ -16,6 +16,7 @@ import pytest
 from cluster import TIMEOUT, VANTAGE, format_toml, wait_until
 
 STAGING_PATTERN = ".vantage-partial-*"
+TREE_STAGING_NAME = ".vantage-partial-" + hashlib.sha256().hexdigest()[:32]
 # Exceeds the buffers between a sender and a paused receiver.
 LARGE_SIZE = 24_000_000
 # The hash cache ignores a file that changed within the last 20 ms.

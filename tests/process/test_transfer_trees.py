@@ -6,10 +6,11 @@ import stat
 import struct
 import subprocess
 
-from shares import describe_tree, requires_root, write_random_file
+from shares import TREE_STAGING_NAME, describe_tree, requires_root, write_random_file
 
 OTHER_USER = 12345
 OTHER_GROUP = 23456
+INCOMPLETE_MARKER = [TREE_STAGING_NAME, f"{TREE_STAGING_NAME}/changes"]
 
 
 def list_paths(root):
@@ -72,7 +73,8 @@ def test_failed_entries_are_listed_and_the_rest_arrives(unprivileged_transfer):
     assert all(name in message for name in ("lost+found", "unreadable", "absolute"))
     # What the source could not read is not deleted.
     assert list_paths(transfer.destination) == [
-        "asset", "data", "data/asset", "lost+found", "lost+found/old", "unreadable"]
+        *INCOMPLETE_MARKER, "asset", "data", "data/asset", "lost+found", "lost+found/old",
+        "unreadable"]
 
 
 def test_entry_of_another_type_is_replaced_only_with_delete(transfer):
@@ -81,7 +83,7 @@ def test_entry_of_another_type_is_replaced_only_with_delete(transfer):
     message = transfer.run_failing()
     assert 'was-file" is a file' in message and 'was-directory" is a directory' in message
     assert list_paths(transfer.destination) == [
-        "asset", "was-directory", "was-directory/child", "was-file"]
+        *INCOMPLETE_MARKER, "asset", "was-directory", "was-directory/child", "was-file"]
     transfer.run(options=["--delete"])
     transfer.assert_copied()
 
@@ -94,7 +96,7 @@ def test_excluded_directory_is_not_replaced_by_a_file_or_symlink(transfer):
         options=["--delete", "--exclude", "saves/", "--exclude", "/cache/***"])
     assert 'saves" is an excluded directory' in message and "2 entries failed" in message
     assert list_paths(transfer.destination) == [
-        "asset", "cache", "cache/shader", "saves", "saves/slot"]
+        *INCOMPLETE_MARKER, "asset", "cache", "cache/shader", "saves", "saves/slot"]
 
 
 @requires_root

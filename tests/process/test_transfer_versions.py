@@ -10,8 +10,8 @@ import time
 import pytest
 from cluster import wait_until
 from disks import create_ext4_disk, mount_directory, requires_loop_devices
-from shares import (CACHEABLE_AGE_S, LARGE_SIZE, Transfer, describe_tree, overwrite_bytes,
-                    wait_for_unlock, write_build, write_random_file)
+from shares import (CACHEABLE_AGE_S, LARGE_SIZE, TREE_STAGING_NAME, Transfer, describe_tree,
+                    overwrite_bytes, wait_for_unlock, write_build, write_random_file)
 
 
 @pytest.fixture
@@ -141,7 +141,7 @@ def test_new_tree_cannot_be_read_until_its_upload_has_finished(upload, download,
     wait_for_unlock(upload.destination)
     for path in ("game", "game/data", ""):
         assert "is incomplete" in download.run_failing(path, "parent")
-    assert not list((download.destination_directory / "parent").iterdir())
+    assert os.listdir(download.destination_directory / "parent") == [TREE_STAGING_NAME]
     upload.run()
     download.run()
     assert describe_tree(download.destination) == describe_tree(upload.source)

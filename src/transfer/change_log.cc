@@ -1,0 +1,120 @@
+#include "transfer/change_log.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdio>
+
+#include "transfer/result_macros.h"
+#include "transfer/tree_walker.h"
+
+namespace vantage::transfer {
+namespace {
+
+constexpr size_t kBufferSize = size_t{64} << 10;
+constexpr const char* kNewChangeLogName = "changes.new";
+
+Result<> ReplaceLog(const Directory& staging,
+                    const std::function<Result<>(ChangeLogWriter& writer)>& add_paths) {
+  RETURN_IF_ERROR(staging.OpenFile(kNewChangeLogName, O_WRONLY | O_CREAT | O_TRUNC));
+  ChangeLogWriter writer(staging, kNewChangeLogName);
+  RETURN_IF_ERROR(add_paths(writer));
+  RETURN_IF_ERROR(writer.Sync());
+  if (renameat(staging.Get(), kNewChangeLogName, staging.Get(), kChangeLogName) != 0) {
+    return MakeFileError("replace", staging.GetDisplayPath(kChangeLogName));
+  }
+  return staging.Sync();
+}
+
+Result<> VisitLoggedPaths(const Directory& staging,
+                          const std::function<Result<>(const std::string& path)>& visit) {
+  const std::string display_path = staging.GetDisplayPath(kChangeLogName);
+  ASSIGN_OR_RETURN(const Descriptor file, staging.OpenFile(kChangeLogName, O_RDONLY));
+  ASSIGN_OR_RETURN(const struct stat status, InspectFile(file.Get(), display_path));
+  const auto size = static_cast<uint64_t>(status.st_size);
+  std::string path;
+  for (uint64_t offset = 0; offset < size; offset += kBufferSize) {
+    Bytes buffer(std::min<uint64_t>(kBufferSize, size - offset));
+    RETURN_IF_ERROR(ReadFileRange(file, offset, buffer, display_path));
+    for (const char byte : AsText(buffer)) {
+      if (byte != '\0') {
+        path += byte;
+      } else if (!path.empty()) {
+        RETURN_IF_ERROR(visit(std::exchange(path, {})));
+      }
+    }
+  }
+  return {};
+}
+
+// True also if that cannot be determined.
+bool MayHaveEntry(const Directory& tree, const std::string& path) {
+  struct stat status;
+  return fstatat(tree.Get(), path.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0 ||
+         (errno != ENOENT && errno != ENOTDIR && errno != ENAMETOOLONG && errno != EINVAL &&
+          errno != EILSEQ);
+}
+
+}  // namespace
+
+Result<> ChangeLogWriter::AddPath(std::string_view path) {
+  // The first separator ends a path that a crash has truncated.
+  buffer_.append(buffer_.empty() ? 1 : 0, '\0').append(path).push_back('\0');
+  return buffer_.size() >= kBufferSize ? Flush() : Result<>();
+}
+
+Result<> ChangeLogWriter::Sync() {
+  RETURN_IF_ERROR(buffer_.empty() ? Result<>() : Flush());
+  const Descriptor file = std::move(file_);
+  return file.IsOpen() ? SyncFile(file.Get(), staging_.GetDisplayPath(name_)) : Result<>();
+}
+
+Result<> ChangeLogWriter::Flush() {
+  const std::string display_path = staging_.GetDisplayPath(name_);
+  if (!file_.IsOpen()) {
+    ASSIGN_OR_RETURN(file_, staging_.OpenFile(name_, O_WRONLY));
+  }
+  ASSIGN_OR_RETURN(const struct stat status, InspectFile(file_.Get(), display_path));
+  return WriteFileRange(file_, status.st_size, AsBytes(std::exchange(buffer_, {})), display_path);
+}
+
+Result<> LogAllEntries(const Directory& tree, const Directory& staging) {
+  return ReplaceLog(staging, [&](ChangeLogWriter& writer) -> Result<> {
+    const ExcludeList excludes;
+    for (TreeWalker walker(tree, excludes); !walker.IsFinished();) {
+      ASSIGN_OR_RETURN(const TreeEntry item, walker.ReadEntry());
+      if (item.IsStaging()) {
+        walker.SkipChildren(item);
+      } else if (!item.entry.name.empty()) {
+        RETURN_IF_ERROR(writer.AddPath(item.path));
+      }
+    }
+    return {};
+  });
+}
+
+Result<std::optional<std::string>> PruneChangeLog(
+    const Directory& tree, const Directory& staging,
+    const std::function<Result<bool>(const std::string& path)>& is_replaced) {
+  const auto visit_remaining_paths = [&](const auto& visit) {
+    return VisitLoggedPaths(staging, [&](const std::string& path) -> Result<> {
+      ASSIGN_OR_RETURN(const bool is_dropped, is_replaced(path));
+      return is_dropped || !MayHaveEntry(tree, path) ? Result<>() : visit(path);
+    });
+  };
+  std::optional<std::string> remaining_path;
+  RETURN_IF_ERROR(visit_remaining_paths([&](const std::string& path) {
+    remaining_path = path;
+    return Result<>();
+  }));
+  // The caller deletes a log without remaining paths.
+  if (remaining_path) {
+    RETURN_IF_ERROR(ReplaceLog(staging, [&](ChangeLogWriter& writer) {
+      return visit_remaining_paths([&](const std::string& path) { return writer.AddPath(path); });
+    }));
+  }
+  return remaining_path;
+}
+
+}  // namespace vantage::transfer

@@ -1,0 +1,190 @@
+#include "transfer/upload_queue.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "io/durable_file.h"
+#include "transfer/case_folding.h"
+#include "transfer/file_system.h"
+#include "transfer/result_macros.h"
+#include "wire/byte_io.h"
+
+namespace vantage::transfer {
+namespace {
+
+constexpr uint8_t kFileVersion = 1;
+// Exceeds the number of transfers that a node serves at once.
+constexpr size_t kMaxUploadCount = 4096;
+constexpr size_t kMaxRemovedIdCount = 16'384;
+constexpr size_t kMaxFileSize = size_t{64} << 20;
+// Exceeds the time in which a client notices a restart and retries.
+constexpr Duration kReservationDuration = 10s;
+
+// A file system that ignores case treats these paths as one. On others they only take turns.
+std::string NormalizePath(const std::string& path) {
+  return FoldCase(path.ends_with('/') ? path : path + '/');
+}
+
+Result<> DeleteDurably(const std::filesystem::path& path) {
+  std::error_code error;
+  if (!std::filesystem::remove(path, error)) {
+    return error ? MakeSystemError("cannot delete " + path.string(), error.value()) : Result<>();
+  }
+  ASSIGN_OR_RETURN(const Directory parent,
+                   Directory::OpenRoot(path.parent_path(), "state_dir", Confinement::kNone));
+  return parent.OpenDirectory("").and_then(&Directory::Sync);
+}
+
+}  // namespace
+
+UploadQueue::Attempt::Attempt(UploadQueue& queue, const Sha256Digest& id, const std::string& path,
+                              bool has_arrived)
+    : queue_(queue) {
+  const std::lock_guard lock(queue_.mutex_);
+  queue_.LoadUploads();
+  auto& uploads = queue_.uploads_;
+  if (const auto found = std::ranges::find(uploads, id, &Upload::id); found != uploads.end()) {
+    upload_ = *found;
+  } else {
+    upload_ = std::make_shared<Upload>(Upload{id, NormalizePath(path)});
+    upload_->is_queued = !has_arrived && !queue_.removed_ids_.contains(id);
+    if (upload_->is_queued) {
+      uploads.push_back(upload_);
+    }
+  }
+  ++upload_->attempt_count;
+  upload_->reservation_deadline = {};
+  if (uploads.size() > kMaxUploadCount) {
+    queue_.RemoveUpload(**std::ranges::min_element(uploads, {}, &Upload::attempt_count));
+  }
+}
+
+UploadQueue::Attempt::~Attempt() {
+  const std::lock_guard lock(queue_.mutex_);
+  --upload_->attempt_count;
+  upload_->is_running &= !is_running_;
+  queue_.attempt_ended_.notify_all();
+}
+
+bool UploadQueue::Attempt::HasTurn(const std::string& path) {
+  const std::lock_guard lock(queue_.mutex_);
+  upload_->path = NormalizePath(path);
+  had_turn_ = !IsBlocked();
+  return had_turn_;
+}
+
+void UploadQueue::Attempt::WaitForTurn(Duration timeout) {
+  std::unique_lock lock(queue_.mutex_);
+  queue_.attempt_ended_.wait_for(lock, timeout, [this] { return !had_turn_ && !IsBlocked(); });
+}
+
+bool UploadQueue::Attempt::IsSuperseded() const {
+  const std::lock_guard lock(queue_.mutex_);
+  return !upload_->is_queued;
+}
+
+void UploadQueue::Attempt::SavePosition() {
+  const std::lock_guard lock(queue_.mutex_);
+  if (upload_->is_queued && !upload_->is_saved) {
+    for (const std::shared_ptr<Upload>& upload : queue_.uploads_) {
+      upload->is_saved |= upload->IsPresent() && upload->Overlaps(*upload_);
+    }
+    // If this fails, a restart makes the upload fail.
+    static_cast<void>(queue_.SaveUploads());
+  }
+}
+
+Result<> UploadQueue::Attempt::SupersedeEarlierUploads() {
+  const std::lock_guard lock(queue_.mutex_);
+  is_running_ = upload_->is_running = true;
+  for (auto next = queue_.uploads_.begin(); upload_->is_queued && *next != upload_;) {
+    if (Upload& earlier = **next++; earlier.Overlaps(*upload_)) {
+      queue_.RemoveUpload(earlier);
+    }
+  }
+  return queue_.is_file_stale_ ? queue_.SaveUploads() : Result<>();
+}
+
+void UploadQueue::Attempt::ReservePosition() {
+  const std::lock_guard lock(queue_.mutex_);
+  upload_->reservation_deadline = Clock::now() + kReservationDuration;
+}
+
+void UploadQueue::Attempt::FinishUpload() {
+  const std::lock_guard lock(queue_.mutex_);
+  if (upload_->is_queued) {
+    queue_.RemoveUpload(*upload_);
+  }
+  // SupersedeEarlierUploads() repeats this after a failure.
+  static_cast<void>(queue_.is_file_stale_ ? queue_.SaveUploads() : Result<>());
+}
+
+bool UploadQueue::Attempt::IsBlocked() const {
+  const auto& uploads = queue_.uploads_;
+  const auto is_obstacle = [this](const std::shared_ptr<Upload>& earlier) {
+    return earlier->Overlaps(*upload_) && earlier->IsPresent();
+  };
+  return (upload_->is_running && !is_running_) ||
+         (upload_->is_queued &&
+          std::any_of(uploads.begin(), std::ranges::find(uploads, upload_), is_obstacle));
+}
+
+UploadQueue::UploadQueue(const std::filesystem::path& state_directory)
+    : file_path_(state_directory / "upload-queue") {}
+
+void UploadQueue::RemoveUpload(Upload& upload) {
+  upload.is_queued = false;
+  is_file_stale_ |= upload.is_saved;
+  removed_ids_.insert(upload.id);
+  removal_order_.push_back(upload.id);
+  if (removal_order_.size() > kMaxRemovedIdCount) {
+    removed_ids_.erase(removal_order_.front());
+    removal_order_.pop_front();
+  }
+  uploads_.erase(std::ranges::find(uploads_, &upload, &std::shared_ptr<Upload>::get));
+}
+
+void UploadQueue::LoadUploads() {
+  if (std::exchange(is_loaded_, true) || IsMissingPath(file_path_)) {
+    return;
+  }
+  const Bytes content = ReadBoundedFile(file_path_, kMaxFileSize).value_or(Bytes());
+  ByteReader reader(content);
+  const Sha256Digest checksum = reader.ReadArray<sizeof(Sha256Digest)>();
+  is_file_stale_ =
+      checksum != ComputeSha256(reader.PeekRemaining()) || reader.ReadU8() != kFileVersion;
+  while (!is_file_stale_ && reader.IsValid() && !reader.IsEmpty()) {
+    uploads_.push_back(
+        std::make_shared<Upload>(Upload{.id = reader.ReadArray<sizeof(Sha256Digest)>(),
+                                        .path = std::string(reader.ReadText()),
+                                        .reservation_deadline = start_time_ + kReservationDuration,
+                                        .is_saved = true}));
+  }
+}
+
+Result<> UploadQueue::SaveUploads() {
+  Bytes content;
+  ByteWriter writer(content);
+  writer.WriteU8(kFileVersion);
+  for (const std::shared_ptr<Upload>& upload : uploads_) {
+    if (upload->is_saved) {
+      writer.WriteBytes(upload->id);
+      writer.WriteText(upload->path);
+    }
+  }
+  const bool has_uploads = std::ranges::any_of(uploads_, &Upload::is_saved);
+  const Sha256Digest checksum = ComputeSha256(content);
+  content.insert(content.begin(), checksum.begin(), checksum.end());
+  const auto log_error = [](const Error& error) {
+    spdlog::warn("a restart will fail the waiting uploads: {}", error.message);
+  };
+  if (!has_uploads ||
+      !WriteDurableFile(file_path_, content, ExistingFile::kReplace).or_else(log_error)) {
+    RETURN_IF_ERROR(DeleteDurably(file_path_));
+  }
+  is_file_stale_ = false;
+  return {};
+}
+
+}  // namespace vantage::transfer
