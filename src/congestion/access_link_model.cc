@@ -26,12 +26,28 @@ constexpr double kMinProvisionalLoad = 0.8;
 constexpr Duration kMaxBandwidthMemory = 20s;
 // Keeps a shallow buffer empty, and refills a policer's bucket.
 constexpr double kShallowHeadroom = 0.03;
+// Bulk keeps a shorter queue.
+constexpr Duration kStandingDelay = 10ms;
+// The node's rate is within these multiples of the queue's if it fills that alone. Above them, the
+// trains have measured narrower hops of their links.
+constexpr double kMinOwnLoad = 0.75;
+constexpr double kMaxOwnLoad = 1.5;
+// After this long above them, trains say nothing more about the queue, unless it reaches the delay.
+constexpr Duration kMaxExcessDuration = 400ms;
+constexpr Duration kCollapseDelay = 250ms;
+constexpr Duration kConfirmationLifetime = 2s;
+constexpr Duration kOwnQueueMemory = 30s;
+// Relative, per second.
+constexpr double kRampGrowth = 0.7;
 
 }  // namespace
 
 void AccessLinkModel::AddWindow(Instant now, const Window& window, const CommonDelay& delay) {
   many_links_until_ = delay.HasManyLinks() ? now + kManyLinksMemory : many_links_until_;
-  bandwidth_ = delay.GetBandwidth().mean ? delay.GetBandwidth() : bandwidth_;
+  // Without bulk, trains must still show that a light load has not built another program's queue.
+  if (delay.GetBandwidth().mean && (delay.HasBulk() || delay.GetDelay() > kStandingDelay)) {
+    bandwidth_ = delay.GetBandwidth();
+  }
   if (controller_.GetState() == State::kCompete && delay.GetBandwidth().mean) {
     bandwidth_ = {.mean = delay.GetMaxBandwidth()};  // The busiest link may have a narrower hop.
   }
@@ -69,6 +85,20 @@ void AccessLinkModel::AddWindow(Instant now, const Window& window, const CommonD
   sample.send_rate = Bandwidth::FromBytes(sample.byte_count, sample.interval);
   sample.arrival_rate = Bandwidth::FromBytes(sample.byte_count, sample.arrival_interval);
   previous_ = sample;
+  has_own_queue_ = sample.standing_delay > kStandingDelay && window.queue_rate &&
+                   mean_rate_ > *window.queue_rate * kMinOwnLoad &&
+                   mean_rate_ < *window.queue_rate * kMaxOwnLoad &&
+                   excess_duration_ < kMaxExcessDuration;
+  // The rate that a node yields to another program passes that of narrower hops on its way down.
+  if (sample.standing_delay <= kStandingDelay || sample.standing_delay > kCollapseDelay) {
+    excess_duration_ = {};
+  } else if (window.queue_rate && rate > *window.queue_rate * kMaxOwnLoad) {
+    excess_duration_ += window.duration;
+  }
+  own_queue_time_ = has_own_queue_ && delay.IsConclusive() ? now : own_queue_time_;
+  if (has_own_queue_ || (delay.HasBulk() && IsSaturated())) {
+    confirmation_time_ = now;
+  }
 
   // Without a limit in force, the next queue is measured from the traffic alone.
   if (!GetCapacity() && !IsBusy() && controller_.GetState() != State::kCompete) {
@@ -84,7 +114,19 @@ void AccessLinkModel::AddWindow(Instant now, const Window& window, const CommonD
        .is_rate_in_use =
            window.is_limit_binding || mean_rate_ > controller_.GetRate() * (1 - kAccessSlack),
        .bandwidth = bandwidth_,
+       .is_own_queue = has_own_queue_,
        .is_aggregate = true});
+  UpdateRampLimit(now, window.duration);
+}
+
+void AccessLinkModel::UpdateRampLimit(Instant now, Duration duration) {
+  if (now - own_queue_time_ > kOwnQueueMemory) {
+    ramp_limit_ = Bandwidth::Unlimited();
+  } else if (GetCapacity()) {
+    ramp_limit_ = std::max(GetLimit(), controller_.GetCapacity());
+  } else if (ramp_limit_ < Bandwidth::Unlimited()) {
+    ramp_limit_ *= 1 + (kRampGrowth * ToSeconds(duration));
+  }
 }
 
 std::optional<Bandwidth> AccessLinkModel::GetCapacity() const {
@@ -93,6 +135,13 @@ std::optional<Bandwidth> AccessLinkModel::GetCapacity() const {
   }
   const bool is_known = controller_.IsDominant() && controller_.GetState() != State::kStartup;
   return is_known ? std::optional(controller_.GetCapacity()) : std::nullopt;
+}
+
+Bandwidth AccessLinkModel::GetConfirmedCapacity(Instant now) const {
+  const Bandwidth capacity = GetCapacity().value_or(Bandwidth::Unlimited());
+  const bool is_confirmed = now - confirmation_time_ < kConfirmationLifetime ||
+                            max_bandwidth_ < capacity * kMinBurstRatio;
+  return is_confirmed ? capacity : Bandwidth::Unlimited();
 }
 
 Bandwidth AccessLinkModel::GetLimit() const {
@@ -110,7 +159,7 @@ Bandwidth AccessLinkModel::GetProvisionalLimit() const {
   const double gain = kMinProvisionalGain + (kProvisionalGrowth * ToSeconds(provisional_duration_));
   const bool applies =
       !GetCapacity() && max_bandwidth_ > RateController::kInitialRate && gain < kMaxProvisionalGain;
-  return applies ? max_bandwidth_ * gain : GetLimit();
+  return std::min(ramp_limit_, applies ? max_bandwidth_ * gain : GetLimit());
 }
 
 bool AccessLinkModel::HasTokenBucket() const {

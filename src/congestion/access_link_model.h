@@ -22,6 +22,8 @@ class AccessLinkModel {
     double headroom = kMinHeadroom;
     // The owner knows that packets waited for the limit.
     bool is_limit_binding = false;
+    // See QueueRateMeter.
+    std::optional<Bandwidth> queue_rate;
   };
 
   void AddWindow(Instant now, const Window& window, const CommonDelay& delay);
@@ -30,6 +32,9 @@ class AccessLinkModel {
   void SetShallowCapacity(std::optional<Bandwidth> capacity) { shallow_capacity_ = capacity; }
 
   std::optional<Bandwidth> GetCapacity() const;
+  // The same while a queue, bulk or trains confirm it, and otherwise Bandwidth::Unlimited(). Only
+  // this may hold requests back, because a light load of them would never disprove a capacity.
+  Bandwidth GetConfirmedCapacity(Instant now) const;
   // For all links together. Bandwidth::Unlimited() while the capacity is unknown.
   Bandwidth GetLimit() const;
   // The same, but while the capacity is unknown the total passes the rate of the fastest trains
@@ -38,10 +43,14 @@ class AccessLinkModel {
   bool HasTokenBucket() const;
   bool HasManyLinks(Instant now) const { return now < many_links_until_; }
   bool IsBusy() const { return controller_.GetState() == RateController::State::kDrain; }
+  // A queue stands, and the node's own packets take nearly all of its rate.
+  bool HasOwnQueue() const { return has_own_queue_; }
   // The links use nearly all of a known capacity.
   bool IsSaturated() const;
 
  private:
+  void UpdateRampLimit(Instant now, Duration duration);
+
   RateController controller_;
   std::optional<Bandwidth> shallow_capacity_;
   PathSample previous_;
@@ -50,6 +59,14 @@ class AccessLinkModel {
   Bandwidth max_bandwidth_;
   Duration provisional_duration_{};
   Bandwidth mean_rate_;
+  bool has_own_queue_ = false;
+  // How long the node has exceeded the rate of the present queue's trains.
+  Duration excess_duration_{};
+  Instant own_queue_time_ = kDistantPast;
+  // The links' own rates go untested behind the limit, and after a drop in capacity they add up to
+  // many times it. So if the node has recently filled the queue, a limit ends gradually.
+  Bandwidth ramp_limit_ = Bandwidth::Unlimited();
+  Instant confirmation_time_ = kDistantPast;
   Instant many_links_until_ = kDistantPast;
 };
 

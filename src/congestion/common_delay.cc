@@ -60,7 +60,7 @@ void CommonDelay::Merge(const CommonDelay& other) {
 }
 
 void CommonDelay::AddLink(uint32_t id, Bandwidth bulk_rate, const BottleneckBandwidth& bandwidth) {
-  if (bulk_rate > bulk_rate_) {
+  if (std::pair(bulk_rate, bandwidth.mean) > std::pair(bulk_rate_, bandwidth_.mean)) {
     bulk_rate_ = bulk_rate;
     bandwidth_ = bandwidth;
   }

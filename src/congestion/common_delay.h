@@ -39,7 +39,8 @@ class CommonDelay {
   // True if so many links share the access link that each has only a small part of it.
   bool HasManyLinks() const;
   bool HasSample() const { return first_link_ != 0; }
-  // Of the link with the most bulk.
+  bool HasBulk() const { return bulk_rate_ > Bandwidth(); }
+  // Of the link with the most bulk, or without bulk of the link with the fastest trains.
   const BottleneckBandwidth& GetBandwidth() const { return bandwidth_; }
   // The highest mean bandwidth of any link, or zero.
   Bandwidth GetMaxBandwidth() const { return max_bandwidth_; }

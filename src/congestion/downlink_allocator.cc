@@ -83,6 +83,9 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
   }
   shallow_estimator_.AddPacket(
       {packet.link, packet.arrival_time, packet.size, packet.queue_delay, packet.follows_loss});
+  queue_rate_.AddPacket(now, packet.link,
+                        {packet.send_time, packet.arrival_time - packet.send_time, packet.size},
+                        packet.queue_delay);
   sender.link_ = packet.link;
   sender.base_rtt_ = packet.base_rtt;
   if (packet.has_large_backlog) {
@@ -109,7 +112,7 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
   }
   if (!packet.is_bulk && !packet.is_large_message) {
     incast_monitor_.AddPacket(now, sender.incast_state_, packet.size, packet.queue_delay,
-                              packet.bandwidth.mean);
+                              queue_rate_.LimitBandwidth(now, packet.bandwidth.mean));
     const double bulk_fraction =
         sender.bulk_rate_.GetRate(now) / estimator_.GetCapacity().value_or(Bandwidth::Unlimited());
     unmanaged_rate_.Add(now, size * std::max(0.0, 1 - (bulk_fraction / kRepayingFraction)));
@@ -178,7 +181,8 @@ void DownlinkAllocator::FinishWindow(Instant now, Instant end_time) {
                           .byte_count = window_bytes_,
                           .is_at_receiver = true,
                           .loop_delay = mean_rtt_ + 30ms,
-                          .headroom = headroom},
+                          .headroom = headroom,
+                          .queue_rate = queue_rate_.GetRate(now)},
                          window_bytes_ >= kMinWindowBytes ? window_delay_ : CommonDelay());
   }
 

@@ -9,6 +9,7 @@
 #include "congestion/access_link_model.h"
 #include "congestion/incast_monitor.h"
 #include "congestion/preemption_schedule.h"
+#include "congestion/queue_rate_meter.h"
 #include "congestion/reply_schedule.h"
 #include "congestion/shallow_downlink_estimator.h"
 #include "wire/link_packet.h"
@@ -59,6 +60,8 @@ class DownlinkAllocator {
   struct Packet {
     // Any non-zero value that identifies the link.
     uint32_t link = 0;
+    // By the sender's clock.
+    Instant send_time;
     Instant arrival_time;
     size_t size = 0;
     Duration queue_delay{};
@@ -118,6 +121,7 @@ class DownlinkAllocator {
   AccessLinkModel estimator_;
   ShallowDownlinkEstimator shallow_estimator_;
   IncastMonitor incast_monitor_;
+  QueueRateMeter queue_rate_;
   // The senders of bulk.
   boost::intrusive::list<Sender, boost::intrusive::constant_time_size<false>> senders_;
   // Capacity that is neither used nor granted.

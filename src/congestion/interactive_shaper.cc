@@ -28,6 +28,8 @@ constexpr double kMinUncheckedBytes = 32'000;
 constexpr double kHeadroom = 0.04;
 // A rate below what was just carried without a queue shows that reports are late or lost.
 constexpr double kMinCarriedFraction = 0.9;
+// Once a queue has stood this long, it shows a drop in capacity instead.
+constexpr Duration kCarriedRateLifetime = 300ms;
 // Interactive packets have built a queue if they exceed kOverloadFactor times the capacity by
 // kMinExcessBytes, or kFullLoad times once the queue has stood for kMinStandingTime.
 constexpr double kOverloadFactor = 1.05;
@@ -170,7 +172,8 @@ void InteractiveShaper::HandleBusyWindow(Instant now, Duration loop_delay) {
   const Bandwidth capacity =
       Bandwidth::FromBytes(busy_bytes_ + kUnreportedBytes, now - busy_start_time_);
   if (capacity.GetBytesIn(window_.peak_time) < window_.peak_bytes * kMinBusyLoad ||
-      capacity < carried_rate_ * kMinCarriedFraction ||
+      (capacity < carried_rate_ * kMinCarriedFraction &&
+       now - busy_start_time_ < kCarriedRateLifetime) ||
       (window_.peak_bytes == 0 && busy_bytes_ < kMinUncheckedBytes)) {
     return;
   }

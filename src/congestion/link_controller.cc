@@ -183,7 +183,8 @@ void LinkController::HandleSample(Instant now, const PathSample& sample) {
        .is_rate_in_use = utilization_ > 1 - kLinkSlack &&
                          sample.arrival_rate * (1 + kMaxDeliveryLead) > GetRate(),
        .weight = weight_,
-       .bandwidth = path_.bandwidth});
+       .bandwidth = path_.bandwidth,
+       .is_own_queue = is_own_queue_});
 
   if (queue_delay_ > threshold + 4ms + path_.jitter && sample.interval > Duration::zero() &&
       sample.arrival_interval > (2 * sample.interval) + path_.jitter && !IsCompeting()) {

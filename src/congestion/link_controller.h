@@ -25,6 +25,9 @@ class LinkController {
     uplink_capacity_ = uplink;
     downlink_capacity_ = downlink;
   }
+  // See RateController::Conditions::is_own_queue.
+  void SetOwnQueue(bool is_own_queue) { is_own_queue_ = is_own_queue; }
+  bool HasOwnQueue() const { return is_own_queue_; }
   // Packets in sending order.
   void HandleFeedback(Instant now, const PacketFeedback& feedback);
   // Interactive traffic that the path carries without a queue is a lower bound on its capacity.
@@ -86,6 +89,7 @@ class LinkController {
 
   double utilization_ = 0;
   double weight_ = 1;
+  bool is_own_queue_ = false;
   Duration batch_period_{};
   Bandwidth interactive_load_;
   Bandwidth uplink_capacity_ = Bandwidth::Unlimited();

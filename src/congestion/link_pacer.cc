@@ -59,6 +59,11 @@ constexpr double kMinFillFraction = 0.8;
 // See AllowsLargeBatches().
 constexpr Duration kMinLargeBatchRtt = 60ms;
 constexpr Bandwidth kMinLargeBatchRate = Bandwidth::FromMbps(40);
+// Copies of urgent packets pass all requests, so they may take only this fraction of the link's
+// rate, or of the lowest supported rate.
+constexpr double kCopyFraction = 0.1;
+constexpr Bandwidth kMinCopyRate = Bandwidth::FromMbps(5) * kCopyFraction;
+constexpr double kCopyAllowance = 16 * 1024;
 
 }  // namespace
 
@@ -222,6 +227,16 @@ Instant LinkPacer::GetInteractiveReleaseTime(Instant now) const {
   return std::max(
       {burst_budget_.GetReleaseTime(), sustained_budget_.GetReleaseTime(),
        is_overtaking ? interactive_queue_.GetReleaseTime(kMaxOvertakingQueueSize) : kDistantPast});
+}
+
+bool LinkPacer::TryChargeCopies(Instant now, size_t size) {
+  copy_budget_.Refill(now, std::max(kMinCopyRate, controller_.GetRate() * kCopyFraction),
+                      kCopyAllowance);
+  if (copy_budget_.GetTokens() <= 0) {
+    return false;
+  }
+  copy_budget_.Consume(static_cast<double>(size));
+  return true;
 }
 
 void LinkPacer::AddReservation(Instant now, const Reservation& reservation) {

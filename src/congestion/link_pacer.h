@@ -39,6 +39,9 @@ class LinkPacer {
   // `size` is in IP bytes.
   PacingMark HandlePacketSent(Instant now, Priority priority, size_t size);
 
+  // Returns false if the link has no room for `size` IP bytes of copies of an urgent packet.
+  bool TryChargeCopies(Instant now, size_t size);
+
   void AddReservation(Instant now, const Reservation& reservation);
   // The IP bytes that wait at large-message priority.
   void SetLargeBacklog(double backlog) { large_backlog_ = backlog; }
@@ -102,6 +105,7 @@ class LinkPacer {
   bool is_awaiting_budget_ = false;
   TokenBucket burst_budget_;
   TokenBucket sustained_budget_;
+  TokenBucket copy_budget_;
   LargeMessagePacer large_messages_;
   Instant large_backlog_start_ = kDistantPast;
   Instant large_release_time_ = kDistantPast;

@@ -106,6 +106,8 @@ constexpr double kCompetingFraction = 0.56;
 // service rate, but only while the queue is longer than this and does not shrink.
 constexpr Duration kLongQueueDelay = 20ms;
 constexpr double kCompetingGrowth = 0.5;
+// An own queue of this length shows that the capacity has dropped.
+constexpr Duration kRateDropDelay = 150ms;
 constexpr double kOverflowFactor = 0.65;
 constexpr Duration kCarriedAveragingTime = 300ms;
 // TCP can take a sender's share over several seconds before it builds a long queue.
@@ -170,6 +172,13 @@ void RateController::HandleSample(Instant now, PathSample sample, const Conditio
   const Duration step = sample.queue_delay - std::exchange(previous_delay_, sample.queue_delay);
   max_delay_step_ =
       sample.queue_delay < conditions.threshold ? Duration() : std::max(max_delay_step_, step);
+  if (conditions.is_own_queue && sample.standing_delay > kRateDropDelay) {
+    // A rate from before a drop in capacity is no share to compete for.
+    max_carried_rate_ = std::min(max_carried_rate_, std::max(capacity_, sample.arrival_rate));
+  }
+  if (state_ == State::kCompete && conditions.is_own_queue) {
+    StartDrain(now, sample);
+  }
   if (state_ == State::kCompete) {
     UpdateCompetition(now, sample);
   } else if (state_ == State::kDrain) {
@@ -375,6 +384,7 @@ void RateController::UpdateDrain(Instant now, const PathSample& sample) {
   }
   capacity_ = std::max(capacity_, kMinRate);
   is_dominant_ =
+      (conditions_.is_aggregate && conditions_.is_own_queue) ||
       capacity_ > GetServiceRate() * (is_dominant_ ? kMinLastingDominance : kMinDominance);
   bucket_.AddQueuedSample(now, sample);
   max_standing_delay_ = std::max(max_standing_delay_, sample.standing_delay);
@@ -387,7 +397,7 @@ void RateController::UpdateDrain(Instant now, const PathSample& sample) {
           std::max(kMinRateFraction, 1 - GetHeadroom() - drain_fraction));
 
   TrackShrinking(now, sample);
-  if (sample.standing_delay > kMinCompetitionDelay &&
+  if (!conditions_.is_own_queue && sample.standing_delay > kMinCompetitionDelay &&
       now - last_shrink_time_ > kCompetitionTimeout + conditions_.loop_delay + sample.queue_delay) {
     SetState(now, State::kCompete);
     // An aggregate's capacity includes what the full buffer drops.

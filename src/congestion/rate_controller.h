@@ -45,6 +45,8 @@ class RateController {
     // The number of bulk streams, by which senders share a bottleneck.
     double weight = 1;
     BottleneckBandwidth bandwidth;
+    // Vantage's packets arrive at the whole rate of the queue, so there is nobody to compete with.
+    bool is_own_queue = false;
     // The samples cover all of a node's links.
     bool is_aggregate = false;
   };

@@ -28,12 +28,15 @@ constexpr double kMinBulkFraction = 0.02;
 constexpr double kMaxBulkFraction = 0.1;
 // More loss than this on all links together is overflow of the uplink's own buffer.
 constexpr double kMaxRandomLoss = 0.08;
+constexpr Duration kLongQueueDelay = 40ms;
+// Several reports of each busy link.
+constexpr Duration kDeliveryInterval = 80ms;
 
 }  // namespace
 
 void UplinkShaper::Refill(Instant now) {
-  interactive_.Refill(now, is_enabled_ ? estimator_.GetCapacity().value_or(Bandwidth::Unlimited())
-                                       : Bandwidth::Unlimited());
+  interactive_.Refill(now,
+                      is_enabled_ ? estimator_.GetConfirmedCapacity(now) : Bandwidth::Unlimited());
   const Bandwidth limit =
       is_enabled_ ? std::min(estimator_.GetProvisionalLimit(), interactive_.GetMeasuredLimit(now))
                   : Bandwidth::Unlimited();
@@ -102,8 +105,20 @@ void UplinkShaper::HandleFeedback(Instant now, const SampledLink& link,
   feedback_age_ += Scale(age - feedback_age_, static_cast<double>(feedback.sample.size) / 2e5);
   max_feedback_age_ = std::max(
       age, Scale(max_feedback_age_, 1 - (static_cast<double>(feedback.sample.size) / 2e7)));
+  if (now - delivery_.start_time >= kDeliveryInterval) {
+    FinishDeliveryInterval(now);
+  }
+  if (!feedback.is_lost) {
+    queue_rate_.AddPacket(now, link.id, feedback.sample, feedback.queue_delay);
+    delivery_.byte_count += static_cast<double>(feedback.sample.size);
+    delivery_.delay.Add(link, feedback.queue_delay, feedback.unfiltered_delay);
+  }
   if (is_enabled_) {
-    interactive_.HandleFeedback(now, link, feedback, feedback_age_);
+    SampledLink queued_link = link;
+    if (estimator_.HasOwnQueue()) {
+      queued_link.bottleneck_bandwidth = queue_rate_.LimitBandwidth(now, link.bottleneck_bandwidth);
+    }
+    interactive_.HandleFeedback(now, queued_link, feedback, feedback_age_);
   }
 
   const int64_t index = GetBinIndex(feedback.sample.send_time);
@@ -152,15 +167,42 @@ void UplinkShaper::FinishWindow(Instant now) {
   const double served_fraction = window_.lost_count >= 8 && loss_rate > kMaxRandomLoss
                                      ? 1 - loss_rate + (kMaxRandomLoss / 2)
                                      : 1;
-  estimator_.AddWindow(now,
-                       {.duration = window_bin_count_ * kBinDuration,
-                        .byte_count = window_.sent_bytes * served_fraction,
-                        .loop_delay = feedback_age_ + 40ms,
-                        .headroom = kUplinkHeadroom,
-                        .is_limit_binding = IsLimiting(now)},
-                       is_sampled ? window_.delay : CommonDelay());
+  // Missing feedback does not show an empty queue.
+  if (now >= long_queue_end_time_ && (!is_sampled || window_.delay.HasSample())) {
+    AddWindow(now,
+              {.duration = window_bin_count_ * kBinDuration,
+               .byte_count = window_.sent_bytes * served_fraction},
+              is_sampled ? window_.delay : CommonDelay());
+  }
   window_ = {};
   window_bin_count_ = 0;
+}
+
+void UplinkShaper::FinishDeliveryInterval(Instant now) {
+  const Duration duration = now - delivery_.start_time;
+  if (delivery_.byte_count < kMinWindowBytes && duration < kMaxWindowDuration) {
+    return;
+  }
+  const bool has_long_queue =
+      delivery_.byte_count >= kMinWindowBytes && delivery_.delay.GetDelay() > kLongQueueDelay;
+  long_queue_end_time_ = has_long_queue ? now + (2 * kMaxWindowDuration) : kDistantPast;
+  if (has_long_queue) {
+    AddWindow(now,
+              {.duration = duration, .byte_count = delivery_.byte_count, .is_at_receiver = true},
+              delivery_.delay);
+  }
+  delivery_ = {.start_time = now};
+}
+
+void UplinkShaper::AddWindow(Instant now, AccessLinkModel::Window window,
+                             const CommonDelay& delay) {
+  window.loop_delay = feedback_age_ + 40ms;
+  window.headroom = kUplinkHeadroom;
+  // A limit that grew behind a lower one would go untested.
+  window.is_limit_binding =
+      IsLimiting(now) && estimator_.GetProvisionalLimit() <= interactive_.GetMeasuredLimit(now);
+  window.queue_rate = queue_rate_.GetRate(now);
+  estimator_.AddWindow(now, window, delay);
 }
 
 }  // namespace vantage

@@ -7,6 +7,7 @@
 #include "congestion/access_link_model.h"
 #include "congestion/interactive_shaper.h"
 #include "congestion/packet_feedback.h"
+#include "congestion/queue_rate_meter.h"
 #include "wire/priority.h"
 
 namespace vantage {
@@ -61,11 +62,20 @@ class UplinkShaper {
     CommonDelay delay;
   };
 
+  // The packets that have been reported as delivered since `start_time`, whenever they were sent.
+  struct DeliveryInterval {
+    Instant start_time = kDistantPast;
+    double byte_count = 0;
+    CommonDelay delay;
+  };
+
   static int64_t GetBinIndex(Instant time) { return time.time_since_epoch() / kBinDuration; }
   Bin& GetBin(int64_t index) { return bins_[static_cast<size_t>(index) % bins_.size()]; }
   void Refill(Instant now);
   void EvaluateBins(Instant now);
   void FinishWindow(Instant now);
+  void FinishDeliveryInterval(Instant now);
+  void AddWindow(Instant now, AccessLinkModel::Window window, const CommonDelay& delay);
 
   const Runtime& runtime_;
   bool is_enabled_;
@@ -87,6 +97,12 @@ class UplinkShaper {
   int64_t next_bin_index_ = 0;
   Bin window_;
   int window_bin_count_ = 0;
+
+  QueueRateMeter queue_rate_;
+  DeliveryInterval delivery_;
+  // Behind a long queue, bins close before their feedback arrives. Until this time the estimator
+  // gets `delivery_` instead.
+  Instant long_queue_end_time_ = kDistantPast;
 };
 
 }  // namespace vantage

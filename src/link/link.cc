@@ -98,7 +98,23 @@ Instant Link::GetReleaseTime(Priority priority) {
   if (IsPaced(priority) && IsHoldingBulk()) {
     return kDistantFuture;
   }
-  return context_.tuning.link_control ? path_.GetPacer().GetReleaseTime(now, priority) : now;
+  if (!context_.tuning.link_control) {
+    return now;
+  }
+  const Instant window_time = GetWindowReleaseTime(priority);
+  return window_time > now ? window_time : path_.GetPacer().GetReleaseTime(now, priority);
+}
+
+// The window waits only for a report that is due. Behind a silent peer, requests must leave and
+// time out, so that their circuits fail over.
+Instant Link::GetWindowReleaseTime(Priority priority) const {
+  if (unanswered_since_ == kDistantFuture) {
+    return kDistantPast;
+  }
+  const Instant silence_time =
+      IsPaced(priority) ? kDistantFuture
+                        : std::max(GetProbeDeadline(), last_receive_time_ + kMinSilenceTime);
+  return std::min(path_.GetWindowReleaseTime(priority), silence_time);
 }
 
 bool Link::IsHoldingBulk() const {

@@ -113,6 +113,7 @@ class Link {
   void StartAddressValidation();
 
   LinkLimits GetLimits() const { return owner_.GetPeerLoad().GetLinkLimits(); }
+  Instant GetWindowReleaseTime(Priority priority) const;
   Instant GetReportDeadline() const;
   Instant GetProbeDeadline() const;
   void HandleLivenessTimer();

@@ -60,7 +60,11 @@ void LinkPath::HandlePacketSent(Priority priority, size_t datagram_size, size_t 
       sent_packets_,
       {now, sent_bytes_, static_cast<uint16_t>(datagram_size), static_cast<uint16_t>(ip_size),
        pacer_.HandlePacketSent(now, priority, ip_size), std::exchange(is_next_gso_, false)});
+  if (priority == Priority::kUrgent && datagram_size >= kLargePacketSize) {
+    large_urgent_end_ = GetNextSequence();
+  }
   sent_bytes_ += ip_size;
+  unreported_bytes_ += static_cast<uint32_t>(ip_size);
   send_rate_.Add(now, static_cast<double>(ip_size));
 }
 
@@ -71,6 +75,7 @@ void LinkPath::PrefetchState() const {
 }
 
 void LinkPath::DropOldestPacket() {
+  unreported_bytes_ -= sent_packets_.front().ip_size;
   sent_packets_.pop_front();
   ++first_unreported_;
 }
@@ -108,7 +113,10 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report, double
       {.uplink_capacity = uplink_capacity,
        .downlink_capacity = report.capacity,
        .is_uplink_limiting = context_.uplink.IsLimiting(now)});
-  controller.SetAccessCapacities(uplink_capacity, report.capacity);
+  controller.SetAccessCapacities(context_.uplink.GetEstimator().GetConfirmedCapacity(now),
+                                 report.capacity);
+  controller.SetOwnQueue(report.incast_delay > Duration::zero() ||
+                         context_.uplink.GetEstimator().HasOwnQueue());
   controller.SetDemand(pacer_.GetUtilization(now), bulk_weight);
   controller.SetReceiverLimit(now, report.rate_limit);
 
@@ -170,7 +178,7 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
   // it, would keep the queue full.
   const bool is_overflowing = now < std::max(peer_incast_end_time_, peer_overflow_end_time_) ||
                               context_.uplink.WasOverloaded(now) || HasLongQueue();
-  if (delay || !is_overflowing) {
+  if (delay || !(is_overflowing || window_.IsActive(now))) {
     mtu_.HandleFeedback(now, packet.send_time, packet.datagram_size, !delay);
   }
   PacketFeedback feedback{.sample = {packet.send_time, delay.value_or(Duration()), packet.ip_size},
@@ -200,6 +208,7 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
           link.bottleneck_bandwidth.value_or(Bandwidth::Unlimited()).GetBytesIn(gap) <=
               packet.ip_size);
     }
+    window_.HandleFeedback(now, feedback, unreported_bytes_, pacer_.GetController().HasOwnQueue());
     gso_policy_.AddFeedback(feedback, packet.is_gso, pacer_);
     model_.outbound_buffer.AddFeedback(feedback);
     pacer_.GetController().HandleFeedback(now, feedback);
@@ -242,6 +251,7 @@ Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& 
     context_.downlink.HandlePacket(
         now, downlink_share_,
         {.link = link_id_,
+         .send_time = sample.send_time,
          .arrival_time = receive_time,
          .size = ip_size,
          .queue_delay = queue_delay,
@@ -309,6 +319,10 @@ LossStatistics LinkPath::GetOutboundLoss() const {
 bool LinkPath::HasLongQueue() const {
   const LinkController& controller = pacer_.GetController();
   return controller.GetQueueDelay() >= kOverflowDelay && !controller.IsCompeting();
+}
+
+bool LinkPath::IsLargeUrgentPacketQueued() const {
+  return window_.IsActive(context_.runtime.GetNow()) && first_unreported_ < large_urgent_end_;
 }
 
 SendLimit LinkPath::GetSendLimit() const {

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/ring_queue.h"
+#include "congestion/delivery_window.h"
 #include "congestion/link_pacer.h"
 #include "congestion/path_model.h"
 #include "link/batch_loss_detector.h"
@@ -31,6 +32,10 @@ class LinkPath {
   std::optional<uint64_t> HandleReport(const DelayReport& report, double bulk_weight);
   // Returns the send time of the oldest packet that no report has covered, or kDistantFuture.
   Instant GetOldestUnreportedTime() const;
+  // See DeliveryWindow.
+  Instant GetWindowReleaseTime(Priority priority) const {
+    return window_.GetReleaseTime(priority, unreported_bytes_);
+  }
 
   // Returns the packet's queueing delay.
   Duration HandlePacketReceived(Instant receive_time, const LinkHeader& header, uint64_t sequence,
@@ -58,6 +63,8 @@ class LinkPath {
   bool HasBatchLoss() const { return batch_loss_.HasDetected(); }
   // A queue that other programs do not explain is long enough to overflow.
   bool HasLongQueue() const;
+  // Such a packet, as a padded probe is, still waits in a long queue on the path.
+  bool IsLargeUrgentPacketQueued() const;
   // `bulk_weight` is the weight of the bulk that the link carries.
   HopMetrics GetOutboundMetrics(double bulk_weight) const;
   // Fills the measured fields.
@@ -90,6 +97,7 @@ class LinkPath {
   PathModel model_;
 
   LinkPacer pacer_;
+  DeliveryWindow window_;
   MtuDiscovery mtu_;
   BatchLossDetector batch_loss_;
   GsoPolicy gso_policy_;
@@ -99,6 +107,10 @@ class LinkPath {
   uint64_t sent_bytes_ = 0;
   uint64_t first_unreported_;
   RingQueue<SentPacket> sent_packets_;
+  // Their total IP size.
+  uint32_t unreported_bytes_ = 0;
+  // The sequence number after the last large urgent packet.
+  uint64_t large_urgent_end_ = 0;
   // Of the last packet that a report covered.
   Instant previous_send_time_ = kDistantPast;
   bool was_previous_delivered_ = false;

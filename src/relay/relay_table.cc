@@ -25,6 +25,7 @@ constexpr Duration kMaxBacklogTime = 250ms;
 // link's bulk rate is still low, so even a demand that fits would stay backlogged and demoted.
 constexpr Duration kMaxUncontendedBacklogTime = 10s;
 constexpr Duration kDemotionTime = 1s;
+constexpr double kGreedyLoad = 0.75;
 constexpr Duration kRateUpdateInterval = 100ms;
 // Smaller packets are acknowledgments and probes, which keep their priority up to this rate.
 constexpr size_t kMinDataSize = 300;
@@ -42,18 +43,22 @@ struct RelayTable::Leg {
                 {resources, *next_hop, Priority::kBulk, weight_factor}}},
         demoted_queue(resources, *next_hop, Priority::kBulk, weight_factor) {}
 
-  // Polices a packet of the urgent or the interactive priority. A demotion lasts while the demoted
-  // packets stay backlogged too, so a greedy sender does not regain priority.
+  // Polices a packet of the urgent or the interactive priority. The share of one bulk stream can
+  // be less than a demand that fits, so a backlog of demoted packets renews the demotion only while
+  // they arrive at nearly the rate of the hop, or `is_cap_full` of such packets.
   RelayQueue& SelectInteractiveQueue(Instant now, Priority priority, size_t size, bool is_data,
-                                     bool is_office) {
+                                     bool is_office, bool is_cap_full) {
     RelayQueue& queue = queues[GetIndex(priority)];
     (is_data ? interactive_rate : control_rate).Add(now, static_cast<double>(size));
     if (!is_data && control_rate.GetRate(now) < kMaxControlRate) {
       return queue;
     }
     const bool is_contended = !is_office || next_hop->IsSendingBulk();
-    if (std::max(queue.GetBacklogTime(), demoted_queue.GetBacklogTime()) >
-        (is_contended ? kMaxBacklogTime : kMaxUncontendedBacklogTime)) {
+    const Duration max_backlog_time = is_contended ? kMaxBacklogTime : kMaxUncontendedBacklogTime;
+    if (queue.GetBacklogTime() > max_backlog_time ||
+        (demoted_queue.GetBacklogTime() > max_backlog_time &&
+         (is_cap_full || interactive_rate.GetRate(now) + control_rate.GetRate(now) >
+                             next_hop->GetOutboundMetrics().allowed_rate * kGreedyLoad))) {
       demotion_end = now + kDemotionTime;
     }
     return now < demotion_end || interactive_rate.GetRate(now) > kMaxInteractiveRate ? demoted_queue
@@ -204,8 +209,9 @@ void RelayTable::EnqueuePacket(Leg& leg, const IncomingPayload& payload,
     queue->SetWeight(header.weight);
   } else {
     interactive_rate_.Add(now, static_cast<double>(payload.bytes.size()));
-    queue = &leg.SelectInteractiveQueue(now, header.priority, payload.bytes.size(), is_data,
-                                        is_office_);
+    queue = &leg.SelectInteractiveQueue(
+        now, header.priority, payload.bytes.size(), is_data, is_office_,
+        interactive_rate_.GetRate(now) > resources_.GetMaxPacedRate() * kGreedyLoad);
   }
   last_data_time_ = is_data ? now : last_data_time_;
   if (now - rate_update_time_ >= kRateUpdateInterval) {

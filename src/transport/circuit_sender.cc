@@ -28,15 +28,30 @@ constexpr double kMinCheapRepairBdp = 600'000;
 // Up to this interactive fraction of the rate, one more packet per reply takes under 1% of it.
 constexpr double kMaxCheapRepairLoad = 0.07;
 
+// A long queue makes all its circuits time out repeatedly, and their padded probes alone would keep
+// it full. So the next one waits until the link has reported the previous one.
+bool IsProbeDeferred(const Circuit& circuit) {
+  const Link* link = circuit.GetNextHop().GetActiveLink();
+  return circuit.IsSuspected() && circuit.NeedsLargeProbe() && link != nullptr &&
+         link->GetPath().IsLargeUrgentPacketQueued();
+}
+
+bool TryChargeCopies(Instant now, Neighbor& next_hop, size_t copy_count, size_t payload_size) {
+  return next_hop.GetActiveLink() != nullptr &&
+         next_hop.GetPacer().TryChargeCopies(
+             now, copy_count * (payload_size + Link::kOverhead + kIpv4Overhead));
+}
+
 }  // namespace
 
 bool Circuit::HasPacket(Priority priority) {
   const Instant now = runtime_.GetNow();
   switch (priority) {
     case Priority::kUrgent:
-      return is_admission_frame_due_ || is_probe_due_ || is_ping_due_ || is_large_ping_due_ ||
-             acks_.GetDeadline() <= now || repetitions_.GetDueTime() <= now ||
-             redundancy_.HasCopy(priority) || owner_.HasStreamData(*this, priority);
+      return is_admission_frame_due_ || (is_probe_due_ && !IsProbeDeferred(*this)) ||
+             is_ping_due_ || is_large_ping_due_ || acks_.GetDeadline() <= now ||
+             repetitions_.GetDueTime() <= now || redundancy_.HasCopy(priority) ||
+             owner_.HasStreamData(*this, priority);
     case Priority::kInteractive:
       return redundancy_.HasRepair(priority) || HasInteractiveData() ||
              (redundancy_.HasOpenBlock(priority) && !ExpectsCopies());
@@ -220,7 +235,7 @@ void Circuit::WritePacket(Priority priority, OutgoingPayload& payload) {
       payload.urgency = ReportUrgency::kNone;
     }
     send_timer_.ArmNoLaterThan(repetitions_.GetDueTime());
-  } else if (is_probe_due_ && !owner_.HasStreamData(*this, priority)) {
+  } else if (is_probe_due_ && !IsProbeDeferred(*this) && !owner_.HasStreamData(*this, priority)) {
     WriteProbePacket(payload);
   } else if (is_large_ping_due_) {
     WriteLargePingPacket(payload);
@@ -368,7 +383,8 @@ void Circuit::ScheduleRepetition(const OutgoingPayload& payload) {
           : 0;
   const Duration gap = loss.continuation > kBurstyContinuation ? kBurstyRepetitionGap : 0ms;
   const Instant now = runtime_.GetNow();
-  if (repetitions_.AddPacket(now, payload, count, gap) && gap > Duration::zero()) {
+  if (TryChargeCopies(now, *next_hop_, count, payload.writer.GetSize()) &&
+      repetitions_.AddPacket(now, payload, count, gap) && gap > Duration::zero()) {
     send_timer_.ArmNoLaterThan(now + gap);
     recovery_.GetSent(Priority::kUrgent).PostponeLoss(1, now + (static_cast<int64_t>(count) * gap));
   }

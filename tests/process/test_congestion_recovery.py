@@ -1,0 +1,93 @@
+"""Requests recover from rate drops, overloads and other traffic, in the simulator."""
+
+from dataclasses import replace
+
+import pytest
+
+from bench.programs import BINARY_DIRECTORY
+from simulator import check_recovery
+from simulator.check_recovery import Case, Metrics, format_table
+
+SIMULATOR = str(BINARY_DIRECTORY / "vantage-sim")
+OFFICE_DROP = Case(
+    seed=1, home_count=30, rates_mbit={"home": 50, "office": 100}, buffer_ms=100, rtt_ms=80,
+    loss_percent=1, has_shapers=False, has_bulk=True, is_upload=False, disturbance="drop",
+    location="office", duration_s=1, low_mbit=10, load=0.35, overload=3)
+
+
+def measure_requests(scenario: str) -> Metrics:
+    metrics = check_recovery.run_scenario(SIMULATOR, scenario)
+    assert metrics["bulk"]["failed_count"] == 0
+    return check_recovery.get_measured_requests(metrics)
+
+
+def assert_fast_requests(scenario: str, max_p95_ratio: float) -> None:
+    requests = measure_requests(scenario)
+    assert requests["failed_count"] == 0
+    assert requests["floor_ratio"]["p50"] < 1.25
+    assert requests["floor_ratio"]["p95"] < max_p95_ratio
+
+
+@pytest.mark.parametrize("has_shapers", [False, True])
+def test_lookups_recover_from_a_tenfold_drop_of_the_office_rate(has_shapers: bool) -> None:
+    case = replace(OFFICE_DROP, has_shapers=has_shapers)
+
+    assert_fast_requests(check_recovery.format_scenario(case, is_disturbed=True), max_p95_ratio=2)
+
+
+def test_upload_overload_behind_shapers_ends_with_its_demand() -> None:
+    case = replace(OFFICE_DROP, home_count=60, rates_mbit={"home": 10, "office": 20}, rtt_ms=50,
+                   loss_percent=2, has_shapers=True, has_bulk=False, is_upload=True,
+                   disturbance="overload")
+
+    assert_fast_requests(check_recovery.format_scenario(case, is_disturbed=True), max_p95_ratio=1.5)
+
+
+@pytest.mark.parametrize("has_shapers", [False, True])
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_cross_traffic_leaves_no_false_uplink_capacity(seed: int, has_shapers: bool) -> None:
+    case = replace(OFFICE_DROP, seed=seed, home_count=4, rates_mbit={"home": 100, "office": 200},
+                   rtt_ms=20, loss_percent=0, has_shapers=has_shapers, has_bulk=False,
+                   disturbance="cross_traffic", load=0.008)
+
+    assert_fast_requests(check_recovery.format_scenario(case, is_disturbed=True), max_p95_ratio=1.3)
+
+
+def test_relay_restores_the_priority_of_lookups_after_a_dip() -> None:
+    case = replace(OFFICE_DROP, home_count=1, rates_mbit={"home": 20, "office": 200, "relay": 200},
+                   rtt_ms=70, disturbance="dip", location="home", duration_s=2, low_mbit=5,
+                   load=0.28)
+    scenario = (check_recovery.format_scenario(case, is_disturbed=True)
+                .replace('connection = "new"', 'connection = "persistent"\npool_size = 32')
+                .replace('direction = "pull"', 'direction = "pull"\nstreams = 4'))
+
+    assert_fast_requests(scenario, max_p95_ratio=3)
+
+
+def test_copies_of_small_messages_leave_room_for_lookups() -> None:
+    case = replace(OFFICE_DROP, home_count=1, rates_mbit={"home": 5, "office": 100}, low_mbit=100,
+                   load=0.08)
+    messages = format_table("interactive", {
+        "label": "small", "from": "home*", "to": "office*", "rate_per_s": 800,
+        "arrivals": "periodic", "connection": "persistent", "pool_size": 2000, "request_bytes": 32,
+        "response_bytes": 300})
+
+    assert_fast_requests(check_recovery.format_scenario(case, is_disturbed=False) + messages,
+                         max_p95_ratio=3)
+
+
+@pytest.mark.parametrize(("planted_fields", "expected_condition"), [
+    ({"failed_count": 1}, "failures"),
+    ({"failed_count": 1, "refused_count": 1}, "refusals"),
+    ({"accepted_floor_ratio": {"p50": 1.6}}, "median"),
+    ({"lossless_rtt_ratio": {"p99": None}}, "p99"),
+])
+def test_campaign_catches_planted_misses(planted_fields: Metrics, expected_condition: str) -> None:
+    case = replace(OFFICE_DROP, home_count=1, has_bulk=False)
+    reference = check_recovery.run_scenario(
+        SIMULATOR, check_recovery.format_scenario(case, is_disturbed=False))
+    planted = reference | {
+        "labels": [check_recovery.get_measured_requests(reference) | planted_fields]}
+
+    assert not check_recovery.find_misses(case, reference, reference)
+    assert list(check_recovery.find_misses(case, planted, reference)) == [expected_condition]
