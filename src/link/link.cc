@@ -309,8 +309,7 @@ std::optional<IncomingPayload> Link::HandleDatagram(Instant receive_time,
   }
   if (has_moved) {
     SendControlPacket(ReportUrgency::kImmediate, PayloadKind::kAddressChange);
-  } else if (!is_up_ && !is_unknown_at_peer_ &&
-             last_receive_time_ - last_probe_time_ > kMinProbeInterval) {
+  } else if (!is_up_ && last_receive_time_ - last_probe_time_ > kMinProbeInterval) {
     SendProbe();
   }
   return IncomingPayload{header.payload_kind,
@@ -364,6 +363,7 @@ void Link::HandleReport(const DelayReport& report) {
   if (validation_sequence_ && *sequence >= *validation_sequence_) {
     validation_sequence_.reset();
     has_been_up_ = true;
+    is_unknown_at_peer_ = false;
   }
   probe_count_ = 0;
   for (const Bytes& lost_payload : hop_repair_.TakeLostPayloads(report, *sequence)) {
@@ -386,8 +386,11 @@ void Link::HandleReport(const DelayReport& report) {
   owner_.HandleLinkFeedback();
 }
 
+// The answer is not authenticated, and may come from another member that has taken over the peer's
+// address. A report of any later packet refutes it.
 void Link::HandleUnknownAtPeer() {
   is_unknown_at_peer_ = true;
+  StartAddressValidation();
   UpdateState();
 }
 
