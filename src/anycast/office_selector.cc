@@ -36,7 +36,8 @@ OfficeSelector::OfficeSelector(const ControlContext& context, const Directory& d
       estimate_office_(std::move(estimate_office)) {}
 
 bool OfficeSelector::NeedsSelection(NodeId destination) const {
-  return destination == anycast_id_ || health_.IsRestarting(destination);
+  return destination == anycast_id_ || directory_.MayBeRevoked(destination) ||
+         health_.IsRestarting(destination);
 }
 
 Result<std::optional<NodeId>> OfficeSelector::SelectPeer(NodeId destination,
@@ -48,6 +49,9 @@ Result<std::optional<NodeId>> OfficeSelector::SelectPeer(NodeId destination,
   if (!excluded.empty()) {
     return MakeError(ErrorCode::kConnectionRefused, "{} refused the stream",
                      context_.GetName(destination));
+  }
+  if (directory_.MayBeRevoked(destination)) {
+    return std::nullopt;
   }
   if (health_.GetState(destination) < ServingState::kStopping) {
     return destination;

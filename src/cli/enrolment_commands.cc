@@ -7,7 +7,9 @@
 
 #include "cli/commands.h"
 #include "cli/report_format.h"
+#include "daemon/file_state_store.h"
 #include "daemon/json_values.h"
+#include "directory/join_address.h"
 #include "enrolment/join_client.h"
 #include "identity/state_directory.h"
 #include "io/durable_file.h"
@@ -156,8 +158,12 @@ Result<> RunJoin(const JoinOptions& options, const std::string& config_path) {
         return CheckIdentityAbsent(config.state_directory)
             .and_then([&] { return AcquireJoinKey(config.state_directory, random); })
             .and_then([&](const SigningKey& key) { return JoinMesh(*token, *name, key); })
-            .and_then([&](const Identity& identity) {
-              return SaveNewIdentity(config.state_directory, identity);
+            .and_then([&](const Enrolment& enrolment) {
+              FileStateStore state_store(config.state_directory);
+              return (has_config ? SaveJoinAddress(state_store, enrolment.office_address)
+                                 : Result<>())
+                  .and_then(
+                      [&] { return SaveNewIdentity(config.state_directory, enrolment.identity); });
             });
       });
   if (joined) {

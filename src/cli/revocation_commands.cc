@@ -167,7 +167,7 @@ Result<> RevokeOffline(const RevocationOptions& options, const Revocation& revoc
     return MakeError(ErrorCode::kInvalidArgument, "--out {} exists and is not a revocation",
                      options.path);
   }
-  return CreateRevocation(options.directory, revocation)
+  return CreateRevocation(options.directory, revocation, /*is_offline=*/true)
       .and_then(
           [&](const Revocation& created) { return WriteRevocationFile(options.path, created); })
       .map([&] {

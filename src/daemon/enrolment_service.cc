@@ -21,6 +21,9 @@ namespace json = boost::json;
 constexpr size_t kMaxTokenSeedCount = 4;
 // Referrals are not signed, so this bounds the datagrams that a forged one causes.
 constexpr size_t kMaxReferralCount = 8;
+constexpr std::string_view kRenewalService = "_renewal";
+constexpr Duration kRenewalCallTimeout = 5s;
+constexpr size_t kMaxRenewalCallCount = 2;
 
 struct InvitationRequest {
   InvitationTerms terms;
@@ -64,11 +67,14 @@ EnrolmentService::EnrolmentService(const DaemonView& daemon, Identity& identity,
       renewer_(
           daemon.runtime, identity, daemon.node.GetMembers(),
           [this](const RenewalRequest& request) { SendRenewalRequest(request); },
-          [this](const Result<Certificate>& certificate) { HandleRenewalResult(certificate); }) {
+          [this](const Result<Certificate>& certificate) { HandleRenewalResult(certificate); }),
+      rpc_(daemon.node.GetRouter().GetContext()) {
   if (identity.issuer) {
     Router& router = daemon.node.GetRouter();
     server_.emplace(daemon.runtime, identity, daemon.node.GetMembers(), router.GetDirectory(),
                     router.GetLedgerClient());
+    rpc_.Serve(std::string(kRenewalService),
+               [this](NodeId, ByteView datagram) { return ServeRenewal(datagram); });
   }
   server.AddCommand("invite", std::bind_front(&EnrolmentService::CreateInvitation, this),
                     Privilege::kAdministrator);
@@ -88,26 +94,26 @@ void EnrolmentService::HandleDatagram(const AddressPair& address, const SetupDat
       referrals_.insert(reply->referrals.begin(), reply->referrals.end());
     }
   } else if (const auto* join = std::get_if<JoinRequest>(&*message); join != nullptr && server_) {
+    if (server_->IsRetired()) {
+      SendReferral(address, join->key);
+    }
     server_->HandleRequest(
         *join, std::bind_front(&EnrolmentService::SendReply, this, address, "enrolled"));
   } else if (const auto* renewal = std::get_if<RenewalRequest>(&*message)) {
     if (server_ && !server_->IsRetired()) {
       server_->HandleRequest(
           *renewal, std::bind_front(&EnrolmentService::SendReply, this, address, "renewed"));
-    } else {
-      SendReferral(address, renewal->certificate);
+    } else if (identity_.certificate.role == Role::kOffice &&
+               !renewal->certificate.CheckExpiry(daemon_.runtime.GetWallTime())) {
+      // An expired home gets no link over which it could learn the signers' records.
+      SendReferral(address, renewal->certificate.key);
     }
   }
 }
 
-// A home with an expired `certificate` gets no link over which it could learn the signers' records.
-void EnrolmentService::SendReferral(const AddressPair& address, const Certificate& certificate) {
-  if (identity_.certificate.role != Role::kOffice ||
-      certificate.CheckExpiry(daemon_.runtime.GetWallTime())) {
-    return;
-  }
+void EnrolmentService::SendReferral(const AddressPair& address, const VerifyingKey& key) {
   CertificateReply reply{
-      .key = certificate.key,
+      .key = key,
       .certificate = MakeError(ErrorCode::kUnreachable, "office {} signs no certificates",
                                identity_.certificate.name),
       .referrals = ListSignerAddresses()};
@@ -150,6 +156,50 @@ void EnrolmentService::SendRenewalRequest(const RenewalRequest& request) {
   for (const SocketAddress& address : addresses) {
     sink_.SendCopy({.remote = address}, datagram);
   }
+  CallUnlinkedSigners(datagram);
+}
+
+template <typename Message>
+std::optional<Message> EnrolmentService::OpenDatagram(ByteView datagram) {
+  const std::optional<SetupDatagram> setup =
+      datagram.empty() ? std::nullopt : ParseEnrolmentDatagram(datagram);
+  const std::optional<EnrolmentMessage> message =
+      setup ? OpenEnrolmentMessage(cipher_, *setup) : std::nullopt;
+  if (!message || !std::holds_alternative<Message>(*message)) {
+    return std::nullopt;
+  }
+  return std::get<Message>(*message);
+}
+
+void EnrolmentService::CallUnlinkedSigners(const Bytes& datagram) {
+  Router& router = daemon_.node.GetRouter();
+  const ControlContext& context = router.GetContext();
+  std::vector<NodeId> signers;
+  std::ranges::copy_if(
+      router.GetDirectory().GetReplica().GetOffices(), std::back_inserter(signers),
+      [&](NodeId office) {
+        return !context.FindLink(office) &&
+               context.members.FindRecord(office)->HasFeature(Feature::kSignsCertificates);
+      });
+  context.KeepRandom(signers, kMaxRenewalCallCount);
+  for (const NodeId signer : signers) {
+    rpc_.Call(signer, kRenewalService, datagram, kRenewalCallTimeout,
+              [this](const Result<Bytes>& response) {
+                if (const auto reply = OpenDatagram<CertificateReply>(response.value_or(Bytes()))) {
+                  renewer_.HandleReply(*reply);
+                }
+              });
+  }
+}
+
+Result<Bytes> EnrolmentService::ServeRenewal(ByteView datagram) {
+  Result<Bytes> response = MakeError(ErrorCode::kUnreachable, "the renewal request was not served");
+  if (const auto request = OpenDatagram<RenewalRequest>(datagram); request && server_) {
+    server_->HandleRequest(*request, [&](const CertificateReply& reply) {
+      response = SealEnrolmentMessage(cipher_, reply);
+    });
+  }
+  return response;
 }
 
 void EnrolmentService::HandleRenewalResult(const Result<Certificate>& certificate) {

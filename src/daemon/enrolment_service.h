@@ -25,8 +25,12 @@ class EnrolmentService {
  private:
   void SendReply(const AddressPair& address, std::string_view action,
                  const CertificateReply& reply);
-  void SendReferral(const AddressPair& address, const Certificate& certificate);
+  void SendReferral(const AddressPair& address, const VerifyingKey& key);
   void SendRenewalRequest(const RenewalRequest& request);
+  void CallUnlinkedSigners(const Bytes& datagram);
+  Result<Bytes> ServeRenewal(ByteView datagram);
+  template <typename Message>
+  std::optional<Message> OpenDatagram(ByteView datagram);
   void HandleRenewalResult(const Result<Certificate>& certificate);
   Result<EnrolmentServer*> GetServer();
   void CreateInvitation(const boost::json::object& request, const ControlReply& reply);
@@ -42,6 +46,8 @@ class EnrolmentService {
   CertificateRenewer renewer_;
   // The next renewal request also goes to these addresses.
   std::set<SocketAddress> referrals_;
+  // Carries the datagrams of a renewal where no direct path exists.
+  Rpc rpc_;
 };
 
 }  // namespace vantage

@@ -56,8 +56,12 @@ Result<> FileStateStore::WriteValue(std::string_view name, ByteView value) {
     }
     return content;
   };
-  Result<> result = WriteDurableFile(GetLocation(name), create_content, ExistingFile::kReplace,
-                                     FileOwner::kDirectoryOwner);
+  // The next start would not read a directory that this process created again.
+  Result<> result =
+      IsMissingPath(directory_)
+          ? MakeError(ErrorCode::kIo, "state_dir {} has been moved or deleted", directory_.string())
+          : WriteDurableFile(GetLocation(name), create_content, ExistingFile::kReplace,
+                             FileOwner::kDirectoryOwner);
   if (!result) {
     spdlog::error("{}", result.error().message);
   }

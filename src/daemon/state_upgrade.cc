@@ -13,8 +13,7 @@ Result<> UpgradeStateDirectory(const std::filesystem::path& state_directory,
   }
   FileStateStore state_store(state_directory);
   return MigrateInvitations(identity, state_store).and_then([&] {
-    return UpgradeIdentityFormat(state_directory,
-                                 [&] { return CompleteOfficeState(identity, state_store); });
+    return UpgradeIdentityFormat(state_directory, [&] { return CompleteOfficeState(state_store); });
   });
 }
 

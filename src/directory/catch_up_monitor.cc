@@ -191,7 +191,8 @@ bool CatchUpMonitor::IsOnlyOffice() const {
 // A seed that did not answer while this office ran alone names no office that it knows of.
 bool CatchUpMonitor::CanTrustDisk() const {
   const Peers peers = office_state_.peers;
-  return IsOnlyOffice() && HasIntactRevocations() && peers != Peers::kPresent &&
+  return IsOnlyOffice() && HasIntactRevocations() &&
+         (peers != Peers::kPresent || replica_.GetLedger().IsIntact()) &&
          (!may_seed_name_office_ || peers == Peers::kNotIssued ||
           (peers == Peers::kAbsent && office_state_.seed_digest == seed_digest_));
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "directory/join_address.h"
+
 namespace vantage {
 namespace {
 
@@ -59,6 +61,7 @@ Directory::Directory(const ControlContext& context, SetupKeyRing& setup_keys,
       attestations_(context, setup_keys, own_record_, replica_, catch_up_),
       synchronizer_(context, replica_, rpc, catch_up_),
       broadcaster_(context),
+      join_address_(LoadJoinAddress(state_store)),
       next_ledger_synchronization_time_(context.GetNow()),
       status_timer_(context.runtime, kMinStatusInterval,
                     context.is_office ? kOfficeStatusInterval : kHomeStatusInterval,
@@ -95,6 +98,11 @@ void Directory::Start(std::function<void()> startup_callback) {
 bool Directory::HasPublicRecords() const {
   return IsReady() && !synchronizer_.IsBusy() && (has_compared_records_ || context_.is_office) &&
          context_.GetNow() >= start_time_ + CatchUpMonitor::kStartupTime;
+}
+
+bool Directory::MayBeRevoked(NodeId peer) const {
+  return !catch_up_.CheckRequester(peer) && context_.members.FindRecord(peer) &&
+         !context_.IsOffice(peer);
 }
 
 bool Directory::CanDenyMember(NodeId member) const {
@@ -355,6 +363,9 @@ void Directory::ContactMembers() {
   // An office that has a link but is not ready either gets until the end of the startup.
   if (catch_up_.IsStarting() && !replica_.ListLinkedOffices().empty()) {
     return;
+  }
+  if (join_address_ && replica_.ListLinkedOffices().empty()) {
+    context_.neighbors.QueryRecord(*join_address_);
   }
   std::vector<NodeId> members;
   for (const auto& [id, record] : context_.members.GetRecords()) {

@@ -26,6 +26,9 @@ class Directory {
   bool IsReady() const { return catch_up_.IsReady(); }
   // False while the lack of a public record does not show that there is none.
   bool HasPublicRecords() const;
+  // True if `peer` is a home whose revocation this node may have missed. Waiting would not expose
+  // a revoked office, which can itself make this node ready.
+  bool MayBeRevoked(NodeId peer) const;
   // True at an office that has caught up, and knows no valid certificate of `member`.
   bool CanDenyMember(NodeId member) const;
   CatchUpMonitor& GetCatchUpMonitor() { return catch_up_; }
@@ -71,6 +74,7 @@ class Directory {
   AttestationExchange attestations_;
   Synchronizer synchronizer_;
   Broadcaster broadcaster_;
+  std::optional<SocketAddress> join_address_;
   // Peers that asked for the status while neither they nor this office were ready.
   std::set<NodeId> waiting_peers_;
   std::vector<NodeId> rendezvous_offices_;

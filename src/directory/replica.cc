@@ -32,6 +32,12 @@ Replica::Replica(const ControlContext& context, StateStore& state_store)
       ledger_(context, state_store),
       revocation_save_timer_(context.runtime, [this] { std::ignore = SaveRevocations(); }),
       record_save_timer_(context.runtime, [this] { SaveRecords(); }),
+      record_retry_timer_(context.runtime,
+                          [this] {
+                            if (!*record_receipt_) {
+                              SaveRecords();
+                            }
+                          }),
       expiry_timer_(context.runtime, [this] { RemoveExpiredRecords(); }) {
   context.members.AddRecordCallback(
       [this](const MemberRecordPtr& previous, const MemberRecordPtr& current) {
@@ -43,7 +49,7 @@ Replica::Replica(const ControlContext& context, StateStore& state_store)
 }
 
 Replica::~Replica() {
-  if (record_save_timer_.IsArmed()) {
+  if (record_save_timer_.IsArmed() || (record_receipt_ && !*record_receipt_)) {
     SaveRecords();
   }
 }
@@ -115,7 +121,10 @@ void Replica::SaveRecords() {
     items.records.push_back(CopyBytes(record->GetEncoded()));
   }
   // Without the file, the next start depends on the seeds alone.
-  state_store_.SaveInBackground(kRecordsStateName, items.Encode());
+  record_receipt_ = state_store_.SaveInBackground(kRecordsStateName, items.Encode());
+  if (!*record_receipt_) {
+    record_retry_timer_.ArmAfter(kSaveRetryInterval);
+  }
   if (records.size() > 1) {
     next_record_save_time_ = context_.GetNow() + context_.DrawInterval(kRecordSaveInterval);
   }

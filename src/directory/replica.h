@@ -76,9 +76,12 @@ class Replica {
   SaveReceipt revocation_receipt_;
   uint64_t saved_revocation_digest_ = 0;
   Instant revocation_save_time_;
+  // Null before the first save of the records.
+  SaveReceipt record_receipt_;
   Instant next_record_save_time_ = kDistantPast;
   Timer revocation_save_timer_;
   Timer record_save_timer_;
+  Timer record_retry_timer_;
   Timer expiry_timer_;
 };
 

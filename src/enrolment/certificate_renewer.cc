@@ -42,11 +42,17 @@ CertificateRenewer::CertificateRenewer(Runtime& runtime, const Identity& identit
   timer_.ArmAfter(runtime.GetRandom().DrawInterval(kMinRetryInterval));
 }
 
+bool CertificateRenewer::NeedsOtherSigner(const Certificate& certificate) const {
+  const Revocation* revocation = members_.GetRevocations().FindRevocation(certificate);
+  return members_.GetRevocations().HasRetiredSigner(certificate) ||
+         (revocation != nullptr && revocation->name != certificate.name);
+}
+
 bool CertificateRenewer::IsDue() const {
   const Certificate& certificate = identity_.certificate;
   return certificate.is_renewable && (certificate.expires_at - runtime_.GetWallTime() <
                                           std::chrono::floor<std::chrono::seconds>(lead_time_) ||
-                                      members_.GetRevocations().HasRetiredSigner(certificate));
+                                      NeedsOtherSigner(certificate));
 }
 
 void CertificateRenewer::HandleTimer() {
@@ -81,11 +87,9 @@ void CertificateRenewer::HandleReply(const CertificateReply& reply) {
     return;
   }
   const Certificate& renewed = *reply.certificate;
-  const RevocationSet& revocations = members_.GetRevocations();
   // The new signer's intermediate may expire before the current certificate does.
-  const bool is_progress = revocations.HasRetiredSigner(current)
-                               ? !revocations.HasRetiredSigner(renewed)
-                               : renewed.expires_at > current.expires_at;
+  const bool is_progress = NeedsOtherSigner(current) ? !NeedsOtherSigner(renewed)
+                                                     : renewed.expires_at > current.expires_at;
   const bool adds_signer = renewed.former_signers.size() > current.former_signers.size();
   if (!renewed.IsSameEnrolment(current) || !renewed.is_renewable ||
       renewed.unknown_extensions != current.unknown_extensions || !is_progress ||

@@ -25,6 +25,7 @@ class CertificateRenewer {
   void HandleReply(const CertificateReply& reply);
 
  private:
+  bool NeedsOtherSigner(const Certificate& certificate) const;
   bool IsDue() const;
   void HandleTimer();
 

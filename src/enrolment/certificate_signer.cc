@@ -202,6 +202,14 @@ Result<Certificate> CertificateSigner::SignRenewal(const RenewalRequest& request
     return tl::unexpected(chain.error());
   }
   if (members_.GetRevocations().IsRevoked(certificate)) {
+    // A restored home may have lost the certificate with which it left a retired office.
+    for (const Certificate& other : ledger_.ListCertificates(certificate.name)) {
+      if (other.IsSameEnrolment(certificate) &&
+          members_.GetRevocations().HasRetiredSigner(certificate) &&
+          members_.CheckCertificate(other, runtime_.GetWallTime())) {
+        return other;
+      }
+    }
     return MakeError(ErrorCode::kDenied, "the certificate of {} is revoked", certificate.name);
   }
   if (!certificate.is_renewable) {

@@ -103,8 +103,10 @@ void EnrolmentServer::HandleRequest(const JoinRequest& request, ReplyCallback re
 }
 
 void EnrolmentServer::HandleRequest(const RenewalRequest& request, const ReplyCallback& reply) {
-  // Until the node is ready it may lack a revocation. Requesters retransmit.
-  if (directory_.IsReady() && !IsRetired() && renewal_budget_.TryConsume(runtime_.GetNow())) {
+  // Until the node is ready it may lack a revocation. Requesters retransmit. An expired
+  // office cannot become ready, and its own renewal outlasts no revocation.
+  if ((directory_.IsReady() || request.certificate == identity_.certificate) && !IsRetired() &&
+      renewal_budget_.TryConsume(runtime_.GetNow())) {
     const Result<Certificate> certificate = signer_.SignRenewal(request);
     if (certificate) {
       std::ignore = ledger_.Insert(*certificate);

@@ -25,15 +25,16 @@ class JoinClient {
       : token_(token),
         key_(key),
         request_{.office = GetNodeId(token.office), .name = name, .key = key.GetVerifyingKey()},
-        socket_(loop_, std::move(socket), [this](Instant, const AddressPair&, ByteView datagram) {
-          HandleDatagram(datagram);
-        }) {
+        socket_(loop_, std::move(socket),
+                [this](Instant, const AddressPair& address, ByteView datagram) {
+                  HandleDatagram(address.remote, datagram);
+                }) {
     for (const HostPort& address : token.addresses) {
       resolvers_.emplace_back(loop_, address.host, address.port, [this] { SendRequests(); });
     }
   }
 
-  Result<Identity> Run() {
+  Result<Enrolment> Run() {
     Runtime& runtime = loop_.GetRuntime();
     Timer timeout(runtime, [this] { result_ = MakeTimeoutError(); });
     timeout.ArmAfter(kJoinTimeout);
@@ -59,11 +60,14 @@ class JoinClient {
         socket_.SendCopy({.remote = address}, datagram);
       }
     }
+    for (const SocketAddress& address : referrals_) {
+      socket_.SendCopy({.remote = address}, datagram);
+    }
     socket_.Flush();
     retransmission_timer_.ArmAfter(kRetransmissionInterval);
   }
 
-  void HandleDatagram(ByteView datagram) {
+  void HandleDatagram(const SocketAddress& source, ByteView datagram) {
     const std::optional<SetupDatagram> setup = ParseSetupDatagram(datagram);
     if (!setup || result_) {
       return;
@@ -78,6 +82,10 @@ class JoinClient {
         reply->key != request_.key) {
       return;
     }
+    if (!reply->referrals.empty()) {
+      referrals_ = reply->referrals;
+      return;
+    }
     if (!reply->certificate && reply->certificate.error().code == ErrorCode::kUnreachable) {
       transient_error_ = reply->certificate.error();
       return;
@@ -88,7 +96,7 @@ class JoinClient {
     }
     const Identity identity{key_, *reply->certificate, token_.ca_key};
     if (identity.certificate.name == request_.name && identity.Validate()) {
-      result_ = identity;
+      result_ = Enrolment{identity, source};
     }
   }
 
@@ -115,15 +123,17 @@ class JoinClient {
   JoinRequest request_;
   MeshSocket socket_;
   std::list<HostResolver> resolvers_;
+  // The signers that a retired office last named.
+  std::vector<SocketAddress> referrals_;
   Timer retransmission_timer_{loop_.GetRuntime(), [this] { SendRequests(); }};
   std::optional<uint8_t> incompatible_version_;
   std::optional<Error> transient_error_;
-  std::optional<Result<Identity>> result_;
+  std::optional<Result<Enrolment>> result_;
 };
 
 }  // namespace
 
-Result<Identity> JoinMesh(const JoinToken& token, const std::string& name, const SigningKey& key) {
+Result<Enrolment> JoinMesh(const JoinToken& token, const std::string& name, const SigningKey& key) {
   return MeshSocket::Bind(SocketAddress::FromIpv4(0, 0)).and_then([&](Descriptor socket) {
     return JoinClient(token, name, key, std::move(socket)).Run();
   });

@@ -9,6 +9,22 @@ namespace vantage {
 namespace {
 
 constexpr uint8_t kUnsignedFormatVersion = 1;
+// Release 0.1.0 saved at most this many records, and no other list of the members.
+constexpr size_t kMaxSavedRecordCount = 128;
+
+// Returns std::nullopt if the saved records are absent or unreadable.
+std::optional<size_t> CountSavedRecords(StateStore& state_store) {
+  std::optional<size_t> count;
+  state_store.Load(kRecordsStateName, [&](ByteView saved) {
+    return StoredItems::Decode(saved).map(
+        [&](const StoredItems& items) { count = items.records.size(); });
+  });
+  return count;
+}
+
+bool HasAllMembers(StateStore& state_store) {
+  return CountSavedRecords(state_store).value_or(0) < kMaxSavedRecordCount;
+}
 
 // Each certificate is signed again with the use of the token that it stands for.
 void ConvertInvitation(const Issuer& issuer, ByteReader& reader, EnrolmentLedger& ledger) {
@@ -47,19 +63,20 @@ Result<> MigrateInvitations(const Identity& identity, StateStore& state_store) {
     });
   });
   return outcome == LoadOutcome::kLoaded && ledger
-             ? state_store.Save(kLedgerStateName, EncodeStoredLedger(*ledger, true))
+             ? state_store.Save(kLedgerStateName,
+                                EncodeStoredLedger(*ledger, HasAllMembers(state_store)))
              : Result<>();
 }
 
-// The saved records name the other offices. An office without them has never run, and is the first
-// if it holds an intermediate.
-Result<> CompleteOfficeState(const Identity& identity, StateStore& state_store) {
-  const LoadOutcome records = state_store.Load(kRecordsStateName, [](ByteView saved) {
-    return StoredItems::Decode(saved).map([](const StoredItems&) {});
+// The saved records name the other offices. An office without them may not be the first.
+Result<> CompleteOfficeState(StateStore& state_store) {
+  const Result<> saved =
+      !HasAllMembers(state_store) && state_store.IsAbsent(kLedgerStateName)
+          ? state_store.Save(kLedgerStateName, EncodeStoredLedger(EnrolmentLedger(), false))
+          : Result<>();
+  return saved.and_then([&] {
+    return InitializeOfficeState(state_store, CountSavedRecords(state_store).has_value());
   });
-  return InitializeOfficeState(
-      state_store,
-      records == LoadOutcome::kLoaded || (records == LoadOutcome::kAbsent && identity.issuer));
 }
 
 }  // namespace vantage

@@ -10,6 +10,6 @@ namespace vantage {
 Result<> MigrateInvitations(const Identity& identity, StateStore& state_store);
 
 // Adds the values that an office did not store beside an identity file of format 1.
-Result<> CompleteOfficeState(const Identity& identity, StateStore& state_store);
+Result<> CompleteOfficeState(StateStore& state_store);
 
 }  // namespace vantage

@@ -22,6 +22,11 @@ std::filesystem::path GetRootKeyPath(const std::filesystem::path& ca_directory) 
   return ca_directory / "root.key";
 }
 
+std::filesystem::path GetOfflineMarkerPath(const std::filesystem::path& ca_directory,
+                                           const std::string& name) {
+  return ca_directory / "offline" / name;
+}
+
 // The stored state of one name. Holds an exclusive lock on the CA directory while it exists.
 class CaEntry {
  public:
@@ -63,7 +68,8 @@ class CaEntry {
   // Follows the name's last certificate and revocation, whatever the clock says.
   WallTime GetNextIssueTime(WallTime now) const { return std::max(now, GetLastEventTime() + 1s); }
   WallTime GetLastEventTime() const {
-    return certificate_ ? std::max(certificate_->issued_at, revoked_until_) : revoked_until_;
+    return std::max(
+        {certificate_ ? certificate_->issued_at : WallTime::min(), revoked_until_, retired_until_});
   }
 
   // Records the certificate first: after a crash the name is then reserved, never issued twice.
@@ -76,9 +82,21 @@ class CaEntry {
       return saved;
     });
   }
-  Result<> SaveRevocation(const Revocation& revocation) {
-    return revocation.is_retirement ? Result<>()
-                                    : WriteRevocationFile(GetRevocationPath(), revocation);
+  // `vantage ca publish` may yet refuse the offline revocation of an office, so a marker keeps it
+  // from new offices.
+  Result<> SaveRevocation(const Revocation& revocation, bool is_offline) {
+    if (revocation.is_retirement) {
+      return WriteRevocationFile(directory_ / "retired" / name_, revocation);
+    }
+    const std::filesystem::path marker = GetOfflineMarkerPath(directory_, name_);
+    Result<> marked;
+    if (!is_offline) {
+      std::error_code ignored;
+      std::filesystem::remove(marker, ignored);
+    } else if (certificate_ && certificate_->role == Role::kOffice && !IsRevoked(*certificate_)) {
+      marked = WriteDurableFile(marker, {}, ExistingFile::kReplace);
+    }
+    return marked.and_then([&] { return WriteRevocationFile(GetRevocationPath(), revocation); });
   }
 
  private:
@@ -100,13 +118,18 @@ class CaEntry {
         .map([this](Certificate certificate) { certificate_ = std::move(certificate); });
   }
   Result<> LoadRevocation() {
-    if (IsMissingPath(GetRevocationPath())) {
+    return LoadIssuedUntil(GetRevocationPath(), revoked_until_).and_then([this] {
+      return LoadIssuedUntil(directory_ / "retired" / name_, retired_until_);
+    });
+  }
+  Result<> LoadIssuedUntil(const std::filesystem::path& path, WallTime& issued_until) const {
+    if (IsMissingPath(path)) {
       return {};
     }
     VerificationCache cache;
-    return ReadTaggedFile(GetRevocationPath(), kRevocationType)
+    return ReadTaggedFile(path, kRevocationType)
         .and_then([&](const Bytes& body) { return Revocation::Verify(body, GetCaKey(), cache); })
-        .map([this](const Revocation& revocation) { revoked_until_ = revocation.issued_until; });
+        .map([&](const Revocation& revocation) { issued_until = revocation.issued_until; });
   }
   Result<> SaveCertificate(const Certificate& certificate) {
     return WriteTaggedFile(GetCertificatePath(), kCertificateType, {certificate.Encode()},
@@ -128,6 +151,7 @@ class CaEntry {
   std::unique_ptr<FILE, int (*)(FILE*)> lock_;
   std::optional<Certificate> certificate_;
   WallTime revoked_until_ = WallTime::min();
+  WallTime retired_until_ = WallTime::min();
 };
 
 // The intermediate has the certificate's `issued_at`, so that one revocation covers both.
@@ -258,8 +282,15 @@ Result<IssuedOffice> IssueOfficeIdentity(const std::filesystem::path& ca_directo
                                          const std::filesystem::path& state_directory, WallTime now,
                                          RandomSource& random) {
   return CaEntry::Open(ca_directory, options.name).and_then([&](CaEntry entry) {
-    return LoadCaContents(ca_directory).and_then([&](const CaContents& contents) {
+    return LoadCaContents(ca_directory).and_then([&](CaContents contents) {
+      const auto is_revoked_offline = [&](const auto& item) {
+        return GetNodeId(item.name) != GetNodeId(options.name) &&
+               IsExistingPath(GetOfflineMarkerPath(ca_directory, item.name));
+      };
+      // Only the mesh knows whether such an office is still a member.
+      std::erase_if(contents.revocations, is_revoked_offline);
       const bool is_first = !contents.HasValidOffice(now);
+      std::erase_if(contents.certificates, is_revoked_offline);
       options.with_intermediate |= is_first && signs_if_first;
       return IssueEntry(entry, options, state_directory, now, random)
           .map(
@@ -289,11 +320,11 @@ Result<> AddIntermediate(const std::filesystem::path& ca_directory,
 }
 
 Result<Revocation> CreateRevocation(const std::filesystem::path& ca_directory,
-                                    Revocation revocation) {
+                                    Revocation revocation, bool is_offline) {
   return CaEntry::Open(ca_directory, revocation.name).and_then([&](CaEntry entry) {
     revocation.issued_until = std::max(revocation.issued_until, entry.GetLastEventTime());
     return Revocation::Sign(entry.GetRoot(), revocation).and_then([&](Revocation created) {
-      return entry.SaveRevocation(created).map([&] { return std::move(created); });
+      return entry.SaveRevocation(created, is_offline).map([&] { return std::move(created); });
     });
   });
 }

@@ -75,10 +75,11 @@ Result<> AddIntermediate(const std::filesystem::path& ca_directory,
                          RandomSource& random);
 
 // Signs `revocation`, with an `issued_until` that also covers every certificate that this directory
-// issued for the name, and records it unless it is a retirement. The name need not be in the
-// directory, because offices issue certificates too. The caller distributes the result.
+// issued for the name, and records it. The name need not be in the
+// directory, because offices issue certificates too. The caller distributes the result, at once
+// unless `is_offline`.
 Result<Revocation> CreateRevocation(const std::filesystem::path& ca_directory,
-                                    Revocation revocation);
+                                    Revocation revocation, bool is_offline = false);
 
 Result<> WriteRevocationFile(const std::filesystem::path& path, const Revocation& revocation);
 // Verifies no signature.

@@ -2,11 +2,12 @@
 
 import base64
 import hashlib
+import json
 import shutil
 import signal
 import subprocess
 
-from cluster import TIMEOUT, VANTAGE, Address, Cluster, Node, format_address
+from cluster import TIMEOUT, VANTAGE, Address, Cluster, Node, format_address, wait_until
 
 TOKEN_PREFIX = "vantage1-"
 # The CA's key and the secret.
@@ -17,7 +18,7 @@ def invite(office: Node, *options: str) -> str:
     return office.run("ca", "invite", *options).stdout.strip()
 
 
-def join(cluster: Cluster, token: str, name: str, expected_code: int = 0,
+def join(cluster: Cluster, token: str, name: str, expected_code: int | None = 0,
          directory_name: str = ".") -> tuple[Node, str]:
     """Returns the new node and the command's stderr."""
     node = Node(cluster, name, [first.address for first in cluster.nodes[:1]])
@@ -68,3 +69,23 @@ def run_with_clock_offset(offset: str, *arguments: object) -> None:
     """Runs `vantage` with a wall clock that is wrong by `offset`, such as "-5m"."""
     subprocess.run(["faketime", "--exclude-monotonic", "-f", offset, str(VANTAGE),
                     *map(str, arguments)], check=True, timeout=TIMEOUT)
+
+
+def revoke(node: Node, name: str, *options: object,
+           expected_code: int | None = 0) -> subprocess.CompletedProcess[str]:
+    return node.run("ca", "revoke", "--dir", node.cluster.ca_directory, name, *options,
+                    expected_code=expected_code)
+
+
+def wait_until_voting(*offices: Node) -> None:
+    wait_until(lambda: all(json.loads(office.run("ca", "invitations", "--json").stdout)["complete"]
+                           for office in offices), "the offices have caught up")
+
+
+def is_ready_after_startup(office: Node) -> bool:
+    """Waits until the office is ready, or reports that it refuses streams."""
+    def get_final_status() -> dict[str, object]:
+        status = office.get_status()
+        return status if status["ready"] or "refuses streams" in status["health"] else {}
+
+    return bool(wait_until(get_final_status, f"{office.name} has finished its startup")["ready"])

@@ -8,18 +8,13 @@ import time
 import pytest
 from cluster import run_vantage, wait_until
 from members import (add_joined_node, copy_disk, invite, join, open_stream, restart_with_disk,
-                     run_with_clock_offset)
+                     revoke, run_with_clock_offset)
 from servers import echo
 
 
 @pytest.fixture(autouse=True)
 def echo_service(office, start_server):
     office.add_service("echo", start_server(echo))
-
-
-def revoke(node, name, *options, **run_options):
-    return node.run("ca", "revoke", "--dir", node.cluster.ca_directory, name, *options,
-                    **run_options)
 
 
 @pytest.mark.parametrize("kept_files", ["*", "identity.key"], ids=["old", "empty"])

@@ -5,20 +5,25 @@ import shutil
 import signal
 
 import pytest
-from cluster import REPOSITORY, Node, format_address, run_vantage
-from members import invite, join, replace_token_address
+from cluster import REPOSITORY, Node, format_address, run_vantage, wait_until
+from members import (invite, is_ready_after_startup, join, replace_token_address, revoke,
+                     wait_until_voting)
 from servers import echo, exchange
 
 FIXTURE_DIRECTORY = REPOSITORY / "tests/fixtures/membership-0.1.0"
 
 
+def load_fixture(cluster, directory, names):
+    shutil.copytree(directory, cluster.directory, dirs_exist_ok=True)
+    for name in names:
+        cluster.nodes.append(Node(cluster, name, [node.address for node in cluster.nodes[:1]]))
+    return cluster.nodes
+
+
 @pytest.fixture
 def upgraded_nodes(cluster):
     """The nodes london, home-17 and contractor, with the CA and the disks that 0.1.0 wrote."""
-    shutil.copytree(FIXTURE_DIRECTORY, cluster.directory, dirs_exist_ok=True)
-    for name in ("london", "home-17", "contractor"):
-        cluster.nodes.append(Node(cluster, name, [node.address for node in cluster.nodes[:1]]))
-    return cluster.nodes
+    return load_fixture(cluster, FIXTURE_DIRECTORY, ["london", "home-17", "contractor"])
 
 
 def test_identities_records_and_revocations_of_0_1_0_stay_valid(upgraded_nodes, start_server):
@@ -110,3 +115,42 @@ def test_only_office_starts_and_restarts_with_any_seeds(cluster, office, seed_ki
         office.start()
         assert office.get_status()["health"] == "ok"
         office.stop(signal.SIGKILL)
+
+
+def test_offices_of_0_2_0_keep_their_tokens_names_and_revocations(cluster):
+    directory = REPOSITORY / "tests/fixtures/membership-0.2.0"
+    london, paris, tokyo, contractor = load_fixture(
+        cluster, directory, ["london", "paris", "tokyo", "contractor"])
+    for node in cluster.nodes:
+        node.start(waits_until_ready=False)
+    wait_until_voting(london, paris, tokyo)
+    cancelled, spent, shared = (
+        replace_token_address((directory / f"{name}.token").read_text(), london.address)
+        for name in ("cancelled", "spent", "shared"))
+    assert "cancelled" in join(cluster, cancelled, "first", expected_code=1)[1]
+    assert "used up" in join(cluster, spent, "first", expected_code=1)[1]
+    assert "is taken" in join(cluster, shared, "intern", expected_code=1)[1]
+    join(cluster, shared, "first")
+    assert "used up" in join(cluster, shared, "second", expected_code=1)[1]
+    wait_until(lambda: "has been revoked" in contractor.get_status()["health"], "it is refused")
+
+
+def test_office_of_0_1_0_that_never_ran_waits_for_its_seeds(cluster, upgraded_nodes):
+    office = upgraded_nodes[0]
+    for path in office.state_directory.glob("*.state"):
+        path.unlink()
+    office.config["seeds"] = [format_address(cluster.allocate_address())]
+    office.start(waits_until_ready=False)
+    assert not is_ready_after_startup(office)
+
+
+def test_office_of_0_1_0_with_128_saved_records_does_not_trust_its_count_of_homes(upgraded_nodes):
+    office = upgraded_nodes[0]
+    path = office.state_directory / "records.state"
+    content = path.read_bytes()
+    # The count of records follows three header bytes. From 128 on it takes two bytes.
+    repeat_count = 128 // content[3] + 1
+    path.write_bytes(
+        content[:3] + bytes([repeat_count * content[3], 1]) + content[4:] * repeat_count)
+    office.start()
+    assert "unknown number" in revoke(office, "london", expected_code=1).stderr

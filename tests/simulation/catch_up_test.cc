@@ -1,5 +1,6 @@
 // When a node that has started may accept streams.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "directory/directory.h"
@@ -139,6 +140,57 @@ TEST(CatchUpTest, NodesThatAreNotReadyDoNotMakeEachOtherReady) {
   mesh.Restart("office-2");
   mesh.simulator.RunFor(2min);
   EXPECT_EQ(CountNodes(mesh.simulator, IsReady), 0);
+}
+
+TEST(CatchUpTest, TwoOldDisksOfThreeDoNotMakeEachOtherReady) {
+  CatchUpMesh mesh(1, 3);
+  const DiskImage old_disk = mesh.GetDisk("office-1");
+  mesh.Kill("home-0");
+  RevokeAndRestart(mesh, DiskFault::kOld);
+  mesh.Kill("office-2");
+  mesh.GetDisk("office-1") = old_disk;
+  mesh.Restart("office-1");
+  mesh.simulator.RunFor(1min);
+  EXPECT_EQ(CountNodes(mesh.simulator, IsReady), 0);
+}
+
+TEST(CatchUpTest, HomeThatIsNotReadyOpensNoStreamToAnotherHome) {
+  CatchUpMesh mesh(2, 1);
+  const MemberRecordPtr record =
+      GetNode(mesh.simulator, "home-1").GetMembers().FindRecord("home-1");
+  mesh.Kill("office-0");
+  mesh.Restart("home-0");
+  Node& node = *mesh.simulator.WakeNode(GetIndex(mesh.simulator, "home-0"));
+  node.GetRouter().GetDirectory().Handle(record->GetId(),
+                                         RecordMessage{CopyBytes(record->GetEncoded())});
+  const StreamHandle stream = node.GetStreams().Open(record->GetId(), "render", {}).value();
+  mesh.simulator.RunFor(3s);
+  // The other home would have answered with kUnknownService.
+  EXPECT_EQ(node.GetStreams().GetError(stream).value().code, ErrorCode::kUnreachable);
+}
+
+// The next two are known issues, which journal/bug_stale_nodes_admit_revoked_members.md explains.
+TEST(CatchUpTest, OnlyOfficeDoesNotTrustASnapshotOfItsDisk) {
+  CatchUpMesh mesh(1, 1);
+  mesh.Kill("home-0");
+  RevokeAndRestart(mesh, DiskFault::kOld);
+  mesh.simulator.RunFor(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(mesh.AcceptsStreams("office-0", "home-0")),
+                          "AcceptsStreams");
+}
+
+TEST(CatchUpTest, OfficeThatIsCutOffRefusesARevokedMember) {
+  CatchUpMesh mesh(1, 2);
+  const NodeIndex office = GetIndex(mesh.simulator, "office-0");
+  mesh.simulator.SetPacketFilter(
+      [&](const NetworkPacket& packet) { return packet.source != office; });
+  ASSERT_EQ(Revoke(mesh.simulator, "office-0", SignRevocation(mesh.simulator, "home-0"))
+                ->not_stored.size(),
+            1);
+  mesh.simulator.RunFor(30s);
+  ASSERT_FALSE(HasRevocation(GetNode(mesh.simulator, "office-1")));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(mesh.AcceptsStreams("office-1", "home-0")),
+                          "AcceptsStreams");
 }
 
 TEST(CatchUpTest, WholeMeshRestartsByItself) {

@@ -1,0 +1,171 @@
+"""Offices that are added, retired, revoked or expire."""
+
+import json
+import shutil
+import signal
+import time
+
+import pytest
+from cluster import connect, wait_until
+from emulation import requires_emulator
+from hosts import create_host
+from known_bugs import check_promise, mark_known_bug
+from members import (add_joined_node, copy_disk, invite, is_ready_after_startup, join, open_stream,
+                     restart_with_disk, revoke, run_with_clock_offset, wait_until_voting)
+from servers import echo
+
+
+@pytest.fixture
+def paris(cluster, office):
+    """A second signing office, not started yet."""
+    return cluster.add_node("paris", "office", ["--intermediate"])
+
+
+def retire(node, name):
+    node.run("ca", "retire", "--dir", node.cluster.ca_directory, name)
+
+
+def test_signer_that_does_not_answer_has_an_unknown_number_of_homes(cluster, office, paris):
+    cluster.start()
+    wait_until_voting(office, paris)
+    office.stop(signal.SIGKILL)
+    assert "unknown number" in revoke(paris, "london", expected_code=1).stderr
+    revoke(paris, "london", "--revoke-homes")
+
+
+def test_new_offices_do_not_make_each_other_ready(cluster, paris):
+    tokyo = cluster.add_node("tokyo", "office", seeds=[paris.address])
+    for node in (paris, tokyo):
+        node.start(waits_until_ready=False)
+    assert not any(map(is_ready_after_startup, (paris, tokyo)))
+
+
+def test_office_without_a_record_is_still_awaited(cluster, office, paris):
+    cluster.start()
+    invitation = json.loads(invite(paris, "--json"))
+    for node in (office, paris):
+        node.stop()
+    (paris.state_directory / "records.state").unlink(missing_ok=True)
+    paris.start(waits_until_ready=False)
+    paris.run("force-ready")
+    assert "london" in revoke(paris, "home-17", expected_code=1).stderr
+    assert "london" in paris.run("ca", "cancel", invitation["id"], expected_code=1).stderr
+
+
+def test_node_does_not_revoke_itself(cluster, office, paris):
+    cluster.start()
+    assert "another member" in revoke(paris, "paris", "--revoke-homes", expected_code=2).stderr
+    assert not (cluster.ca_directory / "revoked").exists()
+
+
+def test_new_office_does_not_spread_an_unpublished_revocation(cluster, office, paris, tmp_path):
+    cluster.start()
+    revoke(office, "london", "--out", tmp_path / "london.revocation", "--revoke-homes")
+    tokyo = cluster.add_node("tokyo", "office", seeds=[paris.address])
+    tokyo.start()
+    wait_until_voting(tokyo)
+    assert "london" in tokyo.run("members").stdout
+
+
+def test_token_outlasts_the_retirement_of_its_office(cluster, office, paris):
+    office.start()
+    token = invite(office)
+    paris.start()
+    wait_until_voting(office, paris)
+    retire(paris, "london")
+    join(cluster, token, "member")
+
+
+def test_office_that_is_issued_again_is_not_retired(cluster, office, tmp_path):
+    path = tmp_path / "london.retirement"
+    run_with_clock_offset("+2h", "ca", "retire", "--dir", cluster.ca_directory, "london",
+                          "--out", path)
+    revoke(office, "london", "--out", tmp_path / "london.revocation", "--revoke-homes")
+    shutil.rmtree(cluster.nodes.pop().state_directory)
+    london = cluster.add_node("london", "office")
+    cluster.add_node("paris", "office", ["--intermediate"])
+    cluster.start()
+    wait_until_voting(*cluster.nodes)
+    london.run("ca", "publish", path)
+    invite(london)
+
+
+def test_moved_home_keeps_its_streams_and_survives_a_restore(cluster, office, paris, start_server):
+    paris.add_service("echo", start_server(echo))
+    cluster.start()
+    member = add_joined_node(cluster, invite(office), "member")
+    member.config["seeds"].append(paris.config["listen"])
+    forward = member.add_forward("echo.paris")
+    old_disk = copy_disk(member)
+    member.start()
+    wait_until(lambda: open_stream(member, "echo.paris").stdout == "ping", "it has a session")
+    retire(paris, "london")
+    member.wait_for_log("certificate renewed")
+    with connect(forward) as connection:
+        wait_until(lambda: revoke(paris, "london", expected_code=None).returncode == 0,
+                   "no home depends on london")
+        connection.sendall(b"ping")
+        assert connection.recv(4) == b"ping"
+    office.stop(signal.SIGKILL)
+    restart_with_disk(member, old_disk)
+    wait_until(lambda: open_stream(member, "echo.paris").stdout == "ping", "it is served again")
+
+
+def test_expired_home_finds_a_signer_that_is_not_its_seed(cluster, office):
+    montreal = cluster.add_node("montreal", "office")
+    home = cluster.add_node("home-17", "home", ["--lifetime", "1s", "--renewable"],
+                            seeds=[montreal.address])
+    cluster.start()
+    assert home.get_status()["certificate_remaining_s"] > 0
+
+
+@requires_emulator
+def test_home_renews_through_a_relay(cluster, office):
+    montreal = cluster.add_node("montreal", "office")
+    home = cluster.add_node("home-17", "home", ["--lifetime", "10d", "--renewable"],
+                            seeds=[montreal.address])
+    ports = f"{{ {office.address[1]}, {home.address[1]} }}"
+    with create_host() as host:
+        host.run_nft("table ip filter { chain input { type filter hook input priority 0; "
+                     f"udp sport {ports} udp dport {ports} drop; }}; }}")
+        for node in cluster.nodes:
+            node.start(host.wrapper)
+        home.wait_for_log("certificate renewed")
+
+
+def test_expired_signing_office_renews_itself(cluster, office):
+    office.start()
+    expired = cluster.add_node("paris", "office", ["--intermediate", "--lifetime", "1s",
+                                                   "--renewable"])
+    time.sleep(2)
+    expired.start()
+    assert expired.get_status()["certificate_remaining_s"] > 0
+
+
+def test_expired_office_is_not_awaited_after_a_restart(cluster, office):
+    for index in range(4):
+        cluster.add_node(f"home-{index}")
+    cluster.start()
+    temporary = cluster.add_node("temporary", "office", ["--lifetime", "10s"])
+    temporary.start()
+    temporary.wait_for_log("certificate expired")
+    for node in (temporary, office):
+        node.stop(signal.SIGKILL)
+    office.start()
+    revoke(office, "home-0")
+    join(cluster, invite(office), "member")
+
+
+@mark_known_bug("the offices do not learn of a name from `ca issue` until its machine runs")
+def test_token_does_not_take_an_issued_name(cluster, office, home):
+    office.start()
+    _, error = join(cluster, invite(office), home.name, expected_code=None, directory_name="other")
+    check_promise("is taken" in error, "a token took the name")
+
+
+@mark_known_bug("a restored CA directory takes the next office for the mesh's first")
+def test_office_from_a_restored_ca_waits_for_its_seeds(cluster, office):
+    shutil.rmtree(cluster.ca_directory / "issued")
+    second = cluster.add_node("paris", "office")
+    second.start(waits_until_ready=False)
+    check_promise(not is_ready_after_startup(second), "the office is ready without its seed")

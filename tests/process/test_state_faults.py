@@ -1,0 +1,133 @@
+"""Membership with a state directory that is restored, moved, stalled or left behind."""
+
+import json
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from cluster import format_address, run_vantage, wait_until
+from members import (copy_disk, invite, is_ready_after_startup, join, open_stream,
+                     restart_with_disk, revoke, wait_until_voting)
+from servers import echo
+
+
+def test_only_office_detects_a_restored_backup(cluster, office):
+    if int(subprocess.check_output(["stat", "--format=%W", cluster.directory])) == 0:
+        pytest.skip("the file system has no birth times")
+    office.start()
+    token = invite(office)
+    revoke(office, "first")
+    backup = copy_disk(office)
+    join(cluster, token, "second")
+    restart_with_disk(office, backup)
+    assert not is_ready_after_startup(office)
+    office.stop()
+    office.start(waits_until_ready=False)
+    assert "has not compared" in join(cluster, token, "third", expected_code=1)[1]
+    office.run("force-ready")
+    revoke(office, "first")
+    office.stop()
+    office.start()
+    assert office.get_status()["health"] == "ok"
+
+
+def test_repair_restores_the_revocation_of_a_signing_office(cluster, office):
+    paris = cluster.add_node("paris", "office", ["--intermediate"])
+    cluster.start()
+    join(cluster, invite(paris), "intruder")
+    paris.stop()
+    revoke(office, "paris", "--revoke-homes")
+    office.stop()
+    (office.state_directory / "revocations.state").unlink()
+    office.start(waits_until_ready=False)
+    office.run("ca", "publish", cluster.ca_directory / "revoked/paris", expected_code=1)
+    office.run("force-ready")
+    assert b"paris" in (office.state_directory / "revocations.state").read_bytes()
+    assert "intruder" not in office.run("members").stdout
+
+
+def test_restarted_office_knows_members_that_are_offline(cluster, office, home):
+    cluster.start()
+    wait_until(lambda: home.name in office.run("members").stdout, "the office knows the home")
+    for node in (home, office):
+        node.stop()
+    (office.state_directory / "records.state").unlink(missing_ok=True)
+    office.start()
+    report = json.loads(office.run("members", "--json").stdout)
+    assert report["complete"] and home.name in [member["name"] for member in report["members"]]
+    assert "unreachable" in open_stream(office, f"echo.{home.name}").stderr
+    assert "unknown_node" in open_stream(office, "echo.nobody").stderr
+    restart_with_disk(office, copy_disk(office, "identity.key"))
+    assert not json.loads(office.run("members", "--json").stdout)["complete"]
+    assert "unreachable" in open_stream(office, f"echo.{home.name}").stderr
+
+
+def test_other_signers_honour_the_token_of_an_office_with_damaged_invitations(cluster, office):
+    for name in ("paris", "tokyo"):
+        cluster.add_node(name, "office", ["--intermediate"])
+    cluster.start()
+    wait_until_voting(*cluster.nodes)
+    token = invite(office)
+    office.stop()
+    (office.state_directory / "invitations.state").write_bytes(b"")
+    office.start()
+    join(cluster, token, "member")
+
+
+def test_home_remembers_a_new_office_across_a_restart(cluster, office, home):
+    cluster.start()
+    wait_until((home.state_directory / "records.state").exists, "the home has saved its records")
+    cluster.add_node("paris", "office").start()
+    wait_until(lambda: home.get_status()["network"]["linked_office_count"] == 2, "it uses paris")
+    for node in (office, home):
+        node.stop()
+    home.config["listen"] = format_address(cluster.allocate_address())
+    home.start()
+
+
+def test_moved_state_directory_fails_saves_until_it_is_back(cluster, office):
+    office.config["socket"] = str(cluster.directory / "london.sock")
+    office.start(waits_until_ready=False)
+    moved = office.state_directory.rename(cluster.directory / "moved")
+    (moved / "records.state").unlink(missing_ok=True)
+    cluster.add_node("paris", "office").start()
+    assert "london" in revoke(office, "home-17", expected_code=1).stderr
+    moved.rename(office.state_directory)
+    wait_until((office.state_directory / "records.state").exists, "the failed save is repeated")
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or not Path("/dev/fuse").exists(), reason="needs FUSE")
+def test_revocation_does_not_block_an_office_with_a_stalled_disk(cluster, office, home,
+                                                                 start_server):
+    office.add_service("echo", start_server(echo))
+    office.config["socket"] = str(cluster.directory / "london.sock")
+    disk = office.state_directory.rename(cluster.directory / "disk")
+    office.state_directory.mkdir()
+    with subprocess.Popen(["bindfs", "-f", disk, office.state_directory]) as file_system:
+        try:
+            wait_until(office.state_directory.is_mount, "the file system is mounted")
+            cluster.start()
+            file_system.send_signal(signal.SIGSTOP)
+            assert "london" in revoke(home, "contractor", expected_code=1).stderr
+            assert open_stream(home).stdout == "ping"
+        finally:
+            file_system.kill()
+            subprocess.run(["umount", "--lazy", office.state_directory], check=True)
+
+
+def test_joined_node_finds_the_mesh_although_its_seeds_are_wrong(cluster, office, home):
+    office.start()
+    (home.state_directory / "identity.key").unlink()
+    home.config["seeds"] = [format_address(cluster.allocate_address())]
+    home.write_config()
+    home.run("join", invite(office), "--name", "member")
+    home.start()
+
+
+def test_join_writes_a_readable_configuration_with_any_umask(cluster, office):
+    office.start()
+    path = cluster.directory / "etc/vantage.toml"
+    run_vantage("join", invite(office), "--name", "member", "--config", path, umask=0o077)
+    assert (path.stat().st_mode & 0o777, path.parent.stat().st_mode & 0o777) == (0o644, 0o755)
