@@ -13,6 +13,8 @@ constexpr size_t kMinSpareAllowance = size_t{64} << 20;
 // About 10 MB and 80 MB.
 constexpr size_t kMaxPeerReadAheadCount = 8;
 constexpr size_t kMaxReadAheadCount = 64;
+// A pull that shares a slow route still sends within this time.
+constexpr Duration kReadAheadIdleTime = 2s;
 // A busy host takes up to this long to write and read one socket buffer.
 constexpr Duration kReadAheadTurnTime = 2ms;
 
@@ -86,14 +88,14 @@ void BufferAccount::Refund(size_t size) {
   pool_.used_bytes -= size;
 }
 
-bool BufferAccount::TryAcquireReadAhead(bool may_use_reserve) {
+bool BufferAccount::TryAcquireReadAhead(const SendBuffer& buffer, bool may_use_reserve) {
   const size_t factor = may_use_reserve ? 2 : 1;
   if (read_ahead_count_ >= factor * kMaxPeerReadAheadCount ||
-      pool_.read_ahead_count >= factor * kMaxReadAheadCount || !HasSpareMemory()) {
+      pool_.read_ahead_times.size() >= factor * kMaxReadAheadCount || !HasSpareMemory()) {
     return false;
   }
   ++read_ahead_count_;
-  ++pool_.read_ahead_count;
+  RecordReadAheadProgress(buffer);
   ++pool_.filling_count;
   return true;
 }
@@ -104,13 +106,21 @@ Duration BufferAccount::EstimateReadAheadDelay() const {
   return excess_count * kReadAheadTurnTime;
 }
 
-void BufferAccount::ReleaseReadAhead() {
+void BufferAccount::RecordReadAheadProgress(const SendBuffer& buffer) {
+  pool_.read_ahead_times[&buffer] = pool_.runtime.GetNow();
+}
+
+void BufferAccount::ReleaseReadAhead(const SendBuffer& buffer) {
   --read_ahead_count_;
-  --pool_.read_ahead_count;
+  pool_.read_ahead_times.erase(&buffer);
 }
 
 bool BufferAccount::IsNodeReadAheadExhausted() const {
-  return pool_.read_ahead_count >= kMaxReadAheadCount;
+  const Instant cutoff = pool_.runtime.GetNow() - kReadAheadIdleTime;
+  const auto is_sending = [cutoff](const auto& entry) { return entry.second > cutoff; };
+  return pool_.read_ahead_times.size() >= kMaxReadAheadCount &&
+         std::cmp_greater_equal(std::ranges::count_if(pool_.read_ahead_times, is_sending),
+                                kMaxReadAheadCount);
 }
 
 size_t BufferAccount::GetGrowthAllowance() const {
@@ -123,6 +133,12 @@ bool BufferAccount::HasSpareMemory() const { return GetGrowthAllowance() >= kMin
 
 bool BufferAccount::IsExhausted() const {
   return IsPoolExhausted(pool_) || used_bytes_ >= pool_.limits.max_peer_buffer_bytes;
+}
+
+bool BufferAccount::IsMarginExhausted() const {
+  const StreamLimits& limits = pool_.limits;
+  return pool_.used_bytes >= (GetBulkBudget(limits) + (3 * limits.max_buffer_bytes)) / 4 ||
+         used_bytes_ >= limits.max_peer_buffer_bytes / 8 * 9;
 }
 
 }  // namespace vantage

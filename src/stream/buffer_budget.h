@@ -1,16 +1,20 @@
 #pragma once
 
 #include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
 #include <memory>
 #include <vector>
 
+#include "base/timer.h"
 #include "base/units.h"
 #include "stream/stream_types.h"
 
 namespace vantage {
+
+class SendBuffer;
 
 inline constexpr size_t kChunkSize = size_t{16} << 10;
 // Holds a short message, so that many streams with one each need little memory.
@@ -23,9 +27,11 @@ using ChunkIndex = std::deque<Chunk>;
 
 // The node-wide state of stream buffer memory.
 struct BufferPool {
+  const Runtime& runtime;
   StreamLimits limits;
   size_t used_bytes = 0;
-  size_t read_ahead_count = 0;
+  // The buffers that hold read-ahead data, and when each last sent any.
+  boost::unordered_flat_map<const SendBuffer*, Instant> read_ahead_times;
   // Those that still take data.
   size_t filling_count = 0;
   // Unused small and full-size chunks.
@@ -51,13 +57,15 @@ class BufferAccount {
   void Refund(size_t size);
   // Bound the number of streams that take a whole large message from their application. The
   // reserve, of the same size again, is for streams that may be displays.
-  bool TryAcquireReadAhead(bool may_use_reserve);
+  bool TryAcquireReadAhead(const SendBuffer& buffer, bool may_use_reserve);
+  void RecordReadAheadProgress(const SendBuffer& buffer);
   // Call once after each acquisition, when the stream stops taking data ahead.
   void StopFilling() { --pool_.filling_count; }
-  void ReleaseReadAhead();
+  void ReleaseReadAhead(const SendBuffer& buffer);
   // How long a writer may wait while the node's other streams fill their read-ahead.
   Duration EstimateReadAheadDelay() const;
-  // True if the node's streams hold all but the reserve, as when many pulls have just started.
+  // True if streams that are sending hold all but the reserve, as when many pulls have just
+  // started.
   bool IsNodeReadAheadExhausted() const;
 
   size_t GetUsedBytes() const { return used_bytes_; }
@@ -69,6 +77,8 @@ class BufferAccount {
   bool HasSpareMemory() const;
   // True if the node or the peer has too little memory left to take data from an application.
   bool IsExhausted() const;
+  // True if they are also more than halfway from there to the usage at which streams are reset.
+  bool IsMarginExhausted() const;
 
  private:
   BufferPool& pool_;

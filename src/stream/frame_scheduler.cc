@@ -13,6 +13,8 @@ constexpr uint64_t kFirstSortKey = 0;
 constexpr uint64_t kFirstLevelSize = 80 << 10;
 // A large message waits for at most two such intervals between packets.
 constexpr Duration kStarvationCheckInterval = 150ms;
+// About two packets for each round trip.
+constexpr size_t kMaxUrgentResetCount = 64;
 constexpr int kMaxCountedMessages = 8;
 constexpr uint64_t kMinOpenCredit = 16 << 10;
 
@@ -168,7 +170,8 @@ void FrameScheduler::NotifyReadyPriorities() {
 
 bool FrameScheduler::HasData(Priority priority) const {
   return !priorities_[GetIndex(priority)].empty() ||
-         (priority == Priority::kUrgent && !(state_queue_.empty() && unsent_aborts_.empty()));
+         (priority == Priority::kUrgent && !(state_queue_.empty() && unsent_aborts_.empty())) ||
+         (priority == Priority::kBulk && !unsent_deferred_aborts_.empty());
 }
 
 uint64_t FrameScheduler::GetLargeMessageBytes() const {
@@ -191,31 +194,55 @@ Stream* FrameScheduler::GetNextDataStream(Priority priority) {
 }
 
 void FrameScheduler::QueueAbort(uint64_t stream_id, bool is_refusal, const Error& error) {
-  aborts_[stream_id] = {is_refusal, error.code, error.message.substr(0, kMaxAbortReasonSize)};
+  const bool is_deferred = !is_refusal && !HasUrgentResetCapacity();
+  deferred_abort_count_ += is_deferred ? 1 : 0;
+  aborts_[stream_id] = {is_refusal, error.code, error.message.substr(0, kMaxAbortReasonSize),
+                        is_deferred};
   HandleAbortLost(stream_id);
 }
 
-std::optional<StreamAbortFrame> FrameScheduler::GetNextAbort() const {
-  if (unsent_aborts_.empty()) {
+bool FrameScheduler::HasUrgentResetCapacity() const {
+  return aborts_.size() - deferred_abort_count_ < kMaxUrgentResetCount;
+}
+
+bool FrameScheduler::TakeBulkAbortTurn() {
+  is_bulk_abort_turn_ = !is_bulk_abort_turn_;
+  return is_bulk_abort_turn_ || GetBulkStreamCount() == 0;
+}
+
+std::optional<StreamAbortFrame> FrameScheduler::GetNextAbort(Priority priority) const {
+  const std::set<uint64_t>& unsent =
+      priority == Priority::kBulk ? unsent_deferred_aborts_ : unsent_aborts_;
+  if (unsent.empty()) {
     return std::nullopt;
   }
-  const auto& [stream_id, abort] = *aborts_.find(*unsent_aborts_.begin());
+  const auto& [stream_id, abort] = *aborts_.find(*unsent.begin());
   return StreamAbortFrame{stream_id, abort.is_refusal, abort.code, abort.reason};
 }
 
 void FrameScheduler::HandleAbortSent(uint64_t stream_id) {
   unsent_aborts_.erase(stream_id);
+  unsent_deferred_aborts_.erase(stream_id);
   NotifyReadyPriorities();
 }
 
 void FrameScheduler::HandleAbortAcked(uint64_t stream_id) {
-  aborts_.erase(stream_id);
+  if (const auto entry = aborts_.extract(stream_id); entry && entry.mapped().is_deferred) {
+    --deferred_abort_count_;
+  }
   HandleAbortSent(stream_id);
+  // The resets thus make progress even on a route that starves bulk.
+  if (!unsent_deferred_aborts_.empty() && HasUrgentResetCapacity()) {
+    auto promoted = unsent_deferred_aborts_.extract(std::prev(unsent_deferred_aborts_.end()));
+    aborts_.at(promoted.value()).is_deferred = false;
+    --deferred_abort_count_;
+    HandleAbortLost(promoted.value());
+  }
 }
 
 void FrameScheduler::HandleAbortLost(uint64_t stream_id) {
-  if (aborts_.contains(stream_id)) {
-    unsent_aborts_.insert(stream_id);
+  if (const auto entry = aborts_.find(stream_id); entry != aborts_.end()) {
+    (entry->second.is_deferred ? unsent_deferred_aborts_ : unsent_aborts_).insert(stream_id);
     NotifyReadyPriorities();
   }
 }

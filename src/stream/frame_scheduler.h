@@ -39,8 +39,12 @@ class FrameScheduler {
   Stream* GetNextDataStream(Priority priority);
   Stream* GetNextStateStream() { return state_queue_.empty() ? nullptr : &state_queue_.front(); }
 
+  // Refusals take urgent priority, and so do a limited number of unacknowledged resets. The other
+  // resets take every second bulk packet until there is room among those.
   void QueueAbort(uint64_t stream_id, bool is_refusal, const Error& error);
-  std::optional<StreamAbortFrame> GetNextAbort() const;
+  std::optional<StreamAbortFrame> GetNextAbort(Priority priority) const;
+  // Call once for each bulk packet. Returns true if resets go first in it.
+  bool TakeBulkAbortTurn();
   void HandleAbortSent(uint64_t stream_id);
   void HandleAbortAcked(uint64_t stream_id);
   void HandleAbortLost(uint64_t stream_id);
@@ -60,6 +64,7 @@ class FrameScheduler {
     bool is_refusal = false;
     ErrorCode code = ErrorCode::kReset;
     std::string reason;
+    bool is_deferred = false;
   };
   struct PriorityOrder {
     bool operator()(const Stream& left, const Stream& right) const {
@@ -76,6 +81,7 @@ class FrameScheduler {
   uint64_t GetSortKey(const Stream& stream, Priority priority) const;
   void LeavePriority(Stream& stream);
   void NotifyReadyPriorities();
+  bool HasUrgentResetCapacity() const;
 
   std::function<void(Priority)> handle_priority_ready_;
   // Lowest priority value first; first in, first out among equal values.
@@ -88,6 +94,9 @@ class FrameScheduler {
   Instant starvation_check_time_ = kDistantPast;
   std::map<uint64_t, Abort> aborts_;
   std::set<uint64_t> unsent_aborts_;
+  std::set<uint64_t> unsent_deferred_aborts_;
+  size_t deferred_abort_count_ = 0;
+  bool is_bulk_abort_turn_ = false;
 };
 
 }  // namespace vantage

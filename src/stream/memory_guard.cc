@@ -163,7 +163,7 @@ Stream* MemoryGuard::FindNodeVictim(Instant now) {
 
 void MemoryGuard::AddWaiter(Stream& stream) {
   stream.is_waiting_for_memory = true;
-  waiters_[stream.peer.id].insert(stream.handle);
+  waiters_[stream.peer.id].push_back(stream.handle);
 }
 
 void MemoryGuard::RemoveWaiter(Stream& stream) {
@@ -172,7 +172,7 @@ void MemoryGuard::RemoveWaiter(Stream& stream) {
   }
   stream.is_waiting_for_memory = false;
   const auto entry = waiters_.find(stream.peer.id);
-  entry->second.erase(stream.handle);
+  entry->second.get<1>().erase(stream.handle);
   if (entry->second.empty()) {
     waiters_.erase(entry);
   }

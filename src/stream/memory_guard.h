@@ -1,10 +1,14 @@
 #pragma once
 
 #include <array>
+#include <boost/multi_index/identity.hpp>
+#include <boost/multi_index/ordered_index.hpp>
+#include <boost/multi_index/sequenced_index.hpp>
+#include <boost/multi_index_container.hpp>
 #include <boost/unordered/unordered_map.hpp>
 #include <cstddef>
+#include <map>
 #include <optional>
-#include <set>
 
 #include "base/error.h"
 #include "base/node_id.h"
@@ -39,7 +43,8 @@ class MemoryGuard {
     Error error;
   };
 
-  explicit MemoryGuard(const StreamLimits& limits) : pool_{.limits = limits} {}
+  MemoryGuard(const Runtime& runtime, const StreamLimits& limits)
+      : pool_{.runtime = runtime, .limits = limits} {}
 
   // Each stream holds one reference to its peer.
   PeerMemory& AcquirePeer(NodeId id);
@@ -56,7 +61,7 @@ class MemoryGuard {
   // Remembers a writer that an exhausted account blocks.
   void AddWaiter(Stream& stream);
   void RemoveWaiter(Stream& stream);
-  // Returns a waiter whose account is no longer exhausted.
+  // Returns the longest waiting writer of an account that is no longer exhausted.
   std::optional<StreamHandle> FindReadyWaiter() const;
 
   const StreamLimits& GetLimits() const { return pool_.limits; }
@@ -64,12 +69,18 @@ class MemoryGuard {
   size_t GetUsedBytes() const { return pool_.used_bytes; }
 
  private:
+  using WaiterQueue = boost::multi_index_container<
+      StreamHandle,
+      boost::multi_index::indexed_by<
+          boost::multi_index::sequenced<>,
+          boost::multi_index::ordered_unique<boost::multi_index::identity<StreamHandle>>>>;
+
   Stream* FindNodeVictim(Instant now);
   Stream* FindPeerVictim(NodeId id, Instant now);
 
   BufferPool pool_;
   boost::unordered_map<NodeId, PeerMemory> peers_;
-  std::map<NodeId, std::set<StreamHandle>> waiters_;
+  std::map<NodeId, WaiterQueue> waiters_;
   // Limits how often all peers are searched in vain for a stalled stream.
   Instant next_search_time_ = kDistantPast;
 };

@@ -13,7 +13,9 @@ class ReceiveBufferTest : public testing::TestWithParam<uint64_t> {
     return buffer_.Insert(offset, GetTestData(offset, size), has_fin, Instant(), 100ms);
   }
 
-  BufferPool pool_;
+  SeededRandom runtime_random_{1};
+  Runtime runtime_{runtime_random_, Instant(), WallTime()};
+  BufferPool pool_{.runtime = runtime_};
   BufferAccount account_{pool_};
   ReceiveBuffer buffer_{account_};
 };

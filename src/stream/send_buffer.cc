@@ -46,7 +46,7 @@ bool SendBuffer::ShouldWakeWriter(Priority priority, Instant now) const {
 
 void SendBuffer::StartReadAhead(bool may_use_reserve) {
   if (read_ahead_ == ReadAhead::kOff && GetUnsentBytes() > 0 &&
-      chunks_.GetAccount().TryAcquireReadAhead(may_use_reserve)) {
+      chunks_.GetAccount().TryAcquireReadAhead(*this, may_use_reserve)) {
     read_ahead_ = ReadAhead::kOn;
   }
 }
@@ -65,7 +65,7 @@ void SendBuffer::ReleaseReadAhead() {
     chunks_.GetAccount().StopFilling();
   }
   if (std::exchange(read_ahead_, ReadAhead::kOff) != ReadAhead::kOff) {
-    chunks_.GetAccount().ReleaseReadAhead();
+    chunks_.GetAccount().ReleaseReadAhead(*this);
   }
 }
 
@@ -117,6 +117,8 @@ void SendBuffer::Transmit(Range range, MutableByteView output, Instant now) {
   }
   if (sent_ >= written_) {
     ReleaseReadAhead();
+  } else if (read_ahead_ != ReadAhead::kOff) {
+    chunks_.GetAccount().RecordReadAheadProgress(*this);
   }
 }
 

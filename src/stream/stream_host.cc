@@ -49,13 +49,21 @@ Result<Stream*> FindWritableStream(const StreamTable& table, StreamHandle handle
 
 // Returns how many of `requested_size` bytes the stream takes.
 size_t BeginWrite(StreamTable& table, Stream& stream, Duration rtt, size_t requested_size) {
-  if (stream.peer.account.IsExhausted()) {
-    table.GetMemory().AddWaiter(stream);
-    return 0;
-  }
   const Instant now = table.GetRuntime().GetNow();
+  const BufferAccount& account = stream.peer.account;
   if (stream.send.GetUnsentBytes() == 0) {
     stream.classifier.HandleIdle(now, rtt);
+  }
+  if (account.IsExhausted()) {
+    // An interactive stream may still have one chunk of data, so that bulk cannot silence it.
+    const uint64_t buffered_size = stream.send.GetWrittenOffset() - stream.send.GetAckedOffset();
+    const bool may_use_margin =
+        !IsPaced(stream.classifier.GetPriority()) && !account.IsMarginExhausted();
+    const size_t max_size = may_use_margin ? kChunkSize - std::min(kChunkSize, buffered_size) : 0;
+    if (max_size < requested_size) {
+      table.GetMemory().AddWaiter(stream);
+      requested_size = max_size;
+    }
   }
   return std::min(requested_size,
                   stream.send.GetWritableBytes(stream.classifier.GetPriority(), now));

@@ -48,12 +48,30 @@ StreamEnd GetStreamEnd(const Stream& stream) {
                                                                    : StreamEnd::kClean;
 }
 
+// Returns false if there is no room for all of them.
+bool WriteAbortFrames(FrameScheduler& scheduler, Priority priority, ByteWriter& writer,
+                      SentFrames& record) {
+  while (const std::optional<StreamAbortFrame> frame = scheduler.GetNextAbort(priority)) {
+    if (GetFrameOverhead(*frame) > writer.GetRemainingSize()) {
+      return false;
+    }
+    WriteFrame(*frame, writer);
+    record.push_back({.stream_id = frame->stream_id, .kind = SentFrame::Kind::kAbort});
+    scheduler.HandleAbortSent(frame->stream_id);
+  }
+  return true;
+}
+
 }  // namespace
 
 bool StreamMultiplexer::WriteFrames(Priority priority, ByteWriter& writer, SentFrames& record) {
   const size_t initial_size = writer.GetSize();
   if (priority == Priority::kUrgent &&
-      !(WriteAborts(writer, record) && WriteStates(writer, record))) {
+      !(WriteAbortFrames(scheduler_, priority, writer, record) && WriteStates(writer, record))) {
+    return false;
+  }
+  if (priority == Priority::kBulk && scheduler_.TakeBulkAbortTurn() &&
+      !WriteAbortFrames(scheduler_, priority, writer, record)) {
     return false;
   }
   if (priority == Priority::kLargeMessage) {
@@ -83,18 +101,6 @@ bool StreamMultiplexer::WriteFrames(Priority priority, ByteWriter& writer, SentF
     }
   }
   return ends_message;
-}
-
-bool StreamMultiplexer::WriteAborts(ByteWriter& writer, SentFrames& record) {
-  while (const std::optional<StreamAbortFrame> frame = scheduler_.GetNextAbort()) {
-    if (GetFrameOverhead(*frame) > writer.GetRemainingSize()) {
-      return false;
-    }
-    WriteFrame(*frame, writer);
-    record.push_back({.stream_id = frame->stream_id, .kind = SentFrame::Kind::kAbort});
-    scheduler_.HandleAbortSent(frame->stream_id);
-  }
-  return true;
 }
 
 bool StreamMultiplexer::WriteStates(ByteWriter& writer, SentFrames& record) {

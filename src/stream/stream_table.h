@@ -34,7 +34,8 @@ class StreamTable {
   // What the peer is told when a stream fails.
   enum class Notification : uint8_t { kNone, kAbort };
 
-  StreamTable(Runtime& runtime, const StreamLimits& limits) : runtime_(runtime), memory_(limits) {}
+  StreamTable(Runtime& runtime, const StreamLimits& limits)
+      : runtime_(runtime), memory_(runtime, limits) {}
 
   Result<> AddListener(std::string_view service, StreamListener& listener);
   void RemoveListener(std::string_view service);

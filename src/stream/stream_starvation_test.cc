@@ -1,0 +1,73 @@
+// One kind of traffic must not take all of a session's or a node's resources.
+
+#include <gtest/gtest.h>
+
+#include "stream/test_stream_pair.h"
+
+namespace vantage {
+namespace {
+
+constexpr uint64_t kDownloadSize = uint64_t{1} << 40;
+
+TEST(StreamStarvationTest, InteractiveWriterPassesBulkWritersThatWaitForMemory) {
+  TestStreamPair pair({.rate = Bandwidth::FromMbps(20),
+                       .client_limits = {.max_peer_buffer_bytes = size_t{2} << 20}});
+  for (int index = 0; index < 500; ++index) {
+    pair.Open("test", StreamClass::kBulk);
+  }
+  TestApplication& interactive = pair.Open();
+  pair.RunFor(1s);
+  for (size_t index = 0; index < 500; ++index) {
+    pair.client.applications[index]->Send(kDownloadSize);
+  }
+  pair.RunFor(2s);
+  for (uint64_t size = 1; size <= 10; ++size) {
+    interactive.Send(1);
+    ASSERT_TRUE(pair.RunUntil([&] { return pair.GetAccepted(500).read == size; }, 75ms));
+  }
+  EXPECT_TRUE(pair.RunUntil([&] { return pair.GetAccepted(499).read > 0; }, 30s));
+}
+
+TEST(StreamStarvationTest, ManyResetsDelayNoOtherStream) {
+  TestStreamPair pair({.rate = Bandwidth::FromMbps(5), .loss = 0.01});
+  TestApplication& survivor = pair.Open();
+  TestApplication& upload = pair.Open("test", StreamClass::kBulk);
+  pair.RunFor(1s);
+  for (int index = 0; index < 40'000; ++index) {
+    pair.Open();
+  }
+  pair.RunFor(5s);
+  for (size_t index = 2; index < pair.client.applications.size(); ++index) {
+    pair.client.host.Reset(pair.client.applications[index]->handle);
+  }
+  survivor.Send(1000);
+  upload.Send(100'000);
+
+  EXPECT_TRUE(pair.RunUntil([&] { return pair.GetAccepted(0).read == 1000; }, 200ms));
+  EXPECT_TRUE(pair.RunUntil([&] { return pair.GetAccepted(1).read == 100'000; }, 1s));
+  EXPECT_TRUE(pair.RunUntil([&] { return pair.server.multiplexer->GetStreamCount() == 2; }, 5s));
+}
+
+TEST(StreamStarvationTest, PausedDownloadsDoNotMakeLargeRepliesBulk) {
+  constexpr uint64_t kPausedCount = 70;
+  TestStreamPair pair;
+  std::map<NodeId, std::unique_ptr<StreamMultiplexer>> multiplexers;
+  StreamHost host(pair.runtime, {}, [&](NodeId peer) { return multiplexers.at(peer).get(); });
+  const auto is_message_bulk = [&](NodeId peer, uint64_t size) {
+    multiplexers[peer] = std::make_unique<StreamMultiplexer>(
+        host, pair.client, StreamMultiplexer::Role::kOpener, peer, nullptr);
+    TestApplication application(host);
+    application.handle = host.Open(peer, "test", {}).value();
+    application.Send(size);
+    return host.GetInfo(application.handle).value().is_bulk;
+  };
+  for (uint64_t index = 0; index < kPausedCount; ++index) {
+    EXPECT_TRUE(is_message_bulk(NodeId{index}, kDownloadSize));
+  }
+  pair.RunFor(5s);
+  EXPECT_FALSE(is_message_bulk(NodeId{kPausedCount}, 250'000));
+  multiplexers.clear();
+}
+
+}  // namespace
+}  // namespace vantage
