@@ -6,6 +6,7 @@ namespace {
 constexpr std::string_view kAttestationLabel = "vantage attestation";
 // Keeps a forwarded attestation within one datagram.
 constexpr size_t kMaxStatusSize = 512;
+constexpr Duration kRenewalInterval = OfficeLease::kDuration / 5;
 
 Bytes EncodeSignedFields(const AttestationRequest& request, ByteView status) {
   Bytes encoded;
@@ -20,8 +21,32 @@ Bytes EncodeSignedFields(const AttestationRequest& request, ByteView status) {
 
 void AttestationExchange::RequestAttestation(NodeId neighbor) {
   if (request_budget_.TryConsume(context_.GetNow())) {
-    context_.Send(neighbor, AttestationRequest{context_.self, own_record_.Get()->incarnation});
+    context_.Send(neighbor, CreateRequest());
   }
+}
+
+AttestationRequest AttestationExchange::CreateRequest() const {
+  return {context_.self, own_record_.Get()->incarnation + renewal_count_};
+}
+
+void AttestationExchange::ScheduleLeaseRenewal() {
+  if (!context_.is_office && catch_up_.IsReady() && replica_.ListLinkedOffices().empty()) {
+    renewal_timer_.ArmNoLaterThan(std::max(context_.GetNow(), nonce_time_ + kRenewalInterval));
+  }
+}
+
+void AttestationExchange::RenewLease() {
+  if (!replica_.ListLinkedOffices().empty()) {
+    return;
+  }
+  ++renewal_count_;
+  nonce_time_ = context_.GetNow();
+  std::vector<NodeId> neighbors = context_.neighbors.ListNeighbors();
+  context_.KeepRandom(neighbors, kMaxRendezvousOfficeCount);
+  for (const NodeId neighbor : neighbors) {
+    RequestAttestation(neighbor);
+  }
+  ScheduleLeaseRenewal();
 }
 
 void AttestationExchange::Handle(NodeId peer, const AttestationRequest& request) {
@@ -61,13 +86,17 @@ void AttestationExchange::Handle(NodeId peer, const Attestation& attestation) {
   }
   const std::optional<ControlMessage> message = DecodeControlMessage(attestation.status);
   const auto* status = message ? std::get_if<StatusMessage>(&*message) : nullptr;
-  const AttestationRequest request{context_.self, own_record_.Get()->incarnation};
-  if (!catch_up_.IsReady() && status != nullptr && attestation.office != context_.self &&
+  const AttestationRequest request = CreateRequest();
+  if ((!catch_up_.IsReady() || !context_.is_office) && status != nullptr &&
+      attestation.office != context_.self &&
       status->revocation_digest == context_.members.GetRevocations().GetDigest() &&
       budget_.TryConsume(context_.GetNow()) &&
       office->GetCertificate().key.VerifySignature(
           kAttestationLabel, EncodeSignedFields(request, attestation.status),
           ByteReader(attestation.signature).ReadArray<kSignatureSize>())) {
+    if (status->health.is_ready) {
+      catch_up_.GetLease().Renew(nonce_time_);
+    }
     catch_up_.HandleRevocationComparison(attestation.office, status->health);
   }
 }

@@ -6,10 +6,11 @@
 
 namespace vantage {
 
-// Lets a node that is not ready compare its revocations with an office to which it has no path. A
-// neighbour forwards its request to an office, and the office's signed answer back. The signature
-// covers the requester's incarnation, so the neighbour can neither forge nor replay it. The
-// revocations themselves arrive through the neighbour's own replica.
+// Lets a node that is not ready, or a home that must renew its lease, compare its revocations with
+// an office to which it has no path. A neighbour forwards its request to an office, and the
+// office's signed answer back. The signature covers a nonce of the requester, so the neighbour can
+// neither forge nor replay it. The revocations themselves arrive through the neighbour's own
+// replica.
 class AttestationExchange {
  public:
   AttestationExchange(const ControlContext& context, const SetupKeyRing& setup_keys,
@@ -21,11 +22,16 @@ class AttestationExchange {
         catch_up_(catch_up) {}
 
   void RequestAttestation(NodeId neighbor);
+  // Keeps requesting attestations while this node is a home without a link to an office.
+  void ScheduleLeaseRenewal();
 
   void Handle(NodeId peer, const AttestationRequest& request);
   void Handle(NodeId peer, const Attestation& attestation);
 
  private:
+  AttestationRequest CreateRequest() const;
+  void RenewLease();
+
   const ControlContext& context_;
   const SetupKeyRing& setup_keys_;
   const OwnRecord& own_record_;
@@ -35,6 +41,11 @@ class AttestationExchange {
   ActionBudget request_budget_{100ms, 8};
   // Bounds the signature operations and the forwarded requests.
   ActionBudget budget_{10ms, 32};
+  // The nonce is the incarnation plus this count. No attestation for it is older than
+  // `nonce_time_`.
+  uint64_t renewal_count_ = 0;
+  Instant nonce_time_ = context_.GetNow();
+  Timer renewal_timer_{context_.runtime, [this] { RenewLease(); }};
 };
 
 }  // namespace vantage

@@ -65,9 +65,17 @@ void CatchUpMonitor::SetSeeds(uint64_t digest, bool may_name_office) {
 }
 
 Result<> CatchUpMonitor::CheckRequester(NodeId requester) const {
-  if (is_ready_ || requester == context_.self ||
-      (is_collection_complete_ &&
-       ready_homes_.size() - ready_homes_.count(requester) >= kRequiredHomeCount)) {
+  if (requester == context_.self) {
+    return {};
+  }
+  if (!context_.IsOffice(requester) && !lease_.IsValid()) {
+    return MakeError(ErrorCode::kUnreachable,
+                     "{} has not heard from an office for {} s, and may lack a revocation; start "
+                     "an office, or run \"vantage force-ready\" there",
+                     context_.GetName(context_.self), ToSeconds(OfficeLease::kDuration));
+  }
+  if (is_ready_ || (is_collection_complete_ &&
+                    ready_homes_.size() - ready_homes_.count(requester) >= kRequiredHomeCount)) {
     return {};
   }
   return MakeError(ErrorCode::kUnreachable,
@@ -123,6 +131,7 @@ void CatchUpMonitor::HandleLedgerComparison(NodeId peer, const ReplicaHealth& pe
 }
 
 void CatchUpMonitor::ForceReady() {
+  lease_.Override();
   reported_office_count_ = 0;
   UpdateState(true);
 }

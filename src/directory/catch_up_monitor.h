@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "directory/office_lease.h"
 #include "directory/office_state.h"
 #include "directory/replica.h"
 
@@ -56,6 +57,7 @@ class CatchUpMonitor {
   }
   // The peer that HasUnknownOffice() relies on. Its next comparison replaces its count.
   NodeId GetOfficeCountSource() const { return office_count_source_; }
+  OfficeLease& GetLease() { return lease_; }
   ReplicaHealth GetHealth() const;
 
   // Notes that this node has every revocation of `peer`.
@@ -97,6 +99,7 @@ class CatchUpMonitor {
   const ControlContext& context_;
   Replica& replica_;
   StateStore& state_store_;
+  OfficeLease lease_{context_, replica_};
   std::function<void()> ready_callback_;
   std::function<void()> startup_callback_;
   OfficeState office_state_;

@@ -163,6 +163,7 @@ Result<LedgerResponse> Directory::Respond(const LedgerRequest& request) {
 
 void Directory::SetRendezvousOffices(std::vector<NodeId> offices) {
   rendezvous_offices_ = offices;
+  attestations_.ScheduleLeaseRenewal();
   own_record_.SetRendezvousOffices(std::move(offices));
 }
 
@@ -268,6 +269,7 @@ void Directory::SendStatus(NodeId peer, bool requests_reply) {
 
 void Directory::PollStatus() {
   SynchronizeLedgerWithoutLink();
+  attestations_.ScheduleLeaseRenewal();
   std::vector<NodeId> peers =
       context_.is_office ? replica_.ListLinkedOffices() : rendezvous_offices_;
   std::erase_if(peers, [this](NodeId peer) { return !context_.FindLink(peer); });
@@ -300,6 +302,9 @@ void Directory::CompareStatus(NodeId peer, const StatusMessage& status) {
   const bool has_same_revocations =
       status.revocation_digest == context_.members.GetRevocations().GetDigest();
   if (has_same_revocations) {
+    if (context_.IsOffice(peer) && status.health.is_ready) {
+      catch_up_.GetLease().Renew(context_.GetNow());
+    }
     catch_up_.HandleRevocationComparison(peer, status.health);
   }
   DirectoryScope scope = DirectoryScope::kRevocations;

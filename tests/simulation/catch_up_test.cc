@@ -154,6 +154,13 @@ TEST(CatchUpTest, TwoOldDisksOfThreeDoNotMakeEachOtherReady) {
   EXPECT_EQ(CountNodes(mesh.simulator, IsReady), 0);
 }
 
+TEST(CatchUpTest, RestartedOfficeThatMayBeRevokedDoesNotVouchForALostDisk) {
+  CatchUpMesh mesh(1, 2);
+  mesh.GetDisk("office-0").clear();
+  mesh.RestartAll();
+  EXPECT_FALSE(mesh.WaitUntilReady("office-0", 1min));
+}
+
 TEST(CatchUpTest, HomeThatIsNotReadyOpensNoStreamToAnotherHome) {
   CatchUpMesh mesh(2, 1);
   const MemberRecordPtr record =
@@ -167,6 +174,25 @@ TEST(CatchUpTest, HomeThatIsNotReadyOpensNoStreamToAnotherHome) {
   mesh.simulator.RunFor(3s);
   // The other home would have answered with kUnknownService.
   EXPECT_EQ(node.GetStreams().GetError(stream).value().code, ErrorCode::kUnreachable);
+}
+
+TEST(CatchUpTest, HomeAcceptsOtherHomesOnlyWhileItHearsFromAnOffice) {
+  CatchUpMesh mesh(3, 1);
+  const NodeIndex office = GetIndex(mesh.simulator, "office-0");
+  const NodeIndex home = GetIndex(mesh.simulator, "home-0");
+  mesh.simulator.SetPacketFilter([&](const NetworkPacket& packet) {
+    return packet.source != office || packet.destination != home;
+  });
+  for (int second = 0; second < 60; ++second) {
+    mesh.simulator.RunFor(1s);
+    EXPECT_TRUE(mesh.AcceptsStreams("home-0", "home-1")) << second;
+  }
+  mesh.simulator.SetPacketFilter(
+      [&](const NetworkPacket& packet) { return packet.source != office; });
+  mesh.simulator.RunFor(10s);
+  EXPECT_FALSE(mesh.AcceptsStreams("home-0", "home-1"));
+  WakeRouter(mesh.simulator, "home-0").GetDirectory().GetCatchUpMonitor().ForceReady();
+  EXPECT_TRUE(mesh.AcceptsStreams("home-0", "home-1"));
 }
 
 // The next two are known issues, which journal/bug_stale_nodes_admit_revoked_members.md explains.
