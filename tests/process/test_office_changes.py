@@ -52,6 +52,16 @@ def test_office_without_a_record_is_still_awaited(cluster, office, paris):
     assert "london" in paris.run("ca", "cancel", invitation["id"], expected_code=1).stderr
 
 
+def test_office_is_ready_once_it_has_revoked_the_only_other(cluster, office, paris):
+    cluster.start()
+    for node in (paris, office):
+        node.stop()
+    office.start(waits_until_ready=False)
+    assert not is_ready_after_startup(office)
+    revoke(office, "paris", "--revoke-homes")
+    assert office.get_status()["ready"]
+
+
 def test_node_does_not_revoke_itself(cluster, office, paris):
     cluster.start()
     assert "another member" in revoke(paris, "paris", "--revoke-homes", expected_code=2).stderr
@@ -124,10 +134,10 @@ def test_home_renews_through_a_relay(cluster, office):
     montreal = cluster.add_node("montreal", "office")
     home = cluster.add_node("home-17", "home", ["--lifetime", "10d", "--renewable"],
                             seeds=[montreal.address])
-    ports = f"{{ {office.address[1]}, {home.address[1]} }}"
+    rule = f"udp dport {office.address[1]} udp sport != {montreal.address[1]} drop"
     with create_host() as host:
         host.run_nft("table ip filter { chain input { type filter hook input priority 0; "
-                     f"udp sport {ports} udp dport {ports} drop; }}; }}")
+                     f"{rule}; }}; }}")
         for node in cluster.nodes:
             node.start(host.wrapper)
         home.wait_for_log("certificate renewed")
@@ -169,3 +179,13 @@ def test_office_from_a_restored_ca_waits_for_its_seeds(cluster, office):
     second = cluster.add_node("paris", "office")
     second.start(waits_until_ready=False)
     check_promise(not is_ready_after_startup(second), "the office is ready without its seed")
+
+
+@mark_known_bug("only another office reveals a clone", is_deterministic=False)
+def test_cloned_only_office_is_reported(cluster, office, home):
+    cluster.start()
+    clone = cluster.add_node("clone")
+    shutil.copy(office.state_directory / "identity.key", clone.state_directory)
+    clone.start(waits_until_ready=False)
+    time.sleep(15)
+    check_promise("a clone" in office.get_status()["health"], "the office reports no clone")

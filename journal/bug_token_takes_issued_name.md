@@ -1,0 +1,12 @@
+# Open: a token takes a name from `ca issue` whose machine has not run
+
+**Found by** the independent, model-run test of membership. The manual already listed it.
+
+**Cause.** The root key signs offline, so the offices see the same state whether or not it has issued the
+name.
+
+**Fix.** None is possible while `ca issue` needs no office: two authorities that do not communicate
+cannot keep one name unique. It would take a publication step that `ca issue` waits for, or separate name
+spaces. Tokens with `--name` avoid it.
+
+**Test.** `test_token_does_not_take_an_issued_name`, expected to fail.
