@@ -15,14 +15,6 @@ uint64_t GetSentBytes(FaultHarness& harness, NodeIndex node) {
   return harness.GetSimulator().GetNetwork().GetCounters(node).uplink.byte_count;
 }
 
-// Of the client's session to the server.
-Route GetInteractiveRoute(const Simulator& simulator) {
-  const std::vector<SessionMetrics> sessions = simulator.FindNode(kClient)->ListSessions();
-  const auto session = std::ranges::find(sessions, simulator.GetId(kServer), &SessionMetrics::peer);
-  return std::ranges::find(session->circuits, session->roles.interactive, &CircuitMetrics::number)
-      ->route;
-}
-
 std::string FormatFaultName(const testing::TestParamInfo<Fault>& info) {
   return std::string(GetFaultName(info.param));
 }
@@ -118,7 +110,7 @@ TEST(FailoverTest, OverloadOfOwnDownlinkDoesNotMoveTheSession) {
     harness.OpenStream(kClient, kServer, kLookup);
     simulator.RunFor(random.DrawInterval(is_overloaded ? 4ms : 60ms, 1));
     if (simulator.GetNow() > 3s) {
-      ASSERT_EQ(GetInteractiveRoute(simulator), Route{simulator.GetId(kRelays[0])});
+      ASSERT_EQ(harness.FindInteractiveRoute(kClient, kServer), Route{simulator.GetId(kRelays[0])});
     }
   }
   ExpectNoViolation(harness);
@@ -142,9 +134,9 @@ TEST(FailoverTest, SessionLeavesAHomeRelayAsSoonAsTheDirectPathRecovers) {
     simulator.RunFor(3s);
     harness.CutPath(kClient, kServer, 1s);
     simulator.RunFor(1s);
-    EXPECT_EQ(GetInteractiveRoute(simulator).size(), 1);
+    EXPECT_EQ(harness.FindInteractiveRoute(kClient, kServer).value().size(), 1);
     simulator.RunFor(1200ms);
-    EXPECT_EQ(GetInteractiveRoute(simulator), Route());
+    EXPECT_EQ(harness.FindInteractiveRoute(kClient, kServer), Route());
   }
   ExpectNoViolation(harness);
 }

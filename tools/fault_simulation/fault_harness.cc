@@ -34,10 +34,11 @@ uint32_t GetMtu(Fault fault) {
 }  // namespace
 
 std::string_view GetFaultName(Fault fault) {
-  static constexpr std::array<std::string_view, 12> kNames = {
+  static constexpr std::array<std::string_view, 13> kNames = {
       "crash",          "crash_old_disk",     "pause",      "cut",
       "cut_inbound",    "cut_outbound",       "drop_large", "shrink_mtu",
-      "change_address", "drop_large_inbound", "min_mtu",    "shutdown"};
+      "change_address", "drop_large_inbound", "min_mtu",    "shutdown",
+      "disable_relay"};
   return kNames[static_cast<size_t>(fault)];
 }
 
@@ -55,6 +56,8 @@ SimulatorOptions FaultHarness::MakeSimulatorOptions(const Options& options) {
   simulator_options.configure = [this, configure = options.configure](NodeIndex node,
                                                                       NodeConfig& config) {
     config.service_names = {std::string(ScriptedApplication::kService)};
+    config.relay_enabled = !disabled_relays_.contains(node);
+    config.service_stall_timeouts[std::string(IdleStreams::kService)] = IdleStreams::kStallTimeout;
     if (configure) {
       configure(node, config);
     }
@@ -161,6 +164,9 @@ void FaultHarness::InjectFault(NodeIndex node, Fault fault, Duration duration) {
     case Fault::kShutdown:
       ShutDown(node, duration);
       return;
+    case Fault::kDisableRelay:
+      DisableRelay(node, duration);
+      return;
     case Fault::kChangeAddress:
       RecordFault(node, checker::EventType::kCut, 0s);
       simulator_.ChangeAddress(node);
@@ -181,6 +187,15 @@ void FaultHarness::ShutDown(NodeIndex node, Duration duration) {
                       [this, node, duration] { InjectFault(node, Fault::kCrash, duration); });
 }
 
+void FaultHarness::DisableRelay(NodeIndex node, Duration duration) {
+  disabled_relays_.insert(node);
+  simulator_.ReloadConfig(node);
+  simulator_.Schedule(simulator_.GetNow() + duration, [this, node] {
+    disabled_relays_.erase(node);
+    simulator_.ReloadConfig(node);
+  });
+}
+
 void FaultHarness::CutPath(NodeIndex first, NodeIndex second, Duration duration) {
   fault_log_ += fmt::format("{:.3f}s cut_path {}-{} for {:.3f}s\n", ToSeconds(simulator_.GetNow()),
                             first, second, ToSeconds(duration));
@@ -194,6 +209,23 @@ void FaultHarness::CutPath(NodeIndex first, NodeIndex second, Duration duration)
 
 void FaultHarness::DeclareOverload(NodeIndex node) {
   RecordFault(node, checker::EventType::kOverload, 1000h);
+}
+
+void FaultHarness::DeclareNoRoute(NodeIndex node, Duration duration) {
+  RecordFault(node, checker::EventType::kCut, duration);
+}
+
+std::optional<Route> FaultHarness::FindInteractiveRoute(NodeIndex source,
+                                                        NodeIndex destination) const {
+  for (const SessionMetrics& session : simulator_.FindNode(source)->ListSessions()) {
+    const auto circuit =
+        std::ranges::find(session.circuits, session.roles.interactive, &CircuitMetrics::number);
+    if (session.is_opener && session.peer == simulator_.GetId(destination) &&
+        circuit != session.circuits.end()) {
+      return circuit->route;
+    }
+  }
+  return std::nullopt;
 }
 
 void FaultHarness::SnapshotDisks() {
@@ -220,6 +252,11 @@ std::optional<NodeIndex> FaultHarness::FindBusyNode() {
 
 checker::Verdict FaultHarness::DrainAndCheck(const checker::Limits& limits) {
   SetWorkloadsEnabled(false);
+  for (NodeIndex node = 0; node < scenario_.nodes.size(); ++node) {
+    if (ScriptedApplication* application = WakeApplication(node)) {
+      application->GetIdleStreams().ResetStreams();
+    }
+  }
   const Duration deadline = simulator_.GetNow() + kMaxDrainTime;
   while (FindBusyNode() && simulator_.GetNow() < deadline) {
     simulator_.RunFor(500ms);

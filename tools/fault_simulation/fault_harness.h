@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -31,6 +32,8 @@ enum class Fault : uint8_t {
   kMinMtu,
   // Drains and stops as on SIGTERM, which takes kShutdownTime, before the outage begins.
   kShutdown,
+  // Reloads the configuration with the relay disabled. The node's own streams are unaffected.
+  kDisableRelay,
 };
 std::string_view GetFaultName(Fault fault);
 
@@ -77,7 +80,11 @@ class FaultHarness {
   void CutPath(NodeIndex first, NodeIndex second, Duration duration);
   // Declares that `node` may refuse streams from now on.
   void DeclareOverload(NodeIndex node);
+  // Declares that faults of other nodes leave `node` no route for `duration` from now.
+  void DeclareNoRoute(NodeIndex node, Duration duration);
   void SnapshotDisks();
+  // Returns std::nullopt if `source` has opened no session to `destination`.
+  std::optional<Route> FindInteractiveRoute(NodeIndex source, NodeIndex destination) const;
 
   // Stops the workloads, runs until every stream has had time to end, and checks the history. A
   // node that still holds a stream or a buffer afterwards violates kTermination.
@@ -93,6 +100,7 @@ class FaultHarness {
   SimulatorOptions MakeSimulatorOptions(const Options& options);
   NodeId GetDestinationId(NodeIndex destination) const;
   void ShutDown(NodeIndex node, Duration duration);
+  void DisableRelay(NodeIndex node, Duration duration);
   void PollClient(Client& client);
   void RecordFault(NodeIndex node, checker::EventType type, Duration duration);
   // Returns a node that holds a stream of an application, if any does.
@@ -104,6 +112,7 @@ class FaultHarness {
   std::list<Client> clients_;
   bool are_workloads_enabled_ = true;
   uint32_t opened_count_ = 0;
+  std::set<NodeIndex> disabled_relays_;
   std::vector<DiskImage> old_disks_;
   // Last, because its applications write to the history until they are destroyed.
   Simulator simulator_;

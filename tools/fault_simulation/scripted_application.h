@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "checker/scripted_stream.h"
+#include "fault_simulation/idle_streams.h"
 #include "simulator/simulator.h"
 #include "stream/stream_host.h"
 
@@ -29,6 +30,7 @@ class ScriptedApplication final : public Application, private StreamListener {
   void AdvanceStreams();
 
   size_t GetOpenBulkCount() const;
+  IdleStreams& GetIdleStreams() { return idle_streams_; }
 
  private:
   class Entry;
@@ -37,6 +39,7 @@ class ScriptedApplication final : public Application, private StreamListener {
   Entry& AddEntry();
 
   StreamHost& host_;
+  IdleStreams idle_streams_{host_};
   Runtime& runtime_;
   checker::Recorder recorder_;
   ConnectShim shim_;

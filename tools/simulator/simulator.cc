@@ -45,6 +45,8 @@ Simulator::Simulator(const Scenario& scenario, SimulatorOptions options)
     if (options_.adjust_identity) {
       options_.adjust_identity(node, identity);
     }
+    address_indexes_.push_back(static_cast<NodeIndex>(ids_.size()));
+    address_owners_.push_back(address_indexes_.back());
     ids_.push_back(GetNodeId(identity.certificate.name));
     if (spec.is_office) {
       offices_.push_back(node);
@@ -74,14 +76,16 @@ Simulator::~Simulator() {
 }
 
 UdpEndpoint Simulator::GetPublicEndpoint(NodeIndex node) const {
-  return {.ip = kPublicNetwork + (uint32_t{address_generations_[node]} << kIndexBits) + node + 1,
+  const NodeIndex index = address_indexes_[node];
+  return {.ip = kPublicNetwork + (uint32_t{address_generations_[index]} << kIndexBits) + index + 1,
           .port = Machine::kPort};
 }
 
 std::optional<NodeIndex> Simulator::FindOwner(uint32_t ip) const {
-  const NodeIndex node = (ip % (1U << kIndexBits)) - 1;
-  return node < machines_.size() && GetPublicEndpoint(node).ip == ip ? std::optional(node)
-                                                                     : std::nullopt;
+  const NodeIndex index = (ip % (1U << kIndexBits)) - 1;
+  return index < machines_.size() && GetPublicEndpoint(address_owners_[index]).ip == ip
+             ? std::optional(address_owners_[index])
+             : std::nullopt;
 }
 
 NodeConfig Simulator::MakeConfig(NodeIndex node) const {
@@ -243,7 +247,8 @@ void Simulator::Restart(NodeIndex node) {
 
 void Simulator::ChangeAddress(NodeIndex node) {
   CheckInvariant(!IsShard(), "an address changes only in a single-threaded run");
-  address_generations_[node] = (address_generations_[node] + 1) % kGenerationCount;
+  uint8_t& generation = address_generations_[address_indexes_[node]];
+  generation = (generation + 1) % kGenerationCount;
   machines_[node]->ClearNatMappings();
   if (scenario_.nodes[node].is_office) {
     for (const auto& machine : machines_) {
@@ -251,6 +256,14 @@ void Simulator::ChangeAddress(NodeIndex node) {
     }
   }
 }
+
+void Simulator::SwapAddresses(NodeIndex first, NodeIndex second) {
+  CheckInvariant(!IsShard(), "an address changes only in a single-threaded run");
+  std::swap(address_owners_[address_indexes_[first]], address_owners_[address_indexes_[second]]);
+  std::swap(address_indexes_[first], address_indexes_[second]);
+}
+
+void Simulator::ReloadConfig(NodeIndex node) { machines_[node]->Reconfigure(); }
 
 void Simulator::StepWallClock(NodeIndex node, std::chrono::seconds step) {
   machines_[node]->GetClock().StepWallClock(step);

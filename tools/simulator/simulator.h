@@ -128,6 +128,10 @@ class Simulator {
   // Moves the machine to a new public IP address without telling the process. Other nodes' seeds
   // follow, as names in DNS would.
   void ChangeAddress(NodeIndex node);
+  // Exchanges the public IP addresses of two homes in the same way.
+  void SwapAddresses(NodeIndex first, NodeIndex second);
+  // Applies the result of SimulatorOptions::configure to the running process.
+  void ReloadConfig(NodeIndex node);
   void StepWallClock(NodeIndex node, std::chrono::seconds step);
   // Applies any action to `event.nodes` now.
   void ApplyEvent(EventSpec event);
@@ -180,6 +184,9 @@ class Simulator {
   std::vector<NodeIndex> offices_;
   std::vector<NodeId> ids_;
   std::vector<uint8_t> address_generations_;
+  // By node, the index whose address it has; and the inverse.
+  std::vector<NodeIndex> address_indexes_;
+  std::vector<NodeIndex> address_owners_;
   std::multimap<Duration, std::function<void()>> callbacks_;
   // The network delivers nothing before this time.
   Duration network_resume_time_ = -kNever;
