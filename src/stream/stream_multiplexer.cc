@@ -59,8 +59,13 @@ Result<Stream*> StreamMultiplexer::OpenStream(std::string_view service) {
 }
 
 Result<Stream*> StreamMultiplexer::CreateStream(std::string_view service) {
-  return table_.CreateStream(peer_, service, role_ == Role::kOpener,
-                             IsInternalService(service) ? Result<>() : delegate_.AdmitStream());
+  return table_
+      .CreateStream(peer_, service, role_ == Role::kOpener,
+                    IsInternalService(service) ? Result<>() : delegate_.AdmitStream())
+      .map([this](Stream* stream) {
+        stream->creation_time = GetNow();
+        return stream;
+      });
 }
 
 StreamMultiplexer::OpenCounts StreamMultiplexer::GetOpenCounts() const {
@@ -232,29 +237,39 @@ Duration StreamMultiplexer::GetStallTimeout(const Stream& stream, Duration defau
   return entry != stall_timeouts_.end() ? entry->second : default_timeout;
 }
 
-Instant StreamMultiplexer::FailStalled(Instant stall_start, Duration default_timeout,
-                                       const std::function<Error(Duration)>& make_error) {
+Instant StreamMultiplexer::FailStalled(
+    Instant stall_start, Duration default_timeout,
+    const std::function<Error(std::optional<Duration>)>& make_error) {
   const Instant now = GetNow();
-  if (const Instant earliest = stall_start + std::min(default_timeout, min_stall_timeout_);
+  if (const Instant earliest =
+          stall_start + std::min({default_timeout, min_stall_timeout_, kOpenTimeout});
       now < earliest) {
     return earliest;
   }
   Instant next_time =
       now < stall_start + default_timeout ? stall_start + default_timeout : kDistantFuture;
-  std::vector<std::pair<Stream*, Duration>> expired;
-  for (const auto& [stream_id, stream] : streams_) {
-    const Duration timeout = GetStallTimeout(*stream, default_timeout);
-    if (now >= stall_start + timeout) {
-      expired.emplace_back(stream, timeout);
+  std::vector<std::pair<Stream*, std::optional<Duration>>> expired;
+  const auto check_stream = [&](Stream& stream) {
+    const bool is_opening = stream.is_anycast && !stream.is_accepted;
+    const Duration timeout = is_opening ? std::min(default_timeout, kOpenTimeout)
+                                        : GetStallTimeout(stream, default_timeout);
+    const Instant deadline = std::max(stall_start, stream.creation_time) + timeout;
+    if (now >= deadline) {
+      expired.emplace_back(&stream, is_opening ? std::nullopt : std::optional(timeout));
     } else {
-      next_time = std::min(next_time, stall_start + timeout);
+      next_time = std::min(next_time, deadline);
+    }
+  };
+  for (const auto& [stream_id, stream] : streams_) {
+    check_stream(*stream);
+  }
+  for (const UnansweredOpen& open : unanswered_) {
+    if (open.stream->id == 0) {
+      check_stream(*open.stream);
     }
   }
   for (const auto& [stream, timeout] : expired) {
-    // The session gives an unanswered stream a timeout of its own, from its opening.
-    if (!stream->unanswered) {
-      FailStream(*stream, make_error(timeout), StreamTable::Notification::kAbort);
-    }
+    FailStream(*stream, make_error(timeout), StreamTable::Notification::kAbort);
   }
   return next_time;
 }

@@ -55,6 +55,8 @@ class StreamMultiplexer {
 
   // With at least this much room, WriteFrames() writes a frame whenever HasData() is true.
   static constexpr size_t kMinPacketRoom = 256;
+  // With no working route, a new stream fails after this long (P2 allows 3 s).
+  static constexpr Duration kOpenTimeout = 2800ms;
 
   // `peer_certificate` is passed to listeners, and may be null for an opener.
   StreamMultiplexer(StreamHost& host, Delegate& delegate, Role role, NodeId peer,
@@ -124,11 +126,12 @@ class StreamMultiplexer {
   void RedispatchUnsent();
   // The same for the unverified streams.
   void FailUnverified(const Error& error, Instant opened_by);
-  // Fails each stream whose own timeout, or else `default_timeout`, has passed since `stall_start`,
-  // with `make_error(timeout)`. Returns when to call again; kDistantFuture if no stream is left and
-  // `default_timeout` has passed.
+  // Fails each stream whose own timeout, or else `default_timeout`, has passed since both
+  // `stall_start` and its creation, with `make_error(timeout)`. An anycast stream that is not
+  // accepted gets `make_error(std::nullopt)` after kOpenTimeout. Returns when to call again;
+  // kDistantFuture if no stream is left and `default_timeout` has passed.
   Instant FailStalled(Instant stall_start, Duration default_timeout,
-                      const std::function<Error(Duration)>& make_error);
+                      const std::function<Error(std::optional<Duration>)>& make_error);
   // Restarts on `target` the unanswered streams that never left or first left at or after
   // `first_sent_since`, and fails the others with `error`, or with kOutcomeUnknown if they have
   // sent data and are unanswered. Both multiplexers are openers.

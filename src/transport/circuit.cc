@@ -17,6 +17,8 @@ constexpr Duration kMinOutageTime = 1s;
 constexpr Duration kProbedQueueDelay = 30ms;
 // What remains of the health margin without the peer's lateness.
 constexpr Duration kBaseHealthMargin = kSharedSessionLimits.health_margin;
+// A draining relay still forwards packets, and repeats its notice for them every 200 ms.
+constexpr Duration kDrainNoticeLifetime = 700ms;
 
 }  // namespace
 
@@ -172,7 +174,11 @@ void Circuit::HandleAck(const AckFrame& ack, Instant receive_time) {
   }
   const Duration queue_delay = DecodeDelay(ack.queue_delay);
   const size_t lost_bytes = DetectLosses(ack.priority);
+  delivery_time_ = std::max(delivery_time_, result->newest_acked_send_time);
   if (recovery_.ConfirmHealth(now, *result, GetMargins())) {
+    if (refusal_expiry_ && delivery_time_ > *refusal_expiry_) {
+      refusal_expiry_.reset();
+    }
     needs_setup_ = false;
     ignores_lateness_ = false;
     NotifyHealthChange();
@@ -205,6 +211,19 @@ void Circuit::HandleFailureReport(Instant report_time) {
   }
 }
 
+void Circuit::SendFailureReport() {
+  std::array<uint8_t, kBaseDatagramSize - Link::kOverhead> buffer{};
+  OutgoingPayload payload{ByteWriter(buffer)};
+  PacketBuilder builder = StartPacket(BuildHeader(Priority::kUrgent), payload);
+  WriteProbeFrame({.plan = owner_.GetPlan(),
+                   .is_failing = true,
+                   .is_routine = true,
+                   .failing_circuits = owner_.ListFailingCircuits(*this)},
+                  builder.frames);
+  FinishPacket(builder, payload);
+  next_hop_->SendPayload(payload.kind, payload.writer.GetWritten());
+}
+
 void Circuit::IgnoreLatenessOnce() {
   if (IsConfirmed() && !IsFailingOutbound()) {
     ignores_lateness_ = true;
@@ -217,7 +236,8 @@ void Circuit::HandleNotice(CircuitNotice::Reason reason) {
     telemetry_.ResetMaxDatagramSize();
   } else if (reason == CircuitNotice::Reason::kRefused ||
              reason == CircuitNotice::Reason::kDraining) {
-    is_refused_ = true;
+    refusal_expiry_ = runtime_.GetNow() +
+                      (reason == CircuitNotice::Reason::kDraining ? kDrainNoticeLifetime : 0ms);
     NotifyHealthChange();
   } else if (reason != CircuitNotice::Reason::kUnknown) {
     return;  // A reason of a later release.
@@ -314,22 +334,23 @@ void Circuit::HandleRecoveryTimer() {
 }
 
 void Circuit::NotifyHealthChange() {
-  const std::pair health(GetState(), IsSuspected());
-  const CircuitState previous_state = notified_health_.first;
-  if (std::exchange(notified_health_, health) == health) {
+  const HealthSnapshot health{GetState(), IsAlive(), IsSuspected()};
+  const HealthSnapshot previous = std::exchange(notified_health_, health);
+  if (health == previous) {
     return;
   }
-  if (health.first != previous_state && health.first >= CircuitState::kFailing) {
+  if ((health.state != previous.state && health.state >= CircuitState::kFailing) ||
+      (previous.is_alive && !health.is_alive)) {
     DeclareAllLost();
   }
-  if (!is_opener_ && previous_state == CircuitState::kFailing) {
+  if (!is_opener_ && previous.state == CircuitState::kFailing) {
     SendProbe();  // Tells the opener that this direction works again.
   }
   owner_.HandleHealthChange(*this);
 }
 
 CircuitState Circuit::GetState() const {
-  if (is_refused_) {
+  if (refusal_expiry_) {
     return CircuitState::kRefused;
   }
   if (!IsAlive()) {

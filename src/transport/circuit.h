@@ -52,7 +52,7 @@ class CircuitOwner {
 
   // Called for every authentic packet, before its stream frames count as received.
   virtual void HandleFrames(Circuit& circuit, Priority priority, const PacketFrames& frames) = 0;
-  // GetState() or IsSuspected() changed.
+  // GetState(), IsAlive() or IsSuspected() changed.
   virtual void HandleHealthChange(Circuit& circuit) = 0;
   // Bulk packets timed out with no later one acknowledged.
   virtual void HandleBulkTimeout(const Circuit& circuit) = 0;
@@ -100,6 +100,8 @@ class Circuit {
   // Sends what CircuitOwner::WriteAdmissionFrame() writes, once and unacknowledged.
   void SendAdmissionFrame();
   void SendLargePing();
+  // Tells the opener in one small, unreliable packet that this direction is failing.
+  void SendFailureReport();
   // Sends one unreliable packet that outlives this object.
   void SendClose();
   // Hands every unacknowledged frame back to the streams.
@@ -148,6 +150,8 @@ class Circuit {
   }
   // The send time of the newest large packet that has been acknowledged.
   Instant GetLargeDeliveryTime() const { return recovery_.GetLargeDeliveryTime(); }
+  // The same for packets of any size.
+  Instant GetDeliveryTime() const { return delivery_time_; }
   Instant GetLastProbeTime() const { return last_probe_time_; }
   uint64_t GetBytesInFlight(Priority priority) const {
     return recovery_.GetSent(priority).GetBytesInFlight();
@@ -185,6 +189,14 @@ class Circuit {
     ByteWriter frames;
     SentFrames record;
     bool is_tracked = false;
+  };
+
+  struct HealthSnapshot {
+    CircuitState state = CircuitState::kConnecting;
+    bool is_alive = true;
+    bool is_suspected = false;
+
+    bool operator==(const HealthSnapshot&) const = default;
   };
 
   // Receiving.
@@ -251,6 +263,7 @@ class Circuit {
   AckScheduler acks_;
   Instant last_receive_time_ = kDistantPast;
   Instant large_receive_time_ = kDistantPast;
+  Instant delivery_time_ = kDistantPast;
   int64_t received_packet_count_ = 0;
   uint64_t bulk_bytes_received_ = 0;
   uint64_t interactive_bytes_received_ = 0;
@@ -274,11 +287,13 @@ class Circuit {
   bool is_added_after_handshake_ = keys_.final_secret.has_value();
   // Until the next acknowledgment or timeout.
   bool ignores_lateness_ = false;
-  bool is_refused_ = false;
+  // Set while a relay refuses the circuit: the acknowledgment of a packet sent after this time ends
+  // the refusal.
+  std::optional<Instant> refusal_expiry_;
   bool is_failing_at_peer_ = false;
   // Every packet of the opener carries the route until one is acknowledged.
   bool needs_setup_;
-  std::pair<CircuitState, bool> notified_health_{CircuitState::kConnecting, false};
+  HealthSnapshot notified_health_;
 
   // A node on the route does not know the circuit. Only the opener can set it up again, and may
   // have dropped it, so the responder does not probe it.

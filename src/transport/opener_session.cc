@@ -12,8 +12,7 @@ namespace {
 constexpr Duration kActiveTime = 2s;
 // Replaces `min_keepalive_interval` after bulk data.
 constexpr Duration kBulkKeepaliveInterval = 500ms;
-// With no working route, a new stream fails after this long (P2 allows 3 s).
-constexpr Duration kOpenTimeout = 2800ms;
+constexpr Duration kOpenTimeout = StreamMultiplexer::kOpenTimeout;
 // A request that is still open this long after its round trip makes the session verify the route.
 constexpr Duration kVerificationMargin = 100ms;
 constexpr Duration kVerificationInterval = 300ms;
@@ -35,7 +34,7 @@ StreamMultiplexer* OpenerSession::PrepareForNewStream() {
   // After a suspend, the timers have not yet seen how long the session has been silent.
   if (now - last_receive_time_ > kIdleTimeout / 2) {
     if (streams_->GetStreamCount() > 0) {
-      EnforceStallTimeouts(last_receive_time_, "no packet from the peer");
+      EnforceStallTimeouts();
     } else {
       Abort({ErrorCode::kTimeout, "the session expired"});
     }
@@ -44,6 +43,11 @@ StreamMultiplexer* OpenerSession::PrepareForNewStream() {
     return nullptr;
   }
   last_activity_time_ = now;
+  // Routing looks for no route while the session has no stream.
+  if (IsStalled() && keys_.final_secret && interactive_ != nullptr &&
+      streams_->GetStreamCount() == 0) {
+    QueuePolicyUpdate(*interactive_);
+  }
   ScheduleMaintenance(now + kBulkKeepaliveInterval);
   verification_timer_.ArmNoLaterThan(now + GetVerificationDelay());
   return streams_.get();
@@ -433,11 +437,6 @@ Instant OpenerSession::VerifyNewStreams() {
 
 Duration OpenerSession::GetVerificationDelay() const {
   return kVerificationMargin + (interactive_ != nullptr ? interactive_->GetRtt() : 0ms);
-}
-
-Error OpenerSession::CreateUnreachableError() const {
-  return {ErrorCode::kUnreachable,
-          fmt::format("no working route to {}{}", peer_certificate_->name, DescribeMtuFailure())};
 }
 
 }  // namespace vantage

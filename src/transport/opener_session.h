@@ -62,7 +62,6 @@ class OpenerSession final : public Session, public RoutedSession {
 
   void RecordWorkingRoutes();
   Duration GetVerificationDelay() const;
-  Error CreateUnreachableError() const;
   void QueuePolicyUpdate(const Circuit& circuit);
   void NotifyPolicy();
 

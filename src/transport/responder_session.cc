@@ -121,12 +121,9 @@ void ResponderSession::ApplyPlan() {
 
 Instant ResponderSession::ProcessTimeouts() {
   const Instant now = runtime_.GetNow();
-  Instant deadline = last_receive_time_ + kIdleTimeout;
-  if (streams_->GetStreamCount() > 0) {
-    // An opener with streams sends keepalives, so its silence means that no route works.
-    deadline = EnforceStallTimeouts(last_receive_time_ + GetLimits().max_keepalive_interval,
-                                    "no packet from the peer");
-  } else if (now >= deadline) {
+  const Instant deadline =
+      streams_->GetStreamCount() == 0 ? last_receive_time_ + kIdleTimeout : kDistantFuture;
+  if (now >= deadline) {
     Close({ErrorCode::kTimeout, "the session expired"});
   }
   return std::min({deadline, now + context_.stall_timeout, PingSilentOpener(), ReportStall()});
@@ -142,6 +139,15 @@ Instant ResponderSession::ReportStall() {
     // The timeouts of an overloaded node are its own doing, and new circuits would add to its load.
     if (HasWaitingData() && !context_.link_context.load.IsLate(now)) {
       context_.policy->HandleResponderStall(GetPeerId());
+    }
+    // If only small packets pass, the opener gets acknowledgments but none of the padded probes.
+    Circuit* newest =
+        circuits_.empty()
+            ? nullptr
+            : std::ranges::max_element(circuits_, {}, &Circuit::GetLastReceiveTime)->get();
+    if (newest != nullptr && newest->IsFailingOutbound() && newest->NeedsLargeProbe() &&
+        now - newest->GetLastReceiveTime() < 2 * kStallReportInterval) {
+      newest->SendFailureReport();
     }
   }
   return next_stall_report_time_;

@@ -19,8 +19,8 @@ enum class CircuitState : uint8_t {
   // Data-sized packets timed out in at least one direction. The transport avoids the circuit and
   // keeps probing it, so it returns to kWorking by itself.
   kFailing,
-  // A relay refused the circuit or is draining. Final; traffic continues only if nothing else
-  // works.
+  // A relay refused the circuit or is draining. Traffic continues only if nothing else works. The
+  // state ends when the relay forwards a later packet without repeating its notice.
   kRefused,
 };
 

@@ -265,6 +265,10 @@ void Session::HandleFrames(Circuit& circuit, Priority priority, const PacketFram
     }
     streams_->SetRtt(rtt);
   }
+  if ((!frames.stream_frames.empty() || !frames.acks.empty()) && !frames.probe &&
+      IsStallUnanswered()) {
+    stall_.HandleQueuedData(now);
+  }
   if (frames.probe && IsStalled()) {
     SelectCircuits();
   }
@@ -334,10 +338,21 @@ Result<> Session::AdmitStream() {
   return admission_.AdmitStream(streams_->GetOpenCounts(), route);
 }
 
-Instant Session::EnforceStallTimeouts(Instant start_time, std::string_view cause) {
-  const auto make_error = [&](Duration timeout) {
+Instant Session::EnforceStallTimeouts() {
+  if (!IsStalled() && streams_->GetStreamCount() == 0) {
+    return kDistantFuture;
+  }
+  // A session with streams exchanges keepalives, so silence shows that no route works, whatever
+  // the circuits report.
+  const Instant start_time =
+      std::min(stall_.GetStartTime(), last_receive_time_ + GetLimits().max_keepalive_interval);
+  const std::string_view cause = IsStalled() ? "no working route" : "no packet from the peer";
+  const auto make_error = [&](std::optional<Duration> timeout) {
+    if (!timeout) {
+      return CreateUnreachableError();
+    }
     return Error{keys_.final_secret ? ErrorCode::kTimeout : ErrorCode::kUnreachable,
-                 fmt::format("{} for stall_timeout_s={}{}", cause, ToSeconds(timeout),
+                 fmt::format("{} for stall_timeout_s={:g}{}", cause, ToSeconds(*timeout),
                              DescribeMtuFailure())};
   };
   const Instant deadline = streams_->FailStalled(start_time, context_.stall_timeout, make_error);
@@ -347,11 +362,16 @@ Instant Session::EnforceStallTimeouts(Instant start_time, std::string_view cause
   return deadline;
 }
 
+Error Session::CreateUnreachableError() const {
+  return {
+      ErrorCode::kUnreachable,
+      fmt::format("no working route to {}{}",
+                  peer_certificate_ ? peer_certificate_->name : "the peer", DescribeMtuFailure())};
+}
+
 void Session::HandleMaintenanceTimer() {
   const Instant now = runtime_.GetNow();
-  const Instant stall_deadline =
-      IsStalled() ? EnforceStallTimeouts(stall_.GetStartTime(), "no working route")
-                  : kDistantFuture;
+  const Instant stall_deadline = EnforceStallTimeouts();
   if (is_closed_) {
     return;
   }

@@ -65,13 +65,14 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   // Returns those of `assigned` that work, and the interactive circuit in place of any others.
   std::vector<Circuit*> SelectBulkCircuits(const std::vector<CircuitNumber>& assigned) const;
   void ScheduleMaintenance(Instant time) { maintenance_timer_.ArmNoLaterThan(time); }
-  // Fails the streams whose stall timeout has passed since `start_time`, and closes the session
-  // after the last one, but not before its own timeout. Returns the next deadline.
-  Instant EnforceStallTimeouts(Instant start_time, std::string_view cause);
+  // Fails each stream that has had no route for its own stall timeout. Closes a session without
+  // streams once the node's timeout has passed. Returns the next deadline.
+  Instant EnforceStallTimeouts();
   const SessionAdmission& GetAdmission() const { return admission_; }
   bool HasWaitingData() const;
   // Returns a suffix for an error message if a hop's MTU is too small, or else an empty string.
   std::string DescribeMtuFailure() const;
+  Error CreateUnreachableError() const;
   bool IsStalled() const { return stall_.IsStalled(); }
   Instant GetStallStartTime() const { return stall_.GetStartTime(); }
 
@@ -129,6 +130,8 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   bool ProvesRoute(const Circuit& circuit) const;
   void ResendFromFormerCircuits(const Circuit* previous_interactive);
   void UpdateStall();
+  // True if the session is stalled, and no packet sent since then has been acknowledged.
+  bool IsStallUnanswered() const;
   void PingOtherCircuits();
   bool IsCongested() const;
   void UpdateBacklog();

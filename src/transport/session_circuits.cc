@@ -48,10 +48,15 @@ Circuit* Session::FindCircuit(CircuitNumber number) const {
 
 Circuit* Session::FindBestCircuit(std::optional<CircuitNumber> preferred,
                                   const Circuit* excluded) const {
+  // A relay that drains keeps the traffic until its replacement has answered.
+  const bool is_draining = std::ranges::any_of(circuits_, [](const auto& circuit) {
+    return !circuit->IsUsable() && circuit->IsAlive() && circuit->IsAnswering();
+  });
   const auto get_rank = [&](const Circuit& circuit) {
-    return std::tuple(!circuit.IsUsable(), !circuit.IsAlive(), circuit.GetNumber() != preferred,
-                      circuit.IsSuspected(), circuit.GetNumber() != roles_.standby,
-                      !circuit.IsConfirmed(), circuit.GetRtt());
+    return std::tuple(!circuit.IsAlive(), is_draining && !circuit.IsConfirmed(),
+                      !circuit.IsUsable(), circuit.GetNumber() != preferred, circuit.IsSuspected(),
+                      circuit.GetNumber() != roles_.standby, !circuit.IsConfirmed(),
+                      circuit.GetRtt());
   };
   Circuit* best = nullptr;
   for (const auto& circuit : circuits_) {
@@ -178,6 +183,12 @@ void Session::UpdateStall() {
       InheritLargePacketDoubt(*circuit);
     }
   }
+}
+
+bool Session::IsStallUnanswered() const {
+  return IsStalled() && std::ranges::all_of(circuits_, [this](const auto& circuit) {
+           return circuit->GetDeliveryTime() < stall_.GetDetectionTime();
+         });
 }
 
 // If every route drops large packets, other circuits must not keep ending the stall with small

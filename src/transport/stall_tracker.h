@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "base/units.h"
 
@@ -28,6 +29,14 @@ class StallTracker {
       start_time_ = std::min(start_time_, std::max(failover_time_, now - kMaxUnnoticedTime));
     }
   }
+  // Data that was under way before the stall has arrived. The stall's clock stops while that goes
+  // on, because the probes wait in the same queue.
+  void HandleQueuedData(Instant now) {
+    const Duration gap = now - std::max(std::exchange(queued_data_time_, now), detection_time_);
+    if (gap <= kMaxQueuedDataGap) {
+      start_time_ += gap;
+    }
+  }
   void End() {
     start_time_ = kDistantFuture;
     detection_time_ = kDistantPast;
@@ -44,10 +53,12 @@ class StallTracker {
   // interval the session still has most of `stall_timeout_s` to recover.
   static constexpr Duration kMaxUnnoticedTime = 1700ms;
   static constexpr Duration kMaxFailoverTime = 4s;
+  static constexpr Duration kMaxQueuedDataGap = 1s;
 
   Instant start_time_;
   Instant detection_time_ = kDistantPast;
   Instant failover_time_ = kDistantPast;
+  Instant queued_data_time_ = kDistantPast;
   // Since the last packet arrived.
   Instant first_timeout_time_ = kDistantFuture;
 };

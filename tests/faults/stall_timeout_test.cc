@@ -1,5 +1,6 @@
-// A service's stall timeout replaces that of both nodes.
+// Each stream has its own deadline. A service's stall timeout replaces that of both nodes.
 
+#include "network/test_scenarios.h"
 #include "relayed_mesh.h"
 
 namespace vantage::testbed {
@@ -61,6 +62,80 @@ TEST(StallTimeoutTest, PeerWithAShorterTimeoutIsNotReportedAsRestarted) {
   harness.OpenStream(kClient, kServer, kLookup);
   EXPECT_EQ(ExpectNoViolation(harness, {.checks_liveness = false}).completed_count, 1);
   EXPECT_EQ(FindEvent(harness, stream, kOpener, kError).value().error, "timeout");
+}
+
+void OpenIdleStream(FaultHarness& harness) {
+  harness.WakeApplication(kClient)->GetIdleStreams().OpenStream(
+      harness.GetSimulator().GetId(kServer));
+  harness.GetSimulator().RunFor(3s);
+}
+
+// The first stream's packets are lost, and a larger packet of the second is acknowledged.
+TEST(StallTimeoutTest, UnansweredStreamDoesNotWaitForAnotherServicesTimeout) {
+  FaultHarness harness(MakeRelayedScenario());
+  Simulator& simulator = harness.GetSimulator();
+  OpenIdleStream(harness);
+  simulator.SetPacketFilter([](const NetworkPacket& packet) {
+    return packet.source != kClient || packet.data.size() > 600;
+  });
+  const uint64_t stream = harness.OpenStream(kClient, kServer, kLookup);
+  simulator.RunFor(5ms);
+  harness.OpenStream(kClient, kServer, {.request_size = 3000, .response_size = 100});
+  simulator.RunFor(70ms);
+  harness.InjectFault(kServer, Fault::kCut, 60s);
+  simulator.RunFor(11s);
+  EXPECT_TRUE(FindEvent(harness, stream, kOpener, kError));
+  EXPECT_EQ(harness.WakeApplication(kClient)->GetIdleStreams().GetStreamCount(), 1);
+}
+
+// The opener's packets are all acknowledged, so only the acceptor sees the failure.
+TEST(StallTimeoutTest, PullTimesOutBesideALongerTimeoutIfOnlySmallPacketsReachTheOpener) {
+  FaultHarness harness(MakeRelayedScenario());
+  OpenIdleStream(harness);
+  const uint64_t stream = harness.OpenStream(kClient, kServer, kPull);
+  harness.GetSimulator().RunFor(2s);
+  harness.InjectFault(kClient, Fault::kDropLargeInbound, 60s);
+  harness.GetSimulator().RunFor(13s);
+  EXPECT_TRUE(FindEvent(harness, stream, kOpener, kError));
+  EXPECT_EQ(harness.WakeApplication(kClient)->GetIdleStreams().GetStreamCount(), 1);
+}
+
+// The session has no standby, and notices the cut at its next probe.
+TEST(StallTimeoutTest, NewStreamDoesNotInheritTheStallOfAnIdleSession) {
+  for (Duration delay = 6s; delay < 9s; delay += 250ms) {
+    SCOPED_TRACE(ToSeconds(delay));
+    FaultHarness harness(MakeRelayedScenario() + FormatPath("s0", "s1", 40), GetLargeMeshOptions());
+    Simulator& simulator = harness.GetSimulator();
+    harness.OpenStream(kClient, kServer, kLookup);
+    simulator.RunFor(10s);
+    harness.CutPath(kClient, kServer, 10min);
+    const uint64_t failover_count = simulator.FindNode(kClient)->GetCounters().failovers;
+    ASSERT_TRUE(simulator.RunUntil(
+        [&] { return simulator.FindNode(kClient)->GetCounters().failovers > failover_count; },
+        60s));
+    simulator.RunFor(delay);
+    harness.OpenStream(kClient, kServer, kLookup);
+    const checker::Verdict verdict = ExpectNoViolation(harness);
+    EXPECT_EQ(verdict.completed_count, 2);
+    EXPECT_LT(verdict.longest_stall, 500ms);
+  }
+}
+
+// The data in flight needs over 10 s at the new rate, and the probes wait behind it.
+TEST(StallTimeoutTest, StreamSurvivesWhileItsQueuedDataArrives) {
+  for (const checker::Script& script :
+       {checker::Script{.request_size = 16'000'000}, {.response_size = 16'000'000}}) {
+    FaultHarness harness(
+        "name = 'rate-drop'\nsettle_s = 5\nduration_s = 40\nwarmup_s = 0\n" +
+        FormatNode("home", 60, 60, "buffer_ms = 500") + FormatNode("office", 200, 200) +
+        FormatPath("home", "office", 250) +
+        FormatEvent(6, "set_rate", "node = 'home'\nup_mbit = 1.2\ndown_mbit = 1.2") +
+        FormatEvent(30, "set_rate", "node = 'home'\nup_mbit = 60\ndown_mbit = 60"));
+    for (int index = 0; index < 3; ++index) {
+      harness.OpenStream(kClient, kServer, script);
+    }
+    EXPECT_EQ(ExpectNoViolation(harness, {.checks_liveness = false}).completed_count, 3);
+  }
 }
 
 }  // namespace
