@@ -124,6 +124,7 @@ void CircuitTable::Refresh() {
     Update(circuit, *find_metrics(circuit), context_.GetNow() - refresh_time_);
     if (was_stalled && was_overdue && circuit.IsWorking()) {
       outage_end_time_ = context_.GetNow();
+      ranker_.ResetFailureBackoff();
     }
   }
   refresh_time_ = context_.GetNow();

@@ -1,6 +1,7 @@
 #include "routing/interactive_planner.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace vantage {
 namespace {
@@ -30,6 +31,8 @@ constexpr Duration kStandbyTierPenalty = 10s;
 constexpr size_t kMaxTrialCount = 3;
 constexpr size_t kTrialProbeCount = 2;
 constexpr size_t kRaceWidth = 3;
+// Leaves one of a session's circuits for a stall notice.
+constexpr size_t kMaxRaceCircuitCount = kMaxCircuitsPerSession - 1;
 constexpr Duration kMinRaceInterval = 400ms;
 // Leaves time for a second race within the 3 s after an outage ends.
 constexpr Duration kMaxRaceInterval = 800ms;
@@ -93,6 +96,9 @@ void InteractivePlanner::Update(bool has_been_used) {
     race_interval_ = kMinRaceInterval;
     last_full_race_time_ = kDistantPast;
     overdue_race_count_ = 0;
+    first_race_time_ = kDistantFuture;
+    has_untried_route_ = false;
+    ranker_.SetExhaustive(false);
     OpenTrials(*current);
     CheckDirectPath();
   } else {
@@ -103,6 +109,9 @@ void InteractivePlanner::Update(bool has_been_used) {
 bool InteractivePlanner::NeedsCircuit(const TrackedCircuit& circuit) const {
   const Instant now = context_.GetNow();
   const TrackedCircuit* current = circuits_.Find(route_);
+  if (has_untried_route_ && circuit.state == CircuitState::kConnecting) {
+    return circuit.IsPending(now);
+  }
   // Its probes find the end of an outage sooner than the next race would.
   if (circuit.state != CircuitState::kRefused && !current->IsWorking() && IsRouteUrgent() &&
       circuits_.GetCircuits().size() <= 2 * kRaceWidth) {
@@ -345,24 +354,54 @@ void InteractivePlanner::RaceCandidates() {
     return;
   }
   const bool is_full = is_overdue || IsRouteUrgent();
+  const bool is_repeated = first_race_time_ < now;
+  ranker_.SetExhaustive(is_repeated);
+  first_race_time_ = std::min(first_race_time_, now);
   last_full_race_time_ = is_full ? now : last_full_race_time_;
   overdue_race_count_ += is_overdue ? 1 : 0;
   next_race_time_ = now + context_.control.DrawInterval(race_interval_);
   race_interval_ = std::min(Scale(race_interval_, 1.3), kMaxRaceInterval);
-  const std::vector<RouteCandidate> candidates = SelectRaceCandidates(is_full ? kRaceWidth : 1);
+  const std::vector<RouteCandidate> candidates =
+      is_repeated ? SelectRepeatedRaceCandidates(is_full)
+                  : SelectRaceCandidates(is_full ? kRaceWidth : 1);
   was_race_empty_ = candidates.empty();
   for (const RouteCandidate& candidate : candidates) {
     circuits_.OpenWithoutBudget(candidate);
   }
 }
 
-// Takes the best remaining candidate and random others: the best ones often fail together.
-std::vector<RouteCandidate> InteractivePlanner::SelectRaceCandidates(size_t max_count) {
+std::vector<RouteCandidate> InteractivePlanner::ListUnopenedCandidates() {
   ranker_.ExpectChanges();
   std::vector<RouteCandidate> candidates = ranker_.ListCandidates();
   std::erase_if(candidates, [this](const RouteCandidate& candidate) {
     return circuits_.Find(candidate.route) != nullptr;
   });
+  return candidates;
+}
+
+// Any relay may be the only one that works. So a full race takes every route that this outage has
+// not tried, as far as the session has room, and the others take turns.
+std::vector<RouteCandidate> InteractivePlanner::SelectRepeatedRaceCandidates(bool is_full) {
+  std::vector<RouteCandidate> candidates = ListUnopenedCandidates();
+  const auto tried =
+      std::ranges::stable_partition(candidates, [this](const RouteCandidate& candidate) {
+        return candidate.failure_time < first_race_time_;
+      });
+  const size_t untried_count = candidates.size() - tried.size();
+  // The best of them does not wait for its turn, because an endpoint may have been down.
+  std::ranges::stable_sort(tried | std::views::drop(is_full ? 1 : 0), {},
+                           &RouteCandidate::failure_time);
+  const size_t room =
+      kMaxRaceCircuitCount - std::min(kMaxRaceCircuitCount, circuits_.GetCircuits().size());
+  const size_t count = std::min(room, is_full ? std::max(kRaceWidth, untried_count) : 1);
+  has_untried_route_ = is_full && untried_count > count;
+  candidates.resize(std::min(candidates.size(), count));
+  return candidates;
+}
+
+// Takes the best remaining candidate and random others: the best ones often fail together.
+std::vector<RouteCandidate> InteractivePlanner::SelectRaceCandidates(size_t max_count) {
+  std::vector<RouteCandidate> candidates = ListUnopenedCandidates();
   if (candidates.empty()) {
     return {};
   }

@@ -48,6 +48,9 @@ class InteractivePlanner {
   bool IsActive() const;
   void RaceCandidates();
   std::vector<RouteCandidate> SelectRaceCandidates(size_t max_count);
+  std::vector<RouteCandidate> SelectRepeatedRaceCandidates(bool is_full);
+  // The candidates that have no circuit, best first.
+  std::vector<RouteCandidate> ListUnopenedCandidates();
 
   const RoutingContext& context_;
   CircuitTable& circuits_;
@@ -67,6 +70,9 @@ class InteractivePlanner {
   Instant next_race_time_ = kDistantPast;
   Duration race_interval_;
   bool was_race_empty_ = false;
+  // When the present outage's first race began, and whether its last race left a route untried.
+  Instant first_race_time_ = kDistantFuture;
+  bool has_untried_route_ = false;
   // Of the present outage: the last race of several candidates, and the number of races that were
   // exempt from the retry budget.
   Instant last_full_race_time_ = kDistantPast;

@@ -20,6 +20,8 @@ constexpr Duration kMaxCombinedSampleAge = 30s;
 // The neighbours and the session peers of a home, with room for answers about single targets.
 constexpr size_t kMaxReportCount = 96;
 constexpr size_t kMaxStoredLinkCount = kMaxReportedLinkCount + 16;
+// A home that has declined this node is asked again after this long.
+constexpr Duration kNeighborLimitLifetime = 30min;
 // A link measurement that moves less than this keeps its old values, and the rankings stay valid.
 constexpr double kMinRttChange = 0.01;
 constexpr float kMinLossChange = 0.01F;
@@ -193,7 +195,8 @@ std::optional<Bandwidth> LinkMap::FindCapacity(NodeId member) const {
 
 bool LinkMap::IsAtNeighborLimit(NodeId member) const {
   const Report* report = FindReport(member);
-  return report != nullptr && report->is_at_neighbor_limit;
+  return report != nullptr && report->is_at_neighbor_limit &&
+         context_.GetNow() < report->links_time + kNeighborLimitLifetime;
 }
 
 bool LinkMap::HasReportedLink(NodeId first, NodeId second) const {

@@ -33,24 +33,15 @@ void JoinLinks(const std::vector<ReportedLink>& left, const std::vector<Reported
   }
 }
 
-// The homes of one city give routes of nearly one round trip, and can fail together. Keeping only a
-// few of each lets the fastest routes span several cities.
-std::vector<RouteEstimate> DropSimilarRoutes(std::vector<RouteEstimate> routes) {
-  std::ranges::stable_sort(routes, {}, &RouteEstimate::rtt);
-  std::vector<RouteEstimate> kept;
-  for (const RouteEstimate& estimate : routes) {
-    if (kept.size() < kMaxCityRouteCount ||
-        estimate.rtt > kept[kept.size() - kMaxCityRouteCount].rtt + kCityRttSpread) {
-      kept.push_back(estimate);
-    }
-  }
-  return kept;
-}
-
 class RouteEnumerator {
  public:
-  RouteEnumerator(const ControlContext& context, LinkMap& links, NodeId peer)
-      : context_(context), links_(links), peer_(peer), first_hops_(links.ListOwnRelayLinks()) {
+  RouteEnumerator(const ControlContext& context, LinkMap& links, NodeId peer,
+                  const EnumerationOptions& options)
+      : context_(context),
+        links_(links),
+        peer_(peer),
+        options_(options),
+        first_hops_(links.ListOwnRelayLinks()) {
     std::erase_if(first_hops_, [peer](const ReportedLink& link) { return link.peer == peer; });
     std::ranges::sort(first_hops_, {}, &ReportedLink::peer);
     if (const LinkMap::Measurement* direct = links.FindMeasurement(peer);
@@ -98,14 +89,15 @@ class RouteEnumerator {
       best_rtt_ = std::min(best_rtt_, first.rtt + last.rtt);
     });
     for (const ReportedLink& first : first_hops_) {
-      if (first.is_office &&
+      // A report that omits the link from a home to the peer may be minutes old.
+      if ((first.is_office || (options_.is_exhaustive && context_.FindLink(first.peer))) &&
           !std::ranges::binary_search(last_hops_, first.peer, {}, &ReportedLink::peer)) {
-        office_routes.push_back(
-            {{first.peer}, first.rtt + kUnmeasuredHopRtt, first.loss, Basis::kGuess});
+        (first.is_office ? office_routes : home_routes)
+            .push_back({{first.peer}, first.rtt + kUnmeasuredHopRtt, first.loss, Basis::kGuess});
       }
     }
     AddFastest(std::move(office_routes), kMaxOfficeRouteCount);
-    AddFastest(DropSimilarRoutes(std::move(home_routes)), kMaxHomeRouteCount);
+    AddFastest(std::move(home_routes), kMaxHomeRouteCount, kMaxCityRouteCount);
     AddFastest(std::move(collocated_routes), kMaxCollocatedRouteCount);
   }
 
@@ -152,15 +144,28 @@ class RouteEnumerator {
     }
   }
 
-  void AddFastest(std::vector<RouteEstimate> routes, size_t max_count) {
+  // The homes of one city give routes of nearly one round trip, and can fail together. Keeping only
+  // `max_similar_count` of each lets the fastest routes span several cities.
+  void AddFastest(std::vector<RouteEstimate> routes, size_t max_count,
+                  size_t max_similar_count = SIZE_MAX) {
     std::ranges::stable_sort(routes, {}, [](const RouteEstimate& estimate) {
       return std::tuple(estimate.basis, estimate.rtt);
     });
-    const size_t max_size = routes_.size() + max_count;
+    std::vector<Duration> counted_rtts;
     for (const RouteEstimate& estimate : routes) {
-      if (routes_.size() < max_size &&
+      const size_t count = counted_rtts.size();
+      const bool is_exempt = (options_.is_exhaustive && estimate.route.size() == 1) ||
+                             options_.has_failed(estimate.route);
+      const bool has_room =
+          count < max_count &&
+          (count < max_similar_count ||
+           estimate.rtt > counted_rtts[count - max_similar_count] + kCityRttSpread);
+      if ((is_exempt || has_room) &&
           std::ranges::count(routes_, estimate.route, &RouteEstimate::route) == 0) {
         routes_.push_back(estimate);
+        if (!is_exempt) {
+          counted_rtts.push_back(estimate.rtt);
+        }
       }
     }
   }
@@ -178,6 +183,7 @@ class RouteEnumerator {
   const ControlContext& context_;
   const LinkMap& links_;
   NodeId peer_;
+  const EnumerationOptions& options_;
   // Both are sorted by peer.
   std::vector<ReportedLink> first_hops_;
   std::vector<ReportedLink> last_hops_;
@@ -188,8 +194,8 @@ class RouteEnumerator {
 }  // namespace
 
 std::vector<RouteEstimate> EnumerateRelayedRoutes(const ControlContext& context, LinkMap& links,
-                                                  NodeId peer) {
-  return RouteEnumerator(context, links, peer).Enumerate();
+                                                  NodeId peer, const EnumerationOptions& options) {
+  return RouteEnumerator(context, links, peer, options).Enumerate();
 }
 
 }  // namespace vantage

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "routing/link_map.h"
@@ -27,11 +28,19 @@ struct RouteEstimate {
   bool is_collocated = false;
 };
 
+struct EnumerationOptions {
+  // A route for which this is true takes no part of a quota, so it cannot displace a working one.
+  std::function<bool(const Route&)> has_failed = [](const Route&) { return false; };
+  // Adds a route through every relay that may reach the peer. The LinkMap bounds their number.
+  bool is_exhaustive = false;
+};
+
 // Returns a bounded number of relayed routes to `peer`, in no particular order: the fastest through
 // one home, through one office and through two relays, and those through the peer's rendezvous
 // offices. Offices and collocated homes have quotas of their own, because the latter share the
 // direct path's faults.
 std::vector<RouteEstimate> EnumerateRelayedRoutes(const ControlContext& context, LinkMap& links,
-                                                  NodeId peer);
+                                                  NodeId peer,
+                                                  const EnumerationOptions& options = {});
 
 }  // namespace vantage

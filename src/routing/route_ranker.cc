@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <tuple>
+#include <utility>
 
 namespace vantage {
 namespace {
@@ -42,7 +43,12 @@ const std::vector<RouteCandidate>& RouteRanker::ListCandidates() {
   if (now >= next_enumeration_time_ && link_map_version_ != context_.links.GetVersion()) {
     context_.links.RecordLink(peer_);
     if (context_.UsesRelays()) {
-      estimates_ = EnumerateRelayedRoutes(context_.control, context_.links, peer_);
+      const auto has_failed = [this](const Route& route) {
+        const auto trial = trials_.find(route);
+        return trial != trials_.end() && trial->second.failure_count > 0;
+      };
+      estimates_ = EnumerateRelayedRoutes(context_.control, context_.links, peer_,
+                                          {has_failed, is_exhaustive_});
     }
     link_map_version_ = context_.links.GetVersion();
     next_enumeration_time_ =
@@ -60,6 +66,13 @@ void RouteRanker::ExpectChanges() {
   attention_time_ = context_.GetNow();
   next_enumeration_time_ =
       std::min(next_enumeration_time_, attention_time_ + kMinEnumerationInterval);
+}
+
+void RouteRanker::SetExhaustive(bool is_exhaustive) {
+  if (std::exchange(is_exhaustive_, is_exhaustive) != is_exhaustive) {
+    link_map_version_ = 0;
+    next_enumeration_time_ = kDistantPast;
+  }
 }
 
 void RouteRanker::RankCandidates() {
@@ -99,10 +112,14 @@ RouteCandidate RouteRanker::CreateCandidate(const RouteEstimate& estimate) {
                            .has_home_relay = HasHomeRelay(route),
                            .is_collocated = estimate.is_collocated};
   const auto found = trials_.find(route);
-  if (found == trials_.end() || context_.GetNow() >= found->second.expiry) {
+  if (found == trials_.end()) {
     return candidate;
   }
   const Trial& trial = found->second;
+  candidate.failure_time = trial.failure_time;
+  if (context_.GetNow() >= trial.expiry) {
+    return candidate;
+  }
   ranking_expiry_ = std::min(ranking_expiry_, trial.expiry);
   candidate.is_suspect = trial.failure_count > 0;
   if (!candidate.is_suspect) {
@@ -189,6 +206,18 @@ void RouteRanker::RecordFailure(const Route& route) {
   Trial& trial = InsertTrial(route);
   const int factor = 1 << std::min(trial.failure_count++, kMaxFailureDoublingCount);
   trial.expiry = context_.GetNow() + context_.control.DrawInterval(kMinFailureLifetime * factor);
+  trial.failure_time = context_.GetNow();
+  link_map_version_ = 0;
+}
+
+void RouteRanker::ResetFailureBackoff() {
+  for (auto& [route, trial] : trials_) {
+    if (trial.failure_count > 1) {
+      trial.failure_count = 1;
+      trial.expiry = std::min(trial.expiry, context_.GetNow() + kMinFailureLifetime);
+      ranking_expiry_ = kDistantPast;
+    }
+  }
 }
 
 void RouteRanker::ForgetFailures(NodeId neighbor) {

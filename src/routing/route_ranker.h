@@ -24,6 +24,8 @@ struct RouteCandidate {
   bool is_collocated = false;
   // The route failed recently, or its first hop does not answer.
   bool is_suspect = false;
+  // When a circuit on the route last failed, unless a later one has worked.
+  Instant failure_time = kDistantPast;
 };
 
 bool ShareRelay(const Route& first, const Route& second);
@@ -38,6 +40,8 @@ class RouteRanker {
   const std::vector<RouteCandidate>& ListCandidates();
   // Makes the candidates follow the LinkMap closely again, as they do in a new session.
   void ExpectChanges();
+  // See EnumerationOptions.
+  void SetExhaustive(bool is_exhaustive);
   bool HasHomeRelay(const Route& route) const;
 
   // The sum of the RouteCostModel's costs.
@@ -58,6 +62,8 @@ class RouteRanker {
   void RecordFailure(const Route& route);
   // Lifts the suspicion from the routes whose first hop is `neighbor`.
   void ForgetFailures(NodeId neighbor);
+  // Counts each route's failures as one. Call after an outage, in which all routes failed alike.
+  void ResetFailureBackoff();
 
  private:
   struct Trial {
@@ -68,6 +74,7 @@ class RouteRanker {
     // Without the load cost, which changes.
     Duration cost{};
     int failure_count = 0;
+    Instant failure_time = kDistantPast;
   };
 
   void RankCandidates();
@@ -84,7 +91,9 @@ class RouteRanker {
   RouteCostModel costs_;
   std::vector<RouteEstimate> estimates_;
   std::vector<RouteCandidate> candidates_;
+  // Of `estimates_`. Zero forces an enumeration.
   uint64_t link_map_version_ = 0;
+  bool is_exhaustive_ = false;
   Instant attention_time_;
   Instant next_enumeration_time_ = kDistantPast;
   Instant ranking_expiry_ = kDistantPast;

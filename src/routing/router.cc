@@ -48,6 +48,7 @@ class Router::Components final : public NeighborObserver {
     seeds.SetSeeds(config.seeds);
     ReportSeeds();
     neighbor_selector.Start();
+    relay_recovery.Start();
     cleanup_timer_.ArmAfter(context.DrawInterval(kCleanupInterval));
   }
 
@@ -93,10 +94,14 @@ class Router::Components final : public NeighborObserver {
     neighbor_selector.HandleLinkUp(peer);
     directory.HandleLinkUp(peer);
     route_selector.HandleLinkUp(peer);
+    if (context.IsOffice(peer) && directory.GetReplica().ListLinkedOffices().size() == 1) {
+      relay_recovery.HandleReconnection();
+    }
   }
 
   void HandleLinkDown(NodeId peer) override {
     neighbor_selector.HandleLinkDown(peer);
+    relay_recovery.HandleLinkDown(peer);
     seeds.HandleLinkDown(peer);
     addresses.HandleLinkDown(peer);
   }
@@ -132,24 +137,15 @@ class Router::Components final : public NeighborObserver {
                    }};
   LinkExchange exchange{context, links, prober, rpc};
   NeighborSelector neighbor_selector{context, directory, links, prober};
+  RelayRecovery relay_recovery{context, links, prober, hole_puncher};
   ConfirmedBottlenecks bottlenecks;
   ShortestReplyRtt shortest_reply_rtt;
   ActionBudgets budgets;
   RelayClaims standby_relays;
-  RoutingContext routing{context,
-                         config.tuning,
-                         rpc,
-                         resolver,
-                         links,
-                         prober,
-                         exchange,
-                         neighbor_selector,
-                         hole_puncher,
-                         bottlenecks,
-                         shortest_reply_rtt,
-                         budgets,
-                         standby_relays,
-                         directory};
+  RoutingContext routing{context,      config.tuning,  rpc,         resolver,
+                         links,        prober,         exchange,    neighbor_selector,
+                         hole_puncher, relay_recovery, bottlenecks, shortest_reply_rtt,
+                         budgets,      standby_relays, directory};
   StallNotifier stall_notifier{context, directory, [this](NodeId responder, NodeId office) {
                                  route_selector.HandleStallNotice(responder, office);
                                }};
@@ -191,6 +187,7 @@ class Router::Components final : public NeighborObserver {
 
   void HandleRecordChange(const MemberRecordPtr& previous, const MemberRecordPtr& current) {
     neighbor_selector.HandleRecordChange(previous, current);
+    relay_recovery.HandleRecordChange(previous, current);
     if (!previous) {
       prober.HandleRecordAdded(current->GetId());
       route_selector.HandleRecordAdded(current->GetId());

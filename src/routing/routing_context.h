@@ -11,6 +11,7 @@
 #include "routing/link_map.h"
 #include "routing/neighbor_selector.h"
 #include "routing/relay_claim.h"
+#include "routing/relay_recovery.h"
 #include "routing/rtt_prober.h"
 
 namespace vantage {
@@ -67,6 +68,7 @@ struct RoutingContext {
   LinkExchange& exchange;
   NeighborSelector& neighbor_selector;
   HolePuncher& hole_puncher;
+  RelayRecovery& relay_recovery;
   ConfirmedBottlenecks& bottlenecks;
   ShortestReplyRtt& shortest_reply_rtt;
   ActionBudgets& budgets;

@@ -96,6 +96,7 @@ void SessionRouter::Update() {
     next_record_request_time_ = now + context_.control.DrawInterval(interval);
     context_.resolver.RequestRecord(session_.GetPeer());
     context_.hole_puncher.RequestIntroduction(session_.GetPeer());
+    context_.relay_recovery.HandleMissingRoute();
     ReconnectOffices();
   }
   if (context_.tuning.routing != "single_path") {

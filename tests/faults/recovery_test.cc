@@ -1,0 +1,167 @@
+// A refusal, a failed probe or a stale record stops excluding a route once its cause has ended.
+
+#include "network/test_scenarios.h"
+#include "relayed_mesh.h"
+
+namespace vantage::testbed {
+namespace {
+
+using enum checker::EventType;
+using enum checker::Side;
+
+constexpr NodeIndex kRelay = 2;
+constexpr checker::WorkloadOptions kRequests = {.requests_per_second = 4, .bulk_stream_count = 0};
+
+constexpr std::string_view kHeader =
+    "name = 'recovery'\nsettle_s = 20\nduration_s = 1\nwarmup_s = 0\n";
+
+// Only kRelay reaches the server. The client also reaches `other_office_count` other offices.
+std::string MakeSingleRelayScenario(int other_office_count) {
+  std::string text = std::string(kHeader) + FormatNode("home-client", 10, 10) +
+                     FormatNode("home-server", 10, 10) + FormatNode("relay", 100, 100) +
+                     FormatPath("home-*", "relay", 100);
+  for (int index = 0; index < other_office_count; ++index) {
+    const std::string name = fmt::format("office-{}", index);
+    text += FormatNode(name, 100, 100) + FormatPath(name, "home-client", 100) +
+            FormatPath(name, "relay", 100) + FormatPath(name, "office-*", 100);
+  }
+  return text;
+}
+
+// The client reaches the office in 240 ms directly, and in 80 ms through each of the other homes.
+std::string MakeHomeRelayScenario(int relay_count) {
+  std::string text = std::string(kHeader) +
+                     FormatNode("home-client", 50, 50, "buffer_ms = 100\nnat = 'port-restricted'") +
+                     FormatNode("office", 100, 100);
+  for (int index = 0; index < relay_count; ++index) {
+    text += FormatNode(fmt::format("home-{}", index), 50, 50);
+  }
+  return text + FormatPath("*", "*", 40) + FormatPath("home-client", "office", 240);
+}
+
+// The record of a home without a service is not spread to other homes.
+void OfferServiceOnlyAtServer(NodeIndex node, NodeConfig& config) {
+  if (node != kServer) {
+    config.service_names.clear();
+  }
+}
+
+TEST(RefusedCircuitTest, StreamTimesOutAfterItsOnlyRelayHasDrainedAndStopped) {
+  for (const checker::Script& script :
+       {checker::Script{.request_size = 16'000'000}, {.response_size = 16'000'000}}) {
+    FaultHarness harness(MakeSingleRelayScenario(0),
+                         {.configure = [](NodeIndex, NodeConfig& config) {
+                           config.relay_max_rate = Bandwidth::FromMbps(3);
+                         }});
+    Simulator& simulator = harness.GetSimulator();
+    const uint64_t stream = harness.OpenStream(kClient, kServer, script);
+    simulator.RunFor(14s);
+    simulator.WakeNode(kRelay)->StartDrain();
+    simulator.RunFor(5s);
+    harness.InjectFault(kRelay, Fault::kCrash, 10min);
+    simulator.RunFor(11s);
+    const std::optional<checker::Event> error = FindEvent(harness, stream, kOpener, kError);
+    ASSERT_TRUE(error);
+    EXPECT_EQ(error.value().error, "timeout");
+    EXPECT_GT(error.value().time, 28500ms);
+  }
+}
+
+TEST(RefusedCircuitTest, PullResumesAfterGracefulRestartOfTheOnlyUsableRelay) {
+  FaultHarness harness(MakeSingleRelayScenario(14));
+  harness.OpenStream(kClient, kServer, {.request_size = 200, .response_size = 12'000'000});
+  harness.GetSimulator().RunFor(4s);
+  harness.InjectFault(kRelay, Fault::kShutdown, 100ms);
+  EXPECT_EQ(ExpectNoViolation(harness).completed_count, 1);
+}
+
+TEST(RefusedCircuitTest, DrainingRelayCarriesStreamsWhileNoOtherRouteWorks) {
+  FaultHarness harness(MakeSingleRelayScenario(14));
+  harness.AddWorkload(kClient, {kServer}, kRequests);
+  harness.GetSimulator().RunFor(4s);
+  harness.GetSimulator().WakeNode(kRelay)->StartDrain();
+  harness.GetSimulator().RunFor(5s);
+  EXPECT_LT(ExpectNoViolation(harness).longest_stall, 1s);
+}
+
+TEST(RefusedCircuitTest, RequestsSucceedOnceTheOnlyUsableRelayIsEnabledAgain) {
+  FaultHarness harness(MakeSingleRelayScenario(6));
+  harness.AddWorkload(kClient, {kServer}, kRequests);
+  harness.GetSimulator().RunFor(5s);
+  harness.InjectFault(kRelay, Fault::kDisableRelay, 2s);
+  harness.DeclareNoRoute(kServer, 2s);
+  harness.GetSimulator().RunFor(30s);
+  EXPECT_GT(ExpectNoViolation(harness).completed_count, 100);
+}
+
+TEST(HomeRelayRecoveryTest, RelaysAreUsedAgainAfterALongOutage) {
+  for (const NodeIndex node : {kClient, kRelay}) {
+    for (const Duration outage : {30s, 100s, 600s}) {
+      SCOPED_TRACE(fmt::format("node={} outage_s={}", node, ToSeconds(outage)));
+      FaultHarness harness(MakeHomeRelayScenario(1), {.configure = OfferServiceOnlyAtServer});
+      Simulator& simulator = harness.GetSimulator();
+      harness.InjectFault(node, Fault::kCut, outage);
+      simulator.RunFor(outage);
+      harness.AddWorkload(kClient, {kServer}, kRequests);
+      simulator.RunFor(30s);
+      EXPECT_EQ(harness.FindInteractiveRoute(kClient, kServer), Route{simulator.GetId(kRelay)});
+      harness.CutPath(kClient, kServer, 10min);
+      simulator.RunFor(5s);
+      ExpectNoViolation(harness);
+    }
+  }
+}
+
+TEST(HomeRelayRecoveryTest, StreamWithoutARouteDoesNotWaitForTheBackoff) {
+  FaultHarness harness(MakeHomeRelayScenario(1), {.configure = OfferServiceOnlyAtServer});
+  harness.CutPath(kClient, kRelay, 20min);
+  harness.GetSimulator().RunFor(20min);
+  harness.AddWorkload(kClient, {kServer}, kRequests);
+  harness.GetSimulator().RunFor(3s);
+  harness.CutPath(kClient, kServer, 10min);
+  harness.GetSimulator().RunFor(5s);
+  EXPECT_GT(ExpectNoViolation(harness).completed_count, 15);
+}
+
+TEST(HomeRelayRecoveryTest, HomeThatRelaysAgainIsUsed) {
+  for (const Duration duration : {20s, 300s}) {
+    SCOPED_TRACE(ToSeconds(duration));
+    bool is_enabled = false;
+    FaultHarness harness(MakeHomeRelayScenario(1),
+                         {.configure = [&](NodeIndex node, NodeConfig& config) {
+                           OfferServiceOnlyAtServer(node, config);
+                           config.relay_enabled = is_enabled || node != kRelay;
+                         }});
+    Simulator& simulator = harness.GetSimulator();
+    simulator.RunFor(duration);
+    is_enabled = true;
+    simulator.ReloadConfig(kRelay);
+    harness.AddWorkload(kClient, {kServer}, kRequests);
+    simulator.RunFor(60s);
+    EXPECT_EQ(harness.FindInteractiveRoute(kClient, kServer), Route{simulator.GetId(kRelay)});
+    harness.CutPath(kClient, kServer, 10min);
+    simulator.RunFor(5s);
+    ExpectNoViolation(harness);
+  }
+}
+
+TEST(HomeRelayRecoveryTest, TheOnlyWorkingRelayIsFoundAmongSimilarOnes) {
+  constexpr int kRelayCount = 10;
+  for (NodeIndex working = kRelay; working < kRelay + kRelayCount; ++working) {
+    SCOPED_TRACE(working);
+    FaultHarness harness(MakeHomeRelayScenario(kRelayCount),
+                         {.configure = OfferServiceOnlyAtServer});
+    harness.AddWorkload(kClient, {kServer}, kRequests);
+    harness.GetSimulator().RunFor(12s);
+    for (NodeIndex node = 0; node < kRelay + kRelayCount; ++node) {
+      if (node != working && node != kServer) {
+        harness.CutPath(node, kServer, 10min);
+      }
+    }
+    harness.GetSimulator().RunFor(12s);
+    EXPECT_GT(ExpectNoViolation(harness).completed_count, 60);
+  }
+}
+
+}  // namespace
+}  // namespace vantage::testbed
