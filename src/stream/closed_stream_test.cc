@@ -1,5 +1,6 @@
 // Streams that their opener writes and closes before the peer's application has accepted them.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "stream/test_stream_pair.h"
@@ -56,6 +57,17 @@ TEST(ClosedStreamTest, MessageOutlivesItsSessionAndIsNotReportedAsRefused) {
   EXPECT_TRUE(pair.GetAccepted().has_read_end && !pair.GetAccepted().error);
   ASSERT_EQ(failures.size(), 1U);
   EXPECT_TRUE(failures.front().peer_may_have_data);
+}
+
+// An expected failure. Release 0.2.0 keeps a message beyond its session only if it knows of the
+// close.
+TEST(ClosedStreamTest, CloseReachesAnOlderAcceptorBeforeItsAccept) {
+  TestStreamPair pair;
+  pair.accepts_streams = false;
+  SendClosedMessage(pair);
+  pair.RunFor(5s);
+  const bool is_close_known = pair.server.host.GetPeerCommit(pair.GetAccepted().handle).is_final;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_close_known), "is_close_known");
 }
 
 TEST(ClosedStreamTest, FullBacklogRefusesNewStreamsAndLosesNoMessage) {
