@@ -69,8 +69,10 @@ Result<> CopyFromStdin(client::Stream& stream, const Descriptor& stop_event) {
   while (WaitForStdin(stop_event)) {
     const ssize_t size = read(STDIN_FILENO, buffer.data(), buffer.size());
     if (size == 0) {
+      // After the end of the download, no read would report that the input was lost.
+      const std::optional<Error> error = stream.GetError();
       stream.ShutdownWrite();
-      return {};
+      return error ? tl::unexpected(*error) : Result<>();
     }
     if (size < 0 && errno != EAGAIN) {
       const tl::unexpected<Error> error = MakeSystemError("read stdin", errno);

@@ -1,5 +1,7 @@
 #include "monitoring/monitoring_server.h"
 
+#include <spdlog/spdlog.h>
+
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
@@ -197,11 +199,17 @@ class MonitoringServer::Worker {
   }
 
   void AddConnection(Descriptor socket) {
-    if (session_counter_.use_count() <= kMaxSessionCount) {
+    if (session_counter_.use_count() > kMaxSessionCount) {
+      return;
+    }
+    try {
       asio::post(context_, [session = std::make_shared<Session>(context_, std::move(socket),
                                                                 responder_, session_counter_)] {
         session->ReadRequest();
       });
+    } catch (const boost::system::system_error& error) {
+      // Asio opens descriptors of its own for the first socket, and tries again for the next.
+      spdlog::warn("cannot serve a monitoring request: {}", error.code().message());
     }
   }
 

@@ -3,7 +3,9 @@
 import contextlib
 import http.client
 import json
+import os
 import re
+import resource
 
 from cluster import REPOSITORY, TIMEOUT, connect, wait_until
 from servers import assert_echoes, echo, exchange, is_listening
@@ -62,3 +64,16 @@ def test_server_is_read_only_and_survives_bad_clients(office):
         office.reload()
     assert not is_listening(address)
     assert office.get_status()["ready"]
+
+
+def test_first_request_at_the_descriptor_limit_does_not_end_the_daemon(office):
+    address = office.add_listener("metrics")
+    office.start()
+    pid = office.process.pid
+    limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+    free_descriptor = min(set(range(1000)) - set(map(int, os.listdir(f"/proc/{pid}/fd"))))
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (free_descriptor + 1, limits[1]))
+    with contextlib.suppress(OSError):
+        fetch(address, "/healthz")
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+    assert fetch(address, "/metrics")[0] == 200

@@ -84,6 +84,18 @@ def test_killed_daemon_is_a_failure_although_stdin_stays_open(start_nc, home):
     assert b"reset: the connection to the local daemon was lost" in process.stderr.read()
 
 
+def test_failure_after_the_end_of_the_download_is_reported(start_nc, home):
+    process = start_nc(lambda connection: (connection.shutdown(socket.SHUT_WR),
+                                           receive_until_end(connection)))
+    assert process.stdout.read() == b""
+    thread_count = len(os.listdir(f"/proc/{process.pid}/task"))
+    home.stop(signal.SIGKILL)
+    wait_until(lambda: len(os.listdir(f"/proc/{process.pid}/task")) < thread_count,
+               "the I/O thread has seen the failure")
+    process.stdin.close()
+    assert process.wait(TIMEOUT) == 1
+
+
 def test_refusal_and_bad_usage_have_their_exit_codes(cluster, home):
     cluster.start()
     assert "unknown_service" in home.run("nc", "none.london", input="", expected_code=1).stderr

@@ -3,10 +3,12 @@
 import re
 import shutil
 import subprocess
+import tarfile
 
 import cluster as cluster_module
 import pytest
 from cluster import REPOSITORY, VANTAGE, run_vantage
+from emulation import requires_emulator
 from servers import echo, exchange
 
 BUILD_TIMEOUT = 600
@@ -44,6 +46,21 @@ def test_package_runs_a_mesh_and_has_its_companion_files(prefix, cluster, add_tu
     assert list(prefix.glob("lib/**/cmake/vantage/vantage-config.cmake"))
     assert (prefix / "share/man/man1/vantage.1").exists()
     assert (prefix / "share/bash-completion/completions/vantage").exists()
+
+
+@requires_emulator
+def test_tarball_of_an_ordinary_user_belongs_to_root(tmp_path):
+    run("unshare", "--map-user=1000", "--map-group=1000", "cpack", "-G", "TGZ", "--config",
+        VANTAGE.parents[1] / "CPackConfig.cmake", cwd=tmp_path, umask=0o002)
+    with tarfile.open(*tmp_path.glob("vantage-*.tar.gz")) as archive:
+        assert {(entry.uid, entry.gid, entry.uname, entry.gname, entry.mode & 0o022)
+                for entry in archive} == {(0, 0, "root", "root", 0)}
+
+
+def test_unit_serves_shares_from_their_real_file_systems():
+    unit = (REPOSITORY / "packaging/vantage.service").read_text()
+    assert "PrivateTmp=" not in unit
+    assert re.search("^After=.*remote-fs.target", unit, re.MULTILINE)
 
 
 def test_program_is_hardened():
