@@ -164,8 +164,10 @@ def test_closed_client_stops_an_endless_server(cluster, office, home, add_tunnel
                    and status["socket_count"] == 0, f"{node.name} has released the connection")
 
 
-def test_reply_that_direct_tcp_delivers_survives_an_immediate_close(cluster, office, add_tunnel):
-    reply = random.randbytes(120_000)
+@pytest.mark.parametrize("reply_size", [60_000, 120_000])
+def test_reply_that_direct_tcp_delivers_survives_an_immediate_close(cluster, office, add_tunnel,
+                                                                    reply_size):
+    reply = random.randbytes(reply_size)
 
     def reply_while_the_daemon_is_paused(connection):
         connection.recv(1)

@@ -16,6 +16,7 @@ import pytest
 import vantage
 from cluster import TIMEOUT, VANTAGE, Cluster, wait_until
 from emulation import requires_emulator
+from known_bugs import check_promise, mark_known_bug
 from servers import echo, exchange, is_listening
 
 NOBODY = 65534
@@ -162,3 +163,13 @@ def test_command_fails_if_its_output_is_lost(office):
         result = subprocess.run([VANTAGE, "ca", "invite", "--config", office.config_path],
                                 stdout=full_device, stderr=subprocess.PIPE, timeout=TIMEOUT)
     assert result.returncode == 1 and b"No space left on device" in result.stderr
+
+
+@requires_emulator
+@mark_known_bug("root creates the lock files as its own")
+def test_service_user_can_start_after_a_run_as_root(office):
+    subprocess.run(["chown", "-R", str(NOBODY), office.state_directory], check=True)
+    office.start()
+    office.stop()
+    result = office.run("run", wrapper=[*AS_NOBODY, "timeout", "2"], expected_code=None)
+    check_promise("cannot lock" not in result.stderr, result.stderr)

@@ -341,11 +341,14 @@ def test_finalizer_on_a_library_thread_may_close_a_stream(peer, listener):
     assert read_until_end(listener.accept(TIMEOUT)) == (b"data", "eof")
 
 
-def test_close_succeeds_if_the_io_thread_ends_first(office, peer):
+@pytest.mark.parametrize("is_random, close_count", [(False, 5), (True, 40)])
+def test_close_succeeds_if_the_io_thread_ends_first(office, peer, is_random, close_count):
     def delay_thread(frame, *_):
         if frame.f_code.co_filename.startswith(LIBRARY_DIRECTORY):
             line = linecache.getline(frame.f_code.co_filename, frame.f_lineno)
-            if "shutdown" in line:
+            if is_random:
+                time.sleep(random.choice([0] * 9 + [0.003]))
+            elif "shutdown" in line:
                 time.sleep(0.1)
             elif "while" in line and threading.current_thread().name == "vantage-io":
                 time.sleep(0.03)
@@ -355,7 +358,7 @@ def test_close_succeeds_if_the_io_thread_ends_first(office, peer):
         for set_trace in (threading.settrace, sys.settrace):
             set_trace(delay_thread)
             stack.callback(set_trace, None)
-        for _ in range(5):
+        for _ in range(close_count):
             with vantage.Client(office.socket_path) as client:
                 assert client.call("status", timeout=TIMEOUT)["name"] == "london"
 
