@@ -1,11 +1,11 @@
-# After a run as root, the service's user cannot start the daemon
+# After a run as root, the service's user could not start the daemon
 
 **Found by.** The independent, model-run test of the operator's tools.
 
-**Symptom.** The daemon exits with `cannot lock`.
+**Symptom.** The daemon exited with `cannot lock`.
 
-**Cause.** Root creates `lock`, and now also `vantage.sock.lock`, with mode 0600.
+**Cause.** Root created the lock files as its own, with mode 0600.
 
-**Fix.** Open; not attempted. Removing both files restores the service.
+**Fix.** A new lock file takes the owner of its directory.
 
-**Test.** `test_service_user_can_start_after_a_run_as_root`, an expected failure.
+**Test.** `test_service_user_can_start_after_a_run_as_root`.

@@ -5,6 +5,7 @@
 #include <malloc.h>
 #include <sys/file.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -114,7 +115,14 @@ Result<> CatchThreadFailure(const std::function<Result<>()>& function) {
 }
 
 Result<std::optional<Descriptor>> TryLockFile(const std::filesystem::path& path) {
-  Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (struct stat directory{};
+      file.IsOpen() && stat((path.parent_path() / ".").c_str(), &directory) == 0) {
+    // A file that root creates must not lock out the directory's owner. Fails for other users.
+    std::ignore = fchown(file.Get(), directory.st_uid, directory.st_gid);
+  } else if (errno == EEXIST) {
+    file = Descriptor(open(path.c_str(), O_RDWR | O_CLOEXEC));
+  }
   if (file.IsOpen() && flock(file.Get(), LOCK_EX | LOCK_NB) == 0) {
     return file;
   }

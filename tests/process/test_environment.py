@@ -16,7 +16,6 @@ import pytest
 import vantage
 from cluster import TIMEOUT, VANTAGE, Cluster, wait_until
 from emulation import requires_emulator
-from known_bugs import check_promise, mark_known_bug
 from servers import echo, exchange, is_listening
 
 NOBODY = 65534
@@ -166,10 +165,9 @@ def test_command_fails_if_its_output_is_lost(office):
 
 
 @requires_emulator
-@mark_known_bug("root creates the lock files as its own")
 def test_service_user_can_start_after_a_run_as_root(office):
     subprocess.run(["chown", "-R", str(NOBODY), office.state_directory], check=True)
     office.start()
     office.stop()
     result = office.run("run", wrapper=[*AS_NOBODY, "timeout", "2"], expected_code=None)
-    check_promise("cannot lock" not in result.stderr, result.stderr)
+    assert result.returncode == 124, result.stderr
