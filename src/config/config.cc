@@ -9,6 +9,7 @@
 #include "config/table_reader.h"
 #include "congestion/circuit_controller.h"
 #include "io/durable_file.h"
+#include "io/mount_table.h"
 #include "io/socket_address.h"
 
 namespace vantage {
@@ -61,9 +62,9 @@ bool HasAncestor(std::filesystem::path path, const std::filesystem::path& direct
 }
 
 bool IsInsideShare(const std::filesystem::path& path, const ShareConfig& share) {
-  std::error_code error;
+  const auto is_inside = [&](const auto& alias) { return HasAncestor(alias, share.path); };
   // A writer could also replace a symbolic link that leads out of the share.
-  return HasAncestor(std::filesystem::weakly_canonical(path, error), share.path) ||
+  return std::ranges::any_of(ListPathAliases(path), is_inside) ||
          (!share.allow_write.empty() && HasAncestor(path.lexically_normal(), share.path));
 }
 

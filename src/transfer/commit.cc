@@ -37,6 +37,7 @@ class Committer {
     ASSIGN_OR_RETURN(const Descriptor file, root_.OpenFile(name, O_RDONLY));
     RETURN_IF_ERROR(destination_.CheckIdentity());
     RETURN_IF_ERROR(destination_.GetStaging().Remove());
+    RETURN_IF_ERROR(SyncAncestorNames(root_));
     return SyncDirectoryAndFile(root_, file, name, entry);
   }
 

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "base/text.h"
+#include "transfer/case_folding.h"
 #include "transfer/result_macros.h"
 #include "transfer/tree_walker.h"
 
@@ -178,6 +179,11 @@ Destination::Destination(const DestinationOptions& options, Directory directory,
 Result<> Destination::AcquireLock(bool takes_ownership) {
   RETURN_IF_ERROR(IsTree() ? MakeWritable(directory_) : Result<>());
   ASSIGN_OR_RETURN(staging_, StagingDirectory::Open(directory_, file_name_));
+  // All spellings of a lone file share one lock, unless an earlier release has left partial data.
+  if (!IsTree() && staging_->IsCaseInsensitive() && !staging_->HasContent().value_or(false)) {
+    staging_.reset();
+    ASSIGN_OR_RETURN(staging_, StagingDirectory::Open(directory_, FoldCase(file_name_)));
+  }
   excludes_ = staging_->IsCaseInsensitive() ? options_.excludes.IgnoreCase() : options_.excludes;
   bool has_overlap = false;
   RETURN_IF_ERROR(VisitOverlappingStaging(*this, [&](const Directory& base, const auto& path) {

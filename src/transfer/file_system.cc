@@ -20,6 +20,7 @@
 
 #include "base/text.h"
 #include "base/units.h"
+#include "io/mount_table.h"
 #include "transfer/activity.h"
 #include "transfer/result_macros.h"
 
@@ -59,6 +60,27 @@ tl::unexpected<Error> MakeOpenError(const Directory& directory, const std::strin
                      QuoteText(directory.GetDisplayPath()));
   }
   return MakeSystemError("cannot open " + QuoteText(directory.GetDisplayPath(path)), error_number);
+}
+
+Result<> VisitParents(const Directory& directory,
+                      const std::function<Result<>(const Directory& ancestor)>& visit) {
+  Directory ancestor;
+  for (const Directory* child = &directory;; child = &ancestor) {
+    // Resolving "." requires the permission to search the ancestor.
+    Descriptor descriptor(openat(child->Get(), "../.", O_PATH | O_DIRECTORY | O_CLOEXEC));
+    if (!descriptor.IsOpen()) {
+      return errno == EACCES ? Result<>() : MakeFileError("open", child->GetDisplayPath(".."));
+    }
+    std::string display_path = child->GetDisplayPath("..");
+    ASSIGN_OR_RETURN(const struct stat child_status, InspectFile(child->Get(), display_path));
+    ASSIGN_OR_RETURN(const struct stat status, InspectFile(descriptor.Get(), display_path));
+    if (IsSameInode(status, child_status)) {
+      return {};
+    }
+    ancestor = Directory(std::move(descriptor), std::move(display_path),
+                         Confinement::kBeneathWithoutSymlinks);
+    RETURN_IF_ERROR(visit(ancestor));
+  }
 }
 
 bool IsAttributeUnsupported(int error_number) {
@@ -188,23 +210,23 @@ tl::unexpected<Error> MakeFileError(std::string_view operation, std::string_view
 
 Result<> VisitAncestors(const Directory& directory,
                         const std::function<Result<>(const Directory& ancestor)>& visit) {
-  Directory ancestor;
-  for (const Directory* child = &directory;; child = &ancestor) {
-    // Resolving "." requires the permission to search the ancestor.
-    Descriptor descriptor(openat(child->Get(), "../.", O_PATH | O_DIRECTORY | O_CLOEXEC));
-    if (!descriptor.IsOpen()) {
-      return errno == EACCES ? Result<>() : MakeFileError("open", child->GetDisplayPath(".."));
-    }
-    std::string display_path = child->GetDisplayPath("..");
-    ASSIGN_OR_RETURN(const struct stat child_status, InspectFile(child->Get(), display_path));
-    ASSIGN_OR_RETURN(const struct stat status, InspectFile(descriptor.Get(), display_path));
-    if (IsSameInode(status, child_status)) {
-      return {};
-    }
-    ancestor = Directory(std::move(descriptor), std::move(display_path),
-                         Confinement::kBeneathWithoutSymlinks);
-    RETURN_IF_ERROR(visit(ancestor));
+  RETURN_IF_ERROR(VisitParents(directory, visit));
+  const std::vector<std::filesystem::path> aliases =
+      ListPathAliases(fmt::format("/proc/self/fd/{}", directory.Get()));
+  if (aliases.size() == 1) {
+    return {};
   }
+  for (const std::filesystem::path& path : aliases) {
+    ASSIGN_OR_RETURN(const Directory alias,
+                     Directory::OpenRoot(path, directory.GetDisplayPath(), Confinement::kNone));
+    ASSIGN_OR_RETURN(const struct stat status, InspectFile(alias.Get(), alias.GetDisplayPath()));
+    // A mount inside a directory can lead to that directory again.
+    RETURN_IF_ERROR(VisitParents(alias, [&](const Directory& ancestor) -> Result<> {
+      ASSIGN_OR_RETURN(const struct stat ancestor_status, ancestor.InspectChild("."));
+      return IsSameInode(status, ancestor_status) ? Result<>() : visit(ancestor);
+    }));
+  }
+  return {};
 }
 
 FileStamp FileStamp::FromStatus(const struct stat& status) {
@@ -298,6 +320,13 @@ Result<> SyncFile(int descriptor, std::string_view display_path) {
 Result<> SyncFileSystem(const Directory& directory) {
   return syncfs(directory.Get()) == 0 ? Result<>()
                                       : MakeFileError("sync", directory.GetDisplayPath());
+}
+
+Result<> SyncAncestorNames(const Directory& directory) {
+  struct statfs status;
+  const bool is_btrfs = fstatfs(directory.Get(), &status) == 0 &&
+                        static_cast<uint32_t>(status.f_type) == BTRFS_SUPER_MAGIC;
+  return is_btrfs ? SyncFileSystem(directory) : Result<>();
 }
 
 bool CanSyncFileSystem(const Directory& directory) {

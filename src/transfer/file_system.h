@@ -92,8 +92,8 @@ bool IsOverloaded(const Result<T>& result) {
   return !result && result.error().code == ErrorCode::kOverloaded;
 }
 
-// Calls `visit` for each directory above `directory`, until it fails. Ends below a directory that
-// this user may not search.
+// Calls `visit` for each directory above `directory` in any mount, until it fails. Ends below a
+// directory that this user may not search.
 Result<> VisitAncestors(const Directory& directory,
                         const std::function<Result<>(const Directory& ancestor)>& visit);
 
@@ -139,6 +139,8 @@ Result<> MakeWritable(const Directory& directory);
 
 Result<> SyncFile(int descriptor, std::string_view display_path);
 Result<> SyncFileSystem(const Directory& directory);
+// Makes earlier renames above `directory` durable on Btrfs, where a sync of a file does not.
+Result<> SyncAncestorNames(const Directory& directory);
 // True if SyncFileSystem() makes every file durable and reports write errors. Otherwise each file
 // and directory needs SyncFile().
 bool CanSyncFileSystem(const Directory& directory);

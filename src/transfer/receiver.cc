@@ -1,11 +1,13 @@
 #include "transfer/receiver.h"
 
 #include <sys/xattr.h>
+#include <unistd.h>
 
 #include "base/text.h"
 #include "transfer/commit.h"
 #include "transfer/file_assembler.h"
 #include "transfer/result_macros.h"
+#include "transfer/tree_walker.h"
 
 namespace vantage::transfer {
 namespace {
@@ -128,6 +130,11 @@ class Receiver {
       const bool may_keep_old_file = has_old_entry && CanApplyAttributes(*old_status, record.entry);
       return assembler_->BeginFile(std::move(record), may_keep_old_file, parent.creation_directory);
     }
+    // Replacing an equal symlink would change the tree's version, and fail its readers.
+    if (has_old_entry && IsEqualSymlink(record, *old_status)) {
+      record.state = RecordState::kUnchanged;
+      return manifest_.UpdateRecord(record);
+    }
     if (record.entry.type == EntryType::kDirectory) {
       record.has_old_directory = has_old_entry;
       bool has_own_inheritance =
@@ -140,6 +147,34 @@ class Receiver {
                                    has_own_inheritance ? record.path : parent.creation_directory});
     }
     return has_failed ? Result<>() : publisher_.AddEntry(std::move(record));
+  }
+
+  bool IsEqualSymlink(const ManifestRecord& record, const struct stat& old_status) const {
+    const Entry& entry = record.entry;
+    if (entry.type != EntryType::kSymlink ||
+        ToFileTime(old_status.st_mtim) != entry.modification_time) {
+      return false;
+    }
+    std::string target(entry.content.size() + 1, '\0');
+    const ssize_t size = readlinkat(root_.Get(), record.path.c_str(), target.data(), target.size());
+    return size >= 0 && target.substr(0, size) == entry.content;
+  }
+
+  // Fails if deleting the directory at `path` would leave an excluded entry in it.
+  Result<> CheckNothingIsExcluded(const std::string& path) const {
+    const ExcludeList no_excludes;
+    for (TreeWalker walker(root_, no_excludes, path); !walker.IsFinished();) {
+      ASSIGN_OR_RETURN(const TreeEntry item, walker.ReadEntry());
+      if (item.IsStaging()) {
+        walker.SkipChildren(item);
+      } else if (!item.entry.name.empty() &&
+                 destination_.GetExcludes().IsExcluded(item.path,
+                                                       item.entry.type == EntryType::kDirectory)) {
+        return MakeError(ErrorCode::kIo, "cannot replace {}, which contains an excluded entry",
+                         QuoteText(root_.GetDisplayPath(path)));
+      }
+    }
+    return {};
   }
 
   // Fails for a directory that cannot be listed, because it may hide another transfer's lock.
@@ -211,6 +246,7 @@ class Receiver {
       return MakeError(ErrorCode::kIo, "{} is a {}, unlike its source; --delete replaces it",
                        quoted_path, DescribeFileType(old_mode));
     }
+    RETURN_IF_ERROR(S_ISDIR(old_mode) ? CheckNothingIsExcluded(record.path) : Result<>());
     record.replaces_other_type = true;
     return {};
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "io/mount_table.h"
 #include "transfer/activity.h"
 #include "transfer/receiver.h"
 #include "transfer/result_macros.h"
@@ -85,11 +86,7 @@ class PutHandler {
     ASSIGN_OR_RETURN(share_, OpenShare(request_, context_.config));
     ASSIGN_OR_RETURN(const std::string target_path,
                      ResolveTargetPath(options_, header_.root.type == EntryType::kDirectory));
-    const std::filesystem::path path = JoinPath(options_.base_path, target_path);
-    std::error_code error;
-    const std::filesystem::path canonical_path = std::filesystem::weakly_canonical(path, error);
-    // Destination::Open() reports the error.
-    return (error ? path : canonical_path).string();
+    return ListPathAliases(JoinPath(options_.base_path, target_path)).front().string();
   }
 
   Result<> WaitForDestination(UploadQueue::Attempt& attempt) {

@@ -1,6 +1,7 @@
 #include "transfer/sender.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <deque>
@@ -90,6 +91,11 @@ class Sender {
                                  : AddToWindow(std::move(listed)));
     }
     if (!reader->IsStampReliable()) {
+      if (uint8_t byte = 0; pread(reader->GetFile().Get(), &byte, 1, reader->GetOffset()) > 0) {
+        return MakeError(ErrorCode::kIo,
+                         "{} changed during the transfer, or has data beyond its size={}",
+                         QuoteText(source_.GetDisplayPath(file.path)), file.stamp.size);
+      }
       unreliable_files_.RunStatement("INSERT INTO files VALUES(?, ?)", file.path,
                                      reader->GetDigest());
     }
@@ -179,7 +185,14 @@ class Sender {
 };
 
 Result<> SendChildEntries(MessageStream& messages, const Directory& directory) {
-  return VisitChildren(directory, [&](const TreeEntry& child) {
+  return VisitChildren(directory, [&](TreeEntry child) {
+    // A directory need not be readable to be listed in its parent.
+    if (child.entry.type == EntryType::kUnavailable) {
+      if (const auto status = directory.InspectChild(child.path);
+          status && S_ISDIR(status->st_mode)) {
+        child = TreeEntry::FromStatus(child.path, *status);
+      }
+    }
     return child.IsStaging() ? Result<>()
                              : messages.Send(MessageType::kEntry, child.entry.Encode());
   });

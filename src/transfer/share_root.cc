@@ -6,6 +6,7 @@
 #include <climits>
 
 #include "base/text.h"
+#include "io/mount_table.h"
 #include "transfer/result_macros.h"
 
 namespace vantage::transfer {
@@ -34,15 +35,16 @@ class RootResolver {
 
   // Fails if the current directory contains `path`.
   Result<> CheckExcludesPath(const std::filesystem::path& path, std::string_view name) const {
-    std::error_code error;
-    std::filesystem::path ancestor;
-    for (const std::filesystem::path& component : std::filesystem::weakly_canonical(path, error)) {
-      ancestor /= component;
-      if (IsInodeAtPath(status_, ancestor)) {
-        return MakeDeniedError(fmt::format("contains {}", name));
+    for (const std::filesystem::path& alias : ListPathAliases(path)) {
+      std::filesystem::path ancestor;
+      for (const std::filesystem::path& component : alias) {
+        ancestor /= component;
+        if (IsInodeAtPath(status_, ancestor)) {
+          return MakeDeniedError(fmt::format("contains {}", name));
+        }
       }
     }
-    return error ? MakeDeniedError(fmt::format("may contain {}", name)) : Result<>();
+    return {};
   }
 
   Directory TakeDirectory() { return {std::move(descriptor_), share_.name, Confinement::kBeneath}; }

@@ -268,11 +268,11 @@ Result<bool> IsStagingOwner(const Directory& base, const std::string& staging_pa
   if (AsText(owner) != transfer_id) {
     return false;
   }
-  // A lone file's staged copy and its staging directory are named after the same digest.
   ASSIGN_OR_RETURN(const bool is_committing, HasMarker(*staging, kCommittingName));
-  return is_committing
-             ? HasMarker(*staging, GetFileName(staging_path).substr(kStagingPrefix.size()))
-             : true;
+  const auto is_staged_file = [](const TreeEntry& child) {
+    return child.path.size() == 2 * kNameDigestSize;
+  };
+  return is_committing ? HasChild(*staging, is_staged_file) : true;
 }
 
 Result<> RevokeStagingOwner(const Directory& base, const std::string& staging_path) {

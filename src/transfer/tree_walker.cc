@@ -14,13 +14,13 @@
 namespace vantage::transfer {
 namespace {
 
-// Keeps a directory that is not empty.
-Result<> UnlinkEntry(ParentCache& parents, const std::string& path) {
+// A directory that `was_listed` is kept if it still has entries, since those are excluded.
+Result<> UnlinkEntry(ParentCache& parents, const std::string& path, bool was_listed) {
   ASSIGN_OR_RETURN(const Directory* parent, parents.OpenParent(path));
   const std::string name = GetFileName(path);
   if (unlinkat(parent->Get(), name.c_str(), 0) == 0 ||
       (errno == EISDIR && unlinkat(parent->Get(), name.c_str(), AT_REMOVEDIR) == 0) ||
-      errno == ENOENT || (errno == ENOTEMPTY && parent->OpenDirectory(name))) {
+      errno == ENOENT || (errno == ENOTEMPTY && was_listed)) {
     return {};
   }
   return MakeFileError("delete", parent->GetDisplayPath(name));
@@ -179,7 +179,10 @@ Result<> DeleteChildren(const Directory& root, const std::string& path,
       if (paths_with_staging.erase(item.path) != 0) {
         RETURN_IF_ERROR(DeleteUnneededStaging(root, item.path));
       }
-      RETURN_IF_ERROR(walker.IsFinished() ? Result<>() : UnlinkEntry(parents, item.path));
+      RETURN_IF_ERROR(
+          walker.IsFinished()
+              ? Result<>()
+              : UnlinkEntry(parents, item.path, item.entry.type == EntryType::kDirectoryEnd));
     }
   }
   return {};
@@ -188,13 +191,14 @@ Result<> DeleteChildren(const Directory& root, const std::string& path,
 Result<> DeleteRecursively(const Directory& root, const std::string& path,
                            const ExcludeList& excludes) {
   // An unreadable directory can still be deleted if it is empty.
-  if (const Result<Directory> directory = root.OpenDirectory(path)) {
+  const Result<Directory> directory = root.OpenDirectory(path);
+  if (directory) {
     RETURN_IF_ERROR(DeleteChildren(root, path, excludes));
   } else if (IsOverloaded(directory)) {
     return tl::unexpected(directory.error());
   }
   ParentCache parents(root);
-  return UnlinkEntry(parents, path);
+  return UnlinkEntry(parents, path, directory.has_value());
 }
 
 }  // namespace vantage::transfer
