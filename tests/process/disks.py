@@ -41,5 +41,63 @@ def create_ext4_disk(parent_directory, size="32M"):
         yield directory
 
 
+@contextlib.contextmanager
+def create_disk(parent_directory, file_system, size):
+    image = parent_directory / "disk.image"
+    subprocess.run(["truncate", "--size", size, image], check=True)
+    subprocess.run([f"/sbin/mkfs.{file_system}", "-q", image], check=True)
+    with mount_directory(["mount", "-o", "loop", image], image.with_suffix("")) as directory:
+        yield directory
+
+
+def fill_disk(path):
+    """Appends to the file at `path` until its file system is full."""
+    with path.open("ab", buffering=0) as file:
+        for block_size in (1 << 20, 4096):
+            with contextlib.suppress(OSError):
+                while file.write(bytes(block_size)):
+                    pass
+
+
+class ThinVolume:
+    """An ext4 file system whose free blocks are holes in an image on a small tmpfs, the pool."""
+
+    def __init__(self, pool, directory):
+        self.directory = directory
+        self._pool = pool
+        self._image = pool / "volume.image"
+        subprocess.run(["/sbin/mkfs.ext4", "-q", "-b4096",
+                        "-Elazy_itable_init=0,lazy_journal_init=0", self._image, "128M"],
+                       check=True)
+        subprocess.run(["fallocate", "--length", "128M", self._image], check=True)
+        self.mount_command = ["mount", "-o", "loop", self._image]
+
+    @contextlib.contextmanager
+    def fail_writes(self):
+        """Writes to free blocks fail in the block. Another program is then told of the error."""
+        sync_command = ["sync", "--file-system", self.directory]
+        subprocess.run(sync_command, check=True)
+        subprocess.run(["/sbin/fstrim", self.directory], check=True)
+        fill_disk(self._pool / "filler")
+        try:
+            yield
+            assert subprocess.run(sync_command).returncode != 0, "no write failed"
+        finally:
+            (self._pool / "filler").unlink()
+
+    def remount(self):
+        subprocess.run(["umount", self.directory], check=True)
+        subprocess.run([*self.mount_command, self.directory], check=True)
+
+
+@contextlib.contextmanager
+def create_thin_volume(parent_directory):
+    with mount_directory(["mount", "-t", "tmpfs", "-o", "size=130M", "tmpfs"],
+                         parent_directory / "pool") as pool:
+        volume = ThinVolume(pool, parent_directory / "volume")
+        with mount_directory(volume.mount_command, volume.directory):
+            yield volume
+
+
 def mount_after_power_loss(disk):
     return mount_image(shutil.copy(disk.with_suffix(".image"), disk.with_name("recovered.image")))

@@ -47,6 +47,26 @@ def write_build(root):
     return root
 
 
+def write_texts(root, texts):
+    """Writes the files of `texts`, which maps paths to their content."""
+    for path, text in texts.items():
+        (root / path).parent.mkdir(parents=True, exist_ok=True)
+        (root / path).write_text(text)
+    return root
+
+
+def make_user_wrapper(user_id):
+    """Returns a wrapper for a user of the group root who is subject to file permissions."""
+    return ["setpriv", f"--reuid={user_id}", "--regid=0", "--clear-groups"]
+
+
+def allow_group_access(directory):
+    """Lets the group root reach `directory`, which pytest keeps private."""
+    for path in [directory, *directory.parents]:
+        if not path.stat().st_mode & stat.S_IXGRP:
+            path.chmod(path.stat().st_mode | stat.S_IXGRP)
+
+
 def overwrite_bytes(path, offset, content):
     with path.open("r+b") as file:
         file.seek(offset)
@@ -116,10 +136,27 @@ class Transfer:
         assert not list(self.destination_directory.glob(STAGING_PATTERN))
 
     @contextlib.contextmanager
+    def start_waiting(self, *paths, options=()):
+        """Yields a process that has reported a lock. It must exit with 0 when the block ends."""
+        with subprocess.Popen([*self._wrapper, VANTAGE, *self.get_arguments(*paths), *options,
+                               "--config", self._home.config_path], text=True,
+                              stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as process:
+            try:
+                assert any("will resume: overloaded: another transfer is writing" in line
+                           for line in process.stderr)
+                yield process
+                if process.returncode is None:
+                    stderr = process.communicate(timeout=TIMEOUT)[1]
+                    assert process.returncode == 0, stderr
+            finally:
+                process.kill()
+
+    @contextlib.contextmanager
     def start_paused(self, byte_count, *options, paths=()):
         """Yields a running command that has exchanged `byte_count` bytes with its daemon."""
         with contextlib.closing(ThrottledCommand(
-                self._home, [*self.get_arguments(*paths), "--json", *options])) as command:
+                self._home, [*self.get_arguments(*paths), "--json", *options],
+                self._wrapper)) as command:
             command.advance(byte_count)
             yield command
 
@@ -130,7 +167,7 @@ class ThrottledCommand:
     This interrupts a transfer at a known offset, however fast the machine is.
     """
 
-    def __init__(self, node, arguments):
+    def __init__(self, node, arguments, wrapper=()):
         self._daemon_directory = os.open(node.state_directory, os.O_PATH)
         self._allowance = 0
         self._drops_replies = False
@@ -140,11 +177,12 @@ class ThrottledCommand:
         socket_path.unlink(missing_ok=True)
         self._listener = socket.create_server(self._get_address(socket_path.name),
                                               family=socket.AF_UNIX)
+        socket_path.chmod(0o660)
         threading.Thread(target=self._accept_connections, daemon=True).start()
         config_path = node.config_path.with_name("throttled.toml")
         config_path.write_text(format_toml(node.config | {"socket": str(socket_path)}))
-        self.process = subprocess.Popen([VANTAGE, *arguments, "--config", config_path], text=True,
-                                        stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        self.process = subprocess.Popen([*wrapper, VANTAGE, *arguments, "--config", config_path],
+                                        text=True, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
 
     def advance(self, byte_count):
         self._set_allowance(byte_count)

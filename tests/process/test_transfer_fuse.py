@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from disks import create_ext4_disk, mount_after_power_loss, mount_directory, requires_loop_devices
-from shares import describe_tree, write_random_file
+from shares import describe_tree, write_random_file, write_texts
 
 pytestmark = [requires_loop_devices,
               pytest.mark.skipif(not Path("/dev/fuse").exists(), reason="needs FUSE")]
@@ -44,6 +44,23 @@ def test_delete_keeps_a_file_whose_name_changed_case(exfat_transfer):
     assert (exfat_transfer.destination / "rock.png").read_bytes() == file.read_bytes()
 
 
+def test_excluded_path_is_kept_if_the_source_spells_it_differently(exfat_transfer):
+    write_texts(exfat_transfer.source, {"Saves/slot": "default"})
+    write_texts(exfat_transfer.destination, {"saves/slot": "local"})
+    assert "is excluded" in exfat_transfer.run_failing(options=["--exclude", "/saves"])
+    assert (exfat_transfer.destination / "saves/slot").read_text() == "local"
+
+
+def test_delete_keeps_the_content_of_a_directory_whose_name_collides(exfat_transfer):
+    for name in ("data", "Data"):
+        (exfat_transfer.source / name).mkdir(parents=True)
+    path = f"{os.listdir(exfat_transfer.source)[1]}/asset"
+    for root in (exfat_transfer.source, exfat_transfer.destination):
+        write_texts(root, {path: "asset"})
+    assert "are one name" in exfat_transfer.run_failing(options=["--delete"])
+    assert (exfat_transfer.destination / path).exists()
+
+
 def test_second_transfer_to_exfat_sends_nothing(exfat_transfer):
     for index in range(5):
         write_random_file(exfat_transfer.source / "data" / str(index), index * 100_000)
@@ -64,3 +81,12 @@ def test_tree_on_bindfs_survives_power_loss(start_transfer_to, tmp_path):
             transfer.run("game", name)
             with mount_after_power_loss(disk) as recovered:
                 assert describe_tree(recovered / name)[2] == describe_tree(transfer.source)[2]
+
+
+def test_lone_files_that_differ_only_in_case_take_turns(exfat_transfer):
+    write_random_file(exfat_transfer.source, 8_000_000)
+    with exfat_transfer.start_paused(1_000_000, "--quiet", paths=["game", "Game"]) as command:
+        exfat_transfer.wait_for_partial_file()
+        message = exfat_transfer.run_failing("game", "GAME", options=["--retry-timeout=0"])
+        assert "another transfer is writing" in message
+        command.finish()

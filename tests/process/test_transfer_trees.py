@@ -6,7 +6,8 @@ import stat
 import struct
 import subprocess
 
-from shares import TREE_STAGING_NAME, describe_tree, requires_root, write_random_file
+from shares import (TREE_STAGING_NAME, WITHOUT_CAPABILITIES, add_share, describe_tree,
+                    requires_root, write_random_file)
 
 OTHER_USER = 12345
 OTHER_GROUP = 23456
@@ -51,10 +52,11 @@ def test_exclude_and_delete_agree_with_rsync(transfer, tmp_path):
     for index, pattern in enumerate([
             "*.pdb", "cache", "cache/", "/cache", "/bin/*.pdb", "bin/**.pdb", "bin/*", "**/cache",
             "cache/***", "?.txt", "[!a]*.txt", "*[[:digit:]].txt", r"\[x\]", "src/**/y", "*",
-            "/*/cache", "deep/y", "/**/a.pdb", "**", "- cache"]):
+            "/*/cache", "deep/y", "/**/a.pdb", "**", "- cache", r"slot\1", r"slot\\*",
+            "cache/***/", "***/cache", "/***"]):
         copy, expected = transfer.destination_directory / str(index), tmp_path / f"rsync-{index}"
         for root in (copy, expected):
-            write_files(root, "old.pdb", "old/cache/z", "old/c.txt", "bin/old.pdb")
+            write_files(root, "old.pdb", "old/cache/z", "old/c.txt", "bin/old.pdb", r"slot\1")
         options = ["--delete", "--exclude", pattern, "--exclude", ".hidden"]
         subprocess.run(["rsync", "-a", *options, f"{transfer.source}/", expected], check=True)
         transfer.run("game", copy.name, options=options)
@@ -99,6 +101,29 @@ def test_excluded_directory_is_not_replaced_by_a_file_or_symlink(transfer):
         *INCOMPLETE_MARKER, "asset", "cache", "cache/shader", "saves", "saves/slot"]
 
 
+def test_deleting_a_symlink_keeps_the_files_of_its_directory(transfer, tmp_path):
+    write_files(transfer.source, "asset")
+    write_files(tmp_path, "saves/slot")
+    transfer.destination.mkdir()
+    (transfer.destination / "saves").symlink_to(tmp_path / "saves")
+    assert transfer.run(options=["--delete", "--exclude", "saves/"])["extra_paths"] == ["saves"]
+    assert (tmp_path / "saves/slot").exists()
+
+
+def test_new_attributes_do_not_spread_through_hard_links(transfer, tmp_path):
+    snapshot = write_random_file(tmp_path / "snapshot", 10)
+    expected_snapshot = describe_tree(snapshot)
+    for root in (transfer.source, transfer.destination):
+        root.mkdir()
+    for name, mode in [("program", 0o755), ("secret", 0o600)]:
+        (transfer.source / name).write_bytes(snapshot.read_bytes())
+        (transfer.source / name).chmod(mode)
+        (transfer.destination / name).hardlink_to(snapshot)
+    transfer.run()
+    transfer.assert_copied()
+    assert describe_tree(snapshot) == expected_snapshot
+
+
 @requires_root
 def test_existing_subdirectories_keep_their_permissions_and_setgid_applies(unprivileged_transfer):
     transfer = unprivileged_transfer
@@ -115,6 +140,19 @@ def test_existing_subdirectories_keep_their_permissions_and_setgid_applies(unpri
         OTHER_GROUP] * 3
     assert (transfer.destination / "shared/new").stat().st_mode & stat.S_ISGID
     assert (transfer.destination / "private/asset").stat().st_gid == os.getegid()
+
+
+@requires_root
+def test_new_tree_keeps_the_setgid_bit_of_a_foreign_group(unprivileged_transfer):
+    transfer = unprivileged_transfer
+    write_files(transfer.source, "data/asset")
+    for directory in (transfer.source, transfer.source / "data"):
+        directory.chmod(0o770)
+    os.chown(transfer.destination_directory, -1, OTHER_GROUP)
+    transfer.destination_directory.chmod(0o2775)
+    transfer.run()
+    assert {path.stat().st_gid for path in transfer.destination.rglob("*")} == {OTHER_GROUP}
+    assert stat.S_IMODE((transfer.destination / "data").stat().st_mode) == 0o2770
 
 
 def test_default_acl_of_an_existing_subdirectory_applies(transfer):
@@ -176,3 +214,23 @@ def test_each_transfer_is_logged_with_its_member_path_and_result(home, office, s
                  'get path="builds/incoming" file_count=1 transferred_bytes=10 result=ok',
                  r'get path="builds/\x0a\xf0" file_count=0 transferred_bytes=0 result="io_']:
         office.wait_for_log(f"transfer: member=home-17 operation={text}")
+
+
+def test_directory_that_cannot_be_replaced_keeps_all_its_files(transfer):
+    write_files(transfer.source, "data")
+    write_files(transfer.destination, "data/asset", "data/slot.sav")
+    assert "1 entry failed" in transfer.run_failing(options=["--delete", "--exclude", "*.sav"])
+    assert list_paths(transfer.destination) == ["data", "data/asset", "data/slot.sav"]
+
+
+def test_extra_directory_that_is_too_deep_to_delete_is_an_error(transfer):
+    write_files(transfer.source, "asset")
+    write_files(transfer.destination, "d/" * 130 + "file")
+    assert "cannot delete" in transfer.run_failing(options=["--delete"])
+
+
+def test_ls_describes_an_unreadable_directory(office, home, tmp_path):
+    (add_share(office, tmp_path / "share") / "private").mkdir(0o100)
+    office.start(WITHOUT_CAPABILITIES)
+    home.start()
+    assert home.run("ls", "london:builds").stdout.startswith("d--x------")

@@ -1,0 +1,14 @@
+# A failed put left an unmarked mixture of two builds
+
+**Found by** the independent, model-run test of transfers.
+
+**Symptom.** After a put with one failed entry, `get` served files of both builds with exit code 0.
+
+**Cause.** Only failed renames kept the marker, not entries that failed earlier.
+
+**Fix.** Any failure keeps the marker of a tree that was changed.
+
+**Cost.** A tree with a socket, a FIFO or an absolute symlink must be sent with `--exclude` before its copy is
+a source.
+
+**Test.** `test_upload_with_a_failed_entry_leaves_the_tree_incomplete`.

@@ -1,0 +1,134 @@
+"""Transfers trust the disk, not the page cache, and survive full, failing and stalled disks."""
+
+import mmap
+import os
+import shutil
+import signal
+import subprocess
+import time
+
+import pytest
+from cluster import wait_until
+from disks import (create_disk, create_ext4_disk, create_thin_volume, fill_disk,
+                   mount_after_power_loss, mount_directory, requires_loop_devices)
+from shares import (CACHEABLE_AGE_S, LARGE_SIZE, WITHOUT_CAPABILITIES, Transfer, add_share,
+                    overwrite_bytes, wait_for_unlock, write_random_file, write_texts)
+
+pytestmark = requires_loop_devices
+
+
+@pytest.fixture
+def volume(tmp_path):
+    with create_thin_volume(tmp_path) as thin_volume:
+        yield thin_volume
+
+
+def test_partial_data_that_missed_the_disk_is_sent_again(volume, start_transfer_to, office):
+    transfer = start_transfer_to(volume.directory)
+    write_random_file(transfer.source / "asset", 8_000_000)
+    with transfer.start_paused(1_000_000, "--quiet") as command:
+        transfer.wait_for_partial_file()
+        with volume.fail_writes():
+            command.advance(2_500_000)
+            transfer.wait_for_partial_file(2_500_000)
+    wait_for_unlock(transfer.destination)
+    transfer.run()
+    office.stop(signal.SIGKILL)
+    volume.remount()
+    transfer.assert_copied()
+
+
+def test_equal_file_that_missed_the_disk_is_sent_again(volume, start_transfer_to, office):
+    transfer = start_transfer_to(volume.directory)
+    transfer.destination.mkdir()
+    with volume.fail_writes():
+        for size in (10_000, 1_000_000):
+            shutil.copy2(write_random_file(transfer.source / str(size), size), transfer.destination)
+    transfer.run()
+    office.stop(signal.SIGKILL)
+    volume.remount()
+    transfer.assert_copied()
+
+
+def test_data_whose_hashes_are_cached_survives_a_disconnection(home, share, tmp_path):
+    with create_ext4_disk(tmp_path) as disk:
+        upload = Transfer("put", home, share, disk)
+        write_random_file(upload.source, 1_000_000)
+        subprocess.run(["sync", "--file-system", disk], check=True)
+        overwrite_bytes(upload.source, 0, b"unsynced")
+        time.sleep(CACHEABLE_AGE_S)
+        upload.run()
+        with mount_after_power_loss(disk) as recovered:
+            assert (recovered / "game").read_bytes()[:8] == b"unsynced"
+
+
+@pytest.mark.parametrize("owner", [0, 12345], ids=["own_file", "other_owner"])
+def test_hashes_are_not_cached_during_a_direct_write(office, home, tmp_path, owner):
+    with create_ext4_disk(tmp_path) as disk:
+        download = Transfer("get", home, add_share(office, disk), tmp_path / "local")
+        office.start(WITHOUT_CAPABILITIES)
+        home.start()
+        os.chown(write_random_file(download.source, 100_000), owner, -1)
+        with download.source.open("r+b", buffering=0) as writer:
+            os.fsync(writer.fileno())
+            time.sleep(CACHEABLE_AGE_S)
+            download.run()
+            # Like the end of an O_DIRECT write, this changes the blocks and no time of the file.
+            with (disk.with_suffix(".image").open("r+b") as image,
+                  mmap.mmap(image.fileno(), 0) as blocks):
+                blocks[blocks.find(writer.read(64))] ^= 1
+            os.posix_fadvise(writer.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        assert download.run()["unchanged_file_count"] == 0
+        download.assert_copied()
+
+
+def test_full_btrfs_under_the_hash_cache_only_disables_it(office, home, share, tmp_path):
+    download = Transfer("get", home, share, tmp_path / "local")
+    with create_disk(tmp_path, "btrfs", "128M") as disk:
+        (office.state_directory / "transfer-cache").symlink_to(disk)
+        for _ in range(4):
+            write_random_file(download.source, 1_000_000)
+            time.sleep(CACHEABLE_AGE_S)
+            download.run(options=["--retry-timeout=0"])
+            download.assert_copied()
+            # Btrfs releases reserved space at each commit.
+            for _ in range(5):
+                fill_disk(disk / "filler")
+                subprocess.run(["sync", "--file-system", disk])
+
+
+def test_directory_with_a_project_quota_is_updated(start_transfer_to, tmp_path):
+    with create_disk(tmp_path, "xfs", "320M") as disk:
+        transfer = start_transfer_to(disk)
+        write_texts(transfer.destination, {"data/asset": "old"})
+        subprocess.run(["/sbin/xfs_io", "-c", "chproj -R 5", "-c", "chattr +P",
+                        transfer.destination / "data"], check=True)
+        write_random_file(transfer.source / "data/asset", 1_000_000)
+        (transfer.source / "data/link").symlink_to("asset")
+        transfer.run()
+        transfer.assert_copied()
+
+
+def test_retry_timeout_ends_a_stalled_attempt(home, share, tmp_path):
+    upload, download = (Transfer(name, home, share, tmp_path / name) for name in ("put", "get"))
+    for transfer in (upload, download):
+        write_random_file(transfer.source, 2 * LARGE_SIZE)
+    options = (1_000_000, "--quiet", "--retry-timeout=1")
+    with (upload.start_paused(*options, paths=["game", "new"]) as first,
+          download.start_paused(*options) as second):
+        for command in (first, second):
+            wait_until(lambda: command.process.poll() is not None, "the stalled command exits")
+            assert "no progress for 30 s" in command.finish(expected_code=1)[1]
+
+
+def test_lone_file_below_a_renamed_directory_survives_power_loss(start_transfer_to, tmp_path):
+    with create_disk(tmp_path, "btrfs", "128M") as disk:
+        transfer = start_transfer_to(disk)
+        (disk / "draft/shots").mkdir(parents=True)
+        subprocess.run(["sync", "--file-system", disk], check=True)
+        (disk / "draft").rename(disk / "project")
+        write_random_file(transfer.source, 1000)
+        transfer.run("game", "project/shots/")
+        image = shutil.copy(disk.with_suffix(".image"), tmp_path / "recovered.image")
+    with mount_directory(["mount", "-o", "loop", image], tmp_path / "recovered") as recovered:
+        assert (recovered / "project/shots/game").read_bytes() == transfer.source.read_bytes()
