@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/report_format.h"
+#include "crypto/aes_gcm.h"
 #include "daemon/daemon.h"
 #include "local_api/control.h"
 
@@ -49,8 +50,10 @@ Result<> ReloadDaemon(const std::string& path, bool is_json) {
 
 void AddDaemonCommands(Command root) {
   root.AddSubcommand("run", "Run this node; SIGHUP reloads, SIGTERM drains and exits")
-      .SetConfigAction(
-          [root](const Config& config) { return RunDaemon(root.GetConfigPath(), config); });
+      .SetConfigAction([root](const Config& config) {
+        return AesGcm::CheckSupport().and_then(
+            [&] { return RunDaemon(root.GetConfigPath(), config); });
+      });
 
   Command reload = root.AddSubcommand("reload", "Apply the configuration to the running node");
   reload.SetAction([root, is_json = AddJsonFlag(reload)] {

@@ -69,10 +69,21 @@ tl::unexpected<Error> MakeSupersededError(std::string_view display_path) {
       QuoteText(display_path));
 }
 
+// Where the file system ignores case, a lone file's staging directory has the folded name's digest.
+Result<bool> IsOwner(const DestinationOptions& options, const Directory& base,
+                     const std::string& path, bool is_tree) {
+  ASSIGN_OR_RETURN(const bool is_owner,
+                   IsStagingOwner(base, GetStagingPath(path, is_tree), options.upload_id));
+  if (is_owner || is_tree) {
+    return is_owner;
+  }
+  const std::string folded_path = JoinPath(GetParentPath(path), FoldCase(GetFileName(path)));
+  return IsStagingOwner(base, GetStagingPath(folded_path, is_tree), options.upload_id);
+}
+
 Result<> CheckOwnership(const DestinationOptions& options, const Directory& base,
                         const std::string& target_path, bool is_tree) {
-  ASSIGN_OR_RETURN(const bool is_owner,
-                   IsStagingOwner(base, GetStagingPath(target_path, is_tree), options.upload_id));
+  ASSIGN_OR_RETURN(const bool is_owner, IsOwner(options, base, target_path, is_tree));
   return is_owner ? Result<>() : MakeSupersededError(base.GetDisplayPath(target_path));
 }
 
@@ -145,9 +156,7 @@ Result<std::unique_ptr<Destination>> Destination::Open(const DestinationOptions&
   ASSIGN_OR_RETURN(const std::string path, ResolveTargetPath(options, is_tree));
   // These two checks keep a refused transfer from creating directories. AcquireLock() repeats them.
   ASSIGN_OR_RETURN(const bool may_own,
-                   options.is_resumed_upload
-                       ? IsStagingOwner(base, GetStagingPath(path, is_tree), options.upload_id)
-                       : true);
+                   options.is_resumed_upload ? IsOwner(options, base, path, is_tree) : true);
   // A lone file may have been renamed just before a crash. It is compared, but cannot be written.
   if (!may_own && !HasEqualAttributes(base, path, root_entry)) {
     return MakeSupersededError(base.GetDisplayPath(path));

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import itertools
 import json
 import math
 import os
@@ -167,19 +168,22 @@ class ThrottledCommand:
     This interrupts a transfer at a known offset, however fast the machine is.
     """
 
+    _indexes = itertools.count()
+
     def __init__(self, node, arguments, wrapper=()):
         self._daemon_directory = os.open(node.state_directory, os.O_PATH)
         self._allowance = 0
         self._drops_replies = False
         self._client = None
         self._changed = threading.Condition()
-        socket_path = node.state_directory / "throttled.sock"
+        name = f"throttled-{next(self._indexes)}"
+        socket_path = node.state_directory / f"{name}.sock"
         socket_path.unlink(missing_ok=True)
         self._listener = socket.create_server(self._get_address(socket_path.name),
                                               family=socket.AF_UNIX)
         socket_path.chmod(0o660)
         threading.Thread(target=self._accept_connections, daemon=True).start()
-        config_path = node.config_path.with_name("throttled.toml")
+        config_path = node.config_path.with_name(f"{name}.toml")
         config_path.write_text(format_toml(node.config | {"socket": str(socket_path)}))
         self.process = subprocess.Popen([*wrapper, VANTAGE, *arguments, "--config", config_path],
                                         text=True, stdout=subprocess.PIPE, stderr=subprocess.PIPE)

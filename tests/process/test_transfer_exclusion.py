@@ -4,11 +4,15 @@ import contextlib
 import os
 import shutil
 import signal
+import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import vantage
 from cluster import TIMEOUT, VANTAGE, wait_until
 from disks import mount_directory, requires_loop_devices
+from known_bugs import check_promise, mark_known_bug
 from shares import (LARGE_SIZE, TREE_STAGING_NAME, WITHOUT_CAPABILITIES, Transfer, add_share,
                     allow_group_access, describe_tree, make_user_wrapper, requires_root,
                     wait_for_unlock, write_build, write_random_file, write_texts)
@@ -241,3 +245,24 @@ def test_upload_that_changes_nothing_does_not_fail_a_download(create_transfer):
         upload.run()
         command.finish()
     download.assert_copied()
+
+
+@mark_known_bug("a put that is refused at the limit of transfers has no position in the queue")
+def test_upload_that_waits_for_admission_does_not_undo_a_later_one(office, home, share, tmp_path):
+    sources = write_texts(tmp_path / "local", {"first": "first", "second": "second"})
+    office.config["share"][0]["allow_write"] = ["*"]
+    office.reload()
+    with contextlib.ExitStack() as stack:
+        with vantage.Client(home.socket_path) as client:
+            streams = [client.connect("vantage-share.london", b"\x01") for _ in range(65)]
+            office.wait_for_log("too many transfers")
+            process = stack.enter_context(subprocess.Popen(
+                [VANTAGE, "put", sources / "first", "london:builds/file", "--config",
+                 home.config_path], stderr=subprocess.PIPE, text=True))
+            stack.callback(process.kill)
+            assert any("too many transfers" in line for line in process.stderr)
+            office.run("put", sources / "second", "london:builds/file")
+            for stream in streams:
+                stream.reset()
+        process.communicate(timeout=TIMEOUT)
+    check_promise((share / "file").read_text() == "second", "the earlier put overwrote the later")

@@ -10,7 +10,6 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 from cluster import wait_until
 from disks import mount_directory, requires_loop_devices
 from shares import (CACHEABLE_AGE_S, Transfer, add_share, describe_tree, requires_root,
