@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "base/counters.h"
 #include "base/state_store.h"
@@ -15,7 +16,7 @@ class RelayQuota {
   RelayQuota(Runtime& runtime, StateStore& state_store, const NodeCounters& counters);
 
   void SetLimit(std::optional<uint64_t> limit) { limit_ = limit; }
-  uint64_t GetUsedBytes() const { return used_bytes_ + counters_.relayed_bytes - counted_bytes_; }
+  uint64_t GetUsedBytes() const { return GetTotalBytes() - months_.back().start_bytes; }
   // Also true under any limit if the saved count is unreadable.
   bool IsExhausted() const { return limit_ && (is_usage_unknown_ || GetUsedBytes() >= *limit_); }
 
@@ -25,19 +26,30 @@ class RelayQuota {
   void Save();
 
  private:
+  // A month that the clock has shown. If the clock returns to it, so does its count.
+  struct Month {
+    // The latest time that the clock showed in it.
+    WallTime last_time;
+    // GetTotalBytes() at its start.
+    uint64_t start_bytes = 0;
+  };
+
+  uint64_t GetTotalBytes() const { return saved_bytes_ + counters_.relayed_bytes - counted_bytes_; }
+  // Returns true if the clock shows another month than before.
+  bool SelectMonth();
   Result<> ParseUsage(ByteView saved);
+  void StoreUsage();
 
   Runtime& runtime_;
   StateStore& state_store_;
   const NodeCounters& counters_;
   std::optional<uint64_t> limit_;
-  // In months since January of year 0: the month that is counted, and the last that the clock
-  // showed.
-  uint64_t month_;
-  uint64_t clock_month_;
-  // The month's total when `counters_.relayed_bytes` was `counted_bytes_`.
-  uint64_t used_bytes_ = 0;
+  // The current one is last.
+  std::vector<Month> months_;
+  // The total of all months when `counters_.relayed_bytes` was `counted_bytes_`.
+  uint64_t saved_bytes_ = 0;
   uint64_t counted_bytes_ = 0;
+  bool is_month_unsaved_ = false;
   // Last, because its initializer loads the other members.
   bool is_usage_unknown_;
 };
