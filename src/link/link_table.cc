@@ -303,7 +303,7 @@ bool LinkTable::AcceptLink(const AddressPair& address, LinkId id, size_t hello_s
     return code == ErrorCode::kPeerRestarted || code == ErrorCode::kOverloaded;
   }
   const NodeId peer = acceptance->certificate->GetId();
-  if (peer == own_id_) {
+  if (peer == own_id_ || used_hellos_.ContainsHello(id, acceptance->noise.GetInitiatorKey())) {
     return false;
   }
   AcquireNeighbor(peer)->AddLink({.id = id,

@@ -7,6 +7,7 @@
 #include "link/neighbor.h"
 #include "link/neighbors.h"
 #include "link/preemption_service.h"
+#include "link/used_hellos.h"
 #include "membership/mesh_cipher.h"
 #include "wire/circuit_packet.h"
 
@@ -127,6 +128,7 @@ class LinkTable final : public Neighbors {
   // Every peer that an announcement reaches reports the change again.
   ActionBudget announcement_budget_{2s, 1};
   Instant hello_drop_time_ = kDistantPast;
+  UsedHellos used_hellos_;
   Timer expiry_timer_;
 };
 

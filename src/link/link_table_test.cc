@@ -139,7 +139,7 @@ TEST_F(LinkTableTest, ReplayedConversationNeverBringsALinkUp) {
     RunFor(kDelay);
   }
 
-  ASSERT_TRUE(server->links.GetLinkMetrics(client.id));
+  EXPECT_FALSE(server->links.GetLinkMetrics(client.id));
   EXPECT_EQ(server->link_up_count, 0);
   Send(client, *server, "again");
   Send(*server, client, "reply");

@@ -228,6 +228,10 @@ void Neighbor::HandlePacketReceived(Link& link, const CpuLoad& load) {
                   : !link.IsDown() && link.GetPeerSetupKey() != active_link_->GetPeerSetupKey();
   if (is_preferred || !active_link_->IsUp() ||
       runtime_.GetNow() - active_link_->GetLastReceiveTime() > kSilenceBeforeSwitch) {
+    // If the new link's hello was only delayed, the answer makes the present link active again.
+    if (!link.IsUp() && active_link_->IsUp()) {
+      active_link_->SendProbe();
+    }
     SetActiveLink(&link);
   }
 }
@@ -275,6 +279,7 @@ void Neighbor::FollowAddressChange(const MemberRecord& previous, const MemberRec
 
 void Neighbor::HandleLinkStateChange(Link& link) {
   if (link.IsUp()) {
+    table_.used_hellos_.AddHello(link.GetId(), link.GetPeerSetupKey());
     failed_connect_count_ = 0;
     next_connect_time_ = kDistantPast;
   }

@@ -1,12 +1,15 @@
 #include "routing/route_selector.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace vantage {
 
-RouteSelector::RouteSelector(const RoutingContext& context, StallNotifier& stall_notifier)
+RouteSelector::RouteSelector(const RoutingContext& context, StallNotifier& stall_notifier,
+                             std::function<void(NodeId)> stop_callback)
     : context_(context),
       stall_notifier_(stall_notifier),
+      stop_callback_(std::move(stop_callback)),
       start_timer_(context.control.runtime, [this] { StartWaitingSessions(); }) {}
 
 void RouteSelector::HandleSessionOpened(RoutedSession& session) {

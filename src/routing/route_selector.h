@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 
@@ -11,12 +12,14 @@ namespace vantage {
 // The RoutePolicy: finds the peer's record for each new session, then gives it a SessionRouter.
 class RouteSelector final : public RoutePolicy {
  public:
-  RouteSelector(const RoutingContext& context, StallNotifier& stall_notifier);
+  RouteSelector(const RoutingContext& context, StallNotifier& stall_notifier,
+                std::function<void(NodeId)> stop_callback);
 
   void HandleSessionOpened(RoutedSession& session) override;
   void HandleCircuitUpdate(RoutedSession& session, CircuitNumber number) override;
   void HandleSessionClosed(RoutedSession& session) override;
   void HandleResponderStall(NodeId opener) override { stall_notifier_.NotifyOpener(opener); }
+  void HandleResponderStop(NodeId responder) override { stop_callback_(responder); }
 
   void HandleStallNotice(NodeId responder, NodeId office);
   void HandleRecordAdded(NodeId member);
@@ -41,6 +44,7 @@ class RouteSelector final : public RoutePolicy {
 
   const RoutingContext& context_;
   StallNotifier& stall_notifier_;
+  std::function<void(NodeId)> stop_callback_;
   SessionMap sessions_;
   Timer start_timer_;
 };

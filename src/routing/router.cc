@@ -149,7 +149,9 @@ class Router::Components final : public NeighborObserver {
   StallNotifier stall_notifier{context, directory, [this](NodeId responder, NodeId office) {
                                  route_selector.HandleStallNotice(responder, office);
                                }};
-  RouteSelector route_selector{routing, stall_notifier};
+  RouteSelector route_selector{routing, stall_notifier, [this](NodeId responder) {
+                                 health.Handle(responder, {responder, ServingState::kStopping});
+                               }};
   PathEstimator path_estimator{routing};
   PeerHealth health{context, directory, rpc};
   StateAnnouncer announcer{context, directory};

@@ -180,7 +180,6 @@ class StreamMultiplexer {
   static constexpr uint64_t kMaxExpeditedSize = 900;
 
   // Sending (stream_multiplexer_output.cc). Each Write method returns false if there is no room.
-  bool WriteAborts(ByteWriter& writer, SentFrames& record);
   bool WriteStates(ByteWriter& writer, SentFrames& record);
   StreamFrameHeader GetFrameHeader(const Stream& stream) const;
   void MarkFrameSent(Stream& stream);

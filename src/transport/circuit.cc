@@ -212,14 +212,20 @@ void Circuit::HandleFailureReport(Instant report_time) {
 }
 
 void Circuit::SendFailureReport() {
+  SendUnreliably([this](ByteWriter& writer) {
+    WriteProbeFrame({.plan = owner_.GetPlan(),
+                     .is_failing = true,
+                     .is_routine = true,
+                     .failing_circuits = owner_.ListFailingCircuits(*this)},
+                    writer);
+  });
+}
+
+void Circuit::SendUnreliably(const std::function<void(ByteWriter&)>& write_frames) {
   std::array<uint8_t, kBaseDatagramSize - Link::kOverhead> buffer{};
   OutgoingPayload payload{ByteWriter(buffer)};
   PacketBuilder builder = StartPacket(BuildHeader(Priority::kUrgent), payload);
-  WriteProbeFrame({.plan = owner_.GetPlan(),
-                   .is_failing = true,
-                   .is_routine = true,
-                   .failing_circuits = owner_.ListFailingCircuits(*this)},
-                  builder.frames);
+  write_frames(builder.frames);
   FinishPacket(builder, payload);
   next_hop_->SendPayload(payload.kind, payload.writer.GetWritten());
 }

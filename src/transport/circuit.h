@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -102,7 +103,8 @@ class Circuit {
   void SendLargePing();
   // Tells the opener in one small, unreliable packet that this direction is failing.
   void SendFailureReport();
-  // Sends one unreliable packet that outlives this object.
+  // Both send one unreliable packet that outlives this object.
+  void SendUnreliably(const std::function<void(ByteWriter&)>& write_frames);
   void SendClose();
   // Hands every unacknowledged frame back to the streams.
   void DeclareAllLost();

@@ -266,6 +266,9 @@ void OpenerSession::HandleFrames(Circuit& circuit, Priority priority, const Pack
     }
     QueuePolicyUpdate(circuit);
   }
+  if (frames.has_stop) {
+    context_.policy->HandleResponderStop(GetPeer());
+  }
   if (!frames.stream_frames.empty() && !IsClosed()) {
     ScheduleMaintenance(runtime_.GetNow() + kBulkKeepaliveInterval);
   }
@@ -398,12 +401,14 @@ Instant OpenerSession::VerifyNewStreams() {
   RecordWorkingRoutes();
   streams_->RedispatchUnsent();
   // The lateness of a peer does not excuse a session that has no working route.
-  if (!GetLimits().verifies_new_streams && !IsStalled()) {
-    streams_->MarkVerified(now);
-  } else if (GetPeerLoad().IsLate() && !IsStalled()) {
-    // Pings must not add to an overload that already causes refusals.
-    const bool is_refusing = GetAdmission().GetOpenFraction({}) < 1;
-    streams_->MarkVerified(is_refusing ? now : now - kOpenTimeout);
+  if ((!GetLimits().verifies_new_streams || GetPeerLoad().IsLate()) && !IsStalled()) {
+    // Pings must not add to an overload that already causes refusals. A circuit's timeout allows
+    // for the lateness, so that does not explain large packets that have timed out.
+    if (GetAdmission().GetOpenFraction({}) < 1) {
+      streams_->MarkVerified(now);
+    } else if (std::ranges::none_of(circuits_, &Circuit::NeedsLargeProbe)) {
+      streams_->MarkVerified(now - kOpenTimeout);
+    }
   }
   // Behind another program's queue of seconds, the delay and the ping take two round trips.
   const Duration timeout =

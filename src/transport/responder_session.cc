@@ -12,6 +12,8 @@ constexpr size_t kMaxUsedRangeCount = 1024;
 // The opener's keepalive is overdue after this much more than its interval.
 constexpr Duration kKeepaliveMargin = 200ms;
 constexpr Duration kStallReportInterval = 500ms;
+constexpr int kStopNoticeCount = 3;
+constexpr Duration kStopNoticeInterval = 60ms;
 
 SessionKeys BuildSessionKeys(const CircuitSetup& setup,
                              const HandshakeService::Acceptance& acceptance) {
@@ -28,9 +30,37 @@ SessionKeys BuildSessionKeys(const CircuitSetup& setup,
 }  // namespace
 
 ResponderSession::ResponderSession(SessionContext& context, const CircuitSetup& setup,
-                                   const HandshakeService::Acceptance& acceptance)
+                                   const HandshakeService::Acceptance& acceptance,
+                                   VerificationCallback verification_callback)
     : Session(context, false, BuildSessionKeys(setup, acceptance), acceptance.certificate),
-      initiation_digest_(ComputeSha256(setup.initiation)) {}
+      initiation_digest_(ComputeSha256(setup.initiation)),
+      verification_callback_(std::move(verification_callback)),
+      opener_setup_key_(acceptance.noise.GetInitiatorKey()) {
+  CheckOpenerIncarnation();
+}
+
+void ResponderSession::CloseIfReplaced(const ResponderSession& other) {
+  if (other.accept_time_ <= accept_time_) {
+    return;
+  }
+  const bool is_same_process =
+      other.opener_setup_key_ == opener_setup_key_ ||
+      (opener_incarnation_ && other.opener_incarnation_ == opener_incarnation_);
+  Close(CreateLostSessionError(is_same_process ? ErrorCode::kTimeout : ErrorCode::kPeerRestarted));
+}
+
+// The record of an earlier process can arrive late, so it ends no session that works.
+void ResponderSession::CheckOpenerIncarnation() {
+  const MemberRecordPtr record = context_.members.FindRecord(GetPeerId());
+  if (!record) {
+    return;
+  }
+  if (record->setup_key == opener_setup_key_ || record->next_setup_key == opener_setup_key_) {
+    opener_incarnation_ = record->incarnation;
+  } else if (IsStalled() && opener_incarnation_ && opener_incarnation_ != record->incarnation) {
+    Close(CreateLostSessionError(ErrorCode::kPeerRestarted));
+  }
+}
 
 Circuit* ResponderSession::AcceptCircuit(NodeId previous_hop, const CircuitHeader& header,
                                          const CircuitSetup& setup, ByteView body) {
@@ -63,8 +93,10 @@ bool ResponderSession::HandlePacket(Circuit& circuit, const CircuitHeader& heade
     return false;
   }
   const bool is_early = header.setup && header.setup->IsEarly();
-  if (!is_early && circuit.GetLastReceiveTime() != previous_receive_time) {
+  if (!is_early && circuit.GetLastReceiveTime() != previous_receive_time &&
+      !keys_.handshake_message.empty()) {
     keys_.handshake_message = {};
+    verification_callback_(*this);
   }
   if (std::exchange(has_new_plan_, false) && !IsClosed()) {
     ApplyPlan();
@@ -121,12 +153,30 @@ void ResponderSession::ApplyPlan() {
 
 Instant ResponderSession::ProcessTimeouts() {
   const Instant now = runtime_.GetNow();
+  CheckOpenerIncarnation();
   const Instant deadline =
       streams_->GetStreamCount() == 0 ? last_receive_time_ + kIdleTimeout : kDistantFuture;
   if (now >= deadline) {
     Close({ErrorCode::kTimeout, "the session expired"});
   }
-  return std::min({deadline, now + context_.stall_timeout, PingSilentOpener(), ReportStall()});
+  return std::min({deadline, now + context_.stall_timeout, PingSilentOpener(), ReportStall(),
+                   RepeatStopNotice()});
+}
+
+void ResponderSession::AnnounceStop() {
+  if (const Neighbor* opener = context_.links.FindNeighbor(GetPeerId()); !opener->IsUp()) {
+    remaining_stop_notice_count_ = kStopNoticeCount;
+    ScheduleMaintenance(runtime_.GetNow());
+  }
+}
+
+Instant ResponderSession::RepeatStopNotice() {
+  if (remaining_stop_notice_count_ == 0 || interactive_ == nullptr || IsClosed()) {
+    return kDistantFuture;
+  }
+  --remaining_stop_notice_count_;
+  interactive_->SendUnreliably(WriteStopFrame);
+  return runtime_.GetNow() + kStopNoticeInterval;
 }
 
 Instant ResponderSession::ReportStall() {

@@ -7,9 +7,13 @@ namespace vantage {
 // The end of a session that accepts its streams. It follows the opener's circuits and roles.
 class ResponderSession final : public Session {
  public:
-  // `acceptance` has the reply to the handshake of `setup`.
+  using VerificationCallback = std::function<void(const ResponderSession&)>;
+
+  // `acceptance` has the reply to the handshake of `setup`. `verification_callback` runs when the
+  // opener first uses the final key, which a replay cannot.
   ResponderSession(SessionContext& context, const CircuitSetup& setup,
-                   const HandshakeService::Acceptance& acceptance);
+                   const HandshakeService::Acceptance& acceptance,
+                   VerificationCallback verification_callback);
 
   // Creates the circuit that `header` sets up, if `body` is authentic for it and the session has
   // never had a circuit of that number. Returns null otherwise.
@@ -17,6 +21,12 @@ class ResponderSession final : public Session {
                          const CircuitSetup& setup, ByteView body);
   bool HandlePacket(Circuit& circuit, const CircuitHeader& header, MutableByteView body,
                     const IncomingPayload& payload) override;
+
+  // An opener has one session to each peer. So this one is closed if `other`, a verified session of
+  // the same opener, was accepted later.
+  void CloseIfReplaced(const ResponderSession& other);
+  // Tells an opener without a link, which gets no StateNotice, that this process is about to exit.
+  void AnnounceStop();
 
   // Identifies the session until its opener presents the token.
   const Sha256Digest& GetInitiationDigest() const { return initiation_digest_; }
@@ -31,13 +41,21 @@ class ResponderSession final : public Session {
   // Each returns when it is next due.
   Instant PingSilentOpener();
   Instant ReportStall();
+  Instant RepeatStopNotice();
   bool IsClosedByPlan(CircuitNumber number) const;
+  void CheckOpenerIncarnation();
 
   Sha256Digest initiation_digest_;
+  VerificationCallback verification_callback_;
+  Instant accept_time_ = runtime_.GetNow();
+  DhPublicKey opener_setup_key_;
+  // Set once a record has shown `opener_setup_key_`.
+  std::optional<uint64_t> opener_incarnation_;
   CircuitPlan plan_;
   // Circuit numbers at or above the plan's `next_number` that were used already.
   RangeSet used_numbers_;
   bool has_new_plan_ = false;
+  int remaining_stop_notice_count_ = 0;
   Instant next_stall_report_time_ = kDistantPast;
 };
 

@@ -110,6 +110,8 @@ class RoutePolicy {
   virtual void HandleCircuitUpdate(RoutedSession& session, CircuitNumber number) = 0;
   // `session` is destroyed after this call. A new session to its peer may already have opened.
   virtual void HandleSessionClosed(RoutedSession& session) = 0;
+  // `responder` has said in a session that its process is about to exit.
+  virtual void HandleResponderStop(NodeId responder) = 0;
   // A session that `opener` opened to this node has data and no working circuit. Repeats.
   virtual void HandleResponderStall(NodeId opener) = 0;
 };

@@ -23,6 +23,14 @@ void ActivatePacedPriority(Circuit& circuit, Priority priority) {
 
 }  // namespace
 
+Error CreateLostSessionError(ErrorCode code) {
+  if (code == ErrorCode::kTimeout) {
+    return {code, "the session timed out at the peer, which has its own stall_timeout_s"};
+  }
+  return {code, code == ErrorCode::kPeerRestarted ? "the peer has restarted"
+                                                  : "the peer no longer has the session"};
+}
+
 Session::Session(SessionContext& context, bool is_opener, SessionKeys keys,
                  std::shared_ptr<const Certificate> peer_certificate)
     : context_(context),

@@ -10,6 +10,9 @@
 
 namespace vantage {
 
+// For a session that the peer no longer has. `code` is kTimeout, kPeerRestarted or kReset.
+Error CreateLostSessionError(ErrorCode code);
+
 // What both ends of a session do: own the streams and the circuits, decide which circuit carries
 // which priority, fail over, and end the session when no circuit works. session_circuits.cc selects
 // the circuits, and session.cc moves the data.

@@ -18,14 +18,6 @@ constexpr uint64_t kCopiesPerRefusal = 4;
 // The wall clock may step.
 constexpr std::chrono::seconds kMaxExpiryCheckInterval = 1min;
 
-std::string DescribeLostSession(ErrorCode code) {
-  if (code == ErrorCode::kTimeout) {
-    return "the session timed out at the peer, which has its own stall_timeout_s";
-  }
-  return code == ErrorCode::kPeerRestarted ? "the peer has restarted"
-                                           : "the peer no longer has the session";
-}
-
 }  // namespace
 
 // A copy of a packet with an early setup, which waits for its handshake.
@@ -247,7 +239,7 @@ ResponderSession* SessionTable::FindSession(Neighbor& from, CircuitId id,
   }
   const auto entry = closed_sessions_.find(setup.token);
   const ClosedSession closed = entry != closed_sessions_.end() ? entry->second : forgotten_session_;
-  SendRejection(from, id, setup, {closed.code, DescribeLostSession(closed.code)},
+  SendRejection(from, id, setup, CreateLostSessionError(closed.code),
                 runtime_.GetNow() - closed.time);
   return nullptr;
 }
@@ -275,12 +267,11 @@ bool SessionTable::AcceptSession(Neighbor& from, CircuitId id, const CircuitSetu
     return false;
   }
   if (admission == SetupAdmission::kRepeated) {
-    SendRejection(from, id, setup, {ErrorCode::kReset, DescribeLostSession(ErrorCode::kReset)}, {});
+    SendRejection(from, id, setup, CreateLostSessionError(ErrorCode::kReset), {});
     return false;
   }
-  const auto peer_count = responder_counts_.find(setup.opener);
   if (admission != SetupAdmission::kAccepted || responders_.size() >= kMaxSessionCount ||
-      (peer_count != responder_counts_.end() && peer_count->second >= kMaxSessionCountPerPeer)) {
+      responders_by_peer_.count(setup.opener) >= kMaxSessionCountPerPeer) {
     SendRejection(from, id, setup,
                   {ErrorCode::kOverloaded,
                    fmt::format("session refused: max_sessions={}, max_sessions_per_peer={}",
@@ -288,12 +279,26 @@ bool SessionTable::AcceptSession(Neighbor& from, CircuitId id, const CircuitSetu
                   {});
     return false;
   }
-  auto session = std::make_unique<ResponderSession>(context_, setup, *acceptance);
-  ++responder_counts_[setup.opener];
+  auto session = std::make_unique<ResponderSession>(
+      context_, setup, *acceptance, std::bind_front(&SessionTable::CloseReplacedSessions, this));
+  responders_by_peer_.emplace(setup.opener, session.get());
   ScheduleExpiryCheck(*acceptance->certificate);
   responders_by_initiation_[session->GetInitiationDigest()] = session.get();
   responders_[session->GetKeys().token] = std::move(session);
   return true;
+}
+
+void SessionTable::CloseReplacedSessions(const ResponderSession& session) {
+  for (auto [entry, end] = responders_by_peer_.equal_range(session.GetPeerId()); entry != end;) {
+    (entry++)->second->CloseIfReplaced(session);
+  }
+}
+
+void SessionTable::StartDrain() {
+  context_.is_draining = true;
+  for (const auto& [token, session] : responders_) {
+    session->AnnounceStop();
+  }
 }
 
 void SessionTable::SendRejection(Neighbor& to, CircuitId id, const CircuitSetup& setup,
@@ -335,9 +340,9 @@ void SessionTable::RetireSession(Session& session) {
     early_close_time_ = runtime_.GetNow();
   }
   responders_by_initiation_.erase(responder.mapped()->GetInitiationDigest());
-  if (--responder_counts_[session.GetPeerId()] == 0) {
-    responder_counts_.erase(session.GetPeerId());
-  }
+  responders_by_peer_.erase(
+      std::find_if(responders_by_peer_.lower_bound(session.GetPeerId()), responders_by_peer_.end(),
+                   [&](const auto& entry) { return entry.second == &session; }));
   RememberClosedSession(responder.key(), session.GetCloseReason().code);
   retired_sessions_.push_back(std::move(responder.mapped()));
 }

@@ -23,7 +23,7 @@ class SessionTable {
   void SetRoutePolicy(RoutePolicy& policy) { context_.policy = &policy; }
   void SetStallTimeout(Duration timeout) { context_.stall_timeout = timeout; }
   // Refuses every new stream.
-  void StartDrain() { context_.is_draining = true; }
+  void StartDrain();
 
   // Returns the multiplexer for a new stream to `destination`, opening a session if necessary.
   Result<StreamMultiplexer*> AcquireMultiplexer(NodeId destination);
@@ -62,6 +62,7 @@ class SessionTable {
   // Returns true if it created the session. Otherwise it may send a rejection.
   bool AcceptSession(Neighbor& from, CircuitId id, const CircuitSetup& setup,
                      const Result<HandshakeService::Acceptance>& acceptance);
+  void CloseReplacedSessions(const ResponderSession& session);
   void SendRejection(Neighbor& to, CircuitId id, const CircuitSetup& setup, const Error& error,
                      Duration unusable_duration);
   // Returns nothing if the budget for signatures is spent.
@@ -82,7 +83,7 @@ class SessionTable {
   std::map<NodeId, std::unique_ptr<OpenerSession>> openers_;
   std::map<SessionToken, std::unique_ptr<ResponderSession>> responders_;
   std::map<Sha256Digest, ResponderSession*> responders_by_initiation_;
-  std::map<NodeId, size_t> responder_counts_;
+  std::multimap<NodeId, ResponderSession*> responders_by_peer_;
 
   // The recently closed sessions. `forgotten_session_` stands for any other unknown session.
   std::map<SessionToken, ClosedSession> closed_sessions_;

@@ -23,6 +23,8 @@ enum FrameType : uint8_t {
   kFirstStreamFrame = 0x10,
 };
 
+constexpr uint64_t kStopExtension = 1;
+
 constexpr uint8_t kFailingFlag = 1;
 constexpr uint8_t kRoutineFlag = 2;
 constexpr uint8_t kFailingListFlag = 4;
@@ -198,6 +200,8 @@ void WriteExtensionFrame(const Extension& extension, ByteWriter& writer) {
   WriteExtension(extension, writer);
 }
 
+void WriteStopFrame(ByteWriter& writer) { WriteExtensionFrame({.type = kStopExtension}, writer); }
+
 void WriteRepairFrame(const RepairFrame& repair, ByteWriter& writer) {
   writer.WriteU8(kRepair);
   writer.WriteU8(static_cast<uint8_t>(repair.source_count));
@@ -235,7 +239,7 @@ bool ParsePacketFrames(ByteView plaintext, uint64_t packet_number, PacketFrames&
     } else if (type == kDemand) {
       frames.demand = {.open_count = reader.ReadVarint(), .refusal_count = reader.ReadVarint()};
     } else if (type == kExtension) {
-      ReadExtension(reader);  // No type is defined yet.
+      frames.has_stop |= ReadExtension(reader).type == kStopExtension;
     } else {
       return false;
     }

@@ -127,6 +127,8 @@ struct PacketFrames {
   std::optional<RepairFrame> repair;
   // The opener has abandoned the session.
   bool has_close = false;
+  // The responder refuses new streams, and its process is about to exit.
+  bool has_stop = false;
   std::optional<OpenLimitFrame> open_limit;
   DemandFrame demand;
   ByteView stream_frames;
@@ -139,6 +141,7 @@ void WriteAckFrame(const AckFrame& ack, size_t max_size, ByteWriter& writer);
 void WritePingFrame(ByteWriter& writer);
 void WriteProbeFrame(const ProbeFrame& probe, ByteWriter& writer);
 void WriteCloseFrame(ByteWriter& writer);
+void WriteStopFrame(ByteWriter& writer);
 void WriteOpenLimitFrame(const OpenLimitFrame& limit, ByteWriter& writer);
 void WriteDemandFrame(const DemandFrame& demand, ByteWriter& writer);
 // Elicits no acknowledgment and is not retransmitted.

@@ -187,11 +187,12 @@ TEST(OverloadTest, OpenerKnowsWhetherItsPeerIsOverloadedOrSilent) {
 TEST(OverloadTest, SessionLimitRefusesUntilOldSessionsExpire) {
   FaultHarness harness(MakeRelayedScenario());
   harness.DeclareOverload(kServer);
-  // Each new process leaves a session behind at the server, which keeps 64 per peer.
+  // Each process dies before its handshake's reply, so its session replaces no earlier one. The
+  // server keeps 64 per peer.
   for (int index = 0; index < 66; ++index) {
     harness.InjectFault(kClient, Fault::kCrash, 10ms);
     harness.GetSimulator().RunFor(1s);
-    OpenLookups(harness, 1, 1s);
+    OpenLookups(harness, 1, index < 64 ? 30ms : 1s);
   }
   const checker::Event refusal =
       *std::ranges::find(harness.GetHistory(), kError, &checker::Event::type);

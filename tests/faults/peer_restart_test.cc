@@ -1,0 +1,58 @@
+// A peer restarts, or its address passes to another member.
+
+#include "network/test_scenarios.h"
+#include "relayed_mesh.h"
+
+namespace vantage::testbed {
+namespace {
+
+using enum checker::EventType;
+using enum checker::Side;
+
+TEST(PeerRestartTest, AcceptorLearnsThatTheOpenerHasRestarted) {
+  FaultHarness harness(MakeRelayedScenario());
+  const uint64_t stream = harness.OpenStream(kClient, kServer, kPull);
+  harness.GetSimulator().RunFor(2s);
+  harness.InjectFault(kClient, Fault::kCrash, 100ms);
+  harness.GetSimulator().RunFor(1s);
+  harness.OpenStream(kClient, kServer, kLookup);
+  ExpectNoViolation(harness);
+  const checker::Event error = FindEvent(harness, stream, kAcceptor, kError).value();
+  EXPECT_EQ(error.error, "peer_restarted");
+  EXPECT_LT(error.time, 5s);
+}
+
+TEST(PeerRestartTest, RestartsDoNotExhaustTheSessionLimit) {
+  FaultHarness harness(MakeRelayedScenario());
+  for (int index = 0; index < 66; ++index) {
+    harness.InjectFault(kClient, Fault::kCrash, 10ms);
+    harness.GetSimulator().RunFor(1s);
+    harness.OpenStream(kClient, kServer, kLookup);
+    harness.GetSimulator().RunFor(1s);
+  }
+  EXPECT_EQ(ExpectNoViolation(harness).completed_count, 66);
+}
+
+TEST(PeerRestartTest, RelayedOpenerHoldsANewStreamDuringAGracefulRestart) {
+  FaultHarness harness(MakeRelayedScenario());
+  harness.OpenStream(kServer, kClient, kLookup);
+  harness.GetSimulator().RunFor(5s);
+  harness.InjectFault(kClient, Fault::kShutdown, 500ms);
+  harness.GetSimulator().RunFor(FaultHarness::kShutdownTime + 100ms);
+  harness.OpenStream(kServer, kClient, kLookup);
+  EXPECT_EQ(ExpectNoViolation(harness).completed_count, 2);
+}
+
+TEST(AddressReuseTest, UploadResumesAfterAnotherMemberTakesOverThePeersAddress) {
+  FaultHarness harness("name = 'reuse'\nsettle_s = 10\nduration_s = 1\nwarmup_s = 0\n" +
+                       FormatNode("home-a", 10, 10) + FormatNode("office", 10, 10) +
+                       FormatNode("home-b", 10, 10) + FormatPath("home-*", "office", 40));
+  harness.OpenStream(kServer, kClient, {.request_size = 6'000'000, .response_size = 100});
+  harness.GetSimulator().RunFor(2s);
+  harness.GetSimulator().SwapAddresses(kClient, harness.GetIndex("home-b"));
+  harness.InjectFault(kClient, Fault::kCut, 200ms);
+  EXPECT_LT(ExpectNoViolation(harness).longest_stall, 2s);
+}
+
+}  // namespace
+}  // namespace vantage::testbed
