@@ -1,8 +1,12 @@
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "fault_simulation/continuous_run.h"
 #include "fault_simulation/lossy_uplink_run.h"
+#include "fault_simulation/outage_run.h"
 #include "fault_simulation/random_run.h"
+#include "fault_simulation/run_timeout.h"
 
 namespace vantage::testbed {
 namespace {
@@ -77,6 +81,32 @@ TEST(LossyUplinkTest, UploadsLeaveARelayThatDropsLargeInboundPackets) {
     EXPECT_TRUE(verdict.violations.empty()) << "seed=" << seed;
     EXPECT_LT(verdict.longest_stall, 2s) << "seed=" << seed;
   }
+}
+
+// In these seeds an endpoint drops all large packets while the peer counts as late.
+TEST(WideFaultsTest, NewStreamToALatePeerFailsOnTime) {
+  for (const uint64_t seed :
+       {1948, 7132723, 8830092, 8830093, 8830158, 8830341, 8830385, 8830659, 8830670}) {
+    EXPECT_TRUE(RunWideFaults(seed).verdict.violations.empty()) << "seed=" << seed;
+  }
+}
+
+TEST(OutageFaultsTest, KeepsEveryPromise) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    for (const checker::Violation& violation : RunOutageFaults(seed).verdict.violations) {
+      ADD_FAILURE() << "vantage-fault-sim --outages --seed " << seed << ": "
+                    << violation.ToString();
+    }
+  }
+}
+
+TEST(RandomRunDeathTest, RunThatDoesNotEndIsReported) {
+  const auto sleep_forever = [] {
+    std::this_thread::sleep_for(1h);
+    return RandomRunResult();
+  };
+  EXPECT_EXIT(RunWithTimeout(7, 10ms, sleep_forever), testing::ExitedWithCode(1),
+              "seed=7 termination");
 }
 
 TEST(RandomRunTest, DependsOnlyOnSeed) {

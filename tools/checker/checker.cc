@@ -8,9 +8,9 @@
 namespace vantage::checker {
 
 std::string_view GetPropertyName(Property property) {
-  static constexpr std::array<std::string_view, 10> kNames = {
-      "integrity",   "clean_end",    "commit",      "at_most_once", "safe_retry",
-      "termination", "availability", "resume_time", "failure_time", "refusal_time"};
+  static constexpr std::array<std::string_view, 11> kNames = {
+      "integrity",    "clean_end",   "commit",       "at_most_once", "safe_retry", "termination",
+      "availability", "resume_time", "failure_time", "refusal_time", "best_route"};
   return kNames[static_cast<size_t>(property)];
 }
 

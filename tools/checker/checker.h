@@ -21,6 +21,7 @@ enum class Property : uint8_t {
   kResumeTime,    // P2: no stream stalls while a route exists.
   kFailureTime,   // P2: without a route, streams fail on time.
   kRefusalTime,   // P5: `overloaded` arrives on time.
+  kBestRoute,     // P2: requests return to the best route. Only a simulation can see this.
 };
 std::string_view GetPropertyName(Property property);
 
@@ -31,6 +32,8 @@ struct Limits {
   Duration anycast_notice_time = 1s;
   // R + 100 ms on a network without loss or faults.
   Duration refusal_time = 3s;
+  // The acceptor registers its service after each start of its node, which lacks it until then.
+  bool registers_service_late = false;
   // False skips kAvailability to kRefusalTime, which a machine that is short of CPU can violate.
   bool checks_liveness = true;
 };

@@ -147,6 +147,25 @@ TEST_F(CheckerTest, CatchesSideThatNeverEnds) {
   ExpectViolations({"termination"});
 }
 
+TEST_F(CheckerTest, CatchesErrorThatNoCrashExplains) {
+  AddFault(kCrash, 1s);
+  AddError(kOpener, "unknown_service");
+  ExpectViolations({"availability"});
+}
+
+TEST_F(CheckerTest, CatchesTimeoutOfNewStreamInShortOutage) {
+  AddFault(kCut, 1s);
+  AddError(kOpener, "timeout");
+  ExpectViolations({"availability"});
+}
+
+TEST_F(CheckerTest, CatchesStallBeforeExcusedFailure) {
+  now_ += 4s;
+  AddFault(kCrash, 1s);
+  AddError(kOpener, "unreachable");
+  ExpectViolations({"resume_time"});
+}
+
 TEST_F(CheckerTest, CatchesUndocumentedError) {
   AddFault(kCrash, 1s);
   AddError(kOpener, "io");

@@ -82,8 +82,9 @@ class LivenessCheck {
       }
       merged.end = std::max(merged.end, outage->GetEndTime());
       // An address change loses only packets in flight, so it fails no stream.
-      const bool is_unanswered =
-          merged.GetLength() > 0s && (accept == nullptr || accept->time + 1s > merged.begin);
+      const bool is_unanswered = merged.GetLength() > 0s &&
+                                 (accept == nullptr || accept->time + 1s > merged.begin) &&
+                                 !HasTimedOut();
       if (outage->type == EventType::kCrash || is_unanswered ||
           merged.GetLength() >= limits_.stall_timeout - limits_.resume_time) {
         return true;
@@ -123,18 +124,38 @@ class LivenessCheck {
     const bool is_refusal = error->error == "overloaded" ||
                             (error->error == "reset" && !stream_.FindFirst(EventType::kAccept));
     const bool is_shed =
-        !overloads_.empty() && (is_refusal || stream_.FindFirst(EventType::kIdle) != nullptr);
+        !overloads_.empty() &&
+        (is_refusal || (error->error == "reset" && stream_.FindFirst(EventType::kIdle) != nullptr));
     return is_reset || is_shed ? nullptr : error;
+  }
+
+  bool HasTimedOut() const {
+    const Event* error = stream_.FindFirst(EventType::kError);
+    return error != nullptr && error->error == "timeout";
+  }
+
+  // Returns false for an error that states something which no outage has made true.
+  bool IsOutageError(const std::string& name) const {
+    const bool has_crashed = std::ranges::count(outages_, EventType::kCrash, &Event::type) > 0;
+    if (name == "unknown_service" || name == "connection_refused") {
+      return has_crashed && limits_.registers_service_late;
+    }
+    return name != "unknown_node" && name != "denied" && (has_crashed || name != "peer_restarted");
   }
 
   bool IsAcceptorKnown() const { return stream_.GetNode(Side::kAcceptor) != kAnyNode; }
 
   void CheckAvailability() const {
-    if (const Event* error = FindFailure();
-        error != nullptr && IsAcceptorKnown() && !MayFailBy(error->time)) {
-      stream_.AddViolation(Property::kAvailability, error->time,
-                           fmt::format("{} got error={} although a route existed",
-                                       GetSideName(error->side), error->error));
+    const Event* error = FindFailure();
+    if (error == nullptr || !IsAcceptorKnown()) {
+      return;
+    }
+    const bool may_fail = MayFailBy(error->time);
+    if (!may_fail || !IsOutageError(error->error)) {
+      stream_.AddViolation(
+          Property::kAvailability, error->time,
+          fmt::format("{} got error={}{}", GetSideName(error->side), error->error,
+                      may_fail ? ", which no outage explains" : " although a route existed"));
     }
   }
 
@@ -142,11 +163,15 @@ class LivenessCheck {
     // A stream that might have failed but did not must resume like any other.
     const bool has_failed = stream_.FindFirst(EventType::kError) != nullptr ||
                             stream_.FindFirst(EventType::kReset) != nullptr;
-    if (has_failed && (!IsAcceptorKnown() || MayFailBy(lifetime_.end))) {
+    if (has_failed && !IsAcceptorKnown()) {
       return;
     }
+    // One that has failed is judged until the outage that permits its failure.
+    const auto fatal = std::ranges::find_if(
+        outages_, [&](const Event* outage) { return has_failed && MayFailBy(outage->time); });
     const Interval gap =
-        FindLongestGap(lifetime_, ListExclusions([](const Event&) { return true; }));
+        FindLongestGap({lifetime_.begin, fatal != outages_.end() ? (*fatal)->time : lifetime_.end},
+                       ListExclusions([](const Event&) { return true; }));
     stream_.GetVerdict().Merge({.longest_stall = gap.GetLength(),
                                 .longest_stall_stream = stream_.GetOpen().stream,
                                 .longest_stall_time = gap.begin});

@@ -13,7 +13,7 @@ int main(int argc, char** argv) {
     return 2;
   }
   checker::History history;
-  checker::Limits limits;
+  checker::Limits limits{.registers_service_late = true};
   for (const char* path : std::span(argv, argc).subspan(1)) {
     if (std::string_view(path) == "--safety-only") {
       limits.checks_liveness = false;

@@ -9,18 +9,30 @@
 
 #include "fault_simulation/continuous_run.h"
 #include "fault_simulation/lossy_uplink_run.h"
+#include "fault_simulation/outage_run.h"
 #include "fault_simulation/random_run.h"
+#include "fault_simulation/run_timeout.h"
 
 namespace vantage::testbed {
 namespace {
 
 using RunFunction = RandomRunResult (*)(uint64_t seed, Trace trace);
 
+// A seed takes a few seconds at most.
+constexpr Duration kRunTimeout = 5min;
+
 thread_local uint64_t current_seed = 0;
 
 void ReportCrash(int signal_number) {
   fmt::print(stderr, "seed={} crashed with signal={}\n", current_seed, signal_number);
   std::_Exit(1);
+}
+
+RandomRunResult RunToCompletion(RunFunction run, uint64_t seed, Trace trace) {
+  return RunWithTimeout(seed, kRunTimeout, [=] {
+    current_seed = seed;
+    return run(seed, trace);
+  });
 }
 
 std::string FormatLongestStall(const checker::Verdict& verdict) {
@@ -40,7 +52,8 @@ void PrintDistribution(std::string_view name, std::vector<Duration> durations) {
 }
 
 int RunSeed(RunFunction run, uint64_t seed, const std::string& history_file, bool prints_rates) {
-  const RandomRunResult result = run(seed, prints_rates ? Trace::kStatesAndRates : Trace::kStates);
+  const RandomRunResult result =
+      RunToCompletion(run, seed, prints_rates ? Trace::kStatesAndRates : Trace::kStates);
   fmt::print("{}\n{}\n", result.scenario_text, result.fault_log);
   for (const checker::Violation& violation : result.verdict.violations) {
     fmt::print("{}\n", violation.ToString());
@@ -63,8 +76,7 @@ int RunSeeds(RunFunction run, uint64_t first_seed, uint64_t seed_count, unsigned
   std::vector<Duration> waits;
   const auto run_job = [&] {
     for (uint64_t seed = next_seed++; seed < first_seed + seed_count; seed = next_seed++) {
-      current_seed = seed;
-      const RandomRunResult result = run(seed, Trace::kNone);
+      const RandomRunResult result = RunToCompletion(run, seed, Trace::kNone);
       const std::scoped_lock lock(mutex);
       total.Merge(result.verdict);
       fault_count += std::ranges::count(result.fault_log, '\n');
@@ -126,6 +138,9 @@ int main(int argc, char** argv) {
   app.add_flag_callback(
       "--lossy-uplink", [&] { run = vantage::testbed::RunLossyUplinkFaults; },
       "Runs uploads through relays that drop large inbound packets");
+  app.add_flag_callback(
+      "--outages", [&] { run = vantage::testbed::RunOutageFaults; },
+      "Stops the only usable relays of a larger mesh, while the endpoints' faults overlap");
   CLI11_PARSE(app, argc, argv);
   return seed_count == 1 ? vantage::testbed::RunSeed(run, seed, history_file, prints_rates)
                          : vantage::testbed::RunSeeds(run, seed, seed_count, job_count,

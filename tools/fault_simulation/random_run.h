@@ -23,8 +23,7 @@ RandomRunResult RunRandomFaults(uint64_t seed, Trace trace = Trace::kNone);
 RandomRunResult RunAnycastFaults(uint64_t seed, Trace trace = Trace::kNone);
 // As RunRandomFaults(), with long round trips, late endpoints, and relays that fail in part.
 RandomRunResult RunWideFaults(uint64_t seed, Trace trace = Trace::kNone);
-// The workload of WideFaultsTest's seeds: no endpoint drops all large packets. RunWideFaults()
-// includes that fault, under which a late peer misses P2 (docs/fault-testing.md).
+// The workload of WideFaultsTest's seeds: no endpoint drops all large packets.
 RandomRunResult RunWideRegression(uint64_t seed, Trace trace = Trace::kNone);
 
 }  // namespace vantage::testbed
