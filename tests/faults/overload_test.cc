@@ -185,15 +185,20 @@ TEST(OverloadTest, OpenerKnowsWhetherItsPeerIsOverloadedOrSilent) {
 }
 
 TEST(OverloadTest, SessionLimitRefusesUntilOldSessionsExpire) {
-  FaultHarness harness(MakeRelayedScenario());
+  FaultHarness harness(MakeRelayedScenario() + "[[path]]\nbetween = ['s0', 's1']\nrtt_ms = 20\n");
   harness.DeclareOverload(kServer);
-  // Each process dies before its handshake's reply, so its session replaces no earlier one. The
-  // server keeps 64 per peer.
+  harness.GetSimulator().RunFor(5min);
+  // A process that gets no reply leaves a session that replaces no earlier one. The server keeps 64
+  // per peer.
   for (int index = 0; index < 66; ++index) {
+    harness.GetSimulator().SetPacketFilter([index](const NetworkPacket& packet) {
+      return index >= 64 || packet.destination != kClient;
+    });
     harness.InjectFault(kClient, Fault::kCrash, 10ms);
-    harness.GetSimulator().RunFor(1s);
-    OpenLookups(harness, 1, index < 64 ? 30ms : 1s);
+    harness.GetSimulator().RunFor(30ms);
+    OpenLookups(harness, 1, index < 64 ? 20ms : 200ms);
   }
+  ASSERT_GT(std::ranges::count(harness.GetHistory(), kError, &checker::Event::type), 0);
   const checker::Event refusal =
       *std::ranges::find(harness.GetHistory(), kError, &checker::Event::type);
   EXPECT_EQ(refusal.error, "overloaded");
