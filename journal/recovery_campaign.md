@@ -18,3 +18,23 @@ own queue:
 | Without loss; with loss | 25; 20 | 20; 23 |
 | Median p99 latency ratio | 1.181 | 1.175 |
 | Mean goodput ratio | 0.874 | 0.873 |
+
+The benchmarks with the final rules, as simulated medians of seeds 201-203. `herd`, `relay_failure` and `shared_core` were
+not compared.
+
+| p99 latency ratio at goodput ratio | 0.2.0 | With the rules |
+|---|---|---|
+| bufferbloat | 1.07 at 0.90 | 1.07 at 0.90 |
+| churn | 1.19 at 0.87 | 1.19 at 0.87 |
+| detour | 1.06 at 0.88 | 1.06 at 0.88 |
+| head_of_line | 1.04 at 0.88 | 1.04 at 0.88 |
+| household | 4.25 at 0.89 | 4.25 at 0.89 |
+| large_replies | 1.29 at 0.92 | 1.32 at 0.92 |
+| last_mile | 1.17 at 0.90 | 1.17 at 0.90 |
+| long_haul | 1.02 at 0.89 | 1.02 at 0.89 |
+| rate_drop | 1.18 at 0.89 | 1.18 at 0.89 |
+| reordering | 1.21 at 0.91 | 1.21 at 0.91 |
+| shaper | 1.06 at 0.87 | 1.05 at 0.87 |
+| shapers/first_transfer | 1.39 at 0.87 | 1.39 at 0.87 |
+| slow_link | 1.20 at 0.90 | 1.20 at 0.90 |
+| wireless | 2.18 at 0.64 | 2.29 at 0.65 |

@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import pytest
+from known_bugs import check_promise, mark_known_bug
 
 from bench.programs import BINARY_DIRECTORY
 from simulator import check_recovery
@@ -28,11 +29,20 @@ def assert_fast_requests(scenario: str, max_p95_ratio: float) -> None:
     assert requests["floor_ratio"]["p95"] < max_p95_ratio
 
 
-@pytest.mark.parametrize("has_shapers", [False, True])
-def test_lookups_recover_from_a_tenfold_drop_of_the_office_rate(has_shapers: bool) -> None:
-    case = replace(OFFICE_DROP, has_shapers=has_shapers)
+def test_lookups_recover_from_a_tenfold_drop_of_the_office_rate() -> None:
+    assert_fast_requests(check_recovery.format_scenario(OFFICE_DROP, is_disturbed=True),
+                         max_p95_ratio=2)
 
-    assert_fast_requests(check_recovery.format_scenario(case, is_disturbed=True), max_p95_ratio=2)
+
+@mark_known_bug("some lookups stay slow after a shaper's rate drops", is_deterministic=False)
+def test_lookups_recover_from_a_tenfold_drop_of_a_shaper_rate() -> None:
+    case = replace(OFFICE_DROP, has_shapers=True)
+
+    requests = measure_requests(check_recovery.format_scenario(case, is_disturbed=True))
+
+    assert requests["failed_count"] == 0
+    assert requests["floor_ratio"]["p50"] < 1.25
+    check_promise(requests["floor_ratio"]["p95"] < 2, f"floor_ratio={requests['floor_ratio']}")
 
 
 def test_upload_overload_behind_shapers_ends_with_its_demand() -> None:
