@@ -266,3 +266,25 @@ def test_upload_that_waits_for_admission_does_not_undo_a_later_one(office, home,
                 stream.reset()
         process.communicate(timeout=TIMEOUT)
     check_promise((share / "file").read_text() == "second", "the earlier put overwrote the later")
+
+
+@mark_known_bug("a failed entry marks the whole destination as incomplete")
+def test_failed_entry_leaves_an_untouched_subdirectory_readable(create_transfer, home):
+    upload, download = create_transfer("put", "local"), create_transfer("get", "copy")
+    write_texts(upload.destination, {"other/asset": "asset"})
+    (write_texts(upload.source, {"asset": "asset"}) / "link").symlink_to("/")
+    upload.run_failing()
+    result = home.run(*download.get_arguments("game/other"), expected_code=None)
+    check_promise("is incomplete" not in result.stderr, result.stderr)
+    assert result.returncode == 0
+
+
+@mark_known_bug("an excluded file of an unfinished transfer keeps its tree incomplete")
+def test_rerun_that_excludes_a_written_file_completes_the_tree(create_transfer, home):
+    upload, download = create_transfer("put", "local"), create_transfer("get", "copy")
+    write_build(upload.source)
+    interrupt_after_first_file(upload, "game")
+    upload.run(options=["--delete", "--exclude", next(upload.destination.glob("[0-9]*")).name])
+    result = home.run(*download.get_arguments(), expected_code=None)
+    check_promise("is incomplete" not in result.stderr, result.stderr)
+    assert result.returncode == 0
