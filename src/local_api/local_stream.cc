@@ -67,7 +67,10 @@ Result<> LocalStream::HandleFrame(const local_protocol::Frame& frame) {
     }
     case FrameType::kClose:
       is_closing_ = true;
-      host_.StopReading(handle_);
+      // The peer must not wait for a commit while the close waits for the peer to read.
+      if (!pending_.IsEmpty()) {
+        host_.StopReading(handle_);
+      }
       [[fallthrough]];
     case FrameType::kEnd:
       has_received_end_ = true;

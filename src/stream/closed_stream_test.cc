@@ -66,7 +66,8 @@ TEST(ClosedStreamTest, CloseReachesAnOlderAcceptorBeforeItsAccept) {
   pair.accepts_streams = false;
   SendClosedMessage(pair);
   pair.RunFor(5s);
-  const bool is_close_known = pair.server.host.GetPeerCommit(pair.GetAccepted().handle).is_final;
+  // A complete stream leaves its session once the close is known.
+  const bool is_close_known = pair.server.multiplexer->GetStreamCount() == 0;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_close_known), "is_close_known");
 }
 

@@ -163,6 +163,7 @@ struct Stream {
   bool sends_reset_end : 1 = false;
   bool has_reset_end : 1 = false;
   bool is_peer_closed : 1 = false;
+  bool is_peer_commit_final : 1 = false;
   bool is_write_blocked : 1 = false;
   bool is_waiting_for_memory : 1 = false;
   // The list of PeerMemory::holders that `holder_hook` is in.

@@ -238,12 +238,17 @@ void StreamHost::Consume(StreamHandle handle, size_t size) {
 void StreamHost::StopReading(StreamHandle handle) {
   if (const Result<Stream*> stream = FindUsableStream(*table_, handle)) {
     (*stream)->StopReading();
+    // Even a peer whose data has all arrived must learn that the commit is final.
+    (*stream)->state.MarkChanged();
     table_->Update(**stream);
   }
 }
 
 Result<> StreamHost::Commit(StreamHandle handle, uint64_t offset) {
   return FindIntactStream(*table_, handle).and_then([&](Stream* stream) -> Result<> {
+    if (stream->receive.IsDiscarded()) {
+      return MakeError(ErrorCode::kInvalidArgument, "commit after StopReading()");
+    }
     if (offset > stream->receive.GetConsumedOffset()) {
       return MakeError(ErrorCode::kInvalidArgument,
                        "commit exceeds the data read: offset={}, read_bytes={}", offset,
@@ -263,7 +268,7 @@ PeerCommit StreamHost::GetPeerCommit(StreamHandle handle) const {
   if (stream == nullptr) {
     return {.is_final = true};
   }
-  return {stream->peer_committed_offset, stream->is_peer_closed || stream->error != nullptr};
+  return {stream->peer_committed_offset, stream->is_peer_commit_final || stream->error != nullptr};
 }
 
 Result<> StreamHost::SendDatagram(StreamHandle handle, ByteView datagram) {

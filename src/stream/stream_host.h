@@ -77,11 +77,12 @@ class StreamHost {
   Result<ReadableData> Peek(StreamHandle handle);
   // `size` must not exceed the size that Peek() returned.
   void Consume(StreamHandle handle, size_t size);
-  // Discards unread and future data, and makes the peer's writes fail. Sending is unaffected.
+  // Discards unread and future data, makes the peer's writes fail, and makes the commit final.
+  // Sending is unaffected.
   void StopReading(StreamHandle handle);
 
-  // Tells the peer that the bytes below `offset` are durably handled. Legal until the handle is
-  // released. Fails if `offset` exceeds the bytes consumed, or if the stream failed.
+  // Tells the peer that the bytes below `offset` are durably handled. Legal until StopReading() or
+  // the release. Fails if `offset` exceeds the bytes consumed, or if the stream failed.
   Result<> Commit(StreamHandle handle, uint64_t offset);
   PeerCommit GetPeerCommit(StreamHandle handle) const;
 

@@ -203,7 +203,7 @@ Result<> StreamMultiplexer::ApplyFrame(Stream& stream, const StreamStateFrame& f
     stream.send.HandleAcked({0, frame.received_offset});
     ExpediteIfBlocked(stream);
   }
-  if (frame.committed_offset > stream.peer_committed_offset && !stream.is_peer_closed) {
+  if (frame.committed_offset > stream.peer_committed_offset && !stream.is_peer_commit_final) {
     stream.peer_committed_offset = frame.committed_offset;
     table_.RaiseEvent(stream, StreamEvent::kCommitted);
   }
@@ -223,6 +223,10 @@ Result<> StreamMultiplexer::ApplyFrame(Stream& stream, const StreamDatagramFrame
 }
 
 void StreamMultiplexer::HandlePeerStoppedReading(Stream& stream) {
+  if (!stream.is_peer_commit_final) {
+    stream.is_peer_commit_final = true;
+    table_.RaiseEvent(stream, StreamEvent::kCommitted);
+  }
   if (stream.send.IsFinished()) {
     return;
   }

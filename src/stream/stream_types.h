@@ -82,7 +82,8 @@ struct ReadableData {
 struct PeerCommit {
   // The peer's application has durably handled the bytes below this offset.
   uint64_t offset = 0;
-  // True once `offset` can no longer grow: the peer closed the stream, or the stream failed.
+  // True once `offset` can no longer grow: the peer stopped reading or closed, or the stream
+  // failed.
   bool is_final = false;
 };
 

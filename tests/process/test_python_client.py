@@ -116,6 +116,19 @@ def test_refusal_has_a_stable_name_and_is_safe_to_retry(client, office_client, a
         client.connect(address, b"request").read(timeout=TIMEOUT)
 
 
+def test_close_behind_an_unread_reply_makes_the_commit_final(streams):
+    sender, receiver = streams
+    sender.write(b"request")
+    sender.shutdown_write()
+    assert read_all(receiver) == b"request"
+    write_until_blocked(receiver)
+    receiver.commit(4)
+    receiver.close()
+    with expect_error("reset", match="committed_offset=4"):
+        sender.wait_committed(5, TIMEOUT)
+    assert read_all(sender) == bytes(receiver.write_offset)
+
+
 def test_argument_error_of_an_open_stream_is_not_safe_to_retry(streams):
     for call in (lambda: streams[0].read(0), lambda: streams[0].commit(1)):
         with expect_error("invalid_argument", peer_may_have_data=True):
