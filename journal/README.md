@@ -4,6 +4,8 @@ What was tried, what was measured and why the design is as it is. A page's figur
 commit that it names; [the manual](../README.md#documentation) describes today's product. Pages marked
 "0.1.0" are about code that has since been replaced.
 
+Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
+
 ## Congestion control
 
 - [One control law for links and access links](rate_controller.md)
@@ -60,6 +62,7 @@ commit that it names; [the manual](../README.md#documentation) describes today's
 
 ## Membership, transfers and operation
 
+- [One set of offices and one quorum rule](office_quorum.md)
 - [Membership that fails closed](fail_closed_membership.md)
 - [Identity, revocation and setup keys](identity.md)
 - [Enrolment and renewal](enrolment.md)
