@@ -24,15 +24,25 @@ constexpr Duration kMinHoldDown = 1s;
 constexpr Duration kMinOverloadHoldDown = 50ms;
 constexpr int kMaxHoldDownFactor = 32;
 constexpr size_t kMaxHoldDownCount = 4096;
+// For this long after a stream opened, a new record outdates an office's `unknown_service`.
+constexpr Duration kMaxRelistingTime = 2s;
+
+// False if the only refusals came from offices that lack the service.
+bool IsRefused(const DispatchRequest& request) {
+  return std::ranges::any_of(request.refusals, [](const Refusal& refusal) {
+    return refusal.code != ErrorCode::kUnknownService;
+  });
+}
 
 }  // namespace
 
-OfficeSelector::OfficeSelector(const ControlContext& context, const Directory& directory,
-                               PeerHealth& health,
+OfficeSelector::OfficeSelector(const ControlContext& context, Directory& directory,
+                               PeerHealth& health, ServiceCatalog& catalog,
                                std::function<OfficeEstimate(NodeId)> estimate_office)
     : context_(context),
       directory_(directory),
       health_(health),
+      catalog_(catalog),
       estimate_office_(std::move(estimate_office)) {}
 
 bool OfficeSelector::NeedsSelection(NodeId destination) const {
@@ -40,13 +50,13 @@ bool OfficeSelector::NeedsSelection(NodeId destination) const {
          health_.IsRestarting(destination);
 }
 
-Result<std::optional<NodeId>> OfficeSelector::SelectPeer(NodeId destination,
-                                                         const std::string& service,
-                                                         std::span<const NodeId> excluded) {
+Result<std::optional<NodeId>> OfficeSelector::SelectPeer(const DispatchRequest& request,
+                                                         const std::string& service) {
+  const NodeId destination = request.destination;
   if (destination == anycast_id_) {
-    return SelectOffice(service, excluded);
+    return SelectOffice(request, service);
   }
-  if (!excluded.empty()) {
+  if (!request.refusals.empty()) {
     return MakeError(ErrorCode::kConnectionRefused, "{} refused the stream",
                      context_.GetName(destination));
   }
@@ -60,8 +70,8 @@ Result<std::optional<NodeId>> OfficeSelector::SelectPeer(NodeId destination,
   return std::nullopt;
 }
 
-Result<std::optional<NodeId>> OfficeSelector::SelectOffice(const std::string& service,
-                                                           std::span<const NodeId> excluded) {
+Result<std::optional<NodeId>> OfficeSelector::SelectOffice(const DispatchRequest& request,
+                                                           const std::string& service) {
   if (const MemberRecordPtr member = context_.members.FindRecord(anycast_id_);
       member && Contains(member->services, service)) {
     return MakeError(ErrorCode::kUnknownNode,
@@ -69,21 +79,28 @@ Result<std::optional<NodeId>> OfficeSelector::SelectOffice(const std::string& se
                      "the member and enrol it under another name",
                      service, kAnycastName);
   }
-  const std::vector<Candidate> candidates = ListCandidates(service, excluded);
+  const std::vector<Candidate> candidates = ListCandidates(request, service);
+  const bool is_refused = IsRefused(request);
   if (candidates.empty()) {
-    if (excluded.empty() && !directory_.HasPublicRecords()) {
+    // The record of an office that has just begun to offer the service may be on its way.
+    if (!is_refused && !directory_.HasPublicRecords(request.open_time)) {
+      directory_.RequestRecordComparison();
       return std::nullopt;
     }
     return MakeError(ErrorCode::kUnknownService, "no office offers service \"{}\"", service);
   }
   // A refused stream is safe to retry, which it would no longer be after a move to a dead office.
   const Candidate& best = candidates.front();
-  const bool is_usable = best.rank < (excluded.empty() ? Rank::kUnavailable : Rank::kUnverified);
-  bool is_waiting = !is_usable && (excluded.empty() || best.rank == Rank::kUnverified);
+  const bool is_usable = best.rank < (is_refused ? Rank::kUnverified : Rank::kUnavailable);
+  bool is_waiting = !is_usable && (!is_refused || best.rank == Rank::kUnverified);
   for (const Candidate& candidate : candidates) {
-    const bool is_in_doubt =
-        candidate.rank == Rank::kInTransition || candidate.rank >= Rank::kUnverified;
-    if (is_in_doubt && (best.rank != Rank::kServing || candidate.cost < best.cost)) {
+    if (best.rank == Rank::kServing && candidate.cost > best.cost) {
+      continue;
+    }
+    if (candidate.rank < Rank::kUnverified) {
+      catalog_.RequestList(candidate.office);
+    }
+    if (candidate.rank == Rank::kInTransition || candidate.rank >= Rank::kUnverified) {
       health_.RequestCheck(candidate.office, /*is_urgent=*/!is_usable);
       // Nobody announces a recovery, so a refusal is not final until an old report has been
       // checked.
@@ -97,23 +114,34 @@ Result<std::optional<NodeId>> OfficeSelector::SelectOffice(const std::string& se
   return is_usable ? std::optional(best.office) : std::nullopt;
 }
 
+bool OfficeSelector::HasRefused(NodeId office, const DispatchRequest& request) const {
+  return std::ranges::any_of(request.refusals, [&](const Refusal& refusal) {
+    const bool is_outdated = refusal.code == ErrorCode::kUnknownService &&
+                             refusal.time < std::min(catalog_.GetRecordTime(refusal.peer),
+                                                     request.open_time + kMaxRelistingTime);
+    return refusal.peer == office && !is_outdated;
+  });
+}
+
 std::vector<OfficeSelector::Candidate> OfficeSelector::ListCandidates(
-    const std::string& service, std::span<const NodeId> excluded) {
+    const DispatchRequest& request, const std::string& service) {
   std::vector<Candidate> candidates;
   const auto add_candidate = [&](const MemberRecord& record) {
     const NodeId office = record.GetId();
-    const bool is_listed = Contains(record.services, service);
-    if (!record.IsOffice() || !(is_listed || record.has_unlisted_services) ||
-        Contains(excluded, office)) {
+    const ServiceCatalog::Offer offer = catalog_.GetOffer(record, service);
+    if (!record.IsOffice() || offer == ServiceCatalog::Offer::kAbsent ||
+        HasRefused(office, request)) {
       return;
     }
     // Where all offices are overloaded, moving the refused streams would multiply the load.
     if (const HoldDown* hold_down = FindHoldDown(office, service);
-        !excluded.empty() && hold_down != nullptr && hold_down->code == ErrorCode::kOverloaded) {
+        IsRefused(request) && hold_down != nullptr && hold_down->code == ErrorCode::kOverloaded) {
       return;
     }
     Candidate& candidate = candidates.emplace_back(CreateCandidate(office, service));
-    candidate.rank = std::max(candidate.rank, is_listed ? Rank::kServing : Rank::kUnlisted);
+    if (offer == ServiceCatalog::Offer::kUnknown) {
+      candidate.rank = std::max(candidate.rank, Rank::kUnlisted);
+    }
   };
   add_candidate(*directory_.GetOwnRecord().Get());
   for (const NodeId office : directory_.GetReplica().GetOffices()) {
@@ -135,8 +163,9 @@ OfficeSelector::Candidate OfficeSelector::CreateCandidate(NodeId office,
     candidate.rank = Rank::kUnavailable;
   } else if (!estimate.is_reachable && !health_.HasAnsweredRecently(office)) {
     candidate.rank = Rank::kUnverified;
-  } else if (FindHoldDown(office, service) != nullptr) {
-    candidate.rank = Rank::kRefusedRecently;
+  } else if (const HoldDown* hold_down = FindHoldDown(office, service)) {
+    candidate.rank = hold_down->code == ErrorCode::kUnknownService ? Rank::kLackedService
+                                                                   : Rank::kRefusedRecently;
   } else if (state != ServingState::kServing || health_.IsRecovering(office)) {
     candidate.rank = Rank::kInTransition;
   }
@@ -161,8 +190,8 @@ bool OfficeSelector::HasReplacement(NodeId destination, const std::string& servi
   if (health_.GetOutageDuration(peer) < kMinReplacedOutage) {
     return false;
   }
-  const std::vector<Candidate> candidates = ListCandidates(service, {});
-  return !candidates.empty() && candidates.front().rank == Rank::kServing;
+  const std::vector<Candidate> candidates = ListCandidates({}, service);
+  return !candidates.empty() && candidates.front().rank <= Rank::kUnlisted;
 }
 
 void OfficeSelector::HandleAccept(NodeId peer, const std::string& service) {

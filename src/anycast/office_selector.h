@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "anycast/peer_health.h"
+#include "anycast/service_catalog.h"
 #include "stream/destination_policy.h"
 
 namespace vantage {
@@ -25,12 +26,13 @@ struct OfficeEstimate {
 // docs/anycast.md describes the rules.
 class OfficeSelector final : public DestinationPolicy {
  public:
-  OfficeSelector(const ControlContext& context, const Directory& directory, PeerHealth& health,
+  OfficeSelector(const ControlContext& context, Directory& directory, PeerHealth& health,
+                 ServiceCatalog& catalog,
                  std::function<OfficeEstimate(NodeId office)> estimate_office);
 
   bool NeedsSelection(NodeId destination) const override;
-  Result<std::optional<NodeId>> SelectPeer(NodeId destination, const std::string& service,
-                                           std::span<const NodeId> excluded) override;
+  Result<std::optional<NodeId>> SelectPeer(const DispatchRequest& request,
+                                           const std::string& service) override;
   bool HasReplacement(NodeId destination, const std::string& service, NodeId peer) override;
   void HandleAccept(NodeId peer, const std::string& service) override;
   void HandleFailure(NodeId peer, const std::string& service, ErrorCode code,
@@ -40,11 +42,13 @@ class OfficeSelector final : public DestinationPolicy {
   // In descending order of preference. The cost orders the offices of one rank.
   enum class Rank : uint8_t {
     kServing,
+    // Serving, but not known to offer the service or to lack it.
+    kUnlisted,
     // Starting, recovering or draining.
     kInTransition,
     kRefusedRecently,
-    // The record is too long to show whether the office has the service.
-    kUnlisted,
+    // Recently answered that it lacks the service.
+    kLackedService,
     // No route to the office is known to work.
     kUnverified,
     // Never selected.
@@ -65,18 +69,19 @@ class OfficeSelector final : public DestinationPolicy {
     ErrorCode code{};
   };
 
-  Result<std::optional<NodeId>> SelectOffice(const std::string& service,
-                                             std::span<const NodeId> excluded);
+  Result<std::optional<NodeId>> SelectOffice(const DispatchRequest& request,
+                                             const std::string& service);
+  bool HasRefused(NodeId office, const DispatchRequest& request) const;
   // Best first.
-  std::vector<Candidate> ListCandidates(const std::string& service,
-                                        std::span<const NodeId> excluded);
+  std::vector<Candidate> ListCandidates(const DispatchRequest& request, const std::string& service);
   Candidate CreateCandidate(NodeId office, const std::string& service);
   // Returns null if there is none or it has expired.
   const HoldDown* FindHoldDown(NodeId office, const std::string& service) const;
 
   const ControlContext& context_;
-  const Directory& directory_;
+  Directory& directory_;
   PeerHealth& health_;
+  ServiceCatalog& catalog_;
   std::function<OfficeEstimate(NodeId)> estimate_office_;
   const NodeId anycast_id_ = GetNodeId(kAnycastName);
   std::map<std::pair<NodeId, std::string>, HoldDown> hold_downs_;

@@ -50,7 +50,8 @@ const PeerHealth::Entry& PeerHealth::GetEntry(NodeId peer) const {
 
 PeerHealth::Entry* PeerHealth::AcquireEntry(NodeId peer) {
   const MemberRecordPtr record = context_.members.FindRecord(peer);
-  return record && record->HasServices() ? &entries_[peer] : nullptr;
+  // A record lists no service while the programs that listen through a library restart.
+  return record && (IsPublic(*record) || entries_.contains(peer)) ? &entries_[peer] : nullptr;
 }
 
 void PeerHealth::SetState(NodeId peer, ServingState state) {

@@ -19,7 +19,7 @@ class PeerHealth {
   // `callback` runs after each health check of a peer.
   void SetCheckCallback(std::function<void()> callback) { check_callback_ = std::move(callback); }
 
-  // `peer` may be this node. Ignores a peer whose record lists no service.
+  // `peer` may be this node. Ignores a home that has not offered a service.
   void SetState(NodeId peer, ServingState state);
   // `peer` has accepted a stream.
   void RecordAnswer(NodeId peer);
@@ -56,7 +56,7 @@ class PeerHealth {
 
   // Returns the defaults for a peer without an entry.
   const Entry& GetEntry(NodeId peer) const;
-  // Returns null unless the record of `peer` lists a service.
+  // Returns null unless `peer` is an office, offers a service or has an entry.
   Entry* AcquireEntry(NodeId peer);
   void HandleCheckResult(NodeId peer, const Result<Bytes>& response);
 

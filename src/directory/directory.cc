@@ -22,6 +22,9 @@ constexpr size_t kMaxWaitingPeerCount = 8192;
 // Most ledger entries arrive in records, so the ledger waits for those, but at most this long.
 constexpr Duration kMaxLedgerDelay = 5s;
 constexpr Duration kLedgerSynchronizationInterval = 10s;
+// A change has been signed by then, and has had time to reach another office, whose status has had
+// time to reach this node.
+constexpr Duration kPublicationTime = OwnRecord::kMinSigningInterval + 400ms;
 // Coalesces the records that change together.
 constexpr Duration kRecordAnnouncementDelay = 50ms;
 // Beyond this many changed records, homes get the digest and fetch the difference.
@@ -95,9 +98,23 @@ void Directory::Start(std::function<void()> startup_callback) {
 
 // Readiness needs only the revocations. Offices that start together with this node may lack
 // records.
-bool Directory::HasPublicRecords() const {
-  return IsReady() && !synchronizer_.IsBusy() && (has_compared_records_ || context_.is_office) &&
-         context_.GetNow() >= start_time_ + CatchUpMonitor::kStartupTime;
+bool Directory::HasPublicRecords(Instant time) const {
+  const bool is_only_office = context_.is_office && replica_.GetOffices().empty();
+  return IsReady() && context_.GetNow() >= start_time_ + CatchUpMonitor::kStartupTime &&
+         (is_only_office ? context_.GetNow() : record_match_time_) >= time + kPublicationTime;
+}
+
+void Directory::RequestRecordComparison() {
+  if (context_.GetNow() < next_record_comparison_time_) {
+    return;
+  }
+  next_record_comparison_time_ = context_.GetNow() + kMinStatusInterval;
+  std::vector<NodeId> peers =
+      context_.is_office ? replica_.ListLinkedOffices() : rendezvous_offices_;
+  context_.KeepRandom(peers, kMaxRendezvousOfficeCount);
+  for (const NodeId peer : peers) {
+    SendStatus(peer, true);
+  }
 }
 
 bool Directory::MayBeRevoked(NodeId peer) const {
@@ -320,8 +337,10 @@ void Directory::CompareStatus(NodeId peer, const StatusMessage& status) {
   // Each synchronization opens a session, so a home stays with its own offices.
   const bool may_fetch_records = context_.GetNow() >= next_record_synchronization_time_ &&
                                  (context_.is_office || Contains(rendezvous_offices_, peer));
-  has_compared_records_ |= context_.IsOffice(peer) &&
-                           (has_same_records || (may_fetch_records && !synchronizer_.IsBusy()));
+  if (context_.IsOffice(peer) &&
+      status.public_digest == replica_.GetDigest(DirectoryScope::kPublicRecords)) {
+    record_match_time_ = context_.GetNow();
+  }
   if (!synchronizer_.IsBusy() &&
       (!has_same_revocations || (!has_same_records && may_fetch_records))) {
     next_record_synchronization_time_ = context_.GetNow() + kMinRecordSynchronizationInterval;

@@ -24,8 +24,10 @@ class Directory {
   // CatchUpMonitor::Start() describes `startup_callback`.
   void Start(std::function<void()> startup_callback);
   bool IsReady() const { return catch_up_.IsReady(); }
-  // False while the lack of a public record does not show that there is none.
-  bool HasPublicRecords() const;
+  // True if the public records are known to include every change that was made before `time`.
+  bool HasPublicRecords(Instant time) const;
+  // Compares the public records with those of other offices, unless that was just done.
+  void RequestRecordComparison();
   // True if `peer` is a home whose revocation this node may have missed. Waiting would not expose
   // a revoked office, which can itself make this node ready.
   bool MayBeRevoked(NodeId peer) const;
@@ -80,8 +82,9 @@ class Directory {
   std::vector<NodeId> rendezvous_offices_;
   size_t reported_member_count_ = 0;
   Instant start_time_ = context_.GetNow();
-  // An office has had the same records, or a synchronization of them has begun.
-  bool has_compared_records_ = false;
+  // When another office last reported the same public records.
+  Instant record_match_time_ = kDistantPast;
+  Instant next_record_comparison_time_ = kDistantPast;
   Instant next_record_synchronization_time_ = kDistantPast;
   Instant next_ledger_synchronization_time_;
   Instant next_relayed_synchronization_time_ = kDistantPast;

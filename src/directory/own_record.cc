@@ -6,8 +6,6 @@
 namespace vantage {
 namespace {
 
-// Bounds the load that one member, or two clones of it, can put on the offices.
-constexpr Duration kMinSigningInterval = 1s;
 // A full setup table moves the rotation deadline without notice.
 constexpr Duration kRotationCheckInterval = 10s;
 // Versions start from the wall clock, so that a restarted node usually exceeds its old version

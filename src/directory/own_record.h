@@ -12,6 +12,9 @@ namespace vantage {
 // Signs this node's record whenever its content changes, and rotates the setup keys.
 class OwnRecord {
  public:
+  // Bounds the load that one member, or two clones of it, can put on the offices.
+  static constexpr Duration kMinSigningInterval = 1s;
+
   // `change_callback` runs after each new version.
   OwnRecord(const ControlContext& context, SetupKeyRing& setup_keys,
             std::function<void()> change_callback);
@@ -20,6 +23,9 @@ class OwnRecord {
   void Start();
   // Null before Start().
   const MemberRecordPtr& Get() const { return record_; }
+
+  // Includes the names that Get() omits for lack of room, or because they are not signed yet.
+  const std::vector<std::string>& GetServices() const { return content_.services; }
 
   // True while another process keeps publishing records with this node's key.
   bool IsCloned() const;

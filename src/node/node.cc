@@ -125,6 +125,7 @@ class Node::Components final : public CircuitHandler {
   SessionTable sessions;
   Router router;
   OfficeSelector office_selector{router.GetContext(), router.GetDirectory(), router.GetPeerHealth(),
+                                 router.GetServiceCatalog(),
                                  [this](NodeId office) { return EstimateOffice(office); }};
   StreamDispatcher dispatcher{streams, office_selector};
 };

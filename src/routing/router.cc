@@ -5,6 +5,7 @@
 
 #include "anycast/office_monitor.h"
 #include "anycast/peer_health.h"
+#include "anycast/service_catalog.h"
 #include "anycast/state_announcer.h"
 #include "directory/administration.h"
 #include "directory/ledger_client.h"
@@ -44,6 +45,7 @@ class Router::Components final : public NeighborObserver {
     exchange.Start();
     ping_server.Start();
     health.Start();
+    catalog.Start();
     office_monitor.Start();
     seeds.SetSeeds(config.seeds);
     ReportSeeds();
@@ -154,6 +156,7 @@ class Router::Components final : public NeighborObserver {
                                }};
   PathEstimator path_estimator{routing};
   PeerHealth health{context, directory, rpc};
+  ServiceCatalog catalog{context, directory, rpc};
   StateAnnouncer announcer{context, directory};
   OfficeMonitor office_monitor{context, directory, [this](NodeId office) {
                                  health.Handle(context.self, {office, ServingState::kUnreachable});
@@ -250,6 +253,8 @@ LedgerClient& Router::GetLedgerClient() { return components_->ledger_client; }
 const ControlContext& Router::GetContext() const { return components_->context; }
 
 PeerHealth& Router::GetPeerHealth() { return components_->health; }
+
+ServiceCatalog& Router::GetServiceCatalog() { return components_->catalog; }
 
 StateAnnouncer& Router::GetStateAnnouncer() { return components_->announcer; }
 

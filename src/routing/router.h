@@ -24,6 +24,7 @@ struct Identity;
 class LedgerClient;
 class MemberStore;
 class PeerHealth;
+class ServiceCatalog;
 class SetupKeyRing;
 class StateAnnouncer;
 class StreamHost;
@@ -64,6 +65,7 @@ class Router {
   LedgerClient& GetLedgerClient();
   const ControlContext& GetContext() const;
   PeerHealth& GetPeerHealth();
+  ServiceCatalog& GetServiceCatalog();
   StateAnnouncer& GetStateAnnouncer();
 
   // Loads the saved directory, signs this node's record and contacts the seeds. `startup_callback`

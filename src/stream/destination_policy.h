@@ -1,13 +1,30 @@
 #pragma once
 
 #include <optional>
-#include <span>
 #include <string>
+#include <vector>
 
 #include "base/error.h"
 #include "base/node_id.h"
+#include "base/units.h"
 
 namespace vantage {
+
+// A peer that was selected for a stream, and provably did not get it.
+struct Refusal {
+  NodeId peer{};
+  ErrorCode code{};
+  Instant time;
+};
+
+// What a DestinationPolicy knows of a stream that no peer has accepted.
+struct DispatchRequest {
+  // As the application named it.
+  NodeId destination{};
+  // When the application opened the stream.
+  Instant open_time;
+  std::vector<Refusal> refusals;
+};
 
 // Decides for a StreamDispatcher which peer gets a stream, and when.
 class DestinationPolicy {
@@ -16,9 +33,9 @@ class DestinationPolicy {
 
   // False if a stream to `destination` goes to the node of that ID at once.
   virtual bool NeedsSelection(NodeId destination) const = 0;
-  // Returns std::nullopt if the stream must wait. `excluded` have refused this stream.
-  virtual Result<std::optional<NodeId>> SelectPeer(NodeId destination, const std::string& service,
-                                                   std::span<const NodeId> excluded) = 0;
+  // Returns std::nullopt if the stream must wait.
+  virtual Result<std::optional<NodeId>> SelectPeer(const DispatchRequest& request,
+                                                   const std::string& service) = 0;
   // True if `peer` has stopped serving, and SelectPeer() would return another.
   virtual bool HasReplacement(NodeId destination, const std::string& service, NodeId peer) = 0;
 

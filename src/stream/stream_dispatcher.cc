@@ -12,7 +12,7 @@ constexpr Duration kPollInterval = 50ms;
 constexpr size_t kMaxWaitingCount = 16'384;
 // A move costs a round trip. A refusal by this end of the session costs none.
 constexpr int kMaxMoveCount = 3;
-constexpr size_t kMaxExcludedCount = 8;
+constexpr int kMaxLocalRefusalCount = 8;
 
 // Repeats on `target` what the application has done to `source`.
 void CopyOutput(Stream& source, Stream& target, StreamTable& table) {
@@ -36,9 +36,15 @@ void CopyOutput(Stream& source, Stream& target, StreamTable& table) {
 
 }  // namespace
 
-void StreamDispatcher::DispatchState::RecordRefusal(NodeId peer, const Error& error) {
-  excluded.push_back(peer);
-  first_refusal = first_refusal.value_or(error);
+bool StreamDispatcher::DispatchState::IsWrongGuess(NodeId peer, const Error& error) const {
+  return peer != request.destination && error.code == ErrorCode::kUnknownService;
+}
+
+void StreamDispatcher::DispatchState::RecordRefusal(NodeId peer, const Error& error, Instant time) {
+  request.refusals.push_back({peer, error.code, time});
+  if (!first_refusal && !IsWrongGuess(peer, error)) {
+    first_refusal = error;
+  }
 }
 
 StreamDispatcher::StreamDispatcher(StreamHost& host, DestinationPolicy& policy)
@@ -61,7 +67,7 @@ void StreamDispatcher::ScheduleDispatch() {
 Result<Stream*> StreamDispatcher::OpenStream(NodeId destination, const std::string& service) {
   std::optional<DispatchState> state;
   if (policy_.NeedsSelection(destination)) {
-    state = DispatchState{.destination = destination};
+    state = DispatchState{.request = {destination, waiting_.GetNow()}};
   }
   Result<Stream*> stream =
       state ? OpenAtSelectedPeer(*state, service) : host_.OpenAtPeer(destination, service);
@@ -84,9 +90,9 @@ Result<Stream*> StreamDispatcher::OpenAtSelectedPeer(DispatchState& state,
   if (!table_.CheckAdmission(NodeId{}, /*is_internal=*/false)) {
     return waiting_.OpenStream(service);
   }
+  int refusal_count = 0;
   while (true) {
-    const Result<std::optional<NodeId>> selection =
-        policy_.SelectPeer(state.destination, service, state.excluded);
+    const Result<std::optional<NodeId>> selection = policy_.SelectPeer(state.request, service);
     if (!selection) {
       return tl::unexpected(state.first_refusal.value_or(selection.error()));
     }
@@ -96,12 +102,12 @@ Result<Stream*> StreamDispatcher::OpenAtSelectedPeer(DispatchState& state,
     }
     Result<Stream*> stream = host_.OpenAtPeer(*peer, service);
     if (stream) {
-      (*stream)->is_anycast = *peer != state.destination;
+      (*stream)->is_anycast = *peer != state.request.destination;
     }
-    if (stream || state.excluded.size() >= kMaxExcludedCount) {
+    if (stream || ++refusal_count > kMaxLocalRefusalCount) {
       return stream;
     }
-    state.RecordRefusal(*peer, stream.error());
+    state.RecordRefusal(*peer, stream.error(), waiting_.GetNow());
   }
 }
 
@@ -116,7 +122,7 @@ Result<> StreamDispatcher::CheckWaitingCount() const {
 bool StreamDispatcher::HasReplacement(const Stream& stream) {
   const auto state = states_.find(stream.handle);
   return state != states_.end() && stream.multiplexer != &waiting_ &&
-         policy_.HasReplacement(state->second.destination, stream.service, stream.peer.id);
+         policy_.HasReplacement(state->second.request.destination, stream.service, stream.peer.id);
 }
 
 void StreamDispatcher::HandleAccept(Stream& stream) {
@@ -137,14 +143,17 @@ bool StreamDispatcher::TryRecover(Stream& stream, const Error& error, bool is_re
   const bool is_unsent =
       stream.id == 0 && waiting_.GetNow() < stream.unanswered->open_time + kWaitTimeout;
   const auto entry = states_.find(stream.handle);
-  DispatchState state = entry != states_.end() ? entry->second : DispatchState{.destination = peer};
-  if (!(is_refusal || is_unsent) || !policy_.NeedsSelection(state.destination) ||
-      ++state.move_count > kMaxMoveCount || !CheckWaitingCount()) {
+  DispatchState state = entry != states_.end()
+                            ? entry->second
+                            : DispatchState{.request = {peer, stream.creation_time}};
+  state.move_count += state.IsWrongGuess(peer, error) ? 0 : 1;
+  if (!(is_refusal || is_unsent) || !policy_.NeedsSelection(state.request.destination) ||
+      state.move_count > kMaxMoveCount || !CheckWaitingCount()) {
     return false;
   }
   // A peer that restarts has not refused on behalf of its next process.
   if (error.code != ErrorCode::kPeerRestarted) {
-    state.RecordRefusal(peer, error);
+    state.RecordRefusal(peer, error, waiting_.GetNow());
   }
   states_[stream.handle] = std::move(state);
   // A refusal shows that a route exists, so the timeouts start anew.
@@ -157,8 +166,7 @@ void StreamDispatcher::ReselectPeer(Stream& stream) {
   if (entry == states_.end() || !CheckWaitingCount()) {
     return;
   }
-  const DispatchState& state = entry->second;
-  const auto selection = policy_.SelectPeer(state.destination, stream.service, state.excluded);
+  const auto selection = policy_.SelectPeer(entry->second.request, stream.service);
   if (selection && *selection != stream.peer.id) {
     RequeueStream(stream, stream.unanswered->open_time);
   }

@@ -36,14 +36,14 @@ class StreamDispatcher final : private StreamMultiplexer::Delegate {
  private:
   // Of a stream whose peer the policy selects.
   struct DispatchState {
-    // As the application named it.
-    NodeId destination{};
+    DispatchRequest request;
     int move_count = 0;
-    // The peers that have refused the stream.
-    std::vector<NodeId> excluded;
+    // The stream's error if no peer takes it. Never a wrong guess.
     std::optional<Error> first_refusal;
 
-    void RecordRefusal(NodeId peer, const Error& error);
+    // True if `error` shows only that the policy selected a peer that lacks the service.
+    bool IsWrongGuess(NodeId peer, const Error& error) const;
+    void RecordRefusal(NodeId peer, const Error& error, Instant time);
   };
 
   void HandlePriorityReady(Priority /*priority*/) override {}

@@ -2,111 +2,11 @@
 
 #include <map>
 
+#include "anycast_mesh.h"
 #include "fault_simulation/random_run.h"
-#include "relayed_mesh.h"
 
 namespace vantage::testbed {
 namespace {
-
-using checker::EventType;
-using checker::kAnyNode;
-using checker::Side;
-
-// Every node offers the service. kOtherHome is the nearest one to kHome.
-constexpr NodeIndex kNear = 0;
-constexpr NodeIndex kMiddle = 1;
-constexpr NodeIndex kFar = 2;
-constexpr NodeIndex kHome = 3;
-constexpr NodeIndex kOtherHome = 4;
-constexpr std::array<Duration, 3> kOfficeRtts = {40ms, 80ms, 200ms};
-// 10 KB at 20 Mbit/s.
-constexpr Duration kSerializationTime = 4ms;
-
-struct MeshOptions {
-  std::array<Duration, 3> rtts = kOfficeRtts;
-  size_t home_count = 2;
-  double loss_percent = 0;
-  std::string_view far_name = "office-2";
-};
-
-std::string MakeScenario(const MeshOptions& options = {}) {
-  constexpr std::string_view kLinkKeys = "up_mbit = 20\ndown_mbit = 20\nbuffer_ms = 300\n";
-  std::string text = fmt::format(
-      "name = \"anycast\"\nsettle_s = 15\nduration_s = 1\n"
-      "[[path]]\nbetween = [\"*\", \"*\"]\nrtt_ms = 180\nloss_percent = {}\n",
-      options.loss_percent);
-  for (const NodeIndex office : {kNear, kMiddle, kFar}) {
-    text += fmt::format(
-        "[[node]]\nname = \"{0}\"\nrole = \"office\"\nsite = \"s{1}\"\n{2}"
-        "[[path]]\nbetween = [\"city\", \"s{1}\"]\nrtt_ms = {3}\n",
-        office == kFar ? std::string(options.far_name) : fmt::format("office-{}", office), office,
-        kLinkKeys, ToMilliseconds(options.rtts.at(office)));
-  }
-  return text +
-         fmt::format("[[node]]\nname = \"home\"\ncount = {}\nrole = \"home\"\nsite = \"city\"\n{}",
-                     options.home_count, kLinkKeys);
-}
-
-struct StreamOutcome {
-  // kAnyNode if no application accepted the stream.
-  NodeIndex acceptor = kAnyNode;
-  // Until the response had ended, or the error.
-  Duration duration = kNever;
-  std::string error;
-  bool is_retry_safe = false;
-};
-
-StreamOutcome GetOutcome(const FaultHarness& harness, uint64_t stream) {
-  StreamOutcome outcome;
-  Duration open_time{};
-  for (const checker::Event& event : harness.GetHistory()) {
-    if (event.stream != stream) {
-      continue;
-    }
-    if (event.type == EventType::kOpen) {
-      open_time = event.time;
-    } else if (event.type == EventType::kAccept) {
-      outcome.acceptor = event.node;
-    } else if (event.side == Side::kOpener &&
-               (event.type == EventType::kEnd || event.type == EventType::kError)) {
-      outcome = {outcome.acceptor, event.time - open_time, event.error, event.value == 0};
-    }
-  }
-  return outcome;
-}
-
-// Opens `count` streams from kHome, one each `interval`, and lets them end.
-std::vector<StreamOutcome> RunLookups(FaultHarness& harness, NodeIndex destination, size_t count,
-                                      Duration interval = 20ms) {
-  std::vector<uint64_t> streams(count);
-  for (uint64_t& stream : streams) {
-    stream = harness.OpenStream(kHome, destination, kLookup);
-    harness.GetSimulator().RunFor(interval);
-  }
-  harness.GetSimulator().RunFor(3s);
-  std::vector<StreamOutcome> outcomes(count);
-  std::ranges::transform(streams, outcomes.begin(),
-                         [&](uint64_t stream) { return GetOutcome(harness, stream); });
-  return outcomes;
-}
-
-StreamOutcome RunLookup(FaultHarness& harness) { return RunLookups(harness, kAnyNode, 1).front(); }
-
-void ExpectLatencyOfOffice(const StreamOutcome& outcome, NodeIndex office) {
-  ASSERT_EQ(outcome.error, "");
-  EXPECT_LT(ToMilliseconds(outcome.duration),
-            1.5 * ToMilliseconds(kOfficeRtts.at(office) + kSerializationTime));
-}
-
-void ExpectOneRoundTrip(const StreamOutcome& outcome, NodeIndex office) {
-  ASSERT_EQ(outcome.acceptor, office) << outcome.error;
-  ExpectLatencyOfOffice(outcome, office);
-}
-
-void SetStreamLimit(FaultHarness& harness, NodeIndex node, size_t max_streams) {
-  harness.GetSimulator().WakeNode(node)->GetStreams().SetLimits({.max_streams = max_streams});
-  harness.DeclareOverload(node);
-}
 
 TEST(AnycastTest, FirstRequestReachesNearestOfficeInOneRoundTrip) {
   FaultHarness harness(MakeScenario());
@@ -126,7 +26,8 @@ TEST(AnycastTest, HomeDoesNotQualify) {
                        }});
   const StreamOutcome outcome = RunLookup(harness);
   EXPECT_EQ(outcome.error, "unknown_service");
-  EXPECT_EQ(outcome.duration, 0s);
+  // No earlier answer could allow for a record that is on its way.
+  EXPECT_LT(outcome.duration, 2s);
 }
 
 // The home becomes ready, and synchronizes with an office that has lost its records too.
