@@ -12,6 +12,7 @@ belonged to an earlier one.
 case, and `test_udp_service_skips_addresses_that_refuse` showed that one refused datagram then no longer
 reported a stopped server. That case relies on Linux processing loopback packets within the call.
 
-**Cost.** A datagram that a LAN address refuses in the middle of a flow is lost.
+**Cost.** A datagram that a LAN address refuses in the middle of a flow is lost. A [later
+fix](bug_udp_burst_lost_at_refusing_address.md) limits that to flows of over 64 datagrams.
 
 **Test.** `test_late_refusal_of_one_datagram_does_not_repeat_another`.

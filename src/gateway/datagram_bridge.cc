@@ -2,10 +2,11 @@
 
 #include <array>
 #include <cerrno>
+#include <list>
 #include <optional>
 #include <utility>
 
-#include "io/reply_address.h"
+#include "gateway/sent_datagrams.h"
 #include "io/socket.h"
 #include "io/socket_address.h"
 
@@ -18,6 +19,14 @@ constexpr size_t kMaxFlowCount = 4096;
 constexpr Duration kFlowIdleTimeout = 2min;
 // A failed flow drops its source's datagrams for this long before it opens another stream.
 constexpr Duration kFlowRetryDelay = 1s;
+// How long after an address's first refusal its others are still awaited.
+constexpr Duration kLateErrorTimeout = 1s;
+
+// True if `error_number` says that no server is at the address. Others lose only one datagram.
+bool IsRefusal(int error_number) {
+  return error_number == ECONNREFUSED || error_number == EHOSTUNREACH ||
+         error_number == ENETUNREACH;
+}
 
 // True if the peer sent anything but datagrams: an end, an error or stream data.
 bool HasEnded(StreamHost& streams, StreamHandle stream) {
@@ -38,15 +47,31 @@ class DatagramBridge final : public GatewayConnection, private StreamHandler {
   ~DatagramBridge() override { GetStreams().Reset(stream_); }
 
  private:
+  // Counts as a socket of its own while it waits for errors beside its successor.
+  struct TargetSocket {
+    TargetSocket(DatagramBridge& bridge, Descriptor connected)
+        : descriptor(bridge.GetContext().loop, std::move(connected),
+                     [this, &bridge](Readiness) { bridge.ReceiveDatagrams(*this); }) {
+      descriptor.Wait(Readiness::kReadable);
+    }
+
+    WatchedDescriptor descriptor;
+    // Empty if there is no other address.
+    SentDatagrams sent;
+    std::optional<GatewayConnection> reservation;
+  };
+
   const SocketAddress& GetAddress() const { return addresses_[address_index_]; }
 
-  void ReceiveDatagrams() {
-    socket_->Wait(Readiness::kReadable);
+  void ReceiveDatagrams(TargetSocket& socket) {
+    socket.descriptor.Wait(Readiness::kReadable);
     std::array<uint8_t, kMaxStreamDatagramSize> buffer;
     for (size_t count = 0; count < kMaxDatagramsPerTurn; ++count) {
-      const ssize_t size = recv(socket_->Get(), buffer.data(), buffer.size(), 0);
+      const ssize_t size = recv(socket.descriptor.Get(), buffer.data(), buffer.size(), 0);
       if (size < 0) {
-        if (const Result<> status = RetryOnNextAddresses(CheckSocketError(errno)); !status) {
+        Result<> status = CollectRefusals(socket, errno);
+        status = SendPending(&socket == socket_.get() ? status : Result<>());
+        if (!status) {
           Fail(status.error());
         }
         return;
@@ -55,45 +80,72 @@ class DatagramBridge final : public GatewayConnection, private StreamHandler {
     }
   }
 
-  // Fails if `error_number` says that no server is at the address. Others lose only one datagram.
-  Result<> CheckSocketError(int error_number) const {
-    if (error_number == ECONNREFUSED || error_number == EHOSTUNREACH ||
-        error_number == ENETUNREACH) {
+  // Fails if `error_number` or a queued error says that no server is at the address. The datagrams
+  // that provably did not arrive become pending again.
+  Result<> CollectRefusals(TargetSocket& socket, int error_number) {
+    auto position = pending_.begin();
+    while (const std::optional<UdpError> error =
+               addresses_.size() > 1 ? ReceiveUdpError(socket.descriptor.Get()) : std::nullopt) {
+      if (IsRefusal(error->error_number)) {
+        error_number = error->error_number;
+        for (Bytes& datagram : socket.sent.TakeRefused(error->quote)) {
+          pending_.insert(position, std::move(datagram));
+        }
+      }
+    }
+    if (IsRefusal(error_number)) {
       return MakeSystemError("cannot send to UDP " + GetAddress().ToString(), error_number);
     }
     return {};
   }
 
-  Result<> SendLastDatagram() {
+  Result<> SendNextDatagram() {
     if (!socket_) {
-      Result<Descriptor> socket = ConnectUdp(GetAddress());
+      Result<Descriptor> socket = ConnectUdp(GetAddress(), /*queues_errors=*/addresses_.size() > 1);
       if (!socket) {
         return tl::unexpected(socket.error());
       }
-      socket_.emplace(GetContext().loop, std::move(*socket),
-                      [this](Readiness) { ReceiveDatagrams(); });
-      socket_->Wait(Readiness::kReadable);
-      has_socket_sent_ = false;
+      socket_ = std::make_unique<TargetSocket>(*this, std::move(*socket));
     }
-    if (send(socket_->Get(), last_datagram_.data(), last_datagram_.size(), 0) < 0) {
-      return CheckSocketError(errno);
+    Bytes& datagram = pending_.front();
+    const int error_number =
+        send(socket_->descriptor.Get(), datagram.data(), datagram.size(), 0) < 0 ? errno : 0;
+    if (error_number == 0 && addresses_.size() > 1) {
+      socket_->sent.Add(std::move(datagram));
     }
-    // This host refuses at once, so the datagram can be sent again before the next replaces it.
-    Result<> status = CheckSocketError(addresses_.size() > 1 ? TakeSocketError(socket_->Get()) : 0);
-    const bool is_refused = !status && IsLoopback(GetAddress());
-    may_have_arrived_ = std::exchange(has_socket_sent_, true) && !is_refused;
+    if (!IsRefusal(error_number)) {
+      pending_.pop_front();
+    }
+    Result<> status = CollectRefusals(*socket_, error_number);
+    // This host refuses within send(), so no later error belongs to these datagrams.
+    if (IsLoopback(GetAddress())) {
+      socket_->sent = {};
+    }
     return status;
   }
 
-  // While `status` is an error, moves to an address that has not refused the last datagram, and
-  // sends it there unless it may have arrived.
-  Result<> RetryOnNextAddresses(Result<> status) {
-    while (!status && ++refusal_count_ < addresses_.size()) {
-      socket_.reset();
-      address_index_ = (address_index_ + 1) % addresses_.size();
-      status = may_have_arrived_ ? Result<>() : SendLastDatagram();
+  // `status` is that of the current address. Fails once every address has refused.
+  Result<> SendPending(Result<> status) {
+    while (!status || !pending_.empty()) {
+      if (!status) {
+        if (++refusal_count_ >= addresses_.size()) {
+          break;
+        }
+        SwitchAddress();
+      }
+      status = pending_.empty() ? Result<>() : SendNextDatagram();
     }
     return status;
+  }
+
+  void SwitchAddress() {
+    if (socket_ && !socket_->sent.IsEmpty()) {
+      socket_->reservation.emplace(GetContext());
+      previous_sockets_[address_index_] = std::move(socket_);
+      error_timer_.ArmAfter(kLateErrorTimeout);
+    }
+    socket_.reset();
+    address_index_ = (address_index_ + 1) % addresses_.size();
   }
 
   // Destroys this object.
@@ -105,10 +157,9 @@ class DatagramBridge final : public GatewayConnection, private StreamHandler {
 
   void HandleStreamEvents(StreamHandle /*stream*/, StreamEvents events) override {
     while (std::optional<Bytes> datagram = GetStreams().ReceiveDatagram(stream_)) {
-      last_datagram_ = std::move(*datagram);
+      pending_.push_back(std::move(*datagram));
       refusal_count_ = 0;
-      may_have_arrived_ = false;
-      if (const Result<> status = RetryOnNextAddresses(SendLastDatagram()); !status) {
+      if (const Result<> status = SendPending({}); !status) {
         Fail(status.error());
         return;
       }
@@ -124,15 +175,16 @@ class DatagramBridge final : public GatewayConnection, private StreamHandler {
 
   std::vector<SocketAddress> addresses_;
   size_t address_index_ = 0;
-  std::optional<WatchedDescriptor> socket_;
+  std::unique_ptr<TargetSocket> socket_;
+  // By address index: sockets whose address has refused some of their datagrams, and may refuse
+  // more.
+  std::map<size_t, std::unique_ptr<TargetSocket>> previous_sockets_;
+  Timer error_timer_{GetContext().loop.GetRuntime(), [this] { previous_sockets_.clear(); }};
   StreamHandle stream_;
   std::function<void(const Error& error)> failure_callback_;
-  Bytes last_datagram_;
-  // The number of addresses that have refused `last_datagram_`.
+  std::list<Bytes> pending_;
+  // The number of addresses that have refused since the stream's last datagram.
   size_t refusal_count_ = 0;
-  bool has_socket_sent_ = false;
-  // True if `last_datagram_` followed another on its socket, to which an error may belong instead.
-  bool may_have_arrived_ = false;
 };
 
 }  // namespace
@@ -146,12 +198,12 @@ void StartDatagramBridge(GatewayContext& context, std::vector<SocketAddress> add
 
 class DatagramForward::Flow final : public StreamHandler {
  public:
-  Flow(DatagramForward& forward, const SocketAddress& source)
+  Flow(DatagramForward& forward, const ReplyAddress& address)
       : forward_(forward),
         streams_(forward.context_.streams),
-        source_(source),
+        reply_address_(address),
         expiry_timer_(forward.context_.loop.GetRuntime(),
-                      [this] { forward_.flows_.erase(SocketAddress(source_)); }) {
+                      [this] { forward_.flows_.erase(reply_address_.GetFlowKey()); }) {
     const Result<StreamHandle> stream =
         streams_.Open(GetNodeId(forward.destination_.node), forward.destination_.service,
                       {.handler = this, .stream_class = StreamClass::kInteractive});
@@ -167,8 +219,7 @@ class DatagramForward::Flow final : public StreamHandler {
 
   bool HasReplacement() const { return streams_.HasReplacement(stream_); }
 
-  void Send(ByteView datagram, const ReplyAddress& reply_address) {
-    reply_address_ = reply_address;
+  void Send(ByteView datagram) {
     if (streams_.SendDatagram(stream_, datagram)) {
       expiry_timer_.ArmAfter(kFlowIdleTimeout);
     }
@@ -194,7 +245,6 @@ class DatagramForward::Flow final : public StreamHandler {
 
   DatagramForward& forward_;
   StreamHost& streams_;
-  SocketAddress source_;
   ReplyAddress reply_address_;
   StreamHandle stream_{};
   Timer expiry_timer_;
@@ -220,16 +270,17 @@ void DatagramForward::ReceiveDatagrams() {
     if (!size) {
       return;
     }
-    if (const Result<Flow*> flow = FindOrOpenFlow(address.GetSource())) {
-      (*flow)->Send(ByteView(buffer).first(*size), address);
+    if (const Result<Flow*> flow = FindOrOpenFlow(address)) {
+      (*flow)->Send(ByteView(buffer).first(*size));
     } else {
       context_.failures.Record(label_, flow.error());
     }
   }
 }
 
-Result<DatagramForward::Flow*> DatagramForward::FindOrOpenFlow(const SocketAddress& source) {
-  if (const auto entry = flows_.find(source); entry != flows_.end()) {
+Result<DatagramForward::Flow*> DatagramForward::FindOrOpenFlow(const ReplyAddress& address) {
+  const ReplyAddress::FlowKey key = address.GetFlowKey();
+  if (const auto entry = flows_.find(key); entry != flows_.end()) {
     if (!entry->second->HasReplacement()) {
       return entry->second.get();
     }
@@ -239,7 +290,7 @@ Result<DatagramForward::Flow*> DatagramForward::FindOrOpenFlow(const SocketAddre
   if (flows_.size() >= kMaxFlowCount) {
     return MakeError(ErrorCode::kOverloaded, "too many sources: max_flow_count={}", kMaxFlowCount);
   }
-  return flows_.emplace(source, std::make_unique<Flow>(*this, source)).first->second.get();
+  return flows_.emplace(key, std::make_unique<Flow>(*this, address)).first->second.get();
 }
 
 }  // namespace vantage

@@ -9,10 +9,11 @@
 #include "base/address.h"
 #include "gateway/gateway_context.h"
 #include "io/descriptor.h"
+#include "io/reply_address.h"
 #include "membership/name.h"
 
-// UDP forwards. Each source address gets one stream, which carries its datagrams unreliably in the
-// interactive class, and one socket at the service.
+// UDP forwards. Each pair of a source and a dialled address gets one stream, which carries its
+// datagrams unreliably in the interactive class, and one socket at the service.
 
 namespace vantage {
 
@@ -35,13 +36,13 @@ class DatagramForward {
   class Flow;
 
   void ReceiveDatagrams();
-  Result<Flow*> FindOrOpenFlow(const SocketAddress& source);
+  Result<Flow*> FindOrOpenFlow(const ReplyAddress& address);
 
   GatewayContext& context_;
   ServiceAddress destination_;
   std::string label_;
   WatchedDescriptor socket_;
-  std::map<SocketAddress, std::unique_ptr<Flow>> flows_;
+  std::map<ReplyAddress::FlowKey, std::unique_ptr<Flow>> flows_;
 };
 
 }  // namespace vantage

@@ -19,7 +19,8 @@ std::optional<size_t> ReplyAddress::ReceiveDatagram(int socket, MutableByteView 
   if (cmsghdr* header = CMSG_FIRSTHDR(&message); header == nullptr) {
     control_size_ = 0;
   } else if (header->cmsg_level == IPPROTO_IP) {
-    reinterpret_cast<in_pktinfo*>(CMSG_DATA(header))->ipi_ifindex = 0;
+    auto* info = reinterpret_cast<in_pktinfo*>(CMSG_DATA(header));
+    *info = {.ipi_spec_dst = info->ipi_spec_dst};
   } else {
     reinterpret_cast<in6_pktinfo*>(CMSG_DATA(header))->ipi6_ifindex = 0;
   }

@@ -6,6 +6,7 @@
 #include <array>
 #include <cstddef>
 #include <optional>
+#include <utility>
 
 #include "base/bytes.h"
 #include "io/socket_address.h"
@@ -16,16 +17,20 @@ namespace vantage {
 // reply only from the address that it sent to, which a wildcard socket would not choose by itself.
 class ReplyAddress {
  public:
+  using Control = std::array<char, CMSG_SPACE(sizeof(in6_pktinfo))>;
+  // Equal for datagrams whose replies have the same two addresses.
+  using FlowKey = std::pair<SocketAddress, Control>;
+
   // Receives one datagram into `buffer` and stores its addresses. Returns its size.
   std::optional<size_t> ReceiveDatagram(int socket, MutableByteView buffer);
   void SendReply(int socket, ByteView datagram);
-  SocketAddress GetSource() const { return ToSocketAddress(source_.generic); }
+  FlowKey GetFlowKey() const { return {ToSocketAddress(source_.generic), control_}; }
 
  private:
   // Unlike a SocketAddress, it keeps the interface of a link-local address.
   NativeAddress source_{};
   // The IP_PKTINFO or IPV6_PKTINFO message.
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(in6_pktinfo))> control_{};
+  alignas(cmsghdr) Control control_{};
   size_t control_size_ = 0;
 };
 

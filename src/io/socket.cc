@@ -1,9 +1,11 @@
 #include "io/socket.h"
 
+#include <linux/errqueue.h>
 #include <linux/sockios.h>
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
 
+#include <array>
 #include <cerrno>
 
 #include "io/socket_address.h"
@@ -186,12 +188,33 @@ bool IsUnassignedAddress(const SocketAddress& address) {
   return !Bind(probe.Get(), {.ip = address.ip}) && errno == EADDRNOTAVAIL;
 }
 
-Result<Descriptor> ConnectUdp(const SocketAddress& target) {
+Result<Descriptor> ConnectUdp(const SocketAddress& target, bool queues_errors) {
   Descriptor result = OpenSocket(target, SOCK_DGRAM);
   if (result.IsOpen() && Connect(result.Get(), target) && VerifyDistinctPeer(result.Get())) {
+    SetSocketOption(result.Get(), target.IsIpv4() ? IPPROTO_IP : IPPROTO_IPV6,
+                    target.IsIpv4() ? IP_RECVERR : IPV6_RECVERR, queues_errors ? 1 : 0);
     return result;
   }
   return MakeSocketError("open a UDP socket to", target);
+}
+
+std::optional<UdpError> ReceiveUdpError(int socket) {
+  // No ICMP error exceeds IPv6's minimum MTU.
+  std::array<uint8_t, 1280> quote;
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(sock_extended_err) + sizeof(sockaddr_in6))>
+      control;
+  iovec data{.iov_base = quote.data(), .iov_len = quote.size()};
+  msghdr message{.msg_iov = &data,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+  const ssize_t size = recvmsg(socket, &message, MSG_ERRQUEUE);
+  const cmsghdr* header = size < 0 ? nullptr : CMSG_FIRSTHDR(&message);
+  if (header == nullptr) {
+    return std::nullopt;
+  }
+  const auto* error = reinterpret_cast<const sock_extended_err*>(CMSG_DATA(header));
+  return UdpError{static_cast<int>(error->ee_errno), CopyBytes(ByteView(quote).first(size))};
 }
 
 int TakeSocketError(int socket) {

@@ -35,7 +35,14 @@ size_t GetUnacknowledgedSize(int socket);
 bool HasPendingOutput(int socket);
 
 Result<Descriptor> BindUdp(const SocketAddress& address);
-Result<Descriptor> ConnectUdp(const SocketAddress& target);
+// With `queues_errors`, the socket reports a failure until ReceiveUdpError() has returned them all.
+Result<Descriptor> ConnectUdp(const SocketAddress& target, bool queues_errors);
+struct UdpError {
+  int error_number = 0;
+  // The prefix of the datagram that the ICMP message contains.
+  Bytes quote;
+};
+std::optional<UdpError> ReceiveUdpError(int socket);
 // True if no interface has `address`. ListenTcp() and BindUdp() accept it, because it may appear.
 bool IsUnassignedAddress(const SocketAddress& address);
 

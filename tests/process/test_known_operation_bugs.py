@@ -1,21 +1,17 @@
-"""Open bugs of the daemon's operation and of UDP forwards."""
+"""Open bugs of the daemon's operation."""
 
 import contextlib
 import os
-import select
 import signal
 import socket
 import subprocess
-import time
 
 import pytest
-from cluster import TIMEOUT, VANTAGE, wait_until
+from cluster import VANTAGE, wait_until
 from emulation import requires_emulator
-from hosts import HOME_ADDRESS, create_hosts
 from known_bugs import check_promise, mark_known_bug
 from servers import is_listening
 from shares import add_share
-from test_service_targets import start_with_etc_file
 
 
 def wait_for_exit(process, timeout):
@@ -91,46 +87,3 @@ def test_full_state_disk_shows_in_health(office):
     subprocess.run(["prlimit", f"--pid={office.process.pid}", "--fsize=0"], check=True)
     office.run("ca", "invite", expected_code=1)
     check_promise(office.get_status()["health"] != "ok", "health is ok")
-
-
-@mark_known_bug("a flow is identified by its source alone")
-@requires_emulator
-def test_udp_replies_leave_from_each_dialled_address(office):
-    office.add_service("echo", ("127.0.0.1", 5000), protocol="udp")
-    office.config["forward"] = [
-        {"listen": "0.0.0.0:9000", "to": "echo.london", "protocol": "udp", "allow_remote": True}]
-    addresses = {("127.0.0.1", 9000), ("127.0.0.2", 9000)}
-    with create_hosts() as (host, _), host.enter_namespace(), \
-            socket.socket(type=socket.SOCK_DGRAM) as client, \
-            socket.socket(type=socket.SOCK_DGRAM) as server:
-        office.start(host.wrapper)
-        server.bind(("127.0.0.1", 5000))
-        for endpoint in (client, server):
-            endpoint.settimeout(TIMEOUT)
-        for address in addresses:
-            client.sendto(b"ping", address)
-        for request in [server.recvfrom(100) for _ in addresses]:
-            server.sendto(*request)
-        sources = {client.recvfrom(100)[1] for _ in addresses}
-    check_promise(sources == addresses, f"sources={sources}")
-
-
-@requires_emulator
-@mark_known_bug("an ICMP error is not matched to its datagram", is_deterministic=False)
-def test_udp_burst_reaches_the_second_address_of_a_lan_target(office, tmp_path):
-    (tmp_path / "hosts").write_text(f"{HOME_ADDRESS} voice.test\n192.0.2.3 voice.test\n")
-    office.add_service("voice", ("voice.test", 5000), protocol="udp")
-    forward = office.add_forward("voice.london", protocol="udp")
-    with create_hosts() as (office_host, server_host), server_host.enter_namespace(), \
-            socket.socket(type=socket.SOCK_DGRAM) as server, office_host.enter_namespace(), \
-            socket.socket(type=socket.SOCK_DGRAM) as client:
-        server_host.run_ip("address add 192.0.2.3/24 dev eth0")
-        server.bind(("192.0.2.3", 5000))
-        start_with_etc_file(office, office_host, tmp_path / "hosts")
-        # Both datagrams wait for ARP, so the first refusal follows them.
-        server_host.run_ip("link set eth0 arp off")
-        for datagram in (b"first", b"second"):
-            client.sendto(datagram, forward)
-        time.sleep(0.5)
-        server_host.run_ip("link set eth0 arp on")
-        check_promise(select.select([server], [], [], 5)[0], "no datagram arrived")

@@ -201,3 +201,46 @@ def test_exhausted_ports_towards_a_lan_target_are_a_safe_refusal(office):
                     stream.shutdown_write()
                     assert stream.read(timeout=TIMEOUT) == b""
     assert not raised.value.peer_may_have_data
+
+
+def test_udp_replies_leave_from_each_dialled_address(office):
+    office.add_service("echo", ("127.0.0.1", 5000), protocol="udp")
+    office.config["forward"] = [
+        {"listen": "0.0.0.0:9000", "to": "echo.london", "protocol": "udp", "allow_remote": True}]
+    addresses = {("127.0.0.1", 9000), ("127.0.0.2", 9000)}
+    with create_hosts() as (host, _), host.enter_namespace(), \
+            socket.socket(type=socket.SOCK_DGRAM) as client, \
+            socket.socket(type=socket.SOCK_DGRAM) as server:
+        office.start(host.wrapper)
+        server.bind(("127.0.0.1", 5000))
+        for endpoint in (client, server):
+            endpoint.settimeout(TIMEOUT)
+        for address in addresses:
+            client.sendto(b"ping", address)
+        for request in [server.recvfrom(100) for _ in addresses]:
+            server.sendto(*request)
+        sources = {client.recvfrom(100)[1] for _ in addresses}
+    assert sources == addresses
+
+
+def test_udp_burst_reaches_the_second_address_of_a_lan_target(office, tmp_path):
+    (tmp_path / "hosts").write_text(f"{HOME_ADDRESS} voice.test\n192.0.2.3 voice.test\n")
+    office.add_service("voice", ("voice.test", 5000), protocol="udp")
+    forward = office.add_forward("voice.london", protocol="udp")
+    with create_hosts() as (office_host, server_host), server_host.enter_namespace(), \
+            socket.socket(type=socket.SOCK_DGRAM) as server, office_host.enter_namespace(), \
+            socket.socket(type=socket.SOCK_DGRAM) as client:
+        server_host.run_ip("address add 192.0.2.3/24 dev eth0")
+        server.bind(("192.0.2.3", 5000))
+        start_with_etc_file(office, office_host, tmp_path / "hosts")
+        # Both datagrams wait for ARP, so the first refusal follows them.
+        server_host.run_ip("link set eth0 arp off")
+        for datagram in (b"first", b"second"):
+            client.sendto(datagram, forward)
+        time.sleep(0.5)
+        server_host.run_ip("link set eth0 arp on")
+        server.settimeout(TIMEOUT)
+        assert {server.recv(100), server.recv(100)} == {b"first", b"second"}
+        server.settimeout(0.5)
+        with pytest.raises(TimeoutError):
+            server.recv(100)
