@@ -6,6 +6,7 @@
 #include <cerrno>
 #include <utility>
 
+#include "gateway/drain_timeout.h"
 #include "io/socket.h"
 
 namespace vantage {
@@ -25,7 +26,7 @@ class LingeringSocket final : public GatewayConnection {
       : GatewayConnection(context),
         socket_(context.loop, std::move(socket), [this](Readiness) { DiscardInput(); }),
         timer_(context.loop.GetRuntime(), [this] { PollOutput(); }),
-        deadline_(context.loop.GetRuntime().GetNow() + kLingerTimeout),
+        timeout_(context.loop.GetRuntime().GetNow()),
         is_reset_(is_reset) {
     timer_.ArmAfter(is_reset ? 0s : kLingerTimeout);
     socket_.Wait(Readiness::kReadable);
@@ -34,7 +35,7 @@ class LingeringSocket final : public GatewayConnection {
  private:
   void DiscardInput() {
     const ssize_t size = recv(socket_.Get(), nullptr, kMaxBytesPerTurn, MSG_TRUNC);
-    discarded_size_ += std::max<ssize_t>(size, 0);
+    timeout_.RecordDiscard(GetContext().loop.GetRuntime().GetNow(), std::max<ssize_t>(size, 0));
     if (size > 0 || (size < 0 && errno == EAGAIN)) {
       socket_.Wait(Readiness::kReadable);
     } else {
@@ -43,9 +44,9 @@ class LingeringSocket final : public GatewayConnection {
   }
 
   void PollOutput() {
-    const bool has_deadline = is_reset_ || discarded_size_ >= kMaxDiscardSize;
-    if (!HasPendingOutput(socket_.Get()) ||
-        (has_deadline && GetContext().loop.GetRuntime().GetNow() >= deadline_)) {
+    const Instant now = GetContext().loop.GetRuntime().GetNow();
+    timeout_.RecordUnacknowledgedSize(now, GetUnacknowledgedSize(socket_.Get()));
+    if (!HasPendingOutput(socket_.Get()) || timeout_.HasExpired(now, is_reset_)) {
       Destroy();
     } else {
       timer_.ArmAfter(poll_interval_);
@@ -55,9 +56,8 @@ class LingeringSocket final : public GatewayConnection {
 
   WatchedDescriptor socket_;
   Timer timer_;
-  Instant deadline_;
+  DrainTimeout timeout_;
   Duration poll_interval_ = kMinPollInterval;
-  size_t discarded_size_ = 0;
   bool is_reset_;
 };
 

@@ -8,13 +8,9 @@
 
 namespace vantage {
 
-// An application that is blocked in a write reads no reply, so input that the peer no longer takes
-// is discarded, up to this size.
-inline constexpr size_t kMaxDiscardSize = size_t{64} << 20;
-
 // The application reads an end of file after the data, however long it pauses.
 void CloseAfterDelivery(GatewayContext& context, Descriptor socket);
-// The application gets a reset after the data, or after 30 s.
+// The application gets a reset after the data, or earlier as DrainTimeout decides.
 void ResetAfterDelivery(GatewayContext& context, Descriptor socket);
 
 }  // namespace vantage

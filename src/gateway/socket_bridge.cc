@@ -6,6 +6,7 @@
 #include <cerrno>
 #include <utility>
 
+#include "gateway/drain_timeout.h"
 #include "gateway/lingering_close.h"
 #include "io/socket.h"
 
@@ -18,8 +19,6 @@ constexpr size_t kMaxBytesPerTurn = 128 << 10;
 // node has few connections that fast, so their memory does not matter.
 constexpr size_t kFastInputSize = size_t{8} << 20;
 constexpr Duration kFastInputDuration = 250ms;
-// How long a reset waits for an application that does not read the data before it.
-constexpr Duration kDrainTimeout = 60s;
 constexpr Duration kMinDrainPollInterval = 1ms;
 constexpr Duration kMaxDrainPollInterval = 1s;
 
@@ -64,13 +63,11 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
   // Exists while a reset of the socket waits for the output to be delivered.
   struct Drain {
     Drain(Runtime& runtime, std::function<void()> callback)
-        : timer(runtime, std::move(callback)), last_progress_time(runtime.GetNow()) {}
+        : timer(runtime, std::move(callback)), timeout(runtime.GetNow()) {}
 
     Timer timer;
-    Instant last_progress_time;
+    DrainTimeout timeout;
     Duration poll_interval = kMinDrainPollInterval;
-    size_t unacknowledged_size = 0;
-    size_t discarded_size = 0;
   };
 
   void HandleStreamEvents(StreamHandle /*stream*/, StreamEvents events) override {
@@ -173,10 +170,11 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
 
   void DiscardInput() {
     const ssize_t size = recv(socket_.Get(), nullptr, kMaxBytesPerTurn, MSG_TRUNC);
-    drain_->discarded_size += std::max<ssize_t>(size, 0);
+    drain_->timeout.RecordDiscard(GetContext().loop.GetRuntime().GetNow(),
+                                  std::max<ssize_t>(size, 0));
     if (size < 0 && errno != EAGAIN) {
       HandleSocketError(errno);
-    } else if (size != 0 && drain_->discarded_size < kMaxDiscardSize) {
+    } else if (size != 0 && drain_->timeout.GetDiscardedSize() < DrainTimeout::kMaxDiscardSize) {
       socket_.Wait(Readiness::kReadable);
     }
   }
@@ -217,7 +215,7 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
     }
     GetStreams().Consume(stream_, size);
     if (drain_) {
-      drain_->last_progress_time = GetContext().loop.GetRuntime().GetNow();
+      drain_->timeout.RecordProgress(GetContext().loop.GetRuntime().GetNow());
     }
     return static_cast<size_t>(size) == data.bytes.size();
   }
@@ -253,7 +251,7 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
       // As in TCP, the peer's clean close becomes a reset only if input is lost. The kernel sends
       // that reset for input that is unread or arrives later.
       if (output_ == DirectionState::kEnded && !GetStreams().GetError(stream_) &&
-          (!drain_ || drain_->discarded_size == 0)) {
+          (!drain_ || drain_->timeout.GetDiscardedSize() == 0)) {
         EnableOrderlyClose(socket_.Get());
       }
       Destroy();
@@ -276,15 +274,8 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
   // No event tells that a send queue has become empty.
   void PollDrain() {
     const Instant now = GetContext().loop.GetRuntime().GetNow();
-    const size_t size = GetUnacknowledgedSize(socket_.Get());
-    if (std::exchange(drain_->unacknowledged_size, size) != size) {
-      drain_->last_progress_time = now;
-    }
-    // A reply that can still end cleanly waits for its reader without limit, unless that reader is
-    // blocked in a write.
-    const bool has_timeout =
-        output_ == DirectionState::kSourceReset || drain_->discarded_size >= kMaxDiscardSize;
-    if ((has_timeout && now >= drain_->last_progress_time + kDrainTimeout) ||
+    drain_->timeout.RecordUnacknowledgedSize(now, GetUnacknowledgedSize(socket_.Get()));
+    if (drain_->timeout.HasExpired(now, /*is_reset=*/output_ == DirectionState::kSourceReset) ||
         TakeSocketError(socket_.Get()) != 0) {
       Destroy();
       return;

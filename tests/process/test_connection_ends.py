@@ -2,9 +2,11 @@
 
 import concurrent.futures
 import contextlib
+import fcntl
 import random
 import signal
 import socket
+import termios
 import threading
 import time
 
@@ -210,3 +212,34 @@ def test_urgent_byte_arrives_in_order(cluster, add_tunnel):
         connection.sendall(b"def")
         connection.shutdown(socket.SHUT_WR)
         assert receive_until_end(connection) == (b"abcdef", "eof")
+
+
+def test_data_before_a_reset_waits_for_a_reader_but_not_for_a_writer(cluster, office, home,
+                                                                     add_tunnel, start_server):
+    reply = random.randbytes(300_000)
+
+    def reply_and_abort(connection):
+        connection.recv(1000)
+        connection.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 999999\r\n\r\n" + reply)
+        wait_until(lambda: not any(fcntl.ioctl(connection, termios.TIOCOUTQ, bytes(4))),
+                   "the daemon has the reply")
+        abort(connection)
+
+    forward = add_tunnel(reply_and_abort)
+    office.add_service("web", start_server(reply_and_abort))
+    proxy = home.add_listener("proxy")
+    cluster.start()
+
+    with connect(forward) as reader, connect(proxy) as proxy_reader, connect(forward) as writer:
+        for connection in (reader, proxy_reader, writer):
+            connection.sendall(b"GET http://web.london.vantage/ HTTP/1.1\r\nHost: web\r\n\r\n")
+        # To the daemon, a very slow reader looks like a paused one. The writer's reset takes 60 s.
+        with pytest.raises(ConnectionError):
+            for _ in range(90):
+                time.sleep(1)
+                writer.sendall(b"heartbeat")
+        time.sleep(3)
+        for connection in (reader, proxy_reader):
+            data, ending = receive_until_end(connection)
+            assert (len(data.partition(b"\r\n\r\n")[2]), ending) == (len(reply), "reset")
+            assert data.endswith(reply)
