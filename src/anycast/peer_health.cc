@@ -9,7 +9,6 @@ constexpr std::string_view kHealthService = "_health";
 // Of a check and of its response, so that a route that drops large packets fails the check.
 constexpr size_t kCheckSize = 900;
 constexpr Duration kCheckTimeout = 3s;
-constexpr size_t kMaxCheckCount = 8;
 // The interval between checks doubles with each failure, up to 6.4 s.
 constexpr Duration kMinCheckInterval = 100ms;
 constexpr int kMaxBackoffExponent = 6;
@@ -92,8 +91,7 @@ void PeerHealth::Handle(NodeId sender, const StateNotice& notice) {
 
 void PeerHealth::RequestCheck(NodeId peer, bool is_urgent) {
   Entry* entry = AcquireEntry(peer);
-  if (entry == nullptr || peer == context_.self || entry->is_checking ||
-      check_count_ == kMaxCheckCount) {
+  if (entry == nullptr || peer == context_.self || entry->is_checking) {
     return;
   }
   const int exponent = is_urgent ? 0 : std::min(entry->failed_check_count, kMaxBackoffExponent);
@@ -102,13 +100,11 @@ void PeerHealth::RequestCheck(NodeId peer, bool is_urgent) {
   }
   entry->is_checking = true;
   entry->check_start_time = context_.GetNow();
-  ++check_count_;
   rpc_.Call(peer, kHealthService, Bytes(kCheckSize), kCheckTimeout,
             [this, peer](const Result<Bytes>& response) { HandleCheckResult(peer, response); });
 }
 
 void PeerHealth::HandleCheckResult(NodeId peer, const Result<Bytes>& response) {
-  --check_count_;
   const ServingState state =
       response && !response->empty()
           ? std::min(ServingState{response->front()}, ServingState::kUnreachable)

@@ -23,7 +23,9 @@ class PeerHealth {
   void SetState(NodeId peer, ServingState state);
   // `peer` has accepted a stream.
   void RecordAnswer(NodeId peer);
-  // Asks `peer` for its state, by any route. Unless `is_urgent`, failed checks back off.
+  // Asks `peer` for its state, by any route. Unless `is_urgent`, failed checks back off. Each peer
+  // has at most one check at a time. A limit on all would let dead peers delay the check of a live
+  // one.
   void RequestCheck(NodeId peer, bool is_urgent);
   void Handle(NodeId sender, const StateNotice& notice);
 
@@ -66,7 +68,6 @@ class PeerHealth {
   std::function<void()> check_callback_ = [] {};
   // At most one for each record.
   std::map<NodeId, Entry> entries_;
-  size_t check_count_ = 0;
 };
 
 }  // namespace vantage

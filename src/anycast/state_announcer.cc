@@ -20,6 +20,7 @@ StateAnnouncer::StateAnnouncer(const ControlContext& context, const Directory& d
     : context_(context),
       directory_(directory),
       broadcaster_(context),
+      retransmitter_(context, directory.GetReplica()),
       repetition_timer_(context.runtime, [this] { RepeatAnnouncements(); }),
       own_state_timer_(context.runtime, [] {}) {}
 
@@ -48,16 +49,41 @@ void StateAnnouncer::AnnounceFailure(NodeId office) {
   NotifyHomes(notice);
   std::vector<NodeId> offices = directory_.GetReplica().ListLinkedOffices();
   std::erase(offices, office);
+  std::vector<NodeId> recipients = ListHomes(office);
+  recipients.insert(recipients.end(), offices.begin(), offices.end());
+  retransmitter_.AddFailure(office, recipients);
   if (budget_.TryConsume(context_.GetNow())) {
     StartAnnouncement(notice, std::move(offices));
   }
 }
 
 void StateAnnouncer::Handle(NodeId sender, const StateNotice& notice) {
+  if (notice.requests_acknowledgment) {
+    context_.Send(sender, StateAcknowledgment{notice.member});
+  }
   if (context_.is_office && context_.IsOffice(sender) && context_.IsOffice(notice.member) &&
       notice.member != context_.self) {
     NotifyHomes(notice);
+    if (notice.state == ServingState::kUnreachable) {
+      retransmitter_.AddFailure(notice.member, ListHomes(notice.member));
+    }
   }
+}
+
+void StateAnnouncer::Handle(NodeId sender, const StateAcknowledgment& acknowledgment) {
+  retransmitter_.HandleAcknowledgment(sender, acknowledgment.member);
+}
+
+std::vector<NodeId> StateAnnouncer::ListHomes(NodeId office) const {
+  const auto has_rendezvous_office = [this](NodeId home, NodeId rendezvous_office) {
+    const MemberRecordPtr record = context_.members.FindRecord(home);
+    return record && Contains(record->rendezvous_offices, rendezvous_office);
+  };
+  std::vector<NodeId> homes = context_.neighbors.ListNeighbors();
+  std::erase_if(homes, [&](NodeId home) { return !has_rendezvous_office(home, context_.self); });
+  std::ranges::stable_partition(homes,
+                                [&](NodeId home) { return !has_rendezvous_office(home, office); });
+  return homes;
 }
 
 void StateAnnouncer::NotifyHomes(const StateNotice& notice) {
@@ -68,16 +94,8 @@ void StateAnnouncer::NotifyHomes(const StateNotice& notice) {
   if (!is_new || !budget_.TryConsume(now)) {
     return;
   }
-  const auto has_rendezvous_office = [this](NodeId home, NodeId office) {
-    const MemberRecordPtr record = context_.members.FindRecord(home);
-    return record && Contains(record->rendezvous_offices, office);
-  };
-  std::vector<NodeId> homes = context_.neighbors.ListNeighbors();
-  std::erase_if(homes, [&](NodeId home) { return !has_rendezvous_office(home, context_.self); });
+  std::vector<NodeId> homes = ListHomes(notice.member);
   suppression->second = now + std::max(kDuplicateWindow, std::ssize(homes) * kMinIntervalPerHome);
-  // The homes near that office are the likeliest to use it.
-  std::ranges::stable_partition(
-      homes, [&](NodeId home) { return !has_rendezvous_office(home, notice.member); });
   StartAnnouncement(notice, std::move(homes));
 }
 

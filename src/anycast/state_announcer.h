@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "anycast/notice_retransmitter.h"
 #include "base/action_budget.h"
 #include "directory/broadcaster.h"
 #include "directory/directory.h"
@@ -24,6 +25,8 @@ class StateAnnouncer {
   // Tells every office and home.
   void AnnounceFailure(NodeId office);
   void Handle(NodeId sender, const StateNotice& notice);
+  void Handle(NodeId sender, const StateAcknowledgment& acknowledgment);
+  void HandleLinkUp(NodeId peer) { retransmitter_.HandleLinkUp(peer); }
 
  private:
   struct Announcement {
@@ -33,6 +36,8 @@ class StateAnnouncer {
     int repetition_count = 0;
   };
 
+  // The homes whose rendezvous office this is. Those that are likeliest to use `office` come last.
+  std::vector<NodeId> ListHomes(NodeId office) const;
   void NotifyHomes(const StateNotice& notice);
   void StartAnnouncement(const StateNotice& notice, std::vector<NodeId> recipients);
   void RepeatAnnouncements();
@@ -40,6 +45,7 @@ class StateAnnouncer {
   const ControlContext& context_;
   const Directory& directory_;
   Broadcaster broadcaster_;
+  NoticeRetransmitter retransmitter_;
   // Bounds `announcements_`, and the traffic that a flapping link between offices causes.
   ActionBudget budget_{500ms, 32};
   std::list<Announcement> announcements_;

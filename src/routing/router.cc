@@ -96,6 +96,7 @@ class Router::Components final : public NeighborObserver {
     neighbor_selector.HandleLinkUp(peer);
     directory.HandleLinkUp(peer);
     route_selector.HandleLinkUp(peer);
+    announcer.HandleLinkUp(peer);
     if (context.IsOffice(peer) && directory.GetReplica().ListLinkedOffices().size() == 1) {
       relay_recovery.HandleReconnection();
     }

@@ -130,7 +130,13 @@ struct FieldList<StateNotice> {
   static void Visit(auto& codec, auto& notice) {
     codec(notice.member);
     codec.Enumerate(notice.state, ServingState::kUnreachable);
+    codec(notice.requests_acknowledgment);
   }
+};
+
+template <>
+struct FieldList<StateAcknowledgment> {
+  static void Visit(auto& codec, auto& acknowledgment) { codec(acknowledgment.member); }
 };
 
 Bytes EncodeControlMessage(const ControlMessage& message) { return EncodeFields(message); }

@@ -188,8 +188,16 @@ enum class ServingState : uint8_t {
 struct StateNotice {
   NodeId member{};
   ServingState state = ServingState::kServing;
+  bool requests_acknowledgment = false;
 
   bool operator==(const StateNotice&) const = default;
+};
+
+struct StateAcknowledgment {
+  // Of the StateNotice.
+  NodeId member{};
+
+  bool operator==(const StateAcknowledgment&) const = default;
 };
 
 // The index of an alternative is its type on the wire: append only.
@@ -197,7 +205,7 @@ using ControlMessage =
     std::variant<StatusMessage, RecordMessage, RevocationMessage, LookupMessage,
                  UnknownMemberMessage, LinkQuery, LinkReport, IntroductionRequest, Introduction,
                  StallNotice, AttestationRequest, Attestation, Heartbeat, HeartbeatRequest,
-                 StateNotice>;
+                 StateNotice, StateAcknowledgment>;
 
 Bytes EncodeControlMessage(const ControlMessage& message);
 // Returns std::nullopt for a malformed message or one of an unknown type.

@@ -29,7 +29,8 @@ std::vector<ControlMessage> ListControlMessages() {
       StallNotice{kMember, NodeId{7}},
       Heartbeat{.is_last = true},
       HeartbeatRequest{},
-      StateNotice{kMember, ServingState::kStopping},
+      StateNotice{kMember, ServingState::kStopping, true},
+      StateAcknowledgment{kMember},
       AttestationRequest{kMember, 8},
       Attestation{kMember, NodeId{7}, {1}, {2}}};
 }

@@ -1,0 +1,78 @@
+// SERVICE.any after news of an office was missed or has become outdated.
+
+#include "anycast_mesh.h"
+
+namespace vantage::testbed {
+namespace {
+
+// Two offices offer the service. Six nearer ones take the homes' keepalives.
+class MissedFailureTest : public testing::TestWithParam<std::tuple<Fault, Duration>> {
+ protected:
+  static constexpr NodeIndex kSource = 8;
+
+  FaultHarness harness_{MakeScenario({.rtts = {60ms, 80ms, 10ms, 10ms, 10ms, 10ms, 10ms, 10ms}}),
+                        {.configure = [](NodeIndex node, NodeConfig& config) {
+                          config.service_names.resize(node <= kMiddle ? 1 : 0);
+                        }}};
+};
+
+TEST_P(MissedFailureTest, HomeLearnsOfFailureAfterItsOwnOutage) {
+  const auto [fault, outage] = GetParam();
+  harness_.GetSimulator().RunFor(60s);
+  harness_.InjectFault(kSource, fault, outage);
+  harness_.InjectFault(kNear, Fault::kCrash, 10min);
+  // After a long outage, the home's next attempt to connect ends it.
+  harness_.GetSimulator().RunFor(outage + (outage > 5s ? 30s : 1s));
+  const StreamOutcome outcome = RunLookup(harness_, kSource);
+  EXPECT_EQ(outcome.acceptor, kMiddle) << outcome.error;
+}
+
+INSTANTIATE_TEST_SUITE_P(Outages, MissedFailureTest,
+                         testing::Combine(testing::Values(Fault::kCut, Fault::kCutInbound),
+                                          testing::Values(1s, 4s, 30s)));
+
+TEST(AnycastRecoveryTest, DeadOfficesDoNotDelayCheckOfRecoveredOne) {
+  constexpr NodeIndex kDeadCount = 10;
+  constexpr NodeIndex kSource = kDeadCount + 4;
+  // Three offices without the service report the failures.
+  MeshOptions options{.rtts = std::vector<Duration>(kDeadCount, 40ms)};
+  options.rtts.insert(options.rtts.end(), {80ms, 10ms, 10ms, 10ms});
+  FaultHarness harness(MakeScenario(options), {.configure = [](NodeIndex node, NodeConfig& config) {
+                         config.service_names.resize(node <= kDeadCount ? 1 : 0);
+                       }});
+  for (NodeIndex office = 0; office < kDeadCount; ++office) {
+    harness.GetSimulator().RunFor(2s);
+    harness.InjectFault(office, Fault::kCrash, 10min);
+  }
+  harness.InjectFault(kDeadCount, Fault::kCut, 2s);
+  harness.GetSimulator().RunFor(5s);
+  const StreamOutcome outcome = RunLookup(harness, kSource);
+  EXPECT_EQ(outcome.acceptor, kDeadCount) << outcome.error;
+  EXPECT_LT(outcome.duration, 1s);
+}
+
+// The office has acknowledged the request, which waits in a listener's backlog.
+TEST(AnycastRecoveryTest, UnacceptedStreamFailsWithinThreeSecondsOfOfficeFailure) {
+  struct IdleListener final : StreamListener {
+    void HandleIncomingStream(const IncomingStream& /*stream*/) override { ++stream_count; }
+    size_t stream_count = 0;
+  } listener;
+  FaultHarness harness(MakeScenario());
+  Simulator& simulator = harness.GetSimulator();
+  StreamHost& host = simulator.WakeNode(kNear)->GetStreams();
+  host.StopListening(ScriptedApplication::kService);
+  ASSERT_TRUE(host.Listen(ScriptedApplication::kService, listener));
+  const uint64_t stream = harness.OpenStream(kHome, kAnyNode, kLookup);
+  simulator.RunFor(500ms);
+  ASSERT_EQ(listener.stream_count, 1);
+
+  harness.InjectFault(kNear, Fault::kCrash, 1min);
+  simulator.RunFor(15s);
+  const StreamOutcome outcome = GetOutcome(harness, stream);
+  EXPECT_EQ(outcome.error, "unreachable");
+  EXPECT_FALSE(outcome.is_retry_safe);
+  EXPECT_LT(ToMilliseconds(outcome.duration - 500ms), 3000);
+}
+
+}  // namespace
+}  // namespace vantage::testbed
