@@ -41,12 +41,12 @@ constexpr Duration kMaxRaceInterval = 800ms;
 constexpr Duration kMaxActiveAge = 3s;
 // The timeouts of a peer that reports overload are most likely due to that, on any route.
 constexpr Duration kOverloadedPeerRaceDelay = 1s;
-// Once the route has left a packet unanswered for this long, one race of kRaceWidth waits neither
-// for that nor for the retry budget. Relays limit the circuits that reach a late peer.
+// While the route leaves a packet unanswered, an active session has a race of kRaceWidth at least
+// this often, which waits neither for that nor for the retry budget: link probes alone can consume
+// the budget. Relays limit the circuits that reach a late peer.
 constexpr Duration kMaxFullRaceDelay = 1700ms;
-// A race during an endpoint's outage fails, and link probes can then consume the whole retry budget
-// until the peer's lateness expires. So a second such race follows, after the same delay.
-constexpr int kMaxOverdueRaceCount = 2;
+// For this long after a failover, the streams may still be waiting for its first data.
+constexpr Duration kFailoverTime = 2s;
 
 }  // namespace
 
@@ -92,10 +92,9 @@ void InteractivePlanner::Update(bool has_been_used) {
   const bool claims_relay = standby_ && !standby_->empty() && has_been_used;
   standby_claim_.Set(claims_relay ? std::optional(standby_->front()) : std::nullopt);
   current = circuits_.Find(route_);
-  if (current->IsWorking()) {
+  if (current->IsWorking() && !IsFailoverInDoubt(*current)) {
     race_interval_ = kMinRaceInterval;
     last_full_race_time_ = kDistantPast;
-    overdue_race_count_ = 0;
     first_race_time_ = kDistantFuture;
     has_untried_route_ = false;
     ranker_.SetExhaustive(false);
@@ -132,6 +131,11 @@ bool InteractivePlanner::NeedsCircuit(const TrackedCircuit& circuit) const {
 
 bool InteractivePlanner::IsActive() const {
   return context_.GetNow() < circuits_.GetLastActivityTime() + kMaxActiveAge;
+}
+
+// The failover has used up the time in which a second timeout could confirm the first.
+bool InteractivePlanner::IsFailoverInDoubt(const TrackedCircuit& current) const {
+  return current.is_suspected && context_.GetNow() < last_failure_time_ + kFailoverTime;
 }
 
 bool InteractivePlanner::IsRouteUrgent() const {
@@ -338,8 +342,8 @@ void InteractivePlanner::RaceCandidates() {
   const Instant silence_start =
       std::ranges::min_element(circuits_.GetCircuits(), {}, &TrackedCircuit::unanswered_since)
           ->unanswered_since;
-  const bool is_overdue = overdue_race_count_ < kMaxOverdueRaceCount && IsActive() &&
-                          now - kMaxFullRaceDelay >= std::max(silence_start, last_full_race_time_);
+  const bool is_overdue = IsActive() && now - kMaxFullRaceDelay >= last_full_race_time_ &&
+                          (now - kMaxFullRaceDelay >= silence_start || IsFailoverInDoubt(current));
   if ((now < next_race_time_ && !is_overdue) || circuits_.GetStreamCount() == 0 ||
       std::ranges::any_of(circuits_.GetCircuits(), [&](const TrackedCircuit& circuit) {
         return (circuit.IsWorking() && !circuit.is_suspected) ||
@@ -358,7 +362,6 @@ void InteractivePlanner::RaceCandidates() {
   ranker_.SetExhaustive(is_repeated);
   first_race_time_ = std::min(first_race_time_, now);
   last_full_race_time_ = is_full ? now : last_full_race_time_;
-  overdue_race_count_ += is_overdue ? 1 : 0;
   next_race_time_ = now + context_.control.DrawInterval(race_interval_);
   race_interval_ = std::min(Scale(race_interval_, 1.3), kMaxRaceInterval);
   const std::vector<RouteCandidate> candidates =

@@ -32,6 +32,7 @@ class InteractivePlanner {
   bool IsConverging() const { return context_.GetNow() < convergence_end_; }
   // A stream waits for a route, and trying several at once would harm nobody.
   bool IsRouteUrgent() const;
+  bool IsFailoverInDoubt(const TrackedCircuit& current) const;
   // True if `route`, at `cost`, is cheap enough to replace `current` now.
   bool IsImprovement(const Route& route, Duration cost, const TrackedCircuit& current) const;
   // Returns the best working circuit that satisfies `predicate`, or null.
@@ -76,7 +77,6 @@ class InteractivePlanner {
   // Of the present outage: the last race of several candidates, and the number of races that were
   // exempt from the retry budget.
   Instant last_full_race_time_ = kDistantPast;
-  int overdue_race_count_ = 0;
 };
 
 }  // namespace vantage

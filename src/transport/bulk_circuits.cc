@@ -9,8 +9,6 @@ namespace {
 constexpr Duration kShareUpdateInterval = 250ms;
 // Lets a circuit that carries little find out whether it could carry more.
 constexpr double kMinBulkShare = 0.1;
-// With the largest header of an established session, this fits kBaseDatagramSize.
-constexpr size_t kRecoveryFramesSize = kBaseDatagramSize - 120;
 
 }  // namespace
 
@@ -86,10 +84,6 @@ bool BulkCircuits::CanSend(Instant now, const Circuit& circuit) const {
   const bool is_avoided =
       entries_.size() > 1 && circuit.GetNumber() == timed_out_circuit_ && now < recovery_end_;
   return !is_avoided && Contains(circuit);
-}
-
-size_t BulkCircuits::LimitFramesSize(Instant now, size_t max_size) const {
-  return now < recovery_end_ ? std::min(max_size, kRecoveryFramesSize) : max_size;
 }
 
 }  // namespace vantage

@@ -29,8 +29,6 @@ class BulkCircuits {
   void StartRecovery(Instant now, const Circuit& circuit);
   Instant GetRecoveryEnd() const { return recovery_end_; }
   bool CanSend(Instant now, const Circuit& circuit) const;
-  // Returns how much of `max_size` a packet's stream frames may take.
-  size_t LimitFramesSize(Instant now, size_t max_size) const;
 
  private:
   struct Entry {

@@ -100,7 +100,8 @@ class Circuit {
   void SendPing();
   // Sends what CircuitOwner::WriteAdmissionFrame() writes, once and unacknowledged.
   void SendAdmissionFrame();
-  void SendLargePing();
+  // Pads the ping to at least `size` bytes, but not beyond a padded probe.
+  void SendLargePing(size_t size);
   // Tells the opener in one small, unreliable packet that this direction is failing.
   void SendFailureReport();
   // Both send one unreliable packet that outlives this object.
@@ -243,6 +244,8 @@ class Circuit {
   bool WriteStreamFrames(PacketBuilder& builder, size_t reserved_size);
   CircuitHeader BuildHeader(Priority priority) const;
   PacketBuilder StartPacket(const CircuitHeader& header, OutgoingPayload& payload);
+  // Adds `padding_size` bytes, or as many as make the packet's size GetBasePacketSize().
+  void PadPacket(size_t padding_size, PacketBuilder& builder, const OutgoingPayload& payload) const;
   void FinishPacket(PacketBuilder& builder, OutgoingPayload& payload);
   void ScheduleRepetition(const OutgoingPayload& payload);
   void HandleSendTimer();
@@ -302,7 +305,8 @@ class Circuit {
   bool awaits_opener_ = false;
   bool is_probe_due_ = false;
   bool is_ping_due_ = false;
-  bool is_large_ping_due_ = false;
+  // Zero unless a large ping is due.
+  uint16_t large_ping_size_ = 0;
   Instant last_probe_time_ = kDistantPast;
   Instant last_probe_reply_time_ = kDistantPast;
   RouteTelemetry telemetry_{identity_.route.size()};

@@ -30,7 +30,8 @@ class CircuitHealth {
         size >= padded_probe_size_ ? padded_probe_size_ : size - (size % kSizeStep);
     if (size >= kDataPacketSize && rounded_size > unanswered_size_) {
       unanswered_size_ = rounded_size;
-      large_unanswered_since_ = now;
+      // The padded probe of a timeout must not make the silence look shorter.
+      large_unanswered_since_ = IsSuspected() ? std::min(large_unanswered_since_, now) : now;
     }
   }
 

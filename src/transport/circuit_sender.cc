@@ -49,7 +49,7 @@ bool Circuit::HasPacket(Priority priority) {
   switch (priority) {
     case Priority::kUrgent:
       return is_admission_frame_due_ || (is_probe_due_ && !IsProbeDeferred(*this)) ||
-             is_ping_due_ || is_large_ping_due_ || acks_.GetDeadline() <= now ||
+             is_ping_due_ || large_ping_size_ > 0 || acks_.GetDeadline() <= now ||
              repetitions_.GetDueTime() <= now || redundancy_.HasCopy(priority) ||
              owner_.HasStreamData(*this, priority);
     case Priority::kInteractive:
@@ -207,8 +207,8 @@ void Circuit::SendAdmissionFrame() {
   Activate(Priority::kUrgent);
 }
 
-void Circuit::SendLargePing() {
-  is_large_ping_due_ = true;
+void Circuit::SendLargePing(size_t size) {
+  large_ping_size_ = std::max(large_ping_size_, static_cast<uint16_t>(size));
   Activate(Priority::kUrgent);
 }
 
@@ -237,7 +237,7 @@ void Circuit::WritePacket(Priority priority, OutgoingPayload& payload) {
     send_timer_.ArmNoLaterThan(repetitions_.GetDueTime());
   } else if (is_probe_due_ && !IsProbeDeferred(*this) && !owner_.HasStreamData(*this, priority)) {
     WriteProbePacket(payload);
-  } else if (is_large_ping_due_) {
+  } else if (large_ping_size_ > 0) {
     WriteLargePingPacket(payload);
   } else {
     WriteUrgentPacket(payload);
@@ -271,10 +271,9 @@ void Circuit::WriteUrgentPacket(OutgoingPayload& payload) {
 }
 
 void Circuit::WriteLargePingPacket(OutgoingPayload& payload) {
-  is_large_ping_due_ = false;
   PacketBuilder builder = StartPacket(BuildHeader(Priority::kUrgent), payload);
   WritePingFrame(builder.frames);
-  WritePadding(std::min(kLargePacketSize, builder.frames.GetRemainingSize()), builder.frames);
+  PadPacket(std::exchange(large_ping_size_, 0), builder, payload);
   builder.is_tracked = true;
   FinishPacket(builder, payload);
 }
@@ -299,10 +298,7 @@ void Circuit::WriteProbePacket(OutgoingPayload& payload) {
                    owner_.ListFailingCircuits(*this)},
                   builder.frames);
   if (NeedsLargeProbe()) {
-    const size_t packet_size = GetBasePacketSize();
-    const size_t unpadded_size =
-        payload.writer.GetSize() + builder.frames.GetSize() + kPacketTagSize;
-    WritePadding(packet_size - std::min(packet_size, unpadded_size), builder.frames);
+    PadPacket(kBaseDatagramSize, builder, payload);
   }
   builder.is_tracked = true;
   FinishPacket(builder, payload);
@@ -466,6 +462,14 @@ Circuit::PacketBuilder Circuit::StartPacket(const CircuitHeader& header, Outgoin
   }
   const size_t max_plaintext_size = max_size - payload.writer.GetSize() - kPacketTagSize;
   return {header.priority, ByteWriter(payload.writer.GetUnwritten().first(max_plaintext_size))};
+}
+
+void Circuit::PadPacket(size_t padding_size, PacketBuilder& builder,
+                        const OutgoingPayload& payload) const {
+  const size_t max_size = GetBasePacketSize();
+  const size_t unpadded_size = payload.writer.GetSize() + builder.frames.GetSize() + kPacketTagSize;
+  WritePadding(std::min(padding_size, max_size - std::min(max_size, unpadded_size)),
+               builder.frames);
 }
 
 void Circuit::FinishPacket(PacketBuilder& builder, OutgoingPayload& payload) {

@@ -189,9 +189,8 @@ Circuit& OpenerSession::OpenCircuit(CircuitNumber number, const Route& route) {
   Circuit& circuit = CreateCircuit(identity, route.empty() ? GetPeer() : route.front());
   // The standby may have failed too without having timed out yet. Then this probe is the first
   // packet that can verify the new streams, so it must be large.
-  if (std::max(last_receive_time_, streams_->GetOldestNewOpenTime()) <
-      runtime_.GetNow() - GetVerificationDelay()) {
-    InheritLargePacketDoubt(circuit);
+  if (streams_->GetOldestNewOpenTime() < runtime_.GetNow() - GetVerificationDelay()) {
+    circuit.RequireLargeAck();
   }
   circuit.SendProbe();
   return circuit;
@@ -432,7 +431,7 @@ Instant OpenerSession::VerifyNewStreams() {
     next_verification_time_ = now + kVerificationInterval;
     for (Circuit* circuit : {interactive_, standby_}) {
       if (circuit != nullptr && circuit->IsConfirmed() && !circuit->IsSuspected()) {
-        circuit->SendLargePing();
+        circuit->SendLargePing(kLargePacketSize);
       }
     }
   }

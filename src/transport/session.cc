@@ -12,6 +12,8 @@ constexpr uint64_t kMaxFlightSize = 28'000;
 // At a lower loss rate, under 1% of 10 KB requests lose a packet.
 constexpr double kMinRepairedOverloadLoss = 0.001;
 constexpr Duration kFirstMaintenanceDelay = 250ms;
+// With the largest header of an established session, this fits kBaseDatagramSize.
+constexpr size_t kRecoveryFramesSize = kBaseDatagramSize - 120;
 
 void ActivatePacedPriority(Circuit& circuit, Priority priority) {
   circuit.Activate(priority);
@@ -216,8 +218,8 @@ bool Session::WriteStreamFrames(Priority priority, size_t max_size, ByteWriter& 
   if (copy_target != nullptr) {
     max_size = std::min(max_size, copy_target->GetMaxStreamFramesSize(priority));
   }
-  if (IsPaced(priority)) {
-    max_size = bulk_.LimitFramesSize(now, max_size);
+  if (now < failover_end_ || (IsPaced(priority) && now < bulk_.GetRecoveryEnd())) {
+    max_size = std::min(max_size, kRecoveryFramesSize);
   }
   ByteWriter frames(writer.GetUnwritten().first(max_size));
   const bool ends_message = streams_->WriteFrames(priority, frames, record);

@@ -149,6 +149,8 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   bool can_overflow_ = false;
   Error close_reason_;
   StallTracker stall_{runtime_.GetNow()};
+  // Until then, after a failover, packets fit kBaseDatagramSize.
+  Instant failover_end_ = kDistantPast;
   // The peer recently sent interactive data on this other circuit, so it doubts the usual one.
   CircuitNumber peer_alternative_ = 0;
   Instant peer_alternative_until_ = kDistantPast;

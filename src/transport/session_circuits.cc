@@ -10,6 +10,8 @@ namespace {
 // Large messages leave the interactive circuit for one that takes at most this part of its time.
 // A smaller gain is within the error of the routes' rates.
 constexpr double kMaxMessageTimeRatio = 0.75;
+// Probes of kBaseDatagramSize end a failover, while the new route's larger MTU may be outdated.
+constexpr Duration kFailoverDuration = 1s;
 
 }  // namespace
 
@@ -76,6 +78,11 @@ void Session::SelectCircuits() {
       interactive_);
   can_overflow_ = standby_ != nullptr && standby_->IsUsable() && HasHomeRelay(*interactive_);
   bulk_.Assign(SelectBulkCircuits(is_opener_ ? roles_.push : roles_.pull));
+  const bool is_failover = previous != nullptr && previous != interactive_ &&
+                           (previous->IsSuspected() || !previous->IsAlive());
+  if (is_failover || stall_.GetDetectionTime() != kDistantPast) {
+    failover_end_ = runtime_.GetNow() + kFailoverDuration;
+  }
   ResendFromFormerCircuits(previous);
   UpdateStall();
   ActivatePriorities();
@@ -85,9 +92,10 @@ void Session::SelectCircuits() {
 // A circuit in doubt may take much longer to time out than its replacement to deliver.
 void Session::ResendFromFormerCircuits(const Circuit* previous_interactive) {
   for (const auto& circuit : circuits_) {
-    const bool was_in_use = circuit.get() == previous_interactive ||
-                            (circuit->IsSuspected() && !bulk_.Contains(*circuit) &&
-                             circuit->GetBytesInFlight(Priority::kInteractive) > 0);
+    const bool was_in_use =
+        circuit.get() == previous_interactive ||
+        ((circuit->IsSuspected() || runtime_.GetNow() < failover_end_) &&
+         !bulk_.Contains(*circuit) && circuit->GetBytesInFlight(Priority::kInteractive) > 0);
     if (was_in_use && !circuit->IsAnswering() && interactive_->IsAnswering()) {
       circuit->DeclareAllLost();
     }
@@ -225,7 +233,7 @@ void Session::PingOtherCircuits() {
       continue;
     }
     if (needs_large_ping && other.get() == standby_) {
-      other->SendLargePing();
+      other->SendLargePing(kBaseDatagramSize);
     } else if (now - other->GetLastReceiveTime() > other->GetRtt()) {
       other->SendPing();
     }

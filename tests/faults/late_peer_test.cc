@@ -1,5 +1,7 @@
 // P2 while a peer counts as late, which lengthens timeouts and rations retries.
 
+#include <gtest/gtest-spi.h>
+
 #include "fault_simulation/packet_replayer.h"
 #include "fault_simulation/random_run.h"
 #include "relayed_mesh.h"
@@ -74,6 +76,67 @@ TEST(LatePeerTest, AnswerOnStandbyEndsTheWaitForTheFailedRelay) {
 TEST(LatePeerTest, UploadResumesWhenRelayAndStandbyFailDuringPeakOfLateness) {
   EXPECT_LT(MeasureUploadStall(Fault::kCrash, /*relay_count=*/2), 2.3);
   EXPECT_LT(MeasureUploadStall(Fault::kDropLarge, /*relay_count=*/2), 2.3);
+}
+
+// For 4 s, as if each packet of the server announced the lateness.
+void KeepServerLate(FaultHarness& harness) {
+  Simulator& simulator = harness.GetSimulator();
+  for (Duration delay{}; delay < 4s; delay += 5ms) {
+    simulator.Schedule(simulator.GetNow() + delay, [&harness] {
+      GetPeerLoad(harness, kClient, kServer).HandlePacket({200ms, /*is_shared=*/true});
+    });
+  }
+}
+
+// Returns the stall in seconds of `script`, which opens as the best relay crashes during a peak of
+// lateness. `inject_fault` runs `fault_delay` later.
+double MeasureDoubleFaultStall(const checker::Script& script, Duration fault_delay,
+                               const std::function<void(FaultHarness&)>& inject_fault) {
+  FaultHarness harness(MakeRelayedScenario(), GetLargeMeshOptions());
+  Simulator& simulator = harness.GetSimulator();
+  harness.OpenStream(kClient, kServer, {.request_size = 300'000, .response_size = 300'000});
+  simulator.RunFor(15s);
+  harness.InjectFault(kRelays[0], Fault::kCrash, 60s);
+  KeepServerLate(harness);
+  harness.OpenStream(kClient, kServer, script);
+  simulator.RunFor(fault_delay);
+  inject_fault(harness);
+  const checker::Verdict verdict = ExpectNoViolation(harness);
+  EXPECT_EQ(verdict.completed_count, 2);
+  return ToSeconds(verdict.longest_stall);
+}
+
+TEST(LatePeerTest, StandbyThatPassesOnlyMediumPacketsIsLeftInTime) {
+  const auto drop_large = [](FaultHarness& harness) {
+    harness.InjectFault(kRelays[1], Fault::kDropLargeInbound, 60s);
+  };
+  EXPECT_LT(MeasureDoubleFaultStall({.request_size = 10'000}, 0ms, drop_large), 2.3);
+}
+
+TEST(LatePeerTest, FailoverDoesNotWaitForAnOutdatedMtu) {
+  const auto shrink_mtu = [](FaultHarness& harness) {
+    harness.InjectFault(kServer, Fault::kMinMtu, 60s);
+  };
+  EXPECT_LT(MeasureDoubleFaultStall({.request_size = 10'000}, 0ms, shrink_mtu), 1.5);
+}
+
+// Known bug: the opener receives nothing, as it would if the request had never had a route.
+TEST(LatePeerTest, AcceptedRequestSurvivesAnOutageThatPrecedesItsFailover) {
+  FaultHarness harness(MakeRelayedScenario(), GetLargeMeshOptions());
+  Simulator& simulator = harness.GetSimulator();
+  harness.OpenStream(kClient, kServer, kLookup);
+  simulator.RunFor(15s);
+  KeepServerLate(harness);
+  simulator.RunFor(10ms);
+  const uint64_t stream = harness.OpenStream(kClient, kServer, kLookup);
+  simulator.RunFor(kRoundTrip * 5 / 8);
+  ASSERT_TRUE(FindEvent(harness, stream, checker::Side::kAcceptor, checker::EventType::kAccept));
+  harness.CutPath(kRelays[0], kClient, 60s);
+  harness.CutPath(kRelays[1], kServer, 60s);
+  harness.CutPath(kRelays[2], kServer, 1s);
+  simulator.RunFor(1100ms);
+  harness.InjectFault(kServer, Fault::kCut, 4s);
+  EXPECT_NONFATAL_FAILURE(ExpectNoViolation(harness), "unreachable although a route existed");
 }
 
 // The server answers the packet behind a lost hello with "unknown link", as it does when its

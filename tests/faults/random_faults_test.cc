@@ -74,6 +74,24 @@ TEST(FailoverBeforeOutageTest, UnansweredStreamDoesNotFailAsUnreachable) {
   EXPECT_TRUE(RunContinuousFaults(7150922).verdict.violations.empty());
 }
 
+// In these seeds a failover to a late peer meets a second fault.
+TEST(WideFaultsTest, SecondFaultDuringAFailoverDoesNotStallForThreeSeconds) {
+  for (const uint64_t seed : {343, 2590, 8830884, 11000547}) {
+    EXPECT_TRUE(RunWideFaults(seed).verdict.violations.empty()) << "seed=" << seed;
+  }
+  EXPECT_TRUE(RunWideRegression(7132723).verdict.violations.empty());
+}
+
+// In this seed a new stream needs a third race that does not wait for the retry budget.
+TEST(WideFaultsTest, LongOutageOfALatePeerDoesNotEndTheRaces) {
+  EXPECT_TRUE(RunWideFaults(11000916).verdict.violations.empty());
+}
+
+// In this seed a session repeats its handshake while an endpoint drops all large packets.
+TEST(WideFaultsTest, RepeatedHandshakeDoesNotDelayUnreachable) {
+  EXPECT_TRUE(RunWideFaults(9100353).verdict.violations.empty());
+}
+
 // These seeds have kept a relay that still passed packets of 400 to 700 bytes.
 TEST(LossyUplinkTest, UploadsLeaveARelayThatDropsLargeInboundPackets) {
   for (const uint64_t seed : {88, 1328, 1392, 1609, 1948, 1980}) {
