@@ -7,8 +7,8 @@
 **Cause.** Waiting was polling with backoff, and a refused attempt left no state.
 
 **Fix.** The server queues uploads by arrival, and saves the queue while one waits. Keeping the position in
-the destination was rejected on paper, because a running `--delete` would remove it. A put that is refused at
-the limit of transfers has not arrived yet, so a later one can still pass it.
+the destination was rejected on paper, because a running `--delete` would remove it. A put that is refused or
+delayed before it arrives needs [a rule of its own](bug_refused_put_lost_its_position.md).
 
 **Cost.** A waiting put holds one of its member's 64 transfers. After an outage, later puts wait up to 10 s
 for an interrupted one.

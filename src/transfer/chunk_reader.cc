@@ -6,7 +6,6 @@
 #include <chrono>
 #include <csignal>
 #include <cstring>
-#include <fstream>
 
 #include "base/units.h"
 #include "transfer/chunker.h"
@@ -22,17 +21,6 @@ constexpr size_t kHashBufferSize = 4 * kMaxChunkSize;
 // Without one, the stamp counts from the first age, and the hashes are renewed at the second.
 constexpr Duration kMinAgeWithoutLease = 60s;
 constexpr Duration kFinalAgeWithoutLease = 1h;
-
-// Part of each cache key: a power loss can keep a file's stamp and lose its data, and device
-// numbers can change between boots.
-const std::string& GetBootId() {
-  static const std::string kBootId = [] {
-    std::string boot_id;
-    std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
-    return boot_id;
-  }();
-  return kBootId;
-}
 
 // Another disk, or this one after it has lost writes, can have the same device and stamps.
 uint64_t GetMountId(const Descriptor& file) {

@@ -16,6 +16,7 @@
 #include <array>
 #include <cerrno>
 #include <cstring>
+#include <fstream>
 #include <thread>
 
 #include "base/text.h"
@@ -235,6 +236,15 @@ FileStamp FileStamp::FromStatus(const struct stat& status) {
   };
   return {status.st_dev, status.st_ino, static_cast<uint64_t>(status.st_size),
           to_nanoseconds(status.st_mtim), to_nanoseconds(status.st_ctim)};
+}
+
+const std::string& GetBootId() {
+  static const std::string kBootId = [] {
+    std::string boot_id;
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+    return boot_id;
+  }();
+  return kBootId;
 }
 
 Result<struct stat> InspectFile(int descriptor, std::string_view display_path) {

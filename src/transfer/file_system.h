@@ -114,6 +114,10 @@ struct FileStamp {
   bool operator==(const FileStamp&) const = default;
 };
 
+// Cached state is valid for one boot: a power loss can keep a file's stamp and lose its data, and
+// device numbers and the monotonic clock change between boots.
+const std::string& GetBootId();
+
 Result<struct stat> InspectFile(int descriptor, std::string_view display_path);
 bool IsSameInode(const struct stat& left, const struct stat& right);
 

@@ -14,6 +14,8 @@ namespace {
 
 // Sending a lone file of this size again costs less than the round trip of asking.
 constexpr uint64_t kMaxPushedFileSize = uint64_t{64} << 10;
+// Keeps arithmetic on an age from overflowing.
+constexpr Duration kMaxUploadAge = std::chrono::years(100);
 
 bool ContainsNul(std::string_view text) { return text.find('\0') != std::string_view::npos; }
 
@@ -61,6 +63,7 @@ Result<Request> Request::Decode(ByteView payload) {
   request.deletes_extra_entries = reader.ReadBoundedU8(1) != 0;
   request.exclude_patterns = ReadTexts(reader, kMaxExcludePatternCount);
   request.has_waited = !reader.IsEmpty() && reader.ReadBoundedU8(1) != 0;
+  request.reports_age = !reader.IsEmpty() && reader.ReadBoundedU8(1) != 0;
   const bool is_valid_put =
       IsValidName(request.source_name) && request.transfer_id.size() == kTransferIdSize;
   if (!reader.IsValid() || request.operation > Operation::kList ||
@@ -85,9 +88,28 @@ Bytes Request::Encode() const {
     writer.WriteU8(flag ? 1 : 0);
   }
   WriteTexts(exclude_patterns, writer);
-  if (has_waited) {
-    writer.WriteU8(1);
+  if (has_waited || reports_age) {
+    writer.WriteU8(has_waited ? 1 : 0);
+    writer.WriteU8(reports_age ? 1 : 0);
   }
+  return payload;
+}
+
+Result<UploadAge> UploadAge::Decode(ByteView payload) {
+  ByteReader reader(payload);
+  const uint64_t microsecond_count = reader.ReadVarint();
+  const bool is_retry = reader.ReadBoundedU8(1) != 0;
+  if (!reader.IsValid() || microsecond_count > uint64_t{kMaxUploadAge / 1us}) {
+    return MakeProtocolError("malformed age");
+  }
+  return UploadAge{std::chrono::microseconds(microsecond_count), is_retry};
+}
+
+Bytes UploadAge::Encode() const {
+  Bytes payload;
+  ByteWriter writer(payload);
+  writer.WriteVarint(elapsed_time / 1us);
+  writer.WriteU8(is_retry ? 1 : 0);
   return payload;
 }
 

@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/units.h"
 #include "crypto/hash.h"
 
 namespace vantage::transfer {
@@ -49,6 +50,9 @@ enum class MessageType : uint8_t {
   kAccept = 9,
   kNeed = 10,
   kDone = 11,
+  // The server's query and the client's answer, only if Request::reports_age.
+  kAgeQuery = 12,
+  kAge = 13,
   // From the server.
   kWaiting = 128,
   kWorking = 129,
@@ -78,6 +82,8 @@ struct Request {
   std::vector<std::string> exclude_patterns;
   // kPut: an earlier attempt received kWaiting.
   bool has_waited = false;
+  // kPut: the client answers kAgeQuery.
+  bool reports_age = false;
 
   static constexpr size_t kTransferIdSize = 32;
 
@@ -85,6 +91,18 @@ struct Request {
   Bytes Encode() const;
 
   bool operator==(const Request&) const = default;
+};
+
+// The payload of kAge.
+struct UploadAge {
+  // Since the upload's first attempt began, including any suspend.
+  Duration elapsed_time{};
+  bool is_retry = false;
+
+  static Result<UploadAge> Decode(ByteView payload);
+  Bytes Encode() const;
+
+  bool operator==(const UploadAge&) const = default;
 };
 
 struct FileTime {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "io/mount_table.h"
+#include "io/system.h"
 #include "transfer/activity.h"
 #include "transfer/receiver.h"
 #include "transfer/result_macros.h"
@@ -14,6 +15,11 @@ namespace {
 
 constexpr Duration kMinLockRetryDelay = 10ms;
 constexpr Duration kMaxLockRetryDelay = 1s;
+// A slower query of an upload's age is imprecise, and is repeated.
+constexpr Duration kMaxAgeQueryDuration = 1s;
+constexpr int kMaxAgeQueryCount = 3;
+// Exceeds the setup of a first stream to a distant peer.
+constexpr Duration kMaxPromptAge = 3s;
 
 Result<Directory> OpenShare(const Request& request, const Config& config) {
   return OpenShareRoot(*std::ranges::find(config.shares, request.share, &ShareConfig::name),
@@ -66,7 +72,8 @@ class PutHandler {
   Result<Summary> Run(Progress& progress) {
     progress.SetTotals(header_);
     ASSIGN_OR_RETURN(const std::string path, LocateDestination());
-    UploadQueue::Attempt attempt(context_.upload_queue, upload_key_, path,
+    ASSIGN_OR_RETURN(const UploadStart start, MeasureStart());
+    UploadQueue::Attempt attempt(context_.upload_queue, upload_key_, path, start,
                                  request_.is_resumed || request_.has_waited);
     Result<Summary> summary = WaitForDestination(attempt).and_then(
         [&] { return receipt_ ? Summary::Decode(*receipt_) : ReceiveUpload(progress); });
@@ -89,6 +96,29 @@ class PutHandler {
     return ListPathAliases(JoinPath(options_.base_path, target_path)).front().string();
   }
 
+  Result<UploadAge> QueryAge() {
+    if (!request_.reports_age) {
+      return UploadAge{};
+    }
+    RETURN_IF_ERROR(messages_.Send(MessageType::kAgeQuery));
+    return messages_.ReceivePayload(MessageType::kAge).and_then(UploadAge::Decode);
+  }
+
+  // The client reads its clock between the query and the answer, which bounds the start time
+  // however long the request was delayed. A delayed upload gets the lower bound, so that it never
+  // counts as later than it is.
+  Result<UploadStart> MeasureStart() {
+    for (int query_count = 1;; ++query_count) {
+      const Instant query_time = ReadMonotonicClock();
+      ASSIGN_OR_RETURN(const UploadAge age, QueryAge());
+      const Instant answer_time = ReadMonotonicClock();
+      if (answer_time - query_time <= kMaxAgeQueryDuration || query_count == kMaxAgeQueryCount) {
+        const bool is_delayed = age.is_retry || age.elapsed_time > kMaxPromptAge;
+        return UploadStart{(is_delayed ? query_time : answer_time) - age.elapsed_time, is_delayed};
+      }
+    }
+  }
+
   Result<> WaitForDestination(UploadQueue::Attempt& attempt) {
     for (Duration delay = kMinLockRetryDelay;; delay = std::min(2 * delay, kMaxLockRetryDelay)) {
       Result<> status = TryOpenDestination(attempt);
@@ -102,6 +132,8 @@ class PutHandler {
       RETURN_IF_ERROR(messages_.Flush());
       attempt.WaitForTurn(delay);
       RETURN_IF_ERROR(messages_.CheckStream());
+      // An upload whose home has died meanwhile must not create or mark its destination.
+      RETURN_IF_ERROR(QueryAge());
     }
   }
 

@@ -90,6 +90,7 @@ void ShareServer::AcceptTransfers(const std::stop_token& stop) {
     return;
   }
   const std::stop_callback close_listener(stop, [&] { listener->Close(); });
+  upload_queue_.LoadUploads();
   while (Result<client::Stream> stream = listener->Accept()) {
     std::unique_lock lock(mutex_);
     workers_.remove_if([](const Worker& worker) { return worker.is_finished.load(); });

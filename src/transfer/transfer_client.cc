@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "client/client.h"
+#include "io/system.h"
 #include "membership/name.h"
 #include "transfer/receiver.h"
 #include "transfer/result_macros.h"
@@ -109,6 +110,7 @@ class TransferClient {
       request_.source_name = local_.source_name;
       request_.transfer_id = GenerateTransferId();
       request_.deletes_extra_entries = options_.deletes_extra_entries;
+      request_.reports_age = true;
     }
     return RunAttempts().map([this] { return summary_; });
   }
@@ -144,10 +146,12 @@ class TransferClient {
   }
 
   Result<> RunAttempt() {
+    is_retry_ = source_.has_value();
     if (options_.operation == Operation::kPut && !source_) {
       ASSIGN_OR_RETURN(source_, Source::Open(local_.base, local_.path, local_.excludes));
       progress_.SetTotals(source_->GetHeader());
       progress_time_ = std::chrono::steady_clock::now();
+      first_attempt_time_ = ReadMonotonicClock();
     }
     progress_.finished_byte_count = 0;
     request_.is_destination_empty = !source_ && IsDestinationEmpty(local_);
@@ -180,10 +184,16 @@ class TransferClient {
   Result<> RunUpload(MessageStream& messages) {
     RETURN_IF_ERROR(messages.Send(MessageType::kHeader, source_->GetHeader().Encode()));
     ASSIGN_OR_RETURN(Message reply, messages.Receive());
-    while (reply.type == MessageType::kWaiting) {
-      request_.has_waited = true;
-      RETURN_IF_ERROR(
-          AnnounceRetry({ErrorCode::kOverloaded, MaskUnprintable(AsText(reply.payload))}));
+    while (reply.type == MessageType::kWaiting || reply.type == MessageType::kAgeQuery) {
+      if (reply.type == MessageType::kAgeQuery) {
+        RETURN_IF_ERROR(messages.Send(
+            MessageType::kAge,
+            UploadAge{ReadMonotonicClock() - first_attempt_time_, is_retry_}.Encode()));
+      } else {
+        request_.has_waited = true;
+        RETURN_IF_ERROR(
+            AnnounceRetry({ErrorCode::kOverloaded, MaskUnprintable(AsText(reply.payload))}));
+      }
       ASSIGN_OR_RETURN(reply, messages.Receive());
     }
     if (reply.type == MessageType::kAccept && !reply.payload.empty()) {
@@ -213,6 +223,9 @@ class TransferClient {
   std::optional<Source> source_;
   Summary summary_;
   std::chrono::steady_clock::time_point progress_time_ = std::chrono::steady_clock::now();
+  // These two describe an upload.
+  Instant first_attempt_time_;
+  bool is_retry_ = false;
   bool has_peer_answered_ = false;
   bool has_stalled_ = false;
 };

@@ -39,18 +39,20 @@ Result<> DeleteDurably(const std::filesystem::path& path) {
 }  // namespace
 
 UploadQueue::Attempt::Attempt(UploadQueue& queue, const Sha256Digest& id, const std::string& path,
-                              bool has_arrived)
+                              UploadStart start, bool has_arrived)
     : queue_(queue) {
   const std::lock_guard lock(queue_.mutex_);
-  queue_.LoadUploads();
   auto& uploads = queue_.uploads_;
   if (const auto found = std::ranges::find(uploads, id, &Upload::id); found != uploads.end()) {
     upload_ = *found;
+    if (upload_->is_restored) {
+      upload_->start_time = start.time;
+    }
   } else {
-    upload_ = std::make_shared<Upload>(Upload{id, NormalizePath(path)});
+    upload_ = std::make_shared<Upload>(Upload{id, NormalizePath(path), start.time});
     upload_->is_queued = !has_arrived && !queue_.removed_ids_.contains(id);
     if (upload_->is_queued) {
-      uploads.push_back(upload_);
+      queue_.InsertUpload(upload_, start.is_delayed);
     }
   }
   ++upload_->attempt_count;
@@ -70,7 +72,14 @@ UploadQueue::Attempt::~Attempt() {
 bool UploadQueue::Attempt::HasTurn(const std::string& path) {
   const std::lock_guard lock(queue_.mutex_);
   upload_->path = NormalizePath(path);
+  // A restored upload precedes all that are new, so the queue alone tells whether one has passed
+  // it.
+  if (upload_->is_queued && !upload_->is_restored &&
+      queue_.history_.GetLatestStartTime(upload_->path) > upload_->start_time) {
+    queue_.RemoveUpload(*upload_);
+  }
   had_turn_ = !IsBlocked();
+  upload_->has_had_turn |= had_turn_;
   return had_turn_;
 }
 
@@ -98,6 +107,7 @@ void UploadQueue::Attempt::SavePosition() {
 Result<> UploadQueue::Attempt::SupersedeEarlierUploads() {
   const std::lock_guard lock(queue_.mutex_);
   is_running_ = upload_->is_running = true;
+  queue_.history_.AddRecord(upload_->path, upload_->start_time);
   for (auto next = queue_.uploads_.begin(); upload_->is_queued && *next != upload_;) {
     if (Upload& earlier = **next++; earlier.Overlaps(*upload_)) {
       queue_.RemoveUpload(earlier);
@@ -131,7 +141,23 @@ bool UploadQueue::Attempt::IsBlocked() const {
 }
 
 UploadQueue::UploadQueue(const std::filesystem::path& state_directory)
-    : file_path_(state_directory / "upload-queue") {}
+    : file_path_(state_directory / "upload-queue"), history_(state_directory / "upload-history") {}
+
+void UploadQueue::InsertUpload(const std::shared_ptr<Upload>& upload, bool is_delayed) {
+  Instant& start_time = upload->start_time;
+  if (!is_delayed) {
+    start_time = std::max(start_time, history_.GetLatestStartTime(upload->path));
+    for (const std::shared_ptr<Upload>& other : uploads_) {
+      if (other->has_had_turn && other->Overlaps(*upload)) {
+        start_time = std::max(start_time, other->start_time);
+      }
+    }
+  }
+  const auto is_later = [&](const std::shared_ptr<Upload>& other) {
+    return !other->is_restored && other->start_time > start_time;
+  };
+  uploads_.insert(std::ranges::find_if(uploads_, is_later), upload);
+}
 
 void UploadQueue::RemoveUpload(Upload& upload) {
   upload.is_queued = false;
@@ -146,7 +172,9 @@ void UploadQueue::RemoveUpload(Upload& upload) {
 }
 
 void UploadQueue::LoadUploads() {
-  if (std::exchange(is_loaded_, true) || IsMissingPath(file_path_)) {
+  const std::lock_guard lock(mutex_);
+  history_.LoadRecords();
+  if (IsMissingPath(file_path_)) {
     return;
   }
   const Bytes content = ReadBoundedFile(file_path_, kMaxFileSize).value_or(Bytes());
@@ -159,7 +187,8 @@ void UploadQueue::LoadUploads() {
         std::make_shared<Upload>(Upload{.id = reader.ReadArray<sizeof(Sha256Digest)>(),
                                         .path = std::string(reader.ReadText()),
                                         .reservation_deadline = start_time_ + kReservationDuration,
-                                        .is_saved = true}));
+                                        .is_saved = true,
+                                        .is_restored = true}));
   }
 }
 

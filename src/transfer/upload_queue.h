@@ -13,12 +13,22 @@
 #include "base/error.h"
 #include "base/units.h"
 #include "crypto/hash.h"
+#include "transfer/upload_history.h"
 
 namespace vantage::transfer {
 
-// Orders the uploads to overlapping paths by their first arrival. An upload waits for the earlier
-// ones that are connected, and supersedes those that are not. A superseded upload may continue only
-// if it still owns its destination, so it cannot overwrite a later one.
+// When an upload began its first attempt, on this node's ReadMonotonicClock().
+struct UploadStart {
+  Instant time;
+  // False for a first attempt that arrived promptly. That is concurrent with the uploads that have
+  // passed it, and follows them instead of being superseded.
+  bool is_delayed = false;
+};
+
+// Orders the uploads to overlapping paths by their start times. An upload waits for the earlier
+// ones that are connected, and supersedes the others, including those that arrive afterwards. A
+// superseded upload may continue only if it still owns its destination, so it cannot overwrite a
+// later one.
 //
 // While an upload waits, the queue is saved, so that the order survives a restart. A waiting upload
 // that the queue has forgotten counts as superseded.
@@ -31,7 +41,8 @@ class UploadQueue {
    public:
     // `path` is the destination, absolute and without symlinks. `has_arrived` says that an earlier
     // attempt was answered.
-    Attempt(UploadQueue& queue, const Sha256Digest& id, const std::string& path, bool has_arrived);
+    Attempt(UploadQueue& queue, const Sha256Digest& id, const std::string& path, UploadStart start,
+            bool has_arrived);
     Attempt(const Attempt&) = delete;
     Attempt& operator=(const Attempt&) = delete;
     ~Attempt();
@@ -59,7 +70,11 @@ class UploadQueue {
     bool is_running_ = false;
   };
 
+  // Performs no I/O.
   explicit UploadQueue(const std::filesystem::path& state_directory);
+
+  // Call it once, before the first Attempt.
+  void LoadUploads();
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -67,11 +82,15 @@ class UploadQueue {
     Sha256Digest id{};
     // Case-folded, and with a final "/".
     std::string path;
+    Instant start_time;
     Clock::time_point reservation_deadline;
     size_t attempt_count = 0;
     bool is_running = false;
     bool is_queued = true;
     bool is_saved = false;
+    // It has its position from the file, and `start_time` only from its next attempt.
+    bool is_restored = false;
+    bool has_had_turn = false;
 
     bool IsPresent() const { return attempt_count != 0 || Clock::now() < reservation_deadline; }
     bool Overlaps(const Upload& other) const {
@@ -80,20 +99,20 @@ class UploadQueue {
   };
 
   // These three require `mutex_`.
+  void InsertUpload(const std::shared_ptr<Upload>& upload, bool is_delayed);
   void RemoveUpload(Upload& upload);
-  void LoadUploads();
   Result<> SaveUploads();
 
   const std::filesystem::path file_path_;
   const Clock::time_point start_time_ = Clock::now();
   std::mutex mutex_;
   std::condition_variable attempt_ended_;
-  // In the order of their arrival.
+  UploadHistory history_;
+  // The restored uploads, and then the others by start time.
   std::list<std::shared_ptr<Upload>> uploads_;
   // The latest removed uploads. Their clients may not know that they had arrived.
   std::set<Sha256Digest> removed_ids_;
   std::deque<Sha256Digest> removal_order_;
-  bool is_loaded_ = false;
   // The file lists an upload that has been removed.
   bool is_file_stale_ = false;
 };

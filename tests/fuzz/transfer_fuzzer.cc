@@ -70,6 +70,7 @@ std::vector<Bytes> ListSeedInputs() {
 
 void RunInput(ByteView input) {
   CheckCodec<transfer::Request>(input);
+  CheckCodec<transfer::UploadAge>(input);
   CheckCodec<transfer::Entry>(input);
   CheckCodec<transfer::Header>(input);
   CheckCodec<transfer::Segment>(input);

@@ -192,6 +192,9 @@ class ThrottledCommand:
         self._set_allowance(byte_count)
         wait_until(lambda: self._allowance <= 0, f"{byte_count} bytes have passed")
 
+    def wait_for_connection(self):
+        wait_until(lambda: self._client, "the command has connected")
+
     def remove_limit(self):
         self._set_allowance(math.inf)
 

@@ -4,12 +4,10 @@ import contextlib
 import os
 import shutil
 import signal
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-import vantage
 from cluster import TIMEOUT, VANTAGE, wait_until
 from disks import mount_directory, requires_loop_devices
 from known_bugs import check_promise, mark_known_bug
@@ -245,27 +243,6 @@ def test_upload_that_changes_nothing_does_not_fail_a_download(create_transfer):
         upload.run()
         command.finish()
     download.assert_copied()
-
-
-@mark_known_bug("a put that is refused at the limit of transfers has no position in the queue")
-def test_upload_that_waits_for_admission_does_not_undo_a_later_one(office, home, share, tmp_path):
-    sources = write_texts(tmp_path / "local", {"first": "first", "second": "second"})
-    office.config["share"][0]["allow_write"] = ["*"]
-    office.reload()
-    with contextlib.ExitStack() as stack:
-        with vantage.Client(home.socket_path) as client:
-            streams = [client.connect("vantage-share.london", b"\x01") for _ in range(65)]
-            office.wait_for_log("too many transfers")
-            process = stack.enter_context(subprocess.Popen(
-                [VANTAGE, "put", sources / "first", "london:builds/file", "--config",
-                 home.config_path], stderr=subprocess.PIPE, text=True))
-            stack.callback(process.kill)
-            assert any("too many transfers" in line for line in process.stderr)
-            office.run("put", sources / "second", "london:builds/file")
-            for stream in streams:
-                stream.reset()
-        process.communicate(timeout=TIMEOUT)
-    check_promise((share / "file").read_text() == "second", "the earlier put overwrote the later")
 
 
 @mark_known_bug("a failed entry marks the whole destination as incomplete")

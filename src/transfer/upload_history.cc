@@ -1,0 +1,134 @@
+#include "transfer/upload_history.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <optional>
+#include <ranges>
+#include <vector>
+
+#include "crypto/hash.h"
+#include "io/durable_file.h"
+#include "io/system.h"
+#include "transfer/file_system.h"
+#include "wire/byte_io.h"
+
+namespace vantage::transfer {
+namespace {
+
+constexpr uint8_t kFileVersion = 1;
+constexpr size_t kMaxContentSize = size_t{8} << 20;
+constexpr const char* kRootPath = "/";
+
+// The checksum detects damage, and a record that a crash has truncated.
+void WriteRecord(std::string_view text, Instant time, Bytes& content) {
+  const size_t offset = content.size();
+  ByteWriter writer(content);
+  writer.WriteText(text);
+  writer.WriteU64(time.time_since_epoch().count());
+  writer.WriteU64(ComputeFingerprint(ComputeSha256(ByteView(content).subspan(offset))));
+}
+
+std::pair<std::string, Instant> ReadRecord(ByteReader& reader) {
+  const ByteView input = reader.PeekRemaining();
+  std::pair<std::string, Instant> record;
+  record.first = reader.ReadText();
+  record.second = Instant(Duration(reader.ReadU64()));
+  const ByteView fields = input.first(input.size() - reader.PeekRemaining().size());
+  if (reader.ReadU64() != ComputeFingerprint(ComputeSha256(fields))) {
+    reader.Invalidate();
+  }
+  return record;
+}
+
+}  // namespace
+
+UploadHistory::UploadHistory(std::filesystem::path file_path)
+    : file_path_(std::move(file_path)), start_times_{{kRootPath, ReadMonotonicClock()}} {}
+
+void UploadHistory::LoadRecords() {
+  const Instant creation_time = start_times_[kRootPath];
+  const Bytes content = ReadBoundedFile(file_path_, 2 * kMaxContentSize).value_or(Bytes());
+  ByteReader reader(content);
+  const bool has_version = reader.ReadU8() == kFileVersion;
+  const std::string boot_id = ReadRecord(reader).first;
+  if (has_version && reader.IsValid() && boot_id != GetBootId()) {
+    // No daemon has served an upload since this boot began.
+    start_times_[kRootPath] = Instant();
+  } else {
+    std::map<std::string, Instant> saved_times;
+    while (reader.IsValid() && !reader.IsEmpty()) {
+      const auto [path, start_time] = ReadRecord(reader);
+      saved_times[path] = std::min(start_time, creation_time);
+    }
+    if (has_version && reader.IsValid() && saved_times.contains(kRootPath)) {
+      start_times_ = std::move(saved_times);
+    }
+  }
+  RewriteFile();
+}
+
+void UploadHistory::AddRecord(const std::string& path, Instant start_time) {
+  if (const auto found = start_times_.find(path);
+      found != start_times_.end() && found->second >= start_time) {
+    return;
+  }
+  start_times_[path] = start_time;
+  Bytes record;
+  WriteRecord(path, start_time, record);
+  content_size_ += record.size();
+  const bool is_full = content_size_ > kMaxContentSize;
+  if (is_full) {
+    EvictRecords();
+  }
+  if (is_full || !is_file_complete_ || !AppendToFile(record)) {
+    RewriteFile();
+  }
+}
+
+Instant UploadHistory::GetLatestStartTime(const std::string& path) const {
+  Instant latest_time = start_times_.at(kRootPath);
+  for (size_t index = 0; index < path.size(); index = path.find('/', index + 1)) {
+    if (const auto ancestor = start_times_.find(path.substr(0, index + 1));
+        ancestor != start_times_.end()) {
+      latest_time = std::max(latest_time, ancestor->second);
+    }
+  }
+  for (auto descendant = start_times_.lower_bound(path);
+       descendant != start_times_.end() && descendant->first.starts_with(path); ++descendant) {
+    latest_time = std::max(latest_time, descendant->second);
+  }
+  return latest_time;
+}
+
+void UploadHistory::EvictRecords() {
+  const auto values = start_times_ | std::views::values;
+  std::vector<Instant> times(values.begin(), values.end());
+  std::ranges::sort(times);
+  const Instant median_time = std::max(times[times.size() / 2], start_times_[kRootPath]);
+  std::erase_if(start_times_, [&](const auto& record) { return record.second <= median_time; });
+  start_times_[kRootPath] = median_time;
+}
+
+Result<> UploadHistory::AppendToFile(ByteView record) const {
+  const Descriptor file(open(file_path_.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
+  return file.IsOpen() ? WriteFileRange(file, 0, record, file_path_.string())
+                       : MakeFileError("open", file_path_.string());
+}
+
+void UploadHistory::RewriteFile() {
+  Bytes content = {kFileVersion};
+  WriteRecord(GetBootId(), Instant(), content);
+  for (const auto& [path, start_time] : start_times_) {
+    WriteRecord(path, start_time, content);
+  }
+  content_size_ = content.size();
+  is_file_complete_ = WriteDurableFile(file_path_, content, ExistingFile::kReplace).has_value();
+  if (!is_file_complete_) {
+    // Without the file, the next daemon assumes that any path may have been written.
+    unlink(file_path_.c_str());
+  }
+}
+
+}  // namespace vantage::transfer

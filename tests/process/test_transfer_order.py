@@ -1,0 +1,119 @@
+"""A put never overwrites one that started later, whatever delayed it."""
+
+import contextlib
+import signal
+import subprocess
+import time
+
+import pytest
+import vantage
+from cluster import TIMEOUT, VANTAGE, wait_until
+from shares import LARGE_SIZE, Transfer, write_random_file, write_texts
+
+# Exceeds the age up to which a first attempt counts as concurrent with a later put.
+LONG_DELAY_S = 3.5
+
+
+@pytest.fixture
+def sources(office, share, tmp_path):
+    """Lets the office put too, and returns a directory with two versions of "file"."""
+    office.config["share"][0]["allow_write"] = ["*"]
+    office.reload()
+    return write_texts(tmp_path / "local", {"first/file": "first", "second/file": "second"})
+
+
+@contextlib.contextmanager
+def start_put(node, source, path):
+    with subprocess.Popen([VANTAGE, "put", source, f"london:builds/{path}", "--config",
+                           node.config_path], stderr=subprocess.PIPE, text=True) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+@contextlib.contextmanager
+def start_refused_put(office, home, source, path):
+    """Yields a paused put that was refused at its member's limit, which is free again."""
+    with vantage.Client(home.socket_path) as client:
+        streams = [client.connect("vantage-share.london", b"\x01") for _ in range(65)]
+        office.wait_for_log("too many transfers")
+        with start_put(home, source, path) as process:
+            assert any("too many transfers" in line for line in process.stderr)
+            process.send_signal(signal.SIGSTOP)
+            for stream in streams:
+                stream.reset()
+            yield process
+
+
+def resume_put(process):
+    """Returns the exit code and the remaining stderr."""
+    process.send_signal(signal.SIGCONT)
+    stderr = process.communicate(timeout=TIMEOUT)[1]
+    return process.returncode, stderr
+
+
+@pytest.mark.parametrize("first_path, second_path, fault", [
+    ("/file", "/file", None), ("", "/file", None), ("/file", "", "restart"),
+    ("/file", "/file", "damaged_history")])
+def test_refused_put_does_not_undo_a_later_one(office, home, share, sources, first_path,
+                                               second_path, fault):
+    with start_refused_put(office, home, f"{sources}/first{first_path}",
+                           f"game{first_path}") as process:
+        office.run("put", f"{sources}/second{second_path}", f"london:builds/game{second_path}")
+        if fault:
+            office.stop(signal.SIGKILL)
+            if fault == "damaged_history":
+                history = office.state_directory / "upload-history"
+                history.write_bytes(history.read_bytes()[:-1])
+            office.start()
+        exit_code, stderr = resume_put(process)
+    assert (share / "game/file").read_text() == "second"
+    assert exit_code == 1 and "another transfer has written" in stderr
+
+
+def test_refused_put_survives_a_restart_and_a_put_to_another_path(office, home, share, sources):
+    with start_refused_put(office, home, sources / "first", "game") as process:
+        office.run("put", sources / "second", "london:builds/game-2")
+        office.stop(signal.SIGKILL)
+        office.start()
+        assert resume_put(process)[0] == 0
+    assert (share / "game/file").read_text() == "first"
+
+
+def test_refused_put_runs_before_a_later_one_that_still_waits(office, home, share, sources):
+    running = Transfer("put", office, share, sources)
+    write_random_file(running.source / "asset", LARGE_SIZE)
+    with running.start_paused(1_000_000, "--quiet") as command, \
+            start_refused_put(office, home, sources / "first", "game") as process, \
+            running.start_waiting("second", "game"):
+        queue = office.state_directory / "upload-queue"
+        old_size = queue.stat().st_size
+        process.send_signal(signal.SIGCONT)
+        wait_until(lambda: queue.stat().st_size > old_size, "the refused put is queued")
+        command.finish()
+        assert resume_put(process)[0] == 0
+    assert (share / "game/file").read_text() == "second"
+
+
+def test_delayed_first_attempt_does_not_undo_a_later_put(office, home, share, sources):
+    with Transfer("put", home, share, sources).start_paused(
+            0, "--quiet", paths=["first", "game"]) as command:
+        command.wait_for_connection()
+        time.sleep(LONG_DELAY_S)
+        office.run("put", sources / "second", "london:builds/game")
+        assert "another transfer has written" in command.finish(expected_code=1)[1]
+    assert (share / "game/file").read_text() == "second"
+
+
+def test_waiting_put_of_a_dead_home_creates_nothing(office, home, share, sources):
+    running = Transfer("put", office, share, sources)
+    write_random_file(running.source / "asset", LARGE_SIZE)
+    with running.start_paused(1_000_000, "--quiet") as command, \
+            start_put(home, sources / "first", "game/new") as process:
+        assert any("another transfer is writing" in line for line in process.stderr)
+        home.stop(signal.SIGKILL)
+        process.kill()
+        command.finish()
+    wait_until(lambda: 'path="builds/game/new"' in office.read_log(), "the waiting put has ended")
+    running.assert_copied()
