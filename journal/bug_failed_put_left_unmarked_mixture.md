@@ -8,7 +8,7 @@
 
 **Fix.** Any failure keeps the marker of a tree that was changed.
 
-**Cost.** A tree with a socket, a FIFO or an absolute symlink must be sent with `--exclude` before its copy is
-a source.
+**Cost.** A tree with an unreadable entry must be sent with `--exclude` before its copy is a source. Entries that
+[no transfer carries](bug_incomplete_marker_is_too_broad.md) are exempt.
 
 **Test.** `test_upload_with_a_failed_entry_leaves_the_tree_incomplete`.

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstdio>
+#include <vector>
 
+#include "transfer/case_folding.h"
 #include "transfer/result_macros.h"
 #include "transfer/tree_walker.h"
 
@@ -14,6 +16,8 @@ namespace {
 
 constexpr size_t kBufferSize = size_t{64} << 10;
 constexpr const char* kNewChangeLogName = "changes.new";
+// A deleted path is logged with this last component, which names no entry.
+constexpr std::string_view kDeletionName = kStagingPrefix;
 
 Result<> ReplaceLog(const Directory& staging,
                     const std::function<Result<>(ChangeLogWriter& writer)>& add_paths) {
@@ -28,11 +32,12 @@ Result<> ReplaceLog(const Directory& staging,
 }
 
 Result<> VisitLoggedPaths(const Directory& staging,
-                          const std::function<Result<>(const std::string& path)>& visit) {
+                          const std::function<Result<>(const Change& change)>& visit) {
   const std::string display_path = staging.GetDisplayPath(kChangeLogName);
   ASSIGN_OR_RETURN(const Descriptor file, staging.OpenFile(kChangeLogName, O_RDONLY));
   ASSIGN_OR_RETURN(const struct stat status, InspectFile(file.Get(), display_path));
   const auto size = static_cast<uint64_t>(status.st_size);
+  std::string origin;
   std::string path;
   for (uint64_t offset = 0; offset < size; offset += kBufferSize) {
     Bytes buffer(std::min<uint64_t>(kBufferSize, size - offset));
@@ -40,8 +45,10 @@ Result<> VisitLoggedPaths(const Directory& staging,
     for (const char byte : AsText(buffer)) {
       if (byte != '\0') {
         path += byte;
+      } else if (path.starts_with('/')) {
+        origin = std::exchange(path, {}).substr(1);
       } else if (!path.empty()) {
-        RETURN_IF_ERROR(visit(std::exchange(path, {})));
+        RETURN_IF_ERROR(visit({origin, std::exchange(path, {})}));
       }
     }
   }
@@ -56,12 +63,35 @@ bool MayHaveEntry(const Directory& tree, const std::string& path) {
           errno != EILSEQ);
 }
 
+// Returns the normalized paths that lead from `tree` to `subdirectory`, through any mount.
+std::vector<std::string> ListRelativePaths(const Directory& tree, const Directory& subdirectory) {
+  const std::vector<std::filesystem::path> aliases = subdirectory.ListAliases();
+  std::vector<std::string> relative_paths;
+  for (const std::filesystem::path& tree_alias : tree.ListAliases()) {
+    const std::string prefix = NormalizeOverlapPath(tree_alias);
+    for (const std::filesystem::path& alias : aliases) {
+      if (const std::string path = NormalizeOverlapPath(alias); path.starts_with(prefix)) {
+        relative_paths.push_back(path.substr(prefix.size()));
+      }
+    }
+  }
+  return relative_paths;
+}
+
 }  // namespace
 
-Result<> ChangeLogWriter::AddPath(std::string_view path) {
-  // The first separator ends a path that a crash has truncated.
-  buffer_.append(buffer_.empty() ? 1 : 0, '\0').append(path).push_back('\0');
+Result<> ChangeLogWriter::AddPath(std::string_view origin, std::string_view path) {
+  if (buffer_.empty() || origin != origin_) {
+    origin_ = origin;
+    // The first separator ends a path that a crash has truncated.
+    buffer_.append(1, '\0').append("/").append(origin).push_back('\0');
+  }
+  buffer_.append(path).push_back('\0');
   return buffer_.size() >= kBufferSize ? Flush() : Result<>();
+}
+
+Result<> ChangeLogWriter::AddDeletedPath(std::string_view origin, std::string_view path) {
+  return AddPath(origin, JoinPath(path, kDeletionName));
 }
 
 Result<> ChangeLogWriter::Sync() {
@@ -87,34 +117,49 @@ Result<> LogAllEntries(const Directory& tree, const Directory& staging) {
       if (item.IsStaging()) {
         walker.SkipChildren(item);
       } else if (!item.entry.name.empty()) {
-        RETURN_IF_ERROR(writer.AddPath(item.path));
+        RETURN_IF_ERROR(writer.AddPath(/*origin=*/"", item.path));
       }
     }
     return {};
   });
 }
 
-Result<std::optional<std::string>> PruneChangeLog(
-    const Directory& tree, const Directory& staging,
-    const std::function<Result<bool>(const std::string& path)>& is_replaced) {
+Result<std::optional<std::string>> PruneChangeLog(const Directory& tree, const Directory& staging,
+                                                  const ChangePredicate& is_replaced) {
   const auto visit_remaining_paths = [&](const auto& visit) {
-    return VisitLoggedPaths(staging, [&](const std::string& path) -> Result<> {
-      ASSIGN_OR_RETURN(const bool is_dropped, is_replaced(path));
-      return is_dropped || !MayHaveEntry(tree, path) ? Result<>() : visit(path);
+    return VisitLoggedPaths(staging, [&](const Change& change) -> Result<> {
+      ASSIGN_OR_RETURN(const bool is_dropped, is_replaced(change));
+      return is_dropped || !MayHaveEntry(tree, change.path) ? Result<>() : visit(change);
     });
   };
   std::optional<std::string> remaining_path;
-  RETURN_IF_ERROR(visit_remaining_paths([&](const std::string& path) {
-    remaining_path = path;
+  RETURN_IF_ERROR(visit_remaining_paths([&](const Change& change) {
+    remaining_path = change.path;
     return Result<>();
   }));
   // The caller deletes a log without remaining paths.
   if (remaining_path) {
     RETURN_IF_ERROR(ReplaceLog(staging, [&](ChangeLogWriter& writer) {
-      return visit_remaining_paths([&](const std::string& path) { return writer.AddPath(path); });
+      return visit_remaining_paths(
+          [&](const Change& change) { return writer.AddPath(change.origin, change.path); });
     }));
   }
   return remaining_path;
+}
+
+Result<bool> MayHaveChanged(const Directory& tree, const Directory& staging,
+                            const Directory& subdirectory) {
+  const std::vector<std::string> relative_paths = ListRelativePaths(tree, subdirectory);
+  bool is_changed = relative_paths.empty();
+  RETURN_IF_ERROR(VisitLoggedPaths(staging, [&](const Change& change) {
+    const std::string path = NormalizeOverlapPath(
+        GetFileName(change.path) == kDeletionName ? GetParentPath(change.path) : change.path);
+    is_changed |= std::ranges::any_of(relative_paths, [&](const std::string& relative_path) {
+      return path.starts_with(relative_path) || relative_path.starts_with(path);
+    });
+    return Result<>();
+  }));
+  return is_changed;
 }
 
 }  // namespace vantage::transfer

@@ -9,16 +9,26 @@
 namespace vantage::transfer {
 
 // A tree's staging directory lists in this file the paths that unfinished transfers may have
-// written. NUL bytes separate them. The tree is whole once each has been replaced or deleted.
+// written or deleted. NUL bytes separate them. One that starts with "/" is no path, but the origin
+// of those that follow.
 inline constexpr const char* kChangeLogName = "changes";
 
-// Appends to a change log. A path may be written only after a Sync() that follows its AddPath().
+struct Change {
+  // DestinationOptions::origin of the transfer. Empty if it is unknown.
+  std::string origin;
+  std::string path;
+};
+using ChangePredicate = std::function<Result<bool>(const Change& change)>;
+
+// Appends to a change log. A path may be written only after a Sync() that follows its addition.
 class ChangeLogWriter {
  public:
   explicit ChangeLogWriter(const Directory& staging, std::string name = kChangeLogName)
       : staging_(staging), name_(std::move(name)) {}
 
-  Result<> AddPath(std::string_view path);
+  Result<> AddPath(std::string_view origin, std::string_view path);
+  // For an entry that is to be deleted. Whatever remains of it does not keep the tree incomplete.
+  Result<> AddDeletedPath(std::string_view origin, std::string_view path);
   Result<> Sync();
 
  private:
@@ -28,6 +38,8 @@ class ChangeLogWriter {
   const std::string name_;
   Descriptor file_;
   std::string buffer_;
+  // Of the last path in `buffer_`.
+  std::string origin_;
 };
 
 // Lists every entry of `tree` in the log. This suits the staging directories of versions 0.1.0 and
@@ -35,8 +47,11 @@ class ChangeLogWriter {
 Result<> LogAllEntries(const Directory& tree, const Directory& staging);
 
 // Drops the paths that `tree` lacks or for which `is_replaced` holds. Returns one remaining path.
-Result<std::optional<std::string>> PruneChangeLog(
-    const Directory& tree, const Directory& staging,
-    const std::function<Result<bool>(const std::string& path)>& is_replaced);
+Result<std::optional<std::string>> PruneChangeLog(const Directory& tree, const Directory& staging,
+                                                  const ChangePredicate& is_replaced);
+
+// False if the log of `tree` has no path at, above or below its subdirectory `subdirectory`.
+Result<bool> MayHaveChanged(const Directory& tree, const Directory& staging,
+                            const Directory& subdirectory);
 
 }  // namespace vantage::transfer

@@ -41,7 +41,7 @@ class Committer {
     return SyncDirectoryAndFile(root_, file, name, entry);
   }
 
-  Result<> FinishTree(const Entry& root_entry) {
+  Result<> FinishTree(const Entry& root_entry, uint64_t omitted_count) {
     RETURN_IF_ERROR(destination_.CheckWriteAccess());
     RETURN_IF_ERROR(VerifyTree());
     if (options_.deletes_extra_entries) {
@@ -58,7 +58,7 @@ class Committer {
                                                 ? root_.OpenFile(last_synced_file_->path, O_RDONLY)
                                                 : Descriptor());
     RETURN_IF_ERROR(destination_.CheckIdentity());
-    RETURN_IF_ERROR(ReleaseStaging());
+    RETURN_IF_ERROR(ReleaseStaging(omitted_count));
     // Removing the staging directory has set the root's modification time.
     RETURN_IF_ERROR(ApplyAttributes(root_.Get(), root_entry, root_.GetDisplayPath()));
     return last_synced_file_ ? SyncDirectoryAndFile(root_, file, last_synced_file_->path,
@@ -68,10 +68,10 @@ class Committer {
 
  private:
   // Ends the ownership, and removes the markers of the trees that are whole.
-  Result<> ReleaseStaging() {
+  Result<> ReleaseStaging(uint64_t omitted_count) {
     StagingDirectory& staging = destination_.GetStaging();
     bool is_whole = staging.IsDestinationIntact();
-    if (summary_.failures.total_count == 0) {
+    if (summary_.failures.total_count == omitted_count) {
       RETURN_IF_ERROR(has_nested_staging_ ? RemoveNestedStaging() : Result<>());
       ASSIGN_OR_RETURN(is_whole, IsTreeWhole(root_, ""));
     }
@@ -79,10 +79,14 @@ class Committer {
   }
 
   // True if this transfer has replaced or deleted everything that unfinished transfers wrote in the
-  // directory `tree` at `tree_path`. Otherwise the summary names an entry that remains.
+  // directory `tree` at `tree_path`, except what it wrote there itself in an earlier run, and now
+  // excludes or lacks. Otherwise the summary names an entry that remains.
   Result<bool> IsTreeWhole(const Directory& tree, const std::string& tree_path) {
-    const auto is_replaced = [&](const std::string& path) {
-      return manifest_.FindRecord(JoinPath(tree_path, path)).map([](const auto& record) {
+    const auto is_replaced = [&](const Change& change) -> Result<bool> {
+      if (tree_path.empty() && change.origin == options_.origin) {
+        return true;
+      }
+      return manifest_.FindRecord(JoinPath(tree_path, change.path)).map([](const auto& record) {
         return record.has_value();
       });
     };
@@ -189,6 +193,12 @@ class Committer {
   }
 
   Result<> DeleteExtraEntries() {
+    ChangeLogWriter log(destination_.GetStaging().GetDirectory());
+    for (Database::Cursor row = extra_entries_.RunQuery("SELECT path FROM entries");
+         row.ReadRow();) {
+      RETURN_IF_ERROR(log.AddDeletedPath(options_.origin, row.GetText(0)));
+    }
+    RETURN_IF_ERROR(extra_entries_.GetStatus().and_then([&] { return log.Sync(); }));
     for (Database::Cursor row = extra_entries_.RunQuery("SELECT path FROM entries");
          row.ReadRow();) {
       RETURN_IF_ERROR(destination_.CheckWriteAccess());
@@ -218,10 +228,10 @@ class Committer {
 }  // namespace
 
 Result<> CommitTransfer(const Destination& destination, const Entry& root_entry, Manifest& manifest,
-                        Publisher& publisher, Summary& summary) {
+                        Publisher& publisher, Summary& summary, uint64_t omitted_count) {
   RETURN_IF_ERROR(publisher.PublishRemainingEntries());
   Committer committer(destination, manifest, summary);
-  return destination.IsTree() ? committer.FinishTree(root_entry)
+  return destination.IsTree() ? committer.FinishTree(root_entry, omitted_count)
                               : committer.FinishLoneFile(root_entry);
 }
 

@@ -9,8 +9,8 @@ namespace vantage::transfer {
 // The last step of a transfer, after the sender has confirmed its version. Publishes the remaining
 // entries, compares the destination with `manifest`, reports or deletes the entries that `manifest`
 // lacks, and syncs everything. On success the destination matches `manifest`, except for the
-// entries in `summary.failures`.
+// entries in `summary.failures`. Of those, `omitted_count` leave the tree whole.
 Result<> CommitTransfer(const Destination& destination, const Entry& root_entry, Manifest& manifest,
-                        Publisher& publisher, Summary& summary);
+                        Publisher& publisher, Summary& summary, uint64_t omitted_count);
 
 }  // namespace vantage::transfer

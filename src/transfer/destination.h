@@ -26,6 +26,9 @@ struct DestinationOptions {
   bool may_disclose_content = true;
   // If not empty, the path that must still name `base` when the transfer writes.
   std::string base_path;
+  // Names the source's node and path, without NUL bytes. A transfer to the same tree with an equal
+  // origin is a repetition, whatever its options are.
+  std::string origin;
 };
 
 // Returns the path in `options.base` that the source becomes.

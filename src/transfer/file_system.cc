@@ -178,6 +178,10 @@ Result<bool> Directory::CreateDirectory(const std::string& name, mode_t mode) co
 
 Result<> Directory::Sync() const { return SyncFile(Get(), display_path_); }
 
+std::vector<std::filesystem::path> Directory::ListAliases() const {
+  return ListPathAliases(fmt::format("/proc/self/fd/{}", Get()));
+}
+
 Result<const Directory*> ParentCache::OpenParent(std::string_view path) {
   std::string parent_path = GetParentPath(path);
   if (parent_path.empty()) {
@@ -212,8 +216,7 @@ tl::unexpected<Error> MakeFileError(std::string_view operation, std::string_view
 Result<> VisitAncestors(const Directory& directory,
                         const std::function<Result<>(const Directory& ancestor)>& visit) {
   RETURN_IF_ERROR(VisitParents(directory, visit));
-  const std::vector<std::filesystem::path> aliases =
-      ListPathAliases(fmt::format("/proc/self/fd/{}", directory.Get()));
+  const std::vector<std::filesystem::path> aliases = directory.ListAliases();
   if (aliases.size() == 1) {
     return {};
   }

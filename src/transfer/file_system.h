@@ -3,10 +3,12 @@
 #include <sys/stat.h>
 
 #include <array>
+#include <filesystem>
 #include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/error.h"
@@ -52,6 +54,8 @@ class Directory {
   // Creates the child `name` with `mode`, whatever the umask. Returns false if it exists.
   Result<bool> CreateDirectory(const std::string& name, mode_t mode) const;
   Result<> Sync() const;
+  // See ListPathAliases().
+  std::vector<std::filesystem::path> ListAliases() const;
 
   int Get() const { return descriptor_.Get(); }
   std::string GetDisplayPath(std::string_view path = {}) const {

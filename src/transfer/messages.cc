@@ -64,6 +64,9 @@ Result<Request> Request::Decode(ByteView payload) {
   request.exclude_patterns = ReadTexts(reader, kMaxExcludePatternCount);
   request.has_waited = !reader.IsEmpty() && reader.ReadBoundedU8(1) != 0;
   request.reports_age = !reader.IsEmpty() && reader.ReadBoundedU8(1) != 0;
+  if (!reader.IsEmpty()) {
+    request.source_path_digest = reader.ReadArray<sizeof(Sha256Digest)>();
+  }
   const bool is_valid_put =
       IsValidName(request.source_name) && request.transfer_id.size() == kTransferIdSize;
   if (!reader.IsValid() || request.operation > Operation::kList ||
@@ -88,9 +91,10 @@ Bytes Request::Encode() const {
     writer.WriteU8(flag ? 1 : 0);
   }
   WriteTexts(exclude_patterns, writer);
-  if (has_waited || reports_age) {
+  if (has_waited || reports_age || source_path_digest != Sha256Digest{}) {
     writer.WriteU8(has_waited ? 1 : 0);
     writer.WriteU8(reports_age ? 1 : 0);
+    writer.WriteBytes(source_path_digest);
   }
   return payload;
 }
@@ -123,6 +127,8 @@ Result<Entry> Entry::Decode(ByteView payload) {
   entry.modification_time.nanoseconds = reader.ReadU32();
   entry.size = reader.ReadVarint();
   entry.content = reader.ReadText();
+  entry.is_unsupported =
+      entry.type == EntryType::kUnavailable && !reader.IsEmpty() && reader.ReadBoundedU8(1) != 0;
   if (!reader.IsValid() || entry.type > EntryType::kUnavailable || entry.name.size() > NAME_MAX ||
       entry.content.size() > PATH_MAX || entry.mode > 0777 ||
       entry.modification_time.nanoseconds >= 1'000'000'000) {
@@ -141,6 +147,9 @@ Bytes Entry::Encode() const {
   writer.WriteU32(modification_time.nanoseconds);
   writer.WriteVarint(size);
   writer.WriteText(content);
+  if (is_unsupported) {
+    writer.WriteU8(1);
+  }
   return payload;
 }
 

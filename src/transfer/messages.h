@@ -84,6 +84,8 @@ struct Request {
   bool has_waited = false;
   // kPut: the client answers kAgeQuery.
   bool reports_age = false;
+  // kPut: a digest of the source's absolute path. Zeros from a client of 0.2.0.
+  Sha256Digest source_path_digest{};
 
   static constexpr size_t kTransferIdSize = 32;
 
@@ -132,6 +134,8 @@ struct Entry {
   uint64_t size = 0;
   // The target of a kSymlink, or the error message of a kUnavailable.
   std::string content;
+  // A kUnavailable that no transfer carries: a special file, or a symlink that can leave the tree.
+  bool is_unsupported = false;
 
   static Result<Entry> Decode(ByteView payload);
   Bytes Encode() const;

@@ -100,8 +100,10 @@ Result<> CreateEntry(const Destination& destination, ManifestRecord& record, Par
   return {};
 }
 
-Result<> LogChange(const ManifestRecord& record, ChangeLogWriter& log) {
-  return record.has_old_directory ? Result<>() : log.AddPath(record.path);
+Result<> LogChange(const Destination& destination, const ManifestRecord& record,
+                   ChangeLogWriter& log) {
+  return record.has_old_directory ? Result<>()
+                                  : log.AddPath(destination.GetOptions().origin, record.path);
 }
 
 }  // namespace
@@ -148,7 +150,8 @@ Result<> Publisher::PublishRemainingEntries() {
       record.replaces_other_type = false;
       RETURN_IF_ERROR(manifest_.UpdateRecord(record));
     }
-    return destination_.IsTree() ? LogChange(record, log) : destination_.BeginCommit();
+    return destination_.IsTree() ? LogChange(destination_, record, log)
+                                 : destination_.BeginCommit();
   }));
   RETURN_IF_ERROR(log.Sync());
   RETURN_IF_ERROR(destination_.CheckIdentity());
@@ -205,7 +208,7 @@ Result<Publisher::Batch> Publisher::ProcessBatch(Batch batch) const {
   if (!is_deferred_) {
     ChangeLogWriter log(destination_.GetStaging().GetDirectory());
     for (const Item& item : batch) {
-      RETURN_IF_ERROR(LogChange(item.record, log));
+      RETURN_IF_ERROR(LogChange(destination_, item.record, log));
     }
     RETURN_IF_ERROR(log.Sync());
     ParentCache parents(destination_.GetDirectory());

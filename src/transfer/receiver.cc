@@ -3,6 +3,8 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <climits>
+
 #include "base/text.h"
 #include "transfer/commit.h"
 #include "transfer/file_assembler.h"
@@ -61,7 +63,8 @@ class Receiver {
     RETURN_IF_ERROR(messages_.ReceivePayload(MessageType::kEnd));
     // This closes the old files. NFS and FUSE would keep an open one under a hidden name.
     assembler_.reset();
-    RETURN_IF_ERROR(CommitTransfer(destination_, root_entry, manifest_, publisher_, summary_));
+    RETURN_IF_ERROR(
+        CommitTransfer(destination_, root_entry, manifest_, publisher_, summary_, omitted_count_));
     return summary_;
   }
 
@@ -155,9 +158,22 @@ class Receiver {
         ToFileTime(old_status.st_mtim) != entry.modification_time) {
       return false;
     }
-    std::string target(entry.content.size() + 1, '\0');
-    const ssize_t size = readlinkat(root_.Get(), record.path.c_str(), target.data(), target.size());
-    return size >= 0 && target.substr(0, size) == entry.content;
+    return ReadOldSymlink(record.path) == entry.content;
+  }
+
+  std::optional<std::string> ReadOldSymlink(const std::string& path) const {
+    std::string target(PATH_MAX, '\0');
+    const ssize_t size = readlinkat(root_.Get(), path.c_str(), target.data(), target.size());
+    return size >= 0 ? std::optional(target.substr(0, size)) : std::nullopt;
+  }
+
+  // True if a transfer from the destination would carry its entry at `path`.
+  bool HasSupportedEntry(const std::string& path, const std::optional<struct stat>& status) const {
+    if (status && S_ISLNK(status->st_mode)) {
+      const std::optional<std::string> target = ReadOldSymlink(path);
+      return !target || CheckSymlinkTarget(path, *target);
+    }
+    return status && (S_ISREG(status->st_mode) || S_ISDIR(status->st_mode));
   }
 
   // Fails if deleting the directory at `path` would leave an excluded entry in it.
@@ -217,6 +233,10 @@ class Receiver {
     }
     if (!status && destination_.IsTree()) {
       summary_.failures.AddItem(status.error().message);
+      if (record.entry.is_unsupported && old_status &&
+          !HasSupportedEntry(record.path, *old_status)) {
+        ++omitted_count_;
+      }
       return {};
     }
     return status;
@@ -270,6 +290,8 @@ class Receiver {
   const Directory& root_;
   ParentCache parents_;
   Summary summary_;
+  // The failures of entries that no copy of the source has, and for which no old version remains.
+  uint64_t omitted_count_ = 0;
   Manifest manifest_;
   Publisher publisher_;
   std::optional<FileAssembler> assembler_;

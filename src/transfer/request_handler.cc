@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/text.h"
 #include "io/mount_table.h"
 #include "io/system.h"
 #include "transfer/activity.h"
@@ -60,14 +61,17 @@ class PutHandler {
         header_(header),
         upload_key_(ComputeSha256({AsBytes("receipt "), AsBytes(request_.transfer_id),
                                    AsBytes(messages.GetStream().GetPeer().name)})),
-        options_{.base = share_,
-                 .path = request_.path,
-                 .source_name = request_.source_name,
-                 .excludes = ExcludeList(request_.exclude_patterns),
-                 .deletes_extra_entries = request_.deletes_extra_entries,
-                 .upload_id = request_.transfer_id,
-                 .may_disclose_content = authorized.may_read,
-                 .base_path = authorized.share_path} {}
+        options_{
+            .base = share_,
+            .path = request_.path,
+            .source_name = request_.source_name,
+            .excludes = ExcludeList(request_.exclude_patterns),
+            .deletes_extra_entries = request_.deletes_extra_entries,
+            .upload_id = request_.transfer_id,
+            .may_disclose_content = authorized.may_read,
+            .base_path = authorized.share_path,
+            .origin = fmt::format("put {} {} {}", messages.GetStream().GetPeer().name,
+                                  EncodeHex(request_.source_path_digest), request_.source_name)} {}
 
   Result<Summary> Run(Progress& progress) {
     progress.SetTotals(header_);

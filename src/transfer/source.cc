@@ -84,7 +84,8 @@ Result<Header> Source::ScanEntries(const Visitor& visit) const {
 }
 
 Result<> Source::WalkTree(const Visitor& visit) const {
-  RETURN_IF_ERROR(VisitEnclosingTrees(root_, CheckTreeIsComplete));
+  RETURN_IF_ERROR(VisitEnclosingTrees(
+      root_, [this](const Directory& tree) { return CheckTreeIsComplete(tree, root_); }));
   for (TreeWalker walker(root_, excludes_); !walker.IsFinished();) {
     ASSIGN_OR_RETURN(TreeEntry item, walker.ReadEntry());
     if (item.IsStaging()) {
@@ -96,7 +97,9 @@ Result<> Source::WalkTree(const Visitor& visit) const {
         return status;
       }
       walker.SkipChildren(item);
-      item = TreeEntry::FromError(item.path, status.error());
+      item = item.entry.type == EntryType::kSymlink
+                 ? TreeEntry::FromUnsupportedEntry(item.path, status.error())
+                 : TreeEntry::FromError(item.path, status.error());
     }
     RETURN_IF_ERROR(visit(std::move(item)));
   }
@@ -108,7 +111,8 @@ Result<> Source::CheckEntry(const TreeEntry& item) const {
     return CheckSymlinkTarget(item.path, item.entry.content);
   }
   if (item.entry.type == EntryType::kDirectory && !item.path.empty()) {
-    return root_.OpenDirectory(item.path).and_then(CheckTreeIsComplete);
+    return root_.OpenDirectory(item.path).and_then(
+        [](const Directory& tree) { return CheckTreeIsComplete(tree, tree); });
   }
   return {};
 }

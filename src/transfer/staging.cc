@@ -10,7 +10,6 @@
 
 #include "base/text.h"
 #include "crypto/hash.h"
-#include "transfer/change_log.h"
 #include "transfer/result_macros.h"
 #include "transfer/tree_walker.h"
 
@@ -303,29 +302,35 @@ Result<> VisitEnclosingTrees(const Directory& directory,
   return VisitAncestors(directory, visit_if_staged);
 }
 
-Result<> CheckTreeIsComplete(const Directory& directory) {
+Result<> CheckTreeIsComplete(const Directory& tree, const Directory& source) {
   static const std::string kName = StagingDirectory::GetDirectoryName("");
-  ASSIGN_OR_RETURN(const std::optional<Directory> staging, directory.FindDirectory(kName));
+  ASSIGN_OR_RETURN(const std::optional<Directory> staging, tree.FindDirectory(kName));
   ASSIGN_OR_RETURN(const bool is_intact, staging ? HasMarker(*staging, kIntactName) : true);
   if (is_intact) {
     return {};
   }
   RETURN_IF_ERROR(VisitEnclosingTrees(
-      directory, [](const Directory& tree) { return CheckStagingIsUnlocked(tree, kName); }));
+      tree, [](const Directory& outer_tree) { return CheckStagingIsUnlocked(outer_tree, kName); }));
   // This covers a transfer that has just finished.
-  ASSIGN_OR_RETURN(const bool is_linked, HasName(*staging, directory, kName));
+  ASSIGN_OR_RETURN(const bool is_linked, HasName(*staging, tree, kName));
   if (!is_linked) {
-    return MakeLockedError(directory.GetDisplayPath());
+    return MakeLockedError(tree.GetDisplayPath());
+  }
+  // Only its own user can read the log, and versions 0.1.0 and 0.2.0 wrote none.
+  if (&source != &tree) {
+    const Result<bool> is_changed = MayHaveChanged(tree, *staging, source);
+    if (IsOverloaded(is_changed) || !is_changed.value_or(true)) {
+      return is_changed.map([](bool) {});
+    }
   }
   return MakeError(ErrorCode::kIo,
                    "{} is incomplete, because a transfer to it failed or was interrupted; repeat "
                    "that transfer, or delete {} in it to accept the tree as it is",
-                   QuoteText(directory.GetDisplayPath()), kName);
+                   QuoteText(tree.GetDisplayPath()), kName);
 }
 
-Result<std::optional<std::string>> FindUnfinishedEntry(
-    const Directory& tree,
-    const std::function<Result<bool>(const std::string& path)>& is_replaced) {
+Result<std::optional<std::string>> FindUnfinishedEntry(const Directory& tree,
+                                                       const ChangePredicate& is_replaced) {
   ASSIGN_OR_RETURN(const std::optional<Directory> staging,
                    tree.FindDirectory(StagingDirectory::GetDirectoryName("")));
   ASSIGN_OR_RETURN(const bool is_intact, staging ? HasMarker(*staging, kIntactName) : true);

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "transfer/change_log.h"
 #include "transfer/file_system.h"
 
 namespace vantage::transfer {
@@ -86,14 +87,14 @@ Result<> CheckStagingIsUnlocked(const Directory& base, const std::string& stagin
 Result<> VisitEnclosingTrees(const Directory& directory,
                              const std::function<Result<>(const Directory& tree)>& visit);
 
-// Fails if a transfer has written only part of the tree in `directory`: with kOverloaded while a
-// transfer to it is running.
-Result<> CheckTreeIsComplete(const Directory& directory);
+// Fails if a transfer to `tree` has written only part of `source`, which is `tree` itself or a
+// directory in it: with kOverloaded while that transfer is running.
+Result<> CheckTreeIsComplete(const Directory& tree, const Directory& source);
 
 // Returns an entry of `tree` that an unfinished transfer has written, and for which `is_replaced`
 // does not hold. The caller holds the lock of `tree` or of a tree around it.
-Result<std::optional<std::string>> FindUnfinishedEntry(
-    const Directory& tree, const std::function<Result<bool>(const std::string& path)>& is_replaced);
+Result<std::optional<std::string>> FindUnfinishedEntry(const Directory& tree,
+                                                       const ChangePredicate& is_replaced);
 // Deletes the staging directory `name`, which no running transfer uses. Does not sync.
 Result<> RemoveStaging(const Directory& parent, const std::string& name);
 

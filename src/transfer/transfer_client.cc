@@ -40,10 +40,16 @@ bool IsTransient(ErrorCode code, bool has_peer_answered) {
   }
 }
 
-// Returns the last component of `path`, which may end with "/", "." or "..".
-std::string GetSourceName(const std::filesystem::path& path) {
-  const std::filesystem::path normal_path = path.lexically_normal();
-  return (normal_path.has_filename() ? normal_path : normal_path.parent_path()).filename();
+// Returns the source's path without "." and "..", and without a final "/". That of a download
+// starts with its share, and that of an upload is absolute.
+std::string DescribeSourcePath(const TransferOptions& options) {
+  std::error_code error;
+  const std::filesystem::path path =
+      (options.operation == Operation::kGet
+           ? std::filesystem::path(JoinPath(options.remote.share, options.remote.path))
+           : std::filesystem::absolute(options.local_path, error))
+          .lexically_normal();
+  return path.has_filename() ? path : path.parent_path();
 }
 
 std::string GenerateTransferId() {
@@ -79,7 +85,7 @@ std::filesystem::path SelectCacheDirectory(const TransferOptions& options) {
   std::error_code error;
   std::filesystem::path tree = options.local_path;
   if (options.operation == Operation::kGet && !IsValidName(GetFileName(options.local_path))) {
-    tree /= GetSourceName(JoinPath(options.remote.share, options.remote.path));
+    tree /= GetFileName(DescribeSourcePath(options));
   }
   std::filesystem::path ancestor;
   for (const auto& name : std::filesystem::weakly_canonical(options.cache_directory, error)) {
@@ -96,8 +102,13 @@ class TransferClient {
   TransferClient(const TransferOptions& options, const Directory& working_directory,
                  const std::string& source_name, Progress& progress)
       : options_(options),
-        local_{working_directory, options.local_path, source_name,
-               ExcludeList(options.exclude_patterns), options.deletes_extra_entries},
+        local_{
+            .base = working_directory,
+            .path = options.local_path,
+            .source_name = source_name,
+            .excludes = ExcludeList(options.exclude_patterns),
+            .deletes_extra_entries = options.deletes_extra_entries,
+            .origin = fmt::format("get {} {}", options.remote.node, DescribeSourcePath(options))},
         progress_(progress),
         cache_(SelectCacheDirectory(options)),
         request_{.operation = options.operation,
@@ -111,6 +122,7 @@ class TransferClient {
       request_.transfer_id = GenerateTransferId();
       request_.deletes_extra_entries = options_.deletes_extra_entries;
       request_.reports_age = true;
+      request_.source_path_digest = ComputeSha256(AsBytes(DescribeSourcePath(options_)));
     }
     return RunAttempts().map([this] { return summary_; });
   }
@@ -259,11 +271,7 @@ Result<Summary> RunTransfer(const TransferOptions& options, Progress& progress) 
     return MakeError(ErrorCode::kInvalidArgument, "the local path is empty");
   }
   RETURN_IF_ERROR(CheckExcludePatterns(options.exclude_patterns));
-  std::error_code error;
-  const std::string source_name =
-      GetSourceName(options.operation == Operation::kGet
-                        ? std::filesystem::path(JoinPath(options.remote.share, options.remote.path))
-                        : std::filesystem::absolute(options.local_path, error));
+  const std::string source_name = GetFileName(DescribeSourcePath(options));
   if (!IsValidName(source_name)) {
     return MakeError(ErrorCode::kDenied, "the source path leaves the share or has no name");
   }

@@ -55,6 +55,12 @@ TreeEntry TreeEntry::FromError(std::string path, const Error& error) {
   return {std::move(entry), std::move(path)};
 }
 
+TreeEntry TreeEntry::FromUnsupportedEntry(std::string path, const Error& error) {
+  TreeEntry item = FromError(std::move(path), error);
+  item.entry.is_unsupported = true;
+  return item;
+}
+
 Result<TreeEntry> TreeWalker::ReadEntry() {
   if (!std::exchange(has_started_, true)) {
     return EnterDirectory(start_path_);
@@ -114,8 +120,10 @@ Result<TreeEntry> TreeWalker::DescribeChild(int parent, const char* name, const 
     return TreeEntry::FromStatus(path, status);
   }
   if (!S_ISLNK(status.st_mode)) {
-    return MakeError(ErrorCode::kIo, "{} is not a regular file, directory or symlink",
-                     QuoteText(root_.GetDisplayPath(path)));
+    return TreeEntry::FromUnsupportedEntry(
+        path, MakeError(ErrorCode::kIo, "{} is not a regular file, directory or symlink",
+                        QuoteText(root_.GetDisplayPath(path)))
+                  .value());
   }
   std::string target(PATH_MAX, '\0');
   const ssize_t target_size = readlinkat(parent, name, target.data(), target.size());

@@ -15,6 +15,8 @@ namespace vantage::transfer {
 struct TreeEntry {
   static TreeEntry FromStatus(std::string path, const struct stat& status);
   static TreeEntry FromError(std::string path, const Error& error);
+  // As FromError(), and sets Entry::is_unsupported.
+  static TreeEntry FromUnsupportedEntry(std::string path, const Error& error);
 
   // True for partial data, which is no part of the tree.
   bool IsStaging() const { return entry.name.starts_with(kStagingPrefix); }

@@ -21,11 +21,6 @@ constexpr size_t kMaxFileSize = size_t{64} << 20;
 // Exceeds the time in which a client notices a restart and retries.
 constexpr Duration kReservationDuration = 10s;
 
-// A file system that ignores case treats these paths as one. On others they only take turns.
-std::string NormalizePath(const std::string& path) {
-  return FoldCase(path.ends_with('/') ? path : path + '/');
-}
-
 Result<> DeleteDurably(const std::filesystem::path& path) {
   std::error_code error;
   if (!std::filesystem::remove(path, error)) {
@@ -49,7 +44,7 @@ UploadQueue::Attempt::Attempt(UploadQueue& queue, const Sha256Digest& id, const 
       upload_->start_time = start.time;
     }
   } else {
-    upload_ = std::make_shared<Upload>(Upload{id, NormalizePath(path), start.time});
+    upload_ = std::make_shared<Upload>(Upload{id, NormalizeOverlapPath(path), start.time});
     upload_->is_queued = !has_arrived && !queue_.removed_ids_.contains(id);
     if (upload_->is_queued) {
       queue_.InsertUpload(upload_, start.is_delayed);
@@ -71,7 +66,7 @@ UploadQueue::Attempt::~Attempt() {
 
 bool UploadQueue::Attempt::HasTurn(const std::string& path) {
   const std::lock_guard lock(queue_.mutex_);
-  upload_->path = NormalizePath(path);
+  upload_->path = NormalizeOverlapPath(path);
   // A restored upload precedes all that are new, so the queue alone tells whether one has passed
   // it.
   if (upload_->is_queued && !upload_->is_restored &&

@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from cluster import TIMEOUT, VANTAGE, wait_until
 from disks import mount_directory, requires_loop_devices
-from known_bugs import check_promise, mark_known_bug
 from shares import (LARGE_SIZE, TREE_STAGING_NAME, WITHOUT_CAPABILITIES, Transfer, add_share,
                     allow_group_access, describe_tree, make_user_wrapper, requires_root,
                     wait_for_unlock, write_build, write_random_file, write_texts)
@@ -245,23 +244,44 @@ def test_upload_that_changes_nothing_does_not_fail_a_download(create_transfer):
     download.assert_copied()
 
 
-@mark_known_bug("a failed entry marks the whole destination as incomplete")
-def test_failed_entry_leaves_an_untouched_subdirectory_readable(create_transfer, home):
-    upload, download = create_transfer("put", "local"), create_transfer("get", "copy")
-    write_texts(upload.destination, {"other/asset": "asset"})
-    (write_texts(upload.source, {"asset": "asset"}) / "link").symlink_to("/")
-    upload.run_failing()
-    result = home.run(*download.get_arguments("game/other"), expected_code=None)
-    check_promise("is incomplete" not in result.stderr, result.stderr)
-    assert result.returncode == 0
+@pytest.mark.parametrize("create", [os.mkfifo, lambda path: path.symlink_to("/")])
+def test_entry_that_no_transfer_carries_leaves_the_tree_whole(transfer, create):
+    create(write_texts(transfer.source, {"asset": "old"}) / "special")
+    assert "1 entry failed" in transfer.run_failing()
+    assert os.listdir(transfer.destination) == ["asset"]
+    create(transfer.destination / "special")
+    write_texts(transfer.source, {"asset": "new"})
+    assert "1 entry failed" in transfer.run_failing()
+    assert sorted(os.listdir(transfer.destination)) == ["asset", "special"]
 
 
-@mark_known_bug("an excluded file of an unfinished transfer keeps its tree incomplete")
-def test_rerun_that_excludes_a_written_file_completes_the_tree(create_transfer, home):
+def test_failed_entry_leaves_only_untouched_subdirectories_readable(create_transfer):
     upload, download = create_transfer("put", "local"), create_transfer("get", "copy")
+    write_texts(upload.destination, {"data-2/asset": "old", "data/engine": "old",
+                                     "pruned/deleted/asset": "old", "pruned/deleted/kept/a.log": ""})
+    os.mkfifo(write_texts(upload.source, {"data/new/sub/asset": "new"}) / "data/engine")
+    (upload.source / "pruned").mkdir()
+    upload.run_failing(options=["--delete", "--exclude", "data-2", "--exclude", "*.log"])
+    for path in ("", "data", "data/new/sub", "pruned", "pruned/deleted/kept"):
+        assert "is incomplete" in download.run_failing(f"game/{path}")
+    assert download.run("game/data-2")["file_count"] == 1
+
+
+@pytest.mark.parametrize("is_excluded", [True, False])
+def test_rerun_without_a_written_file_completes_the_tree(transfer, is_excluded):
+    write_build(transfer.source)
+    interrupt_after_first_file(transfer, "game")
+    name = next(transfer.destination.glob("[0-9]*")).name
+    if not is_excluded:
+        (transfer.source / name).unlink()
+    transfer.run(options=["--delete", "--exclude", name] if is_excluded else [])
+    assert sorted(os.listdir(transfer.destination)) == sorted(map(str, range(30)))
+
+
+def test_source_with_the_same_name_does_not_complete_a_partial_tree(create_transfer):
+    upload, other = create_transfer("put", "local"), create_transfer("put", "other")
     write_build(upload.source)
     interrupt_after_first_file(upload, "game")
-    upload.run(options=["--delete", "--exclude", next(upload.destination.glob("[0-9]*")).name])
-    result = home.run(*download.get_arguments(), expected_code=None)
-    check_promise("is incomplete" not in result.stderr, result.stderr)
-    assert result.returncode == 0
+    write_texts(other.source, {"note": "note"})
+    other.run(options=["--exclude", "[0-9]*"])
+    assert "is incomplete" in create_transfer("get", "copy").run_failing()
