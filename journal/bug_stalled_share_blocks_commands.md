@@ -6,6 +6,9 @@
 
 **Cause.** Loading the configuration accesses every share's path.
 
-**Fix.** Open; not attempted. Only a worker thread should access the shares.
+**Fix.** Only `run`, `config check`, `doctor` and a reload check the shares, on another thread and for 3 s. A share
+that does not answer passes, because each request checks it again. The daemon loads the file on a worker thread.
 
-**Test.** `test_status_works_beside_a_stalled_share`, an expected failure.
+**Cost.** Beside a stalled share, a start or reload takes 3 s, and leaves a thread that waits for the file server.
+
+**Test.** `test_commands_work_beside_a_stalled_share`, `test_reload_takes_effect_beside_a_stalled_share`.

@@ -6,6 +6,7 @@
 
 **Cause.** It joins the transfer threads without a timeout.
 
-**Fix.** Open; not attempted.
+**Fix.** It waits 0.5 s for them, saves its state, releases its lock and exits. To such a transfer that is a crash,
+from which it resumes.
 
-**Test.** `test_sigterm_ends_a_daemon_with_a_stalled_transfer`, an expected failure.
+**Test.** `test_daemon_stops_and_starts_beside_a_stalled_transfer`.

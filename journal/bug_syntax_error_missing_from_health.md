@@ -6,6 +6,7 @@
 
 **Cause.** With an error before the first table, the command cannot find the socket.
 
-**Fix.** Open; not attempted.
+**Fix.** It parses each top-level line alone. An error in the line of `state_dir` or `socket` itself still leaves it
+without a daemon to tell.
 
-**Test.** `test_reload_with_a_top_level_syntax_error_shows_in_health`, an expected failure.
+**Test.** `test_syntax_error_near_the_top_level_keys_shows_in_health`.

@@ -10,7 +10,7 @@ namespace vantage {
 namespace {
 
 Result<> CheckConfig(const std::string& path, bool is_json) {
-  const Result<Config> config = LoadConfig(path);
+  const Result<Config> config = LoadConfig(path, ShareCheck::kPerformed);
   if (is_json) {
     PrintJson(
         {{"file", path},
@@ -50,9 +50,11 @@ Result<> ReloadDaemon(const std::string& path, bool is_json) {
 
 void AddDaemonCommands(Command root) {
   root.AddSubcommand("run", "Run this node; SIGHUP reloads, SIGTERM drains and exits")
-      .SetConfigAction([root](const Config& config) {
-        return AesGcm::CheckSupport().and_then(
-            [&] { return RunDaemon(root.GetConfigPath(), config); });
+      .SetConfigAction([root](const Config&) {
+        const std::string& path = root.GetConfigPath();
+        return LoadConfig(path, ShareCheck::kPerformed).and_then([&](const Config& config) {
+          return AesGcm::CheckSupport().and_then([&] { return RunDaemon(path, config); });
+        });
       });
 
   Command reload = root.AddSubcommand("reload", "Apply the configuration to the running node");

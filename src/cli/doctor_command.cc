@@ -7,6 +7,7 @@
 #include "identity/state_directory.h"
 #include "io/mesh_socket.h"
 #include "io/system.h"
+#include "io/timed_call.h"
 #include "local_api/control.h"
 #include "wire/link_packet.h"
 
@@ -27,7 +28,7 @@ enum class Severity : uint8_t { kOk, kWarning, kError };
 class Doctor {
  public:
   void RunChecks(const std::string& config_path) {
-    const Result<Config> config = LoadConfig(config_path);
+    const Result<Config> config = LoadConfig(config_path, ShareCheck::kPerformed);
     if (!config) {
       AddCheck("configuration", Severity::kError, config.error().message,
                "Correct the file, or name another with --config.");
@@ -108,10 +109,20 @@ class Doctor {
 
   void CheckShares(const Config& config) {
     for (const ShareConfig& share : config.shares) {
-      std::error_code error;
-      if (!std::filesystem::is_directory(share.path, error)) {
-        AddCheck("share", Severity::kWarning,
-                 fmt::format("{} is not an accessible directory", share.path.string()),
+      const auto check_path = [path = share.path]() -> Result<> {
+        if (std::error_code error; !std::filesystem::is_directory(path, error)) {
+          return MakeError(ErrorCode::kIo, "{} is not an accessible directory", path.string());
+        }
+        return {};
+      };
+      if (const std::optional<Result<>> status = CallWithTimeout(check_path, kShareTimeout);
+          !status) {
+        AddCheck(
+            "share", Severity::kWarning,
+            fmt::format("{} did not answer within {} s", share.path.string(), kShareTimeout / 1s),
+            fmt::format("Check the disk or file server of share {}.", share.name));
+      } else if (!*status) {
+        AddCheck("share", Severity::kWarning, status->error().message,
                  fmt::format("Create it, or correct the path of share {}.", share.name));
       }
     }

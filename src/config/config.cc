@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <set>
+#include <sstream>
 
 #include "base/text.h"
 #include "config/table_reader.h"
@@ -11,6 +13,8 @@
 #include "io/durable_file.h"
 #include "io/mount_table.h"
 #include "io/socket_address.h"
+#include "io/system.h"
+#include "io/timed_call.h"
 
 namespace vantage {
 namespace {
@@ -19,6 +23,7 @@ constexpr size_t kMaxFileSize = size_t{4} << 20;
 constexpr uint16_t kDefaultProxyPort = 1080;
 constexpr uint16_t kDefaultMetricsPort = 9400;
 constexpr size_t kMaxSeedCount = 256;
+constexpr Duration kMinShareTimeout = 100ms;
 constexpr std::string_view kDefaultSocketName = "vantage.sock";
 constexpr std::string_view kReservedServicePrefix = "vantage-";
 
@@ -68,15 +73,50 @@ bool IsInsideShare(const std::filesystem::path& path, const ShareConfig& share) 
          (!share.allow_write.empty() && HasAncestor(path.lexically_normal(), share.path));
 }
 
+Result<> CheckShareContent(const ShareConfig& share, const std::filesystem::path& state_directory,
+                           const std::array<std::filesystem::path, 2>& readable_paths) {
+  if (IsInsideShare(state_directory, share)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "share {} contains state_dir {}, so members could read this node's keys",
+                     QuoteText(share.name), state_directory.string());
+  }
+  for (const std::filesystem::path& path : readable_paths) {
+    if (!share.allow_write.empty() && IsInsideShare(path, share)) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "share {} has allow_write and contains {}, so members could replace it",
+                       QuoteText(share.name), path.string());
+    }
+  }
+  return {};
+}
+
+// Its checks have one deadline, because many shares can be on one stalled file server.
+class ShareChecker {
+ public:
+  Result<> CheckShare(const ShareConfig& share, const Config& config,
+                      const std::filesystem::path& config_path) const {
+    const auto check = [share, state_directory = config.state_directory,
+                        readable_paths = std::array{config_path, config.socket_path}] {
+      return CheckShareContent(share, state_directory, readable_paths);
+    };
+    return CallWithTimeout(check, std::max(deadline_ - ReadMonotonicClock(), kMinShareTimeout))
+        .value_or(Result<>());
+  }
+
+ private:
+  const Instant deadline_ = ReadMonotonicClock() + kShareTimeout;
+};
+
 class ConfigParser {
  public:
-  ConfigParser(const toml::table& document, std::filesystem::path path,
+  ConfigParser(const toml::table& document, std::filesystem::path path, ShareCheck share_check,
                std::vector<std::string>& errors)
       : root_(document, "",
               {"state_dir", "socket", "listen", "seeds", "service", "share", "forward", "proxy",
                "metrics", "relay", "limits", "tuning"},
               errors),
-        path_(std::move(path)) {}
+        path_(std::move(path)),
+        share_check_(share_check) {}
 
   Config Parse() && {
     root_.Require({"state_dir"});
@@ -170,6 +210,7 @@ class ConfigParser {
   }
 
   void ReadShares() {
+    const ShareChecker checker;
     std::set<std::string> names;
     for (TableReader& table :
          root_.ReadTableArray("share", {"name", "path", "allow", "allow_write"})) {
@@ -180,7 +221,11 @@ class ConfigParser {
           .allow = table.ReadStringArray("allow", AccessRule::Parse),
           .allow_write = table.ReadStringArray("allow_write", AccessRule::Parse),
       });
-      if (const Result<> status = CheckShares({config_.shares.back()}, config_, path_); !status) {
+      if (share_check_ == ShareCheck::kSkipped) {
+        continue;
+      }
+      if (const Result<> status = checker.CheckShare(config_.shares.back(), config_, path_);
+          !status) {
         table.AddError("path", status.error().message);
       }
     }
@@ -249,21 +294,23 @@ class ConfigParser {
   TableReader root_;
   // Absolute.
   std::filesystem::path path_;
+  ShareCheck share_check_;
   Config config_;
   std::set<std::pair<Protocol, SocketAddress>> listen_addresses_;
 };
 
 }  // namespace
 
-Result<Config> LoadConfig(const std::filesystem::path& path) {
+Result<Config> LoadConfig(const std::filesystem::path& path, ShareCheck share_check) {
   const Result<Bytes> content = ReadBoundedFile(path, kMaxFileSize);
   if (!content) {
     return MakeError(ErrorCode::kInvalidArgument, "{}", content.error().message);
   }
-  return ParseConfig(AsText(*content), path);
+  return ParseConfig(AsText(*content), path, share_check);
 }
 
-Result<Config> ParseConfig(std::string_view text, const std::filesystem::path& path) {
+Result<Config> ParseConfig(std::string_view text, const std::filesystem::path& path,
+                           ShareCheck share_check) {
   if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff")) {
     return MakeError(ErrorCode::kInvalidArgument, "{}:1: the file is UTF-16; save it as UTF-8",
                      path.string());
@@ -279,7 +326,8 @@ Result<Config> ParseConfig(std::string_view text, const std::filesystem::path& p
                      is_unknown_value ? R"(; a string needs ASCII quotes, as in "text")" : "");
   }
   std::vector<std::string> errors;
-  Config config = ConfigParser(document, std::filesystem::absolute(path), errors).Parse();
+  Config config =
+      ConfigParser(document, std::filesystem::absolute(path), share_check, errors).Parse();
   if (!errors.empty()) {
     return MakeError(ErrorCode::kInvalidArgument, "{}", fmt::join(errors, "\n"));
   }
@@ -288,33 +336,37 @@ Result<Config> ParseConfig(std::string_view text, const std::filesystem::path& p
 
 std::optional<std::filesystem::path> FindSocketPath(const std::filesystem::path& path) {
   const Bytes content = ReadBoundedFile(path, kMaxFileSize).value_or(Bytes());
-  const std::string_view text = AsText(content);
-  try {
-    // The top-level keys precede the first table.
-    const toml::table document =
-        toml::parse(text.substr(0, std::min(text.find("\n["), text.size()) + 1), path.string());
-    std::vector<std::string> errors;
-    const Config config = ConfigParser(document, std::filesystem::absolute(path), errors).Parse();
-    return config.socket_path.is_absolute() ? std::optional(config.socket_path) : std::nullopt;
-  } catch (const toml::parse_error&) {
+  std::istringstream lines{std::string(AsText(content))};
+  toml::table document;
+  std::string valid_text;
+  // The top-level keys precede the first table. A line that does not parse is skipped.
+  for (std::string line; std::getline(lines >> std::ws, line) && !line.starts_with('[');) {
+    line += '\n';
+    try {
+      if (const toml::table keys = toml::parse(line);
+          keys.contains("state_dir") || keys.contains("socket")) {
+        document = toml::parse(valid_text + line, path.string());
+        valid_text += line;
+      }
+    } catch (const toml::parse_error&) {
+      continue;
+    }
+  }
+  if (document.empty()) {
     return std::nullopt;
   }
+  std::vector<std::string> errors;
+  const Config config =
+      ConfigParser(document, std::filesystem::absolute(path), ShareCheck::kSkipped, errors).Parse();
+  return config.socket_path.is_absolute() ? std::optional(config.socket_path) : std::nullopt;
 }
 
 Result<> CheckShares(const std::vector<ShareConfig>& shares, const Config& config,
                      const std::filesystem::path& config_path) {
+  const ShareChecker checker;
   for (const ShareConfig& share : shares) {
-    if (IsInsideShare(config.state_directory, share)) {
-      return MakeError(ErrorCode::kInvalidArgument,
-                       "share {} contains state_dir {}, so members could read this node's keys",
-                       QuoteText(share.name), config.state_directory.string());
-    }
-    for (const std::filesystem::path& path : {config_path, config.socket_path}) {
-      if (!share.allow_write.empty() && IsInsideShare(path, share)) {
-        return MakeError(ErrorCode::kInvalidArgument,
-                         "share {} has allow_write and contains {}, so members could replace it",
-                         QuoteText(share.name), path.string());
-      }
+    if (Result<> status = checker.CheckShare(share, config, config_path); !status) {
+      return status;
     }
   }
   return {};

@@ -80,14 +80,23 @@ struct Config {
   std::filesystem::path file_path;
 };
 
+// How long a command or a reload waits for the file systems of the shares.
+inline constexpr Duration kShareTimeout = 3s;
+
+// With kPerformed, loading includes CheckShares(). Otherwise it accesses no share's path.
+enum class ShareCheck : uint8_t { kSkipped, kPerformed };
+
 // An error names the file, the line and the key.
-Result<Config> LoadConfig(const std::filesystem::path& path);
+Result<Config> LoadConfig(const std::filesystem::path& path,
+                          ShareCheck share_check = ShareCheck::kSkipped);
 // Parses `text` as if it were the content of the file at `path`.
-Result<Config> ParseConfig(std::string_view text, const std::filesystem::path& path);
+Result<Config> ParseConfig(std::string_view text, const std::filesystem::path& path,
+                           ShareCheck share_check = ShareCheck::kSkipped);
 // Reads only the keys that locate the daemon's socket, so that the rest of the file may be invalid.
 std::optional<std::filesystem::path> FindSocketPath(const std::filesystem::path& path);
 // Fails if a share would let members read the state directory of `config`, or replace it, the
-// socket or the file at `config_path`.
+// socket or the file at `config_path`. Passes a share whose file system does not answer within a
+// few seconds, because each request repeats the check.
 Result<> CheckShares(const std::vector<ShareConfig>& shares, const Config& config,
                      const std::filesystem::path& config_path);
 

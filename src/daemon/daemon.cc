@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstdlib>
 #include <memory>
 #include <optional>
 #include <utility>
@@ -12,6 +13,7 @@
 #include "base/text.h"
 #include "daemon/background_log.h"
 #include "daemon/config_change.h"
+#include "daemon/config_reloader.h"
 #include "daemon/control_commands.h"
 #include "daemon/enrolment_service.h"
 #include "daemon/event_logger.h"
@@ -30,6 +32,7 @@
 #include "io/mesh_socket.h"
 #include "io/signal_watcher.h"
 #include "io/socket.h"
+#include "io/socket_address.h"
 #include "io/worker_pool.h"
 #include "local_api/local_api_server.h"
 #include "monitoring/monitoring_server.h"
@@ -48,6 +51,8 @@ constexpr Duration kDrainTimeout = 5s;
 constexpr Duration kStopTimeout = 500ms;
 // How long the resets of the remaining streams then get to reach the peers.
 constexpr Duration kResetTimeout = 500ms;
+// How long the threads of transfers then get to end. An interrupted transfer resumes anyway.
+constexpr Duration kTransferStopTimeout = 500ms;
 // Descriptors that forwards and services leave for commands, clients, files and DNS.
 constexpr size_t kMaxReservedDescriptorCount = 512;
 // The heap is trimmed once stream memory has fallen by half and by this much.
@@ -98,9 +103,17 @@ class Daemon {
     systemd_.emplace(loop_.GetRuntime());
     RequestShortTimeSlices();
     loop_.Run([this] { return RunTurn(); });
+    if (!share_server_->Stop(kTransferStopTimeout)) {
+      spdlog::warn("not waiting for transfers that are blocked in a file system");
+      // Its threads may still use it.
+      std::ignore = share_server_.release();
+    }
     spdlog::info("stopped");
     return {};
   }
+
+  // Valid after a successful Run().
+  bool HasBlockedThreads() const { return share_server_ == nullptr; }
 
  private:
   enum class Phase : uint8_t { kRunning, kDraining, kStopping, kResetting };
@@ -123,33 +136,49 @@ class Daemon {
           local_api_->AddCommand(
               "reload",
               [this](const auto&, const ControlReply& reply) {
-                reply(Reload().map(
-                    [this] { return boost::json::object{{"file", config_path_.string()}}; }));
+                reloader_.RequestReload([this, reply](const Result<>& status) {
+                  reply(status.map(
+                      [this] { return boost::json::object{{"file", config_path_.string()}}; }));
+                });
               },
               Privilege::kAdministrator);
           enrolment_.emplace(GetView(), identity_, sockets_.GetSink(), *local_api_);
           membership_logger_.emplace(GetView());
-          share_server_.emplace(config_);
+          share_server_ = std::make_unique<transfer::ShareServer>(config_);
         });
   }
 
   Result<> ConfigureListeners() {
+    // Another listener may take over the port, or the new address may overlap the old one.
+    if (monitoring_address_ != config_.metrics_listen) {
+      monitoring_server_.reset();
+    }
     return CombineErrors({gateway_->Configure(config_),
                           CatchThreadFailure([this] { return ConfigureMonitoring(); })});
   }
 
   Result<> ConfigureMonitoring() {
-    if (monitoring_server_ && monitoring_address_ == config_.metrics_listen) {
+    if (monitoring_server_) {
       return {};
     }
-    monitoring_server_.reset();
+    const std::optional<SocketAddress> old_address = std::exchange(monitoring_address_, {});
     if (!config_.metrics_listen) {
       return {};
     }
-    monitoring_address_ = *config_.metrics_listen;
-    return ListenTcp(monitoring_address_).map([this](Descriptor listener) {
+    Result<> status = StartMonitoring(*config_.metrics_listen);
+    // The old port reports the failure, unless the move was to take it away from some hosts.
+    if (!status && old_address &&
+        (IsLoopback(*old_address) || old_address->ip == config_.metrics_listen->ip)) {
+      std::ignore = StartMonitoring(*old_address);
+    }
+    return status;
+  }
+
+  Result<> StartMonitoring(const SocketAddress& address) {
+    return ListenTcp(address).map([&](Descriptor listener) {
       monitoring_server_.emplace(loop_, std::move(listener),
                                  [this](const auto& callback) { RequestStatus(callback); });
+      monitoring_address_ = address;
     });
   }
 
@@ -257,23 +286,25 @@ class Daemon {
     maintenance_timer_.ArmAfter(loop_.GetRuntime().GetRandom().DrawInterval(kMaintenanceInterval));
   }
 
-  Result<> Reload() {
+  Result<> FinishReload(Result<Config> config) {
     if (phase_ != Phase::kRunning) {
       return MakeError(ErrorCode::kIo, "the daemon is stopping");
     }
-    Result<Config> config = LoadConfig(config_path_);
-    Result<> status = config.and_then([this](const Config& loaded) {
-      // The file may name another state_dir than the one in use.
-      return CheckShares(loaded.shares, config_, config_path_);
-    });
+    Result<> status = config.map([](const Config&) {});
     const bool is_valid = status.has_value();
     if (is_valid) {
       status = ApplyConfig(std::move(*config));
     }
     if (status) {
       reload_error_.clear();
-      spdlog::info("reloaded {}", config_path_.string());
-      return CheckListenAddresses(config_);
+      // This is no `reload_error_`, because it ends once the host has the address.
+      return CheckListenAddresses(config_)
+          .map([this] { spdlog::info("reloaded {}", config_path_.string()); })
+          .or_else([](const Error& error) {
+            spdlog::error(
+                "reload failed; only the other changes took effect: {}; it works once it is",
+                error.message);
+          });
     }
     reload_error_ = fmt::format(
         "reload failed; {}: {}",
@@ -328,7 +359,7 @@ class Daemon {
   EventLoop loop_;
   SignalWatcher signals_{loop_, {SIGHUP, SIGTERM, SIGINT}, [this](int signal_number) {
                            if (signal_number == SIGHUP) {
-                             std::ignore = Reload();
+                             reloader_.RequestReload();
                            } else {
                              AdvanceShutdown();
                            }
@@ -350,13 +381,15 @@ class Daemon {
   std::optional<EnrolmentService> enrolment_;
   std::optional<MembershipProblemLogger> membership_logger_;
   // Destroyed after `local_api_`, whose end fails the calls that its threads are blocked in.
-  std::optional<transfer::ShareServer> share_server_;
+  std::unique_ptr<transfer::ShareServer> share_server_;
   std::unique_ptr<LocalApiServer> local_api_;
   std::optional<TrafficScanner> traffic_scanner_;
-  SocketAddress monitoring_address_;
+  std::optional<SocketAddress> monitoring_address_;
   std::optional<MonitoringServer> monitoring_server_;
   EventLogger event_logger_;
   std::optional<SystemdNotifier> systemd_;
+  ConfigReloader reloader_{
+      loop_, config_, [this](Result<Config> config) { return FinishReload(std::move(config)); }};
   size_t peak_stream_memory_ = 0;
   Phase phase_ = Phase::kRunning;
   Timer maintenance_timer_{loop_.GetRuntime(), [this] { RunMaintenance(); }};
@@ -372,7 +405,7 @@ Result<> RunDaemon(const std::filesystem::path& config_path, const Config& confi
   if (!identity) {
     return MakeError(ErrorCode::kInvalidArgument, "state_dir: {}", identity.error().message);
   }
-  const Result<std::optional<Descriptor>> lock = TryLockFile(config.state_directory / "lock");
+  Result<std::optional<Descriptor>> lock = TryLockFile(config.state_directory / "lock");
   if (!lock) {
     return tl::unexpected(lock.error());
   }
@@ -387,9 +420,17 @@ Result<> RunDaemon(const std::filesystem::path& config_path, const Config& confi
                                                           ? config.max_streams
                                                           : kReservedHomeDescriptorCount));
   return MeshSocket::Bind(config.listen).and_then([&](Descriptor socket) {
-    return Daemon(std::filesystem::absolute(config_path), config, std::move(*identity),
-                  std::move(socket))
-        .Run();
+    std::optional<Daemon> daemon(std::in_place, std::filesystem::absolute(config_path), config,
+                                 std::move(*identity), std::move(socket));
+    Result<> status = daemon->Run();
+    if (status && daemon->HasBlockedThreads()) {
+      // Destruction saves the state. The kernel may delay the exit, and with it the lock's release,
+      // until the file system answers. exit() would destroy objects that those threads use.
+      daemon.reset();
+      lock->reset();
+      std::_Exit(EXIT_SUCCESS);
+    }
+    return status;
   });
 }
 

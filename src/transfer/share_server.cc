@@ -67,7 +67,10 @@ void ShareServer::Reconfigure(const Config& config) {
   const std::lock_guard lock(mutex_);
   config_ = std::make_shared<const Config>(config);
   if (!config.shares.empty() && !accept_thread_.joinable()) {
-    accept_thread_ = TryStartThread([this](const std::stop_token& stop) { AcceptTransfers(stop); });
+    accept_thread_ = TryStartThread([this](const std::stop_token& stop) {
+      AcceptTransfers(stop);
+      accept_thread_ended_.release();
+    });
     if (!accept_thread_.joinable()) {
       spdlog::error("cannot serve shares until a reload: the process is at its thread limit");
     }
@@ -78,6 +81,11 @@ void ShareServer::Reconfigure(const Config& config) {
       worker.stream.Reset("the share's configuration changed");
     }
   }
+}
+
+bool ShareServer::Stop(Duration timeout) {
+  accept_thread_.request_stop();
+  return !accept_thread_.joinable() || accept_thread_ended_.try_acquire_for(timeout);
 }
 
 void ShareServer::AcceptTransfers(const std::stop_token& stop) {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <semaphore>
 #include <thread>
 
 #include "client/client.h"
@@ -27,6 +28,8 @@ class ShareServer {
 
   // Resets the running transfers that `config` does not allow.
   void Reconfigure(const Config& config);
+  // As the destructor, but returns false after `timeout`. Destruction may then block for ever.
+  bool Stop(Duration timeout);
 
  private:
   struct Worker {
@@ -57,6 +60,8 @@ class ShareServer {
   std::shared_ptr<const Config> config_;
   // Changed by `accept_thread_` only.
   std::list<Worker> workers_;
+  // Released when `accept_thread_` has joined the workers.
+  std::binary_semaphore accept_thread_ended_{0};
   std::jthread accept_thread_;
 };
 

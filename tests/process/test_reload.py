@@ -57,6 +57,35 @@ def test_invalid_file_keeps_the_configuration_and_fails_the_health_check(
     wait_until(lambda: "200 OK" in get_health(metrics), "the home is healthy")
 
 
+@pytest.mark.parametrize("invalid_text", ['seeds = ["a" "b"]', "  [relay]\n  enabled = yes"])
+def test_syntax_error_near_the_top_level_keys_shows_in_health(office, invalid_text):
+    office.start()
+    office.config_path.write_text(f'state_dir = "{office.state_directory}"\n{invalid_text}\n')
+    office.run("reload", expected_code=2)
+    office.write_config()
+    assert "the previous configuration stays" in office.get_status()["health"]
+
+
+def test_failed_move_of_the_metrics_port_keeps_the_old_one(office):
+    old_address = office.add_listener("metrics")
+    office.start()
+    new_address = office.add_listener("metrics")
+    with socket.create_server(new_address):
+        run_reload(office, expected_code=1)
+    assert "Address already in use" in get_health(old_address)
+    office.config["forward"] = [{"listen": format_address(old_address), "to": "echo.london"}]
+    run_reload(office)
+    assert "200 OK" in get_health(new_address)
+
+
+def test_reload_to_an_unassigned_address_is_logged_as_a_failure(office):
+    office.start()
+    office.config["metrics"] = {"listen": "203.0.113.7:9400"}
+    office.reload()
+    assert "reload failed; only the other changes took effect: the listen" in office.read_log()
+    assert "reloaded" not in office.read_log()
+
+
 def test_change_that_needs_a_restart_fails_but_removes_access(cluster, office, home, tmp_path):
     (tmp_path / "builds").mkdir()
     office.config["share"] = [{"name": "builds", "path": "builds", "allow": ["*"]}]

@@ -257,8 +257,9 @@ def test_entry_that_no_transfer_carries_leaves_the_tree_whole(transfer, create):
 
 def test_failed_entry_leaves_only_untouched_subdirectories_readable(create_transfer):
     upload, download = create_transfer("put", "local"), create_transfer("get", "copy")
-    write_texts(upload.destination, {"data-2/asset": "old", "data/engine": "old",
-                                     "pruned/deleted/asset": "old", "pruned/deleted/kept/a.log": ""})
+    write_texts(upload.destination, dict.fromkeys(
+        ["data-2/asset", "data/engine", "pruned/deleted/asset", "pruned/deleted/kept/a.log"],
+        "old"))
     os.mkfifo(write_texts(upload.source, {"data/new/sub/asset": "new"}) / "data/engine")
     (upload.source / "pruned").mkdir()
     upload.run_failing(options=["--delete", "--exclude", "data-2", "--exclude", "*.log"])

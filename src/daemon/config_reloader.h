@@ -1,0 +1,37 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "config/config.h"
+#include "io/worker_pool.h"
+
+namespace vantage {
+
+// Reads and checks the configuration file on another thread, because it or a share may be on a
+// stalled file system. The requests that arrive during one reload share the next.
+class ConfigReloader {
+ public:
+  using Applier = std::function<Result<>(Result<Config> config)>;
+  using Callback = std::function<void(const Result<>& status)>;
+
+  // `running_config` must outlive this object. `apply` and the callbacks run on `loop`.
+  ConfigReloader(EventLoop& loop, const Config& running_config, Applier apply)
+      : running_config_(running_config), apply_(std::move(apply)), worker_(loop, 1) {}
+
+  // `callback` gets the result of `apply`.
+  void RequestReload(Callback callback = {});
+
+ private:
+  void StartReload();
+
+  const Config& running_config_;
+  const Applier apply_;
+  // Of the next reload.
+  std::vector<Callback> callbacks_;
+  bool is_requested_ = false;
+  bool is_running_ = false;
+  WorkerPool worker_;
+};
+
+}  // namespace vantage
