@@ -49,7 +49,7 @@ constexpr Duration kMaintenanceInterval = 2s;
 constexpr Duration kDrainTimeout = 5s;
 // How long the node then refuses new streams, while the latest ones end.
 constexpr Duration kStopTimeout = 500ms;
-// How long the resets of the remaining streams then get to reach the peers.
+// How long it then waits for the next acknowledgment of the remaining streams' resets.
 constexpr Duration kResetTimeout = 500ms;
 // How long the threads of transfers then get to end. An interrupted transfer resumes anyway.
 constexpr Duration kTransferStopTimeout = 500ms;
@@ -251,7 +251,7 @@ class Daemon {
     }
     peak_stream_memory_ = std::max(peak_stream_memory_, GetStreamMemory());
     if (phase_ != Phase::kRunning && node_->GetStreams().GetStatistics().stream_count == 0 &&
-        (phase_ == Phase::kResetting || node_->IsDrained())) {
+        (phase_ == Phase::kResetting ? node_->CountAborts() == 0 : node_->IsDrained())) {
       AdvanceShutdown();
       return kDistantPast;
     }
@@ -328,6 +328,15 @@ class Daemon {
                           })});
   }
 
+  void HandleShutdownTimer() {
+    if (phase_ == Phase::kResetting && node_->CountAborts() < abort_count_) {
+      abort_count_ = node_->CountAborts();
+      shutdown_timer_.ArmAfter(kResetTimeout);
+    } else {
+      AdvanceShutdown();
+    }
+  }
+
   // A signal, the end of all streams or the current phase's timeout starts the next phase.
   void AdvanceShutdown() {
     if (phase_ == Phase::kRunning) {
@@ -346,6 +355,7 @@ class Daemon {
       phase_ = Phase::kResetting;
       local_api_.reset();
       gateway_->ResetConnections();
+      abort_count_ = node_->CountAborts();
       shutdown_timer_.ArmAfter(kResetTimeout);
     } else {
       loop_.Stop();
@@ -393,7 +403,9 @@ class Daemon {
   size_t peak_stream_memory_ = 0;
   Phase phase_ = Phase::kRunning;
   Timer maintenance_timer_{loop_.GetRuntime(), [this] { RunMaintenance(); }};
-  Timer shutdown_timer_{loop_.GetRuntime(), [this] { AdvanceShutdown(); }};
+  Timer shutdown_timer_{loop_.GetRuntime(), [this] { HandleShutdownTimer(); }};
+  // When `shutdown_timer_` was last armed in Phase::kResetting.
+  size_t abort_count_ = 0;
 };
 
 }  // namespace

@@ -198,6 +198,8 @@ bool Node::IsDrained() const {
          !components_->router.GetStateAnnouncer().IsAnnouncingOwnState();
 }
 
+size_t Node::CountAborts() const { return components_->sessions.CountAborts(); }
+
 StreamHost& Node::GetStreams() { return components_->streams; }
 Router& Node::GetRouter() { return components_->router; }
 const MemberStore& Node::GetMembers() const { return components_->members; }

@@ -95,6 +95,8 @@ class Node {
   void StopServing();
   // True once the peers have reacted to the latest of these two calls.
   bool IsDrained() const;
+  // See SessionTable::CountAborts().
+  size_t CountAborts() const;
 
   StreamHost& GetStreams();
   Router& GetRouter();

@@ -86,7 +86,9 @@ class StreamMultiplexer {
   // Counts the streams that still exchange frames, including closed ones that linger.
   size_t GetStreamCount() const { return stream_count_; }
   // True if there is no stream and no unacknowledged reset or refusal.
-  bool IsIdle() const { return stream_count_ == 0 && scheduler_.GetAbortCount() == 0; }
+  bool IsIdle() const { return stream_count_ == 0 && GetAbortCount() == 0; }
+  // Counts the resets and refusals that the peer has not acknowledged.
+  size_t GetAbortCount() const { return scheduler_.GetAbortCount(); }
   // Counts the bulk streams that have data to send and credit for it.
   size_t GetBackloggedBulkStreamCount() const { return scheduler_.GetBulkStreamCount(); }
   // True if the only backlogged bulk stream also carries requests, as HTTP/2 and SSH do. Their

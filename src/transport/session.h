@@ -28,6 +28,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   // Meaningful if IsClosed().
   const Error& GetCloseReason() const { return close_reason_; }
   SessionMetrics GetSessionMetrics() const;
+  size_t GetAbortCount() const { return streams_->GetAbortCount(); }
 
   // Returns false if the packet is not authentic. `body` follows `header` in `payload`.
   virtual bool HandlePacket(Circuit& circuit, const CircuitHeader& header, MutableByteView body,

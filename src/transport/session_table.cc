@@ -378,6 +378,14 @@ std::vector<Session*> SessionTable::ListOpenSessions() const {
   return sessions;
 }
 
+size_t SessionTable::CountAborts() const {
+  size_t count = 0;
+  for (const Session* session : ListOpenSessions()) {
+    count += session->GetAbortCount();
+  }
+  return count;
+}
+
 // A partition is the first byte of the key, which is a hash in both tables.
 void SessionTable::ListSessions(uint8_t partition, std::vector<SessionMetrics>& sessions) const {
   constexpr int kPartitionShift = 56;

@@ -1,5 +1,6 @@
 """Reports, draining and revocation."""
 
+import contextlib
 import json
 import shutil
 import signal
@@ -78,6 +79,24 @@ def test_sigterm_lets_an_open_request_finish(cluster, home, add_tunnel):
         assert receive_until_end(connection) == (b"last", "eof")
     assert home.process.wait(TIMEOUT) == 0
     assert not home.socket_path.exists()
+
+
+def test_sigterm_resets_every_open_stream(cluster, office, home, add_tunnel):
+    forward = add_tunnel(echo)
+    cluster.start()
+
+    with contextlib.ExitStack() as stack:
+        for _ in range(400):
+            assert_echoes(stack.enter_context(connect(forward)))
+        office.send_signal(signal.SIGTERM)
+        office.wait_for_log("draining")
+        office.send_signal(signal.SIGTERM)
+        assert office.process.wait(TIMEOUT) == 0
+        # The stall timeout would end the streams after 10 s.
+        deadline = time.monotonic() + 5
+        wait_until(lambda: home.get_status()["stream_count"] == 0 or time.monotonic() > deadline,
+                   "the home's streams end")
+        assert home.get_status()["stream_count"] == 0
 
 
 def test_revocation_closes_the_members_streams(cluster, office, home, add_tunnel):

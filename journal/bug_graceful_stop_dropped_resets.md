@@ -1,0 +1,14 @@
+# A graceful stop reset only about 100 streams per peer
+
+**Found by** the independent, model-run test of the core.
+
+**Symptom.** After SIGTERM with 500 idle connections, 397 stayed open at the other end until their stall timeout.
+
+**Cause.** The daemon exited in the turn in which it had reset its streams. Since
+[masses of resets are paced](bug_resets_blocked_session.md), most had not left by then, and a lost one was never repeated.
+
+**Fix.** The daemon exits once its resets are acknowledged, or after 0.5 s in which none was.
+
+**Cost.** A stop with open streams takes one more round trip, and up to 1 s more if a peer is unreachable.
+
+**Test.** `test_sigterm_resets_every_open_stream`, which failed without the fix.
