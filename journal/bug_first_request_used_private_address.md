@@ -1,5 +1,13 @@
-# The first request goes to an office's unreachable address
+# The first request went to a node's unreachable address
 
-Open, with no test or attempted fix. The independent, model-run test of the core measured 2.3 to 6.1 round
-trips. `Neighbor` sends the first flight only to the record's first address, and does not resend it when
-another link comes up.
+**Found by** the independent, model-run test of the core, which measured 2.3 to 6.1 round trips.
+
+**Cause.** A record listed its addresses in numeric order, so a private one usually came first. Every address gets a
+hello, but only the first gets the request, which then waited for its timeout.
+
+**Fix.** A record lists the addresses that other members have observed first. Nodes of 0.2.0 benefit too. Sending the
+request to every address was rejected, because a home's uplink would carry it several times.
+
+**Cost.** A peer on the same LAN, behind a NAT without hairpinning, now waits for that timeout once.
+
+**Test.** `ColdRequestSkipsThePrivateAddressOfItsServer` took 3.2 round trips without the fix.

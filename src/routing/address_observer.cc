@@ -104,7 +104,7 @@ std::optional<Duration> AddressObserver::GetClockOffset() const {
 }
 
 // Lists one observed address per IP version, unless only its observer can use it, and then the
-// local addresses.
+// local addresses. A peer's first flight goes to the first of them.
 void AddressObserver::PublishAddresses() {
   const bool is_symmetric = GetNatKind() == NatKind::kSymmetric;
   std::vector<SocketAddress> addresses;
@@ -114,13 +114,15 @@ void AddressObserver::PublishAddresses() {
       addresses.push_back(address);
     }
   }
+  const auto observed_count = std::ssize(addresses);
   for (const SocketAddress& address : local_addresses_) {
     if (addresses.size() < kMaxRecordAddressCount && !Contains(addresses, address)) {
       addresses.push_back(address);
     }
   }
-  // The order carries no meaning, and a stable one avoids new record versions.
-  std::ranges::sort(addresses);
+  // A stable order avoids new record versions.
+  std::sort(addresses.begin(), addresses.begin() + observed_count);
+  std::sort(addresses.begin() + observed_count, addresses.end());
   own_record_.SetAddresses(std::move(addresses));
 }
 

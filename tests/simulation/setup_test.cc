@@ -62,6 +62,22 @@ TEST_P(ColdRequestTest, TwentyKilobytesEachWayTakeOneRoundTrip) {
 
 INSTANTIATE_TEST_SUITE_P(DelayedPacket, ColdRequestTest, testing::Values(-1, 0, 1, 2));
 
+// As on a host with a container bridge, or behind a port forward.
+TEST(SetupTest, ColdRequestSkipsThePrivateAddressOfItsServer) {
+  const Scenario scenario = MakeColdScenario();
+  WorkloadRunner runner(scenario, {.configure = [](NodeIndex node, NodeConfig& config) {
+                          config.relay_enabled = false;
+                          if (node == kServer) {
+                            config.local_addresses.push_back(SocketAddress::FromIpv4(1, 7400));
+                          }
+                        }});
+
+  const Metrics metrics = runner.Run();
+
+  ASSERT_EQ(metrics.labels.at(0).time_ms.count, 1);
+  EXPECT_LT(metrics.labels.at(0).rtt_ratio.max, 1.25);
+}
+
 // Opens a stream from the client at time 1 s and returns its error, if it fails within 3 s.
 std::optional<Error> GetOpenError(std::string_view node, std::string_view service) {
   const Scenario scenario = MakeColdScenario();
