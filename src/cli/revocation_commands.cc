@@ -28,8 +28,24 @@ struct RevocationOptions {
   std::shared_ptr<const bool> is_json;
 };
 
-Result<json::value> InspectName(const Config& config, const std::string& name) {
-  return CallDaemon(config.socket_path, "inspect_name", {{"name", name}, {"quick", true}});
+// Until it restarts, the daemon of an upgraded machine may be of release 0.2.0, whose reply has
+// only "complete" to say that every office has answered.
+Result<json::value> InspectName(const Config& config, const std::string& name,
+                                bool is_quick = true) {
+  json::object request = {{"name", name}};
+  if (is_quick) {
+    request["quick"] = true;
+  }
+  return CallDaemon(config.socket_path, "inspect_name", request).map([](json::object inspection) {
+    const bool is_complete = inspection.at("complete") == true;
+    inspection.insert(
+        {{"lost_revocations", false},
+         {"disconnects_node", false},
+         {"home_count_complete", is_complete && inspection.at("answered") == true},
+         {"offices", json::array()},
+         {"silent_offices", is_complete ? json::array() : json::array(1, "at least one")}});
+    return json::value(std::move(inspection));
+  });
 }
 
 WallTime GetLatestIssueTime(const json::value& inspection) {
@@ -87,7 +103,7 @@ Result<> CheckConsequences(const RevocationOptions& options, const Revocation& r
 // misses. An office may also know another one that the storage `report` lacks.
 Result<> CheckCoverage(const Config& config, const Revocation& revocation,
                        const json::object& report) {
-  return CallDaemon(config.socket_path, "inspect_name", {{"name", revocation.name}})
+  return InspectName(config, revocation.name, /*is_quick=*/false)
       .and_then([&](const json::value& inspection) -> Result<> {
         const WallTime issued_at = GetLatestIssueTime(inspection);
         if (!revocation.is_retirement && inspection.at("member") == true &&

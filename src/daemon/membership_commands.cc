@@ -33,6 +33,7 @@ json::object DescribeName(const DaemonView& daemon, const std::string& name,
            (own_certificate.name == name || own_certificate.DependsOnOffice(name)) &&
                !directory.GetReplica().GetOffices().empty()},
           {"answered", report.has_answer},
+          {"complete", report.silent_offices.empty()},
           {"offices", ToJsonArray(report.offices)},
           {"silent_offices", ToJsonArray(report.silent_offices)},
           {"home_count_complete", report.is_home_count_complete},
