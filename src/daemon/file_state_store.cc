@@ -2,28 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
-#include "io/durable_file.h"
+#include <algorithm>
+
+#include "io/copy_detection.h"
 #include "membership/stored_items.h"
-#include "wire/byte_io.h"
 
 namespace vantage {
 namespace {
 
 constexpr size_t kMaxValueSize = size_t{256} << 20;
-// The trailer is this marker and a result of GetBirthTime().
-constexpr std::string_view kTrailerMarker = "vtgbirth";
-constexpr size_t kTrailerSize = kTrailerMarker.size() + sizeof(uint64_t);
-
-// Returns the birth time in the trailer, or 0 if `content` has none.
-uint64_t RemoveTrailer(Bytes& content) {
-  if (content.size() < kTrailerSize ||
-      !AsText(ByteView(content).last(kTrailerSize)).starts_with(kTrailerMarker)) {
-    return 0;
-  }
-  const uint64_t birth_time = ByteReader(ByteView(content).last(sizeof(uint64_t))).ReadU64();
-  content.resize(content.size() - kTrailerSize);
-  return birth_time;
-}
 
 }  // namespace
 
@@ -36,32 +23,27 @@ Result<std::optional<Bytes>> FileStateStore::ReadValue(std::string_view name) {
   if (IsMissingPath(GetLocation(name))) {
     return std::nullopt;
   }
-  return ReadBoundedFile(GetLocation(name), kMaxValueSize).map([&](Bytes value) {
-    if (const uint64_t birth_time = RemoveTrailer(value);
-        birth_time != 0 && birth_time != GetBirthTime(GetLocation(name))) {
+  return ReadTracedFile(GetLocation(name), kMaxValueSize).map([&](TracedFile file) {
+    if (file.origin == FileOrigin::kCopy) {
       copied_names_.emplace(name);
     }
-    return std::optional(std::move(value));
+    return std::optional(std::move(file.content));
   });
 }
 
 Result<> FileStateStore::WriteValue(std::string_view name, ByteView value) {
-  const auto create_content = [&](const std::filesystem::path& path) {
-    Bytes content = CopyBytes(value);
-    if (copy_detection_ == CopyDetection::kEnabled &&
-        (name == kRevocationsStateName || name == kLedgerStateName)) {
-      ByteWriter writer(content);
-      writer.WriteBytes(AsBytes(kTrailerMarker));
-      writer.WriteU64(GetBirthTime(path));
-    }
-    return content;
+  const auto write_file = [&] {
+    return copy_detection_ == CopyDetection::kEnabled &&
+                   (name == kRevocationsStateName || name == kLedgerStateName)
+               ? WriteTracedFile(GetLocation(name), value)
+               : WriteDurableFile(GetLocation(name), value, ExistingFile::kReplace,
+                                  FileOwner::kDirectoryOwner);
   };
   // The next start would not read a directory that this process created again.
   Result<> result =
       IsMissingPath(directory_)
           ? MakeError(ErrorCode::kIo, "state_dir {} has been moved or deleted", directory_.string())
-          : WriteDurableFile(GetLocation(name), create_content, ExistingFile::kReplace,
-                             FileOwner::kDirectoryOwner);
+          : write_file();
   if (!result) {
     spdlog::error("{}", result.error().message);
   }
@@ -85,6 +67,20 @@ void FileStateStore::SavePendingValues(const std::stop_token& stop_token) {
     *entry.mapped().receipt = WriteValue(entry.key(), entry.mapped().value).has_value();
     lock.lock();
   }
+}
+
+Result<> FileStateStore::MarkUntracedCopies(
+    std::initializer_list<std::string_view> evidence_names) {
+  const std::string path = GetLocation(kRevocationsStateName);
+  const Result<TracedFile> file = ReadTracedFile(path, kMaxValueSize);
+  if (!file || file->origin != FileOrigin::kUnknown ||
+      std::ranges::any_of(evidence_names, [this](std::string_view name) {
+        return !IsAbsent(name) && !HasPreservedModificationTime(GetLocation(name));
+      })) {
+    return {};
+  }
+  return (IsAbsent(kLedgerStateName) ? Result<>() : MarkFileAsCopy(GetLocation(kLedgerStateName)))
+      .and_then([&] { return MarkFileAsCopy(path); });
 }
 
 std::string FileStateStore::GetLocation(std::string_view name) const {

@@ -24,6 +24,9 @@ class FileStateStore final : public StateStore {
                           CopyDetection copy_detection = CopyDetection::kEnabled);
 
   bool IsCopy(std::string_view name) const override { return copied_names_.contains(name); }
+  // Release 0.2.0 wrote no birth times. If the revocations have none, and each existing file of
+  // `evidence_names` has been copied since it was written, marks them and the ledger as copies.
+  Result<> MarkUntracedCopies(std::initializer_list<std::string_view> evidence_names);
 
  private:
   struct PendingValue {
