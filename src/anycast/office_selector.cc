@@ -26,6 +26,8 @@ constexpr int kMaxHoldDownFactor = 32;
 constexpr size_t kMaxHoldDownCount = 4096;
 // For this long after a stream opened, a new record outdates an office's `unknown_service`.
 constexpr Duration kMaxRelistingTime = 2s;
+// As long as the StreamDispatcher lets a stream wait. Its own error would not name the cause.
+constexpr Duration kMaxCatchUpWait = 2500ms;
 
 // False if the only refusals came from offices that lack the service.
 bool IsRefused(const DispatchRequest& request) {
@@ -61,7 +63,10 @@ Result<std::optional<NodeId>> OfficeSelector::SelectPeer(const DispatchRequest& 
                      context_.GetName(destination));
   }
   if (directory_.MayBeRevoked(destination)) {
-    return std::nullopt;
+    if (context_.GetNow() < request.open_time + kMaxCatchUpWait) {
+      return std::nullopt;
+    }
+    return tl::unexpected(directory_.GetCatchUpMonitor().CheckRequester(destination).error());
   }
   if (health_.GetState(destination) < ServingState::kStopping) {
     return destination;

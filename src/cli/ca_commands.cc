@@ -60,8 +60,9 @@ Result<Identity> IssueOffice(const CaOptions& options, const IssueOptions& issue
       .and_then([&](const IssuedOffice& office) {
         FileStateStore state_store(options.state_directory,
                                    FileStateStore::CopyDetection::kDisabled);
-        return InitializeOfficeState(state_store, office.is_first, office.ca_contents.revocations,
-                                     office.ca_contents.certificates)
+        return InitializeOfficeState(
+                   state_store, {office.is_first, office.is_ca_copy, office.ca_contents.revocations,
+                                 office.ca_contents.certificates})
             .map([&] { return office.identity; });
       });
 }

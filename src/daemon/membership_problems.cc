@@ -78,6 +78,15 @@ std::optional<MembershipProblem> FindCatchUpProblem(const DaemonView& daemon) {
         "Make an office reachable, other than this node. \"vantage force-ready\" ends the wait, at "
         "the risk of admitting a revoked member."};
   }
+  if (!catch_up.GetLease().IsValid() && !daemon.node.GetNeighbors().ListNeighbors().empty()) {
+    return MembershipProblem{
+        "catch-up",
+        fmt::format("this node refuses new streams from and to other homes: it has not heard from "
+                    "a ready office for {} s",
+                    ToSeconds(OfficeLease::kDuration)),
+        "Make a ready office reachable. \"vantage force-ready\" ends the wait, at the risk of "
+        "admitting a revoked member."};
+  }
   if (daemon.identity.issuer && is_only_office && !health.has_intact_ledger) {
     return MembershipProblem{
         "catch-up",

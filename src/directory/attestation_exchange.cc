@@ -29,16 +29,34 @@ AttestationRequest AttestationExchange::CreateRequest() const {
   return {context_.self, own_record_.Get()->incarnation + renewal_count_};
 }
 
+// A new link is normally confirmed within a round trip, and the current lease covers that.
+Instant AttestationExchange::GetRenewalTime() const {
+  const OfficeLease& lease = catch_up_.GetLease();
+  if (context_.is_office || !catch_up_.IsReady() || lease.HasConfirmedLink()) {
+    return kDistantFuture;
+  }
+  const Instant time = std::max(context_.GetNow(), nonce_time_ + kRenewalInterval);
+  return replica_.ListLinkedOffices().empty() || lease.GetExpiry() < time
+             ? time
+             : std::max(time, lease.GetExpiry() - (OfficeLease::kDuration / 2));
+}
+
 void AttestationExchange::ScheduleLeaseRenewal() {
-  if (!context_.is_office && catch_up_.IsReady() && replica_.ListLinkedOffices().empty()) {
-    renewal_timer_.ArmNoLaterThan(std::max(context_.GetNow(), nonce_time_ + kRenewalInterval));
+  if (const Instant time = GetRenewalTime(); time == kDistantFuture) {
+    renewal_timer_.Cancel();
+  } else {
+    renewal_timer_.ArmAt(time);
   }
 }
 
 void AttestationExchange::RenewLease() {
-  if (!replica_.ListLinkedOffices().empty()) {
+  if (GetRenewalTime() > context_.GetNow()) {
+    ScheduleLeaseRenewal();
     return;
   }
+  std::vector<NodeId> offices = replica_.ListLinkedOffices();
+  context_.KeepRandom(offices, kMaxRendezvousOfficeCount);
+  std::ranges::for_each(offices, request_status_);
   ++renewal_count_;
   nonce_time_ = context_.GetNow();
   std::vector<NodeId> neighbors = context_.neighbors.ListNeighbors();
@@ -94,10 +112,7 @@ void AttestationExchange::Handle(NodeId peer, const Attestation& attestation) {
       office->GetCertificate().key.VerifySignature(
           kAttestationLabel, EncodeSignedFields(request, attestation.status),
           ByteReader(attestation.signature).ReadArray<kSignatureSize>())) {
-    if (status->health.is_ready) {
-      catch_up_.GetLease().Renew(nonce_time_);
-    }
-    catch_up_.HandleRevocationComparison(attestation.office, status->health);
+    catch_up_.HandleRevocationComparison(attestation.office, status->health, nonce_time_);
   }
 }
 

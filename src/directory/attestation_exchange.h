@@ -14,15 +14,18 @@ namespace vantage {
 class AttestationExchange {
  public:
   AttestationExchange(const ControlContext& context, const SetupKeyRing& setup_keys,
-                      const OwnRecord& own_record, const Replica& replica, CatchUpMonitor& catch_up)
+                      const OwnRecord& own_record, const Replica& replica, CatchUpMonitor& catch_up,
+                      std::function<void(NodeId)> request_status)
       : context_(context),
         setup_keys_(setup_keys),
         own_record_(own_record),
         replica_(replica),
-        catch_up_(catch_up) {}
+        catch_up_(catch_up),
+        request_status_(std::move(request_status)) {}
 
   void RequestAttestation(NodeId neighbor);
-  // Keeps requesting attestations while this node is a home without a link to an office.
+  // Keeps requesting attestations, and the status of the linked offices, while this node is a home
+  // without a confirmed link.
   void ScheduleLeaseRenewal();
 
   void Handle(NodeId peer, const AttestationRequest& request);
@@ -30,6 +33,8 @@ class AttestationExchange {
 
  private:
   AttestationRequest CreateRequest() const;
+  // Returns kDistantFuture while the lease needs no renewal.
+  Instant GetRenewalTime() const;
   void RenewLease();
 
   const ControlContext& context_;
@@ -37,6 +42,7 @@ class AttestationExchange {
   const OwnRecord& own_record_;
   const Replica& replica_;
   CatchUpMonitor& catch_up_;
+  std::function<void(NodeId)> request_status_;
   // Thousands of homes may connect to an office that has just started.
   ActionBudget request_budget_{100ms, 8};
   // Bounds the signature operations and the forwarded requests.

@@ -56,10 +56,8 @@ void CatchUpMonitor::Start(std::function<void()> startup_callback) {
   UpdateState();
 }
 
-void CatchUpMonitor::SetSeeds(uint64_t digest, bool may_name_office) {
-  if (digest != seed_digest_ || may_name_office != may_seed_name_office_) {
-    seed_digest_ = digest;
-    may_seed_name_office_ = may_name_office;
+void CatchUpMonitor::SetSeeds(const SeedSummary& seeds) {
+  if (std::exchange(seeds_, seeds) != seeds) {
     UpdateState();
   }
 }
@@ -69,10 +67,11 @@ Result<> CatchUpMonitor::CheckRequester(NodeId requester) const {
     return {};
   }
   if (!context_.IsOffice(requester) && !lease_.IsValid()) {
-    return MakeError(ErrorCode::kUnreachable,
-                     "{} has not heard from an office for {} s, and may lack a revocation; start "
-                     "an office, or run \"vantage force-ready\" there",
-                     context_.GetName(context_.self), ToSeconds(OfficeLease::kDuration));
+    return MakeError(
+        ErrorCode::kUnreachable,
+        "{} has not heard from a ready office for {} s, and may lack a revocation; start "
+        "an office, or run \"vantage force-ready\" there",
+        context_.GetName(context_.self), ToSeconds(OfficeLease::kDuration));
   }
   if (is_ready_ || (is_collection_complete_ &&
                     ready_homes_.size() - ready_homes_.count(requester) >= kRequiredHomeCount)) {
@@ -92,15 +91,23 @@ bool CatchUpMonitor::NeedsLedgerComparison(NodeId office) const {
 // The disk of a new office holds only what the CA knew when it issued that office.
 ReplicaHealth CatchUpMonitor::GetHealth() const {
   return {.is_ready = is_ready_,
-          .has_intact_revocations = HasIntactRevocations() && office_state_.peers != Peers::kIssued,
+          .has_intact_revocations =
+              context_.is_office ? HasIntactRevocations() && office_state_.peers != Peers::kIssued
+                                 : lease_.IsValid(),
           .has_intact_ledger = replica_.GetLedger().IsIntact(),
           .office_count =
               static_cast<uint32_t>(replica_.GetOffices().size()) + (context_.is_office ? 1 : 0),
           .is_new = IsNew()};
 }
 
-void CatchUpMonitor::HandleRevocationComparison(NodeId peer, const ReplicaHealth& peer_health) {
+void CatchUpMonitor::HandleRevocationComparison(NodeId peer, const ReplicaHealth& peer_health,
+                                                std::optional<Instant> attested_time) {
   const bool is_office = context_.IsOffice(peer);
+  if (is_office && peer_health.is_ready && attested_time) {
+    lease_.Renew(*attested_time);
+  } else if (is_office && peer_health.is_ready) {
+    lease_.ConfirmLink(peer);
+  }
   if (is_ready_ ? is_office || peer == office_count_source_
                 : peer_health.office_count >= reported_office_count_) {
     office_count_source_ = peer;
@@ -116,7 +123,9 @@ void CatchUpMonitor::HandleRevocationComparison(NodeId peer, const ReplicaHealth
     has_ready_office_ |= peer_health.is_ready;
     const DiskState state = peer_health.is_new ? DiskState::kNew : DiskState::kLost;
     revocation_comparisons_[peer] = peer_health.has_intact_revocations ? DiskState::kIntact : state;
-  } else if (peer_health.is_ready && ready_homes_.size() < kMaxReadyHomeCount) {
+  } else if (peer_health.is_ready && ready_homes_.size() < kMaxReadyHomeCount &&
+             (peer_health.has_intact_revocations || GetHealth().has_intact_revocations ||
+              !context_.is_office)) {
     ready_homes_.insert(peer);
   }
   UpdateState();
@@ -131,13 +140,19 @@ void CatchUpMonitor::HandleLedgerComparison(NodeId peer, const ReplicaHealth& pe
 }
 
 void CatchUpMonitor::ForceReady() {
+  // This office cannot tell which of the CA's other offices have run.
+  if (IsNew()) {
+    for (const auto& [id, certificate] : ListRevocationSources()) {
+      std::ignore = replica_.GetLedger().Insert(certificate);
+    }
+  }
   lease_.Override();
   reported_office_count_ = 0;
   UpdateState(true);
 }
 
-CatchUpMonitor::OfficeCounts CatchUpMonitor::CountOffices(const Comparisons& comparisons) const {
-  const OfficeSet offices = replica_.ListMeshOffices();
+CatchUpMonitor::OfficeCounts CatchUpMonitor::CountOffices(const Comparisons& comparisons,
+                                                          const OfficeSet& offices) const {
   OfficeCounts counts{.total_count = std::max<size_t>(offices.size(), reported_office_count_)};
   for (const auto& [office, state] : comparisons) {
     counts.new_count += state == DiskState::kNew ? offices.count(office) : 0;
@@ -146,23 +161,32 @@ CatchUpMonitor::OfficeCounts CatchUpMonitor::CountOffices(const Comparisons& com
   return counts;
 }
 
+// Until a new office has compared its ledger, any office that its CA issued may have run.
+OfficeSet CatchUpMonitor::ListRevocationSources() const {
+  return replica_.ListMeshOffices(/*includes_reserved=*/IsNew());
+}
+
 bool CatchUpMonitor::IsNew() const {
   return office_state_.peers == Peers::kIssued || office_state_.peers == Peers::kNotVoted;
 }
 
+bool CatchUpMonitor::IsFirst() const {
+  return office_state_.peers == Peers::kNotIssued || office_state_.peers == Peers::kIssuedByCopy;
+}
+
 // True for a CA's first office until it is ready, or meets an office that has been.
 bool CatchUpMonitor::MayFoundMesh() const {
-  return office_state_.peers == Peers::kNotIssued &&
-         std::ranges::all_of(revocation_comparisons_, [](const auto& comparison) {
+  return IsFirst() && std::ranges::all_of(revocation_comparisons_, [](const auto& comparison) {
            return comparison.second == DiskState::kNew;
          });
 }
 
 bool CatchUpMonitor::CanFoundMesh() const {
-  if (!is_collection_complete_ || !MayFoundMesh() || !HasIntactRevocations()) {
+  if (!is_collection_complete_ || !MayFoundMesh() || !HasIntactRevocations() ||
+      (office_state_.peers == Peers::kIssuedByCopy && seeds_.has_silent_seed)) {
     return false;
   }
-  const OfficeCounts counts = CountOffices(revocation_comparisons_);
+  const OfficeCounts counts = CountOffices(revocation_comparisons_, ListRevocationSources());
   return 2 * (counts.new_count + 1) > counts.total_count;
 }
 
@@ -172,14 +196,13 @@ bool CatchUpMonitor::CanTrustOtherDisks() const {
   if (!context_.is_office) {
     return false;
   }
-  const OfficeCounts counts = CountOffices(revocation_comparisons_);
+  const OfficeCounts counts = CountOffices(revocation_comparisons_, ListRevocationSources());
   return counts.HasCoveringSet() && (HasIntactRevocations() || counts.intact_count > 1);
 }
 
 bool CatchUpMonitor::HasCompleteLedger() const {
-  const OfficeCounts counts = CountOffices(ledger_comparisons_);
-  const bool is_mesh_new =
-      office_state_.peers == Peers::kNotIssued && counts.new_count + 1 == counts.total_count;
+  const OfficeCounts counts = CountOffices(ledger_comparisons_, replica_.ListMeshOffices());
+  const bool is_mesh_new = IsFirst() && counts.new_count + 1 == counts.total_count;
   return counts.HasCoveringSet() || (is_ready_ && replica_.GetLedger().IsIntact() &&
                                      (IsOnlyOffice() || is_mesh_new || CanFoundMesh()));
 }
@@ -193,7 +216,7 @@ bool CatchUpMonitor::IsOnlyOffice() const {
   if (!context_.is_office || !replica_.GetOffices().empty() || reported_office_count_ > 1) {
     return false;
   }
-  const OfficeSet offices = replica_.ListMeshOffices();
+  const OfficeSet offices = ListRevocationSources();
   return offices.size() == offices.count(context_.self);
 }
 
@@ -202,8 +225,8 @@ bool CatchUpMonitor::CanTrustDisk() const {
   const Peers peers = office_state_.peers;
   return IsOnlyOffice() && HasIntactRevocations() &&
          (peers != Peers::kPresent || replica_.GetLedger().IsIntact()) &&
-         (!may_seed_name_office_ || peers == Peers::kNotIssued ||
-          (peers == Peers::kAbsent && office_state_.seed_digest == seed_digest_));
+         (!seeds_.may_name_office || peers == Peers::kNotIssued ||
+          (peers == Peers::kAbsent && office_state_.seed_digest == seeds_.digest));
 }
 
 void CatchUpMonitor::HandleRecordChange(const MemberRecordPtr& previous,
@@ -239,9 +262,9 @@ void CatchUpMonitor::SaveOfficeState() {
   if (IsNew() && !IsLedgerCurrent()) {
     state.peers = is_ready_ ? Peers::kNotVoted : state.peers;
   } else if (!IsOnlyOffice()) {
-    state = {.peers = MayFoundMesh() && !is_ready_ ? Peers::kNotIssued : Peers::kPresent};
+    state = {.peers = MayFoundMesh() && !is_ready_ ? state.peers : Peers::kPresent};
   } else if (is_ready_) {
-    state = {.peers = Peers::kAbsent, .seed_digest = seed_digest_};
+    state = {.peers = Peers::kAbsent, .seed_digest = seeds_.digest};
   }
   // The state must not claim more than the saved revocations support.
   const SaveReceipt revocation_receipt =

@@ -11,13 +11,24 @@
 
 namespace vantage {
 
+struct SeedSummary {
+  // Identifies the configured seeds.
+  uint64_t digest = 0;
+  // False once all seeds are known to be this node.
+  bool may_name_office = true;
+  bool has_silent_seed = true;
+
+  bool operator==(const SeedSummary&) const = default;
+};
+
 // Decides when a node that has started knows the mesh's revocations and may accept streams, and
 // when an office may vote. Its disk may be old, empty or damaged, so it must first compare the
 // revocations with one of:
 //
 // - an office that is ready;
 // - for an office, a covering set, so that all offices can restart at once;
-// - two homes that are ready, other than the member that opens the stream.
+// - two homes that are ready, other than the member that opens the stream. For an office without
+//   intact revocations, they must also hold a lease.
 //
 // To vote, it must compare the ledger with a covering set: other offices with intact disks that are
 // at least half of the offices, not counting those that report that they are new. Such a set
@@ -38,9 +49,7 @@ class CatchUpMonitor {
 
   // Call after Replica::Load(). `startup_callback` runs once, when IsStarting() becomes false.
   void Start(std::function<void()> startup_callback);
-  // `digest` identifies the configured seeds. `may_name_office` is false once all of them are known
-  // to be this node.
-  void SetSeeds(uint64_t digest, bool may_name_office);
+  void SetSeeds(const SeedSummary& seeds);
 
   bool IsReady() const { return is_ready_; }
   // True until the node is ready, for at most kStartupTime.
@@ -58,10 +67,13 @@ class CatchUpMonitor {
   // The peer that HasUnknownOffice() relies on. Its next comparison replaces its count.
   NodeId GetOfficeCountSource() const { return office_count_source_; }
   OfficeLease& GetLease() { return lease_; }
+  const OfficeLease& GetLease() const { return lease_; }
   ReplicaHealth GetHealth() const;
 
-  // Notes that this node has every revocation of `peer`.
-  void HandleRevocationComparison(NodeId peer, const ReplicaHealth& peer_health);
+  // Notes that this node has every revocation that `peer` has now or, from an attestation, had at
+  // `attested_time`.
+  void HandleRevocationComparison(NodeId peer, const ReplicaHealth& peer_health,
+                                  std::optional<Instant> attested_time = std::nullopt);
   // Notes that this office has every ledger entry of `peer`.
   void HandleLedgerComparison(NodeId peer, const ReplicaHealth& peer_health);
   // The administrator's statement that this node's revocations and ledger are complete.
@@ -82,8 +94,11 @@ class CatchUpMonitor {
     }
   };
 
-  OfficeCounts CountOffices(const Comparisons& comparisons) const;
+  OfficeCounts CountOffices(const Comparisons& comparisons, const OfficeSet& offices) const;
+  // The offices from which this one may lack a revocation.
+  OfficeSet ListRevocationSources() const;
   bool IsNew() const;
+  bool IsFirst() const;
   bool MayFoundMesh() const;
   bool CanFoundMesh() const;
   bool CanTrustOtherDisks() const;
@@ -99,15 +114,14 @@ class CatchUpMonitor {
   const ControlContext& context_;
   Replica& replica_;
   StateStore& state_store_;
-  OfficeLease lease_{context_, replica_};
+  OfficeLease lease_{context_};
   std::function<void()> ready_callback_;
   std::function<void()> startup_callback_;
   OfficeState office_state_;
   // Of the latest save of `office_state_`.
   SaveReceipt receipt_ = std::make_shared<std::atomic<bool>>(true);
   Duration save_check_interval_{};
-  uint64_t seed_digest_ = 0;
-  bool may_seed_name_office_ = true;
+  SeedSummary seeds_;
   uint32_t reported_office_count_ = 0;
   NodeId office_count_source_{};
   // The peers with which the revocations have been compared.

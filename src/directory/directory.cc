@@ -34,6 +34,9 @@ constexpr size_t kMaxAnnouncedRecordCount = 48;
 constexpr Duration kCatchUpTime = 1min;
 // The digest follows a new revocation this many times, for the neighbours that lost it.
 constexpr size_t kDigestAnnouncementCount = 3;
+// An office's announcements outlast any outage that leaves a home's link up, and so its lease
+// valid.
+constexpr size_t kOfficeDigestAnnouncementCount = 12;
 constexpr Duration kDigestAnnouncementInterval = 1500ms;
 
 RecordMessage CreateRecordMessage(const MemberRecord& record) {
@@ -61,7 +64,8 @@ Directory::Directory(const ControlContext& context, SetupKeyRing& setup_keys,
       replica_(context, state_store),
       own_record_(context, setup_keys, [this] { PublishOwnRecord(); }),
       catch_up_(context, replica_, state_store, [this] { AnnounceReadiness(); }),
-      attestations_(context, setup_keys, own_record_, replica_, catch_up_),
+      attestations_(context, setup_keys, own_record_, replica_, catch_up_,
+                    [this](NodeId office) { SendStatus(office, true); }),
       synchronizer_(context, replica_, rpc, catch_up_),
       broadcaster_(context),
       join_address_(LoadJoinAddress(state_store)),
@@ -87,7 +91,8 @@ void Directory::Start(std::function<void()> startup_callback) {
         }
       });
   context_.members.AddRevocationCallback([this](const Revocation&) {
-    pending_digest_announcement_count_ = kDigestAnnouncementCount;
+    pending_digest_announcement_count_ =
+        context_.is_office ? kOfficeDigestAnnouncementCount : kDigestAnnouncementCount;
     digest_announcement_timer_.ArmNoLaterThan(context_.GetNow() +
                                               context_.DrawInterval(kDigestAnnouncementInterval));
   });
@@ -193,7 +198,14 @@ Result<> Directory::AddRevocation(ByteView encoded) {
   });
 }
 
+void Directory::DetectPause() {
+  if (catch_up_.GetLease().DetectPause()) {
+    attestations_.ScheduleLeaseRenewal();
+  }
+}
+
 void Directory::HandleLinkUp(NodeId peer) {
+  HandleLinkChange(peer);
   if (!context_.is_office || !IsReady() || context_.IsOffice(peer)) {
     SendStatus(peer, true);
   }
@@ -201,6 +213,11 @@ void Directory::HandleLinkUp(NodeId peer) {
   if (Contains(rendezvous_offices_, peer)) {
     status_timer_.Restart();
   }
+}
+
+void Directory::HandleLinkChange(NodeId peer) {
+  catch_up_.GetLease().HandleLinkChange(peer);
+  attestations_.ScheduleLeaseRenewal();
 }
 
 void Directory::Handle(NodeId peer, const StatusMessage& status) {
@@ -319,9 +336,6 @@ void Directory::CompareStatus(NodeId peer, const StatusMessage& status) {
   const bool has_same_revocations =
       status.revocation_digest == context_.members.GetRevocations().GetDigest();
   if (has_same_revocations) {
-    if (context_.IsOffice(peer) && status.health.is_ready) {
-      catch_up_.GetLease().Renew(context_.GetNow());
-    }
     catch_up_.HandleRevocationComparison(peer, status.health);
   }
   DirectoryScope scope = DirectoryScope::kRevocations;

@@ -51,7 +51,11 @@ class Directory {
   // Stores an encoded revocation and, if it is new, sends it to every neighbour.
   Result<> AddRevocation(ByteView encoded);
 
+  // Call on every turn of the event loop.
+  void DetectPause();
   void HandleLinkUp(NodeId peer);
+  // The link to `peer` went down, or was replaced.
+  void HandleLinkChange(NodeId peer);
   void Handle(NodeId peer, const StatusMessage& status);
   void Handle(NodeId peer, const RecordMessage& message);
   void Handle(NodeId peer, const RevocationMessage& message);

@@ -139,7 +139,7 @@ void LedgerReplica::ReportName(std::string_view name, LedgerResponse& response) 
   }
   std::ranges::stable_sort(entries, std::greater(), [this](const LedgerEntry& entry) {
     const Certificate& certificate = GetCertificate(entry);
-    return std::tuple(std::holds_alternative<Certificate>(entry) &&
+    return std::tuple(!std::holds_alternative<Withdrawal>(entry) &&
                           !context_.members.GetRevocations().IsRevoked(certificate),
                       certificate.expires_at);
   });

@@ -3,14 +3,48 @@
 namespace vantage {
 
 bool OfficeLease::IsValid() const {
-  const Instant now = context_.GetNow();
-  return context_.is_office || now < expiry_ ||
-         std::ranges::any_of(
-             replica_.GetOffices(),
-             [&](NodeId office) {
-               const std::optional<LinkMetrics> link = context_.neighbors.GetLinkMetrics(office);
-               return link && (link->is_up || now < link->last_receive_time + kDuration);
-             });
+  return context_.is_office || context_.GetNow() < expiry_ || HasConfirmedLink();
+}
+
+bool OfficeLease::HasConfirmedLink() const {
+  const MemberRecordPtr record = context_.members.FindRecord(context_.self);
+  return record && !WasPaused() &&
+         std::ranges::any_of(record->rendezvous_offices, [this](NodeId office) {
+           return confirmed_offices_.contains(office) && context_.FindLink(office);
+         });
+}
+
+void OfficeLease::Renew(Instant time) {
+  expiry_ = std::max(time + kDuration, expiry_ == kDistantFuture ? kDistantPast : expiry_);
+}
+
+void OfficeLease::ConfirmLink(NodeId office) {
+  // The office's message may have waited in the socket's buffer.
+  if (WasPaused()) {
+    return;
+  }
+  Renew(context_.GetNow());
+  if (context_.FindLink(office)) {
+    confirmed_offices_.insert(office);
+  }
+}
+
+void OfficeLease::HandleLinkChange(NodeId peer) {
+  if (confirmed_offices_.erase(peer) == 0 || WasPaused()) {
+    return;
+  }
+  if (const std::optional<LinkMetrics> link = context_.neighbors.GetLinkMetrics(peer)) {
+    expiry_ = std::max(expiry_, link->last_receive_time + kDuration);
+  }
+}
+
+bool OfficeLease::DetectPause() {
+  const bool was_paused = WasPaused();
+  if (was_paused) {
+    confirmed_offices_.clear();
+  }
+  turn_time_ = context_.GetNow();
+  return was_paused;
 }
 
 }  // namespace vantage

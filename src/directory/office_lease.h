@@ -1,29 +1,46 @@
 #pragma once
 
-#include "directory/replica.h"
+#include <set>
+
+#include "directory/control_context.h"
 
 namespace vantage {
 
-// Whether a home has been in contact with an office recently enough to know every revocation that
-// is older than 10 s. Offices push revocations over their links, so a link that is up suffices.
+// Whether a home has been in contact with a ready office recently enough to know every revocation
+// that is older than 10 s. Offices push revocations over their links, so the link to a rendezvous
+// office suffices while it is confirmed: the revocations have been compared since the link came up
+// and since this process was last paused.
 class OfficeLease {
  public:
   static constexpr Duration kDuration = 10s;
 
-  OfficeLease(const ControlContext& context, const Replica& replica)
-      : context_(context), replica_(replica) {}
+  explicit OfficeLease(const ControlContext& context) : context_(context) {}
 
   // Always true at an office, which must serve while the others are down.
   bool IsValid() const;
+  bool HasConfirmedLink() const;
+  // When the lease ends unless a link is confirmed.
+  Instant GetExpiry() const { return expiry_; }
+
   // A ready office had no further revocation at `time`. Ends an override.
-  void Renew(Instant time) { expiry_ = time + kDuration; }
+  void Renew(Instant time);
+  // `office` is ready, and has no further revocation now.
+  void ConfirmLink(NodeId office);
+  // The link to `peer` went down or was replaced, so `peer` may have restarted.
+  void HandleLinkChange(NodeId peer);
+  // Call on every turn of the event loop. Keepalives cause one within kDuration, so a longer gap is
+  // a pause: drops every confirmation, and returns true.
+  bool DetectPause();
   // The administrator's statement that no office is left to hear from.
   void Override() { expiry_ = kDistantFuture; }
 
  private:
+  bool WasPaused() const { return context_.GetNow() > turn_time_ + kDuration; }
+
   const ControlContext& context_;
-  const Replica& replica_;
+  std::set<NodeId> confirmed_offices_;
   Instant expiry_ = kDistantPast;
+  Instant turn_time_ = context_.GetNow();
 };
 
 }  // namespace vantage

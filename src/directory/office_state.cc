@@ -16,7 +16,7 @@ constexpr uint8_t kFormatVersion = 1;
 Result<OfficeState> OfficeState::Decode(ByteView encoded) {
   OfficeState state;
   const auto parse = [&](ByteReader& reader) {
-    state = {.peers = Peers{reader.ReadBoundedU8(static_cast<uint8_t>(Peers::kNotVoted))},
+    state = {.peers = Peers{reader.ReadBoundedU8(static_cast<uint8_t>(Peers::kIssuedByCopy))},
              .seed_digest = reader.ReadU64(),
              .has_intact_revocations = reader.ReadBoundedU8(1) != 0};
   };
@@ -31,21 +31,24 @@ Bytes OfficeState::Encode() const {
   return EncodeStoredValue(kFormatVersion, body);
 }
 
-Result<> InitializeOfficeState(StateStore& state_store, bool is_first_office,
-                               const std::vector<Revocation>& revocations,
-                               const std::vector<Certificate>& certificates) {
+Result<> InitializeOfficeState(StateStore& state_store, const OfficeOrigin& origin) {
   const auto create_value = [&](std::string_view name, ByteView value) {
     return state_store.IsAbsent(name) ? state_store.Save(name, value) : Result<>();
   };
   StoredItems items;
-  std::ranges::transform(revocations, std::back_inserter(items.revocations), &Revocation::Encode);
+  std::ranges::transform(origin.revocations, std::back_inserter(items.revocations),
+                         &Revocation::Encode);
   EnrolmentLedger ledger;
-  for (const Certificate& certificate : certificates) {
-    std::ignore = ledger.Insert(certificate, WallTime());
+  for (const Certificate& certificate : origin.certificates) {
+    std::ignore = ledger.Insert(certificate.role == Role::kOffice
+                                    ? LedgerEntry(OfficeReservation{certificate})
+                                    : certificate,
+                                WallTime());
   }
-  const OfficeState state{
-      .peers = is_first_office ? OfficeState::Peers::kNotIssued : OfficeState::Peers::kIssued,
-      .has_intact_revocations = true};
+  using Peers = OfficeState::Peers;
+  const Peers first_peers = origin.is_ca_copy ? Peers::kIssuedByCopy : Peers::kNotIssued;
+  const OfficeState state{.peers = origin.is_first_office ? first_peers : Peers::kIssued,
+                          .has_intact_revocations = true};
   return create_value(kRevocationsStateName, items.Encode())
       .and_then([&] { return create_value(kLedgerStateName, EncodeStoredLedger(ledger, true)); })
       .and_then([&] { return create_value(OfficeState::kStateName, state.Encode()); });

@@ -25,6 +25,8 @@ struct OfficeState {
     kAbsent,
     // As kIssued, but the office has been ready, and has yet to catch up with the ledger.
     kNotVoted,
+    // As kNotIssued, but the CA directory was a copy, which may predate other offices.
+    kIssuedByCopy,
   };
 
   Peers peers = Peers::kPresent;
@@ -38,10 +40,15 @@ struct OfficeState {
   bool operator==(const OfficeState&) const = default;
 };
 
+// What the CA knew when it issued an office.
+struct OfficeOrigin {
+  bool is_first_office = false;
+  bool is_ca_copy = false;
+  std::vector<Revocation> revocations;
+  std::vector<Certificate> certificates;
+};
+
 // Writes each value that an office needs to trust its disk, unless that value exists.
-// `revocations` and `certificates` are those of the CA.
-Result<> InitializeOfficeState(StateStore& state_store, bool is_first_office,
-                               const std::vector<Revocation>& revocations = {},
-                               const std::vector<Certificate>& certificates = {});
+Result<> InitializeOfficeState(StateStore& state_store, const OfficeOrigin& origin);
 
 }  // namespace vantage

@@ -140,7 +140,7 @@ uint64_t Replica::GetDigest(DirectoryScope scope) const {
   return scope == DirectoryScope::kPublicRecords ? public_digest_ : full_digest_;
 }
 
-OfficeSet Replica::ListMeshOffices() const {
+OfficeSet Replica::ListMeshOffices(bool includes_reserved) const {
   OfficeSet offices;
   const auto add_office = [&](NodeId id, const Certificate& certificate) {
     if (context_.members.CheckCertificate(certificate, context_.runtime.GetWallTime())) {
@@ -149,6 +149,11 @@ OfficeSet Replica::ListMeshOffices() const {
   };
   for (const auto& [key, certificate] : ledger_.Get().GetOfficeCertificates()) {
     add_office(key.first, certificate);
+  }
+  if (includes_reserved) {
+    for (const auto& [key, certificate] : ledger_.Get().GetReservedOffices()) {
+      add_office(key.first, certificate);
+    }
   }
   for (const NodeId id : public_members_) {
     if (const MemberRecordPtr record = context_.members.FindRecord(id); record->IsOffice()) {

@@ -39,8 +39,9 @@ class Replica {
   // The XOR of the fingerprints of the items that `scope` adds to the revocations.
   uint64_t GetDigest(DirectoryScope scope) const;
   // The mesh's offices, for every quorum and confirmation: each name with an unrevoked, unexpired
-  // office certificate in the ledger or in a record, whether or not it has ever run.
-  OfficeSet ListMeshOffices() const;
+  // office certificate in the ledger or in a record. `includes_reserved` adds those that the CA has
+  // issued, but that are not known to have run.
+  OfficeSet ListMeshOffices(bool includes_reserved = false) const;
   // The offices whose record is held, and which can therefore be contacted, except this node.
   const std::set<NodeId>& GetOffices() const { return offices_; }
   std::vector<NodeId> ListLinkedOffices() const;

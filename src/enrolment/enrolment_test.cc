@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -35,7 +36,7 @@ struct DiscardingSink final : DatagramSink {
 struct EnrolmentTest : testing::Test {
   EnrolmentTest() {
     office.issuer = authority.CreateIntermediate("london");
-    InitializeOfficeState(state_store, true);
+    InitializeOfficeState(state_store, {.is_first_office = true});
     RestartSigner();
   }
 
@@ -214,18 +215,22 @@ TEST_F(EnrolmentTest, OfficeWithAnOldDiskLearnsUsesFromOneMembersRecord) {
 }
 
 TEST_F(EnrolmentTest, UseThatCannotBeSavedIsNotGranted) {
-  const Secret secret = Invite();
-  state_store.SetDiskFull(true);
-  std::string refusal;
-  server->HandleRequest(SignJoin(secret, "home-17"), [&](const CertificateReply& reply) {
-    refusal = GetRefusal(reply.certificate);
-  });
-  node->Poll();
-  AdvanceTime(3s);
-  EXPECT_THAT(refusal, HasSubstr("london is unreachable or cannot write"));
-  state_store.SetDiskFull(false);
-  AdvanceTime(11s);
-  EXPECT_TRUE(Join(secret, "home-17", 2));
+  // The retry comes from the same machine, or from another.
+  for (const uint8_t retry_key_byte : {1, 2}) {
+    const std::string name = fmt::format("home-{}", retry_key_byte);
+    const Secret secret = Invite();
+    state_store.SetDiskFull(true);
+    std::string refusal;
+    server->HandleRequest(SignJoin(secret, name), [&](const CertificateReply& reply) {
+      refusal = GetRefusal(reply.certificate);
+    });
+    node->Poll();
+    AdvanceTime(3s);
+    EXPECT_THAT(refusal, HasSubstr("london is unreachable or cannot write"));
+    state_store.SetDiskFull(false);
+    AdvanceTime(11s);
+    EXPECT_TRUE(Join(secret, name, retry_key_byte));
+  }
 }
 
 TEST_F(EnrolmentTest, UnknownExtensionsAreSkippedAndSurviveRenewal) {
@@ -285,6 +290,17 @@ TEST_F(EnrolmentTest, RenewalDoesNotOutlastTheRevocationOfAFormerSigner) {
   Revoke("paris");
   EXPECT_TRUE(node->GetMembers().GetRevocations().IsRevoked(home.certificate));
   EXPECT_FALSE(node->GetMembers().FindRecord("home-17"));
+}
+
+// A known issue, which journal/bug_older_home_rejects_other_signer.md explains.
+TEST_F(EnrolmentTest, RenewalByAnotherSignerKeepsTheClaimsThatRelease020Compares) {
+  Identity home = CreateHome("home-17");
+  home.certificate =
+      IssueCertificate(authority.CreateIntermediate("paris"), home.certificate).value();
+  const Certificate renewed = Renew(home).value();
+  ASSERT_TRUE(renewed.IsSameEnrolment(home.certificate));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(renewed.former_signers, home.certificate.former_signers),
+                          "former_signers");
 }
 
 TEST_F(EnrolmentTest, HomesLeaveARetiredOfficeWithinTwentySecondsEvenForAnEarlierExpiry) {

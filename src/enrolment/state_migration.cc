@@ -75,7 +75,8 @@ Result<> CompleteOfficeState(StateStore& state_store) {
           ? state_store.Save(kLedgerStateName, EncodeStoredLedger(EnrolmentLedger(), false))
           : Result<>();
   return saved.and_then([&] {
-    return InitializeOfficeState(state_store, CountSavedRecords(state_store).has_value());
+    return InitializeOfficeState(state_store,
+                                 {.is_first_office = CountSavedRecords(state_store).has_value()});
   });
 }
 

@@ -10,6 +10,7 @@
 
 #include "identity/state_directory.h"
 #include "identity/tagged_file.h"
+#include "io/copy_detection.h"
 
 namespace vantage {
 namespace {
@@ -20,6 +21,19 @@ constexpr std::string_view kRevocationType = "revocation";
 
 std::filesystem::path GetRootKeyPath(const std::filesystem::path& ca_directory) {
   return ca_directory / "root.key";
+}
+
+// An empty traced file that is rewritten for each office, so that it exposes older backups.
+std::filesystem::path GetOriginPath(const std::filesystem::path& ca_directory) {
+  return ca_directory / "origin";
+}
+
+// Releases until 0.2.0 wrote no such file.
+bool IsCaCopy(const std::filesystem::path& ca_directory) {
+  constexpr size_t kMaxOriginSize = 64;
+  const Result<TracedFile> file = ReadTracedFile(GetOriginPath(ca_directory), kMaxOriginSize);
+  return file ? file->origin != FileOrigin::kOriginal
+              : HasPreservedModificationTime(GetRootKeyPath(ca_directory));
 }
 
 std::filesystem::path GetOfflineMarkerPath(const std::filesystem::path& ca_directory,
@@ -238,6 +252,7 @@ Result<VerifyingKey> InitCa(const std::filesystem::path& ca_directory, RandomSou
   const SigningKey key = SigningKey::Generate(random);
   return WriteTaggedFile(GetRootKeyPath(ca_directory), kRootKeyType, {CopyBytes(key.GetSeed())},
                          ExistingFile::kRefuse)
+      .and_then([&] { return WriteTracedFile(GetOriginPath(ca_directory), {}); })
       .map([&] { return key.GetVerifyingKey(); });
 }
 
@@ -292,9 +307,12 @@ Result<IssuedOffice> IssueOfficeIdentity(const std::filesystem::path& ca_directo
       const bool is_first = !contents.HasValidOffice(now);
       std::erase_if(contents.certificates, is_revoked_offline);
       options.with_intermediate |= is_first && signs_if_first;
-      return IssueEntry(entry, options, state_directory, now, random)
-          .map(
-              [&](const Identity& identity) { return IssuedOffice{identity, is_first, contents}; });
+      const bool is_ca_copy = IsCaCopy(ca_directory);
+      return (is_ca_copy ? Result<>() : WriteTracedFile(GetOriginPath(ca_directory), {}))
+          .and_then([&] { return IssueEntry(entry, options, state_directory, now, random); })
+          .map([&](const Identity& identity) {
+            return IssuedOffice{identity, is_first, is_ca_copy, contents};
+          });
     });
   });
 }

@@ -58,6 +58,8 @@ struct IssuedOffice {
   Identity identity;
   // The CA had no valid office before.
   bool is_first = false;
+  // The CA directory has been restored or moved, so it may lack offices.
+  bool is_ca_copy = false;
   // As they were just before this office was issued.
   CaContents ca_contents;
 };

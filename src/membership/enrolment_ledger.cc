@@ -13,6 +13,9 @@ int64_t GetRank(const LedgerEntry& entry) {
   if (const auto* invitation = std::get_if<Invitation>(&entry)) {
     return invitation->is_cancelled ? 1 : 0;
   }
+  if (std::holds_alternative<OfficeReservation>(entry)) {
+    return INT64_MIN;
+  }
   const auto* certificate = std::get_if<Certificate>(&entry);
   return certificate != nullptr ? certificate->expires_at.time_since_epoch().count() : INT64_MAX;
 }
@@ -70,10 +73,18 @@ Result<LedgerEntry> DecodeLedgerEntry(ByteView encoded) {
   if (type == 2) {
     return Withdrawal::Decode(reader.ReadRemaining());
   }
+  if (type == 3) {
+    return Certificate::Decode(reader.ReadRemaining()).map([](Certificate certificate) {
+      return LedgerEntry(OfficeReservation{std::move(certificate)});
+    });
+  }
   return MakeError(ErrorCode::kInvalidArgument, "unsupported ledger entry: type={}", type);
 }
 
 const Certificate& GetCertificate(const LedgerEntry& entry) {
+  if (const auto* reservation = std::get_if<OfficeReservation>(&entry)) {
+    return reservation->certificate;
+  }
   const auto* withdrawal = std::get_if<Withdrawal>(&entry);
   return withdrawal != nullptr ? withdrawal->certificate : std::get<Certificate>(entry);
 }
@@ -214,8 +225,9 @@ std::vector<Certificate> EnrolmentLedger::GetCertificates(
     const std::vector<uint64_t>& fingerprints) const {
   std::vector<Certificate> certificates;
   for (const uint64_t fingerprint : fingerprints) {
-    if (LedgerEntry entry = GetEntry(fingerprint); std::holds_alternative<Certificate>(entry)) {
-      certificates.push_back(std::get<Certificate>(std::move(entry)));
+    if (const LedgerEntry entry = GetEntry(fingerprint);
+        !std::holds_alternative<Withdrawal>(entry)) {
+      certificates.push_back(GetCertificate(entry));
     }
   }
   return certificates;
@@ -249,7 +261,9 @@ void EnrolmentLedger::IndexEntry(uint64_t fingerprint, const LedgerEntry& entry,
     update_index(uses_, *certificate.invitation_use);
   }
   machines_.erase(fingerprint);
-  office_certificates_.erase({certificate.GetId(), fingerprint});
+  OfficeIndex& offices =
+      std::holds_alternative<OfficeReservation>(entry) ? reserved_offices_ : office_certificates_;
+  offices.erase({certificate.GetId(), fingerprint});
   if (!is_present || std::holds_alternative<Withdrawal>(entry)) {
     return;
   }
@@ -257,7 +271,7 @@ void EnrolmentLedger::IndexEntry(uint64_t fingerprint, const LedgerEntry& entry,
     machines_[fingerprint] = ComputeSha256({certificate.key.bytes, AsBytes(certificate.name)});
   }
   if (certificate.role == Role::kOffice) {
-    office_certificates_[{certificate.GetId(), fingerprint}] = certificate;
+    offices[{certificate.GetId(), fingerprint}] = certificate;
   }
 }
 

@@ -15,13 +15,26 @@
 
 namespace vantage {
 
+// The certificate of an office that no office has seen running. It reserves the name, but the
+// office counts in no quorum until the plain certificate replaces this entry.
+struct OfficeReservation {
+  Certificate certificate;
+
+  Bytes Encode() const { return certificate.Encode(); }
+  Result<> VerifyChain(const VerifyingKey& ca_key, VerificationCache& cache) const {
+    return certificate.VerifyChain(ca_key, cache);
+  }
+
+  bool operator==(const OfficeReservation&) const = default;
+};
+
 // The index of an alternative is the first byte of its encoding: append only.
-using LedgerEntry = std::variant<Certificate, Invitation, Withdrawal>;
+using LedgerEntry = std::variant<Certificate, Invitation, Withdrawal, OfficeReservation>;
 
 Bytes EncodeLedgerEntry(const LedgerEntry& entry);
 // Verifies no signature.
 Result<LedgerEntry> DecodeLedgerEntry(ByteView encoded);
-// `entry` is a certificate or a withdrawal.
+// `entry` is not an invitation.
 const Certificate& GetCertificate(const LedgerEntry& entry);
 
 // What the offices know about enrolment: the invitations, and each signer's latest certificate for
@@ -53,9 +66,9 @@ class EnrolmentLedger {
   }
   std::vector<Certificate> ListUses(uint64_t invitation_id) const;
   // Keyed by the office and the fingerprint.
-  const std::map<std::pair<NodeId, uint64_t>, Certificate>& GetOfficeCertificates() const {
-    return office_certificates_;
-  }
+  using OfficeIndex = std::map<std::pair<NodeId, uint64_t>, Certificate>;
+  const OfficeIndex& GetOfficeCertificates() const { return office_certificates_; }
+  const OfficeIndex& GetReservedOffices() const { return reserved_offices_; }
 
   // These lists include the withdrawals. The uses are in the order of their index.
   std::vector<uint64_t> ListNameFingerprints(NodeId member) const;
@@ -81,6 +94,9 @@ class EnrolmentLedger {
   std::optional<uint64_t> FindVersion(const Withdrawal& withdrawal) const {
     return FindVersion(withdrawal.certificate);
   }
+  std::optional<uint64_t> FindVersion(const OfficeReservation& reservation) const {
+    return FindVersion(reservation.certificate);
+  }
   std::optional<uint64_t> FindVersion(const Invitation& invitation) const;
   LedgerEntry GetEntry(uint64_t fingerprint) const;
   std::vector<Certificate> GetCertificates(const std::vector<uint64_t>& fingerprints) const;
@@ -100,7 +116,8 @@ class EnrolmentLedger {
   Index<InvitationUse> uses_;
   // Maps the fingerprint of each use that is not withdrawn to a hash of its name and key.
   boost::unordered_flat_map<uint64_t, Sha256Digest> machines_;
-  std::map<std::pair<NodeId, uint64_t>, Certificate> office_certificates_;
+  OfficeIndex office_certificates_;
+  OfficeIndex reserved_offices_;
   uint64_t digest_ = 0;
 };
 

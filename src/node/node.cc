@@ -152,6 +152,7 @@ void Node::Poll() {
   if (deadline > components_->last_poll_time && deadline <= runtime.GetNow()) {
     components_->link_context.load.AddEvent(runtime.GetNow(), deadline);
   }
+  components_->router.GetDirectory().DetectPause();
   for (int round = 0; round < kMaxRoundsPerPoll; ++round) {
     runtime.RunExpiredTimers();
     sink.FinishBurst();

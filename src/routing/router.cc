@@ -60,11 +60,12 @@ class Router::Components final : public NeighborObserver {
   }
 
   void ReportSeeds() {
-    const bool has_other_seed = std::ranges::any_of(seeds.GetSeeds(), [](const SeedReport& seed) {
-      return seed.state != SeedReport::State::kThisNode;
-    });
-    directory.GetCatchUpMonitor().SetSeeds(config.seed_digest,
-                                           has_other_seed || config.has_unresolved_seed);
+    SeedSummary summary{config.seed_digest, config.has_unresolved_seed, config.has_unresolved_seed};
+    for (const SeedReport& seed : seeds.GetSeeds()) {
+      summary.may_name_office |= seed.state != SeedReport::State::kThisNode;
+      summary.has_silent_seed |= seed.state == SeedReport::State::kNoAnswer;
+    }
+    directory.GetCatchUpMonitor().SetSeeds(summary);
   }
 
   // Returns a callback that passes its result to `callback` from a timer.
@@ -104,6 +105,7 @@ class Router::Components final : public NeighborObserver {
 
   void HandleLinkDown(NodeId peer) override {
     neighbor_selector.HandleLinkDown(peer);
+    directory.HandleLinkChange(peer);
     relay_recovery.HandleLinkDown(peer);
     seeds.HandleLinkDown(peer);
     addresses.HandleLinkDown(peer);

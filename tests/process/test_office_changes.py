@@ -40,6 +40,26 @@ def test_new_offices_do_not_make_each_other_ready(cluster, paris):
     assert not any(map(is_ready_after_startup, (paris, tokyo)))
 
 
+@pytest.mark.parametrize("started_indexes", [(0, 2), (0, 4), (0, 3, 4)], ids=str)
+@pytest.mark.parametrize("starts_together", [False, True])
+def test_offices_that_have_never_run_do_not_block_a_new_mesh(cluster, office, started_indexes,
+                                                             starts_together):
+    for index in range(1, 5):
+        cluster.add_node(f"office-{index}", "office")
+    offices = [cluster.nodes[index] for index in started_indexes]
+    for node in offices:
+        node.start(waits_until_ready=not starts_together)
+    wait_until_voting(*offices)
+    token = invite(office)
+    _, error = join(cluster, token, "office-1", expected_code=1, directory_name="other")
+    assert "is taken" in error
+    join(cluster, token, "member")
+    revoke(office, "former")
+    cluster.start()
+    wait_until_voting(*cluster.nodes)
+    assert "used up" in join(cluster, token, "second", expected_code=1)[1]
+
+
 def test_office_without_a_record_is_still_awaited(cluster, office, paris):
     cluster.start()
     invitation = json.loads(invite(paris, "--json"))
@@ -171,14 +191,6 @@ def test_token_does_not_take_an_issued_name(cluster, office, home):
     office.start()
     _, error = join(cluster, invite(office), home.name, expected_code=None, directory_name="other")
     check_promise("is taken" in error, "a token took the name")
-
-
-@mark_known_bug("a restored CA directory takes the next office for the mesh's first")
-def test_office_from_a_restored_ca_waits_for_its_seeds(cluster, office):
-    shutil.rmtree(cluster.ca_directory / "issued")
-    second = cluster.add_node("paris", "office")
-    second.start(waits_until_ready=False)
-    check_promise(not is_ready_after_startup(second), "the office is ready without its seed")
 
 
 @mark_known_bug("only another office reveals a clone", is_deterministic=False)

@@ -149,3 +149,19 @@ def test_cloned_identity_is_reported(cluster, office, home, has_traffic):
 
     wait_until(are_both_reported, "both report the clone")
     assert "a clone" in home.run("doctor", expected_code=1).stdout
+
+
+def test_home_without_an_office_says_why_it_refuses_other_homes(cluster, office, home,
+                                                                start_server):
+    other = cluster.add_node("other")
+    other.add_service("echo", start_server(echo))
+    cluster.start()
+    wait_until(lambda: open_stream(home, "echo.other").stdout == "ping", "the homes are linked")
+    office.stop(signal.SIGKILL)
+    cause = "has not heard from a ready office"
+    wait_until(lambda: cause in home.get_status()["health"], "the lease has ended")
+    assert cause in home.run("doctor", expected_code=1).stdout
+    assert f"{home.name} {cause}" in open_stream(home, "echo.other").stderr
+    office.start()
+    wait_until(lambda: open_stream(home, "echo.other").stdout == "ping", "the leases are renewed")
+    assert home.get_status()["health"] == "ok"

@@ -2,20 +2,32 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 from pathlib import Path
 
 import pytest
-from cluster import format_address, run_vantage, wait_until
+from cluster import REPOSITORY, Node, format_address, run_vantage, wait_until
+from known_bugs import check_promise, mark_known_bug
 from members import (copy_disk, invite, is_ready_after_startup, join, open_stream,
                      restart_with_disk, revoke, wait_until_voting)
 from servers import echo
 
 
-def test_only_office_detects_a_restored_backup(cluster, office):
+@pytest.fixture
+def birth_times(cluster):
     if int(subprocess.check_output(["stat", "--format=%W", cluster.directory])) == 0:
         pytest.skip("the file system has no birth times")
+
+
+def copy_directory(source, destination, option):
+    """Replaces `destination` with the result of `cp --recursive OPTION`."""
+    shutil.rmtree(destination, ignore_errors=True)
+    subprocess.run(["cp", "--recursive", option, source, destination], check=True)
+
+
+def test_only_office_detects_a_restored_backup(cluster, office, birth_times):
     office.start()
     token = invite(office)
     revoke(office, "first")
@@ -31,6 +43,79 @@ def test_only_office_detects_a_restored_backup(cluster, office):
     office.stop()
     office.start()
     assert office.get_status()["health"] == "ok"
+
+
+def test_only_office_detects_a_restored_hard_link_backup(cluster, office, birth_times, tmp_path):
+    office.start()
+    revoke(office, "first")
+    office.stop()
+    copy_directory(office.state_directory, tmp_path / "backup", "--link")
+    office.start()
+    revoke(office, "second")
+    office.stop()
+    copy_directory(tmp_path / "backup", office.state_directory, "--link")
+    office.start(waits_until_ready=False)
+    assert not is_ready_after_startup(office)
+    office.run("force-ready")
+    assert b"first" in (office.state_directory / "revocations.state").read_bytes()
+
+
+@pytest.fixture
+def only_office_of_0_2_0(cluster, birth_times):
+    """Its files have the times that the daemon which wrote them would have left."""
+    shutil.copytree(REPOSITORY / "tests/fixtures/only-office-0.2.0", cluster.directory,
+                    copy_function=shutil.copy, dirs_exist_ok=True)
+    cluster.nodes.append(Node(cluster, "london", []))
+    # Unless it revokes a member, 0.2.0 keeps the copy of the file that `ca issue` wrote.
+    os.utime(cluster.nodes[0].state_directory / "revocations.state", (0, 0))
+    return cluster.nodes[0]
+
+
+@pytest.mark.parametrize("copy_option", ["--archive", "--link", pytest.param(
+    "--no-preserve=timestamps",
+    marks=mark_known_bug("such a copy equals the state_dir of an office that is upgraded"))])
+def test_only_office_detects_a_restored_backup_of_0_2_0(only_office_of_0_2_0, copy_option,
+                                                        tmp_path):
+    office = only_office_of_0_2_0
+    copy_directory(office.state_directory, tmp_path / "backup", copy_option)
+    office.start()
+    revoke(office, "second")
+    office.stop()
+    copy_directory(tmp_path / "backup", office.state_directory, copy_option)
+    office.start(waits_until_ready=False)
+    check_promise(not is_ready_after_startup(office), "the office trusts the backup")
+    office.run("force-ready")
+    assert b"contractor" in (office.state_directory / "revocations.state").read_bytes()
+
+
+@pytest.mark.parametrize("copy_option", ["--archive", "--link", "--no-preserve=timestamps"])
+def test_office_from_a_restored_ca_waits_for_its_seeds(cluster, birth_times, copy_option, tmp_path):
+    copy_directory(cluster.ca_directory, tmp_path / "backup", copy_option)
+    london = cluster.add_node("london", "office")
+    copy_directory(tmp_path / "backup", cluster.ca_directory, copy_option)
+    paris = cluster.add_node("paris", "office")
+    paris.start(waits_until_ready=False)
+    assert not is_ready_after_startup(paris)
+    london.start()
+    paris.wait_until_ready()
+
+
+@mark_known_bug("a CA that is rolled back below the file system equals a new one")
+def test_office_from_a_snapshot_of_the_ca_waits_for_its_seeds(cluster, office):
+    shutil.rmtree(cluster.ca_directory / "issued")
+    second = cluster.add_node("paris", "office")
+    second.start(waits_until_ready=False)
+    check_promise(not is_ready_after_startup(second), "the office is ready without its seed")
+
+
+def test_ca_that_was_moved_founds_a_mesh_whose_seeds_answer(cluster, tmp_path):
+    copy_directory(cluster.ca_directory, tmp_path / "backup", "--archive")
+    copy_directory(tmp_path / "backup", cluster.ca_directory, "--archive")
+    london, paris = (cluster.add_node(name, "office") for name in ("london", "paris"))
+    london.config["seeds"] = [format_address(paris.address)]
+    for node in cluster.nodes:
+        node.start(waits_until_ready=False)
+    wait_until_voting(london, paris)
 
 
 def test_repair_restores_the_revocation_of_a_signing_office(cluster, office):

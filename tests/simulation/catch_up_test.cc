@@ -25,6 +25,13 @@ class CatchUpMesh {
   bool AcceptsStreams(std::string_view node, std::string_view requester) {
     return WakeRouter(simulator, node).CheckRequester(GetNodeId(requester)).has_value();
   }
+  // AcceptsStreams() schedules an event, so it cannot be the condition of Simulator::RunUntil().
+  bool WaitUntilAccepting(std::string_view node, std::string_view requester, Duration timeout) {
+    for (; timeout > 0s && !AcceptsStreams(node, requester); timeout -= 10ms) {
+      simulator.RunFor(10ms);
+    }
+    return AcceptsStreams(node, requester);
+  }
   void RestartAll() {
     for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
       simulator.Restart(node);
@@ -193,6 +200,77 @@ TEST(CatchUpTest, HomeAcceptsOtherHomesOnlyWhileItHearsFromAnOffice) {
   EXPECT_FALSE(mesh.AcceptsStreams("home-0", "home-1"));
   WakeRouter(mesh.simulator, "home-0").GetDirectory().GetCatchUpMonitor().ForceReady();
   EXPECT_TRUE(mesh.AcceptsStreams("home-0", "home-1"));
+}
+
+// Cuts `isolated_names` off, and then revokes home-1 at office-1.
+void RevokeBehindPartition(CatchUpMesh& mesh, const std::set<std::string_view>& isolated_names) {
+  std::set<NodeIndex> isolated;
+  for (const std::string_view name : isolated_names) {
+    isolated.insert(GetIndex(mesh.simulator, name));
+  }
+  mesh.simulator.SetPacketFilter([isolated](const NetworkPacket& packet) {
+    return isolated.contains(packet.source) == isolated.contains(packet.destination);
+  });
+  mesh.simulator.RunFor(15s);
+  ASSERT_TRUE(Revoke(mesh.simulator, "office-1", SignRevocation(mesh.simulator, "home-1")));
+  mesh.simulator.RunFor(15s);
+}
+
+TEST(CatchUpTest, OfficeThatIsNotReadyRenewsNoLease) {
+  CatchUpMesh mesh(2, 2);
+  mesh.Kill("office-0");
+  RevokeBehindPartition(mesh, {"office-0", "home-0"});
+  mesh.Restart("office-0");
+  for (int step = 0; step < 600; ++step) {
+    mesh.simulator.RunFor(100ms);
+    ASSERT_FALSE(mesh.AcceptsStreams("home-0", "home-1")) << step;
+  }
+  WakeRouter(mesh.simulator, "office-0").GetDirectory().GetCatchUpMonitor().ForceReady();
+  EXPECT_TRUE(mesh.WaitUntilAccepting("home-0", "home-1", 5s));
+}
+
+TEST(CatchUpTest, HomeThatReconnectsFetchesTheRevocationsBeforeItServes) {
+  CatchUpMesh mesh(2, 2);
+  RevokeBehindPartition(mesh, {"home-0"});
+  mesh.simulator.SetPacketFilter([](const NetworkPacket&) { return true; });
+  ASSERT_TRUE(mesh.WaitUntilAccepting("home-0", "home-1", 30s));
+  EXPECT_TRUE(HasRevocation(GetNode(mesh.simulator, "home-0")));
+}
+
+TEST(CatchUpTest, HomeThatWasPausedFetchesTheRevocationsBeforeItServes) {
+  CatchUpMesh mesh(2, 2);
+  const NodeIndex home = GetIndex(mesh.simulator, "home-0");
+  mesh.simulator.Pause(home);
+  RevokeBehindPartition(mesh, {"home-0"});
+  mesh.simulator.SetPacketFilter([](const NetworkPacket&) { return true; });
+  mesh.simulator.Resume(home);
+  ASSERT_TRUE(mesh.WaitUntilAccepting("home-0", "home-1", 5s));
+  EXPECT_TRUE(HasRevocation(GetNode(mesh.simulator, "home-0")));
+}
+
+TEST(CatchUpTest, OutageThatLeavesTheLinkUpDoesNotHideARevocation) {
+  for (int delay_s = 0; delay_s < 20; ++delay_s) {
+    CatchUpMesh mesh(1, 1);
+    mesh.simulator.RunFor(1min + std::chrono::seconds(delay_s));
+    mesh.simulator.SetPacketFilter([](const NetworkPacket&) { return false; });
+    ASSERT_TRUE(Revoke(mesh.simulator, "office-0", SignRevocation(mesh.simulator, "former")));
+    mesh.simulator.RunFor(6s);
+    mesh.simulator.SetPacketFilter([](const NetworkPacket&) { return true; });
+    mesh.simulator.RunFor(8s);
+    EXPECT_TRUE(HasRevocation(GetNode(mesh.simulator, "home-0")) ||
+                !mesh.AcceptsStreams("home-0", "former"))
+        << delay_s;
+  }
+}
+
+TEST(CatchUpTest, HomesWithoutALeaseDoNotVouchForALostDisk) {
+  CatchUpMesh mesh(5, 2);
+  mesh.Kill("office-0");
+  RevokeBehindPartition(mesh, {"office-0", "home-0", "home-2", "home-3", "home-4"});
+  mesh.GetDisk("office-0").clear();
+  mesh.Restart("office-0");
+  mesh.simulator.RunFor(2min);
+  EXPECT_FALSE(mesh.AcceptsStreams("office-0", "home-1"));
 }
 
 // The next two are known issues, which journal/bug_stale_nodes_admit_revoked_members.md explains.

@@ -1,6 +1,7 @@
 // Joins at several signing offices.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <ranges>
@@ -66,8 +67,11 @@ class EnrolmentMesh {
       }
     });
   }
+  // Addresses the request to `office` alone.
   void StartJoin(const std::string& office, const Secret& secret, const std::string& name) {
-    SendRequest(office, CreateRequest(secret, name));
+    SendRequest(office, JoinRequest::Sign(secret, {.office = GetNodeId(office),
+                                                   .name = name,
+                                                   .key = {random.DrawBytes<kPublicKeySize>()}}));
   }
   // Sends each request that has no final answer to a random office, within about 500 ms.
   void RepeatRequests(const std::vector<JoinRequest>& requests) {
@@ -86,8 +90,11 @@ class EnrolmentMesh {
     simulator.RunFor(10s);
     return std::exchange(outcomes, {});
   }
+  Directory& GetDirectory(const std::string& office) {
+    return WakeRouter(simulator, office).GetDirectory();
+  }
   bool IsVoter(const std::string& office) {
-    return WakeRouter(simulator, office).GetDirectory().GetCatchUpMonitor().IsLedgerCurrent();
+    return GetDirectory(office).GetCatchUpMonitor().IsLedgerCurrent();
   }
   bool AreAllVoters() {
     return std::ranges::all_of(offices, std::bind_front(&EnrolmentMesh::IsVoter, this));
@@ -234,8 +241,49 @@ TEST(EvenSplitTest, NeitherHalfEnrols) {
   }
 }
 
+// The next two are known issues, which journal/bug_restarted_majority_does_not_vote.md explains.
+TEST_F(EnrolmentQuorumTest, MajorityEnrolsAfterOneOfItsOfficesHasRestarted) {
+  const Secret secret = CreateToken(1);
+  simulator.Kill(GetIndex(simulator, "office-2"));
+  simulator.Restart(GetIndex(simulator, "office-1"));
+  simulator.RunFor(30s);
+  StartJoin("office-0", secret, "member");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(TakeOutcomes(), ElementsAre("granted")),
+                          "office-1 has not caught up");
+}
+
+TEST(TwoOfficeTest, MeshRecoversIfOneLosesItsDiskWhileTheOtherRestarts) {
+  EnrolmentMesh mesh(2);
+  const Secret secret = mesh.CreateToken(1);
+  mesh.StartJoin("office-0", secret, "first");
+  ASSERT_THAT(mesh.TakeOutcomes(), ElementsAre("granted"));
+  mesh.simulator.GetDisk(GetIndex(mesh.simulator, "office-0")).clear();
+  for (const std::string& office : mesh.offices) {
+    mesh.simulator.Restart(GetIndex(mesh.simulator, office));
+  }
+  mesh.simulator.RunFor(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(mesh.AreAllVoters()), "AreAllVoters");
+  mesh.GetDirectory("office-1").GetCatchUpMonitor().ForceReady();
+  mesh.simulator.RunFor(20s);
+  mesh.StartJoin("office-0", secret, "second");
+  EXPECT_THAT(mesh.TakeOutcomes(), ElementsAre(HasSubstr("used up")));
+}
+
+// The manual's repair for the sequence of the test above.
+void RepairMeshOfTwo(EnrolmentMesh& mesh) {
+  const auto is_intact = [&](const std::string& office) {
+    const ReplicaHealth health = mesh.GetDirectory(office).GetCatchUpMonitor().GetHealth();
+    return health.has_intact_revocations && health.has_intact_ledger;
+  };
+  if (mesh.offices.size() == 2 && std::ranges::count_if(mesh.offices, is_intact) == 1) {
+    const std::string& office = *std::ranges::find_if(mesh.offices, is_intact);
+    if (!mesh.IsVoter(office)) {
+      mesh.GetDirectory(office).GetCatchUpMonitor().ForceReady();
+    }
+  }
+}
+
 // Changes the partition, or restarts an office. A disk is lost only while every office votes.
-// Of two offices, one without its disk and one that restarts would need `vantage force-ready`.
 void InjectRandomFault(EnrolmentMesh& mesh, std::map<NodeIndex, DiskImage>& backups) {
   const NodeIndex office =
       GetIndex(mesh.simulator, mesh.offices[mesh.random() % mesh.offices.size()]);
@@ -246,7 +294,7 @@ void InjectRandomFault(EnrolmentMesh& mesh, std::map<NodeIndex, DiskImage>& back
   } else if (choice < 5) {
     mesh.isolated_nodes.clear();
     backups[office] = disk;
-  } else if (mesh.offices.size() > 2 || mesh.AreAllVoters()) {
+  } else {
     if (choice > 5 && mesh.AreAllVoters()) {
       disk = choice == 6 ? backups[office] : DiskImage();
     }
@@ -274,6 +322,7 @@ TEST_P(RandomEnrolmentTest, NoNameOrUseIsGivenTwice) {
         InjectRandomFault(mesh, backups);
       }
     }
+    RepairMeshOfTwo(mesh);
   }
   std::set<std::string> names;
   for (const auto& [key, request] : mesh.members) {

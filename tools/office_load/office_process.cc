@@ -32,7 +32,7 @@ OfficeProcess::OfficeProcess(const std::filesystem::path& binary, const Identity
     : directory_(CreateTemporaryDirectory()) {
   const Result<> result = SaveNewIdentity(directory_ / "state", identity).and_then([this] {
     FileStateStore state_store(directory_ / "state");
-    return InitializeOfficeState(state_store, /*is_first_office=*/true);
+    return InitializeOfficeState(state_store, {.is_first_office = true});
   });
   if (!result) {
     throw std::runtime_error(result.error().message);

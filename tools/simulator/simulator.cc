@@ -57,7 +57,7 @@ Simulator::Simulator(const Scenario& scenario, SimulatorOptions options)
     if (IsLocal(node)) {
       machines_[node] = std::make_unique<Machine>(*this, node, std::move(identity));
       if (spec.is_office) {
-        InitializeOfficeState(*machines_[node], offices_.size() == 1);
+        InitializeOfficeState(*machines_[node], {.is_first_office = offices_.size() == 1});
       }
       Schedule(start_time, [this, node] { Restart(node); });
     }
