@@ -6,7 +6,8 @@ tokens in [Membership that fails closed](fail_closed_membership.md).
 
 ## The rule
 
-- **Offices.** Every name with a valid office certificate in the ledger or a record. A responder whose set
+- **Offices.** Every name with a valid office certificate in the ledger or a record, except
+  [reservations](bug_unstarted_offices_blocked_new_mesh.md). A responder whose set
   differs returns its certificates, so a request counts every office that any voter knows.
 - **Quorum.** More than half of them. There is no tie-breaker.
 - **Voting.** After each start, an office first merges the ledgers of other intact offices that are at
@@ -53,7 +54,7 @@ the larger set. Removing one office leaves at least half, which still meets ever
 `RandomEnrolmentTest` runs 200 competing joins at 2 to 5 offices under random partitions, restarts, and
 old or empty disks. In 400 seeds no name or use was given twice. Five seeds with two offices enrolled
 almost nobody: one office had lost its disk and the other restarted, which needs `force-ready`. The test
-no longer generates that sequence. CI runs 12 seeds.
+applies that repair. CI runs 12 seeds.
 
 With a planted quorum of exactly half, 3 of those 12 fail. With a planted vote after one comparison, none
 does; only the directed test of that case catches it.

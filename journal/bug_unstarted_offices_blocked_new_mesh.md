@@ -1,0 +1,17 @@
+# Offices that had never run blocked a new mesh
+
+**Found by** the independent, model-run review of the quorum rule. It was a regression against 0.2.0.
+
+**Symptom.** With five offices issued and only the first and the last started, nobody could join. If both started
+together, neither became ready.
+
+**Cause.** `ca issue` put the certificates of all earlier offices into a new office's ledger, from where they entered
+every quorum.
+
+**Fix.** They enter as reservations, which keep the name but count in no quorum. The first record of the office
+replaces its reservation. An office votes only after a covering set has seen it, so every voter is counted. Until it
+has voted, a new office still treats reserved offices as possible holders of revocations.
+
+**Cost.** An office of 0.2.0 ignores reservations, so its ledger is compared again every 10 s while one exists.
+
+**Test.** `test_offices_that_have_never_run_do_not_block_a_new_mesh`.
