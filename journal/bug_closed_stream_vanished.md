@@ -16,7 +16,7 @@ message stays in the backlog when its session ends, as before, and that end is n
 If a closed stream fails for good, the daemon logs it: `close` never waits, so no call can report it.
 
 **Cost.** One more state frame in each direction for such a stream. The sender keeps the message in memory until
-the accept. A 0.2.0 acceptor discards a new opener's unaccepted messages if their session ends.
+the accept. A 0.2.0 acceptor needs [the close earlier](bug_closed_message_lost_at_older_acceptor.md).
 
 **Tests.** `ClosedStreamTest`; `test_refused_message_moves_to_another_office` and
 `test_message_that_no_node_accepts_is_logged` in `tests/process/test_closed_streams.py`, which fail on 5a67d10.

@@ -1,6 +1,5 @@
 // Streams that their opener writes and closes before the peer's application has accepted them.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "stream/test_stream_pair.h"
@@ -59,16 +58,67 @@ TEST(ClosedStreamTest, MessageOutlivesItsSessionAndIsNotReportedAsRefused) {
   EXPECT_TRUE(failures.front().peer_may_have_data);
 }
 
-// An expected failure. Release 0.2.0 keeps a message beyond its session only if it knows of the
-// close.
+// Release 0.2.0 keeps a message beyond its session only if it knows of the close.
 TEST(ClosedStreamTest, CloseReachesAnOlderAcceptorBeforeItsAccept) {
   TestStreamPair pair;
   pair.accepts_streams = false;
+  pair.client.peer_keeps_complete_streams = false;
   SendClosedMessage(pair);
-  pair.RunFor(5s);
+  pair.RunFor(1s);
   // A complete stream leaves its session once the close is known.
-  const bool is_close_known = pair.server.multiplexer->GetStreamCount() == 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_close_known), "is_close_known");
+  EXPECT_EQ(pair.server.multiplexer->GetStreamCount(), 0U);
+  EXPECT_EQ(pair.client.host.GetStatistics().stream_count, 0U);
+
+  AcceptBacklog(pair);
+  EXPECT_EQ(pair.GetAccepted().read, kMessageSize);
+  EXPECT_TRUE(pair.GetAccepted().has_read_end);
+}
+
+TEST(ClosedStreamTest, PromptRefusalOfAnOlderAcceptorIsReported) {
+  int failure_count = 0;
+  TestStreamPair pair;
+  pair.accepts_streams = false;
+  pair.client.peer_keeps_complete_streams = false;
+  pair.client.host.SetClosedFailureObserver(
+      [&](const StreamInfo&, const Error&) { ++failure_count; });
+  SendClosedMessage(pair);
+  pair.RunFor(200ms);
+  pair.server.host.Refuse(pair.GetAccepted().handle, {ErrorCode::kConnectionRefused, "no server"});
+  pair.RunFor(1s);
+  EXPECT_EQ(failure_count, 1);
+  EXPECT_TRUE(pair.IsDrained());
+}
+
+TEST(ClosedStreamTest, StoppingOpenerLeavesItsMessagesInTheBacklog) {
+  TestStreamPair pair;
+  pair.accepts_streams = false;
+  SendClosedMessage(pair);
+  TestApplication& open = pair.Open();
+  pair.RunFor(1s);
+  pair.client.multiplexer->ReportEarlyCloses();
+  pair.RunFor(1s);
+  EXPECT_EQ(pair.client.host.GetStatistics().stream_count, 1U);
+
+  AcceptBacklog(pair);
+  EXPECT_FALSE(open.error);
+  EXPECT_EQ(std::ranges::count(pair.server.applications, kMessageSize, &TestApplication::read), 1);
+}
+
+TEST(ClosedStreamTest, UnacceptedStreamHasTheStallTimeoutOfItsService) {
+  TestStreamPair pair({.loss = 0.3, .server_limits = {.service_stall_timeouts = {{"test", 300s}}}});
+  pair.accepts_streams = false;
+  TestApplication& client = pair.Open();
+  client.Send(kMessageSize);
+  pair.RunFor(5s);
+  ASSERT_FALSE(pair.client.host.GetInfo(client.handle)->is_accepted);
+
+  const Instant stall_start = pair.GetNow();
+  pair.RunFor(11s);
+  const auto make_error = [](std::optional<Duration>) { return Error{ErrorCode::kTimeout, ""}; };
+  EXPECT_EQ(pair.client.multiplexer->FailStalled(stall_start, 10s, make_error), stall_start + 300s);
+  AcceptBacklog(pair);
+  EXPECT_FALSE(client.error);
+  EXPECT_EQ(pair.GetAccepted().read, kMessageSize);
 }
 
 TEST(ClosedStreamTest, FullBacklogRefusesNewStreamsAndLosesNoMessage) {

@@ -9,10 +9,10 @@ namespace vantage {
 
 // What the multiplexer needs to handle the acknowledgment or loss of one frame.
 struct SentFrame {
-  enum class Kind : uint8_t { kData, kState, kAbort };
+  enum class Kind : uint8_t { kData, kState, kPending, kAbort };
 
   uint64_t stream_id = 0;
-  // For kData, the offset of the first byte. For kState, the version of the state.
+  // For kData, the offset of the first byte. For kState and kPending, the version of the state.
   uint64_t offset = 0;
   uint16_t size = 0;
   Kind kind = Kind::kData;

@@ -19,7 +19,7 @@ bool Stream::IsFinished() const {
     return receive.IsComplete() || (receive.IsDiscarded() && state.IsAcked());
   }
   // An acknowledgment is no delivery: the peer may still refuse the stream, which can then move.
-  return is_released && is_accepted && send.IsFinished() && state.IsAcked();
+  return ShouldReportClose() && send.IsFinished() && state.IsAcked();
 }
 
 bool Stream::IsWaitingOnlyForAccept() const {
@@ -66,6 +66,7 @@ void Stream::Restart() {
   }
   is_announced = false;
   is_mid_message = false;
+  reports_early_close = false;
   has_sent_datagram = false;
 }
 

@@ -82,6 +82,9 @@ struct Stream {
   bool IsUsable() const { return is_opener || is_accepted; }
   bool HasOutgoingDatagram() const { return datagrams && datagrams->HasOutgoing(); }
   bool HasSentData() const { return send.GetSentOffset() > 0 || has_sent_datagram; }
+  // A peer that has heard of the close sends neither an accept nor a refusal, so an opener normally
+  // reports it only after the accept.
+  bool ShouldReportClose() const { return is_released && (is_accepted || reports_early_close); }
   // True if no frame needs to be sent or received any more.
   bool IsFinished() const;
   // True if the opener has ended both directions and the peer's node has all of its data, but no
@@ -159,6 +162,8 @@ struct Stream {
   bool has_acked_frame : 1 = false;
   bool has_sent_datagram : 1 = false;
   bool is_released : 1 = false;
+  // See StreamMultiplexer::ScheduleEarlyClose().
+  bool reports_early_close : 1 = false;
   // True if the FIN of the sending or the receiving direction is not a clean end.
   bool sends_reset_end : 1 = false;
   bool has_reset_end : 1 = false;

@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <optional>
 #include <utility>
@@ -51,6 +52,9 @@ class StreamMultiplexer {
     // What one more bulk stream would get on the route of large messages, or Bandwidth::Unlimited()
     // if they pass no bulk there.
     virtual Bandwidth GetFairRate() const { return Bandwidth::Unlimited(); }
+    // False if the peer discards an unaccepted stream with its session unless it knows of the
+    // close.
+    virtual bool PeerKeepsCompleteStreams() const { return true; }
   };
 
   // With at least this much room, WriteFrames() writes a frame whenever HasData() is true.
@@ -120,6 +124,9 @@ class StreamMultiplexer {
   // is still open.
   bool HasActiveStream(Instant time) const;
 
+  // Reports the close of each stream that waits only for its accept, and so ends it at this node.
+  void ReportEarlyCloses();
+
   // These set `error.peer_may_have_data` per stream: false only if none of its data ever left.
   void FailAll(const Error& error);
   // Fails the new, unanswered streams opened at or before `opened_by`. The session goes on.
@@ -176,13 +183,21 @@ class StreamMultiplexer {
   void SetStallTimeout(const Stream& stream, Duration timeout);
   Duration GetStallTimeout(const Stream& stream, Duration default_timeout) const;
   void AnnounceAccept(Stream& stream);
+  // Sends the stream's state, or its stall timeout if it is not accepted, unless a reply comes
+  // first.
+  void DeferAnnouncement(const Stream& stream);
   void SendDeferredAccepts();
+  // If the peer does not keep complete streams, waits only a limited time for a refusal.
+  void ScheduleEarlyClose(const Stream& stream);
+  void SendDueEarlyCloses();
+  void ReportEarlyClose(Stream& stream);
 
   // Fits a route whose MTU has just been reduced.
   static constexpr uint64_t kMaxExpeditedSize = 900;
 
   // Sending (stream_multiplexer_output.cc). Each Write method returns false if there is no room.
   bool WriteStates(ByteWriter& writer, SentFrames& record);
+  bool WritePending(Stream& stream, ByteWriter& writer, SentFrames& record);
   StreamFrameHeader GetFrameHeader(const Stream& stream) const;
   void MarkFrameSent(Stream& stream);
   // What writing one frame of data or of a datagram achieved.
@@ -196,6 +211,7 @@ class StreamMultiplexer {
 
   // Receiving (stream_multiplexer_input.cc).
   Result<> HandleFrame(const StreamAbortFrame& frame);
+  Result<> HandleFrame(const StreamPendingFrame& frame);
   static Result<> HandleFrame(const Extension& /*unknown_extension*/) { return {}; }
   template <typename Frame>
   Result<> HandleFrame(const Frame& frame);
@@ -247,6 +263,9 @@ class StreamMultiplexer {
   IntrusiveList<UnansweredOpen, &UnansweredOpen::hook> unanswered_;
   UnverifiedStreams unverified_;
   Instant working_route_time_ = kDistantPast;
+  // Stream IDs by deadline. An ID may occur several times.
+  std::multimap<Instant, uint64_t> early_closes_;
+  Timer early_close_timer_;
 
   // Acceptors only. An ID that is in `used_stream_ids_` and not in `streams_` is closed for good.
   RangeSet used_stream_ids_;

@@ -123,6 +123,7 @@ Stream* StreamMultiplexer::AdmitStream(const StreamFrameHeader& header) {
   const auto& stall_timeouts = table_.GetMemory().GetLimits().service_stall_timeouts;
   if (const auto entry = stall_timeouts.find(stream.service); entry != stall_timeouts.end()) {
     SetStallTimeout(stream, entry->second);
+    DeferAnnouncement(stream);
   }
   streams_[stream.id] = &stream;
   ++stream_count_;
@@ -140,6 +141,13 @@ Result<> StreamMultiplexer::HandleFrame(const StreamAbortFrame& frame) {
   const Error error{frame.code, MaskUnprintable(frame.reason), !is_refused};
   if (!TryRecover(*stream, error, is_refused)) {
     table_.Fail(*stream, error, StreamTable::Notification::kNone);
+  }
+  return {};
+}
+
+Result<> StreamMultiplexer::HandleFrame(const StreamPendingFrame& frame) {
+  if (const Stream* stream = FindStream(frame.stream_id); stream != nullptr && stream->is_opener) {
+    SetStallTimeout(*stream, frame.stall_timeout_ms * 1ms);
   }
   return {};
 }

@@ -36,16 +36,12 @@ std::optional<size_t> GetFragmentSize(Priority priority, uint64_t size, size_t o
   return (size + packet_count - 1) / packet_count;
 }
 
-// A peer that has heard of the close sends neither an accept nor a refusal, so an opener reports it
-// only after the accept.
-bool ShouldReportClose(const Stream& stream) { return stream.is_released && stream.is_accepted; }
-
 StreamEnd GetStreamEnd(const Stream& stream) {
   if (stream.sends_reset_end) {
     return StreamEnd::kReset;
   }
-  return ShouldReportClose(stream) && stream.committed_offset == 0 ? StreamEnd::kCleanAndClosed
-                                                                   : StreamEnd::kClean;
+  return stream.ShouldReportClose() && stream.committed_offset == 0 ? StreamEnd::kCleanAndClosed
+                                                                    : StreamEnd::kClean;
 }
 
 // Returns false if there is no room for all of them.
@@ -105,11 +101,17 @@ bool StreamMultiplexer::WriteFrames(Priority priority, ByteWriter& writer, SentF
 
 bool StreamMultiplexer::WriteStates(ByteWriter& writer, SentFrames& record) {
   while (Stream* stream = scheduler_.GetNextStateStream()) {
+    if (!stream->IsUsable()) {
+      if (!WritePending(*stream, writer, record)) {
+        return false;
+      }
+      continue;
+    }
     const StreamStateFrame frame{.header = GetFrameHeader(*stream),
                                  .credit_limit = stream->receive.GetCreditLimit(),
                                  .committed_offset = stream->committed_offset,
                                  .has_stopped_reading = stream->receive.IsDiscarded(),
-                                 .is_closed = ShouldReportClose(*stream),
+                                 .is_closed = stream->ShouldReportClose(),
                                  .received_offset = stream->receive.GetContiguousOffset()};
     if (GetFrameOverhead(frame) > writer.GetRemainingSize()) {
       return false;
@@ -124,6 +126,19 @@ bool StreamMultiplexer::WriteStates(ByteWriter& writer, SentFrames& record) {
     MarkFrameSent(*stream);
     table_.Update(*stream);
   }
+  return true;
+}
+
+bool StreamMultiplexer::WritePending(Stream& stream, ByteWriter& writer, SentFrames& record) {
+  const StreamPendingFrame frame{stream.id, GetFrameHeader(stream).stall_timeout_ms};
+  if (GetFrameOverhead(frame) > writer.GetRemainingSize()) {
+    return false;
+  }
+  WriteFrame(frame, writer);
+  record.push_back({.stream_id = stream.id,
+                    .offset = stream.state.MarkSent(),
+                    .kind = SentFrame::Kind::kPending});
+  table_.Update(stream);
   return true;
 }
 

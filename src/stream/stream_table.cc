@@ -126,6 +126,7 @@ void StreamTable::Update(Stream& stream, bool has_progressed) {
     if (stream.IsFinished()) {
       stream.multiplexer->Detach(stream);
     } else {
+      stream.multiplexer->ScheduleEarlyClose(stream);
       stream.multiplexer->scheduler_.Schedule(stream);
     }
   }

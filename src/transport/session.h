@@ -39,6 +39,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   void CheckAuthorization();
   // Null until the peer is known.
   const std::shared_ptr<const Certificate>& GetPeerCertificate() const { return peer_certificate_; }
+  void ReportEarlyCloses() { streams_->ReportEarlyCloses(); }
 
  protected:
   // The responder forgets a session after this much silence, and the opener stops using it at half.
@@ -117,6 +118,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   // Refuses new streams while the node drains or interactive demand exceeds a link.
   Result<> AdmitStream() override;
   Bandwidth GetFairRate() const override;
+  bool PeerKeepsCompleteStreams() const override;
   void HandleReplyPrediction(const ReplyPredictor::Prediction& prediction) override;
 
   // Returns the best circuit but `excluded`: `preferred` if it works, else the fastest that does.

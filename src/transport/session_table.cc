@@ -299,6 +299,10 @@ void SessionTable::StartDrain() {
   for (const auto& [token, session] : responders_) {
     session->AnnounceStop();
   }
+  // A refused stream can no longer move.
+  for (const auto& [peer, session] : openers_) {
+    session->ReportEarlyCloses();
+  }
 }
 
 void SessionTable::SendRejection(Neighbor& to, CircuitId id, const CircuitSetup& setup,

@@ -26,6 +26,7 @@ constexpr uint8_t kResetType = 0x30;
 constexpr uint8_t kRefusalType = 0x31;
 
 constexpr uint8_t kExtensionType = 0x3f;
+constexpr uint8_t kPendingExtensionType = 1;
 
 constexpr size_t kLengthSize = 2;
 
@@ -120,6 +121,21 @@ StreamAbortFrame ReadAbortFrame(uint8_t type, ByteReader& reader) {
   return frame;
 }
 
+std::optional<StreamFrame> ReadExtensionFrame(ByteReader& reader) {
+  const Extension extension = ReadExtension(reader);
+  if (extension.type != kPendingExtensionType) {
+    return extension;
+  }
+  ByteReader value(extension.value);
+  const StreamPendingFrame frame{.stream_id = value.ReadVarint(),
+                                 .stall_timeout_ms = value.ReadU32()};
+  return value.IsValid() ? std::optional(frame) : std::nullopt;
+}
+
+size_t GetValueSize(const StreamPendingFrame& frame) {
+  return GetVarintSize(frame.stream_id) + sizeof(frame.stall_timeout_ms);
+}
+
 }  // namespace
 
 std::optional<StreamFrame> ReadStreamFrame(ByteReader& reader) {
@@ -135,7 +151,7 @@ std::optional<StreamFrame> ReadStreamFrame(ByteReader& reader) {
   } else if (type == kResetType || type == kRefusalType) {
     frame = ReadAbortFrame(type, reader);
   } else if (type == kExtensionType) {
-    frame = ReadExtension(reader);
+    frame = ReadExtensionFrame(reader);
   }
   return reader.IsValid() ? frame : std::nullopt;
 }
@@ -158,6 +174,8 @@ size_t GetFrameOverhead(const StreamDatagramFrame& frame) {
 size_t GetFrameOverhead(const StreamAbortFrame& frame) {
   return 2 + GetVarintSize(frame.stream_id) + GetTextSize(frame.reason);
 }
+
+size_t GetFrameOverhead(const StreamPendingFrame& frame) { return 3 + GetValueSize(frame); }
 
 size_t GetFrameOverhead(const Extension& frame) { return 1 + frame.GetEncodedSize(); }
 
@@ -200,6 +218,14 @@ void WriteFrame(const StreamAbortFrame& frame, ByteWriter& writer) {
   writer.WriteVarint(frame.stream_id);
   writer.WriteU8(static_cast<uint8_t>(frame.code));
   writer.WriteText(frame.reason);
+}
+
+void WriteFrame(const StreamPendingFrame& frame, ByteWriter& writer) {
+  writer.WriteU8(kExtensionType);
+  writer.WriteVarint(kPendingExtensionType);
+  writer.WriteVarint(GetValueSize(frame));
+  writer.WriteVarint(frame.stream_id);
+  writer.WriteU32(frame.stall_timeout_ms);
 }
 
 void WriteFrame(const Extension& frame, ByteWriter& writer) {

@@ -85,8 +85,15 @@ struct StreamAbortFrame {
   std::string_view reason;
 };
 
+// An extension, from the acceptor: the stream is not accepted yet, and its service has its own
+// stall timeout.
+struct StreamPendingFrame {
+  uint64_t stream_id = 0;
+  uint32_t stall_timeout_ms = 0;
+};
+
 using StreamFrame = std::variant<StreamDataFrame, StreamStateFrame, StreamDatagramFrame,
-                                 StreamAbortFrame, Extension>;
+                                 StreamAbortFrame, StreamPendingFrame, Extension>;
 
 // Returns std::nullopt if the next frame is malformed.
 std::optional<StreamFrame> ReadStreamFrame(ByteReader& reader);
@@ -97,6 +104,7 @@ size_t GetFrameOverhead(const StreamDataFrame& frame);
 size_t GetFrameOverhead(const StreamStateFrame& frame);
 size_t GetFrameOverhead(const StreamDatagramFrame& frame);
 size_t GetFrameOverhead(const StreamAbortFrame& frame);
+size_t GetFrameOverhead(const StreamPendingFrame& frame);
 size_t GetFrameOverhead(const Extension& frame);
 
 // Ignores `frame.data` and returns `data_size` bytes of the packet for the caller to fill, so that
@@ -105,6 +113,7 @@ MutableByteView WriteFrame(const StreamDataFrame& frame, size_t data_size, ByteW
 void WriteFrame(const StreamStateFrame& frame, ByteWriter& writer);
 void WriteFrame(const StreamDatagramFrame& frame, ByteWriter& writer);
 void WriteFrame(const StreamAbortFrame& frame, ByteWriter& writer);
+void WriteFrame(const StreamPendingFrame& frame, ByteWriter& writer);
 void WriteFrame(const Extension& frame, ByteWriter& writer);
 
 }  // namespace vantage

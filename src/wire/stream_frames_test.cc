@@ -25,6 +25,9 @@ auto GetFields(const StreamDatagramFrame& frame) {
 auto GetFields(const StreamAbortFrame& frame) {
   return std::tuple(frame.stream_id, frame.is_refusal, frame.code, frame.reason);
 }
+auto GetFields(const StreamPendingFrame& frame) {
+  return std::tuple(frame.stream_id, frame.stall_timeout_ms);
+}
 auto GetFields(const Extension& frame) { return std::tuple(frame.type, CopyBytes(frame.value)); }
 
 template <typename Frame>
@@ -82,6 +85,7 @@ TEST(StreamFramesTest, RandomFramesRoundTrip) {
                     data.size());
     ExpectRoundTrip(StreamAbortFrame{header.stream_id, draw_flag(), ErrorCode::kDenied, service},
                     0);
+    ExpectRoundTrip(StreamPendingFrame{draw_number(), static_cast<uint32_t>(draw_number())}, 0);
     ExpectRoundTrip(Extension{draw_number() + 100, data}, 0);
   }
 }

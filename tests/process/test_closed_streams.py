@@ -1,6 +1,7 @@
 """Streams that their opener writes and closes before any application has accepted them."""
 
 import signal
+import time
 
 import pytest
 import vantage
@@ -107,3 +108,20 @@ def test_held_streams_of_a_revoked_member_reach_no_service(cluster, office, home
         office.wait_until_ready()
         paris.run("nc", "log.london", input="allowed")
     assert received == [b"allowed"]
+
+
+def test_unaccepted_stream_has_the_stall_timeout_of_its_service(cluster, office, home):
+    office.config["service"] = [{"name": "log", "allow": ["*"], "stall_timeout_s": 300}]
+    home.config["limits"] = {"stall_timeout_s": 4}
+    cluster.start()
+    with vantage.Client(office.socket_path) as server, vantage.Client(home.socket_path) as client:
+        listener = server.listen("log")
+        stream = client.connect("log.london", b"first")
+        wait_for_stream_count(office, 1)
+        time.sleep(2)
+        office.send_signal(signal.SIGSTOP)
+        stream.write(b"second")
+        time.sleep(8)
+        office.send_signal(signal.SIGCONT)
+        stream.close()
+        assert receive_message(listener) == b"firstsecond"
