@@ -299,7 +299,9 @@ Result<> HttpExchange::ConvertResponseHeader(std::string& output) {
     next_state_ = NextState::kTunnel;
     append_header("Upgrade");
   } else if (response.result_int() / 100 == 1) {
-    if (request.get().version() >= 11) {
+    // Some clients take any other interim response for the final one, and the final one for the
+    // response to their next request.
+    if (response.result() == http::status::continue_ && request.get().version() >= 11) {
       append_header("");
     }
     ResetResponseParser();

@@ -1,5 +1,6 @@
 """Plain http:// requests through the proxy."""
 
+import contextlib
 import http.client
 import queue
 import random
@@ -203,3 +204,17 @@ def test_response_in_the_socket_survives_a_graceful_stop(start_proxy, home, body
         wait_until(lambda: home.get_status()["stream_count"] == 0, "the socket has the response")
         assert home.stop() == 0
         assert receive_until_end(connection) == (body, "eof")
+
+
+@pytest.mark.parametrize("status", [102, 103, 199])
+def test_interim_response_does_not_shift_responses_to_later_requests(start_proxy, status):
+    def reply_after_interim_response(connection):
+        receive_header(connection)
+        connection.sendall(b"HTTP/1.1 %d Interim\r\n\r\n" % status + OK_HEADER % 5 + b"first")
+
+    proxy = start_proxy(first=reply_after_interim_response,
+                        second=make_persistent_server(b"second", []))
+    with contextlib.closing(http.client.HTTPConnection(*proxy, timeout=TIMEOUT)) as client:
+        for name in ("first", "second"):
+            client.request("GET", f"http://{name}.london.vantage/")
+            assert client.getresponse().read() == name.encode()
