@@ -64,6 +64,8 @@ class Destination {
   bool RequiresFileSyncs() const { return requires_file_syncs_; }
   StagingDirectory& GetStaging() const { return *staging_; }
 
+  // Prepares a download's next attempt, for which it has kept the lock.
+  void BeginRetry() { was_empty_ = false; }
   // Fails if the requested path no longer leads to this directory and its lock.
   Result<> CheckIdentity() const;
   // Call it before each change becomes visible. Also fails if this upload is not the owner.

@@ -177,15 +177,28 @@ class TransferClient {
                       });
   }
 
+  // The lock is kept between attempts, so that a retry cannot undo a later transfer.
+  Result<> OpenDestination(const Entry& root_entry) {
+    if (destination_) {
+      destination_->BeginRetry();
+      if (Result<> status = destination_->CheckIdentity(); status || IsOverloaded(status)) {
+        return status;
+      }
+      destination_.reset();
+    }
+    ASSIGN_OR_RETURN(destination_, Destination::Open(local_, root_entry));
+    return {};
+  }
+
   Result<> RunDownload(MessageStream& messages) {
     ASSIGN_OR_RETURN(const Header header,
                      messages.ReceivePayload(MessageType::kHeader).and_then(Header::Decode));
-    ASSIGN_OR_RETURN(const auto destination, Destination::Open(local_, header.root));
+    RETURN_IF_ERROR(OpenDestination(header.root));
     request_.is_resumed = true;
     request_.path = header.resolved_path;
     request_.version = header.version;
     progress_.SetTotals(header);
-    ASSIGN_OR_RETURN(summary_, ReceiveSource(messages, header, *destination,
+    ASSIGN_OR_RETURN(summary_, ReceiveSource(messages, header, *destination_,
                                              request_.is_destination_empty, cache_, progress_));
     // The server only logs the result, so it gets no local path and need not receive it.
     static_cast<void>(AcknowledgeTransfer(messages, {.failures = {summary_.failures.total_count}}));
@@ -233,6 +246,8 @@ class TransferClient {
   Request request_;
   // Present for an upload.
   std::optional<Source> source_;
+  // Present for a download, once it has received a header.
+  std::unique_ptr<Destination> destination_;
   Summary summary_;
   std::chrono::steady_clock::time_point progress_time_ = std::chrono::steady_clock::now();
   // These two describe an upload.

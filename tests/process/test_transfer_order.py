@@ -1,4 +1,4 @@
-"""A put never overwrites one that started later, whatever delayed it."""
+"""A transfer never overwrites one that started later, whatever delayed it."""
 
 import contextlib
 import signal
@@ -104,6 +104,26 @@ def test_delayed_first_attempt_does_not_undo_a_later_put(office, home, share, so
         office.run("put", sources / "second", "london:builds/game")
         assert "another transfer has written" in command.finish(expected_code=1)[1]
     assert (share / "game/file").read_text() == "second"
+
+
+def test_later_transfer_waits_for_a_download_during_its_outage(office, home, share, sources):
+    download, later = Transfer("get", home, share, sources), Transfer("get", office, share, sources)
+    office.config["share"][0]["allow"] = ["*"]
+    office.reload()
+    write_random_file(download.source / "asset", LARGE_SIZE)
+    write_texts(share, {"note": "note"})
+    with download.start_paused(1_000_000, "--quiet", "--delete") as command:
+        download.wait_for_partial_file()
+        home.stop(signal.SIGKILL)
+        command.disconnect()
+        command.remove_limit()
+        time.sleep(1)
+        assert "another transfer is writing" in later.run_failing(
+            "note", "game/", options=["--retry-timeout=0"])
+        with later.start_waiting("note", "game/"):
+            home.start()
+            command.finish()
+    assert (download.destination / "note").read_text() == "note"
 
 
 def test_waiting_put_of_a_dead_home_creates_nothing(office, home, share, sources):
