@@ -4,7 +4,8 @@
 
 **Symptom.** A member runs 64 transfers, so its next put is refused and retries. A later put to the same path is
 confirmed meanwhile, and the first then replaces it. Both exit with 0. Any other refusal, or a delayed first
-attempt, had the same effect.
+attempt, had the same effect. The independent, model-run test of connectors showed it with a server's crash before
+`ACCEPT`.
 
 **Cause.** Puts were ordered by their arrival in the upload queue, which a refused or delayed put has not reached.
 

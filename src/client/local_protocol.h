@@ -29,6 +29,9 @@ inline constexpr size_t kWindowSize = size_t{128} << 10;
 // ones for incoming streams.
 using ChannelId = uint64_t;
 inline constexpr ChannelId kConnectionChannel = 0;
+// The reason with which a daemon resets the open streams of a client that has disconnected.
+inline constexpr std::string_view kApplicationExitReason =
+    "the peer's application exited without closing the stream";
 
 enum class FrameType : uint8_t {
   kHello = 1,

@@ -59,6 +59,10 @@ LocalConnection::~LocalConnection() {
   while (!listeners_.empty()) {
     RemoveListener(listeners_.begin()->first);
   }
+  // Only the server's destruction ends a connection that still has streams.
+  for (auto& [channel, stream] : streams_) {
+    stream.SetResetReason("the peer's daemon is stopping");
+  }
 }
 
 void LocalConnection::SendFrame(const Frame& frame) {

@@ -26,7 +26,7 @@ LocalStream::LocalStream(Owner& owner, StreamHost& host, size_t& pending_byte_to
 
 LocalStream::~LocalStream() {
   ConsumePending(pending_.GetSize());
-  host_.Reset(handle_, "the peer's application exited without closing the stream");
+  host_.Reset(handle_, reset_reason_);
 }
 
 void LocalStream::Accept(StreamClass stream_class) {

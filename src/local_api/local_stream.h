@@ -39,6 +39,8 @@ class LocalStream final : private StreamHandler {
   void SendReadableData();
   // Resets the stream and tells the client. May destroy this object.
   void Abort(const Error& error);
+  // Sets the reason with which destruction resets the stream. `reason` must outlive this object.
+  void SetResetReason(std::string_view reason) { reset_reason_ = reason; }
 
   // The client's bytes that the host has not taken yet.
   size_t GetPendingSize() const { return pending_.GetSize(); }
@@ -69,6 +71,7 @@ class LocalStream final : private StreamHandler {
   local_protocol::CreditBatcher write_credit_;
   bool has_received_end_ = false;
   bool is_closing_ = false;
+  std::string_view reset_reason_ = local_protocol::kApplicationExitReason;
 
   size_t read_credit_ = local_protocol::kWindowSize;
   bool is_read_scheduled_ = false;

@@ -57,10 +57,14 @@ Result<> VisitLoggedPaths(const Directory& staging,
 
 // True also if that cannot be determined.
 bool MayHaveEntry(const Directory& tree, const std::string& path) {
+  // A path through a symlink names another entry.
+  const Result<std::optional<Directory>> parent = tree.FindDirectory(GetParentPath(path));
+  if (!parent || !*parent) {
+    return !parent;
+  }
   struct stat status;
-  return fstatat(tree.Get(), path.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0 ||
-         (errno != ENOENT && errno != ENOTDIR && errno != ENAMETOOLONG && errno != EINVAL &&
-          errno != EILSEQ);
+  return fstatat((*parent)->Get(), GetFileName(path).c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0 ||
+         (errno != ENOENT && errno != ENAMETOOLONG && errno != EINVAL && errno != EILSEQ);
 }
 
 // Returns the normalized paths that lead from `tree` to `subdirectory`, through any mount.

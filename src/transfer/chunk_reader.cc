@@ -98,9 +98,11 @@ Result<ChunkReader> ChunkReader::Open(const Directory& directory, const std::str
 }
 
 Result<Segment> ChunkReader::ReadSegment() {
+  bool has_sync_failed = false;
   // A cached hash outlives the pages, so it must describe the disk.
-  const auto hash_durable_segment = [this]() -> Result<Bytes> {
+  const auto hash_durable_segment = [&]() -> Result<Bytes> {
     if (!is_synced_ && fdatasync(file_.Get()) != 0) {
+      has_sync_failed = true;
       return MakeFileError("sync", display_path_);
     }
     is_synced_ = true;
@@ -114,7 +116,13 @@ Result<Segment> ChunkReader::ReadSegment() {
                              hash_durable_segment)
         .and_then(Segment::Decode);
   };
-  ASSIGN_OR_RETURN(Segment segment, cache_ != nullptr ? read_through_cache() : HashSegment());
+  Result<Segment> result = cache_ != nullptr ? read_through_cache() : HashSegment();
+  // A source stays readable on a file system that an error has made read-only.
+  if (has_sync_failed && !bypasses_cached_pages_) {
+    cache_ = nullptr;
+    result = HashSegment();
+  }
+  ASSIGN_OR_RETURN(Segment segment, std::move(result));
   RETURN_IF_ERROR(CheckStamp(file_, stamp_, display_path_));
   offset_ += segment.GetSize();
   segment.ExtendFileDigest(digest_);

@@ -75,7 +75,12 @@ class Committer {
       RETURN_IF_ERROR(has_nested_staging_ ? RemoveNestedStaging() : Result<>());
       ASSIGN_OR_RETURN(is_whole, IsTreeWhole(root_, ""));
     }
-    return is_whole ? staging.Remove() : RevokeStagingOwner(staging.GetDirectory(), "");
+    if (is_whole) {
+      return staging.Remove();
+    }
+    // On a full disk, the failures in the summary are the ones to report.
+    static_cast<void>(staging.MarkCommitted());
+    return RevokeStagingOwner(staging.GetDirectory(), "");
   }
 
   // True if this transfer has replaced or deleted everything that unfinished transfers wrote in the

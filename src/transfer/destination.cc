@@ -186,8 +186,14 @@ Destination::Destination(const DestinationOptions& options, Directory directory,
 // Each transfer locks its own staging directory before it tests the others, so of two that overlap,
 // at least one sees the other.
 Result<> Destination::AcquireLock(bool takes_ownership) {
+  ASSIGN_OR_RETURN(const struct stat old_status, InspectFile(directory_.Get(), target_path_));
   RETURN_IF_ERROR(IsTree() ? MakeWritable(directory_) : Result<>());
   ASSIGN_OR_RETURN(staging_, StagingDirectory::Open(directory_, file_name_));
+  // Readers copy the mode of an intact tree.
+  if (IsTree() && staging_->IsDestinationIntact() &&
+      (old_status.st_mode & S_IRWXU) == (S_IRUSR | S_IXUSR)) {
+    RETURN_IF_ERROR(staging_->RestoreRootMode(old_status.st_mode));
+  }
   // All spellings of a lone file share one lock, unless an earlier release has left partial data.
   if (!IsTree() && staging_->IsCaseInsensitive() && !staging_->HasContent().value_or(false)) {
     staging_.reset();

@@ -94,6 +94,10 @@ Result<> FileAssembler::HandleChunk(const Message& message) {
   if (expected.delta_basis.use_count() == 1) {
     offered_piece_count_ -= expected.delta_basis->GetPieceCount();
   }
+  if (message.type == MessageType::kChunkError ||
+      expected.file->record.state == RecordState::kFailed) {
+    return FailFile(*expected.file, message.payload);
+  }
   ASSIGN_OR_RETURN(const Bytes patched_content,
                    is_delta ? expected.delta_basis->ApplyDelta(message.payload) : Bytes());
   const ByteView content = is_delta ? patched_content : message.payload;
@@ -109,6 +113,26 @@ Result<> FileAssembler::HandleChunk(const Message& message) {
   context_.progress.transferred_byte_count += message.payload.size();
   --expected.file->missing_chunk_count;
   return FinishIfComplete(*expected.file);
+}
+
+Result<> FileAssembler::HandleFileError(ByteView error_message) {
+  if (!listed_file_) {
+    return MakeProtocolError("error beyond a file");
+  }
+  return FailFile(*std::exchange(listed_file_, nullptr), error_message);
+}
+
+// Does nothing for a file that has already failed.
+Result<> FileAssembler::FailFile(IncomingFile& file, ByteView error_message) {
+  if (!context_.destination.IsTree()) {
+    return MakeProtocolError("error for a lone file");
+  }
+  if (std::exchange(file.record.state, RecordState::kFailed) == RecordState::kFailed) {
+    return {};
+  }
+  file.staged.reset();
+  context_.failures.AddItem(std::string(AsText(error_message).substr(0, kMaxPathSize)));
+  return context_.manifest.UpdateRecord(file.record);
 }
 
 Result<> FileAssembler::BeginStaging() {

@@ -20,6 +20,7 @@ class FileAssembler {
     const Destination& destination;
     Manifest& manifest;
     Publisher& publisher;
+    TruncatedList& failures;
     TransferCache& cache;
     Progress& progress;
     // See Header::IsPushed().
@@ -34,8 +35,10 @@ class FileAssembler {
   // describes `creation_directory`.
   Result<> BeginFile(ManifestRecord record, bool may_keep_old_file, std::string creation_directory);
   Result<> HandleSegment(const Segment& segment);
-  // Takes a kChunk or a kDelta.
+  // Takes a kChunk, a kDelta or a kChunkError.
   Result<> HandleChunk(const Message& message);
+  // Takes the payload of a kFileError.
+  Result<> HandleFileError(ByteView error_message);
 
   bool ExpectsSegment() const { return listed_file_ != nullptr; }
   bool ExpectsChunk() const { return !expected_chunks_.empty(); }
@@ -64,6 +67,7 @@ class FileAssembler {
   Result<Need> PlanSegment(const Segment& segment);
   // Adds a signature to `need`, if there is old data that may resemble its chunks.
   std::shared_ptr<const DeltaBasis> OfferDeltaBasis(const Segment& segment, Need& need);
+  Result<> FailFile(IncomingFile& file, ByteView error_message);
   Result<> FinishIfComplete(IncomingFile& file);
 
   const Context context_;

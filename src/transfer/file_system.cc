@@ -213,6 +213,12 @@ tl::unexpected<Error> MakeFileError(std::string_view operation, std::string_view
                          error_number);
 }
 
+bool IsDiskFull(const Error& error) {
+  return std::ranges::any_of(std::array{ENOSPC, EDQUOT}, [&](int error_number) {
+    return error.message.ends_with(std::generic_category().message(error_number));
+  });
+}
+
 Result<> VisitAncestors(const Directory& directory,
                         const std::function<Result<>(const Directory& ancestor)>& visit) {
   RETURN_IF_ERROR(VisitParents(directory, visit));

@@ -89,6 +89,9 @@ std::string GetFileName(std::string_view path);
 // Returns `cannot <operation> "<display_path>": <description of errno>`.
 tl::unexpected<Error> MakeFileError(std::string_view operation, std::string_view display_path);
 
+// True for the result of MakeFileError() after ENOSPC or EDQUOT.
+bool IsDiskFull(const Error& error);
+
 // True after a shortage of descriptors or memory, or while another transfer holds a lock. That is
 // no property of an entry, so the attempt ends and is repeated.
 template <typename T>

@@ -63,7 +63,7 @@ Result<Request> Request::Decode(ByteView payload) {
   request.deletes_extra_entries = reader.ReadBoundedU8(1) != 0;
   request.exclude_patterns = ReadTexts(reader, kMaxExcludePatternCount);
   request.has_waited = !reader.IsEmpty() && reader.ReadBoundedU8(1) != 0;
-  request.reports_age = !reader.IsEmpty() && reader.ReadBoundedU8(1) != 0;
+  request.has_extensions = !reader.IsEmpty() && reader.ReadBoundedU8(1) != 0;
   if (!reader.IsEmpty()) {
     request.source_path_digest = reader.ReadArray<sizeof(Sha256Digest)>();
   }
@@ -91,9 +91,9 @@ Bytes Request::Encode() const {
     writer.WriteU8(flag ? 1 : 0);
   }
   WriteTexts(exclude_patterns, writer);
-  if (has_waited || reports_age || source_path_digest != Sha256Digest{}) {
+  if (has_waited || has_extensions || source_path_digest != Sha256Digest{}) {
     writer.WriteU8(has_waited ? 1 : 0);
-    writer.WriteU8(reports_age ? 1 : 0);
+    writer.WriteU8(has_extensions ? 1 : 0);
     writer.WriteBytes(source_path_digest);
   }
   return payload;

@@ -50,9 +50,13 @@ enum class MessageType : uint8_t {
   kAccept = 9,
   kNeed = 10,
   kDone = 11,
-  // The server's query and the client's answer, only if Request::reports_age.
+  // The server's query and the client's answer, only if Request::has_extensions.
   kAgeQuery = 12,
   kAge = 13,
+  // From the sender of a tree, with a message: these two replace the last listed file's remaining
+  // segments, and the oldest needed chunk. That file fails.
+  kFileError = 14,
+  kChunkError = 15,
   // From the server.
   kWaiting = 128,
   kWorking = 129,
@@ -82,8 +86,8 @@ struct Request {
   std::vector<std::string> exclude_patterns;
   // kPut: an earlier attempt received kWaiting.
   bool has_waited = false;
-  // kPut: the client answers kAgeQuery.
-  bool reports_age = false;
+  // The client knows the types 12 to 15. So does a server that sends kAgeQuery.
+  bool has_extensions = false;
   // kPut: a digest of the source's absolute path. Zeros from a client of 0.2.0.
   Sha256Digest source_path_digest{};
 

@@ -112,7 +112,8 @@ Publisher::Publisher(const Destination& destination, Manifest& manifest, Truncat
     : destination_(destination),
       manifest_(manifest),
       failures_(failures),
-      is_deferred_(destination.GetStaging().IsDestinationIntact()) {}
+      is_deferred_(destination.GetStaging().IsDestinationIntact() ||
+                   destination.GetStaging().IsCommitted()) {}
 
 Result<> Publisher::AddEntry(ManifestRecord record, std::unique_ptr<StagedFile> file) {
   next_batch_.push_back({std::move(record), std::move(file)});

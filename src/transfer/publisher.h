@@ -13,8 +13,8 @@
 namespace vantage::transfer {
 
 // Verifies and syncs staged files, in batches on a background thread, and gives entries their final
-// names, so that a name never refers to unsynced data. The entries of a new or incomplete tree are
-// published with their batch. An intact destination is unchanged until PublishRemainingEntries().
+// names, so that a name never refers to unsynced data. The entries of a new or interrupted tree are
+// published with their batch. Any other destination is unchanged until PublishRemainingEntries().
 class Publisher {
  public:
   // An entry that cannot be published is added to `failures`.

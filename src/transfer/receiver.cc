@@ -45,10 +45,43 @@ class Receiver {
         parents_(root_),
         manifest_(destination.GetStaging().IsCaseInsensitive()),
         publisher_(destination, manifest_, summary_.failures),
-        assembler_(FileAssembler::Context{messages, destination, manifest_, publisher_, cache,
-                                          progress, is_pushed}) {}
+        assembler_(FileAssembler::Context{messages, destination, manifest_, publisher_,
+                                          summary_.failures, cache, progress, is_pushed}) {}
 
   Result<Summary> Run(const Entry& root_entry) {
+    Result<Summary> summary = ReceiveEntries(root_entry);
+    if (!summary && IsDiskFull(summary.error()) && DeleteUnlistedStagedFiles().value_or(false)) {
+      return MakeError(ErrorCode::kOverloaded, "deleted unneeded partial data after: {}",
+                       summary.error().message);
+    }
+    return summary;
+  }
+
+ private:
+  struct OpenDirectory {
+    std::string path;
+    bool has_old_entries = false;
+    bool has_failed = false;
+    // See StagedFile.
+    std::string creation_directory;
+  };
+
+  // An earlier transfer may have staged files that the source no longer has. Returns true if there
+  // were any that this attempt has not listed.
+  Result<bool> DeleteUnlistedStagedFiles() {
+    Database listed_names = Database::CreateTemporary("CREATE TABLE names(name UNIQUE)");
+    RETURN_IF_ERROR(manifest_.VisitPendingRecords([&](const ManifestRecord& record) {
+      listed_names.RunStatement("INSERT OR IGNORE INTO names VALUES(?)",
+                                StagingDirectory::GetStagedName(record.path));
+      return listed_names.GetStatus();
+    }));
+    return destination_.GetStaging().DeleteStagedFiles([&](const std::string& name) {
+      return !listed_names.RunQuery("SELECT 1 FROM names WHERE name = ?", name).ReadRow() &&
+             listed_names.GetStatus();
+    });
+  }
+
+  Result<Summary> ReceiveEntries(const Entry& root_entry) {
     const OpenDirectory root{.has_old_entries = !destination_.WasEmpty()};
     if (destination_.IsTree()) {
       open_directories_.push_back(root);
@@ -68,15 +101,6 @@ class Receiver {
     return summary_;
   }
 
- private:
-  struct OpenDirectory {
-    std::string path;
-    bool has_old_entries = false;
-    bool has_failed = false;
-    // See StagedFile.
-    std::string creation_directory;
-  };
-
   Result<> HandleMessage(const Message& message) {
     switch (message.type) {
       case MessageType::kEntry:
@@ -89,7 +113,10 @@ class Receiver {
         });
       case MessageType::kChunk:
       case MessageType::kDelta:
+      case MessageType::kChunkError:
         return assembler_->HandleChunk(message);
+      case MessageType::kFileError:
+        return assembler_->HandleFileError(message.payload);
       default:
         return MakeProtocolError("unexpected message from the sender");
     }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "client/local_protocol.h"
 #include "io/mount_table.h"
 #include "io/system.h"
 #include "transfer/activity.h"
@@ -46,7 +47,10 @@ Result<Summary> HandleGet(MessageStream& messages, const AuthorizedRequest& auth
   header.resolved_path = ResolveSymlinks(authorized.share_path, request.path);
   progress.SetTotals(header);
   RETURN_IF_ERROR(messages.Send(MessageType::kHeader, header.Encode()));
-  RETURN_IF_ERROR(SendSource(messages, source, request.is_destination_empty, cache, progress));
+  RETURN_IF_ERROR(SendSource(messages, source,
+                             {.is_destination_empty = request.is_destination_empty,
+                              .has_extensions = request.has_extensions},
+                             cache, progress));
   return messages.ReceivePayload(MessageType::kDone).and_then(Summary::Decode);
 }
 
@@ -82,16 +86,22 @@ class PutHandler {
     Result<Summary> summary = WaitForDestination(attempt).and_then(
         [&] { return receipt_ ? Summary::Decode(*receipt_) : ReceiveUpload(progress); });
     destination_.reset();
-    // The client does not retry after kIo, and a command that was killed resets its stream.
+    // The client does not retry after kIo.
     if (summary || summary.error().code == ErrorCode::kIo) {
       attempt.FinishUpload();
-    } else if (summary.error().code != ErrorCode::kReset) {
+    } else if (!HasClientExited(summary.error())) {
       attempt.ReservePosition();
     }
     return summary;
   }
 
  private:
+  // A daemon of 0.2.0 gives the same reason when it stops, which its commands outlive.
+  bool HasClientExited(const Error& error) const {
+    return error.code == ErrorCode::kReset && request_.has_extensions &&
+           error.message.find(local_protocol::kApplicationExitReason) != std::string::npos;
+  }
+
   // Opens the share, and returns the absolute path of the destination without symlinks.
   Result<std::string> LocateDestination() {
     ASSIGN_OR_RETURN(share_, OpenShare(request_, context_.config));
@@ -101,7 +111,7 @@ class PutHandler {
   }
 
   Result<UploadAge> QueryAge() {
-    if (!request_.reports_age) {
+    if (!request_.has_extensions) {
       return UploadAge{};
     }
     RETURN_IF_ERROR(messages_.Send(MessageType::kAgeQuery));

@@ -23,11 +23,13 @@ constexpr int kMaxFinalWalkCount = 24;
 
 class Sender {
  public:
-  Sender(MessageStream& messages, const Source& source, bool is_pushed, TransferCache& cache,
-         Progress& progress)
+  Sender(MessageStream& messages, const Source& source, const ReceiverState& receiver,
+         TransferCache& cache, Progress& progress)
       : messages_(messages),
         source_(source),
-        is_pushed_(is_pushed),
+        is_pushed_(source.GetHeader().IsPushed(receiver.is_destination_empty)),
+        may_skip_files_(receiver.has_extensions &&
+                        source.GetHeader().root.type == EntryType::kDirectory),
         cache_(cache),
         progress_(progress) {}
 
@@ -85,7 +87,11 @@ class Sender {
     RETURN_IF_ERROR(SendEntry(file));
     while (!reader->IsFinished()) {
       ListedSegment listed{file.path, file.stamp, reader->GetOffset()};
-      ASSIGN_OR_RETURN(listed.segment, reader->ReadSegment());
+      Result<Segment> segment = reader->ReadSegment();
+      if (!segment) {
+        return SendFileError(MessageType::kFileError, reader->GetFile(), listed, segment.error());
+      }
+      listed.segment = std::move(*segment);
       RETURN_IF_ERROR(messages_.Send(MessageType::kSegment, listed.segment.Encode()));
       RETURN_IF_ERROR(is_pushed_ ? SendChunks(reader->GetFile(), listed, {.chunk_mask = UINT64_MAX})
                                  : AddToWindow(std::move(listed)));
@@ -100,6 +106,16 @@ class Sender {
                                      reader->GetDigest());
     }
     return {};
+  }
+
+  // Reports that one file is unreadable. Fails if `error` has another cause, such as a change.
+  Result<> SendFileError(MessageType type, const Descriptor& file, const ListedSegment& listed,
+                         const Error& error) {
+    if (!may_skip_files_ || error.code != ErrorCode::kIo ||
+        !CheckStamp(file, listed.stamp, listed.path)) {
+      return tl::unexpected(error);
+    }
+    return messages_.Send(type, AsBytes(error.message));
   }
 
   // Returns when the next segment may be listed. A window that stays full interleaves segments with
@@ -125,26 +141,32 @@ class Sender {
   }
 
   Result<> SendChunks(const Descriptor& file, const ListedSegment& listed, const Need& need) {
-    const std::string display_path = source_.GetDisplayPath(listed.path);
     const DeltaEncoder encoder(need.signature);
     uint64_t offset = listed.offset;
     for (size_t index = 0; const Chunk& chunk : listed.segment.chunks) {
       const bool is_needed = need.HasChunk(index++);
       if (is_needed) {
-        const MutableByteView content(buffer_.get(), chunk.size);
-        RETURN_IF_ERROR(ReadFileRange(file, offset, content, display_path));
-        RETURN_IF_ERROR(CheckStamp(file, listed.stamp, display_path));
-        const Bytes delta = encoder.EncodeChunk(content);
-        const ByteView payload = delta.empty() ? ByteView(content) : delta;
-        progress_.transferred_byte_count += payload.size();
-        RETURN_IF_ERROR(
-            messages_.Send(delta.empty() ? MessageType::kChunk : MessageType::kDelta, payload));
+        RETURN_IF_ERROR(SendChunk(file, listed, offset, chunk.size, encoder));
       }
       ResizeWindow(chunk.size, is_needed);
       progress_.finished_byte_count += chunk.size;
       offset += chunk.size;
     }
     return {};
+  }
+
+  Result<> SendChunk(const Descriptor& file, const ListedSegment& listed, uint64_t offset,
+                     size_t size, const DeltaEncoder& encoder) {
+    const std::string display_path = source_.GetDisplayPath(listed.path);
+    const MutableByteView content(buffer_.get(), size);
+    if (const Result<> status = ReadFileRange(file, offset, content, display_path); !status) {
+      return SendFileError(MessageType::kChunkError, file, listed, status.error());
+    }
+    RETURN_IF_ERROR(CheckStamp(file, listed.stamp, display_path));
+    const Bytes delta = encoder.EncodeChunk(content);
+    const ByteView payload = delta.empty() ? ByteView(content) : delta;
+    progress_.transferred_byte_count += payload.size();
+    return messages_.Send(delta.empty() ? MessageType::kChunk : MessageType::kDelta, payload);
   }
 
   // Converges to kMinWindowSize times the ratio of skipped to needed bytes.
@@ -172,6 +194,7 @@ class Sender {
   MessageStream& messages_;
   const Source& source_;
   const bool is_pushed_;
+  const bool may_skip_files_;
   TransferCache& cache_;
   Progress& progress_;
   // The segments whose kNeed has not been handled, and the file bytes that they describe.
@@ -200,11 +223,9 @@ Result<> SendChildEntries(MessageStream& messages, const Directory& directory) {
 
 }  // namespace
 
-Result<> SendSource(MessageStream& messages, const Source& source, bool is_destination_empty,
+Result<> SendSource(MessageStream& messages, const Source& source, const ReceiverState& receiver,
                     TransferCache& cache, Progress& progress) {
-  return Sender(messages, source, source.GetHeader().IsPushed(is_destination_empty), cache,
-                progress)
-      .Run();
+  return Sender(messages, source, receiver, cache, progress).Run();
 }
 
 Result<> SendListing(MessageStream& messages, const Directory& base, const std::string& path) {

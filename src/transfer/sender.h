@@ -7,9 +7,15 @@
 
 namespace vantage::transfer {
 
+struct ReceiverState {
+  bool is_destination_empty = false;
+  // See Request::has_extensions.
+  bool has_extensions = false;
+};
+
 // Sends what follows the header: the manifest of `source`, the chunks that the receiver needs, and
 // kEnd if `source` has not changed since it was opened.
-Result<> SendSource(MessageStream& messages, const Source& source, bool is_destination_empty,
+Result<> SendSource(MessageStream& messages, const Source& source, const ReceiverState& receiver,
                     TransferCache& cache, Progress& progress);
 
 // Sends an entry for each child of the directory at `path`, or for the file at `path`, then kEnd.

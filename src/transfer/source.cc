@@ -31,6 +31,7 @@ Result<Source> Source::Open(const Directory& base, const std::string& path, Excl
                            Confinement::kBeneathWithoutSymlinks);
   source.excludes_ = std::move(excludes);
   ASSIGN_OR_RETURN(source.header_, source.ScanEntries([](const TreeEntry&) { return Result<>(); }));
+  source.is_open_ = true;
   return source;
 }
 
@@ -93,7 +94,9 @@ Result<> Source::WalkTree(const Visitor& visit) const {
       continue;
     }
     if (Result<> status = CheckEntry(item); !status) {
-      if (IsOverloaded(status)) {
+      // A transfer that has begun to write a subdirectory since Open() changes the version. It may
+      // be this one, so waiting for it would not end.
+      if (IsOverloaded(status) && !(is_open_ && IsLockedError(status.error()))) {
         return status;
       }
       walker.SkipChildren(item);

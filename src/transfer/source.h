@@ -41,6 +41,7 @@ class Source {
   Directory root_;
   ExcludeList excludes_;
   Header header_;
+  bool is_open_ = false;
 };
 
 }  // namespace vantage::transfer

@@ -17,13 +17,17 @@ namespace vantage::transfer {
 namespace {
 
 constexpr const char* kIntactName = "intact";
+constexpr const char* kCommittedName = "committed";
 constexpr const char* kOwnerName = "owner";
 // While it exists, the owner of a lone file counts only as long as the staged file exists.
 constexpr const char* kCommittingName = "committing";
 // In the order in which they can be deleted.
 constexpr std::array kStateNames = {kOwnerName, kCommittingName, kChangeLogName, kIntactName};
+constexpr std::string_view kLockedMessage = "another transfer is writing";
 constexpr mode_t kStagingMode = 0744;
 constexpr size_t kNameDigestSize = 16;
+
+bool IsStagedFile(const TreeEntry& child) { return child.path.size() == 2 * kNameDigestSize; }
 
 bool IsAccessible(const Directory& directory, int permissions) {
   return faccessat(directory.Get(), ".", permissions, AT_EACCESS) == 0;
@@ -115,7 +119,7 @@ Result<> DeleteStagedContent(const Directory& staging) {
   if (unlinkat(staging.Get(), kOwnerName, 0) != 0 && errno != ENOENT) {
     return MakeFileError("delete", staging.GetDisplayPath(kOwnerName));
   }
-  return DeleteChildren(staging, "", ExcludeList({kIntactName, kChangeLogName}));
+  return DeleteChildren(staging, "", ExcludeList({kIntactName, kChangeLogName, kCommittedName}));
 }
 
 // Any user can create entries in a directory such as /tmp. What a third user has left there must
@@ -173,8 +177,10 @@ Result<> StagingDirectory::MarkNewTree(const Directory& root) {
 StagingDirectory::~StagingDirectory() {
   if (!is_removed_ && is_destination_intact_ && IsLinked().value_or(false) &&
       !HasContent().value_or(true)) {
+    const std::optional<mode_t> root_mode = root_mode_;
     // The transfer's own error is the one to report.
     static_cast<void>(Remove());
+    static_cast<void>(root_mode ? RestoreRootMode(*root_mode) : Result<>());
   }
 }
 
@@ -208,7 +214,25 @@ Result<> StagingDirectory::MarkIncomplete() {
   if (unlinkat(directory_.Get(), kIntactName, 0) != 0) {
     return MakeFileError("delete", directory_.GetDisplayPath(kIntactName));
   }
+  RETURN_IF_ERROR(MakeRootWritable());
   return directory_.Sync().and_then([this] { return parent_.Sync(); });
+}
+
+Result<> StagingDirectory::MarkCommitted() const {
+  return directory_.OpenFile(kCommittedName, O_WRONLY | O_CREAT).map([](const Descriptor&) {});
+}
+
+bool StagingDirectory::IsCommitted() const {
+  return directory_.InspectChild(kCommittedName).has_value();
+}
+
+Result<> StagingDirectory::RestoreRootMode(mode_t mode) {
+  root_mode_ = mode;
+  return ChangeMode(parent_.Get(), S_IRWXU, mode & S_IRWXU, parent_.GetDisplayPath());
+}
+
+Result<> StagingDirectory::MakeRootWritable() {
+  return std::exchange(root_mode_, std::nullopt) ? MakeWritable(parent_) : Result<>();
 }
 
 // The new owner is not synced: an upload that lost its ownership fails, which is safe.
@@ -229,11 +253,22 @@ Result<> StagingDirectory::BindOwnerToStagedFile() const {
   return directory_.Sync();
 }
 
+Result<bool> StagingDirectory::DeleteStagedFiles(
+    const std::function<bool(const std::string& name)>& is_unneeded) const {
+  bool has_deleted = false;
+  RETURN_IF_ERROR(VisitChildren(directory_, [&](const TreeEntry& child) {
+    has_deleted |= IsStagedFile(child) && is_unneeded(child.path) &&
+                   unlinkat(directory_.Get(), child.path.c_str(), 0) == 0;
+    return Result<>();
+  }));
+  return has_deleted;
+}
+
 Result<> StagingDirectory::DiscardContent() const { return DeleteStagedContent(directory_); }
 
 Result<> StagingDirectory::Remove() {
   is_removed_ = true;
-  return RemoveStaging(parent_, name_);
+  return MakeRootWritable().and_then([this] { return RemoveStaging(parent_, name_); });
 }
 
 std::string GenerateTemporaryName() {
@@ -247,8 +282,11 @@ bool IsStagingDirectoryName(std::string_view name) {
 }
 
 tl::unexpected<Error> MakeLockedError(std::string_view display_path) {
-  return MakeError(ErrorCode::kOverloaded, "another transfer is writing {}",
-                   QuoteText(display_path));
+  return MakeError(ErrorCode::kOverloaded, "{} {}", kLockedMessage, QuoteText(display_path));
+}
+
+bool IsLockedError(const Error& error) {
+  return error.code == ErrorCode::kOverloaded && error.message.starts_with(kLockedMessage);
 }
 
 Result<bool> IsStagingOwner(const Directory& base, const std::string& staging_path,
@@ -268,10 +306,7 @@ Result<bool> IsStagingOwner(const Directory& base, const std::string& staging_pa
     return false;
   }
   ASSIGN_OR_RETURN(const bool is_committing, HasMarker(*staging, kCommittingName));
-  const auto is_staged_file = [](const TreeEntry& child) {
-    return child.path.size() == 2 * kNameDigestSize;
-  };
-  return is_committing ? HasChild(*staging, is_staged_file) : true;
+  return is_committing ? HasChild(*staging, IsStagedFile) : true;
 }
 
 Result<> RevokeStagingOwner(const Directory& base, const std::string& staging_path) {

@@ -52,28 +52,44 @@ class StagingDirectory {
   bool IsDestinationIntact() const { return is_destination_intact_; }
   // Durably marks a tree as incomplete, until Remove().
   Result<> MarkIncomplete();
+  // Records that a transfer has run to its end, although the tree stays incomplete. Such a tree may
+  // be in use, so the next transfer updates it like an intact one.
+  Result<> MarkCommitted() const;
+  bool IsCommitted() const;
+  // Gives an intact tree's root the owner's permissions of `mode` again, until it is changed.
+  Result<> RestoreRootMode(mode_t mode);
 
   // Revokes any other owner. An empty `transfer_id` leaves none.
   Result<> SetOwner(std::string_view transfer_id) const;
   // Durably makes the ownership end when the lone file's staged copy is renamed.
   Result<> BindOwnerToStagedFile() const;
+  // Deletes the staged files whose names `is_unneeded` selects. Returns true if there were any.
+  Result<bool> DeleteStagedFiles(
+      const std::function<bool(const std::string& name)>& is_unneeded) const;
   // Deletes the staged files and the ownership.
   Result<> DiscardContent() const;
   // Deletes the directory and its content. Does not sync.
   Result<> Remove();
 
  private:
+  // Undoes RestoreRootMode().
+  Result<> MakeRootWritable();
+
   const Directory& parent_;
   const std::string name_;
   const Directory directory_;
   bool is_destination_intact_;
   bool is_removed_ = false;
+  // The argument of RestoreRootMode(), while it applies.
+  std::optional<mode_t> root_mode_;
 };
 
 // Returns a hidden name for an entry that is being created or deleted.
 std::string GenerateTemporaryName();
 bool IsStagingDirectoryName(std::string_view name);
 tl::unexpected<Error> MakeLockedError(std::string_view display_path);
+// True for a result of MakeLockedError().
+bool IsLockedError(const Error& error);
 
 // In these three, `staging_path` names a staging directory in `base`, which need not exist.
 Result<bool> IsStagingOwner(const Directory& base, const std::string& staging_path,

@@ -114,14 +114,14 @@ class TransferClient {
         request_{.operation = options.operation,
                  .share = options.remote.share,
                  .path = options.remote.path,
-                 .exclude_patterns = options.exclude_patterns} {}
+                 .exclude_patterns = options.exclude_patterns,
+                 .has_extensions = true} {}
 
   Result<Summary> Run() {
     if (options_.operation == Operation::kPut) {
       request_.source_name = local_.source_name;
       request_.transfer_id = GenerateTransferId();
       request_.deletes_extra_entries = options_.deletes_extra_entries;
-      request_.reports_age = true;
       request_.source_path_digest = ComputeSha256(AsBytes(DescribeSourcePath(options_)));
     }
     return RunAttempts().map([this] { return summary_; });
@@ -209,8 +209,10 @@ class TransferClient {
   Result<> RunUpload(MessageStream& messages) {
     RETURN_IF_ERROR(messages.Send(MessageType::kHeader, source_->GetHeader().Encode()));
     ASSIGN_OR_RETURN(Message reply, messages.Receive());
+    bool has_extensions = false;
     while (reply.type == MessageType::kWaiting || reply.type == MessageType::kAgeQuery) {
       if (reply.type == MessageType::kAgeQuery) {
+        has_extensions = true;
         RETURN_IF_ERROR(messages.Send(
             MessageType::kAge,
             UploadAge{ReadMonotonicClock() - first_attempt_time_, is_retry_}.Encode()));
@@ -226,7 +228,10 @@ class TransferClient {
       if (std::exchange(request_.is_resumed, true)) {
         RETURN_IF_ERROR(source_->VisitEntries([](const TreeEntry&) { return Result<>(); }));
       }
-      RETURN_IF_ERROR(SendSource(messages, *source_, is_destination_empty, cache_, progress_));
+      RETURN_IF_ERROR(SendSource(
+          messages, *source_,
+          {.is_destination_empty = is_destination_empty, .has_extensions = has_extensions}, cache_,
+          progress_));
       ASSIGN_OR_RETURN(reply, messages.Receive());
     }
     if (reply.type != MessageType::kDone) {
@@ -290,9 +295,12 @@ Result<Summary> RunTransfer(const TransferOptions& options, Progress& progress) 
   if (!IsValidName(source_name)) {
     return MakeError(ErrorCode::kDenied, "the source path leaves the share or has no name");
   }
-  return Directory::OpenRoot(".", "", Confinement::kNone).and_then([&](const Directory& directory) {
-    return TransferClient(options, directory, source_name, progress).Run();
-  });
+  // Under `sudo -u`, the working directory may be inaccessible.
+  return Directory::OpenRoot(options.local_path.starts_with('/') ? "/" : ".", "",
+                             Confinement::kNone)
+      .and_then([&](const Directory& directory) {
+        return TransferClient(options, directory, source_name, progress).Run();
+      });
 }
 
 Result<std::vector<Entry>> ListRemotePath(const std::filesystem::path& socket_path,

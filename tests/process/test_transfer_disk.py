@@ -63,6 +63,15 @@ def test_power_loss_midway_leaves_only_complete_files(transfer, disk):
                 assert describe_tree(file) == describe_tree(transfer.source / file.name)
 
 
+def test_rerun_deletes_the_partial_data_that_fills_the_disk(transfer):
+    write_random_file(transfer.source / "cache", 40_000_000)
+    assert "No space left on device" in transfer.run_failing()
+    (transfer.source / "cache").unlink()
+    write_random_file(transfer.source / "scene", 12_000_000)
+    transfer.run()
+    transfer.assert_copied()
+
+
 def test_full_disk_is_an_error_and_a_rerun_resumes(transfer, disk):
     filler = write_random_file(disk / "filler", shutil.disk_usage(disk).free - 8_000_000)
     write_random_file(transfer.source, 12_000_000)

@@ -286,3 +286,53 @@ def test_source_with_the_same_name_does_not_complete_a_partial_tree(create_trans
     write_texts(other.source, {"note": "note"})
     other.run(options=["--exclude", "[0-9]*"])
     assert "is incomplete" in create_transfer("get", "copy").run_failing()
+
+
+def test_tree_with_a_failed_entry_is_not_updated_in_place(transfer):
+    write_texts(transfer.destination, {"conflict/asset": "old"})
+    write_build(write_texts(transfer.source, {"conflict": "file"}))
+    transfer.run_failing()
+    old_files = {path: describe_tree(path) for path in transfer.destination.glob("[0-9]*")}
+    write_build(transfer.source)
+    with transfer.start_paused(2_000_000, "--quiet", "--exclude", "conflict") as command:
+        # Each pause exceeds the interval at which a new tree's files are published.
+        for _ in range(4):
+            time.sleep(0.3)
+            command.advance(2_000_000)
+        assert {path: describe_tree(path) for path in old_files} == old_files
+        command.finish()
+
+
+def test_symlink_that_replaces_a_partial_directory_completes_the_tree(create_transfer):
+    upload, other = create_transfer("put", "local"), create_transfer("put", "other")
+    write_texts(upload.destination, {"conflict": "old"})
+    os.mkfifo(write_texts(upload.source, {"lib/engine": "first"}) / "conflict")
+    upload.run_failing()
+    (write_texts(other.source, {"lib64/engine": "second"}) / "lib").symlink_to("lib64")
+    other.run(options=["--delete"])
+    other.assert_copied()
+
+
+def test_read_only_root_keeps_its_mode_during_an_update(unprivileged_transfer):
+    transfer = unprivileged_transfer
+    write_texts(transfer.destination, {"asset": "old"}).chmod(0o555)
+    write_random_file(transfer.source / "asset", LARGE_SIZE).parent.chmod(0o555)
+    with transfer.start_paused(1_000_000, "--quiet") as command:
+        transfer.wait_for_partial_file()
+        assert transfer.destination.stat().st_mode & 0o777 == 0o555
+        command.finish()
+    transfer.assert_copied()
+
+
+def test_upload_into_its_own_source_fails_instead_of_waiting(home, share):
+    upload = Transfer("put", home, share, share)
+    write_texts(upload.source, {"asset": "asset"})
+    assert "changed during the transfer" in upload.run_failing("game", "game/backup")
+
+
+def test_absolute_paths_need_no_access_to_the_working_directory(home, share, tmp_path):
+    write_texts(share, {"asset": "asset"})
+    (tmp_path / "private").mkdir()
+    home.run("get", "london:builds/asset", tmp_path / "copy", cwd=tmp_path / "private",
+             wrapper=[*WITHOUT_CAPABILITIES, "sh", "-c", 'chmod 0 . && exec "$@"', "sh"])
+    assert (tmp_path / "copy").read_text() == "asset"

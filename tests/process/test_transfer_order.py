@@ -126,6 +126,18 @@ def test_later_transfer_waits_for_a_download_during_its_outage(office, home, sha
     assert (download.destination / "note").read_text() == "note"
 
 
+def test_put_keeps_its_turn_across_a_graceful_restart_of_its_home(office, home, share, sources):
+    upload, later = Transfer("put", home, share, sources), Transfer("put", office, share, sources)
+    write_random_file(upload.source / "asset", LARGE_SIZE)
+    with upload.start_paused(1_000_000, "--quiet"):
+        upload.wait_for_partial_file()
+        with later.start_waiting("second", "game"):
+            home.stop()
+            office.wait_for_log("daemon is stopping")
+            time.sleep(1)
+            assert not (share / "game/file").exists()
+
+
 def test_waiting_put_of_a_dead_home_creates_nothing(office, home, share, sources):
     running = Transfer("put", office, share, sources)
     write_random_file(running.source / "asset", LARGE_SIZE)

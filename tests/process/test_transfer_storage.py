@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from cluster import wait_until
@@ -95,6 +96,46 @@ def test_full_btrfs_under_the_hash_cache_only_disables_it(office, home, share, t
             for _ in range(5):
                 fill_disk(disk / "filler")
                 subprocess.run(["sync", "--file-system", disk])
+
+
+@pytest.mark.parametrize("offset, has_cached_hashes", [(0, False), (9_000_000, False), (0, True)])
+def test_file_with_a_read_error_fails_alone(office, home, tmp_path, offset, has_cached_hashes):
+    with create_disk(tmp_path, "btrfs", "128M") as disk:
+        download = Transfer("get", home, add_share(office, disk), tmp_path / "local")
+        office.start()
+        home.start()
+        write_texts(download.source, {"first": "new"})
+        damaged = write_random_file(download.source / "damaged", 10_000_000)
+        write_texts(download.source, {"last": "new"})
+        subprocess.run(["sync", "--file-system", disk], check=True)
+        time.sleep(CACHEABLE_AGE_S)
+        if has_cached_hashes:
+            download.run("game", "warm-up")
+        write_texts(download.destination, {"damaged": "old"})
+        with (damaged.open("rb") as file, disk.with_suffix(".image").open("r+b") as image,
+              mmap.mmap(image.fileno(), 0) as blocks):
+            blocks[blocks.find(os.pread(file.fileno(), 64, offset))] ^= 1
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        for destination in ("game", "new"):
+            assert "1 entry failed" in download.run_failing("game", destination)
+    assert [(download.destination / name).read_text() for name in ("first", "damaged", "last")] == [
+        "new", "old", "new"]
+    assert sorted(path.name for path in (download.destination_directory / "new").glob("[!.]*")) == [
+        "first", "last"]
+
+
+def test_source_on_a_file_system_that_an_error_made_read_only_is_sent(home, share, tmp_path):
+    with create_ext4_disk(tmp_path) as disk:
+        upload = Transfer("put", home, share, disk)
+        write_random_file(upload.source, 100_000)
+        subprocess.run(["sync", "--file-system", disk], check=True)
+        subprocess.run(["mount", "-o", "remount,errors=remount-ro", disk], check=True)
+        device = os.stat(disk).st_dev
+        name = os.path.basename(os.readlink(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}"))
+        Path(f"/sys/fs/ext4/{name}/trigger_fs_error").write_text("test")
+        time.sleep(CACHEABLE_AGE_S)
+        upload.run()
+        upload.assert_copied()
 
 
 def test_directory_with_a_project_quota_is_updated(start_transfer_to, tmp_path):

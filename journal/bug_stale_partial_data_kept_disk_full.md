@@ -1,0 +1,15 @@
+# Unneeded partial data kept a disk full
+
+**Found by** the independent, model-run test of clients and connectors.
+
+**Symptom.** A put filled a share. Each rerun without the large file failed too, and `ls` did not show why.
+
+**Cause.** Staged files that the source no longer has were deleted only after a successful transfer.
+
+**Fix.** An attempt that finds the disk full deletes the staged files that it has not listed, and retries if there
+were any. Deleting them whenever the version changes was rejected on paper: one changed log file would discard a
+whole build.
+
+**Cost.** On a full disk, partial data of files that the attempt has not reached is sent again.
+
+**Test.** `test_rerun_deletes_the_partial_data_that_fills_the_disk`.
