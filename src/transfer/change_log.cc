@@ -16,8 +16,6 @@ namespace {
 
 constexpr size_t kBufferSize = size_t{64} << 10;
 constexpr const char* kNewChangeLogName = "changes.new";
-// A deleted path is logged with this last component, which names no entry.
-constexpr std::string_view kDeletionName = kStagingPrefix;
 
 Result<> ReplaceLog(const Directory& staging,
                     const std::function<Result<>(ChangeLogWriter& writer)>& add_paths) {
@@ -94,8 +92,26 @@ Result<> ChangeLogWriter::AddPath(std::string_view origin, std::string_view path
   return buffer_.size() >= kBufferSize ? Flush() : Result<>();
 }
 
-Result<> ChangeLogWriter::AddDeletedPath(std::string_view origin, std::string_view path) {
-  return AddPath(origin, JoinPath(path, kDeletionName));
+Result<> ChangeLogWriter::AddDescendants(std::string_view origin, const Directory& tree,
+                                         const std::string& path, const ExcludeList& excludes) {
+  for (TreeWalker walker(tree, excludes, path); !walker.IsFinished();) {
+    ASSIGN_OR_RETURN(const TreeEntry item, walker.ReadEntry());
+    if (item.IsStaging()) {
+      walker.SkipChildren(item);
+    } else if (item.path != path && item.entry.type != EntryType::kDirectoryEnd) {
+      RETURN_IF_ERROR(AddPath(origin, item.path));
+    }
+  }
+  return {};
+}
+
+Result<> ChangeLogWriter::AddDeletedEntry(std::string_view origin, const Directory& tree,
+                                          const std::string& path, const ExcludeList& excludes) {
+  RETURN_IF_ERROR(AddPath(origin, path));
+  // The content of an unreadable directory cannot be deleted either.
+  const Result<Directory> directory = tree.OpenDirectory(path);
+  return directory || IsOverloaded(directory) ? AddDescendants(origin, tree, path, excludes)
+                                              : Result<>();
 }
 
 Result<> ChangeLogWriter::Sync() {
@@ -114,17 +130,8 @@ Result<> ChangeLogWriter::Flush() {
 }
 
 Result<> LogAllEntries(const Directory& tree, const Directory& staging) {
-  return ReplaceLog(staging, [&](ChangeLogWriter& writer) -> Result<> {
-    const ExcludeList excludes;
-    for (TreeWalker walker(tree, excludes); !walker.IsFinished();) {
-      ASSIGN_OR_RETURN(const TreeEntry item, walker.ReadEntry());
-      if (item.IsStaging()) {
-        walker.SkipChildren(item);
-      } else if (!item.entry.name.empty()) {
-        RETURN_IF_ERROR(writer.AddPath(/*origin=*/"", item.path));
-      }
-    }
-    return {};
+  return ReplaceLog(staging, [&](ChangeLogWriter& writer) {
+    return writer.AddDescendants(/*origin=*/"", tree, /*path=*/"", ExcludeList());
   });
 }
 
@@ -156,8 +163,7 @@ Result<bool> MayHaveChanged(const Directory& tree, const Directory& staging,
   const std::vector<std::string> relative_paths = ListRelativePaths(tree, subdirectory);
   bool is_changed = relative_paths.empty();
   RETURN_IF_ERROR(VisitLoggedPaths(staging, [&](const Change& change) {
-    const std::string path = NormalizeOverlapPath(
-        GetFileName(change.path) == kDeletionName ? GetParentPath(change.path) : change.path);
+    const std::string path = NormalizeOverlapPath(change.path);
     is_changed |= std::ranges::any_of(relative_paths, [&](const std::string& relative_path) {
       return path.starts_with(relative_path) || relative_path.starts_with(path);
     });

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "transfer/exclude_list.h"
 #include "transfer/file_system.h"
 
 namespace vantage::transfer {
@@ -27,8 +28,12 @@ class ChangeLogWriter {
       : staging_(staging), name_(std::move(name)) {}
 
   Result<> AddPath(std::string_view origin, std::string_view path);
-  // For an entry that is to be deleted. Whatever remains of it does not keep the tree incomplete.
-  Result<> AddDeletedPath(std::string_view origin, std::string_view path);
+  // Adds everything below the directory at `path` in `tree`, except the matches of `excludes`.
+  Result<> AddDescendants(std::string_view origin, const Directory& tree, const std::string& path,
+                          const ExcludeList& excludes);
+  // Adds the entry at `path` and its descendants, which DeleteRecursively() is about to delete.
+  Result<> AddDeletedEntry(std::string_view origin, const Directory& tree, const std::string& path,
+                           const ExcludeList& excludes);
   Result<> Sync();
 
  private:

@@ -201,7 +201,8 @@ class Committer {
     ChangeLogWriter log(destination_.GetStaging().GetDirectory());
     for (Database::Cursor row = extra_entries_.RunQuery("SELECT path FROM entries");
          row.ReadRow();) {
-      RETURN_IF_ERROR(log.AddDeletedPath(options_.origin, row.GetText(0)));
+      RETURN_IF_ERROR(
+          log.AddDeletedEntry(options_.origin, root_, row.GetText(0), destination_.GetExcludes()));
     }
     RETURN_IF_ERROR(extra_entries_.GetStatus().and_then([&] { return log.Sync(); }));
     for (Database::Cursor row = extra_entries_.RunQuery("SELECT path FROM entries");

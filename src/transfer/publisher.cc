@@ -102,8 +102,12 @@ Result<> CreateEntry(const Destination& destination, ManifestRecord& record, Par
 
 Result<> LogChange(const Destination& destination, const ManifestRecord& record,
                    ChangeLogWriter& log) {
-  return record.has_old_directory ? Result<>()
-                                  : log.AddPath(destination.GetOptions().origin, record.path);
+  const std::string& origin = destination.GetOptions().origin;
+  if (record.replaces_other_type) {
+    return log.AddDeletedEntry(origin, destination.GetDirectory(), record.path,
+                               destination.GetExcludes());
+  }
+  return record.has_old_directory ? Result<>() : log.AddPath(origin, record.path);
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "client/client.h"
 #include "io/system.h"
 #include "membership/name.h"
+#include "transfer/download_ticket.h"
 #include "transfer/receiver.h"
 #include "transfer/result_macros.h"
 #include "transfer/sender.h"
@@ -186,7 +187,16 @@ class TransferClient {
       }
       destination_.reset();
     }
+    ASSIGN_OR_RETURN(const std::string path,
+                     ResolveTargetPath(local_, root_entry.type == EntryType::kDirectory));
+    if (!ticket_) {
+      ticket_.emplace(SelectCacheDirectory(options_), path, first_attempt_time_);
+    }
+    if (ticket_->HasPredecessor()) {
+      return MakeLockedError(path);
+    }
     ASSIGN_OR_RETURN(destination_, Destination::Open(local_, root_entry));
+    ticket_.reset();
     return {};
   }
 
@@ -251,12 +261,14 @@ class TransferClient {
   Request request_;
   // Present for an upload.
   std::optional<Source> source_;
+  // Present while a download waits for its destination.
+  std::optional<DownloadTicket> ticket_;
   // Present for a download, once it has received a header.
   std::unique_ptr<Destination> destination_;
   Summary summary_;
   std::chrono::steady_clock::time_point progress_time_ = std::chrono::steady_clock::now();
-  // These two describe an upload.
-  Instant first_attempt_time_;
+  Instant first_attempt_time_ = ReadMonotonicClock();
+  // Of an upload.
   bool is_retry_ = false;
   bool has_peer_answered_ = false;
   bool has_stalled_ = false;

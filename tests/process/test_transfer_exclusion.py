@@ -4,12 +4,13 @@ import contextlib
 import os
 import shutil
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster import TIMEOUT, VANTAGE, wait_until
-from disks import mount_directory, requires_loop_devices
+from disks import create_ext4_disk, mount_directory, requires_loop_devices
 from shares import (LARGE_SIZE, TREE_STAGING_NAME, WITHOUT_CAPABILITIES, Transfer, add_share,
                     allow_group_access, describe_tree, make_user_wrapper, requires_root,
                     wait_for_unlock, write_build, write_random_file, write_texts)
@@ -336,3 +337,25 @@ def test_absolute_paths_need_no_access_to_the_working_directory(home, share, tmp
     home.run("get", "london:builds/asset", tmp_path / "copy", cwd=tmp_path / "private",
              wrapper=[*WITHOUT_CAPABILITIES, "sh", "-c", 'chmod 0 . && exec "$@"', "sh"])
     assert (tmp_path / "copy").read_text() == "asset"
+
+
+@requires_loop_devices
+@pytest.mark.parametrize("other_path", ["note", "levels/note"])
+def test_unrelated_upload_does_not_complete_an_unfinished_deletion(
+        office, home, tmp_path, other_path):
+    with create_ext4_disk(tmp_path) as disk:
+        add_share(office, disk)
+        upload, other = (Transfer("put", home, disk, tmp_path / name) for name in ("a", "b"))
+        download = Transfer("get", home, disk, tmp_path / "copy")
+        office.start()
+        home.start()
+        write_texts(upload.destination, {"levels/1": "old", "levels/2": "old"})
+        upload.source.mkdir()
+        subprocess.run(["chattr", "+i", upload.destination / "levels/2"], check=True)
+        assert "cannot delete" in upload.run_failing(options=["--delete"])
+        subprocess.run(["chattr", "-i", upload.destination / "levels/2"], check=True)
+        write_texts(other.source, {other_path: "note"})
+        other.run()
+        assert "is incomplete" in download.run_failing()
+        other.run(options=["--delete"])
+        download.run()

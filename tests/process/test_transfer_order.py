@@ -46,7 +46,7 @@ def start_refused_put(office, home, source, path):
             yield process
 
 
-def resume_put(process):
+def resume_command(process):
     """Returns the exit code and the remaining stderr."""
     process.send_signal(signal.SIGCONT)
     stderr = process.communicate(timeout=TIMEOUT)[1]
@@ -67,7 +67,7 @@ def test_refused_put_does_not_undo_a_later_one(office, home, share, sources, fir
                 history = office.state_directory / "upload-history"
                 history.write_bytes(history.read_bytes()[:-1])
             office.start()
-        exit_code, stderr = resume_put(process)
+        exit_code, stderr = resume_command(process)
     assert (share / "game/file").read_text() == "second"
     assert exit_code == 1 and "another transfer has written" in stderr
 
@@ -77,7 +77,7 @@ def test_refused_put_survives_a_restart_and_a_put_to_another_path(office, home, 
         office.run("put", sources / "second", "london:builds/game-2")
         office.stop(signal.SIGKILL)
         office.start()
-        assert resume_put(process)[0] == 0
+        assert resume_command(process)[0] == 0
     assert (share / "game/file").read_text() == "first"
 
 
@@ -92,7 +92,7 @@ def test_refused_put_runs_before_a_later_one_that_still_waits(office, home, shar
         process.send_signal(signal.SIGCONT)
         wait_until(lambda: queue.stat().st_size > old_size, "the refused put is queued")
         command.finish()
-        assert resume_put(process)[0] == 0
+        assert resume_command(process)[0] == 0
     assert (share / "game/file").read_text() == "second"
 
 
@@ -124,6 +124,21 @@ def test_later_transfer_waits_for_a_download_during_its_outage(office, home, sha
             home.start()
             command.finish()
     assert (download.destination / "note").read_text() == "note"
+
+
+@pytest.mark.parametrize("second_path, third_path", [("", ""), ("", "/file"), ("/file", "")])
+def test_later_download_waits_for_one_that_waits(home, share, tmp_path, second_path, third_path):
+    download = Transfer("get", home, share, tmp_path / "local")
+    write_random_file(download.source / "asset", LARGE_SIZE)
+    write_texts(share, {"second/file": "second", "third/file": "third"})
+    with download.start_paused(1_000_000, "--quiet") as command:
+        download.wait_for_partial_file()
+        with download.start_waiting(f"second{second_path}", f"game{second_path}") as process:
+            process.send_signal(signal.SIGSTOP)
+            command.finish()
+            with download.start_waiting(f"third{third_path}", f"game{third_path}"):
+                assert resume_command(process)[0] == 0
+    assert (download.destination / "file").read_text() == "third"
 
 
 def test_put_keeps_its_turn_across_a_graceful_restart_of_its_home(office, home, share, sources):

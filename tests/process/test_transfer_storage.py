@@ -131,7 +131,7 @@ def test_source_on_a_file_system_that_an_error_made_read_only_is_sent(home, shar
         subprocess.run(["sync", "--file-system", disk], check=True)
         subprocess.run(["mount", "-o", "remount,errors=remount-ro", disk], check=True)
         device = os.stat(disk).st_dev
-        name = os.path.basename(os.readlink(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}"))
+        name = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}").resolve().name
         Path(f"/sys/fs/ext4/{name}/trigger_fs_error").write_text("test")
         time.sleep(CACHEABLE_AGE_S)
         upload.run()
