@@ -6,6 +6,9 @@
 
 **Cause.** Write errors of the state store are only logged.
 
-**Fix.** Open; not attempted.
+**Fix.** The store keeps the error of each failed background save, which health and `doctor` show, and repeats the
+save every 5 s. That also repeats a failed save of the relay quota, which nothing did before. A disk that fills up
+shows only once the daemon has something to save.
 
-**Test.** `test_full_state_disk_shows_in_health`, an expected failure.
+**Test.** `test_failed_save_shows_in_health_until_a_retry_succeeds`,
+`FileStateStoreTest.FailedBackgroundSaveIsReportedAndRepeated`.

@@ -4,6 +4,7 @@
 
 #include "base/timer.h"
 #include "config/config.h"
+#include "daemon/file_state_store.h"
 
 namespace vantage {
 
@@ -12,7 +13,6 @@ struct Identity;
 class MeshSocket;
 class Node;
 class SeedList;
-class StateStore;
 
 // The parts of a running daemon. They outlive everything that holds a view.
 struct DaemonView {
@@ -25,7 +25,7 @@ struct DaemonView {
   const MeshSocket& socket;
   const Gateway& gateway;
   const SeedList& seeds;
-  StateStore& state_store;
+  FileStateStore& state_store;
 };
 
 }  // namespace vantage

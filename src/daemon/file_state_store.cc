@@ -11,6 +11,7 @@ namespace vantage {
 namespace {
 
 constexpr size_t kMaxValueSize = size_t{256} << 20;
+constexpr auto kSaveRetryInterval = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -59,13 +60,36 @@ SaveReceipt FileStateStore::WriteValueInBackground(std::string_view name, ByteVi
 }
 
 void FileStateStore::SavePendingValues(const std::stop_token& stop_token) {
+  std::map<std::string, PendingValue> failed_values;
+  auto retry_time = std::chrono::steady_clock::now();
+  const auto has_values = [this] { return !pending_values_.empty(); };
   std::unique_lock lock(mutex_);
-  // After a stop request this returns false only once nothing is pending.
-  while (condition_.wait(lock, stop_token, [this] { return !pending_values_.empty(); })) {
-    const auto entry = pending_values_.extract(pending_values_.begin());
-    lock.unlock();
-    *entry.mapped().receipt = WriteValue(entry.key(), entry.mapped().value).has_value();
-    lock.lock();
+  for (bool is_stopping = false; !is_stopping;) {
+    if (failed_values.empty()) {
+      condition_.wait(lock, stop_token, has_values);
+    } else {
+      condition_.wait_until(lock, stop_token, retry_time, has_values);
+    }
+    is_stopping = stop_token.stop_requested();
+    if (const auto now = std::chrono::steady_clock::now(); is_stopping || now >= retry_time) {
+      retry_time = now + kSaveRetryInterval;
+      // This keeps the newer of two values.
+      pending_values_.merge(failed_values);
+    }
+    while (has_values()) {
+      auto entry = pending_values_.extract(pending_values_.begin());
+      failed_values.erase(entry.key());
+      lock.unlock();
+      const Result<> status = WriteValue(entry.key(), entry.mapped().value);
+      lock.lock();
+      if (status) {
+        save_errors_.erase(entry.key());
+        *entry.mapped().receipt = true;
+      } else {
+        save_errors_.insert_or_assign(entry.key(), status.error());
+        failed_values.insert(std::move(entry));
+      }
+    }
   }
 }
 
@@ -81,6 +105,11 @@ Result<> FileStateStore::MarkUntracedCopies(
   }
   return (IsAbsent(kLedgerStateName) ? Result<>() : MarkFileAsCopy(GetLocation(kLedgerStateName)))
       .and_then([&] { return MarkFileAsCopy(path); });
+}
+
+std::optional<Error> FileStateStore::FindSaveError() {
+  const std::scoped_lock lock(mutex_);
+  return save_errors_.empty() ? std::nullopt : std::optional(save_errors_.begin()->second);
 }
 
 std::string FileStateStore::GetLocation(std::string_view name) const {

@@ -12,8 +12,8 @@
 
 namespace vantage {
 
-// Stores each value as the file NAME.state in one directory, and logs failures. Destruction waits
-// for the background saves.
+// Stores each value as the file NAME.state in one directory, and logs failures. A failed background
+// save is repeated until it succeeds or is replaced. Destruction waits for one more try of each.
 class FileStateStore final : public StateStore {
  public:
   // With kEnabled, the files of the revocations and the ledger end with the birth time of their
@@ -27,6 +27,9 @@ class FileStateStore final : public StateStore {
   // Release 0.2.0 wrote no birth times. If the revocations have none, and each existing file of
   // `evidence_names` has been copied since it was written, marks them and the ledger as copies.
   Result<> MarkUntracedCopies(std::initializer_list<std::string_view> evidence_names);
+
+  // The error of a background save that has yet to succeed, if there is one.
+  std::optional<Error> FindSaveError();
 
  private:
   struct PendingValue {
@@ -46,6 +49,7 @@ class FileStateStore final : public StateStore {
   std::mutex mutex_;
   std::condition_variable_any condition_;
   std::map<std::string, PendingValue> pending_values_;
+  std::map<std::string, Error> save_errors_;
   std::jthread thread_;
 };
 

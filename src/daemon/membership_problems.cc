@@ -119,6 +119,10 @@ std::vector<MembershipProblem> ListMembershipProblems(const DaemonView& daemon) 
                         "The file is left unchanged. Correct its permissions, restore it from a "
                         "backup or move it out of state_dir, then restart the daemon."});
   }
+  if (const std::optional<Error> error = daemon.state_store.FindSaveError()) {
+    problems.push_back({"state", "this node cannot save its state: " + error->message,
+                        "Make room in state_dir, or repair it. The daemon keeps trying."});
+  }
   if (std::optional<MembershipProblem> problem = FindCatchUpProblem(daemon);
       problem && has_valid_certificate) {
     problems.push_back(std::move(*problem));

@@ -77,3 +77,14 @@ def test_first_request_at_the_descriptor_limit_does_not_end_the_daemon(office):
         fetch(address, "/healthz")
     resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
     assert fetch(address, "/metrics")[0] == 200
+
+
+def test_failed_save_shows_in_health_until_a_retry_succeeds(office):
+    office.start()
+    # A limit on file sizes fails every write, as a full disk does.
+    resource.prlimit(office.process.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+    office.run("ca", "invite", expected_code=1)
+    assert "cannot save its state" in office.get_status()["health"]
+    assert "File too large" in office.run("doctor", expected_code=1).stdout
+    resource.prlimit(office.process.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+    wait_until(lambda: office.get_status()["health"] == "ok", "the state is saved")
