@@ -7,8 +7,8 @@
 **Cause.** A stopping daemon reset its streams with the reason of an application that has exited, and the server
 took every reset for a killed command.
 
-**Fix.** A stopping daemon gives its own reason. The server reserves the put's position after every reset, except
-for an exited application on a node that can tell the difference.
+**Fix.** A stopping daemon gives its own reason. The server reserves the put's position after such a reset, and after
+any reset from 0.2.0.
 
 **Cost.** After a killed put of 0.2.0, later puts to its path wait 10 s.
 

@@ -29,9 +29,8 @@ inline constexpr size_t kWindowSize = size_t{128} << 10;
 // ones for incoming streams.
 using ChannelId = uint64_t;
 inline constexpr ChannelId kConnectionChannel = 0;
-// The reason with which a daemon resets the open streams of a client that has disconnected.
-inline constexpr std::string_view kApplicationExitReason =
-    "the peer's application exited without closing the stream";
+// The reason with which a stopping daemon resets the streams of its clients.
+inline constexpr std::string_view kDaemonStopReason = "the peer's daemon is stopping";
 
 enum class FrameType : uint8_t {
   kHello = 1,

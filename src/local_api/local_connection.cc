@@ -61,7 +61,7 @@ LocalConnection::~LocalConnection() {
   }
   // Only the server's destruction ends a connection that still has streams.
   for (auto& [channel, stream] : streams_) {
-    stream.SetResetReason("the peer's daemon is stopping");
+    stream.SetResetReason(local_protocol::kDaemonStopReason);
   }
 }
 

@@ -71,7 +71,7 @@ class LocalStream final : private StreamHandler {
   local_protocol::CreditBatcher write_credit_;
   bool has_received_end_ = false;
   bool is_closing_ = false;
-  std::string_view reset_reason_ = local_protocol::kApplicationExitReason;
+  std::string_view reset_reason_ = "the peer's application exited without closing the stream";
 
   size_t read_credit_ = local_protocol::kWindowSize;
   bool is_read_scheduled_ = false;

@@ -96,10 +96,10 @@ class PutHandler {
   }
 
  private:
-  // A daemon of 0.2.0 gives the same reason when it stops, which its commands outlive.
+  // A stopping daemon resets the stream of a command that will retry. One of 0.2.0 does not say so.
   bool HasClientExited(const Error& error) const {
     return error.code == ErrorCode::kReset && request_.has_extensions &&
-           error.message.find(local_protocol::kApplicationExitReason) != std::string::npos;
+           error.message.find(local_protocol::kDaemonStopReason) == std::string::npos;
   }
 
   // Opens the share, and returns the absolute path of the destination without symlinks.

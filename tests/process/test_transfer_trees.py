@@ -11,7 +11,7 @@ from shares import (TREE_STAGING_NAME, WITHOUT_CAPABILITIES, add_share, describe
 
 OTHER_USER = 12345
 OTHER_GROUP = 23456
-INCOMPLETE_MARKER = [TREE_STAGING_NAME, f"{TREE_STAGING_NAME}/changes"]
+INCOMPLETE_MARKER = [TREE_STAGING_NAME + suffix for suffix in ("", "/changes", "/committed")]
 
 
 def list_paths(root):
