@@ -1,5 +1,7 @@
 #include "directory/attestation_exchange.h"
 
+#include <utility>
+
 namespace vantage {
 namespace {
 
@@ -7,6 +9,9 @@ constexpr std::string_view kAttestationLabel = "vantage attestation";
 // Keeps a forwarded attestation within one datagram.
 constexpr size_t kMaxStatusSize = 512;
 constexpr Duration kRenewalInterval = OfficeLease::kDuration / 5;
+// Exceeds the number of a home's lasting neighbours.
+constexpr size_t kMaxSearchCount = 64;
+constexpr uint64_t kRenewalsPerSearch = 5;
 
 Bytes EncodeSignedFields(const AttestationRequest& request, ByteView status) {
   Bytes encoded;
@@ -49,6 +54,23 @@ void AttestationExchange::ScheduleLeaseRenewal() {
   }
 }
 
+// Only one neighbour may reach an office. The search for it slows down once the lease has ended,
+// because then all offices are probably down.
+std::vector<NodeId> AttestationExchange::SelectForwarders() const {
+  const Instant now = context_.GetNow();
+  const Instant expiry = catch_up_.GetLease().GetExpiry();
+  const bool is_ending =
+      expiry > now - OfficeLease::kDuration && expiry < now + OfficeLease::kDuration;
+  const bool is_searching = !is_nonce_answered_ && now < nonce_time_ + OfficeLease::kDuration &&
+                            (is_ending || renewal_count_ % kRenewalsPerSearch == 0);
+  std::vector<NodeId> neighbors = context_.neighbors.ListNeighbors();
+  context_.KeepRandom(neighbors, is_searching ? kMaxSearchCount : kMaxRendezvousOfficeCount);
+  if (forwarder_ && context_.FindLink(*forwarder_) && !Contains(neighbors, *forwarder_)) {
+    neighbors.push_back(*forwarder_);
+  }
+  return neighbors;
+}
+
 void AttestationExchange::RenewLease() {
   if (GetRenewalTime() > context_.GetNow()) {
     ScheduleLeaseRenewal();
@@ -57,12 +79,12 @@ void AttestationExchange::RenewLease() {
   std::vector<NodeId> offices = replica_.ListLinkedOffices();
   context_.KeepRandom(offices, kMaxRendezvousOfficeCount);
   std::ranges::for_each(offices, request_status_);
+  const std::vector<NodeId> neighbors = SelectForwarders();
   ++renewal_count_;
   nonce_time_ = context_.GetNow();
-  std::vector<NodeId> neighbors = context_.neighbors.ListNeighbors();
-  context_.KeepRandom(neighbors, kMaxRendezvousOfficeCount);
+  is_nonce_answered_ = false;
   for (const NodeId neighbor : neighbors) {
-    RequestAttestation(neighbor);
+    context_.Send(neighbor, CreateRequest());
   }
   ScheduleLeaseRenewal();
 }
@@ -112,6 +134,9 @@ void AttestationExchange::Handle(NodeId peer, const Attestation& attestation) {
       office->GetCertificate().key.VerifySignature(
           kAttestationLabel, EncodeSignedFields(request, attestation.status),
           ByteReader(attestation.signature).ReadArray<kSignatureSize>())) {
+    if (status->health.is_ready && !std::exchange(is_nonce_answered_, true)) {
+      forwarder_ = peer;
+    }
     catch_up_.HandleRevocationComparison(attestation.office, status->health, nonce_time_);
   }
 }

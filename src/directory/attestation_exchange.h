@@ -35,6 +35,7 @@ class AttestationExchange {
   AttestationRequest CreateRequest() const;
   // Returns kDistantFuture while the lease needs no renewal.
   Instant GetRenewalTime() const;
+  std::vector<NodeId> SelectForwarders() const;
   void RenewLease();
 
   const ControlContext& context_;
@@ -51,6 +52,9 @@ class AttestationExchange {
   // `nonce_time_`.
   uint64_t renewal_count_ = 0;
   Instant nonce_time_ = context_.GetNow();
+  bool is_nonce_answered_ = false;
+  // The neighbour that was the first to return an attestation for the latest answered nonce.
+  std::optional<NodeId> forwarder_;
   Timer renewal_timer_{context_.runtime, [this] { RenewLease(); }};
 };
 

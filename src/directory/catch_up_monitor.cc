@@ -69,7 +69,7 @@ Result<> CatchUpMonitor::CheckRequester(NodeId requester) const {
   if (!context_.IsOffice(requester) && !lease_.IsValid()) {
     return MakeError(
         ErrorCode::kUnreachable,
-        "{} has not heard from a ready office for {} s, and may lack a revocation; start "
+        "{} has not heard from an office that is ready for {} s, and may lack a revocation; start "
         "an office, or run \"vantage force-ready\" there",
         context_.GetName(context_.self), ToSeconds(OfficeLease::kDuration));
   }

@@ -263,6 +263,24 @@ TEST(CatchUpTest, OutageThatLeavesTheLinkUpDoesNotHideARevocation) {
   }
 }
 
+TEST(CatchUpTest, LeaseLastsWhileOneOfManyNeighborsReachesAnOffice) {
+  constexpr int kHomeCount = 20;
+  CatchUpMesh mesh(kHomeCount, 1);
+  for (int index = 1; index < kHomeCount; ++index) {
+    ASSERT_TRUE(RunPing(mesh.simulator, fmt::format("home-{}", index), "home-0"));
+  }
+  const NodeIndex office = GetIndex(mesh.simulator, "office-0");
+  const NodeIndex gateway = GetIndex(mesh.simulator, "home-1");
+  mesh.simulator.SetPacketFilter([&](const NetworkPacket& packet) {
+    return packet.source != office || packet.destination == gateway;
+  });
+  mesh.simulator.RunFor(20s);
+  for (int second = 0; second < 100; ++second) {
+    mesh.simulator.RunFor(1s);
+    ASSERT_TRUE(mesh.AcceptsStreams("home-0", "home-1")) << second;
+  }
+}
+
 TEST(CatchUpTest, HomesWithoutALeaseDoNotVouchForALostDisk) {
   CatchUpMesh mesh(5, 2);
   mesh.Kill("office-0");
