@@ -41,6 +41,7 @@ Result<json::value> InspectName(const Config& config, const std::string& name,
     inspection.insert(
         {{"lost_revocations", false},
          {"disconnects_node", false},
+         {"issued_by_ca", false},
          {"home_count_complete", is_complete && inspection.at("answered") == true},
          {"offices", json::array()},
          {"silent_offices", is_complete ? json::array() : json::array(1, "at least one")}});
@@ -64,8 +65,11 @@ tl::unexpected<Error> MakeConfirmationError(std::string_view office,
 Result<> CheckConsequences(const RevocationOptions& options, const Revocation& revocation,
                            const json::value& inspection) {
   const std::string& name = revocation.name;
+  const double home_count = GetNumber(inspection, "dependent_home_count");
   if (revocation.is_retirement) {
-    if (inspection.at("office") == false || inspection.at("other_signer") == false) {
+    // An office that has expired counts in no quorum, but homes may still depend on it.
+    if ((inspection.at("office") == false && home_count == 0) ||
+        inspection.at("other_signer") == false) {
       return MakeError(ErrorCode::kDenied,
                        "{} must be an office, and another office must hold an intermediate key to "
                        "renew its homes; "
@@ -74,7 +78,6 @@ Result<> CheckConsequences(const RevocationOptions& options, const Revocation& r
     }
     return {};
   }
-  const double home_count = GetNumber(inspection, "dependent_home_count");
   const bool is_office = inspection.at("office") == true ||
                          (inspection.at("answered") == false && !options.directory.empty() &&
                           IsIssuedOffice(options.directory, name));
@@ -100,18 +103,26 @@ Result<> CheckConsequences(const RevocationOptions& options, const Revocation& r
 }
 
 // An office whose clock is ahead of the CA's may have issued a certificate that `revocation`
-// misses. An office may also know another one that the storage `report` lacks.
+// misses. The CA covers its own earlier certificates, so a later one of those is a replacement. An
+// office may also know another one that the storage `report` lacks.
 Result<> CheckCoverage(const Config& config, const Revocation& revocation,
-                       const json::object& report) {
+                       const json::object& report, bool is_from_file) {
   return InspectName(config, revocation.name, /*is_quick=*/false)
       .and_then([&](const json::value& inspection) -> Result<> {
         const WallTime issued_at = GetLatestIssueTime(inspection);
-        if (!revocation.is_retirement && inspection.at("member") == true &&
-            issued_at > revocation.issued_until) {
+        const bool is_uncovered = !revocation.is_retirement && inspection.at("member") == true &&
+                                  issued_at > revocation.issued_until;
+        if (is_uncovered && is_from_file && inspection.at("issued_by_ca") == true) {
+          fmt::print(stderr,
+                     "vantage: warning: the certificate that the CA issued for {} at {} is later "
+                     "than the revocation, and stays valid\n",
+                     revocation.name, FormatWallTime(issued_at));
+        } else if (is_uncovered) {
           return MakeError(ErrorCode::kDenied,
                            "{} is still a member: its certificate was issued at {}, and the "
                            "revocation covers those until {}. "
-                           "Revoke it again with --issued-until {}",
+                           "Unless that certificate is of a machine that replaced the revoked one, "
+                           "revoke it again with --issued-until {}",
                            revocation.name, FormatWallTime(issued_at),
                            FormatWallTime(revocation.issued_until),
                            issued_at.time_since_epoch().count());
@@ -140,12 +151,14 @@ Result<> DistributeRevocation(const RevocationOptions& options, const Config& co
   return CallDaemon(config.socket_path, "revoke", {{"revocation", EncodeHex(revocation.Encode())}})
       .and_then([&](const json::object& report) {
         const bool needs_check = report.at("not_stored").as_array().empty();
-        return (needs_check ? CheckCoverage(config, revocation, report) : Result<>()).and_then([&] {
-          return PrintStorageReport(
-              fmt::format("{} {}", revocation.is_retirement ? "Retired" : "Revoked",
-                          revocation.name),
-              report, *options.is_json);
-        });
+        return (needs_check ? CheckCoverage(config, revocation, report, options.directory.empty())
+                            : Result<>())
+            .and_then([&] {
+              return PrintStorageReport(
+                  fmt::format("{} {}", revocation.is_retirement ? "Retired" : "Revoked",
+                              revocation.name),
+                  report, *options.is_json);
+            });
       });
 }
 

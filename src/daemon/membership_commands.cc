@@ -38,6 +38,7 @@ json::object DescribeName(const DaemonView& daemon, const std::string& name,
           {"silent_offices", ToJsonArray(report.silent_offices)},
           {"home_count_complete", report.is_home_count_complete},
           {"member", report.has_unrevoked_certificate},
+          {"issued_by_ca", report.is_issued_by_ca},
           {"latest_issued_at", report.latest_issued_at.time_since_epoch().count()},
           {"dependent_home_count", report.dependent_home_count},
           {"other_signer", report.has_other_signer}};

@@ -181,6 +181,12 @@ NameResponse Administration::Respond(const NameRequest& request) const {
     response.has_unrevoked_certificate |= !revocations.IsRevoked(certificate);
     response.latest_issued_at = std::max(response.latest_issued_at, certificate.issued_at);
   }
+  response.is_issued_by_ca = std::ranges::all_of(certificates, [&](const Certificate& certificate) {
+    return revocations.IsRevoked(certificate) ||
+           std::ranges::any_of(certificates, [&](const Certificate& original) {
+             return !original.intermediate && original.IsSameEnrolment(certificate);
+           });
+  });
   if (std::ranges::count(certificates, Role::kOffice, &Certificate::role) > 0) {
     response.dependent_home_count =
         static_cast<uint32_t>(ledger.Get().CountDependentHomes(request.name, context_.members));
@@ -229,6 +235,7 @@ void Administration::MergeNameResponse(const std::shared_ptr<NameJob>& job,
     job->intact_offices.insert(responder);
   }
   report.has_unrevoked_certificate |= response.has_unrevoked_certificate;
+  report.is_issued_by_ca &= response.is_issued_by_ca || !response.has_unrevoked_certificate;
   report.latest_issued_at = std::max(report.latest_issued_at, response.latest_issued_at);
   report.dependent_home_count =
       std::max<size_t>(report.dependent_home_count, response.dependent_home_count);

@@ -41,6 +41,8 @@ struct NameReport {
   std::set<std::string> offices;
   std::set<std::string> silent_offices;
   bool has_unrevoked_certificate = false;
+  // Each unrevoked certificate is from the root, or renews one that is.
+  bool is_issued_by_ca = true;
   WallTime latest_issued_at;
   // The homes that a revocation of this office would revoke too.
   size_t dependent_home_count = 0;

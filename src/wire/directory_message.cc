@@ -79,7 +79,7 @@ template <>
 struct FieldList<NameResponse> {
   static void Visit(auto& codec, auto& response) {
     codec(response.has_intact_ledger, response.has_unrevoked_certificate, response.latest_issued_at,
-          response.dependent_home_count, response.offices);
+          response.dependent_home_count, response.offices, response.is_issued_by_ca);
   }
 };
 

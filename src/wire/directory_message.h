@@ -143,6 +143,8 @@ struct NameResponse {
   uint32_t dependent_home_count = 0;
   // Encoded certificates of the mesh's offices.
   std::vector<Bytes> offices;
+  // Each unrevoked certificate of the name is from the root, or renews one that is.
+  bool is_issued_by_ca = false;
 
   bool operator==(const NameResponse&) const = default;
 };

@@ -172,6 +172,24 @@ def test_expired_signing_office_renews_itself(cluster, office):
     assert expired.get_status()["certificate_remaining_s"] > 0
 
 
+def test_expired_signing_office_is_replaced_without_its_homes(cluster, office, start_server):
+    office.add_service("echo", start_server(echo))
+    office.start()
+    paris = cluster.add_node("paris", "office", ["--intermediate", "--lifetime", "20s"])
+    paris.start()
+    wait_until_voting(office, paris)
+    member = add_joined_node(cluster, invite(paris), "member")
+    member.start()
+    member.wait_for_log("certificate renewed")
+    paris.wait_for_log("certificate expired")
+    paris.stop()
+    assert "1 home(s)" in revoke(office, "paris", expected_code=1).stderr
+    retire(office, "paris")
+    wait_until(lambda: revoke(office, "paris", expected_code=None).returncode == 0,
+               "no home depends on paris")
+    wait_until(lambda: open_stream(member).stdout == "ping", "the home is served")
+
+
 def test_expired_office_is_not_awaited_after_a_restart(cluster, office):
     for index in range(4):
         cluster.add_node(f"home-{index}")

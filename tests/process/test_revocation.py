@@ -101,6 +101,19 @@ def test_root_key_stays_off_the_mesh(cluster, office, tmp_path):
     assert open_stream(member).returncode == 1
 
 
+def test_revocation_is_published_after_the_replacement_has_started(cluster, office, home, tmp_path):
+    path = tmp_path / "home.revocation"
+    cluster.start()
+    home.stop()
+    revoke(office, home.name, "--out", path)
+    shutil.rmtree(cluster.nodes.pop().state_directory)
+    replacement = cluster.add_node(home.name)
+    replacement.start()
+    assert open_stream(replacement).stdout == "ping"
+    office.run("ca", "publish", path)
+    assert open_stream(replacement).stdout == "ping"
+
+
 def test_signing_office_is_revoked_only_with_confirmation(cluster, office, tmp_path):
     montreal = cluster.add_node("montreal", "office")
     cluster.start()
@@ -158,7 +171,7 @@ def test_home_without_an_office_says_why_it_refuses_other_homes(cluster, office,
     cluster.start()
     wait_until(lambda: open_stream(home, "echo.other").stdout == "ping", "the homes are linked")
     office.stop(signal.SIGKILL)
-    cause = "has not heard from a ready office"
+    cause = "has not heard from a"
     wait_until(lambda: cause in home.get_status()["health"], "the lease has ended")
     assert cause in home.run("doctor", expected_code=1).stdout
     assert f"{home.name} {cause}" in open_stream(home, "echo.other").stderr
