@@ -22,6 +22,8 @@ constexpr Duration kRefreshMargin = 100ms;
 // A hold-down doubles with each refusal that follows it. An overload ends soon once streams leave.
 constexpr Duration kMinHoldDown = 1s;
 constexpr Duration kMinOverloadHoldDown = 50ms;
+// Each attempt at a UDP server that is down loses datagrams.
+constexpr Duration kMinDatagramHoldDown = 10s;
 constexpr int kMaxHoldDownFactor = 32;
 constexpr size_t kMaxHoldDownCount = 4096;
 // For this long after a stream opened, a new record outdates an office's `unknown_service`.
@@ -171,6 +173,7 @@ OfficeSelector::Candidate OfficeSelector::CreateCandidate(NodeId office,
   } else if (const HoldDown* hold_down = FindHoldDown(office, service)) {
     candidate.rank = hold_down->code == ErrorCode::kUnknownService ? Rank::kLackedService
                                                                    : Rank::kRefusedRecently;
+    candidate.reset_time = hold_down->reset_time;
   } else if (state != ServingState::kServing || health_.IsRecovering(office)) {
     candidate.rank = Rank::kInTransition;
   }
@@ -187,21 +190,29 @@ OfficeSelector::Candidate OfficeSelector::CreateCandidate(NodeId office,
   return candidate;
 }
 
-bool OfficeSelector::HasReplacement(NodeId destination, const std::string& service, NodeId peer) {
-  if (destination != anycast_id_ || health_.GetState(peer) == ServingState::kServing) {
+bool OfficeSelector::HasReplacement(NodeId destination, const std::string& service, NodeId peer,
+                                    bool has_failed) {
+  if (destination != anycast_id_) {
     return false;
   }
-  health_.RequestCheck(peer, /*is_urgent=*/false);
-  if (health_.GetOutageDuration(peer) < kMinReplacedOutage) {
+  if (health_.GetState(peer) != ServingState::kServing) {
+    health_.RequestCheck(peer, /*is_urgent=*/false);
+  }
+  if (!has_failed && health_.GetOutageDuration(peer) < kMinReplacedOutage) {
     return false;
   }
   const std::vector<Candidate> candidates = ListCandidates({}, service);
-  return !candidates.empty() && candidates.front().rank <= Rank::kUnlisted;
+  return !candidates.empty() && candidates.front().rank <= Rank::kUnlisted &&
+         candidates.front().office != peer;
 }
 
 void OfficeSelector::HandleAccept(NodeId peer, const std::string& service) {
   health_.RecordAnswer(peer);
-  hold_downs_.erase({peer, service});
+  // An accept does not show that a UDP server is up.
+  if (const auto entry = hold_downs_.find({peer, service});
+      entry != hold_downs_.end() && !entry->second.reset_time) {
+    hold_downs_.erase(entry);
+  }
 }
 
 void OfficeSelector::HandleFailure(NodeId peer, const std::string& service, ErrorCode code,
@@ -213,15 +224,31 @@ void OfficeSelector::HandleFailure(NodeId peer, const std::string& service, Erro
   } else if (code == ErrorCode::kPeerRestarted) {
     health_.SetState(peer, ServingState::kStopping);
   } else if (context_.IsOffice(peer) && FindHoldDown(peer, service) == nullptr) {
-    if (hold_downs_.size() == kMaxHoldDownCount) {
-      hold_downs_.clear();
-    }
-    HoldDown& hold_down = hold_downs_[{peer, service}];
-    const Duration minimum = code == ErrorCode::kOverloaded ? kMinOverloadHoldDown : kMinHoldDown;
-    hold_down.duration = std::clamp(2 * hold_down.duration, minimum, kMaxHoldDownFactor * minimum);
-    hold_down.expiry = context_.GetNow() + hold_down.duration;
-    hold_down.code = code;
+    StartHoldDown(peer, service, code,
+                  code == ErrorCode::kOverloaded ? kMinOverloadHoldDown : kMinHoldDown);
   }
+}
+
+void OfficeSelector::HandleDatagramReset(NodeId peer, const std::string& service) {
+  if (const HoldDown* hold_down = FindHoldDown(peer, service);
+      hold_down == nullptr || !hold_down->reset_time) {
+    StartHoldDown(peer, service, ErrorCode::kConnectionRefused, kMinDatagramHoldDown);
+  }
+  hold_downs_.at({peer, service}).reset_time = context_.GetNow();
+}
+
+void OfficeSelector::StartHoldDown(NodeId office, const std::string& service, ErrorCode code,
+                                   Duration minimum) {
+  if (hold_downs_.size() == kMaxHoldDownCount) {
+    hold_downs_.clear();
+  }
+  HoldDown& hold_down = hold_downs_[{office, service}];
+  const Instant now = context_.GetNow();
+  const Duration maximum = kMaxHoldDownFactor * minimum;
+  const Duration duration = now > hold_down.expiry + maximum
+                                ? minimum
+                                : std::clamp(2 * hold_down.duration, minimum, maximum);
+  hold_down = {.expiry = now + duration, .duration = duration, .code = code};
 }
 
 const OfficeSelector::HoldDown* OfficeSelector::FindHoldDown(NodeId office,

@@ -33,10 +33,12 @@ class OfficeSelector final : public DestinationPolicy {
   bool NeedsSelection(NodeId destination) const override;
   Result<std::optional<NodeId>> SelectPeer(const DispatchRequest& request,
                                            const std::string& service) override;
-  bool HasReplacement(NodeId destination, const std::string& service, NodeId peer) override;
+  bool HasReplacement(NodeId destination, const std::string& service, NodeId peer,
+                      bool has_failed) override;
   void HandleAccept(NodeId peer, const std::string& service) override;
   void HandleFailure(NodeId peer, const std::string& service, ErrorCode code,
                      bool is_refusal) override;
+  void HandleDatagramReset(NodeId peer, const std::string& service) override;
 
  private:
   // In descending order of preference. The cost orders the offices of one rank.
@@ -57,6 +59,8 @@ class OfficeSelector final : public DestinationPolicy {
 
   struct Candidate {
     Rank rank = Rank::kServing;
+    // Flows take turns at the offices whose UDP servers were down, and so find the first to return.
+    std::optional<Instant> reset_time;
     Duration cost{};
     NodeId office{};
 
@@ -67,6 +71,8 @@ class OfficeSelector final : public DestinationPolicy {
     Instant expiry = kDistantPast;
     Duration duration{};
     ErrorCode code{};
+    // The latest reset of a stream of datagrams, if one began this hold-down.
+    std::optional<Instant> reset_time;
   };
 
   Result<std::optional<NodeId>> SelectOffice(const DispatchRequest& request,
@@ -75,6 +81,7 @@ class OfficeSelector final : public DestinationPolicy {
   // Best first.
   std::vector<Candidate> ListCandidates(const DispatchRequest& request, const std::string& service);
   Candidate CreateCandidate(NodeId office, const std::string& service);
+  void StartHoldDown(NodeId office, const std::string& service, ErrorCode code, Duration minimum);
   // Returns null if there is none or it has expired.
   const HoldDown* FindHoldDown(NodeId office, const std::string& service) const;
 

@@ -239,8 +239,8 @@ class DatagramForward::Flow final : public StreamHandler {
 
   void Fail(const Error& error) {
     forward_.context_.failures.Record(forward_.label_, error);
+    expiry_timer_.ArmAfter(HasReplacement() ? Duration::zero() : kFlowRetryDelay);
     streams_.Reset(stream_);
-    expiry_timer_.ArmAfter(kFlowRetryDelay);
   }
 
   DatagramForward& forward_;

@@ -36,13 +36,17 @@ class DestinationPolicy {
   // Returns std::nullopt if the stream must wait.
   virtual Result<std::optional<NodeId>> SelectPeer(const DispatchRequest& request,
                                                    const std::string& service) = 0;
-  // True if `peer` has stopped serving, and SelectPeer() would return another.
-  virtual bool HasReplacement(NodeId destination, const std::string& service, NodeId peer) = 0;
+  // True if `peer` has stopped serving or its stream `has_failed`, and SelectPeer() would return
+  // another.
+  virtual bool HasReplacement(NodeId destination, const std::string& service, NodeId peer,
+                              bool has_failed) = 0;
 
   virtual void HandleAccept(NodeId peer, const std::string& service) = 0;
   // A stream failed before `peer` accepted it. `is_refusal` is true if `peer` sent the error.
   virtual void HandleFailure(NodeId peer, const std::string& service, ErrorCode code,
                              bool is_refusal) = 0;
+  // `peer` reset a stream of datagrams. Only after accepting one does it find its UDP server down.
+  virtual void HandleDatagramReset(NodeId peer, const std::string& service) = 0;
 };
 
 }  // namespace vantage

@@ -122,7 +122,8 @@ Result<> StreamDispatcher::CheckWaitingCount() const {
 bool StreamDispatcher::HasReplacement(const Stream& stream) {
   const auto state = states_.find(stream.handle);
   return state != states_.end() && stream.multiplexer != &waiting_ &&
-         policy_.HasReplacement(state->second.request.destination, stream.service, stream.peer.id);
+         policy_.HasReplacement(state->second.request.destination, stream.service, stream.peer.id,
+                                stream.error != nullptr);
 }
 
 void StreamDispatcher::HandleAccept(Stream& stream) {
@@ -133,6 +134,9 @@ void StreamDispatcher::HandleAccept(Stream& stream) {
 }
 
 bool StreamDispatcher::TryRecover(Stream& stream, const Error& error, bool is_refusal) {
+  if (stream.is_anycast && stream.datagrams && !is_refusal && error.code == ErrorCode::kReset) {
+    policy_.HandleDatagramReset(stream.peer.id, stream.service);
+  }
   if (!stream.is_opener || stream.is_accepted || stream.IsInternal() ||
       stream.multiplexer == &waiting_) {
     return false;

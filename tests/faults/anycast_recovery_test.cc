@@ -51,6 +51,71 @@ TEST(AnycastRecoveryTest, DeadOfficesDoNotDelayCheckOfRecoveredOne) {
   EXPECT_LT(outcome.duration, 1s);
 }
 
+// Accepts each stream, as the daemon does for a UDP service, and resets it if its server is down.
+struct DatagramListener final : StreamListener {
+  void HandleIncomingStream(const IncomingStream& stream) override {
+    ++stream_count;
+    host->Accept(stream.handle, {});
+    if (!is_server_up) {
+      host->Reset(stream.handle);
+    }
+  }
+
+  StreamHost* host = nullptr;
+  bool is_server_up = true;
+  size_t stream_count = 0;
+};
+
+class DatagramServerTest : public testing::Test {
+ protected:
+  DatagramServerTest() {
+    for (const NodeIndex office : {kNear, kMiddle, kFar}) {
+      DatagramListener& listener = listeners_.at(office);
+      listener.host = &harness_.GetSimulator().WakeNode(office)->GetStreams();
+      listener.host->StopListening(ScriptedApplication::kService);
+      EXPECT_TRUE(listener.host->Listen(ScriptedApplication::kService, listener));
+    }
+  }
+
+  // Sends one datagram on each of `count` streams, one a second. Returns how many were reset.
+  size_t RunFlows(size_t count) {
+    size_t reset_count = 0;
+    Simulator& simulator = harness_.GetSimulator();
+    for (size_t index = 0; index < count; ++index) {
+      StreamHost& host = simulator.WakeNode(kHome)->GetStreams();
+      const StreamHandle stream =
+          host.Open(GetNodeId(kAnycastName), ScriptedApplication::kService, {}).value();
+      EXPECT_TRUE(host.SendDatagram(stream, AsBytes("query")));
+      simulator.RunFor(1s);
+      reset_count += host.GetError(stream) ? 1 : 0;
+      simulator.WakeNode(kHome)->GetStreams().Reset(stream);
+    }
+    return reset_count;
+  }
+
+  std::array<DatagramListener, 3> listeners_;
+  FaultHarness harness_{MakeScenario()};
+};
+
+TEST_F(DatagramServerTest, FlowsAvoidServerThatIsDownAndReturnToIt) {
+  listeners_[kNear].is_server_up = false;
+  // After 0, 10 and 30 s.
+  EXPECT_EQ(RunFlows(60), 3);
+  EXPECT_EQ(listeners_[kMiddle].stream_count, 57);
+  listeners_[kNear].is_server_up = true;
+  EXPECT_EQ(RunFlows(30), 0);
+  EXPECT_GT(listeners_[kNear].stream_count, 3 + 15);
+}
+
+TEST_F(DatagramServerTest, FlowsFindFirstServerToReturn) {
+  for (DatagramListener& listener : listeners_) {
+    listener.is_server_up = false;
+  }
+  ASSERT_EQ(RunFlows(40), 40);
+  listeners_[kFar].is_server_up = true;
+  EXPECT_LE(RunFlows(20), 2);
+}
+
 // The office has acknowledged the request, which waits in a listener's backlog.
 TEST(AnycastRecoveryTest, UnacceptedStreamFailsWithinThreeSecondsOfOfficeFailure) {
   struct IdleListener final : StreamListener {

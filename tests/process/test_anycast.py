@@ -73,7 +73,8 @@ def test_requests_leave_a_killed_office(cluster, offices, home):
     wait_until(lambda: exchange(forward)[0] in offices, "the other office answers")
 
 
-def test_udp_source_leaves_a_killed_office(cluster, offices, home):
+@pytest.mark.parametrize("killed", ["daemon", "server"])
+def test_udp_source_leaves_a_failed_office(cluster, offices, home, killed):
     with contextlib.ExitStack() as stack:
         client = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
         servers = {}
@@ -94,7 +95,12 @@ def test_udp_source_leaves_a_killed_office(cluster, offices, home):
                     return name
             return None
 
-        offices.pop(wait_until(find_receiver, "an office receives")).stop(signal.SIGKILL)
+        receiver = wait_until(find_receiver, "an office receives")
+        if killed == "daemon":
+            offices[receiver].stop(signal.SIGKILL)
+        else:
+            servers[receiver].close()
+        del offices[receiver]
         wait_until(find_receiver, "the other office receives")
 
 
