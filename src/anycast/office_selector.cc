@@ -190,6 +190,15 @@ OfficeSelector::Candidate OfficeSelector::CreateCandidate(NodeId office,
   return candidate;
 }
 
+bool OfficeSelector::IsAwaitingRestart(const DispatchRequest& request, const std::string& service) {
+  if (request.destination != anycast_id_) {
+    return health_.IsRestarting(request.destination);
+  }
+  return std::ranges::any_of(ListCandidates(request, service), [this](const Candidate& candidate) {
+    return health_.IsRestarting(candidate.office);
+  });
+}
+
 bool OfficeSelector::HasReplacement(NodeId destination, const std::string& service, NodeId peer,
                                     bool has_failed) {
   if (destination != anycast_id_) {

@@ -15,6 +15,7 @@ constexpr int kMaxBackoffExponent = 6;
 // By then a draining process has exited, and a link that works in one direction only is down.
 constexpr Duration kReportLifetime = 10s;
 constexpr Duration kRestartTime = 3s;
+constexpr Duration kRestartProbeInterval = 45ms;
 // Lets the links and routes to a peer settle, and spreads the return of its clients.
 constexpr Duration kRecoveryTime = 1500ms;
 constexpr Duration kMinStaleAge = 1s;
@@ -91,7 +92,15 @@ void PeerHealth::Handle(NodeId sender, const StateNotice& notice) {
 
 void PeerHealth::RequestCheck(NodeId peer, bool is_urgent) {
   Entry* entry = AcquireEntry(peer);
-  if (entry == nullptr || peer == context_.self || entry->is_checking) {
+  if (entry == nullptr || peer == context_.self) {
+    return;
+  }
+  // The retransmissions of a check back off. Any message makes the next process reset the link.
+  if (is_urgent && IsRestarting(peer) && context_.GetNow() >= entry->next_probe_time) {
+    entry->next_probe_time = context_.GetNow() + kRestartProbeInterval;
+    context_.Send(peer, HeartbeatRequest{});
+  }
+  if (entry->is_checking) {
     return;
   }
   const int exponent = is_urgent ? 0 : std::min(entry->failed_check_count, kMaxBackoffExponent);

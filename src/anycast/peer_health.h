@@ -52,6 +52,7 @@ class PeerHealth {
     // When the latest check began and ended.
     Instant check_start_time = kDistantPast;
     Instant check_time = kDistantPast;
+    Instant next_probe_time = kDistantPast;
     bool is_checking = false;
     int failed_check_count = 0;
   };

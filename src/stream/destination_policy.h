@@ -36,6 +36,8 @@ class DestinationPolicy {
   // Returns std::nullopt if the stream must wait.
   virtual Result<std::optional<NodeId>> SelectPeer(const DispatchRequest& request,
                                                    const std::string& service) = 0;
+  // True if a peer that could take the stream has just stopped gracefully.
+  virtual bool IsAwaitingRestart(const DispatchRequest& request, const std::string& service) = 0;
   // True if `peer` has stopped serving or its stream `has_failed`, and SelectPeer() would return
   // another.
   virtual bool HasReplacement(NodeId destination, const std::string& service, NodeId peer,

@@ -8,6 +8,8 @@ namespace {
 
 // With the round trip of a refusal, stays within the 3 s of P2.
 constexpr Duration kWaitTimeout = 2500ms;
+// Counts from the application's open. A stopping peer takes no stream for 0.5 s before it exits.
+constexpr Duration kRestartWaitTimeout = 2900ms;
 constexpr Duration kPollInterval = 50ms;
 constexpr size_t kMaxWaitingCount = 16'384;
 // A move costs a round trip. A refusal by this end of the session costs none.
@@ -202,10 +204,19 @@ void StreamDispatcher::DispatchStream(Stream& stream) {
   DispatchState& state = states_.at(stream.handle);
   const Instant open_time = stream.unanswered->open_time;
   Result<Stream*> opened = OpenAtSelectedPeer(state, stream.service);
-  if (opened && *opened == nullptr && waiting_.GetNow() >= open_time + kWaitTimeout) {
-    opened = tl::unexpected(state.first_refusal.value_or(Error{
-        ErrorCode::kUnreachable, fmt::format("service \"{}\" did not become available within {} s",
-                                             stream.service, ToSeconds(kWaitTimeout))}));
+  const Duration wait_time = waiting_.GetNow() - state.request.open_time;
+  bool has_timed_out = false;
+  if (opened && *opened == nullptr) {
+    state.has_awaited_restart =
+        state.has_awaited_restart || policy_.IsAwaitingRestart(state.request, stream.service);
+    has_timed_out = waiting_.GetNow() >= open_time + kWaitTimeout &&
+                    (!state.has_awaited_restart || wait_time >= kRestartWaitTimeout);
+  }
+  if (has_timed_out) {
+    opened = tl::unexpected(state.first_refusal.value_or(
+        Error{ErrorCode::kUnreachable,
+              fmt::format("service \"{}\" did not become available within {:.1f} s", stream.service,
+                          ToSeconds(wait_time))}));
   }
   if (!opened) {
     table_.Fail(stream, {opened.error().code, opened.error().message},
@@ -213,7 +224,10 @@ void StreamDispatcher::DispatchStream(Stream& stream) {
   } else if (Stream* target = *opened) {
     CopyOutput(stream, *target, table_);
     target->send.SetRetention(true);
-    target->multiplexer->SetOpenTime(*target, open_time);
+    // A wait for a restart can leave less than the round trips that the new session needs.
+    if (!state.has_awaited_restart) {
+      target->multiplexer->SetOpenTime(*target, open_time);
+    }
     target->multiplexer->HandleWritten(*target, target->send.GetWrittenOffset());
     table_.ReplaceStream(stream, *target);
   }

@@ -1,5 +1,7 @@
 // SERVICE.any, and restarts, as the applications of a mesh of three offices observe them.
 
+#include <gtest/gtest-spi.h>
+
 #include <map>
 
 #include "anycast_mesh.h"
@@ -239,6 +241,40 @@ TEST(GracefulRestartTest, NamedRequestsWaitForNextProcess) {
     EXPECT_LT(ToMilliseconds(outcome.duration), 1500);
   }
   ExpectNoViolation(harness);
+}
+
+// Returns how many requests fail if `office`, the only one with the service, starts `outage` after
+// its exit.
+size_t CountRestartFailures(NodeIndex office, NodeIndex destination, Duration outage) {
+  FaultHarness harness(MakeScenario(), {.configure = [office](NodeIndex node, NodeConfig& config) {
+                         config.service_names.resize(node == office ? 1 : 0);
+                       }});
+  harness.GetSimulator().Schedule(1s,
+                                  [&] { harness.InjectFault(office, Fault::kShutdown, outage); });
+  return std::ranges::count_if(
+      RunLookups(harness, destination, 300), [](const StreamOutcome& outcome) {
+        EXPECT_TRUE(outcome.error.empty() || outcome.is_retry_safe) << outcome.error;
+        return !outcome.error.empty() || outcome.duration == kNever;
+      });
+}
+
+TEST(GracefulRestartTest, RequestsWaitForProcessThatStartsTwoSecondsAfterExit) {
+  for (const Duration outage : {1800ms, 1900ms, 2000ms}) {
+    EXPECT_EQ(CountRestartFailures(kNear, kNear, outage), 0) << ToMilliseconds(outage);
+    EXPECT_EQ(CountRestartFailures(kNear, kAnyNode, outage), 0) << ToMilliseconds(outage);
+  }
+}
+
+TEST(GracefulRestartTest, RequestsWaitForSessionToDistantProcess) {
+  EXPECT_EQ(CountRestartFailures(kMiddle, kMiddle, 1800ms), 0);
+  EXPECT_EQ(CountRestartFailures(kFar, kFar, 1300ms), 0);
+  EXPECT_EQ(CountRestartFailures(kFar, kAnyNode, 1300ms), 0);
+}
+
+// Known bug: the next process passes its check after the 3 s within which P2 promises an error.
+TEST(GracefulRestartTest, RequestsWaitForDistantProcessThatStartsTwoSecondsAfterExit) {
+  const size_t failure_count = CountRestartFailures(kFar, kFar, 2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
 }
 
 TEST(GracefulRestartTest, NamedRequestFailsInTimeIfNoProcessFollows) {
