@@ -1,13 +1,17 @@
-# A large office keeps sending GSO batches that its device loses (open)
+# A large office kept sending GSO batches that its device lost
 
-Found by the independent, model-run test of field conditions.
+**Found by** the independent, model-run test of field conditions.
 
-**How it shows.** With 200 links and a device that silently drops every GSO batch, a download runs at under 2 Mbit/s.
+**Symptom.** With 200 links and a device that silently drops every GSO batch, a download ran at under 2 Mbit/s.
 
-**Cause.** An office with over 192 links uses GSO for bulk whatever the reports show.
+**Cause.** An office with over 192 links, a batching node and a link above 300 Mbit/s used GSO for bulk whatever the reports
+showed.
 
-**Tried.** Ending GSO on a link after three lost batches in a row, with trials at intervals of 0.25 to 32 s. The same download
-on loopback then ran at 1,512 Mbit/s. It is not included: a simulated device that passes the first packet of each batch still
-gave a goodput ratio of 0.11, and [a fault test failed](bug_many_homes_overload_one_relay.md).
+**Fix.** `GsoFallback` ends GSO on a link after three lost batches in a row, for control packets too, and restores it when a
+trial batch arrives. The loss of a trial counts neither as congestion nor as a sign of a smaller MTU.
 
-**Test.** `GsoLossTest`, an expected failure.
+**Test.** `GsoLossTest` (a goodput ratio over 0.7 on a device that passes only the first packet of a batch) and
+`GsoFallbackTest`.
+
+**Cost.** On such a device, one lost batch per link every 32 s, and a system call per packet. A working device sees no
+change unless three batches in a row are lost, and then none after 0.25 s.

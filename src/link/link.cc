@@ -234,6 +234,10 @@ void Link::SendControlPacket(ReportUrgency urgency, PayloadKind kind, size_t pad
   if (padded_size > 0) {
     std::ranges::fill(payload.writer.Reserve(payload.writer.GetRemainingSize()), 0);
   }
+  if (path_.HasGsoFailed()) {
+    context_.sink.EndGsoBatch();
+    has_avoided_gso_ = true;
+  }
   FinishPacket(Priority::kUrgent, payload, max_datagram_size);
 }
 

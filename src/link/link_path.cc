@@ -39,13 +39,15 @@ bool LinkPath::TryUseGso(Priority priority) {
     return false;
   }
   const Instant now = context_.runtime.GetNow();
-  const LinkController& controller = pacer_.GetController();
-  if (context_.load.GetLoad(now).is_shared || context_.runtime.GetBatchGrid().IsActive() ||
-      controller.GetRate() > kMinUnconditionalGsoRate) {
-    return true;
+  if (HasGsoFailed() && (priority != Priority::kBulk || !gso_fallback_.TryJoinTrial(now))) {
+    return false;
   }
-  is_next_gso_ = priority == Priority::kBulk && !HasBatchLoss() && pacer_.FillsNarrowestHop() &&
-                 gso_policy_.TryUseGso(now);
+  const bool is_unconditional = context_.load.GetLoad(now).is_shared ||
+                                context_.runtime.GetBatchGrid().IsActive() ||
+                                pacer_.GetController().GetRate() > kMinUnconditionalGsoRate;
+  is_next_policy_gso_ = !is_unconditional && priority == Priority::kBulk && !HasBatchLoss() &&
+                        pacer_.FillsNarrowestHop() && gso_policy_.TryUseGso(now);
+  is_next_gso_ = is_unconditional || is_next_policy_gso_;
   return is_next_gso_;
 }
 
@@ -56,10 +58,10 @@ void LinkPath::HandlePacketSent(Priority priority, size_t datagram_size, size_t 
   }
   // The reply took their place, so the controller must see no drop in rate.
   sent_bytes_ += pacer_.TakeSkippedBytes();
-  PushGrowing(
-      sent_packets_,
-      {now, sent_bytes_, static_cast<uint16_t>(datagram_size), static_cast<uint16_t>(ip_size),
-       pacer_.HandlePacketSent(now, priority, ip_size), std::exchange(is_next_gso_, false)});
+  PushGrowing(sent_packets_,
+              {now, sent_bytes_, static_cast<uint16_t>(datagram_size),
+               static_cast<uint16_t>(ip_size), pacer_.HandlePacketSent(now, priority, ip_size),
+               std::exchange(is_next_gso_, false), std::exchange(is_next_policy_gso_, false)});
   if (priority == Priority::kUrgent && datagram_size >= kLargePacketSize) {
     large_urgent_end_ = GetNextSequence();
   }
@@ -172,6 +174,13 @@ bool LinkPath::ShowsBlackHole(const DelayReport& report, uint64_t first_sequence
 void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link, bool is_black_hole,
                               std::optional<Duration> delay) {
   const Instant now = context_.runtime.GetNow();
+  if (gso_fallback_.AddFeedback(packet.send_time, packet.datagram_size, packet.is_gso, !delay)) {
+    model_.outbound_loss = {};
+  }
+  if (!delay && packet.is_gso && HasGsoFailed()) {
+    was_previous_delivered_ = false;
+    return;
+  }
   // Such a loss says nothing about congestion, and would leave the rate near its minimum.
   const bool is_too_large = !delay && (is_black_hole || mtu_.IsTooLarge(packet.datagram_size));
   // Overflow in an incast or behind a long queue ends with it. MTU probes, and redundancy sized for
@@ -209,7 +218,7 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
               packet.ip_size);
     }
     window_.HandleFeedback(now, feedback, unreported_bytes_, pacer_.GetController().HasOwnQueue());
-    gso_policy_.AddFeedback(feedback, packet.is_gso, pacer_);
+    gso_policy_.AddFeedback(feedback, packet.is_policy_gso, pacer_);
     model_.outbound_buffer.AddFeedback(feedback);
     pacer_.GetController().HandleFeedback(now, feedback);
     pacer_.GetLargeMessagePacer().HandleFeedback(feedback, pacer_.GetController());

@@ -7,6 +7,7 @@
 #include "congestion/link_pacer.h"
 #include "congestion/path_model.h"
 #include "link/batch_loss_detector.h"
+#include "link/gso_fallback.h"
 #include "link/gso_policy.h"
 #include "link/link_context.h"
 #include "link/mtu_discovery.h"
@@ -26,6 +27,8 @@ class LinkPath {
   uint64_t GetNextSequence() const { return first_unreported_ + sent_packets_.size(); }
   // Returns true if the next packet, of `priority`, may be part of a GSO batch.
   bool TryUseGso(Priority priority);
+  // If true, control packets must leave as single datagrams too.
+  bool HasGsoFailed() const { return gso_fallback_.IsActive(); }
   // Consumes the next sequence number.
   void HandlePacketSent(Priority priority, size_t datagram_size, size_t ip_size);
   // Returns the highest sequence number that `report` newly shows as received.
@@ -80,7 +83,9 @@ class LinkPath {
     uint16_t datagram_size = 0;
     uint16_t ip_size = 0;
     PacingMark mark;
+    // It was allowed to join a GSO batch, and `gso_policy_` decided that.
     bool is_gso = false;
+    bool is_policy_gso = false;
   };
 
   // `delay` is empty for a lost packet.
@@ -101,8 +106,10 @@ class LinkPath {
   MtuDiscovery mtu_;
   BatchLossDetector batch_loss_;
   GsoPolicy gso_policy_;
-  // `gso_policy_` has admitted the next packet.
+  GsoFallback gso_fallback_;
+  // See SentPacket.
   bool is_next_gso_ = false;
+  bool is_next_policy_gso_ = false;
   RateMeter send_rate_{1s};
   uint64_t sent_bytes_ = 0;
   uint64_t first_unreported_;
