@@ -187,6 +187,7 @@ void AddBulkMetrics(const Scenario& scenario, const WorkloadPlan& plan, const Ra
     metrics.no_route_count += lost_endpoint ? 1 : 0;
     metrics.corrupt_count += result.outcome == Outcome::kCorrupt ? 1 : 0;
     bulk.failed_count += result.outcome != Outcome::kSuccess && !lost_endpoint ? 1 : 0;
+    bulk.refused_count += result.outcome == Outcome::kRefused && !lost_endpoint ? 1 : 0;
     if (stream.end <= stream.begin) {
       continue;
     }

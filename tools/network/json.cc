@@ -18,8 +18,9 @@ BOOST_DESCRIBE_STRUCT(LabelMetrics, (),
                        excess_ms, lossless_rtt_ratio, lossy_rtt_ratio, refusal_excess_ms,
                        accepted_floor_ratio, bands, worst_client))
 BOOST_DESCRIBE_STRUCT(BulkMetrics, (),
-                      (stream_count, failed_count, goodput_mbit, fair_mbit, goodput_ratio,
-                       lowest_share, jain_index, longest_stall_ms, cross_traffic_mbit))
+                      (stream_count, failed_count, refused_count, goodput_mbit, fair_mbit,
+                       goodput_ratio, lowest_share, jain_index, longest_stall_ms,
+                       cross_traffic_mbit))
 BOOST_DESCRIBE_STRUCT(RelayMetrics, (), (name, mean_mbit, variation))
 BOOST_DESCRIBE_STRUCT(SecondMetrics, (), (goodput_mbit, floor_ratio, slowest_ms))
 BOOST_DESCRIBE_STRUCT(Metrics, (),

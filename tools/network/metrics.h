@@ -57,7 +57,8 @@ struct LabelMetrics {
 
 struct BulkMetrics {
   size_t stream_count = 0;  // Overlay streams that were active after the warm-up.
-  size_t failed_count = 0;
+  size_t failed_count = 0;  // Includes refused streams.
+  size_t refused_count = 0;
   double goodput_mbit = 0;
   double fair_mbit = 0;  // The max-min fair total, less interactive payload.
   double goodput_ratio = 0;
