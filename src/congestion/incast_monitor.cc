@@ -1,5 +1,6 @@
 #include "congestion/incast_monitor.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace vantage {
@@ -14,6 +15,10 @@ constexpr Duration kMinRateDuration = 60ms;
 // Further below the rate of packet trains, a queue is other programs'.
 constexpr double kMinBusyLoad = 0.75;
 constexpr Duration kRelayedWindowDuration = 20ms;
+// Such a wait before the last hop is an incast even if that hop is not full.
+constexpr Duration kFullRelayDelay = 30ms;
+// A shared FIFO delays every packet, and a peer's own uplink only the later ones of a message.
+constexpr double kMinFullRelayFraction = 0.85;
 // A relay serves its circuits in turn, which gives a longer tail than a FIFO with the same mean.
 constexpr double kRelayDelayWeight = 1.5;
 // Eight full packets.
@@ -51,6 +56,13 @@ void IncastMonitor::AddRelayedPacket(Instant now, NodeId peer, size_t size, Dura
     window_.delayed_bytes += static_cast<double>(size);
     window_.delay_sum += static_cast<double>(size) * ToSeconds(delay);
   }
+  if (delay > kFullRelayDelay) {
+    window_.long_delayed_bytes += static_cast<double>(size);
+    if (auto& peers = period_.delayed_peers;
+        peers.size() < kFullRelayPeerCount && std::ranges::find(peers, peer) == peers.end()) {
+      peers.push_back(peer);
+    }
+  }
   period_.has_several_relayed_peers |=
       std::exchange(period_.relayed_peer, peer).value_or(peer) != peer;
   // The downlink's own windows are long while one link fills it.
@@ -63,8 +75,8 @@ void IncastMonitor::FinishWindow(Instant now, Duration common_delay) {
   if (now - window_end_time_ < kRelayedWindowDuration / 2) {
     return;
   }
-  if (const Window window = std::exchange(window_, {});
-      window.delayed_bytes > window.byte_count / 2) {
+  const Window window = std::exchange(window_, {});
+  if (window.delayed_bytes > window.byte_count / 2) {
     // A window can end between AddPacket() and AddRelayedPacket() of the same packet.
     common_delay += Scale(1s, window.delay_sum / std::max(window.byte_count, window.delayed_bytes));
   }
@@ -77,13 +89,17 @@ void IncastMonitor::FinishWindow(Instant now, Duration common_delay) {
   const Duration duration = now - period_.start_time;
   const Duration busy_time = Scale(duration, kMinBusyLoad);
   // A link that fills a hop of its own is busy all the time. Links that share one take turns.
+  period_.has_full_relay |= period_.delayed_peers.size() == kFullRelayPeerCount &&
+                            window.long_delayed_bytes > window.byte_count * kMinFullRelayFraction;
+  const bool is_last_hop_full = period_.peak_time > busy_time;
   const bool is_incast =
-      period_.peak_time > busy_time &&
-      (period_.peak_time < period_.link_count * busy_time || period_.has_several_relayed_peers);
+      (is_last_hop_full && period_.peak_time < period_.link_count * busy_time) ||
+      (period_.has_several_relayed_peers && (is_last_hop_full || period_.has_full_relay));
   incast_delay_ = is_incast ? common_delay : Duration();
   // A relay slows down behind the queue, and then leaves the downlink idle for a moment.
-  const Duration service_time =
-      period_.has_several_relayed_peers ? std::min(duration, period_.peak_time) : duration;
+  const Duration service_time = period_.has_several_relayed_peers && is_last_hop_full
+                                    ? std::min(duration, period_.peak_time)
+                                    : duration;
   incast_rate_ = is_incast && duration >= kMinRateDuration
                      ? std::optional(Bandwidth::FromBytes(period_.byte_count, service_time))
                      : std::nullopt;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -10,8 +11,8 @@
 namespace vantage {
 
 // Detects an incast: the interactive packets of several peers together keep a queue in a node's
-// downlink, or in the relay that fills it. No rate limit holds them back, and each sender sees only
-// its own part. An incast may be a burst or an overload. See journal/overload.md.
+// downlink, or in a relay before it. No rate limit holds them back, and each sender sees only its
+// own part. An incast may be a burst or an overload. See journal/overload.md.
 class IncastMonitor {
  public:
   // The monitor's state for one link, owned by that link.
@@ -39,6 +40,9 @@ class IncastMonitor {
   uint64_t GetReceivedBytes() const { return received_bytes_; }
 
  private:
+  // The waits of fewer peers may be those of their own uplinks.
+  static constexpr size_t kFullRelayPeerCount = 4;
+
   // Consecutive windows with a standing queue.
   struct BusyPeriod {
     uint64_t number = 0;
@@ -46,6 +50,10 @@ class IncastMonitor {
     int link_count = 0;
     std::optional<NodeId> relayed_peer;
     bool has_several_relayed_peers = false;
+    // Peers whose packets have waited kFullRelayDelay before their last hop.
+    boost::container::static_vector<NodeId, kFullRelayPeerCount> delayed_peers;
+    // They have also had nearly all bytes of a window.
+    bool has_full_relay = false;
     double byte_count = 0;
     // How long the packets take at their links' bottleneck bandwidths.
     Duration peak_time{};
@@ -56,6 +64,8 @@ class IncastMonitor {
     // The part that has waited in a relay's standing queue, and its delay in byte-seconds.
     double delayed_bytes = 0;
     double delay_sum = 0;
+    // The part that has waited kFullRelayDelay.
+    double long_delayed_bytes = 0;
     Duration min_delay = Duration::max();
   };
 

@@ -44,6 +44,9 @@ constexpr double kSettlingExitLoad = 0.5;
 // The limit's initial and highest values, relative to the capacity.
 constexpr double kInitialLimit = 0.85;
 constexpr double kMaxLimit = 1.2;
+// Requests take precedence over bulk, so the limit is at least this fraction of the rate at which
+// all priorities have passed without a queue. The rest covers headers and repair packets.
+constexpr double kMinTotalFraction = 0.6;
 // With random arrivals, the initial limit aims at this fraction of the target delay.
 constexpr double kInitialDelayFraction = 0.65;
 // Their delay in one period is mostly chance, and a limit that followed it would lengthen the tail.
@@ -283,9 +286,15 @@ void AdmissionController::StartDraining(Instant now, const Sample& sample, Bandw
   step_factor_ = 1;
   drain_end_time_ =
       std::max(drain_end_time_, now + std::min(wait, GetParameters(bottleneck_).max_pause));
-  last_queue_time_ = last_overflow_time_ = period_start_time_ = now;
+  last_queue_time_ = last_overflow_time_ = now;
+  StartPeriod(now, sample);
   delay_sum_ = {};
   delay_count_ = 0;
+}
+
+void AdmissionController::StartPeriod(Instant now, const Sample& sample) {
+  period_start_time_ = now;
+  period_start_bytes_ = sample.total_bytes;
 }
 
 void AdmissionController::AdaptLimit(Instant now, const Sample& sample) {
@@ -293,7 +302,7 @@ void AdmissionController::AdaptLimit(Instant now, const Sample& sample) {
   // The time until a change of the limit shows in the delay.
   const Duration period = sample.rtt + kFeedbackDelay;
   if (now < drain_end_time_ + period) {
-    period_start_time_ = now;
+    StartPeriod(now, sample);
     return;
   }
   delay_sum_ += sample.delay;
@@ -333,11 +342,14 @@ void AdmissionController::AdaptLimit(Instant now, const Sample& sample) {
     const Duration step = std::max(target, stream_time);
     const double gain = is_chance_delay ? kChanceGain : parameters.increase_gain;
     limit_ *= 1 + std::min(1.0, step_factor_ * gain * ToSeconds(step) / ToSeconds(period));
+    const Bandwidth total_rate =
+        Bandwidth::FromBytes(sample.total_bytes - period_start_bytes_, now - period_start_time_);
+    limit_ = std::max(limit_, total_rate * kMinTotalFraction);
     // The margin keeps the limit at its bound despite rounding.
     capacity_ =
         std::max({capacity_, std::min(limit_, GetCarriedRate()), limit_ / (kMaxLimit * 1.01)});
   }
-  period_start_time_ = now;
+  StartPeriod(now, sample);
 }
 
 // A stream is charged when it is admitted, since its application may write much later.

@@ -39,6 +39,8 @@ class AdmissionController {
     Duration rtt{};
     // Independent openers send the load, so a short queue forms by chance below the capacity.
     bool has_random_arrivals = false;
+    // The total that has passed in all priorities, bulk included, or zero if that is unknown.
+    double total_bytes = 0;
   };
 
   // The streams that one arrival stands for.
@@ -89,6 +91,7 @@ class AdmissionController {
                       Bandwidth service_rate);
   void StartDraining(Instant now, const Sample& sample, Bandwidth service_rate,
                      double queued_bytes);
+  void StartPeriod(Instant now, const Sample& sample);
   void AdaptLimit(Instant now, const Sample& sample);
 
   bool ExceedsCapacity(Instant now) const;
@@ -123,6 +126,7 @@ class AdmissionController {
   Instant last_overflow_time_ = kDistantPast;
   // The delay samples since the limit last changed.
   Instant period_start_time_ = kDistantPast;
+  double period_start_bytes_ = 0;
   Duration delay_sum_{};
   int delay_count_ = 0;
   Duration previous_delay_{};

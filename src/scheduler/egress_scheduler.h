@@ -83,6 +83,10 @@ class EgressPort {
   double GetBulkDemand() const { return bulk_demand_; }
   // In IP bytes.
   double GetLargeMessageBacklog() const;
+  // True if a source of `priority` waits for its turn.
+  bool HasSources(Priority priority) const {
+    return !queues_[GetIndex(priority)].sources.IsEmpty();
+  }
 
  protected:
   // Call when a release time may have moved earlier.
@@ -121,9 +125,6 @@ class EgressPort {
   size_t ServeSource(PriorityQueue& queue);
   // Returns the queue that sends the next packet of a turn of `queue`.
   PriorityQueue& SelectQueue(PriorityQueue& queue);
-  bool HasSources(Priority priority) const {
-    return !queues_[GetIndex(priority)].sources.IsEmpty();
-  }
   // While large messages wait, the port's bulk is sent only within their turns.
   bool NeedsTurn(Priority priority) const {
     return HasSources(priority) &&

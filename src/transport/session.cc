@@ -296,6 +296,11 @@ void Session::HandleFrames(Circuit& circuit, Priority priority, const PacketFram
     interactive_->IgnoreLatenessOnce();
   }
   admission_.HandleFrames(frames);
+  if (&circuit == interactive_ &&
+      std::ranges::count(frames.acks, Priority::kInteractive, &AckFrame::priority) > 0) {
+    admission_.HandleAck({circuit.GetNumber(), circuit.GetDeliveredBytes(Priority::kInteractive),
+                          circuit.GetQueueDelay()});
+  }
   if (frames.open_limit) {
     GetPeerLoad().SetLateness(frames.open_limit->lateness);
   }
@@ -321,6 +326,9 @@ void Session::HandleFrames(Circuit& circuit, Priority priority, const PacketFram
 }
 
 void Session::UpdateBacklog() {
+  const bool is_relayed = interactive_ != nullptr && !interactive_->GetIdentity().route.empty();
+  admission_.SetRelay(is_relayed ? std::optional(interactive_->GetNextHop().GetId())
+                                 : std::nullopt);
   admission_.SetBacklog(IsStalled() ? 0 : streams_->GetInteractiveBacklogBytes());
 }
 
@@ -342,6 +350,7 @@ Result<> Session::AdmitStream() {
     // If the first hop's reports are overdue, the last round trip is stale and shows no queue.
     const Duration relay_wait =
         interactive_->GetNextHop().IsHoldingBulk() ? Duration() : interactive_->GetRelayWait();
+    const Link* link = interactive_->GetNextHop().GetActiveLink();
     route = {
         interactive_->GetQueueDelay(),
         interactive_->GetMinRtt(),
@@ -349,7 +358,9 @@ Result<> Session::AdmitStream() {
         std::max(relay_wait, peer_->GetPeerIncastDelay()),
         interactive_->GetInteractiveDeliveryRate(),
         streams_->GetInteractiveBacklogBytes(),
-        !interactive_->GetIdentity().route.empty() && interactive_->GetNextHop().IsHoldingBulk()};
+        !interactive_->GetIdentity().route.empty() && interactive_->GetNextHop().IsHoldingBulk(),
+        {interactive_->GetNextHop().HasSources(Priority::kInteractive),
+         link != nullptr ? link->GetPath().GetSentBytes() : 0}};
   }
   return admission_.AdmitStream(streams_->GetOpenCounts(), route);
 }

@@ -82,7 +82,8 @@ NodeAdmission::Sample NodeAdmission::SampleUplink() const {
                               : std::nullopt,
           .queued_bytes = GetUplinkQueuedBytes(),
           .delay = shaper.GetQueueDelay(now),
-          .rtt = mean_rtt_};
+          .rtt = mean_rtt_,
+          .total_bytes = static_cast<double>(context_.counters.bytes_sent)};
 }
 
 // Most of the queue is in the peers, or has overflowed the FIFO.
@@ -256,12 +257,50 @@ Duration NodeAdmission::AssignGap() {
              : Duration();
 }
 
+SessionAdmission::~SessionAdmission() {
+  SetBacklog(0);
+  SetRelay(std::nullopt);
+}
+
+void SessionAdmission::SetRelay(std::optional<NodeId> relay_id) {
+  if (relay_id == relay_id_) {
+    return;
+  }
+  if (relay_id_) {
+    relay_->ChangeBacklog(backlog_bytes_, 0);
+    if (std::exchange(relay_, nullptr).use_count() == 1) {
+      node_.relays_.erase(*relay_id_);
+    }
+  }
+  relay_id_ = relay_id;
+  relay_sender_.opener.unlink();
+  if (relay_id) {
+    std::weak_ptr<RelayAdmission>& entry = node_.relays_[*relay_id];
+    relay_ =
+        entry.expired() ? std::make_shared<RelayAdmission>(node_.context_.runtime) : entry.lock();
+    entry = relay_;
+    relay_->ChangeBacklog(0, backlog_bytes_);
+  }
+}
+
+void SessionAdmission::HandleAck(const Delivery& delivery) {
+  const std::optional<Delivery> previous = std::exchange(last_delivery_, delivery);
+  if (relay_ != nullptr && previous && previous->circuit_number == delivery.circuit_number) {
+    relay_->HandleAck(relay_sender_,
+                      static_cast<double>(delivery.total_bytes - previous->total_bytes),
+                      delivery.queue_delay);
+  }
+}
+
 void SessionAdmission::SetBacklog(uint64_t backlog_bytes) {
   if (backlog_bytes_ == 0) {
     backlog_start_time_ = GetNow();
     send_meter_.Reset();
   }
   const auto byte_count = static_cast<double>(backlog_bytes);
+  if (relay_ != nullptr) {
+    relay_->ChangeBacklog(backlog_bytes_, byte_count);
+  }
   node_.backlog_bytes_ += byte_count - std::exchange(backlog_bytes_, byte_count);
 }
 
@@ -270,6 +309,9 @@ void SessionAdmission::AddSentBytes(size_t size) {
   send_rate_.Add(GetNow(), byte_count);
   sent_bytes_ += byte_count;
   node_.sent_bytes_ += byte_count;
+  if (relay_ != nullptr) {
+    relay_->AddSentBytes(byte_count);
+  }
 }
 
 void SessionAdmission::AddReceivedData(const StreamGrowth& growth) {
@@ -323,6 +365,9 @@ void SessionAdmission::WriteFrame(const StreamMultiplexer::OpenCounts& counts, B
     return;
   }
   OpenLimitFrame limit = CombineLimits(route_.GetOpenLimit(now), node_.GetOpenLimit());
+  if (relay_ != nullptr && relay_->GetController().IsOverloaded(now)) {
+    limit = CombineLimits(limit, relay_->GetController().GetOpenLimit(now));
+  }
   if (limit.open_gap > Duration::zero() && limit.pause == Duration::zero()) {
     // A gap of seconds must not outlast the demand that caused it.
     limit.open_gap = std::min(open_gap_, 2 * limit.open_gap);
@@ -335,8 +380,14 @@ void SessionAdmission::WriteFrame(const StreamMultiplexer::OpenCounts& counts, B
   if (limit.IsLimiting() || std::max(limit.lateness, limit.incast_delay) > Duration::zero()) {
     WriteOpenLimitFrame(limit, writer);
     opener_.RecordLimit(now, limit);
+    relay_sender_.opener.RecordLimit(now, limit);
     RecordUploadWait(limit.incast_delay);
   }
+}
+
+bool SessionAdmission::IsBacklogWaitingForRoute() const {
+  return !node_.context_.uplink.WasOverloaded(GetNow()) && !node_.uplink_.IsDraining(GetNow()) &&
+         node_.context_.load.GetLatestDelay() < LoadMonitor::kMinLateness;
 }
 
 AdmissionController::Sample SessionAdmission::SampleRoute(const RouteState& route) {
@@ -345,9 +396,7 @@ AdmissionController::Sample SessionAdmission::SampleRoute(const RouteState& rout
       .totals = {admitted_count_, sent_bytes_ + backlog_bytes_, sent_bytes_},
       .delay = route.queue_delay,
       .rtt = route.base_rtt};
-  // While the uplink drains or the event loop is slow, the backlog does not wait for the route.
-  if (node_.context_.uplink.WasOverloaded(now) || node_.uplink_.IsDraining(now) ||
-      node_.context_.load.GetLatestDelay() >= LoadMonitor::kMinLateness) {
+  if (!IsBacklogWaitingForRoute()) {
     return sample;
   }
   if (backlog_bytes_ > 0) {
@@ -409,13 +458,26 @@ Result<> SessionAdmission::AdmitStream(const StreamMultiplexer::OpenCounts& coun
   if ((is_opener_ || !route_.IsInGracePeriod(now)) && !route_.TryAdmit(now, sample)) {
     return MakeRefusal(route_.GetOpenLimit(now));
   }
-  // Refusals for the route's own limit are no demand on the node.
+  // Refusals for the limit of one bottleneck are no demand on the next.
+  arrival.refused_count = route_.IsOverloaded(now) ? 0 : arrival.refused_count;
+  if (relay_ != nullptr &&
+      !relay_->TryAdmit(arrival, route.base_rtt,
+                        {.is_backlogged = route.link.is_backlogged && IsBacklogWaitingForRoute(),
+                         .sent_bytes = route.link.sent_bytes},
+                        is_opener_ ? nullptr : &relay_sender_.opener)) {
+    return MakeRefusal(relay_->GetController().GetOpenLimit(now));
+  }
   arrival.refused_count = IsOverloaded() ? 0 : arrival.refused_count;
   return node_.AdmitStream(arrival, is_opener_, route.base_rtt).map([this] { ++admitted_count_; });
 }
 
 Duration SessionAdmission::GetUploadWait() const {
   return GetNow() - upload_queue_time_ < kMinBacklogTime + upload_wait_ ? upload_wait_ : Duration();
+}
+
+bool SessionAdmission::IsOverloaded() const {
+  return route_.IsOverloaded(GetNow()) ||
+         (relay_ != nullptr && relay_->GetController().IsOverloaded(GetNow()));
 }
 
 bool SessionAdmission::IsGapped() const {
@@ -435,6 +497,7 @@ bool SessionAdmission::IsCongested(Duration incast_delay) const {
   return std::max(incast_delay, is_opener_ ? GetUploadWait() : Duration()) >
              AdmissionController::kLongQueueWait ||
          route_.IsCongested(GetNow(), backlog_bytes_) ||
+         (relay_ != nullptr && relay_->GetController().IsCongested(GetNow(), 0)) ||
          node_.uplink_.IsCongested(GetNow(), node_.GetUplinkQueuedBytes());
 }
 

@@ -1,6 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <memory>
+#include <optional>
 #include <utility>
 
 #include "base/error.h"
@@ -9,6 +12,7 @@
 #include "overload/gap_controller.h"
 #include "overload/open_throttle.h"
 #include "overload/recent_openers.h"
+#include "overload/relay_admission.h"
 #include "overload/service_rate_meter.h"
 #include "overload/upload_window.h"
 #include "stream/stream_multiplexer.h"
@@ -69,6 +73,8 @@ class NodeAdmission {
   // Counts the streams that openers have refused for their UploadWindow.
   ExponentialMovingSum window_refusals_;
   RecentOpeners openers_;
+  // The sessions own these. An entry ends with its last session.
+  std::map<NodeId, std::weak_ptr<RelayAdmission>> relays_;
   Timer update_timer_;
 };
 
@@ -87,6 +93,14 @@ class SessionAdmission {
     uint64_t backlog_bytes = 0;
     // The first relay's reports are overdue, so the outstanding bytes do not wait at the responder.
     bool is_relay_overdue = false;
+    RelayAdmission::LinkState link;
+  };
+
+  // What a circuit has delivered at the interactive priority.
+  struct Delivery {
+    CircuitNumber circuit_number = 0;
+    uint64_t total_bytes = 0;
+    Duration queue_delay{};
   };
 
   // `node` must outlive this object. `send_frame` must cause a packet that calls WriteFrame().
@@ -95,7 +109,12 @@ class SessionAdmission {
       : node_(node), is_opener_(is_opener), send_frame_(std::move(send_frame)) {}
   SessionAdmission(const SessionAdmission&) = delete;
   SessionAdmission& operator=(const SessionAdmission&) = delete;
-  ~SessionAdmission() { SetBacklog(0); }
+  ~SessionAdmission();
+
+  // The first relay of the interactive circuit, or std::nullopt on the direct path.
+  void SetRelay(std::optional<NodeId> relay_id);
+  // Call for each acknowledgment of interactive packets on that circuit.
+  void HandleAck(const Delivery& delivery);
 
   // These count interactive stream data.
   void SetBacklog(uint64_t backlog_bytes);
@@ -118,8 +137,8 @@ class SessionAdmission {
   Duration GetUploadWait() const;
   // At the opener: the responder's downlink is overloaded, and its queue has drained.
   bool IsGapped() const;
-  // The route causes refusals.
-  bool IsOverloaded() const { return route_.IsOverloaded(GetNow()); }
+  // The route or its first relay causes refusals.
+  bool IsOverloaded() const;
   // See AdmissionController::IsCongested(), for the route and the node. `incast_delay` is the queue
   // in the next hop's downlink.
   bool IsCongested(Duration incast_delay) const;
@@ -128,6 +147,8 @@ class SessionAdmission {
 
  private:
   Instant GetNow() const { return node_.GetNow(); }
+  // False while the uplink drains or the event loop is slow.
+  bool IsBacklogWaitingForRoute() const;
   AdmissionController::Sample SampleRoute(const RouteState& route);
   // At the responder: returns the streams since the previous call, of `open_count` in all.
   AdmissionController::Arrival CountDemand(uint64_t open_count);
@@ -156,6 +177,11 @@ class SessionAdmission {
   Duration open_gap_{};
   ServiceRateMeter send_meter_;
   AdmissionController route_{Bottleneck::kRoute};
+  std::optional<NodeId> relay_id_;
+  // Null on the direct path.
+  std::shared_ptr<RelayAdmission> relay_;
+  RelayAdmission::Sender relay_sender_{.opener = {.send_limit = send_frame_}};
+  std::optional<Delivery> last_delivery_;
 };
 
 }  // namespace vantage

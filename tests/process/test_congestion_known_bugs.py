@@ -13,9 +13,9 @@ def check_seed(seed):
     check_promise(not misses, f"seed={seed}: {misses}")
 
 
-@mark_known_bug("many homes that overload one relay are queued", is_deterministic=False)
-@pytest.mark.parametrize("seed", [79, 166])
-def test_overload_of_a_relay_by_many_homes_is_refused(seed):
+@mark_known_bug("uploads recover slowly from a deep drop at a relay", is_deterministic=False)
+@pytest.mark.parametrize("seed", [79, 107])
+def test_uploads_recover_from_a_deep_drop_of_a_relay_rate(seed):
     check_seed(seed)
 
 

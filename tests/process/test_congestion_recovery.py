@@ -74,6 +74,36 @@ def test_relay_restores_the_priority_of_lookups_after_a_dip() -> None:
     assert_fast_requests(scenario, max_p95_ratio=3)
 
 
+RELAY_OVERLOAD = replace(
+    OFFICE_DROP, home_count=80, rates_mbit={"home": 50, "office": 200, "relay": 20}, low_mbit=20,
+    has_bulk=False, location="relay", load=1.8)
+
+
+@pytest.mark.parametrize("narrow_direction", ["up", "down"])
+@pytest.mark.parametrize("is_upload", [False, True])
+def test_overload_of_a_relay_by_many_homes_is_refused(is_upload: bool,
+                                                      narrow_direction: str) -> None:
+    wide_field = "down_mbit" if narrow_direction == "up" else "up_mbit"
+    scenario = check_recovery.format_scenario(replace(RELAY_OVERLOAD, is_upload=is_upload),
+                                              is_disturbed=False)
+
+    requests = measure_requests(scenario.replace(f"{wide_field} = 20\n", f"{wide_field} = 200\n"))
+
+    assert requests["failed_count"] == requests["refused_count"]
+    assert requests["accepted_floor_ratio"]["p50"] < 1.5
+    served_fraction = 1 - requests["refused_count"] / requests["time_ms"]["count"]
+    assert RELAY_OVERLOAD.load * served_fraction > 0.35
+
+
+def test_refusals_end_when_bulk_shows_that_a_dip_has_ended() -> None:
+    case = replace(OFFICE_DROP, home_count=90, rates_mbit={"home": 50, "office": 66}, rtt_ms=170,
+                   disturbance="dip", duration_s=2, low_mbit=13, load=0.2)
+
+    requests = measure_requests(check_recovery.format_scenario(case, is_disturbed=True))
+
+    assert requests["failed_count"] == 0
+
+
 def test_copies_of_small_messages_leave_room_for_lookups() -> None:
     case = replace(OFFICE_DROP, home_count=1, rates_mbit={"home": 5, "office": 100}, low_mbit=100,
                    load=0.08)

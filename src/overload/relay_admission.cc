@@ -1,0 +1,97 @@
+#include "overload/relay_admission.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace vantage {
+namespace {
+
+// The queues of fewer sessions may be those of their own routes, whose controllers bound them.
+constexpr int kMinSessionCount = 4;
+constexpr Duration kMinWindowDuration = 30ms;
+constexpr Duration kMaxWindowDuration = 250ms;
+// Bulk keeps a shorter queue.
+constexpr Duration kStandingDelay = 10ms;
+// A shorter queue in the network or the relay only lowers the limit, as a delay.
+constexpr double kMinRemoteQueueBytes = 50'000;
+// Of the openers' limit, while the queue drains.
+constexpr Duration kUpdateInterval = 25ms;
+
+}  // namespace
+
+void RelayAdmission::ChangeBacklog(double previous_bytes, double backlog_bytes) {
+  backlog_bytes_ += backlog_bytes - previous_bytes;
+  backlogged_session_count_ += (backlog_bytes > 0 ? 1 : 0) - (previous_bytes > 0 ? 1 : 0);
+}
+
+void RelayAdmission::HandleAck(Sender& sender, double delivered_bytes, Duration queue_delay) {
+  FinishWindowIfDue();
+  delivered_bytes_ += delivered_bytes;
+  if (std::exchange(sender.window_number, window_number_) != window_number_) {
+    window_delays_.push_back(queue_delay);
+  }
+}
+
+void RelayAdmission::FinishWindowIfDue() {
+  const Duration duration = runtime_.GetNow() - window_start_time_;
+  const bool is_conclusive = std::ssize(window_delays_) >= kMinSessionCount;
+  if (duration < (is_conclusive ? kMinWindowDuration : kMaxWindowDuration)) {
+    return;
+  }
+  shared_delay_ = {};
+  if (is_conclusive && duration < 2 * kMaxWindowDuration) {
+    const auto median = window_delays_.begin() + ((std::ssize(window_delays_) - 1) / 2);
+    std::ranges::nth_element(window_delays_, median);
+    shared_delay_ = *median;
+  }
+  window_delays_.clear();
+  ++window_number_;
+  window_start_time_ = runtime_.GetNow();
+}
+
+AdmissionController::Sample RelayAdmission::SampleQueue(const LinkState& link) {
+  const Instant now = runtime_.GetNow();
+  FinishWindowIfDue();
+  AdmissionController::Sample sample{
+      .totals = {admitted_count_, sent_bytes_ + backlog_bytes_, delivered_bytes_},
+      .delay = shared_delay_,
+      .rtt = mean_rtt_,
+      .total_bytes = static_cast<double>(link.sent_bytes)};
+  if (link.is_backlogged &&
+      (backlogged_session_count_ >= kMinSessionCount || controller_.IsOverloaded(now))) {
+    sample.queued_bytes = backlog_bytes_;
+  } else if (shared_delay_ < kStandingDelay) {
+    delivery_meter_.Reset();
+    return sample;
+  }
+  sample.service_rate = delivery_meter_.MeasureRate(now, delivered_bytes_);
+  const double remote_bytes = sample.service_rate.value_or(Bandwidth()).GetBytesIn(shared_delay_);
+  sample.queued_bytes += remote_bytes > kMinRemoteQueueBytes ? remote_bytes : 0;
+  return sample;
+}
+
+bool RelayAdmission::TryAdmit(const AdmissionController::Arrival& arrival, Duration rtt,
+                              const LinkState& link, RecentOpeners::Opener* opener) {
+  const Instant now = runtime_.GetNow();
+  mean_rtt_ += (rtt - mean_rtt_) / (admitted_count_ > 0 ? 16 : 1);
+  if (opener != nullptr) {
+    openers_.AddStream(now, *opener);
+  }
+  const AdmissionController::Sample sample = SampleQueue(link);
+  controller_.AddArrival(now, arrival, sample);
+  if (controller_.IsDraining(now) && !update_timer_.IsArmed()) {
+    update_timer_.ArmAt(now);
+  }
+  const bool is_admitted = controller_.TryAdmit(now, sample);
+  admitted_count_ += is_admitted ? 1 : 0;
+  return is_admitted;
+}
+
+void RelayAdmission::HandleUpdateTimer() {
+  if (const Instant now = runtime_.GetNow(); controller_.IsDraining(now)) {
+    openers_.RenewLimits(now, controller_.GetOpenLimit(now));
+    update_timer_.ArmAfter(kUpdateInterval);
+  }
+}
+
+}  // namespace vantage

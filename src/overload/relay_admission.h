@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/timer.h"
+#include "overload/admission_controller.h"
+#include "overload/recent_openers.h"
+#include "overload/service_rate_meter.h"
+
+namespace vantage {
+
+// Admission control for the sessions of a node whose requests and replies leave through the same
+// relay. Together they can overload it while no session's own backlog is long. See
+// docs/overload.md.
+class RelayAdmission {
+ public:
+  // The state for one session, owned by that session.
+  struct Sender {
+    RecentOpeners::Opener opener;
+    // The last window in which the session reported a delay.
+    uint64_t window_number = 0;
+  };
+
+  // Of the link to the relay.
+  struct LinkState {
+    // Interactive packets wait for it.
+    bool is_backlogged = false;
+    // The total of all priorities.
+    uint64_t sent_bytes = 0;
+  };
+
+  explicit RelayAdmission(Runtime& runtime)
+      : runtime_(runtime), update_timer_(runtime, [this] { HandleUpdateTimer(); }) {}
+
+  // These count interactive stream data.
+  void ChangeBacklog(double previous_bytes, double backlog_bytes);
+  void AddSentBytes(double byte_count) { sent_bytes_ += byte_count; }
+  // `queue_delay` is the excess of the session's latest round trip over its base.
+  void HandleAck(Sender& sender, double delivered_bytes, Duration queue_delay);
+
+  // Call once for each new stream. Returns false to refuse it. `opener` is null for the node's own
+  // stream.
+  bool TryAdmit(const AdmissionController::Arrival& arrival, Duration rtt, const LinkState& link,
+                RecentOpeners::Opener* opener);
+  const AdmissionController& GetController() const { return controller_; }
+
+ private:
+  void FinishWindowIfDue();
+  AdmissionController::Sample SampleQueue(const LinkState& link);
+  void HandleUpdateTimer();
+
+  Runtime& runtime_;
+  Duration mean_rtt_{};
+  double admitted_count_ = 0;
+  double sent_bytes_ = 0;
+  double delivered_bytes_ = 0;
+  double backlog_bytes_ = 0;
+  int backlogged_session_count_ = 0;
+
+  // One delay per session.
+  std::vector<Duration> window_delays_;
+  uint64_t window_number_ = 1;
+  Instant window_start_time_ = kDistantPast;
+  // The median of the last window, or zero if that had too few sessions.
+  Duration shared_delay_{};
+
+  ServiceRateMeter delivery_meter_;
+  AdmissionController controller_{Bottleneck::kRoute};
+  RecentOpeners openers_;
+  Timer update_timer_;
+};
+
+}  // namespace vantage
