@@ -311,17 +311,17 @@ std::optional<IncomingPayload> Link::HandleDatagram(Instant receive_time,
   if (header.has_report) {
     HandleReport(report);
   }
+  const Duration own_queue_delay = header.is_competing ? Duration() : queue_delay;
+  const LinkController& controller = path_.GetPacer().GetController();
+  owner_.GetPeerLoad().SetQueueDelay(
+      own_queue_delay + (controller.IsCompeting() ? Duration() : controller.GetQueueDelay()));
   if (has_moved) {
     SendControlPacket(ReportUrgency::kImmediate, PayloadKind::kAddressChange);
   } else if (!is_up_ && last_receive_time_ - last_probe_time_ > kMinProbeInterval) {
     SendProbe();
   }
-  return IncomingPayload{header.payload_kind,
-                         header.urgency,
-                         body.first(*payload_size),
-                         receive_time,
-                         header.is_competing ? Duration() : queue_delay,
-                         header.is_batched};
+  return IncomingPayload{header.payload_kind, header.urgency,  body.first(*payload_size),
+                         receive_time,        own_queue_delay, header.is_batched};
 }
 
 void Link::ScheduleReport(ReportUrgency urgency) {

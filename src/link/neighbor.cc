@@ -68,7 +68,8 @@ size_t Neighbor::GetMaxDatagramSize() const {
 }
 
 bool Neighbor::TryAdmitCircuit() {
-  const bool is_impaired = IsPeerSilent() || peer_load_.IsLate();
+  const bool is_impaired =
+      IsPeerSilent() || peer_load_.IsLate() || peer_load_.GetQueueDelay() > Duration::zero();
   return !is_impaired || circuit_budget_.TryConsume(runtime_.GetNow());
 }
 

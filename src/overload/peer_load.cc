@@ -9,6 +9,11 @@ namespace {
 constexpr Duration kLoadLifetime = 5s;
 // No frame announces the end of this lateness.
 constexpr Duration kSessionLatenessLifetime = 2s;
+// A longer queue makes circuits time out. If it is at an access link, retries on any route add to
+// it.
+constexpr Duration kMinLateQueueDelay = 150ms;
+// After the last packet that showed such a queue, and after the last timeout behind it.
+constexpr Duration kQueueLifetime = 2s;
 // Of a shared node that has restarted, to which all its peers reconnect at once.
 constexpr Duration kRestartLateness = 200ms;
 // The mean. Refusals must end within 3 s of an overload.
@@ -59,6 +64,11 @@ void PeerLoad::SetLateness(Duration lateness) {
   session_expiry_ = runtime_.GetNow() + kSessionLatenessLifetime;
 }
 
+void PeerLoad::SetQueueDelay(Duration delay) {
+  queue_delay_ = delay >= kMinLateQueueDelay ? delay : Duration();
+  queue_expiry_ = runtime_.GetNow() + kQueueLifetime + queue_delay_;
+}
+
 void PeerLoad::AssumeLate() {
   load_.lateness =
       std::max(GetLateness(), load_.is_shared ? kRestartLateness : LoadMonitor::kMinLateness);
@@ -70,12 +80,13 @@ void PeerLoad::HandleSessionRefusal() {
 }
 
 Duration PeerLoad::GetTotalLateness() const {
-  return (IsLate() ? GetLateness() : Duration()) + own_load_.GetLateness(runtime_.GetNow());
+  return std::max(IsLate() ? GetLateness() : Duration(), GetQueueDelay()) +
+         own_load_.GetLateness(runtime_.GetNow());
 }
 
 Duration PeerLoad::GetTimeoutMargin(Duration route_delay) const {
-  const Duration lateness =
-      GetLateness() + own_load_.GetLoad(runtime_.GetNow()).lateness + route_delay;
+  const Duration lateness = std::max(GetLateness(), GetQueueDelay()) +
+                            own_load_.GetLoad(runtime_.GetNow()).lateness + route_delay;
   return std::min(kTimeoutFactor * lateness, kMaxTimeoutMargin);
 }
 
@@ -119,6 +130,7 @@ Instant PeerLoad::GetRetryTime() const {
 }
 
 void PeerLoad::ChargeRetry() {
+  retry_expiry_ = runtime_.GetNow() + kQueueLifetime;
   ChargeBudget();
   const Instant start_time = silence_ ? silence_->start_time : runtime_.GetNow();
   silence_ = {start_time, runtime_.GetNow() - start_time};

@@ -24,6 +24,9 @@ class PeerLoad {
   void HandleSessionPacket() { silence_.reset(); }
   // For an OpenLimitFrame, which also passes relays, and covers the queues of the peer's links.
   void SetLateness(Duration lateness);
+  // Call for each packet of the link to the peer, with the queueing delay of its round trip, less
+  // that of other programs' queues. A long one extends timeouts and makes retries cost budget.
+  void SetQueueDelay(Duration delay);
   // Counts the peer as late until its next packet.
   void AssumeLate();
   // Counts the peer as shared until its first packet.
@@ -32,11 +35,17 @@ class PeerLoad {
   void HandleSessionRefusal();
   bool IsRefusingSessions() const { return runtime_.GetNow() < session_backoff_end_; }
 
-  // As the peer last announced. Zero after a silence that shows a failure rather than an overload.
+  // As the peer last announced, or the queue that explains recent timeouts. Zero after a silence
+  // that shows a failure rather than an overload.
   Duration GetLateness() const {
     const Instant now = runtime_.GetNow();
-    return std::max(now < expiry_ ? load_.lateness : Duration(),
-                    now < session_expiry_ ? session_lateness_ : Duration());
+    return std::max({now < expiry_ ? load_.lateness : Duration(),
+                     now < session_expiry_ ? session_lateness_ : Duration(),
+                     now < retry_expiry_ ? GetQueueDelay() : Duration()});
+  }
+  // See SetQueueDelay(). Zero unless the queue is long.
+  Duration GetQueueDelay() const {
+    return runtime_.GetNow() < queue_expiry_ ? queue_delay_ : Duration();
   }
   // A smaller `lateness` shows only that the peer throttles its bulk.
   static bool IsLate(Duration lateness) { return lateness > LoadMonitor::kMinLateness * 3 / 4; }
@@ -79,6 +88,10 @@ class PeerLoad {
   Instant expiry_ = kDistantPast;
   Duration session_lateness_{};
   Instant session_expiry_ = kDistantPast;
+  Duration queue_delay_{};
+  Instant queue_expiry_ = kDistantPast;
+  // Until then, a timeout is recent.
+  Instant retry_expiry_ = kDistantPast;
   Instant session_backoff_end_ = kDistantPast;
   std::optional<Silence> silence_;
   // When the budget will be full again.

@@ -20,6 +20,6 @@ def test_uploads_recover_from_a_deep_drop_of_a_relay_rate(seed):
 
 
 @mark_known_bug("many pulls recover slowly from a deep drop in rate", is_deterministic=False)
-@pytest.mark.parametrize("seed", [69, 72])
+@pytest.mark.parametrize("seed", [69, 104])
 def test_many_transfers_recover_from_a_deep_drop_within_three_seconds(seed):
     check_seed(seed)

@@ -3,7 +3,6 @@
 from dataclasses import replace
 
 import pytest
-from known_bugs import check_promise, mark_known_bug
 
 from bench.programs import BINARY_DIRECTORY
 from simulator import check_recovery
@@ -34,15 +33,20 @@ def test_lookups_recover_from_a_tenfold_drop_of_the_office_rate() -> None:
                          max_p95_ratio=2)
 
 
-@mark_known_bug("some lookups stay slow after a shaper's rate drops", is_deterministic=False)
 def test_lookups_recover_from_a_tenfold_drop_of_a_shaper_rate() -> None:
     case = replace(OFFICE_DROP, has_shapers=True)
 
+    assert_fast_requests(check_recovery.format_scenario(case, is_disturbed=True), max_p95_ratio=2)
+
+
+@pytest.mark.parametrize("seed", [72, 104, 200])
+def test_route_races_do_not_prolong_a_deep_drop(seed: int) -> None:
+    case = check_recovery.generate_case(seed)
+
     requests = measure_requests(check_recovery.format_scenario(case, is_disturbed=True))
 
-    assert requests["failed_count"] == 0
-    assert requests["floor_ratio"]["p50"] < 1.25
-    check_promise(requests["floor_ratio"]["p95"] < 2, f"floor_ratio={requests['floor_ratio']}")
+    assert requests["failed_count"] == requests["refused_count"]
+    assert requests["accepted_floor_ratio"]["p50"] < 2.5
 
 
 def test_upload_overload_behind_shapers_ends_with_its_demand() -> None:
