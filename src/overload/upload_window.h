@@ -18,6 +18,11 @@ class UploadWindow {
 
   // The responder has announced an incast.
   void HandleIncast(Instant now) { expiry_ = now + kLifetime; }
+  // The route has stopped answering or has changed. That explains the outstanding bytes, unless the
+  // responder is still repeating its announcement.
+  void HandleRouteFault(Instant now) {
+    expiry_ = now > expiry_ - kLifetime + kMaxAnnouncementGap ? kDistantPast : expiry_;
+  }
 
   // Call once for each new stream. `outstanding_bytes` are unsent or unacknowledged.
   bool TryAdmit(Instant now, double outstanding_bytes, Bandwidth delivery_rate) {
@@ -44,6 +49,8 @@ class UploadWindow {
 
  private:
   static constexpr Duration kLifetime = 1s;
+  // Above the interval at which RecentOpeners repeats an announcement.
+  static constexpr Duration kMaxAnnouncementGap = 350ms;
   static constexpr Duration kDuration = 500ms;
   static constexpr double kMinWindowBytes = 40'000;
   static constexpr double kMinAllowance = 1.5;

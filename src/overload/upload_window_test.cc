@@ -29,6 +29,15 @@ TEST_F(UploadWindowTest, AppliesOnlyDuringAnIncast) {
   EXPECT_EQ(CountAdmissions(5ms, 200'000, 0.5), 100);
 }
 
+TEST_F(UploadWindowTest, RouteFaultEndsOnlyAnIncastThatIsNoLongerAnnounced) {
+  window_.HandleIncast(now_);
+  now_ += 250ms;
+  window_.HandleRouteFault(now_);
+  EXPECT_LE(CountAdmissions(2ms, 200'000, 0), 2);
+  window_.HandleRouteFault(now_);
+  EXPECT_EQ(CountAdmissions(2ms, 200'000, 0), 100);
+}
+
 TEST_F(UploadWindowTest, GrowsWithTheDeliveryRate) {
   window_.HandleIncast(now_);
   EXPECT_EQ(CountAdmissions(5ms, 200'000, 5), 100);

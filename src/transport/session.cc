@@ -360,7 +360,8 @@ Result<> Session::AdmitStream() {
         streams_->GetInteractiveBacklogBytes(),
         !interactive_->GetIdentity().route.empty() && interactive_->GetNextHop().IsHoldingBulk(),
         {interactive_->GetNextHop().HasSources(Priority::kInteractive),
-         link != nullptr ? link->GetPath().GetSentBytes() : 0}};
+         link != nullptr ? link->GetPath().GetSentBytes() : 0},
+        interactive_->GetUnansweredSince()};
   }
   return admission_.AdmitStream(streams_->GetOpenCounts(), route);
 }

@@ -24,6 +24,8 @@ constexpr Duration kRefusalAveragingTime = 300ms;
 // be this much lower for the same tail.
 constexpr double kUploadDelayWeight = 1.5;
 constexpr double kReplyDelayWeight = 1.1;
+// Data that is unacknowledged for this long beyond a round trip is lost, or in an announced incast.
+constexpr Duration kMaxAckLateness = 200ms;
 // Keeps waits finite.
 constexpr Bandwidth kMinRate = Bandwidth::FromMbps(0.1);
 // Streams that wait behind less are about to leave.
@@ -273,6 +275,7 @@ void SessionAdmission::SetRelay(std::optional<NodeId> relay_id) {
     }
   }
   relay_id_ = relay_id;
+  upload_window_.HandleRouteFault(GetNow());
   relay_sender_.opener.unlink();
   if (relay_id) {
     std::weak_ptr<RelayAdmission>& entry = node_.relays_[*relay_id];
@@ -423,6 +426,9 @@ Result<> SessionAdmission::ApplyResponderLimits(const RouteState& route) {
   }
   if (static_cast<double>(route.bytes_in_flight) > UploadWindow::kMinUploadBytes) {
     RecordUploadWait(route.shared_wait);
+  }
+  if (route.unanswered_since < now - route.base_rtt - kMaxAckLateness) {
+    upload_window_.HandleRouteFault(now);
   }
   if (route.is_relay_overdue ||
       upload_window_.TryAdmit(now, static_cast<double>(route.bytes_in_flight + route.backlog_bytes),

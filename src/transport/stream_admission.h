@@ -94,6 +94,8 @@ class SessionAdmission {
     // The first relay's reports are overdue, so the outstanding bytes do not wait at the responder.
     bool is_relay_overdue = false;
     RelayAdmission::LinkState link;
+    // See CircuitHealth.
+    Instant unanswered_since = kDistantFuture;
   };
 
   // What a circuit has delivered at the interactive priority.
