@@ -14,6 +14,9 @@ constexpr Duration kWindowTimeout = 250ms;
 constexpr Duration kMinRateDuration = 60ms;
 // Further below the rate of packet trains, a queue is other programs'.
 constexpr double kMinBusyLoad = 0.75;
+// In an own queue, the lowest rates of many links' bulk can take the rest.
+constexpr double kMinLoadBesideBulk = 0.4;
+constexpr int kMinLinkCountBesideBulk = 8;
 constexpr Duration kRelayedWindowDuration = 20ms;
 // Such a wait before the last hop is an incast even if that hop is not full.
 constexpr Duration kFullRelayDelay = 30ms;
@@ -67,11 +70,11 @@ void IncastMonitor::AddRelayedPacket(Instant now, NodeId peer, size_t size, Dura
       std::exchange(period_.relayed_peer, peer).value_or(peer) != peer;
   // The downlink's own windows are long while one link fills it.
   if (now - window_end_time_ > kRelayedWindowDuration && window_.byte_count > 0) {
-    FinishWindow(now, window_.min_delay);
+    FinishWindow(now, window_.min_delay, /*is_own_queue=*/false);
   }
 }
 
-void IncastMonitor::FinishWindow(Instant now, Duration common_delay) {
+void IncastMonitor::FinishWindow(Instant now, Duration common_delay, bool is_own_queue) {
   if (now - window_end_time_ < kRelayedWindowDuration / 2) {
     return;
   }
@@ -92,14 +95,18 @@ void IncastMonitor::FinishWindow(Instant now, Duration common_delay) {
   period_.has_full_relay |= period_.delayed_peers.size() == kFullRelayPeerCount &&
                             window.long_delayed_bytes > window.byte_count * kMinFullRelayFraction;
   const bool is_last_hop_full = period_.peak_time > busy_time;
+  const bool is_beside_bulk = is_own_queue && !is_last_hop_full &&
+                              period_.link_count >= kMinLinkCountBesideBulk &&
+                              period_.peak_time > Scale(duration, kMinLoadBesideBulk);
   const bool is_incast =
-      (is_last_hop_full && period_.peak_time < period_.link_count * busy_time) ||
+      is_beside_bulk || (is_last_hop_full && period_.peak_time < period_.link_count * busy_time) ||
       (period_.has_several_relayed_peers && (is_last_hop_full || period_.has_full_relay));
   incast_delay_ = is_incast ? common_delay : Duration();
   // A relay slows down behind the queue, and then leaves the downlink idle for a moment.
-  const Duration service_time = period_.has_several_relayed_peers && is_last_hop_full
-                                    ? std::min(duration, period_.peak_time)
-                                    : duration;
+  const Duration service_time =
+      is_beside_bulk || (period_.has_several_relayed_peers && is_last_hop_full)
+          ? std::min(duration, period_.peak_time)
+          : duration;
   incast_rate_ = is_incast && duration >= kMinRateDuration
                      ? std::optional(Bandwidth::FromBytes(period_.byte_count, service_time))
                      : std::nullopt;

@@ -28,7 +28,8 @@ class IncastMonitor {
   // before its last hop.
   void AddRelayedPacket(Instant now, NodeId peer, size_t size, Duration delay);
   // `common_delay` is the lowest queueing delay since the previous call; see CommonDelay.
-  void FinishWindow(Instant now, Duration common_delay);
+  // `is_own_queue` is true if the node's packets of all priorities fill the downlink.
+  void FinishWindow(Instant now, Duration common_delay, bool is_own_queue);
 
   // Returns the queue of an incast, or zero if there is none.
   Duration GetIncastDelay(Instant now) const;

@@ -14,7 +14,7 @@ class IncastMonitorTest : public ::testing::Test {
  protected:
   // For 200 ms, `link_count` links deliver `load` times kBottleneckBandwidth together, behind
   // `queue_delay`.
-  void Receive(size_t link_count, double load, Duration queue_delay) {
+  void Receive(size_t link_count, double load, Duration queue_delay, bool is_own_queue = false) {
     const Duration gap = (kBottleneckBandwidth * load).GetTransferTime(kPacketSize);
     size_t packet_count = 0;
     for (int window_index = 0; window_index < 10; ++window_index) {
@@ -22,7 +22,7 @@ class IncastMonitorTest : public ::testing::Test {
         monitor_.AddPacket(now_, senders_[packet_count++ % link_count], kPacketSize, queue_delay,
                            kBottleneckBandwidth);
       }
-      monitor_.FinishWindow(now_, queue_delay);
+      monitor_.FinishWindow(now_, queue_delay, is_own_queue);
     }
   }
 
@@ -56,6 +56,12 @@ TEST_F(IncastMonitorTest, IncastEndsWithItsQueueOrWithSilence) {
 TEST_F(IncastMonitorTest, QueueOfOtherProgramsIsNoIncast) {
   Receive(8, 0.5, 80ms);
   EXPECT_EQ(monitor_.GetIncastDelay(now_), 0ms);
+}
+
+TEST_F(IncastMonitorTest, QueueSharedWithOwnBulkIsAnIncastAtTheWholeRate) {
+  Receive(8, 0.5, 80ms, /*is_own_queue=*/true);
+  EXPECT_EQ(monitor_.GetIncastDelay(now_), 80ms);
+  EXPECT_NEAR(monitor_.GetIncastRate(now_).value().ToMbps(), 10, 0.1);
 }
 
 TEST_F(IncastMonitorTest, LinksThatEachFillTheirOwnHopAreNoIncast) {
