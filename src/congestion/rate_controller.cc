@@ -121,6 +121,10 @@ void RateController::SetState(Instant now, State state) {
 }
 
 void RateController::Restart(Instant now, Bandwidth rate) {
+  // A pause has refilled the bucket, which would pass any search for a higher capacity.
+  if (rate < rate_ && HasTokenBucket() && max_capacity_ == Bandwidth::Unlimited()) {
+    max_capacity_ = std::max(capacity_, rate_);
+  }
   SetState(now, State::kStartup);
   SetRate(rate);
 }
@@ -272,6 +276,15 @@ void RateController::UpdateWithoutQueue(Instant now, const PathSample& sample) {
 }
 
 void RateController::ResumeStartup(Instant now) {
+  // The sender has outgrown its share of a bucket, but not the bucket's fill rate.
+  if (HasTokenBucket() && !is_dominant_ && max_capacity_ < Bandwidth::Unlimited() &&
+      rate_ < max_capacity_ * (1 + kSharedExcessMargin)) {
+    capacity_ = max_capacity_;
+    is_dominant_ = true;
+    SetRate(std::min(rate_, capacity_));
+    SetState(now, State::kProbe);
+    return;
+  }
   max_capacity_ = HasTokenBucket() ? Bandwidth::Unlimited() : max_capacity_;
   confidence_ = Confidence::kObsolete;
   SetState(now, State::kStartup);
