@@ -6,6 +6,7 @@ is mounted, is therefore the disk after a power loss.
 
 import contextlib
 import os
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -73,17 +74,34 @@ class ThinVolume:
         self.mount_command = ["mount", "-o", "loop", self._image]
 
     @contextlib.contextmanager
-    def fail_writes(self):
-        """Writes to free blocks fail in the block. Another program is then told of the error."""
+    def fail_writes(self, growing_file=None):
+        """Writes to free blocks fail in the block. Another program is then told of the error.
+
+        With `growing_file`, only the next 8 MB that are appended to it fail. Its extent tree can
+        need a free block, and a failed write of that would make the file system read-only.
+        """
         sync_command = ["sync", "--file-system", self.directory]
         subprocess.run(sync_command, check=True)
-        subprocess.run(["/sbin/fstrim", self.directory], check=True)
+        subprocess.run(["fallocate", "--length", "128M", self._image], check=True)
+        if growing_file:
+            self._discard_next_blocks(growing_file)
+        else:
+            subprocess.run(["/sbin/fstrim", self.directory], check=True)
         fill_disk(self._pool / "filler")
         try:
             yield
             assert subprocess.run(sync_command).returncode != 0, "no write failed"
         finally:
             (self._pool / "filler").unlink()
+
+    def _discard_next_blocks(self, path):
+        subprocess.run(["fallocate", "--keep-size", f"--offset={path.stat().st_size}",
+                        "--length=8M", path], check=True)
+        extents = subprocess.check_output(["/sbin/filefrag", "-e", "-b4096", path], text=True)
+        for start, count in re.findall(r"(?m)^ *\d+:[ \d.]+: *(\d+)\.\.[ \d]+: *(\d+):.*unwritten",
+                                       extents):
+            subprocess.run(["fallocate", "--punch-hole", f"--offset={int(start) * 4096}",
+                            f"--length={int(count) * 4096}", self._image], check=True)
 
     def remount(self):
         subprocess.run(["umount", self.directory], check=True)

@@ -57,11 +57,12 @@ def find_lost_files(writes):
 
 
 def wait_for_staged_size(tree, min_size):
-    def has_staged_file():
+    """Returns a staged file of at least `min_size` bytes."""
+    def find_staged_file():
         with contextlib.suppress(FileNotFoundError):
-            return any(path.stat().st_size >= min_size
-                       for path in tree.rglob(f"{STAGING_PATTERN}/*"))
-    wait_until(has_staged_file, f"{min_size} bytes are staged")
+            return next((path for path in tree.rglob(f"{STAGING_PATTERN}/*")
+                         if path.stat().st_size >= min_size), None)
+    return wait_until(find_staged_file, f"{min_size} bytes are staged")
 
 
 def create_writes(generator, tree, source_directory):
@@ -89,9 +90,9 @@ def run_round(generator, home, volume, writes):
         command = stack.enter_context(contextlib.closing(
             ThrottledCommand(home, [*arguments[0], "--quiet"], arguments[1])))
         command.advance(1_000_000)
-        wait_for_staged_size(first.tree, 100_000)
+        staged_file = wait_for_staged_size(first.tree, 100_000)
         if event == "write_error":
-            with volume.fail_writes():
+            with volume.fail_writes(staged_file):
                 command.advance(2_500_000)
                 wait_for_staged_size(first.tree, 2_500_000)
         for write in later_writes:

@@ -28,8 +28,7 @@ def test_partial_data_that_missed_the_disk_is_sent_again(volume, start_transfer_
     transfer = start_transfer_to(volume.directory)
     write_random_file(transfer.source / "asset", 8_000_000)
     with transfer.start_paused(1_000_000, "--quiet") as command:
-        transfer.wait_for_partial_file()
-        with volume.fail_writes():
+        with volume.fail_writes(transfer.wait_for_partial_file()):
             command.advance(2_500_000)
             transfer.wait_for_partial_file(2_500_000)
     wait_for_unlock(transfer.destination)
