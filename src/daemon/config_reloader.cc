@@ -1,7 +1,8 @@
 #include "daemon/config_reloader.h"
 
-#include <memory>
 #include <utility>
+
+#include "io/system.h"
 
 namespace vantage {
 namespace {
@@ -20,6 +21,11 @@ Result<Config> LoadNextConfig(const Config& running_config) {
 
 }  // namespace
 
+ConfigReloader::~ConfigReloader() {
+  const std::lock_guard lock(shared_state_->mutex);
+  shared_state_->loop = nullptr;
+}
+
 void ConfigReloader::RequestReload(Callback callback) {
   if (callback) {
     callbacks_.push_back(std::move(callback));
@@ -33,17 +39,29 @@ void ConfigReloader::StartReload() {
     return;
   }
   is_running_ = true;
-  const auto config = std::make_shared<Result<Config>>();
-  worker_.Submit(
-      [config, running_config = running_config_] { *config = LoadNextConfig(running_config); },
-      [this, config, callbacks = std::exchange(callbacks_, {})] {
-        const Result<> status = apply_(std::move(*config));
-        for (const Callback& callback : callbacks) {
-          callback(status);
-        }
-        is_running_ = false;
-        StartReload();
-      });
+  const auto finish = [this,
+                       callbacks = std::exchange(callbacks_, {})](const Result<Config>& config) {
+    const Result<> status = apply_(config);
+    for (const Callback& callback : callbacks) {
+      callback(status);
+    }
+    is_running_ = false;
+    StartReload();
+  };
+  const auto load = [state = shared_state_, running_config = running_config_,
+                     finish](const std::stop_token&) {
+    Result<Config> config = LoadNextConfig(running_config);
+    const std::lock_guard lock(state->mutex);
+    if (state->loop != nullptr) {
+      state->loop->Post([finish, config = std::move(config)] { finish(config); });
+    }
+  };
+  if (std::jthread thread = TryStartThread(load); thread.joinable()) {
+    thread.detach();
+  } else {
+    // A reload that removes access must work at the limit of threads too.
+    load({});
+  }
 }
 
 }  // namespace vantage

@@ -23,9 +23,10 @@ constexpr int kMaxAgeQueryCount = 3;
 // Exceeds the setup of a first stream to a distant peer.
 constexpr Duration kMaxPromptAge = 3s;
 
-Result<Directory> OpenShare(const Request& request, const Config& config) {
-  return OpenShareRoot(*std::ranges::find(config.shares, request.share, &ShareConfig::name),
-                       config);
+Result<Directory> OpenShare(const Request& request, const ServerContext& context) {
+  const Config& config = context.config;
+  return OpenShareRoot(*std::ranges::find(config.shares, request.share, &ShareConfig::name), config,
+                       context.path_inspector);
 }
 
 // If a symlink changes before this call, a later attempt finds another version and fails.
@@ -104,7 +105,7 @@ class PutHandler {
 
   // Opens the share, and returns the absolute path of the destination without symlinks.
   Result<std::string> LocateDestination() {
-    ASSIGN_OR_RETURN(share_, OpenShare(request_, context_.config));
+    ASSIGN_OR_RETURN(share_, OpenShare(request_, context_));
     ASSIGN_OR_RETURN(const std::string target_path,
                      ResolveTargetPath(options_, header_.root.type == EntryType::kDirectory));
     return ListPathAliases(JoinPath(options_.base_path, target_path)).front().string();
@@ -218,7 +219,7 @@ Result<Summary> HandleRequest(MessageStream& messages, const AuthorizedRequest& 
     RETURN_IF_ERROR(AcknowledgeTransfer(messages, summary));
     return summary;
   }
-  ASSIGN_OR_RETURN(const Directory share, OpenShare(request, context.config));
+  ASSIGN_OR_RETURN(const Directory share, OpenShare(request, context));
   if (request.operation == Operation::kList) {
     return SendListing(messages, share, request.path).map([] { return Summary{}; });
   }

@@ -4,6 +4,7 @@
 
 #include "config/config.h"
 #include "transfer/message_stream.h"
+#include "transfer/path_inspector.h"
 #include "transfer/progress.h"
 #include "transfer/transfer_cache.h"
 #include "transfer/upload_queue.h"
@@ -26,6 +27,7 @@ struct ServerContext {
   const Config& config;
   TransferCache& cache;
   UploadQueue& upload_queue;
+  PathInspector& path_inspector;
 };
 
 // Runs the server's side of one attempt of `get`, `put` or `ls`.

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <climits>
+#include <vector>
 
 #include "base/text.h"
 #include "io/mount_table.h"
@@ -23,7 +24,8 @@ bool IsInodeAtPath(const struct stat& status, const std::filesystem::path& path)
 // Resolves a share's path one component at a time, so that it can inspect each symlink.
 class RootResolver {
  public:
-  RootResolver(const ShareConfig& share, const Config& config) : share_(share), config_(config) {}
+  RootResolver(const ShareConfig& share, const Config& config, PathInspector& inspector)
+      : share_(share), config_(config), inspector_(inspector) {}
 
   // Moves to `path`, which is absolute or relative to the current directory.
   Result<> EnterPath(const std::filesystem::path& path) {
@@ -91,12 +93,21 @@ class RootResolver {
   }
 
   Result<> CheckOutsideWritableShares() const {
-    const auto check_directory = [this](const Directory& directory) -> Result<> {
+    std::vector<std::pair<const ShareConfig*, struct stat>> writable_roots;
+    for (const ShareConfig& other : config_.shares) {
+      ASSIGN_OR_RETURN(
+          const std::optional<struct stat> status,
+          other.allow_write.empty() ? std::nullopt : inspector_.InspectPath(other.path));
+      if (status) {
+        writable_roots.emplace_back(&other, *status);
+      }
+    }
+    const auto check_directory = [&](const Directory& directory) -> Result<> {
       ASSIGN_OR_RETURN(const struct stat status, InspectFile(directory.Get(), share_.name));
-      for (const ShareConfig& other : config_.shares) {
-        if (!other.allow_write.empty() && IsInodeAtPath(status, other.path)) {
+      for (const auto& [other, root_status] : writable_roots) {
+        if (IsSameInode(status, root_status)) {
           return MakeDeniedError(fmt::format("passes through a symlink in the writable share {}",
-                                             QuoteText(other.name)));
+                                             QuoteText(other->name)));
         }
       }
       return {};
@@ -117,6 +128,7 @@ class RootResolver {
 
   const ShareConfig& share_;
   const Config& config_;
+  PathInspector& inspector_;
   // The current directory.
   Descriptor descriptor_;
   struct stat status_{};
@@ -125,8 +137,9 @@ class RootResolver {
 
 }  // namespace
 
-Result<Directory> OpenShareRoot(const ShareConfig& share, const Config& config) {
-  RootResolver resolver(share, config);
+Result<Directory> OpenShareRoot(const ShareConfig& share, const Config& config,
+                                PathInspector& inspector) {
+  RootResolver resolver(share, config, inspector);
   RETURN_IF_ERROR(resolver.EnterPath(share.path));
   RETURN_IF_ERROR(resolver.CheckExcludesPath(config.state_directory, "state_dir"));
   if (!share.allow_write.empty()) {

@@ -14,6 +14,8 @@ namespace {
 // Each transfer has a thread.
 constexpr size_t kMaxTransferCount = 1024;
 constexpr size_t kMaxPeerTransferCount = 64;
+// Per share. These count towards no other limit, so that a stalled share does not block the others.
+constexpr size_t kMaxAbandonedTransferCount = 64;
 constexpr Duration kRequestTimeout = 30s;
 constexpr const char* kUnknownRequest = "operation=unknown";
 
@@ -132,7 +134,17 @@ void ShareServer::StartWorker(Worker& worker) {
 
 Result<> ShareServer::AuthorizeWorker(Worker& worker, const Request& request) {
   const std::lock_guard lock(mutex_);
-  ASSIGN_OR_RETURN(worker.request, AuthorizeRequest(request, worker.stream.GetPeer()));
+  ASSIGN_OR_RETURN(AuthorizedRequest authorized,
+                   AuthorizeRequest(request, worker.stream.GetPeer()));
+  const size_t abandoned_count = std::ranges::count_if(workers_, [&](const Worker& other) {
+    return other.IsAbandoned() && other.request->share_path == authorized.share_path;
+  });
+  if (abandoned_count >= kMaxAbandonedTransferCount) {
+    return MakeError(ErrorCode::kOverloaded,
+                     "the file system of share {} does not answer: blocked_transfer_count={}",
+                     QuoteText(request.share), abandoned_count);
+  }
+  worker.request = std::move(authorized);
   worker.config = config_;
   return {};
 }
@@ -143,9 +155,15 @@ Result<> ShareServer::AdmitPeer(const client::Peer& peer) const {
       })) {
     return MakeError(ErrorCode::kDenied, "no share allows {}", QuoteText(peer.name));
   }
-  const size_t peer_transfer_count = std::ranges::count_if(
-      workers_, [&](const Worker& worker) { return worker.stream.GetPeer().name == peer.name; });
-  if (workers_.size() >= kMaxTransferCount || peer_transfer_count >= kMaxPeerTransferCount) {
+  size_t transfer_count = 0;
+  size_t peer_transfer_count = 0;
+  for (const Worker& worker : workers_) {
+    if (!worker.IsAbandoned()) {
+      ++transfer_count;
+      peer_transfer_count += worker.stream.GetPeer().name == peer.name ? 1 : 0;
+    }
+  }
+  if (transfer_count >= kMaxTransferCount || peer_transfer_count >= kMaxPeerTransferCount) {
     return MakeError(ErrorCode::kOverloaded,
                      "too many transfers: max_transfers={}, max_transfers_per_peer={}",
                      kMaxTransferCount, kMaxPeerTransferCount);
@@ -165,8 +183,9 @@ void ShareServer::ServeStream(Worker& worker) {
         messages.ReceivePayload(MessageType::kRequest, kRequestTimeout).and_then(Request::Decode));
     description = DescribeRequest(request);
     RETURN_IF_ERROR(AuthorizeWorker(worker, request));
-    ASSIGN_OR_RETURN(summary, HandleRequest(messages, *worker.request,
-                                            {*worker.config, cache_, upload_queue_}, progress));
+    ASSIGN_OR_RETURN(
+        summary, HandleRequest(messages, *worker.request,
+                               {*worker.config, cache_, upload_queue_, path_inspector_}, progress));
     return {};
   });
   LogAttempt(stream, description, progress,

@@ -39,6 +39,9 @@ class ShareServer {
     std::optional<AuthorizedRequest> request;
     std::shared_ptr<const Config> config;
     std::jthread thread;
+
+    // True if it outlives its stream, as when it is blocked in a stalled file system.
+    bool IsAbandoned() const { return !is_finished && request && stream.GetError(); }
   };
 
   void AcceptTransfers(const std::stop_token& stop);
@@ -55,6 +58,7 @@ class ShareServer {
   const std::filesystem::path socket_path_;
   TransferCache cache_;
   UploadQueue upload_queue_;
+  PathInspector path_inspector_;
   // Guards `config_`, Worker::request and changes to `workers_`.
   mutable std::mutex mutex_;
   std::shared_ptr<const Config> config_;

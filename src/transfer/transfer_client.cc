@@ -63,10 +63,9 @@ std::string GenerateTransferId() {
 }
 
 // Sends `request` to `node` on a new stream, on which `exchange_messages` then continues.
-Result<> RunRequest(const std::filesystem::path& socket_path, const std::string& node,
-                    const Request& request, client::Timeout stall_timeout,
+Result<> RunRequest(client::Client& client, const std::string& node, const Request& request,
+                    client::Timeout stall_timeout,
                     const std::function<Result<>(MessageStream& messages)>& exchange_messages) {
-  ASSIGN_OR_RETURN(client::Client client, client::Client::Open(socket_path));
   ASSIGN_OR_RETURN(client::Stream stream, client.Connect(fmt::format("{}.{}", kServiceName, node)));
   MessageStream messages(stream, stall_timeout);
   // Flushing now overlaps the rest of the setup with the first round trip.
@@ -135,7 +134,8 @@ class TransferClient {
     while (true) {
       const uint64_t previous_byte_count = progress_.transferred_byte_count;
       Result<> status = RunAttempt();
-      if (status || has_stalled_ || !IsTransient(status.error().code, has_peer_answered_)) {
+      if (status || has_stalled_ ||
+          !IsTransient(status.error().code, has_peer_answered_ || is_daemon_restarting_)) {
         return status;
       }
       if (progress_.transferred_byte_count != previous_byte_count) {
@@ -168,7 +168,11 @@ class TransferClient {
     }
     progress_.finished_byte_count = 0;
     request_.is_destination_empty = !source_ && IsDestinationEmpty(local_);
-    return RunRequest(options_.socket_path, options_.remote.node, request_,
+    Result<client::Client> client = client::Client::Open(options_.socket_path);
+    is_daemon_restarting_ = !client && has_reached_daemon_;
+    RETURN_IF_ERROR(client);
+    has_reached_daemon_ = true;
+    return RunRequest(*client, options_.remote.node, request_,
                       std::max(options_.retry_timeout, kMinStallTimeout),
                       [this](MessageStream& messages) {
                         Result<> status = source_ ? RunUpload(messages) : RunDownload(messages);
@@ -271,6 +275,9 @@ class TransferClient {
   // Of an upload.
   bool is_retry_ = false;
   bool has_peer_answered_ = false;
+  // These two describe the local daemon.
+  bool has_reached_daemon_ = false;
+  bool is_daemon_restarting_ = false;
   bool has_stalled_ = false;
 };
 
@@ -331,9 +338,9 @@ Result<std::vector<Entry>> ListRemotePath(const std::filesystem::path& socket_pa
     }
     return MakeError(ErrorCode::kIo, "the listing exceeds max_size={}", kMaxListingSize);
   };
-  RETURN_IF_ERROR(RunRequest(socket_path, remote.node,
-                             {Operation::kList, remote.share, remote.path}, client::kNoTimeout,
-                             receive_entries));
+  ASSIGN_OR_RETURN(client::Client client, client::Client::Open(socket_path));
+  RETURN_IF_ERROR(RunRequest(client, remote.node, {Operation::kList, remote.share, remote.path},
+                             client::kNoTimeout, receive_entries));
   std::ranges::sort(entries, {}, &Entry::name);
   return entries;
 }

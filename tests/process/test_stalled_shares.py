@@ -1,8 +1,10 @@
 """A share whose file server does not answer delays only its own transfers."""
 
+import contextlib
 import os
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -19,6 +21,9 @@ def forward(cluster, office, add_tunnel, tmp_path):
     """Pauses the file server of the office's share, and returns a forward to an echo service."""
     (tmp_path / "backing").mkdir()
     share = add_share(office, tmp_path / "share")
+    (tmp_path / "local").mkdir()
+    (tmp_path / "link").symlink_to("local")
+    office.config["share"].append({"name": "local", "path": str(tmp_path / "link"), "allow": ["*"]})
     address = add_tunnel(echo)
     with subprocess.Popen(["bindfs", "-f", "-o", "attr_timeout=0,entry_timeout=0",
                            tmp_path / "backing", share]) as server:
@@ -46,6 +51,28 @@ def test_reload_takes_effect_beside_a_stalled_share(office, forward):
     office.config["service"][0]["allow"] = []
     office.reload()
     assert exchange(forward) == (b"", "reset")
+
+
+def test_other_share_works_beside_abandoned_transfers(office, home, forward):
+    threads = Path(f"/proc/{office.process.pid}/task")
+    old_count = len(os.listdir(threads))
+    with contextlib.ExitStack() as stack:
+        for _ in range(64):
+            stack.callback(stack.enter_context(subprocess.Popen(
+                [VANTAGE, "ls", "london:builds/", "--config", home.config_path])).kill)
+        wait_until(lambda: len(os.listdir(threads)) >= old_count + 64, "64 transfers have threads")
+    wait_until(lambda: home.run("ls", "london:local", expected_code=None).returncode == 0,
+               "the other share answers")
+
+
+def test_daemon_stops_during_a_reload_that_never_ends(office):
+    office.start()
+    office.config_path.unlink()
+    os.mkfifo(office.config_path)
+    # Opening a FIFO without a writer blocks, like a stalled file server.
+    office.send_signal(signal.SIGHUP)
+    time.sleep(0.5)
+    assert office.stop() == 0
 
 
 def test_daemon_stops_and_starts_beside_a_stalled_transfer(office, home, forward):

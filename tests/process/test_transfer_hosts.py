@@ -6,11 +6,13 @@ import itertools
 import os
 import resource
 import signal
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import wait_until
+import vantage
+from cluster import TIMEOUT, VANTAGE, wait_until
 from disks import mount_directory, requires_loop_devices
 from shares import (CACHEABLE_AGE_S, Transfer, add_share, describe_tree, requires_root,
                     write_random_file, write_texts)
@@ -162,3 +164,21 @@ def test_share_with_a_mount_of_the_state_directory_is_refused(office, home, shar
 def test_file_with_more_data_than_its_size_is_an_error(home, share):
     result = home.run("put", "/proc/version", "london:builds/", expected_code=1)
     assert "beyond its size=0" in result.stderr and not (share / "version").exists()
+
+
+def test_transfer_that_its_own_daemon_refused_waits_for_its_restart(transfer, home):
+    write_texts(transfer.source, {"asset": "asset"})
+    home.config["limits"] = {"max_streams": 1}
+    home.reload()
+    with vantage.Client(home.socket_path) as client, client.connect("vantage-share.london"), \
+            subprocess.Popen([VANTAGE, *transfer.get_arguments(), "--config", home.config_path],
+                             stderr=subprocess.PIPE, text=True) as process:
+        try:
+            assert any("will resume: overloaded" in line for line in process.stderr)
+            home.stop(signal.SIGKILL)
+            time.sleep(2)
+            del home.config["limits"]
+            home.start()
+            assert process.wait(TIMEOUT) == 0
+        finally:
+            process.kill()

@@ -1,0 +1,48 @@
+#include "transfer/path_inspector.h"
+
+#include <chrono>
+#include <condition_variable>
+
+#include "config/config.h"
+#include "io/system.h"
+
+namespace vantage::transfer {
+
+struct PathInspector::PathState {
+  std::mutex mutex;
+  std::condition_variable answered;
+  // Present while a call is running.
+  std::optional<std::chrono::steady_clock::time_point> deadline;
+  uint64_t answer_count = 0;
+  std::optional<struct stat> status;
+};
+
+Result<std::optional<struct stat>> PathInspector::InspectPath(const std::filesystem::path& path) {
+  std::unique_lock table_lock(mutex_);
+  const std::shared_ptr<PathState> state =
+      states_.try_emplace(path, std::make_shared<PathState>()).first->second;
+  table_lock.unlock();
+  std::unique_lock lock(state->mutex);
+  if (!state->deadline) {
+    std::jthread thread = TryStartThread([state, path](const std::stop_token&) {
+      struct stat status;
+      const bool exists = stat(path.c_str(), &status) == 0;
+      const std::lock_guard answer_lock(state->mutex);
+      state->status = exists ? std::optional(status) : std::nullopt;
+      state->deadline.reset();
+      ++state->answer_count;
+      state->answered.notify_all();
+    });
+    if (!thread.joinable()) {
+      return MakeError(ErrorCode::kOverloaded, "cannot start a thread");
+    }
+    thread.detach();
+    state->deadline = std::chrono::steady_clock::now() + kShareTimeout;
+  }
+  const auto deadline = *state->deadline;
+  state->answered.wait_until(
+      lock, deadline, [&, count = state->answer_count] { return state->answer_count != count; });
+  return state->status;
+}
+
+}  // namespace vantage::transfer
