@@ -16,8 +16,7 @@ and a successful transfer from the same source settles those paths. Exempting ev
 paper, because that is the unrelated put.
 
 **Cost.** One more sync when `--delete` deletes something. A rerun that excludes files which arrived only in part
-declares that part whole, as in 0.2.0. A sender of 0.2.0 does not say why an entry failed, so any failure marks
-its tree.
+declares that part whole, as in 0.2.0.
 
 **Test.** `test_entry_that_no_transfer_carries_leaves_the_tree_whole`,
 `test_failed_entry_leaves_only_untouched_subdirectories_readable`,

@@ -23,6 +23,12 @@ bool IsValidPath(std::string_view path) {
   return path.size() <= kMaxPathSize && !ContainsNul(path);
 }
 
+// Version 0.2.0 sends these two messages without Entry::is_unsupported.
+bool IsUnsupportedEntryMessage(std::string_view message) {
+  return message.starts_with("symlink \"") ||
+         message.ends_with("\" is not a regular file, directory or symlink");
+}
+
 std::vector<std::string> ReadTexts(ByteReader& reader, size_t max_count) {
   const uint64_t count = reader.ReadVarint();
   if (count > max_count) {
@@ -127,8 +133,10 @@ Result<Entry> Entry::Decode(ByteView payload) {
   entry.modification_time.nanoseconds = reader.ReadU32();
   entry.size = reader.ReadVarint();
   entry.content = reader.ReadText();
-  entry.is_unsupported =
-      entry.type == EntryType::kUnavailable && !reader.IsEmpty() && reader.ReadBoundedU8(1) != 0;
+  if (entry.type == EntryType::kUnavailable) {
+    entry.is_unsupported = (!reader.IsEmpty() && reader.ReadBoundedU8(1) != 0) ||
+                           IsUnsupportedEntryMessage(entry.content);
+  }
   if (!reader.IsValid() || entry.type > EntryType::kUnavailable || entry.name.size() > NAME_MAX ||
       entry.content.size() > PATH_MAX || entry.mode > 0777 ||
       entry.modification_time.nanoseconds >= 1'000'000'000) {

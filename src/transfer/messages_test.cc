@@ -13,6 +13,17 @@ TEST(MessagesTest, EntrySurvivesEncoding) {
   EXPECT_EQ(Entry::Decode(entry.Encode()).value(), entry);
 }
 
+TEST(MessagesTest, UnsupportedEntryOfVersion020IsRecognized) {
+  const auto is_unsupported = [](const char* message) {
+    return Entry::Decode(Entry{.type = EntryType::kUnavailable, .content = message}.Encode())
+        .value()
+        .is_unsupported;
+  };
+  EXPECT_TRUE(is_unsupported(R"(symlink "a" can leave the transferred tree: target="/")"));
+  EXPECT_TRUE(is_unsupported(R"("game/a" is not a regular file, directory or symlink)"));
+  EXPECT_FALSE(is_unsupported(R"(cannot open "symlink ": Permission denied)"));
+}
+
 TEST(MessagesTest, EntryRefusesSetuidBitsAndUnknownTypes) {
   EXPECT_FALSE(Entry::Decode(Entry{.mode = 04755}.Encode()));
   EXPECT_FALSE(Entry::Decode(Entry{.type = EntryType{5}}.Encode()));

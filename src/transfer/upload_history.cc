@@ -52,8 +52,12 @@ void UploadHistory::LoadRecords() {
   const Bytes content = ReadBoundedFile(file_path_, 2 * kMaxContentSize).value_or(Bytes());
   ByteReader reader(content);
   const bool has_version = reader.ReadU8() == kFileVersion;
-  const std::string boot_id = ReadRecord(reader).first;
-  if (has_version && reader.IsValid() && boot_id != GetBootId()) {
+  const auto [boot_id, birth_time] = ReadRecord(reader);
+  // A copy, as from a backup, lacks the uploads since it was made.
+  if (!has_version || birth_time != Instant(Duration(GetBirthTime(file_path_)))) {
+    reader.Invalidate();
+  }
+  if (reader.IsValid() && boot_id != GetBootId()) {
     // No daemon has served an upload since this boot began.
     start_times_[kRootPath] = Instant();
   } else {
@@ -62,7 +66,7 @@ void UploadHistory::LoadRecords() {
       const auto [path, start_time] = ReadRecord(reader);
       saved_times[path] = std::min(start_time, creation_time);
     }
-    if (has_version && reader.IsValid() && saved_times.contains(kRootPath)) {
+    if (reader.IsValid() && saved_times.contains(kRootPath)) {
       start_times_ = std::move(saved_times);
     }
   }
@@ -118,13 +122,20 @@ Result<> UploadHistory::AppendToFile(ByteView record) const {
 }
 
 void UploadHistory::RewriteFile() {
-  Bytes content = {kFileVersion};
-  WriteRecord(GetBootId(), Instant(), content);
+  Bytes records;
   for (const auto& [path, start_time] : start_times_) {
-    WriteRecord(path, start_time, content);
+    WriteRecord(path, start_time, records);
   }
-  content_size_ = content.size();
-  is_file_complete_ = WriteDurableFile(file_path_, content, ExistingFile::kReplace).has_value();
+  content_size_ = records.size();
+  const auto create_content = [&](const std::filesystem::path& path) {
+    Bytes content = {kFileVersion};
+    WriteRecord(GetBootId(), Instant(Duration(GetBirthTime(path))), content);
+    ByteWriter(content).WriteBytes(records);
+    return content;
+  };
+  is_file_complete_ =
+      WriteDurableFile(file_path_, create_content, ExistingFile::kReplace, FileOwner::kCurrentUser)
+          .has_value();
   if (!is_file_complete_) {
     // Without the file, the next daemon assumes that any path may have been written.
     unlink(file_path_.c_str());

@@ -1,6 +1,7 @@
 """A transfer never overwrites one that started later, whatever delayed it."""
 
 import contextlib
+import shutil
 import signal
 import subprocess
 import time
@@ -55,17 +56,20 @@ def resume_command(process):
 
 @pytest.mark.parametrize("first_path, second_path, fault", [
     ("/file", "/file", None), ("", "/file", None), ("/file", "", "restart"),
-    ("/file", "/file", "damaged_history")])
+    ("/file", "/file", "damaged_history"), ("/file", "/file", "restored_history")])
 def test_refused_put_does_not_undo_a_later_one(office, home, share, sources, first_path,
                                                second_path, fault):
     with start_refused_put(office, home, f"{sources}/first{first_path}",
                            f"game{first_path}") as process:
+        history = office.state_directory / "upload-history"
+        backup = shutil.copy(history, sources)
         office.run("put", f"{sources}/second{second_path}", f"london:builds/game{second_path}")
         if fault:
             office.stop(signal.SIGKILL)
             if fault == "damaged_history":
-                history = office.state_directory / "upload-history"
                 history.write_bytes(history.read_bytes()[:-1])
+            elif fault == "restored_history":
+                shutil.move(backup, history)
             office.start()
         exit_code, stderr = resume_command(process)
     assert (share / "game/file").read_text() == "second"
