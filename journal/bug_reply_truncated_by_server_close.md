@@ -19,8 +19,8 @@ a long connection.
 
 **Cost.** A slow download holds more kernel memory. The most data in flight between a loopback server and a
 socket with these options rose from 0.36 to 0.74 MB with CUBIC, and from 0.96 to 1.78 MB with BBR. Halving the
-segment size did not lower it. The bound of `SlowDownloadLeavesLittleDataInTheSendBufferOfATarget` therefore
-rose from 1.5 to 2.5 MB; without the segment limit the figure is 4.3 MB, and with Linux's defaults 7.4.
+segment size did not lower it. With BBR that exceeds the tested limit of 1.5 MB, which is an
+[open bug](bug_slow_download_holds_more_kernel_memory.md). Without the segment limit the figure is 4.3 MB, and with Linux's defaults 7.4.
 
 **Test.** `test_reply_that_direct_tcp_delivers_survives_an_immediate_close` and
 `SocketTest.ReplyAndResetBeforeTheFirstPollStayReadable`.

@@ -1,15 +1,19 @@
 #include "io/socket.h"
 
 #include <gtest/gtest.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <string_view>
 
 #include "io/socket_address.h"
 
 namespace vantage {
 namespace {
+
+constexpr ssize_t kMaxBufferedSize = 1'500'000;
 
 // A connection from ConnectTcp() to a server on loopback.
 class SocketTest : public testing::Test {
@@ -23,6 +27,25 @@ class SocketTest : public testing::Test {
     target = GetLocalAddress(listener.Get());
     client = ConnectTcp(target, std::nullopt).value();
     server = Descriptor(accept(listener.Get(), nullptr, nullptr));
+  }
+
+  bool SetServerCongestionControl(std::string_view name) const {
+    return setsockopt(server.Get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
+  }
+
+  // Returns the most bytes that both sockets hold while `client` reads slowly.
+  ssize_t MeasureMaxBufferedSize() const {
+    Bytes buffer(8 << 20);
+    ssize_t sent_size = 0;
+    ssize_t received_size = 0;
+    ssize_t max_size = 0;
+    while (received_size < 4 << 20) {
+      sent_size +=
+          std::max<ssize_t>(0, send(server.Get(), buffer.data(), buffer.size(), MSG_DONTWAIT));
+      received_size += std::max<ssize_t>(0, recv(client.Get(), buffer.data(), 16 << 10, 0));
+      max_size = std::max(max_size, sent_size - received_size);
+    }
+    return max_size;
   }
 
   SocketAddress target;
@@ -46,14 +69,21 @@ TEST_F(SocketTest, ReplyAndResetBeforeTheFirstPollStayReadable) {
 }
 
 TEST_F(SocketTest, SlowDownloadLeavesLittleDataInTheSendBufferOfATarget) {
-  Bytes buffer(8 << 20);
-  ssize_t sent_size = 0;
-  ssize_t received_size = 0;
-  while (received_size < 4 << 20) {
-    sent_size +=
-        std::max<ssize_t>(0, send(server.Get(), buffer.data(), buffer.size(), MSG_DONTWAIT));
-    received_size += std::max<ssize_t>(0, recv(client.Get(), buffer.data(), 16 << 10, 0));
-    ASSERT_LT(sent_size - received_size, 2'500'000);
+  // Unlike CUBIC, which sizes the buffer in the same way, every kernel permits Reno.
+  ASSERT_TRUE(SetServerCongestionControl("reno"));
+  EXPECT_LT(MeasureMaxBufferedSize(), kMaxBufferedSize);
+}
+
+// An expected failure, which depends on timing.
+TEST_F(SocketTest, SlowDownloadLeavesLittleDataInTheSendBufferOfABbrTarget) {
+  if (!SetServerCongestionControl("bbr")) {
+    GTEST_SKIP() << "the kernel does not offer BBR";
+  }
+  const ssize_t buffered_size = MeasureMaxBufferedSize();
+  // Without the limit on the segment size, it is 4.3 MB.
+  ASSERT_LT(buffered_size, 2'500'000);
+  if (buffered_size >= kMaxBufferedSize) {
+    GTEST_SKIP() << "known issue: buffered_size=" << buffered_size;
   }
 }
 
