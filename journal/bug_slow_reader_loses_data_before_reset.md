@@ -7,8 +7,8 @@
 **Cause.** The daemon sees progress only when the reader's TCP window reopens, and gave up after 60 s. The HTTP
 proxy had the same mistake for a truncated response, with a limit of 30 s in all.
 
-**Fix.** One rule for both, `DrainTimeout`: no time limit applies to an application that only reads, as for a
-reply that ends cleanly. One that still writes 60 s after its last visible progress gets the reset, because
+**Fix.** One rule for both, `DrainTimeout`: no time limit applies to an application that only reads.
+One that still writes 60 s after its last visible progress gets the reset, because
 its input is being discarded and it may never read. It keeps what its own socket holds, which is all that
 direct TCP delivers before a reset.
 

@@ -9,6 +9,7 @@
 #include <cerrno>
 #include <future>
 #include <memory>
+#include <mutex>
 
 #include "cli/commands.h"
 #include "client/client.h"
@@ -63,11 +64,51 @@ void DiscardStdin(const Descriptor& stop_event) {
   CloseStandardDescriptor(STDIN_FILENO);
 }
 
+// Linux reports a socket's failure to one call only, after which read() returns 0 as for an end of
+// file. So a write to stdout can take the error of a stdin that is the same socket.
+class StandardOutput {
+ public:
+  // The parent process may have made stdout non-blocking.
+  Result<> Write(ByteView bytes) {
+    const std::scoped_lock lock(mutex_);
+    while (!bytes.empty()) {
+      const ssize_t size = write(STDOUT_FILENO, bytes.data(), bytes.size());
+      if (size >= 0) {
+        bytes = bytes.subspan(size);
+      } else if (pollfd wait{STDOUT_FILENO, POLLOUT}; errno == EAGAIN) {
+        poll(&wait, 1, -1);
+      } else {
+        has_failed_ = true;
+        return MakeSystemError("write stdout", errno);
+      }
+    }
+    return {};
+  }
+
+  // Another thread may call it. It waits only for a write that cannot block any more.
+  bool HasFailed() {
+    if (pollfd hang_up{STDOUT_FILENO, 0}; poll(&hang_up, 1, 0) == 0) {
+      return false;
+    }
+    const std::scoped_lock lock(mutex_);
+    return has_failed_;
+  }
+
+ private:
+  std::mutex mutex_;
+  bool has_failed_ = false;
+};
+
 // Copies stdin to `stream` until it ends or `stop_event` is signalled.
-Result<> CopyFromStdin(client::Stream& stream, const Descriptor& stop_event) {
+Result<> CopyFromStdin(client::Stream& stream, StandardOutput& output,
+                       const Descriptor& stop_event) {
   Bytes buffer(kBufferSize);
   while (WaitForStdin(stop_event)) {
     const ssize_t size = read(STDIN_FILENO, buffer.data(), buffer.size());
+    if (size == 0 && output.HasFailed()) {
+      // The download's failure resets the stream.
+      return {};
+    }
     if (size == 0) {
       // After the end of the download, no read would report that the input was lost.
       const std::optional<Error> error = stream.GetError();
@@ -87,22 +128,7 @@ Result<> CopyFromStdin(client::Stream& stream, const Descriptor& stop_event) {
   return {};
 }
 
-// The parent process may have made stdout non-blocking.
-Result<> WriteToStdout(ByteView bytes) {
-  while (!bytes.empty()) {
-    const ssize_t size = write(STDOUT_FILENO, bytes.data(), bytes.size());
-    if (size >= 0) {
-      bytes = bytes.subspan(size);
-    } else if (pollfd wait{STDOUT_FILENO, POLLOUT}; errno == EAGAIN) {
-      poll(&wait, 1, -1);
-    } else {
-      return MakeSystemError("write stdout", errno);
-    }
-  }
-  return {};
-}
-
-Result<> CopyToStdout(client::Stream& stream) {
+Result<> CopyToStdout(client::Stream& stream, StandardOutput& output) {
   Bytes buffer(kBufferSize);
   while (true) {
     const Result<size_t> size = stream.Read(buffer);
@@ -113,7 +139,7 @@ Result<> CopyToStdout(client::Stream& stream) {
       CloseStandardDescriptor(STDOUT_FILENO);
       return {};
     }
-    if (Result<> status = WriteToStdout(ByteView(buffer).first(*size)); !status) {
+    if (Result<> status = output.Write(ByteView(buffer).first(*size)); !status) {
       return status;
     }
   }
@@ -126,12 +152,13 @@ Result<> BridgeStandardStreams(client::Stream stream) {
   if (!stop_event.IsOpen() || !download_end_event.IsOpen()) {
     return MakeSystemError("eventfd", errno);
   }
+  StandardOutput output;
   std::future<Result<>> upload = std::async(std::launch::async, [&] {
-    return CopyFromStdin(stream, stop_event).or_else([&](const Error&) {
+    return CopyFromStdin(stream, output, stop_event).or_else([&](const Error&) {
       DiscardStdin(download_end_event);
     });
   });
-  Result<> download_status = CopyToStdout(stream);
+  Result<> download_status = CopyToStdout(stream, output);
   eventfd_write(download_end_event.Get(), 1);
   if (!download_status) {
     stream.Reset();

@@ -267,6 +267,7 @@ class Daemon {
   void RunMaintenance() {
     log_.ReportDroppedMessages();
     const RoutingDiagnostics diagnostics = node_->GetRouter().GetDiagnostics();
+    event_logger_.LogEvictions(node_->GetStreams().GetStatistics());
     event_logger_.LogChanges(node_->GetStatus(), diagnostics, loop_.GetRuntime().GetNow());
     std::vector<SocketAddress> addresses = ListLocalAddresses(config_.listen);
     const bool has_moved = addresses != local_addresses_;
@@ -355,6 +356,7 @@ class Daemon {
       phase_ = Phase::kResetting;
       local_api_.reset();
       gateway_->ResetConnections();
+      node_->GetStreams().ResetClosedStreams("the daemon is stopping");
       abort_count_ = node_->CountAborts();
       shutdown_timer_.ArmAfter(kResetTimeout);
     } else {

@@ -33,6 +33,16 @@ void EventLogger::LogChanges(const NodeStatus& status, const RoutingDiagnostics&
   }
 }
 
+void EventLogger::LogEvictions(const StreamStatistics& statistics) {
+  if (statistics.evicted_count > evicted_count_) {
+    spdlog::warn(
+        "streams failed: reset: their readers were too slow for the buffer limits (count={}, "
+        "buffer_bytes={})",
+        statistics.evicted_count - evicted_count_, statistics.buffer_bytes);
+    evicted_count_ = statistics.evicted_count;
+  }
+}
+
 void EventLogger::LogSeed(const SeedReport& seed) {
   switch (seed.state) {
     case SeedReport::State::kNoAnswer:

@@ -7,6 +7,7 @@
 #include "base/address.h"
 #include "node/node.h"
 #include "routing/reports.h"
+#include "stream/stream_types.h"
 
 namespace vantage {
 
@@ -14,11 +15,13 @@ namespace vantage {
 class EventLogger {
  public:
   void LogChanges(const NodeStatus& status, const RoutingDiagnostics& diagnostics, Instant now);
+  void LogEvictions(const StreamStatistics& statistics);
 
  private:
   void LogSeed(const SeedReport& seed);
 
   std::map<SocketAddress, SeedReport::State> seed_states_;
+  uint64_t evicted_count_ = 0;
   uint64_t incompatible_datagram_count_ = 0;
   Instant next_incompatibility_log_time_ = kDistantPast;
 };

@@ -23,9 +23,10 @@ constexpr Duration kFlowRetryDelay = 1s;
 constexpr Duration kLateErrorTimeout = 1s;
 
 // True if `error_number` says that no server is at the address. Others lose only one datagram.
+// EACCES is a firewall's rejection on IPv6.
 bool IsRefusal(int error_number) {
   return error_number == ECONNREFUSED || error_number == EHOSTUNREACH ||
-         error_number == ENETUNREACH;
+         error_number == ENETUNREACH || error_number == EACCES;
 }
 
 // True if the peer sent anything but datagrams: an end, an error or stream data.
@@ -37,11 +38,13 @@ bool HasEnded(StreamHost& streams, StreamHandle stream) {
 class DatagramBridge final : public GatewayConnection, private StreamHandler {
  public:
   DatagramBridge(GatewayContext& context, std::vector<SocketAddress> addresses, StreamHandle stream,
-                 std::function<void(const Error& error)> failure_callback)
+                 std::function<void(const Error& error)> failure_callback,
+                 ReplyCallback reply_callback)
       : GatewayConnection(context),
         addresses_(std::move(addresses)),
         stream_(stream),
-        failure_callback_(std::move(failure_callback)) {
+        failure_callback_(std::move(failure_callback)),
+        reply_callback_(std::move(reply_callback)) {
     GetStreams().Accept(stream_, {.handler = this, .stream_class = StreamClass::kInteractive});
   }
   ~DatagramBridge() override { GetStreams().Reset(stream_); }
@@ -75,6 +78,9 @@ class DatagramBridge final : public GatewayConnection, private StreamHandler {
           Fail(status.error());
         }
         return;
+      }
+      if (&socket == socket_.get()) {
+        reply_callback_(GetAddress());
       }
       std::ignore = GetStreams().SendDatagram(stream_, ByteView(buffer).first(size));
     }
@@ -182,6 +188,7 @@ class DatagramBridge final : public GatewayConnection, private StreamHandler {
   Timer error_timer_{GetContext().loop.GetRuntime(), [this] { previous_sockets_.clear(); }};
   StreamHandle stream_;
   std::function<void(const Error& error)> failure_callback_;
+  ReplyCallback reply_callback_;
   std::list<Bytes> pending_;
   // The number of addresses that have refused since the stream's last datagram.
   size_t refusal_count_ = 0;
@@ -191,9 +198,11 @@ class DatagramBridge final : public GatewayConnection, private StreamHandler {
 
 void StartDatagramBridge(GatewayContext& context, std::vector<SocketAddress> addresses,
                          StreamHandle stream,
-                         std::function<void(const Error& error)> failure_callback) {
+                         std::function<void(const Error& error)> failure_callback,
+                         ReplyCallback reply_callback) {
   context.connections.Emplace<DatagramBridge>(context, std::move(addresses), stream,
-                                              std::move(failure_callback));
+                                              std::move(failure_callback),
+                                              std::move(reply_callback));
 }
 
 class DatagramForward::Flow final : public StreamHandler {

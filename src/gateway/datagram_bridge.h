@@ -17,12 +17,15 @@
 
 namespace vantage {
 
+using ReplyCallback = std::function<void(const SocketAddress& source)>;
+
 // Accepts and owns `stream`, and exchanges its datagrams with a server until the stream ends. Moves
 // to the next of `addresses` when one refuses a datagram. If all do, resets the stream and runs
-// `failure_callback`.
+// `failure_callback`. Runs `reply_callback` for each datagram from the current address.
 void StartDatagramBridge(GatewayContext& context, std::vector<SocketAddress> addresses,
                          StreamHandle stream,
-                         std::function<void(const Error& error)> failure_callback);
+                         std::function<void(const Error& error)> failure_callback,
+                         ReplyCallback reply_callback);
 
 class DatagramForward {
  public:

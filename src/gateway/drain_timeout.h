@@ -31,11 +31,10 @@ class DrainTimeout {
   }
   size_t GetDiscardedSize() const { return discarded_size_; }
 
-  // With `is_reset`, an application that still writes after kTimeout must learn of the reset.
-  bool HasExpired(Instant now, bool is_reset) const {
+  // An application that still writes after kTimeout must learn that its input is lost.
+  bool HasExpired(Instant now) const {
     const Instant deadline = last_progress_time_ + kTimeout;
-    return (is_reset && last_input_time_ >= deadline) ||
-           (discarded_size_ >= kMaxDiscardSize && now >= deadline);
+    return last_input_time_ >= deadline || (discarded_size_ >= kMaxDiscardSize && now >= deadline);
   }
 
  private:

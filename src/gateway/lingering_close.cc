@@ -26,8 +26,7 @@ class LingeringSocket final : public GatewayConnection {
       : GatewayConnection(context),
         socket_(context.loop, std::move(socket), [this](Readiness) { DiscardInput(); }),
         timer_(context.loop.GetRuntime(), [this] { PollOutput(); }),
-        timeout_(context.loop.GetRuntime().GetNow()),
-        is_reset_(is_reset) {
+        timeout_(context.loop.GetRuntime().GetNow()) {
     timer_.ArmAfter(is_reset ? 0s : kLingerTimeout);
     socket_.Wait(Readiness::kReadable);
   }
@@ -46,7 +45,7 @@ class LingeringSocket final : public GatewayConnection {
   void PollOutput() {
     const Instant now = GetContext().loop.GetRuntime().GetNow();
     timeout_.RecordUnacknowledgedSize(now, GetUnacknowledgedSize(socket_.Get()));
-    if (!HasPendingOutput(socket_.Get()) || timeout_.HasExpired(now, is_reset_)) {
+    if (!HasPendingOutput(socket_.Get()) || timeout_.HasExpired(now)) {
       Destroy();
     } else {
       timer_.ArmAfter(poll_interval_);
@@ -58,7 +57,6 @@ class LingeringSocket final : public GatewayConnection {
   Timer timer_;
   DrainTimeout timeout_;
   Duration poll_interval_ = kMinPollInterval;
-  bool is_reset_;
 };
 
 }  // namespace

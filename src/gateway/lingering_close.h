@@ -8,7 +8,7 @@
 
 namespace vantage {
 
-// The application reads an end of file after the data, however long it pauses.
+// The application reads an end of file after the data, or a reset as DrainTimeout decides.
 void CloseAfterDelivery(GatewayContext& context, Descriptor socket);
 // The application gets a reset after the data, or earlier as DrainTimeout decides.
 void ResetAfterDelivery(GatewayContext& context, Descriptor socket);

@@ -1,5 +1,6 @@
 #include "gateway/service_target.h"
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -15,6 +16,8 @@ constexpr size_t kMaxPendingCount = 1024;
 constexpr size_t kMaxQueuedCount = 256;
 // Per address. Covers two retransmissions of the SYN.
 constexpr Duration kConnectTimeout = 5s;
+// New UDP flows start at the address that has replied within this time.
+constexpr Duration kReplyLifetime = 1min;
 // One source address has about 28,000 ports per target, and connect() slows down once half of them
 // are used. Beyond this count, connections to a loopback target come from further addresses of
 // 127/8; below it they come from 127.0.0.1, which some servers require.
@@ -59,12 +62,24 @@ struct ServiceTarget::SharedState {
     return attempt;
   }
 
+  // A host limits its ICMP errors, so not every flow could find the working address by itself.
+  std::vector<SocketAddress> OrderUdpAddresses(std::vector<SocketAddress> addresses,
+                                               Instant now) const {
+    if (now < reply_time + kReplyLifetime) {
+      std::ranges::rotate(addresses, std::ranges::find(addresses, reply_address));
+    }
+    return addresses;
+  }
+
   ConnectionLabel label;
   StreamClass stream_class;
   size_t pending_count = 0;
   uint32_t source_index = 0;
   // A connection failed, so the target's name may point elsewhere by now.
   bool has_failed = false;
+  // Of the latest datagram from the target.
+  SocketAddress reply_address;
+  Instant reply_time = kDistantPast;
 };
 
 // Tries the target's addresses in order.
@@ -214,11 +229,17 @@ void ServiceTarget::ConnectStream(StreamHandle stream) {
   } else if (config_.protocol == Protocol::kTcp) {
     context_.connections.Emplace<PendingConnection>(context_, shared_, stream, addresses).Connect();
   } else {
-    StartDatagramBridge(context_, addresses, stream,
-                        [&failures = context_.failures, shared = shared_](const Error& error) {
-                          shared->has_failed = true;
-                          failures.Record(*shared->label, error);
-                        });
+    const Runtime& runtime = context_.loop.GetRuntime();
+    StartDatagramBridge(
+        context_, shared_->OrderUdpAddresses(addresses, runtime.GetNow()), stream,
+        [&failures = context_.failures, shared = shared_](const Error& error) {
+          shared->has_failed = true;
+          failures.Record(*shared->label, error);
+        },
+        [&runtime, shared = shared_](const SocketAddress& source) {
+          shared->reply_address = source;
+          shared->reply_time = runtime.GetNow();
+        });
   }
 }
 

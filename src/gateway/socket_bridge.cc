@@ -275,8 +275,7 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
   void PollDrain() {
     const Instant now = GetContext().loop.GetRuntime().GetNow();
     drain_->timeout.RecordUnacknowledgedSize(now, GetUnacknowledgedSize(socket_.Get()));
-    if (drain_->timeout.HasExpired(now, /*is_reset=*/output_ == DirectionState::kSourceReset) ||
-        TakeSocketError(socket_.Get()) != 0) {
+    if (drain_->timeout.HasExpired(now) || TakeSocketError(socket_.Get()) != 0) {
       Destroy();
       return;
     }

@@ -279,8 +279,12 @@ Result<> LocalConnection::OpenStream(ChannelId channel, std::string_view address
                                      StreamClass stream_class) {
   return ServiceAddress::Parse(address)
       .and_then([&](const ServiceAddress& parsed) {
-        return context_.streams.Open(GetNodeId(parsed.node), parsed.service,
-                                     {.stream_class = stream_class});
+        return context_.streams
+            .Open(GetNodeId(parsed.node), parsed.service, {.stream_class = stream_class})
+            .or_else([&](const Error& error) {
+              // A client that closes the stream at once never sees the error.
+              context_.open_failures.Record("stream to " + parsed.ToString(), error);
+            });
       })
       .map([&](StreamHandle handle) { AddStream(channel, handle); });
 }

@@ -10,6 +10,7 @@
 
 #include "client/local_protocol.h"
 #include "config/config.h"
+#include "gateway/gateway_context.h"
 #include "gateway/service_registry.h"
 #include "io/event_loop.h"
 #include "local_api/control.h"
@@ -27,6 +28,7 @@ struct LocalApiContext {
   // Bytes that clients have written and the StreamHost has not taken yet.
   size_t pending_byte_total = 0;
   Bytes receive_buffer;
+  FailureLog open_failures{loop.GetRuntime()};
 };
 
 // One client's socket, with its calls, listeners and streams. Must be owned by a std::shared_ptr.

@@ -305,6 +305,10 @@ void StreamHost::Close(StreamHandle handle) {
     table_->Abort(*stream, {ErrorCode::kConnectionRefused, "the stream was not accepted"});
     return;
   }
+  // The application may have closed the stream before it could learn of the failure.
+  if (stream->error && !stream->is_accepted) {
+    table_->ReportClosedFailure(*stream, *stream->error);
+  }
   stream->Close();
   table_->Update(*stream);
 }
@@ -318,6 +322,10 @@ void StreamHost::CloseWithReset(StreamHandle handle) {
 
 void StreamHost::Reset(StreamHandle handle, std::string_view reason) {
   Refuse(handle, {ErrorCode::kReset, std::string(reason)});
+}
+
+void StreamHost::ResetClosedStreams(std::string_view reason) {
+  table_->FailUndelivered({ErrorCode::kReset, std::string(reason)});
 }
 
 std::optional<Error> StreamHost::GetError(StreamHandle handle) const {

@@ -99,6 +99,8 @@ class StreamHost {
   void CloseWithReset(StreamHandle handle);
   // Abortive release: discards both directions. The peer's stream fails with kReset and `reason`.
   void Reset(StreamHandle handle, std::string_view reason = "reset by the peer's application");
+  // Resets the streams that linger after Close() with unacknowledged data.
+  void ResetClosedStreams(std::string_view reason);
 
   // Returns why the stream failed, or std::nullopt if it has not.
   std::optional<Error> GetError(StreamHandle handle) const;

@@ -171,9 +171,9 @@ void StreamTable::Fail(Stream& stream, Error error, Notification notification) {
     stream.is_peer_closed = true;
     return;
   }
-  if (closed_failure_observer_ && stream.is_released && !stream.error && !stream.IsInternal() &&
+  if (stream.is_released && !stream.error &&
       stream.send.GetWrittenOffset() > (stream.is_accepted ? stream.send.GetAckedOffset() : 0)) {
-    closed_failure_observer_(stream.GetInfo(), error);
+    ReportClosedFailure(stream, error);
   }
   stream.send.Discard();
   // The abort of a stream that was not accepted is a refusal, so a later Accept() must find no
@@ -187,6 +187,21 @@ void StreamTable::Fail(Stream& stream, Error error, Notification notification) {
   }
   RaiseCurrentEvents(stream);
   Update(stream);
+}
+
+void StreamTable::ReportClosedFailure(const Stream& stream, const Error& error) const {
+  if (closed_failure_observer_ && !stream.IsInternal()) {
+    closed_failure_observer_(stream.GetInfo(), error);
+  }
+}
+
+void StreamTable::FailUndelivered(const Error& error) {
+  for (const StreamInfo& info : ListStreams(SIZE_MAX)) {
+    Stream& stream = *streams_.at(info.handle);
+    if (stream.is_released && !stream.send.IsFinished() && !stream.IsInternal()) {
+      Fail(stream, error, Notification::kAbort);
+    }
+  }
 }
 
 void StreamTable::DiscardAndFail(Stream& stream, Error error) {

@@ -67,6 +67,9 @@ class StreamTable {
   // stream that waits only for its accept does not fail, but leaves its session. May destroy
   // `stream`.
   void Fail(Stream& stream, Error error, Notification notification);
+  void ReportClosedFailure(const Stream& stream, const Error& error) const;
+  // Fails the closed streams whose data or end the peer has not acknowledged.
+  void FailUndelivered(const Error& error);
   // Like Fail(), but no data stays readable.
   void DiscardAndFail(Stream& stream, Error error);
   // Fails the stream and releases its handle. Destroys `stream`.

@@ -125,3 +125,30 @@ def test_unaccepted_stream_has_the_stall_timeout_of_its_service(cluster, office,
         office.send_signal(signal.SIGCONT)
         stream.close()
         assert receive_message(listener) == b"firstsecond"
+
+
+def test_message_that_fails_before_its_close_is_logged(cluster, home):
+    cluster.start()
+    with vantage.Client(home.socket_path) as client:
+        stream = client.connect("missing.london", b"message")
+        wait_until(lambda: stream.error, "the office refuses")
+        stream.close()
+    home.wait_for_log("closed stream to service missing")
+    send_messages(home, "absent.any", 1)
+    wait_until(lambda: "absent" in home.read_log(), "the home logs the failed open")
+
+
+def test_graceful_stop_resets_a_closed_stream_with_unsent_data(cluster, office, home):
+    office.config["service"] = [{"name": "log", "allow": ["*"], "stall_timeout_s": 300}]
+    cluster.start()
+    with vantage.Client(office.socket_path) as server, vantage.Client(home.socket_path) as client:
+        listener = server.listen("log", traffic_class=vantage.TrafficClass.BULK)
+        stream = client.connect("log.london", b"request")
+        with listener.accept(TIMEOUT) as accepted:
+            # Stops at the first byte without credit, so the daemon has taken all of the data.
+            while not any(entry["flow_blocked"] for entry in office.get_status()["streams"]):
+                accepted.write(bytes(8000))
+        office.stop()
+        with pytest.raises(vantage.VantageError, match="reset"):
+            while stream.read(timeout=TIMEOUT):
+                pass

@@ -225,21 +225,48 @@ def test_data_before_a_reset_waits_for_a_reader_but_not_for_a_writer(cluster, of
                    "the daemon has the reply")
         abort(connection)
 
-    forward = add_tunnel(reply_and_abort)
+    def fill_buffers_and_abort(connection):
+        connection.settimeout(2)
+        with contextlib.suppress(TimeoutError):
+            send_forever(connection)
+        abort(connection)
+
+    def write_until_reset(connection):
+        with pytest.raises(ConnectionError):
+            for _ in range(100):
+                time.sleep(1)
+                connection.sendall(b"heartbeat")
+
+    forward, flood_forward = add_tunnel(reply_and_abort), add_tunnel(fill_buffers_and_abort)
     office.add_service("web", start_server(reply_and_abort))
     proxy = home.add_listener("proxy")
     cluster.start()
 
-    with connect(forward) as reader, connect(proxy) as proxy_reader, connect(forward) as writer:
+    with connect(forward) as reader, connect(proxy) as proxy_reader, connect(forward) as writer, \
+            connect(flood_forward) as flooded_writer:
         for connection in (reader, proxy_reader, writer):
             connection.sendall(b"GET http://web.london.vantage/ HTTP/1.1\r\nHost: web\r\n\r\n")
-        # To the daemon, a very slow reader looks like a paused one. The writer's reset takes 60 s.
-        with pytest.raises(ConnectionError):
-            for _ in range(90):
-                time.sleep(1)
-                writer.sendall(b"heartbeat")
+        # To the daemon, a very slow reader looks like a paused one. A writer's reset takes 60 s.
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            list(executor.map(write_until_reset, (writer, flooded_writer)))
         time.sleep(3)
         for connection in (reader, proxy_reader):
             data, ending = receive_until_end(connection)
             assert (len(data.partition(b"\r\n\r\n")[2]), ending) == (len(reply), "reset")
             assert data.endswith(reply)
+
+
+def test_resets_under_memory_pressure_are_logged(cluster, home, add_tunnel):
+    def send_until_error(connection):
+        with contextlib.suppress(OSError):
+            send_forever(connection)
+
+    forward = add_tunnel(send_until_error)
+    cluster.start()
+    with contextlib.ExitStack() as stack:
+        # A download's window grows while it is read, and stays full once it is paused.
+        for _ in range(1000):
+            receive_exactly(stack.enter_context(connect(forward)), 2_000_000)
+            if "too slow for the buffer limits" in home.read_log():
+                break
+        home.wait_for_log("too slow for the buffer limits")

@@ -13,7 +13,7 @@ import threading
 import pytest
 import vantage
 from cluster import TIMEOUT, VANTAGE, wait_until
-from servers import echo, get_unacknowledged_size, receive_until_end, send_forever
+from servers import abort, echo, get_unacknowledged_size, receive_until_end, send_forever
 
 
 @pytest.fixture
@@ -203,3 +203,41 @@ def test_git_pushes_and_clones(ssh_command, tmp_path):
     run_git("-C", "local", "push", remote, "HEAD:refs/heads/main")
     run_git("clone", remote, "clone")
     assert (tmp_path / "clone/asset").read_bytes() == data
+
+
+# Lets a write to stdout take the socket's error, and stdin's reader act before the writer does.
+DELAY_LIBRARY_SOURCE = """
+#include <sys/syscall.h>
+#include <unistd.h>
+extern "C" ssize_t read(int descriptor, void* data, size_t size) {
+  if (descriptor == 0) sleep(1);
+  return syscall(SYS_read, descriptor, data, size);
+}
+extern "C" ssize_t write(int descriptor, const void* data, size_t size) {
+  const ssize_t result = syscall(SYS_write, descriptor, data, size);
+  if (descriptor == 1 && result < 0) sleep(2);
+  return result;
+}
+"""
+
+
+def test_reset_of_a_duplex_socket_is_no_clean_end(cluster, office, home, tmp_path):
+    library = tmp_path / "delay.so"
+    subprocess.run(["c++", "-shared", "-fPIC", "-xc++", "-o", library, "-"],
+                   input=DELAY_LIBRARY_SOURCE, text=True, check=True)
+    office.config["service"] = [{"name": "sync", "allow": ["*"]}]
+    cluster.start()
+    with vantage.Client(office.socket_path) as client, \
+            socket.create_server(cluster.allocate_address()) as inetd:
+        listener = client.listen("sync")
+        connection = socket.create_connection(inetd.getsockname())
+        with inetd.accept()[0] as accepted:
+            process = subprocess.Popen(
+                [VANTAGE, "nc", "sync.london", "--config", home.config_path], stdin=accepted,
+                stdout=accepted, env=os.environ | {"LD_PRELOAD": str(library)})
+        with listener.accept(TIMEOUT) as stream:
+            abort(connection)
+            with pytest.raises(vantage.VantageError, match="reset"):
+                stream.write(b"reply")
+                stream.read(timeout=TIMEOUT)
+        assert process.wait(TIMEOUT) == 1

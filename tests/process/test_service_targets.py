@@ -244,3 +244,30 @@ def test_udp_burst_reaches_the_second_address_of_a_lan_target(office, tmp_path):
         server.settimeout(0.5)
         with pytest.raises(TimeoutError):
             server.recv(100)
+
+
+@pytest.mark.parametrize("fault", ["closed_port", "ipv6_prohibited"])
+def test_short_udp_flows_reach_the_working_address_of_a_lan_target(office, tmp_path, fault):
+    first_address = HOME_ADDRESS if fault == "closed_port" else "2001:db8::2"
+    (tmp_path / "hosts").write_text(f"{first_address} voice.test\n192.0.2.3 voice.test\n")
+    office.add_service("voice", ("voice.test", 5000), protocol="udp")
+    forward = office.add_forward("voice.london", protocol="udp")
+    with create_hosts() as (office_host, server_host), server_host.enter_namespace(), \
+            socket.socket(type=socket.SOCK_DGRAM) as server, office_host.enter_namespace(), \
+            contextlib.ExitStack() as stack:
+        server_host.run_ip("address add 192.0.2.3/24 dev eth0")
+        server_host.run_ip("address add 2001:db8::2/64 dev eth0 nodad")
+        server_host.run_nft("""table ip6 firewall { chain input {
+            type filter hook input priority 0;
+            udp dport 5000 reject with icmpv6 type admin-prohibited; }; }""")
+        office_host.run_ip("address add 2001:db8::1/64 dev eth0 nodad")
+        server.bind(("192.0.2.3", 5000))
+        server.settimeout(10)
+        start_with_etc_file(office, office_host, tmp_path / "hosts")
+        # Far more flows than a host sends ICMP errors for.
+        for _ in range(50):
+            client = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+            client.settimeout(TIMEOUT)
+            client.sendto(b"query", forward)
+            server.sendto(*server.recvfrom(100))
+            assert client.recv(100) == b"query"
