@@ -1,5 +1,6 @@
 // One kind of traffic must not take all of a session's or a node's resources.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "stream/test_stream_pair.h"
@@ -46,6 +47,26 @@ TEST(StreamStarvationTest, ManyResetsDelayNoOtherStream) {
   EXPECT_TRUE(pair.RunUntil([&] { return pair.GetAccepted(0).read == 1000; }, 200ms));
   EXPECT_TRUE(pair.RunUntil([&] { return pair.GetAccepted(1).read == 100'000; }, 1s));
   EXPECT_TRUE(pair.RunUntil([&] { return pair.server.multiplexer->GetStreamCount() == 2; }, 5s));
+}
+
+TEST(StreamStarvationTest, ManyClosesDelayNoOtherStream) {
+  TestStreamPair pair({.rate = Bandwidth::FromMbps(5)});
+  TestApplication& survivor = pair.Open();
+  pair.RunFor(1s);
+  for (int index = 0; index < 40'000; ++index) {
+    pair.Open();
+  }
+  pair.RunFor(5s);
+  for (size_t index = 1; index < pair.client.applications.size(); ++index) {
+    pair.client.host.Close(pair.client.applications[index]->handle);
+  }
+  survivor.Send(1000);
+
+  const auto has_arrived = [&] { return pair.GetAccepted(0).read == 1000; };
+  const bool is_on_time = pair.RunUntil(has_arrived, 200ms);
+  // An expected failure: every close takes urgent priority.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_on_time), "is_on_time");
+  EXPECT_TRUE(pair.RunUntil(has_arrived, 1s));
 }
 
 TEST(StreamStarvationTest, PausedDownloadsDoNotMakeLargeRepliesBulk) {
