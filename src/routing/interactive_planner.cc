@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 namespace vantage {
 namespace {
@@ -24,6 +25,8 @@ constexpr Duration kFailoverDelay = 500ms;
 constexpr Duration kMaxRecoveryWait = 60s;
 // The first round trips after a recovery may include the outage.
 constexpr Duration kRemeasurementTime = 3s;
+// The responder sends on the former route until it has heard of the change.
+constexpr Duration kFormerRouteLifetime = 1s;
 constexpr double kStandbySwitchGain = 0.25;
 // Exceeds the cost of any usable route, so that a standby's tier decides before its cost.
 constexpr Duration kStandbyTierPenalty = 10s;
@@ -122,7 +125,8 @@ bool InteractivePlanner::NeedsCircuit(const TrackedCircuit& circuit) const {
   if (!circuit.IsWorking()) {
     return !circuit.HasFailed(now);
   }
-  if (circuit.route == displaced_route_ && now < circuit.state_time + kRemeasurementTime) {
+  if ((circuit.route == displaced_route_ && now < circuit.state_time + kRemeasurementTime) ||
+      (circuit.route == former_route_ && now < former_route_expiry_)) {
     return true;
   }
   return circuit.probe_reply_count < kTrialProbeCount || !current->IsWorking() ||
@@ -228,7 +232,8 @@ void InteractivePlanner::AdoptBetterRoute(const TrackedCircuit& current) {
 }
 
 void InteractivePlanner::SetRoute(const Route& route) {
-  route_ = route;
+  former_route_ = std::exchange(route_, route);
+  former_route_expiry_ = context_.GetNow() + kFormerRouteLifetime;
   switch_time_.reset();
   if (displaced_route_ == route) {
     displaced_route_.reset();

@@ -61,6 +61,9 @@ class InteractivePlanner {
   RelayClaim standby_claim_;
   // The route that a failure displaced. It returns without a hold-down.
   std::optional<Route> displaced_route_;
+  // The route before `route_`. Its circuit stays until the expiry.
+  Route former_route_;
+  Instant former_route_expiry_ = kDistantPast;
   Instant convergence_end_;
   bool is_direct_check_due_ = false;
   Instant hold_down_end_ = kDistantPast;
@@ -74,8 +77,7 @@ class InteractivePlanner {
   // When the present outage's first race began, and whether its last race left a route untried.
   Instant first_race_time_ = kDistantFuture;
   bool has_untried_route_ = false;
-  // Of the present outage: the last race of several candidates, and the number of races that were
-  // exempt from the retry budget.
+  // The present outage's last race of several candidates.
   Instant last_full_race_time_ = kDistantPast;
 };
 

@@ -93,6 +93,26 @@ TEST(LargeMeshTest, OfficeStopsProbingCircuitsThatTheOpenerHasDropped) {
   ExpectNoViolation(harness);
 }
 
+TEST(LargeMeshTest, ReturnToTheDirectPathDiscardsNoReplyInFlight) {
+  FaultHarness harness(MakeDirectScenario(), GetLargeMeshOptions());
+  Simulator& simulator = harness.GetSimulator();
+  harness.CutPath(kClient, kServer, 4s);
+  int notice_count = 0;
+  simulator.SetPacketFilter([&](const NetworkPacket& packet) {
+    ByteReader reader(packet.data);
+    const bool is_notice = ReadLinkHeader(reader).payload_kind == PayloadKind::kCircuitNotice;
+    notice_count += is_notice && packet.source == kClient && packet.time > 4s ? 1 : 0;
+    return true;
+  });
+  while (simulator.GetNow() < 20s) {
+    harness.OpenStream(kClient, kServer, kLookup);
+    simulator.RunFor(30ms);
+  }
+  ASSERT_EQ(harness.FindInteractiveRoute(kClient, kServer), Route());
+  EXPECT_LE(notice_count, kRelays.size());  // For the probes of dropped circuits.
+  ExpectNoViolation(harness);
+}
+
 TEST(LargeMeshTest, IdleRelayIsARouteThreeSecondsAfterItsAddressChanged) {
   std::string scenario = MakeRelayedScenario();
   // The client's NAT drops what the relay sends from its new address.
