@@ -8,6 +8,8 @@ hello, but only the first gets the request, which then waited for its timeout.
 **Fix.** A record lists the addresses that other members have observed first. Nodes of 0.2.0 benefit too. Sending the
 request to every address was rejected, because a home's uplink would carry it several times.
 
-**Cost.** A peer on the same LAN, behind a NAT without hairpinning, now waits for that timeout once.
+The review of that fix found that two homes on one LAN, behind a NAT without hairpinning, now waited instead. So if
+another address answers first, the first flight is sent again there.
 
-**Test.** `ColdRequestSkipsThePrivateAddressOfItsServer` took 3.2 round trips without the fix.
+**Tests.** `ColdRequestSkipsThePrivateAddressOfItsServer` took 3.2 round trips without the first fix, and
+`FirstFlightFollowsTheAddressThatAnswers` failed without the second.

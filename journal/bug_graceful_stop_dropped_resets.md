@@ -9,6 +9,10 @@
 
 **Fix.** The daemon exits once its resets are acknowledged, or after 0.5 s in which none was.
 
-**Cost.** A stop with open streams takes one more round trip, and up to 1 s more if a peer is unreachable.
+The review of that fix found that one suspended home made the wait take 1 s, so that other homes' new streams failed in a
+quick restart. Sessions without a working route are therefore not awaited.
 
-**Test.** `test_sigterm_resets_every_open_stream`, which failed without the fix.
+**Cost.** A stop with open streams takes one more round trip.
+
+**Tests.** `test_sigterm_resets_every_open_stream`, which failed without the fix, and
+`ResetForAnUnreachablePeerIsNotAwaited`.

@@ -23,6 +23,8 @@ constexpr Duration kBatchDelayJump = 20ms;
 
 // A peer that does not answer a probe counts as silent once it has sent nothing for this long.
 constexpr Duration kMinSilenceTime = 300ms;
+// A request of 20 KB with its repair packets.
+constexpr size_t kMaxFirstFlightCount = 32;
 // A packet that arrives this long after its successors would only make a dead peer seem alive.
 constexpr Duration kMaxReorderTime = 2s;
 constexpr Duration kMinProbeInterval = 150ms;
@@ -147,6 +149,10 @@ size_t Link::SendPacket(PacketSource& source) {
   source.WritePacket(payload);
   if (payload.writer.GetSize() == 0) {
     return 0;
+  }
+  if (IsAwaitingPeer() && probe_count_ <= 1 && payload.kind == PayloadKind::kCircuit &&
+      first_flight_.size() < kMaxFirstFlightCount) {
+    first_flight_.push_back(CopyBytes(payload.writer.GetWritten()));
   }
   if (is_suppressed || (IsDown() && validation_sequence_ && unvalidated_allowance_ <= 0)) {
     return payload.writer.GetSize();
@@ -286,6 +292,7 @@ std::optional<IncomingPayload> Link::HandleDatagram(Instant receive_time,
   replay_window_.Insert(sequence);
   last_receive_time_ = context_.runtime.GetNow();
   hello_ = {};
+  first_flight_ = std::vector<Bytes>();
 
   const bool has_moved = sequence >= expected_sequence && address.remote != address_.remote;
   if (sequence >= expected_sequence) {

@@ -2,6 +2,8 @@
 
 #include <memory>
 #include <optional>
+#include <utility>
+#include <vector>
 
 #include "crypto/keys.h"
 #include "crypto/link_mac.h"
@@ -76,6 +78,9 @@ class Link {
   // Sends a packet that the peer reports at once, and more until it does or the link is down.
   void SendProbe();
 
+  // Returns the first circuit packets of a link that is still awaiting the peer, once.
+  std::vector<Bytes> TakeFirstFlight() { return std::exchange(first_flight_, {}); }
+
   LinkId GetId() const { return id_; }
   const AddressPair& GetAddress() const { return address_; }
   const std::shared_ptr<const Certificate>& GetPeerCertificate() const { return peer_certificate_; }
@@ -132,6 +137,7 @@ class Link {
   LinkMac receive_mac_;
   ReplayWindow replay_window_;
   Bytes hello_;
+  std::vector<Bytes> first_flight_;
   LinkPath path_;
   WeightEncoder demand_encoder_;
   HopRepair hop_repair_;

@@ -1,6 +1,7 @@
 #include "link/neighbor.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "link/link_table.h"
@@ -15,6 +16,30 @@ constexpr Duration kLinkIdleTimeout = 75s;
 constexpr Duration kSilenceBeforeSwitch = 500ms;
 constexpr Duration kReconnectInterval = 700ms;
 constexpr int kMaxBackoffExponent = 3;
+constexpr Duration kFamilyCheckInterval = 100ms;
+// Between attempts to return to the faster address family.
+constexpr Duration kFamilyReturnInterval = 5s;
+
+bool IsIpv4(const Link& link) { return link.GetAddress().remote.IsIpv4(); }
+bool CarriesData(const Link& link) { return !link.GetPath().GetMtu().GetInsufficientSize(); }
+Duration GetBaseRtt(const Link& link) { return link.GetPath().GetOutboundMetrics(0).base_rtt; }
+
+// Zero stands for an unknown round trip. The margin keeps the two ends from disagreeing.
+bool IsMuchFaster(Duration rtt, Duration other_rtt) {
+  return rtt > Duration::zero() && rtt < Scale(other_rtt, 0.8) - 2ms;
+}
+
+// Both ends settle on the same link: of two address families the better one, and otherwise, as
+// after a simultaneous open, the lower ID.
+bool IsBetterLink(const Link& link, const Link& other) {
+  const auto get_rank = [](const Link& first, const Link& second) {
+    const bool is_other_family = IsIpv4(first) != IsIpv4(second);
+    return std::tuple(is_other_family && !CarriesData(first),
+                      is_other_family && IsMuchFaster(GetBaseRtt(second), GetBaseRtt(first)),
+                      first.GetId());
+  };
+  return get_rank(link, other) < get_rank(other, link);
+}
 
 }  // namespace
 
@@ -98,6 +123,8 @@ void Neighbor::ScheduleReply(double size, Duration delay) {
 Instant Neighbor::GetReleaseTime(Priority priority) {
   if (active_link_ == nullptr || active_link_->IsDown()) {
     ReconnectIfDue();
+  } else if (runtime_.GetNow() >= next_family_check_time_) {
+    CheckOtherFamily();
   }
   if (priority == Priority::kLargeMessage && !IsHoldingBulk()) {
     GetPacer().SetLargeBacklog(GetLargeMessageBacklog());
@@ -148,6 +175,35 @@ void Neighbor::Connect(std::optional<SocketAddress> address) {
       addresses.push_back(active_link_->GetAddress().remote);
     }
   }
+  DialAddresses(addresses, record);
+}
+
+// A link goes down only after five timeouts, and never while its small probes pass.
+void Neighbor::CheckOtherFamily() {
+  const Instant now = runtime_.GetNow();
+  next_family_check_time_ = now + kFamilyCheckInterval;
+  const bool is_ipv4 = IsIpv4(*active_link_);
+  const bool is_impaired = active_link_->IsPeerSilent() || !CarriesData(*active_link_);
+  const bool is_return_due = now >= next_family_return_time_ &&
+                             other_family_rtt_ > Duration::zero() &&
+                             IsMuchFaster(other_family_rtt_, GetBaseRtt(*active_link_));
+  const MemberRecordPtr record =
+      is_impaired || is_return_due ? table_.members_.FindRecord(id_) : nullptr;
+  if (!record) {
+    return;
+  }
+  std::vector<SocketAddress> addresses = record->addresses;
+  std::erase_if(addresses,
+                [&](const SocketAddress& address) { return address.IsIpv4() == is_ipv4; });
+  if (!addresses.empty() && peer_load_.TryChargeRetry()) {
+    next_family_check_time_ = now + kReconnectInterval;
+    next_family_return_time_ = now + kFamilyReturnInterval;
+    DialAddresses(addresses, record);
+  }
+}
+
+void Neighbor::DialAddresses(const std::vector<SocketAddress>& addresses,
+                             const MemberRecordPtr& record) {
   const DhPublicKey setup_key = record ? record->setup_key : active_link_->GetPeerSetupKey();
   const std::shared_ptr<const Certificate> certificate =
       record ? std::shared_ptr<const Certificate>(record, &record->GetCertificate())
@@ -222,10 +278,10 @@ void Neighbor::HandlePacketReceived(Link& link, const CpuLoad& load) {
   if (&link == active_link_ || link.IsUnknownAtPeer()) {
     return;
   }
-  // After a simultaneous open, both sides settle on the lower ID. A link that is not up yet wins if
-  // it comes from a new process of the peer, whose first request must not wait for a validation.
+  // A link that is not up yet wins if it comes from a new process of the peer, whose first request
+  // must not wait for a validation.
   const bool is_preferred =
-      link.IsUp() ? link.GetId() < active_link_->GetId()
+      link.IsUp() ? IsBetterLink(link, *active_link_)
                   : !link.IsDown() && link.GetPeerSetupKey() != active_link_->GetPeerSetupKey();
   if (is_preferred || !active_link_->IsUp() ||
       runtime_.GetNow() - active_link_->GetLastReceiveTime() > kSilenceBeforeSwitch) {
@@ -301,9 +357,23 @@ void Neighbor::SelectActiveLink() {
 
 void Neighbor::SetActiveLink(Link* link) {
   if (link != active_link_) {
+    if (link != nullptr && active_link_ != nullptr) {
+      HandleLinkSwitch(*link);
+    }
     active_link_ = link;
     notification_timer_.ArmAt(runtime_.GetNow());
     WakePriorities();
+  }
+}
+
+void Neighbor::HandleLinkSwitch(const Link& next) {
+  if (IsIpv4(next) != IsIpv4(*active_link_)) {
+    other_family_rtt_ = GetBaseRtt(*active_link_);
+  }
+  if (next.GetAddress().remote != active_link_->GetAddress().remote && !next.IsAwaitingPeer()) {
+    for (const Bytes& payload : active_link_->TakeFirstFlight()) {
+      payload_queue_.Push(PayloadKind::kCircuit, payload);
+    }
   }
 }
 

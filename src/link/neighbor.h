@@ -7,6 +7,7 @@
 #include "base/action_budget.h"
 #include "base/ring_queue.h"
 #include "link/link.h"
+#include "membership/member_record.h"
 
 namespace vantage {
 
@@ -103,7 +104,13 @@ class Neighbor final : public EgressPort, private Link::Owner {
 
   void OpenLink(const SocketAddress& address, const DhPublicKey& setup_key,
                 std::shared_ptr<const Certificate> certificate);
+  // `record` may be null if there is an active link.
+  void DialAddresses(const std::vector<SocketAddress>& addresses, const MemberRecordPtr& record);
   void ReconnectIfDue();
+  // Dials the peer's addresses of the other IP version if those may be better than the active link.
+  void CheckOtherFamily();
+  // `next` is about to replace the active link.
+  void HandleLinkSwitch(const Link& next);
   void SelectActiveLink();
   void SetActiveLink(Link* link);
   void RemoveLink(const Link& link);
@@ -123,6 +130,10 @@ class Neighbor final : public EgressPort, private Link::Owner {
 
   Instant next_connect_time_ = kDistantPast;
   int failed_connect_count_ = 0;
+  Instant next_family_check_time_ = kDistantPast;
+  Instant next_family_return_time_ = kDistantPast;
+  // Of the last active link that had the other IP version; zero if unknown.
+  Duration other_family_rtt_{};
   std::optional<Duration> keepalive_interval_;
   Timer keepalive_timer_;
 

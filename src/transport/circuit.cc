@@ -74,6 +74,7 @@ bool Circuit::HandlePacket(const CircuitHeader& header, MutableByteView body,
   large_receive_time_ =
       payload.bytes.size() >= kLargePacketSize ? last_receive_time_ : large_receive_time_;
   ++received_packet_count_;
+  was_last_packet_overtaken_ = number < received.GetNextExpected();
   if (number > received.GetNextExpected() &&
       payload.receive_time - received.GetHighestReceiveTime() > kMinOutageTime) {
     received_packet_count_ += static_cast<int64_t>(number - received.GetNextExpected());

@@ -145,6 +145,7 @@ class Circuit {
     return interactive_delivery_rate_.GetRate(runtime_.GetNow());
   }
   Instant GetLastReceiveTime() const { return last_receive_time_; }
+  bool WasLastPacketOvertaken() const { return was_last_packet_overtaken_; }
   Instant GetLargeReceiveTime() const { return large_receive_time_; }
   Instant GetLastProbeReplyTime() const { return last_probe_reply_time_; }
   // False for the circuits that carry the handshake.
@@ -270,6 +271,7 @@ class Circuit {
   Instant large_receive_time_ = kDistantPast;
   Instant delivery_time_ = kDistantPast;
   int64_t received_packet_count_ = 0;
+  bool was_last_packet_overtaken_ = false;
   uint64_t bulk_bytes_received_ = 0;
   uint64_t interactive_bytes_received_ = 0;
   uint8_t received_weight_code_ = 0;

@@ -281,8 +281,9 @@ void Session::HandleFrames(Circuit& circuit, Priority priority, const PacketFram
     }
     streams_->SetRtt(rtt);
   }
+  // A queue keeps the order. A packet that was overtaken has long been sent again.
   if ((!frames.stream_frames.empty() || !frames.acks.empty()) && !frames.probe &&
-      IsStallUnanswered()) {
+      !circuit.WasLastPacketOvertaken() && IsStallUnanswered()) {
     stall_.HandleQueuedData(now);
   }
   if (frames.probe && IsStalled()) {

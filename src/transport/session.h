@@ -28,7 +28,8 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   // Meaningful if IsClosed().
   const Error& GetCloseReason() const { return close_reason_; }
   SessionMetrics GetSessionMetrics() const;
-  size_t GetAbortCount() const { return streams_->GetAbortCount(); }
+  // Zero while no route works, because no acknowledgment can be expected then.
+  size_t GetAbortCount() const { return IsStalled() ? 0 : streams_->GetAbortCount(); }
 
   // Returns false if the packet is not authentic. `body` follows `header` in `payload`.
   virtual bool HandlePacket(Circuit& circuit, const CircuitHeader& header, MutableByteView body,

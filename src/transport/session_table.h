@@ -40,7 +40,8 @@ class SessionTable {
 
   // Appends the sessions of one of 256 partitions, over which they are spread evenly.
   void ListSessions(uint8_t partition, std::vector<SessionMetrics>& sessions) const;
-  // Counts the resets and refusals that peers have not acknowledged. Visits every session.
+  // Counts the resets and refusals that reachable peers have not acknowledged. Visits every
+  // session.
   size_t CountAborts() const;
   void PrefetchCircuit(CircuitId id) const;
 

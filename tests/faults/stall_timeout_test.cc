@@ -121,6 +121,41 @@ TEST(StallTimeoutTest, NewStreamDoesNotInheritTheStallOfAnIdleSession) {
   }
 }
 
+// A stopping daemon waits while this count is not zero.
+TEST(StallTimeoutTest, ResetForAnUnreachablePeerIsNotAwaited) {
+  for (const bool is_paused : {false, true}) {
+    FaultHarness harness(MakeRelayedScenario());
+    OpenIdleStream(harness);
+    if (is_paused) {
+      harness.InjectFault(kClient, Fault::kPause, 60s);
+    }
+    harness.GetSimulator().RunFor(5s);
+    harness.WakeApplication(kServer)->GetIdleStreams().ResetStreams();
+    EXPECT_EQ(harness.GetSimulator().FindNode(kServer)->CountAborts(), is_paused ? 0 : 1);
+  }
+}
+
+TEST(StallTimeoutTest, PacketsThatWereOvertakenDoNotPostponeTheTimeout) {
+  FaultHarness harness(MakeRelayedScenario());
+  Simulator& simulator = harness.GetSimulator();
+  const uint64_t stream = harness.OpenStream(kClient, kServer, kPull);
+  simulator.RunFor(2s);
+  // The network holds back every tenth of the last packets, and delivers them over 6 s.
+  int packet_count = 0;
+  simulator.SetPacketFilter([&](const NetworkPacket& packet) {
+    const bool is_delayed = packet.destination == kClient && packet.time < 2300ms &&
+                            packet.data.size() > 1000 && ++packet_count % 10 == 0;
+    if (is_delayed) {
+      simulator.InjectPacket(2400ms + (packet_count * 25ms), packet);
+    }
+    return !is_delayed;
+  });
+  simulator.RunUntil(2400ms);
+  harness.InjectFault(kServer, Fault::kPause, 60s);
+  simulator.RunFor(12s);
+  EXPECT_TRUE(FindEvent(harness, stream, kOpener, kError));
+}
+
 // The data in flight needs over 10 s at the new rate, and the probes wait behind it.
 TEST(StallTimeoutTest, StreamSurvivesWhileItsQueuedDataArrives) {
   for (const checker::Script& script :
