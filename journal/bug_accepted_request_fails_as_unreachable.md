@@ -12,6 +12,9 @@ and a repeated handshake, which replaces all circuits, the second.
 
 **Fix.** A circuit pads its probes whenever it opens while a new stream is overdue.
 
+With 40 other start times of the nodes, that seed still failed four times, because the third route was tried too late. On a
+relayed route, a first timeout of over 0.7 s now starts the race, unless another circuit answers. Then 1 of 60 failed.
+
 **What stays open.** If the outage begins before any probe has returned, the opener has received nothing since the
 stream opened. It receives the same if the stream never had a route, and must then report `unreachable` within 3 s. So
 no rule can keep both promises. The error says that the peer may have the data. A faster failover would only

@@ -50,6 +50,8 @@ constexpr Duration kOverloadedPeerRaceDelay = 1s;
 constexpr Duration kMaxFullRaceDelay = 1700ms;
 // For this long after a failover, the streams may still be waiting for its first data.
 constexpr Duration kFailoverTime = 2s;
+// Only lateness or a queue makes a circuit's first timeout this long.
+constexpr Duration kLongTimeout = 700ms;
 
 }  // namespace
 
@@ -95,7 +97,7 @@ void InteractivePlanner::Update(bool has_been_used) {
   const bool claims_relay = standby_ && !standby_->empty() && has_been_used;
   standby_claim_.Set(claims_relay ? std::optional(standby_->front()) : std::nullopt);
   current = circuits_.Find(route_);
-  if (current->IsWorking() && !IsFailoverInDoubt(*current)) {
+  if (current->IsWorking() && !IsRouteInDoubt(*current)) {
     race_interval_ = kMinRaceInterval;
     last_full_race_time_ = kDistantPast;
     first_race_time_ = kDistantFuture;
@@ -137,9 +139,13 @@ bool InteractivePlanner::IsActive() const {
   return context_.GetNow() < circuits_.GetLastActivityTime() + kMaxActiveAge;
 }
 
-// The failover has used up the time in which a second timeout could confirm the first.
-bool InteractivePlanner::IsFailoverInDoubt(const TrackedCircuit& current) const {
-  return current.is_suspected && context_.GetNow() < last_failure_time_ + kFailoverTime;
+// A failover, or a late peer's long timeout, has used up the time in which a second timeout could
+// confirm the first. On the direct path, the lateness itself is the likelier cause.
+bool InteractivePlanner::IsRouteInDoubt(const TrackedCircuit& current) const {
+  const Instant now = context_.GetNow();
+  return current.is_suspected &&
+         (now < last_failure_time_ + kFailoverTime ||
+          (!route_.empty() && current.unanswered_since < now - kLongTimeout));
 }
 
 bool InteractivePlanner::IsRouteUrgent() const {
@@ -348,10 +354,12 @@ void InteractivePlanner::RaceCandidates() {
       std::ranges::min_element(circuits_.GetCircuits(), {}, &TrackedCircuit::unanswered_since)
           ->unanswered_since;
   const bool is_overdue = IsActive() && now - kMaxFullRaceDelay >= last_full_race_time_ &&
-                          (now - kMaxFullRaceDelay >= silence_start || IsFailoverInDoubt(current));
+                          (now - kMaxFullRaceDelay >= silence_start || IsRouteInDoubt(current));
   if ((now < next_race_time_ && !is_overdue) || circuits_.GetStreamCount() == 0 ||
       std::ranges::any_of(circuits_.GetCircuits(), [&](const TrackedCircuit& circuit) {
-        return (circuit.IsWorking() && !circuit.is_suspected) ||
+        const bool is_silent =
+            is_overdue && circuit.unanswered_since < now - (kLongTimeout / 2) - circuit.base_rtt;
+        return (circuit.IsWorking() && !circuit.is_suspected && !is_silent) ||
                (circuit.IsPending(now) && circuit.route == route_);
       })) {
     return;

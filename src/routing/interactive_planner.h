@@ -32,7 +32,7 @@ class InteractivePlanner {
   bool IsConverging() const { return context_.GetNow() < convergence_end_; }
   // A stream waits for a route, and trying several at once would harm nobody.
   bool IsRouteUrgent() const;
-  bool IsFailoverInDoubt(const TrackedCircuit& current) const;
+  bool IsRouteInDoubt(const TrackedCircuit& current) const;
   // True if `route`, at `cost`, is cheap enough to replace `current` now.
   bool IsImprovement(const Route& route, Duration cost, const TrackedCircuit& current) const;
   // Returns the best working circuit that satisfies `predicate`, or null.
