@@ -3,12 +3,13 @@
 import contextlib
 import os
 import random
+import re
 import socket
 import time
 
 import pytest
 import vantage
-from cluster import TIMEOUT, connect, wait_until
+from cluster import REPOSITORY, TIMEOUT, connect, wait_until
 from emulation import requires_emulator
 from hosts import HOME_ADDRESS, create_host, create_hosts
 from name_server import NameServer
@@ -271,3 +272,20 @@ def test_short_udp_flows_reach_the_working_address_of_a_lan_target(office, tmp_p
             client.sendto(b"query", forward)
             server.sendto(*server.recvfrom(100))
             assert client.recv(100) == b"query"
+
+
+def test_packaged_settings_free_the_ports_of_closed_connections_to_a_lan_target(office):
+    port_count = 10
+    settings = (REPOSITORY / "packaging/30-vantage.conf").read_text()
+    office.add_service("echo", (HOME_ADDRESS, 5000))
+    with create_hosts() as (office_host, server_host), \
+            serve_on(server_host, (HOME_ADDRESS, 5000), echo):
+        for name, value in re.findall(r"^net\.ipv4\.(\w+) = (.*)$", settings, re.MULTILINE):
+            set_ipv4_setting(office_host, name, value)
+        office.start(office_host.wrapper)
+        set_port_range(office_host, 50000, 50000 + port_count - 1)
+        for _ in range(2):
+            for _ in range(port_count):
+                # The daemon ends its direction first, so it keeps the port in TIME_WAIT.
+                assert office.run("nc", "echo.london", input="ping").stdout == "ping"
+            time.sleep(3)
