@@ -15,10 +15,14 @@ reader of a subdirectory consults the change log, which now also lists deletions
 and a successful transfer from the same source settles those paths. Exempting every excluded path was rejected on
 paper, because that is the unrelated put.
 
+The review then cleared a marker with another tree at the same path, and with an equally named one from 0.2.0. A
+path that the source lacks is now settled only if the source still has half of the logged files.
+
 **Cost.** One more sync when `--delete` deletes something. A rerun that excludes files which arrived only in part
 declares that part whole, as in 0.2.0.
 
 **Test.** `test_entry_that_no_transfer_carries_leaves_the_tree_whole`,
 `test_failed_entry_leaves_only_untouched_subdirectories_readable`,
 `test_rerun_without_a_written_file_completes_the_tree`,
-`test_source_with_the_same_name_does_not_complete_a_partial_tree`.
+`test_source_with_the_same_name_does_not_complete_a_partial_tree`,
+`test_other_tree_at_the_same_path_does_not_complete_a_partial_tree`.

@@ -10,6 +10,10 @@ first get then resumed, and deleted or reverted their files.
 **Fix.** It keeps the lock until the command exits. Giving it an owner ID, as a put has, was rejected on paper: a
 killed get would then block other users' transfers, which cannot revoke it.
 
+The independent, model-run review showed that a retry locked the path again if the destination had been renamed. It
+now fails.
+
 **Cost.** Later transfers wait through the outage, up to the first one's `--retry-timeout`.
 
-**Test.** `test_later_transfer_waits_for_a_download_during_its_outage`.
+**Test.** `test_later_transfer_waits_for_a_download_during_its_outage`,
+`test_download_fails_if_its_destination_is_renamed_during_an_outage`.

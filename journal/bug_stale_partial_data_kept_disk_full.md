@@ -10,6 +10,10 @@
 were any. Deleting them whenever the version changes was rejected on paper: one changed log file would discard a
 whole build.
 
+The independent, model-run review showed that a full XFS refuses the `owner` file before that. The put then discards
+8 MB of staged data.
+
 **Cost.** On a full disk, partial data of files that the attempt has not reached is sent again.
 
-**Test.** `test_rerun_deletes_the_partial_data_that_fills_the_disk`.
+**Test.** `test_rerun_deletes_the_partial_data_that_fills_the_disk`,
+`test_rerun_on_a_full_xfs_deletes_the_unneeded_partial_data`.

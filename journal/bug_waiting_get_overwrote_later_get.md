@@ -6,10 +6,14 @@
 
 **Cause.** Waiting was polling with backoff, and left no state.
 
-**Fix.** A waiting get holds byte-range locks in its cache directory, to which later gets defer. Locks in a place
-that all users share were rejected on paper, because any local user could then block every get. So the gets of
-different users, and a get and a put, still take turns in any order.
+**Fix.** From its start until it has its lock, a get holds byte-range locks to which later transfers defer. The first
+version took them only after the peer's header, and only in the user's cache directory. The independent, model-run
+review then passed such a get while it waited for its source, and with a put. The locks are now also in a file beside
+the daemon's socket. A file that all users can open was rejected on paper, because any of them could then block every
+transfer. A get can still pass a waiting put: making each defer to the other could deadlock after a restart, when the
+queue's order and the start times disagree.
 
 **Cost.** A paused get that waits also keeps the later ones waiting.
 
-**Test.** `test_later_download_waits_for_one_that_waits`.
+**Test.** `test_later_download_waits_for_one_that_waits`, `test_later_download_waits_for_one_whose_source_is_locked`,
+`test_later_upload_waits_for_a_download_that_waits`.

@@ -53,6 +53,21 @@ Result<> VisitLoggedPaths(const Directory& staging,
   return {};
 }
 
+// Omits staging directories.
+Result<> VisitDescendants(const Directory& tree, const std::string& path,
+                          const ExcludeList& excludes,
+                          const std::function<Result<>(const TreeEntry& item)>& visit) {
+  for (TreeWalker walker(tree, excludes, path); !walker.IsFinished();) {
+    ASSIGN_OR_RETURN(const TreeEntry item, walker.ReadEntry());
+    if (item.IsStaging()) {
+      walker.SkipChildren(item);
+    } else if (item.path != path && item.entry.type != EntryType::kDirectoryEnd) {
+      RETURN_IF_ERROR(visit(item));
+    }
+  }
+  return {};
+}
+
 // True also if that cannot be determined.
 bool MayHaveEntry(const Directory& tree, const std::string& path) {
   // A path through a symlink names another entry.
@@ -92,26 +107,16 @@ Result<> ChangeLogWriter::AddPath(std::string_view origin, std::string_view path
   return buffer_.size() >= kBufferSize ? Flush() : Result<>();
 }
 
-Result<> ChangeLogWriter::AddDescendants(std::string_view origin, const Directory& tree,
-                                         const std::string& path, const ExcludeList& excludes) {
-  for (TreeWalker walker(tree, excludes, path); !walker.IsFinished();) {
-    ASSIGN_OR_RETURN(const TreeEntry item, walker.ReadEntry());
-    if (item.IsStaging()) {
-      walker.SkipChildren(item);
-    } else if (item.path != path && item.entry.type != EntryType::kDirectoryEnd) {
-      RETURN_IF_ERROR(AddPath(origin, item.path));
-    }
-  }
-  return {};
-}
-
 Result<> ChangeLogWriter::AddDeletedEntry(std::string_view origin, const Directory& tree,
                                           const std::string& path, const ExcludeList& excludes) {
-  RETURN_IF_ERROR(AddPath(origin, path));
   // The content of an unreadable directory cannot be deleted either.
-  const Result<Directory> directory = tree.OpenDirectory(path);
-  return directory || IsOverloaded(directory) ? AddDescendants(origin, tree, path, excludes)
-                                              : Result<>();
+  if (const Result<Directory> directory = tree.OpenDirectory(path);
+      !directory && !IsOverloaded(directory)) {
+    return AddPath(origin, path);
+  }
+  return VisitDescendants(tree, path, excludes, [&](const TreeEntry& item) {
+    return item.entry.type == EntryType::kDirectory ? Result<>() : AddPath(origin, item.path);
+  });
 }
 
 Result<> ChangeLogWriter::Sync() {
@@ -131,7 +136,9 @@ Result<> ChangeLogWriter::Flush() {
 
 Result<> LogAllEntries(const Directory& tree, const Directory& staging) {
   return ReplaceLog(staging, [&](ChangeLogWriter& writer) {
-    return writer.AddDescendants(/*origin=*/"", tree, /*path=*/"", ExcludeList());
+    return VisitDescendants(tree, /*path=*/"", ExcludeList(), [&](const TreeEntry& item) {
+      return writer.AddPath(/*origin=*/"", item.path);
+    });
   });
 }
 

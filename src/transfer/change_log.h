@@ -28,10 +28,8 @@ class ChangeLogWriter {
       : staging_(staging), name_(std::move(name)) {}
 
   Result<> AddPath(std::string_view origin, std::string_view path);
-  // Adds everything below the directory at `path` in `tree`, except the matches of `excludes`.
-  Result<> AddDescendants(std::string_view origin, const Directory& tree, const std::string& path,
-                          const ExcludeList& excludes);
-  // Adds the entry at `path` and its descendants, which DeleteRecursively() is about to delete.
+  // Adds what DeleteRecursively() is about to delete at and below `path` in `tree`, except the
+  // directories, which it may keep.
   Result<> AddDeletedEntry(std::string_view origin, const Directory& tree, const std::string& path,
                            const ExcludeList& excludes);
   Result<> Sync();

@@ -73,7 +73,9 @@ class Committer {
     bool is_whole = staging.IsDestinationIntact();
     if (summary_.failures.total_count == omitted_count) {
       RETURN_IF_ERROR(has_nested_staging_ ? RemoveNestedStaging() : Result<>());
-      ASSIGN_OR_RETURN(is_whole, IsTreeWhole(root_, ""));
+      ASSIGN_OR_RETURN(is_whole, has_deleted_log_ && staging.WasDestinationIntact()
+                                     ? true
+                                     : IsTreeWhole(root_, ""));
     }
     if (is_whole) {
       return staging.Remove();
@@ -83,19 +85,40 @@ class Committer {
     return RevokeStagingOwner(staging.GetDirectory(), "");
   }
 
-  // True if this transfer has replaced or deleted everything that unfinished transfers wrote in the
-  // directory `tree` at `tree_path`, except what it wrote there itself in an earlier run, and now
-  // excludes or lacks. Otherwise the summary names an entry that remains.
-  Result<bool> IsTreeWhole(const Directory& tree, const std::string& tree_path) {
-    const auto is_replaced = [&](const Change& change) -> Result<bool> {
-      if (tree_path.empty() && change.origin == options_.origin) {
+  bool IsBelowExcludedPath(std::string path) const {
+    for (; !path.empty(); path = GetParentPath(path)) {
+      if (destination_.GetExcludes().IsExcluded(path, /*is_directory=*/true)) {
         return true;
       }
-      return manifest_.FindRecord(JoinPath(tree_path, change.path)).map([](const auto& record) {
-        return record.has_value();
-      });
+    }
+    return false;
+  }
+
+  // True if this transfer has replaced or deleted everything that unfinished transfers wrote in the
+  // directory `tree` at `tree_path`. Otherwise the summary names an entry that remains.
+  //
+  // What an earlier run from the same origin wrote may also remain if it is now excluded, or if the
+  // source still has at least half of those files. Otherwise its path holds another tree.
+  Result<bool> IsTreeWhole(const Directory& tree, const std::string& tree_path) {
+    const auto is_own = [&](const Change& change) -> Result<bool> {
+      return tree_path.empty() && change.origin == options_.origin;
     };
-    ASSIGN_OR_RETURN(const std::optional<std::string> path, FindUnfinishedEntry(tree, is_replaced));
+    uint64_t unchanged_count = 0;
+    uint64_t missing_count = 0;
+    const auto is_replaced = [&](const Change& change) -> Result<bool> {
+      ASSIGN_OR_RETURN(const auto record, manifest_.FindRecord(JoinPath(tree_path, change.path)));
+      if (!*is_own(change)) {
+        return record.has_value();
+      }
+      const bool is_missing = !record && !IsBelowExcludedPath(change.path);
+      unchanged_count += record && record->state == RecordState::kUnchanged ? 1 : 0;
+      missing_count += is_missing ? 1 : 0;
+      return !is_missing;
+    };
+    ASSIGN_OR_RETURN(std::optional<std::string> path, FindUnfinishedEntry(tree, is_replaced));
+    if (path && missing_count != 0 && unchanged_count >= missing_count) {
+      ASSIGN_OR_RETURN(path, FindUnfinishedEntry(tree, is_own));
+    }
     if (path) {
       summary_.unfinished_paths.AddItem(JoinPath(tree_path, *path));
     }
@@ -197,14 +220,22 @@ class Committer {
     });
   }
 
-  Result<> DeleteExtraEntries() {
+  Result<> LogExtraEntries() {
     ChangeLogWriter log(destination_.GetStaging().GetDirectory());
     for (Database::Cursor row = extra_entries_.RunQuery("SELECT path FROM entries");
          row.ReadRow();) {
       RETURN_IF_ERROR(
           log.AddDeletedEntry(options_.origin, root_, row.GetText(0), destination_.GetExcludes()));
     }
-    RETURN_IF_ERROR(extra_entries_.GetStatus().and_then([&] { return log.Sync(); }));
+    return extra_entries_.GetStatus().and_then([&] { return log.Sync(); });
+  }
+
+  Result<> DeleteExtraEntries() {
+    // Deleting must work on a full disk, for which it is the remedy.
+    RETURN_IF_ERROR(LogExtraEntries().or_else([this](const Error& error) {
+      has_deleted_log_ = IsDiskFull(error);
+      return has_deleted_log_ ? destination_.GetStaging().DeleteChangeLog() : tl::unexpected(error);
+    }));
     for (Database::Cursor row = extra_entries_.RunQuery("SELECT path FROM entries");
          row.ReadRow();) {
       RETURN_IF_ERROR(destination_.CheckWriteAccess());
@@ -227,6 +258,7 @@ class Committer {
   Summary& summary_;
   uint64_t verified_count_ = 0;
   bool has_nested_staging_ = false;
+  bool has_deleted_log_ = false;
   std::optional<ManifestRecord> last_synced_file_;
   Database extra_entries_ = Database::CreateTemporary("CREATE TABLE entries(path)");
 };

@@ -222,7 +222,11 @@ Result<> Destination::AcquireLock(bool takes_ownership) {
                               }));
   was_empty_ = !has_partial_data && !has_old_data;
   RETURN_IF_ERROR(has_overlap ? VisitOverlappingStaging(*this, RevokeStagingOwner) : Result<>());
-  RETURN_IF_ERROR(staging_->SetOwner(options_.upload_id));
+  const auto set_owner = [this] { return staging_->SetOwner(options_.upload_id); };
+  RETURN_IF_ERROR(set_owner().or_else([&](const Error& error) {
+    return IsDiskFull(error) ? staging_->TrimStagedFiles().and_then(set_owner)
+                             : tl::unexpected(error);
+  }));
   return IsTree() && was_empty_ ? staging_->MarkIncomplete() : Result<>();
 }
 

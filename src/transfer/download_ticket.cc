@@ -1,6 +1,7 @@
 #include "transfer/download_ticket.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -23,36 +24,49 @@ int64_t ComputeRangeOffset(std::string_view label, std::string_view path) {
 
 }  // namespace
 
-DownloadTicket::DownloadTicket(const std::filesystem::path& cache_directory,
+std::filesystem::path GetSharedTicketPath(const std::filesystem::path& socket_path) {
+  return socket_path.string() + ".download-order";
+}
+
+void CreateTicketFile(const std::filesystem::path& path) {
+  constexpr mode_t kMode = 0640;
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_CREAT | O_EXCL | O_CLOEXEC, kMode));
+  fchmod(file.Get(), kMode);
+}
+
+DownloadTicket::DownloadTicket(const std::vector<std::filesystem::path>& file_paths,
                                const std::filesystem::path& destination, Instant start_time)
-    : start_time_ms_(start_time.time_since_epoch() / 1ms) {
-  if (cache_directory.empty()) {
-    return;
+    : start_time_ms_(std::max<int64_t>(start_time.time_since_epoch() / 1ms, 1)) {
+  for (const std::filesystem::path& file_path : file_paths) {
+    files_.emplace_back(open(file_path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   }
   std::error_code error;
-  std::filesystem::create_directories(cache_directory, error);
-  file_ = Descriptor(
-      open((cache_directory / "download-order").c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600));
-  const auto add_lock = [this](int64_t range_offset) {
-    const struct flock lock{
-        .l_type = F_RDLCK, .l_start = range_offset + start_time_ms_, .l_len = 1};
-    fcntl(file_.Get(), F_OFD_SETLK, &lock);
-  };
   const std::string path =
       NormalizeOverlapPath(ListPathAliases(std::filesystem::absolute(destination, error)).front());
-  add_lock(ComputeRangeOffset(kDestinationLabel, path));
+  own_offsets_.push_back(ComputeRangeOffset(kDestinationLabel, path));
   conflict_offsets_.push_back(ComputeRangeOffset(kAncestorLabel, path));
   for (size_t index = 0; index < path.size(); index = path.find('/', index + 1)) {
     const std::string ancestor = path.substr(0, index + 1);
-    add_lock(ComputeRangeOffset(kAncestorLabel, ancestor));
+    own_offsets_.push_back(ComputeRangeOffset(kAncestorLabel, ancestor));
     conflict_offsets_.push_back(ComputeRangeOffset(kDestinationLabel, ancestor));
   }
 }
 
+void DownloadTicket::AcquireLocks() const {
+  for (const Descriptor& file : files_) {
+    for (const int64_t offset : own_offsets_) {
+      const struct flock lock{.l_type = F_RDLCK, .l_start = offset + start_time_ms_, .l_len = 1};
+      fcntl(file.Get(), F_OFD_SETLK, &lock);
+    }
+  }
+}
+
 bool DownloadTicket::HasPredecessor() const {
-  return std::ranges::any_of(conflict_offsets_, [this](int64_t offset) {
-    struct flock lock{.l_type = F_WRLCK, .l_start = offset, .l_len = start_time_ms_};
-    return fcntl(file_.Get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  return std::ranges::any_of(files_, [this](const Descriptor& file) {
+    return std::ranges::any_of(conflict_offsets_, [&](int64_t offset) {
+      struct flock lock{.l_type = F_WRLCK, .l_start = offset, .l_len = start_time_ms_};
+      return fcntl(file.Get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+    });
   });
 }
 

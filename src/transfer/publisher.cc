@@ -104,8 +104,8 @@ Result<> LogChange(const Destination& destination, const ManifestRecord& record,
                    ChangeLogWriter& log) {
   const std::string& origin = destination.GetOptions().origin;
   if (record.replaces_other_type) {
-    return log.AddDeletedEntry(origin, destination.GetDirectory(), record.path,
-                               destination.GetExcludes());
+    RETURN_IF_ERROR(log.AddDeletedEntry(origin, destination.GetDirectory(), record.path,
+                                        destination.GetExcludes()));
   }
   return record.has_old_directory ? Result<>() : log.AddPath(origin, record.path);
 }

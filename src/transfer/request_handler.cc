@@ -7,6 +7,7 @@
 #include "io/mount_table.h"
 #include "io/system.h"
 #include "transfer/activity.h"
+#include "transfer/download_ticket.h"
 #include "transfer/receiver.h"
 #include "transfer/result_macros.h"
 #include "transfer/sender.h"
@@ -82,6 +83,7 @@ class PutHandler {
     progress.SetTotals(header_);
     ASSIGN_OR_RETURN(const std::string path, LocateDestination());
     ASSIGN_OR_RETURN(const UploadStart start, MeasureStart());
+    start_time_ = start.time;
     UploadQueue::Attempt attempt(context_.upload_queue, upload_key_, path, start,
                                  request_.is_resumed || request_.has_waited);
     Result<Summary> summary = WaitForDestination(attempt).and_then(
@@ -163,6 +165,12 @@ class PutHandler {
       return {};
     }
     options_.is_resumed_upload = request_.is_resumed || attempt.IsSuperseded();
+    // Downloads never wait for an upload that has no lock, so this cannot deadlock.
+    if (!options_.is_resumed_upload &&
+        DownloadTicket({GetSharedTicketPath(context_.config.socket_path)}, path, start_time_)
+            .HasPredecessor()) {
+      return MakeLockedError(share_.GetDisplayPath(request_.path));
+    }
     ASSIGN_OR_RETURN(destination_, Destination::Open(options_, header_.root));
     // A later upload that had its turn before this one reconnected may have run meanwhile.
     if (!options_.is_resumed_upload && attempt.IsSuperseded()) {
@@ -198,6 +206,7 @@ class PutHandler {
   const Header& header_;
   // Identifies the upload in the queue, and its receipt in the cache.
   const Sha256Digest upload_key_;
+  Instant start_time_;
   Directory share_;
   DestinationOptions options_;
   std::unique_ptr<Destination> destination_;

@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "io/system.h"
+#include "transfer/download_ticket.h"
 #include "transfer/result_macros.h"
 
 namespace vantage::transfer {
@@ -101,6 +102,7 @@ void ShareServer::AcceptTransfers(const std::stop_token& stop) {
   }
   const std::stop_callback close_listener(stop, [&] { listener->Close(); });
   upload_queue_.LoadUploads();
+  CreateTicketFile(GetSharedTicketPath(socket_path_));
   while (Result<client::Stream> stream = listener->Accept()) {
     std::unique_lock lock(mutex_);
     workers_.remove_if([](const Worker& worker) { return worker.is_finished.load(); });

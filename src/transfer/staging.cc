@@ -25,6 +25,7 @@ constexpr const char* kCommittingName = "committing";
 constexpr std::array kStateNames = {kOwnerName, kCommittingName, kChangeLogName, kIntactName};
 constexpr std::string_view kLockedMessage = "another transfer is writing";
 constexpr mode_t kStagingMode = 0744;
+constexpr uint64_t kTrimSize = uint64_t{8} << 20;
 constexpr size_t kNameDigestSize = 16;
 
 bool IsStagedFile(const TreeEntry& child) { return child.path.size() == 2 * kNameDigestSize; }
@@ -218,6 +219,14 @@ Result<> StagingDirectory::MarkIncomplete() {
   return directory_.Sync().and_then([this] { return parent_.Sync(); });
 }
 
+Result<> StagingDirectory::DeleteChangeLog() const {
+  // CreateLockedStaging() relies on a directory that is not empty.
+  static_cast<void>(MarkCommitted());
+  return unlinkat(directory_.Get(), kChangeLogName, 0) == 0
+             ? directory_.Sync()
+             : MakeFileError("delete", directory_.GetDisplayPath(kChangeLogName));
+}
+
 Result<> StagingDirectory::MarkCommitted() const {
   return directory_.OpenFile(kCommittedName, O_WRONLY | O_CREAT).map([](const Descriptor&) {});
 }
@@ -262,6 +271,23 @@ Result<bool> StagingDirectory::DeleteStagedFiles(
     return Result<>();
   }));
   return has_deleted;
+}
+
+Result<> StagingDirectory::TrimStagedFiles() const {
+  uint64_t remaining_size = kTrimSize;
+  return VisitChildren(directory_, [&](const TreeEntry& child) -> Result<> {
+    const uint64_t size = IsStagedFile(child) ? std::min(child.entry.size, remaining_size) : 0;
+    remaining_size -= size;
+    if (size == 0) {
+      return {};
+    }
+    // A finished file can be read-only.
+    const Result<Descriptor> file = directory_.OpenFile(child.path, O_WRONLY);
+    if (!file || ftruncate(file->Get(), child.entry.size - size) != 0) {
+      unlinkat(directory_.Get(), child.path.c_str(), 0);
+    }
+    return {};
+  });
 }
 
 Result<> StagingDirectory::DiscardContent() const { return DeleteStagedContent(directory_); }

@@ -33,6 +33,7 @@ class StagingDirectory {
       : parent_(parent),
         name_(std::move(name)),
         directory_(std::move(directory)),
+        was_destination_intact_(is_destination_intact),
         is_destination_intact_(is_destination_intact) {}
   // Removes the directory if it holds neither data nor state.
   ~StagingDirectory();
@@ -50,6 +51,10 @@ class StagingDirectory {
 
   // True while no transfer has changed part of the destination.
   bool IsDestinationIntact() const { return is_destination_intact_; }
+  // The same, when the lock was taken.
+  bool WasDestinationIntact() const { return was_destination_intact_; }
+  // Durably deletes the change log, after which every entry of the tree counts as changed.
+  Result<> DeleteChangeLog() const;
   // Durably marks a tree as incomplete, until Remove().
   Result<> MarkIncomplete();
   // Records that a transfer has run to its end, although the tree stays incomplete. Such a tree may
@@ -66,6 +71,8 @@ class StagingDirectory {
   // Deletes the staged files whose names `is_unneeded` selects. Returns true if there were any.
   Result<bool> DeleteStagedFiles(
       const std::function<bool(const std::string& name)>& is_unneeded) const;
+  // Discards a few megabytes of staged data, which makes room for state on a full disk.
+  Result<> TrimStagedFiles() const;
   // Deletes the staged files and the ownership.
   Result<> DiscardContent() const;
   // Deletes the directory and its content. Does not sync.
@@ -78,6 +85,7 @@ class StagingDirectory {
   const Directory& parent_;
   const std::string name_;
   const Directory directory_;
+  const bool was_destination_intact_;
   bool is_destination_intact_;
   bool is_removed_ = false;
   // The argument of RestoreRootMode(), while it applies.

@@ -166,6 +166,11 @@ class TransferClient {
       progress_time_ = std::chrono::steady_clock::now();
       first_attempt_time_ = ReadMonotonicClock();
     }
+    // The source's type is unknown. A file's path is the narrower one, which keeps simultaneous
+    // downloads into one directory from waiting for each other.
+    if (options_.operation == Operation::kGet && !has_received_header_) {
+      static_cast<void>(RenewTicket(/*is_tree=*/ticket_.has_value()));
+    }
     progress_.finished_byte_count = 0;
     request_.is_destination_empty = !source_ && IsDestinationEmpty(local_);
     Result<client::Client> client = client::Client::Open(options_.socket_path);
@@ -182,20 +187,30 @@ class TransferClient {
                       });
   }
 
+  // Takes a ticket for the path that the source would become, and returns that path.
+  Result<std::string> RenewTicket(bool is_tree) {
+    ASSIGN_OR_RETURN(const std::string path, ResolveTargetPath(local_, is_tree));
+    std::vector<std::filesystem::path> file_paths = {GetSharedTicketPath(options_.socket_path)};
+    // A daemon without shares has no such file.
+    if (const std::filesystem::path directory = SelectCacheDirectory(options_);
+        !directory.empty()) {
+      std::error_code error;
+      std::filesystem::create_directories(directory, error);
+      CreateTicketFile(file_paths.emplace_back(directory / "download-order"));
+    }
+    DownloadTicket ticket(file_paths, path, first_attempt_time_);
+    ticket.AcquireLocks();
+    ticket_ = std::move(ticket);
+    return path;
+  }
+
   // The lock is kept between attempts, so that a retry cannot undo a later transfer.
   Result<> OpenDestination(const Entry& root_entry) {
     if (destination_) {
       destination_->BeginRetry();
-      if (Result<> status = destination_->CheckIdentity(); status || IsOverloaded(status)) {
-        return status;
-      }
-      destination_.reset();
+      return destination_->CheckIdentity();
     }
-    ASSIGN_OR_RETURN(const std::string path,
-                     ResolveTargetPath(local_, root_entry.type == EntryType::kDirectory));
-    if (!ticket_) {
-      ticket_.emplace(SelectCacheDirectory(options_), path, first_attempt_time_);
-    }
+    ASSIGN_OR_RETURN(const std::string path, RenewTicket(root_entry.type == EntryType::kDirectory));
     if (ticket_->HasPredecessor()) {
       return MakeLockedError(path);
     }
@@ -207,6 +222,7 @@ class TransferClient {
   Result<> RunDownload(MessageStream& messages) {
     ASSIGN_OR_RETURN(const Header header,
                      messages.ReceivePayload(MessageType::kHeader).and_then(Header::Decode));
+    has_received_header_ = true;
     RETURN_IF_ERROR(OpenDestination(header.root));
     request_.is_resumed = true;
     request_.path = header.resolved_path;
@@ -265,7 +281,8 @@ class TransferClient {
   Request request_;
   // Present for an upload.
   std::optional<Source> source_;
-  // Present while a download waits for its destination.
+  bool has_received_header_ = false;
+  // Present until a download has locked its destination.
   std::optional<DownloadTicket> ticket_;
   // Present for a download, once it has received a header.
   std::unique_ptr<Destination> destination_;

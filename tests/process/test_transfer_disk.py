@@ -4,8 +4,8 @@ import shutil
 import subprocess
 
 import pytest
-from disks import create_ext4_disk, mount_after_power_loss, requires_loop_devices
-from shares import describe_tree, write_random_file
+from disks import create_ext4_disk, fill_disk, mount_after_power_loss, requires_loop_devices
+from shares import describe_tree, write_random_file, write_texts
 
 pytestmark = requires_loop_devices
 
@@ -70,6 +70,18 @@ def test_rerun_deletes_the_partial_data_that_fills_the_disk(transfer):
     write_random_file(transfer.source / "scene", 12_000_000)
     transfer.run()
     transfer.assert_copied()
+
+
+def test_deletion_needs_no_free_space(transfer, disk):
+    write_texts(transfer.destination, {f"frames/{index:0200}": "" for index in range(2000)})
+    write_texts(transfer.destination, {"saves": "excluded"})
+    transfer.source.mkdir()
+    write_random_file(disk / "reserve", 100_000)
+    fill_disk(disk / "filler")
+    (disk / "reserve").unlink()
+    subprocess.run(["sync", "--file-system", disk], check=True)
+    transfer.run(options=["--delete", "--exclude", "saves"])
+    assert [path.name for path in transfer.destination.iterdir()] == ["saves"]
 
 
 def test_full_disk_is_an_error_and_a_rerun_resumes(transfer, disk):

@@ -21,11 +21,11 @@ def create_transfer(home, share, tmp_path):
     return lambda operation, name: Transfer(operation, home, share, tmp_path / name)
 
 
-def interrupt_after_first_file(upload, path):
+def interrupt_after_first_file(upload, path, min_file_count=1):
     """Leaves part of the new tree at `path`."""
     directory = upload.destination_directory / path
     with upload.start_paused(1_000_000, "--quiet", paths=[path] * 2) as command:
-        while not list(directory.glob("[0-9]*")):
+        while len(list(directory.glob("[0-9]*"))) < min_file_count:
             command.advance(200_000)
     wait_for_unlock(directory)
 
@@ -264,7 +264,7 @@ def test_failed_entry_leaves_only_untouched_subdirectories_readable(create_trans
     os.mkfifo(write_texts(upload.source, {"data/new/sub/asset": "new"}) / "data/engine")
     (upload.source / "pruned").mkdir()
     upload.run_failing(options=["--delete", "--exclude", "data-2", "--exclude", "*.log"])
-    for path in ("", "data", "data/new/sub", "pruned", "pruned/deleted/kept"):
+    for path in ("", "data", "data/new/sub", "pruned", "pruned/deleted"):
         assert "is incomplete" in download.run_failing(f"game/{path}")
     assert download.run("game/data-2")["file_count"] == 1
 
@@ -272,7 +272,7 @@ def test_failed_entry_leaves_only_untouched_subdirectories_readable(create_trans
 @pytest.mark.parametrize("is_excluded", [True, False])
 def test_rerun_without_a_written_file_completes_the_tree(transfer, is_excluded):
     write_build(transfer.source)
-    interrupt_after_first_file(transfer, "game")
+    interrupt_after_first_file(transfer, "game", min_file_count=1 if is_excluded else 2)
     name = next(transfer.destination.glob("[0-9]*")).name
     if not is_excluded:
         (transfer.source / name).unlink()
@@ -359,3 +359,23 @@ def test_unrelated_upload_does_not_complete_an_unfinished_deletion(
         assert "is incomplete" in download.run_failing()
         other.run(options=["--delete"])
         download.run()
+
+
+def test_other_tree_at_the_same_path_does_not_complete_a_partial_tree(create_transfer):
+    upload = create_transfer("put", "local")
+    write_build(upload.source)
+    interrupt_after_first_file(upload, "game")
+    shutil.rmtree(upload.source)
+    write_texts(upload.source, {"note": "note"})
+    upload.run()
+    assert "is incomplete" in create_transfer("get", "copy").run_failing()
+
+
+def test_directory_that_an_excluded_file_keeps_does_not_keep_the_marker(create_transfer):
+    upload, other = create_transfer("put", "local"), create_transfer("put", "other")
+    write_texts(upload.destination, dict.fromkeys(["engine", "plugin/a", "plugin/a.pdb"], "old"))
+    os.mkfifo(write_texts(upload.source, {"asset": "first"}) / "engine")
+    write_texts(other.source, {"asset": "second", "engine": "second"})
+    upload.run_failing(options=["--delete", "--exclude", "*.pdb"])
+    other.run(options=["--delete", "--exclude", "*.pdb"])
+    assert not (upload.destination / TREE_STAGING_NAME).exists()

@@ -145,6 +145,45 @@ def test_later_download_waits_for_one_that_waits(home, share, tmp_path, second_p
     assert (download.destination / "file").read_text() == "third"
 
 
+def test_download_fails_if_its_destination_is_renamed_during_an_outage(home, share, tmp_path):
+    download = Transfer("get", home, share, tmp_path / "local")
+    write_random_file(download.source / "asset", LARGE_SIZE)
+    with download.start_paused(1_000_000, "--quiet", "--delete") as command:
+        download.wait_for_partial_file()
+        download.destination.rename(tmp_path / "archive")
+        write_texts(download.destination, {"note": "note"})
+        command.disconnect()
+        assert "was moved or deleted" in command.finish(expected_code=1)[1]
+    assert (download.destination / "note").exists()
+
+
+def test_later_download_waits_for_one_whose_source_is_locked(home, share, tmp_path):
+    upload, download = (Transfer(name, home, share, tmp_path / name) for name in ("put", "get"))
+    write_random_file(write_texts(upload.source, {"file": "first"}) / "asset", LARGE_SIZE)
+    write_texts(share, {"second/file": "second"})
+    with upload.start_paused(1_000_000, "--quiet") as command:
+        upload.wait_for_partial_file()
+        with download.start_waiting(), download.start_waiting("second", "game"):
+            command.finish()
+    assert (download.destination / "file").read_text() == "second"
+
+
+def test_later_upload_waits_for_a_download_that_waits(office, home, share, sources):
+    office.config["share"][0]["allow"] = ["*"]
+    office.reload()
+    upload, download = Transfer("put", home, share, sources), Transfer("get", office, share, share)
+    write_random_file(upload.source / "asset", LARGE_SIZE)
+    write_texts(share, {"build/asset": "asset"})
+    with upload.start_paused(1_000_000, "--quiet") as command:
+        upload.wait_for_partial_file()
+        with download.start_waiting("build", "game", options=["--delete"]) as process:
+            process.send_signal(signal.SIGSTOP)
+            command.finish()
+            with upload.start_waiting("second/file", "game/"):
+                assert resume_command(process)[0] == 0
+    assert (share / "game/file").read_text() == "second"
+
+
 def test_put_keeps_its_turn_across_a_graceful_restart_of_its_home(office, home, share, sources):
     upload, later = Transfer("put", home, share, sources), Transfer("put", office, share, sources)
     write_random_file(upload.source / "asset", LARGE_SIZE)

@@ -137,6 +137,20 @@ def test_source_on_a_file_system_that_an_error_made_read_only_is_sent(home, shar
         upload.assert_copied()
 
 
+def test_rerun_on_a_full_xfs_deletes_the_unneeded_partial_data(start_transfer_to, tmp_path):
+    with create_disk(tmp_path, "xfs", "320M") as disk:
+        transfer = start_transfer_to(disk)
+        subprocess.run(["fallocate", f"--length={shutil.disk_usage(disk).free - 30_000_000}",
+                        disk / "filler"], check=True)
+        write_random_file(transfer.source / "cache", 40_000_000)
+        assert "No space left on device" in transfer.run_failing()
+        fill_disk(disk / "filler")
+        (transfer.source / "cache").unlink()
+        write_random_file(transfer.source / "scene", 12_000_000)
+        transfer.run()
+        transfer.assert_copied()
+
+
 def test_directory_with_a_project_quota_is_updated(start_transfer_to, tmp_path):
     with create_disk(tmp_path, "xfs", "320M") as disk:
         transfer = start_transfer_to(disk)
