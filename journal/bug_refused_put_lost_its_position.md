@@ -16,7 +16,8 @@ transport, and later puts that wait for it could hold all 64 transfers. An age i
 own delay.
 
 **Cost.** One more round trip per put. A refused put fails if a later, overlapping one is admitted first, even if
-they write different files of one tree. One that began before the server's reboot and was never queued fails too.
+they write different files of one tree. One that began before the server's reboot or its upgrade from 0.2.0, and was
+never queued, fails too.
 Puts from 0.2.0 report no age, and are still ordered by arrival.
 
 **Test.** `test_transfer_order.py`, `UploadHistoryTest`.

@@ -11,9 +11,10 @@ were any. Deleting them whenever the version changes was rejected on paper: one 
 whole build.
 
 The independent, model-run review showed that a full XFS refuses the `owner` file before that. The put then discards
-8 MB of staged data.
+8 MB of staged data. It also showed endless retries, each of which staged and then deleted a file with a read error.
+Failed files now cause no retry, and one with a read error is deleted at once.
 
 **Cost.** On a full disk, partial data of files that the attempt has not reached is sent again.
 
 **Test.** `test_rerun_deletes_the_partial_data_that_fills_the_disk`,
-`test_rerun_on_a_full_xfs_deletes_the_unneeded_partial_data`.
+`test_rerun_on_a_full_xfs_deletes_the_unneeded_partial_data`, `test_file_with_a_read_error_does_not_fill_the_disk`.

@@ -10,10 +10,9 @@
 version took them only after the peer's header, and only in the user's cache directory. The independent, model-run
 review then passed such a get while it waited for its source, and with a put. The locks are now also in a file beside
 the daemon's socket. A file that all users can open was rejected on paper, because any of them could then block every
-transfer. A get can still pass a waiting put: making each defer to the other could deadlock after a restart, when the
-queue's order and the start times disagree.
+transfer. A waiting put holds such locks too, with a time that follows the queue's order, so no cycle can form.
 
 **Cost.** A paused get that waits also keeps the later ones waiting.
 
 **Test.** `test_later_download_waits_for_one_that_waits`, `test_later_download_waits_for_one_whose_source_is_locked`,
-`test_later_upload_waits_for_a_download_that_waits`.
+`test_later_upload_waits_for_a_download_that_waits`, `test_later_download_waits_for_an_upload_that_waits`.

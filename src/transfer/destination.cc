@@ -62,11 +62,11 @@ Result<Directory> OpenTreeRoot(const Directory& base, const std::string& path, m
 }
 
 tl::unexpected<Error> MakeSupersededError(std::string_view display_path) {
-  return MakeError(
-      ErrorCode::kIo,
-      "the upload to {} cannot continue: another transfer has written there since it "
-      "started, or it has already taken effect; check the destination before repeating it",
-      QuoteText(display_path));
+  return MakeError(ErrorCode::kIo,
+                   "the upload to {} cannot continue: another transfer has written there since it "
+                   "started, it has already taken effect, or a restart has left that unknown; "
+                   "check the destination before repeating it",
+                   QuoteText(display_path));
 }
 
 // Where the file system ignores case, a lone file's staging directory has the folded name's digest.

@@ -43,18 +43,15 @@ DownloadTicket::DownloadTicket(const std::vector<std::filesystem::path>& file_pa
   std::error_code error;
   const std::string path =
       NormalizeOverlapPath(ListPathAliases(std::filesystem::absolute(destination, error)).front());
-  own_offsets_.push_back(ComputeRangeOffset(kDestinationLabel, path));
+  std::vector<int64_t> own_offsets = {ComputeRangeOffset(kDestinationLabel, path)};
   conflict_offsets_.push_back(ComputeRangeOffset(kAncestorLabel, path));
   for (size_t index = 0; index < path.size(); index = path.find('/', index + 1)) {
     const std::string ancestor = path.substr(0, index + 1);
-    own_offsets_.push_back(ComputeRangeOffset(kAncestorLabel, ancestor));
+    own_offsets.push_back(ComputeRangeOffset(kAncestorLabel, ancestor));
     conflict_offsets_.push_back(ComputeRangeOffset(kDestinationLabel, ancestor));
   }
-}
-
-void DownloadTicket::AcquireLocks() const {
   for (const Descriptor& file : files_) {
-    for (const int64_t offset : own_offsets_) {
+    for (const int64_t offset : own_offsets) {
       const struct flock lock{.l_type = F_RDLCK, .l_start = offset + start_time_ms_, .l_len = 1};
       fcntl(file.Get(), F_OFD_SETLK, &lock);
     }

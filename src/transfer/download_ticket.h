@@ -14,25 +14,21 @@ std::filesystem::path GetSharedTicketPath(const std::filesystem::path& socket_pa
 // Those who may use the daemon's socket may read the file.
 void CreateTicketFile(const std::filesystem::path& path);
 
-// Makes later transfers wait for a download that has yet to lock its destination. A ticket is a set
+// Makes later transfers wait for a transfer that has yet to lock its destination. A ticket is a set
 // of byte-range locks in an empty file, so it ends with its process. The high bits of a lock's
-// offset are the hash of a path, and the low bits the download's start time.
+// offset are the hash of a path, and the low bits the transfer's start time.
 class DownloadTicket {
  public:
   // `start_time` is from ReadMonotonicClock(). A file that cannot be opened orders nothing.
   DownloadTicket(const std::vector<std::filesystem::path>& file_paths,
                  const std::filesystem::path& destination, Instant start_time);
 
-  // Without this call the object only tests for the tickets of others.
-  void AcquireLocks() const;
-  // True while an earlier download has a ticket at, above or below the destination.
+  // True while an earlier transfer has a ticket at, above or below the destination.
   bool HasPredecessor() const;
 
  private:
   std::vector<Descriptor> files_;
   int64_t start_time_ms_;
-  // The first offset of each range in which this ticket has a lock.
-  std::vector<int64_t> own_offsets_;
   // The first offset of each range in which a predecessor would have a lock.
   std::vector<int64_t> conflict_offsets_;
 };

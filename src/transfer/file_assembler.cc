@@ -130,7 +130,7 @@ Result<> FileAssembler::FailFile(IncomingFile& file, ByteView error_message) {
   if (std::exchange(file.record.state, RecordState::kFailed) == RecordState::kFailed) {
     return {};
   }
-  file.staged.reset();
+  std::exchange(file.staged, nullptr)->DeleteData();
   context_.failures.AddItem(std::string(AsText(error_message).substr(0, kMaxPathSize)));
   return context_.manifest.UpdateRecord(file.record);
 }

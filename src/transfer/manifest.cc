@@ -83,8 +83,16 @@ Result<std::optional<ManifestRecord>> Manifest::FindRecord(std::string_view path
 }
 
 Result<> Manifest::VisitPendingRecords(const Visitor& visit) {
+  return VisitRecords(RecordState::kPending, visit);
+}
+
+Result<> Manifest::VisitFailedRecords(const Visitor& visit) {
+  return VisitRecords(RecordState::kFailed, visit);
+}
+
+Result<> Manifest::VisitRecords(RecordState state, const Visitor& visit) {
   return VisitRows(database_.RunQuery("SELECT record FROM records WHERE state = ? ORDER BY id",
-                                      static_cast<int>(RecordState::kPending)),
+                                      static_cast<int>(state)),
                    visit);
 }
 

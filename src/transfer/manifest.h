@@ -51,6 +51,7 @@ class Manifest {
 
   // Visits the kPending records, parents first. `visit` may update its record.
   Result<> VisitPendingRecords(const Visitor& visit);
+  Result<> VisitFailedRecords(const Visitor& visit);
   // Visits the published directories, children first.
   Result<> VisitDirectories(const Visitor& visit);
   // Counts the records that have not failed.
@@ -58,6 +59,7 @@ class Manifest {
 
  private:
   std::string GetKey(std::string_view path) const;
+  Result<> VisitRecords(RecordState state, const Visitor& visit);
   Result<> VisitRows(Database::Cursor rows, const Visitor& visit);
 
   const bool is_case_insensitive_;

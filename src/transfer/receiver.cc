@@ -70,11 +70,14 @@ class Receiver {
   // were any that this attempt has not listed.
   Result<bool> DeleteUnlistedStagedFiles() {
     Database listed_names = Database::CreateTemporary("CREATE TABLE names(name UNIQUE)");
-    RETURN_IF_ERROR(manifest_.VisitPendingRecords([&](const ManifestRecord& record) {
+    const auto add_name = [&](const ManifestRecord& record) {
       listed_names.RunStatement("INSERT OR IGNORE INTO names VALUES(?)",
                                 StagingDirectory::GetStagedName(record.path));
       return listed_names.GetStatus();
-    }));
+    };
+    RETURN_IF_ERROR(manifest_.VisitPendingRecords(add_name));
+    // A retry would stage these again, and never end.
+    RETURN_IF_ERROR(manifest_.VisitFailedRecords(add_name));
     return destination_.GetStaging().DeleteStagedFiles([&](const std::string& name) {
       return !listed_names.RunQuery("SELECT 1 FROM names WHERE name = ?", name).ReadRow() &&
              listed_names.GetStatus();

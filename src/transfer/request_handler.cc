@@ -83,7 +83,6 @@ class PutHandler {
     progress.SetTotals(header_);
     ASSIGN_OR_RETURN(const std::string path, LocateDestination());
     ASSIGN_OR_RETURN(const UploadStart start, MeasureStart());
-    start_time_ = start.time;
     UploadQueue::Attempt attempt(context_.upload_queue, upload_key_, path, start,
                                  request_.is_resumed || request_.has_waited);
     Result<Summary> summary = WaitForDestination(attempt).and_then(
@@ -140,6 +139,7 @@ class PutHandler {
     for (Duration delay = kMinLockRetryDelay;; delay = std::min(2 * delay, kMaxLockRetryDelay)) {
       Result<> status = TryOpenDestination(attempt);
       if (!IsOverloaded(status)) {
+        ticket_.reset();
         return status;
       }
       destination_.reset();
@@ -157,6 +157,8 @@ class PutHandler {
   // Sets `destination_` or `receipt_`, or fails with kOverloaded if the upload must wait.
   Result<> TryOpenDestination(UploadQueue::Attempt& attempt) {
     ASSIGN_OR_RETURN(const std::string path, LocateDestination());
+    ticket_ = DownloadTicket({GetSharedTicketPath(context_.config.socket_path)}, path,
+                             attempt.GetOrderTime());
     if (!attempt.HasTurn(path)) {
       return MakeLockedError(share_.GetDisplayPath(request_.path));
     }
@@ -165,10 +167,7 @@ class PutHandler {
       return {};
     }
     options_.is_resumed_upload = request_.is_resumed || attempt.IsSuperseded();
-    // Downloads never wait for an upload that has no lock, so this cannot deadlock.
-    if (!options_.is_resumed_upload &&
-        DownloadTicket({GetSharedTicketPath(context_.config.socket_path)}, path, start_time_)
-            .HasPredecessor()) {
+    if (!options_.is_resumed_upload && ticket_->HasPredecessor()) {
       return MakeLockedError(share_.GetDisplayPath(request_.path));
     }
     ASSIGN_OR_RETURN(destination_, Destination::Open(options_, header_.root));
@@ -206,7 +205,8 @@ class PutHandler {
   const Header& header_;
   // Identifies the upload in the queue, and its receipt in the cache.
   const Sha256Digest upload_key_;
-  Instant start_time_;
+  // Present while the upload waits. It orders the upload among this node's downloads.
+  std::optional<DownloadTicket> ticket_;
   Directory share_;
   DestinationOptions options_;
   std::unique_ptr<Destination> destination_;

@@ -113,6 +113,8 @@ Result<> StagedFile::Sync() const {
   return SyncFile(file.Get(), display_path_);
 }
 
+void StagedFile::DeleteData() const { unlinkat(staging_.Get(), staged_name_.c_str(), 0); }
+
 Result<> StagedFile::OpenFile() {
   if (file_.IsOpen()) {
     return {};

@@ -33,6 +33,8 @@ class StagedFile {
   // of `entry`. Returns the resulting stamp. Does not sync.
   Result<FileStamp> Finish(const Entry& entry);
   Result<> Sync() const;
+  // For a file that will not be finished.
+  void DeleteData() const;
 
  private:
   Result<> OpenFile();

@@ -189,7 +189,7 @@ class TransferClient {
 
   // Takes a ticket for the path that the source would become, and returns that path.
   Result<std::string> RenewTicket(bool is_tree) {
-    ASSIGN_OR_RETURN(const std::string path, ResolveTargetPath(local_, is_tree));
+    ASSIGN_OR_RETURN(std::string path, ResolveTargetPath(local_, is_tree));
     std::vector<std::filesystem::path> file_paths = {GetSharedTicketPath(options_.socket_path)};
     // A daemon without shares has no such file.
     if (const std::filesystem::path directory = SelectCacheDirectory(options_);
@@ -198,9 +198,7 @@ class TransferClient {
       std::filesystem::create_directories(directory, error);
       CreateTicketFile(file_paths.emplace_back(directory / "download-order"));
     }
-    DownloadTicket ticket(file_paths, path, first_attempt_time_);
-    ticket.AcquireLocks();
-    ticket_ = std::move(ticket);
+    ticket_ = DownloadTicket(file_paths, path, first_attempt_time_);
     return path;
   }
 

@@ -88,6 +88,15 @@ bool UploadQueue::Attempt::IsSuperseded() const {
   return !upload_->is_queued;
 }
 
+Instant UploadQueue::Attempt::GetOrderTime() const {
+  const std::lock_guard lock(queue_.mutex_);
+  Instant time = upload_->start_time;
+  for (auto next = queue_.uploads_.begin(); upload_->is_queued && *next != upload_; ++next) {
+    time = std::max(time, (*next)->start_time);
+  }
+  return time;
+}
+
 void UploadQueue::Attempt::SavePosition() {
   const std::lock_guard lock(queue_.mutex_);
   if (upload_->is_queued && !upload_->is_saved) {

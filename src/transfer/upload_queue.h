@@ -52,6 +52,8 @@ class UploadQueue {
     // Returns when the result of HasTurn() would be true after being false, or after `timeout`.
     void WaitForTurn(Duration timeout);
     bool IsSuperseded() const;
+    // The latest start time of this upload and those before it, which follows the queue's order.
+    Instant GetOrderTime() const;
     // Call it before telling the client to wait.
     void SavePosition();
     // Call it with the destination's lock, before accepting data.

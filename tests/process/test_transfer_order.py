@@ -184,6 +184,24 @@ def test_later_upload_waits_for_a_download_that_waits(office, home, share, sourc
     assert (share / "game/file").read_text() == "second"
 
 
+def test_later_download_waits_for_an_upload_that_waits(office, home, share, sources):
+    office.config["share"][0]["allow"] = ["*"]
+    office.reload()
+    upload, download = Transfer("put", home, share, sources), Transfer("get", office, share, share)
+    write_random_file(upload.source / "asset", LARGE_SIZE)
+    write_texts(share, {"build/file": "later"})
+    with upload.start_paused(1_000_000, "--quiet") as command:
+        upload.wait_for_partial_file()
+        with upload.start_waiting("first", "game") as process:
+            process.send_signal(signal.SIGSTOP)
+            # After its next interval the server waits for the paused command's answer.
+            time.sleep(1.5)
+            command.finish()
+            with download.start_waiting("build", "game"):
+                assert resume_command(process)[0] == 0
+    assert (share / "game/file").read_text() == "later"
+
+
 def test_put_keeps_its_turn_across_a_graceful_restart_of_its_home(office, home, share, sources):
     upload, later = Transfer("put", home, share, sources), Transfer("put", office, share, sources)
     write_random_file(upload.source / "asset", LARGE_SIZE)

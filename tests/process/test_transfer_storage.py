@@ -24,6 +24,14 @@ def volume(tmp_path):
         yield thin_volume
 
 
+def damage_block(disk, path, offset):
+    """Makes reads of `path` on the Btrfs `disk` fail at `offset`."""
+    with (path.open("rb") as file, disk.with_suffix(".image").open("r+b") as image,
+          mmap.mmap(image.fileno(), 0) as blocks):
+        blocks[blocks.find(os.pread(file.fileno(), 64, offset))] ^= 1
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
 def test_partial_data_that_missed_the_disk_is_sent_again(volume, start_transfer_to, office):
     transfer = start_transfer_to(volume.directory)
     write_random_file(transfer.source / "asset", 8_000_000)
@@ -111,16 +119,32 @@ def test_file_with_a_read_error_fails_alone(office, home, tmp_path, offset, has_
         if has_cached_hashes:
             download.run("game", "warm-up")
         write_texts(download.destination, {"damaged": "old"})
-        with (damaged.open("rb") as file, disk.with_suffix(".image").open("r+b") as image,
-              mmap.mmap(image.fileno(), 0) as blocks):
-            blocks[blocks.find(os.pread(file.fileno(), 64, offset))] ^= 1
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        damage_block(disk, damaged, offset)
         for destination in ("game", "new"):
             assert "1 entry failed" in download.run_failing("game", destination)
     assert [(download.destination / name).read_text() for name in ("first", "damaged", "last")] == [
         "new", "old", "new"]
     assert sorted(path.name for path in (download.destination_directory / "new").glob("[!.]*")) == [
         "first", "last"]
+
+
+def test_file_with_a_read_error_does_not_fill_the_disk(office, home, tmp_path):
+    (tmp_path / "small").mkdir()
+    with create_disk(tmp_path, "btrfs", "128M") as disk, \
+            create_ext4_disk(tmp_path / "small") as small_disk:
+        add_share(office, disk)
+        office.start()
+        home.start()
+        download = Transfer("get", home, disk, small_disk)
+        # Btrfs lists them in the order of their creation.
+        damaged = write_random_file(download.source / "damaged", 17_000_000)
+        intact = write_random_file(download.source / "intact", 17_000_000)
+        subprocess.run(["sync", "--file-system", disk], check=True)
+        time.sleep(CACHEABLE_AGE_S)
+        Transfer("get", home, disk, tmp_path / "warm-up").run()
+        damage_block(disk, damaged, 16_900_000)
+        assert "1 entry failed" in download.run_failing()
+        assert (download.destination / "intact").read_bytes() == intact.read_bytes()
 
 
 def test_source_on_a_file_system_that_an_error_made_read_only_is_sent(home, share, tmp_path):
