@@ -28,5 +28,6 @@ of about 6. Those 5 s stay: until then a refused message can still move to anoth
 sender's daemon dies within the delay, and a later refusal goes unnoticed, as with a 0.2.0 sender.
 
 **Tests.** `CloseReachesAnOlderAcceptorBeforeItsAccept`, `PromptRefusalOfAnOlderAcceptorIsReported` and
-`StoppingOpenerLeavesItsMessagesInTheBacklog` in `ClosedStreamTest`. The suite has no 0.2.0 daemon. In a separate run
+`StoppingOpenerLeavesItsMessagesInTheBacklog` in `ClosedStreamTest`. `OlderAcceptorBothKeepsAndRefusesAMessage`
+is the expected failure for what remains. The suite has no 0.2.0 daemon. In a separate run
 with one at either end, ten of ten messages arrived after SIGTERM, and after SIGKILL at 1 s (7 s for `SERVICE.any`).

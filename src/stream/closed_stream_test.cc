@@ -1,5 +1,6 @@
 // Streams that their opener writes and closes before the peer's application has accepted them.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "stream/test_stream_pair.h"
@@ -72,6 +73,28 @@ TEST(ClosedStreamTest, CloseReachesAnOlderAcceptorBeforeItsAccept) {
   AcceptBacklog(pair);
   EXPECT_EQ(pair.GetAccepted().read, kMessageSize);
   EXPECT_TRUE(pair.GetAccepted().has_read_end);
+}
+
+// Two expected failures. Release 0.2.0 discards the message with its session until it knows of the
+// close, and sends no refusal afterwards.
+TEST(ClosedStreamTest, OlderAcceptorBothKeepsAndRefusesAMessage) {
+  int failure_count = 0;
+  TestStreamPair pair;
+  pair.accepts_streams = false;
+  pair.client.peer_keeps_complete_streams = false;
+  pair.client.host.SetClosedFailureObserver(
+      [&](const StreamInfo&, const Error&) { ++failure_count; });
+  SendClosedMessage(pair);
+  pair.RunFor(200ms);
+  ASSERT_EQ(pair.server.applications.size(), 1U);
+  const bool is_close_known = pair.server.multiplexer->GetStreamCount() == 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_close_known), "is_close_known");
+
+  pair.RunFor(1s);
+  pair.server.host.Refuse(pair.GetAccepted().handle, {ErrorCode::kConnectionRefused, "no server"});
+  pair.RunFor(1s);
+  const bool is_refusal_reported = failure_count == 1;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refusal_reported), "is_refusal_reported");
 }
 
 TEST(ClosedStreamTest, PromptRefusalOfAnOlderAcceptorIsReported) {
