@@ -40,6 +40,13 @@ bool IsRefused(const DispatchRequest& request) {
 
 }  // namespace
 
+double ComputePerturbation(NodeId opener, NodeId office) {
+  // Without the mixing, two offices whose IDs share a prefix would together get the share of one.
+  constexpr uint64_t kMixingFactor = 0x9e3779b97f4a7c15;
+  const uint64_t distance = static_cast<uint64_t>(office) ^ static_cast<uint64_t>(opener);
+  return std::ldexp(static_cast<double>(distance * kMixingFactor), -64);
+}
+
 OfficeSelector::OfficeSelector(const ControlContext& context, Directory& directory,
                                PeerHealth& health, ServiceCatalog& catalog,
                                std::function<OfficeEstimate(NodeId)> estimate_office)
@@ -177,10 +184,7 @@ OfficeSelector::Candidate OfficeSelector::CreateCandidate(NodeId office,
   } else if (state != ServingState::kServing || health_.IsRecovering(office)) {
     candidate.rank = Rank::kInTransition;
   }
-  // Both IDs are hashes, so this is uniform in [0, 1), and zero for this node.
-  const double perturbation = std::ldexp(
-      static_cast<double>(static_cast<uint64_t>(office) ^ static_cast<uint64_t>(context_.self)),
-      -64);
+  const double perturbation = ComputePerturbation(context_.self, office);
   // Load does not enter: the session refuses exactly the office's excess, which then takes the next
   // candidate. A second reaction to the same load makes the streams oscillate (journal/anycast.md).
   candidate.cost =

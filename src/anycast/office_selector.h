@@ -22,6 +22,9 @@ struct OfficeEstimate {
   Duration silence{};
 };
 
+// Returns a number that is uniform in [0, 1), independent for each pair, and zero for equal IDs.
+double ComputePerturbation(NodeId opener, NodeId office);
+
 // Resolves SERVICE.any to an office, and holds the streams to a named peer while it restarts.
 // docs/anycast.md describes the rules.
 class OfficeSelector final : public DestinationPolicy {
