@@ -93,8 +93,11 @@ Result<std::optional<NodeId>> OfficeSelector::SelectOffice(const DispatchRequest
                      "the member and enrol it under another name",
                      service, kAnycastName);
   }
-  const std::vector<Candidate> candidates = ListCandidates(request, service);
+  std::vector<Candidate> candidates = ListCandidates(request, service);
   const bool is_refused = IsRefused(request);
+  if (is_refused) {
+    AvoidRefusingOffices(request, service, candidates);
+  }
   if (candidates.empty()) {
     // The record of an office that has just begun to offer the service may be on its way.
     if (!is_refused && !directory_.HasPublicRecords(request.open_time)) {
@@ -128,6 +131,27 @@ Result<std::optional<NodeId>> OfficeSelector::SelectOffice(const DispatchRequest
   return is_usable ? std::optional(best.office) : std::nullopt;
 }
 
+void OfficeSelector::AvoidRefusingOffices(const DispatchRequest& request,
+                                          const std::string& service,
+                                          std::vector<Candidate>& candidates) {
+  // A stream has few moves, which the same nearest offices must not use up every time.
+  if (request.refusals.size() > 1) {
+    const auto serving_end =
+        std::ranges::upper_bound(candidates, Rank::kUnlisted, {}, &Candidate::rank);
+    std::stable_partition(candidates.begin(), serving_end, [&](const Candidate& candidate) {
+      return !hold_downs_.contains({candidate.office, service});
+    });
+  }
+  const auto is_overloaded = [&](const Candidate& candidate) {
+    const HoldDown* hold_down = FindHoldDown(candidate.office, service);
+    return hold_down != nullptr && hold_down->code == ErrorCode::kOverloaded;
+  };
+  if (candidates.empty() || !is_overloaded(candidates.front()) ||
+      !overload_move_budget_.TryConsume(context_.GetNow())) {
+    std::erase_if(candidates, is_overloaded);
+  }
+}
+
 bool OfficeSelector::HasRefused(NodeId office, const DispatchRequest& request) const {
   return std::ranges::any_of(request.refusals, [&](const Refusal& refusal) {
     const bool is_outdated = refusal.code == ErrorCode::kUnknownService &&
@@ -145,11 +169,6 @@ std::vector<OfficeSelector::Candidate> OfficeSelector::ListCandidates(
     const ServiceCatalog::Offer offer = catalog_.GetOffer(record, service);
     if (!record.IsOffice() || offer == ServiceCatalog::Offer::kAbsent ||
         HasRefused(office, request)) {
-      return;
-    }
-    // Where all offices are overloaded, moving the refused streams would multiply the load.
-    if (const HoldDown* hold_down = FindHoldDown(office, service);
-        IsRefused(request) && hold_down != nullptr && hold_down->code == ErrorCode::kOverloaded) {
       return;
     }
     Candidate& candidate = candidates.emplace_back(CreateCandidate(office, service));

@@ -8,6 +8,7 @@
 
 #include "anycast/peer_health.h"
 #include "anycast/service_catalog.h"
+#include "base/action_budget.h"
 #include "stream/destination_policy.h"
 
 namespace vantage {
@@ -81,6 +82,9 @@ class OfficeSelector final : public DestinationPolicy {
 
   Result<std::optional<NodeId>> SelectOffice(const DispatchRequest& request,
                                              const std::string& service);
+  // Reorders and filters the sorted `candidates` for a stream that has been refused.
+  void AvoidRefusingOffices(const DispatchRequest& request, const std::string& service,
+                            std::vector<Candidate>& candidates);
   bool HasRefused(NodeId office, const DispatchRequest& request) const;
   // Best first.
   std::vector<Candidate> ListCandidates(const DispatchRequest& request, const std::string& service);
@@ -96,6 +100,9 @@ class OfficeSelector final : public DestinationPolicy {
   std::function<OfficeEstimate(NodeId)> estimate_office_;
   const NodeId anycast_id_ = GetNodeId(kAnycastName);
   std::map<std::pair<NodeId, std::string>, HoldDown> hold_downs_;
+  // Moves to an office that has just been overloaded. It may have room again, but where all offices
+  // are overloaded, moving every refused stream would multiply the load.
+  ActionBudget overload_move_budget_{200ms, 8};
 };
 
 }  // namespace vantage

@@ -1,5 +1,7 @@
 // SERVICE.any after news of an office was missed or has become outdated.
 
+#include <ranges>
+
 #include "anycast_mesh.h"
 
 namespace vantage::testbed {
@@ -49,6 +51,32 @@ TEST(AnycastRecoveryTest, DeadOfficesDoNotDelayCheckOfRecoveredOne) {
   const StreamOutcome outcome = RunLookup(harness, kSource);
   EXPECT_EQ(outcome.acceptor, kDeadCount) << outcome.error;
   EXPECT_LT(outcome.duration, 1s);
+}
+
+TEST(AnycastRecoveryTest, RefusedStreamMovesToOfficeThatHasJustGainedRoom) {
+  FaultHarness harness(MakeScenario());
+  for (const NodeIndex office : {kNear, kMiddle, kFar}) {
+    SetStreamLimit(harness, office, 0);
+  }
+  Simulator& simulator = harness.GetSimulator();
+  simulator.Schedule(10s, [&] { SetStreamLimit(harness, kFar, 100); });
+  const std::vector<StreamOutcome> outcomes = RunLookups(harness, kAnyNode, 30, 500ms);
+  for (size_t index = 20; index < outcomes.size(); ++index) {
+    EXPECT_EQ(outcomes[index].acceptor, kFar) << "index=" << index;
+  }
+}
+
+// The first stream spends its three moves on them.
+TEST(AnycastRecoveryTest, StreamsPassFourFullOffices) {
+  constexpr NodeIndex kFullCount = 4;
+  FaultHarness harness(MakeScenario({.rtts = {40ms, 50ms, 60ms, 70ms, 100ms}}));
+  for (NodeIndex office = 0; office < kFullCount; ++office) {
+    SetStreamLimit(harness, office, 0);
+  }
+  const std::vector<StreamOutcome> outcomes = RunLookups(harness, kAnyNode, 10, 5s, kFullCount + 1);
+  for (const StreamOutcome& outcome : outcomes | std::views::drop(1)) {
+    EXPECT_EQ(outcome.acceptor, kFullCount) << outcome.error;
+  }
 }
 
 // Accepts each stream, as the daemon does for a UDP service, and resets it if its server is down.
