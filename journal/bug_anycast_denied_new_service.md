@@ -9,8 +9,12 @@ the push of a record can be lost, which a home noticed only at its next status e
 needs a match 1.4 s or more after the open; without one the error is `unreachable`. An office that lacked the
 service is asked again if its record changes meanwhile.
 
+The second independent test of operations then saw `unknown_service` for streams that had waited for a graceful restart, because
+the new process's first record was final for them at once. No answer is now final for 3 s after an office with services restarts.
+
 **Cost.** `unknown_service` takes 1.4-2 s instead of none. `AnycastTest.HomeDoesNotQualify` required an answer in no
 time, which no opener can give correctly, and now requires one within 2 s.
 
 **Tests.** `OffersTest.ServiceIsReachedAsSoonAsItIsOfferedAgain`, `NewServiceIsReachedAlthoughItsRecordWasLost`,
-`HomeThatIsOfflineDoesNotDenyService` and `OfficeThatLackedServiceIsAskedAgainAfterNewRecord`.
+`HomeThatIsOfflineDoesNotDenyService`, `ServiceIsNotDeniedWhileItsOfficeRestarts` and
+ `OfficeThatLackedServiceIsAskedAgainAfterNewRecord`.

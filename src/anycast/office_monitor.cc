@@ -21,11 +21,6 @@ constexpr Duration kLateOfficeMargin = 400ms;
 // Added with each request.
 constexpr size_t kReferencePeerCount = 3;
 
-bool ShareService(const MemberRecord& first, const MemberRecord& second) {
-  return first.has_unlisted_services || second.has_unlisted_services ||
-         std::ranges::find_first_of(first.services, second.services) != first.services.end();
-}
-
 }  // namespace
 
 OfficeMonitor::OfficeMonitor(const ControlContext& context, const Directory& directory,
@@ -42,17 +37,12 @@ void OfficeMonitor::Start() {
   }
 }
 
-bool OfficeMonitor::HasReplicatedService() const {
-  return std::ranges::any_of(directory_.GetReplica().GetOffices(), [this](NodeId office) {
-    return ShareService(*directory_.GetOwnRecord().Get(), *context_.members.FindRecord(office));
-  });
-}
-
 void OfficeMonitor::SelectMonitors() {
   selection_timer_.ArmCoarselyAfter(kSelectionInterval);
   std::erase_if(monitored_, [](const auto& entry) { return !entry.second.timer.IsArmed(); });
   std::vector<std::pair<Duration, NodeId>> offices;
-  if (HasReplicatedService()) {
+  // Another office may begin to offer the same service only after this one has failed.
+  if (directory_.GetOwnRecord().Get()->HasServices()) {
     for (const NodeId office : directory_.GetReplica().GetOffices()) {
       if (const auto link = context_.FindLink(office); link && !link->is_peer_silent) {
         // Only a much nearer office replaces a monitor.

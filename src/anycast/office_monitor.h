@@ -9,8 +9,8 @@
 namespace vantage {
 
 // Detects the failure of an office within half a second, at a cost that does not depend on the
-// number of homes. An office whose services another also offers sends heartbeats to its nearest
-// offices, its monitors.
+// number of homes. An office that offers a service sends heartbeats to its nearest offices, its
+// monitors.
 class OfficeMonitor {
  public:
   // `failure_callback` runs once when the heartbeats of a monitored office end unannounced.
@@ -36,7 +36,6 @@ class OfficeMonitor {
     std::vector<NodeId> reference_peers;
   };
 
-  bool HasReplicatedService() const;
   bool IsAnswering(NodeId office) const;
   void SelectMonitors();
   void SendHeartbeats();

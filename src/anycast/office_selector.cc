@@ -100,7 +100,7 @@ Result<std::optional<NodeId>> OfficeSelector::SelectOffice(const DispatchRequest
   }
   if (candidates.empty()) {
     // The record of an office that has just begun to offer the service may be on its way.
-    if (!is_refused && !directory_.HasPublicRecords(request.open_time)) {
+    if (!is_refused && (catalog_.IsSettling() || !directory_.HasPublicRecords(request.open_time))) {
       directory_.RequestRecordComparison();
       return std::nullopt;
     }

@@ -11,6 +11,8 @@ constexpr Duration kRequestTimeout = 3s;
 constexpr Duration kRetryInterval = 1s;
 // For an office whose release lacks kCatalogService.
 constexpr Duration kUnsupportedRetryInterval = 1min;
+// Covers a listener that returns within 2 s of its daemon, and the signing of that change.
+constexpr Duration kSettlingTime = 3s;
 
 }  // namespace
 
@@ -23,14 +25,17 @@ void ServiceCatalog::Start() {
     }
     return response;
   });
-  context_.members.AddRecordCallback(
-      [this](const MemberRecordPtr& previous, const MemberRecordPtr& current) {
-        if (!current) {
-          entries_.erase(previous->GetId());
-        } else if (current->IsOffice()) {
-          entries_[current->GetId()].record_time = context_.GetNow();
-        }
-      });
+  context_.members.AddRecordCallback([this](const MemberRecordPtr& previous,
+                                            const MemberRecordPtr& current) {
+    if (!current) {
+      entries_.erase(previous->GetId());
+    } else if (current->IsOffice()) {
+      entries_[current->GetId()].record_time = context_.GetNow();
+      if (previous && previous->HasServices() && previous->incarnation != current->incarnation) {
+        settling_end_time_ = context_.GetNow() + kSettlingTime;
+      }
+    }
+  });
 }
 
 ServiceCatalog::Offer ServiceCatalog::GetOffer(const MemberRecord& office,

@@ -27,6 +27,9 @@ class ServiceCatalog {
   void RequestList(NodeId office);
   // When the held record of `office` arrived. kDistantPast for one that was loaded from disk.
   Instant GetRecordTime(NodeId office) const;
+  // True if an office with services has just restarted. Its programs may not be listening again
+  // yet.
+  bool IsSettling() const { return context_.GetNow() < settling_end_time_; }
 
  private:
   struct Entry {
@@ -46,6 +49,7 @@ class ServiceCatalog {
   Rpc& rpc_;
   // At most one for each office.
   std::map<NodeId, Entry> entries_;
+  Instant settling_end_time_ = kDistantPast;
 };
 
 }  // namespace vantage

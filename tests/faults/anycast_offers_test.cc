@@ -149,6 +149,47 @@ TEST_F(OffersTest, OfficeThatLackedServiceIsAskedAgainAfterNewRecord) {
   EXPECT_EQ(listener.refusal_count, 2);
 }
 
+TEST_F(OffersTest, ServiceIsNotDeniedWhileItsOfficeRestarts) {
+  StartMesh({5}, 0);
+  harness_->InjectFault(5, Fault::kShutdown, 900ms);
+  const Duration exit_time = GetSimulator().GetNow() + FaultHarness::kShutdownTime;
+  GetSimulator().Schedule(exit_time, [this] { providers_.clear(); });
+  GetSimulator().Schedule(exit_time + 1200ms, [this] { SetOffer(5, true); });
+  for (const StreamOutcome& outcome : RunLookups(*harness_, kAnyNode, 80, 50ms, kSource)) {
+    EXPECT_NE(outcome.error, "unknown_service");
+    EXPECT_TRUE(outcome.error.empty() || outcome.is_retry_safe);
+  }
+}
+
+TEST_F(OffersTest, DatagramsMoveWithStreamFromOfficesThatLackService) {
+  struct AcceptingListener final : StreamListener {
+    void HandleIncomingStream(const IncomingStream& stream) override {
+      handle = stream.handle;
+      host->Accept(handle, {});
+    }
+    StreamHost* host = nullptr;
+    StreamHandle handle{};
+  } listener;
+  StartMesh({7}, 100);
+  listener.host = &GetStreams(7);
+  listener.host->StopListening(ScriptedApplication::kService);
+  ASSERT_TRUE(listener.host->Listen(ScriptedApplication::kService, listener));
+  const StreamHandle stream =
+      GetStreams(kSource).Open(GetNodeId(kAnycastName), ScriptedApplication::kService, {}).value();
+  std::vector<Bytes> expected;
+  for (uint8_t index = 0; index < 30; ++index) {
+    ASSERT_TRUE(GetStreams(kSource).SendDatagram(stream, expected.emplace_back(100, index)));
+    GetSimulator().RunFor(20ms);
+  }
+  GetSimulator().RunFor(1s);
+  std::vector<Bytes> received;
+  while (std::optional<Bytes> datagram = GetStreams(7).ReceiveDatagram(listener.handle)) {
+    received.push_back(std::move(*datagram));
+  }
+  std::ranges::sort(received);
+  EXPECT_TRUE(received == expected) << "received_count=" << received.size();
+}
+
 // The next process has no service until its programs listen again.
 TEST_F(OffersTest, OfficeThatRestartsWithoutServicesIsUsedAgain) {
   StartMesh({5}, 0);

@@ -33,6 +33,23 @@ INSTANTIATE_TEST_SUITE_P(Outages, MissedFailureTest,
                          testing::Combine(testing::Values(Fault::kCut, Fault::kCutInbound),
                                           testing::Values(1s, 4s, 30s)));
 
+TEST(AnycastRecoveryTest, FailureOfOnlyProviderIsReportedBeforeStandbyTakesOver) {
+  NodeIndex provider_count = 1;
+  FaultHarness harness(MakeScenario({.rtts = {60ms, 80ms, 10ms, 10ms, 10ms, 10ms, 10ms, 10ms}}),
+                       {.configure = [&](NodeIndex node, NodeConfig& config) {
+                         config.service_names.resize(node < provider_count ? 1 : 0);
+                       }});
+  Simulator& simulator = harness.GetSimulator();
+  simulator.RunFor(60s);
+  harness.InjectFault(kNear, Fault::kCrash, 10min);
+  simulator.RunFor(2s);
+  provider_count = 2;
+  simulator.ReloadConfig(kMiddle);
+  simulator.RunFor(2s);
+  const StreamOutcome outcome = RunLookup(harness, 8);
+  EXPECT_EQ(outcome.acceptor, kMiddle) << outcome.error;
+}
+
 TEST(AnycastRecoveryTest, DeadOfficesDoNotDelayCheckOfRecoveredOne) {
   constexpr NodeIndex kDeadCount = 10;
   constexpr NodeIndex kSource = kDeadCount + 4;
