@@ -7,6 +7,7 @@ namespace vantage {
 namespace {
 
 constexpr size_t kMaxQueueBytes = size_t{256} << 10;
+constexpr size_t kMaxRetainedBytes = size_t{64} << 10;
 // Approximates a queue entry and its allocation, so that tiny datagrams count against the budget.
 constexpr size_t kEntryOverhead = 64;
 constexpr size_t kMaxPartialCount = 8;
@@ -33,7 +34,8 @@ Bytes DatagramChannel::Pop(Queue& queue) {
   return datagram;
 }
 
-void DatagramChannel::Send(ByteView datagram) {
+void DatagramChannel::Send(ByteView datagram, bool retains) {
+  retains_ = retains;
   if (account_.IsExhausted()) {
     ++dropped_count_;
     return;
@@ -60,9 +62,27 @@ StreamDatagramFrame DatagramChannel::PeekOutgoing() const {
 void DatagramChannel::ConsumeOutgoing(size_t size) {
   outgoing_offset_ += size;
   if (outgoing_offset_ == outgoing_.datagrams.front().size()) {
-    Pop(outgoing_);
+    Bytes datagram = Pop(outgoing_);
+    if (retains_ && retained_.size < kMaxRetainedBytes) {
+      Push(retained_, std::move(datagram));
+    }
     outgoing_offset_ = 0;
     ++outgoing_sequence_;
+  }
+}
+
+void DatagramChannel::Rewind() {
+  while (HasOutgoing()) {
+    Push(retained_, Pop(outgoing_));
+  }
+  std::swap(outgoing_, retained_);
+  outgoing_offset_ = 0;
+}
+
+void DatagramChannel::ReleaseRetained() {
+  retains_ = false;
+  while (!retained_.datagrams.empty()) {
+    Pop(retained_);
   }
 }
 

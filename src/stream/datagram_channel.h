@@ -23,7 +23,11 @@ class DatagramChannel {
   DatagramChannel& operator=(const DatagramChannel&) = delete;
   ~DatagramChannel() { account_.Refund(GetAllocatedBytes()); }
 
-  void Send(ByteView datagram);
+  // If `retains`, the first datagrams that leave are kept for Rewind(), until ReleaseRetained().
+  void Send(ByteView datagram, bool retains = false);
+  // Queues the retained datagrams again. Call only if the peer has delivered none.
+  void Rewind();
+  void ReleaseRetained();
   bool HasOutgoing() const { return !outgoing_.datagrams.empty(); }
   // Returns the unsent part of the oldest datagram, without a header. Requires HasOutgoing().
   StreamDatagramFrame PeekOutgoing() const;
@@ -36,7 +40,9 @@ class DatagramChannel {
   bool HasIncoming() const { return !incoming_.datagrams.empty(); }
   std::optional<Bytes> Receive();
 
-  size_t GetAllocatedBytes() const { return outgoing_.size + incoming_.size + partial_size_; }
+  size_t GetAllocatedBytes() const {
+    return outgoing_.size + retained_.size + incoming_.size + partial_size_;
+  }
 
  private:
   struct Queue {
@@ -63,6 +69,8 @@ class DatagramChannel {
   // The number and the sent size of the oldest outgoing datagram.
   uint64_t outgoing_sequence_ = 0;
   size_t outgoing_offset_ = 0;
+  Queue retained_;
+  bool retains_ = false;
 
   Queue incoming_;
   PartialMap partials_;

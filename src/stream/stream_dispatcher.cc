@@ -25,7 +25,7 @@ void CopyOutput(Stream& source, Stream& target, StreamTable& table) {
   while (source.HasOutgoingDatagram()) {
     const StreamDatagramFrame frame = source.datagrams->PeekOutgoing();
     if (frame.offset == 0) {
-      table.GetDatagramChannel(target).Send(frame.data);
+      table.GetDatagramChannel(target).Send(frame.data, /*retains=*/target.is_anycast);
     }
     source.datagrams->ConsumeOutgoing(frame.data.size());
   }
@@ -130,6 +130,9 @@ bool StreamDispatcher::HasReplacement(const Stream& stream) {
 
 void StreamDispatcher::HandleAccept(Stream& stream) {
   stream.send.SetRetention(false);
+  if (stream.datagrams) {
+    stream.datagrams->ReleaseRetained();
+  }
   if (states_.contains(stream.handle)) {
     policy_.HandleAccept(stream.peer.id, stream.service);
   }
@@ -181,6 +184,9 @@ void StreamDispatcher::ReselectPeer(Stream& stream) {
 void StreamDispatcher::RequeueStream(Stream& stream, Instant open_time) {
   stream.multiplexer->Detach(stream);
   stream.Restart();
+  if (stream.datagrams) {
+    stream.datagrams->Rewind();
+  }
   waiting_.AttachUnanswered(stream, open_time);
   table_.Update(stream);
   // The caller may be closing a session, so the next one is opened later.

@@ -280,7 +280,8 @@ Result<> StreamHost::SendDatagram(StreamHandle handle, ByteView datagram) {
     if (stream->is_peer_closed) {
       return MakeResetError("the peer closed the stream");
     }
-    table_->GetDatagramChannel(*stream).Send(datagram);
+    table_->GetDatagramChannel(*stream).Send(
+        datagram, /*retains=*/stream->is_anycast && !stream->is_accepted);
     table_->Update(*stream);
     return {};
   });
