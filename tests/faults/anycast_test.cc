@@ -277,6 +277,15 @@ TEST(GracefulRestartTest, RequestsWaitForDistantProcessThatStartsTwoSecondsAfter
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
 }
 
+// Known bug: only a home's neighbours and the openers of its sessions hear that it stops.
+TEST(GracefulRestartTest, FirstRelayedRequestWaitsForNextProcessOfHome) {
+  FaultHarness harness(MakeRelayedScenario());
+  harness.InjectFault(kClient, Fault::kShutdown, 500ms);
+  harness.GetSimulator().RunFor(FaultHarness::kShutdownTime + 100ms);
+  const StreamOutcome outcome = RunLookups(harness, kClient, 1, 20ms, kServer).front();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.error, ""), "outcome_unknown");
+}
+
 TEST(GracefulRestartTest, NamedRequestFailsInTimeIfNoProcessFollows) {
   FaultHarness harness(MakeScenario());
   harness.InjectFault(kNear, Fault::kShutdown, 20s);
