@@ -10,6 +10,9 @@ a refusal began a hold-down, and the accept ended one.
 another office serves. Among offices that are all held down, the one with the oldest reset is tried. Only the opener
 changed, so this also works with offices on 0.2.0.
 
+The second independent test of operations found that such a hold-down kept a flow at another office that had died, for 7 s. A
+flow now leaves an office that is down for any that is up.
+
 **Cost.** Each attempt loses the datagrams of one round trip, so the hold-down is long: 10 s, doubling to 320 s. New
 sources can use a farther office for that long after the server has returned.
 

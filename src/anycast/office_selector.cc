@@ -234,7 +234,12 @@ bool OfficeSelector::HasReplacement(NodeId destination, const std::string& servi
     return false;
   }
   const std::vector<Candidate> candidates = ListCandidates({}, service);
-  return !candidates.empty() && candidates.front().rank <= Rank::kUnlisted &&
+  // An office that has refused recently is still better than one that is down.
+  const Rank max_rank = health_.GetOutageDuration(peer) >= kMinReplacedOutage &&
+                                health_.GetState(peer) >= ServingState::kStopping
+                            ? Rank::kLackedService
+                            : Rank::kUnlisted;
+  return !candidates.empty() && candidates.front().rank <= max_rank &&
          candidates.front().office != peer;
 }
 

@@ -152,6 +152,21 @@ TEST_F(DatagramServerTest, FlowsAvoidServerThatIsDownAndReturnToIt) {
   EXPECT_GT(listeners_[kNear].stream_count, 3 + 15);
 }
 
+TEST_F(DatagramServerTest, FlowLeavesDeadOfficeForOneWhoseServerWasDown) {
+  listeners_[kNear].is_server_up = false;
+  listeners_[kMiddle].is_server_up = false;
+  ASSERT_EQ(RunFlows(2), 2);
+  Simulator& simulator = harness_.GetSimulator();
+  StreamHost& host = simulator.WakeNode(kHome)->GetStreams();
+  const StreamHandle stream =
+      host.Open(GetNodeId(kAnycastName), ScriptedApplication::kService, {}).value();
+  simulator.RunFor(1s);
+  ASSERT_EQ(listeners_[kFar].stream_count, 1);
+  harness_.InjectFault(kFar, Fault::kCrash, 1min);
+  simulator.RunFor(1500ms);
+  EXPECT_TRUE(simulator.WakeNode(kHome)->GetStreams().HasReplacement(stream));
+}
+
 TEST_F(DatagramServerTest, FlowsFindFirstServerToReturn) {
   for (DatagramListener& listener : listeners_) {
     listener.is_server_up = false;

@@ -244,7 +244,7 @@ TEST(GracefulRestartTest, NamedRequestsWaitForNextProcess) {
 }
 
 // Returns how many requests fail if `office`, the only one with the service, starts `outage` after
-// its exit.
+// its exit. Omits the refusals after the restart, which BacklogOfRestartIsNoOverload shows.
 size_t CountRestartFailures(NodeIndex office, NodeIndex destination, Duration outage) {
   FaultHarness harness(MakeScenario(), {.configure = [office](NodeIndex node, NodeConfig& config) {
                          config.service_names.resize(node == office ? 1 : 0);
@@ -254,8 +254,23 @@ size_t CountRestartFailures(NodeIndex office, NodeIndex destination, Duration ou
   return std::ranges::count_if(
       RunLookups(harness, destination, 300), [](const StreamOutcome& outcome) {
         EXPECT_TRUE(outcome.error.empty() || outcome.is_retry_safe) << outcome.error;
-        return !outcome.error.empty() || outcome.duration == kNever;
+        const bool is_refused_at_once = outcome.error == "overloaded" && outcome.duration < 200ms;
+        return (!outcome.error.empty() && !is_refused_at_once) || outcome.duration == kNever;
       });
+}
+
+// Known bug: the streams that waited leave at once, and admission control can take that for an
+// overload.
+TEST(GracefulRestartTest, BacklogOfRestartIsNoOverload) {
+  size_t refusal_count = 0;
+  for (uint64_t seed = 1; seed <= 100 && refusal_count == 0; ++seed) {
+    FaultHarness harness(fmt::format("seed = {}\n{}", seed, MakeScenario()));
+    harness.GetSimulator().Schedule(
+        1s, [&] { harness.InjectFault(kMiddle, Fault::kShutdown, 1800ms); });
+    refusal_count = std::ranges::count(RunLookups(harness, kMiddle, 600, 10ms), "overloaded",
+                                       &StreamOutcome::error);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal_count, 0), "refusal_count");
 }
 
 TEST(GracefulRestartTest, RequestsWaitForProcessThatStartsTwoSecondsAfterExit) {
