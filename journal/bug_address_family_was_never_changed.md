@@ -9,11 +9,14 @@ office failed, although the other family worked.
 **Cause.** A neighbour's other addresses were dialled only once its link was down, which takes five timeouts and never
 happens while small probes pass. Of two links that were up, the lower random ID won.
 
-**Fix.** Of two families, both ends prefer the one with a sufficient MTU, and then one that is 20% and 2 ms faster. A node
-that has something to send dials the other family if its link is silent or has too small an MTU, and every 5 s if the other
-family was faster. Those attempts take from the retry budget.
+**Fix.** Both ends prefer the family that answered first, until its MTU proves too small. A node that has something to
+send dials the other family if its link is silent or has too small an MTU, and the preferred one every 5 s. Those attempts
+take from the retry budget.
 
-**Limits.** A node of 0.2.0 still chooses its own sending direction by ID. Addresses of one family are dialled only when the
+A first version preferred the shorter round trip. Its review showed that a brief outage then moved a home from a working
+family to a faster one that lost packets.
+
+**Limits.** If the faster family is down when a link first opens, the other stays. A node of 0.2.0 still chooses its own sending direction by ID. Addresses of one family are dialled only when the
 link is down.
 
-**Tests.** `AddressChoiceTest`; its three cases of families failed without the fix.
+**Tests.** `AddressChoiceTest`; its cases of families failed without the fix.

@@ -45,6 +45,9 @@ class AddressChoiceTest : public testing::Test, public TestNetwork {
       if (datagram.destination.IsIpv4()) {
         return datagram.bytes.size() <= max_ipv4_size;
       }
+      if (datagram.bytes.size() > max_ipv6_size) {
+        return false;
+      }
       timers
           .emplace_back(runtime,
                         [this, datagram] {
@@ -76,6 +79,7 @@ class AddressChoiceTest : public testing::Test, public TestNetwork {
   std::shared_ptr<Neighbor> neighbor = client.links.AcquireNeighbor(server.id);
   FullPacketSource source{*neighbor};
   size_t max_ipv4_size = kMaxDatagramSize;
+  size_t max_ipv6_size = kMaxDatagramSize;
   Duration ipv6_delay = 120ms;
   std::list<Timer> timers;
 };
@@ -113,6 +117,18 @@ TEST_F(AddressChoiceTest, OtherFamilyTakesOverBeforeTheLinkIsDown) {
   ASSERT_TRUE(UsesIpv4(client, server));
   max_ipv4_size = 0;
   EXPECT_GT(SendMessages(2s), 0);
+}
+
+TEST_F(AddressChoiceTest, BriefOutageDoesNotReplaceAWorkingFamily) {
+  max_ipv6_size = 0;
+  SendMessages(100s);
+  max_ipv4_size = 0;
+  SendMessages(800ms);
+  max_ipv4_size = kMaxDatagramSize;
+  max_ipv6_size = kMaxDatagramSize;
+  ipv6_delay = 1ms;
+  SendMessages(5s);
+  EXPECT_TRUE(UsesIpv4(client, server) && UsesIpv4(server, client));
 }
 
 TEST_F(AddressChoiceTest, FamilyThatDropsLargePacketsIsLeft) {

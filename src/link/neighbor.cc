@@ -17,29 +17,11 @@ constexpr Duration kSilenceBeforeSwitch = 500ms;
 constexpr Duration kReconnectInterval = 700ms;
 constexpr int kMaxBackoffExponent = 3;
 constexpr Duration kFamilyCheckInterval = 100ms;
-// Between attempts to return to the faster address family.
+// Between attempts to return to the preferred address family.
 constexpr Duration kFamilyReturnInterval = 5s;
 
 bool IsIpv4(const Link& link) { return link.GetAddress().remote.IsIpv4(); }
 bool CarriesData(const Link& link) { return !link.GetPath().GetMtu().GetInsufficientSize(); }
-Duration GetBaseRtt(const Link& link) { return link.GetPath().GetOutboundMetrics(0).base_rtt; }
-
-// Zero stands for an unknown round trip. The margin keeps the two ends from disagreeing.
-bool IsMuchFaster(Duration rtt, Duration other_rtt) {
-  return rtt > Duration::zero() && rtt < Scale(other_rtt, 0.8) - 2ms;
-}
-
-// Both ends settle on the same link: of two address families the better one, and otherwise, as
-// after a simultaneous open, the lower ID.
-bool IsBetterLink(const Link& link, const Link& other) {
-  const auto get_rank = [](const Link& first, const Link& second) {
-    const bool is_other_family = IsIpv4(first) != IsIpv4(second);
-    return std::tuple(is_other_family && !CarriesData(first),
-                      is_other_family && IsMuchFaster(GetBaseRtt(second), GetBaseRtt(first)),
-                      first.GetId());
-  };
-  return get_rank(link, other) < get_rank(other, link);
-}
 
 }  // namespace
 
@@ -184,9 +166,8 @@ void Neighbor::CheckOtherFamily() {
   next_family_check_time_ = now + kFamilyCheckInterval;
   const bool is_ipv4 = IsIpv4(*active_link_);
   const bool is_impaired = active_link_->IsPeerSilent() || !CarriesData(*active_link_);
-  const bool is_return_due = now >= next_family_return_time_ &&
-                             other_family_rtt_ > Duration::zero() &&
-                             IsMuchFaster(other_family_rtt_, GetBaseRtt(*active_link_));
+  const bool is_return_due =
+      now >= next_family_return_time_ && is_ipv4 != prefers_ipv4_.value_or(is_ipv4);
   const MemberRecordPtr record =
       is_impaired || is_return_due ? table_.members_.FindRecord(id_) : nullptr;
   if (!record) {
@@ -197,7 +178,9 @@ void Neighbor::CheckOtherFamily() {
                 [&](const SocketAddress& address) { return address.IsIpv4() == is_ipv4; });
   if (!addresses.empty() && peer_load_.TryChargeRetry()) {
     next_family_check_time_ = now + kReconnectInterval;
-    next_family_return_time_ = now + kFamilyReturnInterval;
+    if (is_return_due) {
+      next_family_return_time_ = now + kFamilyReturnInterval;
+    }
     DialAddresses(addresses, record);
   }
 }
@@ -281,7 +264,7 @@ void Neighbor::HandlePacketReceived(Link& link, const CpuLoad& load) {
   // A link that is not up yet wins if it comes from a new process of the peer, whose first request
   // must not wait for a validation.
   const bool is_preferred =
-      link.IsUp() ? IsBetterLink(link, *active_link_)
+      link.IsUp() ? IsBetterLink(link)
                   : !link.IsDown() && link.GetPeerSetupKey() != active_link_->GetPeerSetupKey();
   if (is_preferred || !active_link_->IsUp() ||
       runtime_.GetNow() - active_link_->GetLastReceiveTime() > kSilenceBeforeSwitch) {
@@ -336,6 +319,7 @@ void Neighbor::FollowAddressChange(const MemberRecord& previous, const MemberRec
 
 void Neighbor::HandleLinkStateChange(Link& link) {
   if (link.IsUp()) {
+    prefers_ipv4_ = prefers_ipv4_.value_or(IsIpv4(link));
     table_.used_hellos_.AddHello(link.GetId(), link.GetPeerSetupKey());
     failed_connect_count_ = 0;
     next_connect_time_ = kDistantPast;
@@ -366,9 +350,17 @@ void Neighbor::SetActiveLink(Link* link) {
   }
 }
 
+// After a simultaneous open, both sides settle on the lower ID.
+bool Neighbor::IsBetterLink(const Link& link) const {
+  if (IsIpv4(link) == IsIpv4(*active_link_)) {
+    return link.GetId() < active_link_->GetId();
+  }
+  return CarriesData(link) && (!CarriesData(*active_link_) || IsIpv4(link) == prefers_ipv4_);
+}
+
 void Neighbor::HandleLinkSwitch(const Link& next) {
-  if (IsIpv4(next) != IsIpv4(*active_link_)) {
-    other_family_rtt_ = GetBaseRtt(*active_link_);
+  if (!CarriesData(*active_link_)) {
+    prefers_ipv4_ = IsIpv4(next);
   }
   if (next.GetAddress().remote != active_link_->GetAddress().remote && !next.IsAwaitingPeer()) {
     for (const Bytes& payload : active_link_->TakeFirstFlight()) {

@@ -109,6 +109,8 @@ class Neighbor final : public EgressPort, private Link::Owner {
   void ReconnectIfDue();
   // Dials the peer's addresses of the other IP version if those may be better than the active link.
   void CheckOtherFamily();
+  // Compares `link`, which is up, with the active link.
+  bool IsBetterLink(const Link& link) const;
   // `next` is about to replace the active link.
   void HandleLinkSwitch(const Link& next);
   void SelectActiveLink();
@@ -132,8 +134,8 @@ class Neighbor final : public EgressPort, private Link::Owner {
   int failed_connect_count_ = 0;
   Instant next_family_check_time_ = kDistantPast;
   Instant next_family_return_time_ = kDistantPast;
-  // Of the last active link that had the other IP version; zero if unknown.
-  Duration other_family_rtt_{};
+  // The family that answered first, until its MTU proves too small.
+  std::optional<bool> prefers_ipv4_;
   std::optional<Duration> keepalive_interval_;
   Timer keepalive_timer_;
 

@@ -203,7 +203,7 @@ TEST(OverloadTest, SessionLimitRefusesUntilOldSessionsExpire) {
       *std::ranges::find(harness.GetHistory(), kError, &checker::Event::type);
   EXPECT_EQ(refusal.error, "overloaded");
   EXPECT_EQ(refusal.value, 0);
-  EXPECT_LT(ListCompletionTimes(harness, 0s, kError).back(), kRefusalLimits.refusal_time);
+  EXPECT_LT(ListCompletionTimes(harness, 0s, kError).back(), 20ms + 100ms);
 
   harness.GetSimulator().RunFor(3min);
   const uint64_t stream = harness.OpenStream(kClient, kServer, kLookup);
