@@ -358,7 +358,7 @@ void InteractivePlanner::RaceCandidates() {
   if ((now < next_race_time_ && !is_overdue) || circuits_.GetStreamCount() == 0 ||
       std::ranges::any_of(circuits_.GetCircuits(), [&](const TrackedCircuit& circuit) {
         const bool is_silent =
-            is_overdue && circuit.unanswered_since < now - (kLongTimeout / 2) - circuit.base_rtt;
+            is_overdue && circuit.unanswered_since < now - (2 * circuit.base_rtt);
         return (circuit.IsWorking() && !circuit.is_suspected && !is_silent) ||
                (circuit.IsPending(now) && circuit.route == route_);
       })) {
