@@ -11,5 +11,8 @@ request to every address was rejected, because a home's uplink would carry it se
 The review of that fix found that two homes on one LAN, behind a NAT without hairpinning, now waited instead. So if
 another address answers first, the first flight is sent again there.
 
+The review of that second fix found a crash: a repeated packet could exceed the MTU of an older link. Such a packet is now
+dropped (`FirstFlightDoesNotExceedTheMtuOfAnEarlierLink`).
+
 **Tests.** `ColdRequestSkipsThePrivateAddressOfItsServer` took 3.2 round trips without the first fix, and
 `FirstFlightFollowsTheAddressThatAnswers` failed without the second.

@@ -25,9 +25,11 @@ class FullPacketSource final : public PacketSource {
   bool HasPacket() override { return has_packet_; }
   void WritePacket(OutgoingPayload& payload) override {
     has_packet_ = false;
-    payload.kind = PayloadKind::kMessage;
+    payload.kind = kind;
     payload.writer.WriteBytes(Bytes(payload.writer.GetRemainingSize()));
   }
+
+  PayloadKind kind = PayloadKind::kMessage;
 
  private:
   bool has_packet_ = false;
@@ -95,6 +97,23 @@ TEST_F(AddressChoiceTest, FirstFlightFollowsTheAddressThatAnswers) {
   neighbor->SendPayload(PayloadKind::kCircuit, payload);
   RunFor(10ms);
   EXPECT_EQ(packet_count, 1);
+}
+
+TEST_F(AddressChoiceTest, FirstFlightDoesNotExceedTheMtuOfAnEarlierLink) {
+  server.circuit_callback = [](Neighbor&, const IncomingPayload&) { return true; };
+  max_ipv4_size = kBaseDatagramSize;
+  max_ipv6_size = 0;
+  SendMessages(100s);
+  ASSERT_EQ(neighbor->GetMaxDatagramSize(), kBaseDatagramSize);
+  source.kind = PayloadKind::kCircuit;
+  max_ipv4_size = 0;
+  SendMessages(10s);
+  // The next link to the other address is active until it is down too.
+  neighbor->AbandonHandshakes();
+  SendMessages(40s);
+  max_ipv4_size = kBaseDatagramSize;
+  source.kind = PayloadKind::kMessage;
+  EXPECT_GT(SendMessages(20s), 0);
 }
 
 TEST_F(AddressChoiceTest, BothEndsReturnToTheFasterFamilyAfterEachOutage) {

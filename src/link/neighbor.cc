@@ -34,7 +34,10 @@ void Neighbor::PayloadQueue::Push(PayloadKind kind, ByteView payload) {
 
 void Neighbor::PayloadQueue::WritePacket(OutgoingPayload& payload) {
   payload.kind = payloads_.front().first;
-  payload.writer.WriteBytes(payloads_.front().second);
+  // A first flight may exceed this link's MTU, and is then lost as it would be on the path.
+  if (payloads_.front().second.size() <= payload.writer.GetRemainingSize()) {
+    payload.writer.WriteBytes(payloads_.front().second);
+  }
   // A circuit packet in this queue ends its session, so nothing depends on its report.
   payload.urgency = payload.kind == PayloadKind::kCircuit ? ReportUrgency::kNone : payload.urgency;
   payloads_.pop_front();
