@@ -82,6 +82,12 @@ EnrolmentService::EnrolmentService(const DaemonView& daemon, Identity& identity,
                     Privilege::kAdministrator);
 }
 
+EnrolmentService::~EnrolmentService() {
+  if (server_) {
+    server_->WithdrawPendingClaims();
+  }
+}
+
 void EnrolmentService::HandleDatagram(const AddressPair& address, const SetupDatagram& datagram) {
   const std::optional<EnrolmentMessage> message = OpenEnrolmentMessage(cipher_, datagram);
   if (!message) {

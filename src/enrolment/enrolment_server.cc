@@ -78,6 +78,12 @@ void EnrolmentServer::CancelInvitation(
       });
 }
 
+void EnrolmentServer::WithdrawPendingClaims() {
+  for (auto& [key, join] : joins_) {
+    WithdrawClaim(join);
+  }
+}
+
 void EnrolmentServer::HandleRequest(const JoinRequest& request, ReplyCallback reply) {
   const bool is_addressed = request.office == identity_.certificate.GetId();
   if ((!is_addressed && (!request.accepts_any_office || IsRetired())) ||

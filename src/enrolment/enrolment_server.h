@@ -27,6 +27,8 @@ class EnrolmentServer {
   // Callbacks may run before these calls return. Passes the invitation's secret to `callback`.
   void CreateInvitation(InvitationTerms terms, std::function<void(Result<Secret>)> callback);
   void CancelInvitation(uint64_t id, std::function<void(Result<LedgerClient::Outcome>)> callback);
+  // Call before a graceful exit: the next process cannot know that they were never handed out.
+  void WithdrawPendingClaims();
 
   // `reply` does not run if the request is for another office, in progress or over the rate limit.
   void HandleRequest(const JoinRequest& request, ReplyCallback reply);

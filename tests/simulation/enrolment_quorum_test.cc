@@ -241,6 +241,41 @@ TEST(EvenSplitTest, NeitherHalfEnrols) {
   }
 }
 
+// A known issue, which journal/bug_orphaned_claims_used_up_token.md explains.
+TEST_F(EnrolmentQuorumTest, OneOfTwoClaimsOfACrashedSignerGetsTheLastUse) {
+  const NodeIndex signer = GetIndex(simulator, "office-0");
+  const EnrolmentLedger& ledger = GetDirectory("office-0").GetReplica().GetLedger().Get();
+  Secret secret{};
+  std::vector<JoinRequest> requests;
+  const auto count_claims = [&] { return ledger.ListUses(GetInvitationId(secret)).size(); };
+  // No claim reaches another office. A lost packet can make the cut precede the second claim.
+  for (int attempt = 0; count_claims() < 2; ++attempt) {
+    ASSERT_LT(attempt, 10);
+    simulator.SetPacketFilter([](const NetworkPacket&) { return true; });
+    TakeOutcomes();
+    secret = CreateToken(2);
+    requests = {CreateRequest(secret, fmt::format("first-{}", attempt)),
+                CreateRequest(secret, fmt::format("second-{}", attempt))};
+    simulator.SetPacketFilter([&](const NetworkPacket& packet) {
+      return packet.source != signer || count_claims() == 0;
+    });
+    for (const JoinRequest& request : requests) {
+      SendRequest("office-0", request);
+    }
+    simulator.RunFor(1500ms);
+  }
+  simulator.Kill(signer);
+  simulator.SetPacketFilter([](const NetworkPacket&) { return true; });
+  StartJoin("office-1", secret, "third");
+  ASSERT_THAT(TakeOutcomes(), ElementsAre("granted"));
+  simulator.Restart(signer);
+  simulator.RunFor(30s);
+  for (int attempt = 0; attempt < 20; ++attempt) {
+    RepeatRequests(requests);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountMembers(secret), 2), "Which is: 1");
+}
+
 // The next two are known issues, which journal/bug_restarted_majority_does_not_vote.md explains.
 TEST_F(EnrolmentQuorumTest, MajorityEnrolsAfterOneOfItsOfficesHasRestarted) {
   const Secret secret = CreateToken(1);
