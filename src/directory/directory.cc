@@ -80,6 +80,7 @@ Directory::Directory(const ControlContext& context, SetupKeyRing& setup_keys,
 
 void Directory::Start(std::function<void()> startup_callback) {
   replica_.Load();
+  clone_prober_.Start();
   own_record_.Start();
   context_.members.AddRecordCallback(
       [this](const MemberRecordPtr& previous, const MemberRecordPtr& record) {

@@ -8,6 +8,7 @@
 #include "directory/attestation_exchange.h"
 #include "directory/backoff_timer.h"
 #include "directory/broadcaster.h"
+#include "directory/clone_prober.h"
 #include "directory/own_record.h"
 #include "directory/replica.h"
 #include "directory/synchronizer.h"
@@ -37,6 +38,7 @@ class Directory {
   size_t GetMemberCount() const;
 
   AttestationExchange& GetAttestations() { return attestations_; }
+  CloneProber& GetCloneProber() { return clone_prober_; }
   OwnRecord& GetOwnRecord() { return own_record_; }
   const OwnRecord& GetOwnRecord() const { return own_record_; }
   Replica& GetReplica() { return replica_; }
@@ -76,6 +78,7 @@ class Directory {
   const ControlContext& context_;
   Replica replica_;
   OwnRecord own_record_;
+  CloneProber clone_prober_{context_, replica_, own_record_};
   CatchUpMonitor catch_up_;
   AttestationExchange attestations_;
   Synchronizer synchronizer_;

@@ -325,8 +325,11 @@ bool LinkTable::HandleRecordQuery(const AddressPair& address, ByteView body) {
     return false;
   }
   ByteReader reader(*query);
-  if (const Revocation* revocation =
-          members_.GetRevocations().FindRevocation(Certificate::Read(reader))) {
+  const Certificate certificate = Certificate::Read(reader);
+  if (certificate.GetId() == own_id_) {
+    observer_->HandleOwnRecordQuery(address.remote);
+  }
+  if (const Revocation* revocation = members_.GetRevocations().FindRevocation(certificate)) {
     SendSealedReply(address, SetupType::kRevocationReply, revocation->Encode());
   } else {
     SendSealedReply(address, SetupType::kRecordReply, observer_->GetOwnRecord());
@@ -370,7 +373,9 @@ bool LinkTable::HandleRecordReply(const SocketAddress& address, ByteView body) {
     return false;
   }
   const NodeId peer = (*record)->GetId();
-  if (peer != own_id_ && !members_.InsertRecord(*record)) {
+  if (peer == own_id_) {
+    observer_->HandleOwnRecordReply(address, *record);
+  } else if (!members_.InsertRecord(*record)) {
     return false;
   }
   // The reply's key is used even if the store has a higher version, as it does when the peer

@@ -8,6 +8,7 @@
 #include "base/node_id.h"
 #include "base/units.h"
 #include "crypto/link_mac.h"
+#include "membership/member_record.h"
 #include "overload/bulk_throttle.h"
 #include "wire/link_packet.h"
 #include "wire/route.h"
@@ -77,6 +78,10 @@ class NeighborObserver {
   // `address` answered with a valid record of `member`, which the MemberStore now holds unless it
   // has a newer one.
   virtual void HandleRecordReply(const SocketAddress& address, NodeId member) = 0;
+  // `address` sent a query, or a valid reply, with this node's name. It is this node, or a clone.
+  virtual void HandleOwnRecordQuery(const SocketAddress& /*address*/) {}
+  virtual void HandleOwnRecordReply(const SocketAddress& /*address*/,
+                                    const MemberRecordPtr& /*record*/) {}
   // `address` answered with a record that failed verification, such as one of a foreign CA.
   virtual void HandleInvalidRecord(const SocketAddress& address, std::string_view reason) = 0;
   // A link to `peer` came up, whichever side opened it. Repeats when a new link replaces it,

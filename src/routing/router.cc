@@ -89,6 +89,14 @@ class Router::Components final : public NeighborObserver {
     hole_puncher.HandleRecordReply(address, member);
   }
 
+  void HandleOwnRecordQuery(const SocketAddress& address) override {
+    directory.GetCloneProber().HandleQuery(address);
+  }
+
+  void HandleOwnRecordReply(const SocketAddress& address, const MemberRecordPtr& record) override {
+    directory.GetCloneProber().HandleReply(address, record);
+  }
+
   void HandleInvalidRecord(const SocketAddress& address, std::string_view reason) override {
     seeds.HandleInvalidRecord(address, reason);
   }

@@ -153,7 +153,10 @@ def test_homes_of_a_retired_office_outlast_its_revocation(cluster, office, start
 def test_cloned_identity_is_reported(cluster, office, home, has_traffic):
     clone = cluster.add_node("clone")
     shutil.copy(home.state_directory / "identity.key", clone.state_directory)
-    cluster.start()
+    office.start()
+    home.start()
+    # The office answers over one of the two links, so the clone may never become ready.
+    clone.start(waits_until_ready=False)
 
     def are_both_reported():
         for node in (home, clone):
