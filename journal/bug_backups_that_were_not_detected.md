@@ -9,16 +9,19 @@
 **Fix.** A save marks the inode that it replaces as a copy, if that inode still has a name. The inode's change time
 was rejected as evidence: taking the backup or a `chown` changes it too, and an intact office must restart by itself.
 
-A directory of 0.2.0 is a copy if the modification times of `office.state` and `records.state` precede their birth times,
-as after `cp -a`, `rsync -a` or `tar`. The times of `revocations.state` were tried first, but a new office gets that file
-as a copy, and 0.2.0 does not rewrite it until somebody is revoked.
+A directory of 0.2.0 is a copy if the modification time of `records.state`, which each run rewrites, precedes the birth of
+that file or of the directory, as after `cp -a`, `cp -al`, `rsync -a` or `tar`. The times of `revocations.state` were tried
+first, but a new office gets that file as a copy. Requiring an old `office.state` too, and examining only an office that
+ran alone, missed restores in place and of several offices, as an independent, model-run review found.
 
-**Cost.** A save changes or appends the last 16 bytes of a hard-link backup. An only office that is moved and upgraded
-from 0.2.0 in one step needs `force-ready`, as after any move.
+**Cost.** A save changes or appends the last 16 bytes of a hard-link backup. If all offices are moved and upgraded
+from 0.2.0 in one step, one needs `force-ready`, as after any move.
 
 **Still open.** A 0.2.0 backup that is restored with new times equals, in content and metadata, a directory that 0.2.0
-has just written, and that must upgrade by itself. Backups of 0.1.0, which has no `office.state`, are not examined.
+has just written, and that must upgrade by itself. So do hard links of 0.2.0 that are restored into the same directory before the upgrade.
+Backups of 0.1.0, which has no `office.state`, are not examined.
 A crash between a save and its mark leaves that one backup unmarked.
 
 **Tests.** `test_only_office_detects_a_restored_hard_link_backup` and `test_only_office_detects_a_restored_backup_of_0_2_0`,
-whose case without times is expected to fail.
+whose case without times is expected to fail. `test_backup_of_0_2_0_is_detected_when_it_overwrites_the_files` and
+`test_offices_of_0_2_0_that_are_all_restored_do_not_trust_each_other`.

@@ -15,6 +15,9 @@ digests and leave an idle link up, so that the home learned of it only at its ne
 came up and since the process was last paused for 10 s. A home without such a link asks every 2 s. An office repeats
 its digest for about 18 s, longer than a link outlasts an outage.
 
+An independent, model-run review found that a status which had waited in the socket during the pause still counted. The
+kernel's receive time now decides (`StatusThatWaitedDuringAPauseRenewsNoLease`).
+
 **Cost.** After an outage of over 10 s, new streams between homes wait for one more round trip, or up to 2 s after
 the office becomes ready. An office sends nine more datagrams to each neighbour for a revocation.
 

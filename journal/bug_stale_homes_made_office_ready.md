@@ -8,7 +8,8 @@ and it served the revoked member.
 **Cause.** A home stays ready after its lease has ended, and readiness was all that it reported.
 
 **Fix.** A home reports its lease in the health field that offices use for intact revocations. An office without intact
-revocations counts only homes with a lease. Homes of 0.2.0 report none.
+revocations counts only homes with a lease. Homes of 0.2.0 report none. Neither does one whose lease is from `force-ready`,
+which the first fix missed, as an independent, model-run review found.
 
 **Cost.** An only office that has lost its revocations and was down for 10 s needs the manual's repair, however many
 homes are ready.

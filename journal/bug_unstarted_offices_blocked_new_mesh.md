@@ -12,6 +12,14 @@ every quorum.
 replaces its reservation. An office votes only after a covering set has seen it, so every voter is counted. Until it
 has voted, a new office still treats reserved offices as possible holders of revocations.
 
+`ca issue` first wrote them into the ledger's own file, which an office that still ran 0.2.0 then called corrupt, as the
+independent, model-run test of the operator's tools found. They now have a file of their own
+(`IssuedOfficeStateHasOnlyValuesThatRelease020Reads`).
+
+A signer of 0.2.0 ignores reservations and gave such a name away, as an independent, model-run review found. Its record
+therefore turns them into plain certificates (`SignerOfRelease020TurnsReservationsIntoCertificates`). Those, and the ones
+that `ca issue` of 0.2.0 wrote, look like the certificates of offices that have run, and count until they are revoked.
+
 **Cost.** An office of 0.2.0 ignores reservations, so its ledger is compared again every 10 s while one exists.
 
 **Test.** `test_offices_that_have_never_run_do_not_block_a_new_mesh`.

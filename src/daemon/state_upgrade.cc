@@ -9,16 +9,19 @@
 namespace vantage {
 namespace {
 
-// Only such an office relies on its own disk alone. Its daemon has written its OfficeState, and
-// rewrites the records in each run. The files from `vantage ca issue` are normally copies.
-bool HasRunAlone(StateStore& state_store) {
-  bool has_run_alone = false;
+// The files from `vantage ca issue` are normally copies, so only one that a daemon wrote can expose
+// a restore. A daemon rewrites the records in each run, and the OfficeState once it is ready.
+Result<> MarkRestoredState(FileStateStore& state_store) {
+  bool has_run = false;
   state_store.Load(OfficeState::kStateName, [&](ByteView saved) {
     return OfficeState::Decode(saved).map([&](const OfficeState& state) {
-      has_run_alone = state.peers == OfficeState::Peers::kAbsent;
+      has_run =
+          state.peers == OfficeState::Peers::kAbsent || state.peers == OfficeState::Peers::kPresent;
     });
   });
-  return has_run_alone;
+  const std::string_view evidence_name =
+      state_store.IsAbsent(kRecordsStateName) ? OfficeState::kStateName : kRecordsStateName;
+  return has_run ? state_store.MarkUntracedCopies({evidence_name}) : Result<>();
 }
 
 }  // namespace
@@ -34,11 +37,7 @@ Result<> UpgradeStateDirectory(const std::filesystem::path& state_directory,
         return UpgradeIdentityFormat(state_directory,
                                      [&] { return CompleteOfficeState(state_store); });
       })
-      .and_then([&] {
-        return HasRunAlone(state_store)
-                   ? state_store.MarkUntracedCopies({OfficeState::kStateName, kRecordsStateName})
-                   : Result<>();
-      });
+      .and_then([&] { return MarkRestoredState(state_store); });
 }
 
 }  // namespace vantage

@@ -93,7 +93,7 @@ ReplicaHealth CatchUpMonitor::GetHealth() const {
   return {.is_ready = is_ready_,
           .has_intact_revocations =
               context_.is_office ? HasIntactRevocations() && office_state_.peers != Peers::kIssued
-                                 : lease_.IsValid(),
+                                 : lease_.IsFromOffice(),
           .has_intact_ledger = replica_.GetLedger().IsIntact(),
           .office_count =
               static_cast<uint32_t>(replica_.GetOffices().size()) + (context_.is_office ? 1 : 0),

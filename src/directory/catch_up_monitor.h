@@ -60,9 +60,10 @@ class CatchUpMonitor {
   bool IsLedgerCurrent() const { return is_ready_ && is_ledger_compared_; }
   // True if a comparison with the ledger of `office` may still help this office to vote.
   bool NeedsLedgerComparison(NodeId office) const;
-  // True if a peer knows more offices than this node does.
+  // True if a peer knows more offices than this node does. Its count may include an expired one.
   bool HasUnknownOffice() const {
-    return reported_office_count_ > replica_.ListMeshOffices().size();
+    return reported_office_count_ >
+           std::max<size_t>(replica_.ListMeshOffices().size(), GetHealth().office_count);
   }
   // The peer that HasUnknownOffice() relies on. Its next comparison replaces its count.
   NodeId GetOfficeCountSource() const { return office_count_source_; }

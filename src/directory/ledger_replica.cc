@@ -33,27 +33,42 @@ LedgerReplica::LedgerReplica(const ControlContext& context, StateStore& state_st
 
 LedgerReplica::~LedgerReplica() { Save(); }
 
+Result<bool> LedgerReplica::AddStoredEntries(ByteView saved) {
+  bool is_intact = false;
+  const auto parse = [&](ByteReader& reader) {
+    is_intact = reader.ReadBoundedU8(1) != 0;
+    while (!reader.IsEmpty()) {
+      const Result<LedgerEntry> entry = DecodeLedgerEntry(reader.ReadBlob());
+      if (!entry || !ledger_.Insert(*entry, WallTime())) {
+        reader.Invalidate();
+      }
+    }
+  };
+  return DecodeStoredValue(saved, kFormatVersion, parse).map([&] { return is_intact; });
+}
+
 void LedgerReplica::Load() {
   state_store_.Load(kLedgerStateName, [this](ByteView saved) {
-    bool is_intact = false;
-    const auto parse = [&](ByteReader& reader) {
-      is_intact = reader.ReadBoundedU8(1) != 0;
-      while (!reader.IsEmpty()) {
-        const Result<LedgerEntry> entry = DecodeLedgerEntry(reader.ReadBlob());
-        if (!entry || !ledger_.Insert(*entry, WallTime())) {
-          reader.Invalidate();
-        }
-      }
-    };
-    return DecodeStoredValue(saved, kFormatVersion, parse).map([&] {
+    return AddStoredEntries(saved).map([this](bool is_intact) {
       is_intact_ = is_intact && !state_store_.IsCopy(kLedgerStateName);
     });
   });
+  state_store_.Load(kReservationsStateName,
+                    [this](ByteView saved) { return AddStoredEntries(saved).map([](bool) {}); });
   context_.members.AddRecordCallback([this](const MemberRecordPtr& previous,
                                             const MemberRecordPtr& current) {
     if (current && (!previous ||
                     previous->GetCertificate().signature != current->GetCertificate().signature)) {
       std::ignore = Insert(current->GetCertificate());
+    }
+    // A signer of release 0.2.0 ignores reservations, and would give their names away.
+    if (current && current->HasFeature(Feature::kSignsCertificates) &&
+        !current->HasFeature(Feature::kSupportsWithdrawals)) {
+      // Each insertion changes the index.
+      for (const auto& [key, certificate] :
+           EnrolmentLedger::OfficeIndex(ledger_.GetReservedOffices())) {
+        std::ignore = Insert(certificate);
+      }
     }
   });
 }

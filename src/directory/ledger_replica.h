@@ -10,6 +10,10 @@
 
 namespace vantage {
 
+// A stored ledger with the reservations from `vantage ca issue`. They are apart from the others
+// because the new office may run release 0.2.0, which rejects a ledger that holds one.
+inline constexpr std::string_view kReservationsStateName = "reservations";
+
 Bytes EncodeStoredLedger(const EnrolmentLedger& ledger, bool is_intact);
 
 // An office's copy of the EnrolmentLedger, and its saved state. It adds the certificate of every
@@ -44,6 +48,8 @@ class LedgerReplica {
   Result<LedgerResponse> Respond(const LedgerRequest& request);
 
  private:
+  // Adds the entries of a stored ledger. Returns whether it was saved as intact.
+  Result<bool> AddStoredEntries(ByteView saved);
   void ReportUses(const LedgerRequest& request, LedgerResponse& response) const;
   void ReportName(std::string_view name, LedgerResponse& response) const;
   void ScheduleSave();

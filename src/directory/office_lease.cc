@@ -6,6 +6,10 @@ bool OfficeLease::IsValid() const {
   return context_.is_office || context_.GetNow() < expiry_ || HasConfirmedLink();
 }
 
+bool OfficeLease::IsFromOffice() const {
+  return expiry_ == kDistantFuture ? HasConfirmedLink() : IsValid();
+}
+
 bool OfficeLease::HasConfirmedLink() const {
   const MemberRecordPtr record = context_.members.FindRecord(context_.self);
   return record && !WasPaused() &&
@@ -20,7 +24,7 @@ void OfficeLease::Renew(Instant time) {
 
 void OfficeLease::ConfirmLink(NodeId office) {
   // The office's message may have waited in the socket's buffer.
-  if (WasPaused()) {
+  if (WasPaused() || datagram_time_ < resume_time_) {
     return;
   }
   Renew(context_.GetNow());
@@ -42,6 +46,7 @@ bool OfficeLease::DetectPause() {
   const bool was_paused = WasPaused();
   if (was_paused) {
     confirmed_offices_.clear();
+    resume_time_ = context_.GetNow();
   }
   turn_time_ = context_.GetNow();
   return was_paused;

@@ -18,6 +18,8 @@ class OfficeLease {
 
   // Always true at an office, which must serve while the others are down.
   bool IsValid() const;
+  // True if the lease is valid, and not merely by an override.
+  bool IsFromOffice() const;
   bool HasConfirmedLink() const;
   // When the lease ends unless a link is confirmed.
   Instant GetExpiry() const { return expiry_; }
@@ -31,6 +33,8 @@ class OfficeLease {
   // Call on every turn of the event loop. Keepalives cause one within kDuration, so a longer gap is
   // a pause: drops every confirmation, and returns true.
   bool DetectPause();
+  // Call before each datagram is handled, with the time at which the kernel received it.
+  void SetDatagramTime(Instant time) { datagram_time_ = time; }
   // The administrator's statement that no office is left to hear from.
   void Override() { expiry_ = kDistantFuture; }
 
@@ -41,6 +45,9 @@ class OfficeLease {
   std::set<NodeId> confirmed_offices_;
   Instant expiry_ = kDistantPast;
   Instant turn_time_ = context_.GetNow();
+  // The end of the latest pause.
+  Instant resume_time_ = kDistantPast;
+  Instant datagram_time_ = kDistantPast;
 };
 
 }  // namespace vantage

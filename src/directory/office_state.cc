@@ -10,23 +10,30 @@ namespace vantage {
 namespace {
 
 constexpr uint8_t kFormatVersion = 1;
+// kIssuedByCopy is stored as kNotIssued with this seed digest, which release 0.2.0 can read.
+constexpr uint64_t kCopyMarker = 1;
 
 }  // namespace
 
 Result<OfficeState> OfficeState::Decode(ByteView encoded) {
   OfficeState state;
   const auto parse = [&](ByteReader& reader) {
-    state = {.peers = Peers{reader.ReadBoundedU8(static_cast<uint8_t>(Peers::kIssuedByCopy))},
+    state = {.peers = Peers{reader.ReadBoundedU8(static_cast<uint8_t>(Peers::kNotVoted))},
              .seed_digest = reader.ReadU64(),
              .has_intact_revocations = reader.ReadBoundedU8(1) != 0};
+    if (state.peers == Peers::kNotIssued && state.seed_digest == kCopyMarker) {
+      state.peers = Peers::kIssuedByCopy;
+      state.seed_digest = 0;
+    }
   };
   return DecodeStoredValue(encoded, kFormatVersion, parse).map([&] { return state; });
 }
 
 Bytes OfficeState::Encode() const {
-  Bytes body = {static_cast<uint8_t>(peers)};
+  const bool is_from_copy = peers == Peers::kIssuedByCopy;
+  Bytes body = {static_cast<uint8_t>(is_from_copy ? Peers::kNotIssued : peers)};
   ByteWriter writer(body);
-  writer.WriteU64(seed_digest);
+  writer.WriteU64(is_from_copy ? kCopyMarker : seed_digest);
   writer.WriteU8(has_intact_revocations ? 1 : 0);
   return EncodeStoredValue(kFormatVersion, body);
 }
@@ -39,11 +46,11 @@ Result<> InitializeOfficeState(StateStore& state_store, const OfficeOrigin& orig
   std::ranges::transform(origin.revocations, std::back_inserter(items.revocations),
                          &Revocation::Encode);
   EnrolmentLedger ledger;
+  EnrolmentLedger reservations;
   for (const Certificate& certificate : origin.certificates) {
-    std::ignore = ledger.Insert(certificate.role == Role::kOffice
-                                    ? LedgerEntry(OfficeReservation{certificate})
-                                    : certificate,
-                                WallTime());
+    std::ignore = certificate.role == Role::kOffice
+                      ? reservations.Insert(OfficeReservation{certificate}, WallTime())
+                      : ledger.Insert(certificate, WallTime());
   }
   using Peers = OfficeState::Peers;
   const Peers first_peers = origin.is_ca_copy ? Peers::kIssuedByCopy : Peers::kNotIssued;
@@ -51,6 +58,11 @@ Result<> InitializeOfficeState(StateStore& state_store, const OfficeOrigin& orig
                           .has_intact_revocations = true};
   return create_value(kRevocationsStateName, items.Encode())
       .and_then([&] { return create_value(kLedgerStateName, EncodeStoredLedger(ledger, true)); })
+      .and_then([&] {
+        return reservations.GetEntries().empty()
+                   ? Result<>()
+                   : create_value(kReservationsStateName, EncodeStoredLedger(reservations, true));
+      })
       .and_then([&] { return create_value(OfficeState::kStateName, state.Encode()); });
 }
 

@@ -292,6 +292,36 @@ TEST_F(EnrolmentTest, RenewalDoesNotOutlastTheRevocationOfAFormerSigner) {
   EXPECT_FALSE(node->GetMembers().FindRecord("home-17"));
 }
 
+TEST_F(EnrolmentTest, IssuedOfficeStateHasOnlyValuesThatRelease020Reads) {
+  MemoryStateStore store;
+  ASSERT_TRUE(InitializeOfficeState(
+      store, {.is_first_office = true, .is_ca_copy = true, .certificates = {office.certificate}}));
+  const auto load_value = [&](std::string_view name) {
+    Bytes value;
+    store.Load(name, [&](ByteView saved) {
+      value = CopyBytes(saved);
+      return Result<>();
+    });
+    return value;
+  };
+  EXPECT_EQ(load_value(kLedgerStateName), EncodeStoredLedger(EnrolmentLedger(), true));
+  const Bytes state = load_value(OfficeState::kStateName);
+  // The value follows the version (1) and the checksum (8).
+  EXPECT_EQ(OfficeState::Peers{state.at(9)}, OfficeState::Peers::kNotIssued);
+  EXPECT_EQ(OfficeState::Decode(state).value().peers, OfficeState::Peers::kIssuedByCopy);
+}
+
+TEST_F(EnrolmentTest, SignerOfRelease020TurnsReservationsIntoCertificates) {
+  LedgerReplica& ledger = GetDirectory().GetReplica().GetLedger();
+  const Certificate tokyo = authority.CreateIdentity("tokyo", Role::kOffice).certificate;
+  ASSERT_TRUE(ledger.Insert(OfficeReservation{tokyo}));
+  const MemberRecordPtr record =
+      MemberRecord::Sign(authority.CreateIdentity("paris", Role::kOffice),
+                         {.features = GetFeatureMask(Feature::kSignsCertificates)});
+  GetDirectory().Handle(record->GetId(), RecordMessage{CopyBytes(record->GetEncoded())});
+  EXPECT_TRUE(ledger.Get().GetEntries().contains(ComputeFingerprint(EncodeLedgerEntry(tokyo))));
+}
+
 // A known issue, which journal/bug_older_home_rejects_other_signer.md explains.
 TEST_F(EnrolmentTest, RenewalByAnotherSignerKeepsTheClaimsThatRelease020Compares) {
   Identity home = CreateHome("home-17");

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstdio>
 #include <memory>
@@ -99,7 +100,7 @@ bool HasPreservedModificationTime(const std::filesystem::path& path) {
   struct stat status = {};
   return stat(path.c_str(), &status) == 0 &&
          (status.st_mtim.tv_sec * std::nano::den) + status.st_mtim.tv_nsec <
-             static_cast<int64_t>(GetBirthTime(path));
+             static_cast<int64_t>(std::max(GetBirthTime(path), GetBirthTime(path.parent_path())));
 }
 
 }  // namespace vantage

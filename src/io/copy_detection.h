@@ -24,8 +24,8 @@ Result<> WriteTracedFile(const std::filesystem::path& path, ByteView content);
 // Makes the origin of an existing file kCopy, durably.
 Result<> MarkFileAsCopy(const std::filesystem::path& path);
 
-// True if the file's content is older than its inode, as after `cp -a`, `rsync -a` or `tar -x`. For
-// a file of unknown origin, this is the only sign of a copy.
+// True if the file's content is older than its inode or its directory, as after `cp -a`, `cp -al`,
+// `rsync -a` or `tar -x`. For a file of unknown origin, this is the only sign of a copy.
 bool HasPreservedModificationTime(const std::filesystem::path& path);
 
 }  // namespace vantage

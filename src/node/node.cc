@@ -140,6 +140,7 @@ Node::~Node() = default;
 
 void Node::HandleDatagram(Instant receive_time, const AddressPair& address,
                           MutableByteView datagram) {
+  components_->router.GetDirectory().GetCatchUpMonitor().GetLease().SetDatagramTime(receive_time);
   components_->links.HandleDatagram(receive_time, address, datagram);
 }
 

@@ -6,7 +6,7 @@ import signal
 import time
 
 import pytest
-from cluster import connect, wait_until
+from cluster import Node, connect, wait_until
 from emulation import requires_emulator
 from hosts import create_host
 from known_bugs import check_promise, mark_known_bug
@@ -175,7 +175,12 @@ def test_expired_signing_office_renews_itself(cluster, office):
 def test_expired_signing_office_is_replaced_without_its_homes(cluster, office, start_server):
     office.add_service("echo", start_server(echo))
     office.start()
-    paris = cluster.add_node("paris", "office", ["--intermediate", "--lifetime", "20s"])
+    paris = Node(cluster, "paris", [office.address])
+    cluster.nodes.append(paris)
+    # Its certificate and its intermediate, which last for 3650 days, expire in 20 s.
+    run_with_clock_offset(f"-{3650 * 86400 - 20}", "ca", "issue", "--dir", cluster.ca_directory,
+                          "--name", "paris", "--role", "office", "--intermediate",
+                          "--out", paris.state_directory)
     paris.start()
     wait_until_voting(office, paris)
     member = add_joined_node(cluster, invite(paris), "member")
@@ -211,11 +216,14 @@ def test_token_does_not_take_an_issued_name(cluster, office, home):
     check_promise("is taken" in error, "a token took the name")
 
 
-@mark_known_bug("only another office reveals a clone", is_deterministic=False)
-def test_cloned_only_office_is_reported(cluster, office, home):
+@pytest.mark.parametrize("is_full_copy", [False, True])
+def test_cloned_only_office_is_reported(cluster, office, home, is_full_copy):
+    """The clone finds the original through its seed, or else through the records that it copied."""
     cluster.start()
-    clone = cluster.add_node("clone")
-    shutil.copy(office.state_directory / "identity.key", clone.state_directory)
+    wait_until((office.state_directory / "records.state").exists, "the records are saved")
+    clone = cluster.add_node("clone", seeds=[] if is_full_copy else None)
+    for name, content in copy_disk(office, "*" if is_full_copy else "identity.key").items():
+        (clone.state_directory / name).write_bytes(content)
     clone.start(waits_until_ready=False)
-    time.sleep(15)
-    check_promise("a clone" in office.get_status()["health"], "the office reports no clone")
+    wait_until(lambda: all("a clone" in node.get_status()["health"] for node in (office, clone)),
+               "both report the clone")

@@ -8,7 +8,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from cluster import REPOSITORY, Node, format_address, run_vantage, wait_until
+from cluster import REPOSITORY, VANTAGE, Node, format_address, run_vantage, wait_until
 from known_bugs import check_promise, mark_known_bug
 from members import (copy_disk, invite, is_ready_after_startup, join, open_stream,
                      restart_with_disk, revoke, wait_until_voting)
@@ -88,6 +88,28 @@ def test_only_office_detects_a_restored_backup_of_0_2_0(only_office_of_0_2_0, co
     assert b"contractor" in (office.state_directory / "revocations.state").read_bytes()
 
 
+def test_backup_of_0_2_0_is_detected_when_it_overwrites_the_files(only_office_of_0_2_0, tmp_path):
+    office = only_office_of_0_2_0
+    copy_directory(office.state_directory, tmp_path / "backup", "--archive")
+    office.start()
+    office.stop()
+    subprocess.run(["cp", "--archive", f"{tmp_path}/backup/.", office.state_directory], check=True)
+    office.start(waits_until_ready=False)
+    assert not is_ready_after_startup(office)
+
+
+@pytest.mark.parametrize("copy_option", ["--archive", "--link"])
+def test_offices_of_0_2_0_that_are_all_restored_do_not_trust_each_other(cluster, birth_times,
+                                                                        copy_option, tmp_path):
+    shutil.copytree(REPOSITORY / "tests/fixtures/membership-0.2.0", tmp_path / "backup")
+    for name in ("london", "paris", "tokyo"):
+        node = Node(cluster, name, [node.address for node in cluster.nodes[:1]])
+        cluster.nodes.append(node)
+        copy_directory(tmp_path / f"backup/{name}-state", node.state_directory, copy_option)
+        node.start(waits_until_ready=False)
+    assert not any(map(is_ready_after_startup, cluster.nodes))
+
+
 @pytest.mark.parametrize("copy_option", ["--archive", "--link", "--no-preserve=timestamps"])
 def test_office_from_a_restored_ca_waits_for_its_seeds(cluster, birth_times, copy_option, tmp_path):
     copy_directory(cluster.ca_directory, tmp_path / "backup", copy_option)
@@ -116,6 +138,25 @@ def test_ca_that_was_moved_founds_a_mesh_whose_seeds_answer(cluster, tmp_path):
     for node in cluster.nodes:
         node.start(waits_until_ready=False)
     wait_until_voting(london, paris)
+
+
+def test_graceful_stop_withdraws_the_claim_of_a_join_in_progress(cluster, office, tmp_path):
+    paris = cluster.add_node("paris", "office")
+    cluster.start()
+    wait_until_voting(office, paris)
+    token = invite(office)
+    # paris answers the first read, but cannot confirm the claim.
+    paris.state_directory.rename(tmp_path / "moved")
+    with subprocess.Popen([VANTAGE, "join", token, "--name", "first", "--config",
+                           tmp_path / "first.toml"]) as process:
+        wait_until(lambda: b"first" in (office.state_directory / "invitations.state").read_bytes(),
+                   "the claim is stored")
+        process.kill()
+    office.stop()
+    (tmp_path / "moved").rename(paris.state_directory)
+    office.start()
+    wait_until_voting(office, paris)
+    join(cluster, token, "second")
 
 
 def test_repair_restores_the_revocation_of_a_signing_office(cluster, office):

@@ -14,7 +14,8 @@ FIXTURE_DIRECTORY = REPOSITORY / "tests/fixtures/membership-0.1.0"
 
 
 def load_fixture(cluster, directory, names):
-    shutil.copytree(directory, cluster.directory, dirs_exist_ok=True)
+    """The files get new times, because preserved ones would expose them as a restored backup."""
+    shutil.copytree(directory, cluster.directory, copy_function=shutil.copy, dirs_exist_ok=True)
     for name in names:
         cluster.nodes.append(Node(cluster, name, [node.address for node in cluster.nodes[:1]]))
     return cluster.nodes

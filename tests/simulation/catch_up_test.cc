@@ -285,10 +285,32 @@ TEST(CatchUpTest, HomesWithoutALeaseDoNotVouchForALostDisk) {
   CatchUpMesh mesh(5, 2);
   mesh.Kill("office-0");
   RevokeBehindPartition(mesh, {"office-0", "home-0", "home-2", "home-3", "home-4"});
-  mesh.GetDisk("office-0").clear();
-  mesh.Restart("office-0");
-  mesh.simulator.RunFor(2min);
-  EXPECT_FALSE(mesh.AcceptsStreams("office-0", "home-1"));
+  for (const bool is_forced : {false, true}) {
+    for (const std::string_view home : {"home-0", "home-2", "home-3", "home-4"}) {
+      if (is_forced) {
+        WakeRouter(mesh.simulator, home).GetDirectory().GetCatchUpMonitor().ForceReady();
+      }
+    }
+    mesh.GetDisk("office-0").clear();
+    mesh.Restart("office-0");
+    mesh.simulator.RunFor(2min);
+    EXPECT_FALSE(mesh.AcceptsStreams("office-0", "home-1")) << is_forced;
+  }
+}
+
+TEST(CatchUpTest, StatusThatWaitedDuringAPauseRenewsNoLease) {
+  CatchUpMesh mesh(2, 1);
+  const NodeIndex home = GetIndex(mesh.simulator, "home-0");
+  mesh.simulator.Pause(home);
+  mesh.Kill("office-0");
+  mesh.simulator.RunFor(25s);
+  mesh.simulator.Resume(home);
+  mesh.simulator.RunFor(1ms);
+  // A socket's backlog can outlast the first turn after the pause.
+  Directory& directory = WakeRouter(mesh.simulator, "home-0").GetDirectory();
+  directory.GetCatchUpMonitor().GetLease().SetDatagramTime(Instant());
+  directory.Handle(GetNodeId("office-0"), StatusMessage{.health = {.is_ready = true}});
+  EXPECT_FALSE(mesh.AcceptsStreams("home-0", "home-1"));
 }
 
 // The next two are known issues, which journal/bug_stale_nodes_admit_revoked_members.md explains.
