@@ -1,11 +1,15 @@
-# A constant overload queues again about every 10 s (open)
+# A constant overload seemed to queue again about every 10 s
 
-Found by the independent, model-run check of clients' histories.
+**Found by** the independent, model-run check of clients' histories.
 
-**How it shows.** One home requests 3.2 times its 10 Mbit/s for a minute. About every 10 s a few refusals take 0.3-0.5 s
-instead of 0.18 s: 11 to 50 of about 16,600.
+**Symptom.** One home requests 3.2 times its 10 Mbit/s for a minute. Near seconds 23, 33, 42 and 53, a few refusals took
+0.3-0.5 s instead of 0.18 s. It never showed in the simulator.
 
-**Cause.** Not found. The rules for long queues did not change it. In 24 simulated runs of that network, with and without
-jitter, a shaper, NAT and late wake-ups, no refusal was late, so it has shown only on real daemons.
+**Cause.** The check's own Python client. It kept every exception with its traceback, and its full garbage collections stopped
+the event loop that timed the requests. On a busy machine they took 0.2-1.6 s, at seconds 3, 8, 12, 16, 21, 26, 33, 42 and 53.
+Every late refusal was in flight during one of them, and was late by its length.
 
-**Test.** None reproduces it yet.
+**Fix.** None is needed in Vantage. With the collector disabled, the slowest refusal of the same minute took 0.21 s, while the
+check's packet forwarder lagged by up to 0.07 s.
+
+**Test.** `InteractiveOverloadTest.ExcessIsRefusedQuicklyUntilOverloadEnds` holds every refusal to the round trip plus 100 ms.
