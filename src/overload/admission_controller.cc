@@ -274,8 +274,10 @@ void AdmissionController::StartDraining(Instant now, const Sample& sample, Bandw
   } else if (state_ == State::kOpen) {
     grace_end_time_ = now + kGraceDuration;
   }
-  state_ = State::kDraining;
-  limit_ = service_rate * std::min(kInitialLimit, limit_ / capacity_);
+  if (std::exchange(state_, State::kDraining) != State::kDraining) {
+    drain_limit_fraction_ = std::min(kInitialLimit, limit_ / capacity_);
+  }
+  limit_ = service_rate * drain_limit_fraction_;
   if (sample.has_random_arrivals) {
     // The utilization at which an M/D/1 queue has that delay (Pollaczek-Khinchine).
     const double target_bytes =
@@ -344,7 +346,7 @@ void AdmissionController::AdaptLimit(Instant now, const Sample& sample) {
     limit_ *= 1 + std::min(1.0, step_factor_ * gain * ToSeconds(step) / ToSeconds(period));
     const Bandwidth total_rate =
         Bandwidth::FromBytes(sample.total_bytes - period_start_bytes_, now - period_start_time_);
-    limit_ = std::max(limit_, total_rate * kMinTotalFraction);
+    limit_ = std::max(limit_, std::max(total_rate, GetCarriedRate()) * kMinTotalFraction);
     // The margin keeps the limit at its bound despite rounding.
     capacity_ =
         std::max({capacity_, std::min(limit_, GetCarriedRate()), limit_ / (kMaxLimit * 1.01)});

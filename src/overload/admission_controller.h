@@ -119,6 +119,8 @@ class AdmissionController {
   Instant grace_end_time_ = kDistantPast;
   // The rate for which streams are admitted, and when those admitted so far will have passed at it.
   Bandwidth limit_;
+  // Of the capacity, when the present drain began. The first service rates can be far too low.
+  double drain_limit_fraction_ = 1;
   Instant finish_time_ = kDistantPast;
   // Doubles in each period that forms no queue at the highest limit, since the capacity has risen.
   double step_factor_ = 1;

@@ -175,6 +175,22 @@ TEST_F(AdmissionControllerTest, HiddenQueueIsComputedFromArrivals) {
   EXPECT_GT(CountRefusals(400ms, 4ms), 0);
 }
 
+TEST_F(AdmissionControllerTest, LowFirstServiceRateDoesNotLowerTheLimit) {
+  const auto get_stream_interval = [&](double first_mbps) {
+    AdmissionController controller(Bottleneck::kRoute);
+    for (const double mbps : {first_mbps, 10.0}) {
+      controller.AddArrival(now_, {.is_sustained = true},
+                            {.totals = {1, kReplySize, 0},
+                             .service_rate = Bandwidth::FromMbps(mbps),
+                             .queued_bytes = 500'000,
+                             .rtt = 40ms,
+                             .has_random_arrivals = true});
+    }
+    return controller.GetStreamInterval();
+  };
+  EXPECT_LT(get_stream_interval(1), Scale(get_stream_interval(10), 1.01));
+}
+
 TEST_F(AdmissionControllerTest, FirstStreamAfterPauseIsAdmitted) {
   ASSERT_GT(CountRefusals(2s, 4ms), 0);
   CountRefusals(2s, 1h);
