@@ -3,6 +3,7 @@
 import json
 import math
 import subprocess
+from dataclasses import replace
 
 import pytest
 from cluster import REPOSITORY
@@ -91,6 +92,13 @@ def test_large_overload_answers_or_refuses_within_three_seconds(bottleneck):
     slowest_s = run_overload(SIMULATOR, bottleneck, 12, 301).slowest_s
     assert math.isfinite(slowest_s), "a request never ended"
     check_promise(slowest_s <= 3, f"slowest_s={slowest_s}")
+
+
+@mark_miss("requests that an overloaded large office accepts exceed 1.5 times their floor")
+def test_large_office_serves_accepted_requests_near_their_floor():
+    for load in (1.4, 2.4, 12):
+        ratio = run_overload(SIMULATOR, replace(LARGE_OFFICE, rtt_ms=100), load, 301).steady_p99
+        check_promise(ratio <= 1.5, f"load={load}, p99_floor_ratio={ratio}")
 
 
 @mark_miss("demand that fits a shared link is sometimes refused")

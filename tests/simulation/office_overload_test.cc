@@ -74,8 +74,10 @@ TEST_P(OfficeLoadTest, ServesItsCapacityKeepsPullsMovingAndRecovers) {
   EXPECT_GT(overload.time_ms.count - overload.failed_count, 5 * 250 * 0.8);
   EXPECT_LT(overload.accepted_floor_ratio.p99, 2);
   EXPECT_LT(overload.refusal_excess_ms.p99, 100);
-  // The onset of a large overload misses the 3 s of P2.
-  EXPECT_LT(metrics.bulk.longest_stall_ms, GetParam() < 1000 ? 3000 : 5000);
+  // A known issue: at twelve times the capacity, the onset can miss the 3 s of P2.
+  const double max_wait_ms = GetParam() < 3000 ? 3000 : 4000;
+  EXPECT_LT(metrics.bulk.longest_stall_ms, max_wait_ms);
+  EXPECT_LT(GetLabel(metrics, "onset").refusal_excess_ms.max, max_wait_ms);
   EXPECT_EQ(GetLabel(metrics, "after").failed_count, 0);
 }
 
