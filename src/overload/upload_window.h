@@ -16,12 +16,16 @@ class UploadWindow {
   // More than the requests for lookups that are in flight at once.
   static constexpr double kMinUploadBytes = 5000;
 
-  // The responder has announced an incast.
-  void HandleIncast(Instant now) { expiry_ = now + kLifetime; }
+  // The responder has announced an incast that queues for `delay`. A short queue forms by chance
+  // below the capacity, and says nothing about a burst that follows it.
+  void HandleIncast(Instant now, Duration delay) {
+    announcement_time_ = now;
+    expiry_ = std::max(expiry_, now + (delay > kMaxChanceDelay ? kLifetime : kMaxAnnouncementGap));
+  }
   // The route has stopped answering or has changed. That explains the outstanding bytes, unless the
   // responder is still repeating its announcement.
   void HandleRouteFault(Instant now) {
-    expiry_ = now > expiry_ - kLifetime + kMaxAnnouncementGap ? kDistantPast : expiry_;
+    expiry_ = now > announcement_time_ + kMaxAnnouncementGap ? kDistantPast : expiry_;
   }
 
   // Call once for each new stream. `outstanding_bytes` are unsent or unacknowledged.
@@ -51,12 +55,14 @@ class UploadWindow {
   static constexpr Duration kLifetime = 1s;
   // Above the interval at which RecentOpeners repeats an announcement.
   static constexpr Duration kMaxAnnouncementGap = 350ms;
+  static constexpr Duration kMaxChanceDelay = 50ms;
   static constexpr Duration kDuration = 500ms;
   static constexpr double kMinWindowBytes = 40'000;
   static constexpr double kMinAllowance = 1.5;
   // In streams of the allowance. One at twice the window costs 1.
   static constexpr double kMaxCost = 1.5;
 
+  Instant announcement_time_ = kDistantPast;
   Instant expiry_ = kDistantPast;
   // Counts streams instead of bytes.
   RateMeter open_rate_{4s};

@@ -23,14 +23,14 @@ class UploadWindowTest : public ::testing::Test {
 
 TEST_F(UploadWindowTest, AppliesOnlyDuringAnIncast) {
   EXPECT_EQ(CountAdmissions(500ms, 200'000, 0.5), 100);
-  window_.HandleIncast(now_);
+  window_.HandleIncast(now_, 100ms);
   EXPECT_LE(CountAdmissions(5ms, 200'000, 0.5), 2);
   now_ += 1s;
   EXPECT_EQ(CountAdmissions(5ms, 200'000, 0.5), 100);
 }
 
 TEST_F(UploadWindowTest, RouteFaultEndsOnlyAnIncastThatIsNoLongerAnnounced) {
-  window_.HandleIncast(now_);
+  window_.HandleIncast(now_, 100ms);
   now_ += 250ms;
   window_.HandleRouteFault(now_);
   EXPECT_LE(CountAdmissions(2ms, 200'000, 0), 2);
@@ -38,8 +38,14 @@ TEST_F(UploadWindowTest, RouteFaultEndsOnlyAnIncastThatIsNoLongerAnnounced) {
   EXPECT_EQ(CountAdmissions(2ms, 200'000, 0), 100);
 }
 
+TEST_F(UploadWindowTest, ShortQueueDoesNotLimitALaterBurst) {
+  window_.HandleIncast(now_, 40ms);
+  now_ += 400ms;
+  EXPECT_EQ(CountAdmissions(1ms, 200'000, 0.5), 100);
+}
+
 TEST_F(UploadWindowTest, GrowsWithTheDeliveryRate) {
-  window_.HandleIncast(now_);
+  window_.HandleIncast(now_, 100ms);
   EXPECT_EQ(CountAdmissions(5ms, 200'000, 5), 100);
 }
 
@@ -47,7 +53,7 @@ TEST_F(UploadWindowTest, UsualStreamsFollowABurst) {
   for (int index = 0; index < 10; ++index) {
     CountAdmissions(10ms, 10'000, 0.5);
   }
-  window_.HandleIncast(now_);
+  window_.HandleIncast(now_, 100ms);
   EXPECT_EQ(CountAdmissions(10ms, 150'000, 0.5), 100);
 }
 

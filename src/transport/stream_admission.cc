@@ -352,7 +352,7 @@ void SessionAdmission::HandleFrames(const PacketFrames& frames) {
   } else if (frames.open_limit || !frames.acks.empty()) {
     throttle_.SetLimit(GetNow(), frames.open_limit);
     if (frames.open_limit && frames.open_limit->incast_delay > Duration::zero()) {
-      upload_window_.HandleIncast(GetNow());
+      upload_window_.HandleIncast(GetNow(), frames.open_limit->incast_delay);
       RecordUploadWait(frames.open_limit->incast_delay);
     }
   }
