@@ -9,7 +9,7 @@
 the event loop that timed the requests. On a busy machine they took 0.2-1.6 s, at seconds 3, 8, 12, 16, 21, 26, 33, 42 and 53.
 Every late refusal was in flight during one of them, and was late by its length.
 
-**Fix.** None is needed in Vantage. With the collector disabled, the slowest refusal of the same minute took 0.21 s, while the
-check's packet forwarder lagged by up to 0.07 s.
+**Fix.** None is needed in Vantage. With the collector disabled, the same check passes: no refusal of about 19,000 was late, and
+the accepted p99 was 1.46 times the idle time. In another such run the check's packet forwarder lagged by 0.07 s, and ten took up to 0.21 s.
 
 **Test.** `InteractiveOverloadTest.ExcessIsRefusedQuicklyUntilOverloadEnds` holds every refusal to the round trip plus 100 ms.

@@ -18,9 +18,8 @@ constexpr double kMinBusyLoad = 0.75;
 constexpr double kMinLoadBesideBulk = 0.4;
 constexpr int kMinLinkCountBesideBulk = 8;
 constexpr Duration kRelayedWindowDuration = 20ms;
-// Such a wait before the last hop is an incast even if that hop is not full.
-constexpr Duration kFullRelayDelay = 30ms;
-// A shared FIFO delays every packet, and a peer's own uplink only the later ones of a message.
+// A node's limit applies to all its peers, so a relay's incast counts only if it delays this
+// fraction of their bytes.
 constexpr double kMinFullRelayFraction = 0.85;
 // A relay serves its circuits in turn, which gives a longer tail than a FIFO with the same mean.
 constexpr double kRelayDelayWeight = 1.5;
@@ -53,18 +52,13 @@ void IncastMonitor::AddPacket(Instant now, Sender& sender, size_t size, Duration
       bottleneck_bandwidth.value_or(Bandwidth::Unlimited()).GetTransferTime(byte_count);
 }
 
-void IncastMonitor::AddRelayedPacket(Instant now, NodeId peer, size_t size, Duration delay) {
+void IncastMonitor::AddRelayedPacket(Instant now, NodeId peer, size_t size, Duration delay,
+                                     bool is_relay_full) {
   mean_delay_ += Scale(delay, kRelayDelayWeight * packet_weight_);
   if (delay > kStandingDelay) {
     window_.delayed_bytes += static_cast<double>(size);
     window_.delay_sum += static_cast<double>(size) * ToSeconds(delay);
-  }
-  if (delay > kFullRelayDelay) {
-    window_.long_delayed_bytes += static_cast<double>(size);
-    if (auto& peers = period_.delayed_peers;
-        peers.size() < kFullRelayPeerCount && std::ranges::find(peers, peer) == peers.end()) {
-      peers.push_back(peer);
-    }
+    window_.full_relay_bytes += is_relay_full ? static_cast<double>(size) : 0;
   }
   period_.has_several_relayed_peers |=
       std::exchange(period_.relayed_peer, peer).value_or(peer) != peer;
@@ -92,8 +86,7 @@ void IncastMonitor::FinishWindow(Instant now, Duration common_delay, bool is_own
   const Duration duration = now - period_.start_time;
   const Duration busy_time = Scale(duration, kMinBusyLoad);
   // A link that fills a hop of its own is busy all the time. Links that share one take turns.
-  period_.has_full_relay |= period_.delayed_peers.size() == kFullRelayPeerCount &&
-                            window.long_delayed_bytes > window.byte_count * kMinFullRelayFraction;
+  period_.has_full_relay |= window.full_relay_bytes > window.byte_count * kMinFullRelayFraction;
   const bool is_last_hop_full = period_.peak_time > busy_time;
   const bool is_beside_bulk = is_own_queue && !is_last_hop_full &&
                               period_.link_count >= kMinLinkCountBesideBulk &&

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/container/static_vector.hpp>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -25,8 +24,8 @@ class IncastMonitor {
   void AddPacket(Instant now, Sender& sender, size_t size, Duration queue_delay,
                  std::optional<Bandwidth> bottleneck_bandwidth);
   // Call also for each of those packets that relays bring from `peer`, and that has waited `delay`
-  // before its last hop.
-  void AddRelayedPacket(Instant now, NodeId peer, size_t size, Duration delay);
+  // before its last hop. `is_relay_full` is true if the last relay reports an incast of its own.
+  void AddRelayedPacket(Instant now, NodeId peer, size_t size, Duration delay, bool is_relay_full);
   // `common_delay` is the lowest queueing delay since the previous call; see CommonDelay.
   // `is_own_queue` is true if the node's packets of all priorities fill the downlink.
   void FinishWindow(Instant now, Duration common_delay, bool is_own_queue);
@@ -41,9 +40,6 @@ class IncastMonitor {
   uint64_t GetReceivedBytes() const { return received_bytes_; }
 
  private:
-  // The waits of fewer peers may be those of their own uplinks.
-  static constexpr size_t kFullRelayPeerCount = 4;
-
   // Consecutive windows with a standing queue.
   struct BusyPeriod {
     uint64_t number = 0;
@@ -51,9 +47,7 @@ class IncastMonitor {
     int link_count = 0;
     std::optional<NodeId> relayed_peer;
     bool has_several_relayed_peers = false;
-    // Peers whose packets have waited kFullRelayDelay before their last hop.
-    boost::container::static_vector<NodeId, kFullRelayPeerCount> delayed_peers;
-    // They have also had nearly all bytes of a window.
+    // Nearly all bytes of a window have waited in a relay's incast.
     bool has_full_relay = false;
     double byte_count = 0;
     // How long the packets take at their links' bottleneck bandwidths.
@@ -65,8 +59,8 @@ class IncastMonitor {
     // The part that has waited in a relay's standing queue, and its delay in byte-seconds.
     double delayed_bytes = 0;
     double delay_sum = 0;
-    // The part that has waited kFullRelayDelay.
-    double long_delayed_bytes = 0;
+    // The part that has waited in a relay's incast.
+    double full_relay_bytes = 0;
     Duration min_delay = Duration::max();
   };
 

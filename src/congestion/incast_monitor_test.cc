@@ -30,7 +30,8 @@ class IncastMonitorTest : public ::testing::Test {
   void ReceiveRelayed(uint64_t peer_count, Duration relay_wait) {
     for (uint64_t index = 0; index < 200; ++index, now_ += 1ms) {
       monitor_.AddPacket(now_, senders_[0], kPacketSize, 0ms, kBottleneckBandwidth);
-      monitor_.AddRelayedPacket(now_, NodeId{index % peer_count}, kPacketSize, relay_wait);
+      monitor_.AddRelayedPacket(now_, NodeId{index % peer_count}, kPacketSize, relay_wait,
+                                /*is_relay_full=*/false);
     }
   }
 
@@ -80,20 +81,16 @@ TEST_F(IncastMonitorTest, WaitInARelayIsAnIncastOnlyOfSeveralPeers) {
   EXPECT_NEAR(monitor_.GetIncastRate(now_).value().ToMbps(), 10, 0.1);
 }
 
-TEST_F(IncastMonitorTest, WaitBeforeAnIdleLastHopIsAnIncastOnlyOfFourPeers) {
-  const auto receive = [&](uint64_t peer_count, uint64_t undelayed_interval) {
-    now_ += 1s;
+TEST_F(IncastMonitorTest, WaitBeforeAnIdleLastHopIsAnIncastOnlyIfTheRelayHasOne) {
+  const auto receive = [&](bool is_relay_full) {
     for (uint64_t index = 0; index < 200; ++index, now_ += 1ms) {
       monitor_.AddPacket(now_, senders_[0], kPacketSize, 0ms, kBottleneckBandwidth * 10);
-      monitor_.AddRelayedPacket(now_, NodeId{index % peer_count}, kPacketSize,
-                                index % undelayed_interval == 0 ? 0ms : 80ms);
+      monitor_.AddRelayedPacket(now_, NodeId{index % 4}, kPacketSize, 80ms, is_relay_full);
     }
     return monitor_.GetIncastDelay(now_);
   };
-  EXPECT_EQ(receive(3, 1000), 0ms);
-  // In their own uplinks, the first packet of each message does not wait.
-  EXPECT_EQ(receive(8, 5), 0ms);
-  EXPECT_NEAR(ToMilliseconds(receive(4, 1000)), 80, 1);
+  EXPECT_EQ(receive(/*is_relay_full=*/false), 0ms);
+  EXPECT_NEAR(ToMilliseconds(receive(/*is_relay_full=*/true)), 80, 1);
 }
 
 TEST_F(IncastMonitorTest, MeanDelayEndsWithSilence) {

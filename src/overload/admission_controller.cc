@@ -52,6 +52,8 @@ constexpr double kInitialDelayFraction = 0.65;
 // Their delay in one period is mostly chance, and a limit that followed it would lengthen the tail.
 // So near the target this replaces Parameters::increase_gain, and decreases are as small.
 constexpr double kChanceGain = 0.06;
+// Near the capacity they never queue for less than the target divided by this.
+constexpr int kIdleDelayDivisor = 8;
 // A decrease goes to the carried rate, within these fractions of the limit.
 constexpr double kMaxDecrease = 0.82;
 constexpr double kDecrease = 0.9;
@@ -96,7 +98,7 @@ struct Parameters {
 // By Bottleneck. A stream that has arrived has used the downlink and some of the CPU already. The
 // delay of a CPU rises gradually with its load, which allows larger steps, and a full socket hides
 // its arrivals.
-constexpr std::array<Parameters, 4> kParameters = {{{},
+constexpr std::array<Parameters, 4> kParameters = {{{.fast_recovery_limit = 0.7},
                                                     {},
                                                     {.open_margin = 1,
                                                      .min_size_sample_count = 128,
@@ -286,6 +288,7 @@ void AdmissionController::StartDraining(Instant now, const Sample& sample, Bandw
   }
   capacity_ = service_rate;
   step_factor_ = 1;
+  previous_total_rate_ = {};
   drain_end_time_ =
       std::max(drain_end_time_, now + std::min(wait, GetParameters(bottleneck_).max_pause));
   last_queue_time_ = last_overflow_time_ = now;
@@ -319,10 +322,13 @@ void AdmissionController::AdaptLimit(Instant now, const Sample& sample) {
   const Duration delay = delay_sum_ / delay_count_;
   const double max_delay_fraction =
       now - last_queue_time_ > kMaxQueueInterval ? 1 : parameters.max_acceleration_delay;
-  step_factor_ = (is_beyond_capacity || limit_ < capacity_ * parameters.fast_recovery_limit) &&
-                         delay < Scale(target, max_delay_fraction)
-                     ? 2 * step_factor_
-                     : 1;
+  const bool is_far_below_capacity =
+      limit_ < capacity_ * parameters.fast_recovery_limit ||
+      (sample.has_random_arrivals && std::max(delay, previous_delay_) < target / kIdleDelayDivisor);
+  step_factor_ =
+      (is_beyond_capacity || is_far_below_capacity) && delay < Scale(target, max_delay_fraction)
+          ? 2 * step_factor_
+          : 1;
   delay_sum_ = {};
   delay_count_ = 0;
   const Duration stream_time = limit_.GetTransferTime(GetMeanStreamSize());
@@ -330,6 +336,13 @@ void AdmissionController::AdaptLimit(Instant now, const Sample& sample) {
   const bool has_queue = delay > std::max(target, stream_time / 3);
   const bool is_chance_delay = sample.has_random_arrivals &&
                                std::max(delay, previous_delay_) > target / 4 && delay < 5 * target;
+  // The queue of a burst shows only in the next period.
+  const Bandwidth total_rate = has_queue
+                                   ? Bandwidth()
+                                   : Bandwidth::FromBytes(sample.total_bytes - period_start_bytes_,
+                                                          now - period_start_time_);
+  const Bandwidth proven_rate =
+      std::min(total_rate, std::exchange(previous_total_rate_, total_rate));
   const bool is_queue_draining = std::exchange(previous_delay_, delay) - delay > period / 2;
   if (has_queue && is_queue_draining) {
     last_queue_time_ = now;
@@ -344,9 +357,7 @@ void AdmissionController::AdaptLimit(Instant now, const Sample& sample) {
     const Duration step = std::max(target, stream_time);
     const double gain = is_chance_delay ? kChanceGain : parameters.increase_gain;
     limit_ *= 1 + std::min(1.0, step_factor_ * gain * ToSeconds(step) / ToSeconds(period));
-    const Bandwidth total_rate =
-        Bandwidth::FromBytes(sample.total_bytes - period_start_bytes_, now - period_start_time_);
-    limit_ = std::max(limit_, std::max(total_rate, GetCarriedRate()) * kMinTotalFraction);
+    limit_ = std::max(limit_, std::max(proven_rate, GetCarriedRate()) * kMinTotalFraction);
     // The margin keeps the limit at its bound despite rounding.
     capacity_ =
         std::max({capacity_, std::min(limit_, GetCarriedRate()), limit_ / (kMaxLimit * 1.01)});

@@ -129,6 +129,7 @@ class AdmissionController {
   // The delay samples since the limit last changed.
   Instant period_start_time_ = kDistantPast;
   double period_start_bytes_ = 0;
+  Bandwidth previous_total_rate_;
   Duration delay_sum_{};
   int delay_count_ = 0;
   Duration previous_delay_{};

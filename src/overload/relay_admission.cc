@@ -12,7 +12,7 @@ constexpr Duration kMinWindowDuration = 30ms;
 constexpr Duration kMaxWindowDuration = 250ms;
 // Bulk keeps a shorter queue.
 constexpr Duration kStandingDelay = 10ms;
-// A shorter queue in the network or the relay only lowers the limit, as a delay.
+// A shorter queue in the relay only lowers the limit, as a delay.
 constexpr double kMinRemoteQueueBytes = 50'000;
 // Of the openers' limit, while the queue drains.
 constexpr Duration kUpdateInterval = 25ms;
@@ -24,11 +24,11 @@ void RelayAdmission::ChangeBacklog(double previous_bytes, double backlog_bytes) 
   backlogged_session_count_ += (backlog_bytes > 0 ? 1 : 0) - (previous_bytes > 0 ? 1 : 0);
 }
 
-void RelayAdmission::HandleAck(Sender& sender, double delivered_bytes, Duration queue_delay) {
+void RelayAdmission::HandleAck(Sender& sender, double delivered_bytes, const Delays& delays) {
   FinishWindowIfDue();
   delivered_bytes_ += delivered_bytes;
   if (std::exchange(sender.window_number, window_number_) != window_number_) {
-    window_delays_.push_back(queue_delay);
+    window_delays_.push_back(delays);
   }
 }
 
@@ -38,11 +38,13 @@ void RelayAdmission::FinishWindowIfDue() {
   if (duration < (is_conclusive ? kMinWindowDuration : kMaxWindowDuration)) {
     return;
   }
-  shared_delay_ = {};
+  shared_delays_ = {};
   if (is_conclusive && duration < 2 * kMaxWindowDuration) {
     const auto median = window_delays_.begin() + ((std::ssize(window_delays_) - 1) / 2);
-    std::ranges::nth_element(window_delays_, median);
-    shared_delay_ = *median;
+    for (const auto field : {&Delays::total, &Delays::relay_wait}) {
+      std::ranges::nth_element(window_delays_, median, {}, field);
+      shared_delays_.*field = (*median).*field;
+    }
   }
   window_delays_.clear();
   ++window_number_;
@@ -54,18 +56,21 @@ AdmissionController::Sample RelayAdmission::SampleQueue(const LinkState& link) {
   FinishWindowIfDue();
   AdmissionController::Sample sample{
       .totals = {admitted_count_, sent_bytes_ + backlog_bytes_, delivered_bytes_},
-      .delay = shared_delay_,
+      .delay = shared_delays_.total,
       .rtt = mean_rtt_,
       .total_bytes = static_cast<double>(link.sent_bytes)};
-  if (link.is_backlogged &&
+  // Behind a long queue beyond the relay, the circuits' windows hold the backlog instead.
+  if ((link.is_backlogged || shared_delays_.total > AdmissionController::kLongQueueWait) &&
+
       (backlogged_session_count_ >= kMinSessionCount || controller_.IsOverloaded(now))) {
     sample.queued_bytes = backlog_bytes_;
-  } else if (shared_delay_ < kStandingDelay) {
+  } else if (shared_delays_.relay_wait < kStandingDelay) {
     delivery_meter_.Reset();
     return sample;
   }
   sample.service_rate = delivery_meter_.MeasureRate(now, delivered_bytes_);
-  const double remote_bytes = sample.service_rate.value_or(Bandwidth()).GetBytesIn(shared_delay_);
+  const double remote_bytes =
+      sample.service_rate.value_or(Bandwidth()).GetBytesIn(shared_delays_.relay_wait);
   sample.queued_bytes += remote_bytes > kMinRemoteQueueBytes ? remote_bytes : 0;
   return sample;
 }

@@ -30,14 +30,21 @@ class RelayAdmission {
     uint64_t sent_bytes = 0;
   };
 
+  // Of a session's latest acknowledgment.
+  struct Delays {
+    // The excess of its round trip over the base, whoever has caused that.
+    Duration total{};
+    // The part that its data waited inside relays, which only Vantage's traffic causes.
+    Duration relay_wait{};
+  };
+
   explicit RelayAdmission(Runtime& runtime)
       : runtime_(runtime), update_timer_(runtime, [this] { HandleUpdateTimer(); }) {}
 
   // These count interactive stream data.
   void ChangeBacklog(double previous_bytes, double backlog_bytes);
   void AddSentBytes(double byte_count) { sent_bytes_ += byte_count; }
-  // `queue_delay` is the excess of the session's latest round trip over its base.
-  void HandleAck(Sender& sender, double delivered_bytes, Duration queue_delay);
+  void HandleAck(Sender& sender, double delivered_bytes, const Delays& delays);
 
   // Call once for each new stream. Returns false to refuse it. `opener` is null for the node's own
   // stream.
@@ -58,12 +65,12 @@ class RelayAdmission {
   double backlog_bytes_ = 0;
   int backlogged_session_count_ = 0;
 
-  // One delay per session.
-  std::vector<Duration> window_delays_;
+  // One entry per session.
+  std::vector<Delays> window_delays_;
   uint64_t window_number_ = 1;
   Instant window_start_time_ = kDistantPast;
-  // The median of the last window, or zero if that had too few sessions.
-  Duration shared_delay_{};
+  // The medians of the last window, or zero if that had too few sessions.
+  Delays shared_delays_;
 
   ServiceRateMeter delivery_meter_;
   AdmissionController controller_{Bottleneck::kRoute};

@@ -88,7 +88,7 @@ bool Circuit::HandlePacket(const CircuitHeader& header, MutableByteView body,
   if (priority == Priority::kInteractive && !identity_.route.empty()) {
     context_.downlink.GetIncastMonitor().AddRelayedPacket(
         last_receive_time_, is_opener_ ? keys_.responder : keys_.opener, payload.bytes.size(),
-        DecodeDelay(header.queue_delay));
+        DecodeDelay(header.queue_delay), next_hop_->GetPeerIncastDelay() > Duration::zero());
   }
   // Delay that the hops have not reported shrinks the responder's window, and their rates pace its
   // large messages. Only the opener's probes ask them.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "wire/log_scale.h"
+
 namespace vantage {
 namespace {
 
@@ -21,6 +23,14 @@ void ActivatePacedPriority(Circuit& circuit, Priority priority) {
   if (circuit.GetNextHop().IsHoldingBulk() && !circuit.IsAwaitingAck() && !circuit.IsSuspected()) {
     circuit.SendPing();
   }
+}
+
+// The delay that `ack` reports includes the first hop's queue, which may be another program's.
+Duration ComputeRelayWait(const Circuit& circuit, const AckFrame& ack) {
+  const Link* link = circuit.GetNextHop().GetActiveLink();
+  const Duration link_delay =
+      link != nullptr ? link->GetPath().GetPacer().GetController().GetQueueDelay() : Duration();
+  return std::max(Duration(), DecodeDelay(ack.queue_delay) - link_delay);
 }
 
 }  // namespace
@@ -297,10 +307,11 @@ void Session::HandleFrames(Circuit& circuit, Priority priority, const PacketFram
     interactive_->IgnoreLatenessOnce();
   }
   admission_.HandleFrames(frames);
-  if (&circuit == interactive_ &&
-      std::ranges::count(frames.acks, Priority::kInteractive, &AckFrame::priority) > 0) {
-    admission_.HandleAck({circuit.GetNumber(), circuit.GetDeliveredBytes(Priority::kInteractive),
-                          circuit.GetQueueDelay()});
+  if (const auto ack = std::ranges::find(frames.acks, Priority::kInteractive, &AckFrame::priority);
+      &circuit == interactive_ && ack != frames.acks.end()) {
+    admission_.HandleAck({circuit.GetNumber(),
+                          circuit.GetDeliveredBytes(Priority::kInteractive),
+                          {circuit.GetQueueDelay(), ComputeRelayWait(circuit, *ack)}});
   }
   if (frames.open_limit) {
     GetPeerLoad().SetLateness(frames.open_limit->lateness);

@@ -291,7 +291,7 @@ void SessionAdmission::HandleAck(const Delivery& delivery) {
   if (relay_ != nullptr && previous && previous->circuit_number == delivery.circuit_number) {
     relay_->HandleAck(relay_sender_,
                       static_cast<double>(delivery.total_bytes - previous->total_bytes),
-                      delivery.queue_delay);
+                      delivery.delays);
   }
 }
 

@@ -102,7 +102,7 @@ class SessionAdmission {
   struct Delivery {
     CircuitNumber circuit_number = 0;
     uint64_t total_bytes = 0;
-    Duration queue_delay{};
+    RelayAdmission::Delays delays;
   };
 
   // `node` must outlive this object. `send_frame` must cause a packet that calls WriteFrame().

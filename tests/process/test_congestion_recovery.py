@@ -99,6 +99,17 @@ def test_overload_of_a_relay_by_many_homes_is_refused(is_upload: bool,
     assert RELAY_OVERLOAD.load * served_fraction > 0.35
 
 
+@pytest.mark.parametrize("direction", ["pull", "push"])
+def test_cross_traffic_at_a_relay_causes_no_refusal_of_lookups(direction: str) -> None:
+    case = replace(RELAY_OVERLOAD, home_count=20, disturbance="cross_traffic", duration_s=14,
+                   rates_mbit={"home": 50, "office": 200, "relay": 60}, load=0.25)
+    scenario = check_recovery.format_scenario(case, is_disturbed=True)
+
+    metrics = check_recovery.run_scenario(SIMULATOR, scenario.replace('"pull"', f'"{direction}"'))
+
+    assert [label["failed_count"] for label in metrics["labels"]] == [0, 0]
+
+
 def test_refusals_end_when_bulk_shows_that_a_dip_has_ended() -> None:
     case = replace(OFFICE_DROP, home_count=90, rates_mbit={"home": 50, "office": 66}, rtt_ms=170,
                    disturbance="dip", duration_s=2, low_mbit=13, load=0.2)
