@@ -6,8 +6,7 @@ the median in 30, and with failed streams in 20.
 
 With the rules for [long queues](../docs/congestion-control.md#long-queues), which were developed on these seeds, 29 cases
 miss: the median in 14, and with failed streams in 8. [Overloaded relays](bug_many_homes_overload_one_relay.md) and
-[deep drops](bug_slow_recovery_from_a_deep_drop.md) are the worst. Others have a p99 of 1.6-3, a single failure, or refusals
-that outlast the 3 s.
+[deep drops](bug_slow_recovery_from_a_deep_drop.md) were the worst. [Their fixes](#after-the-fixes-for-relays-and-deep-drops) followed.
 
 The cost was measured in the simulator, on a version before the last changes to the window's growth and to the test for an
 own queue:
@@ -38,3 +37,29 @@ not compared.
 | shapers/first_transfer | 1.39 at 0.87 | 1.39 at 0.87 |
 | slow_link | 1.20 at 0.90 | 1.20 at 0.90 |
 | wireless | 2.18 at 0.64 | 2.29 at 0.65 |
+
+## After the fixes for relays and deep drops
+
+Of seeds 1-200, 21 miss a condition, against 31 just before these fixes: the median in 9 instead of 16, and with failed
+streams in 2 instead of 10. The fixes were developed on these seeds, and the marginal misses change with any change of timing.
+Two or three of the earlier misses were the campaign's own: it took the refusal of a bulk stream for a failure.
+
+These real daemons ran the campaign's scenarios once each, alternately with 0.2.0, on ten cores of a machine with a load of 45-190.
+That load lengthens the tails. The build preceded the last changes to `RelayAdmission`. Cells have the median and p99 of T / floor, from
+3 s after the drop.
+
+| Scenario | Shaper | 0.2.0 | Fixed |
+|---|---|---|---|
+| 30 pulls, 100 to 10 Mbit/s | Emulated | 26.1, 114 | 1.00, 1.82 |
+| | `tbf` | 36.9, 117 | 1.35, **7.9** |
+| 49 pulls, 34 to 5 Mbit/s (seed 104) | Emulated | 176, 16 refused | 0.88, **12.5** |
+| | `tbf` | 176, 24 refused | 0.88, **58** |
+| 50 homes overload a relay that falls from 50 to 10 Mbit/s; p99 of accepted requests | Emulated | 146 | **4.2** |
+| | `tbf` | 138 | 1.34 |
+
+The cost in the simulator, with the same build: `check_generated 30001-30200` has 19 meshes that miss P4, against 23 in 0.2.0. Two of
+them are new, both with loss (30057: 2.61 for a limit of 2.50; 30077: 3.18 for 2.74), and were not traced. The median p99 latency ratio is
+1.174 against 1.179, and the mean goodput ratio 0.874 in both.
+
+Of 17 benchmarks, as medians of seeds 201-203, 15 are within 0.01 of 0.2.0 in both ratios. `wireless` has 2.37 at 0.66 instead of 2.18 at
+0.64. `herd` has 1.13 at 0.83 instead of 1.14 at 0.89: its single runs reach either about 0.84 or 0.89, before these fixes too.
