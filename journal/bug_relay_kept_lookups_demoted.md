@@ -16,3 +16,7 @@ been backlogged for 250 ms again.
 **Result.** On real daemons the median was 0.078 s after the dips.
 
 **Test.** `test_relay_restores_the_priority_of_lookups_after_a_dip`, which fails on 0.2.0.
+
+**A second cause.** That test later failed by chance: the backlog of the dip drains at the hop's full rate, which demoted it again
+beside the same session's pulls. The p95 from 3 s after the dip exceeded three times the floor in 4 of 16 seeds. An office now
+demotes after 250 ms only to protect the bulk of another circuit, and that p95 is 1.1 in all 16.

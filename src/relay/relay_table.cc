@@ -21,8 +21,8 @@ constexpr Duration kDrainQuietTime = 500ms;
 // bulk.
 constexpr Bandwidth kMaxInteractiveRate = Bandwidth::FromMbps(40);
 constexpr Duration kMaxBacklogTime = 250ms;
-// At an office that sends no bulk to the same next hop. It outlasts the onset of an overload. That
-// link's bulk rate is still low, so even a demand that fits would stay backlogged and demoted.
+// At an office that sends no other bulk to the same next hop. It outlasts the onset of an overload.
+// That link's bulk rate is still low, so even a demand that fits would stay backlogged and demoted.
 constexpr Duration kMaxUncontendedBacklogTime = 10s;
 constexpr Duration kDemotionTime = 1s;
 constexpr double kGreedyLoad = 0.75;
@@ -53,7 +53,11 @@ struct RelayTable::Leg {
     if (!is_data && control_rate.GetRate(now) < kMaxControlRate) {
       return queue;
     }
-    const bool is_contended = !is_office || next_hop->IsSendingBulk();
+    // A circuit's own bulk needs no protection from its requests.
+    const bool has_other_bulk =
+        next_hop->IsSendingBulk() &&
+        !next_hop->IsOnlyBulkSource(queues[GetIndex(Priority::kBulk)], now - kDemotionTime);
+    const bool is_contended = !is_office || has_other_bulk;
     const Duration max_backlog_time = is_contended ? kMaxBacklogTime : kMaxUncontendedBacklogTime;
     if (queue.GetBacklogTime() > max_backlog_time ||
         (demoted_queue.GetBacklogTime() > max_backlog_time &&

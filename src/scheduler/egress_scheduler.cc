@@ -53,6 +53,9 @@ Instant GetWakeupTime(const Runtime& runtime, Priority priority, Instant release
 }  // namespace
 
 PacketSource::~PacketSource() {
+  if (port_.last_bulk_source_ == this) {
+    port_.last_bulk_source_ = nullptr;
+  }
   if (is_linked()) {
     port_.RemoveSource(*this);
     port_.ResumeBulkAfter(priority_);
@@ -152,6 +155,9 @@ size_t EgressPort::ServeSource(PriorityQueue& queue) {
   PacketSource& source = queue.sources.GetFront();
   if (queue.priority == Priority::kBulk) {
     last_bulk_time_ = scheduler_.runtime_.GetNow();
+    if (std::exchange(last_bulk_source_, &source) != &source) {
+      bulk_source_change_time_ = last_bulk_time_;
+    }
     bulk_weight_ = queue.total_weight;
     bulk_demand_ = queue.total_demand;
   }

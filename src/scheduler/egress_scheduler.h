@@ -83,6 +83,10 @@ class EgressPort {
   double GetBulkDemand() const { return bulk_demand_; }
   // In IP bytes.
   double GetLargeMessageBacklog() const;
+  // True if `source` has sent the port's last bulk, and no other source has sent any since `time`.
+  bool IsOnlyBulkSource(const PacketSource& source, Instant time) const {
+    return last_bulk_source_ == &source && bulk_source_change_time_ < time;
+  }
   // True if a source of `priority` waits for its turn.
   bool HasSources(Priority priority) const {
     return !queues_[GetIndex(priority)].sources.IsEmpty();
@@ -138,6 +142,8 @@ class EgressPort {
   // The packets of large messages that have passed the next bulk packet.
   int bypass_count_ = 0;
   Instant last_bulk_time_ = kDistantPast;
+  const PacketSource* last_bulk_source_ = nullptr;
+  Instant bulk_source_change_time_ = kDistantPast;
 };
 
 // Orders everything that a node sends: by priority, and within a priority fairly across ports and
