@@ -44,6 +44,11 @@ Of seeds 1-200, 21 miss a condition, against 31 just before these fixes: the med
 streams in 2 instead of 10. The fixes were developed on these seeds, and the marginal misses change with any change of timing.
 Two or three of the earlier misses were the campaign's own: it took the refusal of a bulk stream for a failure.
 
+On fresh seeds 1001-1150, 22 cases miss a condition against 33 in 0.2.0: the median in 8 instead of 20, and with failed streams in
+none instead of 14. That release's simulator counts a refused bulk stream as failed. Four of the 22 pass on 0.2.0: 1040 with 79 late
+refusals, and 1062, 1089 and 1102 with a p99 of 1.5-2.0. The worst medians are those of uploads after a deep drop: 41 in 1039, and 34
+in 1118, where 0.2.0 has 2.2 but fails 35 streams. None of them was traced.
+
 These real daemons ran the campaign's scenarios once each, alternately with 0.2.0, on ten cores of a machine with a load of 45-190.
 That load lengthens the tails. The build preceded the last changes to `RelayAdmission`. Cells have the median and p99 of T / floor, from
 3 s after the drop.
