@@ -8,6 +8,10 @@
 
 **Fix.** A save marks the inode that it replaces as a copy, if that inode still has a name. The inode's change time
 was rejected as evidence: taking the backup or a `chown` changes it too, and an intact office must restart by itself.
+The stored time includes the directory's birth time. That covers a backup which an earlier restore by copying had
+detached from the live files, as an independent, model-run review found. If such a backup is linked back into the original
+directory, every inode is the original one, and it goes undetected. `test_hard_link_backup_is_detected_at_its_second_restore`
+has both cases, and expects the second to fail.
 
 A directory of 0.2.0 is a copy if the modification time of `records.state`, which each run rewrites, precedes the birth of
 that file or of the directory, as after `cp -a`, `cp -al`, `rsync -a` or `tar`. The times of `revocations.state` were tried

@@ -68,8 +68,10 @@ Result<> CheckConsequences(const RevocationOptions& options, const Revocation& r
   const double home_count = GetNumber(inspection, "dependent_home_count");
   if (revocation.is_retirement) {
     // An office that has expired counts in no quorum, but homes may still depend on it.
-    if ((inspection.at("office") == false && home_count == 0) ||
-        inspection.at("other_signer") == false) {
+    const bool is_known_office =
+        inspection.at("office") == true || home_count > 0 ||
+        (!options.directory.empty() && IsIssuedOffice(options.directory, name));
+    if (!is_known_office || inspection.at("other_signer") == false) {
       return MakeError(ErrorCode::kDenied,
                        "{} must be an office, and another office must hold an intermediate key to "
                        "renew its homes; "

@@ -17,11 +17,16 @@ namespace {
 
 using File = std::unique_ptr<FILE, int (*)(FILE*)>;
 
-// The trailer is this marker and a result of GetBirthTime().
+// The trailer is this marker and a result of SumBirthTimes().
 constexpr std::string_view kTrailerMarker = "vtgbirth";
 constexpr size_t kTrailerSize = kTrailerMarker.size() + sizeof(uint64_t);
 // No file has this birth time.
 constexpr uint64_t kCopyBirthTime = 1;
+
+// The directory's time exposes a file that was linked or moved into another directory.
+uint64_t SumBirthTimes(const std::filesystem::path& path) {
+  return GetBirthTime(path) + GetBirthTime(path.parent_path());
+}
 
 void AppendTrailer(Bytes& content, uint64_t birth_time) {
   ByteWriter writer(content);
@@ -75,7 +80,7 @@ Result<TracedFile> ReadTracedFile(const std::filesystem::path& path, size_t max_
     }
     // Zero is from a file system without birth times.
     const uint64_t birth_time = ByteReader(ByteView(content).last(sizeof(uint64_t))).ReadU64();
-    const bool is_copy = birth_time != 0 && birth_time != GetBirthTime(path);
+    const bool is_copy = birth_time != 0 && birth_time != SumBirthTimes(path);
     content.resize(content.size() - kTrailerSize);
     return TracedFile{std::move(content), is_copy ? FileOrigin::kCopy : FileOrigin::kOriginal};
   });
@@ -84,7 +89,7 @@ Result<TracedFile> ReadTracedFile(const std::filesystem::path& path, size_t max_
 Result<> WriteTracedFile(const std::filesystem::path& path, ByteView content) {
   const auto create_content = [&](const std::filesystem::path& temporary_path) {
     Bytes traced = CopyBytes(content);
-    AppendTrailer(traced, GetBirthTime(temporary_path));
+    AppendTrailer(traced, SumBirthTimes(temporary_path));
     return traced;
   };
   const File previous = OpenForUpdate(path);

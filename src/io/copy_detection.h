@@ -2,8 +2,8 @@
 
 #include "io/durable_file.h"
 
-// Files that can be told from their backups. Each ends with the birth time of its own inode, which
-// no copy has.
+// Files that can be told from their backups. Each ends with the birth times of its own inode and
+// directory, which no copy has.
 namespace vantage {
 
 // kUnknown is a file without that trailer.

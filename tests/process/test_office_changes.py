@@ -192,6 +192,7 @@ def test_expired_signing_office_is_replaced_without_its_homes(cluster, office, s
     retire(office, "paris")
     wait_until(lambda: revoke(office, "paris", expected_code=None).returncode == 0,
                "no home depends on paris")
+    retire(office, "paris")
     wait_until(lambda: open_stream(member).stdout == "ping", "the home is served")
 
 

@@ -60,6 +60,28 @@ def test_only_office_detects_a_restored_hard_link_backup(cluster, office, birth_
     assert b"first" in (office.state_directory / "revocations.state").read_bytes()
 
 
+@pytest.mark.parametrize("keeps_directory", [False, pytest.param(
+    True, marks=mark_known_bug("the files and the directory are the original inodes"))])
+def test_hard_link_backup_is_detected_at_its_second_restore(cluster, office, birth_times, tmp_path,
+                                                            keeps_directory):
+    office.start()
+    revoke(office, "first")
+    office.stop()
+    copy_directory(office.state_directory, tmp_path / "backup", "--link")
+    restore_command = ["cp", "--remove-destination", "--archive", f"{tmp_path}/backup/.",
+                       office.state_directory]
+    subprocess.run(restore_command, check=True)
+    office.start(waits_until_ready=False)
+    office.run("force-ready")
+    revoke(office, "second")
+    office.stop()
+    if not keeps_directory:
+        shutil.rmtree(office.state_directory)
+    subprocess.run([*restore_command, "--link"], check=True)
+    office.start(waits_until_ready=False)
+    check_promise(not is_ready_after_startup(office), "the office trusts the backup")
+
+
 @pytest.fixture
 def only_office_of_0_2_0(cluster, birth_times):
     """Its files have the times that the daemon which wrote them would have left."""
