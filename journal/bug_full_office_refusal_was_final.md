@@ -2,8 +2,8 @@
 
 **Found by** the simulated campaign, in 1 of 500 fresh `--anycast` seeds: 13000469.
 
-**Symptom.** One office is at `max_streams`, a second is cut off and a third has just resumed from a pause. A new stream
-gets `overloaded`, which is safe to retry, although the fourth office is healthy.
+**Symptom.** One of four offices has a low `max_streams`, and two have just failed or resumed. A new stream gets
+`overloaded`, which is safe to retry, although the checker counts an office as available.
 
 **State.** Not traced, and no fix has been tried.
 
