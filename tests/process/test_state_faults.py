@@ -1,5 +1,6 @@
 """Membership with a state directory that is restored, moved, stalled or left behind."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -246,9 +247,11 @@ def test_moved_state_directory_fails_saves_until_it_is_back(cluster, office):
     wait_until((office.state_directory / "records.state").exists, "the failed save is repeated")
 
 
-@pytest.mark.skipif(os.geteuid() != 0 or not Path("/dev/fuse").exists(), reason="needs FUSE")
-def test_revocation_does_not_block_an_office_with_a_stalled_disk(cluster, office, home,
-                                                                 start_server):
+@pytest.fixture
+def stalled_disk(cluster, office, home, start_server):
+    """Pauses the file system of the office's state directory, with a revocation left to save."""
+    if os.geteuid() != 0 or not Path("/dev/fuse").exists():
+        pytest.skip("needs FUSE")
     office.add_service("echo", start_server(echo))
     office.config["socket"] = str(cluster.directory / "london.sock")
     disk = office.state_directory.rename(cluster.directory / "disk")
@@ -259,10 +262,22 @@ def test_revocation_does_not_block_an_office_with_a_stalled_disk(cluster, office
             cluster.start()
             file_system.send_signal(signal.SIGSTOP)
             assert "london" in revoke(home, "contractor", expected_code=1).stderr
-            assert open_stream(home).stdout == "ping"
+            yield
         finally:
             file_system.kill()
             subprocess.run(["umount", "--lazy", office.state_directory], check=True)
+
+
+def test_revocation_does_not_block_an_office_with_a_stalled_disk(home, stalled_disk):
+    assert open_stream(home).stdout == "ping"
+
+
+@mark_known_bug("the daemon waits for its last saves without a timeout")
+def test_daemon_stops_with_a_stalled_state_disk(office, stalled_disk):
+    office.send_signal(signal.SIGTERM)
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        office.process.wait(15)
+    check_promise(office.process.poll() is not None, "the daemon still runs 15 s after SIGTERM")
 
 
 def test_joined_node_finds_the_mesh_although_its_seeds_are_wrong(cluster, office, home):
