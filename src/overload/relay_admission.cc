@@ -6,7 +6,9 @@
 namespace vantage {
 namespace {
 
-// The queues of fewer sessions may be those of their own routes, whose controllers bound them.
+// Fewer sessions may each wait for its own last hop, and their own controllers bound their queues.
+constexpr int kMinBackloggedSessionCount = 20;
+// For the median of a window.
 constexpr int kMinSessionCount = 4;
 constexpr Duration kMinWindowDuration = 30ms;
 constexpr Duration kMaxWindowDuration = 250ms;
@@ -59,12 +61,13 @@ AdmissionController::Sample RelayAdmission::SampleQueue(const LinkState& link) {
       .delay = shared_delays_.total,
       .rtt = mean_rtt_,
       .total_bytes = static_cast<double>(link.sent_bytes)};
+  const bool is_shared =
+      backlogged_session_count_ >= kMinBackloggedSessionCount || controller_.IsOverloaded(now);
   // Behind a long queue beyond the relay, the circuits' windows hold the backlog instead.
-  if ((link.is_backlogged || shared_delays_.total > AdmissionController::kLongQueueWait) &&
-
-      (backlogged_session_count_ >= kMinSessionCount || controller_.IsOverloaded(now))) {
+  if (is_shared &&
+      (link.is_backlogged || shared_delays_.total > AdmissionController::kLongQueueWait)) {
     sample.queued_bytes = backlog_bytes_;
-  } else if (shared_delays_.relay_wait < kStandingDelay) {
+  } else if (!is_shared || shared_delays_.relay_wait < kStandingDelay) {
     delivery_meter_.Reset();
     return sample;
   }

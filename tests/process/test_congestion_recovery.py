@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import pytest
+from known_bugs import check_promise, mark_known_bug
 
 from bench.programs import BINARY_DIRECTORY
 from simulator import check_recovery
@@ -108,6 +109,27 @@ def test_cross_traffic_at_a_relay_causes_no_refusal_of_lookups(direction: str) -
     metrics = check_recovery.run_scenario(SIMULATOR, scenario.replace('"pull"', f'"{direction}"'))
 
     assert [label["failed_count"] for label in metrics["labels"]] == [0, 0]
+
+
+@pytest.mark.parametrize("home_count", [7, pytest.param(41, marks=mark_known_bug(
+    "many slow homes cause refusals at their relay", is_deterministic=False))])
+def test_slow_homes_cause_no_refusal_at_another_home_of_their_relay(home_count: int) -> None:
+    case = replace(RELAY_OVERLOAD, home_count=home_count, loss_percent=0, low_mbit=200,
+                   rates_mbit={"home": 50, "office": 200, "relay": 200}, load=0.002)
+    scenario = check_recovery.format_scenario(case, is_disturbed=False)
+    for index in range(1, home_count):
+        scenario += format_table("event", {"at_s": 8, "action": "set_rate", "node": f"home-{index}",
+                                           "up_mbit": 1.2, "down_mbit": 1.2})
+    scenario += check_recovery.format_requests(case, "slow", 28, 0, 20)
+    healthy_requests = check_recovery.format_requests(case, "healthy", 5, 8, 20)
+
+    metrics = check_recovery.run_scenario(
+        SIMULATOR, scenario + healthy_requests.replace('"home*"', '"home-0"'))
+
+    labels = {label["label"]: label for label in metrics["labels"]}
+    assert labels["slow"]["refused_count"] > 0
+    failed_count = labels["healthy"]["failed_count"]
+    check_promise(failed_count == 0, f"failed_count={failed_count}")
 
 
 def test_refusals_end_when_bulk_shows_that_a_dip_has_ended() -> None:

@@ -1,0 +1,17 @@
+# Slow homes caused refusals at another home of their relay (partly fixed)
+
+**Found by** the independent, model-run review of [the fix for overloaded relays](bug_many_homes_overload_one_relay.md), which caused it.
+
+**Symptom.** The links of six of a relay's seven homes fell to 1.2 Mbit/s, or got 80 ms of jitter. Over half of the seventh home's
+requests were refused, with the relay at 4% of its rate.
+
+**Cause.** `RelayAdmission` took the median delay of four backlogged sessions for the relay's queue, although it was in their own last hops.
+
+**Fix.** An overload of a relay needs 20 backlogged sessions. Fewer are left to their own controllers, as in 0.2.0.
+
+**Tried.** Ignoring the delay while any session has none. In a real overload of the relay's uplink some sessions show none too, and the
+median of accepted requests rose to 23-73 times the floor. Keeping four sessions for a backlog at the link to the relay passed in the
+simulator, but not on real daemons.
+
+**Test.** `test_slow_homes_cause_no_refusal_at_another_home_of_their_relay`: 50 refusals before, and none now. With 40 slow homes it is an
+expected failure.
