@@ -14,7 +14,8 @@
 **Cause.** Until its base delay adapts, a link takes the longer path for a queue and slows down to a quarter of its bandwidth, so a
 real backlog forms. The limit then starts from that rate. Beside TCP, the relay's trains read so low that it reports an incast.
 
-These are single runs. A later build refused 399 and 154 uploads beside TCP on the downlink, with buffers of 100 and 400 ms.
+These are single runs. With a minimum of 20 backlogged sessions, the rows have 499, 0, 0 and 0 refused lookups, and 0, 284, 399 and
+193-233 refused uploads.
 
 **Tried.** A faster rise of a limit that causes no delay cut these counts from up to 2,972. Ending an overload once a delay had held
 the limit at its lowest for 0.7 s gained nothing more, and made two sessions that share a bottleneck relapse. Following the relay's report window by window, not for the whole queue, failed 183 uploads in seed 100 of the

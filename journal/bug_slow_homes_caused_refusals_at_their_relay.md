@@ -14,4 +14,6 @@ median of accepted requests rose to 23-73 times the floor. Keeping four sessions
 simulator, but not on real daemons.
 
 **Test.** `test_slow_homes_cause_no_refusal_at_another_home_of_their_relay`: 50 refusals before, and none now. With 40 slow homes it is an
-expected failure.
+expected failure. On real daemons the seventh home had no refusal in either case.
+
+**Cost.** An overloaded relay is recognized later: in seed 138 of the recovery campaign, the accepted median is 1.96 times the floor.
