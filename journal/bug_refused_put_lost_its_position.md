@@ -18,6 +18,6 @@ own delay.
 **Cost.** One more round trip per put. A refused put fails if a later, overlapping one is admitted first, even if
 they write different files of one tree. One that began before the server's reboot or its upgrade from 0.2.0, and was
 never queued, fails too.
-Puts from 0.2.0 report no age, and are still ordered by arrival.
+Puts from 0.2.0 report no age, and are [still ordered by arrival](bug_old_put_overwrites_later_put.md).
 
 **Test.** `test_transfer_order.py`, `UploadHistoryTest`.

@@ -167,8 +167,12 @@ Result<std::unique_ptr<Destination>> Destination::Open(const DestinationOptions&
   auto destination = std::make_unique<Destination>(options, std::move(directory), path, is_tree);
   if (Result<> status = destination->AcquireLock(/*takes_ownership=*/may_own); !status) {
     // A transfer that started after the first check may have deleted or replaced the directory.
-    const Result<struct stat> directory_status = InspectFile(destination->directory_.Get(), path);
-    return directory_status && directory_status->st_nlink == 0
+    // A deleted `base` does not return.
+    const auto is_deleted = [&](const Directory& candidate) {
+      const Result<struct stat> candidate_status = InspectFile(candidate.Get(), path);
+      return candidate_status && candidate_status->st_nlink == 0;
+    };
+    return is_deleted(destination->directory_) && !is_deleted(base)
                ? MakeLockedError(base.GetDisplayPath(path))
                : tl::unexpected(status.error());
   }

@@ -6,8 +6,6 @@
 #include <algorithm>
 
 #include "crypto/hash.h"
-#include "io/mount_table.h"
-#include "transfer/case_folding.h"
 
 namespace vantage::transfer {
 namespace {
@@ -17,8 +15,11 @@ constexpr int kTimeBitCount = 39;
 constexpr std::string_view kDestinationLabel = "destination ";
 constexpr std::string_view kAncestorLabel = "ancestor ";
 
-int64_t ComputeRangeOffset(std::string_view label, std::string_view path) {
-  const uint64_t hash = ComputeFingerprint(ComputeSha256({AsBytes(label), AsBytes(path)}));
+int64_t ComputeRangeOffset(DownloadTicket::Holder holder, std::string_view label,
+                           std::string_view path) {
+  const std::string_view prefix = holder == DownloadTicket::Holder::kUpload ? "upload " : "";
+  const uint64_t hash =
+      ComputeFingerprint(ComputeSha256({AsBytes(prefix), AsBytes(label), AsBytes(path)}));
   return static_cast<int64_t>(hash >> (kTimeBitCount + 1) << kTimeBitCount);
 }
 
@@ -35,20 +36,23 @@ void CreateTicketFile(const std::filesystem::path& path) {
 }
 
 DownloadTicket::DownloadTicket(const std::vector<std::filesystem::path>& file_paths,
-                               const std::filesystem::path& destination, Instant start_time)
+                               const std::string& path, Instant start_time, Holder holder)
     : start_time_ms_(std::max<int64_t>(start_time.time_since_epoch() / 1ms, 1)) {
   for (const std::filesystem::path& file_path : file_paths) {
     files_.emplace_back(open(file_path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   }
-  std::error_code error;
-  const std::string path =
-      NormalizeOverlapPath(ListPathAliases(std::filesystem::absolute(destination, error)).front());
-  std::vector<int64_t> own_offsets = {ComputeRangeOffset(kDestinationLabel, path)};
-  conflict_offsets_.push_back(ComputeRangeOffset(kAncestorLabel, path));
+  const auto add_conflict = [&](std::string_view label, std::string_view conflict_path) {
+    conflict_offsets_.push_back(ComputeRangeOffset(Holder::kDownload, label, conflict_path));
+    if (holder == Holder::kDownload) {
+      conflict_offsets_.push_back(ComputeRangeOffset(Holder::kUpload, label, conflict_path));
+    }
+  };
+  std::vector<int64_t> own_offsets = {ComputeRangeOffset(holder, kDestinationLabel, path)};
+  add_conflict(kAncestorLabel, path);
   for (size_t index = 0; index < path.size(); index = path.find('/', index + 1)) {
     const std::string ancestor = path.substr(0, index + 1);
-    own_offsets.push_back(ComputeRangeOffset(kAncestorLabel, ancestor));
-    conflict_offsets_.push_back(ComputeRangeOffset(kDestinationLabel, ancestor));
+    own_offsets.push_back(ComputeRangeOffset(holder, kAncestorLabel, ancestor));
+    add_conflict(kDestinationLabel, ancestor);
   }
   for (const Descriptor& file : files_) {
     for (const int64_t offset : own_offsets) {
@@ -58,10 +62,16 @@ DownloadTicket::DownloadTicket(const std::vector<std::filesystem::path>& file_pa
   }
 }
 
-bool DownloadTicket::HasPredecessor() const {
-  return std::ranges::any_of(files_, [this](const Descriptor& file) {
+bool DownloadTicket::HasPredecessor() const { return HasConflict(0, start_time_ms_); }
+
+bool DownloadTicket::HasSuccessor() const {
+  return HasConflict(start_time_ms_ + 1, (int64_t{1} << kTimeBitCount) - start_time_ms_ - 1);
+}
+
+bool DownloadTicket::HasConflict(int64_t first_time_ms, int64_t time_count) const {
+  return std::ranges::any_of(files_, [&](const Descriptor& file) {
     return std::ranges::any_of(conflict_offsets_, [&](int64_t offset) {
-      struct flock lock{.l_type = F_WRLCK, .l_start = offset, .l_len = start_time_ms_};
+      struct flock lock{.l_type = F_WRLCK, .l_start = offset + first_time_ms, .l_len = time_count};
       return fcntl(file.Get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
     });
   });

@@ -19,14 +19,22 @@ void CreateTicketFile(const std::filesystem::path& path);
 // offset are the hash of a path, and the low bits the transfer's start time.
 class DownloadTicket {
  public:
-  // `start_time` is from ReadMonotonicClock(). A file that cannot be opened orders nothing.
-  DownloadTicket(const std::vector<std::filesystem::path>& file_paths,
-                 const std::filesystem::path& destination, Instant start_time);
+  // Uploads do not see each other's tickets, because the UploadQueue orders them.
+  enum class Holder : uint8_t { kDownload, kUpload };
+
+  // `path` is the destination's first alias, after NormalizeOverlapPath(). `start_time` is from
+  // ReadMonotonicClock(). A file that cannot be opened orders nothing.
+  DownloadTicket(const std::vector<std::filesystem::path>& file_paths, const std::string& path,
+                 Instant start_time, Holder holder);
 
   // True while an earlier transfer has a ticket at, above or below the destination.
   bool HasPredecessor() const;
+  // As HasPredecessor(), for a later transfer.
+  bool HasSuccessor() const;
 
  private:
+  bool HasConflict(int64_t first_time_ms, int64_t time_count) const;
+
   std::vector<Descriptor> files_;
   int64_t start_time_ms_;
   // The first offset of each range in which a predecessor would have a lock.

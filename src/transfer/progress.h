@@ -22,6 +22,8 @@ struct Progress {
   std::atomic<uint64_t> finished_byte_count = 0;
   // File bytes that crossed the stream, in all attempts.
   std::atomic<uint64_t> transferred_byte_count = 0;
+  // True while the server of a queued upload performs no I/O in its share.
+  std::atomic<bool> is_waiting_for_turn = false;
 };
 
 }  // namespace vantage::transfer

@@ -7,7 +7,6 @@
 #include "io/mount_table.h"
 #include "io/system.h"
 #include "transfer/activity.h"
-#include "transfer/download_ticket.h"
 #include "transfer/receiver.h"
 #include "transfer/result_macros.h"
 #include "transfer/sender.h"
@@ -85,8 +84,9 @@ class PutHandler {
     ASSIGN_OR_RETURN(const UploadStart start, MeasureStart());
     UploadQueue::Attempt attempt(context_.upload_queue, upload_key_, path, start,
                                  request_.is_resumed || request_.has_waited);
-    Result<Summary> summary = WaitForDestination(attempt).and_then(
-        [&] { return receipt_ ? Summary::Decode(*receipt_) : ReceiveUpload(progress); });
+    Result<Summary> summary = WaitForDestination(attempt, progress).and_then([&] {
+      return receipt_ ? Summary::Decode(*receipt_) : ReceiveUpload(progress);
+    });
     destination_.reset();
     // The client does not retry after kIo.
     if (summary || summary.error().code == ErrorCode::kIo) {
@@ -135,30 +135,29 @@ class PutHandler {
     }
   }
 
-  Result<> WaitForDestination(UploadQueue::Attempt& attempt) {
+  Result<> WaitForDestination(UploadQueue::Attempt& attempt, Progress& progress) {
     for (Duration delay = kMinLockRetryDelay;; delay = std::min(2 * delay, kMaxLockRetryDelay)) {
       Result<> status = TryOpenDestination(attempt);
       if (!IsOverloaded(status)) {
-        ticket_.reset();
         return status;
       }
       destination_.reset();
       share_ = Directory();
       attempt.SavePosition();
+      progress.is_waiting_for_turn = true;
       RETURN_IF_ERROR(messages_.Send(MessageType::kWaiting, AsBytes(status.error().message)));
       RETURN_IF_ERROR(messages_.Flush());
       attempt.WaitForTurn(delay);
       RETURN_IF_ERROR(messages_.CheckStream());
       // An upload whose home has died meanwhile must not create or mark its destination.
       RETURN_IF_ERROR(QueryAge());
+      progress.is_waiting_for_turn = false;
     }
   }
 
   // Sets `destination_` or `receipt_`, or fails with kOverloaded if the upload must wait.
   Result<> TryOpenDestination(UploadQueue::Attempt& attempt) {
     ASSIGN_OR_RETURN(const std::string path, LocateDestination());
-    ticket_ = DownloadTicket({GetSharedTicketPath(context_.config.socket_path)}, path,
-                             attempt.GetOrderTime());
     if (!attempt.HasTurn(path)) {
       return MakeLockedError(share_.GetDisplayPath(request_.path));
     }
@@ -167,7 +166,7 @@ class PutHandler {
       return {};
     }
     options_.is_resumed_upload = request_.is_resumed || attempt.IsSuperseded();
-    if (!options_.is_resumed_upload && ticket_->HasPredecessor()) {
+    if (!options_.is_resumed_upload && attempt.HasEarlierDownload()) {
       return MakeLockedError(share_.GetDisplayPath(request_.path));
     }
     ASSIGN_OR_RETURN(destination_, Destination::Open(options_, header_.root));
@@ -205,8 +204,6 @@ class PutHandler {
   const Header& header_;
   // Identifies the upload in the queue, and its receipt in the cache.
   const Sha256Digest upload_key_;
-  // Present while the upload waits. It orders the upload among this node's downloads.
-  std::optional<DownloadTicket> ticket_;
   Directory share_;
   DestinationOptions options_;
   std::unique_ptr<Destination> destination_;

@@ -60,7 +60,7 @@ void RefuseStream(client::Stream& stream, const Error& error) {
 ShareServer::ShareServer(const Config& config)
     : socket_path_(config.socket_path),
       cache_(config.state_directory),
-      upload_queue_(config.state_directory) {
+      upload_queue_(config.state_directory, GetSharedTicketPath(socket_path_)) {
   Reconfigure(config);
 }
 
@@ -102,7 +102,13 @@ void ShareServer::AcceptTransfers(const std::stop_token& stop) {
   }
   const std::stop_callback close_listener(stop, [&] { listener->Close(); });
   upload_queue_.LoadUploads();
-  CreateTicketFile(GetSharedTicketPath(socket_path_));
+  std::jthread expiry_thread = TryStartThread(
+      [this](const std::stop_token& expiry_stop) { upload_queue_.ExpireTickets(expiry_stop); });
+  if (!expiry_thread.joinable()) {
+    spdlog::error(
+        "a download may wait for a disconnected upload until a restart: the process is at its "
+        "thread limit");
+  }
   while (Result<client::Stream> stream = listener->Accept()) {
     std::unique_lock lock(mutex_);
     workers_.remove_if([](const Worker& worker) { return worker.is_finished.load(); });
@@ -115,6 +121,8 @@ void ShareServer::AcceptTransfers(const std::stop_token& stop) {
     lock.unlock();
     StartWorker(worker);
   }
+  // The uploads that the shutdown disconnects keep their positions.
+  expiry_thread.request_stop();
   for (Worker& worker : workers_) {
     worker.stream.Reset("the peer's daemon is stopping");
   }
@@ -177,7 +185,7 @@ void ShareServer::ServeStream(Worker& worker) {
   client::Stream& stream = worker.stream;
   MessageStream messages(stream);
   std::string description = kUnknownRequest;
-  Progress progress;
+  Progress& progress = worker.progress;
   Summary summary;
   const Result<> status = CatchThreadFailure([&]() -> Result<> {
     ASSIGN_OR_RETURN(

@@ -38,10 +38,13 @@ class ShareServer {
     // Set once the request is authorized.
     std::optional<AuthorizedRequest> request;
     std::shared_ptr<const Config> config;
+    Progress progress;
     std::jthread thread;
 
     // True if it outlives its stream, as when it is blocked in a stalled file system.
-    bool IsAbandoned() const { return !is_finished && request && stream.GetError(); }
+    bool IsAbandoned() const {
+      return !is_finished && request && !progress.is_waiting_for_turn && stream.GetError();
+    }
   };
 
   void AcceptTransfers(const std::stop_token& stop);

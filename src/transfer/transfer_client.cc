@@ -6,8 +6,10 @@
 
 #include "base/text.h"
 #include "client/client.h"
+#include "io/mount_table.h"
 #include "io/system.h"
 #include "membership/name.h"
+#include "transfer/case_folding.h"
 #include "transfer/download_ticket.h"
 #include "transfer/receiver.h"
 #include "transfer/result_macros.h"
@@ -166,10 +168,9 @@ class TransferClient {
       progress_time_ = std::chrono::steady_clock::now();
       first_attempt_time_ = ReadMonotonicClock();
     }
-    // The source's type is unknown. A file's path is the narrower one, which keeps simultaneous
-    // downloads into one directory from waiting for each other.
+    // The source's type is unknown, and a tree's path covers that of a file.
     if (options_.operation == Operation::kGet && !has_received_header_) {
-      static_cast<void>(RenewTicket(/*is_tree=*/ticket_.has_value()));
+      static_cast<void>(RenewTicket(/*is_tree=*/true));
     }
     progress_.finished_byte_count = 0;
     request_.is_destination_empty = !source_ && IsDestinationEmpty(local_);
@@ -198,7 +199,10 @@ class TransferClient {
       std::filesystem::create_directories(directory, error);
       CreateTicketFile(file_paths.emplace_back(directory / "download-order"));
     }
-    ticket_ = DownloadTicket(file_paths, path, first_attempt_time_);
+    std::error_code path_error;
+    const std::string alias = ListPathAliases(std::filesystem::absolute(path, path_error)).front();
+    ticket_ = DownloadTicket(file_paths, NormalizeOverlapPath(alias), first_attempt_time_,
+                             DownloadTicket::Holder::kDownload);
     return path;
   }
 

@@ -20,6 +20,9 @@ constexpr size_t kMaxRemovedIdCount = 16'384;
 constexpr size_t kMaxFileSize = size_t{64} << 20;
 // Exceeds the time in which a client notices a restart and retries.
 constexpr Duration kReservationDuration = 10s;
+constexpr Duration kTicketPollInterval = 250ms;
+// Each ticket has a descriptor.
+constexpr ptrdiff_t kMaxExpiredTicketCount = 128;
 
 Result<> DeleteDurably(const std::filesystem::path& path) {
   std::error_code error;
@@ -73,6 +76,9 @@ bool UploadQueue::Attempt::HasTurn(const std::string& path) {
       queue_.history_.GetLatestStartTime(upload_->path) > upload_->start_time) {
     queue_.RemoveUpload(*upload_);
   }
+  if (upload_->is_queued) {
+    queue_.RenewTicket(*upload_, GetOrderTime());
+  }
   had_turn_ = !IsBlocked();
   upload_->has_had_turn |= had_turn_;
   return had_turn_;
@@ -88,8 +94,12 @@ bool UploadQueue::Attempt::IsSuperseded() const {
   return !upload_->is_queued;
 }
 
-Instant UploadQueue::Attempt::GetOrderTime() const {
+bool UploadQueue::Attempt::HasEarlierDownload() const {
   const std::lock_guard lock(queue_.mutex_);
+  return upload_->ticket && upload_->ticket->HasPredecessor();
+}
+
+Instant UploadQueue::Attempt::GetOrderTime() const {
   Instant time = upload_->start_time;
   for (auto next = queue_.uploads_.begin(); upload_->is_queued && *next != upload_; ++next) {
     time = std::max(time, (*next)->start_time);
@@ -111,6 +121,7 @@ void UploadQueue::Attempt::SavePosition() {
 Result<> UploadQueue::Attempt::SupersedeEarlierUploads() {
   const std::lock_guard lock(queue_.mutex_);
   is_running_ = upload_->is_running = true;
+  upload_->ticket.reset();
   queue_.history_.AddRecord(upload_->path, upload_->start_time);
   for (auto next = queue_.uploads_.begin(); upload_->is_queued && *next != upload_;) {
     if (Upload& earlier = **next++; earlier.Overlaps(*upload_)) {
@@ -144,8 +155,44 @@ bool UploadQueue::Attempt::IsBlocked() const {
           std::any_of(uploads.begin(), std::ranges::find(uploads, upload_), is_obstacle));
 }
 
-UploadQueue::UploadQueue(const std::filesystem::path& state_directory)
-    : file_path_(state_directory / "upload-queue"), history_(state_directory / "upload-history") {}
+UploadQueue::UploadQueue(const std::filesystem::path& state_directory,
+                         std::filesystem::path ticket_path)
+    : file_path_(state_directory / "upload-queue"),
+      ticket_path_(std::move(ticket_path)),
+      history_(state_directory / "upload-history") {}
+
+void UploadQueue::RenewTicket(Upload& upload, Instant order_time) const {
+  upload.ticket =
+      DownloadTicket({ticket_path_}, upload.path, order_time, DownloadTicket::Holder::kUpload);
+}
+
+void UploadQueue::ExpireTickets(const std::stop_token& stop) {
+  const auto is_disconnected = [](const std::shared_ptr<Upload>& upload) {
+    return upload->ticket && upload->attempt_count == 0;
+  };
+  const auto is_expired = [](const std::shared_ptr<Upload>& upload) {
+    return upload->ticket && !upload->IsPresent();
+  };
+  std::unique_lock lock(mutex_);
+  while (true) {
+    attempt_ended_.wait(lock, stop, [&] { return std::ranges::any_of(uploads_, is_disconnected); });
+    attempt_ended_.wait_for(lock, stop, kTicketPollInterval, [] { return false; });
+    if (stop.stop_requested()) {
+      return;
+    }
+    // They are released after the save, so that a restart cannot restore a passed upload.
+    std::vector<std::optional<DownloadTicket>> removed_tickets;
+    ptrdiff_t excess_count = std::ranges::count_if(uploads_, is_expired) - kMaxExpiredTicketCount;
+    for (auto next = uploads_.begin(); next != uploads_.end();) {
+      if (const std::shared_ptr<Upload> upload = *next++;
+          is_expired(upload) && (excess_count-- > 0 || upload->ticket->HasSuccessor())) {
+        removed_tickets.push_back(std::move(upload->ticket));
+        RemoveUpload(*upload);
+      }
+    }
+    static_cast<void>(is_file_stale_ && !removed_tickets.empty() ? SaveUploads() : Result<>());
+  }
+}
 
 void UploadQueue::InsertUpload(const std::shared_ptr<Upload>& upload, bool is_delayed) {
   Instant& start_time = upload->start_time;
@@ -165,6 +212,7 @@ void UploadQueue::InsertUpload(const std::shared_ptr<Upload>& upload, bool is_de
 
 void UploadQueue::RemoveUpload(Upload& upload) {
   upload.is_queued = false;
+  upload.ticket.reset();
   is_file_stale_ |= upload.is_saved;
   removed_ids_.insert(upload.id);
   removal_order_.push_back(upload.id);
@@ -177,10 +225,15 @@ void UploadQueue::RemoveUpload(Upload& upload) {
 
 void UploadQueue::LoadUploads() {
   const std::lock_guard lock(mutex_);
-  history_.LoadRecords();
-  if (IsMissingPath(file_path_)) {
-    return;
+  CreateTicketFile(ticket_path_);
+  if (!IsMissingPath(file_path_)) {
+    RestoreUploads();
   }
+  // It syncs, during which a download must already see the restored tickets.
+  history_.LoadRecords();
+}
+
+void UploadQueue::RestoreUploads() {
   const Bytes content = ReadBoundedFile(file_path_, kMaxFileSize).value_or(Bytes());
   ByteReader reader(content);
   const Sha256Digest checksum = reader.ReadArray<sizeof(Sha256Digest)>();
@@ -193,6 +246,8 @@ void UploadQueue::LoadUploads() {
                                         .reservation_deadline = start_time_ + kReservationDuration,
                                         .is_saved = true,
                                         .is_restored = true}));
+    // Its start time is unknown until it reconnects.
+    RenewTicket(*uploads_.back(), Instant());
   }
 }
 

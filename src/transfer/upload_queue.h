@@ -7,12 +7,15 @@
 #include <list>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <set>
+#include <stop_token>
 #include <string>
 
 #include "base/error.h"
 #include "base/units.h"
 #include "crypto/hash.h"
+#include "transfer/download_ticket.h"
 #include "transfer/upload_history.h"
 
 namespace vantage::transfer {
@@ -29,6 +32,9 @@ struct UploadStart {
 // ones that are connected, and supersedes the others, including those that arrive afterwards. A
 // superseded upload may continue only if it still owns its destination, so it cannot overwrite a
 // later one.
+//
+// A waiting upload has a ticket until it starts to write or is superseded, even while it is
+// disconnected, so that no later download of this node passes it unnoticed.
 //
 // While an upload waits, the queue is saved, so that the order survives a restart. A waiting upload
 // that the queue has forgotten counts as superseded.
@@ -52,8 +58,8 @@ class UploadQueue {
     // Returns when the result of HasTurn() would be true after being false, or after `timeout`.
     void WaitForTurn(Duration timeout);
     bool IsSuperseded() const;
-    // The latest start time of this upload and those before it, which follows the queue's order.
-    Instant GetOrderTime() const;
+    // True while an earlier download has yet to lock its destination. Call it after HasTurn().
+    bool HasEarlierDownload() const;
     // Call it before telling the client to wait.
     void SavePosition();
     // Call it with the destination's lock, before accepting data.
@@ -65,6 +71,8 @@ class UploadQueue {
 
    private:
     bool IsBlocked() const;
+    // The latest start time of this upload and those before it, which follows the queue's order.
+    Instant GetOrderTime() const;
 
     UploadQueue& queue_;
     std::shared_ptr<Upload> upload_;
@@ -73,10 +81,13 @@ class UploadQueue {
   };
 
   // Performs no I/O.
-  explicit UploadQueue(const std::filesystem::path& state_directory);
+  UploadQueue(const std::filesystem::path& state_directory, std::filesystem::path ticket_path);
 
   // Call it once, before the first Attempt.
   void LoadUploads();
+  // Until `stop`, supersedes each disconnected upload whose reservation has expired and for which
+  // a later download waits, and the earliest of too many such uploads with tickets.
+  void ExpireTickets(const std::stop_token& stop);
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -93,6 +104,7 @@ class UploadQueue {
     // It has its position from the file, and `start_time` only from its next attempt.
     bool is_restored = false;
     bool has_had_turn = false;
+    std::optional<DownloadTicket> ticket;
 
     bool IsPresent() const { return attempt_count != 0 || Clock::now() < reservation_deadline; }
     bool Overlaps(const Upload& other) const {
@@ -100,15 +112,18 @@ class UploadQueue {
     }
   };
 
-  // These three require `mutex_`.
+  // These five require `mutex_`.
+  void RestoreUploads();
+  void RenewTicket(Upload& upload, Instant order_time) const;
   void InsertUpload(const std::shared_ptr<Upload>& upload, bool is_delayed);
   void RemoveUpload(Upload& upload);
   Result<> SaveUploads();
 
   const std::filesystem::path file_path_;
+  const std::filesystem::path ticket_path_;
   const Clock::time_point start_time_ = Clock::now();
   std::mutex mutex_;
-  std::condition_variable attempt_ended_;
+  std::condition_variable_any attempt_ended_;
   UploadHistory history_;
   // The restored uploads, and then the others by start time.
   std::list<std::shared_ptr<Upload>> uploads_;

@@ -182,6 +182,10 @@ class ThrottledCommand:
         self._listener = socket.create_server(self._get_address(socket_path.name),
                                               family=socket.AF_UNIX)
         socket_path.chmod(0o660)
+        # A download derives the path of the daemon's ticket file from that of its socket.
+        ticket_path = socket_path.with_suffix(".sock.download-order")
+        ticket_path.unlink(missing_ok=True)
+        ticket_path.symlink_to("vantage.sock.download-order")
         threading.Thread(target=self._accept_connections, daemon=True).start()
         config_path = node.config_path.with_name(f"{name}.toml")
         config_path.write_text(format_toml(node.config | {"socket": str(socket_path)}))

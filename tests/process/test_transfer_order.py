@@ -9,7 +9,9 @@ import time
 import pytest
 import vantage
 from cluster import TIMEOUT, VANTAGE, wait_until
-from shares import LARGE_SIZE, Transfer, write_random_file, write_texts
+from known_bugs import check_promise, mark_known_bug
+from shares import LARGE_SIZE, STAGING_PATTERN, Transfer, write_random_file, write_texts
+from test_transfer import encode_entry, encode_tree_header
 
 # Exceeds the age up to which a first attempt counts as concurrent with a later put.
 LONG_DELAY_S = 3.5
@@ -225,3 +227,147 @@ def test_waiting_put_of_a_dead_home_creates_nothing(office, home, share, sources
         command.finish()
     wait_until(lambda: 'path="builds/game/new"' in office.read_log(), "the waiting put has ended")
     running.assert_copied()
+
+
+@pytest.mark.parametrize("fault", ["home_outage", "home_restart", "office_restart"])
+def test_interrupted_waiting_put_does_not_undo_a_later_download(office, home, share, sources,
+                                                                fault):
+    office.config["share"][0]["allow"] = ["*"]
+    office.reload()
+    upload, download = Transfer("put", home, share, sources), Transfer("get", office, share, share)
+    write_random_file(download.source_directory / "large/asset", LARGE_SIZE)
+    write_texts(share, {"build/file": "later"})
+    with download.start_paused(1_000_000, "--quiet", paths=["large", "game"]) as writer:
+        wait_until(lambda: list(download.destination.glob(STAGING_PATTERN)), "the writer has begun")
+        with upload.start_waiting("first", "game") as process:
+            process.send_signal(signal.SIGSTOP)
+            node = office if fault == "office_restart" else home
+            node.stop()
+            writer.process.kill()
+            if fault != "home_outage":
+                node.start()
+            if fault == "home_restart":
+                with download.start_waiting("build", "game"):
+                    resume_command(process)
+            else:
+                download.run("build", "game")
+                if fault == "home_outage":
+                    home.start()
+                assert "another transfer has written" in resume_command(process)[1]
+    assert (share / "game/file").read_text() == "later"
+
+
+def test_waiting_puts_survive_a_graceful_restart_of_the_office(office, home, share, sources):
+    upload = Transfer("put", home, share, sources)
+    write_random_file(upload.source / "asset", LARGE_SIZE)
+    with upload.start_paused(1_000_000, "--quiet") as command:
+        upload.wait_for_partial_file()
+        with upload.start_waiting("first", "game"), upload.start_waiting("second", "game"):
+            office.stop()
+            office.start()
+            command.finish()
+    assert (share / "game/file").read_text() == "second"
+
+
+@pytest.mark.parametrize("options", [[], ["--delete"]])
+def test_later_upload_waits_for_a_download_whose_source_has_not_answered(office, home, share,
+                                                                         sources, options):
+    office.config["share"][0]["allow"] = ["*"]
+    office.reload()
+    write_texts(share, {"build/file": "first", "game/file": "old"})
+    with Transfer("get", office, share, share).start_paused(
+            0, "--quiet", *options, paths=["build", "game"]) as command:
+        command.wait_for_connection()
+        with Transfer("put", home, share, sources).start_waiting("second/file", "game/"):
+            command.finish()
+    assert (share / "game/file").read_text() == "second"
+
+
+def test_cancelled_waiting_puts_do_not_count_as_a_stalled_share(office, home, share, sources):
+    running = Transfer("put", office, share, sources)
+    write_random_file(running.source / "asset", LARGE_SIZE)
+    office.config["share"][0]["allow"] = ["*"]
+    office.reload()
+    with running.start_paused(1_000_000, "--quiet"), contextlib.ExitStack() as stack:
+        running.wait_for_partial_file()
+        processes = [stack.enter_context(start_put(node, sources / "first", "game"))
+                     for node in [home] * 60 + [office] * 30]
+        for process in processes:
+            assert any("another transfer is writing" in line for line in process.stderr)
+        # The interval at which a waiting put checks its stream grows to 1 s.
+        time.sleep(1.5)
+        for process in processes:
+            process.kill()
+        for _ in range(10):
+            office.run("ls", "london:builds/")
+
+
+def test_download_into_a_deleted_directory_fails_without_waiting(home, share, tmp_path):
+    write_texts(share, {"note": "note"})
+    directory = tmp_path / "deleted"
+    directory.mkdir()
+    stderr = home.run("get", "--retry-timeout=0", "london:builds/note", ".", expected_code=1,
+                      wrapper=["sh", "-c", 'cd "$0" && rmdir "$0" && exec "$@"', directory]).stderr
+    assert "No such file or directory" in stderr
+
+
+def encode_old_put():
+    """Returns the messages of 0.2.0 for `put --delete` of an empty tree to "builds/game"."""
+    texts = b"".join(bytes([len(text)]) + text for text in [b"builds", b"game", b"game", b"0" * 32])
+    request = bytes([2, 1]) + texts + bytes(32) + bytes([0, 0, 1, 0])
+    return b"".join(bytes([message_type, len(payload)]) + payload
+                    for message_type, payload in [(1, request), encode_tree_header(),
+                                                  encode_entry(2), (8, b"")])
+
+
+@mark_known_bug("release 0.2.0 does not report the age of a put")
+def test_refused_put_of_an_old_release_does_not_undo_a_later_one(office, home, share, sources):
+    def is_put_admitted():
+        stream = client.connect("vantage-share.london", encode_old_put())
+        stream.shutdown_write()
+        return b"too many transfers" not in b"".join(iter(stream.read, b""))
+
+    with vantage.Client(home.socket_path) as client:
+        streams = [client.connect("vantage-share.london", b"\x01") for _ in range(65)]
+        office.wait_for_log("too many transfers")
+        assert not is_put_admitted()
+        office.run("put", sources / "second", "london:builds/game")
+        for stream in streams:
+            stream.reset()
+        wait_until(is_put_admitted, "the put is admitted")
+    check_promise((share / "game/file").exists(), "the earlier put deleted the later one's file")
+
+
+@mark_known_bug("an office without an upload history cannot rule out a later put")
+def test_refused_put_survives_the_upgrade_of_its_office(office, home, share, sources):
+    with start_refused_put(office, home, sources / "first", "game") as process:
+        office.stop()
+        # Release 0.2.0 does not write this file.
+        (office.state_directory / "upload-history").unlink()
+        office.start()
+        exit_code, stderr = resume_command(process)
+    check_promise("another transfer has written" not in stderr, stderr)
+    assert exit_code == 0
+
+
+@mark_known_bug("a download's ticket covers the whole directory until its source has answered")
+def test_unanswered_download_of_a_file_blocks_no_other_path(office, home, share, sources):
+    write_texts(share, {"note": "note", "game/file": "old"})
+    with Transfer("get", office, share, share).start_paused(
+            0, "--quiet", paths=["note", "game"]) as command:
+        command.wait_for_connection()
+        result = home.run("put", "--retry-timeout=0", sources / "first/file", "london:builds/game/",
+                          expected_code=None)
+    check_promise("another transfer is writing" not in result.stderr, result.stderr)
+    assert result.returncode == 0
+
+
+@mark_known_bug("a download leaves no record in the upload history")
+def test_refused_put_does_not_undo_a_later_download(office, home, share, sources):
+    office.config["share"][0]["allow"] = ["*"]
+    office.reload()
+    write_texts(share, {"build/file": "later"})
+    with start_refused_put(office, home, sources / "first", "game") as process:
+        Transfer("get", office, share, share).run("build", "game")
+        resume_command(process)
+    check_promise((share / "game/file").read_text() == "later", "the put overwrote the later get")

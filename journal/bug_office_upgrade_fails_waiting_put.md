@@ -1,0 +1,12 @@
+# Upgrading an office from 0.2.0 fails a put that waits there (open)
+
+**Found by** the independent, model-run review of the transfer fixes.
+
+**Symptom.** The put exits with 1, although no later one exists. It writes nothing, and can be repeated.
+
+**Cause.** Release 0.2.0 keeps no upload history, so the new daemon cannot rule out a later put.
+
+**Tried.** Only the message was corrected. Assuming an empty history would let the put overwrite a later one.
+
+**Test.** `test_refused_put_survives_the_upgrade_of_its_office`, expected to fail. It deletes the history instead of
+running 0.2.0.
