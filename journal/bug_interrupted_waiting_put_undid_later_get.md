@@ -15,6 +15,7 @@ Removing a put as soon as its stream was reset was tried, and failed waiting put
 
 **Cost.** A get waits about 10 s for a disconnected put. The put then fails, even if that get never writes. Beyond 128
 such puts, the earliest fail without a get. After a cancelled waiting put, a get retries for about 250 ms. The daemon
-has one more thread. By the code, a get that tests the tickets in the instant when its own daemon stops or starts sees none.
+has one more thread. A get that tests the tickets in the instant when its own daemon stops or starts sees none, and
+[supersedes the put](bug_refused_put_overwrites_later_get.md).
 
 **Test.** `test_interrupted_waiting_put_does_not_undo_a_later_download`.

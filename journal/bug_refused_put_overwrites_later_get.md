@@ -1,12 +1,22 @@
-# A refused or delayed put overwrites a later get into its share (open)
+# A refused or delayed put overwrote a later get into its share
 
 **Found by** reading the code, in the independent, model-run review of the second transfer fixes.
 
-**Symptom.** A put is refused at its member's limit. A get on the server then writes the same path of the share and
-exits with 0. The put's retry replaces the file.
+**Symptom.** A put was refused at its member's limit. A get on the server then wrote the same path of the share and
+exited with 0. The put's retry replaced the file. A waiting put did the same to a get that had not seen its ticket, as in
+the instant when the daemon stops or starts. That instant was reproduced by deleting the ticket file.
 
-**Cause.** The put is not yet in the upload queue, so it has no ticket, and a get leaves no record in the upload history.
+**Cause.** Only the put's ticket protected the get, and a put has none before it arrives or while no daemon runs.
 
-**Tried.** No code. The get would have to report its path to its daemon, which needs a new local command.
+**Fix.** With its destination locked, a get reports its path and start time to its daemon, and writes only after the
+answer. The daemon supersedes every earlier, overlapping put, in the queue or arriving later. A put tests this again
+once it holds the same lock, so no timing lets it follow that get.
 
-**Test.** `test_refused_put_does_not_undo_a_later_download`, expected to fail.
+Comparing the destination's change times with the put's start was rejected on paper. An earlier transfer, for which the
+put must wait, also writes after that start. Change times follow a wall clock, on NFS another machine's.
+
+**Cost.** One local call per get. On a node with shares, a get waits for a stalled state disk. The put fails even if the
+get then fails too, or writes other files of its tree. A get of 0.2.0, or one through another daemon, leaves no record.
+
+**Test.** `test_refused_put_does_not_undo_a_later_download`, `test_delayed_first_attempt_does_not_undo_a_later_download`,
+`test_waiting_put_does_not_undo_a_download_that_missed_its_ticket`.

@@ -15,6 +15,7 @@
 #include "daemon/config_change.h"
 #include "daemon/config_reloader.h"
 #include "daemon/control_commands.h"
+#include "daemon/download_recorder.h"
 #include "daemon/enrolment_service.h"
 #include "daemon/event_logger.h"
 #include "daemon/file_state_store.h"
@@ -145,6 +146,7 @@ class Daemon {
           enrolment_.emplace(GetView(), identity_, sockets_.GetSink(), *local_api_);
           membership_logger_.emplace(GetView());
           share_server_ = std::make_unique<transfer::ShareServer>(config_);
+          download_recorder_.emplace(loop_, *local_api_, *share_server_);
         });
   }
 
@@ -394,6 +396,7 @@ class Daemon {
   std::optional<MembershipProblemLogger> membership_logger_;
   // Destroyed after `local_api_`, whose end fails the calls that its threads are blocked in.
   std::unique_ptr<transfer::ShareServer> share_server_;
+  std::optional<DownloadRecorder> download_recorder_;
   std::unique_ptr<LocalApiServer> local_api_;
   std::optional<TrafficScanner> traffic_scanner_;
   std::optional<SocketAddress> monitoring_address_;

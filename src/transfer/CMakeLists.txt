@@ -1,2 +1,2 @@
 vantage_add_library(transfer DEPENDS vantage_client vantage_config vantage_crypto spdlog::spdlog
-                                     PkgConfig::sqlite PkgConfig::xxhash)
+                                     boost_json PkgConfig::sqlite PkgConfig::xxhash)

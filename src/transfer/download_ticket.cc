@@ -37,7 +37,7 @@ void CreateTicketFile(const std::filesystem::path& path) {
 
 DownloadTicket::DownloadTicket(const std::vector<std::filesystem::path>& file_paths,
                                const std::string& path, Instant start_time, Holder holder)
-    : start_time_ms_(std::max<int64_t>(start_time.time_since_epoch() / 1ms, 1)) {
+    : start_time_ms_(std::max<int64_t>(start_time.time_since_epoch() / kTimeResolution, 1)) {
   for (const std::filesystem::path& file_path : file_paths) {
     files_.emplace_back(open(file_path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   }

@@ -21,6 +21,8 @@ class DownloadTicket {
  public:
   // Uploads do not see each other's tickets, because the UploadQueue orders them.
   enum class Holder : uint8_t { kDownload, kUpload };
+  // Tickets whose start times differ by less may not see each other.
+  static constexpr Duration kTimeResolution = 1ms;
 
   // `path` is the destination's first alias, after NormalizeOverlapPath(). `start_time` is from
   // ReadMonotonicClock(). A file that cannot be opened orders nothing.

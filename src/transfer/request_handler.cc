@@ -20,8 +20,6 @@ constexpr Duration kMaxLockRetryDelay = 1s;
 // A slower query of an upload's age is imprecise, and is repeated.
 constexpr Duration kMaxAgeQueryDuration = 1s;
 constexpr int kMaxAgeQueryCount = 3;
-// Exceeds the setup of a first stream to a distant peer.
-constexpr Duration kMaxPromptAge = 3s;
 
 Result<Directory> OpenShare(const Request& request, const ServerContext& context) {
   const Config& config = context.config;
@@ -129,7 +127,7 @@ class PutHandler {
       ASSIGN_OR_RETURN(const UploadAge age, QueryAge());
       const Instant answer_time = ReadMonotonicClock();
       if (answer_time - query_time <= kMaxAgeQueryDuration || query_count == kMaxAgeQueryCount) {
-        const bool is_delayed = age.is_retry || age.elapsed_time > kMaxPromptAge;
+        const bool is_delayed = age.is_retry || age.elapsed_time > UploadStart::kMaxPromptAge;
         return UploadStart{(is_delayed ? query_time : answer_time) - age.elapsed_time, is_delayed};
       }
     }

@@ -91,6 +91,11 @@ bool ShareServer::Stop(Duration timeout) {
   return !accept_thread_.joinable() || accept_thread_ended_.try_acquire_for(timeout);
 }
 
+Result<> ShareServer::RecordDownload(const DownloadRecord& download) {
+  upload_queue_.LoadUploads();
+  return upload_queue_.RecordDownload(download);
+}
+
 void ShareServer::AcceptTransfers(const std::stop_token& stop) {
   Result<client::Listener> listener =
       client::Client::Open(socket_path_).and_then([](client::Client client) {

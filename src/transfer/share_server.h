@@ -30,6 +30,10 @@ class ShareServer {
   void Reconfigure(const Config& config);
   // As the destructor, but returns false after `timeout`. Destruction may then block for ever.
   bool Stop(Duration timeout);
+  // False until it has had a share.
+  bool IsServing() const { return accept_thread_.joinable(); }
+  // See UploadQueue::RecordDownload(). May wait for the state disk, and run on any thread.
+  Result<> RecordDownload(const DownloadRecord& download);
 
  private:
   struct Worker {

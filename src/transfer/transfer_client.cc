@@ -10,6 +10,7 @@
 #include "io/system.h"
 #include "membership/name.h"
 #include "transfer/case_folding.h"
+#include "transfer/download_record.h"
 #include "transfer/download_ticket.h"
 #include "transfer/receiver.h"
 #include "transfer/result_macros.h"
@@ -178,14 +179,14 @@ class TransferClient {
     is_daemon_restarting_ = !client && has_reached_daemon_;
     RETURN_IF_ERROR(client);
     has_reached_daemon_ = true;
-    return RunRequest(*client, options_.remote.node, request_,
-                      std::max(options_.retry_timeout, kMinStallTimeout),
-                      [this](MessageStream& messages) {
-                        Result<> status = source_ ? RunUpload(messages) : RunDownload(messages);
-                        has_peer_answered_ |= messages.HasReceivedMessage();
-                        has_stalled_ = messages.HasStalled();
-                        return status;
-                      });
+    return RunRequest(
+        *client, options_.remote.node, request_, std::max(options_.retry_timeout, kMinStallTimeout),
+        [&](MessageStream& messages) {
+          Result<> status = source_ ? RunUpload(messages) : RunDownload(*client, messages);
+          has_peer_answered_ |= messages.HasReceivedMessage();
+          has_stalled_ = messages.HasStalled();
+          return status;
+        });
   }
 
   // Takes a ticket for the path that the source would become, and returns that path.
@@ -201,7 +202,8 @@ class TransferClient {
     }
     std::error_code path_error;
     const std::string alias = ListPathAliases(std::filesystem::absolute(path, path_error)).front();
-    ticket_ = DownloadTicket(file_paths, NormalizeOverlapPath(alias), first_attempt_time_,
+    unsent_record_ = DownloadRecord{NormalizeOverlapPath(alias), first_attempt_time_};
+    ticket_ = DownloadTicket(file_paths, unsent_record_->path, first_attempt_time_,
                              DownloadTicket::Holder::kDownload);
     return path;
   }
@@ -221,11 +223,15 @@ class TransferClient {
     return {};
   }
 
-  Result<> RunDownload(MessageStream& messages) {
+  Result<> RunDownload(client::Client& client, MessageStream& messages) {
     ASSIGN_OR_RETURN(const Header header,
                      messages.ReceivePayload(MessageType::kHeader).and_then(Header::Decode));
     has_received_header_ = true;
     RETURN_IF_ERROR(OpenDestination(header.root));
+    if (unsent_record_) {
+      RETURN_IF_ERROR(unsent_record_->SendToDaemon(client, kMinStallTimeout));
+      unsent_record_.reset();
+    }
     request_.is_resumed = true;
     request_.path = header.resolved_path;
     request_.version = header.version;
@@ -286,6 +292,8 @@ class TransferClient {
   bool has_received_header_ = false;
   // Present until a download has locked its destination.
   std::optional<DownloadTicket> ticket_;
+  // Present until the local daemon has confirmed it.
+  std::optional<DownloadRecord> unsent_record_;
   // Present for a download, once it has received a header.
   std::unique_ptr<Destination> destination_;
   Summary summary_;

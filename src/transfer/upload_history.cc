@@ -20,6 +20,8 @@ namespace {
 constexpr uint8_t kFileVersion = 1;
 constexpr size_t kMaxContentSize = size_t{8} << 20;
 constexpr const char* kRootPath = "/";
+constexpr const char* kDownloadPrefix = "download ";
+constexpr const char* kArrivalPrefix = "arrival ";
 
 // The checksum detects damage, and a record that a crash has truncated.
 void WriteRecord(std::string_view text, Instant time, Bytes& content) {
@@ -104,6 +106,23 @@ Instant UploadHistory::GetLatestStartTime(const std::string& path) const {
     latest_time = std::max(latest_time, descendant->second);
   }
   return latest_time;
+}
+
+void UploadHistory::AddDownloadRecord(const std::string& path, Instant start_time) {
+  AddRecord(kDownloadPrefix + path, start_time);
+}
+
+Instant UploadHistory::GetLatestDownloadTime(const std::string& path) const {
+  return GetLatestStartTime(kDownloadPrefix + path);
+}
+
+std::optional<Instant> UploadHistory::RecordArrival(ByteView upload_id, Instant time) {
+  const std::string key = kArrivalPrefix + EncodeHex(upload_id);
+  if (const auto found = start_times_.find(key); found != start_times_.end()) {
+    return found->second;
+  }
+  AddRecord(key, time);
+  return std::nullopt;
 }
 
 void UploadHistory::EvictRecords() {

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "base/bytes.h"
@@ -10,9 +11,9 @@
 
 namespace vantage::transfer {
 
-// For each path, the start time of the latest upload that was allowed to write there. Times are
-// readings of ReadMonotonicClock(), so they and the file are valid until the next boot, and the
-// file needs no sync. Paths end with "/". Not thread-safe.
+// For each path, the start times of the latest upload and download that were allowed to write
+// there. Times are readings of ReadMonotonicClock(), so they and the file are valid until the next
+// boot, and the file needs no sync. Paths start and end with "/". Not thread-safe.
 class UploadHistory {
  public:
   // Performs no I/O.
@@ -23,6 +24,12 @@ class UploadHistory {
   void AddRecord(const std::string& path, Instant start_time);
   // No upload at, above or below `path` that started after the returned time has written anything.
   Instant GetLatestStartTime(const std::string& path) const;
+  // These two are the same for downloads.
+  void AddDownloadRecord(const std::string& path, Instant start_time);
+  Instant GetLatestDownloadTime(const std::string& path) const;
+  // Returns the `time` of the first call for `upload_id`, unless this is that call or its record is
+  // lost.
+  std::optional<Instant> RecordArrival(ByteView upload_id, Instant time);
 
  private:
   // Evicts the older half of the records.
@@ -31,7 +38,8 @@ class UploadHistory {
   void RewriteFile();
 
   const std::filesystem::path file_path_;
-  // The record of "/" stands for the uploads that were evicted or are unknown.
+  // A key is an upload's path, or has a prefix. The record of "/" stands for the transfers that
+  // were evicted or are unknown.
   std::map<std::string, Instant> start_times_;
   // Of the encoded records, including those that a later one has replaced.
   size_t content_size_ = 0;

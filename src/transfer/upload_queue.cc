@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "io/durable_file.h"
+#include "io/system.h"
 #include "transfer/case_folding.h"
 #include "transfer/file_system.h"
 #include "transfer/result_macros.h"
@@ -44,7 +45,7 @@ UploadQueue::Attempt::Attempt(UploadQueue& queue, const Sha256Digest& id, const 
   if (const auto found = std::ranges::find(uploads, id, &Upload::id); found != uploads.end()) {
     upload_ = *found;
     if (upload_->is_restored) {
-      upload_->start_time = start.time;
+      upload_->concurrency_end_time = upload_->start_time = start.time;
     }
   } else {
     upload_ = std::make_shared<Upload>(Upload{id, NormalizeOverlapPath(path), start.time});
@@ -73,11 +74,14 @@ bool UploadQueue::Attempt::HasTurn(const std::string& path) {
   // A restored upload precedes all that are new, so the queue alone tells whether one has passed
   // it.
   if (upload_->is_queued && !upload_->is_restored &&
-      queue_.history_.GetLatestStartTime(upload_->path) > upload_->start_time) {
+      (queue_.history_.GetLatestStartTime(upload_->path) > upload_->start_time ||
+       upload_->PrecedesDownload(queue_.history_.GetLatestDownloadTime(upload_->path)))) {
     queue_.RemoveUpload(*upload_);
   }
   if (upload_->is_queued) {
     queue_.RenewTicket(*upload_, GetOrderTime());
+    upload_->concurrency_end_time = std::min(
+        upload_->concurrency_end_time, ReadMonotonicClock() + DownloadTicket::kTimeResolution);
   }
   had_turn_ = !IsBlocked();
   upload_->has_had_turn |= had_turn_;
@@ -196,6 +200,7 @@ void UploadQueue::ExpireTickets(const std::stop_token& stop) {
 
 void UploadQueue::InsertUpload(const std::shared_ptr<Upload>& upload, bool is_delayed) {
   Instant& start_time = upload->start_time;
+  upload->concurrency_end_time = is_delayed ? start_time : start_time + UploadStart::kMaxPromptAge;
   if (!is_delayed) {
     start_time = std::max(start_time, history_.GetLatestStartTime(upload->path));
     for (const std::shared_ptr<Upload>& other : uploads_) {
@@ -225,12 +230,36 @@ void UploadQueue::RemoveUpload(Upload& upload) {
 
 void UploadQueue::LoadUploads() {
   const std::lock_guard lock(mutex_);
+  if (std::exchange(is_loaded_, true)) {
+    return;
+  }
   CreateTicketFile(ticket_path_);
   if (!IsMissingPath(file_path_)) {
     RestoreUploads();
   }
   // It syncs, during which a download must already see the restored tickets.
   history_.LoadRecords();
+}
+
+Result<> UploadQueue::RecordDownload(const DownloadRecord& download) {
+  const std::lock_guard lock(mutex_);
+  history_.AddDownloadRecord(download.path, download.start_time);
+  // The history does not apply to a restored upload, so the saved queue must lose these now.
+  const Upload destination{.path = download.path};
+  for (auto next = uploads_.begin(); next != uploads_.end();) {
+    if (Upload& upload = **next++;
+        upload.Overlaps(destination) && upload.PrecedesDownload(download.start_time)) {
+      RemoveUpload(upload);
+    }
+  }
+  return is_file_stale_ ? SaveUploads() : Result<>();
+}
+
+UploadStart UploadQueue::RecordArrival(const Sha256Digest& id) {
+  const Instant now = ReadMonotonicClock();
+  const std::lock_guard lock(mutex_);
+  const std::optional<Instant> first_time = history_.RecordArrival(id, now);
+  return {.time = first_time.value_or(now), .is_delayed = first_time.has_value()};
 }
 
 void UploadQueue::RestoreUploads() {
@@ -243,6 +272,7 @@ void UploadQueue::RestoreUploads() {
     uploads_.push_back(
         std::make_shared<Upload>(Upload{.id = reader.ReadArray<sizeof(Sha256Digest)>(),
                                         .path = std::string(reader.ReadText()),
+                                        .concurrency_end_time = Instant(),
                                         .reservation_deadline = start_time_ + kReservationDuration,
                                         .is_saved = true,
                                         .is_restored = true}));

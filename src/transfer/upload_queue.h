@@ -15,6 +15,7 @@
 #include "base/error.h"
 #include "base/units.h"
 #include "crypto/hash.h"
+#include "transfer/download_record.h"
 #include "transfer/download_ticket.h"
 #include "transfer/upload_history.h"
 
@@ -22,6 +23,9 @@ namespace vantage::transfer {
 
 // When an upload began its first attempt, on this node's ReadMonotonicClock().
 struct UploadStart {
+  // Exceeds the setup of a first stream to a distant peer.
+  static constexpr Duration kMaxPromptAge = 3s;
+
   Instant time;
   // False for a first attempt that arrived promptly. That is concurrent with the uploads that have
   // passed it, and follows them instead of being superseded.
@@ -34,7 +38,8 @@ struct UploadStart {
 // later one.
 //
 // A waiting upload has a ticket until it starts to write or is superseded, even while it is
-// disconnected, so that no later download of this node passes it unnoticed.
+// disconnected, so that later downloads of this node wait for it. A download that writes
+// nevertheless, as before the upload has arrived, supersedes it.
 //
 // While an upload waits, the queue is saved, so that the order survives a restart. A waiting upload
 // that the queue has forgotten counts as superseded.
@@ -83,8 +88,13 @@ class UploadQueue {
   // Performs no I/O.
   UploadQueue(const std::filesystem::path& state_directory, std::filesystem::path ticket_path);
 
-  // Call it once, before the first Attempt.
+  // Call it before the other methods and the first Attempt. Further calls have no effect.
   void LoadUploads();
+  // Supersedes the earlier uploads that overlap `download`, including those that arrive afterwards.
+  // The download holds its destination's lock, and writes only after this has succeeded.
+  Result<> RecordDownload(const DownloadRecord& download);
+  // For an upload that does not report its age: it starts when its first attempt arrives.
+  UploadStart RecordArrival(const Sha256Digest& id);
   // Until `stop`, supersedes each disconnected upload whose reservation has expired and for which
   // a later download waits, and the earliest of too many such uploads with tickets.
   void ExpireTickets(const std::stop_token& stop);
@@ -96,6 +106,9 @@ class UploadQueue {
     // Case-folded, and with a final "/".
     std::string path;
     Instant start_time;
+    // A download that starts after this time is later than the upload. For a prompt first attempt
+    // it is at most the time of its first ticket, for which no download could wait before.
+    Instant concurrency_end_time;
     Clock::time_point reservation_deadline;
     size_t attempt_count = 0;
     bool is_running = false;
@@ -107,6 +120,9 @@ class UploadQueue {
     std::optional<DownloadTicket> ticket;
 
     bool IsPresent() const { return attempt_count != 0 || Clock::now() < reservation_deadline; }
+    bool PrecedesDownload(Instant download_start_time) const {
+      return concurrency_end_time < download_start_time;
+    }
     bool Overlaps(const Upload& other) const {
       return path.starts_with(other.path) || other.path.starts_with(path);
     }
@@ -132,6 +148,7 @@ class UploadQueue {
   std::deque<Sha256Digest> removal_order_;
   // The file lists an upload that has been removed.
   bool is_file_stale_ = false;
+  bool is_loaded_ = false;
 };
 
 }  // namespace vantage::transfer

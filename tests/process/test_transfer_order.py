@@ -1,6 +1,7 @@
 """A transfer never overwrites one that started later, whatever delayed it."""
 
 import contextlib
+import os
 import shutil
 import signal
 import subprocess
@@ -19,8 +20,8 @@ LONG_DELAY_S = 3.5
 
 @pytest.fixture
 def sources(office, share, tmp_path):
-    """Lets the office put too, and returns a directory with two versions of "file"."""
-    office.config["share"][0]["allow_write"] = ["*"]
+    """Lets the office get and put too, and returns a directory with two versions of "file"."""
+    office.config["share"][0] |= {"allow": ["*"], "allow_write": ["*"]}
     office.reload()
     return write_texts(tmp_path / "local", {"first/file": "first", "second/file": "second"})
 
@@ -114,8 +115,6 @@ def test_delayed_first_attempt_does_not_undo_a_later_put(office, home, share, so
 
 def test_later_transfer_waits_for_a_download_during_its_outage(office, home, share, sources):
     download, later = Transfer("get", home, share, sources), Transfer("get", office, share, sources)
-    office.config["share"][0]["allow"] = ["*"]
-    office.reload()
     write_random_file(download.source / "asset", LARGE_SIZE)
     write_texts(share, {"note": "note"})
     with download.start_paused(1_000_000, "--quiet", "--delete") as command:
@@ -171,8 +170,6 @@ def test_later_download_waits_for_one_whose_source_is_locked(home, share, tmp_pa
 
 
 def test_later_upload_waits_for_a_download_that_waits(office, home, share, sources):
-    office.config["share"][0]["allow"] = ["*"]
-    office.reload()
     upload, download = Transfer("put", home, share, sources), Transfer("get", office, share, share)
     write_random_file(upload.source / "asset", LARGE_SIZE)
     write_texts(share, {"build/asset": "asset"})
@@ -187,8 +184,6 @@ def test_later_upload_waits_for_a_download_that_waits(office, home, share, sourc
 
 
 def test_later_download_waits_for_an_upload_that_waits(office, home, share, sources):
-    office.config["share"][0]["allow"] = ["*"]
-    office.reload()
     upload, download = Transfer("put", home, share, sources), Transfer("get", office, share, share)
     write_random_file(upload.source / "asset", LARGE_SIZE)
     write_texts(share, {"build/file": "later"})
@@ -232,8 +227,6 @@ def test_waiting_put_of_a_dead_home_creates_nothing(office, home, share, sources
 @pytest.mark.parametrize("fault", ["home_outage", "home_restart", "office_restart"])
 def test_interrupted_waiting_put_does_not_undo_a_later_download(office, home, share, sources,
                                                                 fault):
-    office.config["share"][0]["allow"] = ["*"]
-    office.reload()
     upload, download = Transfer("put", home, share, sources), Transfer("get", office, share, share)
     write_random_file(download.source_directory / "large/asset", LARGE_SIZE)
     write_texts(share, {"build/file": "later"})
@@ -272,8 +265,6 @@ def test_waiting_puts_survive_a_graceful_restart_of_the_office(office, home, sha
 @pytest.mark.parametrize("options", [[], ["--delete"]])
 def test_later_upload_waits_for_a_download_whose_source_has_not_answered(office, home, share,
                                                                          sources, options):
-    office.config["share"][0]["allow"] = ["*"]
-    office.reload()
     write_texts(share, {"build/file": "first", "game/file": "old"})
     with Transfer("get", office, share, share).start_paused(
             0, "--quiet", *options, paths=["build", "game"]) as command:
@@ -286,8 +277,6 @@ def test_later_upload_waits_for_a_download_whose_source_has_not_answered(office,
 def test_cancelled_waiting_puts_do_not_count_as_a_stalled_share(office, home, share, sources):
     running = Transfer("put", office, share, sources)
     write_random_file(running.source / "asset", LARGE_SIZE)
-    office.config["share"][0]["allow"] = ["*"]
-    office.reload()
     with running.start_paused(1_000_000, "--quiet"), contextlib.ExitStack() as stack:
         running.wait_for_partial_file()
         processes = [stack.enter_context(start_put(node, sources / "first", "game"))
@@ -362,12 +351,71 @@ def test_unanswered_download_of_a_file_blocks_no_other_path(office, home, share,
     assert result.returncode == 0
 
 
-@mark_known_bug("a download leaves no record in the upload history")
-def test_refused_put_does_not_undo_a_later_download(office, home, share, sources):
-    office.config["share"][0]["allow"] = ["*"]
-    office.reload()
+@pytest.mark.parametrize("put_path, get_path, is_restarted", [
+    ("", "", False), ("", "/file", False), ("/file", "", True), ("/file", "/file", False)])
+def test_refused_put_does_not_undo_a_later_download(office, home, share, sources, put_path,
+                                                    get_path, is_restarted):
     write_texts(share, {"build/file": "later"})
-    with start_refused_put(office, home, sources / "first", "game") as process:
+    with start_refused_put(office, home, f"{sources}/first{put_path}",
+                           f"game{put_path}") as process:
+        Transfer("get", office, share, share).run(f"build{get_path}", f"game{get_path}")
+        if is_restarted:
+            office.stop(signal.SIGKILL)
+            office.start()
+        exit_code, stderr = resume_command(process)
+    assert (share / "game/file").read_text() == "later"
+    assert exit_code == 1 and "another transfer has written" in stderr
+
+
+def test_refused_put_survives_an_earlier_download_and_one_to_another_path(office, home, share,
+                                                                          sources):
+    download = Transfer("get", office, share, share)
+    write_random_file(write_texts(share / "build", {"file": "earlier"}) / "asset", LARGE_SIZE)
+    with download.start_paused(0, "--quiet", paths=["build", "game"]) as earlier:
+        earlier.wait_for_connection()
+        with start_refused_put(office, home, sources / "first", "game") as process:
+            earlier.finish()
+            download.run("build/file", os.fsdecode(b"game-\xff"))
+            assert resume_command(process)[0] == 0
+    assert (share / "game/file").read_text() == "first"
+
+
+def test_delayed_first_attempt_does_not_undo_a_later_download(office, home, share, sources):
+    write_texts(share, {"build/file": "later"})
+    with Transfer("put", home, share, sources).start_paused(
+            0, "--quiet", paths=["first", "game"]) as command:
+        command.wait_for_connection()
+        time.sleep(LONG_DELAY_S)
         Transfer("get", office, share, share).run("build", "game")
-        resume_command(process)
-    check_promise((share / "game/file").read_text() == "later", "the put overwrote the later get")
+        command.finish(expected_code=1)
+    assert (share / "game/file").read_text() == "later"
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_waiting_put_does_not_undo_a_download_that_missed_its_ticket(office, home, share, sources,
+                                                                     is_restarted):
+    download = Transfer("get", office, share, share)
+    write_random_file(share / "large/asset", LARGE_SIZE)
+    write_texts(share, {"build/file": "later"})
+    with download.start_paused(1_000_000, "--quiet", paths=["large", "game"]) as writer, \
+            Transfer("put", home, share, sources).start_waiting("first", "game") as process:
+        process.send_signal(signal.SIGSTOP)
+        # After its next interval the server waits for the paused command's answer.
+        time.sleep(1.5)
+        writer.finish()
+        # The get sees no ticket, as in the instant when its daemon stops or starts.
+        (office.state_directory / "vantage.sock.download-order").unlink()
+        download.run("build", "game")
+        if is_restarted:
+            office.stop(signal.SIGKILL)
+            office.start()
+        exit_code, stderr = resume_command(process)
+    assert (share / "game/file").read_text() == "later"
+    assert exit_code == 1 and "another transfer has written" in stderr
+
+
+def test_daemon_rejects_a_malformed_download_record(office, share):
+    with vantage.Client(office.socket_path) as client:
+        for path, start_time in [("", 1), ("2f6", 1), ("zz", 1), ("612f", 1), (47, 1), ("2f", "1")]:
+            with pytest.raises(vantage.VantageError, match="path_hex must"):
+                client.call("record_download", {"path_hex": path, "start_time_ns": start_time})

@@ -1,0 +1,41 @@
+#include "daemon/download_recorder.h"
+
+#include <memory>
+
+namespace vantage {
+namespace {
+
+constexpr size_t kMaxPendingCount = 1024;
+
+}  // namespace
+
+DownloadRecorder::DownloadRecorder(EventLoop& loop, LocalApiServer& local_api,
+                                   transfer::ShareServer& share_server)
+    : share_server_(share_server), worker_(loop, /*max_thread_count=*/1) {
+  local_api.AddCommand(transfer::DownloadRecord::kCommandName,
+                       std::bind_front(&DownloadRecorder::HandleRequest, this));
+}
+
+void DownloadRecorder::HandleRequest(const boost::json::object& request,
+                                     const ControlReply& reply) {
+  const Result<transfer::DownloadRecord> record = transfer::DownloadRecord::Decode(request);
+  if (!record) {
+    reply(tl::unexpected(record.error()));
+  } else if (!share_server_.IsServing()) {
+    reply(boost::json::object());
+  } else if (pending_count_ == kMaxPendingCount) {
+    reply(MakeError(ErrorCode::kOverloaded,
+                    "the file system of state_dir does not answer: pending_download_count={}",
+                    pending_count_));
+  } else {
+    ++pending_count_;
+    const auto status = std::make_shared<Result<>>();
+    worker_.Submit([this, record, status] { *status = share_server_.RecordDownload(*record); },
+                   [this, reply, status] {
+                     --pending_count_;
+                     reply(status->map([] { return boost::json::object(); }));
+                   });
+  }
+}
+
+}  // namespace vantage

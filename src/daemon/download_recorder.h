@@ -1,0 +1,22 @@
+#pragma once
+
+#include "io/worker_pool.h"
+#include "local_api/local_api_server.h"
+#include "transfer/share_server.h"
+
+namespace vantage {
+
+// Serves the control command of a transfer::DownloadRecord, without blocking the event loop.
+class DownloadRecorder {
+ public:
+  DownloadRecorder(EventLoop& loop, LocalApiServer& local_api, transfer::ShareServer& share_server);
+
+ private:
+  void HandleRequest(const boost::json::object& request, const ControlReply& reply);
+
+  transfer::ShareServer& share_server_;
+  size_t pending_count_ = 0;
+  WorkerPool worker_;
+};
+
+}  // namespace vantage
