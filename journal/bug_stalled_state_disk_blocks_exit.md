@@ -1,12 +1,17 @@
-# SIGTERM waits for a stalled state disk (open)
+# SIGTERM waited for a stalled state disk
 
 **Found by** reading the code while fixing [the same wait for a share](bug_stalled_share_blocks_exit.md).
 
-**Symptom.** With a save in progress on a stalled state disk, the daemon does not exit until the disk answers.
+**Symptom.** With a save in progress on a stalled state disk, the daemon did not exit until the disk answered.
 
-**Cause.** The destructor of `FileStateStore` waits for one more try of each pending save, without a timeout.
+**Cause.** The destructor of `FileStateStore` waits for one more try of each pending save, without a timeout. Deleting
+the local socket and closing the hash cache can wait for that disk too.
 
-**Tried.** No code. A timeout would drop saves, such as revocations, on a disk that is only slow, and the lock must
-not be released while a write can still complete.
+**Fix.** From the first signal on, a thread ends the process if the main thread is blocked for 10 s, in whichever call.
+To the stored state that is a crash: a save is confirmed only once it is durable. The daemon does not release its lock
+first, so a blocked write cannot complete after the next daemon has started.
 
-**Test.** `test_daemon_stops_with_a_stalled_state_disk`, expected to fail.
+**Cost.** If the last saves take over 10 s, they are lost, as in a crash. No process can exit while the kernel holds one
+of its threads in an uninterruptible wait, as for a hung block device; only a paused FUSE server was tested.
+
+**Test.** `test_daemon_stops_with_a_stalled_state_disk`.

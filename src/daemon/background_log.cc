@@ -41,7 +41,9 @@ BackgroundLog::BackgroundLog() {
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l: %v", spdlog::pattern_time_type::utc);
 }
 
-BackgroundLog::~BackgroundLog() {
+BackgroundLog::~BackgroundLog() { FlushMessages(); }
+
+void BackgroundLog::FlushMessages() {
   // The thread removes this request from the queue after it has written the last message.
   spdlog::default_logger()->flush();
   const Instant deadline = ReadMonotonicClock() + kFlushTimeout;

@@ -17,6 +17,8 @@ class BackgroundLog {
 
   // Logs how many messages were dropped, once stderr takes messages again. Call it periodically.
   void ReportDroppedMessages();
+  // Waits as the destructor does. Any thread may call it.
+  static void FlushMessages();
 
  private:
   size_t reported_drop_count_ = 0;

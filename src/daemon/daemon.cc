@@ -25,6 +25,7 @@
 #include "daemon/seed_list.h"
 #include "daemon/state_upgrade.h"
 #include "daemon/status_report.h"
+#include "daemon/stop_watchdog.h"
 #include "daemon/systemd_notifier.h"
 #include "gateway/gateway.h"
 #include "identity/state_directory.h"
@@ -66,8 +67,10 @@ constexpr size_t kReservedHomeDescriptorCount = 4096;
 
 class Daemon {
  public:
-  Daemon(std::filesystem::path config_path, Config config, Identity identity, Descriptor socket)
-      : config_path_(std::move(config_path)),
+  Daemon(std::filesystem::path config_path, Config config, Identity identity, Descriptor socket,
+         StopWatchdog& stop_watchdog)
+      : stop_watchdog_(stop_watchdog),
+        config_path_(std::move(config_path)),
         config_(std::move(config)),
         identity_(std::move(identity)),
         state_store_(config_.state_directory),
@@ -267,6 +270,7 @@ class Daemon {
   }
 
   void RunMaintenance() {
+    stop_watchdog_.ReportProgress();
     log_.ReportDroppedMessages();
     const RoutingDiagnostics diagnostics = node_->GetRouter().GetDiagnostics();
     event_logger_.LogEvictions(node_->GetStreams().GetStatistics());
@@ -342,7 +346,9 @@ class Daemon {
 
   // A signal, the end of all streams or the current phase's timeout starts the next phase.
   void AdvanceShutdown() {
+    stop_watchdog_.ReportProgress();
     if (phase_ == Phase::kRunning) {
+      stop_watchdog_.StartThread();
       spdlog::info("draining");
       SystemdNotifier::NotifyStopping();
       phase_ = Phase::kDraining;
@@ -366,6 +372,7 @@ class Daemon {
     }
   }
 
+  StopWatchdog& stop_watchdog_;
   std::filesystem::path config_path_;
   Config config_;
   std::string reload_error_;
@@ -437,8 +444,9 @@ Result<> RunDaemon(const std::filesystem::path& config_path, const Config& confi
                                                           ? config.max_streams
                                                           : kReservedHomeDescriptorCount));
   return MeshSocket::Bind(config.listen).and_then([&](Descriptor socket) {
+    StopWatchdog stop_watchdog;
     std::optional<Daemon> daemon(std::in_place, std::filesystem::absolute(config_path), config,
-                                 std::move(*identity), std::move(socket));
+                                 std::move(*identity), std::move(socket), stop_watchdog);
     Result<> status = daemon->Run();
     if (status && daemon->HasBlockedThreads()) {
       // Destruction saves the state. The kernel may delay the exit, and with it the lock's release,

@@ -1,6 +1,5 @@
 """Membership with a state directory that is restored, moved, stalled or left behind."""
 
-import contextlib
 import json
 import os
 import shutil
@@ -272,12 +271,9 @@ def test_revocation_does_not_block_an_office_with_a_stalled_disk(home, stalled_d
     assert open_stream(home).stdout == "ping"
 
 
-@mark_known_bug("the daemon waits for its last saves without a timeout")
 def test_daemon_stops_with_a_stalled_state_disk(office, stalled_disk):
-    office.send_signal(signal.SIGTERM)
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        office.process.wait(15)
-    check_promise(office.process.poll() is not None, "the daemon still runs 15 s after SIGTERM")
+    assert office.stop() == 0
+    assert "exiting without the last saves: the stop was blocked for 10 s" in office.read_log()
 
 
 def test_joined_node_finds_the_mesh_although_its_seeds_are_wrong(cluster, office, home):
