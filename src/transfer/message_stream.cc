@@ -114,7 +114,8 @@ Result<Message> MessageStream::Receive(client::Timeout timeout) {
         return tl::unexpected(DecodePeerError((*message)->payload));
       }
       if (static_cast<uint8_t>((*message)->type) >= kFirstOptionalMessageType &&
-          (*message)->type != MessageType::kWaiting) {
+          (*message)->type != MessageType::kWaiting &&
+          (*message)->type != MessageType::kSourceIsFile) {
         continue;
       }
       return **message;

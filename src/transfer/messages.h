@@ -60,6 +60,8 @@ enum class MessageType : uint8_t {
   // From the server.
   kWaiting = 128,
   kWorking = 129,
+  // Before the refusal of a kGet.
+  kSourceIsFile = 130,
 };
 // A message of this type or a higher one is optional: a peer that does not know it skips it.
 inline constexpr uint8_t kFirstOptionalMessageType = 128;

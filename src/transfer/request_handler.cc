@@ -1,5 +1,7 @@
 #include "transfer/request_handler.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 
 #include "base/text.h"
@@ -20,6 +22,8 @@ constexpr Duration kMaxLockRetryDelay = 1s;
 // A slower query of an upload's age is imprecise, and is repeated.
 constexpr Duration kMaxAgeQueryDuration = 1s;
 constexpr int kMaxAgeQueryCount = 3;
+// A waiting upload whose command does not answer, as after Ctrl-Z, then counts as disconnected.
+constexpr Duration kWaitingClientTimeout = 10s;
 
 Result<Directory> OpenShare(const Request& request, const ServerContext& context) {
   const Config& config = context.config;
@@ -53,6 +57,11 @@ Result<Summary> HandleGet(MessageStream& messages, const AuthorizedRequest& auth
   return messages.ReceivePayload(MessageType::kDone).and_then(Summary::Decode);
 }
 
+Sha256Digest ComputeUploadKey(const client::Stream& stream, const Request& request) {
+  return ComputeSha256(
+      {AsBytes("receipt "), AsBytes(request.transfer_id), AsBytes(stream.GetPeer().name)});
+}
+
 // One attempt of `put`.
 class PutHandler {
  public:
@@ -62,8 +71,7 @@ class PutHandler {
         request_(authorized.request),
         context_(context),
         header_(header),
-        upload_key_(ComputeSha256({AsBytes("receipt "), AsBytes(request_.transfer_id),
-                                   AsBytes(messages.GetStream().GetPeer().name)})),
+        upload_key_(ComputeUploadKey(messages.GetStream(), request_)),
         options_{
             .base = share_,
             .path = request_.path,
@@ -78,8 +86,12 @@ class PutHandler {
 
   Result<Summary> Run(Progress& progress) {
     progress.SetTotals(header_);
+    // The first access to the share may stall, or end this attempt.
+    const std::optional<UploadStart> arrival =
+        RecordArrival(messages_.GetStream(), request_, context_.upload_queue);
     ASSIGN_OR_RETURN(const std::string path, LocateDestination());
-    ASSIGN_OR_RETURN(const UploadStart start, MeasureStart());
+    ASSIGN_OR_RETURN(UploadStart start, arrival ? *arrival : MeasureStart());
+    start.is_delayed |= ReadMonotonicClock() - start.time > UploadStart::kMaxPromptAge;
     UploadQueue::Attempt attempt(context_.upload_queue, upload_key_, path, start,
                                  request_.is_resumed || request_.has_waited);
     Result<Summary> summary = WaitForDestination(attempt, progress).and_then([&] {
@@ -110,12 +122,12 @@ class PutHandler {
     return ListPathAliases(JoinPath(options_.base_path, target_path)).front().string();
   }
 
-  Result<UploadAge> QueryAge() {
+  Result<UploadAge> QueryAge(client::Timeout timeout = client::kNoTimeout) {
     if (!request_.has_extensions) {
       return UploadAge{};
     }
     RETURN_IF_ERROR(messages_.Send(MessageType::kAgeQuery));
-    return messages_.ReceivePayload(MessageType::kAge).and_then(UploadAge::Decode);
+    return messages_.ReceivePayload(MessageType::kAge, timeout).and_then(UploadAge::Decode);
   }
 
   // The client reads its clock between the query and the answer, which bounds the start time
@@ -148,7 +160,7 @@ class PutHandler {
       attempt.WaitForTurn(delay);
       RETURN_IF_ERROR(messages_.CheckStream());
       // An upload whose home has died meanwhile must not create or mark its destination.
-      RETURN_IF_ERROR(QueryAge());
+      RETURN_IF_ERROR(QueryAge(kWaitingClientTimeout));
       progress.is_waiting_for_turn = false;
     }
   }
@@ -165,7 +177,7 @@ class PutHandler {
     }
     options_.is_resumed_upload = request_.is_resumed || attempt.IsSuperseded();
     if (!options_.is_resumed_upload && attempt.HasEarlierDownload()) {
-      return MakeLockedError(share_.GetDisplayPath(request_.path));
+      return MakeTicketError(share_.GetDisplayPath(request_.path));
     }
     ASSIGN_OR_RETURN(destination_, Destination::Open(options_, header_.root));
     // A later upload that had its turn before this one reconnected may have run meanwhile.
@@ -210,6 +222,28 @@ class PutHandler {
 };
 
 }  // namespace
+
+std::optional<UploadStart> RecordArrival(const client::Stream& stream, const Request& request,
+                                         UploadQueue& upload_queue) {
+  if (request.operation == Operation::kPut && !request.has_extensions) {
+    return upload_queue.RecordArrival(ComputeUploadKey(stream, request));
+  }
+  return std::nullopt;
+}
+
+void ReportSourceType(MessageStream& messages, const Request& request,
+                      const ServerContext& context) {
+  if (request.operation != Operation::kGet || !request.has_extensions || request.is_resumed) {
+    return;
+  }
+  const Result<struct stat> status =
+      OpenShare(request, context)
+          .and_then([&](const Directory& share) { return share.OpenFile(request.path, O_RDONLY); })
+          .and_then([&](const Descriptor& file) { return InspectFile(file.Get(), request.path); });
+  if (status && S_ISREG(status->st_mode)) {
+    static_cast<void>(messages.Send(MessageType::kSourceIsFile));
+  }
+}
 
 Result<Summary> HandleRequest(MessageStream& messages, const AuthorizedRequest& authorized,
                               const ServerContext& context, Progress& progress) {

@@ -30,6 +30,15 @@ struct ServerContext {
   PathInspector& path_inspector;
 };
 
+// Returns the start of an authorized `put` that does not report its age, and otherwise nothing.
+// Call it before a refusal too, so that the retry keeps this start.
+std::optional<UploadStart> RecordArrival(const client::Stream& stream, const Request& request,
+                                         UploadQueue& upload_queue);
+// Tells a `get` that is to be refused if its source is a file, so that its ticket stops covering a
+// whole directory. Accesses the share.
+void ReportSourceType(MessageStream& messages, const Request& request,
+                      const ServerContext& context);
+
 // Runs the server's side of one attempt of `get`, `put` or `ls`.
 Result<Summary> HandleRequest(MessageStream& messages, const AuthorizedRequest& authorized,
                               const ServerContext& context, Progress& progress);

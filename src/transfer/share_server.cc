@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "io/system.h"
 #include "transfer/download_ticket.h"
+#include "transfer/file_system.h"
 #include "transfer/result_macros.h"
 
 namespace vantage::transfer {
@@ -17,7 +18,11 @@ constexpr size_t kMaxTransferCount = 1024;
 constexpr size_t kMaxPeerTransferCount = 64;
 // Per share. These count towards no other limit, so that a stalled share does not block the others.
 constexpr size_t kMaxAbandonedTransferCount = 64;
+// Further streams are refused without a thread, and so without waiting for their requests.
+constexpr ptrdiff_t kMaxRefusingWorkerCount = 256;
 constexpr Duration kRequestTimeout = 30s;
+// Exceeds the retransmission of a lost request.
+constexpr Duration kRefusedRequestTimeout = 1s;
 constexpr const char* kUnknownRequest = "operation=unknown";
 
 bool IsPeerAllowed(const AccessList& rules, const client::Peer& peer) {
@@ -117,12 +122,15 @@ void ShareServer::AcceptTransfers(const std::stop_token& stop) {
   while (Result<client::Stream> stream = listener->Accept()) {
     std::unique_lock lock(mutex_);
     workers_.remove_if([](const Worker& worker) { return worker.is_finished.load(); });
-    if (const Result<> admission = AdmitPeer(stream->GetPeer()); !admission) {
+    const Result<> admission = AdmitPeer(stream->GetPeer());
+    const auto is_refusing = [](const Worker& worker) { return !worker.admission; };
+    if (!admission && (!IsOverloaded(admission) ||
+                       std::ranges::count_if(workers_, is_refusing) >= kMaxRefusingWorkerCount)) {
       lock.unlock();
       RefuseStream(*stream, admission.error());
       continue;
     }
-    Worker& worker = workers_.emplace_back(std::move(*stream));
+    Worker& worker = workers_.emplace_back(std::move(*stream), admission);
     lock.unlock();
     StartWorker(worker);
   }
@@ -173,7 +181,7 @@ Result<> ShareServer::AdmitPeer(const client::Peer& peer) const {
   size_t transfer_count = 0;
   size_t peer_transfer_count = 0;
   for (const Worker& worker : workers_) {
-    if (!worker.IsAbandoned()) {
+    if (worker.admission && !worker.IsAbandoned()) {
       ++transfer_count;
       peer_transfer_count += worker.stream.GetPeer().name == peer.name ? 1 : 0;
     }
@@ -193,14 +201,14 @@ void ShareServer::ServeStream(Worker& worker) {
   Progress& progress = worker.progress;
   Summary summary;
   const Result<> status = CatchThreadFailure([&]() -> Result<> {
-    ASSIGN_OR_RETURN(
-        const Request request,
-        messages.ReceivePayload(MessageType::kRequest, kRequestTimeout).and_then(Request::Decode));
-    description = DescribeRequest(request);
-    RETURN_IF_ERROR(AuthorizeWorker(worker, request));
-    ASSIGN_OR_RETURN(
-        summary, HandleRequest(messages, *worker.request,
-                               {*worker.config, cache_, upload_queue_, path_inspector_}, progress));
+    const Duration timeout = worker.admission ? kRequestTimeout : kRefusedRequestTimeout;
+    const Result<Request> request =
+        messages.ReceivePayload(MessageType::kRequest, timeout).and_then(Request::Decode);
+    if (!request) {
+      return worker.admission ? tl::unexpected(request.error()) : worker.admission;
+    }
+    description = DescribeRequest(*request);
+    ASSIGN_OR_RETURN(summary, ServeRequest(worker, messages, *request));
     return {};
   });
   LogAttempt(stream, description, progress,
@@ -210,6 +218,21 @@ void ShareServer::ServeStream(Worker& worker) {
   } else {
     messages.CloseWithError(status.error());
   }
+}
+
+Result<Summary> ShareServer::ServeRequest(Worker& worker, MessageStream& messages,
+                                          const Request& request) {
+  const Result<> authorization = AuthorizeWorker(worker, request);
+  if (IsOverloaded(authorization ? worker.admission : authorization)) {
+    RecordArrival(worker.stream, request, upload_queue_);
+  }
+  RETURN_IF_ERROR(authorization);
+  const ServerContext context{*worker.config, cache_, upload_queue_, path_inspector_};
+  if (!worker.admission) {
+    ReportSourceType(messages, request, context);
+    return tl::unexpected(worker.admission.error());
+  }
+  return HandleRequest(messages, *worker.request, context, worker.progress);
 }
 
 Result<AuthorizedRequest> ShareServer::AuthorizeRequest(const Request& request,

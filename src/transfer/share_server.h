@@ -38,6 +38,8 @@ class ShareServer {
  private:
   struct Worker {
     client::Stream stream;
+    // If it is an error, the worker only reads the request, and then refuses it.
+    Result<> admission;
     std::atomic<bool> is_finished = false;
     // Set once the request is authorized.
     std::optional<AuthorizedRequest> request;
@@ -57,6 +59,7 @@ class ShareServer {
   Result<> AdmitPeer(const client::Peer& peer) const;
   // Serves one request, logs its result and closes the stream.
   void ServeStream(Worker& worker);
+  Result<Summary> ServeRequest(Worker& worker, MessageStream& messages, const Request& request);
   Result<> AuthorizeWorker(Worker& worker, const Request& request);
   // Requires `mutex_`.
   Result<AuthorizedRequest> AuthorizeRequest(const Request& request,

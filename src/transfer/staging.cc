@@ -311,6 +311,12 @@ tl::unexpected<Error> MakeLockedError(std::string_view display_path) {
   return MakeError(ErrorCode::kOverloaded, "{} {}", kLockedMessage, QuoteText(display_path));
 }
 
+tl::unexpected<Error> MakeTicketError(std::string_view display_path) {
+  tl::unexpected<Error> error = MakeLockedError(display_path);
+  error.value().message += " first; that command started earlier, and is waiting or suspended";
+  return error;
+}
+
 bool IsLockedError(const Error& error) {
   return error.code == ErrorCode::kOverloaded && error.message.starts_with(kLockedMessage);
 }

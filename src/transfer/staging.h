@@ -96,7 +96,9 @@ class StagingDirectory {
 std::string GenerateTemporaryName();
 bool IsStagingDirectoryName(std::string_view name);
 tl::unexpected<Error> MakeLockedError(std::string_view display_path);
-// True for a result of MakeLockedError().
+// The same, for a transfer that waits for an earlier one's DownloadTicket.
+tl::unexpected<Error> MakeTicketError(std::string_view display_path);
+// True for a result of these two.
 bool IsLockedError(const Error& error);
 
 // In these three, `staging_path` names a staging directory in `base`, which need not exist.

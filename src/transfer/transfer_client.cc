@@ -170,7 +170,7 @@ class TransferClient {
       first_attempt_time_ = ReadMonotonicClock();
     }
     // The source's type is unknown, and a tree's path covers that of a file.
-    if (options_.operation == Operation::kGet && !has_received_header_) {
+    if (options_.operation == Operation::kGet && !has_received_header_ && !is_source_file_) {
       static_cast<void>(RenewTicket(/*is_tree=*/true));
     }
     progress_.finished_byte_count = 0;
@@ -216,17 +216,37 @@ class TransferClient {
     }
     ASSIGN_OR_RETURN(const std::string path, RenewTicket(root_entry.type == EntryType::kDirectory));
     if (ticket_->HasPredecessor()) {
-      return MakeLockedError(path);
+      return MakeTicketError(path);
     }
     ASSIGN_OR_RETURN(destination_, Destination::Open(local_, root_entry));
     ticket_.reset();
     return {};
   }
 
-  Result<> RunDownload(client::Client& client, MessageStream& messages) {
-    ASSIGN_OR_RETURN(const Header header,
-                     messages.ReceivePayload(MessageType::kHeader).and_then(Header::Decode));
+  Result<Header> ReceiveHeader(MessageStream& messages) {
+    ASSIGN_OR_RETURN(Message message, messages.Receive());
+    if (message.type == MessageType::kSourceIsFile) {
+      if (!has_received_header_) {
+        is_source_file_ = true;
+        RETURN_IF_ERROR(RenewTicket(/*is_tree=*/false));
+      }
+      ASSIGN_OR_RETURN(message, messages.Receive());
+    }
+    if (message.type != MessageType::kHeader) {
+      return MakeProtocolError("unexpected message before the header");
+    }
+    ASSIGN_OR_RETURN(Header header, Header::Decode(message.payload));
+    // Later transfers to the rest of the tree have not waited for the ticket of a file.
+    if (is_source_file_ && header.root.type == EntryType::kDirectory) {
+      return MakeChangedFileError(DescribeSourcePath(options_));
+    }
+    is_source_file_ = header.root.type != EntryType::kDirectory;
     has_received_header_ = true;
+    return header;
+  }
+
+  Result<> RunDownload(client::Client& client, MessageStream& messages) {
+    ASSIGN_OR_RETURN(const Header header, ReceiveHeader(messages));
     RETURN_IF_ERROR(OpenDestination(header.root));
     if (unsent_record_) {
       RETURN_IF_ERROR(unsent_record_->SendToDaemon(client, kMinStallTimeout));
@@ -290,6 +310,8 @@ class TransferClient {
   // Present for an upload.
   std::optional<Source> source_;
   bool has_received_header_ = false;
+  // A header or a refusal has said so.
+  bool is_source_file_ = false;
   // Present until a download has locked its destination.
   std::optional<DownloadTicket> ticket_;
   // Present until the local daemon has confirmed it.

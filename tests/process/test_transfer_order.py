@@ -27,27 +27,43 @@ def sources(office, share, tmp_path):
 
 
 @contextlib.contextmanager
-def start_put(node, source, path):
-    with subprocess.Popen([VANTAGE, "put", source, f"london:builds/{path}", "--config",
-                           node.config_path], stderr=subprocess.PIPE, text=True) as process:
+def start_command(node, *arguments):
+    with subprocess.Popen([VANTAGE, *arguments, "--config", node.config_path],
+                          stderr=subprocess.PIPE, text=True) as process:
         try:
             yield process
         finally:
             process.kill()
 
 
+def start_put(node, source, path):
+    return start_command(node, "put", source, f"london:builds/{path}")
+
+
 @contextlib.contextmanager
-def start_refused_put(office, home, source, path):
-    """Yields a paused put that was refused at its member's limit, which is free again."""
-    with vantage.Client(home.socket_path) as client:
-        streams = [client.connect("vantage-share.london", b"\x01") for _ in range(65)]
+def hold_transfers(office, client, count=65):
+    """Keeps `count` transfers open. The default exceeds the limit of one member."""
+    streams = [client.connect("vantage-share.london", b"\x01") for _ in range(count)]
+    if count > 64:
         office.wait_for_log("too many transfers")
-        with start_put(home, source, path) as process:
+    yield
+    for stream in streams:
+        stream.reset()
+
+
+@contextlib.contextmanager
+def start_refused_command(office, node, *arguments):
+    """Yields a paused command that was refused at its member's limit, which is free again."""
+    with vantage.Client(node.socket_path) as client, contextlib.ExitStack() as stack:
+        with hold_transfers(office, client):
+            process = stack.enter_context(start_command(node, *arguments))
             assert any("too many transfers" in line for line in process.stderr)
             process.send_signal(signal.SIGSTOP)
-            for stream in streams:
-                stream.reset()
-            yield process
+        yield process
+
+
+def start_refused_put(office, home, source, path):
+    return start_refused_command(office, home, "put", source, f"london:builds/{path}")
 
 
 def resume_command(process):
@@ -309,22 +325,96 @@ def encode_old_put():
                                                   encode_entry(2), (8, b"")])
 
 
-@mark_known_bug("release 0.2.0 does not report the age of a put")
-def test_refused_put_of_an_old_release_does_not_undo_a_later_one(office, home, share, sources):
-    def is_put_admitted():
+def attempt_old_put(client):
+    """Returns the server's messages, or None after a refusal."""
+    try:
         stream = client.connect("vantage-share.london", encode_old_put())
         stream.shutdown_write()
-        return b"too many transfers" not in b"".join(iter(stream.read, b""))
+        reply = b"".join(iter(stream.read, b""))
+    except vantage.VantageError as error:
+        assert error.code == "overloaded"
+        return None
+    return None if b"too many transfers" in reply else reply
 
+
+@pytest.mark.parametrize("limit, later_operation, is_restarted", [
+    ("transfers", "put", False), ("transfers", "put", True), ("transfers", "get", False),
+    pytest.param("streams", "put", False,
+                 marks=mark_known_bug("release 0.2.0 does not report the age of a put"))])
+def test_refused_put_of_an_old_release_does_not_undo_a_later_one(office, home, share, sources,
+                                                                 limit, later_operation,
+                                                                 is_restarted):
+    write_texts(share, {"second/file": "second"})
+    if limit == "streams":
+        home.stop()
+        home.config["limits"] = {"max_streams": 20}
+        home.start()
     with vantage.Client(home.socket_path) as client:
-        streams = [client.connect("vantage-share.london", b"\x01") for _ in range(65)]
-        office.wait_for_log("too many transfers")
-        assert not is_put_admitted()
-        office.run("put", sources / "second", "london:builds/game")
-        for stream in streams:
-            stream.reset()
-        wait_until(is_put_admitted, "the put is admitted")
+        with hold_transfers(office, client, 20 if limit == "streams" else 65):
+            assert not attempt_old_put(client)
+            Transfer(later_operation, office, share,
+                     sources if later_operation == "put" else share).run("second", "game")
+        if is_restarted:
+            office.stop(signal.SIGKILL)
+            office.start()
+            wait_until(lambda: home.run("ls", "london:builds", expected_code=None).returncode == 0,
+                       "the home reaches the office")
+        reply = wait_until(lambda: attempt_old_put(client), "the put is admitted")
     check_promise((share / "game/file").exists(), "the earlier put deleted the later one's file")
+    assert b"another transfer has written" in reply
+
+
+def test_refused_put_of_an_old_release_runs_if_no_later_one_did(office, home, share):
+    write_texts(share, {"game/file": "old"})
+    with vantage.Client(home.socket_path) as client:
+        with hold_transfers(office, client):
+            assert not attempt_old_put(client)
+        wait_until(lambda: attempt_old_put(client), "the put is admitted")
+    assert not (share / "game/file").exists()
+
+
+@pytest.mark.parametrize("becomes_tree", [False, True])
+def test_refused_download_of_a_file_blocks_no_other_path(office, home, share, sources,
+                                                         becomes_tree):
+    write_texts(share, {"note": "note", "game/file": "old"})
+    with start_refused_command(office, office, "get", "london:builds/note",
+                               share / "game") as process:
+        home.run("put", "--retry-timeout=0", sources / "first/file", "london:builds/game/")
+        assert "waiting or suspended" in Transfer("put", home, share, sources).run_failing(
+            "first/file", "game/note", options=["--retry-timeout=0"])
+        if becomes_tree:
+            (share / "note").unlink()
+            write_texts(share, {"note/file": "earlier"})
+        exit_code, stderr = resume_command(process)
+    assert (exit_code, "changed" in stderr) == (int(becomes_tree), becomes_tree), stderr
+    assert (share / "game/file").read_text() == "first"
+
+
+def test_later_upload_waits_for_a_refused_download_of_a_tree(office, home, share, sources):
+    write_texts(share, {"build/file": "earlier", "game/file": "old"})
+    with start_refused_command(office, office, "get", "london:builds/build",
+                               share / "game") as process, \
+            Transfer("put", home, share, sources).start_waiting("first/file", "game/"):
+        assert resume_command(process)[0] == 0
+    assert (share / "game/file").read_text() == "first"
+
+
+def test_suspended_waiting_put_fails_only_if_a_later_one_passes_it(office, home, share, sources):
+    upload = Transfer("put", home, share, sources)
+    write_random_file(upload.source / "asset", LARGE_SIZE)
+    with upload.start_paused(1_000_000, "--quiet") as command, \
+            upload.start_waiting("first", "game/passed") as passed, \
+            upload.start_waiting("first", "game/alone") as alone:
+        passed.send_signal(signal.SIGSTOP)
+        alone.send_signal(signal.SIGSTOP)
+        # After its next interval the server waits for the paused commands' answers.
+        time.sleep(1.5)
+        command.finish()
+        upload.run("second", "game/passed", options=["--retry-timeout=50"])
+        assert "another transfer has written" in resume_command(passed)[1]
+        assert resume_command(alone)[0] == 0
+    assert (share / "game/passed/file").read_text() == "second"
+    assert (share / "game/alone/file").read_text() == "first"
 
 
 @mark_known_bug("an office without an upload history cannot rule out a later put")
