@@ -119,8 +119,8 @@ Result<std::optional<NodeId>> OfficeSelector::SelectOffice(const DispatchRequest
     }
     if (candidate.rank == Rank::kInTransition || candidate.rank >= Rank::kUnverified) {
       health_.RequestCheck(candidate.office, /*is_urgent=*/!is_usable);
-      // Nobody announces a recovery, so a refusal is not final until an old report has been
-      // checked.
+      // A report can be false, and nobody announces a recovery. So a refusal is not final until the
+      // report has been checked.
       is_waiting = is_waiting ||
                    health_.IsRefreshing(candidate.office, (2 * candidate.cost) + kRefreshMargin);
     }

@@ -162,7 +162,12 @@ bool PeerHealth::IsRecovering(NodeId peer) const {
 
 bool PeerHealth::IsRefreshing(NodeId peer, Duration max_duration) const {
   const Entry& entry = GetEntry(peer);
-  return entry.is_checking && entry.check_start_time > entry.report_time + kMinStaleAge &&
+  const bool is_unconfirmed =
+      GetState(peer) == ServingState::kUnreachable && entry.failed_check_count == 0;
+  if (!entry.is_checking) {
+    return is_unconfirmed && context_.GetNow() < entry.check_time + kMinCheckInterval;
+  }
+  return (is_unconfirmed || entry.check_start_time > entry.report_time + kMinStaleAge) &&
          context_.GetNow() < entry.check_start_time + max_duration;
 }
 

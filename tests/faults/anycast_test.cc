@@ -4,8 +4,10 @@
 
 #include <map>
 
+#include "anycast/peer_health.h"
 #include "anycast_mesh.h"
 #include "fault_simulation/random_run.h"
+#include "routing/router.h"
 
 namespace vantage::testbed {
 namespace {
@@ -168,6 +170,25 @@ TEST(AnycastTest, RefusedStreamMovesToOfficeThatRecoveredUnnoticed) {
   SetStreamLimit(harness, kNear, 0);
   SetStreamLimit(harness, kFar, 0);
   EXPECT_EQ(RunLookup(harness).acceptor, kMiddle);
+}
+
+// A repeated notice can follow the check that has disproved the first one.
+TEST(AnycastTest, RefusedStreamMovesToOfficeThatWasFalselyReported) {
+  FaultHarness harness(MakeScenario());
+  Simulator& simulator = harness.GetSimulator();
+  SetStreamLimit(harness, kNear, 0);
+  SetStreamLimit(harness, kFar, 0);
+  std::vector<uint64_t> streams;
+  for (int index = 0; index < 10; ++index) {
+    simulator.WakeNode(kHome)->GetRouter().GetPeerHealth().Handle(
+        simulator.GetId(kFar), {simulator.GetId(kMiddle), ServingState::kUnreachable});
+    streams.push_back(harness.OpenStream(kHome, kAnyNode, kLookup));
+    simulator.RunFor(130ms);
+  }
+  simulator.RunFor(3s);
+  for (const uint64_t stream : streams) {
+    EXPECT_EQ(GetOutcome(harness, stream).acceptor, kMiddle) << GetOutcome(harness, stream).error;
+  }
 }
 
 TEST(AnycastTest, RefusedUploadMovesWithAllItsData) {
