@@ -107,6 +107,7 @@ class Daemon {
     systemd_.emplace(loop_.GetRuntime());
     RequestShortTimeSlices();
     loop_.Run([this] { return RunTurn(); });
+    node_->PrepareExit();
     if (!share_server_->Stop(kTransferStopTimeout)) {
       spdlog::warn("not waiting for transfers that are blocked in a file system");
       // Its threads may still use it.

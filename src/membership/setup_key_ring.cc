@@ -74,6 +74,20 @@ bool SetupKeyRing::IsRefused(SetupKeyHint hint, const Sha256Digest& digest) cons
   return entry != keys_[index].setups.end() && entry->second > 0;
 }
 
+AcceptedSetups SetupKeyRing::SealSetups() {
+  options_.max_setups_per_key = 0;
+  AcceptedSetups accepted;
+  for (const UsableKey& key : keys_) {
+    accepted.key_hints.push_back(GetSetupKeyHint(key.key_pair.GetPublicKey()));
+    for (const auto& [id, refusal_count] : key.setups) {
+      if (refusal_count == 0) {
+        accepted.digest_prefixes.push_back(ByteReader(id).ReadU32());
+      }
+    }
+  }
+  return accepted;
+}
+
 Duration SetupKeyRing::GetUnusableDuration(SetupKeyHint hint, Instant now) const {
   if (FindKey(hint) != nullptr) {
     return Duration::zero();

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/random.h"
@@ -29,6 +30,13 @@ enum class SetupAdmission : uint8_t {
   // long as the key is usable, so this refusal is final.
   kTableFull,
   kKeyUnusable,
+};
+
+// Every session setup that was accepted under the keys of `key_hints`.
+struct AcceptedSetups {
+  std::vector<SetupKeyHint> key_hints;
+  // The first 4 bytes of the digest of each message 1, big-endian.
+  std::vector<uint32_t> digest_prefixes;
 };
 
 struct SetupKeyRingOptions {
@@ -71,6 +79,8 @@ class SetupKeyRing {
   // unusable, or its table is half full.
   uint64_t RefuseSetup(SetupKeyHint hint, const Sha256Digest& digest);
   bool IsRefused(SetupKeyHint hint, const Sha256Digest& digest) const;
+  // Makes the tables full, so that no further setup is accepted. Lists those of the usable keys.
+  AcceptedSetups SealSetups();
 
   // Returns a lower bound on the time for which no process of this identity could accept a setup
   // for `hint`: zero for a usable key.

@@ -34,7 +34,7 @@ class Node::Components final : public CircuitHandler {
         relay(link_context, links, state_store, identity.certificate,
               [this] { router.Reconfigure(BuildRouterConfig()); }),
         streams(runtime, {}, [this](NodeId peer) { return sessions.AcquireMultiplexer(peer); }),
-        sessions(link_context, links, handshakes, members, streams),
+        sessions(link_context, links, handshakes, members, streams, state_store),
         router(runtime, identity, members, setup_keys, state_store, links, streams,
                BuildRouterConfig()) {
     links.SetHandlers(router.GetNeighborObserver(), *this);
@@ -194,6 +194,8 @@ void Node::StopServing() {
   components_->sessions.StartDrain();
   components_->AnnounceState(ServingState::kStopping);
 }
+
+void Node::PrepareExit() { components_->sessions.SaveSetups(); }
 
 bool Node::IsDrained() const {
   return components_->relay.IsDrained() &&

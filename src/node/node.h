@@ -95,6 +95,9 @@ class Node {
   void StopServing();
   // True once the peers have reacted to the latest of these two calls.
   bool IsDrained() const;
+  // Call after the last datagram. Lets the next process take the streams that are sent from now on
+  // by openers which have not heard of the stop.
+  void PrepareExit();
   // See SessionTable::CountAborts().
   size_t CountAborts() const;
 

@@ -15,6 +15,8 @@ constexpr size_t kMaxClosedSessionCount = 16'384;
 constexpr size_t kMaxRejectionMessageSize = 200;
 // A first flight has up to this many copies of its setup, and each refusal costs a signature.
 constexpr uint64_t kCopiesPerRefusal = 4;
+// The unusable duration of a setup that was never accepted. No unanswered stream is older.
+constexpr Duration kNeverAcceptedDuration = 24h;
 // The wall clock may step.
 constexpr std::chrono::seconds kMaxExpiryCheckInterval = 1min;
 
@@ -39,7 +41,8 @@ struct SessionTable::HeldPacket {
 };
 
 SessionTable::SessionTable(LinkContext& link_context, LinkTable& links,
-                           HandshakeService& handshakes, MemberStore& members, StreamHost& streams)
+                           HandshakeService& handshakes, MemberStore& members, StreamHost& streams,
+                           StateStore& state_store)
     : context_{.link_context = link_context,
                .links = links,
                .handshakes = handshakes,
@@ -52,6 +55,7 @@ SessionTable::SessionTable(LinkContext& link_context, LinkTable& links,
       loopback_(runtime_, streams,
                 std::make_shared<Certificate>(handshakes.GetSetupKeys().GetIdentity().certificate)),
       forgotten_session_{runtime_.GetNow(), ErrorCode::kPeerRestarted},
+      setup_history_(state_store),
       retirement_timer_(runtime_,
                         [this] {
                           AnnounceClosedSessions();
@@ -253,8 +257,11 @@ bool SessionTable::AcceptSession(Neighbor& from, CircuitId id, const CircuitSetu
     if (const Error& error = acceptance.error();
         error.code == ErrorCode::kPeerRestarted || error.code == ErrorCode::kDenied) {
       const Instant now = runtime_.GetNow();
-      SendRejection(from, id, setup, error,
-                    std::min(setup_keys.GetUnusableDuration(hint, now), now - early_close_time_));
+      const Duration unusable_duration =
+          setup_history_.IsNeverAccepted(hint, ComputeSha256(setup.initiation))
+              ? kNeverAcceptedDuration
+              : std::min(setup_keys.GetUnusableDuration(hint, now), now - early_close_time_);
+      SendRejection(from, id, setup, error, unusable_duration);
     }
     return false;
   }

@@ -8,6 +8,7 @@
 #include "transport/loopback_session.h"
 #include "transport/opener_session.h"
 #include "transport/responder_session.h"
+#include "transport/setup_history.h"
 
 namespace vantage {
 
@@ -16,7 +17,7 @@ namespace vantage {
 class SessionTable {
  public:
   SessionTable(LinkContext& link_context, LinkTable& links, HandshakeService& handshakes,
-               MemberStore& members, StreamHost& streams);
+               MemberStore& members, StreamHost& streams, StateStore& state_store);
   ~SessionTable();
 
   // Must precede every other call.
@@ -24,6 +25,8 @@ class SessionTable {
   void SetStallTimeout(Duration timeout) { context_.stall_timeout = timeout; }
   // Refuses every new stream.
   void StartDrain();
+  // Refuses every new session, and saves the accepted setups for the next process.
+  void SaveSetups() { setup_history_.SaveSetups(context_.handshakes.GetSetupKeys()); }
 
   // Returns the multiplexer for a new stream to `destination`, opening a session if necessary.
   Result<StreamMultiplexer*> AcquireMultiplexer(NodeId destination);
@@ -95,6 +98,7 @@ class SessionTable {
   // When a session last closed whose opener may lack the handshake's reply. Until then it accepted
   // early data, even if its setup key had been retired.
   Instant early_close_time_ = kDistantPast;
+  SetupHistory setup_history_;
 
   std::vector<std::unique_ptr<Session>> retired_sessions_;
   // Retired sessions whose end the policy has not been told yet.

@@ -313,13 +313,19 @@ TEST(GracefulRestartTest, RequestsWaitForDistantProcessThatStartsTwoSecondsAfter
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
 }
 
-// Known bug: only a home's neighbours and the openers of its sessions hear that it stops.
+// Only a home's neighbours and the openers of its sessions hear that it stops.
 TEST(GracefulRestartTest, FirstRelayedRequestWaitsForNextProcessOfHome) {
-  FaultHarness harness(MakeRelayedScenario());
-  harness.InjectFault(kClient, Fault::kShutdown, 500ms);
-  harness.GetSimulator().RunFor(FaultHarness::kShutdownTime + 100ms);
-  const StreamOutcome outcome = RunLookups(harness, kClient, 1, 20ms, kServer).front();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.error, ""), "outcome_unknown");
+  for (const Duration outage : {200ms, 500ms, 1000ms, 1500ms, 2000ms}) {
+    for (const Duration delay : {-100ms, -50ms, 0ms, 100ms, 400ms}) {
+      FaultHarness harness(MakeRelayedScenario());
+      harness.InjectFault(kClient, Fault::kShutdown, outage);
+      harness.GetSimulator().RunFor(FaultHarness::kShutdownTime + delay);
+      const StreamOutcome outcome = RunLookups(harness, kClient, 1, 20ms, kServer).front();
+      EXPECT_EQ(ExpectNoViolation(harness).completed_count, 1)
+          << outcome.error << " outage_ms=" << ToMilliseconds(outage)
+          << " delay_ms=" << ToMilliseconds(delay);
+    }
+  }
 }
 
 TEST(GracefulRestartTest, NamedRequestFailsInTimeIfNoProcessFollows) {

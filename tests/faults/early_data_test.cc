@@ -47,6 +47,19 @@ TEST_F(EarlyDataTest, ReplayDeliversNothingAtAnyStageOfSession) {
   EXPECT_EQ(ExpectNoViolation(harness_).completed_count, 2);
 }
 
+TEST_F(EarlyDataTest, RequestThatReachedProcessBeforeGracefulExitIsNotSentToNextOne) {
+  const uint64_t stream = harness_.OpenStream(kServer, kClient, kLookup);
+  // The opener must learn neither of the arrival nor of the stop.
+  harness_.InjectFault(kClient, Fault::kCutOutbound, 100ms + FaultHarness::kShutdownTime);
+  simulator_.RunFor(100ms);
+  ASSERT_TRUE(FindEvent(harness_, stream, kAcceptor, kAccept));
+  harness_.InjectFault(kClient, Fault::kShutdown, 10ms);
+  simulator_.RunFor(4s);
+  ReplayAll();
+  ExpectNoViolation(harness_);
+  EXPECT_EQ(FindEvent(harness_, stream, kOpener, kError).value().error, "outcome_unknown");
+}
+
 class RestartTest : public EarlyDataTest,
                     public testing::WithParamInterface<std::tuple<Fault, int, bool>> {
  protected:

@@ -5,6 +5,7 @@ import signal
 import socket
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -124,6 +125,25 @@ def test_graceful_restart_of_each_office_fails_no_request(cluster, offices, home
         finally:
             is_finished.set()
     assert replies.result() == {(name, "eof") for name in offices}
+
+
+def test_stream_sent_between_two_processes_reaches_the_second(cluster, office, home, start_server):
+    server = cluster.add_node("server")
+    server.add_service("echo", start_server(lambda peer: peer.sendall(peer.recv(100))))
+    office.start()
+    server.start()
+    assert server.stop() == 0
+    # This opener starts too late to hear of the stop.
+    home.start()
+
+    with vantage.Client(home.socket_path) as client:
+        open_time = time.monotonic()
+        stream = client.connect("echo.server", b"ping")
+        time.sleep(0.2)
+        server.start(waits_until_ready=False)
+        if time.monotonic() - open_time > 1:
+            pytest.skip("the start took too much of the 2.8 s for which a new stream waits")
+        assert stream.read(timeout=TIMEOUT) == b"ping"
 
 
 def test_draining_office_serves_requests_for_its_name(cluster, offices, office, home):

@@ -183,8 +183,10 @@ void FaultHarness::ShutDown(NodeIndex node, Duration duration) {
     RecordFault(node, checker::EventType::kCrash, kShutdownTime / 2);
     simulator_.WakeNode(node)->StopServing();
   });
-  simulator_.Schedule(simulator_.GetNow() + kShutdownTime,
-                      [this, node, duration] { InjectFault(node, Fault::kCrash, duration); });
+  simulator_.Schedule(simulator_.GetNow() + kShutdownTime, [this, node, duration] {
+    simulator_.WakeNode(node)->PrepareExit();
+    InjectFault(node, Fault::kCrash, duration);
+  });
 }
 
 void FaultHarness::DisableRelay(NodeIndex node, Duration duration) {
