@@ -167,7 +167,7 @@ Result<> RunTransferCommand(const TransferArguments& arguments, const Config& co
     for (const std::string& path : summary.unfinished_paths.items) {
       const std::string warning = fmt::format(
           "warning: the destination stays marked as incomplete, because an unfinished transfer "
-          "left {} in it; repeat that transfer, or use --delete\n",
+          "wrote or deleted {} in it; repeat that transfer, or use --delete\n",
           QuoteText(path));
       std::fputs(warning.c_str(), stderr);
     }

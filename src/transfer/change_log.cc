@@ -16,6 +16,8 @@ namespace {
 
 constexpr size_t kBufferSize = size_t{64} << 10;
 constexpr const char* kNewChangeLogName = "changes.new";
+constexpr std::string_view kWritePrefix = "/";
+constexpr std::string_view kDeletionPrefix = "//";
 
 Result<> ReplaceLog(const Directory& staging,
                     const std::function<Result<>(ChangeLogWriter& writer)>& add_paths) {
@@ -36,6 +38,7 @@ Result<> VisitLoggedPaths(const Directory& staging,
   ASSIGN_OR_RETURN(const struct stat status, InspectFile(file.Get(), display_path));
   const auto size = static_cast<uint64_t>(status.st_size);
   std::string origin;
+  bool is_deletion = false;
   std::string path;
   for (uint64_t offset = 0; offset < size; offset += kBufferSize) {
     Bytes buffer(std::min<uint64_t>(kBufferSize, size - offset));
@@ -43,10 +46,12 @@ Result<> VisitLoggedPaths(const Directory& staging,
     for (const char byte : AsText(buffer)) {
       if (byte != '\0') {
         path += byte;
-      } else if (path.starts_with('/')) {
-        origin = std::exchange(path, {}).substr(1);
+      } else if (path.starts_with(kWritePrefix)) {
+        is_deletion = path.starts_with(kDeletionPrefix);
+        origin =
+            std::exchange(path, {}).substr((is_deletion ? kDeletionPrefix : kWritePrefix).size());
       } else if (!path.empty()) {
-        RETURN_IF_ERROR(visit({origin, std::exchange(path, {})}));
+        RETURN_IF_ERROR(visit({origin, std::exchange(path, {}), is_deletion}));
       }
     }
   }
@@ -97,11 +102,14 @@ std::vector<std::string> ListRelativePaths(const Directory& tree, const Director
 
 }  // namespace
 
-Result<> ChangeLogWriter::AddPath(std::string_view origin, std::string_view path) {
-  if (buffer_.empty() || origin != origin_) {
-    origin_ = origin;
+Result<> ChangeLogWriter::AddPath(std::string_view origin, std::string_view path,
+                                  bool is_deletion) {
+  const std::string prefixed_origin =
+      std::string(is_deletion ? kDeletionPrefix : kWritePrefix).append(origin);
+  if (buffer_.empty() || prefixed_origin != origin_) {
+    origin_ = prefixed_origin;
     // The first separator ends a path that a crash has truncated.
-    buffer_.append(1, '\0').append("/").append(origin).push_back('\0');
+    buffer_.append(1, '\0').append(origin_).push_back('\0');
   }
   buffer_.append(path).push_back('\0');
   return buffer_.size() >= kBufferSize ? Flush() : Result<>();
@@ -112,10 +120,12 @@ Result<> ChangeLogWriter::AddDeletedEntry(std::string_view origin, const Directo
   // The content of an unreadable directory cannot be deleted either.
   if (const Result<Directory> directory = tree.OpenDirectory(path);
       !directory && !IsOverloaded(directory)) {
-    return AddPath(origin, path);
+    return AddPath(origin, path, /*is_deletion=*/true);
   }
   return VisitDescendants(tree, path, excludes, [&](const TreeEntry& item) {
-    return item.entry.type == EntryType::kDirectory ? Result<>() : AddPath(origin, item.path);
+    return item.entry.type == EntryType::kDirectory
+               ? Result<>()
+               : AddPath(origin, item.path, /*is_deletion=*/true);
   });
 }
 
@@ -145,9 +155,12 @@ Result<> LogAllEntries(const Directory& tree, const Directory& staging) {
 Result<std::optional<std::string>> PruneChangeLog(const Directory& tree, const Directory& staging,
                                                   const ChangePredicate& is_replaced) {
   const auto visit_remaining_paths = [&](const auto& visit) {
-    return VisitLoggedPaths(staging, [&](const Change& change) -> Result<> {
+    return VisitLoggedPaths(staging, [&](Change change) -> Result<> {
+      change.is_completed_deletion = change.is_deletion && !MayHaveEntry(tree, change.path);
       ASSIGN_OR_RETURN(const bool is_dropped, is_replaced(change));
-      return is_dropped || !MayHaveEntry(tree, change.path) ? Result<>() : visit(change);
+      return is_dropped || (!change.is_deletion && !MayHaveEntry(tree, change.path))
+                 ? Result<>()
+                 : visit(change);
     });
   };
   std::optional<std::string> remaining_path;
@@ -158,8 +171,9 @@ Result<std::optional<std::string>> PruneChangeLog(const Directory& tree, const D
   // The caller deletes a log without remaining paths.
   if (remaining_path) {
     RETURN_IF_ERROR(ReplaceLog(staging, [&](ChangeLogWriter& writer) {
-      return visit_remaining_paths(
-          [&](const Change& change) { return writer.AddPath(change.origin, change.path); });
+      return visit_remaining_paths([&](const Change& change) {
+        return writer.AddPath(change.origin, change.path, change.is_deletion);
+      });
     }));
   }
   return remaining_path;

@@ -11,13 +11,17 @@ namespace vantage::transfer {
 
 // A tree's staging directory lists in this file the paths that unfinished transfers may have
 // written or deleted. NUL bytes separate them. One that starts with "/" is no path, but the origin
-// of those that follow.
+// of those that follow. After "//" instead, they are deletions.
 inline constexpr const char* kChangeLogName = "changes";
 
 struct Change {
   // DestinationOptions::origin of the transfer. Empty if it is unknown.
   std::string origin;
   std::string path;
+  // The transfer was to delete the entry, and not to write it.
+  bool is_deletion = false;
+  // Set by PruneChangeLog() for a deletion whose entry is gone.
+  bool is_completed_deletion = false;
 };
 using ChangePredicate = std::function<Result<bool>(const Change& change)>;
 
@@ -27,7 +31,7 @@ class ChangeLogWriter {
   explicit ChangeLogWriter(const Directory& staging, std::string name = kChangeLogName)
       : staging_(staging), name_(std::move(name)) {}
 
-  Result<> AddPath(std::string_view origin, std::string_view path);
+  Result<> AddPath(std::string_view origin, std::string_view path, bool is_deletion = false);
   // Adds what DeleteRecursively() is about to delete at and below `path` in `tree`, except the
   // directories, which it may keep.
   Result<> AddDeletedEntry(std::string_view origin, const Directory& tree, const std::string& path,
@@ -41,7 +45,7 @@ class ChangeLogWriter {
   const std::string name_;
   Descriptor file_;
   std::string buffer_;
-  // Of the last path in `buffer_`.
+  // The prefix and the origin of the last path in `buffer_`.
   std::string origin_;
 };
 
@@ -49,7 +53,8 @@ class ChangeLogWriter {
 // 0.2.0, which recorded no paths.
 Result<> LogAllEntries(const Directory& tree, const Directory& staging);
 
-// Drops the paths that `tree` lacks or for which `is_replaced` holds. Returns one remaining path.
+// Drops the written paths that `tree` lacks, and the paths for which `is_replaced` holds. Returns
+// one remaining path.
 Result<std::optional<std::string>> PruneChangeLog(const Directory& tree, const Directory& staging,
                                                   const ChangePredicate& is_replaced);
 

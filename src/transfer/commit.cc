@@ -94,8 +94,17 @@ class Committer {
     return false;
   }
 
+  // True if the tree cannot be incomplete for lacking `path`, which the source lacks too: this
+  // transfer would have deleted it, or the tree now equals the source.
+  bool IsAbsenceExpected(const std::string& path) const {
+    return options_.deletes_extra_entries
+               ? !IsBelowExcludedPath(path)
+               : summary_.extra_paths.total_count == 0 && options_.excludes.IsEmpty();
+  }
+
   // True if this transfer has replaced or deleted everything that unfinished transfers wrote in the
-  // directory `tree` at `tree_path`. Otherwise the summary names an entry that remains.
+  // directory `tree` at `tree_path`, and has restored or does not need what they deleted. Otherwise
+  // the summary names one such entry.
   //
   // What an earlier run from the same origin wrote may also remain if it is now excluded, or if the
   // source still has at least half of those files. Otherwise its path holds another tree.
@@ -108,12 +117,13 @@ class Committer {
     const auto is_replaced = [&](const Change& change) -> Result<bool> {
       ASSIGN_OR_RETURN(const auto record, manifest_.FindRecord(JoinPath(tree_path, change.path)));
       if (!*is_own(change)) {
-        return record.has_value();
+        return record || (change.is_completed_deletion &&
+                          IsAbsenceExpected(JoinPath(tree_path, change.path)));
       }
       const bool is_missing = !record && !IsBelowExcludedPath(change.path);
       unchanged_count += record && record->state == RecordState::kUnchanged ? 1 : 0;
       missing_count += is_missing ? 1 : 0;
-      return !is_missing;
+      return !is_missing || change.is_completed_deletion;
     };
     ASSIGN_OR_RETURN(std::optional<std::string> path, FindUnfinishedEntry(tree, is_replaced));
     if (path && missing_count != 0 && unchanged_count >= missing_count) {

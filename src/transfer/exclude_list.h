@@ -19,6 +19,7 @@ class ExcludeList {
   // `path` is relative to the tree's root. Takes time proportional to the size of `path` times that
   // of the patterns.
   bool IsExcluded(std::string_view path, bool is_directory) const;
+  bool IsEmpty() const { return rules_.empty(); }
 
  private:
   // Matches one byte of a set, or any number of them.

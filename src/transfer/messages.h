@@ -238,7 +238,7 @@ struct Summary {
   // An error message for each entry that was not transferred or deleted.
   TruncatedList failures;
   // For each tree that stays incomplete although nothing failed, an entry that an unfinished
-  // transfer has left in it.
+  // transfer has written or deleted in it.
   TruncatedList unfinished_paths;
 
   // Returns an error that lists `failures`, if there are any.

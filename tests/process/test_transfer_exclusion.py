@@ -379,3 +379,24 @@ def test_directory_that_an_excluded_file_keeps_does_not_keep_the_marker(create_t
     upload.run_failing(options=["--delete", "--exclude", "*.pdb"])
     other.run(options=["--delete", "--exclude", "*.pdb"])
     assert not (upload.destination / TREE_STAGING_NAME).exists()
+
+
+@pytest.mark.parametrize("name, paths, options, is_whole", [
+    ("other", ["note"], [], False), ("other", ["note"], ["--exclude", "engine"], False),
+    ("other", ["note"], ["--delete", "--exclude", "engine", "--exclude", "data"], False),
+    ("other", ["note"], ["--delete"], True), ("other", ["engine", "new"], [], True),
+    ("other", ["data/old"], [], True), ("local", [], ["--exclude", "engine"], True)])
+def test_finished_deletion_of_a_failed_upload_keeps_the_marker(create_transfer, name, paths,
+                                                               options, is_whole):
+    upload, later = create_transfer("put", "local"), create_transfer("put", name)
+    download = create_transfer("get", "copy")
+    write_texts(upload.destination, {"engine": "old", "data/old": "old"})
+    upload.source.mkdir()
+    os.mkfifo(upload.source / "engine")
+    upload.run_failing(options=["--delete"])
+    assert not (upload.destination / "data").exists()
+    write_texts(later.source, dict.fromkeys(paths, "new"))
+    # The second run reads the log that the first has rewritten.
+    for _ in range(2):
+        later.run(options=options)
+        assert download.run() if is_whole else "is incomplete" in download.run_failing()
