@@ -2,8 +2,11 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
+#include <tuple>
 
 #include "crypto/hash.h"
 
@@ -31,8 +34,19 @@ std::filesystem::path GetSharedTicketPath(const std::filesystem::path& socket_pa
 
 void CreateTicketFile(const std::filesystem::path& path) {
   constexpr mode_t kMode = 0640;
+  if (faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) != 0 && errno == EACCES) {
+    unlink(path.c_str());
+  }
   const Descriptor file(open(path.c_str(), O_RDONLY | O_CREAT | O_EXCL | O_CLOEXEC, kMode));
   fchmod(file.Get(), kMode);
+}
+
+void CreateSharedTicketFile(const std::filesystem::path& socket_path) {
+  const std::filesystem::path path = GetSharedTicketPath(socket_path);
+  CreateTicketFile(path);
+  if (struct stat status; stat(socket_path.c_str(), &status) == 0) {
+    std::ignore = lchown(path.c_str(), /*owner=*/-1, status.st_gid);
+  }
 }
 
 DownloadTicket::DownloadTicket(const std::vector<std::filesystem::path>& file_paths,

@@ -11,8 +11,10 @@ namespace vantage::transfer {
 
 // The file through which a daemon's uploads, and the downloads of all its users, see the tickets.
 std::filesystem::path GetSharedTicketPath(const std::filesystem::path& socket_path);
-// Those who may use the daemon's socket may read the file.
+// Replaces a file that this user cannot read, as after a run as root.
 void CreateTicketFile(const std::filesystem::path& path);
+// For a daemon that has bound `socket_path`. Those who may use the socket may read the file.
+void CreateSharedTicketFile(const std::filesystem::path& socket_path);
 
 // Makes later transfers wait for a transfer that has yet to lock its destination. A ticket is a set
 // of byte-range locks in an empty file, so it ends with its process. The high bits of a lock's

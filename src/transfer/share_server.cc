@@ -66,6 +66,8 @@ ShareServer::ShareServer(const Config& config)
     : socket_path_(config.socket_path),
       cache_(config.state_directory),
       upload_queue_(config.state_directory, GetSharedTicketPath(socket_path_)) {
+  // Also without shares, because it orders the downloads.
+  CreateSharedTicketFile(socket_path_);
   Reconfigure(config);
 }
 

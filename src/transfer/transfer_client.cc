@@ -193,7 +193,7 @@ class TransferClient {
   Result<std::string> RenewTicket(bool is_tree) {
     ASSIGN_OR_RETURN(std::string path, ResolveTargetPath(local_, is_tree));
     std::vector<std::filesystem::path> file_paths = {GetSharedTicketPath(options_.socket_path)};
-    // A daemon without shares has no such file.
+    // This file also orders a user's downloads through different daemons.
     if (const std::filesystem::path directory = SelectCacheDirectory(options_);
         !directory.empty()) {
       std::error_code error;

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "crypto/hash.h"
-#include "io/durable_file.h"
+#include "io/copy_detection.h"
 #include "io/system.h"
 #include "transfer/file_system.h"
 #include "wire/byte_io.h"
@@ -45,6 +45,12 @@ std::pair<std::string, Instant> ReadRecord(ByteReader& reader) {
 }
 
 }  // namespace
+
+void InvalidateLinkedBackups(const std::filesystem::path& path) {
+  if (struct stat status; stat(path.c_str(), &status) == 0 && status.st_nlink > 1) {
+    static_cast<void>(MarkFileAsCopy(path));
+  }
+}
 
 UploadHistory::UploadHistory(std::filesystem::path file_path)
     : file_path_(std::move(file_path)), start_times_{{kRootPath, ReadMonotonicClock()}} {}
@@ -152,6 +158,7 @@ void UploadHistory::RewriteFile() {
     ByteWriter(content).WriteBytes(records);
     return content;
   };
+  InvalidateLinkedBackups(file_path_);
   is_file_complete_ =
       WriteDurableFile(file_path_, create_content, ExistingFile::kReplace, FileOwner::kCurrentUser)
           .has_value();

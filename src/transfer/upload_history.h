@@ -11,6 +11,10 @@
 
 namespace vantage::transfer {
 
+// Call it before replacing or deleting a file of the uploads' order. A backup made of hard links
+// shares its inode, and would pass for the original.
+void InvalidateLinkedBackups(const std::filesystem::path& path);
+
 // For each path, the start times of the latest upload and download that were allowed to write
 // there. Times are readings of ReadMonotonicClock(), so they and the file are valid until the next
 // boot, and the file needs no sync. Paths start and end with "/". Not thread-safe.

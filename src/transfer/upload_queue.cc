@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "io/durable_file.h"
+#include "io/copy_detection.h"
 #include "io/system.h"
 #include "transfer/case_folding.h"
 #include "transfer/file_system.h"
@@ -26,6 +26,7 @@ constexpr Duration kTicketPollInterval = 250ms;
 constexpr ptrdiff_t kMaxExpiredTicketCount = 128;
 
 Result<> DeleteDurably(const std::filesystem::path& path) {
+  InvalidateLinkedBackups(path);
   std::error_code error;
   if (!std::filesystem::remove(path, error)) {
     return error ? MakeSystemError("cannot delete " + path.string(), error.value()) : Result<>();
@@ -233,7 +234,6 @@ void UploadQueue::LoadUploads() {
   if (std::exchange(is_loaded_, true)) {
     return;
   }
-  CreateTicketFile(ticket_path_);
   if (!IsMissingPath(file_path_)) {
     RestoreUploads();
   }
@@ -263,11 +263,13 @@ UploadStart UploadQueue::RecordArrival(const Sha256Digest& id) {
 }
 
 void UploadQueue::RestoreUploads() {
-  const Bytes content = ReadBoundedFile(file_path_, kMaxFileSize).value_or(Bytes());
-  ByteReader reader(content);
+  const TracedFile file = ReadTracedFile(file_path_, kMaxFileSize).value_or(TracedFile());
+  ByteReader reader(file.content);
   const Sha256Digest checksum = reader.ReadArray<sizeof(Sha256Digest)>();
-  is_file_stale_ =
-      checksum != ComputeSha256(reader.PeekRemaining()) || reader.ReadU8() != kFileVersion;
+  // A copy, as from a backup, may list uploads that have been superseded since.
+  is_file_stale_ = file.origin != FileOrigin::kOriginal ||
+                   checksum != ComputeSha256(reader.PeekRemaining()) ||
+                   reader.ReadU8() != kFileVersion;
   while (!is_file_stale_ && reader.IsValid() && !reader.IsEmpty()) {
     uploads_.push_back(
         std::make_shared<Upload>(Upload{.id = reader.ReadArray<sizeof(Sha256Digest)>(),
@@ -297,8 +299,7 @@ Result<> UploadQueue::SaveUploads() {
   const auto log_error = [](const Error& error) {
     spdlog::warn("a restart will fail the waiting uploads: {}", error.message);
   };
-  if (!has_uploads ||
-      !WriteDurableFile(file_path_, content, ExistingFile::kReplace).or_else(log_error)) {
+  if (!has_uploads || !WriteTracedFile(file_path_, content).or_else(log_error)) {
     RETURN_IF_ERROR(DeleteDurably(file_path_));
   }
   is_file_stale_ = false;

@@ -1,0 +1,16 @@
+# A restored state directory revived a superseded put
+
+**Found by** the independent, model-run test of clients and connectors.
+
+**Symptom.** `state_dir` was copied while a put waited. A later put superseded it and exited with 0. After a restart from
+the copy, the first put overwrote it.
+
+**Cause.** The history detected copies, but the queue did not, and a restored put is exempt from the history. Looking
+for the same mistake showed that the history passed a hard link from before a restart.
+
+**Fix.** The queue has birth times too, and a copy is ignored. An inode with other links is marked as a copy when either
+file is replaced or deleted.
+
+**Cost.** Waiting puts fail after a restore. The rollback of a disk snapshot keeps birth times, and is not detected.
+
+**Test.** `test_restored_file_does_not_revive_a_superseded_put`.

@@ -1,0 +1,81 @@
+"""The files that order transfers exist wherever they are needed, and no backup revives a put."""
+
+import os
+import shutil
+import signal
+import time
+
+import pytest
+from shares import (LARGE_SIZE, WITHOUT_CAPABILITIES, Transfer, requires_root, write_random_file,
+                    write_texts)
+from test_transfer_order import resume_command, start_refused_put
+
+
+def assert_downloads_take_turns(download):
+    write_random_file(download.source / "asset", LARGE_SIZE)
+    write_texts(download.source_directory, {"second/asset": "second", "third/asset": "third"})
+    download.destination.mkdir()
+    with download.start_paused(1_000_000, "--quiet", paths=["game/asset", "game"]) as command:
+        download.wait_for_partial_file()
+        with download.start_waiting("second/asset", "game") as process:
+            process.send_signal(signal.SIGSTOP)
+            command.finish()
+            with download.start_waiting("third/asset", "game"):
+                assert resume_command(process)[0] == 0
+    assert (download.destination / "asset").read_text() == "third"
+
+
+@pytest.fixture
+def download(home, share, tmp_path, monkeypatch):
+    """A get whose destination contains the cache directory, as a home directory does."""
+    transfer = Transfer("get", home, share, tmp_path / "local", WITHOUT_CAPABILITIES)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(transfer.destination / ".cache"))
+    return transfer
+
+
+def test_downloads_into_a_home_directory_take_turns(download):
+    assert_downloads_take_turns(download)
+
+
+@requires_root
+def test_daemon_replaces_the_ticket_file_of_another_user(home, download):
+    home.stop()
+    path = home.state_directory / "vantage.sock.download-order"
+    path.touch(0o640)
+    os.chown(path, 1500, 1500)
+    home.start(WITHOUT_CAPABILITIES)
+    assert_downloads_take_turns(download)
+
+
+@pytest.mark.parametrize("name, create_backup", [
+    ("upload-queue", shutil.copy2), ("upload-queue", os.link), ("upload-history", os.link)])
+def test_restored_file_does_not_revive_a_superseded_put(office, home, share, tmp_path, name,
+                                                        create_backup):
+    upload = Transfer("put", home, share, tmp_path / "local")
+    write_texts(upload.source_directory, {"first/file": "first", "second/file": "second"})
+
+    def supersede_and_restore(process):
+        create_backup(office.state_directory / name, tmp_path / "backup")
+        office.stop(signal.SIGKILL)
+        office.start()
+        upload.run("second", "game")
+        office.stop(signal.SIGKILL)
+        (tmp_path / "backup").replace(office.state_directory / name)
+        office.start()
+        stderr = resume_command(process)[1]
+        assert (share / "game/file").read_text() == "second"
+        assert "another transfer has written" in stderr
+
+    if name == "upload-history":
+        with start_refused_put(office, home, upload.source_directory / "first", "game") as process:
+            supersede_and_restore(process)
+        return
+    write_random_file(upload.source / "asset", LARGE_SIZE)
+    with upload.start_paused(1_000_000, "--quiet") as command:
+        upload.wait_for_partial_file()
+        with upload.start_waiting("first", "game") as process:
+            process.send_signal(signal.SIGSTOP)
+            # After its next interval the server waits for the paused command's answer.
+            time.sleep(1.5)
+            command.finish()
+            supersede_and_restore(process)
