@@ -298,6 +298,28 @@ def test_asyncio_client_serves_concurrent_streams(cluster, office, home):
     asyncio.run(run())
 
 
+@pytest.mark.parametrize("name", ["read", "write", "wait_committed", "accept", "connect"])
+def test_asyncio_call_that_need_not_wait_yields_before_it_takes_effect(cluster, office, name):
+    async def run():
+        async with (await vantage.AsyncClient.open(office.socket_path) as client,
+                    await client.listen("notes", ["*"]) as listener):
+            opened = [await client.connect(ADDRESS, b"ab") for _ in range(2)]
+            stream = await listener.accept(TIMEOUT)
+            assert await stream.read(1, TIMEOUT) == b"a"
+            call = {"read": stream.read, "write": lambda: stream.write(b"x"),
+                    "wait_committed": lambda: stream.wait_committed(0), "accept": listener.accept,
+                    "connect": lambda: client.connect(ADDRESS)}[name]
+            asyncio.get_running_loop().call_soon(asyncio.current_task().cancel)
+            with pytest.raises(asyncio.CancelledError):
+                await call()
+            assert (await stream.read(1, TIMEOUT), stream.write_offset) == (b"b", 0)
+            assert await (await listener.accept(TIMEOUT)).read(2, TIMEOUT) == b"ab"
+            assert opened[0].error is None
+
+    cluster.start()
+    asyncio.run(run())
+
+
 @pytest.mark.parametrize("frames, message", [
     (b"\x01\0\0\x06" + bytes(8) + b"VNTG\0\x02", b"client_version=2, daemon_version=1"),
     (b"GET / HTTP/1.1\r\n\r\n", b"too large"),

@@ -21,6 +21,9 @@ _T = TypeVar("_T")
 async def _wait_for(connection: Connection, channel: Channel, operation: Callable[[], _T | None],
                     deadline: Deadline) -> _T:
     """Repeats `operation` after each change of `channel` until it returns a value."""
+    # Another thread does the I/O, so a loop of calls may never have to wait. Yielding after the
+    # operation would let a cancellation discard its result.
+    await asyncio.sleep(0)
     loop, changed = asyncio.get_running_loop(), asyncio.Event()
 
     def notify_task() -> None:
@@ -121,6 +124,7 @@ class AsyncClient(contextlib.AbstractAsyncContextManager["AsyncClient"]):
 
     async def connect(self, address: str, early_data: Buffer = b"",
                       traffic_class: TrafficClass = TrafficClass.AUTO) -> AsyncStream:
+        await asyncio.sleep(0)
         return AsyncStream._connect(self._connection, address, early_data, traffic_class)
 
     async def listen(self, service: str, allow: Sequence[str] = (),
