@@ -48,6 +48,10 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
     if (const std::optional<Error> error = GetStreams().GetError(stream_);
         error && error->code != ErrorCode::kReset) {
       GetContext().failures.Record(*label_, *error);
+    } else if (!error && HasUnreadInput()) {
+      // An application that has closed its socket does not see the reset.
+      GetContext().failures.Record(
+          *label_, {ErrorCode::kReset, "the connection was aborted with unsent data"});
     }
     GetStreams().Reset(stream_, "the local connection was aborted");
   }
@@ -135,6 +139,12 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
     if (drain_) {
       DiscardInput();
     }
+  }
+
+  bool HasUnreadInput() {
+    char byte = 0;
+    return input_ == DirectionState::kOpen && !has_socket_failed_ &&
+           recv(socket_.Get(), &byte, 1, MSG_PEEK) > 0;
   }
 
   void MeasureInputRate(size_t size) {

@@ -25,6 +25,10 @@ LocalStream::LocalStream(Owner& owner, StreamHost& host, size_t& pending_byte_to
 }
 
 LocalStream::~LocalStream() {
+  if (is_closing_ && !pending_.IsEmpty()) {
+    host_.FailWithLostOutput(handle_, reset_reason_);
+    host_.Close(handle_);
+  }
   ConsumePending(pending_.GetSize());
   host_.Reset(handle_, reset_reason_);
 }
@@ -118,7 +122,7 @@ void LocalStream::SendReadableData() {
 }
 
 void LocalStream::Abort(const Error& error) {
-  host_.Reset(handle_, error.message);
+  host_.FailWithLostOutput(handle_, error.message);
   ReportFailure(local_protocol::kAllFailed, error);
   ConsumePending(pending_.GetSize());
   FinishWriting();
@@ -151,6 +155,10 @@ void LocalStream::WriteData(ByteView data) {
 size_t LocalStream::WriteToHost(ByteView data) {
   const Result<size_t> size = host_.Write(handle_, data);
   if (!size) {
+    // Otherwise the peer's application has stopped reading, which fails only this direction.
+    if (host_.GetError(handle_)) {
+      host_.FailWithLostOutput(handle_, size.error().message);
+    }
     ReportFailure(local_protocol::kWriteFailed, size.error());
     return data.size();
   }

@@ -162,6 +162,8 @@ struct Stream {
   bool has_acked_frame : 1 = false;
   bool has_sent_datagram : 1 = false;
   bool is_released : 1 = false;
+  // True if the failure discarded data of the application that the peer may not have.
+  bool has_lost_output : 1 = false;
   // See StreamMultiplexer::ScheduleEarlyClose().
   bool reports_early_close : 1 = false;
   // True if the FIN of the sending or the receiving direction is not a clean end.
@@ -172,7 +174,7 @@ struct Stream {
   bool is_write_blocked : 1 = false;
   bool is_waiting_for_memory : 1 = false;
   // The list of PeerMemory::holders that `holder_hook` is in.
-  uint8_t size_class = 0;
+  uint8_t size_class : 5 = 0;
   StateVersions state;
 };
 

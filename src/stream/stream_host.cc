@@ -307,7 +307,7 @@ void StreamHost::Close(StreamHandle handle) {
     return;
   }
   // The application may have closed the stream before it could learn of the failure.
-  if (stream->error && !stream->is_accepted) {
+  if (stream->error && (!stream->is_accepted || stream->has_lost_output)) {
     table_->ReportClosedFailure(*stream, *stream->error);
   }
   stream->Close();
@@ -323,6 +323,15 @@ void StreamHost::CloseWithReset(StreamHandle handle) {
 
 void StreamHost::Reset(StreamHandle handle, std::string_view reason) {
   Refuse(handle, {ErrorCode::kReset, std::string(reason)});
+}
+
+void StreamHost::FailWithLostOutput(StreamHandle handle, std::string_view reason) {
+  if (Stream* stream = table_->FindStream(handle)) {
+    stream->has_lost_output = true;
+    if (!stream->error) {
+      table_->DiscardAndFail(*stream, {ErrorCode::kReset, std::string(reason)});
+    }
+  }
 }
 
 void StreamHost::ResetClosedStreams(std::string_view reason) {

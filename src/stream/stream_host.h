@@ -99,6 +99,9 @@ class StreamHost {
   void CloseWithReset(StreamHandle handle);
   // Abortive release: discards both directions. The peer's stream fails with kReset and `reason`.
   void Reset(StreamHandle handle, std::string_view reason = "reset by the peer's application");
+  // For a caller that discards data which it had buffered for Write(). Resets the stream with
+  // `reason` unless it has failed already. `handle` stays valid, and Close() reports the failure.
+  void FailWithLostOutput(StreamHandle handle, std::string_view reason);
   // Resets the streams that linger after Close() with unacknowledged data.
   void ResetClosedStreams(std::string_view reason);
 

@@ -171,9 +171,12 @@ void StreamTable::Fail(Stream& stream, Error error, Notification notification) {
     stream.is_peer_closed = true;
     return;
   }
-  if (stream.is_released && !stream.error &&
+  if (!stream.error &&
       stream.send.GetWrittenOffset() > (stream.is_accepted ? stream.send.GetAckedOffset() : 0)) {
-    ReportClosedFailure(stream, error);
+    stream.has_lost_output = true;
+    if (stream.is_released) {
+      ReportClosedFailure(stream, error);
+    }
   }
   stream.send.Discard();
   // The abort of a stream that was not accepted is a refusal, so a later Accept() must find no

@@ -152,3 +152,57 @@ def test_graceful_stop_resets_a_closed_stream_with_unsent_data(cluster, office, 
         with pytest.raises(vantage.VantageError, match="reset"):
             while stream.read(timeout=TIMEOUT):
                 pass
+
+
+def write_until_blocked(stream):
+    """Afterwards the daemon's local API holds data that the stream's send buffer has not taken."""
+    with pytest.raises(vantage.VantageError, match="^timeout"):
+        while True:
+            stream.write(bytes(100_000), timeout=1)
+
+
+@pytest.mark.parametrize("is_closed_first", [True, False])
+def test_upload_that_fails_around_its_close_is_logged(home, listener, is_closed_first):
+    with vantage.Client(home.socket_path) as client:
+        stream = client.connect("log.london")
+        accepted = listener.accept(TIMEOUT)
+        write_until_blocked(stream)
+        if is_closed_first:
+            stream.close()
+            accepted.reset()
+        else:
+            accepted.reset()
+            wait_until(lambda: stream.error, "the stream fails")
+            stream.close()
+    home.wait_for_log("closed stream to service log failed")
+
+
+def test_graceful_stop_logs_a_closed_upload_with_unsent_data(home, listener):
+    with vantage.Client(home.socket_path) as client, client.connect("log.london") as stream:
+        write_until_blocked(stream)
+    home.stop()
+    assert "closed stream to service log failed" in home.read_log()
+
+
+def test_graceful_stop_logs_a_forwarded_upload_with_unsent_data(home, listener):
+    forward = home.add_forward("log.london")
+    home.reload()
+    with connect(forward) as connection, pytest.raises(TimeoutError):
+        connection.settimeout(1)
+        while True:
+            connection.sendall(bytes(100_000))
+    wait_for_stream_count(home, 1)
+    home.stop()
+    assert "aborted with unsent data" in home.read_log()
+
+
+def test_close_of_a_failed_stream_without_output_is_not_logged(home, listener):
+    with vantage.Client(home.socket_path) as client, client.connect("log.london") as stream:
+        accepted = listener.accept(TIMEOUT)
+        accepted.write(b"x")
+        stream.read(timeout=TIMEOUT)
+        accepted.reset()
+        wait_until(lambda: stream.error, "the stream fails")
+    wait_for_stream_count(home, 0)
+    home.stop()
+    assert "closed stream" not in home.read_log()
