@@ -113,9 +113,19 @@ class HttpBridge final : public GatewayConnection, private StreamHandler {
            request_input_.size() < kMaxHttpHeaderSize;
   }
 
+  bool IsResponsePartial() const {
+    return exchange_.HasResponseStarted() && !exchange_.IsResponseComplete();
+  }
+
   void ConvertRequest() {
     Result<> status = exchange_.ConvertRequest(request_input_, request_output_);
     if (status && has_received_end_ && !exchange_.IsRequestComplete()) {
+      // A client may end its upload on an early response, and read the rest of that response
+      // (RFC 9112, section 9.5). The request's framing shows the server that it is incomplete.
+      if (IsResponsePartial()) {
+        request_input_.clear();
+        return;
+      }
       status = MakeError(ErrorCode::kReset, "the client closed the connection inside the request");
     }
     if (!status) {
@@ -190,12 +200,12 @@ class HttpBridge final : public GatewayConnection, private StreamHandler {
   // Requires that the socket has taken all of the response. May destroy this object.
   void Finish() {
     if (has_failed_) {
-      const bool is_truncated = exchange_.HasResponseStarted() && !exchange_.IsResponseComplete();
+      const bool is_truncated = IsResponsePartial();
       (is_truncated ? ResetAfterDelivery : CloseAfterDelivery)(GetContext(), socket_.Release());
       Destroy();
     } else if (exchange_.GetNextState() == NextState::kTunnel) {
       StartTunnel();
-    } else if (!exchange_.IsRequestComplete() || !request_output_.empty()) {
+    } else if (!(exchange_.IsRequestComplete() || has_received_end_) || !request_output_.empty()) {
       // A server may respond first, and still read the request.
       if (exchange_.GetNextState() == NextState::kClosed && !std::exchange(has_sent_end_, true)) {
         shutdown(socket_.Get(), SHUT_WR);

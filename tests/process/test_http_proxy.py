@@ -218,3 +218,20 @@ def test_interim_response_does_not_shift_responses_to_later_requests(start_proxy
         for name in ("first", "second"):
             client.request("GET", f"http://{name}.london.vantage/")
             assert client.getresponse().read() == name.encode()
+
+
+@pytest.mark.parametrize("fields, body", [(b"Content-Length: 100\r\n", b"part"),
+                                          (CHUNKED, b"4\r\npart\r\n1")])
+def test_early_response_survives_a_half_close_inside_the_request(start_proxy, home, fields, body):
+    def reject_upload(connection):
+        receive_header(connection)
+        connection.sendall(b"HTTP/1.1 413 Content Too Large\r\nContent-Length: 6\r\n\r\n")
+        receive_until_end(connection)
+        connection.sendall(b"reason")
+
+    with connect(start_proxy(web=reject_upload)) as connection:
+        connection.sendall(format_request(b"web", fields, b"PUT") + body)
+        assert b" 413 " in receive_header(connection)
+        connection.shutdown(socket.SHUT_WR)
+        assert receive_until_end(connection) == (b"reason", "eof")
+    wait_until(lambda: home.get_status()["socket_count"] == 0, "the proxy releases the connection")
