@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <netinet/in.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/socket.h>
@@ -6,14 +7,18 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <cerrno>
 #include <future>
 #include <memory>
 #include <mutex>
+#include <optional>
+#include <thread>
 
 #include "cli/commands.h"
 #include "client/client.h"
 #include "io/descriptor.h"
+#include "io/socket.h"
 
 namespace vantage {
 namespace {
@@ -21,6 +26,8 @@ namespace {
 constexpr size_t kBufferSize = size_t{128} << 10;
 // As for a forward.
 constexpr size_t kMaxDiscardSize = size_t{64} << 20;
+// No event tells that a send queue has become empty.
+constexpr std::chrono::milliseconds kDeliveryPollInterval{20};
 
 // Returns false once the eventfd `stop_event` is signalled.
 bool WaitForStdin(const Descriptor& stop_event) {
@@ -50,24 +57,48 @@ void CloseStandardDescriptor(int descriptor) {
 }
 
 // A parent that is blocked in a write reads no reply, so input that the peer no longer takes is
-// discarded until `stop_event`. After kMaxDiscardSize the write fails.
-void DiscardStdin(const Descriptor& stop_event) {
+// discarded until `stop_event`. After kMaxDiscardSize the write fails, and the result is false.
+bool DiscardStdin(const Descriptor& stop_event) {
   Bytes buffer(kBufferSize);
   for (size_t total_size = 0; total_size < kMaxDiscardSize;) {
     const ssize_t size =
         WaitForStdin(stop_event) ? read(STDIN_FILENO, buffer.data(), buffer.size()) : 0;
     if (size == 0 || (size < 0 && errno != EAGAIN)) {
-      return;
+      return true;
     }
     total_size += std::max<ssize_t>(size, 0);
   }
   CloseStandardDescriptor(STDIN_FILENO);
+  return false;
 }
 
 // Linux reports a socket's failure to one call only, after which read() returns 0 as for an end of
 // file. So a write to stdout can take the error of a stdin that is the same socket.
 class StandardOutput {
  public:
+  // Unless Close() is called, the process's exit resets a stdout that is a TCP socket.
+  StandardOutput() {
+    int protocol = 0;
+    socklen_t size = sizeof(protocol);
+    getsockopt(STDOUT_FILENO, SOL_SOCKET, SO_PROTOCOL, &protocol, &size);
+    if (protocol == IPPROTO_TCP) {
+      size = sizeof(linger);
+      getsockopt(STDOUT_FILENO, SOL_SOCKET, SO_LINGER, &inherited_linger_.emplace(), &size);
+      SetLinger({.l_onoff = 1, .l_linger = 0});
+    }
+  }
+
+  // Passes on a clean end.
+  void Close() {
+    if (inherited_linger_) {
+      SetLinger(*inherited_linger_);
+    }
+    CloseStandardDescriptor(STDOUT_FILENO);
+  }
+
+  // True if the reset would discard data.
+  bool HasUndeliveredData() const { return inherited_linger_ && HasPendingOutput(STDOUT_FILENO); }
+
   // The parent process may have made stdout non-blocking.
   Result<> Write(ByteView bytes) {
     const std::scoped_lock lock(mutex_);
@@ -95,6 +126,12 @@ class StandardOutput {
   }
 
  private:
+  static void SetLinger(const linger& setting) {
+    setsockopt(STDOUT_FILENO, SOL_SOCKET, SO_LINGER, &setting, sizeof(setting));
+  }
+
+  // Set only for a TCP socket.
+  std::optional<linger> inherited_linger_;
   std::mutex mutex_;
   bool has_failed_ = false;
 };
@@ -136,7 +173,7 @@ Result<> CopyToStdout(client::Stream& stream, StandardOutput& output) {
       return tl::unexpected(size.error());
     }
     if (*size == 0) {
-      CloseStandardDescriptor(STDOUT_FILENO);
+      output.Close();
       return {};
     }
     if (Result<> status = output.Write(ByteView(buffer).first(*size)); !status) {
@@ -146,23 +183,26 @@ Result<> CopyToStdout(client::Stream& stream, StandardOutput& output) {
 }
 
 // Ends when both directions have, except that nobody is made to type an end of file.
-Result<> BridgeStandardStreams(client::Stream stream) {
+Result<> BridgeStandardStreams(client::Stream& stream, StandardOutput& output) {
   const Descriptor stop_event(eventfd(0, EFD_CLOEXEC));
   const Descriptor download_end_event(eventfd(0, EFD_CLOEXEC));
   if (!stop_event.IsOpen() || !download_end_event.IsOpen()) {
     return MakeSystemError("eventfd", errno);
   }
-  StandardOutput output;
+  std::atomic<bool> is_within_discard_limit = true;
   std::future<Result<>> upload = std::async(std::launch::async, [&] {
     return CopyFromStdin(stream, output, stop_event).or_else([&](const Error&) {
-      DiscardStdin(download_end_event);
+      is_within_discard_limit = DiscardStdin(download_end_event);
     });
   });
   Result<> download_status = CopyToStdout(stream, output);
-  eventfd_write(download_end_event.Get(), 1);
   if (!download_status) {
     stream.Reset();
+    while (output.HasUndeliveredData() && is_within_discard_limit) {
+      std::this_thread::sleep_for(kDeliveryPollInterval);
+    }
   }
+  eventfd_write(download_end_event.Get(), 1);
   if (!download_status || isatty(STDIN_FILENO) != 0) {
     eventfd_write(stop_event.Get(), 1);
   }
@@ -183,11 +223,12 @@ void AddStreamCommands(Command root) {
       .AddOption("ADDRESS", *address, "SERVICE.NODE, or SERVICE.any for the best office",
                  Command::Presence::kRequired)
       .SetConfigAction([address](const Config& config) {
+        StandardOutput output;
         return ServiceAddress::Parse(*address)
             .and_then(
                 [&](const ServiceAddress&) { return client::Client::Open(config.socket_path); })
             .and_then([&](client::Client client) { return client.Connect(*address); })
-            .and_then(BridgeStandardStreams);
+            .and_then([&](client::Stream stream) { return BridgeStandardStreams(stream, output); });
       });
 }
 

@@ -9,11 +9,19 @@ import signal
 import socket
 import subprocess
 import threading
+import time
 
 import pytest
 import vantage
-from cluster import TIMEOUT, VANTAGE, wait_until
-from servers import abort, echo, get_unacknowledged_size, receive_until_end, send_forever
+from cluster import TIMEOUT, VANTAGE, connect, wait_until
+from servers import (
+    abort,
+    echo,
+    get_unacknowledged_size,
+    receive_exactly,
+    receive_until_end,
+    send_forever,
+)
 
 
 @pytest.fixture
@@ -241,3 +249,33 @@ def test_reset_of_a_duplex_socket_is_no_clean_end(cluster, office, home, tmp_pat
                 stream.write(b"reply")
                 stream.read(timeout=TIMEOUT)
         assert process.wait(TIMEOUT) == 1
+
+
+@pytest.mark.parametrize("ending", ["close", "abort", "kill"])
+def test_tcp_stdout_ends_cleanly_only_if_the_download_does(cluster, office, home, start_server,
+                                                           ending):
+    reply, may_end = random.randbytes(300_000), threading.Event()
+
+    def send_reply(connection):
+        connection.sendall(reply)
+        wait_until(lambda: get_unacknowledged_size(connection) == 0, "the reply has left")
+        if ending == "abort":
+            abort(connection)
+        elif ending == "kill":
+            may_end.wait(TIMEOUT)
+
+    office.add_service("test", start_server(send_reply))
+    cluster.start()
+    with socket.create_server(cluster.allocate_address()) as inetd, \
+            connect(inetd.getsockname()) as connection:
+        with inetd.accept()[0] as accepted:
+            process = subprocess.Popen([VANTAGE, "nc", "test.london", "--config", home.config_path],
+                                       stdin=accepted, stdout=accepted)
+        # The end of the reply is still in nc's socket when the download ends.
+        time.sleep(1)
+        assert receive_exactly(connection, len(reply)) == reply
+        if ending == "kill":
+            process.kill()
+        assert receive_until_end(connection) == (b"", "eof" if ending == "close" else "reset")
+    may_end.set()
+    assert (process.wait(TIMEOUT) == 0) == (ending == "close")
