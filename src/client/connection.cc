@@ -128,7 +128,8 @@ void Connection::CloseAfterFork() {
 
 Result<std::shared_ptr<Channel>> Connection::OpenChannel(FrameType type, ByteView payload) {
   if (error_) {
-    return MakeError(ErrorCode::kUnreachable, "{}", error_->message);
+    return MakeError(error_->code == ErrorCode::kReset ? ErrorCode::kUnreachable : error_->code,
+                     "{}", error_->message);
   }
   if (payload.size() > local_protocol::kMaxRequestPayloadSize) {
     return MakeError(ErrorCode::kInvalidArgument, "request is too large: size={}, max_size={}",
@@ -296,7 +297,8 @@ void Connection::AddIncomingStream(Channel& listener, ByteReader& reader) {
 }
 
 void Connection::FailAllChannels(Error error) {
-  error.peer_may_have_data = true;
+  // A daemon that has too many clients reads no frame of this one.
+  error.peer_may_have_data = error.code != ErrorCode::kOverloaded;
   for (const auto& [id, channel] : channels_) {
     channel->Fail(local_protocol::kAllFailed, error);
     changed_channels_.push_back(channel);

@@ -61,6 +61,8 @@ void LocalApiServer::AddConnection(Descriptor socket) {
     const Error error{
         ErrorCode::kOverloaded,
         fmt::format("too many local clients: max_connections={}", kMaxConnectionCount)};
+    // A client that closes its stream at once never sees the error.
+    context_->open_failures.Record("local connection", error);
     ByteQueue output;
     local_protocol::AppendFrame(
         {local_protocol::FrameType::kFailure, local_protocol::kConnectionChannel,

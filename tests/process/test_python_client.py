@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import random
+import resource
 import shutil
 import signal
 import socket
@@ -386,3 +387,28 @@ def test_socket_is_found_in_a_configuration_with_a_byte_order_mark(tmp_path):
     config_path = tmp_path / "vantage.toml"
     config_path.write_text('state_dir = "state"', encoding="utf-8-sig")
     assert vantage.find_socket_path(config_path) == tmp_path / "state" / "vantage.sock"
+
+
+def test_client_beyond_the_limit_is_refused_as_overloaded(cluster, office):
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if limits[1] < 8192:
+        pytest.skip(f"RLIMIT_NOFILE={limits[1]} is too low for 4,096 clients")
+    cluster.start()
+    with contextlib.ExitStack() as stack, contextlib.chdir(office.socket_path.parent):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (limits[1], limits[1]))
+        stack.callback(resource.setrlimit, resource.RLIMIT_NOFILE, limits)
+        for _ in range(4100):
+            stack.enter_context(socket.socket(socket.AF_UNIX)).connect(office.socket_path.name)
+        assert "overloaded: too many" in office.run("nc", ADDRESS, input="", expected_code=1).stderr
+        office.send_signal(signal.SIGSTOP)
+        with vantage.Client(office.socket_path) as client:
+            # The first stream opens before the refusal arrives, and the second after it.
+            for _ in range(2):
+                with pytest.raises(vantage.VantageError, match="^overloaded") as failure:
+                    try:
+                        stream = client.connect(ADDRESS, b"request")
+                    finally:
+                        office.send_signal(signal.SIGCONT)
+                    stream.read(timeout=TIMEOUT)
+                assert not failure.value.peer_may_have_data
+    office.wait_for_log("too many local clients")

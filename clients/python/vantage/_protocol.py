@@ -278,7 +278,8 @@ class Protocol:
         code: ErrorCode = ErrorCode.RESET,
         message: str = "the connection to the local daemon was lost",
     ) -> None:
-        self.error = self.error or VantageError(code, message, True)
+        # A daemon that has too many clients reads no frame of this one.
+        self.error = self.error or VantageError(code, message, code != ErrorCode.OVERLOADED)
         for channel in self.channels.values():
             channel.fail(_ALL_OPERATIONS, self.error)
         # Not clear(), which fails after a fork during another thread's send().
@@ -299,7 +300,8 @@ class Protocol:
     def _open_channel(self, frame_type: FrameType, payload: bytes) -> Channel:
         self.release_abandoned_channels()
         if self.error:
-            raise VantageError(ErrorCode.UNREACHABLE, self.error.message)
+            code = ErrorCode.UNREACHABLE if self.error.code == ErrorCode.RESET else self.error.code
+            raise VantageError(code, self.error.message)
         _check_size("request", len(payload), _frames.MAX_REQUEST_PAYLOAD_SIZE)
         channel = Channel(self, self._next_channel_id)
         self._next_channel_id += 2
