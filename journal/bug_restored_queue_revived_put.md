@@ -11,6 +11,7 @@ for the same mistake showed that the history passed a hard link from before a re
 **Fix.** The queue has birth times too, and a copy is ignored. An inode with other links is marked as a copy when either
 file is replaced or deleted.
 
-**Cost.** Waiting puts fail after a restore. The rollback of a disk snapshot keeps birth times, and is not detected.
+**Cost.** Waiting puts fail after a restore. The rollback of a disk snapshot keeps birth times, and is not detected: the
+daemon reads what it would after a plain restart, which waiting puts are promised to survive.
 
-**Test.** `test_restored_file_does_not_revive_a_superseded_put`.
+**Test.** `test_restored_file_does_not_revive_a_superseded_put`, whose case of a snapshot is expected to fail.

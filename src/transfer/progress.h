@@ -18,6 +18,8 @@ struct Progress {
   std::atomic<bool> has_totals = false;
   std::atomic<uint64_t> total_file_count = 0;
   std::atomic<uint64_t> total_byte_count = 0;
+  // File bytes whose hashes this side has sent, in the current attempt.
+  std::atomic<uint64_t> listed_byte_count = 0;
   // Transferred, resumed or unchanged, in the current attempt.
   std::atomic<uint64_t> finished_byte_count = 0;
   // File bytes that crossed the stream, in all attempts.

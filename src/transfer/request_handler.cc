@@ -22,6 +22,10 @@ constexpr Duration kMaxLockRetryDelay = 1s;
 // A slower query of an upload's age is imprecise, and is repeated.
 constexpr Duration kMaxAgeQueryDuration = 1s;
 constexpr int kMaxAgeQueryCount = 3;
+// Exceeds the setup of a first stream to a distant peer.
+constexpr Duration kMaxPromptAge = 3s;
+// A lookup, a handshake, the query of the age, and one retransmission.
+constexpr int kArrivalRoundTripCount = 4;
 // A waiting upload whose command does not answer, as after Ctrl-Z, then counts as disconnected.
 constexpr Duration kWaitingClientTimeout = 10s;
 
@@ -90,8 +94,7 @@ class PutHandler {
     const std::optional<UploadStart> arrival =
         RecordArrival(messages_.GetStream(), request_, context_.upload_queue);
     ASSIGN_OR_RETURN(const std::string path, LocateDestination());
-    ASSIGN_OR_RETURN(UploadStart start, arrival ? *arrival : MeasureStart());
-    start.is_delayed |= ReadMonotonicClock() - start.time > UploadStart::kMaxPromptAge;
+    ASSIGN_OR_RETURN(const UploadStart start, arrival ? *arrival : MeasureStart());
     UploadQueue::Attempt attempt(context_.upload_queue, upload_key_, path, start,
                                  request_.is_resumed || request_.has_waited);
     Result<Summary> summary = WaitForDestination(attempt, progress).and_then([&] {
@@ -139,8 +142,13 @@ class PutHandler {
       ASSIGN_OR_RETURN(const UploadAge age, QueryAge());
       const Instant answer_time = ReadMonotonicClock();
       if (answer_time - query_time <= kMaxAgeQueryDuration || query_count == kMaxAgeQueryCount) {
-        const bool is_delayed = age.is_retry || age.elapsed_time > UploadStart::kMaxPromptAge;
-        return UploadStart{(is_delayed ? query_time : answer_time) - age.elapsed_time, is_delayed};
+        if (age.is_retry || age.elapsed_time > kMaxPromptAge) {
+          return UploadStart{query_time - age.elapsed_time};
+        }
+        return UploadStart{
+            answer_time - age.elapsed_time,
+            std::min(kMaxPromptAge, UploadStart::kMinConcurrencyInterval +
+                                        (kArrivalRoundTripCount * (answer_time - query_time)))};
       }
     }
   }

@@ -92,6 +92,7 @@ class Sender {
         return SendFileError(MessageType::kFileError, reader->GetFile(), listed, segment.error());
       }
       listed.segment = std::move(*segment);
+      progress_.listed_byte_count += listed.segment.GetSize();
       RETURN_IF_ERROR(messages_.Send(MessageType::kSegment, listed.segment.Encode()));
       RETURN_IF_ERROR(is_pushed_ ? SendChunks(reader->GetFile(), listed, {.chunk_mask = UINT64_MAX})
                                  : AddToWindow(std::move(listed)));

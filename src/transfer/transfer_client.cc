@@ -134,6 +134,7 @@ class TransferClient {
   Result<> RunAttempts() {
     std::random_device random;
     Duration retry_delay = kInitialRetryDelay;
+    uint64_t max_compared_byte_count = 0;
     while (true) {
       const uint64_t previous_byte_count = progress_.transferred_byte_count;
       Result<> status = RunAttempt();
@@ -141,7 +142,12 @@ class TransferClient {
           !IsTransient(status.error().code, has_peer_answered_ || is_daemon_restarting_)) {
         return status;
       }
-      if (progress_.transferred_byte_count != previous_byte_count) {
+      // Each attempt compares the same data again, which is progress only beyond the earlier ones.
+      const uint64_t compared_byte_count =
+          progress_.listed_byte_count + progress_.finished_byte_count;
+      if (progress_.transferred_byte_count != previous_byte_count ||
+          compared_byte_count > max_compared_byte_count) {
+        max_compared_byte_count = std::max(max_compared_byte_count, compared_byte_count);
         progress_time_ = std::chrono::steady_clock::now();
         retry_delay = kInitialRetryDelay;
       }
@@ -171,8 +177,9 @@ class TransferClient {
     }
     // The source's type is unknown, and a tree's path covers that of a file.
     if (options_.operation == Operation::kGet && !has_received_header_ && !is_source_file_) {
-      static_cast<void>(RenewTicket(/*is_tree=*/true));
+      RETURN_IF_ERROR(RenewTicket(/*is_tree=*/true));
     }
+    progress_.listed_byte_count = 0;
     progress_.finished_byte_count = 0;
     request_.is_destination_empty = !source_ && IsDestinationEmpty(local_);
     Result<client::Client> client = client::Client::Open(options_.socket_path);
@@ -189,8 +196,26 @@ class TransferClient {
         });
   }
 
+  // Later transfers to the new target of a symlink have not waited for this one's ticket.
+  Result<> CheckDestinationHasNotMoved() {
+    ASSIGN_OR_RETURN(const std::string path, ResolveTargetPath(local_, /*is_tree=*/true));
+    std::error_code error;
+    const std::filesystem::path resolved_path =
+        std::filesystem::weakly_canonical(std::filesystem::absolute(path, error), error);
+    if (first_resolved_path_.empty()) {
+      first_resolved_path_ = resolved_path;
+    }
+    if (resolved_path.empty() || resolved_path == first_resolved_path_) {
+      return {};
+    }
+    return MakeError(ErrorCode::kIo, "{} was moved while the transfer waited: it was {} and is {}",
+                     QuoteText(path), QuoteText(first_resolved_path_.string(), kMaxPathSize),
+                     QuoteText(resolved_path.string(), kMaxPathSize));
+  }
+
   // Takes a ticket for the path that the source would become, and returns that path.
   Result<std::string> RenewTicket(bool is_tree) {
+    RETURN_IF_ERROR(CheckDestinationHasNotMoved());
     ASSIGN_OR_RETURN(std::string path, ResolveTargetPath(local_, is_tree));
     std::vector<std::filesystem::path> file_paths = {GetSharedTicketPath(options_.socket_path)};
     // This file also orders a user's downloads through different daemons.
@@ -312,6 +337,8 @@ class TransferClient {
   bool has_received_header_ = false;
   // A header or a refusal has said so.
   bool is_source_file_ = false;
+  // The path of a downloaded tree at the first attempt, without symlinks.
+  std::filesystem::path first_resolved_path_;
   // Present until a download has locked its destination.
   std::optional<DownloadTicket> ticket_;
   // Present until the local daemon has confirmed it.

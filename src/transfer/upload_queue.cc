@@ -52,7 +52,7 @@ UploadQueue::Attempt::Attempt(UploadQueue& queue, const Sha256Digest& id, const 
     upload_ = std::make_shared<Upload>(Upload{id, NormalizeOverlapPath(path), start.time});
     upload_->is_queued = !has_arrived && !queue_.removed_ids_.contains(id);
     if (upload_->is_queued) {
-      queue_.InsertUpload(upload_, start.is_delayed);
+      queue_.InsertUpload(upload_, start.concurrency_interval);
     }
   }
   ++upload_->attempt_count;
@@ -71,9 +71,10 @@ UploadQueue::Attempt::~Attempt() {
 
 bool UploadQueue::Attempt::HasTurn(const std::string& path) {
   const std::lock_guard lock(queue_.mutex_);
-  upload_->path = NormalizeOverlapPath(path);
+  const std::string old_path = std::exchange(upload_->path, NormalizeOverlapPath(path));
   // A restored upload precedes all that are new, so the queue alone tells whether one has passed
-  // it.
+  // it, unless a symlink has moved its destination.
+  upload_->is_restored &= upload_->path == old_path;
   if (upload_->is_queued && !upload_->is_restored &&
       (queue_.history_.GetLatestStartTime(upload_->path) > upload_->start_time ||
        upload_->PrecedesDownload(queue_.history_.GetLatestDownloadTime(upload_->path)))) {
@@ -199,15 +200,19 @@ void UploadQueue::ExpireTickets(const std::stop_token& stop) {
   }
 }
 
-void UploadQueue::InsertUpload(const std::shared_ptr<Upload>& upload, bool is_delayed) {
+void UploadQueue::InsertUpload(const std::shared_ptr<Upload>& upload,
+                               Duration concurrency_interval) {
   Instant& start_time = upload->start_time;
-  upload->concurrency_end_time = is_delayed ? start_time : start_time + UploadStart::kMaxPromptAge;
-  if (!is_delayed) {
-    start_time = std::max(start_time, history_.GetLatestStartTime(upload->path));
-    for (const std::shared_ptr<Upload>& other : uploads_) {
-      if (other->has_had_turn && other->Overlaps(*upload)) {
-        start_time = std::max(start_time, other->start_time);
-      }
+  upload->concurrency_end_time = start_time + concurrency_interval;
+  const auto follow_if_concurrent = [&](Instant other_start_time) {
+    if (other_start_time <= upload->concurrency_end_time) {
+      start_time = std::max(start_time, other_start_time);
+    }
+  };
+  follow_if_concurrent(history_.GetLatestStartTime(upload->path));
+  for (const std::shared_ptr<Upload>& other : uploads_) {
+    if (other->has_had_turn && other->Overlaps(*upload)) {
+      follow_if_concurrent(other->start_time);
     }
   }
   const auto is_later = [&](const std::shared_ptr<Upload>& other) {
@@ -259,7 +264,8 @@ UploadStart UploadQueue::RecordArrival(const Sha256Digest& id) {
   const Instant now = ReadMonotonicClock();
   const std::lock_guard lock(mutex_);
   const std::optional<Instant> first_time = history_.RecordArrival(id, now);
-  return {.time = first_time.value_or(now), .is_delayed = first_time.has_value()};
+  return {.time = first_time.value_or(now),
+          .concurrency_interval = first_time ? Duration() : UploadStart::kMinConcurrencyInterval};
 }
 
 void UploadQueue::RestoreUploads() {

@@ -23,13 +23,13 @@ namespace vantage::transfer {
 
 // When an upload began its first attempt, on this node's ReadMonotonicClock().
 struct UploadStart {
-  // Exceeds the setup of a first stream to a distant peer.
-  static constexpr Duration kMaxPromptAge = 3s;
+  // Of a first attempt. Exceeds the scheduling delays of a busy host.
+  static constexpr Duration kMinConcurrencyInterval = 500ms;
 
   Instant time;
-  // False for a first attempt that arrived promptly. That is concurrent with the uploads that have
-  // passed it, and follows them instead of being superseded.
-  bool is_delayed = false;
+  // Transfers that start up to this long after `time` are concurrent with the upload. If they have
+  // passed it, it follows them instead of being superseded. Zero for a retry.
+  Duration concurrency_interval{};
 };
 
 // Orders the uploads to overlapping paths by their start times. An upload waits for the earlier
@@ -106,8 +106,8 @@ class UploadQueue {
     // Case-folded, and with a final "/".
     std::string path;
     Instant start_time;
-    // A download that starts after this time is later than the upload. For a prompt first attempt
-    // it is at most the time of its first ticket, for which no download could wait before.
+    // A download that starts after this time is later than the upload. It is
+    // at most the time of its first ticket, for which no download could wait before.
     Instant concurrency_end_time;
     Clock::time_point reservation_deadline;
     size_t attempt_count = 0;
@@ -131,7 +131,7 @@ class UploadQueue {
   // These five require `mutex_`.
   void RestoreUploads();
   void RenewTicket(Upload& upload, Instant order_time) const;
-  void InsertUpload(const std::shared_ptr<Upload>& upload, bool is_delayed);
+  void InsertUpload(const std::shared_ptr<Upload>& upload, Duration concurrency_interval);
   void RemoveUpload(Upload& upload);
   Result<> SaveUploads();
 

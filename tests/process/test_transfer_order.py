@@ -14,8 +14,8 @@ from known_bugs import check_promise, mark_known_bug
 from shares import LARGE_SIZE, STAGING_PATTERN, Transfer, write_random_file, write_texts
 from test_transfer import encode_entry, encode_tree_header
 
-# Exceeds the age up to which a first attempt counts as concurrent with a later put.
-LONG_DELAY_S = 3.5
+# These exceed the interval in which transfers count as concurrent: on loopback, and on any link.
+DELAYS_S = [2.5, 3.5]
 
 
 @pytest.fixture
@@ -119,11 +119,13 @@ def test_refused_put_runs_before_a_later_one_that_still_waits(office, home, shar
     assert (share / "game/file").read_text() == "second"
 
 
-def test_delayed_first_attempt_does_not_undo_a_later_put(office, home, share, sources):
+@pytest.mark.parametrize("delay_s", DELAYS_S)
+def test_delayed_first_attempt_does_not_undo_a_later_put(
+        office, home, share, sources, delay_s):
     with Transfer("put", home, share, sources).start_paused(
             0, "--quiet", paths=["first", "game"]) as command:
         command.wait_for_connection()
-        time.sleep(LONG_DELAY_S)
+        time.sleep(delay_s)
         office.run("put", sources / "second", "london:builds/game")
         assert "another transfer has written" in command.finish(expected_code=1)[1]
     assert (share / "game/file").read_text() == "second"
@@ -470,12 +472,14 @@ def test_refused_put_survives_an_earlier_download_and_one_to_another_path(office
     assert (share / "game/file").read_text() == "first"
 
 
-def test_delayed_first_attempt_does_not_undo_a_later_download(office, home, share, sources):
+@pytest.mark.parametrize("delay_s", DELAYS_S)
+def test_delayed_first_attempt_does_not_undo_a_later_download(
+        office, home, share, sources, delay_s):
     write_texts(share, {"build/file": "later"})
     with Transfer("put", home, share, sources).start_paused(
             0, "--quiet", paths=["first", "game"]) as command:
         command.wait_for_connection()
-        time.sleep(LONG_DELAY_S)
+        time.sleep(delay_s)
         Transfer("get", office, share, share).run("build", "game")
         command.finish(expected_code=1)
     assert (share / "game/file").read_text() == "later"

@@ -6,6 +6,7 @@ import signal
 import time
 
 import pytest
+from known_bugs import check_promise, mark_known_bug
 from shares import (LARGE_SIZE, WITHOUT_CAPABILITIES, Transfer, requires_root, write_random_file,
                     write_texts)
 from test_transfer_order import resume_command, start_refused_put
@@ -47,23 +48,33 @@ def test_daemon_replaces_the_ticket_file_of_another_user(home, download):
     assert_downloads_take_turns(download)
 
 
+def create_snapshot(path, backup_path):
+    """Keeps the inode, and returns the content that a rollback restores."""
+    os.link(path, backup_path)
+    return path.read_bytes()
+
+
 @pytest.mark.parametrize("name, create_backup", [
-    ("upload-queue", shutil.copy2), ("upload-queue", os.link), ("upload-history", os.link)])
+    ("upload-queue", shutil.copy2), ("upload-queue", os.link), ("upload-history", os.link),
+    pytest.param("upload-history", create_snapshot,
+                 marks=mark_known_bug("a snapshot keeps the birth times that expose a copy"))])
 def test_restored_file_does_not_revive_a_superseded_put(office, home, share, tmp_path, name,
                                                         create_backup):
     upload = Transfer("put", home, share, tmp_path / "local")
     write_texts(upload.source_directory, {"first/file": "first", "second/file": "second"})
 
     def supersede_and_restore(process):
-        create_backup(office.state_directory / name, tmp_path / "backup")
+        snapshot_content = create_backup(office.state_directory / name, tmp_path / "backup")
         office.stop(signal.SIGKILL)
         office.start()
         upload.run("second", "game")
         office.stop(signal.SIGKILL)
         (tmp_path / "backup").replace(office.state_directory / name)
+        if create_backup is create_snapshot:
+            (office.state_directory / name).write_bytes(snapshot_content)
         office.start()
         stderr = resume_command(process)[1]
-        assert (share / "game/file").read_text() == "second"
+        check_promise((share / "game/file").read_text() == "second", "the later put is lost")
         assert "another transfer has written" in stderr
 
     if name == "upload-history":
@@ -79,3 +90,26 @@ def test_restored_file_does_not_revive_a_superseded_put(office, home, share, tmp
             time.sleep(1.5)
             command.finish()
             supersede_and_restore(process)
+
+
+def test_waiting_transfer_does_not_follow_a_symlink_to_a_later_one(office, transfer):
+    write_random_file(transfer.source / "asset", LARGE_SIZE)
+    write_texts(transfer.source_directory, {"first": "first", "second": "second"})
+    write_texts(transfer.destination_directory, {"next/file": "old"})
+    latest = transfer.destination_directory / "latest"
+    latest.symlink_to("game")
+    with transfer.start_paused(1_000_000, "--quiet") as command:
+        transfer.wait_for_partial_file()
+        with transfer.start_waiting("first", "latest/file") as process:
+            process.send_signal(signal.SIGSTOP)
+            # After its next interval the server waits for the paused command's answer.
+            time.sleep(1.5)
+            command.finish()
+            latest.unlink()
+            latest.symlink_to("next")
+            transfer.run("second", "latest/file")
+            office.stop(signal.SIGKILL)
+            office.start()
+            exit_code, stderr = resume_command(process)
+    assert (latest / "file").read_text() == "second"
+    assert exit_code == 1 and ("was moved" in stderr or "another transfer has written" in stderr)

@@ -1,6 +1,7 @@
 """Exit code 0 means one version of the source, and an upload takes effect at most once."""
 
 import contextlib
+import json
 import mmap
 import os
 import shutil
@@ -8,10 +9,11 @@ import signal
 import time
 
 import pytest
-from cluster import wait_until
+from cluster import TIMEOUT, wait_until
 from disks import create_ext4_disk, mount_directory, requires_loop_devices
+from known_bugs import check_promise, mark_known_bug
 from shares import (CACHEABLE_AGE_S, LARGE_SIZE, TREE_STAGING_NAME, Transfer, describe_tree,
-                    overwrite_bytes, wait_for_unlock, write_build, write_random_file)
+                    overwrite_bytes, wait_for_unlock, write_build, write_random_file, write_texts)
 
 
 @pytest.fixture
@@ -257,3 +259,29 @@ def test_damage_during_the_read_back_is_an_error(download):
                 file.write(b"damaged")
             command.process.send_signal(signal.SIGCONT)
         command.finish(expected_code=int(is_staged))
+
+
+def test_comparison_of_unchanged_data_restarts_the_retry_timeout(transfer):
+    for directory in (transfer.source, transfer.destination):
+        write_texts(directory, {f"{index:0200}": "text" for index in range(3000)})
+    with transfer.start_paused(400_000, "--quiet", "--retry-timeout=3") as command:
+        time.sleep(3)
+        command.disconnect()
+        assert json.loads(command.finish()[0])["transferred_bytes"] == 0
+
+
+@mark_known_bug("a tree's receipt is stored only after its ownership has ended")
+def test_tree_continues_after_a_crash_at_the_end_of_its_commit(upload, office):
+    write_random_file(upload.source / "asset", 100_000)
+    with upload.start_paused(20_000, "--quiet") as command:
+        command.drop_replies()
+        office.wait_for_log("result=ok")
+        office.stop(signal.SIGKILL)
+        # This leaves the state of a crash just before the receipt was stored.
+        shutil.rmtree(office.state_directory / "transfer-cache")
+        office.start()
+        command.disconnect()
+        stderr = command.process.communicate(timeout=TIMEOUT)[1]
+    upload.assert_copied()
+    check_promise("has already taken effect" not in stderr, stderr)
+    assert command.process.returncode == 0
