@@ -32,12 +32,8 @@ OpenerSession::OpenerSession(SessionContext& context, NodeId peer)
 StreamMultiplexer* OpenerSession::PrepareForNewStream() {
   const Instant now = runtime_.GetNow();
   // After a suspend, the timers have not yet seen how long the session has been silent.
-  if (now - last_receive_time_ > kIdleTimeout / 2) {
-    if (streams_->GetStreamCount() > 0) {
-      EnforceStallTimeouts();
-    } else {
-      Abort({ErrorCode::kTimeout, "the session expired"});
-    }
+  if (now - last_receive_time_ > kIdleTimeout / 2 && streams_->GetStreamCount() == 0) {
+    Abort({ErrorCode::kTimeout, "the session expired"});
   }
   if (IsClosed()) {
     return nullptr;

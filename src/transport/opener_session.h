@@ -26,7 +26,8 @@ class OpenerSession final : public Session, public RoutedSession {
  public:
   OpenerSession(SessionContext& context, NodeId peer);
 
-  // Returns null if the session must not take new streams.
+  // Returns null if the session must not take new streams. Fails no stream, because a loop over
+  // this session's streams can open one.
   StreamMultiplexer* PrepareForNewStream();
   PeerAvailability GetAvailability() const;
   bool HandlePacket(Circuit& circuit, const CircuitHeader& header, MutableByteView body,

@@ -71,9 +71,6 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   // Returns those of `assigned` that work, and the interactive circuit in place of any others.
   std::vector<Circuit*> SelectBulkCircuits(const std::vector<CircuitNumber>& assigned) const;
   void ScheduleMaintenance(Instant time) { maintenance_timer_.ArmNoLaterThan(time); }
-  // Fails each stream that has had no route for its own stall timeout. Closes a session without
-  // streams once the node's timeout has passed. Returns the next deadline.
-  Instant EnforceStallTimeouts();
   const SessionAdmission& GetAdmission() const { return admission_; }
   bool HasWaitingData() const;
   // Returns a suffix for an error message if a hop's MTU is too small, or else an empty string.
@@ -143,6 +140,9 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   bool IsCongested() const;
   void UpdateBacklog();
   void SendAdmissionFrame();
+  // Fails each stream that has had no route for its own stall timeout. Closes a session without
+  // streams once the node's timeout has passed. Returns the next deadline.
+  Instant EnforceStallTimeouts();
   void HandleMaintenanceTimer();
 
   bool is_opener_;

@@ -50,6 +50,22 @@ TEST(AnycastRecoveryTest, FailureOfOnlyProviderIsReportedBeforeStandbyTakesOver)
   EXPECT_EQ(outcome.acceptor, kMiddle) << outcome.error;
 }
 
+// After the suspend, the search for another office opens a health check in the session whose unsent
+// streams it is visiting.
+TEST(AnycastRecoveryTest, HomeResumesFromSuspendThatFollowsAnOutage) {
+  for (Duration gap = 400ms; gap <= 1000ms; gap += 50ms) {
+    FaultHarness harness(MakeScenario({.rtts = {10ms}}));
+    constexpr NodeIndex kSource = 1;
+    harness.AddWorkload(kSource, {kAnyNode}, {.requests_per_second = 10, .bulk_stream_count = 0});
+    harness.GetSimulator().RunFor(3s);
+    harness.InjectFault(kSource, Fault::kCut, gap + 125s);
+    harness.GetSimulator().RunFor(gap);
+    harness.InjectFault(kSource, Fault::kPause, 125s);
+    harness.GetSimulator().RunFor(128s);
+    EXPECT_EQ(RunLookup(harness, kSource).error, "") << ToMilliseconds(gap);
+  }
+}
+
 TEST(AnycastRecoveryTest, DeadOfficesDoNotDelayCheckOfRecoveredOne) {
   constexpr NodeIndex kDeadCount = 10;
   constexpr NodeIndex kSource = kDeadCount + 4;

@@ -184,6 +184,22 @@ INSTANTIATE_TEST_SUITE_P(Faults, EndpointFaultTest,
                                          Fault::kChangeAddress),
                          FormatFaultName);
 
+TEST(FailoverTest, FirstOpenAfterSuspendSucceedsAndFailsNoStreamWithinTheCall) {
+  for (const Duration pause : {125s, 600s}) {
+    FaultHarness harness(MakeRelayedScenario());
+    Simulator& simulator = harness.GetSimulator();
+    harness.OpenStream(kClient, kServer, kPull);
+    simulator.RunFor(1s);
+    harness.InjectFault(kClient, Fault::kPause, pause);
+    simulator.Schedule(simulator.GetNow() + pause, [&] {
+      harness.OpenStream(kClient, kServer, kLookup);
+      EXPECT_FALSE(simulator.WakeNode(kClient)->GetStreams().HasPendingEvents());
+    });
+    simulator.RunFor(pause + 1s);
+    EXPECT_EQ(ExpectNoViolation(harness).completed_count, 1);
+  }
+}
+
 TEST(FailoverTest, StreamOpenedAsALongOutageEndsDoesNotWaitForTheLinksBackoff) {
   for (Duration outage = 25s; outage < 40s; outage += 1s) {
     FaultHarness harness(MakeRelayedScenario());
