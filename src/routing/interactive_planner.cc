@@ -1,6 +1,7 @@
 #include "routing/interactive_planner.h"
 
 #include <algorithm>
+#include <iterator>
 #include <ranges>
 #include <utility>
 
@@ -52,6 +53,17 @@ constexpr Duration kMaxFullRaceDelay = 1700ms;
 constexpr Duration kFailoverTime = 2s;
 // Only lateness or a queue makes a circuit's first timeout this long.
 constexpr Duration kLongTimeout = 700ms;
+
+// Appends up to `max_count` of `routes` that share no relay, the least recently failed first.
+void AppendDisjointRoutes(std::vector<RouteCandidate> routes, size_t max_count,
+                          std::vector<RouteCandidate>& selected) {
+  for (size_t count = 0; count < max_count && !routes.empty(); ++count) {
+    selected.push_back(std::ranges::min(routes, {}, &RouteCandidate::failure_time));
+    std::erase_if(routes, [&](const RouteCandidate& candidate) {
+      return ShareRelay(candidate.route, selected.back().route);
+    });
+  }
+}
 
 }  // namespace
 
@@ -396,9 +408,13 @@ std::vector<RouteCandidate> InteractivePlanner::ListUnopenedCandidates() {
 }
 
 // Any relay may be the only one that works. So a full race takes every route that this outage has
-// not tried, as far as the session has room, and the others take turns.
+// not tried, as far as the session has room, and the others take turns. Fallback routes take
+// turns in the room that remains.
 std::vector<RouteCandidate> InteractivePlanner::SelectRepeatedRaceCandidates(bool is_full) {
-  std::vector<RouteCandidate> candidates = ListUnopenedCandidates();
+  std::vector<RouteCandidate> candidates;
+  std::vector<RouteCandidate> fallbacks;
+  std::ranges::partition_copy(ListUnopenedCandidates(), std::back_inserter(fallbacks),
+                              std::back_inserter(candidates), &RouteCandidate::is_fallback);
   const auto tried =
       std::ranges::stable_partition(candidates, [this](const RouteCandidate& candidate) {
         return candidate.failure_time < first_race_time_;
@@ -412,6 +428,8 @@ std::vector<RouteCandidate> InteractivePlanner::SelectRepeatedRaceCandidates(boo
   const size_t count = std::min(room, is_full ? std::max(kRaceWidth, untried_count) : 1);
   has_untried_route_ = is_full && untried_count > count;
   candidates.resize(std::min(candidates.size(), count));
+  AppendDisjointRoutes(std::move(fallbacks),
+                       std::min(room - candidates.size(), is_full ? kRaceWidth : 1), candidates);
   return candidates;
 }
 

@@ -1,6 +1,8 @@
 #include "routing/route_enumerator.h"
 
 #include <algorithm>
+#include <map>
+#include <span>
 #include <tuple>
 
 namespace vantage {
@@ -11,6 +13,7 @@ constexpr size_t kMaxOfficeRouteCount = 16;
 constexpr size_t kMaxHomeRouteCount = 8;
 constexpr size_t kMaxCollocatedRouteCount = 3;
 constexpr size_t kMaxTwoRelayRouteCount = 4;
+constexpr size_t kMaxFallbackRouteCount = 16;
 // Three cities fit in kMaxHomeRouteCount. The spread is that of measurements on busy hosts.
 constexpr size_t kMaxCityRouteCount = 3;
 constexpr Duration kCityRttSpread = 3ms;
@@ -55,6 +58,9 @@ class RouteEnumerator {
     AddOneRelayRoutes();
     AddTwoRelayRoutes();
     AddRendezvousRoutes();
+    if (options_.is_exhaustive) {
+      AddFallbackRoutes();
+    }
     return std::move(routes_);
   }
 
@@ -91,7 +97,7 @@ class RouteEnumerator {
     for (const ReportedLink& first : first_hops_) {
       // A report that omits the link from a home to the peer may be minutes old.
       if ((first.is_office || (options_.is_exhaustive && context_.FindLink(first.peer))) &&
-          !std::ranges::binary_search(last_hops_, first.peer, {}, &ReportedLink::peer)) {
+          !HasLastHop(first.peer)) {
         (first.is_office ? office_routes : home_routes)
             .push_back({{first.peer}, first.rtt + kUnmeasuredHopRtt, first.loss, Basis::kGuess});
       }
@@ -142,6 +148,72 @@ class RouteEnumerator {
             {{other->peer, office}, other->rtt + 2 * kUnmeasuredHopRtt, 0, Basis::kRendezvous});
       }
     }
+  }
+
+  // Two relays are needed only where the second is out of this node's reach.
+  void AddFallbackRoutes() {
+    std::vector<RouteEstimate> routes;
+    for (const ReportedLink& first : first_hops_) {
+      const LinkMap::Report* report = links_.FindReport(first.peer);
+      if (!IsAnswering(first.peer)) {
+        continue;
+      }
+      const auto add = [&](NodeId second, Duration middle_rtt, Duration last_rtt) {
+        if (CanRelay(second) && MayBeUnreachable(second)) {
+          routes.push_back({{first.peer, second},
+                            first.rtt + middle_rtt + last_rtt,
+                            first.loss,
+                            Basis::kFallback});
+        }
+      };
+      for (const ReportedLink& last : last_hops_) {
+        if (const ReportedLink* middle =
+                report != nullptr ? report->FindLink(last.peer) : nullptr) {
+          add(last.peer, middle->rtt, last.rtt);
+        } else if (first.is_office && context_.IsOffice(last.peer)) {
+          add(last.peer, kUnmeasuredHopRtt, last.rtt);
+        }
+      }
+      for (const ReportedLink& middle :
+           report != nullptr ? std::span(report->links) : std::span<const ReportedLink>()) {
+        if (middle.is_office && !HasLastHop(middle.peer)) {
+          add(middle.peer, middle.rtt, kUnmeasuredHopRtt);
+        }
+      }
+    }
+    AddDiverse(std::move(routes), kMaxFallbackRouteCount);
+  }
+
+  // Prefers the least used relays, so that no failed one fills the quota.
+  void AddDiverse(std::vector<RouteEstimate> routes, size_t max_count) {
+    std::map<NodeId, int> use_counts;
+    for (size_t count = 0; count < max_count && !routes.empty(); ++count) {
+      const auto best = std::ranges::min_element(routes, {}, [&](const RouteEstimate& estimate) {
+        return std::tuple(use_counts[estimate.route.front()] + use_counts[estimate.route.back()],
+                          estimate.rtt);
+      });
+      ++use_counts[best->route.front()];
+      ++use_counts[best->route.back()];
+      if (std::ranges::count(routes_, best->route, &RouteEstimate::route) == 0) {
+        routes_.push_back(*best);
+      }
+      routes.erase(best);
+    }
+  }
+
+  bool IsAnswering(NodeId member) const {
+    const std::optional<LinkMetrics> link = context_.FindLink(member);
+    return link && !link->is_peer_silent;
+  }
+
+  bool MayBeUnreachable(NodeId relay) const {
+    return !IsAnswering(relay) &&
+           (!std::ranges::binary_search(first_hops_, relay, {}, &ReportedLink::peer) ||
+            options_.has_failed({relay}) || context_.neighbors.GetLinkMetrics(relay));
+  }
+
+  bool HasLastHop(NodeId relay) const {
+    return std::ranges::binary_search(last_hops_, relay, {}, &ReportedLink::peer);
   }
 
   // The homes of one city give routes of nearly one round trip, and can fail together. Keeping only

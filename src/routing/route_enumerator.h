@@ -17,6 +17,8 @@ struct RouteEstimate {
     // It ends with an office to which the peer keeps a link, so it works even behind NAT.
     kRendezvous,
     kGuess,
+    // It leads through a neighbour to a relay that this node may be unable to reach itself.
+    kFallback,
   };
 
   Route route;
@@ -32,6 +34,7 @@ struct EnumerationOptions {
   // A route for which this is true takes no part of a quota, so it cannot displace a working one.
   std::function<bool(const Route&)> has_failed = [](const Route&) { return false; };
   // Adds a route through every relay that may reach the peer. The LinkMap bounds their number.
+  // Also adds the routes of Basis::kFallback.
   bool is_exhaustive = false;
 };
 

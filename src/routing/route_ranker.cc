@@ -110,7 +110,8 @@ RouteCandidate RouteRanker::CreateCandidate(const RouteEstimate& estimate) {
                            .cost = ComputeCost(route, estimate.rtt, estimate.loss),
                            .is_estimated = estimate.basis == RouteEstimate::Basis::kMeasured,
                            .has_home_relay = HasHomeRelay(route),
-                           .is_collocated = estimate.is_collocated};
+                           .is_collocated = estimate.is_collocated,
+                           .is_fallback = estimate.basis == RouteEstimate::Basis::kFallback};
   const auto found = trials_.find(route);
   if (found == trials_.end()) {
     return candidate;

@@ -22,6 +22,7 @@ struct RouteCandidate {
   bool has_home_relay = false;
   // See RouteEstimate.
   bool is_collocated = false;
+  bool is_fallback = false;
   // The route failed recently, or its first hop does not answer.
   bool is_suspect = false;
   // When a circuit on the route last failed, unless a later one has worked.

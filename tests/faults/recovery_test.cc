@@ -163,5 +163,43 @@ TEST(HomeRelayRecoveryTest, TheOnlyWorkingRelayIsFoundAmongSimilarOnes) {
   }
 }
 
+// The client reaches "near" and the offices "first-*", and the server "near" and "second-*".
+std::string MakeTwoRelayScenario(int pair_count) {
+  std::string text = std::string(kHeader) + FormatNode("home-client", 50, 50) +
+                     FormatNode("server", 100, 100) + FormatNode("near", 100, 100);
+  for (int index = 0; index < pair_count; ++index) {
+    text += FormatNode(fmt::format("first-{}", index), 100, 100) +
+            FormatNode(fmt::format("second-{}", index), 100, 100);
+  }
+  return text + FormatPath("near", "*", 40) + FormatPath("home-client", "first-*", 40) +
+         FormatPath("first-*", "second-*", 40) + FormatPath("second-*", "server", 40);
+}
+
+class TwoRelayFailoverTest : public testing::TestWithParam<std::tuple<int, bool>> {};
+
+TEST_P(TwoRelayFailoverTest, SlowerRouteThroughTwoRelaysReplacesTheOnlyShorterOne) {
+  const auto [pair_count, is_killed] = GetParam();
+  FaultHarness harness(MakeTwoRelayScenario(pair_count), {.configure = OfferServiceOnlyAtServer});
+  harness.AddWorkload(kClient, {kServer}, kRequests);
+  harness.GetSimulator().RunFor(40s);
+  if (is_killed) {
+    harness.InjectFault(kRelay, Fault::kCrash, 10min);
+  } else {
+    harness.CutPath(kRelay, kServer, 10min);
+  }
+  harness.GetSimulator().RunFor(20s);
+  EXPECT_LT(ToSeconds(ExpectNoViolation(harness).longest_stall), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Meshes, TwoRelayFailoverTest,
+                         testing::Combine(testing::Values(1, 3, 8), testing::Bool()));
+
+TEST(TwoRelayRouteTest, FirstStreamFindsTheOnlyRoute) {
+  FaultHarness harness(MakeTwoRelayScenario(1), {.configure = OfferServiceOnlyAtServer});
+  harness.CutPath(kRelay, kServer, 10min);
+  harness.OpenStream(kClient, kServer, kLookup);
+  EXPECT_EQ(ExpectNoViolation(harness).completed_count, 1);
+}
+
 }  // namespace
 }  // namespace vantage::testbed
