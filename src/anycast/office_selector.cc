@@ -213,13 +213,22 @@ OfficeSelector::Candidate OfficeSelector::CreateCandidate(NodeId office,
   return candidate;
 }
 
-bool OfficeSelector::IsAwaitingRestart(const DispatchRequest& request, const std::string& service) {
+RestartPhase OfficeSelector::GetRestartPhase(const DispatchRequest& request,
+                                             const std::string& service) {
+  const auto get_phase = [&](NodeId peer) {
+    if (health_.HasSuccessorAfterAnswer(peer, request.open_time)) {
+      return RestartPhase::kConnecting;
+    }
+    return health_.IsRestarting(peer) ? RestartPhase::kStopped : RestartPhase::kNone;
+  };
   if (request.destination != anycast_id_) {
-    return health_.IsRestarting(request.destination);
+    return get_phase(request.destination);
   }
-  return std::ranges::any_of(ListCandidates(request, service), [this](const Candidate& candidate) {
-    return health_.IsRestarting(candidate.office);
-  });
+  RestartPhase phase = RestartPhase::kNone;
+  for (const Candidate& candidate : ListCandidates(request, service)) {
+    phase = std::max(phase, get_phase(candidate.office));
+  }
+  return phase;
 }
 
 bool OfficeSelector::HasReplacement(NodeId destination, const std::string& service, NodeId peer,

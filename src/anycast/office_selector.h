@@ -37,7 +37,7 @@ class OfficeSelector final : public DestinationPolicy {
   bool NeedsSelection(NodeId destination) const override;
   Result<std::optional<NodeId>> SelectPeer(const DispatchRequest& request,
                                            const std::string& service) override;
-  bool IsAwaitingRestart(const DispatchRequest& request, const std::string& service) override;
+  RestartPhase GetRestartPhase(const DispatchRequest& request, const std::string& service) override;
   bool HasReplacement(NodeId destination, const std::string& service, NodeId peer,
                       bool has_failed) override;
   void HandleAccept(NodeId peer, const std::string& service) override;

@@ -38,6 +38,9 @@ void PeerHealth::Start() {
         } else if (const auto entry = entries_.find(current->GetId()); entry != entries_.end()) {
           // The peer runs, so the backoff ends.
           entry->second.failed_check_count = 0;
+          if (previous && previous->incarnation != current->incarnation) {
+            RecordNewProcess(current->GetId());
+          }
         }
       });
 }
@@ -76,6 +79,12 @@ void PeerHealth::RecordAnswer(NodeId peer) {
   }
 }
 
+void PeerHealth::RecordNewProcess(NodeId peer) {
+  if (const auto entry = entries_.find(peer); entry != entries_.end()) {
+    entry->second.new_process_time = context_.GetNow();
+  }
+}
+
 void PeerHealth::Handle(NodeId sender, const StateNotice& notice) {
   const bool is_authorized =
       notice.member == sender || (context_.IsOffice(sender) && context_.IsOffice(notice.member));
@@ -104,7 +113,10 @@ void PeerHealth::RequestCheck(NodeId peer, bool is_urgent) {
     return;
   }
   const int exponent = is_urgent ? 0 : std::min(entry->failed_check_count, kMaxBackoffExponent);
-  if (context_.GetNow() < entry->check_time + (kMinCheckInterval * (1 << exponent))) {
+  // The last answer of a stopping peer decides which streams had a route, so it should be late.
+  const bool is_stopping = is_urgent && entry->state == ServingState::kStopping;
+  const Instant previous_time = is_stopping ? entry->check_start_time : entry->check_time;
+  if (context_.GetNow() < previous_time + (kMinCheckInterval * (1 << exponent))) {
     return;
   }
   entry->is_checking = true;
@@ -130,6 +142,7 @@ void PeerHealth::HandleCheckResult(NodeId peer, const Result<Bytes>& response) {
     }
     entry->failed_check_count = state == ServingState::kServing ? 0 : entry->failed_check_count + 1;
     entry->answer_time = response ? context_.GetNow() : entry->answer_time;
+    entry->check_answer_time = response ? context_.GetNow() : entry->check_answer_time;
   }
   check_callback_();
 }
@@ -154,6 +167,11 @@ Duration PeerHealth::GetOutageDuration(NodeId peer) const {
 
 bool PeerHealth::IsRestarting(NodeId peer) const {
   return peer != context_.self && context_.GetNow() < GetEntry(peer).stop_time + kRestartTime;
+}
+
+bool PeerHealth::HasSuccessorAfterAnswer(NodeId peer, Instant time) const {
+  const Entry& entry = GetEntry(peer);
+  return time <= entry.check_answer_time && entry.check_answer_time < entry.new_process_time;
 }
 
 bool PeerHealth::IsRecovering(NodeId peer) const {

@@ -23,6 +23,8 @@ class PeerHealth {
   void SetState(NodeId peer, ServingState state);
   // `peer` has accepted a stream.
   void RecordAnswer(NodeId peer);
+  // A new process of `peer` has sent something, but may not be reachable.
+  void RecordNewProcess(NodeId peer);
   // Asks `peer` for its state, by any route. Unless `is_urgent`, failed checks back off. Each peer
   // has at most one check at a time. A limit on all would let dead peers delay the check of a live
   // one.
@@ -35,6 +37,8 @@ class PeerHealth {
   Duration GetOutageDuration(NodeId peer) const;
   // True if `peer` stopped so recently that its next process may be about to start.
   bool IsRestarting(NodeId peer) const;
+  // True if `peer` has answered a check after `time`, and a new process has appeared since.
+  bool HasSuccessorAfterAnswer(NodeId peer, Instant time) const;
   // True for about a second after `peer` has passed a check that follows a failed one.
   bool IsRecovering(NodeId peer) const;
   bool HasAnsweredRecently(NodeId peer) const;
@@ -49,6 +53,8 @@ class PeerHealth {
     Instant report_time;
     Instant stop_time = kDistantPast;
     Instant answer_time = kDistantPast;
+    Instant check_answer_time = kDistantPast;
+    Instant new_process_time = kDistantPast;
     Instant recovery_end_time = kDistantPast;
     // When the latest check began and ended.
     Instant check_start_time = kDistantPast;

@@ -293,6 +293,7 @@ void Neighbor::HandleUnknownAtPeer(Link& link, bool is_dropping_hellos) {
   link.HandleUnknownAtPeer();
   SelectActiveLink();
   Connect(link.GetAddress().remote);
+  table_.observer_->HandleUnknownLink(id_);
 }
 
 void Neighbor::HandleRecordReply(const SocketAddress& address, const MemberRecord& record) {

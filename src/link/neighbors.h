@@ -89,6 +89,8 @@ class NeighborObserver {
   virtual void HandleLinkUp(NodeId peer) = 0;
   // No link to `peer` is up any more.
   virtual void HandleLinkDown(NodeId peer) = 0;
+  // A datagram from the address of `peer`, which anyone could forge, says that it lacks the link.
+  virtual void HandleUnknownLink(NodeId /*peer*/) {}
   virtual void HandleMessage(NodeId peer, ByteView message) = 0;
 };
 

@@ -119,6 +119,8 @@ class Router::Components final : public NeighborObserver {
     addresses.HandleLinkDown(peer);
   }
 
+  void HandleUnknownLink(NodeId peer) override { health.RecordNewProcess(peer); }
+
   void HandleMessage(NodeId peer, ByteView encoded) override {
     if (const std::optional<ControlMessage> message = DecodeControlMessage(encoded)) {
       std::visit(

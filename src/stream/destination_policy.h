@@ -26,6 +26,15 @@ struct DispatchRequest {
   std::vector<Refusal> refusals;
 };
 
+// In ascending order of the time for which a stream waits.
+enum class RestartPhase : uint8_t {
+  kNone,
+  // The peer has just stopped gracefully.
+  kStopped,
+  // A route to it worked after the stream opened, and its next process has begun to answer.
+  kConnecting,
+};
+
 // Decides for a StreamDispatcher which peer gets a stream, and when.
 class DestinationPolicy {
  public:
@@ -36,8 +45,9 @@ class DestinationPolicy {
   // Returns std::nullopt if the stream must wait.
   virtual Result<std::optional<NodeId>> SelectPeer(const DispatchRequest& request,
                                                    const std::string& service) = 0;
-  // True if a peer that could take the stream has just stopped gracefully.
-  virtual bool IsAwaitingRestart(const DispatchRequest& request, const std::string& service) = 0;
+  // Returns the highest phase of the peers that could take the stream.
+  virtual RestartPhase GetRestartPhase(const DispatchRequest& request,
+                                       const std::string& service) = 0;
   // True if `peer` has stopped serving or its stream `has_failed`, and SelectPeer() would return
   // another.
   virtual bool HasReplacement(NodeId destination, const std::string& service, NodeId peer,

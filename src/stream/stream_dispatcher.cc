@@ -10,11 +10,20 @@ namespace {
 constexpr Duration kWaitTimeout = 2500ms;
 // Counts from the application's open. A stopping peer takes no stream for 0.5 s before it exits.
 constexpr Duration kRestartWaitTimeout = 2900ms;
+// Adds the four round trips of 250 ms to a new process. P2's 3 s are for a stream without a route.
+constexpr Duration kConnectingWaitTimeout = 3900ms;
 constexpr Duration kPollInterval = 50ms;
 constexpr size_t kMaxWaitingCount = 16'384;
 // A move costs a round trip. A refusal by this end of the session costs none.
 constexpr int kMaxMoveCount = 3;
 constexpr int kMaxLocalRefusalCount = 8;
+
+Duration GetMinWaitTime(RestartPhase phase) {
+  if (phase == RestartPhase::kNone) {
+    return {};
+  }
+  return phase == RestartPhase::kStopped ? kRestartWaitTimeout : kConnectingWaitTimeout;
+}
 
 // Repeats on `target` what the application has done to `source`.
 void CopyOutput(Stream& source, Stream& target, StreamTable& table) {
@@ -213,10 +222,10 @@ void StreamDispatcher::DispatchStream(Stream& stream) {
   const Duration wait_time = waiting_.GetNow() - state.request.open_time;
   bool has_timed_out = false;
   if (opened && *opened == nullptr) {
-    state.has_awaited_restart =
-        state.has_awaited_restart || policy_.IsAwaitingRestart(state.request, stream.service);
+    state.restart_phase =
+        std::max(state.restart_phase, policy_.GetRestartPhase(state.request, stream.service));
     has_timed_out = waiting_.GetNow() >= open_time + kWaitTimeout &&
-                    (!state.has_awaited_restart || wait_time >= kRestartWaitTimeout);
+                    wait_time >= GetMinWaitTime(state.restart_phase);
   }
   if (has_timed_out) {
     opened = tl::unexpected(state.first_refusal.value_or(
@@ -231,7 +240,7 @@ void StreamDispatcher::DispatchStream(Stream& stream) {
     CopyOutput(stream, *target, table_);
     target->send.SetRetention(true);
     // A wait for a restart can leave less than the round trips that the new session needs.
-    if (!state.has_awaited_restart) {
+    if (state.restart_phase == RestartPhase::kNone) {
       target->multiplexer->SetOpenTime(*target, open_time);
     }
     target->multiplexer->HandleWritten(*target, target->send.GetWrittenOffset());

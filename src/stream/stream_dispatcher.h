@@ -38,7 +38,8 @@ class StreamDispatcher final : private StreamMultiplexer::Delegate {
   struct DispatchState {
     DispatchRequest request;
     int move_count = 0;
-    bool has_awaited_restart = false;
+    // The highest while the stream has waited.
+    RestartPhase restart_phase = RestartPhase::kNone;
     // The stream's error if no peer takes it. Never a wrong guess.
     std::optional<Error> first_refusal;
 

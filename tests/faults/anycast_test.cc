@@ -266,8 +266,10 @@ TEST(GracefulRestartTest, NamedRequestsWaitForNextProcess) {
 
 // Returns how many requests fail if `office`, the only one with the service, starts `outage` after
 // its exit. Omits the refusals after the restart, which BacklogOfRestartIsNoOverload shows.
-size_t CountRestartFailures(NodeIndex office, NodeIndex destination, Duration outage) {
-  FaultHarness harness(MakeScenario(), {.configure = [office](NodeIndex node, NodeConfig& config) {
+size_t CountRestartFailures(NodeIndex office, NodeIndex destination, Duration outage,
+                            const MeshOptions& options = {}) {
+  FaultHarness harness(MakeScenario(options),
+                       {.configure = [office](NodeIndex node, NodeConfig& config) {
                          config.service_names.resize(node == office ? 1 : 0);
                        }});
   harness.GetSimulator().Schedule(1s,
@@ -307,10 +309,32 @@ TEST(GracefulRestartTest, RequestsWaitForSessionToDistantProcess) {
   EXPECT_EQ(CountRestartFailures(kFar, kAnyNode, 1300ms), 0);
 }
 
-// Known bug: the next process passes its check after the 3 s within which P2 promises an error.
 TEST(GracefulRestartTest, RequestsWaitForDistantProcessThatStartsTwoSecondsAfterExit) {
-  const size_t failure_count = CountRestartFailures(kFar, kFar, 2s);
+  for (const Duration rtt : {120ms, 160ms, 200ms}) {
+    for (const NodeIndex destination : {kFar, kAnyNode}) {
+      EXPECT_EQ(CountRestartFailures(kFar, destination, 2s, {.rtts = {80ms, 80ms, rtt}}), 0)
+          << ToMilliseconds(rtt);
+    }
+  }
+  EXPECT_EQ(CountRestartFailures(kFar, kFar, 2s), 0);
+  EXPECT_EQ(CountRestartFailures(kFar, kFar, 1700ms, {.rtts = {80ms, 80ms, 250ms}}), 0);
+}
+
+// Known bug: a stream that opens at the exit has no sign of a route within the 3 s of P2.
+TEST(GracefulRestartTest, RequestsWaitTwoSecondsAtTheLongestRoundTrip) {
+  const size_t failure_count = CountRestartFailures(kFar, kFar, 2s, {.rtts = {80ms, 80ms, 250ms}});
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+}
+
+TEST(GracefulRestartTest, NextProcessDoesNotDelayTheErrorIfOnlySmallPacketsPass) {
+  FaultHarness harness(MakeScenario());
+  harness.InjectFault(kFar, Fault::kShutdown, 1500ms);
+  harness.GetSimulator().RunFor(FaultHarness::kShutdownTime * 3 / 4);
+  harness.InjectFault(kHome, Fault::kDropLarge, 20s);
+  for (const StreamOutcome& outcome : RunLookups(harness, kFar, 50)) {
+    EXPECT_EQ(outcome.error, "unreachable");
+    EXPECT_LT(outcome.duration, 3s);
+  }
 }
 
 // Only a home's neighbours and the openers of its sessions hear that it stops.
