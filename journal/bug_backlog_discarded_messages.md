@@ -11,7 +11,6 @@ pressure. None was refused, and the sender saw no error.
 **Fix.** A stream that waits only for its accept cannot grow, so admission bounds its memory. It is no longer a
 candidate for that reset, at either end.
 
-**Cost.** A full backlog can hold a peer's whole 256 MB. That peer's new streams are then refused and its writers
-wait, until the listener accepts or closes.
+**Cost.** A full backlog could hold a peer's whole 256 MB, which needed [another fix](bug_backlog_froze_other_services.md).
 
 **Test.** `ClosedStreamTest.FullBacklogRefusesNewStreamsAndLosesNoMessage`.

@@ -15,6 +15,8 @@ namespace {
 
 // Timers and stream callbacks can make each other due. After this many rounds input gets a turn.
 constexpr int kMaxRoundsPerPoll = 4;
+// A program that listens through a library can return only after its daemon has started.
+constexpr Duration kListenerStartupTime = 2s;
 
 }  // namespace
 
@@ -36,11 +38,14 @@ class Node::Components final : public CircuitHandler {
         streams(runtime, {}, [this](NodeId peer) { return sessions.AcquireMultiplexer(peer); }),
         sessions(link_context, links, handshakes, members, streams, state_store),
         router(runtime, identity, members, setup_keys, state_store, links, streams,
-               BuildRouterConfig()) {
+               BuildRouterConfig()),
+        listener_timer(runtime, [this] { streams.AwaitListeners(false); }) {
     links.SetHandlers(router.GetNeighborObserver(), *this);
     sessions.SetRoutePolicy(router.GetRoutePolicy());
     router.GetPeerHealth().SetCheckCallback([this] { dispatcher.ScheduleDispatch(); });
     ApplyConfig();
+    streams.AwaitListeners(true);
+    listener_timer.ArmAfter(kListenerStartupTime);
     // An old disk may lack a revocation, so no stream is accepted until the lists are compared.
     streams.HoldIncomingStreams(true);
     streams.SetRequesterCheck([this](const Certificate& peer) { return CheckRequester(peer); });
@@ -128,6 +133,7 @@ class Node::Components final : public CircuitHandler {
                                  router.GetServiceCatalog(),
                                  [this](NodeId office) { return EstimateOffice(office); }};
   StreamDispatcher dispatcher{streams, office_selector};
+  Timer listener_timer;
 };
 
 Node::Node(Runtime& runtime, DatagramSink& sink, StateStore& state_store,
@@ -191,6 +197,9 @@ void Node::StartDrain() {
 }
 
 void Node::StopServing() {
+  // The next process may have the listeners that this one loses, so they do not decide the refusal.
+  components_->listener_timer.Cancel();
+  components_->streams.AwaitListeners(true);
   components_->sessions.StartDrain();
   components_->AnnounceState(ServingState::kStopping);
 }

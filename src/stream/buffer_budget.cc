@@ -22,6 +22,8 @@ size_t SubtractSaturating(size_t minuend, size_t subtrahend) {
   return minuend - std::min(minuend, subtrahend);
 }
 
+bool IsPooledSize(size_t size) { return size == kChunkSize || size == kSmallChunkSize; }
+
 std::vector<Chunk>& GetFreeChunks(BufferPool& pool, size_t size) {
   return pool.free_chunks[size == kChunkSize ? 1 : 0];
 }
@@ -45,7 +47,7 @@ bool IsPoolExhausted(const BufferPool& pool) {
 Chunk BufferAccount::AllocateChunk(size_t size) {
   Charge(size);
   std::vector<Chunk>& free_chunks = GetFreeChunks(pool_, size);
-  if (free_chunks.empty()) {
+  if (free_chunks.empty() || !IsPooledSize(size)) {
     return std::make_unique_for_overwrite<uint8_t[]>(size);  // NOLINT(*-avoid-c-arrays)
   }
   Chunk chunk = std::move(free_chunks.back());
@@ -55,6 +57,9 @@ Chunk BufferAccount::AllocateChunk(size_t size) {
 
 void BufferAccount::ReleaseChunk(Chunk chunk, size_t size) {
   Refund(size);
+  if (!IsPooledSize(size)) {
+    return;
+  }
   std::vector<Chunk>& free_chunks = GetFreeChunks(pool_, size);
   free_chunks.push_back(std::move(chunk));
   // The free list shrinks with the load, so an idle node keeps two chunks of each size.

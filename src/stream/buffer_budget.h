@@ -20,7 +20,7 @@ inline constexpr size_t kChunkSize = size_t{16} << 10;
 // Holds a short message, so that many streams with one each need little memory.
 inline constexpr size_t kSmallChunkSize = 512;
 
-// Uninitialized storage of kChunkSize or kSmallChunkSize bytes.
+// Uninitialized storage. Only that of kChunkSize or kSmallChunkSize bytes is pooled.
 using Chunk = std::unique_ptr<uint8_t[]>;  // NOLINT(*-avoid-c-arrays)
 
 using ChunkIndex = std::deque<Chunk>;

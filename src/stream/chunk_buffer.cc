@@ -60,6 +60,12 @@ void ChunkBuffer::ShrinkToFit(uint64_t end) {
   }
 }
 
+void ChunkBuffer::CompactData(uint64_t end) {
+  if (const uint64_t size = std::max(end - origin_, kSmallChunkSize); size < first_chunk_size_) {
+    ResizeFirstChunk(size);
+  }
+}
+
 void ChunkBuffer::ReleaseBelow(uint64_t offset) {
   while (offset - origin_ >= kChunkSize) {
     ReleaseFirstChunk();
@@ -94,7 +100,7 @@ void ChunkBuffer::ReleaseFirstChunk() {
 void ChunkBuffer::ResizeFirstChunk(size_t size) {
   Chunk resized = Allocate(size);
   if (first_chunk_) {
-    std::memcpy(resized.get(), first_chunk_.get(), kSmallChunkSize);
+    std::memcpy(resized.get(), first_chunk_.get(), std::min<size_t>(size, first_chunk_size_));
   }
   ReleaseFirstChunk();
   first_chunk_ = std::move(resized);

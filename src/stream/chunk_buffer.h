@@ -26,6 +26,8 @@ class ChunkBuffer {
 
   // Moves the data to a small chunk if all of it, which ends at `end`, fits one.
   void ShrinkToFit(uint64_t end);
+  // The same for data that will not grow, to a chunk of exactly its size if that is smaller.
+  void CompactData(uint64_t end);
   // Releases the chunks that lie entirely below `offset`. Data must remain at or above it.
   void ReleaseBelow(uint64_t offset);
   // Releases everything. Later offsets must not be below `origin`.

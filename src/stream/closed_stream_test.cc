@@ -10,9 +10,9 @@ namespace {
 
 constexpr uint64_t kMessageSize = 1000;
 
-void SendClosedMessage(TestStreamPair& pair) {
+void SendClosedMessage(TestStreamPair& pair, uint64_t size = kMessageSize) {
   TestApplication& client = pair.Open();
-  client.Send(kMessageSize);
+  client.Send(size);
   pair.client.host.Close(client.handle);
 }
 
@@ -57,6 +57,23 @@ TEST(ClosedStreamTest, MessageOutlivesItsSessionAndIsNotReportedAsRefused) {
   EXPECT_TRUE(pair.GetAccepted().has_read_end && !pair.GetAccepted().error);
   ASSERT_EQ(failures.size(), 1U);
   EXPECT_TRUE(failures.front().peer_may_have_data);
+}
+
+TEST(ClosedStreamTest, OnlyADenialDiscardsAMessageThatWasAdmitted) {
+  for (const ErrorCode code : {ErrorCode::kUnreachable, ErrorCode::kDenied}) {
+    TestStreamPair pair;
+    pair.accepts_streams = false;
+    SendClosedMessage(pair);
+    pair.RunFor(1s);
+    pair.Open().Send(kMessageSize);
+    pair.RunFor(1s);
+    pair.server.host.SetRequesterCheck(
+        [code](const Certificate&) -> Result<> { return tl::unexpected(Error{code}); });
+    AcceptBacklog(pair);
+
+    EXPECT_EQ(pair.GetAccepted(0).read, code == ErrorCode::kDenied ? 0 : kMessageSize);
+    EXPECT_EQ(pair.GetAccepted(1).read, 0U);
+  }
 }
 
 // Release 0.2.0 keeps a message beyond its session only if it knows of the close.
@@ -146,7 +163,7 @@ TEST(ClosedStreamTest, UnacceptedStreamHasTheStallTimeoutOfItsService) {
 
 TEST(ClosedStreamTest, FullBacklogRefusesNewStreamsAndLosesNoMessage) {
   constexpr size_t kCapacity = 100;
-  TestStreamPair pair({.server_limits = {.max_peer_buffer_bytes = kCapacity * kChunkSize}});
+  TestStreamPair pair({.server_limits = {.max_peer_buffer_bytes = 2 * kCapacity * kMessageSize}});
   pair.accepts_streams = false;
   for (size_t index = 0; index < kCapacity; ++index) {
     SendClosedMessage(pair);
@@ -161,6 +178,67 @@ TEST(ClosedStreamTest, FullBacklogRefusesNewStreamsAndLosesNoMessage) {
   ASSERT_TRUE(refused.error);
   EXPECT_EQ(refused.error->code, ErrorCode::kOverloaded);
 }
+
+constexpr size_t kMemoryLimit = size_t{8} << 20;
+constexpr uint64_t kLargeMessageSize = 60'000;
+constexpr size_t kExcessMessageCount = 2 * kMemoryLimit / kLargeMessageSize;
+
+// The parameter is true for the limit of the node, and false for that of a peer.
+class PausedListenerTest : public testing::TestWithParam<bool> {
+ protected:
+  void SetUp() override {
+    StreamLimits limits{.interactive_reserve_bytes = kMemoryLimit / 8};
+    (GetParam() ? limits.max_buffer_bytes : limits.max_peer_buffer_bytes) = kMemoryLimit;
+    pair_.server.host.SetLimits(limits);
+    pair_.Open("test", StreamClass::kBulk);
+    pair_.RunFor(1s);
+    pair_.accepts_streams = false;
+  }
+
+  void ExpectOtherStreamsToWork() {
+    pair_.client.applications.front()->Send(1'000'000);
+    pair_.GetAccepted(0).Send(1'000'000);
+    pair_.RunFor(10s);
+    EXPECT_EQ(pair_.GetAccepted(0).read, 1'000'000U);
+    EXPECT_EQ(pair_.client.applications.front()->read, 1'000'000U);
+
+    ASSERT_TRUE(pair_.server.host.Listen("other", pair_));
+    const TestApplication& other = pair_.Open("other");
+    pair_.RunFor(1s);
+    EXPECT_FALSE(other.error);
+  }
+
+  TestStreamPair pair_;
+};
+
+TEST_P(PausedListenerTest, BacklogRefusesOnlyItsOwnService) {
+  for (size_t index = 0; index < kExcessMessageCount; ++index) {
+    SendClosedMessage(pair_, kLargeMessageSize);
+    pair_.RunFor(200ms);
+  }
+  ExpectOtherStreamsToWork();
+  EXPECT_EQ(pair_.client.host.GetStatistics().evicted_count, 0U);
+  EXPECT_EQ(pair_.server.host.GetStatistics().evicted_count, 0U);
+
+  AcceptBacklog(pair_);
+  const TestApplication& later = pair_.Open();
+  pair_.RunFor(1s);
+  EXPECT_FALSE(later.error);
+}
+
+TEST_P(PausedListenerTest, StreamsThatWereAdmittedEmptyDoNotExhaustMemory) {
+  for (size_t index = 0; index < kExcessMessageCount; ++index) {
+    pair_.Open();
+  }
+  for (size_t index = 1; index <= kExcessMessageCount; ++index) {
+    pair_.RunFor(200ms);
+    pair_.client.applications[index]->Send(kLargeMessageSize);
+    pair_.client.host.Close(pair_.client.applications[index]->handle);
+  }
+  ExpectOtherStreamsToWork();
+}
+
+INSTANTIATE_TEST_SUITE_P(Limits, PausedListenerTest, testing::Bool());
 
 }  // namespace
 }  // namespace vantage

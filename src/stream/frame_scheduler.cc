@@ -15,6 +15,9 @@ constexpr uint64_t kFirstLevelSize = 80 << 10;
 constexpr Duration kStarvationCheckInterval = 150ms;
 // About two packets for each round trip.
 constexpr size_t kMaxUrgentResetCount = 64;
+constexpr size_t kMaxUrgentEndCount = 128;
+// An end that follows the stream's last data sooner may be part of a request or a reply.
+constexpr Duration kMinIdleTime = 1s;
 constexpr int kMaxCountedMessages = 8;
 constexpr uint64_t kMinOpenCredit = 16 << 10;
 
@@ -47,9 +50,61 @@ uint64_t GetInteractiveSize(const Stream& stream) {
          (stream.datagrams ? stream.datagrams->GetOutgoingBytes() : 0);
 }
 
+// True if an idle stream has ended, and only its FIN or its close is not acknowledged.
+bool HasIdleEnd(const Stream& stream, Instant now) {
+  return stream.send.HasFin() && stream.is_accepted && stream.is_announced &&
+         stream.GetAllocatedBytes() == 0 &&
+         (!stream.send.IsFinished() || (stream.is_released && !stream.state.IsAcked())) &&
+         now >= std::max(stream.creation_time, stream.progress_time) + kMinIdleTime;
+}
+
 }  // namespace
 
-void FrameScheduler::Schedule(Stream& stream) {
+void FrameScheduler::Schedule(Stream& stream, Instant now) {
+  if (!TryDeferEnd(stream, now)) {
+    ScheduleFrames(stream);
+  }
+  NotifyReadyPriorities();
+}
+
+bool FrameScheduler::TryDeferEnd(Stream& stream, Instant now) {
+  if (!HasIdleEnd(stream, now)) {
+    ClearIdleEnd(stream);
+    return false;
+  }
+  if (stream.idle_end == Stream::IdleEnd::kNone && urgent_end_count_ < kMaxUrgentEndCount) {
+    stream.idle_end = Stream::IdleEnd::kUrgent;
+    ++urgent_end_count_;
+  }
+  if (stream.idle_end == Stream::IdleEnd::kUrgent) {
+    return false;
+  }
+  Remove(stream);
+  stream.idle_end = Stream::IdleEnd::kDeferred;
+  stream.priority = Priority::kBulk;
+  if (stream.state.ShouldSend() || stream.send.GetPendingSize() > 0) {
+    deferred_ends_.push_back(stream);
+  }
+  return true;
+}
+
+void FrameScheduler::ClearIdleEnd(Stream& stream) {
+  const Stream::IdleEnd previous = stream.idle_end;
+  stream.idle_end = Stream::IdleEnd::kNone;
+  if (previous == Stream::IdleEnd::kDeferred) {
+    stream.control_hook.unlink();
+  } else if (previous == Stream::IdleEnd::kUrgent && deferred_ends_.empty()) {
+    --urgent_end_count_;
+  } else if (previous == Stream::IdleEnd::kUrgent) {
+    // The ends thus make progress even on a route that starves bulk.
+    Stream& promoted = deferred_ends_.back();
+    promoted.control_hook.unlink();
+    promoted.idle_end = Stream::IdleEnd::kUrgent;
+    ScheduleFrames(promoted);
+  }
+}
+
+void FrameScheduler::ScheduleFrames(Stream& stream) {
   ScheduleData(stream);
   // An open rides on the stream's data. Without data it needs a frame of its own.
   const bool needs_open_frame =
@@ -59,7 +114,6 @@ void FrameScheduler::Schedule(Stream& stream) {
   } else if (!stream.control_hook.is_linked()) {
     state_queue_.push_back(stream);
   }
-  NotifyReadyPriorities();
 }
 
 void FrameScheduler::ScheduleData(Stream& stream) {
@@ -153,6 +207,7 @@ void FrameScheduler::LeavePriority(Stream& stream) {
 }
 
 void FrameScheduler::Remove(Stream& stream) {
+  ClearIdleEnd(stream);
   LeavePriority(stream);
   stream.control_hook.unlink();
   interactive_bytes_ -= std::exchange(stream.queued_bytes, 0);
@@ -171,7 +226,8 @@ void FrameScheduler::NotifyReadyPriorities() {
 bool FrameScheduler::HasData(Priority priority) const {
   return !priorities_[GetIndex(priority)].empty() ||
          (priority == Priority::kUrgent && !(state_queue_.empty() && unsent_aborts_.empty())) ||
-         (priority == Priority::kBulk && !unsent_deferred_aborts_.empty());
+         (priority == Priority::kBulk &&
+          !(unsent_deferred_aborts_.empty() && deferred_ends_.empty()));
 }
 
 uint64_t FrameScheduler::GetLargeMessageBytes() const {

@@ -26,7 +26,7 @@ class FrameScheduler {
       : handle_priority_ready_(std::move(handle_priority_ready)) {}
 
   // Puts the stream in the queues that its state calls for. It keeps its position in a queue.
-  void Schedule(Stream& stream);
+  void Schedule(Stream& stream, Instant now);
   void Remove(Stream& stream);
   // Records that the first stream of its priority sent `size` bytes. Schedule() must follow.
   void HandleServed(Stream& stream, size_t size);
@@ -43,7 +43,12 @@ class FrameScheduler {
   // resets take every second bulk packet until there is room among those.
   void QueueAbort(uint64_t stream_id, bool is_refusal, const Error& error);
   std::optional<StreamAbortFrame> GetNextAbort(Priority priority) const;
-  // Call once for each bulk packet. Returns true if resets go first in it.
+  // The ends of idle streams are limited in the same way. Returns null, or a stream whose state and
+  // FIN wait for a bulk packet.
+  Stream* GetNextDeferredEnd() {
+    return deferred_ends_.empty() ? nullptr : &deferred_ends_.front();
+  }
+  // Call once for each bulk packet. Returns true if resets and ends go first in it.
   bool TakeBulkAbortTurn();
   void HandleAbortSent(uint64_t stream_id);
   void HandleAbortAcked(uint64_t stream_id);
@@ -77,6 +82,10 @@ class FrameScheduler {
                                     &Stream::priority_hook>,
       boost::intrusive::compare<PriorityOrder>>;
 
+  // Returns true if the stream has nothing to send but an end that is deferred.
+  bool TryDeferEnd(Stream& stream, Instant now);
+  void ClearIdleEnd(Stream& stream);
+  void ScheduleFrames(Stream& stream);
   void ScheduleData(Stream& stream);
   uint64_t GetSortKey(const Stream& stream, Priority priority) const;
   void LeavePriority(Stream& stream);
@@ -88,6 +97,8 @@ class FrameScheduler {
   std::array<PriorityQueue, kPriorityCount> priorities_;
   std::array<bool, kPriorityCount> was_ready_{};
   IntrusiveList<Stream, &Stream::control_hook> state_queue_;
+  IntrusiveList<Stream, &Stream::control_hook> deferred_ends_;
+  size_t urgent_end_count_ = 0;
   // The bytes sent at each priority that has deadlines, which are its virtual time.
   std::array<uint64_t, kPriorityCount> served_bytes_{};
   uint64_t interactive_bytes_ = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <ranges>
+#include <utility>
 
 namespace vantage {
 namespace {
@@ -14,6 +15,8 @@ constexpr Duration kShortStallTime = 500ms;
 constexpr Duration kSearchInterval = 100ms;
 // Streams that wait for the network are skipped, up to this many per size class.
 constexpr size_t kMaxSkippedCount = 8;
+// A service whose listener accepts has a backlog too, but of less than this part of the limit.
+constexpr size_t kTransientBacklogDivisor = 512;
 
 // Returns the time before which a holder must have made its last progress to count as stalled, or
 // std::nullopt if enough of `bulk_budget` is left for the windows of active streams.
@@ -47,6 +50,12 @@ Stream* FindLargestHolder(PeerMemory& peer) {
     }
   }
   return peer.closed_holders.empty() ? nullptr : &peer.closed_holders.back();
+}
+
+Error MakeBacklogError(size_t byte_count, size_t limit) {
+  return {ErrorCode::kOverloaded, fmt::format("stream refused: closed streams wait for an accept: "
+                                              "backlog_bytes={}, max_backlog_bytes={}",
+                                              byte_count, limit)};
 }
 
 MemoryGuard::Eviction MakeEviction(Stream& stream, std::string_view limit_name, size_t limit) {
@@ -84,16 +93,64 @@ Result<> MemoryGuard::CheckAdmission(NodeId peer) const {
   return {};
 }
 
+Result<> MemoryGuard::CheckBacklog(NodeId peer, std::string_view service) const {
+  const auto service_entry = service_backlog_bytes_.find(service);
+  if (service_entry == service_backlog_bytes_.end()) {
+    return {};
+  }
+  const auto peer_entry = peers_.find(peer);
+  for (const auto& [byte_count, limit] :
+       {std::pair(backlog_bytes_, pool_.limits.max_buffer_bytes / 2),
+        std::pair(peer_entry != peers_.end() ? peer_entry->second.backlog_bytes : 0,
+                  pool_.limits.max_peer_buffer_bytes / 2)}) {
+    if (byte_count >= limit && service_entry->second >= limit / kTransientBacklogDivisor) {
+      return tl::unexpected(MakeBacklogError(byte_count, limit));
+    }
+  }
+  return {};
+}
+
+void MemoryGuard::AddToBacklog(Stream& stream) {
+  if (stream.is_opener) {
+    stream.send.CompactData();
+  } else {
+    stream.receive.CompactData();
+  }
+  stream.holder_hook.unlink();
+  stream.peer.closed_holders.push_back(stream);
+  stream.size_class = PeerMemory::kSizeClassCount;
+  const size_t size = stream.GetAllocatedBytes();
+  stream_backlog_bytes_[stream.handle] = size;
+  stream.peer.backlog_bytes += size;
+  backlog_bytes_ += size;
+  service_backlog_bytes_[stream.service] += size;
+}
+
+void MemoryGuard::RemoveFromBacklog(Stream& stream) {
+  if (stream.size_class != PeerMemory::kSizeClassCount) {
+    return;
+  }
+  stream.size_class = 0;
+  const size_t size = stream_backlog_bytes_.extract(stream.handle).mapped();
+  stream.holder_hook.unlink();
+  stream.peer.backlog_bytes -= size;
+  backlog_bytes_ -= size;
+  const auto entry = service_backlog_bytes_.find(stream.service);
+  entry->second -= size;
+  if (entry->second == 0) {
+    service_backlog_bytes_.erase(entry);
+  }
+}
+
 void MemoryGuard::UpdateHolder(Stream& stream, bool has_progressed, Instant now) {
+  RemoveFromBacklog(stream);
   const size_t size = stream.GetAllocatedBytes();
   if (size == 0) {
     stream.holder_hook.unlink();
     return;
   }
   if (stream.IsWaitingOnlyForAccept()) {
-    stream.holder_hook.unlink();
-    stream.peer.closed_holders.push_back(stream);
-    stream.size_class = PeerMemory::kSizeClassCount;
+    AddToBacklog(stream);
     return;
   }
   const auto size_class = static_cast<uint8_t>(
@@ -112,6 +169,24 @@ std::optional<MemoryGuard::Eviction> MemoryGuard::FindEviction(NodeId active_pee
   }
   if (Stream* victim = FindPeerVictim(active_peer, now)) {
     return MakeEviction(*victim, "max_peer_buffer_bytes", pool_.limits.max_peer_buffer_bytes);
+  }
+  return FindBacklogEviction(active_peer);
+}
+
+// Streams can be admitted before they have data, so admission alone does not bound the backlog.
+// Only a packet of `active_peer` can have added to it.
+std::optional<MemoryGuard::Eviction> MemoryGuard::FindBacklogEviction(NodeId active_peer) {
+  const auto entry = backlog_bytes_ > 0 ? peers_.find(active_peer) : peers_.end();
+  if (entry == peers_.end() || entry->second.closed_holders.empty()) {
+    return std::nullopt;
+  }
+  PeerMemory& peer = entry->second;
+  for (const auto& [byte_count, limit] :
+       {std::pair(backlog_bytes_, GetBulkBudget(pool_.limits)),
+        std::pair(peer.backlog_bytes, GetPeerBulkBudget(pool_.limits))}) {
+    if (byte_count > limit) {
+      return Eviction{&peer.closed_holders.back(), MakeBacklogError(byte_count, limit)};
+    }
   }
   return std::nullopt;
 }

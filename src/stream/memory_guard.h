@@ -9,6 +9,8 @@
 #include <cstddef>
 #include <map>
 #include <optional>
+#include <string>
+#include <string_view>
 
 #include "base/error.h"
 #include "base/node_id.h"
@@ -28,9 +30,10 @@ struct PeerMemory {
   size_t stream_count = 0;
   // The streams that hold memory, by the logarithm of its size, least recent progress first.
   std::array<IntrusiveList<Stream, &Stream::holder_hook>, kSizeClassCount> holders;
-  // Those that wait only for an accept. They cannot grow, so admission bounds them, and a reset
+  // The backlog: those that wait only for an accept. It has limits of its own, because a reset
   // would lose their data without an error at either application.
   IntrusiveList<Stream, &Stream::holder_hook> closed_holders;
+  size_t backlog_bytes = 0;
 };
 
 // Enforces the node's memory budget and the peers' quotas. Credit is not reserved, because most of
@@ -52,8 +55,13 @@ class MemoryGuard {
 
   // Fails with kOverloaded if there is no memory for a new stream of `peer`.
   Result<> CheckAdmission(NodeId peer) const;
+  // Fails with kOverloaded if the backlog of the node or of `peer` is full, and `service` has a
+  // part in that.
+  Result<> CheckBacklog(NodeId peer, std::string_view service) const;
   // Call after the memory of `stream` may have changed. Progress is data consumed or acknowledged.
-  static void UpdateHolder(Stream& stream, bool has_progressed, Instant now);
+  void UpdateHolder(Stream& stream, bool has_progressed, Instant now);
+  // Call before `stream` is destroyed.
+  void RemoveFromBacklog(Stream& stream);
   // Returns a stream to reset, if the node or `active_peer`, which just sent a packet, has too
   // little memory left. Takes constant time unless it has.
   std::optional<Eviction> FindEviction(NodeId active_peer, Instant now);
@@ -75,12 +83,18 @@ class MemoryGuard {
           boost::multi_index::sequenced<>,
           boost::multi_index::ordered_unique<boost::multi_index::identity<StreamHandle>>>>;
 
+  void AddToBacklog(Stream& stream);
+  std::optional<Eviction> FindBacklogEviction(NodeId active_peer);
   Stream* FindNodeVictim(Instant now);
   Stream* FindPeerVictim(NodeId id, Instant now);
 
   BufferPool pool_;
   boost::unordered_map<NodeId, PeerMemory> peers_;
   std::map<NodeId, WaiterQueue> waiters_;
+  size_t backlog_bytes_ = 0;
+  std::map<StreamHandle, size_t> stream_backlog_bytes_;
+  // Has no entry of zero.
+  std::map<std::string, size_t, std::less<>> service_backlog_bytes_;
   // Limits how often all peers are searched in vain for a stalled stream.
   Instant next_search_time_ = kDistantPast;
 };

@@ -52,6 +52,8 @@ class ReceiveBuffer {
   // True if every byte and the end have arrived.
   bool IsComplete() const { return contiguous_ == final_size_; }
   bool IsDiscarded() const { return is_discarded_; }
+  // Only if IsComplete(). Invalidates the result of Peek().
+  void CompactData() { chunks_.CompactData(GetContiguousOffset()); }
   size_t GetAllocatedBytes() const { return chunks_.GetAllocatedBytes(); }
 
  private:

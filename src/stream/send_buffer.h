@@ -55,6 +55,8 @@ class SendBuffer {
   void Rewind();
   // Appends all data, and the FIN if there is one, to `target`.
   void CopyTo(SendBuffer& target) const;
+  // Only after AppendFin().
+  void CompactData() { chunks_.CompactData(written_); }
   // Releases the data and sends nothing more.
   void Discard();
 

@@ -74,6 +74,8 @@ class StateVersions {
 // application has released its handle and it has left its multiplexer. After any change, call
 // StreamTable::Update().
 struct Stream {
+  enum class IdleEnd : uint8_t { kNone, kUrgent, kDeferred };
+
   Stream(StreamHandle stream_handle, PeerMemory& peer_memory, const std::string& service_name,
          bool opens);
 
@@ -175,6 +177,8 @@ struct Stream {
   bool is_waiting_for_memory : 1 = false;
   // The list of PeerMemory::holders that `holder_hook` is in.
   uint8_t size_class : 5 = 0;
+  // Used by FrameScheduler while the end of an idle stream is not acknowledged.
+  IdleEnd idle_end : 2 = IdleEnd::kNone;
   StateVersions state;
 };
 

@@ -88,6 +88,8 @@ Result<> StreamHost::Listen(std::string_view service, StreamListener& listener) 
 
 void StreamHost::HoldIncomingStreams(bool is_holding) { table_->HoldIncoming(is_holding); }
 
+void StreamHost::AwaitListeners(bool is_awaiting) { table_->AwaitListeners(is_awaiting); }
+
 void StreamHost::SetRequesterCheck(RequesterCheck check) {
   table_->SetRequesterCheck(std::move(check));
 }

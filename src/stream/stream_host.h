@@ -22,7 +22,8 @@ class StreamTable;
 // kInvalidArgument. The host must outlive its multiplexers.
 class StreamHost {
  public:
-  // Returns the multiplexer for new streams to a node, creating its session if needed.
+  // Returns the multiplexer for new streams to a node, creating its session if needed. It must not
+  // fail or detach any stream.
   using MultiplexerProvider = std::function<Result<StreamMultiplexer*>(NodeId destination)>;
 
   StreamHost(Runtime& runtime, const StreamLimits& limits, MultiplexerProvider provider);
@@ -34,6 +35,8 @@ class StreamHost {
   // A stream for a service with no listener is refused with kUnknownService.
   Result<> Listen(std::string_view service, StreamListener& listener);
   void StopListening(std::string_view service);
+  // While set, such a stream waits for a listener instead, unless its service starts with "_".
+  void AwaitListeners(bool is_awaiting);
   // Fails each incoming stream for which `check` returns an error, at both ends, and discards its
   // unread data.
   using AccessCheck = std::function<Result<>(std::string_view service, const Certificate& peer)>;
@@ -41,7 +44,7 @@ class StreamHost {
   // While set, listeners get only the streams of services whose name starts with "_". Others wait.
   void HoldIncomingStreams(bool is_holding);
   // Such a stream is refused with the error of `check`, which runs once the stream is no longer
-  // held and again in Accept().
+  // held and again in Accept(). There, only kDenied fails a closed stream that has arrived whole.
   void SetRequesterCheck(RequesterCheck check);
   // `observer` runs when a stream fails after Close() with data that may be undelivered, which no
   // application can be told. It must not call the host.

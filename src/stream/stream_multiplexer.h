@@ -197,6 +197,8 @@ class StreamMultiplexer {
 
   // Sending (stream_multiplexer_output.cc). Each Write method returns false if there is no room.
   bool WriteStates(ByteWriter& writer, SentFrames& record);
+  bool WriteState(Stream& stream, ByteWriter& writer, SentFrames& record);
+  bool WriteDeferredEnds(ByteWriter& writer, SentFrames& record);
   bool WritePending(Stream& stream, ByteWriter& writer, SentFrames& record);
   StreamFrameHeader GetFrameHeader(const Stream& stream) const;
   void MarkFrameSent(Stream& stream);

@@ -107,10 +107,10 @@ Result<Stream*> StreamMultiplexer::ResolveStream(const StreamFrameHeader& header
 
 Stream* StreamMultiplexer::AdmitStream(const StreamFrameHeader& header) {
   internal_stream_count_ += IsInternalService(header.service) ? 1 : 0;
-  const Result<Stream*> created =
-      table_.FindListener(header.service).and_then([&](StreamListener*) {
-        return CreateStream(header.service);
-      });
+  const Result<StreamListener*> listener = table_.FindListener(header.service);
+  const Result<Stream*> created = listener || table_.IsListenerAwaited(header.service)
+                                      ? CreateStream(header.service)
+                                      : tl::unexpected(listener.error());
   if (!created) {
     // The ID is already recorded as used, so a second copy of the open creates nothing.
     scheduler_.QueueAbort(header.stream_id, /*is_refusal=*/true, created.error());

@@ -67,7 +67,8 @@ bool StreamMultiplexer::WriteFrames(Priority priority, ByteWriter& writer, SentF
     return false;
   }
   if (priority == Priority::kBulk && scheduler_.TakeBulkAbortTurn() &&
-      !WriteAbortFrames(scheduler_, priority, writer, record)) {
+      !(WriteAbortFrames(scheduler_, priority, writer, record) &&
+        WriteDeferredEnds(writer, record))) {
     return false;
   }
   if (priority == Priority::kLargeMessage) {
@@ -101,31 +102,52 @@ bool StreamMultiplexer::WriteFrames(Priority priority, ByteWriter& writer, SentF
 
 bool StreamMultiplexer::WriteStates(ByteWriter& writer, SentFrames& record) {
   while (Stream* stream = scheduler_.GetNextStateStream()) {
-    if (!stream->IsUsable()) {
-      if (!WritePending(*stream, writer, record)) {
+    if (!(stream->IsUsable() ? WriteState(*stream, writer, record)
+                             : WritePending(*stream, writer, record))) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool StreamMultiplexer::WriteDeferredEnds(ByteWriter& writer, SentFrames& record) {
+  while (Stream* stream = scheduler_.GetNextDeferredEnd()) {
+    if (stream->state.ShouldSend()) {
+      if (!WriteState(*stream, writer, record)) {
         return false;
       }
       continue;
     }
-    const StreamStateFrame frame{.header = GetFrameHeader(*stream),
-                                 .credit_limit = stream->receive.GetCreditLimit(),
-                                 .committed_offset = stream->committed_offset,
-                                 .has_stopped_reading = stream->receive.IsDiscarded(),
-                                 .is_closed = stream->ShouldReportClose(),
-                                 .received_offset = stream->receive.GetContiguousOffset()};
-    if (GetFrameOverhead(frame) > writer.GetRemainingSize()) {
+    const std::optional<WrittenFrame> frame = WriteData(*stream, writer, record);
+    if (frame) {
+      table_.Update(*stream);
+    }
+    if (!frame || frame->ends_packet) {
       return false;
     }
-    WriteFrame(frame, writer);
-    record.push_back({.stream_id = frame.header.stream_id,
-                      .offset = stream->state.MarkSent(),
-                      .kind = SentFrame::Kind::kState,
-                      .is_cleanup = frame.is_closed && frame.committed_offset == 0 &&
-                                    stream->receive.IsComplete()});
-    stream->is_announced = true;
-    MarkFrameSent(*stream);
-    table_.Update(*stream);
   }
+  return true;
+}
+
+bool StreamMultiplexer::WriteState(Stream& stream, ByteWriter& writer, SentFrames& record) {
+  const StreamStateFrame frame{.header = GetFrameHeader(stream),
+                               .credit_limit = stream.receive.GetCreditLimit(),
+                               .committed_offset = stream.committed_offset,
+                               .has_stopped_reading = stream.receive.IsDiscarded(),
+                               .is_closed = stream.ShouldReportClose(),
+                               .received_offset = stream.receive.GetContiguousOffset()};
+  if (GetFrameOverhead(frame) > writer.GetRemainingSize()) {
+    return false;
+  }
+  WriteFrame(frame, writer);
+  record.push_back({.stream_id = frame.header.stream_id,
+                    .offset = stream.state.MarkSent(),
+                    .kind = SentFrame::Kind::kState,
+                    .is_cleanup = frame.is_closed && frame.committed_offset == 0 &&
+                                  stream.receive.IsComplete()});
+  stream.is_announced = true;
+  MarkFrameSent(stream);
+  table_.Update(stream);
   return true;
 }
 

@@ -1,6 +1,5 @@
 // One kind of traffic must not take all of a session's or a node's resources.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "stream/test_stream_pair.h"
@@ -62,11 +61,35 @@ TEST(StreamStarvationTest, ManyClosesDelayNoOtherStream) {
   }
   survivor.Send(1000);
 
-  const auto has_arrived = [&] { return pair.GetAccepted(0).read == 1000; };
-  const bool is_on_time = pair.RunUntil(has_arrived, 200ms);
-  // An expected failure: every close takes urgent priority.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_on_time), "is_on_time");
-  EXPECT_TRUE(pair.RunUntil(has_arrived, 1s));
+  EXPECT_TRUE(pair.RunUntil([&] { return pair.GetAccepted(0).read == 1000; }, 200ms));
+  EXPECT_TRUE(pair.RunUntil([&] { return pair.client.multiplexer->GetStreamCount() == 1; }, 2s));
+}
+
+TEST(StreamStarvationTest, ManyShutdownsDelayNeitherAnUploadNorTheEndOfARequest) {
+  TestStreamPair pair({.rate = Bandwidth::FromMbps(5), .loss = 0.01});
+  TestApplication& request = pair.Open();
+  TestApplication& upload = pair.Open("test", StreamClass::kBulk);
+  pair.RunFor(1s);
+  std::vector<StreamHandle> handles(40'000);
+  std::ranges::generate(handles, [&] { return pair.Open().handle; });
+  pair.RunFor(5s);
+  for (const StreamHandle handle : handles) {
+    pair.client.host.ShutdownWrite(handle);
+  }
+  request.Send(100);
+  upload.Send(20'000);
+  pair.RunFor(150ms);
+  pair.client.host.ShutdownWrite(request.handle);
+
+  EXPECT_TRUE(pair.RunUntil([&] { return pair.GetAccepted(0).has_read_end; }, 100ms));
+  EXPECT_EQ(pair.GetAccepted(1).read, 20'000U);
+  pair.RunFor(2s);
+  EXPECT_EQ(std::ranges::count(pair.server.applications, true, &TestApplication::has_read_end),
+            handles.size() + 1);
+  for (const StreamHandle handle : handles) {
+    pair.client.host.Close(handle);
+  }
+  EXPECT_TRUE(pair.RunUntil([&] { return pair.client.multiplexer->GetStreamCount() == 2; }, 3s));
 }
 
 TEST(StreamStarvationTest, PausedDownloadsDoNotMakeLargeRepliesBulk) {

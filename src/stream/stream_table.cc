@@ -26,11 +26,25 @@ Result<> StreamTable::AddListener(std::string_view service, StreamListener& list
   if (!listeners_.emplace(service, &listener).second) {
     return MakeError(ErrorCode::kInvalidArgument, "service \"{}\" already has a listener", service);
   }
+  RequeueHeldStreams();
   return {};
 }
 
 void StreamTable::HoldIncoming(bool is_holding) {
   is_holding_ = is_holding;
+  RequeueHeldStreams();
+}
+
+void StreamTable::AwaitListeners(bool is_awaiting) {
+  is_awaiting_listeners_ = is_awaiting;
+  RequeueHeldStreams();
+}
+
+bool StreamTable::IsListenerAwaited(std::string_view service) const {
+  return is_awaiting_listeners_ && !IsInternalService(service) && !listeners_.contains(service);
+}
+
+void StreamTable::RequeueHeldStreams() {
   for (IncomingStream& incoming : std::exchange(held_, {})) {
     incoming_.push_back(std::move(incoming));
   }
@@ -68,7 +82,10 @@ Result<> StreamTable::CheckRequester(const Stream& stream) const {
 }
 
 void StreamTable::Accept(Stream& stream) {
-  if (const Result<> access = CheckRequester(stream); !access) {
+  // A closed stream passed the check when it arrived, and its opener cannot retry it. So an error
+  // that is only temporary, such as that of an expired lease, does not discard it.
+  if (const Result<> access = CheckRequester(stream);
+      !access && (access.error().code == ErrorCode::kDenied || !stream.IsWaitingOnlyForAccept())) {
     DiscardAndFail(stream, access.error());
   }
   stream.is_accepted = true;
@@ -93,7 +110,9 @@ size_t& StreamTable::GetStreamCount(const Stream& stream) {
 
 Result<Stream*> StreamTable::CreateStream(NodeId peer, std::string_view service, bool is_opener,
                                           const Result<>& admission) {
-  if (Result<> admitted = admission ? CheckAdmission(peer, IsInternalService(service)) : admission;
+  if (Result<> admitted =
+          admission.and_then([&] { return CheckAdmission(peer, IsInternalService(service)); })
+              .and_then([&] { return memory_.CheckBacklog(peer, service); });
       !admitted) {
     statistics_.overloaded_count += admitted.error().code == ErrorCode::kOverloaded ? 1 : 0;
     return tl::unexpected(std::move(admitted.error()));
@@ -127,7 +146,7 @@ void StreamTable::Update(Stream& stream, bool has_progressed) {
       stream.multiplexer->Detach(stream);
     } else {
       stream.multiplexer->ScheduleEarlyClose(stream);
-      stream.multiplexer->scheduler_.Schedule(stream);
+      stream.multiplexer->scheduler_.Schedule(stream, runtime_.GetNow());
     }
   }
   if (stream.is_released && stream.multiplexer == nullptr) {
@@ -135,7 +154,7 @@ void StreamTable::Update(Stream& stream, bool has_progressed) {
     return;
   }
   const Instant now = runtime_.GetNow();
-  MemoryGuard::UpdateHolder(stream, has_progressed, now);
+  memory_.UpdateHolder(stream, has_progressed, now);
   if (stream.is_write_blocked &&
       stream.send.ShouldWakeWriter(stream.classifier.GetPriority(), now)) {
     stream.is_write_blocked = false;
@@ -148,6 +167,7 @@ void StreamTable::Destroy(Stream& stream) {
     dispatcher_->HandleDestruction(stream.handle);
   }
   memory_.RemoveWaiter(stream);
+  memory_.RemoveFromBacklog(stream);
   requesters_.erase(stream.handle);
   --GetStreamCount(stream);
   PeerMemory& peer = stream.peer;
@@ -300,7 +320,7 @@ void StreamTable::DispatchIncoming(const IncomingStream& incoming) {
   if (stream == nullptr) {
     return;
   }
-  if (is_holding_ && !stream->IsInternal()) {
+  if ((is_holding_ && !stream->IsInternal()) || IsListenerAwaited(incoming.service)) {
     held_.push_back(incoming);
     return;
   }

@@ -40,6 +40,8 @@ class StreamTable {
   Result<> AddListener(std::string_view service, StreamListener& listener);
   void RemoveListener(std::string_view service);
   void HoldIncoming(bool is_holding);
+  void AwaitListeners(bool is_awaiting);
+  bool IsListenerAwaited(std::string_view service) const;
   void SetRequesterCheck(RequesterCheck check) { check_requester_ = std::move(check); }
   // Returns the opener's certificate, or null for a local stream and for an accepted one that has
   // left its session.
@@ -105,6 +107,7 @@ class StreamTable {
   size_t& GetStreamCount(const Stream& stream);
   void Destroy(Stream& stream);
   Result<> CheckRequester(const Stream& stream) const;
+  void RequeueHeldStreams();
   void DispatchIncoming(const IncomingStream& incoming);
   void DispatchStreamEvents(StreamHandle handle);
 
@@ -120,6 +123,7 @@ class StreamTable {
   uint64_t last_handle_ = 0;
   std::map<std::string, StreamListener*, std::less<>> listeners_;
   bool is_holding_ = false;
+  bool is_awaiting_listeners_ = false;
   RequesterCheck check_requester_;
   // The openers of the incoming streams that are not accepted yet, which can outlive their session.
   boost::unordered_flat_map<StreamHandle, std::shared_ptr<const Certificate>> requesters_;

@@ -161,7 +161,8 @@ struct TestEndpoint final : StreamMultiplexer::Delegate {
         multiplexer(CreateMultiplexer(role)) {}
 
   std::shared_ptr<StreamMultiplexer> CreateMultiplexer(StreamMultiplexer::Role role) {
-    return std::make_shared<StreamMultiplexer>(host, *this, role, NodeId{1}, nullptr);
+    return std::make_shared<StreamMultiplexer>(host, *this, role, NodeId{1},
+                                               std::make_shared<Certificate>());
   }
   // Packets are pulled only after this notification, so a missing one stalls the test.
   void HandlePriorityReady(Priority priority) override { is_ready[GetIndex(priority)] = true; }

@@ -43,6 +43,50 @@ TEST(PeerRestartTest, RelayedOpenerHoldsANewStreamDuringAGracefulRestart) {
   EXPECT_EQ(ExpectNoViolation(harness).completed_count, 2);
 }
 
+// The server's process has just started, and the program of service "late" has yet to listen.
+class LateListenerTest : public testing::Test, public StreamListener {
+ protected:
+  void SetUp() override {
+    harness_.InjectFault(kServer, Fault::kShutdown, 100ms);
+    simulator_.RunFor(FaultHarness::kShutdownTime + 100ms);
+    stream_ = GetStreams(kClient).Open(simulator_.GetId(kServer), "late", {}).value();
+  }
+
+  StreamHost& GetStreams(NodeIndex node) { return simulator_.WakeNode(node)->GetStreams(); }
+  void HandleIncomingStream(const IncomingStream& stream) override {
+    GetStreams(kServer).Accept(stream.handle, {});
+  }
+
+  FaultHarness harness_{MakeRelayedScenario()};
+  Simulator& simulator_ = harness_.GetSimulator();
+  StreamHandle stream_{};
+};
+
+TEST_F(LateListenerTest, StreamWaitsForListenerThatReturnsAfterItsDaemon) {
+  simulator_.RunFor(1900ms);
+  ASSERT_TRUE(GetStreams(kServer).Listen("late", *this));
+  simulator_.RunFor(200ms);
+  EXPECT_TRUE(GetStreams(kClient).GetInfo(stream_).value().is_accepted);
+}
+
+TEST_F(LateListenerTest, StreamIsRefusedIfNoListenerReturns) {
+  simulator_.RunFor(2300ms);
+  const Error error = GetStreams(kClient).GetError(stream_).value();
+  EXPECT_EQ(error.code, ErrorCode::kUnknownService);
+  EXPECT_FALSE(error.peer_may_have_data);
+}
+
+// A daemon removes its listeners before it exits.
+TEST(PeerRestartTest, StoppingProcessDoesNotDenyItsService) {
+  FaultHarness harness(MakeRelayedScenario());
+  harness.InjectFault(kClient, Fault::kShutdown, 100ms);
+  harness.GetSimulator().RunFor(FaultHarness::kShutdownTime - 400ms);
+  harness.GetSimulator().WakeNode(kClient)->GetStreams().StopListening(
+      ScriptedApplication::kService);
+  harness.OpenStream(kServer, kClient, kLookup);
+  EXPECT_EQ(ExpectNoViolation(harness).completed_count, 1);
+}
+
 TEST(AddressReuseTest, UploadResumesAfterAnotherMemberTakesOverThePeersAddress) {
   FaultHarness harness("name = 'reuse'\nsettle_s = 10\nduration_s = 1\nwarmup_s = 0\n" +
                        FormatNode("home-a", 10, 10) + FormatNode("office", 10, 10) +
