@@ -15,6 +15,10 @@ constexpr Duration kRateAveragingTime = 150ms;
 constexpr double kMinSaturation = 0.9;
 // The limit grows only while less than this fraction of it is unused.
 constexpr double kAccessSlack = 0.05;
+// For this long after a drop, a downlink's senders leave more unused, because the deduction for
+// their requests still includes the backlog. The limit would stay low although the drop has ended.
+constexpr Duration kDropMemory = 10s;
+constexpr double kSlackAfterDrop = 0.25;
 // A packet waits for this part of another link's packet on average.
 constexpr double kThresholdPackets = 0.5;
 // The provisional limit, as a multiple of the fastest trains' rate. It grows from the first value
@@ -105,6 +109,10 @@ void AccessLinkModel::AddWindow(Instant now, const Window& window, const CommonD
     controller_.Restart(now, Bandwidth::Unlimited());
   }
   const Bandwidth capacity = GetCapacity().value_or(std::max(rate, RateController::kMinRate));
+  if (window.is_at_receiver && has_own_queue_ && sample.standing_delay > kCollapseDelay) {
+    downlink_drop_time_ = now;
+  }
+  const double slack = now - downlink_drop_time_ < kDropMemory ? kSlackAfterDrop : kAccessSlack;
   controller_.HandleSample(
       now, sample,
       {.loop_delay = window.loop_delay,
@@ -112,7 +120,7 @@ void AccessLinkModel::AddWindow(Instant now, const Window& window, const CommonD
                     capacity.GetTransferTime(kThresholdPackets * kFullPacketSize),
        .headroom = window.headroom,
        .is_rate_in_use =
-           window.is_limit_binding || mean_rate_ > controller_.GetRate() * (1 - kAccessSlack),
+           window.is_limit_binding || mean_rate_ > controller_.GetRate() * (1 - slack),
        .bandwidth = bandwidth_,
        .is_own_queue = has_own_queue_,
        .is_aggregate = true});

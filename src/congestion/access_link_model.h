@@ -63,6 +63,7 @@ class AccessLinkModel {
   // How long the node has exceeded the rate of the present queue's trains.
   Duration excess_duration_{};
   Instant own_queue_time_ = kDistantPast;
+  Instant downlink_drop_time_ = kDistantPast;
   // The links' own rates go untested behind the limit, and after a drop in capacity they add up to
   // many times it. So if the node has recently filled the queue, a limit ends gradually.
   Bandwidth ramp_limit_ = Bandwidth::Unlimited();

@@ -167,7 +167,7 @@ double DownlinkAllocator::GetUnmanagedLoad(Instant now) const {
 void DownlinkAllocator::FinishWindow(Instant now, Instant end_time) {
   const Duration duration = end_time - window_start_;
   const Duration common_delay = window_delay_.GetDelay();
-  incast_monitor_.FinishWindow(now, common_delay, estimator_.HasOwnQueue());
+  incast_monitor_.FinishWindow(now, common_delay, estimator_.HasOwnQueue() && !senders_.empty());
   shallow_estimator_.UpdateCapacity(now, window_delay_.GetBandwidth());
   estimator_.SetShallowCapacity(shallow_estimator_.GetCapacity());
   // A policer passes a burst only if headroom has refilled its bucket.

@@ -17,6 +17,9 @@ constexpr double kMinBusyLoad = 0.75;
 // In an own queue, the lowest rates of many links' bulk can take the rest.
 constexpr double kMinLoadBesideBulk = 0.4;
 constexpr int kMinLinkCountBesideBulk = 8;
+// After a drop in capacity, such a queue holds mostly the earlier bulk, for seconds. Senders must
+// stop resending and opening streams before their own packets fill it.
+constexpr Duration kRateDropDelay = 150ms;
 constexpr Duration kRelayedWindowDuration = 20ms;
 // A node's limit applies to all its peers, so a relay's incast counts only if it delays this
 // fraction of their bytes.
@@ -73,6 +76,7 @@ void IncastMonitor::FinishWindow(Instant now, Duration common_delay, bool is_own
     return;
   }
   const Window window = std::exchange(window_, {});
+  const Duration last_hop_delay = common_delay;
   if (window.delayed_bytes > window.byte_count / 2) {
     // A window can end between AddPacket() and AddRelayedPacket() of the same packet.
     common_delay += Scale(1s, window.delay_sum / std::max(window.byte_count, window.delayed_bytes));
@@ -87,13 +91,15 @@ void IncastMonitor::FinishWindow(Instant now, Duration common_delay, bool is_own
   const Duration busy_time = Scale(duration, kMinBusyLoad);
   // A link that fills a hop of its own is busy all the time. Links that share one take turns.
   period_.has_full_relay |= window.full_relay_bytes > window.byte_count * kMinFullRelayFraction;
+  // A relay's incast does not explain a delay behind it, such as a longer path.
+  const bool is_relay_full = period_.has_full_relay && common_delay > 2 * last_hop_delay;
   const bool is_last_hop_full = period_.peak_time > busy_time;
-  const bool is_beside_bulk = is_own_queue && !is_last_hop_full &&
-                              period_.link_count >= kMinLinkCountBesideBulk &&
-                              period_.peak_time > Scale(duration, kMinLoadBesideBulk);
-  const bool is_incast =
-      is_beside_bulk || (is_last_hop_full && period_.peak_time < period_.link_count * busy_time) ||
-      (period_.has_several_relayed_peers && (is_last_hop_full || period_.has_full_relay));
+  const bool is_beside_bulk =
+      is_own_queue && !is_last_hop_full && period_.link_count >= kMinLinkCountBesideBulk &&
+      (period_.peak_time > Scale(duration, kMinLoadBesideBulk) || common_delay > kRateDropDelay);
+  const bool is_incast = is_beside_bulk ||
+                         (is_last_hop_full && period_.peak_time < period_.link_count * busy_time) ||
+                         (period_.has_several_relayed_peers && (is_last_hop_full || is_relay_full));
   incast_delay_ = is_incast ? common_delay : Duration();
   // A relay slows down behind the queue, and then leaves the downlink idle for a moment.
   const Duration service_time =

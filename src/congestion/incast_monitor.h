@@ -27,7 +27,7 @@ class IncastMonitor {
   // before its last hop. `is_relay_full` is true if the last relay reports an incast of its own.
   void AddRelayedPacket(Instant now, NodeId peer, size_t size, Duration delay, bool is_relay_full);
   // `common_delay` is the lowest queueing delay since the previous call; see CommonDelay.
-  // `is_own_queue` is true if the node's packets of all priorities fill the downlink.
+  // `is_own_queue` is true if the node's bulk and its other packets together fill the downlink.
   void FinishWindow(Instant now, Duration common_delay, bool is_own_queue);
 
   // Returns the queue of an incast, or zero if there is none.

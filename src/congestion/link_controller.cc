@@ -102,7 +102,9 @@ Bandwidth LinkController::GetUnlimitedBurstRate() const {
 }
 
 Bandwidth LinkController::GetMinInteractiveRate() const {
-  return path_.bandwidth.mean.value_or(RateController::kInitialRate) / 4;
+  // Holding requests back shortens neither a longer path nor other programs' queue.
+  const bool is_external = !is_own_queue_ && (constant_delay_.IsConstant() || IsCompeting());
+  return path_.bandwidth.mean.value_or(RateController::kInitialRate) / (is_external ? 1 : 4);
 }
 
 bool LinkController::IsRampingUp() const {
@@ -144,6 +146,7 @@ void LinkController::RestartAtSameRate(Instant now) {
 
 void LinkController::HandleFeedback(Instant now, const PacketFeedback& feedback) {
   delivery_rate_.Add(now, feedback.is_lost ? 0 : static_cast<double>(feedback.sample.size));
+  constant_delay_.AddFeedback(feedback, path_.jitter);
   // A burst measures its own overflow.
   const bool is_in_burst = feedback.mark.is_in_probe && GetProbe().IsBurst();
   const std::optional<Bandwidth> delivered_rate =

@@ -2,6 +2,7 @@
 
 #include "base/rate_meter.h"
 #include "congestion/burst_limit.h"
+#include "congestion/constant_delay_detector.h"
 #include "congestion/excess_loss_detector.h"
 #include "congestion/feedback_sampler.h"
 #include "congestion/rate_controller.h"
@@ -85,6 +86,7 @@ class LinkController {
   StartupSearch startup_;
   ExcessLossDetector loss_detector_;
   BurstLimit burst_limit_;
+  ConstantDelayDetector constant_delay_;
   RateMeter delivery_rate_{200ms};
 
   double utilization_ = 0;

@@ -22,6 +22,9 @@ constexpr double kMaxRandomLoss = 0.03;
 constexpr Duration kIncastMemory = 500ms;
 // Round trips have shown a longer queue by then, and a failover must not wait for it.
 constexpr Duration kMaxIncastDelay = 400ms;
+// Urgent packets may take this part of the link's receive rate beyond its DeliveryWindow. Without
+// acknowledgments and limits, the senders behind a relay would resend and keep opening streams.
+constexpr double kFeedbackFraction = 0.25;
 // From this rate, a system call per packet would cost more than wrong trains do.
 constexpr Bandwidth kMinUnconditionalGsoRate = Bandwidth::FromMbps(300);
 
@@ -84,6 +87,15 @@ void LinkPath::DropOldestPacket() {
 
 Instant LinkPath::GetOldestUnreportedTime() const {
   return sent_packets_.empty() ? kDistantFuture : sent_packets_.front().send_time;
+}
+
+Instant LinkPath::GetWindowReleaseTime(Priority priority) const {
+  const Instant now = context_.runtime.GetNow();
+  const double feedback_bytes =
+      priority == Priority::kUrgent && window_.IsActive(now)
+          ? kFeedbackFraction * receive_rate_.GetRate(now).GetBytesIn(model_.rtt.GetLatest())
+          : 0;
+  return window_.GetReleaseTime(priority, unreported_bytes_ - feedback_bytes);
 }
 
 std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report, double bulk_weight) {

@@ -36,9 +36,7 @@ class LinkPath {
   // Returns the send time of the oldest packet that no report has covered, or kDistantFuture.
   Instant GetOldestUnreportedTime() const;
   // See DeliveryWindow.
-  Instant GetWindowReleaseTime(Priority priority) const {
-    return window_.GetReleaseTime(priority, unreported_bytes_);
-  }
+  Instant GetWindowReleaseTime(Priority priority) const;
 
   // Returns the packet's queueing delay.
   Duration HandlePacketReceived(Instant receive_time, const LinkHeader& header, uint64_t sequence,

@@ -78,8 +78,15 @@ size_t Neighbor::GetMaxDatagramSize() const {
 }
 
 bool Neighbor::TryAdmitCircuit() {
+  const Duration queue_delay = peer_load_.GetQueueDelay();
+  const bool has_queue = queue_delay > Duration::zero();
+  // The setup has crossed this node's downlink already, and would be repeated after a refusal.
+  const bool is_queue_local =
+      has_queue &&
+      2 * table_.context_.downlink.GetIncastMonitor().GetIncastDelay(runtime_.GetNow()) >
+          queue_delay;
   const bool is_impaired =
-      IsPeerSilent() || peer_load_.IsLate() || peer_load_.GetQueueDelay() > Duration::zero();
+      IsPeerSilent() || (!is_queue_local && (has_queue || peer_load_.IsLate()));
   return !is_impaired || circuit_budget_.TryConsume(runtime_.GetNow());
 }
 

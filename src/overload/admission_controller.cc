@@ -25,6 +25,10 @@ constexpr Duration kUrgentWait = 1s;
 // Bounds any queue, such as that of repeated bursts, once it has lasted longer than a failover.
 constexpr Duration kMaxWait = 2s;
 constexpr Duration kMinBusyTime = 3s;
+// A full FIFO hides the growth of an incast, and may hold less than kOverloadQueueBytes. A burst
+// keeps this wait in it for less than the duration.
+constexpr Duration kLongIncastWait = 150ms;
+constexpr Duration kMaxLongIncastDuration = 1200ms;
 // At the onset, a responder's refusals would wait in the queue too. Openers pause, so the streams
 // that still arrive are served, unless the wait reaches the second value.
 constexpr Duration kGraceDuration = 700ms;
@@ -44,6 +48,9 @@ constexpr double kSettlingExitLoad = 0.5;
 // The limit's initial and highest values, relative to the capacity.
 constexpr double kInitialLimit = 0.85;
 constexpr double kMaxLimit = 1.2;
+// Beyond that, it rises to at most this multiple of the carried rate. A limit that is not used
+// forms no queue however high it is, and would end the overload without evidence.
+constexpr double kMaxCarriedRatio = 2;
 // Requests take precedence over bulk, so the limit is at least this fraction of the rate at which
 // all priorities have passed without a queue. The rest covers headers and repair packets.
 constexpr double kMinTotalFraction = 0.6;
@@ -54,11 +61,16 @@ constexpr double kInitialDelayFraction = 0.65;
 constexpr double kChanceGain = 0.06;
 // Near the capacity they never queue for less than the target divided by this.
 constexpr int kIdleDelayDivisor = 8;
+// Openers that take turns form no queue until the link is full, so an accelerated increase would
+// overshoot. It restarts at this fraction of the capacity.
+constexpr double kRandomAccelerationLimit = 0.65;
 // A decrease goes to the carried rate, within these fractions of the limit.
 constexpr double kMaxDecrease = 0.82;
 constexpr double kDecrease = 0.9;
 // A limit near the capacity forms a queue at least this often.
 constexpr Duration kMaxQueueInterval = 1s;
+// After this long without one, the capacity has risen.
+constexpr Duration kObsoleteCapacityTime = 1500ms;
 // Covers the wait for a reply's last packet and for its acknowledgment.
 constexpr Duration kFeedbackDelay = 70ms;
 
@@ -93,6 +105,8 @@ struct Parameters {
   double min_computed_bytes = 0;
   // Each interval must add this fraction of the queue. Inexact ages spread a burst over several.
   double min_interval_growth = 0;
+  // The overload lasts this long after a pause. A full FIFO has hidden the demand until then.
+  Duration demand_report_time{};
 };
 
 // By Bottleneck. A stream that has arrived has used the downlink and some of the CPU already. The
@@ -104,7 +118,8 @@ constexpr std::array<Parameters, 4> kParameters = {{{.fast_recovery_limit = 0.7}
                                                      .min_size_sample_count = 128,
                                                      .max_pause = 300ms,
                                                      .min_computed_bytes = 70'000,
-                                                     .min_interval_growth = 0.04},
+                                                     .min_interval_growth = 0.04,
+                                                     .demand_report_time = 700ms},
                                                     {.increase_gain = 0.5,
                                                      .open_margin = 1.05,
                                                      .min_limit = 0.3,
@@ -139,6 +154,9 @@ void AdmissionController::AddArrival(Instant now, const Arrival& arrival, const 
   offered_count_ += IsDraining(now) ? 0 : arrival.opened_count + arrival.refused_count;
   idle_delay_ = busy_start_time_ == kDistantFuture ? sample.delay : idle_delay_;
   busy_start_time_ = sample.service_rate ? std::min(busy_start_time_, now) : kDistantFuture;
+  if (bottleneck_ == Bottleneck::kDownlink) {
+    TrackIncast(now, sample);
+  }
   const Bandwidth service_rate = std::max(kMinRate, sample.service_rate.value_or(capacity_));
   if (state_ == State::kOpen) {
     if (sample.service_rate) {
@@ -162,6 +180,17 @@ void AdmissionController::AddArrival(Instant now, const Arrival& arrival, const 
     state_ = State::kOpen;
     drain_end_time_ = kDistantPast;
   }
+}
+
+void AdmissionController::TrackIncast(Instant now, const Sample& sample) {
+  // A long incast can go unrecognized for a window.
+  if (!sample.service_rate && sample.delay >= kRelapseWait) {
+    return;
+  }
+  empty_time_ = sample.service_rate ? empty_time_ : now;
+  const bool is_long =
+      sample.service_rate && sample.queued_bytes > sample.service_rate->GetBytesIn(kLongIncastWait);
+  long_incast_start_time_ = is_long ? std::min(long_incast_start_time_, now) : kDistantFuture;
 }
 
 void AdmissionController::UpdateAverages(Instant now, const Sample& sample) {
@@ -227,7 +256,10 @@ void AdmissionController::DetectOverload(Instant now, const Arrival& arrival, co
   };
   // The length of a FIFO is the largest excess of any period that ends now (Reich's formula).
   double computed_bytes = 0;
-  for (int count = 1; sample.is_queue_hidden && count < std::ssize(arrival_bins_); ++count) {
+  // A downlink's service rate says nothing about the time before its queue.
+  const int64_t max_count =
+      std::min<int64_t>(std::ssize(arrival_bins_) - 1, ((now - empty_time_) / kBinDuration) + 2);
+  for (int count = 1; sample.is_queue_hidden && count <= max_count; ++count) {
     computed_bytes = std::max(computed_bytes, compute_excess_bytes(0, count));
   }
   // A route's pacer exceeds its rate at first, which moves a part of the queue into the network.
@@ -240,11 +272,13 @@ void AdmissionController::DetectOverload(Instant now, const Arrival& arrival, co
   const int bins_per_interval = wait > kUrgentWait ? 1 : 2;
   const Parameters& parameters = GetParameters(bottleneck_);
   const Duration busy_time = now - busy_start_time_ + wait;
+  const bool is_standing = now - long_incast_start_time_ > kMaxLongIncastDuration;
   if (busy_time < parameters.min_busy_time || wait < parameters.min_wait ||
-      queued_bytes < kOverloadQueueBytes) {
+      (queued_bytes < kOverloadQueueBytes && !is_standing)) {
     return;
   }
-  const bool has_outlasted_burst = arrival.is_sustained || busy_time > parameters.max_busy_time;
+  const bool has_outlasted_burst =
+      is_standing || arrival.is_sustained || busy_time > parameters.max_busy_time;
   const auto has_excess = [&](int bin_count) {
     for (int interval = 0; interval < kExcessIntervalCount; ++interval) {
       if (compute_excess_bytes(interval * bin_count, bin_count) <=
@@ -322,9 +356,12 @@ void AdmissionController::AdaptLimit(Instant now, const Sample& sample) {
   const Duration delay = delay_sum_ / delay_count_;
   const double max_delay_fraction =
       now - last_queue_time_ > kMaxQueueInterval ? 1 : parameters.max_acceleration_delay;
+  const Duration recent_delay = std::max(delay, previous_delay_);
   const bool is_far_below_capacity =
       limit_ < capacity_ * parameters.fast_recovery_limit ||
-      (sample.has_random_arrivals && std::max(delay, previous_delay_) < target / kIdleDelayDivisor);
+      (sample.has_random_arrivals && recent_delay < target / kIdleDelayDivisor) ||
+      (now - last_queue_time_ > kObsoleteCapacityTime &&
+       recent_delay < target / (sample.has_random_arrivals ? 2 : kIdleDelayDivisor));
   step_factor_ =
       (is_beyond_capacity || is_far_below_capacity) && delay < Scale(target, max_delay_fraction)
           ? 2 * step_factor_
@@ -356,13 +393,25 @@ void AdmissionController::AdaptLimit(Instant now, const Sample& sample) {
   } else if (limit_ < capacity_ * kMaxLimit || is_beyond_capacity) {
     const Duration step = std::max(target, stream_time);
     const double gain = is_chance_delay ? kChanceGain : parameters.increase_gain;
-    limit_ *= 1 + std::min(1.0, step_factor_ * gain * ToSeconds(step) / ToSeconds(period));
+    const double growth = std::min(1.0, step_factor_ * gain * ToSeconds(step) / ToSeconds(period));
+    RaiseLimit(growth, sample.has_random_arrivals);
     limit_ = std::max(limit_, std::max(proven_rate, GetCarriedRate()) * kMinTotalFraction);
     // The margin keeps the limit at its bound despite rounding.
     capacity_ =
         std::max({capacity_, std::min(limit_, GetCarriedRate()), limit_ / (kMaxLimit * 1.01)});
   }
   StartPeriod(now, sample);
+}
+
+void AdmissionController::RaiseLimit(double growth, bool has_random_arrivals) {
+  const Bandwidth previous_limit = limit_;
+  limit_ = std::min(limit_ * (1 + growth),
+                    std::max({limit_, capacity_ * kMaxLimit, GetCarriedRate() * kMaxCarriedRatio}));
+  if (const Bandwidth threshold = capacity_ * kRandomAccelerationLimit;
+      has_random_arrivals && step_factor_ > 1 && previous_limit < threshold && limit_ > threshold) {
+    limit_ = threshold;
+    step_factor_ = 1;
+  }
 }
 
 // A stream is charged when it is admitted, since its application may write much later.
@@ -410,6 +459,9 @@ bool AdmissionController::IsCongested(Instant now, double queued_bytes) const {
 }
 
 bool AdmissionController::ExceedsCapacity(Instant now) const {
+  if (now < drain_end_time_ + GetParameters(bottleneck_).demand_report_time && !IsDraining(now)) {
+    return true;
+  }
   const bool is_settling = now < drain_end_time_ + kSettlingTime;
   return GetOfferedRate(now) > capacity_ * (is_settling ? kSettlingExitLoad : kExitLoad);
 }

@@ -83,6 +83,7 @@ class AdmissionController {
     float byte_count = 0;
   };
 
+  void TrackIncast(Instant now, const Sample& sample);
   void UpdateAverages(Instant now, const Sample& sample);
   void RecordArrivals(Instant open_time, const Bin& arrivals);
   // Of the `bin_count` bins before `end_index`.
@@ -93,6 +94,7 @@ class AdmissionController {
                      double queued_bytes);
   void StartPeriod(Instant now, const Sample& sample);
   void AdaptLimit(Instant now, const Sample& sample);
+  void RaiseLimit(double growth, bool has_random_arrivals);
 
   bool ExceedsCapacity(Instant now) const;
   double GetMeanStreamSize() const;
@@ -114,6 +116,9 @@ class AdmissionController {
   // A queue has stood since then, and the delay at that time.
   Instant busy_start_time_ = kDistantFuture;
   Duration idle_delay_{};
+  // The last sample of a downlink without a queue.
+  Instant empty_time_ = kDistantPast;
+  Instant long_incast_start_time_ = kDistantFuture;
   Instant drain_end_time_ = kDistantPast;
   Bandwidth capacity_;
   Instant grace_end_time_ = kDistantPast;

@@ -191,6 +191,44 @@ TEST_F(AdmissionControllerTest, LowFirstServiceRateDoesNotLowerTheLimit) {
   EXPECT_LT(get_stream_interval(1), Scale(get_stream_interval(10), 1.01));
 }
 
+TEST_F(AdmissionControllerTest, UnusedLimitDoesNotEndTheOverload) {
+  ASSERT_GT(CountRefusals(2s, 4ms), 0);
+  // Openers send a third of the capacity, and report that they refuse five times as much.
+  for (int index = 0; index < 400; ++index) {
+    now_ += 25ms;
+    carried_bytes_ += kReplySize;
+    controller_.AddArrival(
+        now_, {.refused_count = 5},
+        {.totals = {++admitted_count_, carried_bytes_, carried_bytes_}, .rtt = 40ms});
+  }
+  EXPECT_TRUE(controller_.IsOverloaded(now_));
+  EXPECT_NEAR(controller_.GetOpenLimit(now_).capacity.ToMbps(), 10, 1);
+}
+
+TEST_F(AdmissionControllerTest, NewQueueOfADownlinkDoesNotIncludeEarlierArrivals) {
+  AdmissionController controller(Bottleneck::kDownlink);
+  AdmissionController::Sample sample{.is_queue_hidden = true, .rtt = 40ms};
+  for (int index = 0; index < 400; ++index, now_ += 5ms) {
+    sample.totals = {1.0 * index, index * kReplySize, index * kReplySize};
+    controller.AddArrival(now_, {}, sample);
+  }
+  sample.service_rate = Bandwidth::FromMbps(10);
+  controller.AddArrival(now_, {}, sample);
+  EXPECT_FALSE(controller.IsOverloaded(now_));
+}
+
+TEST_F(AdmissionControllerTest, OverloadOfADownlinkLastsUntilOpenersCanReportTheirDemand) {
+  AdmissionController controller(Bottleneck::kDownlink);
+  controller.AddArrival(now_, {.is_sustained = true},
+                        {.totals = {1, kReplySize, 0},
+                         .service_rate = Bandwidth::FromMbps(10),
+                         .queued_bytes = 500'000,
+                         .is_queue_hidden = true});
+  now_ += controller.GetOpenLimit(now_).pause;
+  EXPECT_TRUE(controller.IsOverloaded(now_ + 500ms));
+  EXPECT_FALSE(controller.IsOverloaded(now_ + 1s));
+}
+
 TEST_F(AdmissionControllerTest, FirstStreamAfterPauseIsAdmitted) {
   ASSERT_GT(CountRefusals(2s, 4ms), 0);
   CountRefusals(2s, 1h);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <utility>
 
 #include "base/units.h"
 
@@ -17,11 +18,17 @@ class GapController {
   // The first gaps of `opener_count` openers end at random within one gap from `start_time`.
   void Restart(Instant start_time, size_t opener_count, Duration interval) {
     update_time_ = start_time;
+    interval_ = interval;
     gap_ = Scale(interval, static_cast<double>(opener_count));
   }
 
   // Call for each stream that arrives. Returns the gap for its opener.
   Duration AssignGap(Instant now, Duration interval, Duration rtt) {
+    // The gap follows a new limit at once. Otherwise that would keep rising before it has an
+    // effect.
+    if (const Duration previous = std::exchange(interval_, interval); previous > Duration::zero()) {
+      gap_ = std::clamp(Scale(gap_, ToSeconds(interval) / ToSeconds(previous)), kMinGap, kMaxGap);
+    }
     if (now > update_time_) {
       // An opener repeats a gap that is shorter than `rtt` several times before it hears another.
       const double gain = std::min(1.0, ToSeconds(gap_ + interval) / ToSeconds(4 * rtt));
@@ -39,6 +46,7 @@ class GapController {
 
   Instant update_time_ = kDistantFuture;
   Duration gap_{};
+  Duration interval_{};
 };
 
 }  // namespace vantage

@@ -43,6 +43,13 @@ TEST(GapControllerTest, RateDependsOnNeitherOpenerCountNorDemand) {
   }
 }
 
+TEST(GapControllerTest, GapFollowsANewLimitAtOnce) {
+  const Instant now = Instant() + 1h;
+  GapController controller;
+  controller.Restart(now, 20, kInterval);
+  EXPECT_EQ(controller.AssignGap(now, kInterval / 2, 80ms), 10 * kInterval);
+}
+
 TEST(GapControllerTest, DemandThatFitsIsServed) {
   EXPECT_NEAR(MeasureStreamRate(20, 400ms), 50, 3);
 }

@@ -12,10 +12,8 @@ constexpr int kMinBackloggedSessionCount = 20;
 constexpr int kMinSessionCount = 4;
 constexpr Duration kMinWindowDuration = 30ms;
 constexpr Duration kMaxWindowDuration = 250ms;
-// Bulk keeps a shorter queue.
-constexpr Duration kStandingDelay = 10ms;
-// A shorter queue in the relay only lowers the limit, as a delay.
-constexpr double kMinRemoteQueueBytes = 50'000;
+// Above the queue of bulk.
+constexpr Duration kMaxExemptDelay = 25ms;
 // Of the openers' limit, while the queue drains.
 constexpr Duration kUpdateInterval = 25ms;
 
@@ -26,11 +24,13 @@ void RelayAdmission::ChangeBacklog(double previous_bytes, double backlog_bytes) 
   backlogged_session_count_ += (backlog_bytes > 0 ? 1 : 0) - (previous_bytes > 0 ? 1 : 0);
 }
 
-void RelayAdmission::HandleAck(Sender& sender, double delivered_bytes, const Delays& delays) {
+void RelayAdmission::HandleAck(Sender& sender, double delivered_bytes, Duration delay) {
   FinishWindowIfDue();
   delivered_bytes_ += delivered_bytes;
+  sender.is_exempt = delay <= kMaxExemptDelay &&
+                     (sender.is_exempt || shared_delay_ > AdmissionController::kLongQueueWait);
   if (std::exchange(sender.window_number, window_number_) != window_number_) {
-    window_delays_.push_back(delays);
+    window_delays_.push_back(delay);
   }
 }
 
@@ -40,13 +40,11 @@ void RelayAdmission::FinishWindowIfDue() {
   if (duration < (is_conclusive ? kMinWindowDuration : kMaxWindowDuration)) {
     return;
   }
-  shared_delays_ = {};
+  shared_delay_ = {};
   if (is_conclusive && duration < 2 * kMaxWindowDuration) {
     const auto median = window_delays_.begin() + ((std::ssize(window_delays_) - 1) / 2);
-    for (const auto field : {&Delays::total, &Delays::relay_wait}) {
-      std::ranges::nth_element(window_delays_, median, {}, field);
-      shared_delays_.*field = (*median).*field;
-    }
+    std::ranges::nth_element(window_delays_, median);
+    shared_delay_ = *median;
   }
   window_delays_.clear();
   ++window_number_;
@@ -58,23 +56,18 @@ AdmissionController::Sample RelayAdmission::SampleQueue(const LinkState& link) {
   FinishWindowIfDue();
   AdmissionController::Sample sample{
       .totals = {admitted_count_, sent_bytes_ + backlog_bytes_, delivered_bytes_},
-      .delay = shared_delays_.total,
+      .delay = shared_delay_,
       .rtt = mean_rtt_,
       .total_bytes = static_cast<double>(link.sent_bytes)};
   const bool is_shared =
       backlogged_session_count_ >= kMinBackloggedSessionCount || controller_.IsOverloaded(now);
   // Behind a long queue beyond the relay, the circuits' windows hold the backlog instead.
-  if (is_shared &&
-      (link.is_backlogged || shared_delays_.total > AdmissionController::kLongQueueWait)) {
+  if (is_shared && (link.is_backlogged || shared_delay_ > AdmissionController::kLongQueueWait)) {
     sample.queued_bytes = backlog_bytes_;
-  } else if (!is_shared || shared_delays_.relay_wait < kStandingDelay) {
+    sample.service_rate = delivery_meter_.MeasureRate(now, delivered_bytes_);
+  } else {
     delivery_meter_.Reset();
-    return sample;
   }
-  sample.service_rate = delivery_meter_.MeasureRate(now, delivered_bytes_);
-  const double remote_bytes =
-      sample.service_rate.value_or(Bandwidth()).GetBytesIn(shared_delays_.relay_wait);
-  sample.queued_bytes += remote_bytes > kMinRemoteQueueBytes ? remote_bytes : 0;
   return sample;
 }
 

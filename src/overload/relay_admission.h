@@ -20,6 +20,9 @@ class RelayAdmission {
     RecentOpeners::Opener opener;
     // The last window in which the session reported a delay.
     uint64_t window_number = 0;
+    // Its data has passed while that of most sessions waited, and has not waited since. Their
+    // queues are therefore in hops that it does not use.
+    bool is_exempt = false;
   };
 
   // Of the link to the relay.
@@ -30,26 +33,22 @@ class RelayAdmission {
     uint64_t sent_bytes = 0;
   };
 
-  // Of a session's latest acknowledgment.
-  struct Delays {
-    // The excess of its round trip over the base, whoever has caused that.
-    Duration total{};
-    // The part that its data waited inside relays, which only Vantage's traffic causes.
-    Duration relay_wait{};
-  };
-
   explicit RelayAdmission(Runtime& runtime)
       : runtime_(runtime), update_timer_(runtime, [this] { HandleUpdateTimer(); }) {}
 
   // These count interactive stream data.
   void ChangeBacklog(double previous_bytes, double backlog_bytes);
+  // Negative for lost data that returns to the backlog.
   void AddSentBytes(double byte_count) { sent_bytes_ += byte_count; }
-  void HandleAck(Sender& sender, double delivered_bytes, const Delays& delays);
+  // `delay` is the excess of the data's round trip over the base, whoever has caused that.
+  void HandleAck(Sender& sender, double delivered_bytes, Duration delay);
 
   // Call once for each new stream. Returns false to refuse it. `opener` is null for the node's own
   // stream.
   bool TryAdmit(const AdmissionController::Arrival& arrival, Duration rtt, const LinkState& link,
                 RecentOpeners::Opener* opener);
+  // Replaces TryAdmit() for a stream of an exempt Sender.
+  void AddExemptStream() { ++admitted_count_; }
   const AdmissionController& GetController() const { return controller_; }
 
  private:
@@ -66,11 +65,11 @@ class RelayAdmission {
   int backlogged_session_count_ = 0;
 
   // One entry per session.
-  std::vector<Delays> window_delays_;
+  std::vector<Duration> window_delays_;
   uint64_t window_number_ = 1;
   Instant window_start_time_ = kDistantPast;
-  // The medians of the last window, or zero if that had too few sessions.
-  Delays shared_delays_;
+  // The median of the last window, or zero if that had too few sessions.
+  Duration shared_delay_{};
 
   ServiceRateMeter delivery_meter_;
   AdmissionController controller_{Bottleneck::kRoute};

@@ -347,6 +347,7 @@ void StreamMultiplexer::MoveStreams(StreamMultiplexer& target, Instant first_sen
 }
 
 void StreamMultiplexer::HandleAcked(const SentFrames& record) {
+  const uint64_t old_backlog_bytes = GetInteractiveBacklogBytes();
   for (const SentFrame& frame : record) {
     if (frame.kind == SentFrame::Kind::kAbort) {
       scheduler_.HandleAbortAcked(frame.stream_id);
@@ -369,6 +370,7 @@ void StreamMultiplexer::HandleAcked(const SentFrames& record) {
       table_.Update(*stream, /*has_progressed=*/stream->send.GetAckedOffset() > acked_offset);
     }
   }
+  requeued_bytes_ += static_cast<int64_t>(GetInteractiveBacklogBytes() - old_backlog_bytes);
   table_.RelieveMemoryPressure(peer_);
 }
 
@@ -494,6 +496,7 @@ void StreamMultiplexer::ExpediteStalledStreams() {
 }
 
 void StreamMultiplexer::HandleLost(const SentFrames& record) {
+  const uint64_t old_backlog_bytes = GetInteractiveBacklogBytes();
   for (const SentFrame& frame : record) {
     if (frame.kind == SentFrame::Kind::kAbort) {
       scheduler_.HandleAbortLost(frame.stream_id);
@@ -507,6 +510,7 @@ void StreamMultiplexer::HandleLost(const SentFrames& record) {
       table_.Update(*stream);
     }
   }
+  requeued_bytes_ += static_cast<int64_t>(GetInteractiveBacklogBytes() - old_backlog_bytes);
 }
 
 }  // namespace vantage

@@ -100,6 +100,9 @@ class StreamMultiplexer {
   bool IsBulkLatencySensitive() const;
   // Returns the bytes that could be sent on the urgent and interactive priorities now.
   uint64_t GetInteractiveBacklogBytes() const { return scheduler_.GetInteractiveBytes(); }
+  // Returns what losses have added to that backlog since the previous call, less what late
+  // acknowledgments have removed.
+  int64_t TakeRequeuedBytes() { return std::exchange(requeued_bytes_, 0); }
   uint64_t GetLargeMessageBacklogBytes() const { return scheduler_.GetLargeMessageBytes(); }
   // At an opener, counts the streams that have left and those that wait. At an acceptor, counts
   // those that have arrived or whose ID a later one has skipped, already in
@@ -253,6 +256,7 @@ class StreamMultiplexer {
   boost::unordered_flat_map<uint64_t, Stream*> streams_;
   size_t stream_count_ = 0;
   StreamGrowth growth_;
+  int64_t requeued_bytes_ = 0;
   // Stream IDs with the time of their latest frame, indexed by the ID's low bits.
   std::array<std::pair<uint64_t, Instant>, 8> recent_streams_{};
 

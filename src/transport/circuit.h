@@ -139,6 +139,12 @@ class Circuit {
   Duration GetQueueDelay() const {
     return recovery_.GetRtt().GetInteractive().GetLatest() - GetMinRtt();
   }
+  // The same without the samples of urgent packets, which pass the relays' queues, and with those
+  // that GetQueueDelay() drops as outliers.
+  Duration GetInteractiveDataDelay() const {
+    return std::max(Duration(),
+                    recovery_.GetSent(Priority::kInteractive).GetLatestRtt() - GetMinRtt());
+  }
   // The delay of interactive packets in the relays' own queues.
   Duration GetRelayWait() const;
   Bandwidth GetInteractiveDeliveryRate() const {

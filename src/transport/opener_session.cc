@@ -13,6 +13,8 @@ constexpr Duration kActiveTime = 2s;
 // Replaces `min_keepalive_interval` after bulk data.
 constexpr Duration kBulkKeepaliveInterval = 500ms;
 constexpr Duration kOpenTimeout = StreamMultiplexer::kOpenTimeout;
+// A responder announces an incast four times in this time.
+constexpr Duration kMaxIncastSilence = 1s;
 // A request that is still open this long after its round trip makes the session verify the route.
 constexpr Duration kVerificationMargin = 100ms;
 constexpr Duration kVerificationInterval = 300ms;
@@ -377,6 +379,13 @@ void OpenerSession::RecordWorkingRoutes() {
   }
 }
 
+// An incast of over a second fails every circuit, although the responder keeps answering. A request
+// that its overflow drops crosses the queue twice.
+Duration OpenerSession::GetOpenTimeout() const {
+  const bool is_peer_sending = runtime_.GetNow() - last_receive_time_ < kMaxIncastSilence;
+  return kOpenTimeout + (is_peer_sending ? 2 * GetAdmission().GetUploadWait() : Duration());
+}
+
 Instant OpenerSession::FailUnreachableStreams() {
   // Where round trips are long, silence shows the failure before the circuits' timeouts do.
   const Instant deadline =
@@ -385,7 +394,7 @@ Instant OpenerSession::FailUnreachableStreams() {
     return deadline;
   }
   RecordWorkingRoutes();
-  streams_->FailUnanswered(CreateUnreachableError(), runtime_.GetNow() - kOpenTimeout);
+  streams_->FailUnanswered(CreateUnreachableError(), runtime_.GetNow() - GetOpenTimeout());
   return runtime_.GetNow() + kStallCheckInterval;
 }
 
@@ -407,7 +416,7 @@ Instant OpenerSession::VerifyNewStreams() {
   }
   // Behind another program's queue of seconds, the delay and the ping take two round trips.
   const Duration timeout =
-      IsStalled() ? kOpenTimeout : std::max(kOpenTimeout, 3 * GetVerificationDelay());
+      std::max(GetOpenTimeout(), IsStalled() ? Duration() : 3 * GetVerificationDelay());
   if (streams_->GetOldestUnverifiedOpenTime() <= now - timeout) {
     streams_->FailUnverified(CreateUnreachableError(), now - timeout);
   }

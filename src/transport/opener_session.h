@@ -59,6 +59,7 @@ class OpenerSession final : public Session, public RoutedSession {
   Instant SendProbes();
   Instant SendKeepalive();
   Instant FailUnreachableStreams();
+  Duration GetOpenTimeout() const;
   Instant VerifyNewStreams();
 
   void RecordWorkingRoutes();

@@ -71,6 +71,8 @@ class SentPackets {
   LossResult DetectLosses(Instant now, const Timing& timing, StreamMultiplexer& streams);
   void DeclareAllLost(StreamMultiplexer& streams);
 
+  // The round trip of the highest acknowledged packet.
+  Duration GetLatestRtt() const { return highest_packet_rtt_; }
   size_t GetBytesInFlight() const { return bytes_in_flight_; }
   bool HasDataPacketInFlight() const { return data_packet_count_ > 0; }
   uint64_t GetDeliveredBytes() const { return delivered_bytes_; }

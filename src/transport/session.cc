@@ -25,14 +25,6 @@ void ActivatePacedPriority(Circuit& circuit, Priority priority) {
   }
 }
 
-// The delay that `ack` reports includes the first hop's queue, which may be another program's.
-Duration ComputeRelayWait(const Circuit& circuit, const AckFrame& ack) {
-  const Link* link = circuit.GetNextHop().GetActiveLink();
-  const Duration link_delay =
-      link != nullptr ? link->GetPath().GetPacer().GetController().GetQueueDelay() : Duration();
-  return std::max(Duration(), DecodeDelay(ack.queue_delay) - link_delay);
-}
-
 }  // namespace
 
 Error CreateLostSessionError(ErrorCode code) {
@@ -309,9 +301,8 @@ void Session::HandleFrames(Circuit& circuit, Priority priority, const PacketFram
   admission_.HandleFrames(frames);
   if (const auto ack = std::ranges::find(frames.acks, Priority::kInteractive, &AckFrame::priority);
       &circuit == interactive_ && ack != frames.acks.end()) {
-    admission_.HandleAck({circuit.GetNumber(),
-                          circuit.GetDeliveredBytes(Priority::kInteractive),
-                          {circuit.GetQueueDelay(), ComputeRelayWait(circuit, *ack)}});
+    admission_.HandleAck({circuit.GetNumber(), circuit.GetDeliveredBytes(Priority::kInteractive),
+                          circuit.GetInteractiveDataDelay()});
   }
   if (frames.open_limit) {
     GetPeerLoad().SetLateness(frames.open_limit->lateness);
@@ -341,6 +332,7 @@ void Session::UpdateBacklog() {
   const bool is_relayed = interactive_ != nullptr && !interactive_->GetIdentity().route.empty();
   admission_.SetRelay(is_relayed ? std::optional(interactive_->GetNextHop().GetId())
                                  : std::nullopt);
+  admission_.AddRequeuedBytes(streams_->TakeRequeuedBytes());
   admission_.SetBacklog(IsStalled() ? 0 : streams_->GetInteractiveBacklogBytes());
 }
 
@@ -363,17 +355,18 @@ Result<> Session::AdmitStream() {
     const Duration relay_wait =
         interactive_->GetNextHop().IsHoldingBulk() ? Duration() : interactive_->GetRelayWait();
     const Link* link = interactive_->GetNextHop().GetActiveLink();
-    route = {
-        interactive_->GetQueueDelay(),
-        interactive_->GetMinRtt(),
-        interactive_->GetBytesInFlight(Priority::kInteractive),
-        std::max(relay_wait, peer_->GetPeerIncastDelay()),
-        interactive_->GetInteractiveDeliveryRate(),
-        streams_->GetInteractiveBacklogBytes(),
-        !interactive_->GetIdentity().route.empty() && interactive_->GetNextHop().IsHoldingBulk(),
-        {interactive_->GetNextHop().HasSources(Priority::kInteractive),
-         link != nullptr ? link->GetPath().GetSentBytes() : 0},
-        interactive_->GetUnansweredSince()};
+    const bool is_relayed = !interactive_->GetIdentity().route.empty();
+    route = {interactive_->GetQueueDelay(),
+             interactive_->GetMinRtt(),
+             interactive_->GetBytesInFlight(Priority::kInteractive),
+             std::max(relay_wait, peer_->GetPeerIncastDelay()),
+             interactive_->GetInteractiveDeliveryRate(),
+             streams_->GetInteractiveBacklogBytes(),
+             is_relayed && interactive_->GetNextHop().IsHoldingBulk(),
+             {interactive_->GetNextHop().HasSources(Priority::kInteractive),
+              link != nullptr ? link->GetPath().GetSentBytes() : 0},
+             interactive_->GetUnansweredSince(),
+             is_relayed ? interactive_->GetNextHop().GetPeerIncastDelay() : Duration()};
   }
   return admission_.AdmitStream(streams_->GetOpenCounts(), route);
 }

@@ -17,6 +17,9 @@ constexpr Duration kUpdateInterval = 25ms;
 constexpr Duration kMinAnnouncedIncastDelay = 30ms;
 // Between an opener's reports of a full UploadWindow.
 constexpr Duration kRefusalReportInterval = 100ms;
+// Between its reports of refusals in a longer gap. If they waited for the next stream, the
+// responder would take the admitted streams for the whole demand, and end the overload.
+constexpr Duration kGapReportInterval = 400ms;
 // A burst can fill the window of one or two openers by chance.
 constexpr double kMaxBurstRefusalCount = 3;
 constexpr Duration kRefusalAveragingTime = 300ms;
@@ -24,8 +27,13 @@ constexpr Duration kRefusalAveragingTime = 300ms;
 // be this much lower for the same tail.
 constexpr double kUploadDelayWeight = 1.5;
 constexpr double kReplyDelayWeight = 1.1;
+// For the same reason, requests can replace only this part of what a downlink carries with bulk.
+constexpr double kUsableDownlinkFraction = 0.6;
 // Data that is unacknowledged for this long beyond a round trip is lost, or in an announced incast.
 constexpr Duration kMaxAckLateness = 200ms;
+// Behind a longer incast at the first relay, an opener adds no upload to those that wait. The
+// responder's pause would have to cross the same queue.
+constexpr Duration kMaxRelayIncastDelay = 300ms;
 // Keeps waits finite.
 constexpr Bandwidth kMinRate = Bandwidth::FromMbps(0.1);
 // Streams that wait behind less are about to leave.
@@ -78,7 +86,7 @@ double NodeAdmission::GetUplinkQueuedBytes() const {
 NodeAdmission::Sample NodeAdmission::SampleUplink() const {
   const Instant now = GetNow();
   const InteractiveShaper& shaper = context_.uplink.GetInteractiveShaper(now);
-  return {.totals = {admitted_count_, sent_bytes_ + backlog_bytes_, sent_bytes_},
+  return {.totals = {admitted_count_, sent_bytes_ + backlog_bytes_ - requeued_bytes_, sent_bytes_},
           .service_rate = shaper.IsBlocking(now)
                               ? std::optional(shaper.GetRate() * kPayloadFraction)
                               : std::nullopt,
@@ -97,7 +105,9 @@ NodeAdmission::Sample NodeAdmission::SampleDownlink() const {
                 .delay = Scale(monitor.GetMeanDelay(now),
                                ArePeersOpeningMost() ? kUploadDelayWeight : kReplyDelayWeight),
                 .rtt = mean_rtt_,
-                .has_random_arrivals = ArePeersOpeningMost()};
+                .has_random_arrivals = ArePeersOpeningMost(),
+                .total_bytes = kUsableDownlinkFraction *
+                               static_cast<double>(context_.counters.bytes_received)};
   if (const std::optional<Bandwidth> rate = monitor.GetIncastRate(now)) {
     sample.service_rate = (*rate * kPayloadFraction) - later_data_rate_.GetRate(now);
     sample.queued_bytes = rate->GetBytesIn(monitor.GetIncastDelay(now));
@@ -277,6 +287,7 @@ void SessionAdmission::SetRelay(std::optional<NodeId> relay_id) {
   relay_id_ = relay_id;
   upload_window_.HandleRouteFault(GetNow());
   relay_sender_.opener.unlink();
+  relay_sender_.is_exempt = false;
   if (relay_id) {
     std::weak_ptr<RelayAdmission>& entry = node_.relays_[*relay_id];
     relay_ =
@@ -291,7 +302,7 @@ void SessionAdmission::HandleAck(const Delivery& delivery) {
   if (relay_ != nullptr && previous && previous->circuit_number == delivery.circuit_number) {
     relay_->HandleAck(relay_sender_,
                       static_cast<double>(delivery.total_bytes - previous->total_bytes),
-                      delivery.delays);
+                      delivery.delay);
   }
 }
 
@@ -314,6 +325,14 @@ void SessionAdmission::AddSentBytes(size_t size) {
   node_.sent_bytes_ += byte_count;
   if (relay_ != nullptr) {
     relay_->AddSentBytes(byte_count);
+  }
+}
+
+void SessionAdmission::AddRequeuedBytes(int64_t size) {
+  requeued_bytes_ += static_cast<double>(size);
+  node_.requeued_bytes_ += static_cast<double>(size);
+  if (relay_ != nullptr) {
+    relay_->AddSentBytes(-static_cast<double>(size));
   }
 }
 
@@ -347,6 +366,8 @@ void SessionAdmission::HandleFrames(const PacketFrames& frames) {
       arrival.is_sustained =
           node_.window_refusals_.GetValue(GetNow(), kRefusalAveragingTime) > kMaxBurstRefusalCount;
       node_.downlink_.AddArrival(GetNow(), arrival, node_.SampleDownlink());
+    } else if (has_new_refusal && open_gap_ > kGapReportInterval && !IsOverloaded()) {
+      node_.downlink_.AddArrival(GetNow(), CountDemand(internal_count_), node_.SampleDownlink());
     }
     node_.StartUpdates();
   } else if (frames.open_limit || !frames.acks.empty()) {
@@ -368,7 +389,7 @@ void SessionAdmission::WriteFrame(const StreamMultiplexer::OpenCounts& counts, B
     return;
   }
   OpenLimitFrame limit = CombineLimits(route_.GetOpenLimit(now), node_.GetOpenLimit());
-  if (relay_ != nullptr && relay_->GetController().IsOverloaded(now)) {
+  if (IsLimitedByRelay()) {
     limit = CombineLimits(limit, relay_->GetController().GetOpenLimit(now));
   }
   if (limit.open_gap > Duration::zero() && limit.pause == Duration::zero()) {
@@ -396,7 +417,7 @@ bool SessionAdmission::IsBacklogWaitingForRoute() const {
 AdmissionController::Sample SessionAdmission::SampleRoute(const RouteState& route) {
   const Instant now = GetNow();
   AdmissionController::Sample sample{
-      .totals = {admitted_count_, sent_bytes_ + backlog_bytes_, sent_bytes_},
+      .totals = {admitted_count_, sent_bytes_ + backlog_bytes_ - requeued_bytes_, sent_bytes_},
       .delay = route.queue_delay,
       .rtt = route.base_rtt};
   if (!IsBacklogWaitingForRoute()) {
@@ -419,9 +440,19 @@ void SessionAdmission::RecordUploadWait(Duration wait) {
   }
 }
 
+void SessionAdmission::ReportRefusals(Duration min_interval) {
+  if (GetNow() - refusal_report_time_ > min_interval) {
+    refusal_report_time_ = GetNow();
+    send_frame_();
+  }
+}
+
 Result<> SessionAdmission::ApplyResponderLimits(const RouteState& route) {
   const Instant now = GetNow();
   if (!throttle_.AdmitStream(now, route.base_rtt, node_.context_.runtime.GetRandom())) {
+    if (IsGapped() && throttle_.GetLimit().open_gap > kGapReportInterval) {
+      ReportRefusals(kGapReportInterval);
+    }
     return MakeRefusal(throttle_.GetLimit());
   }
   if (static_cast<double>(route.bytes_in_flight) > UploadWindow::kMinUploadBytes) {
@@ -430,19 +461,18 @@ Result<> SessionAdmission::ApplyResponderLimits(const RouteState& route) {
   if (route.unanswered_since < now - route.base_rtt - kMaxAckLateness) {
     upload_window_.HandleRouteFault(now);
   }
-  if (route.is_relay_overdue ||
-      upload_window_.TryAdmit(now, static_cast<double>(route.bytes_in_flight + route.backlog_bytes),
-                              route.delivery_rate)) {
+  const auto outstanding_bytes = static_cast<double>(route.bytes_in_flight + route.backlog_bytes);
+  const bool is_relay_full = route.relay_incast_delay > kMaxRelayIncastDelay &&
+                             outstanding_bytes > UploadWindow::kMinUploadBytes;
+  if (!is_relay_full && (route.is_relay_overdue ||
+                         upload_window_.TryAdmit(now, outstanding_bytes, route.delivery_rate))) {
     return {};
   }
   throttle_.RecordRefusal();
-  if (now - refusal_report_time_ > kRefusalReportInterval) {
-    refusal_report_time_ = now;
-    send_frame_();
-  }
+  ReportRefusals(kRefusalReportInterval);
   return MakeError(ErrorCode::kOverloaded,
-                   "stream refused: uploads queue for the peer's downlink: outstanding_bytes={}",
-                   route.bytes_in_flight + route.backlog_bytes);
+                   "stream refused: uploads queue for the {}'s downlink: outstanding_bytes={}",
+                   is_relay_full ? "relay" : "peer", route.bytes_in_flight + route.backlog_bytes);
 }
 
 Result<> SessionAdmission::AdmitStream(const StreamMultiplexer::OpenCounts& counts,
@@ -466,11 +496,13 @@ Result<> SessionAdmission::AdmitStream(const StreamMultiplexer::OpenCounts& coun
   }
   // Refusals for the limit of one bottleneck are no demand on the next.
   arrival.refused_count = route_.IsOverloaded(now) ? 0 : arrival.refused_count;
-  if (relay_ != nullptr &&
-      !relay_->TryAdmit(arrival, route.base_rtt,
-                        {.is_backlogged = route.link.is_backlogged && IsBacklogWaitingForRoute(),
-                         .sent_bytes = route.link.sent_bytes},
-                        is_opener_ ? nullptr : &relay_sender_.opener)) {
+  if (relay_ != nullptr && relay_sender_.is_exempt && backlog_bytes_ <= kMaxFlightBytes) {
+    relay_->AddExemptStream();
+  } else if (relay_ != nullptr && !relay_->TryAdmit(arrival, route.base_rtt,
+                                                    {.is_backlogged = route.link.is_backlogged &&
+                                                                      IsBacklogWaitingForRoute(),
+                                                     .sent_bytes = route.link.sent_bytes},
+                                                    is_opener_ ? nullptr : &relay_sender_.opener)) {
     return MakeRefusal(relay_->GetController().GetOpenLimit(now));
   }
   arrival.refused_count = IsOverloaded() ? 0 : arrival.refused_count;
@@ -481,9 +513,13 @@ Duration SessionAdmission::GetUploadWait() const {
   return GetNow() - upload_queue_time_ < kMinBacklogTime + upload_wait_ ? upload_wait_ : Duration();
 }
 
+bool SessionAdmission::IsLimitedByRelay() const {
+  return relay_ != nullptr && !relay_sender_.is_exempt &&
+         relay_->GetController().IsOverloaded(GetNow());
+}
+
 bool SessionAdmission::IsOverloaded() const {
-  return route_.IsOverloaded(GetNow()) ||
-         (relay_ != nullptr && relay_->GetController().IsOverloaded(GetNow()));
+  return route_.IsOverloaded(GetNow()) || IsLimitedByRelay();
 }
 
 bool SessionAdmission::IsGapped() const {

@@ -58,6 +58,7 @@ class NodeAdmission {
   double admitted_count_ = 0;
   // Of interactive stream data.
   double backlog_bytes_ = 0;
+  double requeued_bytes_ = 0;
   double sent_bytes_ = 0;
   // See StreamGrowth.
   Sample::Totals received_;
@@ -96,13 +97,16 @@ class SessionAdmission {
     RelayAdmission::LinkState link;
     // See CircuitHealth.
     Instant unanswered_since = kDistantFuture;
+    // As the first relay reports it for its own downlink, or zero.
+    Duration relay_incast_delay{};
   };
 
   // What a circuit has delivered at the interactive priority.
   struct Delivery {
     CircuitNumber circuit_number = 0;
     uint64_t total_bytes = 0;
-    RelayAdmission::Delays delays;
+    // See RelayAdmission::HandleAck().
+    Duration delay{};
   };
 
   // `node` must outlive this object. `send_frame` must cause a packet that calls WriteFrame().
@@ -121,6 +125,8 @@ class SessionAdmission {
   // These count interactive stream data.
   void SetBacklog(uint64_t backlog_bytes);
   void AddSentBytes(size_t size);
+  // Lost data returns to the backlog, but is no new demand.
+  void AddRequeuedBytes(int64_t size);
   void AddReceivedData(const StreamGrowth& growth);
 
   // Call for each packet of the session.
@@ -155,6 +161,8 @@ class SessionAdmission {
   // At the responder: returns the streams since the previous call, of `open_count` in all.
   AdmissionController::Arrival CountDemand(uint64_t open_count);
   void RecordUploadWait(Duration wait);
+  void ReportRefusals(Duration min_interval);
+  bool IsLimitedByRelay() const;
   Result<> ApplyResponderLimits(const RouteState& route);
 
   NodeAdmission& node_;
@@ -162,6 +170,7 @@ class SessionAdmission {
   std::function<void()> send_frame_;
   double admitted_count_ = 0;
   double backlog_bytes_ = 0;
+  double requeued_bytes_ = 0;
   double sent_bytes_ = 0;
   RateMeter send_rate_{300ms};
   Instant backlog_start_time_;

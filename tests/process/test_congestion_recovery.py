@@ -1,5 +1,6 @@
 """Requests recover from rate drops, overloads and other traffic, in the simulator."""
 
+import re
 from dataclasses import replace
 
 import pytest
@@ -100,21 +101,57 @@ def test_overload_of_a_relay_by_many_homes_is_refused(is_upload: bool,
     assert RELAY_OVERLOAD.load * served_fraction > 0.35
 
 
-@pytest.mark.parametrize("direction", ["pull", "push"])
-def test_cross_traffic_at_a_relay_causes_no_refusal_of_lookups(direction: str) -> None:
-    case = replace(RELAY_OVERLOAD, home_count=20, disturbance="cross_traffic", duration_s=14,
-                   rates_mbit={"home": 50, "office": 200, "relay": 60}, load=0.25)
-    scenario = check_recovery.format_scenario(case, is_disturbed=True)
+BUSY_RELAY = replace(RELAY_OVERLOAD, home_count=20, disturbance="dip", load=0.25,
+                     rates_mbit={"home": 50, "office": 200, "relay": 60})
 
-    metrics = check_recovery.run_scenario(SIMULATOR, scenario.replace('"pull"', f'"{direction}"'))
+
+@pytest.mark.parametrize("is_upload", [False, True])
+@pytest.mark.parametrize("direction", ["pull", "push"])
+def test_cross_traffic_at_a_relay_causes_no_refusal(direction: str, is_upload: bool) -> None:
+    case = replace(BUSY_RELAY, disturbance="cross_traffic", duration_s=14, is_upload=is_upload)
+    scenario = re.sub('"(pull|push)"', f'"{direction}"',
+                      check_recovery.format_scenario(case, is_disturbed=True))
+
+    metrics = check_recovery.run_scenario(SIMULATOR, scenario)
 
     assert [label["failed_count"] for label in metrics["labels"]] == [0, 0]
 
 
-@pytest.mark.parametrize("home_count", [7, pytest.param(41, marks=mark_known_bug(
-    "many slow homes cause refusals at their relay", is_deterministic=False))])
-def test_slow_homes_cause_no_refusal_at_another_home_of_their_relay(home_count: int) -> None:
-    case = replace(RELAY_OVERLOAD, home_count=home_count, loss_percent=0, low_mbit=200,
+@pytest.mark.parametrize("is_upload", [False, True])
+@pytest.mark.parametrize(("home_count", "rtt_ms"), [(20, 140), (20, 440), (60, 440)])
+def test_longer_path_to_a_relay_causes_no_refusal(home_count: int, rtt_ms: int,
+                                                  is_upload: bool) -> None:
+    case = replace(BUSY_RELAY, home_count=home_count, is_upload=is_upload)
+    scenario = check_recovery.format_scenario(case, is_disturbed=False) + format_table("event", {
+        "at_s": 8, "action": "set_path", "between": ["relay", "office"], "rtt_ms": rtt_ms})
+
+    metrics = check_recovery.run_scenario(SIMULATOR, scenario)
+
+    assert [label["failed_count"] for label in metrics["labels"]] == [0, 0]
+
+
+@pytest.mark.parametrize("seed", [100, 435, 441])
+def test_deep_drop_of_a_relay_rate_fails_no_upload(seed: int) -> None:
+    scenario = check_recovery.format_scenario(check_recovery.generate_case(seed), is_disturbed=True)
+
+    metrics = check_recovery.run_scenario(SIMULATOR, scenario)
+
+    assert [label["failed_count"] - label["refused_count"] for label in metrics["labels"]] == [0, 0]
+    assert check_recovery.get_measured_requests(metrics)["accepted_floor_ratio"]["p95"] < 12
+
+
+def test_overload_by_hundreds_of_uploaders_does_not_recur() -> None:
+    case = check_recovery.generate_case(107)
+
+    requests = measure_requests(check_recovery.format_scenario(case, is_disturbed=True))
+
+    assert requests["failed_count"] == requests["refused_count"]
+    assert requests["accepted_floor_ratio"]["p50"] < 3
+
+
+def measure_healthy_home(home_count: int, seed: int) -> Metrics:
+    """Returns the requests of one home whose relay's other homes overload their own links."""
+    case = replace(RELAY_OVERLOAD, seed=seed, home_count=home_count, loss_percent=0, low_mbit=200,
                    rates_mbit={"home": 50, "office": 200, "relay": 200}, load=0.002)
     scenario = check_recovery.format_scenario(case, is_disturbed=False)
     for index in range(1, home_count):
@@ -128,8 +165,32 @@ def test_slow_homes_cause_no_refusal_at_another_home_of_their_relay(home_count: 
 
     labels = {label["label"]: label for label in metrics["labels"]}
     assert labels["slow"]["refused_count"] > 0
-    failed_count = labels["healthy"]["failed_count"]
-    check_promise(failed_count == 0, f"failed_count={failed_count}")
+    return labels["healthy"]
+
+
+def test_slow_homes_cause_no_refusal_at_another_home_of_their_relay() -> None:
+    assert measure_healthy_home(7, seed=1)["failed_count"] == 0
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_healthy_home_is_exempt_from_the_limit_of_many_slow_homes(seed: int) -> None:
+    requests = measure_healthy_home(41, seed)
+
+    assert requests["failed_count"] < requests["time_ms"]["count"] / 2
+
+
+@mark_known_bug("many slow homes cause some refusals at their relay", is_deterministic=False)
+def test_many_slow_homes_cause_no_refusal_at_another_home_of_their_relay() -> None:
+    for seed in range(1, 13):
+        failed_count = measure_healthy_home(41, seed)["failed_count"]
+        check_promise(failed_count == 0, f"seed={seed}, failed_count={failed_count}")
+
+
+@pytest.mark.parametrize("seed", [187, 864])
+def test_refusals_end_after_a_dip_at_a_relay(seed: int) -> None:
+    scenario = check_recovery.format_scenario(check_recovery.generate_case(seed), is_disturbed=True)
+
+    assert measure_requests(scenario)["failed_count"] == 0
 
 
 def test_refusals_end_when_bulk_shows_that_a_dip_has_ended() -> None:
