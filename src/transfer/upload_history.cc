@@ -79,6 +79,10 @@ void UploadHistory::LoadRecords() {
     }
   }
   RewriteFile();
+  // The previous daemon may have been unable to update or delete the file too.
+  if (!is_file_complete_ && !IsMissingPath(file_path_)) {
+    start_times_[kRootPath] = creation_time;
+  }
 }
 
 void UploadHistory::AddRecord(const std::string& path, Instant start_time) {

@@ -3,9 +3,11 @@
 import os
 import shutil
 import signal
+import subprocess
 import time
 
 import pytest
+from disks import requires_loop_devices
 from known_bugs import check_promise, mark_known_bug
 from shares import (LARGE_SIZE, WITHOUT_CAPABILITIES, Transfer, requires_root, write_random_file,
                     write_texts)
@@ -113,3 +115,19 @@ def test_waiting_transfer_does_not_follow_a_symlink_to_a_later_one(office, trans
             exit_code, stderr = resume_command(process)
     assert (latest / "file").read_text() == "second"
     assert exit_code == 1 and ("was moved" in stderr or "another transfer has written" in stderr)
+
+
+@requires_loop_devices
+def test_read_only_history_does_not_hide_a_later_put(office, home, share, tmp_path):
+    write_texts(tmp_path, {"first/file": "first", "second/file": "second"})
+    history = office.state_directory / "upload-history"
+    with start_refused_put(office, home, tmp_path / "first", "game") as process:
+        subprocess.run(["mount", "-o", "bind,ro", history, history], check=True)
+        try:
+            home.run("put", tmp_path / "second", "london:builds/game")
+            office.stop(signal.SIGKILL)
+            office.start()
+            exit_code = resume_command(process)[0]
+        finally:
+            subprocess.run(["umount", "--lazy", history], check=True)
+    assert (exit_code, (share / "game/file").read_text()) == (1, "second")
