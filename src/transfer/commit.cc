@@ -61,6 +61,7 @@ class Committer {
     RETURN_IF_ERROR(ReleaseStaging(omitted_count));
     // Removing the staging directory has set the root's modification time.
     RETURN_IF_ERROR(ApplyAttributes(root_.Get(), root_entry, root_.GetDisplayPath()));
+    RETURN_IF_ERROR(SyncAncestorNames(root_));
     return last_synced_file_ ? SyncDirectoryAndFile(root_, file, last_synced_file_->path,
                                                     last_synced_file_->entry)
                              : root_.Sync();

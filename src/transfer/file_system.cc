@@ -88,6 +88,26 @@ bool IsAttributeUnsupported(int error_number) {
   return error_number == EPERM || error_number == EOPNOTSUPP || error_number == ENOSYS;
 }
 
+// For ext2 to ext4 on which a file has been synced. False if it has no journal, uses fast commits,
+// which e2fsck 1.47 replays incompletely, or is missing from sysfs.
+bool HasFullJournal(const Directory& directory) {
+  struct stat status;
+  if (fstat(directory.Get(), &status) != 0) {
+    return false;
+  }
+  std::error_code error;
+  const std::filesystem::path device = std::filesystem::read_symlink(
+      fmt::format("/sys/dev/block/{}:{}", major(status.st_dev), minor(status.st_dev)), error);
+  std::string journal_thread_id;
+  std::ifstream("/sys/fs/ext4" / device.filename() / "journal_task") >> journal_thread_id;
+  // The file starts with "fc stats:" and the count.
+  std::string word;
+  uint64_t fast_commit_count = 0;
+  std::ifstream("/proc/fs/ext4" / device.filename() / "fc_info") >> word >> word >>
+      fast_commit_count;
+  return !journal_thread_id.empty() && journal_thread_id != "<none>" && fast_commit_count == 0;
+}
+
 }  // namespace
 
 Result<Directory> Directory::OpenRoot(const std::string& path, std::string display_path,
@@ -343,9 +363,10 @@ Result<> SyncFileSystem(const Directory& directory) {
 
 Result<> SyncAncestorNames(const Directory& directory) {
   struct statfs status;
-  const bool is_btrfs = fstatfs(directory.Get(), &status) == 0 &&
-                        static_cast<uint32_t>(status.f_type) == BTRFS_SUPER_MAGIC;
-  return is_btrfs ? SyncFileSystem(directory) : Result<>();
+  const uint32_t type = fstatfs(directory.Get(), &status) == 0 ? status.f_type : 0;
+  return type == BTRFS_SUPER_MAGIC || (type == EXT4_SUPER_MAGIC && !HasFullJournal(directory))
+             ? SyncFileSystem(directory)
+             : Result<>();
 }
 
 bool CanSyncFileSystem(const Directory& directory) {

@@ -150,7 +150,8 @@ Result<> MakeWritable(const Directory& directory);
 
 Result<> SyncFile(int descriptor, std::string_view display_path);
 Result<> SyncFileSystem(const Directory& directory);
-// Makes earlier renames above `directory` durable on Btrfs, where a sync of a file does not.
+// Makes earlier renames above `directory` durable where a sync of a file does not: on Btrfs, and on
+// ext2 to ext4 without a full journal.
 Result<> SyncAncestorNames(const Directory& directory);
 // True if SyncFileSystem() makes every file durable and reports write errors. Otherwise each file
 // and directory needs SyncFile().

@@ -12,8 +12,8 @@ import pytest
 from cluster import wait_until
 from disks import (create_disk, create_ext4_disk, create_thin_volume, fill_disk,
                    mount_after_power_loss, mount_directory, requires_loop_devices)
-from shares import (CACHEABLE_AGE_S, LARGE_SIZE, WITHOUT_CAPABILITIES, Transfer, add_share,
-                    overwrite_bytes, wait_for_unlock, write_random_file, write_texts)
+from shares import (CACHEABLE_AGE_S, LARGE_SIZE, Transfer, WITHOUT_CAPABILITIES, add_share,
+                    describe_tree, overwrite_bytes, wait_for_unlock, write_random_file, write_texts)
 
 pytestmark = requires_loop_devices
 
@@ -210,3 +210,35 @@ def test_lone_file_below_a_renamed_directory_survives_power_loss(start_transfer_
         image = shutil.copy(disk.with_suffix(".image"), tmp_path / "recovered.image")
     with mount_directory(["mount", "-o", "loop", image], tmp_path / "recovered") as recovered:
         assert (recovered / "project/shots/game").read_bytes() == transfer.source.read_bytes()
+
+
+def mount_after_check(image):
+    assert subprocess.run(["/sbin/e2fsck", "-fy", image]).returncode in (0, 1)
+    return mount_directory(["mount", "-o", "loop", image], image.with_suffix(""))
+
+
+def test_renamed_ancestor_is_synced_without_a_journal(start_transfer_to, tmp_path):
+    with create_disk(tmp_path, "ext2", "32M") as disk:
+        transfer = start_transfer_to(disk)
+        write_random_file(transfer.source, 1000)
+        # The first sync in a new directory also covers its ancestors.
+        transfer.run("game", "work/draft/shots/first")
+        subprocess.run(["sync", "--file-system", disk], check=True)
+        (disk / "work/draft").rename(disk / "work/project")
+        transfer.run("game", "work/project/shots/")
+        image = shutil.copy(disk.with_suffix(".image"), tmp_path / "recovered.image")
+    with mount_after_check(image) as recovered:
+        assert (recovered / "work/project/shots/game").read_bytes() == transfer.source.read_bytes()
+
+
+@pytest.mark.parametrize("is_tree", [False, True])
+def test_transfer_survives_a_check_of_fast_commits(start_transfer_to, tmp_path, is_tree):
+    image = tmp_path / "disk.image"
+    subprocess.run(["/sbin/mkfs.ext4", "-q", "-b4096", "-Ofast_commit", image, "256M"], check=True)
+    with mount_directory(["mount", "-o", "loop", image], tmp_path / "disk") as disk:
+        transfer = start_transfer_to(disk)
+        write_random_file(transfer.source / "asset" if is_tree else transfer.source, 1000)
+        transfer.run("game", "shots/")
+        image = shutil.copy(image, tmp_path / "recovered.image")
+    with mount_after_check(image) as recovered:
+        assert describe_tree(recovered / "shots/game") == describe_tree(transfer.source)
