@@ -7,6 +7,9 @@
 **Cause.** Release 0.2.0 keeps no upload history, so the new daemon cannot rule out a later put.
 
 **Tried.** Only the message was corrected. Assuming an empty history would let the put overwrite a later one.
+The destination's change times were rejected on paper as a substitute. The put waits because an earlier transfer is writing
+there, and 0.2.0 leaves nothing that tells that transfer's files from a later one's. They would help only if nothing had been
+renamed yet, and a step of the wall clock would then turn a harmless failure into a loss.
 
 **Test.** `test_refused_put_survives_the_upgrade_of_its_office`, expected to fail. It deletes the history instead of
 running 0.2.0.
