@@ -9,6 +9,10 @@
 **Fix.** A TCP stdout has a linger time of zero from the start until the download ends cleanly, so a killed `nc` resets
 it too. After a failure, `nc` first waits until the data that it has written is acknowledged, as a forward does.
 
-**Cost.** After a failure, a caller that shares the socket also ends it with a reset.
+A model-run review found that this truncated the second reply of `nc primary || nc backup`, because the setting outlived
+the first process. A failing `nc` now restores it if its parent has the socket open, and a successful one always clears it.
 
-**Test.** `test_tcp_stdout_ends_cleanly_only_if_the_download_does`.
+**Cost.** None. A parent that keeps the socket open decides how it ends, from the exit code.
+
+**Tests.** `test_tcp_stdout_ends_cleanly_only_if_the_download_does` and
+`test_caller_can_still_end_a_tcp_stdout_cleanly_after_a_failure`.

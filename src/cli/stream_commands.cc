@@ -9,6 +9,7 @@
 #include <array>
 #include <atomic>
 #include <cerrno>
+#include <filesystem>
 #include <future>
 #include <memory>
 #include <mutex>
@@ -45,6 +46,18 @@ bool IsOpenDuplexSocket() {
   return fstat(STDIN_FILENO, &input) == 0 && fstat(STDOUT_FILENO, &output) == 0 &&
          S_ISSOCK(input.st_mode) && input.st_dev == output.st_dev &&
          input.st_ino == output.st_ino && poll(&end_of_input, 1, 0) == 0;
+}
+
+bool IsStdoutOpenInParent() {
+  std::error_code error;
+  const std::filesystem::path output = std::filesystem::read_symlink("/proc/self/fd/1", error);
+  std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", getppid()), error);
+  for (; entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    if (std::filesystem::read_symlink(*entry, error) == output) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // Closes stdin or stdout, and keeps its number reserved. shutdown() also affects the processes that
@@ -84,7 +97,17 @@ class StandardOutput {
     if (protocol == IPPROTO_TCP) {
       size = sizeof(linger);
       getsockopt(STDOUT_FILENO, SOL_SOCKET, SO_LINGER, &inherited_linger_.emplace(), &size);
+      // A zero linger time is left by an earlier nc that was killed.
+      if (inherited_linger_->l_linger == 0) {
+        inherited_linger_->l_onoff = 0;
+      }
       SetLinger({.l_onoff = 1, .l_linger = 0});
+    }
+  }
+  // A parent that shares the socket gets the exit code, and may write more.
+  ~StandardOutput() {
+    if (inherited_linger_ && IsStdoutOpenInParent()) {
+      SetLinger(*inherited_linger_);
     }
   }
 

@@ -279,3 +279,14 @@ def test_tcp_stdout_ends_cleanly_only_if_the_download_does(cluster, office, home
         assert receive_until_end(connection) == (b"", "eof" if ending == "close" else "reset")
     may_end.set()
     assert (process.wait(TIMEOUT) == 0) == (ending == "close")
+
+
+@pytest.mark.parametrize("script", [
+    '"$1" nc none.london "$4" "$5" </dev/null || echo hello world',
+    'sleep 2 | timeout --signal=KILL 1 "$@" || "$@" </dev/null'])
+def test_caller_can_still_end_a_tcp_stdout_cleanly_after_a_failure(cluster, run_nc_script, script):
+    with socket.create_server(cluster.allocate_address()) as inetd, \
+            connect(inetd.getsockname()) as connection:
+        with inetd.accept()[0] as accepted:
+            run_nc_script(script, stdout=accepted, check=True)
+        assert receive_until_end(connection) == (b"hello world\n", "eof")
