@@ -8,8 +8,10 @@ get then overwrote it. So did a waiting put after a restart of its office.
 **Cause.** The ticket and the queue held the old target. A restored put was exempt from the history, and a get has none.
 
 **Fix.** A restored put whose path has changed is checked against the history. A waiting get fails if its path resolves
-differently, as a running one does.
+differently, as a running one does. The independent, model-run review showed that this failed a get whose
+predecessor had created the symlink, so it now continues if the new target does not exist.
 
-**Cost.** That get fails even if nothing was written at the new target.
+**Cost.** That get fails even if no later transfer wrote the existing target.
 
-**Test.** `test_waiting_transfer_does_not_follow_a_symlink_to_a_later_one`.
+**Test.** `test_waiting_transfer_does_not_follow_a_symlink_to_a_later_one`,
+`test_waiting_transfer_follows_a_symlink_that_the_earlier_one_creates`.

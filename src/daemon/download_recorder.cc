@@ -11,7 +11,9 @@ constexpr size_t kMaxPendingCount = 1024;
 
 DownloadRecorder::DownloadRecorder(EventLoop& loop, LocalApiServer& local_api,
                                    transfer::ShareServer& share_server)
-    : share_server_(share_server), worker_(loop, /*max_thread_count=*/1) {
+    : share_server_(share_server),
+      overlap_worker_(loop, /*max_thread_count=*/1),
+      record_worker_(loop, /*max_thread_count=*/1) {
   local_api.AddCommand(transfer::DownloadRecord::kCommandName,
                        std::bind_front(&DownloadRecorder::HandleRequest, this));
 }
@@ -29,13 +31,29 @@ void DownloadRecorder::HandleRequest(const boost::json::object& request,
                     pending_count_));
   } else {
     ++pending_count_;
-    const auto status = std::make_shared<Result<>>();
-    worker_.Submit([this, record, status] { *status = share_server_.RecordDownload(*record); },
-                   [this, reply, status] {
-                     --pending_count_;
-                     reply(status->map([] { return boost::json::object(); }));
-                   });
+    const auto may_overlap = std::make_shared<bool>();
+    overlap_worker_.Submit(
+        [this, record, may_overlap] { *may_overlap = share_server_.MayOverlapUploads(*record); },
+        [this, record, may_overlap, reply] {
+          if (*may_overlap) {
+            StartRecording(*record, reply);
+          } else {
+            FinishRequest({}, reply);
+          }
+        });
   }
+}
+
+void DownloadRecorder::StartRecording(const transfer::DownloadRecord& record,
+                                      const ControlReply& reply) {
+  const auto status = std::make_shared<Result<>>();
+  record_worker_.Submit([this, record, status] { *status = share_server_.RecordDownload(record); },
+                        [this, reply, status] { FinishRequest(*status, reply); });
+}
+
+void DownloadRecorder::FinishRequest(const Result<>& status, const ControlReply& reply) {
+  --pending_count_;
+  reply(status.map([] { return boost::json::object(); }));
 }
 
 }  // namespace vantage

@@ -13,10 +13,14 @@ class DownloadRecorder {
 
  private:
   void HandleRequest(const boost::json::object& request, const ControlReply& reply);
+  void StartRecording(const transfer::DownloadRecord& record, const ControlReply& reply);
+  void FinishRequest(const Result<>& status, const ControlReply& reply);
 
   transfer::ShareServer& share_server_;
   size_t pending_count_ = 0;
-  WorkerPool worker_;
+  // Two threads, so that a stalled state disk delays only the downloads that need a record.
+  WorkerPool overlap_worker_;
+  WorkerPool record_worker_;
 };
 
 }  // namespace vantage

@@ -124,7 +124,9 @@ class Committer {
       const bool is_missing = !record && !IsBelowExcludedPath(change.path);
       unchanged_count += record && record->state == RecordState::kUnchanged ? 1 : 0;
       missing_count += is_missing ? 1 : 0;
-      return !is_missing || change.is_completed_deletion;
+      const bool has_extra_entries =
+          !options_.deletes_extra_entries && summary_.extra_paths.total_count != 0;
+      return !is_missing || (change.is_completed_deletion && !has_extra_entries);
     };
     ASSIGN_OR_RETURN(std::optional<std::string> path, FindUnfinishedEntry(tree, is_replaced));
     if (path && missing_count != 0 && unchanged_count >= missing_count) {

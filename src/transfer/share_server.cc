@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "io/system.h"
+#include "transfer/case_folding.h"
 #include "transfer/download_ticket.h"
 #include "transfer/file_system.h"
 #include "transfer/result_macros.h"
@@ -96,6 +97,20 @@ void ShareServer::Reconfigure(const Config& config) {
 bool ShareServer::Stop(Duration timeout) {
   accept_thread_.request_stop();
   return !accept_thread_.joinable() || accept_thread_ended_.try_acquire_for(timeout);
+}
+
+bool ShareServer::MayOverlapUploads(const DownloadRecord& download) {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<const Config> config = config_;
+  lock.unlock();
+  return std::ranges::any_of(config->shares, [&](const ShareConfig& share) {
+    if (share.allow_write.empty()) {
+      return false;
+    }
+    const std::string share_path =
+        NormalizeOverlapPath(path_inspector_.FindFirstAlias(share.path).value_or("/"));
+    return download.path.starts_with(share_path) || share_path.starts_with(download.path);
+  });
 }
 
 Result<> ShareServer::RecordDownload(const DownloadRecord& download) {

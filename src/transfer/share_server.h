@@ -32,6 +32,9 @@ class ShareServer {
   bool Stop(Duration timeout);
   // False until it has had a share.
   bool IsServing() const { return accept_thread_.joinable(); }
+  // False if no writable share is at, above or below the download's path. May wait for the shares'
+  // file systems, and run on any thread.
+  bool MayOverlapUploads(const DownloadRecord& download);
   // See UploadQueue::RecordDownload(). May wait for the state disk, and run on any thread.
   Result<> RecordDownload(const DownloadRecord& download);
 

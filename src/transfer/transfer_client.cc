@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "client/client.h"
+#include "io/durable_file.h"
 #include "io/mount_table.h"
 #include "io/system.h"
 #include "membership/name.h"
@@ -196,8 +197,9 @@ class TransferClient {
         });
   }
 
-  // Later transfers to the new target of a symlink have not waited for this one's ticket.
-  Result<> CheckDestinationHasNotMoved() {
+  // Later transfers to the new target of a symlink have not waited for this one's ticket, so it
+  // follows the symlink only while `target_path` has nothing that they could have written.
+  Result<> CheckDestinationHasNotMoved(const std::string& target_path) {
     ASSIGN_OR_RETURN(const std::string path, ResolveTargetPath(local_, /*is_tree=*/true));
     std::error_code error;
     const std::filesystem::path resolved_path =
@@ -205,7 +207,8 @@ class TransferClient {
     if (first_resolved_path_.empty()) {
       first_resolved_path_ = resolved_path;
     }
-    if (resolved_path.empty() || resolved_path == first_resolved_path_) {
+    if (resolved_path.empty() || resolved_path == first_resolved_path_ ||
+        IsMissingPath(target_path)) {
       return {};
     }
     return MakeError(ErrorCode::kIo, "{} was moved while the transfer waited: it was {} and is {}",
@@ -215,7 +218,6 @@ class TransferClient {
 
   // Takes a ticket for the path that the source would become, and returns that path.
   Result<std::string> RenewTicket(bool is_tree) {
-    RETURN_IF_ERROR(CheckDestinationHasNotMoved());
     ASSIGN_OR_RETURN(std::string path, ResolveTargetPath(local_, is_tree));
     std::vector<std::filesystem::path> file_paths = {GetSharedTicketPath(options_.socket_path)};
     // This file also orders a user's downloads through different daemons.
@@ -230,6 +232,7 @@ class TransferClient {
     unsent_record_ = DownloadRecord{NormalizeOverlapPath(alias), first_attempt_time_};
     ticket_ = DownloadTicket(file_paths, unsent_record_->path, first_attempt_time_,
                              DownloadTicket::Holder::kDownload);
+    RETURN_IF_ERROR(CheckDestinationHasNotMoved(path));
     return path;
   }
 

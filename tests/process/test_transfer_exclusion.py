@@ -385,7 +385,8 @@ def test_directory_that_an_excluded_file_keeps_does_not_keep_the_marker(create_t
     ("other", ["note"], [], False), ("other", ["note"], ["--exclude", "engine"], False),
     ("other", ["note"], ["--delete", "--exclude", "engine", "--exclude", "data"], False),
     ("other", ["note"], ["--delete"], True), ("other", ["engine", "new"], [], True),
-    ("other", ["data/old"], [], True), ("local", [], ["--exclude", "engine"], True)])
+    ("other", ["data/old"], [], True), ("local", [], ["--exclude", "engine"], True),
+    ("local", ["note"], [], False)])
 def test_finished_deletion_of_a_failed_upload_keeps_the_marker(create_transfer, name, paths,
                                                                options, is_whole):
     upload, later = create_transfer("put", "local"), create_transfer("put", name)
@@ -395,6 +396,7 @@ def test_finished_deletion_of_a_failed_upload_keeps_the_marker(create_transfer, 
     os.mkfifo(upload.source / "engine")
     upload.run_failing(options=["--delete"])
     assert not (upload.destination / "data").exists()
+    (upload.source / "engine").unlink()
     write_texts(later.source, dict.fromkeys(paths, "new"))
     # The second run reads the log that the first has rewritten.
     for _ in range(2):

@@ -7,10 +7,10 @@ import subprocess
 import time
 
 import pytest
-from disks import requires_loop_devices
+from disks import create_ext4_disk, requires_loop_devices
 from known_bugs import check_promise, mark_known_bug
-from shares import (LARGE_SIZE, WITHOUT_CAPABILITIES, Transfer, requires_root, write_random_file,
-                    write_texts)
+from shares import (LARGE_SIZE, WITHOUT_CAPABILITIES, Transfer, add_share, requires_root,
+                    write_random_file, write_texts)
 from test_transfer_order import resume_command, start_refused_put
 
 
@@ -131,3 +131,30 @@ def test_read_only_history_does_not_hide_a_later_put(office, home, share, tmp_pa
         finally:
             subprocess.run(["umount", "--lazy", history], check=True)
     assert (exit_code, (share / "game/file").read_text()) == (1, "second")
+
+
+def test_waiting_transfer_follows_a_symlink_that_the_earlier_one_creates(transfer):
+    write_random_file(transfer.source / "plugins-2/asset", LARGE_SIZE)
+    (transfer.source / "plugins").symlink_to("plugins-2")
+    write_texts(transfer.destination, {"old": "old"})
+    write_texts(transfer.source_directory, {"extra": "extra"})
+    with transfer.start_paused(1_000_000, "--quiet") as command:
+        transfer.wait_for_partial_file()
+        with transfer.start_waiting("extra", "game/plugins/"):
+            command.finish()
+    assert (transfer.destination / "plugins-2/extra").read_text() == "extra"
+
+
+@requires_loop_devices
+def test_frozen_state_disk_blocks_no_download_outside_the_shares(cluster, office, home, tmp_path):
+    share = write_texts(add_share(office, tmp_path / "share"), {"game": "game"})
+    add_share(home, tmp_path / "home-share")
+    with create_ext4_disk(tmp_path) as disk:
+        home.config["state_dir"] = str(shutil.copytree(home.state_directory, disk / "state"))
+        cluster.start()
+        subprocess.run(["/sbin/fsfreeze", "--freeze", disk], check=True)
+        try:
+            Transfer("get", home, share, tmp_path / "local").run(options=["--retry-timeout=0"])
+        finally:
+            subprocess.run(["/sbin/fsfreeze", "--unfreeze", disk], check=True)
+            home.stop(signal.SIGKILL)
