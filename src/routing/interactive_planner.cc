@@ -378,7 +378,11 @@ void InteractivePlanner::RaceCandidates() {
   }
   const bool is_delayed =
       circuits_.IsPeerOverloaded() && now < current.state_time + kOverloadedPeerRaceDelay;
-  if (!(is_overdue || (!is_delayed && circuits_.TryChargeRetry())) ||
+  // Silence alone shrinks the retry budget, so a relayed session tries each route once without it.
+  const bool is_second_race = first_race_time_ == last_full_race_time_;
+  const bool is_exploring =
+      !route_.empty() && IsRouteUrgent() && (is_second_race || has_untried_route_);
+  if (!(is_overdue || is_exploring || (!is_delayed && circuits_.TryChargeRetry())) ||
       !context_.budgets.races.TryConsume(now)) {
     return;
   }

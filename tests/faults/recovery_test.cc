@@ -145,6 +145,14 @@ TEST(HomeRelayRecoveryTest, HomeThatRelaysAgainIsUsed) {
   }
 }
 
+void CutOtherPathsToServer(FaultHarness& harness, NodeIndex working) {
+  for (NodeIndex node = 0; node < harness.GetSimulator().GetScenario().nodes.size(); ++node) {
+    if (node != working && node != kServer) {
+      harness.CutPath(node, kServer, 10min);
+    }
+  }
+}
+
 TEST(HomeRelayRecoveryTest, TheOnlyWorkingRelayIsFoundAmongSimilarOnes) {
   constexpr int kRelayCount = 10;
   for (NodeIndex working = kRelay; working < kRelay + kRelayCount; ++working) {
@@ -153,13 +161,27 @@ TEST(HomeRelayRecoveryTest, TheOnlyWorkingRelayIsFoundAmongSimilarOnes) {
                          {.configure = OfferServiceOnlyAtServer});
     harness.AddWorkload(kClient, {kServer}, kRequests);
     harness.GetSimulator().RunFor(12s);
-    for (NodeIndex node = 0; node < kRelay + kRelayCount; ++node) {
-      if (node != working && node != kServer) {
-        harness.CutPath(node, kServer, 10min);
-      }
-    }
+    CutOtherPathsToServer(harness, working);
     harness.GetSimulator().RunFor(12s);
     EXPECT_GT(ExpectNoViolation(harness).completed_count, 60);
+  }
+}
+
+// A shared office that is silent has a small retry budget.
+TEST(HomeRelayRecoveryTest, FirstRequestFindsTheOnlyWorkingRelayToASharedOffice) {
+  constexpr int kRelayCount = 12;
+  for (NodeIndex working = kRelay; working < kRelay + kRelayCount; ++working) {
+    SCOPED_TRACE(working);
+    FaultHarness harness(MakeHomeRelayScenario(kRelayCount), GetLargeMeshOptions());
+    for (int index = 0; index < 12; ++index) {
+      harness.OpenStream(kClient, kServer, kLookup);
+      harness.GetSimulator().RunFor(1s);
+    }
+    CutOtherPathsToServer(harness, working);
+    harness.GetSimulator().RunFor(1400ms);
+    harness.OpenStream(kClient, kServer, kLookup);
+    const checker::Verdict verdict = ExpectNoViolation(harness);
+    EXPECT_LT(ToSeconds(verdict.longest_stall), 2.2);
   }
 }
 
