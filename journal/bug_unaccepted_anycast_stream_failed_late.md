@@ -6,5 +6,5 @@ Found by the independent, model-run test of relays. Its office died with the str
 
 **Fix.** That timeout now lasts until the accept. Its cost was not measured.
 
-**Test.** `AnycastRecoveryTest.UnacceptedStreamFailsWithinThreeSecondsOfOfficeFailure`, which sees `timeout` after
+**Test.** `UnacceptedAnycastTest.StreamFailsWithinThreeSecondsOfOfficeFailure`, which sees `timeout` after
 9.9 s without the fix. The original case passed on real daemons.

@@ -94,6 +94,10 @@ void PeerHealth::Handle(NodeId sender, const StateNotice& notice) {
     return;
   }
   SetState(notice.member, notice.state);
+  Entry* entry = AcquireEntry(notice.member);
+  if (entry != nullptr && notice.state >= ServingState::kStopping) {
+    entry->failure_notice_time = context_.GetNow();
+  }
   if (notice.state == ServingState::kUnreachable && HasAnsweredRecently(notice.member)) {
     RequestCheck(notice.member, /*is_urgent=*/false);
   }
@@ -172,6 +176,13 @@ bool PeerHealth::IsRestarting(NodeId peer) const {
 bool PeerHealth::HasSuccessorAfterAnswer(NodeId peer, Instant time) const {
   const Entry& entry = GetEntry(peer);
   return time <= entry.check_answer_time && entry.check_answer_time < entry.new_process_time;
+}
+
+bool PeerHealth::HasFailureReport(NodeId peer) const {
+  const Entry& entry = GetEntry(peer);
+  return entry.failure_notice_time > context_.GetNow() - kReportLifetime &&
+         entry.failure_notice_time >= entry.outage_start_time &&
+         GetState(peer) >= ServingState::kStopping;
 }
 
 bool PeerHealth::IsRecovering(NodeId peer) const {

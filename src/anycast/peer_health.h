@@ -39,6 +39,9 @@ class PeerHealth {
   bool IsRestarting(NodeId peer) const;
   // True if `peer` has answered a check after `time`, and a new process has appeared since.
   bool HasSuccessorAfterAnswer(NodeId peer, Instant time) const;
+  // True if an office has just reported the stop or failure of `peer`, and no check has disproved
+  // that.
+  bool HasFailureReport(NodeId peer) const;
   // True for about a second after `peer` has passed a check that follows a failed one.
   bool IsRecovering(NodeId peer) const;
   bool HasAnsweredRecently(NodeId peer) const;
@@ -51,6 +54,7 @@ class PeerHealth {
     ServingState state = ServingState::kServing;
     Instant outage_start_time;
     Instant report_time;
+    Instant failure_notice_time = kDistantPast;
     Instant stop_time = kDistantPast;
     Instant answer_time = kDistantPast;
     Instant check_answer_time = kDistantPast;

@@ -299,8 +299,11 @@ Instant StreamMultiplexer::FailStalled(
   Instant next_time =
       now < stall_start + default_timeout ? stall_start + default_timeout : kDistantFuture;
   std::vector<std::pair<Stream*, std::optional<Duration>>> expired;
+  const StreamDispatcher* dispatcher = table_.GetDispatcher();
+  const bool is_peer_down = dispatcher != nullptr && dispatcher->HasFailureReport(peer_);
   const auto check_stream = [&](Stream& stream) {
-    const bool is_opening = stream.is_anycast && !stream.is_accepted;
+    const bool is_opening =
+        stream.is_anycast && !stream.is_accepted && (stream.unanswered || is_peer_down);
     const Duration timeout = is_opening ? std::min(default_timeout, kOpenTimeout)
                                         : GetStallTimeout(stream, default_timeout);
     const Instant deadline = std::max(stall_start, stream.creation_time) + timeout;

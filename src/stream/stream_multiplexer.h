@@ -140,8 +140,9 @@ class StreamMultiplexer {
   void FailUnverified(const Error& error, Instant opened_by);
   // Fails each stream whose own timeout, or else `default_timeout`, has passed since both
   // `stall_start` and its creation, with `make_error(timeout)`. An anycast stream that is not
-  // accepted gets `make_error(std::nullopt)` after kOpenTimeout. Returns when to call again;
-  // kDistantFuture if no stream is left and `default_timeout` has passed.
+  // accepted gets `make_error(std::nullopt)` after kOpenTimeout if it is unanswered or its peer is
+  // reported as down. Returns when to call again; kDistantFuture if no stream is left and
+  // `default_timeout` has passed.
   Instant FailStalled(Instant stall_start, Duration default_timeout,
                       const std::function<Error(std::optional<Duration>)>& make_error);
   // Restarts on `target` the unanswered streams that never left or first left at or after

@@ -193,26 +193,42 @@ TEST_F(DatagramServerTest, FlowsFindFirstServerToReturn) {
 }
 
 // The office has acknowledged the request, which waits in a listener's backlog.
-TEST(AnycastRecoveryTest, UnacceptedStreamFailsWithinThreeSecondsOfOfficeFailure) {
-  struct IdleListener final : StreamListener {
-    void HandleIncomingStream(const IncomingStream& /*stream*/) override { ++stream_count; }
-    size_t stream_count = 0;
-  } listener;
-  FaultHarness harness(MakeScenario());
-  Simulator& simulator = harness.GetSimulator();
-  StreamHost& host = simulator.WakeNode(kNear)->GetStreams();
-  host.StopListening(ScriptedApplication::kService);
-  ASSERT_TRUE(host.Listen(ScriptedApplication::kService, listener));
-  const uint64_t stream = harness.OpenStream(kHome, kAnyNode, kLookup);
-  simulator.RunFor(500ms);
-  ASSERT_EQ(listener.stream_count, 1);
+// The listener of kNear accepts no stream.
+class UnacceptedAnycastTest : public testing::Test, public StreamListener {
+ protected:
+  void SetUp() override {
+    StreamHost& host = simulator_.WakeNode(kNear)->GetStreams();
+    host.StopListening(ScriptedApplication::kService);
+    ASSERT_TRUE(host.Listen(ScriptedApplication::kService, *this));
+    stream_ = harness_.OpenStream(kHome, kAnyNode, kLookup);
+    simulator_.RunFor(500ms);
+    ASSERT_EQ(stream_count_, 1);
+  }
 
-  harness.InjectFault(kNear, Fault::kCrash, 1min);
-  simulator.RunFor(15s);
-  const StreamOutcome outcome = GetOutcome(harness, stream);
+  void HandleIncomingStream(const IncomingStream& /*stream*/) override { ++stream_count_; }
+
+  FaultHarness harness_{MakeScenario()};
+  Simulator& simulator_ = harness_.GetSimulator();
+  uint64_t stream_ = 0;
+  size_t stream_count_ = 0;
+};
+
+TEST_F(UnacceptedAnycastTest, StreamFailsWithinThreeSecondsOfOfficeFailure) {
+  harness_.InjectFault(kNear, Fault::kCrash, 1min);
+  simulator_.RunFor(15s);
+  const StreamOutcome outcome = GetOutcome(harness_, stream_);
   EXPECT_EQ(outcome.error, "unreachable");
   EXPECT_FALSE(outcome.is_retry_safe);
   EXPECT_LT(ToMilliseconds(outcome.duration - 500ms), 3000);
+}
+
+TEST_F(UnacceptedAnycastTest, StreamSurvivesOutagesOfItsOpener) {
+  for (const Duration outage : {1500ms, 2200ms, 6000ms}) {
+    simulator_.RunFor(8s);
+    harness_.InjectFault(kHome, Fault::kCut, outage);
+    simulator_.RunFor(outage + 3s);
+    ASSERT_EQ(GetOutcome(harness_, stream_).error, "") << ToMilliseconds(outage);
+  }
 }
 
 }  // namespace
