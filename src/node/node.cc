@@ -197,9 +197,7 @@ void Node::StartDrain() {
 }
 
 void Node::StopServing() {
-  // The next process may have the listeners that this one loses, so they do not decide the refusal.
-  components_->listener_timer.Cancel();
-  components_->streams.AwaitListeners(true);
+  components_->streams.StopServing();
   components_->sessions.StartDrain();
   components_->AnnounceState(ServingState::kStopping);
 }

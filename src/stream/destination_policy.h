@@ -21,7 +21,7 @@ struct Refusal {
 struct DispatchRequest {
   // As the application named it.
   NodeId destination{};
-  // When the application opened the stream.
+  // When the application opened the stream, or a stopping peer returned it from a backlog.
   Instant open_time;
   std::vector<Refusal> refusals;
 };

@@ -172,6 +172,9 @@ bool StreamDispatcher::TryRecover(Stream& stream, const Error& error, bool is_re
   // A peer that restarts has not refused on behalf of its next process.
   if (error.code != ErrorCode::kPeerRestarted) {
     state.RecordRefusal(peer, error, waiting_.GetNow());
+  } else if (!stream.unanswered) {
+    // The time in the peer's backlog is no part of the wait for its restart.
+    state.request.open_time = waiting_.GetNow();
   }
   states_[stream.handle] = std::move(state);
   // A refusal shows that a route exists, so the timeouts start anew.

@@ -90,6 +90,8 @@ void StreamHost::HoldIncomingStreams(bool is_holding) { table_->HoldIncoming(is_
 
 void StreamHost::AwaitListeners(bool is_awaiting) { table_->AwaitListeners(is_awaiting); }
 
+void StreamHost::StopServing() { table_->StopServing(); }
+
 void StreamHost::SetRequesterCheck(RequesterCheck check) {
   table_->SetRequesterCheck(std::move(check));
 }

@@ -37,6 +37,9 @@ class StreamHost {
   void StopListening(std::string_view service);
   // While set, such a stream waits for a listener instead, unless its service starts with "_".
   void AwaitListeners(bool is_awaiting);
+  // The next process may have the listeners that this one loses. So from now on, a missing listener
+  // is no reason for a refusal, and Refuse() sends kPeerRestarted unless its error is kDenied.
+  void StopServing();
   // Fails each incoming stream for which `check` returns an error, at both ends, and discards its
   // unread data.
   using AccessCheck = std::function<Result<>(std::string_view service, const Certificate& peer)>;

@@ -41,7 +41,8 @@ void StreamTable::AwaitListeners(bool is_awaiting) {
 }
 
 bool StreamTable::IsListenerAwaited(std::string_view service) const {
-  return is_awaiting_listeners_ && !IsInternalService(service) && !listeners_.contains(service);
+  return (is_awaiting_listeners_ || is_stopping_) && !IsInternalService(service) &&
+         !listeners_.contains(service);
 }
 
 void StreamTable::RequeueHeldStreams() {
@@ -236,7 +237,12 @@ void StreamTable::DiscardAndFail(Stream& stream, Error error) {
 void StreamTable::Abort(Stream& stream, const Error& error) {
   stream.is_released = true;
   stream.error = std::make_unique<Error>(error);
-  Fail(stream, error, Notification::kAbort);
+  // kPeerRestarted makes the opener keep the stream for this node's next process.
+  if (is_stopping_ && !stream.IsUsable() && !stream.IsInternal() &&
+      error.code != ErrorCode::kDenied) {
+    stream.error->code = ErrorCode::kPeerRestarted;
+  }
+  Fail(stream, *stream.error, Notification::kAbort);
 }
 
 void StreamTable::ReplaceStream(Stream& stream, Stream& replacement) {

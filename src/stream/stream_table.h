@@ -41,6 +41,7 @@ class StreamTable {
   void RemoveListener(std::string_view service);
   void HoldIncoming(bool is_holding);
   void AwaitListeners(bool is_awaiting);
+  void StopServing() { is_stopping_ = true; }
   bool IsListenerAwaited(std::string_view service) const;
   void SetRequesterCheck(RequesterCheck check) { check_requester_ = std::move(check); }
   // Returns the opener's certificate, or null for a local stream and for an accepted one that has
@@ -124,6 +125,7 @@ class StreamTable {
   std::map<std::string, StreamListener*, std::less<>> listeners_;
   bool is_holding_ = false;
   bool is_awaiting_listeners_ = false;
+  bool is_stopping_ = false;
   RequesterCheck check_requester_;
   // The openers of the incoming streams that are not accepted yet, which can outlive their session.
   boost::unordered_flat_map<StreamHandle, std::shared_ptr<const Certificate>> requesters_;

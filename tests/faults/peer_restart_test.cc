@@ -87,6 +87,27 @@ TEST(PeerRestartTest, StoppingProcessDoesNotDenyItsService) {
   EXPECT_EQ(ExpectNoViolation(harness).completed_count, 1);
 }
 
+// A daemon refuses its listeners' backlogs before it exits.
+TEST(PeerRestartTest, BacklogOfStoppingProcessWaitsForTheNextOne) {
+  struct IdleListener final : StreamListener {
+    void HandleIncomingStream(const IncomingStream& stream) override { handle = stream.handle; }
+    StreamHandle handle{};
+  } listener;
+  FaultHarness harness(MakeRelayedScenario() + FormatPath("s0", "s1", 60));
+  Simulator& simulator = harness.GetSimulator();
+  StreamHost& host = simulator.WakeNode(kServer)->GetStreams();
+  host.StopListening(ScriptedApplication::kService);
+  ASSERT_TRUE(host.Listen(ScriptedApplication::kService, listener));
+  const uint64_t stream = harness.OpenStream(kClient, kServer, kLookup);
+  simulator.RunFor(5s);
+  harness.InjectFault(kServer, Fault::kShutdown, 2s);
+  simulator.RunFor(FaultHarness::kShutdownTime - 400ms);
+  simulator.WakeNode(kServer)->GetStreams().Refuse(listener.handle,
+                                                   {ErrorCode::kConnectionRefused});
+  simulator.RunFor(5s);
+  EXPECT_TRUE(FindEvent(harness, stream, kOpener, kEnd));
+}
+
 TEST(AddressReuseTest, UploadResumesAfterAnotherMemberTakesOverThePeersAddress) {
   FaultHarness harness("name = 'reuse'\nsettle_s = 10\nduration_s = 1\nwarmup_s = 0\n" +
                        FormatNode("home-a", 10, 10) + FormatNode("office", 10, 10) +
