@@ -9,11 +9,12 @@ the copy, the first put overwrote it.
 for the same mistake showed that the history passed a hard link from before a restart.
 
 **Fix.** The queue has birth times too, and a copy is ignored. An inode with other links is marked as a copy when either
-file is replaced or deleted. A history that the daemon can neither replace nor delete may be outdated too, and is ignored.
+file is replaced or deleted.
+A history that the daemon can neither update nor delete goes out of date too. Ignoring it at the next start was tried, and the
+independent, model-run review passed that by repairing the disk first. A transfer that it would lack now fails.
 
-**Cost.** Waiting puts fail after a restore. The rollback of a disk snapshot keeps birth times, and is not detected: the
-daemon reads what it would after a plain restart, which waiting puts are promised to survive. The same holds for a state disk that
-was read-only, and is made writable between two runs without a reboot.
+**Cost.** Waiting puts fail after a restore. No share can be written while the state disk is read-only; a full one does no harm. The rollback of a disk snapshot keeps birth times, and is not detected: the
+daemon reads what it would after a plain restart, which waiting puts are promised to survive.
 
 **Test.** `test_restored_file_does_not_revive_a_superseded_put`, whose case of a snapshot is expected to fail,
 and `test_read_only_history_does_not_hide_a_later_put`.

@@ -79,10 +79,6 @@ void UploadHistory::LoadRecords() {
     }
   }
   RewriteFile();
-  // The previous daemon may have been unable to update or delete the file too.
-  if (!is_file_complete_ && !IsMissingPath(file_path_)) {
-    start_times_[kRootPath] = creation_time;
-  }
 }
 
 void UploadHistory::AddRecord(const std::string& path, Instant start_time) {
@@ -133,6 +129,13 @@ std::optional<Instant> UploadHistory::RecordArrival(ByteView upload_id, Instant 
   }
   AddRecord(key, time);
   return std::nullopt;
+}
+
+Result<> UploadHistory::EnsureFileIsNotStale() {
+  if (is_file_complete_ || IsMissingPath(file_path_) || unlink(file_path_.c_str()) == 0) {
+    return {};
+  }
+  return MakeFileError("record the order of transfers in", "state_dir");
 }
 
 void UploadHistory::EvictRecords() {

@@ -34,6 +34,8 @@ class UploadHistory {
   // Returns the `time` of the first call for `upload_id`, unless this is that call or its record is
   // lost.
   std::optional<Instant> RecordArrival(ByteView upload_id, Instant time);
+  // Fails if the file lacks records and cannot be deleted, so that the next daemon would trust it.
+  Result<> EnsureFileIsNotStale();
 
  private:
   // Evicts the older half of the records.

@@ -129,6 +129,7 @@ Result<> UploadQueue::Attempt::SupersedeEarlierUploads() {
   is_running_ = upload_->is_running = true;
   upload_->ticket.reset();
   queue_.history_.AddRecord(upload_->path, upload_->start_time);
+  RETURN_IF_ERROR(queue_.history_.EnsureFileIsNotStale());
   for (auto next = queue_.uploads_.begin(); upload_->is_queued && *next != upload_;) {
     if (Upload& earlier = **next++; earlier.Overlaps(*upload_)) {
       queue_.RemoveUpload(earlier);
@@ -249,6 +250,7 @@ void UploadQueue::LoadUploads() {
 Result<> UploadQueue::RecordDownload(const DownloadRecord& download) {
   const std::lock_guard lock(mutex_);
   history_.AddDownloadRecord(download.path, download.start_time);
+  RETURN_IF_ERROR(history_.EnsureFileIsNotStale());
   // The history does not apply to a restored upload, so the saved queue must lose these now.
   const Upload destination{.path = download.path};
   for (auto next = uploads_.begin(); next != uploads_.end();) {

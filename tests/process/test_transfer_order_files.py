@@ -124,13 +124,14 @@ def test_read_only_history_does_not_hide_a_later_put(office, home, share, tmp_pa
     with start_refused_put(office, home, tmp_path / "first", "game") as process:
         subprocess.run(["mount", "-o", "bind,ro", history, history], check=True)
         try:
-            home.run("put", tmp_path / "second", "london:builds/game")
-            office.stop(signal.SIGKILL)
-            office.start()
-            exit_code = resume_command(process)[0]
+            later = home.run("put", tmp_path / "second", "london:builds/game", expected_code=1)
         finally:
             subprocess.run(["umount", "--lazy", history], check=True)
-    assert (exit_code, (share / "game/file").read_text()) == (1, "second")
+        office.stop(signal.SIGKILL)
+        office.start()
+        assert resume_command(process)[0] == 0
+    assert "cannot record the order of transfers" in later.stderr
+    assert (share / "game/file").read_text() == "first"
 
 
 def test_waiting_transfer_follows_a_symlink_that_the_earlier_one_creates(transfer):
