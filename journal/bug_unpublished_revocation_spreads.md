@@ -1,14 +1,18 @@
-# A revocation that `ca publish` had refused took effect
+# A revocation that was never published took effect
 
-**Found by** the independent, model-run test of the operator's tools. The next new office revoked that
-office and its homes.
+**Found by** the independent, model-run tests of the operator's tools: first for an office, whose revocation
+`ca publish` had refused, and then for a home. The next new office revoked them.
 
-**Cause.** New offices got every revocation that the CA had signed.
+**Cause.** New offices got every revocation that the CA had signed. The first fix marked only an office's.
 
-**Fix.** The CA marks an office's offline revocation, and gives new offices neither it nor that
-certificate. They learn which holds when they catch up.
+**Fix.** The CA marks every offline revocation, and a new office stores those apart and does not distribute
+them. It discards them once it has caught up from other offices, which know the published ones. Simply
+withholding a home's would have admitted a revoked home at the replacement of an only office, as
+[it did for an office](bug_new_office_caught_up_from_revoked_office.md).
 
-**Cost.** The replacement of an only office under another name is not a first office: it needs
-`--intermediate`, and the published file.
+**Cost.** An office that becomes ready without another office cannot learn which were published. It applies
+all but those of valid offices, so an unpublished one still takes effect there.
 
-**Test.** `test_new_office_does_not_spread_an_unpublished_revocation`.
+**Tests.** `test_new_office_does_not_spread_an_unpublished_revocation`,
+`test_new_office_does_not_spread_an_unpublished_revocation_of_a_home`, and for the opposite mistake
+`test_replacement_of_the_only_office_keeps_a_home_revoked`.

@@ -62,7 +62,7 @@ Result<Identity> IssueOffice(const CaOptions& options, const IssueOptions& issue
                                    FileStateStore::CopyDetection::kDisabled);
         return InitializeOfficeState(
                    state_store, {office.is_first, office.is_ca_copy, office.ca_contents.revocations,
-                                 office.ca_contents.certificates})
+                                 office.ca_contents.certificates, office.offline_revocations})
             .map([&] { return office.identity; });
       });
 }

@@ -1,5 +1,6 @@
 #include "daemon/membership_problems.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -60,6 +61,16 @@ std::optional<MembershipProblem> FindCatchUpProblem(const DaemonView& daemon) {
       (!health.is_ready && daemon.identity.certificate.role == Role::kHome &&
        daemon.node.GetNeighbors().ListNeighbors().empty())) {
     return std::nullopt;
+  }
+  if (const std::vector<std::string> offices = catch_up.ListUnresolvedOffices(); !offices.empty()) {
+    return MembershipProblem{
+        "catch-up",
+        fmt::format("this office refuses streams: the CA signed revocations of {} with --out, and "
+                    "no other office has told this one whether they were published",
+                    fmt::join(offices, ", ")),
+        "Make another office reachable. If there is none, run \"vantage ca publish "
+        "--revoke-homes\" here on each of those files that was published, and then \"vantage "
+        "force-ready\"."};
   }
   if (!health.is_ready && is_only_office && !health.has_intact_revocations) {
     return MembershipProblem{

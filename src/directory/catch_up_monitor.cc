@@ -38,6 +38,10 @@ void CatchUpMonitor::Start(std::function<void()> startup_callback) {
     return OfficeState::Decode(saved).map(
         [this](const OfficeState& state) { office_state_ = state; });
   });
+  if (office_state_.peers == Peers::kIssued) {
+    offline_revocations_.Load(state_store_);
+    needs_offline_revocations_ = offline_revocations_.HasUnresolved();
+  }
   // The loss must be on disk before the next save of the revocations hides it.
   if (replica_.HasLostRevocations() && std::exchange(office_state_.has_intact_revocations, false)) {
     *receipt_ = state_store_.Save(OfficeState::kStateName, office_state_.Encode()).has_value();
@@ -100,9 +104,23 @@ ReplicaHealth CatchUpMonitor::GetHealth() const {
           .is_new = IsNew()};
 }
 
+std::vector<std::string> CatchUpMonitor::ListUnresolvedOffices() const {
+  std::vector<std::string> names;
+  for (const auto& [id, certificate] : ListRevocationSources()) {
+    if (id != context_.self && offline_revocations_.IsUnresolved(id)) {
+      names.push_back(certificate.name);
+    }
+  }
+  return names;
+}
+
 void CatchUpMonitor::HandleRevocationComparison(NodeId peer, const ReplicaHealth& peer_health,
                                                 std::optional<Instant> attested_time) {
   const bool is_office = context_.IsOffice(peer);
+  // A home may have its readiness and its lease from a revoked office.
+  if (is_office ? offline_revocations_.IsUnresolved(peer) : offline_revocations_.HasUnresolved()) {
+    return;
+  }
   if (is_office && peer_health.is_ready && attested_time) {
     lease_.Renew(*attested_time);
   } else if (is_office && peer_health.is_ready) {
@@ -132,7 +150,7 @@ void CatchUpMonitor::HandleRevocationComparison(NodeId peer, const ReplicaHealth
 }
 
 void CatchUpMonitor::HandleLedgerComparison(NodeId peer, const ReplicaHealth& peer_health) {
-  if (NeedsLedgerComparison(peer)) {
+  if (NeedsLedgerComparison(peer) && !offline_revocations_.IsUnresolved(peer)) {
     const DiskState state = peer_health.is_new ? DiskState::kNew : DiskState::kIntact;
     ledger_comparisons_[peer] = peer_health.has_intact_ledger ? state : DiskState::kLost;
     UpdateState();
@@ -245,6 +263,9 @@ void CatchUpMonitor::UpdateState(bool is_forced) {
       (is_collection_complete_ && (ready_homes_.size() > kRequiredHomeCount || CanTrustDisk() ||
                                    CanFoundMesh() || CanTrustOtherDisks()));
   if (context_.is_office) {
+    if (is_ready_ && !was_ready) {
+      ResolveOfflineRevocations();
+    }
     if (!is_ledger_compared_ && (is_forced || HasCompleteLedger())) {
       is_ledger_compared_ = true;
       replica_.GetLedger().MarkIntact();
@@ -255,6 +276,15 @@ void CatchUpMonitor::UpdateState(bool is_forced) {
     ready_callback_();
     FinishStartup();
   }
+}
+
+// Without another office's word, each may have been published. That of a valid office is left to
+// the administrator, because it would revoke that office's homes too.
+void CatchUpMonitor::ResolveOfflineRevocations() {
+  if (!has_ready_office_ && !CanTrustOtherDisks()) {
+    offline_revocations_.PublishExcept(ListRevocationSources());
+  }
+  offline_revocations_.Clear();
 }
 
 void CatchUpMonitor::SaveOfficeState() {
@@ -269,13 +299,18 @@ void CatchUpMonitor::SaveOfficeState() {
   // The state must not claim more than the saved revocations support.
   const SaveReceipt revocation_receipt =
       is_ready_ ? replica_.SaveRevocations().value_or(nullptr) : nullptr;
-  state.has_intact_revocations =
-      office_state_.has_intact_revocations || (revocation_receipt && *revocation_receipt);
+  const bool are_revocations_saved = revocation_receipt && *revocation_receipt;
+  state.has_intact_revocations = office_state_.has_intact_revocations || are_revocations_saved;
+  needs_offline_revocations_ &= !are_revocations_saved;
+  if (needs_offline_revocations_) {
+    state = office_state_;
+  }
   if (state != office_state_ || (!*receipt_ && !save_retry_timer_.IsArmed())) {
     office_state_ = state;
     receipt_ = state_store_.SaveInBackground(OfficeState::kStateName, state.Encode());
   }
-  if (*receipt_ && (!revocation_receipt || state.has_intact_revocations)) {
+  if (*receipt_ &&
+      (!revocation_receipt || (state.has_intact_revocations && !needs_offline_revocations_))) {
     save_check_interval_ = {};
   } else if (!save_retry_timer_.IsArmed()) {
     save_check_interval_ =

@@ -7,6 +7,7 @@
 
 #include "directory/office_lease.h"
 #include "directory/office_state.h"
+#include "directory/offline_revocations.h"
 #include "directory/replica.h"
 
 namespace vantage {
@@ -29,6 +30,9 @@ struct SeedSummary {
 // - for an office, a covering set, so that all offices can restart at once;
 // - two homes that are ready, other than the member that opens the stream. For an office without
 //   intact revocations, they must also hold a lease.
+//
+// A new office relies on no office whose offline revocation is unresolved, and on no home while
+// any is.
 //
 // To vote, it must compare the ledger with a covering set: other offices with intact disks that are
 // at least half of the offices, not counting those that report that they are new. Such a set
@@ -70,6 +74,8 @@ class CatchUpMonitor {
   OfficeLease& GetLease() { return lease_; }
   const OfficeLease& GetLease() const { return lease_; }
   ReplicaHealth GetHealth() const;
+  // The offices that this new office cannot catch up from, because they may have been revoked.
+  std::vector<std::string> ListUnresolvedOffices() const;
 
   // Notes that this node has every revocation that `peer` has now or, from an attestation, had at
   // `attested_time`.
@@ -109,6 +115,7 @@ class CatchUpMonitor {
   bool CanTrustDisk() const;
   void HandleRecordChange(const MemberRecordPtr& previous, const MemberRecordPtr& current);
   void UpdateState(bool is_forced = false);
+  void ResolveOfflineRevocations();
   void SaveOfficeState();
   void FinishStartup();
 
@@ -119,6 +126,10 @@ class CatchUpMonitor {
   std::function<void()> ready_callback_;
   std::function<void()> startup_callback_;
   OfficeState office_state_;
+  // Empty once this office has been ready.
+  OfflineRevocations offline_revocations_{context_.members};
+  // True until the outcome of `offline_revocations_` is on disk.
+  bool needs_offline_revocations_ = false;
   // Of the latest save of `office_state_`.
   SaveReceipt receipt_ = std::make_shared<std::atomic<bool>>(true);
   Duration save_check_interval_{};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "directory/ledger_replica.h"
+#include "directory/offline_revocations.h"
 #include "membership/stored_items.h"
 #include "membership/stored_value.h"
 
@@ -12,6 +13,12 @@ namespace {
 constexpr uint8_t kFormatVersion = 1;
 // kIssuedByCopy is stored as kNotIssued with this seed digest, which release 0.2.0 can read.
 constexpr uint64_t kCopyMarker = 1;
+
+Bytes EncodeRevocations(const std::vector<Revocation>& revocations) {
+  StoredItems items;
+  std::ranges::transform(revocations, std::back_inserter(items.revocations), &Revocation::Encode);
+  return items.Encode();
+}
 
 }  // namespace
 
@@ -42,9 +49,6 @@ Result<> InitializeOfficeState(StateStore& state_store, const OfficeOrigin& orig
   const auto create_value = [&](std::string_view name, ByteView value) {
     return state_store.IsAbsent(name) ? state_store.Save(name, value) : Result<>();
   };
-  StoredItems items;
-  std::ranges::transform(origin.revocations, std::back_inserter(items.revocations),
-                         &Revocation::Encode);
   EnrolmentLedger ledger;
   EnrolmentLedger reservations;
   for (const Certificate& certificate : origin.certificates) {
@@ -56,7 +60,13 @@ Result<> InitializeOfficeState(StateStore& state_store, const OfficeOrigin& orig
   const Peers first_peers = origin.is_ca_copy ? Peers::kIssuedByCopy : Peers::kNotIssued;
   const OfficeState state{.peers = origin.is_first_office ? first_peers : Peers::kIssued,
                           .has_intact_revocations = true};
-  return create_value(kRevocationsStateName, items.Encode())
+  return create_value(kRevocationsStateName, EncodeRevocations(origin.revocations))
+      .and_then([&] {
+        return origin.offline_revocations.empty()
+                   ? Result<>()
+                   : create_value(OfflineRevocations::kStateName,
+                                  EncodeRevocations(origin.offline_revocations));
+      })
       .and_then([&] { return create_value(kLedgerStateName, EncodeStoredLedger(ledger, true)); })
       .and_then([&] {
         return reservations.GetEntries().empty()

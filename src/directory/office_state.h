@@ -46,6 +46,7 @@ struct OfficeOrigin {
   bool is_ca_copy = false;
   std::vector<Revocation> revocations;
   std::vector<Certificate> certificates;
+  std::vector<Revocation> offline_revocations;
 };
 
 // Writes each value that an office needs to trust its disk, unless that value exists.

@@ -96,8 +96,8 @@ class CaEntry {
       return saved;
     });
   }
-  // `vantage ca publish` may yet refuse the offline revocation of an office, so a marker keeps it
-  // from new offices.
+  // An offline revocation may never be published, so a marker keeps new offices from distributing
+  // it. Revoking an office a second time leaves its marker as it is.
   Result<> SaveRevocation(const Revocation& revocation, bool is_offline) {
     if (revocation.is_retirement) {
       return WriteRevocationFile(directory_ / "retired" / name_, revocation);
@@ -107,7 +107,7 @@ class CaEntry {
     if (!is_offline) {
       std::error_code ignored;
       std::filesystem::remove(marker, ignored);
-    } else if (certificate_ && certificate_->role == Role::kOffice && !IsRevoked(*certificate_)) {
+    } else if (!certificate_ || certificate_->role != Role::kOffice || !IsRevoked(*certificate_)) {
       marked = WriteDurableFile(marker, {}, ExistingFile::kReplace);
     }
     return marked.and_then([&] { return WriteRevocationFile(GetRevocationPath(), revocation); });
@@ -298,20 +298,23 @@ Result<IssuedOffice> IssueOfficeIdentity(const std::filesystem::path& ca_directo
                                          RandomSource& random) {
   return CaEntry::Open(ca_directory, options.name).and_then([&](CaEntry entry) {
     return LoadCaContents(ca_directory).and_then([&](CaContents contents) {
-      const auto is_revoked_offline = [&](const auto& item) {
-        return GetNodeId(item.name) != GetNodeId(options.name) &&
-               IsExistingPath(GetOfflineMarkerPath(ca_directory, item.name));
-      };
-      // Only the mesh knows whether such an office is still a member.
-      std::erase_if(contents.revocations, is_revoked_offline);
-      const bool is_first = !contents.HasValidOffice(now);
-      std::erase_if(contents.certificates, is_revoked_offline);
-      options.with_intermediate |= is_first && signs_if_first;
+      options.with_intermediate |= signs_if_first && !contents.HasValidOffice(now);
+      CaContents published{.certificates = contents.certificates};
+      std::vector<Revocation> offline_revocations;
+      for (const Revocation& revocation : contents.revocations) {
+        const bool is_offline = GetNodeId(revocation.name) != GetNodeId(options.name) &&
+                                IsExistingPath(GetOfflineMarkerPath(ca_directory, revocation.name));
+        (is_offline ? offline_revocations : published.revocations).push_back(revocation);
+      }
+      const bool is_first = !published.HasValidOffice(now);
       const bool is_ca_copy = IsCaCopy(ca_directory);
       return (is_ca_copy ? Result<>() : WriteTracedFile(GetOriginPath(ca_directory), {}))
           .and_then([&] { return IssueEntry(entry, options, state_directory, now, random); })
           .map([&](const Identity& identity) {
-            return IssuedOffice{identity, is_first, is_ca_copy, contents};
+            // No other office can tell a first office which revocations were published.
+            return is_first ? IssuedOffice{identity, is_first, is_ca_copy, contents}
+                            : IssuedOffice{identity, is_first, is_ca_copy, published,
+                                           offline_revocations};
           });
     });
   });

@@ -62,10 +62,13 @@ struct IssuedOffice {
   bool is_ca_copy = false;
   // As they were just before this office was issued.
   CaContents ca_contents;
+  // Signed offline, so possibly never published. They are not in `ca_contents`.
+  std::vector<Revocation> offline_revocations;
 };
 
 // As IssueIdentity(), and reads the CA directory under the same lock, so that exactly one of
-// concurrent calls issues the first office. With `signs_if_first`, that one gets an intermediate.
+// concurrent calls issues the first office. With `signs_if_first`, that one gets an intermediate,
+// and so does one that is the first if the offline revocations were published.
 Result<IssuedOffice> IssueOfficeIdentity(const std::filesystem::path& ca_directory,
                                          IssueOptions options, bool signs_if_first,
                                          const std::filesystem::path& state_directory, WallTime now,

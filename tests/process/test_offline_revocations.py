@@ -1,0 +1,101 @@
+"""New offices, whose CA cannot know whether a revocation from `--out` was published."""
+
+import shutil
+import signal
+
+import pytest
+from cluster import wait_until
+from members import (add_joined_node, invite, is_ready_after_startup, open_stream, revoke,
+                     wait_until_voting)
+from servers import echo
+
+
+def sign_revocation(node, name):
+    path = node.cluster.directory / f"{name}.revocation"
+    revoke(node, name, "--out", path, "--revoke-homes")
+    return path
+
+
+@pytest.fixture
+def replace_office(cluster, office, start_server):
+    """Destroys london's disk, and starts a new office that offers "echo"."""
+    def replace(name, seeds):
+        office.stop(signal.SIGKILL)
+        shutil.rmtree(office.state_directory)
+        sign_revocation(office, "london")
+        replacement = cluster.add_node(name, "office", seeds=seeds)
+        replacement.config["listen"] = office.config["listen"]
+        replacement.add_service("echo", start_server(echo))
+        replacement.start(waits_until_ready=False)
+        return replacement
+    return replace
+
+
+@pytest.mark.parametrize("has_seed", [True, False])
+def test_reissued_office_does_not_catch_up_from_a_revoked_office(cluster, office, replace_office,
+                                                                 has_seed):
+    rome = cluster.add_node("rome", "office", ["--intermediate"])
+    cluster.start()
+    wait_until_voting(office, rome)
+    token = invite(rome, "--uses", "3")
+    homes = [add_joined_node(cluster, token, f"home-{index}") for index in range(3)]
+    rome.stop(signal.SIGKILL)
+    path = sign_revocation(office, "rome")
+    office.run("ca", "publish", path, "--revoke-homes")
+
+    london = replace_office("london", [rome.address] if has_seed else [])
+    rome.start(waits_until_ready=False)
+    rome.run("force-ready")
+    for home in homes:
+        home.config["seeds"].append(rome.config["listen"])
+        home.start()
+    for node in (rome, homes[0]):
+        assert open_stream(node).stdout == ""
+    assert not is_ready_after_startup(london)
+    assert "revocations of rome" in london.get_status()["health"]
+
+    london.run("ca", "publish", path, "--revoke-homes", expected_code=None)
+    london.run("force-ready")
+    for node in (rome, homes[0]):
+        assert open_stream(node).stdout == ""
+    invite(london)
+
+
+@pytest.mark.parametrize("name", ["london", "paris"])
+def test_replacement_of_the_only_office_keeps_a_home_revoked(cluster, office, home, replace_office,
+                                                             name):
+    office.start()
+    office.run("ca", "publish", sign_revocation(office, home.name))
+    replacement = replace_office(name, [])
+    replacement.run("ca", "publish", cluster.directory / "london.revocation", "--revoke-homes",
+                    expected_code=None)
+    replacement.wait_until_ready()
+    replacement.stop()
+    replacement.start()
+    home.start(waits_until_ready=False)
+    wait_until(lambda: "has been revoked" in home.get_status()["health"], "the home is refused")
+
+
+def test_new_office_does_not_spread_an_unpublished_revocation_of_a_home(cluster, office, home):
+    office.start()
+    sign_revocation(office, home.name)
+    paris = cluster.add_node("paris", "office")
+    cluster.start()
+    wait_until_voting(paris)
+    assert home.name in paris.run("members").stdout
+
+    paris.stop()
+    office.stop()
+    paris.start(waits_until_ready=False)
+    paris.run("force-ready")
+    office.start()
+    assert home.name in paris.run("members").stdout
+
+
+def test_force_ready_does_not_publish_the_revocation_of_an_office(cluster, office):
+    office.start()
+    sign_revocation(office, "london")
+    paris = cluster.add_node("paris", "office")
+    paris.start(waits_until_ready=False)
+    paris.run("force-ready")
+    assert "london" in paris.run("members").stdout
