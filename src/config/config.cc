@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <array>
+#include <fstream>
+#include <map>
 #include <set>
 #include <sstream>
 
@@ -23,6 +25,8 @@ constexpr size_t kMaxFileSize = size_t{4} << 20;
 constexpr uint16_t kDefaultProxyPort = 1080;
 constexpr uint16_t kDefaultMetricsPort = 9400;
 constexpr size_t kMaxSeedCount = 256;
+// The socket is bound as /proc/self/fd/NN/NAME, and sockaddr_un holds 107 bytes.
+constexpr size_t kMaxSocketNameSize = 90;
 constexpr Duration kMinShareTimeout = 100ms;
 constexpr std::string_view kDefaultSocketName = "vantage.sock";
 constexpr std::string_view kReservedServicePrefix = "vantage-";
@@ -38,6 +42,14 @@ Result<SocketAddress> ParseListenAddress(std::string_view text) {
     return MakeError(ErrorCode::kInvalidArgument, "{} is not an IP address",
                      QuoteText(parsed.host));
   });
+}
+
+bool IsDualStackDefault() { return std::ifstream("/proc/sys/net/ipv6/bindv6only").get() != '1'; }
+
+// True if a socket that is bound to `wildcard` also occupies the IP address of `address`.
+bool CoversAddress(const SocketAddress& wildcard, const SocketAddress& address) {
+  return IsUnspecified(wildcard) &&
+         (wildcard.IsIpv4() == address.IsIpv4() || (address.IsIpv4() && IsDualStackDefault()));
 }
 
 Result<std::string> ParseServiceName(std::string_view text) {
@@ -124,9 +136,19 @@ class ConfigParser {
     config_.state_directory = ReadPath(root_, "state_dir").value_or("");
     config_.socket_path =
         ReadPath(root_, "socket").value_or(config_.state_directory / kDefaultSocketName);
+    if (const size_t size = config_.socket_path.filename().native().size();
+        size == 0 || size > kMaxSocketNameSize) {
+      root_.AddError("socket", fmt::format("the file name has {} bytes, but must have 1 to {}",
+                                           size, kMaxSocketNameSize));
+    }
     config_.listen = root_.ReadString("listen", ParseListenAddress)
                          .value_or(SocketAddress::FromIpv4(INADDR_ANY, kDefaultMeshPort));
-    listen_addresses_.emplace(Protocol::kUdp, config_.listen);
+    // The mesh socket's wildcard always covers both address families.
+    const uint16_t port = config_.listen.port;
+    listen_addresses_[{Protocol::kUdp, port}] =
+        IsUnspecified(config_.listen)
+            ? std::vector{SocketAddress::FromIpv4(INADDR_ANY, port), SocketAddress{.port = port}}
+            : std::vector{config_.listen};
     config_.seeds = root_.ReadStringArray("seeds", HostPort::Parse);
     if (config_.seeds.size() > kMaxSeedCount) {
       root_.AddError("seeds", fmt::format("{} seeds exceed the limit of {}", config_.seeds.size(),
@@ -168,8 +190,18 @@ class ConfigParser {
     const SocketAddress address =
         table.ReadString("listen", ParseListenAddress)
             .value_or(SocketAddress::FromIpv4(INADDR_LOOPBACK, default_port));
-    if (address.port != 0 && !listen_addresses_.emplace(protocol, address).second) {
-      table.AddError("listen", fmt::format("{} is used twice", address.ToString()));
+    if (address.port == 0) {
+      return address;
+    }
+    std::vector<SocketAddress>& others = listen_addresses_[{protocol, address.port}];
+    const auto conflict = std::ranges::find_if(others, [&](const SocketAddress& other) {
+      return other == address || CoversAddress(other, address) || CoversAddress(address, other);
+    });
+    if (conflict == others.end()) {
+      others.push_back(address);
+    } else {
+      table.AddError("listen", fmt::format("{} is used twice: another listener has {}",
+                                           address.ToString(), conflict->ToString()));
     }
     return address;
   }
@@ -296,7 +328,8 @@ class ConfigParser {
   std::filesystem::path path_;
   ShareCheck share_check_;
   Config config_;
-  std::set<std::pair<Protocol, SocketAddress>> listen_addresses_;
+  // Keyed by protocol and port.
+  std::map<std::pair<Protocol, uint16_t>, std::vector<SocketAddress>> listen_addresses_;
 };
 
 }  // namespace

@@ -23,6 +23,12 @@ TEST(ConfigTest, AppliesDefaults) {
   EXPECT_EQ(config.stall_timeout, 10s);
 }
 
+TEST(ConfigTest, AcceptsListenersThatShareOnlyAPort) {
+  EXPECT_TRUE(Parse("proxy.listen = '127.0.0.1:7400'"));
+  EXPECT_TRUE(Parse("proxy.listen = '127.0.0.1:1'\nmetrics.listen = '127.0.0.2:1'"));
+  EXPECT_TRUE(Parse("proxy.listen = '[::1]:1'\nmetrics.listen = '0.0.0.0:1'"));
+}
+
 TEST(ConfigTest, ReadsEveryKey) {
   const Config config = Parse(R"(
     socket = "/run/vantage/vantage.sock"
@@ -91,6 +97,11 @@ TEST(ConfigTest, ErrorsNameFileLineAndKey) {
       {"[[forward]]\nlisten = '0.0.0.0:1'", "needs allow_remote = true"},
       {"[proxy]\nlisten = '10.0.0.1:1'", "needs allow_remote = true"},
       {"proxy.listen = '127.0.0.1:1'\nmetrics.listen = '127.0.0.1:1'", "is used twice"},
+      {"proxy.listen = '127.0.0.1:1'\nmetrics.listen = '0.0.0.0:1'", "is used twice"},
+      {"proxy.listen = '[::1]:1'\nmetrics.listen = '[::]:1'", "is used twice"},
+      {"[[forward]]\nprotocol = 'udp'\nlisten = '127.0.0.1:7400'", "is used twice"},
+      {"[[forward]]\nprotocol = 'udp'\nlisten = '[::1]:7400'", "is used twice"},
+      {"socket = 'run/'", ":2: socket: the file name has 0 bytes"},
       {"limits.max_streams = 0", ":2: limits.max_streams: 0 is not between 1 and"},
       {"limits.max_streams = 1.5", "expected an integer"},
       {"relay.max_rate_mbit = nan", "nan is not between"},
