@@ -4,6 +4,7 @@
 #include "cli/report_format.h"
 #include "crypto/aes_gcm.h"
 #include "daemon/daemon.h"
+#include "io/signal_watcher.h"
 #include "local_api/control.h"
 
 namespace vantage {
@@ -51,6 +52,8 @@ Result<> ReloadDaemon(const std::string& path, bool is_json) {
 void AddDaemonCommands(Command root) {
   root.AddSubcommand("run", "Run this node; SIGHUP reloads, SIGTERM drains and exits")
       .SetConfigAction([root](const Config&) {
+        // A reload that is requested during the startup runs once the daemon does.
+        BlockSignals({SIGHUP});
         const std::string& path = root.GetConfigPath();
         return LoadConfig(path, ShareCheck::kPerformed).and_then([&](const Config& config) {
           return AesGcm::CheckSupport().and_then([&] { return RunDaemon(path, config); });

@@ -10,16 +10,21 @@ namespace vantage {
 namespace {
 
 Descriptor OpenSignalDescriptor(std::initializer_list<int> signal_numbers) {
+  const sigset_t signals = BlockSignals(signal_numbers);
+  return Descriptor(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
+}
+
+}  // namespace
+
+sigset_t BlockSignals(std::initializer_list<int> signal_numbers) {
   sigset_t signals;
   sigemptyset(&signals);
   for (const int signal_number : signal_numbers) {
     sigaddset(&signals, signal_number);
   }
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  return Descriptor(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
+  return signals;
 }
-
-}  // namespace
 
 SignalWatcher::SignalWatcher(EventLoop& loop, std::initializer_list<int> signal_numbers,
                              Callback callback)
