@@ -299,6 +299,10 @@ void Administration::AdvanceRevocation(const std::shared_ptr<RevocationJob>& job
   const bool can_wait =
       context_.GetNow() < job->deadline && waiting_jobs_.size() < kMaxWaitingJobCount;
   const bool is_awaiting_disk = context_.is_office && job->receipt && !is_saved && can_wait;
+  // The repair of the only office publishes every revocation before it makes that office ready.
+  const bool is_awaiting_repair = context_.is_office && job->called_offices.empty() &&
+                                  !directory_.IsReady() &&
+                                  !directory_.GetCatchUpMonitor().IsStarting();
   if (!is_awaiting_disk && directory_.IsReady() &&
       !directory_.GetCatchUpMonitor().HasUnknownOffice()) {
     if (context_.is_office) {
@@ -308,7 +312,7 @@ void Administration::AdvanceRevocation(const std::shared_ptr<RevocationJob>& job
     std::ranges::sort(job->report.stored);
     std::ranges::sort(job->report.not_stored);
     job->callback(std::move(job->report));
-  } else if (can_wait) {
+  } else if (can_wait && (is_awaiting_disk || !is_awaiting_repair)) {
     waiting_jobs_.push_back(job);
     wait_timer_.ArmNoLaterThan(context_.GetNow() + kWaitInterval);
   } else {

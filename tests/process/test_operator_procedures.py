@@ -1,0 +1,57 @@
+"""The manual's procedures, and the commands that check a node before and after them."""
+
+import fcntl
+import signal
+import subprocess
+import time
+
+from cluster import VANTAGE, wait_until
+from members import copy_disk, is_ready_after_startup, restart_with_disk, revoke
+
+MAX_SOCKET_NAME_SIZE = 90
+# How long `ca publish` waits for a node that may yet catch up.
+STORE_TIMEOUT = 4.5
+
+
+def test_config_check_accepts_only_socket_names_that_work(office):
+    office.config["socket"] = "s" * (MAX_SOCKET_NAME_SIZE + 1)
+    office.write_config()
+    assert "socket: the file name" in office.run("config", "check", expected_code=2).stderr
+    office.config["socket"] = "s" * MAX_SOCKET_NAME_SIZE
+    office.start(waits_until_ready=False)
+
+
+def test_sighup_during_the_startup_reloads(office):
+    office.write_config()
+    with (office.state_directory / "identity.key").open("r+b") as identity:
+        # The lease blocks the daemon's open(). SIGURG, which reports that, is ignored by default.
+        fcntl.fcntl(identity, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(identity, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        with office.log_path.open("ab") as log:
+            office.process = subprocess.Popen([VANTAGE, "run", "--config", office.config_path],
+                                              stderr=log)
+        wait_until(lambda: fcntl.fcntl(identity, fcntl.F_GETLEASE) != fcntl.F_WRLCK,
+                   "the daemon opens its identity")
+        office.send_signal(signal.SIGHUP)
+    office.wait_until_ready()
+    office.wait_for_log("reloaded")
+
+
+def test_repair_of_the_only_office_does_not_wait_for_each_revocation(office, home, tmp_path):
+    path = tmp_path / "home.revocation"
+    revoke(office, home.name, "--out", path)
+    office.start()
+    restart_with_disk(office, copy_disk(office, "identity.key"))
+    assert not is_ready_after_startup(office)
+
+    def time_publication():
+        start_time = time.monotonic()
+        office.run("ca", "publish", path, expected_code=1)
+        return time.monotonic() - start_time
+
+    assert min(time_publication() for _ in range(3)) < STORE_TIMEOUT
+    office.stop(signal.SIGKILL)
+    office.start(waits_until_ready=False)
+    office.run("force-ready")
+    home.start(waits_until_ready=False)
+    wait_until(lambda: "has been revoked" in home.get_status()["health"], "the home is refused")
