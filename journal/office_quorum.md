@@ -12,20 +12,20 @@ tokens in [Membership that fails closed](fail_closed_membership.md).
 - **Quorum.** More than half of them. There is no tie-breaker.
 - **Voting.** After each start, an office first merges the ledgers of other intact offices that are at
   least half of all. Offices that report that they have never voted are left out of both numbers.
-- **A join** reads a quorum, stores its claim at a quorum, and then reads a quorum again. It hands out the
-  claim only if no other machine holds the name and fewer than N others hold a use.
+- **A join** reads a quorum, stores its claim at a quorum, and reads a quorum again. If no other machine holds
+  the name and fewer than N others hold a use, it stores the plain certificate and repeats that check, among
+  certificates only, before it hands it out.
 
 ## Why it suffices
 
-**Concurrent joins.** Take any claims that were handed out, and the one whose store finished last. Its
-second read began when all were on a quorum. Quorums intersect, so it saw them all. They therefore
+**Concurrent joins.** Take any certificates that were handed out, and the one whose store finished last. Its
+last read began when all were on a quorum. Quorums intersect, so it saw them all. They therefore
 include no two machines with one name, and at most N for a token. A combined store and read would do for
 names, but not for counts: of three claims, each may see only one other.
 
-**No claim left behind.** An office hands out only what it signed, and withdraws only what it signed for
-the current request. So nobody holds a withdrawn certificate. A refusal is final only if no responder has
-a pending claim to that name or token. Among pending claims the lowest office ID keeps its own, so one
-wins.
+**No claim left behind.** The same argument holds for claims, so a join that loses stores no certificate. Its signer
+withdraws the claim, [also after a crash](bug_orphaned_claims_used_up_token.md). A refusal is final only if it rests on
+certificates. Among pending claims the lowest office ID keeps its own, so one wins.
 
 **Lost disks.** An entry is on more than half of n offices. A restarting office merges at least half,
 without itself. Of the other n - 1, fewer than half of n lack the entry, so it gets the entry before it
@@ -34,7 +34,7 @@ the larger set. Removing one office leaves at least half, which still meets ever
 
 ## Limits
 
-- A signer that crashes after storing a claim cannot know whether it replied. The claim stays reserved for
+- A signer that crashes after storing a certificate cannot know whether it replied. The use stays with
   that machine's key.
 - Revoking two offices at once can leave an entry on a minority, if its other holders are cut off. `ca revoke`
   exits with 1 then. Two undetected rollbacks at once, and `force-ready`, also void the argument.

@@ -53,7 +53,7 @@ Result<> InitializeOfficeState(StateStore& state_store, const OfficeOrigin& orig
   EnrolmentLedger reservations;
   for (const Certificate& certificate : origin.certificates) {
     std::ignore = certificate.role == Role::kOffice
-                      ? reservations.Insert(OfficeReservation{certificate}, WallTime())
+                      ? reservations.Insert(NameReservation{certificate}, WallTime())
                       : ledger.Insert(certificate, WallTime());
   }
   using Peers = OfficeState::Peers;

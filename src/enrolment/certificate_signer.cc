@@ -88,13 +88,19 @@ Result<> CertificateSigner::CheckTerms(const JoinRequest& request, const Invitat
   });
 }
 
-Result<> CertificateSigner::CheckConflicts(const JoinRequest& request,
-                                           const Invitation& invitation) const {
+Result<> CertificateSigner::CheckConflicts(const JoinRequest& request, const Invitation& invitation,
+                                           bool includes_claims) const {
+  const bool has_use = includes_claims ? !ListEnrolments(request).empty() : IsEnrolled(request);
   const uint32_t other_use_count =
-      ledger_.GetUseCount(invitation.id) - (ListEnrolments(request).empty() ? 0 : 1);
+      ledger_.GetUseCount(invitation.id, includes_claims) - (has_use ? 1 : 0);
   return other_use_count < invitation.terms.max_use_count
-             ? CheckName(request, invitation.terms)
+             ? CheckName(request, invitation.terms, includes_claims)
              : CheckOpen(InvitationState::kUsedUp, invitation.terms);
+}
+
+bool CertificateSigner::IsEnrolled(const JoinRequest& request) const {
+  return !std::ranges::all_of(ListEnrolments(request),
+                              std::bind_front(&EnrolmentLedger::IsClaim, &ledger_));
 }
 
 std::optional<Certificate> CertificateSigner::FindOwnEnrolment(const JoinRequest& request) const {
@@ -168,11 +174,12 @@ std::vector<FormerSigner> CertificateSigner::ListFormerSigners(const Certificate
 
 // An allow list may still hold the name of an expired or revoked certificate, so only a token for
 // that name can take it over.
-Result<> CertificateSigner::CheckName(const JoinRequest& request,
-                                      const InvitationTerms& terms) const {
+Result<> CertificateSigner::CheckName(const JoinRequest& request, const InvitationTerms& terms,
+                                      bool includes_claims) const {
   const std::vector<Certificate> certificates = ledger_.ListCertificates(request.name);
   if (std::ranges::any_of(certificates, [&](const Certificate& other) {
         return (other.key != request.key || !other.invitation_use) &&
+               (includes_claims || !ledger_.IsClaim(other)) &&
                !members_.GetRevocations().IsRevoked(other) &&
                (terms.name.empty() || other.CheckExpiry(runtime_.GetWallTime()));
       })) {

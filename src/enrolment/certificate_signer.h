@@ -39,8 +39,12 @@ class CertificateSigner {
   //
   // Fails for the reasons that no withdrawal can remove.
   Result<> CheckTerms(const JoinRequest& request, const Invitation& invitation, WallTime now) const;
-  // Fails if the certificates of other machines hold the name, or all uses of the token.
-  Result<> CheckConflicts(const JoinRequest& request, const Invitation& invitation) const;
+  // Fails if the certificates of other machines, with their claims if `includes_claims`, hold the
+  // name or all uses of the token.
+  Result<> CheckConflicts(const JoinRequest& request, const Invitation& invitation,
+                          bool includes_claims) const;
+  // True if any office has stored more than a claim for the same request.
+  bool IsEnrolled(const JoinRequest& request) const;
   // Returns the certificate that this office signed for the same request, unless it is withdrawn.
   std::optional<Certificate> FindOwnEnrolment(const JoinRequest& request) const;
   // Signs a new certificate without any check.
@@ -54,7 +58,8 @@ class CertificateSigner {
  private:
   std::vector<Certificate> ListEnrolments(const JoinRequest& request) const;
   std::vector<FormerSigner> ListFormerSigners(const Certificate& renewed) const;
-  Result<> CheckName(const JoinRequest& request, const InvitationTerms& terms) const;
+  Result<> CheckName(const JoinRequest& request, const InvitationTerms& terms,
+                     bool includes_claims) const;
   Result<Certificate> SignClaims(CertificateClaims claims) const;
 
   const Runtime& runtime_;

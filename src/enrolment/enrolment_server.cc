@@ -11,6 +11,8 @@ constexpr size_t kMaxPendingJoinCount = 32;
 // Within the time for which `vantage join` repeats its request.
 constexpr Duration kConflictTimeout = 10s;
 constexpr Duration kConflictPollInterval = 50ms;
+// A claim of an earlier process can arrive from another office at any time.
+constexpr Duration kOrphanCheckInterval = 2s;
 
 }  // namespace
 
@@ -24,11 +26,18 @@ EnrolmentServer::EnrolmentServer(Runtime& runtime, const Identity& identity,
       ledger_(directory.GetReplica().GetLedger()),
       client_(client),
       signer_(runtime, identity, members, ledger_.Get()),
-      read_timer_(runtime, [this] {
-        for (PendingJoin* join : std::exchange(waiting_joins_, {})) {
-          ReadOffices(*join);
-        }
-      }) {}
+      read_timer_(runtime,
+                  [this] {
+                    for (PendingJoin* join : std::exchange(waiting_joins_, {})) {
+                      ReadOffices(*join);
+                    }
+                  }),
+      orphan_timer_(runtime, [this] {
+        WithdrawOrphanedClaims();
+        orphan_timer_.ArmAfter(kOrphanCheckInterval);
+      }) {
+  orphan_timer_.ArmAfter(kOrphanCheckInterval);
+}
 
 void EnrolmentServer::CreateInvitation(InvitationTerms terms,
                                        std::function<void(Result<Secret>)> callback) {
@@ -130,6 +139,16 @@ bool EnrolmentServer::CanWithdraw() const {
   });
 }
 
+// An office of release 0.2.0 stores no claim, so the others must be a majority.
+bool EnrolmentServer::CanStoreClaim(const Outcome& outcome) const {
+  std::set<NodeId> voters = outcome.current;
+  std::erase_if(voters, [this](NodeId office) {
+    const MemberRecordPtr record = members_.FindRecord(office);
+    return record && record->IsRelease020();
+  });
+  return CanWithdraw() && outcome.CheckMajority(voters);
+}
+
 bool EnrolmentServer::IsRetired() const {
   return members_.GetRevocations().IsRetired(identity_.issuer.value().intermediate);
 }
@@ -188,6 +207,7 @@ void EnrolmentServer::ScheduleRead(PendingJoin& join) {
 }
 
 void EnrolmentServer::AdvanceJoin(PendingJoin& join, const Outcome& outcome) {
+  WithdrawOrphanedClaims();
   const JoinRequest& request = join.request;
   const EnrolmentLedger& ledger = ledger_.Get();
   const std::optional<Invitation> held = ledger.FindInvitation(request.invitation_id);
@@ -195,37 +215,42 @@ void EnrolmentServer::AdvanceJoin(PendingJoin& join, const Outcome& outcome) {
       held && join.is_authenticated ? *held : AuthenticateJoin(request);
   join.is_authenticated = invitation.has_value();
   if (const Result<> valid = invitation.and_then([&](const Invitation& value) {
-        return signer_.CheckTerms(request, value, outcome.wall_time);
+        return signer_.CheckTerms(request, value, outcome.wall_time).and_then([&] {
+          return signer_.CheckConflicts(request, value, /*includes_claims=*/false);
+        });
       });
       !valid) {
     FinishJoin(join, tl::unexpected(valid.error()));
-  } else if (const Result<> available = signer_.CheckConflicts(request, *invitation); !available) {
+  } else if (const Result<> available =
+                 signer_.CheckConflicts(request, *invitation, /*includes_claims=*/true);
+             !available && !signer_.IsEnrolled(request)) {
     ResolveConflict(join, outcome, available.error());
-  } else if (!join.claim) {
+  } else if (!join.certificate) {
     const std::optional<Certificate> previous = signer_.FindOwnEnrolment(request);
-    StoreClaim(join, previous ? *previous : signer_.SignEnrolment(request, *invitation), !previous);
+    StoreCertificate(join, previous ? *previous : signer_.SignEnrolment(request, *invitation),
+                     !previous && CanStoreClaim(outcome));
+  } else if (join.is_claim) {
+    ledger_.RemovePendingClaim(*join.certificate);
+    StoreCertificate(join, *join.certificate, /*is_claim=*/false);
   } else if (!CanWithdraw() &&
              ledger.GetNextUseIndex(invitation->id) < ledger.GetUseCount(invitation->id)) {
     // An office of release 0.2.0 takes the highest use index for the number of uses.
-    WithdrawClaim(join);
-    StoreClaim(join, signer_.SignEnrolment(request, *invitation), true);
+    StoreCertificate(join, signer_.SignEnrolment(request, *invitation), /*is_claim=*/false);
   } else {
-    if (const std::optional<Revocation> takeover = signer_.SignTakeover(*join.claim)) {
+    if (const std::optional<Revocation> takeover = signer_.SignTakeover(*join.certificate)) {
       std::ignore = directory_.AddRevocation(takeover->Encode());
     }
-    FinishJoin(join, *join.claim);
+    FinishJoin(join, *join.certificate);
   }
 }
 
-// A refusal is final, so it must not rest on a claim that may yet be withdrawn.
+// `conflict` rests on a claim that may yet be withdrawn, so it is no final refusal.
 void EnrolmentServer::ResolveConflict(PendingJoin& join, const Outcome& outcome,
                                       const Error& conflict) {
   const JoinRequest& request = join.request;
-  if (outcome.claimants.empty() && !ledger_.HasPendingClaim(request.invitation_id, request.name)) {
-    FinishJoin(join, tl::unexpected(conflict));
-    return;
-  }
-  if (runtime_.GetNow() >= join.deadline) {
+  if (runtime_.GetNow() >= join.deadline ||
+      (outcome.claimants.empty() &&
+       !ledger_.HasPendingClaim(request.invitation_id, request.name))) {
     FinishJoin(join, MakeError(ErrorCode::kUnreachable, "unless another join in progress fails, {}",
                                conflict.message));
     return;
@@ -236,9 +261,13 @@ void EnrolmentServer::ResolveConflict(PendingJoin& join, const Outcome& outcome,
   ScheduleRead(join);
 }
 
-void EnrolmentServer::StoreClaim(PendingJoin& join, const Result<Certificate>& claim, bool is_new) {
+void EnrolmentServer::StoreCertificate(PendingJoin& join, const Result<Certificate>& certificate,
+                                       bool is_claim) {
+  const Result<LedgerEntry> entry = certificate.map([&](const Certificate& value) {
+    return is_claim ? LedgerEntry(NameReservation{value}) : LedgerEntry(value);
+  });
   if (const Result<> inserted =
-          claim.and_then([this](const Certificate& value) { return ledger_.Insert(value); });
+          entry.and_then([this](const LedgerEntry& value) { return ledger_.Insert(value); });
       !inserted) {
     FinishJoin(join, tl::unexpected(inserted.error()));
     return;
@@ -248,23 +277,34 @@ void EnrolmentServer::StoreClaim(PendingJoin& join, const Result<Certificate>& c
     FinishJoin(join, MakeError(ErrorCode::kUnreachable, "the request was repeated too soon"));
     return;
   }
-  join.claim = *claim;
-  join.is_claim_new = is_new;
-  if (is_new) {
-    ledger_.AddPendingClaim(*claim);
+  join.certificate = *certificate;
+  join.is_claim = is_claim;
+  if (is_claim) {
+    ledger_.AddPendingClaim(*certificate);
   }
-  QueryOffices(join, EncodeLedgerEntry(*claim),
+  QueryOffices(join, EncodeLedgerEntry(*entry),
                [this, &join](const Outcome&) { ReadOffices(join); });
 }
 
 void EnrolmentServer::WithdrawClaim(PendingJoin& join) {
-  const std::optional<Certificate> claim = std::exchange(join.claim, std::nullopt);
-  if (!claim || !join.is_claim_new) {
-    return;
+  if (std::exchange(join.is_claim, false)) {
+    ledger_.RemovePendingClaim(std::exchange(join.certificate, std::nullopt).value());
+    WithdrawOrphanedClaims();
   }
-  ledger_.RemovePendingClaim(*claim);
-  if (CanWithdraw()) {
-    const Withdrawal withdrawal = Withdrawal::Sign(identity_.issuer.value(), *claim);
+}
+
+// A withdrawal does not replace a plain certificate, so it is harmless even from an old disk.
+void EnrolmentServer::WithdrawOrphanedClaims() {
+  const Issuer& issuer = identity_.issuer.value();
+  std::vector<Withdrawal> withdrawals;
+  for (const auto& [fingerprint, claim] : ledger_.Get().GetClaims()) {
+    if (const auto join = joins_.find(claim.key);
+        claim.intermediate == issuer.intermediate &&
+        (join == joins_.end() || join->second.certificate != claim)) {
+      withdrawals.push_back(Withdrawal::Sign(issuer, claim));
+    }
+  }
+  for (const Withdrawal& withdrawal : withdrawals) {
     std::ignore = ledger_.Insert(withdrawal);
     client_.SendRequest(
         {.entry = EncodeLedgerEntry(withdrawal)}, [](const Outcome&) { return true; },
@@ -273,11 +313,7 @@ void EnrolmentServer::WithdrawClaim(PendingJoin& join) {
 }
 
 void EnrolmentServer::FinishJoin(PendingJoin& join, const Result<Certificate>& certificate) {
-  if (certificate) {
-    ledger_.RemovePendingClaim(*certificate);
-  } else {
-    WithdrawClaim(join);
-  }
+  WithdrawClaim(join);
   const VerifyingKey key = join.request.key;
   joins_.extract(key).mapped().reply({key, certificate});
 }

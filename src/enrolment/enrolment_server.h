@@ -11,10 +11,14 @@ namespace vantage {
 
 // Serves invitations, joins and renewals at an office with an intermediate key. Performs no I/O.
 //
-// A join takes three steps, each at a majority of the offices: it reads the token's uses and the
-// name's certificates, stores a signed claim, and reads again. Of any set of claims, the one that
-// was stored last therefore sees all others. An office hands out a claim only if it then has no
-// conflict, and otherwise withdraws it. Among pending claims, the office with the lowest ID wins.
+// Each step of a join involves a majority of the offices. It reads the token's uses and the name's
+// certificates, stores a signed claim and reads again, and then stores the plain certificate and
+// reads again. Of any set of entries, the one that was stored last therefore sees all others.
+//
+// The certificates alone keep names unique and uses within the limit: one is handed out only if it
+// has no conflict with another. The claims keep a join that loses from leaving a certificate,
+// because they can be withdrawn, also after a crash. Among pending claims, the lowest office ID
+// wins.
 class EnrolmentServer {
  public:
   using ReplyCallback = std::function<void(const CertificateReply& reply)>;
@@ -27,7 +31,7 @@ class EnrolmentServer {
   // Callbacks may run before these calls return. Passes the invitation's secret to `callback`.
   void CreateInvitation(InvitationTerms terms, std::function<void(Result<Secret>)> callback);
   void CancelInvitation(uint64_t id, std::function<void(Result<LedgerClient::Outcome>)> callback);
-  // Call before a graceful exit: the next process cannot know that they were never handed out.
+  // Call before a graceful exit, so that other joins need not wait for the next process.
   void WithdrawPendingClaims();
 
   // `reply` does not run if the request is for another office, in progress or over the rate limit.
@@ -42,13 +46,14 @@ class EnrolmentServer {
     // The join waits for the pending claims of others until then.
     Instant deadline;
     bool is_authenticated = false;
-    std::optional<Certificate> claim;
-    // False if an earlier request may have been answered with `claim`.
-    bool is_claim_new = false;
+    std::optional<Certificate> certificate;
+    // True while the ledger holds `certificate` only as a claim.
+    bool is_claim = false;
   };
   using Outcome = LedgerClient::Outcome;
 
   bool CanWithdraw() const;
+  bool CanStoreClaim(const Outcome& outcome) const;
   Result<> CheckLedger() const;
   Result<Invitation> AuthenticateJoin(const JoinRequest& request) const;
   // Stores `entry`, unless it is empty, at the offices and reads their entries for `join`.
@@ -58,8 +63,10 @@ class EnrolmentServer {
   void ScheduleRead(PendingJoin& join);
   void AdvanceJoin(PendingJoin& join, const Outcome& outcome);
   void ResolveConflict(PendingJoin& join, const Outcome& outcome, const Error& conflict);
-  void StoreClaim(PendingJoin& join, const Result<Certificate>& claim, bool is_new);
+  void StoreCertificate(PendingJoin& join, const Result<Certificate>& certificate, bool is_claim);
   void WithdrawClaim(PendingJoin& join);
+  // Withdraws this office's claims that belong to no join of this process.
+  void WithdrawOrphanedClaims();
   // Destroys `join`.
   void FinishJoin(PendingJoin& join, const Result<Certificate>& certificate);
 
@@ -73,6 +80,7 @@ class EnrolmentServer {
   std::map<VerifyingKey, PendingJoin> joins_;
   std::vector<PendingJoin*> waiting_joins_;
   Timer read_timer_;
+  Timer orphan_timer_;
   // A request costs up to four signature operations. These keep joins under 3% of the event loop,
   // and renewals, which all homes of a retired office request at once, under 15%.
   ActionBudget request_budget_{10ms, 10};

@@ -314,7 +314,7 @@ TEST_F(EnrolmentTest, IssuedOfficeStateHasOnlyValuesThatRelease020Reads) {
 TEST_F(EnrolmentTest, SignerOfRelease020TurnsReservationsIntoCertificates) {
   LedgerReplica& ledger = GetDirectory().GetReplica().GetLedger();
   const Certificate tokyo = authority.CreateIdentity("tokyo", Role::kOffice).certificate;
-  ASSERT_TRUE(ledger.Insert(OfficeReservation{tokyo}));
+  ASSERT_TRUE(ledger.Insert(NameReservation{tokyo}));
   const MemberRecordPtr record =
       MemberRecord::Sign(authority.CreateIdentity("paris", Role::kOffice),
                          {.features = GetFeatureMask(Feature::kSignsCertificates)});

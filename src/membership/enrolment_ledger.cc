@@ -13,11 +13,12 @@ int64_t GetRank(const LedgerEntry& entry) {
   if (const auto* invitation = std::get_if<Invitation>(&entry)) {
     return invitation->is_cancelled ? 1 : 0;
   }
-  if (std::holds_alternative<OfficeReservation>(entry)) {
+  if (std::holds_alternative<NameReservation>(entry)) {
     return INT64_MIN;
   }
   const auto* certificate = std::get_if<Certificate>(&entry);
-  return certificate != nullptr ? certificate->expires_at.time_since_epoch().count() : INT64_MAX;
+  return certificate != nullptr ? certificate->expires_at.time_since_epoch().count()
+                                : INT64_MIN + 1;
 }
 
 // Lists the fingerprints in `index` whose key is in [`first`, `last`].
@@ -75,14 +76,14 @@ Result<LedgerEntry> DecodeLedgerEntry(ByteView encoded) {
   }
   if (type == 3) {
     return Certificate::Decode(reader.ReadRemaining()).map([](Certificate certificate) {
-      return LedgerEntry(OfficeReservation{std::move(certificate)});
+      return LedgerEntry(NameReservation{std::move(certificate)});
     });
   }
   return MakeError(ErrorCode::kInvalidArgument, "unsupported ledger entry: type={}", type);
 }
 
 const Certificate& GetCertificate(const LedgerEntry& entry) {
-  if (const auto* reservation = std::get_if<OfficeReservation>(&entry)) {
+  if (const auto* reservation = std::get_if<NameReservation>(&entry)) {
     return reservation->certificate;
   }
   const auto* withdrawal = std::get_if<Withdrawal>(&entry);
@@ -147,6 +148,10 @@ std::vector<Certificate> EnrolmentLedger::ListUses(uint64_t invitation_id) const
   return GetCertificates(ListUseFingerprints(invitation_id));
 }
 
+bool EnrolmentLedger::IsClaim(const Certificate& certificate) const {
+  return claims_.contains(ComputeFingerprint(EncodeLedgerEntry(NameReservation{certificate})));
+}
+
 std::vector<uint64_t> EnrolmentLedger::ListNameFingerprints(NodeId member) const {
   return ListFingerprints(names_, member, member);
 }
@@ -172,16 +177,23 @@ uint32_t EnrolmentLedger::GetNextUseIndex(uint64_t invitation_id) const {
   return is_used ? std::prev(end)->first.index + 1 : 0;
 }
 
-uint32_t EnrolmentLedger::GetUseCount(uint64_t invitation_id) const {
+uint32_t EnrolmentLedger::GetUseCount(uint64_t invitation_id, bool includes_claims) const {
   boost::unordered_flat_set<Sha256Digest> machines;
   uint32_t missing_count = 0;
   uint32_t next_index = 0;
+  uint32_t gap_size = 0;
   for (auto use = uses_.lower_bound({{invitation_id, 0}, 0});
        use != uses_.end() && use->first.invitation_id == invitation_id; ++use) {
-    missing_count += std::max<uint32_t>(use->first.index, next_index) - next_index;
-    next_index = use->first.index + 1;
-    if (const auto machine = machines_.find(use->second); machine != machines_.end()) {
+    if (use->first.index >= next_index) {
+      gap_size = use->first.index - next_index;
+      next_index = use->first.index + 1;
+    }
+    const bool is_claim = claims_.contains(use->second);
+    if (const auto machine = machines_.find(use->second);
+        machine != machines_.end() && (includes_claims || !is_claim)) {
       machines.insert(machine->second);
+      // A signer that crashes can lose the claims that precede a stored one.
+      missing_count += is_claim ? 0 : std::exchange(gap_size, 0);
     }
   }
   return static_cast<uint32_t>(machines.size()) + missing_count;
@@ -261,14 +273,18 @@ void EnrolmentLedger::IndexEntry(uint64_t fingerprint, const LedgerEntry& entry,
     update_index(uses_, *certificate.invitation_use);
   }
   machines_.erase(fingerprint);
-  OfficeIndex& offices =
-      std::holds_alternative<OfficeReservation>(entry) ? reserved_offices_ : office_certificates_;
+  claims_.erase(fingerprint);
+  const bool is_reservation = std::holds_alternative<NameReservation>(entry);
+  OfficeIndex& offices = is_reservation ? reserved_offices_ : office_certificates_;
   offices.erase({certificate.GetId(), fingerprint});
   if (!is_present || std::holds_alternative<Withdrawal>(entry)) {
     return;
   }
   if (certificate.invitation_use) {
     machines_[fingerprint] = ComputeSha256({certificate.key.bytes, AsBytes(certificate.name)});
+    if (is_reservation) {
+      claims_[fingerprint] = certificate;
+    }
   }
   if (certificate.role == Role::kOffice) {
     offices[{certificate.GetId(), fingerprint}] = certificate;

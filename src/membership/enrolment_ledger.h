@@ -15,9 +15,10 @@
 
 namespace vantage {
 
-// The certificate of an office that no office has seen running. It reserves the name, but the
-// office counts in no quorum until the plain certificate replaces this entry.
-struct OfficeReservation {
+// A certificate that reserves its name and its use of a token, but that no running node is known to
+// hold. The plain certificate replaces this entry. Until then an office counts in no quorum, and
+// that of a home is a claim: its signer has not handed it out, and may withdraw it.
+struct NameReservation {
   Certificate certificate;
 
   Bytes Encode() const { return certificate.Encode(); }
@@ -25,11 +26,11 @@ struct OfficeReservation {
     return certificate.VerifyChain(ca_key, cache);
   }
 
-  bool operator==(const OfficeReservation&) const = default;
+  bool operator==(const NameReservation&) const = default;
 };
 
 // The index of an alternative is the first byte of its encoding: append only.
-using LedgerEntry = std::variant<Certificate, Invitation, Withdrawal, OfficeReservation>;
+using LedgerEntry = std::variant<Certificate, Invitation, Withdrawal, NameReservation>;
 
 Bytes EncodeLedgerEntry(const LedgerEntry& entry);
 // Verifies no signature.
@@ -39,8 +40,8 @@ const Certificate& GetCertificate(const LedgerEntry& entry);
 
 // What the offices know about enrolment: the invitations, and each signer's latest certificate for
 // every machine that has joined or run. A certificate both reserves its name and records the use of
-// a token, so only its withdrawal removes it. The content does not depend on the order of
-// insertion, so replicas converge. Performs no I/O.
+// a token, so it is never removed. The content does not depend on the order of insertion, so
+// replicas converge. Performs no I/O.
 class EnrolmentLedger {
  public:
   static constexpr size_t kMaxSize = 262'144;
@@ -49,16 +50,16 @@ class EnrolmentLedger {
 
   explicit EnrolmentLedger(size_t max_size = kMaxSize) : max_size_(max_size) {}
 
-  // Stores a verified entry. A cancelled invitation replaces the original, and a withdrawal or a
-  // renewal by the same signer replaces a certificate. Returns false if nothing changes. Fails if
-  // the ledger is full.
+  // Stores a verified entry. A cancelled invitation replaces the original, a withdrawal its claim,
+  // a certificate both of those, and a renewal by the same signer the certificate. Returns false if
+  // nothing changes. Fails if the ledger is full.
   Result<bool> Insert(const LedgerEntry& entry, WallTime now);
   // `now` may be wrong, so this does nothing until the ledger is half full.
   void RemoveExpiredInvitations(WallTime now);
 
   std::optional<Invitation> FindInvitation(uint64_t id) const;
   std::vector<Invitation> ListInvitations() const;
-  // Each of these lists omits the withdrawn certificates.
+  // Each of these lists includes the reservations, and omits the withdrawn ones.
   std::vector<Certificate> ListCertificates() const;
   std::vector<Certificate> ListCertificates(NodeId member) const;
   std::vector<Certificate> ListCertificates(std::string_view name) const {
@@ -69,6 +70,9 @@ class EnrolmentLedger {
   using OfficeIndex = std::map<std::pair<NodeId, uint64_t>, Certificate>;
   const OfficeIndex& GetOfficeCertificates() const { return office_certificates_; }
   const OfficeIndex& GetReservedOffices() const { return reserved_offices_; }
+  // Keyed by the fingerprint.
+  const std::map<uint64_t, Certificate>& GetClaims() const { return claims_; }
+  bool IsClaim(const Certificate& certificate) const;
 
   // These lists include the withdrawals. The uses are in the order of their index.
   std::vector<uint64_t> ListNameFingerprints(NodeId member) const;
@@ -77,9 +81,9 @@ class EnrolmentLedger {
   uint64_t GetUseDigest(uint64_t invitation_id, uint16_t end_index) const;
   // One more than the highest use index.
   uint32_t GetNextUseIndex(uint64_t invitation_id) const;
-  // Counts the machines with a certificate of the invitation, and one for each lower use index
-  // that has no entry.
-  uint32_t GetUseCount(uint64_t invitation_id) const;
+  // Counts the machines with a certificate of the invitation or, if `includes_claims`, a claim.
+  // Adds the use indexes without an entry that directly precede a certificate.
+  uint32_t GetUseCount(uint64_t invitation_id, bool includes_claims = true) const;
   // Counts the unrevoked homes that may hold a certificate that depends on `office`.
   size_t CountDependentHomes(std::string_view office, const MemberStore& members) const;
 
@@ -94,7 +98,7 @@ class EnrolmentLedger {
   std::optional<uint64_t> FindVersion(const Withdrawal& withdrawal) const {
     return FindVersion(withdrawal.certificate);
   }
-  std::optional<uint64_t> FindVersion(const OfficeReservation& reservation) const {
+  std::optional<uint64_t> FindVersion(const NameReservation& reservation) const {
     return FindVersion(reservation.certificate);
   }
   std::optional<uint64_t> FindVersion(const Invitation& invitation) const;
@@ -118,6 +122,7 @@ class EnrolmentLedger {
   boost::unordered_flat_map<uint64_t, Sha256Digest> machines_;
   OfficeIndex office_certificates_;
   OfficeIndex reserved_offices_;
+  std::map<uint64_t, Certificate> claims_;
   uint64_t digest_ = 0;
 };
 

@@ -30,14 +30,17 @@ TEST_F(EnrolmentLedgerTest, ContentDoesNotDependOnTheOrderOfInsertion) {
   Invitation cancelled = invitation_;
   cancelled.is_cancelled = true;
   const Certificate refused = SignUse(paris_, "refused", 1, WallTime(1h));
-  std::vector<LedgerEntry> entries = {invitation_,
-                                      Invitation::Sign(paris_, cancelled),
-                                      SignUse(london_, "moved", 0, WallTime(1h)),
-                                      SignUse(paris_, "moved", 0, WallTime(2h)),
-                                      SignUse(london_, "remaining", 4, WallTime(1h)),
-                                      SignUse(london_, "remaining", 4, WallTime(2h)),
-                                      refused,
-                                      Withdrawal::Sign(paris_, refused)};
+  std::vector<LedgerEntry> entries = {
+      invitation_,
+      Invitation::Sign(paris_, cancelled),
+      SignUse(london_, "moved", 0, WallTime(1h)),
+      SignUse(paris_, "moved", 0, WallTime(2h)),
+      SignUse(london_, "remaining", 4, WallTime(1h)),
+      SignUse(london_, "remaining", 4, WallTime(2h)),
+      NameReservation{SignUse(london_, "remaining", 4, WallTime(1h))},
+      Withdrawal::Sign(london_, SignUse(london_, "remaining", 4, WallTime(1h))),
+      NameReservation{refused},
+      Withdrawal::Sign(paris_, refused)};
   ASSERT_TRUE(members_.AddRevocation(
       Revocation::Sign(authority_.GetRoot(), {.name = "london", .is_retirement = true})->Encode()));
   SeededRandom random(1);
@@ -65,6 +68,14 @@ TEST_F(EnrolmentLedgerTest, RequestThatTwoOfficesSignIsOneUseAndDependsOnBoth) {
   EXPECT_EQ(ledger.GetUseCount(kId), 1);
   EXPECT_EQ(ledger.CountDependentHomes("london", members_), 1);
   EXPECT_EQ(ledger.CountDependentHomes("paris", members_), 1);
+}
+
+TEST_F(EnrolmentLedgerTest, LostClaimBeforeAStoredOneSpendsNoUse) {
+  EnrolmentLedger ledger;
+  ASSERT_TRUE(ledger.Insert(NameReservation{SignUse(london_, "second", 1, WallTime(1h))}, {}) &&
+              ledger.Insert(SignUse(paris_, "third", 2, WallTime(1h)), {}));
+  EXPECT_EQ(ledger.GetUseCount(kId), 2);
+  EXPECT_EQ(ledger.GetUseCount(kId, /*includes_claims=*/false), 1);
 }
 
 TEST_F(EnrolmentLedgerTest, OnlyItsSignerWithdrawsACertificate) {

@@ -57,6 +57,8 @@ struct RecordContent {
   Extensions unknown_extensions;
 
   bool HasFeature(Feature feature) const { return (features & GetFeatureMask(feature)) != 0; }
+  // The first release of this protocol version.
+  bool IsRelease020() const { return software_version == "0.2.0"; }
 
   bool operator==(const RecordContent&) const = default;
 };

@@ -4,8 +4,8 @@
 
 namespace vantage {
 
-// A signing office's statement that it never handed out `certificate`, and never will. The
-// certificate then reserves neither its name nor a use of its token.
+// A signing office's statement that it has not handed out `certificate`. Its claim then reserves
+// neither the name nor a use of the token.
 struct Withdrawal {
   Certificate certificate;
   // By the certificate's issuer.

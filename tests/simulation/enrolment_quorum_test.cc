@@ -241,7 +241,6 @@ TEST(EvenSplitTest, NeitherHalfEnrols) {
   }
 }
 
-// A known issue, which journal/bug_orphaned_claims_used_up_token.md explains.
 TEST_F(EnrolmentQuorumTest, OneOfTwoClaimsOfACrashedSignerGetsTheLastUse) {
   const NodeIndex signer = GetIndex(simulator, "office-0");
   const EnrolmentLedger& ledger = GetDirectory("office-0").GetReplica().GetLedger().Get();
@@ -273,8 +272,51 @@ TEST_F(EnrolmentQuorumTest, OneOfTwoClaimsOfACrashedSignerGetsTheLastUse) {
   for (int attempt = 0; attempt < 20; ++attempt) {
     RepeatRequests(requests);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountMembers(secret), 2), "Which is: 1");
+  EXPECT_EQ(CountMembers(secret), 2);
 }
+
+TEST_F(EnrolmentQuorumTest, RestartedSignerReleasesTheUseAndTheNameOfAnAbandonedJoin) {
+  const Secret secret = CreateToken(1);
+  const EnrolmentLedger& ledger = GetDirectory("office-1").GetReplica().GetLedger().Get();
+  StartJoin("office-0", secret, "member");
+  ASSERT_TRUE(simulator.RunUntil([&] { return !ledger.ListCertificates("member").empty(); }, 3s));
+  simulator.Kill(GetIndex(simulator, "office-0"));
+  StartJoin("office-1", secret, "member");
+  EXPECT_THAT(TakeOutcomes(), ElementsAre(HasSubstr("unless another join in progress fails")));
+  simulator.Restart(GetIndex(simulator, "office-0"));
+  simulator.RunFor(30s);
+  StartJoin("office-1", secret, "member");
+  EXPECT_THAT(TakeOutcomes(), ElementsAre("granted"));
+}
+
+// The parameter is the time in milliseconds from the requests until the signer is cut off.
+class CrashedSignerTest : public testing::TestWithParam<int>, public EnrolmentMesh {};
+
+TEST_P(CrashedSignerTest, TokenEnrolsExactlyItsUses) {
+  constexpr size_t kUseCount = 4;
+  const Secret secret = CreateToken(kUseCount);
+  std::vector<JoinRequest> requests;
+  while (requests.size() < kUseCount) {
+    requests.push_back(CreateRequest(secret, fmt::format("member-{}", requests.size())));
+    SendRequest("office-0", requests.back());
+  }
+  simulator.RunFor(std::chrono::milliseconds(GetParam()));
+  IsolateOffice("office-0");
+  simulator.RunFor(500ms);
+  simulator.Kill(GetIndex(simulator, "office-0"));
+  isolated_nodes.clear();
+  requests.push_back(CreateRequest(secret, "later"));
+  SendRequest("office-1", requests.back());
+  simulator.RunFor(15s);
+  simulator.Restart(GetIndex(simulator, "office-0"));
+  for (int attempt = 0; attempt < 60; ++attempt) {
+    RepeatRequests(requests);
+  }
+  EXPECT_EQ(CountMembers(secret), kUseCount);
+  EXPECT_EQ(denied_keys.size(), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, CrashedSignerTest, testing::Range(0, 1000, 50));
 
 // The next two are known issues, which journal/bug_restarted_majority_does_not_vote.md explains.
 TEST_F(EnrolmentQuorumTest, MajorityEnrolsAfterOneOfItsOfficesHasRestarted) {
