@@ -338,6 +338,9 @@ void Directory::CompareStatus(NodeId peer, const StatusMessage& status) {
       status.revocation_digest == context_.members.GetRevocations().GetDigest();
   if (has_same_revocations) {
     catch_up_.HandleRevocationComparison(peer, status.health);
+  } else {
+    catch_up_.GetLease().HandleDigestMismatch(peer);
+    attestations_.ScheduleLeaseRenewal();
   }
   DirectoryScope scope = DirectoryScope::kRevocations;
   bool has_same_records = true;

@@ -28,9 +28,24 @@ void OfficeLease::ConfirmLink(NodeId office) {
     return;
   }
   Renew(context_.GetNow());
-  if (context_.FindLink(office)) {
+  // Release 0.2.0 stops announcing a revocation sooner than an outage ends a link.
+  if (const MemberRecordPtr record = context_.members.FindRecord(office);
+      record && !record->IsRelease020() && context_.FindLink(office)) {
     confirmed_offices_.insert(office);
+  } else {
+    confirmed_offices_.erase(office);
   }
+}
+
+// The digest follows a revocation by up to 2 s, so half a lease remains to fetch it.
+void OfficeLease::HandleDigestMismatch(NodeId peer) {
+  if (!confirmed_offices_.contains(peer)) {
+    return;
+  }
+  if (HasConfirmedLink()) {
+    expiry_ = std::max(expiry_, context_.GetNow() + (kDuration / 2));
+  }
+  confirmed_offices_.clear();
 }
 
 void OfficeLease::HandleLinkChange(NodeId peer) {

@@ -8,8 +8,8 @@ namespace vantage {
 
 // Whether a home has been in contact with a ready office recently enough to know every revocation
 // that is older than 10 s. Offices push revocations over their links, so the link to a rendezvous
-// office suffices while it is confirmed: the revocations have been compared since the link came up
-// and since this process was last paused.
+// office suffices while it is confirmed: the revocations have been compared since the link came up,
+// since this process was last paused, and since the office last reported other revocations.
 class OfficeLease {
  public:
   static constexpr Duration kDuration = 10s;
@@ -28,6 +28,8 @@ class OfficeLease {
   void Renew(Instant time);
   // `office` is ready, and has no further revocation now.
   void ConfirmLink(NodeId office);
+  // The revocations of `peer` differ from this node's.
+  void HandleDigestMismatch(NodeId peer);
   // The link to `peer` went down or was replaced, so `peer` may have restarted.
   void HandleLinkChange(NodeId peer);
   // Call on every turn of the event loop. Keepalives cause one within kDuration, so a longer gap is

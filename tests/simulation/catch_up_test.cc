@@ -41,10 +41,17 @@ class CatchUpMesh {
   // Stands for a change of the configured seeds, which then include one that never answers.
   uint64_t seed_digest = 0;
   Scenario scenario;
-  Simulator simulator{scenario, {.configure = [this](NodeIndex, NodeConfig& config) {
-                        config.seed_digest = seed_digest;
-                        config.has_unresolved_seed = seed_digest != 0;
-                      }}};
+  std::map<std::string, Identity> identities;
+  Simulator simulator{scenario,
+                      {.configure =
+                           [this](NodeIndex, NodeConfig& config) {
+                             config.seed_digest = seed_digest;
+                             config.has_unresolved_seed = seed_digest != 0;
+                           },
+                       .adjust_identity =
+                           [this](NodeIndex, Identity& identity) {
+                             identities.emplace(identity.certificate.name, identity);
+                           }}};
 };
 
 enum class DiskFault : uint8_t {
@@ -311,6 +318,52 @@ TEST(CatchUpTest, StatusThatWaitedDuringAPauseRenewsNoLease) {
   directory.GetCatchUpMonitor().GetLease().SetDatagramTime(Instant());
   directory.Handle(GetNodeId("office-0"), StatusMessage{.health = {.is_ready = true}});
   EXPECT_FALSE(mesh.AcceptsStreams("home-0", "home-1"));
+}
+
+TEST(CatchUpTest, LeaseEndsWhileAnAnnouncedRevocationCannotBeFetched) {
+  CatchUpMesh mesh(1, 1);
+  // Keepalives and digests pass, but the setup of a session does not.
+  mesh.simulator.SetPacketFilter([](const NetworkPacket& packet) { return packet.size < 200; });
+  // An office pushes no revocation of a batch, and announces only the digest.
+  const DirectoryItems batch{.revocations = {SignRevocation(mesh.simulator, "first"),
+                                             SignRevocation(mesh.simulator, "second")}};
+  ASSERT_TRUE(WakeRouter(mesh.simulator, "office-0").GetDirectory().Respond(NodeId(), batch));
+  mesh.simulator.RunFor(10s);
+  ASSERT_FALSE(HasRevocation(GetNode(mesh.simulator, "home-0")));
+  EXPECT_FALSE(mesh.AcceptsStreams("home-0", "first"));
+  mesh.simulator.SetPacketFilter([](const NetworkPacket&) { return true; });
+  EXPECT_TRUE(mesh.WaitUntilAccepting("home-0", "third", 30s));
+  EXPECT_TRUE(HasRevocation(GetNode(mesh.simulator, "home-0")));
+}
+
+TEST(CatchUpTest, HomeThatItsOfficeDoesNotHearMissesNoRevocation) {
+  for (int delay_s = 0; delay_s < 40; delay_s += 4) {
+    CatchUpMesh mesh(1, 1);
+    const NodeIndex home = GetIndex(mesh.simulator, "home-0");
+    mesh.simulator.SetPacketFilter(
+        [&](const NetworkPacket& packet) { return packet.source != home; });
+    mesh.simulator.RunFor(std::chrono::seconds(delay_s));
+    ASSERT_TRUE(Revoke(mesh.simulator, "office-0", SignRevocation(mesh.simulator, "former")));
+    mesh.simulator.RunFor(10s);
+    EXPECT_TRUE(HasRevocation(GetNode(mesh.simulator, "home-0")) ||
+                !mesh.AcceptsStreams("home-0", "former"))
+        << delay_s;
+  }
+}
+
+TEST(CatchUpTest, LinkToAnOfficeOfRelease020DoesNotExtendTheLease) {
+  CatchUpMesh mesh(1, 1);
+  Directory& directory = WakeRouter(mesh.simulator, "home-0").GetDirectory();
+  const OfficeLease& lease = directory.GetCatchUpMonitor().GetLease();
+  ASSERT_TRUE(lease.HasConfirmedLink());
+  RecordContent content = *GetNode(mesh.simulator, "home-0").GetMembers().FindRecord("office-0");
+  ++content.version;
+  content.software_version = "0.2.0";
+  const MemberRecordPtr record = MemberRecord::Sign(mesh.identities.at("office-0"), content);
+  directory.Handle(record->GetId(), RecordMessage{CopyBytes(record->GetEncoded())});
+  directory.Handle(record->GetId(), StatusMessage{.health = {.is_ready = true}});
+  EXPECT_FALSE(lease.HasConfirmedLink());
+  EXPECT_TRUE(lease.IsValid());
 }
 
 // The next two are known issues, which journal/bug_stale_nodes_admit_revoked_members.md explains.
