@@ -10,10 +10,16 @@ although its seeds do not exist yet.
 without that file, the times of `root.key` decide. A first office from a copied CA founds a mesh only once all its
 seeds have answered.
 
+The independent, model-run review of that fix suspected another way, and tests showed three. The office still counted its disk
+as intact, so three homes without a lease made it ready. It founded a mesh if its seeds were such homes. It also vouched for a
+second office from the same copy, which then made it ready. Such an office now reports no intact disk, and becomes an
+ordinary new office once it meets a member that is ready or has an intact disk.
+
 **Cost.** If a new CA is moved to another file system before its first office, that office waits for its seeds or
 for `force-ready`.
 
 **Still open.** A rollback below the file system equals a new CA bit for bit.
 `test_office_from_a_snapshot_of_the_ca_waits_for_its_seeds` is expected to fail.
 
-**Tests.** `test_office_from_a_restored_ca_waits_for_its_seeds`, `test_ca_that_was_moved_founds_a_mesh_whose_seeds_answer`.
+**Tests.** `test_office_from_a_restored_ca_waits_for_its_seeds`, `test_offices_from_a_restored_ca_do_not_make_each_other_ready`,
+`test_homes_without_a_lease_do_not_vouch_for_an_office_from_a_restored_ca`, `test_ca_that_was_moved_founds_a_mesh_whose_seeds_answer`.

@@ -92,13 +92,16 @@ bool CatchUpMonitor::NeedsLedgerComparison(NodeId office) const {
          (comparison == ledger_comparisons_.end() || comparison->second != DiskState::kIntact);
 }
 
-// The disk of a new office holds only what the CA knew when it issued that office.
+// The disk of a new office holds only what the CA knew when it issued that office. A copy of the CA
+// may not even have known that other offices exist.
 ReplicaHealth CatchUpMonitor::GetHealth() const {
+  const bool is_from_copy = office_state_.peers == Peers::kIssuedByCopy;
   return {.is_ready = is_ready_,
           .has_intact_revocations =
-              context_.is_office ? HasIntactRevocations() && office_state_.peers != Peers::kIssued
-                                 : lease_.IsFromOffice(),
-          .has_intact_ledger = replica_.GetLedger().IsIntact(),
+              context_.is_office
+                  ? HasIntactRevocations() && office_state_.peers != Peers::kIssued && !is_from_copy
+                  : lease_.IsFromOffice(),
+          .has_intact_ledger = replica_.GetLedger().IsIntact() && !is_from_copy,
           .office_count =
               static_cast<uint32_t>(replica_.GetOffices().size()) + (context_.is_office ? 1 : 0),
           .is_new = IsNew()};
@@ -136,6 +139,12 @@ void CatchUpMonitor::HandleRevocationComparison(NodeId peer, const ReplicaHealth
   }
   if (is_ready_) {
     return;
+  }
+  // Only a mesh that has been founded has a ready member, or an office that vouches for its disk.
+  if (office_state_.peers == Peers::kIssuedByCopy &&
+      (peer_health.is_ready || peer_health.has_intact_revocations)) {
+    office_state_.peers = Peers::kIssued;
+    receipt_ = state_store_.SaveInBackground(OfficeState::kStateName, office_state_.Encode());
   }
   if (is_office) {
     has_ready_office_ |= peer_health.is_ready;
@@ -292,7 +301,8 @@ void CatchUpMonitor::SaveOfficeState() {
   if (IsNew() && !IsLedgerCurrent()) {
     state.peers = is_ready_ ? Peers::kNotVoted : state.peers;
   } else if (!IsOnlyOffice()) {
-    state = {.peers = MayFoundMesh() && !is_ready_ ? state.peers : Peers::kPresent};
+    const bool is_undecided = !is_ready_ && (MayFoundMesh() || state.peers == Peers::kIssuedByCopy);
+    state = {.peers = is_undecided ? state.peers : Peers::kPresent};
   } else if (is_ready_) {
     state = {.peers = Peers::kAbsent, .seed_digest = seeds_.digest};
   }

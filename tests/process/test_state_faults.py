@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -138,6 +139,37 @@ def test_office_from_a_restored_ca_waits_for_its_seeds(cluster, birth_times, cop
     london = cluster.add_node("london", "office")
     copy_directory(tmp_path / "backup", cluster.ca_directory, copy_option)
     paris = cluster.add_node("paris", "office")
+    paris.start(waits_until_ready=False)
+    assert not is_ready_after_startup(paris)
+    london.start()
+    paris.wait_until_ready()
+
+
+def test_offices_from_a_restored_ca_do_not_make_each_other_ready(cluster, birth_times, tmp_path):
+    copy_directory(cluster.ca_directory, tmp_path / "backup", "--archive")
+    london = cluster.add_node("london", "office")
+    copy_directory(tmp_path / "backup", cluster.ca_directory, "--archive")
+    paris = cluster.add_node("paris", "office")
+    tokyo = cluster.add_node("tokyo", "office", seeds=[london.address, paris.address])
+    for node in (paris, tokyo):
+        node.start(waits_until_ready=False)
+    assert not any(map(is_ready_after_startup, (paris, tokyo)))
+    london.start()
+    wait_until_voting(*cluster.nodes)
+
+
+@pytest.mark.parametrize("has_office_seed", [False, True])
+def test_homes_without_a_lease_do_not_vouch_for_an_office_from_a_restored_ca(
+        cluster, birth_times, tmp_path, has_office_seed):
+    copy_directory(cluster.ca_directory, tmp_path / "backup", "--archive")
+    london = cluster.add_node("london", "office")
+    homes = [cluster.add_node(f"home-{index}") for index in range(3)]
+    cluster.start()
+    london.stop()
+    time.sleep(11)  # A lease lasts for 10 s.
+    copy_directory(tmp_path / "backup", cluster.ca_directory, "--archive")
+    seeds = [node.address for node in (cluster.nodes if has_office_seed else homes)]
+    paris = cluster.add_node("paris", "office", seeds=seeds)
     paris.start(waits_until_ready=False)
     assert not is_ready_after_startup(paris)
     london.start()
