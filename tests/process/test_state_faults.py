@@ -304,6 +304,8 @@ def test_revocation_does_not_block_an_office_with_a_stalled_disk(home, stalled_d
 
 
 def test_daemon_stops_with_a_stalled_state_disk(office, stalled_disk):
+    office.send_signal(signal.SIGTERM)
+    office.process.wait(15)
     assert office.stop() == 0
     assert "exiting without the last saves: the stop was blocked for 10 s" in office.read_log()
 
