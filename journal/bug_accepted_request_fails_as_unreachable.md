@@ -20,5 +20,9 @@ stream opened. It receives the same if the stream never had a route, and must th
 no rule can keep both promises. The error says that the peer may have the data. A faster failover would only
 shorten the window, which is up to 2 s for a late peer.
 
+Five later seeds were traced to this. In three of `--outages` (13000489, 15000029, 15000470), both usable relays failed or began
+to stop while the reply was under way. In `--wide` 13000998, the peer was late, and was cut off before the race. In `--continuous`
+13000113, small packets arrived, but no large one before the opener's outage, as on a route that drops those.
+
 **Tests.** `UnansweredStreamDoesNotFailAsUnreachable` and `RepeatedHandshakeDoesNotDelayUnreachable` failed without the
 fix. `AcceptedRequestSurvivesAnOutageThatPrecedesItsFailover` is expected to fail.

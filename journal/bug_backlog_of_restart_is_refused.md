@@ -3,9 +3,12 @@
 Open. Found by `GracefulRestartTest` in the simulator. After a restart of 1.8 s, the next second's streams got `overloaded`, which
 is safe to retry: in 7 of 480 seeds at 20% of the link's rate, and in 28 of 100 at 40%.
 
-**Cause.** The streams that waited leave at once, on a link that has yet to find its rate. About 0.4 s later the responder's
-backlog grows by the whole burst again, apparently after a spurious timeout. The route's `AdmissionController` counts that as
-demand, so the mean size of a stream doubles, and it pauses the opener. Counting only first transmissions has not been tried.
+**Cause.** The new process answers all waiting requests at once, 2.8 MB in 30 ms, on a direct link that has no window yet. About 2 MB
+overflow the buffer and return to the backlog. Admission counted them as demand again, so the mean size of a stream read 23 KB instead of 10.
+
+**Partial fix.** Lost bytes that return to the backlog no longer count as demand. At 40%, 3 of 100 seeds still refuse, instead of 30.
+In those, the route carries 7.5 of its 20 Mbit/s just after the overflow, so a demand of 8 Mbit/s looks like an overload.
+A window for a new direct link would prevent the overflow, but would cost every first large reply a round trip. It was not tried.
 
 **Tried.** Holding a refused stream for 1 s and trying again, for 3 s after a restart. The attempts count as demand, so the limit
 stayed: 6 of 480 seeds still failed, with fewer requests but after 2 s.

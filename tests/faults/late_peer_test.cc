@@ -2,8 +2,10 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "anycast_mesh.h"
 #include "fault_simulation/packet_replayer.h"
 #include "fault_simulation/random_run.h"
+#include "network/test_scenarios.h"
 #include "relayed_mesh.h"
 
 namespace vantage::testbed {
@@ -137,6 +139,19 @@ TEST(LatePeerTest, AcceptedRequestSurvivesAnOutageThatPrecedesItsFailover) {
   simulator.RunFor(1100ms);
   harness.InjectFault(kServer, Fault::kCut, 4s);
   EXPECT_NONFATAL_FAILURE(ExpectNoViolation(harness), "unreachable although a route existed");
+}
+
+// Known bug: monitors wait longer for the heartbeats of an office that is late.
+TEST(LatePeerTest, StreamsLeaveALateOfficeOneSecondAfterItsFailure) {
+  FaultHarness harness(MakeScenario() + FormatPath("s0", "s1", 250) + FormatPath("s0", "s2", 250));
+  for (const NodeIndex monitor : {kMiddle, kFar}) {
+    GetPeerLoad(harness, monitor, kNear).SetLateness(200ms);
+  }
+  harness.GetSimulator().RunFor(500ms);
+  harness.InjectFault(kNear, Fault::kCrash, 1min);
+  harness.GetSimulator().RunFor(1s);
+  const StreamOutcome outcome = RunLookup(harness);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.error, ""), "unreachable");
 }
 
 // The server answers the packet behind a lost hello with "unknown link", as it does when its

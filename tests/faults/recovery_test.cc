@@ -1,5 +1,7 @@
 // A refusal, a failed probe or a stale record stops excluding a route once its cause has ended.
 
+#include <gtest/gtest-spi.h>
+
 #include "network/test_scenarios.h"
 #include "relayed_mesh.h"
 
@@ -183,6 +185,24 @@ TEST(HomeRelayRecoveryTest, FirstRequestFindsTheOnlyWorkingRelayToASharedOffice)
     const checker::Verdict verdict = ExpectNoViolation(harness);
     EXPECT_LT(ToSeconds(verdict.longest_stall), 2.2);
   }
+}
+
+// Known bug: only traffic renews a link's bandwidth estimate, and a low one keeps traffic away.
+TEST(NarrowPathRecoveryTest, RequestsReturnToARelayWhosePathHasRecovered) {
+  FaultHarness harness(MakeRelayedScenario() +
+                       FormatPath("s0", "s2", 40, "rate_mbit = 1\nbuffer_ms = 200"));
+  Simulator& simulator = harness.GetSimulator();
+  const Route best_route{simulator.GetId(kRelay)};
+  harness.AddWorkload(kClient, {kServer}, kRequests);
+  simulator.RunFor(20s);
+  ASSERT_NE(harness.FindInteractiveRoute(kClient, kServer), best_route);
+  const std::vector<NodeSpec>& nodes = simulator.GetScenario().nodes;
+  simulator.ApplyEvent({.action = EventAction::kSetPath,
+                        .site_pairs = {{nodes[kClient].site, nodes[kRelay].site}},
+                        .path_rate = Bandwidth::FromMbps(100)});
+  simulator.RunFor(90s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(harness.FindInteractiveRoute(kClient, kServer), best_route),
+                          "best_route");
 }
 
 // The client reaches "near" and the offices "first-*", and the server "near" and "second-*".
