@@ -11,7 +11,9 @@ withholding a home's would have admitted a revoked home at the replacement of an
 [it did for an office](bug_new_office_caught_up_from_revoked_office.md).
 
 **Cost.** An office that becomes ready without another office cannot learn which were published. It applies
-all but those of valid offices, so an unpublished one still takes effect there.
+all but those of valid offices, so an unpublished one still takes effect there. This stays open: the surviving disks can be the
+same in both cases, and the other choice admits a revoked home. The expected failure is
+`test_replacement_of_the_only_office_ignores_an_unpublished_revocation`.
 
 **Tests.** `test_new_office_does_not_spread_an_unpublished_revocation`,
 `test_new_office_does_not_spread_an_unpublished_revocation_of_a_home`, and for the opposite mistake

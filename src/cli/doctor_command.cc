@@ -171,18 +171,21 @@ class Doctor {
       AddCheck("dns", Severity::kWarning, std::string(error.as_string()),
                "Check the seed's name and this host's resolver.");
     }
+    const double link_count = GetNumber(status, "link_count");
     for (const json::value& seed : network.at("seeds").as_array()) {
       const std::string_view address = GetText(seed, "address");
       if (seed.at("state") == "no_answer") {
         AddCheck("udp", Severity::kWarning, fmt::format("seed {} does not answer", address),
                  "Check that it runs, and that firewalls pass UDP to that port.");
       } else if (seed.at("state") == "rejected") {
-        AddCheck("udp", Severity::kError,
-                 fmt::format("seed {} is rejected: {}", address, GetText(seed, "detail")),
-                 "Both nodes need valid certificates of the same CA, and correct clocks.");
+        // While other members accept this node, the cause is at the seed.
+        AddCheck(
+            "udp", link_count > 0 ? Severity::kWarning : Severity::kError,
+            fmt::format("seed {} is rejected: {}", address, GetText(seed, "detail")),
+            "If that office was revoked, remove it from seeds and run \"vantage reload\". "
+            "Otherwise both nodes need valid certificates of the same CA, and correct clocks.");
       }
     }
-    const double link_count = GetNumber(status, "link_count");
     const Severity isolation = status.at("role") == "home" ? Severity::kError : Severity::kWarning;
     AddCheck("udp", link_count > 0 ? Severity::kOk : isolation,
              fmt::format("{} links are up, {} of them to offices", link_count,

@@ -5,6 +5,7 @@ import signal
 
 import pytest
 from cluster import wait_until
+from known_bugs import check_promise, mark_known_bug
 from members import (add_joined_node, invite, is_ready_after_startup, open_stream, revoke,
                      wait_until_voting)
 from servers import echo
@@ -99,3 +100,13 @@ def test_force_ready_does_not_publish_the_revocation_of_an_office(cluster, offic
     paris.start(waits_until_ready=False)
     paris.run("force-ready")
     assert "london" in paris.run("members").stdout
+
+
+@mark_known_bug("the replacement of the only office cannot learn which revocations were published")
+def test_replacement_of_the_only_office_ignores_an_unpublished_revocation(office, home,
+                                                                          replace_office):
+    office.start()
+    sign_revocation(office, home.name)
+    london = replace_office("london", [])
+    wait_until_voting(london)
+    check_promise(home.name in london.run("members").stdout, "the home was revoked")

@@ -1,11 +1,13 @@
 """The manual's procedures, and the commands that check a node before and after them."""
 
 import fcntl
+import json
 import signal
 import subprocess
 import time
 
 from cluster import VANTAGE, wait_until
+from known_bugs import check_promise, mark_known_bug
 from members import copy_disk, is_ready_after_startup, restart_with_disk, revoke
 
 MAX_SOCKET_NAME_SIZE = 90
@@ -55,3 +57,28 @@ def test_repair_of_the_only_office_does_not_wait_for_each_revocation(office, hom
     office.run("force-ready")
     home.start(waits_until_ready=False)
     wait_until(lambda: "has been revoked" in home.get_status()["health"], "the home is refused")
+
+
+def test_doctor_only_warns_of_a_revoked_seed(cluster, office, home):
+    paris = cluster.add_node("paris", "office")
+    home.config["seeds"].append(paris.config["listen"])
+    cluster.start()
+    revoke(home, "paris", "--revoke-homes")
+    home.stop()
+    home.start()
+    home.wait_for_log("is rejected")
+    [check] = [check for check in json.loads(home.run("doctor", "--json").stdout)["checks"]
+               if "is rejected" in check["detail"]]
+    assert check["result"] == "warning" and "remove it from seeds" in check["fix"]
+
+
+@mark_known_bug("without a link, `doctor` does not tell a revoked seed from one of another CA")
+def test_doctor_passes_at_an_office_whose_only_peer_was_revoked(cluster, office):
+    paris = cluster.add_node("paris", "office")
+    cluster.start()
+    revoke(office, "paris", "--revoke-homes")
+    office.config["seeds"] = [paris.config["listen"]]
+    office.reload()
+    office.wait_for_log("is rejected")
+    result = office.run("doctor", expected_code=None)
+    check_promise(result.returncode == 0, result.stdout)

@@ -1,0 +1,14 @@
+# `doctor` failed on healthy nodes after an office was removed
+
+**Found by** the independent, model-run test of the operator's tools. A home whose seeds named the revoked
+office got exit code 1, and advice about certificates and clocks.
+
+**Cause.** Every rejected seed was an error of the node that runs `doctor`.
+
+**Fix.** It is a warning while the node has a link to any member. The advice, and the procedure in the manual, say to
+remove a revoked office from the seeds. A node without any link still gets an error, because it may itself belong to
+another CA. The status gives the cause of a rejection only as text; a typed cause from the link layer would close
+that case, and was not tried.
+
+**Tests.** `test_doctor_only_warns_of_a_revoked_seed`, and the expected failure
+`test_doctor_passes_at_an_office_whose_only_peer_was_revoked`.
