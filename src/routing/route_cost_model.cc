@@ -25,6 +25,8 @@ constexpr double kTypicalMessageSize = 10'000;
 constexpr Bandwidth kMinAccessRate = Bandwidth::FromMbps(4);
 // A standing queue on a narrow path means that it is full, and losses cost more than the wait.
 constexpr int kQueueWeight = 4;
+// The queue of one session's burst drains sooner.
+constexpr Duration kMinQueueDuration = 400ms;
 // The fraction of a home's link that one session's requests may average. The home's own limit is
 // higher, which leaves room for bursts and other sessions.
 constexpr double kMaxHomeLoad = 0.4;
@@ -35,11 +37,16 @@ constexpr Duration kLoadAveragingTime = 3s;
 // A return to an overloaded home costs seconds of slow requests, so it must be rare. An office is
 // overloaded by others or by an outage, and recovers sooner.
 constexpr Duration kHomeLoadMemory = 2min;
+constexpr Duration kNarrowPathLoadMemory = kHomeLoadMemory;
 constexpr Duration kOfficeLoadMemory = 30s;
 // A first overload that lasts less than this is usually the start of a transfer, and is forgotten
 // as quickly.
 constexpr Duration kFirstLoadMemory = 4s;
 constexpr size_t kMaxOverloadCount = 64;
+
+Duration ComputeQueueCost(const LinkMetrics& link) {
+  return kQueueWeight * std::max(link.inbound_queue_delay - kNormalQueueDelay, Duration());
+}
 
 }  // namespace
 
@@ -79,13 +86,17 @@ Duration RouteCostModel::ComputePathCost(const Route& route, Duration rtt, doubl
 }
 
 Duration RouteCostModel::ComputeLoadCost(const Route& route) const {
-  double overload_seconds = 0;
+  Duration overload_cost{};
   for (const NodeId relay : route) {
-    if (const auto overload = overloads_.find(relay); overload != overloads_.end()) {
-      overload_seconds = std::max(overload_seconds, overload->second.delay.Get(context_.GetNow()));
-    }
+    overload_cost = std::max(overload_cost, GetOverloadCost(relay));
   }
-  return FromSeconds(overload_seconds) + ComputeHomeCost(route) + ComputeNarrowPathCost(route);
+  return overload_cost + ComputeHomeCost(route) + ComputeNarrowPathCost(route);
+}
+
+Duration RouteCostModel::GetOverloadCost(NodeId node) const {
+  const auto overload = overloads_.find(node);
+  return overload == overloads_.end() ? Duration()
+                                      : FromSeconds(overload->second.delay.Get(context_.GetNow()));
 }
 
 // Near a home's limit for requests, this follows the 99th percentile of an M/D/1 queue. A home that
@@ -119,21 +130,54 @@ Duration RouteCostModel::ComputeNarrowPathCost(const Route& route) const {
   if (!link || link->inbound_bottleneck_bandwidth <= Bandwidth()) {
     return {};
   }
-  const Duration excess_delay = std::max(link->inbound_queue_delay - kNormalQueueDelay, Duration());
+  Duration queue_cost = ComputeQueueCost(*link);
+  if (remote == route.end()) {
+    // The queue ends once sessions have left the path, and returns if they do. A past queue
+    // justifies no detour that itself misses P4.
+    queue_cost =
+        std::max(queue_cost, std::min(GetOverloadCost(peer_), link->outbound.base_rtt / 2));
+  }
   return Scale(
-      link->inbound_bottleneck_bandwidth.GetTransferTime(kTypicalMessageSize) +
-          (kQueueWeight * excess_delay),
+      link->inbound_bottleneck_bandwidth.GetTransferTime(kTypicalMessageSize) + queue_cost,
       std::clamp(2 * (1 - (link->inbound_bottleneck_bandwidth / kMinAccessRate)), 0.0, 1.0));
 }
 
 bool RouteCostModel::RecordInteractiveBytes(uint64_t byte_count) {
   const Instant now = context_.GetNow();
+  SampleDirectQueue();
   interactive_rate_.Add(now, static_cast<double>(byte_count));
   return peak_interactive_rate_.Raise(now, interactive_rate_.GetRate(now).ToBytesPerSecond());
 }
 
+void RouteCostModel::SampleDirectQueue() {
+  const std::optional<LinkMetrics> link = context_.control.FindLink(peer_);
+  const Instant now = context_.GetNow();
+  if (!link || link->inbound_bottleneck_bandwidth >= kMinAccessRate ||
+      link->inbound_queue_delay <= kNormalQueueDelay) {
+    direct_queue_start_time_ = kDistantFuture;
+    return;
+  }
+  direct_queue_start_time_ = std::min(direct_queue_start_time_, now);
+  if (now >= direct_queue_start_time_ + kMinQueueDuration) {
+    ChargeOverload(peer_, ComputeQueueCost(*link), kNarrowPathLoadMemory);
+  }
+}
+
 // An office is at fault only on a route without a home, whose link is far narrower.
 bool RouteCostModel::RecordOverload(const Route& route, Duration delay) {
+  const auto is_office = [this](NodeId relay) { return context_.control.IsOffice(relay); };
+  const bool are_all_offices = std::ranges::all_of(route, is_office);
+  bool has_risen = false;
+  for (const NodeId relay : route) {
+    if (is_office(relay) == are_all_offices) {
+      has_risen |=
+          ChargeOverload(relay, delay, are_all_offices ? kOfficeLoadMemory : kHomeLoadMemory);
+    }
+  }
+  return has_risen;
+}
+
+bool RouteCostModel::ChargeOverload(NodeId node, Duration delay, Duration recurrence_memory) {
   if (delay <= Duration::zero()) {
     return false;
   }
@@ -143,22 +187,16 @@ bool RouteCostModel::RecordOverload(const Route& route, Duration delay) {
     return overload.delay.Get(now) < ToSeconds(kRelayCost) &&
            now > overload.first_time + kHomeLoadMemory;
   });
-  const auto is_office = [this](NodeId relay) { return context_.control.IsOffice(relay); };
-  const bool are_all_offices = std::ranges::all_of(route, is_office);
-  bool has_risen = false;
-  for (const NodeId relay : route) {
-    if (is_office(relay) == are_all_offices &&
-        (overloads_.size() < kMaxOverloadCount || overloads_.contains(relay))) {
-      Overload& overload =
-          overloads_.try_emplace(relay, DecayingPeak(kFirstLoadMemory), now).first->second;
-      if (now >= overload.first_time + kFirstLoadMemory &&
-          !std::exchange(overload.has_recurred, true)) {
-        overload.delay = DecayingPeak(are_all_offices ? kOfficeLoadMemory : kHomeLoadMemory);
-      }
-      has_risen |= overload.delay.Raise(now, ToSeconds(delay));
-    }
+  if (overloads_.size() >= kMaxOverloadCount && !overloads_.contains(node)) {
+    return false;
   }
-  return has_risen;
+  Overload& overload =
+      overloads_.try_emplace(node, DecayingPeak(kFirstLoadMemory), now).first->second;
+  if (now >= overload.first_time + kFirstLoadMemory &&
+      !std::exchange(overload.has_recurred, true)) {
+    overload.delay = DecayingPeak(recurrence_memory);
+  }
+  return overload.delay.Raise(now, ToSeconds(delay));
 }
 
 bool RouteCostModel::ForgetOverload(const Route& route) {

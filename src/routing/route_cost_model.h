@@ -24,7 +24,7 @@ class RouteCostModel {
   // session's traffic.
   Duration ComputeLoadCost(const Route& route) const;
 
-  // Both return true if a cost has risen.
+  // Both return true if a cost has risen. The first also samples the queue of the direct path.
   bool RecordInteractiveBytes(uint64_t byte_count);
   // A circuit on `route` delays requests by `delay`. The relays at fault keep that cost for a
   // while, on every route, because the overload ends when the session leaves.
@@ -56,13 +56,18 @@ class RouteCostModel {
     bool has_recurred = false;
   };
 
+  void SampleDirectQueue();
+  // Returns true if the cost of `node` has risen.
+  bool ChargeOverload(NodeId node, Duration delay, Duration recurrence_memory);
+  Duration GetOverloadCost(NodeId node) const;
   Duration ComputeHomeCost(const Route& route) const;
   Duration ComputeNarrowPathCost(const Route& route) const;
 
   const RoutingContext& context_;
   NodeId peer_;
-  // By relay.
+  // By relay. The entry of `peer_` is that of a narrow direct path.
   std::map<NodeId, Overload> overloads_;
+  Instant direct_queue_start_time_ = kDistantFuture;
   RateMeter interactive_rate_;
   // In bytes per second.
   DecayingPeak peak_interactive_rate_;
