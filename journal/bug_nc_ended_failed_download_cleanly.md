@@ -10,9 +10,11 @@
 it too. After a failure, `nc` first waits until the data that it has written is acknowledged, as a forward does.
 
 A model-run review found that this truncated the second reply of `nc primary || nc backup`, because the setting outlived
-the first process. A failing `nc` now restores it if its parent has the socket open, and a successful one always clears it.
+the first process. An `nc` that fails before any output now restores it if its parent has the socket open, and a
+successful one always clears it.
 
-**Cost.** None. A parent that keeps the socket open decides how it ends, from the exit code.
+**Cost.** After a partial reply, what the caller writes next also ends with a reset. After a failure with no output,
+a script that ignores the exit code ends the connection cleanly; `exec` avoids that.
 
 **Tests.** `test_tcp_stdout_ends_cleanly_only_if_the_download_does` and
 `test_caller_can_still_end_a_tcp_stdout_cleanly_after_a_failure`.

@@ -104,9 +104,9 @@ class StandardOutput {
       SetLinger({.l_onoff = 1, .l_linger = 0});
     }
   }
-  // A parent that shares the socket gets the exit code, and may write more.
+  // A parent that shares the socket may write another reply, unless a partial one precedes it.
   ~StandardOutput() {
-    if (inherited_linger_ && IsStdoutOpenInParent()) {
+    if (inherited_linger_ && !has_written_ && IsStdoutOpenInParent()) {
       SetLinger(*inherited_linger_);
     }
   }
@@ -125,6 +125,7 @@ class StandardOutput {
   // The parent process may have made stdout non-blocking.
   Result<> Write(ByteView bytes) {
     const std::scoped_lock lock(mutex_);
+    has_written_ = true;
     while (!bytes.empty()) {
       const ssize_t size = write(STDOUT_FILENO, bytes.data(), bytes.size());
       if (size >= 0) {
@@ -156,6 +157,7 @@ class StandardOutput {
   // Set only for a TCP socket.
   std::optional<linger> inherited_linger_;
   std::mutex mutex_;
+  bool has_written_ = false;
   bool has_failed_ = false;
 };
 

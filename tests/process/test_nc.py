@@ -251,9 +251,10 @@ def test_reset_of_a_duplex_socket_is_no_clean_end(cluster, office, home, tmp_pat
         assert process.wait(TIMEOUT) == 1
 
 
-@pytest.mark.parametrize("ending", ["close", "abort", "kill"])
+@pytest.mark.parametrize("ending, wrapper", [("close", []), ("abort", []), ("kill", []),
+                                             ("abort", ["sh", "-c", '"$@" || exit', "sh"])])
 def test_tcp_stdout_ends_cleanly_only_if_the_download_does(cluster, office, home, start_server,
-                                                           ending):
+                                                           ending, wrapper):
     reply, may_end = random.randbytes(300_000), threading.Event()
 
     def send_reply(connection):
@@ -269,8 +270,9 @@ def test_tcp_stdout_ends_cleanly_only_if_the_download_does(cluster, office, home
     with socket.create_server(cluster.allocate_address()) as inetd, \
             connect(inetd.getsockname()) as connection:
         with inetd.accept()[0] as accepted:
-            process = subprocess.Popen([VANTAGE, "nc", "test.london", "--config", home.config_path],
-                                       stdin=accepted, stdout=accepted)
+            process = subprocess.Popen(
+                [*wrapper, VANTAGE, "nc", "test.london", "--config", home.config_path],
+                stdin=accepted, stdout=accepted)
         # The end of the reply is still in nc's socket when the download ends.
         time.sleep(1)
         assert receive_exactly(connection, len(reply)) == reply
