@@ -21,9 +21,15 @@ constexpr double kDominantFraction = 0.7;
 // Trains pass a token bucket at line rate until its rate is known.
 constexpr Bandwidth kMaxCapacity = Bandwidth::FromMbps(200);
 // A higher capacity may be only an office's link before such a bucket. The excess is then limited
-// to this many bytes per round trip, and the controller has to find the rest.
+// to this fraction of a tested rate and this many bytes per round trip, and the controller has to
+// find the rest.
 constexpr Bandwidth kMaxTrustedCapacity = Bandwidth::FromMbps(150);
+constexpr double kUntrustedExcessFraction = 0.5;
 constexpr double kUntrustedAllowance = 80 * 1024;
+// While a bucket runs empty, the mean of trains falls from the line rate to the fill rate, and
+// differs from their median by this factor. The fall ends within the duration.
+constexpr double kMinMixedTrainRatio = 2;
+constexpr Duration kUntrustedDuration = 1s;
 // The receiver's limit for a link without bulk includes half of the downlink's spare capacity.
 constexpr double kReceiverLimitGain = 2;
 // A slot is worth its requests if it carries this part of the allowed queue, and this many bytes.
@@ -37,6 +43,14 @@ constexpr double kPreemptedFraction = 15.0 / 16;
 Duration GetMaxQueueDelay(const PathProperties& path) {
   return std::min(Scale(path.base_rtt, kMaxQueueFraction),
                   path.buffer_depth.value_or(Duration::max()) / 3);
+}
+
+bool HasMixedTrains(const PathProperties& path) {
+  const BottleneckBandwidth& trains = path.bandwidth;
+  const auto [low_rate, high_rate] =
+      std::minmax({trains.mean.value_or(trains.median), trains.median});
+  return path.jitter < kMaxTrainJitter && trains.max > kMaxTrustedCapacity &&
+         high_rate > low_rate * kMinMixedTrainRatio;
 }
 
 }  // namespace
@@ -214,10 +228,18 @@ double LargeMessagePacer::RefillExcessBudget(Instant now, const LinkController& 
                ? allowance - std::max(batch_size_, allowance * kAwaitingQueueFraction)
                : 0;
   }
-  if (capacity_ > kMaxTrustedCapacity) {
-    excess_budget_.Refill(now,
-                          Bandwidth::FromBytes(kUntrustedAllowance, path.base_rtt + kPacingTick),
-                          std::min(allowance, kUntrustedAllowance));
+  if (capacity_ > kMaxTrustedCapacity || HasMixedTrains(path)) {
+    untrusted_until_ = now + kUntrustedDuration;
+  }
+  const Bandwidth measured_capacity =
+      std::min(controller.GetBucketRate(), access_links_.downlink_capacity);
+  if (now < untrusted_until_ && measured_capacity > kMaxTrustedCapacity) {
+    const Bandwidth tested_rate = std::max(controller.GetRate(), message_rate_.GetRate());
+    const Bandwidth max_rate =
+        Bandwidth::FromBytes(kUntrustedAllowance, path.base_rtt + kPacingTick);
+    const Bandwidth rate = std::min(tested_rate * kUntrustedExcessFraction, max_rate);
+    excess_budget_.Refill(now, rate,
+                          std::min(allowance, rate.GetBytesIn(path.base_rtt + kPacingTick)));
   } else {
     excess_budget_.Refill(now, std::clamp(spare_rate, capacity_ * kMinExcessFraction, capacity_),
                           allowance);

@@ -106,6 +106,8 @@ class LargeMessagePacer {
   Instant last_bulk_time_ = kDistantPast;
   Instant last_message_time_ = kDistantPast;
   Instant last_long_queue_time_ = kDistantPast;
+  // Until then, `capacity_` may be the rate of trains that a token bucket has passed.
+  Instant untrusted_until_ = kDistantPast;
 };
 
 }  // namespace vantage
