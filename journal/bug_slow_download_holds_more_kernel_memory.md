@@ -22,5 +22,10 @@ arrives of a reply, written in one call or in 300-byte calls, if the server clos
 Linux overrides a clamp once data arrives, but one below 64 KiB turns window scaling off. The only settings that
 always met the limit lose replies that direct TCP delivers, which is worse than 0.35 MB of memory.
 
+A second search covered 81 combinations of the three settings, with BBR and CUBIC servers and writes of 300 bytes, 4 KB
+and a whole reply. None both held under 1.5 MB and admitted what direct TCP does. The nearest were 7,550, 128 KiB and
+48 KiB (1.47 MB, but 81 KB for 82), and 15,600, 104 KiB and 40 KiB (1.51 MB). Both need window scaling off.
+
 **Tests.** `SlowDownloadLeavesLittleDataInTheSendBufferOfATarget` has its limit of 1.5 MB again, with Reno instead of
-the host's algorithm. `SlowDownloadLeavesLittleDataInTheSendBufferOfABbrTarget` is the expected failure.
+the host's algorithm. `SlowDownloadLeavesLittleDataInTheSendBufferOfABbrTarget` is the expected failure. It fails from
+2 MB, so on a host with BBR the two are less strict than the single test of 0.2.0.

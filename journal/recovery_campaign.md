@@ -63,7 +63,7 @@ That load lengthens the tails. The build preceded the last changes to `RelayAdmi
 | | `tbf` | 138 | 1.34 |
 
 The cost in the simulator, with the same build: `check_generated 30001-30200` has 19 meshes that miss P4, against 23 in 0.2.0. Two of
-them are new, both with loss (30057: 2.61 for a limit of 2.50; 30077: 3.18 for 2.74), and were not traced. The median p99 latency ratio is
+them are new, both with loss (30057: 2.61 for a limit of 2.50; 30077: 3.18 for 2.74), which is [chance](bug_p4_missed_on_some_networks.md). The median p99 latency ratio is
 1.174 against 1.179, and the mean goodput ratio 0.874 in both.
 
 Of 17 benchmarks, as medians of seeds 201-203, 15 are within 0.01 of 0.2.0 in both ratios. `wireless` has 2.37 at 0.66 instead of 2.18 at

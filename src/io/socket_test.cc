@@ -81,7 +81,7 @@ TEST_F(SocketTest, SlowDownloadLeavesLittleDataInTheSendBufferOfABbrTarget) {
   }
   const ssize_t buffered_size = MeasureMaxBufferedSize();
   // Without the limit on the segment size, it is 4.3 MB.
-  ASSERT_LT(buffered_size, 2'500'000);
+  ASSERT_LT(buffered_size, 2'000'000);
   if (buffered_size >= kMaxBufferedSize) {
     GTEST_SKIP() << "known issue: buffered_size=" << buffered_size;
   }

@@ -36,8 +36,8 @@ def get_worst_p99(metrics, field):
     ("wireless", []),
     ("household", []),
     ("rate_drop", []),
-    ("shapers/first_transfer", ["--process-stall-percent=10", "--stall-ms=10"]),
-    ("shared_cpu", ["--process-stall-percent=40", "--stall-ms=10"]),
+    ("shapers/first_transfer", ["--wakeup-us=150", "--timing-error-us=200"]),
+    ("shared_cpu", ["--cpu-us=300", "--duration=16"]),
 ])
 def test_requests_keep_p4(scenario, options):
     metrics = run_simulator(SCENARIO_DIRECTORY / f"{scenario}.toml", *options)
@@ -56,11 +56,18 @@ def test_studio_with_busy_offices_keeps_p4(scenario):
 
 
 @mark_miss("some meshes of the supported range miss P4")
-def test_generated_mesh_keeps_p4():
-    source = ["--random=30021", "--generator=basic"]
+@pytest.mark.parametrize("seed", [30012, 30021, 30171])
+def test_generated_mesh_keeps_p4(seed):
+    source = [f"--random={seed}", "--generator=basic"]
     loaded, idle = (get_worst_p99(run_simulator(*source, *options), "lossless_rtt_ratio")
                     for options in ([], ["--no-bulk"]))
     check_promise(loaded <= max(1.5, 1.2 * idle), f"loaded_ratio={loaded}, idle_ratio={idle}")
+
+
+@mark_miss("replies that overflow a small buffer can add over one round trip")
+def test_lost_reply_adds_one_round_trip():
+    ratio = get_worst_p99(run_simulator("--random=30057", "--generator=basic"), "lossy_rtt_ratio")
+    check_promise(ratio <= 2.5, f"p99_rtt_ratio={ratio}")
 
 
 @mark_miss("a pull can get under a quarter of its share of a shared bottleneck")
