@@ -570,6 +570,11 @@ Duration LinkTable::GetPeerLateness(NodeId peer) const {
 
 bool LinkTable::IsPeerLate(NodeId peer) const { return PeerLoad::IsLate(GetPeerLateness(peer)); }
 
+bool LinkTable::IsPeerTimingOutAllRoutes(NodeId peer) const {
+  const auto neighbor = neighbors_.find(peer);
+  return neighbor != neighbors_.end() && neighbor->second->GetPeerLoad().IsTimingOutAllRoutes();
+}
+
 bool LinkTable::IsSharedOffice(NodeId peer) const {
   const auto neighbor = neighbors_.find(peer);
   const bool fallback = context_.KnowsSharedOffice();

@@ -122,6 +122,7 @@ class Neighbors {
 
   // See PeerLoad.
   virtual bool IsPeerLate(NodeId peer) const = 0;
+  virtual bool IsPeerTimingOutAllRoutes(NodeId peer) const = 0;
   virtual bool IsSharedOffice(NodeId peer) const = 0;
   virtual bool TryChargeRetry(NodeId peer) = 0;
   virtual bool TryChargeBackgroundWork(NodeId peer) = 0;

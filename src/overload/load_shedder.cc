@@ -22,6 +22,8 @@ constexpr Bandwidth kSurgeMargin = Bandwidth::FromBytesPerSecond(100);
 // kOverloadHoldTime after the last refusal.
 constexpr double kOpenFactor = 1.3;
 constexpr double kOpenMargin = 30;
+// Above this lateness they send only the margin, since their retries follow the queue.
+constexpr Duration kMaxOpenLateness = 200ms;
 // A stream stands for at most this multiple of the streams that the open fraction explains.
 constexpr double kMaxReportFactor = 2;
 // Below this fraction each stream extends the hold time, whose end would repeat the overload.
@@ -33,7 +35,8 @@ constexpr Duration kThrottleExtension = 300ms;
 Duration LoadShedder::GetMaxWait(Instant now) const {
   const bool has_queue = queue_start_time_ < now;
   if (now - refusal_time_ < kOverloadHoldTime) {
-    return has_queue ? kMaxOverloadedWait : kMaxWait;
+    // Refusals empty the queue often, and it stands again only after two windows of LoadMonitor.
+    return has_queue || GetOpenFraction(now) < 1 ? kMaxOverloadedWait : kMaxWait;
   }
   const bool is_surge = recent_arrival_rate_.GetRate(arrival_time_) >
                         (usual_arrival_rate_.GetRate(arrival_time_) * kSurgeFactor) + kSurgeMargin;
@@ -75,7 +78,12 @@ double LoadShedder::GetOpenFraction(Instant now) const {
   if (now - refusal_time_ > kOverloadHoldTime) {
     return 1;
   }
-  const double open_rate = (kOpenFactor * GetAdmittedStreamsPerSecond(now)) + kOpenMargin;
+  // Behind a long queue, the streams under way take all CPU time, with their retries.
+  const bool has_long_queue =
+      (load_.GetLatestDelay() > kMaxWait && load_.GetDelay(now) >= LoadMonitor::kMinLateness) ||
+      load_.GetLateness(now) > kMaxOpenLateness;
+  const double open_factor = has_long_queue ? 0 : kOpenFactor;
+  const double open_rate = (open_factor * GetAdmittedStreamsPerSecond(now)) + kOpenMargin;
   return open_rate / std::max(open_rate, offered_rate_.GetRate(now).ToBytesPerSecond());
 }
 

@@ -49,6 +49,20 @@ TEST_F(LoadShedderTest, OverloadKeepsTheWaitShortAndThrottlesOpenersUntilItEnds)
   EXPECT_EQ(shedder_.GetOpenFraction(now_), 1);
 }
 
+TEST_F(LoadShedderTest, NewQueueDuringAnOverloadAdmitsNoLongWait) {
+  OfferRequests(2s, 250us);
+  OfferRequests(150ms, 2ms);
+  now_ += 50ms;
+  EXPECT_EQ(OfferRequests(1ms, 1ms), 1);
+}
+
+TEST_F(LoadShedderTest, LongStandingQueueStopsNearlyAllStreams) {
+  OfferRequests(2s, 250us);
+  now_ += 200ms;
+  OfferRequests(10ms, 250us);
+  EXPECT_LT(shedder_.GetOpenFraction(now_), 0.03);
+}
+
 TEST_F(LoadShedderTest, QueueOfAStallCausesNoRefusal) {
   OfferRequests(5s, 1500us);
   now_ += 200ms;

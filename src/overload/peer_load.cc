@@ -79,6 +79,11 @@ void PeerLoad::HandleSessionRefusal() {
   session_backoff_end_ = runtime_.GetNow() + runtime_.GetRandom().DrawInterval(kSessionBackoff);
 }
 
+bool PeerLoad::IsTimingOutAllRoutes() const {
+  return load_.is_shared && load_.lateness > kRestartLateness &&
+         runtime_.GetNow() < expiry_ - kLoadLifetime + kFreeSilence;
+}
+
 Duration PeerLoad::GetTotalLateness() const {
   return std::max(IsLate() ? GetLateness() : Duration(), GetQueueDelay()) +
          own_load_.GetLateness(runtime_.GetNow());

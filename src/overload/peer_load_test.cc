@@ -35,6 +35,15 @@ TEST_F(PeerLoadTest, RetriesBecomeRarerAsLatenessGrows) {
   EXPECT_EQ(CountSuccesses(1s, 0ms, &PeerLoad::TryChargeRetry), 100);
 }
 
+TEST_F(PeerLoadTest, OnlyAFreshLongLatenessOfASharedPeerExplainsAllTimeouts) {
+  peer_.HandlePacket({.lateness = 400ms});
+  EXPECT_FALSE(peer_.IsTimingOutAllRoutes());
+  peer_.HandlePacket({.lateness = 400ms, .is_shared = true});
+  EXPECT_TRUE(peer_.IsTimingOutAllRoutes());
+  runtime_.SetTime(runtime_.GetNow() + 1s, {});
+  EXPECT_FALSE(peer_.IsTimingOutAllRoutes());
+}
+
 TEST_F(PeerLoadTest, RetriesToASilentSharedPeerBackOffUntilItAnswers) {
   peer_.HandlePacket({.is_shared = true});
   EXPECT_EQ(CountSuccesses(1s, 0ms, &PeerLoad::TryChargeRetry), 100);

@@ -8,7 +8,9 @@ namespace {
 
 // Fewer sessions may each wait for its own last hop, and their own controllers bound their queues.
 constexpr int kMinBackloggedSessionCount = 20;
-// For the median of a window.
+// That does not explain a link to the relay that every stream finds backlogged for this long.
+constexpr Duration kMinLinkBacklogDuration = 500ms;
+// For such a backlog, and for the median of a window.
 constexpr int kMinSessionCount = 4;
 constexpr Duration kMinWindowDuration = 30ms;
 constexpr Duration kMaxWindowDuration = 250ms;
@@ -59,8 +61,11 @@ AdmissionController::Sample RelayAdmission::SampleQueue(const LinkState& link) {
       .delay = shared_delay_,
       .rtt = mean_rtt_,
       .total_bytes = static_cast<double>(link.sent_bytes)};
-  const bool is_shared =
-      backlogged_session_count_ >= kMinBackloggedSessionCount || controller_.IsOverloaded(now);
+  link_backlog_time_ = link.is_backlogged ? std::min(link_backlog_time_, now) : kDistantFuture;
+  const bool is_link_full = backlogged_session_count_ >= kMinSessionCount &&
+                            now - link_backlog_time_ > kMinLinkBacklogDuration;
+  const bool is_shared = is_link_full || backlogged_session_count_ >= kMinBackloggedSessionCount ||
+                         controller_.IsOverloaded(now);
   // Behind a long queue beyond the relay, the circuits' windows hold the backlog instead.
   if (is_shared && (link.is_backlogged || shared_delay_ > AdmissionController::kLongQueueWait)) {
     sample.queued_bytes = backlog_bytes_;

@@ -63,6 +63,8 @@ class RelayAdmission {
   double delivered_bytes_ = 0;
   double backlog_bytes_ = 0;
   int backlogged_session_count_ = 0;
+  // Every stream since then has found the link backlogged.
+  Instant link_backlog_time_ = kDistantFuture;
 
   // One entry per session.
   std::vector<Duration> window_delays_;

@@ -65,6 +65,9 @@ class CircuitTable {
   // See LinkMetrics.
   bool IsPeerOverloaded() const;
   // See PeerLoad.
+  bool IsPeerTimingOutAllRoutes() const {
+    return context_.control.neighbors.IsPeerTimingOutAllRoutes(session_.GetPeer());
+  }
   bool TryChargeBackgroundWork() {
     return context_.control.neighbors.TryChargeBackgroundWork(session_.GetPeer());
   }

@@ -360,6 +360,11 @@ void InteractivePlanner::UpdateStandby() {
 }
 
 void InteractivePlanner::RaceCandidates() {
+  // Each of hundreds of home relays admits a few circuits, whose probes would take all of the
+  // peer's CPU time.
+  if (circuits_.IsPeerTimingOutAllRoutes()) {
+    return;
+  }
   const Instant now = context_.GetNow();
   const TrackedCircuit& current = *circuits_.Find(route_);
   const Instant silence_start =

@@ -193,6 +193,11 @@ def test_refusals_end_after_a_dip_at_a_relay(seed: int) -> None:
     assert measure_requests(scenario)["failed_count"] == 0
 
 
+@pytest.mark.parametrize("seed", [5159, 5225])
+def test_few_sessions_that_fill_the_link_to_their_relay_are_refused(seed: int) -> None:
+    assert not check_recovery.check_case(SIMULATOR, check_recovery.generate_case(seed))
+
+
 def test_refusals_end_when_bulk_shows_that_a_dip_has_ended() -> None:
     case = replace(OFFICE_DROP, home_count=90, rates_mbit={"home": 50, "office": 66}, rtt_ms=170,
                    disturbance="dip", duration_s=2, low_mbit=13, load=0.2)

@@ -1,0 +1,56 @@
+"""Hundreds of homes that relay for each other overload an office's CPU, in virtual time."""
+
+import json
+import subprocess
+
+from known_bugs import check_promise, mark_known_bug
+
+from bench.programs import BINARY_DIRECTORY
+from simulator.check_recovery import format_table
+from simulator.sweep_overload import Bottleneck, run_overload
+
+HOME_COUNT = 300
+# Label, requests per second, start and end in seconds.
+PHASES = (("before", 100, 0, 12), ("onset", 3000, 12, 15), ("overload", 3000, 15, 20),
+          ("recovery", 100, 20, 23), ("after", 100, 23, 26))
+
+
+def format_scenario():
+    text = 'name = "large_office"\nseed = 5\nsettle_s = 30\nwarmup_s = 0\nduration_s = 26\n'
+    text += format_table("node", {
+        "name": "home", "site": "city", "role": "home", "count": HOME_COUNT, "site_count": 20,
+        "up_mbit": 50, "down_mbit": 50, "buffer_ms": 300})
+    text += format_table("node", {"name": "office", "site": "office", "role": "office",
+                                  "up_mbit": 200, "down_mbit": 200, "buffer_ms": 300})
+    text += format_table("path", {"between": ["*", "*"], "rtt_ms": [100, 200]})
+    endpoints = {"from": "home-*", "to": "office"}
+    text += format_table("bulk", endpoints | {"fraction": 0.5, "start_s": [6, 10]})
+    for label, rate, start_s, stop_s in PHASES:
+        text += format_table("interactive", endpoints | {
+            "label": label, "rate_per_s": rate / HOME_COUNT, "start_s": start_s, "stop_s": stop_s,
+            "connection": "new", "request_bytes": 200, "response_bytes": 10_000})
+    return text
+
+
+@mark_known_bug("a twelvefold overload stalls pulls for over 3 s", is_deterministic=False)
+def test_office_keeps_serving_and_pulls_resume_within_three_seconds(tmp_path):
+    scenario = tmp_path / "large_office.toml"
+    scenario.write_text(format_scenario())
+
+    metrics = json.loads(subprocess.check_output([
+        BINARY_DIRECTORY / "vantage-sim", scenario, "--json", "--cpu-us=200", "--single-core",
+        "--start-spread=20"]))
+
+    requests = next(label for label in metrics["labels"] if label["label"] == "overload")
+    assert requests["time_ms"]["count"] - requests["failed_count"] > 100, "the office collapsed"
+    stall_ms = metrics["bulk"]["longest_stall_ms"]
+    check_promise(stall_ms < 3000, f"longest_stall_ms={stall_ms}")
+
+
+@mark_known_bug("a few requests are refused over 3 s after a CPU overload", is_deterministic=False)
+def test_refusals_end_within_three_seconds_of_the_overload():
+    office = Bottleneck(230, 50, 1, 200, rtt_ms=200, cpu_us=200, nominal_rate=250)
+    for seed in range(301, 304):
+        result = run_overload(BINARY_DIRECTORY / "vantage-sim", office, 4.8, seed)
+        check_promise(result.needless_refusal_count == 0,
+                      f"seed={seed}, refusal_count={result.needless_refusal_count}")
