@@ -115,6 +115,7 @@ class Committer {
     };
     uint64_t unchanged_count = 0;
     uint64_t missing_count = 0;
+    bool has_missing_entry = false;
     const auto is_replaced = [&](const Change& change) -> Result<bool> {
       ASSIGN_OR_RETURN(const auto record, manifest_.FindRecord(JoinPath(tree_path, change.path)));
       if (!*is_own(change)) {
@@ -123,13 +124,14 @@ class Committer {
       }
       const bool is_missing = !record && !IsBelowExcludedPath(change.path);
       unchanged_count += record && record->state == RecordState::kUnchanged ? 1 : 0;
-      missing_count += is_missing ? 1 : 0;
+      missing_count += is_missing && !change.is_completed_deletion ? 1 : 0;
+      has_missing_entry = has_missing_entry || is_missing;
       const bool has_extra_entries =
           !options_.deletes_extra_entries && summary_.extra_paths.total_count != 0;
       return !is_missing || (change.is_completed_deletion && !has_extra_entries);
     };
     ASSIGN_OR_RETURN(std::optional<std::string> path, FindUnfinishedEntry(tree, is_replaced));
-    if (path && missing_count != 0 && unchanged_count >= missing_count) {
+    if (path && has_missing_entry && unchanged_count != 0 && unchanged_count >= missing_count) {
       ASSIGN_OR_RETURN(path, FindUnfinishedEntry(tree, is_own));
     }
     if (path) {

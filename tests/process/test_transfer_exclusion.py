@@ -402,3 +402,18 @@ def test_finished_deletion_of_a_failed_upload_keeps_the_marker(create_transfer, 
     for _ in range(2):
         later.run(options=options)
         assert download.run() if is_whole else "is incomplete" in download.run_failing()
+
+
+def test_repeated_upload_clears_the_marker_despite_deletions_and_an_extra_file(create_transfer):
+    upload, download = create_transfer("put", "local"), create_transfer("get", "copy")
+    write_texts(upload.destination, dict.fromkeys(["data", "old-1", "old-2", "old-3"], "old"))
+    write_texts(upload.source, {"game": "new"})
+    os.mkfifo(upload.source / "data")
+    upload.run_failing(options=["--delete"])
+    assert "is incomplete" in download.run_failing()
+    (upload.source / "data").unlink()
+    write_texts(upload.source, {"data": "new"})
+    write_texts(upload.destination, {"log": "extra"})
+    upload.run()
+    download.run()
+    assert sorted(os.listdir(download.destination)) == ["data", "game", "log"]
