@@ -1,24 +1,28 @@
-# A delay at a relay can be taken for an overload (open)
+# A delay at a relay was taken for an overload (mostly fixed)
 
 **Found by** a simulated check of [the fix for overloaded relays](bug_many_homes_overload_one_relay.md), which introduced most of it.
 
-**Symptom.** 20 homes offer a quarter of their relay's 60 Mbit/s, about 4,500 requests in all. The refusals are safe to retry.
+**Symptom.** 20 or 60 homes offer a quarter of their relay's rate, and up to 2,200 of about 4,500 requests are refused.
 
-| Disturbance | Refused lookups | Refused uploads | Before that fix |
-|---|---|---|---|
-| The relay's round trip to the office rises by 100 ms | 605 | 0 | 0 |
-| By 400 ms | 1,794 | 383 | 0 |
-| TCP fills the relay's downlink, with a buffer of 100 ms | 0 | 0-445 | 0 |
-| TCP fills its uplink | 0 | 142-185 | 7-18 uploads |
+| Runs with refusals, of lookups or uploads | Before | Now |
+|---|---|---|
+| The relay's round trip to the office rises by 100 or 400 ms | 16 of 32 | 0 of 48 |
+| TCP fills the relay's uplink or downlink, with a buffer of 100 ms | 11 of 16 | 0 of 24 |
+| TCP fills its downlink of 30 Mbit/s, with a buffer of 300 ms | 8 of 12 | 2 of 12 |
 
-**Cause.** Until its base delay adapts, a link takes the longer path for a queue and slows down to a quarter of its bandwidth, so a
-real backlog forms. The limit then starts from that rate. Beside TCP, the relay's trains read so low that it reports an incast.
+In 0.2.0, requests failed in 0 of 32, 10 of 16 and 6 of 12 of these runs.
 
-These are single runs. With a minimum of 20 backlogged sessions, the rows have 499, 0, 0 and 0 refused lookups, and 0, 284, 399 and
-193-233 refused uploads.
+| Cause | Fix |
+|---|---|
+| Behind any delay of 25 ms, a link slowed requests to a quarter of its bandwidth, so a real backlog formed | Not while the delay is constant or the link competes, unless the queue is the node's own |
+| Beside TCP, trains read low, and the rule for an incast beside bulk applied without any bulk | It needs bulk |
+| A downlink's queue was computed from 1.6 s of arrivals and a service rate of the last 60 ms | Only arrivals since it was last empty count |
+| A relay's chance incast made the whole delay of the next hop an incast | Most of the delay must precede that hop |
 
-**Tried.** A faster rise of a limit that causes no delay cut these counts from up to 2,972. Ending an overload once a delay had held
-the limit at its lowest for 0.7 s gained nothing more, and made two sessions that share a bottleneck relapse. Following the relay's report window by window, not for the whole queue, failed 183 uploads in seed 100 of the
-recovery campaign. The fix stays, because without it an overloaded relay delays every request by seconds.
+**Tried without gain.** Following the relay's report window by window, and requiring a longer busy period behind a longer queue.
 
-**Test.** `test_longer_path_to_a_relay_causes_no_refusal`, an expected failure.
+**Test.** `test_longer_path_to_a_relay_causes_no_refusal` and `test_cross_traffic_at_a_relay_causes_no_refusal`.
+
+**Cost.** Requests that exceed a link can take more of it from another program before they are refused.
+
+**Still open.** The last row, with 119 and 139 refusals: `test_deep_queue_of_cross_traffic_causes_no_refusal` is an expected failure.

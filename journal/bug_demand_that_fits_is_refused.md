@@ -15,3 +15,6 @@ of 24 seeds instead of 6. It is not included, because three overlapping replies 
 **Fixed beside it.** A chance incast of under 50 ms kept the openers' `UploadWindow` in force for a second, and refused a part of a
 burst that followed. It now lasts 350 ms. `UploadOverloadTest.DemandThatFitsIsNotRefused` failed in 3 of 40 runs with other node
 seeds, and now in none. The test is `UploadWindowTest.ShortQueueDoesNotLimitALaterBurst`.
+
+**Tried again.** Ending redundancy behind 30 KB only while the link carries 70% of its service rate spares overlapping replies. Of 30
+seeds, those with refusals fell from 5 to 2 on the lossy uplink, but rose from 0 to 2 on the lossless one. It is not included.

@@ -14,7 +14,7 @@ incast when 85% of the bytes have waited before the last hop while the relay rep
 Two variants failed. The wait that acknowledgments report omits the relay's own uplink, and left a median of 2.6-4.9 times
 the floor, so the limit follows round trips. But counting that delay, or any wait of 30 ms before the last hop, as a queue refused
 over half of a load of 0.25 beside a TCP transfer at the relay. Only a backlog or a wait inside the relay counts now
-(`test_cross_traffic_at_a_relay_causes_no_refusal_of_lookups`).
+(`test_cross_traffic_at_a_relay_causes_no_refusal`).
 
 **Test.** `test_overload_of_a_relay_by_many_homes_is_refused`: 80 homes offer 1.8 times the relay's 20 Mbit/s, in each direction
 and with either of its links as the narrow one. Three of the four cases had a median of 28 times the floor or more. It is now

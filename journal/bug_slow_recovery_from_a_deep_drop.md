@@ -27,6 +27,8 @@ floor in 7 of 24 runs before, and in 1 now.
 
 - With 50-150 pulls on 5 Mbit/s, the median recovers but the tail needs 1-2 s more, or requests are refused (seeds 69, 104, 200).
   `test_many_transfers_recover_from_a_deep_drop_within_three_seconds` is an expected failure.
-- Uploads of 40-230 homes through a relay that falls to 5-10 Mbit/s still queue for seconds, and some fail (seeds 79, 100, 107). The
-  office's pauses cross the same queue as the uploads, and in seed 107 its padded probes reach 15 Mbit/s. Pauses of up to 1 s
-  instead of 0.3 s changed little. `test_uploads_recover_from_a_deep_drop_of_a_relay_rate` is an expected failure.
+- [Uploads no longer collapse](bug_uploads_collapsed_behind_a_relay.md), but beside dozens of pushes their median stays at 1.6-3.7 times
+  the floor (`test_uploads_recover_from_a_deep_drop_of_a_relay_rate`). With under about 40 kbit/s per push, the pushes' lowest rates and
+  their control packets keep the queue full: the median is 10-50, and a few streams can fail
+  (`test_uploads_pass_more_pushes_than_their_link_can_carry`). Three changes gained nothing in 35 cases: a quarter of the lowest rate, a
+  longer memory of slow senders in `DownlinkAllocator`, and leaving the requests' rate out of a sender's limit after an incast.

@@ -68,3 +68,24 @@ them are new, both with loss (30057: 2.61 for a limit of 2.50; 30077: 3.18 for 2
 
 Of 17 benchmarks, as medians of seeds 201-203, 15 are within 0.01 of 0.2.0 in both ratios. `wireless` has 2.37 at 0.66 instead of 2.18 at
 0.64. `herd` has 1.13 at 0.83 instead of 1.14 at 0.89: its single runs reach either about 0.84 or 0.89, before these fixes too.
+
+## After the fixes for uploads
+
+[These fixes](bug_uploads_collapsed_behind_a_relay.md) were developed on seeds 1-1400 and 5001-5400. Both versions are judged against the
+undisturbed runs of the earlier one. Failed streams are those of the whole run.
+
+| Seeds | Cases that miss, before; after | That miss the median | Failed streams |
+|---|---|---|---|
+| 1-200 | 21; 14 | 10; 5 | 764; 0 |
+| 9001-9150, fresh | 14; 13 | 3; 0 | 3; 0 |
+
+| Remaining cause | Seeds |
+|---|---|
+| Uploads of dozens of homes, mostly beside their pushes, keep a queue | 79, 90, 100, 107, 158, 178 |
+| Probes and retransmissions of many pulls prolong the drain | 69, 104; probably 200 |
+| An access link keeps the capacity of a dip | 173 |
+| A p99 of 1.7-2.8 behind shapers, not traced | 73, 84, 149, 160 |
+
+After the first of two commits, `check_generated 52001-52120` had 13 meshes that miss P4 instead of 12, with the same median p99 (1.171)
+and mean goodput ratio (0.874). The new one, 52037, changes with `ConstantDelayDetector`: its p99 / floor is 2.33 instead of 2.16. With five
+other node seeds it is the same in four, and 1.43 instead of 1.79 in one.

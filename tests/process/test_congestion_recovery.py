@@ -130,6 +130,20 @@ def test_longer_path_to_a_relay_causes_no_refusal(home_count: int, rtt_ms: int,
     assert [label["failed_count"] for label in metrics["labels"]] == [0, 0]
 
 
+@mark_known_bug("another program's deep queue can cause refusals", is_deterministic=False)
+def test_deep_queue_of_cross_traffic_causes_no_refusal() -> None:
+    for seed in range(1, 7):
+        case = replace(BUSY_RELAY, seed=seed, disturbance="cross_traffic", duration_s=24,
+                       is_upload=True, buffer_ms=300,
+                       rates_mbit={"home": 50, "office": 200, "relay": 30})
+
+        metrics = check_recovery.run_scenario(
+            SIMULATOR, check_recovery.format_scenario(case, is_disturbed=True))
+
+        refused_count = sum(label["refused_count"] for label in metrics["labels"])
+        check_promise(refused_count == 0, f"seed={seed}, refused_count={refused_count}")
+
+
 @pytest.mark.parametrize("seed", [100, 435, 441])
 def test_deep_drop_of_a_relay_rate_fails_no_upload(seed: int) -> None:
     scenario = check_recovery.format_scenario(check_recovery.generate_case(seed), is_disturbed=True)

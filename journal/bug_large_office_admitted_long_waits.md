@@ -1,0 +1,31 @@
+# A large office queued requests, and collapsed under route races (partly fixed)
+
+**Found by** the sweeps of 0.2.0, and by repeating `OfficeLoadTest` with homes that relay, as they do by default.
+
+**Symptom.** At twelve times its capacity, an office of 230 homes answered after up to 4.1 s. With 300 homes and 150 pulls, it served
+almost nothing in three of six seeds, and pulls stalled for 9-10 s.
+
+| Cause | Fix | Alone, in six seeds |
+|---|---|---|
+| The limit of 20 ms applied only while a queue stood, and refusals keep emptying it | It also applies while openers are throttled | At 2.4 times: p99 / floor 1.70-1.98 to 1.48-1.52 |
+| Openers were allowed 1.3 times the admitted streams while their retries still filled the CPU | Behind a long queue they send 30 a second in all | Slowest outcome 2.5-4.1 s to 2.4-2.9 s |
+| Each home relay admits five circuits a second to a late office, so races brought 2,000 probes a second | No race while the office announces over 0.2 s | In those three seeds: 0-2 lookups a second to 61-81; stalls of 9-11 s to 6.5-7.3 s |
+
+**Tried.** Refusing all circuits at the relays gained about as much as the last row, but would fail new sessions as `unreachable`. A
+lower bound on waiting replies changed nothing. Ending the throttle sooner did not end the late refusals, and raised the p99 to 7-9
+in half of the seeds. None of these changes lowered the refusals of a simulated cold start of 240 homes (98-189 of 6,720 requests),
+but the first cut its slowest refusal from 149-298 ms beyond the round trip to 109-116.
+
+**Test.** `LoadShedderTest.NewQueueDuringAnOverloadAdmitsNoLongWait`, `LongStandingQueueStopsNearlyAllStreams`, and the assertion in
+`test_office_keeps_serving_and_pulls_resume_within_three_seconds`.
+
+**Cost.** A route that really fails while its office is 0.2 s late, and has no standby, is replaced only after that lateness.
+
+**Still open**, with expected failures in `tests/process/test_large_office_overload.py` and `test_known_latency_misses.py`:
+
+- With those 150 pulls, a stall lasts 3.7-7.3 s, and in three of six seeds 330-630 streams fail with `unreachable`. Without pulls,
+  requests failed in one of six fresh seeds.
+- Up to seven requests are refused over 3 s after the overload.
+- At a round trip of 100 ms, the accepted p99 is 1.5-1.7 times the floor.
+
+All of this is simulated. The cold start of 6,000 real daemons was not repeated.
