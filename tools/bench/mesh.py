@@ -35,6 +35,9 @@ class Mesh:
         network.cluster.create_shared_directory(
             self.ca_directory,
             lambda: run_checked([binary, "ca", "init", "--dir", self.ca_directory]))
+        # An office from a copy of the CA waits for all its seeds, so machine 0 issues the offices.
+        self._office_directory = network.directory / "mesh.offices"
+        network.cluster.create_shared_directory(self._office_directory, self._issue_offices)
         with ThreadPoolExecutor() as executor:
             list(executor.map(self._issue_identity, network.local_nodes))
 
@@ -100,10 +103,21 @@ class Mesh:
         status: Json = json.loads(self.run_cli(node, "status", "--json"))
         return status
 
+    def _issue_offices(self) -> None:
+        self._office_directory.mkdir()
+        for office in self._offices:
+            self._run_issue_command(office, self._office_directory / office)
+
     def _issue_identity(self, node: str) -> None:
+        """Create the state directory of `node`. An office has already been issued."""
+        if node in self._offices:
+            (self._office_directory / node).rename(self.get_state_directory(node))
+        else:
+            self._run_issue_command(node, self.get_state_directory(node))
+
+    def _run_issue_command(self, node: str, output_directory: Path) -> None:
         run_checked([self._binary, "ca", "issue", "--dir", self.ca_directory, "--name", node,
-                     "--role", self.network.scenario.nodes[node].role,
-                     "--out", self.get_state_directory(node)])
+                     "--role", self.network.scenario.nodes[node].role, "--out", output_directory])
 
     def _get_mesh_address(self, node: str) -> str:
         return f"{self.network.get_address(node)}:{self.network.get_port(node, MESH_PORT)}"
