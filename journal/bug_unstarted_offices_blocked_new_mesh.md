@@ -22,4 +22,8 @@ that `ca issue` of 0.2.0 wrote, look like the certificates of offices that have 
 
 **Cost.** An office of 0.2.0 ignores reservations, so its ledger is compared again every 10 s while one exists.
 
-**Test.** `test_offices_that_have_never_run_do_not_block_a_new_mesh`.
+**Still open** for those two cases. Counting only offices with a record would end it, but records can be lost, and `ca revoke` then
+[skips an office](bug_revocation_skips_office.md) that has run.
+
+**Tests.** `test_offices_that_have_never_run_do_not_block_a_new_mesh`; `test_office_of_0_2_0_that_never_ran_is_not_awaited` is
+expected to fail.

@@ -93,6 +93,17 @@ void FileStateStore::SavePendingValues(const std::stop_token& stop_token) {
   }
 }
 
+// The file is hidden like the markers, so that the same commands delete both.
+void FileStateStore::AssignToKey(ByteView public_key) {
+  const std::filesystem::path path = directory_ / ".generation-key";
+  if (ReadBoundedFile(path, public_key.size()) != CopyBytes(public_key) &&
+      WriteDurableFile(path, public_key, ExistingFile::kReplace, FileOwner::kDirectoryOwner)) {
+    for (const std::string_view name : {kRevocationsStateName, kLedgerStateName}) {
+      ResetFileOrigin(GetLocation(name));
+    }
+  }
+}
+
 Result<> FileStateStore::MarkUntracedCopies(
     std::initializer_list<std::string_view> evidence_names) {
   const std::string path = GetLocation(kRevocationsStateName);

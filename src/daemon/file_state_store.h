@@ -24,6 +24,9 @@ class FileStateStore final : public StateStore {
                           CopyDetection copy_detection = CopyDetection::kEnabled);
 
   bool IsCopy(std::string_view name) const override { return copied_names_.contains(name); }
+  // Records whose state this is. A new identity's files from `vantage ca issue` are not copies,
+  // although the directory may still have the generation markers of an earlier identity.
+  void AssignToKey(ByteView public_key);
   // Release 0.2.0 wrote no birth times. If the revocations have none, and each existing file of
   // `evidence_names` has been copied since it was written, marks them and the ledger as copies.
   Result<> MarkUntracedCopies(std::initializer_list<std::string_view> evidence_names);

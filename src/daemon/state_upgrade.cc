@@ -37,7 +37,10 @@ Result<> UpgradeStateDirectory(const std::filesystem::path& state_directory,
         return UpgradeIdentityFormat(state_directory,
                                      [&] { return CompleteOfficeState(state_store); });
       })
-      .and_then([&] { return MarkRestoredState(state_store); });
+      .and_then([&] {
+        state_store.AssignToKey(identity.certificate.key.bytes);
+        return MarkRestoredState(state_store);
+      });
 }
 
 }  // namespace vantage

@@ -4,9 +4,9 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <cerrno>
 #include <cstdio>
 #include <memory>
+#include <optional>
 #include <ratio>
 #include <system_error>
 
@@ -20,53 +20,64 @@ using File = std::unique_ptr<FILE, int (*)(FILE*)>;
 // The trailer is this marker and a result of SumBirthTimes().
 constexpr std::string_view kTrailerMarker = "vtgbirth";
 constexpr size_t kTrailerSize = kTrailerMarker.size() + sizeof(uint64_t);
-// No file has this birth time.
-constexpr uint64_t kCopyBirthTime = 1;
+// Marks a replaced file without a trailer, whose content release 0.2.0 must still read.
+constexpr mode_t kReplacedModeBit = S_ISVTX;
+
+// The next marker exists from the start of a write until its file is in place.
+struct MarkerPaths {
+  explicit MarkerPaths(const std::filesystem::path& path)
+      : current(path.parent_path() / ("." + path.filename().string() + ".generation")),
+        next(current.string() + "-next") {}
+
+  std::filesystem::path current;
+  std::filesystem::path next;
+};
 
 // The directory's time exposes a file that was linked or moved into another directory.
-uint64_t SumBirthTimes(const std::filesystem::path& path) {
-  return GetBirthTime(path) + GetBirthTime(path.parent_path());
+uint64_t SumBirthTimes(const std::filesystem::path& path, const std::filesystem::path& marker) {
+  return GetBirthTime(path) + GetBirthTime(path.parent_path()) + GetBirthTime(marker);
 }
 
-void AppendTrailer(Bytes& content, uint64_t birth_time) {
-  ByteWriter writer(content);
-  writer.WriteBytes(AsBytes(kTrailerMarker));
-  writer.WriteU64(birth_time);
+std::optional<uint64_t> ParseTrailer(ByteView content) {
+  if (content.size() < kTrailerSize ||
+      !AsText(content.last(kTrailerSize)).starts_with(kTrailerMarker)) {
+    return std::nullopt;
+  }
+  return ByteReader(content.last(sizeof(uint64_t))).ReadU64();
 }
 
-bool HasTrailer(ByteView content) {
-  return content.size() >= kTrailerSize &&
-         AsText(content.last(kTrailerSize)).starts_with(kTrailerMarker);
+File OpenForReading(const std::filesystem::path& path) {
+  return {std::fopen(path.c_str(), "re"), std::fclose};
 }
 
-File OpenForUpdate(const std::filesystem::path& path) {
-  return {std::fopen(path.c_str(), "r+e"), std::fclose};
+std::optional<uint64_t> ReadTrailer(const File& file) {
+  Bytes tail(kTrailerSize);
+  const bool is_read = file && std::fseek(file.get(), -std::ssize(tail), SEEK_END) == 0 &&
+                       std::fread(tail.data(), tail.size(), 1, file.get()) == 1;
+  return is_read ? ParseTrailer(tail) : std::nullopt;
 }
 
-// Does nothing to an inode that has no name left. `path` is for the error message.
-Result<> MarkInodeAsCopy(const File& file, const std::filesystem::path& path) {
-  const auto write_trailer = [](int descriptor) {
-    struct stat status = {};
-    if (fstat(descriptor, &status) != 0) {
-      return false;
-    }
-    if (status.st_nlink == 0) {
-      return true;
-    }
-    Bytes tail(kTrailerSize);
-    const off_t tail_offset = status.st_size - std::ssize(tail);
-    const bool has_trailer =
-        pread(descriptor, tail.data(), tail.size(), tail_offset) == std::ssize(tail) &&
-        HasTrailer(tail);
-    Bytes trailer;
-    AppendTrailer(trailer, kCopyBirthTime);
-    return pwrite(descriptor, trailer.data(), trailer.size(),
-                  has_trailer ? tail_offset : status.st_size) == std::ssize(trailer) &&
-           fsync(descriptor) == 0;
-  };
-  if (!file || !write_trailer(fileno(file.get()))) {
-    return MakeError(ErrorCode::kIo, "cannot mark a backup of {} as a copy: {}", path.string(),
-                     std::generic_category().message(errno));
+// A backup made of hard links shares the inode, and its restore may delete the marker. A file
+// system that lacks the mode bit must not fail the write.
+void MarkReplacedInode(const File& file) {
+  struct stat status = {};
+  if (file && fstat(fileno(file.get()), &status) == 0 && status.st_nlink > 0 &&
+      fchmod(fileno(file.get()), (status.st_mode & ALLPERMS) | kReplacedModeBit) == 0) {
+    fsync(fileno(file.get()));
+  }
+}
+
+bool IsReplacedInode(const std::filesystem::path& path) {
+  struct stat status = {};
+  return stat(path.c_str(), &status) == 0 && (status.st_mode & kReplacedModeBit) != 0;
+}
+
+Result<> AdvanceMarker(const MarkerPaths& markers) {
+  std::error_code error;
+  std::filesystem::rename(markers.next, markers.current, error);
+  if (error) {
+    return MakeError(ErrorCode::kIo, "cannot replace {}: {}", markers.current.string(),
+                     error.message());
   }
   return {};
 }
@@ -75,30 +86,55 @@ Result<> MarkInodeAsCopy(const File& file, const std::filesystem::path& path) {
 
 Result<TracedFile> ReadTracedFile(const std::filesystem::path& path, size_t max_size) {
   return ReadBoundedFile(path, max_size).map([&](Bytes content) {
-    if (!HasTrailer(content)) {
-      return TracedFile{std::move(content)};
+    const MarkerPaths markers(path);
+    const std::optional<uint64_t> sum = ParseTrailer(content);
+    if (!sum) {
+      const bool is_copy = IsExistingPath(markers.current) || IsReplacedInode(path);
+      return TracedFile{std::move(content), is_copy ? FileOrigin::kCopy : FileOrigin::kUnknown};
     }
     // Zero is from a file system without birth times.
-    const uint64_t birth_time = ByteReader(ByteView(content).last(sizeof(uint64_t))).ReadU64();
-    const bool is_copy = birth_time != 0 && birth_time != SumBirthTimes(path);
+    const bool is_copy = *sum != 0 && *sum != SumBirthTimes(path, markers.current) &&
+                         *sum != SumBirthTimes(path, markers.next);
     content.resize(content.size() - kTrailerSize);
     return TracedFile{std::move(content), is_copy ? FileOrigin::kCopy : FileOrigin::kOriginal};
   });
 }
 
 Result<> WriteTracedFile(const std::filesystem::path& path, ByteView content) {
+  const MarkerPaths markers(path);
   const auto create_content = [&](const std::filesystem::path& temporary_path) {
     Bytes traced = CopyBytes(content);
-    AppendTrailer(traced, SumBirthTimes(temporary_path));
+    ByteWriter writer(traced);
+    writer.WriteBytes(AsBytes(kTrailerMarker));
+    writer.WriteU64(SumBirthTimes(temporary_path, markers.next));
     return traced;
   };
-  const File previous = OpenForUpdate(path);
-  return WriteDurableFile(path, create_content, ExistingFile::kReplace, FileOwner::kDirectoryOwner)
-      .and_then([&] { return previous ? MarkInodeAsCopy(previous, path) : Result<>(); });
+  const File previous = OpenForReading(path);
+  const std::optional<uint64_t> previous_sum = ReadTrailer(previous);
+  const bool was_interrupted =
+      IsExistingPath(markers.next) && previous_sum == SumBirthTimes(path, markers.next);
+  return (was_interrupted ? AdvanceMarker(markers) : Result<>())
+      .and_then([&] { return CreatePrivateDirectory(markers.next, FileOwner::kDirectoryOwner); })
+      .and_then([&] {
+        return WriteDurableFile(path, create_content, ExistingFile::kReplace,
+                                FileOwner::kDirectoryOwner);
+      })
+      .and_then([&] {
+        if (!previous_sum) {
+          MarkReplacedInode(previous);
+        }
+        return AdvanceMarker(markers);
+      });
 }
 
 Result<> MarkFileAsCopy(const std::filesystem::path& path) {
-  return MarkInodeAsCopy(OpenForUpdate(path), path);
+  return CreatePrivateDirectory(MarkerPaths(path).current, FileOwner::kDirectoryOwner);
+}
+
+void ResetFileOrigin(const std::filesystem::path& path) {
+  if (const File file = OpenForReading(path); file && !ReadTrailer(file)) {
+    rmdir(MarkerPaths(path).current.c_str());
+  }
 }
 
 bool HasPreservedModificationTime(const std::filesystem::path& path) {

@@ -12,6 +12,8 @@
 #include <string>
 #include <system_error>
 
+#include "io/descriptor.h"
+
 namespace vantage {
 namespace {
 
@@ -103,16 +105,23 @@ Result<> WriteAndRename(const std::filesystem::path& path, const ContentFactory&
   return {};
 }
 
-Result<> WriteFile(const std::filesystem::path& path, const ContentFactory& create_content,
-                   const WriteOptions& options) {
+Result<std::filesystem::path> ResolvePath(const std::filesystem::path& path) {
   std::error_code error;
-  const std::filesystem::path directory = std::filesystem::absolute(path, error).parent_path();
+  std::filesystem::path absolute_path = std::filesystem::absolute(path, error);
   if (error) {
     return MakeError(ErrorCode::kIo, "cannot resolve {}: {}", path.string(), error.message());
   }
-  return CreateDurableDirectory(directory, options.is_public)
-      .and_then([&] { return WriteAndRename(path, create_content, options); })
-      .and_then([&] { return SyncDirectory(directory); });
+  return absolute_path;
+}
+
+Result<> WriteFile(const std::filesystem::path& path, const ContentFactory& create_content,
+                   const WriteOptions& options) {
+  return ResolvePath(path).and_then([&](const std::filesystem::path& absolute_path) {
+    const std::filesystem::path directory = absolute_path.parent_path();
+    return CreateDurableDirectory(directory, options.is_public)
+        .and_then([&] { return WriteAndRename(path, create_content, options); })
+        .and_then([&] { return SyncDirectory(directory); });
+  });
 }
 
 }  // namespace
@@ -129,6 +138,21 @@ Result<> WriteDurableFile(const std::filesystem::path& path, const ContentFactor
 
 Result<> CreatePublicFile(const std::filesystem::path& path, ByteView content) {
   return WriteFile(path, [&](const auto&) { return CopyBytes(content); }, {.is_public = true});
+}
+
+Result<> CreatePrivateDirectory(const std::filesystem::path& path, FileOwner owner) {
+  return ResolvePath(path).and_then([&](const std::filesystem::path& directory) {
+    return CreateDurableDirectory(directory, false).and_then([&]() -> Result<> {
+      // The parent's owner can replace the directory with a symlink.
+      const Descriptor descriptor(
+          open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+      if (owner == FileOwner::kDirectoryOwner &&
+          !AdoptDirectoryOwner(descriptor.Get(), directory)) {
+        return MakeFileError("change the owner of", directory);
+      }
+      return {};
+    });
+  });
 }
 
 uint64_t GetBirthTime(const std::filesystem::path& path) {

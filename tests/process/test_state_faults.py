@@ -61,8 +61,7 @@ def test_only_office_detects_a_restored_hard_link_backup(cluster, office, birth_
     assert b"first" in (office.state_directory / "revocations.state").read_bytes()
 
 
-@pytest.mark.parametrize("keeps_directory", [False, pytest.param(
-    True, marks=mark_known_bug("the files and the directory are the original inodes"))])
+@pytest.mark.parametrize("keeps_directory", [False, True])
 def test_hard_link_backup_is_detected_at_its_second_restore(cluster, office, birth_times, tmp_path,
                                                             keeps_directory):
     office.start()
@@ -80,7 +79,7 @@ def test_hard_link_backup_is_detected_at_its_second_restore(cluster, office, bir
         shutil.rmtree(office.state_directory)
     subprocess.run([*restore_command, "--link"], check=True)
     office.start(waits_until_ready=False)
-    check_promise(not is_ready_after_startup(office), "the office trusts the backup")
+    assert not is_ready_after_startup(office)
 
 
 @pytest.fixture

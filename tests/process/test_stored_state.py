@@ -6,6 +6,7 @@ import signal
 
 import pytest
 from cluster import REPOSITORY, Node, format_address, run_vantage, wait_until
+from known_bugs import check_promise, mark_known_bug
 from members import (invite, is_ready_after_startup, join, replace_token_address, revoke,
                      wait_until_voting)
 from servers import echo, exchange
@@ -134,6 +135,43 @@ def test_offices_of_0_2_0_keep_their_tokens_names_and_revocations(cluster):
     join(cluster, shared, "first")
     assert "used up" in join(cluster, shared, "second", expected_code=1)[1]
     wait_until(lambda: "has been revoked" in contractor.get_status()["health"], "it is refused")
+
+
+@mark_known_bug("`ca issue` of 0.2.0 records earlier offices as if they had run")
+def test_office_of_0_2_0_that_never_ran_is_not_awaited(cluster):
+    london, tokyo = load_fixture(cluster, REPOSITORY / "tests/fixtures/unstarted-office-0.2.0",
+                                 ["london", "tokyo"])
+    cluster.start()
+    invitation = json.loads(invite(london, "--json"))
+    result = london.run("ca", "cancel", invitation["id"], expected_code=None)
+    check_promise("paris" not in result.stderr, "the offices wait for paris")
+    assert result.returncode == 0
+
+
+@pytest.mark.parametrize("name", ["revocations", "invitations"])
+def test_only_office_detects_one_restored_file_of_0_2_0(cluster, name):
+    [office] = load_fixture(cluster, REPOSITORY / "tests/fixtures/only-office-0.2.0", ["london"])
+    path = office.state_directory / f"{name}.state"
+    backup = path.read_bytes()
+    office.start()
+    office.stop()
+    path.write_bytes(backup)
+    office.start(waits_until_ready=False)
+    assert is_ready_after_startup(office) == (name == "invitations")
+    assert not json.loads(office.run("ca", "invitations", "--json").stdout)["complete"]
+
+
+def test_first_office_of_a_new_ca_starts_in_a_used_state_directory(cluster, office, tmp_path):
+    office.start()
+    office.stop()
+    for path in office.state_directory.glob("*.state"):
+        path.unlink()
+    run_vantage("ca", "init", "--dir", tmp_path / "new")
+    run_vantage("ca", "issue", "--dir", tmp_path / "new", "--name", "london", "--role", "office",
+                "--out", tmp_path / "issued")
+    shutil.copytree(tmp_path / "issued", office.state_directory, dirs_exist_ok=True)
+    office.start()
+    wait_until_voting(office)
 
 
 def test_office_of_0_1_0_that_never_ran_waits_for_its_seeds(cluster, upgraded_nodes):
