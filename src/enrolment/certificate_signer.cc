@@ -34,8 +34,7 @@ InvitationState GetInvitationState(const Invitation& invitation, const Enrolment
     return InvitationState::kCancelled;
   }
   if (revocations.IsRevoked(invitation.intermediate) ||
-      std::ranges::any_of(ledger.ListUses(invitation.id),
-                          [&](const Certificate& use) { return revocations.IsRevoked(use); })) {
+      ledger.HasRevokedUser(invitation.id, revocations)) {
     return InvitationState::kRevoked;
   }
   if (now >= invitation.terms.expires_at) {
@@ -228,9 +227,13 @@ Result<Certificate> CertificateSigner::SignRenewal(const RenewalRequest& request
                      "the certificate of {} expired more than {} days ago; join with a new token",
                      certificate.name, kRenewalGracePeriod.count());
   }
+  // A certificate that was issued while this one was valid may never have been used.
+  const MemberRecordPtr record = members_.FindRecord(certificate.name);
   if (std::ranges::any_of(
           ledger_.ListCertificates(certificate.name), [&](const Certificate& other) {
-            return other.key != certificate.key && other.issued_at > certificate.issued_at;
+            return other.key != certificate.key && other.issued_at > certificate.issued_at &&
+                   (other.issued_at >= certificate.expires_at ||
+                    (record && record->GetCertificate().key == other.key));
           })) {
     return MakeError(ErrorCode::kDenied, "the name {} now belongs to another machine",
                      certificate.name);

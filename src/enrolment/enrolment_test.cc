@@ -311,6 +311,18 @@ TEST_F(EnrolmentTest, IssuedOfficeStateHasOnlyValuesThatRelease020Reads) {
   EXPECT_EQ(OfficeState::Decode(state).value().peers, OfficeState::Peers::kIssuedByCopy);
 }
 
+TEST_F(EnrolmentTest, LaterCertificateEndsRenewalsOnlyOnceItsMachineHasRun) {
+  const Identity home = CreateHome("home");
+  CertificateClaims claims = home.certificate;
+  claims.issued_at += 1s;
+  const Identity later =
+      GenerateIdentity(authority.GetRoot(), authority.GetCaKey(), claims, random).value();
+  ASSERT_TRUE(GetDirectory().GetReplica().GetLedger().Insert(later.certificate));
+  EXPECT_EQ(GetRefusal(Renew(home)), "");
+  PublishRecord(later);
+  EXPECT_THAT(GetRefusal(Renew(home)), HasSubstr("belongs to another machine"));
+}
+
 TEST_F(EnrolmentTest, SignerOfRelease020TurnsReservationsIntoCertificates) {
   LedgerReplica& ledger = GetDirectory().GetReplica().GetLedger();
   const Certificate tokyo = authority.CreateIdentity("tokyo", Role::kOffice).certificate;

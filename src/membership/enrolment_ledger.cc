@@ -33,24 +33,26 @@ std::vector<uint64_t> ListFingerprints(const std::set<std::pair<Key, uint64_t>>&
   return fingerprints;
 }
 
-// Several offices may answer one request, so a later expiry does not show which certificate a home
-// holds. Its record does, unless `certificate` renews the record's. Without a record, only a move
-// from a retired signer does.
-bool MayBeInUse(const Certificate& certificate, const std::vector<Certificate>& alternatives,
-                const MemberStore& members) {
-  const RevocationSet& revocations = members.GetRevocations();
-  const auto is_move = [&](const Certificate& other) {
-    return other.IsSameEnrolment(certificate) && other.expires_at != certificate.expires_at &&
-           revocations.HasRetiredSigner(certificate) && !revocations.HasRetiredSigner(other);
-  };
-  if (const MemberRecordPtr record = members.FindRecord(certificate.name);
-      record && record->GetCertificate().key == certificate.key) {
-    const Certificate& held = record->GetCertificate();
-    return held.IsSameEnrolment(certificate) && !is_move(held) &&
-           (held.intermediate == certificate.intermediate ||
-            held.expires_at < certificate.expires_at);
+// Several offices may answer one request and a reply may be lost, so only a home's record shows
+// which certificate it holds. A saved record may predate `certificate`, if that renews the
+// record's.
+bool MayBeInUse(const Certificate& certificate, const MemberStore& members) {
+  // The expiries of the answers to one request differ by less, and those of a renewal by more.
+  constexpr std::chrono::days kMaxAnswerSpread{1};
+  const MemberRecordPtr record = members.FindRecord(certificate.name);
+  if (!record || record->GetCertificate().key != certificate.key) {
+    return true;
   }
-  return std::ranges::none_of(alternatives, is_move);
+  const RevocationSet& revocations = members.GetRevocations();
+  const Certificate& held = record->GetCertificate();
+  const bool is_shortened = held.intermediate && held.expires_at == held.intermediate->expires_at;
+  const bool has_moved =
+      held.intermediate && revocations.HasRetiredSigner(certificate) &&
+      !revocations.HasRetiredSigner(held) &&
+      (is_shortened || certificate.expires_at < held.expires_at + kMaxAnswerSpread);
+  return held.IsSameEnrolment(certificate) && !has_moved &&
+         (held.intermediate == certificate.intermediate ||
+          held.expires_at < certificate.expires_at);
 }
 
 }  // namespace
@@ -191,7 +193,7 @@ uint32_t EnrolmentLedger::GetUseCount(uint64_t invitation_id, bool includes_clai
     const bool is_claim = claims_.contains(use->second);
     if (const auto machine = machines_.find(use->second);
         machine != machines_.end() && (includes_claims || !is_claim)) {
-      machines.insert(machine->second);
+      machines.insert(machine->second.digest);
       // A signer that crashes can lose the claims that precede a stored one.
       missing_count += is_claim ? 0 : std::exchange(gap_size, 0);
     }
@@ -199,13 +201,30 @@ uint32_t EnrolmentLedger::GetUseCount(uint64_t invitation_id, bool includes_clai
   return static_cast<uint32_t>(machines.size()) + missing_count;
 }
 
+bool EnrolmentLedger::HasRevokedUser(uint64_t invitation_id,
+                                     const RevocationSet& revocations) const {
+  return std::ranges::any_of(ListUseFingerprints(invitation_id), [&](uint64_t fingerprint) {
+    const auto machine = machines_.find(fingerprint);
+    if (machine == machines_.end()) {
+      return false;
+    }
+    const Certificate& use = *machine->second.certificate;
+    return revocations.IsRevoked(use) &&
+           std::ranges::none_of(ListNameFingerprints(use.GetId()), [&](uint64_t other) {
+             const auto alternative = machines_.find(other);
+             return alternative != machines_.end() &&
+                    alternative->second.certificate->IsSameEnrolment(use) &&
+                    !revocations.IsRevoked(*alternative->second.certificate);
+           });
+  });
+}
+
 size_t EnrolmentLedger::CountDependentHomes(std::string_view office,
                                             const MemberStore& members) const {
   std::set<std::string> homes;
   for (const Certificate& certificate : ListCertificates()) {
     if (certificate.role == Role::kHome && certificate.DependsOnOffice(office) &&
-        !members.GetRevocations().IsRevoked(certificate) &&
-        MayBeInUse(certificate, ListCertificates(certificate.name), members)) {
+        !members.GetRevocations().IsRevoked(certificate) && MayBeInUse(certificate, members)) {
       homes.insert(certificate.name);
     }
   }
@@ -281,7 +300,8 @@ void EnrolmentLedger::IndexEntry(uint64_t fingerprint, const LedgerEntry& entry,
     return;
   }
   if (certificate.invitation_use) {
-    machines_[fingerprint] = ComputeSha256({certificate.key.bytes, AsBytes(certificate.name)});
+    machines_[fingerprint] = {ComputeSha256({certificate.key.bytes, AsBytes(certificate.name)}),
+                              std::make_shared<Certificate>(certificate)};
     if (is_reservation) {
       claims_[fingerprint] = certificate;
     }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string_view>
@@ -84,6 +85,8 @@ class EnrolmentLedger {
   // Counts the machines with a certificate of the invitation or, if `includes_claims`, a claim.
   // Adds the use indexes without an entry that directly precede a certificate.
   uint32_t GetUseCount(uint64_t invitation_id, bool includes_claims = true) const;
+  // True if every certificate of some enrolment with the invitation is revoked.
+  bool HasRevokedUser(uint64_t invitation_id, const RevocationSet& revocations) const;
   // Counts the unrevoked homes that may hold a certificate that depends on `office`.
   size_t CountDependentHomes(std::string_view office, const MemberStore& members) const;
 
@@ -109,6 +112,13 @@ class EnrolmentLedger {
   // Adds `entry` to the indexes and the digest, or removes it.
   void IndexEntry(uint64_t fingerprint, const LedgerEntry& entry, bool is_present);
 
+  struct Machine {
+    // Of its name and key.
+    Sha256Digest digest{};
+    // Decoded, because each step of a join examines every use of its token.
+    std::shared_ptr<const Certificate> certificate;
+  };
+
   // Each index holds pairs of a key and a fingerprint.
   template <typename Key>
   using Index = std::set<std::pair<Key, uint64_t>>;
@@ -118,8 +128,8 @@ class EnrolmentLedger {
   Index<uint64_t> invitations_;
   Index<NodeId> names_;
   Index<InvitationUse> uses_;
-  // Maps the fingerprint of each use that is not withdrawn to a hash of its name and key.
-  boost::unordered_flat_map<uint64_t, Sha256Digest> machines_;
+  // Keyed by the fingerprint of each use that is not withdrawn.
+  boost::unordered_flat_map<uint64_t, Machine> machines_;
   OfficeIndex office_certificates_;
   OfficeIndex reserved_offices_;
   std::map<uint64_t, Certificate> claims_;

@@ -56,7 +56,7 @@ TEST_F(EnrolmentLedgerTest, ContentDoesNotDependOnTheOrderOfInsertion) {
     EXPECT_TRUE(ledger.ListInvitations().at(0).is_cancelled);
     EXPECT_EQ(ledger.GetUseCount(kId), 4);
     EXPECT_EQ(ledger.GetUseCount(kId + 1), 0);
-    EXPECT_EQ(ledger.CountDependentHomes("london", members_), 1);
+    EXPECT_EQ(ledger.CountDependentHomes("london", members_), 2);
   }
   EXPECT_EQ(digests.size(), 1);
 }
@@ -76,6 +76,40 @@ TEST_F(EnrolmentLedgerTest, LostClaimBeforeAStoredOneSpendsNoUse) {
               ledger.Insert(SignUse(paris_, "third", 2, WallTime(1h)), {}));
   EXPECT_EQ(ledger.GetUseCount(kId), 2);
   EXPECT_EQ(ledger.GetUseCount(kId, /*includes_claims=*/false), 1);
+}
+
+TEST_F(EnrolmentLedgerTest, HomeDependsOnARetiredOfficeUntilItsRecordShowsAMove) {
+  Identity home = authority_.CreateIdentity("home", Role::kHome);
+  EnrolmentLedger ledger;
+  const auto add_certificate = [&](const Issuer& issuer, int expiry_day) {
+    CertificateClaims claims = home.certificate;
+    claims.expires_at = WallTime(std::chrono::days(expiry_day));
+    Certificate certificate = IssueCertificate(issuer, claims).value();
+    EXPECT_TRUE(ledger.Insert(certificate, {}));
+    return certificate;
+  };
+  ASSERT_TRUE(members_.AddRevocation(
+      Revocation::Sign(authority_.GetRoot(), {.name = "london", .is_retirement = true})->Encode()));
+  add_certificate(london_, 600);
+  home.certificate = add_certificate(authority_.GetRoot(), 365);
+  EXPECT_EQ(ledger.CountDependentHomes("london", members_), 1);
+  ASSERT_TRUE(members_.InsertRecord(MemberRecord::Sign(home, {.version = 1})));
+  EXPECT_EQ(ledger.CountDependentHomes("london", members_), 1);
+  home.certificate = add_certificate(paris_, 601);
+  ASSERT_TRUE(members_.InsertRecord(MemberRecord::Sign(home, {.version = 2})));
+  EXPECT_EQ(ledger.CountDependentHomes("london", members_), 0);
+}
+
+TEST_F(EnrolmentLedgerTest, HomeThatLeftARevokedOfficeIsNoRevokedUser) {
+  EnrolmentLedger ledger;
+  ASSERT_TRUE(ledger.Insert(SignUse(london_, "home", 0, WallTime(1h)), {}));
+  RevocationSet revocations;
+  ASSERT_TRUE(revocations.Insert({.name = "london"}));
+  EXPECT_TRUE(ledger.HasRevokedUser(kId, revocations));
+  ASSERT_TRUE(ledger.Insert(SignUse(paris_, "home", 0, WallTime(2h)), {}));
+  EXPECT_FALSE(ledger.HasRevokedUser(kId, revocations));
+  ASSERT_TRUE(revocations.Insert({.name = "home"}));
+  EXPECT_TRUE(ledger.HasRevokedUser(kId, revocations));
 }
 
 TEST_F(EnrolmentLedgerTest, OnlyItsSignerWithdrawsACertificate) {
