@@ -11,7 +11,9 @@ and it served the revoked member.
 revocations counts only homes with a lease. Homes of 0.2.0 report none. Neither does one whose lease is from `force-ready`,
 which the first fix missed, as an independent, model-run review found.
 
-**Cost.** An only office that has lost its revocations and was down for 10 s needs the manual's repair, however many
-homes are ready.
+A lease proves nothing about its last 10 s, as a later independent, model-run test showed with a revocation and a restore
+within that time. An office that has lost its revocations now counts no home. Only a new office counts those with a lease.
 
-**Test.** `HomesWithoutALeaseDoNotVouchForALostDisk`.
+**Cost.** An only office that has lost its revocations needs the manual's repair, however many homes are ready.
+
+**Tests.** `HomesWithoutALeaseDoNotVouchForALostDisk`, `HomesWhoseLeasePredatesARevocationDoNotVouchForALostDisk`.

@@ -151,8 +151,8 @@ void CatchUpMonitor::HandleRevocationComparison(NodeId peer, const ReplicaHealth
     const DiskState state = peer_health.is_new ? DiskState::kNew : DiskState::kLost;
     revocation_comparisons_[peer] = peer_health.has_intact_revocations ? DiskState::kIntact : state;
   } else if (peer_health.is_ready && ready_homes_.size() < kMaxReadyHomeCount &&
-             (peer_health.has_intact_revocations || GetHealth().has_intact_revocations ||
-              !context_.is_office)) {
+             (!context_.is_office || GetHealth().has_intact_revocations ||
+              (HasIntactRevocations() && peer_health.has_intact_revocations))) {
     ready_homes_.insert(peer);
   }
   UpdateState();

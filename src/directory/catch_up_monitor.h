@@ -28,11 +28,8 @@ struct SeedSummary {
 //
 // - an office that is ready;
 // - for an office, a covering set, so that all offices can restart at once;
-// - two homes that are ready, other than the member that opens the stream. For an office without
-//   intact revocations, they must also hold a lease.
-//
-// A new office relies on no office whose offline revocation is unresolved, and on no home while
-// any is.
+// - two homes that are ready, other than the member that opens the stream. For a new office, they
+//   must also hold a lease. They never vouch for an office that has lost its revocations.
 //
 // To vote, it must compare the ledger with a covering set: other offices with intact disks that are
 // at least half of the offices, not counting those that report that they are new. Such a set
@@ -60,6 +57,8 @@ class CatchUpMonitor {
   bool IsStarting() const { return startup_timer_.IsArmed(); }
   // Fails with kUnreachable if the node may lack a revocation of `requester`.
   Result<> CheckRequester(NodeId requester) const;
+  // True if CheckRequester() fails only because the lease has ended. A round trip may renew it.
+  bool IsAwaitingLease(NodeId requester) const { return is_ready_ && !CheckRequester(requester); }
   // True once this office may vote.
   bool IsLedgerCurrent() const { return is_ready_ && is_ledger_compared_; }
   // True if a comparison with the ledger of `office` may still help this office to vote.

@@ -225,7 +225,7 @@ void Directory::Handle(NodeId peer, const StatusMessage& status) {
   const bool is_from_office = context_.IsOffice(peer);
   if (status.requests_reply) {
     SendStatus(peer, false);
-    if (context_.is_office && !IsReady() && !status.health.is_ready &&
+    if (context_.is_office && !IsReady() && (!status.health.is_ready || !is_from_office) &&
         waiting_peers_.size() < kMaxWaitingPeerCount) {
       waiting_peers_.insert(peer);
     }

@@ -84,7 +84,7 @@ class Directory {
   Synchronizer synchronizer_;
   Broadcaster broadcaster_;
   std::optional<SocketAddress> join_address_;
-  // Peers that asked for the status while neither they nor this office were ready.
+  // Peers that asked for the status before this office was ready, and need it to be.
   std::set<NodeId> waiting_peers_;
   std::vector<NodeId> rendezvous_offices_;
   size_t reported_member_count_ = 0;

@@ -49,6 +49,9 @@ class Node::Components final : public CircuitHandler {
     // An old disk may lack a revocation, so no stream is accepted until the lists are compared.
     streams.HoldIncomingStreams(true);
     streams.SetRequesterCheck([this](const Certificate& peer) { return CheckRequester(peer); });
+    streams.SetDeferralCondition([this](NodeId peer) {
+      return router.GetDirectory().GetCatchUpMonitor().IsAwaitingLease(peer);
+    });
     router.Start([this] { streams.HoldIncomingStreams(false); });
   }
 

@@ -96,6 +96,10 @@ void StreamHost::SetRequesterCheck(RequesterCheck check) {
   table_->SetRequesterCheck(std::move(check));
 }
 
+void StreamHost::SetDeferralCondition(std::function<bool(NodeId)> condition) {
+  table_->SetDeferralCondition(std::move(condition));
+}
+
 void StreamHost::SetClosedFailureObserver(ClosedFailureObserver observer) {
   table_->SetClosedFailureObserver(std::move(observer));
 }

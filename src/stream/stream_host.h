@@ -49,6 +49,8 @@ class StreamHost {
   // Such a stream is refused with the error of `check`, which runs once the stream is no longer
   // held and again in Accept(). There, only kDenied fails a closed stream that has arrived whole.
   void SetRequesterCheck(RequesterCheck check);
+  // Before that check, a stream waits for up to 2.5 s while `condition` holds for its opener.
+  void SetDeferralCondition(std::function<bool(NodeId)> condition);
   // `observer` runs when a stream fails after Close() with data that may be undelivered, which no
   // application can be told. It must not call the host.
   void SetClosedFailureObserver(ClosedFailureObserver observer);

@@ -8,6 +8,10 @@
 namespace vantage {
 namespace {
 
+// A refusal still reaches the opener within 3 s.
+constexpr Duration kMaxDeferralTime = 2500ms;
+constexpr Duration kDeferralCheckInterval = 20ms;
+
 StreamEvents DecodeEvents(uint8_t bits) {
   const auto has_event = [bits](StreamEvent event) {
     return (bits & static_cast<uint8_t>(event)) != 0;
@@ -297,12 +301,15 @@ void StreamTable::RaiseCurrentEvents(Stream& stream) {
 }
 
 bool StreamTable::HasPendingEvents() const {
-  return !incoming_.empty() || !signalled_.empty() || memory_.FindReadyWaiter();
+  return is_deferral_check_due_ || !incoming_.empty() || !signalled_.empty() ||
+         memory_.FindReadyWaiter();
 }
 
 void StreamTable::DispatchEvents() {
   while (true) {
-    if (!incoming_.empty()) {
+    if (std::exchange(is_deferral_check_due_, false)) {
+      DispatchDeferred();
+    } else if (!incoming_.empty()) {
       const IncomingStream incoming = std::move(incoming_.front());
       incoming_.pop_front();
       DispatchIncoming(incoming);
@@ -330,12 +337,33 @@ void StreamTable::DispatchIncoming(const IncomingStream& incoming) {
     held_.push_back(incoming);
     return;
   }
+  if (defers_requester_ && !stream->IsInternal() && defers_requester_(incoming.peer)) {
+    deferred_.emplace_back(runtime_.GetNow() + kMaxDeferralTime, incoming);
+    deferral_timer_.ArmNoLaterThan(runtime_.GetNow() + kDeferralCheckInterval);
+    return;
+  }
+  DeliverIncoming(*stream, incoming);
+}
+
+void StreamTable::DispatchDeferred() {
+  for (auto& [deadline, incoming] : std::exchange(deferred_, {})) {
+    Stream* stream = FindStream(incoming.handle);
+    if (stream != nullptr && runtime_.GetNow() < deadline && defers_requester_(incoming.peer)) {
+      deferred_.emplace_back(deadline, std::move(incoming));
+      deferral_timer_.ArmNoLaterThan(runtime_.GetNow() + kDeferralCheckInterval);
+    } else if (stream != nullptr) {
+      DeliverIncoming(*stream, incoming);
+    }
+  }
+}
+
+void StreamTable::DeliverIncoming(Stream& stream, const IncomingStream& incoming) {
   const Result<StreamListener*> listener =
-      CheckRequester(*stream).and_then([&] { return FindListener(incoming.service); });
+      CheckRequester(stream).and_then([&] { return FindListener(incoming.service); });
   if (!listener) {
-    Abort(*stream, listener.error());
-  } else if (stream->error) {
-    Abort(*stream, Error(*stream->error));
+    Abort(stream, listener.error());
+  } else if (stream.error) {
+    Abort(stream, Error(*stream.error));
   } else {
     (*listener)->HandleIncomingStream(incoming);
   }

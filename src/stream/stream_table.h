@@ -44,6 +44,9 @@ class StreamTable {
   void StopServing() { is_stopping_ = true; }
   bool IsListenerAwaited(std::string_view service) const;
   void SetRequesterCheck(RequesterCheck check) { check_requester_ = std::move(check); }
+  void SetDeferralCondition(std::function<bool(NodeId)> condition) {
+    defers_requester_ = std::move(condition);
+  }
   // Returns the opener's certificate, or null for a local stream and for an accepted one that has
   // left its session.
   const Certificate* FindRequester(const Stream& stream) const;
@@ -110,6 +113,8 @@ class StreamTable {
   Result<> CheckRequester(const Stream& stream) const;
   void RequeueHeldStreams();
   void DispatchIncoming(const IncomingStream& incoming);
+  void DeliverIncoming(Stream& stream, const IncomingStream& incoming);
+  void DispatchDeferred();
   void DispatchStreamEvents(StreamHandle handle);
 
   Runtime& runtime_;
@@ -130,6 +135,11 @@ class StreamTable {
   // The openers of the incoming streams that are not accepted yet, which can outlive their session.
   boost::unordered_flat_map<StreamHandle, std::shared_ptr<const Certificate>> requesters_;
   std::vector<IncomingStream> held_;
+  std::function<bool(NodeId)> defers_requester_;
+  // Each with its deadline, in the order of arrival.
+  std::deque<std::pair<Instant, IncomingStream>> deferred_;
+  bool is_deferral_check_due_ = false;
+  Timer deferral_timer_{runtime_, [this] { is_deferral_check_due_ = true; }};
   std::deque<IncomingStream> incoming_;
   // The streams whose `pending_events` is not zero.
   std::deque<StreamHandle> signalled_;

@@ -305,6 +305,40 @@ TEST(CatchUpTest, HomesWithoutALeaseDoNotVouchForALostDisk) {
   }
 }
 
+TEST(CatchUpTest, HomesWhoseLeasePredatesARevocationDoNotVouchForALostDisk) {
+  CatchUpMesh mesh(5, 1);
+  mesh.simulator.SetPacketFilter([](const NetworkPacket&) { return false; });
+  RevokeAndRestart(mesh, DiskFault::kRevocationsDeleted);
+  mesh.simulator.SetPacketFilter([](const NetworkPacket&) { return true; });
+  EXPECT_FALSE(mesh.WaitUntilAccepting("office-0", "home-0", 20s));
+}
+
+TEST(CatchUpTest, CrashOfTheOnlyOfficeFailsNoStreamBetweenHomes) {
+  for (int delay_ms = 0; delay_ms < 10000; delay_ms += 500) {
+    CatchUpMesh mesh(2, 1);
+    ASSERT_TRUE(RunPing(mesh.simulator, "home-0", "home-1"));
+    mesh.simulator.RunFor(30s + std::chrono::milliseconds(delay_ms));
+    const auto get_streams = [&]() -> StreamHost& {
+      return mesh.simulator.WakeNode(GetIndex(mesh.simulator, "home-0"))->GetStreams();
+    };
+    mesh.Kill("office-0");
+    std::vector<StreamHandle> streams;
+    for (int step = 0; step < 100; ++step) {
+      if (step == 10) {
+        mesh.Restart("office-0");
+      }
+      streams.push_back(get_streams().Open(GetNodeId("home-1"), "render", {}).value());
+      mesh.simulator.RunFor(100ms);
+    }
+    mesh.simulator.RunFor(5s);
+    // The other home looks for the service only after it has admitted the opener.
+    for (const StreamHandle stream : streams) {
+      const Error error = get_streams().GetError(stream).value();
+      ASSERT_EQ(error.code, ErrorCode::kUnknownService) << delay_ms << ": " << error.message;
+    }
+  }
+}
+
 TEST(CatchUpTest, StatusThatWaitedDuringAPauseRenewsNoLease) {
   CatchUpMesh mesh(2, 1);
   const NodeIndex home = GetIndex(mesh.simulator, "home-0");
