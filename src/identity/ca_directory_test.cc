@@ -61,7 +61,8 @@ TEST_F(CaDirectoryTest, NeverOverwritesAKey) {
   EXPECT_THAT(InitCa(ca_directory_, random_).error().message, HasSubstr("already holds a CA"));
   EXPECT_FALSE(WriteDurableFile(ca_directory_ / "root.key", {}, ExistingFile::kRefuse));
   EXPECT_THAT(std::vector<fs::path>(fs::directory_iterator(ca_directory_), {}),
-              testing::UnorderedElementsAre(ca_directory_ / "root.key", ca_directory_ / "origin"));
+              testing::UnorderedElementsAre(ca_directory_ / "root.key", ca_directory_ / "origin",
+                                            ca_directory_ / ".origin.generation"));
   EXPECT_EQ(LoadRootIssuer(ca_directory_).value().key.GetVerifyingKey(), ca_key_);
 
   EXPECT_TRUE(IssueInto("a", {.name = "a"}));
