@@ -9,6 +9,10 @@
 **Fix.** Once a node has stopped serving, every refusal but a denial is sent as `peer_restarted`. The opener's wait for the
 restart then counts from that refusal, not from the open.
 
-**Cost.** If no process follows, the error is `unreachable`, 2.9 s later.
+A second model-run test found that ten senders then overloaded the next process, and refused 34-59% of their own messages.
+A closed stream that has waited for a restart is now retried after `overloaded`, for up to 60 s.
 
-**Test.** `PeerRestartTest.BacklogOfStoppingProcessWaitsForTheNextOne` failed without the fix.
+**Cost.** If no process follows, the error is `unreachable`, 2.9 s later. New streams can be refused while a backlog is resent.
+
+**Tests.** `PeerRestartTest.BacklogOfStoppingProcessWaitsForTheNextOne` and `ReturnedBacklogThatOverloadsTheNextProcessLosesNoMessage`
+failed without the fix.

@@ -8,10 +8,15 @@
 **Cause.** A listener can return only after its daemon has started, but a stream without one was refused at once. The same
 happened before the exit, where the daemon removes its listeners while it still answers.
 
-**Fix.** For its first 2 s, a node holds such streams until their listener appears. Once it has stopped serving, it tells
-the opener to wait for the next process, whether or not the listener still exists.
+**Fix.** For 2 s after it has noticed the restart, an opener retries such a stream to a named node every 200 ms. Once a node
+has stopped serving, it tells the opener to wait for the next process, whether or not the listener still exists.
 
-**Cost.** A misspelt service gets its error up to 2 s later, just after a start.
+The first fix held the streams at the restarted node. A second model-run test showed that this delayed `SERVICE.any` by 2 s, and
+lost the closed messages of a 0.2.0 opener, which forgets them once they are acknowledged. So the node refuses at once again
+(`AnycastRecoveryTest.RestartedOfficeWithoutItsListenerHoldsNoStream`).
+
+**Cost.** A misspelt service gets its error about 2 s later, just after a restart. An opener that runs 0.2.0, or has not noticed
+the restart, still gets `unknown_service`.
 
 **Tests.** `LateListenerTest.StreamWaitsForListenerThatReturnsAfterItsDaemon` and
 `PeerRestartTest.StoppingProcessDoesNotDenyItsService` failed without the fix.

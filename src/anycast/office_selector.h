@@ -41,6 +41,7 @@ class OfficeSelector final : public DestinationPolicy {
   bool HasReplacement(NodeId destination, const std::string& service, NodeId peer,
                       bool has_failed) override;
   bool HasFailureReport(NodeId peer) const override { return health_.HasFailureReport(peer); }
+  bool IsAwaitingListeners(NodeId peer) const override { return health_.IsAwaitingListeners(peer); }
   void HandleAccept(NodeId peer, const std::string& service) override;
   void HandleFailure(NodeId peer, const std::string& service, ErrorCode code,
                      bool is_refusal) override;

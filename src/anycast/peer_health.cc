@@ -15,6 +15,7 @@ constexpr int kMaxBackoffExponent = 6;
 // By then a draining process has exited, and a link that works in one direction only is down.
 constexpr Duration kReportLifetime = 10s;
 constexpr Duration kRestartTime = 3s;
+constexpr Duration kListenerStartupTime = 2s;
 constexpr Duration kRestartProbeInterval = 45ms;
 // Lets the links and routes to a peer settle, and spreads the return of its clients.
 constexpr Duration kRecoveryTime = 1500ms;
@@ -80,8 +81,8 @@ void PeerHealth::RecordAnswer(NodeId peer) {
 }
 
 void PeerHealth::RecordNewProcess(NodeId peer) {
-  if (const auto entry = entries_.find(peer); entry != entries_.end()) {
-    entry->second.new_process_time = context_.GetNow();
+  if (Entry* entry = AcquireEntry(peer)) {
+    entry->new_process_time = context_.GetNow();
   }
 }
 
@@ -140,6 +141,7 @@ void PeerHealth::HandleCheckResult(NodeId peer, const Result<Bytes>& response) {
     const bool has_restarted =
         code == ErrorCode::kPeerRestarted || code == ErrorCode::kOutcomeUnknown;
     entry->is_checking = false;
+    entry->new_process_time = has_restarted ? context_.GetNow() : entry->new_process_time;
     entry->check_time = has_restarted ? kDistantPast : context_.GetNow();
     if (state == ServingState::kServing && entry->failed_check_count > 0) {
       entry->recovery_end_time = context_.GetNow() + context_.DrawInterval(kRecoveryTime);
@@ -183,6 +185,10 @@ bool PeerHealth::HasFailureReport(NodeId peer) const {
   return entry.failure_notice_time > context_.GetNow() - kReportLifetime &&
          entry.failure_notice_time >= entry.outage_start_time &&
          GetState(peer) >= ServingState::kStopping;
+}
+
+bool PeerHealth::IsAwaitingListeners(NodeId peer) const {
+  return context_.GetNow() < GetEntry(peer).new_process_time + kListenerStartupTime;
 }
 
 bool PeerHealth::IsRecovering(NodeId peer) const {

@@ -42,6 +42,8 @@ class PeerHealth {
   // True if an office has just reported the stop or failure of `peer`, and no check has disproved
   // that.
   bool HasFailureReport(NodeId peer) const;
+  // True for about 2 s after `peer` has restarted, while its library listeners may yet return.
+  bool IsAwaitingListeners(NodeId peer) const;
   // True for about a second after `peer` has passed a check that follows a failed one.
   bool IsRecovering(NodeId peer) const;
   bool HasAnsweredRecently(NodeId peer) const;

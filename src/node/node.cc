@@ -15,8 +15,6 @@ namespace {
 
 // Timers and stream callbacks can make each other due. After this many rounds input gets a turn.
 constexpr int kMaxRoundsPerPoll = 4;
-// A program that listens through a library can return only after its daemon has started.
-constexpr Duration kListenerStartupTime = 2s;
 
 }  // namespace
 
@@ -38,14 +36,11 @@ class Node::Components final : public CircuitHandler {
         streams(runtime, {}, [this](NodeId peer) { return sessions.AcquireMultiplexer(peer); }),
         sessions(link_context, links, handshakes, members, streams, state_store),
         router(runtime, identity, members, setup_keys, state_store, links, streams,
-               BuildRouterConfig()),
-        listener_timer(runtime, [this] { streams.AwaitListeners(false); }) {
+               BuildRouterConfig()) {
     links.SetHandlers(router.GetNeighborObserver(), *this);
     sessions.SetRoutePolicy(router.GetRoutePolicy());
     router.GetPeerHealth().SetCheckCallback([this] { dispatcher.ScheduleDispatch(); });
     ApplyConfig();
-    streams.AwaitListeners(true);
-    listener_timer.ArmAfter(kListenerStartupTime);
     // An old disk may lack a revocation, so no stream is accepted until the lists are compared.
     streams.HoldIncomingStreams(true);
     streams.SetRequesterCheck([this](const Certificate& peer) { return CheckRequester(peer); });
@@ -136,7 +131,6 @@ class Node::Components final : public CircuitHandler {
                                  router.GetServiceCatalog(),
                                  [this](NodeId office) { return EstimateOffice(office); }};
   StreamDispatcher dispatcher{streams, office_selector};
-  Timer listener_timer;
 };
 
 Node::Node(Runtime& runtime, DatagramSink& sink, StateStore& state_store,

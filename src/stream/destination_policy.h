@@ -54,6 +54,8 @@ class DestinationPolicy {
                               bool has_failed) = 0;
   // True if others have confirmed that `peer` is down, so its silence is no outage of this node.
   virtual bool HasFailureReport(NodeId peer) const = 0;
+  // True if `peer` has restarted so recently that a service which it lacks may yet return.
+  virtual bool IsAwaitingListeners(NodeId peer) const = 0;
 
   virtual void HandleAccept(NodeId peer, const std::string& service) = 0;
   // A stream failed before `peer` accepted it. `is_refusal` is true if `peer` sent the error.

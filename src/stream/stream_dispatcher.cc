@@ -1,5 +1,6 @@
 #include "stream/stream_dispatcher.h"
 
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -13,6 +14,9 @@ constexpr Duration kRestartWaitTimeout = 2900ms;
 // Adds the four round trips of 250 ms to a new process. P2's 3 s are for a stream without a route.
 constexpr Duration kConnectingWaitTimeout = 3900ms;
 constexpr Duration kPollInterval = 50ms;
+constexpr Duration kRetryInterval = 200ms;
+// For a closed stream whose restarted peer is overloaded by the streams that have waited for it.
+constexpr Duration kClosedRetryTimeout = 60s;
 constexpr size_t kMaxWaitingCount = 16'384;
 // A move costs a round trip. A refusal by this end of the session costs none.
 constexpr int kMaxMoveCount = 3;
@@ -164,6 +168,11 @@ bool StreamDispatcher::TryRecover(Stream& stream, const Error& error, bool is_re
   DispatchState state = entry != states_.end()
                             ? entry->second
                             : DispatchState{.request = {peer, stream.creation_time}};
+  if (is_refusal && CheckWaitingCount() && TryScheduleRetry(stream, error, state)) {
+    states_[stream.handle] = std::move(state);
+    RequeueStream(stream, waiting_.GetNow());
+    return true;
+  }
   state.move_count += state.IsWrongGuess(peer, error) ? 0 : 1;
   if (!(is_refusal || is_unsent) || !policy_.NeedsSelection(state.request.destination) ||
       state.move_count > kMaxMoveCount || !CheckWaitingCount()) {
@@ -175,10 +184,29 @@ bool StreamDispatcher::TryRecover(Stream& stream, const Error& error, bool is_re
   } else if (!stream.unanswered) {
     // The time in the peer's backlog is no part of the wait for its restart.
     state.request.open_time = waiting_.GetNow();
+    state.restart_phase = RestartPhase::kStopped;
   }
   states_[stream.handle] = std::move(state);
   // A refusal shows that a route exists, so the timeouts start anew.
   RequeueStream(stream, is_refusal ? waiting_.GetNow() : stream.unanswered->open_time);
+  return true;
+}
+
+bool StreamDispatcher::TryScheduleRetry(const Stream& stream, const Error& error,
+                                        DispatchState& state) const {
+  const Instant now = waiting_.GetNow();
+  const bool awaits_listener = error.code == ErrorCode::kUnknownService &&
+                               policy_.IsAwaitingListeners(state.request.destination);
+  // No application could retry a closed stream.
+  const bool awaits_capacity = error.code == ErrorCode::kOverloaded && stream.is_released &&
+                               state.restart_phase != RestartPhase::kNone &&
+                               now < state.request.open_time + kClosedRetryTimeout;
+  if (!awaits_listener && !awaits_capacity) {
+    return false;
+  }
+  state = {.request = {state.request.destination, state.request.open_time},
+           .retry_time = now + kRetryInterval,
+           .restart_phase = state.restart_phase};
   return true;
 }
 
@@ -210,18 +238,29 @@ void StreamDispatcher::DispatchWaitingStreams() {
   for (const UnansweredOpen& open : waiting_.unanswered_) {
     streams.push_back(open.stream);
   }
+  // Each attempt counts as demand, so the first refusal ends those of its destination.
+  std::set<NodeId> refusing_destinations;
   for (Stream* stream : streams) {
-    DispatchStream(*stream);
+    const DispatchState& state = states_.at(stream->handle);
+    const NodeId destination = state.request.destination;
+    const bool is_due = waiting_.GetNow() >= state.retry_time &&
+                        !(stream->is_released && refusing_destinations.contains(destination));
+    if (is_due && !DispatchStream(*stream)) {
+      refusing_destinations.insert(destination);
+    }
   }
   if (waiting_.GetStreamCount() > 0) {
     timer_.ArmNoLaterThan(waiting_.GetNow() + kPollInterval);
   }
 }
 
-void StreamDispatcher::DispatchStream(Stream& stream) {
+bool StreamDispatcher::DispatchStream(Stream& stream) {
   DispatchState& state = states_.at(stream.handle);
   const Instant open_time = stream.unanswered->open_time;
   Result<Stream*> opened = OpenAtSelectedPeer(state, stream.service);
+  if (!opened && TryScheduleRetry(stream, opened.error(), state)) {
+    return false;
+  }
   const Duration wait_time = waiting_.GetNow() - state.request.open_time;
   bool has_timed_out = false;
   if (opened && *opened == nullptr) {
@@ -249,6 +288,7 @@ void StreamDispatcher::DispatchStream(Stream& stream) {
     target->multiplexer->HandleWritten(*target, target->send.GetWrittenOffset());
     table_.ReplaceStream(stream, *target);
   }
+  return true;
 }
 
 }  // namespace vantage

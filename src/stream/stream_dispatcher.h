@@ -39,6 +39,7 @@ class StreamDispatcher final : private StreamMultiplexer::Delegate {
   struct DispatchState {
     DispatchRequest request;
     int move_count = 0;
+    Instant retry_time = kDistantPast;
     // The highest while the stream has waited.
     RestartPhase restart_phase = RestartPhase::kNone;
     // The stream's error if no peer takes it. Never a wrong guess.
@@ -54,9 +55,13 @@ class StreamDispatcher final : private StreamMultiplexer::Delegate {
   // Returns a new stream to the first selected peer whose session admits it, or null to wait.
   Result<Stream*> OpenAtSelectedPeer(DispatchState& state, const std::string& service);
   Result<> CheckWaitingCount() const;
+  // Returns true, and resets `state` for a later attempt, if the refusal `error` is a temporary
+  // effect of a restart.
+  bool TryScheduleRetry(const Stream& stream, const Error& error, DispatchState& state) const;
   void RequeueStream(Stream& stream, Instant open_time);
   void DispatchWaitingStreams();
-  void DispatchStream(Stream& stream);
+  // Returns false if the stream was refused and waits for a retry.
+  bool DispatchStream(Stream& stream);
 
   StreamHost& host_;
   StreamTable& table_;

@@ -88,8 +88,6 @@ Result<> StreamHost::Listen(std::string_view service, StreamListener& listener) 
 
 void StreamHost::HoldIncomingStreams(bool is_holding) { table_->HoldIncoming(is_holding); }
 
-void StreamHost::AwaitListeners(bool is_awaiting) { table_->AwaitListeners(is_awaiting); }
-
 void StreamHost::StopServing() { table_->StopServing(); }
 
 void StreamHost::SetRequesterCheck(RequesterCheck check) {

@@ -35,8 +35,6 @@ class StreamHost {
   // A stream for a service with no listener is refused with kUnknownService.
   Result<> Listen(std::string_view service, StreamListener& listener);
   void StopListening(std::string_view service);
-  // While set, such a stream waits for a listener instead, unless its service starts with "_".
-  void AwaitListeners(bool is_awaiting);
   // The next process may have the listeners that this one loses. So from now on, a missing listener
   // is no reason for a refusal, and Refuse() sends kPeerRestarted unless its error is kDenied.
   void StopServing();

@@ -30,26 +30,11 @@ Result<> StreamTable::AddListener(std::string_view service, StreamListener& list
   if (!listeners_.emplace(service, &listener).second) {
     return MakeError(ErrorCode::kInvalidArgument, "service \"{}\" already has a listener", service);
   }
-  RequeueHeldStreams();
   return {};
 }
 
 void StreamTable::HoldIncoming(bool is_holding) {
   is_holding_ = is_holding;
-  RequeueHeldStreams();
-}
-
-void StreamTable::AwaitListeners(bool is_awaiting) {
-  is_awaiting_listeners_ = is_awaiting;
-  RequeueHeldStreams();
-}
-
-bool StreamTable::IsListenerAwaited(std::string_view service) const {
-  return (is_awaiting_listeners_ || is_stopping_) && !IsInternalService(service) &&
-         !listeners_.contains(service);
-}
-
-void StreamTable::RequeueHeldStreams() {
   for (IncomingStream& incoming : std::exchange(held_, {})) {
     incoming_.push_back(std::move(incoming));
   }
@@ -333,7 +318,7 @@ void StreamTable::DispatchIncoming(const IncomingStream& incoming) {
   if (stream == nullptr) {
     return;
   }
-  if ((is_holding_ && !stream->IsInternal()) || IsListenerAwaited(incoming.service)) {
+  if (is_holding_ && !stream->IsInternal()) {
     held_.push_back(incoming);
     return;
   }

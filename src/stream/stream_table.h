@@ -40,9 +40,8 @@ class StreamTable {
   Result<> AddListener(std::string_view service, StreamListener& listener);
   void RemoveListener(std::string_view service);
   void HoldIncoming(bool is_holding);
-  void AwaitListeners(bool is_awaiting);
   void StopServing() { is_stopping_ = true; }
-  bool IsListenerAwaited(std::string_view service) const;
+  bool IsStopping() const { return is_stopping_; }
   void SetRequesterCheck(RequesterCheck check) { check_requester_ = std::move(check); }
   void SetDeferralCondition(std::function<bool(NodeId)> condition) {
     defers_requester_ = std::move(condition);
@@ -111,7 +110,6 @@ class StreamTable {
   size_t& GetStreamCount(const Stream& stream);
   void Destroy(Stream& stream);
   Result<> CheckRequester(const Stream& stream) const;
-  void RequeueHeldStreams();
   void DispatchIncoming(const IncomingStream& incoming);
   void DeliverIncoming(Stream& stream, const IncomingStream& incoming);
   void DispatchDeferred();
@@ -129,7 +127,6 @@ class StreamTable {
   uint64_t last_handle_ = 0;
   std::map<std::string, StreamListener*, std::less<>> listeners_;
   bool is_holding_ = false;
-  bool is_awaiting_listeners_ = false;
   bool is_stopping_ = false;
   RequesterCheck check_requester_;
   // The openers of the incoming streams that are not accepted yet, which can outlive their session.

@@ -193,6 +193,18 @@ TEST_F(DatagramServerTest, FlowsFindFirstServerToReturn) {
 }
 
 // The office has acknowledged the request, which waits in a listener's backlog.
+TEST(AnycastRecoveryTest, RestartedOfficeWithoutItsListenerHoldsNoStream) {
+  FaultHarness harness(MakeScenario());
+  harness.InjectFault(kNear, Fault::kCrash, 10ms);
+  harness.GetSimulator().RunFor(11ms);
+  harness.GetSimulator().WakeNode(kNear)->GetStreams().StopListening(ScriptedApplication::kService);
+  harness.GetSimulator().RunFor(100ms);
+  for (const StreamOutcome& outcome : RunLookups(harness, kAnyNode, 20, 100ms)) {
+    EXPECT_EQ(outcome.acceptor, kMiddle) << outcome.error;
+    EXPECT_LT(ToMilliseconds(outcome.duration), 1000);
+  }
+}
+
 // The listener of kNear accepts no stream.
 class UnacceptedAnycastTest : public testing::Test, public StreamListener {
  protected:

@@ -65,12 +65,12 @@ class LateListenerTest : public testing::Test, public StreamListener {
 TEST_F(LateListenerTest, StreamWaitsForListenerThatReturnsAfterItsDaemon) {
   simulator_.RunFor(1900ms);
   ASSERT_TRUE(GetStreams(kServer).Listen("late", *this));
-  simulator_.RunFor(200ms);
+  simulator_.RunFor(500ms);
   EXPECT_TRUE(GetStreams(kClient).GetInfo(stream_).value().is_accepted);
 }
 
 TEST_F(LateListenerTest, StreamIsRefusedIfNoListenerReturns) {
-  simulator_.RunFor(2300ms);
+  simulator_.RunFor(3s);
   const Error error = GetStreams(kClient).GetError(stream_).value();
   EXPECT_EQ(error.code, ErrorCode::kUnknownService);
   EXPECT_FALSE(error.peer_may_have_data);
@@ -106,6 +106,45 @@ TEST(PeerRestartTest, BacklogOfStoppingProcessWaitsForTheNextOne) {
                                                    {ErrorCode::kConnectionRefused});
   simulator.RunFor(5s);
   EXPECT_TRUE(FindEvent(harness, stream, kOpener, kEnd));
+}
+
+TEST(PeerRestartTest, ReturnedBacklogThatOverloadsTheNextProcessLosesNoMessage) {
+  constexpr NodeIndex kHomeCount = 10;
+  constexpr size_t kMessageCount = 50;
+  struct Listener final : StreamListener {
+    void HandleIncomingStream(const IncomingStream& stream) override {
+      handles.push_back(stream.handle);
+    }
+    std::vector<StreamHandle> handles;
+  } listener;
+  std::string text = "name = 'backlog'\nsettle_s = 10\nduration_s = 1\nwarmup_s = 0\n" +
+                     FormatNode("office", 5, 5);
+  for (NodeIndex home = 1; home <= kHomeCount; ++home) {
+    text += FormatNode(fmt::format("home-{}", home), 50, 50);
+  }
+  FaultHarness harness(text + FormatPath("*", "*", 40));
+  Simulator& simulator = harness.GetSimulator();
+  ASSERT_TRUE(simulator.WakeNode(0)->GetStreams().Listen("inbox", listener));
+  for (size_t index = 0; index < kHomeCount * kMessageCount; ++index) {
+    StreamHost& host = simulator.WakeNode(1 + (index % kHomeCount))->GetStreams();
+    const StreamHandle handle = host.Open(simulator.GetId(0), "inbox", {}).value();
+    ASSERT_TRUE(host.Write(handle, Bytes(10'000)));
+    host.Close(handle);
+    simulator.RunFor(50ms);
+  }
+  ASSERT_EQ(listener.handles.size(), kHomeCount * kMessageCount);
+  harness.InjectFault(0, Fault::kShutdown, 100ms);
+  simulator.RunFor(FaultHarness::kShutdownTime - 300ms);
+  for (const StreamHandle handle : std::exchange(listener.handles, {})) {
+    simulator.WakeNode(0)->GetStreams().Refuse(handle, {ErrorCode::kConnectionRefused});
+  }
+  simulator.RunFor(401ms);
+  ASSERT_TRUE(simulator.WakeNode(0)->GetStreams().Listen("inbox", listener));
+  simulator.RunFor(60s);
+  EXPECT_EQ(listener.handles.size(), kHomeCount * kMessageCount);
+  for (const StreamHandle handle : listener.handles) {
+    ASSERT_FALSE(simulator.WakeNode(0)->GetStreams().GetError(handle));
+  }
 }
 
 TEST(AddressReuseTest, UploadResumesAfterAnotherMemberTakesOverThePeersAddress) {
