@@ -10,8 +10,8 @@
 it too. After a failure, `nc` first waits until the data that it has written is acknowledged, as a forward does.
 
 A model-run review found that this truncated the second reply of `nc primary || nc backup`, because the setting outlived
-the first process. An `nc` that fails before any output now restores it if its parent has the socket open, and a
-successful one always clears it.
+the first process. An `nc` that fails before any output now restores it if its parent has the socket open, and only a
+successful one clears what an earlier one has left.
 
 **Cost.** After a partial reply, what the caller writes next also ends with a reset. After a failure with no output,
 a script that ignores the exit code ends the connection cleanly; `exec` avoids that.

@@ -97,10 +97,6 @@ class StandardOutput {
     if (protocol == IPPROTO_TCP) {
       size = sizeof(linger);
       getsockopt(STDOUT_FILENO, SOL_SOCKET, SO_LINGER, &inherited_linger_.emplace(), &size);
-      // A zero linger time is left by an earlier nc that was killed.
-      if (inherited_linger_->l_linger == 0) {
-        inherited_linger_->l_onoff = 0;
-      }
       SetLinger({.l_onoff = 1, .l_linger = 0});
     }
   }
@@ -114,7 +110,8 @@ class StandardOutput {
   // Passes on a clean end.
   void Close() {
     if (inherited_linger_) {
-      SetLinger(*inherited_linger_);
+      // A zero linger time is left by an earlier nc that failed or was killed.
+      SetLinger(inherited_linger_->l_linger == 0 ? linger{} : *inherited_linger_);
     }
     CloseStandardDescriptor(STDOUT_FILENO);
   }

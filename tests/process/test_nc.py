@@ -251,8 +251,9 @@ def test_reset_of_a_duplex_socket_is_no_clean_end(cluster, office, home, tmp_pat
         assert process.wait(TIMEOUT) == 1
 
 
-@pytest.mark.parametrize("ending, wrapper", [("close", []), ("abort", []), ("kill", []),
-                                             ("abort", ["sh", "-c", '"$@" || exit', "sh"])])
+@pytest.mark.parametrize("ending, wrapper", [
+    ("close", []), ("abort", []), ("kill", []), ("abort", ["sh", "-c", '"$@" || exit', "sh"]),
+    ("abort", ["sh", "-c", '"$@" || "$1" nc none.london "$4" "$5" || exit', "sh"])])
 def test_tcp_stdout_ends_cleanly_only_if_the_download_does(cluster, office, home, start_server,
                                                            ending, wrapper):
     reply, may_end = random.randbytes(300_000), threading.Event()
