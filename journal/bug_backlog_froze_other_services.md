@@ -13,6 +13,9 @@ refuse new streams. Streams can be admitted before they have data, so the newest
 budget, which is below the limit at which writers wait. A waiting message under 16 KB now takes only its own size, so that
 small ones still reach the listener's limit of 16,384.
 
+At first, a service counted as holding the backlog from 256 KB, and the newest message of any service failed. A model-run review
+showed that healthy services then lost messages. Both rules now apply to the services with an eighth of the limit.
+
 **Cost.** A backlog of messages over 16 KB is refused at 128 MB from one peer instead of 256, and at 256 MB in all instead of 480.
 
 **Tests.** The four cases of `PausedListenerTest` failed without the fix. `FullBacklogRefusesNewStreamsAndLosesNoMessage` has

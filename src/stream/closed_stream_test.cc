@@ -10,8 +10,9 @@ namespace {
 
 constexpr uint64_t kMessageSize = 1000;
 
-void SendClosedMessage(TestStreamPair& pair, uint64_t size = kMessageSize) {
-  TestApplication& client = pair.Open();
+void SendClosedMessage(TestStreamPair& pair, uint64_t size = kMessageSize,
+                       std::string_view service = "test") {
+  TestApplication& client = pair.Open(service);
   client.Send(size);
   pair.client.host.Close(client.handle);
 }
@@ -206,6 +207,17 @@ class PausedListenerTest : public testing::TestWithParam<bool> {
     const TestApplication& other = pair_.Open("other");
     pair_.RunFor(1s);
     EXPECT_FALSE(other.error);
+
+    int failure_count = 0;
+    pair_.client.host.SetClosedFailureObserver([&](const StreamInfo& stream, const Error&) {
+      failure_count += stream.service == "other" ? 1 : 0;
+    });
+    for (int index = 0; index < 6; ++index) {
+      SendClosedMessage(pair_, kLargeMessageSize, "other");
+      pair_.RunFor(500ms);
+    }
+    pair_.client.host.SetClosedFailureObserver({});
+    EXPECT_EQ(failure_count, 0);
   }
 
   TestStreamPair pair_;

@@ -16,7 +16,7 @@ constexpr Duration kSearchInterval = 100ms;
 // Streams that wait for the network are skipped, up to this many per size class.
 constexpr size_t kMaxSkippedCount = 8;
 // A service whose listener accepts has a backlog too, but of less than this part of the limit.
-constexpr size_t kTransientBacklogDivisor = 512;
+constexpr size_t kTransientBacklogDivisor = 8;
 
 // Returns the time before which a holder must have made its last progress to count as stalled, or
 // std::nullopt if enough of `bulk_budget` is left for the windows of active streams.
@@ -174,21 +174,36 @@ std::optional<MemoryGuard::Eviction> MemoryGuard::FindEviction(NodeId active_pee
 }
 
 // Streams can be admitted before they have data, so admission alone does not bound the backlog.
-// Only a packet of `active_peer` can have added to it.
 std::optional<MemoryGuard::Eviction> MemoryGuard::FindBacklogEviction(NodeId active_peer) {
   const auto entry = backlog_bytes_ > 0 ? peers_.find(active_peer) : peers_.end();
   if (entry == peers_.end() || entry->second.closed_holders.empty()) {
     return std::nullopt;
   }
   PeerMemory& peer = entry->second;
-  for (const auto& [byte_count, limit] :
-       {std::pair(backlog_bytes_, GetBulkBudget(pool_.limits)),
-        std::pair(peer.backlog_bytes, GetPeerBulkBudget(pool_.limits))}) {
-    if (byte_count > limit) {
-      return Eviction{&peer.closed_holders.back(), MakeBacklogError(byte_count, limit)};
+  const bool is_peer_limit = peer.backlog_bytes > GetPeerBulkBudget(pool_.limits);
+  const size_t byte_count = is_peer_limit ? peer.backlog_bytes : backlog_bytes_;
+  const size_t limit =
+      is_peer_limit ? GetPeerBulkBudget(pool_.limits) : GetBulkBudget(pool_.limits);
+  if (byte_count <= limit) {
+    return std::nullopt;
+  }
+  const size_t min_service_bytes = limit / kTransientBacklogDivisor;
+  Stream* victim = FindNewestClosedHolder(peer, min_service_bytes);
+  for (auto other = peers_.begin(); !is_peer_limit && victim == nullptr && other != peers_.end();
+       ++other) {
+    victim = FindNewestClosedHolder(other->second, min_service_bytes);
+  }
+  return Eviction{victim != nullptr ? victim : &peer.closed_holders.back(),
+                  MakeBacklogError(byte_count, limit)};
+}
+
+Stream* MemoryGuard::FindNewestClosedHolder(PeerMemory& peer, size_t min_service_bytes) const {
+  for (Stream& stream : peer.closed_holders | std::views::reverse) {
+    if (service_backlog_bytes_.at(stream.service) >= min_service_bytes) {
+      return &stream;
     }
   }
-  return std::nullopt;
+  return nullptr;
 }
 
 Stream* MemoryGuard::FindPeerVictim(NodeId id, Instant now) {

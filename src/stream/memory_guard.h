@@ -85,6 +85,8 @@ class MemoryGuard {
 
   void AddToBacklog(Stream& stream);
   std::optional<Eviction> FindBacklogEviction(NodeId active_peer);
+  // Considers only the services whose backlog is at least `min_service_bytes`.
+  Stream* FindNewestClosedHolder(PeerMemory& peer, size_t min_service_bytes) const;
   Stream* FindNodeVictim(Instant now);
   Stream* FindPeerVictim(NodeId id, Instant now);
 
