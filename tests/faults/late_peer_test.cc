@@ -154,6 +154,24 @@ TEST(LatePeerTest, StreamsLeaveALateOfficeOneSecondAfterItsFailure) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.error, ""), "unreachable");
 }
 
+// Known bug: if the new link answers while the old one still counts as live, nothing uses it again.
+TEST(SharedOfficeTest, HomeUsesItsLinkToTheNewAddressWithinThreeSeconds) {
+  size_t silent_count = 0;
+  for (int seed = 1; seed <= 12; ++seed) {
+    FaultHarness harness(fmt::format("seed = {}\n{}", seed, MakeNatScenario(40)),
+                         GetLargeMeshOptions());
+    Simulator& simulator = harness.GetSimulator();
+    harness.AddWorkload(kClient, {kServer}, {.requests_per_second = 20, .bulk_stream_count = 0});
+    simulator.RunFor(2s);
+    harness.InjectFault(kServer, Fault::kChangeAddress, 0s);
+    simulator.RunFor(3s);
+    const auto link =
+        simulator.FindNode(kClient)->GetNeighbors().GetLinkMetrics(simulator.GetId(kServer));
+    silent_count += link.value().is_peer_silent ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(silent_count, 0), "silent_count");
+}
+
 // The server answers the packet behind a lost hello with "unknown link", as it does when its
 // handshake budget is spent.
 TEST(LatePeerTest, LostHelloAfterAddressChangeDoesNotDelayFailover) {
