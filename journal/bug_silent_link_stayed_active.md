@@ -1,4 +1,4 @@
-# A home keeps its silent link to an office's old address (open)
+# A home kept its silent link to an office's old address
 
 **Found by** the simulated campaign: `--anycast` seed 16000360 at 0fa2537.
 
@@ -8,6 +8,8 @@
 so the old one stayed active. Only a packet makes another link active, and an unused link gets none. A link to a shared office
 then took 8 s to go down.
 
-**Tried.** Probing the newer link while the active one is silent passes the test. It is not applied, because it has had no review.
+**Fix.** While the active link is silent, a node probes each other link that has received later. The answer makes that one active.
 
-**Test.** `SharedOfficeTest.HomeUsesItsLinkToTheNewAddressWithinThreeSeconds` is an expected failure, in 3 of its 12 seeds.
+**Cost.** A probe every 100 ms until then.
+
+**Test.** `SharedOfficeTest.HomeUsesItsLinkToTheNewAddressWithinThreeSeconds` failed without the fix, in 3 of its 12 seeds.

@@ -116,6 +116,7 @@ Instant Neighbor::GetReleaseTime(Priority priority) {
   if (active_link_ == nullptr || active_link_->IsDown()) {
     ReconnectIfDue();
   } else if (runtime_.GetNow() >= next_family_check_time_) {
+    ProbeNewerLinks();
     CheckOtherFamily();
   }
   if (priority == Priority::kLargeMessage && !IsHoldingBulk()) {
@@ -168,6 +169,16 @@ void Neighbor::Connect(std::optional<SocketAddress> address) {
     }
   }
   DialAddresses(addresses, record);
+}
+
+// Only a packet makes another link active, and an unused link gets none.
+void Neighbor::ProbeNewerLinks() {
+  for (const auto& link : links_) {
+    if (active_link_->IsPeerSilent() && link->IsUp() && !link->IsPeerSilent() &&
+        link->GetLastReceiveTime() > active_link_->GetLastReceiveTime()) {
+      link->SendProbe();
+    }
+  }
 }
 
 // A link goes down only after five timeouts, and never while its small probes pass.

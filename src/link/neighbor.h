@@ -108,6 +108,7 @@ class Neighbor final : public EgressPort, private Link::Owner {
   void DialAddresses(const std::vector<SocketAddress>& addresses, const MemberRecordPtr& record);
   void ReconnectIfDue();
   // Dials the peer's addresses of the other IP version if those may be better than the active link.
+  void ProbeNewerLinks();
   void CheckOtherFamily();
   // Compares `link`, which is up, with the active link.
   bool IsBetterLink(const Link& link) const;

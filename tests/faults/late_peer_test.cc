@@ -154,7 +154,7 @@ TEST(LatePeerTest, StreamsLeaveALateOfficeOneSecondAfterItsFailure) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.error, ""), "unreachable");
 }
 
-// Known bug: if the new link answers while the old one still counts as live, nothing uses it again.
+// The new link can answer while the old one still counts as live.
 TEST(SharedOfficeTest, HomeUsesItsLinkToTheNewAddressWithinThreeSeconds) {
   size_t silent_count = 0;
   for (int seed = 1; seed <= 12; ++seed) {
@@ -169,7 +169,7 @@ TEST(SharedOfficeTest, HomeUsesItsLinkToTheNewAddressWithinThreeSeconds) {
         simulator.FindNode(kClient)->GetNeighbors().GetLinkMetrics(simulator.GetId(kServer));
     silent_count += link.value().is_peer_silent ? 1 : 0;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(silent_count, 0), "silent_count");
+  EXPECT_EQ(silent_count, 0);
 }
 
 // The server answers the packet behind a lost hello with "unknown link", as it does when its
