@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 #include <fstream>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -76,6 +77,39 @@ std::vector<fs::path> ListPathAliases(const fs::path& path) {
       const fs::path alias = ReplacePrefix(inner_path, other.root, other.mount_point);
       if (alias != existing_path && fs::equivalent(alias, existing_path, error)) {
         aliases.insert(ReplacePrefix(canonical_path, existing_path, alias));
+      }
+    }
+  }
+  return {aliases.begin(), aliases.end()};
+}
+
+std::vector<fs::path> ListSubtreeAliases(const fs::path& path) {
+  std::error_code error;
+  const fs::path canonical_path = fs::weakly_canonical(path, error);
+  if (error) {
+    return {path};
+  }
+  // Maps the part of `subtree` that is at or below `prefix` to `new_prefix`.
+  const auto map_subtree = [](const fs::path& subtree, const fs::path& prefix,
+                              const fs::path& new_prefix) -> std::optional<fs::path> {
+    if (HasPrefix(subtree, prefix)) {
+      return ReplacePrefix(subtree, prefix, new_prefix);
+    }
+    return HasPrefix(prefix, subtree) ? std::optional(new_prefix) : std::nullopt;
+  };
+  std::set<fs::path> aliases = {canonical_path};
+  const std::vector<Mount> mounts = ReadMounts();
+  for (const Mount& mount : mounts) {
+    const auto inner_path = map_subtree(canonical_path, mount.mount_point, mount.root);
+    if (!inner_path) {
+      continue;
+    }
+    for (const Mount& other : mounts) {
+      if (other.device != mount.device) {
+        continue;
+      }
+      if (const auto alias = map_subtree(*inner_path, other.root, other.mount_point)) {
+        aliases.insert(*alias);
       }
     }
   }

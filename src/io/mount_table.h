@@ -9,4 +9,8 @@ namespace vantage {
 // Bind mounts give it several, each with other ancestors. The order is the same for all of them.
 std::vector<std::filesystem::path> ListPathAliases(const std::filesystem::path& path);
 
+// Returns paths at or below which are all aliases of `path` and of its descendants. It accesses no
+// other mount, which may be stalled, so it also lists those that a later mount hides.
+std::vector<std::filesystem::path> ListSubtreeAliases(const std::filesystem::path& path);
+
 }  // namespace vantage

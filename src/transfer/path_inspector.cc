@@ -22,14 +22,14 @@ Result<std::optional<struct stat>> PathInspector::InspectPath(const std::filesys
   return RunQuery(path, Query::kStatus).map([](const Answer& answer) { return answer.status; });
 }
 
-std::optional<std::filesystem::path> PathInspector::FindFirstAlias(
+std::vector<std::filesystem::path> PathInspector::FindSubtreeAliases(
     const std::filesystem::path& path) {
-  return RunQuery(path, Query::kAlias).value_or(Answer()).alias;
+  return RunQuery(path, Query::kAlias).value_or(Answer()).aliases;
 }
 
 PathInspector::Answer PathInspector::ComputeAnswer(const std::filesystem::path& path, Query query) {
   if (query == Query::kAlias) {
-    return {.alias = ListPathAliases(path).front()};
+    return {.aliases = ListSubtreeAliases(path)};
   }
   struct stat status;
   return stat(path.c_str(), &status) == 0 ? Answer{status} : Answer();
@@ -55,7 +55,7 @@ Result<PathInspector::Answer> PathInspector::RunQuery(const std::filesystem::pat
       return MakeError(ErrorCode::kOverloaded, "cannot start a thread");
     }
     thread.detach();
-    state->answer.alias.reset();
+    state->answer.aliases = Answer().aliases;
     state->deadline = std::chrono::steady_clock::now() + kShareTimeout;
   }
   const auto deadline = *state->deadline;

@@ -7,6 +7,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <vector>
 
 #include "base/error.h"
 
@@ -19,15 +20,14 @@ class PathInspector {
   // Returns nothing if stat() fails. While it has not answered for kShareTimeout, returns its
   // previous result.
   Result<std::optional<struct stat>> InspectPath(const std::filesystem::path& path);
-  // Returns the first of ListPathAliases(), or nothing while that has not answered for
-  // kShareTimeout.
-  std::optional<std::filesystem::path> FindFirstAlias(const std::filesystem::path& path);
+  // Returns ListSubtreeAliases(), or "/" while that has not answered for kShareTimeout.
+  std::vector<std::filesystem::path> FindSubtreeAliases(const std::filesystem::path& path);
 
  private:
   enum class Query : uint8_t { kStatus, kAlias };
   struct Answer {
     std::optional<struct stat> status;
-    std::optional<std::filesystem::path> alias;
+    std::vector<std::filesystem::path> aliases = {"/"};
   };
   struct PathState;
 

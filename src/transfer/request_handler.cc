@@ -187,6 +187,10 @@ class PutHandler {
     if (!options_.is_resumed_upload && attempt.HasEarlierDownload()) {
       return MakeTicketError(share_.GetDisplayPath(request_.path));
     }
+    // Destination::Open() marks a new tree as incomplete, which a refused upload must not do.
+    if (!options_.is_resumed_upload) {
+      RETURN_IF_ERROR(context_.upload_queue.EnsureHistoryIsWritable());
+    }
     ASSIGN_OR_RETURN(destination_, Destination::Open(options_, header_.root));
     // A later upload that had its turn before this one reconnected may have run meanwhile.
     if (!options_.is_resumed_upload && attempt.IsSuperseded()) {

@@ -103,13 +103,13 @@ bool ShareServer::MayOverlapUploads(const DownloadRecord& download) {
   std::unique_lock lock(mutex_);
   const std::shared_ptr<const Config> config = config_;
   lock.unlock();
-  return std::ranges::any_of(config->shares, [&](const ShareConfig& share) {
-    if (share.allow_write.empty()) {
-      return false;
-    }
-    const std::string share_path =
-        NormalizeOverlapPath(path_inspector_.FindFirstAlias(share.path).value_or("/"));
+  const auto overlaps_download = [&](const std::filesystem::path& alias) {
+    const std::string share_path = NormalizeOverlapPath(alias);
     return download.path.starts_with(share_path) || share_path.starts_with(download.path);
+  };
+  return std::ranges::any_of(config->shares, [&](const ShareConfig& share) {
+    return !share.allow_write.empty() &&
+           std::ranges::any_of(path_inspector_.FindSubtreeAliases(share.path), overlaps_download);
   });
 }
 

@@ -198,7 +198,8 @@ class TransferClient {
   }
 
   // Later transfers to the new target of a symlink have not waited for this one's ticket, so it
-  // follows the symlink only while `target_path` has nothing that they could have written.
+  // follows only a new symlink, which its predecessor may have created, and only while
+  // `target_path` has nothing that they could have written.
   Result<> CheckDestinationHasNotMoved(const std::string& target_path) {
     ASSIGN_OR_RETURN(const std::string path, ResolveTargetPath(local_, /*is_tree=*/true));
     std::error_code error;
@@ -208,7 +209,8 @@ class TransferClient {
       first_resolved_path_ = resolved_path;
     }
     if (resolved_path.empty() || resolved_path == first_resolved_path_ ||
-        IsMissingPath(target_path)) {
+        (resolved_path == std::filesystem::weakly_canonical(first_resolved_path_, error) &&
+         IsMissingPath(target_path))) {
       return {};
     }
     return MakeError(ErrorCode::kIo, "{} was moved while the transfer waited: it was {} and is {}",
@@ -275,6 +277,11 @@ class TransferClient {
 
   Result<> RunDownload(client::Client& client, MessageStream& messages) {
     ASSIGN_OR_RETURN(const Header header, ReceiveHeader(messages));
+    // OpenDestination() marks a new tree as incomplete, which a refused download must not do.
+    if (unsent_record_ && !destination_ && !is_source_file_ && request_.is_destination_empty) {
+      const DownloadRecord probe{unsent_record_->path, DownloadRecord::kProbeTime};
+      RETURN_IF_ERROR(probe.SendToDaemon(client, kMinStallTimeout));
+    }
     RETURN_IF_ERROR(OpenDestination(header.root));
     if (unsent_record_) {
       RETURN_IF_ERROR(unsent_record_->SendToDaemon(client, kMinStallTimeout));

@@ -138,6 +138,13 @@ Result<> UploadHistory::EnsureFileIsNotStale() {
   return MakeFileError("record the order of transfers in", "state_dir");
 }
 
+Result<> UploadHistory::EnsureFileIsWritable() {
+  if (is_file_complete_ ? !AppendToFile({}) : !IsMissingPath(file_path_)) {
+    RewriteFile();
+  }
+  return EnsureFileIsNotStale();
+}
+
 void UploadHistory::EvictRecords() {
   const auto values = start_times_ | std::views::values;
   std::vector<Instant> times(values.begin(), values.end());

@@ -36,6 +36,8 @@ class UploadHistory {
   std::optional<Instant> RecordArrival(ByteView upload_id, Instant time);
   // Fails if the file lacks records and cannot be deleted, so that the next daemon would trust it.
   Result<> EnsureFileIsNotStale();
+  // Fails if EnsureFileIsNotStale() would after another record, because the file is read-only.
+  Result<> EnsureFileIsWritable();
 
  private:
   // Evicts the older half of the records.

@@ -247,7 +247,15 @@ void UploadQueue::LoadUploads() {
   history_.LoadRecords();
 }
 
+Result<> UploadQueue::EnsureHistoryIsWritable() {
+  const std::lock_guard lock(mutex_);
+  return history_.EnsureFileIsWritable();
+}
+
 Result<> UploadQueue::RecordDownload(const DownloadRecord& download) {
+  if (download.start_time == DownloadRecord::kProbeTime) {
+    return EnsureHistoryIsWritable();
+  }
   const std::lock_guard lock(mutex_);
   history_.AddDownloadRecord(download.path, download.start_time);
   RETURN_IF_ERROR(history_.EnsureFileIsNotStale());

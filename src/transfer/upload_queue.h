@@ -90,6 +90,8 @@ class UploadQueue {
 
   // Call it before the other methods and the first Attempt. Further calls have no effect.
   void LoadUploads();
+  // See UploadHistory::EnsureFileIsWritable().
+  Result<> EnsureHistoryIsWritable();
   // Supersedes the earlier uploads that overlap `download`, including those that arrive afterwards.
   // The download holds its destination's lock, and writes only after this has succeeded.
   Result<> RecordDownload(const DownloadRecord& download);

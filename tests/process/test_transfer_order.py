@@ -18,12 +18,16 @@ from test_transfer import encode_entry, encode_tree_header
 DELAYS_S = [2.5, 3.5]
 
 
-@pytest.fixture
-def sources(office, share, tmp_path):
+def prepare_sources(office, tmp_path):
     """Lets the office get and put too, and returns a directory with two versions of "file"."""
     office.config["share"][0] |= {"allow": ["*"], "allow_write": ["*"]}
     office.reload()
     return write_texts(tmp_path / "local", {"first/file": "first", "second/file": "second"})
+
+
+@pytest.fixture
+def sources(office, share, tmp_path):
+    return prepare_sources(office, tmp_path)
 
 
 @contextlib.contextmanager

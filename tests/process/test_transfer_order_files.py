@@ -1,5 +1,6 @@
 """The files that order transfers exist wherever they are needed, and no backup revives a put."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -11,7 +12,7 @@ from disks import create_ext4_disk, requires_loop_devices
 from known_bugs import check_promise, mark_known_bug
 from shares import (LARGE_SIZE, WITHOUT_CAPABILITIES, Transfer, add_share, requires_root,
                     write_random_file, write_texts)
-from test_transfer_order import resume_command, start_refused_put
+from test_transfer_order import prepare_sources, resume_command, start_refused_put
 
 
 def assert_downloads_take_turns(download):
@@ -122,11 +123,8 @@ def test_read_only_history_does_not_hide_a_later_put(office, home, share, tmp_pa
     write_texts(tmp_path, {"first/file": "first", "second/file": "second"})
     history = office.state_directory / "upload-history"
     with start_refused_put(office, home, tmp_path / "first", "game") as process:
-        subprocess.run(["mount", "-o", "bind,ro", history, history], check=True)
-        try:
+        with create_bind_mount(history, history, "bind,ro"):
             later = home.run("put", tmp_path / "second", "london:builds/game", expected_code=1)
-        finally:
-            subprocess.run(["umount", "--lazy", history], check=True)
         office.stop(signal.SIGKILL)
         office.start()
         assert resume_command(process)[0] == 0
@@ -159,3 +157,71 @@ def test_frozen_state_disk_blocks_no_download_outside_the_shares(cluster, office
         finally:
             subprocess.run(["/sbin/fsfreeze", "--unfreeze", disk], check=True)
             home.stop(signal.SIGKILL)
+
+
+@contextlib.contextmanager
+def create_bind_mount(source, mount_point, options="bind"):
+    subprocess.run(["mount", "-o", options, source, mount_point], check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["umount", "--lazy", mount_point], check=True)
+
+
+@requires_loop_devices
+@pytest.mark.parametrize("is_mount_point_in_share", [True, False])
+def test_refused_put_does_not_undo_a_get_through_a_bind_mount(office, home, share, tmp_path,
+                                                              is_mount_point_in_share):
+    sources = prepare_sources(office, tmp_path)
+    # The path outside the share sorts first, so both transfers are ordered by it.
+    paths = [share.parent / "0-project", share / "project"]
+    for path in paths:
+        path.mkdir()
+    write_texts(share, {"second": "second"})
+    with create_bind_mount(*(paths if is_mount_point_in_share else reversed(paths))), \
+            start_refused_put(office, home, sources / "first/file", "project/file") as process:
+        office.run("get", "london:builds/second", share / "project/file")
+        exit_code, stderr = resume_command(process)
+        assert (share / "project/file").read_text() == "second"
+    assert exit_code == 1 and "another transfer has written" in stderr
+
+
+@requires_loop_devices
+@pytest.mark.parametrize("operation", ["put", "get"])
+def test_read_only_history_leaves_no_incomplete_tree(office, share, tmp_path, operation):
+    sources = prepare_sources(office, tmp_path)
+    write_texts(share, {"game/file": "file"})
+    paths = {"put": [sources / "first", "london:builds/new"],
+             "get": ["london:builds/game", share / "new"]}[operation]
+    history = office.state_directory / "upload-history"
+    office.run(operation, *paths)
+    shutil.rmtree(share / "new")
+    with create_bind_mount(history, history, "bind,ro"):
+        result = office.run(operation, *paths, expected_code=1)
+    assert "cannot record the order of transfers" in result.stderr
+    assert not (share / "new").exists()
+    office.run(operation, *paths)
+
+
+@pytest.mark.parametrize("is_symlink_new", [
+    False, pytest.param(True, marks=mark_known_bug("deletions by a get are not recorded"))])
+def test_waiting_get_does_not_follow_a_symlink_to_a_later_deletion(home, share, tmp_path,
+                                                                   is_symlink_new):
+    download = Transfer("get", home, share, tmp_path / "local")
+    write_random_file(download.source / "asset", LARGE_SIZE)
+    write_texts(share, {"first": "first", "second/other": "second"})
+    write_texts(download.destination_directory, {"game/old/file": "old", "next/file": "old"})
+    latest = download.destination / "latest"
+    if not is_symlink_new:
+        latest.symlink_to("old")
+    with download.start_paused(1_000_000, "--quiet") as command:
+        download.wait_for_partial_file()
+        with download.start_waiting("first", "game/latest/file") as process:
+            process.send_signal(signal.SIGSTOP)
+            command.finish()
+            latest.unlink(missing_ok=True)
+            latest.symlink_to("../next")
+            download.run("second", "next", options=["--delete"])
+            exit_code, stderr = resume_command(process)
+    check_promise(not (latest / "file").exists(), "the earlier get recreated a deleted file")
+    assert exit_code == 1 and "was moved" in stderr
