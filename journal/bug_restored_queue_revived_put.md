@@ -8,7 +8,7 @@ the copy, the first put overwrote it.
 **Cause.** The history detected copies, but the queue did not, and a restored put is exempt from the history. Looking
 for the same mistake showed that the history passed a hard link from before a restart.
 
-**Fix.** The queue has birth times too, and a copy is ignored. An inode with other links is marked as a copy when either
+**Fix.** The queue has birth times too, and a copy is ignored. An inode with other links gets a byte that invalidates its checksums when either
 file is replaced or deleted.
 A history that the daemon can neither update nor delete goes out of date too. Ignoring it at the next start was tried, and the
 independent, model-run review passed that by repairing the disk first. A transfer that it would lack now fails.

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "crypto/hash.h"
-#include "io/copy_detection.h"
+#include "io/durable_file.h"
 #include "io/system.h"
 #include "transfer/file_system.h"
 #include "wire/byte_io.h"
@@ -48,7 +48,9 @@ std::pair<std::string, Instant> ReadRecord(ByteReader& reader) {
 
 void InvalidateLinkedBackups(const std::filesystem::path& path) {
   if (struct stat status; stat(path.c_str(), &status) == 0 && status.st_nlink > 1) {
-    static_cast<void>(MarkFileAsCopy(path));
+    // Neither the history nor the queue passes its checksums with another byte.
+    const Descriptor file(open(path.c_str(), O_WRONLY | O_APPEND | O_DSYNC | O_CLOEXEC));
+    static_cast<void>(WriteFileRange(file, 0, AsBytes("x"), path.string()));
   }
 }
 
