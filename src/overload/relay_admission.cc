@@ -10,7 +10,10 @@ namespace {
 constexpr int kMinBackloggedSessionCount = 20;
 // That does not explain a link to the relay that every stream finds backlogged for this long.
 constexpr Duration kMinLinkBacklogDuration = 500ms;
-// For such a backlog, and for the median of a window.
+// After this long with a queue beyond it, a session that does not share it has probably become
+// exempt.
+constexpr Duration kMinQueueDuration = 1500ms;
+// For such a backlog or queue, and for the median of a window.
 constexpr int kMinSessionCount = 4;
 constexpr Duration kMinWindowDuration = 30ms;
 constexpr Duration kMaxWindowDuration = 250ms;
@@ -61,13 +64,19 @@ AdmissionController::Sample RelayAdmission::SampleQueue(const LinkState& link) {
       .delay = shared_delay_,
       .rtt = mean_rtt_,
       .total_bytes = static_cast<double>(link.sent_bytes)};
-  link_backlog_time_ = link.is_backlogged ? std::min(link_backlog_time_, now) : kDistantFuture;
-  const bool is_link_full = backlogged_session_count_ >= kMinSessionCount &&
-                            now - link_backlog_time_ > kMinLinkBacklogDuration;
-  const bool is_shared = is_link_full || backlogged_session_count_ >= kMinBackloggedSessionCount ||
-                         controller_.IsOverloaded(now);
   // Behind a long queue beyond the relay, the circuits' windows hold the backlog instead.
-  if (is_shared && (link.is_backlogged || shared_delay_ > AdmissionController::kLongQueueWait)) {
+  const bool has_queue = link.is_backlogged || shared_delay_ > AdmissionController::kLongQueueWait;
+  link_backlog_time_ = link.is_backlogged ? std::min(link_backlog_time_, now) : kDistantFuture;
+  // A queue before the relay that leaves the link without a backlog is another program's.
+  const bool has_remote_queue =
+      shared_delay_ - link.queue_delay > AdmissionController::kLongQueueWait;
+  queue_time_ = has_remote_queue ? std::min(queue_time_, now) : kDistantFuture;
+  const bool is_lasting =
+      now - link_backlog_time_ > kMinLinkBacklogDuration || now - queue_time_ > kMinQueueDuration;
+  const bool is_shared =
+      backlogged_session_count_ >= (is_lasting ? kMinSessionCount : kMinBackloggedSessionCount) ||
+      controller_.IsOverloaded(now);
+  if (is_shared && has_queue) {
     sample.queued_bytes = backlog_bytes_;
     sample.service_rate = delivery_meter_.MeasureRate(now, delivered_bytes_);
   } else {

@@ -31,6 +31,7 @@ class RelayAdmission {
     bool is_backlogged = false;
     // The total of all priorities.
     uint64_t sent_bytes = 0;
+    Duration queue_delay{};
   };
 
   explicit RelayAdmission(Runtime& runtime)
@@ -63,8 +64,9 @@ class RelayAdmission {
   double delivered_bytes_ = 0;
   double backlog_bytes_ = 0;
   int backlogged_session_count_ = 0;
-  // Every stream since then has found the link backlogged.
+  // Since when every stream has found the link backlogged, and a long delay beyond it.
   Instant link_backlog_time_ = kDistantFuture;
+  Instant queue_time_ = kDistantFuture;
 
   // One entry per session.
   std::vector<Duration> window_delays_;

@@ -356,17 +356,19 @@ Result<> Session::AdmitStream() {
         interactive_->GetNextHop().IsHoldingBulk() ? Duration() : interactive_->GetRelayWait();
     const Link* link = interactive_->GetNextHop().GetActiveLink();
     const bool is_relayed = !interactive_->GetIdentity().route.empty();
-    route = {interactive_->GetQueueDelay(),
-             interactive_->GetMinRtt(),
-             interactive_->GetBytesInFlight(Priority::kInteractive),
-             std::max(relay_wait, peer_->GetPeerIncastDelay()),
-             interactive_->GetInteractiveDeliveryRate(),
-             streams_->GetInteractiveBacklogBytes(),
-             is_relayed && interactive_->GetNextHop().IsHoldingBulk(),
-             {interactive_->GetNextHop().HasSources(Priority::kInteractive),
-              link != nullptr ? link->GetPath().GetSentBytes() : 0},
-             interactive_->GetUnansweredSince(),
-             is_relayed ? interactive_->GetNextHop().GetPeerIncastDelay() : Duration()};
+    route = {
+        interactive_->GetQueueDelay(),
+        interactive_->GetMinRtt(),
+        interactive_->GetBytesInFlight(Priority::kInteractive),
+        std::max(relay_wait, peer_->GetPeerIncastDelay()),
+        interactive_->GetInteractiveDeliveryRate(),
+        streams_->GetInteractiveBacklogBytes(),
+        is_relayed && interactive_->GetNextHop().IsHoldingBulk(),
+        {interactive_->GetNextHop().HasSources(Priority::kInteractive),
+         link != nullptr ? link->GetPath().GetSentBytes() : 0,
+         link != nullptr ? link->GetPath().GetPacer().GetController().GetQueueDelay() : Duration()},
+        interactive_->GetUnansweredSince(),
+        is_relayed ? interactive_->GetNextHop().GetPeerIncastDelay() : Duration()};
   }
   return admission_.AdmitStream(streams_->GetOpenCounts(), route);
 }

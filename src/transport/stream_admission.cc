@@ -501,7 +501,8 @@ Result<> SessionAdmission::AdmitStream(const StreamMultiplexer::OpenCounts& coun
   } else if (relay_ != nullptr && !relay_->TryAdmit(arrival, route.base_rtt,
                                                     {.is_backlogged = route.link.is_backlogged &&
                                                                       IsBacklogWaitingForRoute(),
-                                                     .sent_bytes = route.link.sent_bytes},
+                                                     .sent_bytes = route.link.sent_bytes,
+                                                     .queue_delay = route.link.queue_delay},
                                                     is_opener_ ? nullptr : &relay_sender_.opener)) {
     return MakeRefusal(relay_->GetController().GetOpenLimit(now));
   }

@@ -101,6 +101,18 @@ def test_overload_of_a_relay_by_many_homes_is_refused(is_upload: bool,
     assert RELAY_OVERLOAD.load * served_fraction > 0.35
 
 
+@pytest.mark.parametrize("down_mbit", [10, 200])
+def test_overload_of_a_relay_by_sixteen_homes_is_refused(down_mbit: int) -> None:
+    case = replace(RELAY_OVERLOAD, home_count=16, buffer_ms=200, loss_percent=0, duration_s=6,
+                   rates_mbit={"home": 50, "office": 200, "relay": 10}, low_mbit=10, load=2)
+    scenario = check_recovery.format_scenario(case, is_disturbed=False)
+
+    requests = measure_requests(scenario.replace("down_mbit = 10\n", f"down_mbit = {down_mbit}\n"))
+
+    assert requests["failed_count"] == requests["refused_count"]
+    assert requests["accepted_floor_ratio"]["p50"] < 1.5
+
+
 BUSY_RELAY = replace(RELAY_OVERLOAD, home_count=20, disturbance="dip", load=0.25,
                      rates_mbit={"home": 50, "office": 200, "relay": 60})
 
