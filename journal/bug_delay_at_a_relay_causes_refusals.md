@@ -26,3 +26,4 @@ In 0.2.0, requests failed in 0 of 32, 10 of 16 and 6 of 12 of these runs.
 **Cost.** Requests that exceed a link can take more of it from another program before they are refused.
 
 **Still open.** The last row, with 119 and 139 refusals: `test_deep_queue_of_cross_traffic_causes_no_refusal` is an expected failure.
+In 24 seeds of lookups beside TCP in the downlink's buffer of 100 ms, two more had 308 and 452 refusals.

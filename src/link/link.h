@@ -86,6 +86,7 @@ class Link {
   const std::shared_ptr<const Certificate>& GetPeerCertificate() const { return peer_certificate_; }
   const DhPublicKey& GetPeerSetupKey() const { return peer_setup_key_; }
   const LinkPath& GetPath() const { return path_; }
+  void SetRateCapWait(Duration wait) { path_.SetRateCapWait(wait); }
   LinkPacer& GetPacer() { return path_.GetPacer(); }
   PreemptionToken ComputePreemptionToken(Direction direction) const;
   // The creation time until a packet arrives.

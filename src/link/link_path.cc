@@ -20,6 +20,8 @@ constexpr Duration kOverflowDelay = 50ms;
 constexpr double kMaxRandomLoss = 0.03;
 // Beyond its own length, an incast is remembered for a round trip and the gap between two requests.
 constexpr Duration kIncastMemory = 500ms;
+// Several reports of a busy link.
+constexpr Duration kRateCapWaitLifetime = 100ms;
 // Round trips have shown a longer queue by then, and a failover must not wait for it.
 constexpr Duration kMaxIncastDelay = 400ms;
 // Urgent packets may take this part of the link's receive rate beyond its DeliveryWindow. Without
@@ -290,10 +292,19 @@ Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& 
   return queue_delay;
 }
 
+void LinkPath::SetRateCapWait(Duration wait) {
+  rate_cap_wait_ = wait;
+  rate_cap_wait_expiry_ = context_.runtime.GetNow() + kRateCapWaitLifetime;
+}
+
+Duration LinkPath::GetReportedIncastDelay() const {
+  const Instant now = context_.runtime.GetNow();
+  return std::max(context_.downlink.GetIncastMonitor().GetIncastDelay(now),
+                  now < rate_cap_wait_expiry_ ? rate_cap_wait_ : Duration());
+}
+
 size_t LinkPath::GetReportSize() const {
-  return DelayReport::GetEncodedSize(
-      GetUnreportedCount(),
-      context_.downlink.GetIncastMonitor().GetIncastDelay(context_.runtime.GetNow()));
+  return DelayReport::GetEncodedSize(GetUnreportedCount(), GetReportedIncastDelay());
 }
 
 DelayReport LinkPath::TakeReport() {
@@ -309,8 +320,7 @@ DelayReport LinkPath::TakeReport() {
                context_.load.GetBulkThrottle().GetReceiveLimit(
                    context_.runtime.GetNow(), receive_rate_.GetRate(context_.runtime.GetNow())));
   report.capacity = context_.downlink.GetEstimator().GetCapacity().value_or(Bandwidth::Unlimited());
-  report.incast_delay =
-      context_.downlink.GetIncastMonitor().GetIncastDelay(context_.runtime.GetNow());
+  report.incast_delay = GetReportedIncastDelay();
   return report;
 }
 

@@ -35,6 +35,8 @@ class LinkPath {
   std::optional<uint64_t> HandleReport(const DelayReport& report, double bulk_weight);
   // Returns the send time of the oldest packet that no report has covered, or kDistantFuture.
   Instant GetOldestUnreportedTime() const;
+  // Relayed requests for this link wait for the relay's rate cap, which is reported as an incast.
+  void SetRateCapWait(Duration wait);
   // See DeliveryWindow.
   Instant GetWindowReleaseTime(Priority priority) const;
 
@@ -92,6 +94,7 @@ class LinkPath {
   void HandleFeedback(const SentPacket& packet, const SampledLink& link, bool is_black_hole,
                       std::optional<Duration> delay);
   void DropOldestPacket();
+  Duration GetReportedIncastDelay() const;
   SampledLink DescribeForUplink();
   SendLimit GetSendLimit() const;
 
@@ -128,6 +131,8 @@ class LinkPath {
   DownlinkAllocator::Sender downlink_share_;
   LossEstimator inbound_loss_;
   RateMeter receive_rate_{1s};
+  Duration rate_cap_wait_{};
+  Instant rate_cap_wait_expiry_ = kDistantPast;
   std::optional<uint64_t> highest_received_;
   Duration inbound_queue_delay_{};
   // The last nonzero demand code and its value.

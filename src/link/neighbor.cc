@@ -90,6 +90,12 @@ bool Neighbor::TryAdmitCircuit() {
   return !is_impaired || circuit_budget_.TryConsume(runtime_.GetNow());
 }
 
+void Neighbor::SetRateCapWait(Duration wait) {
+  if (active_link_ != nullptr) {
+    active_link_->SetRateCapWait(wait);
+  }
+}
+
 void Neighbor::SendPayload(PayloadKind kind, ByteView payload) {
   CheckInvariant(payload.size() + Link::kOverhead <= kBaseDatagramSize, "payload fits any link");
   payload_queue_.Push(kind, payload);

@@ -50,6 +50,8 @@ class Neighbor final : public EgressPort, private Link::Owner {
   // Returns whether a new relayed circuit may lead here. While the peer is silent or overloaded,
   // all its clients look for other routes at once, and only a few are admitted.
   bool TryAdmitCircuit();
+  // See LinkPath.
+  void SetRateCapWait(Duration wait);
 
   // Queues one unreliable packet at urgent priority.
   void SendPayload(PayloadKind kind, ByteView payload);

@@ -79,6 +79,11 @@ AdmissionController::Sample RelayAdmission::SampleQueue(const LinkState& link) {
   if (is_shared && has_queue) {
     sample.queued_bytes = backlog_bytes_;
     sample.service_rate = delivery_meter_.MeasureRate(now, delivered_bytes_);
+    // Each circuit has up to 128 KB in that queue before it has a backlog.
+    if (has_remote_queue) {
+      sample.queued_bytes +=
+          sample.service_rate.value_or(Bandwidth()).GetBytesIn(shared_delay_ - link.queue_delay);
+    }
   } else {
     delivery_meter_.Reset();
   }

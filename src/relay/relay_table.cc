@@ -26,6 +26,7 @@ constexpr Duration kMaxBacklogTime = 250ms;
 constexpr Duration kMaxUncontendedBacklogTime = 10s;
 constexpr Duration kDemotionTime = 1s;
 constexpr double kGreedyLoad = 0.75;
+constexpr Duration kMinReportedCapWait = 10ms;
 constexpr Duration kRateUpdateInterval = 100ms;
 // Smaller packets are acknowledgments and probes, which keep their priority up to this rate.
 constexpr size_t kMinDataSize = 300;
@@ -216,6 +217,11 @@ void RelayTable::EnqueuePacket(Leg& leg, const IncomingPayload& payload,
     queue = &leg.SelectInteractiveQueue(
         now, header.priority, payload.bytes.size(), is_data, is_office_,
         interactive_rate_.GetRate(now) > resources_.GetMaxPacedRate() * kGreedyLoad);
+    if (header.priority == Priority::kInteractive && configured_max_rate_ &&
+        interactive_rate_.GetRate(now) > *configured_max_rate_ * kGreedyLoad &&
+        queue->GetWaitTime() > kMinReportedCapWait) {
+      leg.next_hop->SetRateCapWait(queue->GetWaitTime());
+    }
   }
   last_data_time_ = is_data ? now : last_data_time_;
   if (now - rate_update_time_ >= kRateUpdateInterval) {

@@ -1,0 +1,20 @@
+# An overload of a relay's rate cap was queued (partly fixed)
+
+**Found by** the independent, model-run review of the overload fixes. Release 0.2.0 has it too.
+
+**Symptom.** 30 homes offered twice a relay's `max_rate_mbit` of 10. Accepted requests took about 10 s, and hundreds failed.
+
+**Cause.** The queue is inside the relay. Its downlink had no incast to report, so the office did not limit uploads. For replies,
+`RelayAdmission` counted only unsent bytes, while most were in flight.
+
+**Fix.** A relay reports a wait for its configured cap to the next hop as an incast. `RelayAdmission` also counts what a delay of over
+50 ms holds beyond the relay. With only the first change, six of eight runs with replies collapsed.
+
+**Test.** `CappedRelayTest.ExcessOfManyHomesIsRefused`. In three seeds of each direction, the median fell from 10 times the floor or more
+to 1.0, and no request failed.
+
+**Cost.** With three uploaders, the p99 rose from 1.7-4.0 to 5.1-6.3. In the worst of six seeds, a healthy home
+[beside 24 or 40 slow ones](bug_slow_homes_caused_refusals_at_their_relay.md) has 27 and 43 refusals instead of 11 and 9.
+
+**Still open.** The p99 is about 2.5 for replies and 6 for uploads. Replies to eight homes still queue for seconds, and many fail; that was
+not traced. `CappedRelayTest.ExcessOfRepliesToEightHomesIsRefused` is the expected failure.
