@@ -16,6 +16,8 @@ constexpr Duration kMaxExtendedHealthTimeout = 850ms;
 constexpr Duration kMinStaleAge = 1s;
 // The retransmission margin for a queue of 50 ms, which may grow faster than the margin follows.
 constexpr Duration kLongQueueMargin = 150ms;
+// As the largest margin for lateness.
+constexpr Duration kMaxQueueMargin = 500ms;
 
 }  // namespace
 
@@ -98,8 +100,15 @@ SentPackets::Timing LossRecovery::GetTiming(Instant now, Priority priority,
     // An incast's queue grows as fast as time passes, so it has doubled since it was measured.
     timing.rtt_upper_bound += 2 * margins.peer_queue_delay;
   }
-  timing.max_ack_delay += margins.retransmission;
-  timing.restarts_on_ack = margins.retransmission > kLongQueueMargin;
+  Duration margin = margins.retransmission;
+  // Urgent packets pass a relay's queue, and their samples keep the estimate below the data's.
+  if (const SentPackets& sent = GetSent(priority);
+      priority == Priority::kInteractive && now - sent.GetLastAckTime() < kMinStaleAge) {
+    const Duration excess = sent.GetLatestRtt() - timing.rtt_upper_bound;
+    margin = std::max(margin, std::min(2 * excess, kMaxQueueMargin));
+  }
+  timing.max_ack_delay += margin;
+  timing.restarts_on_ack = margin > kLongQueueMargin;
   return timing;
 }
 

@@ -329,7 +329,8 @@ void SessionAdmission::AddSentBytes(size_t size) {
 }
 
 void SessionAdmission::AddRequeuedBytes(int64_t size) {
-  requeued_bytes_ += static_cast<double>(size);
+  // Behind a relay, only retransmissions show the route's controller a queue that they sustain.
+  requeued_bytes_ += relay_ == nullptr ? static_cast<double>(size) : 0;
   node_.requeued_bytes_ += static_cast<double>(size);
   if (relay_ != nullptr) {
     relay_->AddSentBytes(-static_cast<double>(size));

@@ -113,6 +113,29 @@ def test_overload_of_a_relay_by_sixteen_homes_is_refused(down_mbit: int) -> None
     assert requests["accepted_floor_ratio"]["p50"] < 1.5
 
 
+@pytest.mark.parametrize("home_count", [12, 45])
+def test_surge_on_a_narrow_path_behind_a_relay_leaves_no_queue(home_count: int) -> None:
+    scenario = 'name = "surge"\nseed = 2\nsettle_s = 6\nwarmup_s = 0\nduration_s = 30\n'
+    for name in ("home", "office", "relay"):
+        role, count, rate_mbit = ("home", home_count, 50) if name == "home" else ("office", 1, 200)
+        scenario += format_table("node", {
+            "name": name, "site": name, "role": role, "count": count, "up_mbit": rate_mbit,
+            "down_mbit": rate_mbit, "buffer_ms": 100})
+    path = {"rtt_ms": 30, "loss_percent": 0.25}
+    scenario += format_table("path", path | {"between": ["office", "relay"]})
+    scenario += format_table("path", path | {"between": ["home", "relay"], "rate_mbit": 8,
+                                             "buffer_ms": 30})
+    for label, rate, start_s, stop_s in (("before", 40, 0, 20), ("surge", 300, 6, 9),
+                                         ("after", 40, 20, 30)):
+        scenario += check_recovery.format_requests(RELAY_OVERLOAD, label, rate / home_count,
+                                                   start_s, stop_s)
+
+    requests = measure_requests(scenario)
+
+    assert requests["failed_count"] == requests["refused_count"]
+    assert requests["accepted_floor_ratio"]["p50"] < 4
+
+
 BUSY_RELAY = replace(RELAY_OVERLOAD, home_count=20, disturbance="dip", load=0.25,
                      rates_mbit={"home": 50, "office": 200, "relay": 60})
 
