@@ -113,8 +113,14 @@ def test_overload_of_a_relay_by_sixteen_homes_is_refused(down_mbit: int) -> None
     assert requests["accepted_floor_ratio"]["p50"] < 1.5
 
 
-@pytest.mark.parametrize("home_count", [12, 45])
-def test_surge_on_a_narrow_path_behind_a_relay_leaves_no_queue(home_count: int) -> None:
+@pytest.mark.parametrize(("home_count", "is_upload"), [
+    (12, False), (45, False),
+    pytest.param(30, True, marks=mark_known_bug("uploads that share a narrow path are not refused",
+                                                is_deterministic=False)),
+])
+def test_surge_on_a_narrow_path_behind_a_relay_leaves_no_queue(home_count: int,
+                                                               is_upload: bool) -> None:
+    case = replace(RELAY_OVERLOAD, is_upload=is_upload)
     scenario = 'name = "surge"\nseed = 2\nsettle_s = 6\nwarmup_s = 0\nduration_s = 30\n'
     for name in ("home", "office", "relay"):
         role, count, rate_mbit = ("home", home_count, 50) if name == "home" else ("office", 1, 200)
@@ -127,13 +133,14 @@ def test_surge_on_a_narrow_path_behind_a_relay_leaves_no_queue(home_count: int) 
                                              "buffer_ms": 30})
     for label, rate, start_s, stop_s in (("before", 40, 0, 20), ("surge", 300, 6, 9),
                                          ("after", 40, 20, 30)):
-        scenario += check_recovery.format_requests(RELAY_OVERLOAD, label, rate / home_count,
-                                                   start_s, stop_s)
+        scenario += check_recovery.format_requests(case, label, rate / home_count, start_s, stop_s)
 
     requests = measure_requests(scenario)
 
-    assert requests["failed_count"] == requests["refused_count"]
-    assert requests["accepted_floor_ratio"]["p50"] < 4
+    failure_count = requests["failed_count"] - requests["refused_count"]
+    check_promise(failure_count == 0, f"failure_count={failure_count}")
+    median_ratio = requests["accepted_floor_ratio"]["p50"]
+    check_promise(median_ratio < 4, f"median_floor_ratio={median_ratio}")
 
 
 BUSY_RELAY = replace(RELAY_OVERLOAD, home_count=20, disturbance="dip", load=0.25,
