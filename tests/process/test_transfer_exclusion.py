@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from cluster import TIMEOUT, VANTAGE, wait_until
 from disks import create_ext4_disk, mount_directory, requires_loop_devices
+from known_bugs import check_promise, mark_known_bug
 from shares import (LARGE_SIZE, TREE_STAGING_NAME, WITHOUT_CAPABILITIES, Transfer, add_share,
                     allow_group_access, describe_tree, make_user_wrapper, requires_root,
                     wait_for_unlock, write_build, write_random_file, write_texts)
@@ -404,10 +405,15 @@ def test_finished_deletion_of_a_failed_upload_keeps_the_marker(create_transfer, 
         assert download.run() if is_whole else "is incomplete" in download.run_failing()
 
 
-def test_repeated_upload_clears_the_marker_despite_deletions_and_an_extra_file(create_transfer):
+@pytest.mark.parametrize("only_deletes", [
+    False, pytest.param(True, marks=mark_known_bug("no logged file identifies the source"))])
+def test_repeated_upload_clears_the_marker_despite_deletions_and_an_extra_file(create_transfer,
+                                                                               only_deletes):
     upload, download = create_transfer("put", "local"), create_transfer("get", "copy")
     write_texts(upload.destination, dict.fromkeys(["data", "old-1", "old-2", "old-3"], "old"))
     write_texts(upload.source, {"game": "new"})
+    if only_deletes:
+        upload.run()
     os.mkfifo(upload.source / "data")
     upload.run_failing(options=["--delete"])
     assert "is incomplete" in download.run_failing()
@@ -415,5 +421,6 @@ def test_repeated_upload_clears_the_marker_despite_deletions_and_an_extra_file(c
     write_texts(upload.source, {"data": "new"})
     write_texts(upload.destination, {"log": "extra"})
     upload.run()
+    check_promise(not (upload.destination / TREE_STAGING_NAME).exists(), "the marker remains")
     download.run()
     assert sorted(os.listdir(download.destination)) == ["data", "game", "log"]
