@@ -260,9 +260,12 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
     if (output_ != DirectionState::kOpen && GetUnacknowledgedSize(socket_.Get()) == 0) {
       // As in TCP, the peer's clean close becomes a reset only if input is lost. The kernel sends
       // that reset for input that is unread or arrives later.
-      if (output_ == DirectionState::kEnded && !GetStreams().GetError(stream_) &&
-          (!drain_ || drain_->timeout.GetDiscardedSize() == 0)) {
-        EnableOrderlyClose(socket_.Get());
+      if (output_ == DirectionState::kEnded && !GetStreams().GetError(stream_)) {
+        if (!drain_ || drain_->timeout.GetDiscardedSize() == 0) {
+          EnableOrderlyClose(socket_.Get());
+        }
+        // The peer has ended both directions. A reset could pass the acknowledgment of its data.
+        GetStreams().Close(stream_);
       }
       Destroy();
       return;

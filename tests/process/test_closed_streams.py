@@ -206,3 +206,21 @@ def test_close_of_a_failed_stream_without_output_is_not_logged(home, listener):
     wait_for_stream_count(home, 0)
     home.stop()
     assert "closed stream" not in home.read_log()
+
+
+def test_message_that_a_tcp_service_receives_is_not_logged(cluster, office, home, start_server):
+    received = []
+    office.add_service(
+        "log", start_server(lambda connection: received.append(receive_until_end(connection))))
+    cluster.start()
+    with vantage.Client(home.socket_path) as client:
+        for index in range(100):
+            with client.connect("log.london") as stream:
+                time.sleep(index % 5 / 1000)
+                stream.write(b"message")
+            time.sleep(0.02)
+    wait_until(lambda: len(received) == 100, "every message arrives")
+    assert set(received) == {(b"message", "eof")}
+    for node in (home, office):
+        wait_for_stream_count(node, 0)
+    assert "closed stream" not in home.read_log()

@@ -1,0 +1,15 @@
+# A delivered message was logged as failed
+
+**Found by.** A model-run review of the fixes to closed streams.
+
+**Symptom.** A few of 100 closed messages that a TCP service had received whole were logged by their sender as
+`closed stream to service NAME failed: reset`.
+
+**Cause.** If the sender's close arrived before the server's end of file, the gateway released the stream with a reset.
+The sender logs that unless its data has been acknowledged by then.
+
+**Fix.** The gateway closes a stream whose peer has ended both directions, once the server's socket has all of the data.
+
+**Cost.** None.
+
+**Test.** `test_message_that_a_tcp_service_receives_is_not_logged`.
