@@ -11,4 +11,7 @@ load every idle office.
 
 **Cost.** While no office is ready, the acceptor's refusal comes 2.5 s later.
 
-**Test.** `CrashOfTheOnlyOfficeFailsNoStreamBetweenHomes`.
+**Still open.** Refusals can begin about 4.5 s after the last ready office has failed. With real daemons, 20 homes and an office
+that was ready after 6.1 s, four requests failed, from 4.8 s on.
+
+**Tests.** `CrashOfTheOnlyOfficeFailsNoStreamBetweenHomes`; `LeaseLastsForTenSecondsAfterTheOnlyOfficeFails` is expected to fail.

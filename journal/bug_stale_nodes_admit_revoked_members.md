@@ -18,6 +18,18 @@ stored a revocation. It must serve in the first case, so it serves in the second
 1 and names it. `OfficeThatIsCutOffRefusesARevokedMember` is expected to fail. A cut-off home keeps its
 open streams for the same reason: they must outlast an office's failure.
 
+**A home that starts beside such an office.** A prototype let an office report that it was ready only while it had links to a
+majority. Three simulated cases show why it was dropped:
+
+| Offices | Fault | With the prototype, the restarted home |
+|---|---|---|
+| 2 | One is cut off and stores a revocation | Refused the member |
+| 2 | One is down | Refused a valid member for the whole 60 s |
+| 3 | One is cut off and stores a revocation | Admitted the member |
+
+The home and its office get the same packets in the first two cases, so no rule refuses in one and serves in the other. Streams
+must flow with all other offices down.
+
 **A rollback below the file system.** The only office then has the same disk, bit for bit, as after a
 restart at the time of the snapshot, and it must restart by itself.
 `OnlyOfficeDoesNotTrustASnapshotOfItsDisk` is expected to fail. A memory snapshot that is resumed twice

@@ -9,4 +9,8 @@ name.
 cannot keep one name unique. It would take a publication step that `ca issue` waits for, or separate name
 spaces. Tokens with `--name` avoid it.
 
+Refusing the names in an office's own `node:` rules was rejected: it misses the rules of other nodes, and refuses a machine whose
+rule was written before its join. A `ca issue` that runs on a member could publish through its daemon. That would not cover a CA
+off the mesh, and was not built.
+
 **Test.** `test_token_does_not_take_an_issued_name`, expected to fail.

@@ -36,6 +36,8 @@ the larger set. Removing one office leaves at least half, which still meets ever
 
 - A signer that crashes after storing a certificate cannot know whether it replied. The use stays with
   that machine's key.
+- By the argument alone, a certificate that reached only unreachable offices before its signer crashed can return after its claim
+  was withdrawn and its use given away. It then counts as a use, and its machine can be refused. No test has shown this.
 - Revoking two offices at once can leave an entry on a minority, if its other holders are cut off. `ca revoke`
   exits with 1 then. Two undetected rollbacks at once, and `force-ready`, also void the argument.
 - 0.2.0 hands out other offices' claims, so nothing is withdrawn while it runs at a signer. It also keeps

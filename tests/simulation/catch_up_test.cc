@@ -313,10 +313,11 @@ TEST(CatchUpTest, HomesWhoseLeasePredatesARevocationDoNotVouchForALostDisk) {
   EXPECT_FALSE(mesh.WaitUntilAccepting("office-0", "home-0", 20s));
 }
 
-TEST(CatchUpTest, CrashOfTheOnlyOfficeFailsNoStreamBetweenHomes) {
+// Crashes the only office at each phase of its keepalives. Returns the first refusal, or "".
+std::string FindRefusalBetweenHomes(Duration downtime) {
   for (int delay_ms = 0; delay_ms < 10000; delay_ms += 500) {
     CatchUpMesh mesh(2, 1);
-    ASSERT_TRUE(RunPing(mesh.simulator, "home-0", "home-1"));
+    EXPECT_TRUE(RunPing(mesh.simulator, "home-0", "home-1"));
     mesh.simulator.RunFor(30s + std::chrono::milliseconds(delay_ms));
     const auto get_streams = [&]() -> StreamHost& {
       return mesh.simulator.WakeNode(GetIndex(mesh.simulator, "home-0"))->GetStreams();
@@ -324,7 +325,7 @@ TEST(CatchUpTest, CrashOfTheOnlyOfficeFailsNoStreamBetweenHomes) {
     mesh.Kill("office-0");
     std::vector<StreamHandle> streams;
     for (int step = 0; step < 100; ++step) {
-      if (step == 10) {
+      if (step * 100ms == downtime) {
         mesh.Restart("office-0");
       }
       streams.push_back(get_streams().Open(GetNodeId("home-1"), "render", {}).value());
@@ -334,9 +335,21 @@ TEST(CatchUpTest, CrashOfTheOnlyOfficeFailsNoStreamBetweenHomes) {
     // The other home looks for the service only after it has admitted the opener.
     for (const StreamHandle stream : streams) {
       const Error error = get_streams().GetError(stream).value();
-      ASSERT_EQ(error.code, ErrorCode::kUnknownService) << delay_ms << ": " << error.message;
+      if (error.code != ErrorCode::kUnknownService) {
+        return error.message;
+      }
     }
   }
+  return "";
+}
+
+TEST(CatchUpTest, CrashOfTheOnlyOfficeFailsNoStreamBetweenHomes) {
+  EXPECT_EQ(FindRefusalBetweenHomes(1s), "");
+}
+
+// A known issue, which journal/bug_office_crash_ended_leases.md explains.
+TEST(CatchUpTest, LeaseLastsForTenSecondsAfterTheOnlyOfficeFails) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(FindRefusalBetweenHomes(5s), ""), "has not heard from an");
 }
 
 TEST(CatchUpTest, StatusThatWaitedDuringAPauseRenewsNoLease) {
