@@ -19,5 +19,10 @@ whether the file was published or not, and in the second case that revokes rome'
 **Cost.** If every other office has an offline revocation, the administrator decides, with `ca publish` and
 `force-ready`.
 
-**Tests.** `test_reissued_office_does_not_catch_up_from_a_revoked_office`,
+**Still open**, as the independent, model-run review of membership found: a third office that has never run can catch up
+from the revoked one, and then make the reissued one ready. That one now applies the offline revocations of homes. It cannot
+apply the office's, for the reason above.
+
+**Tests.** `test_office_that_never_ran_does_not_hide_a_revocation`, whose case of an office is expected to fail,
+`test_reissued_office_does_not_catch_up_from_a_revoked_office`,
 `test_force_ready_does_not_publish_the_revocation_of_an_office`.

@@ -16,7 +16,7 @@ second office from the same copy, which then made it ready. Such an office now r
 ordinary new office once it meets a member that is ready or has an intact disk.
 
 **Cost.** If a new CA is moved to another file system before its first office, that office waits for its seeds or
-for `force-ready`.
+for `force-ready`. A reissued only office needs `force-ready` if a home has kept running.
 
 **Still open.** A rollback below the file system equals a new CA bit for bit.
 `test_office_from_a_snapshot_of_the_ca_waits_for_its_seeds` is expected to fail.

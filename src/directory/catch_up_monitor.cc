@@ -290,7 +290,8 @@ void CatchUpMonitor::UpdateState(bool is_forced) {
 // Without another office's word, each may have been published. That of a valid office is left to
 // the administrator, because it would revoke that office's homes too.
 void CatchUpMonitor::ResolveOfflineRevocations() {
-  if (!has_ready_office_ && !CanTrustOtherDisks()) {
+  // A source may itself have caught up from an unresolved office.
+  if ((!has_ready_office_ && !CanTrustOtherDisks()) || !ListUnresolvedOffices().empty()) {
     offline_revocations_.PublishExcept(ListRevocationSources());
   }
   offline_revocations_.Clear();

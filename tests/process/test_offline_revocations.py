@@ -93,6 +93,25 @@ def test_new_office_does_not_spread_an_unpublished_revocation_of_a_home(cluster,
     assert home.name in paris.run("members").stdout
 
 
+@pytest.mark.parametrize("name", ["contractor", pytest.param(
+    "rome", marks=mark_known_bug("an office that caught up from the revoked one is trusted"))])
+def test_office_that_never_ran_does_not_hide_a_revocation(cluster, office, replace_office, name):
+    rome = cluster.add_node("rome", "office")
+    cluster.start()
+    paris = cluster.add_node("paris", "office", seeds=[rome.address])
+    rome.stop(signal.SIGKILL)
+    for revoked in ("rome", "contractor"):
+        office.run("ca", "publish", sign_revocation(office, revoked), "--revoke-homes")
+    london = replace_office("london", [paris.address])
+    rome.start(waits_until_ready=False)
+    rome.run("force-ready")
+    paris.start()
+    london.wait_until_ready()
+    london.stop()
+    check_promise(name.encode() in (london.state_directory / "revocations.state").read_bytes(),
+                  f"london lacks the revocation of {name}")
+
+
 def test_force_ready_does_not_publish_the_revocation_of_an_office(cluster, office):
     office.start()
     sign_revocation(office, "london")
