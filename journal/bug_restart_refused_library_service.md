@@ -20,3 +20,6 @@ the restart, still gets `unknown_service`.
 
 **Tests.** `LateListenerTest.StreamWaitsForListenerThatReturnsAfterItsDaemon` and
 `PeerRestartTest.StoppingProcessDoesNotDenyItsService` failed without the fix.
+
+The limits of `LateListenerTest` were written for the first fix, and rose with the retries: from 200 to 500 ms for the accept, and
+from 2.3 to 3 s for the refusal. An independent, model-run review judged that looser, and explained by the retry interval.

@@ -93,17 +93,23 @@ Result<> MemoryGuard::CheckAdmission(NodeId peer) const {
   return {};
 }
 
-Result<> MemoryGuard::CheckBacklog(NodeId peer, std::string_view service) const {
+Result<> MemoryGuard::CheckBacklog(NodeId peer, std::string_view service, bool is_opener) const {
   const auto service_entry = service_backlog_bytes_.find(service);
   if (service_entry == service_backlog_bytes_.end()) {
     return {};
   }
   const auto peer_entry = peers_.find(peer);
+  const auto has_backlog_at_peer = [&] {
+    return peer_entry != peers_.end() &&
+           std::ranges::any_of(peer_entry->second.closed_holders,
+                               [&](const Stream& stream) { return stream.service == service; });
+  };
   for (const auto& [byte_count, limit] :
        {std::pair(backlog_bytes_, pool_.limits.max_buffer_bytes / 2),
         std::pair(peer_entry != peers_.end() ? peer_entry->second.backlog_bytes : 0,
                   pool_.limits.max_peer_buffer_bytes / 2)}) {
-    if (byte_count >= limit && service_entry->second >= limit / kTransientBacklogDivisor) {
+    if (byte_count >= limit && service_entry->second >= limit / kTransientBacklogDivisor &&
+        (!is_opener || has_backlog_at_peer())) {
       return tl::unexpected(MakeBacklogError(byte_count, limit));
     }
   }

@@ -56,8 +56,8 @@ class MemoryGuard {
   // Fails with kOverloaded if there is no memory for a new stream of `peer`.
   Result<> CheckAdmission(NodeId peer) const;
   // Fails with kOverloaded if the backlog of the node or of `peer` is full, and `service` has a
-  // part in that.
-  Result<> CheckBacklog(NodeId peer, std::string_view service) const;
+  // part in that. If `is_opener`, a stream to that service at `peer` must be in the backlog.
+  Result<> CheckBacklog(NodeId peer, std::string_view service, bool is_opener) const;
   // Call after the memory of `stream` may have changed. Progress is data consumed or acknowledged.
   void UpdateHolder(Stream& stream, bool has_progressed, Instant now);
   // Call before `stream` is destroyed.

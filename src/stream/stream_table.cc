@@ -102,7 +102,7 @@ Result<Stream*> StreamTable::CreateStream(NodeId peer, std::string_view service,
                                           const Result<>& admission) {
   if (Result<> admitted =
           admission.and_then([&] { return CheckAdmission(peer, IsInternalService(service)); })
-              .and_then([&] { return memory_.CheckBacklog(peer, service); });
+              .and_then([&] { return memory_.CheckBacklog(peer, service, is_opener); });
       !admitted) {
     statistics_.overloaded_count += admitted.error().code == ErrorCode::kOverloaded ? 1 : 0;
     return tl::unexpected(std::move(admitted.error()));

@@ -4,6 +4,7 @@
 
 #include "membership/member_store.h"
 #include "membership/setup_key_ring.h"
+#include "network/test_scenarios.h"
 #include "relayed_mesh.h"
 #include "transport/opener_session.h"
 #include "wire/link_packet.h"
@@ -228,6 +229,36 @@ TEST(OverloadTest, HandshakeFloodIsLimitedAndSparesEstablishedSessions) {
   ExpectNoViolation(harness);
   EXPECT_GT(simulator.FindNode(kServer)->GetStatus().counters.handshakes_refused, 3500);
   EXPECT_LT(ListCompletionTimes(harness, 1s).back(), kRoundTrip * 3 / 2);
+}
+
+TEST(OverloadTest, BacklogAtOnePeerDoesNotRefuseItsServiceAtAnother) {
+  constexpr size_t kBudget = size_t{1} << 20;
+  struct Listener final : StreamListener {
+    void HandleIncomingStream(const IncomingStream& /*stream*/) override { ++stream_count; }
+    int stream_count = 0;
+  };
+  Listener paused_listener;
+  Listener idle_listener;
+  FaultHarness harness("name = 'backlog'\nsettle_s = 10\nduration_s = 1\nwarmup_s = 0\n" +
+                       FormatNode("sender", 50, 50) + FormatNode("paused", 50, 50) +
+                       FormatNode("idle", 50, 50) + FormatPath("*", "*", 40));
+  Simulator& simulator = harness.GetSimulator();
+  WakeStreams(harness, 0)
+      .SetLimits({.max_buffer_bytes = kBudget, .interactive_reserve_bytes = kBudget / 8});
+  ASSERT_TRUE(WakeStreams(harness, 1).Listen("inbox", paused_listener));
+  ASSERT_TRUE(WakeStreams(harness, 2).Listen("inbox", idle_listener));
+  for (int index = 0; index < 100; ++index) {
+    StreamHost& host = WakeStreams(harness, 0);
+    if (const auto stream = host.Open(simulator.GetId(1), "inbox", {})) {
+      ASSERT_TRUE(host.Write(*stream, Bytes(10'000)));
+      host.Close(*stream);
+    }
+    simulator.RunFor(100ms);
+  }
+  ASSERT_FALSE(WakeStreams(harness, 0).Open(simulator.GetId(1), "inbox", {}));
+  EXPECT_TRUE(WakeStreams(harness, 0).Open(simulator.GetId(2), "inbox", {}));
+  simulator.RunFor(1s);
+  EXPECT_EQ(idle_listener.stream_count, 1);
 }
 
 TEST(OverloadTest, StalledReadersNeitherSlowOthersNorExceedBudget) {
