@@ -67,18 +67,16 @@ void UploadHistory::LoadRecords() {
   if (!has_version || birth_time != Instant(Duration(GetBirthTime(file_path_)))) {
     reader.Invalidate();
   }
+  std::map<std::string, Instant> saved_times;
+  while (reader.IsValid() && !reader.IsEmpty()) {
+    const auto [path, start_time] = ReadRecord(reader);
+    saved_times[path] = std::min(start_time, creation_time);
+  }
   if (reader.IsValid() && boot_id != GetBootId()) {
     // No daemon has served an upload since this boot began.
     start_times_[kRootPath] = Instant();
-  } else {
-    std::map<std::string, Instant> saved_times;
-    while (reader.IsValid() && !reader.IsEmpty()) {
-      const auto [path, start_time] = ReadRecord(reader);
-      saved_times[path] = std::min(start_time, creation_time);
-    }
-    if (reader.IsValid() && saved_times.contains(kRootPath)) {
-      start_times_ = std::move(saved_times);
-    }
+  } else if (reader.IsValid() && saved_times.contains(kRootPath)) {
+    start_times_ = std::move(saved_times);
   }
   RewriteFile();
 }

@@ -95,6 +95,29 @@ def test_restored_file_does_not_revive_a_superseded_put(office, home, share, tmp
             supersede_and_restore(process)
 
 
+@requires_root
+def test_linked_history_of_an_earlier_boot_does_not_hide_a_put(office, home, share, tmp_path):
+    upload = Transfer("put", home, share, tmp_path / "local")
+    write_texts(upload.source_directory, {"first/file": "first", "second/file": "second"})
+    history_path = office.state_directory / "upload-history"
+    write_texts(tmp_path, {"boot_id": "earlier"})
+    office.stop()
+    office.start(["unshare", "--mount", "sh", "-c",
+                  'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"',
+                  tmp_path / "boot_id"])
+    upload.run("first", "other")
+    office.stop()
+    os.link(history_path, tmp_path / "backup")
+    office.start()
+    with start_refused_put(office, home, upload.source_directory / "first", "game") as process:
+        upload.run("second", "game")
+        office.stop(signal.SIGKILL)
+        (tmp_path / "backup").replace(history_path)
+        office.start()
+        resume_command(process)
+    assert (share / "game/file").read_text() == "second"
+
+
 def test_waiting_transfer_does_not_follow_a_symlink_to_a_later_one(office, transfer):
     write_random_file(transfer.source / "asset", LARGE_SIZE)
     write_texts(transfer.source_directory, {"first": "first", "second": "second"})
