@@ -7,4 +7,4 @@ refused streams.
 
 **Suspected cause.** The `.*.generation` directories survive the return, so the files that 0.2.0 has since written count as copies.
 
-**Still open.** No fix has been tried, and no test shows it.
+**Still open.** No fix has been tried. `test_only_office_is_ready_after_a_second_upgrade` is expected to fail.

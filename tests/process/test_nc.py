@@ -14,6 +14,7 @@ import time
 import pytest
 import vantage
 from cluster import TIMEOUT, VANTAGE, connect, wait_until
+from known_bugs import check_promise, mark_known_bug
 from servers import (
     abort,
     echo,
@@ -293,3 +294,17 @@ def test_caller_can_still_end_a_tcp_stdout_cleanly_after_a_failure(cluster, run_
         with inetd.accept()[0] as accepted:
             run_nc_script(script, stdout=accepted, check=True)
         assert receive_until_end(connection) == (b"hello world\n", "eof")
+
+
+@mark_known_bug("nc restores the linger time of a shared stdout to which it has written nothing")
+def test_refusal_inside_a_script_resets_a_tcp_stdout(cluster, office, home):
+    cluster.start()
+    with socket.create_server(cluster.allocate_address()) as inetd, \
+            connect(inetd.getsockname()) as connection:
+        with inetd.accept()[0] as accepted:
+            result = subprocess.run(["sh", "-c", '"$@" || exit', "sh", VANTAGE, "nc", "none.london",
+                                     "--config", home.config_path],
+                                    stdin=accepted, stdout=accepted, timeout=TIMEOUT)
+        assert result.returncode == 1
+        with contextlib.suppress(ConnectionResetError):
+            check_promise(connection.recv(1) != b"", "the client reads a clean end")

@@ -323,3 +323,17 @@ def test_join_writes_a_readable_configuration_with_any_umask(cluster, office):
     path = cluster.directory / "etc/vantage.toml"
     run_vantage("join", invite(office), "--name", "member", "--config", path, umask=0o077)
     assert (path.stat().st_mode & 0o777, path.parent.stat().st_mode & 0o777) == (0o644, 0o755)
+
+
+@mark_known_bug("the generation directories outlast a return to 0.2.0")
+def test_only_office_is_ready_after_a_second_upgrade(only_office_of_0_2_0):
+    office = only_office_of_0_2_0
+    contents = {path: path.read_bytes() for path in office.state_directory.glob("*.state")}
+    office.start()
+    office.stop()
+    # 0.2.0 replaces each file that it saves.
+    for path, content in contents.items():
+        path.unlink()
+        path.write_bytes(content)
+    office.start(waits_until_ready=False)
+    check_promise(is_ready_after_startup(office), "the office treats its files as copies")
