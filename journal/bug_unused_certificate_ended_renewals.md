@@ -4,8 +4,11 @@
 
 **Cause.** A renewal yielded to any later certificate of the name, although its machine might never have run.
 
-**Fix.** It yields only to one that was issued after the expiry, or whose machine has published a record.
+**Fix.** It yields only to one that was issued after the expiry, or whose machine has joined or run. The first fix took a
+record as the evidence, and [renewed two holders of a name](bug_two_holders_of_a_name_were_renewed.md).
 
-**Cost.** None.
+**Still open.** Release 0.2.0 stores an unused certificate exactly as it stores one that has run, and a signer of 0.2.0 needs it
+in that form to keep the name. Such a certificate ends the renewals, because the other choice can renew two holders.
 
-**Test.** `LaterCertificateEndsRenewalsOnlyOnceItsMachineHasRun`.
+**Tests.** `LaterCertificateEndsRenewalsOnlyOnceItsMachineHasRun`; `UnusedCertificateThatRelease020StoredDoesNotEndRenewals` is
+expected to fail.

@@ -47,12 +47,32 @@ Result<bool> LedgerReplica::AddStoredEntries(ByteView saved) {
   return DecodeStoredValue(saved, kFormatVersion, parse).map([&] { return is_intact; });
 }
 
+// `vantage ca issue` writes plain certificates, which release 0.2.0 can read. A daemon adds its own
+// certificate before its first save.
+void LedgerReplica::ConvertIssuedCertificates() {
+  if (!ledger_.ListNameFingerprints(context_.self).empty() ||
+      !state_store_.IsAbsent(kRecordsStateName)) {
+    return;
+  }
+  EnrolmentLedger reservations;
+  for (const auto& [fingerprint, encoded] : ledger_.GetEntries()) {
+    const LedgerEntry entry = DecodeLedgerEntry(encoded).value();
+    const auto* certificate = std::get_if<Certificate>(&entry);
+    if (certificate == nullptr || certificate->intermediate) {
+      return;
+    }
+    std::ignore = reservations.Insert(NameReservation{*certificate}, WallTime());
+  }
+  ledger_ = std::move(reservations);
+}
+
 void LedgerReplica::Load() {
   state_store_.Load(kLedgerStateName, [this](ByteView saved) {
     return AddStoredEntries(saved).map([this](bool is_intact) {
       is_intact_ = is_intact && !state_store_.IsCopy(kLedgerStateName);
     });
   });
+  ConvertIssuedCertificates();
   state_store_.Load(kReservationsStateName,
                     [this](ByteView saved) { return AddStoredEntries(saved).map([](bool) {}); });
   context_.members.AddRecordCallback([this](const MemberRecordPtr& previous,
@@ -65,8 +85,7 @@ void LedgerReplica::Load() {
     if (current && current->HasFeature(Feature::kSignsCertificates) &&
         !current->HasFeature(Feature::kSupportsWithdrawals)) {
       // Each insertion changes the index.
-      for (const auto& [key, certificate] :
-           EnrolmentLedger::OfficeIndex(ledger_.GetReservedOffices())) {
+      for (const auto& [fingerprint, certificate] : std::map(ledger_.GetUnusedCertificates())) {
         std::ignore = Insert(certificate);
       }
     }

@@ -50,6 +50,8 @@ class LedgerReplica {
  private:
   // Adds the entries of a stored ledger. Returns whether it was saved as intact.
   Result<bool> AddStoredEntries(ByteView saved);
+  // Turns the certificates of a ledger that no daemon has saved yet into reservations.
+  void ConvertIssuedCertificates();
   void ReportUses(const LedgerRequest& request, LedgerResponse& response) const;
   void ReportName(std::string_view name, LedgerResponse& response) const;
   void ScheduleSave();

@@ -199,6 +199,18 @@ Result<> CertificateSigner::CheckName(const JoinRequest& request, const Invitati
   return {};
 }
 
+// A claim has not been handed out, and the join revokes the earlier holder if it succeeds. An
+// unused certificate replaces only one that had expired when it was issued.
+bool CertificateSigner::HasLaterHolder(const Certificate& certificate) const {
+  return std::ranges::any_of(
+      ledger_.ListCertificates(certificate.name), [&](const Certificate& other) {
+        return other.key != certificate.key && other.issued_at > certificate.issued_at &&
+               !ledger_.IsClaim(other) &&
+               (other.issued_at >= certificate.expires_at ||
+                (!ledger_.IsUnused(other) && !members_.GetRevocations().IsRevoked(other)));
+      });
+}
+
 Result<Certificate> CertificateSigner::SignRenewal(const RenewalRequest& request) const {
   const Certificate& certificate = request.certificate;
   if (!request.IsAuthentic()) {
@@ -227,14 +239,7 @@ Result<Certificate> CertificateSigner::SignRenewal(const RenewalRequest& request
                      "the certificate of {} expired more than {} days ago; join with a new token",
                      certificate.name, kRenewalGracePeriod.count());
   }
-  // A certificate that was issued while this one was valid may never have been used.
-  const MemberRecordPtr record = members_.FindRecord(certificate.name);
-  if (std::ranges::any_of(
-          ledger_.ListCertificates(certificate.name), [&](const Certificate& other) {
-            return other.key != certificate.key && other.issued_at > certificate.issued_at &&
-                   (other.issued_at >= certificate.expires_at ||
-                    (record && record->GetCertificate().key == other.key));
-          })) {
+  if (HasLaterHolder(certificate)) {
     return MakeError(ErrorCode::kDenied, "the name {} now belongs to another machine",
                      certificate.name);
   }

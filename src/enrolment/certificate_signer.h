@@ -60,6 +60,7 @@ class CertificateSigner {
   std::vector<FormerSigner> ListFormerSigners(const Certificate& renewed) const;
   Result<> CheckName(const JoinRequest& request, const InvitationTerms& terms,
                      bool includes_claims) const;
+  bool HasLaterHolder(const Certificate& certificate) const;
   Result<Certificate> SignClaims(CertificateClaims claims) const;
 
   const Runtime& runtime_;

@@ -100,6 +100,12 @@ struct EnrolmentTest : testing::Test {
                             random)
         .value();
   }
+  // Another machine's identity for the name of `home`, issued 1 s later.
+  Identity CreateLaterHome(const Identity& home) {
+    CertificateClaims claims = home.certificate;
+    claims.issued_at += 1s;
+    return GenerateIdentity(authority.GetRoot(), authority.GetCaKey(), claims, random).value();
+  }
   void Revoke(std::string_view name) {
     ASSERT_TRUE(GetDirectory().AddRevocation(
         Revocation::Sign(authority.GetRoot(), name, runtime.GetWallTime()).value().Encode()));
@@ -313,25 +319,63 @@ TEST_F(EnrolmentTest, IssuedOfficeStateHasOnlyValuesThatRelease020Reads) {
 
 TEST_F(EnrolmentTest, LaterCertificateEndsRenewalsOnlyOnceItsMachineHasRun) {
   const Identity home = CreateHome("home");
-  CertificateClaims claims = home.certificate;
-  claims.issued_at += 1s;
-  const Identity later =
-      GenerateIdentity(authority.GetRoot(), authority.GetCaKey(), claims, random).value();
-  ASSERT_TRUE(GetDirectory().GetReplica().GetLedger().Insert(later.certificate));
-  EXPECT_EQ(GetRefusal(Renew(home)), "");
+  const Identity later = CreateLaterHome(home);
+  server.reset();
+  node.reset();
+  state_store.GetDisk().clear();
+  ASSERT_TRUE(InitializeOfficeState(
+      state_store, {.is_first_office = true, .certificates = {later.certificate}}));
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    RestartSigner();
+    EXPECT_EQ(GetRefusal(Renew(home)), "");
+  }
   PublishRecord(later);
   EXPECT_THAT(GetRefusal(Renew(home)), HasSubstr("belongs to another machine"));
+  server.reset();
+  node.reset();
+  state_store.GetDisk().erase(std::string(kRecordsStateName));
+  RestartSigner();
+  EXPECT_THAT(GetRefusal(Renew(home)), HasSubstr("belongs to another machine"));
+  EXPECT_EQ(GetRefusal(Renew(later)), "");
+}
+
+TEST_F(EnrolmentTest, ClaimOfACrashedSignerDoesNotEndRenewals) {
+  const Identity home = CreateHome("home");
+  AdvanceTime(days(366));
+  const Result<Certificate> claim = IssueCertificate(authority.CreateIntermediate("paris"),
+                                                     {.name = "home",
+                                                      .issued_at = runtime.GetWallTime(),
+                                                      .expires_at = runtime.GetWallTime() + days(1),
+                                                      .invitation_use = InvitationUse{1, 0}});
+  LedgerReplica& ledger = GetDirectory().GetReplica().GetLedger();
+  ASSERT_TRUE(ledger.Insert(NameReservation{claim.value()}));
+  EXPECT_EQ(GetRefusal(Renew(home)), "");
+  ASSERT_TRUE(ledger.Insert(claim.value()));
+  EXPECT_THAT(GetRefusal(Renew(home)), HasSubstr("belongs to another machine"));
+}
+
+// A known issue, which journal/bug_unused_certificate_ended_renewals.md explains.
+TEST_F(EnrolmentTest, UnusedCertificateThatRelease020StoredDoesNotEndRenewals) {
+  const Identity home = CreateHome("home");
+  ASSERT_TRUE(GetDirectory().GetReplica().GetLedger().Insert(CreateLaterHome(home).certificate));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetRefusal(Renew(home)), ""), "belongs to another machine");
 }
 
 TEST_F(EnrolmentTest, SignerOfRelease020TurnsReservationsIntoCertificates) {
   LedgerReplica& ledger = GetDirectory().GetReplica().GetLedger();
   const Certificate tokyo = authority.CreateIdentity("tokyo", Role::kOffice).certificate;
-  ASSERT_TRUE(ledger.Insert(NameReservation{tokyo}));
+  const Certificate farm = CreateHome("farm").certificate;
+  ASSERT_TRUE(ledger.Insert(NameReservation{tokyo}) && ledger.Insert(NameReservation{farm}));
   const MemberRecordPtr record =
       MemberRecord::Sign(authority.CreateIdentity("paris", Role::kOffice),
                          {.features = GetFeatureMask(Feature::kSignsCertificates)});
   GetDirectory().Handle(record->GetId(), RecordMessage{CopyBytes(record->GetEncoded())});
   EXPECT_TRUE(ledger.Get().GetEntries().contains(ComputeFingerprint(EncodeLedgerEntry(tokyo))));
+  EXPECT_TRUE(ledger.Get().GetEntries().contains(ComputeFingerprint(EncodeLedgerEntry(farm))));
+  // A known issue, which journal/bug_unstarted_offices_blocked_new_mesh.md explains.
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_FALSE(GetDirectory().GetReplica().ListMeshOffices().contains(tokyo.GetId())),
+      "ListMeshOffices");
 }
 
 // A known issue, which journal/bug_older_home_rejects_other_signer.md explains.

@@ -154,6 +154,11 @@ bool EnrolmentLedger::IsClaim(const Certificate& certificate) const {
   return claims_.contains(ComputeFingerprint(EncodeLedgerEntry(NameReservation{certificate})));
 }
 
+bool EnrolmentLedger::IsUnused(const Certificate& certificate) const {
+  return unused_certificates_.contains(
+      ComputeFingerprint(EncodeLedgerEntry(NameReservation{certificate})));
+}
+
 std::vector<uint64_t> EnrolmentLedger::ListNameFingerprints(NodeId member) const {
   return ListFingerprints(names_, member, member);
 }
@@ -293,6 +298,7 @@ void EnrolmentLedger::IndexEntry(uint64_t fingerprint, const LedgerEntry& entry,
   }
   machines_.erase(fingerprint);
   claims_.erase(fingerprint);
+  unused_certificates_.erase(fingerprint);
   const bool is_reservation = std::holds_alternative<NameReservation>(entry);
   OfficeIndex& offices = is_reservation ? reserved_offices_ : office_certificates_;
   offices.erase({certificate.GetId(), fingerprint});
@@ -305,6 +311,8 @@ void EnrolmentLedger::IndexEntry(uint64_t fingerprint, const LedgerEntry& entry,
     if (is_reservation) {
       claims_[fingerprint] = certificate;
     }
+  } else if (is_reservation) {
+    unused_certificates_[fingerprint] = certificate;
   }
   if (certificate.role == Role::kOffice) {
     offices[{certificate.GetId(), fingerprint}] = certificate;

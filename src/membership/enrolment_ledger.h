@@ -17,8 +17,8 @@
 namespace vantage {
 
 // A certificate that reserves its name and its use of a token, but that no running node is known to
-// hold. The plain certificate replaces this entry. Until then an office counts in no quorum, and
-// that of a home is a claim: its signer has not handed it out, and may withdraw it.
+// hold. The plain certificate replaces this entry. Until then an office counts in no quorum. With
+// a use of a token it is a claim: its signer has not handed it out, and may withdraw it.
 struct NameReservation {
   Certificate certificate;
 
@@ -74,6 +74,11 @@ class EnrolmentLedger {
   // Keyed by the fingerprint.
   const std::map<uint64_t, Certificate>& GetClaims() const { return claims_; }
   bool IsClaim(const Certificate& certificate) const;
+  // The reservations that are not claims, keyed by the fingerprint. They are from the root.
+  const std::map<uint64_t, Certificate>& GetUnusedCertificates() const {
+    return unused_certificates_;
+  }
+  bool IsUnused(const Certificate& certificate) const;
 
   // These lists include the withdrawals. The uses are in the order of their index.
   std::vector<uint64_t> ListNameFingerprints(NodeId member) const;
@@ -133,6 +138,7 @@ class EnrolmentLedger {
   OfficeIndex office_certificates_;
   OfficeIndex reserved_offices_;
   std::map<uint64_t, Certificate> claims_;
+  std::map<uint64_t, Certificate> unused_certificates_;
   uint64_t digest_ = 0;
 };
 

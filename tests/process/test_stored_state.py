@@ -6,7 +6,6 @@ import signal
 
 import pytest
 from cluster import REPOSITORY, Node, format_address, run_vantage, wait_until
-from known_bugs import check_promise, mark_known_bug
 from members import (invite, is_ready_after_startup, join, replace_token_address, revoke,
                      wait_until_voting)
 from servers import echo, exchange
@@ -137,15 +136,12 @@ def test_offices_of_0_2_0_keep_their_tokens_names_and_revocations(cluster):
     wait_until(lambda: "has been revoked" in contractor.get_status()["health"], "it is refused")
 
 
-@mark_known_bug("`ca issue` of 0.2.0 records earlier offices as if they had run")
 def test_office_of_0_2_0_that_never_ran_is_not_awaited(cluster):
     london, tokyo = load_fixture(cluster, REPOSITORY / "tests/fixtures/unstarted-office-0.2.0",
                                  ["london", "tokyo"])
     cluster.start()
     invitation = json.loads(invite(london, "--json"))
-    result = london.run("ca", "cancel", invitation["id"], expected_code=None)
-    check_promise("paris" not in result.stderr, "the offices wait for paris")
-    assert result.returncode == 0
+    london.run("ca", "cancel", invitation["id"])
 
 
 @pytest.mark.parametrize("name", ["revocations", "invitations"])
