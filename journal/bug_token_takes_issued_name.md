@@ -1,16 +1,26 @@
-# Open: a token takes a name from `ca issue` whose machine has not run
+# A token takes a name from `ca issue` whose machine has not run
 
-**Found by** the independent, model-run test of membership. The manual already listed it.
+**Found by** the independent, model-run test of membership. That of the operator's tools found the opposite order: `ca issue` gave
+out the name of a home that had joined.
 
-**Cause.** The root key signs offline, so the offices see the same state whether or not it has issued the
-name.
+**Cause.** `ca issue` neither asked nor told the offices.
 
-**Fix.** None is possible while `ca issue` needs no office: two authorities that do not communicate
-cannot keep one name unique. It would take a publication step that `ca issue` waits for, or separate name
-spaces. Tokens with `--name` avoid it.
+**Fix.** If its configuration leads to a running daemon, it asks every office for the name before it stores anything, and refuses
+one that another machine holds. Afterwards each office stores the certificate as a reservation and reports the name's other
+holders in the same step. A join reads a majority after it has stored its certificate, so one of two concurrent commands sees the other.
+`ca publish CA/issued/NAME` takes the second step for a CA outside the mesh.
 
-Refusing the names in an office's own `node:` rules was rejected: it misses the rules of other nodes, and refuses a machine whose
-rule was written before its join. A `ca issue` that runs on a member could publish through its daemon. That would not cover a CA
-off the mesh, and was not built.
+| Option | Why not |
+|---|---|
+| Refuse the names in an office's own `node:` rules | It misses the rules of other nodes, and refuses a machine whose rule was written before its join |
+| Put the issued names into tokens | Offices sign those, not the CA. A later office already gets the names |
+| Reserve before the CA stores the certificate | If `--out` is unwritable, the name stays with a key that nobody has |
+| Fail without a reservation | The first office, and the replacement of the only one, have no mesh to ask |
 
-**Test.** `test_token_does_not_take_an_issued_name`, expected to fail.
+**Cost.** While an office is down, `ca issue` on a member takes up to 6 s, and warns.
+
+**Still open** for a name that is issued outside the mesh and not published, and while a signer runs 0.2.0. Take two runs in which
+an offline CA did and did not issue the name. The offices have the same disks and get the same packets in both, and the
+second run must grant the join. Only separate name spaces would tell them apart, and they would invalidate existing names and rules.
+
+**Tests.** `test_issued_names.py`. `test_token_does_not_take_an_issued_name` is the offline case, and is expected to fail.

@@ -1,6 +1,8 @@
 #include <memory>
 
 #include "cli/commands.h"
+#include "cli/name_reservation.h"
+#include "cli/report_format.h"
 #include "daemon/file_state_store.h"
 #include "directory/office_state.h"
 #include "identity/ca_directory.h"
@@ -52,7 +54,7 @@ Result<IssueOptions> BuildIssueOptions(const CaOptions& options) {
 
 // An office starts with the CA's revocations and names, so that it can later tell a new disk from
 // one that has lost them.
-Result<Identity> IssueOffice(const CaOptions& options, const IssueOptions& issue_options) {
+Result<IssuedOffice> IssueOffice(const CaOptions& options, const IssueOptions& issue_options) {
   SystemRandom random;
   // Invitations and renewals need one signing office; each further one is a further risk.
   return IssueOfficeIdentity(options.directory, issue_options, !options.without_intermediate,
@@ -63,28 +65,62 @@ Result<Identity> IssueOffice(const CaOptions& options, const IssueOptions& issue
         return InitializeOfficeState(
                    state_store, {office.is_first, office.is_ca_copy, office.ca_contents.revocations,
                                  office.ca_contents.certificates, office.offline_revocations})
-            .map([&] { return office.identity; });
+            .map([&] { return office; });
       });
 }
 
-Result<> RunIssue(const CaOptions& options) {
+// The identity is usable without the reservation, so only a conflict is an error.
+Result<> ReserveIssuedName(const CaOptions& options, const Result<Config>& config,
+                           const Certificate& certificate, WallTime revoked_until) {
+  const Result<boost::json::object> report = config.and_then(
+      [&](const Config& value) { return ReserveName(value.socket_path, certificate); });
+  if (Result<> unique = report ? CheckOtherHolder(*report, certificate, revoked_until) : Result<>();
+      !unique) {
+    return unique;
+  }
+  report.and_then(CheckReservationStored).or_else([&](const Error& error) {
+    fmt::print(
+        stderr,
+        "vantage: warning: the name {0} is not reserved at the existing offices: {1}. Until {0} "
+        "runs, a token can take it. To prevent that, run \"vantage ca publish\" on a member "
+        "with the file {2}\n",
+        certificate.name, error.message,
+        (std::filesystem::path(options.directory) / "issued" / certificate.name).string());
+  });
+  return {};
+}
+
+Result<> RunIssue(const CaOptions& options, const std::string& config_path) {
   SystemRandom random;
+  const Result<Config> config = LoadConfig(config_path);
+  WallTime revoked_until;
+  bool is_first_office = false;
   return NormalizeNewMemberName(options.name)
       .and_then([&](const std::string&) { return BuildIssueOptions(options); })
-      .and_then([&](const IssueOptions& issue_options) {
+      .and_then([&](IssueOptions issue_options) {
+        issue_options.check_name = [&](const Certificate& certificate, WallTime time) {
+          revoked_until = time;
+          return config ? CheckNameInMesh(config->socket_path, certificate, time) : Result<>();
+        };
         if (issue_options.role == Role::kOffice) {
-          return IssueOffice(options, issue_options);
+          return IssueOffice(options, issue_options).map([&](const IssuedOffice& office) {
+            is_first_office = office.is_first && !office.is_ca_copy;
+            return office.identity;
+          });
         }
         return IssueIdentity(options.directory, issue_options, options.state_directory,
                              ReadWallClock(), random);
       })
-      .map([&](const Identity& identity) {
+      .and_then([&](const Identity& identity) {
         fmt::print("Issued {} {}, valid until {}. Use {} as that node's state_dir.\n", options.role,
                    identity.certificate.name, FormatWallTime(identity.certificate.expires_at),
                    options.state_directory);
         if (identity.issuer) {
           fmt::print("It holds an intermediate key, with which it enrols and renews homes.\n");
         }
+        return is_first_office
+                   ? Result<>()
+                   : ReserveIssuedName(options, config, identity.certificate, revoked_until);
       });
 }
 
@@ -120,7 +156,7 @@ void AddCaCommands(Command ca) {
       .AddFlag("--intermediate", options->with_intermediate,
                "Let this office enrol and renew homes; the default for the first office")
       .AddFlag("--no-intermediate", options->without_intermediate, "Override that default")
-      .SetAction([options] { return RunIssue(*options); });
+      .SetAction([ca, options] { return RunIssue(*options, ca.GetConfigPath()); });
 
   add_command("delegate", "Let an existing office enrol and renew homes")
       .AddOption("STATE_DIR", options->state_directory, "The office's state_dir", kRequired)

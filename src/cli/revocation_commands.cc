@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "cli/commands.h"
+#include "cli/name_reservation.h"
 #include "cli/report_format.h"
 #include "identity/ca_directory.h"
 #include "io/durable_file.h"
@@ -222,7 +223,22 @@ Result<> RunRevoke(const RevocationOptions& options, const std::string& config_p
   });
 }
 
+Result<> PublishCertificate(const Config& config, const Certificate& certificate, bool is_json) {
+  return ReserveName(config.socket_path, certificate).and_then([&](const json::object& report) {
+    return CheckOtherHolder(report, certificate)
+        .and_then([&] { return CheckReservationStored(report); })
+        .and_then(
+            [&] { return PrintStorageReport("Reserved " + certificate.name, report, is_json); });
+  });
+}
+
 Result<> RunPublish(const RevocationOptions& options, const Config& config) {
+  // A pipe can be read only once.
+  if (std::error_code error; std::filesystem::is_regular_file(options.path, error)) {
+    if (const Result<Certificate> certificate = ReadCertificateFile(options.path)) {
+      return PublishCertificate(config, *certificate, *options.is_json);
+    }
+  }
   return ReadRevocationFile(options.path).and_then([&](const Revocation& revocation) {
     return InspectName(config, revocation.name)
         .and_then([&](const json::value& inspection) {
@@ -267,12 +283,15 @@ void AddRevocationCommands(Command ca) {
       true);
 
   const auto options = std::make_shared<RevocationOptions>();
-  Command publish = ca.AddSubcommand("publish", "Distribute a revocation that was signed offline");
+  Command publish = ca.AddSubcommand(
+      "publish", "Distribute a revocation or a certificate that was signed offline");
   options->is_json = AddJsonFlag(publish);
   AddRevokeHomesFlag(publish, *options);
   publish
-      .AddOption("FILE", options->path, "From --out of \"vantage ca revoke\" or \"retire\"",
-                 kRequired)
+      .AddOption(
+          "FILE", options->path,
+          "From --out of \"vantage ca revoke\" or \"retire\", or from the CA's issued/ directory",
+          kRequired)
       .SetConfigAction([options](const Config& config) { return RunPublish(*options, config); });
 }
 

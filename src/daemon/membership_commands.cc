@@ -51,21 +51,67 @@ void InspectName(const DaemonView& daemon, const json::object& request, const Co
     return;
   }
   daemon.node.GetRouter().GetAdministration().InspectName(
-      *name, request.contains("quick") ? kQuickInspectionTimeout : kFullInspectionTimeout,
+      {*name}, request.contains("quick") ? kQuickInspectionTimeout : kFullInspectionTimeout,
       [daemon, name, reply](const NameReport& report) {
         reply(DescribeName(daemon, *name, report));
       });
 }
 
-void StoreRevocation(Router& router, const json::object& request, const ControlReply& reply) {
-  Bytes revocation;
+Result<Bytes> DecodeHexField(const json::object& request, std::string_view key) {
+  Bytes decoded;
   try {
-    boost::algorithm::unhex(GetString(request, "revocation"), std::back_inserter(revocation));
+    boost::algorithm::unhex(GetString(request, key), std::back_inserter(decoded));
   } catch (const boost::algorithm::hex_decode_error&) {
-    reply(MakeError(ErrorCode::kInvalidArgument, "revocation is not hexadecimal"));
+    return MakeError(ErrorCode::kInvalidArgument, "{} is not hexadecimal", key);
+  }
+  return decoded;
+}
+
+Result<> CheckIssuedCertificate(const DaemonView& daemon, const Certificate& certificate) {
+  const MemberStore& members = daemon.node.GetMembers();
+  return certificate.VerifyChain(members.GetCaKey(), members.GetCache()).and_then([&] {
+    return members.CheckCertificate(certificate, /*now=*/WallTime());
+  });
+}
+
+Result<json::object> DescribeReservation(const DaemonView& daemon, const NameReport& report) {
+  const CatchUpMonitor& catch_up = daemon.node.GetRouter().GetDirectory().GetCatchUpMonitor();
+  if (report.other_issued_at == WallTime() &&
+      (!report.has_answer || !catch_up.IsReady() || catch_up.HasUnknownOffice())) {
+    return MakeError(ErrorCode::kUnreachable,
+                     "this node may not know every office; run \"vantage doctor\"");
+  }
+  std::vector<std::string> not_stored;
+  std::ranges::set_difference(report.offices, report.reserving_offices,
+                              std::back_inserter(not_stored));
+  return json::object{{"stored", ToJsonArray(report.reserving_offices)},
+                      {"not_stored", ToJsonArray(not_stored)},
+                      {"other_issued_at", report.other_issued_at.time_since_epoch().count()}};
+}
+
+void CheckCertificate(const DaemonView& daemon, const json::object& request,
+                      const ControlReply& reply) {
+  const Result<Certificate> certificate =
+      DecodeHexField(request, "certificate").and_then(Certificate::Decode);
+  if (const Result<> valid = certificate.and_then(std::bind_front(CheckIssuedCertificate, daemon));
+      !valid) {
+    reply(tl::unexpected(valid.error()));
     return;
   }
-  router.Revoke(revocation, [reply](const Result<RevocationReport>& result) {
+  const bool reserves_name = request.contains("reserve") && request.at("reserve") == true;
+  daemon.node.GetRouter().GetAdministration().InspectName(
+      {certificate->name, certificate->Encode(), reserves_name},
+      reserves_name ? kFullInspectionTimeout : kQuickInspectionTimeout,
+      [daemon, reply](const NameReport& report) { reply(DescribeReservation(daemon, report)); });
+}
+
+void StoreRevocation(Router& router, const json::object& request, const ControlReply& reply) {
+  const Result<Bytes> revocation = DecodeHexField(request, "revocation");
+  if (!revocation) {
+    reply(tl::unexpected(revocation.error()));
+    return;
+  }
+  router.Revoke(*revocation, [reply](const Result<RevocationReport>& result) {
     reply(result.map([](const RevocationReport& report) {
       return json::object{{"stored", ToJsonArray(report.stored)},
                           {"not_stored", ToJsonArray(report.not_stored)}};
@@ -114,7 +160,8 @@ Result<json::object> ListInvitations(const DaemonView& daemon) {
 void AddMembershipCommands(LocalApiServer& server, const DaemonView& daemon) {
   Router& router = daemon.node.GetRouter();
   server.AddCommand("inspect_name", std::bind_front(InspectName, daemon));
-  // The revocation's signature authorizes it.
+  // The signature of the certificate or the revocation authorizes these two.
+  server.AddCommand("check_certificate", std::bind_front(CheckCertificate, daemon));
   server.AddCommand("revoke", std::bind_front(StoreRevocation, std::ref(router)));
   server.AddCommand(
       "invitations",

@@ -60,7 +60,7 @@ struct ListJob {
 }  // namespace
 
 struct Administration::NameJob {
-  std::string name;
+  NameRequest request;
   Duration timeout;
   std::function<void(const NameReport&)> callback;
   NameReport report;
@@ -169,7 +169,18 @@ void Administration::ListMembers(std::function<void(Result<MemberList>)> callbac
   job->FinishPart();
 }
 
-NameResponse Administration::Respond(const NameRequest& request) const {
+// A signer of release 0.2.0 ignores reservations. A plain certificate would count as one that has
+// run.
+bool Administration::ReserveName(const Certificate& certificate) {
+  Replica& replica = directory_.GetReplica();
+  return context_.is_office && !certificate.intermediate && !replica.HasSignerOfRelease020() &&
+         certificate.VerifyChain(context_.members.GetCaKey(), context_.members.GetCache()) &&
+         replica.GetLedger()
+             .InsertAndSave(NameReservation{certificate})
+             .map(std::bind_front(&Rpc::HoldResponse, &rpc_));
+}
+
+NameResponse Administration::Respond(const NameRequest& request) {
   const LedgerReplica& ledger = directory_.GetReplica().GetLedger();
   const RevocationSet& revocations = context_.members.GetRevocations();
   std::vector<Certificate> certificates = ledger.Get().ListCertificates(request.name);
@@ -194,13 +205,25 @@ NameResponse Administration::Respond(const NameRequest& request) const {
   for (const auto& [id, office] : directory_.GetReplica().ListMeshOffices()) {
     response.offices.push_back(office.Encode());
   }
+  if (const Result<Certificate> issued = Certificate::Decode(request.certificate)) {
+    // A join that has only a claim reads the ledger again, and then finds the reservation.
+    for (const Certificate& other : certificates) {
+      if (other.key != issued->key && !ledger.Get().IsClaim(other) &&
+          !revocations.IsRevoked(other) &&
+          (other.is_renewable || other.CheckExpiry(context_.runtime.GetWallTime()))) {
+        response.other_issued_at = std::max(response.other_issued_at, other.issued_at);
+      }
+    }
+    response.is_reserved = request.reserves_name && ReserveName(*issued);
+  }
   return response;
 }
 
-void Administration::InspectName(const std::string& name, Duration timeout,
+void Administration::InspectName(const NameRequest& request, Duration timeout,
                                  std::function<void(const NameReport&)> callback) {
+  const std::string& name = request.name;
   const auto job = std::make_shared<NameJob>(NameJob{
-      .name = name,
+      .request = request,
       .timeout = timeout,
       .callback = std::move(callback),
       .report = {.has_other_signer = directory_.GetReplica().HasOtherSigner(GetNodeId(name))},
@@ -212,12 +235,13 @@ void Administration::InspectName(const std::string& name, Duration timeout,
 void Administration::QueryOffice(const std::shared_ptr<NameJob>& job, const Certificate& office) {
   job->offices.emplace(office.name, office);
   job->report.offices.insert(office.name);
-  if (office.GetId() == context_.self) {
+  // Only a call can wait for the disk.
+  if (office.GetId() == context_.self && job->request.certificate.empty()) {
     return;
   }
   ++job->pending_count;
   CallDirectory<NameResponse>(
-      rpc_, office.GetId(), NameRequest{job->name}, job->timeout,
+      rpc_, office.GetId(), job->request, job->timeout,
       [this, job, name = office.name](const std::optional<NameResponse>& response) {
         if (response) {
           MergeNameResponse(job, name, *response);
@@ -234,6 +258,10 @@ void Administration::MergeNameResponse(const std::shared_ptr<NameJob>& job,
   if (response.has_intact_ledger) {
     job->intact_offices.insert(responder);
   }
+  if (response.is_reserved) {
+    report.reserving_offices.insert(responder);
+  }
+  report.other_issued_at = std::max(report.other_issued_at, response.other_issued_at);
   report.has_unrevoked_certificate |= response.has_unrevoked_certificate;
   report.is_issued_by_ca &= response.is_issued_by_ca || !response.has_unrevoked_certificate;
   report.latest_issued_at = std::max(report.latest_issued_at, response.latest_issued_at);
@@ -258,17 +286,18 @@ void Administration::FinishNameQuery(NameJob& job) const {
     return;
   }
   NameReport& report = job.report;
+  const std::string& name = job.request.name;
   report.has_answer = !job.intact_offices.empty();
   report.is_home_count_complete =
       report.has_answer && 2 * job.intact_offices.size() >= job.offices.size();
-  if (const auto office = job.offices.find(job.name); office != job.offices.end()) {
+  if (const auto office = job.offices.find(name); office != job.offices.end()) {
     report.is_office = true;
-    const MemberRecordPtr record = context_.members.FindRecord(job.name);
+    const MemberRecordPtr record = context_.members.FindRecord(name);
     // An intermediate has the `issued_at` of its office.
     const bool may_sign = (!record || record->HasFeature(Feature::kSignsCertificates)) &&
                           !context_.members.GetRevocations().IsRetired(
-                              FormerSigner{GetNodeId(job.name), office->second.issued_at});
-    report.is_home_count_complete &= !may_sign || job.intact_offices.contains(job.name);
+                              FormerSigner{GetNodeId(name), office->second.issued_at});
+    report.is_home_count_complete &= !may_sign || job.intact_offices.contains(name);
   }
   job.callback(report);
 }

@@ -189,6 +189,15 @@ Result<> LedgerReplica::Insert(const LedgerEntry& entry) {
   });
 }
 
+Result<SaveReceipt> LedgerReplica::InsertAndSave(const LedgerEntry& entry) {
+  return CheckWritable().and_then([&] { return Insert(entry); }).map([this] {
+    if (has_unsaved_changes_) {
+      Save();
+    }
+    return receipt_;
+  });
+}
+
 void LedgerReplica::ScheduleSave() {
   has_unsaved_changes_ = true;
   save_timer_.ArmNoLaterThan(std::max(context_.GetNow(), next_save_time_));

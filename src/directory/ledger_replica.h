@@ -37,6 +37,8 @@ class LedgerReplica {
   Result<> AddEntry(ByteView encoded);
   // Stores a verified entry, and saves it soon.
   Result<> Insert(const LedgerEntry& entry);
+  // As Insert(), but saves at once. The receipt is null if no save was needed.
+  Result<SaveReceipt> InsertAndSave(const LedgerEntry& entry);
   void RemoveExpiredInvitations();
 
   // A claim is a certificate that this office has signed, and neither handed out nor withdrawn.

@@ -182,6 +182,14 @@ bool Replica::HasOtherSigner(NodeId excluded) const {
   });
 }
 
+bool Replica::HasSignerOfRelease020() const {
+  return std::ranges::any_of(offices_, [this](NodeId office) {
+    const MemberRecordPtr record = context_.members.FindRecord(office);
+    return record->HasFeature(Feature::kSignsCertificates) &&
+           !record->HasFeature(Feature::kSupportsWithdrawals);
+  });
+}
+
 std::vector<uint64_t> Replica::ListFingerprints(DirectoryScope scope) const {
   std::vector<uint64_t> fingerprints;
   for (const auto& [fingerprint, revocation] : context_.members.GetRevocations().GetEntries()) {

@@ -50,6 +50,9 @@ struct NameReport {
   bool is_home_count_complete = false;
   // Another office that is not retired holds an intermediate.
   bool has_other_signer = false;
+  // For a request with a certificate: as in NameResponse, and the offices that have stored it.
+  WallTime other_issued_at;
+  std::set<std::string> reserving_offices;
 };
 
 }  // namespace vantage

@@ -132,11 +132,7 @@ void EnrolmentServer::HandleRequest(const RenewalRequest& request, const ReplyCa
 
 // An office of release 0.2.0 answers a repeated request with the claim of another office.
 bool EnrolmentServer::CanWithdraw() const {
-  return std::ranges::all_of(directory_.GetReplica().GetOffices(), [this](NodeId office) {
-    const MemberRecordPtr record = members_.FindRecord(office);
-    return !record->HasFeature(Feature::kSignsCertificates) ||
-           record->HasFeature(Feature::kSupportsWithdrawals);
-  });
+  return !directory_.GetReplica().HasSignerOfRelease020();
 }
 
 // An office of release 0.2.0 stores no claim, so the others must be a majority.

@@ -65,6 +65,7 @@ class CaEntry {
   const Issuer& GetRoot() const { return root_; }
   const VerifyingKey& GetCaKey() const { return root_.key.GetVerifyingKey(); }
 
+  WallTime GetRevokedUntil() const { return revoked_until_; }
   bool IsRevoked(const Certificate& certificate) const {
     return certificate.issued_at <= revoked_until_;
   }
@@ -127,9 +128,9 @@ class CaEntry {
     if (IsMissingPath(GetCertificatePath())) {
       return {};
     }
-    return ReadTaggedFile(GetCertificatePath(), kCertificateType)
-        .and_then(Certificate::Decode)
-        .map([this](Certificate certificate) { certificate_ = std::move(certificate); });
+    return ReadCertificateFile(GetCertificatePath()).map([this](Certificate certificate) {
+      certificate_ = std::move(certificate);
+    });
   }
   Result<> LoadRevocation() {
     return LoadIssuedUntil(GetRevocationPath(), revoked_until_).and_then([this] {
@@ -235,6 +236,11 @@ Result<Identity> IssueEntry(CaEntry& entry, const IssueOptions& options,
   return entry.CheckNameAvailable(now)
       .and_then([&] { return CheckIdentityAbsent(state_directory); })
       .and_then([&] {
+        return options.check_name
+                   ? options.check_name(identity->certificate, entry.GetRevokedUntil())
+                   : Result<>();
+      })
+      .and_then([&] {
         return options.with_intermediate
                    ? AttachIntermediate(entry.GetRoot(), now, random, *identity)
                    : Result<>();
@@ -266,9 +272,7 @@ Result<Issuer> LoadRootIssuer(const std::filesystem::path& ca_directory) {
 }
 
 bool IsIssuedOffice(const std::filesystem::path& ca_directory, const std::string& name) {
-  const Result<Certificate> certificate =
-      ReadTaggedFile(ca_directory / "issued" / name, kCertificateType)
-          .and_then(Certificate::Decode);
+  const Result<Certificate> certificate = ReadCertificateFile(ca_directory / "issued" / name);
   return certificate && certificate->role == Role::kOffice;
 }
 
@@ -352,6 +356,10 @@ Result<Revocation> CreateRevocation(const std::filesystem::path& ca_directory,
 
 Result<> WriteRevocationFile(const std::filesystem::path& path, const Revocation& revocation) {
   return WriteTaggedFile(path, kRevocationType, {revocation.Encode()}, ExistingFile::kReplace);
+}
+
+Result<Certificate> ReadCertificateFile(const std::filesystem::path& path) {
+  return ReadTaggedFile(path, kCertificateType).and_then(Certificate::Decode);
 }
 
 Result<Revocation> ReadRevocationFile(const std::filesystem::path& path) {

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -45,6 +46,9 @@ struct IssueOptions {
   // Offices only: also issue an intermediate, with which the office enrols members and renews
   // certificates. Whoever controls that office can then obtain a certificate for any name.
   bool with_intermediate = false;
+  // If set, runs before anything is stored, and its error prevents that. `revoked_until` is the
+  // `issued_until` of the name's latest revocation in the CA directory.
+  std::function<Result<>(const Certificate& certificate, WallTime revoked_until)> check_name;
 };
 
 // Issues a new identity into `state_directory`. Fails if that directory holds an identity, or if
@@ -87,7 +91,8 @@ Result<Revocation> CreateRevocation(const std::filesystem::path& ca_directory,
                                     Revocation revocation, bool is_offline = false);
 
 Result<> WriteRevocationFile(const std::filesystem::path& path, const Revocation& revocation);
-// Verifies no signature.
+// These verify no signature.
 Result<Revocation> ReadRevocationFile(const std::filesystem::path& path);
+Result<Certificate> ReadCertificateFile(const std::filesystem::path& path);
 
 }  // namespace vantage

@@ -72,14 +72,17 @@ struct FieldList<LedgerResponse> {
 
 template <>
 struct FieldList<NameRequest> {
-  static void Visit(auto& codec, auto& request) { codec(request.name); }
+  static void Visit(auto& codec, auto& request) {
+    codec(request.name, request.certificate, request.reserves_name);
+  }
 };
 
 template <>
 struct FieldList<NameResponse> {
   static void Visit(auto& codec, auto& response) {
     codec(response.has_intact_ledger, response.has_unrevoked_certificate, response.latest_issued_at,
-          response.dependent_home_count, response.offices, response.is_issued_by_ca);
+          response.dependent_home_count, response.offices, response.is_issued_by_ca,
+          response.other_issued_at, response.is_reserved);
   }
 };
 

@@ -130,6 +130,10 @@ struct LedgerResponse {
 // Asks an office what a revocation of `name` must cover, and what it would take with it.
 struct NameRequest {
   std::string name;
+  // Empty, or an encoded certificate of `name` from the root.
+  Bytes certificate;
+  // The responder stores `certificate`, so that no token can take the name.
+  bool reserves_name = false;
 
   bool operator==(const NameRequest&) const = default;
 };
@@ -145,6 +149,11 @@ struct NameResponse {
   std::vector<Bytes> offices;
   // Each unrevoked certificate of the name is from the root, or renews one that is.
   bool is_issued_by_ca = false;
+  // The latest `issued_at` of a holder of the name whose key is not that of the request's
+  // certificate.
+  WallTime other_issued_at;
+  // The request's certificate is on the responder's disk.
+  bool is_reserved = false;
 
   bool operator==(const NameResponse&) const = default;
 };

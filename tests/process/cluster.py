@@ -175,11 +175,12 @@ class Cluster:
 
     def add_node(self, name: str, role: str = "home", issue_options: Sequence[str] = (),
                  seeds: Sequence[Address] | None = None) -> Node:
-        """Issues an identity. The seeds default to the first node, which must be an office."""
+        """Issues an identity offline. The seeds default to the first node, an office."""
         node = Node(self, name, [first.address for first in self.nodes[:1]]
                     if seeds is None else seeds)
         run_vantage("ca", "issue", "--dir", self.ca_directory, "--name", name, "--role", role,
-                    "--out", node.state_directory, *issue_options)
+                    "--out", node.state_directory, "--config", self.directory / "absent.toml",
+                    *issue_options)
         self.nodes.append(node)
         return node
 

@@ -210,7 +210,7 @@ def test_expired_office_is_not_awaited_after_a_restart(cluster, office):
     join(cluster, invite(office), "member")
 
 
-@mark_known_bug("the offices do not learn of a name from `ca issue` until its machine runs")
+@mark_known_bug("the offices do not learn of a name that was issued offline and not published")
 def test_token_does_not_take_an_issued_name(cluster, office, home):
     office.start()
     _, error = join(cluster, invite(office), home.name, expected_code=None, directory_name="other")

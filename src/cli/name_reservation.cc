@@ -1,0 +1,57 @@
+#include "cli/name_reservation.h"
+
+#include "cli/report_format.h"
+#include "local_api/control.h"
+
+namespace vantage {
+namespace {
+
+namespace json = boost::json;
+
+// Exceeds the time for which the daemon waits for an office that is down.
+constexpr Duration kCallTimeout = 10s;
+
+Result<json::object> SendCertificate(const std::filesystem::path& socket_path,
+                                     const Certificate& certificate, bool reserves_name) {
+  return CallDaemon(socket_path, "check_certificate",
+                    {{"certificate", EncodeHex(certificate.Encode())}, {"reserve", reserves_name}},
+                    kCallTimeout);
+}
+
+}  // namespace
+
+Result<> CheckNameInMesh(const std::filesystem::path& socket_path, const Certificate& certificate,
+                         WallTime revoked_until) {
+  const Result<json::object> report =
+      SendCertificate(socket_path, certificate, /*reserves_name=*/false);
+  return report ? CheckOtherHolder(*report, certificate, revoked_until) : Result<>();
+}
+
+Result<json::object> ReserveName(const std::filesystem::path& socket_path,
+                                 const Certificate& certificate) {
+  return SendCertificate(socket_path, certificate, /*reserves_name=*/true);
+}
+
+Result<> CheckReservationStored(const json::object& report) {
+  if (const std::string offices = JoinTexts(report.at("not_stored")); !offices.empty()) {
+    return MakeError(ErrorCode::kUnreachable,
+                     "offices that have not stored the name: {}; each must be up, and none may run "
+                     "release 0.2.0",
+                     offices);
+  }
+  return {};
+}
+
+Result<> CheckOtherHolder(const json::object& report, const Certificate& certificate,
+                          WallTime revoked_until) {
+  const WallTime issued_at(std::chrono::seconds(report.at("other_issued_at").to_number<int64_t>()));
+  if (issued_at > std::max(revoked_until, WallTime())) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "another machine holds the name {}, with a certificate issued at {}; revoke "
+                     "the name, and then issue it again",
+                     certificate.name, FormatWallTime(issued_at));
+  }
+  return {};
+}
+
+}  // namespace vantage
