@@ -16,13 +16,16 @@ first with all revocations published.
 Rejected: applying the revocations if no other office is left. The CA's directory and rome's answers are the same
 whether the file was published or not, and in the second case that revokes rome's homes for good.
 
-**Cost.** If every other office has an offline revocation, the administrator decides, with `ca publish` and
-`force-ready`.
+The independent, model-run review of membership found two more ways. A third office that had never run caught up from the revoked one,
+and then made the reissued one ready. Another office's word shows that a revocation is unpublished only while the offices that would
+have stored it exist. So if any other office has been revoked or reissued since the signing, the new office waits for the
+revocation itself. It also opened its own users' streams to the unresolved office, and no longer does.
 
-**Still open**, as the independent, model-run review of membership found: a third office that has never run can catch up
-from the revoked one, and then make the reissued one ready. That one now applies the offline revocations of homes. It cannot
-apply the office's, for the reason above.
+Serving everybody but that office and its homes was rejected: the new office would renew leases and make other offices ready.
 
-**Tests.** `test_office_that_never_ran_does_not_hide_a_revocation`, whose case of an office is expected to fail,
+**Cost.** The administrator decides, with `ca publish` or `force-ready`, if every other office has an offline revocation. The same
+holds at each new office after an office's revocation was signed but never published, and another office was then revoked.
+
+**Tests.** `test_office_that_never_ran_does_not_hide_a_revocation`, `test_reissued_office_opens_no_stream_to_a_revoked_office`,
 `test_reissued_office_does_not_catch_up_from_a_revoked_office`,
 `test_force_ready_does_not_publish_the_revocation_of_an_office`.

@@ -192,7 +192,8 @@ OfficeSelector::Candidate OfficeSelector::CreateCandidate(NodeId office,
     health_.SetState(office, ServingState::kUnreachable);
   }
   Candidate candidate{.office = office};
-  if (const ServingState state = health_.GetState(office); state >= ServingState::kStopping) {
+  if (const ServingState state = health_.GetState(office);
+      state >= ServingState::kStopping || directory_.MayBeRevoked(office)) {
     candidate.rank = Rank::kUnavailable;
   } else if (!estimate.is_reachable && !health_.HasAnsweredRecently(office)) {
     candidate.rank = Rank::kUnverified;

@@ -68,8 +68,8 @@ std::optional<MembershipProblem> FindCatchUpProblem(const DaemonView& daemon) {
         fmt::format("this office refuses streams: the CA signed revocations of {} with --out, and "
                     "no other office has told this one whether they were published",
                     fmt::join(offices, ", ")),
-        "Make another office reachable. If there is none, run \"vantage ca publish "
-        "--revoke-homes\" here on each of those files that was published, and then \"vantage "
+        "Make another office reachable. If that does not help, run \"vantage ca publish "
+        "--revoke-homes\" here on each file from --out that was published, and then \"vantage "
         "force-ready\"."};
   }
   if (!health.is_ready && is_only_office && !health.has_intact_revocations) {

@@ -117,11 +117,16 @@ std::vector<std::string> CatchUpMonitor::ListUnresolvedOffices() const {
   return names;
 }
 
+bool CatchUpMonitor::MayBeRevokedOffline(NodeId peer) const {
+  return offline_revocations_.HasUnresolved() &&
+         (!context_.IsOffice(peer) || offline_revocations_.IsUnresolved(peer));
+}
+
 void CatchUpMonitor::HandleRevocationComparison(NodeId peer, const ReplicaHealth& peer_health,
                                                 std::optional<Instant> attested_time) {
   const bool is_office = context_.IsOffice(peer);
   // A home may have its readiness and its lease from a revoked office.
-  if (is_office ? offline_revocations_.IsUnresolved(peer) : offline_revocations_.HasUnresolved()) {
+  if (MayBeRevokedOffline(peer)) {
     return;
   }
   if (is_office && peer_health.is_ready && attested_time) {
@@ -148,6 +153,7 @@ void CatchUpMonitor::HandleRevocationComparison(NodeId peer, const ReplicaHealth
   }
   if (is_office) {
     has_ready_office_ |= peer_health.is_ready;
+    has_stale_source_ |= MayHaveLostOfficeRevocation();
     const DiskState state = peer_health.is_new ? DiskState::kNew : DiskState::kLost;
     revocation_comparisons_[peer] = peer_health.has_intact_revocations ? DiskState::kIntact : state;
   } else if (peer_health.is_ready && ready_homes_.size() < kMaxReadyHomeCount &&
@@ -191,6 +197,13 @@ CatchUpMonitor::OfficeCounts CatchUpMonitor::CountOffices(const Comparisons& com
 // Until a new office has compared its ledger, any office that its CA issued may have run.
 OfficeSet CatchUpMonitor::ListRevocationSources() const {
   return replica_.ListMeshOffices(/*includes_reserved=*/IsNew());
+}
+
+bool CatchUpMonitor::MayHaveLostOfficeRevocation() const {
+  return offline_revocations_.HasUnresolved() &&
+         std::ranges::any_of(ListUnresolvedOffices(), [this](const std::string& name) {
+           return offline_revocations_.MayBeLost(GetNodeId(name), replica_.GetLedger().Get());
+         });
 }
 
 bool CatchUpMonitor::IsNew() const {
@@ -256,6 +269,12 @@ bool CatchUpMonitor::CanTrustDisk() const {
           (peers == Peers::kAbsent && office_state_.seed_digest == seeds_.digest));
 }
 
+bool CatchUpMonitor::HasRevocationSource() const {
+  return has_ready_office_ ||
+         (is_collection_complete_ && (ready_homes_.size() > kRequiredHomeCount || CanTrustDisk() ||
+                                      CanFoundMesh() || CanTrustOtherDisks()));
+}
+
 void CatchUpMonitor::HandleRecordChange(const MemberRecordPtr& previous,
                                         const MemberRecordPtr& current) {
   const bool was_office = previous && previous->IsOffice();
@@ -267,10 +286,7 @@ void CatchUpMonitor::HandleRecordChange(const MemberRecordPtr& previous,
 
 void CatchUpMonitor::UpdateState(bool is_forced) {
   const bool was_ready = is_ready_;
-  is_ready_ =
-      is_ready_ || is_forced || has_ready_office_ ||
-      (is_collection_complete_ && (ready_homes_.size() > kRequiredHomeCount || CanTrustDisk() ||
-                                   CanFoundMesh() || CanTrustOtherDisks()));
+  is_ready_ = is_ready_ || is_forced || (HasRevocationSource() && !MayHaveLostOfficeRevocation());
   if (context_.is_office) {
     if (is_ready_ && !was_ready) {
       ResolveOfflineRevocations();
@@ -291,7 +307,8 @@ void CatchUpMonitor::UpdateState(bool is_forced) {
 // the administrator, because it would revoke that office's homes too.
 void CatchUpMonitor::ResolveOfflineRevocations() {
   // A source may itself have caught up from an unresolved office.
-  if ((!has_ready_office_ && !CanTrustOtherDisks()) || !ListUnresolvedOffices().empty()) {
+  if ((!has_ready_office_ && !CanTrustOtherDisks()) || has_stale_source_ ||
+      !ListUnresolvedOffices().empty()) {
     offline_revocations_.PublishExcept(ListRevocationSources());
   }
   offline_revocations_.Clear();

@@ -75,6 +75,8 @@ class CatchUpMonitor {
   ReplicaHealth GetHealth() const;
   // The offices that this new office cannot catch up from, because they may have been revoked.
   std::vector<std::string> ListUnresolvedOffices() const;
+  // True for such an office, and for any home while an offline revocation is unresolved.
+  bool MayBeRevokedOffline(NodeId peer) const;
 
   // Notes that this node has every revocation that `peer` has now or, from an attestation, had at
   // `attested_time`.
@@ -103,6 +105,8 @@ class CatchUpMonitor {
   OfficeCounts CountOffices(const Comparisons& comparisons, const OfficeSet& offices) const;
   // The offices from which this one may lack a revocation.
   OfficeSet ListRevocationSources() const;
+  // True if no comparison can show that the revocation of an unresolved office is unpublished.
+  bool MayHaveLostOfficeRevocation() const;
   bool IsNew() const;
   bool IsFirst() const;
   bool MayFoundMesh() const;
@@ -112,6 +116,7 @@ class CatchUpMonitor {
   bool HasIntactRevocations() const;
   bool IsOnlyOffice() const;
   bool CanTrustDisk() const;
+  bool HasRevocationSource() const;
   void HandleRecordChange(const MemberRecordPtr& previous, const MemberRecordPtr& current);
   void UpdateState(bool is_forced = false);
   void ResolveOfflineRevocations();
@@ -129,6 +134,8 @@ class CatchUpMonitor {
   OfflineRevocations offline_revocations_{context_.members};
   // True until the outcome of `offline_revocations_` is on disk.
   bool needs_offline_revocations_ = false;
+  // True once an office that was compared has lacked a revocation that may have been lost.
+  bool has_stale_source_ = false;
   // Of the latest save of `office_state_`.
   SaveReceipt receipt_ = std::make_shared<std::atomic<bool>>(true);
   Duration save_check_interval_{};

@@ -124,8 +124,9 @@ void Directory::RequestRecordComparison() {
 }
 
 bool Directory::MayBeRevoked(NodeId peer) const {
-  return !catch_up_.CheckRequester(peer) && context_.members.FindRecord(peer) &&
-         !context_.IsOffice(peer);
+  return !catch_up_.CheckRequester(peer) &&
+         ((context_.members.FindRecord(peer) && !context_.IsOffice(peer)) ||
+          catch_up_.MayBeRevokedOffline(peer));
 }
 
 bool Directory::CanDenyMember(NodeId member) const {

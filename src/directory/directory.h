@@ -30,7 +30,8 @@ class Directory {
   // Compares the public records with those of other offices, unless that was just done.
   void RequestRecordComparison();
   // True if `peer` is a home whose revocation this node may have missed. Waiting would not expose
-  // a revoked office, which can itself make this node ready.
+  // a revoked office, which can itself make this node ready, unless its revocation was signed
+  // offline.
   bool MayBeRevoked(NodeId peer) const;
   // True at an office that has caught up, and knows no valid certificate of `member`.
   bool CanDenyMember(NodeId member) const;

@@ -44,6 +44,23 @@ bool OfflineRevocations::IsUnresolved(NodeId member) const {
           !members_.GetRevocations().GetEntries().contains(found->second.GetFingerprint()));
 }
 
+bool OfflineRevocations::MayBeLost(NodeId member, const EnrolmentLedger& ledger) const {
+  const auto found = revocations_.find(member);
+  if (found == revocations_.end() || !IsUnresolved(member)) {
+    return false;
+  }
+  const auto is_later_removal = [&](const auto& entry) {
+    const Revocation& other = entry.second;
+    return !other.is_retirement && other.name != found->second.name &&
+           std::ranges::any_of(ledger.ListCertificates(other.name), [&](const Certificate& office) {
+             return office.role == Role::kOffice &&
+                    std::max(other.issued_until, office.issued_at) >= found->second.issued_until;
+           });
+  };
+  return std::ranges::any_of(revocations_, is_later_removal) ||
+         std::ranges::any_of(members_.GetRevocations().GetEntries(), is_later_removal);
+}
+
 bool OfflineRevocations::HasUnresolved() const {
   return is_unreadable_ || std::ranges::any_of(revocations_, [this](const auto& entry) {
            return IsUnresolved(entry.first);

@@ -26,6 +26,9 @@ class OfflineRevocations {
   // Unresolved means absent from the MemberStore. An unreadable file may name any member.
   bool HasUnresolved() const;
   bool IsUnresolved(NodeId member) const;
+  // True if the revocation of `member` is unresolved, and another office of `ledger` has been
+  // revoked or reissued since it was signed. That office may have been the only one to store it.
+  bool MayBeLost(NodeId member, const EnrolmentLedger& ledger) const;
 
  private:
   MemberStore& members_;

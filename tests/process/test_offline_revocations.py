@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import time
 
 import pytest
 from cluster import wait_until
@@ -9,6 +10,9 @@ from known_bugs import check_promise, mark_known_bug
 from members import (add_joined_node, invite, is_ready_after_startup, open_stream, revoke,
                      wait_until_voting)
 from servers import echo
+
+# Seconds between two comparisons of an office's revocations.
+MAX_STATUS_INTERVAL = 6
 
 
 def sign_revocation(node, name):
@@ -93,9 +97,7 @@ def test_new_office_does_not_spread_an_unpublished_revocation_of_a_home(cluster,
     assert home.name in paris.run("members").stdout
 
 
-@pytest.mark.parametrize("name", ["contractor", pytest.param(
-    "rome", marks=mark_known_bug("an office that caught up from the revoked one is trusted"))])
-def test_office_that_never_ran_does_not_hide_a_revocation(cluster, office, replace_office, name):
+def test_office_that_never_ran_does_not_hide_a_revocation(cluster, office, replace_office):
     rome = cluster.add_node("rome", "office")
     cluster.start()
     paris = cluster.add_node("paris", "office", seeds=[rome.address])
@@ -106,10 +108,36 @@ def test_office_that_never_ran_does_not_hide_a_revocation(cluster, office, repla
     rome.start(waits_until_ready=False)
     rome.run("force-ready")
     paris.start()
+    assert not is_ready_after_startup(london)
+    wait_until(lambda: london.get_status()["network"]["linked_office_count"] == 2, "it has links")
+    time.sleep(MAX_STATUS_INTERVAL)
+    assert open_stream(rome).stdout == ""
+    assert "revocations of rome" in london.get_status()["health"]
+
+    london.run("ca", "publish", cluster.directory / "rome.revocation", "--revoke-homes",
+               expected_code=None)
     london.wait_until_ready()
     london.stop()
-    check_promise(name.encode() in (london.state_directory / "revocations.state").read_bytes(),
-                  f"london lacks the revocation of {name}")
+    for name in (b"rome", b"contractor"):
+        assert name in (london.state_directory / "revocations.state").read_bytes()
+
+
+def test_reissued_office_opens_no_stream_to_a_revoked_office(cluster, office, replace_office,
+                                                             start_server):
+    rome = cluster.add_node("rome", "office")
+    rome.add_service("assets", start_server(echo))
+    cluster.start()
+    rome.stop(signal.SIGKILL)
+    office.run("ca", "publish", sign_revocation(office, "rome"), "--revoke-homes")
+    london = replace_office("london", [rome.address])
+    rome.start(waits_until_ready=False)
+    rome.run("force-ready")
+    wait_until(lambda: london.get_status()["network"]["linked_office_count"], "it has a link")
+    for address in ("assets.rome", "assets.any"):
+        assert "unreachable" in open_stream(london, address).stderr
+    london.run("force-ready")
+    for address in ("assets.rome", "assets.any"):
+        assert open_stream(london, address).stdout == "ping"
 
 
 def test_force_ready_does_not_publish_the_revocation_of_an_office(cluster, office):
