@@ -13,8 +13,8 @@ file is replaced or deleted.
 A history that the daemon can neither update nor delete goes out of date too. Ignoring it at the next start was tried, and the
 independent, model-run review passed that by repairing the disk first. A transfer that it would lack now fails.
 
-**Cost.** Waiting puts fail after a restore. No share can be written while the state disk is read-only; a full one does no harm. The rollback of a disk snapshot keeps birth times, and is not detected: the
-daemon reads what it would after a plain restart, which waiting puts are promised to survive.
+**Cost.** Waiting puts fail after a restore. No share can be written while the state disk is read-only; a full one does no harm. A disk snapshot keeps birth times, and has
+[its own fix](bug_snapshot_revived_put.md).
 
-**Test.** `test_restored_file_does_not_revive_a_superseded_put`, whose case of a snapshot is expected to fail,
+**Test.** `test_restored_file_does_not_revive_a_superseded_put`
 and `test_read_only_history_does_not_hide_a_later_put`.

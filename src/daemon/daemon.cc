@@ -149,7 +149,8 @@ class Daemon {
               Privilege::kAdministrator);
           enrolment_.emplace(GetView(), identity_, sockets_.GetSink(), *local_api_);
           membership_logger_.emplace(GetView());
-          share_server_ = std::make_unique<transfer::ShareServer>(config_);
+          share_server_ = std::make_unique<transfer::ShareServer>(config_, identity_.ca_key.bytes,
+                                                                  identity_.certificate.name);
           download_recorder_.emplace(loop_, *local_api_, *share_server_);
         });
   }

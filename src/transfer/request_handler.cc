@@ -197,6 +197,9 @@ class PutHandler {
       RETURN_IF_ERROR(destination_->GetStaging().DiscardContent());
       return MakeLockedError(share_.GetDisplayPath(request_.path));
     }
+    if (options_.is_resumed_upload && destination_->CheckWriteAccess()) {
+      attempt.VerifyWaitingUploads();
+    }
     return attempt.SupersedeEarlierUploads();
   }
 

@@ -9,6 +9,7 @@
 #include "transfer/case_folding.h"
 #include "transfer/download_ticket.h"
 #include "transfer/file_system.h"
+#include "transfer/generation_file.h"
 #include "transfer/result_macros.h"
 
 namespace vantage::transfer {
@@ -63,10 +64,11 @@ void RefuseStream(client::Stream& stream, const Error& error) {
 
 }  // namespace
 
-ShareServer::ShareServer(const Config& config)
+ShareServer::ShareServer(const Config& config, ByteView ca_key, std::string_view node_name)
     : socket_path_(config.socket_path),
       cache_(config.state_directory),
-      upload_queue_(config.state_directory, GetSharedTicketPath(socket_path_)) {
+      upload_queue_(config.state_directory, GetSharedTicketPath(socket_path_),
+                    GetGenerationPath(ca_key, node_name)) {
   // Also without shares, because it orders the downloads.
   CreateSharedTicketFile(socket_path_);
   Reconfigure(config);

@@ -21,8 +21,8 @@ namespace vantage::transfer {
 // loop. Without shares it has no thread and offers no service.
 class ShareServer {
  public:
-  // The LocalApiServer must already listen.
-  explicit ShareServer(const Config& config);
+  // The LocalApiServer must already listen. `ca_key` and `node_name` identify this node.
+  ShareServer(const Config& config, ByteView ca_key, std::string_view node_name);
   // Resets the running transfers and waits for their threads. Destroy the LocalApiServer first.
   ~ShareServer();
 

@@ -1,6 +1,7 @@
 #include "transfer/upload_history.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -12,6 +13,7 @@
 #include "io/durable_file.h"
 #include "io/system.h"
 #include "transfer/file_system.h"
+#include "transfer/generation_file.h"
 #include "wire/byte_io.h"
 
 namespace vantage::transfer {
@@ -22,6 +24,7 @@ constexpr size_t kMaxContentSize = size_t{8} << 20;
 constexpr const char* kRootPath = "/";
 constexpr const char* kDownloadPrefix = "download ";
 constexpr const char* kArrivalPrefix = "arrival ";
+constexpr const char* kGenerationKey = "generation";
 
 // The checksum detects damage, and a record that a crash has truncated.
 void WriteRecord(std::string_view text, Instant time, Bytes& content) {
@@ -54,10 +57,12 @@ void InvalidateLinkedBackups(const std::filesystem::path& path) {
   }
 }
 
-UploadHistory::UploadHistory(std::filesystem::path file_path)
-    : file_path_(std::move(file_path)), start_times_{{kRootPath, ReadMonotonicClock()}} {}
+UploadHistory::UploadHistory(std::filesystem::path file_path, std::filesystem::path generation_path)
+    : file_path_(std::move(file_path)),
+      generation_path_(std::move(generation_path)),
+      start_times_{{kRootPath, ReadMonotonicClock()}} {}
 
-void UploadHistory::LoadRecords() {
+bool UploadHistory::LoadRecords() {
   const Instant creation_time = start_times_[kRootPath];
   const Bytes content = ReadBoundedFile(file_path_, 2 * kMaxContentSize).value_or(Bytes());
   ByteReader reader(content);
@@ -72,13 +77,26 @@ void UploadHistory::LoadRecords() {
     const auto [path, start_time] = ReadRecord(reader);
     saved_times[path] = std::min(start_time, creation_time);
   }
-  if (reader.IsValid() && boot_id != GetBootId()) {
-    // No daemon has served an upload since this boot began.
-    start_times_[kRootPath] = Instant();
-  } else if (reader.IsValid() && saved_times.contains(kRootPath)) {
+  // A crash can leave the file ahead of the generation file.
+  const std::optional<Instant> generation = ReadGeneration(generation_path_);
+  const bool is_current = reader.IsValid() && boot_id == GetBootId() &&
+                          saved_times.contains(kRootPath) && generation &&
+                          saved_times[kGenerationKey] >= *generation;
+  if (is_current) {
     start_times_ = std::move(saved_times);
   }
   RewriteFile();
+  return is_current;
+}
+
+void UploadHistory::AdvanceGeneration() {
+  const Instant generation = ReadMonotonicClock();
+  AddRecord(kGenerationKey, generation);
+  if (!WriteGeneration(generation_path_, generation) &&
+      !std::exchange(has_generation_write_failed_, true)) {
+    spdlog::warn("a restart may fail the waiting uploads: cannot write {}",
+                 generation_path_.string());
+  }
 }
 
 void UploadHistory::AddRecord(const std::string& path, Instant start_time) {
@@ -150,14 +168,23 @@ void UploadHistory::EvictRecords() {
   std::vector<Instant> times(values.begin(), values.end());
   std::ranges::sort(times);
   const Instant median_time = std::max(times[times.size() / 2], start_times_[kRootPath]);
-  std::erase_if(start_times_, [&](const auto& record) { return record.second <= median_time; });
+  std::erase_if(start_times_, [&](const auto& record) {
+    return record.second <= median_time && record.first != kGenerationKey;
+  });
   start_times_[kRootPath] = median_time;
 }
 
-Result<> UploadHistory::AppendToFile(ByteView record) const {
+Result<> UploadHistory::AppendToFile(ByteView record) {
   const Descriptor file(open(file_path_.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
-  return file.IsOpen() ? WriteFileRange(file, 0, record, file_path_.string())
-                       : MakeFileError("open", file_path_.string());
+  if (!file.IsOpen()) {
+    return MakeFileError("open", file_path_.string());
+  }
+  if (std::cmp_not_equal(lseek(file.Get(), 0, SEEK_END), file_size_)) {
+    has_seen_rollback_ = true;
+    return MakeChangedFileError(file_path_.string());
+  }
+  file_size_ += record.size();
+  return WriteFileRange(file, 0, record, file_path_.string());
 }
 
 void UploadHistory::RewriteFile() {
@@ -170,6 +197,7 @@ void UploadHistory::RewriteFile() {
     Bytes content = {kFileVersion};
     WriteRecord(GetBootId(), Instant(Duration(GetBirthTime(path))), content);
     ByteWriter(content).WriteBytes(records);
+    file_size_ = content.size();
     return content;
   };
   InvalidateLinkedBackups(file_path_);

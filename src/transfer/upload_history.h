@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/error.h"
@@ -21,10 +22,15 @@ void InvalidateLinkedBackups(const std::filesystem::path& path);
 class UploadHistory {
  public:
   // Performs no I/O.
-  explicit UploadHistory(std::filesystem::path file_path);
+  UploadHistory(std::filesystem::path file_path, std::filesystem::path generation_path);
 
-  // Call it once, before the other methods.
-  void LoadRecords();
+  // Call it once, before the other methods. Returns true if the file is that of the latest
+  // generation. Otherwise any path counts as written until this object's creation.
+  bool LoadRecords();
+  // Makes LoadRecords() reject every earlier state of the file, as in a snapshot of its disk.
+  void AdvanceGeneration();
+  // True, once, after an append has found that the file was rolled back beneath this process.
+  bool TakeRollbackFlag() { return std::exchange(has_seen_rollback_, false); }
   void AddRecord(const std::string& path, Instant start_time);
   // No upload at, above or below `path` that started after the returned time has written anything.
   Instant GetLatestStartTime(const std::string& path) const;
@@ -42,16 +48,20 @@ class UploadHistory {
  private:
   // Evicts the older half of the records.
   void EvictRecords();
-  Result<> AppendToFile(ByteView record) const;
+  Result<> AppendToFile(ByteView record);
   void RewriteFile();
 
   const std::filesystem::path file_path_;
+  const std::filesystem::path generation_path_;
   // A key is an upload's path, or has a prefix. The record of "/" stands for the transfers that
   // were evicted or are unknown.
   std::map<std::string, Instant> start_times_;
   // Of the encoded records, including those that a later one has replaced.
   size_t content_size_ = 0;
+  size_t file_size_ = 0;
   bool is_file_complete_ = false;
+  bool has_seen_rollback_ = false;
+  bool has_generation_write_failed_ = false;
 };
 
 }  // namespace vantage::transfer

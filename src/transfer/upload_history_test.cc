@@ -14,8 +14,9 @@ class UploadHistoryTest : public testing::Test {
   ~UploadHistoryTest() override { std::filesystem::remove_all(directory_); }
 
   UploadHistory LoadHistory() {
-    UploadHistory history(directory_ / "history");
+    UploadHistory history(directory_ / "history", directory_ / "generation");
     history.LoadRecords();
+    history.AdvanceGeneration();
     return history;
   }
 

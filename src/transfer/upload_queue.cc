@@ -97,7 +97,7 @@ void UploadQueue::Attempt::WaitForTurn(Duration timeout) {
 
 bool UploadQueue::Attempt::IsSuperseded() const {
   const std::lock_guard lock(queue_.mutex_);
-  return !upload_->is_queued;
+  return !upload_->is_queued || upload_->is_unverified;
 }
 
 bool UploadQueue::Attempt::HasEarlierDownload() const {
@@ -124,6 +124,17 @@ void UploadQueue::Attempt::SavePosition() {
   }
 }
 
+void UploadQueue::Attempt::VerifyWaitingUploads() {
+  const std::lock_guard lock(queue_.mutex_);
+  for (auto next = std::ranges::find(queue_.uploads_, upload_);
+       upload_->is_restored && next != queue_.uploads_.end(); ++next) {
+    if (Upload& upload = **next; upload.is_unverified && upload.path.starts_with(upload_->path)) {
+      upload.is_unverified = false;
+      queue_.is_file_stale_ = true;
+    }
+  }
+}
+
 Result<> UploadQueue::Attempt::SupersedeEarlierUploads() {
   const std::lock_guard lock(queue_.mutex_);
   is_running_ = upload_->is_running = true;
@@ -135,7 +146,7 @@ Result<> UploadQueue::Attempt::SupersedeEarlierUploads() {
       queue_.RemoveUpload(earlier);
     }
   }
-  return queue_.is_file_stale_ ? queue_.SaveUploads() : Result<>();
+  return queue_.CommitOrder();
 }
 
 void UploadQueue::Attempt::ReservePosition() {
@@ -163,10 +174,10 @@ bool UploadQueue::Attempt::IsBlocked() const {
 }
 
 UploadQueue::UploadQueue(const std::filesystem::path& state_directory,
-                         std::filesystem::path ticket_path)
+                         std::filesystem::path ticket_path, std::filesystem::path generation_path)
     : file_path_(state_directory / "upload-queue"),
       ticket_path_(std::move(ticket_path)),
-      history_(state_directory / "upload-history") {}
+      history_(state_directory / "upload-history", std::move(generation_path)) {}
 
 void UploadQueue::RenewTicket(Upload& upload, Instant order_time) const {
   upload.ticket =
@@ -244,7 +255,20 @@ void UploadQueue::LoadUploads() {
     RestoreUploads();
   }
   // It syncs, during which a download must already see the restored tickets.
-  history_.LoadRecords();
+  if (!history_.LoadRecords()) {
+    for (const std::shared_ptr<Upload>& upload : uploads_) {
+      is_file_stale_ = upload->is_unverified = true;
+    }
+  }
+  // Each transfer repeats this before it writes.
+  static_cast<void>(CommitOrder());
+}
+
+Result<> UploadQueue::CommitOrder() {
+  is_file_stale_ |= history_.TakeRollbackFlag();
+  RETURN_IF_ERROR(is_file_stale_ ? SaveUploads() : Result<>());
+  history_.AdvanceGeneration();
+  return history_.EnsureFileIsNotStale();
 }
 
 Result<> UploadQueue::EnsureHistoryIsWritable() {
@@ -267,7 +291,7 @@ Result<> UploadQueue::RecordDownload(const DownloadRecord& download) {
       RemoveUpload(upload);
     }
   }
-  return is_file_stale_ ? SaveUploads() : Result<>();
+  return CommitOrder();
 }
 
 UploadStart UploadQueue::RecordArrival(const Sha256Digest& id) {
@@ -303,13 +327,14 @@ Result<> UploadQueue::SaveUploads() {
   Bytes content;
   ByteWriter writer(content);
   writer.WriteU8(kFileVersion);
+  bool has_uploads = false;
   for (const std::shared_ptr<Upload>& upload : uploads_) {
-    if (upload->is_saved) {
+    if (upload->is_saved && !upload->is_unverified) {
+      has_uploads = true;
       writer.WriteBytes(upload->id);
       writer.WriteText(upload->path);
     }
   }
-  const bool has_uploads = std::ranges::any_of(uploads_, &Upload::is_saved);
   const Sha256Digest checksum = ComputeSha256(content);
   content.insert(content.begin(), checksum.begin(), checksum.end());
   const auto log_error = [](const Error& error) {

@@ -42,7 +42,8 @@ struct UploadStart {
 // nevertheless, as before the upload has arrived, supersedes it.
 //
 // While an upload waits, the queue is saved, so that the order survives a restart. A waiting upload
-// that the queue has forgotten counts as superseded.
+// that the queue has forgotten counts as superseded. So does one from a file that may be out of
+// date, until an upload that still owns a destination around it shows that nothing has passed it.
 class UploadQueue {
   struct Upload;
 
@@ -67,6 +68,9 @@ class UploadQueue {
     bool HasEarlierDownload() const;
     // Call it before telling the client to wait.
     void SavePosition();
+    // Call it if this upload has resumed as the owner of its destination. No later transfer has
+    // then written there, which verifies the restored uploads that wait at or below that path.
+    void VerifyWaitingUploads();
     // Call it with the destination's lock, before accepting data.
     Result<> SupersedeEarlierUploads();
     // Keeps later uploads waiting for a few seconds, in which the client may reconnect.
@@ -86,7 +90,8 @@ class UploadQueue {
   };
 
   // Performs no I/O.
-  UploadQueue(const std::filesystem::path& state_directory, std::filesystem::path ticket_path);
+  UploadQueue(const std::filesystem::path& state_directory, std::filesystem::path ticket_path,
+              std::filesystem::path generation_path);
 
   // Call it before the other methods and the first Attempt. Further calls have no effect.
   void LoadUploads();
@@ -118,6 +123,8 @@ class UploadQueue {
     bool is_saved = false;
     // It has its position from the file, and `start_time` only from its next attempt.
     bool is_restored = false;
+    // Its file may have been rolled back, so a later transfer may have passed it.
+    bool is_unverified = false;
     bool has_had_turn = false;
     std::optional<DownloadTicket> ticket;
 
@@ -130,12 +137,14 @@ class UploadQueue {
     }
   };
 
-  // These five require `mutex_`.
+  // These six require `mutex_`.
   void RestoreUploads();
   void RenewTicket(Upload& upload, Instant order_time) const;
   void InsertUpload(const std::shared_ptr<Upload>& upload, Duration concurrency_interval);
   void RemoveUpload(Upload& upload);
   Result<> SaveUploads();
+  // Brings both files up to date, and invalidates their earlier states.
+  Result<> CommitOrder();
 
   const std::filesystem::path file_path_;
   const std::filesystem::path ticket_path_;

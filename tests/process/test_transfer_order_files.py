@@ -59,8 +59,7 @@ def create_snapshot(path, backup_path):
 
 @pytest.mark.parametrize("name, create_backup", [
     ("upload-queue", shutil.copy2), ("upload-queue", os.link), ("upload-history", os.link),
-    pytest.param("upload-history", create_snapshot,
-                 marks=mark_known_bug("a snapshot keeps the birth times that expose a copy"))])
+    ("upload-history", create_snapshot)])
 def test_restored_file_does_not_revive_a_superseded_put(office, home, share, tmp_path, name,
                                                         create_backup):
     upload = Transfer("put", home, share, tmp_path / "local")
@@ -77,7 +76,7 @@ def test_restored_file_does_not_revive_a_superseded_put(office, home, share, tmp
             (office.state_directory / name).write_bytes(snapshot_content)
         office.start()
         stderr = resume_command(process)[1]
-        check_promise((share / "game/file").read_text() == "second", "the later put is lost")
+        assert (share / "game/file").read_text() == "second"
         assert "another transfer has written" in stderr
 
     if name == "upload-history":
