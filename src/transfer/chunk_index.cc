@@ -31,6 +31,7 @@ void ChunkIndex::SelectBasis(const std::string& path) {
   alignment_.reset();
   if (Result<ChunkReader> reader = ChunkReader::Open(destination_.GetDirectory(), path, &cache_)) {
     basis_ = std::move(*reader);
+    basis_->RequireFreshHashes(destination_.GetOptions().command_id);
     alignment_ = {path, 0};
   }
 }

@@ -106,7 +106,7 @@ Result<Segment> ChunkReader::ReadSegment() {
       return MakeFileError("sync", display_path_);
     }
     is_synced_ = true;
-    BypassCachedPages();
+    bypasses_cached_pages_ = true;
     return HashSegment().map(&Segment::Encode);
   };
   const auto read_through_cache = [&] {

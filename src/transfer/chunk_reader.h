@@ -29,8 +29,12 @@ class ChunkReader {
   const Sha256Digest& GetDigest() const { return digest_; }
   bool IsFinished() const { return offset_ == stamp_.size; }
 
-  // Makes the segments describe the disk rather than the pages that are cached now.
-  void BypassCachedPages() { bypasses_cached_pages_ = true; }
+  // Makes the segments describe the disk during the command `command_id`, rather than the pages
+  // that are cached now or the hashes of an earlier command. Damage to a disk changes no stamp.
+  void RequireFreshHashes(std::string_view command_id) {
+    bypasses_cached_pages_ = true;
+    cache_scope_.append(" ").append(command_id);
+  }
   // Requires !IsFinished(). Fails if the file's stamp has changed.
   Result<Segment> ReadSegment();
 

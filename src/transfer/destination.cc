@@ -22,13 +22,20 @@ std::string GetStagingPath(const std::string& target_path, bool is_tree) {
                             StagingDirectory::GetDirectoryName(GetFileName(target_path)));
 }
 
+// Where the file system ignores case, a lone file's staging directory has the folded name's digest.
+std::string GetFoldedStagingPath(const std::string& file_path) {
+  return GetStagingPath(JoinPath(GetParentPath(file_path), FoldCase(GetFileName(file_path))),
+                        /*is_tree=*/false);
+}
+
 Result<bool> HasTargetData(const DestinationOptions& options, bool is_tree) {
   ASSIGN_OR_RETURN(const std::string path, ResolveTargetPath(options, is_tree));
   ASSIGN_OR_RETURN(const Directory directory,
                    options.base.OpenDirectory(is_tree ? path : GetParentPath(path)));
   return is_tree ? HasChild(directory, [](const TreeEntry&) { return true; })
                  : directory.InspectChild(GetFileName(path)) ||
-                       options.base.OpenDirectory(GetStagingPath(path, is_tree));
+                       options.base.OpenDirectory(GetStagingPath(path, is_tree)) ||
+                       options.base.OpenDirectory(GetFoldedStagingPath(path));
 }
 
 // A new root gets its name only once it contains a staging directory, so that no reader takes it
@@ -69,7 +76,6 @@ tl::unexpected<Error> MakeSupersededError(std::string_view display_path) {
                    QuoteText(display_path));
 }
 
-// Where the file system ignores case, a lone file's staging directory has the folded name's digest.
 Result<bool> IsOwner(const DestinationOptions& options, const Directory& base,
                      const std::string& path, bool is_tree) {
   ASSIGN_OR_RETURN(const bool is_owner,
@@ -77,8 +83,7 @@ Result<bool> IsOwner(const DestinationOptions& options, const Directory& base,
   if (is_owner || is_tree) {
     return is_owner;
   }
-  const std::string folded_path = JoinPath(GetParentPath(path), FoldCase(GetFileName(path)));
-  return IsStagingOwner(base, GetStagingPath(folded_path, is_tree), options.upload_id);
+  return IsStagingOwner(base, GetFoldedStagingPath(path), options.upload_id);
 }
 
 Result<> CheckOwnership(const DestinationOptions& options, const Directory& base,

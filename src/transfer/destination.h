@@ -29,6 +29,8 @@ struct DestinationOptions {
   // Names the source's node and path, without NUL bytes. A transfer to the same tree with an equal
   // origin is a repetition, whatever its options are.
   std::string origin;
+  // Random, and the same in every attempt of one command.
+  std::string command_id;
 };
 
 // Returns the path in `options.base` that the source becomes.

@@ -40,7 +40,7 @@ Result<> FileAssembler::BeginFile(ManifestRecord record, bool may_keep_old_file,
         file.record.state = RecordState::kUnchanged;
         file.record.stamp = reader->GetStamp();
         old_file_ = std::move(*reader);
-        old_file_->BypassCachedPages();
+        old_file_->RequireFreshHashes(context_.destination.GetOptions().command_id);
       }
     }
     RETURN_IF_ERROR(old_file_ ? Result<>() : BeginStaging());

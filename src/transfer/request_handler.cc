@@ -86,7 +86,8 @@ class PutHandler {
             .may_disclose_content = authorized.may_read,
             .base_path = authorized.share_path,
             .origin = fmt::format("put {} {} {}", messages.GetStream().GetPeer().name,
-                                  EncodeHex(request_.source_path_digest), request_.source_name)} {}
+                                  EncodeHex(request_.source_path_digest), request_.source_name),
+            .command_id = EncodeHex(upload_key_)} {}
 
   Result<Summary> Run(Progress& progress) {
     progress.SetTotals(header_);

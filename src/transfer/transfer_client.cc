@@ -106,13 +106,13 @@ class TransferClient {
   TransferClient(const TransferOptions& options, const Directory& working_directory,
                  const std::string& source_name, Progress& progress)
       : options_(options),
-        local_{
-            .base = working_directory,
-            .path = options.local_path,
-            .source_name = source_name,
-            .excludes = ExcludeList(options.exclude_patterns),
-            .deletes_extra_entries = options.deletes_extra_entries,
-            .origin = fmt::format("get {} {}", options.remote.node, DescribeSourcePath(options))},
+        local_{.base = working_directory,
+               .path = options.local_path,
+               .source_name = source_name,
+               .excludes = ExcludeList(options.exclude_patterns),
+               .deletes_extra_entries = options.deletes_extra_entries,
+               .origin = fmt::format("get {} {}", options.remote.node, DescribeSourcePath(options)),
+               .command_id = GenerateTransferId()},
         progress_(progress),
         cache_(SelectCacheDirectory(options)),
         request_{.operation = options.operation,
@@ -124,7 +124,7 @@ class TransferClient {
   Result<Summary> Run() {
     if (options_.operation == Operation::kPut) {
       request_.source_name = local_.source_name;
-      request_.transfer_id = GenerateTransferId();
+      request_.transfer_id = local_.command_id;
       request_.deletes_extra_entries = options_.deletes_extra_entries;
       request_.source_path_digest = ComputeSha256(AsBytes(DescribeSourcePath(options_)));
     }

@@ -172,6 +172,7 @@ class ThrottledCommand:
 
     def __init__(self, node, arguments, wrapper=()):
         self._daemon_directory = os.open(node.state_directory, os.O_PATH)
+        self.passed_byte_count = 0
         self._allowance = 0
         self._drops_replies = False
         self._client = None
@@ -250,6 +251,7 @@ class ThrottledCommand:
                 with self._changed:
                     self._changed.wait_for(lambda: self._allowance > 0)
                     self._allowance -= len(data)
+                    self.passed_byte_count += len(data)
                 if source is client:
                     daemon.sendall(data)
                 elif not self._drops_replies:

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from disks import create_ext4_disk, mount_after_power_loss, mount_directory, requires_loop_devices
-from shares import describe_tree, write_random_file, write_texts
+from shares import describe_tree, wait_for_unlock, write_random_file, write_texts
 
 pytestmark = [requires_loop_devices,
               pytest.mark.skipif(not Path("/dev/fuse").exists(), reason="needs FUSE")]
@@ -90,3 +90,14 @@ def test_lone_files_that_differ_only_in_case_take_turns(exfat_transfer):
         message = exfat_transfer.run_failing("game", "GAME", options=["--retry-timeout=0"])
         assert "another transfer is writing" in message
         command.finish()
+
+
+def test_lone_file_with_an_upper_case_letter_is_resumed(exfat_transfer):
+    write_random_file(exfat_transfer.source, 8_000_000)
+    with exfat_transfer.start_paused(7_000_000, "--quiet", paths=["game", "Game"]):
+        exfat_transfer.wait_for_partial_file(6_000_000)
+    wait_for_unlock(exfat_transfer.destination_directory)
+    with exfat_transfer.start_paused(0, "--quiet", paths=["game", "Game"]) as command:
+        command.finish()
+        assert command.passed_byte_count < 4_000_000
+    assert exfat_transfer.destination.read_bytes() == exfat_transfer.source.read_bytes()

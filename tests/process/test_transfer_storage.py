@@ -242,3 +242,19 @@ def test_transfer_survives_a_check_of_fast_commits(start_transfer_to, tmp_path, 
         image = shutil.copy(image, tmp_path / "recovered.image")
     with mount_after_check(image) as recovered:
         assert describe_tree(recovered / "shots/game") == describe_tree(transfer.source)
+
+
+@pytest.mark.parametrize("has_source_changed", [False, True])
+def test_transfer_repairs_a_damaged_block_despite_cached_hashes(start_transfer_to, tmp_path,
+                                                                has_source_changed):
+    with create_disk(tmp_path, "btrfs", "256M") as disk:
+        transfer = start_transfer_to(disk)
+        asset = write_random_file(transfer.source / "asset", 10_000_000)
+        transfer.run()
+        time.sleep(CACHEABLE_AGE_S)
+        assert transfer.run()["unchanged_file_count"] == 1
+        damage_block(disk, transfer.destination / "asset", 0)
+        if has_source_changed:
+            overwrite_bytes(asset, 9_900_000, b"changed")
+        assert transfer.run()["unchanged_file_count"] == 0
+        transfer.assert_copied()
