@@ -178,9 +178,12 @@ class Doctor {
         AddCheck("udp", Severity::kWarning, fmt::format("seed {} does not answer", address),
                  "Check that it runs, and that firewalls pass UDP to that port.");
       } else if (seed.at("state") == "rejected") {
-        // While other members accept this node, the cause is at the seed.
+        // While other members accept this node, the cause is at the seed. A daemon of release 0.2.0
+        // does not report "revoked".
+        const json::value* is_revoked = seed.as_object().if_contains("revoked");
+        const bool is_seed_fault = link_count > 0 || (is_revoked != nullptr && *is_revoked == true);
         AddCheck(
-            "udp", link_count > 0 ? Severity::kWarning : Severity::kError,
+            "udp", is_seed_fault ? Severity::kWarning : Severity::kError,
             fmt::format("seed {} is rejected: {}", address, GetText(seed, "detail")),
             "If that office was revoked, remove it from seeds and run \"vantage reload\". "
             "Otherwise both nodes need valid certificates of the same CA, and correct clocks.");

@@ -136,7 +136,8 @@ json::object DescribeSeed(const SeedReport& seed) {
   constexpr std::array kStateNames = {"no_answer", "member", "this_node", "rejected"};
   return {{"address", seed.address.ToString()},
           {"state", kStateNames.at(static_cast<size_t>(seed.state))},
-          {"detail", seed.detail}};
+          {"detail", seed.detail},
+          {"revoked", seed.is_revoked}};
 }
 
 json::object DescribeNetwork(const DaemonView& daemon) {

@@ -228,8 +228,10 @@ bool LinkTable::HandleSetupDatagram(const AddressPair& address, ByteView datagra
       SendSetupReply(address, SetupType::kVersionMismatch, {});
     }
     observer_->HandleInvalidRecord(
-        address.remote, fmt::format("the peer speaks protocol version {} and this node version {}",
-                                    setup->version, kProtocolVersion));
+        address.remote,
+        fmt::format("the peer speaks protocol version {} and this node version {}", setup->version,
+                    kProtocolVersion),
+        /*is_revoked=*/false);
     return true;
   }
   switch (setup->type) {
@@ -360,7 +362,8 @@ bool LinkTable::HandleHeldRecord(ByteView body) {
 bool LinkTable::HandleRecordReply(const SocketAddress& address, ByteView body) {
   const std::optional<Bytes> encoded = mesh_cipher_.Open(SetupType::kRecordReply, body);
   if (!encoded) {
-    observer_->HandleInvalidRecord(address, "the peer belongs to the mesh of another CA");
+    observer_->HandleInvalidRecord(address, "the peer belongs to the mesh of another CA",
+                                   /*is_revoked=*/false);
     return false;
   }
   if (!handshakes_.TryConsumeBudget()) {
@@ -369,7 +372,11 @@ bool LinkTable::HandleRecordReply(const SocketAddress& address, ByteView body) {
   const Result<MemberRecordPtr> record =
       members_.VerifyRecord(*encoded, context_.runtime.GetWallTime());
   if (!record) {
-    observer_->HandleInvalidRecord(address, record.error().message);
+    const Result<MemberRecordPtr> authentic =
+        MemberRecord::Verify(*encoded, members_.GetCaKey(), members_.GetCache());
+    observer_->HandleInvalidRecord(
+        address, record.error().message,
+        authentic && members_.GetRevocations().IsRevoked((*authentic)->GetCertificate()));
     return false;
   }
   const NodeId peer = (*record)->GetId();

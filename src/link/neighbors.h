@@ -83,7 +83,9 @@ class NeighborObserver {
   virtual void HandleOwnRecordReply(const SocketAddress& /*address*/,
                                     const MemberRecordPtr& /*record*/) {}
   // `address` answered with a record that failed verification, such as one of a foreign CA.
-  virtual void HandleInvalidRecord(const SocketAddress& address, std::string_view reason) = 0;
+  // `is_revoked` means that it is of this mesh, and its certificate is revoked.
+  virtual void HandleInvalidRecord(const SocketAddress& address, std::string_view reason,
+                                   bool is_revoked) = 0;
   // A link to `peer` came up, whichever side opened it. Repeats when a new link replaces it,
   // or `peer` reports that this node's address has changed.
   virtual void HandleLinkUp(NodeId peer) = 0;

@@ -47,7 +47,8 @@ struct TestNode final : DatagramSink, NeighborObserver, CircuitHandler {
 
   ByteView GetOwnRecord() const override { return record->GetEncoded(); }
   void HandleRecordReply(const SocketAddress& /*address*/, NodeId /*member*/) override {}
-  void HandleInvalidRecord(const SocketAddress& /*address*/, std::string_view reason) override {
+  void HandleInvalidRecord(const SocketAddress& /*address*/, std::string_view reason,
+                           bool /*is_revoked*/) override {
     invalid_record_reason = reason;
   }
   void HandleLinkUp(NodeId /*peer*/) override { ++link_up_count; }

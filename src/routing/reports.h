@@ -69,6 +69,7 @@ struct SeedReport {
   State state = State::kNoAnswer;
   // The member's name, or why the record is invalid, such as a foreign CA.
   std::string detail;
+  bool is_revoked = false;
 };
 
 enum class NatKind : uint8_t {

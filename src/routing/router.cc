@@ -97,8 +97,9 @@ class Router::Components final : public NeighborObserver {
     directory.GetCloneProber().HandleReply(address, record);
   }
 
-  void HandleInvalidRecord(const SocketAddress& address, std::string_view reason) override {
-    seeds.HandleInvalidRecord(address, reason);
+  void HandleInvalidRecord(const SocketAddress& address, std::string_view reason,
+                           bool is_revoked) override {
+    seeds.HandleInvalidRecord(address, reason, is_revoked);
   }
 
   void HandleLinkUp(NodeId peer) override {

@@ -38,6 +38,7 @@ void SeedClient::HandleRecordReply(const SocketAddress& address, NodeId member) 
     return;
   }
   seed->detail = context_.GetName(member);
+  seed->is_revoked = false;
   seed->state = member == context_.self ? SeedReport::State::kThisNode : SeedReport::State::kMember;
   // The seed's address may be missing from its record, as behind a port forward.
   if (member != context_.self &&
@@ -46,10 +47,12 @@ void SeedClient::HandleRecordReply(const SocketAddress& address, NodeId member) 
   }
 }
 
-void SeedClient::HandleInvalidRecord(const SocketAddress& address, std::string_view reason) {
+void SeedClient::HandleInvalidRecord(const SocketAddress& address, std::string_view reason,
+                                     bool is_revoked) {
   if (SeedReport* seed = FindSeed(address)) {
     seed->state = SeedReport::State::kInvalidRecord;
     seed->detail = reason;
+    seed->is_revoked = is_revoked;
   }
 }
 

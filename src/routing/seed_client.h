@@ -19,7 +19,7 @@ class SeedClient {
   const std::vector<SeedReport>& GetSeeds() const { return seeds_; }
 
   void HandleRecordReply(const SocketAddress& address, NodeId member);
-  void HandleInvalidRecord(const SocketAddress& address, std::string_view reason);
+  void HandleInvalidRecord(const SocketAddress& address, std::string_view reason, bool is_revoked);
   void HandleLinkDown(NodeId peer);
 
  private:

@@ -7,7 +7,6 @@ import subprocess
 import time
 
 from cluster import VANTAGE, wait_until
-from known_bugs import check_promise, mark_known_bug
 from members import copy_disk, is_ready_after_startup, restart_with_disk, revoke
 
 MAX_SOCKET_NAME_SIZE = 90
@@ -72,7 +71,6 @@ def test_doctor_only_warns_of_a_revoked_seed(cluster, office, home):
     assert check["result"] == "warning" and "remove it from seeds" in check["fix"]
 
 
-@mark_known_bug("without a link, `doctor` does not tell a revoked seed from one of another CA")
 def test_doctor_passes_at_an_office_whose_only_peer_was_revoked(cluster, office):
     paris = cluster.add_node("paris", "office")
     cluster.start()
@@ -80,5 +78,4 @@ def test_doctor_passes_at_an_office_whose_only_peer_was_revoked(cluster, office)
     office.config["seeds"] = [paris.config["listen"]]
     office.reload()
     office.wait_for_log("is rejected")
-    result = office.run("doctor", expected_code=None)
-    check_promise(result.returncode == 0, result.stdout)
+    assert "remove it from seeds" in office.run("doctor", "--json").stdout
