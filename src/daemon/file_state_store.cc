@@ -3,14 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 
+#include "daemon/inherited_state.h"
 #include "io/copy_detection.h"
 #include "membership/stored_items.h"
 
 namespace vantage {
 namespace {
 
-constexpr size_t kMaxValueSize = size_t{256} << 20;
+constexpr std::array kTracedNames = {kRevocationsStateName, kLedgerStateName};
 constexpr auto kSaveRetryInterval = std::chrono::seconds(5);
 
 }  // namespace
@@ -34,11 +36,14 @@ Result<std::optional<Bytes>> FileStateStore::ReadValue(std::string_view name) {
 
 Result<> FileStateStore::WriteValue(std::string_view name, ByteView value) {
   const auto write_file = [&] {
-    return copy_detection_ == CopyDetection::kEnabled &&
-                   (name == kRevocationsStateName || name == kLedgerStateName)
-               ? WriteTracedFile(GetLocation(name), value)
-               : WriteDurableFile(GetLocation(name), value, ExistingFile::kReplace,
-                                  FileOwner::kDirectoryOwner);
+    const std::string path = GetLocation(name);
+    if (copy_detection_ == CopyDetection::kDisabled ||
+        std::ranges::count(kTracedNames, name) == 0) {
+      return WriteDurableFile(path, value, ExistingFile::kReplace, FileOwner::kDirectoryOwner);
+    }
+    return InheritedState(name, path).PrepareSave(value).and_then([&] {
+      return WriteTracedFile(path, value);
+    });
   };
   // The next start would not read a directory that this process created again.
   Result<> result =
@@ -98,9 +103,25 @@ void FileStateStore::AssignToKey(ByteView public_key) {
   const std::filesystem::path path = directory_ / ".generation-key";
   if (ReadBoundedFile(path, public_key.size()) != CopyBytes(public_key) &&
       WriteDurableFile(path, public_key, ExistingFile::kReplace, FileOwner::kDirectoryOwner)) {
-    for (const std::string_view name : {kRevocationsStateName, kLedgerStateName}) {
+    for (const std::string_view name : kTracedNames) {
       ResetFileOrigin(GetLocation(name));
     }
+  }
+}
+
+void FileStateStore::ResetOriginsAfterDowngrade() {
+  if (std::ranges::all_of(kTracedNames, [this](std::string_view name) {
+        return InheritedState(name, GetLocation(name)).IsFileComplete();
+      })) {
+    for (const std::string_view name : kTracedNames) {
+      ResetFileOrigin(GetLocation(name));
+    }
+  }
+}
+
+void FileStateStore::UpdateInheritedState() {
+  for (const std::string_view name : kTracedNames) {
+    InheritedState(name, GetLocation(name)).UpdateCopy();
   }
 }
 

@@ -20,6 +20,8 @@ class FileStateStore final : public StateStore {
   // own inode, which no copy has. kDisabled is for a directory that has yet to reach its machine.
   enum class CopyDetection : uint8_t { kEnabled, kDisabled };
 
+  static constexpr size_t kMaxValueSize = size_t{256} << 20;
+
   explicit FileStateStore(std::filesystem::path directory,
                           CopyDetection copy_detection = CopyDetection::kEnabled);
 
@@ -27,6 +29,10 @@ class FileStateStore final : public StateStore {
   // Records whose state this is. A new identity's files from `vantage ca issue` are not copies,
   // although the directory may still have the generation markers of an earlier identity.
   void AssignToKey(ByteView public_key);
+  // A return to release 0.2.0 replaces both the revocations and the ledger, and leaves the
+  // generation markers. Deletes those if neither file lacks anything that this release has saved.
+  void ResetOriginsAfterDowngrade();
+  void UpdateInheritedState();
   // Release 0.2.0 wrote no birth times. If the revocations have none, and each existing file of
   // `evidence_names` has been copied since it was written, marks them and the ledger as copies.
   Result<> MarkUntracedCopies(std::initializer_list<std::string_view> evidence_names);

@@ -19,9 +19,15 @@ Result<> MarkRestoredState(FileStateStore& state_store) {
           state.peers == OfficeState::Peers::kAbsent || state.peers == OfficeState::Peers::kPresent;
     });
   });
+  if (!has_run) {
+    return {};
+  }
   const std::string_view evidence_name =
       state_store.IsAbsent(kRecordsStateName) ? OfficeState::kStateName : kRecordsStateName;
-  return has_run ? state_store.MarkUntracedCopies({evidence_name}) : Result<>();
+  state_store.ResetOriginsAfterDowngrade();
+  return state_store.MarkUntracedCopies({evidence_name}).map([&] {
+    state_store.UpdateInheritedState();
+  });
 }
 
 }  // namespace

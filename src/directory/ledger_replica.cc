@@ -26,26 +26,26 @@ Bytes EncodeStoredLedger(const EnrolmentLedger& ledger, bool is_intact) {
   return EncodeStoredValue(kFormatVersion, body);
 }
 
-LedgerReplica::LedgerReplica(const ControlContext& context, StateStore& state_store)
-    : context_(context),
-      state_store_(state_store),
-      save_timer_(context.runtime, [this] { Save(); }) {}
-
-LedgerReplica::~LedgerReplica() { Save(); }
-
-Result<bool> LedgerReplica::AddStoredEntries(ByteView saved) {
+Result<bool> MergeStoredLedger(ByteView saved, EnrolmentLedger& ledger) {
   bool is_intact = false;
   const auto parse = [&](ByteReader& reader) {
     is_intact = reader.ReadBoundedU8(1) != 0;
     while (!reader.IsEmpty()) {
       const Result<LedgerEntry> entry = DecodeLedgerEntry(reader.ReadBlob());
-      if (!entry || !ledger_.Insert(*entry, WallTime())) {
+      if (!entry || !ledger.Insert(*entry, WallTime())) {
         reader.Invalidate();
       }
     }
   };
   return DecodeStoredValue(saved, kFormatVersion, parse).map([&] { return is_intact; });
 }
+
+LedgerReplica::LedgerReplica(const ControlContext& context, StateStore& state_store)
+    : context_(context),
+      state_store_(state_store),
+      save_timer_(context.runtime, [this] { Save(); }) {}
+
+LedgerReplica::~LedgerReplica() { Save(); }
 
 // `vantage ca issue` writes plain certificates, which release 0.2.0 can read. A daemon adds its own
 // certificate before its first save.
@@ -68,13 +68,14 @@ void LedgerReplica::ConvertIssuedCertificates() {
 
 void LedgerReplica::Load() {
   state_store_.Load(kLedgerStateName, [this](ByteView saved) {
-    return AddStoredEntries(saved).map([this](bool is_intact) {
+    return MergeStoredLedger(saved, ledger_).map([this](bool is_intact) {
       is_intact_ = is_intact && !state_store_.IsCopy(kLedgerStateName);
     });
   });
   ConvertIssuedCertificates();
-  state_store_.Load(kReservationsStateName,
-                    [this](ByteView saved) { return AddStoredEntries(saved).map([](bool) {}); });
+  state_store_.Load(kReservationsStateName, [this](ByteView saved) {
+    return MergeStoredLedger(saved, ledger_).map([](bool) {});
+  });
   context_.members.AddRecordCallback([this](const MemberRecordPtr& previous,
                                             const MemberRecordPtr& current) {
     if (current && (!previous ||

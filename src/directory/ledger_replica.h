@@ -15,6 +15,8 @@ namespace vantage {
 inline constexpr std::string_view kReservationsStateName = "reservations";
 
 Bytes EncodeStoredLedger(const EnrolmentLedger& ledger, bool is_intact);
+// Adds the entries of `saved` to `ledger`. Returns whether it was saved as intact.
+Result<bool> MergeStoredLedger(ByteView saved, EnrolmentLedger& ledger);
 
 // An office's copy of the EnrolmentLedger, and its saved state. It adds the certificate of every
 // record that reaches the MemberStore. It stays empty at a home.
@@ -50,8 +52,6 @@ class LedgerReplica {
   Result<LedgerResponse> Respond(const LedgerRequest& request);
 
  private:
-  // Adds the entries of a stored ledger. Returns whether it was saved as intact.
-  Result<bool> AddStoredEntries(ByteView saved);
   // Turns the certificates of a ledger that no daemon has saved yet into reservations.
   void ConvertIssuedCertificates();
   void ReportUses(const LedgerRequest& request, LedgerResponse& response) const;

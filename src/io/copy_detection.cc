@@ -96,7 +96,8 @@ Result<TracedFile> ReadTracedFile(const std::filesystem::path& path, size_t max_
     const bool is_copy = *sum != 0 && *sum != SumBirthTimes(path, markers.current) &&
                          *sum != SumBirthTimes(path, markers.next);
     content.resize(content.size() - kTrailerSize);
-    return TracedFile{std::move(content), is_copy ? FileOrigin::kCopy : FileOrigin::kOriginal};
+    return TracedFile{std::move(content), is_copy ? FileOrigin::kCopy : FileOrigin::kOriginal,
+                      /*has_trailer=*/true};
   });
 }
 

@@ -14,6 +14,7 @@ struct TracedFile {
   // Without the trailer.
   Bytes content;
   FileOrigin origin = FileOrigin::kUnknown;
+  bool has_trailer = false;
 };
 
 Result<TracedFile> ReadTracedFile(const std::filesystem::path& path, size_t max_size);

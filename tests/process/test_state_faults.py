@@ -325,15 +325,21 @@ def test_join_writes_a_readable_configuration_with_any_umask(cluster, office):
     assert (path.stat().st_mode & 0o777, path.parent.stat().st_mode & 0o777) == (0o644, 0o755)
 
 
-@mark_known_bug("the generation directories outlast a return to 0.2.0")
-def test_only_office_is_ready_after_a_second_upgrade(only_office_of_0_2_0):
+@pytest.mark.parametrize("change", ["none", "revocation", "invitation"])
+def test_only_office_is_ready_after_a_second_upgrade(only_office_of_0_2_0, change):
+    """It must still wait if the return to 0.2.0 has discarded a `change`."""
     office = only_office_of_0_2_0
     contents = {path: path.read_bytes() for path in office.state_directory.glob("*.state")}
     office.start()
+    if change != "none":
+        contents |= {path: path.read_bytes() for path in office.state_directory.glob(".*.inherited")}
+        revoke(office, "second") if change == "revocation" else invite(office)
     office.stop()
     # 0.2.0 replaces each file that it saves.
     for path, content in contents.items():
-        path.unlink()
+        path.unlink(missing_ok=True)
         path.write_bytes(content)
     office.start(waits_until_ready=False)
-    check_promise(is_ready_after_startup(office), "the office treats its files as copies")
+    assert is_ready_after_startup(office) == (change == "none")
+    if change == "none":
+        wait_until_voting(office)
