@@ -15,11 +15,16 @@ as intact, so three homes without a lease made it ready. It founded a mesh if it
 second office from the same copy, which then made it ready. Such an office now reports no intact disk, and becomes an
 ordinary new office once it meets a member that is ready or has an intact disk.
 
+That kept the replacement of a lost only office waiting if any home had kept running, as the independent, model-run review of
+membership found. If the CA has revoked earlier offices, a ready home is no news. The office then waits only until each such home
+has no lease and holds the same revocations and public records, and until every office in those records has answered that it is new.
+
 **Cost.** If a new CA is moved to another file system before its first office, that office waits for its seeds or
-for `force-ready`. A reissued only office needs `force-ready` if a home has kept running.
+for `force-ready`. A reissued only office also waits for a ready home that goes offline before that comparison, until it restarts.
 
 **Still open.** A rollback below the file system equals a new CA bit for bit.
 `test_office_from_a_snapshot_of_the_ca_waits_for_its_seeds` is expected to fail.
 
-**Tests.** `test_office_from_a_restored_ca_waits_for_its_seeds`, `test_offices_from_a_restored_ca_do_not_make_each_other_ready`,
+**Tests.** `test_restored_ca_replaces_the_only_office_beside_a_running_home`,
+`test_office_from_a_restored_ca_waits_for_its_seeds`, `test_offices_from_a_restored_ca_do_not_make_each_other_ready`,
 `test_homes_without_a_lease_do_not_vouch_for_an_office_from_a_restored_ca`, `test_ca_that_was_moved_founds_a_mesh_whose_seeds_answer`.

@@ -145,6 +145,10 @@ void CatchUpMonitor::HandleRevocationComparison(NodeId peer, const ReplicaHealth
   if (is_ready_) {
     return;
   }
+  if (!is_office && peer_health.is_ready && IsReplacementFromCopy()) {
+    unverified_homes_.insert(peer);
+    return;
+  }
   // Only a mesh that has been founded has a ready member, or an office that vouches for its disk.
   if (office_state_.peers == Peers::kIssuedByCopy &&
       (peer_health.is_ready || peer_health.has_intact_revocations)) {
@@ -162,6 +166,13 @@ void CatchUpMonitor::HandleRevocationComparison(NodeId peer, const ReplicaHealth
     ready_homes_.insert(peer);
   }
   UpdateState();
+}
+
+// A lease may be from an office that still runs.
+void CatchUpMonitor::HandleIdenticalReplica(NodeId peer, const ReplicaHealth& peer_health) {
+  if (!peer_health.has_intact_revocations && unverified_homes_.erase(peer) > 0) {
+    UpdateState();
+  }
 }
 
 void CatchUpMonitor::HandleLedgerComparison(NodeId peer, const ReplicaHealth& peer_health) {
@@ -214,6 +225,16 @@ bool CatchUpMonitor::IsFirst() const {
   return office_state_.peers == Peers::kNotIssued || office_state_.peers == Peers::kIssuedByCopy;
 }
 
+// True for a first office from a copy of the CA that has revoked earlier offices. A ready home is
+// then no evidence of an office that the copy does not know.
+bool CatchUpMonitor::IsReplacementFromCopy() const {
+  return office_state_.peers == Peers::kIssuedByCopy &&
+         std::ranges::any_of(replica_.GetLedger().Get().GetReservedOffices(),
+                             [this](const auto& entry) {
+                               return context_.members.GetRevocations().IsRevoked(entry.second);
+                             });
+}
+
 // True for a CA's first office until it is ready, or meets an office that has been.
 bool CatchUpMonitor::MayFoundMesh() const {
   return IsFirst() && std::ranges::all_of(revocation_comparisons_, [](const auto& comparison) {
@@ -227,6 +248,9 @@ bool CatchUpMonitor::CanFoundMesh() const {
     return false;
   }
   const OfficeCounts counts = CountOffices(revocation_comparisons_, ListRevocationSources());
+  if (IsReplacementFromCopy()) {
+    return unverified_homes_.empty() && counts.new_count + 1 == counts.total_count;
+  }
   return 2 * (counts.new_count + 1) > counts.total_count;
 }
 

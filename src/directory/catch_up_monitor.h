@@ -82,6 +82,8 @@ class CatchUpMonitor {
   // `attested_time`.
   void HandleRevocationComparison(NodeId peer, const ReplicaHealth& peer_health,
                                   std::optional<Instant> attested_time = std::nullopt);
+  // Notes that `peer` holds the same revocations and public records as this node.
+  void HandleIdenticalReplica(NodeId peer, const ReplicaHealth& peer_health);
   // Notes that this office has every ledger entry of `peer`.
   void HandleLedgerComparison(NodeId peer, const ReplicaHealth& peer_health);
   // The administrator's statement that this node's revocations and ledger are complete.
@@ -109,6 +111,7 @@ class CatchUpMonitor {
   bool MayHaveLostOfficeRevocation() const;
   bool IsNew() const;
   bool IsFirst() const;
+  bool IsReplacementFromCopy() const;
   bool MayFoundMesh() const;
   bool CanFoundMesh() const;
   bool CanTrustOtherDisks() const;
@@ -146,6 +149,8 @@ class CatchUpMonitor {
   bool has_ready_office_ = false;
   Comparisons revocation_comparisons_;
   std::set<NodeId> ready_homes_;
+  // While IsReplacementFromCopy(): the ready homes that may know an office that this one does not.
+  std::set<NodeId> unverified_homes_;
   Comparisons ledger_comparisons_;
   bool is_collection_complete_ = false;
   bool is_ready_ = false;

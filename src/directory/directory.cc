@@ -233,6 +233,10 @@ void Directory::Handle(NodeId peer, const StatusMessage& status) {
   } else {
     CompareStatus(peer, status);
   }
+  if (!IsReady() && status.revocation_digest == context_.members.GetRevocations().GetDigest() &&
+      status.public_digest == replica_.GetDigest(DirectoryScope::kPublicRecords)) {
+    catch_up_.HandleIdenticalReplica(peer, status.health);
+  }
   // A broadcast status has no fields that concern its receiver.
   const bool is_addressed = status.observed_address.port != 0;
   const bool is_follower = context_.is_office || Contains(rendezvous_offices_, peer);

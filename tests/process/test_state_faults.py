@@ -175,6 +175,31 @@ def test_homes_without_a_lease_do_not_vouch_for_an_office_from_a_restored_ca(
     paris.wait_until_ready()
 
 
+@pytest.mark.parametrize("has_unknown_office", [False, True])
+def test_restored_ca_replaces_the_only_office_beside_a_running_home(
+        cluster, office, home, birth_times, tmp_path, has_unknown_office):
+    copy_directory(cluster.ca_directory, tmp_path / "backup", "--archive")
+    lost_offices = [office, *([cluster.add_node("rome", "office")] if has_unknown_office else [])]
+    cluster.start()
+    wait_until(lambda: home.get_status()["network"]["linked_office_count"] == len(lost_offices),
+               "the home knows every office")
+    for node in lost_offices:
+        node.stop(signal.SIGKILL)
+    shutil.rmtree(office.state_directory)
+    copy_directory(tmp_path / "backup", cluster.ca_directory, "--archive")
+    revoke(office, "london", "--out", tmp_path / "london.revocation", "--revoke-homes")
+    london = cluster.add_node("london", "office", seeds=[home.address])
+    paris = cluster.add_node("paris", "office", seeds=[london.address])
+    for node in (london, paris):
+        node.start(waits_until_ready=False)
+    if has_unknown_office:
+        wait_until(lambda: "has not heard" in home.get_status()["health"], "the lease has ended")
+        time.sleep(4)  # A home without a lease sends its status every 2 s.
+        assert not any(map(is_ready_after_startup, (london, paris)))
+    else:
+        wait_until_voting(london, paris)
+
+
 @mark_known_bug("a CA that is rolled back below the file system equals a new one")
 def test_office_from_a_snapshot_of_the_ca_waits_for_its_seeds(cluster, office):
     shutil.rmtree(cluster.ca_directory / "issued")
@@ -332,7 +357,8 @@ def test_only_office_is_ready_after_a_second_upgrade(only_office_of_0_2_0, chang
     contents = {path: path.read_bytes() for path in office.state_directory.glob("*.state")}
     office.start()
     if change != "none":
-        contents |= {path: path.read_bytes() for path in office.state_directory.glob(".*.inherited")}
+        for path in office.state_directory.glob(".*.inherited"):
+            contents[path] = path.read_bytes()
         revoke(office, "second") if change == "revocation" else invite(office)
     office.stop()
     # 0.2.0 replaces each file that it saves.
