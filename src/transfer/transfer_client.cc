@@ -24,6 +24,10 @@ constexpr Duration kInitialRetryDelay = 200ms;
 constexpr Duration kMaxRetryDelay = 4s;
 // Even with a shorter retry timeout, an attempt outlasts a slow sync or a change of route.
 constexpr Duration kMinStallTimeout = 30s;
+// The ages up to which a server of 0.2.0, which does not order uploads, may let a first attempt and
+// a retry replace data. They exceed the setup of a first stream, and the first retry delay.
+constexpr Duration kMaxUnorderedAge = 3s;
+constexpr Duration kMaxUnorderedRetryAge = 500ms;
 // `ls` sorts its entries in memory.
 constexpr size_t kMaxListingSize = size_t{512} << 20;
 
@@ -197,10 +201,9 @@ class TransferClient {
         });
   }
 
-  // Later transfers to the new target of a symlink have not waited for this one's ticket, so it
-  // follows only a new symlink, which its predecessor may have created, and only while
-  // `target_path` has nothing that they could have written.
-  Result<> CheckDestinationHasNotMoved(const std::string& target_path) {
+  // Later transfers to the target of a new or changed symlink have not waited for this one's
+  // ticket.
+  Result<> CheckDestinationHasNotMoved() {
     ASSIGN_OR_RETURN(const std::string path, ResolveTargetPath(local_, /*is_tree=*/true));
     std::error_code error;
     const std::filesystem::path resolved_path =
@@ -208,9 +211,7 @@ class TransferClient {
     if (first_resolved_path_.empty()) {
       first_resolved_path_ = resolved_path;
     }
-    if (resolved_path.empty() || resolved_path == first_resolved_path_ ||
-        (resolved_path == std::filesystem::weakly_canonical(first_resolved_path_, error) &&
-         IsMissingPath(target_path))) {
+    if (resolved_path.empty() || resolved_path == first_resolved_path_) {
       return {};
     }
     return MakeError(ErrorCode::kIo, "{} was moved while the transfer waited: it was {} and is {}",
@@ -234,7 +235,7 @@ class TransferClient {
     unsent_record_ = DownloadRecord{NormalizeOverlapPath(alias), first_attempt_time_};
     ticket_ = DownloadTicket(file_paths, unsent_record_->path, first_attempt_time_,
                              DownloadTicket::Holder::kDownload);
-    RETURN_IF_ERROR(CheckDestinationHasNotMoved(path));
+    RETURN_IF_ERROR(CheckDestinationHasNotMoved());
     return path;
   }
 
@@ -250,7 +251,7 @@ class TransferClient {
     }
     ASSIGN_OR_RETURN(destination_, Destination::Open(local_, root_entry));
     ticket_.reset();
-    return {};
+    return CheckDestinationHasNotMoved();
   }
 
   Result<Header> ReceiveHeader(MessageStream& messages) {
@@ -298,9 +299,27 @@ class TransferClient {
     return {};
   }
 
+  // For the first kAccept of a server of 0.2.0, which may have run a later upload while this one
+  // was held up. That server walks a tree's destination under its lock, for any time, so a tree's
+  // age counts only until `request_time`.
+  Result<> CheckUnorderedUploadAge(Instant request_time) const {
+    const bool is_tree = source_->GetHeader().root.type == EntryType::kDirectory;
+    const Duration age = (is_tree ? request_time : ReadMonotonicClock()) - first_attempt_time_;
+    if (age <= (is_retry_ ? kMaxUnorderedRetryAge : kMaxUnorderedAge)) {
+      return {};
+    }
+    return MakeError(ErrorCode::kIo,
+                     "the upload was delayed by {} ms and could overwrite a later one, because "
+                     "node {} runs release 0.2.0; nothing was written; check the destination "
+                     "before repeating it, or upgrade that node",
+                     age / 1ms, QuoteText(options_.remote.node));
+  }
+
   // No data precedes kAccept, so an attempt that did not receive it cannot have taken effect.
   Result<> RunUpload(MessageStream& messages) {
     RETURN_IF_ERROR(messages.Send(MessageType::kHeader, source_->GetHeader().Encode()));
+    RETURN_IF_ERROR(messages.Flush());
+    const Instant request_time = ReadMonotonicClock();
     ASSIGN_OR_RETURN(Message reply, messages.Receive());
     bool has_extensions = false;
     while (reply.type == MessageType::kWaiting || reply.type == MessageType::kAgeQuery) {
@@ -318,6 +337,12 @@ class TransferClient {
     }
     if (reply.type == MessageType::kAccept && !reply.payload.empty()) {
       const bool is_destination_empty = reply.payload[0] != 0;
+      if (!has_extensions && !request_.is_resumed && !is_destination_empty) {
+        // The error makes the server delete the upload's staging directory.
+        RETURN_IF_ERROR(CheckUnorderedUploadAge(request_time).or_else([&](const Error& error) {
+          messages.CloseWithError(error);
+        }));
+      }
       if (std::exchange(request_.is_resumed, true)) {
         RETURN_IF_ERROR(source_->VisitEntries([](const TreeEntry&) { return Result<>(); }));
       }

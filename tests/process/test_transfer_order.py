@@ -322,13 +322,21 @@ def test_download_into_a_deleted_directory_fails_without_waiting(home, share, tm
     assert "No such file or directory" in stderr
 
 
-def encode_old_put():
-    """Returns the messages of 0.2.0 for `put --delete` of an empty tree to "builds/game"."""
-    texts = b"".join(bytes([len(text)]) + text for text in [b"builds", b"game", b"game", b"0" * 32])
-    request = bytes([2, 1]) + texts + bytes(32) + bytes([0, 0, 1, 0])
+def encode_messages(messages):
     return b"".join(bytes([message_type, len(payload)]) + payload
-                    for message_type, payload in [(1, request), encode_tree_header(),
-                                                  encode_entry(2), (8, b"")])
+                    for message_type, payload in messages)
+
+
+def encode_put_request():
+    """Returns the request of 0.2.0 for `put --delete` to "builds/game"."""
+    texts = b"".join(bytes([len(text)]) + text for text in [b"builds", b"game", b"game", b"0" * 32])
+    return bytes([2, 1]) + texts + bytes(32) + bytes([0, 0, 1, 0])
+
+
+def encode_old_put():
+    """Returns the messages of that put for an empty tree."""
+    return encode_messages(
+        [(1, encode_put_request()), encode_tree_header(), encode_entry(2), (8, b"")])
 
 
 def attempt_old_put(client):

@@ -9,7 +9,6 @@ import time
 
 import pytest
 from disks import create_ext4_disk, requires_loop_devices
-from known_bugs import check_promise, mark_known_bug
 from shares import (LARGE_SIZE, WITHOUT_CAPABILITIES, Transfer, add_share, requires_root,
                     write_random_file, write_texts)
 from test_transfer_order import prepare_sources, resume_command, start_refused_put
@@ -154,15 +153,20 @@ def test_read_only_history_does_not_hide_a_later_put(office, home, share, tmp_pa
     assert (share / "game/file").read_text() == "first"
 
 
-def test_waiting_transfer_follows_a_symlink_that_the_earlier_one_creates(transfer):
+def test_only_a_waiting_put_follows_a_symlink_that_the_earlier_one_creates(transfer):
     write_random_file(transfer.source / "plugins-2/asset", LARGE_SIZE)
     (transfer.source / "plugins").symlink_to("plugins-2")
     write_texts(transfer.destination, {"old": "old"})
     write_texts(transfer.source_directory, {"extra": "extra"})
     with transfer.start_paused(1_000_000, "--quiet") as command:
         transfer.wait_for_partial_file()
-        with transfer.start_waiting("extra", "game/plugins/"):
+        with transfer.start_waiting("extra", "game/plugins/") as process:
             command.finish()
+            if transfer.operation == "get":
+                exit_code, stderr = resume_command(process)
+                assert exit_code == 1 and "was moved" in stderr
+                assert not (transfer.destination / "plugins/extra").exists()
+                transfer.run("extra", "game/plugins/")
     assert (transfer.destination / "plugins-2/extra").read_text() == "extra"
 
 
@@ -225,8 +229,7 @@ def test_read_only_history_leaves_no_incomplete_tree(office, share, tmp_path, op
     office.run(operation, *paths)
 
 
-@pytest.mark.parametrize("is_symlink_new", [
-    False, pytest.param(True, marks=mark_known_bug("deletions by a get are not recorded"))])
+@pytest.mark.parametrize("is_symlink_new", [False, True])
 def test_waiting_get_does_not_follow_a_symlink_to_a_later_deletion(home, share, tmp_path,
                                                                    is_symlink_new):
     download = Transfer("get", home, share, tmp_path / "local")
@@ -245,5 +248,5 @@ def test_waiting_get_does_not_follow_a_symlink_to_a_later_deletion(home, share, 
             latest.symlink_to("../next")
             download.run("second", "next", options=["--delete"])
             exit_code, stderr = resume_command(process)
-    check_promise(not (latest / "file").exists(), "the earlier get recreated a deleted file")
+    assert not (latest / "file").exists()
     assert exit_code == 1 and "was moved" in stderr

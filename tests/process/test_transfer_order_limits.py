@@ -1,0 +1,104 @@
+"""The order of puts where the server cannot know it: it runs 0.2.0, or their starts are close."""
+
+import contextlib
+import signal
+import time
+
+import pytest
+import vantage
+from cluster import TIMEOUT
+from known_bugs import check_promise, mark_known_bug
+from shares import write_texts
+from test_transfer import encode_entry, encode_tree_header
+from test_transfer_order import encode_messages, encode_put_request, resume_command, start_put
+
+ERROR, HEADER, END, ACCEPT, DONE, AGE_QUERY, AGE = 2, 3, 8, 9, 11, 12, 13
+OVERLOADED = b"\x01\x00\x1banother transfer is writing"
+
+
+def read_message(stream):
+    """Returns the type of the next message that is not optional."""
+    while True:
+        [message_type], size = stream.read(1, TIMEOUT), 0
+        for shift in range(0, 21, 7):
+            [byte] = stream.read(1, TIMEOUT)
+            size |= (byte & 127) << shift
+            if byte < 128:
+                break
+        while size:
+            size -= len(stream.read(size, TIMEOUT))
+        if message_type < 128:
+            return message_type
+
+
+@pytest.fixture
+def accept_attempt(cluster, office, home):
+    """Stands in for the share server of 0.2.0, and returns the stream of a put's next attempt."""
+    def accept():
+        stream = listener.accept(TIMEOUT)
+        assert [read_message(stream), read_message(stream)] == [1, HEADER]
+        return stream
+
+    cluster.start()
+    with vantage.Client(office.socket_path) as client:
+        listener = client.listen("vantage-share", ["*"])
+        yield accept
+
+
+@pytest.mark.parametrize("path, delay, is_destination_empty, is_written", [
+    ("game", None, False, True), ("game", "refusal", True, True),
+    ("game", "interruption", False, True), ("game", "refusal", False, False),
+    ("game/file", "refusal", False, False), ("game/file", "pause", False, False),
+    pytest.param("game", "pause", False, False, marks=mark_known_bug(
+        "a paused server of 0.2.0 looks like one that walks a large tree under its lock"))])
+def test_delayed_put_replaces_nothing_at_an_old_server(accept_attempt, home, tmp_path, path, delay,
+                                                       is_destination_empty, is_written):
+    write_texts(tmp_path, {"game/file": "first"})
+    acceptance = encode_messages([(ACCEPT, bytes([is_destination_empty]))])
+    with start_put(home, tmp_path / path, path) as process:
+        stream = accept_attempt()
+        if delay == "pause":
+            time.sleep(3.5)
+        elif delay:
+            process.send_signal(signal.SIGSTOP)
+            stream.write(acceptance * (delay == "interruption")
+                         + encode_messages([(ERROR, OVERLOADED)]))
+            stream.close()
+            time.sleep(1)
+            process.send_signal(signal.SIGCONT)
+            stream = accept_attempt()
+        stream.write(acceptance)
+        check_promise((read_message(stream) != ERROR) == is_written, f"is_written={not is_written}")
+        if not is_written:
+            exit_code, stderr = resume_command(process)
+            assert exit_code == 1 and "runs release 0.2.0" in stderr
+
+
+def run_put_with_start_time(client, start_time, round_trip_s):
+    """Puts an empty tree with --delete, and returns the type of the server's last message."""
+    stream = client.connect("vantage-share.london", encode_messages(
+        [(1, encode_put_request() + bytes([0, 1])), encode_tree_header()]))
+    while (message_type := read_message(stream)) == AGE_QUERY:
+        time.sleep(round_trip_s)
+        age_us = int((time.monotonic() - start_time) * 1e6)
+        groups = [age_us >> shift & 127 for shift in range(0, age_us.bit_length(), 7)]
+        stream.write(encode_messages(
+            [(AGE, bytes([*(group | 128 for group in groups[:-1]), groups[-1], 0]))]))
+    with contextlib.closing(stream):
+        if message_type != ACCEPT:
+            return message_type
+        stream.write(encode_messages([encode_entry(2), (END, b"")]))
+        return read_message(stream)
+
+
+@pytest.mark.parametrize("lead_s", [3.1, pytest.param(0.1, marks=mark_known_bug(
+    "a first attempt follows a put that started just after it", is_deterministic=False))])
+def test_put_from_a_distant_home_does_not_undo_a_slightly_later_one(home, share, tmp_path, lead_s):
+    write_texts(tmp_path, {"second/file": "second"})
+    with vantage.Client(home.socket_path) as client:
+        start_time = time.monotonic()
+        time.sleep(lead_s)
+        home.run("put", tmp_path / "second", "london:builds/game")
+        result = run_put_with_start_time(client, start_time, round_trip_s=0.5)
+    check_promise((share / "game/file").exists(), "the earlier put deleted the later one's file")
+    assert result == ERROR
