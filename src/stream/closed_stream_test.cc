@@ -184,16 +184,26 @@ constexpr size_t kMemoryLimit = size_t{8} << 20;
 constexpr uint64_t kLargeMessageSize = 60'000;
 constexpr size_t kExcessMessageCount = 2 * kMemoryLimit / kLargeMessageSize;
 
-// The parameter is true for the limit of the node, and false for that of a peer.
-class PausedListenerTest : public testing::TestWithParam<bool> {
+// The first parameter is true for the limit of the node, and false for that of a peer. The second
+// is the number of paused services.
+class PausedListenerTest : public testing::TestWithParam<std::tuple<bool, size_t>> {
  protected:
   void SetUp() override {
     StreamLimits limits{.interactive_reserve_bytes = kMemoryLimit / 8};
-    (GetParam() ? limits.max_buffer_bytes : limits.max_peer_buffer_bytes) = kMemoryLimit;
+    const auto [is_node_limit, service_count] = GetParam();
+    (is_node_limit ? limits.max_buffer_bytes : limits.max_peer_buffer_bytes) = kMemoryLimit;
     pair_.server.host.SetLimits(limits);
+    for (size_t index = 1; index < service_count; ++index) {
+      ASSERT_TRUE(pair_.server.host.Listen(SelectService(index), pair_));
+    }
     pair_.Open("test", StreamClass::kBulk);
     pair_.RunFor(1s);
     pair_.accepts_streams = false;
+  }
+
+  static std::string SelectService(size_t message_index) {
+    const size_t index = message_index % std::get<1>(GetParam());
+    return index == 0 ? "test" : fmt::format("test-{}", index);
   }
 
   void ExpectOtherStreamsToWork() {
@@ -225,7 +235,7 @@ class PausedListenerTest : public testing::TestWithParam<bool> {
 
 TEST_P(PausedListenerTest, BacklogRefusesOnlyItsOwnService) {
   for (size_t index = 0; index < kExcessMessageCount; ++index) {
-    SendClosedMessage(pair_, kLargeMessageSize);
+    SendClosedMessage(pair_, kLargeMessageSize, SelectService(index));
     pair_.RunFor(200ms);
   }
   ExpectOtherStreamsToWork();
@@ -240,7 +250,7 @@ TEST_P(PausedListenerTest, BacklogRefusesOnlyItsOwnService) {
 
 TEST_P(PausedListenerTest, StreamsThatWereAdmittedEmptyDoNotExhaustMemory) {
   for (size_t index = 0; index < kExcessMessageCount; ++index) {
-    pair_.Open();
+    pair_.Open(SelectService(index));
   }
   for (size_t index = 1; index <= kExcessMessageCount; ++index) {
     pair_.RunFor(200ms);
@@ -250,7 +260,8 @@ TEST_P(PausedListenerTest, StreamsThatWereAdmittedEmptyDoNotExhaustMemory) {
   ExpectOtherStreamsToWork();
 }
 
-INSTANTIATE_TEST_SUITE_P(Limits, PausedListenerTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Limits, PausedListenerTest,
+                         testing::Combine(testing::Bool(), testing::Values<size_t>(1, 9)));
 
 }  // namespace
 }  // namespace vantage

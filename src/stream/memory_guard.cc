@@ -193,14 +193,21 @@ std::optional<MemoryGuard::Eviction> MemoryGuard::FindBacklogEviction(NodeId act
   if (byte_count <= limit) {
     return std::nullopt;
   }
-  const size_t min_service_bytes = limit / kTransientBacklogDivisor;
+  // Many paused services can fill the backlog with a small part each.
+  const size_t min_service_bytes =
+      std::min(limit / kTransientBacklogDivisor,
+               std::ranges::max(service_backlog_bytes_ | std::views::values));
   Stream* victim = FindNewestClosedHolder(peer, min_service_bytes);
   for (auto other = peers_.begin(); !is_peer_limit && victim == nullptr && other != peers_.end();
        ++other) {
     victim = FindNewestClosedHolder(other->second, min_service_bytes);
   }
-  return Eviction{victim != nullptr ? victim : &peer.closed_holders.back(),
-                  MakeBacklogError(byte_count, limit)};
+  if (victim == nullptr) {
+    victim = &*std::ranges::max_element(
+        peer.closed_holders | std::views::reverse, {},
+        [this](const Stream& stream) { return service_backlog_bytes_.at(stream.service); });
+  }
+  return Eviction{victim, MakeBacklogError(byte_count, limit)};
 }
 
 Stream* MemoryGuard::FindNewestClosedHolder(PeerMemory& peer, size_t min_service_bytes) const {
