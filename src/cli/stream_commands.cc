@@ -18,15 +18,15 @@
 
 #include "cli/commands.h"
 #include "client/client.h"
+#include "gateway/drain_timeout.h"
 #include "io/descriptor.h"
 #include "io/socket.h"
+#include "io/system.h"
 
 namespace vantage {
 namespace {
 
 constexpr size_t kBufferSize = size_t{128} << 10;
-// As for a forward.
-constexpr size_t kMaxDiscardSize = size_t{64} << 20;
 // No event tells that a send queue has become empty.
 constexpr std::chrono::milliseconds kDeliveryPollInterval{20};
 
@@ -70,19 +70,18 @@ void CloseStandardDescriptor(int descriptor) {
 }
 
 // A parent that is blocked in a write reads no reply, so input that the peer no longer takes is
-// discarded until `stop_event`. After kMaxDiscardSize the write fails, and the result is false.
-bool DiscardStdin(const Descriptor& stop_event) {
+// discarded until `stop_event`. Once `discarded_size` reaches its limit, the write fails.
+void DiscardStdin(const Descriptor& stop_event, std::atomic<size_t>& discarded_size) {
   Bytes buffer(kBufferSize);
-  for (size_t total_size = 0; total_size < kMaxDiscardSize;) {
+  while (discarded_size < DrainTimeout::kMaxDiscardSize) {
     const ssize_t size =
         WaitForStdin(stop_event) ? read(STDIN_FILENO, buffer.data(), buffer.size()) : 0;
     if (size == 0 || (size < 0 && errno != EAGAIN)) {
-      return true;
+      return;
     }
-    total_size += std::max<ssize_t>(size, 0);
+    discarded_size += std::max<ssize_t>(size, 0);
   }
   CloseStandardDescriptor(STDIN_FILENO);
-  return false;
 }
 
 // Linux reports a socket's failure to one call only, after which read() returns 0 as for an end of
@@ -204,6 +203,17 @@ Result<> CopyToStdout(client::Stream& stream, StandardOutput& output) {
   }
 }
 
+// Delays the reset of stdout as a forward does. Another thread increases `discarded_size`.
+void WaitForDelivery(const StandardOutput& output, const std::atomic<size_t>& discarded_size) {
+  DrainTimeout timeout(ReadMonotonicClock());
+  while (output.HasUndeliveredData() && !timeout.HasExpired(ReadMonotonicClock())) {
+    std::this_thread::sleep_for(kDeliveryPollInterval);
+    const Instant now = ReadMonotonicClock();
+    timeout.RecordDiscard(now, discarded_size - timeout.GetDiscardedSize());
+    timeout.RecordUnacknowledgedSize(now, GetUnacknowledgedSize(STDOUT_FILENO));
+  }
+}
+
 // Ends when both directions have, except that nobody is made to type an end of file.
 Result<> BridgeStandardStreams(client::Stream& stream, StandardOutput& output) {
   const Descriptor stop_event(eventfd(0, EFD_CLOEXEC));
@@ -211,18 +221,16 @@ Result<> BridgeStandardStreams(client::Stream& stream, StandardOutput& output) {
   if (!stop_event.IsOpen() || !download_end_event.IsOpen()) {
     return MakeSystemError("eventfd", errno);
   }
-  std::atomic<bool> is_within_discard_limit = true;
+  std::atomic<size_t> discarded_size = 0;
   std::future<Result<>> upload = std::async(std::launch::async, [&] {
     return CopyFromStdin(stream, output, stop_event).or_else([&](const Error&) {
-      is_within_discard_limit = DiscardStdin(download_end_event);
+      DiscardStdin(download_end_event, discarded_size);
     });
   });
   Result<> download_status = CopyToStdout(stream, output);
   if (!download_status) {
     stream.Reset();
-    while (output.HasUndeliveredData() && is_within_discard_limit) {
-      std::this_thread::sleep_for(kDeliveryPollInterval);
-    }
+    WaitForDelivery(output, discarded_size);
   }
   eventfd_write(download_end_event.Get(), 1);
   if (!download_status || isatty(STDIN_FILENO) != 0) {

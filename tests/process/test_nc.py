@@ -296,6 +296,27 @@ def test_caller_can_still_end_a_tcp_stdout_cleanly_after_a_failure(cluster, run_
         assert receive_until_end(connection) == (b"hello world\n", "eof")
 
 
+def test_failed_download_stops_waiting_for_a_client_that_only_writes(cluster, office, home,
+                                                                     start_server):
+    def send_partial_reply(connection):
+        connection.sendall(bytes(300_000))
+        wait_until(lambda: get_unacknowledged_size(connection) == 0, "the reply has left")
+        abort(connection)
+
+    office.add_service("test", start_server(send_partial_reply))
+    cluster.start()
+    with socket.create_server(cluster.allocate_address()) as inetd, \
+            connect(inetd.getsockname()) as connection:
+        with inetd.accept()[0] as accepted:
+            # The timeout of 60 s takes 2 s.
+            process = subprocess.Popen(
+                ["faketime", "-f", "+0 x30", VANTAGE, "nc", "test.london", "--config",
+                 home.config_path], stdin=accepted, stdout=accepted)
+        with pytest.raises(ConnectionError):
+            wait_until(lambda: connection.sendall(b"x"), "nc resets the connection")
+    assert process.wait(TIMEOUT) == 1
+
+
 @mark_known_bug("nc restores the linger time of a shared stdout to which it has written nothing")
 def test_refusal_inside_a_script_resets_a_tcp_stdout(cluster, office, home):
     cluster.start()
