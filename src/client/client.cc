@@ -190,8 +190,11 @@ Result<> Stream::Commit(uint64_t offset) {
 
 Result<> Stream::WaitCommitted(uint64_t offset, Timeout timeout) {
   Lock lock = connection_->AcquireLock();
-  return Deadline(timeout).WaitUntil(lock, *channel_, channel_->wait_committed_error,
-                                     [&] { return channel_->peer_commit_offset >= offset; });
+  const std::optional<Error>& error = channel_->wait_committed_error;
+  return Deadline(timeout).WaitUntil(lock, *channel_, error, [&] {
+    const bool is_refused = error && !error->peer_may_have_data;
+    return channel_->peer_commit_offset >= offset && !is_refused;
+  });
 }
 
 Result<> Stream::Close() {

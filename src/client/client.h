@@ -58,7 +58,7 @@ class Stream {
   // GetReadOffset().
   Result<> Commit(uint64_t offset);
   // Succeeds once the peer's application has committed `offset` or more: the only evidence that
-  // data is saved.
+  // data is saved. An `offset` of 0 does not wait, and reports only a refusal that has arrived.
   Result<> WaitCommitted(uint64_t offset, Timeout timeout = kNoTimeout);
 
   // Orderly release: written data, a clean end of stream and the last commit are still delivered,

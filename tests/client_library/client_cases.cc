@@ -86,6 +86,7 @@ TEST_F(ClientTest, RefusalIsSafeToRetry) {
   EXPECT_EQ(error.code, ErrorCode::kUnknownService);
   EXPECT_FALSE(error.peer_may_have_data);
   EXPECT_EQ(stream.WaitCommitted(1, kTimeout).error().code, ErrorCode::kUnknownService);
+  EXPECT_FALSE(stream.WaitCommitted(0, kTimeout));
   EXPECT_FALSE(home.Connect(kAddress, Bytes(Client::kMaxEarlyDataSize + 1)));
   EXPECT_FALSE(office.Listen("other", {}));
 }

@@ -117,6 +117,17 @@ def test_refusal_has_a_stable_name_and_is_safe_to_retry(client, office_client, a
         client.connect(address, b"request").read(timeout=TIMEOUT)
 
 
+def test_wait_for_offset_zero_reports_a_refusal_but_no_clean_close(client, streams):
+    refused = client.connect("other.london")
+    wait_until(lambda: refused.error, "the refusal arrives")
+    with expect_error("unknown_service", peer_may_have_data=False):
+        refused.wait_committed(0, TIMEOUT)
+    streams[1].close()
+    with expect_error("reset"):
+        streams[0].wait_committed(1, TIMEOUT)
+    streams[0].wait_committed(0, TIMEOUT)
+
+
 def test_close_behind_an_unread_reply_makes_the_commit_final(streams):
     sender, receiver = streams
     sender.write(b"request")
@@ -319,6 +330,23 @@ def test_asyncio_call_that_need_not_wait_yields_before_it_takes_effect(cluster, 
 
     cluster.start()
     asyncio.run(run())
+
+
+@pytest.mark.parametrize("name", ["connect", "write"])
+def test_asyncio_call_copies_its_data_before_it_yields(home, listener, name):
+    async def send_buffer():
+        buffer = bytearray(b"first")
+        async with await vantage.AsyncClient.open(home.socket_path) as client:
+            stream = await client.connect(ADDRESS) if name == "write" else None
+            asyncio.get_running_loop().call_soon(buffer.reverse)
+            if stream:
+                await stream.write(buffer)
+            else:
+                stream = await client.connect(ADDRESS, buffer)
+            stream.close()
+
+    asyncio.run(send_buffer())
+    assert read_all(listener.accept(TIMEOUT)) == b"first"
 
 
 @pytest.mark.parametrize("frames, message", [

@@ -124,8 +124,10 @@ class AsyncClient(contextlib.AbstractAsyncContextManager["AsyncClient"]):
 
     async def connect(self, address: str, early_data: Buffer = b"",
                       traffic_class: TrafficClass = TrafficClass.AUTO) -> AsyncStream:
+        # Another task may reuse the buffer while this one yields.
+        data = bytes(memoryview(early_data))
         await asyncio.sleep(0)
-        return AsyncStream._connect(self._connection, address, early_data, traffic_class)
+        return AsyncStream._connect(self._connection, address, data, traffic_class)
 
     async def listen(self, service: str, allow: Sequence[str] = (),
                      traffic_class: TrafficClass = TrafficClass.AUTO,

@@ -145,7 +145,9 @@ class Channel:
         self._send(FrameType.COMMIT, offset.to_bytes(8))
 
     def try_wait_committed(self, offset: int) -> int | None:
-        if self._peer_commit_offset >= offset:
+        error = self._errors.get(_WAIT_COMMITTED)
+        is_refused = error is not None and not error.peer_may_have_data
+        if self._peer_commit_offset >= offset and not is_refused:
             return self._peer_commit_offset
         self._raise_if_failed(_WAIT_COMMITTED)
         return None
