@@ -113,7 +113,14 @@ std::vector<fs::path> ListSubtreeAliases(const fs::path& path) {
       }
     }
   }
-  return {aliases.begin(), aliases.end()};
+  // A path sorts directly before its descendants.
+  std::vector<fs::path> roots;
+  for (const fs::path& alias : aliases) {
+    if (roots.empty() || !HasPrefix(alias, roots.back())) {
+      roots.push_back(alias);
+    }
+  }
+  return roots;
 }
 
 }  // namespace vantage

@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <functional>
 
 #include "base/text.h"
+#include "io/mount_table.h"
 #include "transfer/case_folding.h"
 #include "transfer/result_macros.h"
 #include "transfer/tree_walker.h"
@@ -114,6 +116,28 @@ Result<> CheckPathIsUnlocked(const Directory& base, const std::string& path) {
   });
 }
 
+// Visits the staging directories of the other trees that contain a part of `root` through a bind
+// mount.
+Result<> VisitMountedStaging(const Directory& root, const StagingVisitor& visit) {
+  ASSIGN_OR_RETURN(const struct stat root_status, root.InspectChild("."));
+  const auto visit_other_tree = [&](const Directory& tree) -> Result<> {
+    ASSIGN_OR_RETURN(const struct stat status, tree.InspectChild("."));
+    return IsSameInode(status, root_status) ? Result<>()
+                                            : visit(tree, StagingDirectory::GetDirectoryName(""));
+  };
+  const std::vector<std::filesystem::path> root_aliases = root.ListAliases();
+  for (const std::filesystem::path& path :
+       ListSubtreeAliases(fmt::format("/proc/self/fd/{}", root.Get()))) {
+    // The path may be hidden or inaccessible.
+    if (const Result<Directory> alias =
+            Directory::OpenRoot(path, root.GetDisplayPath(), Confinement::kNone);
+        std::ranges::count(root_aliases, path) == 0 && alias && alias->InspectChild(".")) {
+      RETURN_IF_ERROR(VisitEnclosingTrees(*alias, visit_other_tree));
+    }
+  }
+  return {};
+}
+
 // Visits the staging directory of every other file or tree that shares a path with `destination`.
 // It omits only excluded and unreadable directories, in which a transfer changes nothing.
 Result<> VisitOverlappingStaging(const Destination& destination, const StagingVisitor& visit) {
@@ -134,7 +158,7 @@ Result<> VisitOverlappingStaging(const Destination& destination, const StagingVi
       RETURN_IF_ERROR(visit(root, item.path));
     }
   }
-  return {};
+  return VisitMountedStaging(root, visit);
 }
 
 }  // namespace

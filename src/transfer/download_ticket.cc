@@ -50,7 +50,7 @@ void CreateSharedTicketFile(const std::filesystem::path& socket_path) {
 }
 
 DownloadTicket::DownloadTicket(const std::vector<std::filesystem::path>& file_paths,
-                               const std::string& path, Instant start_time, Holder holder)
+                               const PathSet& destination, Instant start_time, Holder holder)
     : start_time_ms_(std::max<int64_t>(start_time.time_since_epoch() / kTimeResolution, 1)) {
   for (const std::filesystem::path& file_path : file_paths) {
     files_.emplace_back(open(file_path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
@@ -61,12 +61,15 @@ DownloadTicket::DownloadTicket(const std::vector<std::filesystem::path>& file_pa
       conflict_offsets_.push_back(ComputeRangeOffset(Holder::kUpload, label, conflict_path));
     }
   };
-  std::vector<int64_t> own_offsets = {ComputeRangeOffset(holder, kDestinationLabel, path)};
-  add_conflict(kAncestorLabel, path);
-  for (size_t index = 0; index < path.size(); index = path.find('/', index + 1)) {
-    const std::string ancestor = path.substr(0, index + 1);
-    own_offsets.push_back(ComputeRangeOffset(holder, kAncestorLabel, ancestor));
-    add_conflict(kDestinationLabel, ancestor);
+  std::vector<int64_t> own_offsets;
+  for (const std::string& path : destination.roots) {
+    own_offsets.push_back(ComputeRangeOffset(holder, kDestinationLabel, path));
+    add_conflict(kAncestorLabel, path);
+    for (size_t index = 0; index < path.size(); index = path.find('/', index + 1)) {
+      const std::string ancestor = path.substr(0, index + 1);
+      own_offsets.push_back(ComputeRangeOffset(holder, kAncestorLabel, ancestor));
+      add_conflict(kDestinationLabel, ancestor);
+    }
   }
   for (const Descriptor& file : files_) {
     for (const int64_t offset : own_offsets) {

@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "io/descriptor.h"
+#include "transfer/path_set.h"
 
 namespace vantage::transfer {
 
@@ -26,9 +27,8 @@ class DownloadTicket {
   // Tickets whose start times differ by less may not see each other.
   static constexpr Duration kTimeResolution = 1ms;
 
-  // `path` is the destination's first alias, after NormalizeOverlapPath(). `start_time` is from
-  // ReadMonotonicClock(). A file that cannot be opened orders nothing.
-  DownloadTicket(const std::vector<std::filesystem::path>& file_paths, const std::string& path,
+  // `start_time` is from ReadMonotonicClock(). A file that cannot be opened orders nothing.
+  DownloadTicket(const std::vector<std::filesystem::path>& file_paths, const PathSet& destination,
                  Instant start_time, Holder holder);
 
   // True while an earlier transfer has a ticket at, above or below the destination.

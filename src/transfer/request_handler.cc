@@ -6,7 +6,6 @@
 
 #include "base/text.h"
 #include "client/local_protocol.h"
-#include "io/mount_table.h"
 #include "io/system.h"
 #include "transfer/activity.h"
 #include "transfer/receiver.h"
@@ -94,9 +93,9 @@ class PutHandler {
     // The first access to the share may stall, or end this attempt.
     const std::optional<UploadStart> arrival =
         RecordArrival(messages_.GetStream(), request_, context_.upload_queue);
-    ASSIGN_OR_RETURN(const std::string path, LocateDestination());
+    ASSIGN_OR_RETURN(const PathSet paths, LocateDestination());
     ASSIGN_OR_RETURN(const UploadStart start, arrival ? *arrival : MeasureStart());
-    UploadQueue::Attempt attempt(context_.upload_queue, upload_key_, path, start,
+    UploadQueue::Attempt attempt(context_.upload_queue, upload_key_, paths, start,
                                  request_.is_resumed || request_.has_waited);
     Result<Summary> summary = WaitForDestination(attempt, progress).and_then([&] {
       return receipt_ ? Summary::Decode(*receipt_) : ReceiveUpload(progress);
@@ -118,12 +117,12 @@ class PutHandler {
            error.message.find(local_protocol::kDaemonStopReason) == std::string::npos;
   }
 
-  // Opens the share, and returns the absolute path of the destination without symlinks.
-  Result<std::string> LocateDestination() {
+  // Opens the share, and returns the destination's paths.
+  Result<PathSet> LocateDestination() {
     ASSIGN_OR_RETURN(share_, OpenShare(request_, context_));
     ASSIGN_OR_RETURN(const std::string target_path,
                      ResolveTargetPath(options_, header_.root.type == EntryType::kDirectory));
-    return ListPathAliases(JoinPath(options_.base_path, target_path)).front().string();
+    return PathSet::FromDestination(JoinPath(options_.base_path, target_path));
   }
 
   Result<UploadAge> QueryAge(client::Timeout timeout = client::kNoTimeout) {
@@ -176,8 +175,8 @@ class PutHandler {
 
   // Sets `destination_` or `receipt_`, or fails with kOverloaded if the upload must wait.
   Result<> TryOpenDestination(UploadQueue::Attempt& attempt) {
-    ASSIGN_OR_RETURN(const std::string path, LocateDestination());
-    if (!attempt.HasTurn(path)) {
+    ASSIGN_OR_RETURN(const PathSet paths, LocateDestination());
+    if (!attempt.HasTurn(paths)) {
       return MakeLockedError(share_.GetDisplayPath(request_.path));
     }
     receipt_ = context_.cache.FindValue(upload_key_);

@@ -231,10 +231,11 @@ class TransferClient {
       CreateTicketFile(file_paths.emplace_back(directory / "download-order"));
     }
     std::error_code path_error;
-    const std::string alias = ListPathAliases(std::filesystem::absolute(path, path_error)).front();
+    const std::filesystem::path absolute_path = std::filesystem::absolute(path, path_error);
+    const std::string alias = ListPathAliases(absolute_path).front();
     unsent_record_ = DownloadRecord{NormalizeOverlapPath(alias), first_attempt_time_};
-    ticket_ = DownloadTicket(file_paths, unsent_record_->path, first_attempt_time_,
-                             DownloadTicket::Holder::kDownload);
+    ticket_ = DownloadTicket(file_paths, PathSet::FromDestination(absolute_path),
+                             first_attempt_time_, DownloadTicket::Holder::kDownload);
     RETURN_IF_ERROR(CheckDestinationHasNotMoved());
     return path;
   }

@@ -136,8 +136,20 @@ void UploadHistory::AddDownloadRecord(const std::string& path, Instant start_tim
   AddRecord(kDownloadPrefix + path, start_time);
 }
 
-Instant UploadHistory::GetLatestDownloadTime(const std::string& path) const {
-  return GetLatestStartTime(kDownloadPrefix + path);
+Instant UploadHistory::GetLatestUploadTime(const PathSet& paths) const {
+  return GetLatestTime("", paths);
+}
+
+Instant UploadHistory::GetLatestDownloadTime(const PathSet& paths) const {
+  return GetLatestTime(kDownloadPrefix, paths);
+}
+
+Instant UploadHistory::GetLatestTime(const std::string& key_prefix, const PathSet& paths) const {
+  Instant latest_time = start_times_.at(kRootPath);
+  for (const std::string& path : paths.roots) {
+    latest_time = std::max(latest_time, GetLatestStartTime(key_prefix + path));
+  }
+  return latest_time;
 }
 
 std::optional<Instant> UploadHistory::RecordArrival(ByteView upload_id, Instant time) {

@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "base/units.h"
+#include "transfer/path_set.h"
 
 namespace vantage::transfer {
 
@@ -34,9 +35,10 @@ class UploadHistory {
   void AddRecord(const std::string& path, Instant start_time);
   // No upload at, above or below `path` that started after the returned time has written anything.
   Instant GetLatestStartTime(const std::string& path) const;
+  Instant GetLatestUploadTime(const PathSet& paths) const;
   // These two are the same for downloads.
   void AddDownloadRecord(const std::string& path, Instant start_time);
-  Instant GetLatestDownloadTime(const std::string& path) const;
+  Instant GetLatestDownloadTime(const PathSet& paths) const;
   // Returns the `time` of the first call for `upload_id`, unless this is that call or its record is
   // lost.
   std::optional<Instant> RecordArrival(ByteView upload_id, Instant time);
@@ -46,6 +48,7 @@ class UploadHistory {
   Result<> EnsureFileIsWritable();
 
  private:
+  Instant GetLatestTime(const std::string& key_prefix, const PathSet& paths) const;
   // Evicts the older half of the records.
   void EvictRecords();
   Result<> AppendToFile(ByteView record);

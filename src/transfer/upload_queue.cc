@@ -38,8 +38,8 @@ Result<> DeleteDurably(const std::filesystem::path& path) {
 
 }  // namespace
 
-UploadQueue::Attempt::Attempt(UploadQueue& queue, const Sha256Digest& id, const std::string& path,
-                              UploadStart start, bool has_arrived)
+UploadQueue::Attempt::Attempt(UploadQueue& queue, const Sha256Digest& id,
+                              const PathSet& destination, UploadStart start, bool has_arrived)
     : queue_(queue) {
   const std::lock_guard lock(queue_.mutex_);
   auto& uploads = queue_.uploads_;
@@ -49,7 +49,7 @@ UploadQueue::Attempt::Attempt(UploadQueue& queue, const Sha256Digest& id, const 
       upload_->concurrency_end_time = upload_->start_time = start.time;
     }
   } else {
-    upload_ = std::make_shared<Upload>(Upload{id, NormalizeOverlapPath(path), start.time});
+    upload_ = std::make_shared<Upload>(Upload{id, destination, start.time});
     upload_->is_queued = !has_arrived && !queue_.removed_ids_.contains(id);
     if (upload_->is_queued) {
       queue_.InsertUpload(upload_, start.concurrency_interval);
@@ -69,15 +69,14 @@ UploadQueue::Attempt::~Attempt() {
   queue_.attempt_ended_.notify_all();
 }
 
-bool UploadQueue::Attempt::HasTurn(const std::string& path) {
+bool UploadQueue::Attempt::HasTurn(const PathSet& destination) {
   const std::lock_guard lock(queue_.mutex_);
-  const std::string old_path = std::exchange(upload_->path, NormalizeOverlapPath(path));
   // A restored upload precedes all that are new, so the queue alone tells whether one has passed
   // it, unless a symlink has moved its destination.
-  upload_->is_restored &= upload_->path == old_path;
+  upload_->is_restored &= std::exchange(upload_->destination, destination) == destination;
   if (upload_->is_queued && !upload_->is_restored &&
-      (queue_.history_.GetLatestStartTime(upload_->path) > upload_->start_time ||
-       upload_->PrecedesDownload(queue_.history_.GetLatestDownloadTime(upload_->path)))) {
+      (queue_.history_.GetLatestUploadTime(upload_->destination) > upload_->start_time ||
+       upload_->PrecedesDownload(queue_.history_.GetLatestDownloadTime(upload_->destination)))) {
     queue_.RemoveUpload(*upload_);
   }
   if (upload_->is_queued) {
@@ -128,7 +127,8 @@ void UploadQueue::Attempt::VerifyWaitingUploads() {
   const std::lock_guard lock(queue_.mutex_);
   for (auto next = std::ranges::find(queue_.uploads_, upload_);
        upload_->is_restored && next != queue_.uploads_.end(); ++next) {
-    if (Upload& upload = **next; upload.is_unverified && upload.path.starts_with(upload_->path)) {
+    if (Upload& upload = **next;
+        upload.is_unverified && upload_->destination.Contains(upload.destination)) {
       upload.is_unverified = false;
       queue_.is_file_stale_ = true;
     }
@@ -139,7 +139,9 @@ Result<> UploadQueue::Attempt::SupersedeEarlierUploads() {
   const std::lock_guard lock(queue_.mutex_);
   is_running_ = upload_->is_running = true;
   upload_->ticket.reset();
-  queue_.history_.AddRecord(upload_->path, upload_->start_time);
+  for (const std::string& path : upload_->destination.roots) {
+    queue_.history_.AddRecord(path, upload_->start_time);
+  }
   RETURN_IF_ERROR(queue_.history_.EnsureFileIsNotStale());
   for (auto next = queue_.uploads_.begin(); upload_->is_queued && *next != upload_;) {
     if (Upload& earlier = **next++; earlier.Overlaps(*upload_)) {
@@ -180,8 +182,8 @@ UploadQueue::UploadQueue(const std::filesystem::path& state_directory,
       history_(state_directory / "upload-history", std::move(generation_path)) {}
 
 void UploadQueue::RenewTicket(Upload& upload, Instant order_time) const {
-  upload.ticket =
-      DownloadTicket({ticket_path_}, upload.path, order_time, DownloadTicket::Holder::kUpload);
+  upload.ticket = DownloadTicket({ticket_path_}, upload.destination, order_time,
+                                 DownloadTicket::Holder::kUpload);
 }
 
 void UploadQueue::ExpireTickets(const std::stop_token& stop) {
@@ -221,7 +223,7 @@ void UploadQueue::InsertUpload(const std::shared_ptr<Upload>& upload,
       start_time = std::max(start_time, other_start_time);
     }
   };
-  follow_if_concurrent(history_.GetLatestStartTime(upload->path));
+  follow_if_concurrent(history_.GetLatestUploadTime(upload->destination));
   for (const std::shared_ptr<Upload>& other : uploads_) {
     if (other->has_had_turn && other->Overlaps(*upload)) {
       follow_if_concurrent(other->start_time);
@@ -284,10 +286,10 @@ Result<> UploadQueue::RecordDownload(const DownloadRecord& download) {
   history_.AddDownloadRecord(download.path, download.start_time);
   RETURN_IF_ERROR(history_.EnsureFileIsNotStale());
   // The history does not apply to a restored upload, so the saved queue must lose these now.
-  const Upload destination{.path = download.path};
+  const PathSet destination{.roots = {download.path}};
   for (auto next = uploads_.begin(); next != uploads_.end();) {
     if (Upload& upload = **next++;
-        upload.Overlaps(destination) && upload.PrecedesDownload(download.start_time)) {
+        upload.destination.Overlaps(destination) && upload.PrecedesDownload(download.start_time)) {
       RemoveUpload(upload);
     }
   }
@@ -311,13 +313,16 @@ void UploadQueue::RestoreUploads() {
                    checksum != ComputeSha256(reader.PeekRemaining()) ||
                    reader.ReadU8() != kFileVersion;
   while (!is_file_stale_ && reader.IsValid() && !reader.IsEmpty()) {
-    uploads_.push_back(
-        std::make_shared<Upload>(Upload{.id = reader.ReadArray<sizeof(Sha256Digest)>(),
-                                        .path = std::string(reader.ReadText()),
-                                        .concurrency_end_time = Instant(),
-                                        .reservation_deadline = start_time_ + kReservationDuration,
-                                        .is_saved = true,
-                                        .is_restored = true}));
+    const auto id = reader.ReadArray<sizeof(Sha256Digest)>();
+    if (uploads_.empty() || uploads_.back()->id != id) {
+      uploads_.push_back(std::make_shared<Upload>(
+          Upload{.id = id,
+                 .concurrency_end_time = Instant(),
+                 .reservation_deadline = start_time_ + kReservationDuration,
+                 .is_saved = true,
+                 .is_restored = true}));
+    }
+    uploads_.back()->destination.roots.emplace(reader.ReadText());
     // Its start time is unknown until it reconnects.
     RenewTicket(*uploads_.back(), Instant());
   }
@@ -331,8 +336,10 @@ Result<> UploadQueue::SaveUploads() {
   for (const std::shared_ptr<Upload>& upload : uploads_) {
     if (upload->is_saved && !upload->is_unverified) {
       has_uploads = true;
-      writer.WriteBytes(upload->id);
-      writer.WriteText(upload->path);
+      for (const std::string& path : upload->destination.roots) {
+        writer.WriteBytes(upload->id);
+        writer.WriteText(path);
+      }
     }
   }
   const Sha256Digest checksum = ComputeSha256(content);

@@ -51,16 +51,15 @@ class UploadQueue {
   // One connection of an upload, for one thread.
   class Attempt {
    public:
-    // `path` is the destination, absolute and without symlinks. `has_arrived` says that an earlier
-    // attempt was answered.
-    Attempt(UploadQueue& queue, const Sha256Digest& id, const std::string& path, UploadStart start,
-            bool has_arrived);
+    // `has_arrived` says that an earlier attempt was answered.
+    Attempt(UploadQueue& queue, const Sha256Digest& id, const PathSet& destination,
+            UploadStart start, bool has_arrived);
     Attempt(const Attempt&) = delete;
     Attempt& operator=(const Attempt&) = delete;
     ~Attempt();
 
-    // True if no earlier upload precedes this one, whose destination is now `path`.
-    bool HasTurn(const std::string& path);
+    // True if no earlier upload precedes this one, which now writes `destination`.
+    bool HasTurn(const PathSet& destination);
     // Returns when the result of HasTurn() would be true after being false, or after `timeout`.
     void WaitForTurn(Duration timeout);
     bool IsSuperseded() const;
@@ -110,8 +109,7 @@ class UploadQueue {
   using Clock = std::chrono::steady_clock;
   struct Upload {
     Sha256Digest id{};
-    // Case-folded, and with a final "/".
-    std::string path;
+    PathSet destination;
     Instant start_time;
     // A download that starts after this time is later than the upload. It is
     // at most the time of its first ticket, for which no download could wait before.
@@ -132,9 +130,7 @@ class UploadQueue {
     bool PrecedesDownload(Instant download_start_time) const {
       return concurrency_end_time < download_start_time;
     }
-    bool Overlaps(const Upload& other) const {
-      return path.starts_with(other.path) || other.path.starts_with(path);
-    }
+    bool Overlaps(const Upload& other) const { return destination.Overlaps(other.destination); }
   };
 
   // These six require `mutex_`.

@@ -8,9 +8,10 @@ import subprocess
 import time
 
 import pytest
+from cluster import wait_until
 from disks import create_ext4_disk, requires_loop_devices
-from shares import (LARGE_SIZE, WITHOUT_CAPABILITIES, Transfer, add_share, requires_root,
-                    write_random_file, write_texts)
+from shares import (LARGE_SIZE, TREE_STAGING_NAME, WITHOUT_CAPABILITIES, Transfer, add_share,
+                    requires_root, write_random_file, write_texts)
 from test_transfer_order import prepare_sources, resume_command, start_refused_put
 
 
@@ -250,3 +251,37 @@ def test_waiting_get_does_not_follow_a_symlink_to_a_later_deletion(home, share, 
             exit_code, stderr = resume_command(process)
     assert not (latest / "file").exists()
     assert exit_code == 1 and "was moved" in stderr
+
+
+@pytest.fixture
+def mounted_share(share):
+    """A share in which the trees "assets" and "game" both contain the directory "data"."""
+    for name in ("assets", "game"):
+        (share / name / "data").mkdir(parents=True)
+    with create_bind_mount(share / "assets/data", share / "game/data"):
+        yield write_texts(share, {"second/data/file": "second"})
+
+
+@requires_loop_devices
+@pytest.mark.parametrize("operation", ["put", "get"])
+@pytest.mark.parametrize("paths", [("second/data/file", "game/data/"), ("second", "assets")])
+def test_refused_tree_does_not_undo_a_transfer_below_its_bind_mount(office, home, mounted_share,
+                                                                    tmp_path, operation, paths):
+    sources = write_texts(prepare_sources(office, tmp_path), {"first/data/file": "first"})
+    with start_refused_put(office, home, sources / "first", "game") as process:
+        Transfer(operation, office, mounted_share, mounted_share).run(*paths)
+        exit_code, stderr = resume_command(process)
+    assert (mounted_share / "game/data/file").read_text() == "second"
+    assert exit_code == 1 and "another transfer has written" in stderr
+
+
+@requires_loop_devices
+@pytest.mark.parametrize("first_path, second_path", [("game", "assets"), ("assets", "game")])
+def test_trees_that_share_a_bind_mount_take_turns(home, mounted_share, first_path, second_path):
+    download = Transfer("get", home, mounted_share, mounted_share)
+    write_random_file(mounted_share / "first/data/file", LARGE_SIZE)
+    with download.start_paused(1_000_000, "--quiet", paths=["first", first_path]) as command:
+        wait_until((mounted_share / first_path / TREE_STAGING_NAME).exists, "the tree is locked")
+        with download.start_waiting("second", second_path):
+            command.finish()
+    assert (mounted_share / "game/data/file").read_text() == "second"

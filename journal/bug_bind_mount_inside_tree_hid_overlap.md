@@ -1,0 +1,17 @@
+# A tree's put overwrote a later transfer below a bind mount inside it
+
+**Found by** reading the code after [the previous fix](bug_get_through_bind_mount_was_not_recorded.md).
+
+**Symptom.** `assets/data` was also mounted at `game/data`. A put of `game` was refused, and a later put or get wrote
+`game/data/file` or the tree `assets`. The first put then overwrote that file. Running transfers to the two trees did not wait
+for each other either.
+
+**Cause.** Transfers were ordered by the first alias of their destination. That of `game/data/file` is below `assets`, and so did not
+overlap `game`. Locks were tested only above and below a tree's root.
+
+**Fix.** The queue, the history and the tickets use every path at or below which a destination's entries appear. A tree also tests
+the locks above each of them.
+
+**Cost.** Trees that share a mounted directory take turns even if they exclude it.
+
+**Test.** `test_refused_tree_does_not_undo_a_transfer_below_its_bind_mount`, `test_trees_that_share_a_bind_mount_take_turns`.
