@@ -11,5 +11,9 @@ The destination's change times were rejected on paper as a substitute. The put w
 there, and 0.2.0 leaves nothing that tells that transfer's files from a later one's. They would help only if nothing had been
 renamed yet, and a step of the wall clock would then turn a harmless failure into a loss.
 
+**Why it has no fix.** In one run, an earlier put writes a version while this put is refused. In another, a later put writes the
+same version at the same time. Release 0.2.0 never learns a put's start, so its disks are equal in both, and so is what the refused
+sender has seen. The new daemon must refuse the put in the second run, and so refuses it in the first.
+
 **Test.** `test_refused_put_survives_the_upgrade_of_its_office`, expected to fail. It deletes the history instead of
 running 0.2.0.

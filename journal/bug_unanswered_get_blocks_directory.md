@@ -15,5 +15,10 @@ narrows its ticket. If the file has become a tree by the next attempt, the get f
 for the tree. Assuming a file [lost confirmed puts](bug_put_passed_unanswered_get.md), also without `--delete`. Letting
 later transfers pass, and failing a tree that they have passed, was rejected on paper: it turns a delay into a failure.
 
+**Why the rest has no fix.** Suppose that a later put to `DIRECTORY/file` may finish before the answer, and the answer is then a
+tree with that file. If the get writes it, a later transfer is overwritten. If it skips it, exit code 0 does not mean that the
+destination matches the source. If it fails, overlapping transfers have not taken turns. Only the wait breaks no promise. The
+destination gives no evidence either: a tree `game` often contains a file `game`.
+
 **Test.** `test_refused_download_of_a_file_blocks_no_other_path`, `test_later_upload_waits_for_a_refused_download_of_a_tree`;
 `test_unanswered_download_of_a_file_blocks_no_other_path`, expected to fail.

@@ -7,12 +7,10 @@ earlier get then recreated it.
 
 **Cause.** The get took a missing target as proof that no later transfer had written there.
 
-**Fix.** A waiting get fails whenever a symlink that it had resolved moves.
+**Fix.** A waiting get fails whenever its destination's path resolves differently than at its start. An exception for a new
+symlink to a missing entry was tried, and let the same happen there. Telling that from a symlink that the get's predecessor has
+created needs a history of all finished gets, which would make every get depend on the state disk.
 
-**Still open.** It follows a symlink that did not exist at its start, so a later transfer that deletes the target before the
-get's next attempt is undone. Failing there too was tried: it fails the ordinary case of a get that waits for the tree that
-contains the symlink. Telling the two apart needs a history of all finished gets, which would make every get depend on the state disk.
+**Cost.** A waiting get also fails if its predecessor creates or moves the symlink, and must be repeated.
 
-**Cost.** A waiting get also fails if its predecessor moves the symlink, and must be repeated.
-
-**Test.** `test_waiting_get_does_not_follow_a_symlink_to_a_later_deletion`, whose case of a new symlink is expected to fail.
+**Test.** `test_waiting_get_does_not_follow_a_symlink_to_a_later_deletion`.
