@@ -6,7 +6,7 @@
 
 **Cause.** The ownership was deleted before the rename.
 
-**Fix.** The rename itself ends the ownership. A retry after it compares the file and cannot write. A tree's
-retry still fails, truthfully, if the crash falls between its commit and its receipt.
+**Fix.** The rename itself ends the ownership. A retry after it compares the file and cannot write. A tree has
+[its own fix](bug_tree_put_fails_after_its_commit.md).
 
 **Test.** `test_lone_file_continues_after_a_crash_in_its_commit`.

@@ -1,4 +1,4 @@
-# A tree's put fails if the office crashes at the end of its commit (open)
+# A tree's put failed if the office crashed at the end of its commit
 
 **Found by** the independent, model-run test of clients and connectors.
 
@@ -6,9 +6,12 @@
 
 **Cause.** Removing the staging directory ends the ownership. The receipt follows one sync later, on another disk.
 
-**Tried.** Two options, on paper. A receipt stored earlier would confirm a tree whose root has neither its attributes nor
-its sync, and a retry cannot add them without owning it. A retry that only compares, as
-[a lone file's](bug_put_failed_after_crash_in_commit.md) does, needs a second mode in each step of a tree's commit. Both risk a
-wrong success to avoid a truthful failure.
+**Fix.** The summary is also cached just before the staging directory is removed, when the tree is verified and synced. A retry
+that finds only that record, for the same inode, repeats the remaining steps: the root's attributes and its sync. It writes no entry,
+so it needs no ownership. A retry that compares the whole tree was rejected on paper, because it needs a second mode in each step.
 
-**Test.** `test_tree_continues_after_a_crash_at_the_end_of_its_commit`, expected to fail.
+**Cost.** One more row in the cache per tree. The retry still fails, and writes nothing, if another transfer has meanwhile
+locked the tree or set its root's attributes, if the cache is lost, or on file systems such as NFS and FUSE, where a directory's sync
+proves nothing.
+
+**Test.** `test_tree_continues_after_a_crash_at_the_end_of_its_commit`.

@@ -16,8 +16,11 @@ namespace {
 
 constexpr size_t kBufferSize = size_t{64} << 10;
 constexpr const char* kNewChangeLogName = "changes.new";
-constexpr std::string_view kWritePrefix = "/";
-constexpr std::string_view kDeletionPrefix = "//";
+constexpr size_t kMaxUnchangedEntryCount = 1000;
+
+std::string GetOriginPrefix(ChangeType type) {
+  return std::string(static_cast<size_t>(type) + 1, '/');
+}
 
 Result<> ReplaceLog(const Directory& staging,
                     const std::function<Result<>(ChangeLogWriter& writer)>& add_paths) {
@@ -38,7 +41,7 @@ Result<> VisitLoggedPaths(const Directory& staging,
   ASSIGN_OR_RETURN(const struct stat status, InspectFile(file.Get(), display_path));
   const auto size = static_cast<uint64_t>(status.st_size);
   std::string origin;
-  bool is_deletion = false;
+  ChangeType type = ChangeType::kWrite;
   std::string path;
   for (uint64_t offset = 0; offset < size; offset += kBufferSize) {
     Bytes buffer(std::min<uint64_t>(kBufferSize, size - offset));
@@ -46,12 +49,12 @@ Result<> VisitLoggedPaths(const Directory& staging,
     for (const char byte : AsText(buffer)) {
       if (byte != '\0') {
         path += byte;
-      } else if (path.starts_with(kWritePrefix)) {
-        is_deletion = path.starts_with(kDeletionPrefix);
-        origin =
-            std::exchange(path, {}).substr((is_deletion ? kDeletionPrefix : kWritePrefix).size());
+      } else if (path.starts_with('/')) {
+        type = path.starts_with("//") ? ChangeType::kDeletion : ChangeType::kWrite;
+        type = path.starts_with("///") ? ChangeType::kUnchanged : type;
+        origin = std::exchange(path, {}).substr(GetOriginPrefix(type).size());
       } else if (!path.empty()) {
-        RETURN_IF_ERROR(visit({origin, std::exchange(path, {}), is_deletion}));
+        RETURN_IF_ERROR(visit({origin, std::exchange(path, {}), type}));
       }
     }
   }
@@ -102,10 +105,8 @@ std::vector<std::string> ListRelativePaths(const Directory& tree, const Director
 
 }  // namespace
 
-Result<> ChangeLogWriter::AddPath(std::string_view origin, std::string_view path,
-                                  bool is_deletion) {
-  const std::string prefixed_origin =
-      std::string(is_deletion ? kDeletionPrefix : kWritePrefix).append(origin);
+Result<> ChangeLogWriter::AddPath(std::string_view origin, std::string_view path, ChangeType type) {
+  const std::string prefixed_origin = GetOriginPrefix(type).append(origin);
   if (buffer_.empty() || prefixed_origin != origin_) {
     origin_ = prefixed_origin;
     // The first separator ends a path that a crash has truncated.
@@ -115,17 +116,23 @@ Result<> ChangeLogWriter::AddPath(std::string_view origin, std::string_view path
   return buffer_.size() >= kBufferSize ? Flush() : Result<>();
 }
 
+Result<> ChangeLogWriter::AddUnchangedEntries(std::string_view origin, Manifest& manifest) {
+  return manifest.VisitUnchangedRecords(kMaxUnchangedEntryCount, [&](const ManifestRecord& record) {
+    return AddPath(origin, record.path, ChangeType::kUnchanged);
+  });
+}
+
 Result<> ChangeLogWriter::AddDeletedEntry(std::string_view origin, const Directory& tree,
                                           const std::string& path, const ExcludeList& excludes) {
   // The content of an unreadable directory cannot be deleted either.
   if (const Result<Directory> directory = tree.OpenDirectory(path);
       !directory && !IsOverloaded(directory)) {
-    return AddPath(origin, path, /*is_deletion=*/true);
+    return AddPath(origin, path, ChangeType::kDeletion);
   }
   return VisitDescendants(tree, path, excludes, [&](const TreeEntry& item) {
     return item.entry.type == EntryType::kDirectory
                ? Result<>()
-               : AddPath(origin, item.path, /*is_deletion=*/true);
+               : AddPath(origin, item.path, ChangeType::kDeletion);
   });
 }
 
@@ -156,23 +163,26 @@ Result<std::optional<std::string>> PruneChangeLog(const Directory& tree, const D
                                                   const ChangePredicate& is_replaced) {
   const auto visit_remaining_paths = [&](const auto& visit) {
     return VisitLoggedPaths(staging, [&](Change change) -> Result<> {
-      change.is_completed_deletion = change.is_deletion && !MayHaveEntry(tree, change.path);
+      change.is_completed_deletion =
+          change.type == ChangeType::kDeletion && !MayHaveEntry(tree, change.path);
       ASSIGN_OR_RETURN(const bool is_dropped, is_replaced(change));
-      return is_dropped || (!change.is_deletion && !MayHaveEntry(tree, change.path))
+      return is_dropped || (change.type == ChangeType::kWrite && !MayHaveEntry(tree, change.path))
                  ? Result<>()
                  : visit(change);
     });
   };
   std::optional<std::string> remaining_path;
   RETURN_IF_ERROR(visit_remaining_paths([&](const Change& change) {
-    remaining_path = change.path;
+    if (change.type != ChangeType::kUnchanged) {
+      remaining_path = change.path;
+    }
     return Result<>();
   }));
   // The caller deletes a log without remaining paths.
   if (remaining_path) {
     RETURN_IF_ERROR(ReplaceLog(staging, [&](ChangeLogWriter& writer) {
       return visit_remaining_paths([&](const Change& change) {
-        return writer.AddPath(change.origin, change.path, change.is_deletion);
+        return writer.AddPath(change.origin, change.path, change.type);
       });
     }));
   }
@@ -185,9 +195,10 @@ Result<bool> MayHaveChanged(const Directory& tree, const Directory& staging,
   bool is_changed = relative_paths.empty();
   RETURN_IF_ERROR(VisitLoggedPaths(staging, [&](const Change& change) {
     const std::string path = NormalizeOverlapPath(change.path);
-    is_changed |= std::ranges::any_of(relative_paths, [&](const std::string& relative_path) {
-      return path.starts_with(relative_path) || relative_path.starts_with(path);
-    });
+    is_changed |= change.type != ChangeType::kUnchanged &&
+                  std::ranges::any_of(relative_paths, [&](const std::string& relative_path) {
+                    return path.starts_with(relative_path) || relative_path.starts_with(path);
+                  });
     return Result<>();
   }));
   return is_changed;

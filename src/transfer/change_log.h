@@ -6,20 +6,27 @@
 
 #include "transfer/exclude_list.h"
 #include "transfer/file_system.h"
+#include "transfer/manifest.h"
 
 namespace vantage::transfer {
 
 // A tree's staging directory lists in this file the paths that unfinished transfers may have
 // written or deleted. NUL bytes separate them. One that starts with "/" is no path, but the origin
-// of those that follow. After "//" instead, they are deletions.
+// of those that follow. After "//" instead, they are deletions, and after "///" unchanged entries.
 inline constexpr const char* kChangeLogName = "changes";
+
+enum class ChangeType : uint8_t {
+  kWrite,
+  kDeletion,
+  // An entry that was equal to the source's. It only identifies that source.
+  kUnchanged,
+};
 
 struct Change {
   // DestinationOptions::origin of the transfer. Empty if it is unknown.
   std::string origin;
   std::string path;
-  // The transfer was to delete the entry, and not to write it.
-  bool is_deletion = false;
+  ChangeType type = ChangeType::kWrite;
   // Set by PruneChangeLog() for a deletion whose entry is gone.
   bool is_completed_deletion = false;
 };
@@ -31,7 +38,10 @@ class ChangeLogWriter {
   explicit ChangeLogWriter(const Directory& staging, std::string name = kChangeLogName)
       : staging_(staging), name_(std::move(name)) {}
 
-  Result<> AddPath(std::string_view origin, std::string_view path, bool is_deletion = false);
+  Result<> AddPath(std::string_view origin, std::string_view path,
+                   ChangeType type = ChangeType::kWrite);
+  // Adds the first unchanged entries of `manifest`, for a transfer that may write nothing.
+  Result<> AddUnchangedEntries(std::string_view origin, Manifest& manifest);
   // Adds what DeleteRecursively() is about to delete at and below `path` in `tree`, except the
   // directories, which it may keep.
   Result<> AddDeletedEntry(std::string_view origin, const Directory& tree, const std::string& path,
@@ -54,7 +64,7 @@ class ChangeLogWriter {
 Result<> LogAllEntries(const Directory& tree, const Directory& staging);
 
 // Drops the written paths that `tree` lacks, and the paths for which `is_replaced` holds. Returns
-// one remaining path.
+// one remaining path that is not kUnchanged.
 Result<std::optional<std::string>> PruneChangeLog(const Directory& tree, const Directory& staging,
                                                   const ChangePredicate& is_replaced);
 

@@ -20,6 +20,15 @@ Result<> SyncDirectoryAndFile(const Directory& root, const Descriptor& file,
   return SyncFile(file.Get(), root.GetDisplayPath(path));
 }
 
+// How many of the entries that a failed transfer has logged the source still has.
+struct SourceMatch {
+  uint64_t unchanged_count = 0;
+  uint64_t missing_count = 0;
+
+  bool IsEmpty() const { return unchanged_count == 0 && missing_count == 0; }
+  bool IsSameSource() const { return unchanged_count != 0 && unchanged_count >= missing_count; }
+};
+
 class Committer {
  public:
   Committer(const Destination& destination, Manifest& manifest, Summary& summary)
@@ -79,6 +88,9 @@ class Committer {
                                      : IsTreeWhole(root_, ""));
     }
     if (is_whole) {
+      if (options_.commit_callback) {
+        options_.commit_callback(summary_);
+      }
       return staging.Remove();
     }
     // On a full disk, the failures in the summary are the ones to report.
@@ -95,12 +107,8 @@ class Committer {
     return false;
   }
 
-  // True if the tree cannot be incomplete for lacking `path`, which the source lacks too: this
-  // transfer would have deleted it, or the tree now equals the source.
-  bool IsAbsenceExpected(const std::string& path) const {
-    return options_.deletes_extra_entries
-               ? !IsBelowExcludedPath(path)
-               : summary_.extra_paths.total_count == 0 && options_.excludes.IsEmpty();
+  bool EqualsSource() const {
+    return summary_.extra_paths.total_count == 0 && options_.excludes.IsEmpty();
   }
 
   // True if this transfer has replaced or deleted everything that unfinished transfers wrote in the
@@ -109,29 +117,38 @@ class Committer {
   //
   // What an earlier run from the same origin wrote may also remain if it is now excluded, or if the
   // source still has at least half of those files. Otherwise its path holds another tree.
+  // If the written files do not tell, those that it found unchanged do.
   Result<bool> IsTreeWhole(const Directory& tree, const std::string& tree_path) {
     const auto is_own = [&](const Change& change) -> Result<bool> {
       return tree_path.empty() && change.origin == options_.origin;
     };
-    uint64_t unchanged_count = 0;
-    uint64_t missing_count = 0;
+    SourceMatch written_match;
+    SourceMatch unchanged_match;
     bool has_missing_entry = false;
     const auto is_replaced = [&](const Change& change) -> Result<bool> {
-      ASSIGN_OR_RETURN(const auto record, manifest_.FindRecord(JoinPath(tree_path, change.path)));
-      if (!*is_own(change)) {
-        return record || (change.is_completed_deletion &&
-                          IsAbsenceExpected(JoinPath(tree_path, change.path)));
+      const std::string path = JoinPath(tree_path, change.path);
+      ASSIGN_OR_RETURN(const auto record, manifest_.FindRecord(path));
+      const bool is_missing = !record && !IsBelowExcludedPath(path);
+      if (*is_own(change) && change.type != ChangeType::kDeletion) {
+        SourceMatch& match = change.type == ChangeType::kWrite ? written_match : unchanged_match;
+        match.unchanged_count += record && record->state == RecordState::kUnchanged ? 1 : 0;
+        match.missing_count += is_missing ? 1 : 0;
       }
-      const bool is_missing = !record && !IsBelowExcludedPath(change.path);
-      unchanged_count += record && record->state == RecordState::kUnchanged ? 1 : 0;
-      missing_count += is_missing && !change.is_completed_deletion ? 1 : 0;
+      if (change.type == ChangeType::kUnchanged) {
+        return false;
+      }
+      // At most a directory of excluded entries remains of what this transfer has deleted.
+      const bool is_deleted = is_missing && options_.deletes_extra_entries;
+      if (!*is_own(change)) {
+        return record || is_deleted || (change.is_completed_deletion && EqualsSource());
+      }
       has_missing_entry = has_missing_entry || is_missing;
-      const bool has_extra_entries =
-          !options_.deletes_extra_entries && summary_.extra_paths.total_count != 0;
-      return !is_missing || (change.is_completed_deletion && !has_extra_entries);
+      return !is_missing || is_deleted ||
+             (change.is_completed_deletion && summary_.extra_paths.total_count == 0);
     };
     ASSIGN_OR_RETURN(std::optional<std::string> path, FindUnfinishedEntry(tree, is_replaced));
-    if (path && has_missing_entry && unchanged_count != 0 && unchanged_count >= missing_count) {
+    if (path && has_missing_entry &&
+        (written_match.IsEmpty() ? unchanged_match : written_match).IsSameSource()) {
       ASSIGN_OR_RETURN(path, FindUnfinishedEntry(tree, is_own));
     }
     if (path) {
@@ -237,6 +254,9 @@ class Committer {
 
   Result<> LogExtraEntries() {
     ChangeLogWriter log(destination_.GetStaging().GetDirectory());
+    if (summary_.extra_paths.total_count != 0) {
+      RETURN_IF_ERROR(log.AddUnchangedEntries(options_.origin, manifest_));
+    }
     for (Database::Cursor row = extra_entries_.RunQuery("SELECT path FROM entries");
          row.ReadRow();) {
       RETURN_IF_ERROR(
@@ -286,6 +306,25 @@ Result<> CommitTransfer(const Destination& destination, const Entry& root_entry,
   Committer committer(destination, manifest, summary);
   return destination.IsTree() ? committer.FinishTree(root_entry, omitted_count)
                               : committer.FinishLoneFile(root_entry);
+}
+
+Result<bool> FinishInterruptedCommit(const Directory& root, const Entry& root_entry) {
+  ASSIGN_OR_RETURN(const auto staging, root.FindChild(StagingDirectory::GetDirectoryName("")));
+  // Elsewhere, the last sync needs one of the transfer's files.
+  if (staging || !CanSyncFileSystem(root)) {
+    return false;
+  }
+  // Removing the staging directory makes the two times equal, and setting attributes separates
+  // them. Those that a later transfer has set must stay.
+  ASSIGN_OR_RETURN(const struct stat status, root.InspectChild("."));
+  if (ToFileTime(status.st_mtim) == ToFileTime(status.st_ctim)) {
+    RETURN_IF_ERROR(ApplyAttributes(root.Get(), root_entry, root.GetDisplayPath()));
+  } else if (ToFileTime(status.st_mtim) != root_entry.modification_time ||
+             ((status.st_mode ^ root_entry.mode) & S_IRWXU) != 0) {
+    return false;
+  }
+  RETURN_IF_ERROR(SyncAncestorNames(root));
+  return root.Sync().map([] { return true; });
 }
 
 }  // namespace vantage::transfer

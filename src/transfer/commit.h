@@ -13,4 +13,8 @@ namespace vantage::transfer {
 Result<> CommitTransfer(const Destination& destination, const Entry& root_entry, Manifest& manifest,
                         Publisher& publisher, Summary& summary, uint64_t omitted_count);
 
+// Repeats what follows DestinationOptions::commit_callback for the tree `root`. Returns false if
+// that is not possible, as while the tree has a staging directory.
+Result<bool> FinishInterruptedCommit(const Directory& root, const Entry& root_entry);
+
 }  // namespace vantage::transfer

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -31,6 +32,8 @@ struct DestinationOptions {
   std::string origin;
   // Random, and the same in every attempt of one command.
   std::string command_id;
+  // If set, it is called once a tree is whole and synced, before its staging directory is removed.
+  std::function<void(const Summary& summary)> commit_callback;
 };
 
 // Returns the path in `options.base` that the source becomes.

@@ -90,6 +90,12 @@ Result<> Manifest::VisitFailedRecords(const Visitor& visit) {
   return VisitRecords(RecordState::kFailed, visit);
 }
 
+Result<> Manifest::VisitUnchangedRecords(size_t max_count, const Visitor& visit) {
+  return VisitRows(database_.RunQuery("SELECT record FROM records WHERE state = ? LIMIT ?",
+                                      static_cast<int>(RecordState::kUnchanged), max_count),
+                   visit);
+}
+
 Result<> Manifest::VisitRecords(RecordState state, const Visitor& visit) {
   return VisitRows(database_.RunQuery("SELECT record FROM records WHERE state = ? ORDER BY id",
                                       static_cast<int>(state)),

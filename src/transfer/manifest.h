@@ -52,6 +52,7 @@ class Manifest {
   // Visits the kPending records, parents first. `visit` may update its record.
   Result<> VisitPendingRecords(const Visitor& visit);
   Result<> VisitFailedRecords(const Visitor& visit);
+  Result<> VisitUnchangedRecords(size_t max_count, const Visitor& visit);
   // Visits the published directories, children first.
   Result<> VisitDirectories(const Visitor& visit);
   // Counts the records that have not failed.

@@ -147,6 +147,7 @@ Result<> Publisher::PublishRemainingEntries() {
   ASSIGN_OR_RETURN(const Batch last_batch, ProcessBatch(std::exchange(next_batch_, {})));
   RETURN_IF_ERROR(RecordBatch(last_batch));
   ChangeLogWriter log(destination_.GetStaging().GetDirectory());
+  bool has_deletions = false;
   RETURN_IF_ERROR(manifest_.VisitPendingRecords([&](ManifestRecord& record) -> Result<> {
     // The old entry belongs to a name that differs only in case, whose failure has been reported.
     ASSIGN_OR_RETURN(const bool keeps_old_entry,
@@ -154,6 +155,9 @@ Result<> Publisher::PublishRemainingEntries() {
     if (keeps_old_entry) {
       record.replaces_other_type = false;
       RETURN_IF_ERROR(manifest_.UpdateRecord(record));
+    }
+    if (record.replaces_other_type && !std::exchange(has_deletions, true)) {
+      RETURN_IF_ERROR(log.AddUnchangedEntries(destination_.GetOptions().origin, manifest_));
     }
     return destination_.IsTree() ? LogChange(destination_, record, log)
                                  : destination_.BeginCommit();

@@ -8,6 +8,7 @@
 #include "client/local_protocol.h"
 #include "io/system.h"
 #include "transfer/activity.h"
+#include "transfer/commit.h"
 #include "transfer/receiver.h"
 #include "transfer/result_macros.h"
 #include "transfer/sender.h"
@@ -86,7 +87,8 @@ class PutHandler {
             .base_path = authorized.share_path,
             .origin = fmt::format("put {} {} {}", messages.GetStream().GetPeer().name,
                                   EncodeHex(request_.source_path_digest), request_.source_name),
-            .command_id = EncodeHex(upload_key_)} {}
+            .command_id = EncodeHex(upload_key_),
+            .commit_callback = [this](const Summary& summary) { StoreCommitRecord(summary); }} {}
 
   Result<Summary> Run(Progress& progress) {
     progress.SetTotals(header_);
@@ -180,6 +182,7 @@ class PutHandler {
       return MakeLockedError(share_.GetDisplayPath(request_.path));
     }
     receipt_ = context_.cache.FindValue(upload_key_);
+    RETURN_IF_ERROR(!receipt_ && request_.is_resumed ? RecoverReceipt() : Result<>());
     if (receipt_) {
       return {};
     }
@@ -203,6 +206,47 @@ class PutHandler {
     return attempt.SupersedeEarlierUploads();
   }
 
+  Summary RedactSummary(Summary summary) const {
+    if (!options_.may_disclose_content) {
+      summary.extra_paths.items.clear();
+      summary.unfinished_paths.items.clear();
+    }
+    return summary;
+  }
+
+  // The inode keeps the record from applying to another directory at the same path.
+  Result<Sha256Digest> ComputeCommitKey(const Directory& root) const {
+    ASSIGN_OR_RETURN(const struct stat status, root.InspectChild("."));
+    return ComputeSha256({AsBytes(fmt::format("commit {} ", status.st_ino)), upload_key_});
+  }
+
+  void StoreCommitRecord(const Summary& summary) const {
+    if (const Result<Sha256Digest> key = ComputeCommitKey(destination_->GetDirectory())) {
+      context_.cache.StoreValue(*key, RedactSummary(summary).Encode());
+    }
+  }
+
+  // Sets `receipt_` if an earlier attempt ended in the last steps of a tree's commit.
+  Result<> RecoverReceipt() {
+    if (header_.root.type != EntryType::kDirectory) {
+      return {};
+    }
+    ASSIGN_OR_RETURN(const std::string path, ResolveTargetPath(options_, /*is_tree=*/true));
+    ASSIGN_OR_RETURN(const std::optional<Directory> root, share_.FindDirectory(path));
+    if (!root) {
+      return {};
+    }
+    ASSIGN_OR_RETURN(const Sha256Digest key, ComputeCommitKey(*root));
+    const std::optional<Bytes> record = context_.cache.FindValue(key);
+    ASSIGN_OR_RETURN(const bool is_finished,
+                     record ? FinishInterruptedCommit(*root, header_.root) : false);
+    if (is_finished) {
+      receipt_ = record;
+      context_.cache.StoreValue(upload_key_, *record);
+    }
+    return {};
+  }
+
   Result<Summary> ReceiveUpload(Progress& progress) {
     const bool is_empty = destination_->WasEmpty();
     RETURN_IF_ERROR(
@@ -215,10 +259,7 @@ class PutHandler {
     ASSIGN_OR_RETURN(Summary summary, ReceiveSource(messages_, header_, *destination_, is_empty,
                                                     context_.cache, progress)
                                           .or_else(release_ownership));
-    if (!options_.may_disclose_content) {
-      summary.extra_paths.items.clear();
-      summary.unfinished_paths.items.clear();
-    }
+    summary = RedactSummary(std::move(summary));
     context_.cache.StoreValue(upload_key_, summary.Encode());
     return summary;
   }

@@ -11,7 +11,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from cluster import TIMEOUT, VANTAGE, wait_until
 from disks import create_ext4_disk, mount_directory, requires_loop_devices
-from known_bugs import check_promise, mark_known_bug
 from shares import (LARGE_SIZE, TREE_STAGING_NAME, WITHOUT_CAPABILITIES, Transfer, add_share,
                     allow_group_access, describe_tree, make_user_wrapper, requires_root,
                     wait_for_unlock, write_build, write_random_file, write_texts)
@@ -405,8 +404,7 @@ def test_finished_deletion_of_a_failed_upload_keeps_the_marker(create_transfer, 
         assert download.run() if is_whole else "is incomplete" in download.run_failing()
 
 
-@pytest.mark.parametrize("only_deletes", [
-    False, pytest.param(True, marks=mark_known_bug("no logged file identifies the source"))])
+@pytest.mark.parametrize("only_deletes", [False, True])
 def test_repeated_upload_clears_the_marker_despite_deletions_and_an_extra_file(create_transfer,
                                                                                only_deletes):
     upload, download = create_transfer("put", "local"), create_transfer("get", "copy")
@@ -421,6 +419,35 @@ def test_repeated_upload_clears_the_marker_despite_deletions_and_an_extra_file(c
     write_texts(upload.source, {"data": "new"})
     write_texts(upload.destination, {"log": "extra"})
     upload.run()
-    check_promise(not (upload.destination / TREE_STAGING_NAME).exists(), "the marker remains")
+    assert not (upload.destination / TREE_STAGING_NAME).exists()
     download.run()
     assert sorted(os.listdir(download.destination)) == ["data", "game", "log"]
+
+
+def test_other_tree_at_the_same_path_does_not_complete_a_deletion(create_transfer):
+    upload, download = create_transfer("put", "local"), create_transfer("get", "copy")
+    write_texts(upload.source, dict.fromkeys(["license", "levels/1", "levels/2"], "same"))
+    upload.run()
+    write_texts(upload.destination, {"data": "old", "old": "old"})
+    os.mkfifo(upload.source / "data")
+    upload.run_failing(options=["--delete"])
+    download.run("game/levels", "levels")
+    (upload.source / "data").unlink()
+    shutil.rmtree(upload.source / "levels")
+    for _ in range(2):
+        upload.run()
+        assert "is incomplete" in download.run_failing()
+
+
+@pytest.mark.parametrize("source", ["game", "other"])
+def test_deletion_completes_a_directory_that_could_not_be_opened(unprivileged_transfer, source):
+    transfer = unprivileged_transfer
+    options = ["--delete", "--exclude", "*.pdb"]
+    for name in ("game", "other"):
+        (transfer.source_directory / name).mkdir()
+    write_texts(transfer.destination, {"plugin/a": "old", "plugin/a.pdb": "old"})
+    (transfer.destination / "plugin").chmod(0)
+    transfer.run_failing(options=options)
+    (transfer.destination / "plugin").chmod(0o755)
+    transfer.run(source, "game", options=options)
+    assert sorted(path.name for path in transfer.destination.rglob("*")) == ["a.pdb", "plugin"]

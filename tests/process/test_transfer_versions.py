@@ -6,12 +6,12 @@ import mmap
 import os
 import shutil
 import signal
+import sqlite3
 import time
 
 import pytest
-from cluster import TIMEOUT, wait_until
+from cluster import wait_until
 from disks import create_ext4_disk, mount_directory, requires_loop_devices
-from known_bugs import check_promise, mark_known_bug
 from shares import (CACHEABLE_AGE_S, LARGE_SIZE, TREE_STAGING_NAME, Transfer, describe_tree,
                     overwrite_bytes, wait_for_unlock, write_build, write_random_file, write_texts)
 
@@ -270,18 +270,23 @@ def test_comparison_of_unchanged_data_restarts_the_retry_timeout(transfer):
         assert json.loads(command.finish()[0])["transferred_bytes"] == 0
 
 
-@mark_known_bug("a tree's receipt is stored only after its ownership has ended")
-def test_tree_continues_after_a_crash_at_the_end_of_its_commit(upload, office):
+@pytest.mark.parametrize("state", ["before_receipt", "before_attributes", "after_later_put"])
+def test_tree_continues_after_a_crash_at_the_end_of_its_commit(upload, other_upload, office, state):
     write_random_file(upload.source / "asset", 100_000)
+    os.utime(write_texts(other_upload.source, {"asset": "later"}), (1, 1))
     with upload.start_paused(20_000, "--quiet") as command:
         command.drop_replies()
         office.wait_for_log("result=ok")
         office.stop(signal.SIGKILL)
-        # This leaves the state of a crash just before the receipt was stored.
-        shutil.rmtree(office.state_directory / "transfer-cache")
+        # This leaves the state of a crash just before the receipt, the last row, was stored.
+        cache = sqlite3.connect(*office.state_directory.glob("transfer-cache/*.sqlite"))
+        cache.executescript("DELETE FROM cache WHERE position = (SELECT max(position) FROM cache)")
+        cache.close()
+        if state == "before_attributes":
+            os.utime(upload.destination)
         office.start()
+        if state == "after_later_put":
+            other_upload.run()
         command.disconnect()
-        stderr = command.process.communicate(timeout=TIMEOUT)[1]
-    upload.assert_copied()
-    check_promise("has already taken effect" not in stderr, stderr)
-    assert command.process.returncode == 0
+        command.finish(expected_code=int(state == "after_later_put"))
+    (other_upload if state == "after_later_put" else upload).assert_copied()
