@@ -42,7 +42,7 @@ void CatchUpMonitor::Start(std::function<void()> startup_callback) {
     offline_revocations_.Load(state_store_);
     needs_offline_revocations_ = offline_revocations_.HasUnresolved();
   }
-  // The loss must be on disk before the next save of the revocations hides it.
+  // A restore of the revocations that goes undetected must not hide their loss.
   if (replica_.HasLostRevocations() && std::exchange(office_state_.has_intact_revocations, false)) {
     *receipt_ = state_store_.Save(OfficeState::kStateName, office_state_.Encode()).has_value();
   }
@@ -314,6 +314,7 @@ void CatchUpMonitor::UpdateState(bool is_forced) {
   if (context_.is_office) {
     if (is_ready_ && !was_ready) {
       ResolveOfflineRevocations();
+      replica_.MarkRevocationsComplete();
     }
     if (!is_ledger_compared_ && (is_forced || HasCompleteLedger())) {
       is_ledger_compared_ = true;

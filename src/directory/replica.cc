@@ -1,6 +1,7 @@
 #include "directory/replica.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace vantage {
 namespace {
@@ -58,13 +59,23 @@ void Replica::Load() {
   if (context_.is_office) {
     ledger_.Load();
   }
-  const auto parse = [this](ByteView saved) {
-    return StoredItems::Decode(saved).and_then(
-        [this](const StoredItems& items) { return AddStoredItems(items); });
+  bool is_incomplete = false;
+  const auto parse = [&](ByteView saved) {
+    return StoredItems::Decode(saved).and_then([&](const StoredItems& items) {
+      is_incomplete = items.is_incomplete;
+      return AddStoredItems(items);
+    });
   };
-  has_lost_revocations_ = state_store_.Load(kRevocationsStateName, parse) == LoadOutcome::kAbsent ||
-                          state_store_.IsCopy(kRevocationsStateName);
+  const LoadOutcome outcome = state_store_.Load(kRevocationsStateName, parse);
+  has_lost_revocations_ = context_.is_office && (outcome == LoadOutcome::kAbsent || is_incomplete ||
+                                                 state_store_.IsCopy(kRevocationsStateName));
   state_store_.Load(kRecordsStateName, parse);
+}
+
+void Replica::MarkRevocationsComplete() {
+  if (std::exchange(has_lost_revocations_, false)) {
+    revocation_receipt_ = nullptr;
+  }
 }
 
 // Adds the valid items, and fails if another has an invalid signature.
@@ -95,8 +106,10 @@ Result<SaveReceipt> Replica::SaveRevocations() {
         (!*revocation_receipt_ && now >= revocation_save_time_ + kMinSaveRetryInterval)) {
       const DirectoryItems items =
           CollectItems(DirectoryScope::kRevocations, [](uint64_t) { return true; }, SIZE_MAX);
-      revocation_receipt_ = state_store_.SaveInBackground(kRevocationsStateName,
-                                                          StoredItems{items.revocations}.Encode());
+      revocation_receipt_ = state_store_.SaveInBackground(
+          kRevocationsStateName,
+          StoredItems{.revocations = items.revocations, .is_incomplete = has_lost_revocations_}
+              .Encode());
       saved_revocation_digest_ = digest;
       revocation_save_time_ = now;
     }

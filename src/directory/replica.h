@@ -30,8 +30,11 @@ class Replica {
   void Load();
   // Starts to save every revocation in the MemberStore. Fails if the saved ones are unreadable.
   Result<SaveReceipt> SaveRevocations();
-  // True if Load() found the saved revocations absent, or restored from a copy.
+  // True at an office from a Load() that finds the saved revocations absent, or restored from a
+  // copy, until MarkRevocationsComplete(), also across restarts.
   bool HasLostRevocations() const { return has_lost_revocations_; }
+  // Takes effect on disk with the next SaveRevocations().
+  void MarkRevocationsComplete();
 
   LedgerReplica& GetLedger() { return ledger_; }
   const LedgerReplica& GetLedger() const { return ledger_; }

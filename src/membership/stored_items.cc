@@ -28,8 +28,10 @@ void WriteBlobList(ByteWriter& writer, const std::vector<Bytes>& blobs) {
 Result<StoredItems> StoredItems::Decode(ByteView encoded) {
   return CheckStoredVersion(encoded, kFormatVersion).and_then([&]() -> Result<StoredItems> {
     ByteReader reader(encoded.subspan(1));
-    reader.ReadBoundedU8(0);
-    StoredItems items{.revocations = ReadBlobList(reader), .records = ReadBlobList(reader)};
+    const bool is_incomplete = reader.ReadBoundedU8(1) != 0;
+    StoredItems items{.revocations = ReadBlobList(reader),
+                      .records = ReadBlobList(reader),
+                      .is_incomplete = is_incomplete};
     if (!reader.IsComplete()) {
       return MakeCorruptionError(encoded);
     }
@@ -38,7 +40,7 @@ Result<StoredItems> StoredItems::Decode(ByteView encoded) {
 }
 
 Bytes StoredItems::Encode() const {
-  Bytes encoded = {kFormatVersion, 0};
+  Bytes encoded = {kFormatVersion, static_cast<uint8_t>(is_incomplete)};
   ByteWriter writer(encoded);
   WriteBlobList(writer, revocations);
   WriteBlobList(writer, records);

@@ -18,6 +18,8 @@ inline constexpr std::string_view kLedgerStateName = "invitations";
 struct StoredItems {
   std::vector<Bytes> revocations;
   std::vector<Bytes> records;
+  // An office saved these after it had lost its revocations, and before it had caught up.
+  bool is_incomplete = false;
 
   // Verifies no signature.
   static Result<StoredItems> Decode(ByteView encoded);

@@ -86,6 +86,7 @@ def is_ready_after_startup(office: Node) -> bool:
     """Waits until the office is ready, or reports that it refuses streams."""
     def get_final_status() -> dict[str, object]:
         status = office.get_status()
-        return status if status["ready"] or "refuses streams" in status["health"] else {}
+        is_refusing = "refuses streams" in str(status["membership_problems"])
+        return status if status["ready"] or is_refusing else {}
 
     return bool(wait_until(get_final_status, f"{office.name} has finished its startup")["ready"])

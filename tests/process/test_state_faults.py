@@ -46,6 +46,23 @@ def test_only_office_detects_a_restored_backup(cluster, office, birth_times):
     assert office.get_status()["health"] == "ok"
 
 
+@pytest.mark.parametrize("is_office_state_readable", [False, True])
+def test_restore_of_the_office_state_does_not_hide_that_of_the_revocations(
+        office, birth_times, is_office_state_readable):
+    office.start()
+    revoke(office, "first")
+    backup = copy_disk(office)
+    revoke(office, "second")
+    if not is_office_state_readable:
+        (office.state_directory / "office.state").write_bytes(b"")
+    for name in ("revocations.state", "office.state"):
+        office.stop()
+        path = office.state_directory / name
+        path.write_bytes(backup[name])
+        office.start(waits_until_ready=False)
+        assert not is_ready_after_startup(office)
+
+
 def test_only_office_detects_a_restored_hard_link_backup(cluster, office, birth_times, tmp_path):
     office.start()
     revoke(office, "first")
