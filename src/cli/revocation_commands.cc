@@ -165,6 +165,22 @@ Result<> DistributeRevocation(const RevocationOptions& options, const Config& co
       });
 }
 
+// A daemon of release 0.2.0 does not report its CA.
+Result<> CheckSameCa(const std::string& ca_directory, const json::value& inspection) {
+  return LoadRootIssuer(ca_directory).and_then([&](const Issuer& root) -> Result<> {
+    const json::value* fingerprint = inspection.as_object().if_contains("ca_fingerprint");
+    if (fingerprint != nullptr &&
+        fingerprint->as_string() !=
+            std::to_string(ComputeFingerprint(root.key.GetVerifyingKey().bytes))) {
+      return MakeError(
+          ErrorCode::kDenied,
+          "this node's certificate was not signed by the CA in --dir {}. Nothing was revoked",
+          ca_directory);
+    }
+    return {};
+  });
+}
+
 // The CA directory records the revocation only once the daemon can distribute it.
 Result<> RevokeThroughDaemon(const RevocationOptions& options, const std::string& config_path,
                              Revocation revocation) {
@@ -180,7 +196,9 @@ Result<> RevokeThroughDaemon(const RevocationOptions& options, const std::string
         .and_then([&](const json::value& inspection) {
           revocation.issued_until =
               std::max(revocation.issued_until, GetLatestIssueTime(inspection));
-          return CheckConsequences(options, revocation, inspection);
+          return CheckSameCa(options.directory, inspection).and_then([&] {
+            return CheckConsequences(options, revocation, inspection);
+          });
         })
         .and_then([&] { return CreateRevocation(options.directory, revocation); })
         .and_then([&](const Revocation& created) {

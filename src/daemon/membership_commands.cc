@@ -27,6 +27,7 @@ json::object DescribeName(const DaemonView& daemon, const std::string& name,
   Directory& directory = daemon.node.GetRouter().GetDirectory();
   const ReplicaHealth health = directory.GetCatchUpMonitor().GetHealth();
   return {{"office", report.is_office},
+          {"ca_fingerprint", std::to_string(ComputeFingerprint(daemon.identity.ca_key.bytes))},
           {"lost_revocations", own_certificate.role == Role::kOffice && !health.is_ready &&
                                    !health.is_new && !health.has_intact_revocations},
           {"disconnects_node",

@@ -6,7 +6,7 @@ import signal
 import subprocess
 import time
 
-from cluster import VANTAGE, wait_until
+from cluster import VANTAGE, run_vantage, wait_until
 from members import copy_disk, is_ready_after_startup, restart_with_disk, revoke
 
 MAX_SOCKET_NAME_SIZE = 90
@@ -79,3 +79,11 @@ def test_doctor_passes_at_an_office_whose_only_peer_was_revoked(cluster, office)
     office.reload()
     office.wait_for_log("is rejected")
     assert "remove it from seeds" in office.run("doctor", "--json").stdout
+
+
+def test_revocation_with_the_ca_of_another_mesh_is_not_recorded(office, tmp_path):
+    office.start()
+    run_vantage("ca", "init", "--dir", tmp_path / "other-ca")
+    result = office.run("ca", "revoke", "--dir", tmp_path / "other-ca", "london", expected_code=1)
+    assert not (tmp_path / "other-ca/revoked/london").exists()
+    assert "Nothing was revoked" in result.stderr
