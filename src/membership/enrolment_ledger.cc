@@ -226,8 +226,13 @@ bool EnrolmentLedger::HasRevokedUser(uint64_t invitation_id,
 
 size_t EnrolmentLedger::CountDependentHomes(std::string_view office,
                                             const MemberStore& members) const {
+  // A renewal replaces a record's certificate in the ledger, even if the home never stores it.
+  std::vector<Certificate> certificates = ListCertificates();
+  for (const auto& [id, record] : members.GetRecords()) {
+    certificates.push_back(record->GetCertificate());
+  }
   std::set<std::string> homes;
-  for (const Certificate& certificate : ListCertificates()) {
+  for (const Certificate& certificate : certificates) {
     if (certificate.role == Role::kHome && certificate.DependsOnOffice(office) &&
         !members.GetRevocations().IsRevoked(certificate) && MayBeInUse(certificate, members)) {
       homes.insert(certificate.name);

@@ -100,6 +100,22 @@ TEST_F(EnrolmentLedgerTest, HomeDependsOnARetiredOfficeUntilItsRecordShowsAMove)
   EXPECT_EQ(ledger.CountDependentHomes("london", members_), 0);
 }
 
+TEST_F(EnrolmentLedgerTest, HomeDependsOnAFormerSignerUntilItStoresItsRenewal) {
+  Identity home = authority_.CreateIdentity("home", Role::kHome);
+  CertificateClaims claims = home.certificate;
+  const Certificate renewed = IssueCertificate(paris_, claims).value();
+  claims.expires_at -= 1h;
+  claims.former_signers = {{GetNodeId("london")}};
+  home.certificate = IssueCertificate(paris_, claims).value();
+  EnrolmentLedger ledger;
+  ASSERT_TRUE(ledger.Insert(home.certificate, {}) && ledger.Insert(renewed, {}));
+  ASSERT_TRUE(members_.InsertRecord(MemberRecord::Sign(home, {.version = 1})));
+  EXPECT_EQ(ledger.CountDependentHomes("london", members_), 1);
+  home.certificate = renewed;
+  ASSERT_TRUE(members_.InsertRecord(MemberRecord::Sign(home, {.version = 2})));
+  EXPECT_EQ(ledger.CountDependentHomes("london", members_), 0);
+}
+
 TEST_F(EnrolmentLedgerTest, HomeThatLeftARevokedOfficeIsNoRevokedUser) {
   EnrolmentLedger ledger;
   ASSERT_TRUE(ledger.Insert(SignUse(london_, "home", 0, WallTime(1h)), {}));
