@@ -96,14 +96,18 @@ bool CatchUpMonitor::NeedsLedgerComparison(NodeId office) const {
 // may not even have known that other offices exist.
 ReplicaHealth CatchUpMonitor::GetHealth() const {
   const bool is_from_copy = office_state_.peers == Peers::kIssuedByCopy;
+  // An expired record is held until the next cleanup.
+  const auto other_count = std::ranges::count_if(replica_.GetOffices(), [this](NodeId office) {
+    const MemberRecordPtr record = context_.members.FindRecord(office);
+    return record && record->GetCertificate().CheckExpiry(context_.runtime.GetWallTime());
+  });
   return {.is_ready = is_ready_,
           .has_intact_revocations =
               context_.is_office
                   ? HasIntactRevocations() && office_state_.peers != Peers::kIssued && !is_from_copy
                   : lease_.IsFromOffice(),
           .has_intact_ledger = replica_.GetLedger().IsIntact() && !is_from_copy,
-          .office_count =
-              static_cast<uint32_t>(replica_.GetOffices().size()) + (context_.is_office ? 1 : 0),
+          .office_count = static_cast<uint32_t>(other_count) + (context_.is_office ? 1 : 0),
           .is_new = IsNew()};
 }
 

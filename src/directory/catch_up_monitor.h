@@ -66,7 +66,8 @@ class CatchUpMonitor {
   // True if a peer knows more offices than this node does. Its count may include an expired one.
   bool HasUnknownOffice() const {
     return reported_office_count_ >
-           std::max<size_t>(replica_.ListMeshOffices().size(), GetHealth().office_count);
+           std::max<size_t>(replica_.ListMeshOffices().size(),
+                            replica_.GetOffices().size() + (context_.is_office ? 1 : 0));
   }
   // The peer that HasUnknownOffice() relies on. Its next comparison replaces its count.
   NodeId GetOfficeCountSource() const { return office_count_source_; }

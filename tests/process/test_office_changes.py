@@ -228,3 +228,14 @@ def test_cloned_only_office_is_reported(cluster, office, home, is_full_copy):
     clone.start(waits_until_ready=False)
     wait_until(lambda: all("a clone" in node.get_status()["health"] for node in (office, clone)),
                "both report the clone")
+
+
+def test_remaining_office_restarts_while_a_home_holds_an_expired_office(cluster, office, home):
+    cluster.start()
+    paris = cluster.add_node("paris", "office", ["--lifetime", "15s", "--renewable"])
+    paris.start()
+    wait_until(lambda: home.get_status()["network"]["known_office_count"] == 2, "it knows paris")
+    wait_until(lambda: "expired" in paris.get_status()["health"], "paris has expired")
+    for node in (paris, office):
+        node.stop()
+    office.start()
