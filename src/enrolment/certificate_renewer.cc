@@ -55,6 +55,18 @@ bool CertificateRenewer::IsDue() const {
                                       NeedsOtherSigner(certificate));
 }
 
+Duration CertificateRenewer::GetMaxRetryInterval() const {
+  const Certificate& certificate = identity_.certificate;
+  // The revocation of a retired office waits for its homes to move.
+  if (const RevocationSet& revocations = members_.GetRevocations();
+      revocations.HasRetiredSigner(certificate) && !revocations.IsRevoked(certificate)) {
+    return kCheckInterval;
+  }
+  return certificate.expires_at < runtime_.GetWallTime() + kNearExpiryPeriod
+             ? kMaxRetryIntervalNearExpiry
+             : kMaxRetryInterval;
+}
+
 void CertificateRenewer::HandleTimer() {
   if (!IsDue()) {
     retry_interval_ = kMinRetryInterval;
@@ -62,13 +74,10 @@ void CertificateRenewer::HandleTimer() {
     timer_.ArmAfter(runtime_.GetRandom().DrawInterval(kCheckInterval));
     return;
   }
-  const bool is_near_expiry =
-      identity_.certificate.expires_at < runtime_.GetWallTime() + kNearExpiryPeriod;
   if (++request_count_ <= kUnthrottledRequestCount) {
     retry_interval_ = kMinRetryInterval;
   }
-  retry_interval_ = std::min(2 * retry_interval_,
-                             is_near_expiry ? kMaxRetryIntervalNearExpiry : kMaxRetryInterval);
+  retry_interval_ = std::min(2 * retry_interval_, GetMaxRetryInterval());
   timer_.ArmAfter(runtime_.GetRandom().DrawInterval(retry_interval_));
   remaining_verification_count_ = kMaxVerificationsPerRequest;
   has_reported_refusal_ = false;

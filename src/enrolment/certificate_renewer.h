@@ -27,6 +27,7 @@ class CertificateRenewer {
  private:
   bool NeedsOtherSigner(const Certificate& certificate) const;
   bool IsDue() const;
+  Duration GetMaxRetryInterval() const;
   void HandleTimer();
 
   Runtime& runtime_;

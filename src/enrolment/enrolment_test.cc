@@ -430,6 +430,20 @@ TEST_F(EnrolmentTest, HomesLeaveARetiredOfficeWithinTwentySecondsEvenForAnEarlie
   EXPECT_FALSE(node->GetMembers().IsStillAuthorized(previous, runtime.GetWallTime()));
 }
 
+TEST_F(EnrolmentTest, HomeOfARetiredOfficeAsksEveryFifteenSecondsDuringAnOutage) {
+  Identity home = CreateHome("home-17");
+  home.certificate = IssueCertificate(office.issuer.value(), home.certificate).value();
+  ASSERT_TRUE(GetDirectory().AddRevocation(
+      Revocation::Sign(authority.GetRoot(), {.name = "london", .is_retirement = true})->Encode()));
+  Instant request_time = runtime.GetNow();
+  CertificateRenewer renewer(runtime, home, node->GetMembers(),
+                             [&](const RenewalRequest&) { request_time = runtime.GetNow(); }, {});
+  for (int second = 0; second < 600; ++second) {
+    AdvanceTime(1s);
+    ASSERT_LE(runtime.GetNow() - request_time, 15s) << second;
+  }
+}
+
 TEST_F(EnrolmentTest, TokenOutlastsAForwardClockStep) {
   const Secret secret = Invite();
   AdvanceTime(days(60));
