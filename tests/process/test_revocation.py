@@ -150,13 +150,17 @@ def test_homes_of_a_retired_office_outlast_its_revocation(cluster, office, start
 
 
 @pytest.mark.parametrize("has_traffic", [False, True])
-def test_cloned_identity_is_reported(cluster, office, home, has_traffic):
+@pytest.mark.parametrize("is_clone_ready", [False, True])
+def test_cloned_identity_is_reported(cluster, office, home, has_traffic, is_clone_ready):
     clone = cluster.add_node("clone")
     shutil.copy(home.state_directory / "identity.key", clone.state_directory)
     office.start()
     home.start()
-    # The office answers over one of the two links, so the clone may never become ready.
-    clone.start(waits_until_ready=False)
+    # The office keeps using a link whose peer answers, as it must if a hello is replayed.
+    if is_clone_ready:
+        home.send_signal(signal.SIGSTOP)
+    clone.start(waits_until_ready=is_clone_ready)
+    home.send_signal(signal.SIGCONT)
 
     def are_both_reported():
         for node in (home, clone):

@@ -13,9 +13,10 @@ from servers import echo, exchange
 FIXTURE_DIRECTORY = REPOSITORY / "tests/fixtures/membership-0.1.0"
 
 
-def load_fixture(cluster, directory, names):
-    """The files get new times, because preserved ones would expose them as a restored backup."""
-    shutil.copytree(directory, cluster.directory, copy_function=shutil.copy, dirs_exist_ok=True)
+def load_fixture(cluster, directory, names, keeps_times=True):
+    """With `keeps_times`, the files of 0.2.0 are a restored backup rather than an upgrade's."""
+    shutil.copytree(directory, cluster.directory, dirs_exist_ok=True,
+                    copy_function=shutil.copy2 if keeps_times else shutil.copy)
     for name in names:
         cluster.nodes.append(Node(cluster, name, [node.address for node in cluster.nodes[:1]]))
     return cluster.nodes
@@ -118,12 +119,16 @@ def test_only_office_starts_and_restarts_with_any_seeds(cluster, office, seed_ki
         office.stop(signal.SIGKILL)
 
 
-def test_offices_of_0_2_0_keep_their_tokens_names_and_revocations(cluster):
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_offices_of_0_2_0_keep_their_tokens_names_and_revocations(cluster, is_restored):
     directory = REPOSITORY / "tests/fixtures/membership-0.2.0"
     london, paris, tokyo, contractor = load_fixture(
-        cluster, directory, ["london", "paris", "tokyo", "contractor"])
+        cluster, directory, ["london", "paris", "tokyo", "contractor"], keeps_times=is_restored)
     for node in cluster.nodes:
         node.start(waits_until_ready=False)
+    if is_restored:
+        for node in (london, paris):
+            node.run("force-ready")
     wait_until_voting(london, paris, tokyo)
     cancelled, spent, shared = (
         replace_token_address((directory / f"{name}.token").read_text(), london.address)
@@ -138,7 +143,7 @@ def test_offices_of_0_2_0_keep_their_tokens_names_and_revocations(cluster):
 
 def test_office_of_0_2_0_that_never_ran_is_not_awaited(cluster):
     london, tokyo = load_fixture(cluster, REPOSITORY / "tests/fixtures/unstarted-office-0.2.0",
-                                 ["london", "tokyo"])
+                                 ["london", "tokyo"], keeps_times=False)
     cluster.start()
     invitation = json.loads(invite(london, "--json"))
     london.run("ca", "cancel", invitation["id"])
@@ -146,7 +151,8 @@ def test_office_of_0_2_0_that_never_ran_is_not_awaited(cluster):
 
 @pytest.mark.parametrize("name", ["revocations", "invitations"])
 def test_only_office_detects_one_restored_file_of_0_2_0(cluster, name):
-    [office] = load_fixture(cluster, REPOSITORY / "tests/fixtures/only-office-0.2.0", ["london"])
+    [office] = load_fixture(cluster, REPOSITORY / "tests/fixtures/only-office-0.2.0", ["london"],
+                            keeps_times=False)
     path = office.state_directory / f"{name}.state"
     backup = path.read_bytes()
     office.start()
