@@ -63,6 +63,21 @@ void ConfigureWriteErrors() {
   std::setvbuf(stderr, nullptr, _IONBF, 0);
 }
 
+// CLI11 would take the next argument as the value of "--option=".
+Result<> CheckEmptyOptionValues(int argument_count, const char* const* arguments) {
+  for (int index = 1; index < argument_count; ++index) {
+    const std::string_view argument = arguments[index];
+    if (argument == "--") {
+      break;
+    }
+    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
+      return MakeError(ErrorCode::kInvalidArgument, "option {} has an empty value",
+                       QuoteText(argument));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::chrono::seconds> ParseDurationOption(std::string_view option, std::string_view text) {
@@ -87,7 +102,9 @@ struct Command::Invocation {
 int Command::RunProgram(int argument_count, const char* const* arguments,
                         const std::function<void(Command root)>& add_commands) {
   ConfigureWriteErrors();
-  if (const Result<> status = ReserveStandardDescriptors(); !status) {
+  if (const Result<> status = ReserveStandardDescriptors().and_then(
+          [&] { return CheckEmptyOptionValues(argument_count, arguments); });
+      !status) {
     return ReportResult(status);
   }
   Invocation invocation;
