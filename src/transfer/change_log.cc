@@ -195,10 +195,14 @@ Result<bool> MayHaveChanged(const Directory& tree, const Directory& staging,
   bool is_changed = relative_paths.empty();
   RETURN_IF_ERROR(VisitLoggedPaths(staging, [&](const Change& change) {
     const std::string path = NormalizeOverlapPath(change.path);
-    is_changed |= change.type != ChangeType::kUnchanged &&
-                  std::ranges::any_of(relative_paths, [&](const std::string& relative_path) {
-                    return path.starts_with(relative_path) || relative_path.starts_with(path);
-                  });
+    // Each entry of a written directory is logged by itself, unlike those of a deleted one that
+    // could not be listed.
+    is_changed |=
+        change.type != ChangeType::kUnchanged &&
+        std::ranges::any_of(relative_paths, [&](const std::string& relative_path) {
+          return path.starts_with(relative_path) ||
+                 (change.type == ChangeType::kDeletion && relative_path.starts_with(path));
+        });
     return Result<>();
   }));
   return is_changed;

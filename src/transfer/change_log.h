@@ -68,7 +68,8 @@ Result<> LogAllEntries(const Directory& tree, const Directory& staging);
 Result<std::optional<std::string>> PruneChangeLog(const Directory& tree, const Directory& staging,
                                                   const ChangePredicate& is_replaced);
 
-// False if the log of `tree` has no path at, above or below its subdirectory `subdirectory`.
+// False if the log of `tree` has no change at or below its subdirectory `subdirectory`, and no
+// deletion above it.
 Result<bool> MayHaveChanged(const Directory& tree, const Directory& staging,
                             const Directory& subdirectory);
 

@@ -205,6 +205,7 @@ class Committer {
     const std::string display_path = root_.GetDisplayPath(item.path);
     ASSIGN_OR_RETURN(const Descriptor file, root_.OpenFile(item.path, O_RDONLY));
     if (needs_attributes) {
+      RETURN_IF_ERROR(item.entry.mode != record.entry.mode ? BeginModeChanges() : Result<>());
       RETURN_IF_ERROR(ApplyAttributes(file.Get(), record.entry, display_path));
     }
     if (!destination_.RequiresFileSyncs()) {
@@ -213,6 +214,32 @@ class Committer {
     // This covers the rename of a new file, and an unchanged one that was never synced.
     last_synced_file_ = record;
     return SyncFile(file.Get(), display_path);
+  }
+
+  // Marks the tree before the first unchanged file gets a new mode.
+  Result<> BeginModeChanges() {
+    if (!destination_.IsTree() || std::exchange(has_begun_mode_changes_, true) ||
+        !destination_.GetStaging().SupportsModes()) {
+      return {};
+    }
+    ChangeLogWriter log(destination_.GetStaging().GetDirectory());
+    const auto log_if_changed = [&](const ManifestRecord& record) -> Result<> {
+      ASSIGN_OR_RETURN(const struct stat status, root_.InspectChild(record.path));
+      return (status.st_mode & ACCESSPERMS) == record.entry.mode
+                 ? Result<>()
+                 : log.AddPath(options_.origin, record.path);
+    };
+    RETURN_IF_ERROR(DeleteLogIfDiskIsFull(
+        manifest_.VisitUnchangedRecords(INT64_MAX, log_if_changed).and_then([&] {
+          return log.Sync();
+        })));
+    return destination_.GetStaging().MarkIncomplete();
+  }
+
+  // Deleting must work on a full disk, for which it is the remedy.
+  Result<> DeleteLogIfDiskIsFull(const Result<>& log_status) {
+    has_deleted_log_ = !log_status && IsDiskFull(log_status.error());
+    return has_deleted_log_ ? destination_.GetStaging().DeleteChangeLog() : log_status;
   }
 
   Result<> HandleUnlistedEntry(const TreeEntry& item) {
@@ -266,16 +293,16 @@ class Committer {
   }
 
   Result<> DeleteExtraEntries() {
-    // Deleting must work on a full disk, for which it is the remedy.
-    RETURN_IF_ERROR(LogExtraEntries().or_else([this](const Error& error) {
-      has_deleted_log_ = IsDiskFull(error);
-      return has_deleted_log_ ? destination_.GetStaging().DeleteChangeLog() : tl::unexpected(error);
-    }));
+    RETURN_IF_ERROR(has_deleted_log_ ? Result<>() : DeleteLogIfDiskIsFull(LogExtraEntries()));
     for (Database::Cursor row = extra_entries_.RunQuery("SELECT path FROM entries");
          row.ReadRow();) {
       RETURN_IF_ERROR(destination_.CheckWriteAccess());
       RETURN_IF_ERROR(destination_.GetStaging().MarkIncomplete());
-      Result<> status = DeleteRecursively(root_, row.GetText(0), destination_.GetExcludes());
+      const std::string path = row.GetText(0);
+      Result<> status =
+          root_.OpenDirectory(GetParentPath(path)).and_then(MakeWritable).and_then([&] {
+            return DeleteRecursively(root_, path, destination_.GetExcludes());
+          });
       if (IsOverloaded(status)) {
         return status;
       }
@@ -294,6 +321,7 @@ class Committer {
   uint64_t verified_count_ = 0;
   bool has_nested_staging_ = false;
   bool has_deleted_log_ = false;
+  bool has_begun_mode_changes_ = false;
   std::optional<ManifestRecord> last_synced_file_;
   Database extra_entries_ = Database::CreateTemporary("CREATE TABLE entries(path)");
 };

@@ -55,8 +55,7 @@ Result<Directory> OpenTreeRoot(const Directory& base, const std::string& path, m
     if (renameat(parent.Get(), temporary_name.c_str(), parent.Get(), name.c_str()) != 0) {
       return MakeFileError("create", base.GetDisplayPath(path));
     }
-    return CanSyncFileSystem(parent) ? Result<>()
-                                     : root.Sync().and_then([&] { return parent.Sync(); });
+    return CanSyncFileSystem(parent) ? Result<>() : parent.Sync();
   };
   if (const Result<> status = PrepareDirectory(parent, temporary_name, mode).and_then(publish);
       !status) {

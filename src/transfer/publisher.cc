@@ -79,12 +79,22 @@ Result<> MoveStagedEntry(const Directory& staging, const std::string& staged_nam
 }
 
 Result<> CreateEntry(const Destination& destination, ManifestRecord& record, ParentCache& parents) {
+  ASSIGN_OR_RETURN(const Directory* parent, parents.OpenParent(record.path));
+  const std::string name = GetFileName(record.path);
+  if (record.has_old_directory) {
+    // Readers copy the modes of an intact tree, so only a change in it makes a directory writable.
+    constexpr mode_t kReadBits = S_IRUSR | S_IXUSR;
+    if (const Result<struct stat> status = parent->InspectChild(name);
+        status && (status->st_mode & kReadBits) == kReadBits) {
+      return {};
+    }
+  } else if (destination.IsTree()) {
+    RETURN_IF_ERROR(MakeWritable(*parent));
+  }
   if (record.replaces_other_type) {
     RETURN_IF_ERROR(
         DeleteRecursively(destination.GetDirectory(), record.path, destination.GetExcludes()));
   }
-  ASSIGN_OR_RETURN(const Directory* parent, parents.OpenParent(record.path));
-  const std::string name = GetFileName(record.path);
   if (record.entry.type == EntryType::kDirectory) {
     return PrepareDirectory(*parent, name, record.entry.mode).map([](const Directory&) {});
   }

@@ -172,7 +172,9 @@ Result<std::unique_ptr<StagingDirectory>> StagingDirectory::Open(
 }
 
 Result<> StagingDirectory::MarkNewTree(const Directory& root) {
-  return CreateStaging(root, GetDirectoryName("")).map([](const Directory&) {});
+  return CreateStaging(root, GetDirectoryName("")).and_then([&](const Directory&) {
+    return root.Sync();
+  });
 }
 
 StagingDirectory::~StagingDirectory() {
@@ -197,6 +199,11 @@ std::string StagingDirectory::GetStagedName(std::string_view path) {
 bool StagingDirectory::IsCaseInsensitive() const {
   static_assert(kStagingPrefix.starts_with(".v"));
   return parent_.InspectChild(".V" + name_.substr(2)).has_value();
+}
+
+bool StagingDirectory::SupportsModes() const {
+  const Result<struct stat> status = directory_.InspectChild(".");
+  return !status || (status->st_mode & ACCESSPERMS & ~kStagingMode) == 0;
 }
 
 Result<bool> StagingDirectory::IsLinked() const { return HasName(directory_, parent_, name_); }

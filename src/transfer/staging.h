@@ -26,7 +26,7 @@ class StagingDirectory {
   // it. Fails with kOverloaded while another transfer holds the lock.
   static Result<std::unique_ptr<StagingDirectory>> Open(const Directory& parent,
                                                         std::string_view destination_name);
-  // Marks the new tree `root`, which no other transfer can reach yet, as incomplete.
+  // Durably marks the new tree `root`, which no other transfer can reach yet, as incomplete.
   static Result<> MarkNewTree(const Directory& root);
   StagingDirectory(const Directory& parent, std::string name, Directory directory,
                    bool is_destination_intact)
@@ -44,6 +44,8 @@ class StagingDirectory {
   const Directory& GetDirectory() const { return directory_; }
   // True if the file system treats names that differ in case as equal.
   bool IsCaseInsensitive() const;
+  // False if the file system has ignored the mode of this directory, as exFAT does.
+  bool SupportsModes() const;
   // False once another program has moved or deleted it, after which its lock excludes nobody.
   Result<bool> IsLinked() const;
   // True if it has staged files or an owner.

@@ -49,6 +49,15 @@ bool IsTransient(ErrorCode code, bool has_peer_answered) {
   }
 }
 
+// True if the last component of `path` other than "." is "..".
+bool EndsWithParent(const std::filesystem::path& path) {
+  bool is_parent = false;
+  for (const std::filesystem::path& name : path) {
+    is_parent = name == ".." || (is_parent && (name.empty() || name == "."));
+  }
+  return is_parent;
+}
+
 // Returns the source's path without "." and "..", and without a final "/". That of a download
 // starts with its share, and that of an upload is absolute.
 std::string DescribeSourcePath(const TransferOptions& options) {
@@ -58,6 +67,13 @@ std::string DescribeSourcePath(const TransferOptions& options) {
            ? std::filesystem::path(JoinPath(options.remote.share, options.remote.path))
            : std::filesystem::absolute(options.local_path, error))
           .lexically_normal();
+  // After a symlink, ".." is the parent of its target.
+  if (options.operation == Operation::kPut && EndsWithParent(options.local_path) &&
+      !std::filesystem::equivalent(path, options.local_path, error)) {
+    if (std::string resolved_path = std::filesystem::canonical(options.local_path, error); !error) {
+      return resolved_path;
+    }
+  }
   return path.has_filename() ? path : path.parent_path();
 }
 
@@ -255,6 +271,20 @@ class TransferClient {
     return CheckDestinationHasNotMoved();
   }
 
+  // The copy must not get the name of another directory, which ".." after a symlink can suggest.
+  Result<> CheckSourceName(const Header& header) const {
+    const std::string name =
+        header.resolved_path == "." ? options_.remote.share : GetFileName(header.resolved_path);
+    if (!EndsWithParent(options_.remote.path) || IsValidName(GetFileName(local_.path)) ||
+        name == local_.source_name) {
+      return {};
+    }
+    return MakeError(
+        ErrorCode::kIo,
+        "the source is {} and not {}, because \"..\" follows a symlink; name the destination",
+        QuoteText(name), QuoteText(local_.source_name));
+  }
+
   Result<Header> ReceiveHeader(MessageStream& messages) {
     ASSIGN_OR_RETURN(Message message, messages.Receive());
     if (message.type == MessageType::kSourceIsFile) {
@@ -268,6 +298,7 @@ class TransferClient {
       return MakeProtocolError("unexpected message before the header");
     }
     ASSIGN_OR_RETURN(Header header, Header::Decode(message.payload));
+    RETURN_IF_ERROR(CheckSourceName(header));
     // Later transfers to the rest of the tree have not waited for the ticket of a file.
     if (is_source_file_ && header.root.type == EntryType::kDirectory) {
       return MakeChangedFileError(DescribeSourcePath(options_));

@@ -12,8 +12,9 @@ import pytest
 from cluster import wait_until
 from disks import (create_disk, create_ext4_disk, create_thin_volume, fill_disk,
                    mount_after_power_loss, mount_directory, requires_loop_devices)
-from shares import (CACHEABLE_AGE_S, LARGE_SIZE, Transfer, WITHOUT_CAPABILITIES, add_share,
-                    describe_tree, overwrite_bytes, wait_for_unlock, write_random_file, write_texts)
+from shares import (CACHEABLE_AGE_S, LARGE_SIZE, TREE_STAGING_NAME, Transfer, WITHOUT_CAPABILITIES,
+                    add_share, describe_tree, overwrite_bytes, wait_for_unlock, write_random_file,
+                    write_texts)
 
 pytestmark = requires_loop_devices
 
@@ -258,3 +259,19 @@ def test_transfer_repairs_a_damaged_block_despite_cached_hashes(start_transfer_t
             overwrite_bytes(asset, 9_900_000, b"changed")
         assert transfer.run()["unchanged_file_count"] == 0
         transfer.assert_copied()
+
+
+def test_unfinished_new_tree_is_marked_after_a_power_loss(start_transfer_to, tmp_path):
+    with create_disk(tmp_path, "btrfs", "256M") as disk:
+        transfer = start_transfer_to(disk)
+        write_random_file(transfer.source / "asset", LARGE_SIZE)
+        write_texts(disk, {"logs/log": "", "builds/note": ""})
+        subprocess.run(["sync", "--file-system", disk], check=True)
+        with transfer.start_paused(1_000_000, "--quiet", paths=["game", "builds/new/game"]):
+            transfer.wait_for_partial_file()
+            subprocess.run(["sync", write_texts(disk, {"logs/log": "1"}) / "logs/log"], check=True)
+            shutil.copy(disk.with_suffix(".image"), tmp_path / "recovered.image")
+        wait_for_unlock(disk / "builds/new/game")
+    with mount_directory(["mount", "-o", "loop", tmp_path / "recovered.image"], disk):
+        tree = disk / "builds/new/game"
+        assert not tree.exists() or (tree / TREE_STAGING_NAME).exists()

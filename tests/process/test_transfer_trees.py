@@ -6,8 +6,9 @@ import stat
 import struct
 import subprocess
 
+import pytest
 from shares import (TREE_STAGING_NAME, WITHOUT_CAPABILITIES, add_share, describe_tree,
-                    requires_root, write_random_file)
+                    requires_root, write_random_file, write_texts)
 
 OTHER_USER = 12345
 OTHER_GROUP = 23456
@@ -234,3 +235,25 @@ def test_ls_describes_an_unreadable_directory(office, home, tmp_path):
     office.start(WITHOUT_CAPABILITIES)
     home.start()
     assert home.run("ls", "london:builds").stdout.startswith("d--x------")
+
+
+def test_empty_option_value_does_not_consume_the_next_option(home, transfer):
+    transfer.source.mkdir()
+    write_texts(transfer.destination, {"saves": "saved"})
+    result = home.run(*transfer.get_arguments(), "--delete", "--exclude=", "--exclude=/saves",
+                      expected_code=2)
+    assert '"--exclude=" has an empty value' in result.stderr
+    assert (transfer.destination / "saves").exists()
+
+
+@pytest.mark.parametrize("suffix", ["..", ".././"])
+def test_parent_of_a_symlink_does_not_replace_another_tree(transfer, suffix):
+    write_texts(transfer.source_directory, {"engine/tools/script": "engine", "game/asset": "game"})
+    transfer.run()
+    (transfer.source / "tools").symlink_to("../engine/tools")
+    path = f"game/tools/{suffix}"
+    if transfer.operation == "get":
+        assert "name the destination" in transfer.run_failing(path, "", options=["--delete"])
+    transfer.run(path, "engine" if transfer.operation == "get" else "", options=["--delete"])
+    assert os.listdir(transfer.destination) == ["asset"]
+    assert transfer.run(f"engine/tools/{suffix}", "")["unchanged_file_count"] == 1
