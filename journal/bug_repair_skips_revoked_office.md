@@ -7,4 +7,10 @@ code that the manual says to expect.
 
 **Fix.** An office that has lost its revocations, and is not ready, does not ask.
 
-**Test.** `test_repair_restores_the_revocation_of_a_signing_office`.
+The independent, model-run test of the operator's tools found the same at an office that was restored from the directory that
+`ca issue` wrote, and so counts as new. That one does not ask either. Each file also took 6.1 s while the restored ledger listed
+an office that was gone. An office that waits for the repair now sends a revocation only to those with a link.
+
+**Cost.** At a new office that is not ready, `ca publish` relies on the confirmation that the signing took.
+
+**Tests.** `test_repair_restores_the_revocation_of_a_signing_office`, `test_repair_revokes_an_office_after_a_restore_of_the_issued_directory`.

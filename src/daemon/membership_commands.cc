@@ -29,7 +29,7 @@ json::object DescribeName(const DaemonView& daemon, const std::string& name,
   return {{"office", report.is_office},
           {"ca_fingerprint", std::to_string(ComputeFingerprint(daemon.identity.ca_key.bytes))},
           {"lost_revocations", own_certificate.role == Role::kOffice && !health.is_ready &&
-                                   !health.is_new && !health.has_intact_revocations},
+                                   !health.has_intact_revocations},
           {"disconnects_node",
            (own_certificate.name == name || own_certificate.DependsOnOffice(name)) &&
                !directory.GetReplica().GetOffices().empty()},

@@ -315,8 +315,13 @@ void Administration::Revoke(ByteView revocation,
 }
 
 void Administration::AdvanceRevocation(const std::shared_ptr<RevocationJob>& job) {
+  // The repair of the only office publishes every revocation before it makes that office ready. Its
+  // old ledger may list offices that are gone.
+  const bool may_need_repair =
+      context_.is_office && !directory_.IsReady() && !directory_.GetCatchUpMonitor().IsStarting();
   for (const auto& office : directory_.GetReplica().ListMeshOffices()) {
-    if (office.first != context_.self && job->called_offices.insert(office).second) {
+    if (office.first != context_.self && (!may_need_repair || context_.FindLink(office.first)) &&
+        job->called_offices.insert(office).second) {
       ++job->pending_count;
       StoreRevocation(job, office.first, 1);
     }
@@ -328,10 +333,7 @@ void Administration::AdvanceRevocation(const std::shared_ptr<RevocationJob>& job
   const bool can_wait =
       context_.GetNow() < job->deadline && waiting_jobs_.size() < kMaxWaitingJobCount;
   const bool is_awaiting_disk = context_.is_office && job->receipt && !is_saved && can_wait;
-  // The repair of the only office publishes every revocation before it makes that office ready.
-  const bool is_awaiting_repair = context_.is_office && job->called_offices.empty() &&
-                                  !directory_.IsReady() &&
-                                  !directory_.GetCatchUpMonitor().IsStarting();
+  const bool is_awaiting_repair = may_need_repair && job->called_offices.empty();
   if (!is_awaiting_disk && directory_.IsReady() &&
       !directory_.GetCatchUpMonitor().HasUnknownOffice()) {
     if (context_.is_office) {

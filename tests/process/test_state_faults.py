@@ -269,6 +269,20 @@ def test_repair_restores_the_revocation_of_a_signing_office(cluster, office):
     assert "intruder" not in office.run("members").stdout
 
 
+def test_repair_revokes_an_office_after_a_restore_of_the_issued_directory(cluster, office):
+    paris = cluster.add_node("paris", "office")
+    issued_disk = copy_disk(paris)
+    cluster.start()
+    wait_until((paris.state_directory / "records.state").exists, "the records are saved")
+    issued_disk |= copy_disk(paris, "records.state")
+    office.stop()
+    revoke(paris, "london", "--revoke-homes")
+    restart_with_disk(paris, issued_disk)
+    assert not is_ready_after_startup(paris)
+    paris.run("ca", "publish", cluster.ca_directory / "revoked/london", expected_code=1)
+    assert b"london" in (paris.state_directory / "revocations.state").read_bytes()
+
+
 def test_restarted_office_knows_members_that_are_offline(cluster, office, home):
     cluster.start()
     wait_until(lambda: home.name in office.run("members").stdout, "the office knows the home")
