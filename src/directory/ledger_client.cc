@@ -28,6 +28,8 @@ struct LedgerClient::Job {
   std::set<NodeId> retried_offices;
   // Requests to these list the fingerprints of all uses.
   std::set<NodeId> diverged_offices;
+  // These have the entry, but have answered that it is not on disk.
+  std::set<NodeId> saving_offices;
 };
 
 Result<> LedgerClient::Outcome::CheckMajority(const std::set<NodeId>& voters) const {
@@ -110,23 +112,30 @@ void LedgerClient::HandleResponse(const std::shared_ptr<Job>& job, NodeId office
     for (const Bytes& entry : response->entries) {
       std::ignore = ledger.AddEntry(entry);
     }
+    if (!response->is_saved) {
+      job->saving_offices.insert(office);
+    }
     if (response->has_more_uses) {
       job->diverged_offices.insert(office);
     }
   }
+  job->pending_offices.erase(office);
+  // An office finishes its save without being polled.
+  const bool needs_answer = job->callback || !job->saving_offices.contains(office);
   if (is_valid && response->is_saved && !response->has_more_uses) {
     RecordVote(office, *response, job->outcome);
-  } else if (context_.GetNow() + kPollInterval < job->deadline &&
+  } else if (needs_answer && context_.GetNow() + kPollInterval < job->deadline &&
              (is_valid || job->retried_offices.insert(office).second)) {
+    job->pending_offices.insert(office);
     deferred_calls_.emplace_back(job, office);
     timer_.ArmNoLaterThan(context_.GetNow() + kPollInterval);
-    return;
   }
-  job->pending_offices.erase(office);
   const auto is_finished = [&] {
-    const bool is_awaiting_neighbor = std::ranges::any_of(
-        job->pending_offices,
-        [this](NodeId pending) { return pending == context_.self || context_.FindLink(pending); });
+    const bool is_awaiting_neighbor =
+        std::ranges::any_of(job->pending_offices, [&](NodeId pending) {
+          return pending == context_.self ||
+                 (context_.FindLink(pending) && !job->saving_offices.contains(pending));
+        });
     return job->callback && !is_awaiting_neighbor &&
            (job->pending_offices.empty() || job->is_sufficient(job->outcome));
   };

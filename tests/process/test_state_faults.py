@@ -254,6 +254,22 @@ def test_graceful_stop_withdraws_the_claim_of_a_join_in_progress(cluster, office
     join(cluster, token, "second")
 
 
+def test_office_that_cannot_save_does_not_delay_joins(cluster, office, tmp_path):
+    _, rome = (cluster.add_node(name, "office") for name in ("paris", "rome"))
+    cluster.start()
+    wait_until_voting(*cluster.nodes)
+    token = invite(office, "--uses", "3")
+    rome.state_directory.rename(tmp_path / "moved")
+
+    def time_join(name):
+        start_time = time.monotonic()
+        join(cluster, token, name)
+        return time.monotonic() - start_time
+
+    # Each of a join's two writes would wait for 2.5 s.
+    assert min(map(time_join, ["first", "second", "third"])) < 2.5
+
+
 def test_repair_restores_the_revocation_of_a_signing_office(cluster, office):
     paris = cluster.add_node("paris", "office", ["--intermediate"])
     cluster.start()
