@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cerrno>
+#include <optional>
 #include <utility>
 
 #include "base/text.h"
@@ -138,6 +139,9 @@ class HttpBridge final : public GatewayConnection, private StreamHandler {
     if (!request_output_.empty()) {
       const Result<size_t> size = GetStreams().Write(stream_, AsBytes(request_output_));
       request_output_.erase(0, size.value_or(request_output_.size()));
+      if (!size) {
+        upload_error_ = size.error();
+      }
     }
     if (has_received_end_ && request_input_.empty() && request_output_.empty()) {
       GetStreams().ShutdownWrite(stream_);
@@ -203,6 +207,11 @@ class HttpBridge final : public GatewayConnection, private StreamHandler {
       const bool is_truncated = IsResponsePartial();
       (is_truncated ? ResetAfterDelivery : CloseAfterDelivery)(GetContext(), socket_.Release());
       Destroy();
+    } else if (upload_error_ && exchange_.HasSucceeded()) {
+      // Nothing else tells the client that the server lacks a part of the request.
+      GetContext().failures.Record(label_, *upload_error_);
+      ResetAfterDelivery(GetContext(), socket_.Release());
+      Destroy();
     } else if (exchange_.GetNextState() == NextState::kTunnel) {
       StartTunnel();
     } else if (!(exchange_.IsRequestComplete() || has_received_end_) || !request_output_.empty()) {
@@ -248,6 +257,8 @@ class HttpBridge final : public GatewayConnection, private StreamHandler {
   std::string request_output_;
   std::string response_input_;
   std::string response_output_;
+  // Set once bytes of the request have been discarded.
+  std::optional<Error> upload_error_;
   bool is_readable_ = true;
   // The socket's ends of file.
   bool has_received_end_ = false;

@@ -270,6 +270,10 @@ bool HttpExchange::IsResponseComplete() const {
   return has_response_started_ && parsers_->response->is_done();
 }
 
+bool HttpExchange::HasSucceeded() const {
+  return IsResponseComplete() && parsers_->response->get().result_int() / 100 == 2;
+}
+
 // A stream opens without a round trip, so each request has its own, and the server need not keep
 // the connection alive.
 Result<> HttpExchange::ConvertRequestHeader(std::string& output) {

@@ -46,6 +46,8 @@ class HttpExchange {
   // True once the header of the final response is in the output. Interim responses do not count.
   bool HasResponseStarted() const { return has_response_started_; }
   bool IsResponseComplete() const;
+  // True if the response is complete and has a 2xx status.
+  bool HasSucceeded() const;
   // kClosed until HasResponseStarted().
   NextState GetNextState() const { return next_state_; }
 

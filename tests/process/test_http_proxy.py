@@ -123,6 +123,27 @@ def test_response_survives_an_unread_upload(start_proxy):
     assert client.getresponse().read() == b"no"
 
 
+@pytest.mark.parametrize("failed_process", ["server", "daemon"])
+def test_upload_that_fails_after_an_early_success_is_reset(start_proxy, office, failed_process):
+    may_abort = threading.Event()
+
+    def accept_upload(connection):
+        receive_header(connection)
+        connection.sendall(OK_HEADER % 0)
+        may_abort.wait(TIMEOUT)
+        abort(connection)
+
+    with connect(start_proxy(web=accept_upload)) as connection:
+        connection.sendall(format_request(b"web", b"Content-Length: 1000000\r\n", b"PUT"))
+        assert b" 200 " in receive_header(connection)
+        if failed_process == "daemon":
+            office.stop(signal.SIGKILL)
+            office.start(waits_until_ready=False)
+        may_abort.set()
+        with pytest.raises(ConnectionError):
+            wait_until(lambda: connection.sendall(b"x"), "the proxy resets the connection")
+
+
 def test_unread_response_is_not_buffered_and_ends_with_its_client(start_proxy, home):
     is_blocked = threading.Event()
 
