@@ -82,6 +82,7 @@ class Daemon {
         local_addresses_(ListLocalAddresses(config_.listen)) {}
 
   Result<> Run() {
+    stop_watchdog_.StartThread();
     seeds_.SetSeeds(config_.seeds);
     node_.emplace(loop_.GetRuntime(), sockets_.GetSink(), state_store_, handshake_workers_,
                   identity_, std::make_shared<VerificationCache>(), BuildNodeConfig());
@@ -350,6 +351,7 @@ class Daemon {
   void AdvanceShutdown() {
     stop_watchdog_.ReportProgress();
     if (phase_ == Phase::kRunning) {
+      stop_watchdog_.ReportStop();
       stop_watchdog_.StartThread();
       spdlog::info("draining");
       SystemdNotifier::NotifyStopping();

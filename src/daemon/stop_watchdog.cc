@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <condition_variable>
+#include <csignal>
 #include <cstdlib>
 #include <mutex>
 
@@ -16,10 +17,18 @@ constexpr Duration kInterval = 1s;
 // Lets the last saves finish on a disk that a download keeps busy.
 constexpr Duration kStallTimeout = 10s;
 
+bool IsStopSignalPending() {
+  sigset_t signals;
+  sigpending(&signals);
+  return sigismember(&signals, SIGTERM) == 1 || sigismember(&signals, SIGINT) == 1;
+}
+
 }  // namespace
 
 void StopWatchdog::StartThread() {
-  thread_ = TryStartThread([this](const std::stop_token& stop) { WatchProgress(stop); });
+  if (!thread_.joinable()) {
+    thread_ = TryStartThread([this](const std::stop_token& stop) { WatchProgress(stop); });
+  }
 }
 
 void StopWatchdog::WatchProgress(const std::stop_token& stop) {
@@ -27,7 +36,8 @@ void StopWatchdog::WatchProgress(const std::stop_token& stop) {
   std::condition_variable_any condition;
   std::unique_lock lock(mutex);
   while (!condition.wait_for(lock, stop, kInterval, [&] { return stop.stop_requested(); })) {
-    if (++stalled_interval_count_ >= kStallTimeout / kInterval) {
+    if ((is_stopping_ || IsStopSignalPending()) &&
+        ++stalled_interval_count_ >= kStallTimeout / kInterval) {
       spdlog::warn(
           "exiting without the last saves: the stop was blocked for {} s; check the disk of "
           "state_dir",

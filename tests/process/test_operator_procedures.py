@@ -1,5 +1,6 @@
 """The manual's procedures, and the commands that check a node before and after them."""
 
+import contextlib
 import fcntl
 import json
 import signal
@@ -22,17 +23,32 @@ def test_config_check_accepts_only_socket_names_that_work(office):
     office.start(waits_until_ready=False)
 
 
-def test_sighup_during_the_startup_reloads(office):
-    office.write_config()
-    with (office.state_directory / "identity.key").open("r+b") as identity:
+@contextlib.contextmanager
+def block_startup(node, path):
+    """Starts the daemon, whose first open() of `path` returns only after the block."""
+    node.write_config()
+    with path.open("r+b") as file:
         # The lease blocks the daemon's open(). SIGURG, which reports that, is ignored by default.
-        fcntl.fcntl(identity, fcntl.F_SETSIG, signal.SIGURG)
-        fcntl.fcntl(identity, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-        with office.log_path.open("ab") as log:
-            office.process = subprocess.Popen([VANTAGE, "run", "--config", office.config_path],
-                                              stderr=log)
-        wait_until(lambda: fcntl.fcntl(identity, fcntl.F_GETLEASE) != fcntl.F_WRLCK,
-                   "the daemon opens its identity")
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        with node.log_path.open("ab") as log:
+            node.process = subprocess.Popen([VANTAGE, "run", "--config", node.config_path],
+                                            stderr=log)
+        wait_until(lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK,
+                   f"the daemon opens {path.name}")
+        yield
+
+
+def test_sigterm_ends_a_daemon_whose_main_thread_is_already_blocked(office):
+    office.start()
+    office.stop()
+    with block_startup(office, office.state_directory / "setups.state"):
+        assert office.stop() == 0
+    assert "the stop was blocked" in office.read_log()
+
+
+def test_sighup_during_the_startup_reloads(office):
+    with block_startup(office, office.state_directory / "identity.key"):
         office.send_signal(signal.SIGHUP)
     office.wait_until_ready()
     office.wait_for_log("reloaded")
