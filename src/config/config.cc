@@ -140,6 +140,11 @@ class ConfigParser {
         size == 0 || size > kMaxSocketNameSize) {
       root_.AddError("socket", fmt::format("the file name has {} bytes, but must have 1 to {}",
                                            size, kMaxSocketNameSize));
+    } else if (const std::filesystem::path& path = config_.socket_path;
+               path.filename() == "." || path.filename() == ".." ||
+               (path / "").lexically_normal() ==
+                   (config_.state_directory / "").lexically_normal()) {
+      root_.AddError("socket", fmt::format("{} is a directory", QuoteText(path.native())));
     }
     config_.listen = root_.ReadString("listen", ParseListenAddress)
                          .value_or(SocketAddress::FromIpv4(INADDR_ANY, kDefaultMeshPort));
