@@ -15,6 +15,8 @@ constexpr Duration kRestartWaitTimeout = 2900ms;
 constexpr Duration kConnectingWaitTimeout = 3900ms;
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kRetryInterval = 200ms;
+// A stream that awaits a listener retries after kPollInterval, but at most one does per this time.
+constexpr Duration kEarlyRetrySpacing = 20ms;
 // For a closed stream whose restarted peer is overloaded by the streams that have waited for it.
 constexpr Duration kClosedRetryTimeout = 60s;
 constexpr size_t kMaxWaitingCount = 16'384;
@@ -193,7 +195,7 @@ bool StreamDispatcher::TryRecover(Stream& stream, const Error& error, bool is_re
 }
 
 bool StreamDispatcher::TryScheduleRetry(const Stream& stream, const Error& error,
-                                        DispatchState& state) const {
+                                        DispatchState& state) {
   const Instant now = waiting_.GetNow();
   const bool awaits_listener = error.code == ErrorCode::kUnknownService &&
                                policy_.IsAwaitingListeners(state.request.destination);
@@ -204,8 +206,14 @@ bool StreamDispatcher::TryScheduleRetry(const Stream& stream, const Error& error
   if (!awaits_listener && !awaits_capacity) {
     return false;
   }
+  Instant retry_time = now + kRetryInterval;
+  if (awaits_listener) {
+    retry_time =
+        std::clamp(listener_retry_time_ + kEarlyRetrySpacing, now + kPollInterval, retry_time);
+    listener_retry_time_ = retry_time;
+  }
   state = {.request = {state.request.destination, state.request.open_time},
-           .retry_time = now + kRetryInterval,
+           .retry_time = retry_time,
            .restart_phase = state.restart_phase};
   return true;
 }

@@ -57,7 +57,7 @@ class StreamDispatcher final : private StreamMultiplexer::Delegate {
   Result<> CheckWaitingCount() const;
   // Returns true, and resets `state` for a later attempt, if the refusal `error` is a temporary
   // effect of a restart.
-  bool TryScheduleRetry(const Stream& stream, const Error& error, DispatchState& state) const;
+  bool TryScheduleRetry(const Stream& stream, const Error& error, DispatchState& state);
   void RequeueStream(Stream& stream, Instant open_time);
   void DispatchWaitingStreams();
   // Returns false if the stream was refused and waits for a retry.
@@ -67,6 +67,8 @@ class StreamDispatcher final : private StreamMultiplexer::Delegate {
   StreamTable& table_;
   DestinationPolicy& policy_;
   std::map<StreamHandle, DispatchState> states_;
+  // The latest that a stream which awaits a listener has been given.
+  Instant listener_retry_time_ = kDistantPast;
   // Belongs to no session, so its streams take writes and send nothing.
   StreamMultiplexer waiting_;
   Timer timer_;

@@ -65,12 +65,12 @@ class LateListenerTest : public testing::Test, public StreamListener {
 TEST_F(LateListenerTest, StreamWaitsForListenerThatReturnsAfterItsDaemon) {
   simulator_.RunFor(1900ms);
   ASSERT_TRUE(GetStreams(kServer).Listen("late", *this));
-  simulator_.RunFor(500ms);
+  simulator_.RunFor(200ms);
   EXPECT_TRUE(GetStreams(kClient).GetInfo(stream_).value().is_accepted);
 }
 
 TEST_F(LateListenerTest, StreamIsRefusedIfNoListenerReturns) {
-  simulator_.RunFor(3s);
+  simulator_.RunFor(2300ms);
   const Error error = GetStreams(kClient).GetError(stream_).value();
   EXPECT_EQ(error.code, ErrorCode::kUnknownService);
   EXPECT_FALSE(error.peer_may_have_data);
