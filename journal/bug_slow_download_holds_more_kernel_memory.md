@@ -27,5 +27,6 @@ and a whole reply. None both held under 1.5 MB and admitted what direct TCP does
 48 KiB (1.47 MB, but 81 KB for 82), and 15,600, 104 KiB and 40 KiB (1.51 MB). Both need window scaling off.
 
 **Tests.** `SlowDownloadLeavesLittleDataInTheSendBufferOfATarget` has its limit of 1.5 MB again, with Reno instead of
-the host's algorithm. `SlowDownloadLeavesLittleDataInTheSendBufferOfABbrTarget` is the expected failure. It fails from
-2 MB, so on a host with BBR the two are less strict than the single test of 0.2.0.
+the host's algorithm. `SlowDownloadLeavesLittleDataInTheSendBufferOfABbrTarget` is the expected failure. It applies the
+same limit to up to 1,000 connections, and fails if none exceeds it or one reaches 2 MB. On a host with BBR, the single test of 0.2.0
+cannot pass while this bug is open.

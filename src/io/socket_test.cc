@@ -1,5 +1,6 @@
 #include "io/socket.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <netinet/tcp.h>
 #include <poll.h>
@@ -74,17 +75,20 @@ TEST_F(SocketTest, SlowDownloadLeavesLittleDataInTheSendBufferOfATarget) {
   EXPECT_LT(MeasureMaxBufferedSize(), kMaxBufferedSize);
 }
 
-// An expected failure, which depends on timing.
+// An expected failure. BBR depends on timing, so only some connections exceed the limit.
 TEST_F(SocketTest, SlowDownloadLeavesLittleDataInTheSendBufferOfABbrTarget) {
   if (!SetServerCongestionControl("bbr")) {
     GTEST_SKIP() << "the kernel does not offer BBR";
   }
-  const ssize_t buffered_size = MeasureMaxBufferedSize();
+  ssize_t buffered_size = 0;
+  for (int index = 0; index < 1000 && buffered_size < kMaxBufferedSize; ++index) {
+    SetUp();
+    ASSERT_TRUE(SetServerCongestionControl("bbr"));
+    buffered_size = MeasureMaxBufferedSize();
+  }
   // Without the limit on the segment size, it is 4.3 MB.
   ASSERT_LT(buffered_size, 2'000'000);
-  if (buffered_size >= kMaxBufferedSize) {
-    GTEST_SKIP() << "known issue: buffered_size=" << buffered_size;
-  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(buffered_size, kMaxBufferedSize), "buffered_size");
 }
 
 }  // namespace
