@@ -1,5 +1,7 @@
 #include "anycast/service_catalog.h"
 
+#include <algorithm>
+
 #include "crypto/hash.h"
 #include "wire/byte_io.h"
 
@@ -56,6 +58,14 @@ ServiceCatalog::Offer ServiceCatalog::GetOffer(const MemberRecord& office,
   }
   return entry->second.record_fingerprint == office.GetFingerprint() ? Offer::kAbsent
                                                                      : Offer::kUnknown;
+}
+
+bool ServiceCatalog::HasOtherProvider(const std::string& service) const {
+  return context_.is_office &&
+         std::ranges::any_of(directory_.GetReplica().GetOffices(), [&](NodeId office) {
+           return office != context_.self &&
+                  GetOffer(*context_.members.FindRecord(office), service) != Offer::kAbsent;
+         });
 }
 
 void ServiceCatalog::RequestList(NodeId office) {

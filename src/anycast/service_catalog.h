@@ -23,6 +23,8 @@ class ServiceCatalog {
 
   // kAbsent only if a complete list, no older than the record `office`, lacks `service`.
   Offer GetOffer(const MemberRecord& office, const std::string& service) const;
+  // True if this node is an office, and another may offer `service`.
+  bool HasOtherProvider(const std::string& service) const;
   // Fetches the list of `office`, unless its record is complete or the list is current.
   void RequestList(NodeId office);
   // When the held record of `office` arrived. kDistantPast for one that was loaded from disk.

@@ -15,6 +15,8 @@ namespace {
 
 // Timers and stream callbacks can make each other due. After this many rounds input gets a turn.
 constexpr int kMaxRoundsPerPoll = 4;
+// A program that listens through a library can return only after its daemon has started.
+constexpr Duration kListenerWaitTime = 2500ms;
 
 }  // namespace
 
@@ -46,6 +48,14 @@ class Node::Components final : public CircuitHandler {
     streams.SetRequesterCheck([this](const Certificate& peer) { return CheckRequester(peer); });
     streams.SetDeferralCondition([this](NodeId peer) {
       return router.GetDirectory().GetCatchUpMonitor().IsAwaitingLease(peer);
+    });
+    // A later release retries by itself. With another provider, the stream may be one to
+    // SERVICE.any, which a refusal moves there.
+    streams.SetListenerWaitCondition([this, deadline = runtime.GetNow() + kListenerWaitTime](
+                                         NodeId peer, std::string_view service) {
+      const MemberRecordPtr record = members.FindRecord(peer);
+      return link_context.runtime.GetNow() < deadline && record && record->IsRelease020() &&
+             !router.GetServiceCatalog().HasOtherProvider(std::string(service));
     });
     router.Start([this] { streams.HoldIncomingStreams(false); });
   }

@@ -92,6 +92,10 @@ struct Stream {
   // True if the opener has ended both directions and the peer's node has all of its data, but no
   // application has accepted or refused the stream yet.
   bool IsWaitingOnlyForAccept() const;
+  // True if this node accepts such a stream, and its opener can no longer hear of a refusal.
+  bool IsOnlyCopy() const {
+    return !is_opener && multiplexer == nullptr && IsWaitingOnlyForAccept();
+  }
   // True if the stream holds data only because one of the two applications does not read.
   bool IsBlockedByReader() const;
   size_t GetAllocatedBytes() const;

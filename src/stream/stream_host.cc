@@ -98,6 +98,10 @@ void StreamHost::SetDeferralCondition(std::function<bool(NodeId)> condition) {
   table_->SetDeferralCondition(std::move(condition));
 }
 
+void StreamHost::SetListenerWaitCondition(std::function<bool(NodeId, std::string_view)> condition) {
+  table_->SetListenerWaitCondition(std::move(condition));
+}
+
 void StreamHost::SetClosedFailureObserver(ClosedFailureObserver observer) {
   table_->SetClosedFailureObserver(std::move(observer));
 }

@@ -11,6 +11,10 @@ namespace {
 // A refusal still reaches the opener within 3 s.
 constexpr Duration kMaxDeferralTime = 2500ms;
 constexpr Duration kDeferralCheckInterval = 20ms;
+constexpr Duration kMaxRetentionTime = 10min;
+constexpr Duration kRetentionCheckInterval = 500ms;
+// The size of a library listener's backlog.
+constexpr size_t kMaxRetainedCount = 16'384;
 
 StreamEvents DecodeEvents(uint8_t bits) {
   const auto has_event = [bits](StreamEvent event) {
@@ -50,6 +54,11 @@ Result<StreamListener*> StreamTable::FindListener(std::string_view service) cons
     return MakeError(ErrorCode::kUnknownService, "the node does not offer service \"{}\"", service);
   }
   return entry->second;
+}
+
+bool StreamTable::AdmitsWithoutListener(NodeId peer, std::string_view service) const {
+  return !IsInternalService(service) &&
+         (is_stopping_ || (awaits_listener_ && awaits_listener_(peer, service)));
 }
 
 void StreamTable::AnnounceIncoming(IncomingStream incoming) {
@@ -213,6 +222,8 @@ void StreamTable::FailUndelivered(const Error& error) {
     Stream& stream = *streams_.at(info.handle);
     if (stream.is_released && !stream.send.IsFinished() && !stream.IsInternal()) {
       Fail(stream, error, Notification::kAbort);
+    } else if (stream.IsOnlyCopy()) {
+      Abort(stream, error);
     }
   }
 }
@@ -224,6 +235,9 @@ void StreamTable::DiscardAndFail(Stream& stream, Error error) {
 }
 
 void StreamTable::Abort(Stream& stream, const Error& error) {
+  if (stream.IsOnlyCopy()) {
+    ReportClosedFailure(stream, error);
+  }
   stream.is_released = true;
   stream.error = std::make_unique<Error>(error);
   // kPeerRestarted makes the opener keep the stream for this node's next process.
@@ -286,14 +300,16 @@ void StreamTable::RaiseCurrentEvents(Stream& stream) {
 }
 
 bool StreamTable::HasPendingEvents() const {
-  return is_deferral_check_due_ || !incoming_.empty() || !signalled_.empty() ||
-         memory_.FindReadyWaiter();
+  return is_deferral_check_due_ || is_retention_check_due_ || !incoming_.empty() ||
+         !signalled_.empty() || memory_.FindReadyWaiter();
 }
 
 void StreamTable::DispatchEvents() {
   while (true) {
     if (std::exchange(is_deferral_check_due_, false)) {
       DispatchDeferred();
+    } else if (std::exchange(is_retention_check_due_, false)) {
+      DispatchRetained();
     } else if (!incoming_.empty()) {
       const IncomingStream incoming = std::move(incoming_.front());
       incoming_.pop_front();
@@ -322,30 +338,49 @@ void StreamTable::DispatchIncoming(const IncomingStream& incoming) {
     held_.push_back(incoming);
     return;
   }
-  if (defers_requester_ && !stream->IsInternal() && defers_requester_(incoming.peer)) {
+  if (!stream->IsInternal() && ShouldDefer(incoming)) {
     deferred_.emplace_back(runtime_.GetNow() + kMaxDeferralTime, incoming);
     deferral_timer_.ArmNoLaterThan(runtime_.GetNow() + kDeferralCheckInterval);
     return;
   }
-  DeliverIncoming(*stream, incoming);
+  DeliverIncoming(*stream, incoming, runtime_.GetNow() + kMaxRetentionTime);
+}
+
+bool StreamTable::ShouldDefer(const IncomingStream& incoming) const {
+  return (defers_requester_ && defers_requester_(incoming.peer)) ||
+         (awaits_listener_ && !listeners_.contains(incoming.service) &&
+          awaits_listener_(incoming.peer, incoming.service));
 }
 
 void StreamTable::DispatchDeferred() {
   for (auto& [deadline, incoming] : std::exchange(deferred_, {})) {
     Stream* stream = FindStream(incoming.handle);
-    if (stream != nullptr && runtime_.GetNow() < deadline && defers_requester_(incoming.peer)) {
+    if (stream != nullptr && runtime_.GetNow() < deadline && ShouldDefer(incoming)) {
       deferred_.emplace_back(deadline, std::move(incoming));
       deferral_timer_.ArmNoLaterThan(runtime_.GetNow() + kDeferralCheckInterval);
     } else if (stream != nullptr) {
-      DeliverIncoming(*stream, incoming);
+      DeliverIncoming(*stream, incoming, runtime_.GetNow() + kMaxRetentionTime);
     }
   }
 }
 
-void StreamTable::DeliverIncoming(Stream& stream, const IncomingStream& incoming) {
+void StreamTable::DispatchRetained() {
+  for (const auto& [deadline, incoming] : std::exchange(retained_, {})) {
+    if (Stream* stream = FindStream(incoming.handle)) {
+      DeliverIncoming(*stream, incoming, deadline);
+    }
+  }
+}
+
+void StreamTable::DeliverIncoming(Stream& stream, const IncomingStream& incoming,
+                                  Instant retention_deadline) {
   const Result<StreamListener*> listener =
       CheckRequester(stream).and_then([&] { return FindListener(incoming.service); });
-  if (!listener) {
+  if (!listener && listener.error().code != ErrorCode::kDenied && stream.IsOnlyCopy() &&
+      runtime_.GetNow() < retention_deadline && retained_.size() < kMaxRetainedCount) {
+    retained_.emplace_back(retention_deadline, incoming);
+    retention_timer_.ArmNoLaterThan(runtime_.GetNow() + kRetentionCheckInterval);
+  } else if (!listener) {
     Abort(stream, listener.error());
   } else if (stream.error) {
     Abort(stream, Error(*stream.error));

@@ -41,7 +41,10 @@ class StreamTable {
   void RemoveListener(std::string_view service);
   void HoldIncoming(bool is_holding);
   void StopServing() { is_stopping_ = true; }
-  bool IsStopping() const { return is_stopping_; }
+  void SetListenerWaitCondition(std::function<bool(NodeId, std::string_view)> condition) {
+    awaits_listener_ = std::move(condition);
+  }
+  bool AdmitsWithoutListener(NodeId peer, std::string_view service) const;
   void SetRequesterCheck(RequesterCheck check) { check_requester_ = std::move(check); }
   void SetDeferralCondition(std::function<bool(NodeId)> condition) {
     defers_requester_ = std::move(condition);
@@ -73,7 +76,8 @@ class StreamTable {
   // `stream`.
   void Fail(Stream& stream, Error error, Notification notification);
   void ReportClosedFailure(const Stream& stream, const Error& error) const;
-  // Fails the closed streams whose data or end the peer has not acknowledged.
+  // Fails the closed streams whose data or end the peer has not acknowledged, and the incoming ones
+  // of which this node has the only copy.
   void FailUndelivered(const Error& error);
   // Like Fail(), but no data stays readable.
   void DiscardAndFail(Stream& stream, Error error);
@@ -111,8 +115,11 @@ class StreamTable {
   void Destroy(Stream& stream);
   Result<> CheckRequester(const Stream& stream) const;
   void DispatchIncoming(const IncomingStream& incoming);
-  void DeliverIncoming(Stream& stream, const IncomingStream& incoming);
+  // Until `retention_deadline`, only a denial or a stop discards the only copy of a stream.
+  void DeliverIncoming(Stream& stream, const IncomingStream& incoming, Instant retention_deadline);
+  bool ShouldDefer(const IncomingStream& incoming) const;
   void DispatchDeferred();
+  void DispatchRetained();
   void DispatchStreamEvents(StreamHandle handle);
 
   Runtime& runtime_;
@@ -137,6 +144,11 @@ class StreamTable {
   std::deque<std::pair<Instant, IncomingStream>> deferred_;
   bool is_deferral_check_due_ = false;
   Timer deferral_timer_{runtime_, [this] { is_deferral_check_due_ = true; }};
+  std::function<bool(NodeId, std::string_view)> awaits_listener_;
+  // The only copies that could not be delivered yet, each with its deadline.
+  std::deque<std::pair<Instant, IncomingStream>> retained_;
+  bool is_retention_check_due_ = false;
+  Timer retention_timer_{runtime_, [this] { is_retention_check_due_ = true; }};
   std::deque<IncomingStream> incoming_;
   // The streams whose `pending_events` is not zero.
   std::deque<StreamHandle> signalled_;
