@@ -48,6 +48,13 @@ bool IsOpenDuplexSocket() {
          input.st_ino == output.st_ino && poll(&end_of_input, 1, 0) == 0;
 }
 
+bool IsTcpSocket(int descriptor) {
+  int protocol = 0;
+  socklen_t size = sizeof(protocol);
+  getsockopt(descriptor, SOL_SOCKET, SO_PROTOCOL, &protocol, &size);
+  return protocol == IPPROTO_TCP;
+}
+
 bool IsStdoutOpenInParent() {
   std::error_code error;
   const std::filesystem::path output = std::filesystem::read_symlink("/proc/self/fd/1", error);
@@ -90,11 +97,8 @@ class StandardOutput {
  public:
   // Unless Close() is called, the process's exit resets a stdout that is a TCP socket.
   StandardOutput() {
-    int protocol = 0;
-    socklen_t size = sizeof(protocol);
-    getsockopt(STDOUT_FILENO, SOL_SOCKET, SO_PROTOCOL, &protocol, &size);
-    if (protocol == IPPROTO_TCP) {
-      size = sizeof(linger);
+    if (IsTcpSocket(STDOUT_FILENO)) {
+      socklen_t size = sizeof(linger);
       getsockopt(STDOUT_FILENO, SOL_SOCKET, SO_LINGER, &inherited_linger_.emplace(), &size);
       SetLinger({.l_onoff = 1, .l_linger = 0});
     }
@@ -114,9 +118,6 @@ class StandardOutput {
     }
     CloseStandardDescriptor(STDOUT_FILENO);
   }
-
-  // True if the reset would discard data.
-  bool HasUndeliveredData() const { return inherited_linger_ && HasPendingOutput(STDOUT_FILENO); }
 
   // The parent process may have made stdout non-blocking.
   Result<> Write(ByteView bytes) {
@@ -203,14 +204,28 @@ Result<> CopyToStdout(client::Stream& stream, StandardOutput& output) {
   }
 }
 
-// Delays the reset of stdout as a forward does. Another thread increases `discarded_size`.
-void WaitForDelivery(const StandardOutput& output, const std::atomic<size_t>& discarded_size) {
+// Waits, as a forward does, while a reset of `descriptor` would discard output. Another thread
+// increases `discarded_size`.
+void WaitForDelivery(int descriptor, const std::atomic<size_t>& discarded_size) {
   DrainTimeout timeout(ReadMonotonicClock());
-  while (output.HasUndeliveredData() && !timeout.HasExpired(ReadMonotonicClock())) {
+  while (IsTcpSocket(descriptor) && HasPendingOutput(descriptor) &&
+         !timeout.HasExpired(ReadMonotonicClock())) {
     std::this_thread::sleep_for(kDeliveryPollInterval);
     const Instant now = ReadMonotonicClock();
     timeout.RecordDiscard(now, discarded_size - timeout.GetDiscardedSize());
-    timeout.RecordUnacknowledgedSize(now, GetUnacknowledgedSize(STDOUT_FILENO));
+    timeout.RecordUnacknowledgedSize(now, GetUnacknowledgedSize(descriptor));
+  }
+}
+
+// Input for a closed TCP socket resets it, which would discard the end of a reply on that socket.
+void DiscardStdinUntilDelivery(std::atomic<size_t>& discarded_size) {
+  // Outlives the closing of stdin at the discard limit.
+  const Descriptor socket(dup(STDIN_FILENO));
+  const Descriptor stop_event(eventfd(0, EFD_CLOEXEC));
+  if (IsTcpSocket(socket.Get()) && stop_event.IsOpen()) {
+    const std::jthread discard_thread([&] { DiscardStdin(stop_event, discarded_size); });
+    WaitForDelivery(socket.Get(), discarded_size);
+    eventfd_write(stop_event.Get(), 1);
   }
 }
 
@@ -230,13 +245,16 @@ Result<> BridgeStandardStreams(client::Stream& stream, StandardOutput& output) {
   Result<> download_status = CopyToStdout(stream, output);
   if (!download_status) {
     stream.Reset();
-    WaitForDelivery(output, discarded_size);
+    WaitForDelivery(STDOUT_FILENO, discarded_size);
   }
   eventfd_write(download_end_event.Get(), 1);
   if (!download_status || isatty(STDIN_FILENO) != 0) {
     eventfd_write(stop_event.Get(), 1);
   }
   const Result<> upload_status = upload.get();
+  if (download_status && !upload_status) {
+    DiscardStdinUntilDelivery(discarded_size);
+  }
   // Each direction's failure resets the stream, which fails the other one with kInvalidArgument.
   if (!download_status &&
       (upload_status || download_status.error().code != ErrorCode::kInvalidArgument)) {

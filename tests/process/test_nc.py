@@ -296,6 +296,18 @@ def test_caller_can_still_end_a_tcp_stdout_cleanly_after_a_failure(cluster, run_
         assert receive_until_end(connection) == (b"hello world\n", "eof")
 
 
+@contextlib.contextmanager
+def start_inetd_nc(cluster, home, wrapper=()):
+    """Yields a TCP connection, and the nc process whose stdin and stdout are its other end."""
+    with socket.create_server(cluster.allocate_address()) as inetd, \
+            connect(inetd.getsockname()) as connection:
+        with inetd.accept()[0] as accepted:
+            process = subprocess.Popen(
+                [*wrapper, VANTAGE, "nc", "test.london", "--config", home.config_path],
+                stdin=accepted, stdout=accepted)
+        yield connection, process
+
+
 def test_failed_download_stops_waiting_for_a_client_that_only_writes(cluster, office, home,
                                                                      start_server):
     def send_partial_reply(connection):
@@ -305,16 +317,25 @@ def test_failed_download_stops_waiting_for_a_client_that_only_writes(cluster, of
 
     office.add_service("test", start_server(send_partial_reply))
     cluster.start()
-    with socket.create_server(cluster.allocate_address()) as inetd, \
-            connect(inetd.getsockname()) as connection:
-        with inetd.accept()[0] as accepted:
-            # The timeout of 60 s takes 2 s.
-            process = subprocess.Popen(
-                ["faketime", "-f", "+0 x30", VANTAGE, "nc", "test.london", "--config",
-                 home.config_path], stdin=accepted, stdout=accepted)
+    # The timeout of 60 s takes 2 s.
+    with start_inetd_nc(cluster, home, ["faketime", "-f", "+0 x30"]) as (connection, process):
         with pytest.raises(ConnectionError):
             wait_until(lambda: connection.sendall(b"x"), "nc resets the connection")
     assert process.wait(TIMEOUT) == 1
+
+
+def test_tcp_client_that_still_uploads_gets_a_complete_reply(cluster, office, home):
+    reply = random.randbytes(300_000)
+    cluster.start()
+    with vantage.Client(office.socket_path) as client, client.listen("test", ["*"]) as listener, \
+            start_inetd_nc(cluster, home) as (connection, process):
+        with listener.accept(TIMEOUT) as stream:
+            stream.write(reply, TIMEOUT)
+        for _ in range(50):
+            connection.sendall(b"x")
+            time.sleep(0.02)
+        assert receive_exactly(connection, len(reply)) == reply
+    process.wait(TIMEOUT)
 
 
 @mark_known_bug("nc restores the linger time of a shared stdout to which it has written nothing")
