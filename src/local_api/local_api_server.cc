@@ -2,6 +2,9 @@
 
 #include <unistd.h>
 
+#include <utility>
+
+#include "base/text.h"
 #include "client/unix_socket.h"
 #include "io/system.h"
 #include "local_api/local_connection.h"
@@ -54,6 +57,24 @@ void LocalApiServer::AddCommand(const std::string& name, ControlHandler handler,
 
 void LocalApiServer::Reconfigure(const Config& config) {
   context_->configured_services = config.services;
+  auto removed_names = std::exchange(context_->services_without_allow_list, {});
+  for (const ServiceConfig& service : config.services) {
+    // The streams of an entry with a target are those of the gateway.
+    if (auto name = removed_names.extract(service.name); !service.target) {
+      context_->services_without_allow_list.insert(std::move(name));
+    }
+  }
+  if (removed_names.empty()) {
+    return;
+  }
+  context_->streams.RecheckIncomingStreams(
+      [&](std::string_view name, const Certificate& /*peer*/) -> Result<> {
+        if (removed_names.contains(name)) {
+          return MakeError(ErrorCode::kDenied, "the allow list of service {} was removed",
+                           QuoteText(name));
+        }
+        return {};
+      });
 }
 
 void LocalApiServer::AddConnection(Descriptor socket) {

@@ -312,6 +312,11 @@ Result<> LocalConnection::AddListener(ChannelId channel, std::string_view servic
                                             });
       })
       .map([&] {
+        if (rules->empty()) {
+          context_.services_without_allow_list.insert(*name);
+        } else {
+          context_.services_without_allow_list.erase(*name);
+        }
         listeners_.emplace(channel, Listener{*name, std::move(*rules), stream_class});
         SendFrame({FrameType::kResult, channel});
       });

@@ -67,12 +67,15 @@ def test_backlog_outlives_the_senders_daemon(office, home, listener):
     assert sorted(receive_message(listener) for _ in expected) == expected
 
 
-@pytest.mark.parametrize("change", ["reload", "revoke"])
+@pytest.mark.parametrize("change", ["reload", "remove", "revoke"])
 def test_backlog_yields_no_data_after_access_ends(cluster, office, home, listener, change):
     send_messages(home, "log.london", 5)
     wait_for_stream_count(office, 5)
     if change == "reload":
         office.config["service"][0]["allow"] = []
+        office.reload()
+    elif change == "remove":
+        del office.config["service"]
         office.reload()
     else:
         office.run("ca", "revoke", home.name, "--dir", cluster.ca_directory)
@@ -80,6 +83,19 @@ def test_backlog_yields_no_data_after_access_ends(cluster, office, home, listene
     for _ in range(5):
         with pytest.raises(vantage.VantageError, match="denied"):
             receive_message(listener)
+
+
+def test_listener_with_its_own_allow_list_keeps_its_backlog_without_an_entry(cluster, office, home):
+    office.config["service"] = [{"name": "log", "allow": ["*"]}]
+    cluster.start()
+    with vantage.Client(office.socket_path) as client:
+        client.listen("log").close()
+        listener = client.listen("log", ["*"])
+        expected = send_messages(home, "log.london", 1)
+        wait_for_stream_count(office, 1)
+        del office.config["service"]
+        office.reload()
+        assert [receive_message(listener)] == expected
 
 
 def test_held_streams_of_a_revoked_member_reach_no_service(cluster, office, home, start_server):
