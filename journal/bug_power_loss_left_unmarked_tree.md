@@ -7,8 +7,9 @@
 
 **Cause.** The new root was renamed before its marker was synced. Btrfs can persist a rename without the directory's children.
 
-**Fix.** The root is synced before its rename, on every file system.
+**Fix.** The root is synced before its rename, on every file system. So is the staging directory of an existing tree, which
+could come back without `intact` and mark an untouched tree.
 
-**Cost.** One more sync per new tree.
+**Cost.** One more sync per tree, and two per new one.
 
-**Test.** `test_unfinished_new_tree_is_marked_after_a_power_loss`.
+**Test.** `test_power_loss_leaves_only_a_new_tree_marked`.

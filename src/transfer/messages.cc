@@ -172,7 +172,8 @@ Result<Header> Header::Decode(ByteView payload) {
                   .version = reader.ReadArray<sizeof(Sha256Digest)>(),
                   .file_count = reader.ReadU64(),
                   .byte_count = reader.ReadU64(),
-                  .resolved_path = std::string(reader.ReadText())};
+                  .resolved_path = std::string(reader.ReadText()),
+                  .has_extensions = !reader.IsEmpty() && reader.ReadU8() != 0};
     if (!reader.IsValid() || header.root.type > EntryType::kDirectory ||
         !header.root.content.empty() || !IsValidPath(header.resolved_path)) {
       return MakeProtocolError("malformed header");
@@ -189,6 +190,7 @@ Bytes Header::Encode() const {
   writer.WriteU64(file_count);
   writer.WriteU64(byte_count);
   writer.WriteText(resolved_path);
+  writer.WriteU8(has_extensions ? 1 : 0);
   return payload;
 }
 
@@ -346,6 +348,24 @@ Result<> CheckExcludePatterns(const std::vector<std::string>& patterns) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "--exclude takes at most {} patterns of 1 to {} bytes",
                      kMaxExcludePatternCount, kMaxExcludePatternSize);
+  }
+  return {};
+}
+
+Result<> CheckPatternsForOldPeer(const std::vector<std::string>& patterns) {
+  for (const std::string& pattern : patterns) {
+    const std::string text =
+        pattern.substr(0, pattern.size() - (pattern.ends_with("/***") ? 3 : 0));
+    const auto contains = [&](std::string_view part) {
+      return text.find(part) != std::string::npos;
+    };
+    if (contains("***") || pattern == "/***" || pattern.find("**/**") != std::string::npos ||
+        (contains("\\") && pattern.find_first_of("*?[") == std::string::npos)) {
+      return MakeError(ErrorCode::kIo,
+                       "--delete is unsafe with pattern {}, which one side's release 0.2.0 matches "
+                       "differently; rewrite it or upgrade that node",
+                       QuoteText(pattern));
+    }
   }
   return {};
 }

@@ -159,6 +159,8 @@ struct Header {
   uint64_t byte_count = 0;
   // kGet: Request::path without symlinks, which a later attempt requests.
   std::string resolved_path;
+  // kGet: the server is newer than 0.2.0.
+  bool has_extensions = false;
 
   // True if every chunk follows its segment without a kNeed, which saves a round trip.
   bool IsPushed(bool is_destination_empty) const;
@@ -255,6 +257,9 @@ bool IsValidName(std::string_view name);
 // Fails unless a symlink at `path` in a tree stays in that tree, whatever its other symlinks are.
 Result<> CheckSymlinkTarget(std::string_view path, std::string_view target);
 Result<> CheckExcludePatterns(const std::vector<std::string>& patterns);
+// Fails for a pattern that release 0.2.0 may match differently, so that one side would delete what
+// the other excludes.
+Result<> CheckPatternsForOldPeer(const std::vector<std::string>& patterns);
 // Appends `name` to `directory`. Either may be empty.
 std::string JoinPath(std::string_view directory, std::string_view name);
 

@@ -52,6 +52,7 @@ Result<Summary> HandleGet(MessageStream& messages, const AuthorizedRequest& auth
     return MakeChangedFileError(source.GetDisplayPath());
   }
   header.resolved_path = ResolveSymlinks(authorized.share_path, request.path);
+  header.has_extensions = true;
   progress.SetTotals(header);
   RETURN_IF_ERROR(messages.Send(MessageType::kHeader, header.Encode()));
   RETURN_IF_ERROR(SendSource(messages, source,
@@ -92,6 +93,9 @@ class PutHandler {
 
   Result<Summary> Run(Progress& progress) {
     progress.SetTotals(header_);
+    RETURN_IF_ERROR(!request_.has_extensions && request_.deletes_extra_entries
+                        ? CheckPatternsForOldPeer(request_.exclude_patterns)
+                        : Result<>());
     // The first access to the share may stall, or end this attempt.
     const std::optional<UploadStart> arrival =
         RecordArrival(messages_.GetStream(), request_, context_.upload_queue);
@@ -103,8 +107,9 @@ class PutHandler {
       return receipt_ ? Summary::Decode(*receipt_) : ReceiveUpload(progress);
     });
     destination_.reset();
-    // The client does not retry after kIo.
-    if (summary || summary.error().code == ErrorCode::kIo) {
+    // The client does not retry after these errors.
+    if (summary || summary.error().code == ErrorCode::kIo ||
+        summary.error().code == ErrorCode::kDenied) {
       attempt.FinishUpload();
     } else if (!HasClientExited(summary.error())) {
       attempt.ReservePosition();
@@ -122,8 +127,14 @@ class PutHandler {
   // Opens the share, and returns the destination's paths.
   Result<PathSet> LocateDestination() {
     ASSIGN_OR_RETURN(share_, OpenShare(request_, context_));
-    ASSIGN_OR_RETURN(const std::string target_path,
-                     ResolveTargetPath(options_, header_.root.type == EntryType::kDirectory));
+    const bool is_tree = header_.root.type == EntryType::kDirectory;
+    ASSIGN_OR_RETURN(const std::string target_path, ResolveTargetPath(options_, is_tree));
+    // A path that leaves the share must not get a position in the queue.
+    if (const auto directory =
+            share_.FindDirectory(is_tree ? target_path : GetParentPath(target_path));
+        !directory && directory.error().code == ErrorCode::kDenied) {
+      return tl::unexpected(directory.error());
+    }
     return PathSet::FromDestination(JoinPath(options_.base_path, target_path));
   }
 

@@ -96,6 +96,8 @@ Result<Directory> CreateLockedStaging(const Directory& parent, std::string_view 
   const auto publish = [&](Directory staging) -> Result<Directory> {
     if (destination_name.empty()) {
       RETURN_IF_ERROR(staging.OpenFile(kIntactName, O_WRONLY | O_CREAT));
+      // Otherwise a power loss could keep the rename without the marker.
+      RETURN_IF_ERROR(staging.Sync());
     }
     RETURN_IF_ERROR(LockStaging(staging, LOCK_EX, display_path));
     if (renameat(parent.Get(), temporary_name.c_str(), parent.Get(), name.c_str()) == 0) {

@@ -271,6 +271,11 @@ class TransferClient {
     return CheckDestinationHasNotMoved();
   }
 
+  Result<> CheckOptionsForOldServer() const {
+    return options_.deletes_extra_entries ? CheckPatternsForOldPeer(options_.exclude_patterns)
+                                          : Result<>();
+  }
+
   // The copy must not get the name of another directory, which ".." after a symlink can suggest.
   Result<> CheckSourceName(const Header& header) const {
     const std::string name =
@@ -299,6 +304,7 @@ class TransferClient {
     }
     ASSIGN_OR_RETURN(Header header, Header::Decode(message.payload));
     RETURN_IF_ERROR(CheckSourceName(header));
+    RETURN_IF_ERROR(header.has_extensions ? Result<>() : CheckOptionsForOldServer());
     // Later transfers to the rest of the tree have not waited for the ticket of a file.
     if (is_source_file_ && header.root.type == EntryType::kDirectory) {
       return MakeChangedFileError(DescribeSourcePath(options_));
@@ -371,9 +377,9 @@ class TransferClient {
       const bool is_destination_empty = reply.payload[0] != 0;
       if (!has_extensions && !request_.is_resumed && !is_destination_empty) {
         // The error makes the server delete the upload's staging directory.
-        RETURN_IF_ERROR(CheckUnorderedUploadAge(request_time).or_else([&](const Error& error) {
-          messages.CloseWithError(error);
-        }));
+        RETURN_IF_ERROR(CheckUnorderedUploadAge(request_time)
+                            .and_then([this] { return CheckOptionsForOldServer(); })
+                            .or_else([&](const Error& error) { messages.CloseWithError(error); }));
       }
       if (std::exchange(request_.is_resumed, true)) {
         RETURN_IF_ERROR(source_->VisitEntries([](const TreeEntry&) { return Result<>(); }));

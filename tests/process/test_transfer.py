@@ -13,8 +13,8 @@ import pytest
 import vantage
 from cluster import TIMEOUT, VANTAGE, wait_until
 from emulation import make_node, make_path, make_scenario, requires_emulator
-from shares import (LARGE_SIZE, STAGING_PATTERN, describe_tree, overwrite_bytes, wait_for_unlock,
-                    write_random_file)
+from shares import (LARGE_SIZE, STAGING_PATTERN, Transfer, describe_tree, overwrite_bytes,
+                    wait_for_unlock, write_random_file)
 
 from bench.mesh import Mesh
 from bench.network import EmulatedNetwork
@@ -157,6 +157,15 @@ def test_path_cannot_leave_the_share(home, share, tmp_path, path):
         assert re.search("denied: .* leaves", home.run(*arguments, expected_code=1).stderr)
     assert not (tmp_path / "copy").exists()
     assert describe_tree(secret.parent) == outside
+
+
+def test_denied_put_takes_no_turn(home, share, tmp_path):
+    upload = Transfer("put", home, share, tmp_path / "local")
+    write_random_file(upload.source / "asset", LARGE_SIZE)
+    with upload.start_paused(1_000_000, "--quiet"):
+        upload.wait_for_partial_file()
+        assert "denied" in upload.run_failing("game", "../share", options=["--retry-timeout=0"])
+        upload.run("game", "other", options=["--retry-timeout=0"])
 
 
 def test_symlink_within_the_share_is_a_valid_source(home, share, tmp_path):

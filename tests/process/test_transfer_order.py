@@ -327,10 +327,13 @@ def encode_messages(messages):
                     for message_type, payload in messages)
 
 
-def encode_put_request():
+def encode_put_request(patterns=()):
     """Returns the request of 0.2.0 for `put --delete` to "builds/game"."""
-    texts = b"".join(bytes([len(text)]) + text for text in [b"builds", b"game", b"game", b"0" * 32])
-    return bytes([2, 1]) + texts + bytes(32) + bytes([0, 0, 1, 0])
+    def encode_texts(texts):
+        return b"".join(bytes([len(text)]) + text for text in texts)
+
+    return (bytes([2, 1]) + encode_texts([b"builds", b"game", b"game", b"0" * 32]) + bytes(32)
+            + bytes([0, 0, 1, len(patterns)]) + encode_texts(patterns))
 
 
 def encode_old_put():

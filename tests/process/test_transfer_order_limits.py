@@ -1,4 +1,4 @@
-"""The order of puts where the server cannot know it: it runs 0.2.0, or their starts are close."""
+"""Transfers with a peer of 0.2.0, and puts whose starts are too close for an order."""
 
 import contextlib
 import signal
@@ -10,7 +10,8 @@ from cluster import TIMEOUT
 from known_bugs import check_promise, mark_known_bug
 from shares import write_texts
 from test_transfer import encode_entry, encode_tree_header
-from test_transfer_order import encode_messages, encode_put_request, resume_command, start_put
+from test_transfer_order import (encode_messages, encode_put_request, resume_command,
+                                 start_command, start_put)
 
 ERROR, HEADER, END, ACCEPT, DONE, AGE_QUERY, AGE = 2, 3, 8, 9, 11, 12, 13
 OVERLOADED = b"\x01\x00\x1banother transfer is writing"
@@ -33,10 +34,10 @@ def read_message(stream):
 
 @pytest.fixture
 def accept_attempt(cluster, office, home):
-    """Stands in for the share server of 0.2.0, and returns the stream of a put's next attempt."""
-    def accept():
+    """Stands in for the share server of 0.2.0, and returns the stream of the next attempt."""
+    def accept(operation="put"):
         stream = listener.accept(TIMEOUT)
-        assert [read_message(stream), read_message(stream)] == [1, HEADER]
+        assert read_message(stream) == 1 and (operation == "get" or read_message(stream) == HEADER)
         return stream
 
     cluster.start()
@@ -72,6 +73,28 @@ def test_delayed_put_replaces_nothing_at_an_old_server(accept_attempt, home, tmp
         if not is_written:
             exit_code, stderr = resume_command(process)
             assert exit_code == 1 and "runs release 0.2.0" in stderr
+
+
+@pytest.mark.parametrize("operation", ["get", "put"])
+def test_deletion_needs_patterns_that_an_old_server_matches_equally(accept_attempt, home, tmp_path,
+                                                                    operation):
+    paths = [write_texts(tmp_path / "game", {"My Saves": "saved"}), "london:builds/game"]
+    with start_command(home, operation, "--delete", "--exclude", "My\\ Saves",
+                       *(paths if operation == "put" else paths[::-1])) as process:
+        stream = accept_attempt(operation)
+        stream.write(encode_messages([(ACCEPT, b"\0"), (DONE, b"")] if operation == "put" else
+                                     [encode_tree_header(), encode_entry(2), (END, b"")]))
+        assert "matches differently" in resume_command(process)[1]
+    assert (paths[0] / "My Saves").exists()
+
+
+@pytest.mark.parametrize("pattern, expected_type", [
+    (b"My\\ Saves", ERROR), (b"***/saves", ERROR), (b"saves/***", ACCEPT), (b"My\\ *", ACCEPT)])
+def test_deletion_needs_patterns_that_an_old_sender_matches_equally(home, share, pattern,
+                                                                    expected_type):
+    with vantage.Client(home.socket_path) as client:
+        assert read_message(client.connect("vantage-share.london", encode_messages(
+            [(1, encode_put_request([pattern])), encode_tree_header()]))) == expected_type
 
 
 def run_put_with_start_time(client, start_time, round_trip_s):

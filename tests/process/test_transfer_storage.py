@@ -261,17 +261,24 @@ def test_transfer_repairs_a_damaged_block_despite_cached_hashes(start_transfer_t
         transfer.assert_copied()
 
 
-def test_unfinished_new_tree_is_marked_after_a_power_loss(start_transfer_to, tmp_path):
+@pytest.mark.parametrize("is_new", [True, False])
+def test_power_loss_leaves_only_a_new_tree_marked(start_transfer_to, tmp_path, is_new):
     with create_disk(tmp_path, "btrfs", "256M") as disk:
         transfer = start_transfer_to(disk)
         write_random_file(transfer.source / "asset", LARGE_SIZE)
-        write_texts(disk, {"logs/log": "", "builds/note": ""})
+        tree = disk / "builds/new/game"
+        log = write_texts(disk / "logs" if is_new else tree, {"log": ""}) / "log"
+        write_texts(disk, {"builds/note": ""})
         subprocess.run(["sync", "--file-system", disk], check=True)
+        log = write_texts(log.parent, {"log-2": ""}) / "log-2"
+        subprocess.run(["sync", log, log.parent], check=True)
         with transfer.start_paused(1_000_000, "--quiet", paths=["game", "builds/new/game"]):
             transfer.wait_for_partial_file()
-            subprocess.run(["sync", write_texts(disk, {"logs/log": "1"}) / "logs/log"], check=True)
+            log.write_text("line")
+            subprocess.run(["sync", log], check=True)
             shutil.copy(disk.with_suffix(".image"), tmp_path / "recovered.image")
-        wait_for_unlock(disk / "builds/new/game")
+        wait_for_unlock(tree)
     with mount_directory(["mount", "-o", "loop", tmp_path / "recovered.image"], disk):
-        tree = disk / "builds/new/game"
-        assert not tree.exists() or (tree / TREE_STAGING_NAME).exists()
+        staging = tree / TREE_STAGING_NAME
+        is_whole = tree.exists() and (not staging.exists() or (staging / "intact").exists())
+        assert is_whole != is_new
