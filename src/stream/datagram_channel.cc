@@ -41,14 +41,26 @@ void DatagramChannel::Send(ByteView datagram, bool retains) {
     return;
   }
   while (IsFull(outgoing_, datagram.size())) {
-    // A partly sent datagram is finished; otherwise sustained overload would complete none.
-    if (outgoing_offset_ > 0) {
-      std::swap(outgoing_.datagrams[0], outgoing_.datagrams[1]);
-    }
-    Pop(outgoing_);
-    ++dropped_count_;
+    DropOldestOutgoing();
   }
   Push(outgoing_, CopyBytes(datagram));
+}
+
+void DatagramChannel::DropOutgoing(size_t byte_count) {
+  const size_t max_size = outgoing_.size - std::min(outgoing_.size, byte_count);
+  const size_t min_count = outgoing_offset_ > 0 ? 2 : 1;
+  while (outgoing_.size > max_size && outgoing_.datagrams.size() > min_count) {
+    DropOldestOutgoing();
+  }
+}
+
+void DatagramChannel::DropOldestOutgoing() {
+  // A partly sent datagram is finished; otherwise sustained overload would complete none.
+  if (outgoing_offset_ > 0) {
+    std::swap(outgoing_.datagrams[0], outgoing_.datagrams[1]);
+  }
+  Pop(outgoing_);
+  ++dropped_count_;
 }
 
 StreamDatagramFrame DatagramChannel::PeekOutgoing() const {

@@ -25,6 +25,8 @@ class DatagramChannel {
 
   // If `retains`, the first datagrams that leave are kept for Rewind(), until ReleaseRetained().
   void Send(ByteView datagram, bool retains = false);
+  // Drops about `byte_count` bytes of the oldest unsent datagrams, but not the newest one.
+  void DropOutgoing(size_t byte_count);
   // Queues the retained datagrams again. Call only if the peer has delivered none.
   void Rewind();
   void ReleaseRetained();
@@ -58,6 +60,7 @@ class DatagramChannel {
   static bool IsFull(const Queue& queue, size_t added_size);
   void Push(Queue& queue, Bytes datagram);
   Bytes Pop(Queue& queue);
+  void DropOldestOutgoing();
   // Returns the datagram if `frame` completed it.
   std::optional<Bytes> Reassemble(const StreamDatagramFrame& frame);
   Bytes RemovePartial(PartialMap::iterator partial);

@@ -18,6 +18,12 @@ constexpr size_t kMaxUrgentResetCount = 64;
 constexpr size_t kMaxUrgentEndCount = 128;
 // An end that follows the stream's last data sooner may be part of a request or a reply.
 constexpr Duration kMinIdleTime = 1s;
+// Of one flow. More than a packet waits only if the flow exceeds its link, or sends a burst.
+constexpr size_t kMaxUrgentDatagramBytes = 1400;
+// Datagrams have no flow control, and each of many flows has a queue. So they are dropped from a
+// session's backlog beyond this size, once that has outlasted a burst.
+constexpr uint64_t kMaxLastingBacklogBytes = 256 << 10;
+constexpr Duration kMaxBurstDuration = 1s;
 constexpr int kMaxCountedMessages = 8;
 constexpr uint64_t kMinOpenCredit = 16 << 10;
 
@@ -27,11 +33,14 @@ uint8_t GetLevel(const Stream& stream) {
   return static_cast<uint8_t>(std::bit_width(size / kFirstLevelSize));
 }
 
-std::optional<Priority> SelectPriority(const Stream& stream) {
+std::optional<Priority> SelectPriority(const Stream& stream, uint64_t session_backlog_bytes) {
   if (stream.HasOutgoingDatagram()) {
     const bool is_small =
         stream.datagrams->PeekOutgoing().total_size <= FrameScheduler::kMaxUrgentSize;
-    return is_small ? Priority::kUrgent : Priority::kInteractive;
+    // At the urgent priority, a backlog of them would starve every request and reply.
+    const bool is_backlogged = stream.datagrams->GetOutgoingBytes() > kMaxUrgentDatagramBytes ||
+                               session_backlog_bytes > StreamClassifier::kInteractiveAllowance;
+    return is_small && !is_backlogged ? Priority::kUrgent : Priority::kInteractive;
   }
   const uint64_t pending_size = stream.send.GetPendingSize();
   if (pending_size == 0) {
@@ -61,10 +70,21 @@ bool HasIdleEnd(const Stream& stream, Instant now) {
 }  // namespace
 
 void FrameScheduler::Schedule(Stream& stream, Instant now) {
+  DropExcessDatagrams(stream, now);
   if (!TryDeferEnd(stream, now)) {
     ScheduleFrames(stream);
   }
   NotifyReadyPriorities();
+}
+
+void FrameScheduler::DropExcessDatagrams(Stream& stream, Instant now) {
+  backlog_start_time_ = interactive_bytes_ > StreamClassifier::kInteractiveAllowance
+                            ? std::min(backlog_start_time_, now)
+                            : kDistantFuture;
+  if (stream.HasOutgoingDatagram() && interactive_bytes_ > kMaxLastingBacklogBytes &&
+      now - backlog_start_time_ > kMaxBurstDuration) {
+    stream.datagrams->DropOutgoing(interactive_bytes_ - kMaxLastingBacklogBytes);
+  }
 }
 
 bool FrameScheduler::TryDeferEnd(Stream& stream, Instant now) {
@@ -117,7 +137,7 @@ void FrameScheduler::ScheduleFrames(Stream& stream) {
 }
 
 void FrameScheduler::ScheduleData(Stream& stream) {
-  const std::optional<Priority> priority = SelectPriority(stream);
+  const std::optional<Priority> priority = SelectPriority(stream, interactive_bytes_);
   const bool has_deadlines =
       priority == Priority::kInteractive || priority == Priority::kLargeMessage;
   const bool is_first = has_deadlines && (stream.send.HasLostData() || stream.is_starved);

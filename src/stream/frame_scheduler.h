@@ -90,6 +90,7 @@ class FrameScheduler {
 
   // Returns true if the stream has nothing to send but an end that is deferred.
   bool TryDeferEnd(Stream& stream, Instant now);
+  void DropExcessDatagrams(Stream& stream, Instant now);
   void ClearIdleEnd(Stream& stream);
   void ScheduleFrames(Stream& stream);
   void ScheduleData(Stream& stream);
@@ -108,6 +109,8 @@ class FrameScheduler {
   // The bytes sent at each priority that has deadlines, which are its virtual time.
   std::array<uint64_t, kPriorityCount> served_bytes_{};
   uint64_t interactive_bytes_ = 0;
+  // Since when that has exceeded StreamClassifier::kInteractiveAllowance.
+  Instant backlog_start_time_ = kDistantFuture;
   Instant starvation_check_time_ = kDistantPast;
   std::map<uint64_t, Abort> aborts_;
   std::set<uint64_t> unsent_aborts_;

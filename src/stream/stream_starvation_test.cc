@@ -28,6 +28,42 @@ TEST(StreamStarvationTest, InteractiveWriterPassesBulkWritersThatWaitForMemory) 
   EXPECT_TRUE(pair.RunUntil([&] { return pair.GetAccepted(499).read > 0; }, 30s));
 }
 
+TEST(StreamStarvationTest, DatagramsThatExceedTheLinkDelayAnOpenStreamByUnderASecond) {
+  for (const size_t flow_count : {1, 200}) {
+    TestStreamPair pair({.rate = Bandwidth::FromMbps(5)});
+    TestApplication& dialogue = pair.Open();
+    for (size_t index = 0; index < flow_count; ++index) {
+      pair.Open();
+    }
+    pair.RunFor(1s);
+    for (uint64_t second = 1; second <= 8; ++second) {
+      dialogue.Send(2000);
+      // 7 Mbit/s.
+      for (size_t index = 0; index < 2500; ++index) {
+        const StreamHandle flow = pair.client.applications[1 + (index % flow_count)]->handle;
+        ASSERT_TRUE(pair.client.host.SendDatagram(flow, Bytes(350)));
+        pair.RunFor(400us);
+      }
+      EXPECT_EQ(pair.GetAccepted(0).read, 2000 * second) << "flow_count=" << flow_count;
+    }
+  }
+}
+
+TEST(StreamStarvationTest, BurstOfManyFlowsLosesNoDatagram) {
+  TestStreamPair pair({.rate = Bandwidth::FromMbps(20)});
+  for (int index = 0; index < 100; ++index) {
+    const StreamHandle flow = pair.Open().handle;
+    for (int count = 0; count < 10; ++count) {
+      ASSERT_TRUE(pair.client.host.SendDatagram(flow, Bytes(1000)));
+    }
+  }
+  pair.RunFor(2s);
+
+  for (size_t index = 0; index < 100; ++index) {
+    EXPECT_EQ(pair.GetAccepted(index).datagrams.size(), 10);
+  }
+}
+
 TEST(StreamStarvationTest, ManyResetsDelayNoOtherStream) {
   TestStreamPair pair({.rate = Bandwidth::FromMbps(5), .loss = 0.01});
   TestApplication& survivor = pair.Open();

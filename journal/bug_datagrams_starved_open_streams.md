@@ -1,0 +1,16 @@
+# UDP flows that filled a link froze open streams
+
+**Found by** the independent, model-run test of the core. Release 0.2.0 has it too.
+
+**Symptom.** Beside 350-byte datagrams at 6 Mbit/s on a 5 Mbit/s link, an open stream got no reply and no error for the whole flow.
+
+**Cause.** Every datagram of up to 400 bytes had the urgent priority, however many waited. With that fixed, 200 flows still delayed the stream
+by up to 17 s, because each had a queue of 256 KB.
+
+**Fix.** A datagram is urgent only while its flow has at most a packet queued, and its session 48 KB. Once a session's backlog has lasted 1 s,
+old datagrams beyond 256 KB of it are dropped; each flow keeps its newest.
+
+**Test.** `StreamStarvationTest.DatagramsThatExceedTheLinkDelayAnOpenStreamByUnderASecond`. On real daemons, with 1-200 flows, direct and
+relayed, the longest wait was 1.1 s.
+
+**Cost.** A burst of many flows that needs over 1 s to leave loses datagrams. A flow can be reordered as its backlog begins or ends.
