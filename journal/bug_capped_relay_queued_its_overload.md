@@ -16,5 +16,9 @@ to 1.0, and no request failed.
 **Cost.** With three uploaders, the p99 rose from 1.7-4.0 to 5.1-6.3. In the worst of six seeds, a healthy home
 [beside 24 or 40 slow ones](bug_slow_homes_caused_refusals_at_their_relay.md) has 27 and 43 refusals instead of 11 and 9.
 
-**Still open.** The p99 is about 2.5 for replies and 6 for uploads. Replies to eight homes still queue for seconds, and many fail; that was
-not traced. `CappedRelayTest.ExcessOfRepliesToEightHomesIsRefused` is the expected failure.
+[Replies to fewer homes](bug_mild_overload_of_relay_cap.md) had two further causes.
+
+**Still open.** The accepted p99 is 2-8 times the floor, and more on short paths. The cap passes 100 ms of excess without a delay, so the
+admission limit overshoots it and a queue of up to a second recurs. An overdraft of 10 ms lowered the geometric mean of that p99 from 4.8 to
+2.4, but raised it from 1.07 to 2.4 at 40% load. Raising the limit to only 1.4 times the carried rate gave 3.2, but doubled the late refusals
+after dips. Neither is included. `CappedRelayTest.ExcessOfRepliesToEightHomesIsRefused` is the expected failure.

@@ -12,13 +12,27 @@ priorities have just passed without a queue.
 
 **Test.** `test_refusals_end_when_bulk_shows_that_a_dip_has_ended`: 74 late refusals before, and none in eight runs now.
 
-## Without bulk, and for uploads (partly fixed)
+## Without bulk, and for uploads
 
 Seeds 187 and 864 had 153 and 310 late refusals. A limit that has formed no queue for 1.5 s now rises faster, and a downlink's is at
 least 36% of what it carries. After a drop, the limit of its bulk also grows while a quarter of it is unused.
-`test_refusals_end_after_a_dip_at_a_relay` shows this.
+`test_refusals_end_after_a_dip` shows this.
 
-`test_refusals_end_within_three_seconds_of_a_dip` is an expected failure. In seeds 173, 962 and 5161, an access link keeps the capacity
-of the dip, and refusals keep the load from exceeding it. Raising `InteractiveShaper`'s rate whenever streams were refused without a
-queue cut seed 5161 from 770 late refusals to 2, but raised the p99 of a real overload from 1.1-1.2 to 1.5-4.2. Raising it only to the
-delivered rate left 260, and failed three overload tests. Neither is included.
+## Estimates that refusals kept from rising (partly fixed)
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 1330, 5161 | `InteractiveShaper` grew only while packets waited for it, which refusals prevented, for good | It tries a higher rate, and returns to the earlier one if a queue forms |
+| 173, 347 | A relay paced requests at its uplink's capacity in the dip, and the office took that delay for load. Bulk at that rate confirmed the capacity | After a drop, only a queue confirms it. Pacing also follows the shaper's higher rate |
+| 208 | The limit for uploads took their usual delay for a sign of a nearly full link | After a drop, it accelerates while the delay is as short as before |
+
+Of 91 simulated dips below the demand, 20 had 5,254 late refusals in all, and now 5 have 396. The third fix alone left 3,452, and all but the
+first 781. An earlier attempt that raised the shaper's rate without returning had raised the p99 of a real overload from 1.2 to 1.5-4.2.
+
+**Test.** `test_refusals_end_after_a_dip`.
+
+**Cost.** In 70 lasting drops below the demand, the geometric mean of the accepted p99 rose from 1.9 to 2.4 times the floor, and that of the
+median from 1.05 to 1.07.
+
+**Still open.** Each step of the limit takes a round trip, so at 180 ms a few dozen requests are still refused late.
+`test_refusals_end_within_three_seconds_of_a_dip` is the expected failure.

@@ -25,7 +25,4 @@ Ending redundancy behind that queue, or a margin of 2 s, gained nothing.
 
 On real daemons, with 45 and 35 homes, the median fell from 190 and 88 times the floor to 2.0 and 1.2.
 
-**Still open: uploads.** With 30 homes that upload over the same path, the median is 19-69 times the floor, and 1-21 requests fail; before
-these overload fixes it was 31-52, with 0-6 failures. With 12 homes, two of six runs now have a median of 6-8 and a few failures, against none.
-Probably no node reports an incast, because that queue is in no access link. There was no time for an attempt. The same test has the
-expected failure.
+[Uploads over the same path](bug_uploads_collapsed_on_a_shared_path.md) had another cause.

@@ -40,6 +40,10 @@ constexpr double kMaxOwnLoad = 1.5;
 constexpr Duration kMaxExcessDuration = 400ms;
 constexpr Duration kCollapseDelay = 250ms;
 constexpr Duration kConfirmationLifetime = 2s;
+// A capacity under this fraction of the highest recent sustained rate has dropped.
+constexpr double kDroppedCapacityRatio = 0.6;
+constexpr Duration kSustainedAveragingTime = 2s;
+constexpr Duration kPeakMemory = 50s;
 constexpr Duration kOwnQueueMemory = 30s;
 // Relative, per second.
 constexpr double kRampGrowth = 0.7;
@@ -100,9 +104,7 @@ void AccessLinkModel::AddWindow(Instant now, const Window& window, const CommonD
     excess_duration_ += window.duration;
   }
   own_queue_time_ = has_own_queue_ && delay.IsConclusive() ? now : own_queue_time_;
-  if (has_own_queue_ || (delay.HasBulk() && IsSaturated())) {
-    confirmation_time_ = now;
-  }
+  UpdateConfirmation(now, window, delay.HasBulk());
 
   // Without a limit in force, the next queue is measured from the traffic alone.
   if (!GetCapacity() && !IsBusy() && controller_.GetState() != State::kCompete) {
@@ -125,6 +127,19 @@ void AccessLinkModel::AddWindow(Instant now, const Window& window, const CommonD
        .is_own_queue = has_own_queue_,
        .is_aggregate = true});
   UpdateRampLimit(now, window.duration);
+}
+
+void AccessLinkModel::UpdateConfirmation(Instant now, const Window& window, bool has_bulk) {
+  const Bandwidth rate = Bandwidth::FromBytes(window.byte_count, window.duration);
+  sustained_rate_ += (rate - sustained_rate_) *
+                     std::min(1.0, ToSeconds(window.duration) / ToSeconds(kSustainedAveragingTime));
+  peak_rate_ = std::max(sustained_rate_,
+                        peak_rate_ * (1 - (ToSeconds(window.duration) / ToSeconds(kPeakMemory))));
+  // After a dip, bulk fills the obsolete limit too, but builds no queue.
+  const bool has_dropped = controller_.GetCapacity() < peak_rate_ * kDroppedCapacityRatio;
+  if (has_own_queue_ || (has_bulk && IsSaturated() && (!has_dropped || IsBusy()))) {
+    confirmation_time_ = now;
+  }
 }
 
 void AccessLinkModel::UpdateRampLimit(Instant now, Duration duration) {

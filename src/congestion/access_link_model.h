@@ -50,6 +50,7 @@ class AccessLinkModel {
 
  private:
   void UpdateRampLimit(Instant now, Duration duration);
+  void UpdateConfirmation(Instant now, const Window& window, bool has_bulk);
 
   RateController controller_;
   std::optional<Bandwidth> shallow_capacity_;
@@ -59,6 +60,9 @@ class AccessLinkModel {
   Bandwidth max_bandwidth_;
   Duration provisional_duration_{};
   Bandwidth mean_rate_;
+  // The mean of some seconds, and its slowly decaying maximum.
+  Bandwidth sustained_rate_;
+  Bandwidth peak_rate_;
   bool has_own_queue_ = false;
   // How long the node has exceeded the rate of the present queue's trains.
   Duration excess_duration_{};

@@ -25,14 +25,16 @@ constexpr double kUrgentAllowance = 2 * kFullPacketSize;
 }  // namespace
 
 void DeliveryWindow::HandleFeedback(Instant now, const PacketFeedback& feedback,
-                                    double unreported_bytes, bool is_own_queue) {
+                                    double unreported_bytes, bool is_own_queue,
+                                    bool is_buffer_full) {
   const auto size = static_cast<double>(feedback.sample.size);
   if (feedback.is_lost) {
     window_bytes_ = std::max(kFullPacketSize, window_bytes_ - size);
-  } else if (feedback.queue_delay < kDrainedDelay) {
+  } else if (feedback.queue_delay < kDrainedDelay && !is_buffer_full) {
     expiry_ = kDistantPast;
-  } else if (IsActive(now) || feedback.queue_delay >= kLongQueueDelay) {
-    const double max_bytes = (unreported_bytes * (1 + kGrowth)) + kBurstAllowance;
+  } else if (IsActive(now) || feedback.queue_delay >= kLongQueueDelay || is_buffer_full) {
+    const double max_bytes =
+        (unreported_bytes * (1 + kGrowth)) + (is_buffer_full ? 0 : kBurstAllowance);
     if (!IsActive(now)) {
       window_bytes_ = max_bytes;
     } else if (is_own_queue && feedback.queue_delay > kCollapseDelay) {

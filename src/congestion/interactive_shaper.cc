@@ -54,6 +54,11 @@ constexpr Duration kMaxGrowthDelay = 3ms;
 constexpr Duration kHoldTime = 1s;
 // A learned rate is kept this long after its last use.
 constexpr Duration kRateMemory = 10s;
+// Between trials. It is kHoldTime instead if the uplink has carried kMinDropRatio times the rate.
+constexpr Duration kTrialInterval = 30s;
+constexpr double kMinDropRatio = 1.1;
+// Beyond this multiple of the load, the rate is not what causes refusals.
+constexpr double kMaxTrialRatio = 3;
 
 }  // namespace
 
@@ -133,6 +138,10 @@ void InteractiveShaper::HandleFeedback(Instant now, const SampledLink& link,
 void InteractiveShaper::FinishWindow(Instant now, Duration loop_delay) {
   lateness_ -= lateness_ / 8;
   queue_delay_ = window_.delay.IsConclusive() ? window_.delay.GetDelay() : Duration();
+  if (rate_before_trial_ && queue_delay_ > kMaxGrowthDelay) {
+    learned_rate_ = std::exchange(rate_before_trial_, std::nullopt);
+    trial_end_time_ = now;
+  }
   if (queue_delay_ > kStandingDelay) {
     growth_start_time_ = now;
     HandleBusyWindow(now, loop_delay);
@@ -141,9 +150,9 @@ void InteractiveShaper::FinishWindow(Instant now, Duration loop_delay) {
   busy_start_time_ = now;
   busy_bytes_ = 0;
   carried_rate_ += (delivery_rate_.GetRate(now) - carried_rate_) / 16;
-  // Trains have crossed the uplink much faster, so the rate is probably a wrong measurement.
+  // If trains have crossed the uplink much faster, the rate is probably a wrong measurement.
   const bool is_below_peak =
-      rate_.GetBytesIn(window_.peak_time) < window_.peak_bytes * kMinPeakLoad;
+      UpdateTrial(now) || rate_.GetBytesIn(window_.peak_time) < window_.peak_bytes * kMinPeakLoad;
   const Instant limited_until =
       is_below_peak ? std::max(blocked_until_, refusal_time_) : blocked_until_;
   if (limited_until < window_.start_time || queue_delay_ > kMaxGrowthDelay ||
@@ -165,6 +174,24 @@ void InteractiveShaper::FinishWindow(Instant now, Duration loop_delay) {
       std::max(delivery_rate_.GetRate(now), is_below_peak ? rate_ : Bandwidth()) *
       (1 + (ToSeconds(queue) / ToSeconds(loop)));
   learned_rate_ = std::max(rate_, grown_rate);
+}
+
+bool InteractiveShaper::UpdateTrial(Instant now) {
+  const bool is_overloaded = learned_rate_ || now - refusal_time_ < kRateMemory;
+  peak_carried_rate_ = std::max(carried_rate_, is_overloaded ? peak_carried_rate_ : Bandwidth());
+  if (now - refusal_time_ > kHoldTime) {
+    rate_before_trial_.reset();
+    return false;
+  }
+  const Bandwidth base_rate = rate_before_trial_.value_or(rate_);
+  const Duration interval =
+      peak_carried_rate_ > base_rate * kMinDropRatio ? kHoldTime : kTrialInterval;
+  if (now - std::max(measurement_time_, trial_end_time_) <= interval ||
+      rate_ >= carried_rate_ * kMaxTrialRatio) {
+    return false;
+  }
+  rate_before_trial_ = base_rate;
+  return true;
 }
 
 void InteractiveShaper::HandleBusyWindow(Instant now, Duration loop_delay) {

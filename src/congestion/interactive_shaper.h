@@ -59,6 +59,9 @@ class InteractiveShaper {
   // The bytes that may be sent ahead of the rate.
   double GetAllowance() const;
   void FinishWindow(Instant now, Duration loop_delay);
+  // Refusals keep the load below the rate, which would therefore never rise again. So a trial lets
+  // it grow until a queue forms. Call for each window without one. Returns true during a trial.
+  bool UpdateTrial(Instant now);
   void HandleBusyWindow(Instant now, Duration loop_delay);
   // Holds interactive packets back for `duration`.
   void SetPause(Instant now, Duration duration, Duration loop_delay);
@@ -97,6 +100,11 @@ class InteractiveShaper {
   // The consecutive windows that showed a queue.
   Instant busy_start_time_ = kDistantPast;
   double busy_bytes_ = 0;
+
+  // The maximum of `carried_rate_` from just before the present overload on.
+  Bandwidth peak_carried_rate_;
+  std::optional<Bandwidth> rate_before_trial_;
+  Instant trial_end_time_ = kDistantPast;
 };
 
 }  // namespace vantage

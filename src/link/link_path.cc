@@ -129,7 +129,9 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report, double
       {.uplink_capacity = uplink_capacity,
        .downlink_capacity = report.capacity,
        .is_uplink_limiting = context_.uplink.IsLimiting(now)});
-  controller.SetAccessCapacities(context_.uplink.GetEstimator().GetConfirmedCapacity(now),
+  // Requests that have exceeded the capacity without a queue show that it has risen.
+  controller.SetAccessCapacities(std::max(context_.uplink.GetEstimator().GetConfirmedCapacity(now),
+                                          context_.uplink.GetInteractiveShaper(now).GetRate()),
                                  report.capacity);
   controller.SetOwnQueue(report.incast_delay > Duration::zero() ||
                          context_.uplink.GetEstimator().HasOwnQueue());
@@ -200,7 +202,8 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
   // Overflow in an incast or behind a long queue ends with it. MTU probes, and redundancy sized for
   // it, would keep the queue full.
   const bool is_overflowing = now < std::max(peer_incast_end_time_, peer_overflow_end_time_) ||
-                              context_.uplink.WasOverloaded(now) || HasLongQueue();
+                              context_.uplink.WasOverloaded(now) || HasLongQueue() ||
+                              HasFullBuffer();
   if (delay || !(is_overflowing || window_.IsActive(now))) {
     mtu_.HandleFeedback(now, packet.send_time, packet.datagram_size, !delay);
   }
@@ -218,20 +221,27 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
     feedback.SubtractHostDelay(context_.sink.GetSendDelay(packet.send_time));
   }
   was_previous_delivered_ = delay.has_value();
-  if (!is_too_large) {
+  // Redundancy for the flights that collide in a deep buffer would make more of them collide.
+  const bool is_behind_queue = overflow_.IsBehindQueue() && !pacer_.GetController().IsCompeting();
+  overflow_.AddFeedback(now, feedback);
+  if (HasFullBuffer() && !is_overflowing) {
+    model_.outbound_loss = {};  // It has counted the overflow so far as random loss.
+  }
+  if (!is_too_large || HasFullBuffer()) {
     const Duration gap = packet.send_time - std::exchange(previous_send_time_, packet.send_time);
     if (batch_loss_.AddPacket(packet.send_time, packet.datagram_size, feedback.is_lost)) {
       model_.outbound_loss = {};
     }
     // Bulk keeps its batches, each of which is one sample of the loss that single packets see.
     const bool continues_batch = HasBatchLoss() && gap == 0s && !packet.mark.is_interactive;
-    if (!is_overflowing && !continues_batch) {
+    if (!is_overflowing && !is_behind_queue && !continues_batch) {
       model_.outbound_loss.AddPacket(
           feedback.is_lost,
           link.bottleneck_bandwidth.value_or(Bandwidth::Unlimited()).GetBytesIn(gap) <=
               packet.ip_size);
     }
-    window_.HandleFeedback(now, feedback, unreported_bytes_, pacer_.GetController().HasOwnQueue());
+    window_.HandleFeedback(now, feedback, unreported_bytes_, pacer_.GetController().HasOwnQueue(),
+                           HasFullBuffer());
     gso_policy_.AddFeedback(feedback, packet.is_policy_gso, pacer_);
     model_.outbound_buffer.AddFeedback(feedback);
     pacer_.GetController().HandleFeedback(now, feedback);

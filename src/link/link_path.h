@@ -5,6 +5,7 @@
 #include "base/ring_queue.h"
 #include "congestion/delivery_window.h"
 #include "congestion/link_pacer.h"
+#include "congestion/overflow_detector.h"
 #include "congestion/path_model.h"
 #include "link/batch_loss_detector.h"
 #include "link/gso_fallback.h"
@@ -66,6 +67,8 @@ class LinkPath {
   bool HasBatchLoss() const { return batch_loss_.HasDetected(); }
   // A queue that other programs do not explain is long enough to overflow.
   bool HasLongQueue() const;
+  // See OverflowDetector.
+  bool HasFullBuffer() const { return overflow_.IsBufferFull(context_.runtime.GetNow()); }
   // Such a packet, as a padded probe is, still waits in a long queue on the path.
   bool IsLargeUrgentPacketQueued() const;
   // `bulk_weight` is the weight of the bulk that the link carries.
@@ -104,6 +107,7 @@ class LinkPath {
 
   LinkPacer pacer_;
   DeliveryWindow window_;
+  OverflowDetector overflow_;
   MtuDiscovery mtu_;
   BatchLossDetector batch_loss_;
   GsoPolicy gso_policy_;

@@ -28,6 +28,9 @@ class Neighbor final : public EgressPort, private Link::Owner {
     return active_link_ != nullptr && active_link_->GetPath().IsSendingBulk();
   }
   bool IsPeerSilent() const { return active_link_ != nullptr && active_link_->IsPeerSilent(); }
+  bool HasFullBuffer() const {
+    return active_link_ != nullptr && active_link_->GetPath().HasFullBuffer();
+  }
   bool HasLongQueue() const {
     return active_link_ != nullptr && active_link_->GetPath().HasLongQueue();
   }

@@ -10,6 +10,10 @@ namespace {
 constexpr Duration kAveragingTime = 500ms;
 // The mean size of a stream is that of at least this many.
 constexpr double kMinSizeSampleCount = 8;
+// It includes the bytes of streams that were open already, and few admissions renew it slowly. So
+// in an overload it is at most this multiple of the recent mean, and this much of the capacity.
+constexpr double kMaxRecentSizeRatio = 2;
+constexpr Duration kMaxStreamTime = 1s;
 // Keeps waits finite.
 constexpr Bandwidth kMinRate = Bandwidth::FromMbps(0.01);
 
@@ -71,6 +75,12 @@ constexpr double kDecrease = 0.9;
 constexpr Duration kMaxQueueInterval = 1s;
 // After this long without one, the capacity has risen.
 constexpr Duration kObsoleteCapacityTime = 1500ms;
+constexpr Duration kUsualAveragingTime = 2s;
+// A capacity under the first multiple of the usual rate has dropped, since it would have queued
+// that. At the second multiple, the limit admits the usual streams.
+constexpr double kMaxDroppedCapacityRatio = 1.25;
+constexpr double kRestoredLimitRatio = 1.4;
+constexpr double kUsualDelayTolerance = 1.3;
 // Covers the wait for a reply's last packet and for its acknowledgment.
 constexpr Duration kFeedbackDelay = 70ms;
 
@@ -214,8 +224,22 @@ void AdmissionController::UpdateAverages(Instant now, const Sample& sample) {
           : std::clamp(min_sample_count / std::max(1.0, averages_.stream_count), decay, 1.0);
   for (const auto field : {&Sample::Totals::stream_count, &Sample::Totals::demanded_bytes}) {
     averages_.*field = (averages_.*field * size_decay) + totals.*field - previous_totals_.*field;
+    recent_.*field =
+        (recent_.*field * decay) + ((totals.*field - previous_totals_.*field) * weight);
+  }
+  if (state_ != State::kOpen && !IsDraining(now)) {
+    const double recent_size = std::max(recent_.demanded_bytes, averages_.carried_bytes) /
+                               std::max(1.0, recent_.stream_count);
+    averages_.demanded_bytes =
+        std::min(averages_.demanded_bytes,
+                 kMaxRecentSizeRatio * recent_size * std::max(1.0, averages_.stream_count));
   }
   offered_count_ *= GetDecay(now - std::max(sample_time_, drain_end_time_));
+  if (state_ == State::kOpen && !sample.service_rate && sample.delay < kLongQueueWait) {
+    const double gain = 1 - std::exp(-ToSeconds(elapsed) / ToSeconds(kUsualAveragingTime));
+    usual_rate_ += (GetCarriedRate() - usual_rate_) * gain;
+    usual_delay_ += Scale(sample.delay - usual_delay_, gain);
+  }
   sample_time_ = now;
   previous_totals_ = totals;
 }
@@ -320,7 +344,7 @@ void AdmissionController::StartDraining(Instant now, const Sample& sample, Bandw
         2 * kInitialDelayFraction * service_rate.GetBytesIn(GetTargetDelay(sample.rtt));
     limit_ = std::min(limit_, service_rate * (target_bytes / (target_bytes + GetMeanStreamSize())));
   }
-  capacity_ = service_rate;
+  drain_rate_ = capacity_ = service_rate;
   step_factor_ = 1;
   previous_total_rate_ = {};
   drain_end_time_ =
@@ -357,8 +381,9 @@ void AdmissionController::AdaptLimit(Instant now, const Sample& sample) {
   const double max_delay_fraction =
       now - last_queue_time_ > kMaxQueueInterval ? 1 : parameters.max_acceleration_delay;
   const Duration recent_delay = std::max(delay, previous_delay_);
+  const bool may_drop_have_ended = MayDropHaveEnded(recent_delay, target);
   const bool is_far_below_capacity =
-      limit_ < capacity_ * parameters.fast_recovery_limit ||
+      may_drop_have_ended || limit_ < capacity_ * parameters.fast_recovery_limit ||
       (sample.has_random_arrivals && recent_delay < target / kIdleDelayDivisor) ||
       (now - last_queue_time_ > kObsoleteCapacityTime &&
        recent_delay < target / (sample.has_random_arrivals ? 2 : kIdleDelayDivisor));
@@ -371,8 +396,9 @@ void AdmissionController::AdaptLimit(Instant now, const Sample& sample) {
   const Duration stream_time = limit_.GetTransferTime(GetMeanStreamSize());
   // With less than a third of a stream in the queue, the delay is that of others.
   const bool has_queue = delay > std::max(target, stream_time / 3);
-  const bool is_chance_delay = sample.has_random_arrivals &&
-                               std::max(delay, previous_delay_) > target / 4 && delay < 5 * target;
+  const bool has_random_arrivals = sample.has_random_arrivals && !may_drop_have_ended;
+  const bool is_chance_delay =
+      has_random_arrivals && std::max(delay, previous_delay_) > target / 4 && delay < 5 * target;
   // The queue of a burst shows only in the next period.
   const Bandwidth total_rate = has_queue
                                    ? Bandwidth()
@@ -394,7 +420,7 @@ void AdmissionController::AdaptLimit(Instant now, const Sample& sample) {
     const Duration step = std::max(target, stream_time);
     const double gain = is_chance_delay ? kChanceGain : parameters.increase_gain;
     const double growth = std::min(1.0, step_factor_ * gain * ToSeconds(step) / ToSeconds(period));
-    RaiseLimit(growth, sample.has_random_arrivals);
+    RaiseLimit(growth, has_random_arrivals);
     limit_ = std::max(limit_, std::max(proven_rate, GetCarriedRate()) * kMinTotalFraction);
     // The margin keeps the limit at its bound despite rounding.
     capacity_ =
@@ -458,6 +484,13 @@ bool AdmissionController::IsCongested(Instant now, double queued_bytes) const {
           GetCarriedRate().GetTransferTime(queued_bytes) > kLongQueueWait);
 }
 
+bool AdmissionController::MayDropHaveEnded(Duration delay, Duration target_delay) const {
+  return drain_rate_ < usual_rate_ * kMaxDroppedCapacityRatio &&
+         limit_ < usual_rate_ * kRestoredLimitRatio &&
+         delay < std::min(target_delay, Scale(usual_delay_, kUsualDelayTolerance) +
+                                            (target_delay / kIdleDelayDivisor));
+}
+
 bool AdmissionController::ExceedsCapacity(Instant now) const {
   if (now < drain_end_time_ + GetParameters(bottleneck_).demand_report_time && !IsDraining(now)) {
     return true;
@@ -467,7 +500,9 @@ bool AdmissionController::ExceedsCapacity(Instant now) const {
 }
 
 double AdmissionController::GetMeanStreamSize() const {
-  return std::max(0.0, averages_.demanded_bytes) / std::max(1.0, averages_.stream_count);
+  const double size =
+      std::max(0.0, averages_.demanded_bytes) / std::max(1.0, averages_.stream_count);
+  return state_ == State::kOpen ? size : std::min(size, capacity_.GetBytesIn(kMaxStreamTime));
 }
 
 Bandwidth AdmissionController::GetOfferedRate(Instant now) const {

@@ -96,6 +96,8 @@ class AdmissionController {
   void AdaptLimit(Instant now, const Sample& sample);
   void RaiseLimit(double growth, bool has_random_arrivals);
 
+  // The overload began with a drop in capacity, and `delay` is as short as it was before that.
+  bool MayDropHaveEnded(Duration delay, Duration target_delay) const;
   bool ExceedsCapacity(Instant now) const;
   double GetMeanStreamSize() const;
   Bandwidth GetOfferedRate(Instant now) const;
@@ -106,6 +108,8 @@ class AdmissionController {
 
   // Each is a sum that decays exponentially, which is a rate times the time constant.
   Sample::Totals averages_;
+  // The streams and their demand again, which here decay however few they are.
+  Sample::Totals recent_;
   double offered_count_ = 0;
   Sample::Totals previous_totals_;
   Instant sample_time_ = kDistantPast;
@@ -121,6 +125,11 @@ class AdmissionController {
   Instant long_incast_start_time_ = kDistantFuture;
   Instant drain_end_time_ = kDistantPast;
   Bandwidth capacity_;
+  // The service rate of the last drain, from which `capacity_` may have risen.
+  Bandwidth drain_rate_;
+  // The means of the last seconds without a queue before the overload.
+  Bandwidth usual_rate_;
+  Duration usual_delay_{};
   Instant grace_end_time_ = kDistantPast;
   // The rate for which streams are admitted, and when those admitted so far will have passed at it.
   Bandwidth limit_;

@@ -229,6 +229,18 @@ TEST_F(AdmissionControllerTest, OverloadOfADownlinkLastsUntilOpenersCanReportThe
   EXPECT_FALSE(controller.IsOverloaded(now_ + 1s));
 }
 
+TEST_F(AdmissionControllerTest, RefusalsEndAfterOpenStreamsHaveFilledTheLink) {
+  int refusal_count = 0;
+  for (int index = 0; index < 200; ++index) {
+    backlog_bytes_ = 500'000;
+    refusal_count += CountRefusals(200ms, 200ms);
+  }
+  ASSERT_GT(refusal_count, 0);
+  CountRefusals(2s, 200ms);
+
+  EXPECT_EQ(CountRefusals(10s, 200ms), 0);
+}
+
 TEST_F(AdmissionControllerTest, FirstStreamAfterPauseIsAdmitted) {
   ASSERT_GT(CountRefusals(2s, 4ms), 0);
   CountRefusals(2s, 1h);

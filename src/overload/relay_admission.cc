@@ -46,7 +46,9 @@ void RelayAdmission::FinishWindowIfDue() {
     return;
   }
   shared_delay_ = {};
-  if (is_conclusive && duration < 2 * kMaxWindowDuration) {
+  const bool is_known_shared = is_relay_full_ || controller_.IsOverloaded(runtime_.GetNow());
+  if ((is_conclusive || (is_known_shared && !window_delays_.empty())) &&
+      duration < 2 * kMaxWindowDuration) {
     const auto median = window_delays_.begin() + ((std::ssize(window_delays_) - 1) / 2);
     std::ranges::nth_element(window_delays_, median);
     shared_delay_ = *median;
@@ -58,6 +60,7 @@ void RelayAdmission::FinishWindowIfDue() {
 
 AdmissionController::Sample RelayAdmission::SampleQueue(const LinkState& link) {
   const Instant now = runtime_.GetNow();
+  is_relay_full_ = link.is_relay_full;
   FinishWindowIfDue();
   AdmissionController::Sample sample{
       .totals = {admitted_count_, sent_bytes_ + backlog_bytes_, delivered_bytes_},
@@ -75,7 +78,7 @@ AdmissionController::Sample RelayAdmission::SampleQueue(const LinkState& link) {
       now - link_backlog_time_ > kMinLinkBacklogDuration || now - queue_time_ > kMinQueueDuration;
   const bool is_shared =
       backlogged_session_count_ >= (is_lasting ? kMinSessionCount : kMinBackloggedSessionCount) ||
-      controller_.IsOverloaded(now);
+      (is_relay_full_ && has_remote_queue) || controller_.IsOverloaded(now);
   if (is_shared && has_queue) {
     sample.queued_bytes = backlog_bytes_;
     sample.service_rate = delivery_meter_.MeasureRate(now, delivered_bytes_);

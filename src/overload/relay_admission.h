@@ -32,6 +32,8 @@ class RelayAdmission {
     // The total of all priorities.
     uint64_t sent_bytes = 0;
     Duration queue_delay{};
+    // The relay reports a queue at its rate cap or in its downlink, which all sessions share.
+    bool is_relay_full = false;
   };
 
   explicit RelayAdmission(Runtime& runtime)
@@ -67,6 +69,8 @@ class RelayAdmission {
   // Since when every stream has found the link backlogged, and a long delay beyond it.
   Instant link_backlog_time_ = kDistantFuture;
   Instant queue_time_ = kDistantFuture;
+  // As of the last stream. See LinkState.
+  bool is_relay_full_ = false;
 
   // One entry per session.
   std::vector<Duration> window_delays_;

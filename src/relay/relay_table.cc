@@ -46,7 +46,7 @@ struct RelayTable::Leg {
 
   // Polices a packet of the urgent or the interactive priority. The share of one bulk stream can
   // be less than a demand that fits, so a backlog of demoted packets renews the demotion only while
-  // they arrive at nearly the rate of the hop, or `is_cap_full` of such packets.
+  // they arrive at nearly the rate of the hop, or `is_cap_full` of such packets beside bulk.
   RelayQueue& SelectInteractiveQueue(Instant now, Priority priority, size_t size, bool is_data,
                                      bool is_office, bool is_cap_full) {
     RelayQueue& queue = queues[GetIndex(priority)];
@@ -54,16 +54,19 @@ struct RelayTable::Leg {
     if (!is_data && control_rate.GetRate(now) < kMaxControlRate) {
       return queue;
     }
-    // A circuit's own bulk needs no protection from its requests.
+    // A circuit's own bulk needs no protection from its requests, and its demoted packets must not
+    // prolong their own demotion.
     const bool has_other_bulk =
         next_hop->IsSendingBulk() &&
-        !next_hop->IsOnlyBulkSource(queues[GetIndex(Priority::kBulk)], now - kDemotionTime);
+        !next_hop->IsOnlyBulkSource(queues[GetIndex(Priority::kBulk)], now - kDemotionTime) &&
+        !next_hop->IsOnlyBulkSource(demoted_queue, now - kDemotionTime);
     const bool is_contended = !is_office || has_other_bulk;
     const Duration max_backlog_time = is_contended ? kMaxBacklogTime : kMaxUncontendedBacklogTime;
     if (queue.GetBacklogTime() > max_backlog_time ||
         (demoted_queue.GetBacklogTime() > max_backlog_time &&
-         (is_cap_full || interactive_rate.GetRate(now) + control_rate.GetRate(now) >
-                             next_hop->GetOutboundMetrics().allowed_rate * kGreedyLoad))) {
+         ((is_cap_full && is_contended) ||
+          interactive_rate.GetRate(now) + control_rate.GetRate(now) >
+              next_hop->GetOutboundMetrics().allowed_rate * kGreedyLoad))) {
       demotion_end = now + kDemotionTime;
     }
     return now < demotion_end || interactive_rate.GetRate(now) > kMaxInteractiveRate ? demoted_queue
@@ -174,7 +177,7 @@ bool RelayTable::ForwardPacket(Neighbor& from, const IncomingPayload& payload,
     ++context_.counters.relay_drops;
     SendCircuitNotice(from, {id, CircuitNotice::Reason::kTooLarge});
   } else {
-    EnqueuePacket(*leg, payload, header, body);
+    EnqueuePacket(from, *leg, payload, header, body);
   }
   return true;
 }
@@ -205,7 +208,7 @@ RelayTable::Circuit* RelayTable::CreateCircuit(Neighbor& from, CircuitId id,
   return circuits_.emplace(id, std::move(circuit)).first->second.get();
 }
 
-void RelayTable::EnqueuePacket(Leg& leg, const IncomingPayload& payload,
+void RelayTable::EnqueuePacket(Neighbor& from, Leg& leg, const IncomingPayload& payload,
                                const CircuitHeader& header, ByteView body) {
   const Instant now = context_.runtime.GetNow();
   const bool is_data = header.priority != Priority::kUrgent || body.size() >= kMinDataSize;
@@ -220,6 +223,8 @@ void RelayTable::EnqueuePacket(Leg& leg, const IncomingPayload& payload,
     if (header.priority == Priority::kInteractive && configured_max_rate_ &&
         interactive_rate_.GetRate(now) > *configured_max_rate_ * kGreedyLoad &&
         queue->GetWaitTime() > kMinReportedCapWait) {
+      // Either end may be the one that has all the sessions, and can refuse their excess.
+      from.SetRateCapWait(queue->GetWaitTime());
       leg.next_hop->SetRateCapWait(queue->GetWaitTime());
     }
   }

@@ -50,8 +50,8 @@ class RelayTable {
 
   // Returns null, and refuses the circuit, if it cannot be relayed.
   Circuit* CreateCircuit(Neighbor& from, CircuitId id, const CircuitSetup& setup);
-  void EnqueuePacket(Leg& leg, const IncomingPayload& payload, const CircuitHeader& header,
-                     ByteView body);
+  void EnqueuePacket(Neighbor& from, Leg& leg, const IncomingPayload& payload,
+                     const CircuitHeader& header, ByteView body);
   // Applies the configured cap and, at a home, the owner's priority.
   void UpdateMaxRate();
   // Tells the opener, at most a few times a second.

@@ -176,8 +176,11 @@ void Session::HandleBulkTimeout(const Circuit& circuit) {
 }
 
 bool Session::IsCongested() const {
-  return admission_.IsCongested(
-      interactive_ != nullptr ? interactive_->GetNextHop().GetPeerIncastDelay() : Duration());
+  if (interactive_ == nullptr) {
+    return admission_.IsCongested({});
+  }
+  const Neighbor& next_hop = interactive_->GetNextHop();
+  return next_hop.HasFullBuffer() || admission_.IsCongested(next_hop.GetPeerIncastDelay());
 }
 
 // In an overloaded downlink, a repair packet takes the place of an eighth of a request.
@@ -368,7 +371,8 @@ Result<> Session::AdmitStream() {
          link != nullptr ? link->GetPath().GetSentBytes() : 0,
          link != nullptr ? link->GetPath().GetPacer().GetController().GetQueueDelay() : Duration()},
         interactive_->GetUnansweredSince(),
-        is_relayed ? interactive_->GetNextHop().GetPeerIncastDelay() : Duration()};
+        is_relayed ? interactive_->GetNextHop().GetPeerIncastDelay() : Duration(),
+        interactive_->GetNextHop().HasFullBuffer()};
   }
   return admission_.AdmitStream(streams_->GetOpenCounts(), route);
 }

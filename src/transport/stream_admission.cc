@@ -465,15 +465,20 @@ Result<> SessionAdmission::ApplyResponderLimits(const RouteState& route) {
   const auto outstanding_bytes = static_cast<double>(route.bytes_in_flight + route.backlog_bytes);
   const bool is_relay_full = route.relay_incast_delay > kMaxRelayIncastDelay &&
                              outstanding_bytes > UploadWindow::kMinUploadBytes;
-  if (!is_relay_full && (route.is_relay_overdue ||
-                         upload_window_.TryAdmit(now, outstanding_bytes, route.delivery_rate))) {
+  // No other node can tell which senders share that buffer, so none announces a limit for it.
+  const bool is_first_hop_full = route.has_full_buffer && route.backlog_bytes > 0 &&
+                                 outstanding_bytes > UploadWindow::kMinUploadBytes;
+  if (!is_relay_full && !is_first_hop_full &&
+      (route.is_relay_overdue ||
+       upload_window_.TryAdmit(now, outstanding_bytes, route.delivery_rate))) {
     return {};
   }
   throttle_.RecordRefusal();
   ReportRefusals(kRefusalReportInterval);
-  return MakeError(ErrorCode::kOverloaded,
-                   "stream refused: uploads queue for the {}'s downlink: outstanding_bytes={}",
-                   is_relay_full ? "relay" : "peer", route.bytes_in_flight + route.backlog_bytes);
+  const std::string_view downlink = is_relay_full ? "relay's downlink" : "peer's downlink";
+  return MakeError(
+      ErrorCode::kOverloaded, "stream refused: uploads queue for the {}: outstanding_bytes={}",
+      is_first_hop_full ? "first hop" : downlink, route.bytes_in_flight + route.backlog_bytes);
 }
 
 Result<> SessionAdmission::AdmitStream(const StreamMultiplexer::OpenCounts& counts,
@@ -497,13 +502,12 @@ Result<> SessionAdmission::AdmitStream(const StreamMultiplexer::OpenCounts& coun
   }
   // Refusals for the limit of one bottleneck are no demand on the next.
   arrival.refused_count = route_.IsOverloaded(now) ? 0 : arrival.refused_count;
+  RelayAdmission::LinkState link = route.link;
+  link.is_backlogged = link.is_backlogged && IsBacklogWaitingForRoute();
+  link.is_relay_full = route.relay_incast_delay > Duration::zero();
   if (relay_ != nullptr && relay_sender_.is_exempt && backlog_bytes_ <= kMaxFlightBytes) {
     relay_->AddExemptStream();
-  } else if (relay_ != nullptr && !relay_->TryAdmit(arrival, route.base_rtt,
-                                                    {.is_backlogged = route.link.is_backlogged &&
-                                                                      IsBacklogWaitingForRoute(),
-                                                     .sent_bytes = route.link.sent_bytes,
-                                                     .queue_delay = route.link.queue_delay},
+  } else if (relay_ != nullptr && !relay_->TryAdmit(arrival, route.base_rtt, link,
                                                     is_opener_ ? nullptr : &relay_sender_.opener)) {
     return MakeRefusal(relay_->GetController().GetOpenLimit(now));
   }

@@ -99,6 +99,8 @@ class SessionAdmission {
     Instant unanswered_since = kDistantFuture;
     // As the first relay reports it for its own downlink, or zero.
     Duration relay_incast_delay{};
+    // Of the first hop. See OverflowDetector.
+    bool has_full_buffer = false;
   };
 
   // What a circuit has delivered at the interactive priority.

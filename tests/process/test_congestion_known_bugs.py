@@ -25,8 +25,9 @@ def test_many_transfers_recover_from_a_deep_drop_within_three_seconds(seed):
     check_seed(seed)
 
 
-@mark_known_bug("requests can be refused over 3 s after a deep dip", is_deterministic=False)
-@pytest.mark.parametrize("seed", [173, 208, 962, 5161])
+@mark_known_bug("requests can be refused over 3 s after a dip on a long path",
+                is_deterministic=False)
+@pytest.mark.parametrize("seed", [173, 217])
 def test_refusals_end_within_three_seconds_of_a_dip(seed):
     check_seed(seed)
 

@@ -113,13 +113,7 @@ def test_overload_of_a_relay_by_sixteen_homes_is_refused(down_mbit: int) -> None
     assert requests["accepted_floor_ratio"]["p50"] < 1.5
 
 
-@pytest.mark.parametrize(("home_count", "is_upload"), [
-    (12, False), (45, False),
-    pytest.param(30, True, marks=mark_known_bug("uploads that share a narrow path are not refused",
-                                                is_deterministic=False)),
-])
-def test_surge_on_a_narrow_path_behind_a_relay_leaves_no_queue(home_count: int,
-                                                               is_upload: bool) -> None:
+def format_surge_on_a_narrow_path(home_count: int, is_upload: bool, buffer_ms: int) -> str:
     case = replace(RELAY_OVERLOAD, is_upload=is_upload)
     scenario = 'name = "surge"\nseed = 2\nsettle_s = 6\nwarmup_s = 0\nduration_s = 30\n'
     for name in ("home", "office", "relay"):
@@ -130,17 +124,32 @@ def test_surge_on_a_narrow_path_behind_a_relay_leaves_no_queue(home_count: int,
     path = {"rtt_ms": 30, "loss_percent": 0.25}
     scenario += format_table("path", path | {"between": ["office", "relay"]})
     scenario += format_table("path", path | {"between": ["home", "relay"], "rate_mbit": 8,
-                                             "buffer_ms": 30})
+                                             "buffer_ms": buffer_ms})
     for label, rate, start_s, stop_s in (("before", 40, 0, 20), ("surge", 300, 6, 9),
                                          ("after", 40, 20, 30)):
         scenario += check_recovery.format_requests(case, label, rate / home_count, start_s, stop_s)
+    return scenario
 
-    requests = measure_requests(scenario)
 
-    failure_count = requests["failed_count"] - requests["refused_count"]
-    check_promise(failure_count == 0, f"failure_count={failure_count}")
-    median_ratio = requests["accepted_floor_ratio"]["p50"]
-    check_promise(median_ratio < 4, f"median_floor_ratio={median_ratio}")
+@mark_known_bug("uploads that overflow a tiny shared buffer can fail", is_deterministic=False)
+def test_surge_of_uploads_at_a_tiny_shared_buffer_fails_no_request() -> None:
+    metrics = check_recovery.run_scenario(
+        SIMULATOR, format_surge_on_a_narrow_path(30, is_upload=True, buffer_ms=5))
+
+    count = sum(label["failed_count"] - label["refused_count"] for label in metrics["labels"])
+    check_promise(count == 0, f"failure_count={count}")
+
+
+@pytest.mark.parametrize(("home_count", "is_upload"), [
+    (12, False), (45, False), (12, True), (30, True), (45, True),
+])
+def test_surge_on_a_narrow_path_behind_a_relay_leaves_no_queue(home_count: int,
+                                                               is_upload: bool) -> None:
+    requests = measure_requests(format_surge_on_a_narrow_path(home_count, is_upload, buffer_ms=30))
+
+    assert requests["failed_count"] == requests["refused_count"]
+    assert requests["accepted_floor_ratio"]["p50"] < 4
+    assert requests["refused_count"] < 0.1 * requests["time_ms"]["count"]
 
 
 BUSY_RELAY = replace(RELAY_OVERLOAD, home_count=20, disturbance="dip", load=0.25,
@@ -242,8 +251,8 @@ def test_many_slow_homes_cause_no_refusal_at_another_home_of_their_relay() -> No
         check_promise(failed_count == 0, f"seed={seed}, failed_count={failed_count}")
 
 
-@pytest.mark.parametrize("seed", [187, 864])
-def test_refusals_end_after_a_dip_at_a_relay(seed: int) -> None:
+@pytest.mark.parametrize("seed", [187, 208, 347, 864, 962, 1330, 5161])
+def test_refusals_end_after_a_dip(seed: int) -> None:
     scenario = check_recovery.format_scenario(check_recovery.generate_case(seed), is_disturbed=True)
 
     assert measure_requests(scenario)["failed_count"] == 0

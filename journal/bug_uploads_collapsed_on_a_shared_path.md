@@ -1,0 +1,26 @@
+# Uploads collapsed on a narrow path that many homes share
+
+**Found by** the independent, model-run review of the overload fixes, which had made it worse.
+
+**Symptom.** 12-45 homes uploaded over one 8 Mbit/s path to their relay, with a buffer of 30 ms. After a surge of 3 s, requests at 40%
+load took seconds or failed for the rest of the run.
+
+**Cause.** Every rule against a collapse needed 40 ms of queue, or an incast, which the relay's link to the office disproved. The homes
+took the overflow for random loss, added repair packets and resent at full rate, until 85% of their bytes were dropped.
+
+**Fix.** `OverflowDetector` recognizes a full buffer at each sender. Its link then has a `DeliveryWindow`, sends no redundancy and forgets
+the loss that it has measured. An opener whose upload waits for that link refuses further streams.
+
+In 48 simulated runs with 8-45 homes and buffers of 20-200 ms, failures during the surge fell from 6,949 to 16, and those from 3 s after it
+from 1,312 to none. The geometric mean of the median in the next 8 s fell from 7.9 times the floor to 1.3.
+
+**Tried.** Letting the relay report an incast when only its large packets queue left 817 late failures, and would limit healthy homes on
+other paths. Never counting a loss behind 16 ms of queue failed two latency tests. A first detector also took routes that drop all large
+packets, and jitter at a shallow buffer, for a full buffer.
+
+**Test.** `test_surge_on_a_narrow_path_behind_a_relay_leaves_no_queue` and `OverflowDetectorTest`.
+
+**Cost.** At 40% load, 0.1-0.6% of those requests are refused, and 2-3% behind buffers of 5-20 ms.
+
+**Still open.** Behind a buffer of a few milliseconds, jitter estimates can hide the queue, and the surge's requests still fail.
+`test_surge_of_uploads_at_a_tiny_shared_buffer_fails_no_request` is the expected failure.

@@ -1,0 +1,73 @@
+#include "congestion/overflow_detector.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "wire/priority.h"
+
+namespace vantage {
+namespace {
+
+// Above the hosts' noise.
+constexpr Duration kMinQueueDelay = 2ms;
+// As in BufferDepthEstimator.
+constexpr Duration kMaxShallowDepth = 16ms;
+// DeliveryWindow drains a longer queue by its delay alone.
+constexpr Duration kMaxQueueDelay = 250ms;
+// Flights that collide overflow a buffer for less than this.
+constexpr Duration kMinPeriodDuration = 200ms;
+constexpr int kMinPacketCount = 16;
+// An outage or a burst of random loss is one run.
+constexpr int kMinLossRunCount = 3;
+constexpr double kMinLossFraction = 0.25;
+// Spans the next period of a link that sends about one request a second.
+constexpr Duration kLifetime = 2s;
+constexpr Duration kMemory = 60s;
+
+// A link with few packets takes the swings of a shared queue for jitter of the same height.
+bool HasQueued(const PacketFeedback& feedback) {
+  const UnfilteredQueueDelay& unfiltered = feedback.unfiltered_delay;
+  return feedback.queue_delay >= kMinQueueDelay ||
+         unfiltered.delay >= std::max(kMaxShallowDepth, unfiltered.jitter.value_or(Duration())) / 2;
+}
+
+}  // namespace
+
+void OverflowDetector::AddFeedback(Instant now, const PacketFeedback& feedback) {
+  if (!feedback.is_lost) {
+    is_behind_queue_ = feedback.queue_delay >= kMaxShallowDepth && now < expiry_ + kMemory;
+    if (!HasQueued(feedback) || feedback.queue_delay > kMaxQueueDelay) {
+      period_ = {};
+      return;
+    }
+    // A full buffer delays all packets about equally.
+    const Duration delay = feedback.unfiltered_delay.delay;
+    if (delay < period_.max_delay / 2 || delay / 2 > period_.min_delay) {
+      period_ = {};
+    }
+    period_.min_delay = std::min(period_.min_delay, delay);
+    period_.max_delay = std::max(period_.max_delay, delay);
+  }
+  period_.start_time = std::min(period_.start_time, feedback.sample.send_time);
+  // Small packets fit a nearly full buffer, and also pass a route that drops all large ones.
+  if (feedback.sample.size < kLargePacketSize) {
+    return;
+  }
+  ++period_.packet_count;
+  const bool follows_loss = std::exchange(period_.was_last_packet_lost, feedback.is_lost);
+  if (feedback.is_lost) {
+    ++period_.lost_count;
+    return;
+  }
+  period_.loss_run_count += follows_loss ? 1 : 0;
+  if (period_.packet_count < kMinPacketCount || period_.loss_run_count < kMinLossRunCount ||
+      feedback.sample.send_time - period_.start_time <= kMinPeriodDuration) {
+    return;
+  }
+  if (period_.lost_count > period_.packet_count * kMinLossFraction) {
+    expiry_ = now + kLifetime;
+  }
+  period_ = {};
+}
+
+}  // namespace vantage
