@@ -20,7 +20,7 @@ the put waits, and follow a wall clock, which a reboot can step. A counter in th
 
 **Cost.** One append and one write to memory per transfer, and one page per serving node until the next boot. A reboot, or
 a container's new `/dev/shm`, fails a waiting put unless it waits for a running put at or above its path. Daemons of different users
-do not share the file, so a rollback of only what another user's daemon recorded is not detected. Nor is that of a whole machine with its memory.
+do not share the file, so a rollback of only what another user's daemon recorded is not detected. Nor is that of a whole machine with its memory, if its share is not rolled back too.
 
 **Test.** `test_transfer_rollback.py`, with real disk images, and the snapshot case of
-`test_restored_file_does_not_revive_a_superseded_put`.
+`test_restored_file_does_not_revive_a_superseded_put`. `test_snapshot_with_shared_memory_does_not_revive_a_put` is expected to fail.

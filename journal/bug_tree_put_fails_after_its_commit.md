@@ -11,7 +11,6 @@ that finds only that record, for the same inode, repeats the remaining steps: th
 so it needs no ownership. A retry that compares the whole tree was rejected on paper, because it needs a second mode in each step.
 
 **Cost.** One more row in the cache per tree. The retry still fails, and writes nothing, if another transfer has meanwhile
-locked the tree or set its root's attributes, if the cache is lost, or on file systems such as NFS and FUSE, where a directory's sync
-proves nothing.
+locked the tree or set its root's attributes, or if the cache is lost.
 
-**Test.** `test_tree_continues_after_a_crash_at_the_end_of_its_commit`.
+**Test.** `test_tree_continues_after_a_crash_at_the_end_of_its_commit`, `test_tree_on_bindfs_continues_after_a_crash_in_its_last_sync`.

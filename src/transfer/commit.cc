@@ -20,6 +20,24 @@ Result<> SyncDirectoryAndFile(const Directory& root, const Descriptor& file,
   return SyncFile(file.Get(), root.GetDisplayPath(path));
 }
 
+// As SyncDirectoryAndFile(), for a tree without a manifest.
+Result<> SyncDirectoryAndAnyFile(const Directory& root) {
+  if (CanSyncFileSystem(root)) {
+    return root.Sync();
+  }
+  const ExcludeList no_excludes;
+  for (TreeWalker walker(root, no_excludes); !walker.IsFinished();) {
+    ASSIGN_OR_RETURN(const TreeEntry item, walker.ReadEntry());
+    if (item.entry.type != EntryType::kFile) {
+      continue;
+    }
+    if (const Result<Descriptor> file = root.OpenFile(item.path, O_RDONLY)) {
+      return SyncDirectoryAndFile(root, *file, item.path, item.entry);
+    }
+  }
+  return root.Sync();
+}
+
 // How many of the entries that a failed transfer has logged the source still has.
 struct SourceMatch {
   uint64_t unchanged_count = 0;
@@ -338,8 +356,7 @@ Result<> CommitTransfer(const Destination& destination, const Entry& root_entry,
 
 Result<bool> FinishInterruptedCommit(const Directory& root, const Entry& root_entry) {
   ASSIGN_OR_RETURN(const auto staging, root.FindChild(StagingDirectory::GetDirectoryName("")));
-  // Elsewhere, the last sync needs one of the transfer's files.
-  if (staging || !CanSyncFileSystem(root)) {
+  if (staging) {
     return false;
   }
   // Removing the staging directory makes the two times equal, and setting attributes separates
@@ -352,7 +369,7 @@ Result<bool> FinishInterruptedCommit(const Directory& root, const Entry& root_en
     return false;
   }
   RETURN_IF_ERROR(SyncAncestorNames(root));
-  return root.Sync().map([] { return true; });
+  return SyncDirectoryAndAnyFile(root).map([] { return true; });
 }
 
 }  // namespace vantage::transfer

@@ -8,7 +8,9 @@ import math
 import os
 import random
 import select
+import signal
 import socket
+import sqlite3
 import stat
 import subprocess
 import threading
@@ -78,6 +80,16 @@ def wait_for_unlock(directory):
     """Returns once the receiver has noticed that its transfer into `directory` was interrupted."""
     [staging_directory] = directory.glob(STAGING_PATTERN)
     subprocess.run(["flock", staging_directory, "true"], check=True, timeout=TIMEOUT)
+
+
+def crash_before_receipt(office, command):
+    """Finishes the paused put `command`, and leaves the state of a crash before its receipt."""
+    command.drop_replies()
+    office.wait_for_log("result=ok")
+    office.stop(signal.SIGKILL)
+    cache = sqlite3.connect(*office.state_directory.glob("transfer-cache/*.sqlite"))
+    cache.executescript("DELETE FROM cache WHERE position = (SELECT max(position) FROM cache)")
+    cache.close()
 
 
 def describe_tree(root):

@@ -7,7 +7,8 @@ from pathlib import Path
 
 import pytest
 from disks import create_ext4_disk, mount_after_power_loss, mount_directory, requires_loop_devices
-from shares import describe_tree, wait_for_unlock, write_random_file, write_texts
+from shares import (Transfer, add_share, crash_before_receipt, describe_tree, wait_for_unlock,
+                    write_random_file, write_texts)
 
 pytestmark = [requires_loop_devices,
               pytest.mark.skipif(not Path("/dev/fuse").exists(), reason="needs FUSE")]
@@ -101,3 +102,17 @@ def test_lone_file_with_an_upper_case_letter_is_resumed(exfat_transfer):
         command.finish()
         assert command.passed_byte_count < 4_000_000
     assert exfat_transfer.destination.read_bytes() == exfat_transfer.source.read_bytes()
+
+
+def test_tree_on_bindfs_continues_after_a_crash_in_its_last_sync(cluster, office, home, tmp_path):
+    (tmp_path / "backing").mkdir()
+    with mount_directory(["bindfs", tmp_path / "backing"], tmp_path / "bindfs") as directory:
+        upload = Transfer("put", home, add_share(office, directory), tmp_path / "local")
+        cluster.start()
+        write_random_file(upload.source / "asset", 100_000)
+        with upload.start_paused(20_000, "--quiet") as command:
+            crash_before_receipt(office, command)
+            office.start()
+            command.disconnect()
+            command.finish()
+        upload.assert_copied()

@@ -8,6 +8,7 @@ import time
 
 import pytest
 from disks import create_ext4_disk, requires_loop_devices
+from known_bugs import check_promise, mark_known_bug
 from shares import LARGE_SIZE, Transfer, add_share, requires_root, write_random_file, write_texts
 from test_transfer_order import resume_command, start_refused_put
 
@@ -111,3 +112,23 @@ def test_puts_that_wait_for_a_running_one_survive_a_reboot(cluster, office, uplo
             office.start(AFTER_REBOOT)
             command.finish()
     assert (upload.destination / "file").read_text() == "second"
+
+
+@requires_root
+@mark_known_bug("a machine that is rolled back with its memory has no evidence of the rollback")
+def test_snapshot_with_shared_memory_does_not_revive_a_put(office, home, upload, tmp_path):
+    (tmp_path / "memory").mkdir()
+    wrapper = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /dev/shm && exec "$@"',
+               tmp_path / "memory"]
+    office.start(wrapper)
+    home.start()
+    with start_refused_put(office, home, upload.source_directory / "first", "game") as process:
+        snapshot = {path: path.read_bytes() for path in
+                    [office.state_directory / "upload-history", *tmp_path.glob("memory/*")]}
+        upload.run("second", "game")
+        office.stop(signal.SIGKILL)
+        for path, content in snapshot.items():
+            path.write_bytes(content)
+        office.start(wrapper)
+        resume_command(process)
+    check_promise((upload.destination / "file").read_text() == "second", "the later put is lost")

@@ -6,14 +6,14 @@ import mmap
 import os
 import shutil
 import signal
-import sqlite3
 import time
 
 import pytest
 from cluster import wait_until
 from disks import create_ext4_disk, mount_directory, requires_loop_devices
-from shares import (CACHEABLE_AGE_S, LARGE_SIZE, TREE_STAGING_NAME, Transfer, describe_tree,
-                    overwrite_bytes, wait_for_unlock, write_build, write_random_file, write_texts)
+from shares import (CACHEABLE_AGE_S, LARGE_SIZE, TREE_STAGING_NAME, Transfer, crash_before_receipt,
+                    describe_tree, overwrite_bytes, wait_for_unlock, write_build, write_random_file,
+                    write_texts)
 
 
 @pytest.fixture
@@ -275,13 +275,7 @@ def test_tree_continues_after_a_crash_at_the_end_of_its_commit(upload, other_upl
     write_random_file(upload.source / "asset", 100_000)
     os.utime(write_texts(other_upload.source, {"asset": "later"}), (1, 1))
     with upload.start_paused(20_000, "--quiet") as command:
-        command.drop_replies()
-        office.wait_for_log("result=ok")
-        office.stop(signal.SIGKILL)
-        # This leaves the state of a crash just before the receipt, the last row, was stored.
-        cache = sqlite3.connect(*office.state_directory.glob("transfer-cache/*.sqlite"))
-        cache.executescript("DELETE FROM cache WHERE position = (SELECT max(position) FROM cache)")
-        cache.close()
+        crash_before_receipt(office, command)
         if state == "before_attributes":
             os.utime(upload.destination)
         office.start()
