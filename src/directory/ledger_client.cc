@@ -106,7 +106,11 @@ void LedgerClient::CallOffice(const std::shared_ptr<Job>& job, NodeId office) {
 
 void LedgerClient::HandleResponse(const std::shared_ptr<Job>& job, NodeId office,
                                   const std::optional<LedgerResponse>& response) {
-  const bool is_valid = response && response->entries.size() <= kMaxMergedEntryCount;
+  const size_t name_count = job->request.further_names.size();
+  const bool is_valid =
+      response && response->further_name_count == name_count &&
+      response->entries.size() <=
+          kMaxMergedEntryCount + (name_count * LedgerReplica::kMaxReportedCertificateCount);
   if (is_valid) {
     LedgerReplica& ledger = directory_.GetReplica().GetLedger();
     for (const Bytes& entry : response->entries) {

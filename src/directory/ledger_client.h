@@ -43,7 +43,7 @@ class LedgerClient {
 
   // `callback` runs once, after this call has returned: when every office with a link has answered
   // and the outcome `is_sufficient`, or when every office has answered or timed out. The caller
-  // sets the entry, the invitation and the name of `request`.
+  // sets the entries, the invitation and the names of `request`.
   void SendRequest(LedgerRequest request, Predicate is_sufficient, Callback callback);
 
  private:

@@ -13,7 +13,6 @@ constexpr uint8_t kFormatVersion = 2;
 constexpr Duration kSaveIntervalPerEntry = 1ms;
 constexpr Duration kSaveRetryInterval = 10s;
 constexpr size_t kMaxReportedUseCount = 64;
-constexpr size_t kMaxReportedCertificateCount = 32;
 
 }  // namespace
 
@@ -127,14 +126,26 @@ bool LedgerReplica::HasPendingClaim(uint64_t invitation_id, std::string_view nam
 }
 
 Result<LedgerResponse> LedgerReplica::Respond(const LedgerRequest& request) {
-  LedgerResponse response{.is_saved = true,
-                          .has_pending_claim = HasPendingClaim(request.invitation_id, request.name),
-                          .wall_time = context_.runtime.GetWallTime()};
+  if (const size_t size =
+          1 + std::max(request.further_names.size(), request.further_entries.size());
+      size > kMaxBatchSize) {
+    return MakeError(ErrorCode::kInvalidArgument, "batch_size={}: expected at most {}", size,
+                     kMaxBatchSize);
+  }
+  LedgerResponse response{
+      .is_saved = true,
+      .wall_time = context_.runtime.GetWallTime(),
+      .further_name_count = static_cast<uint32_t>(request.further_names.size())};
+  std::vector<ByteView> entries(request.further_entries.begin(), request.further_entries.end());
   if (!request.entry.empty()) {
-    if (const Result<> added = CheckWritable().and_then([&] { return AddEntry(request.entry); });
-        !added) {
+    entries.emplace_back(request.entry);
+  }
+  for (const ByteView entry : entries) {
+    if (const Result<> added = CheckWritable().and_then([&] { return AddEntry(entry); }); !added) {
       return tl::unexpected(added.error());
     }
+  }
+  if (!entries.empty()) {
     if (has_unsaved_changes_) {
       Save();
     }
@@ -145,7 +156,14 @@ Result<LedgerResponse> LedgerReplica::Respond(const LedgerRequest& request) {
   }
   if (response.is_saved) {
     ReportUses(request, response);
-    ReportName(request.name, response);
+  }
+  std::set<std::string_view> names(request.further_names.begin(), request.further_names.end());
+  names.insert(request.name);
+  for (const std::string_view name : names) {
+    response.has_pending_claim |= HasPendingClaim(request.invitation_id, name);
+    if (response.is_saved) {
+      ReportName(name, response);
+    }
   }
   return response;
 }

@@ -22,6 +22,11 @@ Result<bool> MergeStoredLedger(ByteView saved, EnrolmentLedger& ledger);
 // record that reaches the MemberStore. It stays empty at a home.
 class LedgerReplica {
  public:
+  // Bounds the names, and the entries, of one request.
+  static constexpr size_t kMaxBatchSize = 32;
+  // Bounds the entries that a response has for one name.
+  static constexpr size_t kMaxReportedCertificateCount = 32;
+
   LedgerReplica(const ControlContext& context, StateStore& state_store);
   // Saves the remaining changes.
   ~LedgerReplica();

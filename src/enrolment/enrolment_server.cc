@@ -6,8 +6,8 @@
 namespace vantage {
 namespace {
 
-// Each holds one call to every office.
-constexpr size_t kMaxPendingJoinCount = 32;
+// Each can hold one call to every office.
+constexpr size_t kMaxPendingJoinCount = LedgerReplica::kMaxBatchSize;
 // Within the time for which `vantage join` repeats its request.
 constexpr Duration kConflictTimeout = 10s;
 constexpr Duration kConflictPollInterval = 50ms;
@@ -178,18 +178,16 @@ Result<Invitation> EnrolmentServer::AuthenticateJoin(const JoinRequest& request)
 
 void EnrolmentServer::QueryOffices(PendingJoin& join, Bytes entry,
                                    LedgerClient::Callback callback) {
-  client_.SendRequest(
-      {.entry = std::move(entry),
-       .invitation_id = join.request.invitation_id,
-       .name = join.request.name},
-      [](const Outcome& outcome) { return outcome.CheckMajority(outcome.current).has_value(); },
-      [this, &join, callback = std::move(callback)](const Outcome& outcome) {
-        if (const Result<> majority = outcome.CheckMajority(outcome.current)) {
-          callback(outcome);
-        } else {
-          FinishJoin(join, tl::unexpected(majority.error()));
-        }
-      });
+  batcher_.SendStep({.entry = std::move(entry),
+                     .invitation_id = join.request.invitation_id,
+                     .name = join.request.name},
+                    [this, &join, callback = std::move(callback)](const Outcome& outcome) {
+                      if (const Result<> majority = outcome.CheckMajority(outcome.current)) {
+                        callback(outcome);
+                      } else {
+                        FinishJoin(join, tl::unexpected(majority.error()));
+                      }
+                    });
 }
 
 void EnrolmentServer::ReadOffices(PendingJoin& join) {

@@ -6,6 +6,7 @@
 #include "base/action_budget.h"
 #include "directory/ledger_client.h"
 #include "enrolment/certificate_signer.h"
+#include "enrolment/join_step_batcher.h"
 
 namespace vantage {
 
@@ -76,6 +77,7 @@ class EnrolmentServer {
   Directory& directory_;
   LedgerReplica& ledger_;
   LedgerClient& client_;
+  JoinStepBatcher batcher_{runtime_, members_, directory_.GetReplica(), client_};
   CertificateSigner signer_;
   std::map<VerifyingKey, PendingJoin> joins_;
   std::vector<PendingJoin*> waiting_joins_;

@@ -58,7 +58,8 @@ template <>
 struct FieldList<LedgerRequest> {
   static void Visit(auto& codec, auto& request) {
     codec(request.entry, request.invitation_id, request.min_use_index, request.name,
-          request.use_fingerprints, request.earlier_use_digest, request.office_digest);
+          request.use_fingerprints, request.earlier_use_digest, request.office_digest,
+          request.further_entries, request.further_names);
   }
 };
 
@@ -66,7 +67,7 @@ template <>
 struct FieldList<LedgerResponse> {
   static void Visit(auto& codec, auto& response) {
     codec(response.is_saved, response.is_current, response.entries, response.has_more_uses,
-          response.has_pending_claim, response.wall_time);
+          response.has_pending_claim, response.wall_time, response.further_name_count);
   }
 };
 

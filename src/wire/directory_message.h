@@ -107,6 +107,9 @@ struct LedgerRequest {
   // The XOR of the IDs of the requester's offices. If the responder's differs, it adds the
   // certificates of its own.
   uint64_t office_digest = 0;
+  // As `entry` and `name`, for other joins with the same invitation.
+  std::vector<Bytes> further_entries;
+  std::vector<std::string> further_names;
 
   bool operator==(const LedgerRequest&) const = default;
 };
@@ -123,6 +126,8 @@ struct LedgerResponse {
   bool has_pending_claim = false;
   // Zero from release 0.2.0.
   WallTime wall_time;
+  // The size of the request's `further_names`. Zero from release 0.2.0, which ignores them.
+  uint32_t further_name_count = 0;
 
   bool operator==(const LedgerResponse&) const = default;
 };

@@ -231,6 +231,38 @@ TEST_F(EnrolmentQuorumTest, RolloutThroughAllOfficesEnrolsExactlyTheTokensUses) 
   }
 }
 
+// Returns the bytes per join that the signer sends in a mesh of eight offices.
+size_t MeasureSizePerJoin(size_t join_count, size_t token_count) {
+  EnrolmentMesh mesh(8);
+  std::vector<Secret> secrets(token_count);
+  std::ranges::generate(secrets, [&] { return mesh.CreateToken(join_count); });
+  mesh.simulator.RunFor(10s);
+  const NodeIndex signer = GetIndex(mesh.simulator, "office-0");
+  size_t sent_size = 0;
+  mesh.simulator.SetPacketFilter([&](const NetworkPacket& packet) {
+    sent_size += packet.source == signer ? packet.size : 0;
+    return true;
+  });
+  for (size_t index = 0; index < join_count; ++index) {
+    mesh.StartJoin("office-0", secrets[index % token_count], fmt::format("member-{}", index));
+    mesh.simulator.RunFor(10ms);
+  }
+  EXPECT_TRUE(mesh.simulator.RunUntil([&] { return mesh.members.size() == join_count; }, 10s));
+  mesh.simulator.SetPacketFilter([](const NetworkPacket&) { return true; });
+  return sent_size / join_count;
+}
+
+TEST(RolloutTest, JoinsWithOneTokenShareTheirCallsToTheOffices) {
+  EXPECT_LT(MeasureSizePerJoin(20, 1), MeasureSizePerJoin(1, 1) / 2);
+}
+
+// A known issue, which journal/bug_rollout_displaced_requests.md explains.
+TEST(RolloutTest, JoinsWithSeparateTokensShareTheirCallsToTheOffices) {
+  const size_t single_size = MeasureSizePerJoin(1, 1);
+  const size_t concurrent_size = MeasureSizePerJoin(20, 20);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(concurrent_size, single_size / 2), "concurrent_size");
+}
+
 TEST(EvenSplitTest, NeitherHalfEnrols) {
   EnrolmentMesh mesh(2);
   const Secret secret = mesh.CreateToken(2);

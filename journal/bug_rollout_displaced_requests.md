@@ -1,0 +1,28 @@
+# A rollout displaced every request at the signing office
+
+**Found by** the independent, model-run test of the operator's tools.
+
+**Cause.** Each of a join's five steps calls every office, as interactive traffic that is never refused.
+
+**Fix.** Joins with one token share their steps: one request is in progress, and the steps that arrive meanwhile form the next. A
+step still begins after its join's previous one, so [the argument](office_quorum.md) is unchanged. A response counts the names that it
+covers, so an office that ignores a batch cannot vote on it.
+
+Real daemons, 40 offices with 10 Mbit/s, 20 joins at a time for 30 s, ten requests per second with an idle median of 69 ms. One run
+each, on a loaded machine:
+
+| Option | Failed requests | Median of each 10 s, ms | Joins; failed |
+|---|---|---|---|
+| Before | 253 of 293 | Over half failed | 153; 0 |
+| At most 3 joins at a time | 0 | 103-156 | 89; 22 |
+| At most 6 | 0 | 148-668 | 94; 10 |
+| Calls beyond 64 are bulk | 0 | 95-116 | 58; 4 |
+| **Shared steps** | 0 | 210-318 | 320; 0 |
+
+**Cost.** A join can wait for one step of others.
+
+**Still open.** Eleven joins per second nearly fill that uplink, so requests miss the latency promise meanwhile. Joins share nothing
+if each has its own token, or while an office runs 0.2.0.
+
+**Tests.** `JoinsWithOneTokenShareTheirCallsToTheOffices`; its twin for separate tokens is expected to fail. `RandomEnrolmentTest`
+passed 300 seeds, and `CrashedSignerTest` 200 crash times.
