@@ -5,7 +5,7 @@
 **Cause.** The daemon blocked the signal only after it had checked its shares, loaded its identity and upgraded its
 state, which can take seconds.
 
-**Fix.** `run` blocks SIGHUP before those steps. The signal stays pending, and the running daemon reloads. While the
-program is loaded and first parses its arguments and configuration, the default action still applies.
+**Fix.** `run` blocks SIGHUP before it reads any file. The signal stays pending, and the running daemon reloads. While the
+program is loaded and parses its arguments, the default action still applies.
 
-**Test.** `test_sighup_during_the_startup_reloads` stops the startup with a lease on the identity file.
+**Test.** `test_sighup_during_the_startup_reloads` stops the startup with a lease on the configuration or the identity file.

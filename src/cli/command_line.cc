@@ -176,9 +176,14 @@ void Command::SetAction(Action action) {
       [invocation = invocation_, action = std::move(action)] { invocation->action = action; });
 }
 
-void Command::SetConfigAction(ConfigAction action) {
+Command& Command::AddConfigFooter() {
   app_->footer("Reads the configuration named by --config FILE, else VANTAGE_CONFIG, else " +
                invocation_->config_path + ".");
+  return *this;
+}
+
+void Command::SetConfigAction(ConfigAction action) {
+  AddConfigFooter();
   SetAction([invocation = invocation_, action = std::move(action)] {
     return LoadConfig(invocation->config_path).and_then(action);
   });

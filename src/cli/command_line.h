@@ -47,6 +47,8 @@ class Command {
   void SetAction(Action action);
   // Loads the configuration that --config, VANTAGE_CONFIG or the default path names.
   void SetConfigAction(ConfigAction action);
+  // Makes the help say which configuration the command reads.
+  Command& AddConfigFooter();
   // Valid in an action.
   const std::string& GetConfigPath() const;
 

@@ -51,7 +51,8 @@ Result<> ReloadDaemon(const std::string& path, bool is_json) {
 
 void AddDaemonCommands(Command root) {
   root.AddSubcommand("run", "Run this node; SIGHUP reloads, SIGTERM drains and exits")
-      .SetConfigAction([root](const Config&) {
+      .AddConfigFooter()
+      .SetAction([root] {
         // A reload that is requested during the startup runs once the daemon does.
         BlockSignals({SIGHUP});
         const std::string& path = root.GetConfigPath();

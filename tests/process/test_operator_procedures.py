@@ -7,6 +7,7 @@ import signal
 import subprocess
 import time
 
+import pytest
 from cluster import VANTAGE, run_vantage, wait_until
 from members import copy_disk, is_ready_after_startup, restart_with_disk, revoke
 
@@ -47,8 +48,9 @@ def test_sigterm_ends_a_daemon_whose_main_thread_is_already_blocked(office):
     assert "the stop was blocked" in office.read_log()
 
 
-def test_sighup_during_the_startup_reloads(office):
-    with block_startup(office, office.state_directory / "identity.key"):
+@pytest.mark.parametrize("file_name", ["london.toml", "london-state/identity.key"])
+def test_sighup_during_the_startup_reloads(cluster, office, file_name):
+    with block_startup(office, cluster.directory / file_name):
         office.send_signal(signal.SIGHUP)
     office.wait_until_ready()
     office.wait_for_log("reloaded")
