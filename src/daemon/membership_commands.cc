@@ -70,9 +70,9 @@ Result<Bytes> DecodeHexField(const json::object& request, std::string_view key) 
 
 Result<> CheckIssuedCertificate(const DaemonView& daemon, const Certificate& certificate) {
   const MemberStore& members = daemon.node.GetMembers();
-  return certificate.VerifyChain(members.GetCaKey(), members.GetCache()).and_then([&] {
-    return members.CheckCertificate(certificate, /*now=*/WallTime());
-  });
+  return certificate.VerifyChain(members.GetCaKey(), members.GetCache())
+      .and_then([&] { return members.CheckCertificate(certificate, /*now=*/WallTime()); })
+      .and_then([&] { return daemon.node.GetRouter().GetDirectory().CheckOwnMembership(); });
 }
 
 Result<json::object> DescribeReservation(const DaemonView& daemon, const NameReport& report) {

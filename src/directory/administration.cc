@@ -304,7 +304,9 @@ void Administration::FinishNameQuery(NameJob& job) const {
 
 void Administration::Revoke(ByteView revocation,
                             std::function<void(Result<RevocationReport>)> callback) {
-  const Result<> added = directory_.AddRevocation(revocation);
+  // The only office may revoke itself.
+  Result<> membership = directory_.CheckOwnMembership();
+  const Result<> added = directory_.AddRevocation(revocation).and_then([&] { return membership; });
   if (!added) {
     callback(tl::unexpected(added.error()));
     return;

@@ -139,6 +139,17 @@ bool Directory::CanDenyMember(NodeId member) const {
                               });
 }
 
+Result<> Directory::CheckOwnMembership() const {
+  return context_.members
+      .CheckCertificate(own_record_.Get()->GetCertificate(), context_.runtime.GetWallTime())
+      .map_error([](Error error) {
+        error.message =
+            fmt::format("this node is no longer a member ({}); repeat the command on one that is",
+                        error.message);
+        return error;
+      });
+}
+
 size_t Directory::GetMemberCount() const {
   const size_t held_count = context_.members.GetRecords().size();
   if (context_.is_office) {

@@ -35,6 +35,8 @@ class Directory {
   bool MayBeRevoked(NodeId peer) const;
   // True at an office that has caught up, and knows no valid certificate of `member`.
   bool CanDenyMember(NodeId member) const;
+  // Fails if this node's certificate is revoked or expired. It then cannot know the mesh's offices.
+  Result<> CheckOwnMembership() const;
   CatchUpMonitor& GetCatchUpMonitor() { return catch_up_; }
   size_t GetMemberCount() const;
 

@@ -83,7 +83,10 @@ void EnrolmentServer::CancelInvitation(
       {.entry = EncodeLedgerEntry(Invitation::Sign(identity_.issuer.value(), *invitation))},
       [](const Outcome&) { return false; },
       [this, callback = std::move(callback)](const Outcome& outcome) {
-        callback(CheckLedger().map([&] { return outcome; }));
+        callback(
+            directory_.CheckOwnMembership().and_then([this] { return CheckLedger(); }).map([&] {
+              return outcome;
+            }));
       });
 }
 

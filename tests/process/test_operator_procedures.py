@@ -9,7 +9,7 @@ import time
 
 import pytest
 from cluster import VANTAGE, run_vantage, wait_until
-from members import copy_disk, is_ready_after_startup, restart_with_disk, revoke
+from members import copy_disk, invite, is_ready_after_startup, restart_with_disk, revoke
 
 MAX_SOCKET_NAME_SIZE = 90
 # How long `ca publish` waits for a node that may yet catch up.
@@ -105,3 +105,13 @@ def test_revocation_with_the_ca_of_another_mesh_is_not_recorded(office, tmp_path
     result = office.run("ca", "revoke", "--dir", tmp_path / "other-ca", "london", expected_code=1)
     assert not (tmp_path / "other-ca/revoked/london").exists()
     assert "Nothing was revoked" in result.stderr
+
+
+def test_revoked_only_office_confirms_nothing(cluster, office, home):
+    office.start()
+    invitation = json.loads(invite(office, "--json"))
+    revoke(office, "london", "--revoke-homes")
+    for arguments in (["publish", cluster.ca_directory / "issued" / home.name],
+                      ["cancel", invitation["id"]],
+                      ["revoke", "--dir", cluster.ca_directory, home.name]):
+        assert "no longer a member" in office.run("ca", *arguments, expected_code=1).stderr
