@@ -139,16 +139,19 @@ Result<json::object> ListInvitations(const DaemonView& daemon) {
     const InvitationState state =
         GetInvitationState(invitation, ledger, daemon.node.GetMembers().GetRevocations(),
                            daemon.runtime.GetWallTime());
-    return json::object{
-        {"id", FormatInvitationId(invitation.id)},
-        {"state", kStateNames.at(static_cast<size_t>(state))},
-        {"office", invitation.office},
-        {"name", invitation.terms.name},
-        {"groups", ToJsonArray(invitation.terms.groups)},
-        {"expires", FormatWallTime(invitation.terms.expires_at)},
-        {"uses", invitation.terms.max_use_count},
-        {"use_count", ledger.GetUseCount(invitation.id)},
-        {"members", ToJsonArray(ledger.ListUses(invitation.id), &Certificate::name)}};
+    // Each office that has signed for a member has its own entry.
+    std::vector<Certificate> uses = ledger.ListUses(invitation.id);
+    std::set<std::string> names;
+    std::erase_if(uses, [&](const Certificate& use) { return !names.insert(use.name).second; });
+    return json::object{{"id", FormatInvitationId(invitation.id)},
+                        {"state", kStateNames.at(static_cast<size_t>(state))},
+                        {"office", invitation.office},
+                        {"name", invitation.terms.name},
+                        {"groups", ToJsonArray(invitation.terms.groups)},
+                        {"expires", FormatWallTime(invitation.terms.expires_at)},
+                        {"uses", invitation.terms.max_use_count},
+                        {"use_count", ledger.GetUseCount(invitation.id)},
+                        {"members", ToJsonArray(uses, &Certificate::name)}};
   };
   return replica.CheckWritable().map([&] {
     return json::object{{"complete", directory.GetCatchUpMonitor().IsLedgerCurrent()},

@@ -69,6 +69,9 @@ class CaEntry {
   bool IsRevoked(const Certificate& certificate) const {
     return certificate.issued_at <= revoked_until_;
   }
+  bool IsRetired(const Certificate& certificate) const {
+    return certificate.issued_at <= retired_until_;
+  }
   // The CA directory does not learn of renewals, so a renewable certificate never frees its name.
   Result<> CheckNameAvailable(WallTime now) const {
     if (certificate_ && !IsRevoked(*certificate_) &&
@@ -338,6 +341,12 @@ Result<> AddIntermediate(const std::filesystem::path& ca_directory,
   if (identity->ca_key != entry->GetCaKey() || entry->IsRevoked(identity->certificate)) {
     return MakeError(ErrorCode::kDenied, "the certificate of {} is revoked or not issued by {}",
                      identity->certificate.name, ca_directory.string());
+  }
+  if (entry->IsRetired(identity->certificate)) {
+    return MakeError(
+        ErrorCode::kDenied,
+        "office {} is retired, and can sign only after it has been revoked and issued again",
+        identity->certificate.name);
   }
   return AttachIntermediate(entry->GetRoot(), now, random, *identity).and_then([&] {
     return UpdateIdentity(state_directory, *identity);

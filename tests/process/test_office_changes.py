@@ -239,3 +239,15 @@ def test_remaining_office_restarts_while_a_home_holds_an_expired_office(cluster,
     for node in (paris, office):
         node.stop()
     office.start()
+
+
+def test_commands_answer_correctly_after_a_retirement(cluster, office, paris):
+    cluster.start()
+    wait_until_voting(office, paris)
+    add_joined_node(cluster, invite(office), "member").start()
+    retire(paris, "london")
+    paris.wait_for_log("renewed member")
+    [invitation] = json.loads(paris.run("ca", "invitations", "--json").stdout)["invitations"]
+    assert invitation["members"] == ["member"]
+    assert "is retired" in office.run("ca", "delegate", "--dir", cluster.ca_directory,
+                                      office.state_directory, expected_code=1).stderr
