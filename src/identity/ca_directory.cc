@@ -112,7 +112,8 @@ class CaEntry {
       std::error_code ignored;
       std::filesystem::remove(marker, ignored);
     } else if (!certificate_ || certificate_->role != Role::kOffice || !IsRevoked(*certificate_)) {
-      marked = WriteDurableFile(marker, {}, ExistingFile::kReplace);
+      marked = KeepEarlierRevocation().and_then(
+          [&] { return WriteDurableFile(marker, {}, ExistingFile::kReplace); });
     }
     return marked.and_then([&] { return WriteRevocationFile(GetRevocationPath(), revocation); });
   }
@@ -127,6 +128,19 @@ class CaEntry {
   std::filesystem::path GetCertificatePath() const { return directory_ / "issued" / name_; }
   std::filesystem::path GetRevocationPath() const { return directory_ / "revoked" / name_; }
 
+  // The repair of an office leaves out an unpublished file, and then needs the one that it
+  // replaced.
+  Result<> KeepEarlierRevocation() const {
+    const std::filesystem::path path = GetRevocationPath();
+    if (IsMissingPath(path)) {
+      return {};
+    }
+    return ReadRevocationFile(path).and_then([&](const Revocation& earlier) {
+      return WriteRevocationFile(
+          fmt::format("{}.{}", path.string(), earlier.issued_until.time_since_epoch().count()),
+          earlier);
+    });
+  }
   Result<> LoadCertificate() {
     if (IsMissingPath(GetCertificatePath())) {
       return {};

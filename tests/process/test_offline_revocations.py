@@ -157,3 +157,14 @@ def test_replacement_of_the_only_office_ignores_an_unpublished_revocation(office
     london = replace_office("london", [])
     wait_until_voting(london)
     check_promise(home.name in london.run("members").stdout, "the home was revoked")
+
+
+def test_unpublished_revocation_keeps_that_of_an_earlier_holder(cluster, office, home):
+    office.start()
+    revoke(office, home.name)
+    published = (cluster.ca_directory / "revoked" / home.name).read_bytes()
+    shutil.rmtree(home.state_directory)
+    cluster.add_node(home.name)
+    sign_revocation(office, home.name)
+    assert published in [path.read_bytes() for path in cluster.ca_directory.glob("revoked/*")]
+    cluster.add_node("paris", "office").start()
