@@ -1,4 +1,4 @@
-# UDP flows that filled a link froze open streams
+# Small messages that filled a link froze open streams
 
 **Found by** the independent, model-run test of the core. Release 0.2.0 has it too.
 
@@ -14,3 +14,15 @@ old datagrams beyond 256 KB of it are dropped; each flow keeps its newest.
 relayed, the longest wait was 1.1 s.
 
 **Cost.** A burst of many flows that needs over 1 s to leave loses datagrams. A flow can be reordered as its backlog begins or ends.
+
+## Small replies, and other sessions
+
+250 connections with replies of 380 bytes froze a larger exchange and a pull for 19 s in the same way, because the priorities of one link were
+strict. A priority that 48 KB of urgent or interactive packets have overtaken now sends within their turns.
+`EgressSchedulerTest.UrgentPacketsThatFillAPortLeaveEachLowerPriorityAShare` shows it. On real daemons, requests took at most 0.3 s, and the pull
+paused for 0.5 s.
+
+UDP at twice a relay's rate cap also stopped a pull for 10 s, and then got its circuit demoted and starved. Bulk now keeps 5% of a configured cap
+(`RelayTableTest.BulkThatStartsBehindAFullRateCapIsNotStarved`), and an office demotes a backlog only beside other bulk. The pause is 0.2 s.
+
+**Cost.** Small messages that fill a link can lose half of it to larger ones.

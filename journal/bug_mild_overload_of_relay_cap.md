@@ -8,7 +8,7 @@ times their idle time. Some took 37 s, and new streams got `unreachable`.
 | Cause | Fix |
 |---|---|
 | `RelayAdmission` needed four sessions with unsent data, but up to 2 s of replies were in flight, inside the relay | The relay reports the wait at its cap to the sender too. That queue is shared, so one session suffices |
-| After 10 s the relay demoted a backlogged circuit to bulk. The other homes' requests filled the cap, which both starved it and renewed the demotion | A full cap renews a demotion only at a home or beside other bulk, and a circuit's demoted packets are no other bulk |
+| After 10 s the relay demoted a backlogged circuit to bulk. The other homes' requests filled the cap, which both starved it and renewed the demotion | An office demotes a backlog only beside other bulk, and a circuit's demoted packets are no other bulk |
 
 48 simulated runs with 1-30 homes at 1.3 and 3 times the cap, from 6 s after the onset:
 

@@ -11,8 +11,8 @@ took the overflow for random loss, added repair packets and resent at full rate,
 **Fix.** `OverflowDetector` recognizes a full buffer at each sender. Its link then has a `DeliveryWindow`, sends no redundancy and forgets
 the loss that it has measured. An opener whose upload waits for that link refuses further streams.
 
-In 48 simulated runs with 8-45 homes and buffers of 20-200 ms, failures during the surge fell from 6,949 to 16, and those from 3 s after it
-from 1,312 to none. The geometric mean of the median in the next 8 s fell from 7.9 times the floor to 1.3.
+In 48 simulated runs with 8-45 homes and buffers of 20-200 ms, failures during the surge fell from 6,949 to 5, and those from 3 s after it
+from 1,312 to none. The geometric mean of the median in the next 8 s fell from 7.9 times the floor to 1.2.
 
 **Tried.** Letting the relay report an incast when only its large packets queue left 817 late failures, and would limit healthy homes on
 other paths. Never counting a loss behind 16 ms of queue failed two latency tests. A first detector also took routes that drop all large

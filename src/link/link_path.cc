@@ -223,8 +223,10 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
   was_previous_delivered_ = delay.has_value();
   // Redundancy for the flights that collide in a deep buffer would make more of them collide.
   const bool is_behind_queue = overflow_.IsBehindQueue() && !pacer_.GetController().IsCompeting();
+  const bool was_buffer_full = HasFullBuffer();
   overflow_.AddFeedback(now, feedback);
-  if (HasFullBuffer() && !is_overflowing) {
+  if (HasFullBuffer() && !was_buffer_full &&
+      model_.outbound_loss.GetStatistics().rate > LossEstimator().GetStatistics().rate) {
     model_.outbound_loss = {};  // It has counted the overflow so far as random loss.
   }
   if (!is_too_large || HasFullBuffer()) {

@@ -21,6 +21,7 @@ constexpr Duration kMaxUnreportedWait = 250ms;
 constexpr double kMaxWeight = 1024;
 // Interactive packets may overdraw the rate cap by this much; bulk repays it.
 constexpr Duration kInteractiveRateDebt = 100ms;
+constexpr double kReservedBulkFraction = 0.05;
 
 }  // namespace
 
@@ -30,16 +31,22 @@ RelayResources::RelayResources(Runtime& runtime, NodeCounters& counters, const R
       quota_(quota),
       bulk_cap_(runtime, Duration()),
       interactive_cap_(runtime, kInteractiveRateDebt),
+      reserved_bulk_cap_(runtime, Duration()),
       release_timer_(runtime, [this] { ActivateWaitingQueues(); }) {}
 
-void RelayResources::SetMaxRates(const SpareRates& max_rates) {
+void RelayResources::SetMaxRates(const SpareRates& max_rates, bool reserves_bulk) {
+  reserves_bulk_ = reserves_bulk;
+  reserved_bulk_cap_.SetRate(max_rates.bulk * (reserves_bulk ? kReservedBulkFraction : 1));
   bulk_cap_.SetRate(max_rates.bulk);
   interactive_cap_.SetRate(max_rates.interactive);
 }
 
 bool RelayResources::CheckRateCap(RelayQueue& queue) {
-  const Instant release_time =
-      (IsPaced(queue.GetPriority()) ? bulk_cap_ : interactive_cap_).GetReleaseTime();
+  const bool is_paced = IsPaced(queue.GetPriority());
+  Instant release_time = (is_paced ? bulk_cap_ : interactive_cap_).GetReleaseTime();
+  if (is_paced && reserves_bulk_) {
+    release_time = std::min(release_time, reserved_bulk_cap_.GetReleaseTime());
+  }
   if (release_time <= runtime_.GetNow()) {
     return true;
   }
@@ -134,6 +141,9 @@ void RelayQueue::WritePacket(OutgoingPayload& payload) {
   resources_.counters_.relayed_bytes += ip_size;
   resources_.bulk_cap_.Charge(ip_size);
   resources_.interactive_cap_.Charge(ip_size);
+  if (IsPaced(GetPriority())) {
+    resources_.reserved_bulk_cap_.Charge(ip_size);
+  }
   PopPacket();
 }
 

@@ -21,7 +21,8 @@ class RelayResources {
 
   RelayResources(Runtime& runtime, NodeCounters& counters, const RelayQuota& quota);
 
-  void SetMaxRates(const SpareRates& max_rates);
+  // If `reserves_bulk`, requests that fill the cap leave the paced priorities a part of it.
+  void SetMaxRates(const SpareRates& max_rates, bool reserves_bulk);
   Bandwidth GetMaxPacedRate() const { return bulk_cap_.GetRate(); }
   PacketPool& GetPool() { return pool_; }
 
@@ -39,6 +40,9 @@ class RelayResources {
   // Each is charged for the packets of all priorities.
   RateCap bulk_cap_;
   RateCap interactive_cap_;
+  // Charged only for the paced priorities.
+  RateCap reserved_bulk_cap_;
+  bool reserves_bulk_ = false;
   boost::intrusive::list<WaitHook, boost::intrusive::constant_time_size<false>> waiting_queues_;
   Timer release_timer_;
 };

@@ -21,9 +21,6 @@ constexpr Duration kDrainQuietTime = 500ms;
 // bulk.
 constexpr Bandwidth kMaxInteractiveRate = Bandwidth::FromMbps(40);
 constexpr Duration kMaxBacklogTime = 250ms;
-// At an office that sends no other bulk to the same next hop. It outlasts the onset of an overload.
-// That link's bulk rate is still low, so even a demand that fits would stay backlogged and demoted.
-constexpr Duration kMaxUncontendedBacklogTime = 10s;
 constexpr Duration kDemotionTime = 1s;
 constexpr double kGreedyLoad = 0.75;
 constexpr Duration kMinReportedCapWait = 10ms;
@@ -60,13 +57,13 @@ struct RelayTable::Leg {
         next_hop->IsSendingBulk() &&
         !next_hop->IsOnlyBulkSource(queues[GetIndex(Priority::kBulk)], now - kDemotionTime) &&
         !next_hop->IsOnlyBulkSource(demoted_queue, now - kDemotionTime);
+    // Without such bulk, an office would only let other circuits' requests starve this one.
     const bool is_contended = !is_office || has_other_bulk;
-    const Duration max_backlog_time = is_contended ? kMaxBacklogTime : kMaxUncontendedBacklogTime;
-    if (queue.GetBacklogTime() > max_backlog_time ||
-        (demoted_queue.GetBacklogTime() > max_backlog_time &&
-         ((is_cap_full && is_contended) ||
-          interactive_rate.GetRate(now) + control_rate.GetRate(now) >
-              next_hop->GetOutboundMetrics().allowed_rate * kGreedyLoad))) {
+    if (is_contended &&
+        (queue.GetBacklogTime() > kMaxBacklogTime ||
+         (demoted_queue.GetBacklogTime() > kMaxBacklogTime &&
+          (is_cap_full || interactive_rate.GetRate(now) + control_rate.GetRate(now) >
+                              next_hop->GetOutboundMetrics().allowed_rate * kGreedyLoad)))) {
       demotion_end = now + kDemotionTime;
     }
     return now < demotion_end || interactive_rate.GetRate(now) > kMaxInteractiveRate ? demoted_queue
@@ -130,7 +127,8 @@ void RelayTable::UpdateMaxRate() {
                                                     context_.own_bulk_receive_rate.GetRate(now),
                                                     interactive_rate_.GetRate(now)});
   const Bandwidth cap = configured_max_rate_.value_or(Bandwidth::Unlimited());
-  resources_.SetMaxRates({std::min(cap, spare.bulk), std::min(cap, spare.interactive)});
+  resources_.SetMaxRates({std::min(cap, spare.bulk), std::min(cap, spare.interactive)},
+                         /*reserves_bulk=*/cap < spare.interactive);
 }
 
 void RelayTable::StartDrain() {

@@ -293,6 +293,17 @@ INSTANTIATE_TEST_SUITE_P(Marking, GreedyCircuitTest,
                                          std::pair(Priority::kUrgent, 1000),
                                          std::pair(Priority::kUrgent, 250)));
 
+TEST_F(RelayTableTest, BulkThatStartsBehindAFullRateCapIsNotStarved) {
+  const CircuitHeader greedy{.circuit_id = 1, .priority = Priority::kInteractive};
+  table.Reconfigure({.max_rate = Bandwidth::FromMbps(4)});
+  OpenCircuit(1);
+  OpenCircuit(2);
+  OfferLoad(1s, {greedy});
+  OfferLoad(2s, {greedy, {.circuit_id = 2, .priority = Priority::kBulk}});
+
+  EXPECT_GT(delivered_counts[2], 40);
+}
+
 TEST_F(RelayTableTest, LightInteractiveTrafficPassesBackloggedBulk) {
   const CircuitHeader bulk{
       .circuit_id = 2, .priority = Priority::kBulk, .weight = EncodeWeight(100)};

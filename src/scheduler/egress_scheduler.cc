@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <span>
 #include <utility>
 
 namespace vantage {
@@ -33,6 +34,16 @@ constexpr double kBulkCreditPerByte = 0.25;
 constexpr double kMaxBulkCredit = 64 * 1024;
 // On a slow port bulk keeps up to every second packet, so that each stream sends at this interval.
 constexpr Duration kMaxBulkStreamGap = 300ms;
+// A priority is starved once this many bytes have overtaken it on its port, which is more than a
+// burst. It then gets one byte for each `byte_ratio` further ones.
+constexpr double kMaxOvertakenBytes = 48 * 1024;
+struct StarvationLimit {
+  Duration min_wait;
+  double byte_ratio;
+};
+constexpr StarvationLimit kInteractiveStarvationLimit{100ms, 1};
+// The link itself releases bulk more often than this, unless requests fill its window.
+constexpr StarvationLimit kPacedStarvationLimit{1s, kMaxBypassCount};
 constexpr std::array<Priority, kPriorityCount> kPrioritiesWithBulkCredit = {
     Priority::kUrgent, Priority::kInteractive, Priority::kBulk, Priority::kLargeMessage};
 
@@ -43,6 +54,10 @@ int GetPacketLimit(Priority priority, const std::array<int, kPriorityCount>& pac
   return std::max(kMinBulkPacketsPerCall, kMaxPacketsPerCall -
                                               packet_counts[GetIndex(Priority::kUrgent)] -
                                               packet_counts[GetIndex(Priority::kInteractive)]);
+}
+
+const StarvationLimit& GetStarvationLimit(Priority priority) {
+  return IsPaced(priority) ? kPacedStarvationLimit : kInteractiveStarvationLimit;
 }
 
 Instant GetWakeupTime(const Runtime& runtime, Priority priority, Instant release_time) {
@@ -136,6 +151,9 @@ void EgressPort::RemoveSource(PacketSource& source) {
 }
 
 EgressPort::PriorityQueue& EgressPort::SelectQueue(PriorityQueue& queue) {
+  if (!IsPaced(queue.priority)) {
+    return SelectStarvedQueue(queue);
+  }
   if (queue.priority != Priority::kLargeMessage || !HasSources(Priority::kBulk)) {
     return queue;
   }
@@ -149,6 +167,35 @@ EgressPort::PriorityQueue& EgressPort::SelectQueue(PriorityQueue& queue) {
   }
   bypass_count_ = 0;
   return bulk;
+}
+
+EgressPort::PriorityQueue& EgressPort::SelectStarvedQueue(PriorityQueue& queue) {
+  for (PriorityQueue& lower : std::span(queues_).subspan(GetIndex(queue.priority) + 1)) {
+    if (lower.overtaken_bytes >= kMaxOvertakenBytes && !lower.sources.IsEmpty() &&
+        scheduler_.runtime_.GetNow() - lower.overtaken_since >=
+            GetStarvationLimit(lower.priority).min_wait) {
+      return lower;
+    }
+  }
+  return queue;
+}
+
+void EgressPort::RecordService(const PriorityQueue& queue, PriorityQueue& served, size_t size) {
+  const auto byte_count = static_cast<double>(size);
+  if (&served != &queue && !IsPaced(queue.priority)) {
+    served.overtaken_bytes = std::min(served.overtaken_bytes, kMaxOvertakenBytes) -
+                             (byte_count * GetStarvationLimit(served.priority).byte_ratio);
+    return;
+  }
+  for (PriorityQueue& other : std::span(queues_).subspan(GetIndex(served.priority))) {
+    if (&other == &served || other.sources.IsEmpty()) {
+      other.overtaken_bytes = 0;
+      other.overtaken_since = kDistantFuture;
+    } else if (!IsPaced(served.priority)) {
+      other.overtaken_bytes += byte_count;
+      other.overtaken_since = std::min(other.overtaken_since, scheduler_.runtime_.GetNow());
+    }
+  }
 }
 
 size_t EgressPort::ServeSource(PriorityQueue& queue) {
@@ -254,9 +301,12 @@ int EgressScheduler::ServePort(EgressPort::PriorityQueue& queue) {
          !shaper_.CanContinueTurn(now, GetAccountingPriority(queue.priority)))) {
       break;
     }
-    const size_t size = queue.port.ServeSource(queue.port.SelectQueue(queue));
-    byte_count += size;
-    packet_count += size > 0 ? 1 : 0;
+    EgressPort::PriorityQueue& served = queue.port.SelectQueue(queue);
+    if (const size_t size = queue.port.ServeSource(served); size > 0) {
+      queue.port.RecordService(queue, served, size);
+      byte_count += size;
+      ++packet_count;
+    }
   }
 
   FairQueue<EgressPort::PriorityQueue>& ready_ports = ready_ports_[GetIndex(queue.priority)];

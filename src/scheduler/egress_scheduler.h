@@ -118,6 +118,10 @@ class EgressPort {
     double total_weight = 0;
     double total_demand = 0;
     Timer release_timer;
+    // What urgent and interactive turns have sent since this queue, waiting, last had a turn, and
+    // the time of the first such packet.
+    double overtaken_bytes = 0;
+    Instant overtaken_since = kDistantFuture;
   };
 
   void AddSource(PacketSource& source);
@@ -129,6 +133,10 @@ class EgressPort {
   size_t ServeSource(PriorityQueue& queue);
   // Returns the queue that sends the next packet of a turn of `queue`.
   PriorityQueue& SelectQueue(PriorityQueue& queue);
+  // Returns a lower priority that the turns of `queue` have starved, or else `queue`.
+  PriorityQueue& SelectStarvedQueue(PriorityQueue& queue);
+  // Call for each packet that `served` sends in a turn of `queue`.
+  void RecordService(const PriorityQueue& queue, PriorityQueue& served, size_t size);
   // While large messages wait, the port's bulk is sent only within their turns.
   bool NeedsTurn(Priority priority) const {
     return HasSources(priority) &&
@@ -148,7 +156,7 @@ class EgressPort {
 
 // Orders everything that a node sends: by priority, and within a priority fairly across ports and
 // across each port's sources, by weight. Large messages leave bulk a part of each port's rate and
-// of the node's.
+// of the node's. Urgent and interactive packets that fill a port leave each lower priority a part.
 class EgressScheduler {
  public:
   EgressScheduler(Runtime& runtime, UplinkShaper& shaper, BulkThrottle& bulk_throttle)

@@ -59,10 +59,14 @@ class TestPort final : public EgressPort {
   using EgressPort::EgressPort;
   using EgressPort::WakePriorities;
 
+  Instant interactive_release_time = kDistantPast;
   Instant bulk_release_time = kDistantPast;
 
  private:
   Instant GetReleaseTime(Priority priority) override {
+    if (priority == Priority::kInteractive) {
+      return interactive_release_time;
+    }
     return IsPaced(priority) ? bulk_release_time : kDistantPast;
   }
   size_t SendPacket(PacketSource& source) override {
@@ -153,6 +157,20 @@ TEST_F(EgressSchedulerTest, PrioritiesAreStrictAcrossPorts) {
 
   EXPECT_EQ(log, "uuiibb");
   EXPECT_EQ(runtime.GetNextDeadline(), kDistantFuture);
+}
+
+TEST_F(EgressSchedulerTest, UrgentPacketsThatFillAPortLeaveEachLowerPriorityAShare) {
+  port.interactive_release_time = port.bulk_release_time = kDistantFuture;
+  const TestSource urgent(port, Priority::kUrgent, log, 'u', 1'000'000);
+  const TestSource interactive(port, Priority::kInteractive, log, 'i', 1'000'000);
+  const TestSource bulk(port, Priority::kBulk, log, 'b', 1'000'000);
+  Poll();
+  EXPECT_EQ(GetShare('u'), 1);
+  log.clear();
+  Poll(1s);
+
+  EXPECT_NEAR(GetShare('i'), 0.48, 0.02);
+  EXPECT_NEAR(GetShare('b'), 0.03, 0.01);
 }
 
 TEST_F(EgressSchedulerTest, SourcesShareByWeightWhicheverPortTheyUse) {
