@@ -8,6 +8,7 @@ install(FILES vantage.bash RENAME vantage
         DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
 install(FILES vantage.toml alerts.yml DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
 install(FILES ../LICENSE RENAME copyright TYPE DOC)
+install(FILES ../CHANGELOG.md TYPE DOC)
 install(DIRECTORY ../docs/ TYPE DOC)
 
 set(CPACK_GENERATOR DEB TGZ)

@@ -42,6 +42,7 @@ def test_package_runs_a_mesh_and_has_its_companion_files(prefix, cluster, add_tu
     assert exchange(forward) == (b"ping", "eof")
 
     run_vantage("config", "check", "--config", prefix / "share/doc/vantage/examples/vantage.toml")
+    assert "Upgrading" in (prefix / "share/doc/vantage/CHANGELOG.md").read_text()
     assert "User=vantage" in (prefix / "lib/systemd/system/vantage.service").read_text()
     assert list(prefix.glob("lib/**/cmake/vantage/vantage-config.cmake"))
     assert (prefix / "share/man/man1/vantage.1").exists()
