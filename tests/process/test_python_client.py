@@ -141,6 +141,21 @@ def test_close_behind_an_unread_reply_makes_the_commit_final(streams):
     assert read_all(sender) == bytes(receiver.write_offset)
 
 
+def test_buffer_can_be_resized_in_the_handler_of_an_expired_write(home, streams):
+    async def write_asynchronously(buffer):
+        async with await vantage.AsyncClient.open(home.socket_path) as client:
+            await (await client.connect(ADDRESS)).write(buffer, timeout=0)
+
+    for write_buffer in (lambda buffer: streams[0].write(buffer, timeout=0),
+                         lambda buffer: asyncio.run(write_asynchronously(buffer))):
+        buffer = bytearray(50_000_000)
+        with expect_error("timeout"):
+            try:
+                write_buffer(buffer)
+            finally:
+                buffer.clear()
+
+
 def test_argument_error_of_an_open_stream_is_not_safe_to_retry(streams):
     for call in (lambda: streams[0].read(0), lambda: streams[0].commit(1)):
         with expect_error("invalid_argument", peer_may_have_data=True):

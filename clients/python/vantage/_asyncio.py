@@ -69,10 +69,12 @@ class AsyncStream(StreamBase):
 
     async def write(self, data: Buffer, timeout: float | None = None) -> None:
         deadline = Deadline(timeout)
-        view = memoryview(data).cast("B")
-        while view:
-            operation = self._make_write_operation(view)
-            view = view[await _wait_for(self._connection, self._channel, operation, deadline):]
+        offset = 0
+        # Otherwise an exception's traceback keeps the view, and `data` cannot be resized.
+        with memoryview(data).cast("B") as view:
+            while offset < len(view):
+                operation = self._make_write_operation(view[offset:])
+                offset += await _wait_for(self._connection, self._channel, operation, deadline)
 
     async def wait_committed(self, offset: int, timeout: float | None = None) -> None:
         await _wait_for(self._connection, self._channel,

@@ -56,10 +56,12 @@ class Stream(StreamBase):
     def write(self, data: Buffer, timeout: float | None = None) -> None:
         """Queues all of `data`. After an error, `write_offset` says how much was queued."""
         deadline = Deadline(timeout)
-        view = memoryview(data).cast("B")
-        while view:
-            operation = self._make_write_operation(view)
-            view = view[_wait_for(self._connection, self._channel, operation, deadline):]
+        offset = 0
+        # Otherwise an exception's traceback keeps the view, and `data` cannot be resized.
+        with memoryview(data).cast("B") as view:
+            while offset < len(view):
+                operation = self._make_write_operation(view[offset:])
+                offset += _wait_for(self._connection, self._channel, operation, deadline)
 
     def wait_committed(self, offset: int, timeout: float | None = None) -> None:
         """Returns once the peer's application has committed `offset` or more."""
