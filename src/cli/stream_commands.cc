@@ -272,11 +272,18 @@ void AddStreamCommands(Command root) {
                  Command::Presence::kRequired)
       .SetConfigAction([address](const Config& config) {
         StandardOutput output;
+        const off_t input_offset = lseek(STDIN_FILENO, 0, SEEK_CUR);
         return ServiceAddress::Parse(*address)
             .and_then(
                 [&](const ServiceAddress&) { return client::Client::Open(config.socket_path); })
             .and_then([&](client::Client client) { return client.Connect(*address); })
-            .and_then([&](client::Stream stream) { return BridgeStandardStreams(stream, output); });
+            .and_then([&](client::Stream stream) { return BridgeStandardStreams(stream, output); })
+            .or_else([&](const Error& error) {
+              // A retry needs all of the input. This has no effect on a pipe or a socket.
+              if (!error.peer_may_have_data && error.code != ErrorCode::kIo) {
+                lseek(STDIN_FILENO, input_offset, SEEK_SET);
+              }
+            });
       });
 }
 

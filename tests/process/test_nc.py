@@ -169,6 +169,17 @@ def test_duplex_socket_gets_the_end_of_the_download_during_the_upload(cluster, o
         assert stream.read(timeout=TIMEOUT) == b"upload"
 
 
+def test_fallback_after_a_refusal_sends_all_of_an_input_file(cluster, office, home, start_server):
+    office.add_service("test", start_server(echo))
+    cluster.start()
+    path = cluster.directory / "request"
+    path.write_text("header" + "x" * 1_000_000)
+    with path.open("rb", buffering=0) as file:
+        file.seek(len("header"))
+        home.run("nc", "none.london", stdin=file, expected_code=1)
+        assert len(home.run("nc", "test.london", stdin=file).stdout) == 1_000_000
+
+
 def test_closed_stdin_is_empty(run_nc_script):
     result = run_nc_script('exec "$@" <&-', stdout=subprocess.PIPE)
     assert (result.returncode, result.stdout) == (0, b"hello world\n")
