@@ -118,6 +118,21 @@ TEST(OutageFaultsTest, KeepsEveryPromise) {
   }
 }
 
+// In these seeds one of two offices restarts while the other is down, and the homes' leases end.
+TEST(OutageFaultsTest, RefusalsWithoutAReadyOfficeAreNoViolation) {
+  for (const uint64_t seed : {16000021, 16000053, 16000258, 16000304, 16000306}) {
+    EXPECT_TRUE(RunOutageFaults(seed).verdict.violations.empty()) << "seed=" << seed;
+  }
+}
+
+// In the first seed a false report made a refusal final. In the second, a home kept a silent link
+// for 3.64 s.
+TEST(AnycastRegressionSeedTest, KeepsEveryPromise) {
+  for (const uint64_t seed : {13000469, 16000360}) {
+    EXPECT_TRUE(RunAnycastFaults(seed).verdict.violations.empty()) << "seed=" << seed;
+  }
+}
+
 TEST(RandomRunDeathTest, RunThatDoesNotEndIsReported) {
   const auto sleep_forever = [] {
     std::this_thread::sleep_for(1h);

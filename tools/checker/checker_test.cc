@@ -186,6 +186,30 @@ TEST_F(CheckerTest, CatchesFailureWhileRouteExists) {
   ExpectViolations({"availability"});
 }
 
+TEST_F(CheckerTest, LackOfAReadyOfficeExcusesOnlyRefusalsBetweenHomes) {
+  AddFault(kNoReadyOffice, 20s, /*node=*/0);
+  AddFault(kNoReadyOffice, 20s, /*node=*/1);
+  const size_t fault_index = history_.size() - 1;
+  now_ += 2500ms;
+  AddError(kOpener, "unreachable", /*peer_may_have_data=*/false);
+  ExpectViolations({});
+  const History refusal = history_;
+  const std::vector<std::function<void()>> planted_bugs = {
+      [&] { history_.back().value = 1; },           // Not safe to retry.
+      [&] { history_.back().error = "timeout"; },   // No refusal.
+      [&] { history_[fault_index].node = 2; },      // The acceptor is an office.
+      [&] { history_[fault_index].time = 1ms; },    // Opened before the fault.
+      [&] { history_[fault_index].time = -21s; }};  // Opened after it.
+  for (const auto& plant_bug : planted_bugs) {
+    history_ = refusal;
+    plant_bug();
+    ExpectViolations({"availability"});
+  }
+  history_ = refusal;
+  history_.back().time = 3s;
+  ExpectViolations({"resume_time"});
+}
+
 TEST_F(CheckerTest, EstablishedStreamMayFailOnlyInLongOutage) {
   AddEstablishment();
   AddFault(kCut, 5s);

@@ -8,9 +8,10 @@
 namespace vantage::checker {
 namespace {
 
-constexpr std::array<std::string_view, 18> kTypeNames = {
-    "open",  "accept", "write", "shutdown", "read",  "end", "commit",    "committed", "idle",
-    "close", "reset",  "error", "crash",    "pause", "cut", "cut_large", "overload",  "offer"};
+constexpr std::array<std::string_view, 19> kTypeNames = {
+    "open",      "accept",    "write",    "shutdown", "read",           "end",   "commit",
+    "committed", "idle",      "close",    "reset",    "error",          "crash", "pause",
+    "cut",       "cut_large", "overload", "offer",    "no_ready_office"};
 constexpr std::array<std::string_view, 2> kSideNames = {"opener", "acceptor"};
 constexpr std::string_view kNoError = "-";
 // Keeps sums of times and durations far from overflow.

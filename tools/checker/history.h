@@ -51,6 +51,8 @@ enum class EventType : uint8_t {
   kCutLarge,  // A cut that small packets pass.
   kOverload,
   kOffer,  // No fault: `node` is an office that serves SERVICE.any.
+  // No office can be ready, so the lease of the home `node` may end.
+  kNoReadyOffice,
 };
 
 struct Event {

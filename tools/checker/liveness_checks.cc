@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <functional>
+#include <set>
 
 #include "checker/stream_checks.h"
 
@@ -35,9 +36,11 @@ class LivenessCheck {
         limits_(limits),
         lifetime_{stream.GetOpen().time, stream.GetEvents().back()->time} {
     for (const Event* fault : faults) {
-      if (IsOfEndpoint(*fault) && fault->type != EventType::kOffer &&
-          fault->time <= lifetime_.end &&
-          fault->GetEndTime() + limits.resume_time >= lifetime_.begin) {
+      if (fault->type == EventType::kNoReadyOffice) {
+        RecordLeaseFault(*fault);
+      } else if (IsOfEndpoint(*fault) && fault->type != EventType::kOffer &&
+                 fault->time <= lifetime_.end &&
+                 fault->GetEndTime() + limits.resume_time >= lifetime_.begin) {
         (fault->type == EventType::kOverload ? overloads_ : outages_).push_back(fault);
       }
     }
@@ -62,6 +65,20 @@ class LivenessCheck {
   bool IsOfEndpoint(const Event& fault) const {
     return fault.node == stream_.GetNode(Side::kOpener) ||
            fault.node == stream_.GetNode(Side::kAcceptor);
+  }
+
+  void RecordLeaseFault(const Event& fault) {
+    if (fault.time <= lifetime_.begin && lifetime_.begin <= fault.GetEndTime()) {
+      homes_without_office_.insert(fault.node);
+    }
+  }
+
+  // A home without a lease refuses the new streams from and to other homes.
+  bool IsLeaseRefusal(const Event& error) const {
+    return error.error == "unreachable" && error.value == 0 &&
+           stream_.FindFirst(EventType::kAccept) == nullptr &&
+           homes_without_office_.contains(stream_.GetNode(Side::kOpener)) &&
+           homes_without_office_.contains(stream_.GetNode(Side::kAcceptor));
   }
 
   // Returns whether an outage that began by `time`, at `side` if given, permits the stream to fail.
@@ -112,7 +129,7 @@ class LivenessCheck {
     return exclusions;
   }
 
-  // Returns the stream's first error, unless a reset or an endpoint's overload explains it.
+  // Returns the stream's first error, unless a reset, an overload or a missing lease explains it.
   const Event* FindFailure() const {
     const Event* error = stream_.FindFirst(EventType::kError);
     if (error == nullptr) {
@@ -126,7 +143,7 @@ class LivenessCheck {
     const bool is_shed =
         !overloads_.empty() &&
         (is_refusal || (error->error == "reset" && stream_.FindFirst(EventType::kIdle) != nullptr));
-    return is_reset || is_shed ? nullptr : error;
+    return is_reset || is_shed || IsLeaseRefusal(*error) ? nullptr : error;
   }
 
   bool HasTimedOut() const {
@@ -244,6 +261,8 @@ class LivenessCheck {
   // The faults of either endpoint that overlap the lifetime or end just before it, in time order.
   std::vector<const Event*> outages_;
   std::vector<const Event*> overloads_;
+  // As of the stream's opening.
+  std::set<uint32_t> homes_without_office_;
 };
 
 }  // namespace

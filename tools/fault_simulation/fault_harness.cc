@@ -217,6 +217,14 @@ void FaultHarness::DeclareNoRoute(NodeIndex node, Duration duration) {
   RecordFault(node, checker::EventType::kCut, duration);
 }
 
+void FaultHarness::DeclareNoReadyOffice(Duration duration) {
+  for (NodeIndex node = 0; node < scenario_.nodes.size(); ++node) {
+    if (!scenario_.nodes[node].is_office) {
+      RecordFault(node, checker::EventType::kNoReadyOffice, duration);
+    }
+  }
+}
+
 std::optional<Route> FaultHarness::FindInteractiveRoute(NodeIndex source,
                                                         NodeIndex destination) const {
   for (const SessionMetrics& session : simulator_.FindNode(source)->ListSessions()) {

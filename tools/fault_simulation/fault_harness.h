@@ -82,6 +82,8 @@ class FaultHarness {
   void DeclareOverload(NodeIndex node);
   // Declares that faults of other nodes leave `node` no route for `duration` from now.
   void DeclareNoRoute(NodeIndex node, Duration duration);
+  // Declares that no office can be ready for `duration` from now.
+  void DeclareNoReadyOffice(Duration duration);
   void SnapshotDisks();
   // Returns std::nullopt if `source` has opened no session to `destination`.
   std::optional<Route> FindInteractiveRoute(NodeIndex source, NodeIndex destination) const;

@@ -139,9 +139,13 @@ class OutageRun {
   void FailRelays() {
     const NodeIndex failed_count = random_() % 4 == 0 ? 1 : mesh_.usable_count;
     Outage common{.begin = 0s, .end = Duration::max(), .ready_time = Duration::max()};
+    std::vector<Outage> office_outages;
     for (NodeIndex index = 0; index < failed_count; ++index) {
-      const Outage outage =
-          InjectFault(kFirstRelay + index, kRelayFaults[random_() % kRelayFaults.size()]);
+      const Fault fault = kRelayFaults[random_() % kRelayFaults.size()];
+      const Outage outage = InjectFault(kFirstRelay + index, fault);
+      if (!mesh_.has_home_relays && fault != kDisableRelay) {
+        office_outages.push_back(outage);
+      }
       common = {std::max(common.begin, outage.begin), std::min(common.end, outage.end),
                 std::min(common.ready_time, outage.ready_time)};
     }
@@ -149,6 +153,20 @@ class OutageRun {
       // The second period is too short for the checker to require that a new stream fails.
       DeclareNoRoute(common.begin, common.end);
       DeclareNoRoute(std::max(common.begin, common.end), common.ready_time);
+    }
+    if (mesh_.relay_count == 2 && office_outages.size() == 2) {
+      std::ranges::sort(office_outages, {}, &Outage::end);
+      DeclareFailedCatchUp(office_outages[0], office_outages[1]);
+    }
+  }
+
+  // If the first of the only two offices to return has restarted, it cannot catch up before the
+  // second returns.
+  void DeclareFailedCatchUp(const Outage& first, const Outage& second) {
+    if (first.ready_time > first.end && second.begin <= first.end) {
+      simulator_.Schedule(first.end, [=, this] {
+        harness_.DeclareNoReadyOffice(second.end + FaultHarness::kReadyTime - first.end);
+      });
     }
   }
 
