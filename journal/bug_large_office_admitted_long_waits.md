@@ -19,7 +19,8 @@ but the first cut its slowest refusal from 149-298 ms beyond the round trip to 1
 **Test.** `LoadShedderTest.NewQueueDuringAnOverloadAdmitsNoLongWait`, `LongStandingQueueStopsNearlyAllStreams`, and the assertion in
 `test_office_keeps_serving_and_pulls_resume_within_three_seconds`.
 
-**Cost.** A route that really fails while its office is 0.2 s late, and has no standby, is replaced only after that lateness.
+**Cost.** A route that really fails while its office is 0.2 s late, and has no standby, was replaced only after that lateness.
+[Overdue races](bug_late_office_suppressed_failover.md) now run again.
 
 **Still open**, with expected failures in `tests/process/test_large_office_overload.py` and `test_known_latency_misses.py`:
 

@@ -1,4 +1,4 @@
-# The failure of a late office is reported after more than 1 s (open)
+# The failure of a late office was reported after more than 1 s
 
 **Found by** the simulated campaign: `--anycast` seed 15000201.
 
@@ -7,6 +7,10 @@
 **Cause.** The office's uplink had a long queue. Its queued heartbeats still arrived after the failure, and its monitors then
 waited 1.0-1.15 s instead of 0.4, for their inflated round trips and for its lateness. The report came after 1.5 s.
 
-**State.** No fix was built. Without that margin, monitors would report every overloaded office as down.
+**Fix.** Those margins end 0.82 s after the last heartbeat was sent, as its measured delay shows. The timeout of an idle office remains the minimum,
+so a queue of over 0.4 s that outlasts its office still delays the report.
 
-**Test.** `LatePeerTest.StreamsLeaveALateOfficeOneSecondAfterItsFailure` is an expected failure. Without the lateness, its stream succeeds.
+**Cost.** A distant monitor, or one behind a queue, reports an overloaded office falsely after a shorter silence: 0.72 s instead of 0.96 s at a
+round trip of 250 ms. A health check ends such a report.
+
+**Test.** `LatePeerTest.StreamsLeaveALateOfficeOneSecondAfterItsFailure` failed without the fix.

@@ -32,6 +32,7 @@ On real daemons, in one run each of seed 100, the accepted p99 from 3 s after th
 **Test.** `test_deep_drop_of_a_relay_rate_fails_no_upload`, `test_overload_by_hundreds_of_uploaders_does_not_recur`, and
 `AdmissionControllerTest.UnusedLimitDoesNotEndTheOverload`.
 
-**Cost.** Behind an incast, a new stream can wait for over 3 s before it succeeds or fails. A smaller backlog no longer shows a relay
+**Cost.** Behind an incast, a new stream can wait for over 3 s before it succeeds or fails, [if it has a route](bug_incast_delayed_unreachable.md).
+A smaller backlog no longer shows a relay
 that a dip has ended, so seeds 173 and 962 now have [late refusals](bug_refusals_outlasted_a_dip.md). The fixes stay, because refusals
 are safe to retry and the failures were not.

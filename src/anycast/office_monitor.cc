@@ -18,8 +18,21 @@ constexpr Duration kMinRequestTime = 240ms;
 constexpr Duration kRttMargin = 120ms;
 // An office that is short of CPU time sends its heartbeats late too.
 constexpr Duration kLateOfficeMargin = 400ms;
+// From a failure to its report. The rest of a second is for the notice's way to the homes.
+constexpr Duration kMaxDetectionTime = 820ms;
 // Added with each request.
 constexpr size_t kReferencePeerCount = 3;
+
+// Lateness and queues extend the timeout only within kMaxDetectionTime. A false report costs a
+// health check, and a late one fails streams.
+Duration ComputeRequestTimeout(const LinkMetrics& link, bool is_late) {
+  const Duration heartbeat_delay = (link.outbound.base_rtt / 2) + link.inbound_queue_delay;
+  const Duration extended_timeout = std::max(kMinRequestTime, link.smoothed_rtt + kRttMargin) +
+                                    (is_late ? kLateOfficeMargin : Duration());
+  return std::max(
+      {kMinRequestTime, link.outbound.base_rtt + kRttMargin,
+       std::min(extended_timeout, kMaxDetectionTime - heartbeat_delay - kRequestDelay)});
+}
 
 }  // namespace
 
@@ -100,8 +113,7 @@ void OfficeMonitor::Handle(NodeId peer, const Heartbeat& heartbeat) {
       monitored_.try_emplace(peer, context_.runtime, [this, peer] { HandleMissingHeartbeat(peer); })
           .first->second;
   office.request_count = 0;
-  office.request_timeout = std::max(kMinRequestTime, link->smoothed_rtt + kRttMargin) +
-                           (context_.neighbors.IsPeerLate(peer) ? kLateOfficeMargin : Duration());
+  office.request_timeout = ComputeRequestTimeout(*link, context_.neighbors.IsPeerLate(peer));
   office.reference_peers = monitors_;
   office.timer.ArmAfter(kRequestDelay);
 }

@@ -80,7 +80,7 @@ void BulkPlanner::Update(const Route& interactive_route) {
       nearest_route_.value_or(PrefersDirectPath(interactive_route) ? Route() : interactive_route);
 
   HandleRouteFailures();
-  RemoveLossyRoute();
+  RemoveImpairedRoute();
   ShedOverloadedRoute();
   AdmitPendingRoutes();
   if (IsPull() && !trial_) {
@@ -133,9 +133,9 @@ void BulkPlanner::HandleRouteFailures() {
   }
 }
 
-void BulkPlanner::RemoveLossyRoute() {
+void BulkPlanner::RemoveImpairedRoute() {
   for (const Route& route : routes_.ListUsed()) {
-    if (circuits_.HasLossyRelay(route)) {
+    if (circuits_.HasImpairedRelay(route)) {
       candidates_.Reject(route);
       routes_.Remove(route);
       trial_.reset();

@@ -35,7 +35,7 @@ class BulkPlanner final : public BulkPolicy {
   bool PrefersDirectPath(const Route& interactive_route) const;
   void HandleIdle();
   void HandleRouteFailures();
-  void RemoveLossyRoute();
+  void RemoveImpairedRoute();
   void ShedOverloadedRoute();
 
   void UpdateLastHop();

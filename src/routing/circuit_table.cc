@@ -29,6 +29,11 @@ constexpr Duration kAccessLossMemory = 20s;
 constexpr Duration kSettlingTime = 2s;
 // A shorter queue may be in an endpoint's access link, before any probe has reported it.
 constexpr Duration kMinOverloadDuration = 1s;
+// A route is left at once if its delay exceeds both its base and another route's by this much.
+constexpr Duration kSlowRelayDelay = 400ms;
+// It is then charged this multiple of the other's cost.
+constexpr int kSlowRelayFactor = 2;
+constexpr Duration kComparisonInterval = 1200ms;
 // Far above what congestion control leaves on a direct path that is merely full.
 constexpr Duration kMinAccessQueueDelay = 50ms;
 // A session's requests may overload the downlink from this part of its capacity on, and that is at
@@ -127,6 +132,11 @@ void CircuitTable::Refresh() {
       ranker_.ResetFailureBackoff();
     }
   }
+  if (const auto current =
+          std::ranges::find(circuits_, metrics.roles.interactive, &TrackedCircuit::number);
+      current != circuits_.end()) {
+    DetectSlowRelay(*current);
+  }
   refresh_time_ = context_.GetNow();
 }
 
@@ -162,7 +172,7 @@ void CircuitTable::Update(TrackedCircuit& circuit, const CircuitMetrics& metrics
   static_cast<CircuitMetrics&>(circuit) = metrics;
   // The samples around an outage say nothing about load. A wait for this node's own downlink forms
   // in the last relay, and would follow the session to any other office.
-  if (!circuit.route.empty() && !circuit.has_home_relay &&
+  if (!circuit.route.empty() && !circuit.has_home_relay && !HasSlowRelay(circuit.route) &&
       (endpoint_overload_time_ == context_.GetNow() || HasAccessLinkQueue())) {
     ranker_.ForgetOverload(circuit.route);
   } else if (context_.GetNow() > circuit.state_time + kSettlingTime &&
@@ -198,9 +208,48 @@ void CircuitTable::DetectLossyRelay(TrackedCircuit& circuit) {
   ranker_.RecordOverload(circuit.route, kLossyRelayFactor * circuit.base_rtt);
 }
 
-bool CircuitTable::HasLossyRelay(const Route& route) const {
-  return context_.GetNow() < lossy_route_time_ + kCommonLossInterval &&
-         ShareRelay(route, lossy_route_);
+// A circuit's timeouts follow a queue that grows steadily, so it never fails. Simultaneous probes
+// show whether the queue is a relay's, or is on an endpoint's access link, which all routes cross.
+void CircuitTable::DetectSlowRelay(TrackedCircuit& circuit) {
+  const Instant now = context_.GetNow();
+  const Duration delay =
+      std::max(circuit.latest_rtt, now - std::min(now, circuit.unanswered_since));
+  if (circuit.route.empty() || !circuit.IsWorking() || delay < circuit.base_rtt + kSlowRelayDelay) {
+    circuit.comparison_time = kDistantPast;
+    return;
+  }
+  const bool is_probe_due = now > circuit.comparison_time + kComparisonInterval;
+  if (is_probe_due) {
+    circuit.comparison_time = now;
+  }
+  for (const TrackedCircuit& other : circuits_) {
+    if (!other.IsWorking() || other.is_suspected || ShareRelay(other.route, circuit.route)) {
+      continue;
+    }
+    if (is_probe_due) {
+      session_.ProbeCircuit(circuit.number);
+      session_.ProbeCircuit(other.number);
+    } else if (other.last_probe_reply_time > circuit.comparison_time &&
+               now > circuit.comparison_time + circuit.base_rtt + kAnswerMargin &&
+               std::max(other.latest_rtt, other.last_probe_reply_time - circuit.comparison_time) <
+                   delay - kSlowRelayDelay) {
+      slow_route_ = circuit.route;
+      slow_route_time_ = now;
+      ranker_.RecordOverload(circuit.route, kSlowRelayFactor * other.cost);
+      circuit.cost = std::max(circuit.cost, kSlowRelayFactor * other.cost);
+      return;
+    }
+  }
+}
+
+bool CircuitTable::HasSlowRelay(const Route& route) const {
+  return context_.GetNow() < slow_route_time_ + kCommonLossInterval &&
+         ShareRelay(route, slow_route_);
+}
+
+bool CircuitTable::HasImpairedRelay(const Route& route) const {
+  return HasSlowRelay(route) || (context_.GetNow() < lossy_route_time_ + kCommonLossInterval &&
+                                 ShareRelay(route, lossy_route_));
 }
 
 const TrackedCircuit* CircuitTable::Find(const Route& route) const {

@@ -32,6 +32,8 @@ struct TrackedCircuit : CircuitMetrics {
   bool is_loss_falling = true;
   // Since when every update has shown an overloaded relay.
   Instant overload_start_time = kDistantFuture;
+  // When a long delay made the session probe its circuits, or kDistantPast once that has ended.
+  Instant comparison_time = kDistantPast;
   SustainedLossDetector inbound_loss;
   SustainedLossDetector outbound_loss;
   // Valid if IsWorking().
@@ -86,8 +88,9 @@ class CircuitTable {
   // True if `route` has failed, shares a relay with a circuit that has, or starts with a relay that
   // has stopped answering.
   bool SharesFailedRelay(const Route& route) const;
-  // True if a circuit through a relay of `route` has just had sustained heavy loss.
-  bool HasLossyRelay(const Route& route) const;
+  // True if a circuit through a relay of `route` has just had sustained heavy loss, or a long delay
+  // that another circuit did not have.
+  bool HasImpairedRelay(const Route& route) const;
 
   // Returns the circuit on the candidate's route, which it adds if necessary, or null if the
   // session or the ActionBudget refuses. If `promises_large_gain`, a shared office's smaller
@@ -101,6 +104,8 @@ class CircuitTable {
  private:
   void Update(TrackedCircuit& circuit, const CircuitMetrics& metrics, Duration elapsed);
   void DetectLossyRelay(TrackedCircuit& circuit);
+  void DetectSlowRelay(TrackedCircuit& circuit);
+  bool HasSlowRelay(const Route& route) const;
   // True if this session's interactive traffic has recently filled much of the node's downlink.
   bool WasDownlinkOverloaded();
   // The direct path has a long queue, which is probably on an endpoint's access link, as after a
@@ -121,6 +126,9 @@ class CircuitTable {
   // The last route that was lossy, and when.
   Route lossy_route_;
   Instant lossy_route_time_ = kDistantPast;
+  // The same for a slow one.
+  Route slow_route_;
+  Instant slow_route_time_ = kDistantPast;
   Instant access_loss_expiry_ = kDistantPast;
   bool is_established_ = false;
   size_t opened_count_ = 0;

@@ -49,6 +49,9 @@ constexpr Duration kOverloadedPeerRaceDelay = 1s;
 // this often, which waits neither for that nor for the retry budget: link probes alone can consume
 // the budget. Relays limit the circuits that reach a late peer.
 constexpr Duration kMaxFullRaceDelay = 1700ms;
+// Replaces that while the peer's lateness makes all routes time out. Each of hundreds of home
+// relays admits a few circuits, whose probes would take all of its CPU time.
+constexpr Duration kLatePeerRaceInterval = 4s;
 // For this long after a failover, the streams may still be waiting for its first data.
 constexpr Duration kFailoverTime = 2s;
 // Only lateness or a queue makes a circuit's first timeout this long.
@@ -240,7 +243,7 @@ void InteractivePlanner::AdoptBetterRoute(const TrackedCircuit& current) {
     switch_time_ = context_.GetNow() +
                    (is_immediate ? Duration::zero() : context_.control.DrawInterval(delay));
   }
-  if (context_.GetNow() >= *switch_time_ || circuits_.HasLossyRelay(route_)) {
+  if (context_.GetNow() >= *switch_time_ || circuits_.HasImpairedRelay(route_)) {
     hold_down_end_ = context_.GetNow() + context_.control.DrawInterval(kMeanHoldDown);
     SetRoute(best->route);
     if (!route_.empty()) {
@@ -360,11 +363,6 @@ void InteractivePlanner::UpdateStandby() {
 }
 
 void InteractivePlanner::RaceCandidates() {
-  // Each of hundreds of home relays admits a few circuits, whose probes would take all of the
-  // peer's CPU time.
-  if (circuits_.IsPeerTimingOutAllRoutes()) {
-    return;
-  }
   const Instant now = context_.GetNow();
   const TrackedCircuit& current = *circuits_.Find(route_);
   const Instant silence_start =
@@ -372,6 +370,10 @@ void InteractivePlanner::RaceCandidates() {
           ->unanswered_since;
   const bool is_overdue = IsActive() && now - kMaxFullRaceDelay >= last_full_race_time_ &&
                           (now - kMaxFullRaceDelay >= silence_start || IsRouteInDoubt(current));
+  if (circuits_.IsPeerTimingOutAllRoutes() &&
+      (!is_overdue || now - kLatePeerRaceInterval < last_full_race_time_)) {
+    return;
+  }
   if ((now < next_race_time_ && !is_overdue) || circuits_.GetStreamCount() == 0 ||
       std::ranges::any_of(circuits_.GetCircuits(), [&](const TrackedCircuit& circuit) {
         const bool is_silent =

@@ -271,7 +271,8 @@ LossRecovery::Margins Circuit::GetMargins() const {
           .peer_queue_delay = next_hop_->GetPeerIncastDelay(),
           .alternative_bulk_rtt = has_bulk ? owner_.GetAlternativeRtt(*this, Priority::kBulk) : 1h,
           .alternative_large_message_rtt =
-              has_large_message ? owner_.GetAlternativeRtt(*this, Priority::kLargeMessage) : 1h};
+              has_large_message ? owner_.GetAlternativeRtt(*this, Priority::kLargeMessage) : 1h,
+          .alternative_interactive_rtt = owner_.GetAlternativeRtt(*this, Priority::kInteractive)};
 }
 
 size_t Circuit::DetectLosses(Priority priority) {

@@ -18,6 +18,8 @@ constexpr Duration kMinStaleAge = 1s;
 constexpr Duration kLongQueueMargin = 150ms;
 // As the largest margin for lateness.
 constexpr Duration kMaxQueueMargin = 500ms;
+// A circuit that the session has left must not hold requests for as long as its queue grows.
+constexpr Duration kMaxFormerCircuitAge = 700ms;
 
 }  // namespace
 
@@ -99,6 +101,7 @@ SentPackets::Timing LossRecovery::GetTiming(Instant now, Priority priority,
   } else {
     // An incast's queue grows as fast as time passes, so it has doubled since it was measured.
     timing.rtt_upper_bound += 2 * margins.peer_queue_delay;
+    timing.max_age = kMaxFormerCircuitAge + margins.alternative_interactive_rtt;
   }
   Duration margin = margins.retransmission;
   // Urgent packets pass a relay's queue, and their samples keep the estimate below the data's.

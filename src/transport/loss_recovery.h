@@ -22,6 +22,8 @@ class LossRecovery {
     // As in CircuitRtt::GetMaxBulkAge().
     Duration alternative_bulk_rtt = 1h;
     Duration alternative_large_message_rtt = 1h;
+    // Of the interactive circuit, if this is another one.
+    Duration alternative_interactive_rtt = 1h;
   };
 
   // `probe_size` is that of a padded probe.

@@ -13,8 +13,8 @@ constexpr Duration kActiveTime = 2s;
 // Replaces `min_keepalive_interval` after bulk data.
 constexpr Duration kBulkKeepaliveInterval = 500ms;
 constexpr Duration kOpenTimeout = StreamMultiplexer::kOpenTimeout;
-// A responder announces an incast four times in this time.
-constexpr Duration kMaxIncastSilence = 1s;
+// The overflow at the start of an incast can drop all packets of a session for over a second.
+constexpr Duration kMaxIncastAckGap = 1500ms;
 // A request that is still open this long after its round trip makes the session verify the route.
 constexpr Duration kVerificationMargin = 100ms;
 constexpr Duration kVerificationInterval = 300ms;
@@ -254,6 +254,10 @@ void OpenerSession::HandleSelectionChange() {
 
 void OpenerSession::HandleFrames(Circuit& circuit, Priority priority, const PacketFrames& frames) {
   Session::HandleFrames(circuit, priority, frames);
+  if (circuit.GetDeliveryTime() > delivery_time_) {
+    delivery_time_ = circuit.GetDeliveryTime();
+    ack_time_ = runtime_.GetNow();
+  }
   if (frames.probe) {
     confirmed_plan_version_ = std::max(confirmed_plan_version_, frames.probe->plan.version);
     for (const CircuitNumber number : frames.probe->failing_circuits) {
@@ -382,20 +386,39 @@ void OpenerSession::RecordWorkingRoutes() {
 // An incast of over a second fails every circuit, although the responder keeps answering. A request
 // that its overflow drops crosses the queue twice.
 Duration OpenerSession::GetOpenTimeout() const {
-  const bool is_peer_sending = runtime_.GetNow() - last_receive_time_ < kMaxIncastSilence;
-  return kOpenTimeout + (is_peer_sending ? 2 * GetAdmission().GetUploadWait() : Duration());
+  const Duration wait = GetAdmission().GetUploadWait();
+  return kOpenTimeout + (wait > Duration::zero() && HasRecentRoute() ? 2 * wait : Duration());
+}
+
+bool OpenerSession::HasRecentRoute() const {
+  const Instant start_time = runtime_.GetNow() - kOpenTimeout;
+  // Acknowledgments cross a relay's queue a second time, and its own reports do not.
+  const auto has_report = [&](const auto& circuit) {
+    const Link* link = circuit->GetNextHop().GetActiveLink();
+    return circuit->GetDeliveryTime() == delivery_time_ && link != nullptr &&
+           link->GetPath().GetOldestUnreportedTime() > start_time;
+  };
+  return delivery_time_ > start_time || (runtime_.GetNow() < ack_time_ + kMaxIncastAckGap &&
+                                         std::ranges::any_of(circuits_, has_report));
 }
 
 Instant OpenerSession::FailUnreachableStreams() {
+  const Instant now = runtime_.GetNow();
+  const Instant open_time = streams_->GetOldestUnansweredOpenTime();
   // Where round trips are long, silence shows the failure before the circuits' timeouts do.
-  const Instant deadline =
-      std::max(last_receive_time_, streams_->GetOldestUnansweredOpenTime()) + kOpenTimeout;
-  if (!IsStalled() && runtime_.GetNow() < deadline) {
-    return deadline;
+  const Instant deadline = std::max(last_receive_time_, open_time) + kOpenTimeout;
+  if (!IsStalled() && now < deadline) {
+    if (open_time == kDistantFuture || GetAdmission().GetUploadWait() == Duration::zero()) {
+      return deadline;
+    }
+    // A responder keeps announcing an incast to an opener whose packets no longer reach it.
+    if (now < open_time + kOpenTimeout || HasRecentRoute()) {
+      return std::max(open_time + kOpenTimeout, now + kStallCheckInterval);
+    }
   }
   RecordWorkingRoutes();
-  streams_->FailUnanswered(CreateUnreachableError(), runtime_.GetNow() - GetOpenTimeout());
-  return runtime_.GetNow() + kStallCheckInterval;
+  streams_->FailUnanswered(CreateUnreachableError(), now - GetOpenTimeout());
+  return now + kStallCheckInterval;
 }
 
 // Small packets can open a stream on a route that drops all others. So a stream counts as new until

@@ -59,9 +59,12 @@ class OpenerSession final : public Session, public RoutedSession {
   Instant SendProbes();
   Instant SendKeepalive();
   Instant FailUnreachableStreams();
-  Duration GetOpenTimeout() const;
   Instant VerifyNewStreams();
 
+  Duration GetOpenTimeout() const;
+  // True if a packet sent within kOpenTimeout has reached the responder, or has reached the first
+  // relay while acknowledgments of earlier ones keep arriving.
+  bool HasRecentRoute() const;
   void RecordWorkingRoutes();
   Duration GetVerificationDelay() const;
   void QueuePolicyUpdate(const Circuit& circuit);
@@ -74,6 +77,9 @@ class OpenerSession final : public Session, public RoutedSession {
   uint64_t confirmed_plan_version_ = 0;
   Instant last_keepalive_time_ = kDistantPast;
   Instant next_verification_time_ = kDistantPast;
+  // When the newest acknowledged packet of any circuit was sent, and when it was acknowledged.
+  Instant delivery_time_ = kDistantPast;
+  Instant ack_time_ = kDistantPast;
   // Randomizes the periodic probes, so that sessions do not synchronize.
   double interval_factor_ = 1;
 

@@ -233,6 +233,21 @@ TEST(FailoverTest, HomeWithAServiceIsReachableSoonAfterALongOutage) {
   }
 }
 
+// The relay's queue grows so steadily that no circuit times out.
+TEST(SlowRelayTest, RequestsLeaveARelayWhoseDownlinkHasCollapsed) {
+  for (int seed = 1; seed <= 16; ++seed) {
+    FaultHarness harness(fmt::format("seed = {}\n{}", seed, MakeRelayedScenario()));
+    Simulator& simulator = harness.GetSimulator();
+    harness.AddWorkload(kClient, {kServer}, {.requests_per_second = 5, .bulk_stream_count = 0});
+    simulator.RunFor(15s);
+    simulator.ApplyEvent({.action = EventAction::kSetRate,
+                          .nodes = {kRelays[0]},
+                          .down_rate = Bandwidth::FromMbps(0.1)});
+    simulator.RunFor(40s);
+    EXPECT_LT(ToSeconds(harness.DrainAndCheck().longest_stall), 2.5) << "seed=" << seed;
+  }
+}
+
 TEST(NoRouteTest, OpenStreamShowsStalledThenTimesOut) {
   constexpr Duration kStallTimeout = 7s;
   FaultHarness harness(MakeRelayedScenario(), {.configure = [&](NodeIndex, NodeConfig& config) {

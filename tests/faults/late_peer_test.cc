@@ -20,13 +20,6 @@ std::string MakeNatScenario(int direct_rtt_ms) {
   return text + fmt::format("[[path]]\nbetween = [\"s0\", \"s1\"]\nrtt_ms = {}\n", direct_rtt_ms);
 }
 
-PeerLoad& GetPeerLoad(FaultHarness& harness, NodeIndex node, NodeIndex peer) {
-  Simulator& simulator = harness.GetSimulator();
-  return GetLinkTable(*simulator.WakeNode(node))
-      .AcquireNeighbor(simulator.GetId(peer))
-      ->GetPeerLoad();
-}
-
 // The last packet before the failure announces the lateness, so no later one can withdraw it.
 TEST(LatePeerTest, StreamResumesWhenDirectPathFailsDuringPeakOfLateness) {
   for (const checker::Script& script : {kLookup, kPull, kUpload}) {
@@ -141,7 +134,7 @@ TEST(LatePeerTest, AcceptedRequestSurvivesAnOutageThatPrecedesItsFailover) {
   EXPECT_NONFATAL_FAILURE(ExpectNoViolation(harness), "unreachable although a route existed");
 }
 
-// Known bug: monitors wait longer for the heartbeats of an office that is late.
+// Monitors wait longer for the heartbeats of an office that is late.
 TEST(LatePeerTest, StreamsLeaveALateOfficeOneSecondAfterItsFailure) {
   FaultHarness harness(MakeScenario() + FormatPath("s0", "s1", 250) + FormatPath("s0", "s2", 250));
   for (const NodeIndex monitor : {kMiddle, kFar}) {
@@ -150,8 +143,7 @@ TEST(LatePeerTest, StreamsLeaveALateOfficeOneSecondAfterItsFailure) {
   harness.GetSimulator().RunFor(500ms);
   harness.InjectFault(kNear, Fault::kCrash, 1min);
   harness.GetSimulator().RunFor(1s);
-  const StreamOutcome outcome = RunLookup(harness);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.error, ""), "unreachable");
+  EXPECT_EQ(RunLookup(harness).error, "");
 }
 
 // The new link can answer while the old one still counts as live.

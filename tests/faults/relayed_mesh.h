@@ -6,6 +6,7 @@
 #include <string>
 
 #include "fault_simulation/fault_harness.h"
+#include "fault_simulation/packet_replayer.h"
 
 namespace vantage::testbed {
 
@@ -34,6 +35,13 @@ inline std::string MakeRelayedScenario(double loss_percent = 0) {
 
 inline FaultHarness::Options GetLargeMeshOptions() {
   return {.configure = [](NodeIndex, NodeConfig& config) { config.tuning.large_mesh = true; }};
+}
+
+inline PeerLoad& GetPeerLoad(FaultHarness& harness, NodeIndex node, NodeIndex peer) {
+  Simulator& simulator = harness.GetSimulator();
+  return GetLinkTable(*simulator.WakeNode(node))
+      .AcquireNeighbor(simulator.GetId(peer))
+      ->GetPeerLoad();
 }
 
 inline checker::Verdict ExpectNoViolation(FaultHarness& harness,

@@ -1,0 +1,129 @@
+// P2 while the peer's packets keep arriving and announce an overload.
+
+#include <gtest/gtest-spi.h>
+
+#include "anycast_mesh.h"
+#include "fault_simulation/packet_replayer.h"
+#include "network/test_scenarios.h"
+#include "wire/control_message.h"
+
+namespace vantage::testbed {
+namespace {
+
+constexpr std::string_view kHeader = "name = 'peer'\nsettle_s = 20\nduration_s = 1\nwarmup_s = 0\n";
+
+// 60 homes offer the office eight times its downlink. Returns the longest duration in seconds of
+// the uploads that ten of them open after `fault`.
+double MeasureFailureTimeInIncast(Fault fault, bool is_relayed) {
+  constexpr NodeIndex kHomeCount = 60;
+  constexpr NodeIndex kFaultyCount = 10;
+  constexpr checker::Script kUpload = {.request_size = 10'000, .response_size = 200};
+  std::string text = std::string(kHeader) + FormatNode("office", 50, 5, "buffer_ms = 1000");
+  for (NodeIndex home = 1; home <= kHomeCount; ++home) {
+    text += FormatNode(fmt::format("home-{}", home), 50, 50);
+  }
+  text += is_relayed ? FormatNode("relay", 200, 200) + FormatPath("*", "relay", 50)
+                     : FormatPath("home-*", "office", 100);
+  FaultHarness harness(text);
+  for (NodeIndex home = 1; home <= kHomeCount; ++home) {
+    harness.OpenStream(home, 0, kUpload);
+    harness.GetSimulator().RunFor(50ms);
+  }
+  constexpr int kFaultRound = 2;
+  std::vector<uint64_t> streams;
+  for (int round = 0; round < 30; ++round) {
+    for (NodeIndex home = 1; home <= kHomeCount; ++home) {
+      if (round == kFaultRound && home <= kFaultyCount) {
+        harness.InjectFault(home, fault, 60s);
+      }
+      const uint64_t stream = harness.OpenStream(home, 0, kUpload);
+      if (round >= kFaultRound && home <= kFaultyCount) {
+        streams.push_back(stream);
+      }
+      harness.GetSimulator().RunFor(2ms);
+    }
+  }
+  harness.GetSimulator().RunFor(8s);
+  Duration longest{};
+  for (const uint64_t stream : streams) {
+    longest = std::max(longest, GetOutcome(harness, stream).duration);
+  }
+  return ToSeconds(longest);
+}
+
+TEST(OverloadedPeerTest, UploadQueueDoesNotDelayUnreachable) {
+  for (const bool is_relayed : {false, true}) {
+    EXPECT_LT(MeasureFailureTimeInIncast(Fault::kCutOutbound, is_relayed), 3) << is_relayed;
+  }
+}
+
+// Known bug: the overflow of a queue also drops the large packets and passes the small ones.
+TEST(OverloadedPeerTest, UploadQueueDoesNotDelayUnreachableIfOnlySmallPacketsPass) {
+  const double failure_time_s = MeasureFailureTimeInIncast(Fault::kDropLarge, /*is_relayed=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(failure_time_s, 3), "failure_time_s");
+}
+
+std::string MakeLateOfficeScenario(std::string_view relay_prefix, int direct_rtt_ms) {
+  std::string text =
+      std::string(kHeader) + FormatNode("home-client", 10, 10) + FormatNode("server", 10, 10);
+  for (const NodeIndex relay : kRelays) {
+    text += FormatNode(fmt::format("{}-{}", relay_prefix, relay), 50, 50);
+  }
+  return text + FormatPath("*", "*", 60) + FormatPath("home-client", "server", direct_rtt_ms);
+}
+
+// Runs `script` while the server receives only from `working_nodes`, and returns the first
+// violation. The server keeps sending to the client, as it does when it relays for it, and each
+// packet announces a lateness of 300 ms.
+std::string RunFailover(const std::string& scenario, const std::set<NodeIndex>& working_nodes,
+                        const checker::Script& script) {
+  FaultHarness harness(scenario, GetLargeMeshOptions());
+  Simulator& simulator = harness.GetSimulator();
+  harness.OpenStream(kClient, kServer, kLookup);
+  simulator.RunFor(15s);
+  for (Duration delay{}; delay < 12s; delay += 300ms) {
+    simulator.Schedule(simulator.GetNow() + delay, [&] {
+      GetLinkTable(*simulator.WakeNode(kServer))
+          .SendMessage(simulator.GetId(kClient), EncodeControlMessage(HeartbeatRequest{}));
+    });
+  }
+  const auto announce_lateness = [&] {
+    GetPeerLoad(harness, kClient, kServer).HandlePacket({300ms, /*is_shared=*/true});
+  };
+  announce_lateness();
+  simulator.SetPacketFilter([&](const NetworkPacket& packet) {
+    if (packet.source == kServer && packet.destination == kClient) {
+      simulator.Schedule(simulator.GetNow() + 1us, announce_lateness);
+    }
+    return packet.destination != kServer || working_nodes.contains(packet.source);
+  });
+  harness.OpenStream(kClient, kServer, script);
+  const checker::Verdict verdict = harness.DrainAndCheck();
+  return verdict.violations.empty() ? "" : verdict.violations.front().ToString();
+}
+
+TEST(OverloadedPeerTest, StreamFailsOverWhileALateOfficeKeepsSending) {
+  for (const checker::Script& script : {kLookup, {.request_size = 1'000'000}}) {
+    SCOPED_TRACE(script.request_size);
+    for (const NodeIndex relay : kRelays) {
+      EXPECT_EQ(RunFailover(MakeLateOfficeScenario("office", 70), {relay}, script), "") << relay;
+    }
+    EXPECT_EQ(RunFailover(MakeLateOfficeScenario("office", 200), {kClient}, script), "");
+    EXPECT_EQ(RunFailover(MakeLateOfficeScenario("home", 200), {kClient}, script), "");
+    EXPECT_EQ(
+        RunFailover(MakeLateOfficeScenario("home", 70), {kRelays.begin(), kRelays.end()}, script),
+        "");
+  }
+}
+
+// Known bug: a first race has only one home relay, and the lateness leaves no time for a second.
+TEST(OverloadedPeerTest, StreamFindsTheOnlyWorkingHomeRelayToALateOffice) {
+  std::string violations;
+  for (const NodeIndex relay : kRelays) {
+    violations += RunFailover(MakeLateOfficeScenario("home", 70), {relay}, kLookup);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violations, ""), "unreachable although a route existed");
+}
+
+}  // namespace
+}  // namespace vantage::testbed
