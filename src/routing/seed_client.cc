@@ -40,9 +40,9 @@ void SeedClient::HandleRecordReply(const SocketAddress& address, NodeId member) 
   seed->detail = context_.GetName(member);
   seed->is_revoked = false;
   seed->state = member == context_.self ? SeedReport::State::kThisNode : SeedReport::State::kMember;
-  // The seed's address may be missing from its record, as behind a port forward.
   if (member != context_.self &&
-      (context_.is_office || replica_.ListLinkedOffices().size() < kMaxRendezvousOfficeCount)) {
+      (context_.is_office || IsAddressUnlisted(*seed) ||
+       replica_.ListLinkedOffices().size() < kMaxRendezvousOfficeCount)) {
     context_.neighbors.Connect(member, address);
   }
 }
@@ -57,7 +57,15 @@ void SeedClient::HandleInvalidRecord(const SocketAddress& address, std::string_v
 }
 
 void SeedClient::HandleLinkDown(NodeId peer) {
-  if (!context_.IsOffice(peer) || !replica_.ListLinkedOffices().empty()) {
+  if (!context_.IsOffice(peer)) {
+    return;
+  }
+  if (std::ranges::any_of(seeds_, [&](const SeedReport& seed) {
+        return IsAddressUnlisted(seed) && GetNodeId(seed.detail) == peer;
+      })) {
+    timer_.Restart();
+  }
+  if (!replica_.ListLinkedOffices().empty()) {
     return;
   }
   for (SeedReport& seed : seeds_) {
@@ -73,12 +81,20 @@ SeedReport* SeedClient::FindSeed(const SocketAddress& address) {
   return found == seeds_.end() ? nullptr : &*found;
 }
 
+bool SeedClient::IsAddressUnlisted(const SeedReport& seed) const {
+  if (seed.state != SeedReport::State::kMember) {
+    return false;
+  }
+  const MemberRecordPtr record = context_.members.FindRecord(GetNodeId(seed.detail));
+  return record && !Contains(record->addresses, seed.address);
+}
+
 void SeedClient::QuerySeeds() {
   const bool has_office = !replica_.ListLinkedOffices().empty();
   for (const SeedReport& seed : seeds_) {
     const bool is_done = seed.state == SeedReport::State::kThisNode ||
                          (seed.state == SeedReport::State::kMember && has_office);
-    if (!is_done) {
+    if (!is_done || (IsAddressUnlisted(seed) && !context_.FindLink(GetNodeId(seed.detail)))) {
       context_.neighbors.QueryRecord(seed.address);
     }
   }

@@ -10,7 +10,7 @@
 namespace vantage {
 
 // Turns seed addresses into records and links. A seed is queried until it answers, and again
-// whenever no office is linked.
+// whenever no office is linked, or its member is not linked and does not list that address.
 class SeedClient {
  public:
   SeedClient(const ControlContext& context, const Replica& replica);
@@ -24,6 +24,8 @@ class SeedClient {
 
  private:
   SeedReport* FindSeed(const SocketAddress& address);
+  // True if the record of the seed's member lacks the seed's address, as behind a port forward.
+  bool IsAddressUnlisted(const SeedReport& seed) const;
   void QuerySeeds();
 
   const ControlContext& context_;

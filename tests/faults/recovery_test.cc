@@ -205,6 +205,42 @@ TEST(NarrowPathRecoveryTest, RequestsReturnToARelayWhosePathHasRecovered) {
                           "best_route");
 }
 
+// The home reaches the server only at the address of "home-firewall", which no record lists for it.
+TEST(SeedRecoveryTest, HomeReturnsToAnOfficeBehindAPortForward) {
+  constexpr NodeIndex kOtherOffice = 2;
+  constexpr NodeIndex kFirewall = 3;
+  std::vector<SocketAddress> seeds;
+  FaultHarness harness(std::string(kHeader) + FormatNode("home-client", 50, 50) +
+                           FormatNode("server", 50, 50) + FormatNode("other", 50, 50) +
+                           FormatNode("home-firewall", 50, 50) + FormatPath("*", "*", 40),
+                       {.configure = [&](NodeIndex node, NodeConfig& config) {
+                         config.relay_enabled = false;
+                         config.seeds = node == kClient ? seeds : config.seeds;
+                       }});
+  Simulator& simulator = harness.GetSimulator();
+  simulator.Kill(kFirewall);
+  simulator.SetPacketFilter([&](const NetworkPacket& packet) {
+    const std::pair ends(packet.source, packet.destination);
+    if (ends == std::pair(kClient, kFirewall)) {
+      simulator.InjectPacket(simulator.GetNow(),
+                             simulator.MakePacket(kClient, kServer, packet.data));
+    } else if (ends == std::pair(kServer, kClient)) {
+      simulator.InjectPacket(simulator.GetNow(),
+                             simulator.MakePacket(kFirewall, kClient, packet.data));
+    }
+    return packet.source == kOtherOffice || packet.destination == kOtherOffice;
+  });
+  seeds = {simulator.GetAddress(kFirewall), simulator.GetAddress(kOtherOffice)};
+  simulator.ReloadConfig(kClient);
+  simulator.RunFor(10s);
+  harness.OpenStream(kClient, kServer, kLookup);
+  simulator.RunFor(1s);
+  harness.InjectFault(kServer, Fault::kCrash, 120s);
+  simulator.RunFor(130s);
+  harness.OpenStream(kClient, kServer, kLookup);
+  EXPECT_EQ(ExpectNoViolation(harness).completed_count, 2);
+}
+
 // The client reaches "near" and the offices "first-*", and the server "near" and "second-*".
 std::string MakeTwoRelayScenario(int pair_count) {
   std::string text = std::string(kHeader) + FormatNode("home-client", 50, 50) +
