@@ -246,11 +246,12 @@ void StreamDispatcher::DispatchWaitingStreams() {
   for (const UnansweredOpen& open : waiting_.unanswered_) {
     streams.push_back(open.stream);
   }
-  // Each attempt counts as demand, so the first refusal ends those of its destination.
-  std::set<NodeId> refusing_destinations;
+  // Each attempt counts as demand, so the first refusal ends those of its destination. The offices
+  // behind SERVICE.any depend on the service.
+  std::set<std::pair<NodeId, std::string>> refusing_destinations;
   for (Stream* stream : streams) {
     const DispatchState& state = states_.at(stream->handle);
-    const NodeId destination = state.request.destination;
+    const std::pair destination(state.request.destination, stream->service);
     const bool is_due = waiting_.GetNow() >= state.retry_time &&
                         !(stream->is_released && refusing_destinations.contains(destination));
     if (is_due && !DispatchStream(*stream)) {

@@ -1,0 +1,56 @@
+#include "stream/stream_dispatcher.h"
+
+#include "stream/test_stream_pair.h"
+
+namespace vantage {
+namespace {
+
+// Holds all streams during a restart. Afterwards, the offices of service "full" are overloaded.
+struct RestartPolicy final : DestinationPolicy {
+  bool NeedsSelection(NodeId /*destination*/) const override { return true; }
+  Result<std::optional<NodeId>> SelectPeer(const DispatchRequest& /*request*/,
+                                           const std::string& service) override {
+    if (is_restarting) {
+      return std::nullopt;
+    }
+    if (service == "full") {
+      return MakeError(ErrorCode::kOverloaded, "stream refused");
+    }
+    return NodeId{2};
+  }
+  RestartPhase GetRestartPhase(const DispatchRequest& /*request*/,
+                               const std::string& /*service*/) override {
+    return RestartPhase::kStopped;
+  }
+  bool HasReplacement(NodeId /*destination*/, const std::string& /*service*/, NodeId /*peer*/,
+                      bool /*has_failed*/) override {
+    return false;
+  }
+  bool HasFailureReport(NodeId /*peer*/) const override { return false; }
+  bool IsAwaitingListeners(NodeId /*peer*/) const override { return false; }
+  void HandleAccept(NodeId /*peer*/, const std::string& /*service*/) override {}
+  void HandleFailure(NodeId /*peer*/, const std::string& /*service*/, ErrorCode /*code*/,
+                     bool /*is_refusal*/) override {}
+  void HandleDatagramReset(NodeId /*peer*/, const std::string& /*service*/) override {}
+
+  bool is_restarting = true;
+};
+
+TEST(StreamDispatcherTest, RefusedMessagesDoNotHoldThoseOfAnotherService) {
+  TestStreamPair pair;
+  RestartPolicy policy;
+  StreamDispatcher dispatcher(pair.client.host, policy);
+  for (int index = 0; index <= 10; ++index) {
+    TestApplication& application = pair.Open(index < 10 ? "full" : "test");
+    application.Send(100);
+    pair.client.host.Close(application.handle);
+  }
+  pair.RunFor(1s);
+  policy.is_restarting = false;
+  pair.RunFor(1s);
+  ASSERT_EQ(pair.server.applications.size(), 1);
+  EXPECT_EQ(pair.GetAccepted().read, 100);
+}
+
+}  // namespace
+}  // namespace vantage
