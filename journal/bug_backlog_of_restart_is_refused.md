@@ -13,4 +13,9 @@ A window for a new direct link would prevent the overflow, but would cost every 
 **Tried.** Holding a refused stream for 1 s and trying again, for 3 s after a restart. The attempts count as demand, so the limit
 stayed: 6 of 480 seeds still failed, with fewer requests but after 2 s.
 
+Releasing only 16 or 32 waiting streams per 50 ms made every one of 600 runs refuse, because a burst that lasts looks like an overload.
+
+Since the [faster reconnection](bug_slow_restart_failed_streams.md), none of 300 seeds refuses at a round trip of 80 ms, and 11 do at 40 ms
+(before it, 5 and 2 of 200).
+
 **Test.** `GracefulRestartTest.BacklogOfRestartIsNoOverload` is an expected failure. The tests of the wait itself omit these refusals.

@@ -16,8 +16,14 @@ the start of the stopping phase. Waiting 4 s once a link to the next process is 
 (fault seed 969). So a stream now waits 3.9 s only if it had a route, because the old process answered a 900-byte check after the
 stream opened, and if the next process has appeared. A stopping peer is checked once per round trip, so that its last answer is late.
 
-**Still open.** At 250 ms, a start 2 s after the exit fails the 3-7 requests that open just after the exit. They are safe to retry.
-They never had a route, and four round trips to the next process end after P2's 3 s. Checks that overlap, every 100 ms, saved none of them.
+**250 ms, and shared offices.** A start 2 s after the exit still failed up to 3 requests in 28 of 30 seeds, and up to 76 at a shared office,
+whose silent links drop most messages. Checks that overlap, every 100 ms, saved none of them. Three changes shorten the reconnection instead:
 
-**Tests.** `GracefulRestartTest.RequestsWaitFor*`; the last is an expected failure. On real daemons at 60 ms, with a start
+- The opener also queries the peer's record every 150 ms. The reply has the new setup key, so the first hello succeeds.
+- A record with another setup key replaces a silent link, as the answer "unknown link" does.
+- The session then probes its direct circuit at once, instead of at its backoff.
+
+No request then failed in 120 runs, half of them at a shared office and half with 1% loss.
+
+**Tests.** `GracefulRestartTest.RequestsWaitFor*` and `RequestsWaitTwoSecondsAtTheLongestRoundTrip`. On real daemons at 60 ms, with a start
 2.0 s after the exit, none of 3,487 requests failed in six restarts.

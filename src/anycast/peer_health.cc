@@ -17,6 +17,7 @@ constexpr Duration kReportLifetime = 10s;
 constexpr Duration kRestartTime = 3s;
 constexpr Duration kListenerStartupTime = 2s;
 constexpr Duration kRestartProbeInterval = 45ms;
+constexpr Duration kRestartQueryInterval = 145ms;
 // Lets the links and routes to a peer settle, and spreads the return of its clients.
 constexpr Duration kRecoveryTime = 1500ms;
 constexpr Duration kMinStaleAge = 1s;
@@ -109,10 +110,8 @@ void PeerHealth::RequestCheck(NodeId peer, bool is_urgent) {
   if (entry == nullptr || peer == context_.self) {
     return;
   }
-  // The retransmissions of a check back off. Any message makes the next process reset the link.
-  if (is_urgent && IsRestarting(peer) && context_.GetNow() >= entry->next_probe_time) {
-    entry->next_probe_time = context_.GetNow() + kRestartProbeInterval;
-    context_.Send(peer, HeartbeatRequest{});
+  if (is_urgent && IsRestarting(peer)) {
+    PollNextProcess(peer, *entry);
   }
   if (entry->is_checking) {
     return;
@@ -128,6 +127,22 @@ void PeerHealth::RequestCheck(NodeId peer, bool is_urgent) {
   entry->check_start_time = context_.GetNow();
   rpc_.Call(peer, kHealthService, Bytes(kCheckSize), kCheckTimeout,
             [this, peer](const Result<Bytes>& response) { HandleCheckResult(peer, response); });
+}
+
+// The retransmissions of a check back off.
+void PeerHealth::PollNextProcess(NodeId peer, Entry& entry) const {
+  const Instant now = context_.GetNow();
+  // Its record shows both the restart and the setup key for a new link.
+  if (const std::optional<LinkMetrics> link = context_.neighbors.GetLinkMetrics(peer);
+      link && entry.new_process_time < entry.stop_time && now >= entry.next_query_time) {
+    entry.next_query_time = now + kRestartQueryInterval;
+    context_.neighbors.QueryRecord(link->address.remote);
+  }
+  // Any message makes it reset the link, but a link to a silent shared office drops most.
+  if (now >= entry.next_probe_time) {
+    entry.next_probe_time = now + kRestartProbeInterval;
+    context_.Send(peer, HeartbeatRequest{});
+  }
 }
 
 void PeerHealth::HandleCheckResult(NodeId peer, const Result<Bytes>& response) {

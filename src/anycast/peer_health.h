@@ -66,6 +66,7 @@ class PeerHealth {
     Instant check_start_time = kDistantPast;
     Instant check_time = kDistantPast;
     Instant next_probe_time = kDistantPast;
+    Instant next_query_time = kDistantPast;
     bool is_checking = false;
     int failed_check_count = 0;
   };
@@ -74,6 +75,7 @@ class PeerHealth {
   const Entry& GetEntry(NodeId peer) const;
   // Returns null unless `peer` is an office, offers a service or has an entry.
   Entry* AcquireEntry(NodeId peer);
+  void PollNextProcess(NodeId peer, Entry& entry) const;
   void HandleCheckResult(NodeId peer, const Result<Bytes>& response);
 
   const ControlContext& context_;

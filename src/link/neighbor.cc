@@ -329,6 +329,9 @@ void Neighbor::HandleRecordReply(const SocketAddress& address, const MemberRecor
     RemoveLink(**stale);
     OpenLink(address, record.setup_key,
              std::make_shared<const Certificate>(record.GetCertificate()));
+  } else if (IsPeerSilent() && active_link_->GetAddress().remote == address &&
+             active_link_->GetPeerSetupKey() != record.setup_key) {
+    HandleUnknownAtPeer(*active_link_, /*is_dropping_hellos=*/false);
   }
 }
 

@@ -78,7 +78,8 @@ class Neighbor final : public EgressPort, private Link::Owner {
       active_link_->HandleReservation(reservation);
     }
   }
-  // The peer at `address` has shown `record`. Repeats a hello that used another setup key.
+  // The peer at `address` has shown `record`. Repeats a hello that used another setup key, and
+  // replaces a silent link that did.
   void HandleRecordReply(const SocketAddress& address, const MemberRecord& record);
   // Opens links to the addresses that the peer's record has gained, if the present link leads to
   // one that it has lost. A NAT drops what the peer sends from a new address.

@@ -72,6 +72,14 @@ void RouteSelector::HandleLinkUp(NodeId neighbor) {
   }
 }
 
+void RouteSelector::ProbeDirectPath(NodeId peer) {
+  for (auto [entry, end] = sessions_.equal_range(peer); entry != end; ++entry) {
+    if (entry->second.router) {
+      entry->second.router->ProbeDirectPath();
+    }
+  }
+}
+
 std::optional<SessionMetrics> RouteSelector::InspectSession(NodeId peer, Duration duration) {
   if (!HasSession(peer)) {
     return std::nullopt;

@@ -25,6 +25,8 @@ class RouteSelector final : public RoutePolicy {
   void HandleRecordAdded(NodeId member);
   void HandleLookupFailure(NodeId member, const Error& error);
   void HandleLinkUp(NodeId neighbor);
+  // Probes the direct circuits to `peer` for which a stream waits, whatever their backoff.
+  void ProbeDirectPath(NodeId peer);
 
   bool HasSession(NodeId peer) const { return sessions_.contains(peer); }
   // Calls SessionRouter::Inspect() on the newest session to `peer`, and returns its metrics.

@@ -106,6 +106,7 @@ class Router::Components final : public NeighborObserver {
     neighbor_selector.HandleLinkUp(peer);
     directory.HandleLinkUp(peer);
     route_selector.HandleLinkUp(peer);
+    ProbeRestartedPeer(peer);
     announcer.HandleLinkUp(peer);
     if (context.IsOffice(peer) && directory.GetReplica().ListLinkedOffices().size() == 1) {
       relay_recovery.HandleReconnection();
@@ -120,7 +121,17 @@ class Router::Components final : public NeighborObserver {
     addresses.HandleLinkDown(peer);
   }
 
-  void HandleUnknownLink(NodeId peer) override { health.RecordNewProcess(peer); }
+  void HandleUnknownLink(NodeId peer) override {
+    health.RecordNewProcess(peer);
+    ProbeRestartedPeer(peer);
+  }
+
+  // The first packet that reaches the next process makes the session repeat its handshake.
+  void ProbeRestartedPeer(NodeId peer) {
+    if (health.IsRestarting(peer)) {
+      route_selector.ProbeDirectPath(peer);
+    }
+  }
 
   void HandleMessage(NodeId peer, ByteView encoded) override {
     if (const std::optional<ControlMessage> message = DecodeControlMessage(encoded)) {

@@ -53,6 +53,13 @@ void SessionRouter::HandleLinkUp(NodeId neighbor) {
   interactive_.HandleLinkUp();
 }
 
+void SessionRouter::ProbeDirectPath() {
+  if (const TrackedCircuit* circuit = circuits_.Find({});
+      circuit != nullptr && circuits_.GetStreamCount() > 0) {
+    session_.ProbeCircuit(circuit->number);
+  }
+}
+
 void SessionRouter::HandleStallNotice(NodeId office) {
   if (!stall_notice_budget_.TryConsume(context_.GetNow())) {
     return;

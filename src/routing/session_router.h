@@ -18,6 +18,7 @@ class SessionRouter {
   // Reconsiders the circuits after the current event.
   void ScheduleUpdate();
   void HandleLinkUp(NodeId neighbor);
+  void ProbeDirectPath();
   // The peer has no working circuit, and reached this node through `office`.
   void HandleStallNotice(NodeId office);
   // Keeps a circuit on the direct path and probes every circuit for `duration`.

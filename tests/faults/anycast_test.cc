@@ -267,9 +267,10 @@ TEST(GracefulRestartTest, NamedRequestsWaitForNextProcess) {
 // Returns how many requests fail if `office`, the only one with the service, starts `outage` after
 // its exit. Omits the refusals after the restart, which BacklogOfRestartIsNoOverload shows.
 size_t CountRestartFailures(NodeIndex office, NodeIndex destination, Duration outage,
-                            const MeshOptions& options = {}) {
+                            const MeshOptions& options = {}, bool is_large_mesh = false) {
   FaultHarness harness(MakeScenario(options),
-                       {.configure = [office](NodeIndex node, NodeConfig& config) {
+                       {.configure = [=](NodeIndex node, NodeConfig& config) {
+                         config.tuning.large_mesh = is_large_mesh;
                          config.service_names.resize(node == office ? 1 : 0);
                        }});
   harness.GetSimulator().Schedule(1s,
@@ -286,11 +287,11 @@ size_t CountRestartFailures(NodeIndex office, NodeIndex destination, Duration ou
 // overload.
 TEST(GracefulRestartTest, BacklogOfRestartIsNoOverload) {
   size_t refusal_count = 0;
-  for (uint64_t seed = 1; seed <= 100 && refusal_count == 0; ++seed) {
+  for (uint64_t seed = 1; seed <= 300 && refusal_count == 0; ++seed) {
     FaultHarness harness(fmt::format("seed = {}\n{}", seed, MakeScenario()));
-    harness.GetSimulator().Schedule(
-        1s, [&] { harness.InjectFault(kMiddle, Fault::kShutdown, 1800ms); });
-    refusal_count = std::ranges::count(RunLookups(harness, kMiddle, 600, 10ms), "overloaded",
+    harness.GetSimulator().Schedule(1s,
+                                    [&] { harness.InjectFault(kNear, Fault::kShutdown, 1800ms); });
+    refusal_count = std::ranges::count(RunLookups(harness, kNear, 600, 10ms), "overloaded",
                                        &StreamOutcome::error);
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal_count, 0), "refusal_count");
@@ -320,10 +321,12 @@ TEST(GracefulRestartTest, RequestsWaitForDistantProcessThatStartsTwoSecondsAfter
   EXPECT_EQ(CountRestartFailures(kFar, kFar, 1700ms, {.rtts = {80ms, 80ms, 250ms}}), 0);
 }
 
-// Known bug: a stream that opens at the exit has no sign of a route within the 3 s of P2.
 TEST(GracefulRestartTest, RequestsWaitTwoSecondsAtTheLongestRoundTrip) {
-  const size_t failure_count = CountRestartFailures(kFar, kFar, 2s, {.rtts = {80ms, 80ms, 250ms}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+  const MeshOptions options{.rtts = {80ms, 80ms, 250ms}};
+  for (const NodeIndex destination : {kFar, kAnyNode}) {
+    EXPECT_EQ(CountRestartFailures(kFar, destination, 2s, options), 0);
+    EXPECT_EQ(CountRestartFailures(kFar, destination, 2s, options, /*is_large_mesh=*/true), 0);
+  }
 }
 
 TEST(GracefulRestartTest, NextProcessDoesNotDelayTheErrorIfOnlySmallPacketsPass) {
