@@ -20,6 +20,8 @@ constexpr int kMinPacketCount = 16;
 // An outage or a burst of random loss is one run.
 constexpr int kMinLossRunCount = 3;
 constexpr double kMinLossFraction = 0.25;
+// Full packets differ by their headers and reports.
+constexpr size_t kSizeTolerance = 100;
 // Spans the next period of a link that sends about one request a second.
 constexpr Duration kLifetime = 2s;
 constexpr Duration kMemory = 60s;
@@ -50,13 +52,16 @@ void OverflowDetector::AddFeedback(Instant now, const PacketFeedback& feedback) 
   }
   period_.start_time = std::min(period_.start_time, feedback.sample.send_time);
   // Small packets fit a nearly full buffer, and also pass a route that drops all large ones.
-  if (feedback.sample.size < kLargePacketSize) {
+  const size_t size = feedback.sample.size;
+  if (size < kLargePacketSize || (!feedback.is_lost && period_.lost_count > 0 &&
+                                  size + kSizeTolerance < period_.min_lost_size)) {
     return;
   }
   ++period_.packet_count;
   const bool follows_loss = std::exchange(period_.was_last_packet_lost, feedback.is_lost);
   if (feedback.is_lost) {
     ++period_.lost_count;
+    period_.min_lost_size = std::min(period_.min_lost_size, size);
     return;
   }
   period_.loss_run_count += follows_loss ? 1 : 0;

@@ -24,6 +24,7 @@ class OverflowDetector {
     int packet_count = 0;
     int lost_count = 0;
     int loss_run_count = 0;
+    size_t min_lost_size = SIZE_MAX;
     bool was_last_packet_lost = false;
   };
 
