@@ -14,4 +14,9 @@ load every idle office.
 **Still open.** Refusals can begin about 4.5 s after the last ready office has failed. With real daemons, 20 homes and an office
 that was ready after 6.1 s, four requests failed, from 4.8 s on.
 
+A home cannot tell that crash from being cut off while a member is revoked, so only a more recent packet can move the refusal. A
+keepalive of 1.5 s for every home with one office was built, and closed the case in simulation. It was undone: 6,000 idle homes then take
+2.9 Mbit/s of an office, against a limit of 2 (`SilentStreamsOfSixThousandNeighborsWouldTakeUnderOnePercentOfAnOffice`), and three
+other simulations failed. Using it only after a stream between homes would miss the reported case, whose homes were idle.
+
 **Tests.** `CrashOfTheOnlyOfficeFailsNoStreamBetweenHomes`; `LeaseLastsForTenSecondsAfterTheOnlyOfficeFails` is expected to fail.

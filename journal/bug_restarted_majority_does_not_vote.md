@@ -14,7 +14,8 @@ it was down, which only A had stored. If B made A ready, A would admit B after `
 
 | Option | Why not |
 |---|---|
-| Count the office's own disk if it is no copy | A snapshot is no copy, and R1 covers old disks |
+| Count the office's own disk if it is no copy | Built: the majority enrols, and the twin grants a token's only use a second time |
+| Check the disk against a digest in memory that outlasts the process | Not built. It covers no reboot, and a snapshot of a running virtual machine restores both |
 | Confirm a join at every office | No join with one office down, which is worse |
 | A handover at a graceful stop | Covers no crash, and a rollback to that stop still needs a third witness |
 
