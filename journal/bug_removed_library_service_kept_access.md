@@ -13,3 +13,4 @@ denied, but open and queued ones still delivered data.
 
 **Tests.** `test_backlog_yields_no_data_after_access_ends[remove]` failed without the fix.
 `test_listener_with_its_own_allow_list_keeps_its_backlog_without_an_entry` covers the other case.
+A model-run review found that the first version missed a second removal (`test_each_removal_of_its_entry_ends_a_listeners_streams`).

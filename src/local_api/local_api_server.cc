@@ -56,13 +56,15 @@ void LocalApiServer::AddCommand(const std::string& name, ControlHandler handler,
 }
 
 void LocalApiServer::Reconfigure(const Config& config) {
-  context_->configured_services = config.services;
-  auto removed_names = std::exchange(context_->services_without_allow_list, {});
-  for (const ServiceConfig& service : config.services) {
-    // The streams of an entry with a target are those of the gateway.
-    if (auto name = removed_names.extract(service.name); !service.target) {
-      context_->services_without_allow_list.insert(std::move(name));
+  std::set<std::string, std::less<>> removed_names;
+  for (const ServiceConfig& service :
+       std::exchange(context_->configured_services, config.services)) {
+    if (!service.target && context_->services_without_allow_list.contains(service.name)) {
+      removed_names.insert(service.name);
     }
+  }
+  for (const ServiceConfig& service : config.services) {
+    removed_names.erase(service.name);
   }
   if (removed_names.empty()) {
     return;

@@ -26,7 +26,7 @@ struct LocalApiContext {
   ServiceRegistry& services;
   ControlTable commands;
   std::vector<ServiceConfig> configured_services;
-  // The configured services whose latest listener gave no allow list of its own.
+  // The services whose latest listener gave no allow list of its own.
   std::set<std::string, std::less<>> services_without_allow_list;
   // Bytes that clients have written and the StreamHost has not taken yet.
   size_t pending_byte_total = 0;

@@ -85,6 +85,19 @@ def test_backlog_yields_no_data_after_access_ends(cluster, office, home, listene
             receive_message(listener)
 
 
+def test_each_removal_of_its_entry_ends_a_listeners_streams(office, home, listener):
+    with vantage.Client(home.socket_path) as client:
+        for _ in range(2):
+            stream, accepted = client.connect("log.london"), listener.accept(TIMEOUT)
+            services = office.config.pop("service")
+            office.reload()
+            for end in (stream, accepted):
+                with pytest.raises(vantage.VantageError, match="denied"):
+                    end.read(timeout=TIMEOUT)
+            office.config["service"] = services
+            office.reload()
+
+
 def test_listener_with_its_own_allow_list_keeps_its_backlog_without_an_entry(cluster, office, home):
     office.config["service"] = [{"name": "log", "allow": ["*"]}]
     cluster.start()
