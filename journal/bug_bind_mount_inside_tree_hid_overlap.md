@@ -12,6 +12,8 @@ overlap `game`. Locks were tested only above and below a tree's root.
 **Fix.** The queue, the history and the tickets use every path at or below which a destination's entries appear. A tree also tests
 the locks above each of them.
 
-**Cost.** Trees that share a mounted directory take turns even if they exclude it.
+The independent, model-run review found that unrelated trees then cancelled each other's interrupted puts, if a mount was hidden, excluded or
+read-only. Such mounts no longer count, and each remaining path is confirmed by its inode.
 
-**Test.** `test_refused_tree_does_not_undo_a_transfer_below_its_bind_mount`, `test_trees_that_share_a_bind_mount_take_turns`.
+**Test.** `test_refused_tree_does_not_undo_a_transfer_below_its_bind_mount`, `test_trees_that_share_a_bind_mount_take_turns`,
+`test_trees_without_a_common_writable_directory_do_not_wait`.

@@ -24,6 +24,11 @@ each overwrote a later put before this change. Now both fail, leave nothing behi
 Puts that have begun to write still resume. So do those to a missing or empty destination, which overwrite nothing, although they
 can recreate what a later `--delete` removed.
 
+The independent, model-run review found that such a put waited only to fail, and that its `ACCEPT` could cancel the interrupted put
+before it. It now fails after 0.5 s of waiting for a lock if a listing shows data at its destination. The review also showed the cost
+with no second put: after a restart of the server, or behind the lock of its own killed predecessor. That stays, because the sender cannot
+tell these from a later put, and a failure that can be repeated is better than a lost put.
+
 **Why the rest has no fix.**
 
 - *From 0.2.0, if no earlier request reached the share server*, as after a refusal at `max_streams` or a delay. Take two
@@ -36,5 +41,5 @@ can recreate what a later `--delete` removed.
   A limit would fail every put to such a tree, however often it was repeated.
 
 **Test.** `test_refused_put_of_an_old_release_does_not_undo_a_later_one` sends the messages of 0.2.0 to a current server, and
-`test_delayed_put_replaces_nothing_at_an_old_server` those of its server to a current command. Each has one case that is
+`test_delayed_put_replaces_nothing_at_an_old_server` those of its server to a current command. Each has cases that are
 expected to fail.

@@ -11,6 +11,7 @@ that finds only that record, for the same inode, repeats the remaining steps: th
 so it needs no ownership. A retry that compares the whole tree was rejected on paper, because it needs a second mode in each step.
 
 **Cost.** One more row in the cache per tree. The retry still fails, and writes nothing, if another transfer has meanwhile
-locked the tree or set its root's attributes, or if the cache is lost.
+locked the tree or set its root's attributes, if a power loss takes the unsynced cache (the test's expected failure), or if the
+crash falls between the time and the mode of a read-only root, which looks like a later put's change of that mode.
 
 **Test.** `test_tree_continues_after_a_crash_at_the_end_of_its_commit`, `test_tree_on_bindfs_continues_after_a_crash_in_its_last_sync`.

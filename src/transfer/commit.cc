@@ -116,15 +116,6 @@ class Committer {
     return RevokeStagingOwner(staging.GetDirectory(), "");
   }
 
-  bool IsBelowExcludedPath(std::string path) const {
-    for (; !path.empty(); path = GetParentPath(path)) {
-      if (destination_.GetExcludes().IsExcluded(path, /*is_directory=*/true)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   bool EqualsSource() const {
     return summary_.extra_paths.total_count == 0 && options_.excludes.IsEmpty();
   }
@@ -146,7 +137,7 @@ class Committer {
     const auto is_replaced = [&](const Change& change) -> Result<bool> {
       const std::string path = JoinPath(tree_path, change.path);
       ASSIGN_OR_RETURN(const auto record, manifest_.FindRecord(path));
-      const bool is_missing = !record && !IsBelowExcludedPath(path);
+      const bool is_missing = !record && !destination_.GetExcludes().IsBelowExcludedPath(path);
       if (*is_own(change) && change.type != ChangeType::kDeletion) {
         SourceMatch& match = change.type == ChangeType::kWrite ? written_match : unchanged_match;
         match.unchanged_count += record && record->state == RecordState::kUnchanged ? 1 : 0;

@@ -2,13 +2,12 @@
 
 #include <fcntl.h>
 
-#include <algorithm>
 #include <cstdio>
 #include <functional>
 
 #include "base/text.h"
-#include "io/mount_table.h"
 #include "transfer/case_folding.h"
+#include "transfer/path_set.h"
 #include "transfer/result_macros.h"
 #include "transfer/tree_walker.h"
 
@@ -117,20 +116,20 @@ Result<> CheckPathIsUnlocked(const Directory& base, const std::string& path) {
 
 // Visits the staging directories of the other trees that contain a part of `root` through a bind
 // mount.
-Result<> VisitMountedStaging(const Directory& root, const StagingVisitor& visit) {
+Result<> VisitMountedStaging(const Directory& root, const ExcludeList& excludes,
+                             const StagingVisitor& visit) {
   ASSIGN_OR_RETURN(const struct stat root_status, root.InspectChild("."));
   const auto visit_other_tree = [&](const Directory& tree) -> Result<> {
     ASSIGN_OR_RETURN(const struct stat status, tree.InspectChild("."));
     return IsSameInode(status, root_status) ? Result<>()
                                             : visit(tree, StagingDirectory::GetDirectoryName(""));
   };
-  const std::vector<std::filesystem::path> root_aliases = root.ListAliases();
   for (const std::filesystem::path& path :
-       ListSubtreeAliases(fmt::format("/proc/self/fd/{}", root.Get()))) {
-    // The path may be hidden or inaccessible.
+       ListSubdirectoryAliases(fmt::format("/proc/self/fd/{}", root.Get()), excludes)) {
+    // The path may be inaccessible.
     if (const Result<Directory> alias =
             Directory::OpenRoot(path, root.GetDisplayPath(), Confinement::kNone);
-        std::ranges::count(root_aliases, path) == 0 && alias && alias->InspectChild(".")) {
+        alias && alias->InspectChild(".")) {
       RETURN_IF_ERROR(VisitEnclosingTrees(*alias, visit_other_tree));
     }
   }
@@ -157,7 +156,7 @@ Result<> VisitOverlappingStaging(const Destination& destination, const StagingVi
       RETURN_IF_ERROR(visit(root, item.path));
     }
   }
-  return VisitMountedStaging(root, visit);
+  return VisitMountedStaging(root, destination.GetExcludes(), visit);
 }
 
 }  // namespace

@@ -58,6 +58,16 @@ bool ExcludeList::IsExcluded(std::string_view path, bool is_directory) const {
          (!folded_rules_.empty() && has_match(folded_rules_, FoldCase(path)));
 }
 
+bool ExcludeList::IsBelowExcludedPath(std::string_view path) const {
+  for (size_t size = path.size(); size != 0 && size != std::string_view::npos;
+       size = path.rfind('/', size - 1)) {
+    if (IsExcluded(path.substr(0, size), /*is_directory=*/true)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 ExcludeList::Rule ExcludeList::ParseRule(std::string_view pattern) {
   // rsync's optional prefix of an exclude rule.
   pattern.remove_prefix(pattern.starts_with("- ") ? 2 : 0);

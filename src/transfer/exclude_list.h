@@ -19,6 +19,8 @@ class ExcludeList {
   // `path` is relative to the tree's root. Takes time proportional to the size of `path` times that
   // of the patterns.
   bool IsExcluded(std::string_view path, bool is_directory) const;
+  // True if a directory at or above `path` would be excluded.
+  bool IsBelowExcludedPath(std::string_view path) const;
   bool IsEmpty() const { return rules_.empty(); }
 
  private:

@@ -173,7 +173,8 @@ Result<Header> Header::Decode(ByteView payload) {
                   .file_count = reader.ReadU64(),
                   .byte_count = reader.ReadU64(),
                   .resolved_path = std::string(reader.ReadText()),
-                  .has_extensions = !reader.IsEmpty() && reader.ReadU8() != 0};
+                  .has_extensions = !reader.IsEmpty() && reader.ReadU8() != 0,
+                  .matches_lexical_path = !reader.IsEmpty() && reader.ReadU8() != 0};
     if (!reader.IsValid() || header.root.type > EntryType::kDirectory ||
         !header.root.content.empty() || !IsValidPath(header.resolved_path)) {
       return MakeProtocolError("malformed header");
@@ -191,6 +192,7 @@ Bytes Header::Encode() const {
   writer.WriteU64(byte_count);
   writer.WriteText(resolved_path);
   writer.WriteU8(has_extensions ? 1 : 0);
+  writer.WriteU8(matches_lexical_path ? 1 : 0);
   return payload;
 }
 
@@ -359,7 +361,8 @@ Result<> CheckPatternsForOldPeer(const std::vector<std::string>& patterns) {
     const auto contains = [&](std::string_view part) {
       return text.find(part) != std::string::npos;
     };
-    if (contains("***") || pattern == "/***" || pattern.find("**/**") != std::string::npos ||
+    if (contains("***") || text.ends_with("\\/") || pattern == "/***" ||
+        pattern.find("**/**") != std::string::npos ||
         (contains("\\") && pattern.find_first_of("*?[") == std::string::npos)) {
       return MakeError(ErrorCode::kIo,
                        "--delete is unsafe with pattern {}, which one side's release 0.2.0 matches "

@@ -161,6 +161,8 @@ struct Header {
   std::string resolved_path;
   // kGet: the server is newer than 0.2.0.
   bool has_extensions = false;
+  // kGet: Request::path names the same entry after each "NAME/.." is removed from its text.
+  bool matches_lexical_path = false;
 
   // True if every chunk follows its segment without a kNeed, which saves a round trip.
   bool IsPushed(bool is_destination_empty) const;

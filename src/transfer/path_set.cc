@@ -1,5 +1,7 @@
 #include "transfer/path_set.h"
 
+#include <sys/statvfs.h>
+
 #include <algorithm>
 #include <functional>
 
@@ -8,9 +10,31 @@
 
 namespace vantage::transfer {
 
-PathSet PathSet::FromDestination(const std::filesystem::path& destination) {
+std::vector<std::filesystem::path> ListSubdirectoryAliases(const std::filesystem::path& tree,
+                                                           const ExcludeList& excludes) {
+  std::error_code error;
+  const std::string prefix = std::filesystem::weakly_canonical(tree, error) / "";
+  const auto is_writable_subdirectory = [&](const std::string& path) {
+    struct statvfs status;
+    return path.size() > prefix.size() && path.starts_with(prefix) &&
+           !excludes.IsBelowExcludedPath(path.substr(prefix.size())) &&
+           statvfs(path.c_str(), &status) == 0 && (status.f_flag & ST_RDONLY) == 0;
+  };
+  // Unlike ListSubtreeAliases(), ListPathAliases() compares inodes.
+  std::vector<std::filesystem::path> aliases = ListSubtreeAliases(tree);
+  std::erase_if(aliases, [&](const std::filesystem::path& alias) {
+    return error || (alias / "").native() == prefix ||
+           std::ranges::none_of(ListPathAliases(alias), is_writable_subdirectory);
+  });
+  return aliases;
+}
+
+PathSet PathSet::FromDestination(const std::filesystem::path& destination,
+                                 const ExcludeList& excludes) {
+  std::vector<std::filesystem::path> aliases = ListPathAliases(destination);
+  std::ranges::copy(ListSubdirectoryAliases(destination, excludes), std::back_inserter(aliases));
   PathSet paths;
-  for (const std::filesystem::path& alias : ListSubtreeAliases(destination)) {
+  for (const std::filesystem::path& alias : aliases) {
     paths.roots.insert(NormalizeOverlapPath(alias));
   }
   return paths;

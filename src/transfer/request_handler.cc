@@ -53,6 +53,9 @@ Result<Summary> HandleGet(MessageStream& messages, const AuthorizedRequest& auth
   }
   header.resolved_path = ResolveSymlinks(authorized.share_path, request.path);
   header.has_extensions = true;
+  std::error_code error;
+  const std::filesystem::path path = authorized.share_path / request.path;
+  header.matches_lexical_path = std::filesystem::equivalent(path, path.lexically_normal(), error);
   progress.SetTotals(header);
   RETURN_IF_ERROR(messages.Send(MessageType::kHeader, header.Encode()));
   RETURN_IF_ERROR(SendSource(messages, source,
@@ -135,7 +138,7 @@ class PutHandler {
         !directory && directory.error().code == ErrorCode::kDenied) {
       return tl::unexpected(directory.error());
     }
-    return PathSet::FromDestination(JoinPath(options_.base_path, target_path));
+    return PathSet::FromDestination(JoinPath(options_.base_path, target_path), options_.excludes);
   }
 
   Result<UploadAge> QueryAge(client::Timeout timeout = client::kNoTimeout) {

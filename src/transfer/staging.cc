@@ -166,10 +166,10 @@ Result<std::unique_ptr<StagingDirectory>> StagingDirectory::Open(
   RETURN_IF_ERROR(SetInitialMode(*directory, kStagingMode));
   ASSIGN_OR_RETURN(const bool is_intact,
                    destination_name.empty() ? HasMarker(*directory, kIntactName) : true);
-  RETURN_IF_ERROR(
-      is_intact
-          ? directory->OpenFile(kChangeLogName, O_WRONLY | O_CREAT).map([](const Descriptor&) {})
-          : EnsureChangeLog(parent, *directory));
+  // Nothing that is logged in an intact tree has happened.
+  RETURN_IF_ERROR(is_intact ? directory->OpenFile(kChangeLogName, O_WRONLY | O_CREAT | O_TRUNC)
+                                  .map([](const Descriptor&) {})
+                            : EnsureChangeLog(parent, *directory));
   return std::make_unique<StagingDirectory>(parent, name, std::move(*directory), is_intact);
 }
 
@@ -205,7 +205,7 @@ bool StagingDirectory::IsCaseInsensitive() const {
 
 bool StagingDirectory::SupportsModes() const {
   const Result<struct stat> status = directory_.InspectChild(".");
-  return !status || (status->st_mode & ACCESSPERMS & ~kStagingMode) == 0;
+  return !status || (status->st_mode & ACCESSPERMS) == kStagingMode;
 }
 
 Result<bool> StagingDirectory::IsLinked() const { return HasName(directory_, parent_, name_); }

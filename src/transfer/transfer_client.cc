@@ -190,6 +190,7 @@ class TransferClient {
 
   Result<> RunAttempt() {
     is_retry_ = source_.has_value();
+    has_answered_age_query_ = false;
     if (options_.operation == Operation::kPut && !source_) {
       ASSIGN_OR_RETURN(source_, Source::Open(local_.base, local_.path, local_.excludes));
       progress_.SetTotals(source_->GetHeader());
@@ -207,14 +208,45 @@ class TransferClient {
     is_daemon_restarting_ = !client && has_reached_daemon_;
     RETURN_IF_ERROR(client);
     has_reached_daemon_ = true;
-    return RunRequest(
+    bool is_locked_at_old_server = false;
+    Result<> result = RunRequest(
         *client, options_.remote.node, request_, std::max(options_.retry_timeout, kMinStallTimeout),
         [&](MessageStream& messages) {
           Result<> status = source_ ? RunUpload(messages) : RunDownload(*client, messages);
           has_peer_answered_ |= messages.HasReceivedMessage();
           has_stalled_ = messages.HasStalled();
+          is_locked_at_old_server = source_ && !has_answered_age_query_ && !request_.is_resumed &&
+                                    !status && IsLockedError(status.error());
           return status;
         });
+    // Waiting would end in the same error, after kAccept has cancelled any interrupted upload.
+    if (is_locked_at_old_server) {
+      if (Result<> status = CheckUnorderedUploadAge(ReadMonotonicClock());
+          !status && HasRemoteData(*client)) {
+        return status;
+      }
+    }
+    return result;
+  }
+
+  // True if a listing shows an entry at or below the upload's destination.
+  bool HasRemoteData(client::Client& client) const {
+    const bool is_tree = source_->GetHeader().root.type == EntryType::kDirectory;
+    const std::string& path = options_.remote.path;
+    const Request request{
+        Operation::kList, options_.remote.share,
+        IsValidName(GetFileName(path)) ? path : JoinPath(path, local_.source_name)};
+    const auto find_entry = [&](MessageStream& messages) -> Result<> {
+      while (true) {
+        ASSIGN_OR_RETURN(const Entry entry,
+                         messages.ReceivePayload(MessageType::kEntry).and_then(Entry::Decode));
+        if (is_tree || entry.name == local_.source_name || entry.name == GetFileName(path)) {
+          return {};
+        }
+      }
+    };
+    return RunRequest(client, options_.remote.node, request, kMinStallTimeout, find_entry)
+        .has_value();
   }
 
   // Later transfers to the target of a new or changed symlink have not waited for this one's
@@ -250,7 +282,7 @@ class TransferClient {
     const std::filesystem::path absolute_path = std::filesystem::absolute(path, path_error);
     const std::string alias = ListPathAliases(absolute_path).front();
     unsent_record_ = DownloadRecord{NormalizeOverlapPath(alias), first_attempt_time_};
-    ticket_ = DownloadTicket(file_paths, PathSet::FromDestination(absolute_path),
+    ticket_ = DownloadTicket(file_paths, PathSet::FromDestination(absolute_path, local_.excludes),
                              first_attempt_time_, DownloadTicket::Holder::kDownload);
     RETURN_IF_ERROR(CheckDestinationHasNotMoved());
     return path;
@@ -280,8 +312,8 @@ class TransferClient {
   Result<> CheckSourceName(const Header& header) const {
     const std::string name =
         header.resolved_path == "." ? options_.remote.share : GetFileName(header.resolved_path);
-    if (!EndsWithParent(options_.remote.path) || IsValidName(GetFileName(local_.path)) ||
-        name == local_.source_name) {
+    if (header.matches_lexical_path || !EndsWithParent(options_.remote.path) ||
+        IsValidName(GetFileName(local_.path)) || name == local_.source_name) {
       return {};
     }
     return MakeError(
@@ -359,10 +391,9 @@ class TransferClient {
     RETURN_IF_ERROR(messages.Flush());
     const Instant request_time = ReadMonotonicClock();
     ASSIGN_OR_RETURN(Message reply, messages.Receive());
-    bool has_extensions = false;
     while (reply.type == MessageType::kWaiting || reply.type == MessageType::kAgeQuery) {
       if (reply.type == MessageType::kAgeQuery) {
-        has_extensions = true;
+        has_answered_age_query_ = true;
         RETURN_IF_ERROR(messages.Send(
             MessageType::kAge,
             UploadAge{ReadMonotonicClock() - first_attempt_time_, is_retry_}.Encode()));
@@ -375,7 +406,7 @@ class TransferClient {
     }
     if (reply.type == MessageType::kAccept && !reply.payload.empty()) {
       const bool is_destination_empty = reply.payload[0] != 0;
-      if (!has_extensions && !request_.is_resumed && !is_destination_empty) {
+      if (!has_answered_age_query_ && !request_.is_resumed && !is_destination_empty) {
         // The error makes the server delete the upload's staging directory.
         RETURN_IF_ERROR(CheckUnorderedUploadAge(request_time)
                             .and_then([this] { return CheckOptionsForOldServer(); })
@@ -386,8 +417,8 @@ class TransferClient {
       }
       RETURN_IF_ERROR(SendSource(
           messages, *source_,
-          {.is_destination_empty = is_destination_empty, .has_extensions = has_extensions}, cache_,
-          progress_));
+          {.is_destination_empty = is_destination_empty, .has_extensions = has_answered_age_query_},
+          cache_, progress_));
       ASSIGN_OR_RETURN(reply, messages.Receive());
     }
     if (reply.type != MessageType::kDone) {
@@ -423,6 +454,8 @@ class TransferClient {
   Instant first_attempt_time_ = ReadMonotonicClock();
   // Of an upload.
   bool is_retry_ = false;
+  // In this attempt. A server of 0.2.0 does not ask.
+  bool has_answered_age_query_ = false;
   bool has_peer_answered_ = false;
   // These two describe the local daemon.
   bool has_reached_daemon_ = false;

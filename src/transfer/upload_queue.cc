@@ -15,6 +15,8 @@ namespace vantage::transfer {
 namespace {
 
 constexpr uint8_t kFileVersion = 1;
+// Saved like one of an upload's paths.
+constexpr std::string_view kUnverifiedMarker = "unverified";
 // Exceeds the number of transfers that a node serves at once.
 constexpr size_t kMaxUploadCount = 4096;
 constexpr size_t kMaxRemovedIdCount = 16'384;
@@ -322,7 +324,11 @@ void UploadQueue::RestoreUploads() {
                  .is_saved = true,
                  .is_restored = true}));
     }
-    uploads_.back()->destination.roots.emplace(reader.ReadText());
+    if (const std::string_view path = reader.ReadText(); path == kUnverifiedMarker) {
+      uploads_.back()->is_unverified = true;
+    } else {
+      uploads_.back()->destination.roots.emplace(path);
+    }
     // Its start time is unknown until it reconnects.
     RenewTicket(*uploads_.back(), Instant());
   }
@@ -334,8 +340,12 @@ Result<> UploadQueue::SaveUploads() {
   writer.WriteU8(kFileVersion);
   bool has_uploads = false;
   for (const std::shared_ptr<Upload>& upload : uploads_) {
-    if (upload->is_saved && !upload->is_unverified) {
+    if (upload->is_saved) {
       has_uploads = true;
+      if (upload->is_unverified) {
+        writer.WriteBytes(upload->id);
+        writer.WriteText(kUnverifiedMarker);
+      }
       for (const std::string& path : upload->destination.roots) {
         writer.WriteBytes(upload->id);
         writer.WriteText(path);

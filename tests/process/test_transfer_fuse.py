@@ -116,3 +116,13 @@ def test_tree_on_bindfs_continues_after_a_crash_in_its_last_sync(cluster, office
             command.disconnect()
             command.finish()
         upload.assert_copied()
+
+
+def test_fixed_modes_do_not_mark_an_unchanged_tree(start_transfer_to, tmp_path):
+    backing = write_texts(tmp_path / "backing", {"game/asset": "same", "game/engine": "old"})
+    command = ["bindfs", "--perms=0700", "--chmod-ignore", backing]
+    with mount_directory(command, tmp_path / "bindfs") as directory:
+        transfer = start_transfer_to(directory)
+        os.mkfifo(write_texts(transfer.source, {"asset": "same"}) / "engine")
+        transfer.run_failing()
+        assert sorted(os.listdir(transfer.destination)) == ["asset", "engine"]

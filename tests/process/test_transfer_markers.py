@@ -63,3 +63,11 @@ def test_tree_with_half_changed_modes_is_no_source(home, share, tmp_path):
         assert "is incomplete" in upload.run_failing("game", "copy")
     download.run()
     download.assert_copied()
+
+
+def test_log_of_an_intact_tree_does_not_mark_it_later(transfer):
+    write_texts(transfer.source, {"addon": "new"})
+    write_texts(transfer.destination, {"asset": "old", f"{TREE_STAGING_NAME}/intact": "",
+                                       f"{TREE_STAGING_NAME}/changes": "\0/other\0asset\0"})
+    transfer.run()
+    assert not (transfer.destination / TREE_STAGING_NAME).exists()

@@ -285,3 +285,23 @@ def test_trees_that_share_a_bind_mount_take_turns(home, mounted_share, first_pat
         with download.start_waiting("second", second_path):
             command.finish()
     assert (mounted_share / "game/data/file").read_text() == "second"
+
+
+@requires_loop_devices
+@pytest.mark.parametrize("layout", ["excluded", "read_only", "hidden"])
+def test_trees_without_a_common_writable_directory_do_not_wait(home, share, tmp_path, layout):
+    upload = Transfer("put", home, share, tmp_path / "local")
+    write_random_file(upload.source / "asset", LARGE_SIZE)
+    for path in ("sdk", "game/sdk", "archive/sdk"):
+        (share / path).mkdir(parents=True)
+    mounts = ([("game", "archive"), ("sdk", "game")] if layout == "hidden" else
+              [("sdk", "game/sdk"), ("sdk", "archive/sdk")])
+    options = ["--exclude=/sdk"] if layout == "excluded" else []
+    with contextlib.ExitStack() as stack:
+        for source, path in mounts:
+            stack.enter_context(create_bind_mount(
+                share / source, share / path, "bind,private" + ",ro" * (layout == "read_only")))
+        with upload.start_paused(1_000_000, "--quiet", *options) as command:
+            upload.wait_for_partial_file()
+            upload.run("game", "archive", options=["--retry-timeout=0", *options])
+            command.finish()

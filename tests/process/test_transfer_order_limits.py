@@ -14,7 +14,7 @@ from test_transfer_order import (encode_messages, encode_put_request, resume_com
                                  start_command, start_put)
 
 ERROR, HEADER, END, ACCEPT, DONE, AGE_QUERY, AGE = 2, 3, 8, 9, 11, 12, 13
-OVERLOADED = b"\x01\x00\x1banother transfer is writing"
+LOCKED = b"\x01\x00\x1banother transfer is writing"
 
 
 def read_message(stream):
@@ -37,7 +37,7 @@ def accept_attempt(cluster, office, home):
     """Stands in for the share server of 0.2.0, and returns the stream of the next attempt."""
     def accept(operation="put"):
         stream = listener.accept(TIMEOUT)
-        assert read_message(stream) == 1 and (operation == "get" or read_message(stream) == HEADER)
+        assert read_message(stream) == 1 and (operation != "put" or read_message(stream) == HEADER)
         return stream
 
     cluster.start()
@@ -50,6 +50,8 @@ def accept_attempt(cluster, office, home):
     ("game", None, False, True), ("game", "refusal", True, True),
     ("game", "interruption", False, True), ("game", "refusal", False, False),
     ("game/file", "refusal", False, False), ("game/file", "pause", False, False),
+    pytest.param("game", "refusal", False, True, marks=mark_known_bug(
+        "a refused put fails at a server of 0.2.0 even if no later one has run")),
     pytest.param("game", "pause", False, False, marks=mark_known_bug(
         "a paused server of 0.2.0 looks like one that walks a large tree under its lock"))])
 def test_delayed_put_replaces_nothing_at_an_old_server(accept_attempt, home, tmp_path, path, delay,
@@ -63,7 +65,7 @@ def test_delayed_put_replaces_nothing_at_an_old_server(accept_attempt, home, tmp
         elif delay:
             process.send_signal(signal.SIGSTOP)
             stream.write(acceptance * (delay == "interruption")
-                         + encode_messages([(ERROR, OVERLOADED)]))
+                         + encode_messages([(ERROR, b"\x01\x00\x12too many transfers")]))
             stream.close()
             time.sleep(1)
             process.send_signal(signal.SIGCONT)
@@ -73,6 +75,21 @@ def test_delayed_put_replaces_nothing_at_an_old_server(accept_attempt, home, tmp
         if not is_written:
             exit_code, stderr = resume_command(process)
             assert exit_code == 1 and "runs release 0.2.0" in stderr
+
+
+@pytest.mark.parametrize("has_data", [True, False])
+def test_put_that_must_fail_stops_waiting_at_an_old_server(accept_attempt, home, tmp_path,
+                                                           has_data):
+    with start_put(home, write_texts(tmp_path / "game", {"file": "first"}), "game") as process:
+        stream = accept_attempt()
+        time.sleep(3.5)
+        stream.write(encode_messages([(ERROR, LOCKED)]))
+        listing = accept_attempt("ls")
+        listing.write(encode_messages([encode_entry(0, b"file")] * has_data + [(END, b"")]))
+        if has_data:
+            assert "runs release 0.2.0" in resume_command(process)[1]
+        else:
+            accept_attempt()
 
 
 @pytest.mark.parametrize("operation", ["get", "put"])

@@ -102,12 +102,16 @@ def test_rollback_beneath_a_running_daemon_does_not_revive_a_put(cluster, office
 
 
 @requires_root
-def test_puts_that_wait_for_a_running_one_survive_a_reboot(cluster, office, upload):
+@pytest.mark.parametrize("start_count", [1, 2])
+def test_puts_that_wait_for_a_running_one_survive_a_reboot(cluster, office, upload, start_count):
     cluster.start()
     with upload.start_paused(1_000_000, "--quiet") as command:
         upload.wait_for_partial_file()
         with upload.start_waiting("first", "game"), upload.start_waiting("second/file", "game/"):
             office.stop(signal.SIGKILL)
+            for _ in range(start_count - 1):
+                office.start(AFTER_REBOOT)
+                office.stop(signal.SIGKILL)
             command.remove_limit()
             office.start(AFTER_REBOOT)
             command.finish()

@@ -257,3 +257,10 @@ def test_parent_of_a_symlink_does_not_replace_another_tree(transfer, suffix):
     transfer.run(path, "engine" if transfer.operation == "get" else "", options=["--delete"])
     assert os.listdir(transfer.destination) == ["asset"]
     assert transfer.run(f"engine/tools/{suffix}", "")["unchanged_file_count"] == 1
+
+
+def test_parent_of_a_directory_keeps_the_name_of_a_symlink_above_it(transfer):
+    write_texts(transfer.source, {"bin/tool": "tool"})
+    (transfer.source_directory / "latest").symlink_to("game")
+    transfer.run("latest/bin/..", "")
+    assert os.listdir(transfer.destination_directory) == ["latest"]

@@ -9,8 +9,9 @@ import signal
 import time
 
 import pytest
-from cluster import wait_until
+from cluster import TIMEOUT, wait_until
 from disks import create_ext4_disk, mount_directory, requires_loop_devices
+from known_bugs import check_promise, mark_known_bug
 from shares import (CACHEABLE_AGE_S, LARGE_SIZE, TREE_STAGING_NAME, Transfer, crash_before_receipt,
                     describe_tree, overwrite_bytes, wait_for_unlock, write_build, write_random_file,
                     write_texts)
@@ -270,7 +271,9 @@ def test_comparison_of_unchanged_data_restarts_the_retry_timeout(transfer):
         assert json.loads(command.finish()[0])["transferred_bytes"] == 0
 
 
-@pytest.mark.parametrize("state", ["before_receipt", "before_attributes", "after_later_put"])
+@pytest.mark.parametrize("state", [
+    "before_receipt", "before_attributes", "after_later_put",
+    pytest.param("lost_cache", marks=mark_known_bug("a power loss can take the unsynced cache"))])
 def test_tree_continues_after_a_crash_at_the_end_of_its_commit(upload, other_upload, office, state):
     write_random_file(upload.source / "asset", 100_000)
     os.utime(write_texts(other_upload.source, {"asset": "later"}), (1, 1))
@@ -278,9 +281,13 @@ def test_tree_continues_after_a_crash_at_the_end_of_its_commit(upload, other_upl
         crash_before_receipt(office, command)
         if state == "before_attributes":
             os.utime(upload.destination)
+        elif state == "lost_cache":
+            shutil.rmtree(office.state_directory / "transfer-cache")
         office.start()
         if state == "after_later_put":
             other_upload.run()
         command.disconnect()
-        command.finish(expected_code=int(state == "after_later_put"))
+        stderr = command.process.communicate(timeout=TIMEOUT)[1]
     (other_upload if state == "after_later_put" else upload).assert_copied()
+    check_promise(("has already taken effect" in stderr) == (state == "after_later_put"), stderr)
+    assert command.process.returncode == int(state == "after_later_put")
