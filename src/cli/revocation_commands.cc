@@ -41,6 +41,7 @@ Result<json::value> InspectName(const Config& config, const std::string& name,
     const bool is_complete = inspection.at("complete") == true;
     inspection.insert(
         {{"lost_revocations", false},
+         {"new_office", false},
          {"disconnects_node", false},
          {"issued_by_ca", false},
          {"home_count_complete", is_complete && inspection.at("answered") == true},
@@ -261,9 +262,12 @@ Result<> RunPublish(const RevocationOptions& options, const Config& config) {
     return InspectName(config, revocation.name)
         .and_then([&](const json::value& inspection) {
           // Signing the file took the confirmation. An office that has lost its revocations
-          // counts homes that are already revoked.
+          // counts homes that are already revoked. So does one restored from its issued directory,
+          // which counts as new.
           RevocationOptions effective_options = options;
-          effective_options.revokes_homes |= inspection.at("lost_revocations") == true;
+          effective_options.revokes_homes |=
+              inspection.at("lost_revocations") == true ||
+              (inspection.at("new_office") == true && IsDistributedRevocation(options.path));
           return CheckConsequences(effective_options, revocation, inspection);
         })
         .and_then([&] { return DistributeRevocation(options, config, revocation); });

@@ -29,7 +29,8 @@ json::object DescribeName(const DaemonView& daemon, const std::string& name,
   return {{"office", report.is_office},
           {"ca_fingerprint", std::to_string(ComputeFingerprint(daemon.identity.ca_key.bytes))},
           {"lost_revocations", own_certificate.role == Role::kOffice && !health.is_ready &&
-                                   !health.has_intact_revocations},
+                                   !health.is_new && !health.has_intact_revocations},
+          {"new_office", health.is_new && !health.is_ready},
           {"disconnects_node",
            (own_certificate.name == name || own_certificate.DependsOnOffice(name)) &&
                !directory.GetReplica().GetOffices().empty()},

@@ -77,7 +77,8 @@ std::optional<MembershipProblem> FindCatchUpProblem(const DaemonView& daemon) {
         "catch-up",
         "this office refuses streams: its saved revocations are missing, damaged or a copy, and it "
         "has not caught up with the mesh",
-        "Make another office reachable. If there is none, run \"vantage ca publish\" on each file "
+        "Make another office reachable. If there is none, run \"vantage ca publish "
+        "--revoke-homes\" on each file "
         "in the CA's revoked/ directory and then \"vantage force-ready\". After a restore, first "
         "cancel every token that is older than the backup."};
   }

@@ -377,6 +377,14 @@ Result<Revocation> CreateRevocation(const std::filesystem::path& ca_directory,
   });
 }
 
+bool IsDistributedRevocation(const std::filesystem::path& path) {
+  std::error_code ignored;
+  const std::filesystem::path directory = std::filesystem::canonical(path, ignored).parent_path();
+  return directory.filename() == "revoked" && IsExistingPath(directory.parent_path() / "issued") &&
+         IsNormalizedName(path.filename().string()) &&
+         IsMissingPath(GetOfflineMarkerPath(directory.parent_path(), path.filename()));
+}
+
 Result<> WriteRevocationFile(const std::filesystem::path& path, const Revocation& revocation) {
   return WriteTaggedFile(path, kRevocationType, {revocation.Encode()}, ExistingFile::kReplace);
 }

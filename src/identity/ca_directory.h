@@ -90,6 +90,9 @@ Result<> AddIntermediate(const std::filesystem::path& ca_directory,
 Result<Revocation> CreateRevocation(const std::filesystem::path& ca_directory,
                                     Revocation revocation, bool is_offline = false);
 
+// True if `path` is a CA directory's record of a revocation that it gave to a daemon.
+bool IsDistributedRevocation(const std::filesystem::path& path);
+
 Result<> WriteRevocationFile(const std::filesystem::path& path, const Revocation& revocation);
 // These verify no signature.
 Result<Revocation> ReadRevocationFile(const std::filesystem::path& path);

@@ -168,3 +168,14 @@ def test_unpublished_revocation_keeps_that_of_an_earlier_holder(cluster, office,
     sign_revocation(office, home.name)
     assert published in [path.read_bytes() for path in cluster.ca_directory.glob("revoked/*")]
     cluster.add_node("paris", "office").start()
+
+
+def test_publication_at_a_new_office_needs_the_confirmation(cluster, office):
+    office.start()
+    add_joined_node(cluster, invite(office), "member")
+    signed_path = sign_revocation(office, "london")
+    paris = cluster.add_node("paris", "office")
+    paris.start(waits_until_ready=False)
+    wait_until(lambda: paris.get_status()["network"]["linked_office_count"], "it has a link")
+    for path in (signed_path, cluster.ca_directory / "revoked/london"):
+        assert "would also revoke" in paris.run("ca", "publish", path, expected_code=1).stderr
