@@ -4,7 +4,7 @@
 
 **Cause.** Each of a join's five steps calls every office, as interactive traffic that is never refused.
 
-**Fix.** Joins with one token share their steps: one request is in progress, and the steps that arrive meanwhile form the next. A
+**Fix.** Joins with one token share their steps: about 64 calls are in progress at most, and the steps beyond that form one request. A
 step still begins after its join's previous one, so [the argument](office_quorum.md) is unchanged. A response counts the names that it
 covers, so an office that ignores a batch cannot vote on it.
 
@@ -17,12 +17,15 @@ each, on a loaded machine:
 | At most 3 joins at a time | 0 | 103-156 | 89; 22 |
 | At most 6 | 0 | 148-668 | 94; 10 |
 | Calls beyond 64 are bulk | 0 | 95-116 | 58; 4 |
-| **Shared steps** | 0 | 210-318 | 320; 0 |
+| Shared steps, one request at a time | 0 | 210-318 | 320; 0 |
+| **Shared steps beyond 64 calls** | 0 | 192-298 | 298; 0 |
 
-**Cost.** A join can wait for one step of others.
+One request at a time made a quarter of 200 joins fail at three distant offices, as the independent, model-run review of membership
+found (`JoinsInAMeshOfThreeDoNotWaitForEachOther`).
 
-**Still open.** Eleven joins per second nearly fill that uplink, so requests miss the latency promise meanwhile. Joins share nothing
+**Cost.** With over three offices, a join can wait for one step of others.
+
+**Still open.** Ten joins per second nearly fill that uplink, so requests miss the latency promise meanwhile. Joins share nothing
 if each has its own token, or while an office runs 0.2.0.
 
-**Tests.** `JoinsWithOneTokenShareTheirCallsToTheOffices`; its twin for separate tokens is expected to fail. `RandomEnrolmentTest`
-passed 300 seeds, and `CrashedSignerTest` 200 crash times.
+**Tests.** `JoinsWithOneTokenShareTheirCallsToTheOffices`; its twin for separate tokens is expected to fail.

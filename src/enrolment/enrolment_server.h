@@ -77,7 +77,7 @@ class EnrolmentServer {
   Directory& directory_;
   LedgerReplica& ledger_;
   LedgerClient& client_;
-  JoinStepBatcher batcher_{runtime_, members_, directory_.GetReplica(), client_};
+  JoinStepBatcher batcher_{members_, directory_.GetReplica(), client_};
   CertificateSigner signer_;
   std::map<VerifyingKey, PendingJoin> joins_;
   std::vector<PendingJoin*> waiting_joins_;

@@ -7,6 +7,9 @@
 namespace vantage {
 namespace {
 
+// Up to three offices, this leaves each join its own request.
+constexpr size_t kMaxCallCount = 2 * LedgerReplica::kMaxBatchSize;
+
 bool HasCurrentMajority(const LedgerClient::Outcome& outcome) {
   return outcome.CheckMajority(outcome.current).has_value();
 }
@@ -18,18 +21,9 @@ void JoinStepBatcher::SendStep(LedgerRequest request, LedgerClient::Callback cal
     client_.SendRequest(std::move(request), HasCurrentMajority, std::move(callback));
     return;
   }
-  const auto [entry, is_idle] = waiting_steps_.try_emplace(request.invitation_id);
-  entry->second.push_back({std::move(request), std::move(callback)});
-  if (is_idle) {
-    new_invitation_ids_.push_back(entry->first);
-    timer_.ArmAfter(Duration::zero());
-  }
-}
-
-void JoinStepBatcher::StartRequests() {
-  for (const uint64_t invitation_id : std::exchange(new_invitation_ids_, {})) {
-    SendWaitingSteps(invitation_id);
-  }
+  const uint64_t invitation_id = request.invitation_id;
+  queues_[invitation_id].steps.push_back({std::move(request), std::move(callback)});
+  SendWaitingSteps(invitation_id);
 }
 
 // An office of release 0.2.0 cannot vote on a batch.
@@ -40,11 +34,18 @@ bool JoinStepBatcher::CanBatch() const {
 }
 
 void JoinStepBatcher::SendWaitingSteps(uint64_t invitation_id) {
-  std::vector<Step> steps = std::exchange(waiting_steps_.at(invitation_id), {});
-  if (steps.empty()) {
-    waiting_steps_.erase(invitation_id);
+  Queue& queue = queues_[invitation_id];
+  if (queue.steps.empty() && queue.request_count == 0) {
+    queues_.erase(invitation_id);
     return;
   }
+  const size_t call_count = (queue.request_count + 1) * replica_.GetOffices().size();
+  if (queue.steps.empty() || is_running_callbacks_ ||
+      (queue.request_count > 0 && call_count > kMaxCallCount)) {
+    return;
+  }
+  ++queue.request_count;
+  std::vector<Step> steps = std::exchange(queue.steps, {});
   LedgerRequest batch = steps.front().request;
   for (const Step& step : std::span(steps).subspan(1)) {
     batch.further_names.push_back(step.request.name);
@@ -55,9 +56,12 @@ void JoinStepBatcher::SendWaitingSteps(uint64_t invitation_id) {
   client_.SendRequest(
       std::move(batch), HasCurrentMajority,
       [this, invitation_id, steps = std::move(steps)](const LedgerClient::Outcome& outcome) {
+        is_running_callbacks_ = true;
         for (const Step& step : steps) {
           step.callback(outcome);
         }
+        is_running_callbacks_ = false;
+        --queues_.at(invitation_id).request_count;
         SendWaitingSteps(invitation_id);
       });
 }

@@ -7,17 +7,13 @@
 
 namespace vantage {
 
-// Sends the steps of concurrent joins with one token as one request, because each request is a call
-// to every office. A step that arrives during a request waits for the next, so its read begins
-// after it.
+// Bounds the calls of concurrent joins with one token: each request is a call to every office.
+// Steps beyond the bound wait, and share the next request, so a step's read never begins before it
+// arrives.
 class JoinStepBatcher {
  public:
-  JoinStepBatcher(Runtime& runtime, const MemberStore& members, const Replica& replica,
-                  LedgerClient& client)
-      : members_(members),
-        replica_(replica),
-        client_(client),
-        timer_(runtime, [this] { StartRequests(); }) {}
+  JoinStepBatcher(const MemberStore& members, const Replica& replica, LedgerClient& client)
+      : members_(members), replica_(replica), client_(client) {}
 
   // As LedgerClient::SendRequest(), for which a majority of current offices is sufficient.
   void SendStep(LedgerRequest request, LedgerClient::Callback callback);
@@ -28,18 +24,23 @@ class JoinStepBatcher {
     LedgerClient::Callback callback;
   };
 
+  struct Queue {
+    // In progress.
+    size_t request_count = 0;
+    // At most one per join.
+    std::vector<Step> steps;
+  };
+
   bool CanBatch() const;
-  void StartRequests();
   void SendWaitingSteps(uint64_t invitation_id);
 
   const MemberStore& members_;
   const Replica& replica_;
   LedgerClient& client_;
-  // Has an entry for each invitation with a request in progress, and at most one step per join.
-  std::map<uint64_t, std::vector<Step>> waiting_steps_;
-  // Their first request starts at the end of this turn, with all steps that arrive in it.
-  std::vector<uint64_t> new_invitation_ids_;
-  Timer timer_;
+  // Has an entry for each invitation with a request in progress.
+  std::map<uint64_t, Queue> queues_;
+  // The next steps of a request's joins wait meanwhile, so that they stay together.
+  bool is_running_callbacks_ = false;
 };
 
 }  // namespace vantage

@@ -231,12 +231,13 @@ TEST_F(EnrolmentQuorumTest, RolloutThroughAllOfficesEnrolsExactlyTheTokensUses) 
   }
 }
 
-// Returns the bytes per join that the signer sends in a mesh of eight offices.
+// Returns the bytes per join that the signer sends in a mesh of 24 offices.
 size_t MeasureSizePerJoin(size_t join_count, size_t token_count) {
-  EnrolmentMesh mesh(8);
+  EnrolmentMesh mesh(24);
   std::vector<Secret> secrets(token_count);
   std::ranges::generate(secrets, [&] { return mesh.CreateToken(join_count); });
-  mesh.simulator.RunFor(10s);
+  mesh.simulator.RunFor(90s);
+  EXPECT_TRUE(mesh.AreAllVoters());
   const NodeIndex signer = GetIndex(mesh.simulator, "office-0");
   size_t sent_size = 0;
   mesh.simulator.SetPacketFilter([&](const NetworkPacket& packet) {
@@ -254,6 +255,18 @@ size_t MeasureSizePerJoin(size_t join_count, size_t token_count) {
 
 TEST(RolloutTest, JoinsWithOneTokenShareTheirCallsToTheOffices) {
   EXPECT_LT(MeasureSizePerJoin(20, 1), MeasureSizePerJoin(1, 1) / 2);
+}
+
+TEST(RolloutTest, JoinsInAMeshOfThreeDoNotWaitForEachOther) {
+  EnrolmentMesh mesh;
+  const Secret secret = mesh.CreateToken(2);
+  mesh.IsolateOffice("office-0");
+  for (const std::string name : {"first", "second"}) {
+    mesh.StartJoin("office-0", secret, name);
+    mesh.simulator.RunFor(100ms);
+  }
+  mesh.simulator.RunFor(LedgerClient::kTimeout);
+  EXPECT_EQ(mesh.outcomes.size(), 2);
 }
 
 // A known issue, which journal/bug_rollout_displaced_requests.md explains.
