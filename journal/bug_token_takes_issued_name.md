@@ -5,8 +5,8 @@ out the name of a home that had joined.
 
 **Cause.** `ca issue` neither asked nor told the offices.
 
-**Fix.** If its configuration leads to a running daemon, it asks every office for the name before it stores anything, and refuses
-one that another machine holds. Afterwards each office stores the certificate as a reservation and reports the name's other
+**Fix.** If its configuration leads to a running daemon, it asks a majority of the offices for the name before it stores anything, and refuses
+one that another machine holds. Afterwards a majority stores the certificate as a reservation and reports the name's other
 holders in the same step. A join reads a majority after it has stored its certificate, so one of two concurrent commands sees the other.
 `ca publish CA/issued/NAME` takes the second step for a CA outside the mesh.
 
@@ -17,7 +17,15 @@ holders in the same step. A join reads a majority after it has stored its certif
 | Reserve before the CA stores the certificate | If `--out` is unwritable, the name stays with a key that nobody has |
 | Fail without a reservation | The first office, and the replacement of the only one, have no mesh to ask |
 
-**Cost.** While an office is down, `ca issue` on a member takes up to 6 s, and warns.
+The independent, model-run review of membership found three faults in the first version:
+
+| Symptom | Fix | Test |
+|---|---|---|
+| With any office down, each `ca issue` took 4.3 s | A majority of voters suffices | `test_majority_reserves_a_name` |
+| A refused certificate was stored, and ended an expired holder's renewals | An office that knows another holder stores nothing | `RefusedReservationDoesNotEndRenewals` |
+| With 2,048 reservations, every response to an office of 0.2.0 was truncated, so it never voted | It gets only entries that it can store | `OfficeOfRelease020GetsNoEntryThatItCannotStore` |
+
+**Cost.** Without a majority, `ca issue` on a member takes up to 6 s, and warns.
 
 **Still open** for a name that is issued outside the mesh and not published, and while a signer runs 0.2.0. Take two runs in which
 an offline CA did and did not issue the name. The offices have the same disks and get the same packets in both, and the

@@ -35,8 +35,8 @@ Result<json::object> ReserveName(const std::filesystem::path& socket_path,
 Result<> CheckReservationStored(const json::object& report) {
   if (const std::string offices = JoinTexts(report.at("not_stored")); !offices.empty()) {
     return MakeError(ErrorCode::kUnreachable,
-                     "offices that have not stored the name: {}; each must be up, and none may run "
-                     "release 0.2.0",
+                     "offices that have not stored the name: {}; most must be up and know no other "
+                     "holder, and no signer may run release 0.2.0",
                      offices);
   }
   return {};

@@ -84,8 +84,10 @@ Result<json::object> DescribeReservation(const DaemonView& daemon, const NameRep
                      "this node may not know every office; run \"vantage doctor\"");
   }
   std::vector<std::string> not_stored;
-  std::ranges::set_difference(report.offices, report.reserving_offices,
-                              std::back_inserter(not_stored));
+  if (!report.has_majority) {
+    std::ranges::set_difference(report.offices, report.reserving_offices,
+                                std::back_inserter(not_stored));
+  }
   return json::object{{"stored", ToJsonArray(report.reserving_offices)},
                       {"not_stored", ToJsonArray(not_stored)},
                       {"other_issued_at", report.other_issued_at.time_since_epoch().count()}};

@@ -67,6 +67,7 @@ struct Administration::NameJob {
   // The offices that this node or a responder knows, and those that answered with an intact ledger.
   std::map<std::string, Certificate> offices;
   std::set<std::string> intact_offices;
+  size_t vote_count = 0;
   size_t pending_count = 0;
 };
 
@@ -214,7 +215,9 @@ NameResponse Administration::Respond(const NameRequest& request) {
         response.other_issued_at = std::max(response.other_issued_at, other.issued_at);
       }
     }
-    response.is_reserved = request.reserves_name && ReserveName(*issued);
+    response.is_reserved =
+        request.reserves_name && response.other_issued_at == WallTime() && ReserveName(*issued);
+    response.is_current = directory_.GetCatchUpMonitor().IsLedgerCurrent();
   }
   return response;
 }
@@ -258,6 +261,9 @@ void Administration::MergeNameResponse(const std::shared_ptr<NameJob>& job,
   if (response.has_intact_ledger) {
     job->intact_offices.insert(responder);
   }
+  if (response.is_current && response.is_reserved == job->request.reserves_name) {
+    ++job->vote_count;
+  }
   if (response.is_reserved) {
     report.reserving_offices.insert(responder);
   }
@@ -282,10 +288,11 @@ void Administration::MergeNameResponse(const std::shared_ptr<NameJob>& job,
 // A majority stores each join, so half of the offices know all of them. Only its signer is sure to
 // know a renewal.
 void Administration::FinishNameQuery(NameJob& job) const {
-  if (--job.pending_count > 0) {
+  NameReport& report = job.report;
+  report.has_majority = 2 * job.vote_count > job.offices.size();
+  if ((--job.pending_count > 0 && !report.has_majority) || !job.callback) {
     return;
   }
-  NameReport& report = job.report;
   const std::string& name = job.request.name;
   report.has_answer = !job.intact_offices.empty();
   report.is_home_count_complete =
@@ -299,7 +306,7 @@ void Administration::FinishNameQuery(NameJob& job) const {
                               FormerSigner{GetNodeId(name), office->second.issued_at});
     report.is_home_count_complete &= !may_sign || job.intact_offices.contains(name);
   }
-  job.callback(report);
+  std::exchange(job.callback, {})(report);
 }
 
 void Administration::Revoke(ByteView revocation,

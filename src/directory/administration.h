@@ -22,7 +22,7 @@ class Administration {
 
   // The callbacks may run before these calls return.
   void ListMembers(std::function<void(Result<MemberList>)> callback);
-  // Waits for each office for at most `timeout`.
+  // Waits for each office for at most `timeout`. With a certificate, a majority suffices.
   void InspectName(const NameRequest& request, Duration timeout,
                    std::function<void(const NameReport&)> callback);
   // Fails, after storing and flooding the revocation, if this node may not know every office.

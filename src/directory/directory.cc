@@ -170,7 +170,7 @@ Result<DirectoryMessage> Directory::Respond(NodeId peer, const DirectoryMessage&
     return synchronizer_.Respond(*digests);
   }
   if (const auto* difference = std::get_if<DifferenceRequest>(&request)) {
-    return synchronizer_.Respond(*difference);
+    return synchronizer_.Respond(peer, *difference);
   }
   if (const auto* items = std::get_if<DirectoryItems>(&request)) {
     // A single revocation is probably new to the whole mesh, so it is flooded.

@@ -53,6 +53,8 @@ struct NameReport {
   // For a request with a certificate: as in NameResponse, and the offices that have stored it.
   WallTime other_issued_at;
   std::set<std::string> reserving_offices;
+  // More than half of the offices may vote, and have done what such a request asks.
+  bool has_majority = false;
 };
 
 }  // namespace vantage

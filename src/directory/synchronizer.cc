@@ -189,7 +189,15 @@ Result<BucketDigests> Synchronizer::Respond(const BucketDigests& request) const 
   });
 }
 
-Result<DifferenceResponse> Synchronizer::Respond(const DifferenceRequest& request) const {
+Result<DifferenceResponse> Synchronizer::Respond(NodeId peer,
+                                                 const DifferenceRequest& request) const {
+  // Entries that `peer` cannot store would truncate every response.
+  const MemberRecordPtr record = context_.members.FindRecord(peer);
+  const auto is_supported = [&](uint64_t fingerprint) {
+    const std::map<uint64_t, Bytes>& entries = replica_.GetLedger().Get().GetEntries();
+    return !record || !record->IsRelease020() || !entries.contains(fingerprint) ||
+           IsKnownToRelease020(entries.at(fingerprint));
+  };
   return CheckBucketCount(request.bucket_mask.size()).map([&] {
     const std::vector<uint64_t> remote = SortFingerprints(request.fingerprints);
     DifferenceResponse response{.health = catch_up_.GetHealth()};
@@ -197,7 +205,7 @@ Result<DifferenceResponse> Synchronizer::Respond(const DifferenceRequest& reques
         request.scope,
         [&](uint64_t fingerprint) {
           return IsSelected(request.bucket_mask, fingerprint) &&
-                 !std::ranges::binary_search(remote, fingerprint);
+                 !std::ranges::binary_search(remote, fingerprint) && is_supported(fingerprint);
         },
         kMaxResponseItemCount);
     response.is_truncated = response.items.GetCount() == kMaxResponseItemCount;

@@ -6,6 +6,7 @@
 
 #include "base/memory_state_store.h"
 #include "base/test_executor.h"
+#include "directory/administration.h"
 #include "enrolment/certificate_renewer.h"
 #include "enrolment/enrolment_server.h"
 #include "enrolment/join_token.h"
@@ -361,6 +362,17 @@ TEST_F(EnrolmentTest, UnusedCertificateThatRelease020StoredDoesNotEndRenewals) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetRefusal(Renew(home)), ""), "belongs to another machine");
 }
 
+TEST_F(EnrolmentTest, RefusedReservationDoesNotEndRenewals) {
+  const Identity home = CreateHome("home");
+  PublishRecord(home);
+  AdvanceTime(days(400));
+  const Result<Certificate> issued =
+      IssueCertificate(authority.GetRoot(), {.name = "home", .issued_at = runtime.GetWallTime()});
+  const NameRequest request{"home", issued.value().Encode(), /*reserves_name=*/true};
+  EXPECT_EQ(node->GetRouter().GetAdministration().Respond(request).other_issued_at, kStartTime);
+  EXPECT_EQ(GetRefusal(Renew(home)), "");
+}
+
 TEST_F(EnrolmentTest, SignerOfRelease020TurnsReservationsIntoCertificates) {
   LedgerReplica& ledger = GetDirectory().GetReplica().GetLedger();
   const Certificate tokyo = authority.CreateIdentity("tokyo", Role::kOffice).certificate;
@@ -376,6 +388,21 @@ TEST_F(EnrolmentTest, SignerOfRelease020TurnsReservationsIntoCertificates) {
   EXPECT_NONFATAL_FAILURE(
       EXPECT_FALSE(GetDirectory().GetReplica().ListMeshOffices().contains(tokyo.GetId())),
       "ListMeshOffices");
+}
+
+TEST_F(EnrolmentTest, OfficeOfRelease020GetsNoEntryThatItCannotStore) {
+  ASSERT_TRUE(GetDirectory().GetReplica().GetLedger().Insert(
+      NameReservation{CreateHome("farm").certificate}));
+  const auto count_entries = [&](std::string_view peer) {
+    const DifferenceRequest request{.scope = DirectoryScope::kLedger, .bucket_mask = {1}};
+    return std::get<DifferenceResponse>(GetDirectory().Respond(GetNodeId(peer), request).value())
+        .items.ledger_entries.size();
+  };
+  const MemberRecordPtr record = MemberRecord::Sign(
+      authority.CreateIdentity("paris", Role::kOffice), {.software_version = "0.2.0"});
+  GetDirectory().Handle(record->GetId(), RecordMessage{CopyBytes(record->GetEncoded())});
+  EXPECT_EQ(count_entries("london"), 3);
+  EXPECT_EQ(count_entries("paris"), 2);
 }
 
 // A known issue, which journal/bug_older_home_rejects_other_signer.md explains.

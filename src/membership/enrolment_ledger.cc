@@ -84,6 +84,8 @@ Result<LedgerEntry> DecodeLedgerEntry(ByteView encoded) {
   return MakeError(ErrorCode::kInvalidArgument, "unsupported ledger entry: type={}", type);
 }
 
+bool IsKnownToRelease020(ByteView encoded_entry) { return ByteReader(encoded_entry).ReadU8() <= 1; }
+
 const Certificate& GetCertificate(const LedgerEntry& entry) {
   if (const auto* reservation = std::get_if<NameReservation>(&entry)) {
     return reservation->certificate;

@@ -36,6 +36,8 @@ using LedgerEntry = std::variant<Certificate, Invitation, Withdrawal, NameReserv
 Bytes EncodeLedgerEntry(const LedgerEntry& entry);
 // Verifies no signature.
 Result<LedgerEntry> DecodeLedgerEntry(ByteView encoded);
+// True for a certificate or an invitation.
+bool IsKnownToRelease020(ByteView encoded_entry);
 // `entry` is not an invitation.
 const Certificate& GetCertificate(const LedgerEntry& entry);
 

@@ -83,7 +83,7 @@ struct FieldList<NameResponse> {
   static void Visit(auto& codec, auto& response) {
     codec(response.has_intact_ledger, response.has_unrevoked_certificate, response.latest_issued_at,
           response.dependent_home_count, response.offices, response.is_issued_by_ca,
-          response.other_issued_at, response.is_reserved);
+          response.other_issued_at, response.is_reserved, response.is_current);
   }
 };
 

@@ -159,6 +159,8 @@ struct NameResponse {
   WallTime other_issued_at;
   // The request's certificate is on the responder's disk.
   bool is_reserved = false;
+  // The request has a certificate, and the responder may vote.
+  bool is_current = false;
 
   bool operator==(const NameResponse&) const = default;
 };

@@ -72,6 +72,16 @@ def test_issue_reports_an_office_that_lacks_the_name(cluster, office):
     publish_name(paris, "second")
 
 
+def test_majority_reserves_a_name(cluster, office):
+    paris, rome = (cluster.add_node(name, "office") for name in ("paris", "rome"))
+    cluster.start()
+    wait_until_voting(office, paris, rome)
+    office.stop(signal.SIGKILL)
+    assert issue_name(paris, "farm").stderr == ""
+    office.start()
+    assert "is taken" in join(cluster, invite(office), "farm", expected_code=1)[1]
+
+
 def test_daemon_of_another_ca_neither_refuses_nor_reserves_a_name(cluster, office, tmp_path):
     office.start()
     cluster.ca_directory = tmp_path / "other-ca"
