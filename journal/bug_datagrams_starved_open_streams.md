@@ -7,8 +7,11 @@
 **Cause.** Every datagram of up to 400 bytes had the urgent priority, however many waited. With that fixed, 200 flows still delayed the stream
 by up to 17 s, because each had a queue of 256 KB.
 
-**Fix.** A datagram is urgent only while its flow has at most a packet queued, and its session 48 KB. Once a session's backlog has lasted 1 s,
-old datagrams beyond 256 KB of it are dropped; each flow keeps its newest.
+**Fix.** A datagram is urgent only while its flow has at most a packet queued. Once a session's backlog of datagrams has lasted 1 s,
+old ones beyond 256 KB are dropped; each flow keeps more than that packet.
+
+A first version also counted the bytes of reliable streams. The independent, model-run review showed that 40 busy connections then made a
+sparse flow lose 98% of its datagrams. `SparseDatagramsPassBackloggedStreamsAndFlows` covers that.
 
 **Test.** `StreamStarvationTest.DatagramsThatExceedTheLinkDelayAnOpenStreamByUnderASecond`. On real daemons, with 1-200 flows, direct and
 relayed, the longest wait was 1.1 s.

@@ -46,10 +46,11 @@ void DatagramChannel::Send(ByteView datagram, bool retains) {
   Push(outgoing_, CopyBytes(datagram));
 }
 
-void DatagramChannel::DropOutgoing(size_t byte_count) {
+void DatagramChannel::DropOutgoing(size_t byte_count, size_t min_size) {
   const size_t max_size = outgoing_.size - std::min(outgoing_.size, byte_count);
-  const size_t min_count = outgoing_offset_ > 0 ? 2 : 1;
-  while (outgoing_.size > max_size && outgoing_.datagrams.size() > min_count) {
+  const size_t index = outgoing_offset_ > 0 ? 1 : 0;
+  while (outgoing_.size > max_size && outgoing_.datagrams.size() > index + 1 &&
+         outgoing_.size - outgoing_.datagrams[index].size() - kEntryOverhead > min_size) {
     DropOldestOutgoing();
   }
 }

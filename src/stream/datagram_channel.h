@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/range_set.h"
@@ -25,8 +26,9 @@ class DatagramChannel {
 
   // If `retains`, the first datagrams that leave are kept for Rewind(), until ReleaseRetained().
   void Send(ByteView datagram, bool retains = false);
-  // Drops about `byte_count` bytes of the oldest unsent datagrams, but not the newest one.
-  void DropOutgoing(size_t byte_count);
+  // Drops about `byte_count` bytes of the oldest unsent datagrams, but keeps the newest one and
+  // more than `min_size` bytes.
+  void DropOutgoing(size_t byte_count, size_t min_size);
   // Queues the retained datagrams again. Call only if the peer has delivered none.
   void Rewind();
   void ReleaseRetained();
@@ -36,6 +38,10 @@ class DatagramChannel {
   // Marks a prefix of that part as sent.
   void ConsumeOutgoing(size_t size);
   uint64_t GetOutgoingBytes() const { return outgoing_.size; }
+  // Stores the outgoing bytes that FrameScheduler has counted, and returns the previous count.
+  uint64_t ExchangeScheduledBytes(uint64_t byte_count) {
+    return std::exchange(scheduled_bytes_, byte_count);
+  }
 
   // Returns true if the frame completed a datagram.
   bool HandleFrame(const StreamDatagramFrame& frame);
@@ -69,6 +75,7 @@ class DatagramChannel {
   uint64_t& dropped_count_;
 
   Queue outgoing_;
+  uint64_t scheduled_bytes_ = 0;
   // The number and the sent size of the oldest outgoing datagram.
   uint64_t outgoing_sequence_ = 0;
   size_t outgoing_offset_ = 0;

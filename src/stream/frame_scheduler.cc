@@ -20,8 +20,8 @@ constexpr size_t kMaxUrgentEndCount = 128;
 constexpr Duration kMinIdleTime = 1s;
 // Of one flow. More than a packet waits only if the flow exceeds its link, or sends a burst.
 constexpr size_t kMaxUrgentDatagramBytes = 1400;
-// Datagrams have no flow control, and each of many flows has a queue. So they are dropped from a
-// session's backlog beyond this size, once that has outlasted a burst.
+// Datagrams have no flow control, and each of many flows has a queue. So they are dropped once a
+// session's datagrams exceed this size, and their backlog has outlasted a burst.
 constexpr uint64_t kMaxLastingBacklogBytes = 256 << 10;
 constexpr Duration kMaxBurstDuration = 1s;
 constexpr int kMaxCountedMessages = 8;
@@ -33,13 +33,12 @@ uint8_t GetLevel(const Stream& stream) {
   return static_cast<uint8_t>(std::bit_width(size / kFirstLevelSize));
 }
 
-std::optional<Priority> SelectPriority(const Stream& stream, uint64_t session_backlog_bytes) {
+std::optional<Priority> SelectPriority(const Stream& stream) {
   if (stream.HasOutgoingDatagram()) {
     const bool is_small =
         stream.datagrams->PeekOutgoing().total_size <= FrameScheduler::kMaxUrgentSize;
     // At the urgent priority, a backlog of them would starve every request and reply.
-    const bool is_backlogged = stream.datagrams->GetOutgoingBytes() > kMaxUrgentDatagramBytes ||
-                               session_backlog_bytes > StreamClassifier::kInteractiveAllowance;
+    const bool is_backlogged = stream.datagrams->GetOutgoingBytes() > kMaxUrgentDatagramBytes;
     return is_small && !is_backlogged ? Priority::kUrgent : Priority::kInteractive;
   }
   const uint64_t pending_size = stream.send.GetPendingSize();
@@ -78,13 +77,21 @@ void FrameScheduler::Schedule(Stream& stream, Instant now) {
 }
 
 void FrameScheduler::DropExcessDatagrams(Stream& stream, Instant now) {
-  backlog_start_time_ = interactive_bytes_ > StreamClassifier::kInteractiveAllowance
+  if (!stream.datagrams) {
+    return;
+  }
+  backlog_start_time_ = datagram_bytes_ > StreamClassifier::kInteractiveAllowance
                             ? std::min(backlog_start_time_, now)
                             : kDistantFuture;
-  if (stream.HasOutgoingDatagram() && interactive_bytes_ > kMaxLastingBacklogBytes &&
-      now - backlog_start_time_ > kMaxBurstDuration) {
-    stream.datagrams->DropOutgoing(interactive_bytes_ - kMaxLastingBacklogBytes);
+  if (datagram_bytes_ > kMaxLastingBacklogBytes && now - backlog_start_time_ > kMaxBurstDuration) {
+    stream.datagrams->DropOutgoing(datagram_bytes_ - kMaxLastingBacklogBytes,
+                                   kMaxUrgentDatagramBytes);
   }
+  SetDatagramBytes(*stream.datagrams, stream.datagrams->GetOutgoingBytes());
+}
+
+void FrameScheduler::SetDatagramBytes(DatagramChannel& channel, uint64_t byte_count) {
+  datagram_bytes_ += byte_count - channel.ExchangeScheduledBytes(byte_count);
 }
 
 bool FrameScheduler::TryDeferEnd(Stream& stream, Instant now) {
@@ -137,7 +144,7 @@ void FrameScheduler::ScheduleFrames(Stream& stream) {
 }
 
 void FrameScheduler::ScheduleData(Stream& stream) {
-  const std::optional<Priority> priority = SelectPriority(stream, interactive_bytes_);
+  const std::optional<Priority> priority = SelectPriority(stream);
   const bool has_deadlines =
       priority == Priority::kInteractive || priority == Priority::kLargeMessage;
   const bool is_first = has_deadlines && (stream.send.HasLostData() || stream.is_starved);
@@ -231,6 +238,9 @@ void FrameScheduler::Remove(Stream& stream) {
   LeavePriority(stream);
   stream.control_hook.unlink();
   interactive_bytes_ -= std::exchange(stream.queued_bytes, 0);
+  if (stream.datagrams) {
+    SetDatagramBytes(*stream.datagrams, 0);
+  }
   NotifyReadyPriorities();
 }
 

@@ -91,6 +91,7 @@ class FrameScheduler {
   // Returns true if the stream has nothing to send but an end that is deferred.
   bool TryDeferEnd(Stream& stream, Instant now);
   void DropExcessDatagrams(Stream& stream, Instant now);
+  void SetDatagramBytes(DatagramChannel& channel, uint64_t byte_count);
   void ClearIdleEnd(Stream& stream);
   void ScheduleFrames(Stream& stream);
   void ScheduleData(Stream& stream);
@@ -109,7 +110,9 @@ class FrameScheduler {
   // The bytes sent at each priority that has deadlines, which are its virtual time.
   std::array<uint64_t, kPriorityCount> served_bytes_{};
   uint64_t interactive_bytes_ = 0;
-  // Since when that has exceeded StreamClassifier::kInteractiveAllowance.
+  // The datagrams among those, and since when they have exceeded
+  // StreamClassifier::kInteractiveAllowance.
+  uint64_t datagram_bytes_ = 0;
   Instant backlog_start_time_ = kDistantFuture;
   Instant starvation_check_time_ = kDistantPast;
   std::map<uint64_t, Abort> aborts_;

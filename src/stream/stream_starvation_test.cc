@@ -29,7 +29,8 @@ TEST(StreamStarvationTest, InteractiveWriterPassesBulkWritersThatWaitForMemory) 
 }
 
 TEST(StreamStarvationTest, DatagramsThatExceedTheLinkDelayAnOpenStreamByUnderASecond) {
-  for (const size_t flow_count : {1, 200}) {
+  // Many flows of small datagrams stay urgent, and EgressScheduler bounds their share.
+  for (const auto& [flow_count, size] : {std::pair(1UL, 350UL), std::pair(200UL, 450UL)}) {
     TestStreamPair pair({.rate = Bandwidth::FromMbps(5)});
     TestApplication& dialogue = pair.Open();
     for (size_t index = 0; index < flow_count; ++index) {
@@ -38,15 +39,35 @@ TEST(StreamStarvationTest, DatagramsThatExceedTheLinkDelayAnOpenStreamByUnderASe
     pair.RunFor(1s);
     for (uint64_t second = 1; second <= 8; ++second) {
       dialogue.Send(2000);
-      // 7 Mbit/s.
+      // 7 or 9 Mbit/s.
       for (size_t index = 0; index < 2500; ++index) {
         const StreamHandle flow = pair.client.applications[1 + (index % flow_count)]->handle;
-        ASSERT_TRUE(pair.client.host.SendDatagram(flow, Bytes(350)));
+        ASSERT_TRUE(pair.client.host.SendDatagram(flow, Bytes(size)));
         pair.RunFor(400us);
       }
       EXPECT_EQ(pair.GetAccepted(0).read, 2000 * second) << "flow_count=" << flow_count;
     }
   }
+}
+
+TEST(StreamStarvationTest, SparseDatagramsPassBackloggedStreamsAndFlows) {
+  TestStreamPair pair({.rate = Bandwidth::FromMbps(5)});
+  const StreamHandle sparse_flow = pair.Open().handle;
+  const std::array busy_flows = {pair.Open().handle, pair.Open().handle};
+  pair.RunFor(1s);
+  for (int index = 0; index < 200; ++index) {
+    pair.Open().Send(20'000);
+  }
+  for (int count = 0; count < 300; ++count) {
+    ASSERT_TRUE(pair.client.host.SendDatagram(sparse_flow, Bytes(100)));
+    for (const StreamHandle flow : busy_flows) {
+      ASSERT_TRUE(pair.client.host.SendDatagram(flow, Bytes(5000)));
+    }
+    pair.RunFor(10ms);
+  }
+  pair.RunFor(50ms);
+
+  EXPECT_EQ(pair.GetAccepted(0).datagrams.size(), 300);
 }
 
 TEST(StreamStarvationTest, BurstOfManyFlowsLosesNoDatagram) {
