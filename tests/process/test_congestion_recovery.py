@@ -152,6 +152,27 @@ def test_surge_on_a_narrow_path_behind_a_relay_leaves_no_queue(home_count: int,
     assert requests["refused_count"] < 0.1 * requests["time_ms"]["count"]
 
 
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_uploads_on_open_connections_starve_no_home(seed: int) -> None:
+    case = replace(OFFICE_DROP, home_count=8, rates_mbit={"home": 50, "office": 10, "other": 50},
+                   buffer_ms=200, rtt_ms=100, loss_percent=0, is_upload=True)
+    uploads = check_recovery.format_requests(case, "uploads", 25, 3, 30)
+    scenario = (
+        f'name = "uploads"\nseed = {seed}\nsettle_s = 6\nwarmup_s = 0\nduration_s = 30\n'
+        + check_recovery.format_network(case)
+        + format_table("path", {"between": ["other", "office"], "rtt_ms": 100})
+        + uploads.replace('"new"', '"persistent"\npool_size = 14')
+        + format_table("interactive", {
+            "label": "after", "from": "other*", "to": "office*", "rate_per_s": 1,
+            "arrivals": "periodic", "connection": "persistent", "pool_size": 1,
+            "request_bytes": 5000, "response_bytes": 200}))
+
+    requests = measure_requests(scenario)
+
+    assert requests["failed_count"] == 0
+    assert requests["time_ms"]["max"] < 5000
+
+
 BUSY_RELAY = replace(RELAY_OVERLOAD, home_count=20, disturbance="dip", load=0.25,
                      rates_mbit={"home": 50, "office": 200, "relay": 60})
 
@@ -299,3 +320,13 @@ def test_campaign_catches_planted_misses(planted_fields: Metrics, expected_condi
 
     assert not check_recovery.find_misses(case, reference, reference)
     assert list(check_recovery.find_misses(case, planted, reference)) == [expected_condition]
+
+
+def test_campaign_catches_a_refused_transfer_in_an_overload() -> None:
+    case = replace(OFFICE_DROP, home_count=1, has_bulk=False, load=1.5)
+    reference = check_recovery.run_scenario(
+        SIMULATOR, check_recovery.format_scenario(case, is_disturbed=False))
+    planted = reference | {"bulk": {"failed_count": 1, "refused_count": 1}}
+
+    assert not check_recovery.find_misses(case, reference, reference)
+    assert list(check_recovery.find_misses(case, planted, reference)) == ["failures"]

@@ -196,16 +196,15 @@ def find_misses(case: Case, disturbed: Metrics, reference: Metrics) -> dict[str,
         return (decode_number(after[field][percentile]),
                 max(PROMISED_RATIO, REFERENCE_FACTOR * reference_ratio))
 
-    # 0.2.0's simulator does not count the refusals of bulk streams.
-    refused_count = after["refused_count"] + disturbed["bulk"].get("refused_count", 0)
     conditions = {
         "median": compare_ratio("accepted_floor_ratio", "p50"),
-        "failures": (after["failed_count"] + disturbed["bulk"]["failed_count"] - refused_count, 0),
+        "failures": (
+            after["failed_count"] - after["refused_count"] + disturbed["bulk"]["failed_count"], 0),
     }
     if case.load > 1:
         conditions["median"] = (conditions["median"][0], OVERLOADED_RATIO)
     else:
-        conditions["refusals"] = (refused_count, 0)
+        conditions["refusals"] = (after["refused_count"], 0)
         conditions["p99"] = compare_ratio("lossless_rtt_ratio", "p99")
     return {name: f"{value:.3g} > {limit:.3g}"
             for name, (value, limit) in conditions.items() if value > limit}
