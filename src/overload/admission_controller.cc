@@ -14,6 +14,11 @@ constexpr double kMinSizeSampleCount = 8;
 // in an overload it is at most this multiple of the recent mean, and this much of the capacity.
 constexpr double kMaxRecentSizeRatio = 2;
 constexpr Duration kMaxStreamTime = 1s;
+// The recent bytes may lack the message of a stream that has just been admitted.
+constexpr double kMaxPendingBytes = 64 * 1024;
+constexpr Duration kMaxPendingTime = 250ms;
+// One stream decays to this in about a second.
+constexpr double kMinRecentStreamCount = 0.1;
 // Keeps waits finite.
 constexpr Bandwidth kMinRate = Bandwidth::FromMbps(0.01);
 
@@ -227,12 +232,9 @@ void AdmissionController::UpdateAverages(Instant now, const Sample& sample) {
     recent_.*field =
         (recent_.*field * decay) + ((totals.*field - previous_totals_.*field) * weight);
   }
+  last_stream_time_ = totals.stream_count > previous_totals_.stream_count ? now : last_stream_time_;
   if (state_ != State::kOpen && !IsDraining(now)) {
-    const double recent_size = std::max(recent_.demanded_bytes, averages_.carried_bytes) /
-                               std::max(1.0, recent_.stream_count);
-    averages_.demanded_bytes =
-        std::min(averages_.demanded_bytes,
-                 kMaxRecentSizeRatio * recent_size * std::max(1.0, averages_.stream_count));
+    ForgetEndedLoad(now, sample);
   }
   offered_count_ *= GetDecay(now - std::max(sample_time_, drain_end_time_));
   if (state_ == State::kOpen && !sample.service_rate && sample.delay < kLongQueueWait) {
@@ -242,6 +244,23 @@ void AdmissionController::UpdateAverages(Instant now, const Sample& sample) {
   }
   sample_time_ = now;
   previous_totals_ = totals;
+}
+
+void AdmissionController::ForgetEndedLoad(Instant now, const Sample& sample) {
+  const double max_bytes =
+      (kMaxRecentSizeRatio * std::max(recent_.demanded_bytes, averages_.carried_bytes)) +
+      (now - last_stream_time_ < kMaxPendingTime ? kMaxPendingBytes : 0);
+  if (recent_.stream_count > kMinRecentStreamCount) {
+    averages_.demanded_bytes =
+        std::min(averages_.demanded_bytes,
+                 max_bytes * std::max(1.0, averages_.stream_count) / recent_.stream_count);
+  }
+  if (sample.open_stream_rate < open_stream_rate_ && open_stream_rate_ > drain_rate_) {
+    const Bandwidth freed_rate =
+        std::exchange(open_stream_rate_, sample.open_stream_rate) - sample.open_stream_rate;
+    capacity_ += freed_rate;
+    limit_ += freed_rate * GetParameters(bottleneck_).min_limit;
+  }
 }
 
 void AdmissionController::RecordArrivals(Instant open_time, const Bin& arrivals) {
@@ -345,6 +364,7 @@ void AdmissionController::StartDraining(Instant now, const Sample& sample, Bandw
     limit_ = std::min(limit_, service_rate * (target_bytes / (target_bytes + GetMeanStreamSize())));
   }
   drain_rate_ = capacity_ = service_rate;
+  open_stream_rate_ = sample.open_stream_rate;
   step_factor_ = 1;
   previous_total_rate_ = {};
   drain_end_time_ =

@@ -41,6 +41,8 @@ class AdmissionController {
     bool has_random_arrivals = false;
     // The total that has passed in all priorities, bulk included, or zero if that is unknown.
     double total_bytes = 0;
+    // What has been deducted from `service_rate` for the later data of open streams.
+    Bandwidth open_stream_rate;
   };
 
   // The streams that one arrival stands for.
@@ -85,6 +87,8 @@ class AdmissionController {
 
   void TrackIncast(Instant now, const Sample& sample);
   void UpdateAverages(Instant now, const Sample& sample);
+  // Open streams may have caused the overload, and no admission shows that their load has ended.
+  void ForgetEndedLoad(Instant now, const Sample& sample);
   void RecordArrivals(Instant open_time, const Bin& arrivals);
   // Of the `bin_count` bins before `end_index`.
   Bin SumArrivals(int64_t end_index, int bin_count) const;
@@ -110,6 +114,7 @@ class AdmissionController {
   Sample::Totals averages_;
   // The streams and their demand again, which here decay however few they are.
   Sample::Totals recent_;
+  Instant last_stream_time_ = kDistantPast;
   double offered_count_ = 0;
   Sample::Totals previous_totals_;
   Instant sample_time_ = kDistantPast;
@@ -127,6 +132,8 @@ class AdmissionController {
   Bandwidth capacity_;
   // The service rate of the last drain, from which `capacity_` may have risen.
   Bandwidth drain_rate_;
+  // The part of that drain's Sample::open_stream_rate that has not been returned to `capacity_`.
+  Bandwidth open_stream_rate_;
   // The means of the last seconds without a queue before the overload.
   Bandwidth usual_rate_;
   Duration usual_delay_{};

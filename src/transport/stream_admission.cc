@@ -106,10 +106,11 @@ NodeAdmission::Sample NodeAdmission::SampleDownlink() const {
                                ArePeersOpeningMost() ? kUploadDelayWeight : kReplyDelayWeight),
                 .rtt = mean_rtt_,
                 .has_random_arrivals = ArePeersOpeningMost(),
-                .total_bytes = kUsableDownlinkFraction *
-                               static_cast<double>(context_.counters.bytes_received)};
+                .total_bytes =
+                    kUsableDownlinkFraction * static_cast<double>(context_.counters.bytes_received),
+                .open_stream_rate = later_data_rate_.GetRate(now)};
   if (const std::optional<Bandwidth> rate = monitor.GetIncastRate(now)) {
-    sample.service_rate = (*rate * kPayloadFraction) - later_data_rate_.GetRate(now);
+    sample.service_rate = (*rate * kPayloadFraction) - sample.open_stream_rate;
     sample.queued_bytes = rate->GetBytesIn(monitor.GetIncastDelay(now));
   }
   return sample;

@@ -173,6 +173,38 @@ def test_uploads_on_open_connections_starve_no_home(seed: int) -> None:
     assert requests["time_ms"]["max"] < 5000
 
 
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_overload_by_large_uploads_with_jitter_keeps_accepted_ones_fast(seed: int) -> None:
+    case = replace(OFFICE_DROP, home_count=1, rates_mbit={"home": 10, "office": 200}, buffer_ms=50,
+                   rtt_ms=20, loss_percent=0.5, is_upload=True)
+    network = check_recovery.format_network(case)
+    uploads = check_recovery.format_requests(case, "after", 500 / 9, 0, 36)
+
+    requests = measure_requests(
+        f'name = "jitter"\nseed = {seed}\nsettle_s = 6\nwarmup_s = 13\nduration_s = 36\n'
+        + network.replace("up_mbit = 10\n", "up_mbit = 10\njitter_ms = 8\n")
+        + uploads.replace("request_bytes = 10000", "request_bytes = 45000"))
+
+    assert requests["accepted_floor_ratio"]["p99"] < 4
+
+
+@pytest.mark.parametrize("is_upload", [False, True])
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_refusals_end_after_the_load_of_open_connections(seed: int, is_upload: bool) -> None:
+    case = replace(OFFICE_DROP, home_count=8, rates_mbit={"home": 50, "office": 10}, buffer_ms=250,
+                   rtt_ms=100, loss_percent=0, is_upload=is_upload)
+    load = check_recovery.format_requests(case, "load", 50, 3, 8)
+    scenario = (f'name = "open"\nseed = {seed}\nsettle_s = 6\nwarmup_s = 0\nduration_s = 36\n'
+                + check_recovery.format_network(case)
+                + load.replace('"new"', '"persistent"\npool_size = 14'))
+    # The connections' backlog lasts until about 22 s.
+    for label, start_s, stop_s in (("before", 0, 27), ("after", 27, 36)):
+        small_requests = check_recovery.format_requests(case, label, 1, start_s, stop_s)
+        scenario += small_requests.replace("= 10000", "= 2000")
+
+    assert measure_requests(scenario)["failed_count"] == 0
+
+
 BUSY_RELAY = replace(RELAY_OVERLOAD, home_count=20, disturbance="dip", load=0.25,
                      rates_mbit={"home": 50, "office": 200, "relay": 60})
 
@@ -272,11 +304,16 @@ def test_many_slow_homes_cause_no_refusal_at_another_home_of_their_relay() -> No
         check_promise(failed_count == 0, f"seed={seed}, failed_count={failed_count}")
 
 
-@pytest.mark.parametrize("seed", [187, 208, 347, 864, 962, 1330, 5161])
+@pytest.mark.parametrize("seed", [187, 347, 864, 1330])
 def test_refusals_end_after_a_dip(seed: int) -> None:
     scenario = check_recovery.format_scenario(check_recovery.generate_case(seed), is_disturbed=True)
 
     assert measure_requests(scenario)["failed_count"] == 0
+
+
+@pytest.mark.parametrize("seed", [208, 962, 5161])
+def test_requests_recover_from_a_dip(seed: int) -> None:
+    assert not check_recovery.check_case(SIMULATOR, check_recovery.generate_case(seed))
 
 
 @pytest.mark.parametrize("seed", [5159, 5225])
