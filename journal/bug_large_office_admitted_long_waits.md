@@ -25,7 +25,7 @@ but the first cut its slowest refusal from 149-298 ms beyond the round trip to 1
 **Still open**, with expected failures in `tests/process/test_large_office_overload.py` and `test_known_latency_misses.py`:
 
 - With those 150 pulls, a stall lasts 3.7-7.3 s, and in three of six seeds 330-630 streams fail with `unreachable`. Without pulls,
-  requests failed in one of six fresh seeds.
+  1-85 requests got `unreachable` in 6 of 72 seeds, from 2.9 s after the onset.
 - Up to seven requests are refused over 3 s after the overload.
 - At a round trip of 100 ms, the accepted p99 is 1.5-1.7 times the floor.
 

@@ -26,13 +26,13 @@ least 36% of what it carries. After a drop, the limit of its bulk also grows whi
 | 173, 347 | A relay paced requests at its uplink's capacity in the dip, and the office took that delay for load. Bulk at that rate confirmed the capacity | After a drop, only a queue confirms it. Pacing also follows the shaper's higher rate |
 | 208 | The limit for uploads took their usual delay for a sign of a nearly full link | After a drop, it accelerates while the delay is as short as before |
 
-Of 91 simulated dips below the demand, 20 had 5,254 late refusals in all, and now 4 have 362. The third fix alone left 3,452, and all but the
+Of 91 simulated dips below the demand, 20 had 5,254 late refusals in all, and now 5 have 393. The third fix alone left 3,452, and all but the
 first 781. An earlier attempt that raised the shaper's rate without returning had raised the p99 of a real overload from 1.2 to 1.5-4.2.
 
 **Test.** `test_refusals_end_after_a_dip`.
 
-**Cost.** In 70 lasting drops below the demand, the geometric mean of the accepted p99 rose from 1.9 to 2.4 times the floor, and that of the
+**Cost.** In 70 lasting drops below the demand, the geometric mean of the accepted p99 rose from 1.9 to 2.2 times the floor, and that of the
 median from 1.05 to 1.07.
 
 **Still open.** Each step of the limit takes a round trip, so at 180 ms a few dozen requests are still refused late. In seed 1453,
-relayed uploads have 314 late refusals. `test_refusals_end_within_three_seconds_of_a_dip` is the expected failure.
+relayed uploads can have 300 late refusals. `test_refusals_end_within_three_seconds_of_a_dip` is the expected failure.

@@ -1,6 +1,7 @@
 """Hundreds of homes that relay for each other overload an office's CPU, in virtual time."""
 
 import json
+import math
 import subprocess
 
 from known_bugs import check_promise, mark_known_bug
@@ -9,6 +10,7 @@ from bench.programs import BINARY_DIRECTORY
 from simulator.check_recovery import format_table
 from simulator.sweep_overload import Bottleneck, run_overload
 
+OFFICE = Bottleneck(230, 50, 1, 200, rtt_ms=200, cpu_us=200, nominal_rate=250)
 HOME_COUNT = 300
 # Label, requests per second, start and end in seconds.
 PHASES = (("before", 100, 0, 12), ("onset", 3000, 12, 15), ("overload", 3000, 15, 20),
@@ -49,8 +51,14 @@ def test_office_keeps_serving_and_pulls_resume_within_three_seconds(tmp_path):
 
 @mark_known_bug("a few requests are refused over 3 s after a CPU overload", is_deterministic=False)
 def test_refusals_end_within_three_seconds_of_the_overload():
-    office = Bottleneck(230, 50, 1, 200, rtt_ms=200, cpu_us=200, nominal_rate=250)
     for seed in range(301, 304):
-        result = run_overload(BINARY_DIRECTORY / "vantage-sim", office, 4.8, seed)
+        result = run_overload(BINARY_DIRECTORY / "vantage-sim", OFFICE, 4.8, seed)
         check_promise(result.needless_refusal_count == 0,
                       f"seed={seed}, refusal_count={result.needless_refusal_count}")
+
+
+@mark_known_bug("the first requests of a twelvefold CPU overload can fail", is_deterministic=False)
+def test_every_request_of_a_twelvefold_overload_is_answered_or_refused():
+    for seed in (325, 332, 351):
+        result = run_overload(BINARY_DIRECTORY / "vantage-sim", OFFICE, 12, seed)
+        check_promise(math.isfinite(result.slowest_s), f"seed={seed}: a request failed")
