@@ -16,7 +16,7 @@ take from the retry budget.
 A first version preferred the shorter round trip. Its review showed that a brief outage then moved a home from a working
 family to a faster one that lost packets.
 
-**Limits.** If the faster family is down when a link first opens, the other stays. A node of 0.2.0 still chooses its own sending direction by ID. Addresses of one family are dialled only when the
-link is down.
+**Limits.** If the faster family is down when a link first opens, the other stays. A node of 0.2.0 still chooses its own sending direction by ID. [A later fix](bug_slower_address_won.md)
+covers addresses of one family, and the return after a small MTU.
 
 **Tests.** `AddressChoiceTest`; its cases of families failed without the fix.

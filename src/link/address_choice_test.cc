@@ -35,28 +35,32 @@ class FullPacketSource final : public PacketSource {
   bool has_packet_ = false;
 };
 
-// IPv4 is the server's first address, and takes kDelay each way.
+SocketAddress MakePrivateAddress(uint16_t port) {
+  return SocketAddress::FromIpv4(0x0a000001, port);
+}
+
+// The server's first address is IPv4, and takes kDelay each way.
 class AddressChoiceTest : public testing::Test, public TestNetwork {
  protected:
-  AddressChoiceTest() {
+  explicit AddressChoiceTest(SocketAddress (*make_second_address)(uint16_t) = MakeIpv6Address) {
     RecordContent content = static_cast<const RecordContent&>(*server.record);
     ++content.version;
-    content.addresses.push_back(MakeIpv6Address(server.address.port));
+    content.addresses.push_back(make_second_address(server.address.port));
     client.members.InsertRecord(MemberRecord::Sign(server_identity, content)).value();
-    filter = [this](const TestDatagram& datagram) {
-      if (datagram.destination.IsIpv4()) {
-        return datagram.bytes.size() <= max_ipv4_size;
+    filter = [this, make_second_address](const TestDatagram& datagram) {
+      if (datagram.destination.ip == server.address.ip) {
+        return datagram.bytes.size() <= max_first_size;
       }
-      if (datagram.bytes.size() > max_ipv6_size) {
+      if (datagram.bytes.size() > max_second_size) {
         return false;
       }
       timers
           .emplace_back(runtime,
-                        [this, datagram] {
-                          Deliver({MakeIpv6Address(datagram.source.port),
+                        [this, make_second_address, datagram] {
+                          Deliver({make_second_address(datagram.source.port),
                                    MakeAddress(datagram.destination.port), datagram.bytes});
                         })
-          .ArmAfter(ipv6_delay);
+          .ArmAfter(second_delay);
       return false;
     };
   }
@@ -71,8 +75,9 @@ class AddressChoiceTest : public testing::Test, public TestNetwork {
     return server.messages.size();
   }
 
-  static bool UsesIpv4(TestNode& node, const TestNode& peer) {
-    return node.links.AcquireNeighbor(peer.id)->GetActiveLink()->GetAddress().remote.IsIpv4();
+  static bool UsesFirstAddress(TestNode& node, const TestNode& peer) {
+    return node.links.AcquireNeighbor(peer.id)->GetActiveLink()->GetAddress().remote.ip ==
+           peer.address.ip;
   }
 
   const Identity server_identity = authority.CreateIdentity("server");
@@ -80,15 +85,15 @@ class AddressChoiceTest : public testing::Test, public TestNetwork {
   TestNode& server = StartNode(server_identity, 2);
   std::shared_ptr<Neighbor> neighbor = client.links.AcquireNeighbor(server.id);
   FullPacketSource source{*neighbor};
-  size_t max_ipv4_size = kMaxDatagramSize;
-  size_t max_ipv6_size = kMaxDatagramSize;
-  Duration ipv6_delay = 120ms;
+  size_t max_first_size = kMaxDatagramSize;
+  size_t max_second_size = kMaxDatagramSize;
+  Duration second_delay = 120ms;
   std::list<Timer> timers;
 };
 
 TEST_F(AddressChoiceTest, FirstFlightFollowsTheAddressThatAnswers) {
-  max_ipv4_size = 0;
-  ipv6_delay = 1ms;
+  max_first_size = 0;
+  second_delay = 1ms;
   int packet_count = 0;
   server.circuit_callback = [&](Neighbor&, const IncomingPayload&) { return ++packet_count; };
   Bytes payload(100);
@@ -101,17 +106,17 @@ TEST_F(AddressChoiceTest, FirstFlightFollowsTheAddressThatAnswers) {
 
 TEST_F(AddressChoiceTest, FirstFlightDoesNotExceedTheMtuOfAnEarlierLink) {
   server.circuit_callback = [](Neighbor&, const IncomingPayload&) { return true; };
-  max_ipv4_size = kBaseDatagramSize;
-  max_ipv6_size = 0;
+  max_first_size = kBaseDatagramSize;
+  max_second_size = 0;
   SendMessages(100s);
   ASSERT_EQ(neighbor->GetMaxDatagramSize(), kBaseDatagramSize);
   source.kind = PayloadKind::kCircuit;
-  max_ipv4_size = 0;
+  max_first_size = 0;
   SendMessages(10s);
   // The next link to the other address is active until it is down too.
   neighbor->AbandonHandshakes();
   SendMessages(40s);
-  max_ipv4_size = kBaseDatagramSize;
+  max_first_size = kBaseDatagramSize;
   source.kind = PayloadKind::kMessage;
   EXPECT_GT(SendMessages(20s), 0);
 }
@@ -119,43 +124,90 @@ TEST_F(AddressChoiceTest, FirstFlightDoesNotExceedTheMtuOfAnEarlierLink) {
 TEST_F(AddressChoiceTest, BothEndsReturnToTheFasterFamilyAfterEachOutage) {
   for (int round = 0; round < 6; ++round) {
     SendMessages(10s);
-    ASSERT_TRUE(UsesIpv4(client, server) && UsesIpv4(server, client)) << "round=" << round;
-    max_ipv4_size = 0;
+    ASSERT_TRUE(UsesFirstAddress(client, server) && UsesFirstAddress(server, client))
+        << "round=" << round;
+    max_first_size = 0;
     SendMessages(round == 5 ? 100s : 4s);
-    ASSERT_FALSE(UsesIpv4(client, server));
-    max_ipv4_size = kMaxDatagramSize;
+    ASSERT_FALSE(UsesFirstAddress(client, server));
+    max_first_size = kMaxDatagramSize;
   }
   SendMessages(10s);
-  EXPECT_TRUE(UsesIpv4(client, server));
+  EXPECT_TRUE(UsesFirstAddress(client, server));
 }
 
 TEST_F(AddressChoiceTest, OtherFamilyTakesOverBeforeTheLinkIsDown) {
   SendMessages(100s);
   // Five probe timeouts then take seconds.
   neighbor->GetPeerLoad().HandlePacket({200ms, /*is_shared=*/true});
-  ASSERT_TRUE(UsesIpv4(client, server));
-  max_ipv4_size = 0;
+  ASSERT_TRUE(UsesFirstAddress(client, server));
+  max_first_size = 0;
   EXPECT_GT(SendMessages(2s), 0);
 }
 
 TEST_F(AddressChoiceTest, BriefOutageDoesNotReplaceAWorkingFamily) {
-  max_ipv6_size = 0;
+  max_second_size = 0;
   SendMessages(100s);
-  max_ipv4_size = 0;
+  max_first_size = 0;
   SendMessages(800ms);
-  max_ipv4_size = kMaxDatagramSize;
-  max_ipv6_size = kMaxDatagramSize;
-  ipv6_delay = 1ms;
+  max_first_size = kMaxDatagramSize;
+  max_second_size = kMaxDatagramSize;
+  second_delay = 1ms;
   SendMessages(5s);
-  EXPECT_TRUE(UsesIpv4(client, server) && UsesIpv4(server, client));
+  EXPECT_TRUE(UsesFirstAddress(client, server) && UsesFirstAddress(server, client));
 }
 
 TEST_F(AddressChoiceTest, FamilyThatDropsLargePacketsIsLeft) {
   SendMessages(100s);
-  max_ipv4_size = 700;
+  max_first_size = 700;
   SendMessages(3s);
   EXPECT_GT(SendMessages(10s), 190);
 }
+
+TEST_F(AddressChoiceTest, BothEndsReturnOnceLargePacketsPassAgain) {
+  SendMessages(100s);
+  max_first_size = 700;
+  SendMessages(4s);
+  ASSERT_FALSE(UsesFirstAddress(client, server));
+  max_first_size = kMaxDatagramSize;
+  SendMessages(5500ms);
+  EXPECT_TRUE(UsesFirstAddress(client, server) && UsesFirstAddress(server, client));
+}
+
+// The second address is IPv4 too. The parameter varies the links' random IDs.
+class PrivateAddressTest : public AddressChoiceTest, public testing::WithParamInterface<int> {
+ protected:
+  PrivateAddressTest() : AddressChoiceTest(MakePrivateAddress) {
+    for (int index = 0; index < GetParam(); ++index) {
+      random();
+    }
+  }
+};
+
+TEST_P(PrivateAddressTest, BothEndsUseTheFasterAddress) {
+  source.Trigger();
+  for (int round = 0; round < 20; ++round) {
+    RunFor(3s);
+    ASSERT_TRUE(UsesFirstAddress(client, server) && UsesFirstAddress(server, client))
+        << "round=" << round;
+  }
+}
+
+TEST_P(PrivateAddressTest, BothEndsLeaveAFailedAddressAndReturn) {
+  SendMessages(100s);
+  for (const size_t max_size : {0, 700}) {
+    for (const Duration duration : {10s, 100s}) {
+      SCOPED_TRACE(fmt::format("max_size={} duration_s={}", max_size, ToSeconds(duration)));
+      max_first_size = max_size;
+      SendMessages(3s);
+      EXPECT_GE(SendMessages(duration), (duration / 50ms) - 3);
+      max_first_size = kMaxDatagramSize;
+      SendMessages(5500ms);
+      ASSERT_TRUE(UsesFirstAddress(client, server) && UsesFirstAddress(server, client));
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PrivateAddressTest, testing::Range(0, 8));
 
 }  // namespace
 }  // namespace vantage

@@ -77,6 +77,8 @@ class Link {
   size_t SendPacket(PacketSource& source);
   // Sends a packet that the peer reports at once, and more until it does or the link is down.
   void SendProbe();
+  // Makes the next report start a test of an MTU that was too small.
+  void RetryMtu() { path_.GetMtu().RetryBaseSize(context_.runtime.GetNow()); }
 
   // Returns the first circuit packets of a link that is still awaiting the peer, once.
   std::vector<Bytes> TakeFirstFlight() { return std::exchange(first_flight_, {}); }

@@ -30,6 +30,8 @@ class MtuDiscovery {
 
   // When TakeProbeSizes() is next due.
   Instant GetProbeTime() const { return probe_time_; }
+  // Makes the next round due if the path is below kBaseDatagramSize.
+  void RetryBaseSize(Instant now) { probe_time_ = is_below_base_ ? now : probe_time_; }
   // Returns the datagram sizes to probe now, back to back. `upper_limit` is the largest size that
   // fits a 1,500-byte IP packet; `timeout` is the time until their report is overdue.
   std::vector<size_t> TakeProbeSizes(Instant now, size_t upper_limit, Duration timeout);

@@ -16,12 +16,27 @@ constexpr Duration kLinkIdleTimeout = 75s;
 constexpr Duration kSilenceBeforeSwitch = 500ms;
 constexpr Duration kReconnectInterval = 700ms;
 constexpr int kMaxBackoffExponent = 3;
-constexpr Duration kFamilyCheckInterval = 100ms;
-// Between attempts to return to the preferred address family.
-constexpr Duration kFamilyReturnInterval = 5s;
+constexpr Duration kAddressCheckInterval = 100ms;
+// Between attempts to return to the preferred address.
+constexpr Duration kAddressReturnInterval = 5s;
 
 bool IsIpv4(const Link& link) { return link.GetAddress().remote.IsIpv4(); }
 bool CarriesData(const Link& link) { return !link.GetPath().GetMtu().GetInsufficientSize(); }
+// Zero until it is measured.
+Duration GetBaseRtt(const Link& link) {
+  return link.GetPath().GetOutboundMetrics(/*bulk_weight=*/0).base_rtt;
+}
+// The margin exceeds the error of a new link's first samples.
+bool IsMuchFaster(Duration rtt, Duration other_rtt) {
+  return rtt > Duration::zero() && Scale(rtt, 1.1) + 5ms < other_rtt;
+}
+
+// False for two links of one path, whose round trips differ only by the queues that they have met.
+bool HasFasterPath(const Link& link, const Link& other) {
+  return (link.GetAddress().remote.ip != other.GetAddress().remote.ip ||
+          link.GetAddress().local != other.GetAddress().local) &&
+         IsMuchFaster(GetBaseRtt(link), GetBaseRtt(other));
+}
 
 }  // namespace
 
@@ -121,9 +136,9 @@ void Neighbor::ScheduleReply(double size, Duration delay) {
 Instant Neighbor::GetReleaseTime(Priority priority) {
   if (active_link_ == nullptr || active_link_->IsDown()) {
     ReconnectIfDue();
-  } else if (runtime_.GetNow() >= next_family_check_time_) {
+  } else if (runtime_.GetNow() >= next_address_check_time_) {
     ProbeNewerLinks();
-    CheckOtherFamily();
+    CheckOtherAddresses();
   }
   if (priority == Priority::kLargeMessage && !IsHoldingBulk()) {
     GetPacer().SetLargeBacklog(GetLargeMessageBacklog());
@@ -188,27 +203,56 @@ void Neighbor::ProbeNewerLinks() {
 }
 
 // A link goes down only after five timeouts, and never while its small probes pass.
-void Neighbor::CheckOtherFamily() {
+void Neighbor::CheckOtherAddresses() {
   const Instant now = runtime_.GetNow();
-  next_family_check_time_ = now + kFamilyCheckInterval;
-  const bool is_ipv4 = IsIpv4(*active_link_);
-  const bool is_impaired = active_link_->IsPeerSilent() || !CarriesData(*active_link_);
+  next_address_check_time_ = now + kAddressCheckInterval;
+  const SocketAddress active_address = active_link_->GetAddress().remote;
+  const bool is_ipv4 = active_address.IsIpv4();
+  const bool is_silent = active_link_->IsPeerSilent();
+  const bool carries_data = CarriesData(*active_link_);
   const bool is_return_due =
-      now >= next_family_return_time_ && is_ipv4 != prefers_ipv4_.value_or(is_ipv4);
+      now >= next_address_return_time_ && (is_ipv4 != prefers_ipv4_.value_or(is_ipv4) ||
+                                           IsMuchFaster(fastest_rtt_, GetBaseRtt(*active_link_)));
   const MemberRecordPtr record =
-      is_impaired || is_return_due ? table_.members_.FindRecord(id_) : nullptr;
+      is_silent || !carries_data || is_return_due ? table_.members_.FindRecord(id_) : nullptr;
   if (!record) {
     return;
   }
   std::vector<SocketAddress> addresses = record->addresses;
-  std::erase_if(addresses,
-                [&](const SocketAddress& address) { return address.IsIpv4() == is_ipv4; });
+  // The record lacks the address of a port forward or of a symmetric NAT's mapping.
+  for (const auto& link : links_) {
+    if (link->IsUp() && std::ranges::count(addresses, link->GetAddress().remote) == 0) {
+      addresses.push_back(link->GetAddress().remote);
+    }
+  }
+  std::erase_if(addresses, [&](const SocketAddress& address) {
+    return address.ip == active_address.ip ||
+           !(!carries_data || (is_silent && address.IsIpv4() != is_ipv4) ||
+             (is_return_due && IsPreferredAddress(address)));
+  });
   if (!addresses.empty() && peer_load_.TryChargeRetry()) {
-    next_family_check_time_ = now + kReconnectInterval;
+    next_address_check_time_ = now + kReconnectInterval;
     if (is_return_due) {
-      next_family_return_time_ = now + kFamilyReturnInterval;
+      next_address_return_time_ = now + kAddressReturnInterval;
     }
     DialAddresses(addresses, record);
+  }
+}
+
+bool Neighbor::IsPreferredAddress(const SocketAddress& address) const {
+  if (address.IsIpv4() != IsIpv4(*active_link_)) {
+    return address.IsIpv4() == prefers_ipv4_;
+  }
+  return address == fastest_address_ && IsMuchFaster(fastest_rtt_, GetBaseRtt(*active_link_));
+}
+
+void Neighbor::RecordAddressRtt(const Link& link) {
+  const SocketAddress& address = link.GetAddress().remote;
+  if (address.IsIpv4() == prefers_ipv4_ &&
+      (fastest_rtt_ == Duration::zero() || address.ip == fastest_address_.ip ||
+       GetBaseRtt(link) < fastest_rtt_)) {
+    fastest_address_ = address;
+    fastest_rtt_ = GetBaseRtt(link);
   }
 }
 
@@ -224,6 +268,7 @@ void Neighbor::DialAddresses(const std::vector<SocketAddress>& addresses,
       return link->GetAddress().remote == candidate && !link->IsUnknownAtPeer();
     });
     if (existing != links_.end()) {
+      (*existing)->RetryMtu();
       (*existing)->SendProbe();
     } else {
       OpenLink(candidate, setup_key, certificate);
@@ -296,7 +341,8 @@ void Neighbor::HandlePacketReceived(Link& link, const CpuLoad& load) {
   if (is_preferred || !active_link_->IsUp() ||
       runtime_.GetNow() - active_link_->GetLastReceiveTime() > kSilenceBeforeSwitch) {
     // If the new link's hello was only delayed, the answer makes the present link active again.
-    if (!link.IsUp() && active_link_->IsUp()) {
+    // So it does if that is the faster one, and was only idle.
+    if ((!link.IsUp() || HasFasterPath(*active_link_, link)) && active_link_->IsUp()) {
       active_link_->SendProbe();
     }
     SetActiveLink(&link);
@@ -336,6 +382,10 @@ void Neighbor::HandleRecordReply(const SocketAddress& address, const MemberRecor
 }
 
 void Neighbor::FollowAddressChange(const MemberRecord& previous, const MemberRecord& current) {
+  if (std::ranges::count(previous.addresses, fastest_address_) >
+      std::ranges::count(current.addresses, fastest_address_)) {
+    fastest_rtt_ = {};
+  }
   if (active_link_ == nullptr ||
       std::ranges::count(current.addresses, active_link_->GetAddress().remote) > 0) {
     return;
@@ -351,6 +401,7 @@ void Neighbor::FollowAddressChange(const MemberRecord& previous, const MemberRec
 void Neighbor::HandleLinkStateChange(Link& link) {
   if (link.IsUp()) {
     prefers_ipv4_ = prefers_ipv4_.value_or(IsIpv4(link));
+    RecordAddressRtt(link);
     table_.used_hellos_.AddHello(link.GetId(), link.GetPeerSetupKey());
     failed_connect_count_ = 0;
     next_connect_time_ = kDistantPast;
@@ -383,16 +434,17 @@ void Neighbor::SetActiveLink(Link* link) {
 
 // After a simultaneous open, both sides settle on the lower ID.
 bool Neighbor::IsBetterLink(const Link& link) const {
-  if (IsIpv4(link) == IsIpv4(*active_link_)) {
-    return link.GetId() < active_link_->GetId();
+  if (CarriesData(link) != CarriesData(*active_link_)) {
+    return CarriesData(link);
   }
-  return CarriesData(link) && (!CarriesData(*active_link_) || IsIpv4(link) == prefers_ipv4_);
+  if (IsIpv4(link) != IsIpv4(*active_link_)) {
+    return CarriesData(link) && IsIpv4(link) == prefers_ipv4_;
+  }
+  return HasFasterPath(link, *active_link_) ||
+         (!HasFasterPath(*active_link_, link) && link.GetId() < active_link_->GetId());
 }
 
 void Neighbor::HandleLinkSwitch(const Link& next) {
-  if (!CarriesData(*active_link_)) {
-    prefers_ipv4_ = IsIpv4(next);
-  }
   if (next.GetAddress().remote != active_link_->GetAddress().remote && !next.IsAwaitingPeer()) {
     for (const Bytes& payload : active_link_->TakeFirstFlight()) {
       payload_queue_.Push(PayloadKind::kCircuit, payload);

@@ -113,9 +113,12 @@ class Neighbor final : public EgressPort, private Link::Owner {
   // `record` may be null if there is an active link.
   void DialAddresses(const std::vector<SocketAddress>& addresses, const MemberRecordPtr& record);
   void ReconnectIfDue();
-  // Dials the peer's addresses of the other IP version if those may be better than the active link.
   void ProbeNewerLinks();
-  void CheckOtherFamily();
+  // Dials the peer's addresses that may be better than that of the active link.
+  void CheckOtherAddresses();
+  // True if `address` is better than that of the active link whenever it works.
+  bool IsPreferredAddress(const SocketAddress& address) const;
+  void RecordAddressRtt(const Link& link);
   // Compares `link`, which is up, with the active link.
   bool IsBetterLink(const Link& link) const;
   // `next` is about to replace the active link.
@@ -139,10 +142,13 @@ class Neighbor final : public EgressPort, private Link::Owner {
 
   Instant next_connect_time_ = kDistantPast;
   int failed_connect_count_ = 0;
-  Instant next_family_check_time_ = kDistantPast;
-  Instant next_family_return_time_ = kDistantPast;
-  // The family that answered first, until its MTU proves too small.
+  Instant next_address_check_time_ = kDistantPast;
+  Instant next_address_return_time_ = kDistantPast;
+  // The family that answered first.
   std::optional<bool> prefers_ipv4_;
+  // Within that family. They outlast the link, which expires in a long outage.
+  SocketAddress fastest_address_;
+  Duration fastest_rtt_{};
   std::optional<Duration> keepalive_interval_;
   Timer keepalive_timer_;
 
