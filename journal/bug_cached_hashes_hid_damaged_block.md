@@ -12,5 +12,7 @@ frequent outages cannot keep a large tree from progressing. Dropping the hashes 
 misses damage that nothing has read yet, and on ext4 only the other node notices wrong bytes.
 
 **Cost.** Each command reads the destination's files of equal size, also if an earlier command has.
+A repeated get of an unchanged tree of 2 GB in 1,000 files took 5.7-6.4 s, against 0.13-0.21 s for 0.2.0 with
+both caches filled, in three alternating runs on loopback on a busy 32-core machine.
 
 **Test.** `test_transfer_repairs_a_damaged_block_despite_cached_hashes`.

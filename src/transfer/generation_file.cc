@@ -38,10 +38,17 @@ std::optional<Instant> ReadGeneration(const std::filesystem::path& path) {
   return Instant(Duration(time_ns));
 }
 
-bool WriteGeneration(const std::filesystem::path& path, Instant generation) {
+bool WriteGeneration(const std::filesystem::path& path, Instant generation,
+                     const std::filesystem::path& history_path) {
   const Descriptor file = OpenOwnFile(path, O_WRONLY | O_CREAT);
   const Duration::rep time_ns = generation.time_since_epoch().count();
-  if (file.IsOpen() && pwrite(file.Get(), &time_ns, sizeof(time_ns), 0) == sizeof(time_ns)) {
+  std::error_code error;
+  const std::string content =
+      std::string(reinterpret_cast<const char*>(&time_ns), sizeof(time_ns)) +
+      std::filesystem::absolute(history_path, error).string();
+  if (file.IsOpen() &&
+      pwrite(file.Get(), content.data(), content.size(), 0) == std::ssize(content) &&
+      ftruncate(file.Get(), std::ssize(content)) == 0) {
     return true;
   }
   unlink(path.c_str());

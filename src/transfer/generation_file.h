@@ -17,7 +17,9 @@ std::filesystem::path GetGenerationPath(ByteView ca_key, std::string_view node_n
 
 // Returns nothing if the file is missing, damaged or another user's.
 std::optional<Instant> ReadGeneration(const std::filesystem::path& path);
-// Deletes the file if it cannot be written, and then returns false.
-bool WriteGeneration(const std::filesystem::path& path, Instant generation);
+// `history_path` only tells a reader which node the file belongs to. Deletes the file if it cannot
+// be written, and then returns false.
+bool WriteGeneration(const std::filesystem::path& path, Instant generation,
+                     const std::filesystem::path& history_path);
 
 }  // namespace vantage::transfer

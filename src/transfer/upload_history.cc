@@ -92,7 +92,7 @@ bool UploadHistory::LoadRecords() {
 void UploadHistory::AdvanceGeneration() {
   const Instant generation = ReadMonotonicClock();
   AddRecord(kGenerationKey, generation);
-  if (!WriteGeneration(generation_path_, generation) &&
+  if (!WriteGeneration(generation_path_, generation, file_path_) &&
       !std::exchange(has_generation_write_failed_, true)) {
     spdlog::warn("a restart may fail the waiting uploads: cannot write {}",
                  generation_path_.string());

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 import pytest
+from bench.mesh import delete_generation_files
 from cluster import Address, Cluster, Node
 from servers import Handler, SshServer, TcpServer, run_server_process
 from shares import WITHOUT_CAPABILITIES, Transfer, add_share
@@ -67,6 +68,12 @@ def ssh_server(cluster: Cluster) -> Iterator[SshServer]:
     server = SshServer(cluster.allocate_address(), cluster.directory)
     with run_server_process(server.address, server.command):
         yield server
+
+
+@pytest.fixture(autouse=True, scope="session")
+def clean_shared_memory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:
+    yield
+    delete_generation_files(tmp_path_factory.getbasetemp())
 
 
 @pytest.fixture(autouse=True)
