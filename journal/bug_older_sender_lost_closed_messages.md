@@ -32,7 +32,8 @@ if the listener stays away. In case 4 the office's record lacks the service, so 
 listeners would attract the streams of all other openers. An acknowledged backlog exists only in the receiver's memory. It could
 stay unacknowledged, but 0.2.0 resets an unanswered stream after 2.8 s, so a busy listener would lose messages without any restart.
 
-**Cost.** A 0.2.0 opener counts the unacknowledged packets as lost. Just after a start, it gets `unknown_service` up to 2.5 s later.
+**Cost.** A 0.2.0 opener counts the unacknowledged packets as lost. In a model-run review, one whose messages were all refused sent
+1.1-1.9 MB through a slower relay in 25 s, instead of 0.1-0.2. Just after a start, it gets `unknown_service` up to 2.5 s later.
 
 **Tests.** `OlderOpenerTest`, `OlderOpenerRestartTest` and `AckSchedulerTest.SuppressedPacketIsNeitherAcknowledgedNorFresh`.
 `BacklogOfAStoppingServerReturnsToItsOpener` and `StreamWaitsForTheListenerOfAReplicatedService` are expected failures. The suite has no
