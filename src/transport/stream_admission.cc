@@ -34,6 +34,8 @@ constexpr Duration kMaxAckLateness = 200ms;
 // Behind a longer incast at the first relay, an opener adds no upload to those that wait. The
 // responder's pause would have to cross the same queue.
 constexpr Duration kMaxRelayIncastDelay = 300ms;
+// Behind a buffer that another program keeps full, uploads that fit wait for less than this.
+constexpr Duration kMaxFirstHopWait = 250ms;
 // Keeps waits finite.
 constexpr Bandwidth kMinRate = Bandwidth::FromMbps(0.1);
 // Streams that wait behind less are about to leave.
@@ -468,6 +470,7 @@ Result<> SessionAdmission::ApplyResponderLimits(const RouteState& route) {
                              outstanding_bytes > UploadWindow::kMinUploadBytes;
   // No other node can tell which senders share that buffer, so none announces a limit for it.
   const bool is_first_hop_full = route.has_full_buffer && route.backlog_bytes > 0 &&
+                                 now - backlog_start_time_ >= kMaxFirstHopWait &&
                                  outstanding_bytes > UploadWindow::kMinUploadBytes;
   if (!is_relay_full && !is_first_hop_full &&
       (route.is_relay_overdue ||

@@ -205,6 +205,22 @@ def test_refusals_end_after_the_load_of_open_connections(seed: int, is_upload: b
     assert measure_requests(scenario)["failed_count"] == 0
 
 
+def test_full_buffer_of_another_program_causes_few_refusals() -> None:
+    counts = []
+    for seed in range(1, 9):
+        case = replace(OFFICE_DROP, seed=seed, home_count=1, buffer_ms=20, rtt_ms=40,
+                       rates_mbit={"home": 10, "office": 200, "relay": 200}, has_bulk=False,
+                       is_upload=True, disturbance="dip", duration_s=14, load=0.075)
+        scenario = check_recovery.format_scenario(case, is_disturbed=False) + format_table("bulk", {
+            "from": "home*", "to": "relay*", "streams": 4, "direction": "push", "overlay": False,
+            "start_s": 5})
+
+        metrics = check_recovery.run_scenario(SIMULATOR, scenario.replace("= 10000", "= 20000"))
+
+        counts += [label["failed_count"] for label in metrics["labels"]]
+    assert sum(counts) < 40
+
+
 BUSY_RELAY = replace(RELAY_OVERLOAD, home_count=20, disturbance="dip", load=0.25,
                      rates_mbit={"home": 50, "office": 200, "relay": 60})
 
