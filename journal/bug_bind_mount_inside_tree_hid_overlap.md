@@ -13,7 +13,10 @@ overlap `game`. Locks were tested only above and below a tree's root.
 the locks above each of them.
 
 The independent, model-run review found that unrelated trees then cancelled each other's interrupted puts, if a mount was hidden, excluded or
-read-only. Such mounts no longer count, and each remaining path is confirmed by its inode.
+read-only. Such mounts no longer count, and each remaining path is confirmed by its inode. A second review found that this dropped
+paths in a directory that the daemon may not search, so those count unconfirmed. The daemon cannot see a lock there either, so a get
+whose destination has several paths keeps its ticket until it ends.
 
 **Test.** `test_refused_tree_does_not_undo_a_transfer_below_its_bind_mount`, `test_trees_that_share_a_bind_mount_take_turns`,
-`test_trees_without_a_common_writable_directory_do_not_wait`.
+`test_trees_without_a_common_writable_directory_do_not_wait`,
+`test_transfers_keep_their_order_through_a_mount_of_a_private_directory`.

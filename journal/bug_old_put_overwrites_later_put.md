@@ -25,7 +25,8 @@ Puts that have begun to write still resume. So do those to a missing or empty de
 can recreate what a later `--delete` removed.
 
 The independent, model-run review found that such a put waited only to fail, and that its `ACCEPT` could cancel the interrupted put
-before it. It now fails after 0.5 s of waiting for a lock if a listing shows data at its destination. The review also showed the cost
+before it. It now fails after 0.5 s of waiting for a lock if a listing shows data at its destination. A listing omits staged data, so
+if that is all there is, or in the first second, a restart of the server can still fail both puts. The review also showed the cost
 with no second put: after a restart of the server, or behind the lock of its own killed predecessor. That stays, because the sender cannot
 tell these from a later put, and a failure that can be repeated is better than a lost put.
 

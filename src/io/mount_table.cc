@@ -50,16 +50,24 @@ fs::path ReplacePrefix(const fs::path& path, const fs::path& prefix, const fs::p
   return suffix == "." ? new_prefix : new_prefix / suffix;
 }
 
+bool IsInaccessible(const fs::path& path) {
+  std::error_code error;
+  return !fs::exists(path, error) && error == std::errc::permission_denied;
+}
+
 }  // namespace
 
-std::vector<fs::path> ListPathAliases(const fs::path& path) {
+std::vector<fs::path> ListPathAliases(const fs::path& path, bool includes_inaccessible) {
   std::error_code error;
-  const fs::path canonical_path = fs::weakly_canonical(path, error);
+  const bool is_inaccessible = includes_inaccessible && IsInaccessible(path);
+  const fs::path canonical_path =
+      is_inaccessible ? path.lexically_normal() : fs::weakly_canonical(path, error);
   if (error) {
     return {path};
   }
   fs::path existing_path = canonical_path;
-  while (existing_path.has_relative_path() && !fs::exists(existing_path, error)) {
+  while (!is_inaccessible && existing_path.has_relative_path() &&
+         !fs::exists(existing_path, error)) {
     existing_path = existing_path.parent_path();
   }
   std::set<fs::path> aliases = {canonical_path};
@@ -75,7 +83,9 @@ std::vector<fs::path> ListPathAliases(const fs::path& path) {
       }
       // A later mount can hide either of the two.
       const fs::path alias = ReplacePrefix(inner_path, other.root, other.mount_point);
-      if (alias != existing_path && fs::equivalent(alias, existing_path, error)) {
+      if (alias != existing_path &&
+          (is_inaccessible || fs::equivalent(alias, existing_path, error) ||
+           (includes_inaccessible && IsInaccessible(alias)))) {
         aliases.insert(ReplacePrefix(canonical_path, existing_path, alias));
       }
     }

@@ -7,7 +7,9 @@ namespace vantage {
 
 // Returns every path without symlinks by which this process can reach `path`, which need not exist.
 // Bind mounts give it several, each with other ancestors. The order is the same for all of them.
-std::vector<std::filesystem::path> ListPathAliases(const std::filesystem::path& path);
+// With `includes_inaccessible`, it adds those that a missing permission keeps it from confirming.
+std::vector<std::filesystem::path> ListPathAliases(const std::filesystem::path& path,
+                                                   bool includes_inaccessible = false);
 
 // Returns paths at or below which are all aliases of `path` and of its descendants. It accesses no
 // other mount, which may be stalled, so it also lists those that a later mount hides.

@@ -24,14 +24,16 @@ std::vector<std::filesystem::path> ListSubdirectoryAliases(const std::filesystem
   std::vector<std::filesystem::path> aliases = ListSubtreeAliases(tree);
   std::erase_if(aliases, [&](const std::filesystem::path& alias) {
     return error || (alias / "").native() == prefix ||
-           std::ranges::none_of(ListPathAliases(alias), is_writable_subdirectory);
+           std::ranges::none_of(ListPathAliases(alias, /*includes_inaccessible=*/true),
+                                is_writable_subdirectory);
   });
   return aliases;
 }
 
 PathSet PathSet::FromDestination(const std::filesystem::path& destination,
                                  const ExcludeList& excludes) {
-  std::vector<std::filesystem::path> aliases = ListPathAliases(destination);
+  std::vector<std::filesystem::path> aliases =
+      ListPathAliases(destination, /*includes_inaccessible=*/true);
   std::ranges::copy(ListSubdirectoryAliases(destination, excludes), std::back_inserter(aliases));
   PathSet paths;
   for (const std::filesystem::path& alias : aliases) {

@@ -204,8 +204,16 @@ bool StagingDirectory::IsCaseInsensitive() const {
 }
 
 bool StagingDirectory::SupportsModes() const {
-  const Result<struct stat> status = directory_.InspectChild(".");
-  return !status || (status->st_mode & ACCESSPERMS) == kStagingMode;
+  const auto get_mode = [this] {
+    return directory_.InspectChild(kChangeLogName).map([](const struct stat& status) {
+      return status.st_mode;
+    });
+  };
+  const Result<mode_t> old_mode = get_mode();
+  const Result<Descriptor> file = directory_.OpenFile(kChangeLogName, O_RDONLY);
+  return !old_mode || !file ||
+         (fchmod(file->Get(), (*old_mode ^ S_IXUSR) & ACCESSPERMS) == 0 &&
+          get_mode().value_or(0) != *old_mode);
 }
 
 Result<bool> StagingDirectory::IsLinked() const { return HasName(directory_, parent_, name_); }

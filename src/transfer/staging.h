@@ -44,7 +44,7 @@ class StagingDirectory {
   const Directory& GetDirectory() const { return directory_; }
   // True if the file system treats names that differ in case as equal.
   bool IsCaseInsensitive() const;
-  // False if the file system has ignored the mode of this directory, as exFAT does.
+  // False if the file system ignores a change of mode, as exFAT does.
   bool SupportsModes() const;
   // False once another program has moved or deleted it, after which its lock excludes nobody.
   Result<bool> IsLinked() const;

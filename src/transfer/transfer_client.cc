@@ -233,20 +233,21 @@ class TransferClient {
   bool HasRemoteData(client::Client& client) const {
     const bool is_tree = source_->GetHeader().root.type == EntryType::kDirectory;
     const std::string& path = options_.remote.path;
-    const Request request{
-        Operation::kList, options_.remote.share,
-        IsValidName(GetFileName(path)) ? path : JoinPath(path, local_.source_name)};
-    const auto find_entry = [&](MessageStream& messages) -> Result<> {
-      while (true) {
-        ASSIGN_OR_RETURN(const Entry entry,
-                         messages.ReceivePayload(MessageType::kEntry).and_then(Entry::Decode));
-        if (is_tree || entry.name == local_.source_name || entry.name == GetFileName(path)) {
-          return {};
-        }
-      }
+    const auto has_entry = [&](const std::string& listed_path) {
+      bool is_entry = false;
+      return RunRequest(client, options_.remote.node,
+                        {Operation::kList, options_.remote.share, listed_path}, kMinStallTimeout,
+                        [&](MessageStream& messages) {
+                          return messages.Receive().map([&](const Message& message) {
+                            is_entry = message.type == MessageType::kEntry;
+                          });
+                        })
+          .map([&] { return is_entry; });
     };
-    return RunRequest(client, options_.remote.node, request, kMinStallTimeout, find_entry)
-        .has_value();
+    // Only a directory has the child ".".
+    const bool goes_inside =
+        !IsValidName(GetFileName(path)) || (!is_tree && has_entry(JoinPath(path, ".")).has_value());
+    return has_entry(goes_inside ? JoinPath(path, local_.source_name) : path).value_or(false);
   }
 
   // Later transfers to the target of a new or changed symlink have not waited for this one's
@@ -282,8 +283,10 @@ class TransferClient {
     const std::filesystem::path absolute_path = std::filesystem::absolute(path, path_error);
     const std::string alias = ListPathAliases(absolute_path).front();
     unsent_record_ = DownloadRecord{NormalizeOverlapPath(alias), first_attempt_time_};
-    ticket_ = DownloadTicket(file_paths, PathSet::FromDestination(absolute_path, local_.excludes),
-                             first_attempt_time_, DownloadTicket::Holder::kDownload);
+    const PathSet paths = PathSet::FromDestination(absolute_path, local_.excludes);
+    has_aliases_ = paths.roots.size() > 1;
+    ticket_ =
+        DownloadTicket(file_paths, paths, first_attempt_time_, DownloadTicket::Holder::kDownload);
     RETURN_IF_ERROR(CheckDestinationHasNotMoved());
     return path;
   }
@@ -299,7 +302,10 @@ class TransferClient {
       return MakeTicketError(path);
     }
     ASSIGN_OR_RETURN(destination_, Destination::Open(local_, root_entry));
-    ticket_.reset();
+    // A user who reaches the destination through a bind mount may be unable to see its lock.
+    if (!has_aliases_) {
+      ticket_.reset();
+    }
     return CheckDestinationHasNotMoved();
   }
 
@@ -443,8 +449,9 @@ class TransferClient {
   bool is_source_file_ = false;
   // The path of a downloaded tree at the first attempt, without symlinks.
   std::filesystem::path first_resolved_path_;
-  // Present until a download has locked its destination.
+  // Present until a download has locked its destination, or to its end if `has_aliases_`.
   std::optional<DownloadTicket> ticket_;
+  bool has_aliases_ = false;
   // Present until the local daemon has confirmed it.
   std::optional<DownloadRecord> unsent_record_;
   // Present for a download, once it has received a header.

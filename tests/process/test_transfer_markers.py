@@ -1,10 +1,13 @@
 """A tree's marker covers what an unfinished transfer has changed, and nothing else."""
 
+import os
 import signal
 import stat
+import struct
 from concurrent.futures import ThreadPoolExecutor
 
-from shares import TREE_STAGING_NAME, Transfer, wait_for_unlock, write_build, write_texts
+from shares import (TREE_STAGING_NAME, Transfer, requires_root, wait_for_unlock, write_build,
+                    write_texts)
 from test_transfer_order import start_command
 
 
@@ -71,3 +74,17 @@ def test_log_of_an_intact_tree_does_not_mark_it_later(transfer):
                                        f"{TREE_STAGING_NAME}/changes": "\0/other\0asset\0"})
     transfer.run()
     assert not (transfer.destination / TREE_STAGING_NAME).exists()
+
+
+@requires_root
+def test_new_modes_mark_a_setgid_tree_with_a_default_acl(unprivileged_transfer):
+    transfer = unprivileged_transfer
+    os.chown(write_texts(transfer.destination, {"tool": "same", "engine": "old"}), 0, 23456)
+    transfer.destination.chmod(0o2770)
+    # user::rwx, group::rwx, other::---
+    os.setxattr(transfer.destination, "system.posix_acl_default",
+                struct.pack("<I" + "HHi" * 3, 2, 1, 7, -1, 4, 7, -1, 32, 0, -1))
+    os.mkfifo(write_texts(transfer.source, {"tool": "same"}) / "engine")
+    (transfer.source / "tool").chmod(0o755)
+    transfer.run_failing()
+    assert (transfer.destination / TREE_STAGING_NAME / "committed").exists()

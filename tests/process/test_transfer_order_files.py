@@ -305,3 +305,29 @@ def test_trees_without_a_common_writable_directory_do_not_wait(home, share, tmp_
             upload.wait_for_partial_file()
             upload.run("game", "archive", options=["--retry-timeout=0", *options])
             command.finish()
+
+
+@requires_loop_devices
+@pytest.mark.parametrize("put_path", ["", "/data/file"])
+def test_transfers_keep_their_order_through_a_mount_of_a_private_directory(office, home, tmp_path,
+                                                                           put_path):
+    share = add_share(office, tmp_path / "share")
+    private = write_texts(tmp_path / "private", {"game/data/file": "old"})
+    os.chown(private, 1500, 1500)
+    private.chmod(0o700)
+    office.start(WITHOUT_CAPABILITIES)
+    home.start()
+    sources = write_texts(prepare_sources(office, tmp_path), {"game/data/file": "put"})
+    write_texts(share, {"build/data/file": "get", "game/data/hidden": ""})
+    write_random_file(share / "build/asset", LARGE_SIZE)
+    download, path = Transfer("get", office, share, private), f"game{put_path}"
+    with create_bind_mount(private / "game/data", share / "game/data"):
+        with download.start_paused(1_000_000, "--quiet", paths=["build", "game"]) as command:
+            download.wait_for_partial_file()
+            with Transfer("put", home, share, sources).start_waiting(path, path):
+                command.finish()
+        assert (share / "game/data/file").read_text() == "put"
+        with start_refused_put(office, home, sources / path, path) as process:
+            download.run("build", "game")
+            assert resume_command(process)[0] == 1
+        assert (share / "game/data/file").read_text() == "get"

@@ -92,6 +92,17 @@ def test_put_that_must_fail_stops_waiting_at_an_old_server(accept_attempt, home,
             accept_attempt()
 
 
+def test_new_file_keeps_waiting_beside_one_with_its_directorys_name(accept_attempt, home, tmp_path):
+    with start_put(home, write_texts(tmp_path, {"notes": "new"}) / "notes", "game"):
+        streams = [accept_attempt()]
+        time.sleep(3.5)
+        for reply in ([(ERROR, LOCKED)], [encode_entry(0, b"game"), (END, b"")]):
+            streams[-1].write(encode_messages(reply))
+            streams.append(accept_attempt("ls"))
+        streams[-1].write(encode_messages([(ERROR, b"\x0c\x00\x07missing")]))
+        accept_attempt()
+
+
 @pytest.mark.parametrize("operation", ["get", "put"])
 def test_deletion_needs_patterns_that_an_old_server_matches_equally(accept_attempt, home, tmp_path,
                                                                     operation):
