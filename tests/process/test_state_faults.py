@@ -217,6 +217,25 @@ def test_restored_ca_replaces_the_only_office_beside_a_running_home(
         wait_until_voting(london, paris)
 
 
+def test_replacement_from_a_restored_ca_needs_only_a_majority(cluster, office, birth_times,
+                                                              tmp_path):
+    copy_directory(cluster.ca_directory, tmp_path / "backup", "--archive")
+    copy_directory(tmp_path / "backup", cluster.ca_directory, "--archive")
+    shutil.rmtree(office.state_directory)
+    revoke(office, "london", "--out", tmp_path / "london.revocation", "--revoke-homes")
+    london = cluster.add_node("london", "office")
+    rome, paris = (cluster.add_node(name, "office", seeds=[london.address])
+                   for name in ("rome", "paris"))
+    london.config["seeds"] = [format_address(paris.address)]
+    for node in (london, rome):
+        node.start(waits_until_ready=False)
+    wait_until(lambda: london.get_status()["network"]["linked_office_count"], "it knows rome")
+    for node in (rome, london):
+        node.stop()
+    paris.start(waits_until_ready=False)
+    london.start()
+
+
 @mark_known_bug("a CA that is rolled back below the file system equals a new one")
 def test_office_from_a_snapshot_of_the_ca_waits_for_its_seeds(cluster, office):
     shutil.rmtree(cluster.ca_directory / "issued")
