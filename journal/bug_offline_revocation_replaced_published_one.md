@@ -5,7 +5,8 @@
 **Cause.** The CA kept one revocation for each name. If a reused name's was signed with `--out` and never published, the repair of the
 only office left it out, and so had none for the earlier holder.
 
-**Fix.** `ca revoke --out` first copies the existing file to `revoked/NAME.SECONDS`, which the repair's loop includes.
+**Fix.** `ca revoke --out` first copies the existing file to `revoked/NAME.SECONDS`, which the repair's loop includes. New
+offices get it too, unless it was itself signed with `--out`.
 
 **Cost.** A revocation that was signed twice and never published has two files to leave out.
 

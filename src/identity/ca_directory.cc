@@ -136,9 +136,16 @@ class CaEntry {
       return {};
     }
     return ReadRevocationFile(path).and_then([&](const Revocation& earlier) {
-      return WriteRevocationFile(
-          fmt::format("{}.{}", path.string(), earlier.issued_until.time_since_epoch().count()),
-          earlier);
+      const std::string name =
+          fmt::format("{}.{}", name_, earlier.issued_until.time_since_epoch().count());
+      if (IsExistingPath(path.parent_path() / name)) {
+        return Result<>();
+      }
+      return (IsMissingPath(GetOfflineMarkerPath(directory_, name_))
+                  ? Result<>()
+                  : WriteDurableFile(GetOfflineMarkerPath(directory_, name), {},
+                                     ExistingFile::kReplace))
+          .and_then([&] { return WriteRevocationFile(path.parent_path() / name, earlier); });
     });
   }
   Result<> LoadCertificate() {
@@ -205,13 +212,14 @@ Result<> AttachIntermediate(const Issuer& root, WallTime now, RandomSource& rand
       });
 }
 
-// Other names are those of temporary files.
+// By default, reads the latest entry of each name and no temporary file.
 template <typename T>
-Result<> ReadEntries(const std::filesystem::path& directory, std::string_view type,
-                     std::vector<T>& entries) {
+Result<> ReadEntries(
+    const std::filesystem::path& directory, std::string_view type, std::vector<T>& entries,
+    const std::function<bool(const std::string&)>& is_selected = IsNormalizedName) {
   std::error_code error;
   for (const auto& file : std::filesystem::directory_iterator(directory, error)) {
-    if (!IsNormalizedName(file.path().filename().string())) {
+    if (!is_selected(file.path().filename().string())) {
       continue;
     }
     Result<T> entry = ReadTaggedFile(file.path(), type).and_then(T::Decode);
@@ -234,6 +242,18 @@ Result<CaContents> LoadCaContents(const std::filesystem::path& ca_directory) {
         return ReadEntries(ca_directory / "revoked", kRevocationType, contents.revocations);
       })
       .map([&] { return std::move(contents); });
+}
+
+// Adds the distributed revocations that an offline one has replaced.
+Result<> ReadEarlierRevocations(const std::filesystem::path& ca_directory,
+                                std::vector<Revocation>& revocations) {
+  return ReadEntries(ca_directory / "revoked", kRevocationType, revocations,
+                     [&](const std::string& name) {
+                       const size_t index = name.find_last_not_of("0123456789");
+                       return index != std::string::npos && name[index] == '.' &&
+                              IsNormalizedName(name.substr(0, index)) &&
+                              IsMissingPath(GetOfflineMarkerPath(ca_directory, name));
+                     });
 }
 
 Result<Identity> IssueEntry(CaEntry& entry, const IssueOptions& options,
@@ -330,6 +350,7 @@ Result<IssuedOffice> IssueOfficeIdentity(const std::filesystem::path& ca_directo
       const bool is_first = !published.HasValidOffice(now);
       const bool is_ca_copy = IsCaCopy(ca_directory);
       return (is_ca_copy ? Result<>() : WriteTracedFile(GetOriginPath(ca_directory), {}))
+          .and_then([&] { return ReadEarlierRevocations(ca_directory, published.revocations); })
           .and_then([&] { return IssueEntry(entry, options, state_directory, now, random); })
           .map([&](const Identity& identity) {
             // No other office can tell a first office which revocations were published.
@@ -381,7 +402,6 @@ bool IsDistributedRevocation(const std::filesystem::path& path) {
   std::error_code ignored;
   const std::filesystem::path directory = std::filesystem::canonical(path, ignored).parent_path();
   return directory.filename() == "revoked" && IsExistingPath(directory.parent_path() / "issued") &&
-         IsNormalizedName(path.filename().string()) &&
          IsMissingPath(GetOfflineMarkerPath(directory.parent_path(), path.filename()));
 }
 

@@ -167,7 +167,16 @@ def test_unpublished_revocation_keeps_that_of_an_earlier_holder(cluster, office,
     cluster.add_node(home.name)
     sign_revocation(office, home.name)
     assert published in [path.read_bytes() for path in cluster.ca_directory.glob("revoked/*")]
-    cluster.add_node("paris", "office").start()
+    paris = cluster.add_node("paris", "office")
+    assert (paris.state_directory / "revocations.state").read_bytes().count(b"home-17") == 1
+    paris.start()
+
+
+def test_revocation_that_was_signed_twice_stays_unpublished(cluster, office, home):
+    for _ in range(2):
+        sign_revocation(office, home.name)
+    paris = cluster.add_node("paris", "office")
+    assert b"home-17" not in (paris.state_directory / "revocations.state").read_bytes()
 
 
 def test_publication_at_a_new_office_needs_the_confirmation(cluster, office):
