@@ -17,12 +17,13 @@ holders in the same step. A join reads a majority after it has stored its certif
 | Reserve before the CA stores the certificate | If `--out` is unwritable, the name stays with a key that nobody has |
 | Fail without a reservation | The first office, and the replacement of the only one, have no mesh to ask |
 
-The independent, model-run review of membership found three faults in the first version:
+The independent, model-run review of membership found four faults in the first version:
 
 | Symptom | Fix | Test |
 |---|---|---|
 | With any office down, each `ca issue` took 4.3 s | A majority of voters suffices | `test_majority_reserves_a_name` |
 | A refused certificate was stored, and ended an expired holder's renewals | An office that knows another holder stores nothing | `RefusedReservationDoesNotEndRenewals` |
+| A conflict in the second step left a usable identity | It is deleted | `test_issue_that_finds_a_holder_late_leaves_no_identity` |
 | With 2,048 reservations, every response to an office of 0.2.0 was truncated, so it never voted | It gets only entries that it can store | `OfficeOfRelease020GetsNoEntryThatItCannotStore` |
 
 **Cost.** Without a majority, `ca issue` on a member takes up to 6 s, and warns.

@@ -6,6 +6,7 @@
 #include "daemon/file_state_store.h"
 #include "directory/office_state.h"
 #include "identity/ca_directory.h"
+#include "identity/state_directory.h"
 #include "io/system.h"
 
 namespace vantage {
@@ -76,6 +77,7 @@ Result<> ReserveIssuedName(const CaOptions& options, const Result<Config>& confi
       [&](const Config& value) { return ReserveName(value.socket_path, certificate); });
   if (Result<> unique = report ? CheckOtherHolder(*report, certificate, revoked_until) : Result<>();
       !unique) {
+    DiscardNewIdentity(options.state_directory);
     return unique;
   }
   report.and_then(CheckReservationStored).or_else([&](const Error& error) {
@@ -112,15 +114,18 @@ Result<> RunIssue(const CaOptions& options, const std::string& config_path) {
                              ReadWallClock(), random);
       })
       .and_then([&](const Identity& identity) {
+        return (is_first_office
+                    ? Result<>()
+                    : ReserveIssuedName(options, config, identity.certificate, revoked_until))
+            .map([&] { return identity; });
+      })
+      .map([&](const Identity& identity) {
         fmt::print("Issued {} {}, valid until {}. Use {} as that node's state_dir.\n", options.role,
                    identity.certificate.name, FormatWallTime(identity.certificate.expires_at),
                    options.state_directory);
         if (identity.issuer) {
           fmt::print("It holds an intermediate key, with which it enrols and renews homes.\n");
         }
-        return is_first_office
-                   ? Result<>()
-                   : ReserveIssuedName(options, config, identity.certificate, revoked_until);
       });
 }
 

@@ -86,6 +86,11 @@ Result<> SaveNewIdentity(const std::filesystem::path& state_directory, const Ide
       });
 }
 
+void DiscardNewIdentity(const std::filesystem::path& state_directory) {
+  std::error_code ignored;
+  std::filesystem::remove(GetIdentityPath(state_directory), ignored);
+}
+
 Result<> UpdateIdentity(const std::filesystem::path& state_directory, const Identity& identity) {
   return LoadIdentity(state_directory).and_then([&](const Identity& stored) -> Result<> {
     if (stored.certificate.key != identity.certificate.key) {

@@ -19,6 +19,9 @@ Result<> CheckIdentityAbsent(const std::filesystem::path& state_directory);
 // Creates the directory if necessary. Fails if it already holds an identity.
 Result<> SaveNewIdentity(const std::filesystem::path& state_directory, const Identity& identity);
 
+// Undoes SaveNewIdentity(), for an identity that must not run.
+void DiscardNewIdentity(const std::filesystem::path& state_directory);
+
 // Atomically replaces the stored identity by one with the same signing key, as after a renewal.
 Result<> UpdateIdentity(const std::filesystem::path& state_directory, const Identity& identity);
 

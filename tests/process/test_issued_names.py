@@ -72,6 +72,19 @@ def test_issue_reports_an_office_that_lacks_the_name(cluster, office):
     publish_name(paris, "second")
 
 
+def test_issue_that_finds_a_holder_late_leaves_no_identity(cluster, office, home, tmp_path):
+    cluster.start()
+    join(cluster, invite(office), "farm")
+    path = tmp_path / "issued-farm/identity.key"
+    office.send_signal(signal.SIGSTOP)
+    with ThreadPoolExecutor() as executor:
+        result = executor.submit(issue_name, home, "farm", expected_code=2)
+        wait_until(path.exists, "the first check has timed out")
+        office.send_signal(signal.SIGCONT)
+        assert result.result().stdout == ""
+    assert not path.exists()
+
+
 def test_majority_reserves_a_name(cluster, office):
     paris, rome = (cluster.add_node(name, "office") for name in ("paris", "rome"))
     cluster.start()
