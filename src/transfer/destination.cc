@@ -4,6 +4,7 @@
 
 #include <cstdio>
 #include <functional>
+#include <set>
 
 #include "base/text.h"
 #include "transfer/case_folding.h"
@@ -124,12 +125,15 @@ Result<> VisitMountedStaging(const Directory& root, const ExcludeList& excludes,
     return IsSameInode(status, root_status) ? Result<>()
                                             : visit(tree, StagingDirectory::GetDirectoryName(""));
   };
+  std::set<std::pair<dev_t, ino_t>> visited_inodes;
   for (const std::filesystem::path& path :
        ListSubdirectoryAliases(fmt::format("/proc/self/fd/{}", root.Get()), excludes)) {
-    // The path may be inaccessible.
-    if (const Result<Directory> alias =
-            Directory::OpenRoot(path, root.GetDisplayPath(), Confinement::kNone);
-        alias && alias->InspectChild(".")) {
+    const Result<Directory> alias =
+        Directory::OpenRoot(path, root.GetDisplayPath(), Confinement::kNone);
+    const Result<struct stat> status =
+        alias.and_then([](const Directory& directory) { return directory.InspectChild("."); });
+    // The path may be inaccessible. VisitEnclosingTrees() covers all aliases of one directory.
+    if (status && visited_inodes.emplace(status->st_dev, status->st_ino).second) {
       RETURN_IF_ERROR(VisitEnclosingTrees(*alias, visit_other_tree));
     }
   }

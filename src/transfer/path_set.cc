@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 
 #include "io/mount_table.h"
 #include "transfer/case_folding.h"
@@ -22,10 +23,21 @@ std::vector<std::filesystem::path> ListSubdirectoryAliases(const std::filesystem
   };
   // Unlike ListSubtreeAliases(), ListPathAliases() compares inodes.
   std::vector<std::filesystem::path> aliases = ListSubtreeAliases(tree);
+  // The aliases of one directory share their result.
+  std::map<std::filesystem::path, bool> is_included;
   std::erase_if(aliases, [&](const std::filesystem::path& alias) {
-    return error || (alias / "").native() == prefix ||
-           std::ranges::none_of(ListPathAliases(alias, /*includes_inaccessible=*/true),
-                                is_writable_subdirectory);
+    if (error || (alias / "").native() == prefix) {
+      return true;
+    }
+    if (!is_included.contains(alias)) {
+      const auto paths = ListPathAliases(alias, /*includes_inaccessible=*/true);
+      const bool is_in_tree = is_included[alias] =
+          std::ranges::any_of(paths, is_writable_subdirectory);
+      for (const std::filesystem::path& path : paths) {
+        is_included.emplace(path, is_in_tree);
+      }
+    }
+    return !is_included[alias];
   });
   return aliases;
 }

@@ -92,6 +92,19 @@ def test_put_that_must_fail_stops_waiting_at_an_old_server(accept_attempt, home,
             accept_attempt()
 
 
+@mark_known_bug("a listing of 0.2.0 omits the staged data of an interrupted put")
+def test_put_that_replaces_an_interrupted_one_at_an_old_server_runs(accept_attempt, home, tmp_path):
+    with start_put(home, write_texts(tmp_path / "game", {"file": "first"}), "game"):
+        stream = accept_attempt()
+        time.sleep(3.5)
+        stream.write(encode_messages([(ERROR, LOCKED)]))
+        listing = accept_attempt("ls")
+        listing.write(encode_messages([(END, b"")]))
+        retry = accept_attempt()
+        retry.write(encode_messages([(ACCEPT, b"\0")]))
+        check_promise(read_message(retry) != ERROR, "the put failed after taking the ownership")
+
+
 def test_new_file_keeps_waiting_beside_one_with_its_directorys_name(accept_attempt, home, tmp_path):
     with start_put(home, write_texts(tmp_path, {"notes": "new"}) / "notes", "game"):
         streams = [accept_attempt()]
