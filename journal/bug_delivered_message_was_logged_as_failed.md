@@ -14,6 +14,7 @@ The sender logs that unless its data has been acknowledged by then.
 
 **Test.** `test_message_that_a_tcp_service_receives_is_not_logged`.
 
-**Limit.** A server that reads a message and at once closes with a linger time of zero can still cause that line (1 of 100). Its reset
+**Limit.** A server that reads a message and at once closes with a linger time of zero can still cause that line. Its reset
 precedes TCP's acknowledgment, so the daemon's socket shows `ECONNRESET` with all bytes unacknowledged, exactly as if the server had closed
 without reading. An attempt to accept resets after acknowledged data therefore changed nothing, and ignoring the others would hide losses.
+`test_message_that_a_server_reads_before_its_reset_is_not_logged` is the expected failure.

@@ -37,4 +37,5 @@ stay unacknowledged, but 0.2.0 resets an unanswered stream after 2.8 s, so a bus
 
 **Tests.** `OlderOpenerTest`, `OlderOpenerRestartTest` and `AckSchedulerTest.SuppressedPacketIsNeitherAcknowledgedNorFresh`.
 `BacklogOfAStoppingServerReturnsToItsOpener` and `StreamWaitsForTheListenerOfAReplicatedService` are expected failures. The suite has no
-0.2.0 daemon, so case 4 has no test. `OpenStreamWaitsOnlyBrieflyForTheLease` covers the hold of 2.5 s.
+0.2.0 daemon, so the expected failure for case 4, `RecordListsAServiceWhileItsOnlyListenerMayReturn`, shows only its cause.
+`OpenStreamWaitsOnlyBrieflyForTheLease` covers the hold of 2.5 s.

@@ -1,13 +1,15 @@
 """Streams that their opener writes and closes before any application has accepted them."""
 
+import queue
 import signal
 import time
 
 import pytest
 import vantage
 from cluster import TIMEOUT, connect, wait_until
+from known_bugs import check_promise, mark_known_bug
 from members import copy_disk, restart_with_disk
-from servers import receive_until_end
+from servers import abort, receive_until_end
 
 
 def send_messages(node, address, message_count, size=8):
@@ -253,3 +255,21 @@ def test_message_that_a_tcp_service_receives_is_not_logged(cluster, office, home
     for node in (home, office):
         wait_for_stream_count(node, 0)
     assert "closed stream" not in home.read_log()
+
+
+@mark_known_bug("a reset before TCP's acknowledgment looks the same whether or not the server read")
+def test_message_that_a_server_reads_before_its_reset_is_not_logged(cluster, office, home,
+                                                                    start_server):
+    def store_and_reset(connection):
+        message = receive_until_end(connection)
+        abort(connection)
+        received.put(message)
+
+    received = queue.Queue()
+    office.add_service("log", start_server(store_and_reset))
+    cluster.start()
+    for _ in range(100):
+        [expected] = send_messages(home, "log.london", 1)
+        assert received.get(timeout=TIMEOUT) == (expected, "eof")
+    wait_for_stream_count(home, 0)
+    check_promise("closed stream" not in home.read_log(), "a delivered message is logged as failed")

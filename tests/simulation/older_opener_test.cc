@@ -64,5 +64,29 @@ TEST(OlderOpenerRestartTest, StreamWaitsForTheListenerOfAReplicatedService) {
                           "ReachesLateListener");
 }
 
+// So is this. Release 0.2.0 fails a stream to SERVICE.any at once if no record lists the service.
+TEST(OlderOpenerRestartTest, RecordListsAServiceWhileItsOnlyListenerMayReturn) {
+  std::map<NodeIndex, NodeConfig> configs;
+  const Scenario scenario = MakeMesh(1, 1);
+  Simulator simulator(scenario, {.configure = [&](NodeIndex node, NodeConfig& config) {
+                        configs[node] = config;
+                        config.service_names = {"late"};
+                      }});
+  const auto is_listed = [&] {
+    return std::ranges::count(
+               GetNode(simulator, "home-0").GetMembers().FindRecord("office-0")->services,
+               "late") == 1;
+  };
+  const NodeIndex office = GetIndex(simulator, "office-0");
+  simulator.RunUntil(0s);
+  ASSERT_TRUE(is_listed());
+  simulator.Restart(office);
+  // After its first turn, a daemon publishes only the services that have a listener.
+  configs.at(office).service_names.clear();
+  simulator.WakeNode(office)->Reconfigure(configs.at(office));
+  simulator.RunFor(1900ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_listed()), "is_listed");
+}
+
 }  // namespace
 }  // namespace vantage::testbed
