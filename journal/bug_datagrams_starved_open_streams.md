@@ -14,7 +14,7 @@ A first version also counted the bytes of reliable streams. The independent, mod
 sparse flow lose 98% of its datagrams. `SparseDatagramsPassBackloggedStreamsAndFlows` covers that.
 
 **Test.** `StreamStarvationTest.DatagramsThatExceedTheLinkDelayAnOpenStreamByUnderASecond`. On real daemons, with 1-200 flows, direct and
-relayed, the longest wait was 1.1 s.
+relayed, the longest wait was 1.2 s.
 
 **Cost.** A burst of many flows that needs over 1 s to leave loses datagrams. A flow can be reordered as its backlog begins or ends.
 
@@ -29,3 +29,7 @@ UDP at twice a relay's rate cap also stopped a pull for 10 s, and then got its c
 (`RelayTableTest.BulkThatStartsBehindAFullRateCapIsNotStarved`), and an office demotes a backlog only beside other bulk. The pause is 0.2 s.
 
 **Cost.** Small messages that fill a link can lose half of it to larger ones.
+
+**Still open.** Hundreds of flows of small datagrams each queue too little to lose the urgent priority. At 7 Mbit/s into 5, the review measured
+waits of up to 2 s for a 20 KB upload, and once 3.04 s. The first version's rule for the whole session halved them, but demoted sparse flows too.
+`ManyFlowsOfSmallDatagramsDelayAnOpenStreamByUnderASecond` is the expected failure.

@@ -1,4 +1,4 @@
-# Uploads on open connections starved single homes
+# Uploads on open connections starve single homes (open)
 
 **Found by** the independent, model-run test of the core.
 
@@ -8,11 +8,12 @@ slowest took 7-29 s; in 0.2.0, 6-8 s. In the simulator, two homes fell to 3% of 
 **Cause.** Admission cannot refuse open streams, so only `DeliveryWindow` divided the downlink. It grew and shrank in proportion to its size, and
 was level at a loss of a third. Nothing drew the shares together, and a small window lost more to timeouts.
 
-**Fix.** Once an own queue or a full buffer has lasted 3 s, a loss halves the window once per round trip, and it then grows by a packet and 5%.
+**Tried.**
 
-**Tried.** Additive growth alone lowered the loss until `DelayEstimator` took the constant queue for a longer path. Waits then reached 12 s.
-Halving from the first loss caused refusals of demand that fits, and failed uploads after a deep drop.
+- Additive growth alone lowered the loss until `DelayEstimator` took the constant queue for a longer path. Waits then reached 12 s.
+- Also halving the window at a loss, once per round trip, caused refusals of demand that fits, and failed uploads after a deep drop.
+- Doing that only once the queue had lasted 3 s cut the slowest message to 1.9-5.9 s in seven runs on real daemons. It was undone, because the
+  independent, model-run review found that random loss then held the window below a demand that fits. At 20 Mbit/s and 1% loss, the median rose
+  from 0.3 to 5 s, and requests failed.
 
-**Test.** `test_uploads_on_open_connections_starve_no_home`. On real daemons the slowest message took 1.9-5.9 s in seven runs.
-
-**Cost.** In three simulated deep drops under uploads, the accepted median and p99 did not change beyond their spread.
+**Test.** `test_uploads_on_open_connections_starve_no_home` is the expected failure.

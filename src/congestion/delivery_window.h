@@ -24,10 +24,6 @@ class DeliveryWindow {
 
  private:
   double window_bytes_ = 0;
-  // A loss or a very long queue has shrunk the window since it became active.
-  bool has_shrunk_ = false;
-  Instant start_time_ = kDistantFuture;
-  Instant halving_time_ = kDistantPast;
   Instant expiry_ = kDistantPast;
 };
 

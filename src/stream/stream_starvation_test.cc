@@ -1,5 +1,6 @@
 // One kind of traffic must not take all of a session's or a node's resources.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "stream/test_stream_pair.h"
@@ -28,26 +29,37 @@ TEST(StreamStarvationTest, InteractiveWriterPassesBulkWritersThatWaitForMemory) 
   EXPECT_TRUE(pair.RunUntil([&] { return pair.GetAccepted(499).read > 0; }, 30s));
 }
 
-TEST(StreamStarvationTest, DatagramsThatExceedTheLinkDelayAnOpenStreamByUnderASecond) {
-  // Many flows of small datagrams stay urgent, and EgressScheduler bounds their share.
-  for (const auto& [flow_count, size] : {std::pair(1UL, 350UL), std::pair(200UL, 450UL)}) {
-    TestStreamPair pair({.rate = Bandwidth::FromMbps(5)});
-    TestApplication& dialogue = pair.Open();
-    for (size_t index = 0; index < flow_count; ++index) {
-      pair.Open();
-    }
-    pair.RunFor(1s);
-    for (uint64_t second = 1; second <= 8; ++second) {
-      dialogue.Send(2000);
-      // 7 or 9 Mbit/s.
-      for (size_t index = 0; index < 2500; ++index) {
-        const StreamHandle flow = pair.client.applications[1 + (index % flow_count)]->handle;
-        ASSERT_TRUE(pair.client.host.SendDatagram(flow, Bytes(size)));
-        pair.RunFor(400us);
-      }
-      EXPECT_EQ(pair.GetAccepted(0).read, 2000 * second) << "flow_count=" << flow_count;
-    }
+// Returns how many of eight messages take over 1 s beside 2,500 datagrams a second, on 5 Mbit/s.
+int CountLateMessages(size_t flow_count, size_t datagram_size) {
+  TestStreamPair pair({.rate = Bandwidth::FromMbps(5)});
+  TestApplication& dialogue = pair.Open();
+  for (size_t index = 0; index < flow_count; ++index) {
+    pair.Open();
   }
+  pair.RunFor(1s);
+  int late_count = 0;
+  for (uint64_t second = 1; second <= 8; ++second) {
+    dialogue.Send(2000);
+    for (size_t index = 0; index < 2500; ++index) {
+      const StreamHandle flow = pair.client.applications[1 + (index % flow_count)]->handle;
+      EXPECT_TRUE(pair.client.host.SendDatagram(flow, Bytes(datagram_size)));
+      pair.RunFor(400us);
+    }
+    late_count += pair.GetAccepted(0).read == 2000 * second ? 0 : 1;
+  }
+  return late_count;
+}
+
+TEST(StreamStarvationTest, DatagramsThatExceedTheLinkDelayAnOpenStreamByUnderASecond) {
+  EXPECT_EQ(CountLateMessages(1, 350), 0);
+  EXPECT_EQ(CountLateMessages(200, 450), 0);
+}
+
+// Known bug: each flow's queue is short enough to stay urgent, so only EgressScheduler, which this
+// test lacks, bounds their share.
+TEST(StreamStarvationTest, ManyFlowsOfSmallDatagramsDelayAnOpenStreamByUnderASecond) {
+  const int late_count = CountLateMessages(200, 350);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
 }
 
 TEST(StreamStarvationTest, SparseDatagramsPassBackloggedStreamsAndFlows) {

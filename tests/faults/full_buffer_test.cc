@@ -1,0 +1,18 @@
+// A buffer that overflows briefly must cause no refusal. See docs/overload.md.
+
+#include <gtest/gtest.h>
+
+#include "fault_simulation/continuous_run.h"
+
+namespace vantage::testbed {
+namespace {
+
+// In these seeds a stream was refused for its first hop, with under 25 KB outstanding.
+TEST(FullBufferTest, BriefOverflowRefusesNoStream) {
+  for (const uint64_t seed : {18000006, 18000020}) {
+    EXPECT_TRUE(RunContinuousFaults(seed).verdict.violations.empty()) << "seed=" << seed;
+  }
+}
+
+}  // namespace
+}  // namespace vantage::testbed
