@@ -70,7 +70,8 @@ class CaEntry {
     return certificate.issued_at <= revoked_until_;
   }
   bool IsRetired(const Certificate& certificate) const {
-    return certificate.issued_at <= retired_until_;
+    const Result<Revocation> retirement = ReadRevocationFile(GetDistributedRetirementPath());
+    return retirement && certificate.issued_at <= retirement->issued_until;
   }
   // The CA directory does not learn of renewals, so a renewable certificate never frees its name.
   Result<> CheckNameAvailable(WallTime now) const {
@@ -104,7 +105,10 @@ class CaEntry {
   // it. Revoking an office a second time leaves its marker as it is.
   Result<> SaveRevocation(const Revocation& revocation, bool is_offline) {
     if (revocation.is_retirement) {
-      return WriteRevocationFile(directory_ / "retired" / name_, revocation);
+      return WriteRevocationFile(directory_ / "retired" / name_, revocation).and_then([&] {
+        return is_offline ? Result<>()
+                          : WriteRevocationFile(GetDistributedRetirementPath(), revocation);
+      });
     }
     const std::filesystem::path marker = GetOfflineMarkerPath(directory_, name_);
     Result<> marked;
@@ -126,6 +130,9 @@ class CaEntry {
         lock_(std::fopen(ca_directory.c_str(), "re"), std::fclose) {}
 
   std::filesystem::path GetCertificatePath() const { return directory_ / "issued" / name_; }
+  std::filesystem::path GetDistributedRetirementPath() const {
+    return directory_ / "retired" / (name_ + ".distributed");
+  }
   std::filesystem::path GetRevocationPath() const { return directory_ / "revoked" / name_; }
 
   // The repair of an office leaves out an unpublished file, and then needs the one that it

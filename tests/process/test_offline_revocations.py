@@ -188,3 +188,8 @@ def test_publication_at_a_new_office_needs_the_confirmation(cluster, office):
     wait_until(lambda: paris.get_status()["network"]["linked_office_count"], "it has a link")
     for path in (signed_path, cluster.ca_directory / "revoked/london"):
         assert "would also revoke" in paris.run("ca", "publish", path, expected_code=1).stderr
+
+
+def test_unpublished_retirement_does_not_prevent_a_delegation(cluster, office, tmp_path):
+    office.run("ca", "retire", "--dir", cluster.ca_directory, "london", "--out", tmp_path / "file")
+    office.run("ca", "delegate", "--dir", cluster.ca_directory, office.state_directory)
