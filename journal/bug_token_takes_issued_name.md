@@ -17,13 +17,15 @@ holders in the same step. A join reads a majority after it has stored its certif
 | Reserve before the CA stores the certificate | If `--out` is unwritable, the name stays with a key that nobody has |
 | Fail without a reservation | The first office, and the replacement of the only one, have no mesh to ask |
 
-The independent, model-run review of membership found four faults in the first version:
+Two independent, model-run reviews found these faults in the first versions:
 
 | Symptom | Fix | Test |
 |---|---|---|
 | With any office down, each `ca issue` took 4.3 s | A majority of voters suffices | `test_majority_reserves_a_name` |
 | A refused certificate was stored, and ended an expired holder's renewals | An office that knows another holder stores nothing | `RefusedReservationDoesNotEndRenewals` |
 | A conflict in the second step left a usable identity | It is deleted | `test_issue_that_finds_a_holder_late_leaves_no_identity` |
+| Then a holder with an unpublished revocation prevented the reservation | The request names that revocation's time | `test_name_of_a_joined_home_is_issued_only_after_its_revocation` |
+| A majority with only a claim hid the signer's certificate | Such an office does not end the wait | `ClaimOfACrashedSignerDoesNotEndRenewals` |
 | With 2,048 reservations, every response to an office of 0.2.0 was truncated, so it never voted | It gets only entries that it can store | `OfficeOfRelease020GetsNoEntryThatItCannotStore` |
 
 **Cost.** Without a majority, `ca issue` on a member takes up to 6 s, and warns.

@@ -73,8 +73,9 @@ Result<IssuedOffice> IssueOffice(const CaOptions& options, const IssueOptions& i
 // The identity is usable without the reservation, so only a conflict is an error.
 Result<> ReserveIssuedName(const CaOptions& options, const Result<Config>& config,
                            const Certificate& certificate, WallTime revoked_until) {
-  const Result<boost::json::object> report = config.and_then(
-      [&](const Config& value) { return ReserveName(value.socket_path, certificate); });
+  const Result<boost::json::object> report = config.and_then([&](const Config& value) {
+    return ReserveName(value.socket_path, certificate, revoked_until);
+  });
   if (Result<> unique = report ? CheckOtherHolder(*report, certificate, revoked_until) : Result<>();
       !unique) {
     DiscardNewIdentity(options.state_directory);

@@ -12,9 +12,12 @@ namespace json = boost::json;
 constexpr Duration kCallTimeout = 10s;
 
 Result<json::object> SendCertificate(const std::filesystem::path& socket_path,
-                                     const Certificate& certificate, bool reserves_name) {
+                                     const Certificate& certificate, bool reserves_name,
+                                     WallTime revoked_until) {
   return CallDaemon(socket_path, "check_certificate",
-                    {{"certificate", EncodeHex(certificate.Encode())}, {"reserve", reserves_name}},
+                    {{"certificate", EncodeHex(certificate.Encode())},
+                     {"reserve", reserves_name},
+                     {"revoked_until", revoked_until.time_since_epoch().count()}},
                     kCallTimeout);
 }
 
@@ -23,13 +26,13 @@ Result<json::object> SendCertificate(const std::filesystem::path& socket_path,
 Result<> CheckNameInMesh(const std::filesystem::path& socket_path, const Certificate& certificate,
                          WallTime revoked_until) {
   const Result<json::object> report =
-      SendCertificate(socket_path, certificate, /*reserves_name=*/false);
+      SendCertificate(socket_path, certificate, /*reserves_name=*/false, revoked_until);
   return report ? CheckOtherHolder(*report, certificate, revoked_until) : Result<>();
 }
 
 Result<json::object> ReserveName(const std::filesystem::path& socket_path,
-                                 const Certificate& certificate) {
-  return SendCertificate(socket_path, certificate, /*reserves_name=*/true);
+                                 const Certificate& certificate, WallTime revoked_until) {
+  return SendCertificate(socket_path, certificate, /*reserves_name=*/true, revoked_until);
 }
 
 Result<> CheckReservationStored(const json::object& report) {

@@ -18,7 +18,8 @@ Result<> CheckNameInMesh(const std::filesystem::path& socket_path, const Certifi
 // Has every office store `certificate`, so that no token can take its name. Returns a storage
 // report, which must pass the next two checks.
 Result<boost::json::object> ReserveName(const std::filesystem::path& socket_path,
-                                        const Certificate& certificate);
+                                        const Certificate& certificate,
+                                        WallTime revoked_until = WallTime());
 
 Result<> CheckReservationStored(const boost::json::object& report);
 // As CheckNameInMesh().

@@ -103,8 +103,13 @@ void CheckCertificate(const DaemonView& daemon, const json::object& request,
     return;
   }
   const bool reserves_name = request.contains("reserve") && request.at("reserve") == true;
+  const json::value* seconds = request.if_contains("revoked_until");
+  const WallTime revoked_until(
+      std::chrono::seconds(seconds != nullptr && seconds->is_int64()
+                               ? std::clamp<int64_t>(seconds->get_int64(), 0, UINT32_MAX)
+                               : 0));
   daemon.node.GetRouter().GetAdministration().InspectName(
-      {certificate->name, certificate->Encode(), reserves_name},
+      {certificate->name, certificate->Encode(), reserves_name, revoked_until},
       reserves_name ? kFullInspectionTimeout : kQuickInspectionTimeout,
       [daemon, reply](const NameReport& report) { reply(DescribeReservation(daemon, report)); });
 }

@@ -215,9 +215,14 @@ NameResponse Administration::Respond(const NameRequest& request) {
         response.other_issued_at = std::max(response.other_issued_at, other.issued_at);
       }
     }
-    response.is_reserved =
-        request.reserves_name && response.other_issued_at == WallTime() && ReserveName(*issued);
-    response.is_current = directory_.GetCatchUpMonitor().IsLedgerCurrent();
+    response.is_reserved = request.reserves_name &&
+                           response.other_issued_at <= request.revoked_until &&
+                           ReserveName(*issued);
+    // The signer of a claim may already hold its certificate, so the requester must wait for it.
+    response.is_current =
+        directory_.GetCatchUpMonitor().IsLedgerCurrent() &&
+        std::ranges::none_of(certificates,
+                             std::bind_front(&EnrolmentLedger::IsClaim, &ledger.Get()));
   }
   return response;
 }

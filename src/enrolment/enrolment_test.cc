@@ -351,6 +351,11 @@ TEST_F(EnrolmentTest, ClaimOfACrashedSignerDoesNotEndRenewals) {
   LedgerReplica& ledger = GetDirectory().GetReplica().GetLedger();
   ASSERT_TRUE(ledger.Insert(NameReservation{claim.value()}));
   EXPECT_EQ(GetRefusal(Renew(home)), "");
+  // A reservation of that name must wait for the signer.
+  EXPECT_FALSE(node->GetRouter()
+                   .GetAdministration()
+                   .Respond(NameRequest{"home", home.certificate.Encode()})
+                   .is_current);
   ASSERT_TRUE(ledger.Insert(claim.value()));
   EXPECT_THAT(GetRefusal(Renew(home)), HasSubstr("belongs to another machine"));
 }

@@ -74,7 +74,7 @@ struct FieldList<LedgerResponse> {
 template <>
 struct FieldList<NameRequest> {
   static void Visit(auto& codec, auto& request) {
-    codec(request.name, request.certificate, request.reserves_name);
+    codec(request.name, request.certificate, request.reserves_name, request.revoked_until);
   }
 };
 

@@ -139,6 +139,8 @@ struct NameRequest {
   Bytes certificate;
   // The responder stores `certificate`, so that no token can take the name.
   bool reserves_name = false;
+  // A holder that the CA has revoked, and so was issued until then, does not prevent that.
+  WallTime revoked_until;
 
   bool operator==(const NameRequest&) const = default;
 };
@@ -159,7 +161,7 @@ struct NameResponse {
   WallTime other_issued_at;
   // The request's certificate is on the responder's disk.
   bool is_reserved = false;
-  // The request has a certificate, and the responder may vote.
+  // The request has a certificate, and the responder may vote and knows no claim to the name.
   bool is_current = false;
 
   bool operator==(const NameResponse&) const = default;

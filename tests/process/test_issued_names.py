@@ -41,7 +41,7 @@ def test_name_of_a_joined_home_is_issued_only_after_its_revocation(cluster, offi
     assert "another machine holds" in issue_name(office, "farm", expected_code=2).stderr
     assert not (tmp_path / "issued-farm").exists()
     revoke(office, "farm", "--out", tmp_path / "farm.revocation")
-    issue_name(office, "farm")
+    assert issue_name(office, "farm").stderr == ""
     assert "another machine holds" in publish_name(office, "farm", expected_code=2).stderr
     office.run("ca", "publish", tmp_path / "farm.revocation")
     publish_name(office, "farm")
