@@ -21,7 +21,8 @@ each, on a loaded machine:
 | **Shared steps beyond 64 calls** | 0 | 192-298 | 298; 0 |
 
 One request at a time made a quarter of 200 joins fail at three distant offices, as the independent, model-run review of membership
-found (`JoinsInAMeshOfThreeDoNotWaitForEachOther`).
+found (`JoinsInAMeshOfThreeDoNotWaitForEachOther`). A second review found the same at 6 and 12, so 64 joins that share requests can
+now be pending instead of 32 (`SixtyFourJoinsWithOneTokenCanBePending`).
 
 **Cost.** With over three offices, a join can wait for one step of others.
 

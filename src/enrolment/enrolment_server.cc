@@ -98,8 +98,11 @@ void EnrolmentServer::WithdrawPendingClaims() {
 
 void EnrolmentServer::HandleRequest(const JoinRequest& request, ReplyCallback reply) {
   const bool is_addressed = request.office == identity_.certificate.GetId();
+  // Joins that share requests wait for each other, so the same rate needs more of them.
+  const size_t max_join_count =
+      kMaxPendingJoinCount * (batcher_.CanShareRequests(request.invitation_id) ? 2 : 1);
   if ((!is_addressed && (!request.accepts_any_office || IsRetired())) ||
-      joins_.contains(request.key) || joins_.size() >= kMaxPendingJoinCount ||
+      joins_.contains(request.key) || joins_.size() >= max_join_count ||
       !request_budget_.TryConsume(runtime_.GetNow())) {
     return;
   }

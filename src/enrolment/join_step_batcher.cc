@@ -45,7 +45,10 @@ void JoinStepBatcher::SendWaitingSteps(uint64_t invitation_id) {
     return;
   }
   ++queue.request_count;
-  std::vector<Step> steps = std::exchange(queue.steps, {});
+  const auto end = queue.steps.begin() +
+                   std::min<ptrdiff_t>(std::ssize(queue.steps), LedgerReplica::kMaxBatchSize);
+  std::vector<Step> steps(queue.steps.begin(), end);
+  queue.steps.erase(queue.steps.begin(), end);
   LedgerRequest batch = steps.front().request;
   for (const Step& step : std::span(steps).subspan(1)) {
     batch.further_names.push_back(step.request.name);

@@ -17,6 +17,10 @@ class JoinStepBatcher {
 
   // As LedgerClient::SendRequest(), for which a majority of current offices is sufficient.
   void SendStep(LedgerRequest request, LedgerClient::Callback callback);
+  // True if a further join of the invitation adds no calls beyond the bound.
+  bool CanShareRequests(uint64_t invitation_id) const {
+    return queues_.contains(invitation_id) && CanBatch();
+  }
 
  private:
   struct Step {

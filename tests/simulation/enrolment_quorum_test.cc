@@ -257,6 +257,18 @@ TEST(RolloutTest, JoinsWithOneTokenShareTheirCallsToTheOffices) {
   EXPECT_LT(MeasureSizePerJoin(20, 1), MeasureSizePerJoin(1, 1) / 2);
 }
 
+TEST(RolloutTest, SixtyFourJoinsWithOneTokenCanBePending) {
+  EnrolmentMesh mesh(6);
+  const Secret secret = mesh.CreateToken(64);
+  mesh.IsolateOffice("office-0");
+  for (int index = 0; index < 64; ++index) {
+    mesh.StartJoin("office-0", secret, fmt::format("member-{}", index));
+    mesh.simulator.RunFor(10ms);
+  }
+  mesh.isolated_nodes.clear();
+  EXPECT_EQ(mesh.TakeOutcomes().size(), 64);
+}
+
 TEST(RolloutTest, JoinsInAMeshOfThreeDoNotWaitForEachOther) {
   EnrolmentMesh mesh;
   const Secret secret = mesh.CreateToken(2);
