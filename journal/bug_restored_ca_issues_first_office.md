@@ -25,7 +25,8 @@ Once it has met a ready home, which it stores, it waits for a new office that ha
 suffices (`test_replacement_from_a_restored_ca_needs_only_a_majority`).
 
 **Still open.** A rollback below the file system equals a new CA bit for bit.
-`test_office_from_a_snapshot_of_the_ca_waits_for_its_seeds` is expected to fail.
+`test_office_from_a_snapshot_of_the_ca_waits_for_its_seeds` is expected to fail, as is
+`test_replacement_from_a_restored_ca_does_not_wait_for_a_stopped_home`.
 
 **Tests.** `test_restored_ca_replaces_the_only_office_beside_a_running_home`,
 `test_office_from_a_restored_ca_waits_for_its_seeds`, `test_offices_from_a_restored_ca_do_not_make_each_other_ready`,

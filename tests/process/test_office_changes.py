@@ -251,3 +251,15 @@ def test_commands_answer_correctly_after_a_retirement(cluster, office, paris):
     assert invitation["members"] == ["member"]
     assert "is retired" in office.run("ca", "delegate", "--dir", cluster.ca_directory,
                                       office.state_directory, expected_code=1).stderr
+
+
+@mark_known_bug("the office answers over the link with the lower random ID", is_deterministic=False)
+def test_clone_of_a_running_home_becomes_ready(cluster, office, home):
+    cluster.start()
+    clone = cluster.add_node("clone")
+    shutil.copy(home.state_directory / "identity.key", clone.state_directory)
+    for _ in range(5):
+        clone.start(waits_until_ready=False)
+        time.sleep(5)
+        check_promise(clone.get_status()["ready"], "the clone is not ready after 5 s")
+        clone.stop(signal.SIGKILL)

@@ -236,6 +236,26 @@ def test_replacement_from_a_restored_ca_needs_only_a_majority(cluster, office, b
     london.start()
 
 
+@mark_known_bug("the home may have known another office, and can no longer say",
+                is_deterministic=False)
+def test_replacement_from_a_restored_ca_does_not_wait_for_a_stopped_home(cluster, office, home,
+                                                                         birth_times, tmp_path):
+    home.add_service("echo", cluster.allocate_address())
+    cluster.start()
+    copy_directory(cluster.ca_directory, tmp_path / "backup", "--archive")
+    copy_directory(tmp_path / "backup", cluster.ca_directory, "--archive")
+    office.stop(signal.SIGKILL)
+    shutil.rmtree(office.state_directory)
+    revoke(office, "london", "--out", tmp_path / "london.revocation", "--revoke-homes")
+    london = cluster.add_node("london", "office", seeds=[home.address])
+    issued_state = copy_disk(london, "office.state")
+    london.start(waits_until_ready=False)
+    wait_until(lambda: copy_disk(london, "office.state") != issued_state, "it has met the home")
+    home.stop(signal.SIGKILL)
+    time.sleep(11)  # A lease lasts for 10 s.
+    check_promise(is_ready_after_startup(london), "the office waits for the home")
+
+
 @mark_known_bug("a CA that is rolled back below the file system equals a new one")
 def test_office_from_a_snapshot_of_the_ca_waits_for_its_seeds(cluster, office):
     shutil.rmtree(cluster.ca_directory / "issued")
