@@ -22,7 +22,8 @@ each, on a loaded machine:
 
 One request at a time made a quarter of 200 joins fail at three distant offices, as the independent, model-run review of membership
 found (`JoinsInAMeshOfThreeDoNotWaitForEachOther`). A second review found the same at 6 and 12, so 64 joins that share requests can
-now be pending instead of 32 (`SixtyFourJoinsWithOneTokenCanBePending`).
+now be pending instead of 32 (`SixtyFourJoinsWithOneTokenCanBePending`). At first they starved the joins of other tokens, against which
+they now count as one.
 
 **Cost.** With over three offices, a join can wait for one step of others.
 

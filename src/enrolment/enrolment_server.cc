@@ -6,8 +6,6 @@
 namespace vantage {
 namespace {
 
-// Each can hold one call to every office.
-constexpr size_t kMaxPendingJoinCount = LedgerReplica::kMaxBatchSize;
 // Within the time for which `vantage join` repeats its request.
 constexpr Duration kConflictTimeout = 10s;
 constexpr Duration kConflictPollInterval = 50ms;
@@ -98,11 +96,9 @@ void EnrolmentServer::WithdrawPendingClaims() {
 
 void EnrolmentServer::HandleRequest(const JoinRequest& request, ReplyCallback reply) {
   const bool is_addressed = request.office == identity_.certificate.GetId();
-  // Joins that share requests wait for each other, so the same rate needs more of them.
-  const size_t max_join_count =
-      kMaxPendingJoinCount * (batcher_.CanShareRequests(request.invitation_id) ? 2 : 1);
   if ((!is_addressed && (!request.accepts_any_office || IsRetired())) ||
-      joins_.contains(request.key) || joins_.size() >= max_join_count ||
+      joins_.contains(request.key) ||
+      !batcher_.CanAdmitJoin(request.invitation_id, joins_.size()) ||
       !request_budget_.TryConsume(runtime_.GetNow())) {
     return;
   }

@@ -26,6 +26,18 @@ void JoinStepBatcher::SendStep(LedgerRequest request, LedgerClient::Callback cal
   SendWaitingSteps(invitation_id);
 }
 
+// Joins that share requests wait for each other, so the same rate needs twice as many. They count
+// as one against the join of another invitation.
+bool JoinStepBatcher::CanAdmitJoin(uint64_t invitation_id, size_t join_count) const {
+  constexpr size_t kMaxJoinCount = LedgerReplica::kMaxBatchSize;
+  if (join_count < kMaxJoinCount) {
+    return true;
+  }
+  return CanBatch() && (queues_.contains(invitation_id)
+                            ? join_count < 2 * kMaxJoinCount
+                            : queues_.size() < kMaxJoinCount && join_count < 3 * kMaxJoinCount);
+}
+
 // An office of release 0.2.0 cannot vote on a batch.
 bool JoinStepBatcher::CanBatch() const {
   return std::ranges::none_of(replica_.GetOffices(), [this](NodeId office) {

@@ -17,10 +17,8 @@ class JoinStepBatcher {
 
   // As LedgerClient::SendRequest(), for which a majority of current offices is sufficient.
   void SendStep(LedgerRequest request, LedgerClient::Callback callback);
-  // True if a further join of the invitation adds no calls beyond the bound.
-  bool CanShareRequests(uint64_t invitation_id) const {
-    return queues_.contains(invitation_id) && CanBatch();
-  }
+  // True if a join of the invitation may start while `join_count` others are pending.
+  bool CanAdmitJoin(uint64_t invitation_id, size_t join_count) const;
 
  private:
   struct Step {

@@ -260,13 +260,15 @@ TEST(RolloutTest, JoinsWithOneTokenShareTheirCallsToTheOffices) {
 TEST(RolloutTest, SixtyFourJoinsWithOneTokenCanBePending) {
   EnrolmentMesh mesh(6);
   const Secret secret = mesh.CreateToken(64);
+  const Secret other_secret = mesh.CreateToken(1);
   mesh.IsolateOffice("office-0");
   for (int index = 0; index < 64; ++index) {
     mesh.StartJoin("office-0", secret, fmt::format("member-{}", index));
     mesh.simulator.RunFor(10ms);
   }
+  mesh.StartJoin("office-0", other_secret, "other");
   mesh.isolated_nodes.clear();
-  EXPECT_EQ(mesh.TakeOutcomes().size(), 64);
+  EXPECT_EQ(mesh.TakeOutcomes().size(), 65);
 }
 
 TEST(RolloutTest, JoinsInAMeshOfThreeDoNotWaitForEachOther) {
