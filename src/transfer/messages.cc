@@ -361,7 +361,7 @@ Result<> CheckPatternsForOldPeer(const std::vector<std::string>& patterns) {
     const auto contains = [&](std::string_view part) {
       return text.find(part) != std::string::npos;
     };
-    if (contains("***") || text.ends_with("\\/") || pattern == "/***" ||
+    if (contains("***") || contains("\\/") || pattern == "/***" ||
         pattern.find("**/**") != std::string::npos ||
         (contains("\\") && pattern.find_first_of("*?[") == std::string::npos)) {
       return MakeError(ErrorCode::kIo,

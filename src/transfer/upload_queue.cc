@@ -68,6 +68,9 @@ UploadQueue::Attempt::~Attempt() {
   const std::lock_guard lock(queue_.mutex_);
   --upload_->attempt_count;
   upload_->is_running &= !is_running_;
+  if (is_running_) {
+    upload_->ticket.reset();
+  }
   queue_.attempt_ended_.notify_all();
 }
 
@@ -140,7 +143,10 @@ void UploadQueue::Attempt::VerifyWaitingUploads() {
 Result<> UploadQueue::Attempt::SupersedeEarlierUploads() {
   const std::lock_guard lock(queue_.mutex_);
   is_running_ = upload_->is_running = true;
-  upload_->ticket.reset();
+  // A user who reaches the destination through a bind mount may be unable to see its lock.
+  if (upload_->destination.roots.size() <= 1) {
+    upload_->ticket.reset();
+  }
   for (const std::string& path : upload_->destination.roots) {
     queue_.history_.AddRecord(path, upload_->start_time);
   }

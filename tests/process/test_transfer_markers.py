@@ -6,6 +6,7 @@ import stat
 import struct
 from concurrent.futures import ThreadPoolExecutor
 
+from known_bugs import check_promise, mark_known_bug
 from shares import (TREE_STAGING_NAME, Transfer, requires_root, wait_for_unlock, write_build,
                     write_texts)
 from test_transfer_order import start_command
@@ -88,3 +89,13 @@ def test_new_modes_mark_a_setgid_tree_with_a_default_acl(unprivileged_transfer):
     (transfer.source / "tool").chmod(0o755)
     transfer.run_failing()
     assert (transfer.destination / TREE_STAGING_NAME / "committed").exists()
+
+
+@mark_known_bug("new times and directory modes do not mark a tree")
+def test_failed_transfer_that_changed_a_directorys_mode_marks_the_tree(transfer):
+    write_texts(transfer.destination, {"bin/tool": "same", "engine": "old"})
+    os.mkfifo(write_texts(transfer.source, {"bin/tool": "same"}) / "engine")
+    (transfer.source / "bin").chmod(0o555)
+    transfer.run_failing()
+    assert stat.S_IMODE((transfer.destination / "bin").stat().st_mode) == 0o555
+    check_promise((transfer.destination / TREE_STAGING_NAME).exists(), "the mixture is unmarked")

@@ -10,6 +10,7 @@ import time
 import pytest
 from cluster import wait_until
 from disks import create_ext4_disk, requires_loop_devices
+from known_bugs import check_promise, mark_known_bug
 from shares import (LARGE_SIZE, TREE_STAGING_NAME, WITHOUT_CAPABILITIES, Transfer, add_share,
                     requires_root, write_random_file, write_texts)
 from test_transfer_order import prepare_sources, resume_command, start_refused_put
@@ -313,8 +314,7 @@ def test_transfers_keep_their_order_through_a_mount_of_a_private_directory(offic
                                                                            put_path):
     share = add_share(office, tmp_path / "share")
     private = write_texts(tmp_path / "private", {"game/data/file": "old"})
-    os.chown(private, 1500, 1500)
-    private.chmod(0o700)
+    make_private(private)
     office.start(WITHOUT_CAPABILITIES)
     home.start()
     sources = write_texts(prepare_sources(office, tmp_path), {"game/data/file": "put"})
@@ -331,3 +331,47 @@ def test_transfers_keep_their_order_through_a_mount_of_a_private_directory(offic
             download.run("build", "game")
             assert resume_command(process)[0] == 1
         assert (share / "game/data/file").read_text() == "get"
+
+
+def make_private(directory):
+    os.chown(directory, 1500, 1500)
+    directory.chmod(0o700)
+
+
+@requires_loop_devices
+@pytest.mark.parametrize("has_ticket_file", [True, pytest.param(False, marks=mark_known_bug(
+    "only the ticket file shows a transfer in a private directory"))])
+def test_get_waits_for_a_put_in_a_share_that_it_cannot_search(office, home, share, tmp_path,
+                                                              has_ticket_file):
+    upload = Transfer("put", home, share, prepare_sources(office, tmp_path))
+    download = Transfer("get", office, share, tmp_path / "work", WITHOUT_CAPABILITIES)
+    write_random_file(upload.source / "data/file", LARGE_SIZE)
+    make_private(write_texts(share, {"file": "get", "game/data/file": "old"}))
+    with create_bind_mount(share / "game/data", tmp_path / "work"), \
+            upload.start_paused(1_000_000, "--quiet") as command:
+        upload.wait_for_partial_file()
+        if not has_ticket_file:
+            (office.state_directory / "vantage.sock.download-order").unlink()
+        result = office.run(*download.get_arguments("file", "file"), "--retry-timeout=0",
+                            wrapper=WITHOUT_CAPABILITIES, expected_code=None)
+        check_promise(result.returncode != 0, "the get passed the running put")
+        assert "another transfer is writing" in result.stderr
+        command.finish()
+        download.run("file", "file")
+    assert (share / "game/data/file").read_text() == "get"
+
+
+@requires_loop_devices
+@mark_known_bug("a path that the daemon cannot search counts without a comparison of inodes")
+def test_hidden_mount_in_a_private_directory_cancels_no_put(office, home, tmp_path):
+    share = write_texts(add_share(office, tmp_path / "share"), {"game/file": "old"})
+    private = write_texts(tmp_path / "private", {"game/file": "old", "other/file": "old"})
+    make_private(private)
+    office.start(WITHOUT_CAPABILITIES)
+    home.start()
+    sources = prepare_sources(office, tmp_path)
+    with create_bind_mount(private / "game", share / "game", "bind,private"), \
+            create_bind_mount(private / "other", private / "game", "bind,private"), \
+            start_refused_put(office, home, sources / "first", "game") as process:
+        office.run("get", "london:builds/game/file", private / "game/file")
+        check_promise("another transfer has written" not in resume_command(process)[1], "it failed")

@@ -130,12 +130,23 @@ def test_deletion_needs_patterns_that_an_old_server_matches_equally(accept_attem
 
 
 @pytest.mark.parametrize("pattern, expected_type", [
-    (b"My\\ Saves", ERROR), (b"***/saves", ERROR), (b"saves/***", ACCEPT), (b"My\\ *", ACCEPT)])
+    (b"My\\ Saves", ERROR), (b"***/saves", ERROR), (b"**\\/a", ERROR),
+    (b"saves/***", ACCEPT), (b"My\\ *", ACCEPT)])
 def test_deletion_needs_patterns_that_an_old_sender_matches_equally(home, share, pattern,
                                                                     expected_type):
     with vantage.Client(home.socket_path) as client:
         assert read_message(client.connect("vantage-share.london", encode_messages(
             [(1, encode_put_request([pattern])), encode_tree_header()]))) == expected_type
+
+
+@mark_known_bug("a get of 0.2.0 does not say that it deletes")
+def test_old_get_with_a_pattern_that_it_matches_differently_is_refused(home, share):
+    write_texts(share, {"game/saves": "saved"})
+    request = bytes([2, 0]) + encode_put_request([b"***/saves"])[2:]
+    with vantage.Client(home.socket_path) as client:
+        stream = client.connect("vantage-share.london", encode_messages([(1, request)]))
+        reply = read_message(stream)
+    check_promise(reply != HEADER, "the server omits an entry that the get would delete")
 
 
 def run_put_with_start_time(client, start_time, round_trip_s):
