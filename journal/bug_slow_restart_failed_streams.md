@@ -23,7 +23,11 @@ whose silent links drop most messages. Checks that overlap, every 100 ms, saved 
 - A record with another setup key replaces a silent link, as the answer "unknown link" does.
 - The session then probes its direct circuit at once, instead of at its backoff.
 
-No request then failed in 120 runs, half of them at a shared office and half with 1% loss.
+No request then failed in 120 simulated runs, half of them at a shared office and half with 1% loss.
+
+**Still open.** In the independent, model-run review on real daemons at 248 ms, a start 1.95 s after the exit failed a request in 7 of 12
+restarts, as often as before. Starts after 1.5 and 1.8 s failed none. The real process's startup is the probable cause, but that was not traced.
+`RequestsWaitForASlowStartAtTheLongestRoundTrip` is an expected failure that adds 0.4 s for it.
 
 **Tests.** `GracefulRestartTest.RequestsWaitFor*` and `RequestsWaitTwoSecondsAtTheLongestRoundTrip`. On real daemons at 60 ms, with a start
 2.0 s after the exit, none of 3,487 requests failed in six restarts.

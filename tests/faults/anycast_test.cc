@@ -283,16 +283,26 @@ size_t CountRestartFailures(NodeIndex office, NodeIndex destination, Duration ou
       });
 }
 
+size_t CountRefusalsAfterRestart(NodeIndex office, uint64_t seed) {
+  FaultHarness harness(fmt::format("seed = {}\n{}", seed, MakeScenario()));
+  harness.GetSimulator().Schedule(1s,
+                                  [&] { harness.InjectFault(office, Fault::kShutdown, 1800ms); });
+  return std::ranges::count(RunLookups(harness, office, 600, 10ms), "overloaded",
+                            &StreamOutcome::error);
+}
+
+TEST(GracefulRestartTest, BacklogOfADistantOfficeIsNoOverload) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    EXPECT_EQ(CountRefusalsAfterRestart(kMiddle, seed), 0) << "seed=" << seed;
+  }
+}
+
 // Known bug: the streams that waited leave at once, and admission control can take that for an
 // overload.
 TEST(GracefulRestartTest, BacklogOfRestartIsNoOverload) {
   size_t refusal_count = 0;
   for (uint64_t seed = 1; seed <= 300 && refusal_count == 0; ++seed) {
-    FaultHarness harness(fmt::format("seed = {}\n{}", seed, MakeScenario()));
-    harness.GetSimulator().Schedule(1s,
-                                    [&] { harness.InjectFault(kNear, Fault::kShutdown, 1800ms); });
-    refusal_count = std::ranges::count(RunLookups(harness, kNear, 600, 10ms), "overloaded",
-                                       &StreamOutcome::error);
+    refusal_count = CountRefusalsAfterRestart(kNear, seed);
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal_count, 0), "refusal_count");
 }
@@ -327,6 +337,14 @@ TEST(GracefulRestartTest, RequestsWaitTwoSecondsAtTheLongestRoundTrip) {
     EXPECT_EQ(CountRestartFailures(kFar, destination, 2s, options), 0);
     EXPECT_EQ(CountRestartFailures(kFar, destination, 2s, options, /*is_large_mesh=*/true), 0);
   }
+}
+
+// Known bug: a stream that opens at the exit has no sign of a route within the 3 s of P2. A
+// simulated process starts at once, so the outage includes the time that a real one can take.
+TEST(GracefulRestartTest, RequestsWaitForASlowStartAtTheLongestRoundTrip) {
+  const size_t failure_count =
+      CountRestartFailures(kFar, kFar, 2400ms, {.rtts = {80ms, 80ms, 250ms}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
 }
 
 TEST(GracefulRestartTest, NextProcessDoesNotDelayTheErrorIfOnlySmallPacketsPass) {

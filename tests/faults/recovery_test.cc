@@ -205,6 +205,26 @@ TEST(NarrowPathRecoveryTest, RequestsReturnToARelayWhosePathHasRecovered) {
                           "best_route");
 }
 
+// Known bug: a failed route's backoff, and the lack of an estimate for its second hop, last
+// minutes.
+TEST(LongOutageRecoveryTest, RequestsReturnWithinNinetySeconds) {
+  int late_count = 0;
+  for (int seed = 1; seed <= 40 && late_count == 0; ++seed) {
+    FaultHarness harness(fmt::format("seed = {}\n{}", seed, MakeRelayedScenario()));
+    Simulator& simulator = harness.GetSimulator();
+    const Route best_route{simulator.GetId(kRelay)};
+    harness.AddWorkload(kClient, {kServer}, {.requests_per_second = 1, .bulk_stream_count = 0});
+    simulator.RunFor(15s);
+    ASSERT_EQ(harness.FindInteractiveRoute(kClient, kServer), best_route);
+    harness.CutPath(kRelay, kServer, 200s);
+    simulator.RunFor(290s);
+    late_count += harness.FindInteractiveRoute(kClient, kServer) == best_route ? 0 : 1;
+    simulator.RunFor(900s);
+    ASSERT_EQ(harness.FindInteractiveRoute(kClient, kServer), best_route);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
+}
+
 // The home reaches the server only at the address of "home-firewall", which no record lists for it.
 TEST(SeedRecoveryTest, HomeReturnsToAnOfficeBehindAPortForward) {
   constexpr NodeIndex kOtherOffice = 2;
