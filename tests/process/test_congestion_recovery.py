@@ -223,6 +223,25 @@ def test_full_buffer_of_another_program_causes_few_refusals() -> None:
     assert sum(counts) < 40
 
 
+@mark_known_bug("an overload at a short buffer admits too many requests", is_deterministic=False)
+@pytest.mark.parametrize(("rate_mbit", "jitter_ms", "case"), [
+    (5, 8, replace(OFFICE_DROP, rtt_ms=250, loss_percent=3)),
+    (10, 0, replace(OFFICE_DROP, rtt_ms=60, loss_percent=0.5, has_bulk=False, is_upload=True)),
+], ids=["replies", "uploads"])
+def test_overload_at_a_short_buffer_keeps_accepted_requests_fast(rate_mbit: int, jitter_ms: int,
+                                                                 case: Case) -> None:
+    for seed in range(1, 6):
+        scenario = check_recovery.format_scenario(
+            replace(case, seed=seed, home_count=8, rates_mbit={"home": 50, "office": rate_mbit},
+                    buffer_ms=20, low_mbit=rate_mbit, duration_s=5, load=2), is_disturbed=False)
+
+        requests = check_recovery.get_measured_requests(check_recovery.run_scenario(
+            SIMULATOR, scenario.replace("count = 8\n", f"count = 8\njitter_ms = {jitter_ms}\n")))
+
+        ratio = decode_number(requests["accepted_floor_ratio"]["p50"])
+        check_promise(ratio <= 1.5, f"seed={seed}, median_floor_ratio={ratio}")
+
+
 BUSY_RELAY = replace(RELAY_OVERLOAD, home_count=20, disturbance="dip", load=0.25,
                      rates_mbit={"home": 50, "office": 200, "relay": 60})
 
