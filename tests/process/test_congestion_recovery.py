@@ -230,10 +230,14 @@ def test_full_buffer_of_another_program_causes_few_refusals() -> None:
 ], ids=["replies", "uploads"])
 def test_overload_at_a_short_buffer_keeps_accepted_requests_fast(rate_mbit: int, jitter_ms: int,
                                                                  case: Case) -> None:
-    for seed in range(1, 6):
-        scenario = check_recovery.format_scenario(
-            replace(case, seed=seed, home_count=8, rates_mbit={"home": 50, "office": rate_mbit},
-                    buffer_ms=20, low_mbit=rate_mbit, duration_s=5, load=2), is_disturbed=False)
+    for seed in range(1, 21):
+        network = check_recovery.format_network(
+            replace(case, home_count=8, rates_mbit={"home": 50, "office": rate_mbit}, buffer_ms=20))
+        scenario = (
+            f'name = "short"\nseed = {seed}\nsettle_s = 6\nwarmup_s = 16\nduration_s = 32\n'
+            + network + check_recovery.format_requests(case, "after", rate_mbit * 25 / 8, 0, 32)
+            + format_table("bulk", {"from": "home*", "to": "office*",
+                                    "direction": "push" if case.is_upload else "pull"}))
 
         requests = check_recovery.get_measured_requests(check_recovery.run_scenario(
             SIMULATOR, scenario.replace("count = 8\n", f"count = 8\njitter_ms = {jitter_ms}\n")))
