@@ -10,4 +10,5 @@ offices get it too, unless it was itself signed with `--out`.
 
 **Cost.** A revocation that was signed twice and never published has two files to leave out.
 
-**Test.** `test_unpublished_revocation_keeps_that_of_an_earlier_holder`.
+**Tests.** `test_second_revocation_of_an_office_keeps_the_published_one`, a case that an independent, model-run review found, and
+`test_unpublished_revocation_keeps_that_of_an_earlier_holder`.

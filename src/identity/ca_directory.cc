@@ -118,6 +118,8 @@ class CaEntry {
     } else if (!certificate_ || certificate_->role != Role::kOffice || !IsRevoked(*certificate_)) {
       marked = KeepEarlierRevocation().and_then(
           [&] { return WriteDurableFile(marker, {}, ExistingFile::kReplace); });
+    } else {
+      marked = KeepEarlierRevocation();
     }
     return marked.and_then([&] { return WriteRevocationFile(GetRevocationPath(), revocation); });
   }

@@ -193,3 +193,12 @@ def test_publication_at_a_new_office_needs_the_confirmation(cluster, office):
 def test_unpublished_retirement_does_not_prevent_a_delegation(cluster, office, tmp_path):
     office.run("ca", "retire", "--dir", cluster.ca_directory, "london", "--out", tmp_path / "file")
     office.run("ca", "delegate", "--dir", cluster.ca_directory, office.state_directory)
+
+
+def test_second_revocation_of_an_office_keeps_the_published_one(cluster, office):
+    office.start()
+    cluster.add_node("paris", "office")
+    revoke(office, "paris", "--revoke-homes")
+    published = (cluster.ca_directory / "revoked/paris").read_bytes()
+    sign_revocation(office, "paris")
+    assert published in [path.read_bytes() for path in cluster.ca_directory.glob("revoked/paris.*")]
