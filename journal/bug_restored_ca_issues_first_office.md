@@ -21,8 +21,10 @@ has no lease and holds the same revocations and public records, and until every 
 
 **Cost.** If a new CA is moved to another file system before its first office, that office waits for its seeds or
 for `force-ready`. A reissued only office also waits for a ready home that goes offline before that comparison, until it restarts.
-Once it has met a ready home, which it stores, it waits for a new office that has started and stopped too. Until then a majority
-suffices (`test_replacement_from_a_restored_ca_needs_only_a_majority`).
+It waits for a new office that has started and stopped too: after a restart, it cannot tell that record from one that a home reported.
+Accepting a majority until a ready home was met ended that wait, but was undone: the independent, model-run review showed that the
+office then ignored one that a restarted home had reported, and served a revoked member.
+`test_replacement_from_a_restored_ca_needs_only_a_majority` is the expected failure.
 
 **Still open.** A rollback below the file system equals a new CA bit for bit.
 `test_office_from_a_snapshot_of_the_ca_waits_for_its_seeds` is expected to fail, as is

@@ -151,9 +151,6 @@ void CatchUpMonitor::HandleRevocationComparison(NodeId peer, const ReplicaHealth
   }
   if (!is_office && peer_health.is_ready && IsReplacementFromCopy()) {
     unverified_homes_.insert(peer);
-    if (!std::exchange(office_state_.has_met_ready_home, true)) {
-      receipt_ = state_store_.SaveInBackground(OfficeState::kStateName, office_state_.Encode());
-    }
     return;
   }
   // Only a mesh that has been founded has a ready member, or an office that vouches for its disk.
@@ -255,7 +252,7 @@ bool CatchUpMonitor::CanFoundMesh() const {
     return false;
   }
   const OfficeCounts counts = CountOffices(revocation_comparisons_, ListRevocationSources());
-  if (office_state_.has_met_ready_home) {
+  if (IsReplacementFromCopy()) {
     return unverified_homes_.empty() && counts.new_count + 1 == counts.total_count;
   }
   return 2 * (counts.new_count + 1) > counts.total_count;
@@ -352,7 +349,7 @@ void CatchUpMonitor::SaveOfficeState() {
     state.peers = is_ready_ ? Peers::kNotVoted : state.peers;
   } else if (!IsOnlyOffice()) {
     const bool is_undecided = !is_ready_ && (MayFoundMesh() || state.peers == Peers::kIssuedByCopy);
-    state = is_undecided ? state : OfficeState{.peers = Peers::kPresent};
+    state = {.peers = is_undecided ? state.peers : Peers::kPresent};
   } else if (is_ready_) {
     state = {.peers = Peers::kAbsent, .seed_digest = seeds_.digest};
   }

@@ -13,7 +13,6 @@ namespace {
 constexpr uint8_t kFormatVersion = 1;
 // kIssuedByCopy is stored as kNotIssued with this seed digest, which release 0.2.0 can read.
 constexpr uint64_t kCopyMarker = 1;
-constexpr uint64_t kCopyWithHomeMarker = 2;
 
 Bytes EncodeRevocations(const std::vector<Revocation>& revocations) {
   StoredItems items;
@@ -29,9 +28,7 @@ Result<OfficeState> OfficeState::Decode(ByteView encoded) {
     state = {.peers = Peers{reader.ReadBoundedU8(static_cast<uint8_t>(Peers::kNotVoted))},
              .seed_digest = reader.ReadU64(),
              .has_intact_revocations = reader.ReadBoundedU8(1) != 0};
-    if (state.peers == Peers::kNotIssued &&
-        (state.seed_digest == kCopyMarker || state.seed_digest == kCopyWithHomeMarker)) {
-      state.has_met_ready_home = state.seed_digest == kCopyWithHomeMarker;
+    if (state.peers == Peers::kNotIssued && state.seed_digest == kCopyMarker) {
       state.peers = Peers::kIssuedByCopy;
       state.seed_digest = 0;
     }
@@ -43,8 +40,7 @@ Bytes OfficeState::Encode() const {
   const bool is_from_copy = peers == Peers::kIssuedByCopy;
   Bytes body = {static_cast<uint8_t>(is_from_copy ? Peers::kNotIssued : peers)};
   ByteWriter writer(body);
-  const uint64_t marker = has_met_ready_home ? kCopyWithHomeMarker : kCopyMarker;
-  writer.WriteU64(is_from_copy ? marker : seed_digest);
+  writer.WriteU64(is_from_copy ? kCopyMarker : seed_digest);
   writer.WriteU8(has_intact_revocations ? 1 : 0);
   return EncodeStoredValue(kFormatVersion, body);
 }

@@ -33,8 +33,6 @@ struct OfficeState {
   uint64_t seed_digest = 0;
   // False from the loss of the saved revocations until the office has caught up and saved them.
   bool has_intact_revocations = false;
-  // Only with kIssuedByCopy. Such a home may have reported offices of the earlier mesh.
-  bool has_met_ready_home = false;
 
   static Result<OfficeState> Decode(ByteView encoded);
   Bytes Encode() const;

@@ -217,6 +217,8 @@ def test_restored_ca_replaces_the_only_office_beside_a_running_home(
         wait_until_voting(london, paris)
 
 
+@mark_known_bug("the stopped office could be one of the earlier mesh that a home has reported",
+                is_deterministic=False)
 def test_replacement_from_a_restored_ca_needs_only_a_majority(cluster, office, birth_times,
                                                               tmp_path):
     copy_directory(cluster.ca_directory, tmp_path / "backup", "--archive")
@@ -232,8 +234,9 @@ def test_replacement_from_a_restored_ca_needs_only_a_majority(cluster, office, b
     wait_until(lambda: london.get_status()["network"]["linked_office_count"], "it knows rome")
     for node in (rome, london):
         node.stop()
-    paris.start(waits_until_ready=False)
-    london.start()
+    for node in (paris, london):
+        node.start(waits_until_ready=False)
+    check_promise(is_ready_after_startup(london), "the office waits for rome")
 
 
 @mark_known_bug("the home may have known another office, and can no longer say",
@@ -248,9 +251,9 @@ def test_replacement_from_a_restored_ca_does_not_wait_for_a_stopped_home(cluster
     shutil.rmtree(office.state_directory)
     revoke(office, "london", "--out", tmp_path / "london.revocation", "--revoke-homes")
     london = cluster.add_node("london", "office", seeds=[home.address])
-    issued_state = copy_disk(london, "office.state")
     london.start(waits_until_ready=False)
-    wait_until(lambda: copy_disk(london, "office.state") != issued_state, "it has met the home")
+    wait_until(lambda: london.get_status()["links"], "it has a link to the home")
+    time.sleep(1)  # They compare their revocations.
     home.stop(signal.SIGKILL)
     time.sleep(11)  # A lease lasts for 10 s.
     check_promise(is_ready_after_startup(london), "the office waits for the home")
