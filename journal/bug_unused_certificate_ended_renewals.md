@@ -12,3 +12,7 @@ in that form to keep the name. Such a certificate ends the renewals, because the
 
 **Tests.** `LaterCertificateEndsRenewalsOnlyOnceItsMachineHasRun`; `UnusedCertificateThatRelease020StoredDoesNotEndRenewals` is
 expected to fail.
+
+**An expired home.** The independent, model-run review of name reservations found one more case, which is open. After `ca revoke --out`,
+`ca issue` reserves the name beside its holder. If that holder has expired, it cannot renew, although the revocation was never published
+and the new identity never ran. `UnusedReplacementOfAnExpiredHomeDoesNotEndRenewals` is the expected failure.

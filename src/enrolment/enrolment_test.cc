@@ -367,6 +367,17 @@ TEST_F(EnrolmentTest, UnusedCertificateThatRelease020StoredDoesNotEndRenewals) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetRefusal(Renew(home)), ""), "belongs to another machine");
 }
 
+// A known issue, which journal/bug_unused_certificate_ended_renewals.md explains.
+TEST_F(EnrolmentTest, UnusedReplacementOfAnExpiredHomeDoesNotEndRenewals) {
+  const Identity home = CreateHome("home");
+  PublishRecord(home);
+  AdvanceTime(days(400));
+  const Result<Certificate> issued =
+      IssueCertificate(authority.GetRoot(), {.name = "home", .issued_at = runtime.GetWallTime()});
+  ASSERT_TRUE(GetDirectory().GetReplica().GetLedger().Insert(NameReservation{issued.value()}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetRefusal(Renew(home)), ""), "belongs to another machine");
+}
+
 TEST_F(EnrolmentTest, RefusedReservationDoesNotEndRenewals) {
   const Identity home = CreateHome("home");
   PublishRecord(home);
