@@ -162,8 +162,9 @@ def test_rate_and_buffer_agree_with_the_kernel_token_bucket_filter(open_flow):
 def test_token_bucket_depth_agrees_with_the_kernel_token_bucket_filter(open_flow):
     actual, expected = send_through_both_filters(open_flow, 300, kernel_burst_bytes=100000,
                                                  burst_kb=100)
-    # The bucket passes 80 packets at once, and the buffer holds 100 more.
-    assert 180 <= len(expected) < 300
+    # The bucket passes 80 packets at once, and the buffer holds 100 more. Both fit exactly, so
+    # any other packet of the host displaces one.
+    assert 175 <= len(expected) < 300
     assert len(actual) == pytest.approx(len(expected), rel=0.1)
     assert estimate_rate_mbit(actual[80:]) == pytest.approx(estimate_rate_mbit(expected[80:]),
                                                             rel=0.03)
