@@ -45,8 +45,11 @@ std::string ResolveSymlinks(const std::filesystem::path& share_path, const std::
 Result<Summary> HandleGet(MessageStream& messages, const AuthorizedRequest& authorized,
                           const Directory& share, TransferCache& cache, Progress& progress) {
   const Request& request = authorized.request;
-  ASSIGN_OR_RETURN(const Source source,
-                   Source::Open(share, request.path, ExcludeList(request.exclude_patterns)));
+  // The client may delete every entry that is not listed and that its own rules do not exclude.
+  ExcludeList excludes = request.has_extensions
+                             ? ExcludeList(request.exclude_patterns)
+                             : ExcludeList::FromOldPeer(request.exclude_patterns);
+  ASSIGN_OR_RETURN(const Source source, Source::Open(share, request.path, std::move(excludes)));
   Header header = source.GetHeader();
   if (request.is_resumed && header.version != request.version) {
     return MakeChangedFileError(source.GetDisplayPath());

@@ -13,7 +13,7 @@ from test_transfer import encode_entry, encode_tree_header
 from test_transfer_order import (encode_messages, encode_put_request, resume_command,
                                  start_command, start_put)
 
-ERROR, HEADER, END, ACCEPT, DONE, AGE_QUERY, AGE = 2, 3, 8, 9, 11, 12, 13
+ERROR, HEADER, ENTRY, END, ACCEPT, DONE, AGE_QUERY, AGE = 2, 3, 4, 8, 9, 11, 12, 13
 LOCKED = b"\x01\x00\x1banother transfer is writing"
 
 
@@ -139,14 +139,19 @@ def test_deletion_needs_patterns_that_an_old_sender_matches_equally(home, share,
             [(1, encode_put_request([pattern])), encode_tree_header()]))) == expected_type
 
 
-@mark_known_bug("a get of 0.2.0 does not say that it deletes")
-def test_old_get_with_a_pattern_that_it_matches_differently_is_refused(home, share):
-    write_texts(share, {"game/saves": "saved"})
-    request = bytes([2, 0]) + encode_put_request([b"***/saves"])[2:]
+@pytest.mark.parametrize("pattern, name, is_listed", [
+    (b"***/saves", "saves", True), (b"**/**/saves", "saves", True), (b"a\\b", "a\\b", True),
+    (b"My\\ Saves", "My Saves", False), (b"**/saves", "saves", False),
+    (b"saves/***", "saves", False)])
+def test_old_get_receives_every_entry_that_it_does_not_exclude(home, share, pattern, name,
+                                                               is_listed):
+    (share / "game" / name).mkdir(parents=True)
+    request = bytes([2, 0]) + encode_put_request([pattern])[2:]
     with vantage.Client(home.socket_path) as client:
         stream = client.connect("vantage-share.london", encode_messages([(1, request)]))
-        reply = read_message(stream)
-    check_promise(reply != HEADER, "the server omits an entry that the get would delete")
+        message_types = list(iter(lambda: read_message(stream), END))
+    # A listed directory has a start and an end. The root's start is in the header.
+    assert message_types == [HEADER] + [ENTRY] * (2 * is_listed + 1)
 
 
 def run_put_with_start_time(client, start_time, round_trip_s):
