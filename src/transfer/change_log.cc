@@ -52,6 +52,7 @@ Result<> VisitLoggedPaths(const Directory& staging,
       } else if (path.starts_with('/')) {
         type = path.starts_with("//") ? ChangeType::kDeletion : ChangeType::kWrite;
         type = path.starts_with("///") ? ChangeType::kUnchanged : type;
+        type = path.starts_with("////") ? ChangeType::kAttributes : type;
         origin = std::exchange(path, {}).substr(GetOriginPrefix(type).size());
       } else if (!path.empty()) {
         RETURN_IF_ERROR(visit({origin, std::exchange(path, {}), type}));
@@ -166,9 +167,10 @@ Result<std::optional<std::string>> PruneChangeLog(const Directory& tree, const D
       change.is_completed_deletion =
           change.type == ChangeType::kDeletion && !MayHaveEntry(tree, change.path);
       ASSIGN_OR_RETURN(const bool is_dropped, is_replaced(change));
-      return is_dropped || (change.type == ChangeType::kWrite && !MayHaveEntry(tree, change.path))
-                 ? Result<>()
-                 : visit(change);
+      const bool requires_entry =
+          change.type == ChangeType::kWrite || change.type == ChangeType::kAttributes;
+      return is_dropped || (requires_entry && !MayHaveEntry(tree, change.path)) ? Result<>()
+                                                                                : visit(change);
     });
   };
   std::optional<std::string> remaining_path;

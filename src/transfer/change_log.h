@@ -12,7 +12,7 @@ namespace vantage::transfer {
 
 // A tree's staging directory lists in this file the paths that unfinished transfers may have
 // written or deleted. NUL bytes separate them. One that starts with "/" is no path, but the origin
-// of those that follow. After "//" instead, they are deletions, and after "///" unchanged entries.
+// of those that follow. The number of further leading "/" is their ChangeType.
 inline constexpr const char* kChangeLogName = "changes";
 
 enum class ChangeType : uint8_t {
@@ -20,6 +20,8 @@ enum class ChangeType : uint8_t {
   kDeletion,
   // An entry that was equal to the source's. It only identifies that source.
   kUnchanged,
+  // An entry that kept its content and got a new time, or a directory that got a new mode.
+  kAttributes,
 };
 
 struct Change {
@@ -63,8 +65,8 @@ class ChangeLogWriter {
 // 0.2.0, which recorded no paths.
 Result<> LogAllEntries(const Directory& tree, const Directory& staging);
 
-// Drops the written paths that `tree` lacks, and the paths for which `is_replaced` holds. Returns
-// one remaining path that is not kUnchanged.
+// Drops the kWrite and kAttributes paths that `tree` lacks, and those for which `is_replaced`
+// holds. Returns one remaining path that is not kUnchanged.
 Result<std::optional<std::string>> PruneChangeLog(const Directory& tree, const Directory& staging,
                                                   const ChangePredicate& is_replaced);
 

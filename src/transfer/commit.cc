@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "base/text.h"
+#include "transfer/attribute_changes.h"
 #include "transfer/result_macros.h"
 #include "transfer/tree_walker.h"
 
@@ -70,6 +71,7 @@ class Committer {
 
   Result<> FinishTree(const Entry& root_entry, uint64_t omitted_count) {
     RETURN_IF_ERROR(destination_.CheckWriteAccess());
+    RETURN_IF_ERROR(BeginAttributeChanges(root_entry));
     RETURN_IF_ERROR(VerifyTree());
     if (options_.deletes_extra_entries) {
       RETURN_IF_ERROR(DeleteExtraEntries());
@@ -135,6 +137,9 @@ class Committer {
     SourceMatch unchanged_match;
     bool has_missing_entry = false;
     const auto is_replaced = [&](const Change& change) -> Result<bool> {
+      if (*is_own(change) && change.type == ChangeType::kAttributes) {
+        return true;
+      }
       const std::string path = JoinPath(tree_path, change.path);
       ASSIGN_OR_RETURN(const auto record, manifest_.FindRecord(path));
       const bool is_missing = !record && !destination_.GetExcludes().IsBelowExcludedPath(path);
@@ -214,7 +219,6 @@ class Committer {
     const std::string display_path = root_.GetDisplayPath(item.path);
     ASSIGN_OR_RETURN(const Descriptor file, root_.OpenFile(item.path, O_RDONLY));
     if (needs_attributes) {
-      RETURN_IF_ERROR(item.entry.mode != record.entry.mode ? BeginModeChanges() : Result<>());
       RETURN_IF_ERROR(ApplyAttributes(file.Get(), record.entry, display_path));
     }
     if (!destination_.RequiresFileSyncs()) {
@@ -225,24 +229,20 @@ class Committer {
     return SyncFile(file.Get(), display_path);
   }
 
-  // Marks the tree before the first unchanged file gets a new mode.
-  Result<> BeginModeChanges() {
-    if (!destination_.IsTree() || std::exchange(has_begun_mode_changes_, true) ||
-        !destination_.GetStaging().SupportsModes()) {
-      return {};
-    }
+  // Marks the tree if any entry that it keeps is about to get a new mode or time.
+  Result<> BeginAttributeChanges(const Entry& root_entry) {
     ChangeLogWriter log(destination_.GetStaging().GetDirectory());
-    const auto log_if_changed = [&](const ManifestRecord& record) -> Result<> {
-      ASSIGN_OR_RETURN(const struct stat status, root_.InspectChild(record.path));
-      return (status.st_mode & ACCESSPERMS) == record.entry.mode
-                 ? Result<>()
-                 : log.AddPath(options_.origin, record.path);
+    bool has_changes = false;
+    const auto log_change = [&](const std::string& path, ChangeType type) {
+      has_changes = true;
+      // Every transfer to the tree sets the root's attributes.
+      return path.empty() ? Result<>() : log.AddPath(options_.origin, path, type);
     };
     RETURN_IF_ERROR(DeleteLogIfDiskIsFull(
-        manifest_.VisitUnchangedRecords(INT64_MAX, log_if_changed).and_then([&] {
+        VisitAttributeChanges(destination_, root_entry, manifest_, log_change).and_then([&] {
           return log.Sync();
         })));
-    return destination_.GetStaging().MarkIncomplete();
+    return has_changes ? destination_.GetStaging().MarkIncomplete() : Result<>();
   }
 
   // Deleting must work on a full disk, for which it is the remedy.
@@ -330,7 +330,6 @@ class Committer {
   uint64_t verified_count_ = 0;
   bool has_nested_staging_ = false;
   bool has_deleted_log_ = false;
-  bool has_begun_mode_changes_ = false;
   std::optional<ManifestRecord> last_synced_file_;
   Database extra_entries_ = Database::CreateTemporary("CREATE TABLE entries(path)");
 };

@@ -216,6 +216,22 @@ bool StagingDirectory::SupportsModes() const {
           get_mode().value_or(0) != *old_mode);
 }
 
+bool StagingDirectory::DistinguishesTimes(FileTime left, FileTime right) const {
+  if (left == right) {
+    return false;
+  }
+  const auto store_time = [this](FileTime time) {
+    utimensat(directory_.Get(), kChangeLogName, GetFileTimes({.modification_time = time}).data(),
+              AT_SYMLINK_NOFOLLOW);
+    return directory_.InspectChild(kChangeLogName).map([](const struct stat& status) {
+      return ToFileTime(status.st_mtim);
+    });
+  };
+  const Result<FileTime> stored_left = store_time(left);
+  const Result<FileTime> stored_right = store_time(right);
+  return !stored_left || !stored_right || *stored_left != *stored_right;
+}
+
 Result<bool> StagingDirectory::IsLinked() const { return HasName(directory_, parent_, name_); }
 
 Result<bool> StagingDirectory::HasContent() const {

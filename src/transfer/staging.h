@@ -46,6 +46,8 @@ class StagingDirectory {
   bool IsCaseInsensitive() const;
   // False if the file system ignores a change of mode, as exFAT does.
   bool SupportsModes() const;
+  // False if the file system stores the two modification times as one.
+  bool DistinguishesTimes(FileTime left, FileTime right) const;
   // False once another program has moved or deleted it, after which its lock excludes nobody.
   Result<bool> IsLinked() const;
   // True if it has staged files or an owner.

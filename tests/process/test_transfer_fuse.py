@@ -9,6 +9,7 @@ import pytest
 from disks import create_ext4_disk, mount_after_power_loss, mount_directory, requires_loop_devices
 from shares import (Transfer, add_share, crash_before_receipt, describe_tree, wait_for_unlock,
                     write_random_file, write_texts)
+from test_transfer_markers import prepare_failing_entry
 
 pytestmark = [requires_loop_devices,
               pytest.mark.skipif(not Path("/dev/fuse").exists(), reason="needs FUSE")]
@@ -124,5 +125,13 @@ def test_fixed_modes_do_not_mark_an_unchanged_tree(start_transfer_to, tmp_path):
     with mount_directory(command, tmp_path / "bindfs") as directory:
         transfer = start_transfer_to(directory)
         os.mkfifo(write_texts(transfer.source, {"asset": "same"}) / "engine")
+        for root in (transfer.source, transfer.destination):
+            os.utime(root / "asset", (1, 1))
         transfer.run_failing()
         assert sorted(os.listdir(transfer.destination)) == ["asset", "engine"]
+
+
+def test_rounded_times_do_not_mark_an_unchanged_tree(exfat_transfer):
+    prepare_failing_entry(exfat_transfer)
+    exfat_transfer.run_failing()
+    assert sorted(os.listdir(exfat_transfer.destination)) == ["bin", "data", "engine"]

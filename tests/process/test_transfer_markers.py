@@ -1,12 +1,12 @@
 """A tree's marker covers what an unfinished transfer has changed, and nothing else."""
 
 import os
+import shutil
 import signal
-import stat
 import struct
 from concurrent.futures import ThreadPoolExecutor
 
-from known_bugs import check_promise, mark_known_bug
+import pytest
 from shares import (TREE_STAGING_NAME, Transfer, requires_root, wait_for_unlock, write_build,
                     write_texts)
 from test_transfer_order import start_command
@@ -52,18 +52,26 @@ def test_unchanged_read_only_directory_never_becomes_writable(unprivileged_trans
     assert (transfer.destination / "same").stat().st_ctime_ns == change_time
 
 
-def test_tree_with_half_changed_modes_is_no_source(home, share, tmp_path):
+@pytest.mark.parametrize("field", ["st_mode", "st_mtime_ns"])
+def test_tree_with_half_changed_attributes_is_no_source(home, share, tmp_path, field):
     upload, download = (Transfer(name, home, share, tmp_path / "local") for name in ("put", "get"))
-    for root in (download.source, download.destination):
-        write_texts(root, dict.fromkeys(map(str, range(3000)), ""))
+    write_texts(download.source, dict.fromkeys(map(str, range(3000)), ""))
+    shutil.copytree(download.source, download.destination)
     for path in download.source.iterdir():
-        path.chmod(0o755)
+        if field == "st_mode":
+            path.chmod(0o755)
+        else:
+            os.utime(path, (1, 1))
+
+    def is_changed(path):
+        return getattr(path.stat(), field) == getattr((download.source / "0").stat(), field)
+
     paths = list(download.destination.iterdir())
     with start_command(home, *download.get_arguments(), "--quiet") as process:
-        while process.poll() is None and not paths[0].stat().st_mode & stat.S_IXUSR:
+        while process.poll() is None and not is_changed(paths[0]):
             pass
         process.send_signal(signal.SIGKILL)
-    if len({path.stat().st_mode for path in paths}) > 1:
+    if len(set(map(is_changed, paths))) > 1:
         assert "is incomplete" in upload.run_failing("game", "copy")
     download.run()
     download.assert_copied()
@@ -91,11 +99,49 @@ def test_new_modes_mark_a_setgid_tree_with_a_default_acl(unprivileged_transfer):
     assert (transfer.destination / TREE_STAGING_NAME / "committed").exists()
 
 
-@mark_known_bug("new times and directory modes do not mark a tree")
-def test_failed_transfer_that_changed_a_directorys_mode_marks_the_tree(transfer):
-    write_texts(transfer.destination, {"bin/tool": "same", "engine": "old"})
-    os.mkfifo(write_texts(transfer.source, {"bin/tool": "same"}) / "engine")
-    (transfer.source / "bin").chmod(0o555)
+def prepare_failing_entry(transfer):
+    """Makes the trees equal, except that "engine" cannot be transferred."""
+    write_texts(transfer.source, {"bin/tool": "same", "data/asset": "same", "engine": "old"})
+    transfer.run()
+    (transfer.source / "engine").unlink()
+    os.mkfifo(transfer.source / "engine")
+
+
+@pytest.mark.parametrize("path, attribute", [
+    ("bin", "mode"), (".", "mode"), ("bin", "time"), ("bin/tool", "time"), (".", None)])
+def test_failed_transfer_marks_the_tree_if_it_changed_an_attribute(transfer, path, attribute):
+    prepare_failing_entry(transfer)
+    if attribute == "mode":
+        (transfer.source / path).chmod(0o555)
+    elif attribute == "time":
+        os.utime(transfer.source / path, (1, 1))
     transfer.run_failing()
-    assert stat.S_IMODE((transfer.destination / "bin").stat().st_mode) == 0o555
-    check_promise((transfer.destination / TREE_STAGING_NAME).exists(), "the mixture is unmarked")
+    source, copy = ((root / path).stat() for root in (transfer.source, transfer.destination))
+    assert (copy.st_mode, copy.st_mtime_ns) == (source.st_mode, source.st_mtime_ns)
+    assert (transfer.destination / TREE_STAGING_NAME / "committed").exists() == bool(attribute)
+    transfer.run(options=["--exclude=engine"])
+    assert not (transfer.destination / TREE_STAGING_NAME).exists()
+
+
+def test_new_time_marks_only_its_subtree_until_the_transfer_is_repeated(home, share, tmp_path):
+    upload, download = (Transfer(name, home, share, tmp_path / name) for name in ("put", "get"))
+    prepare_failing_entry(upload)
+    os.utime(upload.source / "bin/tool", (1, 1))
+    upload.run_failing()
+    write_texts(upload.source_directory, {"addon/map": "map"})
+    upload.run("addon", "game")
+    download.run("game/data", "data")
+    assert "is incomplete" in download.run_failing("game/bin")
+    (upload.source / "bin/tool").unlink()
+    upload.run(options=["--exclude=engine"])
+    download.run()
+
+
+@requires_root
+def test_time_of_another_users_file_does_not_mark_the_tree(unprivileged_transfer):
+    transfer = unprivileged_transfer
+    prepare_failing_entry(transfer)
+    os.chown(transfer.destination / "bin/tool", 1500, 1500)
+    os.utime(transfer.source / "bin/tool", (1, 1))
+    transfer.run_failing()
+    assert not (transfer.destination / TREE_STAGING_NAME).exists()
