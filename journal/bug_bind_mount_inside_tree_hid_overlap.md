@@ -18,8 +18,10 @@ paths in a directory that the daemon may not search, so those count unconfirmed.
 whose destination has several paths keeps its ticket until it ends. Each mounted directory is examined once: doing so per path made a
 put take 7 s beside 300 mounts.
 
-**Still open,** each with an expected failure. A hidden mount in such a directory can fail an unrelated delayed put; ignoring those
-paths lost data instead. Deleting the ticket file hides a running transfer there, because no other lock is visible to both users.
+[Locks on the mounted directories](bug_private_mount_hid_transfer.md) cover a deleted ticket file.
+
+**Still open,** with an expected failure. A hidden mount in such a directory can fail an unrelated delayed put; ignoring those
+paths lost data instead.
 
 **Test.** `test_refused_tree_does_not_undo_a_transfer_below_its_bind_mount`, `test_trees_that_share_a_bind_mount_take_turns`,
 `test_trees_without_a_common_writable_directory_do_not_wait`,

@@ -16,6 +16,24 @@ DownloadRecorder::DownloadRecorder(EventLoop& loop, LocalApiServer& local_api,
       record_worker_(loop, /*max_thread_count=*/1) {
   local_api.AddCommand(transfer::DownloadRecord::kCommandName,
                        std::bind_front(&DownloadRecorder::HandleRequest, this));
+  local_api.AddCommand(transfer::kCreateTicketFileCommand,
+                       [this](const boost::json::object&, const ControlReply& reply) {
+                         if (AdmitRequest(reply)) {
+                           record_worker_.Submit([this] { share_server_.RestoreTicketFile(); },
+                                                 [this, reply] { FinishRequest({}, reply); });
+                         }
+                       });
+}
+
+bool DownloadRecorder::AdmitRequest(const ControlReply& reply) {
+  if (pending_count_ == kMaxPendingCount) {
+    reply(MakeError(ErrorCode::kOverloaded,
+                    "the file system of state_dir does not answer: pending_download_count={}",
+                    pending_count_));
+    return false;
+  }
+  ++pending_count_;
+  return true;
 }
 
 void DownloadRecorder::HandleRequest(const boost::json::object& request,
@@ -25,12 +43,7 @@ void DownloadRecorder::HandleRequest(const boost::json::object& request,
     reply(tl::unexpected(record.error()));
   } else if (!share_server_.IsServing()) {
     reply(boost::json::object());
-  } else if (pending_count_ == kMaxPendingCount) {
-    reply(MakeError(ErrorCode::kOverloaded,
-                    "the file system of state_dir does not answer: pending_download_count={}",
-                    pending_count_));
-  } else {
-    ++pending_count_;
+  } else if (AdmitRequest(reply)) {
     const auto may_overlap = std::make_shared<bool>();
     overlap_worker_.Submit(
         [this, record, may_overlap] { *may_overlap = share_server_.MayOverlapUploads(*record); },

@@ -12,6 +12,8 @@ class DownloadRecorder {
   DownloadRecorder(EventLoop& loop, LocalApiServer& local_api, transfer::ShareServer& share_server);
 
  private:
+  // Counts the request as pending, or refuses it and returns false.
+  bool AdmitRequest(const ControlReply& reply);
   void HandleRequest(const boost::json::object& request, const ControlReply& reply);
   void StartRecording(const transfer::DownloadRecord& record, const ControlReply& reply);
   void FinishRequest(const Result<>& status, const ControlReply& reply);

@@ -110,6 +110,7 @@ Result<> CheckPathIsUnlocked(const Directory& base, const std::string& path) {
     return GetParentPath(path) == path ? Result<>()
                                        : CheckPathIsUnlocked(base, GetParentPath(path));
   }
+  RETURN_IF_ERROR(MountLocks().CheckOtherLocks(*directory));
   return VisitEnclosingTrees(*directory, [](const Directory& tree) {
     return CheckStagingIsUnlocked(tree, StagingDirectory::GetDirectoryName(""));
   });
@@ -235,6 +236,10 @@ Result<> Destination::AcquireLock(bool takes_ownership) {
     ASSIGN_OR_RETURN(staging_, StagingDirectory::Open(directory_, FoldCase(file_name_)));
   }
   excludes_ = staging_->IsCaseInsensitive() ? options_.excludes.IgnoreCase() : options_.excludes;
+  if (IsTree()) {
+    ASSIGN_OR_RETURN(mount_locks_, MountLocks::LockSubdirectories(directory_, excludes_));
+  }
+  RETURN_IF_ERROR(mount_locks_.CheckOtherLocks(directory_));
   bool has_overlap = false;
   RETURN_IF_ERROR(VisitOverlappingStaging(*this, [&](const Directory& base, const auto& path) {
     has_overlap = true;

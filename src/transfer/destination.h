@@ -6,6 +6,7 @@
 
 #include "transfer/exclude_list.h"
 #include "transfer/file_system.h"
+#include "transfer/mount_locks.h"
 #include "transfer/staging.h"
 
 namespace vantage::transfer {
@@ -68,6 +69,8 @@ class Destination {
   // by itself, so that it does not wait for the writes of other programs.
   bool RequiresFileSyncs() const { return requires_file_syncs_; }
   StagingDirectory& GetStaging() const { return *staging_; }
+  // True if a bind mount also shows a subdirectory of the tree elsewhere.
+  bool HasMountedSubdirectories() const { return !mount_locks_.IsEmpty(); }
 
   // Prepares a download's next attempt, for which it has kept the lock.
   void BeginRetry() { was_empty_ = false; }
@@ -88,6 +91,7 @@ class Destination {
   const bool requires_file_syncs_;
   ExcludeList excludes_;
   bool was_empty_ = false;
+  MountLocks mount_locks_;
   std::unique_ptr<StagingDirectory> staging_;
 };
 

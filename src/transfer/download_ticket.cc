@@ -85,6 +85,11 @@ bool DownloadTicket::HasSuccessor() const {
   return HasConflict(start_time_ms_ + 1, (int64_t{1} << kTimeBitCount) - start_time_ms_ - 1);
 }
 
+bool DownloadTicket::HasDeletedFile() const {
+  struct stat status;
+  return fstat(files_.front().Get(), &status) == 0 && status.st_nlink == 0;
+}
+
 bool DownloadTicket::HasConflict(int64_t first_time_ms, int64_t time_count) const {
   return std::ranges::any_of(files_, [&](const Descriptor& file) {
     return std::ranges::any_of(conflict_offsets_, [&](int64_t offset) {

@@ -16,6 +16,8 @@ std::filesystem::path GetSharedTicketPath(const std::filesystem::path& socket_pa
 void CreateTicketFile(const std::filesystem::path& path);
 // For a daemon that has bound `socket_path`. Those who may use the socket may read the file.
 void CreateSharedTicketFile(const std::filesystem::path& socket_path);
+// The control command that repeats this, for a download that finds the file missing.
+inline constexpr const char* kCreateTicketFileCommand = "create_ticket_file";
 
 // Makes later transfers wait for a transfer that has yet to lock its destination. A ticket is a set
 // of byte-range locks in an empty file, so it ends with its process. The high bits of a lock's
@@ -35,6 +37,8 @@ class DownloadTicket {
   bool HasPredecessor() const;
   // As HasPredecessor(), for a later transfer.
   bool HasSuccessor() const;
+  // True if the first of `file_paths` has been deleted since, which hides the ticket.
+  bool HasDeletedFile() const;
 
  private:
   bool HasConflict(int64_t first_time_ms, int64_t time_count) const;

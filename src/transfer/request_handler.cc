@@ -217,6 +217,12 @@ class PutHandler {
       RETURN_IF_ERROR(destination_->GetStaging().DiscardContent());
       return MakeLockedError(share_.GetDisplayPath(request_.path));
     }
+    // A download through a bind mount may have been unable to revoke the ownership.
+    if (options_.is_resumed_upload && destination_->HasMountedSubdirectories() &&
+        attempt.MayHaveLaterDownload()) {
+      RETURN_IF_ERROR(RevokeStagingOwner(destination_->GetStaging().GetDirectory(), ""));
+      return destination_->CheckWriteAccess();
+    }
     if (options_.is_resumed_upload && destination_->CheckWriteAccess()) {
       attempt.VerifyWaitingUploads();
     }

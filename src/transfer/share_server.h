@@ -37,6 +37,8 @@ class ShareServer {
   bool MayOverlapUploads(const DownloadRecord& download);
   // See UploadQueue::RecordDownload(). May wait for the state disk, and run on any thread.
   Result<> RecordDownload(const DownloadRecord& download);
+  // See CreateSharedTicketFile(). May wait for the socket's file system, and run on any thread.
+  void RestoreTicketFile() const { CreateSharedTicketFile(socket_path_); }
 
  private:
   struct Worker {

@@ -208,11 +208,12 @@ class TransferClient {
     is_daemon_restarting_ = !client && has_reached_daemon_;
     RETURN_IF_ERROR(client);
     has_reached_daemon_ = true;
+    RETURN_IF_ERROR(RestoreTicketFile(*client));
     bool is_locked_at_old_server = false;
     Result<> result = RunRequest(
         *client, options_.remote.node, request_, std::max(options_.retry_timeout, kMinStallTimeout),
         [&](MessageStream& messages) {
-          Result<> status = source_ ? RunUpload(messages) : RunDownload(*client, messages);
+          Result<> status = source_ ? RunUpload(*client, messages) : RunDownload(*client, messages);
           has_peer_answered_ |= messages.HasReceivedMessage();
           has_stalled_ = messages.HasStalled();
           is_locked_at_old_server = source_ && !has_answered_age_query_ && !request_.is_resumed &&
@@ -272,6 +273,12 @@ class TransferClient {
   Result<std::string> RenewTicket(bool is_tree) {
     ASSIGN_OR_RETURN(std::string path, ResolveTargetPath(local_, is_tree));
     std::vector<std::filesystem::path> file_paths = {GetSharedTicketPath(options_.socket_path)};
+    if (ticket_ && ticket_->HasDeletedFile()) {
+      return MakeError(ErrorCode::kIo,
+                       "{} was deleted while the transfer waited, so it could overwrite a later "
+                       "one; nothing was written; check the destination before repeating it",
+                       QuoteText(file_paths.front().string(), kMaxPathSize));
+    }
     // This file also orders a user's downloads through different daemons.
     if (const std::filesystem::path directory = SelectCacheDirectory(options_);
         !directory.empty()) {
@@ -289,6 +296,15 @@ class TransferClient {
         DownloadTicket(file_paths, paths, first_attempt_time_, DownloadTicket::Holder::kDownload);
     RETURN_IF_ERROR(CheckDestinationHasNotMoved());
     return path;
+  }
+
+  Result<> RestoreTicketFile(client::Client& client) {
+    if (!ticket_ || destination_ || !IsMissingPath(GetSharedTicketPath(options_.socket_path))) {
+      return {};
+    }
+    // A daemon of 0.2.0 has neither the file nor the command.
+    static_cast<void>(client.Call(kCreateTicketFileCommand, "{}", kMinStallTimeout));
+    return RenewTicket(!is_source_file_).map([](const std::string&) {});
   }
 
   // The lock is kept between attempts, so that a retry cannot undo a later transfer.

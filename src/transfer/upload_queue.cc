@@ -109,6 +109,11 @@ bool UploadQueue::Attempt::HasEarlierDownload() const {
   return upload_->ticket && upload_->ticket->HasPredecessor();
 }
 
+bool UploadQueue::Attempt::MayHaveLaterDownload() const {
+  const std::lock_guard lock(queue_.mutex_);
+  return queue_.history_.GetLatestDownloadTime(upload_->destination) > upload_->start_time;
+}
+
 Instant UploadQueue::Attempt::GetOrderTime() const {
   Instant time = upload_->start_time;
   for (auto next = queue_.uploads_.begin(); upload_->is_queued && *next != upload_; ++next) {

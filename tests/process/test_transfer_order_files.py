@@ -13,7 +13,8 @@ from disks import create_ext4_disk, requires_loop_devices
 from known_bugs import check_promise, mark_known_bug
 from shares import (LARGE_SIZE, TREE_STAGING_NAME, WITHOUT_CAPABILITIES, Transfer, add_share,
                     requires_root, write_random_file, write_texts)
-from test_transfer_order import prepare_sources, resume_command, start_refused_put
+from test_transfer_order import (prepare_sources, resume_command, start_refused_command,
+                                 start_refused_put)
 
 
 def assert_downloads_take_turns(download):
@@ -50,6 +51,23 @@ def test_daemon_replaces_the_ticket_file_of_another_user(home, download):
     os.chown(path, 1500, 1500)
     home.start(WITHOUT_CAPABILITIES)
     assert_downloads_take_turns(download)
+
+
+def test_downloads_take_turns_after_the_ticket_file_was_deleted(home, download):
+    (home.state_directory / "vantage.sock.download-order").unlink()
+    assert_downloads_take_turns(download)
+
+
+def test_waiting_get_fails_if_the_ticket_file_is_deleted(office, home, share, tmp_path):
+    sources = prepare_sources(office, tmp_path)
+    write_texts(share, {"build/file": "earlier", "game/file": "old"})
+    with start_refused_command(office, office, "get", "london:builds/build",
+                               share / "game") as process:
+        (office.state_directory / "vantage.sock.download-order").unlink()
+        home.run("put", sources / "second", "london:builds/game")
+        exit_code, stderr = resume_command(process)
+    assert (share / "game/file").read_text() == "second"
+    assert exit_code == 1 and "was deleted while the transfer waited" in stderr
 
 
 def create_snapshot(path, backup_path):
@@ -338,27 +356,50 @@ def make_private(directory):
     directory.chmod(0o700)
 
 
-@requires_loop_devices
-@pytest.mark.parametrize("has_ticket_file", [True, pytest.param(False, marks=mark_known_bug(
-    "only the ticket file shows a transfer in a private directory"))])
-def test_get_waits_for_a_put_in_a_share_that_it_cannot_search(office, home, share, tmp_path,
-                                                              has_ticket_file):
+@pytest.fixture
+def private_transfers(office, home, share, tmp_path):
+    """A put, and a get whose user reaches only the put's subdirectory "data", by a bind mount."""
     upload = Transfer("put", home, share, prepare_sources(office, tmp_path))
     download = Transfer("get", office, share, tmp_path / "work", WITHOUT_CAPABILITIES)
     write_random_file(upload.source / "data/file", LARGE_SIZE)
-    make_private(write_texts(share, {"file": "get", "game/data/file": "old"}))
-    with create_bind_mount(share / "game/data", tmp_path / "work"), \
-            upload.start_paused(1_000_000, "--quiet") as command:
+    make_private(write_texts(share, {"file": "get", "build/file": "get", "game/data/file": "old"}))
+    (tmp_path / "work/data").mkdir()
+    with create_bind_mount(share / "game/data", tmp_path / "work/data"):
+        yield upload, download
+
+
+@requires_loop_devices
+@pytest.mark.parametrize("has_ticket_file", [True, False])
+def test_get_waits_for_a_put_in_a_share_that_it_cannot_search(private_transfers, office, share,
+                                                              has_ticket_file):
+    upload, download = private_transfers
+    with upload.start_paused(1_000_000, "--quiet") as command:
         upload.wait_for_partial_file()
         if not has_ticket_file:
             (office.state_directory / "vantage.sock.download-order").unlink()
-        result = office.run(*download.get_arguments("file", "file"), "--retry-timeout=0",
-                            wrapper=WITHOUT_CAPABILITIES, expected_code=None)
-        check_promise(result.returncode != 0, "the get passed the running put")
-        assert "another transfer is writing" in result.stderr
-        command.finish()
+        for paths in [("file", "data/file"), ("build", "data/new"), ("build", "../work")]:
+            assert "another transfer is writing" in download.run_failing(
+                *paths, options=["--retry-timeout=0"])
         download.run("file", "file")
+        command.finish()
+        download.run("file", "data/file")
+    assert os.listdir(share / "game/data") == ["file"]
     assert (share / "game/data/file").read_text() == "get"
+
+
+@requires_loop_devices
+@pytest.mark.parametrize("path, is_overlapping", [("data/file", True), ("file", False)])
+def test_get_cancels_an_interrupted_put_in_a_share_that_it_cannot_search(private_transfers, office,
+                                                                         path, is_overlapping):
+    upload, download = private_transfers
+    with upload.start_paused(1_000_000, "--quiet") as command:
+        upload.wait_for_partial_file()
+        office.stop()
+        office.start()
+        download.run("file", path)
+        stderr = command.finish(expected_code=int(is_overlapping))[1]
+    assert ("another transfer has written" in stderr) == is_overlapping
+    assert (download.destination_directory / path).read_text() == "get"
 
 
 @requires_loop_devices
