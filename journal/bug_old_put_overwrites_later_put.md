@@ -30,16 +30,28 @@ if that is all there is, or in the first second, a restart of the server can sti
 with no second put: after a restart of the server, or behind the lock of its own killed predecessor. That stays, because the sender cannot
 tell these from a later put, and a failure that can be repeated is better than a lost put.
 
-**Why the rest has no fix.**
+**Fix, for a tree whose request is delayed on its way to a server of 0.2.0.** That server sends nothing between the request and
+`ACCEPT`, and walks the whole destination under its lock meanwhile, so a limit on that time would fail every put to a large tree. But a
+walking server answers other requests, and a paused or unreachable one does not. After 1 s of silence the sender now requests a listing.
+If neither request is answered within 3 s, the put counts as held up. With the released 0.2.0 as the server, a put whose daemon
+was paused for 3.5 s overwrote a later one before, and now fails. One whose walk `strace` slowed to 4.5 s still succeeds.
 
-- *From 0.2.0, if no earlier request reached the share server*, as after a refusal at `max_streams` or a delay. Take two
-  runs: in one, put A starts before put B and arrives after it; in the other, A starts after B. A request of 0.2.0 has a
-  random ID and neither a time nor an attempt count, so the server receives the same bytes at the same times. It must
-  accept A in the second run, and so accepts it in the first. A capture of four attempts of the released command showed
-  identical bytes. Only refusing every put of 0.2.0 over existing data would close this, and releases are promised to work together.
-- *To 0.2.0, if a tree's first request is delayed after it was sent.* That server sends nothing between the request and `ACCEPT`,
-  and walks the whole destination under its lock meanwhile. A late `ACCEPT` after a pause therefore equals one for a large tree.
-  A limit would fail every put to such a tree, however often it was repeated.
+A delay of under 3 s stays undetected there, for files too. A first stream to a distant server can take that long without any
+fault, so a lower limit would fail plain puts.
+
+**Why a put from 0.2.0 has no fix, if none of its requests reached the share server,** as after a refusal at `max_streams` or a pause.
+Take two runs. In the first, put A starts, is held up, and arrives after put B is confirmed. In the second, A starts after B is
+confirmed: plain use, which must succeed. The released command sends no time and no attempt count, and its ID is random. If it is held
+up before it connects, its state differs only in the start of its retry timeout, an hour by default. It therefore answers any
+sequence of server messages equally in both runs, and a server that accepts A in the second accepts it in the first.
+
+| Attempt | Result with the released command |
+|---|---|
+| Compare the requests | 7 fresh puts and 6 whose daemon was paused for 5 s sent identical bytes, except for the ID |
+| Refuse once, and infer the attempt count from the doubling retry delay | Fresh puts returned after 118-186 ms, held ones after 135-181 ms. A fresh put with `--retry-timeout 0` failed |
+| Refuse a put of 0.2.0 for some time after another transfer to its path | Not built: it fails the second run for that time, and a longer pause passes it |
+
+Upgrading the sender ends this case.
 
 **Test.** `test_refused_put_of_an_old_release_does_not_undo_a_later_one` sends the messages of 0.2.0 to a current server, and
 `test_delayed_put_replaces_nothing_at_an_old_server` those of its server to a current command. Each has cases that are

@@ -137,6 +137,11 @@ Result<ByteView> MessageStream::ReceivePayload(MessageType type, client::Timeout
   });
 }
 
+bool MessageStream::PollInput(client::Timeout timeout) {
+  const Result<> status = input_.GetSize() > returned_size_ ? Result<>() : ReadInput(timeout);
+  return status || status.error().code != ErrorCode::kTimeout || stream_.GetError();
+}
+
 Result<> MessageStream::CheckStream() {
   const std::optional<Error> error = stream_.GetError();
   return error ? tl::unexpected(FindPeerError(*error)) : Result<>();

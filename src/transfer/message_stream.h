@@ -33,6 +33,8 @@ class MessageStream {
   // As Receive(), but fails for a message of another type.
   Result<ByteView> ReceivePayload(MessageType type, client::Timeout timeout = client::kNoTimeout);
 
+  // Returns false if nothing arrives for `timeout` and the stream has not failed.
+  bool PollInput(client::Timeout timeout);
   // Returns the stream's error, if it has one, so that long local work can end early.
   Result<> CheckStream();
 

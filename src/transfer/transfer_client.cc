@@ -28,6 +28,9 @@ constexpr Duration kMinStallTimeout = 30s;
 // a retry replace data. They exceed the setup of a first stream, and the first retry delay.
 constexpr Duration kMaxUnorderedAge = 3s;
 constexpr Duration kMaxUnorderedRetryAge = 500ms;
+// A server of 0.2.0 that answers a request sent this much later has also read the earlier one.
+constexpr Duration kProbeDelay = 1s;
+constexpr Duration kProbePollInterval = 10ms;
 // `ls` sorts its entries in memory.
 constexpr size_t kMaxListingSize = size_t{512} << 20;
 
@@ -391,12 +394,35 @@ class TransferClient {
     return {};
   }
 
-  // For the first kAccept of a server of 0.2.0, which may have run a later upload while this one
-  // was held up. That server walks a tree's destination under its lock, for any time, so a tree's
-  // age counts only until `request_time`.
-  Result<> CheckUnorderedUploadAge(Instant request_time) const {
-    const bool is_tree = source_->GetHeader().root.type == EntryType::kDirectory;
-    const Duration age = (is_tree ? request_time : ReadMonotonicClock()) - first_attempt_time_;
+  // True if the server shows within kMaxUnorderedAge that it has read the request just sent on
+  // `messages`. One of 0.2.0 then locks a tree and walks it silently, for any time, so any answer
+  // to a later `ls` counts too.
+  bool WaitForServerResponse(client::Client& client, MessageStream& messages) const {
+    const Instant deadline = ReadMonotonicClock() + kMaxUnorderedAge;
+    const auto is_pending = [&] {
+      return ReadMonotonicClock() <= deadline && !messages.PollInput(kProbePollInterval);
+    };
+    bool has_response = messages.PollInput(kProbeDelay);
+    if (!has_response) {
+      static_cast<void>(RunRequest(client, options_.remote.node,
+                                   {Operation::kList, request_.share, request_.path},
+                                   kMaxUnorderedAge, [&](MessageStream& probe) {
+                                     while (!has_response && is_pending()) {
+                                       static_cast<void>(probe.Receive(0s));
+                                       has_response = probe.HasReceivedMessage();
+                                     }
+                                     return Result<>();
+                                   }));
+    }
+    while (!has_response && is_pending()) {
+    }
+    return ReadMonotonicClock() <= deadline;
+  }
+
+  // For a server of 0.2.0, which may have run a later upload before this one got its lock at
+  // `lock_time`.
+  Result<> CheckUnorderedUploadAge(Instant lock_time) const {
+    const Duration age = lock_time - first_attempt_time_;
     if (age <= (is_retry_ ? kMaxUnorderedRetryAge : kMaxUnorderedAge)) {
       return {};
     }
@@ -408,10 +434,13 @@ class TransferClient {
   }
 
   // No data precedes kAccept, so an attempt that did not receive it cannot have taken effect.
-  Result<> RunUpload(MessageStream& messages) {
+  Result<> RunUpload(client::Client& client, MessageStream& messages) {
     RETURN_IF_ERROR(messages.Send(MessageType::kHeader, source_->GetHeader().Encode()));
     RETURN_IF_ERROR(messages.Flush());
     const Instant request_time = ReadMonotonicClock();
+    const bool is_tree_locked_promptly = source_->GetHeader().root.type == EntryType::kDirectory &&
+                                         !request_.is_resumed &&
+                                         WaitForServerResponse(client, messages);
     ASSIGN_OR_RETURN(Message reply, messages.Receive());
     while (reply.type == MessageType::kWaiting || reply.type == MessageType::kAgeQuery) {
       if (reply.type == MessageType::kAgeQuery) {
@@ -430,9 +459,10 @@ class TransferClient {
       const bool is_destination_empty = reply.payload[0] != 0;
       if (!has_answered_age_query_ && !request_.is_resumed && !is_destination_empty) {
         // The error makes the server delete the upload's staging directory.
-        RETURN_IF_ERROR(CheckUnorderedUploadAge(request_time)
-                            .and_then([this] { return CheckOptionsForOldServer(); })
-                            .or_else([&](const Error& error) { messages.CloseWithError(error); }));
+        RETURN_IF_ERROR(
+            CheckUnorderedUploadAge(is_tree_locked_promptly ? request_time : ReadMonotonicClock())
+                .and_then([this] { return CheckOptionsForOldServer(); })
+                .or_else([&](const Error& error) { messages.CloseWithError(error); }));
       }
       if (std::exchange(request_.is_resumed, true)) {
         RETURN_IF_ERROR(source_->VisitEntries([](const TreeEntry&) { return Result<>(); }));

@@ -15,10 +15,15 @@ from test_transfer_order import (encode_messages, encode_put_request, resume_com
 
 ERROR, HEADER, ENTRY, END, ACCEPT, DONE, AGE_QUERY, AGE = 2, 3, 4, 8, 9, 11, 12, 13
 LOCKED = b"\x01\x00\x1banother transfer is writing"
+OVERLOADED = b"\x01\x00\x12too many transfers"
 
 
 def read_message(stream):
     """Returns the type of the next message that is not optional."""
+    return read_type_and_payload(stream)[0]
+
+
+def read_type_and_payload(stream):
     while True:
         [message_type], size = stream.read(1, TIMEOUT), 0
         for shift in range(0, 21, 7):
@@ -26,10 +31,24 @@ def read_message(stream):
             size |= (byte & 127) << shift
             if byte < 128:
                 break
-        while size:
-            size -= len(stream.read(size, TIMEOUT))
+        payload = b""
+        while len(payload) < size:
+            payload += stream.read(size - len(payload), TIMEOUT)
         if message_type < 128:
-            return message_type
+            return message_type, payload
+
+
+def answer_listing(stream):
+    # The put may have closed the stream.
+    with contextlib.suppress(vantage.VantageError):
+        stream.write(encode_messages([(END, b"")]))
+        stream.close()
+
+
+def delay_reply(accept_attempt):
+    """Waits for 3.5 s, and discards the listing that a tree's put requests after 1 s."""
+    accept_attempt("ls")
+    time.sleep(2.5)
 
 
 @pytest.fixture
@@ -37,7 +56,13 @@ def accept_attempt(cluster, office, home):
     """Stands in for the share server of 0.2.0, and returns the stream of the next attempt."""
     def accept(operation="put"):
         stream = listener.accept(TIMEOUT)
-        assert read_message(stream) == 1 and (operation != "put" or read_message(stream) == HEADER)
+        message_type, request = read_type_and_payload(stream)
+        actual_operation = ["get", "put", "ls"][request[1]]
+        if (operation, actual_operation) == ("put", "ls"):
+            answer_listing(stream)
+            return accept()
+        assert (message_type, actual_operation) == (1, operation)
+        assert operation != "put" or read_message(stream) == HEADER
         return stream
 
     cluster.start()
@@ -50,22 +75,28 @@ def accept_attempt(cluster, office, home):
     ("game", None, False, True), ("game", "refusal", True, True),
     ("game", "interruption", False, True), ("game", "refusal", False, False),
     ("game/file", "refusal", False, False), ("game/file", "pause", False, False),
-    pytest.param("game", "refusal", False, True, marks=mark_known_bug(
-        "a refused put fails at a server of 0.2.0 even if no later one has run")),
-    pytest.param("game", "pause", False, False, marks=mark_known_bug(
-        "a paused server of 0.2.0 looks like one that walks a large tree under its lock"))])
+    ("game", "lock", True, True), ("game", "lock", False, False),
+    ("game/file", "lock", False, False), ("game", "pause", True, True),
+    ("game", "pause", False, False), ("game", "walk", False, True),
+    pytest.param("game", "short_pause", False, False, marks=mark_known_bug(
+        "a first attempt may be 3 s late at a server of 0.2.0", is_deterministic=False)),
+    *(pytest.param("game", delay, False, True, marks=mark_known_bug(
+        "a delayed put fails at a server of 0.2.0 even if no later one has run"))
+      for delay in ("refusal", "lock", "pause"))])
 def test_delayed_put_replaces_nothing_at_an_old_server(accept_attempt, home, tmp_path, path, delay,
                                                        is_destination_empty, is_written):
     write_texts(tmp_path, {"game/file": "first"})
     acceptance = encode_messages([(ACCEPT, bytes([is_destination_empty]))])
     with start_put(home, tmp_path / path, path) as process:
         stream = accept_attempt()
-        if delay == "pause":
-            time.sleep(3.5)
+        if delay == "walk":
+            answer_listing(accept_attempt("ls"))
+        if delay in ("pause", "short_pause", "walk"):
+            time.sleep(0.7 if delay == "short_pause" else 3.5)
         elif delay:
             process.send_signal(signal.SIGSTOP)
             stream.write(acceptance * (delay == "interruption")
-                         + encode_messages([(ERROR, b"\x01\x00\x12too many transfers")]))
+                         + encode_messages([(ERROR, LOCKED if delay == "lock" else OVERLOADED)]))
             stream.close()
             time.sleep(1)
             process.send_signal(signal.SIGCONT)
@@ -77,12 +108,27 @@ def test_delayed_put_replaces_nothing_at_an_old_server(accept_attempt, home, tmp
             assert exit_code == 1 and "runs release 0.2.0" in stderr
 
 
+@mark_known_bug("a delayed put fails at a server of 0.2.0 even if no later one has run")
+def test_put_survives_a_restart_of_an_old_server(accept_attempt, office, home, tmp_path):
+    with start_put(home, write_texts(tmp_path, {"file": "first"}) / "file", "file") as process:
+        stream = accept_attempt()
+        stream.write(encode_messages([(ERROR, OVERLOADED)]))
+        assert any("will resume" in line for line in process.stderr)
+        office.stop(signal.SIGKILL)
+        time.sleep(0.5)
+        office.start()
+        with vantage.Client(office.socket_path) as client:
+            stream = client.listen("vantage-share", ["*"]).accept(TIMEOUT)
+            stream.write(encode_messages([(ACCEPT, b"\0")]))
+            check_promise(ERROR not in [read_message(stream) for _ in range(3)], "the put failed")
+
+
 @pytest.mark.parametrize("has_data", [True, False])
 def test_put_that_must_fail_stops_waiting_at_an_old_server(accept_attempt, home, tmp_path,
                                                            has_data):
     with start_put(home, write_texts(tmp_path / "game", {"file": "first"}), "game") as process:
         stream = accept_attempt()
-        time.sleep(3.5)
+        delay_reply(accept_attempt)
         stream.write(encode_messages([(ERROR, LOCKED)]))
         listing = accept_attempt("ls")
         listing.write(encode_messages([encode_entry(0, b"file")] * has_data + [(END, b"")]))
@@ -96,13 +142,14 @@ def test_put_that_must_fail_stops_waiting_at_an_old_server(accept_attempt, home,
 def test_put_that_replaces_an_interrupted_one_at_an_old_server_runs(accept_attempt, home, tmp_path):
     with start_put(home, write_texts(tmp_path / "game", {"file": "first"}), "game"):
         stream = accept_attempt()
-        time.sleep(3.5)
+        delay_reply(accept_attempt)
         stream.write(encode_messages([(ERROR, LOCKED)]))
         listing = accept_attempt("ls")
         listing.write(encode_messages([(END, b"")]))
         retry = accept_attempt()
+        # That server cancels the interrupted put before it sends this.
         retry.write(encode_messages([(ACCEPT, b"\0")]))
-        check_promise(read_message(retry) != ERROR, "the put failed after taking the ownership")
+        check_promise(read_message(retry) != ERROR, "the put cancelled another one, and failed too")
 
 
 def test_new_file_keeps_waiting_beside_one_with_its_directorys_name(accept_attempt, home, tmp_path):
