@@ -10,8 +10,15 @@
 that finds only that record, for the same inode, repeats the remaining steps: the root's attributes and its sync. It writes no entry,
 so it needs no ownership. A retry that compares the whole tree was rejected on paper, because it needs a second mode in each step.
 
-**Cost.** One more row in the cache per tree. The retry still fails, and writes nothing, if another transfer has meanwhile
-locked the tree or set its root's attributes, if a power loss takes the unsynced cache (the test's expected failure), or if the
-crash falls between the time and the mode of a read-only root, which looks like a later put's change of that mode.
+The independent, model-run review found three remainders:
 
-**Test.** `test_tree_continues_after_a_crash_at_the_end_of_its_commit`, `test_tree_on_bindfs_continues_after_a_crash_in_its_last_sync`.
+- A power loss took the record with the unsynced hash cache, and 512 MB of later hashes could evict it. It now has its own synced
+  database. An evicted receipt then fails a retry only if another transfer has written there too.
+- A crash between the time and the mode of a read-only root looked like a later put's change of that mode. Such a root now first gets
+  a time that is off by 1 ns, then its mode, and then its real time, so each intermediate state is recognizable.
+
+**Cost.** One sync of the state disk per uploaded tree, and up to 16 MB there. The retry still fails, and writes nothing, if another
+transfer has meanwhile locked the tree or set its root's attributes.
+
+**Test.** `test_tree_continues_after_a_crash_at_the_end_of_its_commit`, `test_tree_on_bindfs_continues_after_a_crash_in_its_last_sync`,
+`test_tree_continues_after_a_power_loss_of_the_state_disk`, `test_read_only_tree_continues_after_a_crash_at_its_root`.

@@ -39,6 +39,21 @@ Result<> SyncDirectoryAndAnyFile(const Directory& root) {
   return root.Sync();
 }
 
+// The modification time of a root whose mode is being set.
+FileTime GetIntermediateTime(const Entry& root_entry) {
+  return {root_entry.modification_time.seconds, root_entry.modification_time.nanoseconds ^ 1};
+}
+
+// Until its last step, the root has a time by which FinishInterruptedCommit() recognizes it.
+Result<> ApplyRootAttributes(const Directory& root, const Entry& root_entry) {
+  if ((root_entry.mode & S_IRWXU) != S_IRWXU) {
+    Entry entry = root_entry;
+    entry.modification_time = GetIntermediateTime(root_entry);
+    RETURN_IF_ERROR(ApplyAttributes(root.Get(), entry, root.GetDisplayPath()));
+  }
+  return ApplyAttributes(root.Get(), root_entry, root.GetDisplayPath());
+}
+
 // How many of the entries that a failed transfer has logged the source still has.
 struct SourceMatch {
   uint64_t unchanged_count = 0;
@@ -89,7 +104,7 @@ class Committer {
     RETURN_IF_ERROR(destination_.CheckIdentity());
     RETURN_IF_ERROR(ReleaseStaging(omitted_count));
     // Removing the staging directory has set the root's modification time.
-    RETURN_IF_ERROR(ApplyAttributes(root_.Get(), root_entry, root_.GetDisplayPath()));
+    RETURN_IF_ERROR(ApplyRootAttributes(root_, root_entry));
     RETURN_IF_ERROR(SyncAncestorNames(root_));
     return last_synced_file_ ? SyncDirectoryAndFile(root_, file, last_synced_file_->path,
                                                     last_synced_file_->entry)
@@ -254,6 +269,7 @@ class Committer {
   Result<> HandleUnlistedEntry(const TreeEntry& item) {
     if (item.IsStaging()) {
       has_nested_staging_ |= item.path != StagingDirectory::GetDirectoryName("");
+      DeleteIfAbandoned(root_, item.path, item.entry.modification_time);
       return {};
     }
     // The source may have this entry in the directory that failed.
@@ -352,8 +368,9 @@ Result<bool> FinishInterruptedCommit(const Directory& root, const Entry& root_en
   // Removing the staging directory makes the two times equal, and setting attributes separates
   // them. Those that a later transfer has set must stay.
   ASSIGN_OR_RETURN(const struct stat status, root.InspectChild("."));
-  if (ToFileTime(status.st_mtim) == ToFileTime(status.st_ctim)) {
-    RETURN_IF_ERROR(ApplyAttributes(root.Get(), root_entry, root.GetDisplayPath()));
+  if (ToFileTime(status.st_mtim) == ToFileTime(status.st_ctim) ||
+      ToFileTime(status.st_mtim) == GetIntermediateTime(root_entry)) {
+    RETURN_IF_ERROR(ApplyRootAttributes(root, root_entry));
   } else if (ToFileTime(status.st_mtim) != root_entry.modification_time ||
              ((status.st_mode ^ root_entry.mode) & S_IRWXU) != 0) {
     return false;

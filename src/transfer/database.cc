@@ -75,6 +75,8 @@ sqlite3_stmt* Database::PrepareStatement(std::string_view sql) {
                                  nullptr));
     connection_.reset(connection);
     if (error_code_ == SQLITE_OK) {
+      // A stalled disk must not delay the daemon's exit.
+      sqlite3_db_config(connection, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
       RecordResult(sqlite3_exec(connection, setup_sql_.c_str(), nullptr, nullptr, nullptr));
     }
   }

@@ -112,6 +112,9 @@ class PutHandler {
     Result<Summary> summary = WaitForDestination(attempt, progress).and_then([&] {
       return receipt_ ? Summary::Decode(*receipt_) : ReceiveUpload(progress);
     });
+    if (!summary) {
+      InvalidateCommitRecord(summary.error());
+    }
     destination_.reset();
     // The client does not retry after these errors.
     if (summary || summary.error().code == ErrorCode::kIo ||
@@ -243,9 +246,17 @@ class PutHandler {
     return ComputeSha256({AsBytes(fmt::format("commit {} ", status.st_ino)), upload_key_});
   }
 
-  void StoreCommitRecord(const Summary& summary) const {
+  void StoreCommitRecord(const Summary& summary) {
     if (const Result<Sha256Digest> key = ComputeCommitKey(destination_->GetDirectory())) {
-      context_.cache.StoreValue(*key, RedactSummary(summary).Encode());
+      commit_key_ = *key;
+      context_.commit_records.StoreValue(*key, RedactSummary(summary).Encode());
+    }
+  }
+
+  // The kernel reports a write error once, so a retry's sync would succeed without writing.
+  void InvalidateCommitRecord(const Error& error) const {
+    if (commit_key_ && error.code == ErrorCode::kIo) {
+      context_.commit_records.StoreValue(*commit_key_, {});
     }
   }
 
@@ -260,9 +271,12 @@ class PutHandler {
       return {};
     }
     ASSIGN_OR_RETURN(const Sha256Digest key, ComputeCommitKey(*root));
-    const std::optional<Bytes> record = context_.cache.FindValue(key);
-    ASSIGN_OR_RETURN(const bool is_finished,
-                     record ? FinishInterruptedCommit(*root, header_.root) : false);
+    const std::optional<Bytes> record = context_.commit_records.FindValue(key);
+    if (!record || record->empty()) {
+      return {};
+    }
+    commit_key_ = key;
+    ASSIGN_OR_RETURN(const bool is_finished, FinishInterruptedCommit(*root, header_.root));
     if (is_finished) {
       receipt_ = record;
       context_.cache.StoreValue(upload_key_, *record);
@@ -298,6 +312,8 @@ class PutHandler {
   std::unique_ptr<Destination> destination_;
   // Repeats a lost kDone. Without it, Destination::Open() refuses a finished upload.
   std::optional<Bytes> receipt_;
+  // Of the commit record that this attempt has stored or found.
+  std::optional<Sha256Digest> commit_key_;
 };
 
 }  // namespace

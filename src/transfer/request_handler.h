@@ -26,6 +26,8 @@ struct ServerContext {
   // The configuration that authorized the request.
   const Config& config;
   TransferCache& cache;
+  // The results of the trees that have reached the last steps of their commit.
+  TransferCache& commit_records;
   UploadQueue& upload_queue;
   PathInspector& path_inspector;
 };

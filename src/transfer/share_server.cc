@@ -67,6 +67,7 @@ void RefuseStream(client::Stream& stream, const Error& error) {
 ShareServer::ShareServer(const Config& config, ByteView ca_key, std::string_view node_name)
     : socket_path_(config.socket_path),
       cache_(config.state_directory),
+      commit_records_(TransferCache::CreateForCommitRecords(config.state_directory)),
       upload_queue_(config.state_directory, GetSharedTicketPath(socket_path_),
                     GetGenerationPath(ca_key, node_name)) {
   // Also without shares, because it orders the downloads.
@@ -246,7 +247,8 @@ Result<Summary> ShareServer::ServeRequest(Worker& worker, MessageStream& message
     RecordArrival(worker.stream, request, upload_queue_);
   }
   RETURN_IF_ERROR(authorization);
-  const ServerContext context{*worker.config, cache_, upload_queue_, path_inspector_};
+  const ServerContext context{*worker.config, cache_, commit_records_, upload_queue_,
+                              path_inspector_};
   if (!worker.admission) {
     ReportSourceType(messages, request, context);
     return tl::unexpected(worker.admission.error());

@@ -72,6 +72,7 @@ class ShareServer {
 
   const std::filesystem::path socket_path_;
   TransferCache cache_;
+  TransferCache commit_records_;
   UploadQueue upload_queue_;
   PathInspector path_inspector_;
   // Guards `config_`, Worker::request and changes to `workers_`.

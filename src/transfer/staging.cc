@@ -24,6 +24,9 @@ constexpr const char* kCommittingName = "committing";
 // In the order in which they can be deleted.
 constexpr std::array kStateNames = {kOwnerName, kCommittingName, kChangeLogName, kIntactName};
 constexpr std::string_view kLockedMessage = "another transfer is writing";
+constexpr std::string_view kTemporarySuffix = ".new";
+// Exceeds the one sync for which a transfer that has yet to see a lock keeps a temporary name.
+constexpr std::chrono::seconds kMinAbandonedAge{60};
 constexpr mode_t kStagingMode = 0744;
 constexpr uint64_t kTrimSize = uint64_t{8} << 20;
 constexpr size_t kNameDigestSize = 16;
@@ -332,7 +335,15 @@ Result<> StagingDirectory::Remove() {
 
 std::string GenerateTemporaryName() {
   std::random_device random;
-  return fmt::format("{}{:08x}{:08x}.new", kStagingPrefix, random(), random());
+  return fmt::format("{}{:08x}{:08x}{}", kStagingPrefix, random(), random(), kTemporarySuffix);
+}
+
+void DeleteIfAbandoned(const Directory& root, const std::string& path, FileTime modification_time) {
+  const auto max_time = std::chrono::system_clock::now() - kMinAbandonedAge;
+  if (path.ends_with(kTemporarySuffix) &&
+      modification_time.seconds < std::chrono::system_clock::to_time_t(max_time)) {
+    static_cast<void>(DeleteRecursively(root, path, {}));
+  }
 }
 
 bool IsStagingDirectoryName(std::string_view name) {

@@ -98,6 +98,8 @@ class StagingDirectory {
 
 // Returns a hidden name for an entry that is being created or deleted.
 std::string GenerateTemporaryName();
+// Deletes the staging entry at `path` if a crash has left it under such a name. Ignores errors.
+void DeleteIfAbandoned(const Directory& root, const std::string& path, FileTime modification_time);
 bool IsStagingDirectoryName(std::string_view name);
 tl::unexpected<Error> MakeLockedError(std::string_view display_path);
 // The same, for a transfer that waits for an earlier one's DownloadTicket.

@@ -23,6 +23,8 @@ class TransferCache {
   // The oldest values are evicted beyond `capacity` bytes.
   explicit TransferCache(const std::filesystem::path& directory,
                          int64_t capacity = kDefaultCapacity);
+  // Returns a small cache of one process, whose values are synced and not evicted by hashes.
+  static TransferCache CreateForCommitRecords(const std::filesystem::path& state_directory);
 
   std::optional<Bytes> FindValue(const Sha256Digest& key);
   void StoreValue(const Sha256Digest& key, ByteView value);
@@ -31,11 +33,14 @@ class TransferCache {
                                    const std::function<Result<Bytes>()>& compute);
 
  private:
+  TransferCache(std::filesystem::path path, int64_t capacity, std::string_view settings_sql);
+
   // Reopens the database after an error. Requires `database_mutex_`.
   Database& GetDatabase();
 
   const std::filesystem::path path_;
   const int64_t capacity_;
+  const std::string setup_sql_;
   std::mutex database_mutex_;
   std::optional<Database> database_;
   std::mutex active_keys_mutex_;

@@ -221,8 +221,9 @@ class ThrottledCommand:
         self.remove_limit()
 
     def disconnect(self):
-        self._drops_replies = False
-        self._client.shutdown(socket.SHUT_RDWR)
+        with self._changed:
+            self._client.shutdown(socket.SHUT_RDWR)
+            self._drops_replies = False
 
     def finish(self, expected_code=0):
         """Lifts the limit, and returns the command's stdout and stderr."""

@@ -9,9 +9,8 @@ import signal
 import time
 
 import pytest
-from cluster import TIMEOUT, wait_until
+from cluster import wait_until
 from disks import create_ext4_disk, mount_directory, requires_loop_devices
-from known_bugs import check_promise, mark_known_bug
 from shares import (CACHEABLE_AGE_S, LARGE_SIZE, TREE_STAGING_NAME, Transfer, crash_before_receipt,
                     describe_tree, overwrite_bytes, wait_for_unlock, write_build, write_random_file,
                     write_texts)
@@ -272,27 +271,25 @@ def test_comparison_of_unchanged_data_restarts_the_retry_timeout(transfer):
 
 
 @pytest.mark.parametrize("state", [
-    "before_receipt", "before_attributes", "after_later_put",
-    pytest.param("before_mode", marks=mark_known_bug("it looks like a later change of the mode")),
-    pytest.param("lost_cache", marks=mark_known_bug("a power loss can take the unsynced cache"))])
+    "before_receipt", "before_attributes", "lost_cache", "after_later_put", "after_later_mode"])
 def test_tree_continues_after_a_crash_at_the_end_of_its_commit(upload, other_upload, office, state):
     write_random_file(upload.source / "asset", 100_000)
-    upload.source.chmod(0o555 if state == "before_mode" else 0o755)
-    os.utime(write_texts(other_upload.source, {"asset": "later"}), (1, 1))
+    if state == "after_later_mode":
+        shutil.copytree(upload.source, other_upload.source)
+        upload.source.chmod(0o555)
+    else:
+        os.utime(write_texts(other_upload.source, {"asset": "later"}), (1, 1))
+    has_later_put = state.startswith("after_later")
     with upload.start_paused(20_000, "--quiet") as command:
         crash_before_receipt(office, command)
         if state == "before_attributes":
             os.utime(upload.destination)
-        elif state == "before_mode":
-            upload.destination.chmod(0o755)
         elif state == "lost_cache":
             shutil.rmtree(office.state_directory / "transfer-cache")
         office.start()
-        if state == "after_later_put":
+        if has_later_put:
             other_upload.run()
         command.disconnect()
-        stderr = command.process.communicate(timeout=TIMEOUT)[1]
-    if state != "before_mode" or command.process.returncode == 0:
-        (other_upload if state == "after_later_put" else upload).assert_copied()
-    check_promise(("has already taken effect" in stderr) == (state == "after_later_put"), stderr)
-    assert command.process.returncode == int(state == "after_later_put")
+        stderr = command.finish(expected_code=int(has_later_put))[1]
+    (other_upload if has_later_put else upload).assert_copied()
+    assert ("has already taken effect" in stderr) == has_later_put
