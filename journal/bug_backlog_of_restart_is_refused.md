@@ -18,4 +18,7 @@ Releasing only 16 or 32 waiting streams per 50 ms made every one of 600 runs ref
 Since the [faster reconnection](bug_slow_restart_failed_streams.md), none of 300 seeds refuses at a round trip of 80 ms, and 11 do at 40 ms
 (before it, 5 and 2 of 200).
 
+Since the session probes at the new record and the opener [stops polling](bug_reconnections_overloaded_restarted_office.md), none of those 300
+seeds refuses at 40 ms. At 50% of the link's rate, 7 of 360 runs still do, instead of 72. The test now uses that load.
+
 **Test.** `GracefulRestartTest.BacklogOfRestartIsNoOverload` is an expected failure. The tests of the wait itself omit these refusals.

@@ -25,9 +25,14 @@ whose silent links drop most messages. Checks that overlap, every 100 ms, saved 
 
 No request then failed in 120 simulated runs, half of them at a shared office and half with 1% loss.
 
-**Still open.** In the independent, model-run review on real daemons at 248 ms, a start 1.95 s after the exit failed a request in 7 of 12
-restarts, as often as before. Starts after 1.5 and 1.8 s failed none. The real process's startup is the probable cause, but that was not traced.
-`RequestsWaitForASlowStartAtTheLongestRoundTrip` is an expected failure that adds 0.4 s for it.
+**Real daemons at 250 ms.** In the independent, model-run review, a start 1.95 s after the exit still failed a request in 7 of 12 restarts.
+A packet capture showed a startup of only 20-80 ms, and a wasted round trip. If "unknown link" arrived before the new record, the session's
+probe followed a hello for the old setup key and was lost. The next one waited until the second link was up. The simulator does the same, but
+its test had used an outage at which the record arrives first.
+
+The session now also probes when the record of a new process arrives. The review's script then passed 3 of 3 runs, beside 0 of 3 without that.
+Simulated starts up to 2.15 s after the exit failed no request, and one of 480 runs with 2% loss failed some.
+`RequestsWaitForASlowStartAtTheLongestRoundTrip` covers eleven outages, of which ten failed.
 
 **Tests.** `GracefulRestartTest.RequestsWaitFor*` and `RequestsWaitTwoSecondsAtTheLongestRoundTrip`. On real daemons at 60 ms, with a start
 2.0 s after the exit, none of 3,487 requests failed in six restarts.

@@ -221,6 +221,9 @@ class Router::Components final : public NeighborObserver {
     if (!previous) {
       prober.HandleRecordAdded(current->GetId());
       route_selector.HandleRecordAdded(current->GetId());
+    } else if (current && previous->incarnation != current->incarnation) {
+      // An earlier probe may have followed a hello for the old setup key.
+      ProbeRestartedPeer(current->GetId());
     }
   }
 

@@ -283,12 +283,13 @@ size_t CountRestartFailures(NodeIndex office, NodeIndex destination, Duration ou
       });
 }
 
-size_t CountRefusalsAfterRestart(NodeIndex office, uint64_t seed) {
+size_t CountRefusalsAfterRestart(NodeIndex office, uint64_t seed, Duration outage = 1800ms,
+                                 Duration request_interval = 10ms) {
   FaultHarness harness(fmt::format("seed = {}\n{}", seed, MakeScenario()));
   harness.GetSimulator().Schedule(1s,
-                                  [&] { harness.InjectFault(office, Fault::kShutdown, 1800ms); });
-  return std::ranges::count(RunLookups(harness, office, 600, 10ms), "overloaded",
-                            &StreamOutcome::error);
+                                  [&] { harness.InjectFault(office, Fault::kShutdown, outage); });
+  return std::ranges::count(RunLookups(harness, office, 6s / request_interval, request_interval),
+                            "overloaded", &StreamOutcome::error);
 }
 
 TEST(GracefulRestartTest, BacklogOfADistantOfficeIsNoOverload) {
@@ -298,11 +299,11 @@ TEST(GracefulRestartTest, BacklogOfADistantOfficeIsNoOverload) {
 }
 
 // Known bug: the streams that waited leave at once, and admission control can take that for an
-// overload.
+// overload. The requests need half of the link.
 TEST(GracefulRestartTest, BacklogOfRestartIsNoOverload) {
   size_t refusal_count = 0;
   for (uint64_t seed = 1; seed <= 300 && refusal_count == 0; ++seed) {
-    refusal_count = CountRefusalsAfterRestart(kNear, seed);
+    refusal_count = CountRefusalsAfterRestart(kMiddle, seed, 1870ms, 8ms);
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal_count, 0), "refusal_count");
 }
@@ -339,12 +340,13 @@ TEST(GracefulRestartTest, RequestsWaitTwoSecondsAtTheLongestRoundTrip) {
   }
 }
 
-// Known bug: a stream that opens at the exit has no sign of a route within the 3 s of P2. A
-// simulated process starts at once, so the outage includes the time that a real one can take.
+// The outage decides whether the home first hears "unknown link" or the new record. A simulated
+// process starts at once, so the outage includes the 0.1 s that a real one can take.
 TEST(GracefulRestartTest, RequestsWaitForASlowStartAtTheLongestRoundTrip) {
-  const size_t failure_count =
-      CountRestartFailures(kFar, kFar, 2400ms, {.rtts = {80ms, 80ms, 250ms}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+  for (Duration outage = 1900ms; outage <= 2100ms; outage += 20ms) {
+    EXPECT_EQ(CountRestartFailures(kFar, kFar, outage, {.rtts = {80ms, 80ms, 250ms}}), 0)
+        << "outage_ms=" << ToMilliseconds(outage);
+  }
 }
 
 TEST(GracefulRestartTest, NextProcessDoesNotDelayTheErrorIfOnlySmallPacketsPass) {
