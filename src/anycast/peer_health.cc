@@ -132,9 +132,14 @@ void PeerHealth::RequestCheck(NodeId peer, bool is_urgent) {
 // The retransmissions of a check back off.
 void PeerHealth::PollNextProcess(NodeId peer, Entry& entry) const {
   const Instant now = context_.GetNow();
+  const std::optional<LinkMetrics> link = context_.neighbors.GetLinkMetrics(peer);
+  const bool has_next_process = entry.new_process_time >= entry.stop_time;
+  // A new link repeats its hello with each message, while all clients of the peer reconnect.
+  if (has_next_process && link && !link->is_peer_silent) {
+    return;
+  }
   // Its record shows both the restart and the setup key for a new link.
-  if (const std::optional<LinkMetrics> link = context_.neighbors.GetLinkMetrics(peer);
-      link && entry.new_process_time < entry.stop_time && now >= entry.next_query_time) {
+  if (link && !has_next_process && now >= entry.next_query_time) {
     entry.next_query_time = now + kRestartQueryInterval;
     context_.neighbors.QueryRecord(link->address.remote);
   }

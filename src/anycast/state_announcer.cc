@@ -9,6 +9,8 @@ constexpr int kRepetitionCount = 2;
 constexpr Duration kRepetitionInterval = 60ms;
 // Covers the repetitions and the longest round trip.
 constexpr Duration kPropagationTime = 400ms;
+// With the longest round trip, fits in the 0.5 s for which a stopping node still refuses streams.
+constexpr Duration kMaxStopNoticeDelay = 150ms;
 // Covers the copies of a notice from all monitors of an office.
 constexpr Duration kDuplicateWindow = 600ms;
 // An overloaded office can be reported again and again. This bounds the resulting messages.
@@ -40,6 +42,9 @@ void StateAnnouncer::AnnounceOwnState(ServingState state) {
   }
   if (!peers.empty()) {
     own_state_timer_.ArmAfter(kPropagationTime);
+  }
+  if (state == ServingState::kStopping) {
+    broadcaster_.RaiseRate(peers.size(), kMaxStopNoticeDelay);
   }
   StartAnnouncement({context_.self, state}, std::move(peers));
 }

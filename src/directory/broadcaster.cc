@@ -13,7 +13,9 @@ constexpr size_t kMaxRecipientCount = 65536;
 }  // namespace
 
 Broadcaster::Broadcaster(const ControlContext& context)
-    : context_(context), timer_(context.runtime, [this] { SendBatch(); }) {}
+    : context_(context),
+      batch_size_(kBatchSize),
+      timer_(context.runtime, [this] { SendBatch(); }) {}
 
 void Broadcaster::Send(std::vector<NodeId> peers, const ControlMessage& message) {
   Enqueue(false, std::move(peers), message);
@@ -21,6 +23,11 @@ void Broadcaster::Send(std::vector<NodeId> peers, const ControlMessage& message)
 
 void Broadcaster::SendFirst(std::vector<NodeId> peers, const ControlMessage& message) {
   Enqueue(true, std::move(peers), message);
+}
+
+void Broadcaster::RaiseRate(size_t message_count, Duration interval) {
+  const auto batch_count = static_cast<size_t>(std::max(interval, kBatchInterval) / kBatchInterval);
+  batch_size_ = std::max(batch_size_, (message_count + batch_count - 1) / batch_count);
 }
 
 void Broadcaster::Enqueue(bool is_first, std::vector<NodeId> peers, const ControlMessage& message) {
@@ -40,7 +47,7 @@ void Broadcaster::Enqueue(bool is_first, std::vector<NodeId> peers, const Contro
 }
 
 void Broadcaster::SendBatch() {
-  for (size_t count = 0; count < kBatchSize && !queue_.empty(); ++count) {
+  for (size_t count = 0; count < batch_size_ && !queue_.empty(); ++count) {
     Broadcast& broadcast = queue_.front();
     context_.neighbors.SendMessage(broadcast.peers.back(), broadcast.message);
     broadcast.peers.pop_back();

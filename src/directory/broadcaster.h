@@ -16,6 +16,8 @@ class Broadcaster {
   void Send(std::vector<NodeId> peers, const ControlMessage& message);
   // As Send(), but ahead of every queued message.
   void SendFirst(std::vector<NodeId> peers, const ControlMessage& message);
+  // From now on, sends at least `message_count` messages per `interval`.
+  void RaiseRate(size_t message_count, Duration interval);
 
  private:
   struct Broadcast {
@@ -29,6 +31,7 @@ class Broadcaster {
   const ControlContext& context_;
   std::deque<Broadcast> queue_;
   size_t recipient_count_ = 0;
+  size_t batch_size_;
   Timer timer_;
 };
 
