@@ -1,4 +1,4 @@
-# Requests do not return to a path that once measured under 4 Mbit/s (open)
+# Requests did not return to a path that once measured under 4 Mbit/s
 
 **Found by** the simulated campaign: `--outages` seed 15000287.
 
@@ -7,7 +7,12 @@
 **Cause.** Packet trains had measured the first hop at 2.7 of its 5 Mbit/s, which adds 18 ms to the route's cost. Only traffic renews
 that estimate, and the cost keeps traffic away. The same follows a real drop in rate that has ended.
 
-**State.** No fix was built. An expiry would send requests back to every path that really is narrow, where they miss P4.
-Idle links would have to send trains of their own.
+**Fix.** While only that estimate keeps a session off a route, its node requests a packet train from the neighbour, and more while they raise it.
 
-**Test.** `NarrowPathRecoveryTest.RequestsReturnToARelayWhosePathHasRecovered` is an expected failure.
+An expiry would send requests back to every path that really is narrow, where they miss P4. Trains on every idle link would let a thousand
+homes fill the narrow path that they share. So a node probes one link about every 20 s, and only for a session in use.
+
+**Cost.** 3-10 KB per 20 s for such a node, and two new control messages. Release 0.2.0 ignores them, so the path from such a neighbour is still
+not measured again. A node that avoids several narrow paths probes them in random order.
+
+**Test.** `NarrowPathRecoveryTest.RequestsReturnToARelayWhosePathHasRecovered` failed without the fix.

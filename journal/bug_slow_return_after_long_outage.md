@@ -1,4 +1,4 @@
-# Requests return to a relay minutes after its long outage (open)
+# Requests returned to a relay minutes after its long outage
 
 **Found by** the simulated campaign, in 4 of 2,000 `--outages` meshes from seed 17000000. The independent, model-run test of the core measured up to 124 s.
 
@@ -11,4 +11,11 @@ the route had no estimate of its second hop, so it got no trial.
 It also means four times as many trials of
 dead routes, which was not measured at scale. It is not included.
 
-**Test.** `LongOutageRecoveryTest.RequestsReturnWithinNinetySeconds` is an expected failure.
+**Fix.** A session remembers the round trips of the three fastest routes that failed under it. While it is in use, it tries each that would be
+cheaper about every 20 s. That needs neither an estimate nor an expired failure, and leaves the backoff of all other routes as it is.
+
+**Cost.** One circuit setup per 20 s and dead route, within the node's existing budget for trials.
+
+**Limit.** A session that opened during the outage has never used the route. It finds it as it finds any new one, which can take minutes.
+
+**Tests.** Both of `LongOutageRecoveryTest` failed without the fix.

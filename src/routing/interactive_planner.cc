@@ -24,6 +24,9 @@ constexpr Duration kFlapInterval = 10s;
 // The transport already uses the standby meanwhile, so a short outage changes nothing.
 constexpr Duration kFailoverDelay = 500ms;
 constexpr Duration kMaxRecoveryWait = 60s;
+// The mean interval between the trials of a route that failed while in use.
+constexpr Duration kFailedRouteRetryInterval = 20s;
+constexpr size_t kMaxFailedRouteCount = 3;
 // The first round trips after a recovery may include the outage.
 constexpr Duration kRemeasurementTime = 3s;
 // The responder sends on the former route until it has heard of the change.
@@ -120,6 +123,10 @@ void InteractivePlanner::Update(bool has_been_used) {
     ranker_.SetExhaustive(false);
     OpenTrials(*current);
     CheckDirectPath();
+    if (has_been_used && IsActive()) {
+      ProbeNarrowPaths(*current);
+      RetryFailedRoutes(*current);
+    }
   } else {
     RaceCandidates();
   }
@@ -206,6 +213,7 @@ void InteractivePlanner::ReplaceBrokenRoute(const TrackedCircuit& current) {
   }
   if (current.state != CircuitState::kConnecting) {
     displaced_route_ = displaced_route_.value_or(route_);
+    RememberFailedRoute(current);
     const bool is_flapping = now < last_failure_time_ + kFlapInterval + 2 * switch_delay_;
     switch_delay_ = is_flapping ? std::min(2 * switch_delay_, kMaxSwitchDelay) : kMinSwitchDelay;
     last_failure_time_ = now;
@@ -256,6 +264,7 @@ void InteractivePlanner::SetRoute(const Route& route) {
   former_route_ = std::exchange(route_, route);
   former_route_expiry_ = context_.GetNow() + kFormerRouteLifetime;
   switch_time_.reset();
+  failed_routes_.erase(route);
   if (displaced_route_ == route) {
     displaced_route_.reset();
   }
@@ -292,6 +301,57 @@ void InteractivePlanner::OpenTrials(const TrackedCircuit& current) {
         !circuits_.SharesFailedRelay(candidate.route)) {
       circuits_.Open(candidate, candidate.cost < Scale(current.cost, 1 - kUrgentSwitchGain));
       ++trial_count;
+    }
+  }
+}
+
+// Selects at random, so that a path that stays narrow does not hide the recovery of another.
+void InteractivePlanner::ProbeNarrowPaths(const TrackedCircuit& current) {
+  const RouteCostModel& costs = ranker_.GetCostModel();
+  std::vector<Route> routes;
+  for (const RouteCandidate& candidate : ranker_.ListCandidates()) {
+    if (candidate.is_suspect || !candidate.is_estimated || candidate.route == route_ ||
+        candidate.rtt >= current.cost) {
+      continue;
+    }
+    if (const Duration narrow_cost = costs.ComputeNarrowPathCost(candidate.route);
+        narrow_cost > Duration::zero() &&
+        IsImprovement(candidate.route, candidate.cost - narrow_cost, current)) {
+      routes.push_back(candidate.route);
+    }
+  }
+  context_.control.KeepRandom(routes, 1);
+  if (!routes.empty()) {
+    costs.ProbeNarrowPath(routes.front());
+  }
+}
+
+void InteractivePlanner::RememberFailedRoute(const TrackedCircuit& circuit) {
+  if (circuit.base_rtt <= Duration::zero()) {
+    return;
+  }
+  failed_routes_[circuit.route] = {
+      circuit.base_rtt,
+      context_.GetNow() + context_.control.DrawInterval(kFailedRouteRetryInterval)};
+  if (failed_routes_.size() > kMaxFailedRouteCount) {
+    failed_routes_.erase(std::ranges::max_element(
+        failed_routes_, {}, [](const auto& entry) { return entry.second.rtt; }));
+  }
+}
+
+// After a long outage, the LinkMap lacks the failed hop for minutes, and so do the candidates.
+void InteractivePlanner::RetryFailedRoutes(const TrackedCircuit& current) {
+  const Instant now = context_.GetNow();
+  for (auto& [route, failed] : failed_routes_) {
+    if (now < failed.retry_time || circuits_.SharesFailedRelay(route)) {
+      continue;
+    }
+    failed.retry_time = now + context_.control.DrawInterval(kFailedRouteRetryInterval);
+    if (IsImprovement(route, ranker_.ComputeCost(route, failed.rtt, /*loss=*/0), current)) {
+      circuits_.Open({.route = route,
+                      .rtt = failed.rtt,
+                      .is_estimated = true,
+                      .has_home_relay = ranker_.HasHomeRelay(route)});
     }
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -29,6 +30,12 @@ class InteractivePlanner {
   bool NeedsCircuit(const TrackedCircuit& circuit) const;
 
  private:
+  struct FailedRoute {
+    // As its circuit measured it.
+    Duration rtt{};
+    Instant retry_time;
+  };
+
   bool IsConverging() const { return context_.GetNow() < convergence_end_; }
   // A stream waits for a route, and trying several at once would harm nobody.
   bool IsRouteUrgent() const;
@@ -42,6 +49,9 @@ class InteractivePlanner {
   void SetRoute(const Route& route);
   void CheckDirectPath();
   void OpenTrials(const TrackedCircuit& current);
+  void ProbeNarrowPaths(const TrackedCircuit& current);
+  void RememberFailedRoute(const TrackedCircuit& circuit);
+  void RetryFailedRoutes(const TrackedCircuit& current);
   bool CanBeStandby(const Route& route, bool has_home_relay) const;
   // Added to a route's cost when standbys are compared.
   Duration GetStandbyPenalty(const Route& route, bool has_home_relay, bool is_measured) const;
@@ -61,6 +71,8 @@ class InteractivePlanner {
   RelayClaim standby_claim_;
   // The route that a failure displaced. It returns without a hold-down.
   std::optional<Route> displaced_route_;
+  // The routes that failed while in use, until they are adopted again.
+  std::map<Route, FailedRoute> failed_routes_;
   // The route before `route_`. Its circuit stays until the expiry.
   Route former_route_;
   Instant former_route_expiry_ = kDistantPast;

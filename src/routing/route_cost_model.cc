@@ -116,22 +116,30 @@ Duration RouteCostModel::ComputeHomeCost(const Route& route) const {
   return Scale(narrowest.GetTransferTime(kTypicalMessageSize), 1 / (idle_fraction * idle_fraction));
 }
 
-// Only a rate below that of any access link is certain to be the path's own. The cost rises to a
-// whole message time at half that rate, so noise near the threshold changes little.
-Duration RouteCostModel::ComputeNarrowPathCost(const Route& route) const {
-  // A collocated relay reaches the next node over the same path as this node does.
+// A collocated relay reaches the next node over the same path as this node does.
+NodeId RouteCostModel::FindFirstRemoteNode(const Route& route) const {
   const auto remote = std::ranges::find_if(route, [this](NodeId relay) {
     const LinkMap::Measurement* measurement = context_.links.FindMeasurement(relay);
     return measurement == nullptr || measurement->link.is_office ||
            measurement->link.rtt >= kMaxCollocatedRtt;
   });
-  const std::optional<LinkMetrics> link =
-      context_.control.FindLink(remote == route.end() ? peer_ : *remote);
+  return remote == route.end() ? peer_ : *remote;
+}
+
+void RouteCostModel::ProbeNarrowPath(const Route& route) const {
+  context_.bandwidth_prober.ProbeLink(FindFirstRemoteNode(route), kMinAccessRate);
+}
+
+// Only a rate below that of any access link is certain to be the path's own. The cost rises to a
+// whole message time at half that rate, so noise near the threshold changes little.
+Duration RouteCostModel::ComputeNarrowPathCost(const Route& route) const {
+  const NodeId remote = FindFirstRemoteNode(route);
+  const std::optional<LinkMetrics> link = context_.control.FindLink(remote);
   if (!link || link->inbound_bottleneck_bandwidth <= Bandwidth()) {
     return {};
   }
   Duration queue_cost = ComputeQueueCost(*link);
-  if (remote == route.end()) {
+  if (remote == peer_) {
     // The queue ends once sessions have left the path, and returns if they do. A past queue
     // justifies no detour that itself misses P4.
     queue_cost =

@@ -23,6 +23,10 @@ class RouteCostModel {
   // The time in narrow links and overloaded relays. Unlike the path's cost, it follows the
   // session's traffic.
   Duration ComputeLoadCost(const Route& route) const;
+  // The part of that which follows from a low bandwidth estimate.
+  Duration ComputeNarrowPathCost(const Route& route) const;
+  // Has that estimate renewed. May be called at any rate.
+  void ProbeNarrowPath(const Route& route) const;
 
   // Both return true if a cost has risen. The first also samples the queue of the direct path.
   bool RecordInteractiveBytes(uint64_t byte_count);
@@ -61,7 +65,8 @@ class RouteCostModel {
   bool ChargeOverload(NodeId node, Duration delay, Duration recurrence_memory);
   Duration GetOverloadCost(NodeId node) const;
   Duration ComputeHomeCost(const Route& route) const;
-  Duration ComputeNarrowPathCost(const Route& route) const;
+  // The neighbour whose link shows the bandwidth of the first long hop of `route`.
+  NodeId FindFirstRemoteNode(const Route& route) const;
 
   const RoutingContext& context_;
   NodeId peer_;

@@ -53,6 +53,7 @@ class RouteRanker {
   // The least unused capacity of the route's relays, or a guess if they have not reported it.
   Bandwidth EstimateSpareCapacity(const Route& route) const;
 
+  const RouteCostModel& GetCostModel() const { return costs_; }
   // See RouteCostModel.
   void RecordInteractiveBytes(uint64_t byte_count);
   void RecordOverload(const Route& route, Duration delay);

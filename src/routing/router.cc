@@ -138,7 +138,8 @@ class Router::Components final : public NeighborObserver {
       std::visit(
           [&](const auto& alternative) {
             Dispatch(peer, alternative, directory, directory.GetAttestations(), resolver, exchange,
-                     addresses, hole_puncher, stall_notifier, health, announcer, office_monitor);
+                     addresses, hole_puncher, stall_notifier, health, announcer, office_monitor,
+                     bandwidth_prober);
           },
           *message);
       administration.RecordContact(peer);
@@ -165,6 +166,7 @@ class Router::Components final : public NeighborObserver {
   LinkExchange exchange{context, links, prober, rpc};
   NeighborSelector neighbor_selector{context, directory, links, prober};
   RelayRecovery relay_recovery{context, links, prober, hole_puncher};
+  BandwidthProber bandwidth_prober{context};
   ConfirmedBottlenecks bottlenecks;
   ShortestReplyRtt shortest_reply_rtt;
   ActionBudgets budgets;
@@ -172,7 +174,7 @@ class Router::Components final : public NeighborObserver {
   RoutingContext routing{context,      config.tuning,  rpc,         resolver,
                          links,        prober,         exchange,    neighbor_selector,
                          hole_puncher, relay_recovery, bottlenecks, shortest_reply_rtt,
-                         budgets,      standby_relays, directory};
+                         budgets,      standby_relays, directory,   bandwidth_prober};
   StallNotifier stall_notifier{context, directory, [this](NodeId responder, NodeId office) {
                                  route_selector.HandleStallNotice(responder, office);
                                }};

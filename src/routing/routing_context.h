@@ -6,6 +6,7 @@
 #include "directory/directory.h"
 #include "directory/record_resolver.h"
 #include "directory/rpc.h"
+#include "routing/bandwidth_prober.h"
 #include "routing/hole_puncher.h"
 #include "routing/link_exchange.h"
 #include "routing/link_map.h"
@@ -75,6 +76,7 @@ struct RoutingContext {
   // The first relays of the sessions' standbys.
   RelayClaims& standby_relays;
   const Directory& directory;
+  BandwidthProber& bandwidth_prober;
 
   bool IsSharedOffice(NodeId peer) const { return control.neighbors.IsSharedOffice(peer); }
   bool UsesRelays() const { return tuning.routing != "direct"; }

@@ -116,6 +116,16 @@ struct FieldList<Attestation> {
 };
 
 template <>
+struct FieldList<TrainRequest> {
+  static void Visit(auto& codec, auto& request) { codec(request.packet_count); }
+};
+
+template <>
+struct FieldList<TrainPacket> {
+  static void Visit(auto& codec, auto& packet) { codec(packet.padding); }
+};
+
+template <>
 struct FieldList<Heartbeat> {
   static void Visit(auto& codec, auto& heartbeat) { codec(heartbeat.is_last); }
 };

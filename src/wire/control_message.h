@@ -200,12 +200,26 @@ struct StateAcknowledgment {
   bool operator==(const StateAcknowledgment&) const = default;
 };
 
+// Answered with `packet_count` large TrainPackets and a small one, back to back.
+struct TrainRequest {
+  uint64_t packet_count = 0;
+
+  bool operator==(const TrainRequest&) const = default;
+};
+
+// Only the link reads it, for its arrival time.
+struct TrainPacket {
+  Bytes padding;
+
+  bool operator==(const TrainPacket&) const = default;
+};
+
 // The index of an alternative is its type on the wire: append only.
 using ControlMessage =
     std::variant<StatusMessage, RecordMessage, RevocationMessage, LookupMessage,
                  UnknownMemberMessage, LinkQuery, LinkReport, IntroductionRequest, Introduction,
                  StallNotice, AttestationRequest, Attestation, Heartbeat, HeartbeatRequest,
-                 StateNotice, StateAcknowledgment>;
+                 StateNotice, StateAcknowledgment, TrainRequest, TrainPacket>;
 
 Bytes EncodeControlMessage(const ControlMessage& message);
 // Returns std::nullopt for a malformed message or one of an unknown type.

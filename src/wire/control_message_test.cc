@@ -31,6 +31,8 @@ std::vector<ControlMessage> ListControlMessages() {
       HeartbeatRequest{},
       StateNotice{kMember, ServingState::kStopping, true},
       StateAcknowledgment{kMember},
+      TrainRequest{3},
+      TrainPacket{{0, 0}},
       AttestationRequest{kMember, 8},
       Attestation{kMember, NodeId{7}, {1}, {2}}};
 }

@@ -1,7 +1,5 @@
 // A refusal, a failed probe or a stale record stops excluding a route once its cause has ended.
 
-#include <gtest/gtest-spi.h>
-
 #include "network/test_scenarios.h"
 #include "relayed_mesh.h"
 
@@ -96,6 +94,21 @@ TEST(RefusedCircuitTest, RequestsSucceedOnceTheOnlyUsableRelayIsEnabledAgain) {
   EXPECT_GT(ExpectNoViolation(harness).completed_count, 100);
 }
 
+// Only small packets have passed, so the stream has not been verified.
+TEST(OutageRecoveryTest, StreamSurvivesAnOutageThatBeginsJustAfterItsAccept) {
+  for (const FaultHarness::Options& options : {FaultHarness::Options{}, GetLargeMeshOptions()}) {
+    FaultHarness harness(MakeRelayedScenario(), options);
+    harness.OpenStream(kClient, kServer, kLookup);
+    harness.GetSimulator().RunFor(15s);
+    harness.OpenStream(
+        kClient, kServer,
+        {.behavior = checker::Behavior::kSlowAcceptor, .request_size = 200, .response_size = 200});
+    harness.GetSimulator().RunFor(kRoundTrip + 60ms);
+    harness.InjectFault(kServer, Fault::kCut, 4s);
+    EXPECT_EQ(ExpectNoViolation(harness).completed_count, 2);
+  }
+}
+
 TEST(HomeRelayRecoveryTest, RelaysAreUsedAgainAfterALongOutage) {
   for (const NodeIndex node : {kClient, kRelay}) {
     for (const Duration outage : {30s, 100s, 600s}) {
@@ -187,42 +200,55 @@ TEST(HomeRelayRecoveryTest, FirstRequestFindsTheOnlyWorkingRelayToASharedOffice)
   }
 }
 
-// Known bug: only traffic renews a link's bandwidth estimate, and a low one keeps traffic away.
+// Only packet trains renew a link's bandwidth estimate, and a low one keeps requests away.
 TEST(NarrowPathRecoveryTest, RequestsReturnToARelayWhosePathHasRecovered) {
-  FaultHarness harness(MakeRelayedScenario() +
-                       FormatPath("s0", "s2", 40, "rate_mbit = 1\nbuffer_ms = 200"));
-  Simulator& simulator = harness.GetSimulator();
-  const Route best_route{simulator.GetId(kRelay)};
-  harness.AddWorkload(kClient, {kServer}, kRequests);
-  simulator.RunFor(20s);
-  ASSERT_NE(harness.FindInteractiveRoute(kClient, kServer), best_route);
-  const std::vector<NodeSpec>& nodes = simulator.GetScenario().nodes;
-  simulator.ApplyEvent({.action = EventAction::kSetPath,
-                        .site_pairs = {{nodes[kClient].site, nodes[kRelay].site}},
-                        .path_rate = Bandwidth::FromMbps(100)});
-  simulator.RunFor(90s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(harness.FindInteractiveRoute(kClient, kServer), best_route),
-                          "best_route");
+  for (const auto& [narrow_mbit, recovered_mbit] : {std::pair(1.0, 100), {0.3, 100}, {1.8, 5}}) {
+    SCOPED_TRACE(narrow_mbit);
+    FaultHarness harness(
+        MakeRelayedScenario() +
+        FormatPath("s0", "s2", 40, fmt::format("rate_mbit = {}\nbuffer_ms = 200", narrow_mbit)));
+    Simulator& simulator = harness.GetSimulator();
+    const auto uses_relay = [&] {
+      return harness.FindInteractiveRoute(kClient, kServer) == Route{simulator.GetId(kRelay)};
+    };
+    harness.AddWorkload(kClient, {kServer}, kRequests);
+    simulator.RunFor(20s);
+    EXPECT_FALSE(simulator.RunUntil(uses_relay, 60s));
+    const std::vector<NodeSpec>& nodes = simulator.GetScenario().nodes;
+    simulator.ApplyEvent({.action = EventAction::kSetPath,
+                          .site_pairs = {{nodes[kClient].site, nodes[kRelay].site}},
+                          .path_rate = Bandwidth::FromMbps(recovered_mbit)});
+    simulator.RunFor(90s);
+    EXPECT_TRUE(uses_relay());
+  }
 }
 
-// Known bug: a failed route's backoff, and the lack of an estimate for its second hop, last
-// minutes.
+// Cuts the path between kRelay, which is the best relay in `scenario`, and `endpoint`.
+void ExpectReturnAfterOutage(const std::string& scenario, NodeIndex endpoint, Duration outage) {
+  FaultHarness harness(scenario);
+  Simulator& simulator = harness.GetSimulator();
+  const Route best_route{simulator.GetId(kRelay)};
+  harness.AddWorkload(kClient, {kServer}, {.requests_per_second = 1, .bulk_stream_count = 0});
+  simulator.RunFor(15s);
+  ASSERT_EQ(harness.FindInteractiveRoute(kClient, kServer), best_route);
+  harness.CutPath(kRelay, endpoint, outage);
+  simulator.RunFor(outage + 90s);
+  EXPECT_EQ(harness.FindInteractiveRoute(kClient, kServer), best_route);
+}
+
 TEST(LongOutageRecoveryTest, RequestsReturnWithinNinetySeconds) {
-  int late_count = 0;
-  for (int seed = 1; seed <= 40 && late_count == 0; ++seed) {
-    FaultHarness harness(fmt::format("seed = {}\n{}", seed, MakeRelayedScenario()));
-    Simulator& simulator = harness.GetSimulator();
-    const Route best_route{simulator.GetId(kRelay)};
-    harness.AddWorkload(kClient, {kServer}, {.requests_per_second = 1, .bulk_stream_count = 0});
-    simulator.RunFor(15s);
-    ASSERT_EQ(harness.FindInteractiveRoute(kClient, kServer), best_route);
-    harness.CutPath(kRelay, kServer, 200s);
-    simulator.RunFor(290s);
-    late_count += harness.FindInteractiveRoute(kClient, kServer) == best_route ? 0 : 1;
-    simulator.RunFor(900s);
-    ASSERT_EQ(harness.FindInteractiveRoute(kClient, kServer), best_route);
+  for (int seed = 1; seed <= 40; ++seed) {
+    SCOPED_TRACE(seed);
+    ExpectReturnAfterOutage(fmt::format("seed = {}\n{}", seed, MakeRelayedScenario()), kServer,
+                            200s);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
+}
+
+TEST(LongOutageRecoveryTest, RequestsReturnToAHomeRelayAfterAnOutageOfEitherHop) {
+  for (const NodeIndex endpoint : {kClient, kServer}) {
+    SCOPED_TRACE(endpoint);
+    ExpectReturnAfterOutage(MakeHomeRelayScenario(1), endpoint, 30min);
+  }
 }
 
 // The home reaches the server only at the address of "home-firewall", which no record lists for it.
