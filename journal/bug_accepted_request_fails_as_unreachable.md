@@ -24,5 +24,7 @@ Five later seeds were traced to this. In three of `--outages` (13000489, 1500002
 to stop while the reply was under way. In `--wide` 13000998, the peer was late, and was cut off before the race. In `--continuous`
 13000113, small packets arrived, but no large one before the opener's outage, as on a route that drops those.
 
+Streams whose accept had already arrived were [a separate bug](bug_outage_after_accept_gave_unreachable.md).
+
 **Tests.** `UnansweredStreamDoesNotFailAsUnreachable` and `RepeatedHandshakeDoesNotDelayUnreachable` failed without the
 fix. `AcceptedRequestSurvivesAnOutageThatPrecedesItsFailover` is expected to fail.

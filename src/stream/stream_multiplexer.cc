@@ -221,12 +221,16 @@ Instant StreamMultiplexer::GetOldestUnverifiedOpenTime() const {
   return unverified_.GetOldest().open_time;
 }
 
-void StreamMultiplexer::FailUnverified(const Error& error, Instant opened_by) {
+void StreamMultiplexer::FailUnverified(const Error& error, Instant opened_by,
+                                       Instant exempt_after) {
   // Each MarkVerified() drops the entries of streams that have ended, so the oldest one exists.
   MarkVerified(kDistantPast);
   while (GetOldestUnverifiedOpenTime() <= opened_by) {
-    FailStream(*FindStream(unverified_.GetOldest().stream_id), error,
-               StreamTable::Notification::kAbort);
+    const auto [stream_id, open_time] = unverified_.GetOldest();
+    unverified_.RemoveOldest();
+    if (Stream& stream = *FindStream(stream_id); !stream.is_accepted || open_time <= exempt_after) {
+      FailStream(stream, error, StreamTable::Notification::kAbort);
+    }
     MarkVerified(kDistantPast);
   }
 }

@@ -137,10 +137,11 @@ class StreamMultiplexer {
   void FailAll(const Error& error);
   // Fails the new, unanswered streams opened at or before `opened_by`. The session goes on.
   void FailUnanswered(const Error& error, Instant opened_by = kDistantFuture);
+  // The same for the unverified streams.
+  // An accepted stream that opened after `exempt_after` counts as verified instead.
+  void FailUnverified(const Error& error, Instant opened_by, Instant exempt_after);
   // Lets the streams that have sent no frame move to another peer, if their destination has one.
   void RedispatchUnsent();
-  // The same for the unverified streams.
-  void FailUnverified(const Error& error, Instant opened_by);
   // Fails each stream whose own timeout, or else `default_timeout`, has passed since both
   // `stall_start` and its creation, with `make_error(timeout)`. An anycast stream that is not
   // accepted gets `make_error(std::nullopt)` after kOpenTimeout if it is unanswered or its peer is

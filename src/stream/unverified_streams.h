@@ -42,6 +42,8 @@ class UnverifiedStreams {
     ShrinkIfSparse(entries_);
   }
 
+  void RemoveOldest() { entries_.pop_front(); }
+
   // Has an `open_time` of kDistantFuture if there is no entry.
   Entry GetOldest() const {
     return entries_.empty() ? Entry{.open_time = kDistantFuture} : entries_.front();

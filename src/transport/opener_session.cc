@@ -440,10 +440,16 @@ Instant OpenerSession::VerifyNewStreams() {
   // Behind another program's queue of seconds, the delay and the ping take two round trips.
   const Duration timeout =
       std::max(GetOpenTimeout(), IsStalled() ? Duration() : 3 * GetVerificationDelay());
+  // A route that drops large packets keeps answering small pings. If it fell silent before a large
+  // one could return, it has failed since the stream opened, and the stall timeout applies.
+  const Instant exempt_after =
+      last_receive_time_ - std::min(2 * GetVerificationDelay(), kOpenTimeout / 3);
   if (streams_->GetOldestUnverifiedOpenTime() <= now - timeout) {
-    streams_->FailUnverified(CreateUnreachableError(), now - timeout);
+    streams_->FailUnverified(CreateUnreachableError(), now - timeout, exempt_after);
   }
   Instant open_time = streams_->GetOldestUnverifiedOpenTime();
+  const bool needs_small_ping =
+      open_time > exempt_after && open_time < std::min(last_receive_time_, now - (timeout / 2));
   // Several large pings were lost. Lost packets can also fill the window, so that a new stream
   // never sends its first frame and is not listed. It fails as it would in a stalled session.
   if (open_time <= now - (timeout / 2)) {
@@ -457,6 +463,9 @@ Instant OpenerSession::VerifyNewStreams() {
   }
   if (now >= std::max(open_time + GetVerificationDelay(), next_verification_time_)) {
     next_verification_time_ = now + kVerificationInterval;
+    if (needs_small_ping && interactive_ != nullptr) {
+      interactive_->SendPing();
+    }
     for (Circuit* circuit : {interactive_, standby_}) {
       if (circuit != nullptr && circuit->IsConfirmed() && !circuit->IsSuspected()) {
         circuit->SendLargePing(kLargePacketSize);

@@ -1,0 +1,16 @@
+# An outage just after a stream's accept failed it as `unreachable`
+
+**Found by** the simulated campaign: `--outages` seeds 19000108, 19000311 and 19000495.
+
+**Symptom.** Every route failed for about 3 s, within 0.15 s of a small request. The stream failed after 2.8 s, although an open stream must survive that.
+
+**Cause.** A stream counts as new until a large packet has passed, even if its accept has arrived. The opener took the outage for a route that drops
+large packets.
+
+**Fix.** Such a route keeps answering small pings. So an accepted stream counts as open if the session fell silent before its first large ping could
+return, and has answered no small ping since. Without pings of its own for that, 1 of 400 streams to a late peer, at 3% loss, missed its
+`unreachable` on a route that drops large packets. With them, none of 1,200 did at 3-5%.
+
+**Cost.** Up to five small pings. If a route that drops large packets fails altogether just after the accept, the stream fails at the stall timeout.
+
+**Test.** `OutageRecoveryTest.StreamSurvivesAnOutageThatBeginsJustAfterItsAccept` failed without the fix.
