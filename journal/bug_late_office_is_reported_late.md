@@ -13,4 +13,9 @@ so a queue of over 0.4 s that outlasts its office still delays the report.
 **Cost.** A distant monitor, or one behind a queue, reports an overloaded office falsely after a shorter silence: 0.72 s instead of 0.96 s at a
 round trip of 250 ms. A health check ends such a report.
 
-**Test.** `LatePeerTest.StreamsLeaveALateOfficeOneSecondAfterItsFailure` failed without the fix.
+**What stays open.** Until such a queue has drained, every other node receives the same as if the office still ran. So only a report of the living
+office could come in time. Ignoring the heartbeats that have queued for over 0.3 s was tried. It helped a home that was idle. One that uses the office
+disproves that report with a health check, and its stream failed as before.
+
+**Tests.** `LatePeerTest.StreamsLeaveALateOfficeOneSecondAfterItsFailure` failed without the fix. `StreamsLeaveAFailedOfficeWhoseUplinkHasALongQueue`
+is an expected failure.

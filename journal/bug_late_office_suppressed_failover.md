@@ -23,5 +23,8 @@
 **What stays open.** The first race has only one home relay. If the direct path to a late office fails, and so does that home, the
 second race comes too late for a new stream.
 
+Two wider first races make that test pass, and both let the office collapse. In the three worst of eight seeds, it served no lookup with up to
+three home relays, and 0-1 with every untried relay, instead of 135-201. Pulls stalled for 8.8-10.8 s instead of 7.3-8.4. Neither is included.
+
 **Tests.** `OverloadedPeerTest.StreamFailsOverWhileALateOfficeKeepsSending` failed without the fix. `StreamFindsTheOnlyWorkingHomeRelayToALateOffice`
 is an expected failure.

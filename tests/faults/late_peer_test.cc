@@ -146,6 +146,33 @@ TEST(LatePeerTest, StreamsLeaveALateOfficeOneSecondAfterItsFailure) {
   EXPECT_EQ(RunLookup(harness).error, "");
 }
 
+// Crashes the nearest office while its uplink delays every packet by `queue_delay`. Returns the
+// error of a stream that opens 1 s later.
+std::string FindErrorAfterFailureBehindQueue(Duration queue_delay) {
+  FaultHarness harness(MakeScenario());
+  Simulator& simulator = harness.GetSimulator();
+  ExpectOneRoundTrip(RunLookup(harness), kNear);
+  const Duration start_time = simulator.GetNow();
+  simulator.SetPacketFilter([&](const NetworkPacket& packet) {
+    if (packet.source == kNear) {
+      const Duration now = simulator.GetNow();
+      simulator.InjectPacket(now + std::min(queue_delay, (now - start_time) / 2), packet);
+    }
+    return packet.source != kNear;
+  });
+  simulator.RunFor(4s);
+  harness.InjectFault(kNear, Fault::kCrash, 1min);
+  simulator.RunFor(1s);
+  return RunLookup(harness).error;
+}
+
+// Known bug: heartbeats keep arriving from the queue, as they would if the office still ran.
+TEST(LatePeerTest, StreamsLeaveAFailedOfficeWhoseUplinkHasALongQueue) {
+  EXPECT_EQ(FindErrorAfterFailureBehindQueue(100ms), "");
+  const std::string error = FindErrorAfterFailureBehindQueue(800ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "unreachable");
+}
+
 // The new link can answer while the old one still counts as live.
 TEST(SharedOfficeTest, HomeUsesItsLinkToTheNewAddressWithinThreeSeconds) {
   size_t silent_count = 0;
