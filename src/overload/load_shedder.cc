@@ -18,7 +18,7 @@ constexpr Duration kMaxTransientDuration = 600ms;
 constexpr double kSurgeFactor = 1.5;
 constexpr Bandwidth kSurgeMargin = Bandwidth::FromBytesPerSecond(100);
 
-// Openers send this many times the admitted streams, plus the margin per second, until
+// Openers send this many times the streams that fit, plus the margin per second, until
 // kOverloadHoldTime after the last refusal.
 constexpr double kOpenFactor = 1.3;
 constexpr double kOpenMargin = 30;
@@ -34,7 +34,9 @@ constexpr Duration kThrottleExtension = 300ms;
 
 Duration LoadShedder::GetMaxWait(Instant now) const {
   const bool has_queue = queue_start_time_ < now;
-  if (now - refusal_time_ < kOverloadHoldTime) {
+  // A demand far below the capacity causes no wait, so a stall of the host must not renew the hold.
+  const bool has_demand = offered_rate_.GetRate(now).ToBytesPerSecond() >= stream_capacity_ / 2;
+  if (has_demand && now - refusal_time_ < kOverloadHoldTime) {
     // Refusals empty the queue often, and it stands again only after two windows of LoadMonitor.
     return has_queue || GetOpenFraction(now) < 1 ? kMaxOverloadedWait : kMaxWait;
   }
@@ -55,16 +57,23 @@ bool LoadShedder::AdmitRequest(Instant now) {
   if (!load_.HasManyLinks() || wait <= GetMaxWait(now)) {
     return true;
   }
-  refusal_time_ = now;
+  RecordRefusal(now);
   load_.HandleRefusals(now);
   return false;
+}
+
+void LoadShedder::RecordRefusal(Instant now) {
+  refusal_time_ = now;
+  stream_capacity_ = GetAdmittedStreamsPerSecond(now);
 }
 
 void LoadShedder::CountStream(Instant now, double offered_count, bool is_admitted) {
   // An opener reports refusals with its next stream, which may follow the overload by seconds.
   offered_rate_.Add(now, std::min(offered_count, kMaxReportFactor / GetOpenFraction(now)));
   admitted_rate_.Add(now, is_admitted ? 1 : 0);
-  refusal_time_ = is_admitted ? refusal_time_ : now;
+  if (!is_admitted) {
+    RecordRefusal(now);
+  }
   if (GetOpenFraction(now) < kMinFinalOpenFraction) {
     refusal_time_ = std::max(refusal_time_, now - kOverloadHoldTime + kThrottleExtension);
   }
@@ -83,7 +92,10 @@ double LoadShedder::GetOpenFraction(Instant now) const {
       (load_.GetLatestDelay() > kMaxWait && load_.GetDelay(now) >= LoadMonitor::kMinLateness) ||
       load_.GetLateness(now) > kMaxOpenLateness;
   const double open_factor = has_long_queue ? 0 : kOpenFactor;
-  const double open_rate = (open_factor * GetAdmittedStreamsPerSecond(now)) + kOpenMargin;
+  // When the demand falls, the throttle lowers the admitted rate with it, which must not sustain
+  // the throttle.
+  const double capacity = std::max(stream_capacity_, GetAdmittedStreamsPerSecond(now));
+  const double open_rate = (open_factor * capacity) + kOpenMargin;
   return open_rate / std::max(open_rate, offered_rate_.GetRate(now).ToBytesPerSecond());
 }
 

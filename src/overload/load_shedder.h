@@ -35,9 +35,12 @@ class LoadShedder {
   static constexpr Duration kMaxDatagramAge = 400ms;
 
   Duration GetMaxWait(Instant now) const;
+  void RecordRefusal(Instant now);
 
   LoadMonitor& load_;
   Instant refusal_time_ = kDistantPast;
+  // The streams per second that were being admitted at the last refusal.
+  double stream_capacity_ = 0;
   // Of the last request that met no standing queue.
   Instant queue_start_time_;
   // The meters count requests instead of bytes. The first two use the time of arrival.

@@ -56,6 +56,19 @@ TEST_F(LoadShedderTest, NewQueueDuringAnOverloadAdmitsNoLongWait) {
   EXPECT_EQ(OfferRequests(1ms, 1ms), 1);
 }
 
+TEST_F(LoadShedderTest, StallJustAfterAnOverloadCausesNoRefusal) {
+  OfferRequests(2s, 250us);
+  OfferRequests(1500ms, 4ms);
+  now_ += 100ms;
+  EXPECT_EQ(OfferRequests(1s, 4ms), 0);
+}
+
+TEST_F(LoadShedderTest, ThrottleEndsOnceTheDemandFallsBelowTheRateThatWasServed) {
+  OfferRequests(2s, 250us);
+  ASSERT_LT(shedder_.GetOpenFraction(now_), 0.3);
+  EXPECT_EQ(shedder_.GetOpenFraction(now_ + 500ms), 1);
+}
+
 TEST_F(LoadShedderTest, LongStandingQueueStopsNearlyAllStreams) {
   OfferRequests(2s, 250us);
   now_ += 200ms;

@@ -34,7 +34,7 @@ double OpenThrottle::GetOpenFraction(Instant now, Duration rtt) const {
   // The limits of all openers can expire together. Each then sends one stream, whose answer renews
   // or ends the limit, rather than all its streams of a round trip.
   const bool awaits_renewal = limit_.bottleneck == Bottleneck::kCpu && unanswered_since_ <= now &&
-                              now < limit_time_ + kMaxSilence;
+                              now < limit_time_ + kLimitLifetime + (2 * rtt);
   return now < limit_time_ + kLimitLifetime || awaits_renewal ? limit_.open_fraction : 1;
 }
 

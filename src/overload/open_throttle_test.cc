@@ -62,6 +62,17 @@ TEST_F(OpenThrottleTest, LimitExpiresWithoutTraffic) {
   EXPECT_EQ(throttle_.GetOpenFraction(now_ + 2s, 100ms), 1);
 }
 
+TEST_F(OpenThrottleTest, CpuLimitAwaitsItsRenewalOnlyJustAfterItsExpiry) {
+  const OpenLimitFrame limit{.open_fraction = 0.001, .bottleneck = Bottleneck::kCpu};
+  throttle_.SetLimit(now_, limit);
+  now_ += 2s;
+  EXPECT_EQ(CountAdmissions(100ms), 1);
+
+  throttle_.SetLimit(now_, limit);
+  now_ += 2500ms;
+  EXPECT_EQ(CountAdmissions(100ms), 10);
+}
+
 TEST_F(OpenThrottleTest, GapReplacesTheFraction) {
   throttle_.SetLimit(now_, OpenLimitFrame{.open_fraction = 0.5, .open_gap = 100ms});
   EXPECT_EQ(CountAdmissions(410ms), 4);
