@@ -24,9 +24,18 @@ but the first cut its slowest refusal from 149-298 ms beyond the round trip to 1
 
 **Still open**, with expected failures in `tests/process/test_large_office_overload.py` and `test_known_latency_misses.py`:
 
-- With those 150 pulls, a stall lasts 3.7-7.3 s, and in three of six seeds 330-630 streams fail with `unreachable`. Without pulls,
-  1-85 requests got `unreachable` in 6 of 72 seeds, from 2.9 s after the onset.
-- Up to seven requests are refused over 3 s after the overload.
-- At a round trip of 100 ms, the accepted p99 is 1.5-1.7 times the floor.
+- With those 150 pulls, a stall lasts 2.6-5.0 s.
+- At 1.4 times the capacity and a round trip of 100 ms, the accepted p99 is 1.5-1.7 times the floor. At 4.8 times, 6 of 48 seeds
+  serve under 255 lookups a second or exceed 1.5, for a cause that was not traced.
+
+The [failed requests](bug_simulated_clock_hid_cpu_wait.md) and the [late refusals](bug_throttle_outlasted_cpu_overload.md) are fixed.
+These attempts at the rest were undone:
+
+| Attempt | Gain | Why not |
+|---|---|---|
+| Judge all requests of a batch by its longest wait | p99 1.49 to 1.37 at 2.4 times; none at 1.4 | On a host that stalls for 5% of the time, 9 late refusals in 30 seeds instead of 4 |
+| Keep the limit of 20 ms for all 2 s after a refusal | p99 1.60 to 1.35 at 1.4 times | Stalls then renew it: 33 late refusals |
+| Drop datagrams at 200 ms, or empty the socket down to 80 ms | None | One run stalled for 7.7 s and served 8 lookups a second |
+| Read 128 datagrams per turn instead of 512 | Stalls of 2.3-3.9 s | Still a miss, and short reads once [collapsed a full-scale office](scale.md) |
 
 All of this is simulated. The cold start of 6,000 real daemons was not repeated.

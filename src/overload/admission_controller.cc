@@ -44,7 +44,7 @@ constexpr Duration kGraceDuration = 700ms;
 constexpr Duration kMaxGraceWait = 1800ms;
 // One read of a full socket can hold seconds of work, which shows only when its replies are
 // written.
-constexpr Duration kMaxCpuGraceWait = 600ms;
+constexpr Duration kMaxCpuGraceWait = 800ms;
 // Draining ends below the first wait. The second shows that the limit was far too high.
 constexpr Duration kDrainedWait = 20ms;
 constexpr Duration kRelapseWait = 100ms;

@@ -93,10 +93,9 @@ def test_onset_of_an_overload_queues_no_request():
 
 
 @mark_miss("requests of a large overload wait over 3 s")
-@pytest.mark.parametrize("bottleneck", [LARGE_OFFICE, Bottleneck(100, 50, 1, 10, is_upload=True)],
-                         ids=["office_cpu", "many_uploaders"])
-def test_large_overload_answers_or_refuses_within_three_seconds(bottleneck):
-    slowest_s = run_overload(SIMULATOR, bottleneck, 12, 301).slowest_s
+def test_large_overload_answers_or_refuses_within_three_seconds():
+    many_uploaders = Bottleneck(100, 50, 1, 10, is_upload=True)
+    slowest_s = run_overload(SIMULATOR, many_uploaders, 12, 301).slowest_s
     assert math.isfinite(slowest_s), "a request never ended"
     check_promise(slowest_s <= 3, f"slowest_s={slowest_s}")
 

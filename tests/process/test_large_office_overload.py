@@ -1,7 +1,6 @@
 """Hundreds of homes that relay for each other overload an office's CPU, in virtual time."""
 
 import json
-import math
 import subprocess
 
 from known_bugs import check_promise, mark_known_bug
@@ -49,16 +48,13 @@ def test_office_keeps_serving_and_pulls_resume_within_three_seconds(tmp_path):
     check_promise(stall_ms < 3000, f"longest_stall_ms={stall_ms}")
 
 
-@mark_known_bug("a few requests are refused over 3 s after a CPU overload", is_deterministic=False)
 def test_refusals_end_within_three_seconds_of_the_overload():
     for seed in range(301, 304):
         result = run_overload(BINARY_DIRECTORY / "vantage-sim", OFFICE, 4.8, seed)
-        check_promise(result.needless_refusal_count == 0,
-                      f"seed={seed}, refusal_count={result.needless_refusal_count}")
+        assert result.needless_refusal_count == 0, f"seed={seed}"
 
 
-@mark_known_bug("the first requests of a twelvefold CPU overload can fail", is_deterministic=False)
-def test_every_request_of_a_twelvefold_overload_is_answered_or_refused():
-    for seed in (325, 332, 351):
+def test_every_request_of_a_twelvefold_overload_is_answered_or_refused_within_three_seconds():
+    for seed in (301, 325, 332, 351):
         result = run_overload(BINARY_DIRECTORY / "vantage-sim", OFFICE, 12, seed)
-        check_promise(math.isfinite(result.slowest_s), f"seed={seed}: a request failed")
+        assert result.slowest_s <= 3, f"seed={seed}"

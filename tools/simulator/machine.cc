@@ -1,7 +1,6 @@
 #include "simulator/machine.h"
 
 #include <algorithm>
-#include <span>
 #include <utility>
 
 #include "wire/byte_io.h"
@@ -18,6 +17,8 @@ constexpr size_t kSocketQueueLimit = 2048;
 constexpr uint64_t kDropsPerPacket = 6;
 // About as in MeshSocket.
 constexpr size_t kMaxDatagramsPerTurn = 512;
+// MeshSocket reads the clock once for each batch of DatagramReader.
+constexpr size_t kDatagramsPerBatch = 64;
 constexpr size_t kMaxFreeBufferCount = 1024;
 
 NodeClock DrawClock(FastRandom& random, double max_drift_ppm) {
@@ -89,6 +90,10 @@ void Simulator::Machine::UpdateClock() {
 
 void Simulator::Machine::FinishBurst() {
   batches_.FinishBatch();
+  ApplyPendingCost();
+}
+
+void Simulator::Machine::ApplyPendingCost() {
   if (cpu_.IsEnabled()) {
     process_time_ = std::max(process_time_, simulator_.now_ + cpu_.GetPendingCost());
     UpdateClock();
@@ -145,7 +150,11 @@ void Simulator::Machine::HandleWakeup() {
 void Simulator::Machine::ReadDatagrams() {
   const size_t count =
       std::min(receive_queue_.size(), cpu_.IsEnabled() ? kMaxDatagramsPerTurn : kSocketQueueLimit);
-  for (NetworkPacket& packet : std::span(receive_queue_).first(count)) {
+  for (size_t index = 0; index < count; ++index) {
+    if (index % kDatagramsPerBatch == 0) {
+      ApplyPendingCost();
+    }
+    NetworkPacket& packet = receive_queue_[index];
     const AddressPair address{
         .remote = SocketAddress::FromIpv4(static_cast<uint32_t>(packet.tag >> 32),
                                           static_cast<uint16_t>(packet.tag >> 16)),

@@ -55,6 +55,8 @@ class Simulator::Machine final : public DatagramSink,
  private:
   bool IsRunning() const { return node_ && !is_paused_; }
   void UpdateClock();
+  // Advances the process's clock by the CPU time that its current work has taken.
+  void ApplyPendingCost();
   Duration DrawWakeupLatency();
   // Makes the process run at `time` unless it will earlier.
   void RequestRun(Duration time);
