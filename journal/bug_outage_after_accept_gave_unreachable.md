@@ -11,6 +11,10 @@ large packets.
 return, and has answered no small ping since. Without pings of its own for that, 1 of 400 streams to a late peer, at 3% loss, missed its
 `unreachable` on a route that drops large packets. With them, none of 1,200 did at 3-5%.
 
-**Cost.** Up to five small pings. If a route that drops large packets fails altogether just after the accept, the stream fails at the stall timeout.
+The first version pinged only the circuit in use. In 2 of 4,000 fresh meshes (`--anycast` 20000009, `--wide` 20001388), an endpoint dropped large
+packets while that circuit's path was cut for a while, and the error came late. Every circuit is now pinged.
 
-**Test.** `OutageRecoveryTest.StreamSurvivesAnOutageThatBeginsJustAfterItsAccept` failed without the fix.
+**Cost.** Up to five small pings per circuit. If a route that drops large packets fails altogether just after the accept, the stream fails at the stall timeout.
+
+**Test.** `OutageRecoveryTest.StreamSurvivesAnOutageThatBeginsJustAfterItsAccept` failed without the fix, and
+`RelayFailureAfterTheAcceptDoesNotHideTheLossOfLargePackets` with its first version.

@@ -463,8 +463,9 @@ Instant OpenerSession::VerifyNewStreams() {
   }
   if (now >= std::max(open_time + GetVerificationDelay(), next_verification_time_)) {
     next_verification_time_ = now + kVerificationInterval;
-    if (needs_small_ping && interactive_ != nullptr) {
-      interactive_->SendPing();
+    // Every circuit counts as failing by now, so the one in use may pass nothing at all.
+    if (needs_small_ping) {
+      std::ranges::for_each(circuits_, &Circuit::SendPing);
     }
     for (Circuit* circuit : {interactive_, standby_}) {
       if (circuit != nullptr && circuit->IsConfirmed() && !circuit->IsSuspected()) {

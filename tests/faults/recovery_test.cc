@@ -109,6 +109,19 @@ TEST(OutageRecoveryTest, StreamSurvivesAnOutageThatBeginsJustAfterItsAccept) {
   }
 }
 
+TEST(OutageRecoveryTest, RelayFailureAfterTheAcceptDoesNotHideTheLossOfLargePackets) {
+  FaultHarness harness(MakeRelayedScenario());
+  harness.OpenStream(kClient, kServer, kLookup);
+  harness.GetSimulator().RunFor(15s);
+  harness.InjectFault(kServer, Fault::kDropLarge, 20s);
+  const uint64_t stream = harness.OpenStream(kClient, kServer, kLookup);
+  harness.GetSimulator().RunFor(kRoundTrip + 60ms);
+  ASSERT_TRUE(FindEvent(harness, stream, kAcceptor, kAccept));
+  harness.InjectFault(kRelay, Fault::kCut, 20s);
+  harness.InjectFault(kServer, Fault::kCut, 1s);
+  ExpectNoViolation(harness);
+}
+
 TEST(HomeRelayRecoveryTest, RelaysAreUsedAgainAfterALongOutage) {
   for (const NodeIndex node : {kClient, kRelay}) {
     for (const Duration outage : {30s, 100s, 600s}) {
